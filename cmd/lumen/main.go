@@ -1,0 +1,10 @@
+// Command lumen brings a datacenter region back from total power loss.
+package main
+
+import (
+	"os"
+
+	"lumen/internal/cli"
+)
+
+func main() { os.Exit(cli.Run(os.Args[1:])) }

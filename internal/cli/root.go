@@ -1,0 +1,71 @@
+// Package cli implements the commands of the lumen binary, one per file.
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// Exit statuses.
+const (
+	exitSuccess  = 0
+	exitFindings = 1
+	exitInvalid  = 2
+)
+
+// errFindings ends a command with exitFindings. The command has already printed the findings.
+var errFindings = errors.New("the command reported findings")
+
+// commandConstructors is filled by the init function of each command's file.
+var commandConstructors []func() *cobra.Command
+
+func registerCommand(constructor func() *cobra.Command) {
+	commandConstructors = append(commandConstructors, constructor)
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "lumen",
+		Short:         "Bring a region back from total power loss, in dependency order and within power budgets",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	for _, constructor := range commandConstructors {
+		root.AddCommand(constructor())
+	}
+	return root
+}
+
+// Run executes one command line and returns its exit status.
+func Run(arguments []string) int {
+	root := newRootCommand()
+	root.SetArgs(arguments)
+	switch err := root.Execute(); {
+	case err == nil:
+		return exitSuccess
+	case errors.Is(err, errFindings):
+		return exitFindings
+	default:
+		fmt.Fprintln(os.Stderr, err)
+		return exitInvalid
+	}
+}
+
+// cancelOnTermination returns a context that SIGINT or SIGTERM cancels.
+func cancelOnTermination(command *cobra.Command) (context.Context, context.CancelFunc) {
+	return signal.NotifyContext(command.Context(), syscall.SIGINT, syscall.SIGTERM)
+}
+
+// printJSON writes value as the command's one JSON object.
+func printJSON(command *cobra.Command, value any) error {
+	encoder := json.NewEncoder(command.OutOrStdout())
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
+}

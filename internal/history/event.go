@@ -1,0 +1,96 @@
+// Package history defines the record of a run that lumen verify checks.
+package history
+
+import (
+	"time"
+
+	"lumen/internal/clock"
+	"lumen/internal/region"
+)
+
+// Kind says what an Event records, and so which of its fields are set.
+type Kind uint8
+
+// "Instance" below stands for Machine, Service, Index and Generation.
+const (
+	// What the processes did. These never come from the ledger.
+
+	ProcessStart   Kind = iota + 1 // instance
+	ProcessReady                   // instance; repeats after ProcessUnready; a oneshot's precedes its exit
+	ProcessUnready                 // instance: a ready process fails its probes
+	ProcessWarm                    // instance: the warmup ended; only where warmup is set
+	ProcessExit                    // instance, for any cause, a power cut included
+
+	// What the environment did.
+
+	MachineBoot     // Machine
+	MachinePowerOff // Machine; follows the ProcessExit of each of its processes
+	AgentFaultBegin // Machine, Detail (the action): the agent is killed, paused or isolated
+	AgentFaultEnd   // Machine, Detail
+	NodeFaultBegin  // Node, Detail (the action): the ledger node is killed, paused or isolated
+	NodeFaultEnd    // Node, Detail
+	BudgetRequested // Domain, Budget: the operator call was sent
+	BudgetCommitted // Domain, Budget, LedgerIndex: the operator call returned
+	BreakerTrip     // Domain, Budget (the rating), Detail
+	UnexpectedExit  // Node if nonzero, else Machine; Detail: a Lumen process ended without a fault
+
+	// What agents sent and got back. Sends are recorded before they leave.
+
+	RegistrationSent     // Machine, Nonce; one ReportSent with Sequence 0 follows per inventory item
+	RegistrationAccepted // Machine, Nonce, LedgerIndex (the registration)
+	GrantReceived        // instance, Nonce, LedgerIndex (of the view that first showed it)
+	ReportSent           // instance, Nonce, Phase, Sequence; recorded once, not for each retry
+	ReportAcknowledged   // Machine, Nonce, LedgerIndex: all reports up to Sequence are committed
+
+	// What discovery clients sent and got back. Time is the receive time.
+
+	LookupCompleted // Machine (the agent that was asked), Service, Lookup
+
+	// What ledger nodes applied. Every node records each entry, also when it replays its log.
+
+	EntryApplied     // Node, LedgerIndex, Digest (of the entry's data)
+	MachineSuspended // Node, LedgerIndex, Machine: its ready records stop counting
+	MachineConfirmed // Node, LedgerIndex, Machine: its ready records count
+)
+
+// Event is one observation. IDs are those of the run's manifest.
+type Event struct {
+	Time        clock.Instant
+	Kind        Kind
+	Phase       region.Phase
+	Machine     region.MachineID
+	Service     region.ServiceID
+	Index       region.InstanceIndex
+	Generation  region.Generation
+	Domain      region.DomainID
+	Node        region.NodeID
+	Nonce       region.Nonce
+	Sequence    region.Sequence
+	LedgerIndex region.LedgerIndex
+	Digest      uint64
+	Budget      region.Milliwatts
+	Detail      string
+	Lookup      *Lookup
+}
+
+// Lookup is one discovery request and its result.
+type Lookup struct {
+	SendTime clock.Instant
+	// Answered is false after a refusal, a timeout or a connection error. The remaining fields
+	// are then unset.
+	Answered    bool
+	LedgerIndex region.LedgerIndex
+	Age         time.Duration
+	ReadyCount  int
+	Instances   []region.InstanceIndex // all ready instances if there are ReadyCount, else a subset
+}
+
+// Recorder receives events. A nil Recorder discards them.
+type Recorder func(Event)
+
+// Record passes event to the recorder, if there is one.
+func (r Recorder) Record(event Event) {
+	if r != nil {
+		r(event)
+	}
+}

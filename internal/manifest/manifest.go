@@ -1,0 +1,183 @@
+// Package manifest reads and validates what the operator declares about a region.
+package manifest
+
+import (
+	"fmt"
+	"net/netip"
+	"time"
+
+	"lumen/internal/region"
+)
+
+// OrchestratorName is the reserved service name of Lumen itself.
+const OrchestratorName = "orchestrator"
+
+// OrchestratorID is the Dependency.Service of an edge to the orchestrator. It indexes no slice.
+const OrchestratorID = ^region.ServiceID(0)
+
+// DefaultNodePort is the port of a ledger node that declares none.
+const DefaultNodePort = 7400
+
+// Position locates a declaration in an input file.
+type Position struct {
+	File string
+	Line int
+}
+
+func (p Position) String() string { return fmt.Sprintf("%s:%d", p.File, p.Line) }
+
+// Manifest is a valid manifest with defaults applied and references resolved. Slices are in
+// declaration order and indexed by their ID type. Names keep their declared letter case.
+type Manifest struct {
+	Region       string
+	Orchestrator Orchestrator
+	Domains      []Domain
+	Machines     []Machine
+	Services     []Service
+}
+
+// Orchestrator declares the ledger nodes and what their hosts need.
+type Orchestrator struct {
+	Nodes     []Node
+	DependsOn []Dependency
+}
+
+// Node is a ledger node. Its region.NodeID is its index plus 1.
+type Node struct {
+	Name    string
+	Address netip.Addr
+	Port    uint16
+	Domain  region.DomainID
+}
+
+// Domain is a node of the power hierarchy. A parent may be declared after its children.
+type Domain struct {
+	Name     string
+	Parent   region.DomainID
+	Budget   region.Milliwatts
+	Position Position
+}
+
+// Machine is a host that runs an agent. Its domain need not be a leaf.
+type Machine struct {
+	Name      string
+	Address   netip.Addr
+	Domain    region.DomainID
+	IdleWatts region.Milliwatts
+	MaxStarts int // 0 means no limit
+}
+
+// Service is a set of identical instances.
+type Service struct {
+	Name string
+	Policy
+	Launch    Launch
+	DependsOn []Dependency
+	Instances []Instance // indexed by region.InstanceIndex; may be empty
+	Position  Position
+}
+
+// Policy holds the fields of a service that every node may know. A zero limit or StartTimeout
+// means no limit.
+type Policy struct {
+	Type               ServiceType
+	MinReady           int // a count, at least 1; above the instance count only if that is 0
+	Priority           int
+	StartWatts         region.Milliwatts
+	RunWatts           region.Milliwatts
+	Warmup             time.Duration
+	StartEstimate      time.Duration
+	StartTimeout       time.Duration
+	StopTimeout        time.Duration
+	SoftTimeout        time.Duration
+	MaxAttempts        int
+	MaxStarts          int
+	MaxDependentStarts int
+	StartTogether      StartTogether
+}
+
+// NewPolicy returns the defaults of a service with one instance.
+func NewPolicy() Policy {
+	return Policy{
+		MinReady:      1,
+		Priority:      2,
+		StartWatts:    region.Watt,
+		StartEstimate: 30 * time.Second,
+		StopTimeout:   2 * time.Minute,
+		SoftTimeout:   5 * time.Minute,
+	}
+}
+
+// Launch holds the fields that may contain secrets. They reach only the ledger nodes and the
+// machines that run the service, and never a log or an error message.
+type Launch struct {
+	Command     []string          `json:"command,omitempty"`
+	StopCommand []string          `json:"stop_command,omitempty"`
+	Env         map[string]string `json:"env,omitempty"`
+	Probe       Probe             `json:"probe"`
+}
+
+// Instance is one placement of a service.
+type Instance struct {
+	Machine region.MachineID
+	Port    uint16 // the row's port, else the service's; 0 means none
+}
+
+// Dependency is an edge from the declaring service to Service.
+type Dependency struct {
+	Service      region.ServiceID
+	Soft         bool
+	MachineScope bool
+	Position     Position
+}
+
+// ServiceType says who supervises an instance and when it is ready.
+type ServiceType uint8
+
+// The values of the type field.
+const (
+	TypeDaemon ServiceType = iota
+	TypeOneshot
+	TypeExternal
+)
+
+// StartTogether says whether a service's instances are granted as a group.
+type StartTogether uint8
+
+// The values false, true and all of the start_together field.
+const (
+	TogetherNone StartTogether = iota
+	TogetherQuorum
+	TogetherAll
+)
+
+// ProbeKind selects the readiness check.
+type ProbeKind string
+
+// ProbeDefault is TCP for an instance with a port, and otherwise running for 1 s. The other kinds
+// are the keys of the probe field.
+const (
+	ProbeDefault ProbeKind = ""
+	ProbeTCP     ProbeKind = "tcp"
+	ProbeHTTP    ProbeKind = "http"
+	ProbeGRPC    ProbeKind = "grpc"
+	ProbeExec    ProbeKind = "exec"
+	ProbeNotify  ProbeKind = "notify"
+	ProbeRunning ProbeKind = "running"
+)
+
+// Probe is a readiness check.
+type Probe struct {
+	Kind             ProbeKind     `json:"kind,omitempty"`
+	Target           string        `json:"target,omitempty"`  // the HTTP path or gRPC service
+	Command          []string      `json:"command,omitempty"` // for ProbeExec
+	Running          time.Duration `json:"running_ns,omitempty"`
+	Timeout          time.Duration `json:"timeout_ns"`
+	Interval         time.Duration `json:"interval_ns"`
+	FailureThreshold int           `json:"failure_threshold"`
+}
+
+// NewProbe returns a probe of the given kind with the default timing.
+func NewProbe(kind ProbeKind) Probe {
+	return Probe{Kind: kind, Timeout: 2 * time.Second, Interval: 5 * time.Second, FailureThreshold: 3}
+}

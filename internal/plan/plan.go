@@ -1,0 +1,105 @@
+// Package plan compiles a manifest into the immutable form that ledger nodes and agents share.
+// It does no I/O.
+package plan
+
+import (
+	"fmt"
+	"strings"
+
+	"lumen/internal/manifest"
+	"lumen/internal/region"
+)
+
+// Plan is a compiled manifest without its manifest.Launch fields. Slices are indexed by their ID
+// type, with the manifest's IDs. A Plan is immutable and safe for concurrent use.
+type Plan struct {
+	Region    string
+	Domains   []Domain
+	Machines  []Machine
+	Services  []Service
+	Instances []Instance
+	// Edges are the edges that gate starts: those between admitted services, less the broken
+	// ones. They form no cycle. No two share From, To and MachineScope; a hard one wins.
+	Edges []Edge
+	// Order lists the admitted services, each after all that it depends on through Edges.
+	Order []region.ServiceID
+	// BrokenEdges are the soft edges that would close a cycle. From and To may be
+	// manifest.OrchestratorID.
+	BrokenEdges []Edge
+	// WaivedEdges are the soft edges from an admitted service to a refused or blocked one.
+	WaivedEdges []Edge
+
+	serviceIDs map[string]region.ServiceID // by lowercase name
+}
+
+// Domain is a node of the power hierarchy.
+type Domain struct {
+	Name      string
+	Parent    region.DomainID
+	Budget    region.Milliwatts
+	IdleWatts region.Milliwatts // the sum over the machines of its subtree
+	Path      []region.DomainID // the domain itself, then its ancestors up to the root
+}
+
+// Machine is a host and its placements.
+type Machine struct {
+	manifest.Machine
+	Instances []region.InstanceID // ordered by service ID, then by instance index
+}
+
+// Service is a service and its edges.
+type Service struct {
+	Name string
+	manifest.Policy
+	Admission Admission
+	// EffectivePriority is the lowest Priority of the service and its admitted, transitive hard
+	// dependents.
+	EffectivePriority int
+	Instances         []region.InstanceID // indexed by region.InstanceIndex; not always contiguous
+	Dependencies      []EdgeID            // the edges from this service
+	Dependents        []EdgeID            // the edges to this service
+}
+
+// Instance is one placement.
+type Instance struct {
+	Service region.ServiceID
+	Machine region.MachineID
+	Index   region.InstanceIndex
+	Port    uint16
+}
+
+// EdgeID is an index into Plan.Edges.
+type EdgeID uint32
+
+// Edge says that From depends on To.
+type Edge struct {
+	From, To     region.ServiceID
+	Soft         bool
+	MachineScope bool
+}
+
+// Admission says whether the dependency graph lets a service start.
+type Admission uint8
+
+// A refused service is on a cycle of hard edges. A blocked one has a hard path to a refused one.
+const (
+	Admitted Admission = iota
+	Refused
+	Blocked
+)
+
+// FindService returns the service with the given name, compared without case.
+func (p *Plan) FindService(name string) (region.ServiceID, bool) {
+	id, found := p.serviceIDs[strings.ToLower(name)]
+	return id, found
+}
+
+// GetService returns the service of an instance.
+func (p *Plan) GetService(instance region.InstanceID) *Service {
+	return &p.Services[p.Instances[instance].Service]
+}
+
+// FormatInstance returns the name SERVICE/INDEX.
+func (p *Plan) FormatInstance(instance region.InstanceID) string {
+	return fmt.Sprintf("%s/%d", p.GetService(instance).Name, p.Instances[instance].Index)
+}

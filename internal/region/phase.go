@@ -1,0 +1,65 @@
+package region
+
+// Grant is a committed authorization to start one instance.
+type Grant struct {
+	Instance   InstanceID
+	Generation Generation
+}
+
+// InstanceState is the phase that one grant has reached on its machine.
+type InstanceState struct {
+	Grant
+	Phase Phase
+}
+
+// Phase is a step in the life cycle of a grant.
+type Phase uint8
+
+// The numeric values are part of the wire and disk formats.
+const (
+	// PhaseIdle means that the instance has no open grant.
+	PhaseIdle Phase = iota
+	// PhaseStarting means granted and not yet ready. It draws start_watts.
+	PhaseStarting
+	// PhaseWarming means ready within its warmup. It draws start_watts.
+	PhaseWarming
+	// PhaseWarmingUnready means that probes fail within the warmup. It draws start_watts.
+	PhaseWarmingUnready
+	// PhaseRunning means ready after the warmup. It draws run_watts.
+	PhaseRunning
+	// PhaseUnready means that probes fail after the warmup. It draws run_watts.
+	PhaseUnready
+	// PhaseAdopted means that a restarted agent found the process alive and cannot tell whether it
+	// is ready. The ledger keeps the phase that it has recorded.
+	PhaseAdopted
+	// PhaseCompleted means that a oneshot exited with status 0. It is ready until the next boot.
+	PhaseCompleted
+	// PhaseExited means that the process and its descendants ended, or that the launch failed.
+	// Before readiness this is a failed attempt.
+	PhaseExited
+	// PhaseReturned means that the agent did not launch the grant. It is no failed attempt.
+	PhaseReturned
+)
+
+var phaseNames = [...]string{
+	"idle", "starting", "warming", "warming_unready", "running", "unready", "adopted", "completed", "exited", "returned",
+}
+
+// IsValid reports whether p is a declared phase.
+func (p Phase) IsValid() bool { return int(p) < len(phaseNames) }
+
+// IsOpen reports whether the grant is open, so that a process may exist.
+func (p Phase) IsOpen() bool { return p >= PhaseStarting && p <= PhaseAdopted }
+
+// IsReady reports whether the phase carries a ready record.
+func (p Phase) IsReady() bool { return p == PhaseWarming || p == PhaseRunning || p == PhaseCompleted }
+
+// DrawsStartWatts reports whether the phase is charged start_watts.
+func (p Phase) DrawsStartWatts() bool { return p >= PhaseStarting && p <= PhaseWarmingUnready }
+
+func (p Phase) String() string {
+	if !p.IsValid() {
+		return "invalid"
+	}
+	return phaseNames[p]
+}

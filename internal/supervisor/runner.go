@@ -1,0 +1,51 @@
+// Package supervisor launches, probes, adopts and stops the instances of one machine.
+package supervisor
+
+import (
+	"log/slog"
+	"net/netip"
+
+	"lumen/internal/manifest"
+	"lumen/internal/region"
+)
+
+// Spec is all that is needed to run one instance.
+type Spec struct {
+	ServiceName string
+	Service     region.ServiceID
+	Index       region.InstanceIndex
+	Port        uint16
+	Peers       string // the value of LUMEN_PEERS; empty unless the service has start_together
+	manifest.Policy
+	manifest.Launch
+}
+
+// Config describes one machine to its Runner.
+type Config struct {
+	// Identity is unique to this machine of this cluster and survives the loss of Directory. It
+	// separates the locks and processes of agents that share a kernel.
+	Identity     string
+	Directory    string // holds the runner's state, and each instance's log and data directory
+	BootID       region.BootID
+	Machine      region.MachineID
+	MachineName  string
+	Address      netip.Addr
+	DiscoveryURL string
+	Specs        map[region.InstanceID]Spec
+	// Report receives each phase change after PhaseStarting, in order for each instance. It may
+	// be called from any goroutine, also before the OpenFunc returns, and does not block.
+	Report func(region.InstanceState)
+	Logger *slog.Logger
+}
+
+// Runner runs instances. It owns their probes and their warmup, start and stop timers.
+type Runner interface {
+	// Launch starts one attempt and returns without waiting. A failed launch reports PhaseExited.
+	Launch(grant region.Grant)
+	// Close ends supervision and leaves the instances running.
+	Close() error
+}
+
+// OpenFunc opens a Runner. The inventory has the newest known grant of each instance that an
+// earlier agent process launched in this boot. It omits no grant with a live process.
+type OpenFunc func(Config) (runner Runner, inventory []region.InstanceState, err error)
