@@ -1,0 +1,240 @@
+package storage
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	logFormatVersion = "1"
+	// memTableBytes holds several of the largest usual entries, so that writes do not stall on a flush.
+	memTableBytes = 32 << 20
+	// cacheBytes is small because the log is read only once, at startup.
+	cacheBytes = 1 << 20
+	// reclaimDelay bounds how long compacted entries occupy the disk of an idle node.
+	reclaimDelay = 10 * time.Second
+)
+
+// The first byte of a key. An entry's key continues with its big-endian index.
+const (
+	entryPrefix  = 'e'
+	hardStateKey = 'h'
+	snapshotKey  = 's'
+	versionKey   = 'V' // sorts first, so that it is checked before any value is decoded
+)
+
+func encodeEntryKey(index uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{entryPrefix}, index)
+}
+
+// pebbleLog stores the entries, the hard state and the description of the latest snapshot.
+type pebbleLog struct {
+	database  *pebble.DB
+	path      string
+	lastIndex uint64
+	health    context.Context // canceled by the first failure, with that failure as its cause
+	fail      context.CancelCauseFunc
+}
+
+func createPebbleLog(fileSystem vfs.FS, path string) (*pebbleLog, error) {
+	log := newPebbleLog(path)
+	return log, log.runGuarded("create", func() (err error) {
+		if log.database, err = pebble.Open(path, log.buildOptions(fileSystem)); err != nil {
+			return err
+		}
+		return log.database.Set([]byte{versionKey}, []byte(logFormatVersion), pebble.Sync)
+	})
+}
+
+func openPebbleLog(fileSystem vfs.FS, path string, recordDamage func(error) error) (*pebbleLog, State, error) {
+	log := newPebbleLog(path)
+	options := log.buildOptions(fileSystem)
+	options.ErrorIfNotExists = true
+	options.EventListener.DataCorruption = func(corruption pebble.DataCorruptionInfo) {
+		cause := fmt.Errorf("read %s: %w", corruption.Path, corruption.Details)
+		if log.health.Err() == nil {
+			log.fail(errors.Join(cause, recordDamage(cause)))
+		}
+	}
+	var state State
+	err := log.runGuarded("read", func() (err error) {
+		if log.database, err = pebble.Open(path, options); err != nil {
+			return err
+		}
+		if state, err = log.readState(); err != nil {
+			return errors.Join(err, log.database.Close())
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, State{}, err
+	}
+	return log, state, nil
+}
+
+func newPebbleLog(path string) *pebbleLog {
+	health, fail := context.WithCancelCause(context.Background())
+	return &pebbleLog{path: path, health: health, fail: fail}
+}
+
+func (l *pebbleLog) buildOptions(fileSystem vfs.FS) *pebble.Options {
+	return &pebble.Options{
+		FS: fileSystem,
+		// Older formats take corruption in the newest write-ahead log for a torn tail. The log that
+		// creation writes still has the old format; the first Open replaces it.
+		FormatMajorVersion:    pebble.FormatWALSyncChunks,
+		MemTableSize:          memTableBytes,
+		CacheSize:             cacheBytes,
+		FlushDelayDeleteRange: reclaimDelay,
+		Logger:                pebbleLogger{l.fail},
+		// Pebble would retry a failed flush without end, while writes stall.
+		EventListener: &pebble.EventListener{BackgroundError: l.fail},
+	}
+}
+
+// runGuarded turns every way in which Pebble fails into an error: it may return one, panic, call
+// Fatalf, or block behind a failing background job.
+func (l *pebbleLog) runGuarded(verb string, operation func() error) error {
+	if l.health.Err() == nil {
+		finished := make(chan struct{})
+		go func() {
+			defer close(finished)
+			defer func() {
+				switch value := recover().(type) {
+				case nil:
+				case error:
+					l.fail(value)
+				default:
+					l.fail(fmt.Errorf("%v", value))
+				}
+			}()
+			if err := operation(); err != nil {
+				l.fail(err)
+			}
+		}()
+		select {
+		case <-finished:
+		case <-l.health.Done():
+		}
+	}
+	if cause := context.Cause(l.health); cause != nil {
+		return fmt.Errorf("%s log %s: %w", verb, l.path, cause)
+	}
+	return nil
+}
+
+func (l *pebbleLog) readState() (state State, err error) {
+	iterator, err := l.database.NewIter(nil)
+	if err != nil {
+		return State{}, err
+	}
+	hasVersion := false
+	for valid := iterator.First(); valid && err == nil; valid = iterator.Next() {
+		hasVersion = hasVersion || iterator.Key()[0] == versionKey
+		err = state.decodeValue(iterator.Key()[0], iterator.Value())
+	}
+	if err := errors.Join(err, iterator.Close()); err != nil {
+		return State{}, err
+	}
+	if !hasVersion {
+		return State{}, errors.New("the format version is missing")
+	}
+	snapshotIndex := state.Snapshot.GetMetadata().GetIndex()
+	l.lastIndex = snapshotIndex
+	for _, entry := range state.Entries {
+		if l.lastIndex++; entry.GetIndex() != l.lastIndex {
+			return State{}, fmt.Errorf("found entry %d, expected entry %d", entry.GetIndex(), l.lastIndex)
+		}
+	}
+	if commit := state.HardState.GetCommit(); commit < snapshotIndex || commit > l.lastIndex {
+		return State{}, fmt.Errorf("commit index %d is outside the log's range %d to %d", commit, snapshotIndex, l.lastIndex)
+	}
+	return state, nil
+}
+
+func (s *State) decodeValue(keyPrefix byte, value []byte) error {
+	switch keyPrefix {
+	case versionKey:
+		if string(value) != logFormatVersion {
+			return fmt.Errorf("%w %q, expected %q", ErrFormatVersion, value, logFormatVersion)
+		}
+		return nil
+	case hardStateKey:
+		s.HardState = new(raftpb.HardState)
+		return proto.Unmarshal(value, s.HardState)
+	case snapshotKey:
+		s.Snapshot = new(raftpb.Snapshot)
+		return proto.Unmarshal(value, s.Snapshot)
+	default:
+		entry := new(raftpb.Entry)
+		s.Entries = append(s.Entries, entry)
+		return proto.Unmarshal(value, entry)
+	}
+}
+
+// Save implements Store.
+func (l *pebbleLog) Save(update Update) error {
+	return l.runGuarded("write", func() error {
+		batch := l.database.NewBatch()
+		if err := l.fillBatch(batch, update); err != nil {
+			return err
+		}
+		return errors.Join(batch.Commit(&pebble.WriteOptions{Sync: update.Sync}), batch.Close())
+	})
+}
+
+func (l *pebbleLog) fillBatch(batch *pebble.Batch, update Update) error {
+	err := batch.LogData(nil, nil) // an empty batch would not sync the earlier ones
+	setValue := func(key []byte, message proto.Message) {
+		value, marshalError := proto.Marshal(message)
+		err = errors.Join(err, marshalError, batch.Set(key, value, nil))
+	}
+	deleteEntries := func(firstIndex, lastIndex uint64) {
+		if firstIndex <= lastIndex {
+			err = errors.Join(err, batch.DeleteRange(encodeEntryKey(firstIndex), encodeEntryKey(lastIndex+1), nil))
+		}
+	}
+	if update.HardState != nil {
+		setValue([]byte{hardStateKey}, update.HardState)
+	}
+	if update.Snapshot != nil {
+		setValue([]byte{snapshotKey}, update.Snapshot)
+		deleteEntries(0, update.Snapshot.GetMetadata().GetIndex())
+	}
+	if update.DiscardLog {
+		deleteEntries(0, l.lastIndex)
+	}
+	for _, entry := range update.Entries {
+		deleteEntries(entry.GetIndex(), l.lastIndex)
+		setValue(encodeEntryKey(entry.GetIndex()), entry)
+		l.lastIndex = entry.GetIndex()
+	}
+	return err
+}
+
+// close abandons a database that has failed, because it may hold its locks forever.
+func (l *pebbleLog) close() error { return l.runGuarded("close", l.database.Close) }
+
+type pebbleLogger struct{ fail context.CancelCauseFunc }
+
+func (pebbleLogger) Infof(string, ...any)  {}
+func (pebbleLogger) Errorf(string, ...any) {}
+
+// Fatalf never returns: if it did, Pebble would report the failed commit as a success.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	for _, argument := range arguments {
+		if cause, isError := argument.(error); isError {
+			l.fail(cause) // keeps the errno, by which IsDamage recognizes an error of the host
+		}
+	}
+	l.fail(fmt.Errorf(format, arguments...))
+	select {}
+}
