@@ -2,10 +2,10 @@
 package manifest
 
 import (
-	"fmt"
 	"net/netip"
 	"time"
 
+	"lumen/internal/input"
 	"lumen/internal/region"
 )
 
@@ -19,12 +19,7 @@ const OrchestratorID = ^region.ServiceID(0)
 const DefaultNodePort = 7400
 
 // Position locates a declaration in an input file.
-type Position struct {
-	File string
-	Line int
-}
-
-func (p Position) String() string { return fmt.Sprintf("%s:%d", p.File, p.Line) }
+type Position = input.Position
 
 // Manifest is a valid manifest with defaults applied and references resolved. Slices are in
 // declaration order and indexed by their ID type. Names keep their declared letter case.

@@ -1,0 +1,63 @@
+package input
+
+import (
+	"bytes"
+	"path/filepath"
+	"strings"
+
+	"go.yaml.in/yaml/v4"
+)
+
+const (
+	// MaxDocumentValues limits the keys and values of a document, with aliases expanded. Five times
+	// the target region, with every placement inline, has about 15M.
+	MaxDocumentValues = 32_000_000
+	// MaxNestingDepth limits nested lists and mappings. The formats need 5 levels.
+	MaxNestingDepth = 32
+	// FormatVersion is the value of the version key of every document.
+	FormatVersion = 1
+)
+
+// ReadDocument reads a YAML or JSON file that holds one mapping, with a version and the given keys.
+// It returns false, with the cause in errors, if there is nothing to validate further.
+func ReadDocument(path string, errors *ErrorList, keys ...string) (Record, bool) {
+	file := &source{path: path, errors: errors}
+	text, ok := file.readText()
+	if !ok {
+		return Record{}, false
+	}
+	root := file.parseDocument(text)
+	if root == nil {
+		return Record{}, false
+	}
+	document, ok := file.newValue("the document", root).ParseRecord(append([]string{"version"}, keys...)...)
+	if !ok {
+		return Record{}, false
+	}
+	version := document.Require("version")
+	if number := version.ParseInteger(0, MaxCount, FormatVersion); number != FormatVersion {
+		version.Reportf("version %d is not supported; expected %d", number, FormatVersion)
+	}
+	return document, true
+}
+
+// parseDocument returns the root node, or nil after it has reported an error.
+func (s *source) parseDocument(text []byte) *yaml.Node {
+	// A parsed value takes 160 bytes, so count separators before the tree is allocated.
+	if max(bytes.Count(text, []byte(",")), countLineBreaks(text)) > MaxDocumentValues {
+		s.reportf(0, "document exceeds the limit of %d values or lines", MaxDocumentValues)
+		return nil
+	}
+	// JSON has its own parser: the YAML parser is slower and rejects escaped surrogate pairs.
+	root, line, err := parseJSON(text)
+	if err == nil {
+		return root
+	}
+	if strings.EqualFold(filepath.Ext(s.path), ".json") {
+		s.reportf(line, "invalid JSON: %v", err)
+		return nil
+	}
+	return s.parseYAML(text)
+}
+
+func countLineBreaks(text []byte) int { return bytes.Count(text, []byte("\n")) }

@@ -1,0 +1,98 @@
+package input
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"slices"
+	"strings"
+)
+
+// Columns names the columns of a table. A file may have them in any order.
+type Columns struct {
+	Required []string
+	Optional []string
+}
+
+// ListNames returns the required columns, then the optional ones.
+func (c Columns) ListNames() []string { return slices.Concat(c.Required, c.Optional) }
+
+// FormatHeader returns the header row with every column.
+func (c Columns) FormatHeader() string { return strings.Join(c.ListNames(), ",") }
+
+// ReadTable reads the CSV file that the value names, if it is set, and calls visit for each row that
+// is not empty until visit returns false. The row is valid only during the call. ReadTable returns
+// false if rows may have been left out.
+func (v Value) ReadTable(columns Columns, visit func(row Record) bool) bool {
+	path := v.ParsePath()
+	if path == "" {
+		return !v.IsSet()
+	}
+	file := &source{path: path, errors: v.source.errors}
+	text, ok := file.readText()
+	if !ok {
+		return false
+	}
+	if !bytes.Contains(text, []byte("\n")) {
+		text = bytes.ReplaceAll(text, []byte("\r"), []byte("\n")) // Excel's "CSV (Macintosh)"
+	}
+	header, ok := file.findHeader(text, columns)
+	if !ok {
+		return false
+	}
+	file.delimiter = header.delimiter
+	return file.readRows(text[header.endOffset:], header, visit)
+}
+
+func newCSVReader(text []byte, delimiter rune) *csv.Reader {
+	reader := csv.NewReader(bytes.NewReader(text))
+	reader.Comma = delimiter
+	reader.FieldsPerRecord = -1
+	reader.ReuseRecord = true
+	// Trimming allows a space before a quote, but would also swallow an empty cell between tabs.
+	reader.TrimLeadingSpace = delimiter != '\t' && bytes.IndexByte(text, '"') >= 0
+	return reader
+}
+
+func (s *source) readRows(text []byte, header tableHeader, visit func(row Record) bool) bool {
+	reader := newCSVReader(text, header.delimiter)
+	row := Record{source: s, values: make([]Value, len(header.names))}
+	for index, name := range header.names {
+		row.values[index] = Value{source: s, field: name}
+	}
+	isComplete := true
+	for {
+		cells, err := reader.Read()
+		if err != nil {
+			parseError, ok := errors.AsType[*csv.ParseError](err)
+			if !ok {
+				return isComplete // reading from memory fails only with io.EOF
+			}
+			s.reportf(header.line+parseError.StartLine, "invalid CSV: %v", parseError.Err)
+			isComplete = false
+			continue
+		}
+		line, _ := reader.FieldPos(0)
+		row.line = header.line + line
+		if row.fillCells(cells) && !visit(row) {
+			return false
+		}
+	}
+}
+
+// fillCells replaces the values of the row, and reports whether any is set.
+func (r Record) fillCells(cells []string) (hasValue bool) {
+	for index := range r.values {
+		r.values[index].text, r.values[index].line = "", r.line
+	}
+	for index, cell := range cells {
+		switch cell = strings.TrimSpace(cell); {
+		case cell == "":
+		case index >= len(r.values) || r.values[index].field == "":
+			r.source.reportf(r.line, "value %.80q is in column %d, which has no header", cell, index+1)
+		default:
+			r.values[index].text, hasValue = cell, true
+		}
+	}
+	return hasValue
+}

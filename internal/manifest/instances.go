@@ -1,0 +1,49 @@
+package manifest
+
+import (
+	"cmp"
+	"math"
+
+	"lumen/internal/input"
+	"lumen/internal/region"
+)
+
+var instanceColumns = input.Columns{Required: []string{"service", "machine"}, Optional: []string{"port"}}
+
+// readInstances adds the inline placements of each service's record, then the rows of file. It
+// returns false if a service may have more instances than were read.
+func (l *loader) readInstances(records []input.Record, file input.Value) bool {
+	servicePorts := make([]uint16, len(records))
+	for id, record := range records {
+		servicePorts[id] = parsePort(record.Get("port"), 0)
+		for machine := range record.Get("machines").ParseList() {
+			if !l.addInstance(id, machine, servicePorts[id]) {
+				return false
+			}
+		}
+	}
+	return file.ReadTable(instanceColumns, func(row input.Record) bool {
+		port := parsePort(row.Get("port"), 0)
+		id, ok := l.serviceNames.Resolve(row.Get("service"))
+		if !ok {
+			l.machineNames.Resolve(row.Get("machine"))
+			return true
+		}
+		return l.addInstance(id, row.Get("machine"), cmp.Or(port, servicePorts[id]))
+	})
+}
+
+// addInstance returns false past MaxInstances. An instance on an unknown machine still counts, so
+// that a misspelled name causes no second error about min_ready.
+func (l *loader) addInstance(serviceID int, machineName input.Value, port uint16) bool {
+	machine, _ := l.machineNames.Resolve(machineName)
+	service := &l.manifest.Services[serviceID]
+	service.Instances = append(service.Instances, Instance{Machine: region.MachineID(machine), Port: port})
+	l.instanceCount++
+	return l.checkCount(machineName.Position(), "instances", l.instanceCount, MaxInstances)
+}
+
+// parsePort treats 0 as not set, as serializers of typed structures write it.
+func parsePort(value input.Value, fallback uint16) uint16 {
+	return cmp.Or(uint16(value.ParseInteger(0, math.MaxUint16, 0)), fallback)
+}

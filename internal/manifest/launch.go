@@ -1,0 +1,129 @@
+package manifest
+
+import (
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"lumen/internal/input"
+)
+
+var (
+	probeKinds   = []string{string(ProbeTCP), string(ProbeHTTP), string(ProbeGRPC), string(ProbeExec), string(ProbeNotify), string(ProbeRunning)}
+	probeKeys    = slices.Concat(probeKinds, []string{"timeout", "interval", "failure_threshold"})
+	booleanNames = []string{"false", "true"}
+)
+
+// parseLaunch never quotes an argument, or the name or value of a variable, in an error.
+func parseLaunch(record input.Record) Launch {
+	return Launch{
+		Command:     parseCommand(record, "command"),
+		StopCommand: parseCommand(record, "stop_command"),
+		Env:         parseEnvironment(record.Get("env")),
+		Probe:       parseProbe(record.Get("probe")),
+	}
+}
+
+func parseCommand(record input.Record, key string) []string {
+	var arguments []string
+	for item := range record.Get(key).ParseList() {
+		if len(arguments) == 0 && item.IsDeclared() && !item.IsSet() {
+			item.Reportf("the first entry of %s is empty; expected an executable", key)
+		}
+		arguments = append(arguments, item.ParseSecret())
+	}
+	return arguments
+}
+
+func parseEnvironment(mapping input.Value) map[string]string {
+	var environment map[string]string
+	mapping.ParseEntries(func(key, value input.Value) {
+		name := key.ParseSecret()
+		if name == "" || strings.Contains(name, "=") {
+			key.Reportf(`a variable name in env is empty or contains "="; expected NAME: value`)
+			return
+		}
+		if environment == nil {
+			environment = map[string]string{}
+		}
+		environment[name] = value.ParseSecret()
+	})
+	return environment
+}
+
+// parseProbe accepts a mapping with timing keys alone, which adjusts the default probe.
+func parseProbe(value input.Value) Probe {
+	probe := NewProbe(ProbeDefault)
+	if !value.IsSet() {
+		return probe
+	}
+	record, _ := value.ParseRecord(probeKeys...)
+	probe.Kind = selectProbeKind(record)
+	switch argument := record.Get(string(probe.Kind)); probe.Kind {
+	case ProbeHTTP:
+		probe.Target = argument.ParseText()
+		// The path is not quoted: its query may contain a token.
+		if _, err := url.ParseRequestURI(probe.Target); err != nil || probe.Target[0] != '/' {
+			argument.Reportf(`invalid http probe; expected a URL path that begins with "/", such as /ready`)
+		}
+	case ProbeGRPC:
+		probe.Target = argument.ParseText()
+	case ProbeExec:
+		if probe.Command = parseCommand(record, string(ProbeExec)); len(probe.Command) == 0 {
+			argument.Reportf("exec probe has no argument list")
+		}
+	case ProbeRunning:
+		probe.Running = argument.ParseDuration(0)
+	}
+	probe.Timeout = parsePositiveDuration(record.Get("timeout"), probe.Timeout)
+	probe.Interval = parsePositiveDuration(record.Get("interval"), probe.Interval)
+	probe.FailureThreshold = record.Get("failure_threshold").ParseInteger(1, input.MaxCount, probe.FailureThreshold)
+	return probe
+}
+
+func selectProbeKind(record input.Record) ProbeKind {
+	selected, disabled := ProbeDefault, ProbeDefault
+	for _, key := range probeKinds {
+		switch kind, argument := ProbeKind(key), record.Get(key); {
+		case !argument.IsDeclared():
+		case !argument.IsSet() && kind != ProbeGRPC: // "" names the whole server in gRPC health checks
+			disabled = kind
+		case (kind == ProbeTCP || kind == ProbeNotify) && argument.ParseChoice(booleanNames, 1) == 0:
+			disabled = kind
+		case selected != ProbeDefault:
+			argument.Reportf("probe has both %s and %s; expected one", selected, kind)
+		default:
+			selected = kind
+		}
+	}
+	if selected == ProbeDefault && disabled != ProbeDefault {
+		record.Get(string(disabled)).Reportf("probe selects no check, since %s is false or empty; expected one of %s",
+			disabled, strings.Join(probeKinds, ", "))
+	}
+	return selected
+}
+
+func parsePositiveDuration(value input.Value, fallback time.Duration) time.Duration {
+	duration := value.ParseDuration(fallback)
+	if duration == 0 {
+		value.ReportInvalid("a duration above 0s")
+	}
+	return duration
+}
+
+// checkProbe validates the probe against the type and the instances of its service.
+func checkProbe(value input.Value, service *Service) {
+	switch kind := service.Launch.Probe.Kind; kind {
+	case ProbeTCP, ProbeHTTP, ProbeGRPC:
+		if index := slices.IndexFunc(service.Instances, func(instance Instance) bool { return instance.Port == 0 }); index >= 0 {
+			value.Reportf("%s probe needs a port, and instance %d of service %.80q has none; set port on the service or in instances_file",
+				kind, index, service.Name)
+		}
+	case ProbeDefault:
+		if service.Type == TypeExternal && len(service.Launch.Command) > 0 {
+			value.Reportf("external service %.80q has a command and must declare its probe: one of %s",
+				service.Name, strings.Join(probeKinds, ", "))
+		}
+	}
+}

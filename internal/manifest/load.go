@@ -1,0 +1,47 @@
+package manifest
+
+import (
+	"cmp"
+
+	"lumen/internal/input"
+)
+
+// DefaultRegion is the name of a region that declares none.
+const DefaultRegion = "default"
+
+// loader holds the state of one Load. After an error its manifest contains placeholders, so that
+// validation can continue, and is never returned.
+type loader struct {
+	manifest      Manifest
+	errors        input.ErrorList
+	domainNames   *input.NameIndex
+	machineNames  *input.NameIndex
+	serviceNames  *input.NameIndex
+	instanceCount int
+}
+
+// Load reads and validates the YAML or JSON manifest at path and the CSV files that it names. The
+// error is an *input.ErrorList with every defect found. Cycles between services, and services that
+// cannot fit their budgets, are not errors here.
+func Load(path string) (*Manifest, error) {
+	l := loader{
+		domainNames:  input.NewNameIndex("domain"),
+		machineNames: input.NewNameIndex("machine"),
+		serviceNames: input.NewNameIndex("service"),
+	}
+	document, ok := input.ReadDocument(path, &l.errors,
+		"region", "orchestrator", "domains", "machines", "machines_file", "services", "instances_file")
+	if ok && l.checkListLengths(document) {
+		l.manifest.Region = cmp.Or(document.Get("region").ParseName(), DefaultRegion)
+		l.readDomains(document.Get("domains"))
+		l.readMachines(document)
+		dependencyNames := l.readServices(document)
+		l.readOrchestrator(document.Require("orchestrator"), dependencyNames)
+		l.checkTotals(Position{File: path})
+	}
+	if err := l.errors.Err(); err != nil {
+		return nil, err
+	}
+	// A copy lets the name indexes be collected.
+	return new(l.manifest), nil
+}

@@ -1,0 +1,104 @@
+package manifest
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strconv"
+
+	"lumen/internal/input"
+	"lumen/internal/region"
+)
+
+const (
+	documentFileName  = "region.yaml"
+	machinesFileName  = "machines.csv"
+	instancesFileName = "instances.csv"
+)
+
+// Write stores a valid manifest as region.yaml, machines.csv and instances.csv in directory, which
+// it creates, and returns the path of region.yaml. It omits defaults. Load returns an equal
+// manifest, except for positions.
+func Write(directory string, declared *Manifest) (manifestPath string, err error) {
+	manifestPath = filepath.Join(directory, documentFileName)
+	if err := errors.Join(
+		input.WriteFile(filepath.Join(directory, machinesFileName), declared.writeMachines),
+		input.WriteFile(filepath.Join(directory, instancesFileName), declared.writeInstances),
+		input.WriteFile(manifestPath, declared.writeDocument),
+	); err != nil {
+		return "", fmt.Errorf("write manifest: %w", err)
+	}
+	return manifestPath, nil
+}
+
+func (m *Manifest) writeDocument(writer *bufio.Writer) {
+	fmt.Fprintf(writer, "version: %d\nregion: %s\n", input.FormatVersion, input.FormatString(m.Region))
+	fmt.Fprintf(writer, "machines_file: %s\ninstances_file: %s\n", machinesFileName, instancesFileName)
+	writer.WriteString("orchestrator:\n  nodes:\n")
+	for _, node := range m.Orchestrator.Nodes {
+		var fields fieldList
+		fields.add("name", input.FormatString(node.Name))
+		fields.add("address", input.FormatString(node.Address.String()))
+		fields.addInteger("port", int(node.Port), DefaultNodePort)
+		fields.add("domain", m.formatDomain(node.Domain))
+		fmt.Fprintf(writer, "    - %s\n", fields.formatFlow())
+	}
+	if len(m.Orchestrator.DependsOn) > 0 {
+		fmt.Fprintf(writer, "  depends_on: %s\n", formatList(m.Orchestrator.DependsOn, m.formatDependency))
+	}
+	writer.WriteString("domains:\n")
+	for _, domain := range m.Domains {
+		var fields fieldList
+		fields.add("name", input.FormatString(domain.Name))
+		fields.add("parent", m.formatDomain(domain.Parent))
+		fields.add("budget_watts", domain.Budget.String())
+		fmt.Fprintf(writer, "  - %s\n", fields.formatFlow())
+	}
+	writer.WriteString("services:\n")
+	for id := range m.Services {
+		writer.WriteString(m.formatService(&m.Services[id]))
+	}
+}
+
+func (m *Manifest) formatDomain(id region.DomainID) string {
+	if id == region.NoDomain {
+		return ""
+	}
+	return input.FormatString(m.Domains[id].Name)
+}
+
+func (m *Manifest) writeMachines(writer *bufio.Writer) {
+	fmt.Fprintln(writer, machineColumns.FormatHeader())
+	for _, machine := range m.Machines {
+		fmt.Fprintf(writer, "%s,%s,%s,%s,%d\n",
+			machine.Name, machine.Address, m.Domains[machine.Domain].Name, machine.IdleWatts, machine.MaxStarts)
+	}
+}
+
+func (m *Manifest) writeInstances(writer *bufio.Writer) {
+	fmt.Fprintln(writer, instanceColumns.FormatHeader())
+	for id := range m.Services {
+		service := &m.Services[id]
+		commonPort := service.findCommonPort()
+		for _, instance := range service.Instances {
+			port := ""
+			if instance.Port != commonPort {
+				port = strconv.Itoa(int(instance.Port))
+			}
+			writer.WriteString(service.Name + "," + m.Machines[instance.Machine].Name + "," + port + "\n")
+		}
+	}
+}
+
+// findCommonPort returns the port that every instance has, or 0.
+func (s *Service) findCommonPort() uint16 {
+	var port uint16
+	for index, instance := range s.Instances {
+		if index > 0 && instance.Port != port {
+			return 0
+		}
+		port = instance.Port
+	}
+	return port
+}
