@@ -103,3 +103,11 @@ func (p *Plan) GetService(instance region.InstanceID) *Service {
 func (p *Plan) FormatInstance(instance region.InstanceID) string {
 	return fmt.Sprintf("%s/%d", p.GetService(instance).Name, p.Instances[instance].Index)
 }
+
+// GetServiceName returns the declared name of id, which may be manifest.OrchestratorID.
+func (p *Plan) GetServiceName(id region.ServiceID) string {
+	if id == manifest.OrchestratorID {
+		return manifest.OrchestratorName
+	}
+	return p.Services[id].Name
+}

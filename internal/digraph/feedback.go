@@ -1,0 +1,93 @@
+package digraph
+
+import (
+	"cmp"
+	"slices"
+)
+
+// FindFeedbackArcs returns, in ascending order, a minimal set of arcs whose removal leaves no
+// cycle: restoring any one of them closes a cycle. The Fixed arcs must form no cycle. The minimum
+// set is NP-hard, so the size is heuristic; journal/cycle-breaking.md compares the alternatives.
+func (g *Graph) FindFeedbackArcs() []ArcIndex {
+	reversed := g.Reverse()
+	order := orderGreedily(g, reversed)
+	siftVertices(g, reversed, order)
+	return restoreArcs(g, order)
+}
+
+// batchWords makes a batchMask one cache line.
+const (
+	batchWords = 8
+	batchSize  = 64 * batchWords
+)
+
+// batchMask has one bit for each candidate arc of a batch.
+type batchMask [batchWords]uint64
+
+func (m *batchMask) setBit(bit int)      { m[bit/64] |= 1 << (bit % 64) }
+func (m *batchMask) hasBit(bit int) bool { return m[bit/64]&(1<<(bit%64)) != 0 }
+
+func (m *batchMask) addMask(other *batchMask) {
+	for word := range m {
+		m[word] |= other[word]
+	}
+}
+
+// restoreArcs keeps the arcs that point forward in order, then each backward arc that closes no
+// cycle with the kept arcs, shortest first. It returns the other arcs. One traversal of the graph
+// decides batchSize candidates.
+func restoreArcs(g *Graph, order []Vertex) []ArcIndex {
+	positions := make([]int, len(order))
+	for position, vertex := range order {
+		positions[vertex] = position
+	}
+	getSpan := func(index ArcIndex) int { return positions[g.Arcs[index].From] - positions[g.Arcs[index].To] }
+	var kept []Arc
+	var candidates, feedback []ArcIndex
+	for index, arc := range g.Arcs {
+		if getSpan(ArcIndex(index)) < 0 {
+			kept = append(kept, arc)
+		} else {
+			candidates = append(candidates, ArcIndex(index))
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b ArcIndex) int { return cmp.Compare(getSpan(a), getSpan(b)) })
+
+	// Bit i of reachedBy[v] says that kept arcs lead from the To of candidate i to v.
+	reachedBy := make([]batchMask, len(order))
+	for batch := range slices.Chunk(candidates, batchSize) {
+		clear(reachedBy)
+		for bit, index := range batch {
+			reachedBy[g.Arcs[index].To].setBit(bit)
+		}
+		propagateMasks(New(len(order), kept), reachedBy)
+		for bit, index := range batch {
+			predecessors := &reachedBy[g.Arcs[index].From]
+			if predecessors.hasBit(bit) {
+				feedback = append(feedback, index)
+				continue
+			}
+			kept = append(kept, g.Arcs[index])
+			// Only the From vertices of the remaining candidates are read again.
+			for _, later := range batch[bit+1:] {
+				if mask := &reachedBy[g.Arcs[later].From]; mask.hasBit(bit) {
+					mask.addMask(predecessors)
+				}
+			}
+		}
+	}
+	slices.Sort(feedback)
+	return feedback
+}
+
+// propagateMasks adds the mask of each vertex of an acyclic graph to all that it reaches.
+func propagateMasks(g *Graph, masks []batchMask) {
+	order, _ := g.SortTopologically()
+	for _, vertex := range order {
+		if mask := &masks[vertex]; *mask != (batchMask{}) {
+			for _, successor := range g.ListSuccessors(vertex) {
+				masks[successor].addMask(mask)
+			}
+		}
+	}
+}

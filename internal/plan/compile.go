@@ -1,0 +1,44 @@
+package plan
+
+import (
+	"fmt"
+
+	"lumen/internal/manifest"
+	"lumen/internal/region"
+)
+
+// Compile builds the plan of a valid manifest. Instance IDs are assigned by service, then by index.
+// Admissions and the three edge lists, as names, do not depend on the order of declaration.
+func Compile(declared *manifest.Manifest) *Plan {
+	p := &Plan{
+		Region:   declared.Region,
+		Domains:  make([]Domain, len(declared.Domains)),
+		Machines: make([]Machine, len(declared.Machines)),
+		Services: make([]Service, len(declared.Services)),
+	}
+	for id, domain := range declared.Domains {
+		p.Domains[id] = Domain{Name: domain.Name, Parent: domain.Parent, Budget: domain.Budget}
+	}
+	for id, machine := range declared.Machines {
+		p.Machines[id].Machine = machine
+	}
+	instanceCount := 0
+	for id := range declared.Services {
+		instanceCount += len(declared.Services[id].Instances)
+	}
+	p.Instances = make([]Instance, 0, instanceCount)
+	for id := range declared.Services {
+		service := &declared.Services[id]
+		p.Services[id] = Service{Name: service.Name, Policy: service.Policy}
+		for index, instance := range service.Instances {
+			p.Instances = append(p.Instances, Instance{region.ServiceID(id), instance.Machine, region.InstanceIndex(index), instance.Port})
+		}
+	}
+	graph := NewDeclaredGraph(declared)
+	p.assignAdmissions(graph)
+	p.classifyEdges(graph)
+	if err := p.deriveFields(); err != nil {
+		panic(fmt.Sprintf("compile an invalid manifest: %v", err))
+	}
+	return p
+}

@@ -1,0 +1,63 @@
+package plan
+
+import (
+	"lumen/internal/digraph"
+	"lumen/internal/manifest"
+)
+
+// assignAdmissions marks the refused and the blocked services.
+func (p *Plan) assignAdmissions(declared *DeclaredGraph) {
+	hard := declared.SelectArcs(IsHard).BuildIndex()
+	// Every service needs the orchestrator, so its own hard dependencies are on a cycle even
+	// without a declared path back.
+	refused := append([]digraph.Vertex(nil), hard.ListSuccessors(OrchestratorVertex)...)
+	for _, component := range hard.FindCyclicComponents() {
+		refused = append(refused, component.ParentVertices...)
+	}
+	dependents := declared.SelectArcs(IsHardBetweenServices).BuildIndex().Reverse()
+	for vertex, parent := range dependents.SearchBreadthFirst(refused...) {
+		if parent != digraph.NoArc {
+			p.Services[declared.Services[vertex]].Admission = Blocked
+		}
+	}
+	for _, vertex := range refused {
+		if vertex != OrchestratorVertex {
+			p.Services[declared.Services[vertex]].Admission = Refused
+		}
+	}
+}
+
+// classifyEdges fills Edges, BrokenEdges and WaivedEdges, each in the order of declared.Arcs.
+func (p *Plan) classifyEdges(declared *DeclaredGraph) {
+	edges := make([]Edge, 0, len(declared.Arcs))
+	arcs := make([]digraph.Arc, 0, len(declared.Arcs))
+	for index, arc := range declared.Arcs {
+		switch edge := declared.getEdge(index); {
+		case declared.isRepeat(index):
+		case edge.From == manifest.OrchestratorID:
+			if edge.Soft {
+				p.BrokenEdges = append(p.BrokenEdges, edge)
+			}
+		case edge.To == manifest.OrchestratorID: // always satisfied
+		case p.Services[edge.From].Admission != Admitted:
+		case p.Services[edge.To].Admission != Admitted:
+			p.WaivedEdges = append(p.WaivedEdges, edge)
+		default:
+			edges, arcs = append(edges, edge), append(arcs, arc)
+		}
+	}
+	// Each component is solved alone, so an edit to one changes the broken edges of no other.
+	broken := make([]bool, len(edges))
+	for _, component := range digraph.New(len(declared.Services), arcs).FindCyclicComponents() {
+		for _, index := range component.FindFeedbackArcs() {
+			broken[component.ParentArcs[index]] = true
+		}
+	}
+	for index, edge := range edges {
+		if broken[index] {
+			p.BrokenEdges = append(p.BrokenEdges, edge)
+		} else {
+			p.Edges = append(p.Edges, edge)
+		}
+	}
+}

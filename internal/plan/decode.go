@@ -1,0 +1,204 @@
+package plan
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+	"google.golang.org/protobuf/proto"
+
+	"lumen/internal/lumenpb"
+	"lumen/internal/manifest"
+	"lumen/internal/region"
+)
+
+// maxBodyBytes bounds the decompressed message. An instance takes 2 to 7 bytes of it.
+const maxBodyBytes = 512 << 20
+
+// Decode parses and validates the result of Encode. The plan does not alias encoded.
+func Decode(encoded []byte) (*Plan, error) {
+	body, err := decompressBody(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("decode plan: %w", err)
+	}
+	p, err := decodeBody(body)
+	if err != nil {
+		return nil, fmt.Errorf("decode plan: %w", err)
+	}
+	return p, nil
+}
+
+func decompressBody(encoded []byte) ([]byte, error) {
+	rest, found := bytes.CutPrefix(encoded, []byte(formatMagic))
+	if !found || len(rest) < 2 {
+		return nil, fmt.Errorf("%d bytes do not begin with %q, a version and a body", len(encoded), formatMagic)
+	}
+	if rest[0] != formatVersion {
+		return nil, fmt.Errorf("format version is %d; this build reads version %d", rest[0], formatVersion)
+	}
+	decompressor, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxBodyBytes))
+	if err != nil {
+		return nil, err
+	}
+	defer decompressor.Close()
+	return decompressor.DecodeAll(rest[1:], nil)
+}
+
+func decodeBody(body []byte) (*Plan, error) {
+	var message lumenpb.EncodedPlan
+	if err := proto.Unmarshal(body, &message); err != nil {
+		return nil, err
+	}
+	p := &Plan{Region: message.GetRegion()}
+	// Each table refers only to those before it.
+	for _, decodeTable := range []func(*lumenpb.EncodedPlan) error{
+		p.decodeDomains, p.decodeMachines, p.decodeServices, p.decodeInstances, p.decodeEdgeLists,
+	} {
+		if err := decodeTable(&message); err != nil {
+			return nil, err
+		}
+	}
+	if err := p.deriveFields(); err != nil {
+		return nil, err
+	}
+	if err := p.checkEdgesUnique(); err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+func checkColumnLengths(table string, lengths ...int) error {
+	if slices.Min(lengths) != slices.Max(lengths) {
+		return fmt.Errorf("the columns of %s have unequal lengths %v", table, lengths)
+	}
+	return nil
+}
+
+func decodeStrings(column *lumenpb.PlanStrings) ([]string, error) {
+	rest := column.GetConcatenation()
+	values := make([]string, len(column.GetLengths()))
+	for index, length := range column.GetLengths() {
+		if int(length) > len(rest) {
+			return nil, fmt.Errorf("string %d has length %d, but %d bytes remain", index, length, len(rest))
+		}
+		values[index], rest = rest[:length], rest[length:]
+	}
+	return values, nil
+}
+
+func (p *Plan) decodeDomains(message *lumenpb.EncodedPlan) error {
+	p.Domains = make([]Domain, len(message.GetDomains()))
+	for id, row := range message.GetDomains() {
+		domain := Domain{Name: row.Name, Parent: region.DomainID(row.Parent), Budget: region.Milliwatts(row.BudgetMilliwatts)}
+		if domain.Parent < region.NoDomain || int(domain.Parent) >= len(p.Domains) || domain.Budget < 0 {
+			return fmt.Errorf("domain %q: parent %d or budget_watts %v is out of range", domain.Name, domain.Parent, domain.Budget)
+		}
+		p.Domains[id] = domain
+	}
+	return nil
+}
+
+func (p *Plan) decodeMachines(message *lumenpb.EncodedPlan) error {
+	columns := message.GetMachines()
+	names, namesErr := decodeStrings(columns.GetNames())
+	addresses, addressesErr := decodeStrings(columns.GetAddresses())
+	err := errors.Join(namesErr, addressesErr, checkColumnLengths("machines",
+		len(names), len(addresses), len(columns.GetDomains()), len(columns.GetIdleMilliwatts()), len(columns.GetMaxStarts())))
+	if err != nil {
+		return err
+	}
+	p.Machines = make([]Machine, len(names))
+	for id, name := range names {
+		machine := manifest.Machine{
+			Name:      name,
+			Domain:    region.DomainID(columns.Domains[id]),
+			IdleWatts: region.Milliwatts(columns.IdleMilliwatts[id]),
+			MaxStarts: int(columns.MaxStarts[id]),
+		}
+		if machine.Domain < 0 || int(machine.Domain) >= len(p.Domains) || machine.IdleWatts < 0 || machine.MaxStarts < 0 {
+			return fmt.Errorf("machine %q: domain %d, idle_watts %v or max_starts %d is out of range",
+				name, machine.Domain, machine.IdleWatts, machine.MaxStarts)
+		}
+		if addresses[id] != "" {
+			if machine.Address, err = netip.ParseAddr(addresses[id]); err != nil {
+				return fmt.Errorf("machine %q: %w", name, err)
+			}
+		}
+		p.Machines[id].Machine = machine
+	}
+	return nil
+}
+
+func (p *Plan) decodeServices(message *lumenpb.EncodedPlan) error {
+	names, err := decodeStrings(message.GetServiceNames())
+	if err = errors.Join(err, checkColumnLengths("services", len(names), len(message.GetServices()))); err != nil {
+		return err
+	}
+	p.Services = make([]Service, len(names))
+	for id, row := range message.GetServices() {
+		if !isServiceInRange(row) {
+			return fmt.Errorf("service %q has a field out of range: %v", names[id], row)
+		}
+		p.Services[id] = Service{Name: names[id], Admission: Admission(row.Admission), Policy: manifest.Policy{
+			Type:               manifest.ServiceType(row.Type),
+			MinReady:           int(row.MinReady),
+			Priority:           int(row.Priority),
+			StartWatts:         region.Milliwatts(row.StartMilliwatts),
+			RunWatts:           region.Milliwatts(row.RunMilliwatts),
+			Warmup:             time.Duration(row.WarmupNs),
+			StartEstimate:      time.Duration(row.StartEstimateNs),
+			StartTimeout:       time.Duration(row.StartTimeoutNs),
+			StopTimeout:        time.Duration(row.StopTimeoutNs),
+			SoftTimeout:        time.Duration(row.SoftTimeoutNs),
+			MaxAttempts:        int(row.MaxAttempts),
+			MaxStarts:          int(row.MaxStarts),
+			MaxDependentStarts: int(row.MaxDependentStarts),
+			StartTogether:      manifest.StartTogether(row.StartTogether),
+		}}
+	}
+	return nil
+}
+
+func isServiceInRange(row *lumenpb.PlanService) bool {
+	const maxPriority = 4
+	return row.Admission <= uint32(Blocked) && row.Type <= uint32(manifest.TypeExternal) &&
+		row.StartTogether <= uint32(manifest.TogetherAll) && row.MinReady >= 1 && row.Priority <= maxPriority &&
+		row.StartMilliwatts >= row.RunMilliwatts &&
+		min(row.Priority, row.RunMilliwatts, row.WarmupNs, row.StartEstimateNs, row.StartTimeoutNs, row.StopTimeoutNs,
+			row.SoftTimeoutNs, row.MaxAttempts, row.MaxStarts, row.MaxDependentStarts) >= 0
+}
+
+func (p *Plan) decodeInstances(message *lumenpb.EncodedPlan) error {
+	columns := message.GetInstances()
+	instanceCount := 0
+	for _, length := range columns.GetRunLengths() {
+		instanceCount += int(length)
+	}
+	if err := errors.Join(
+		checkColumnLengths("instance runs", len(columns.GetRunServices()), len(columns.GetRunFirstIndexes()), len(columns.GetRunLengths())),
+		checkColumnLengths("instances", instanceCount, len(columns.GetMachineDeltas()), len(columns.GetPortDeltas())),
+	); err != nil {
+		return err
+	}
+	p.Instances = make([]Instance, 0, instanceCount)
+	var machine region.MachineID
+	var port uint32
+	for run, service := range columns.GetRunServices() {
+		for offset := range columns.RunLengths[run] {
+			id := len(p.Instances)
+			machine += region.MachineID(columns.MachineDeltas[id])
+			port += uint32(columns.PortDeltas[id])
+			if int(service) >= len(p.Services) || int(machine) >= len(p.Machines) || port > math.MaxUint16 {
+				return fmt.Errorf("instance %d: service %d, machine %d or port %d is out of range", id, service, machine, port)
+			}
+			index := region.InstanceIndex(columns.RunFirstIndexes[run] + offset)
+			p.Instances = append(p.Instances, Instance{region.ServiceID(service), machine, index, uint16(port)})
+		}
+	}
+	return nil
+}

@@ -1,0 +1,148 @@
+package plan
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"lumen/internal/digraph"
+	"lumen/internal/region"
+)
+
+// maxDomainDepth bounds Domain.Path, and ends the traversal of a cycle of parents.
+const maxDomainDepth = 64
+
+// deriveFields computes the fields that the encoding omits. Every ID must be in range. It returns
+// an error if the stored fields contradict each other.
+func (p *Plan) deriveFields() error {
+	for _, derive := range []func() error{p.indexNames, p.deriveDomains, p.indexInstances, p.indexEdges} {
+		if err := derive(); err != nil {
+			return err
+		}
+	}
+	p.inheritPriorities()
+	return nil
+}
+
+func (p *Plan) indexNames() error {
+	p.serviceIDs = make(map[string]region.ServiceID, len(p.Services))
+	for id := range p.Services {
+		p.serviceIDs[strings.ToLower(p.Services[id].Name)] = region.ServiceID(id)
+		if len(p.serviceIDs) != id+1 {
+			return fmt.Errorf("duplicate service name %q", p.Services[id].Name)
+		}
+	}
+	return nil
+}
+
+func (p *Plan) deriveDomains() error {
+	for id := range p.Domains {
+		domain := &p.Domains[id]
+		for ancestor := region.DomainID(id); ancestor != region.NoDomain; ancestor = p.Domains[ancestor].Parent {
+			if len(domain.Path) == maxDomainDepth {
+				return fmt.Errorf("domain %q is on a cycle or deeper than %d levels", domain.Name, maxDomainDepth)
+			}
+			domain.Path = append(domain.Path, ancestor)
+		}
+	}
+	for id := range p.Machines {
+		machine := &p.Machines[id]
+		for _, ancestor := range p.Domains[machine.Domain].Path {
+			domain := &p.Domains[ancestor]
+			if domain.IdleWatts += machine.IdleWatts; domain.IdleWatts < 0 {
+				return fmt.Errorf("the sum of idle_watts in domain %q overflows", domain.Name)
+			}
+		}
+	}
+	return nil
+}
+
+// allocateLists returns empty slices with the given capacities that share one array.
+func allocateLists[T any](capacities []int) [][]T {
+	total := 0
+	for _, capacity := range capacities {
+		total += capacity
+	}
+	storage := make([]T, total)
+	lists := make([][]T, len(capacities))
+	for index, capacity := range capacities {
+		lists[index], storage = storage[:0:capacity], storage[capacity:]
+	}
+	return lists
+}
+
+func (p *Plan) indexInstances() error {
+	serviceCounts, machineCounts := make([]int, len(p.Services)), make([]int, len(p.Machines))
+	for _, instance := range p.Instances {
+		serviceCounts[instance.Service]++
+		machineCounts[instance.Machine]++
+	}
+	for id, list := range allocateLists[region.InstanceID](serviceCounts) {
+		p.Services[id].Instances = list[:cap(list)]
+	}
+	for id, instance := range p.Instances {
+		service := &p.Services[instance.Service]
+		if int(instance.Index) >= len(service.Instances) {
+			return fmt.Errorf("service %q has index %d among %d instances", service.Name, instance.Index, len(service.Instances))
+		}
+		service.Instances[instance.Index] = region.InstanceID(id)
+	}
+	byMachine := allocateLists[region.InstanceID](machineCounts)
+	for serviceID := range p.Services {
+		for index, id := range p.Services[serviceID].Instances {
+			instance := p.Instances[id]
+			if int(instance.Service) != serviceID || int(instance.Index) != index {
+				return fmt.Errorf("service %q has no instance with index %d", p.Services[serviceID].Name, index)
+			}
+			byMachine[instance.Machine] = append(byMachine[instance.Machine], id)
+		}
+	}
+	for id, list := range byMachine {
+		p.Machines[id].Instances = list
+	}
+	return nil
+}
+
+// indexEdges fills Order and each service's Dependencies and Dependents.
+func (p *Plan) indexEdges() error {
+	fromCounts, toCounts := make([]int, len(p.Services)), make([]int, len(p.Services))
+	arcs := make([]digraph.Arc, len(p.Edges))
+	for id, edge := range p.Edges {
+		fromCounts[edge.From]++
+		toCounts[edge.To]++
+		arcs[id] = digraph.Arc{From: digraph.Vertex(edge.To), To: digraph.Vertex(edge.From)}
+	}
+	dependencies, dependents := allocateLists[EdgeID](fromCounts), allocateLists[EdgeID](toCounts)
+	for id, edge := range p.Edges {
+		dependencies[edge.From] = append(dependencies[edge.From], EdgeID(id))
+		dependents[edge.To] = append(dependents[edge.To], EdgeID(id))
+	}
+	order, acyclic := digraph.New(len(p.Services), arcs).SortTopologically()
+	if !acyclic {
+		return errors.New("the edges form a cycle")
+	}
+	p.Order = make([]region.ServiceID, 0, len(order))
+	for _, id := range order {
+		service := &p.Services[id]
+		service.Dependencies, service.Dependents = dependencies[id], dependents[id]
+		if service.Admission == Admitted {
+			p.Order = append(p.Order, region.ServiceID(id))
+		}
+	}
+	return nil
+}
+
+func (p *Plan) inheritPriorities() {
+	for id := range p.Services {
+		p.Services[id].EffectivePriority = p.Services[id].Priority
+	}
+	for _, id := range slices.Backward(p.Order) {
+		service := &p.Services[id]
+		for _, edgeID := range service.Dependents {
+			if edge := p.Edges[edgeID]; !edge.Soft {
+				service.EffectivePriority = min(service.EffectivePriority, p.Services[edge.From].EffectivePriority)
+			}
+		}
+	}
+}

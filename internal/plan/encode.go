@@ -1,0 +1,130 @@
+package plan
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/klauspost/compress/zstd"
+	"google.golang.org/protobuf/proto"
+
+	"lumen/internal/lumenpb"
+	"lumen/internal/region"
+)
+
+// An encoded plan is formatMagic, one byte of formatVersion, and a checksummed zstd frame that
+// holds a lumenpb.EncodedPlan.
+const (
+	formatMagic        = "LUMENPLAN"
+	formatVersion byte = 1
+)
+
+// Encode returns the plan in its disk and wire format.
+func (p *Plan) Encode() []byte {
+	body, err := proto.Marshal(p.buildMessage())
+	if err != nil {
+		panic(fmt.Sprintf("encode the plan of region %q: %v", p.Region, err))
+	}
+	return compressBody(body)
+}
+
+func compressBody(body []byte) []byte {
+	compressor, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithLowerEncoderMem(true), zstd.WithWindowSize(1<<20))
+	if err != nil {
+		panic(fmt.Sprintf("create a zstd encoder: %v", err))
+	}
+	return compressor.EncodeAll(body, append([]byte(formatMagic), formatVersion))
+}
+
+func (p *Plan) buildMessage() *lumenpb.EncodedPlan {
+	message := &lumenpb.EncodedPlan{
+		Region:       p.Region,
+		Machines:     encodeMachines(p.Machines),
+		ServiceNames: encodeStrings(p.Services, func(service *Service) string { return service.Name }),
+		Instances:    encodeInstances(p.Instances),
+		Edges:        encodeEdges(p.Edges),
+		BrokenEdges:  encodeEdges(p.BrokenEdges),
+		WaivedEdges:  encodeEdges(p.WaivedEdges),
+	}
+	for _, domain := range p.Domains {
+		message.Domains = append(message.Domains,
+			&lumenpb.PlanDomain{Name: domain.Name, Parent: int32(domain.Parent), BudgetMilliwatts: int64(domain.Budget)})
+	}
+	for id := range p.Services {
+		message.Services = append(message.Services, encodeService(&p.Services[id]))
+	}
+	return message
+}
+
+func encodeStrings[Row any](rows []Row, getValue func(*Row) string) *lumenpb.PlanStrings {
+	var concatenation strings.Builder
+	lengths := make([]uint32, len(rows))
+	for index := range rows {
+		value := getValue(&rows[index])
+		concatenation.WriteString(value)
+		lengths[index] = uint32(len(value))
+	}
+	return &lumenpb.PlanStrings{Concatenation: concatenation.String(), Lengths: lengths}
+}
+
+func encodeMachines(machines []Machine) *lumenpb.PlanMachines {
+	columns := &lumenpb.PlanMachines{
+		Names:     encodeStrings(machines, func(machine *Machine) string { return machine.Name }),
+		Addresses: encodeStrings(machines, func(machine *Machine) string { return string(machine.Address.AppendTo(nil)) }),
+	}
+	for _, machine := range machines {
+		columns.Domains = append(columns.Domains, int32(machine.Domain))
+		columns.IdleMilliwatts = append(columns.IdleMilliwatts, int64(machine.IdleWatts))
+		columns.MaxStarts = append(columns.MaxStarts, int64(machine.MaxStarts))
+	}
+	return columns
+}
+
+func encodeService(service *Service) *lumenpb.PlanService {
+	return &lumenpb.PlanService{
+		Admission:          uint32(service.Admission),
+		Type:               uint32(service.Type),
+		MinReady:           int64(service.MinReady),
+		Priority:           int64(service.Priority),
+		StartMilliwatts:    int64(service.StartWatts),
+		RunMilliwatts:      int64(service.RunWatts),
+		WarmupNs:           int64(service.Warmup),
+		StartEstimateNs:    int64(service.StartEstimate),
+		StartTimeoutNs:     int64(service.StartTimeout),
+		StopTimeoutNs:      int64(service.StopTimeout),
+		SoftTimeoutNs:      int64(service.SoftTimeout),
+		MaxAttempts:        int64(service.MaxAttempts),
+		MaxStarts:          int64(service.MaxStarts),
+		MaxDependentStarts: int64(service.MaxDependentStarts),
+		StartTogether:      uint32(service.StartTogether),
+	}
+}
+
+func encodeInstances(instances []Instance) *lumenpb.PlanInstances {
+	columns := &lumenpb.PlanInstances{MachineDeltas: make([]int32, len(instances)), PortDeltas: make([]int32, len(instances))}
+	var previous Instance
+	for id, instance := range instances {
+		if id == 0 || instance.Service != previous.Service || instance.Index != previous.Index+1 {
+			columns.RunServices = append(columns.RunServices, uint32(instance.Service))
+			columns.RunFirstIndexes = append(columns.RunFirstIndexes, uint32(instance.Index))
+			columns.RunLengths = append(columns.RunLengths, 0)
+		}
+		columns.RunLengths[len(columns.RunLengths)-1]++
+		columns.MachineDeltas[id] = int32(instance.Machine - previous.Machine)
+		columns.PortDeltas[id] = int32(instance.Port) - int32(previous.Port)
+		previous = instance
+	}
+	return columns
+}
+
+func encodeEdges(edges []Edge) *lumenpb.PlanEdges {
+	columns := &lumenpb.PlanEdges{}
+	var previous region.ServiceID
+	for _, edge := range edges {
+		columns.FromDeltas = append(columns.FromDeltas, int32(edge.From-previous))
+		columns.To = append(columns.To, uint32(edge.To))
+		columns.Soft = append(columns.Soft, edge.Soft)
+		columns.MachineScope = append(columns.MachineScope, edge.MachineScope)
+		previous = edge.From
+	}
+	return columns
+}

@@ -1,0 +1,137 @@
+package plan
+
+import (
+	"bytes"
+	"net/netip"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+	"pgregory.net/rapid"
+
+	"lumen/internal/lumenpb"
+	"lumen/internal/manifest"
+	"lumen/internal/region"
+)
+
+const secret = "secret-value"
+
+// compileSample returns a plan with every table and every policy field in use.
+func compileSample() *Plan {
+	policy := manifest.Policy{
+		Type: manifest.TypeExternal, MinReady: 2, Priority: 3, StartWatts: 5, RunWatts: 4, Warmup: 6, StartEstimate: 7,
+		StartTimeout: 8, StopTimeout: 9, SoftTimeout: 10, MaxAttempts: 11, MaxStarts: 12, MaxDependentStarts: 13,
+		StartTogether: manifest.TogetherQuorum,
+	}
+	instances := []manifest.Instance{{Port: 65535}, {Port: 1}}
+	launch := manifest.Launch{Command: []string{secret}, Env: map[string]string{"KEY": secret}}
+	return Compile(&manifest.Manifest{
+		Region:   "sample",
+		Domains:  []manifest.Domain{{Name: "rack", Parent: 1, Budget: 10}, {Name: "site", Parent: region.NoDomain, Budget: 20}},
+		Machines: []manifest.Machine{{Name: "m1", Address: netip.MustParseAddr("::1"), IdleWatts: 3, MaxStarts: 2}},
+		Services: []manifest.Service{
+			{Name: "a", Policy: policy, Launch: launch, Instances: instances, DependsOn: []manifest.Dependency{{Service: 1}, {Service: 1, MachineScope: true}}},
+			{Name: "b", Policy: policy, Instances: instances, DependsOn: []manifest.Dependency{{Service: 0, Soft: true}, {Service: 2, Soft: true}}},
+			{Name: "c", Policy: policy, DependsOn: []manifest.Dependency{{Service: 2}}},
+		},
+	})
+}
+
+func checkRoundTrip(t rapid.TB, expected *Plan) {
+	actual, err := Decode(expected.Encode())
+	if err != nil || !reflect.DeepEqual(expected, actual) {
+		t.Fatalf("Decode(Encode()) = %+v, %v; expected %+v", actual, err, expected)
+	}
+}
+
+func marshalBody(t testing.TB, message *lumenpb.EncodedPlan) []byte {
+	body, err := proto.Marshal(message)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return body
+}
+
+func TestDecodeRestoresEncodedPlan(t *testing.T) {
+	checkRoundTrip(t, compileSample())
+	checkRoundTrip(t, Compile(&manifest.Manifest{}))
+	rapid.Check(t, func(t *rapid.T) {
+		compiled := Compile(drawCyclicManifest(t))
+		checkRoundTrip(t, compiled)
+		// The format also holds instance IDs that are not contiguous within a service.
+		compiled.Instances = rapid.Permutation(compiled.Instances).Draw(t, "instances")
+		if decoded, err := Decode(compiled.Encode()); err != nil || !slices.Equal(decoded.Instances, compiled.Instances) {
+			t.Fatalf("Decode() = %+v, %v; expected instances %v", decoded, err, compiled.Instances)
+		}
+	})
+}
+
+func TestEncodeOmitsLaunchFields(t *testing.T) {
+	body, err := decompressBody(compileSample().Encode())
+	if err != nil || !bytes.Contains(body, []byte("sample")) || bytes.Contains(body, []byte(secret)) {
+		t.Fatalf("body = %q, %v; expected the region name and no launch field", body, err)
+	}
+}
+
+func TestDecodeDetectsTruncationAndBitFlips(t *testing.T) {
+	expected := compileSample()
+	encoded := expected.Encode()
+	for offset := range encoded {
+		if _, err := Decode(encoded[:offset]); err == nil {
+			t.Errorf("Decode accepted the first %d of %d bytes", offset, len(encoded))
+		}
+		for bit := range 8 {
+			corrupt := bytes.Clone(encoded)
+			corrupt[offset] ^= 1 << bit
+			if actual, err := Decode(corrupt); err == nil && !reflect.DeepEqual(expected, actual) {
+				t.Errorf("Decode returned another plan after a flip of bit %d of byte %d", bit, offset)
+			}
+		}
+	}
+}
+
+func TestDecodeRejectsInconsistentMessage(t *testing.T) {
+	type message = lumenpb.EncodedPlan
+	for expected, corrupt := range map[string]func(*message){
+		"parent 2":                 func(m *message) { m.Domains[0].Parent = 2 },
+		"is on a cycle":            func(m *message) { m.Domains[1].Parent = 0 },
+		"domain -1":                func(m *message) { m.Machines.Domains[0] = -1 },
+		"columns of machines":      func(m *message) { m.Machines.MaxStarts = nil },
+		"ParseAddr":                func(m *message) { m.Machines.Addresses.Concatenation = "xyz" },
+		"bytes remain":             func(m *message) { m.ServiceNames.Lengths[2] = 9 },
+		"duplicate service name":   func(m *message) { m.ServiceNames.Concatenation = "aAc" },
+		"field out of range":       func(m *message) { m.Services[0].Type = 256 },
+		"machine 1 ":               func(m *message) { m.Instances.MachineDeltas[0] = 1 },
+		"port 65536":               func(m *message) { m.Instances.PortDeltas[0]++ },
+		"columns of instances":     func(m *message) { m.Instances.RunLengths[0] = 1 << 31 },
+		"index 2 among 2":          func(m *message) { m.Instances.RunFirstIndexes[0] = 1 },
+		"no instance with index 2": func(m *message) { m.Instances.RunServices[1] = 0 },
+		"edges form a cycle":       func(m *message) { m.Edges.To[0] = 0 },
+		"duplicate edge":           func(m *message) { m.Edges.MachineScope[1] = false },
+		": edges[0]":               func(m *message) { m.Edges.To[0] = 2 },
+		"broken_edges[0]":          func(m *message) { m.BrokenEdges.Soft[0] = false },
+		"waived_edges[0]":          func(m *message) { m.WaivedEdges.To[0] = 0 },
+	} {
+		corrupted := compileSample().buildMessage()
+		corrupt(corrupted)
+		if _, err := Decode(compressBody(marshalBody(t, corrupted))); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("Decode() error = %v, expected one that contains %q", err, expected)
+		}
+	}
+}
+
+// FuzzDecode also passes its input as the decompressed body, which no mutation could reach through
+// the checksum.
+func FuzzDecode(f *testing.F) {
+	f.Add(compileSample().Encode())
+	f.Add(marshalBody(f, compileSample().buildMessage()))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		for _, decode := range []func([]byte) (*Plan, error){Decode, decodeBody} {
+			if decoded, err := decode(input); err == nil {
+				checkRoundTrip(t, decoded)
+			}
+		}
+	})
+}
