@@ -1,0 +1,75 @@
+package rehearsal
+
+import (
+	"slices"
+
+	"lumen/internal/history"
+	"lumen/internal/region"
+	"lumen/internal/verify/topology"
+)
+
+// processCounts counts an instance's processes by draw. A wrong run may have several.
+type processCounts struct{ surging, steady uint8 }
+
+// breakerModel computes each domain's physical draw from what the machines observed.
+type breakerModel struct {
+	layout    *topology.Topology
+	processes []processCounts
+	draw      []region.Milliwatts
+	rating    []region.Milliwatts
+	tripped   []bool // until the draw is within the rating again
+}
+
+func newBreakerModel(layout *topology.Topology) *breakerModel {
+	model := &breakerModel{
+		layout: layout, processes: make([]processCounts, len(layout.ServiceOf)),
+		draw: slices.Clone(layout.IdleDraw), tripped: make([]bool, len(layout.Domains)),
+	}
+	for _, domain := range layout.Domains {
+		model.rating = append(model.rating, domain.Budget)
+	}
+	return model
+}
+
+// observeEvent returns the domains whose breakers the event trips.
+func (b *breakerModel) observeEvent(event *history.Event) (tripped []region.DomainID) {
+	if event.Kind == history.BudgetRequested || event.Kind == history.BudgetCommitted {
+		// A raised budget may be in use before the operator's call returns.
+		b.rating[event.Domain] = max(b.rating[event.Domain], event.Budget)
+	}
+	if event.Kind > history.ProcessExit {
+		return nil
+	}
+	change := b.updateProcesses(event)
+	for _, domain := range b.layout.Ancestors[event.Machine] {
+		if b.draw[domain] += change; b.draw[domain] <= b.rating[domain] {
+			b.tripped[domain] = false
+		} else if change > 0 && !b.tripped[domain] {
+			b.tripped[domain] = true
+			tripped = append(tripped, domain)
+		}
+	}
+	return tripped
+}
+
+// updateProcesses applies a process event and returns the change of its machine's draw.
+func (b *breakerModel) updateProcesses(event *history.Event) region.Milliwatts {
+	service, counts := &b.layout.Services[event.Service], &b.processes[b.layout.GetInstanceID(event.Service, event.Index)]
+	switch kind := event.Kind; {
+	case kind == history.ProcessStart:
+		counts.surging++
+		return service.StartWatts
+	case counts.surging > 0 && (kind == history.ProcessWarm || kind == history.ProcessReady && service.Warmup == 0):
+		counts.surging--
+		counts.steady++
+		return service.RunWatts - service.StartWatts
+	case kind == history.ProcessExit && counts.steady > 0:
+		counts.steady--
+		return -service.RunWatts
+	case kind == history.ProcessExit && counts.surging > 0:
+		counts.surging--
+		return -service.StartWatts
+	default:
+		return 0
+	}
+}

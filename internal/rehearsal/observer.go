@@ -1,0 +1,131 @@
+// Package rehearsal is what lumen drill and lumen simulate share: it passes the events of a run to the
+// trace, the history, the checker, the measures and the breaker model.
+package rehearsal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+
+	"lumen/internal/clock"
+	"lumen/internal/history"
+	"lumen/internal/manifest"
+	"lumen/internal/measure"
+	"lumen/internal/region"
+	"lumen/internal/scenario"
+	"lumen/internal/verify"
+	"lumen/internal/verify/topology"
+)
+
+// Config describes a run.
+type Config struct {
+	Manifest *manifest.Manifest
+	Scenario *scenario.Scenario // nil means scenario.NewDefault
+	Origin   clock.Instant      // power-on
+	Speed    clock.Speed        // 0 means 1
+	Detail   history.Detail
+	Trace    io.Writer // optional; buffered by the observer
+	History  io.Writer // optional; buffered by the observer
+}
+
+// Progress holds the counts of a live progress line.
+type Progress struct {
+	measure.Progress
+	Violations int
+}
+
+func (p Progress) String() string {
+	return fmt.Sprintf("machines %d/%d, services %d/%d, instances %d/%d ready and %d starting, violations %d",
+		p.MachinesBooted, p.MachinesDeclared, p.ServicesReady, p.ServicesReachable,
+		p.InstancesReady, p.InstancesStartable, p.InstancesStarting, p.Violations)
+}
+
+// Observer follows one run. It is not safe for concurrent use.
+type Observer struct {
+	checker  *verify.Checker
+	tracker  *measure.Tracker
+	breakers *breakerModel
+	trace    *history.TraceWriter
+	history  *history.Writer
+	err      error // of the first invalid event
+}
+
+// NewObserver analyzes the inputs and returns an observer that has seen no event.
+func NewObserver(config Config) *Observer {
+	if config.Scenario == nil {
+		config.Scenario = scenario.NewDefault(config.Manifest)
+	}
+	layout := topology.New(config.Manifest)
+	header := history.Header{Origin: config.Origin, Speed: cmp.Or(config.Speed, 1), Detail: config.Detail}
+	o := &Observer{
+		tracker:  measure.NewTracker(layout, config.Scenario, header.Origin, header.Speed),
+		checker:  verify.NewChecker(layout, header),
+		breakers: newBreakerModel(layout),
+	}
+	if config.Trace != nil {
+		o.trace = history.NewTraceWriter(config.Trace, config.Manifest, header.Origin, header.Speed)
+	}
+	if config.History != nil {
+		header.PlacementDigest = layout.ComputePlacementDigest()
+		o.history = history.NewWriter(config.History, header)
+	}
+	return o
+}
+
+// Observe takes the next event, in time order and at equal times in causal order. It returns the
+// domains that the caller must now cut; it has recorded their BreakerTrip events itself. An event
+// with an undeclared ID is dropped, and Finish returns its error.
+func (o *Observer) Observe(event history.Event) (tripped []region.DomainID) {
+	if err := o.checker.Observe(&event); err != nil {
+		o.err = cmp.Or(o.err, err)
+		return nil
+	}
+	o.tracker.Observe(&event)
+	if o.trace != nil {
+		o.trace.Write(event)
+	}
+	if o.history != nil {
+		o.history.Write(event)
+	}
+	tripped = o.breakers.observeEvent(&event)
+	for _, domain := range tripped {
+		o.Observe(history.Event{
+			Time: event.Time, Kind: history.BreakerTrip, Domain: domain, Budget: o.breakers.rating[domain],
+			Detail: fmt.Sprintf("draw of %s watts", o.breakers.draw[domain]),
+		})
+	}
+	return tripped
+}
+
+// GetProgress returns the present counts in constant time.
+func (o *Observer) GetProgress() Progress {
+	return Progress{Progress: o.tracker.GetProgress(), Violations: o.checker.CountViolations()}
+}
+
+// IsComplete reports whether every startable instance is ready or can no longer become so. A run ends
+// when this holds after its faults have been played. Call it between faults, not between the events of one.
+func (o *Observer) IsComplete() bool { return o.tracker.IsComplete() }
+
+// GetStallDeadline returns the time at which to end a run that is still incomplete. Progress moves it.
+// Its cost is linear in machines and services.
+func (o *Observer) GetStallDeadline() clock.Instant { return o.tracker.GetStallDeadline() }
+
+// Finish ends the run at now and flushes the trace and the history, without closing their writers.
+// The result is valid even with an error, which reports a failed write or an invalid event.
+func (o *Observer) Finish(now clock.Instant) (Result, error) {
+	result := Result{Measures: o.tracker.Finish(now), Report: o.checker.Finish()}
+	if result.Violations > 0 {
+		result.ServingSeconds = nil
+		result.Reasons["serving_seconds"] = "the run broke a promise"
+	}
+	err := o.err
+	if o.trace != nil {
+		err = errors.Join(err, o.trace.Close())
+	}
+	if o.history != nil {
+		err = errors.Join(err, o.history.Close())
+	}
+	o.trace, o.history = nil, nil
+	return result, err
+}

@@ -1,0 +1,63 @@
+package rehearsal
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"lumen/internal/measure"
+	"lumen/internal/verify"
+)
+
+// maxListedItems limits each list in the text form. The JSON form is complete.
+const maxListedItems = 10
+
+// Result is the outcome of a run. Its JSON form is the output of drill and simulate.
+type Result struct {
+	measure.Measures
+	verify.Report
+}
+
+// HasFindings reports whether the run broke a promise, stalled or left a service unserved.
+func (r Result) HasFindings() bool {
+	return r.Violations > 0 || r.ServicesUnserved > 0 || len(r.Stalls) > 0
+}
+
+// WriteText writes the result for an operator.
+func (r Result) WriteText(output io.Writer) error {
+	var text strings.Builder
+	writeSeconds := func(key string, seconds *float64) {
+		value := "none"
+		if seconds != nil {
+			value = fmt.Sprintf("%.3f", *seconds)
+		}
+		if reason := r.Reasons[key]; reason != "" {
+			value += " (" + reason + ")"
+		}
+		fmt.Fprintf(&text, "%-18s %s\n", key, value)
+	}
+	writeSeconds("serving_seconds", r.ServingSeconds)
+	fmt.Fprintf(&text, "%-18s %d\n", "services_unserved", r.ServicesUnserved)
+	writeList(&text, r.RootCauses, func(cause measure.RootCause) string {
+		return fmt.Sprintf("%s (%d unserved): %s", cause.Service, len(cause.Unserved), cause.Cause)
+	})
+	writeSeconds("priority0_seconds", r.Priority0Seconds)
+	writeSeconds("complete_seconds", r.CompleteSeconds)
+	writeSeconds("bound_seconds", r.BoundSeconds)
+	fmt.Fprintf(&text, "%-18s %d (%d startable, %d declared)\n", "instances_ready", r.InstancesReady, r.InstancesStartable, r.InstancesDeclared)
+	fmt.Fprintf(&text, "%-18s %d\n", "stalls", len(r.Stalls))
+	writeList(&text, r.Stalls, func(stall measure.Stall) string {
+		return fmt.Sprintf("%s (%d waiting): %s", stall.FirstInstance, stall.InstanceCount, stall.Cause)
+	})
+	_, err := io.WriteString(output, text.String()+r.FormatViolations())
+	return err
+}
+
+func writeList[Item any](text *strings.Builder, items []Item, formatItem func(Item) string) {
+	for _, item := range items[:min(len(items), maxListedItems)] {
+		fmt.Fprintf(text, "  %s\n", formatItem(item))
+	}
+	if len(items) > maxListedItems {
+		fmt.Fprintf(text, "  and %d more; --json lists all\n", len(items)-maxListedItems)
+	}
+}
