@@ -32,7 +32,7 @@ func (p *Plan) classifyEdges(declared *DeclaredGraph) {
 	edges := make([]Edge, 0, len(declared.Arcs))
 	arcs := make([]digraph.Arc, 0, len(declared.Arcs))
 	for index, arc := range declared.Arcs {
-		switch edge := declared.getEdge(index); {
+		switch edge := declared.GetEdge(index); {
 		case declared.isRepeat(index):
 		case edge.From == manifest.OrchestratorID:
 			if edge.Soft {

@@ -85,7 +85,8 @@ func IsHardBetweenServices(arc digraph.Arc) bool {
 	return arc.Fixed && arc.From != OrchestratorVertex && arc.To != OrchestratorVertex
 }
 
-func (g *DeclaredGraph) getEdge(index int) Edge {
+// GetEdge returns Arcs[index] with service IDs.
+func (g *DeclaredGraph) GetEdge(index int) Edge {
 	dependency := g.Dependencies[index]
 	return Edge{g.Services[g.Arcs[index].From], dependency.Service, dependency.Soft, dependency.MachineScope}
 }
@@ -95,7 +96,7 @@ func (g *DeclaredGraph) isRepeat(index int) bool {
 	if index == 0 {
 		return false
 	}
-	previous, edge := g.getEdge(index-1), g.getEdge(index)
+	previous, edge := g.GetEdge(index-1), g.GetEdge(index)
 	return previous.From == edge.From && previous.To == edge.To && previous.MachineScope == edge.MachineScope
 }
 

@@ -1,0 +1,76 @@
+package digraph
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+)
+
+// The alternatives to FindFeedbackArcs that journal/cycle-breaking.md compares.
+
+// breakBySearchPerArc adds the arcs in input order, each after a depth-first search.
+func breakBySearchPerArc(g *Graph) (feedback []ArcIndex) {
+	successors := make([][]Vertex, g.CountVertices())
+	for _, arc := range g.Arcs {
+		if arc.Fixed {
+			successors[arc.From] = append(successors[arc.From], arc.To)
+		}
+	}
+	lastSearches := slices.Repeat([]int{-1}, len(successors))
+	var stack []Vertex
+	for index, arc := range g.Arcs {
+		if arc.Fixed {
+			continue
+		}
+		stack, lastSearches[arc.To] = append(stack[:0], arc.To), index
+		for len(stack) > 0 && lastSearches[arc.From] != index {
+			vertex := stack[len(stack)-1]
+			stack = stack[:len(stack)-1]
+			for _, successor := range successors[vertex] {
+				if lastSearches[successor] != index {
+					stack, lastSearches[successor] = append(stack, successor), index
+				}
+			}
+		}
+		if lastSearches[arc.From] == index {
+			feedback = append(feedback, ArcIndex(index))
+		} else {
+			successors[arc.From] = append(successors[arc.From], arc.To)
+		}
+	}
+	return feedback
+}
+
+func breakByFixedOrder(g *Graph) []ArcIndex {
+	fixed := slices.DeleteFunc(slices.Clone(g.Arcs), func(arc Arc) bool { return !arc.Fixed })
+	order, _ := New(g.CountVertices(), fixed).SortTopologically()
+	return restoreArcs(g, order)
+}
+
+func breakByGreedyOrder(g *Graph) []ArcIndex { return restoreArcs(g, orderGreedily(g, g.Reverse())) }
+
+func BenchmarkFeedbackArcs(b *testing.B) {
+	algorithms := []struct {
+		name        string
+		breakCycles func(*Graph) []ArcIndex
+	}{
+		{"search", breakBySearchPerArc}, {"fixed", breakByFixedOrder}, {"greedy", breakByGreedyOrder},
+		{"sifted", (*Graph).FindFeedbackArcs},
+	}
+	for _, scale := range []int{1, 5} {
+		for _, backwardPercent := range []int{2, 20} {
+			g := generateLayeredGraph(18_000*scale, 150_000*scale, float64(backwardPercent)/100)
+			largest := slices.MaxFunc(g.FindCyclicComponents(), func(a, b Component) int { return len(a.Arcs) - len(b.Arcs) })
+			for _, algorithm := range algorithms {
+				b.Run(fmt.Sprintf("scale=%d/backward=%d/%s", scale, backwardPercent, algorithm.name), func(b *testing.B) {
+					var feedback []ArcIndex
+					for b.Loop() {
+						feedback = algorithm.breakCycles(largest.Graph)
+					}
+					b.ReportMetric(float64(len(feedback)), "broken")
+					b.ReportMetric(float64(largest.CountVertices()), "vertices")
+				})
+			}
+		}
+	}
+}
