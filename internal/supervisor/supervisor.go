@@ -1,0 +1,143 @@
+package supervisor
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"sync"
+
+	"lumen/internal/manifest"
+	"lumen/internal/region"
+)
+
+// Supervisor is the Runner of real processes. Its methods are safe for concurrent use.
+type Supervisor struct {
+	config         Config
+	identity       identityHash
+	boot           bootHash
+	directoryNames map[region.InstanceID]string
+	notifySocket   *net.UnixConn
+
+	ctx        context.Context // ends at Close
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	// launchMutex admits one launch at a time. Forks are serial in any case, and concurrent
+	// file system calls would cost a thread each.
+	launchMutex sync.Mutex
+
+	mutex    sync.Mutex
+	attempts map[region.InstanceID]*attempt // the newest of each instance
+}
+
+var _ OpenFunc = Open
+
+// Open adopts what earlier agents of config.Identity launched in this boot. The Runner is a
+// *Supervisor. The caller holds the lock of AcquireLock. From then on the process is a subreaper,
+// and a child that other code starts during a launch may inherit that launch's marker.
+func Open(config Config) (Runner, []region.InstanceState, error) {
+	if err := initializeChildren(); err != nil {
+		return nil, nil, fmt.Errorf("open supervisor: %w", err)
+	}
+	var err error
+	if config.Directory, err = filepath.Abs(config.Directory); err != nil {
+		return nil, nil, fmt.Errorf("open supervisor: %w", err)
+	}
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	s := &Supervisor{
+		config:         config,
+		identity:       hashIdentity(config.Identity),
+		boot:           hashBootID(config.BootID),
+		directoryNames: nameInstanceDirectories(config.Specs),
+		attempts:       map[region.InstanceID]*attempt{},
+	}
+	socketName := formatSocketName("notify", config.Identity)
+	if s.notifySocket, err = bindSocket(socketName); err != nil {
+		return nil, nil, fmt.Errorf("bind notify socket %s: %w", socketName, err)
+	}
+	attempts, err := s.recoverAttempts()
+	if err != nil {
+		s.notifySocket.Close()
+		return nil, nil, fmt.Errorf("adopt running instances: %w", err)
+	}
+
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	var inventory []region.InstanceState
+	for _, a := range attempts {
+		inventory = append(inventory, a.record.getState())
+		s.runAttempt(a, a.record.Phase.IsOpen)
+	}
+	s.goroutines.Go(s.receiveNotifications)
+	s.goroutines.Go(s.rotateLogs)
+	return s, inventory, nil
+}
+
+// Launch implements Runner. It ignores a grant at or below the instance's newest generation. If an
+// older attempt still runs, that is stopped and reported first.
+func (s *Supervisor) Launch(grant region.Grant) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.canAccept(grant) {
+		return
+	}
+	previous := s.attempts[grant.Instance]
+	a := s.newAttempt(s.newRecord(grant, region.PhaseStarting))
+	s.runAttempt(a, func() bool {
+		if previous != nil {
+			previous.superseded.set()
+			<-previous.finished.done
+		}
+		s.launchMutex.Lock()
+		defer s.launchMutex.Unlock()
+		if s.ctx.Err() != nil {
+			return false
+		}
+		err := a.launch()
+		if err != nil {
+			a.logger.Warn("cannot launch an instance", "error", err)
+			a.setPhase(region.PhaseExited)
+		}
+		return err == nil
+	})
+}
+
+// AdoptExternal resumes the probes of an external instance whose open grant is missing from the
+// inventory: it has no process to find, so only the ledger knows it once the directory is lost.
+// It ignores known grants and the other types of instance.
+func (s *Supervisor) AdoptExternal(grant region.Grant) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.canAccept(grant) && s.config.Specs[grant.Instance].Type == manifest.TypeExternal {
+		s.runAttempt(s.newAttempt(s.newAdoptedRecord(grant)), func() bool { return true })
+	}
+}
+
+func (s *Supervisor) canAccept(grant region.Grant) bool {
+	newest := s.attempts[grant.Instance]
+	return s.ctx.Err() == nil && (newest == nil || grant.Generation > newest.grant.Generation)
+}
+
+// runAttempt makes a the newest attempt of its instance. In a new goroutine it calls prepare and,
+// if that returns true, supervises a.
+func (s *Supervisor) runAttempt(a *attempt, prepare func() bool) {
+	s.attempts[a.grant.Instance] = a
+	s.goroutines.Go(func() {
+		defer a.finished.set()
+		if prepare() {
+			a.supervise(s.ctx)
+		}
+	})
+}
+
+// Close implements Runner. Config.Report is not called after it returns.
+func (s *Supervisor) Close() error {
+	s.mutex.Lock()
+	s.cancel()
+	s.mutex.Unlock()
+	err := s.notifySocket.Close()
+	s.goroutines.Wait()
+	return err
+}

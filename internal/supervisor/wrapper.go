@@ -1,0 +1,52 @@
+package supervisor
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"os/signal"
+
+	"golang.org/x/sys/unix"
+)
+
+// wrapperName is the argv[0] under which this executable acts as the wrapper. Only a parent can
+// read an exit status, so the wrapper saves a command's success for an agent that restarts.
+const wrapperName = "lumen-wrapper"
+
+// The dispatch is in init so that every executable that can call Open, tests included, has it.
+func init() {
+	if len(os.Args) > 4 && os.Args[0] == wrapperName {
+		os.Exit(runWrapper(os.Args[1], os.Args[2], os.Args[3], os.Args[4:]))
+	}
+}
+
+// wrapCommand returns a command that runs c and, if c exits with status 0, writes token to successPath.
+func wrapCommand(c command, successPath, token string) command {
+	c.arguments = append([]string{wrapperName, successPath, token, c.path}, c.arguments...)
+	c.path = "/proc/self/exe" // valid even after the agent's executable was replaced
+	return c
+}
+
+func runWrapper(successPath, token, path string, arguments []string) (exitStatus int) {
+	// Signals to the process group are for the command. Unlike Ignore, Notify is not inherited.
+	signal.Notify(make(chan os.Signal, 1), unix.SIGTERM, unix.SIGINT, unix.SIGHUP, unix.SIGQUIT)
+	child := exec.Cmd{Path: path, Args: arguments, Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr}
+	if err := child.Run(); err != nil {
+		fmt.Fprintf(os.Stderr, "%s: %v\n", wrapperName, err)
+		return 1
+	}
+	if err := os.WriteFile(successPath, []byte(token), fileMode); err != nil {
+		fmt.Fprintf(os.Stderr, "%s: %v\n", wrapperName, err)
+	}
+	return 0
+}
+
+func (a *attempt) formatSuccessToken() string {
+	return fmt.Sprintf("version=%d boot_id=%s marker=%x", recordVersion, a.supervisor.config.BootID, a.tree.marker.encode())
+}
+
+// hasSavedSuccess reports whether the wrapper of this attempt saw its command exit with status 0.
+func (a *attempt) hasSavedSuccess() bool {
+	content, err := os.ReadFile(a.paths.success)
+	return err == nil && string(content) == a.formatSuccessToken()
+}
