@@ -11,9 +11,11 @@ import (
 
 // The lengths at which text output cuts a list.
 const (
-	maxTextNames     = 10
+	maxTextNames     = 5
 	maxTextLines     = 10
 	maxTextPaths     = 3
+	maxTextRefusals  = 50
+	maxTextFindings  = 30
 	maxTextPathEdges = 100
 )
 
@@ -32,14 +34,18 @@ func (l *NameList) addName(name string) {
 }
 
 // String joins the first names and counts the rest.
-func (l NameList) String() string {
-	if l.Count <= maxTextNames {
+func (l NameList) String() string { return l.joinNames(maxTextNames) }
+
+func (l NameList) joinNames(limit int) string {
+	if l.Count <= limit {
 		return strings.Join(l.Names, ", ")
 	}
-	return fmt.Sprintf("%s and %d more", strings.Join(l.Names[:maxTextNames], ", "), l.Count-maxTextNames)
+	return fmt.Sprintf("%s and %d more", strings.Join(l.Names[:limit], ", "), l.Count-limit)
 }
 
-func formatNames(names []string) string { return NameList{len(names), names}.String() }
+func formatNames(names []string) string {
+	return NameList{len(names), names}.joinNames(maxTextRefusals)
+}
 
 // String returns FILE:LINE, with control characters escaped.
 func (l Location) String() string {

@@ -7,11 +7,9 @@ import (
 	"strings"
 
 	"lumen/internal/digraph"
+	"lumen/internal/manifest"
 	"lumen/internal/region"
 )
-
-// maxDomainDepth bounds Domain.Path, and ends the traversal of a cycle of parents.
-const maxDomainDepth = 64
 
 // deriveFields computes the fields that the encoding omits. Every ID must be in range. It returns
 // an error if the stored fields contradict each other.
@@ -40,8 +38,8 @@ func (p *Plan) deriveDomains() error {
 	for id := range p.Domains {
 		domain := &p.Domains[id]
 		for ancestor := region.DomainID(id); ancestor != region.NoDomain; ancestor = p.Domains[ancestor].Parent {
-			if len(domain.Path) == maxDomainDepth {
-				return fmt.Errorf("domain %q is on a cycle or deeper than %d levels", domain.Name, maxDomainDepth)
+			if len(domain.Path) == manifest.MaxDomainDepth {
+				return fmt.Errorf("domain %q is on a cycle or deeper than %d levels", domain.Name, manifest.MaxDomainDepth)
 			}
 			domain.Path = append(domain.Path, ancestor)
 		}

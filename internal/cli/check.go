@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"lumen/internal/analysis"
+	"lumen/internal/input"
+	"lumen/internal/manifest"
+	"lumen/internal/plan"
+)
+
+func init() { registerCommand(newCheckCommand) }
+
+func newCheckCommand() *cobra.Command {
+	var outputJSON bool
+	command := &cobra.Command{
+		Use:   "check MANIFEST",
+		Short: "Find what would keep a region from starting, before an outage",
+		Long: `Check reports input errors, hard cycles and the edges that resolve them, budgets and start limits
+that no start order can meet, broken soft edges, and single points of failure.
+
+The exit status is 2 for invalid input, 1 for a refused service or an infeasible constraint, and
+otherwise 0.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return runCheck(command, arguments[0], outputJSON)
+		},
+	}
+	command.Flags().BoolVar(&outputJSON, "json", false, "print the full report as one JSON object")
+	return command
+}
+
+func runCheck(command *cobra.Command, manifestPath string, outputJSON bool) error {
+	declared, err := manifest.Load(manifestPath)
+	if list, isList := errors.AsType[*input.ErrorList](err); isList && outputJSON {
+		return errors.Join(err, printJSON(command, analysis.ReportInputErrors(list)))
+	}
+	if err != nil {
+		return err
+	}
+	report := analysis.AnalyzeManifest(declared, plan.Compile(declared))
+	if !outputJSON {
+		report.WriteText(command.OutOrStdout())
+	} else if err := printJSON(command, report); err != nil {
+		return err
+	}
+	if report.Verdict != analysis.VerdictPassed {
+		return errFindings
+	}
+	return nil
+}

@@ -1,0 +1,36 @@
+package plan_test
+
+import (
+	"testing"
+
+	"lumen/internal/plan"
+	"lumen/internal/workload"
+)
+
+func BenchmarkFullRegion(b *testing.B) {
+	declared, _, err := workload.Generate(workload.Options{})
+	if err != nil {
+		b.Fatal(err)
+	}
+	compiled := plan.Compile(declared)
+	encoded := compiled.Encode()
+	b.Run("Compile", func(b *testing.B) {
+		for b.Loop() {
+			plan.Compile(declared)
+		}
+		b.ReportMetric(float64(len(compiled.BrokenEdges)), "broken")
+	})
+	b.Run("Encode", func(b *testing.B) {
+		for b.Loop() {
+			compiled.Encode()
+		}
+		b.ReportMetric(float64(len(encoded)), "encoded-bytes")
+	})
+	b.Run("Decode", func(b *testing.B) {
+		for b.Loop() {
+			if _, err := plan.Decode(encoded); err != nil {
+				b.Fatal(err)
+			}
+		}
+	})
+}
