@@ -1,0 +1,250 @@
+package consensus
+
+import (
+	"cmp"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"lumen/internal/clock"
+	"lumen/internal/consensus/storage"
+	"lumen/internal/region"
+)
+
+const (
+	// HeartbeatInterval is also the length of a tick.
+	HeartbeatInterval = 50 * time.Millisecond
+	// An election timeout is drawn between electionTicks and twice that.
+	electionTicks      = 10
+	minElectionTimeout = electionTicks * HeartbeatInterval
+
+	// MaxEntryBytes bounds a proposal. A larger one ends the leadership instead of being appended.
+	MaxEntryBytes = 256 << 20
+	// maxBatchBytes bounds the entries of one message, unless a single entry is larger.
+	maxBatchBytes       = 1 << 20
+	maxInflightBytes    = 16 << 20
+	maxInflightMessages = 64
+	// maxUncommittedBytes is far above the application's single proposal in flight.
+	maxUncommittedBytes = 2 * MaxEntryBytes
+
+	defaultSnapshotEntryCount = 10_000
+	defaultSnapshotLogBytes   = 32 << 20
+)
+
+// Options are the settings that a Core and a Node share. Zero values select the defaults.
+type Options struct {
+	// NeedsSnapshot becomes true once the log holds SnapshotEntryCount entries (default 10,000) or
+	// SnapshotLogBytes of data (default 32 MiB) after the latest snapshot.
+	SnapshotEntryCount int
+	SnapshotLogBytes   int
+	Logger             *slog.Logger
+}
+
+func (o Options) applyDefaults() Options {
+	o.SnapshotEntryCount = cmp.Or(o.SnapshotEntryCount, defaultSnapshotEntryCount)
+	o.SnapshotLogBytes = cmp.Or(o.SnapshotLogBytes, defaultSnapshotLogBytes)
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	return o
+}
+
+// CoreConfig describes one run of a node's process.
+type CoreConfig struct {
+	Options
+	ID    region.NodeID
+	Store storage.Store
+	// State is what Store held when it was opened.
+	State storage.State
+	// Random draws election timeouts and nonces. A restarted node must get a different sequence.
+	Random *rand.Rand
+}
+
+// Output is the work that a Core asks of its driver. Everything that it rests on is already synced.
+type Output struct {
+	Messages []Message
+	// Tasks are slow. The driver calls Run on each, on any goroutine, and then Core.FinishTask.
+	Tasks []*Task
+	// Deadline is when Flush must be called again, even without new input.
+	Deadline clock.Instant
+}
+
+// Core is all the logic of a node. It has no clock, goroutine or socket, and reaches the disk only
+// through its Store, so the same inputs always give the same outputs. A driver passes it any number
+// of inputs, calls Flush, and takes events with NextEvent. It is not safe for concurrent use.
+type Core struct {
+	id      region.NodeID
+	options Options
+	store   storage.Store
+	random  *rand.Rand
+	raft    *raft.RawNode
+	log     *memoryLog
+	cluster ClusterID
+	damage  string
+
+	now      clock.Instant
+	nextTick clock.Instant
+	output   Output
+	failure  error
+
+	raftStatus  raft.BasicStatus
+	election    election
+	leadership  *leadership // nil unless this node leads
+	lastContact contact
+	// priorContact is the last contact in a term below that of lastContact.
+	priorContact contact
+	leaderRound  contact // the newest Round received, to be echoed
+	peers        map[region.NodeID]peerRecord
+
+	snapshots snapshotActivity
+	delivery  delivery
+}
+
+var _ Log = (*Core)(nil)
+
+type contact struct {
+	term region.Term
+	time clock.Instant
+}
+
+type peerRecord struct {
+	endpoint  netip.AddrPort
+	heardTime clock.Instant
+	cluster   ClusterID
+}
+
+// NewCore starts a node from config.State. Its first event is Restored, unless the store is empty.
+func NewCore(config CoreConfig, now clock.Instant) (*Core, error) {
+	log, err := newMemoryLog(config.State)
+	if err != nil {
+		return nil, err
+	}
+	c := &Core{
+		id: config.ID, options: config.applyDefaults(), store: config.Store, random: config.Random,
+		log: log, cluster: log.getApplied().Cluster, damage: config.State.Damage,
+		now: now, nextTick: now, peers: map[region.NodeID]peerRecord{},
+		delivery: delivery{processNonce: config.Random.Uint64()},
+	}
+	c.raft, err = raft.NewRawNode(&raft.Config{
+		ID: uint64(c.id), Storage: log, Logger: newRaftLogger(c.options.Logger),
+		ElectionTick: electionTicks, HeartbeatTick: 1,
+		MaxSizePerMsg: maxBatchBytes, MaxUncommittedEntriesSize: maxUncommittedBytes,
+		MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
+		PreVote: true, CheckQuorum: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if !log.isEmpty() {
+		c.delivery.restored = &Restored{Index: log.snapshotIndex, Data: config.State.SnapshotBody}
+	}
+	c.observeRaft()
+	c.resetElectionTimer()
+	return c, nil
+}
+
+// Flush fires the timers that are due, writes and syncs what the inputs have changed, and only then
+// returns the messages. An error is final: the node must stop.
+func (c *Core) Flush(now clock.Instant) (Output, error) {
+	c.now = now
+	if now >= c.nextTick && c.failure == nil {
+		// Ticks that a pause has skipped are not made up, so that waiting messages are read first.
+		c.nextTick = now.Add(HeartbeatInterval)
+		if c.leadership != nil {
+			c.tickLeader()
+		} else {
+			c.tickElection()
+		}
+	}
+	c.processReady()
+	if c.failure != nil {
+		return Output{}, c.failure
+	}
+	output := c.output
+	output.Deadline = c.nextTick
+	c.output = Output{}
+	return output, nil
+}
+
+func (c *Core) processReady() {
+	for c.failure == nil && c.raft.HasReady() {
+		ready := c.raft.Ready()
+		if c.failure = c.persistReady(ready); c.failure != nil {
+			return
+		}
+		for _, message := range ready.Messages {
+			c.sendRaftMessage(message)
+		}
+		for _, entry := range ready.CommittedEntries {
+			c.applyEntry(entry)
+		}
+		for _, state := range ready.ReadStates {
+			c.handleReadState(state)
+		}
+		c.raft.Advance(ready)
+		c.observeRaft()
+		c.advanceQuorums()
+	}
+}
+
+func (c *Core) persistReady(ready raft.Ready) error {
+	update := storage.Update{HardState: ready.HardState, Entries: ready.Entries, Sync: ready.MustSync}
+	if !raft.IsEmptySnap(ready.Snapshot) {
+		// MustSync ignores snapshots, although this Ready acknowledges one.
+		update.Snapshot, update.DiscardLog, update.Sync = ready.Snapshot, true, true
+	}
+	if update.HardState == nil && !update.Sync {
+		return nil
+	}
+	if err := c.store.Save(update); err != nil {
+		return err
+	}
+	if update.Snapshot != nil {
+		if err := c.log.restore(update.Snapshot); err != nil {
+			return err
+		}
+	}
+	return c.log.appendEntries(update.Entries)
+}
+
+// stepRaft ignores Step's error, which reports only a dropped message.
+func (c *Core) stepRaft(message *raftpb.Message) {
+	_ = c.raft.Step(message)
+	c.observeRaft()
+}
+
+// observeRaft follows every call that can change the library's term or role.
+func (c *Core) observeRaft() {
+	previous := c.raftStatus
+	c.raftStatus = c.raft.BasicStatus()
+	if previous.GetTerm() == c.raftStatus.GetTerm() && previous.RaftState == c.raftStatus.RaftState {
+		return
+	}
+	c.leadership, c.election.campaign = nil, nil
+	switch c.raftStatus.RaftState {
+	case raft.StateLeader:
+		c.beginLeadership()
+	case raft.StateCandidate:
+		c.beginCampaign()
+	}
+}
+
+func (c *Core) getTerm() region.Term { return region.Term(c.raftStatus.GetTerm()) }
+
+func (c *Core) recordContact(time clock.Instant) {
+	if c.lastContact.term != c.getTerm() {
+		c.priorContact = c.lastContact
+	}
+	c.lastContact = contact{c.getTerm(), time}
+}
+
+func (c *Core) isReachable(id region.NodeID) bool {
+	peer, found := c.peers[id]
+	return id == c.id || found && peer.cluster == c.cluster && c.now.Sub(peer.heardTime) < 3*minElectionTimeout
+}
+
+func newRaftMessage(kind raftpb.MessageType, from, to region.NodeID, term region.Term) *raftpb.Message {
+	return &raftpb.Message{Type: &kind, From: new(uint64(from)), To: new(uint64(to)), Term: new(uint64(term))}
+}

@@ -1,0 +1,109 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"lumen/internal/region"
+)
+
+// election replaces the library's election timer, which cannot be seeded.
+type election struct {
+	idleTicks, timeoutTicks int
+	// votedNonce is the nonce of the campaign for which this process voted in votedTerm.
+	votedTerm  region.Term
+	votedNonce uint64
+	campaign   *campaign // nil unless this node is a candidate
+}
+
+// campaign holds votes back from the library until they form a wide quorum.
+type campaign struct {
+	// nonce tells this campaign from one in the same term that a rolled-back disk has forgotten.
+	nonce uint64
+	votes map[region.NodeID]Message
+}
+
+func (c *Core) resetElectionTimer() {
+	c.election.idleTicks, c.election.timeoutTicks = 0, electionTicks+c.random.IntN(electionTicks+1)
+}
+
+func (c *Core) tickElection() {
+	c.election.idleTicks++
+	if c.election.idleTicks == electionTicks {
+		_ = c.raft.ForgetLeader() // a follower that remembers a leader ignores vote requests
+	}
+	configuration := c.log.getApplied()
+	self, isMember := configuration.findMember(c.id)
+	if isMember && !self.IsLearner && (c.election.idleTicks >= c.election.timeoutTicks || configuration.countVoters() == 1) {
+		c.resetElectionTimer()
+		_ = c.raft.Campaign()
+	}
+	c.observeRaft()
+}
+
+func (c *Core) beginCampaign() {
+	c.resetElectionTimer()
+	c.election.campaign = &campaign{nonce: c.random.Uint64() | 1, votes: map[region.NodeID]Message{}}
+}
+
+// stepVoteRequest never repeats a vote: the candidate may have led in that term and forgotten it.
+func (c *Core) stepVoteRequest(request Message) {
+	if request.getTerm() == c.getTerm() && c.raftStatus.GetVote() != 0 {
+		return
+	}
+	c.stepRaft(request.Raft)
+	if request.getTerm() == c.getTerm() && c.raftStatus.GetVote() != 0 {
+		c.election.votedTerm, c.election.votedNonce = request.getTerm(), request.Nonce
+		c.resetElectionTimer()
+	}
+}
+
+func (c *Core) recordVote(vote Message) {
+	if campaign := c.election.campaign; campaign != nil && vote.getTerm() == c.getTerm() && vote.Nonce == campaign.nonce {
+		campaign.votes[vote.GetSender()] = vote
+		c.releaseVotes()
+	}
+}
+
+// countVotes includes the candidate's own vote.
+func (c *Core) countVotes() (voteCount, emptyLogCount int) {
+	for voter := range c.log.getApplied().iterateVoters {
+		vote, hasVoted := c.election.campaign.votes[voter.ID]
+		if hasVoted || voter.ID == c.id {
+			voteCount++
+		}
+		if vote.HasEmptyLog {
+			emptyLogCount++
+		}
+	}
+	return voteCount, emptyLogCount
+}
+
+func (c *Core) releaseVotes() {
+	if !c.hasWideVote() {
+		return
+	}
+	votes := c.election.campaign.votes
+	for voter := range c.log.getApplied().iterateVoters {
+		if vote, hasVoted := votes[voter.ID]; hasVoted {
+			c.stepRaft(vote.Raft)
+		}
+	}
+}
+
+// stepDown ends this node's leadership. The library has no such call, but obeys any higher term.
+func (c *Core) stepDown(reason string, attributes ...any) {
+	c.options.Logger.Warn("leader steps down", append([]any{"term", c.getTerm(), "reason", reason}, attributes...)...)
+	c.raiseTerm(c.getTerm() + 1)
+}
+
+func (c *Core) raiseTerm(term region.Term) {
+	c.stepRaft(newRaftMessage(raftpb.MsgAppResp, c.id, c.id, term))
+	c.resetElectionTimer()
+}
+
+// handleForgottenEntries starts a new term, because within one the library never lowers a follower's
+// match index, and because the follower counts as old until it catches up in a later term.
+func (c *Core) handleForgottenEntries(follower region.NodeID) {
+	c.stepDown("a follower lost entries that it had acknowledged", "peer", follower)
+	c.stepRaft(newRaftMessage(raftpb.MsgTimeoutNow, c.id, c.id, c.getTerm())) // campaigns without a timeout
+}

@@ -1,0 +1,134 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"lumen/internal/clock"
+	"lumen/internal/region"
+)
+
+const (
+	// roundTicks is the longest interval between two rounds, each of which checks the leadership.
+	roundTicks = 5
+	// A leader whose rounds reach no wide quorum for wideQuorumTimeoutTicks steps down, so that
+	// nobody takes it for a working leader.
+	wideQuorumTimeoutTicks = 4 * electionTicks
+)
+
+// leadership is the state of one term in office.
+type leadership struct {
+	firstIndex region.LedgerIndex
+	followers  map[region.NodeID]*follower
+	// wideIndex is the highest acknowledgement that the library may see. It starts just below
+	// firstIndex, since the library never commits by counting an earlier term's entries.
+	wideIndex region.LedgerIndex
+	// round is carried by heartbeats. wideRound is the newest that a wide quorum has answered.
+	round, wideRound    clock.Instant
+	ticksSinceWideRound int
+	heldReads           []heldRead
+	pendingReadCount    int
+	appliedAtLastTick   region.LedgerIndex
+	// isChanging is true from the proposal of a configuration until it is applied.
+	isChanging bool
+}
+
+type follower struct {
+	match Position
+	round clock.Instant
+	// snapshotDeadline, if not 0, is when a snapshot that was sent counts as lost.
+	snapshotDeadline clock.Instant
+}
+
+func (l *leadership) getFollower(id region.NodeID) *follower {
+	if l.followers[id] == nil {
+		l.followers[id] = new(follower)
+	}
+	return l.followers[id]
+}
+
+func (c *Core) beginLeadership() {
+	lastIndex := c.log.getLastIndex()
+	c.leadership = &leadership{firstIndex: lastIndex + 1, wideIndex: lastIndex, followers: map[region.NodeID]*follower{}}
+	c.resetElectionTimer()
+	c.beginRound()
+}
+
+// isEstablishedLeader reports whether this node leads and has committed an entry of its term.
+func (c *Core) isEstablishedLeader() bool {
+	return c.leadership != nil && c.log.appliedIndex >= c.leadership.firstIndex
+}
+
+func (c *Core) beginRound() { c.leadership.round = max(c.leadership.round+1, c.now) }
+
+func (c *Core) tickLeader() {
+	if c.now.Sub(c.leadership.round) >= roundTicks*HeartbeatInterval {
+		c.beginRound()
+	}
+	c.advanceQuorums()
+	if c.leadership.ticksSinceWideRound++; c.leadership.ticksSinceWideRound > wideQuorumTimeoutTicks {
+		c.stepDown("no wide quorum answers")
+		return
+	}
+	c.expireSentSnapshots()
+	c.promoteLearner()
+	c.raft.Tick()
+	c.observeRaft()
+}
+
+// Propose implements Log.
+func (c *Core) Propose(term region.Term, data []byte) {
+	if c.leadership == nil || term != c.getTerm() {
+		return
+	}
+	if len(data) > MaxEntryBytes || c.raft.Propose(data) != nil {
+		c.stepDown("a proposal exceeds a size limit", "proposal_bytes", len(data),
+			"max_entry_bytes", MaxEntryBytes, "max_uncommitted_bytes", maxUncommittedBytes)
+	}
+}
+
+func (c *Core) recordAppendReply(reply Message) {
+	position, err := c.log.findPosition(region.LedgerIndex(reply.Raft.GetIndex()))
+	if err != nil {
+		return // compacted meanwhile, so the follower needs a snapshot anyway
+	}
+	if follower := c.leadership.getFollower(reply.GetSender()); position.Index > follower.match.Index {
+		follower.match = position
+	}
+	c.advanceQuorums()
+	c.releaseAppendReply(reply.GetSender())
+}
+
+// releaseAppendReply tells the library as much of a follower's progress as is safe to commit.
+func (c *Core) releaseAppendReply(id region.NodeID) {
+	reply := newRaftMessage(raftpb.MsgAppResp, id, c.id, c.getTerm())
+	reply.Index = new(uint64(min(c.leadership.getFollower(id).match.Index, c.leadership.wideIndex)))
+	_ = c.raft.Step(reply)
+}
+
+func (c *Core) recordHeartbeatReply(reply Message) {
+	follower := c.leadership.getFollower(reply.GetSender())
+	follower.round = max(follower.round, reply.Round)
+	c.stepRaft(reply.Raft)
+	c.advanceQuorums()
+}
+
+// advanceQuorums releases the acknowledgements and reads that have gained a wide quorum.
+func (c *Core) advanceQuorums() {
+	leadership := c.leadership
+	if leadership == nil {
+		return
+	}
+	if previous, index := leadership.wideIndex, c.tallyIndexes().wide; index > previous {
+		leadership.wideIndex = index
+		for _, member := range c.log.getApplied().Members {
+			if leadership.getFollower(member.ID).match.Index > previous {
+				c.releaseAppendReply(member.ID)
+			}
+		}
+	}
+	if round := c.tallyRounds().wide; round > leadership.wideRound {
+		leadership.wideRound, leadership.ticksSinceWideRound = round, 0
+		c.recordContact(round)
+	}
+	c.releaseReads()
+}

@@ -1,0 +1,44 @@
+package consensus
+
+import (
+	"net/netip"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"lumen/internal/clock"
+	"lumen/internal/region"
+)
+
+// Message is a Raft message with the fields that protect it against old disks. A network may lose,
+// delay, reorder and duplicate messages. Nobody modifies one after it is sent.
+type Message struct {
+	Raft *raftpb.Message
+	// SnapshotBody is the application's state, in a MsgSnap.
+	SnapshotBody []byte
+	Cluster      ClusterID
+	// Endpoint is the destination. SenderEndpoint lets a node without a current configuration reply.
+	Endpoint, SenderEndpoint netip.AddrPort
+	// Nonce names one campaign in a vote request, and is echoed by the vote.
+	Nonce uint64
+	// HasEmptyLog marks a vote from a node that knows that it lost its disk.
+	HasEmptyLog bool
+	// Match, from a leader, is the last entry that the follower has acknowledged in this term.
+	Match Position
+	// LacksMatch is the reply of a follower whose log does not contain Match.
+	LacksMatch bool
+	// Round, in a heartbeat and its reply, is a time on the leader's clock before the heartbeat was sent.
+	Round clock.Instant
+}
+
+// GetSender returns the node that sent m.
+func (m Message) GetSender() region.NodeID { return region.NodeID(m.Raft.GetFrom()) }
+
+// GetRecipient returns the node to which m must be delivered.
+func (m Message) GetRecipient() region.NodeID { return region.NodeID(m.Raft.GetTo()) }
+
+func (m Message) getTerm() region.Term { return region.Term(m.Raft.GetTerm()) }
+
+func (m Message) isFromLeader() bool {
+	kind := m.Raft.GetType()
+	return kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat || kind == raftpb.MsgSnap
+}

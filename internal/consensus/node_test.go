@@ -1,0 +1,63 @@
+package consensus
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+)
+
+func TestClusterKeepsRecordsThroughFailoverAndRestart(t *testing.T) {
+	t.Parallel()
+	c := newSocketCluster(t, 3)
+	c.initializeAndStart()
+	c.commitRecord([]byte("first"))
+	c.requireRecords([]byte("first"))
+	requireNoError(t, c.waitForLeader().stop())
+	c.commitRecord([]byte("second"))
+	if event := c.waitForLeader().getView().leader; event.ContactTerm == 0 || event.ContactTerm >= event.Term {
+		t.Errorf("event after a failover = %+v, expected contact in an earlier term", event)
+	}
+	for _, node := range c.nodes {
+		requireNoError(t, node.stop())
+	}
+	for _, member := range c.initial.Members {
+		c.startNode(member.ID)
+	}
+	c.requireRecords([]byte("first"), []byte("second"))
+}
+
+func TestSingleNodeRestartsFromSnapshot(t *testing.T) {
+	t.Parallel()
+	c := newSocketCluster(t, 1)
+	c.options.SnapshotEntryCount = 4
+	c.initializeAndStart()
+	var records [][]byte
+	for index := range 10 {
+		records = append(records, fmt.Appendf(nil, "record %d", index))
+		c.commitRecord(records[index])
+	}
+	waitUntil(t, "a snapshot is saved", func() bool { return c.nodes[1].GetStatus().SnapshotIndex > 1 })
+	requireNoError(t, c.nodes[1].stop())
+	c.startNode(1)
+	c.requireRecords(records...)
+}
+
+func TestLaggingFollowerReceivesLargeEntriesAndSnapshot(t *testing.T) {
+	t.Parallel()
+	c := newSocketCluster(t, 3)
+	c.options = Options{SnapshotEntryCount: 3, SnapshotLogBytes: 1 << 20}
+	c.initializeAndStart()
+	follower := c.findFollower()
+	requireNoError(t, c.nodes[follower].stop())
+	large := bytes.Repeat([]byte("large"), 1<<20) // above gRPC's limit for one message
+	c.commitRecord(large)
+	index := c.waitForLeader().GetStatus().CommitIndex
+	for _, node := range c.nodes {
+		waitUntil(t, "the large entry is compacted", func() bool {
+			c.commitRecord([]byte("small"))
+			return node.GetStatus().SnapshotIndex > index
+		})
+	}
+	c.startNode(follower)
+	c.requireRecords(large, []byte("small"))
+}

@@ -1,0 +1,109 @@
+package consensus
+
+import (
+	"context"
+	"net/netip"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/grpc"
+
+	"lumen/internal/lumenpb"
+	"lumen/internal/pki"
+	"lumen/internal/region"
+	"lumen/internal/transport"
+)
+
+// idleConnectionTimeout ends the reconnection attempts to a member that was removed.
+const idleConnectionTimeout = time.Minute
+
+// trafficClass selects one of the connections to a peer, so that no heartbeat waits behind bulk data.
+type trafficClass int
+
+const (
+	controlTraffic trafficClass = iota
+	appendTraffic
+	snapshotTraffic
+)
+
+// sendQueueLengths bounds the messages that wait for a slow peer. Raft repeats what is dropped.
+var sendQueueLengths = [...]int{controlTraffic: 256, appendTraffic: 4 * maxInflightMessages, snapshotTraffic: 1}
+
+func classifyMessage(message Message) trafficClass {
+	switch message.Raft.GetType() {
+	case raftpb.MsgApp:
+		return appendTraffic
+	case raftpb.MsgSnap:
+		return snapshotTraffic
+	default:
+		return controlTraffic
+	}
+}
+
+type route struct {
+	peer     region.NodeID
+	endpoint netip.AddrPort
+	class    trafficClass
+}
+
+// senders holds a queue for each route. Each has its own goroutine and connection.
+type senders struct {
+	node       *Node
+	raftQueues map[route]chan Message
+}
+
+func newSenders(node *Node) *senders {
+	return &senders{node: node, raftQueues: map[route]chan Message{}}
+}
+
+// send never blocks.
+func (s *senders) send(ctx context.Context, output Output) {
+	for _, message := range output.Messages {
+		key := route{message.GetRecipient(), message.Endpoint, classifyMessage(message)}
+		queue := s.raftQueues[key]
+		if queue == nil {
+			queue = make(chan Message, sendQueueLengths[key.class])
+			s.raftQueues[key] = queue
+			s.startSender(key.endpoint, pki.ExpectNode(key.peer), func(connection *grpc.ClientConn) {
+				for ctx.Err() == nil {
+					err := streamMessages(ctx, lumenpb.NewRaftServiceClient(connection), queue)
+					s.node.config.Logger.Debug("raft stream ended", "peer", key.peer, "error", err)
+				}
+			})
+		}
+		trySend(queue, message)
+	}
+}
+
+func (s *senders) startSender(endpoint netip.AddrPort, checkPeer pki.PeerCheck, run func(*grpc.ClientConn)) {
+	config := s.node.config
+	s.node.workers.Go(func() {
+		link := transport.Config{Credentials: config.Credentials, CheckPeer: checkPeer, Network: config.Network}
+		connection := mustSucceed(transport.NewGRPCClient(endpoint, link, grpc.WithIdleTimeout(idleConnectionTimeout)))
+		defer connection.Close()
+		run(connection)
+	})
+}
+
+// streamMessages opens a stream at the first message, and returns at the first that it cannot send.
+func streamMessages(ctx context.Context, client lumenpb.RaftServiceClient, queue <-chan Message) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var stream lumenpb.RaftService_DeliverClient
+	for err == nil {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case message := <-queue:
+			// A stream that broke while idle is replaced first: losing a vote would cost an election timeout.
+			if stream == nil || stream.Context().Err() != nil {
+				if stream, err = client.Deliver(ctx); err != nil {
+					return err
+				}
+				go stream.RecvMsg(new(lumenpb.RaftStreamEnd)) //nolint:errcheck // it ends the stream's context
+			}
+			err = writeMessage(message, stream.Send)
+		}
+	}
+	return err
+}

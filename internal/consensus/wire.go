@@ -1,0 +1,79 @@
+package consensus
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"lumen/internal/clock"
+	"lumen/internal/lumenpb"
+	"lumen/internal/region"
+)
+
+const (
+	// frameBytes is well below gRPC's limit for one message.
+	frameBytes = 512 << 10
+	// MaxSnapshotBytes bounds a snapshot that a node accepts. A full region's is tens of megabytes.
+	MaxSnapshotBytes = 2 << 30
+	maxMessageBytes  = MaxEntryBytes + maxBatchBytes
+)
+
+func writeMessage(message Message, sendFrame func(*lumenpb.RaftFrame) error) error {
+	encoded, err := proto.Marshal(message.Raft)
+	if err != nil {
+		return err
+	}
+	header := &lumenpb.RaftHeader{
+		MessageBytes: uint64(len(encoded)), SnapshotBytes: uint64(len(message.SnapshotBody)),
+		Cluster: uint64(message.Cluster), SenderEndpoint: string(message.SenderEndpoint.AppendTo(nil)),
+		Nonce: message.Nonce, Match: encodePosition(message.Match), Round: int64(message.Round),
+		LacksMatch: message.LacksMatch, HasEmptyLog: message.HasEmptyLog,
+	}
+	for _, part := range [][]byte{encoded, message.SnapshotBody} {
+		for chunk := range slices.Chunk(part, frameBytes) {
+			if err := sendFrame(&lumenpb.RaftFrame{Header: header, Data: chunk}); err != nil {
+				return err
+			}
+			header = nil
+		}
+	}
+	return nil
+}
+
+func readMessage(receiveFrame func() (*lumenpb.RaftFrame, error)) (Message, error) {
+	frame, err := receiveFrame()
+	if err != nil {
+		return Message{}, err
+	}
+	header, data := frame.GetHeader(), frame.GetData()
+	messageBytes, snapshotBytes := header.GetMessageBytes(), header.GetSnapshotBytes()
+	if messageBytes > maxMessageBytes || snapshotBytes > MaxSnapshotBytes {
+		return Message{}, fmt.Errorf("message_bytes %d or snapshot_bytes %d exceeds its limit of %d or %d",
+			messageBytes, snapshotBytes, maxMessageBytes, MaxSnapshotBytes)
+	}
+	for totalBytes := int(messageBytes + snapshotBytes); len(data) < totalBytes; {
+		if frame, err = receiveFrame(); err != nil {
+			return Message{}, err
+		}
+		data = append(slices.Grow(data, totalBytes-len(data)), frame.GetData()...)
+	}
+	senderEndpoint, _ := netip.ParseAddrPort(header.GetSenderEndpoint()) // a sender with an empty log has none
+	message := Message{
+		Raft: new(raftpb.Message), SnapshotBody: data[messageBytes:],
+		Cluster: ClusterID(header.GetCluster()), SenderEndpoint: senderEndpoint,
+		Nonce: header.GetNonce(), Match: decodePosition(header.GetMatch()), Round: clock.Instant(header.GetRound()),
+		LacksMatch: header.GetLacksMatch(), HasEmptyLog: header.GetHasEmptyLog(),
+	}
+	return message, proto.Unmarshal(data[:messageBytes], message.Raft)
+}
+
+func encodePosition(position Position) *lumenpb.LogPosition {
+	return &lumenpb.LogPosition{Term: uint64(position.Term), Index: uint64(position.Index)}
+}
+
+func decodePosition(position *lumenpb.LogPosition) Position {
+	return Position{region.Term(position.GetTerm()), region.LedgerIndex(position.GetIndex())}
+}
