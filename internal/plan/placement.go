@@ -21,3 +21,8 @@ func (p *Plan) ListLocalInstances(machine region.MachineID, service region.Servi
 func (p *Plan) IsPlacedOn(instance region.InstanceID, machine region.MachineID) bool {
 	return int(instance) < len(p.Instances) && p.Instances[instance].Machine == machine
 }
+
+// GetDomainPath returns the domains that a start on machine is charged to, from its own to the root.
+func (p *Plan) GetDomainPath(machine region.MachineID) []region.DomainID {
+	return p.Domains[p.Machines[machine].Domain].Path
+}

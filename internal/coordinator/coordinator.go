@@ -1,0 +1,162 @@
+// Package coordinator decides what the leader proposes: it merges the machines' messages, tracks
+// their liveness and asks the scheduler for waves. It does no I/O.
+//
+// One batch is in flight at a time. Each proposal therefore rests on the exact ledger state, and
+// batches grow with load instead of multiplying.
+package coordinator
+
+import (
+	"time"
+
+	"lumen/internal/clock"
+	"lumen/internal/ledger"
+	"lumen/internal/protocol"
+	"lumen/internal/region"
+	"lumen/internal/scheduler"
+)
+
+// DefaultMachineTimeout is the silence after which a machine is suspended.
+const DefaultMachineTimeout = 4 * time.Second
+
+// Config holds the settings that all ledger nodes should share.
+type Config struct {
+	MachineTimeout time.Duration
+	Scheduler      scheduler.Config
+}
+
+// NewConfig returns the production defaults.
+func NewConfig() Config {
+	return Config{MachineTimeout: DefaultMachineTimeout, Scheduler: scheduler.Config{Speed: 1}}
+}
+
+// Coordinator runs on every ledger node, so that a follower can lead without replanning. It is
+// not safe for concurrent use.
+type Coordinator struct {
+	state     *ledger.State
+	scheduler *scheduler.Scheduler
+	liveness  *liveness
+	inbox     *inbox
+
+	isLeader   bool
+	termStart  ledger.TermStart // the first batch, until it is applied
+	isInFlight bool
+	budgets    []ledger.BudgetChange
+}
+
+// New returns a follower's coordinator, which takes ownership of state.
+func New(now clock.Instant, state *ledger.State, config Config) *Coordinator {
+	return &Coordinator{
+		state:     state,
+		scheduler: scheduler.New(now, state, config.Scheduler),
+		liveness:  newLiveness(now, state, config.MachineTimeout),
+		inbox:     newInbox(len(state.Plan().Machines)),
+	}
+}
+
+// State returns the ledger. The caller must not modify it.
+func (c *Coordinator) State() *ledger.State { return c.state }
+
+// Scheduler returns the scheduler, for inspection.
+func (c *Coordinator) Scheduler() *scheduler.Scheduler { return c.scheduler }
+
+// BecomeLeader starts a term. All earlier entries must have been applied. start must be
+// TermStartCold unless, within the machine timeout, this process had contact with the leader of
+// State().Term().
+func (c *Coordinator) BecomeLeader(start ledger.TermStart) {
+	c.BecomeFollower()
+	c.isLeader, c.termStart = true, start
+}
+
+// BecomeFollower discards all that was not committed. Agents repeat it to the next leader.
+func (c *Coordinator) BecomeFollower() {
+	c.isLeader, c.isInFlight, c.budgets = false, false, nil
+	c.inbox.clear()
+}
+
+// IsLeading reports whether this node leads and has applied its first batch.
+func (c *Coordinator) IsLeading() bool { return c.isLeader && c.termStart == ledger.TermContinued }
+
+// CanVouch reports whether the leader may prove views fresh. After a cold start it waits for the
+// machines that it suspended, so that no answer lists only the first few of them.
+func (c *Coordinator) CanVouch(now clock.Instant) bool {
+	return c.IsLeading() && !c.liveness.isAwaitingMachines(now)
+}
+
+// ReceiveRegistration queues a registration. It keeps a reference to the inventory.
+func (c *Coordinator) ReceiveRegistration(registration *ledger.Registration) {
+	if c.IsLeading() && c.state.AcceptsRegistration(registration) {
+		c.inbox.addRegistration(registration)
+	}
+}
+
+// ReceiveHeartbeat notes a machine's liveness and queues its report, if that is new. It keeps a
+// reference to the reported instances.
+func (c *Coordinator) ReceiveHeartbeat(now clock.Instant, heartbeat *protocol.Heartbeat) {
+	if !c.IsLeading() || !c.isRegistered(heartbeat) {
+		return
+	}
+	c.liveness.noteContact(now, heartbeat.Machine, heartbeat.ViewIndex)
+	if c.state.AcceptsReport(&heartbeat.Report) {
+		c.inbox.addHeartbeat(heartbeat)
+	} else {
+		c.liveness.noteHeard(heartbeat.Machine, heartbeat.ViewIndex)
+	}
+}
+
+func (c *Coordinator) isRegistered(heartbeat *protocol.Heartbeat) bool {
+	return heartbeat.Registration != 0 && heartbeat.Registration == c.state.GetMachine(heartbeat.Machine).Registration &&
+		heartbeat.ViewIndex <= c.state.Index()
+}
+
+// SetBudget queues a budget change. It is lost if this node does not lead until it commits.
+func (c *Coordinator) SetBudget(change ledger.BudgetChange) {
+	if c.isLeader {
+		c.budgets = append(c.budgets, change)
+	}
+}
+
+// ProposeBatch returns the next batch to replicate, or nil. Call it after each input, and at
+// GetDeadline. It returns nil until the previous batch has been applied.
+func (c *Coordinator) ProposeBatch(now clock.Instant) *ledger.Batch {
+	if !c.isLeader || c.isInFlight {
+		return nil
+	}
+	batch := ledger.Batch{TermStart: c.termStart}
+	if c.termStart == ledger.TermContinued {
+		c.inbox.fillBatch(&batch, c.state)
+		c.liveness.fillBatch(now, &batch)
+		c.scheduler.FillBatch(now, &batch)
+		batch.Budgets, c.budgets = c.budgets, nil
+	}
+	if batch.IsEmpty() {
+		return nil
+	}
+	c.isInFlight = true
+	return new(batch)
+}
+
+// GetDeadline returns when ProposeBatch may have something to propose without further input.
+func (c *Coordinator) GetDeadline() clock.Instant {
+	if !c.IsLeading() || c.isInFlight {
+		return clock.Never
+	}
+	return min(c.liveness.getDeadline(), c.scheduler.GetDeadline())
+}
+
+// Apply applies a committed entry. The result is valid until the next call.
+func (c *Coordinator) Apply(now clock.Instant, index region.LedgerIndex, term region.Term, batch *ledger.Batch) *ledger.Changes {
+	changes := c.state.Apply(index, term, batch)
+	c.scheduler.Observe(now, changes)
+	c.liveness.observe(now, changes)
+
+	// A leader has applied all earlier terms, so only the empty entries of consensus are not its own.
+	if c.isInFlight && !batch.IsEmpty() {
+		c.isInFlight, c.termStart = false, ledger.TermContinued
+		for i := range c.inbox.proposed {
+			if heartbeat := &c.inbox.proposed[i]; c.isRegistered(heartbeat) {
+				c.liveness.noteHeard(heartbeat.Machine, heartbeat.ViewIndex)
+			}
+		}
+	}
+	return changes
+}

@@ -1,0 +1,156 @@
+package coordinator
+
+import (
+	"time"
+
+	"lumen/internal/clock"
+	"lumen/internal/ledger"
+	"lumen/internal/region"
+)
+
+const (
+	// absenceTimeout is the suspension after which a machine's grants release service-level limits.
+	absenceTimeout = 30 * time.Second
+	// minSweepInterval bounds the cost of the sweep, which visits every machine.
+	minSweepInterval = 50 * time.Millisecond
+)
+
+// machineLiveness is what this node has seen of one machine.
+type machineLiveness struct {
+	// since is the last contact with a confirmed machine, or the suspension of any other.
+	since      clock.Instant
+	heardIndex region.LedgerIndex
+	isAwaited  bool // suspended by this term's cold start, and not confirmed since
+}
+
+// liveness proposes confirmations, suspensions and the watermark.
+type liveness struct {
+	state         *ledger.State
+	timeout       time.Duration
+	machines      []machineLiveness
+	confirmations machineQueue[ledger.Confirmation]
+
+	lastSweep, nextSweep clock.Instant
+
+	// A heartbeat counts as contact only if its view has reached minViewIndex, which is at least
+	// one timeout old. A machine that can send and not receive would else hold the watermark back.
+	minViewIndex, sampledIndex region.LedgerIndex
+	sampleTime                 clock.Instant
+
+	termStartTime clock.Instant
+	awaitedCount  int
+}
+
+func newLiveness(now clock.Instant, state *ledger.State, timeout time.Duration) *liveness {
+	machineCount := len(state.Plan().Machines)
+	l := &liveness{
+		state:         state,
+		timeout:       timeout,
+		machines:      make([]machineLiveness, machineCount),
+		confirmations: newMachineQueue[ledger.Confirmation](machineCount),
+	}
+	for id := range l.machines {
+		l.machines[id].since = now
+	}
+	return l
+}
+
+func (l *liveness) noteContact(now clock.Instant, machine region.MachineID, viewIndex region.LedgerIndex) {
+	if viewIndex >= l.minViewIndex && l.state.GetMachine(machine).Status.IsConfirmed() {
+		l.machines[machine].since = now
+	}
+}
+
+// noteHeard takes the view index of a heartbeat whose report has been applied.
+func (l *liveness) noteHeard(machine region.MachineID, viewIndex region.LedgerIndex) {
+	seen := &l.machines[machine]
+	seen.heardIndex = max(seen.heardIndex, viewIndex)
+	confirmation := ledger.Confirmation{Machine: machine, HeardIndex: seen.heardIndex}
+	if viewIndex >= l.minViewIndex && l.state.AcceptsConfirmation(confirmation) {
+		*l.confirmations.enqueue(machine) = confirmation
+	}
+}
+
+// observe runs on followers too. A machine that stays unheard through several short terms keeps
+// its first timeout, so repeated failovers cannot keep a dead machine in answers.
+func (l *liveness) observe(now clock.Instant, changes *ledger.Changes) {
+	if changes.TermStarted {
+		l.confirmations.clear()
+		l.minViewIndex, l.sampledIndex, l.sampleTime = l.state.Index(), l.state.Index(), now
+		l.termStartTime, l.awaitedCount, l.nextSweep = now, 0, now
+		for id := range l.machines {
+			l.machines[id].isAwaited = false
+		}
+	}
+	for _, machine := range changes.Statuses {
+		seen := &l.machines[machine]
+		seen.since = now
+		switch isConfirmed := l.state.GetMachine(machine).Status.IsConfirmed(); {
+		case changes.TermStarted && !isConfirmed:
+			seen.isAwaited = true
+			l.awaitedCount++
+		case seen.isAwaited && isConfirmed:
+			seen.isAwaited = false
+			l.awaitedCount--
+		}
+		l.nextSweep = min(l.nextSweep, l.lastSweep.Add(minSweepInterval))
+	}
+}
+
+func (l *liveness) isAwaitingMachines(now clock.Instant) bool {
+	return l.awaitedCount > 0 && now.Sub(l.termStartTime) < l.timeout
+}
+
+func (l *liveness) getDeadline() clock.Instant { return l.nextSweep }
+
+func (l *liveness) fillBatch(now clock.Instant, batch *ledger.Batch) {
+	if now >= l.nextSweep {
+		if now.Sub(l.sampleTime) >= l.timeout {
+			l.minViewIndex, l.sampledIndex, l.sampleTime = l.sampledIndex, l.state.Index(), now
+		}
+		l.lastSweep = now
+		l.nextSweep = max(l.sweepMachines(now, batch), now.Add(minSweepInterval))
+	}
+	l.confirmations.drain(func(confirmation *ledger.Confirmation) int {
+		if l.state.AcceptsConfirmation(*confirmation) {
+			batch.Confirmations = append(batch.Confirmations, *confirmation)
+		}
+		return statesPerMachine
+	})
+}
+
+// sweepMachines adds the expired timeouts to batch, and the watermark if that admits a rebooted
+// machine. It returns when the next sweep is needed.
+func (l *liveness) sweepMachines(now clock.Instant, batch *ledger.Batch) clock.Instant {
+	next := now.Add(l.timeout)
+	allHeardIndex, oldestWaitingBoot := l.state.Index(), region.LedgerIndex(0)
+	for i := range l.machines {
+		id, seen := region.MachineID(i), &l.machines[i]
+		machine := l.state.GetMachine(id)
+		if l.confirmations.isQueued[id] {
+			allHeardIndex = min(allHeardIndex, seen.heardIndex)
+		}
+		switch {
+		case machine.Status.IsConfirmed() && now.Sub(seen.since) >= l.timeout:
+			batch.Suspensions = append(batch.Suspensions, id)
+		case machine.Status.IsConfirmed():
+			next = min(next, seen.since.Add(l.timeout))
+			allHeardIndex = min(allHeardIndex, seen.heardIndex)
+			if machine.BootIndex > l.state.Watermark() && (oldestWaitingBoot == 0 || machine.BootIndex < oldestWaitingBoot) {
+				oldestWaitingBoot = machine.BootIndex
+			}
+		case machine.Status == ledger.StatusAbsent || l.state.CountMachineStarts(id) == 0:
+		case now.Sub(seen.since) >= absenceTimeout:
+			batch.Absences = append(batch.Absences, id)
+		default:
+			next = min(next, seen.since.Add(absenceTimeout))
+		}
+	}
+	if oldestWaitingBoot == 0 {
+		return next
+	}
+	if allHeardIndex >= oldestWaitingBoot {
+		batch.Watermark = allHeardIndex
+	}
+	return now
+}

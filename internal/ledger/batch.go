@@ -1,0 +1,131 @@
+package ledger
+
+import (
+	"fmt"
+
+	"lumen/internal/plan"
+	"lumen/internal/region"
+)
+
+// TermStart marks the first batch of a leader.
+type TermStart uint8
+
+// The numeric values are part of the entry format.
+const (
+	TermContinued TermStart = iota
+	// TermStartWarm follows a failover: no grant rests on a machine until it is heard again.
+	TermStartWarm
+	// TermStartCold follows a gap in leadership that may hide a power cut: it suspends every machine.
+	TermStartCold
+)
+
+// BudgetChange sets the budget of a domain.
+type BudgetChange struct {
+	Domain region.DomainID
+	Budget region.Milliwatts
+}
+
+// Batch is the content of one entry. Its fields are applied in order, and every command in it is
+// idempotent. All IDs are within the plan, except those of reported instances.
+type Batch struct {
+	TermStart     TermStart
+	Registrations []Registration
+	Reports       []Report
+	Suspensions   []region.MachineID
+	Absences      []region.MachineID // suspended machines that become StatusAbsent
+	Watermark     region.LedgerIndex
+	Confirmations []Confirmation
+	Budgets       []BudgetChange
+	Generation    region.Generation // raises the generation to this value
+	Waivers       []Waiver
+	Wave          Wave
+}
+
+// IsEmpty reports whether the batch has no command.
+func (b *Batch) IsEmpty() bool {
+	commandCount := len(b.Registrations) + len(b.Reports) + len(b.Suspensions) + len(b.Absences) +
+		len(b.Confirmations) + len(b.Budgets) + len(b.Waivers) + len(b.Wave.Instances)
+	return commandCount == 0 && b.TermStart == TermContinued && b.Watermark == 0 && b.Generation == 0
+}
+
+// Changes lists what one entry changed. An ID may repeat within a list.
+type Changes struct {
+	Instances        []region.InstanceID // its record changed
+	Records          []region.InstanceID // its ready record was added or withdrawn
+	Statuses         []region.MachineID  // its status changed
+	Confirmations    []region.MachineID  // it became confirmed or suspended
+	Grantable        []region.MachineID  // it met one of the conditions of IsMachineGrantable
+	Assignments      []region.MachineID  // its registration, sequence number or grants changed
+	Services         []region.ServiceID  // it became or stopped being ready or failed
+	Waivers          []plan.EdgeID
+	Rejected         []RejectedGrant
+	TermStarted      bool
+	BudgetChanged    bool
+	GenerationRaised bool
+}
+
+func (c *Changes) reset() {
+	*c = Changes{
+		Instances: c.Instances[:0], Records: c.Records[:0], Statuses: c.Statuses[:0], Confirmations: c.Confirmations[:0],
+		Grantable: c.Grantable[:0], Assignments: c.Assignments[:0], Services: c.Services[:0], Waivers: c.Waivers[:0],
+		Rejected: c.Rejected[:0],
+	}
+}
+
+// Apply applies the committed entry at index. The result is valid until the next call.
+func (s *State) Apply(index region.LedgerIndex, term region.Term, batch *Batch) *Changes {
+	if index <= s.index {
+		panic(fmt.Sprintf("apply ledger index %d after index %d", index, s.index))
+	}
+	s.index = index
+	s.changes.reset()
+
+	if batch.TermStart != TermContinued {
+		s.applyTermStart(term, batch.TermStart)
+	}
+	s.applyMachineCommands(batch)
+	s.settleServices()
+	s.applyDecisions(batch)
+	s.settleServices()
+	return &s.changes
+}
+
+func (s *State) applyMachineCommands(batch *Batch) {
+	for i := range batch.Registrations {
+		s.applyRegistration(&batch.Registrations[i])
+	}
+	for i := range batch.Reports {
+		s.applyReport(&batch.Reports[i])
+	}
+	for _, machine := range batch.Suspensions {
+		s.suspendMachine(machine)
+	}
+	for _, machine := range batch.Absences {
+		if s.machines[machine].Status == StatusSuspended {
+			s.setMachineStatus(machine, StatusAbsent)
+		}
+	}
+	s.applyWatermark(batch.Watermark)
+	for _, confirmation := range batch.Confirmations {
+		if s.AcceptsConfirmation(confirmation) {
+			s.setMachineStatus(confirmation.Machine, StatusHeard)
+		}
+	}
+}
+
+func (s *State) applyDecisions(batch *Batch) {
+	for _, change := range batch.Budgets {
+		s.budgets[change.Domain] = change.Budget
+		s.changes.BudgetChanged = true
+	}
+	if batch.Generation > s.generation {
+		s.generation = batch.Generation
+		s.changes.GenerationRaised = true
+	}
+	for _, waiver := range batch.Waivers {
+		if s.AcceptsWaiver(waiver) {
+			s.setWaiver(waiver.Edge, waiver.Cause)
+		}
+	}
+	s.applyWave(batch.Wave)
+}

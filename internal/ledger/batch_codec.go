@@ -1,0 +1,116 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"lumen/internal/column"
+	"lumen/internal/lumenpb"
+	"lumen/internal/plan"
+	"lumen/internal/region"
+)
+
+// batchFormatVersion is the version of the entries that this build writes.
+const batchFormatVersion = 1
+
+var errOutsidePlan = errors.New("it was written for another plan")
+
+// Encode returns the data of the batch's entry.
+func (b *Batch) Encode() []byte {
+	message := &lumenpb.LedgerBatch{
+		FormatVersion:     batchFormatVersion,
+		TermStart:         uint32(b.TermStart),
+		Registrations:     EncodeRegistrations(b.Registrations),
+		Reports:           &lumenpb.Reports{},
+		Suspensions:       column.Convert[uint32](b.Suspensions),
+		Absences:          column.Convert[uint32](b.Absences),
+		Watermark:         uint64(b.Watermark),
+		ConfirmedMachines: column.Map(b.Confirmations, func(c Confirmation) uint32 { return uint32(c.Machine) }),
+		ConfirmedIndexes:  column.Map(b.Confirmations, func(c Confirmation) uint64 { return uint64(c.HeardIndex) }),
+		BudgetDomains:     column.Map(b.Budgets, func(c BudgetChange) uint32 { return uint32(c.Domain) }),
+		BudgetMilliwatts:  column.Map(b.Budgets, func(c BudgetChange) int64 { return int64(c.Budget) }),
+		Generation:        uint32(b.Generation),
+		WaiverEdges:       column.Map(b.Waivers, func(w Waiver) uint32 { return uint32(w.Edge) }),
+		WaiverCauses:      column.Map(b.Waivers, func(w Waiver) byte { return byte(w.Cause) }),
+		WaveGeneration:    uint32(b.Wave.Generation),
+		WaveInstances:     column.Convert[uint32](b.Wave.Instances),
+	}
+	for i := range b.Reports {
+		AppendReport(message.Reports, &b.Reports[i])
+	}
+	return marshalMessage(message)
+}
+
+// DecodeBatch reverses Batch.Encode. Empty data is an empty batch.
+func DecodeBatch(compiled *plan.Plan, data []byte) (*Batch, error) {
+	if len(data) == 0 {
+		return &Batch{}, nil
+	}
+	message := &lumenpb.LedgerBatch{}
+	if err := unmarshalMessage(data, message, batchFormatVersion); err != nil {
+		return nil, err
+	}
+	if len(message.ConfirmedMachines) != len(message.ConfirmedIndexes) ||
+		len(message.BudgetDomains) != len(message.BudgetMilliwatts) || len(message.WaiverEdges) != len(message.WaiverCauses) {
+		return nil, errColumnLength
+	}
+	machineCount := len(compiled.Machines)
+	if !column.AreBelow(message.Suspensions, machineCount) || !column.AreBelow(message.Absences, machineCount) ||
+		!column.AreBelow(message.ConfirmedMachines, machineCount) || !column.AreBelow(message.BudgetDomains, len(compiled.Domains)) ||
+		!column.AreBelow(message.WaiverEdges, len(compiled.Edges)) || !column.AreBelow(message.WaveInstances, len(compiled.Instances)) {
+		return nil, errOutsidePlan
+	}
+
+	registrations, registrationErr := DecodeRegistrations(message.Registrations, machineCount)
+	reports, reportErr := DecodeReports(message.Reports, machineCount)
+	if err := errors.Join(registrationErr, reportErr); err != nil {
+		return nil, err
+	}
+	batch := &Batch{
+		TermStart:     TermStart(message.TermStart),
+		Registrations: registrations,
+		Reports:       reports,
+		Suspensions:   column.Convert[region.MachineID](message.Suspensions),
+		Absences:      column.Convert[region.MachineID](message.Absences),
+		Watermark:     region.LedgerIndex(message.Watermark),
+		Generation:    region.Generation(message.Generation),
+		Wave:          Wave{region.Generation(message.WaveGeneration), column.Convert[region.InstanceID](message.WaveInstances)},
+	}
+	for i, machine := range message.ConfirmedMachines {
+		batch.Confirmations = append(batch.Confirmations,
+			Confirmation{region.MachineID(machine), region.LedgerIndex(message.ConfirmedIndexes[i])})
+	}
+	for i, domain := range message.BudgetDomains {
+		batch.Budgets = append(batch.Budgets, BudgetChange{region.DomainID(domain), region.Milliwatts(message.BudgetMilliwatts[i])})
+	}
+	for i, edge := range message.WaiverEdges {
+		batch.Waivers = append(batch.Waivers, Waiver{plan.EdgeID(edge), WaiverCause(message.WaiverCauses[i])})
+	}
+	return batch, nil
+}
+
+type versionedMessage interface {
+	proto.Message
+	GetFormatVersion() uint32
+}
+
+// marshalMessage can fail only for invalid UTF-8, and every string here came out of a protobuf.
+func marshalMessage(message versionedMessage) []byte {
+	data, err := proto.Marshal(message)
+	if err != nil {
+		panic(fmt.Sprintf("marshal %T: %v", message, err))
+	}
+	return data
+}
+
+func unmarshalMessage(data []byte, message versionedMessage, supportedVersion uint32) error {
+	if err := proto.Unmarshal(data, message); err != nil {
+		return err
+	}
+	if version := message.GetFormatVersion(); version != supportedVersion {
+		return fmt.Errorf("format version %d is not the supported version %d", version, supportedVersion)
+	}
+	return nil
+}

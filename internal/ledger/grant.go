@@ -1,0 +1,174 @@
+package ledger
+
+import (
+	"lumen/internal/manifest"
+	"lumen/internal/plan"
+	"lumen/internal/region"
+)
+
+// Wave proposes grants in one generation. The members of a start_together group are adjacent.
+type Wave struct {
+	Generation region.Generation
+	Instances  []region.InstanceID
+}
+
+// Reason says why an instance cannot be granted.
+type Reason uint8
+
+// The reasons for a rejection.
+const (
+	ReasonNone            Reason = iota
+	ReasonNotAdmitted            // the service is refused or blocked
+	ReasonDependency             // Rejection.Service is not ready
+	ReasonNotIdle                // the instance has an open grant, or has completed
+	ReasonGeneration             // the wave is stale, or the instance had a grant in this generation
+	ReasonMaxAttempts            // the instance has used its max_attempts
+	ReasonMachine                // the machine, or since its boot some other machine, is not heard
+	ReasonLocalDependency        // Rejection.Service is not ready on the machine
+	ReasonMachineLimit           // the machine's max_starts
+	ReasonServiceLimit           // the max_starts of Rejection.Service
+	ReasonDependentLimit         // the max_dependent_starts of Rejection.Service
+	ReasonBudget                 // the budget of Rejection.Domain
+	ReasonIncompleteGroup        // the wave would leave a start_together group below min_ready
+)
+
+var reasonNames = [...]string{
+	"none", "not_admitted", "dependency", "not_idle", "generation", "max_attempts", "machine", "local_dependency",
+	"machine_limit", "service_limit", "dependent_limit", "budget", "incomplete_group",
+}
+
+func (r Reason) String() string { return reasonNames[r] }
+
+// Rejection is a Reason with the object that it refers to. The zero value accepts.
+type Rejection struct {
+	Reason  Reason
+	Service region.ServiceID
+	Domain  region.DomainID
+}
+
+// RejectedGrant is a proposed grant that the state machine dropped.
+type RejectedGrant struct {
+	Instance region.InstanceID
+	Rejection
+}
+
+// CheckGate checks the dependencies that all instances of a service share.
+func (s *State) CheckGate(id region.ServiceID) Rejection {
+	service := &s.plan.Services[id]
+	if service.Admission != plan.Admitted {
+		return Rejection{Reason: ReasonNotAdmitted}
+	}
+	for _, edgeID := range service.Dependencies {
+		edge := s.plan.Edges[edgeID]
+		if !edge.MachineScope && !s.services[edge.To].settled.heardReady && s.waivers[edgeID] == NotWaived {
+			return Rejection{Reason: ReasonDependency, Service: edge.To}
+		}
+	}
+	return Rejection{}
+}
+
+// CheckRecord checks whether the instance's own record allows another grant.
+func (s *State) CheckRecord(id region.InstanceID) Reason {
+	switch instance := s.instances[id]; {
+	case instance.Phase != region.PhaseIdle:
+		return ReasonNotIdle
+	case instance.Failures > 0 && isSaturated(int32(instance.Failures), s.plan.GetService(id).MaxAttempts):
+		return ReasonMaxAttempts
+	case instance.Generation >= s.generation:
+		return ReasonGeneration
+	default:
+		return ReasonNone
+	}
+}
+
+// CheckStart checks every condition of a grant except CheckGate and the start_together rule.
+func (s *State) CheckStart(id region.InstanceID) Rejection {
+	if reason := s.CheckRecord(id); reason != ReasonNone {
+		return Rejection{Reason: reason}
+	}
+	placement := s.plan.Instances[id]
+	if !s.IsMachineGrantable(placement.Machine) {
+		return Rejection{Reason: ReasonMachine}
+	}
+	for _, edgeID := range s.localEdges[placement.Service] {
+		edge := s.plan.Edges[edgeID]
+		if s.waivers[edgeID] == NotWaived && !s.ready.IsEdgeSatisfied(edge, placement.Machine) {
+			return Rejection{Reason: ReasonLocalDependency, Service: edge.To}
+		}
+	}
+	if s.IsMachineSaturated(placement.Machine) {
+		return Rejection{Reason: ReasonMachineLimit}
+	}
+	return s.CheckSharedCapacity(id)
+}
+
+// CountMissingMembers returns the least number of grants that a wave may give to a service, if
+// it gives any: what a start_together group lacks of min_ready. It is 0 for other services.
+func (s *State) CountMissingMembers(id region.ServiceID) int {
+	service, counts := &s.plan.Services[id], &s.services[id]
+	if service.StartTogether == manifest.TogetherNone {
+		return 0
+	}
+	return max(0, service.MinReady-int(counts.Open+counts.Completed))
+}
+
+func (s *State) applyWave(wave Wave) {
+	for remaining := wave.Instances; len(remaining) > 0; {
+		service, count := s.plan.Instances[remaining[0]].Service, 1
+		for count < len(remaining) && s.plan.Instances[remaining[count]].Service == service {
+			count++
+		}
+		s.grantInstances(service, remaining[:count], wave.Generation)
+		remaining = remaining[count:]
+	}
+}
+
+func (s *State) grantInstances(service region.ServiceID, ids []region.InstanceID, generation region.Generation) {
+	shared := s.CheckGate(service)
+	if generation != s.generation {
+		shared = Rejection{Reason: ReasonGeneration}
+	} else if shared.Reason == ReasonNone && !s.completesGroup(service, ids) {
+		shared = Rejection{Reason: ReasonIncompleteGroup}
+	}
+	for _, id := range ids {
+		rejection := shared
+		if rejection.Reason == ReasonNone {
+			rejection = s.CheckStart(id)
+		}
+		if rejection.Reason != ReasonNone {
+			s.changes.Rejected = append(s.changes.Rejected, RejectedGrant{id, rejection})
+			continue
+		}
+		s.setInstance(id, Instance{Generation: s.generation, Failures: s.instances[id].Failures, Phase: region.PhaseStarting})
+		s.changes.Assignments = append(s.changes.Assignments, s.plan.Instances[id].Machine)
+	}
+}
+
+// completesGroup reports whether enough of ids pass CheckStart to satisfy the start_together rule.
+func (s *State) completesGroup(service region.ServiceID, ids []region.InstanceID) bool {
+	missing := s.CountMissingMembers(service)
+	if missing == 0 {
+		return true
+	}
+	trial := s.NewTrial()
+	defer trial.RollBack(0)
+	charged := make(map[region.InstanceID]bool, missing)
+	for _, id := range ids {
+		if !charged[id] && s.CheckStart(id).Reason == ReasonNone {
+			charged[id] = true
+			trial.Charge(id)
+		}
+	}
+	return trial.Len() >= missing
+}
+
+// listLocalEdges returns the edges with machine scope, by dependent service.
+func listLocalEdges(compiled *plan.Plan) [][]plan.EdgeID {
+	edges := make([][]plan.EdgeID, len(compiled.Services))
+	for id, edge := range compiled.Edges {
+		if edge.MachineScope {
+			edges[edge.From] = append(edges[edge.From], plan.EdgeID(id))
+		}
+	}
+	return edges
+}

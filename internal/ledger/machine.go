@@ -1,0 +1,109 @@
+package ledger
+
+import "lumen/internal/region"
+
+// MachineStatus says how far a machine's records are trusted.
+type MachineStatus uint8
+
+// The numeric values are part of the snapshot format.
+const (
+	// StatusSuspended means silent or never registered. Its ready records do not count, and its
+	// grants keep their charges.
+	StatusSuspended MachineStatus = iota
+	// StatusAbsent means suspended for so long that its grants hold no service-level start limit.
+	StatusAbsent
+	// StatusUnheard means confirmed by an earlier leader only. Its ready records count for
+	// discovery, so that a failover changes no answer, but no grant rests on them.
+	StatusUnheard
+	// StatusHeard means confirmed by the present leader.
+	StatusHeard
+)
+
+// IsConfirmed reports whether the machine's ready records count for discovery.
+func (s MachineStatus) IsConfirmed() bool { return s >= StatusUnheard }
+
+// Machine is the record of one machine.
+type Machine struct {
+	Status MachineStatus
+	// Registration is the index of the entry that registered the current agent; 0 if none has.
+	Registration region.LedgerIndex
+	// BootIndex is the first registration with BootID.
+	BootIndex region.LedgerIndex
+	// SuspensionIndex is the index of the entry that last suspended the machine.
+	SuspensionIndex region.LedgerIndex
+	Sequence        region.Sequence
+	Nonce           region.Nonce
+	BootID          region.BootID
+}
+
+// Confirmation says that a machine was heard after the entry at HeardIndex.
+type Confirmation struct {
+	Machine    region.MachineID
+	HeardIndex region.LedgerIndex
+}
+
+// IsMachineGrantable reports whether a machine may get grants. A reboot may be the first sign of
+// a wider outage, so every confirmed machine must have been heard since.
+func (s *State) IsMachineGrantable(id region.MachineID) bool {
+	machine := &s.machines[id]
+	return machine.Status == StatusHeard && machine.BootIndex <= s.watermark
+}
+
+// AcceptsConfirmation reports whether a confirmation would change its machine's status.
+func (s *State) AcceptsConfirmation(confirmation Confirmation) bool {
+	machine := &s.machines[confirmation.Machine]
+	return machine.Status != StatusHeard && machine.Registration != 0 &&
+		confirmation.HeardIndex >= max(machine.SuspensionIndex, s.termIndex, s.watermark)
+}
+
+func (s *State) applyTermStart(term region.Term, start TermStart) {
+	s.term, s.termIndex = term, s.index
+	s.changes.TermStarted = true
+	for id := range s.machines {
+		switch status := s.machines[id].Status; {
+		case status.IsConfirmed() && start == TermStartCold:
+			s.suspendMachine(region.MachineID(id))
+		case status == StatusHeard:
+			s.setMachineStatus(region.MachineID(id), StatusUnheard)
+		}
+	}
+}
+
+func (s *State) applyWatermark(watermark region.LedgerIndex) {
+	if watermark <= s.watermark || watermark >= s.index {
+		return
+	}
+	for id := range s.machines {
+		if bootIndex := s.machines[id].BootIndex; bootIndex > s.watermark && bootIndex <= watermark {
+			s.changes.Grantable = append(s.changes.Grantable, region.MachineID(id))
+		}
+	}
+	s.watermark = watermark
+}
+
+func (s *State) suspendMachine(id region.MachineID) {
+	s.machines[id].SuspensionIndex = s.index
+	if s.machines[id].Status.IsConfirmed() {
+		s.setMachineStatus(id, StatusSuspended)
+	}
+}
+
+func (s *State) setMachineStatus(id region.MachineID, status MachineStatus) {
+	instances := s.plan.Machines[id].Instances
+	for _, instance := range instances {
+		s.account(instance, -1)
+	}
+	s.machines[id].Status = status
+	for _, instance := range instances {
+		s.account(instance, +1)
+	}
+
+	s.changes.Statuses = append(s.changes.Statuses, id)
+	if status == StatusHeard {
+		s.changes.Grantable = append(s.changes.Grantable, id)
+	}
+	if s.ready.IsConfirmed(id) != status.IsConfirmed() {
+		s.ready.SetConfirmed(id, status.IsConfirmed(), s.index)
+		s.changes.Confirmations = append(s.changes.Confirmations, id)
+	}
+}

@@ -1,0 +1,67 @@
+package ledger
+
+import (
+	"lumen/internal/manifest"
+	"lumen/internal/region"
+)
+
+// Registration binds one agent process to the index of the entry that carries it. It is a
+// compare-and-swap on Previous, so that a delayed message from an earlier agent cannot win.
+type Registration struct {
+	Machine   region.MachineID
+	Previous  region.LedgerIndex
+	BootID    region.BootID
+	Nonce     region.Nonce
+	Inventory []region.InstanceState
+}
+
+// AcceptsRegistration reports whether a registration would replace its machine's current one.
+// A repeat of the current one is not applied again, and the agent sees its nonce all the same.
+func (s *State) AcceptsRegistration(registration *Registration) bool {
+	machine := &s.machines[registration.Machine]
+	return registration.Previous == machine.Registration && registration.Nonce != machine.Nonce
+}
+
+func (s *State) applyRegistration(registration *Registration) {
+	if !s.AcceptsRegistration(registration) {
+		return
+	}
+	machine := &s.machines[registration.Machine]
+	rebooted := machine.Registration == 0 || machine.BootID != registration.BootID
+	machine.Registration, machine.Nonce, machine.Sequence = s.index, registration.Nonce, 0
+	s.changes.Assignments = append(s.changes.Assignments, registration.Machine)
+	if rebooted {
+		machine.BootID, machine.BootIndex = registration.BootID, s.index
+		// The message may be older than another power cut, so the machine has yet to be heard.
+		s.suspendMachine(registration.Machine)
+	}
+
+	inventory := make(map[region.InstanceID]region.InstanceState, len(registration.Inventory))
+	for _, item := range registration.Inventory {
+		// Otherwise one agent could make an instance wait for a generation that never comes.
+		if item.Generation <= s.generation && item.Phase != region.PhaseIdle {
+			inventory[item.Instance] = item
+		}
+	}
+	for _, id := range s.plan.Machines[registration.Machine].Instances {
+		if rebooted {
+			s.setInstance(id, Instance{Generation: s.instances[id].Generation})
+		}
+		s.rebindInstance(id, inventory[id])
+	}
+}
+
+// rebindInstance makes the record of an instance agree with what its machine found, which is the
+// zero value if it found nothing.
+func (s *State) rebindInstance(id region.InstanceID, found region.InstanceState) {
+	instance := s.instances[id]
+	switch {
+	case instance.Phase.IsOpen() && instance.Generation == found.Generation:
+		s.setInstance(id, advanceInstance(instance, found.Phase))
+	case found.Phase.IsOpen() || found.Phase == region.PhaseCompleted:
+		// The process exists, whatever the ledger recorded, so it must be charged.
+		s.setInstance(id, advanceInstance(Instance{Generation: found.Generation, Phase: region.PhaseStarting}, found.Phase))
+	case instance.Phase.IsOpen() && s.plan.GetService(id).Type != manifest.TypeExternal:
+		s.setInstance(id, advanceInstance(instance, region.PhaseReturned))
+	}
+}

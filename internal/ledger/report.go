@@ -1,0 +1,70 @@
+package ledger
+
+import (
+	"math"
+
+	"lumen/internal/region"
+)
+
+// Report holds the state of each instance that changed on a machine since the last sequence
+// number that its agent saw acknowledged. A report therefore replaces all earlier ones.
+type Report struct {
+	Machine      region.MachineID
+	Registration region.LedgerIndex
+	Sequence     region.Sequence
+	Instances    []region.InstanceState
+}
+
+// AcceptsReport reports whether a report is from the current registration and has not been applied.
+func (s *State) AcceptsReport(report *Report) bool {
+	machine := &s.machines[report.Machine]
+	return report.Registration != 0 && report.Registration == machine.Registration && report.Sequence > machine.Sequence
+}
+
+func (s *State) applyReport(report *Report) {
+	if !s.AcceptsReport(report) {
+		return
+	}
+	s.machines[report.Machine].Sequence = report.Sequence
+	s.changes.Assignments = append(s.changes.Assignments, report.Machine)
+	for _, item := range report.Instances {
+		if !s.plan.IsPlacedOn(item.Instance, report.Machine) {
+			continue
+		}
+		if instance := s.instances[item.Instance]; instance.Phase.IsOpen() && instance.Generation == item.Generation {
+			s.setInstance(item.Instance, advanceInstance(instance, item.Phase))
+		}
+	}
+}
+
+// advanceInstance returns the record of an open grant after its machine reported a phase. A grant
+// never takes back a start limit or start_watts that it has released: both may be in use again.
+func advanceInstance(instance Instance, reported region.Phase) Instance {
+	wasStarting := instance.Phase == region.PhaseStarting
+	isWarming := instance.Phase.DrawsStartWatts() && reported.DrawsStartWatts()
+	switch reported {
+	case region.PhaseWarming, region.PhaseRunning:
+		instance.Phase, instance.Failures = region.PhaseRunning, 0
+		if isWarming {
+			instance.Phase = region.PhaseWarming
+		}
+	case region.PhaseWarmingUnready, region.PhaseUnready:
+		if wasStarting {
+			break
+		}
+		instance.Phase = region.PhaseUnready
+		if isWarming {
+			instance.Phase = region.PhaseWarmingUnready
+		}
+	case region.PhaseCompleted:
+		instance.Phase, instance.Failures = region.PhaseCompleted, 0
+	case region.PhaseExited:
+		if wasStarting && instance.Failures < math.MaxUint16 {
+			instance.Failures++
+		}
+		instance.Phase = region.PhaseIdle
+	case region.PhaseReturned:
+		instance.Phase = region.PhaseIdle
+	}
+	return instance
+}

@@ -1,0 +1,84 @@
+package ledger
+
+import "lumen/internal/region"
+
+// failureThreshold is the number of failed attempts in a row that count against a service.
+const failureThreshold = 3
+
+// ServiceCounts counts the instances of one service.
+type ServiceCounts struct {
+	Open       int32 // open grants on confirmed machines
+	Completed  int32 // finished oneshots on confirmed machines
+	HeardReady int32 // ready records on machines that the present leader has heard
+	Retrying   int32 // instances whose last attempt failed
+	Failing    int32 // instances with failureThreshold failed attempts in a row
+}
+
+// condition holds the facts about a service that its dependents' gates and waivers rest on.
+type condition struct {
+	ready, heardReady, allReady, failed bool
+}
+
+type serviceState struct {
+	ServiceCounts
+	settled condition
+	touched bool
+}
+
+// GetServiceCounts returns the counters of a service.
+func (s *State) GetServiceCounts(id region.ServiceID) ServiceCounts {
+	return s.services[id].ServiceCounts
+}
+
+// IsServiceFailed reports whether repeatedly failing instances leave a service short of min_ready.
+func (s *State) IsServiceFailed(id region.ServiceID) bool {
+	service, failing := &s.plan.Services[id], int(s.services[id].Failing)
+	return failing > 0 && len(service.Instances)-failing < service.MinReady
+}
+
+func (c *ServiceCounts) add(instance Instance, status MachineStatus, sign int32) {
+	if instance.Failures > 0 {
+		c.Retrying += sign
+	}
+	if instance.Failures >= failureThreshold {
+		c.Failing += sign
+	}
+	if status.IsConfirmed() && instance.Phase.IsOpen() {
+		c.Open += sign
+	}
+	if status.IsConfirmed() && instance.Phase == region.PhaseCompleted {
+		c.Completed += sign
+	}
+	if status == StatusHeard && instance.Phase.IsReady() {
+		c.HeardReady += sign
+	}
+}
+
+func (s *State) touchService(id region.ServiceID) *serviceState {
+	service := &s.services[id]
+	if !service.touched {
+		service.touched = true
+		s.touchedServices = append(s.touchedServices, id)
+	}
+	return service
+}
+
+// settleServices updates the condition of each service whose counters changed.
+func (s *State) settleServices() {
+	for _, id := range s.touchedServices {
+		service, declared := &s.services[id], &s.plan.Services[id]
+		service.touched = false
+		current := condition{
+			ready:      s.ready.IsServiceReady(id),
+			heardReady: int(service.HeardReady) >= declared.MinReady,
+			allReady:   s.ready.CountReady(id) == len(declared.Instances),
+			failed:     s.IsServiceFailed(id),
+		}
+		if current != service.settled {
+			service.settled = current
+			s.changes.Services = append(s.changes.Services, id)
+			s.expireWaiversOfTarget(id)
+		}
+	}
+	s.touchedServices = s.touchedServices[:0]
+}

@@ -1,0 +1,99 @@
+package ledger
+
+import (
+	"slices"
+
+	"lumen/internal/column"
+	"lumen/internal/lumenpb"
+	"lumen/internal/plan"
+	"lumen/internal/region"
+)
+
+// snapshotFormatVersion is the version of the snapshots that this build writes.
+const snapshotFormatVersion = 1
+
+// Snapshot is an immutable copy of a State. Its methods may run on another goroutine.
+type Snapshot struct{ records }
+
+// CaptureSnapshot copies the state's flat arrays, and leaves the slower encoding for later.
+func (s *State) CaptureSnapshot() *Snapshot {
+	copied := s.records
+	copied.instances, copied.machines = slices.Clone(s.instances), slices.Clone(s.machines)
+	copied.budgets, copied.waivers = slices.Clone(s.budgets), slices.Clone(s.waivers)
+	return &Snapshot{copied}
+}
+
+// Encode returns the snapshot in its disk format.
+func (s *Snapshot) Encode() []byte {
+	return marshalMessage(&lumenpb.LedgerSnapshot{
+		FormatVersion:       snapshotFormatVersion,
+		Index:               uint64(s.index),
+		Term:                uint64(s.term),
+		TermIndex:           uint64(s.termIndex),
+		Watermark:           uint64(s.watermark),
+		Generation:          uint32(s.generation),
+		InstanceGenerations: column.Map(s.instances, func(i Instance) uint32 { return uint32(i.Generation) }),
+		InstanceFailures:    column.Map(s.instances, func(i Instance) uint32 { return uint32(i.Failures) }),
+		InstancePhases:      column.Map(s.instances, func(i Instance) byte { return byte(i.Phase) }),
+		Machines:            column.Map(s.machines, encodeMachine),
+		BudgetMilliwatts:    column.Convert[int64](s.budgets),
+		WaiverCauses:        column.Convert[byte](s.waivers),
+	})
+}
+
+// RestoreState returns the state that an encoded snapshot holds.
+func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
+	message := &lumenpb.LedgerSnapshot{}
+	if err := unmarshalMessage(data, message, snapshotFormatVersion); err != nil {
+		return nil, err
+	}
+	if !column.HaveLength(len(compiled.Instances),
+		len(message.InstanceGenerations), len(message.InstanceFailures), len(message.InstancePhases)) ||
+		len(message.Machines) != len(compiled.Machines) || len(message.BudgetMilliwatts) != len(compiled.Domains) ||
+		len(message.WaiverCauses) != len(compiled.Edges) {
+		return nil, errOutsidePlan
+	}
+	instances := make([]Instance, len(compiled.Instances))
+	for id := range instances {
+		instances[id] = Instance{
+			Generation: region.Generation(message.InstanceGenerations[id]),
+			Failures:   uint16(message.InstanceFailures[id]),
+			Phase:      region.Phase(message.InstancePhases[id]),
+		}
+	}
+	return deriveState(compiled, records{
+		index:      region.LedgerIndex(message.Index),
+		term:       region.Term(message.Term),
+		termIndex:  region.LedgerIndex(message.TermIndex),
+		watermark:  region.LedgerIndex(message.Watermark),
+		generation: region.Generation(message.Generation),
+		instances:  instances,
+		machines:   column.Map(message.Machines, decodeMachine),
+		budgets:    column.Convert[region.Milliwatts](message.BudgetMilliwatts),
+		waivers:    column.Convert[WaiverCause](message.WaiverCauses),
+	}), nil
+}
+
+func encodeMachine(machine Machine) *lumenpb.LedgerSnapshot_Machine {
+	return &lumenpb.LedgerSnapshot_Machine{
+		Status:          uint32(machine.Status),
+		Registration:    uint64(machine.Registration),
+		BootIndex:       uint64(machine.BootIndex),
+		SuspensionIndex: uint64(machine.SuspensionIndex),
+		Sequence:        uint64(machine.Sequence),
+		Nonce:           uint64(machine.Nonce),
+		BootId:          string(machine.BootID),
+	}
+}
+
+func decodeMachine(message *lumenpb.LedgerSnapshot_Machine) Machine {
+	return Machine{
+		Status:          MachineStatus(message.Status),
+		Registration:    region.LedgerIndex(message.Registration),
+		BootIndex:       region.LedgerIndex(message.BootIndex),
+		SuspensionIndex: region.LedgerIndex(message.SuspensionIndex),
+		Sequence:        region.Sequence(message.Sequence),
+		Nonce:           region.Nonce(message.Nonce),
+		BootID:          region.BootID(message.BootId),
+	}
+}

@@ -1,0 +1,138 @@
+// Package ledger is the replicated state machine. It checks every grant against dependencies,
+// budgets, start limits and the generation when it applies an entry (P1 to P3), so a wrong or
+// outdated proposal costs time and never safety. It is deterministic and does no I/O.
+package ledger
+
+import (
+	"lumen/internal/plan"
+	"lumen/internal/readyset"
+	"lumen/internal/region"
+)
+
+// State is the ledger after some entry. It is not safe for concurrent use.
+type State struct {
+	plan       *plan.Plan
+	localEdges [][]plan.EdgeID
+	records
+
+	// The remaining fields are derived from records.
+	usage           usage
+	ready           *readyset.Set
+	services        []serviceState
+	touchedServices []region.ServiceID
+	changes         Changes
+}
+
+// records is the part of State that a snapshot stores.
+type records struct {
+	index      region.LedgerIndex
+	term       region.Term
+	termIndex  region.LedgerIndex
+	watermark  region.LedgerIndex
+	generation region.Generation
+	instances  []Instance
+	machines   []Machine
+	budgets    []region.Milliwatts
+	waivers    []WaiverCause
+}
+
+// Instance is the record of one instance.
+type Instance struct {
+	Generation region.Generation // of its latest grant; 0 if it never had one
+	Failures   uint16            // failed attempts in a row in this boot
+	Phase      region.Phase      // never PhaseAdopted, PhaseExited or PhaseReturned
+}
+
+// NewState returns the empty ledger of a plan.
+func NewState(compiled *plan.Plan) *State {
+	initial := records{
+		generation: 1,
+		instances:  make([]Instance, len(compiled.Instances)),
+		machines:   make([]Machine, len(compiled.Machines)),
+		budgets:    make([]region.Milliwatts, len(compiled.Domains)),
+		waivers:    make([]WaiverCause, len(compiled.Edges)),
+	}
+	for id := range compiled.Domains {
+		initial.budgets[id] = compiled.Domains[id].Budget
+	}
+	return deriveState(compiled, initial)
+}
+
+func deriveState(compiled *plan.Plan, stored records) *State {
+	s := &State{
+		plan:       compiled,
+		localEdges: listLocalEdges(compiled),
+		records:    stored,
+		usage:      newUsage(compiled),
+		ready:      readyset.NewSet(compiled),
+		services:   make([]serviceState, len(compiled.Services)),
+	}
+	for id := range s.machines {
+		s.ready.SetConfirmed(region.MachineID(id), s.machines[id].Status.IsConfirmed(), s.index)
+	}
+	for id, instance := range s.instances {
+		s.account(region.InstanceID(id), +1)
+		s.ready.SetRecorded(region.InstanceID(id), instance.Phase.IsReady(), s.index)
+	}
+	s.settleServices()
+	return s
+}
+
+// Plan returns the active plan.
+func (s *State) Plan() *plan.Plan { return s.plan }
+
+// Index returns the index of the last applied entry.
+func (s *State) Index() region.LedgerIndex { return s.index }
+
+// Term returns the term of the last leader whose first batch was applied.
+func (s *State) Term() region.Term { return s.term }
+
+// TermIndex returns the index of that leader's first batch.
+func (s *State) TermIndex() region.LedgerIndex { return s.termIndex }
+
+// Watermark returns an index that every confirmed machine has been heard after.
+func (s *State) Watermark() region.LedgerIndex { return s.watermark }
+
+// Generation returns the generation of new grants.
+func (s *State) Generation() region.Generation { return s.generation }
+
+// ReadySet returns the ready records. The caller must not modify them.
+func (s *State) ReadySet() *readyset.Set { return s.ready }
+
+// GetInstance returns the record of an instance.
+func (s *State) GetInstance(id region.InstanceID) Instance { return s.instances[id] }
+
+// GetMachine returns the record of a machine. The caller must not modify it.
+func (s *State) GetMachine(id region.MachineID) *Machine { return &s.machines[id] }
+
+// setInstance replaces the record of an instance and updates all that is derived from it.
+func (s *State) setInstance(id region.InstanceID, updated Instance) {
+	previous := s.instances[id]
+	if previous == updated {
+		return
+	}
+	s.account(id, -1)
+	s.instances[id] = updated
+	s.account(id, +1)
+
+	s.changes.Instances = append(s.changes.Instances, id)
+	if previous.Phase.IsReady() != updated.Phase.IsReady() {
+		s.ready.SetRecorded(id, updated.Phase.IsReady(), s.index)
+		s.changes.Records = append(s.changes.Records, id)
+	}
+	if previous.Phase.IsOpen() && !updated.Phase.IsOpen() {
+		s.expireWaiversOfDependent(s.plan.Instances[id].Service)
+	}
+}
+
+// account adds (sign +1) or removes (sign -1) the share of an instance in every derived counter.
+func (s *State) account(id region.InstanceID, sign int32) {
+	instance := s.instances[id]
+	if instance.Phase == region.PhaseIdle && instance.Failures == 0 {
+		return
+	}
+	placement := s.plan.Instances[id]
+	status := s.machines[placement.Machine].Status
+	s.usage.add(placement, instance.Phase, status, sign)
+	s.touchService(placement.Service).add(instance, status, sign)
+}

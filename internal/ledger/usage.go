@@ -1,0 +1,142 @@
+package ledger
+
+import (
+	"slices"
+
+	"lumen/internal/plan"
+	"lumen/internal/region"
+)
+
+// usage is what open grants hold of the budgets and start limits.
+type usage struct {
+	plan            *plan.Plan
+	draw            []region.Milliwatts  // by domain, over its subtree, idle watts included
+	machineStarts   []int32              // by machine
+	serviceStarts   []int32              // by service
+	dependentStarts []int32              // by service with max_dependent_starts
+	protected       [][]region.ServiceID // by service: its hard dependencies with max_dependent_starts
+}
+
+func newUsage(compiled *plan.Plan) usage {
+	u := usage{
+		plan:            compiled,
+		draw:            make([]region.Milliwatts, len(compiled.Domains)),
+		machineStarts:   make([]int32, len(compiled.Machines)),
+		serviceStarts:   make([]int32, len(compiled.Services)),
+		dependentStarts: make([]int32, len(compiled.Services)),
+		protected:       make([][]region.ServiceID, len(compiled.Services)),
+	}
+	for id := range compiled.Domains {
+		u.draw[id] = compiled.Domains[id].IdleWatts
+	}
+	for _, edge := range compiled.Edges {
+		isLimited := !edge.Soft && compiled.Services[edge.To].MaxDependentStarts > 0
+		if isLimited && !slices.Contains(u.protected[edge.From], edge.To) {
+			u.protected[edge.From] = append(u.protected[edge.From], edge.To)
+		}
+	}
+	return u
+}
+
+func (u *usage) add(placement plan.Instance, phase region.Phase, status MachineStatus, sign int32) {
+	if !phase.IsOpen() {
+		return
+	}
+	service := &u.plan.Services[placement.Service]
+	watts := service.RunWatts
+	if phase.DrawsStartWatts() {
+		watts = service.StartWatts
+	}
+	for _, domain := range u.plan.GetDomainPath(placement.Machine) {
+		u.draw[domain] += watts * region.Milliwatts(sign)
+	}
+	if phase != region.PhaseStarting {
+		return
+	}
+	u.machineStarts[placement.Machine] += sign
+	if status == StatusAbsent {
+		return
+	}
+	u.serviceStarts[placement.Service] += sign
+	for _, dependency := range u.protected[placement.Service] {
+		u.dependentStarts[dependency] += sign
+	}
+}
+
+// GetDraw returns the power that is charged to a domain, idle watts included.
+func (s *State) GetDraw(domain region.DomainID) region.Milliwatts { return s.usage.draw[domain] }
+
+// GetBudget returns the present budget of a domain.
+func (s *State) GetBudget(domain region.DomainID) region.Milliwatts { return s.budgets[domain] }
+
+// CountMachineStarts returns the number of starting instances on a machine.
+func (s *State) CountMachineStarts(machine region.MachineID) int {
+	return int(s.usage.machineStarts[machine])
+}
+
+// IsMachineSaturated reports whether a machine has reached its max_starts.
+func (s *State) IsMachineSaturated(machine region.MachineID) bool {
+	return isSaturated(s.usage.machineStarts[machine], s.plan.Machines[machine].MaxStarts)
+}
+
+// ListProtectedDependencies returns the services whose max_dependent_starts limits a service.
+func (s *State) ListProtectedDependencies(service region.ServiceID) []region.ServiceID {
+	return s.usage.protected[service]
+}
+
+// CheckStartLimits checks one more start of a service against the service-level start limits.
+func (s *State) CheckStartLimits(service region.ServiceID) Rejection {
+	if isSaturated(s.usage.serviceStarts[service], s.plan.Services[service].MaxStarts) {
+		return Rejection{Reason: ReasonServiceLimit, Service: service}
+	}
+	for _, dependency := range s.usage.protected[service] {
+		if isSaturated(s.usage.dependentStarts[dependency], s.plan.Services[dependency].MaxDependentStarts) {
+			return Rejection{Reason: ReasonDependentLimit, Service: dependency}
+		}
+	}
+	return Rejection{}
+}
+
+// CheckSharedCapacity checks a start against the service-level start limits and the budgets.
+func (s *State) CheckSharedCapacity(id region.InstanceID) Rejection {
+	placement := s.plan.Instances[id]
+	if rejection := s.CheckStartLimits(placement.Service); rejection.Reason != ReasonNone {
+		return rejection
+	}
+	watts := s.plan.Services[placement.Service].StartWatts
+	for _, domain := range s.plan.GetDomainPath(placement.Machine) {
+		if s.usage.draw[domain]+watts > s.budgets[domain] {
+			return Rejection{Reason: ReasonBudget, Domain: domain}
+		}
+	}
+	return Rejection{}
+}
+
+func isSaturated(count int32, limit int) bool { return limit > 0 && int(count) >= limit }
+
+// Trial charges starts provisionally, so that the state's checks judge a start together with
+// those chosen before it. It must be rolled back to 0 before the state is used in any other way.
+type Trial struct {
+	state   *State
+	charged []region.InstanceID
+}
+
+// NewTrial returns an empty, reusable trial.
+func (s *State) NewTrial() *Trial { return &Trial{state: s} }
+
+// Len returns the number of provisional charges.
+func (t *Trial) Len() int { return len(t.charged) }
+
+// Charge counts an instance as starting, whether or not it fits.
+func (t *Trial) Charge(id region.InstanceID) {
+	t.state.usage.add(t.state.plan.Instances[id], region.PhaseStarting, StatusHeard, +1)
+	t.charged = append(t.charged, id)
+}
+
+// RollBack removes all but the first count charges.
+func (t *Trial) RollBack(count int) {
+	for _, id := range t.charged[count:] {
+		t.state.usage.add(t.state.plan.Instances[id], region.PhaseStarting, StatusHeard, -1)
+	}
+	t.charged = t.charged[:count]
+}

@@ -1,0 +1,60 @@
+// Package protocol defines the messages between agents and ledger nodes.
+//
+// Messages carry state, not events: each one replaces all earlier ones from its sender. The
+// network may therefore drop, repeat, delay or reorder them, and a queue holds only the newest.
+package protocol
+
+import (
+	"time"
+
+	"lumen/internal/clock"
+	"lumen/internal/ledger"
+	"lumen/internal/readyset"
+	"lumen/internal/region"
+)
+
+// Heartbeat is the state of one machine. Report.Registration is 0 until its agent has registered.
+type Heartbeat struct {
+	ledger.Report
+	// ViewIndex is the ledger index that the agent had reached when it was in this state.
+	ViewIndex region.LedgerIndex
+}
+
+// Probe identifies the moment at which one process sent a Request.
+type Probe struct {
+	Nonce    region.Nonce
+	SendTime clock.Instant // on the sender's clock; nobody else interprets it
+}
+
+// Request is a subscriber's message to its upstream.
+type Request struct {
+	Probe Probe
+	// ViewIndex acknowledges all updates up to this index.
+	ViewIndex region.LedgerIndex
+	// NeedsReply asks for an Update even if nothing has changed.
+	NeedsReply    bool
+	Heartbeats    []Heartbeat
+	Registrations []ledger.Registration
+}
+
+// Assignment is what the ledger holds for one machine.
+type Assignment struct {
+	Machine      region.MachineID
+	Registration region.LedgerIndex
+	Nonce        region.Nonce
+	Sequence     region.Sequence // acknowledges all reports up to this number
+	Grants       []region.Grant  // all open grants that are not yet ready
+}
+
+// Update is an upstream's message to a subscriber.
+type Update struct {
+	Delta readyset.Delta
+	// Assignments holds, as of Delta.Index, at least those that changed after Delta.FromIndex.
+	Assignments []Assignment
+	// Probe echoes the latest Request.
+	Probe Probe
+	// If HasProof is set, Delta.Index covers every entry that was committed ProofAge before
+	// Probe.SendTime.
+	HasProof bool
+	ProofAge time.Duration
+}

@@ -1,0 +1,220 @@
+package scheduler
+
+import (
+	"iter"
+	"math/bits"
+	"slices"
+	"sort"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"lumen/internal/plan"
+	"lumen/internal/region"
+)
+
+// slot is an index into the instances sorted by service and domain.
+type slot uint32
+
+// cellID is an index into candidates.cells.
+type cellID uint32
+
+// cell is the instances of one service whose machines are in one domain. They meet the same
+// budgets, so that one failed try speaks for all of them.
+type cell struct {
+	service        region.ServiceID
+	domain         region.DomainID
+	candidateCount int32
+	searchStart    slot // no candidate of the cell precedes it
+}
+
+type serviceCells struct {
+	firstCell, endCell cellID
+	firstSlot, endSlot slot
+	candidateCount     int32
+	nextDomain         region.DomainID // where the rotation over the domains continues
+}
+
+// candidates indexes the instances that a pass should try. A pass skips a service whose domains
+// are all full with a few word operations, however many instances wait there.
+type candidates struct {
+	instances   []region.InstanceID // by slot
+	locations   []location          // by instance
+	isCandidate *bitset.BitSet      // by slot
+	cells       []cell
+	services    []serviceCells
+
+	// Domain masks have one bit per domain, in maskLength words.
+	maskLength   int
+	serviceMasks []uint64            // by service: the domains of its cells that should be tried
+	openMask     []uint64            // the domains that the present pass may still grant in
+	subtrees     [][]region.DomainID // by domain: itself and its descendants
+}
+
+type location struct {
+	slot slot
+	cell cellID
+}
+
+func newCandidates(compiled *plan.Plan) *candidates {
+	maskLength := (len(compiled.Domains) + 63) / 64
+	c := &candidates{
+		instances:    make([]region.InstanceID, 0, len(compiled.Instances)),
+		locations:    make([]location, len(compiled.Instances)),
+		isCandidate:  bitset.New(uint(len(compiled.Instances))),
+		services:     make([]serviceCells, len(compiled.Services)),
+		maskLength:   maskLength,
+		serviceMasks: make([]uint64, maskLength*len(compiled.Services)),
+		openMask:     make([]uint64, maskLength),
+		subtrees:     make([][]region.DomainID, len(compiled.Domains)),
+	}
+	for id := range compiled.Domains {
+		for _, ancestor := range compiled.Domains[id].Path {
+			c.subtrees[ancestor] = append(c.subtrees[ancestor], region.DomainID(id))
+		}
+	}
+	var keys []uint64
+	for id := range compiled.Services {
+		keys = sortInstances(compiled, region.ServiceID(id), keys[:0])
+		c.appendService(region.ServiceID(id), keys)
+	}
+	return c
+}
+
+// scatterFactor is odd, so that multiplying by it permutes 32-bit values; gatherFactor undoes it.
+const (
+	scatterFactor uint32 = 0x9e3779b1
+	gatherFactor  uint32 = 0x0e8b2f51
+)
+
+// sortInstances returns sorted keys with the domain above the scattered instance ID. Scattering
+// spreads consecutive starts over machines, so that a lost machine strands little.
+func sortInstances(compiled *plan.Plan, service region.ServiceID, keys []uint64) []uint64 {
+	for _, id := range compiled.Services[service].Instances {
+		domain := compiled.Machines[compiled.Instances[id].Machine].Domain
+		keys = append(keys, uint64(domain)<<32|uint64(uint32(id)*scatterFactor))
+	}
+	slices.Sort(keys)
+	return keys
+}
+
+func (c *candidates) appendService(service region.ServiceID, keys []uint64) {
+	bounds := &c.services[service]
+	bounds.firstCell, bounds.firstSlot = cellID(len(c.cells)), slot(len(c.instances))
+	for i, key := range keys {
+		if i == 0 || key>>32 != keys[i-1]>>32 {
+			c.cells = append(c.cells, cell{service: service, domain: region.DomainID(key >> 32), searchStart: slot(len(c.instances))})
+		}
+		id := region.InstanceID(uint32(key) * gatherFactor)
+		c.locations[id] = location{slot: slot(len(c.instances)), cell: cellID(len(c.cells) - 1)}
+		c.instances = append(c.instances, id)
+	}
+	bounds.endCell, bounds.endSlot = cellID(len(c.cells)), slot(len(c.instances))
+}
+
+func (c *candidates) add(id region.InstanceID) {
+	at := c.locations[id]
+	if c.isCandidate.Test(uint(at.slot)) {
+		return
+	}
+	c.isCandidate.Set(uint(at.slot))
+	owner := &c.cells[at.cell]
+	owner.candidateCount++
+	owner.searchStart = min(owner.searchStart, at.slot)
+	c.services[owner.service].candidateCount++
+	c.enableCell(at.cell)
+}
+
+func (c *candidates) remove(id region.InstanceID) {
+	at := c.locations[id]
+	if !c.isCandidate.Test(uint(at.slot)) {
+		return
+	}
+	c.isCandidate.Clear(uint(at.slot))
+	owner := &c.cells[at.cell]
+	c.services[owner.service].candidateCount--
+	if owner.candidateCount--; owner.candidateCount == 0 {
+		c.disableCell(at.cell)
+	}
+}
+
+func (c *candidates) getMask(service region.ServiceID) []uint64 {
+	return c.serviceMasks[int(service)*c.maskLength:][:c.maskLength]
+}
+
+func (c *candidates) enableCell(id cellID) {
+	if owner := &c.cells[id]; owner.candidateCount > 0 {
+		c.getMask(owner.service)[owner.domain/64] |= 1 << (owner.domain % 64)
+	}
+}
+
+// disableCell hides a cell from findNext until it is enabled or gets another candidate.
+func (c *candidates) disableCell(id cellID) {
+	owner := &c.cells[id]
+	c.getMask(owner.service)[owner.domain/64] &^= 1 << (owner.domain % 64)
+}
+
+func (c *candidates) openAllDomains() {
+	for i := range c.openMask {
+		c.openMask[i] = ^uint64(0)
+	}
+}
+
+// closeDomain hides a domain's subtree from findNext for the rest of the pass.
+func (c *candidates) closeDomain(root region.DomainID) {
+	for _, domain := range c.subtrees[root] {
+		c.openMask[domain/64] &^= 1 << (domain % 64)
+	}
+}
+
+// hasOpenDomain reports whether findNext would find a candidate.
+func (c *candidates) hasOpenDomain(service region.ServiceID) bool {
+	_, found := c.findOpenDomain(c.getMask(service), 0)
+	return found
+}
+
+func (c *candidates) findOpenDomain(mask []uint64, start region.DomainID) (region.DomainID, bool) {
+	skipped := uint64(1)<<(start%64) - 1
+	for i := int(start / 64); i < len(mask); i++ {
+		if word := mask[i] & c.openMask[i] &^ skipped; word != 0 {
+			return region.DomainID(i*64 + bits.TrailingZeros64(word)), true
+		}
+		skipped = 0
+	}
+	return 0, false
+}
+
+// findNext returns a candidate of service in an open domain. Successive calls rotate over the
+// domains, so that a shared budget or limit is spread over them.
+func (c *candidates) findNext(service region.ServiceID) (region.InstanceID, bool) {
+	bounds, mask := &c.services[service], c.getMask(service)
+	domain, found := c.findOpenDomain(mask, bounds.nextDomain)
+	if !found {
+		if domain, found = c.findOpenDomain(mask, 0); !found {
+			return 0, false
+		}
+	}
+	bounds.nextDomain = domain + 1
+
+	cells := c.cells[bounds.firstCell:bounds.endCell]
+	owner := &cells[sort.Search(len(cells), func(i int) bool { return cells[i].domain >= domain })]
+	first, _ := c.isCandidate.NextSet(uint(owner.searchStart))
+	owner.searchStart = slot(first)
+	return c.instances[first], true
+}
+
+// isInOpenDomain reports whether the present pass may still grant in the domain of an instance.
+func (c *candidates) isInOpenDomain(id region.InstanceID) bool {
+	domain := c.cells[c.locations[id].cell].domain
+	return c.openMask[domain/64]&(1<<(domain%64)) != 0
+}
+
+// listAll yields every candidate of service, whatever its domain.
+func (c *candidates) listAll(service region.ServiceID) iter.Seq[region.InstanceID] {
+	return func(yield func(region.InstanceID) bool) {
+		for at := c.services[service].firstSlot; at < c.services[service].endSlot; at++ {
+			if c.isCandidate.Test(uint(at)) && !yield(c.instances[at]) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,131 @@
+package scheduler
+
+import (
+	"slices"
+
+	"lumen/internal/ledger"
+	"lumen/internal/manifest"
+	"lumen/internal/region"
+)
+
+// chooseGroup chooses enough members to bring a start_together service to min_ready, or none.
+func (s *Scheduler) chooseGroup(service region.ServiceID) {
+	start, missingCount := s.createCheckpoint(), s.state.CountMissingMembers(service)
+	blocked := s.chooseMembers(service, missingCount)
+	members := slices.Concat(s.wave.instances[start.chosenCount:], blocked)
+	isWhole := s.isWholeGroup(service)
+
+	if len(members)-len(blocked) == missingCount && (!isWhole || s.fitsRemainingMembers(service)) {
+		s.chooseInstances(service)
+		if isWhole {
+			s.holdRemainingMembers(service)
+		}
+		return
+	}
+	s.rollBack(start)
+	if len(members) < missingCount {
+		return
+	}
+	if isWhole {
+		members = s.listRemainingMembers(service)
+		missingCount = len(members)
+	}
+	s.holdForGroup(members, missingCount)
+}
+
+// chooseMembers chooses up to count members, and returns those that lack only capacity.
+func (s *Scheduler) chooseMembers(service region.ServiceID, count int) (blocked []region.InstanceID) {
+	for id := range s.candidates.listAll(service) {
+		switch reason := s.state.CheckStart(id).Reason; {
+		case reason == ledger.ReasonMachine || reason == ledger.ReasonLocalDependency:
+			s.parkInstance(id)
+		case reason == ledger.ReasonServiceLimit || !s.candidates.isInOpenDomain(id) || !s.reservations.permits(id):
+		case reason != ledger.ReasonNone:
+			blocked = append(blocked, id)
+		default:
+			s.chooseInstance(id)
+			if count--; count == 0 {
+				return blocked
+			}
+		}
+	}
+	return blocked
+}
+
+// holdForGroup keeps the capacity of count members from lower ranks, if it is going to return.
+// Without that, a group that needs several budgets or limits at once might never see them all free.
+func (s *Scheduler) holdForGroup(members []region.InstanceID, count int) {
+	start := s.createCheckpoint()
+	for _, id := range members {
+		if count > 0 && s.shares.fitsAfterTimelyStarts(id) && s.reservations.permits(id) {
+			s.holdCapacity(id)
+			s.reservations.move(id, stagePending, stageStarting)
+			count--
+		}
+	}
+	for _, id := range s.wave.held[start.heldCount:] {
+		s.reservations.move(id, stageStarting, stagePending)
+	}
+	if count > 0 {
+		s.rollBack(start)
+	}
+}
+
+// isWholeGroup reports whether capacity is held for all members. A group with start_together: all
+// that can never fit whole starts as a quorum, since that may be enough.
+func (s *Scheduler) isWholeGroup(id region.ServiceID) bool {
+	service := &s.plan.Services[id]
+	isBelowSize := func(limit int) bool { return limit > 0 && limit < len(service.Instances) }
+	return service.StartTogether == manifest.TogetherAll && !s.reservations.isSplit(id) && !isBelowSize(service.MaxStarts) &&
+		!slices.ContainsFunc(s.state.ListProtectedDependencies(id), func(dependency region.ServiceID) bool {
+			return isBelowSize(s.plan.Services[dependency].MaxDependentStarts)
+		})
+}
+
+func (s *Scheduler) isPartlyStarted(service region.ServiceID) bool {
+	return s.services[service].startingCount > 0 && s.isWholeGroup(service)
+}
+
+// continueWholeGroups serves the partly started groups ahead of all ranks: their capacity was
+// promised to them when they began.
+func (s *Scheduler) continueWholeGroups() {
+	for _, service := range s.wholeGroups {
+		if !s.isPartlyStarted(service) {
+			continue
+		}
+		heldCount := len(s.wave.held)
+		if s.services[service].isGateOpen {
+			s.chooseService(service)
+		}
+		if len(s.wave.held) == heldCount {
+			s.holdRemainingMembers(service)
+		}
+	}
+}
+
+// listRemainingMembers returns the members that may yet need capacity, which includes those that
+// were running on a machine that has fallen silent.
+func (s *Scheduler) listRemainingMembers(service region.ServiceID) []region.InstanceID {
+	return slices.DeleteFunc(slices.Clone(s.plan.Services[service].Instances), func(id region.InstanceID) bool {
+		tracked := &s.instances[id]
+		return tracked.getStage() != stagePending || tracked.phase.DrawsStartWatts() ||
+			s.state.CheckRecord(id) == ledger.ReasonMaxAttempts
+	})
+}
+
+func (s *Scheduler) fitsRemainingMembers(service region.ServiceID) bool {
+	defer s.rollBack(s.createCheckpoint())
+	for _, id := range s.listRemainingMembers(service) {
+		if s.state.CheckSharedCapacity(id).Reason != ledger.ReasonNone {
+			return false
+		}
+		s.holdCapacity(id)
+	}
+	return true
+}
+
+func (s *Scheduler) holdRemainingMembers(service region.ServiceID) {
+	for _, id := range s.listRemainingMembers(service) {
+		s.holdCapacity(id)
+	}
+}

@@ -1,0 +1,43 @@
+package scheduler
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lumen/internal/plan"
+	"lumen/internal/region"
+)
+
+// order ranks the admitted services. A wave serves lower ranks first.
+type order struct {
+	services []region.ServiceID // by rank
+	ranks    []uint             // by service
+}
+
+func newOrder(compiled *plan.Plan, services []region.ServiceID) order {
+	ranks := make([]uint, len(compiled.Services))
+	for rank, service := range services {
+		ranks[service] = uint(rank)
+	}
+	return order{services: services, ranks: ranks}
+}
+
+// orderByRemainingPath ranks by priority, then by the longest chain of start estimates that waits
+// for a service. Names break ties, so that the order of the manifest has no effect.
+func orderByRemainingPath(compiled *plan.Plan) order {
+	remaining := make([]time.Duration, len(compiled.Services))
+	for _, id := range slices.Backward(compiled.Order) {
+		service := &compiled.Services[id]
+		for _, edge := range service.Dependents {
+			remaining[id] = max(remaining[id], remaining[compiled.Edges[edge].From])
+		}
+		remaining[id] += service.StartEstimate
+	}
+	return newOrder(compiled, slices.SortedFunc(slices.Values(compiled.Order), func(a, b region.ServiceID) int {
+		return cmp.Or(
+			cmp.Compare(compiled.Services[a].EffectivePriority, compiled.Services[b].EffectivePriority),
+			cmp.Compare(remaining[b], remaining[a]),
+			cmp.Compare(compiled.Services[a].Name, compiled.Services[b].Name))
+	}))
+}

@@ -1,0 +1,189 @@
+// Package scheduler chooses the next wave from the ledger's state. It only proposes: the ledger
+// checks each grant again. It is deterministic and does no I/O.
+//
+// All of its state is derived from the ledger and the local clock. Followers keep it current, so
+// a new leader grants without replanning.
+package scheduler
+
+import (
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"lumen/internal/clock"
+	"lumen/internal/ledger"
+	"lumen/internal/manifest"
+	"lumen/internal/plan"
+	"lumen/internal/region"
+)
+
+// minWaveInterval bounds the rate of scheduling passes. The first pass after a pause does not wait.
+const minWaveInterval = 20 * time.Millisecond
+
+// Config holds the scheduler's settings.
+type Config struct {
+	// Speed scales the manifest's durations and the retry backoff.
+	Speed clock.Speed
+}
+
+// Scheduler is not safe for concurrent use.
+type Scheduler struct {
+	state *ledger.State
+	plan  *plan.Plan
+	speed clock.Speed
+
+	order        order
+	eligible     *bitset.BitSet // by rank: the gate is open, and there may be candidates
+	candidates   *candidates
+	shares       *shares
+	reservations *reservations
+	softEdges    *softEdges
+	retries      retries
+
+	instances    []trackedInstance
+	services     []trackedService
+	parked       [][]region.InstanceID // by machine: instances that wait for a change on it
+	wholeGroups  []region.ServiceID    // the services with start_together: all
+	overdueTimes clock.Queue[region.Grant]
+	timelyCount  int // starts in the region that are expected to finish
+
+	wave         wave
+	needsPass    bool
+	nextPassTime clock.Instant
+}
+
+// New returns a scheduler for state. Every later change of state must be passed to Observe.
+func New(now clock.Instant, state *ledger.State, config Config) *Scheduler {
+	compiled := state.Plan()
+	s := &Scheduler{
+		state:      state,
+		plan:       compiled,
+		speed:      config.Speed,
+		order:      orderByRemainingPath(compiled),
+		eligible:   bitset.New(uint(len(compiled.Services))),
+		candidates: newCandidates(compiled),
+		shares:     newShares(state),
+		instances:  make([]trackedInstance, len(compiled.Instances)),
+		services:   make([]trackedService, len(compiled.Services)),
+		parked:     make([][]region.InstanceID, len(compiled.Machines)),
+		wave:       wave{trial: state.NewTrial()},
+		needsPass:  true,
+	}
+	s.reservations = newReservations(state, s.order)
+	s.softEdges = newSoftEdges(state, config.Speed)
+	for _, service := range s.order.services {
+		s.updateGate(service)
+		if compiled.Services[service].StartTogether == manifest.TogetherAll {
+			s.wholeGroups = append(s.wholeGroups, service)
+		}
+	}
+	for id := range s.instances {
+		s.observeInstance(now, region.InstanceID(id))
+	}
+	s.softEdges.updateTimers(now)
+	return s
+}
+
+// Observe takes the changes of one applied entry.
+func (s *Scheduler) Observe(now clock.Instant, changes *ledger.Changes) {
+	for _, id := range changes.Instances {
+		s.observeInstance(now, id)
+		s.unparkMachine(s.plan.Instances[id].Machine)
+	}
+	for _, rejected := range changes.Rejected {
+		s.withdrawProposal(rejected.Instance)
+	}
+	if changes.TermStarted {
+		// This node's last wave has either been applied by now, or never will be.
+		for _, id := range s.wave.instances {
+			s.withdrawProposal(id)
+		}
+		s.wave.instances = nil
+	}
+	for _, machine := range changes.Confirmations {
+		for _, id := range s.plan.Machines[machine].Instances {
+			s.observeInstance(now, id)
+		}
+	}
+	for _, machine := range changes.Grantable {
+		s.unparkMachine(machine)
+	}
+	s.observeGates(changes)
+	if changes.BudgetChanged {
+		s.rebuildReservations()
+	}
+	if changes.GenerationRaised {
+		s.resumeAfterGeneration(now)
+	}
+	s.softEdges.observe(now, changes)
+	s.expireTimers(now)
+	s.needsPass = true
+}
+
+func (s *Scheduler) observeGates(changes *ledger.Changes) {
+	for _, target := range changes.Services {
+		for _, edge := range s.plan.Services[target].Dependents {
+			s.updateGate(s.plan.Edges[edge].From)
+		}
+	}
+	for _, id := range changes.Waivers {
+		edge := s.plan.Edges[id]
+		s.updateGate(edge.From)
+		if edge.MachineScope && s.state.GetWaiver(id) != ledger.NotWaived {
+			for _, instance := range s.plan.Services[edge.From].Instances {
+				s.unparkMachine(s.plan.Instances[instance].Machine)
+			}
+		}
+	}
+}
+
+func (s *Scheduler) updateGate(service region.ServiceID) {
+	isOpen := s.state.CheckGate(service).Reason == ledger.ReasonNone
+	s.services[service].isGateOpen = isOpen
+	s.eligible.SetTo(s.order.ranks[service], isOpen)
+}
+
+func (s *Scheduler) rebuildReservations() {
+	previous := s.reservations
+	s.reservations = previous.rebuild()
+	if !previous.isBinding() && !s.reservations.isBinding() {
+		return
+	}
+	for id := range s.instances {
+		s.reservations.move(region.InstanceID(id), stagePending, s.instances[id].getStage())
+		s.refreshCandidate(region.InstanceID(id))
+	}
+}
+
+func (s *Scheduler) expireTimers(now clock.Instant) {
+	s.expireOverdueTimers(now)
+	s.expireBackoffs(now)
+	s.softEdges.updateTimers(now)
+}
+
+// FillBatch adds a wave, waivers and a new generation to batch, as far as each is due. It must not
+// be called again before batch, or the first batch of a later term, has been observed.
+func (s *Scheduler) FillBatch(now clock.Instant, batch *ledger.Batch) {
+	s.expireTimers(now)
+	batch.Waivers = s.softEdges.listDueWaivers(now)
+	if now >= s.retries.getGenerationDeadline() {
+		// The wave follows in the next batch, when the reissued instances can compete for it.
+		batch.Generation = s.state.Generation() + 1
+	} else if now >= s.getPassDeadline() {
+		s.needsPass, s.nextPassTime = false, now.Add(minWaveInterval)
+		batch.Wave = ledger.Wave{Generation: s.state.Generation(), Instances: s.chooseWave(now)}
+	}
+}
+
+// GetDeadline returns when FillBatch may have something to add without a change of the ledger.
+func (s *Scheduler) GetDeadline() clock.Instant {
+	return min(s.getPassDeadline(), s.overdueTimes.GetDeadline(), s.retries.backoffs.GetDeadline(),
+		s.retries.getGenerationDeadline(), s.softEdges.getDeadline())
+}
+
+func (s *Scheduler) getPassDeadline() clock.Instant {
+	if s.needsPass {
+		return s.nextPassTime
+	}
+	return max(s.nextPassTime, s.wave.deferrals.getDeadline())
+}

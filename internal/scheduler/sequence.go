@@ -1,0 +1,140 @@
+package scheduler
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"lumen/internal/ledger"
+	"lumen/internal/manifest"
+	"lumen/internal/plan"
+	"lumen/internal/region"
+)
+
+// priorityCount is the number of priorities, which count from 0.
+const priorityCount = 5
+
+// sequence is an order of services in which each included instance, or group, fits its budgets
+// beside the steady draw of all before it.
+type sequence struct {
+	order         order
+	included      *bitset.BitSet // by instance
+	splitGroups   *bitset.BitSet // by service
+	domains       []*tightDomain // nil where every order fits
+	leftOutCounts [priorityCount]int
+}
+
+// getSteadyWatts returns what an instance draws for good once it is ready.
+func getSteadyWatts(service *plan.Service) region.Milliwatts {
+	if service.Type == manifest.TypeOneshot {
+		return 0
+	}
+	return service.RunWatts
+}
+
+// getSurgeWatts returns the part of start_watts that an instance gives back.
+func getSurgeWatts(service *plan.Service) region.Milliwatts {
+	return service.StartWatts - getSteadyWatts(service)
+}
+
+// getGroupSize returns the number of instances that must be able to start at once.
+func getGroupSize(service *plan.Service) int {
+	switch service.StartTogether {
+	case manifest.TogetherAll:
+		return len(service.Instances)
+	case manifest.TogetherQuorum:
+		return service.MinReady
+	default:
+		return 1
+	}
+}
+
+// computeDemands returns, by domain, the steady draw of all admitted instances plus the largest surge.
+func computeDemands(compiled *plan.Plan) []region.Milliwatts {
+	type tally struct {
+		service     region.ServiceID
+		memberCount int
+		maxSurge    region.Milliwatts
+	}
+	tallies := make([]tally, len(compiled.Domains))
+	demands := make([]region.Milliwatts, len(compiled.Domains))
+	for _, id := range compiled.Order {
+		service := &compiled.Services[id]
+		for _, instance := range service.Instances {
+			for _, domain := range compiled.GetDomainPath(compiled.Instances[instance].Machine) {
+				counted := &tallies[domain]
+				if counted.service != id {
+					counted.service, counted.memberCount = id, 0
+				}
+				counted.memberCount = min(counted.memberCount+1, getGroupSize(service))
+				counted.maxSurge = max(counted.maxSurge, getSurgeWatts(service)*region.Milliwatts(counted.memberCount))
+				demands[domain] += getSteadyWatts(service)
+			}
+		}
+	}
+	for domain := range demands {
+		demands[domain] += tallies[domain].maxSurge
+	}
+	return demands
+}
+
+// findSequence returns nil if every order fits. Otherwise it puts large surges first, which fits
+// the most, unless putting high priorities first leaves out fewer instances of high priority.
+func findSequence(state *ledger.State, preferred order, demands []region.Milliwatts) *sequence {
+	compiled := state.Plan()
+	capacities := map[region.DomainID]region.Milliwatts{}
+	for id, demand := range demands {
+		if capacity := state.GetBudget(region.DomainID(id)) - compiled.Domains[id].IdleWatts; capacity < demand {
+			capacities[region.DomainID(id)] = capacity
+		}
+	}
+	if len(capacities) == 0 {
+		return nil
+	}
+
+	services := slices.Clone(preferred.services)
+	getGroupSurge := func(id region.ServiceID) region.Milliwatts {
+		return getSurgeWatts(&compiled.Services[id]) * region.Milliwatts(getGroupSize(&compiled.Services[id]))
+	}
+	slices.SortStableFunc(services, func(a, b region.ServiceID) int { return cmp.Compare(getGroupSurge(b), getGroupSurge(a)) })
+	best := buildSequence(compiled, capacities, insertDependencies(compiled, services, true))
+	tryOrder := func() {
+		if best.leftOutCounts == [priorityCount]int{} {
+			return
+		}
+		other := buildSequence(compiled, capacities, insertDependencies(compiled, services, false))
+		if slices.Compare(other.leftOutCounts[:], best.leftOutCounts[:]) < 0 {
+			best = other
+		}
+	}
+	tryOrder()
+	slices.SortStableFunc(services, func(a, b region.ServiceID) int {
+		return cmp.Compare(compiled.Services[a].EffectivePriority, compiled.Services[b].EffectivePriority)
+	})
+	tryOrder()
+	return best
+}
+
+// insertDependencies returns services with each one's dependencies moved ahead of it.
+func insertDependencies(compiled *plan.Plan, services []region.ServiceID, includeSoft bool) []region.ServiceID {
+	result := make([]region.ServiceID, 0, len(services))
+	isVisited := make([]bool, len(compiled.Services))
+	var visit func(region.ServiceID)
+	visit = func(id region.ServiceID) {
+		if isVisited[id] {
+			return
+		}
+		isVisited[id] = true
+		for _, edgeID := range compiled.Services[id].Dependencies {
+			if edge := compiled.Edges[edgeID]; includeSoft || !edge.Soft {
+				visit(edge.To)
+			}
+		}
+		result = append(result, id)
+	}
+	for _, id := range services {
+		visit(id)
+	}
+	return result
+}

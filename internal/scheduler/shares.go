@@ -1,0 +1,155 @@
+package scheduler
+
+import (
+	"iter"
+
+	"lumen/internal/ledger"
+	"lumen/internal/manifest"
+	"lumen/internal/plan"
+	"lumen/internal/region"
+)
+
+// resourceKind is the kind of a capacity that services share.
+type resourceKind uint8
+
+const (
+	noResource         resourceKind = iota
+	domainResource                  // headroom above the steady draw, in milliwatts
+	dependencyResource              // max_dependent_starts
+	machineResource                 // a machine's max_starts
+)
+
+// resourceID indexes the domains, then the services, then the machines.
+type resourceID uint32
+
+// claim is what one start holds of one resource until it finishes.
+type claim struct {
+	kind     resourceKind
+	resource resourceID
+	amount   int64
+	capacity int64
+}
+
+// ownership is one service's share of one resource.
+type ownership struct {
+	service  region.ServiceID
+	resource resourceID
+}
+
+// shares tracks how much of each resource is held by starts that may never finish.
+type shares struct {
+	state *ledger.State
+	plan  *plan.Plan
+	surge []region.Milliwatts // by domain: the charged start_watts above run_watts
+	// stuck is held by overdue starts and by silent machines. suspect adds the unproven starts.
+	stuck, suspect []int64
+	unproven       map[ownership]int64
+}
+
+func newShares(state *ledger.State) *shares {
+	compiled := state.Plan()
+	resourceCount := len(compiled.Domains) + len(compiled.Services) + len(compiled.Machines)
+	return &shares{
+		state:    state,
+		plan:     compiled,
+		surge:    make([]region.Milliwatts, len(compiled.Domains)),
+		stuck:    make([]int64, resourceCount),
+		suspect:  make([]int64, resourceCount),
+		unproven: map[ownership]int64{},
+	}
+}
+
+// startingCondition is the condition of a new grant.
+var startingCondition = condition{phase: region.PhaseStarting, isConfirmed: true}
+
+func (s *shares) listClaims(id region.InstanceID, counted condition) iter.Seq[claim] {
+	return func(yield func(claim) bool) {
+		placement, service := s.plan.Instances[id], s.plan.GetService(id)
+		for _, domain := range s.plan.GetDomainPath(placement.Machine) {
+			headroom := s.state.GetBudget(domain) - s.state.GetDraw(domain) + s.surge[domain]
+			if !yield(claim{domainResource, resourceID(domain), int64(getSurgeWatts(service)), int64(headroom)}) {
+				return
+			}
+		}
+		if counted.phase != region.PhaseStarting || !counted.isConfirmed {
+			return
+		}
+		offset := resourceID(len(s.plan.Domains))
+		for _, dependency := range s.state.ListProtectedDependencies(placement.Service) {
+			limit := s.plan.Services[dependency].MaxDependentStarts
+			if !yield(claim{dependencyResource, offset + resourceID(dependency), 1, int64(limit)}) {
+				return
+			}
+		}
+		offset += resourceID(len(s.plan.Services))
+		if limit := s.plan.Machines[placement.Machine].MaxStarts; limit > 0 {
+			yield(claim{machineResource, offset + resourceID(placement.Machine), 1, int64(limit)})
+		}
+	}
+}
+
+// add counts (sign +1) or discounts (sign -1) an instance that draws start_watts.
+func (s *shares) add(id region.InstanceID, counted condition, sign int64) {
+	placement := s.plan.Instances[id]
+	surge := getSurgeWatts(s.plan.GetService(id)) * region.Milliwatts(sign)
+	for _, domain := range s.plan.GetDomainPath(placement.Machine) {
+		s.surge[domain] += surge
+	}
+	isStuck := counted.isOverdue || !counted.isConfirmed
+	if !isStuck && !counted.isUnproven {
+		return
+	}
+	for held := range s.listClaims(id, counted) {
+		s.suspect[held.resource] += sign * held.amount
+		if isStuck {
+			s.stuck[held.resource] += sign * held.amount
+		}
+		if key := (ownership{placement.Service, held.resource}); counted.isUnproven && counted.isConfirmed {
+			if total := s.unproven[key] + sign*held.amount; total != 0 {
+				s.unproven[key] = total
+			} else {
+				delete(s.unproven, key)
+			}
+		}
+	}
+}
+
+// fitsAfterTimelyStarts reports whether an instance fits once the starts that are expected to
+// finish have done so. Only then may others be made to wait for it.
+func (s *shares) fitsAfterTimelyStarts(id region.InstanceID) bool {
+	for needed := range s.listClaims(id, startingCondition) {
+		if needed.kind == domainResource {
+			needed.amount = int64(s.plan.GetService(id).StartWatts)
+		}
+		if s.stuck[needed.resource]+needed.amount > needed.capacity {
+			return false
+		}
+	}
+	return true
+}
+
+// findExceededShare returns the kind of a resource that one more start would leave too little of
+// to others, should the service hang.
+//
+// A service with no ready instance takes three quarters of what other suspect starts have left,
+// and at least one start. A service with overdue starts stops while stuck starts hold three
+// quarters, until nothing else in the region progresses. A group is exempt: it needs its members.
+func (s *Scheduler) findExceededShare(id region.InstanceID) resourceKind {
+	service := s.plan.Instances[id].Service
+	isUnproven := s.state.ReadySet().CountReady(service) == 0
+	isStraggling := s.services[service].overdueCount > 0 && s.timelyCount > 0
+	if !isUnproven && !isStraggling || s.plan.Services[service].StartTogether != manifest.TogetherNone {
+		return noResource
+	}
+	for needed := range s.shares.listClaims(id, startingCondition) {
+		held, available := s.shares.stuck[needed.resource], needed.capacity
+		if isUnproven {
+			held = s.shares.unproven[ownership{service, needed.resource}]
+			available -= s.shares.suspect[needed.resource] - held
+		}
+		if needed.amount > 0 && held > 0 && 4*(held+needed.amount) > 3*available {
+			return needed.kind
+		}
+	}
+	return noResource
+}

@@ -1,0 +1,187 @@
+package scheduler
+
+import (
+	"slices"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"lumen/internal/clock"
+	"lumen/internal/ledger"
+	"lumen/internal/plan"
+	"lumen/internal/region"
+)
+
+// softWait is one service's wait for its soft dependencies.
+type softWait struct {
+	confirmedCount  int32 // instances on confirmed machines
+	unfinishedCount int32
+	// isWaiting means that, of the dependencies with service scope, only soft ones are missing.
+	isWaiting bool
+	// deadline is clock.Never until, while waiting, one instance lacks no hard dependency.
+	deadline clock.Instant
+}
+
+// softEdges proposes a waiver when a soft dependency has failed or soft_timeout has passed.
+type softEdges struct {
+	state *ledger.State
+	plan  *plan.Plan
+	speed clock.Speed
+
+	waits             []softWait
+	deadlines         clock.Queue[region.ServiceID]
+	hasLocalDependent []bool
+	outdated          []region.ServiceID // isWaiting may have changed
+	isOutdated        []bool
+	unchecked         *bitset.BitSet // by service: a waiver may be due
+	hasUnchecked      bool
+}
+
+func newSoftEdges(state *ledger.State, speed clock.Speed) *softEdges {
+	compiled := state.Plan()
+	e := &softEdges{
+		state:             state,
+		plan:              compiled,
+		speed:             speed,
+		waits:             make([]softWait, len(compiled.Services)),
+		hasLocalDependent: make([]bool, len(compiled.Services)),
+		isOutdated:        make([]bool, len(compiled.Services)),
+		unchecked:         bitset.New(uint(len(compiled.Services))),
+	}
+	for id := range e.waits {
+		e.waits[id] = softWait{unfinishedCount: int32(len(compiled.Services[id].Instances)), deadline: clock.Never}
+	}
+	for _, edge := range compiled.Edges {
+		if edge.MachineScope {
+			e.hasLocalDependent[edge.To] = true
+		}
+	}
+	return e
+}
+
+func (e *softEdges) markOutdated(service region.ServiceID) {
+	if !e.isOutdated[service] {
+		e.isOutdated[service] = true
+		e.outdated = append(e.outdated, service)
+	}
+}
+
+func (e *softEdges) markUnchecked(service region.ServiceID) {
+	e.unchecked.Set(uint(service))
+	e.hasUnchecked = true
+}
+
+func (e *softEdges) move(service region.ServiceID, from, to condition) {
+	wait := &e.waits[service]
+	hadWork := wait.hasWork()
+	wait.confirmedCount += countChange(from.isConfirmed, to.isConfirmed)
+	wait.unfinishedCount += countChange(from.getStage() != stageFinished, to.getStage() != stageFinished)
+	if hadWork != wait.hasWork() {
+		e.markOutdated(service)
+	}
+}
+
+func (w *softWait) hasWork() bool { return w.confirmedCount > 0 && w.unfinishedCount > 0 }
+
+func (e *softEdges) observe(now clock.Instant, changes *ledger.Changes) {
+	for _, target := range changes.Services {
+		for _, edge := range e.plan.Services[target].Dependents {
+			e.markOutdated(e.plan.Edges[edge].From)
+		}
+	}
+	for _, edge := range changes.Waivers {
+		e.markOutdated(e.plan.Edges[edge].From)
+	}
+	if changes.TermStarted {
+		// An earlier leader's waivers may have been lost in flight.
+		for _, service := range e.plan.Order {
+			e.markUnchecked(service)
+		}
+	}
+	for _, id := range changes.Records {
+		if placement := e.plan.Instances[id]; e.hasLocalDependent[placement.Service] {
+			for _, neighbor := range e.plan.Machines[placement.Machine].Instances {
+				e.observeInstance(now, neighbor)
+			}
+		}
+	}
+}
+
+// observeInstance starts its service's soft_timeout if only soft dependencies hold an instance back.
+func (e *softEdges) observeInstance(now clock.Instant, id region.InstanceID) {
+	placement, ready := e.plan.Instances[id], e.state.ReadySet()
+	wait, service := &e.waits[placement.Service], &e.plan.Services[placement.Service]
+	if !wait.isWaiting || wait.deadline != clock.Never ||
+		!ready.IsConfirmed(placement.Machine) || e.state.GetInstance(id).Phase != region.PhaseIdle {
+		return
+	}
+	for _, edgeID := range service.Dependencies {
+		if edge := e.plan.Edges[edgeID]; !edge.Soft && !ready.IsEdgeSatisfied(edge, placement.Machine) {
+			return
+		}
+	}
+	wait.deadline = now.Add(e.speed.ToClock(service.SoftTimeout))
+	e.deadlines.Push(wait.deadline, placement.Service)
+}
+
+func (e *softEdges) updateTimers(now clock.Instant) {
+	for _, service := range e.outdated {
+		e.isOutdated[service] = false
+		wait, isWaiting := &e.waits[service], e.isWaiting(service)
+		if isWaiting {
+			e.markUnchecked(service)
+		}
+		if isWaiting == wait.isWaiting {
+			continue
+		}
+		wait.isWaiting, wait.deadline = isWaiting, clock.Never
+		for _, id := range e.plan.Services[service].Instances {
+			if !isWaiting || wait.deadline != clock.Never {
+				break
+			}
+			e.observeInstance(now, id)
+		}
+	}
+	e.outdated = e.outdated[:0]
+	for e.deadlines.GetDeadline() <= now {
+		e.markUnchecked(e.deadlines.Pop())
+	}
+}
+
+func (e *softEdges) isWaiting(service region.ServiceID) bool {
+	ready, dependencies := e.state.ReadySet(), e.plan.Services[service].Dependencies
+	isMissingHard := func(id plan.EdgeID) bool {
+		edge := e.plan.Edges[id]
+		return !edge.Soft && !edge.MachineScope && !ready.IsServiceReady(edge.To)
+	}
+	isMissingSoft := func(id plan.EdgeID) bool {
+		return e.plan.Edges[id].Soft && e.state.HasCause(ledger.Waiver{Edge: id, Cause: ledger.WaivedByTimeout})
+	}
+	return e.waits[service].hasWork() && slices.ContainsFunc(dependencies, isMissingSoft) && !slices.ContainsFunc(dependencies, isMissingHard)
+}
+
+func (e *softEdges) getDeadline() clock.Instant { return e.deadlines.GetDeadline() }
+
+func (e *softEdges) listDueWaivers(now clock.Instant) []ledger.Waiver {
+	if !e.hasUnchecked {
+		return nil
+	}
+	var waivers []ledger.Waiver
+	for service := range e.unchecked.EachSet() {
+		wait := &e.waits[service]
+		if !wait.isWaiting {
+			continue
+		}
+		for _, edge := range e.plan.Services[service].Dependencies {
+			waiver := ledger.Waiver{Edge: edge, Cause: ledger.WaivedByFailure}
+			if now >= wait.deadline {
+				waiver.Cause = ledger.WaivedByTimeout
+			}
+			if e.state.AcceptsWaiver(waiver) {
+				waivers = append(waivers, waiver)
+			}
+		}
+	}
+	e.unchecked.ClearAll()
+	e.hasUnchecked = false
+	return waivers
+}

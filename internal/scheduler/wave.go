@@ -1,0 +1,184 @@
+package scheduler
+
+import (
+	"time"
+
+	"lumen/internal/clock"
+	"lumen/internal/ledger"
+	"lumen/internal/region"
+)
+
+// maxPassSteps bounds the instances that one pass tries, and so its duration and the size of a
+// wave. A pass that reaches it continues in the next.
+const maxPassSteps = 20_000
+
+// wave is the working state of a pass.
+type wave struct {
+	trial     *ledger.Trial
+	instances []region.InstanceID // chosen
+	held      []region.InstanceID // charged for this pass only, to keep their capacity from lower ranks
+	stepCount int
+	deferrals deferrals
+}
+
+// checkpoint is a point in a pass that rollBack can return to.
+type checkpoint struct{ chosenCount, heldCount int }
+
+// chooseWave walks the eligible services in rank order. Only parked and deferred instances carry
+// over between passes, so a change needs no bookkeeping about whom it may unblock.
+func (s *Scheduler) chooseWave(now clock.Instant) []region.InstanceID {
+	s.wave.instances, s.wave.stepCount = nil, 0
+	s.candidates.openAllDomains()
+	s.restoreDeferrals(now)
+	s.continueWholeGroups()
+
+	// The retries of a service that has never worked go last, or they could starve all lower ranks.
+	var failing []region.ServiceID
+	for rank := range s.eligible.EachSet() {
+		switch service := s.order.services[rank]; {
+		case s.candidates.services[service].candidateCount == 0:
+			s.eligible.Clear(rank)
+		case !s.candidates.hasOpenDomain(service) || s.isPartlyStarted(service):
+		case s.state.GetServiceCounts(service).Retrying > 0 && s.state.ReadySet().CountReady(service) == 0:
+			failing = append(failing, service)
+		default:
+			s.chooseService(service)
+		}
+	}
+	for _, service := range failing {
+		s.chooseService(service)
+	}
+
+	s.releaseHolds(0)
+	s.wave.trial.RollBack(0)
+	return s.wave.instances
+}
+
+func (s *Scheduler) chooseService(service region.ServiceID) {
+	if s.wave.stepCount >= maxPassSteps {
+		s.needsPass = true
+	} else if s.state.CountMissingMembers(service) > 0 {
+		s.chooseGroup(service)
+	} else {
+		s.chooseInstances(service)
+	}
+}
+
+// chooseInstances chooses single instances of a service until no more is admissible.
+func (s *Scheduler) chooseInstances(service region.ServiceID) {
+	for s.state.CheckStartLimits(service).Reason == ledger.ReasonNone {
+		id, found := s.candidates.findNext(service)
+		if !found {
+			return
+		}
+		if s.wave.stepCount++; s.wave.stepCount > maxPassSteps {
+			s.needsPass = true
+			return
+		}
+		s.tryInstance(id)
+	}
+}
+
+// tryInstance chooses an instance, or hides it from findNext.
+func (s *Scheduler) tryInstance(id region.InstanceID) {
+	rejection := s.state.CheckStart(id)
+	if rejection.Reason != ledger.ReasonNone && rejection.Reason != ledger.ReasonBudget {
+		s.parkInstance(id)
+		return
+	}
+	exceeded := s.findExceededShare(id)
+	switch {
+	case exceeded == machineResource:
+		s.deferInstance(id)
+	case exceeded != noResource || !s.reservations.permits(id):
+		s.deferCell(id)
+	case rejection.Reason == ledger.ReasonNone:
+		s.chooseInstance(id)
+	case s.shares.fitsAfterTimelyStarts(id):
+		// Smaller starts of lower ranks would otherwise take each watt as it returns.
+		s.candidates.closeDomain(rejection.Domain)
+	default:
+		s.deferCell(id)
+	}
+}
+
+func (s *Scheduler) chooseInstance(id region.InstanceID) {
+	s.wave.trial.Charge(id)
+	s.wave.instances = append(s.wave.instances, id)
+	s.instances[id].isProposed = true
+	s.refreshCondition(id)
+	s.candidates.remove(id)
+}
+
+// heldCondition counts a hold as a start that will not finish, so that nothing else waits for it.
+var heldCondition = condition{phase: region.PhaseStarting, isConfirmed: true, isOverdue: true}
+
+func (s *Scheduler) holdCapacity(id region.InstanceID) {
+	s.wave.trial.Charge(id)
+	s.wave.held = append(s.wave.held, id)
+	s.shares.add(id, heldCondition, +1)
+}
+
+func (s *Scheduler) releaseHolds(keptCount int) {
+	for _, id := range s.wave.held[keptCount:] {
+		s.shares.add(id, heldCondition, -1)
+	}
+	s.wave.held = s.wave.held[:keptCount]
+}
+
+func (s *Scheduler) createCheckpoint() checkpoint {
+	return checkpoint{chosenCount: len(s.wave.instances), heldCount: len(s.wave.held)}
+}
+
+func (s *Scheduler) rollBack(to checkpoint) {
+	for _, id := range s.wave.instances[to.chosenCount:] {
+		s.withdrawProposal(id)
+	}
+	s.wave.instances = s.wave.instances[:to.chosenCount]
+	s.releaseHolds(to.heldCount)
+	s.wave.trial.RollBack(to.chosenCount + to.heldCount)
+}
+
+// deferralDelay is the time per deferred item between two retries of all of them. It is about 100
+// times the cost of one try, so that work which cannot start takes about 1% of a core.
+const deferralDelay = 20 * time.Microsecond
+
+// deferrals holds what a pass rejected without closing its domain.
+type deferrals struct {
+	cells       []cellID
+	instances   []region.InstanceID
+	restoreTime clock.Instant
+	missedPass  bool // a pass ran without them, so they may have become admissible
+}
+
+func (d *deferrals) getDeadline() clock.Instant {
+	if !d.missedPass {
+		return clock.Never
+	}
+	return d.restoreTime.Add(deferralDelay * time.Duration(len(d.cells)+len(d.instances)))
+}
+
+func (s *Scheduler) deferCell(member region.InstanceID) {
+	id := s.candidates.locations[member].cell
+	s.candidates.disableCell(id)
+	s.wave.deferrals.cells = append(s.wave.deferrals.cells, id)
+}
+
+func (s *Scheduler) deferInstance(id region.InstanceID) {
+	s.candidates.remove(id)
+	s.wave.deferrals.instances = append(s.wave.deferrals.instances, id)
+}
+
+func (s *Scheduler) restoreDeferrals(now clock.Instant) {
+	deferred := &s.wave.deferrals
+	if deferred.missedPass = true; now < deferred.getDeadline() {
+		return
+	}
+	for _, id := range deferred.cells {
+		s.candidates.enableCell(id)
+	}
+	for _, id := range deferred.instances {
+		s.refreshCandidate(id)
+	}
+	*deferred = deferrals{cells: deferred.cells[:0], instances: deferred.instances[:0], restoreTime: now}
+}
