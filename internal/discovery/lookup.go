@@ -1,0 +1,113 @@
+// Package discovery answers, from an agent's view, which instances of a service are ready. Lookup
+// holds the rules and does no I/O; Serve offers them over HTTP and DNS.
+package discovery
+
+import (
+	"time"
+
+	"lumen/internal/clock"
+	"lumen/internal/readyset"
+	"lumen/internal/region"
+)
+
+// Query asks for ready instances of one service.
+type Query struct {
+	// Service is a name, compared without case.
+	Service string
+	// Limit is the largest number of instances to return; 0 means all.
+	Limit int
+	// Machine is the caller's machine. With Rotation it selects the subset, and answers are spread
+	// evenly over the values of each.
+	Machine  region.MachineID
+	Rotation uint32
+	// AfterIndex, if not 0, asks for a change of the service after that ledger index.
+	AfterIndex region.LedgerIndex
+	Filter     Filter
+	// Cache changes no answer. With it a lookup costs O(Limit), plus one scan of the service's
+	// instances after each change. Without it every lookup scans, unless all instances are ready
+	// and Filter is FilterNone.
+	Cache *Cache
+}
+
+// Answer is the result of a lookup. It shares no memory with the view.
+type Answer struct {
+	Service     region.ServiceID
+	LedgerIndex region.LedgerIndex
+	// Age is an upper bound on the staleness of the answer.
+	Age time.Duration
+	// ReadyCount counts the ready instances that pass the filter; Instances is a subset of them.
+	ReadyCount int
+	Instances  []region.InstanceID
+}
+
+// Outcome says whether a lookup has an answer, and if not, why.
+type Outcome uint8
+
+const (
+	// Stale means that there is no fresh view. The caller waits.
+	Stale Outcome = iota
+	// Suspended means that the service has ready records, all on suspended machines. The caller
+	// waits, because those instances may well be running.
+	Suspended
+	// Unchanged means that nothing changed after Query.AfterIndex. The caller waits; the Answer is
+	// valid, for a caller whose wait has ended.
+	Unchanged
+	// Answered means that the Answer is valid. It may list no instance.
+	Answered
+	// Undeclared means that the plan has no service of that name.
+	Undeclared
+	// Unmatched means that no instance, ready or not, can pass Query.Filter. FilterNone never
+	// yields it, nor does an address family while the service awaits its first ready instance.
+	Unmatched
+)
+
+var outcomeNames = [...]string{"stale", "suspended", "unchanged", "answered", "undeclared", "unmatched"}
+
+func (o Outcome) String() string { return outcomeNames[o] }
+
+// RequiresWait reports whether the caller should repeat the lookup after the view's next update.
+func (o Outcome) RequiresWait() bool { return o == Stale || o == Suspended || o == Unchanged }
+
+// Lookup answers query from view, which is nil while the agent has no plan. now must be read after
+// the view's last change. Negative outcomes need a fresh view too: a stale view's plan may have
+// been replaced.
+func Lookup(view *readyset.View, now clock.Instant, query Query) (Answer, Outcome) {
+	age, fresh := getViewAge(view, now)
+	if !fresh {
+		return Answer{}, Stale
+	}
+	service, declared := view.Plan().FindService(query.Service)
+	if !declared {
+		return Answer{}, Undeclared
+	}
+	candidates := query.Cache.getCandidates(view.Set, service, query.Filter)
+	// Resolvers ask for both address families at once, and Go's reports the first failure. An
+	// empty reply for one family would turn "not ready yet" into a permanent "no such host".
+	if !candidates.possible && query.Filter.isAddressFamily() && view.CountReady(service) == 0 {
+		candidates = query.Cache.getCandidates(view.Set, service, FilterNone)
+	}
+	if !candidates.possible && query.Filter != FilterNone {
+		return Answer{}, Unmatched
+	}
+	if candidates.possible && view.CountReady(service) == 0 && view.CountRecorded(service) > 0 {
+		return Answer{}, Suspended
+	}
+	answer := Answer{
+		Service:     service,
+		LedgerIndex: view.Index(),
+		Age:         age,
+		ReadyCount:  len(candidates.ready),
+		Instances:   selectSubset(candidates.ready, query),
+	}
+	if query.AfterIndex != 0 && view.GetChangeIndex(service) <= query.AfterIndex {
+		return answer, Unchanged
+	}
+	return answer, Answered
+}
+
+func getViewAge(view *readyset.View, now clock.Instant) (age time.Duration, fresh bool) {
+	if view == nil {
+		return 0, false
+	}
+	return view.GetAge(now)
+}

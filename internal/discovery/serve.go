@@ -1,0 +1,95 @@
+package discovery
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"time"
+
+	"github.com/miekg/dns"
+	"golang.org/x/net/netutil"
+	"golang.org/x/sync/errgroup"
+
+	"lumen/internal/region"
+	"lumen/internal/transport"
+)
+
+// The ports for a zero Config.HTTPPort and Config.DNSPort.
+const (
+	DefaultHTTPPort = 7480
+	DefaultDNSPort  = 7453
+)
+
+// The connection limits keep clients from taking the descriptors that the agent needs for its
+// processes. Further connections wait in the kernel's accept queue.
+const (
+	maxHTTPConnections = 2 * maxWaitingLookups
+	maxDNSConnections  = 1024
+)
+
+// Config describes one agent's discovery endpoints.
+type Config struct {
+	Store   *Store
+	Machine region.MachineID
+	// Address defaults to 127.0.0.1. Discovery has no authentication, so keep it on loopback.
+	Address           netip.Addr
+	HTTPPort, DNSPort uint16
+	Logger            *slog.Logger
+}
+
+// Serve answers over HTTP, and DNS on UDP and TCP, until ctx ends; it then returns nil. Each bind
+// is retried without limit, and delays neither of the others.
+func Serve(ctx context.Context, config Config) error {
+	logger := cmp.Or(config.Logger, slog.Default())
+	address := cmp.Or(config.Address, netip.AddrFrom4([4]byte{127, 0, 0, 1}))
+	httpEndpoint := netip.AddrPortFrom(address, cmp.Or(config.HTTPPort, DefaultHTTPPort))
+	dnsEndpoint := netip.AddrPortFrom(address, cmp.Or(config.DNSPort, DefaultDNSPort))
+
+	group, serving := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		listener, err := transport.Listen(serving, nil, httpEndpoint, logger)
+		if err != nil {
+			return err
+		}
+		server := transport.NewHTTPServer(newHTTPHandler(newResolver(config)), logger)
+		server.ReadTimeout, server.WriteTimeout = maxWait+time.Minute, maxWait+time.Minute
+		context.AfterFunc(serving, func() { server.Close() })
+		return server.Serve(netutil.LimitListener(listener, maxHTTPConnections))
+	})
+	dnsResolver := newResolver(config)
+	group.Go(func() error {
+		socket, err := transport.ListenUDP(serving, dnsEndpoint, logger)
+		if err != nil {
+			return err
+		}
+		return serveDNS(serving, &dns.Server{PacketConn: socket, UDPSize: maxUDPBytes}, dnsResolver, logger)
+	})
+	group.Go(func() error {
+		listener, err := transport.Listen(serving, nil, dnsEndpoint, logger)
+		if err != nil {
+			return err
+		}
+		server := &dns.Server{Listener: netutil.LimitListener(listener, maxDNSConnections), MaxTCPQueries: -1}
+		return serveDNS(serving, server, dnsResolver, logger)
+	})
+	if err := group.Wait(); ctx.Err() == nil {
+		return fmt.Errorf("serve discovery on %s: %w", address, err)
+	}
+	return nil
+}
+
+func serveDNS(ctx context.Context, server *dns.Server, resolver resolver, logger *slog.Logger) error {
+	server.Handler = dns.HandlerFunc(func(writer dns.ResponseWriter, request *dns.Msg) {
+		if err := writer.WriteMsg(resolver.buildDNSReply(ctx, request, server.Listener != nil)); err != nil {
+			logger.Debug("DNS reply not sent", "error", err)
+		}
+	})
+	stopped := make(chan error, 2)
+	// Shutdown has no effect on a server that has not started. With the ended context it closes the
+	// socket and does not wait for a handler that is writing to a TCP client that never reads.
+	server.NotifyStartedFunc = func() { context.AfterFunc(ctx, func() { stopped <- server.ShutdownContext(ctx) }) }
+	go func() { stopped <- server.ActivateAndServe() }()
+	return <-stopped
+}

@@ -1,0 +1,125 @@
+package discovery
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"lumen/internal/clock"
+	"lumen/internal/plan"
+	"lumen/internal/readyset"
+	"lumen/internal/region"
+)
+
+// Store shares an agent's view with the goroutines that answer lookups.
+type Store struct {
+	mutex sync.RWMutex
+	view  *readyset.View
+	cache *Cache
+	zone  *zone
+	// firstIndex is the first nonzero index of view, which knows nothing of the changes before it.
+	firstIndex region.LedgerIndex
+	updated    chan struct{} // closed and replaced by each update
+}
+
+// NewStore returns a store without a view, on which every lookup waits.
+func NewStore() *Store { return &Store{updated: make(chan struct{})} }
+
+// Attach makes the store answer from view, in place of any earlier one. From then on the caller
+// changes view only inside Update. The goroutine that calls Update may read it at any time.
+func (s *Store) Attach(view *readyset.View) {
+	cache, zone := NewCache(view), newZone(view.Plan())
+	s.Update(func() { s.view, s.cache, s.zone, s.firstIndex = view, cache, zone, 0 })
+}
+
+// Update calls mutate under the write lock, then wakes the waiting lookups. mutate must not call
+// the store.
+func (s *Store) Update(mutate func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	mutate()
+	if s.firstIndex == 0 && s.view != nil {
+		s.firstIndex = s.view.Index()
+	}
+	close(s.updated)
+	s.updated = make(chan struct{})
+}
+
+// lookupResult is the result of Lookup, with the immutable data that its IDs refer to.
+type lookupResult struct {
+	Answer
+	outcome Outcome
+	plan    *plan.Plan // nil, like zone, only if outcome is Stale
+	zone    *zone
+	updated <-chan struct{} // closed by the first update after the lookup
+}
+
+func (s *Store) lookUpNow(query Query) lookupResult {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	// A caller's index from before an agent restart may precede a withdrawal that this view never saw.
+	if query.AfterIndex < s.firstIndex {
+		query.AfterIndex = 0
+	}
+	query.Cache = s.cache
+	result := lookupResult{zone: s.zone, updated: s.updated}
+	result.Answer, result.outcome = Lookup(s.view, clock.Now(), query)
+	if s.view != nil {
+		result.plan = s.view.Plan()
+	}
+	return result
+}
+
+func (s *Store) isFresh() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	_, fresh := getViewAge(s.view, clock.Now())
+	return fresh
+}
+
+// maxWaitingLookups bounds the goroutines of each protocol, far above the few hundred
+// dependencies of one machine's instances.
+const maxWaitingLookups = 4096
+
+// resolver performs the lookups of one protocol for one machine.
+type resolver struct {
+	store   *Store
+	machine region.MachineID
+	waiting *semaphore.Weighted
+}
+
+func newResolver(config Config) resolver {
+	return resolver{config.Store, config.Machine, semaphore.NewWeighted(maxWaitingLookups)}
+}
+
+// awaitResult repeats query after each update until isFinal accepts the result, timeout passes or
+// ctx ends. The returned result is always computed after the wait. overloaded means that the
+// lookup had to wait, and maxWaitingLookups others were waiting.
+func (r resolver) awaitResult(
+	ctx context.Context, query Query, timeout time.Duration, isFinal func(lookupResult) bool,
+) (result lookupResult, overloaded bool) {
+	// A counter would resonate with callers that alternate between names.
+	query.Machine, query.Rotation = r.machine, rand.Uint32()
+	if result = r.store.lookUpNow(query); isFinal(result) || timeout == 0 {
+		return result, false
+	}
+	if !r.waiting.TryAcquire(1) {
+		return result, true
+	}
+	defer r.waiting.Release(1)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for {
+		select {
+		case <-result.updated:
+		case <-ctx.Done():
+		}
+		ended := ctx.Err() != nil
+		if result = r.store.lookUpNow(query); isFinal(result) || ended {
+			return result, false
+		}
+	}
+}
