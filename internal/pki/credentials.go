@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"encoding/pem"
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"time"
@@ -76,6 +77,14 @@ func parseCredentials(authorityPEM []byte, pair KeyPair) (*Credentials, error) {
 
 // Identity returns the identity that the credentials prove.
 func (c *Credentials) Identity() Identity { return c.identity }
+
+// Address returns the address that the certificate was issued for, or the zero value.
+func (c *Credentials) Address() (address netip.Addr) {
+	if addresses := c.certificate.Leaf.IPAddresses; len(addresses) > 0 {
+		address, _ = netip.AddrFromSlice(addresses[0])
+	}
+	return address
+}
 
 // SerialNumber returns the serial number of the credentials' own certificate.
 func (c *Credentials) SerialNumber() SerialNumber { return getSerialNumber(c.certificate.Leaf) }

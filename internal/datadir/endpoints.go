@@ -1,0 +1,49 @@
+package datadir
+
+import (
+	"fmt"
+	"math"
+	"net/netip"
+	"slices"
+
+	"lumen/internal/discovery"
+	"lumen/internal/manifest"
+	"lumen/internal/plan"
+	"lumen/internal/region"
+)
+
+// assignEndpoints gives each ledger node its declared port for Raft, and for agents and operators
+// the next two ports that no node, discovery or instance uses at that address.
+func assignEndpoints(declared []manifest.Node, compiled *plan.Plan) ([]Node, error) {
+	used := make(map[netip.AddrPort]bool)
+	for _, node := range declared {
+		for _, port := range []uint16{node.Port, discovery.DefaultHTTPPort, discovery.DefaultDNSPort} {
+			used[netip.AddrPortFrom(node.Address, port)] = true
+		}
+	}
+	for _, machine := range compiled.Machines {
+		if slices.ContainsFunc(declared, func(node manifest.Node) bool { return node.Address == machine.Address }) {
+			for _, instance := range machine.Instances {
+				used[netip.AddrPortFrom(machine.Address, compiled.Instances[instance].Port)] = true
+			}
+		}
+	}
+	nodes := make([]Node, len(declared))
+	for i, node := range declared {
+		var assigned []netip.AddrPort
+		for port := node.Port; len(assigned) < 2; port++ {
+			if port == math.MaxUint16 {
+				return nil, fmt.Errorf("ledger node %q needs two free ports above its port %d", node.Name, node.Port)
+			}
+			if endpoint := netip.AddrPortFrom(node.Address, port+1); !used[endpoint] {
+				used[endpoint] = true
+				assigned = append(assigned, endpoint)
+			}
+		}
+		nodes[i] = Node{
+			ID: region.NodeID(i + 1), Name: node.Name,
+			RaftEndpoint: netip.AddrPortFrom(node.Address, node.Port), AgentEndpoint: assigned[0], OperatorEndpoint: assigned[1],
+		}
+	}
+	return nodes, nil
+}

@@ -1,0 +1,114 @@
+package datadir
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+
+	"lumen/internal/manifest"
+	"lumen/internal/plan"
+	"lumen/internal/region"
+)
+
+// maxLaunchBytes bounds a decompressed LaunchFile: over 10 KiB for each of 90,000 services.
+const maxLaunchBytes = 1 << 30
+
+// Launches holds the commands, environments and probes of services. It may contain secrets.
+type Launches map[region.ServiceID]manifest.Launch
+
+// launchDocument is the JSON inside LaunchFile. The zstd frame around it carries the checksum.
+type launchDocument struct {
+	Version    int      `json:"version"`
+	PlanDigest string   `json:"plan_digest"` // of the plan that the service IDs refer to
+	Services   Launches `json:"services"`
+}
+
+var (
+	getCompressor = sync.OnceValues(func() (*zstd.Encoder, error) {
+		return zstd.NewWriter(nil, zstd.WithEncoderCRC(true), zstd.WithEncoderLevel(zstd.SpeedFastest))
+	})
+	getDecompressor = sync.OnceValues(func() (*zstd.Decoder, error) {
+		return zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxLaunchBytes), zstd.WithDecoderConcurrency(1))
+	})
+)
+
+// SelectForMachine returns the launches of the services that have an instance on machine.
+func (l Launches) SelectForMachine(compiled *plan.Plan, machine region.MachineID) Launches {
+	selected := make(Launches)
+	for _, instance := range compiled.Machines[machine].Instances {
+		service := compiled.Instances[instance].Service
+		if launch, found := l[service]; found {
+			selected[service] = launch
+		}
+	}
+	return selected
+}
+
+// EncodeLaunches returns launches in the format of LaunchFile, which is also their wire format.
+func (c *Cluster) EncodeLaunches(launches Launches) ([]byte, error) {
+	compressor, err := getCompressor()
+	if err != nil {
+		return nil, err
+	}
+	content, err := json.Marshal(launchDocument{FormatVersion, c.PlanDigest, launches})
+	if err != nil {
+		return nil, fmt.Errorf("encode launch fields: %w", err)
+	}
+	if len(content) > maxLaunchBytes {
+		return nil, fmt.Errorf("launch fields take %d bytes; the limit is %d", len(content), maxLaunchBytes)
+	}
+	return compressor.EncodeAll(content, nil), nil
+}
+
+// ReadLaunches returns the stored launches. An agent that gets an error fetches the encoding from a
+// ledger node, and passes it to DecodeLaunches and WriteLaunches.
+func (d *Directory) ReadLaunches(compiled *plan.Plan) (Launches, error) {
+	path := filepath.Join(d.Path, LaunchFile)
+	encoded, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	launches, err := d.DecodeLaunches(encoded, compiled)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return launches, nil
+}
+
+// DecodeLaunches verifies the checksum and plan digest of encoded, and that it covers every service
+// of the directory's machine, or for a ledger node every service.
+func (d *Directory) DecodeLaunches(encoded []byte, compiled *plan.Plan) (Launches, error) {
+	decompressor, err := getDecompressor()
+	if err != nil {
+		return nil, err
+	}
+	content, err := decompressor.DecodeAll(encoded, nil)
+	if err != nil {
+		return nil, fmt.Errorf("decompress launch fields: %w", err)
+	}
+	var document launchDocument
+	if err := decodeVersionedJSON(content, &document, &document.Version); err != nil {
+		return nil, fmt.Errorf("decode launch fields: %w", err)
+	}
+	if err := d.checkPlanDigest(document.PlanDigest); err != nil {
+		return nil, err
+	}
+	machine, isMachine := d.Config.Identity.MachineID()
+	if isMachine && int(machine) >= len(compiled.Machines) {
+		return nil, fmt.Errorf("%s is not among the plan's %d machines", d.Config.Identity, len(compiled.Machines))
+	}
+	for service := range region.ServiceID(len(compiled.Services)) {
+		_, found := document.Services[service]
+		if !found && (!isMachine || len(compiled.ListLocalInstances(machine, service)) > 0) {
+			return nil, fmt.Errorf("launch fields of service %q are missing", compiled.Services[service].Name)
+		}
+	}
+	return document.Services, nil
+}
+
+// WriteLaunches atomically replaces the stored launches by an encoding that DecodeLaunches has accepted.
+func (d *Directory) WriteLaunches(encoded []byte) error { return d.replaceFile(LaunchFile, encoded) }
