@@ -84,15 +84,15 @@ func TestFindCycleAndCommonArcsMatchOracle(t *testing.T) {
 }
 
 // generateLayeredGraph hides an order in shuffled vertex numbers. backwardShare of the arcs point
-// against it, and three quarters of the others are Fixed. Fan-in is skewed.
-func generateLayeredGraph(vertexCount, arcCount int, backwardShare float64) *Graph {
+// against it, and fixedQuarters/4 of the others are Fixed. Fan-in is skewed.
+func generateLayeredGraph(vertexCount, arcCount int, backwardShare float64, fixedQuarters int) *Graph {
 	random := rand.New(rand.NewPCG(1, 2))
 	vertices := random.Perm(vertexCount)
 	arcs := make([]Arc, arcCount)
 	for index := range arcs {
 		upper, fraction := 1+random.IntN(vertexCount-1), random.Float64()
 		from, to := Vertex(vertices[upper]), Vertex(vertices[int(float64(upper)*fraction*fraction)])
-		arcs[index] = Arc{from, to, random.IntN(4) != 0}
+		arcs[index] = Arc{from, to, random.IntN(4) >= 4-fixedQuarters}
 		if random.Float64() < backwardShare {
 			arcs[index] = Arc{From: to, To: from}
 		}
@@ -101,7 +101,7 @@ func generateLayeredGraph(vertexCount, arcCount int, backwardShare float64) *Gra
 }
 
 func TestFindFeedbackArcsIsMinimalAcrossBatches(t *testing.T) {
-	g := generateLayeredGraph(1000, 8000, 0.35)
+	g := generateLayeredGraph(1000, 8000, 0.35, 3)
 	feedback := g.FindFeedbackArcs()
 	if len(feedback) < 3*batchSize {
 		t.Fatalf("%d feedback arcs, expected at least 3 batches", len(feedback))

@@ -41,9 +41,17 @@ func breakBySearchPerArc(g *Graph) (feedback []ArcIndex) {
 	return feedback
 }
 
-func breakByFixedOrder(g *Graph) []ArcIndex {
+func orderByFixedArcs(g *Graph) []Vertex {
 	fixed := slices.DeleteFunc(slices.Clone(g.Arcs), func(arc Arc) bool { return !arc.Fixed })
 	order, _ := New(g.CountVertices(), fixed).SortTopologically()
+	return order
+}
+
+func breakByFixedOrder(g *Graph) []ArcIndex { return restoreArcs(g, orderByFixedArcs(g)) }
+
+func breakBySiftedFixedOrder(g *Graph) []ArcIndex {
+	order := orderByFixedArcs(g)
+	siftVertices(g, g.Reverse(), order)
 	return restoreArcs(g, order)
 }
 
@@ -54,15 +62,16 @@ func BenchmarkFeedbackArcs(b *testing.B) {
 		name        string
 		breakCycles func(*Graph) []ArcIndex
 	}{
-		{"search", breakBySearchPerArc}, {"fixed", breakByFixedOrder}, {"greedy", breakByGreedyOrder},
-		{"sifted", (*Graph).FindFeedbackArcs},
+		{"search", breakBySearchPerArc}, {"fixed", breakByFixedOrder}, {"fixed-sifted", breakBySiftedFixedOrder},
+		{"greedy", breakByGreedyOrder}, {"greedy-sifted", (*Graph).FindFeedbackArcs},
 	}
 	for _, scale := range []int{1, 5} {
-		for _, backwardPercent := range []int{2, 20} {
-			g := generateLayeredGraph(18_000*scale, 150_000*scale, float64(backwardPercent)/100)
+		for _, mix := range []struct{ backwardPercent, fixedQuarters int }{{2, 3}, {20, 3}, {2, 0}} {
+			g := generateLayeredGraph(18_000*scale, 150_000*scale, float64(mix.backwardPercent)/100, mix.fixedQuarters)
 			largest := slices.MaxFunc(g.FindCyclicComponents(), func(a, b Component) int { return len(a.Arcs) - len(b.Arcs) })
 			for _, algorithm := range algorithms {
-				b.Run(fmt.Sprintf("scale=%d/backward=%d/%s", scale, backwardPercent, algorithm.name), func(b *testing.B) {
+				name := fmt.Sprintf("scale=%d/backward=%d,fixed=%d/%s", scale, mix.backwardPercent, 25*mix.fixedQuarters, algorithm.name)
+				b.Run(name, func(b *testing.B) {
 					var feedback []ArcIndex
 					for b.Loop() {
 						feedback = algorithm.breakCycles(largest.Graph)
