@@ -31,7 +31,7 @@ type Emulator struct {
 	processes []process // indexed by region.InstanceID
 	// memberCounts has the number of live or completed instances of each service.
 	memberCounts []int
-	timers       Queue[timer]
+	timers       clock.Queue[timer]
 }
 
 type process struct {

@@ -1,0 +1,116 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"lumen/internal/analysis"
+	"lumen/internal/manifest"
+	"lumen/internal/rehearsal"
+	"lumen/internal/scenario"
+	"lumen/internal/simulation"
+)
+
+func init() { registerCommand(newSimulateCommand) }
+
+type simulateFlags struct {
+	scenarioPath, tracePath, historyPath string
+	seed                                 uint64
+	timeLimit                            time.Duration
+	emptyLedger, asJSON                  bool
+}
+
+func newSimulateCommand() *cobra.Command {
+	var options simulateFlags
+	command := &cobra.Command{
+		Use:   "simulate MANIFEST",
+		Short: "Rehearse a cold start on a virtual clock",
+		Long: "Rehearse a cold start with the production ledger and scheduler on a virtual clock. Consensus, the\n" +
+			"network, the agents and the instances are models; no command of the manifest runs.\n\n" +
+			"The exit status is 1 after a violation, a stall or an unserved service.",
+		Example: "  lumen simulate region/region.yaml --scenario region/scenario.yaml --trace trace.csv",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			config, err := options.loadConfig(arguments[0])
+			if err != nil {
+				return err
+			}
+			refusals := analysis.FindRefusals(config.Manifest, config.Plan)
+			refusals.WriteText(command.ErrOrStderr())
+			result, err := options.runSimulation(command, config)
+			if err != nil {
+				return err
+			}
+			if options.asJSON {
+				err = printJSON(command, struct {
+					simulation.Result
+					analysis.Refusals
+				}{result, refusals})
+			} else {
+				err = result.WriteText(command.OutOrStdout())
+			}
+			if err == nil && result.HasFindings() {
+				return errFindings
+			}
+			return err
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.scenarioPath, "scenario", "", "scenario `file` (default: machines boot at 0 s and starts take their start_estimate)")
+	flags.StringVar(&options.tracePath, "trace", "", "write the CSV trace to this `file`")
+	flags.StringVar(&options.historyPath, "history", "", "write the history for lumen verify to this `file`")
+	flags.Uint64Var(&options.seed, "seed", 1, "seed of the latencies, elections and fault targets")
+	flags.DurationVar(&options.timeLimit, "time-limit", simulation.DefaultTimeLimit, "fail after this much simulated time")
+	flags.BoolVar(&options.emptyLedger, "empty-ledger", false, "start from a new ledger instead of that of a running region whose power was cut")
+	flags.BoolVar(&options.asJSON, "json", false, "print one JSON object")
+	return command
+}
+
+func (f *simulateFlags) loadConfig(manifestPath string) (simulation.Config, error) {
+	declared, err := manifest.Load(manifestPath)
+	if err != nil {
+		return simulation.Config{}, err
+	}
+	var played *scenario.Scenario
+	if f.scenarioPath == "" {
+		played = scenario.NewDefault(declared)
+	} else if played, err = scenario.Load(f.scenarioPath, declared); err != nil {
+		return simulation.Config{}, err
+	}
+	config := simulation.NewConfig(declared, played)
+	config.Seed, config.TimeLimit, config.EmptyLedger = f.seed, f.timeLimit, f.emptyLedger
+	return config, nil
+}
+
+// runSimulation adds the output files and the progress lines to config, and runs it.
+func (f *simulateFlags) runSimulation(command *cobra.Command, config simulation.Config) (result simulation.Result, err error) {
+	for _, output := range []struct {
+		path   string
+		writer *io.Writer
+	}{{f.tracePath, &config.Trace}, {f.historyPath, &config.History}} {
+		if output.path == "" {
+			continue
+		}
+		file, createErr := os.Create(output.path)
+		if createErr != nil {
+			return result, createErr
+		}
+		defer func() { err = errors.Join(err, file.Close()) }()
+		*output.writer = file
+	}
+	lastReport := time.Now()
+	config.ReportProgress = func(elapsed time.Duration, progress rehearsal.Progress) {
+		if time.Since(lastReport) >= 2*time.Second {
+			lastReport = time.Now()
+			fmt.Fprintf(command.ErrOrStderr(), "simulated %v: %v\n", elapsed, progress)
+		}
+	}
+	ctx, cancel := cancelOnTermination(command)
+	defer cancel()
+	return simulation.Run(ctx, config)
+}

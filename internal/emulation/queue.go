@@ -1,6 +1,0 @@
-package emulation
-
-import "lumen/internal/clock"
-
-// Queue is clock.Queue.
-type Queue[T any] = clock.Queue[T]

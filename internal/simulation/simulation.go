@@ -1,0 +1,181 @@
+// Package simulation runs the production coordinator, ledger and scheduler on a virtual clock.
+// Consensus, the network and the agents are models. Equal inputs and seeds give equal runs.
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"lumen/internal/clock"
+	"lumen/internal/coordinator"
+	"lumen/internal/emulation"
+	"lumen/internal/history"
+	"lumen/internal/ledger"
+	"lumen/internal/manifest"
+	"lumen/internal/plan"
+	"lumen/internal/region"
+	"lumen/internal/rehearsal"
+	"lumen/internal/scenario"
+)
+
+// DefaultTimeLimit is far above any recovery. It bounds a run, whose idle time costs heartbeats.
+const DefaultTimeLimit = 7 * 24 * time.Hour
+
+// Config describes one run.
+type Config struct {
+	Manifest    *manifest.Manifest
+	Plan        *plan.Plan
+	Scenario    *scenario.Scenario
+	Coordinator coordinator.Config
+	Network     Network
+	Seed        uint64
+	TimeLimit   time.Duration
+	// EmptyLedger starts from a new ledger instead of that of a running region whose power was cut.
+	EmptyLedger bool
+
+	// The outputs are optional. ReportProgress is called once per simulated second.
+	Trace, History io.Writer
+	ReportProgress func(elapsed time.Duration, progress rehearsal.Progress)
+}
+
+// NewConfig compiles the manifest and returns the defaults.
+func NewConfig(declared *manifest.Manifest, played *scenario.Scenario) Config {
+	return Config{
+		Manifest:    declared,
+		Plan:        plan.Compile(declared),
+		Scenario:    played,
+		Coordinator: coordinator.NewConfig(),
+		Network:     NewNetwork(),
+		TimeLimit:   DefaultTimeLimit,
+	}
+}
+
+// Result is the outcome of a run.
+type Result struct {
+	rehearsal.Result
+	Ledger LedgerStatistics `json:"ledger"`
+}
+
+// LedgerStatistics counts what the ledger did after power-on.
+type LedgerStatistics struct {
+	Entries        int `json:"entries"`
+	Elections      int `json:"elections"`
+	RejectedGrants int `json:"rejected_grants"` // proposed, and dropped by the state machine
+	ReturnedGrants int `json:"returned_grants"` // committed, and returned by an agent
+}
+
+type simulator struct {
+	config     Config
+	plan       *plan.Plan
+	random     *rand.Rand
+	now        clock.Instant
+	events     clock.Queue[func()]
+	emulator   *emulation.Emulator
+	observer   *rehearsal.Observer
+	statistics LedgerStatistics
+
+	cluster  cluster
+	faults   faultPlayer
+	machines []machine
+	// handledGenerations has the generation of each instance's last launched or returned grant.
+	handledGenerations []region.Generation
+}
+
+// Run simulates one cold start. After a cancellation or at the time limit it returns an error, and
+// the trace and history hold the events up to then.
+func Run(ctx context.Context, config Config) (Result, error) {
+	s := newSimulator(config)
+	runErr := s.runUntilFinished(ctx)
+	result, err := s.observer.Finish(s.now)
+	return Result{Result: result, Ledger: s.statistics}, errors.Join(runErr, err)
+}
+
+func newSimulator(config Config) *simulator {
+	s := &simulator{
+		config:             config,
+		plan:               config.Plan,
+		random:             rand.New(rand.NewPCG(config.Seed, 0)),
+		machines:           make([]machine, len(config.Plan.Machines)),
+		handledGenerations: make([]region.Generation, len(config.Plan.Instances)),
+		observer: rehearsal.NewObserver(rehearsal.Config{
+			Manifest: config.Manifest, Scenario: config.Scenario, Detail: history.DetailProcess,
+			Trace: config.Trace, History: config.History,
+		}),
+	}
+	s.emulator = emulation.New(emulation.Config{
+		Plan: s.plan, Scenario: config.Scenario, Speed: 1, Record: s.recordEvent, Report: s.reportState,
+	})
+	if config.EmptyLedger {
+		s.startCluster(ledger.NewState(s.plan))
+	} else {
+		s.startCluster(buildRunningLedger(s.plan, config.Coordinator))
+	}
+	for id := range region.MachineID(len(s.machines)) {
+		s.scheduleBoot(id)
+	}
+	s.scheduleHeartbeats()
+	s.scheduleFaults()
+	return s
+}
+
+func (s *simulator) runUntilFinished(ctx context.Context) error {
+	var stallDeadline clock.Instant
+	for {
+		s.advanceClock(s.now.Add(time.Second))
+		elapsed := s.now.Sub(0)
+		if s.config.ReportProgress != nil {
+			s.config.ReportProgress(elapsed, s.observer.GetProgress())
+		}
+		// A fault that still waits for a leader does not count: none may ever be elected.
+		if s.faults.scheduledCount == 0 && !s.canPlayWaitingFaults() {
+			if s.now >= stallDeadline {
+				stallDeadline = s.observer.GetStallDeadline()
+			}
+			if s.now >= stallDeadline || s.observer.IsComplete() {
+				return nil
+			}
+		}
+		if ctx.Err() != nil {
+			return fmt.Errorf("simulation stopped after %v of simulated time: %w", elapsed, context.Cause(ctx))
+		}
+		if elapsed >= s.config.TimeLimit {
+			return fmt.Errorf("simulation reached the time limit of %v: %v", s.config.TimeLimit, s.observer.GetProgress())
+		}
+	}
+}
+
+// advanceClock runs all events up to limit.
+func (s *simulator) advanceClock(limit clock.Instant) {
+	for {
+		next := min(s.events.GetDeadline(), s.emulator.GetDeadline(), s.cluster.proposalTime)
+		s.now = min(next, limit)
+		switch {
+		case next > limit:
+			return
+		case next == s.events.GetDeadline():
+			s.events.Pop()()
+		case next == s.emulator.GetDeadline():
+			s.emulator.Advance(s.now)
+		default:
+			s.proposeBatch()
+		}
+	}
+}
+
+func (s *simulator) scheduleEvent(delay time.Duration, action func()) {
+	s.events.Push(s.now.Add(delay), action)
+}
+
+// recordEvent observes event at the present time. A tripped breaker cuts its domain permanently.
+func (s *simulator) recordEvent(event history.Event) {
+	event.Time = s.now
+	for _, domain := range s.observer.Observe(event) {
+		s.scheduleFaultStep(0, func() {
+			s.playFault(&scenario.Fault{Action: scenario.PowerCut, Target: scenario.TargetDomain, Domain: domain, For: scenario.Never})
+		})
+	}
+}
