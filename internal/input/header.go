@@ -43,9 +43,7 @@ func (s *source) findHeader(text []byte, columns Columns) (tableHeader, bool) {
 			for index, name := range header.names {
 				header.names[index] = columnNameReplacer.Replace(strings.ToLower(name))
 			}
-			missing := slices.DeleteFunc(slices.Clone(columns.Required), func(name string) bool {
-				return slices.Contains(header.names, name)
-			})
+			missing := header.listAbsent(columns.Required)
 			if len(missing) == 0 {
 				s.checkTitleLines(lines[:lineIndex], delimiter, columns)
 				s.checkColumnNames(header, columns)
@@ -67,21 +65,29 @@ func (s *source) findHeader(text []byte, columns Columns) (tableHeader, bool) {
 func (s *source) checkTitleLines(lines [][]byte, delimiter rune, columns Columns) {
 	for index, line := range lines {
 		cells := slices.DeleteFunc(splitLine(line, delimiter), func(cell string) bool { return cell == "" })
-		if len(cells) >= len(columns.Required) && IsValidName(cells[0]) {
+		count := len(columns.Required)
+		if len(cells) >= count && IsValidName(cells[0]) && !strings.Contains(strings.Join(cells[:count], ""), " ") {
 			s.reportf(index+1, "data row above the header on line %d; move it below the header or delete it", len(lines)+1)
 		}
 	}
 }
 
-// checkColumnNames rejects unknown columns: ignoring a misspelled one would drop a limit silently.
+// listAbsent returns those of names that the header lacks.
+func (h tableHeader) listAbsent(names []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(h.names, name) })
+}
+
+// checkColumnNames allows extra columns only beside all the known ones. Otherwise an extra column
+// may be a misspelled one, and ignoring it would drop a limit silently.
 func (s *source) checkColumnNames(header tableHeader, columns Columns) {
 	valid := columns.ListNames()
+	absent := header.listAbsent(valid)
 	for index, name := range header.names {
-		switch {
-		case name == "":
-		case !slices.Contains(valid, name):
-			s.reportf(header.line, "unknown column %.80q; nearest valid column is %q", name, findNearest(name, valid))
-		case slices.Contains(header.names[:index], name):
+		switch isValid := slices.Contains(valid, name); {
+		case !isValid && name != "" && len(absent) > 0:
+			s.reportf(header.line, "unknown column %.80q; nearest valid column is %q (extra columns are ignored only beside all of %s)",
+				name, findNearest(name, absent), columns.FormatHeader())
+		case isValid && slices.Contains(header.names[:index], name):
 			s.reportf(header.line, "duplicate column %q", name)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 	"go.yaml.in/yaml/v4"
@@ -47,10 +48,14 @@ func (p *jsonParser) readToken() (jsontext.Token, error) {
 	if !ok {
 		return token, err
 	}
-	// The wrapper's text contains the keys on the path; the cause has one character or escape at most.
+	// The library quotes the keys on the path, and an invalid escape. Either may be part of a secret.
+	cause := syntaxError.Err
+	if strings.Contains(cause.Error(), "in string") {
+		cause = errors.New("invalid escape sequence or control character in a string")
+	}
 	p.advanceTo(syntaxError.ByteOffset)
 	column := int(p.offset) - bytes.LastIndexByte(p.text[:p.offset], '\n')
-	return token, fmt.Errorf("column %d: %w", column, syntaxError.Err)
+	return token, fmt.Errorf("column %d: %w", column, cause)
 }
 
 func (p *jsonParser) parseValue(depth int) (*yaml.Node, error) {

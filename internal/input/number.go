@@ -45,7 +45,7 @@ func (v Value) ParseInteger(minimum, maximum, fallback int) int {
 
 // ParseWatts reads power from the token text, so 1.005 is exactly 1,005 milliwatts.
 func (v Value) ParseWatts(fallback region.Milliwatts) region.Milliwatts {
-	if v.ParseText() == "" || v.reportAmbiguousComma() {
+	if v.ParseText() == "" || v.reportAmbiguous(",.") {
 		return fallback
 	}
 	number, isExact, ok := v.parseNumber(3)
@@ -59,7 +59,8 @@ func (v Value) ParseWatts(fallback region.Milliwatts) region.Milliwatts {
 // ParseSeconds reads a decimal number of seconds, truncated to nanoseconds. The caller handles the
 // keyword "never" first.
 func (v Value) ParseSeconds(fallback time.Duration) time.Duration {
-	if v.ParseText() == "" || v.reportAmbiguousComma() {
+	// Milliseconds are the usual precision, so 61.204 is a decimal number under any delimiter.
+	if v.ParseText() == "" || v.reportAmbiguous(",") {
 		return fallback
 	}
 	number, _, ok := v.parseNumber(9)
@@ -104,14 +105,18 @@ func hasThousandsSeparator(text string) bool {
 	return index >= 1 && index <= 3 && text[0] != '0' && (text[index] == ',' || text[index] == '.')
 }
 
-// reportAmbiguousComma rejects a cell such as 1,234. Between semicolons it is a decimal number:
-// spreadsheets choose that delimiter because their locale has a decimal comma.
-func (v Value) reportAmbiguousComma() bool {
-	if v.source.delimiter == ';' || !hasThousandsSeparator(v.text) || !strings.Contains(v.text, ",") {
+// reportAmbiguous rejects a number such as 1,234 if its separator is one of separators and is not
+// the decimal mark that the file implies. Spreadsheets delimit with semicolons where that is a comma.
+func (v Value) reportAmbiguous(separators string) bool {
+	decimalMark, groupMark := ".", ","
+	if v.source.delimiter == ';' {
+		decimalMark, groupMark = ",", "."
+	}
+	if !hasThousandsSeparator(v.text) || !strings.Contains(v.text, groupMark) || !strings.Contains(separators, groupMark) {
 		return false
 	}
 	v.Reportf("ambiguous %s %q; write %q or %q",
-		v.field, v.text, strings.Replace(v.text, ",", "", 1), strings.Replace(v.text, ",", ".", 1))
+		v.field, v.text, strings.Replace(v.text, groupMark, "", 1), strings.Replace(v.text, groupMark, decimalMark, 1))
 	return true
 }
 

@@ -2,6 +2,8 @@ package input
 
 import (
 	"slices"
+
+	"go.yaml.in/yaml/v4"
 )
 
 // Record is a mapping with known keys, or a row of a table.
@@ -37,8 +39,11 @@ func (v Value) ParseRecord(keys ...string) (Record, bool) {
 	}
 	record.values = make([]Value, 0, len(v.node.Content)/2)
 	v.visitEntries(map[string]bool{}, func(key, value Value, isDuplicate bool) {
-		switch {
-		case !slices.Contains(keys, key.text):
+		switch isKnown := slices.Contains(keys, key.text); {
+		case !isKnown && v.node.Style&yaml.FlowStyle != 0 && !value.IsDeclared():
+			// In {command: run, secret}, YAML reads the second argument as a key.
+			key.Reportf("unknown key without a value in column %d; expected KEY: VALUE, with [ ] around a list", key.node.Column)
+		case !isKnown:
 			key.Reportf("unknown key %.80q; nearest valid key is %q", key.text, findNearest(key.text, keys))
 		case isDuplicate:
 			key.Reportf("duplicate key %q; first set on line %d", key.text, record.Get(key.text).line)

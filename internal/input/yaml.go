@@ -68,7 +68,24 @@ func (s *source) reportYAMLError(text []byte, err error) {
 		// The anchor's name may be an unquoted password.
 		message = "alias of an undefined anchor; quote a value that begins with *"
 	}
-	s.reportf(line, "invalid YAML: %s", message)
+	s.reportf(line, "invalid YAML: %s%s", message, describeWhitespace(text, line))
+}
+
+// describeWhitespace names invisible causes of a syntax error. The parser may notice one a line late.
+func describeWhitespace(text []byte, errorLine int) string {
+	lineNumber := 0
+	for line := range bytes.Lines(text) {
+		switch lineNumber++; {
+		case lineNumber < errorLine-1:
+		case lineNumber > errorLine:
+			return ""
+		case bytes.HasPrefix(bytes.TrimLeft(line, " "), []byte("\t")):
+			return fmt.Sprintf("; line %d is indented with a tab, expected spaces", lineNumber)
+		case bytes.ContainsRune(line, '\u00a0'):
+			return fmt.Sprintf("; line %d contains a no-break space (U+00A0)", lineNumber)
+		}
+	}
+	return ""
 }
 
 // expansion is the size of a subtree with its aliases expanded.
