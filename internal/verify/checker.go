@@ -1,34 +1,82 @@
-// Package verify checks the record of a run against the promises P1 to P6.
+// Package verify checks the record of a run against the promises P1 to P6. It shares no decision code
+// with the system that it checks. docs/history.md states each rule and derives each tolerance.
 package verify
 
 import (
+	"fmt"
+	"slices"
+
 	"lumen/internal/clock"
 	"lumen/internal/history"
+	"lumen/internal/region"
 	"lumen/internal/verify/topology"
 )
 
-// Checker checks a stream of events. So far it reports only breaker trips and unexpected exits.
+// Checker checks a stream of events. It is not safe for concurrent use.
 type Checker struct {
+	layout      *topology.Topology
 	header      history.Header
 	now         clock.Instant
 	eventNumber int
 	report      Report
+
+	instances []instanceState
+	services  []serviceState
+	machines  []machineState
+	domains   []domainState
+	ledger    ledgerHealth
+	// silentMachines have had an agent fault or a suspension.
+	silentMachines []region.MachineID
+	groupChecks    []groupCheck   // in time order
+	protocol       *protocolState // nil without protocol events
 }
 
 // NewChecker returns a checker for the run that header describes.
-func NewChecker(_ *topology.Topology, header history.Header) *Checker {
-	return &Checker{header: header, report: Report{ViolationsByRule: map[string]int{}}}
+func NewChecker(layout *topology.Topology, header history.Header) *Checker {
+	c := &Checker{
+		layout: layout, header: header, now: distantPast,
+		report:    Report{ViolationsByRule: map[string]int{}, FirstViolations: []Violation{}},
+		instances: slices.Repeat([]instanceState{{readyEnd: distantPast, earliestGrant: header.Origin}}, len(layout.ServiceOf)),
+		services: slices.Repeat([]serviceState{{
+			firstReady: clock.Never, firstBoot: clock.Never, readyEnd: distantPast, lastLoss: distantPast, softTimerReset: header.Origin,
+		}}, len(layout.Services)),
+		machines: slices.Repeat([]machineState{{bootTime: distantPast, rebootTime: distantPast, powerOffTime: distantPast}}, len(layout.Machines)),
+		ledger:   ledgerHealth{nodes: map[region.NodeID]nodeState{}, unavailableMachines: len(layout.Machines), majorityLoss: clock.Never},
+	}
+	for id, domain := range layout.Domains {
+		initial := budgetPeriod{budget: domain.Budget, requested: distantPast, committed: distantPast, end: clock.Never}
+		c.domains = append(c.domains, domainState{draw: layout.IdleDraw[id], budgets: []budgetPeriod{initial}})
+	}
+	if header.Detail == history.DetailProtocol {
+		c.protocol = newProtocolState(layout)
+	}
+	return c
 }
 
-// Observe checks the next event.
+// Observe checks the next event. An event that is earlier than its predecessor takes that one's time.
+// An error means that the event does not fit the manifest or the record; it then has no effect.
 func (c *Checker) Observe(event *history.Event) error {
-	c.now = event.Time
 	c.eventNumber++
-	switch event.Kind {
-	case history.BreakerTrip:
-		c.reportViolation(ruleBreaker, "%q", event.Detail)
-	case history.UnexpectedExit:
-		c.reportViolation(ruleUnexpectedExit, "%q", event.Detail)
+	if err := c.checkEvent(event); err != nil {
+		return fmt.Errorf("event %d: %w", c.eventNumber, err)
+	}
+	return nil
+}
+
+func (c *Checker) checkEvent(event *history.Event) error {
+	if err := c.validateEvent(event); err != nil {
+		return err
+	}
+	c.report.EventsChecked++
+	c.now = max(c.now, event.Time)
+	c.checkDueGroups()
+	switch {
+	case event.Kind <= history.ProcessExit:
+		c.observeProcess(event)
+	case event.Kind <= history.UnexpectedExit:
+		c.observeEnvironment(event)
+	case c.protocol != nil:
+		c.observeProtocol(event)
 	}
 	return nil
 }
@@ -36,5 +84,60 @@ func (c *Checker) Observe(event *history.Event) error {
 // CountViolations returns the number of violations so far.
 func (c *Checker) CountViolations() int { return c.report.Violations }
 
-// Finish returns the verdict.
+// Finish returns the verdict on the events so far.
 func (c *Checker) Finish() Report { return c.report }
+
+func (c *Checker) validateEvent(event *history.Event) error {
+	switch event.Kind {
+	case history.ProcessStart, history.ProcessReady, history.ProcessUnready, history.ProcessWarm, history.ProcessExit,
+		history.GrantReceived, history.ReportSent:
+		return c.validateInstance(event)
+	case history.LookupCompleted:
+		if event.Lookup == nil {
+			return fmt.Errorf("the lookup of service ID %d has no result", event.Service)
+		}
+		if err := validateID("service", int(event.Service), len(c.services)); err != nil {
+			return err
+		}
+		fallthrough
+	case history.MachineBoot, history.MachinePowerOff, history.AgentFaultBegin, history.AgentFaultEnd, history.RegistrationSent,
+		history.RegistrationAccepted, history.ReportAcknowledged, history.MachineSuspended, history.MachineConfirmed:
+		return validateID("machine", int(event.Machine), len(c.machines))
+	case history.BudgetRequested, history.BudgetCommitted, history.BreakerTrip:
+		return validateID("domain", int(event.Domain), len(c.domains))
+	case history.UnexpectedExit:
+		if event.Node == 0 {
+			return validateID("machine", int(event.Machine), len(c.machines))
+		}
+		return nil
+	case history.NodeFaultBegin, history.NodeFaultEnd, history.EntryApplied:
+		return nil
+	default:
+		return fmt.Errorf("unknown kind %d", event.Kind)
+	}
+}
+
+func (c *Checker) validateInstance(event *history.Event) error {
+	if err := validateID("service", int(event.Service), len(c.services)); err != nil {
+		return err
+	}
+	service := &c.layout.Services[event.Service]
+	if int(event.Index) >= len(service.Instances) {
+		return fmt.Errorf("index %d is out of range: service %s has %d instances", event.Index, service.Name, len(service.Instances))
+	}
+	id := c.layout.GetInstanceID(event.Service, event.Index)
+	if machine := c.layout.MachineOf[id]; machine != event.Machine {
+		return fmt.Errorf("the machine of %s differs from %s, where the manifest places it", c.layout.FormatInstance(id), c.layout.Machines[machine].Name)
+	}
+	if event.Kind == history.ProcessReady && event.Generation > c.instances[id].highestGeneration {
+		return fmt.Errorf("%s is ready in generation %d, which has no start", c.layout.FormatInstance(id), event.Generation)
+	}
+	return nil
+}
+
+func validateID(kind string, id, count int) error {
+	if id < 0 || id >= count {
+		return fmt.Errorf("%s ID %d is out of range: the manifest declares %d", kind, id, count)
+	}
+	return nil
+}
