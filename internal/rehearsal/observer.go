@@ -46,6 +46,7 @@ type Observer struct {
 	checker  *verify.Checker
 	tracker  *measure.Tracker
 	breakers *breakerModel
+	warmups  *warmupQueue // nil with DetailProcess, whose times are exact
 	trace    *history.TraceWriter
 	history  *history.Writer
 	err      error // of the first invalid event
@@ -63,6 +64,9 @@ func NewObserver(config Config) *Observer {
 		checker:  verify.NewChecker(layout, header),
 		breakers: newBreakerModel(layout),
 	}
+	if config.Detail == history.DetailProtocol {
+		o.warmups = &warmupQueue{layout: layout, speed: header.Speed, surging: map[region.InstanceID]region.Generation{}}
+	}
 	if config.Trace != nil {
 		o.trace = history.NewTraceWriter(config.Trace, config.Manifest, header.Origin, header.Speed)
 	}
@@ -77,6 +81,14 @@ func NewObserver(config Config) *Observer {
 // domains that the caller must now cut; it has recorded their BreakerTrip events itself. An event
 // with an undeclared ID is dropped, and Finish returns its error.
 func (o *Observer) Observe(event history.Event) (tripped []region.DomainID) {
+	if o.warmups != nil {
+		for _, warm := range o.warmups.takeDueEvents(event.Time) {
+			o.Observe(warm)
+		}
+		if !o.warmups.observeEvent(&event) {
+			return nil
+		}
+	}
 	if err := o.checker.Observe(&event); err != nil {
 		o.err = cmp.Or(o.err, err)
 		return nil

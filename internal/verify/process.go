@@ -40,12 +40,14 @@ func (c *Checker) observeProcess(event *history.Event) {
 		return
 	}
 	instance, service := &c.instances[id], &c.layout.Services[event.Service]
+	if event.Kind == history.ProcessReady {
+		instance.readyGeneration = max(instance.readyGeneration, event.Generation)
+	}
 	if !instance.live || instance.generation != event.Generation {
 		return // a process's last record can lose the race with the record of its power cut
 	}
 	switch event.Kind {
 	case history.ProcessReady:
-		instance.readyGeneration = event.Generation
 		c.setStarting(id, false)
 		c.addReadiness(id)
 		if service.Warmup == 0 {
@@ -89,7 +91,7 @@ func (c *Checker) startProcess(id region.InstanceID, event *history.Event) {
 	}
 	c.withdrawReadiness(id, 0)
 	instance.generation, instance.highestGeneration = event.Generation, max(event.Generation, instance.highestGeneration)
-	instance.live, instance.surging = true, true
+	instance.live, instance.surging, machine.known = true, true, true
 	c.addDraw(id, c.layout.Services[event.Service].StartWatts)
 	c.setStarting(id, true)
 

@@ -1,0 +1,80 @@
+package history
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"lumen/internal/clock"
+	"lumen/internal/input"
+	"lumen/internal/manifest"
+	"lumen/internal/region"
+)
+
+var traceKinds = []Kind{ProcessStart, ProcessReady, ProcessWarm, ProcessExit}
+
+// ReadTrace calls visit with each row of a trace CSV and its line, as an event of a run whose origin
+// is 0. It stops at the first invalid row or error of visit, and returns that with its position.
+func ReadTrace(path string, declared *manifest.Manifest, speed clock.Speed, visit func(event Event, line int) error) error {
+	services, machines := input.NewNameIndex("service"), input.NewNameIndex("machine")
+	for id := range declared.Services {
+		services.Add(declared.Services[id].Name)
+	}
+	for _, machine := range declared.Machines {
+		machines.Add(machine.Name)
+	}
+	var eventNames []string
+	for _, kind := range traceKinds {
+		eventNames = append(eventNames, traceEventNames[kind])
+	}
+	var defects input.ErrorList
+	table, err := newPathValue(path, &defects)
+	if err != nil {
+		return fmt.Errorf("read trace %s: %w", path, err)
+	}
+	var previous time.Duration
+	table.ReadTable(input.Columns{Required: traceColumns}, func(row input.Record) bool {
+		elapsed := row.Require("seconds").ParseSeconds(previous)
+		if elapsed < previous {
+			row.Get("seconds").Reportf("seconds %v is below the previous row's %v; a trace must be in time order", elapsed.Seconds(), previous.Seconds())
+		}
+		previous = elapsed
+		service, _ := services.Resolve(row.Get("service"))
+		machine, _ := machines.Resolve(row.Get("machine"))
+		event := Event{
+			Time: clock.Instant(speed.ToClock(elapsed)), Kind: traceKinds[row.Require("event").ParseChoice(eventNames, 0)],
+			Service: region.ServiceID(service), Machine: region.MachineID(machine),
+			Index:      region.InstanceIndex(row.Require("index").ParseInteger(0, input.MaxCount, 0)),
+			Generation: region.Generation(row.Require("generation").ParseInteger(1, input.MaxCount, 1)),
+		}
+		if len(defects.Errors) == 0 {
+			if err := visit(event, row.Position().Line); err != nil {
+				defects.Addf(row.Position(), "%v", err)
+			}
+		}
+		return len(defects.Errors) == 0
+	})
+	return defects.Err()
+}
+
+// newPathValue returns path as the value of a temporary document, because package input reads only
+// tables that a document names.
+func newPathValue(path string, defects *input.ErrorList) (input.Value, error) {
+	absolute, err := filepath.Abs(path)
+	if err != nil {
+		return input.Value{}, err
+	}
+	file, err := os.CreateTemp("", "lumen-trace-*.json")
+	if err != nil {
+		return input.Value{}, err
+	}
+	defer os.Remove(file.Name())
+	defer file.Close()
+	if err := json.NewEncoder(file).Encode(map[string]any{"version": input.FormatVersion, "trace": absolute}); err != nil {
+		return input.Value{}, err
+	}
+	document, _ := input.ReadDocument(file.Name(), defects, "trace")
+	return document.Get("trace"), defects.Err()
+}

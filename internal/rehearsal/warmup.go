@@ -1,0 +1,50 @@
+package rehearsal
+
+import (
+	"slices"
+	"sort"
+
+	"lumen/internal/clock"
+	"lumen/internal/history"
+	"lumen/internal/region"
+	"lumen/internal/verify/topology"
+)
+
+// warmupQueue dates each ProcessWarm no later than its definition does: warmup after the ready event.
+// On a loaded host a process may record it after its agent's timer has rightly released the power.
+type warmupQueue struct {
+	layout *topology.Topology
+	speed  clock.Speed
+	due    []history.Event // in time order
+	// surging holds the generation of each live process whose warmup has not ended.
+	surging map[region.InstanceID]region.Generation
+}
+
+// observeEvent reports whether to keep the event: false for the end of a warmup that has ended already.
+func (q *warmupQueue) observeEvent(event *history.Event) bool {
+	if event.Kind > history.ProcessExit || int(event.Service) >= len(q.layout.Services) || q.layout.Services[event.Service].Warmup == 0 {
+		return true
+	}
+	id := q.layout.GetInstanceID(event.Service, event.Index)
+	switch {
+	case event.Kind == history.ProcessStart:
+		q.surging[id] = event.Generation
+	case q.surging[id] != event.Generation:
+		return event.Kind != history.ProcessWarm
+	case event.Kind == history.ProcessReady:
+		warm := *event
+		warm.Kind, warm.Time = history.ProcessWarm, event.Time.Add(q.speed.ToClock(q.layout.Services[event.Service].Warmup))
+		q.due = slices.Insert(q.due, sort.Search(len(q.due), func(i int) bool { return q.due[i].Time > warm.Time }), warm)
+	case event.Kind == history.ProcessWarm, event.Kind == history.ProcessExit:
+		delete(q.surging, id)
+	}
+	return true
+}
+
+// takeDueEvents removes and returns the ProcessWarm events that are due before now.
+func (q *warmupQueue) takeDueEvents(now clock.Instant) []history.Event {
+	count := sort.Search(len(q.due), func(i int) bool { return q.due[i].Time >= now })
+	due := q.due[:count]
+	q.due = q.due[count:]
+	return due
+}
