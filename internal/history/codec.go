@@ -104,7 +104,7 @@ func DecodeEvent(data []byte) (Event, int, error) {
 	if mask&lookupBit != 0 {
 		event.Lookup = fields.readLookup()
 	}
-	if fields.failed || len(fields.remaining) != 0 {
+	if fields.failed || len(fields.remaining) != 0 || mask >= lookupBit<<1 {
 		return Event{}, 0, fmt.Errorf("%w: the fields of an event do not match its size of %d bytes", ErrCorrupt, size)
 	}
 	return event, size, nil

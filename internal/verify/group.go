@@ -80,5 +80,5 @@ func (c *Checker) mayHaveHeldGrant(id region.InstanceID, check groupCheck) bool 
 		return false
 	}
 	agent, grant := &c.protocol.agents[c.layout.MachineOf[id]], &c.protocol.grants[id]
-	return agent.viewIndex < check.viewIndex || agent.registrationTime >= check.horizon || grant.generation > 0
+	return agent.viewIndex < check.viewIndex || agent.restarted && agent.registrationTime >= check.horizon || grant.generation > 0
 }

@@ -11,6 +11,7 @@ import (
 type agentState struct {
 	nonce            region.Nonce
 	accepted         bool
+	restarted        bool          // it follows another agent in the same boot
 	registrationTime clock.Instant // of its first RegistrationSent
 	// The two latest views that brought it a grant.
 	viewIndex, previousViewIndex region.LedgerIndex
@@ -45,7 +46,7 @@ func (c *Checker) observeProtocol(event *history.Event) {
 	switch event.Kind {
 	case history.RegistrationSent:
 		if agent := &c.protocol.agents[event.Machine]; agent.nonce != event.Nonce {
-			*agent = agentState{nonce: event.Nonce, registrationTime: c.now}
+			*agent = agentState{nonce: event.Nonce, restarted: agent.nonce != 0, registrationTime: c.now}
 		}
 		for _, id := range c.layout.Hosted[event.Machine] {
 			c.protocol.grants[id].held = false
