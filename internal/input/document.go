@@ -48,7 +48,7 @@ func (s *source) parseDocument(text []byte) *yaml.Node {
 		s.reportf(0, "document exceeds the limit of %d values or lines", MaxDocumentValues)
 		return nil
 	}
-	// JSON has its own parser: the YAML parser is slower and rejects escaped surrogate pairs.
+	// JSON has its own parser: the YAML parser is slower and rejects valid escapes such as \/.
 	root, line, err := parseJSON(text)
 	if err == nil {
 		return root
