@@ -35,13 +35,14 @@ type Infeasibility struct {
 func (i Infeasibility) String() string { return fmt.Sprintf("%v: %s", i.Location, i.Message) }
 
 type feasibilityChecker struct {
-	declared *manifest.Manifest
-	compiled *plan.Plan
-	findings []Infeasibility
+	declared        *manifest.Manifest
+	compiled        *plan.Plan
+	tightestDomains []*plan.Domain // by machine
+	findings        []Infeasibility
 }
 
 func findInfeasibilities(declared *manifest.Manifest, compiled *plan.Plan) []Infeasibility {
-	checker := feasibilityChecker{declared, compiled, []Infeasibility{}}
+	checker := feasibilityChecker{declared, compiled, findTightestDomains(compiled), []Infeasibility{}}
 	checker.checkDomains()
 	for id := range region.ServiceID(len(compiled.Services)) {
 		switch service := &compiled.Services[id]; {
@@ -74,6 +75,25 @@ func (c *feasibilityChecker) reportService(kind InfeasibilityKind, id region.Ser
 
 // getHeadroom returns what a domain has for instances. It is negative if idle_watts exceeds the budget.
 func getHeadroom(domain *plan.Domain) region.Milliwatts { return domain.Budget - domain.IdleWatts }
+
+// chooseTighter returns the domain with less headroom. current may be nil.
+func chooseTighter(current, candidate *plan.Domain) *plan.Domain {
+	if current == nil || getHeadroom(candidate) < getHeadroom(current) {
+		return candidate
+	}
+	return current
+}
+
+// findTightestDomains returns, for each machine, the enclosing domain with the least headroom.
+func findTightestDomains(compiled *plan.Plan) []*plan.Domain {
+	tightest := make([]*plan.Domain, len(compiled.Machines))
+	for id := range tightest {
+		for _, ancestor := range compiled.Domains[compiled.Machines[id].Domain].Path {
+			tightest[id] = chooseTighter(tightest[id], &compiled.Domains[ancestor])
+		}
+	}
+	return tightest
+}
 
 func formatHeadroom(domain *plan.Domain) string {
 	return fmt.Sprintf("domain %q has %v watts above idle_watts", domain.Name, max(0, getHeadroom(domain)))
@@ -128,17 +148,10 @@ func (c *feasibilityChecker) checkSingleStarts(id region.ServiceID) {
 	var tightest *plan.Domain
 	infeasibleCount := 0
 	for _, instance := range service.Instances {
-		infeasible := false
-		for _, ancestor := range c.compiled.Domains[c.compiled.Machines[c.compiled.Instances[instance].Machine].Domain].Path {
-			// A negative headroom is reported once, for the domain.
-			if domain := &c.compiled.Domains[ancestor]; getHeadroom(domain) >= 0 && service.StartWatts > getHeadroom(domain) {
-				infeasible = true
-				if tightest == nil || getHeadroom(domain) < getHeadroom(tightest) {
-					tightest = domain
-				}
-			}
-		}
-		if infeasible {
+		domain := c.tightestDomains[c.compiled.Instances[instance].Machine]
+		// A negative headroom is reported once, for the domain.
+		if getHeadroom(domain) >= 0 && service.StartWatts > getHeadroom(domain) {
+			tightest = chooseTighter(tightest, domain)
 			infeasibleCount++
 		}
 	}

@@ -3,6 +3,7 @@ package analysis
 import (
 	"iter"
 	"math/bits"
+	"slices"
 
 	"lumen/internal/plan"
 	"lumen/internal/region"
@@ -33,7 +34,8 @@ type classID uint32
 // instanceClass holds the instances of one service that wait for the same classes on their own
 // machines, and are therefore blocked by the same losses.
 type instanceClass struct {
-	size int
+	service region.ServiceID
+	size    int
 	// The class waits for all that parent waits for, and for localDependency.
 	parent, localDependency classID
 	blocked                 lossMask
@@ -51,6 +53,9 @@ type lossModel struct {
 	serviceClasses   [][]classID          // by service; a parent precedes its children
 	machineClasses   [][]classID          // by machine, one for each instance
 	hardDependencies [][]region.ServiceID // by service, without machine scope
+	hardDependents   [][]region.ServiceID // by service, of either scope
+	// dirty marks the services to evaluate. The others keep the result of the previous batch.
+	dirty []bool
 
 	// The results of evaluateLosses, by service. A blocked service can start no instance at all.
 	unserved, blocked []lossMask
@@ -64,13 +69,21 @@ func newLossModel(compiled *plan.Plan) *lossModel {
 		serviceClasses:   make([][]classID, serviceCount),
 		machineClasses:   make([][]classID, len(compiled.Machines)),
 		hardDependencies: make([][]region.ServiceID, serviceCount),
+		hardDependents:   make([][]region.ServiceID, serviceCount),
+		dirty:            slices.Repeat([]bool{true}, serviceCount),
 		unserved:         make([]lossMask, serviceCount),
 		blocked:          make([]lossMask, serviceCount),
 	}
 	for _, id := range compiled.Order {
+		m.classes[id].service = id
 		m.serviceClasses[id] = []classID{classID(id)}
 		for _, edgeID := range compiled.Services[id].Dependencies {
-			if edge := compiled.Edges[edgeID]; !edge.Soft && !edge.MachineScope {
+			edge := compiled.Edges[edgeID]
+			if edge.Soft {
+				continue
+			}
+			m.hardDependents[edge.To] = append(m.hardDependents[edge.To], id)
+			if !edge.MachineScope {
 				m.hardDependencies[id] = append(m.hardDependencies[id], edge.To)
 			}
 		}
@@ -119,7 +132,7 @@ func (m *lossModel) classifyInstances() []classID {
 				if !found {
 					child = classID(len(m.classes))
 					children[key] = child
-					m.classes = append(m.classes, instanceClass{parent: instanceClasses[id], localDependency: localDependency})
+					m.classes = append(m.classes, instanceClass{service: edge.From, parent: instanceClasses[id], localDependency: localDependency})
 					m.serviceClasses[edge.From] = append(m.serviceClasses[edge.From], child)
 				}
 				instanceClasses[id] = child
@@ -139,12 +152,15 @@ func (m *lossModel) evaluateLosses(losses []Loss) {
 					class.lostInstances[last].count++
 				} else {
 					class.lostInstances = append(class.lostInstances, lostInstances{bit, 1})
+					m.dirty[class.service] = true
 				}
 			}
 		}
 	}
 	for _, id := range m.compiled.Order {
-		m.evaluateService(id)
+		if m.dirty[id] {
+			m.evaluateService(id)
+		}
 	}
 }
 
@@ -154,12 +170,14 @@ func (m *lossModel) evaluateService(id region.ServiceID) {
 	for _, dependency := range m.hardDependencies[id] {
 		gateClosed |= m.unserved[dependency]
 	}
-	blocked := allLossesMask
+	blocked, changed := allLossesMask, false
 	for index, classID := range m.serviceClasses[id] {
 		class := &m.classes[classID]
+		previous := class.blocked
 		if class.blocked = gateClosed; index > 0 {
 			class.blocked = m.classes[class.parent].blocked | m.classes[class.localDependency].blocked
 		}
+		changed = changed || class.blocked != previous
 		if class.size > 0 {
 			blocked &= class.blocked
 		}
@@ -185,14 +203,20 @@ func (m *lossModel) evaluateService(id region.ServiceID) {
 		}
 		class.lostInstances = class.lostInstances[:0]
 	}
+	if changed || unserved != m.unserved[id] {
+		for _, dependent := range m.hardDependents[id] {
+			m.dirty[dependent] = true
+		}
+	}
 	m.unserved[id], m.blocked[id] = unserved, blocked
+	// A result that may rest on lostInstances is not valid for the next batch.
+	m.dirty[id] = unserved != blocked
 }
 
-// iterateCauses yields the losses that leave a service unserved, unless it is so without any loss.
-func (m *lossModel) iterateCauses(id region.ServiceID) iter.Seq[int] {
-	mask := m.unserved[id]
-	if mask&baselineMask != 0 {
-		mask = 0
+// getCauses returns the losses that leave a service unserved, unless it is so without any loss.
+func (m *lossModel) getCauses(id region.ServiceID) lossMask {
+	if m.unserved[id]&baselineMask != 0 {
+		return 0
 	}
-	return mask.iterateBits()
+	return m.unserved[id]
 }

@@ -65,9 +65,15 @@ func findSinglePoints(compiled *plan.Plan) SinglePoints {
 func (m *lossModel) rankLosses(candidates []Loss) []Loss {
 	for batch := range slices.Chunk(candidates, lossBatchSize) {
 		m.evaluateLosses(batch)
-		for _, id := range m.compiled.Order {
-			for bit := range m.iterateCauses(id) {
-				batch[bit].ServicesUnserved++
+		serviceCounts := map[lossMask]int{} // the dependents of one service mostly share its mask
+		for id := range region.ServiceID(len(m.unserved)) {
+			if causes := m.getCauses(id); causes != 0 {
+				serviceCounts[causes]++
+			}
+		}
+		for causes, count := range serviceCounts {
+			for bit := range causes.iterateBits() {
+				batch[bit].ServicesUnserved += count
 			}
 		}
 	}
@@ -81,7 +87,7 @@ func (m *lossModel) rankLosses(candidates []Loss) []Loss {
 	}
 	m.evaluateLosses(worst)
 	for _, id := range m.compiled.Order {
-		for bit := range m.iterateCauses(id) {
+		for bit := range m.getCauses(id).iterateBits() {
 			list := &worst[bit].BelowMinReady
 			if m.blocked[id]&(1<<bit) != 0 {
 				list = &worst[bit].Blocked

@@ -96,3 +96,14 @@ func TestFindSinglePointsRanksMachinesAcrossBatches(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkSinglePointsWorstCase makes every instance of every service indispensable.
+func BenchmarkSinglePointsWorstCase(b *testing.B) {
+	_, compiled := generateRegion(b, workload.Options{})
+	for id := range compiled.Services {
+		compiled.Services[id].MinReady = len(compiled.Services[id].Instances)
+	}
+	for b.Loop() {
+		findSinglePoints(compiled)
+	}
+}

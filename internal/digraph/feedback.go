@@ -9,9 +9,8 @@ import (
 // cycle: restoring any one of them closes a cycle. The Fixed arcs must form no cycle. The minimum
 // set is NP-hard, so the size is heuristic; journal/cycle-breaking.md compares the alternatives.
 func (g *Graph) FindFeedbackArcs() []ArcIndex {
-	reversed := g.Reverse()
-	order := orderGreedily(g, reversed)
-	siftVertices(g, reversed, order)
+	order := orderByFixedArcs(g)
+	siftVertices(g, order)
 	return restoreArcs(g, order)
 }
 

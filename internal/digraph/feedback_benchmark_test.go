@@ -41,29 +41,14 @@ func breakBySearchPerArc(g *Graph) (feedback []ArcIndex) {
 	return feedback
 }
 
-func orderByFixedArcs(g *Graph) []Vertex {
-	fixed := slices.DeleteFunc(slices.Clone(g.Arcs), func(arc Arc) bool { return !arc.Fixed })
-	order, _ := New(g.CountVertices(), fixed).SortTopologically()
-	return order
-}
-
 func breakByFixedOrder(g *Graph) []ArcIndex { return restoreArcs(g, orderByFixedArcs(g)) }
-
-func breakBySiftedFixedOrder(g *Graph) []ArcIndex {
-	order := orderByFixedArcs(g)
-	siftVertices(g, g.Reverse(), order)
-	return restoreArcs(g, order)
-}
-
-func breakByGreedyOrder(g *Graph) []ArcIndex { return restoreArcs(g, orderGreedily(g, g.Reverse())) }
 
 func BenchmarkFeedbackArcs(b *testing.B) {
 	algorithms := []struct {
 		name        string
 		breakCycles func(*Graph) []ArcIndex
 	}{
-		{"search", breakBySearchPerArc}, {"fixed", breakByFixedOrder}, {"fixed-sifted", breakBySiftedFixedOrder},
-		{"greedy", breakByGreedyOrder}, {"greedy-sifted", (*Graph).FindFeedbackArcs},
+		{"search", breakBySearchPerArc}, {"fixed", breakByFixedOrder}, {"sifted", (*Graph).FindFeedbackArcs},
 	}
 	for _, scale := range []int{1, 5} {
 		for _, mix := range []struct{ backwardPercent, fixedQuarters int }{{2, 3}, {20, 3}, {2, 0}} {

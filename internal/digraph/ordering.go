@@ -2,96 +2,15 @@ package digraph
 
 import (
 	"cmp"
-	"container/heap"
 	"math"
 	"slices"
 )
 
-// orderGreedily returns a vertex order with few backward arcs, none of them Fixed. It is the
-// heuristic of Eades, Lin and Smyth, restricted to vertices with no remaining Fixed arc to them.
-func orderGreedily(g, reversed *Graph) []Vertex {
-	type degrees struct {
-		in, fixedIn, out int32
-		removed          bool
-	}
-	remaining := make([]degrees, g.CountVertices())
-	countArc := func(arc Arc, change int32) {
-		if arc.From == arc.To {
-			return
-		}
-		remaining[arc.From].out += change
-		remaining[arc.To].in += change
-		if arc.Fixed {
-			remaining[arc.To].fixedIn += change
-		}
-	}
-	const ineligible = math.MinInt32
-	getScore := func(vertex Vertex) int32 {
-		switch degree := remaining[vertex]; {
-		case degree.removed:
-			return ineligible
-		case degree.in == 0 || degree.out == 0:
-			return math.MaxInt32
-		case degree.fixedIn > 0:
-			return ineligible
-		default:
-			return degree.out - degree.in
-		}
-	}
-	var queue scoreHeap
-	enqueueVertex := func(vertex Vertex) {
-		if score := getScore(vertex); score != ineligible {
-			heap.Push(&queue, scoredVertex{score, vertex})
-		}
-	}
-	for _, arc := range g.Arcs {
-		countArc(arc, 1)
-	}
-	for vertex := range remaining {
-		enqueueVertex(Vertex(vertex))
-	}
-
-	var prefix, suffix []Vertex
-	for len(queue) > 0 {
-		best := heap.Pop(&queue).(scoredVertex)
-		if best.score != getScore(best.vertex) {
-			continue // superseded by a later entry
-		}
-		if remaining[best.vertex].out == 0 {
-			suffix = append(suffix, best.vertex)
-		} else {
-			prefix = append(prefix, best.vertex)
-		}
-		remaining[best.vertex].removed = true
-		for _, direction := range []*Graph{g, reversed} {
-			for _, index := range direction.ListOutgoing(best.vertex) {
-				countArc(g.Arcs[index], -1)
-				enqueueVertex(direction.Arcs[index].To)
-			}
-		}
-	}
-	slices.Reverse(suffix)
-	return append(prefix, suffix...)
-}
-
-type scoredVertex struct {
-	score  int32
-	vertex Vertex
-}
-
-// scoreHeap yields the highest score first, then the lowest vertex.
-type scoreHeap []scoredVertex
-
-func (h scoreHeap) Len() int      { return len(h) }
-func (h scoreHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
-func (h scoreHeap) Less(i, j int) bool {
-	return h[i].score > h[j].score || h[i].score == h[j].score && h[i].vertex < h[j].vertex
-}
-func (h *scoreHeap) Push(entry any) { *h = append(*h, entry.(scoredVertex)) }
-func (h *scoreHeap) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return last
+// orderByFixedArcs returns a vertex order in which every Fixed arc points forward.
+func orderByFixedArcs(g *Graph) []Vertex {
+	fixed := slices.DeleteFunc(slices.Clone(g.Arcs), func(arc Arc) bool { return !arc.Fixed })
+	order, _ := New(g.CountVertices(), fixed).SortTopologically()
+	return order
 }
 
 const (
@@ -109,7 +28,8 @@ type crossing struct {
 
 // siftVertices improves order in place. Each vertex moves to the position with the fewest backward
 // arcs between its Fixed predecessors and its Fixed successors.
-func siftVertices(g, reversed *Graph, order []Vertex) {
+func siftVertices(g *Graph, order []Vertex) {
+	reversed := g.Reverse()
 	keys := make([]int64, len(order))
 	var crossings []crossing
 	for range siftPassCount {
