@@ -41,6 +41,8 @@ type Coordinator struct {
 	termStart  ledger.TermStart // the first batch, until it is applied
 	isInFlight bool
 	budgets    []ledger.BudgetChange
+	// The callbacks of AfterNextBatch: for the batch in flight, and for the one after it.
+	inFlightCallbacks, queuedCallbacks []func(region.LedgerIndex)
 }
 
 // New returns a follower's coordinator, which takes ownership of state.
@@ -71,6 +73,8 @@ func (c *Coordinator) BecomeLeader(start ledger.TermStart) {
 func (c *Coordinator) BecomeFollower() {
 	c.isLeader, c.isInFlight, c.budgets = false, false, nil
 	c.inbox.clear()
+	runCallbacks(&c.inFlightCallbacks, 0)
+	runCallbacks(&c.queuedCallbacks, 0)
 }
 
 // IsLeading reports whether this node leads and has applied its first batch.
@@ -115,6 +119,23 @@ func (c *Coordinator) SetBudget(change ledger.BudgetChange) {
 	}
 }
 
+// AfterNextBatch calls callback with the index of the batch that carries the commands queued so far,
+// or with 0 if this node does not lead until then. In that case they may still commit.
+func (c *Coordinator) AfterNextBatch(callback func(region.LedgerIndex)) {
+	if c.isLeader {
+		c.queuedCallbacks = append(c.queuedCallbacks, callback)
+	} else {
+		callback(0)
+	}
+}
+
+func runCallbacks(callbacks *[]func(region.LedgerIndex), index region.LedgerIndex) {
+	for _, callback := range *callbacks {
+		callback(index)
+	}
+	*callbacks = nil
+}
+
 // ProposeBatch returns the next batch to replicate, or nil. Call it after each input, and at
 // GetDeadline. It returns nil until the previous batch has been applied.
 func (c *Coordinator) ProposeBatch(now clock.Instant) *ledger.Batch {
@@ -127,6 +148,7 @@ func (c *Coordinator) ProposeBatch(now clock.Instant) *ledger.Batch {
 		c.liveness.fillBatch(now, &batch)
 		c.scheduler.FillBatch(now, &batch)
 		batch.Budgets, c.budgets = c.budgets, nil
+		c.inFlightCallbacks, c.queuedCallbacks = append(c.inFlightCallbacks, c.queuedCallbacks...), nil
 	}
 	if batch.IsEmpty() {
 		return nil
@@ -152,6 +174,7 @@ func (c *Coordinator) Apply(now clock.Instant, index region.LedgerIndex, term re
 	// A leader has applied all earlier terms, so only the empty entries of consensus are not its own.
 	if c.isInFlight && !batch.IsEmpty() {
 		c.isInFlight, c.termStart = false, ledger.TermContinued
+		runCallbacks(&c.inFlightCallbacks, index)
 		for i := range c.inbox.proposed {
 			if heartbeat := &c.inbox.proposed[i]; c.isRegistered(heartbeat) {
 				c.liveness.noteHeard(heartbeat.Machine, heartbeat.ViewIndex)

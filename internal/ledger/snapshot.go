@@ -41,8 +41,11 @@ func (s *Snapshot) Encode() []byte {
 	})
 }
 
-// RestoreState returns the state that an encoded snapshot holds.
+// RestoreState returns the state that an encoded snapshot holds. Empty data is the empty ledger.
 func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
+	if len(data) == 0 {
+		return NewState(compiled), nil
+	}
 	message := &lumenpb.LedgerSnapshot{}
 	if err := unmarshalMessage(data, message, snapshotFormatVersion); err != nil {
 		return nil, err

@@ -5,6 +5,7 @@
 package protocol
 
 import (
+	"iter"
 	"time"
 
 	"lumen/internal/clock"
@@ -37,6 +38,22 @@ type Request struct {
 	Registrations []ledger.Registration
 }
 
+// ListMachines yields the machine of each heartbeat and registration.
+func (r *Request) ListMachines() iter.Seq[region.MachineID] {
+	return func(yield func(region.MachineID) bool) {
+		for i := range r.Heartbeats {
+			if !yield(r.Heartbeats[i].Machine) {
+				return
+			}
+		}
+		for i := range r.Registrations {
+			if !yield(r.Registrations[i].Machine) {
+				return
+			}
+		}
+	}
+}
+
 // Assignment is what the ledger holds for one machine.
 type Assignment struct {
 	Machine      region.MachineID
@@ -48,7 +65,9 @@ type Assignment struct {
 
 // Update is an upstream's message to a subscriber.
 type Update struct {
-	Delta readyset.Delta
+	// IsUnavailable says that the sender does not lead. No other field is then set.
+	IsUnavailable bool
+	Delta         readyset.Delta
 	// Assignments holds, as of Delta.Index, at least those that changed after Delta.FromIndex.
 	Assignments []Assignment
 	// Probe echoes the latest Request.

@@ -76,6 +76,16 @@ func (s *Set) IsEdgeSatisfied(edge plan.Edge, machine region.MachineID) bool {
 	return true
 }
 
+// AreHardDependenciesReady reports whether every hard edge of an instance is satisfied.
+func (s *Set) AreHardDependenciesReady(instance region.InstanceID) bool {
+	for _, id := range s.plan.GetService(instance).Dependencies {
+		if edge := s.plan.Edges[id]; !edge.Soft && !s.IsEdgeSatisfied(edge, s.plan.Instances[instance].Machine) {
+			return false
+		}
+	}
+	return true
+}
+
 // SetRecorded adds or withdraws the record of instance at ledgerIndex.
 func (s *Set) SetRecorded(instance region.InstanceID, recorded bool, ledgerIndex region.LedgerIndex) {
 	if s.IsRecorded(instance) == recorded {

@@ -26,11 +26,14 @@ func NewView(compiled *plan.Plan) *View { return &View{Set: NewSet(compiled)} }
 // Index returns the ledger index that the view has reached.
 func (v *View) Index() region.LedgerIndex { return v.index }
 
-// RecordProof notes that the view holds every entry that was committed at proofTime.
-func (v *View) RecordProof(proofTime clock.Instant) {
-	if !v.hasProof || proofTime > v.proofTime {
-		v.proofTime, v.hasProof = proofTime, true
+// RecordProof notes that the view holds every entry that was committed at proofTime, and reports
+// whether that is its newest proof.
+func (v *View) RecordProof(proofTime clock.Instant) bool {
+	if v.hasProof && proofTime <= v.proofTime {
+		return false
 	}
+	v.proofTime, v.hasProof = proofTime, true
+	return true
 }
 
 // GetAge returns an upper bound on the view's staleness, and whether that is within MaxAge.

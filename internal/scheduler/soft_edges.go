@@ -110,14 +110,9 @@ func (e *softEdges) observe(now clock.Instant, changes *ledger.Changes) {
 func (e *softEdges) observeInstance(now clock.Instant, id region.InstanceID) {
 	placement, ready := e.plan.Instances[id], e.state.ReadySet()
 	wait, service := &e.waits[placement.Service], &e.plan.Services[placement.Service]
-	if !wait.isWaiting || wait.deadline != clock.Never ||
-		!ready.IsConfirmed(placement.Machine) || e.state.GetInstance(id).Phase != region.PhaseIdle {
+	if !wait.isWaiting || wait.deadline != clock.Never || !ready.IsConfirmed(placement.Machine) ||
+		e.state.GetInstance(id).Phase != region.PhaseIdle || !ready.AreHardDependenciesReady(id) {
 		return
-	}
-	for _, edgeID := range service.Dependencies {
-		if edge := e.plan.Edges[edgeID]; !edge.Soft && !ready.IsEdgeSatisfied(edge, placement.Machine) {
-			return
-		}
 	}
 	wait.deadline = now.Add(e.speed.ToClock(service.SoftTimeout))
 	e.deadlines.Push(wait.deadline, placement.Service)

@@ -1,0 +1,78 @@
+package client
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"time"
+
+	"go.yaml.in/yaml/v4"
+)
+
+const (
+	// ConfigVersion is the version of the operator configuration file.
+	ConfigVersion = 1
+	// ServerName is the DNS name in the certificate of every ledger node and agent. It is never resolved.
+	ServerName = "cluster.lumen"
+)
+
+// Config is the content of operator.yaml. Its paths are relative to that file.
+type Config struct {
+	Version         int          `yaml:"version"`
+	Region          string       `yaml:"region"`
+	Nodes           []ConfigNode `yaml:"nodes"`
+	CAFile          string       `yaml:"ca_file"`
+	CertificateFile string       `yaml:"certificate_file"`
+	KeyFile         string       `yaml:"key_file"`
+}
+
+// ConfigNode locates the operator API of one ledger node.
+type ConfigNode struct {
+	Name     string         `yaml:"name"`
+	Endpoint netip.AddrPort `yaml:"endpoint"`
+}
+
+func loadConfig(path string) (*Config, *tls.Config, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	config := &Config{}
+	if err := yaml.Unmarshal(data, config); err != nil {
+		return nil, nil, err
+	}
+	if config.Version != ConfigVersion || len(config.Nodes) == 0 {
+		return nil, nil, fmt.Errorf("found version %d with %d nodes; expected the operator.yaml of version %d that lumen init writes",
+			config.Version, len(config.Nodes), ConfigVersion)
+	}
+
+	resolvePath := func(file string) string {
+		if filepath.IsAbs(file) {
+			return file
+		}
+		return filepath.Join(filepath.Dir(path), file)
+	}
+	certificate, err := tls.LoadX509KeyPair(resolvePath(config.CertificateFile), resolvePath(config.KeyFile))
+	if err != nil {
+		return nil, nil, err
+	}
+	authority, err := os.ReadFile(resolvePath(config.CAFile))
+	if err != nil {
+		return nil, nil, err
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(authority) {
+		return nil, nil, fmt.Errorf("ca_file %s holds no certificate", config.CAFile)
+	}
+	return config, &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{certificate},
+		RootCAs:      roots,
+		ServerName:   ServerName,
+		// The operator's clock may be as wrong as any other after a power cut.
+		Time: func() time.Time { return certificate.Leaf.NotBefore },
+	}, nil
+}

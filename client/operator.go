@@ -1,0 +1,147 @@
+// Package client is the Go client of Lumen's public interfaces.
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+)
+
+const (
+	// statusTimeout bounds the wait for each node's status.
+	statusTimeout = 2 * time.Second
+	// stragglerTimeout bounds the wait for the other nodes once the leader has answered.
+	stragglerTimeout = 300 * time.Millisecond
+	// commandTimeout bounds one attempt at a command, so that a paused leader is passed over.
+	commandTimeout = 5 * time.Second
+	retryInterval  = 100 * time.Millisecond
+)
+
+// Error is the body of a response whose status is not 200.
+type Error struct {
+	StatusCode int    `json:"-"`
+	Message    string `json:"error"`
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// BudgetRequest is the body of PUT /v1/domains/NAME/budget.
+type BudgetRequest struct {
+	Milliwatts int64 `json:"budget_milliwatts"`
+}
+
+// Receipt says that a command has been committed.
+type Receipt struct {
+	LedgerIndex uint64 `json:"ledger_index"`
+}
+
+// Operator calls the operator API of one cluster. It uses no DNS and no proxy, and is safe for
+// concurrent use.
+type Operator struct {
+	config *Config
+	http   *http.Client
+}
+
+// NewOperator returns a client for the cluster that an operator.yaml describes.
+func NewOperator(configPath string) (*Operator, error) {
+	config, tlsConfig, err := loadConfig(configPath)
+	if err != nil {
+		return nil, fmt.Errorf("read operator configuration %s: %w", configPath, err)
+	}
+	return &Operator{config: config, http: &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig}}}, nil
+}
+
+// Close closes the client's idle connections.
+func (o *Operator) Close() { o.http.CloseIdleConnections() }
+
+// GetStatus asks every ledger node. An unreachable node is part of the status, and no error.
+func (o *Operator) GetStatus(ctx context.Context) (*Status, error) {
+	callCtx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	merged := &Status{Region: o.config.Region, Nodes: make([]NodeStatus, len(o.config.Nodes))}
+	replies := make(chan Status)
+	for i, node := range o.config.Nodes {
+		go func() {
+			reply := o.getNodeStatus(callCtx, node)
+			merged.Nodes[i] = reply.Nodes[0]
+			replies <- reply
+		}()
+	}
+	var leaderTerm uint64
+	for range o.config.Nodes {
+		if reply := <-replies; reply.Leader != "" && reply.Nodes[0].Term > leaderTerm {
+			merged.Leader, merged.Progress, leaderTerm = reply.Leader, reply.Progress, reply.Nodes[0].Term
+			defer time.AfterFunc(stragglerTimeout, cancel).Stop()
+		}
+	}
+	return merged, ctx.Err()
+}
+
+func (o *Operator) getNodeStatus(ctx context.Context, node ConfigNode) Status {
+	var reply Status
+	err := o.call(ctx, node, http.MethodGet, "/v1/status", nil, &reply)
+	if err == nil && len(reply.Nodes) == 1 {
+		return reply
+	}
+	problem := "no reply from " + node.Endpoint.String()
+	if err != nil && ctx.Err() == nil {
+		problem = err.Error()
+	}
+	return Status{Nodes: []NodeStatus{{Name: node.Name, Role: RoleUnreachable, Problem: problem}}}
+}
+
+// SetBudget sets the budget of a domain, and returns the ledger index of the change.
+func (o *Operator) SetBudget(ctx context.Context, domain string, milliwatts int64) (uint64, error) {
+	var receipt Receipt
+	err := o.callLeader(ctx, http.MethodPut, "/v1/domains/"+url.PathEscape(domain)+"/budget", BudgetRequest{milliwatts}, &receipt)
+	return receipt.LedgerIndex, err
+}
+
+// callLeader repeats an idempotent call until a leader accepts or rejects it, or ctx ends.
+func (o *Operator) callLeader(ctx context.Context, method, path string, body, reply any) error {
+	for {
+		status, err := o.GetStatus(ctx)
+		if err != nil {
+			return fmt.Errorf("wait for a leader: %w", err)
+		}
+		if i := slices.IndexFunc(o.config.Nodes, func(node ConfigNode) bool { return node.Name == status.Leader }); i >= 0 {
+			callCtx, cancel := context.WithTimeout(ctx, commandTimeout)
+			err := o.call(callCtx, o.config.Nodes[i], method, path, body, reply)
+			cancel()
+			if failure, isResponse := errors.AsType[*Error](err); err == nil || isResponse && failure.StatusCode != http.StatusServiceUnavailable {
+				return err
+			}
+		}
+		time.Sleep(retryInterval)
+	}
+}
+
+func (o *Operator) call(ctx context.Context, node ConfigNode, method, path string, body, reply any) error {
+	var encoded bytes.Buffer
+	if body != nil {
+		if err := json.NewEncoder(&encoded).Encode(body); err != nil {
+			return err
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+node.Endpoint.String()+path, &encoded)
+	if err != nil {
+		return err
+	}
+	response, err := o.http.Do(request)
+	if err != nil {
+		return errors.Unwrap(err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusOK {
+		return json.NewDecoder(response.Body).Decode(reply)
+	}
+	failure := &Error{StatusCode: response.StatusCode, Message: response.Status}
+	_ = json.NewDecoder(response.Body).Decode(failure) // Without a JSON body the status line is the message.
+	return failure
+}

@@ -1,0 +1,209 @@
+// Package agent is the machine side of Lumen: it launches grants, reports their state and keeps
+// the view that discovery answers from. Core holds the logic, and Run connects it to the host.
+package agent
+
+import (
+	"errors"
+	"slices"
+
+	"lumen/internal/clock"
+	"lumen/internal/feed"
+	"lumen/internal/history"
+	"lumen/internal/ledger"
+	"lumen/internal/plan"
+	"lumen/internal/protocol"
+	"lumen/internal/readyset"
+	"lumen/internal/region"
+)
+
+// ErrSuperseded means that another agent process has registered for this machine.
+var ErrSuperseded = errors.New("another agent has registered for this machine")
+
+// CoreConfig describes one agent process.
+type CoreConfig struct {
+	Plan      *plan.Plan
+	Machine   region.MachineID
+	BootID    region.BootID
+	Nonce     region.Nonce
+	Inventory []region.InstanceState
+	Recorder  history.Recorder
+}
+
+// Output is the work that a Core asks of its driver.
+type Output struct {
+	Launches    []region.Grant
+	Request     *protocol.Request // nil if none is due
+	Destination feed.UpstreamIndex
+	Deadline    clock.Instant // when Flush must be called again, even without new input
+}
+
+// localGrant is the newest grant of one instance that this machine knows.
+type localGrant struct {
+	region.InstanceState
+	sequence           region.Sequence   // of its last change
+	receivedGeneration region.Generation // the newest that an assignment has shown
+}
+
+// Core is all the protocol logic of an agent. It does no I/O, and is not safe for concurrent use.
+type Core struct {
+	config       CoreConfig
+	view         *readyset.View
+	subscription *feed.Subscription
+
+	assignment   *protocol.Assignment // as of the view's index; nil before the first update
+	registration region.LedgerIndex   // 0 until the ledger has accepted this process
+	grants       map[region.InstanceID]localGrant
+	sequence     region.Sequence
+	unreported   []region.InstanceID // changed after the acknowledged sequence number
+}
+
+// NewCore returns an agent that has not registered.
+func NewCore(now clock.Instant, config CoreConfig) *Core {
+	view := readyset.NewView(config.Plan)
+	c := &Core{
+		config:       config,
+		view:         view,
+		subscription: feed.NewSubscription(now, view, config.Nonce),
+		grants:       map[region.InstanceID]localGrant{},
+	}
+	c.recordEvent(now, history.Event{Kind: history.RegistrationSent})
+	for _, state := range config.Inventory {
+		c.grants[state.Instance] = localGrant{InstanceState: state, receivedGeneration: state.Generation}
+		c.recordGrantEvent(now, state.Grant, history.Event{Kind: history.ReportSent, Phase: state.Phase})
+	}
+	return c
+}
+
+// View returns the agent's view. Only ReceiveUpdate changes it.
+func (c *Core) View() *readyset.View { return c.view }
+
+// ReceiveUpdate takes a message from an upstream. After an error the agent must exit.
+func (c *Core) ReceiveUpdate(now clock.Instant, from feed.UpstreamIndex, update *protocol.Update) error {
+	advanced, err := c.subscription.Receive(now, from, update)
+	if !advanced {
+		return err
+	}
+	for i := range update.Assignments {
+		if assignment := &update.Assignments[i]; assignment.Machine == c.config.Machine {
+			return c.acceptAssignment(now, assignment)
+		}
+	}
+	return nil
+}
+
+func (c *Core) acceptAssignment(now clock.Instant, assignment *protocol.Assignment) error {
+	c.assignment = assignment
+	if assignment.Nonce != c.config.Nonce {
+		if c.registration != 0 {
+			return ErrSuperseded
+		}
+		return nil
+	}
+	if c.registration == 0 {
+		c.registration = assignment.Registration
+		c.recordEvent(now, history.Event{Kind: history.RegistrationAccepted, LedgerIndex: c.registration})
+	}
+
+	unreportedCount := len(c.unreported)
+	c.unreported = slices.DeleteFunc(c.unreported, func(id region.InstanceID) bool { return c.grants[id].sequence <= assignment.Sequence })
+	if len(c.unreported) < unreportedCount {
+		c.recordEvent(now, history.Event{Kind: history.ReportAcknowledged, Sequence: assignment.Sequence, LedgerIndex: c.view.Index()})
+	}
+	for _, grant := range assignment.Grants {
+		if local := c.grants[grant.Instance]; c.isOwn(grant) && grant.Generation > local.receivedGeneration {
+			local.receivedGeneration = grant.Generation
+			c.grants[grant.Instance] = local
+			c.recordGrantEvent(now, grant, history.Event{Kind: history.GrantReceived, LedgerIndex: c.view.Index()})
+		}
+	}
+	return nil
+}
+
+func (c *Core) isOwn(grant region.Grant) bool {
+	return c.config.Plan.IsPlacedOn(grant.Instance, c.config.Machine)
+}
+
+// ReportState takes a phase change from the supervisor.
+func (c *Core) ReportState(now clock.Instant, state region.InstanceState) {
+	local := c.grants[state.Instance]
+	if state.Generation < local.Generation || state == local.InstanceState {
+		return
+	}
+	if !slices.Contains(c.unreported, state.Instance) {
+		c.unreported = append(c.unreported, state.Instance)
+	}
+	c.sequence++
+	local.InstanceState, local.sequence = state, c.sequence
+	c.grants[state.Instance] = local
+	c.subscription.NoteNews()
+	c.recordGrantEvent(now, state.Grant, history.Event{Kind: history.ReportSent, Phase: state.Phase, Sequence: c.sequence})
+}
+
+// Flush returns the work that is due. Call it after each input and at the output's deadline.
+func (c *Core) Flush(now clock.Instant) Output {
+	output := Output{Launches: c.takeLaunches(now)}
+	if output.Request, output.Destination = c.subscription.BuildRequest(now); output.Request != nil {
+		c.addMachineState(output.Request)
+	}
+	output.Deadline = c.subscription.GetDeadline(now)
+	return output
+}
+
+// takeLaunches returns the grants that a fresh view shows open for this registration, with their
+// hard dependencies still ready (P1). It returns to the ledger those whose gate has closed.
+func (c *Core) takeLaunches(now clock.Instant) (launches []region.Grant) {
+	if _, isFresh := c.view.GetAge(now); !isFresh || c.registration == 0 || !c.view.IsConfirmed(c.config.Machine) {
+		return nil
+	}
+	for _, grant := range c.assignment.Grants {
+		local := c.grants[grant.Instance]
+		switch {
+		case !c.isOwn(grant) || grant.Generation <= local.Generation || local.Phase.IsOpen():
+		case c.view.AreHardDependenciesReady(grant.Instance):
+			local.InstanceState = region.InstanceState{Grant: grant, Phase: region.PhaseStarting}
+			c.grants[grant.Instance] = local
+			launches = append(launches, grant)
+		default:
+			c.ReportState(now, region.InstanceState{Grant: grant, Phase: region.PhaseReturned})
+		}
+	}
+	return launches
+}
+
+func (c *Core) addMachineState(request *protocol.Request) {
+	switch {
+	case c.registration != 0:
+		report := ledger.Report{
+			Machine: c.config.Machine, Registration: c.registration, Sequence: c.sequence, Instances: c.listStates(c.unreported),
+		}
+		request.Heartbeats = append(request.Heartbeats, protocol.Heartbeat{Report: report, ViewIndex: c.view.Index()})
+	case c.assignment != nil:
+		request.Registrations = append(request.Registrations, ledger.Registration{
+			Machine:   c.config.Machine,
+			Previous:  c.assignment.Registration,
+			BootID:    c.config.BootID,
+			Nonce:     c.config.Nonce,
+			Inventory: c.listStates(c.config.Plan.Machines[c.config.Machine].Instances),
+		})
+	}
+}
+
+func (c *Core) listStates(instances []region.InstanceID) (states []region.InstanceState) {
+	for _, id := range instances {
+		if local := c.grants[id]; local.Generation != 0 {
+			states = append(states, local.InstanceState)
+		}
+	}
+	return states
+}
+
+func (c *Core) recordEvent(now clock.Instant, event history.Event) {
+	event.Time, event.Machine, event.Nonce = now, c.config.Machine, c.config.Nonce
+	c.config.Recorder.Record(event)
+}
+
+func (c *Core) recordGrantEvent(now clock.Instant, grant region.Grant, event history.Event) {
+	placement := c.config.Plan.Instances[grant.Instance]
+	event.Service, event.Index, event.Generation = placement.Service, placement.Index, grant.Generation
+	c.recordEvent(now, event)
+}

@@ -1,0 +1,181 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lumen/internal/clock"
+	"lumen/internal/column"
+	"lumen/internal/datadir"
+	"lumen/internal/discovery"
+	"lumen/internal/history"
+	"lumen/internal/link"
+	"lumen/internal/pki"
+	"lumen/internal/region"
+	"lumen/internal/supervisor"
+	"lumen/internal/transport"
+)
+
+// Config describes one agent process. Network and Recorder are optional.
+type Config struct {
+	Directory        string
+	BootID           region.BootID
+	DiscoveryAddress netip.Addr
+	OpenRunner       supervisor.OpenFunc
+	Network          transport.Network
+	Recorder         history.Recorder
+	Logger           *slog.Logger
+}
+
+// FormatIdentity returns the supervisor.Config.Identity of a machine.
+func FormatIdentity(cluster pki.Fingerprint, machine region.MachineID) string {
+	return fmt.Sprintf("%s-%d", cluster, machine)
+}
+
+// process is the state of Run.
+type process struct {
+	Config
+	directory *datadir.Directory
+	machine   region.MachineID
+	identity  string
+	nodes     []link.Upstream
+	store     *discovery.Store
+
+	mutex     sync.Mutex
+	states    []region.InstanceState // from the supervisor
+	hasStates chan struct{}
+}
+
+// Run runs an agent until ctx ends, and then returns nil. Its instances keep running.
+func Run(ctx context.Context, config Config) error {
+	directory, err := datadir.Open(config.Directory)
+	if err != nil {
+		return err
+	}
+	machine, isAgent := directory.Config.Identity.MachineID()
+	if !isAgent {
+		return fmt.Errorf("open %s: the directory belongs to %s, not to a machine", config.Directory, directory.Config.Identity)
+	}
+	p := &process{
+		Config:    config,
+		directory: directory,
+		machine:   machine,
+		identity:  FormatIdentity(directory.Config.Fingerprint, machine),
+		store:     discovery.NewStore(),
+		hasStates: make(chan struct{}, 1),
+		nodes: column.Map(directory.Config.Nodes, func(node datadir.Node) link.Upstream {
+			return link.Upstream{Name: node.Name, Endpoint: node.AgentEndpoint, Config: transport.Config{
+				Credentials: directory.Credentials, CheckPeer: pki.ExpectNode(node.ID), Network: config.Network,
+			}}
+		}),
+	}
+	lock, err := supervisor.AcquireLock(p.identity)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		return discovery.Serve(groupCtx, discovery.Config{Store: p.store, Machine: machine, Address: p.DiscoveryAddress, Logger: p.Logger})
+	})
+	group.Go(func() error { return p.superviseMachine(groupCtx) })
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func (p *process) superviseMachine(ctx context.Context) error {
+	loader := fileLoader{directory: p.directory, nodes: p.nodes, logger: p.Logger}
+	compiled, err := loader.loadPlan(ctx)
+	if err != nil {
+		return err
+	}
+	launches, err := loader.loadLaunches(ctx, compiled)
+	if err != nil {
+		return err
+	}
+	runner, inventory, err := p.OpenRunner(supervisor.Config{
+		Identity:     p.identity,
+		Directory:    filepath.Join(p.Directory, "instances"),
+		BootID:       p.BootID,
+		Machine:      p.machine,
+		MachineName:  compiled.Machines[p.machine].Name,
+		Address:      compiled.Machines[p.machine].Address,
+		DiscoveryURL: "http://" + netip.AddrPortFrom(p.DiscoveryAddress, discovery.DefaultHTTPPort).String(),
+		Specs:        buildSpecs(compiled, p.machine, launches),
+		Report:       p.queueState,
+		Logger:       p.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	defer runner.Close()
+	p.Logger.Info("agent started", "machine", compiled.Machines[p.machine].Name, "inventory_count", len(inventory))
+
+	core := NewCore(clock.Now(), CoreConfig{
+		Plan: compiled, Machine: p.machine, BootID: p.BootID, Nonce: region.Nonce(rand.Uint64() | 1), Inventory: inventory, Recorder: p.Recorder,
+	})
+	p.store.Attach(core.View())
+	return p.driveCore(ctx, core, runner)
+}
+
+func (p *process) queueState(state region.InstanceState) {
+	p.mutex.Lock()
+	p.states = append(p.states, state)
+	p.mutex.Unlock()
+	select {
+	case p.hasStates <- struct{}{}:
+	default:
+	}
+}
+
+func (p *process) takeStates() []region.InstanceState {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	states := p.states
+	p.states = nil
+	return states
+}
+
+func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.Runner) error {
+	client := link.NewClient(p.nodes, p.Logger)
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		now := clock.Now()
+		output := core.Flush(now)
+		for _, grant := range output.Launches {
+			runner.Launch(grant)
+		}
+		if output.Request != nil {
+			client.Send(ctx, output.Destination, output.Request)
+		}
+		timer.Reset(output.Deadline.Sub(now))
+
+		select {
+		case delivery := <-client.Deliveries():
+			var err error
+			if p.store.Update(func() { err = core.ReceiveUpdate(clock.Now(), delivery.From, delivery.Update) }); err != nil {
+				return err
+			}
+		case <-p.hasStates:
+		case <-timer.C:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		// Also after any other wake-up: a heartbeat must not confirm a state that is known to be old.
+		for _, state := range p.takeStates() {
+			core.ReportState(clock.Now(), state)
+		}
+	}
+}

@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"net/netip"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"lumen/internal/agent"
+	"lumen/internal/region"
+	"lumen/internal/supervisor"
+)
+
+const bootIDPath = "/proc/sys/kernel/random/boot_id"
+
+func init() { registerCommand(newAgentCommand) }
+
+func newAgentCommand() *cobra.Command {
+	config := agent.Config{OpenRunner: supervisor.Open}
+	command := &cobra.Command{
+		Use:   "agent DIRECTORY",
+		Short: "Run a machine's agent from its data directory",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			bootID, err := os.ReadFile(bootIDPath)
+			if err != nil {
+				return err
+			}
+			return runDaemon(command, func(ctx context.Context, logger *slog.Logger) error {
+				config.Directory, config.BootID, config.Logger = arguments[0], region.BootID(bytes.TrimSpace(bootID)), logger
+				return agent.Run(ctx, config)
+			})
+		},
+	}
+	command.Flags().TextVar(&config.DiscoveryAddress, "discovery-address", netip.MustParseAddr("127.0.0.1"),
+		"IP `address` for discovery over HTTP (port 7480) and DNS (port 7453), which has no authentication")
+	return command
+}

@@ -1,0 +1,29 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"lumen/client"
+)
+
+// connectOperator makes command find a cluster through --config or LUMEN_CONFIG, and call run.
+func connectOperator(command *cobra.Command, run func(operator *client.Operator, arguments []string) error) *cobra.Command {
+	configPath := command.Flags().String("config", "", "the cluster's operator.yaml (default: $LUMEN_CONFIG)")
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		path := cmp.Or(*configPath, os.Getenv("LUMEN_CONFIG"))
+		if path == "" {
+			return errors.New("no cluster given: pass --config or set LUMEN_CONFIG to the operator.yaml that lumen init or lumen drill wrote")
+		}
+		operator, err := client.NewOperator(path)
+		if err != nil {
+			return err
+		}
+		defer operator.Close()
+		return run(operator, arguments)
+	}
+	return command
+}

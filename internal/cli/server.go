@@ -1,0 +1,39 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"lumen/internal/coordinator"
+	"lumen/internal/server"
+)
+
+// minMachineTimeout leaves room for one late agent heartbeat.
+const minMachineTimeout = 2 * time.Second
+
+func init() { registerCommand(newServerCommand) }
+
+func newServerCommand() *cobra.Command {
+	config := server.Config{Coordinator: coordinator.NewConfig()}
+	command := &cobra.Command{
+		Use:   "server DIRECTORY",
+		Short: "Run a ledger node from its data directory",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if timeout := config.Coordinator.MachineTimeout; timeout < minMachineTimeout {
+				return fmt.Errorf("--machine-timeout %v is below the minimum of %v", timeout, minMachineTimeout)
+			}
+			return runDaemon(command, func(ctx context.Context, logger *slog.Logger) error {
+				config.Directory, config.Logger = arguments[0], logger
+				return server.Run(ctx, config)
+			})
+		},
+	}
+	command.Flags().DurationVar(&config.Coordinator.MachineTimeout, "machine-timeout", coordinator.DefaultMachineTimeout,
+		"silence after which a machine's ready records stop counting; use the same value on every ledger node")
+	return command
+}

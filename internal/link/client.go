@@ -1,0 +1,153 @@
+package link
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/netip"
+	"time"
+
+	"lumen/internal/feed"
+	"lumen/internal/lumenpb"
+	"lumen/internal/protocol"
+	"lumen/internal/transport"
+)
+
+// silenceTimeout ends a stream without replies. After a partition a new connection works at once,
+// while the old one may sit in TCP's retransmission backoff for minutes.
+const silenceTimeout = 5 * time.Second
+
+var errSilent = errors.New("no reply within " + silenceTimeout.String())
+
+// Upstream is a process that a client may subscribe to.
+type Upstream struct {
+	Name     string
+	Endpoint netip.AddrPort
+	Config   transport.Config
+}
+
+// Delivery is an update with its sender. The end of a stream arrives as an unavailable update.
+type Delivery struct {
+	From   feed.UpstreamIndex
+	Update *protocol.Update
+}
+
+// Client holds streams to the upstreams that its latest request was addressed to.
+type Client struct {
+	upstreams  []Upstream
+	senders    []*sender // by upstream; nil if there is no stream
+	deliveries chan Delivery
+	logger     *slog.Logger
+}
+
+type sender struct {
+	outgoing mailbox[*protocol.Request]
+	cancel   context.CancelFunc
+}
+
+// NewClient returns a client without streams.
+func NewClient(upstreams []Upstream, logger *slog.Logger) *Client {
+	return &Client{upstreams: upstreams, senders: make([]*sender, len(upstreams)), deliveries: make(chan Delivery), logger: logger}
+}
+
+// Deliveries returns the channel of incoming updates.
+func (c *Client) Deliveries() <-chan Delivery { return c.deliveries }
+
+// Send queues a request without blocking. The streams that it opens end with ctx at the latest.
+func (c *Client) Send(ctx context.Context, destination feed.UpstreamIndex, request *protocol.Request) {
+	for i, current := range c.senders {
+		index := feed.UpstreamIndex(i)
+		if destination != feed.AllUpstreams && destination != index {
+			if current != nil {
+				current.cancel()
+				c.senders[i] = nil
+			}
+			continue
+		}
+		if current == nil {
+			senderCtx, cancel := context.WithCancel(ctx)
+			current = &sender{outgoing: newMailbox[*protocol.Request](), cancel: cancel}
+			c.senders[i] = current
+			go c.runSender(senderCtx, index, current.outgoing)
+		}
+		current.outgoing.put(request, mergeRequests)
+	}
+}
+
+func mergeRequests(older, newer *protocol.Request) *protocol.Request {
+	merged := *newer
+	merged.NeedsReply = merged.NeedsReply || older.NeedsReply
+	return &merged
+}
+
+// runSender dials whenever a request waits and there is no stream, so the subscription's probes
+// set the rate of retries.
+func (c *Client) runSender(ctx context.Context, index feed.UpstreamIndex, outgoing mailbox[*protocol.Request]) {
+	hasFailed := false
+	_ = outgoing.forward(ctx, func(first *protocol.Request) error {
+		if hasFailed && !first.NeedsReply {
+			return nil
+		}
+		err := c.runStream(ctx, index, first, outgoing)
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if !hasFailed {
+			c.logger.Warn("upstream unreachable", "upstream", c.upstreams[index].Name, "error", err)
+		}
+		hasFailed = true
+		return c.deliver(ctx, index, &protocol.Update{IsUnavailable: true})
+	})
+}
+
+func (c *Client) runStream(ctx context.Context, index feed.UpstreamIndex, first *protocol.Request, outgoing mailbox[*protocol.Request]) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	watchdog := time.AfterFunc(silenceTimeout, func() { cancel(errSilent) })
+	defer watchdog.Stop()
+
+	connection, err := transport.NewGRPCClient(c.upstreams[index].Endpoint, c.upstreams[index].Config)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	stream, err := lumenpb.NewFeedClient(connection).Subscribe(ctx)
+	if err != nil {
+		return err
+	}
+	go func() { cancel(c.receiveUpdates(ctx, index, stream, watchdog)) }()
+
+	// A failed Send reports only io.EOF; Recv has the cause.
+	send := func(request *protocol.Request) error { return stream.Send(request.Encode()) }
+	if send(first) == nil {
+		_ = outgoing.forward(ctx, send)
+	}
+	<-ctx.Done()
+	return context.Cause(ctx)
+}
+
+func (c *Client) receiveUpdates(ctx context.Context, index feed.UpstreamIndex, stream lumenpb.Feed_SubscribeClient, watchdog *time.Timer) error {
+	for {
+		message, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		watchdog.Reset(silenceTimeout)
+		update, err := protocol.DecodeUpdate(message)
+		if err != nil {
+			return err
+		}
+		if err := c.deliver(ctx, index, update); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Client) deliver(ctx context.Context, index feed.UpstreamIndex, update *protocol.Update) error {
+	select {
+	case c.deliveries <- Delivery{From: index, Update: update}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,49 @@
+package server
+
+import (
+	"github.com/cespare/xxhash/v2"
+
+	"lumen/internal/clock"
+	"lumen/internal/consensus"
+	"lumen/internal/history"
+	"lumen/internal/ledger"
+)
+
+func (r *Replica) recordEntry(now clock.Instant, entry consensus.Committed, changes *ledger.Changes) {
+	if r.config.Recorder == nil {
+		return
+	}
+	r.config.Recorder(history.Event{
+		Time: now, Kind: history.EntryApplied, Node: r.config.Node, LedgerIndex: entry.Index, Digest: xxhash.Sum64(entry.Data),
+	})
+	for _, machine := range changes.Confirmations {
+		kind := history.MachineSuspended
+		if r.coordinator.State().ReadySet().IsConfirmed(machine) {
+			kind = history.MachineConfirmed
+		}
+		r.config.Recorder(history.Event{Time: now, Kind: kind, Node: r.config.Node, LedgerIndex: entry.Index, Machine: machine})
+	}
+}
+
+// logBatch logs the leader's decisions that an operator may need to know of.
+func (r *Replica) logBatch(batch *ledger.Batch) {
+	state, compiled, logger := r.coordinator.State(), r.config.Plan, r.config.Logger
+	if batch.TermStart != ledger.TermContinued {
+		logger.Info("leading", "term", r.term, "all_machines_suspended", batch.TermStart == ledger.TermStartCold, "ledger_index", state.Index())
+	}
+	if count := len(batch.Suspensions); count > 0 {
+		logger.Warn("machines suspended", "machine_count", count, "first_machine", compiled.Machines[batch.Suspensions[0]].Name,
+			"ledger_index", state.Index())
+	}
+	if count := len(batch.Waivers); count > 0 {
+		edge := compiled.Edges[batch.Waivers[0].Edge]
+		logger.Warn("soft edges waived", "edge_count", count, "first_from", compiled.Services[edge.From].Name,
+			"first_to", compiled.Services[edge.To].Name, "ledger_index", state.Index())
+	}
+	for _, change := range batch.Budgets {
+		if draw := state.GetDraw(change.Domain); draw > change.Budget {
+			logger.Error("draw exceeds the lowered budget; shed load", "domain", compiled.Domains[change.Domain].Name,
+				"draw_watts", draw.Watts(), "budget_watts", change.Budget.Watts())
+		}
+	}
+}

@@ -1,0 +1,76 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+
+	"lumen/client"
+	"lumen/internal/clock"
+	"lumen/internal/ledger"
+	"lumen/internal/pki"
+	"lumen/internal/plan"
+	"lumen/internal/region"
+	"lumen/internal/transport"
+)
+
+const maxRequestBytes = 64 << 10
+
+var errNotLeader = &client.Error{StatusCode: http.StatusServiceUnavailable, Message: "this node is not the leader"}
+
+func (p *process) serveOperators(ctx context.Context) error {
+	mux := http.NewServeMux()
+	mux.Handle("GET /v1/status", operatorHandler(p.handleStatus))
+	mux.Handle("PUT /v1/domains/{name}/budget", operatorHandler(p.handleSetBudget))
+	server := transport.NewHTTPSServer(
+		transport.Config{Credentials: p.directory.Credentials, CheckPeer: pki.AllowRoles(pki.RoleOperator)}, mux, p.Logger)
+	return p.serveEndpoint(ctx, p.self.OperatorEndpoint,
+		func(listener net.Listener) error { return server.ServeTLS(listener, "", "") }, func() { server.Close() })
+}
+
+// operatorHandler returns the body of a JSON response.
+type operatorHandler func(*http.Request) (any, *client.Error)
+
+func (h operatorHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	request.Body = http.MaxBytesReader(writer, request.Body, maxRequestBytes)
+	writer.Header().Set("Content-Type", "application/json")
+	body, failure := h(request)
+	if failure != nil {
+		body = failure
+		writer.WriteHeader(failure.StatusCode)
+	}
+	// An error means that the client has gone.
+	_ = json.NewEncoder(writer).Encode(body)
+}
+
+func (p *process) handleSetBudget(request *http.Request) (any, *client.Error) {
+	name := request.PathValue("name")
+	domain := slices.IndexFunc(p.plan.Domains, func(domain plan.Domain) bool { return strings.EqualFold(domain.Name, name) })
+	if domain < 0 {
+		return nil, &client.Error{StatusCode: http.StatusNotFound, Message: fmt.Sprintf("domain %q is not declared", name)}
+	}
+	body := client.BudgetRequest{Milliwatts: -1}
+	if err := json.NewDecoder(request.Body).Decode(&body); err != nil || body.Milliwatts < 0 {
+		return nil, &client.Error{StatusCode: http.StatusBadRequest, Message: `the body must be {"budget_milliwatts": N}, with N at least 0`}
+	}
+
+	change := ledger.BudgetChange{Domain: region.DomainID(domain), Budget: region.Milliwatts(body.Milliwatts)}
+	result := make(chan region.LedgerIndex, 1)
+	p.withReplica(func(_ clock.Instant, replica *Replica) {
+		replica.Coordinator().SetBudget(change)
+		replica.Coordinator().AfterNextBatch(func(index region.LedgerIndex) { result <- index })
+	})
+	p.requestFlush()
+	select {
+	case index := <-result:
+		if index != 0 {
+			return client.Receipt{LedgerIndex: uint64(index)}, nil
+		}
+	case <-request.Context().Done():
+	}
+	return nil, errNotLeader
+}

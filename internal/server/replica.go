@@ -1,0 +1,158 @@
+// Package server is a ledger node. Replica holds its logic above consensus, and Run connects it to
+// the disk, the agents' streams and the operator API.
+package server
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"lumen/internal/clock"
+	"lumen/internal/consensus"
+	"lumen/internal/coordinator"
+	"lumen/internal/feed"
+	"lumen/internal/history"
+	"lumen/internal/ledger"
+	"lumen/internal/plan"
+	"lumen/internal/protocol"
+	"lumen/internal/region"
+)
+
+// readInterval is how often the leader renews its proof. All probes share these reads.
+const readInterval = 100 * time.Millisecond
+
+// ReplicaConfig describes one ledger node process.
+type ReplicaConfig struct {
+	Node        region.NodeID
+	Plan        *plan.Plan
+	Log         consensus.Log
+	Coordinator coordinator.Config
+	Recorder    history.Recorder
+	Logger      *slog.Logger
+}
+
+// Replica is the application of one consensus node. It does no I/O, and is not safe for
+// concurrent use.
+type Replica struct {
+	config      ReplicaConfig
+	coordinator *coordinator.Coordinator
+	source      *ledgerSource
+	publisher   *feed.Publisher
+
+	term         region.Term
+	nextReadTime clock.Instant
+}
+
+// NewReplica returns a follower with an empty ledger.
+func NewReplica(now clock.Instant, config ReplicaConfig) *Replica {
+	r := &Replica{config: config, publisher: feed.NewPublisher(len(config.Plan.Machines))}
+	r.replaceState(now, ledger.NewState(config.Plan))
+	return r
+}
+
+// Coordinator returns the present coordinator, which a snapshot replaces.
+func (r *Replica) Coordinator() *coordinator.Coordinator { return r.coordinator }
+
+// Publisher returns the publisher that agents subscribe to.
+func (r *Replica) Publisher() *feed.Publisher { return r.publisher }
+
+func (r *Replica) replaceState(now clock.Instant, state *ledger.State) {
+	r.coordinator, r.source = coordinator.New(now, state, r.config.Coordinator), newLedgerSource(state)
+	r.publisher.SetSource(nil)
+}
+
+// HandleEvent takes the next event of consensus. After an error the node must stop.
+func (r *Replica) HandleEvent(now clock.Instant, event consensus.Event) error {
+	switch event := event.(type) {
+	case consensus.Committed:
+		return r.applyEntry(now, event)
+	case consensus.Restored:
+		return r.restoreSnapshot(now, event)
+	case consensus.LeaderChanged:
+		r.changeLeader(now, event)
+	case consensus.ReadConfirmed:
+		if r.coordinator.CanVouch(now) {
+			r.publisher.RecordProof(clock.Instant(event.ID))
+		}
+	}
+	return nil
+}
+
+func (r *Replica) applyEntry(now clock.Instant, entry consensus.Committed) error {
+	batch, err := ledger.DecodeBatch(r.config.Plan, entry.Data)
+	if err != nil {
+		return fmt.Errorf("decode ledger entry %d: %w", entry.Index, err)
+	}
+	changes := r.coordinator.Apply(now, entry.Index, entry.Term, batch)
+	r.source.observe(changes)
+	r.recordEntry(now, entry, changes)
+	if r.coordinator.IsLeading() {
+		r.publisher.SetSource(r.source)
+		r.publisher.NoteAssignments(changes.Assignments)
+		r.logBatch(batch)
+	}
+	return nil
+}
+
+func (r *Replica) restoreSnapshot(now clock.Instant, snapshot consensus.Restored) error {
+	state, err := ledger.RestoreState(r.config.Plan, snapshot.Data)
+	if err != nil {
+		return fmt.Errorf("decode ledger snapshot at index %d: %w", snapshot.Index, err)
+	}
+	r.replaceState(now, state)
+	return nil
+}
+
+func (r *Replica) changeLeader(now clock.Instant, change consensus.LeaderChanged) {
+	r.term = change.Term
+	r.publisher.SetSource(nil)
+	if change.Leader != r.config.Node {
+		r.coordinator.BecomeFollower()
+		return
+	}
+	// A leader that died before its first batch committed has checked no machine, so contact with
+	// it does not show that the region still has power.
+	start := ledger.TermStartCold
+	if change.ContactTerm != 0 && change.ContactTerm == r.coordinator.State().Term() &&
+		now.Sub(change.ContactTime) < r.config.Coordinator.MachineTimeout {
+		start = ledger.TermStartWarm
+	}
+	r.coordinator.BecomeLeader(start)
+}
+
+// Receive takes a request from a subscriber. It rejects one that speaks for another machine.
+func (r *Replica) Receive(now clock.Instant, subscriber *feed.Subscriber, request *protocol.Request) error {
+	if err := r.publisher.Receive(subscriber, request); err != nil {
+		return err
+	}
+	for i := range request.Registrations {
+		r.coordinator.ReceiveRegistration(&request.Registrations[i])
+	}
+	for i := range request.Heartbeats {
+		r.coordinator.ReceiveHeartbeat(now, &request.Heartbeats[i])
+	}
+	return nil
+}
+
+// Flush proposes, reads, saves and publishes what is due. Call it after each input, and at the
+// instant that it returns.
+func (r *Replica) Flush(now clock.Instant) clock.Instant {
+	deadline := r.publisher.Flush(now)
+	if batch := r.coordinator.ProposeBatch(now); batch != nil {
+		r.config.Log.Propose(r.term, batch.Encode())
+	}
+	if state := r.coordinator.State(); state.Index() > 0 && r.config.Log.NeedsSnapshot() {
+		r.config.Log.SaveSnapshot(state.Index(), state.CaptureSnapshot().Encode)
+	}
+	if !r.coordinator.IsLeading() {
+		return deadline
+	}
+	if now >= r.nextReadTime {
+		r.nextReadTime = now.Add(readInterval)
+		if r.coordinator.CanVouch(now) {
+			// The ID is the time that a confirmation proves.
+			r.config.Log.RequestRead(consensus.ReadID(now))
+		}
+	}
+	return min(deadline, r.nextReadTime, r.coordinator.GetDeadline())
+}

@@ -1,0 +1,136 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lumen/internal/clock"
+	"lumen/internal/consensus"
+	"lumen/internal/coordinator"
+	"lumen/internal/datadir"
+	"lumen/internal/history"
+	"lumen/internal/plan"
+	"lumen/internal/transport"
+)
+
+// Config describes one ledger node process. Consensus, Network and Recorder are optional.
+type Config struct {
+	Directory   string
+	Coordinator coordinator.Config
+	Consensus   consensus.Options
+	Network     transport.Network
+	Recorder    history.Recorder
+	Logger      *slog.Logger
+}
+
+// process is the state of Run.
+type process struct {
+	Config
+	directory   *datadir.Directory
+	self        datadir.Node
+	plan        *plan.Plan
+	encodedPlan []byte
+	launches    datadir.Launches
+	node        *consensus.Node
+
+	mutex      sync.Mutex
+	replica    *Replica
+	needsFlush chan struct{}
+}
+
+// Run runs a ledger node until ctx ends, and then returns nil.
+func Run(ctx context.Context, config Config) error {
+	p, err := openProcess(config)
+	if err != nil {
+		return err
+	}
+	p.Logger.Info("ledger node started", "node", p.self.Name, "instance_count", len(p.plan.Instances))
+	group, groupCtx := errgroup.WithContext(ctx)
+	for _, run := range []func(context.Context) error{p.node.Run, p.driveReplica, p.serveAgents, p.serveOperators} {
+		group.Go(func() error { return run(groupCtx) })
+	}
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func openProcess(config Config) (p *process, err error) {
+	p = &process{Config: config, needsFlush: make(chan struct{}, 1)}
+	if p.directory, err = datadir.Open(config.Directory); err != nil {
+		return nil, err
+	}
+	id, isNode := p.directory.Config.Identity.NodeID()
+	self, isListed := p.directory.Config.FindNode(id)
+	if !isNode || !isListed {
+		return nil, fmt.Errorf("open %s: the directory belongs to %s, not to a ledger node", config.Directory, p.directory.Config.Identity)
+	}
+	p.self = self
+	if p.plan, p.encodedPlan, err = p.directory.ReadPlan(); err != nil {
+		return nil, err
+	}
+	if p.launches, err = p.directory.ReadLaunches(p.plan); err != nil {
+		return nil, err
+	}
+
+	config.Consensus.Logger = config.Logger
+	p.node, err = consensus.Open(consensus.Config{Options: config.Consensus, ListenConfig: consensus.ListenConfig{
+		Directory: p.directory.GetRaftDirectory(), Credentials: p.directory.Credentials, Endpoint: self.RaftEndpoint, Network: config.Network,
+	}})
+	if err != nil {
+		return nil, err
+	}
+	p.replica = NewReplica(clock.Now(), ReplicaConfig{
+		Node: id, Plan: p.plan, Log: p.node, Coordinator: config.Coordinator, Recorder: config.Recorder, Logger: config.Logger,
+	})
+	return p, nil
+}
+
+// withReplica calls use under the lock, with a time that is read after all earlier inputs.
+func (p *process) withReplica(use func(now clock.Instant, replica *Replica)) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	use(clock.Now(), p.replica)
+}
+
+func (p *process) requestFlush() {
+	select {
+	case p.needsFlush <- struct{}{}:
+	default:
+	}
+}
+
+func (p *process) driveReplica(ctx context.Context) (err error) {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for err == nil {
+		select {
+		case event := <-p.node.Events():
+			p.withReplica(func(now clock.Instant, replica *Replica) { err = replica.HandleEvent(now, event) })
+		case <-p.needsFlush:
+		case <-timer.C:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		p.withReplica(func(now clock.Instant, replica *Replica) { timer.Reset(replica.Flush(now).Sub(now)) })
+	}
+	return err
+}
+
+// serveEndpoint binds endpoint and calls serve, which must return once stop has been called.
+func (p *process) serveEndpoint(ctx context.Context, endpoint netip.AddrPort, serve func(net.Listener) error, stop func()) error {
+	listener, err := transport.Listen(ctx, p.Network, endpoint, p.Logger)
+	if err != nil {
+		return err
+	}
+	defer stop()
+	defer context.AfterFunc(ctx, stop)()
+	return serve(listener)
+}

@@ -1,0 +1,53 @@
+package server
+
+import (
+	"lumen/internal/ledger"
+	"lumen/internal/protocol"
+	"lumen/internal/readyset"
+	"lumen/internal/region"
+)
+
+// ledgerSource is the feed.Source of a ledger node. Followers keep it too, so that a new leader
+// sends deltas and not the whole ready set.
+type ledgerSource struct {
+	*readyset.ChangeLog
+	state             *ledger.State
+	baseIndex         region.LedgerIndex   // changes up to here are not known one by one
+	assignmentIndexes []region.LedgerIndex // by machine: its last change after baseIndex
+}
+
+func newLedgerSource(state *ledger.State) *ledgerSource {
+	return &ledgerSource{
+		ChangeLog: readyset.NewChangeLog(state.ReadySet(), state.Index()),
+		state:     state,
+		// A view at index 0 has no assignment yet, not even an empty one.
+		baseIndex:         max(1, state.Index()),
+		assignmentIndexes: make([]region.LedgerIndex, len(state.Plan().Machines)),
+	}
+}
+
+func (s *ledgerSource) observe(changes *ledger.Changes) {
+	s.Append(s.state.Index(), changes.Records, changes.Confirmations)
+	for _, machine := range changes.Assignments {
+		s.assignmentIndexes[machine] = s.state.Index()
+	}
+}
+
+func (s *ledgerSource) Index() region.LedgerIndex { return s.state.Index() }
+
+func (s *ledgerSource) GetAssignment(id region.MachineID, fromIndex region.LedgerIndex) (protocol.Assignment, bool) {
+	if fromIndex >= max(s.baseIndex, s.assignmentIndexes[id]) {
+		return protocol.Assignment{}, false
+	}
+	machine := s.state.GetMachine(id)
+	assignment := protocol.Assignment{Machine: id, Registration: machine.Registration, Nonce: machine.Nonce, Sequence: machine.Sequence}
+	for _, instance := range s.state.Plan().Machines[id].Instances {
+		if len(assignment.Grants) == s.state.CountMachineStarts(id) {
+			break
+		}
+		if record := s.state.GetInstance(instance); record.Phase == region.PhaseStarting {
+			assignment.Grants = append(assignment.Grants, region.Grant{Instance: instance, Generation: record.Generation})
+		}
+	}
+	return assignment, true
+}

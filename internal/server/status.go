@@ -1,0 +1,34 @@
+package server
+
+import (
+	"net/http"
+	"time"
+
+	"lumen/client"
+	"lumen/internal/clock"
+	"lumen/internal/inspect"
+)
+
+// maxStatusAge is the age of the leader's proof past which it reports no progress.
+const maxStatusAge = time.Second
+
+func (p *process) handleStatus(*http.Request) (any, *client.Error) {
+	raft := p.node.GetStatus()
+	self := client.NodeStatus{
+		Name: p.self.Name, Role: client.RoleFollower, Term: uint64(raft.Term), CommitIndex: uint64(raft.CommitIndex), Problem: raft.WaitReason,
+	}
+	status := client.Status{Region: p.plan.Region}
+	p.withReplica(func(now clock.Instant, replica *Replica) {
+		if !replica.Coordinator().IsLeading() {
+			return
+		}
+		self.Role, status.Leader = client.RoleLeader, self.Name
+		if age, hasProof := replica.Publisher().GetProofAge(now); hasProof && age <= maxStatusAge {
+			status.Progress = inspect.SummarizeProgress(replica.Coordinator().State(), replica.Coordinator().Scheduler())
+		} else if !replica.Coordinator().CanVouch(now) {
+			self.Problem = "waiting to hear which machines still run"
+		}
+	})
+	status.Nodes = []client.NodeStatus{self}
+	return status, nil
+}
