@@ -52,8 +52,9 @@ type Configuration struct {
 	Witnesses []Witness `json:"witnesses,omitempty"`
 	// OutgoingWitnesses is the previous set during a joint change, which needs a majority of each.
 	OutgoingWitnesses []Witness `json:"outgoing_witnesses,omitempty"`
-	// SpareWitnesses are in no quorum. The leader takes replacements from them, in order.
-	SpareWitnesses []Witness `json:"spare_witnesses,omitempty"`
+	// WitnessCandidates are the machines that host a witness, best first. The leader makes the first
+	// live ones the Witnesses.
+	WitnessCandidates []Witness `json:"witness_candidates,omitempty"`
 }
 
 func (c *Configuration) findMember(id region.NodeID) (Member, bool) {
@@ -101,17 +102,28 @@ func (c *Configuration) validate() error {
 			}
 		}
 	}
-	witnesses := slices.Concat(c.Witnesses, c.SpareWitnesses)
-	for index, witness := range witnesses {
-		if containsMachine(witnesses[:index], witness.Machine) {
+	for index, witness := range c.WitnessCandidates {
+		if findMachine(c.WitnessCandidates, witness.Machine) != index {
 			return fmt.Errorf("machine %q is listed as a witness twice", witness.Name)
 		}
 	}
 	return nil
 }
 
-func containsMachine(witnesses []Witness, machine region.MachineID) bool {
-	return slices.ContainsFunc(witnesses, func(witness Witness) bool { return witness.Machine == machine })
+// listActiveWitnesses returns each machine of the current and the outgoing set once.
+func (c *Configuration) listActiveWitnesses() []Witness {
+	active := slices.Clip(c.Witnesses)
+	for _, witness := range c.OutgoingWitnesses {
+		if findMachine(active, witness.Machine) < 0 {
+			active = append(active, witness)
+		}
+	}
+	return active
+}
+
+// findMachine returns the index of machine in witnesses, or -1.
+func findMachine(witnesses []Witness, machine region.MachineID) int {
+	return slices.IndexFunc(witnesses, func(witness Witness) bool { return witness.Machine == machine })
 }
 
 func (c *Configuration) encode() []byte { return mustSucceed(json.Marshal(c)) }

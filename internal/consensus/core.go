@@ -65,6 +65,8 @@ type CoreConfig struct {
 // Output is the work that a Core asks of its driver. Everything that it rests on is already synced.
 type Output struct {
 	Messages []Message
+	// WitnessRequests may be lost. Their replies go to Core.StepWitnessReply.
+	WitnessRequests []WitnessRequest
 	// Tasks are slow. The driver calls Run on each, on any goroutine, and then Core.FinishTask.
 	Tasks []*Task
 	// Deadline is when Flush must be called again, even without new input.
@@ -97,6 +99,7 @@ type Core struct {
 	priorContact contact
 	leaderRound  contact // the newest Round received, to be echoed
 	peers        map[region.NodeID]peerRecord
+	witnesses    map[region.MachineID]witnessRecord
 
 	snapshots snapshotActivity
 	delivery  delivery
@@ -124,7 +127,7 @@ func NewCore(config CoreConfig, now clock.Instant) (*Core, error) {
 	c := &Core{
 		id: config.ID, options: config.applyDefaults(), store: config.Store, random: config.Random,
 		log: log, cluster: log.getApplied().Cluster, damage: config.State.Damage,
-		now: now, nextTick: now, peers: map[region.NodeID]peerRecord{},
+		now: now, nextTick: now, peers: map[region.NodeID]peerRecord{}, witnesses: map[region.MachineID]witnessRecord{},
 		delivery: delivery{processNonce: config.Random.Uint64()},
 	}
 	c.raft, err = raft.NewRawNode(&raft.Config{
@@ -149,7 +152,8 @@ func NewCore(config CoreConfig, now clock.Instant) (*Core, error) {
 // returns the messages. An error is final: the node must stop.
 func (c *Core) Flush(now clock.Instant) (Output, error) {
 	c.now = now
-	if now >= c.nextTick && c.failure == nil {
+	isTick := now >= c.nextTick
+	if isTick && c.failure == nil {
 		// Ticks that a pause has skipped are not made up, so that waiting messages are read first.
 		c.nextTick = now.Add(HeartbeatInterval)
 		if c.leadership != nil {
@@ -162,8 +166,13 @@ func (c *Core) Flush(now clock.Instant) (Output, error) {
 	if c.failure != nil {
 		return Output{}, c.failure
 	}
+	c.output.Deadline = c.nextTick
+	if c.leadership != nil {
+		c.output.Deadline = min(c.nextTick, c.requestAttestations(isTick))
+	} else if c.election.campaign != nil {
+		c.requestGrants(isTick)
+	}
 	output := c.output
-	output.Deadline = c.nextTick
 	c.output = Output{}
 	return output, nil
 }

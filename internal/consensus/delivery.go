@@ -50,12 +50,15 @@ func (c *Core) NextEvent() Event {
 		return event
 	case d.index < c.log.appliedIndex:
 		d.index++
-		entry := mustSucceed(c.log.Entries(uint64(d.index), uint64(d.index)+1, 0))[0]
-		event := Committed{Index: d.index, Term: region.Term(entry.GetTerm())}
-		if entry.GetType() == raftpb.EntryNormal {
-			event.Data = entry.GetData()
-		}
-		return event
+		return convertEntry(mustSucceed(c.log.Entries(uint64(d.index), uint64(d.index)+1, 0))[0])
 	}
 	return nil
+}
+
+func convertEntry(entry *raftpb.Entry) Committed {
+	event := Committed{Index: region.LedgerIndex(entry.GetIndex()), Term: region.Term(entry.GetTerm())}
+	if entry.GetType() == raftpb.EntryNormal {
+		event.Data = entry.GetData()
+	}
+	return event
 }

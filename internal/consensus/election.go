@@ -18,8 +18,10 @@ type election struct {
 // campaign holds votes back from the library until they form a wide quorum.
 type campaign struct {
 	// nonce tells this campaign from one in the same term that a rolled-back disk has forgotten.
-	nonce uint64
-	votes map[region.NodeID]Message
+	nonce              uint64
+	votes              map[region.NodeID]Message
+	grants             map[witnessKey]int
+	hasRequestedGrants bool
 }
 
 func (c *Core) resetElectionTimer() {
@@ -42,7 +44,7 @@ func (c *Core) tickElection() {
 
 func (c *Core) beginCampaign() {
 	c.resetElectionTimer()
-	c.election.campaign = &campaign{nonce: c.random.Uint64() | 1, votes: map[region.NodeID]Message{}}
+	c.election.campaign = &campaign{nonce: c.random.Uint64() | 1, votes: map[region.NodeID]Message{}, grants: map[witnessKey]int{}}
 }
 
 // stepVoteRequest never repeats a vote: the candidate may have led in that term and forgotten it.
@@ -64,22 +66,8 @@ func (c *Core) recordVote(vote Message) {
 	}
 }
 
-// countVotes includes the candidate's own vote.
-func (c *Core) countVotes() (voteCount, emptyLogCount int) {
-	for voter := range c.log.getApplied().iterateVoters {
-		vote, hasVoted := c.election.campaign.votes[voter.ID]
-		if hasVoted || voter.ID == c.id {
-			voteCount++
-		}
-		if vote.HasEmptyLog {
-			emptyLogCount++
-		}
-	}
-	return voteCount, emptyLogCount
-}
-
 func (c *Core) releaseVotes() {
-	if !c.hasWideVote() {
+	if c.tallyVotes().getWide() == 0 {
 		return
 	}
 	votes := c.election.campaign.votes

@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
@@ -15,9 +16,9 @@ const initialTerm region.Term = 1
 
 // InitialState describes a new cluster. Every member must be initialized with the same value.
 type InitialState struct {
-	Members        []Member
-	Witnesses      []Witness
-	SpareWitnesses []Witness
+	Members []Member
+	// Witnesses are in force at first. SpareWitnesses, best first, replace them while they are silent.
+	Witnesses, SpareWitnesses []Witness
 	// Index is the index of the first Restored event, and the ClusterID. Zero means 1. A cluster that
 	// replaces a lost one needs an Index far above every index that the lost one can have reached.
 	Index region.LedgerIndex
@@ -47,7 +48,7 @@ func InitializeCluster(directory string, id region.NodeID, initial InitialState)
 func (s InitialState) buildConfiguration() *Configuration {
 	configuration := &Configuration{
 		Cluster: ClusterID(cmp.Or(s.Index, 1)), Members: s.Members, HighestNodeID: s.HighestNodeID,
-		Witnesses: s.Witnesses, SpareWitnesses: s.SpareWitnesses,
+		Witnesses: s.Witnesses, WitnessCandidates: slices.Concat(s.Witnesses, s.SpareWitnesses),
 	}
 	for _, member := range s.Members {
 		configuration.HighestNodeID = max(configuration.HighestNodeID, member.ID)

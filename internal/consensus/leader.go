@@ -30,6 +30,14 @@ type leadership struct {
 	appliedAtLastTick   region.LedgerIndex
 	// isChanging is true from the proposal of a configuration until it is applied.
 	isChanging bool
+
+	attestations         map[witnessKey]attestation
+	requestedAttestation attestation
+	// witnessDeadline is when the leader stops waiting for the last voter alone.
+	witnessDeadline       clock.Instant
+	tickCount, probeCount int
+	// answeredProbes holds the probeCount at each witness candidate's latest accepting reply.
+	answeredProbes map[region.MachineID]int
 }
 
 type follower struct {
@@ -48,7 +56,10 @@ func (l *leadership) getFollower(id region.NodeID) *follower {
 
 func (c *Core) beginLeadership() {
 	lastIndex := c.log.getLastIndex()
-	c.leadership = &leadership{firstIndex: lastIndex + 1, wideIndex: lastIndex, followers: map[region.NodeID]*follower{}}
+	c.leadership = &leadership{
+		firstIndex: lastIndex + 1, wideIndex: lastIndex, followers: map[region.NodeID]*follower{},
+		attestations: map[witnessKey]attestation{}, witnessDeadline: clock.Never, answeredProbes: map[region.MachineID]int{},
+	}
 	c.resetElectionTimer()
 	c.beginRound()
 }
@@ -66,10 +77,11 @@ func (c *Core) tickLeader() {
 	}
 	c.advanceQuorums()
 	if c.leadership.ticksSinceWideRound++; c.leadership.ticksSinceWideRound > wideQuorumTimeoutTicks {
-		c.stepDown("no wide quorum answers")
+		c.stepDown(c.describeMissingQuorum())
 		return
 	}
 	c.expireSentSnapshots()
+	c.tickWitnesses()
 	c.promoteLearner()
 	c.raft.Tick()
 	c.observeRaft()
@@ -118,7 +130,7 @@ func (c *Core) advanceQuorums() {
 	if leadership == nil {
 		return
 	}
-	if previous, index := leadership.wideIndex, c.tallyIndexes().wide; index > previous {
+	if previous, index := leadership.wideIndex, c.tallyIndexes().getWide(); index > previous {
 		leadership.wideIndex = index
 		for _, member := range c.log.getApplied().Members {
 			if leadership.getFollower(member.ID).match.Index > previous {
@@ -126,7 +138,7 @@ func (c *Core) advanceQuorums() {
 			}
 		}
 	}
-	if round := c.tallyRounds().wide; round > leadership.wideRound {
+	if round := c.tallyRounds().getWide(); round > leadership.wideRound {
 		leadership.wideRound, leadership.ticksSinceWideRound = round, 0
 		c.recordContact(round)
 	}

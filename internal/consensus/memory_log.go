@@ -105,6 +105,8 @@ func (l *memoryLog) getLastIndex() region.LedgerIndex {
 	return region.LedgerIndex(mustSucceed(l.LastIndex()))
 }
 
+func (l *memoryLog) getLastPosition() Position { return mustSucceed(l.findPosition(l.getLastIndex())) }
+
 // findPosition fails for an index that is compacted or beyond the end.
 func (l *memoryLog) findPosition(index region.LedgerIndex) (Position, error) {
 	term, err := l.Term(uint64(index))

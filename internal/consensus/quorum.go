@@ -8,32 +8,80 @@ import (
 	"lumen/internal/region"
 )
 
-// tally holds the highest values that a majority of nodes, and a wide quorum, have acknowledged.
-type tally[Value cmp.Ordered] struct{ majority, wide Value }
+// tally holds the highest values that were acknowledged by every voter, by a majority of voters, and
+// by such a majority together with a majority of each set of witnesses.
+type tally[Value cmp.Ordered] struct{ all, majority, witnessed Value }
 
-func computeTally[Value cmp.Ordered](c *Core, own Value, getValue func(*follower) Value) tally[Value] {
+// getWide returns the highest value that has a wide quorum.
+func (t tally[Value]) getWide() Value { return max(t.all, t.witnessed) }
+
+// witnessKey makes only the replies of a witness's configured incarnation count.
+type witnessKey struct {
+	machine     region.MachineID
+	incarnation Incarnation
+}
+
+func computeTally[Value cmp.Ordered](
+	log *memoryLog, getNodeValue func(region.NodeID) Value, getWitnessValue func(witnessKey) Value,
+) (result tally[Value]) {
 	values := make([]Value, 0, MaxMembers)
-	for voter := range c.log.getApplied().iterateVoters {
-		if voter.ID == c.id {
-			values = append(values, own)
-		} else {
-			values = append(values, getValue(c.leadership.getFollower(voter.ID)))
+	for voter := range log.getApplied().iterateVoters {
+		values = append(values, getNodeValue(voter.ID))
+	}
+	result.all, result.majority = slices.Min(values), findMajorityValue(values)
+	result.witnessed = result.majority
+	latest := log.getLatest()
+	for _, witnesses := range [...][]Witness{latest.Witnesses, latest.OutgoingWitnesses} {
+		values = values[:0]
+		for _, witness := range witnesses {
+			values = append(values, getWitnessValue(witnessKey{witness.Machine, witness.Incarnation}))
+		}
+		if len(values) > 0 {
+			result.witnessed = min(result.witnessed, findMajorityValue(values))
 		}
 	}
+	return result
+}
+
+// findMajorityValue sorts values and returns the highest that a majority of them reach.
+func findMajorityValue[Value cmp.Ordered](values []Value) Value {
 	slices.Sort(values)
-	majority := values[(len(values)-1)/2]
-	return tally[Value]{majority, majority}
+	return values[(len(values)-1)/2]
 }
 
 func (c *Core) tallyIndexes() tally[region.LedgerIndex] {
-	return computeTally(c, c.log.getLastIndex(), func(f *follower) region.LedgerIndex { return f.match.Index })
+	return computeTally(c.log, func(id region.NodeID) region.LedgerIndex {
+		if id == c.id {
+			return c.log.getLastIndex()
+		}
+		return c.leadership.getFollower(id).match.Index
+	}, func(key witnessKey) region.LedgerIndex { return c.leadership.attestations[key].index })
 }
 
 func (c *Core) tallyRounds() tally[clock.Instant] {
-	return computeTally(c, c.leadership.round, func(f *follower) clock.Instant { return f.round })
+	return computeTally(c.log, func(id region.NodeID) clock.Instant {
+		if id == c.id {
+			return c.leadership.round
+		}
+		return c.leadership.getFollower(id).round
+	}, func(key witnessKey) clock.Instant { return c.leadership.attestations[key].round })
 }
 
-func (c *Core) hasWideVote() bool {
-	voteCount, _ := c.countVotes()
-	return 2*voteCount > c.log.getApplied().countVoters()
+// tallyVotes counts a vote or a grant as 1, and its absence as 0.
+func (c *Core) tallyVotes() tally[int] {
+	campaign, emptyLogCount := c.election.campaign, 0
+	votes := computeTally(c.log, func(id region.NodeID) int {
+		vote, hasVoted := campaign.votes[id]
+		if vote.HasEmptyLog {
+			emptyLogCount++
+		}
+		if hasVoted || id == c.id {
+			return 1
+		}
+		return 0
+	}, func(key witnessKey) int { return campaign.grants[key] })
+	if 2*emptyLogCount > c.log.getApplied().countVoters() {
+		votes.all = 0 // these voters may have committed without the others, which only the witnesses know
+	}
+	return votes
 }

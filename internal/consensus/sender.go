@@ -8,14 +8,19 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc"
 
+	"lumen/internal/clock"
 	"lumen/internal/lumenpb"
 	"lumen/internal/pki"
 	"lumen/internal/region"
 	"lumen/internal/transport"
 )
 
-// idleConnectionTimeout ends the reconnection attempts to a member that was removed.
-const idleConnectionTimeout = time.Minute
+const (
+	// idleConnectionTimeout ends the reconnection attempts to a member that was removed.
+	idleConnectionTimeout = time.Minute
+	// A reply after witnessCallTimeout is useless, since the leader has stepped down by then.
+	witnessCallTimeout = wideQuorumTimeoutTicks * HeartbeatInterval
+)
 
 // trafficClass selects one of the connections to a peer, so that no heartbeat waits behind bulk data.
 type trafficClass int
@@ -48,12 +53,13 @@ type route struct {
 
 // senders holds a queue for each route. Each has its own goroutine and connection.
 type senders struct {
-	node       *Node
-	raftQueues map[route]chan Message
+	node          *Node
+	raftQueues    map[route]chan Message
+	witnessQueues map[region.MachineID]chan WitnessRequest
 }
 
 func newSenders(node *Node) *senders {
-	return &senders{node: node, raftQueues: map[route]chan Message{}}
+	return &senders{node: node, raftQueues: map[route]chan Message{}, witnessQueues: map[region.MachineID]chan WitnessRequest{}}
 }
 
 // send never blocks.
@@ -73,6 +79,44 @@ func (s *senders) send(ctx context.Context, output Output) {
 		}
 		trySend(queue, message)
 	}
+	for _, request := range output.WitnessRequests {
+		s.sendWitnessRequest(ctx, request)
+	}
+}
+
+// sendWitnessRequest keeps one call in flight to each witness, and only the newest request waiting.
+func (s *senders) sendWitnessRequest(ctx context.Context, request WitnessRequest) {
+	queue := s.witnessQueues[request.Machine]
+	if queue == nil {
+		queue = make(chan WitnessRequest, 1)
+		s.witnessQueues[request.Machine] = queue
+		s.startSender(request.Endpoint, pki.ExpectMachine(request.Machine), func(connection *grpc.ClientConn) {
+			for {
+				select {
+				case <-ctx.Done():
+					return
+				case next := <-queue:
+					s.callWitness(ctx, lumenpb.NewWitnessServiceClient(connection), next)
+				}
+			}
+		})
+	}
+	select {
+	case <-queue:
+	default:
+	}
+	queue <- request
+}
+
+func (s *senders) callWitness(ctx context.Context, client lumenpb.WitnessServiceClient, request WitnessRequest) {
+	ctx, cancel := context.WithTimeout(ctx, witnessCallTimeout)
+	defer cancel()
+	reply, err := client.Attest(ctx, encodeWitnessRequest(request))
+	if err != nil {
+		s.node.config.Logger.Debug("witness call failed", "endpoint", request.Endpoint, "error", err)
+		return
+	}
+	s.node.submitInput(ctx, func() { s.node.core.StepWitnessReply(clock.Now(), decodeWitnessReply(request, reply)) })
 }
 
 func (s *senders) startSender(endpoint netip.AddrPort, checkPeer pki.PeerCheck, run func(*grpc.ClientConn)) {

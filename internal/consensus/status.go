@@ -3,6 +3,9 @@ package consensus
 import (
 	"cmp"
 	"fmt"
+	"slices"
+	"strings"
+	"time"
 
 	"lumen/internal/region"
 )
@@ -33,10 +36,46 @@ func (c *Core) GetStatus() Status {
 func (c *Core) describeWait() string {
 	switch {
 	case c.log.isEmpty():
-		return "waiting for a leader to send a snapshot, because this node has no log: " +
-			cmp.Or(c.damage, "its data directory held none")
-	case c.raftStatus.Lead != 0:
-		return ""
+		return "waiting for a leader to send a snapshot, because this node has no log: " + describeEmptyLog(c.damage)
+	case c.log.getApplied().isRemoved(c.id):
+		return "this node was removed from the cluster"
+	case c.raftStatus.Lead == 0 || c.leadership != nil && c.leadership.ticksSinceWideRound > electionTicks:
+		return c.describeMissingQuorum()
 	}
-	return fmt.Sprintf("waiting for an election; unreachable ledger nodes: %q", c.listUnreachableVoters(c.log.getApplied()))
+	return ""
+}
+
+func describeEmptyLog(damage string) string { return cmp.Or(damage, "the store is new or was erased") }
+
+func (c *Core) describeMissingQuorum() string {
+	configuration := c.log.getApplied()
+	nodeNames := c.listUnreachableVoters(configuration)
+	maxSilence := 10 * time.Second // a node that does not lead hears witnesses only in its own campaigns
+	if c.leadership != nil {
+		maxSilence = minElectionTimeout
+	}
+	var witnessProblems []string
+	for _, witness := range slices.Concat(c.log.getLatest().Witnesses, c.log.getLatest().OutgoingWitnesses) {
+		switch record, found := c.witnesses[witness.Machine]; {
+		case record.Cluster > c.cluster:
+			return fmt.Sprintf("witness %s reports that cluster %d has replaced this node's cluster %d", witness.Name, record.Cluster, c.cluster)
+		case !found || c.now.Sub(record.heardTime) > maxSilence:
+			witnessProblems = append(witnessProblems, witness.Name+" does not answer")
+		case record.Incarnation != witness.Incarnation:
+			witnessProblems = append(witnessProblems, witness.Name+" lost its state")
+		case c.log.getLastPosition().IsBefore(record.Position):
+			witnessProblems = append(witnessProblems, fmt.Sprintf("%s needs a log that reaches %s", witness.Name, record.Position))
+		}
+	}
+	slices.Sort(witnessProblems)
+	nodes, witnesses := strings.Join(nodeNames, ", "), strings.Join(slices.Compact(witnessProblems), ", ")
+	switch {
+	case 2*len(nodeNames) >= configuration.countVoters():
+		return fmt.Sprintf("waiting for a majority of the ledger nodes (unreachable: %s)", nodes)
+	case nodes != "" && witnesses != "":
+		return fmt.Sprintf("waiting for every ledger node (unreachable: %s) or a majority of the witnesses (%s)", nodes, witnesses)
+	case witnesses != "" && c.election.campaign != nil && c.election.campaign.hasRequestedGrants:
+		return fmt.Sprintf("waiting for a majority of the witnesses (%s)", witnesses)
+	}
+	return "waiting for an election"
 }

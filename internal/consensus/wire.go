@@ -77,3 +77,30 @@ func encodePosition(position Position) *lumenpb.LogPosition {
 func decodePosition(position *lumenpb.LogPosition) Position {
 	return Position{region.Term(position.GetTerm()), region.LedgerIndex(position.GetIndex())}
 }
+
+func encodeWitnessRequest(request WitnessRequest) *lumenpb.WitnessRequest {
+	return &lumenpb.WitnessRequest{
+		Cluster: uint64(request.Cluster), Term: uint64(request.Term), Position: encodePosition(request.Position), Nonce: request.Nonce,
+	}
+}
+
+func decodeWitnessRequest(request *lumenpb.WitnessRequest) WitnessRequest {
+	return WitnessRequest{
+		Cluster: ClusterID(request.GetCluster()), Term: region.Term(request.GetTerm()),
+		Position: decodePosition(request.GetPosition()), Nonce: request.GetNonce(),
+	}
+}
+
+func encodeWitnessReply(reply WitnessReply) *lumenpb.WitnessReply {
+	return &lumenpb.WitnessReply{
+		Accepted: reply.IsAccepted, Incarnation: uint64(reply.State.Incarnation),
+		Cluster: uint64(reply.State.Cluster), Term: uint64(reply.State.Term), Position: encodePosition(reply.State.Position),
+	}
+}
+
+func decodeWitnessReply(request WitnessRequest, reply *lumenpb.WitnessReply) WitnessReply {
+	return WitnessReply{request, reply.GetAccepted(), WitnessState{
+		Incarnation: Incarnation(reply.GetIncarnation()), Cluster: ClusterID(reply.GetCluster()),
+		Term: region.Term(reply.GetTerm()), Position: decodePosition(reply.GetPosition()),
+	}}
+}

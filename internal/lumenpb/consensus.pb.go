@@ -279,7 +279,6 @@ type WitnessRequest struct {
 	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Position      *LogPosition           `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
 	Nonce         uint64                 `protobuf:"varint,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Round         int64                  `protobuf:"varint,5,opt,name=round,proto3" json:"round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -338,13 +337,6 @@ func (x *WitnessRequest) GetPosition() *LogPosition {
 func (x *WitnessRequest) GetNonce() uint64 {
 	if x != nil {
 		return x.Nonce
-	}
-	return 0
-}
-
-func (x *WitnessRequest) GetRound() int64 {
-	if x != nil {
-		return x.Round
 	}
 	return 0
 }
@@ -449,13 +441,12 @@ const file_lumen_v1_consensus_proto_rawDesc = "" +
 	"\rhas_empty_log\x18\t \x01(\bR\vhasEmptyLog\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x9d\x01\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x87\x01\n" +
 	"\x0eWitnessRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x04R\acluster\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x121\n" +
 	"\bposition\x18\x03 \x01(\v2\x15.lumen.v1.LogPositionR\bposition\x12\x14\n" +
-	"\x05nonce\x18\x04 \x01(\x04R\x05nonce\x12\x14\n" +
-	"\x05round\x18\x05 \x01(\x03R\x05round\"\xad\x01\n" +
+	"\x05nonce\x18\x04 \x01(\x04R\x05nonce\"\xad\x01\n" +
 	"\fWitnessReply\x12\x1a\n" +
 	"\baccepted\x18\x01 \x01(\bR\baccepted\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
