@@ -84,7 +84,7 @@ func (t *childTable) start(c command, m marker, output *os.File) (*process, erro
 	if err != nil {
 		return nil, fmt.Errorf("fork and exec: %w", err)
 	}
-	_ = writeMainPID(pid, m) // denied if the child has changed its user; adoption then goes by age
+	_ = markMainProcess(pid, m) // if this is denied, the inherited marker remains
 	t.started[pid] = true
 	return newProcess(pid, pidfd), nil
 }

@@ -81,6 +81,16 @@ func TestPhasesFollowProbesAndWarmup(t *testing.T) {
 
 // P2, P3: a grant closes only after all its processes have ended.
 func TestExitIsReportedAfterDescendantsHaveEnded(t *testing.T) {
+	t.Run("subreaper", testDescendantsEnd)
+	t.Run("scan", func(t *testing.T) {
+		original := children.isSubreaper
+		t.Cleanup(func() { children.isSubreaper = original })
+		children.isSubreaper = false
+		testDescendantsEnd(t)
+	})
+}
+
+func testDescendantsEnd(t *testing.T) {
 	spec := newShellSpec(workerScript + `sh -c 'trap "" TERM; echo $$ >ignoring; exec sleep 600' & ` + readyScript)
 	spec.StopTimeout = 200 * time.Millisecond
 	m := launchOne(t, spec)

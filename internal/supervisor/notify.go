@@ -40,9 +40,6 @@ func (s *Supervisor) receiveNotifications() {
 // findAttemptOf returns the current attempt to which pid belongs, or nil.
 func (s *Supervisor) findAttemptOf(pid int) *attempt {
 	m, _ := readMarker(pid)
-	if m == (marker{}) { // su and sudo reset the limits of their child
-		m, _ = readMarker(readSessionID(pid))
-	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	// The agent itself carries a marker during a fork, and shares no session with an instance.

@@ -21,7 +21,7 @@ type processTree struct {
 }
 
 // contains reports whether pid belongs to the tree. The session identifies a process whose limits
-// were reset, as by su, but only while the main process or its zombie keeps that ID from reuse.
+// were reset, but only while the main process or its zombie keeps that ID from reuse.
 func (t *processTree) contains(pid int) (bool, error) {
 	if t.main != nil && readSessionID(pid) == t.main.pid && (t.isChild || !t.main.hasExited()) {
 		return true, nil
