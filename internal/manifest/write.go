@@ -35,7 +35,7 @@ func Write(directory string, declared *Manifest) (manifestPath string, err error
 func (m *Manifest) writeDocument(writer *bufio.Writer) {
 	fmt.Fprintf(writer, "version: %d\nregion: %s\n", input.FormatVersion, input.FormatString(m.Region))
 	fmt.Fprintf(writer, "machines_file: %s\ninstances_file: %s\n", machinesFileName, instancesFileName)
-	writer.WriteString("orchestrator:\n  nodes:\n")
+	fmt.Fprint(writer, "orchestrator:\n  nodes:\n")
 	for _, node := range m.Orchestrator.Nodes {
 		var fields fieldList
 		fields.add("name", input.FormatString(node.Name))
@@ -47,7 +47,7 @@ func (m *Manifest) writeDocument(writer *bufio.Writer) {
 	if len(m.Orchestrator.DependsOn) > 0 {
 		fmt.Fprintf(writer, "  depends_on: %s\n", formatList(m.Orchestrator.DependsOn, m.formatDependency))
 	}
-	writer.WriteString("domains:\n")
+	fmt.Fprint(writer, "domains:\n")
 	for _, domain := range m.Domains {
 		var fields fieldList
 		fields.add("name", input.FormatString(domain.Name))
@@ -55,9 +55,9 @@ func (m *Manifest) writeDocument(writer *bufio.Writer) {
 		fields.add("budget_watts", domain.Budget.String())
 		fmt.Fprintf(writer, "  - %s\n", fields.formatFlow())
 	}
-	writer.WriteString("services:\n")
+	fmt.Fprint(writer, "services:\n")
 	for id := range m.Services {
-		writer.WriteString(m.formatService(&m.Services[id]))
+		fmt.Fprint(writer, m.formatService(&m.Services[id]))
 	}
 }
 
@@ -86,7 +86,7 @@ func (m *Manifest) writeInstances(writer *bufio.Writer) {
 			if instance.Port != commonPort {
 				port = strconv.Itoa(int(instance.Port))
 			}
-			writer.WriteString(service.Name + "," + m.Machines[instance.Machine].Name + "," + port + "\n")
+			fmt.Fprintf(writer, "%s,%s,%s\n", service.Name, m.Machines[instance.Machine].Name, port)
 		}
 	}
 }

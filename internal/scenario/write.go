@@ -44,7 +44,7 @@ type formatter struct {
 func (f formatter) writeDocument(writer *bufio.Writer) {
 	fmt.Fprintf(writer, "version: %d\nboot_file: %s\ndurations_file: %s\n", input.FormatVersion, bootFileName, durationsFileName)
 	if len(f.played.Faults) > 0 {
-		writer.WriteString("faults:\n")
+		fmt.Fprint(writer, "faults:\n")
 	}
 	for _, fault := range f.played.Faults {
 		fmt.Fprintf(writer, "  - {at: %s, action: %s", input.FormatDuration(fault.At), fault.Action)
@@ -60,7 +60,7 @@ func (f formatter) writeDocument(writer *bufio.Writer) {
 		if fault.For != Never {
 			fmt.Fprintf(writer, ", for: %s", input.FormatDuration(fault.For))
 		}
-		writer.WriteString("}\n")
+		fmt.Fprint(writer, "}\n")
 	}
 }
 
@@ -85,7 +85,7 @@ func (f formatter) writeDurations(writer *bufio.Writer) {
 			if start.Failures != Always {
 				failures = strconv.Itoa(int(start.Failures))
 			}
-			writer.WriteString(service.Name + "," + strconv.Itoa(index) + "," + formatSeconds(start.Duration) + "," + failures + "\n")
+			fmt.Fprintf(writer, "%s,%d,%s,%s\n", service.Name, index, formatSeconds(start.Duration), failures)
 		}
 	}
 }
