@@ -57,7 +57,7 @@ const (
 	// Undeclared means that the plan has no service of that name.
 	Undeclared
 	// Unmatched means that no instance, ready or not, can pass Query.Filter. FilterNone never
-	// yields it, nor does an address family while the service awaits its first ready instance.
+	// yields it, nor does an address family while the service has no ready instance.
 	Unmatched
 )
 

@@ -2,7 +2,8 @@ package pki
 
 import (
 	"crypto"
-	"crypto/ed25519"
+	"crypto/ecdsa"
+	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
@@ -29,8 +30,8 @@ const (
 // resolved: it lets the standard verifier run, and a PeerCheck then compares the identity.
 const ServerName = "cluster.lumen"
 
-// Lumen verifies at the fixed verificationTime. The validity period is the widest that X.509
-// encodes in the usual way, so that tools which do read the wall clock also accept it.
+// Lumen verifies at the fixed verificationTime. The validity period is wide, so that tools which do
+// read the wall clock also accept the certificates.
 var (
 	validFrom        = time.Date(1960, time.January, 1, 0, 0, 0, 0, time.UTC)
 	validUntil       = time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC)
@@ -59,15 +60,13 @@ type Authority struct {
 
 type keyGenerator func() (crypto.Signer, error)
 
-// generateEd25519Key creates the key type with the cheapest handshake (journal/tls-handshake.md).
-func generateEd25519Key() (crypto.Signer, error) {
-	_, key, err := ed25519.GenerateKey(rand.Reader)
-	return key, err
-}
+// generateP256Key creates a key that every TLS client accepts, and whose handshake costs no more
+// than Ed25519's (journal/tls-handshake.md).
+func generateP256Key() (crypto.Signer, error) { return ecdsa.GenerateKey(elliptic.P256(), rand.Reader) }
 
 // NewAuthority creates the CA of a new cluster.
 func NewAuthority(regionName string) (*Authority, error) {
-	return newAuthority(regionName, generateEd25519Key)
+	return newAuthority(regionName, generateP256Key)
 }
 
 func newAuthority(regionName string, generateKey keyGenerator) (*Authority, error) {
@@ -90,7 +89,7 @@ func LoadAuthority(directory string) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	return parseAuthority(pair, generateEd25519Key)
+	return parseAuthority(pair, generateP256Key)
 }
 
 func parseAuthority(pair KeyPair, generateKey keyGenerator) (*Authority, error) {

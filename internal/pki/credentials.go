@@ -112,7 +112,7 @@ func (c *Credentials) newConfig(check PeerCheck) *tls.Config {
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
 		Certificates: []tls.Certificate{c.certificate},
-		// The cheapest key exchange (journal/tls-handshake.md).
+		// Go's default, X25519MLKEM768, costs 19 to 37% more (journal/tls-handshake.md).
 		CurvePreferences: []tls.CurveID{tls.CurveP256},
 		Time:             func() time.Time { return verificationTime },
 		// Ticket expiry and key rotation follow Time, which never advances.

@@ -2,8 +2,7 @@ package pki
 
 import (
 	"crypto"
-	"crypto/ecdsa"
-	"crypto/elliptic"
+	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
 	"errors"
@@ -60,6 +59,11 @@ func readCPUMicroseconds(b *testing.B) float64 {
 	return float64(reading.Nano()) / 1e3
 }
 
+func generateEd25519Key() (crypto.Signer, error) {
+	_, key, err := ed25519.GenerateKey(rand.Reader)
+	return key, err
+}
+
 // BenchmarkHandshake reports the CPU time of both ends together.
 func BenchmarkHandshake(b *testing.B) {
 	for _, keyType := range []struct {
@@ -67,7 +71,7 @@ func BenchmarkHandshake(b *testing.B) {
 		generate keyGenerator
 	}{
 		{"Ed25519", generateEd25519Key},
-		{"ECDSA-P256", func() (crypto.Signer, error) { return ecdsa.GenerateKey(elliptic.P256(), rand.Reader) }},
+		{"ECDSA-P256", generateP256Key},
 	} {
 		authority, err := newAuthority("benchmark", keyType.generate)
 		if err != nil {
