@@ -41,3 +41,15 @@ func (f *Fault) containsDomain(declared *manifest.Manifest, domain region.Domain
 	}
 	return false
 }
+
+// FindBudget returns the budget of domain while the set_budget faults of active last, which are in
+// the order of their beginnings.
+func FindBudget(declared *manifest.Manifest, active []*Fault, domain region.DomainID) region.Milliwatts {
+	budget := declared.Domains[domain].Budget
+	for _, fault := range active {
+		if fault.Domain == domain {
+			budget = fault.Budget
+		}
+	}
+	return budget
+}

@@ -1,0 +1,136 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"lumen/internal/analysis"
+	"lumen/internal/clock"
+	"lumen/internal/drill"
+	"lumen/internal/drill/builtin"
+	"lumen/internal/drill/child"
+	"lumen/internal/manifest"
+	"lumen/internal/plan"
+	"lumen/internal/rehearsal"
+	"lumen/internal/scenario"
+)
+
+func init() {
+	registerCommand(newDrillCommand)
+	registerCommand(newDrillChildCommand)
+}
+
+type drillFlags struct {
+	scenarioPath, tracePath, historyPath string
+	directory, services                  string
+	speed                                float64
+	emptyLedger, keep, asJSON            bool
+}
+
+func newDrillCommand() *cobra.Command {
+	var options drillFlags
+	command := &cobra.Command{
+		Use:   "drill [MANIFEST]",
+		Short: "Rehearse a cold start with real processes on this host",
+		Long: "Rehearse a cold start on loopback, with every ledger node and agent as its own process. Without a\n" +
+			"manifest it runs a built-in region of 20 machines and kills the leader in mid-recovery.\n\n" +
+			"The exit status is 1 after a violation, a stall or an unserved service.",
+		Example: "  lumen drill --keep\n  lumen drill region/region.yaml --scenario region/scenario.yaml --speed 30",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			config, err := options.loadConfig(arguments)
+			if err != nil {
+				return err
+			}
+			return options.runDrill(command, config)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.scenarioPath, "scenario", "", "scenario `file` (default: machines boot at 0 s and starts take their start_estimate)")
+	flags.Float64Var(&options.speed, "speed", 1, "scenario seconds per second; protocol timeouts are not scaled")
+	flags.StringVar(&options.services, "services", string(child.FakeServices),
+		"`mode` of the instances: fake (one light process each), inline (emulated in the agent) or real (the manifest's commands)")
+	flags.StringVar(&options.tracePath, "trace", "", "write the CSV trace to this `file`")
+	flags.StringVar(&options.historyPath, "history", "", "write the history for lumen verify to this `file`")
+	flags.StringVar(&options.directory, "dir", "", "`directory` that receives and keeps the data directories, logs and operator.yaml (default: a temporary one)")
+	flags.BoolVar(&options.emptyLedger, "empty-ledger", false, "start from a new ledger instead of that of a running region whose power was cut")
+	flags.BoolVar(&options.keep, "keep", false, "leave the cluster up until SIGINT or SIGTERM")
+	flags.BoolVar(&options.asJSON, "json", false, "print one JSON object")
+	return command
+}
+
+func newDrillChildCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: child.CommandName, Short: "Run one process of a drill", Hidden: true, DisableFlagParsing: true,
+		RunE: func(_ *cobra.Command, arguments []string) error { return child.Run(arguments) },
+	}
+}
+
+func (f *drillFlags) loadConfig(arguments []string) (config drill.Config, err error) {
+	if f.speed == 0 {
+		return config, errors.New("--speed must be above 0")
+	}
+	config = drill.Config{Speed: clock.Speed(f.speed), Services: child.ServiceMode(f.services), Directory: f.directory, EmptyLedger: f.emptyLedger}
+	if len(arguments) == 0 {
+		config.MapAllAddresses = true
+		config.Manifest, config.Scenario, err = builtin.Load()
+	} else {
+		config.Manifest, err = manifest.Load(arguments[0])
+	}
+	if err == nil && f.scenarioPath != "" {
+		config.Scenario, err = scenario.Load(f.scenarioPath, config.Manifest)
+	}
+	return config, err
+}
+
+func (f *drillFlags) runDrill(command *cobra.Command, config drill.Config) (err error) {
+	refusals := analysis.FindRefusals(config.Manifest, plan.Compile(config.Manifest))
+	refusals.WriteText(command.ErrOrStderr())
+	records, err := createRecordFiles(f.tracePath, f.historyPath)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, records.close()) }()
+	progress := newProgressPrinter(os.Stderr)
+	defer progress.clearLine()
+	config.Trace, config.History = records.trace, records.history
+	config.ReportProgress, config.ReportAction = progress.updateLine, progress.printMessage
+
+	ctx, cancel := cancelOnTermination(command)
+	defer cancel()
+	running, err := drill.Start(ctx, config)
+	if errors.Is(err, drill.ErrFirstStartViolation) {
+		progress.printMessage(err.Error())
+		return errFindings
+	} else if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, running.Close()) }()
+	if f.keep {
+		progress.printMessage("operator configuration: " + running.GetLayout().GetOperatorConfigPath())
+	}
+	result, err := running.Wait(ctx)
+	if err != nil {
+		return err
+	}
+	progress.clearLine()
+	if f.asJSON {
+		err = printJSON(command, struct {
+			rehearsal.Result
+			analysis.Refusals
+		}{result, refusals})
+	} else {
+		err = result.WriteText(command.OutOrStdout())
+	}
+	if err == nil && f.keep {
+		fmt.Fprint(command.ErrOrStderr(), formatKeepInstructions(running))
+		<-ctx.Done()
+	}
+	if err == nil && result.HasFindings() {
+		return errFindings
+	}
+	return err
+}

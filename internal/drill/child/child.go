@@ -1,0 +1,117 @@
+// Package child is the code of the processes that a drill starts: the production ledger node and
+// agent with the drill's recorder, network and runners, and the cleaner.
+package child
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+
+	"lumen/internal/agent"
+	"lumen/internal/coordinator"
+	"lumen/internal/drill/ipc"
+	"lumen/internal/history"
+	"lumen/internal/region"
+	"lumen/internal/server"
+)
+
+// CommandName is the first argument of every child process. The executable must pass the others to Run.
+const CommandName = "drill-child"
+
+// The roles of a child process, with the arguments that follow the runtime directory.
+const (
+	NodeRole    = "node"    // node ID
+	AgentRole   = "agent"   // machine ID, boot ID
+	CleanerRole = "cleaner" // number of machines
+)
+
+var errUsage = errors.New("usage: " + CommandName + " node|agent|cleaner RUNTIME_DIRECTORY NUMBER [BOOT_ID]")
+
+// Run is the whole life of a child process.
+func Run(arguments []string) error {
+	if len(arguments) < 3 {
+		return errUsage
+	}
+	role, runtimeDirectory := arguments[0], arguments[1]
+	number, err := strconv.Atoi(arguments[2])
+	if err != nil || number < 0 {
+		return errUsage
+	}
+	signal.Notify(make(chan os.Signal, 1), unix.SIGHUP, unix.SIGPWR)
+	ctx, cancel := signal.NotifyContext(context.Background(), unix.SIGINT, unix.SIGTERM)
+	defer cancel()
+	if role == CleanerRole {
+		return runCleaner(runtimeDirectory, number)
+	}
+	link, err := openLink(runtimeDirectory)
+	switch {
+	case err != nil:
+		return fmt.Errorf("no drill is running in %s: %w", runtimeDirectory, err)
+	case role == NodeRole && number >= 1 && number <= len(link.settings.NodeDirectories):
+		return link.runNode(ctx, region.NodeID(number))
+	case role == AgentRole && number < len(link.settings.Machines) && len(arguments) == 4:
+		return link.runAgent(ctx, region.MachineID(number), region.BootID(arguments[3]))
+	default:
+		return errUsage
+	}
+}
+
+// link connects one process to its drill. Any number of agents may share it.
+type link struct {
+	runtimeDirectory string
+	settings         Settings
+	pipe             ipc.Pipe
+	table            *ipc.Table
+	logger           *slog.Logger
+}
+
+func openLink(runtimeDirectory string) (l *link, err error) {
+	l = &link{runtimeDirectory: runtimeDirectory, logger: slog.New(slog.NewTextHandler(os.Stderr, nil))}
+	if err = holdUsageLock(runtimeDirectory); err != nil {
+		return nil, err
+	}
+	if l.settings, err = readSettings(runtimeDirectory); err != nil {
+		return nil, err
+	}
+	if l.pipe, err = ipc.OpenPipe(runtimeDirectory); err != nil {
+		return nil, err
+	}
+	l.table, err = ipc.OpenTable(runtimeDirectory)
+	return l, err
+}
+
+// NewRecorder returns a recorder that sends each event through pipe, which also sets its time.
+func NewRecorder(pipe ipc.Pipe) history.Recorder {
+	return func(event history.Event) {
+		pipe.Send(ipc.Header{Kind: ipc.KindEvent}, history.AppendEvent(make([]byte, 0, 64), event))
+	}
+}
+
+func (l *link) runNode(ctx context.Context, node region.NodeID) error {
+	go func() { // a node that the user restarted is no child of the drill, and gets no signal from it
+		l.pipe.SleepUntil(ipc.Never)
+		os.Exit(0)
+	}()
+	settings := coordinator.NewConfig()
+	settings.Scheduler.Speed = l.settings.Speed
+	return server.Run(ctx, server.Config{
+		Directory: l.settings.NodeDirectories[node-1], Coordinator: settings,
+		Network:  partitionedNetwork{&l.table.IsNodeIsolated[node-1]},
+		Recorder: NewRecorder(l.pipe), Logger: l.logger,
+	})
+}
+
+func (l *link) runAgent(ctx context.Context, machine region.MachineID, bootID region.BootID) error {
+	return agent.Run(ctx, agent.Config{
+		Directory: l.settings.Machines[machine].Directory, BootID: bootID,
+		DiscoveryAddress: l.settings.Machines[machine].Address, OpenRunner: l.openRunner,
+		Network:  partitionedNetwork{&l.table.IsMachineIsolated[machine]},
+		Recorder: NewRecorder(l.pipe), Logger: l.logger,
+	})
+}

@@ -1,0 +1,87 @@
+package child
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"lumen/internal/drill/fake"
+	"lumen/internal/drill/ipc"
+	"lumen/internal/manifest"
+	"lumen/internal/region"
+	"lumen/internal/supervisor"
+)
+
+// inlineRunner emulates instances without processes. An instance costs a goroutine until it is warm.
+// Its state is in the drill's table, from which the next agent of the same boot resumes it.
+type inlineRunner struct {
+	link       *link
+	config     supervisor.Config
+	ctx        context.Context // ends at Close
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+func (l *link) openInlineRunner(config supervisor.Config) (supervisor.Runner, []region.InstanceState, error) {
+	r := &inlineRunner{link: l, config: config}
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	var inventory []region.InstanceState
+	for _, instance := range slices.Sorted(maps.Keys(config.Specs)) {
+		if state := l.table.GetState(instance); state.Phase != region.PhaseIdle {
+			inventory = append(inventory, state)
+			phaseTime := ipc.Nanoseconds(l.table.Instances[instance].PhaseTime.Load())
+			r.goroutines.Go(func() { r.resumeAttempt(state, phaseTime) })
+		}
+	}
+	return r, inventory, nil
+}
+
+func (r *inlineRunner) Launch(grant region.Grant) {
+	state := region.InstanceState{Grant: grant, Phase: region.PhaseStarting}
+	r.link.recordState(state)
+	startTime := ipc.ReadClock()
+	r.goroutines.Go(func() { r.resumeAttempt(state, startTime) })
+}
+
+// resumeAttempt reports the phases that follow state, which the attempt entered at phaseTime.
+func (r *inlineRunner) resumeAttempt(state region.InstanceState, phaseTime ipc.Nanoseconds) {
+	spec := r.config.Specs[state.Instance]
+	if state.Phase == region.PhaseStarting {
+		timeoutTime := ipc.Never
+		if spec.StartTimeout > 0 {
+			timeoutTime = phaseTime + ipc.Nanoseconds(spec.StartTimeout)
+		}
+		attempt := fake.Attempt{
+			Pipe: r.link.pipe, Table: r.link.table, Grant: state.Grant, Service: spec.Service,
+			IsOneshot: spec.Type == manifest.TypeOneshot, SleepUntil: r.sleepUntil,
+		}
+		if state.Phase = attempt.FinishStart(phaseTime, timeoutTime); state.Phase == region.PhaseStarting {
+			return
+		}
+		phaseTime = ipc.ReadClock()
+		if state.Phase != region.PhaseWarming || spec.Warmup > 0 {
+			r.config.Report(state)
+		}
+	}
+	if state.Phase == region.PhaseWarming && r.sleepUntil(phaseTime+ipc.Nanoseconds(spec.Warmup)) {
+		state.Phase = region.PhaseRunning
+		r.config.Report(state)
+	}
+}
+
+func (r *inlineRunner) sleepUntil(deadline ipc.Nanoseconds) bool {
+	select {
+	case <-time.After(time.Duration(deadline - ipc.ReadClock())):
+		return true
+	case <-r.ctx.Done():
+		return false
+	}
+}
+
+func (r *inlineRunner) Close() error {
+	r.cancel()
+	r.goroutines.Wait()
+	return nil
+}

@@ -1,0 +1,120 @@
+// Package drill rehearses a cold start on one host, with every ledger node and agent as its own
+// process. docs/drill.md describes what it does, and journal/drill-event-transport.md why.
+package drill
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"lumen/internal/clock"
+	"lumen/internal/drill/child"
+	"lumen/internal/history"
+	"lumen/internal/manifest"
+	"lumen/internal/rehearsal"
+	"lumen/internal/scenario"
+)
+
+// The range of Config.Speed.
+const (
+	minSpeed clock.Speed = 0.01
+	maxSpeed clock.Speed = 1_000_000
+)
+
+// Config describes one drill. Only Manifest is required.
+type Config struct {
+	Manifest *manifest.Manifest
+	Scenario *scenario.Scenario
+	Speed    clock.Speed       // 0 means 1
+	Services child.ServiceMode // "" means child.FakeServices
+	// Directory receives the cluster and is kept. Without it the cluster is temporary.
+	Directory string
+	// EmptyLedger starts from new disks instead of those of a running region whose power was cut.
+	EmptyLedger bool
+	// MapAllAddresses moves addresses inside 127.0.0.0/8 to a free block too.
+	MapAllAddresses bool
+	// LedgerManifest makes a deliberately wrong run: the cluster obeys it, while the checker and the
+	// breakers use Manifest. Both must declare the same machines and instances.
+	LedgerManifest *manifest.Manifest
+
+	Trace, History io.Writer
+	// The callbacks are called from the drill's goroutines, and must not call the Drill. Recorder
+	// receives the events in time order, except BreakerTrip.
+	Recorder       history.Recorder
+	ReportProgress func(line string) // each call replaces the previous line
+	ReportAction   func(line string) // a fault, or another step of the drill
+}
+
+// normalize applies the defaults and validates the values.
+func (c *Config) normalize() error {
+	c.Speed, c.Services = cmp.Or(c.Speed, 1), cmp.Or(c.Services, child.FakeServices)
+	c.LedgerManifest = cmp.Or(c.LedgerManifest, c.Manifest)
+	if c.Scenario == nil {
+		c.Scenario = scenario.NewDefault(c.Manifest)
+	}
+	for _, report := range []*func(string){&c.ReportProgress, &c.ReportAction} {
+		if *report == nil {
+			*report = func(string) {}
+		}
+	}
+	if isInRange := c.Speed >= minSpeed && c.Speed <= maxSpeed; !isInRange {
+		return fmt.Errorf("speed %v is outside the range %v to %.0f", c.Speed, minSpeed, maxSpeed)
+	}
+	if !slices.Contains([]child.ServiceMode{child.FakeServices, child.InlineServices, child.RealServices}, c.Services) {
+		return fmt.Errorf("services mode %q is not one of fake, inline and real", c.Services)
+	}
+	return nil
+}
+
+// Start creates a cluster, brings its disks to the state after a power cut, and returns when the
+// power is back. ctx bounds only this call. The caller must call Close.
+func Start(ctx context.Context, config Config) (*Drill, error) {
+	if err := config.normalize(); err != nil {
+		return nil, err
+	}
+	var cluster cluster
+	err := cluster.create(ctx, config)
+	if err == nil && !config.EmptyLedger {
+		err = runFirstStart(ctx, &cluster, config)
+	}
+	if err == nil {
+		err = cluster.saveNodeDisks()
+	}
+	var d *Drill
+	if err == nil {
+		d, err = powerOn(&cluster, config, false)
+	}
+	if err != nil {
+		return nil, errors.Join(err, cluster.close())
+	}
+	return d, nil
+}
+
+// Wait returns the result once the faults have been played and the region has recovered or stalled.
+// The cluster keeps running, unobserved. If ctx ends first, the trace and the history are complete
+// up to then. Call it at most once.
+func (d *Drill) Wait(ctx context.Context) (rehearsal.Result, error) {
+	err := d.awaitEnd(ctx)
+	if err == nil {
+		d.awaitLedger(ctx)
+	}
+	result, finishErr := d.finish()
+	return result, errors.Join(err, finishErr)
+}
+
+// Close kills every process of the drill and removes its temporary files. It is the last call.
+func (d *Drill) Close() error { return errors.Join(d.powerOff(), d.cluster.close()) }
+
+// sleep returns false if ctx ends before duration has passed.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}

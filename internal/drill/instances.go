@@ -1,0 +1,155 @@
+package drill
+
+import (
+	"slices"
+
+	"github.com/prometheus/procfs"
+
+	"lumen/internal/clock"
+	"lumen/internal/drill/ipc"
+	"lumen/internal/history"
+	"lumen/internal/manifest"
+	"lumen/internal/plan"
+	"lumen/internal/region"
+	"lumen/internal/scenario"
+)
+
+// instanceTracker turns the phases that attempts send into process events, adds the events that a
+// process cannot send, and keeps the shared table current.
+type instanceTracker struct {
+	plan    *plan.Plan
+	speed   clock.Speed
+	table   *ipc.Table
+	record  history.Recorder
+	live    [][]*liveAttempt // by region.InstanceID; a wrong run has more than one
+	warmups clock.Queue[*liveAttempt]
+}
+
+type liveAttempt struct {
+	grant                        region.Grant
+	pid                          int // 0 unless it is a fake
+	wasReady, isReady, isWarming bool
+}
+
+// newInstanceTracker writes the scenario to a new table.
+func newInstanceTracker(compiled *plan.Plan, config Config, table *ipc.Table, record history.Recorder) *instanceTracker {
+	for id, instance := range compiled.Instances {
+		start, entry := config.Scenario.Starts[instance.Service][instance.Index], &table.Instances[id]
+		entry.RemainingFailures.Store(start.Failures)
+		if entry.StartDuration = ipc.Never; start.Duration != scenario.Never {
+			entry.StartDuration = ipc.Nanoseconds(config.Speed.ToClock(start.Duration))
+		}
+	}
+	for id := range compiled.Services {
+		if service := &compiled.Services[id]; service.StartTogether != manifest.TogetherNone {
+			table.MissingMembers[id].Store(int32(service.MinReady))
+		}
+	}
+	return &instanceTracker{plan: compiled, speed: config.Speed, table: table, record: record, live: make([][]*liveAttempt, len(compiled.Instances))}
+}
+
+func (t *instanceTracker) findAttempt(grant region.Grant) *liveAttempt {
+	for _, attempt := range t.live[grant.Instance] {
+		if attempt.grant == grant {
+			return attempt
+		}
+	}
+	return nil
+}
+
+// applyPhase ignores a repeated phase other than PhaseStarting, and any phase of an attempt that has ended.
+func (t *instanceTracker) applyPhase(now clock.Instant, state region.InstanceState, pid int) {
+	attempt := t.findAttempt(state.Grant)
+	switch phase := state.Phase; {
+	case phase == region.PhaseStarting:
+		attempt = &liveAttempt{grant: state.Grant, pid: pid}
+		t.live[state.Instance] = append(t.live[state.Instance], attempt)
+		t.recordEvent(now, history.ProcessStart, attempt)
+	case attempt == nil || phase == region.PhaseAdopted:
+		return
+	case phase.IsReady() && !attempt.isReady:
+		if warmup := t.plan.GetService(state.Instance).Warmup; warmup > 0 && !attempt.wasReady {
+			attempt.isWarming = true
+			t.warmups.Push(now.Add(t.speed.ToClock(warmup)), attempt)
+		}
+		attempt.wasReady, attempt.isReady = true, true
+		t.recordEvent(now, history.ProcessReady, attempt)
+	case phase.IsOpen() && !phase.IsReady() && attempt.isReady:
+		attempt.isReady = false
+		t.recordEvent(now, history.ProcessUnready, attempt)
+	}
+	if !state.Phase.IsOpen() {
+		t.endAttempt(now, attempt)
+	} else if !state.Phase.DrawsStartWatts() {
+		t.endWarmup(now, attempt)
+	}
+	t.storeState(now, state)
+}
+
+// confirmExit accepts an agent's word that a fake has exited only if the kernel agrees.
+func (t *instanceTracker) confirmExit(now clock.Instant, state region.InstanceState) {
+	if attempt := t.findAttempt(state.Grant); attempt != nil && !IsProcessAlive(attempt.pid) {
+		t.applyPhase(now, state, 0)
+	}
+}
+
+// IsProcessAlive reports whether pid exists and is no zombie.
+func IsProcessAlive(pid int) bool {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return false
+	}
+	stat, err := process.Stat()
+	return err == nil && stat.State != "Z" && stat.State != "X"
+}
+
+// endWarmups ends the warmups that are due by now, each at its exact time. A process that sent this
+// itself could be scheduled after its agent, and the late record would look like an exceeded budget.
+func (t *instanceTracker) endWarmups(now clock.Instant) {
+	for deadline := t.warmups.GetDeadline(); deadline <= now; deadline = t.warmups.GetDeadline() {
+		t.endWarmup(deadline, t.warmups.Pop())
+	}
+}
+
+func (t *instanceTracker) endWarmup(now clock.Instant, attempt *liveAttempt) {
+	if attempt.isWarming {
+		attempt.isWarming = false
+		t.recordEvent(now, history.ProcessWarm, attempt)
+	}
+}
+
+func (t *instanceTracker) endAttempt(now clock.Instant, attempt *liveAttempt) {
+	live := &t.live[attempt.grant.Instance]
+	*live = slices.DeleteFunc(*live, func(other *liveAttempt) bool { return other == attempt })
+	attempt.isWarming = false
+	t.recordEvent(now, history.ProcessExit, attempt)
+}
+
+// cutPower records the exits of a machine whose processes the drill has killed.
+func (t *instanceTracker) cutPower(now clock.Instant, machine region.MachineID) {
+	for _, instance := range t.plan.Machines[machine].Instances {
+		for len(t.live[instance]) > 0 {
+			t.endAttempt(now, t.live[instance][0])
+		}
+		t.storeState(now, region.InstanceState{Grant: region.Grant{Instance: instance}})
+	}
+}
+
+func (t *instanceTracker) storeState(now clock.Instant, state region.InstanceState) {
+	countMembers := func(phase region.Phase) int32 {
+		if phase.IsOpen() || phase == region.PhaseCompleted {
+			return 1
+		}
+		return 0
+	}
+	change := countMembers(t.table.GetState(state.Instance).Phase) - countMembers(state.Phase)
+	t.table.MissingMembers[t.plan.Instances[state.Instance].Service].Add(change)
+	t.table.SetState(state, ipc.Nanoseconds(now))
+}
+
+func (t *instanceTracker) recordEvent(now clock.Instant, kind history.Kind, attempt *liveAttempt) {
+	instance := &t.plan.Instances[attempt.grant.Instance]
+	t.record(history.Event{
+		Time: now, Kind: kind, Machine: instance.Machine, Service: instance.Service, Index: instance.Index, Generation: attempt.grant.Generation,
+	})
+}

@@ -1,0 +1,118 @@
+// Package ipc is what the processes of one drill share: a pipe that carries their messages to the
+// drill, and a table in shared memory. All of them run one executable and the files end with the
+// drill, so both hold native structures without a version.
+//
+// The package must not import os, time, fmt or strings: see package fake.
+package ipc
+
+import (
+	"errors"
+	"syscall"
+	"unsafe"
+
+	"lumen/internal/region"
+)
+
+// The entries of a drill's runtime directory.
+const (
+	PipeFile  = "/messages"
+	TableFile = "/table"
+)
+
+// Nanoseconds is a duration, or a reading of CLOCK_BOOTTIME.
+type Nanoseconds int64
+
+// Never is a duration that does not end, and a time that does not come.
+const Never Nanoseconds = 1<<63 - 1
+
+// Millisecond is 1,000,000 Nanoseconds.
+const Millisecond Nanoseconds = 1e6
+
+// ReadClock is clock.Now without that package's imports.
+func ReadClock() Nanoseconds {
+	const clockBoottime = 7
+	var reading syscall.Timespec
+	_, _, _ = syscall.RawSyscall(syscall.SYS_CLOCK_GETTIME, clockBoottime, uintptr(unsafe.Pointer(&reading)), 0)
+	return Nanoseconds(reading.Nano())
+}
+
+// Kind says which fields of a Header are set.
+type Kind uint8
+
+// The kinds of message.
+const (
+	// KindEvent has a history.Event as its payload.
+	KindEvent Kind = iota
+	// KindPhase says that an attempt has reached State. PID is set by a fake.
+	KindPhase
+	// KindReportedExit says that an agent holds the fake of State to have exited.
+	KindReportedExit
+	// KindLookup is a lookup of Service by the fake of State, sent at SendTime. The payload is the
+	// body of the answer, or empty if there was none.
+	KindLookup
+	// KindBarrier lets the drill wait until it has read all earlier messages.
+	KindBarrier
+)
+
+// Header precedes the payload of each message.
+type Header struct {
+	Time, SendTime Nanoseconds
+	State          region.InstanceState
+	Service        region.ServiceID
+	PID            int32
+	PayloadBytes   uint16
+	Kind           Kind
+}
+
+// MaxPayloadBytes keeps a message within PIPE_BUF. The kernel then writes all of it or none, even
+// if the writer is killed, and never interleaves it with another.
+const MaxPayloadBytes = 4096 - int(unsafe.Sizeof(Header{}))
+
+// GetBytes returns the memory of h.
+func (h *Header) GetBytes() []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(h)), unsafe.Sizeof(*h))
+}
+
+// Pipe is a write end of the drill's pipe. It is safe for concurrent use.
+type Pipe struct{ descriptor int }
+
+// OpenPipe fails with ENXIO or ENOENT if the drill has ended.
+func OpenPipe(runtimeDirectory string) (Pipe, error) {
+	descriptor, err := syscall.Open(runtimeDirectory+PipeFile, syscall.O_WRONLY|syscall.O_NONBLOCK|syscall.O_CLOEXEC, 0)
+	if err != nil {
+		return Pipe{}, err
+	}
+	return Pipe{descriptor}, syscall.SetNonblock(descriptor, false)
+}
+
+// Send returns once the kernel holds the message, which then outlives the sender. It sets Time and
+// PayloadBytes. A message to a drill that has ended is discarded.
+func (p Pipe) Send(header Header, payload []byte) {
+	if len(payload) > MaxPayloadBytes {
+		panic("ipc: the payload of a message exceeds MaxPayloadBytes")
+	}
+	header.Time, header.PayloadBytes = ReadClock(), uint16(len(payload))
+	message := append(header.GetBytes(), payload...)
+	for {
+		if _, err := syscall.Write(p.descriptor, message); !errors.Is(err, syscall.EINTR) {
+			return
+		}
+	}
+}
+
+// SleepUntil blocks its thread until deadline. It returns false as soon as the drill has ended.
+func (p Pipe) SleepUntil(deadline Nanoseconds) bool {
+	// With no event requested, poll reports only POLLERR: the pipe has lost its reader.
+	request := struct {
+		descriptor       int32
+		events, received int16
+	}{descriptor: int32(p.descriptor)}
+	for now := ReadClock(); now < deadline && request.received == 0; now = ReadClock() {
+		timeout := syscall.NsecToTimespec(int64(deadline - now))
+		_, _, _ = syscall.Syscall6(syscall.SYS_PPOLL, uintptr(unsafe.Pointer(&request)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+	}
+	return request.received == 0
+}
+
+// Close must follow every other call.
+func (p Pipe) Close() error { return syscall.Close(p.descriptor) }

@@ -1,0 +1,133 @@
+package drill
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"lumen/internal/clock"
+	"lumen/internal/discovery"
+	"lumen/internal/history"
+	"lumen/internal/plan"
+	"lumen/internal/region"
+)
+
+const (
+	// The discovery clients send up to 200 lookups a second in all.
+	clientCount    = 4
+	clientInterval = 20 * time.Millisecond
+	clientWait     = 100 * time.Millisecond
+	clientTimeout  = 500 * time.Millisecond
+	zipfExponent   = 1.2
+	// maxRecordedInstances keeps a lookup's event within one message.
+	maxRecordedInstances = 512
+)
+
+// lookupClient sends and records discovery requests.
+type lookupClient struct {
+	plan       *plan.Plan
+	record     history.Recorder
+	http       *http.Client
+	cancelLoad context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+func newLookupClient(compiled *plan.Plan, record history.Recorder) *lookupClient {
+	return &lookupClient{plan: compiled, record: record, http: &http.Client{Transport: &http.Transport{MaxIdleConns: 128}}, cancelLoad: func() {}}
+}
+
+// startLoad starts the clients that ask random agents for names with a Zipf distribution, in which
+// the services with the most dependents rank first.
+func (c *lookupClient) startLoad() {
+	if len(c.plan.Services) == 0 || len(c.plan.Machines) == 0 {
+		return
+	}
+	ranking := make([]region.ServiceID, len(c.plan.Services))
+	for id := range ranking {
+		ranking[id] = region.ServiceID(id)
+	}
+	slices.SortStableFunc(ranking, func(a, b region.ServiceID) int {
+		return cmp.Compare(len(c.plan.Services[b].Dependents), len(c.plan.Services[a].Dependents))
+	})
+	var ctx context.Context
+	ctx, c.cancelLoad = context.WithCancel(context.Background())
+	for seed := range uint64(clientCount) {
+		c.goroutines.Go(func() {
+			random := rand.New(rand.NewPCG(seed, 0))
+			ranks := rand.NewZipf(random, zipfExponent, 1, uint64(len(ranking)-1))
+			for sleep(ctx, clientInterval) {
+				requestCtx, cancel := context.WithTimeout(ctx, clientTimeout)
+				c.lookUp(requestCtx, region.MachineID(random.IntN(len(c.plan.Machines))), ranking[ranks.Uint64()], clientWait)
+				cancel()
+			}
+		})
+	}
+}
+
+func (c *lookupClient) stopLoad() {
+	c.cancelLoad()
+	c.goroutines.Wait()
+	c.http.CloseIdleConnections()
+}
+
+// LookUp asks the agent of machine for up to 512 ready instances of service, lets it wait for a
+// fresh view, and records the result for the checker. statusCode is 0 if no response came.
+func (d *Drill) LookUp(ctx context.Context, machine region.MachineID, service region.ServiceID, wait time.Duration) (_ *history.Lookup, statusCode int) {
+	return d.lookups.lookUp(ctx, machine, service, wait)
+}
+
+func (c *lookupClient) lookUp(ctx context.Context, machine region.MachineID, service region.ServiceID, wait time.Duration) (*history.Lookup, int) {
+	sendTime := clock.Now()
+	statusCode, body := c.sendRequest(ctx, fmt.Sprintf("http://%s:%d/v1/services/%s?limit=%d&wait=%dms",
+		c.plan.Machines[machine].Address, discovery.DefaultHTTPPort, c.plan.Services[service].Name, maxRecordedInstances, wait.Milliseconds()))
+	lookup := parseAnswer(sendTime, body)
+	c.record(history.Event{Kind: history.LookupCompleted, Machine: machine, Service: service, Lookup: lookup})
+	return lookup, statusCode
+}
+
+// sendRequest returns a body only with status 200. A failure is a result: agents are often down.
+func (c *lookupClient) sendRequest(ctx context.Context, url string) (statusCode int, body []byte) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return 0, nil
+	}
+	response, err := c.http.Do(request)
+	if err != nil {
+		return 0, nil
+	}
+	defer response.Body.Close()
+	if body, _ = io.ReadAll(response.Body); response.StatusCode != http.StatusOK {
+		body = nil
+	}
+	return response.StatusCode, body
+}
+
+// parseAnswer takes an empty or truncated body as no answer.
+func parseAnswer(sendTime clock.Instant, body []byte) *history.Lookup {
+	var answer struct {
+		LedgerIndex     region.LedgerIndex `json:"ledger_index"`
+		AgeMilliseconds int64              `json:"age_ms"`
+		ReadyCount      int                `json:"ready_count"`
+		Instances       []struct {
+			Index region.InstanceIndex `json:"index"`
+		} `json:"instances"`
+	}
+	if json.Unmarshal(body, &answer) != nil {
+		return &history.Lookup{SendTime: sendTime}
+	}
+	lookup := &history.Lookup{
+		SendTime: sendTime, Answered: true, LedgerIndex: answer.LedgerIndex,
+		Age: time.Duration(answer.AgeMilliseconds) * time.Millisecond, ReadyCount: answer.ReadyCount,
+	}
+	for _, instance := range answer.Instances {
+		lookup.Instances = append(lookup.Instances, instance.Index)
+	}
+	return lookup
+}

@@ -1,0 +1,177 @@
+package drill
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"lumen/internal/clock"
+	"lumen/internal/drill/ipc"
+	"lumen/internal/history"
+	"lumen/internal/region"
+	"lumen/internal/rehearsal"
+)
+
+// pipeBytes is the most that Linux grants without privileges. It holds about 15,000 messages.
+const pipeBytes = 1 << 20
+
+// monitor passes the messages of all processes to the observer. The order in the pipe is causal,
+// because a process sends each message before it acts on it, so nothing is held back for sorting.
+type monitor struct {
+	runtimeDirectory string
+	pipe             ipc.Pipe
+	table            *ipc.Table
+	input            *os.File
+	barriers         chan struct{} // closed when the reader ends
+	recorder         history.Recorder
+
+	mutex          sync.Mutex
+	now            clock.Instant
+	instances      *instanceTracker
+	observer       *rehearsal.Observer
+	isFinished     bool
+	trippedDomains []region.DomainID // not cut yet
+}
+
+// newMonitor creates the pipe and the table, and analyzes the inputs. Power-on is at origin.
+func newMonitor(cluster *cluster, config Config) (m *monitor, origin clock.Instant, err error) {
+	m = &monitor{runtimeDirectory: cluster.runtimeDirectory, barriers: make(chan struct{}), recorder: config.Recorder}
+	m.table, err = ipc.CreateTable(m.runtimeDirectory, ipc.Dimensions{
+		InstanceCount: int64(len(cluster.plan.Instances)), ServiceCount: int64(len(cluster.plan.Services)),
+		MachineCount: int64(len(cluster.plan.Machines)), NodeCount: int64(len(cluster.layout.Cluster.Nodes)),
+	})
+	if err != nil {
+		return nil, 0, fmt.Errorf("create %s: %w", m.runtimeDirectory+ipc.TableFile, err)
+	}
+	if err := m.createPipe(); err != nil {
+		return nil, 0, errors.Join(fmt.Errorf("create %s: %w", m.runtimeDirectory+ipc.PipeFile, err), m.table.Close())
+	}
+	m.instances = newInstanceTracker(cluster.plan, config, m.table, m.observeEvent)
+	origin = clock.Now()
+	m.observer = rehearsal.NewObserver(rehearsal.Config{
+		Manifest: config.Manifest, Scenario: config.Scenario, Origin: origin, Speed: config.Speed,
+		Detail: history.DetailProtocol, Trace: config.Trace, History: config.History,
+	})
+	go m.readMessages()
+	return m, origin, nil
+}
+
+func (m *monitor) createPipe() error {
+	path := m.runtimeDirectory + ipc.PipeFile
+	if err := unix.Mkfifo(path, 0o600); err != nil {
+		return err
+	}
+	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	_, _ = unix.FcntlInt(uintptr(descriptor), unix.F_SETPIPE_SZ, pipeBytes) // with a smaller pipe, senders only wait sooner
+	m.input = os.NewFile(uintptr(descriptor), path)
+	if m.pipe, err = ipc.OpenPipe(m.runtimeDirectory); err != nil {
+		m.input.Close()
+	}
+	return err
+}
+
+func (m *monitor) close() error {
+	err := m.input.Close()
+	<-m.barriers
+	return errors.Join(err, m.pipe.Close(), m.table.Close(),
+		os.Remove(m.runtimeDirectory+ipc.PipeFile), os.Remove(m.runtimeDirectory+ipc.TableFile))
+}
+
+// flush returns when every message sent before the call has been observed. Calls must not overlap.
+func (m *monitor) flush() {
+	m.pipe.Send(ipc.Header{Kind: ipc.KindBarrier}, nil)
+	<-m.barriers
+}
+
+// readMessages returns when close has closed the pipe.
+func (m *monitor) readMessages() {
+	defer close(m.barriers)
+	input, buffer := bufio.NewReaderSize(m.input, pipeBytes), make([]byte, ipc.MaxPayloadBytes)
+	var header ipc.Header
+	for {
+		if _, err := io.ReadFull(input, header.GetBytes()); err != nil {
+			return
+		}
+		payload := buffer[:header.PayloadBytes]
+		if _, err := io.ReadFull(input, payload); err != nil {
+			return
+		}
+		m.handleMessage(&header, payload)
+		if header.Kind == ipc.KindBarrier {
+			m.barriers <- struct{}{}
+		}
+	}
+}
+
+func (m *monitor) handleMessage(header *ipc.Header, payload []byte) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	now := clock.Instant(header.Time)
+	m.instances.endWarmups(now)
+	switch header.Kind {
+	case ipc.KindEvent:
+		event, _, err := history.DecodeEvent(payload)
+		if err != nil {
+			panic(fmt.Sprintf("decode an event of %d bytes from the drill's own pipe: %v", len(payload), err))
+		}
+		if event.Time = now; event.Kind == history.MachinePowerOff {
+			m.instances.cutPower(now, event.Machine)
+		}
+		m.observeEvent(event)
+	case ipc.KindPhase:
+		m.instances.applyPhase(now, header.State, int(header.PID))
+	case ipc.KindReportedExit:
+		m.instances.confirmExit(now, header.State)
+	case ipc.KindLookup:
+		m.observeEvent(history.Event{
+			Time: now, Kind: history.LookupCompleted, Machine: m.instances.plan.Instances[header.State.Instance].Machine,
+			Service: header.Service, Lookup: parseAnswer(clock.Instant(header.SendTime), payload),
+		})
+	}
+}
+
+func (m *monitor) observeEvent(event history.Event) {
+	// A sender can be overtaken between reading the clock and writing. The later time is as true:
+	// it too lies between those two steps.
+	m.now = max(m.now, event.Time)
+	event.Time = m.now
+	m.recorder.Record(event)
+	if !m.isFinished {
+		m.trippedDomains = append(m.trippedDomains, m.observer.Observe(event)...)
+	}
+}
+
+func (m *monitor) takeTrippedDomains() []region.DomainID {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	domains := m.trippedDomains
+	m.trippedDomains = nil
+	return domains
+}
+
+func (m *monitor) getProgress() rehearsal.Progress {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.observer.GetProgress()
+}
+
+func (m *monitor) checkCompletion() (isComplete bool, stallDeadline clock.Instant) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return len(m.trippedDomains) == 0 && m.observer.IsComplete(), m.observer.GetStallDeadline()
+}
+
+func (m *monitor) finish() (rehearsal.Result, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.isFinished = true
+	return m.observer.Finish(clock.Now())
+}
