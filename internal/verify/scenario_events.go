@@ -58,9 +58,8 @@ func (b *environmentBuilder) addFault(fault scenario.Fault) {
 	end := b.addDelay(begin, fault.For)
 	switch fault.Action {
 	case scenario.SetBudget:
-		event := history.Event{Domain: fault.Domain, Budget: fault.Budget}
-		b.addEvent(begin, history.BudgetRequested, event)
-		b.addEvent(max(begin, b.leaderReturn), history.BudgetCommitted, event)
+		b.addBudget(begin, fault.Domain)
+		b.addBudget(end, fault.Domain)
 	case scenario.PowerCut:
 		for _, machine := range fault.ListMachines(b.declared) {
 			// The trace's exit rows give the exact time, which in a drill is a little after begin.
@@ -95,4 +94,16 @@ func (b *environmentBuilder) addNodeFaults(begin clock.Instant, fault scenario.F
 	if 2*len(nodes) > len(b.declared.Orchestrator.Nodes) {
 		b.leaderReturn = max(b.leaderReturn, end)
 	}
+}
+
+// addBudget sets the budget of the latest set_budget that lasts beyond moment, or else the declared one.
+func (b *environmentBuilder) addBudget(moment clock.Instant, domain region.DomainID) {
+	event := history.Event{Domain: domain, Budget: b.declared.Domains[domain].Budget}
+	for _, fault := range b.actual.Faults {
+		if begin := b.addDelay(0, fault.At); fault.Action == scenario.SetBudget && fault.Domain == domain && begin <= moment && moment < b.addDelay(begin, fault.For) {
+			event.Budget = fault.Budget
+		}
+	}
+	b.addEvent(moment, history.BudgetRequested, event)
+	b.addEvent(max(moment, b.leaderReturn), history.BudgetCommitted, event)
 }
