@@ -1,0 +1,159 @@
+package agent
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"lumen/internal/clock"
+	"lumen/internal/feed"
+	"lumen/internal/protocol"
+	"lumen/internal/readyset"
+	"lumen/internal/region"
+	"lumen/internal/testsupport/regiontest"
+)
+
+const (
+	testNonce        region.Nonce       = 7
+	testRegistration region.LedgerIndex = 2
+	database, app    region.InstanceID  = 0, 1
+)
+
+// testAgent plays the upstream of the agent of m2, where app depends on a database on m1.
+type testAgent struct {
+	*Core
+	t   *testing.T
+	now clock.Instant
+}
+
+func newTestAgent(t *testing.T, inventory ...region.InstanceState) *testAgent {
+	compiled := regiontest.CompilePlan(t, regiontest.TwoMachines+
+		`services: [{name: db, machines: [m1]}, {name: app, machines: [m2], depends_on: [db]}]`)
+	return &testAgent{t: t, Core: NewCore(0, CoreConfig{Plan: compiled, Machine: 1, BootID: "boot", Nonce: testNonce, Inventory: inventory})}
+}
+
+// buildUpdate returns the reply to a probe sent now: the database is ready, and app is granted.
+func (a *testAgent) buildUpdate(generation region.Generation) *protocol.Update {
+	return &protocol.Update{
+		Delta: readyset.Delta{
+			Index:         a.view.Index() + testRegistration,
+			Records:       readyset.Changes[region.InstanceID]{Added: []region.InstanceID{database}},
+			Confirmations: readyset.Changes[region.MachineID]{Added: []region.MachineID{0, 1}},
+		},
+		Assignments: []protocol.Assignment{{
+			Machine: 1, Registration: testRegistration, Nonce: testNonce, Grants: []region.Grant{{Instance: app, Generation: generation}},
+		}},
+		Probe:    protocol.Probe{Nonce: testNonce, SendTime: a.now},
+		HasProof: true,
+	}
+}
+
+// expectLaunches delivers an update through its encoding, and compares the launched generations.
+func (a *testAgent) expectLaunches(update *protocol.Update, expected ...region.Generation) Output {
+	a.t.Helper()
+	decoded, err := protocol.DecodeUpdate(update.Encode())
+	if err == nil {
+		err = a.ReceiveUpdate(a.now, 0, decoded)
+	}
+	if err != nil {
+		a.t.Fatal(err)
+	}
+	output := a.Flush(a.now)
+	if !slices.EqualFunc(output.Launches, expected, func(grant region.Grant, generation region.Generation) bool { return grant.Generation == generation }) {
+		a.t.Fatalf("launches = %v, expected the generations %v", output.Launches, expected)
+	}
+	return output
+}
+
+func buildState(generation region.Generation, phase region.Phase) region.InstanceState {
+	return region.InstanceState{Grant: region.Grant{Instance: app, Generation: generation}, Phase: phase}
+}
+
+// P3
+func TestReplayedGrantLaunchesNothing(t *testing.T) {
+	a := newTestAgent(t)
+	first := a.buildUpdate(5)
+	a.expectLaunches(first, 5)
+	a.ReportState(a.now, buildState(5, region.PhaseExited))
+	a.expectLaunches(first)
+	a.expectLaunches(a.buildUpdate(5))
+	a.expectLaunches(a.buildUpdate(4))
+	a.expectLaunches(a.buildUpdate(6), 6)
+}
+
+// P3
+func TestAdoptedProcessIsRegisteredAndNotDuplicated(t *testing.T) {
+	adopted := buildState(3, region.PhaseAdopted)
+	a := newTestAgent(t, adopted)
+	earlierAgent := a.buildUpdate(3)
+	earlierAgent.Assignments[0].Nonce++
+	registration := a.expectLaunches(earlierAgent).Request.Registrations[0]
+	if registration.Previous != testRegistration || !slices.Equal(registration.Inventory, []region.InstanceState{adopted}) {
+		t.Errorf("registration = %+v, expected to replace %d with the inventory %v", registration, testRegistration, adopted)
+	}
+	a.expectLaunches(a.buildUpdate(4))
+}
+
+// P3
+func TestGrantOfAnotherRegistrationIsNotLaunched(t *testing.T) {
+	a := newTestAgent(t)
+	update := a.buildUpdate(1)
+	update.Assignments[0].Nonce++
+	a.expectLaunches(update)
+	a.expectLaunches(a.buildUpdate(2), 2)
+
+	update = a.buildUpdate(3)
+	update.Assignments[0].Nonce++
+	if err := a.ReceiveUpdate(a.now, 0, update); !errors.Is(err, ErrSuperseded) {
+		t.Errorf("ReceiveUpdate = %v, expected %v", err, ErrSuperseded)
+	}
+}
+
+// P2, P5: an update that sat in a buffer through a pause proves nothing about the present.
+func TestLaunchNeedsARecentProbeAndProof(t *testing.T) {
+	a := newTestAgent(t)
+	buffered := a.buildUpdate(1)
+	a.now = a.now.Add(5 * time.Second)
+	a.expectLaunches(buffered)
+
+	oldProof := a.buildUpdate(1)
+	oldProof.ProofAge = 5 * time.Second
+	a.expectLaunches(oldProof)
+
+	otherProcess := a.buildUpdate(1)
+	otherProcess.Probe.Nonce++
+	a.expectLaunches(otherProcess)
+	a.expectLaunches(a.buildUpdate(1), 1)
+}
+
+// P1
+func TestGrantWithAClosedGateIsReturnedUntilAcknowledged(t *testing.T) {
+	a := newTestAgent(t)
+	update := a.buildUpdate(1)
+	update.Delta.Records.Added = nil
+	expected := []region.InstanceState{buildState(1, region.PhaseReturned)}
+	for _, output := range []Output{a.expectLaunches(update), a.expectLaunches(a.buildUpdate(1))} {
+		if actual := output.Request.Heartbeats[0].Instances; !slices.Equal(actual, expected) {
+			t.Errorf("reported states = %v, expected %v", actual, expected)
+		}
+	}
+	update = a.buildUpdate(1)
+	update.Assignments[0].Sequence = 1
+	if actual := a.expectLaunches(update).Request.Heartbeats[0].Instances; len(actual) != 0 {
+		t.Errorf("reported states after the acknowledgement = %v, expected none", actual)
+	}
+}
+
+func TestAgentSearchesWithinTwoSecondsOfTheLastReply(t *testing.T) {
+	a := newTestAgent(t)
+	a.Flush(a.now)
+	output := a.expectLaunches(a.buildUpdate(1), 1)
+	for output.Destination != feed.AllUpstreams {
+		a.now = output.Deadline
+		output = a.Flush(a.now)
+	}
+	if actual := a.now.Sub(0); actual != 2*time.Second {
+		t.Errorf("the search began after %v, expected 2s", actual)
+	}
+}

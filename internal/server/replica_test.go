@@ -1,0 +1,110 @@
+package server
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"lumen/internal/clock"
+	"lumen/internal/consensus"
+	"lumen/internal/coordinator"
+	"lumen/internal/ledger"
+	"lumen/internal/protocol"
+	"lumen/internal/region"
+	"lumen/internal/testsupport/regiontest"
+)
+
+// testReplica plays the consensus of node 1.
+type testReplica struct {
+	*Replica
+	t        *testing.T
+	now      clock.Instant
+	proposal []byte
+	readID   consensus.ReadID
+}
+
+func (r *testReplica) Propose(_ region.Term, data []byte)             { r.proposal = data }
+func (r *testReplica) RequestRead(id consensus.ReadID)                { r.readID = id }
+func (r *testReplica) SaveSnapshot(region.LedgerIndex, func() []byte) {}
+func (r *testReplica) NeedsSnapshot() bool                            { return false }
+
+func newTestReplica(t *testing.T) *testReplica {
+	r := &testReplica{t: t, now: clock.Instant(time.Hour)}
+	r.Replica = NewReplica(r.now, ReplicaConfig{
+		Node: 1, Log: r, Coordinator: coordinator.NewConfig(), Logger: slog.New(slog.DiscardHandler),
+		Plan: regiontest.CompilePlan(t, regiontest.TwoMachines+`services: [{name: a, machines: [m1]}]`),
+	})
+	r.takeOffice(consensus.LeaderChanged{Term: 2})
+	return r
+}
+
+func (r *testReplica) deliverEvent(event consensus.Event) {
+	if err := r.HandleEvent(r.now, event); err != nil {
+		r.t.Fatal(err)
+	}
+	r.Flush(r.now)
+}
+
+// takeOffice commits the first batch of a term, and returns its kind.
+func (r *testReplica) takeOffice(change consensus.LeaderChanged) ledger.TermStart {
+	change.Leader = 1
+	r.deliverEvent(change)
+	batch, err := ledger.DecodeBatch(r.config.Plan, r.proposal)
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	r.deliverEvent(consensus.Committed{Index: r.source.Index() + 1, Term: change.Term, Data: r.proposal})
+	return batch.TermStart
+}
+
+// P1, P5
+func TestFirstBatchSuspendsAllMachinesWithoutRecentContactWithAWorkingLeader(t *testing.T) {
+	for name, test := range map[string]struct {
+		contactTerm region.Term
+		contactAge  time.Duration
+		expected    ledger.TermStart
+	}{
+		"failover":                     {2, time.Second, ledger.TermStartWarm},
+		"restart":                      {0, 0, ledger.TermStartCold},
+		"long gap":                     {2, 4 * time.Second, ledger.TermStartCold},
+		"leader without a first batch": {3, time.Second, ledger.TermStartCold},
+	} {
+		r := newTestReplica(t)
+		actual := r.takeOffice(consensus.LeaderChanged{Term: 4, ContactTerm: test.contactTerm, ContactTime: r.now.Add(-test.contactAge)})
+		if actual != test.expected {
+			t.Errorf("%s: term start = %d, expected %d", name, actual, test.expected)
+		}
+	}
+}
+
+// P5: a proof is as old as its request, however late its confirmation arrives.
+func TestProofAgesThroughAPauseAndEndsWithTheLeadership(t *testing.T) {
+	r := newTestReplica(t)
+	var update *protocol.Update
+	subscriber := r.publisher.Subscribe(0, func(sent *protocol.Update) { update = sent })
+	r.now = r.now.Add(time.Minute)
+	if err := r.Receive(r.now, subscriber, &protocol.Request{Probe: protocol.Probe{Nonce: 1}, NeedsReply: true}); err != nil {
+		t.Fatal(err)
+	}
+	if r.deliverEvent(consensus.ReadConfirmed{ID: r.readID}); !update.HasProof || update.ProofAge != time.Minute {
+		t.Errorf("update after a pause = %+v, expected a proof that is 1m old", update)
+	}
+	if r.deliverEvent(consensus.LeaderChanged{Term: 3}); !update.IsUnavailable {
+		t.Errorf("update after the leadership = %+v, expected it to be unavailable", update)
+	}
+}
+
+func TestSubscriberCannotSpeakForAnotherMachine(t *testing.T) {
+	r := newTestReplica(t)
+	subscriber := r.publisher.Subscribe(0, func(*protocol.Update) {})
+	for _, request := range []*protocol.Request{
+		{Registrations: []ledger.Registration{{Machine: 1, Nonce: 1}}},
+		{Heartbeats: []protocol.Heartbeat{{Report: ledger.Report{Machine: 1}}}},
+	} {
+		r.proposal = nil
+		err := r.Receive(r.now, subscriber, request)
+		if r.Flush(r.now); err == nil || r.proposal != nil {
+			t.Errorf("Receive(%+v) = %v with the proposal %v, expected an error and none", request, err, r.proposal)
+		}
+	}
+}
