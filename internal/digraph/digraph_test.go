@@ -100,21 +100,11 @@ func generateLayeredGraph(vertexCount, arcCount int, backwardShare float64, fixe
 	return New(vertexCount, arcs)
 }
 
-func TestFindFeedbackArcsIsMinimal(t *testing.T) {
-	g := generateLayeredGraph(2000, 8000, 0.35, 3)
-	checkMinimalFeedback(t, g, g.FindFeedbackArcs())
-}
-
-// In a random order half of the arcs point backward, and the other half are too sparse for the
-// landmarks to decide many, so this takes about 10 batches.
-func TestRestoreArcsIsMinimalAcrossBatches(t *testing.T) {
-	g := generateLayeredGraph(3000, 20*batchSize, 0.5, 0)
-	checkMinimalFeedback(t, g, restoreArcs(g, orderByFixedArcs(g)))
-}
-
-func checkMinimalFeedback(t *testing.T, g *Graph, feedback []ArcIndex) {
-	if len(feedback) == 0 {
-		t.Fatal("no feedback arcs, expected a cyclic graph")
+func TestFindFeedbackArcsIsMinimalAcrossBatches(t *testing.T) {
+	g := generateLayeredGraph(1000, 8000, 0.35, 3)
+	feedback := g.FindFeedbackArcs()
+	if len(feedback) < 3*batchSize {
+		t.Fatalf("%d feedback arcs, expected at least 3 batches", len(feedback))
 	}
 	kept := removeArcs(g, feedback...)
 	if _, acyclic := kept.SortTopologically(); !acyclic {

@@ -32,14 +32,6 @@ func (m *batchMask) addMask(other *batchMask) {
 	}
 }
 
-func (m *batchMask) hasCommonBit(other *batchMask) bool {
-	var common uint64
-	for word := range m {
-		common |= m[word] & other[word]
-	}
-	return common != 0
-}
-
 // restoreArcs keeps the arcs that point forward in order, then each backward arc that closes no
 // cycle with the kept arcs, shortest first. It returns the other arcs. One traversal of the graph
 // decides batchSize candidates.
@@ -49,16 +41,13 @@ func restoreArcs(g *Graph, order []Vertex) []ArcIndex {
 		positions[vertex] = position
 	}
 	getSpan := func(index ArcIndex) int { return positions[g.Arcs[index].From] - positions[g.Arcs[index].To] }
-	kept := slices.DeleteFunc(slices.Clone(g.Arcs), func(arc Arc) bool { return positions[arc.From] >= positions[arc.To] })
-	hasLandmarkPath := indexLandmarks(New(len(order), kept), order)
+	var kept []Arc
 	var candidates, feedback []ArcIndex
-	for index := range ArcIndex(len(g.Arcs)) {
-		switch arc := g.Arcs[index]; {
-		case getSpan(index) < 0:
-		case hasLandmarkPath(arc.To, arc.From):
-			feedback = append(feedback, index)
-		default:
-			candidates = append(candidates, index)
+	for index, arc := range g.Arcs {
+		if getSpan(ArcIndex(index)) < 0 {
+			kept = append(kept, arc)
+		} else {
+			candidates = append(candidates, ArcIndex(index))
 		}
 	}
 	slices.SortStableFunc(candidates, func(a, b ArcIndex) int { return cmp.Compare(getSpan(a), getSpan(b)) })
@@ -88,22 +77,6 @@ func restoreArcs(g *Graph, order []Vertex) []ArcIndex {
 	}
 	slices.Sort(feedback)
 	return feedback
-}
-
-// indexLandmarks returns a constant-time test for a path through a landmark: the best-connected
-// vertex of each of up to batchSize segments of order. g must be acyclic.
-func indexLandmarks(g *Graph, order []Vertex) (hasLandmarkPath func(from, to Vertex) bool) {
-	reversed := g.Reverse()
-	countPaths := func(vertex Vertex) int { return len(g.ListOutgoing(vertex)) * len(reversed.ListOutgoing(vertex)) }
-	reachedBy := make([]batchMask, len(order))
-	for bit, segment := range slices.Collect(slices.Chunk(order, len(order)/batchSize+1)) {
-		landmark := slices.MaxFunc(segment, func(a, b Vertex) int { return cmp.Compare(countPaths(a), countPaths(b)) })
-		reachedBy[landmark].setBit(bit)
-	}
-	reaches := slices.Clone(reachedBy)
-	propagateMasks(g, reachedBy)
-	propagateMasks(reversed, reaches)
-	return func(from, to Vertex) bool { return reaches[from].hasCommonBit(&reachedBy[to]) }
 }
 
 // propagateMasks adds the mask of each vertex of an acyclic graph to all that it reaches.
