@@ -7,6 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"lumen/internal/input/inputtest"
 	"lumen/internal/plan"
 	"lumen/internal/plan/plantest"
 	"lumen/internal/region"
@@ -103,7 +104,7 @@ func BenchmarkSinglePointsWorstCase(b *testing.B) {
 	for id := range compiled.Services {
 		compiled.Services[id].MinReady = len(compiled.Services[id].Instances)
 	}
-	for b.Loop() {
+	inputtest.MeasureCPUTime(b, func() {
 		findSinglePoints(compiled)
-	}
+	})
 }

@@ -3,6 +3,7 @@ package analysis
 import (
 	"testing"
 
+	"lumen/internal/input/inputtest"
 	"lumen/internal/manifest"
 	"lumen/internal/plan"
 	"lumen/internal/workload"
@@ -30,15 +31,15 @@ func TestGeneratedRegionFailsOnlyWithHardCycles(t *testing.T) {
 
 func BenchmarkAnalyzeFullRegion(b *testing.B) {
 	declared, compiled := generateRegion(b, workload.Options{HardCycles: 10})
-	for b.Loop() {
+	inputtest.MeasureCPUTime(b, func() {
 		AnalyzeManifest(declared, compiled)
-	}
+	})
 }
 
 // BenchmarkOracleForOneMachine is the cost per machine of the alternative in journal/single-points.md.
 func BenchmarkOracleForOneMachine(b *testing.B) {
 	_, compiled := generateRegion(b, workload.Options{})
-	for b.Loop() {
+	inputtest.MeasureCPUTime(b, func() {
 		countServedServices(compiled, func(machine plan.Machine) bool { return machine.Name == compiled.Machines[0].Name })
-	}
+	})
 }

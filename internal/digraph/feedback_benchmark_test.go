@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+
+	"lumen/internal/input/inputtest"
 )
 
 // The alternatives to FindFeedbackArcs that journal/cycle-breaking.md compares.
@@ -58,9 +60,9 @@ func BenchmarkFeedbackArcs(b *testing.B) {
 				name := fmt.Sprintf("scale=%d/backward=%d,fixed=%d/%s", scale, mix.backwardPercent, 25*mix.fixedQuarters, algorithm.name)
 				b.Run(name, func(b *testing.B) {
 					var feedback []ArcIndex
-					for b.Loop() {
+					inputtest.MeasureCPUTime(b, func() {
 						feedback = algorithm.breakCycles(largest.Graph)
-					}
+					})
 					b.ReportMetric(float64(len(feedback)), "broken")
 					b.ReportMetric(float64(largest.CountVertices()), "vertices")
 				})

@@ -3,6 +3,7 @@ package plan_test
 import (
 	"testing"
 
+	"lumen/internal/input/inputtest"
 	"lumen/internal/plan"
 	"lumen/internal/workload"
 )
@@ -15,22 +16,22 @@ func BenchmarkFullRegion(b *testing.B) {
 	compiled := plan.Compile(declared)
 	encoded := compiled.Encode()
 	b.Run("Compile", func(b *testing.B) {
-		for b.Loop() {
+		inputtest.MeasureCPUTime(b, func() {
 			plan.Compile(declared)
-		}
+		})
 		b.ReportMetric(float64(len(compiled.BrokenEdges)), "broken")
 	})
 	b.Run("Encode", func(b *testing.B) {
-		for b.Loop() {
+		inputtest.MeasureCPUTime(b, func() {
 			compiled.Encode()
-		}
+		})
 		b.ReportMetric(float64(len(encoded)), "encoded-bytes")
 	})
 	b.Run("Decode", func(b *testing.B) {
-		for b.Loop() {
+		inputtest.MeasureCPUTime(b, func() {
 			if _, err := plan.Decode(encoded); err != nil {
 				b.Fatal(err)
 			}
-		}
+		})
 	})
 }

@@ -1,0 +1,58 @@
+# Choosing the soft edges to break
+
+## Problem
+
+The broken set must be minimal (restoring any one edge closes a cycle) and independent of the order of declaration.
+It should also be small, since each broken edge is an ordering that the operator asked for and does not get. The
+smallest set is NP-hard to find. A few backward edges suffice to make the problem large: with 2% of 150,000 edges
+pointing against the layers, 12,249 of 18,000 services form one strongly connected component.
+
+## Options
+
+All of them number the services by lowercase name and return a minimal set.
+
+- **Search:** add soft edges one at a time, each after a depth-first search for a path back.
+- **Hard order:** sort by the hard edges and keep every edge that points forward. Then restore the backward edges that
+  close no cycle, shortest first. One traversal with a 512-bit mask per service decides 512 of them.
+- **Greedy order:** the same, from the order of Eades, Lin and Smyth, constrained by the hard edges (commit `cd4213e`).
+- **Sifting:** before restoring, move each service to its best position, in 8 passes.
+
+## Measurements
+
+Real runs on synthetic graphs: `go test ./internal/digraph -run '^$' -bench FeedbackArcs -benchtime 1x`, on a 2-core
+machine shared with other jobs. The counts are deterministic.
+
+| Broken edges, 18,000 services | 2% backward | 20% backward | 2% backward, no hard edge |
+| --- | ---: | ---: | ---: |
+| Soft edges in the component | 27,958 | 58,175 | 103,085 |
+| Search | 2,168 | 22,400 | not run |
+| Hard order | 1,879 | 21,238 | 16,899 |
+| Greedy order | 1,982 | 21,771 | 7,458 |
+| Greedy order, sifted | 1,891 | 21,014 | 1,851 |
+| **Hard order, sifted** | **1,872** | **20,739** | **1,843** |
+
+| Seconds | 2% | 20% | 2%, 5 times the size | 20%, 5 times the size |
+| --- | ---: | ---: | ---: | ---: |
+| Search (wall, 1 run) | 1.26 | 5.04 | not run | not run |
+| Hard order (wall; 3 runs, or 1) | 0.03 to 0.04 | 0.14 to 0.22 | 0.77 | 5.5 |
+| Greedy order, sifted (wall; 3 runs, last column 2) | 0.06 to 0.07 | 0.19 to 0.34 | 0.89 to 2.5 | 5.6 to 5.7 |
+| Hard order, sifted (CPU, 1 run, load average above 15) | 0.11 | 0.38 | 1.5 | 13.9 |
+| The same with landmarks (CPU, 1 run, load average up to 39) | 0.20 | 0.48 | 2.3 | 8.1 |
+
+The last two rows ran under far more contention than the others and are not comparable with them.
+
+## Decision
+
+Hard order with sifting: the fewest broken edges in all three graphs, with less code than the greedy order.
+
+- The greedy order was the first choice, and a wrong guess. Where hard edges exist they reveal the layers better than
+  degrees do. Where none exist, sifting does nearly all of the work. That case is real: `lumen check` runs the same
+  code on a hard component to suggest which edges to declare soft.
+- With 2, 8 and 32 passes, the three graphs gave 1,866, 1,872 and 1,856; 20,858, 20,739 and 20,726; and 1,900, 1,843
+  and 1,850. Little is gained after 8.
+- Restoring is quadratic: backward edges / 512 traversals. Landmarks (commit `7ec2fa9`) first rejected each edge with
+  a path back through one of 512 well-connected services. That helped only with over 100,000 broken edges, so it was
+  removed. The generated full region has about 1,500.
+
+Each component is solved alone, so an edit in one changes no broken edge in another. Within a component an edit can
+change any of them.
