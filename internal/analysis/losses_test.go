@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"lumen/internal/input/inputtest"
+	"lumen/internal/manifest"
 	"lumen/internal/plan"
 	"lumen/internal/plan/plantest"
 	"lumen/internal/region"
@@ -95,6 +96,25 @@ func TestFindSinglePointsRanksMachinesAcrossBatches(t *testing.T) {
 		if loss.ServicesUnserved != expected[loss.Name] || loss.ServicesUnserved != expectedCounts[rank] {
 			t.Errorf("rank %d is %v; expected %d for the machine and %d for the rank", rank, loss, expected[loss.Name], expectedCounts[rank])
 		}
+	}
+}
+
+// Without machine 0, cache stays served, but its instance beside app cannot start.
+func TestEvaluateLossesPropagatesThroughServedService(t *testing.T) {
+	declared := &manifest.Manifest{Domains: []manifest.Domain{{Parent: region.NoDomain}}, Machines: make([]manifest.Machine, 3)}
+	addService := func(name string, dependencies []manifest.Dependency, instances ...manifest.Instance) {
+		declared.Services = append(declared.Services,
+			manifest.Service{Name: name, Policy: manifest.NewPolicy(), DependsOn: dependencies, Instances: instances})
+	}
+	addService("keys", nil, manifest.Instance{Machine: 0})
+	addService("disk", []manifest.Dependency{{Service: 0}}, manifest.Instance{Machine: 1})
+	addService("cache", []manifest.Dependency{{Service: 1, MachineScope: true}}, manifest.Instance{Machine: 1}, manifest.Instance{Machine: 2})
+	addService("app", []manifest.Dependency{{Service: 2, MachineScope: true}}, manifest.Instance{Machine: 1})
+	model := newLossModel(plan.Compile(declared))
+	model.evaluateLosses(nil)
+	model.evaluateLosses([]Loss{{machines: []region.MachineID{0}}})
+	if expected := []lossMask{1, 1, 0, 1}; !slices.Equal(model.unserved, expected) {
+		t.Errorf("unserved = %v, expected %v", model.unserved, expected)
 	}
 }
 
