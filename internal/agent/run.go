@@ -87,6 +87,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error {
 		return discovery.Serve(groupCtx, discovery.Config{Store: p.store, Machine: machine, Address: p.DiscoveryAddress, Logger: p.Logger})
 	})
+	group.Go(func() error { return p.hostWitness(groupCtx) })
 	group.Go(func() error { return p.superviseMachine(groupCtx) })
 	if err := group.Wait(); ctx.Err() == nil {
 		return err

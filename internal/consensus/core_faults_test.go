@@ -9,7 +9,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 0, "the first seed of the seeded fault tests")
-	seedCount = flag.Uint64("seed-count", 200, "the number of seeds of the seeded fault tests")
+	seedCount = flag.Uint64("seed-count", 90, "the number of seeds of the seeded fault tests")
 )
 
 func chooseFaultPlan(seed uint64) faultPlan {

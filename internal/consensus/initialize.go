@@ -28,14 +28,9 @@ type InitialState struct {
 	HighestNodeID region.NodeID
 }
 
-// Initialize creates the store of node id in a new cluster that has no witnesses.
-func Initialize(directory string, id region.NodeID, members []Member) error {
-	return InitializeCluster(directory, id, InitialState{Members: members})
-}
-
-// InitializeCluster creates the store of node id in a new cluster, and fails if directory already
+// Initialize creates the store of node id in a new cluster, and fails if directory already
 // has one. Nothing else creates a cluster: a node that opens an empty directory waits for a leader.
-func InitializeCluster(directory string, id region.NodeID, initial InitialState) error {
+func Initialize(directory string, id region.NodeID, initial InitialState) error {
 	if _, isMember := initial.buildConfiguration().findMember(id); !isMember {
 		return fmt.Errorf("initialize %s: node %d is not among the members", directory, id)
 	}
@@ -56,7 +51,7 @@ func (s InitialState) buildConfiguration() *Configuration {
 	return configuration
 }
 
-// WriteStore fills an empty store. A simulation calls it in place of InitializeCluster.
+// WriteStore fills an empty store. A simulation calls it in place of Initialize.
 func (s InitialState) WriteStore(store storage.Store) error {
 	configuration := s.buildConfiguration()
 	if err := configuration.validate(); err != nil {

@@ -61,7 +61,6 @@ func (c *Core) beginLeadership() {
 		attestations: map[witnessKey]attestation{}, witnessDeadline: clock.Never, answeredProbes: map[region.MachineID]int{},
 	}
 	c.resetElectionTimer()
-	c.beginRound()
 }
 
 // isEstablishedLeader reports whether this node leads and has committed an entry of its term.

@@ -26,7 +26,7 @@ type Message struct {
 	Match Position
 	// LacksMatch is the reply of a follower whose log does not contain Match.
 	LacksMatch bool
-	// Round, in a heartbeat and its reply, is a time on the leader's clock before the heartbeat was sent.
+	// Round is a time on the leader's clock before it sent a message. A heartbeat reply echoes the newest.
 	Round clock.Instant
 }
 

@@ -6,15 +6,14 @@ import (
 	"encoding/gob"
 	"fmt"
 	"math/rand/v2"
-	"net/netip"
 	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
-	"lumen/internal/pki"
 	"lumen/internal/region"
+	"lumen/internal/testsupport"
 )
 
 // testTimeout is generous because tests must pass on a heavily loaded machine.
@@ -27,24 +26,16 @@ func requireNoError(t testing.TB, err error) {
 	}
 }
 
-func waitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout after %s: expected that %s", testTimeout, description)
-		}
-	}
-}
-
 // socketCluster runs nodes with real sockets and disks in one process.
 type socketCluster struct {
-	t         testing.TB
-	authority *pki.Authority
-	directory string
-	address   netip.Addr
-	initial   InitialState
-	options   Options
-	nodes     map[region.NodeID]*socketNode
+	t           testing.TB
+	authority   *testsupport.Authority
+	directory   string
+	block       testsupport.LoopbackBlock
+	stopWitness map[region.MachineID]func() error
+	initial     InitialState
+	options     Options
+	nodes       map[region.NodeID]*socketNode
 }
 
 // socketNode is a Node with an application that records every proposal.
@@ -64,32 +55,56 @@ type applicationView struct {
 	lastRead ReadID
 }
 
-func newSocketCluster(t testing.TB, nodeCount int) *socketCluster {
+func newSocketCluster(t testing.TB, nodeCount, witnessCount int) *socketCluster {
 	c := &socketCluster{
-		t: t, authority: mustSucceed(pki.NewAuthority("test")), directory: t.TempDir(), nodes: map[region.NodeID]*socketNode{},
-		address: netip.AddrFrom4([4]byte{127, byte(1 + rand.IntN(250)), byte(rand.IntN(256)), byte(1 + rand.IntN(250))}),
+		t: t, authority: testsupport.NewAuthority(t), directory: t.TempDir(), nodes: map[region.NodeID]*socketNode{},
+		block: testsupport.NewLoopbackBlock(t), stopWitness: map[region.MachineID]func() error{},
 	}
 	for id := range region.NodeID(nodeCount) {
 		c.initial.Members = append(c.initial.Members, c.describeMember(id+1))
 	}
+	for machine := range region.MachineID(witnessCount) {
+		c.initial.Witnesses = append(c.initial.Witnesses, Witness{
+			Machine: machine, Name: fmt.Sprintf("m%d", machine), Endpoint: c.block.GetEndpoint(100+int(machine), 7420), Incarnation: InitialIncarnation,
+		})
+		requireNoError(t, InitializeWitness(c.getWitnessDirectory(machine)))
+		c.startWitness(machine)
+	}
 	return c
 }
 
+func (c *socketCluster) getWitnessDirectory(machine region.MachineID) string {
+	return filepath.Join(c.directory, c.initial.Witnesses[machine].Name)
+}
+
+func (c *socketCluster) startWitness(machine region.MachineID) {
+	config := WitnessConfig{ListenConfig: ListenConfig{
+		Directory: c.getWitnessDirectory(machine), Credentials: c.authority.IssueMachine(machine), Endpoint: c.initial.Witnesses[machine].Endpoint,
+	}}
+	c.stopWitness[machine] = runInBackground(c.t, func(ctx context.Context) error { return RunWitness(ctx, config) })
+}
+
+func (c *socketCluster) stopAllNodes() {
+	for _, node := range c.nodes {
+		requireNoError(c.t, node.stop())
+	}
+}
+
 func (c *socketCluster) describeMember(id region.NodeID) Member {
-	return Member{ID: id, Name: fmt.Sprintf("ledger-%d", id), Endpoint: netip.AddrPortFrom(c.address, 17000+uint16(id))}
+	return Member{ID: id, Name: fmt.Sprintf("ledger-%d", id), Endpoint: c.block.GetEndpoint(int(id), 7400)}
 }
 
 func (c *socketCluster) buildConfig(id region.NodeID) Config {
 	member := c.describeMember(id)
 	return Config{Options: c.options, ListenConfig: ListenConfig{
 		Directory: filepath.Join(c.directory, member.Name), Endpoint: member.Endpoint,
-		Credentials: mustSucceed(c.authority.IssueCredentials(pki.NewLedgerIdentity(member.Name, id))),
+		Credentials: c.authority.IssueNode(id),
 	}}
 }
 
 func (c *socketCluster) initializeAndStart() {
 	for _, member := range c.initial.Members {
-		requireNoError(c.t, InitializeCluster(c.buildConfig(member.ID).Directory, member.ID, c.initial))
+		requireNoError(c.t, Initialize(c.buildConfig(member.ID).Directory, member.ID, c.initial))
 		c.startNode(member.ID)
 	}
 }
@@ -182,7 +197,7 @@ func (v applicationView) containsRecord(record []byte) bool {
 
 func (c *socketCluster) waitForLeader() (leader *socketNode) {
 	c.t.Helper()
-	waitUntil(c.t, "a node leads", func() bool {
+	testsupport.WaitUntil(c.t, testTimeout, func() bool {
 		for id, node := range c.nodes {
 			if node.getView().leader.Leader == id {
 				leader = node
@@ -206,7 +221,7 @@ func (c *socketCluster) findFollower() region.NodeID {
 // commitRecord proposes record, again after each change of leader, until it is committed.
 func (c *socketCluster) commitRecord(record []byte) {
 	c.t.Helper()
-	waitUntil(c.t, "a record commits", func() bool {
+	testsupport.WaitUntil(c.t, testTimeout, func() bool {
 		leader := c.waitForLeader()
 		before := leader.getView()
 		leader.Propose(before.leader.Term, record)
@@ -232,7 +247,7 @@ func (c *socketCluster) requireRecords(records ...[]byte) {
 	c.t.Helper()
 	for id, node := range c.nodes {
 		readID := ReadID(rand.Uint64())
-		waitUntil(c.t, fmt.Sprintf("node %d confirms a read", id), func() bool {
+		testsupport.WaitUntil(c.t, testTimeout, func() bool {
 			node.RequestRead(readID)
 			time.Sleep(20 * time.Millisecond)
 			return node.getView().lastRead == readID

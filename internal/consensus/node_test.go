@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"fmt"
 	"testing"
+
+	"lumen/internal/testsupport"
 )
 
 func TestClusterKeepsRecordsThroughFailoverAndRestart(t *testing.T) {
 	t.Parallel()
-	c := newSocketCluster(t, 3)
+	c := newSocketCluster(t, 3, 1)
 	c.initializeAndStart()
 	c.commitRecord([]byte("first"))
 	c.requireRecords([]byte("first"))
@@ -17,9 +19,7 @@ func TestClusterKeepsRecordsThroughFailoverAndRestart(t *testing.T) {
 	if event := c.waitForLeader().getView().leader; event.ContactTerm == 0 || event.ContactTerm >= event.Term {
 		t.Errorf("event after a failover = %+v, expected contact in an earlier term", event)
 	}
-	for _, node := range c.nodes {
-		requireNoError(t, node.stop())
-	}
+	c.stopAllNodes()
 	for _, member := range c.initial.Members {
 		c.startNode(member.ID)
 	}
@@ -28,7 +28,7 @@ func TestClusterKeepsRecordsThroughFailoverAndRestart(t *testing.T) {
 
 func TestSingleNodeRestartsFromSnapshot(t *testing.T) {
 	t.Parallel()
-	c := newSocketCluster(t, 1)
+	c := newSocketCluster(t, 1, 1)
 	c.options.SnapshotEntryCount = 4
 	c.initializeAndStart()
 	var records [][]byte
@@ -36,7 +36,7 @@ func TestSingleNodeRestartsFromSnapshot(t *testing.T) {
 		records = append(records, fmt.Appendf(nil, "record %d", index))
 		c.commitRecord(records[index])
 	}
-	waitUntil(t, "a snapshot is saved", func() bool { return c.nodes[1].GetStatus().SnapshotIndex > 1 })
+	testsupport.WaitUntil(t, testTimeout, func() bool { return c.nodes[1].GetStatus().SnapshotIndex > 1 })
 	requireNoError(t, c.nodes[1].stop())
 	c.startNode(1)
 	c.requireRecords(records...)
@@ -44,7 +44,7 @@ func TestSingleNodeRestartsFromSnapshot(t *testing.T) {
 
 func TestLaggingFollowerReceivesLargeEntriesAndSnapshot(t *testing.T) {
 	t.Parallel()
-	c := newSocketCluster(t, 3)
+	c := newSocketCluster(t, 3, 1)
 	c.options = Options{SnapshotEntryCount: 3, SnapshotLogBytes: 1 << 20}
 	c.initializeAndStart()
 	follower := c.findFollower()
@@ -53,7 +53,7 @@ func TestLaggingFollowerReceivesLargeEntriesAndSnapshot(t *testing.T) {
 	c.commitRecord(large)
 	index := c.waitForLeader().GetStatus().CommitIndex
 	for _, node := range c.nodes {
-		waitUntil(t, "the large entry is compacted", func() bool {
+		testsupport.WaitUntil(t, testTimeout, func() bool {
 			c.commitRecord([]byte("small"))
 			return node.GetStatus().SnapshotIndex > index
 		})

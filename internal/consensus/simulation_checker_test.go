@@ -88,7 +88,7 @@ func (c *checker) applyEvent(id region.NodeID, state *application, event Event) 
 		state.leaderTerm, state.isProposing = 0, false
 		if event.Leader == id {
 			if c.ledTerms[event.Term] || state.appliedTerm != event.Term {
-				c.reportViolation("node %d took office in term %d a second time, or before the term's first entry", id, event.Term)
+				c.reportViolation("repeated term: node %d took office in term %d a second time, or before the term's first entry", id, event.Term)
 			}
 			state.leaderTerm, c.ledTerms[event.Term] = event.Term, true
 		}

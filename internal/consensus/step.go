@@ -86,7 +86,7 @@ func (c *Core) stepLeaderMessage(message Message) {
 	c.stepRaft(message.Raft)
 	c.election.idleTicks = 0
 	c.recordContact(c.now)
-	if message.Raft.GetType() == raftpb.MsgHeartbeat {
+	if message.getTerm() > c.leaderRound.term || message.Round > c.leaderRound.time {
 		c.leaderRound = contact{message.getTerm(), message.Round}
 	}
 }

@@ -69,6 +69,9 @@ func (s *witnessServer) loadState(logger *slog.Logger) error {
 	if err == nil {
 		err = json.Unmarshal(encoded, &s.state)
 	}
+	if err == nil {
+		return s.saveState(s.state) // the previous process may have ended before its sync
+	}
 	if !storage.IsDamage(err) {
 		return err
 	}

@@ -87,11 +87,11 @@ func TestFilesArePrivateAndCAKeyIsStoredOnce(t *testing.T) {
 	authorityKey, copyCount := readFile(t, layout.GetAuthorityDirectory(), pki.KeyFile), 0
 	requireNoError(t, filepath.Walk(layout.Root, func(path string, info fs.FileInfo, err error) error {
 		requireNoError(t, err)
-		if info.Name() == raftDirectory {
-			return fs.SkipDir
-		}
 		if info.Mode().Perm()&0o077 != 0 {
 			t.Errorf("mode of %s = %v, expected access for the owner only", path, info.Mode())
+		}
+		if info.Name() == raftDirectory || info.Name() == witnessDirectory {
+			return fs.SkipDir // the directory's mode protects its files
 		}
 		if !info.IsDir() && bytes.Contains(readFile(t, path), authorityKey) {
 			copyCount++

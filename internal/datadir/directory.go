@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"lumen/internal/consensus"
 	"lumen/internal/pki"
 	"lumen/internal/region"
 )
@@ -38,6 +39,8 @@ type Cluster struct {
 	// PlanDigest is the plan.Digest of PlanFile, as its String method formats it.
 	PlanDigest string `json:"plan_digest"`
 	Nodes      []Node `json:"nodes"`
+	// Witnesses are the machines whose agents host a witness, best first.
+	Witnesses []consensus.Witness `json:"witnesses"`
 }
 
 // Node locates one ledger node.

@@ -2,9 +2,9 @@ package datadir
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"net/netip"
-	"slices"
 
 	"lumen/internal/discovery"
 	"lumen/internal/manifest"
@@ -12,21 +12,29 @@ import (
 	"lumen/internal/region"
 )
 
+// findMachineEndpoints returns the endpoints at address that discovery or an instance uses.
+func findMachineEndpoints(compiled *plan.Plan, address netip.Addr) map[netip.AddrPort]bool {
+	used := map[netip.AddrPort]bool{
+		netip.AddrPortFrom(address, discovery.DefaultHTTPPort): true,
+		netip.AddrPortFrom(address, discovery.DefaultDNSPort):  true,
+	}
+	for i := range compiled.Machines {
+		if machine := &compiled.Machines[i]; machine.Address == address {
+			for _, instance := range machine.Instances {
+				used[netip.AddrPortFrom(address, compiled.Instances[instance].Port)] = true
+			}
+		}
+	}
+	return used
+}
+
 // assignEndpoints gives each ledger node its declared port for Raft, and for agents and operators
 // the next two ports that no node, discovery or instance uses at that address.
 func assignEndpoints(declared []manifest.Node, compiled *plan.Plan) ([]Node, error) {
 	used := make(map[netip.AddrPort]bool)
 	for _, node := range declared {
-		for _, port := range []uint16{node.Port, discovery.DefaultHTTPPort, discovery.DefaultDNSPort} {
-			used[netip.AddrPortFrom(node.Address, port)] = true
-		}
-	}
-	for _, machine := range compiled.Machines {
-		if slices.ContainsFunc(declared, func(node manifest.Node) bool { return node.Address == machine.Address }) {
-			for _, instance := range machine.Instances {
-				used[netip.AddrPortFrom(machine.Address, compiled.Instances[instance].Port)] = true
-			}
-		}
+		used[netip.AddrPortFrom(node.Address, node.Port)] = true
+		maps.Copy(used, findMachineEndpoints(compiled, node.Address))
 	}
 	nodes := make([]Node, len(declared))
 	for i, node := range declared {

@@ -37,6 +37,10 @@ func newClusterWriter(root string, declared *manifest.Manifest, compiled *plan.P
 	if err != nil {
 		return nil, err
 	}
+	witnesses, err := chooseWitnesses(declared.Orchestrator.Nodes, nodes, compiled)
+	if err != nil {
+		return nil, err
+	}
 	authority, err := pki.NewAuthority(declared.Region)
 	if err != nil {
 		return nil, err
@@ -44,7 +48,7 @@ func newClusterWriter(root string, declared *manifest.Manifest, compiled *plan.P
 	encodedPlan := compiled.Encode()
 	cluster := Cluster{
 		Version: FormatVersion, Region: declared.Region, Fingerprint: authority.Fingerprint(),
-		PlanDigest: plan.ComputeDigest(encodedPlan).String(), Nodes: nodes,
+		PlanDigest: plan.ComputeDigest(encodedPlan).String(), Nodes: nodes, Witnesses: witnesses,
 	}
 	encodedCluster, err := json.MarshalIndent(cluster, "", "  ")
 	if err != nil {
@@ -80,17 +84,14 @@ func (w *clusterWriter) writeCluster(ctx context.Context) error {
 }
 
 func (w *clusterWriter) writeNodes() error {
-	var members []consensus.Member
-	for _, node := range w.layout.Cluster.Nodes {
-		members = append(members, consensus.Member{ID: node.ID, Name: node.Name, Endpoint: node.RaftEndpoint})
-	}
-	for _, member := range members {
+	initial := w.layout.Cluster.buildInitialState()
+	for _, member := range initial.Members {
 		directory, identity := w.layout.GetNodeDirectory(member.Name), pki.NewLedgerIdentity(member.Name, member.ID)
 		// Agents repair their files from a ledger node, so each node gets copies of its own.
 		if err := w.writeDirectory(directory, identity, member.Endpoint.Addr(), w.launches, linkSources{}); err != nil {
 			return err
 		}
-		if err := consensus.Initialize(filepath.Join(directory, raftDirectory), member.ID, members); err != nil {
+		if err := consensus.Initialize(filepath.Join(directory, raftDirectory), member.ID, initial); err != nil {
 			return err
 		}
 	}
@@ -105,6 +106,11 @@ func (w *clusterWriter) writeMachines(ctx context.Context, first, stride int) er
 		directory, identity := w.layout.GetMachineDirectory(machine.Name), pki.NewAgentIdentity(machine.Name, id)
 		if err := w.writeDirectory(directory, identity, machine.Address, w.launches.SelectForMachine(w.compiled, id), sources); err != nil {
 			return err
+		}
+		if _, isWitness := w.layout.Cluster.FindWitness(id); isWitness {
+			if err := consensus.InitializeWitness(filepath.Join(directory, witnessDirectory)); err != nil {
+				return err
+			}
 		}
 	}
 	return context.Cause(ctx)

@@ -1,12 +1,15 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
+	pebbleerrors "github.com/cockroachdb/errors"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
@@ -42,6 +45,15 @@ type pebbleLog struct {
 	lastIndex uint64
 	health    context.Context // canceled by the first failure, with that failure as its cause
 	fail      context.CancelCauseFunc
+	// corruption leaves health alone, so that the database is closed before it is moved aside.
+	corruption atomic.Pointer[error]
+}
+
+func (l *pebbleLog) getCorruption() error {
+	if cause := l.corruption.Load(); cause != nil {
+		return *cause
+	}
+	return nil
 }
 
 func createPebbleLog(fileSystem vfs.FS, path string) (*pebbleLog, error) {
@@ -60,16 +72,18 @@ func openPebbleLog(fileSystem vfs.FS, path string, recordDamage func(error) erro
 	options.ErrorIfNotExists = true
 	options.EventListener.DataCorruption = func(corruption pebble.DataCorruptionInfo) {
 		cause := fmt.Errorf("read %s: %w", corruption.Path, corruption.Details)
-		if log.health.Err() == nil {
-			log.fail(errors.Join(cause, recordDamage(cause)))
+		if log.corruption.CompareAndSwap(nil, &cause) {
+			_ = recordDamage(cause) // without the record, the next run finds the corruption again
 		}
 	}
 	var state State
 	err := log.runGuarded("read", func() (err error) {
 		if log.database, err = pebble.Open(path, options); err != nil {
-			return err
+			// Only the details name a damaged write-ahead log.
+			return cmp.Or(log.getCorruption(), fmt.Errorf("%w %s", err, pebbleerrors.FlattenDetails(err)))
 		}
-		if state, err = log.readState(); err != nil {
+		state, err = log.readState()
+		if err := cmp.Or(log.getCorruption(), err); err != nil {
 			return errors.Join(err, log.database.Close())
 		}
 		return nil
@@ -96,7 +110,11 @@ func (l *pebbleLog) buildOptions(fileSystem vfs.FS) *pebble.Options {
 		FlushDelayDeleteRange: reclaimDelay,
 		Logger:                pebbleLogger{l.fail},
 		// Pebble would retry a failed flush without end, while writes stall.
-		EventListener: &pebble.EventListener{BackgroundError: l.fail},
+		EventListener: &pebble.EventListener{BackgroundError: func(err error) {
+			if !pebble.IsCorruptionError(err) {
+				l.fail(err)
+			}
+		}},
 	}
 }
 
@@ -184,7 +202,7 @@ func (s *State) decodeValue(keyPrefix byte, value []byte) error {
 func (l *pebbleLog) Save(update Update) error {
 	return l.runGuarded("write", func() error {
 		batch := l.database.NewBatch()
-		if err := l.fillBatch(batch, update); err != nil {
+		if err := cmp.Or(l.getCorruption(), l.fillBatch(batch, update)); err != nil {
 			return err
 		}
 		return errors.Join(batch.Commit(&pebble.WriteOptions{Sync: update.Sync}), batch.Close())
