@@ -45,16 +45,37 @@ func New(declared *manifest.Manifest) *Topology {
 		for index, instance := range declared.Services[service].Instances {
 			id := t.firstID[service] + region.InstanceID(index)
 			t.ServiceOf[id], t.MachineOf[id] = region.ServiceID(service), instance.Machine
-			t.Hosted[instance.Machine] = append(t.Hosted[instance.Machine], id)
 		}
 	}
+	t.indexByMachine()
+	// Machines of one domain share one slice, which saves a cache miss on each event.
+	chains := make([][]region.DomainID, len(declared.Domains))
 	for id, machine := range declared.Machines {
-		for domain := machine.Domain; domain != region.NoDomain; domain = declared.Domains[domain].Parent {
-			t.Ancestors[id] = append(t.Ancestors[id], domain)
+		if chains[machine.Domain] == nil {
+			for domain := machine.Domain; domain != region.NoDomain; domain = declared.Domains[domain].Parent {
+				chains[machine.Domain] = append(chains[machine.Domain], domain)
+			}
+		}
+		t.Ancestors[id] = chains[machine.Domain]
+		for _, domain := range t.Ancestors[id] {
 			t.IdleDraw[domain] += machine.IdleWatts
 		}
 	}
 	return t
+}
+
+// indexByMachine fills Hosted from one allocation.
+func (t *Topology) indexByMachine() {
+	counts, storage := make([]int, len(t.Hosted)), make([]region.InstanceID, len(t.MachineOf))
+	for _, machine := range t.MachineOf {
+		counts[machine]++
+	}
+	for machine, count := range counts {
+		t.Hosted[machine], storage = storage[:0:count], storage[count:]
+	}
+	for id, machine := range t.MachineOf {
+		t.Hosted[machine] = append(t.Hosted[machine], region.InstanceID(id))
+	}
 }
 
 // GetInstanceID returns the ID of the instance SERVICE/INDEX.
