@@ -5,6 +5,9 @@ import "lumen/internal/region"
 // failureThreshold is the number of failed attempts in a row that count against a service.
 const failureThreshold = 3
 
+// IsFailing reports whether the instance counts toward the failure of its service.
+func (i Instance) IsFailing() bool { return i.Failures >= failureThreshold }
+
 // ServiceCounts counts the instances of one service.
 type ServiceCounts struct {
 	Open       int32 // open grants on confirmed machines
@@ -40,7 +43,7 @@ func (c *ServiceCounts) add(instance Instance, status MachineStatus, sign int32)
 	if instance.Failures > 0 {
 		c.Retrying += sign
 	}
-	if instance.Failures >= failureThreshold {
+	if instance.IsFailing() {
 		c.Failing += sign
 	}
 	if status.IsConfirmed() && instance.Phase.IsOpen() {

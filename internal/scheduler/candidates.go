@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"iter"
 	"math/bits"
 	"slices"
 	"sort"
@@ -206,15 +205,4 @@ func (c *candidates) findNext(service region.ServiceID) (region.InstanceID, bool
 func (c *candidates) isInOpenDomain(id region.InstanceID) bool {
 	domain := c.cells[c.locations[id].cell].domain
 	return c.openMask[domain/64]&(1<<(domain%64)) != 0
-}
-
-// listAll yields every candidate of service, whatever its domain.
-func (c *candidates) listAll(service region.ServiceID) iter.Seq[region.InstanceID] {
-	return func(yield func(region.InstanceID) bool) {
-		for at := c.services[service].firstSlot; at < c.services[service].endSlot; at++ {
-			if c.isCandidate.Test(uint(at)) && !yield(c.instances[at]) {
-				return
-			}
-		}
-	}
 }

@@ -10,6 +10,11 @@ import (
 
 // chooseGroup chooses enough members to bring a start_together service to min_ready, or none.
 func (s *Scheduler) chooseGroup(service region.ServiceID) {
+	// A second try in one pass would hold the capacity twice.
+	if s.services[service].groupPass == s.wave.passCount {
+		return
+	}
+	s.services[service].groupPass = s.wave.passCount
 	start, missingCount := s.createCheckpoint(), s.state.CountMissingMembers(service)
 	blocked := s.chooseMembers(service, missingCount)
 	members := slices.Concat(s.wave.instances[start.chosenCount:], blocked)
@@ -35,7 +40,10 @@ func (s *Scheduler) chooseGroup(service region.ServiceID) {
 
 // chooseMembers chooses up to count members, and returns those that lack only capacity.
 func (s *Scheduler) chooseMembers(service region.ServiceID, count int) (blocked []region.InstanceID) {
-	for id := range s.candidates.listAll(service) {
+	for _, id := range s.plan.Services[service].Instances {
+		if !s.instances[id].isAvailable {
+			continue
+		}
 		switch reason := s.state.CheckStart(id).Reason; {
 		case reason == ledger.ReasonMachine || reason == ledger.ReasonLocalDependency:
 			s.parkInstance(id)
@@ -82,22 +90,21 @@ func (s *Scheduler) isWholeGroup(id region.ServiceID) bool {
 		})
 }
 
-func (s *Scheduler) isPartlyStarted(service region.ServiceID) bool {
-	return s.services[service].startingCount > 0 && s.isWholeGroup(service)
-}
-
-// continueWholeGroups serves the partly started groups ahead of all ranks: their capacity was
-// promised to them when they began.
-func (s *Scheduler) continueWholeGroups() {
-	for _, service := range s.wholeGroups {
-		if !s.isPartlyStarted(service) {
+// continueGroups serves the partly started groups ahead of all ranks. Their members hold capacity
+// that returns only once the missing ones have started.
+func (s *Scheduler) continueGroups() {
+	for _, service := range s.groups {
+		tracked := &s.services[service]
+		if tracked.startingCount == 0 {
 			continue
 		}
-		heldCount := len(s.wave.held)
-		if s.services[service].isGateOpen {
-			s.chooseService(service)
+		start, isWhole := s.createCheckpoint(), s.isWholeGroup(service)
+		if tracked.isGateOpen && s.state.CountMissingMembers(service) > 0 {
+			s.chooseGroup(service)
+		} else if tracked.isGateOpen && isWhole {
+			s.chooseMembers(service, len(s.plan.Services[service].Instances))
 		}
-		if len(s.wave.held) == heldCount {
+		if isWhole && len(s.wave.held) == start.heldCount {
 			s.holdRemainingMembers(service)
 		}
 	}

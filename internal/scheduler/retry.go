@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"slices"
 	"time"
 
 	"lumen/internal/clock"
@@ -20,6 +21,9 @@ type retries struct {
 	backoffs           clock.Queue[region.Grant]
 	awaitingGeneration []region.InstanceID
 	nextGenerationTime clock.Instant
+	// failing holds the available instances that keep failing, oldest first. They go after all
+	// ranks and take turns, or their retries could starve other starts for ever.
+	failing []region.InstanceID
 }
 
 func (r *retries) getGenerationDeadline() clock.Instant {
@@ -40,7 +44,7 @@ func (s *Scheduler) observeFailures(now clock.Instant, id region.InstanceID, rec
 		return
 	}
 	tracked.failures, tracked.backoffGeneration = record.Failures, 0
-	if record.Failures > 0 {
+	if record.Failures > 0 && record.Phase == region.PhaseIdle {
 		tracked.backoffGeneration = record.Generation
 		backoff := s.speed.ToClock(computeBackoff(record.Failures))
 		s.retries.backoffs.Push(now.Add(backoff), region.Grant{Instance: id, Generation: record.Generation})
@@ -65,4 +69,23 @@ func (s *Scheduler) resumeAfterGeneration(now clock.Instant) {
 		s.instances[id].awaitsGeneration = false
 		s.refreshCandidate(id)
 	}
+}
+
+func (s *Scheduler) chooseFailingInstances() {
+	for _, id := range s.retries.failing {
+		service := s.plan.Instances[id].Service
+		switch {
+		case !s.instances[id].isAvailable || !s.services[service].isGateOpen || !s.candidates.isInOpenDomain(id):
+		case s.state.CheckStartLimits(service).Reason != ledger.ReasonNone || !s.takeStep():
+		case s.state.CountMissingMembers(service) > 0:
+			s.chooseGroup(service)
+		default:
+			s.tryInstance(id)
+		}
+	}
+	s.retries.failing = slices.DeleteFunc(s.retries.failing, func(id region.InstanceID) bool {
+		tracked := &s.instances[id]
+		tracked.isQueued = tracked.isAvailable && tracked.isFailing
+		return !tracked.isQueued
+	})
 }

@@ -43,7 +43,7 @@ type Scheduler struct {
 	instances    []trackedInstance
 	services     []trackedService
 	parked       [][]region.InstanceID // by machine: instances that wait for a change on it
-	wholeGroups  []region.ServiceID    // the services with start_together: all
+	groups       []region.ServiceID    // the services with start_together
 	overdueTimes clock.Queue[region.Grant]
 	timelyCount  int // starts in the region that are expected to finish
 
@@ -73,8 +73,8 @@ func New(now clock.Instant, state *ledger.State, config Config) *Scheduler {
 	s.softEdges = newSoftEdges(state, config.Speed)
 	for _, service := range s.order.services {
 		s.updateGate(service)
-		if compiled.Services[service].StartTogether == manifest.TogetherAll {
-			s.wholeGroups = append(s.wholeGroups, service)
+		if compiled.Services[service].StartTogether != manifest.TogetherNone {
+			s.groups = append(s.groups, service)
 		}
 	}
 	for id := range s.instances {

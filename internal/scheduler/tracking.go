@@ -16,12 +16,13 @@ type condition struct {
 	phase       region.Phase // PhaseStarting from the moment at which a wave includes it
 	isConfirmed bool         // its machine is
 	isOverdue   bool
+	isFailing   bool // its last attempts failed
 	isUnproven  bool // it was granted while its service had no ready instance
 }
 
-// isTimely reports whether the start is expected to finish by itself.
+// isTimely reports whether the start is expected to become ready.
 func (c condition) isTimely() bool {
-	return c.phase == region.PhaseStarting && c.isConfirmed && !c.isOverdue
+	return c.phase == region.PhaseStarting && c.isConfirmed && !c.isOverdue && !c.isFailing
 }
 
 type trackedInstance struct {
@@ -29,6 +30,8 @@ type trackedInstance struct {
 	backoffGeneration region.Generation // of the failed attempt whose backoff is running, or 0
 	failures          uint16
 	isProposed        bool // in the wave in flight
+	isAvailable       bool // a candidate, or in the queue of failing instances
+	isQueued          bool // in that queue, available or not
 	isParked          bool
 	awaitsGeneration  bool
 	hasOverdueTimer   bool
@@ -38,6 +41,7 @@ type trackedService struct {
 	isGateOpen    bool
 	startingCount int32 // on confirmed machines
 	overdueCount  int32
+	groupPass     uint64 // the last pass that tried it as a group
 }
 
 // observeInstance catches up with the ledger's record of an instance and of its machine.
@@ -64,7 +68,8 @@ func (s *Scheduler) withdrawProposal(id region.InstanceID) {
 
 func (s *Scheduler) refreshCondition(id region.InstanceID) {
 	tracked, placement := &s.instances[id], s.plan.Instances[id]
-	current := condition{phase: s.state.GetInstance(id).Phase, isConfirmed: s.state.ReadySet().IsConfirmed(placement.Machine)}
+	record := s.state.GetInstance(id)
+	current := condition{phase: record.Phase, isFailing: record.IsFailing(), isConfirmed: s.state.ReadySet().IsConfirmed(placement.Machine)}
 	if tracked.isProposed {
 		current.phase = region.PhaseStarting
 	}
@@ -130,7 +135,14 @@ func (s *Scheduler) refreshCandidate(id region.InstanceID) {
 		s.retries.awaitingGeneration = append(s.retries.awaitingGeneration, id)
 	}
 	if reason != ledger.ReasonNone || tracked.isProposed || tracked.isParked || tracked.backoffGeneration != 0 || s.IsLeftOut(id) {
-		s.candidates.remove(id)
+		s.removeCandidate(id)
+		return
+	}
+	if tracked.isAvailable = true; tracked.isFailing {
+		if !tracked.isQueued {
+			tracked.isQueued = true
+			s.retries.failing = append(s.retries.failing, id)
+		}
 		return
 	}
 	s.candidates.add(id)
@@ -139,11 +151,16 @@ func (s *Scheduler) refreshCandidate(id region.InstanceID) {
 	}
 }
 
+func (s *Scheduler) removeCandidate(id region.InstanceID) {
+	s.instances[id].isAvailable = false
+	s.candidates.remove(id)
+}
+
 func (s *Scheduler) parkInstance(id region.InstanceID) {
 	machine := s.plan.Instances[id].Machine
 	s.instances[id].isParked = true
 	s.parked[machine] = append(s.parked[machine], id)
-	s.candidates.remove(id)
+	s.removeCandidate(id)
 }
 
 func (s *Scheduler) unparkMachine(machine region.MachineID) {

@@ -18,6 +18,7 @@ type wave struct {
 	instances []region.InstanceID // chosen
 	held      []region.InstanceID // charged for this pass only, to keep their capacity from lower ranks
 	stepCount int
+	passCount uint64
 	deferrals deferrals
 }
 
@@ -28,39 +29,38 @@ type checkpoint struct{ chosenCount, heldCount int }
 // over between passes, so a change needs no bookkeeping about whom it may unblock.
 func (s *Scheduler) chooseWave(now clock.Instant) []region.InstanceID {
 	s.wave.instances, s.wave.stepCount = nil, 0
+	s.wave.passCount++
 	s.candidates.openAllDomains()
 	s.restoreDeferrals(now)
-	s.continueWholeGroups()
+	s.continueGroups()
 
-	// The retries of a service that has never worked go last, or they could starve all lower ranks.
-	var failing []region.ServiceID
 	for rank := range s.eligible.EachSet() {
 		switch service := s.order.services[rank]; {
 		case s.candidates.services[service].candidateCount == 0:
 			s.eligible.Clear(rank)
-		case !s.candidates.hasOpenDomain(service) || s.isPartlyStarted(service):
-		case s.state.GetServiceCounts(service).Retrying > 0 && s.state.ReadySet().CountReady(service) == 0:
-			failing = append(failing, service)
-		default:
+		case s.candidates.hasOpenDomain(service):
 			s.chooseService(service)
 		}
 	}
-	for _, service := range failing {
-		s.chooseService(service)
-	}
+	s.chooseFailingInstances()
 
 	s.releaseHolds(0)
 	s.wave.trial.RollBack(0)
 	return s.wave.instances
 }
 
+// takeStep reports whether the pass may try one more instance.
+func (s *Scheduler) takeStep() bool {
+	s.wave.stepCount++
+	s.needsPass = s.needsPass || s.wave.stepCount > maxPassSteps
+	return s.wave.stepCount <= maxPassSteps
+}
+
 func (s *Scheduler) chooseService(service region.ServiceID) {
-	if s.wave.stepCount >= maxPassSteps {
-		s.needsPass = true
-	} else if s.state.CountMissingMembers(service) > 0 {
-		s.chooseGroup(service)
-	} else {
+	if s.state.CountMissingMembers(service) == 0 {
 		s.chooseInstances(service)
+	} else if s.takeStep() {
+		s.chooseGroup(service)
 	}
 }
 
@@ -68,11 +68,7 @@ func (s *Scheduler) chooseService(service region.ServiceID) {
 func (s *Scheduler) chooseInstances(service region.ServiceID) {
 	for s.state.CheckStartLimits(service).Reason == ledger.ReasonNone {
 		id, found := s.candidates.findNext(service)
-		if !found {
-			return
-		}
-		if s.wave.stepCount++; s.wave.stepCount > maxPassSteps {
-			s.needsPass = true
+		if !found || !s.takeStep() {
 			return
 		}
 		s.tryInstance(id)
@@ -107,7 +103,7 @@ func (s *Scheduler) chooseInstance(id region.InstanceID) {
 	s.wave.instances = append(s.wave.instances, id)
 	s.instances[id].isProposed = true
 	s.refreshCondition(id)
-	s.candidates.remove(id)
+	s.removeCandidate(id)
 }
 
 // heldCondition counts a hold as a start that will not finish, so that nothing else waits for it.
@@ -159,13 +155,17 @@ func (d *deferrals) getDeadline() clock.Instant {
 }
 
 func (s *Scheduler) deferCell(member region.InstanceID) {
+	if s.instances[member].isFailing {
+		s.deferInstance(member)
+		return
+	}
 	id := s.candidates.locations[member].cell
 	s.candidates.disableCell(id)
 	s.wave.deferrals.cells = append(s.wave.deferrals.cells, id)
 }
 
 func (s *Scheduler) deferInstance(id region.InstanceID) {
-	s.candidates.remove(id)
+	s.removeCandidate(id)
 	s.wave.deferrals.instances = append(s.wave.deferrals.instances, id)
 }
 
