@@ -121,7 +121,7 @@ func (m *testMachine) expectPhases(expected ...region.Phase) {
 
 func (m *testMachine) expectGrantPhases(grant region.Grant, expected ...region.Phase) {
 	m.Helper()
-	waitUntil(m, fmt.Sprint("phases ", expected), func() bool { return len(m.getPhases(grant)) >= len(expected) })
+	waitUntil(m, fmt.Sprintf("phases %v", expected), func() bool { return len(m.getPhases(grant)) >= len(expected) })
 	if actual := m.getPhases(grant); !slices.Equal(actual, expected) {
 		m.Fatalf("phases of %v = %v, expected %v", grant, actual, expected)
 	}
