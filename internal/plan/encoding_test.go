@@ -129,8 +129,12 @@ func FuzzDecode(f *testing.F) {
 	f.Add(marshalBody(f, compileSample().buildMessage()))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		for _, decode := range []func([]byte) (*Plan, error){Decode, decodeBody} {
-			if decoded, err := decode(input); err == nil {
-				checkRoundTrip(t, decoded)
+			expected, err := decode(input)
+			if err != nil {
+				continue
+			}
+			if actual, err := decodeBody(marshalBody(t, expected.buildMessage())); err != nil || !reflect.DeepEqual(expected, actual) {
+				t.Fatalf("an accepted plan re-encodes as %+v, %v; expected %+v", actual, err, expected)
 			}
 		}
 	})
