@@ -12,6 +12,10 @@ import (
 	"lumen/internal/verify/topology"
 )
 
+// maxUnplannedExits is how often an instance may exit, beyond the scenario's failures, before its
+// events stop counting as progress. A real command in a crash loop must not keep a run going.
+const maxUnplannedExits = 3
+
 // Progress holds the counts of a live progress line.
 type Progress struct {
 	MachinesBooted     int
@@ -25,8 +29,8 @@ type Progress struct {
 }
 
 type instanceState struct {
-	failureCount          int32 // since the machine's boot
-	live, starting, ready bool
+	failureCount, exitCount int32 // since the machine's boot
+	live, starting, ready   bool
 }
 
 type serviceState struct {
@@ -143,6 +147,8 @@ func (t *Tracker) Observe(event *history.Event) {
 	case history.BudgetCommitted:
 		t.budgets[event.Domain] = event.Budget
 		t.expectProgress(0)
+	case history.BreakerTrip:
+		t.loseDomain(event.Domain)
 	case history.NodeFaultBegin:
 		if t.isPermanentFault(scenario.Action(event.Detail), event.Node) {
 			t.lostNodes[event.Node] = true
@@ -152,6 +158,17 @@ func (t *Tracker) Observe(event *history.Event) {
 		t.expectProgress(0)
 	case history.AgentFaultEnd:
 		t.expectProgress(0)
+	}
+}
+
+// loseDomain notes the permanent power cut that follows the trip of a domain's breaker.
+func (t *Tracker) loseDomain(domain region.DomainID) {
+	cut := scenario.Fault{Action: scenario.PowerCut, Target: scenario.TargetDomain, Domain: domain}
+	for _, machine := range cut.ListMachines(t.layout.Manifest) {
+		t.machines[machine].lossTime = min(t.machines[machine].lossTime, t.now)
+	}
+	for _, node := range cut.ListUnpoweredNodes(t.layout.Manifest) {
+		t.lostNodes[node] = true
 	}
 }
 
@@ -194,9 +211,10 @@ func (t *Tracker) observeProcess(event *history.Event) {
 		if next.starting {
 			next.failureCount++
 		}
+		next.exitCount++
 		next.live, next.starting, next.ready = false, false, next.ready && service.Type == manifest.TypeOneshot
 	}
-	if t.analysis.Startable[id] {
+	if t.analysis.Startable[id] && next.exitCount-maxUnplannedExits <= t.getStart(id).Failures {
 		t.expectProgress(delay)
 	}
 	t.setState(id, event.Service, event.Machine, next)

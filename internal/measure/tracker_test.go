@@ -20,6 +20,7 @@ func TestTrackerCompletionAndMeasures(t *testing.T) {
 			"1 start+ready+exit tune/0; 2 start+ready+exit tune/1; 3 power_off m1; 7 start+ready tune/0", `"complete_seconds":7`},
 		{"permanent power cut", chain, `{at: 5s, action: power_cut, machine: m1}`, "1 start db/0; 5 power_off m1",
 			`machine m1 has a permanent fault","unserved":["db","app"]`},
+		{"tripped breaker", chain, "", "1 start db/0; 2 trip left; 3 power_off m1", `"unserved":["db","app"]`},
 		{"isolated dependency", chain, `{at: 5s, action: isolate, machine: m1}`, "4 start+ready db/0; 5 agent_fault m1 isolate", `hard dependency db is not ready`},
 		{"lost majority", chain, `{at: 5s, action: kill_majority}`, "5 node_fault node=1 kill_majority; 5 node_fault node=2 kill_majority", `"serving_seconds":null`},
 		{"max_attempts", `{name: db, machines: [m1], max_attempts: 1}`, "", "1 start+exit db/0", `max_attempts 1`},
@@ -62,5 +63,17 @@ func TestIdleRunStallsAtItsDeadline(t *testing.T) {
 	}
 	if before, after := tracker.Finish(deadline-1).Stalls, tracker.Finish(deadline).Stalls; len(before) != 0 || len(after) != 1 {
 		t.Errorf("stalls = %v before the deadline and %v at it, expected none and one", before, after)
+	}
+}
+
+func TestCrashLoopStopsMovingStallDeadline(t *testing.T) {
+	declared, played := historytest.LoadRegion(t, `{name: db, machines: [m1]}`, "")
+	tracker := NewTracker(topology.New(declared), played, 0, 1)
+	const events = "1 start+exit db/0; 2 start+ready+exit db/0; 3 start+exit db/0; 4 start+exit db/0; 100 start+ready+exit db/0"
+	for _, event := range historytest.ParseEvents(t, declared, events) {
+		tracker.Observe(&event)
+	}
+	if actual, expected := tracker.GetStallDeadline(), historytest.ToInstant(4+30+120); actual != expected {
+		t.Errorf("GetStallDeadline() = %d, expected %d", actual, expected)
 	}
 }
