@@ -27,6 +27,7 @@ type drillFlags struct {
 	scenarioPath, tracePath, historyPath string
 	directory, services                  string
 	speed                                float64
+	singleThreadedFakes                  bool
 	emptyLedger, keep, asJSON            bool
 }
 
@@ -57,6 +58,7 @@ func newDrillCommand() *cobra.Command {
 	flags.StringVar(&options.historyPath, "history", "", "write the history for lumen verify to this `file`")
 	flags.StringVar(&options.directory, "dir", "", "`directory` that receives and keeps the data directories, logs and operator.yaml (default: a temporary one)")
 	flags.BoolVar(&options.emptyLedger, "empty-ledger", false, "start from a new ledger instead of that of a running region whose power was cut")
+	flags.BoolVar(&options.singleThreadedFakes, "single-threaded-fakes", false, "make each fake take 1 PID instead of about 4, for a region that the PID limit refuses")
 	flags.BoolVar(&options.keep, "keep", false, "leave the cluster up until SIGINT or SIGTERM")
 	flags.BoolVar(&options.asJSON, "json", false, "print one JSON object")
 	return command
@@ -73,7 +75,10 @@ func (f *drillFlags) loadConfig(arguments []string) (config drill.Config, err er
 	if f.speed == 0 {
 		return config, errors.New("--speed must be above 0")
 	}
-	config = drill.Config{Speed: clock.Speed(f.speed), Services: child.ServiceMode(f.services), Directory: f.directory, EmptyLedger: f.emptyLedger}
+	config = drill.Config{
+		Speed: clock.Speed(f.speed), Services: child.ServiceMode(f.services), SingleThreadedFakes: f.singleThreadedFakes,
+		Directory: f.directory, EmptyLedger: f.emptyLedger,
+	}
 	if len(arguments) == 0 {
 		config.MapAllAddresses = true
 		config.Manifest, config.Scenario, err = builtin.Load()

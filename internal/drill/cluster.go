@@ -38,7 +38,7 @@ type cluster struct {
 
 // create must be followed by close, also after an error.
 func (c *cluster) create(ctx context.Context, config Config) (err error) {
-	if err := checkLimits(config.Manifest, config.Services, readHostLimits()); err != nil {
+	if err := checkLimits(config, readHostLimits()); err != nil {
 		return err
 	}
 	if c.declared, c.reservation, err = assignAddresses(config); err != nil {
@@ -118,7 +118,7 @@ func (c *cluster) buildArguments(role string, number int) []string {
 func (c *cluster) buildSettings(config Config, isUntimed bool) child.Settings {
 	settings := child.Settings{
 		Executable: c.executable, Services: config.Services, Speed: config.Speed, IsUntimed: isUntimed,
-		Dependencies: make([][]fake.Dependency, len(c.plan.Services)),
+		SingleThreadedFakes: config.SingleThreadedFakes, Dependencies: make([][]fake.Dependency, len(c.plan.Services)),
 	}
 	for _, node := range c.layout.Cluster.Nodes {
 		settings.NodeDirectories = append(settings.NodeDirectories, c.layout.GetNodeDirectory(node.Name))

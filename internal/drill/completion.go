@@ -3,8 +3,10 @@ package drill
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
+	"lumen/client"
 	"lumen/internal/clock"
 	"lumen/internal/rehearsal"
 )
@@ -43,21 +45,34 @@ func (d *Drill) awaitEnd(ctx context.Context) error {
 	return nil
 }
 
-// awaitLedger lets the last reports commit, so that the disks and discovery show what the result
-// shows. Reports of a machine whose agent is unavailable cannot commit.
+// awaitLedger lets the last reports commit and the nodes that have just returned catch up, so that
+// the checker sees both, and the disks and discovery show what the result shows.
 func (d *Drill) awaitLedger(ctx context.Context) {
-	canCatchUp := false
-	d.execute(func() {
-		canCatchUp = d.hasMajority() && len(listAvailableHosts(d.machines)) == d.monitor.getProgress().MachinesBooted
-	})
+	var nodeCount, agentCount int
+	d.execute(func() { nodeCount, agentCount = len(listAvailableHosts(d.nodes)), len(listAvailableHosts(d.machines)) })
+	if 2*nodeCount <= len(d.nodes) || agentCount < d.monitor.getProgress().MachinesBooted {
+		return // some reports cannot commit
+	}
 	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
 	defer cancel()
-	for ; canCatchUp; canCatchUp = sleep(ctx, tickInterval) {
+	for {
 		status, err := d.cluster.operator.GetStatus(ctx)
-		if err == nil && status.Progress != nil && status.Progress.Instances.Ready >= d.monitor.getProgress().InstancesReady {
+		if err == nil && hasCaughtUp(status, nodeCount, d.monitor.getProgress().InstancesReady) {
+			return
+		}
+		if !sleep(ctx, tickInterval) {
+			d.reportAction("the ledger nodes have not caught up with the instances after %v", ledgerTimeout)
 			return
 		}
 	}
+}
+
+func hasCaughtUp(status *client.Status, nodeCount, readyCount int) bool {
+	if status.Progress == nil || status.Progress.Instances.Ready < readyCount {
+		return false
+	}
+	isBehind := func(node client.NodeStatus) bool { return node.CommitIndex < status.Progress.LedgerIndex }
+	return len(slices.DeleteFunc(status.Nodes, isBehind)) >= nodeCount
 }
 
 func (d *Drill) finish() (result rehearsal.Result, err error) {

@@ -31,6 +31,10 @@ type Config struct {
 	Scenario *scenario.Scenario
 	Speed    clock.Speed       // 0 means 1
 	Services child.ServiceMode // "" means child.FakeServices
+	// SingleThreadedFakes makes a fake take 1 PID instead of about 4. It is off because it relies on
+	// details of the Go runtime; turn it on for a region that the PID limit refuses
+	// (journal/drill-fake-processes.md).
+	SingleThreadedFakes bool
 	// Directory receives the cluster and is kept. Without it the cluster is temporary.
 	Directory string
 	// EmptyLedger starts from new disks instead of those of a running region whose power was cut.
@@ -43,7 +47,7 @@ type Config struct {
 
 	Trace, History io.Writer
 	// The callbacks are called from the drill's goroutines, and must not call the Drill. Recorder
-	// receives the events in time order, except BreakerTrip.
+	// receives the events of the history.
 	Recorder       history.Recorder
 	ReportProgress func(line string) // each call replaces the previous line
 	ReportAction   func(line string) // a fault, or another step of the drill

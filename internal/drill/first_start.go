@@ -20,7 +20,8 @@ func runFirstStart(ctx context.Context, cluster *cluster, timed Config) error {
 	defer cancel()
 	config := Config{
 		Manifest: timed.LedgerManifest, Scenario: scenario.NewDefault(timed.LedgerManifest), Speed: maxSpeed,
-		Services: timed.Services, ReportProgress: timed.ReportProgress, ReportAction: timed.ReportAction,
+		Services: timed.Services, SingleThreadedFakes: timed.SingleThreadedFakes,
+		ReportProgress: timed.ReportProgress, ReportAction: timed.ReportAction,
 		Recorder: func(event history.Event) {
 			if event.Kind == history.UnexpectedExit {
 				cancel()

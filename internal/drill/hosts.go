@@ -111,7 +111,9 @@ func (d *Drill) startProcess(h *host) error {
 	}
 	h.pid, err = syscall.ForkExec(d.cluster.executable, arguments, &syscall.ProcAttr{
 		Env: environment, Files: []uintptr{log.Fd(), log.Fd(), log.Fd()},
-		Sys: &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL},
+		// Linux shares CPU time between sessions, and each instance has its own. In the drill's session
+		// all ledger nodes and agents together would get the share of one starting instance.
+		Sys: &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL},
 	})
 	if err != nil {
 		return fmt.Errorf("start the process of %s: %w", h.name, err)

@@ -17,18 +17,16 @@ import (
 // instanceTracker turns the phases that attempts send into process events, adds the events that a
 // process cannot send, and keeps the shared table current.
 type instanceTracker struct {
-	plan    *plan.Plan
-	speed   clock.Speed
-	table   *ipc.Table
-	record  history.Recorder
-	live    [][]*liveAttempt // by region.InstanceID; a wrong run has more than one
-	warmups clock.Queue[*liveAttempt]
+	plan   *plan.Plan
+	table  *ipc.Table
+	record history.Recorder
+	live   [][]*liveAttempt // by region.InstanceID; a wrong run has more than one
 }
 
 type liveAttempt struct {
-	grant                        region.Grant
-	pid                          int // 0 unless it is a fake
-	wasReady, isReady, isWarming bool
+	grant   region.Grant
+	pid     int // 0 unless it is a fake
+	isReady bool
 }
 
 // newInstanceTracker writes the scenario to a new table.
@@ -45,7 +43,7 @@ func newInstanceTracker(compiled *plan.Plan, config Config, table *ipc.Table, re
 			table.MissingMembers[id].Store(int32(service.MinReady))
 		}
 	}
-	return &instanceTracker{plan: compiled, speed: config.Speed, table: table, record: record, live: make([][]*liveAttempt, len(compiled.Instances))}
+	return &instanceTracker{plan: compiled, table: table, record: record, live: make([][]*liveAttempt, len(compiled.Instances))}
 }
 
 func (t *instanceTracker) findAttempt(grant region.Grant) *liveAttempt {
@@ -68,11 +66,7 @@ func (t *instanceTracker) applyPhase(now clock.Instant, state region.InstanceSta
 	case attempt == nil || phase == region.PhaseAdopted:
 		return
 	case phase.IsReady() && !attempt.isReady:
-		if warmup := t.plan.GetService(state.Instance).Warmup; warmup > 0 && !attempt.wasReady {
-			attempt.isWarming = true
-			t.warmups.Push(now.Add(t.speed.ToClock(warmup)), attempt)
-		}
-		attempt.wasReady, attempt.isReady = true, true
+		attempt.isReady = true
 		t.recordEvent(now, history.ProcessReady, attempt)
 	case phase.IsOpen() && !phase.IsReady() && attempt.isReady:
 		attempt.isReady = false
@@ -80,8 +74,9 @@ func (t *instanceTracker) applyPhase(now clock.Instant, state region.InstanceSta
 	}
 	if !state.Phase.IsOpen() {
 		t.endAttempt(now, attempt)
-	} else if !state.Phase.DrawsStartWatts() {
-		t.endWarmup(now, attempt)
+	} else if !state.Phase.DrawsStartWatts() && t.plan.GetService(state.Instance).Warmup > 0 {
+		// The observer ends each warmup by itself, but a real instance's agent started its timer earlier.
+		t.recordEvent(now, history.ProcessWarm, attempt)
 	}
 	t.storeState(now, state)
 }
@@ -103,25 +98,9 @@ func IsProcessAlive(pid int) bool {
 	return err == nil && stat.State != "Z" && stat.State != "X"
 }
 
-// endWarmups ends the warmups that are due by now, each at its exact time. A process that sent this
-// itself could be scheduled after its agent, and the late record would look like an exceeded budget.
-func (t *instanceTracker) endWarmups(now clock.Instant) {
-	for deadline := t.warmups.GetDeadline(); deadline <= now; deadline = t.warmups.GetDeadline() {
-		t.endWarmup(deadline, t.warmups.Pop())
-	}
-}
-
-func (t *instanceTracker) endWarmup(now clock.Instant, attempt *liveAttempt) {
-	if attempt.isWarming {
-		attempt.isWarming = false
-		t.recordEvent(now, history.ProcessWarm, attempt)
-	}
-}
-
 func (t *instanceTracker) endAttempt(now clock.Instant, attempt *liveAttempt) {
 	live := &t.live[attempt.grant.Instance]
 	*live = slices.DeleteFunc(*live, func(other *liveAttempt) bool { return other == attempt })
-	attempt.isWarming = false
 	t.recordEvent(now, history.ProcessExit, attempt)
 }
 

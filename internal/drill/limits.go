@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lumen/internal/drill/child"
-	"lumen/internal/manifest"
 )
 
 // resource is the unit of a limit.
@@ -41,14 +40,15 @@ var (
 	// nodeCost also stands for the drill itself and for the cleaner.
 	nodeCost      = processCost{tasks: 12 + int64(runtime.NumCPU()), descriptors: 256, memoryKibibytes: 64 << 10}
 	instanceCosts = map[child.ServiceMode]processCost{
-		child.FakeServices:   {tasks: 4, descriptors: 8, memoryKibibytes: 1 << 10},
+		child.FakeServices:   {tasks: 5, descriptors: 8, memoryKibibytes: 1200},
 		child.InlineServices: {memoryKibibytes: 4},
 		child.RealServices:   {tasks: 1, descriptors: 4, memoryKibibytes: 256}, // the least that any program needs
 	}
 )
 
 // checkLimits returns an error that names the first limit that cannot hold the region.
-func checkLimits(declared *manifest.Manifest, services child.ServiceMode, limits []hostLimit) error {
+func checkLimits(config Config, limits []hostLimit) error {
+	declared, services := config.Manifest, config.Services
 	machineCount := int64(len(declared.Machines))
 	hostedCounts := make([]int64, machineCount)
 	var instanceCount, maxHostedCount int64
@@ -66,7 +66,11 @@ func checkLimits(declared *manifest.Manifest, services child.ServiceMode, limits
 	}
 	addProcesses(int64(len(declared.Orchestrator.Nodes))+2, nodeCost)
 	addProcesses(machineCount, agentCost)
-	addProcesses(instanceCount, instanceCosts[services])
+	instanceCost := instanceCosts[services]
+	if config.SingleThreadedFakes {
+		instanceCost.tasks = min(instanceCost.tasks, 1)
+	}
+	addProcesses(instanceCount, instanceCost)
 	advice := "raise the limit, or use a smaller region or --services inline"
 	if services == child.InlineServices {
 		maxHostedCount, advice = 0, "raise the limit, or use a smaller region or lumen simulate"
@@ -78,6 +82,9 @@ func checkLimits(declared *manifest.Manifest, services child.ServiceMode, limits
 	}
 	for _, limit := range limits {
 		if needed[limit.resource] > limit.available {
+			if limit.resource == tasks && instanceCost.tasks > 1 {
+				advice = "raise the limit, or use a smaller region, --single-threaded-fakes or --services inline"
+			}
 			return fmt.Errorf("a drill of %d machines and %d %s instances needs about %d %s, but %s leaves %d; %s",
 				machineCount, instanceCount, services, needed[limit.resource], limit.resource, limit.name, limit.available, advice)
 		}

@@ -28,7 +28,6 @@ type monitor struct {
 	table            *ipc.Table
 	input            *os.File
 	barriers         chan struct{} // closed when the reader ends
-	recorder         history.Recorder
 
 	mutex          sync.Mutex
 	now            clock.Instant
@@ -40,7 +39,7 @@ type monitor struct {
 
 // newMonitor creates the pipe and the table, and analyzes the inputs. Power-on is at origin.
 func newMonitor(cluster *cluster, config Config) (m *monitor, origin clock.Instant, err error) {
-	m = &monitor{runtimeDirectory: cluster.runtimeDirectory, barriers: make(chan struct{}), recorder: config.Recorder}
+	m = &monitor{runtimeDirectory: cluster.runtimeDirectory, barriers: make(chan struct{})}
 	m.table, err = ipc.CreateTable(m.runtimeDirectory, ipc.Dimensions{
 		InstanceCount: int64(len(cluster.plan.Instances)), ServiceCount: int64(len(cluster.plan.Services)),
 		MachineCount: int64(len(cluster.plan.Machines)), NodeCount: int64(len(cluster.layout.Cluster.Nodes)),
@@ -55,7 +54,7 @@ func newMonitor(cluster *cluster, config Config) (m *monitor, origin clock.Insta
 	origin = clock.Now()
 	m.observer = rehearsal.NewObserver(rehearsal.Config{
 		Manifest: config.Manifest, Scenario: config.Scenario, Origin: origin, Speed: config.Speed,
-		Detail: history.DetailProtocol, Trace: config.Trace, History: config.History,
+		Detail: history.DetailProtocol, Trace: config.Trace, History: config.History, Recorder: config.Recorder,
 	})
 	go m.readMessages()
 	return m, origin, nil
@@ -115,7 +114,6 @@ func (m *monitor) handleMessage(header *ipc.Header, payload []byte) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	now := clock.Instant(header.Time)
-	m.instances.endWarmups(now)
 	switch header.Kind {
 	case ipc.KindEvent:
 		event, _, err := history.DecodeEvent(payload)
@@ -143,7 +141,6 @@ func (m *monitor) observeEvent(event history.Event) {
 	// it too lies between those two steps.
 	m.now = max(m.now, event.Time)
 	event.Time = m.now
-	m.recorder.Record(event)
 	if !m.isFinished {
 		m.trippedDomains = append(m.trippedDomains, m.observer.Observe(event)...)
 	}

@@ -25,8 +25,9 @@ type Config struct {
 	Origin   clock.Instant      // power-on
 	Speed    clock.Speed        // 0 means 1
 	Detail   history.Detail
-	Trace    io.Writer // optional; buffered by the observer
-	History  io.Writer // optional; buffered by the observer
+	Trace    io.Writer        // optional; buffered by the observer
+	History  io.Writer        // optional; buffered by the observer
+	Recorder history.Recorder // optional; receives the events of the history
 }
 
 // Progress holds the counts of a live progress line.
@@ -49,6 +50,7 @@ type Observer struct {
 	warmups  *warmupQueue // nil with DetailProcess, whose times are exact
 	trace    *history.TraceWriter
 	history  *history.Writer
+	recorder history.Recorder
 	err      error // of the first invalid event
 }
 
@@ -63,6 +65,7 @@ func NewObserver(config Config) *Observer {
 		tracker:  measure.NewTracker(layout, config.Scenario, header.Origin, header.Speed),
 		checker:  verify.NewChecker(layout, header),
 		breakers: newBreakerModel(layout),
+		recorder: config.Recorder,
 	}
 	if config.Detail == history.DetailProtocol {
 		o.warmups = &warmupQueue{layout: layout, speed: header.Speed, surging: map[region.InstanceID]region.Generation{}}
@@ -94,6 +97,7 @@ func (o *Observer) Observe(event history.Event) (tripped []region.DomainID) {
 		return nil
 	}
 	o.tracker.Observe(&event)
+	o.recorder.Record(event)
 	if o.trace != nil {
 		o.trace.Write(event)
 	}

@@ -44,7 +44,7 @@ func (l *link) scaleSpec(spec supervisor.Spec) supervisor.Spec {
 
 // openFakeRunner returns the production supervisor, with every command replaced by a fake.
 func (l *link) openFakeRunner(config supervisor.Config) (supervisor.Runner, []region.InstanceState, error) {
-	environment := fake.BuildEnvironment(l.runtimeDirectory)
+	environment := fake.BuildEnvironment(l.runtimeDirectory, l.settings.SingleThreadedFakes)
 	for instance, spec := range config.Specs {
 		command := fake.Command{
 			Name: fmt.Sprintf("%s/%d", spec.ServiceName, spec.Index), Instance: instance, Service: spec.Service,

@@ -26,9 +26,10 @@ const (
 
 // Settings is what a drill tells all its ledger nodes and agents.
 type Settings struct {
-	Executable string
-	Services   ServiceMode
-	Speed      clock.Speed
+	Executable          string
+	Services            ServiceMode
+	SingleThreadedFakes bool
+	Speed               clock.Speed
 	// IsUntimed removes warmups and start timeouts, for the start that precedes the power cut.
 	IsUntimed       bool
 	NodeDirectories []string // indexed by region.NodeID minus 1

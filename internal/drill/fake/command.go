@@ -11,7 +11,8 @@ import (
 const (
 	commandName = "drill-fake"
 	// directoryVariable holds the drill's runtime directory.
-	directoryVariable = "DRILL_RUNTIME_DIRECTORY"
+	directoryVariable    = "DRILL_RUNTIME_DIRECTORY"
+	singleThreadVariable = "DRILL_SINGLE_THREAD"
 )
 
 // Command is what a fake process is told on its command line.
@@ -32,8 +33,12 @@ type Dependency struct {
 }
 
 // BuildEnvironment returns the variables that a fake needs besides those that every instance gets.
-func BuildEnvironment(runtimeDirectory string) map[string]string {
-	return map[string]string{directoryVariable: runtimeDirectory, "GOMAXPROCS": "1", "GOGC": "off"}
+func BuildEnvironment(runtimeDirectory string, isSingleThreaded bool) map[string]string {
+	return map[string]string{
+		directoryVariable: runtimeDirectory, singleThreadVariable: strconv.FormatBool(isSingleThreaded),
+		"GOMAXPROCS": "1", "GOGC": "off", "GODEBUG": "containermaxprocs=0,updatemaxprocs=0,decoratemappings=0",
+		"MALLOC_ARENA_MAX": "1", // in a build with cgo, each thread would map an arena of its own
+	}
 }
 
 // BuildArguments returns the command line that makes executable, which must link this package, a fake.

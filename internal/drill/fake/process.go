@@ -30,6 +30,9 @@ func init() {
 }
 
 func runProcess(runtimeDirectory string, command Command) (exitStatus int) {
+	if value, _ := syscall.Getenv(singleThreadVariable); value == "true" {
+		endOtherThreads()
+	}
 	pipe, err := ipc.OpenPipe(runtimeDirectory)
 	exitOnError("open the drill's pipe", err)
 	table, err := ipc.OpenTable(runtimeDirectory)

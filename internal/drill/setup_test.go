@@ -1,0 +1,75 @@
+package drill
+
+import (
+	"net"
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+
+	"lumen/internal/column"
+	"lumen/internal/discovery"
+	"lumen/internal/drill/child"
+	"lumen/internal/manifest"
+	"lumen/internal/testsupport"
+)
+
+func declareMachines(addresses ...string) *manifest.Manifest {
+	return &manifest.Manifest{Machines: column.Map(addresses, func(address string) manifest.Machine {
+		return manifest.Machine{Name: "m", Address: netip.MustParseAddr(address)}
+	})}
+}
+
+func TestMapAddressesKeepsOnlyIPv4Loopback(t *testing.T) {
+	declared := declareMachines("192.0.2.1", "127.64.0.2", "::1", "2001:db8::1")
+	declared.Orchestrator.Nodes = []manifest.Node{{Address: declared.Machines[0].Address}}
+	mapped, _ := mapAddresses(declared, netip.MustParseAddr("127.64.0.1"), false)
+	actual := column.Map(mapped.Machines, func(machine manifest.Machine) string { return machine.Address.String() })
+	actual = append(actual, mapped.Orchestrator.Nodes[0].Address.String(), declared.Machines[0].Address.String())
+	if expected := []string{"127.64.0.1", "127.64.0.2", "127.64.0.3", "127.64.0.4", "127.64.0.1", "192.0.2.1"}; !slices.Equal(actual, expected) {
+		t.Errorf("addresses of the machines, the node and the original first machine = %v, expected %v", actual, expected)
+	}
+}
+
+func TestAssignAddressesNamesClash(t *testing.T) {
+	block := testsupport.NewLoopbackBlock(t)
+	config := Config{LedgerManifest: declareMachines(block.GetAddress(1).String())}
+	expectClash := func(expected string) {
+		t.Helper()
+		if _, _, err := assignAddresses(config); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("assignAddresses() = %v, expected %q", err, expected)
+		}
+	}
+	_, reserved, err := assignAddresses(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reserved.release()
+	expectClash(":7480: address already in use by another drill")
+
+	config.LedgerManifest = declareMachines(block.GetAddress(2).String())
+	socket, err := net.ListenPacket("udp", block.GetEndpoint(2, discovery.DefaultDNSPort).String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	expectClash(":7453: address already in use by another program")
+}
+
+func TestCheckLimitsNamesExceededLimit(t *testing.T) {
+	declared := declareMachines("127.0.0.1")
+	declared.Services = []manifest.Service{{Instances: make([]manifest.Instance, 10_000)}}
+	hostLimits := readHostLimits()
+	for _, unit := range []resource{tasks, processDescriptors, hostDescriptors, memoryMebibytes} {
+		limits := []hostLimit{{name: "the test's limit", resource: unit, available: 5000}}
+		if err := checkLimits(Config{Manifest: declared, Services: child.FakeServices}, limits); err == nil || !strings.Contains(err.Error(), "the test's limit leaves 5000") {
+			t.Errorf("checkLimits(fake, 5000 %s) = %v, expected the name of the limit", unit, err)
+		}
+		if err := checkLimits(Config{Manifest: declared, Services: child.InlineServices}, limits); err != nil {
+			t.Errorf("checkLimits(inline, 5000 %s) = %v, expected nil", unit, err)
+		}
+		if !slices.ContainsFunc(hostLimits, func(limit hostLimit) bool { return limit.resource == unit && limit.available > 0 }) {
+			t.Errorf("readHostLimits() = %v, expected a limit on %s", hostLimits, unit)
+		}
+	}
+}
