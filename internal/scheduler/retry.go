@@ -21,9 +21,10 @@ type retries struct {
 	backoffs           clock.Queue[region.Grant]
 	awaitingGeneration []region.InstanceID
 	nextGenerationTime clock.Instant
-	// failing holds the available instances that keep failing, oldest first. They go after all
-	// ranks and take turns, or their retries could starve other starts for ever.
-	failing []region.InstanceID
+	// queue holds the available instances whose last attempt failed, oldest first. They go after
+	// all ranks and take turns, or crash loops could starve other starts for ever.
+	queue    []region.InstanceID
+	throttle throttle
 }
 
 func (r *retries) getGenerationDeadline() clock.Instant {
@@ -71,21 +72,59 @@ func (s *Scheduler) resumeAfterGeneration(now clock.Instant) {
 	}
 }
 
-func (s *Scheduler) chooseFailingInstances() {
-	for _, id := range s.retries.failing {
-		service := s.plan.Instances[id].Service
-		switch {
-		case !s.instances[id].isAvailable || !s.services[service].isGateOpen || !s.candidates.isInOpenDomain(id):
-		case s.state.CheckStartLimits(service).Reason != ledger.ReasonNone || !s.takeStep():
+// queueRetry makes a failed instance available. Its first retries also keep the rank of its service
+// while that is below min_ready, because they may be on the critical path.
+func (s *Scheduler) queueRetry(id region.InstanceID) {
+	tracked, service := &s.instances[id], &s.services[s.plan.Instances[id].Service]
+	if !tracked.isQueued {
+		tracked.isQueued = true
+		s.retries.queue = append(s.retries.queue, id)
+	}
+	if !tracked.isUrgent && !tracked.isFailing {
+		tracked.isUrgent = true
+		service.urgentRetries = append(service.urgentRetries, id)
+	}
+}
+
+func (s *Scheduler) chooseUrgentRetries(id region.ServiceID) {
+	service := &s.services[id]
+	if len(service.urgentRetries) == 0 || s.state.ReadySet().IsServiceReady(id) {
+		return
+	}
+	s.chooseRetries(service.urgentRetries)
+	service.urgentRetries = slices.DeleteFunc(service.urgentRetries, func(id region.InstanceID) bool {
+		tracked := &s.instances[id]
+		tracked.isUrgent = tracked.isAvailable && !tracked.isFailing
+		return !tracked.isUrgent
+	})
+}
+
+// chooseQueuedRetries visits the whole queue, so a long one is tried as rarely as deferrals are.
+func (s *Scheduler) chooseQueuedRetries(now clock.Instant) {
+	if !s.retries.throttle.takeTurn(now, len(s.retries.queue)) {
+		return
+	}
+	s.chooseRetries(s.retries.queue)
+	s.retries.queue = slices.DeleteFunc(s.retries.queue, func(id region.InstanceID) bool {
+		tracked := &s.instances[id]
+		tracked.isQueued = tracked.isAvailable
+		return !tracked.isQueued
+	})
+}
+
+func (s *Scheduler) chooseRetries(instances []region.InstanceID) {
+	for _, id := range instances {
+		if !s.candidates.isInOpenDomain(id) || !s.instances[id].isAvailable {
+			continue
+		}
+		switch service := s.plan.Instances[id].Service; {
+		case !s.services[service].isGateOpen || s.state.CheckStartLimits(service).Reason != ledger.ReasonNone:
+		case !s.takeStep():
+			return
 		case s.state.CountMissingMembers(service) > 0:
 			s.chooseGroup(service)
 		default:
 			s.tryInstance(id)
 		}
 	}
-	s.retries.failing = slices.DeleteFunc(s.retries.failing, func(id region.InstanceID) bool {
-		tracked := &s.instances[id]
-		tracked.isQueued = tracked.isAvailable && tracked.isFailing
-		return !tracked.isQueued
-	})
 }

@@ -185,5 +185,5 @@ func (s *Scheduler) getPassDeadline() clock.Instant {
 	if s.needsPass {
 		return s.nextPassTime
 	}
-	return max(s.nextPassTime, s.wave.deferrals.getDeadline())
+	return max(s.nextPassTime, min(s.wave.deferrals.getDeadline(), s.retries.throttle.getDeadline()))
 }

@@ -30,8 +30,9 @@ type trackedInstance struct {
 	backoffGeneration region.Generation // of the failed attempt whose backoff is running, or 0
 	failures          uint16
 	isProposed        bool // in the wave in flight
-	isAvailable       bool // a candidate, or in the queue of failing instances
+	isAvailable       bool // a candidate, or in the queue of retries
 	isQueued          bool // in that queue, available or not
+	isUrgent          bool // in its service's urgentRetries
 	isParked          bool
 	awaitsGeneration  bool
 	hasOverdueTimer   bool
@@ -41,6 +42,7 @@ type trackedService struct {
 	isGateOpen    bool
 	startingCount int32 // on confirmed machines
 	overdueCount  int32
+	urgentRetries []region.InstanceID
 	groupPass     uint64 // the last pass that tried it as a group
 }
 
@@ -138,14 +140,11 @@ func (s *Scheduler) refreshCandidate(id region.InstanceID) {
 		s.removeCandidate(id)
 		return
 	}
-	if tracked.isAvailable = true; tracked.isFailing {
-		if !tracked.isQueued {
-			tracked.isQueued = true
-			s.retries.failing = append(s.retries.failing, id)
-		}
-		return
+	if tracked.isAvailable = true; tracked.failures > 0 {
+		s.queueRetry(id)
+	} else {
+		s.candidates.add(id)
 	}
-	s.candidates.add(id)
 	if service := s.plan.Instances[id].Service; s.services[service].isGateOpen {
 		s.eligible.Set(s.order.ranks[service])
 	}

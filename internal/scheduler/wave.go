@@ -1,8 +1,6 @@
 package scheduler
 
 import (
-	"time"
-
 	"lumen/internal/clock"
 	"lumen/internal/ledger"
 	"lumen/internal/region"
@@ -35,14 +33,15 @@ func (s *Scheduler) chooseWave(now clock.Instant) []region.InstanceID {
 	s.continueGroups()
 
 	for rank := range s.eligible.EachSet() {
-		switch service := s.order.services[rank]; {
-		case s.candidates.services[service].candidateCount == 0:
-			s.eligible.Clear(rank)
-		case s.candidates.hasOpenDomain(service):
+		service := s.order.services[rank]
+		if s.candidates.hasOpenDomain(service) {
 			s.chooseService(service)
+		} else if s.candidates.services[service].candidateCount == 0 && len(s.services[service].urgentRetries) == 0 {
+			s.eligible.Clear(rank)
 		}
+		s.chooseUrgentRetries(service)
 	}
-	s.chooseFailingInstances()
+	s.chooseQueuedRetries(now)
 
 	s.releaseHolds(0)
 	s.wave.trial.RollBack(0)
@@ -133,52 +132,4 @@ func (s *Scheduler) rollBack(to checkpoint) {
 	s.wave.instances = s.wave.instances[:to.chosenCount]
 	s.releaseHolds(to.heldCount)
 	s.wave.trial.RollBack(to.chosenCount + to.heldCount)
-}
-
-// deferralDelay is the time per deferred item between two retries of all of them. It is about 100
-// times the cost of one try, so that work which cannot start takes about 1% of a core.
-const deferralDelay = 20 * time.Microsecond
-
-// deferrals holds what a pass rejected without closing its domain.
-type deferrals struct {
-	cells       []cellID
-	instances   []region.InstanceID
-	restoreTime clock.Instant
-	missedPass  bool // a pass ran without them, so they may have become admissible
-}
-
-func (d *deferrals) getDeadline() clock.Instant {
-	if !d.missedPass {
-		return clock.Never
-	}
-	return d.restoreTime.Add(deferralDelay * time.Duration(len(d.cells)+len(d.instances)))
-}
-
-func (s *Scheduler) deferCell(member region.InstanceID) {
-	if s.instances[member].isFailing {
-		s.deferInstance(member)
-		return
-	}
-	id := s.candidates.locations[member].cell
-	s.candidates.disableCell(id)
-	s.wave.deferrals.cells = append(s.wave.deferrals.cells, id)
-}
-
-func (s *Scheduler) deferInstance(id region.InstanceID) {
-	s.removeCandidate(id)
-	s.wave.deferrals.instances = append(s.wave.deferrals.instances, id)
-}
-
-func (s *Scheduler) restoreDeferrals(now clock.Instant) {
-	deferred := &s.wave.deferrals
-	if deferred.missedPass = true; now < deferred.getDeadline() {
-		return
-	}
-	for _, id := range deferred.cells {
-		s.candidates.enableCell(id)
-	}
-	for _, id := range deferred.instances {
-		s.refreshCandidate(id)
-	}
-	*deferred = deferrals{cells: deferred.cells[:0], instances: deferred.instances[:0], restoreTime: now}
 }
