@@ -15,6 +15,8 @@ type delivery struct {
 	leader       region.NodeID
 	reads        []confirmedRead
 	processNonce uint64
+	// unsavedBytes counts the data delivered since the application last saved or restored a snapshot.
+	unsavedBytes int
 }
 
 type confirmedRead struct {
@@ -27,7 +29,7 @@ type confirmedRead struct {
 func (c *Core) NextEvent() Event {
 	d := &c.delivery
 	if restored := d.restored; restored != nil {
-		d.restored, d.index = nil, restored.Index
+		d.restored, d.index, d.unsavedBytes = nil, restored.Index, 0
 		return *restored
 	}
 	leader := region.NodeID(c.raftStatus.Lead)
@@ -50,7 +52,9 @@ func (c *Core) NextEvent() Event {
 		return event
 	case d.index < c.log.appliedIndex:
 		d.index++
-		return convertEntry(mustSucceed(c.log.Entries(uint64(d.index), uint64(d.index)+1, 0))[0])
+		event := convertEntry(mustSucceed(c.log.Entries(uint64(d.index), uint64(d.index)+1, 0))[0])
+		d.unsavedBytes += len(event.Data)
+		return event
 	}
 	return nil
 }

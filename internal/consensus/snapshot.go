@@ -58,7 +58,7 @@ func (c *Core) NeedsSnapshot() bool {
 		return false
 	}
 	return int(index-log.snapshotIndex) >= c.options.SnapshotEntryCount ||
-		log.bytesAfterSnapshot >= c.options.SnapshotLogBytes ||
+		c.delivery.unsavedBytes >= c.options.SnapshotLogBytes ||
 		log.getConfigurationAt(index).HighestNodeID != log.getConfigurationAt(log.snapshotIndex).HighestNodeID
 }
 
@@ -67,7 +67,7 @@ func (c *Core) SaveSnapshot(index region.LedgerIndex, encode func() []byte) {
 	if c.snapshots.isSaving || index <= c.log.snapshotIndex || index > c.delivery.index {
 		return
 	}
-	c.snapshots.isSaving = true
+	c.snapshots.isSaving, c.delivery.unsavedBytes = true, 0
 	c.startWriteTask(func() error { return c.store.WriteSnapshot(index, encode()) }, func() {
 		c.snapshots.isSaving = false
 		if index > c.log.snapshotIndex {
