@@ -119,3 +119,17 @@ func TestWipedMajorityElectsNoLaggingNode(t *testing.T) {
 	s.wipeNode(s.nodes[0])
 	s.requireWait(t, "this node has no log")
 }
+
+func TestLastVoterIsElectedAfterLeaderRemovesItself(t *testing.T) {
+	s := startSimulation(t, 1, 2, 1, 0)
+	leader := s.findLeader()
+	follower := s.nodes[leader.id%2]
+	requireNoError(t, leader.core.RemoveMember(leader.id))
+	s.flushNode(leader)
+	// The follower receives the removal, but neither its commit nor the next proposal.
+	s.blocked[leader.id][follower.id] = true
+	leader.core.Propose(leader.core.getTerm(), []byte("late"))
+	s.runFor(time.Second)
+	s.blocked[leader.id][follower.id] = false
+	s.requireProgress(t)
+}

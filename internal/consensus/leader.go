@@ -30,6 +30,9 @@ type leadership struct {
 	appliedAtLastTick   region.LedgerIndex
 	// isChanging is true from the proposal of a configuration until it is applied.
 	isChanging bool
+	// isLeaving ends proposals once the leader has proposed its own removal, which will end its term.
+	// With a longer log than the remaining voters, it would refuse them a vote that they may still need.
+	isLeaving bool
 
 	attestations         map[witnessKey]attestation
 	requestedAttestation attestation
@@ -88,7 +91,7 @@ func (c *Core) tickLeader() {
 
 // Propose implements Log.
 func (c *Core) Propose(term region.Term, data []byte) {
-	if c.leadership == nil || term != c.getTerm() {
+	if c.leadership == nil || term != c.getTerm() || c.leadership.isLeaving {
 		return
 	}
 	if len(data) > MaxEntryBytes || c.raft.Propose(data) != nil {

@@ -91,7 +91,7 @@ func (c *Core) proposeChange(kind raftpb.ConfChangeType, id region.NodeID, next 
 		return err
 	}
 	err := c.raft.ProposeConfChange(&raftpb.ConfChange{Type: &kind, NodeId: new(uint64(id)), Context: next.encode()})
-	c.leadership.isChanging = err == nil
+	c.leadership.isChanging, c.leadership.isLeaving = err == nil, err == nil && next.isRemoved(c.id)
 	return err
 }
 
