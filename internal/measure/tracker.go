@@ -86,6 +86,9 @@ type Tracker struct {
 	serving, priority0, complete                        condition
 	// expectedProgress is the latest time of any progress so far, or of one that is due.
 	expectedProgress time.Duration
+	// maxFailureCount is the most failed attempts of any startable instance. A crash loop counts as
+	// progress until shortly after that many, since each attempt may hold capacity that others wait for.
+	maxFailureCount int
 	// candidate is the instance that last showed that the run is incomplete.
 	candidate region.InstanceID
 }
@@ -106,6 +109,7 @@ func NewTracker(layout *topology.Topology, actual *scenario.Scenario, origin clo
 	for id, startable := range t.analysis.Startable {
 		if startable {
 			t.services[layout.ServiceOf[id]].pendingCount++
+			t.maxFailureCount = max(t.maxFailureCount, int(t.getStart(region.InstanceID(id)).Failures))
 		}
 	}
 	for id := range layout.Services {
@@ -201,7 +205,7 @@ func (t *Tracker) observeProcess(event *history.Event) {
 	switch event.Kind {
 	case history.ProcessStart:
 		next.live, next.starting, next.ready = true, true, false
-		delay = max(service.StartEstimate, t.actual.Starts[event.Service][event.Index].Duration)
+		delay = max(service.StartEstimate, getAttemptDuration(service, t.actual.Starts[event.Service][event.Index]))
 	case history.ProcessReady:
 		next.starting, next.ready = false, next.ready || next.live
 		delay = service.Warmup
@@ -214,7 +218,11 @@ func (t *Tracker) observeProcess(event *history.Event) {
 		next.exitCount++
 		next.live, next.starting, next.ready = false, false, next.ready && service.Type == manifest.TypeOneshot
 	}
-	if t.analysis.Startable[id] && next.exitCount-maxUnplannedExits <= t.getStart(id).Failures {
+	isProgress := next.exitCount-maxUnplannedExits <= t.getStart(id).Failures
+	if !t.analysis.Startable[id] {
+		isProgress = delay != never && int(t.instances[id].exitCount) < t.maxFailureCount+failedAttemptCount
+	}
+	if isProgress {
 		t.expectProgress(delay)
 	}
 	t.setState(id, event.Service, event.Machine, next)
