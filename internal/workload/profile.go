@@ -56,19 +56,19 @@ type tier struct {
 var profiles = map[string]profile{
 	DefaultProfile: {
 		tiers: []tier{
-			{name: "core", serviceShare: 0.005, layerCount: 3, sizeWeight: 6, medianStart: 20 * time.Second,
+			{name: "core", serviceShare: 0.005, layerCount: 3, sizeWeight: 6, medianStart: 35 * time.Second,
 				surgeFactor: 4, priorities: []int{0}, quorumShare: 0.25},
-			{name: "storage", serviceShare: 0.025, layerCount: 1, sizeWeight: 3, medianStart: 70 * time.Second,
+			{name: "storage", serviceShare: 0.025, layerCount: 1, sizeWeight: 3, medianStart: 120 * time.Second,
 				surgeFactor: 6, priorities: []int{0, 1, 1}, needsDisks: true, quorumShare: 0.15},
-			{name: "database", serviceShare: 0.09, layerCount: 2, sizeWeight: 1, medianStart: 60 * time.Second,
+			{name: "database", serviceShare: 0.09, layerCount: 2, sizeWeight: 1, medianStart: 110 * time.Second,
 				surgeFactor: 7, priorities: []int{1, 1, 2}, needsDisks: true, quorumShare: 0.15, warmupShare: 0.3},
-			{name: "cache", serviceShare: 0.06, layerCount: 1, sizeWeight: 2, medianStart: 20 * time.Second,
+			{name: "cache", serviceShare: 0.06, layerCount: 1, sizeWeight: 2, medianStart: 35 * time.Second,
 				surgeFactor: 10, priorities: []int{1, 2}, warmupShare: 1},
-			{name: "backend", serviceShare: 0.52, layerCount: 4, sizeWeight: 1, medianStart: 35 * time.Second,
+			{name: "backend", serviceShare: 0.52, layerCount: 4, sizeWeight: 1, medianStart: 60 * time.Second,
 				surgeFactor: 10, priorities: []int{1, 2, 2, 2, 3}, oneshotShare: 0.03, warmupShare: 0.15},
-			{name: "frontend", serviceShare: 0.18, layerCount: 1, sizeWeight: 1.5, medianStart: 40 * time.Second,
+			{name: "frontend", serviceShare: 0.18, layerCount: 1, sizeWeight: 1.5, medianStart: 75 * time.Second,
 				surgeFactor: 12, priorities: []int{1, 2, 2, 3}, warmupShare: 0.5},
-			{name: "batch", serviceShare: 0.12, layerCount: 1, sizeWeight: 1, medianStart: 30 * time.Second,
+			{name: "batch", serviceShare: 0.12, layerCount: 1, sizeWeight: 1, medianStart: 50 * time.Second,
 				surgeFactor: 6, priorities: []int{3, 4}, oneshotShare: 0.1},
 		},
 		headInstanceShare: 0.78,
@@ -78,15 +78,15 @@ var profiles = map[string]profile{
 		siteBudget: 300 * region.Watt,
 		hallBudget: 325 * region.Watt,
 		leafBudget: 360 * region.Watt,
-		runWatts:   125 * region.Watt,
+		runWatts:   150 * region.Watt,
 
 		machineStartLimits:      []int{0, 6, 8, 8, 12},
 		limitedShare:            0.1,
 		maxStartsShare:          0.34,
 		maxDependentStartsShare: 0.15,
 
-		medianBoot:  150 * time.Second,
-		maxLateBoot: 15 * time.Minute,
+		medianBoot:  4 * time.Minute,
+		maxLateBoot: 20 * time.Minute,
 		lateShare:   0.02,
 		deadShare:   0.005,
 
@@ -96,7 +96,7 @@ var profiles = map[string]profile{
 		failingShare:   0.005,
 		brokenShare:    0.00001,
 
-		faultWindow: 20 * time.Minute,
+		faultWindow: 25 * time.Minute,
 	},
 }
 

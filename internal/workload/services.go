@@ -92,7 +92,7 @@ func (g *generator) drawPolicy(tier *tier) manifest.Policy {
 	case g.drawBool(tier.oneshotShare):
 		policy.Type, policy.RunWatts = manifest.TypeOneshot, 0
 	case g.drawBool(tier.warmupShare):
-		policy.Warmup = g.drawBetween(20*time.Second, 2*time.Minute)
+		policy.Warmup = g.drawBetween(30*time.Second, 4*time.Minute)
 	}
 	return policy
 }
