@@ -139,11 +139,13 @@ func (s *simulator) finishExchange(first, end region.MachineID, index region.Led
 		if !machine.isConnected {
 			continue
 		}
-		if agent := &machine.agent; agent.Registration == 0 || agent.handledIndex < machine.stream.changeIndex {
+		agent := &machine.agent
+		if agent.Registration == 0 || agent.handledIndex < machine.stream.changeIndex {
 			s.sendUpdate(id)
-		} else {
+		}
+		if agent.ViewIndex >= machine.stream.changeIndex {
 			agent.ViewIndex = max(agent.ViewIndex, index)
 		}
-		leader.ReceiveHeartbeat(s.now, &machine.agent.Heartbeat)
+		leader.ReceiveHeartbeat(s.now, &agent.Heartbeat)
 	}
 }
