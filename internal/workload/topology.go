@@ -8,11 +8,12 @@ import (
 	"lumen/internal/region"
 )
 
+const siteDomain region.DomainID = 0
+
 const (
-	siteDomain          region.DomainID = 0
-	leafDomainsPerHall                  = 40
-	diskMachineInterval                 = 4 // every fourth machine has disks
-	hostsPerSubnet                      = 250
+	leafDomainsPerHall  = 40
+	diskMachineInterval = 4 // every fourth machine has disks
+	hostsPerSubnet      = 250
 	// A region with at least this many machines has 5 ledger nodes instead of 3.
 	largeRegionMachineCount = 1000
 )
