@@ -1,0 +1,162 @@
+package protocolsim
+
+import (
+	"strconv"
+	"time"
+
+	"lumen/internal/agent"
+	"lumen/internal/clock"
+	"lumen/internal/column"
+	"lumen/internal/consensus"
+	"lumen/internal/discovery"
+	"lumen/internal/feed"
+	"lumen/internal/history"
+	"lumen/internal/protocol"
+	"lumen/internal/region"
+	"lumen/internal/scenario"
+)
+
+const (
+	maxLookupInterval = 500 * time.Millisecond
+	maxProbeDelay     = time.Second
+)
+
+// machine is the host of an agent, its witness and its instances.
+type machine struct {
+	*host
+	id           region.MachineID
+	bootID       region.BootID
+	witnessState consensus.WitnessState
+	// isRecorded holds the instances whose last launch in this boot is in the agent's directory.
+	isRecorded map[region.InstanceID]bool
+
+	agentMemory
+}
+
+// agentMemory belongs to the machine's latest agent process.
+type agentMemory struct {
+	core   *agent.Core
+	cache  *discovery.Cache
+	states []region.InstanceState // from the supervisor
+}
+
+func (s *simulation) addMachines() {
+	for id, declared := range s.manifest.Machines {
+		added := &machine{
+			host: s.addHost(declared.Name, declared.Domain), id: region.MachineID(id),
+			witnessState: consensus.WitnessState{Incarnation: consensus.InitialIncarnation}, isRecorded: map[region.InstanceID]bool{},
+		}
+		added.machine, added.powerCutCount, s.machines = added, 1, append(s.machines, added)
+		if boot := s.scenario.Boot[id]; boot != scenario.Never {
+			s.scheduleAction(boot, func() {
+				added.powerCutCount--
+				s.reconcileHost(added.host)
+			})
+		}
+	}
+}
+
+// switchMachinePower follows a change of isBooted.
+func (s *simulation) switchMachinePower(m *machine) {
+	if m.isBooted {
+		m.bootID = region.BootID(strconv.FormatUint(s.random.Uint64(), 36))
+		s.recordEvent(history.Event{Kind: history.MachineBoot, Machine: m.id})
+		return
+	}
+	for _, instance := range s.plan.Machines[m.id].Instances {
+		s.emulator.Kill(s.now, instance)
+	}
+	clear(m.isRecorded)
+	s.invariants.powerOffTimes[m.bootID] = s.now
+	s.recordEvent(history.Event{Kind: history.MachinePowerOff, Machine: m.id})
+}
+
+func (s *simulation) startAgent(m *machine) {
+	core := agent.NewCore(s.readClock(m.host), agent.CoreConfig{
+		Plan: s.plan, Machine: m.id, BootID: m.bootID, Nonce: region.Nonce(s.random.Uint64() | 1),
+		Inventory: s.adoptInstances(m), Recorder: func(event history.Event) {
+			if s.recordEvent(event); event.Kind == history.RegistrationAccepted {
+				s.noteStep(m.process, "registration")
+			}
+		},
+	})
+	m.agentMemory = agentMemory{core: core, cache: discovery.NewCache(core.View())}
+	m.process.flush = func(now clock.Instant) clock.Instant { return s.flushAgent(m, now) }
+	s.repeatInput(m.process, maxLookupInterval, func(now clock.Instant) { s.lookUpService(m, now) })
+}
+
+// adoptInstances returns a new agent's inventory. Without a record it finds only live processes, and
+// learns their readiness from a later probe.
+func (s *simulation) adoptInstances(m *machine) (inventory []region.InstanceState) {
+	for _, id := range s.plan.Machines[m.id].Instances {
+		state := s.emulator.GetState(id)
+		switch {
+		case !m.isRecorded[id] && !state.Phase.IsOpen():
+			continue
+		case !m.isRecorded[id]:
+			state.Phase = region.PhaseAdopted
+			s.noteStep(m.process, "adoption without a record")
+			s.scheduleInput(m.process, s.random.drawDuration(maxProbeDelay), func(clock.Instant) {
+				if probed := s.emulator.GetState(id); probed.Phase.IsReady() {
+					s.reportState(probed)
+				}
+			})
+		case state.Phase == region.PhaseIdle: // it crashed
+			state.Phase = region.PhaseExited
+		}
+		inventory = append(inventory, state)
+	}
+	return inventory
+}
+
+// reportState queues a phase change for the instance's agent, if there is one.
+func (s *simulation) reportState(state region.InstanceState) {
+	if m := s.machines[s.plan.Instances[state.Instance].Machine]; m.process != nil {
+		m.states = append(m.states, state)
+		s.requestFlush(m.process)
+	}
+}
+
+func (s *simulation) receiveUpdate(m *machine, now clock.Instant, upstream feed.UpstreamIndex, update *protocol.Update) {
+	s.checkExit(m.host, m.core.ReceiveUpdate(now, upstream, update))
+	if !update.IsUnavailable {
+		s.checkView(m, now)
+	}
+}
+
+func (s *simulation) flushAgent(m *machine, now clock.Instant) clock.Instant {
+	for _, state := range m.states {
+		m.core.ReportState(now, state)
+	}
+	m.states = m.states[:0]
+	output := m.core.Flush(now)
+	for _, grant := range output.Launches {
+		s.noteStep(m.process, "launch")
+		m.process.addEffect(func() {
+			m.isRecorded[grant.Instance] = true
+			s.emulator.Launch(s.now, grant)
+			s.checkOpenGrant(grant.Instance)
+		})
+	}
+	if output.Request != nil {
+		s.sendRequest(m, output.Destination, output.Request)
+	}
+	return output.Deadline
+}
+
+// lookUpService is a discovery client. Services with lower IDs are asked for far more often.
+func (s *simulation) lookUpService(m *machine, now clock.Instant) {
+	service := region.ServiceID(s.random.IntN(1 + s.random.IntN(len(s.plan.Services))))
+	answer, outcome := discovery.Lookup(m.core.View(), now, discovery.Query{
+		Service: s.plan.Services[service].Name, Limit: drawOne(s.random, 0, 0, 1, 2), Machine: m.id, Rotation: s.random.Uint32(), Cache: m.cache,
+	})
+	lookup := history.Lookup{SendTime: s.now}
+	if outcome == discovery.Answered {
+		s.result.Counts["answered lookup"]++
+		lookup = history.Lookup{
+			SendTime: s.now, Answered: true, LedgerIndex: answer.LedgerIndex, Age: answer.Age, ReadyCount: answer.ReadyCount,
+			Instances: column.Map(answer.Instances, func(id region.InstanceID) region.InstanceIndex { return s.plan.Instances[id].Index }),
+		}
+	}
+	s.recordEvent(history.Event{Kind: history.LookupCompleted, Machine: m.id, Service: service, Lookup: &lookup})
+}
