@@ -57,6 +57,18 @@ func (t *Tracker) IsComplete() bool {
 	return true
 }
 
+// ListUnobstructed returns the instances that keep IsComplete from holding.
+func (t *Tracker) ListUnobstructed() (instances []region.InstanceID) {
+	for service := range region.ServiceID(len(t.services)) {
+		for id, found := range t.listObstacles(service) {
+			if found.kind == obstacleNone {
+				instances = append(instances, id)
+			}
+		}
+	}
+	return instances
+}
+
 // GetStallDeadline returns the time at which an incomplete run is stalled if no event precedes it:
 // 2 minutes after every start, warmup, boot, fault and soft_timeout should have ended.
 func (t *Tracker) GetStallDeadline() clock.Instant {

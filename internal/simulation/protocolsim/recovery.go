@@ -2,10 +2,14 @@ package protocolsim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
+	"lumen/internal/manifest"
+	"lumen/internal/plan"
 	"lumen/internal/region"
+	"lumen/internal/scenario"
 )
 
 // recoveryTimeout covers 40 starts one after another, with their retries and soft timeouts.
@@ -47,10 +51,68 @@ func (s *simulation) findUnconvergedPart() string {
 			}
 		}
 	}
-	if !s.observer.IsComplete() {
-		return "a startable instance is not ready"
+	for _, id := range s.observer.ListUnobstructed() {
+		if !s.exceedsUnprovenShare(id) {
+			return s.plan.FormatInstance(id) + " can start and is not ready"
+		}
 	}
 	return ""
+}
+
+// exceedsUnprovenShare reports whether the scheduler must withhold a start for good: its service has
+// no ready instance, and with its hung starts would hold over three quarters of a shared capacity.
+func (s *simulation) exceedsUnprovenShare(id region.InstanceID) bool {
+	state, placement, service := s.invariants.getLatestEntry().state, s.plan.Instances[id], s.plan.GetService(id)
+	if state.ReadySet().CountReady(placement.Service) > 0 || service.StartTogether != manifest.TogetherNone {
+		return false
+	}
+	// getClaim returns how much of capacity a start of other holds.
+	exceedsShare := func(capacity int, getClaim func(other plan.Instance) int) bool {
+		held := 0
+		for otherID, other := range s.plan.Instances {
+			if !s.isHung(region.InstanceID(otherID)) {
+				continue
+			}
+			if other.Service == placement.Service {
+				held += getClaim(other)
+			} else {
+				capacity -= getClaim(other)
+			}
+		}
+		return capacity > 0 && held > 0 && 4*(held+getClaim(placement)) > 3*capacity
+	}
+	exceedsHeadroom := func(domain region.DomainID) bool {
+		getSurge := func(other plan.Instance) int {
+			policy := &s.plan.Services[other.Service]
+			return countIf(slices.Contains(s.plan.GetDomainPath(other.Machine), domain)) * int(policy.StartWatts-policy.RunWatts)
+		}
+		headroom := int(state.GetBudget(domain) - state.GetDraw(domain))
+		for otherID, other := range s.plan.Instances {
+			headroom += countIf(state.GetInstance(region.InstanceID(otherID)).Phase.DrawsStartWatts()) * getSurge(other)
+		}
+		return exceedsShare(headroom, getSurge)
+	}
+	exceedsDependentLimit := func(dependency region.ServiceID) bool {
+		return exceedsShare(s.plan.Services[dependency].MaxDependentStarts, func(other plan.Instance) int {
+			return countIf(slices.Contains(state.ListProtectedDependencies(other.Service), dependency))
+		})
+	}
+	return slices.ContainsFunc(s.plan.GetDomainPath(placement.Machine), exceedsHeadroom) ||
+		slices.ContainsFunc(state.ListProtectedDependencies(placement.Service), exceedsDependentLimit) ||
+		exceedsShare(s.plan.Machines[placement.Machine].MaxStarts, func(other plan.Instance) int { return countIf(other.Machine == placement.Machine) })
+}
+
+func countIf(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+func (s *simulation) isHung(id region.InstanceID) bool {
+	placement := s.plan.Instances[id]
+	return s.emulator.GetState(id).Phase == region.PhaseStarting && s.plan.GetService(id).StartTimeout == 0 &&
+		s.scenario.Starts[placement.Service][placement.Index].Duration == scenario.Never
 }
 
 func (s *simulation) describeRegion() string {
