@@ -15,6 +15,7 @@ const failedAttemptCount = 3
 type instanceState struct {
 	generation, highestGeneration  region.Generation // of its latest process, and of any
 	readyGeneration                region.Generation // of its latest process that became ready
+	failedGeneration               region.Generation // of its latest attempt that was reported as failed
 	live, starting, surging, ready bool
 	failureCount                   uint8
 	readyEnd                       clock.Instant // when its agent could first know that it is no longer ready

@@ -57,6 +57,18 @@ func TestGrantsAndReports(t *testing.T) {
 	})
 }
 
+// P4.
+func TestReportedFailuresPermitAWaiver(t *testing.T) {
+	const services = `{name: log, machines: [m1]}, {name: app, machines: [m2], depends_on: [{service: log, kind: soft}]}`
+	const twoFailures = `1 register+accept m1 index=1; 1 register+accept m2 index=1; 2 grant+start+exit+report log/0 exited sequence=1
+		4 grant+start+exit+report log/0 generation=2 exited sequence=2`
+	runRuleCases(t, protocolHeader, services, twoFailures, []ruleCase{
+		{"three failures", "7 grant+start+exit+report log/0 generation=3 exited sequence=3; 8 grant+start app/0", ""},
+		{"repeated report", "7 register+report log/0 nonce=2 generation=2 exited; 8 grant+start app/0", "soft_dependency"},
+		{"unreported exit", "7 grant+start+exit log/0 generation=3; 8 grant+start app/0", "soft_dependency"},
+	})
+}
+
 // P3 and P5.
 func TestLookups(t *testing.T) {
 	const secondRecorded = "5 grant+start+ready+report db/1 running sequence=1 index=103; 6 apply+acknowledge m3 sequence=1 index=104;"

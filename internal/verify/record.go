@@ -50,6 +50,11 @@ func (c *Checker) sendReport(event *history.Event) {
 			c.addRecord(id, event)
 		}
 	default:
+		// The inventory of a restarted agent repeats the report.
+		if event.Phase == region.PhaseExited && event.Generation > max(instance.readyGeneration, instance.failedGeneration) {
+			instance.failedGeneration = event.Generation
+			c.countAttempt(id)
+		}
 		grant.held = grant.held && (event.Phase.IsOpen() || event.Generation != grant.generation)
 		for index := range records {
 			if record := &records[index]; isOpen(*record) {
