@@ -3,6 +3,7 @@ package verify
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"lumen/internal/clock"
 	"lumen/internal/manifest"
@@ -122,7 +123,8 @@ func (c *Checker) computeSoftDeadline(service region.ServiceID) clock.Instant {
 			begin = max(begin, c.services[edge.Service].firstReady)
 		}
 	}
-	return begin.Add(c.header.Speed.ToClock(c.layout.Services[service].SoftTimeout))
+	timeout := c.header.Speed.ToClock(c.layout.Services[service].SoftTimeout)
+	return begin.Add(timeout - time.Duration(maxClockDrift*float64(timeout)))
 }
 
 // resetSoftTimers handles a power loss of every ledger node. No timer survives it, but a waiver does,

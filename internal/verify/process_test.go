@@ -108,6 +108,8 @@ func TestSoftDependencies(t *testing.T) {
 	runRuleCases(t, processHeader, services, "10 start+ready db/0", []ruleCase{
 		{"ready", "11 start+ready log/0; 11 start app/0", ""},
 		{"before soft_timeout", "69 start app/0", "soft_dependency"},
+		{"beyond clock drift", "69.96 start app/0", "soft_dependency"},
+		{"within clock drift", "69.98 start app/0", ""},
 		{"at soft_timeout", "70 start app/0", ""},
 		{"two failures", twoFailures + "20 start app/0", "soft_dependency"},
 		{"three failures", twoFailures + "14 start+exit log/0 generation=3; 20 start app/0", ""},

@@ -26,6 +26,9 @@ const (
 	roundingError = time.Millisecond
 )
 
+// maxClockDrift is how much faster the leader's clock may run than that of the record.
+const maxClockDrift = 500e-6
+
 // distantPast precedes every event, and durations can be subtracted from it without overflow.
 const distantPast clock.Instant = math.MinInt64 / 2
 
