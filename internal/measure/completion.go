@@ -218,8 +218,12 @@ func (t *Tracker) canFormGroup(serviceID region.ServiceID, shared obstacle) bool
 	exceedsBudget := func(domain region.DomainID) bool {
 		return t.steadyDraw[domain]+addedDraw[domain]+service.StartWatts > t.budgets[domain]
 	}
-	for id, end := t.layout.GetInstanceRange(serviceID); id < end; id++ {
+	first, end := t.layout.GetInstanceRange(serviceID)
+	for id := first; id < end; id++ {
 		machine := t.layout.MachineOf[id]
+		if t.actual.Starts[serviceID][id-first].Failures == scenario.Always {
+			continue // it may exit before the others have started, in every attempt
+		}
 		if t.instances[id].live {
 			liveCount++
 		} else if t.findLaunchObstacle(id, shared).kind == obstacleNone &&
@@ -231,6 +235,9 @@ func (t *Tracker) canFormGroup(serviceID region.ServiceID, shared obstacle) bool
 				addedDraw[domain] += service.StartWatts
 			}
 		}
+	}
+	for _, limiter := range t.layout.Limiters[serviceID] {
+		addedCount = min(addedCount, max(0, t.layout.Services[limiter].MaxDependentStarts-t.services[limiter].hungDependentCount))
 	}
 	return liveCount+min(addedCount, findTightestLimit(t.layout, serviceID)) >= service.MinReady
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"lumen/internal/history/historytest"
+	"lumen/internal/scenario"
 	"lumen/internal/verify/topology"
 )
 
@@ -30,6 +31,10 @@ func TestTrackerCompletionAndMeasures(t *testing.T) {
 			`"first_instance":"db/1","cause":"start_watts does not fit domain right`},
 		{"group does not fit", `{name: db, machines: [m2], start_watts: 30, run_watts: 30}, {name: mon, machines: [m2, m3], start_watts: 40, start_together: true}`,
 			"", "1 start+ready db/0", `"first_instance":"mon/0","cause":"start_together`},
+		{"hung start leaves a group too little of a limit", `{name: hung, machines: [m1], depends_on: [db]}, {name: db, machines: [m1], max_dependent_starts: 2},
+			{name: mon, machines: [m1, m2], start_together: true, depends_on: [db]}`, "", "1 start+ready db/0; 2 start hung/0", `"cause":"start_together`},
+		{"group needs a member that always fails", `{name: failing, machines: [m1, m2], start_together: true}, {name: db, machines: [m1]}`,
+			"", "1 start+ready db/0", `"first_instance":"failing/1","cause":"start_together`},
 		{"refused", `{name: db, machines: [m1]}, {name: web, depends_on: [self]}, {name: self, depends_on: [self]}`, "", "1 start+ready db/0",
 			`"services_unserved":2,"root_causes":[{"service":"self","cause":"refused`},
 	} {
@@ -37,6 +42,9 @@ func TestTrackerCompletionAndMeasures(t *testing.T) {
 			declared, played := historytest.LoadRegion(t, test.services, test.faults)
 			if declared.Services[0].Name == "hung" {
 				played.Starts[0][0].Duration = never
+			}
+			if declared.Services[0].Name == "failing" {
+				played.Starts[0][0].Failures = scenario.Always
 			}
 			tracker := NewTracker(topology.New(declared), played, 0, 1)
 			var wasComplete bool
