@@ -1,6 +1,8 @@
 package scheduler
 
 import (
+	"slices"
+
 	"lumen/internal/clock"
 	"lumen/internal/ledger"
 	"lumen/internal/region"
@@ -77,6 +79,11 @@ func (s *Scheduler) chooseInstances(service region.ServiceID) {
 // tryInstance chooses an instance, or hides it from findNext.
 func (s *Scheduler) tryInstance(id region.InstanceID) {
 	rejection := s.state.CheckStart(id)
+	if rejection.Reason == ledger.ReasonMachineLimit && s.hasHoldOn(s.plan.Instances[id].Machine) {
+		// A hold ends without an entry for its machine, so nothing would unpark the instance.
+		s.deferInstance(id)
+		return
+	}
 	if rejection.Reason != ledger.ReasonNone && rejection.Reason != ledger.ReasonBudget {
 		s.parkInstance(id)
 		return
@@ -112,6 +119,10 @@ func (s *Scheduler) holdCapacity(id region.InstanceID) {
 	s.wave.trial.Charge(id)
 	s.wave.held = append(s.wave.held, id)
 	s.shares.add(id, heldCondition, +1)
+}
+
+func (s *Scheduler) hasHoldOn(machine region.MachineID) bool {
+	return slices.ContainsFunc(s.wave.held, func(id region.InstanceID) bool { return s.plan.Instances[id].Machine == machine })
 }
 
 func (s *Scheduler) releaseHolds(keptCount int) {

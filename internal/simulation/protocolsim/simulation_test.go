@@ -84,6 +84,16 @@ func requireCoverage(t *testing.T, counts map[string]int) {
 	}
 }
 
+func TestSeedsThatFoundBugs(t *testing.T) {
+	for name, seed := range map[string]uint64{
+		"retry parked behind a group's hold on max_starts": 571,
+	} {
+		if failure := Run(seed, nil).Failure; failure != nil {
+			t.Errorf("%s: seed %d failed: %v", name, seed, failure)
+		}
+	}
+}
+
 func TestReplayGivesEqualDigest(t *testing.T) {
 	seeds := map[uint64]uint64{} // by digest
 	for seed := range uint64(12) {
