@@ -95,13 +95,14 @@ func (s *Scheduler) isWholeGroup(id region.ServiceID) bool {
 func (s *Scheduler) continueGroups() {
 	for _, service := range s.groups {
 		tracked := &s.services[service]
-		if tracked.startingCount == 0 {
+		// A hold behind a closed gate could keep the group's own dependency from restarting.
+		if tracked.startingCount == 0 || !tracked.isGateOpen {
 			continue
 		}
 		start, isWhole := s.createCheckpoint(), s.isWholeGroup(service)
-		if tracked.isGateOpen && s.state.CountMissingMembers(service) > 0 {
+		if s.state.CountMissingMembers(service) > 0 {
 			s.chooseGroup(service)
-		} else if tracked.isGateOpen && isWhole {
+		} else if isWhole {
 			s.chooseMembers(service, len(s.plan.Services[service].Instances))
 		}
 		if isWhole && len(s.wave.held) == start.heldCount {
