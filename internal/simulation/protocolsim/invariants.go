@@ -145,6 +145,15 @@ func (s *simulation) checkView(m *machine, now clock.Instant) {
 	}
 }
 
+// checkLaunchView requires that a view which supports a launch is within the staleness limit.
+func (s *simulation) checkLaunchView(m *machine) {
+	const stalenessLimit = 5 * time.Second
+	index := m.core.View().Index()
+	if next, found := s.invariants.findEntry(index + 1); found && s.now.Sub(s.invariants.entries[next].time) > stalenessLimit {
+		s.reportFailure("stale launch: the view of %s at index %d is more than %v behind the ledger", m.name, index, stalenessLimit)
+	}
+}
+
 // checkColdStart requires that a state which was proven after an outage confirms no boot that ended before it.
 func (s *simulation) checkColdStart(viewer *machine, state *ledger.State) {
 	for _, m := range s.machines {

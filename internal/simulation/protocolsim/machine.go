@@ -132,6 +132,7 @@ func (s *simulation) flushAgent(m *machine, now clock.Instant) clock.Instant {
 	output := m.core.Flush(now)
 	for _, grant := range output.Launches {
 		s.noteStep(m.process, "launch")
+		s.checkLaunchView(m)
 		m.process.addEffect(func() {
 			m.isRecorded[grant.Instance] = true
 			s.emulator.Launch(s.now, grant)
