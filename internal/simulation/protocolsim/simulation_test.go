@@ -52,7 +52,7 @@ func TestSeeds(t *testing.T) {
 	var totalDuration, longestRecovery time.Duration
 	for offset, result := range results {
 		if seed := *firstSeed + uint64(offset); result.Failure != nil {
-			t.Errorf("seed %d failed: %v\nreplay: go test ./internal/simulation/protocolsim -run TestSeeds -v -first-seed %d -seed-count 1 -events",
+			t.Errorf("seed %d failed: %v\nreplay: go test ./internal/simulation/protocolsim -run 'TestSeeds$' -v -first-seed %d -seed-count 1 -events",
 				seed, result.Failure, seed)
 		}
 		totalDuration, longestRecovery = totalDuration+result.Duration, max(longestRecovery, result.RecoveryDuration)

@@ -1,0 +1,38 @@
+# One seeded simulation of the whole protocol
+
+Each package tested its own rules, and `lumen simulate` models consensus and the agents. Nothing ran all the production logic together
+under faults. The protocol simulation does. All figures are simulated, on 32 cores, with the commands of docs/testing.md.
+
+The regions come from a small generator of its own, with budgets at or just above the steady draw plus the largest surge.
+The expectation was bugs in consensus or freshness. None appeared: every bug in the system was a stall in the scheduler.
+
+| run | failed seeds | cause | change |
+| --- | --- | --- | --- |
+| 4,000 seeds | 36 | False alarms on soft edges. With protocol events the checker counted no failed attempt. | It counts reported failures, once per generation. |
+| | 17 | The test for completion expected groups that need a hung start's limit or a member that always fails, and starts beyond the three-quarter share. | The first two are obstacles in `measure`; the simulation exempts the third. |
+| 10,000 seeds | 3 | False alarms: a fast clock ended a 30 s `soft_timeout` 5 to 7 ms early. | The checker allows 500 ppm. |
+| | 3 | A start was parked on a machine whose `max_starts` only a group's hold had filled. No entry ever unparked it. | It is deferred instead. |
+| | 1 | A partly started `all` group held the capacity that its own dependency needed to restart. | No hold behind a closed gate. |
+| 12,000 seeds | 2 | Seeds 6944 and 10170. | Open. |
+
+In seed 6944 a group member waits for its quorum and holds `start_watts`. Its peer needs a dependency that has died since, and that
+dependency no longer fits the budget. The remedy is to stop the waiting member, which only `start_timeout` does today.
+
+The three-quarter share has a price too. Under a shared limit of 2, a service whose first start hangs never gets a second one.
+
+## Mutations
+
+The first failing seed of each bug, in the simulation alone:
+
+| promise | rule removed (seed) |
+| --- | --- |
+| P1 | dependency gate (91), gate at launch (386), fresh view at launch (202), watermark (3) |
+| P2 | budget (1), generation fence (1), charge of a silent machine (7\*), of an absent one (24\*) |
+| P3 | one grant per generation (1\*), compare-and-swap (16), inventory (16), wide quorum (5), witness position (7), log sync (1\*) |
+| P4 | hard cycle (33), soft edge (4) |
+| P5 | cold-start suspension (4), probe's send time (7), read's request time (7), staleness limit (3), no falsely empty answer (3) |
+| P6 | dependency of the orchestrator (33), boot from local state (3) |
+
+\* That seed fails to recover, and breaks no promise.
+
+The history alone missed the launch on a stale view through 570 seeds, so the simulation now checks the view at each launch.
