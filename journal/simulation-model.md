@@ -14,7 +14,7 @@ hour has 144M heartbeats. The target is 60 s and 4 GiB, with production code mak
 **Profile.** `BenchmarkGeneratedRegion/scale=1` with the first, shorter workload and no checker, 81 s of CPU on a 2-core
 machine at load average 20: choosing waves 23%, the scheduler's tracking 21%, timer heaps 10%, the state machine 9%,
 the liveness sweep 6%. No single function dominates. The present workload with the checker took 94 s under heavier
-load, which misses the target.
+load and 69 s at a load average of about 4, which misses the target.
 
 **Wrong guesses.**
 
