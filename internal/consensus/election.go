@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"lumen/internal/region"
@@ -25,11 +27,15 @@ type campaign struct {
 }
 
 func (c *Core) resetElectionTimer() {
-	c.election.idleTicks, c.election.timeoutTicks = 0, electionTicks+c.random.IntN(electionTicks+1)
+	c.election.idleTicks, c.election.timeoutTicks = 0, electionTicks+c.random.IntN(electionTicks)
 }
 
 func (c *Core) tickElection() {
 	c.election.idleTicks++
+	if c.election.idleTicks == c.election.timeoutTicks-1 {
+		// With whole ticks, two nodes that booted together would split one election in ten.
+		c.nextTick = c.nextTick.Add(time.Duration(c.random.Int64N(int64(HeartbeatInterval))))
+	}
 	if c.election.idleTicks == electionTicks {
 		_ = c.raft.ForgetLeader() // a follower that remembers a leader ignores vote requests
 	}
