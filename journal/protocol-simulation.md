@@ -13,7 +13,8 @@ The expectation was bugs in consensus or freshness. None appeared: every bug in 
 | 10,000 seeds | 3 | False alarms: a fast clock ended a 30 s `soft_timeout` 5 to 7 ms early. | The checker allows 500 ppm. |
 | | 3 | A start was parked on a machine whose `max_starts` only a group's hold had filled. No entry ever unparked it. | It is deferred instead. |
 | | 1 | A partly started `all` group held the capacity that its own dependency needed to restart. | No hold behind a closed gate. |
-| 12,000 seeds | 2 | Seeds 6944 and 10170. | Open. |
+| 12,000 seeds | 1 | The same, for a dependency with machine scope. | No hold while a member waits for one. |
+| | 1 | Seed 6944. | Open. |
 
 In seed 6944 a group member waits for its quorum and holds `start_watts`. Its peer needs a dependency that has died since, and that
 dependency no longer fits the budget. The remedy is to stop the waiting member, which only `start_timeout` does today.

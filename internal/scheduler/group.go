@@ -105,10 +105,17 @@ func (s *Scheduler) continueGroups() {
 		} else if isWhole {
 			s.chooseMembers(service, len(s.plan.Services[service].Instances))
 		}
-		if isWhole && len(s.wave.held) == start.heldCount {
+		if isWhole && len(s.wave.held) == start.heldCount && !s.awaitsLocalDependency(service) {
 			s.holdRemainingMembers(service)
 		}
 	}
+}
+
+// awaitsLocalDependency reports whether some member waits for an edge with machine scope.
+func (s *Scheduler) awaitsLocalDependency(service region.ServiceID) bool {
+	return slices.ContainsFunc(s.plan.Services[service].Instances, func(id region.InstanceID) bool {
+		return s.state.CheckStart(id).Reason == ledger.ReasonLocalDependency
+	})
 }
 
 // listRemainingMembers returns the members that may yet need capacity, which includes those that

@@ -88,6 +88,7 @@ func TestSeedsThatFoundBugs(t *testing.T) {
 	for name, seed := range map[string]uint64{
 		"retry parked behind a group's hold on max_starts": 571,
 		"group holds the capacity of its own dependency":   7801,
+		"group holds the capacity of a local dependency":   10170,
 	} {
 		if failure := Run(seed, nil).Failure; failure != nil {
 			t.Errorf("%s: seed %d failed: %v", name, seed, failure)
