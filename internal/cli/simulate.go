@@ -3,8 +3,6 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -89,20 +87,12 @@ func (f *simulateFlags) loadConfig(manifestPath string) (simulation.Config, erro
 
 // runSimulation adds the output files and the progress lines to config, and runs it.
 func (f *simulateFlags) runSimulation(command *cobra.Command, config simulation.Config) (result simulation.Result, err error) {
-	for _, output := range []struct {
-		path   string
-		writer *io.Writer
-	}{{f.tracePath, &config.Trace}, {f.historyPath, &config.History}} {
-		if output.path == "" {
-			continue
-		}
-		file, createErr := os.Create(output.path)
-		if createErr != nil {
-			return result, createErr
-		}
-		defer func() { err = errors.Join(err, file.Close()) }()
-		*output.writer = file
+	records, err := createRecordFiles(f.tracePath, f.historyPath)
+	if err != nil {
+		return result, err
 	}
+	defer func() { err = errors.Join(err, records.close()) }()
+	config.Trace, config.History = records.trace, records.history
 	lastReport := time.Now()
 	config.ReportProgress = func(elapsed time.Duration, progress rehearsal.Progress) {
 		if time.Since(lastReport) >= 2*time.Second {

@@ -1,10 +1,6 @@
 package history
 
 import (
-	"encoding/json"
-	"fmt"
-	"os"
-	"path/filepath"
 	"time"
 
 	"lumen/internal/clock"
@@ -30,12 +26,8 @@ func ReadTrace(path string, declared *manifest.Manifest, speed clock.Speed, visi
 		eventNames = append(eventNames, traceEventNames[kind])
 	}
 	var defects input.ErrorList
-	table, err := newPathValue(path, &defects)
-	if err != nil {
-		return fmt.Errorf("read trace %s: %w", path, err)
-	}
 	var previous time.Duration
-	table.ReadTable(input.Columns{Required: traceColumns}, func(row input.Record) bool {
+	input.ReadTable(path, &defects, input.Columns{Required: traceColumns}, func(row input.Record) bool {
 		elapsed := row.Require("seconds").ParseSeconds(previous)
 		if elapsed < previous {
 			row.Get("seconds").Reportf("seconds %v is below the previous row's %v; a trace must be in time order", elapsed.Seconds(), previous.Seconds())
@@ -57,24 +49,4 @@ func ReadTrace(path string, declared *manifest.Manifest, speed clock.Speed, visi
 		return len(defects.Errors) == 0
 	})
 	return defects.Err()
-}
-
-// newPathValue returns path as the value of a temporary document, because package input reads only
-// tables that a document names.
-func newPathValue(path string, defects *input.ErrorList) (input.Value, error) {
-	absolute, err := filepath.Abs(path)
-	if err != nil {
-		return input.Value{}, err
-	}
-	file, err := os.CreateTemp("", "lumen-trace-*.json")
-	if err != nil {
-		return input.Value{}, err
-	}
-	defer os.Remove(file.Name())
-	defer file.Close()
-	if err := json.NewEncoder(file).Encode(map[string]any{"version": input.FormatVersion, "trace": absolute}); err != nil {
-		return input.Value{}, err
-	}
-	document, _ := input.ReadDocument(file.Name(), defects, "trace")
-	return document.Get("trace"), defects.Err()
 }

@@ -28,7 +28,12 @@ func (v Value) ReadTable(columns Columns, visit func(row Record) bool) bool {
 	if path == "" {
 		return !v.IsSet()
 	}
-	file := &source{path: path, errors: v.source.errors}
+	return ReadTable(path, v.source.errors, columns, visit)
+}
+
+// ReadTable is Value.ReadTable for a file that no document names.
+func ReadTable(path string, errors *ErrorList, columns Columns, visit func(row Record) bool) bool {
+	file := &source{path: path, errors: errors}
 	text, ok := file.readText()
 	if !ok {
 		return false

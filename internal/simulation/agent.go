@@ -5,7 +5,6 @@ import (
 
 	"lumen/internal/ledger"
 	"lumen/internal/protocol"
-	"lumen/internal/readyset"
 	"lumen/internal/region"
 )
 
@@ -82,14 +81,4 @@ func (s *simulator) reportState(state region.InstanceState) {
 	agent.Instances = append(slices.DeleteFunc(slices.Clone(agent.Instances), isReplaced), state)
 	agent.Sequence++
 	s.sendHeartbeat(id)
-}
-
-func areHardDependenciesReady(ready *readyset.Set, instance region.InstanceID) bool {
-	compiled := ready.Plan()
-	for _, id := range compiled.GetService(instance).Dependencies {
-		if edge := compiled.Edges[id]; !edge.Soft && !ready.IsEdgeSatisfied(edge, compiled.Instances[instance].Machine) {
-			return false
-		}
-	}
-	return true
 }

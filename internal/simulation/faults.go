@@ -115,12 +115,7 @@ func (s *simulator) playBudgetFault(fault *scenario.Fault) {
 
 // requestBudget sets the budget of domain to that of its last active fault, or of the manifest.
 func (s *simulator) requestBudget(domain region.DomainID) {
-	change := ledger.BudgetChange{Domain: domain, Budget: s.plan.Domains[domain].Budget}
-	for _, active := range s.faults.activeBudgets {
-		if active.Domain == domain {
-			change.Budget = active.Budget
-		}
-	}
+	change := ledger.BudgetChange{Domain: domain, Budget: scenario.FindBudget(s.config.Manifest, s.faults.activeBudgets, domain)}
 	s.recordEvent(history.Event{Kind: history.BudgetRequested, Domain: domain, Budget: change.Budget})
 	s.faults.unacknowledged = append(s.faults.unacknowledged, change)
 	s.getReceiver().SetBudget(change)

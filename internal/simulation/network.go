@@ -91,7 +91,7 @@ func (s *simulator) sendUpdate(id region.MachineID) {
 			continue // the agent would ignore it
 		}
 		message.Grants = append(message.Grants, grant)
-		if !areHardDependenciesReady(state.ReadySet(), grant.Instance) {
+		if !state.ReadySet().AreHardDependenciesReady(grant.Instance) {
 			message.closedGates = append(message.closedGates, grant.Instance)
 		}
 	}
