@@ -3,6 +3,8 @@
 Each package tested its own rules, and `lumen simulate` models consensus and the agents. Nothing ran all the production logic together
 under faults. The protocol simulation does. All figures are simulated, on 32 cores, with the commands of docs/testing.md.
 
+Seed numbers and counts date from before commit 0576d3d, which changed the random draws of elections and so every schedule.
+
 The regions come from a small generator of its own, with budgets at or just above the steady draw plus the largest surge.
 The expectation was bugs in consensus or freshness. None appeared: every bug in the system was a stall in the scheduler.
 
