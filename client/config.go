@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/google/renameio/v2"
 	"go.yaml.in/yaml/v4"
 )
 
@@ -23,6 +24,7 @@ const (
 type Config struct {
 	Version         int          `yaml:"version"`
 	Region          string       `yaml:"region"`
+	HighestNodeID   uint64       `yaml:"highest_node_id"`
 	Nodes           []ConfigNode `yaml:"nodes"`
 	CAFile          string       `yaml:"ca_file"`
 	CertificateFile string       `yaml:"certificate_file"`
@@ -31,6 +33,7 @@ type Config struct {
 
 // ConfigNode locates the operator API of one ledger node.
 type ConfigNode struct {
+	ID       uint64         `yaml:"id"`
 	Name     string         `yaml:"name"`
 	Endpoint netip.AddrPort `yaml:"endpoint"`
 }
@@ -75,4 +78,18 @@ func loadConfig(path string) (*Config, *tls.Config, error) {
 		// The operator's clock may be as wrong as any other after a power cut.
 		Time: func() time.Time { return certificate.Leaf.NotBefore },
 	}, nil
+}
+
+// SaveConfig atomically rewrites operator.yaml if the client has learned a newer membership than the file holds.
+func (o *Operator) SaveConfig() error {
+	config := o.config.Load()
+	stored, _, err := loadConfig(o.configPath)
+	if err != nil || !config.getMembership().IsNewerThan(stored.getMembership()) {
+		return err
+	}
+	encoded, err := yaml.Marshal(config)
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(o.configPath, encoded, 0o600)
 }

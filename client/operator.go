@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -44,8 +45,9 @@ type Receipt struct {
 // Operator calls the operator API of one cluster. It uses no DNS and no proxy, and is safe for
 // concurrent use.
 type Operator struct {
-	config *Config
-	http   *http.Client
+	configPath string
+	config     atomic.Pointer[Config]
+	http       *http.Client
 }
 
 // NewOperator returns a client for the cluster that an operator.yaml describes.
@@ -54,19 +56,33 @@ func NewOperator(configPath string) (*Operator, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read operator configuration %s: %w", configPath, err)
 	}
-	return &Operator{config: config, http: &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig}}}, nil
+	o := &Operator{configPath: configPath, http: &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig}}}
+	o.config.Store(config)
+	tlsConfig.VerifyConnection = o.refuseRemovedNode
+	return o, nil
 }
 
 // Close closes the client's idle connections.
 func (o *Operator) Close() { o.http.CloseIdleConnections() }
 
 // GetStatus asks every ledger node. An unreachable node is part of the status, and no error.
+// If a node reports a newer membership, the client adopts it and asks its nodes.
 func (o *Operator) GetStatus(ctx context.Context) (*Status, error) {
+	for {
+		config := o.config.Load()
+		status, err := o.collectStatus(ctx, config)
+		if o.AdoptMembership(status.Membership); err != nil || o.config.Load() == config {
+			return status, err
+		}
+	}
+}
+
+func (o *Operator) collectStatus(ctx context.Context, config *Config) (*Status, error) {
 	callCtx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	merged := &Status{Region: o.config.Region, Nodes: make([]NodeStatus, len(o.config.Nodes))}
+	merged := &Status{Region: config.Region, Nodes: make([]NodeStatus, len(config.Nodes))}
 	replies := make(chan Status)
-	for i, node := range o.config.Nodes {
+	for i, node := range config.Nodes {
 		go func() {
 			reply := o.getNodeStatus(callCtx, node)
 			merged.Nodes[i] = reply.Nodes[0]
@@ -74,8 +90,12 @@ func (o *Operator) GetStatus(ctx context.Context) (*Status, error) {
 		}()
 	}
 	var leaderTerm uint64
-	for range o.config.Nodes {
-		if reply := <-replies; reply.Leader != "" && reply.Nodes[0].Term > leaderTerm {
+	for range config.Nodes {
+		reply := <-replies
+		if reply.Membership.IsNewerThan(merged.Membership) {
+			merged.Membership = reply.Membership
+		}
+		if reply.Leader != "" && reply.Nodes[0].Term > leaderTerm {
 			merged.Leader, merged.Progress, leaderTerm = reply.Leader, reply.Progress, reply.Nodes[0].Term
 			defer time.AfterFunc(stragglerTimeout, cancel).Stop()
 		}
@@ -110,9 +130,10 @@ func (o *Operator) callLeader(ctx context.Context, method, path string, body, re
 		if err != nil {
 			return fmt.Errorf("wait for a leader: %w", err)
 		}
-		if i := slices.IndexFunc(o.config.Nodes, func(node ConfigNode) bool { return node.Name == status.Leader }); i >= 0 {
+		config := o.config.Load()
+		if i := slices.IndexFunc(config.Nodes, func(node ConfigNode) bool { return node.Name == status.Leader }); i >= 0 {
 			callCtx, cancel := context.WithTimeout(ctx, commandTimeout)
-			err := o.call(callCtx, o.config.Nodes[i], method, path, body, reply)
+			err := o.call(callCtx, config.Nodes[i], method, path, body, reply)
 			cancel()
 			if failure, isResponse := errors.AsType[*Error](err); err == nil || isResponse && failure.StatusCode != http.StatusServiceUnavailable {
 				return err

@@ -6,6 +6,8 @@ type Status struct {
 	// Leader is empty if no node leads.
 	Leader string       `json:"leader"`
 	Nodes  []NodeStatus `json:"nodes"`
+	// Membership is the newest that any node reported.
+	Membership Membership `json:"membership,omitzero"`
 	// Progress is nil unless a leader has just proved its data current. After a power cut the
 	// stored data says that everything is ready.
 	Progress *Progress `json:"progress"`

@@ -50,6 +50,7 @@ type Core struct {
 	view         *readyset.View
 	subscription *feed.Subscription
 
+	epoch        region.Epoch         // of the only ledger that the agent believes
 	assignment   *protocol.Assignment // as of the view's index; nil before the first update
 	registration region.LedgerIndex   // 0 until the ledger has accepted this process
 	grants       map[region.InstanceID]localGrant
@@ -79,6 +80,9 @@ func (c *Core) View() *readyset.View { return c.view }
 
 // ReceiveUpdate takes a message from an upstream. After an error the agent must exit.
 func (c *Core) ReceiveUpdate(now clock.Instant, from feed.UpstreamIndex, update *protocol.Update) error {
+	if !update.IsUnavailable && update.Delta.Index.Epoch() != c.epoch {
+		return nil
+	}
 	advanced, err := c.subscription.Receive(now, from, update)
 	if !advanced {
 		return err

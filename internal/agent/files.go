@@ -23,7 +23,7 @@ const (
 // fileLoader reads the plan and the launches, and replaces a damaged copy from a ledger node.
 type fileLoader struct {
 	directory *datadir.Directory
-	nodes     []link.Upstream
+	getNodes  func() ledgerNodes
 	logger    *slog.Logger
 }
 
@@ -52,21 +52,21 @@ func (l *fileLoader) loadLaunches(ctx context.Context, compiled *plan.Plan) (dat
 // replaceFile asks the nodes in turn until one gives a copy that decode accepts, or ctx ends.
 func (l *fileLoader) replaceFile(ctx context.Context, file lumenpb.FetchRequest_File, damage error, write, decode func([]byte) error) error {
 	l.logger.Warn("file damaged; fetching it from a ledger node", "error", damage)
-	for attempt := 0; ; attempt++ {
-		node := l.nodes[attempt%len(l.nodes)]
-		data, err := fetchFile(ctx, node, file)
-		if err == nil {
-			err = decode(data)
-		}
-		if err == nil {
-			if err := write(data); err != nil {
-				l.logger.Warn("fetched file not stored", "error", err)
+	for round := 0; ; round++ {
+		for _, node := range l.getNodes().upstreams {
+			data, err := fetchFile(ctx, node, file)
+			if err == nil {
+				err = decode(data)
 			}
-			return nil
-		}
-		if attempt < len(l.nodes) {
-			l.logger.Warn("fetch failed", "node", node.Name, "error", err)
-			continue
+			if err == nil {
+				if err := write(data); err != nil {
+					l.logger.Warn("fetched file not stored", "error", err)
+				}
+				return nil
+			}
+			if round == 0 {
+				l.logger.Warn("fetch failed", "node", node.Name, "error", err)
+			}
 		}
 		select {
 		case <-time.After(fetchRetryInterval):

@@ -13,11 +13,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lumen/internal/clock"
-	"lumen/internal/column"
 	"lumen/internal/datadir"
 	"lumen/internal/discovery"
 	"lumen/internal/history"
 	"lumen/internal/link"
+	"lumen/internal/membership"
 	"lumen/internal/pki"
 	"lumen/internal/region"
 	"lumen/internal/supervisor"
@@ -46,7 +46,7 @@ type process struct {
 	directory *datadir.Directory
 	machine   region.MachineID
 	identity  string
-	nodes     []link.Upstream
+	members   *membership.Store
 	store     *discovery.Store
 
 	mutex     sync.Mutex
@@ -71,11 +71,7 @@ func Run(ctx context.Context, config Config) error {
 		identity:  FormatIdentity(directory.Config.Fingerprint, machine),
 		store:     discovery.NewStore(),
 		hasStates: make(chan struct{}, 1),
-		nodes: column.Map(directory.Config.Nodes, func(node datadir.Node) link.Upstream {
-			return link.Upstream{Name: node.Name, Endpoint: node.AgentEndpoint, Config: transport.Config{
-				Credentials: directory.Credentials, CheckPeer: pki.ExpectNode(node.ID), Network: config.Network,
-			}}
-		}),
+		members:   membership.OpenStore(directory, config.Logger),
 	}
 	lock, err := supervisor.AcquireLock(p.identity)
 	if err != nil {
@@ -87,6 +83,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error {
 		return discovery.Serve(groupCtx, discovery.Config{Store: p.store, Machine: machine, Address: p.DiscoveryAddress, Logger: p.Logger})
 	})
+	group.Go(func() error { return p.members.Serve(groupCtx, p.Network) })
 	group.Go(func() error { return p.hostWitness(groupCtx) })
 	group.Go(func() error { return p.superviseMachine(groupCtx) })
 	if err := group.Wait(); ctx.Err() == nil {
@@ -96,7 +93,7 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func (p *process) superviseMachine(ctx context.Context) error {
-	loader := fileLoader{directory: p.directory, nodes: p.nodes, logger: p.Logger}
+	loader := fileLoader{directory: p.directory, getNodes: p.getLedgerNodes, logger: p.Logger}
 	compiled, err := loader.loadPlan(ctx)
 	if err != nil {
 		return err
@@ -127,7 +124,10 @@ func (p *process) superviseMachine(ctx context.Context) error {
 		Plan: compiled, Machine: p.machine, BootID: p.BootID, Nonce: region.Nonce(rand.Uint64() | 1), Inventory: inventory, Recorder: p.Recorder,
 	})
 	p.store.Attach(core.View())
-	return p.driveCore(ctx, core, runner)
+	for err == nil {
+		err = p.driveCore(ctx, core, runner, p.getLedgerNodes())
+	}
+	return err
 }
 
 func (p *process) queueState(state region.InstanceState) {
@@ -148,11 +148,19 @@ func (p *process) takeStates() []region.InstanceState {
 	return states
 }
 
-func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.Runner) error {
-	client := link.NewClient(p.nodes, p.Logger)
+// driveCore returns nil, with its streams closed, when the membership changes.
+func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.Runner, nodes ledgerNodes) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	core.FollowMembership(nodes.epoch)
+	client := link.NewClient(nodes.upstreams, p.Logger)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
+		// After every wake-up: a heartbeat must not confirm a state that is known to be old.
+		for _, state := range p.takeStates() {
+			core.ReportState(clock.Now(), state)
+		}
 		now := clock.Now()
 		output := core.Flush(now)
 		for _, grant := range output.Launches {
@@ -169,14 +177,12 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 			if p.store.Update(func() { err = core.ReceiveUpdate(clock.Now(), delivery.From, delivery.Update) }); err != nil {
 				return err
 			}
+		case <-nodes.changed:
+			return nil
 		case <-p.hasStates:
 		case <-timer.C:
 		case <-ctx.Done():
 			return ctx.Err()
-		}
-		// Also after any other wake-up: a heartbeat must not confirm a state that is known to be old.
-		for _, state := range p.takeStates() {
-			core.ReportState(clock.Now(), state)
 		}
 	}
 }

@@ -23,7 +23,11 @@ func connectOperator(command *cobra.Command, run func(operator *client.Operator,
 			return err
 		}
 		defer operator.Close()
-		return run(operator, arguments)
+		err = run(operator, arguments)
+		if err := operator.SaveConfig(); err != nil {
+			command.PrintErrf("warning: the present ledger nodes were not saved in %s: %v\n", path, err)
+		}
+		return err
 	}
 	return command
 }

@@ -24,6 +24,9 @@ type Member struct {
 	Name string        `json:"name"`
 	// Endpoint is the address of the node's Raft listener.
 	Endpoint netip.AddrPort `json:"endpoint"`
+	// AgentEndpoint and OperatorEndpoint are replicated for the application.
+	AgentEndpoint    netip.AddrPort `json:"agent_endpoint,omitzero"`
+	OperatorEndpoint netip.AddrPort `json:"operator_endpoint,omitzero"`
 	// IsLearner is true from AddMember until the node has caught up. A learner is in no quorum.
 	IsLearner bool `json:"learner,omitempty"`
 }

@@ -41,6 +41,7 @@ type Coordinator struct {
 	termStart  ledger.TermStart // the first batch, until it is applied
 	isInFlight bool
 	budgets    []ledger.BudgetChange
+	releases   []region.MachineID
 	// The callbacks of AfterNextBatch: for the batch in flight, and for the one after it.
 	inFlightCallbacks, queuedCallbacks []func(region.LedgerIndex)
 }
@@ -71,7 +72,7 @@ func (c *Coordinator) BecomeLeader(start ledger.TermStart) {
 
 // BecomeFollower discards all that was not committed. Agents repeat it to the next leader.
 func (c *Coordinator) BecomeFollower() {
-	c.isLeader, c.isInFlight, c.budgets = false, false, nil
+	c.isLeader, c.isInFlight, c.budgets, c.releases = false, false, nil, nil
 	c.inbox.clear()
 	runCallbacks(&c.inFlightCallbacks, 0)
 	runCallbacks(&c.queuedCallbacks, 0)
@@ -119,6 +120,13 @@ func (c *Coordinator) SetBudget(change ledger.BudgetChange) {
 	}
 }
 
+// ReleaseMachines queues the release of unaccounted machines. It can be lost as a budget change can.
+func (c *Coordinator) ReleaseMachines(machines []region.MachineID) {
+	if c.isLeader {
+		c.releases = append(c.releases, machines...)
+	}
+}
+
 // AfterNextBatch calls callback with the index of the batch that carries the commands queued so far,
 // or with 0 if this node does not lead until then. In that case they may still commit.
 func (c *Coordinator) AfterNextBatch(callback func(region.LedgerIndex)) {
@@ -148,6 +156,7 @@ func (c *Coordinator) ProposeBatch(now clock.Instant) *ledger.Batch {
 		c.liveness.fillBatch(now, &batch)
 		c.scheduler.FillBatch(now, &batch)
 		batch.Budgets, c.budgets = c.budgets, nil
+		batch.Releases, c.releases = c.releases, nil
 		c.inFlightCallbacks, c.queuedCallbacks = append(c.inFlightCallbacks, c.queuedCallbacks...), nil
 	}
 	if batch.IsEmpty() {

@@ -70,17 +70,11 @@ func CreateContext(ctx context.Context, outputDirectory string, declared *manife
 
 // stageAndPublish calls writeStaged to fill the staging directory, then moves its entries up.
 func stageAndPublish(outputDirectory string, writeStaged func() error) error {
-	if err := os.MkdirAll(outputDirectory, directoryMode); err != nil {
-		return err
-	}
-	output, err := os.Open(outputDirectory)
+	output, err := lockDirectory(outputDirectory)
 	if err != nil {
 		return err
 	}
 	defer output.Close()
-	if err := unix.Flock(int(output.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		return fmt.Errorf("lock the directory against another lumen init: %w", err)
-	}
 	for _, entry := range clusterEntries {
 		if _, err := os.Lstat(filepath.Join(outputDirectory, entry)); err == nil {
 			return fmt.Errorf("%s: %w; lumen init never overwrites a cluster, so choose another output directory", entry, fs.ErrExist)
@@ -115,4 +109,20 @@ func moveEntries(source, destination string) error {
 		}
 	}
 	return nil
+}
+
+// lockDirectory creates path if it is absent, and locks it until the result is closed.
+func lockDirectory(path string) (*os.File, error) {
+	if err := os.MkdirAll(path, directoryMode); err != nil {
+		return nil, err
+	}
+	directory, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		directory.Close()
+		return nil, fmt.Errorf("lock %s against another lumen init, member add or recover: %w", path, err)
+	}
+	return directory, nil
 }

@@ -90,7 +90,7 @@ func TestFilesArePrivateAndCAKeyIsStoredOnce(t *testing.T) {
 		if info.Mode().Perm()&0o077 != 0 {
 			t.Errorf("mode of %s = %v, expected access for the owner only", path, info.Mode())
 		}
-		if info.Name() == raftDirectory || info.Name() == witnessDirectory {
+		if info.Name() == RaftDirectory || info.Name() == witnessDirectory {
 			return fs.SkipDir // the directory's mode protects its files
 		}
 		if !info.IsDir() && bytes.Contains(readFile(t, path), authorityKey) {

@@ -4,12 +4,13 @@ package datadir
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/netip"
 	"os"
 	"path/filepath"
-	"slices"
 
+	"lumen/client"
 	"lumen/internal/consensus"
 	"lumen/internal/pki"
 	"lumen/internal/region"
@@ -23,7 +24,7 @@ const (
 	ClusterFile   = "cluster.json"
 	PlanFile      = "plan.bin"
 	LaunchFile    = "launch.json.zst"
-	raftDirectory = "raft"
+	RaftDirectory = "raft"
 )
 
 const (
@@ -38,7 +39,10 @@ type Cluster struct {
 	Fingerprint pki.Fingerprint `json:"fingerprint"`
 	// PlanDigest is the plan.Digest of PlanFile, as its String method formats it.
 	PlanDigest string `json:"plan_digest"`
-	Nodes      []Node `json:"nodes"`
+	// AnnouncementPort is where every agent listens for changes of the membership.
+	AnnouncementPort uint16 `json:"announcement_port"`
+	// Nodes are those of lumen init. Directory.ReadMembership returns the present ones.
+	Nodes []Node `json:"nodes"`
 	// Witnesses are the machines whose agents host a witness, best first.
 	Witnesses []consensus.Witness `json:"witnesses"`
 }
@@ -50,14 +54,6 @@ type Node struct {
 	RaftEndpoint     netip.AddrPort `json:"raft_endpoint"`
 	AgentEndpoint    netip.AddrPort `json:"agent_endpoint"`
 	OperatorEndpoint netip.AddrPort `json:"operator_endpoint"`
-}
-
-// FindNode returns the ledger node with the given ID.
-func (c *Cluster) FindNode(id region.NodeID) (Node, bool) {
-	if i := slices.IndexFunc(c.Nodes, func(node Node) bool { return node.ID == id }); i >= 0 {
-		return c.Nodes[i], true
-	}
-	return Node{}, false
 }
 
 // Config is what a ledger node or agent needs to find its cluster. Identity and Address are read
@@ -99,7 +95,7 @@ func Open(directory string) (*Directory, error) {
 }
 
 // GetRaftDirectory returns the directory of a ledger node's consensus store.
-func (d *Directory) GetRaftDirectory() string { return filepath.Join(d.Path, raftDirectory) }
+func (d *Directory) GetRaftDirectory() string { return filepath.Join(d.Path, RaftDirectory) }
 
 // decodeVersionedJSON decodes into value, of which version is a field. Another version explains
 // any decoding error, so it is reported first.
@@ -123,10 +119,17 @@ func (c *Cluster) checkConsistency(credentials *pki.Credentials) error {
 			return fmt.Errorf("ledger node %q lacks its ID or one of its three endpoints", node.Name)
 		}
 	}
-	if id, isNode := credentials.Identity().NodeID(); isNode {
-		if _, listed := c.FindNode(id); !listed {
-			return fmt.Errorf("nodes does not list %s, the subject of %s", credentials.Identity(), pki.CertificateFile)
-		}
-	}
 	return nil
+}
+
+func (c *Cluster) encode() ([]byte, error) {
+	encoded, err := json.MarshalIndent(c, "", "  ")
+	return append(encoded, '\n'), err
+}
+
+// EncodeNodeFiles returns the input of NewNodeWriter.
+func (c *Cluster) EncodeNodeFiles(encodedPlan []byte, launches Launches) (client.NodeFiles, error) {
+	encodedCluster, clusterErr := c.encode()
+	encodedLaunches, launchErr := c.EncodeLaunches(launches)
+	return client.NodeFiles{Cluster: encodedCluster, Plan: encodedPlan, Launches: encodedLaunches}, errors.Join(clusterErr, launchErr)
 }

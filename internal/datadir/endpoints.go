@@ -5,8 +5,12 @@ import (
 	"maps"
 	"math"
 	"net/netip"
+	"strings"
 
+	"lumen/client"
+	"lumen/internal/consensus"
 	"lumen/internal/discovery"
+	"lumen/internal/input"
 	"lumen/internal/manifest"
 	"lumen/internal/plan"
 	"lumen/internal/region"
@@ -31,7 +35,10 @@ func findMachineEndpoints(compiled *plan.Plan, address netip.Addr) map[netip.Add
 // assignEndpoints gives each ledger node its declared port for Raft, and for agents and operators
 // the next two ports that no node, discovery or instance uses at that address.
 func assignEndpoints(declared []manifest.Node, compiled *plan.Plan) ([]Node, error) {
-	used := make(map[netip.AddrPort]bool)
+	return assignFreeEndpoints(declared, 1, map[netip.AddrPort]bool{}, compiled)
+}
+
+func assignFreeEndpoints(declared []manifest.Node, firstID region.NodeID, used map[netip.AddrPort]bool, compiled *plan.Plan) ([]Node, error) {
 	for _, node := range declared {
 		used[netip.AddrPortFrom(node.Address, node.Port)] = true
 		maps.Copy(used, findMachineEndpoints(compiled, node.Address))
@@ -49,9 +56,50 @@ func assignEndpoints(declared []manifest.Node, compiled *plan.Plan) ([]Node, err
 			}
 		}
 		nodes[i] = Node{
-			ID: region.NodeID(i + 1), Name: node.Name,
+			ID: firstID + region.NodeID(i), Name: node.Name,
 			RaftEndpoint: netip.AddrPortFrom(node.Address, node.Port), AgentEndpoint: assigned[0], OperatorEndpoint: assigned[1],
 		}
 	}
 	return nodes, nil
+}
+
+func listEndpoints(nodes []Node, witnesses []consensus.Witness) map[netip.AddrPort]bool {
+	used := map[netip.AddrPort]bool{}
+	for _, node := range nodes {
+		used[node.RaftEndpoint], used[node.AgentEndpoint], used[node.OperatorEndpoint] = true, true, true
+	}
+	for _, witness := range witnesses {
+		used[witness.Endpoint] = true
+	}
+	return used
+}
+
+// PlaceNodes checks nodes that are to run beside members, and gives them endpoints and IDs from firstID up.
+func (c *Cluster) PlaceNodes(requests []client.MemberRequest, firstID region.NodeID, members []client.Member, compiled *plan.Plan) ([]Node, error) {
+	if firstID.Epoch() != (firstID - 1).Epoch() {
+		return nil, fmt.Errorf("node ID %d is the last of its epoch", firstID-1)
+	}
+	used, usedNames := listEndpoints(nil, c.Witnesses), map[string]bool{}
+	for _, member := range members {
+		used[member.RaftEndpoint], used[member.AgentEndpoint], used[member.OperatorEndpoint] = true, true, true
+		usedNames[strings.ToLower(member.Name)] = true
+	}
+	var declared []manifest.Node
+	for _, request := range requests {
+		name, endpoint, address := request.Name, request.RaftEndpoint, request.RaftEndpoint.Addr()
+		used[netip.AddrPortFrom(address, c.AnnouncementPort)] = true
+		switch {
+		case !input.IsValidName(name):
+			return nil, fmt.Errorf("node name %q is not a name that a manifest allows", name)
+		case usedNames[strings.ToLower(name)]:
+			return nil, fmt.Errorf("another node has the name %q", name)
+		case endpoint.Port() == 0 || !address.IsGlobalUnicast() && !address.IsLoopback():
+			return nil, fmt.Errorf("endpoint %s of node %q needs a unicast address and a port above 0", endpoint, name)
+		case used[endpoint] || findMachineEndpoints(compiled, address)[endpoint]:
+			return nil, fmt.Errorf("endpoint %s of node %q belongs to another node, an agent or an instance", endpoint, name)
+		}
+		used[endpoint], usedNames[strings.ToLower(name)] = true, true
+		declared = append(declared, manifest.Node{Name: name, Address: address, Port: endpoint.Port()})
+	}
+	return assignFreeEndpoints(declared, firstID, used, compiled)
 }

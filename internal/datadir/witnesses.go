@@ -2,6 +2,7 @@ package datadir
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"net/netip"
 	"path/filepath"
@@ -43,7 +44,7 @@ func (c *Cluster) buildInitialState() consensus.InitialState {
 	}
 	initial := consensus.InitialState{Witnesses: c.Witnesses[:count], SpareWitnesses: c.Witnesses[count:]}
 	for _, node := range c.Nodes {
-		initial.Members = append(initial.Members, consensus.Member{ID: node.ID, Name: node.Name, Endpoint: node.RaftEndpoint})
+		initial.Members = append(initial.Members, node.ConvertToConsensus())
 	}
 	return initial
 }
@@ -53,12 +54,7 @@ func chooseWitnesses(declared []manifest.Node, nodes []Node, compiled *plan.Plan
 	for _, id := range rankWitnessMachines(declared, compiled) {
 		machine := &compiled.Machines[id]
 		used := findMachineEndpoints(compiled, machine.Address)
-		for _, node := range nodes {
-			used[node.RaftEndpoint], used[node.AgentEndpoint], used[node.OperatorEndpoint] = true, true, true
-		}
-		for _, witness := range witnesses {
-			used[witness.Endpoint] = true
-		}
+		maps.Copy(used, listEndpoints(nodes, witnesses))
 		endpoint := netip.AddrPortFrom(machine.Address, firstWitnessPort)
 		for ; used[endpoint]; endpoint = netip.AddrPortFrom(machine.Address, endpoint.Port()+1) {
 			if endpoint.Port() == math.MaxUint16 {

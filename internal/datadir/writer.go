@@ -2,7 +2,6 @@ package datadir
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"net/netip"
 	"os"
@@ -13,6 +12,7 @@ import (
 	"go.yaml.in/yaml/v4"
 	"golang.org/x/sync/errgroup"
 
+	"lumen/client"
 	"lumen/internal/consensus"
 	"lumen/internal/manifest"
 	"lumen/internal/pki"
@@ -50,7 +50,10 @@ func newClusterWriter(root string, declared *manifest.Manifest, compiled *plan.P
 		Version: FormatVersion, Region: declared.Region, Fingerprint: authority.Fingerprint(),
 		PlanDigest: plan.ComputeDigest(encodedPlan).String(), Nodes: nodes, Witnesses: witnesses,
 	}
-	encodedCluster, err := json.MarshalIndent(cluster, "", "  ")
+	if cluster.AnnouncementPort, err = chooseAnnouncementPort(nodes, witnesses, compiled); err != nil {
+		return nil, err
+	}
+	encodedCluster, err := cluster.encode()
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +64,7 @@ func newClusterWriter(root string, declared *manifest.Manifest, compiled *plan.P
 	return &clusterWriter{
 		layout: Layout{Root: root, Cluster: cluster}, compiled: compiled, authority: authority, launches: launches,
 		sharedFiles: map[string][]byte{
-			ClusterFile: append(encodedCluster, '\n'), PlanFile: encodedPlan, pki.CAFile: authority.KeyPair.Certificate,
+			ClusterFile: encodedCluster, PlanFile: encodedPlan, pki.CAFile: authority.KeyPair.Certificate,
 		},
 	}, nil
 }
@@ -91,7 +94,7 @@ func (w *clusterWriter) writeNodes() error {
 		if err := w.writeDirectory(directory, identity, member.Endpoint.Addr(), w.launches, linkSources{}); err != nil {
 			return err
 		}
-		if err := consensus.Initialize(filepath.Join(directory, raftDirectory), member.ID, initial); err != nil {
+		if err := consensus.Initialize(filepath.Join(directory, RaftDirectory), member.ID, initial); err != nil {
 			return err
 		}
 	}
@@ -132,21 +135,6 @@ func (w *clusterWriter) writeDirectory(directory string, identity pki.Identity, 
 	return writeFile(directory, LaunchFile, encoded)
 }
 
-// operatorConfig is the content of operator.yaml. Its paths are relative to that file.
-type operatorConfig struct {
-	Version         int            `yaml:"version"`
-	Region          string         `yaml:"region"`
-	Nodes           []operatorNode `yaml:"nodes"`
-	CAFile          string         `yaml:"ca_file"`
-	CertificateFile string         `yaml:"certificate_file"`
-	KeyFile         string         `yaml:"key_file"`
-}
-
-type operatorNode struct {
-	Name     string `yaml:"name"`
-	Endpoint string `yaml:"endpoint"`
-}
-
 func (w *clusterWriter) writeOperator() error {
 	directory := w.layout.GetOperatorDirectory()
 	if err := w.issueKeyPair(directory, pki.NewOperatorIdentity("operator"), netip.Addr{}); err != nil {
@@ -155,14 +143,15 @@ func (w *clusterWriter) writeOperator() error {
 	if err := writeFile(directory, pki.CAFile, w.authority.KeyPair.Certificate); err != nil {
 		return err
 	}
-	config := operatorConfig{
-		Version: FormatVersion, Region: w.layout.Cluster.Region,
+	membership := w.layout.Cluster.GetInitialMembership()
+	config := client.Config{
+		Version: client.ConfigVersion, HighestNodeID: membership.HighestNodeID, Region: w.layout.Cluster.Region,
 		CAFile:          filepath.Join(operatorEntry, pki.CAFile),
 		CertificateFile: filepath.Join(operatorEntry, pki.CertificateFile),
 		KeyFile:         filepath.Join(operatorEntry, pki.KeyFile),
 	}
-	for _, node := range w.layout.Cluster.Nodes {
-		config.Nodes = append(config.Nodes, operatorNode{node.Name, node.OperatorEndpoint.String()})
+	for _, node := range membership.Members {
+		config.Nodes = append(config.Nodes, client.ConfigNode{ID: node.ID, Name: node.Name, Endpoint: node.OperatorEndpoint})
 	}
 	encoded, err := yaml.Marshal(config)
 	if err != nil {

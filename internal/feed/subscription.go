@@ -47,7 +47,7 @@ func NewSubscription(now clock.Instant, view *readyset.View, nonce region.Nonce)
 func (s *Subscription) Receive(now clock.Instant, from UpstreamIndex, update *protocol.Update) (advanced bool, err error) {
 	if update.IsUnavailable {
 		if s.upstream == from {
-			s.upstream, s.hasNews = AllUpstreams, true
+			s.ForgetUpstream()
 		}
 		return false, nil
 	}
@@ -72,6 +72,9 @@ func (s *Subscription) Receive(now clock.Instant, from UpstreamIndex, update *pr
 	}
 	return advanced, nil
 }
+
+// ForgetUpstream starts a search among all upstreams.
+func (s *Subscription) ForgetUpstream() { s.upstream, s.hasNews = AllUpstreams, true }
 
 // NoteNews makes the next request due at once.
 func (s *Subscription) NoteNews() { s.hasNews = true }

@@ -33,6 +33,7 @@ type Batch struct {
 	Reports       []Report
 	Suspensions   []region.MachineID
 	Absences      []region.MachineID // suspended machines that become StatusAbsent
+	Releases      []region.MachineID // unaccounted machines that an operator declares powered off
 	Watermark     region.LedgerIndex
 	Confirmations []Confirmation
 	Budgets       []BudgetChange
@@ -43,7 +44,7 @@ type Batch struct {
 
 // IsEmpty reports whether the batch has no command.
 func (b *Batch) IsEmpty() bool {
-	commandCount := len(b.Registrations) + len(b.Reports) + len(b.Suspensions) + len(b.Absences) +
+	commandCount := len(b.Registrations) + len(b.Reports) + len(b.Suspensions) + len(b.Absences) + len(b.Releases) +
 		len(b.Confirmations) + len(b.Budgets) + len(b.Waivers) + len(b.Wave.Instances)
 	return commandCount == 0 && b.TermStart == TermContinued && b.Watermark == 0 && b.Generation == 0
 }
@@ -104,6 +105,9 @@ func (s *State) applyMachineCommands(batch *Batch) {
 		if s.machines[machine].Status == StatusSuspended {
 			s.setMachineStatus(machine, StatusAbsent)
 		}
+	}
+	for _, machine := range batch.Releases {
+		s.releaseWorstCase(machine)
 	}
 	s.applyWatermark(batch.Watermark)
 	for _, confirmation := range batch.Confirmations {

@@ -26,6 +26,7 @@ func (b *Batch) Encode() []byte {
 		Reports:           &lumenpb.Reports{},
 		Suspensions:       column.Convert[uint32](b.Suspensions),
 		Absences:          column.Convert[uint32](b.Absences),
+		Releases:          column.Convert[uint32](b.Releases),
 		Watermark:         uint64(b.Watermark),
 		ConfirmedMachines: column.Map(b.Confirmations, func(c Confirmation) uint32 { return uint32(c.Machine) }),
 		ConfirmedIndexes:  column.Map(b.Confirmations, func(c Confirmation) uint64 { return uint64(c.HeardIndex) }),
@@ -58,6 +59,7 @@ func DecodeBatch(compiled *plan.Plan, data []byte) (*Batch, error) {
 	}
 	machineCount := len(compiled.Machines)
 	if !column.AreBelow(message.Suspensions, machineCount) || !column.AreBelow(message.Absences, machineCount) ||
+		!column.AreBelow(message.Releases, machineCount) ||
 		!column.AreBelow(message.ConfirmedMachines, machineCount) || !column.AreBelow(message.BudgetDomains, len(compiled.Domains)) ||
 		!column.AreBelow(message.WaiverEdges, len(compiled.Edges)) || !column.AreBelow(message.WaveInstances, len(compiled.Instances)) {
 		return nil, errOutsidePlan
@@ -74,6 +76,7 @@ func DecodeBatch(compiled *plan.Plan, data []byte) (*Batch, error) {
 		Reports:       reports,
 		Suspensions:   column.Convert[region.MachineID](message.Suspensions),
 		Absences:      column.Convert[region.MachineID](message.Absences),
+		Releases:      column.Convert[region.MachineID](message.Releases),
 		Watermark:     region.LedgerIndex(message.Watermark),
 		Generation:    region.Generation(message.Generation),
 		Wave:          Wave{region.Generation(message.WaveGeneration), column.Convert[region.InstanceID](message.WaveInstances)},

@@ -25,6 +25,9 @@ func (s MachineStatus) IsConfirmed() bool { return s >= StatusUnheard }
 // Machine is the record of one machine.
 type Machine struct {
 	Status MachineStatus
+	// IsUnaccounted means that the machine may hold grants of a lost ledger. It is charged as if all
+	// its instances were starting (P2).
+	IsUnaccounted bool
 	// Registration is the index of the entry that registered the current agent; 0 if none has.
 	Registration region.LedgerIndex
 	// BootIndex is the first registration with BootID.

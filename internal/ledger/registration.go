@@ -30,6 +30,7 @@ func (s *State) applyRegistration(registration *Registration) {
 	rebooted := machine.Registration == 0 || machine.BootID != registration.BootID
 	machine.Registration, machine.Nonce, machine.Sequence = s.index, registration.Nonce, 0
 	s.changes.Assignments = append(s.changes.Assignments, registration.Machine)
+	s.releaseWorstCase(registration.Machine)
 	if rebooted {
 		machine.BootID, machine.BootIndex = registration.BootID, s.index
 		// The message may be older than another power cut, so the machine has yet to be heard.

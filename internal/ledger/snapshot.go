@@ -80,6 +80,7 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 func encodeMachine(machine Machine) *lumenpb.LedgerSnapshot_Machine {
 	return &lumenpb.LedgerSnapshot_Machine{
 		Status:          uint32(machine.Status),
+		IsUnaccounted:   machine.IsUnaccounted,
 		Registration:    uint64(machine.Registration),
 		BootIndex:       uint64(machine.BootIndex),
 		SuspensionIndex: uint64(machine.SuspensionIndex),
@@ -92,6 +93,7 @@ func encodeMachine(machine Machine) *lumenpb.LedgerSnapshot_Machine {
 func decodeMachine(message *lumenpb.LedgerSnapshot_Machine) Machine {
 	return Machine{
 		Status:          MachineStatus(message.Status),
+		IsUnaccounted:   message.IsUnaccounted,
 		Registration:    region.LedgerIndex(message.Registration),
 		BootIndex:       region.LedgerIndex(message.BootIndex),
 		SuspensionIndex: region.LedgerIndex(message.SuspensionIndex),

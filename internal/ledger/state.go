@@ -69,6 +69,9 @@ func deriveState(compiled *plan.Plan, stored records) *State {
 	}
 	for id := range s.machines {
 		s.ready.SetConfirmed(region.MachineID(id), s.machines[id].Status.IsConfirmed(), s.index)
+		if s.machines[id].IsUnaccounted {
+			s.usage.chargeWorstCase(region.MachineID(id), +1)
+		}
 	}
 	for id, instance := range s.instances {
 		s.account(region.InstanceID(id), +1)

@@ -255,6 +255,7 @@ type LedgerBatch struct {
 	WaiverCauses      []byte                 `protobuf:"bytes,14,opt,name=waiver_causes,json=waiverCauses,proto3" json:"waiver_causes,omitempty"`
 	WaveGeneration    uint32                 `protobuf:"varint,15,opt,name=wave_generation,json=waveGeneration,proto3" json:"wave_generation,omitempty"`
 	WaveInstances     []uint32               `protobuf:"varint,16,rep,packed,name=wave_instances,json=waveInstances,proto3" json:"wave_instances,omitempty"`
+	Releases          []uint32               `protobuf:"varint,17,rep,packed,name=releases,proto3" json:"releases,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -401,6 +402,13 @@ func (x *LedgerBatch) GetWaveInstances() []uint32 {
 	return nil
 }
 
+func (x *LedgerBatch) GetReleases() []uint32 {
+	if x != nil {
+		return x.Releases
+	}
+	return nil
+}
+
 // The whole ledger, as columns indexed by the plan's IDs. This is a disk format.
 type LedgerSnapshot struct {
 	state               protoimpl.MessageState    `protogen:"open.v1"`
@@ -543,6 +551,7 @@ type LedgerSnapshot_Machine struct {
 	Sequence        uint64                 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Nonce           uint64                 `protobuf:"fixed64,6,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	BootId          string                 `protobuf:"bytes,7,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	IsUnaccounted   bool                   `protobuf:"varint,8,opt,name=is_unaccounted,json=isUnaccounted,proto3" json:"is_unaccounted,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -626,6 +635,13 @@ func (x *LedgerSnapshot_Machine) GetBootId() string {
 	return ""
 }
 
+func (x *LedgerSnapshot_Machine) GetIsUnaccounted() bool {
+	if x != nil {
+		return x.IsUnaccounted
+	}
+	return false
+}
+
 var File_lumen_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_ledger_proto_rawDesc = "" +
@@ -646,7 +662,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\rregistrations\x18\x02 \x03(\x04R\rregistrations\x12\x1c\n" +
 	"\tsequences\x18\x03 \x03(\x04R\tsequences\x12'\n" +
 	"\x0finstance_counts\x18\x04 \x03(\rR\x0einstanceCounts\x126\n" +
-	"\tinstances\x18\x05 \x01(\v2\x18.lumen.v1.InstanceStatesR\tinstances\"\x82\x05\n" +
+	"\tinstances\x18\x05 \x01(\v2\x18.lumen.v1.InstanceStatesR\tinstances\"\x9e\x05\n" +
 	"\vLedgerBatch\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -667,7 +683,8 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\fwaiver_edges\x18\r \x03(\rR\vwaiverEdges\x12#\n" +
 	"\rwaiver_causes\x18\x0e \x01(\fR\fwaiverCauses\x12'\n" +
 	"\x0fwave_generation\x18\x0f \x01(\rR\x0ewaveGeneration\x12%\n" +
-	"\x0ewave_instances\x18\x10 \x03(\rR\rwaveInstances\"\xb4\x05\n" +
+	"\x0ewave_instances\x18\x10 \x03(\rR\rwaveInstances\x12\x1a\n" +
+	"\breleases\x18\x11 \x03(\rR\breleases\"\xdb\x05\n" +
 	"\x0eLedgerSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -684,7 +701,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\bmachines\x18\n" +
 	" \x03(\v2 .lumen.v1.LedgerSnapshot.MachineR\bmachines\x12+\n" +
 	"\x11budget_milliwatts\x18\v \x03(\x03R\x10budgetMilliwatts\x12#\n" +
-	"\rwaiver_causes\x18\f \x01(\fR\fwaiverCauses\x1a\xda\x01\n" +
+	"\rwaiver_causes\x18\f \x01(\fR\fwaiverCauses\x1a\x81\x02\n" +
 	"\aMachine\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12\x1d\n" +
@@ -693,7 +710,8 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x10suspension_index\x18\x04 \x01(\x04R\x0fsuspensionIndex\x12\x1a\n" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05nonce\x18\x06 \x01(\x06R\x05nonce\x12\x17\n" +
-	"\aboot_id\x18\a \x01(\tR\x06bootIdB\x18Z\x16lumen/internal/lumenpbb\x06proto3"
+	"\aboot_id\x18\a \x01(\tR\x06bootId\x12%\n" +
+	"\x0eis_unaccounted\x18\b \x01(\bR\risUnaccountedB\x18Z\x16lumen/internal/lumenpbb\x06proto3"
 
 var (
 	file_lumen_v1_ledger_proto_rawDescOnce sync.Once

@@ -11,6 +11,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"lumen/internal/region"
 )
 
 // Fingerprint is the SHA-256, in hexadecimal, of a cluster's CA certificate.
@@ -28,6 +30,7 @@ type Credentials struct {
 	fingerprint Fingerprint
 	certificate tls.Certificate
 	roots       *x509.CertPool
+	nodes       removedNodes
 	revocations
 }
 
@@ -60,6 +63,7 @@ func parseCredentials(authorityPEM []byte, pair KeyPair) (*Credentials, error) {
 	}
 	c := &Credentials{fingerprint: computeFingerprint(authority), roots: x509.NewCertPool()}
 	c.roots.AddCert(authority)
+	c.nodes.seen = map[SerialNumber]region.NodeID{}
 	if c.certificate, err = tls.X509KeyPair(pair.Certificate, pair.Key); err != nil {
 		return nil, fmt.Errorf("parse %s and %s: %w", CertificateFile, KeyFile, err)
 	}
@@ -122,6 +126,7 @@ func (c *Credentials) newConfig(check PeerCheck) *tls.Config {
 			if err != nil {
 				return err
 			}
+			c.notePeer(peer)
 			if c.IsRevoked(peer.SerialNumber) {
 				return fmt.Errorf("certificate %x of %s is revoked", peer.SerialNumber, peer.Identity)
 			}

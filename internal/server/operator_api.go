@@ -11,6 +11,7 @@ import (
 
 	"lumen/client"
 	"lumen/internal/clock"
+	"lumen/internal/coordinator"
 	"lumen/internal/ledger"
 	"lumen/internal/pki"
 	"lumen/internal/plan"
@@ -26,6 +27,7 @@ func (p *process) serveOperators(ctx context.Context) error {
 	mux := http.NewServeMux()
 	mux.Handle("GET /v1/status", operatorHandler(p.handleStatus))
 	mux.Handle("PUT /v1/domains/{name}/budget", operatorHandler(p.handleSetBudget))
+	p.registerMemberHandlers(mux)
 	server := transport.NewHTTPSServer(
 		transport.Config{Credentials: p.directory.Credentials, CheckPeer: pki.AllowRoles(pki.RoleOperator)}, mux, p.Logger)
 	return p.serveEndpoint(ctx, p.self.OperatorEndpoint,
@@ -59,9 +61,14 @@ func (p *process) handleSetBudget(request *http.Request) (any, *client.Error) {
 	}
 
 	change := ledger.BudgetChange{Domain: region.DomainID(domain), Budget: region.Milliwatts(body.Milliwatts)}
+	return p.commitCommand(request, func(leader *coordinator.Coordinator) { leader.SetBudget(change) })
+}
+
+// commitCommand calls queue, and returns a client.Receipt once the commands that it queued are committed.
+func (p *process) commitCommand(request *http.Request, queue func(*coordinator.Coordinator)) (any, *client.Error) {
 	result := make(chan region.LedgerIndex, 1)
 	p.withReplica(func(_ clock.Instant, replica *Replica) {
-		replica.Coordinator().SetBudget(change)
+		queue(replica.Coordinator())
 		replica.Coordinator().AfterNextBatch(func(index region.LedgerIndex) { result <- index })
 	})
 	p.requestFlush()

@@ -11,11 +11,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lumen/client"
 	"lumen/internal/clock"
 	"lumen/internal/consensus"
 	"lumen/internal/coordinator"
 	"lumen/internal/datadir"
 	"lumen/internal/history"
+	"lumen/internal/membership"
 	"lumen/internal/plan"
 	"lumen/internal/transport"
 )
@@ -34,7 +36,8 @@ type Config struct {
 type process struct {
 	Config
 	directory   *datadir.Directory
-	self        datadir.Node
+	self        client.Member
+	announcer   *membership.Announcer
 	plan        *plan.Plan
 	encodedPlan []byte
 	launches    datadir.Launches
@@ -53,7 +56,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	p.Logger.Info("ledger node started", "node", p.self.Name, "instance_count", len(p.plan.Instances))
 	group, groupCtx := errgroup.WithContext(ctx)
-	for _, run := range []func(context.Context) error{p.node.Run, p.driveReplica, p.serveAgents, p.serveOperators} {
+	for _, run := range []func(context.Context) error{p.node.Run, p.driveReplica, p.serveAgents, p.serveOperators, p.announceMembership} {
 		group.Go(func() error { return run(groupCtx) })
 	}
 	if err := group.Wait(); ctx.Err() == nil {
@@ -68,9 +71,16 @@ func openProcess(config Config) (p *process, err error) {
 		return nil, err
 	}
 	id, isNode := p.directory.Config.Identity.NodeID()
-	self, isListed := p.directory.Config.FindNode(id)
-	if !isNode || !isListed {
+	if !isNode {
 		return nil, fmt.Errorf("open %s: the directory belongs to %s, not to a ledger node", config.Directory, p.directory.Config.Identity)
+	}
+	stored, err := p.directory.ReadMembership()
+	if err != nil {
+		return nil, err
+	}
+	self, isListed := stored.FindMember(uint64(id))
+	if !isListed {
+		return nil, fmt.Errorf("open %s: %s is not listed; copy %s from a machine", config.Directory, p.directory.Config.Identity, datadir.MembersFile)
 	}
 	p.self = self
 	if p.plan, p.encodedPlan, err = p.directory.ReadPlan(); err != nil {
@@ -80,6 +90,9 @@ func openProcess(config Config) (p *process, err error) {
 		return nil, err
 	}
 
+	p.announcer = &membership.Announcer{Caller: membership.Caller{
+		Plan: p.plan, Port: p.directory.Config.AnnouncementPort, Credentials: p.directory.Credentials, Network: config.Network,
+	}}
 	config.Consensus.Logger = config.Logger
 	p.node, err = consensus.Open(consensus.Config{Options: config.Consensus, ListenConfig: consensus.ListenConfig{
 		Directory: p.directory.GetRaftDirectory(), Credentials: p.directory.Credentials, Endpoint: self.RaftEndpoint, Network: config.Network,

@@ -18,6 +18,7 @@ func (p *process) handleStatus(*http.Request) (any, *client.Error) {
 		Name: p.self.Name, Role: client.RoleFollower, Term: uint64(raft.Term), CommitIndex: uint64(raft.CommitIndex), Problem: raft.WaitReason,
 	}
 	status := client.Status{Region: p.plan.Region}
+	status.Membership, _ = p.getMembership()
 	p.withReplica(func(now clock.Instant, replica *Replica) {
 		if !replica.Coordinator().IsLeading() {
 			return

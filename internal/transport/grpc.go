@@ -86,7 +86,7 @@ func NewGRPCClient(address netip.AddrPort, config Config, options ...grpc.DialOp
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
 			ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 			defer cancel()
-			return selectNetwork(config.Network).Dial(ctx, address)
+			return SelectNetwork(config.Network).Dial(ctx, address)
 		}),
 		grpc.WithNoProxy(),
 		grpc.WithTransportCredentials(revocableTLS{credentials.NewTLS(tlsConfig), config.Credentials}),

@@ -33,7 +33,8 @@ func (HostNetwork) Listen(ctx context.Context, address netip.AddrPort) (net.List
 	return new(net.ListenConfig).Listen(ctx, "tcp", address.String())
 }
 
-func selectNetwork(network Network) Network {
+// SelectNetwork returns network, or HostNetwork if it is nil.
+func SelectNetwork(network Network) Network {
 	if network == nil {
 		return HostNetwork{}
 	}
@@ -49,7 +50,7 @@ const (
 // so Listen logs the cause of a failure and retries; it fails only when ctx ends.
 func Listen(ctx context.Context, network Network, address netip.AddrPort, logger *slog.Logger) (net.Listener, error) {
 	return retryBind(ctx, "tcp", address, logger, func() (net.Listener, error) {
-		return selectNetwork(network).Listen(ctx, address)
+		return SelectNetwork(network).Listen(ctx, address)
 	})
 }
 

@@ -1,0 +1,40 @@
+package ledger
+
+import (
+	"lumen/internal/plan"
+	"lumen/internal/region"
+)
+
+// NewRecoverySnapshot returns the first state of a ledger that replaces a lost one. It has no grant
+// and no ready record: each machine is unaccounted until its registration brings its inventory.
+func NewRecoverySnapshot(compiled *plan.Plan, epoch region.Epoch, budgets []region.Milliwatts) *Snapshot {
+	initial := NewState(compiled).records
+	initial.index, initial.generation, initial.budgets = epoch.GetBaseIndex(), epoch.GetBaseGeneration(), budgets
+	for id := range initial.machines {
+		// The first leader suspends an unheard machine, and awaits it before it vouches for any view.
+		initial.machines[id] = Machine{Status: StatusUnheard, IsUnaccounted: true}
+	}
+	return &Snapshot{initial}
+}
+
+// chargeWorstCase adds (sign +1) or removes (sign -1) the most that a machine's instances can draw.
+// max_starts is no bound, because it does not limit the instances in their warmup.
+func (u *usage) chargeWorstCase(machine region.MachineID, sign region.Milliwatts) {
+	var watts region.Milliwatts
+	for _, id := range u.plan.Machines[machine].Instances {
+		if service := u.plan.GetService(id); service.Admission == plan.Admitted {
+			watts += service.StartWatts
+		}
+	}
+	for _, domain := range u.plan.GetDomainPath(machine) {
+		u.draw[domain] += sign * watts
+	}
+}
+
+func (s *State) releaseWorstCase(id region.MachineID) {
+	if machine := &s.machines[id]; machine.IsUnaccounted {
+		machine.IsUnaccounted = false
+		s.usage.chargeWorstCase(id, -1)
+		s.changes.BudgetChanged = true
+	}
+}

@@ -1,0 +1,125 @@
+// Package membership tells agents who the ledger nodes are. The leader calls the agents, whose
+// addresses never change, so it also reaches one that knows no present node.
+package membership
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"net/http"
+	"net/netip"
+	"sync"
+
+	"lumen/client"
+	"lumen/internal/datadir"
+	"lumen/internal/pki"
+	"lumen/internal/region"
+	"lumen/internal/transport"
+)
+
+const (
+	resourcePath = "/v1/membership"
+	maxBodyBytes = 64 << 10
+)
+
+// GetEpoch returns the epoch of the cluster that committed membership.
+func GetEpoch(membership client.Membership) region.Epoch {
+	return region.NodeID(membership.HighestNodeID).Epoch()
+}
+
+// Store is an agent's durable copy of the membership. It only advances, and it revokes the removed
+// nodes in the directory's credentials. It is safe for concurrent use.
+type Store struct {
+	directory *datadir.Directory
+	logger    *slog.Logger
+
+	writeMutex sync.Mutex // held across a sync, which must not block Get
+	mutex      sync.Mutex
+	current    client.Membership
+	changed    chan struct{}
+}
+
+// OpenStore reads the directory's membership. If that is damaged the store is empty until a leader
+// calls: the nodes of cluster.json may have been locked out.
+func OpenStore(directory *datadir.Directory, logger *slog.Logger) *Store {
+	stored, err := directory.ReadMembership()
+	if err != nil {
+		logger.Warn("membership damaged; waiting for the leader to announce it", "error", err)
+	}
+	s := &Store{directory: directory, logger: logger, changed: make(chan struct{})}
+	s.publish(stored)
+	return s
+}
+
+// Get returns the membership, and a channel that is closed when it changes.
+func (s *Store) Get() (client.Membership, <-chan struct{}) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.current, s.changed
+}
+
+func (s *Store) publish(membership client.Membership) {
+	s.directory.Credentials.RevokeNodes(func(id region.NodeID) bool { return membership.IsRemoved(uint64(id)) })
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	close(s.changed)
+	s.current, s.changed = membership, make(chan struct{})
+}
+
+// adopt syncs a newer membership before the agent acts on it, so that no reboot takes the agent back.
+func (s *Store) adopt(announced client.Membership) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if current, _ := s.Get(); !announced.IsNewerThan(current) {
+		return nil
+	}
+	if err := s.directory.WriteMembership(announced); err != nil {
+		return err
+	}
+	s.publish(announced)
+	s.logger.Info("membership changed", "epoch", GetEpoch(announced), "member_count", len(announced.Members), "highest_node_id", announced.HighestNodeID)
+	return nil
+}
+
+// Serve takes announcements from ledger nodes, and shows the membership to operators, until ctx ends.
+func (s *Store) Serve(ctx context.Context, network transport.Network) error {
+	config := &s.directory.Config
+	listener, err := transport.Listen(ctx, network, netip.AddrPortFrom(config.Address, config.AnnouncementPort), s.logger)
+	if err != nil {
+		return err
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET "+resourcePath, s.handleGet)
+	mux.HandleFunc("PUT "+resourcePath, s.handlePut)
+	server := transport.NewHTTPSServer(
+		transport.Config{Credentials: s.directory.Credentials, CheckPeer: pki.AllowRoles(pki.RoleLedger, pki.RoleOperator)}, mux, s.logger)
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	return server.ServeTLS(listener, "", "")
+}
+
+func (s *Store) handleGet(writer http.ResponseWriter, _ *http.Request) {
+	current, _ := s.Get()
+	_ = json.NewEncoder(writer).Encode(current) // An error means that the client has gone.
+}
+
+func (s *Store) handlePut(writer http.ResponseWriter, request *http.Request) {
+	if caller, err := transport.GetRequestIdentity(request); err != nil || caller.Role != pki.RoleLedger {
+		http.Error(writer, "only a ledger node may announce a membership", http.StatusForbidden)
+		return
+	}
+	var announced client.Membership
+	err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxBodyBytes)).Decode(&announced)
+	if err == nil {
+		err = datadir.CheckMembership(announced)
+	}
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusBadRequest)
+		return
+	}
+	if err := s.adopt(announced); err != nil {
+		s.logger.Error("membership not stored", "error", err)
+		http.Error(writer, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	s.handleGet(writer, request)
+}

@@ -1,0 +1,55 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"lumen/client"
+	"lumen/internal/clock"
+	"lumen/internal/ledger"
+	"lumen/internal/region"
+)
+
+// announcementInterval is the pause between two rounds of calls.
+const announcementInterval = time.Second
+
+// needsAnnouncement is false for the membership that every directory has had since lumen init.
+func (p *process) needsAnnouncement(membership client.Membership) bool {
+	return membership.IsNewerThan(p.directory.Config.GetInitialMembership())
+}
+
+// announceMembership calls, while this node leads, each machine that may lack the membership. That
+// includes every silent machine, whose copy may have been damaged since it was acknowledged.
+func (p *process) announceMembership(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(announcementInterval):
+		}
+		membership, isLeader := p.getMembership()
+		if !isLeader || !p.needsAnnouncement(membership) {
+			continue
+		}
+		var silent, uninformed []region.MachineID
+		p.visitMachines(func(id region.MachineID, machine *ledger.Machine) {
+			if !machine.Status.IsConfirmed() {
+				silent = append(silent, id)
+			} else if !p.announcer.IsInformed(id, membership) {
+				uninformed = append(uninformed, id)
+			}
+		})
+		if err := p.announcer.Announce(ctx, membership, slices.Concat(silent, uninformed)); err != nil {
+			return err
+		}
+	}
+}
+
+func (p *process) visitMachines(visit func(region.MachineID, *ledger.Machine)) {
+	p.withReplica(func(_ clock.Instant, replica *Replica) {
+		for id := range region.MachineID(len(p.plan.Machines)) {
+			visit(id, replica.Coordinator().State().GetMachine(id))
+		}
+	})
+}

@@ -1,0 +1,117 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"lumen/client"
+	"lumen/internal/consensus"
+	"lumen/internal/coordinator"
+	"lumen/internal/datadir"
+	"lumen/internal/ledger"
+	"lumen/internal/region"
+)
+
+func (p *process) registerMemberHandlers(mux *http.ServeMux) {
+	mux.Handle("GET /v1/members", operatorHandler(p.handleListMembers))
+	mux.Handle("POST /v1/members", operatorHandler(p.handleAddMember))
+	mux.Handle("DELETE /v1/members/{id}", operatorHandler(p.handleRemoveMember))
+	mux.Handle("GET /v1/node-files", operatorHandler(p.handleGetNodeFiles))
+	mux.Handle("POST /v1/recovery/release", operatorHandler(p.handleReleaseMachines))
+}
+
+// getMembership returns the membership as of this node's commit index, and whether the node leads.
+func (p *process) getMembership() (membership client.Membership, isLeader bool) {
+	status := p.node.GetStatus()
+	return datadir.DescribeMembership(status.Configuration.Members, status.Configuration.HighestNodeID), status.Leader == status.ID
+}
+
+func (p *process) handleListMembers(*http.Request) (any, *client.Error) {
+	membership, isLeader := p.getMembership()
+	if !isLeader || membership.IsRemoved(p.self.ID) {
+		return nil, errNotLeader
+	}
+	list := client.MemberList{Membership: membership, Leader: p.self.Name, UninformedMachines: []string{}, UnaccountedMachines: []string{}}
+	needsAnnouncement := p.needsAnnouncement(membership)
+	p.visitMachines(func(id region.MachineID, machine *ledger.Machine) {
+		if needsAnnouncement && !p.announcer.IsInformed(id, membership) {
+			list.UninformedMachines = append(list.UninformedMachines, p.plan.Machines[id].Name)
+		}
+		if machine.IsUnaccounted {
+			list.UnaccountedMachines = append(list.UnaccountedMachines, p.plan.Machines[id].Name)
+		}
+	})
+	return list, nil
+}
+
+func (p *process) handleAddMember(request *http.Request) (any, *client.Error) {
+	var body client.MemberRequest
+	if err := json.NewDecoder(request.Body).Decode(&body); err != nil {
+		return nil, &client.Error{StatusCode: http.StatusBadRequest, Message: `the body must be {"name": NAME, "raft_endpoint": "ADDRESS:PORT"}`}
+	}
+	membership, isLeader := p.getMembership()
+	if !isLeader {
+		return nil, errNotLeader
+	}
+	if member, isMember := membership.FindMemberByName(body.Name); isMember && member.RaftEndpoint == body.RaftEndpoint {
+		return membership, nil
+	}
+	firstID := region.NodeID(membership.HighestNodeID + 1)
+	nodes, err := p.directory.Config.PlaceNodes([]client.MemberRequest{body}, firstID, membership.Members, p.plan)
+	if err != nil {
+		return nil, &client.Error{StatusCode: http.StatusBadRequest, Message: err.Error()}
+	}
+	return p.describeMemberChange(p.node.AddMember(request.Context(), nodes[0].ConvertToConsensus()))
+}
+
+func (p *process) handleRemoveMember(request *http.Request) (any, *client.Error) {
+	id, err := strconv.ParseUint(request.PathValue("id"), 10, 64)
+	if err != nil {
+		return nil, &client.Error{StatusCode: http.StatusBadRequest, Message: fmt.Sprintf("node ID %q is not a number", request.PathValue("id"))}
+	}
+	return p.describeMemberChange(p.node.RemoveMember(request.Context(), region.NodeID(id)))
+}
+
+func (p *process) describeMemberChange(err error) (any, *client.Error) {
+	switch {
+	case errors.Is(err, consensus.ErrNotLeader) || errors.Is(err, context.Canceled):
+		return nil, errNotLeader
+	case err != nil:
+		return nil, &client.Error{StatusCode: http.StatusConflict, Message: err.Error()}
+	}
+	membership, _ := p.getMembership()
+	return membership, nil
+}
+
+func (p *process) handleGetNodeFiles(*http.Request) (any, *client.Error) {
+	files, err := p.directory.Config.EncodeNodeFiles(p.encodedPlan, p.launches)
+	if err != nil {
+		return nil, &client.Error{StatusCode: http.StatusInternalServerError, Message: err.Error()}
+	}
+	return files, nil
+}
+
+func (p *process) handleReleaseMachines(request *http.Request) (any, *client.Error) {
+	var body client.ReleaseRequest
+	if err := json.NewDecoder(request.Body).Decode(&body); err != nil || len(body.Machines) == 0 {
+		return nil, &client.Error{StatusCode: http.StatusBadRequest, Message: `the body must be {"machines": [NAME, ...]}, of at most 64 KiB`}
+	}
+	idsByName := make(map[string]region.MachineID, len(p.plan.Machines))
+	for id := range p.plan.Machines {
+		idsByName[strings.ToLower(p.plan.Machines[id].Name)] = region.MachineID(id)
+	}
+	var machines []region.MachineID
+	for _, name := range body.Machines {
+		id, isDeclared := idsByName[strings.ToLower(name)]
+		if !isDeclared {
+			return nil, &client.Error{StatusCode: http.StatusNotFound, Message: fmt.Sprintf("machine %q is not declared", name)}
+		}
+		machines = append(machines, id)
+	}
+	return p.commitCommand(request, func(leader *coordinator.Coordinator) { leader.ReleaseMachines(machines) })
+}
