@@ -93,3 +93,9 @@ func (o *Operator) SaveConfig() error {
 	}
 	return renameio.WriteFile(o.configPath, encoded, 0o600)
 }
+
+// TrustsAuthority reports whether certificatePEM is the content of the configuration's ca_file.
+func (o *Operator) TrustsAuthority(certificatePEM []byte) bool {
+	roots := x509.NewCertPool()
+	return roots.AppendCertsFromPEM(certificatePEM) && roots.Equal(o.roots)
+}

@@ -4,6 +4,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -46,6 +47,7 @@ type Receipt struct {
 // concurrent use.
 type Operator struct {
 	configPath string
+	roots      *x509.CertPool
 	config     atomic.Pointer[Config]
 	http       *http.Client
 }
@@ -56,7 +58,7 @@ func NewOperator(configPath string) (*Operator, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read operator configuration %s: %w", configPath, err)
 	}
-	o := &Operator{configPath: configPath, http: &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig}}}
+	o := &Operator{configPath: configPath, roots: tlsConfig.RootCAs, http: &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig}}}
 	o.config.Store(config)
 	tlsConfig.VerifyConnection = o.refuseRemovedNode
 	return o, nil

@@ -123,10 +123,10 @@ func TestRecoveredClusterLocksOutOldNodes(t *testing.T) {
 	c.requireRecords([]byte("salvaged"))
 	c.stopAllNodes()
 
-	stored, err := ReadStoredLog(c.buildConfig(3).Directory)
+	stored, err := ReadStoredLogs(c.buildConfig(3).Directory)
 	requireNoError(t, err)
 	var records [][]byte
-	for _, entry := range stored.Entries {
+	for _, entry := range stored[0].Entries {
 		records = append(records, entry.Data)
 	}
 	c.initial.Members, c.initial.Index, c.initial.Data = []Member{c.describeMember(4)}, 1<<40, encodeRecords(records)

@@ -1,46 +1,39 @@
 package consensus
 
 import (
-	"errors"
-	"fmt"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"lumen/internal/column"
 	"lumen/internal/consensus/storage"
 	"lumen/internal/region"
 )
 
-// StoredLog is what a stopped node holds. The recovery of a lost cluster builds its InitialState
-// from the surviving log with the highest LastPosition.
+// StoredLog is what can be read of one store of a lost cluster.
 type StoredLog struct {
-	// Configuration is the last one in the log.
-	Configuration Configuration
-	Snapshot      Restored
-	// Entries follow Snapshot. Those after CommitIndex may or may not have been committed.
-	Entries      []Committed
-	CommitIndex  region.LedgerIndex
-	LastPosition Position
+	Path string
+	// Snapshot has index 0 if none is readable.
+	Snapshot Restored
+	// Entries may overlap Snapshot or, after damage, begin above it. Those after CommitIndex may or
+	// may not have been committed.
+	Entries     []Committed
+	CommitIndex region.LedgerIndex
+	// Damage is nil if the whole store was read.
+	Damage error
 }
 
-// ReadStoredLog opens the directory of a stopped node as Open does, and fails if it holds no log.
-func ReadStoredLog(directory string) (StoredLog, error) {
-	disk, state, err := storage.Open(vfs.Default, directory)
-	if err != nil {
-		return StoredLog{}, err
+// GetLastIndex returns the highest index that was read, or 0.
+func (l StoredLog) GetLastIndex() region.LedgerIndex {
+	if len(l.Entries) == 0 {
+		return l.Snapshot.Index
 	}
-	log, err := newMemoryLog(state)
-	if err := errors.Join(err, disk.Close()); err != nil {
-		return StoredLog{}, err
-	}
-	if log.isEmpty() {
-		return StoredLog{}, fmt.Errorf("%s holds no log: %s", directory, describeEmptyLog(state.Damage))
-	}
-	stored := StoredLog{
-		Configuration: *log.getLatest(), Snapshot: Restored{log.snapshotIndex, state.SnapshotBody},
-		CommitIndex: region.LedgerIndex(state.HardState.GetCommit()), LastPosition: log.getLastPosition(),
-	}
-	for _, entry := range state.Entries {
-		stored.Entries = append(stored.Entries, convertEntry(entry))
-	}
-	return stored, nil
+	return max(l.Snapshot.Index, l.Entries[len(l.Entries)-1].Index)
+}
+
+// ReadStoredLogs reads every store in a node's directory, damaged ones too, and changes none.
+func ReadStoredLogs(directory string) ([]StoredLog, error) {
+	stores, err := storage.Salvage(directory)
+	return column.Map(stores, func(store storage.Remains) StoredLog {
+		return StoredLog{
+			Path: store.Path, Snapshot: Restored{store.SnapshotIndex, store.SnapshotBody}, Entries: column.Map(store.Entries, convertEntry),
+			CommitIndex: region.LedgerIndex(store.HardState.GetCommit()), Damage: store.Err,
+		}
+	}), err
 }

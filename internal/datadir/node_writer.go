@@ -38,6 +38,19 @@ func NewNodeWriter(authorityDirectory string, files client.NodeFiles) (*NodeWrit
 	return w, nil
 }
 
+// Authority returns the cluster's CA.
+func (w *NodeWriter) Authority() *pki.Authority { return w.authority }
+
+// IsDirectoryOf reports whether directory holds the credentials of member.
+func (w *NodeWriter) IsDirectoryOf(directory string, member client.Member) bool {
+	opened, err := Open(directory)
+	return err == nil && opened.Config.Fingerprint == w.cluster.Fingerprint && opened.Config.Identity == buildIdentity(member)
+}
+
+func buildIdentity(member client.Member) pki.Identity {
+	return pki.NewLedgerIdentity(member.Name, region.NodeID(member.ID))
+}
+
 // WriteLearner creates directory for a member that has no log yet.
 func (w *NodeWriter) WriteLearner(directory string, member client.Member, membership client.Membership) error {
 	return createAtomically(directory, func(staging string) error { return w.writeNode(staging, member, membership) })
@@ -71,7 +84,7 @@ func (w *NodeWriter) WriteRecoveredCluster(outputDirectory string, nodes []Node,
 }
 
 func (w *NodeWriter) writeNode(directory string, member client.Member, membership client.Membership) error {
-	pair, err := w.authority.Issue(pki.NewLedgerIdentity(member.Name, region.NodeID(member.ID)), member.RaftEndpoint.Addr())
+	pair, err := w.authority.Issue(buildIdentity(member), member.RaftEndpoint.Addr())
 	if err != nil {
 		return err
 	}
