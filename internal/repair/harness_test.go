@@ -67,6 +67,7 @@ func startRegion(t *testing.T) *testRegion {
 	r.writeFile("instance.sh", `echo $$ >> "$1-$LUMEN_MACHINE"; exec /bin/sleep "$2"`)
 	r.expectSuccess("init region.yaml --output cluster")
 	r.writeFile("cluster/original.yaml", r.readFile("cluster/operator.yaml"))
+	r.requireNoError(os.CopyFS(r.getPath("unused"), os.DirFS(r.getPath("cluster/nodes/ledger-1"))))
 	r.startNodes("cluster/nodes", 1, 2, 3)
 	r.startAgents(1, 2, 3)
 	r.waitUntilServed(1, 2, 3)
@@ -258,15 +259,22 @@ func (r *testRegion) openOperator(configName string) *client.Operator {
 	return operator
 }
 
-// waitForProgress returns the first status with current data from the nodes of an operator configuration.
-func (r *testRegion) waitForProgress(configName string) (progress *client.Progress) {
+func (r *testRegion) waitForStatus(configName string, condition func(*client.Status) bool) (status *client.Status) {
 	r.t.Helper()
 	operator := r.openOperator(configName)
 	testsupport.WaitUntil(r.t, testTimeout, func() bool {
-		status, err := operator.GetStatus(r.t.Context())
+		var err error
+		status, err = operator.GetStatus(r.t.Context())
 		r.requireNoError(err)
-		progress = status.Progress
-		return progress != nil
+		return condition(status)
 	})
-	return progress
+	return status
+}
+
+func (r *testRegion) waitForProgress(configName string) *client.Progress {
+	return r.waitForStatus(configName, func(status *client.Status) bool { return status.Progress != nil }).Progress
+}
+
+func (r *testRegion) waitUntilLeaderless() {
+	r.waitForStatus("operator.yaml", func(status *client.Status) bool { return status.Leader == "" })
 }

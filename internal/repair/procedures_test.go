@@ -25,8 +25,8 @@ func (r *testRegion) formatAddCommand(node int) string {
 	return "member add --ca cluster/ca --output " + formatNodeDirectory("new", node) + r.formatNodes(node)
 }
 
-func (r *testRegion) lowerBudget() {
-	_, err := r.openOperator("operator.yaml").SetBudget(r.t.Context(), "site", 700_000)
+func (r *testRegion) lowerBudget(watts int64) {
+	_, err := r.openOperator("operator.yaml").SetBudget(r.t.Context(), "site", watts*1000)
 	r.requireNoError(err)
 }
 
@@ -115,11 +115,11 @@ func TestMemberCommandsRefuseUnsafeChanges(t *testing.T) {
 // P2, P3, P5: two nodes are lost, and m3's agent misses the recovery. Then the whole old cluster returns.
 func TestRecoveryKeepsInstancesAndLocksOutOldQuorum(t *testing.T) {
 	r := startRegion(t)
-	r.lowerBudget()
+	r.lowerBudget(700)
 	r.waitUntilServed(1, 2, 3)
 	r.killNodes(oldNodes, 2, 3)
 	r.killDaemon(formatMachineDirectory(3))
-	r.waitUntilLogged("waiting for a majority of the ledger nodes (unreachable: ledger-2, ledger-3)", 1)
+	r.waitUntilLeaderless()
 	r.killNodes(oldNodes, 1)
 
 	oldFiles := r.readTree(oldNodes)
@@ -156,7 +156,7 @@ func TestRecoveryKeepsInstancesAndLocksOutOldQuorum(t *testing.T) {
 // P2, P6: after a power cut every node is corrupt, and two of the three witnesses stay off.
 func TestRecoveryFromCorruptNodesWithoutWitnesses(t *testing.T) {
 	r := startRegion(t)
-	r.lowerBudget()
+	r.lowerBudget(450)
 	r.waitUntilServed(1, 2, 3)
 	r.cutPower()
 	for path, content := range r.readTree(oldNodes) {
@@ -172,14 +172,39 @@ func TestRecoveryFromCorruptNodesWithoutWitnesses(t *testing.T) {
 	// The first result is abandoned, as after an interruption.
 	command := recoverCommand + " --from cluster/nodes/ledger-2 --from cluster/nodes/ledger-3 --confirm test" + r.formatNodes(1, 2, 3)
 	r.expectSuccess(command + " --output abandoned --config cluster/original.yaml")
-	r.expectSuccess(command, "damaged:", "site stays lowered to 700 W")
+	r.expectSuccess(command, "damaged:", "site stays lowered to 450 W")
 	r.startNodes("recovered", 1, 2, 3)
-	r.waitUntilEpoch(2, 1)
 
+	// The 402 W of m2 and m3 leave room for churn, but not for db.
+	churnCount := len(r.listStarts("churn", 1))
+	testsupport.WaitUntil(t, testTimeout, func() bool { return len(r.listStarts("churn", 1)) >= churnCount+2 })
 	r.expectRefusal("recover release --powered-off m2,m9", `"m9" is not declared`)
 	r.expectSuccess("member list", "worst case since the recovery (2): m2 m3")
-	r.expectSuccess("recover release --powered-off m2,m3", "Released")
-	if site := r.waitForProgress("operator.yaml").Domains[0]; site.DrawWatts > 201 || site.BudgetWatts != 700 {
-		t.Errorf("site = %+v, expected a budget of 700 W and at most m1's 201 W", site)
+	if actual := r.listStarts("starts", 1); len(actual) != 2 {
+		t.Errorf("m1 started the PIDs %v, expected only the 2 from before the power cut", actual)
 	}
+	r.expectSuccess("recover release --powered-off m2,m3", "Released")
+	r.waitUntilEpoch(2, 1)
+}
+
+// P3: no log survives. The one recovered node then grows to three, and is itself lost.
+func TestRecoveredClusterGrowsAndSurvivesFailover(t *testing.T) {
+	r := startRegion(t)
+	r.killNodes(oldNodes, 2, 3)
+	r.waitUntilLeaderless()
+	command := "recover --ca cluster/ca --output recovered --from unused --confirm test" + r.formatNodes(4)
+	r.expectRefusal(command, `node "ledger-1" answers with a log`)
+	r.killNodes(oldNodes, 1)
+	r.expectSuccess(command, "no change from the manifest")
+	r.startNodes("recovered", 4)
+	r.waitUntilEpoch(1, 1, 2, 3)
+
+	r.expectSuccess(r.formatAddCommand(5), "has ID 10002:")
+	r.expectSuccess(r.formatAddCommand(6), "has ID 10003:")
+	r.startNodes("new", 5, 6)
+	r.waitUntilMembers(func(list client.MemberList) bool { return !list.Members[1].IsLearner && !list.Members[2].IsLearner })
+	r.killNodes("recovered", 4)
+	r.expectSuccess("member remove ledger-4", "is removed")
+	r.waitUntilServed(1, 2, 3)
+	r.expectOriginalProcesses(1, 2, 3)
 }

@@ -1,0 +1,29 @@
+package agent
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lumen/internal/protocol"
+	"lumen/internal/region"
+)
+
+// P3, P5
+func TestAgentMovesToLaterEpochWithItsInventory(t *testing.T) {
+	a := newTestAgent(t)
+	a.expectLaunches(a.buildUpdate(5), 5)
+	a.FollowMembership(1)
+	a.now = a.now.Add(time.Minute)
+	a.expectLaunches(a.buildUpdate(6))
+	if _, isFresh := a.view.GetAge(a.now); isFresh {
+		t.Error("the view is fresh after an update of epoch 0, expected the agent to ignore it")
+	}
+
+	recovered := a.buildUpdate(0)
+	recovered.Delta.Index, recovered.Assignments[0] = region.Epoch(1).GetBaseIndex(), protocol.Assignment{Machine: 1}
+	actual, expected := a.expectLaunches(recovered).Request.Registrations, []region.InstanceState{buildState(5, region.PhaseStarting)}
+	if len(actual) != 1 || actual[0].Previous != 0 || !slices.Equal(actual[0].Inventory, expected) {
+		t.Errorf("registrations = %+v, expected a first one with the inventory %v", actual, expected)
+	}
+}

@@ -1,0 +1,39 @@
+package ledger
+
+import (
+	"testing"
+
+	"lumen/internal/region"
+	"lumen/internal/testsupport/regiontest"
+)
+
+// P2
+func TestUnaccountedMachineIsChargedItsWorstCase(t *testing.T) {
+	compiled := regiontest.CompilePlan(t, `
+domains: [{name: site, budget_watts: 1000}]
+machines: [{name: m1, address: 127.1.0.1, domain: site}, {name: m2, address: 127.1.0.2, domain: site}]
+services: [{name: db, machines: [m1, m1, m2, m2], start_watts: 40, run_watts: 5}]`)
+	l := testLedger{t: t}
+	restoreSnapshot := func(snapshot *Snapshot) {
+		var err error
+		if l.State, err = RestoreState(compiled, snapshot.Encode()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	restoreSnapshot(NewRecoverySnapshot(compiled, 1, []region.Milliwatts{100 * region.Watt}))
+	l.applyBatch(Batch{TermStart: TermStartCold})
+	l.expectDraw(0, 160)
+
+	running := l.buildState("db/0", region.PhaseRunning)
+	running.Generation = region.Epoch(1).GetBaseGeneration() - 1
+	l.registerAgent(m1, "first", running)
+	l.hearAllMachines()
+	restoreSnapshot(l.CaptureSnapshot())
+	l.expectDraw(0, 85)
+	l.expectWave("db/0 db/1", ReasonNotIdle, ReasonBudget)
+
+	l.applyBatch(Batch{Releases: []region.MachineID{m1, m2, m2}})
+	l.registerAgent(m2, "first")
+	l.expectDraw(0, 5)
+	l.expectWave("db/1")
+}
