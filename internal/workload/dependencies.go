@@ -16,7 +16,9 @@ const proxiedShare = 0.2
 func (g *generator) addDependencies() {
 	cycleEdgeCount := max(min(3, g.options.Edges/10), int(float64(g.options.Edges)*g.profile.cycleEdgeShare))
 	g.addMachineScopeEdges()
-	g.addLayeredEdges(g.options.Edges - cycleEdgeCount - g.edgeCount)
+	chainEdgeCount := int(float64(len(g.roles)) * g.profile.chainShare)
+	g.addLayeredEdges(g.options.Edges - cycleEdgeCount - chainEdgeCount - g.edgeCount)
+	g.addChainEdges()
 	g.addSoftCycles(cycleEdgeCount)
 	g.addHardCycles()
 }
@@ -48,6 +50,19 @@ func (g *generator) addMachineScopeEdges() {
 // findLayerEnd returns the ID of the first service in a layer after the given one.
 func (g *generator) findLayerEnd(layer int) int {
 	return sort.Search(len(g.roles), func(id int) bool { return g.roles[id].layer > layer })
+}
+
+// addChainEdges makes most paths pass through every layer.
+func (g *generator) addChainEdges() {
+	if g.profile.chainShare == 0 {
+		return
+	}
+	for id := g.findLayerEnd(1); id < len(g.roles); id++ {
+		if g.drawBool(g.profile.chainShare) {
+			first, end := g.findLayerEnd(g.roles[id].layer-2), g.findLayerEnd(g.roles[id].layer-1)
+			g.addEdge(region.ServiceID(id), manifest.Dependency{Service: region.ServiceID(first + g.IntN(end-first))})
+		}
+	}
 }
 
 // addLayeredEdges adds at most about edgeCount acyclic edges. Fan-in follows a Zipf distribution

@@ -33,18 +33,22 @@ type role struct {
 }
 
 // Generate returns the region that options select. Equal options give equal results. Every service
-// that no hard cycle refuses or blocks can reach min_ready within the budgets and start limits.
+// that no hard cycle refuses or blocks can reach min_ready within the budgets and start limits,
+// except in ShortageProfile.
 func Generate(options Options) (*manifest.Manifest, *scenario.Scenario, error) {
 	options, err := options.resolveSizes()
 	if err != nil {
 		return nil, nil, fmt.Errorf("generate region: %w", err)
 	}
 	profileName := cmp.Or(options.Profile, DefaultProfile)
-	selected, found := profiles[profileName]
+	adjustProfile, found := profileAdjustments[profileName]
 	if !found {
 		return nil, nil, fmt.Errorf("generate region: unknown profile %q; valid profiles: %s",
 			profileName, strings.Join(ListProfiles(), ", "))
 	}
+	selected := newMixedProfile()
+	adjustProfile(&selected)
+	options.Faults = cmp.Or(options.Faults, selected.faultCount)
 	g := &generator{
 		random:   random{rand.New(rand.NewPCG(options.Seed, 0))},
 		options:  options,
@@ -60,5 +64,10 @@ func Generate(options Options) (*manifest.Manifest, *scenario.Scenario, error) {
 	g.assignStartLimits()
 	g.scaleWatts()
 	g.assignBudgets()
+	if options.UniformPriorities {
+		for id := range g.declared.Services {
+			g.declared.Services[id].Priority = manifest.NewPolicy().Priority
+		}
+	}
 	return g.declared, g.drawScenario(), nil
 }

@@ -92,6 +92,7 @@ func TestSmallRegionsHaveRequestedSizeAndAreFeasible(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		options := Options{
 			Seed:       rapid.Uint64().Draw(t, "seed"),
+			Profile:    rapid.SampledFrom(ListProfiles()).Filter(func(name string) bool { return name != ShortageProfile }).Draw(t, "profile"),
 			Machines:   rapid.IntRange(1, 400).Draw(t, "machines"),
 			Services:   rapid.IntRange(1, 80).Draw(t, "services"),
 			HardCycles: rapid.IntRange(0, 3).Draw(t, "hardCycles"),
@@ -164,5 +165,16 @@ func TestGenerateRejectsInvalidOptions(t *testing.T) {
 		if _, _, err := Generate(options); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("Generate(%+v) = %v, expected an error containing %q", options, err, expected)
 		}
+	}
+}
+
+func TestUniformPrioritiesChangeNothingElse(t *testing.T) {
+	expected, expectedScenario := generateOrFail(t, Options{Scale: 0.01})
+	for id := range expected.Services {
+		expected.Services[id].Priority = 2
+	}
+	actual, actualScenario := generateOrFail(t, Options{Scale: 0.01, UniformPriorities: true})
+	if !reflect.DeepEqual(actual, expected) || !reflect.DeepEqual(actualScenario, expectedScenario) {
+		t.Error("UniformPriorities did not give the same region with priority 2 throughout")
 	}
 }

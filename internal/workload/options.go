@@ -37,7 +37,10 @@ type Options struct {
 	LeafDomains int
 
 	HardCycles int // a region with few services has fewer
-	Faults     int
+	Faults     int // 0 means the profile's count
+
+	// UniformPriorities gives every service the default priority, and changes nothing else.
+	UniformPriorities bool
 }
 
 // resolveSizes derives the sizes that are 0 and validates all of them.

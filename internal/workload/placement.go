@@ -47,7 +47,7 @@ func (g *generator) drawInstanceCounts() []int {
 
 	// The head is the largest 1% of services, with the per-machine ones. A small region has a larger
 	// head, or one service would hold most instances.
-	headCount := max(len(services)/100-g.hostServiceCount, min(8, (len(ranked)+3)/4))
+	headCount := max(len(services)/100-g.hostServiceCount, min(g.profile.minHeadCount, (len(ranked)+3)/4))
 	tailCount := len(ranked) - headCount
 	headTotal := remaining
 	if tailCount > 0 {

@@ -1,9 +1,13 @@
 package workload
 
 import (
+	"cmp"
+
 	"lumen/internal/manifest"
 	"lumen/internal/region"
 )
+
+const deratedLeafInterval = 4
 
 // scaleWatts scales all start_watts and run_watts so that the instances of a mean machine draw the
 // profile's runWatts.
@@ -37,8 +41,14 @@ func (g *generator) assignBudgets() {
 			perMachine = g.profile.siteBudget
 		} else if demand.isLeaf {
 			perMachine = g.profile.leafBudget
+			if id%deratedLeafInterval == 0 {
+				perMachine = cmp.Or(g.profile.deratedLeafBudget, perMachine)
+			}
 		}
 		minimum := ((demand.steadyWatts+demand.largestStart)/region.Watt + 1) * region.Watt
+		if g.profile.allowsShortage && region.DomainID(id) == siteDomain {
+			minimum = 0
+		}
 		g.declared.Domains[id].Budget = max(minimum, perMachine*region.Milliwatts(demand.machineCount))
 	}
 }

@@ -1,8 +1,6 @@
 package workload
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"lumen/internal/region"
@@ -17,11 +15,17 @@ type profile struct {
 	tiers []tier // a service depends only on earlier layers, except through cycles
 
 	headInstanceShare float64 // of all instances, held by the largest 1% of services
+	minHeadCount      int     // of services that hold headInstanceShare in a small region
+	chainShare        float64 // services with an additional hard edge to the preceding layer
 	softEdgeShare     float64
 	cycleEdgeShare    float64 // soft edges that close a cycle
 
 	// Watts per machine.
 	siteBudget, hallBudget, leafBudget, runWatts region.Milliwatts
+	// deratedLeafBudget, if set, replaces leafBudget in one of deratedLeafInterval leaf domains.
+	deratedLeafBudget region.Milliwatts
+	// allowsShortage keeps a siteBudget that is below the steady draw.
+	allowsShortage bool
 
 	machineStartLimits []int   // a machine's max_starts is one of these
 	limitedShare       float64 // services with max_starts
@@ -36,6 +40,7 @@ type profile struct {
 	// Of instances. A broken one hangs or fails every attempt.
 	stragglerShare, failingShare, brokenShare float64
 
+	faultCount  int // the default of Options.Faults
 	faultWindow time.Duration
 }
 
@@ -53,8 +58,9 @@ type tier struct {
 	quorumShare, oneshotShare, warmupShare float64
 }
 
-var profiles = map[string]profile{
-	DefaultProfile: {
+// newMixedProfile returns the default profile, from which the others are derived.
+func newMixedProfile() profile {
+	return profile{
 		tiers: []tier{
 			{name: "core", serviceShare: 0.005, layerCount: 3, sizeWeight: 6, medianStart: 35 * time.Second,
 				surgeFactor: 4, priorities: []int{0}, quorumShare: 0.25},
@@ -72,6 +78,7 @@ var profiles = map[string]profile{
 				surgeFactor: 6, priorities: []int{3, 4}, oneshotShare: 0.1},
 		},
 		headInstanceShare: 0.78,
+		minHeadCount:      8,
 		softEdgeShare:     0.2,
 		cycleEdgeShare:    0.01,
 
@@ -97,8 +104,5 @@ var profiles = map[string]profile{
 		brokenShare:    0.00001,
 
 		faultWindow: 25 * time.Minute,
-	},
+	}
 }
-
-// ListProfiles returns the valid values of Options.Profile, sorted.
-func ListProfiles() []string { return slices.Sorted(maps.Keys(profiles)) }
