@@ -42,7 +42,11 @@ type idealSchedule struct {
 
 // Analyze finds the startable instances and the lower bound of serving_seconds.
 func Analyze(layout *topology.Topology, actual *scenario.Scenario) Analysis {
-	s := idealSchedule{
+	return newIdealSchedule(layout, actual).Analysis
+}
+
+func newIdealSchedule(layout *topology.Topology, actual *scenario.Scenario) *idealSchedule {
+	s := &idealSchedule{
 		Analysis: Analysis{Startable: make([]bool, len(layout.ServiceOf)), Reachable: make([]bool, len(layout.Services))},
 		layout:   layout, actual: actual,
 		firstReboot:   slices.Repeat([]time.Duration{never}, len(layout.Machines)),
@@ -64,18 +68,28 @@ func Analyze(layout *topology.Topology, actual *scenario.Scenario) Analysis {
 			s.Bound = max(s.Bound, s.serviceReady[service])
 		}
 	}
-	startableTimes := s.instanceReady[:0]
-	for id, ready := range s.instanceReady {
-		if s.Startable[id] {
-			startableTimes = append(startableTimes, ready)
+	s.Bound = s.raiseToServingRank(s.Bound, s.instanceReady)
+	return s
+}
+
+// raiseToServingRank returns the time at which 99% of the startable instances are ready according to
+// readyTimes, or bound if that is later.
+func (s *idealSchedule) raiseToServingRank(bound time.Duration, readyTimes []time.Duration) time.Duration {
+	var late []time.Duration
+	for id, ready := range readyTimes {
+		if ready > bound && s.Startable[id] {
+			late = append(late, ready)
 		}
 	}
-	// Only the instances that are later than every service can raise the bound.
-	late := slices.DeleteFunc(startableTimes, func(ready time.Duration) bool { return ready <= s.Bound })
-	if missing := countServingInstances(s.StartableCount) - (s.StartableCount - len(late)); missing > 0 {
-		s.Bound = selectSmallest(late, missing)
+	if missing := len(late) - s.countSlack(); missing > 0 {
+		return selectSmallest(late, missing)
 	}
-	return s.Analysis
+	return bound
+}
+
+// countSlack returns the number of startable instances that serving_seconds does not wait for.
+func (s *idealSchedule) countSlack() int {
+	return s.StartableCount - countServingInstances(s.StartableCount)
 }
 
 // countServingInstances returns 99% of startableCount, rounded up.

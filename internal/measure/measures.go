@@ -15,7 +15,7 @@ type Measures struct {
 	ServingSeconds   *float64 `json:"serving_seconds"`
 	Priority0Seconds *float64 `json:"priority0_seconds"`
 	CompleteSeconds  *float64 `json:"complete_seconds"`
-	BoundSeconds     *float64 `json:"bound_seconds"`
+	Bounds
 	// Reasons explains, by JSON key, each time that is nil or whose condition does not hold at the end.
 	Reasons            map[string]string `json:"reasons"`
 	ServicesUnserved   int               `json:"services_unserved"`
@@ -45,11 +45,16 @@ type Stall struct {
 func (t *Tracker) Finish(now clock.Instant) Measures {
 	t.now = max(t.now, t.toScenarioTime(now))
 	result := Measures{
-		BoundSeconds:     toSeconds(t.analysis.Bound),
+		Bounds:           t.getBounds(),
 		Reasons:          map[string]string{},
 		ServicesUnserved: len(t.services) - t.progress.ServicesReady,
 		InstancesReady:   t.progress.InstancesReady, InstancesStartable: t.analysis.StartableCount, InstancesDeclared: len(t.instances),
 		Stalls: []Stall{},
+	}
+	for key, bound := range map[string]*float64{"tight_bound_seconds": result.TightBoundSeconds, "priority0_bound_seconds": result.Priority0BoundSeconds} {
+		if bound == nil {
+			result.Reasons[key] = "the budgets cannot hold the run_watts of the required instances"
+		}
 	}
 	resolveCondition := func(key string, state condition, remainder string) *float64 {
 		if !state.held {

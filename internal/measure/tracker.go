@@ -2,6 +2,7 @@ package measure
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"lumen/internal/clock"
@@ -63,12 +64,13 @@ func (c *condition) update(holds bool, now time.Duration) {
 
 // Tracker follows the events of one run. Its times are scenario time.
 type Tracker struct {
-	layout   *topology.Topology
-	actual   *scenario.Scenario
-	analysis Analysis
-	origin   clock.Instant
-	speed    clock.Speed
-	now      time.Duration
+	layout    *topology.Topology
+	actual    *scenario.Scenario
+	analysis  Analysis
+	getBounds func() Bounds
+	origin    clock.Instant
+	speed     clock.Speed
+	now       time.Duration
 
 	instances []instanceState
 	services  []serviceState
@@ -95,14 +97,17 @@ type Tracker struct {
 
 // NewTracker returns a tracker for a run whose power returns at origin.
 func NewTracker(layout *topology.Topology, actual *scenario.Scenario, origin clock.Instant, speed clock.Speed) *Tracker {
+	ideal := newIdealSchedule(layout, actual)
 	t := &Tracker{
-		layout: layout, actual: actual, analysis: Analyze(layout, actual), origin: origin, speed: speed,
+		layout: layout, actual: actual, analysis: ideal.Analysis, origin: origin, speed: speed,
+		getBounds:  sync.OnceValue(ideal.computeBounds),
 		instances:  make([]instanceState, len(layout.ServiceOf)),
 		services:   make([]serviceState, len(layout.Services)),
 		machines:   slices.Repeat([]machineState{{lossTime: never}}, len(layout.Machines)),
 		steadyDraw: slices.Clone(layout.IdleDraw),
 		lostNodes:  map[region.NodeID]bool{},
 	}
+	go t.getBounds() // takes seconds at full size, so it overlaps the run
 	for _, domain := range layout.Domains {
 		t.budgets = append(t.budgets, domain.Budget)
 	}
@@ -262,9 +267,7 @@ func (t *Tracker) setState(id region.InstanceID, serviceID region.ServiceID, mac
 }
 
 func (t *Tracker) getStart(id region.InstanceID) scenario.Start {
-	service := t.layout.ServiceOf[id]
-	first, _ := t.layout.GetInstanceRange(service)
-	return t.actual.Starts[service][id-first]
+	return getStart(t.layout, t.actual, id)
 }
 
 func (t *Tracker) addSteadyDraw(machine region.MachineID, change region.Milliwatts) {

@@ -44,6 +44,8 @@ func (r Result) WriteText(output io.Writer) error {
 	writeSeconds("priority0_seconds", r.Priority0Seconds)
 	writeSeconds("complete_seconds", r.CompleteSeconds)
 	writeSeconds("bound_seconds", r.BoundSeconds)
+	writeSeconds("tight_bound_seconds", r.TightBoundSeconds)
+	writeSeconds("priority0_bound_seconds", r.Priority0BoundSeconds)
 	fmt.Fprintf(&text, "%-18s %d (%d startable, %d declared)\n", "instances_ready", r.InstancesReady, r.InstancesStartable, r.InstancesDeclared)
 	fmt.Fprintf(&text, "%-18s %d\n", "stalls", len(r.Stalls))
 	writeList(&text, r.Stalls, func(stall measure.Stall) string {

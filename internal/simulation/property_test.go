@@ -22,7 +22,8 @@ func checkRecovery(t *rapid.T, artifactDirectory string, config Config) {
 	config.Seed, config.EmptyLedger = rapid.Uint64().Draw(t, "runSeed"), rapid.Bool().Draw(t, "emptyLedger")
 	result, err := Run(t.Context(), config)
 	if err == nil && result.Violations == 0 && len(result.Stalls) == 0 && result.EventsChecked >= result.InstancesReady &&
-		result.InstancesReady == result.InstancesStartable && *result.ServingSeconds >= *result.BoundSeconds {
+		result.InstancesReady == result.InstancesStartable && *result.TightBoundSeconds >= *result.BoundSeconds &&
+		*result.ServingSeconds >= *result.TightBoundSeconds && *result.Priority0Seconds >= *result.Priority0BoundSeconds {
 		return
 	}
 	_, manifestErr := manifest.Write(artifactDirectory, config.Manifest)
