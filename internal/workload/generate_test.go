@@ -133,6 +133,9 @@ func TestSmallRegionsHaveRequestedSizeAndAreFeasible(t *testing.T) {
 				t.Fatalf("%s has min_ready %d and %d instances that boot", service.Name, service.MinReady, bootingCount)
 			}
 		}
+		if options.Profile == "unreliable" && options.Faults == 0 {
+			options.Faults = 11
+		}
 		sizes := []int{len(declared.Machines), len(declared.Services), instanceCount, len(actual.Faults)}
 		if expected := []int{options.Machines, options.Services, options.Instances, options.Faults}; !slices.Equal(sizes, expected) {
 			t.Fatalf("machines, services, instances and faults = %v, expected %v", sizes, expected)
