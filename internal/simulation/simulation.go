@@ -39,6 +39,7 @@ type Config struct {
 
 	// The outputs are optional. ReportProgress is called once per simulated second.
 	Trace, History io.Writer
+	Recorder       history.Recorder
 	ReportProgress func(elapsed time.Duration, progress rehearsal.Progress)
 }
 
@@ -103,7 +104,7 @@ func newSimulator(config Config) *simulator {
 		handledGenerations: make([]region.Generation, len(config.Plan.Instances)),
 		observer: rehearsal.NewObserver(rehearsal.Config{
 			Manifest: config.Manifest, Scenario: config.Scenario, Detail: history.DetailProcess,
-			Trace: config.Trace, History: config.History,
+			Trace: config.Trace, History: config.History, Recorder: config.Recorder,
 		}),
 	}
 	s.emulator = emulation.New(emulation.Config{
