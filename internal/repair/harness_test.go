@@ -59,8 +59,8 @@ func startRegion(t *testing.T) *testRegion {
 	t.Parallel()
 	r := &testRegion{t: t, directory: t.TempDir(), block: testsupport.NewLoopbackBlock(t), daemons: map[string]*exec.Cmd{}}
 	t.Cleanup(func() {
-		if r.cutPower(); t.Failed() {
-			t.Log(r.readFile("log"))
+		if r.cutPower(); t.Failed() || strings.Contains(r.readFile("log"), "DATA RACE") {
+			t.Errorf("log of the nodes and agents:\n%s", r.readFile("log"))
 		}
 	})
 	r.writeFile("region.yaml", fmt.Sprintf(manifestTemplate, strings.TrimSuffix(r.block.GetAddress(0).String(), "0"), r.directory))
