@@ -29,6 +29,7 @@ const logTailLines = 20
 
 func init() {
 	if len(os.Args) > 1 && os.Args[1] == child.CommandName {
+		handleSyncFailureSignal()
 		if err := child.Run(os.Args[2:]); err != nil {
 			fmt.Fprintln(os.Stderr, err)
 			os.Exit(2)

@@ -1,0 +1,87 @@
+package faulttest
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"lumen/internal/clock"
+	"lumen/internal/datadir"
+	"lumen/internal/drill/drilltest"
+	"lumen/internal/lumenpb"
+	"lumen/internal/pki"
+	"lumen/internal/protocol"
+	"lumen/internal/region"
+	"lumen/internal/transport"
+)
+
+const (
+	maxElectionTimeout = time.Second
+	stalenessLimit     = 5 * time.Second
+	testNonce          = region.Nonce(2) // an agent's is odd
+)
+
+// agentStream is a TLS stream from the test to a ledger node, with a machine's credentials.
+type agentStream struct {
+	cluster
+	stream lumenpb.Feed_SubscribeClient
+}
+
+func (c cluster) openStream(machine string, node region.NodeID) agentStream {
+	directory, err := datadir.Open(c.GetLayout().GetMachineDirectory(machine))
+	requireNoError(c.t, err)
+	connection, err := transport.NewGRPCClient(c.GetLayout().Cluster.Nodes[node-1].AgentEndpoint,
+		transport.Config{Credentials: directory.Credentials, CheckPeer: pki.ExpectNode(node)})
+	requireNoError(c.t, err)
+	ctx, cancel := context.WithTimeout(c.t.Context(), drilltest.Timeout)
+	c.t.Cleanup(func() {
+		cancel()
+		connection.Close()
+	})
+	stream, err := lumenpb.NewFeedClient(connection).Subscribe(ctx, grpc.WaitForReady(true))
+	requireNoError(c.t, err)
+	return agentStream{c, stream}
+}
+
+// sendRequest asks for the whole state, and returns the probe that the reply will echo.
+func (s agentStream) sendRequest(request protocol.Request) protocol.Probe {
+	request.Probe, request.NeedsReply = protocol.Probe{Nonce: testNonce, SendTime: clock.Now()}, true
+	requireNoError(s.t, s.stream.Send(request.Encode()))
+	return request.Probe
+}
+
+func (s agentStream) receiveReply(probe protocol.Probe) *protocol.Update {
+	for {
+		message, err := s.stream.Recv()
+		requireNoError(s.t, err)
+		update, err := protocol.DecodeUpdate(message)
+		requireNoError(s.t, err)
+		if update.IsUnavailable || update.Probe == probe {
+			return update
+		}
+	}
+}
+
+// callLeader repeats request, as machine, until a leader replies with a proof.
+func (c cluster) callLeader(machine string, request protocol.Request) (leader region.NodeID, stream agentStream, reply *protocol.Update) {
+	c.WaitUntil(func() bool {
+		leader, _ = c.WaitForLeader()
+		stream = c.openStream(machine, leader)
+		reply = stream.receiveReply(stream.sendRequest(request))
+		return reply.HasProof
+	})
+	return leader, stream, reply
+}
+
+// fetchAssignment returns what the ledger holds for machine.
+func (c cluster) fetchAssignment(machine string) protocol.Assignment {
+	_, _, reply := c.callLeader(machine, protocol.Request{})
+	for _, assignment := range reply.Assignments {
+		if assignment.Machine == c.FindMachine(machine) {
+			return assignment
+		}
+	}
+	c.t.Fatalf("assignments = %+v, expected one for %s", reply.Assignments, machine)
+	return protocol.Assignment{}
+}
