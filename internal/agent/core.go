@@ -10,6 +10,7 @@ import (
 	"lumen/internal/feed"
 	"lumen/internal/history"
 	"lumen/internal/ledger"
+	"lumen/internal/manifest"
 	"lumen/internal/plan"
 	"lumen/internal/protocol"
 	"lumen/internal/readyset"
@@ -31,6 +32,10 @@ type CoreConfig struct {
 
 // Output is the work that a Core asks of its driver.
 type Output struct {
+	// HasRegistered is true in one output. ExternalGrants is then the argument of Runner.AdoptExternal.
+	HasRegistered  bool
+	ExternalGrants []region.Grant
+
 	Launches    []region.Grant
 	Request     *protocol.Request // nil if none is due
 	Destination feed.UpstreamIndex
@@ -53,6 +58,7 @@ type Core struct {
 	epoch        region.Epoch         // of the only ledger that the agent believes
 	assignment   *protocol.Assignment // as of the view's index; nil before the first update
 	registration region.LedgerIndex   // 0 until the ledger has accepted this process
+	hasAdopted   bool                 // an output has had HasRegistered
 	grants       map[region.InstanceID]localGrant
 	sequence     region.Sequence
 	unreported   []region.InstanceID // changed after the acknowledged sequence number
@@ -145,12 +151,30 @@ func (c *Core) ReportState(now clock.Instant, state region.InstanceState) {
 
 // Flush returns the work that is due. Call it after each input and at the output's deadline.
 func (c *Core) Flush(now clock.Instant) Output {
-	output := Output{Launches: c.takeLaunches(now)}
+	var output Output
+	if c.registration != 0 && !c.hasAdopted {
+		c.hasAdopted, output.HasRegistered, output.ExternalGrants = true, true, c.takeExternalGrants()
+	}
+	output.Launches = c.takeLaunches(now)
 	if output.Request, output.Destination = c.subscription.BuildRequest(now); output.Request != nil {
 		c.addMachineState(output.Request)
 	}
 	output.Deadline = c.subscription.GetDeadline(now)
 	return output
+}
+
+// takeExternalGrants returns the grants that the registration has kept although the inventory lacks
+// them. An earlier agent may have launched them, so this one must not (P3).
+func (c *Core) takeExternalGrants() (grants []region.Grant) {
+	for _, grant := range c.assignment.Grants {
+		local := c.grants[grant.Instance]
+		if c.isOwn(grant) && grant.Generation > local.Generation && c.config.Plan.GetService(grant.Instance).Type == manifest.TypeExternal {
+			local.InstanceState = region.InstanceState{Grant: grant, Phase: region.PhaseAdopted}
+			c.grants[grant.Instance] = local
+			grants = append(grants, grant)
+		}
+	}
+	return grants
 }
 
 // takeLaunches returns the grants that a fresh view shows open for this registration, with their

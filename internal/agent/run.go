@@ -163,6 +163,9 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 		}
 		now := clock.Now()
 		output := core.Flush(now)
+		if output.HasRegistered {
+			runner.AdoptExternal(output.ExternalGrants)
+		}
 		for _, grant := range output.Launches {
 			runner.Launch(grant)
 		}

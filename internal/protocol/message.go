@@ -60,7 +60,7 @@ type Assignment struct {
 	Registration region.LedgerIndex
 	Nonce        region.Nonce
 	Sequence     region.Sequence // acknowledges all reports up to this number
-	Grants       []region.Grant  // all open grants that are not yet ready
+	Grants       []region.Grant  // all open grants that are not yet ready; while Sequence is 0, all external ones too
 }
 
 // Update is an upstream's message to a subscriber.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"lumen/internal/ledger"
+	"lumen/internal/manifest"
 	"lumen/internal/protocol"
 	"lumen/internal/readyset"
 	"lumen/internal/region"
@@ -42,10 +43,12 @@ func (s *ledgerSource) GetAssignment(id region.MachineID, fromIndex region.Ledge
 	machine := s.state.GetMachine(id)
 	assignment := protocol.Assignment{Machine: id, Registration: machine.Registration, Nonce: machine.Nonce, Sequence: machine.Sequence}
 	for _, instance := range s.state.Plan().Machines[id].Instances {
-		if len(assignment.Grants) == s.state.CountMachineStarts(id) {
+		if machine.Sequence > 0 && len(assignment.Grants) == s.state.CountMachineStarts(id) {
 			break
 		}
-		if record := s.state.GetInstance(instance); record.Phase == region.PhaseStarting {
+		record := s.state.GetInstance(instance)
+		needsAdoption := machine.Sequence == 0 && record.Phase.IsOpen() && s.state.Plan().GetService(instance).Type == manifest.TypeExternal
+		if record.Phase == region.PhaseStarting || needsAdoption {
 			assignment.Grants = append(assignment.Grants, region.Grant{Instance: instance, Generation: record.Generation})
 		}
 	}

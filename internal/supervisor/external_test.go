@@ -55,7 +55,7 @@ func TestAdoptExternalResumesProbesWithoutLaunching(t *testing.T) {
 	spec.StopCommand = []string{"true"}
 	m := newTestMachine(t, spec)
 	m.reopen()
-	m.AdoptExternal(firstGrant)
+	m.AdoptExternal([]region.Grant{firstGrant})
 	m.expectPhases(region.PhaseUnready)
 	m.createFile("ready")
 	m.expectPhases(region.PhaseUnready, region.PhaseRunning)

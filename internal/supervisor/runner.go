@@ -42,6 +42,10 @@ type Config struct {
 type Runner interface {
 	// Launch starts one attempt and returns without waiting. A failed launch reports PhaseExited.
 	Launch(grant region.Grant)
+	// AdoptExternal takes the open grants of external instances that the ledger has kept and the
+	// inventory lacks. It launches none: each is probed, or reported as PhaseReturned if it cannot
+	// be running. It is called once, also without such grants, before the first Launch.
+	AdoptExternal(grants []region.Grant)
 	// Close ends supervision and leaves the instances running.
 	Close() error
 }

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"sync"
 
-	"lumen/internal/manifest"
 	"lumen/internal/region"
 )
 
@@ -67,7 +66,9 @@ func Open(config Config) (Runner, []region.InstanceState, error) {
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	var inventory []region.InstanceState
 	for _, a := range attempts {
-		inventory = append(inventory, a.record.getState())
+		if a.record.Phase != region.PhaseIdle {
+			inventory = append(inventory, a.record.getState())
+		}
 		s.runAttempt(a, a.record.Phase.IsOpen)
 	}
 	s.goroutines.Go(s.receiveNotifications)
@@ -102,17 +103,6 @@ func (s *Supervisor) Launch(grant region.Grant) {
 		}
 		return err == nil
 	})
-}
-
-// AdoptExternal resumes the probes of an external instance whose open grant is missing from the
-// inventory: it has no process to find, so only the ledger knows it once the directory is lost.
-// It ignores known grants and the other types of instance.
-func (s *Supervisor) AdoptExternal(grant region.Grant) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.canAccept(grant) && s.config.Specs[grant.Instance].Type == manifest.TypeExternal {
-		s.runAttempt(s.newAttempt(s.newAdoptedRecord(grant)), func() bool { return true })
-	}
 }
 
 func (s *Supervisor) canAccept(grant region.Grant) bool {

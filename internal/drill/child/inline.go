@@ -45,6 +45,13 @@ func (r *inlineRunner) Launch(grant region.Grant) {
 	r.goroutines.Go(func() { r.resumeAttempt(state, startTime) })
 }
 
+// AdoptExternal returns every grant, because the drill's table omits no emulated instance.
+func (r *inlineRunner) AdoptExternal(grants []region.Grant) {
+	for _, grant := range grants {
+		r.config.Report(region.InstanceState{Grant: grant, Phase: region.PhaseReturned})
+	}
+}
+
 // resumeAttempt reports the phases that follow state, which the attempt entered at phaseTime.
 func (r *inlineRunner) resumeAttempt(state region.InstanceState, phaseTime ipc.Nanoseconds) {
 	spec := r.config.Specs[state.Instance]
