@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -98,4 +99,12 @@ func (o *Operator) SaveConfig() error {
 func (o *Operator) TrustsAuthority(certificatePEM []byte) bool {
 	roots := x509.NewCertPool()
 	return roots.AppendCertsFromPEM(certificatePEM) && roots.Equal(o.roots)
+}
+
+// checkLedgerRole refuses an agent's certificate, which has the same CA and ServerName as a ledger node's.
+func checkLedgerRole(state tls.ConnectionState) error {
+	if subject := state.PeerCertificates[0].Subject; !slices.Equal(subject.OrganizationalUnit, []string{"ledger"}) {
+		return fmt.Errorf("the server's certificate names %q, expected a ledger node", subject)
+	}
+	return nil
 }

@@ -3,7 +3,9 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
 	"errors"
@@ -60,7 +62,9 @@ func NewOperator(configPath string) (*Operator, error) {
 	}
 	o := &Operator{configPath: configPath, roots: tlsConfig.RootCAs, http: &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig}}}
 	o.config.Store(config)
-	tlsConfig.VerifyConnection = o.refuseRemovedNode
+	tlsConfig.VerifyConnection = func(state tls.ConnectionState) error {
+		return cmp.Or(checkLedgerRole(state), o.refuseRemovedNode(state))
+	}
 	return o, nil
 }
 
