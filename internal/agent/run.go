@@ -64,6 +64,9 @@ func Run(ctx context.Context, config Config) error {
 	if !isAgent {
 		return fmt.Errorf("open %s: the directory belongs to %s, not to a machine", config.Directory, directory.Config.Identity)
 	}
+	if directory.ClusterDamage != nil {
+		config.Logger.Warn("file damaged; using the copy in "+pki.CAFile, "error", directory.ClusterDamage)
+	}
 	p := &process{
 		Config:    config,
 		directory: directory,

@@ -166,7 +166,6 @@ func TestOpenRejectsInconsistentDirectory(t *testing.T) {
 		content  []byte
 		expected string
 	}{
-		{ClusterFile, nil, ClusterFile},
 		{ClusterFile, []byte(`{"version": 2, "nodes": {}}`), "format version is 2"},
 		{ClusterFile, readFile(t, foreign, ClusterFile), "belongs to cluster"},
 		{pki.CAFile, readFile(t, foreign, pki.CAFile), "against ca.pem"},
@@ -178,6 +177,18 @@ func TestOpenRejectsInconsistentDirectory(t *testing.T) {
 			t.Errorf("Open() with a changed %s = %v, expected %q", test.file, err, test.expected)
 		}
 		requireNoError(t, writeFile(path, test.file, original))
+	}
+}
+
+func TestOnlyAgentOpensWithDamagedClusterFile(t *testing.T) {
+	layout := createCluster(t)
+	machine, node := layout.GetMachineDirectory("m1"), layout.GetNodeDirectory(layout.Cluster.Nodes[0].Name)
+	requireNoError(t, errors.Join(writeFile(machine, ClusterFile, nil), writeFile(node, ClusterFile, nil)))
+	if opened, err := Open(machine); err != nil || opened.ClusterDamage == nil || opened.Config.PlanDigest != layout.Cluster.PlanDigest {
+		t.Errorf("Open(machine) = %+v, %v, expected the initial cluster and the damage", opened, err)
+	}
+	if _, err := Open(node); !strings.Contains(fmt.Sprint(err), ClusterFile) {
+		t.Errorf("Open(node) = %v, expected an error that names %s", err, ClusterFile)
 	}
 }
 

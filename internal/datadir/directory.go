@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"os"
 	"path/filepath"
 
 	"lumen/client"
@@ -69,15 +68,17 @@ type Directory struct {
 	Path        string
 	Config      Config
 	Credentials *pki.Credentials
+	// ClusterDamage says why an agent's Config is from the copy in pki.CAFile, or is nil.
+	ClusterDamage error
 }
 
 // Open reads the configuration and credentials of a ledger node's or a machine's directory; the
 // caller checks Config.Identity.Role. It succeeds even if PlanFile or LaunchFile is damaged.
 func Open(directory string) (*Directory, error) {
 	path := filepath.Join(directory, ClusterFile)
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("%w; expected a directory nodes/NAME or machines/NAME from lumen init", err)
+	content, damage := readClusterFile(directory)
+	if content == nil {
+		return nil, fmt.Errorf("%w; expected a directory nodes/NAME or machines/NAME from lumen init", damage)
 	}
 	var cluster Cluster
 	if err := decodeVersionedJSON(content, &cluster, &cluster.Version); err != nil {
@@ -87,11 +88,14 @@ func Open(directory string) (*Directory, error) {
 	if err != nil {
 		return nil, err
 	}
+	if damage != nil && credentials.Identity().Role != pki.RoleAgent {
+		return nil, damage
+	}
 	if err := cluster.checkConsistency(credentials); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	config := Config{Cluster: cluster, Identity: credentials.Identity(), Address: credentials.Address()}
-	return &Directory{Path: directory, Config: config, Credentials: credentials}, nil
+	return &Directory{Path: directory, Config: config, Credentials: credentials, ClusterDamage: damage}, nil
 }
 
 // GetRaftDirectory returns the directory of a ledger node's consensus store.

@@ -64,7 +64,8 @@ func newClusterWriter(root string, declared *manifest.Manifest, compiled *plan.P
 	return &clusterWriter{
 		layout: Layout{Root: root, Cluster: cluster}, compiled: compiled, authority: authority, launches: launches,
 		sharedFiles: map[string][]byte{
-			ClusterFile: encodedCluster, PlanFile: encodedPlan, pki.CAFile: authority.KeyPair.Certificate,
+			ClusterFile: encodedCluster, PlanFile: encodedPlan,
+			pki.CAFile: appendInitialCluster(authority.KeyPair.Certificate, encodedCluster),
 		},
 	}, nil
 }
