@@ -86,15 +86,22 @@ func toSeconds(duration time.Duration) *float64 {
 }
 
 func (t *Tracker) listStalls() []Stall {
-	stalls := []Stall{}
+	stalls, draws := []Stall{}, t.computeDraws()
 	for _, service := range t.layout.Order {
 		stall := Stall{Service: t.layout.Services[service].Name}
+		hasCause := false
 		for id, found := range t.listObstacles(service) {
 			if found.kind == obstacleAbandoned {
 				continue
 			}
 			if stall.InstanceCount++; stall.InstanceCount == 1 {
 				stall.FirstInstance, stall.Cause = t.layout.FormatInstance(id), t.describeObstacle(found)
+				hasCause = found.kind != obstacleNone
+			}
+			if !hasCause { // running members may wait for one that has no power
+				if cause := t.describePowerShortage(id, draws); cause != "" {
+					stall.FirstInstance, stall.Cause, hasCause = t.layout.FormatInstance(id), cause, true
+				}
 			}
 		}
 		if stall.InstanceCount > 0 {

@@ -1,0 +1,38 @@
+package measure
+
+import (
+	"fmt"
+
+	"lumen/internal/region"
+)
+
+// computeDraws returns, by domain, the draw that remains if no start in progress ever ends.
+func (t *Tracker) computeDraws() []region.Milliwatts {
+	draws := make([]region.Milliwatts, len(t.budgets))
+	for machine, hosted := range t.layout.Hosted {
+		draw := t.layout.Machines[machine].IdleWatts
+		for _, id := range hosted {
+			if service := &t.layout.Services[t.layout.ServiceOf[id]]; t.instances[id].starting {
+				draw += service.StartWatts
+			} else if t.instances[id].live {
+				draw += service.RunWatts
+			}
+		}
+		for _, domain := range t.layout.Ancestors[machine] {
+			draws[domain] += draw
+		}
+	}
+	return draws
+}
+
+// describePowerShortage returns "" if the instance has a process, or its start fits above draws.
+func (t *Tracker) describePowerShortage(id region.InstanceID, draws []region.Milliwatts) string {
+	startWatts := t.layout.Services[t.layout.ServiceOf[id]].StartWatts
+	for _, domain := range t.layout.Ancestors[t.layout.MachineOf[id]] {
+		if !t.instances[id].live && draws[domain]+startWatts > t.budgets[domain] {
+			return fmt.Sprintf("start_watts does not fit domain %s, which with its unfinished starts draws %s of budget_watts %s",
+				t.layout.Domains[domain].Name, draws[domain], t.budgets[domain])
+		}
+	}
+	return ""
+}
