@@ -53,6 +53,7 @@ func (c *cluster) create(ctx context.Context, config Config) (err error) {
 	if c.executable, err = os.Executable(); err != nil {
 		return err
 	}
+	c.executable = cmp.Or(config.Executable, c.executable)
 	if c.runtimeDirectory, err = child.CreateRuntimeDirectory(); err != nil {
 		return err
 	}

@@ -37,6 +37,8 @@ type Config struct {
 	SingleThreadedFakes bool
 	// Directory receives the cluster and is kept. Without it the cluster is temporary.
 	Directory string
+	// Executable runs the ledger nodes, agents and fakes. The default is that of this process.
+	Executable string
 	// EmptyLedger starts from new disks instead of those of a running region whose power was cut.
 	EmptyLedger bool
 	// MapAllAddresses moves addresses inside 127.0.0.0/8 to a free block too.
