@@ -164,6 +164,11 @@ func (o *Operator) call(ctx context.Context, node ConfigNode, method, path strin
 	if err != nil {
 		return errors.Unwrap(err)
 	}
+	return decodeResponse(response, reply)
+}
+
+// decodeResponse closes the body, and returns an *Error for any status but 200.
+func decodeResponse(response *http.Response, reply any) error {
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusOK {
 		return json.NewDecoder(response.Body).Decode(reply)
