@@ -7,8 +7,10 @@ import (
 
 	"lumen/internal/clock"
 	"lumen/internal/manifest"
+	"lumen/internal/measure"
 	"lumen/internal/scenario"
 	"lumen/internal/verify"
+	"lumen/internal/verify/topology"
 )
 
 // Within these limits, the longest duration of an input converts to clock time without overflow.
@@ -34,6 +36,7 @@ func newVerifyCommand() *cobra.Command {
 
 RECORD is a history file or a trace CSV. A history holds its own faults and speed. A trace holds
 neither: without its run's --scenario and --speed, it is judged as a run without faults at speed 1.
+With --scenario and --json, the output includes the lower bounds of the run's times.
 
 Exit status: 0 no violation, 1 violations, 2 invalid input.`,
 		Args: cobra.ExactArgs(2),
@@ -72,7 +75,14 @@ func runVerify(command *cobra.Command, manifestPath, recordPath string, flags ve
 		return err
 	}
 	if flags.asJSON {
-		err = printJSON(command, report)
+		var bounds *measure.Bounds
+		if options.Scenario != nil {
+			bounds = new(measure.ComputeBounds(topology.New(declared), options.Scenario))
+		}
+		err = printJSON(command, struct {
+			verify.Report
+			*measure.Bounds
+		}{report, bounds})
 	} else {
 		_, err = fmt.Fprint(command.OutOrStdout(), report.FormatViolations())
 	}

@@ -27,6 +27,10 @@ const (
 	obstacleServiceLimit
 	obstacleDependentLimit
 	obstacleGroup
+	// These come from explainObstacle only.
+	obstacleDarkMachines
+	obstacleShortage
+	obstacleQuorum
 )
 
 // obstacle is what keeps an instance from becoming ready until something else does or a fault occurs.
@@ -221,9 +225,6 @@ func (t *Tracker) canFormGroup(serviceID region.ServiceID, shared obstacle) bool
 	first, end := t.layout.GetInstanceRange(serviceID)
 	for id := first; id < end; id++ {
 		machine := t.layout.MachineOf[id]
-		if t.actual.Starts[serviceID][id-first].Failures == scenario.Always {
-			continue // it may exit before the others have started, in every attempt
-		}
 		if t.instances[id].live {
 			liveCount++
 		} else if t.findLaunchObstacle(id, shared).kind == obstacleNone &&
@@ -261,6 +262,10 @@ func (t *Tracker) describeObstacle(found obstacle) string {
 		return "hung starts hold max_dependent_starts of " + t.layout.Services[found.subject].Name
 	case obstacleGroup:
 		return "start_together: min_ready members cannot run at once within the budgets and start limits"
+	case obstacleDarkMachines, obstacleShortage:
+		return t.describeClaims(found)
+	case obstacleQuorum:
+		return "start_together: its process runs, and its quorum has not formed"
 	default:
 		return "no progress, although its hard dependencies are ready and start_watts fits the budgets"
 	}

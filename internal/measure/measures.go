@@ -24,6 +24,7 @@ type Measures struct {
 	InstancesStartable int               `json:"instances_startable"`
 	InstancesDeclared  int               `json:"instances_declared"`
 	Stalls             []Stall           `json:"stalls"`
+	LeftOut            []LeftOut         `json:"left_out"`
 }
 
 // RootCause is a service whose own condition leaves services below min_ready.
@@ -49,7 +50,7 @@ func (t *Tracker) Finish(now clock.Instant) Measures {
 		Reasons:          map[string]string{},
 		ServicesUnserved: len(t.services) - t.progress.ServicesReady,
 		InstancesReady:   t.progress.InstancesReady, InstancesStartable: t.analysis.StartableCount, InstancesDeclared: len(t.instances),
-		Stalls: []Stall{},
+		Stalls: []Stall{}, LeftOut: []LeftOut{},
 	}
 	for key, bound := range map[string]*float64{"tight_bound_seconds": result.TightBoundSeconds, "priority0_bound_seconds": result.Priority0BoundSeconds} {
 		if bound == nil {
@@ -64,7 +65,7 @@ func (t *Tracker) Finish(now clock.Instant) Measures {
 		if !state.holds {
 			result.Reasons[key] = fmt.Sprintf("the condition has not held since %.3f s: %s", state.end.Seconds(), remainder)
 		}
-		return toSeconds(state.since)
+		return new(ToSeconds(state.since))
 	}
 	instances := fmt.Sprintf("%d of %d startable instances are not ready", t.pendingInstances, t.analysis.StartableCount)
 	result.ServingSeconds = resolveCondition("serving_seconds", t.serving,
@@ -74,15 +75,17 @@ func (t *Tracker) Finish(now clock.Instant) Measures {
 	result.CompleteSeconds = resolveCondition("complete_seconds", t.complete, instances)
 	hasEnded := t.IsComplete() || now >= t.GetStallDeadline()
 	t.candidate = 0 // list instances in index order, wherever the last search stopped
-	if hasEnded {
-		result.Stalls = t.listStalls()
+	if hasEnded && t.pendingInstances > 0 {
+		t.claims = t.sumClaims()
+		result.Stalls, result.LeftOut = t.listStalls(), t.listLeftOut()
 	}
 	result.RootCauses = t.listRootCauses()
 	return result
 }
 
-func toSeconds(duration time.Duration) *float64 {
-	return new(float64(duration.Round(time.Millisecond).Milliseconds()) / 1000)
+// ToSeconds rounds duration to whole milliseconds, as every result does.
+func ToSeconds(duration time.Duration) float64 {
+	return float64(duration.Round(time.Millisecond).Milliseconds()) / 1000
 }
 
 func (t *Tracker) listStalls() []Stall {
@@ -95,7 +98,7 @@ func (t *Tracker) listStalls() []Stall {
 				continue
 			}
 			if stall.InstanceCount++; stall.InstanceCount == 1 {
-				stall.FirstInstance, stall.Cause = t.layout.FormatInstance(id), t.describeObstacle(found)
+				stall.FirstInstance, stall.Cause = t.layout.FormatInstance(id), t.describeObstacle(t.explainObstacle(id, found))
 				hasCause = found.kind != obstacleNone
 			}
 			if !hasCause { // running members may wait for one that has no power
@@ -198,6 +201,6 @@ func (t *Tracker) describeUnreadyInstance(id region.InstanceID) string {
 	case t.instances[id].live:
 		return "its process runs and is not ready"
 	default:
-		return t.describeObstacle(t.findLaunchObstacle(id, shared))
+		return t.describeObstacle(t.explainObstacle(id, t.findLaunchObstacle(id, shared)))
 	}
 }

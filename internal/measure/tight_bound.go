@@ -60,7 +60,7 @@ func (s *idealSchedule) computeBounds() Bounds {
 	slices.Sort(serving.lateTimes)
 	priority0 := s.newGoal(spans, func(id region.ServiceID) bool { return s.layout.Services[id].Priority == 0 })
 	pools := s.listPools(exposure)
-	return Bounds{toSeconds(s.Bound), tightenBound(serving, pools), tightenBound(priority0, pools)}
+	return Bounds{new(ToSeconds(s.Bound)), tightenBound(serving, pools), tightenBound(priority0, pools)}
 }
 
 // computeSpans returns, by reachable service, the least time from its first launch to min_ready.
@@ -116,7 +116,7 @@ func tightenBound(target *goal, pools []*pool) *float64 {
 			bound = max(bound, search.proveBound())
 		}
 	}
-	return toSeconds(bound)
+	return new(ToSeconds(bound))
 }
 
 // faultExposure marks, by machine, the faults that void an assumption of the bounds.

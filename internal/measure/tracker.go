@@ -93,6 +93,8 @@ type Tracker struct {
 	maxFailureCount int
 	// candidate is the instance that last showed that the run is incomplete.
 	candidate region.InstanceID
+	// claims is set, by domain, once a run has ended with instances that wait.
+	claims []domainClaims
 }
 
 // NewTracker returns a tracker for a run whose power returns at origin.

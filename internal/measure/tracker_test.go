@@ -34,7 +34,7 @@ func TestTrackerCompletionAndMeasures(t *testing.T) {
 		{"hung start leaves a group too little of a limit", `{name: hung, machines: [m1], depends_on: [db]}, {name: db, machines: [m1], max_dependent_starts: 2},
 			{name: mon, machines: [m1, m2], start_together: true, depends_on: [db]}`, "", "1 start+ready db/0; 2 start hung/0", `"cause":"start_together`},
 		{"group needs a member that always fails", `{name: failing, machines: [m1, m2], start_together: true}, {name: db, machines: [m1]}`,
-			"", "1 start+ready db/0", `"first_instance":"failing/1","cause":"start_together`},
+			"", "1 start+ready db/0; 2 start failing/0; 2 start failing/1; 3 exit failing/0; 4 start failing/0; 4 ready failing/1", `"complete_seconds":4,`},
 		{"refused", `{name: db, machines: [m1]}, {name: web, depends_on: [self]}, {name: self, depends_on: [self]}`, "", "1 start+ready db/0",
 			`"services_unserved":2,"root_causes":[{"service":"self","cause":"refused`},
 	} {

@@ -34,10 +34,10 @@ func (r Result) WriteText(output io.Writer) error {
 		if reason := r.Reasons[key]; reason != "" {
 			value += " (" + reason + ")"
 		}
-		fmt.Fprintf(&text, "%-18s %s\n", key, value)
+		fmt.Fprintf(&text, "%-23s %s\n", key, value)
 	}
 	writeSeconds("serving_seconds", r.ServingSeconds)
-	fmt.Fprintf(&text, "%-18s %d\n", "services_unserved", r.ServicesUnserved)
+	fmt.Fprintf(&text, "%-23s %d\n", "services_unserved", r.ServicesUnserved)
 	writeList(&text, r.RootCauses, func(cause measure.RootCause) string {
 		return fmt.Sprintf("%s (%d unserved): %s", cause.Service, len(cause.Unserved), cause.Cause)
 	})
@@ -46,11 +46,21 @@ func (r Result) WriteText(output io.Writer) error {
 	writeSeconds("bound_seconds", r.BoundSeconds)
 	writeSeconds("tight_bound_seconds", r.TightBoundSeconds)
 	writeSeconds("priority0_bound_seconds", r.Priority0BoundSeconds)
-	fmt.Fprintf(&text, "%-18s %d (%d startable, %d declared)\n", "instances_ready", r.InstancesReady, r.InstancesStartable, r.InstancesDeclared)
-	fmt.Fprintf(&text, "%-18s %d\n", "stalls", len(r.Stalls))
+	fmt.Fprintf(&text, "%-23s %d (%d startable, %d declared)\n", "instances_ready", r.InstancesReady, r.InstancesStartable, r.InstancesDeclared)
+	fmt.Fprintf(&text, "%-23s %d\n", "stalls", len(r.Stalls))
 	writeList(&text, r.Stalls, func(stall measure.Stall) string {
 		return fmt.Sprintf("%s (%d waiting): %s", stall.FirstInstance, stall.InstanceCount, stall.Cause)
 	})
+	if len(r.LeftOut) > 0 {
+		instanceCount := 0
+		for _, entry := range r.LeftOut {
+			instanceCount += entry.InstanceCount
+		}
+		fmt.Fprintf(&text, "%-23s %d\n", "left_out", instanceCount)
+		writeList(&text, r.LeftOut, func(entry measure.LeftOut) string {
+			return fmt.Sprintf("%s (priority %d): %d for lack of power in domain %s", entry.Service, entry.Priority, entry.InstanceCount, entry.Domain)
+		})
+	}
 	_, err := io.WriteString(output, text.String()+r.FormatViolations())
 	return err
 }

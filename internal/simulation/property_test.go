@@ -136,12 +136,12 @@ func drawScenario(t *rapid.T, declared *manifest.Manifest) *scenario.Scenario {
 	}
 	for id, service := range declared.Services {
 		for index := range service.Instances {
-			failures := []int32{0, 0, 0, 0, 1, 4}
-			// A quorum that needs crash-looping members forms only if their attempts happen to overlap.
-			if service.StartTogether == manifest.TogetherNone || index >= service.MinReady {
+			duration, failures := drawDuration(t, "duration", 40), []int32{0, 0, 0, 0, 1, 4}
+			// The attempts of crash-looping quorum members overlap only if they outlast the network latency.
+			if service.StartTogether == manifest.TogetherNone || duration > 0 {
 				failures = append(failures, scenario.Always)
 			}
-			played.Starts[id][index] = scenario.Start{Duration: drawDuration(t, "duration", 40), Failures: drawOneOf(t, "failures", failures...)}
+			played.Starts[id][index] = scenario.Start{Duration: duration, Failures: drawOneOf(t, "failures", failures...)}
 		}
 	}
 	played.Faults = rapid.SliceOfN(rapid.Custom(func(t *rapid.T) scenario.Fault { return drawFault(t, declared) }), 0, 10).Draw(t, "faults")

@@ -56,7 +56,7 @@ type Report struct {
 // FormatViolations returns the count and the first violations as lines of text.
 func (r Report) FormatViolations() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%-18s %d (%d events and %d answered lookups checked)\n", "violations", r.Violations, r.EventsChecked, r.LookupsChecked)
+	fmt.Fprintf(&text, "%-23s %d (%d events and %d answered lookups checked)\n", "violations", r.Violations, r.EventsChecked, r.LookupsChecked)
 	for _, violation := range r.FirstViolations {
 		fmt.Fprintf(&text, "  %s %s at %.3f s, event %d: %s\n",
 			violation.Promise, violation.Rule, violation.Seconds, violation.EventNumber, violation.Message)
