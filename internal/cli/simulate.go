@@ -9,6 +9,7 @@ import (
 
 	"lumen/internal/analysis"
 	"lumen/internal/manifest"
+	"lumen/internal/planning"
 	"lumen/internal/rehearsal"
 	"lumen/internal/scenario"
 	"lumen/internal/simulation"
@@ -21,6 +22,7 @@ type simulateFlags struct {
 	seed                                 uint64
 	timeLimit                            time.Duration
 	emptyLedger, asJSON                  bool
+	planning                             planning.Options
 }
 
 func newSimulateCommand() *cobra.Command {
@@ -34,13 +36,16 @@ func newSimulateCommand() *cobra.Command {
 		Example: "  lumen simulate region/region.yaml --scenario region/scenario.yaml --trace trace.csv",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if err := options.planning.Validate(); err != nil {
+				return err
+			}
 			config, err := options.loadConfig(arguments[0])
 			if err != nil {
 				return err
 			}
 			refusals := analysis.FindRefusals(config.Manifest, config.Plan)
 			refusals.WriteText(command.ErrOrStderr())
-			result, err := options.runSimulation(command, config)
+			result, analyses, err := options.runSimulation(command, config)
 			if err != nil {
 				return err
 			}
@@ -48,11 +53,12 @@ func newSimulateCommand() *cobra.Command {
 				err = printJSON(command, struct {
 					simulation.Result
 					analysis.Refusals
-				}{result, refusals})
+					planning.Analyses
+				}{result, refusals, analyses})
 			} else {
-				err = result.WriteText(command.OutOrStdout())
+				err = errors.Join(result.WriteText(command.OutOrStdout()), analyses.WriteText(command.OutOrStdout()))
 			}
-			if err == nil && result.HasFindings() {
+			if err == nil && (result.HasFindings() || analyses.HasViolations()) {
 				return errFindings
 			}
 			return err
@@ -65,6 +71,11 @@ func newSimulateCommand() *cobra.Command {
 	flags.Uint64Var(&options.seed, "seed", 1, "seed of the latencies, elections and fault targets")
 	flags.DurationVar(&options.timeLimit, "time-limit", simulation.DefaultTimeLimit, "fail after this much simulated time")
 	flags.BoolVar(&options.emptyLedger, "empty-ledger", false, "start from a new ledger instead of that of a running region whose power was cut")
+	flags.BoolVar(&options.planning.CriticalPath, "critical-path", false, "show the chain of starts that decided serving_seconds, and what each waited for")
+	flags.IntVar(&options.planning.ForecastRuns, "forecast", 0, "show the range over this `number` of runs with resampled durations and boot times")
+	flags.Float64Var(&options.planning.ForecastSigma, "forecast-sigma", 0.2, "sigma of the log-normal factor on each service's durations in a forecast, at most 1")
+	flags.IntVar(&options.planning.SuggestionRuns, "suggest", 0, "simulate up to this `number` of changes to the critical path, and rank them by the time saved")
+	flags.IntVar(&options.planning.MemoryLimitMiB, "memory-limit", 4096, "estimated `MiB` that the parallel runs of --forecast and --suggest may use")
 	flags.BoolVar(&options.asJSON, "json", false, "print one JSON object")
 	return command
 }
@@ -86,10 +97,10 @@ func (f *simulateFlags) loadConfig(manifestPath string) (simulation.Config, erro
 }
 
 // runSimulation adds the output files and the progress lines to config, and runs it.
-func (f *simulateFlags) runSimulation(command *cobra.Command, config simulation.Config) (result simulation.Result, err error) {
+func (f *simulateFlags) runSimulation(command *cobra.Command, config simulation.Config) (result simulation.Result, analyses planning.Analyses, err error) {
 	records, err := createRecordFiles(f.tracePath, f.historyPath)
 	if err != nil {
-		return result, err
+		return result, analyses, err
 	}
 	defer func() { err = errors.Join(err, records.close()) }()
 	config.Trace, config.History = records.trace, records.history
@@ -100,7 +111,10 @@ func (f *simulateFlags) runSimulation(command *cobra.Command, config simulation.
 			fmt.Fprintf(command.ErrOrStderr(), "simulated %v: %v\n", elapsed, progress)
 		}
 	}
+	f.planning.ReportRun = func(analysis string, finishedCount, totalCount int) {
+		fmt.Fprintf(command.ErrOrStderr(), "%s: %d of %d runs\n", analysis, finishedCount, totalCount)
+	}
 	ctx, cancel := cancelOnTermination(command)
 	defer cancel()
-	return simulation.Run(ctx, config)
+	return planning.Run(ctx, config, f.planning)
 }
