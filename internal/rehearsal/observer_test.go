@@ -57,7 +57,7 @@ func TestBrokenPromiseHasNoServingSeconds(t *testing.T) {
 	if err := result.WriteText(&text); err != nil || !result.HasFindings() {
 		t.Fatalf("WriteText() = %v and HasFindings() = %t, expected nil and true", err, result.HasFindings())
 	}
-	for _, expected := range []string{"serving_seconds    none (the run broke a promise)", "complete_seconds   3.000", "P2 budget at 2.000 s, event 3", "P2 breaker_trip"} {
+	for _, expected := range []string{"serving_seconds         none (the run broke a promise)", "complete_seconds        3.000", "P2 budget at 2.000 s, event 3", "P2 breaker_trip"} {
 		if !strings.Contains(text.String(), expected) {
 			t.Errorf("text lacks %q:\n%s", expected, &text)
 		}

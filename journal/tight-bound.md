@@ -1,0 +1,40 @@
+# A lower bound with power and start limits
+
+**Problem.** `bound_seconds` ignores power. On `site-power` at scale 0.05 it is 1,299 s and a simulated run took 3,464 s, which says nothing about the scheduler.
+
+**Why not plain energetic reasoning.** A constant weight in one window lets `run_watts` count only after each start's latest position, so it misses the shrinking headroom. The 1% slack
+is also 21,000 instances at full size, more than a whole leaf or machine, so no single one of those gives a bound. Hence prices that vary in time, over groups of domains, and one rank over all machines.
+docs/measures.md has the argument.
+
+**Finding prices.** Any prices are valid, so the search is a heuristic on a sample of 1,000 starts. Bounds in seconds; the last two columns use earlier, lighter versions of those profiles at scale 0.05.
+
+| search | 19 equal starts (optimum 150) | a long tail (optimum 600) | `site-power` | `leaf-power` |
+| --- | ---: | ---: | ---: | ---: |
+| Gradient steps on the weights of time windows | 58 | 330 | 1,817 | 1,473 |
+| Multiplicative weights, one start at a time | 59 | 330 | 1,821 | 1,474 |
+| The same with 10 times the steps | | | 1,823 | 1,475 |
+| Multiplicative weights, probing a later deadline in each round (chosen) | at least 112 | at least 540 | | |
+
+The first guess was that the gradient steps did not converge on the tiny regions. That was wrong: the prices were sharp peaks, good for one deadline and useless just after it.
+On large regions two different searches and more steps agree within 1%, so the remaining gap lies in the relaxation, not in the search.
+
+**Against exact optima.** On 619 feasible random regions of 5 or 6 instances, the bound averaged 89% of the optimum and exceeded `bound_seconds` in 445. It exceeded no optimum.
+
+**What it misses.** It takes one pool at a time, and a dependent's release does not move when its dependency waits for a shared capacity. On `mixed`, `unreliable` and `service-limits` it equals `bound_seconds`.
+Soft edges on cycles never count, since a policy may choose which to break.
+
+**Results** with seed 1, from `go test ./internal/measure -run '^$' -bench TightBounds -benchtime 1x`:
+
+| profile | scale 0.05: `bound_seconds` | tight | full size: `bound_seconds` | tight | priority 0 |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| `mixed` | 1,328 | 1,328 | 1,827 | 1,827 | 921 |
+| `site-power` | 1,299 | 2,615 | 1,827 | 2,950 | 921 |
+| `steady-draw` | 1,128 | 2,057 | 1,500 | 2,269 | 722 |
+| `leaf-power` | 1,228 | 2,336 | 2,193 | 2,623 | 917 |
+| `machine-limits` | 1,312 | 2,479 | 1,743 | 2,496 | 864 |
+| `service-limits` | 2,236 | 2,236 | 2,864 | 2,864 | 1,533 |
+| `dependent-limits` | 1,326 | 2,239 | 1,827 | 2,903 | 921 |
+| `deep-graph` | 1,660 | 1,660 | 2,371 | 2,371 | 928 |
+| `unreliable` | 1,238 | 1,238 | 2,254 | 2,254 | 806 |
+
+At full size both bounds together took 0.3 to 2.2 s of real time on one core of a shared 2-core machine. A run computes them in the background.
