@@ -5,6 +5,7 @@ package agent
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"lumen/internal/clock"
 	"lumen/internal/feed"
@@ -17,17 +18,20 @@ import (
 	"lumen/internal/region"
 )
 
+const heartbeatInterval = time.Second
+
 // ErrSuperseded means that another agent process has registered for this machine.
 var ErrSuperseded = errors.New("another agent has registered for this machine")
 
 // CoreConfig describes one agent process.
 type CoreConfig struct {
-	Plan      *plan.Plan
-	Machine   region.MachineID
-	BootID    region.BootID
-	Nonce     region.Nonce
-	Inventory []region.InstanceState
-	Recorder  history.Recorder
+	Plan              *plan.Plan
+	Machine           region.MachineID
+	BootID            region.BootID
+	Nonce             region.Nonce
+	Inventory         []region.InstanceState
+	Recorder          history.Recorder
+	FollowAllServices bool
 }
 
 // Output is the work that a Core asks of its driver.
@@ -36,10 +40,10 @@ type Output struct {
 	HasRegistered  bool
 	ExternalGrants []region.Grant
 
-	Launches    []region.Grant
-	Request     *protocol.Request // nil if none is due
-	Destination feed.UpstreamIndex
-	Deadline    clock.Instant // when Flush must be called again, even without new input
+	Launches []region.Grant
+	Request  *protocol.Request // nil if none is due
+	Route    feed.Route
+	Deadline clock.Instant // when Flush must be called again, even without new input
 }
 
 // localGrant is the newest grant of one instance that this machine knows.
@@ -64,14 +68,22 @@ type Core struct {
 	unreported   []region.InstanceID // changed after the acknowledged sequence number
 }
 
-// NewCore returns an agent that has not registered.
+// NewCore returns an agent that has not registered. Call SetUpstreams next.
 func NewCore(now clock.Instant, config CoreConfig) *Core {
 	view := readyset.NewView(config.Plan)
+	if config.FollowAllServices {
+		view = readyset.NewCompleteView(config.Plan)
+	}
+	// Launches are gated on these, and new instances look them up first.
+	for _, instance := range config.Plan.Machines[config.Machine].Instances {
+		for _, edge := range config.Plan.GetService(instance).Dependencies {
+			view.Follow(config.Plan.Edges[edge].To)
+		}
+	}
 	c := &Core{
-		config:       config,
-		view:         view,
-		subscription: feed.NewSubscription(now, view, config.Nonce),
-		grants:       map[region.InstanceID]localGrant{},
+		config: config,
+		view:   view,
+		grants: map[region.InstanceID]localGrant{},
 	}
 	c.recordEvent(now, history.Event{Kind: history.RegistrationSent})
 	for _, state := range config.Inventory {
@@ -81,14 +93,30 @@ func NewCore(now clock.Instant, config CoreConfig) *Core {
 	return c
 }
 
-// View returns the agent's view. Only ReceiveUpdate changes it.
+// View returns the agent's view. Only ReceiveUpdate, FollowService and SetUpstreams change it.
 func (c *Core) View() *readyset.View { return c.view }
+
+// SetUpstreams replaces the upstreams by those of a membership that is on disk. In a later epoch the
+// agent believes nothing more from the lost ledger, and registers again with everything that runs.
+func (c *Core) SetUpstreams(now clock.Instant, topology feed.Topology, epoch region.Epoch) {
+	if epoch > c.epoch {
+		c.epoch, c.registration, c.assignment = epoch, 0, nil
+		c.view.Reset()
+	}
+	c.subscription = feed.NewSubscription(now, feed.SubscriptionConfig{
+		Topology: topology, View: c.view, Nonce: c.config.Nonce, Epoch: c.epoch, HeartbeatInterval: heartbeatInterval,
+	})
+}
+
+// FollowService adds a service that a client has asked for to the view.
+func (c *Core) FollowService(service region.ServiceID) {
+	if c.view.Follow(service) {
+		c.subscription.NoteNews()
+	}
+}
 
 // ReceiveUpdate takes a message from an upstream. After an error the agent must exit.
 func (c *Core) ReceiveUpdate(now clock.Instant, from feed.UpstreamIndex, update *protocol.Update) error {
-	if !update.IsUnavailable && update.Delta.Index.Epoch() != c.epoch {
-		return nil
-	}
 	advanced, err := c.subscription.Receive(now, from, update)
 	if !advanced {
 		return err
@@ -156,10 +184,10 @@ func (c *Core) Flush(now clock.Instant) Output {
 		c.hasAdopted, output.HasRegistered, output.ExternalGrants = true, true, c.takeExternalGrants()
 	}
 	output.Launches = c.takeLaunches(now)
-	if output.Request, output.Destination = c.subscription.BuildRequest(now); output.Request != nil {
+	if output.Request, output.Route = c.subscription.BuildRequest(now); output.Request != nil {
 		c.addMachineState(output.Request)
 	}
-	output.Deadline = c.subscription.GetDeadline(now)
+	output.Deadline = c.subscription.GetDeadline()
 	return output
 }
 
@@ -180,7 +208,7 @@ func (c *Core) takeExternalGrants() (grants []region.Grant) {
 // takeLaunches returns the grants that a fresh view shows open for this registration, with their
 // hard dependencies still ready (P1). It returns to the ledger those whose gate has closed.
 func (c *Core) takeLaunches(now clock.Instant) (launches []region.Grant) {
-	if _, isFresh := c.view.GetAge(now); !isFresh || c.registration == 0 || !c.view.IsConfirmed(c.config.Machine) {
+	if _, isFresh := c.view.GetAge(now); !isFresh || c.registration == 0 || !c.assignment.IsConfirmed {
 		return nil
 	}
 	for _, grant := range c.assignment.Grants {

@@ -17,8 +17,11 @@ import (
 const (
 	testNonce        region.Nonce       = 7
 	testRegistration region.LedgerIndex = 2
-	database, app    region.InstanceID  = 0, 1
+	app              region.InstanceID  = 1
+	wholeWithRecords byte               = 3
 )
+
+var testTopology = feed.Topology{RelayCount: 3, NodeCount: 3}
 
 // testAgent plays the upstream of the agent of m2, where app depends on a database on m1.
 type testAgent struct {
@@ -30,22 +33,23 @@ type testAgent struct {
 func newTestAgent(t *testing.T, inventory ...region.InstanceState) *testAgent {
 	compiled := regiontest.CompilePlan(t, regiontest.TwoMachines+
 		`services: [{name: db, machines: [m1]}, {name: app, machines: [m2], depends_on: [db]}]`)
-	return &testAgent{t: t, Core: NewCore(0, CoreConfig{Plan: compiled, Machine: 1, BootID: "boot", Nonce: testNonce, Inventory: inventory})}
+	a := &testAgent{t: t, Core: NewCore(0, CoreConfig{Plan: compiled, Machine: 1, BootID: "boot", Nonce: testNonce, Inventory: inventory})}
+	a.SetUpstreams(0, testTopology, 0)
+	return a
 }
 
 // buildUpdate returns the reply to a probe sent now: the database is ready, and app is granted.
 func (a *testAgent) buildUpdate(generation region.Generation) *protocol.Update {
 	return &protocol.Update{
 		Delta: readyset.Delta{
-			Index:         a.view.Index() + testRegistration,
-			Records:       readyset.Changes[region.InstanceID]{Added: []region.InstanceID{database}},
-			Confirmations: readyset.Changes[region.MachineID]{Added: []region.MachineID{0, 1}},
+			Index:       a.view.Index() + testRegistration,
+			FollowCount: 1, Positions: []uint32{0}, ChangeAges: []uint64{0}, Flags: []byte{wholeWithRecords}, Lengths: []uint32{1}, Words: []uint64{1},
 		},
 		Assignments: []protocol.Assignment{{
-			Machine: 1, Registration: testRegistration, Nonce: testNonce, Grants: []region.Grant{{Instance: app, Generation: generation}},
+			Machine: 1, IsConfirmed: true, Registration: testRegistration, Nonce: testNonce, Grants: []region.Grant{{Instance: app, Generation: generation}},
 		}},
 		Probe:    protocol.Probe{Nonce: testNonce, SendTime: a.now},
-		HasProof: true,
+		HasProof: true, HasLeader: true,
 	}
 }
 
@@ -131,7 +135,7 @@ func TestLaunchNeedsARecentProbeAndProof(t *testing.T) {
 func TestGrantWithAClosedGateIsReturnedUntilAcknowledged(t *testing.T) {
 	a := newTestAgent(t)
 	update := a.buildUpdate(1)
-	update.Delta.Records.Added = nil
+	update.Delta.Words[0] = 0
 	expected := []region.InstanceState{buildState(1, region.PhaseReturned)}
 	for _, output := range []Output{a.expectLaunches(update), a.expectLaunches(a.buildUpdate(1))} {
 		if actual := output.Request.Heartbeats[0].Instances; !slices.Equal(actual, expected) {
@@ -149,7 +153,7 @@ func TestAgentSearchesWithinTwoSecondsOfTheLastReply(t *testing.T) {
 	a := newTestAgent(t)
 	a.Flush(a.now)
 	output := a.expectLaunches(a.buildUpdate(1), 1)
-	for output.Destination != feed.AllUpstreams {
+	for !output.Route.Send.Contains(1) {
 		a.now = output.Deadline
 		output = a.Flush(a.now)
 	}

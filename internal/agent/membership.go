@@ -26,13 +26,3 @@ func (p *process) getLedgerNodes() ledgerNodes {
 	})
 	return ledgerNodes{upstreams, membership.GetEpoch(current), changed}
 }
-
-// FollowMembership tells the core that the upstreams have been replaced by those of a membership
-// that is on disk. In a later epoch it launches nothing more from the lost ledger, and registers
-// again with everything that runs.
-func (c *Core) FollowMembership(epoch region.Epoch) {
-	c.subscription.ForgetUpstream()
-	if epoch > c.epoch {
-		c.epoch, c.registration, c.assignment = epoch, 0, nil
-	}
-}

@@ -13,7 +13,7 @@ import (
 func TestAgentMovesToLaterEpochWithItsInventory(t *testing.T) {
 	a := newTestAgent(t)
 	a.expectLaunches(a.buildUpdate(5), 5)
-	a.FollowMembership(1)
+	a.SetUpstreams(a.now, testTopology, 1)
 	a.now = a.now.Add(time.Minute)
 	a.expectLaunches(a.buildUpdate(6))
 	if _, isFresh := a.view.GetAge(a.now); isFresh {

@@ -15,6 +15,7 @@ import (
 	"lumen/internal/clock"
 	"lumen/internal/datadir"
 	"lumen/internal/discovery"
+	"lumen/internal/feed"
 	"lumen/internal/history"
 	"lumen/internal/link"
 	"lumen/internal/membership"
@@ -33,6 +34,13 @@ type Config struct {
 	Network          transport.Network
 	Recorder         history.Recorder
 	Logger           *slog.Logger
+	// DirectStream bypasses the relays. It saves one hop, and is off because the leader's work then
+	// grows with the machines. It suits a region of a few hundred machines (journal/relays.md).
+	DirectStream bool
+	// FollowAllServices saves the first lookup of a service one round trip to the relay. It is off
+	// because every change then reaches every machine. It suits a machine whose clients ask for
+	// arbitrary names, such as a proxy (journal/followed-services.md).
+	FollowAllServices bool
 }
 
 // FormatIdentity returns the supervisor.Config.Identity of a machine.
@@ -51,7 +59,7 @@ type process struct {
 
 	mutex     sync.Mutex
 	states    []region.InstanceState // from the supervisor
-	hasStates chan struct{}
+	hasStates link.Signal
 }
 
 // Run runs an agent until ctx ends, and then returns nil. Its instances keep running.
@@ -73,7 +81,7 @@ func Run(ctx context.Context, config Config) error {
 		machine:   machine,
 		identity:  FormatIdentity(directory.Config.Fingerprint, machine),
 		store:     discovery.NewStore(),
-		hasStates: make(chan struct{}, 1),
+		hasStates: link.NewSignal(),
 		members:   membership.OpenStore(directory, config.Logger),
 	}
 	lock, err := supervisor.AcquireLock(p.identity)
@@ -124,7 +132,8 @@ func (p *process) superviseMachine(ctx context.Context) error {
 	p.Logger.Info("agent started", "machine", compiled.Machines[p.machine].Name, "inventory_count", len(inventory))
 
 	core := NewCore(clock.Now(), CoreConfig{
-		Plan: compiled, Machine: p.machine, BootID: p.BootID, Nonce: region.Nonce(rand.Uint64() | 1), Inventory: inventory, Recorder: p.Recorder,
+		Plan: compiled, Machine: p.machine, BootID: p.BootID, Nonce: drawNonce(), Inventory: inventory, Recorder: p.Recorder,
+		FollowAllServices: p.FollowAllServices,
 	})
 	p.store.Attach(core.View())
 	for err == nil {
@@ -133,14 +142,13 @@ func (p *process) superviseMachine(ctx context.Context) error {
 	return err
 }
 
+func drawNonce() region.Nonce { return region.Nonce(rand.Uint64() | 1) }
+
 func (p *process) queueState(state region.InstanceState) {
 	p.mutex.Lock()
 	p.states = append(p.states, state)
 	p.mutex.Unlock()
-	select {
-	case p.hasStates <- struct{}{}:
-	default:
-	}
+	p.hasStates.Raise()
 }
 
 func (p *process) takeStates() []region.InstanceState {
@@ -155,8 +163,11 @@ func (p *process) takeStates() []region.InstanceState {
 func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.Runner, nodes ledgerNodes) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	core.FollowMembership(nodes.epoch)
-	client := link.NewClient(nodes.upstreams, p.Logger)
+	defer p.startRelay(ctx, core.View().Plan(), nodes)()
+	relays := p.listRelays(core.View().Plan())
+	topology := feed.Topology{RelayCount: len(relays), NodeCount: len(nodes.upstreams)}
+	p.store.Update(func() { core.SetUpstreams(clock.Now(), topology, nodes.epoch) })
+	client := link.NewClient(append(relays, nodes.upstreams...), p.Logger)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
@@ -173,7 +184,7 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 			runner.Launch(grant)
 		}
 		if output.Request != nil {
-			client.Send(ctx, output.Destination, output.Request)
+			client.Send(ctx, output.Route, output.Request)
 		}
 		timer.Reset(output.Deadline.Sub(now))
 
@@ -183,6 +194,8 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 			if p.store.Update(func() { err = core.ReceiveUpdate(clock.Now(), delivery.From, delivery.Update) }); err != nil {
 				return err
 			}
+		case service := <-p.store.FollowRequests():
+			p.store.Update(func() { core.FollowService(service) })
 		case <-nodes.changed:
 			return nil
 		case <-p.hasStates:

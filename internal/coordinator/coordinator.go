@@ -100,7 +100,7 @@ func (c *Coordinator) ReceiveHeartbeat(now clock.Instant, heartbeat *protocol.He
 	if !c.IsLeading() || !c.isRegistered(heartbeat) {
 		return
 	}
-	c.liveness.noteContact(now, heartbeat.Machine, heartbeat.ViewIndex)
+	c.liveness.noteContact(now.Add(-heartbeat.Age), heartbeat.Machine, heartbeat.ViewIndex)
 	if c.state.AcceptsReport(&heartbeat.Report) {
 		c.inbox.addHeartbeat(heartbeat)
 	} else {

@@ -55,9 +55,9 @@ func newLiveness(now clock.Instant, state *ledger.State, timeout time.Duration) 
 	return l
 }
 
-func (l *liveness) noteContact(now clock.Instant, machine region.MachineID, viewIndex region.LedgerIndex) {
+func (l *liveness) noteContact(contactTime clock.Instant, machine region.MachineID, viewIndex region.LedgerIndex) {
 	if viewIndex >= l.minViewIndex && l.state.GetMachine(machine).Status.IsConfirmed() {
-		l.machines[machine].since = now
+		l.machines[machine].since = max(l.machines[machine].since, contactTime)
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 // findMachineEndpoints returns the endpoints at address that discovery or an instance uses.
 func findMachineEndpoints(compiled *plan.Plan, address netip.Addr) map[netip.AddrPort]bool {
 	used := map[netip.AddrPort]bool{
+		netip.AddrPortFrom(address, plan.RelayPort):            true,
 		netip.AddrPortFrom(address, discovery.DefaultHTTPPort): true,
 		netip.AddrPortFrom(address, discovery.DefaultDNSPort):  true,
 	}

@@ -13,16 +13,16 @@ func BenchmarkLookup(b *testing.B) {
 	const instanceCount = 100_000
 	compiled := compileRegion(b, instanceCount)
 	for _, readyCount := range []int{3, instanceCount / 2, instanceCount} {
-		view := newReadyView(b, compiled)
-		applyDelta(b, view, buildWithdrawal(listInstances(compiled, "wide")[readyCount:]...))
+		view := newReadyView(compiled)
+		view.applyEntry(buildWithdrawal(listInstances(compiled, "wide")[readyCount:]...))
 		view.RecordProof(0)
-		for _, cache := range []*Cache{nil, NewCache(view)} {
+		for _, cache := range []*Cache{nil, new(Cache)} {
 			b.Run(fmt.Sprintf("ready=%d/cache=%v", readyCount, cache != nil), func(b *testing.B) {
 				b.ReportAllocs()
 				query := Query{Service: "wide", Limit: DefaultLimit, Cache: cache}
 				for b.Loop() {
 					query.Machine++
-					if answer, _ := Lookup(view, 0, query); answer.ReadyCount != readyCount {
+					if answer, _ := Lookup(view.View, 0, query); answer.ReadyCount != readyCount {
 						b.Fatalf("ReadyCount = %d, expected %d", answer.ReadyCount, readyCount)
 					}
 				}

@@ -78,7 +78,7 @@ func TestDNSAnswers(t *testing.T) {
 		{"down.service.lumen.", dns.TypeAAAA, dns.RcodeServerFailure, nil},
 		{"notlumen.", dns.TypeA, dns.RcodeRefused, nil},
 	})
-	server.Update(func() { applyDelta(t, view, buildSuspension(0)) })
+	server.Update(func() { view.applyEntry(buildSuspension(0)) })
 	server.expectDNSReplies(t, []dnsCase{
 		{"db.service.lumen.", dns.TypeA, dns.RcodeSuccess, []string{"127.1.0.2"}},
 		{"worker.service.lumen.", dns.TypeA, dns.RcodeServerFailure, nil},
@@ -92,7 +92,7 @@ func TestDNSWaitsOnlyForRecordsThatCanExist(t *testing.T) {
 		view := attachFreshView(t, store, 0)
 		const readyAfter = dnsWait / 2
 		time.AfterFunc(readyAfter, func() {
-			store.Update(func() { view.SetRecorded(listInstances(view.Plan(), "down")[0], true, initialIndex+1) })
+			store.Update(func() { view.applyEntry(testEntry{recorded: listInstances(view.Plan(), "down")[:1]}) })
 		})
 		for _, test := range []struct {
 			service      string

@@ -50,7 +50,7 @@ func (r resolver) serveLookup(writer http.ResponseWriter, request *http.Request)
 	switch {
 	case overloaded:
 		writeError(writer, http.StatusServiceUnavailable, fmt.Sprintf("%d lookups are already waiting", maxWaitingLookups))
-	case result.outcome == Stale:
+	case result.outcome == Stale || result.outcome == Unfollowed:
 		writeError(writer, http.StatusServiceUnavailable, staleMessage)
 	case result.outcome == Suspended:
 		writeError(writer, http.StatusServiceUnavailable, fmt.Sprintf("every ready record of service %q is suspended", query.Service))

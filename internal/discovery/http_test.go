@@ -55,10 +55,10 @@ func startServer(t testing.TB) testServer {
 }
 
 // attachFreshView attaches a ready view that stays fresh however slowly the test runs.
-func attachFreshView(t testing.TB, store *Store, wideCount int) *readyset.View {
-	view := newReadyView(t, compileRegion(t, wideCount))
+func attachFreshView(t testing.TB, store *Store, wideCount int) testView {
+	view := newReadyView(compileRegion(t, wideCount))
 	view.RecordProof(clock.Now().Add(time.Hour))
-	store.Attach(view)
+	store.Attach(view.View)
 	return view
 }
 
@@ -105,7 +105,7 @@ func TestHTTPAnswers(t *testing.T) {
 	}
 	server.expectStatus(t, "/v1/services/other", http.StatusNotFound)
 	server.expectStatus(t, "/-/ready", http.StatusOK)
-	server.Update(func() { applyDelta(t, view, buildSuspension(0, 1)) })
+	server.Update(func() { view.applyEntry(buildSuspension(0, 1)) })
 	server.expectStatus(t, "/v1/services/db?wait=10ms", http.StatusServiceUnavailable)
 }
 
@@ -114,9 +114,9 @@ func TestNoAnswerWithoutFreshView(t *testing.T) {
 	for _, hasPlan := range []bool{false, true} {
 		server := startServer(t)
 		if hasPlan {
-			view := newReadyView(t, compileRegion(t, 0))
+			view := newReadyView(compileRegion(t, 0))
 			view.RecordProof(clock.Now().Add(-readyset.MaxAge))
-			server.Attach(view)
+			server.Attach(view.View)
 		}
 		for _, path := range []string{"/-/ready", "/v1/services/db?wait=10ms", "/v1/services/other?wait=0s"} {
 			server.expectStatus(t, path, http.StatusServiceUnavailable)
@@ -151,11 +151,11 @@ func TestLongPollWaitsForChangeOfItsService(t *testing.T) {
 		store := NewStore()
 		view := attachFreshView(t, store, 0)
 		poll := startRequest(newHTTPHandler(newResolver(Config{Store: store})), "/v1/services/db?index=10")
-		store.Update(func() { applyDelta(t, view, buildWithdrawal(listInstances(view.Plan(), "dual")...)) })
+		store.Update(func() { view.applyEntry(buildWithdrawal(listInstances(view.Plan(), "dual")...)) })
 		expectRecordedStatus(t, poll, 0)
-		store.Update(func() { applyDelta(t, view, buildSuspension(0, 1)) })
+		store.Update(func() { view.applyEntry(buildSuspension(0, 1)) })
 		expectRecordedStatus(t, poll, 0)
-		store.Update(func() { applyDelta(t, view, buildWithdrawal(listInstances(view.Plan(), "db")...)) })
+		store.Update(func() { view.applyEntry(buildWithdrawal(listInstances(view.Plan(), "db")...)) })
 		expectRecordedStatus(t, poll, http.StatusOK)
 	})
 }
@@ -163,9 +163,9 @@ func TestLongPollWaitsForChangeOfItsService(t *testing.T) {
 // P5: freshness is judged when the answer is given, even if no update has woken the request.
 func TestLongPollFailsIfViewExpiresDuringWait(t *testing.T) {
 	server := startServer(t)
-	view := newReadyView(t, compileRegion(t, 0))
+	view := newReadyView(compileRegion(t, 0))
 	view.RecordProof(clock.Now().Add(300*time.Millisecond - readyset.MaxAge))
-	server.Attach(view)
+	server.Attach(view.View)
 	server.expectStatus(t, "/v1/services/db?index=10&wait=400ms", http.StatusServiceUnavailable)
 }
 

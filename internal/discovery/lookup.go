@@ -23,9 +23,7 @@ type Query struct {
 	// AfterIndex, if not 0, asks for a change of the service after that ledger index.
 	AfterIndex region.LedgerIndex
 	Filter     Filter
-	// Cache changes no answer. With it a lookup costs O(Limit), plus one scan of the service's
-	// instances after each change. Without it every lookup scans, unless all instances are ready
-	// and Filter is FilterNone.
+	// Cache changes no answer. Without it each lookup with a Filter scans the service's instances.
 	Cache *Cache
 }
 
@@ -59,14 +57,18 @@ const (
 	// Unmatched means that no instance, ready or not, can pass Query.Filter. FilterNone never
 	// yields it, nor does an address family while the service has no ready instance.
 	Unmatched
+	// Unfollowed means that the view does not hold Answer.Service. The caller has it followed, and waits.
+	Unfollowed
 )
 
-var outcomeNames = [...]string{"stale", "suspended", "unchanged", "answered", "undeclared", "unmatched"}
+var outcomeNames = [...]string{"stale", "suspended", "unchanged", "answered", "undeclared", "unmatched", "unfollowed"}
 
 func (o Outcome) String() string { return outcomeNames[o] }
 
 // RequiresWait reports whether the caller should repeat the lookup after the view's next update.
-func (o Outcome) RequiresWait() bool { return o == Stale || o == Suspended || o == Unchanged }
+func (o Outcome) RequiresWait() bool {
+	return o == Stale || o == Suspended || o == Unchanged || o == Unfollowed
+}
 
 // Lookup answers query from view, which is nil while the agent has no plan. now must be read after
 // the view's last change. Negative outcomes need a fresh view too: a stale view's plan may have
@@ -80,26 +82,31 @@ func Lookup(view *readyset.View, now clock.Instant, query Query) (Answer, Outcom
 	if !declared {
 		return Answer{}, Undeclared
 	}
-	candidates := query.Cache.getCandidates(view.Set, service, query.Filter)
+	state, changeIndex := view.GetService(service)
+	if state == nil {
+		return Answer{Service: service}, Unfollowed
+	}
+	mask := query.Cache.getMask(view.Plan(), service, query.Filter)
 	// Resolvers ask for both address families at once, and Go's reports the first failure. An
 	// empty reply for one family would turn "not ready yet" into a permanent "no such host".
-	if !candidates.possible && query.Filter.isAddressFamily() && view.CountReady(service) == 0 {
-		candidates = query.Cache.getCandidates(view.Set, service, FilterNone)
+	if mask.count == 0 && query.Filter.isAddressFamily() && state.ReadyCount == 0 {
+		mask = query.Cache.getMask(view.Plan(), service, FilterNone)
 	}
-	if !candidates.possible && query.Filter != FilterNone {
+	if mask.count == 0 && query.Filter != FilterNone {
 		return Answer{}, Unmatched
 	}
-	if candidates.possible && view.CountReady(service) == 0 && view.CountRecorded(service) > 0 {
+	if mask.count > 0 && state.ReadyCount == 0 && state.HasRecords {
 		return Answer{}, Suspended
 	}
+	readyWords, readyCount := mask.selectReady(state)
 	answer := Answer{
 		Service:     service,
 		LedgerIndex: view.Index(),
 		Age:         age,
-		ReadyCount:  len(candidates.ready),
-		Instances:   selectSubset(candidates.ready, query),
+		ReadyCount:  readyCount,
+		Instances:   selectSubset(view.Plan().Services[service].Instances, readyWords, uint64(readyCount), query),
 	}
-	if query.AfterIndex != 0 && view.GetChangeIndex(service) <= query.AfterIndex {
+	if query.AfterIndex != 0 && changeIndex <= query.AfterIndex {
 		return answer, Unchanged
 	}
 	return answer, Answered

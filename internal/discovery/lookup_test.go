@@ -41,47 +41,56 @@ func listInstances(compiled *plan.Plan, name string) []region.InstanceID {
 	return compiled.Services[service].Instances
 }
 
+// testView is a view with the ledger's set that it mirrors.
+type testView struct {
+	*readyset.View
+	set *readyset.Set
+}
+
+// testEntry is the changes of one ledger entry.
+type testEntry struct {
+	recorded, withdrawn  []region.InstanceID
+	confirmed, suspended []region.MachineID
+}
+
 // newReadyView returns a view without a proof, in which all services but "down" are ready.
-func newReadyView(t testing.TB, compiled *plan.Plan) *readyset.View {
-	delta := readyset.Delta{Index: initialIndex}
+func newReadyView(compiled *plan.Plan) testView {
+	set := readyset.NewSet(compiled)
 	for machine := range region.MachineID(len(compiled.Machines)) {
-		delta.Confirmations.Added = append(delta.Confirmations.Added, machine)
+		set.SetConfirmed(machine, true)
 	}
 	for instance := range region.InstanceID(len(compiled.Instances)) {
-		if compiled.GetService(instance).Name != "down" {
-			delta.Records.Added = append(delta.Records.Added, instance)
-		}
+		set.SetRecorded(instance, compiled.GetService(instance).Name != "down")
 	}
-	view := readyset.NewView(compiled)
-	applyDelta(t, view, delta)
-	return view
+	return testView{readyset.NewMirror(set, initialIndex), set}
 }
 
-// applyDelta applies delta, by default at the view's next index.
-func applyDelta(t interface{ Fatal(...any) }, view *readyset.View, delta readyset.Delta) {
-	delta.Index = max(delta.Index, view.Index()+1)
-	if err := view.Apply(&delta); err != nil {
-		t.Fatal(err)
+func (v testView) applyEntry(entry testEntry) {
+	instances, machines := slices.Concat(entry.recorded, entry.withdrawn), slices.Concat(entry.confirmed, entry.suspended)
+	for i, instance := range instances {
+		v.set.SetRecorded(instance, i < len(entry.recorded))
 	}
+	for i, machine := range machines {
+		v.set.SetConfirmed(machine, i < len(entry.confirmed))
+	}
+	v.Mirror(v.set, v.Index()+1, instances, machines)
 }
 
-func buildWithdrawal(instances ...region.InstanceID) readyset.Delta {
-	return readyset.Delta{Records: readyset.Changes[region.InstanceID]{Removed: instances}}
+func buildWithdrawal(instances ...region.InstanceID) testEntry {
+	return testEntry{withdrawn: instances}
 }
 
-func buildSuspension(machines ...region.MachineID) readyset.Delta {
-	return readyset.Delta{Confirmations: readyset.Changes[region.MachineID]{Removed: machines}}
-}
+func buildSuspension(machines ...region.MachineID) testEntry { return testEntry{suspended: machines} }
 
 // P5: lookups wait rather than guess.
 func TestLookupOutcomes(t *testing.T) {
-	view := newReadyView(t, compileRegion(t, 0))
-	for _, unproven := range []*readyset.View{nil, view} {
+	view := newReadyView(compileRegion(t, 0))
+	for _, unproven := range []*readyset.View{nil, view.View} {
 		if _, actual := Lookup(unproven, 0, Query{Service: "db"}); actual != Stale {
 			t.Errorf("Lookup() without a proof = %v, expected stale", actual)
 		}
 	}
-	applyDelta(t, view, buildSuspension(0))
+	view.applyEntry(buildSuspension(0))
 	view.RecordProof(0)
 	const lastFresh = clock.Instant(readyset.MaxAge)
 	for _, test := range []struct {
@@ -102,7 +111,7 @@ func TestLookupOutcomes(t *testing.T) {
 		{0, Query{Service: "db", AfterIndex: initialIndex}, Answered, 1},
 		{0, Query{Service: "db", AfterIndex: initialIndex + 1}, Unchanged, 1},
 	} {
-		answer, actual := Lookup(view, test.now, test.query)
+		answer, actual := Lookup(view.View, test.now, test.query)
 		if actual != test.expected || len(answer.Instances) != test.expectedCount {
 			t.Errorf("Lookup(%d, %+v) = %v with %d instances, expected %v with %d",
 				test.now, test.query, actual, len(answer.Instances), test.expected, test.expectedCount)
@@ -119,17 +128,17 @@ func TestLookupListsDistinctReadyInstances(t *testing.T) {
 		return compiled.Instances[instance].Machine
 	}))
 	rapid.Check(t, func(check *rapid.T) {
-		view := newReadyView(t, compiled)
+		view := newReadyView(compiled)
 		view.RecordProof(0)
-		cache := NewCache(view)
+		cache := new(Cache)
 		for range 10 {
 			query := Query{
 				Service: "wide", Limit: rapid.IntRange(1, 14).Draw(check, "limit"),
 				Machine: region.MachineID(rapid.Uint32().Draw(check, "machine")), Rotation: rapid.Uint32().Draw(check, "rotation"),
 			}
-			uncached, _ := Lookup(view, 0, query)
+			uncached, _ := Lookup(view.View, 0, query)
 			query.Cache = cache
-			answer, _ := Lookup(view, 0, query)
+			answer, _ := Lookup(view.View, 0, query)
 			isUnready := func(instance region.InstanceID) bool { return !view.IsReady(instance) }
 			ready := slices.DeleteFunc(slices.Clone(instances), isUnready)
 			distinct := slices.Compact(slices.Sorted(slices.Values(answer.Instances)))
@@ -137,10 +146,10 @@ func TestLookupListsDistinctReadyInstances(t *testing.T) {
 				len(distinct) != min(query.Limit, len(ready)) || len(distinct) != len(answer.Instances) {
 				check.Fatalf("Lookup() = %+v, and %+v without the cache; ready instances are %v", answer, uncached, ready)
 			}
-			var delta readyset.Delta
-			delta.Records.Added, delta.Records.Removed = instanceLists.Draw(check, "recorded"), instanceLists.Draw(check, "withdrawn")
-			delta.Confirmations.Added, delta.Confirmations.Removed = machineLists.Draw(check, "confirmed"), machineLists.Draw(check, "suspended")
-			applyDelta(check, view, delta)
+			var delta testEntry
+			delta.recorded, delta.withdrawn = instanceLists.Draw(check, "recorded"), instanceLists.Draw(check, "withdrawn")
+			delta.confirmed, delta.suspended = machineLists.Draw(check, "confirmed"), machineLists.Draw(check, "suspended")
+			view.applyEntry(delta)
 		}
 	})
 }
@@ -148,15 +157,15 @@ func TestLookupListsDistinctReadyInstances(t *testing.T) {
 func TestSubsetsAreSpreadEvenly(t *testing.T) {
 	const readyCount, callerCount, limit = 100, 10_000, 3
 	compiled := compileRegion(t, 1000)
-	view := newReadyView(t, compiled)
+	view := newReadyView(compiled)
 	// A search for the next ready instance would send 90% of the callers to the first one.
-	applyDelta(t, view, buildWithdrawal(listInstances(compiled, "wide")[readyCount:]...))
+	view.applyEntry(buildWithdrawal(listInstances(compiled, "wide")[readyCount:]...))
 	view.RecordProof(0)
-	cache := NewCache(view)
+	cache := new(Cache)
 	for _, step := range []struct{ machine, rotation uint32 }{{1, 0}, {128, 0}, {0, 1}} {
 		counts := map[region.InstanceID]int{}
 		for caller := range uint32(callerCount) {
-			answer, _ := Lookup(view, 0, Query{
+			answer, _ := Lookup(view.View, 0, Query{
 				Service: "wide", Limit: limit, Machine: region.MachineID(caller * step.machine), Rotation: caller * step.rotation, Cache: cache,
 			})
 			for _, instance := range answer.Instances {

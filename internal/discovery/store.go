@@ -16,23 +16,29 @@ import (
 
 // Store shares an agent's view with the goroutines that answer lookups.
 type Store struct {
-	mutex sync.RWMutex
-	view  *readyset.View
-	cache *Cache
-	zone  *zone
-	// firstIndex is the first nonzero index of view, which knows nothing of the changes before it.
-	firstIndex region.LedgerIndex
-	updated    chan struct{} // closed and replaced by each update
+	mutex          sync.RWMutex
+	view           *readyset.View
+	cache          *Cache
+	zone           *zone
+	followRequests chan region.ServiceID
+	updated        chan struct{} // closed and replaced by each update
 }
 
 // NewStore returns a store without a view, on which every lookup waits.
-func NewStore() *Store { return &Store{updated: make(chan struct{})} }
+func NewStore() *Store {
+	// A waiting lookup repeats a request that did not fit after the next update.
+	const followQueueLength = 256
+	return &Store{updated: make(chan struct{}), followRequests: make(chan region.ServiceID, followQueueLength)}
+}
+
+// FollowRequests delivers the services that lookups need and the view does not hold.
+func (s *Store) FollowRequests() <-chan region.ServiceID { return s.followRequests }
 
 // Attach makes the store answer from view, in place of any earlier one. From then on the caller
 // changes view only inside Update. The goroutine that calls Update may read it at any time.
 func (s *Store) Attach(view *readyset.View) {
-	cache, zone := NewCache(view), newZone(view.Plan())
-	s.Update(func() { s.view, s.cache, s.zone, s.firstIndex = view, cache, zone, 0 })
+	cache, zone := &Cache{}, newZone(view.Plan())
+	s.Update(func() { s.view, s.cache, s.zone = view, cache, zone })
 }
 
 // Update calls mutate under the write lock, then wakes the waiting lookups. mutate must not call
@@ -41,9 +47,6 @@ func (s *Store) Update(mutate func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	mutate()
-	if s.firstIndex == 0 && s.view != nil {
-		s.firstIndex = s.view.Index()
-	}
 	close(s.updated)
 	s.updated = make(chan struct{})
 }
@@ -60,13 +63,15 @@ type lookupResult struct {
 func (s *Store) lookUpNow(query Query) lookupResult {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	// A caller's index from before an agent restart may precede a withdrawal that this view never saw.
-	if query.AfterIndex < s.firstIndex {
-		query.AfterIndex = 0
-	}
 	query.Cache = s.cache
 	result := lookupResult{zone: s.zone, updated: s.updated}
 	result.Answer, result.outcome = Lookup(s.view, clock.Now(), query)
+	if result.outcome == Unfollowed {
+		select {
+		case s.followRequests <- result.Service:
+		default:
+		}
+	}
 	if s.view != nil {
 		result.plan = s.view.Plan()
 	}
@@ -83,6 +88,10 @@ func (s *Store) isFresh() bool {
 // maxWaitingLookups bounds the goroutines of each protocol, far above the few hundred
 // dependencies of one machine's instances.
 const maxWaitingLookups = 4096
+
+// followTimeout is the least wait for the first answer about a service, even for a caller that asked
+// for none. It covers the replacement of a silent relay.
+const followTimeout = 3 * time.Second
 
 // resolver performs the lookups of one protocol for one machine.
 type resolver struct {
@@ -103,7 +112,10 @@ func (r resolver) awaitResult(
 ) (result lookupResult, overloaded bool) {
 	// A counter would resonate with callers that alternate between names.
 	query.Machine, query.Rotation = r.machine, rand.Uint32()
-	if result = r.store.lookUpNow(query); isFinal(result) || timeout == 0 {
+	if result = r.store.lookUpNow(query); result.outcome == Unfollowed {
+		timeout = max(timeout, followTimeout)
+	}
+	if isFinal(result) || timeout == 0 {
 		return result, false
 	}
 	if !r.waiting.TryAcquire(1) {

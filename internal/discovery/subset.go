@@ -2,8 +2,9 @@ package discovery
 
 import (
 	"math/bits"
-	"slices"
-	"sync/atomic"
+	"sync"
+
+	"github.com/bits-and-blooms/bitset"
 
 	"lumen/internal/manifest"
 	"lumen/internal/plan"
@@ -20,7 +21,6 @@ const (
 	FilterIPv4
 	FilterIPv6
 	FilterHasPort
-	filterCount
 )
 
 func (f Filter) isAddressFamily() bool { return f == FilterIPv4 || f == FilterIPv6 }
@@ -40,58 +40,59 @@ func getMachine(compiled *plan.Plan, instance region.InstanceID) *plan.Machine {
 	return &compiled.Machines[compiled.Instances[instance].Machine]
 }
 
-// candidates is the immutable result of one scan of a service under one filter.
-type candidates struct {
-	changeIndex region.LedgerIndex
-	possible    bool // some declared instance could be listed
-	ready       []region.InstanceID
+// filterMask is the declared instances of one service that pass one filter.
+type filterMask struct {
+	count int
+	words []uint64 // by instance index; nil if all pass
 }
 
-// Cache keeps the ready instances of the services that were looked up. It belongs to one view,
-// whose changes must carry rising ledger indexes, as those of View.Apply do. Concurrent lookups may
-// share it.
-type Cache struct {
-	services [][filterCount]atomic.Pointer[candidates]
+type maskKey struct {
+	service region.ServiceID
+	filter  Filter
 }
 
-// NewCache returns an empty cache for view.
-func NewCache(view *readyset.View) *Cache {
-	return &Cache{services: make([][filterCount]atomic.Pointer[candidates], len(view.Plan().Services))}
+// Cache keeps the filter masks of one plan. Its zero value is empty, and concurrent lookups may share it.
+type Cache struct{ masks sync.Map }
+
+func (c *Cache) getMask(compiled *plan.Plan, service region.ServiceID, filter Filter) filterMask {
+	switch declared := &compiled.Services[service]; {
+	case declared.Type == manifest.TypeOneshot:
+		return filterMask{}
+	case filter == FilterNone:
+		return filterMask{count: len(declared.Instances)}
+	case c == nil:
+		return scanMask(compiled, service, filter)
+	}
+	mask, found := c.masks.Load(maskKey{service, filter})
+	if !found {
+		mask = scanMask(compiled, service, filter)
+		c.masks.Store(maskKey{service, filter}, mask)
+	}
+	return mask.(filterMask)
 }
 
-func (c *Cache) getCandidates(set *readyset.Set, service region.ServiceID, filter Filter) *candidates {
-	if c == nil {
-		return scanCandidates(set, service, filter)
+func scanMask(compiled *plan.Plan, service region.ServiceID, filter Filter) filterMask {
+	instances := compiled.Services[service].Instances
+	passing := bitset.New(uint(len(instances)))
+	for index, instance := range instances {
+		passing.SetTo(uint(index), filter.matchesInstance(compiled, instance))
 	}
-	slot := &c.services[service][filter]
-	entry := slot.Load()
-	if entry == nil || entry.possible && entry.changeIndex != set.GetChangeIndex(service) {
-		entry = scanCandidates(set, service, filter)
-		slot.Store(entry)
+	if passing.All() {
+		return filterMask{count: len(instances)}
 	}
-	return entry
+	return filterMask{count: int(passing.Count()), words: passing.Words()}
 }
 
-func scanCandidates(set *readyset.Set, service region.ServiceID, filter Filter) *candidates {
-	declared := &set.Plan().Services[service]
-	matches := func(instance region.InstanceID) bool { return filter.matchesInstance(set.Plan(), instance) }
-	result := &candidates{
-		changeIndex: set.GetChangeIndex(service),
-		possible:    declared.Type != manifest.TypeOneshot && slices.ContainsFunc(declared.Instances, matches),
+// selectReady returns the bitmap and the number of the ready instances that pass.
+func (m filterMask) selectReady(state *readyset.ServiceState) ([]uint64, int) {
+	switch {
+	case m.count == 0:
+		return nil, 0
+	case m.words == nil:
+		return state.Words, int(state.ReadyCount)
 	}
-	switch readyCount := set.CountReady(service); {
-	case !result.possible || readyCount == 0:
-	case filter == FilterNone && readyCount == len(declared.Instances):
-		result.ready = declared.Instances
-	default:
-		result.ready = make([]region.InstanceID, 0, readyCount)
-		for _, instance := range declared.Instances {
-			if set.IsReady(instance) && matches(instance) {
-				result.ready = append(result.ready, instance)
-			}
-		}
-	}
-	return result
+	ready := bitset.From(m.words).Intersection(bitset.From(state.Words))
+	return ready.Words(), int(ready.Count())
 }
 
 // goldenRatioFraction is 2^64 divided by the golden ratio. Its multiples cover the range evenly for
@@ -100,16 +101,29 @@ const goldenRatioFraction = 0x9E3779B97F4A7C15
 
 // selectSubset takes instances at equal distances around the ready list. Neighboring instances
 // tend to share a power domain, so a contiguous subset would fail all at once.
-func selectSubset(ready []region.InstanceID, query Query) []region.InstanceID {
-	readyCount, size := uint64(len(ready)), uint64(len(ready))
+func selectSubset(instances []region.InstanceID, readyWords []uint64, readyCount uint64, query Query) []region.InstanceID {
+	size := readyCount
 	if query.Limit > 0 {
 		size = min(size, uint64(query.Limit))
 	}
 	start, _ := bits.Mul64(uint64(query.Machine)*goldenRatioFraction, readyCount)
 	start += uint64(query.Rotation)
 	subset := make([]region.InstanceID, size)
+	// The ranks rise and wrap once, so two walks over the bitmap find them all.
+	wordIndex, precedingCount := 0, 0
 	for i := range size {
-		subset[i] = ready[(start+i*readyCount/size)%readyCount]
+		rank := int((start + i*readyCount/size) % readyCount)
+		if rank < precedingCount {
+			wordIndex, precedingCount = 0, 0
+		}
+		for ; precedingCount+bits.OnesCount64(readyWords[wordIndex]) <= rank; wordIndex++ {
+			precedingCount += bits.OnesCount64(readyWords[wordIndex])
+		}
+		word := readyWords[wordIndex]
+		for range rank - precedingCount {
+			word &= word - 1
+		}
+		subset[i] = instances[wordIndex*64+bits.TrailingZeros64(word)]
 	}
 	return subset
 }

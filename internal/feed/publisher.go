@@ -1,25 +1,39 @@
 // Package feed keeps views current and fresh: a Publisher sends updates, and a Subscription
-// chooses an upstream and applies them. It does no I/O.
+// chooses an upstream and applies them. A relay has both. It does no I/O.
 package feed
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"lumen/internal/clock"
+	"lumen/internal/plan"
 	"lumen/internal/protocol"
 	"lumen/internal/readyset"
 	"lumen/internal/region"
 )
 
-// broadcastInterval is how long a change waits that concerns no assignment of a subscriber.
-const broadcastInterval = 200 * time.Millisecond
+const (
+	// maxAgentStreams bounds the subscribers that are not relays. In a random boot order about a
+	// tenth of a region's machines lack a relay at the worst moment.
+	maxAgentStreams = 8192
+	// A proof that follows one older than renewalAge is pushed, since subscribers may be waiting.
+	renewalAge = 2 * time.Second
+)
+
+// ErrOverloaded refuses a stream beyond maxAgentStreams.
+var ErrOverloaded = errors.New("too many agents are connected without a relay")
 
 // Source is the state that a Publisher serves.
 type Source interface {
-	Index() region.LedgerIndex
-	BuildDelta(fromIndex region.LedgerIndex) readyset.Delta
+	// View returns a source view.
+	View() *readyset.View
+	// TermIndex returns the index that the leader must hear every machine after.
+	TermIndex() region.LedgerIndex
+	// GetLeaderSilence returns the time since the last word from a leader, if there was one.
+	GetLeaderSilence(now clock.Instant) (silence time.Duration, hasLeader bool)
 	// GetAssignment returns false if the assignment has not changed after fromIndex.
 	GetAssignment(machine region.MachineID, fromIndex region.LedgerIndex) (protocol.Assignment, bool)
 }
@@ -29,95 +43,131 @@ type Subscriber struct {
 	machine region.MachineID
 	send    func(*protocol.Update)
 
-	probe                        protocol.Probe
-	acknowledgedIndex, sentIndex region.LedgerIndex
-	// assignmentIndex is the index of the latest change to an assignment of this subscriber.
-	assignmentIndex      region.LedgerIndex
+	machines []region.MachineID // that it speaks for, sorted; nil unless the publisher lists it
+	isRelay  bool
+	probe    protocol.Probe
+	interest readyset.Interest
+
+	assignmentIndex      region.LedgerIndex // of the latest change to one of its assignments
+	awaitedIndex         region.LedgerIndex // of the latest update that asked for an acknowledgement
 	needsReply, isQueued bool
 }
 
-// Publisher sends each subscriber what changed after the index that it acknowledged. One update is
-// in flight per subscriber, apart from requested replies, so a slow one gets fewer, larger updates.
+// NewSubscriber returns the end of a stream from machine. It joins a publisher with its first
+// request. send must not block, and may drop all but the newest update.
+func NewSubscriber(machine region.MachineID, send func(*protocol.Update)) *Subscriber {
+	return &Subscriber{machine: machine, send: send}
+}
+
+// Machine returns the machine that the subscriber's certificate names.
+func (s *Subscriber) Machine() region.MachineID { return s.machine }
+
+// Publisher sends each subscriber what changed after the index that it acknowledged. Changed
+// assignments are pushed, one update in flight, so a slow subscriber gets fewer and larger updates.
+// All other changes go with those and with the replies to heartbeats.
 type Publisher struct {
-	source      Source          // nil while this node does not lead
-	subscribers [][]*Subscriber // by machine
-	queue       []*Subscriber   // those that may be due for an update
+	plan        *plan.Plan
+	source      Source // nil on a node that does not lead
+	subscribers []*Subscriber
+	byMachine   map[region.MachineID][]*Subscriber
+	relayCount  int
+	queue       []*Subscriber // those that may be due for an update
 
-	hasProof  bool
-	proofTime clock.Instant
-
-	broadcastIndex    region.LedgerIndex
-	nextBroadcastTime clock.Instant
+	termIndex region.LedgerIndex
+	isRecent  bool
+	// completeDeltas are shared by the subscribers that follow all services from the same index.
+	completeDeltas []readyset.Delta
 }
 
 // NewPublisher returns a publisher without a source.
-func NewPublisher(machineCount int) *Publisher {
-	return &Publisher{subscribers: make([][]*Subscriber, machineCount)}
+func NewPublisher(compiled *plan.Plan) *Publisher {
+	return &Publisher{plan: compiled, byMachine: map[region.MachineID][]*Subscriber{}}
 }
 
-// Subscribe adds the stream of a machine. send must not block, and may drop all but the newest update.
-func (p *Publisher) Subscribe(machine region.MachineID, send func(*protocol.Update)) *Subscriber {
-	subscriber := &Subscriber{machine: machine, send: send}
-	p.subscribers[machine] = append(p.subscribers[machine], subscriber)
-	return subscriber
+// CountSubscribers returns the numbers of streams from relays and from agents.
+func (p *Publisher) CountSubscribers() (relayCount, agentCount int) {
+	return p.relayCount, len(p.subscribers) - p.relayCount
 }
 
-// Unsubscribe removes a stream.
+func (p *Publisher) addSubscriber(subscriber *Subscriber, isRelay bool) error {
+	switch group := p.plan.GetRelayGroup(subscriber.machine); {
+	case isRelay && !slices.Contains(group.Candidates, subscriber.machine):
+		return fmt.Errorf("machine %d is no relay candidate", subscriber.machine)
+	case isRelay:
+		subscriber.machines, subscriber.isRelay = group.Machines, true
+		p.relayCount++
+	case len(p.subscribers)-p.relayCount >= maxAgentStreams:
+		return ErrOverloaded
+	default:
+		subscriber.machines = []region.MachineID{subscriber.machine}
+	}
+	p.subscribers = append(p.subscribers, subscriber)
+	for _, machine := range subscriber.machines {
+		p.byMachine[machine] = append(p.byMachine[machine], subscriber)
+	}
+	return nil
+}
+
+// Unsubscribe removes a stream that has ended.
 func (p *Publisher) Unsubscribe(subscriber *Subscriber) {
-	subscriber.probe = protocol.Probe{}
-	p.subscribers[subscriber.machine] = slices.DeleteFunc(p.subscribers[subscriber.machine],
-		func(other *Subscriber) bool { return other == subscriber })
+	isSame := func(other *Subscriber) bool { return other == subscriber }
+	p.subscribers = slices.DeleteFunc(p.subscribers, isSame)
+	for _, machine := range subscriber.machines {
+		p.byMachine[machine] = slices.DeleteFunc(p.byMachine[machine], isSame)
+	}
+	if subscriber.isRelay {
+		p.relayCount--
+	}
+	subscriber.machines, subscriber.isRelay = nil, false
 }
 
 // SetSource starts publishing source, or with nil tells all subscribers to look elsewhere.
 func (p *Publisher) SetSource(source Source) {
-	if p.source == source {
-		return
-	}
-	p.source, p.hasProof = source, false
-	for _, subscribers := range p.subscribers {
-		for _, subscriber := range subscribers {
-			subscriber.needsReply = true
-			p.enqueue(subscriber)
-		}
+	if p.source != source {
+		p.source, p.completeDeltas = source, nil
+		p.replyToAll()
 	}
 }
 
-// RecordProof notes that the source holds every entry that was committed at proofTime.
-func (p *Publisher) RecordProof(proofTime clock.Instant) {
-	p.hasProof, p.proofTime = true, proofTime
-}
-
-// GetProofAge returns the time since the source was last proven current.
-func (p *Publisher) GetProofAge(now clock.Instant) (age time.Duration, hasProof bool) {
-	return now.Sub(p.proofTime), p.hasProof
-}
-
-// NoteAssignments takes the machines whose assignment the source's latest entry changed.
-func (p *Publisher) NoteAssignments(machines []region.MachineID) {
-	if p.source == nil {
-		return
-	}
-	for _, machine := range machines {
-		for _, subscriber := range p.subscribers[machine] {
-			subscriber.assignmentIndex = p.source.Index()
-			p.enqueue(subscriber)
-		}
+func (p *Publisher) replyToAll() {
+	for _, subscriber := range p.subscribers {
+		subscriber.needsReply = true
+		p.enqueue(subscriber)
 	}
 }
 
-// Receive takes the subscription fields of a request. It fails if the request holds the state of a
-// machine that the subscriber may not speak for.
+// NoteAssignment takes a machine whose assignment changed at the source's index.
+func (p *Publisher) NoteAssignment(machine region.MachineID) {
+	for _, subscriber := range p.byMachine[machine] {
+		subscriber.assignmentIndex = p.source.View().Index()
+		p.enqueue(subscriber)
+	}
+}
+
+// Receive takes the subscription fields of a request. An error ends the stream; in particular, the
+// request may hold the state of a machine that the subscriber does not speak for.
 func (p *Publisher) Receive(subscriber *Subscriber, request *protocol.Request) error {
+	if subscriber.machines == nil {
+		if err := p.addSubscriber(subscriber, request.IsFromRelay); err != nil {
+			return err
+		}
+	}
 	for machine := range request.ListMachines() {
-		if machine != subscriber.machine {
+		if _, found := slices.BinarySearch(subscriber.machines, machine); !found {
 			return fmt.Errorf("machine %d may not speak for machine %d", subscriber.machine, machine)
 		}
 	}
-	if request.Probe.Nonce == subscriber.probe.Nonce && request.Probe.SendTime < subscriber.probe.SendTime {
+	known := subscriber.interest.Followed
+	if request.Probe.Nonce != subscriber.probe.Nonce {
+		known, subscriber.needsReply = nil, true
+	} else if request.Probe.SendTime < subscriber.probe.SendTime {
 		return nil
 	}
-	subscriber.probe, subscriber.acknowledgedIndex = request.Probe, request.ViewIndex
+	if overlap := len(known) - request.Interest.FollowedOffset; overlap >= 0 && overlap < len(request.Interest.Followed) {
+		known, subscriber.needsReply = append(known, request.Interest.Followed[overlap:]...), true
+	}
+	subscriber.probe, subscriber.interest = request.Probe, request.Interest
+	subscriber.interest.FollowedOffset, subscriber.interest.Followed = 0, known
 	subscriber.needsReply = subscriber.needsReply || request.NeedsReply
 	p.enqueue(subscriber)
 	return nil
@@ -130,52 +180,64 @@ func (p *Publisher) enqueue(subscriber *Subscriber) {
 	}
 }
 
-// Flush sends the updates that are due, and returns when it must be called again. now must have
-// been read after the last request arrived, or a proof would seem newer than it is.
-func (p *Publisher) Flush(now clock.Instant) clock.Instant {
-	if p.hasUnsentChanges() && now >= p.nextBroadcastTime {
-		p.broadcastIndex, p.nextBroadcastTime = p.source.Index(), now.Add(broadcastInterval)
-		for _, subscribers := range p.subscribers {
-			for _, subscriber := range subscribers {
-				p.enqueue(subscriber)
-			}
+// Flush sends the updates that are due. now must have been read after the last request arrived, or
+// a proof would seem newer than it is.
+func (p *Publisher) Flush(now clock.Instant) {
+	if p.source != nil {
+		age, isFresh := p.source.View().GetAge(now)
+		isRecent := isFresh && age < renewalAge
+		if isRecent && !p.isRecent || p.source.TermIndex() > p.termIndex {
+			p.replyToAll()
 		}
+		p.isRecent, p.termIndex = isRecent, p.source.TermIndex()
 	}
 	for _, subscriber := range p.queue {
-		subscriber.isQueued = false
-		if p.isDue(subscriber) {
+		if subscriber.isQueued = false; p.isDue(subscriber) {
 			subscriber.needsReply = false
 			subscriber.send(p.buildUpdate(now, subscriber))
 		}
 	}
 	clear(p.queue)
 	p.queue = p.queue[:0]
-
-	if p.hasUnsentChanges() {
-		return p.nextBroadcastTime
-	}
-	return clock.Never
-}
-
-func (p *Publisher) hasUnsentChanges() bool {
-	return p.source != nil && p.source.Index() > p.broadcastIndex
 }
 
 func (p *Publisher) isDue(subscriber *Subscriber) bool {
-	isInFlight := subscriber.sentIndex > subscriber.acknowledgedIndex
-	isBehind := subscriber.acknowledgedIndex < max(subscriber.assignmentIndex, p.broadcastIndex)
-	return subscriber.probe.Nonce != 0 && (subscriber.needsReply || p.source != nil && isBehind && !isInFlight)
+	isBehind, isInFlight := subscriber.interest.Index < subscriber.assignmentIndex, subscriber.interest.Index < subscriber.awaitedIndex
+	return subscriber.machines != nil && (subscriber.needsReply || p.source != nil && isBehind && !isInFlight)
 }
 
 func (p *Publisher) buildUpdate(now clock.Instant, subscriber *Subscriber) *protocol.Update {
 	if p.source == nil {
 		return &protocol.Update{IsUnavailable: true}
 	}
-	update := &protocol.Update{Delta: p.source.BuildDelta(subscriber.acknowledgedIndex), Probe: subscriber.probe}
-	update.ProofAge, update.HasProof = p.GetProofAge(now)
-	if assignment, changed := p.source.GetAssignment(subscriber.machine, subscriber.acknowledgedIndex); changed {
-		update.Assignments = append(update.Assignments, assignment)
+	update := &protocol.Update{Delta: p.buildDelta(subscriber.interest), TermIndex: p.termIndex, Probe: subscriber.probe}
+	update.ProofAge, update.HasProof = p.source.View().GetAge(now)
+	update.LeaderSilence, update.HasLeader = p.source.GetLeaderSilence(now)
+	for _, machine := range subscriber.machines {
+		if assignment, changed := p.source.GetAssignment(machine, subscriber.interest.Index); changed {
+			update.Assignments = append(update.Assignments, assignment)
+		}
 	}
-	subscriber.sentIndex = update.Delta.Index
+	if update.NeedsAcknowledgement() {
+		subscriber.awaitedIndex = update.Delta.Index
+	}
 	return update
+}
+
+func (p *Publisher) buildDelta(interest readyset.Interest) readyset.Delta {
+	view := p.source.View()
+	if !interest.FollowsAll {
+		return view.BuildDelta(interest)
+	}
+	const maxSharedDeltas = 64
+	if len(p.completeDeltas) == maxSharedDeltas || len(p.completeDeltas) > 0 && p.completeDeltas[0].Index != view.Index() {
+		p.completeDeltas = nil
+	}
+	for _, delta := range p.completeDeltas {
+		if delta.FromIndex == interest.Index && delta.HeldCount == interest.HeldCount {
+			return delta
+		}
+	}
+	p.completeDeltas = append(p.completeDeltas, view.BuildDelta(interest))
+	return p.completeDeltas[len(p.completeDeltas)-1]
 }

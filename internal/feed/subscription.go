@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"math"
+	"math/rand/v2"
 	"time"
 
 	"lumen/internal/clock"
@@ -9,104 +11,105 @@ import (
 	"lumen/internal/region"
 )
 
-const (
-	heartbeatInterval = time.Second
-	// A subscription searches for another upstream after replyTimeout without a reply, or once
-	// its view is older than searchAge. It then probes all of them every searchInterval.
-	replyTimeout   = time.Second
-	searchAge      = 2 * time.Second
-	searchInterval = 250 * time.Millisecond
-)
-
-// UpstreamIndex is an index into the upstreams that a subscriber knows.
-type UpstreamIndex int
-
-// AllUpstreams addresses a request to every upstream. It is the current upstream while there is none.
-const AllUpstreams UpstreamIndex = -1
+// SubscriptionConfig describes one subscriber. Nonce also seeds its random delays.
+type SubscriptionConfig struct {
+	Topology
+	View  *readyset.View
+	Nonce region.Nonce
+	// Epoch is that of the only ledger whose updates count.
+	Epoch             region.Epoch
+	HeartbeatInterval time.Duration
+	// NewsInterval is the least time between requests that carry news.
+	NewsInterval time.Duration
+}
 
 // Subscription keeps one view current.
 type Subscription struct {
-	view     *readyset.View
-	nonce    region.Nonce
-	upstream UpstreamIndex
+	config   SubscriptionConfig
+	selector selector
+	// knownCounts has, by upstream, the number of the view's followed services that it knows of.
+	knownCounts []int
 
-	hasNews         bool
-	lastProbeTime   clock.Instant
-	unansweredSince clock.Instant // clock.Never if every probe has had a reply
+	hasNews                        bool
+	lastProbeTime, lastRequestTime clock.Instant
 }
 
 // NewSubscription returns a subscription whose first request is due at once.
-func NewSubscription(now clock.Instant, view *readyset.View, nonce region.Nonce) *Subscription {
+func NewSubscription(now clock.Instant, config SubscriptionConfig) *Subscription {
+	random := rand.New(rand.NewPCG(uint64(config.Nonce), uint64(now)))
 	return &Subscription{
-		view: view, nonce: nonce, upstream: AllUpstreams, lastProbeTime: now.Add(-heartbeatInterval), unansweredSince: clock.Never,
+		config:        config,
+		selector:      newSelector(now, config.Topology, len(config.View.Plan().Machines), random),
+		knownCounts:   make([]int, config.RelayCount+config.NodeCount),
+		lastProbeTime: now.Add(-config.HeartbeatInterval),
 	}
 }
 
 // Receive applies an update, and reports whether it advanced the view. Only then are the update's
 // assignments newer than those that the caller holds.
 func (s *Subscription) Receive(now clock.Instant, from UpstreamIndex, update *protocol.Update) (advanced bool, err error) {
-	if update.IsUnavailable {
-		if s.upstream == from {
-			s.ForgetUpstream()
-		}
+	view := s.config.View
+	if update.IsUnavailable || update.Delta.Index != 0 && update.Delta.Index.Epoch() != s.config.Epoch {
+		s.knownCounts[from] = 0
+		s.selector.noteUnavailable(from)
 		return false, nil
 	}
-	if update.Probe.Nonce != s.nonce || update.Probe.SendTime > now {
+	if update.Probe.Nonce != s.config.Nonce || update.Probe.SendTime > now {
 		return false, nil
 	}
-	previousIndex := s.view.Index()
-	if err := s.view.Apply(&update.Delta); err != nil {
+	previousIndex, previousUpstream := view.Index(), s.selector.current
+	if err := view.Apply(&update.Delta); err != nil {
 		return false, err
 	}
-	advanced = s.view.Index() > previousIndex
-	s.hasNews = s.hasNews || advanced
-
 	// The probe's send time, unlike the update's arrival, is not moved by a pause or a buffer.
-	isFresher := update.HasProof && s.view.Index() >= update.Delta.Index &&
-		s.view.RecordProof(update.Probe.SendTime.Add(-update.ProofAge))
-	if advanced || isFresher || s.upstream == AllUpstreams {
-		s.upstream = from
+	if update.HasProof && view.Index() >= update.Delta.Index {
+		view.RecordProof(update.Probe.SendTime.Add(-update.ProofAge))
 	}
-	if s.upstream == from {
-		s.unansweredSince = clock.Never
-	}
+	s.knownCounts[from] = update.Delta.FollowCount
+	s.selector.noteReply(now, from, update.Probe.SendTime.Add(-update.LeaderSilence), update.HasLeader)
+
+	advanced = view.Index() > previousIndex
+	s.hasNews = s.hasNews || advanced && update.NeedsAcknowledgement() || s.selector.current != previousUpstream
 	return advanced, nil
 }
 
-// ForgetUpstream starts a search among all upstreams.
-func (s *Subscription) ForgetUpstream() { s.upstream, s.hasNews = AllUpstreams, true }
+// GetLeaderSilence returns an upper bound on the time since the upstream heard a leader, if it has.
+func (s *Subscription) GetLeaderSilence(now clock.Instant) (silence time.Duration, hasLeader bool) {
+	return now.Sub(s.selector.leaderTime), s.selector.hasHeardLeader
+}
 
-// NoteNews makes the next request due at once.
+// NoteNews makes a request due without waiting for the next heartbeat.
 func (s *Subscription) NoteNews() { s.hasNews = true }
 
-// getSearchTime returns when the subscription begins, or began, to search.
-func (s *Subscription) getSearchTime(now clock.Instant) clock.Instant {
-	age, isFresh := s.view.GetAge(now)
-	if s.upstream == AllUpstreams || !isFresh {
-		return now
+// BuildRequest returns the request that is due, or nil. The caller adds the state of its machines.
+func (s *Subscription) BuildRequest(now clock.Instant) (*protocol.Request, Route) {
+	if now < s.GetDeadline() {
+		return nil, Route{}
 	}
-	return min(now.Add(searchAge-age), min(now, s.unansweredSince).Add(replyTimeout))
+	isProbe := now >= s.getProbeTime()
+	if s.hasNews, s.lastRequestTime = false, now; isProbe {
+		s.lastProbeTime = now
+	}
+	route, knownCount := s.selector.chooseRoute(now, isProbe), math.MaxInt
+	for index, count := range s.knownCounts {
+		if !route.Keep.Contains(UpstreamIndex(index)) {
+			s.knownCounts[index] = 0
+		} else if route.Send.Contains(UpstreamIndex(index)) {
+			knownCount = min(knownCount, count)
+		}
+	}
+	probe := protocol.Probe{Nonce: s.config.Nonce, SendTime: now}
+	return &protocol.Request{Probe: probe, Interest: s.config.View.GetInterest(knownCount), NeedsReply: isProbe}, route
 }
 
-// BuildRequest returns the request that is due, or nil, and its destination. The caller adds the
-// state of its machines.
-func (s *Subscription) BuildRequest(now clock.Instant) (*protocol.Request, UpstreamIndex) {
-	needsReply := now >= s.GetDeadline(now)
-	if !needsReply && !s.hasNews {
-		return nil, s.upstream
-	}
-	destination := s.upstream
-	if now >= s.getSearchTime(now) {
-		destination = AllUpstreams
-	}
-	if s.hasNews = false; needsReply {
-		s.lastProbeTime, s.unansweredSince = now, min(now, s.unansweredSince)
-	}
-	probe := protocol.Probe{Nonce: s.nonce, SendTime: now}
-	return &protocol.Request{Probe: probe, ViewIndex: s.view.Index(), NeedsReply: needsReply}, destination
+func (s *Subscription) getProbeTime() clock.Instant {
+	return min(s.lastProbeTime.Add(s.config.HeartbeatInterval), s.selector.getDeadline(s.lastProbeTime))
 }
 
-// GetDeadline returns when the next probe is due.
-func (s *Subscription) GetDeadline(now clock.Instant) clock.Instant {
-	return min(s.lastProbeTime.Add(heartbeatInterval), max(s.getSearchTime(now), s.lastProbeTime.Add(searchInterval)))
+// GetDeadline returns when the next request is due.
+func (s *Subscription) GetDeadline() clock.Instant {
+	if s.hasNews {
+		return min(s.getProbeTime(), s.lastRequestTime.Add(s.config.NewsInterval))
+	}
+	return s.getProbeTime()
 }

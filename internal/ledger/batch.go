@@ -56,7 +56,7 @@ type Changes struct {
 	Statuses         []region.MachineID  // its status changed
 	Confirmations    []region.MachineID  // it became confirmed or suspended
 	Grantable        []region.MachineID  // it met one of the conditions of IsMachineGrantable
-	Assignments      []region.MachineID  // its registration, sequence number or grants changed
+	Assignments      []region.MachineID  // its registration, confirmation, sequence number or grants changed
 	Services         []region.ServiceID  // it became or stopped being ready or failed
 	Waivers          []plan.EdgeID
 	Rejected         []RejectedGrant

@@ -106,7 +106,8 @@ func (s *State) setMachineStatus(id region.MachineID, status MachineStatus) {
 		s.changes.Grantable = append(s.changes.Grantable, id)
 	}
 	if s.ready.IsConfirmed(id) != status.IsConfirmed() {
-		s.ready.SetConfirmed(id, status.IsConfirmed(), s.index)
+		s.ready.SetConfirmed(id, status.IsConfirmed())
 		s.changes.Confirmations = append(s.changes.Confirmations, id)
+		s.changes.Assignments = append(s.changes.Assignments, id)
 	}
 }

@@ -68,14 +68,14 @@ func deriveState(compiled *plan.Plan, stored records) *State {
 		services:   make([]serviceState, len(compiled.Services)),
 	}
 	for id := range s.machines {
-		s.ready.SetConfirmed(region.MachineID(id), s.machines[id].Status.IsConfirmed(), s.index)
+		s.ready.SetConfirmed(region.MachineID(id), s.machines[id].Status.IsConfirmed())
 		if s.machines[id].IsUnaccounted {
 			s.usage.chargeWorstCase(region.MachineID(id), +1)
 		}
 	}
 	for id, instance := range s.instances {
 		s.account(region.InstanceID(id), +1)
-		s.ready.SetRecorded(region.InstanceID(id), instance.Phase.IsReady(), s.index)
+		s.ready.SetRecorded(region.InstanceID(id), instance.Phase.IsReady())
 	}
 	s.settleServices()
 	return s
@@ -120,7 +120,7 @@ func (s *State) setInstance(id region.InstanceID, updated Instance) {
 
 	s.changes.Instances = append(s.changes.Instances, id)
 	if previous.Phase.IsReady() != updated.Phase.IsReady() {
-		s.ready.SetRecorded(id, updated.Phase.IsReady(), s.index)
+		s.ready.SetRecorded(id, updated.Phase.IsReady())
 		s.changes.Records = append(s.changes.Records, id)
 	}
 	if previous.Phase.IsOpen() && !updated.Phase.IsOpen() {

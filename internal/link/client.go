@@ -32,7 +32,7 @@ type Delivery struct {
 	Update *protocol.Update
 }
 
-// Client holds streams to the upstreams that its latest request was addressed to.
+// Client holds streams to the upstreams that its latest route keeps.
 type Client struct {
 	upstreams  []Upstream
 	senders    []*sender // by upstream; nil if there is no stream
@@ -54,11 +54,11 @@ func NewClient(upstreams []Upstream, logger *slog.Logger) *Client {
 func (c *Client) Deliveries() <-chan Delivery { return c.deliveries }
 
 // Send queues a request without blocking. The streams that it opens end with ctx at the latest.
-func (c *Client) Send(ctx context.Context, destination feed.UpstreamIndex, request *protocol.Request) {
+func (c *Client) Send(ctx context.Context, route feed.Route, request *protocol.Request) {
 	for i, current := range c.senders {
 		index := feed.UpstreamIndex(i)
-		if destination != feed.AllUpstreams && destination != index {
-			if current != nil {
+		if !route.Send.Contains(index) {
+			if current != nil && !route.Keep.Contains(index) {
 				current.cancel()
 				c.senders[i] = nil
 			}

@@ -2,30 +2,35 @@ package link
 
 import (
 	"context"
+	"errors"
+	"sync"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"lumen/internal/clock"
+	"lumen/internal/feed"
 	"lumen/internal/lumenpb"
+	"lumen/internal/plan"
 	"lumen/internal/protocol"
 	"lumen/internal/region"
 	"lumen/internal/transport"
 )
 
-// Session is an upstream's end of one stream.
-type Session interface {
-	// Receive handles a request. An error ends the stream.
-	Receive(request *protocol.Request) error
-	Close()
+// Receiver is the logic of an upstream: a ledger node or a relay.
+type Receiver interface {
+	Publisher() *feed.Publisher
+	// ReceiveRequest handles a request. An error ends the stream.
+	ReceiveRequest(now clock.Instant, subscriber *feed.Subscriber, request *protocol.Request) error
 }
 
-// Server implements lumenpb.FeedServer.
+// Server implements lumenpb.FeedServer. It calls Receiver under Mutex, and then raises NeedsFlush.
 type Server struct {
 	lumenpb.UnimplementedFeedServer
-	MachineCount int
-	// OpenSession is called with the machine that the client's certificate names. send does not
-	// block, and must not be called concurrently.
-	OpenSession func(machine region.MachineID, send func(*protocol.Update)) Session
+	Plan       *plan.Plan
+	Receiver   Receiver
+	Mutex      sync.Locker
+	NeedsFlush Signal
 }
 
 // GetCallingMachine returns the machine whose agent made a gRPC call.
@@ -43,15 +48,19 @@ func GetCallingMachine(ctx context.Context, machineCount int) (region.MachineID,
 
 // Subscribe serves one stream.
 func (s *Server) Subscribe(stream lumenpb.Feed_SubscribeServer) error {
-	machine, err := GetCallingMachine(stream.Context(), s.MachineCount)
+	machine, err := GetCallingMachine(stream.Context(), len(s.Plan.Machines))
 	if err != nil {
 		return err
 	}
 	outgoing := newMailbox[*protocol.Update]()
-	session := s.OpenSession(machine, func(update *protocol.Update) {
+	subscriber := feed.NewSubscriber(machine, func(update *protocol.Update) {
 		outgoing.put(update, func(_, newer *protocol.Update) *protocol.Update { return newer })
 	})
-	defer session.Close()
+	defer func() {
+		s.Mutex.Lock()
+		defer s.Mutex.Unlock()
+		s.Receiver.Publisher().Unsubscribe(subscriber)
+	}()
 
 	// A failed Send ends the stream, and with it Recv.
 	go func() {
@@ -62,11 +71,17 @@ func (s *Server) Subscribe(stream lumenpb.Feed_SubscribeServer) error {
 		if err != nil {
 			return err
 		}
-		request, err := protocol.DecodeRequest(message, s.MachineCount)
+		request, err := protocol.DecodeRequest(message, s.Plan)
 		if err != nil {
 			return status.Error(codes.InvalidArgument, err.Error())
 		}
-		if err := session.Receive(request); err != nil {
+		s.Mutex.Lock()
+		err = s.Receiver.ReceiveRequest(clock.Now(), subscriber, request)
+		s.Mutex.Unlock()
+		s.NeedsFlush.Raise()
+		if errors.Is(err, feed.ErrOverloaded) {
+			return status.Error(codes.ResourceExhausted, err.Error())
+		} else if err != nil {
 			return status.Error(codes.PermissionDenied, err.Error())
 		}
 	}

@@ -65,7 +65,7 @@ func (x FetchRequest_File) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FetchRequest_File.Descriptor instead.
 func (FetchRequest_File) EnumDescriptor() ([]byte, []int) {
-	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{2, 0}
+	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{3, 0}
 }
 
 type FeedRequest struct {
@@ -78,8 +78,15 @@ type FeedRequest struct {
 	// One per report.
 	ViewIndexes   []uint64        `protobuf:"varint,6,rep,packed,name=view_indexes,json=viewIndexes,proto3" json:"view_indexes,omitempty"`
 	Registrations []*Registration `protobuf:"bytes,7,rep,name=registrations,proto3" json:"registrations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// One per report.
+	AgesMs         []uint32 `protobuf:"varint,8,rep,packed,name=ages_ms,json=agesMs,proto3" json:"ages_ms,omitempty"`
+	IsFromRelay    bool     `protobuf:"varint,9,opt,name=is_from_relay,json=isFromRelay,proto3" json:"is_from_relay,omitempty"`
+	HeldCount      uint32   `protobuf:"varint,10,opt,name=held_count,json=heldCount,proto3" json:"held_count,omitempty"`
+	FollowsAll     bool     `protobuf:"varint,11,opt,name=follows_all,json=followsAll,proto3" json:"follows_all,omitempty"`
+	FollowedOffset uint32   `protobuf:"varint,12,opt,name=followed_offset,json=followedOffset,proto3" json:"followed_offset,omitempty"`
+	Followed       []uint32 `protobuf:"varint,13,rep,packed,name=followed,proto3" json:"followed,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FeedRequest) Reset() {
@@ -161,25 +168,183 @@ func (x *FeedRequest) GetRegistrations() []*Registration {
 	return nil
 }
 
-type FeedUpdate struct {
-	state         protoimpl.MessageState   `protogen:"open.v1"`
-	FromIndex     uint64                   `protobuf:"varint,1,opt,name=from_index,json=fromIndex,proto3" json:"from_index,omitempty"`
-	Index         uint64                   `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	Records       *FeedUpdate_Changes      `protobuf:"bytes,3,opt,name=records,proto3" json:"records,omitempty"`
-	Confirmations *FeedUpdate_Changes      `protobuf:"bytes,4,opt,name=confirmations,proto3" json:"confirmations,omitempty"`
-	Assignments   []*FeedUpdate_Assignment `protobuf:"bytes,5,rep,name=assignments,proto3" json:"assignments,omitempty"`
-	ProbeNonce    uint64                   `protobuf:"fixed64,6,opt,name=probe_nonce,json=probeNonce,proto3" json:"probe_nonce,omitempty"`
-	ProbeSendTime int64                    `protobuf:"fixed64,7,opt,name=probe_send_time,json=probeSendTime,proto3" json:"probe_send_time,omitempty"`
-	HasProof      bool                     `protobuf:"varint,8,opt,name=has_proof,json=hasProof,proto3" json:"has_proof,omitempty"`
-	ProofAgeNs    int64                    `protobuf:"varint,9,opt,name=proof_age_ns,json=proofAgeNs,proto3" json:"proof_age_ns,omitempty"`
-	IsUnavailable bool                     `protobuf:"varint,10,opt,name=is_unavailable,json=isUnavailable,proto3" json:"is_unavailable,omitempty"`
+func (x *FeedRequest) GetAgesMs() []uint32 {
+	if x != nil {
+		return x.AgesMs
+	}
+	return nil
+}
+
+func (x *FeedRequest) GetIsFromRelay() bool {
+	if x != nil {
+		return x.IsFromRelay
+	}
+	return false
+}
+
+func (x *FeedRequest) GetHeldCount() uint32 {
+	if x != nil {
+		return x.HeldCount
+	}
+	return 0
+}
+
+func (x *FeedRequest) GetFollowsAll() bool {
+	if x != nil {
+		return x.FollowsAll
+	}
+	return false
+}
+
+func (x *FeedRequest) GetFollowedOffset() uint32 {
+	if x != nil {
+		return x.FollowedOffset
+	}
+	return 0
+}
+
+func (x *FeedRequest) GetFollowed() []uint32 {
+	if x != nil {
+		return x.Followed
+	}
+	return nil
+}
+
+type Delta struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FromIndex     uint64                 `protobuf:"varint,1,opt,name=from_index,json=fromIndex,proto3" json:"from_index,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	HeldCount     uint32                 `protobuf:"varint,3,opt,name=held_count,json=heldCount,proto3" json:"held_count,omitempty"`
+	FollowCount   uint32                 `protobuf:"varint,4,opt,name=follow_count,json=followCount,proto3" json:"follow_count,omitempty"`
+	Positions     []uint32               `protobuf:"varint,5,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	ChangeAges    []uint64               `protobuf:"varint,6,rep,packed,name=change_ages,json=changeAges,proto3" json:"change_ages,omitempty"`
+	Flags         []byte                 `protobuf:"bytes,7,opt,name=flags,proto3" json:"flags,omitempty"`
+	Lengths       []uint32               `protobuf:"varint,8,rep,packed,name=lengths,proto3" json:"lengths,omitempty"`
+	Words         []uint64               `protobuf:"fixed64,9,rep,packed,name=words,proto3" json:"words,omitempty"`
+	Changes       []uint32               `protobuf:"varint,10,rep,packed,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *Delta) Reset() {
+	*x = Delta{}
+	mi := &file_lumen_v1_feed_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Delta) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Delta) ProtoMessage() {}
+
+func (x *Delta) ProtoReflect() protoreflect.Message {
+	mi := &file_lumen_v1_feed_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Delta.ProtoReflect.Descriptor instead.
+func (*Delta) Descriptor() ([]byte, []int) {
+	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Delta) GetFromIndex() uint64 {
+	if x != nil {
+		return x.FromIndex
+	}
+	return 0
+}
+
+func (x *Delta) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Delta) GetHeldCount() uint32 {
+	if x != nil {
+		return x.HeldCount
+	}
+	return 0
+}
+
+func (x *Delta) GetFollowCount() uint32 {
+	if x != nil {
+		return x.FollowCount
+	}
+	return 0
+}
+
+func (x *Delta) GetPositions() []uint32 {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *Delta) GetChangeAges() []uint64 {
+	if x != nil {
+		return x.ChangeAges
+	}
+	return nil
+}
+
+func (x *Delta) GetFlags() []byte {
+	if x != nil {
+		return x.Flags
+	}
+	return nil
+}
+
+func (x *Delta) GetLengths() []uint32 {
+	if x != nil {
+		return x.Lengths
+	}
+	return nil
+}
+
+func (x *Delta) GetWords() []uint64 {
+	if x != nil {
+		return x.Words
+	}
+	return nil
+}
+
+func (x *Delta) GetChanges() []uint32 {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+type FeedUpdate struct {
+	state           protoimpl.MessageState   `protogen:"open.v1"`
+	Delta           *Delta                   `protobuf:"bytes,1,opt,name=delta,proto3" json:"delta,omitempty"`
+	TermIndex       uint64                   `protobuf:"varint,2,opt,name=term_index,json=termIndex,proto3" json:"term_index,omitempty"`
+	HasLeader       bool                     `protobuf:"varint,3,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
+	LeaderSilenceNs int64                    `protobuf:"varint,4,opt,name=leader_silence_ns,json=leaderSilenceNs,proto3" json:"leader_silence_ns,omitempty"`
+	Assignments     []*FeedUpdate_Assignment `protobuf:"bytes,5,rep,name=assignments,proto3" json:"assignments,omitempty"`
+	ProbeNonce      uint64                   `protobuf:"fixed64,6,opt,name=probe_nonce,json=probeNonce,proto3" json:"probe_nonce,omitempty"`
+	ProbeSendTime   int64                    `protobuf:"fixed64,7,opt,name=probe_send_time,json=probeSendTime,proto3" json:"probe_send_time,omitempty"`
+	HasProof        bool                     `protobuf:"varint,8,opt,name=has_proof,json=hasProof,proto3" json:"has_proof,omitempty"`
+	ProofAgeNs      int64                    `protobuf:"varint,9,opt,name=proof_age_ns,json=proofAgeNs,proto3" json:"proof_age_ns,omitempty"`
+	IsUnavailable   bool                     `protobuf:"varint,10,opt,name=is_unavailable,json=isUnavailable,proto3" json:"is_unavailable,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
 func (x *FeedUpdate) Reset() {
 	*x = FeedUpdate{}
-	mi := &file_lumen_v1_feed_proto_msgTypes[1]
+	mi := &file_lumen_v1_feed_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -191,7 +356,7 @@ func (x *FeedUpdate) String() string {
 func (*FeedUpdate) ProtoMessage() {}
 
 func (x *FeedUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_feed_proto_msgTypes[1]
+	mi := &file_lumen_v1_feed_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -204,35 +369,35 @@ func (x *FeedUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedUpdate.ProtoReflect.Descriptor instead.
 func (*FeedUpdate) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{1}
+	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *FeedUpdate) GetFromIndex() uint64 {
+func (x *FeedUpdate) GetDelta() *Delta {
 	if x != nil {
-		return x.FromIndex
-	}
-	return 0
-}
-
-func (x *FeedUpdate) GetIndex() uint64 {
-	if x != nil {
-		return x.Index
-	}
-	return 0
-}
-
-func (x *FeedUpdate) GetRecords() *FeedUpdate_Changes {
-	if x != nil {
-		return x.Records
+		return x.Delta
 	}
 	return nil
 }
 
-func (x *FeedUpdate) GetConfirmations() *FeedUpdate_Changes {
+func (x *FeedUpdate) GetTermIndex() uint64 {
 	if x != nil {
-		return x.Confirmations
+		return x.TermIndex
 	}
-	return nil
+	return 0
+}
+
+func (x *FeedUpdate) GetHasLeader() bool {
+	if x != nil {
+		return x.HasLeader
+	}
+	return false
+}
+
+func (x *FeedUpdate) GetLeaderSilenceNs() int64 {
+	if x != nil {
+		return x.LeaderSilenceNs
+	}
+	return 0
 }
 
 func (x *FeedUpdate) GetAssignments() []*FeedUpdate_Assignment {
@@ -286,7 +451,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_lumen_v1_feed_proto_msgTypes[2]
+	mi := &file_lumen_v1_feed_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -298,7 +463,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_feed_proto_msgTypes[2]
+	mi := &file_lumen_v1_feed_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -311,7 +476,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{2}
+	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FetchRequest) GetFile() FetchRequest_File {
@@ -330,7 +495,7 @@ type FileChunk struct {
 
 func (x *FileChunk) Reset() {
 	*x = FileChunk{}
-	mi := &file_lumen_v1_feed_proto_msgTypes[3]
+	mi := &file_lumen_v1_feed_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +507,7 @@ func (x *FileChunk) String() string {
 func (*FileChunk) ProtoMessage() {}
 
 func (x *FileChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_feed_proto_msgTypes[3]
+	mi := &file_lumen_v1_feed_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,72 +520,12 @@ func (x *FileChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChunk.ProtoReflect.Descriptor instead.
 func (*FileChunk) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{3}
+	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FileChunk) GetData() []byte {
 	if x != nil {
 		return x.Data
-	}
-	return nil
-}
-
-type FeedUpdate_Changes struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Words         []uint64               `protobuf:"fixed64,1,rep,packed,name=words,proto3" json:"words,omitempty"`
-	Added         []uint32               `protobuf:"varint,2,rep,packed,name=added,proto3" json:"added,omitempty"`
-	Removed       []uint32               `protobuf:"varint,3,rep,packed,name=removed,proto3" json:"removed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FeedUpdate_Changes) Reset() {
-	*x = FeedUpdate_Changes{}
-	mi := &file_lumen_v1_feed_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FeedUpdate_Changes) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FeedUpdate_Changes) ProtoMessage() {}
-
-func (x *FeedUpdate_Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_feed_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FeedUpdate_Changes.ProtoReflect.Descriptor instead.
-func (*FeedUpdate_Changes) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{1, 0}
-}
-
-func (x *FeedUpdate_Changes) GetWords() []uint64 {
-	if x != nil {
-		return x.Words
-	}
-	return nil
-}
-
-func (x *FeedUpdate_Changes) GetAdded() []uint32 {
-	if x != nil {
-		return x.Added
-	}
-	return nil
-}
-
-func (x *FeedUpdate_Changes) GetRemoved() []uint32 {
-	if x != nil {
-		return x.Removed
 	}
 	return nil
 }
@@ -433,6 +538,7 @@ type FeedUpdate_Assignment struct {
 	Sequence         uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	GrantInstances   []uint32               `protobuf:"varint,5,rep,packed,name=grant_instances,json=grantInstances,proto3" json:"grant_instances,omitempty"`
 	GrantGenerations []uint32               `protobuf:"varint,6,rep,packed,name=grant_generations,json=grantGenerations,proto3" json:"grant_generations,omitempty"`
+	IsConfirmed      bool                   `protobuf:"varint,7,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -464,7 +570,7 @@ func (x *FeedUpdate_Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedUpdate_Assignment.ProtoReflect.Descriptor instead.
 func (*FeedUpdate_Assignment) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{1, 1}
+	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{2, 0}
 }
 
 func (x *FeedUpdate_Assignment) GetMachine() uint32 {
@@ -509,11 +615,18 @@ func (x *FeedUpdate_Assignment) GetGrantGenerations() []uint32 {
 	return nil
 }
 
+func (x *FeedUpdate_Assignment) GetIsConfirmed() bool {
+	if x != nil {
+		return x.IsConfirmed
+	}
+	return false
+}
+
 var File_lumen_v1_feed_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x13lumen/v1/feed.proto\x12\blumen.v1\x1a\x15lumen/v1/ledger.proto\"\xa4\x02\n" +
+	"\x13lumen/v1/feed.proto\x12\blumen.v1\x1a\x15lumen/v1/ledger.proto\"\xe6\x03\n" +
 	"\vFeedRequest\x12\x1f\n" +
 	"\vprobe_nonce\x18\x01 \x01(\x06R\n" +
 	"probeNonce\x12&\n" +
@@ -524,14 +637,39 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"needsReply\x12+\n" +
 	"\areports\x18\x05 \x01(\v2\x11.lumen.v1.ReportsR\areports\x12!\n" +
 	"\fview_indexes\x18\x06 \x03(\x04R\vviewIndexes\x12<\n" +
-	"\rregistrations\x18\a \x03(\v2\x16.lumen.v1.RegistrationR\rregistrations\"\xd5\x05\n" +
+	"\rregistrations\x18\a \x03(\v2\x16.lumen.v1.RegistrationR\rregistrations\x12\x17\n" +
+	"\aages_ms\x18\b \x03(\rR\x06agesMs\x12\"\n" +
+	"\ris_from_relay\x18\t \x01(\bR\visFromRelay\x12\x1d\n" +
 	"\n" +
-	"FeedUpdate\x12\x1d\n" +
+	"held_count\x18\n" +
+	" \x01(\rR\theldCount\x12\x1f\n" +
+	"\vfollows_all\x18\v \x01(\bR\n" +
+	"followsAll\x12'\n" +
+	"\x0ffollowed_offset\x18\f \x01(\rR\x0efollowedOffset\x12\x1a\n" +
+	"\bfollowed\x18\r \x03(\rR\bfollowed\"\x9d\x02\n" +
+	"\x05Delta\x12\x1d\n" +
 	"\n" +
 	"from_index\x18\x01 \x01(\x04R\tfromIndex\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\x126\n" +
-	"\arecords\x18\x03 \x01(\v2\x1c.lumen.v1.FeedUpdate.ChangesR\arecords\x12B\n" +
-	"\rconfirmations\x18\x04 \x01(\v2\x1c.lumen.v1.FeedUpdate.ChangesR\rconfirmations\x12A\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1d\n" +
+	"\n" +
+	"held_count\x18\x03 \x01(\rR\theldCount\x12!\n" +
+	"\ffollow_count\x18\x04 \x01(\rR\vfollowCount\x12\x1c\n" +
+	"\tpositions\x18\x05 \x03(\rR\tpositions\x12\x1f\n" +
+	"\vchange_ages\x18\x06 \x03(\x04R\n" +
+	"changeAges\x12\x14\n" +
+	"\x05flags\x18\a \x01(\fR\x05flags\x12\x18\n" +
+	"\alengths\x18\b \x03(\rR\alengths\x12\x14\n" +
+	"\x05words\x18\t \x03(\x06R\x05words\x12\x18\n" +
+	"\achanges\x18\n" +
+	" \x03(\rR\achanges\"\x87\x05\n" +
+	"\n" +
+	"FeedUpdate\x12%\n" +
+	"\x05delta\x18\x01 \x01(\v2\x0f.lumen.v1.DeltaR\x05delta\x12\x1d\n" +
+	"\n" +
+	"term_index\x18\x02 \x01(\x04R\ttermIndex\x12\x1d\n" +
+	"\n" +
+	"has_leader\x18\x03 \x01(\bR\thasLeader\x12*\n" +
+	"\x11leader_silence_ns\x18\x04 \x01(\x03R\x0fleaderSilenceNs\x12A\n" +
 	"\vassignments\x18\x05 \x03(\v2\x1f.lumen.v1.FeedUpdate.AssignmentR\vassignments\x12\x1f\n" +
 	"\vprobe_nonce\x18\x06 \x01(\x06R\n" +
 	"probeNonce\x12&\n" +
@@ -540,11 +678,7 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\fproof_age_ns\x18\t \x01(\x03R\n" +
 	"proofAgeNs\x12%\n" +
 	"\x0eis_unavailable\x18\n" +
-	" \x01(\bR\risUnavailable\x1aO\n" +
-	"\aChanges\x12\x14\n" +
-	"\x05words\x18\x01 \x03(\x06R\x05words\x12\x14\n" +
-	"\x05added\x18\x02 \x03(\rR\x05added\x12\x18\n" +
-	"\aremoved\x18\x03 \x03(\rR\aremoved\x1a\xd2\x01\n" +
+	" \x01(\bR\risUnavailable\x1a\xf5\x01\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\rR\amachine\x12\"\n" +
@@ -552,7 +686,8 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12'\n" +
 	"\x0fgrant_instances\x18\x05 \x03(\rR\x0egrantInstances\x12+\n" +
-	"\x11grant_generations\x18\x06 \x03(\rR\x10grantGenerations\"_\n" +
+	"\x11grant_generations\x18\x06 \x03(\rR\x10grantGenerations\x12!\n" +
+	"\fis_confirmed\x18\a \x01(\bR\visConfirmed\"_\n" +
 	"\fFetchRequest\x12/\n" +
 	"\x04file\x18\x01 \x01(\x0e2\x1b.lumen.v1.FetchRequest.FileR\x04file\"\x1e\n" +
 	"\x04File\x12\b\n" +
@@ -582,10 +717,10 @@ var file_lumen_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_lumen_v1_feed_proto_goTypes = []any{
 	(FetchRequest_File)(0),        // 0: lumen.v1.FetchRequest.File
 	(*FeedRequest)(nil),           // 1: lumen.v1.FeedRequest
-	(*FeedUpdate)(nil),            // 2: lumen.v1.FeedUpdate
-	(*FetchRequest)(nil),          // 3: lumen.v1.FetchRequest
-	(*FileChunk)(nil),             // 4: lumen.v1.FileChunk
-	(*FeedUpdate_Changes)(nil),    // 5: lumen.v1.FeedUpdate.Changes
+	(*Delta)(nil),                 // 2: lumen.v1.Delta
+	(*FeedUpdate)(nil),            // 3: lumen.v1.FeedUpdate
+	(*FetchRequest)(nil),          // 4: lumen.v1.FetchRequest
+	(*FileChunk)(nil),             // 5: lumen.v1.FileChunk
 	(*FeedUpdate_Assignment)(nil), // 6: lumen.v1.FeedUpdate.Assignment
 	(*Reports)(nil),               // 7: lumen.v1.Reports
 	(*Registration)(nil),          // 8: lumen.v1.Registration
@@ -593,19 +728,18 @@ var file_lumen_v1_feed_proto_goTypes = []any{
 var file_lumen_v1_feed_proto_depIdxs = []int32{
 	7, // 0: lumen.v1.FeedRequest.reports:type_name -> lumen.v1.Reports
 	8, // 1: lumen.v1.FeedRequest.registrations:type_name -> lumen.v1.Registration
-	5, // 2: lumen.v1.FeedUpdate.records:type_name -> lumen.v1.FeedUpdate.Changes
-	5, // 3: lumen.v1.FeedUpdate.confirmations:type_name -> lumen.v1.FeedUpdate.Changes
-	6, // 4: lumen.v1.FeedUpdate.assignments:type_name -> lumen.v1.FeedUpdate.Assignment
-	0, // 5: lumen.v1.FetchRequest.file:type_name -> lumen.v1.FetchRequest.File
-	1, // 6: lumen.v1.Feed.Subscribe:input_type -> lumen.v1.FeedRequest
-	3, // 7: lumen.v1.Files.Fetch:input_type -> lumen.v1.FetchRequest
-	2, // 8: lumen.v1.Feed.Subscribe:output_type -> lumen.v1.FeedUpdate
-	4, // 9: lumen.v1.Files.Fetch:output_type -> lumen.v1.FileChunk
-	8, // [8:10] is the sub-list for method output_type
-	6, // [6:8] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	2, // 2: lumen.v1.FeedUpdate.delta:type_name -> lumen.v1.Delta
+	6, // 3: lumen.v1.FeedUpdate.assignments:type_name -> lumen.v1.FeedUpdate.Assignment
+	0, // 4: lumen.v1.FetchRequest.file:type_name -> lumen.v1.FetchRequest.File
+	1, // 5: lumen.v1.Feed.Subscribe:input_type -> lumen.v1.FeedRequest
+	4, // 6: lumen.v1.Files.Fetch:input_type -> lumen.v1.FetchRequest
+	3, // 7: lumen.v1.Feed.Subscribe:output_type -> lumen.v1.FeedUpdate
+	5, // 8: lumen.v1.Files.Fetch:output_type -> lumen.v1.FileChunk
+	7, // [7:9] is the sub-list for method output_type
+	5, // [5:7] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_lumen_v1_feed_proto_init() }

@@ -26,7 +26,7 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// What a ledger node offers to agents. Package protocol documents the fields.
+// What a ledger node or a relay offers to agents. Package protocol documents the fields.
 type FeedClient interface {
 	Subscribe(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[FeedRequest, FeedUpdate], error)
 }
@@ -56,7 +56,7 @@ type Feed_SubscribeClient = grpc.BidiStreamingClient[FeedRequest, FeedUpdate]
 // All implementations must embed UnimplementedFeedServer
 // for forward compatibility.
 //
-// What a ledger node offers to agents. Package protocol documents the fields.
+// What a ledger node or a relay offers to agents. Package protocol documents the fields.
 type FeedServer interface {
 	Subscribe(grpc.BidiStreamingServer[FeedRequest, FeedUpdate]) error
 	mustEmbedUnimplementedFeedServer()

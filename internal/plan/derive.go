@@ -14,7 +14,7 @@ import (
 // deriveFields computes the fields that the encoding omits. Every ID must be in range. It returns
 // an error if the stored fields contradict each other.
 func (p *Plan) deriveFields() error {
-	for _, derive := range []func() error{p.indexNames, p.deriveDomains, p.indexInstances, p.indexEdges} {
+	for _, derive := range []func() error{p.indexNames, p.deriveDomains, p.indexInstances, p.indexEdges, p.assignRelayGroups} {
 		if err := derive(); err != nil {
 			return err
 		}

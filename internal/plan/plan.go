@@ -29,7 +29,8 @@ type Plan struct {
 	// WaivedEdges are the soft edges from an admitted service to a refused or blocked one.
 	WaivedEdges []Edge
 
-	serviceIDs map[string]region.ServiceID // by lowercase name
+	relayGroups []*RelayGroup               // by machine
+	serviceIDs  map[string]region.ServiceID // by lowercase name
 }
 
 // Domain is a node of the power hierarchy.

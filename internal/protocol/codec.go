@@ -9,6 +9,7 @@ import (
 	"lumen/internal/column"
 	"lumen/internal/ledger"
 	"lumen/internal/lumenpb"
+	"lumen/internal/plan"
 	"lumen/internal/readyset"
 	"lumen/internal/region"
 )
@@ -16,38 +17,53 @@ import (
 // Encode converts the request to its wire form.
 func (r *Request) Encode() *lumenpb.FeedRequest {
 	message := &lumenpb.FeedRequest{
-		ProbeNonce:    uint64(r.Probe.Nonce),
-		ProbeSendTime: int64(r.Probe.SendTime),
-		ViewIndex:     uint64(r.ViewIndex),
-		NeedsReply:    r.NeedsReply,
-		Reports:       &lumenpb.Reports{},
-		Registrations: ledger.EncodeRegistrations(r.Registrations),
+		ProbeNonce:     uint64(r.Probe.Nonce),
+		ProbeSendTime:  int64(r.Probe.SendTime),
+		IsFromRelay:    r.IsFromRelay,
+		ViewIndex:      uint64(r.Interest.Index),
+		HeldCount:      uint32(r.Interest.HeldCount),
+		FollowsAll:     r.Interest.FollowsAll,
+		FollowedOffset: uint32(r.Interest.FollowedOffset),
+		Followed:       column.Convert[uint32](r.Interest.Followed),
+		NeedsReply:     r.NeedsReply,
+		Reports:        &lumenpb.Reports{},
+		Registrations:  ledger.EncodeRegistrations(r.Registrations),
 	}
 	for i := range r.Heartbeats {
 		ledger.AppendReport(message.Reports, &r.Heartbeats[i].Report)
 		message.ViewIndexes = append(message.ViewIndexes, uint64(r.Heartbeats[i].ViewIndex))
+		message.AgesMs = append(message.AgesMs, uint32(r.Heartbeats[i].Age.Milliseconds()))
 	}
 	return message
 }
 
-// DecodeRequest reverses Request.Encode for a plan with machineCount machines.
-func DecodeRequest(message *lumenpb.FeedRequest, machineCount int) (*Request, error) {
+// DecodeRequest reverses Request.Encode, and checks the IDs of machines and services.
+func DecodeRequest(message *lumenpb.FeedRequest, compiled *plan.Plan) (*Request, error) {
+	machineCount, serviceCount := len(compiled.Machines), len(compiled.Services)
+	if !column.AreBelow(message.Followed, serviceCount) || int(message.FollowedOffset)+len(message.Followed) > serviceCount {
+		return nil, fmt.Errorf("decode request: the followed services exceed the plan's %d", serviceCount)
+	}
 	registrations, registrationErr := ledger.DecodeRegistrations(message.Registrations, machineCount)
 	reports, reportErr := ledger.DecodeReports(message.Reports, machineCount)
 	if err := errors.Join(registrationErr, reportErr); err != nil {
 		return nil, err
 	}
-	if len(reports) != len(message.ViewIndexes) {
-		return nil, fmt.Errorf("decode request: %d reports with %d view indexes", len(reports), len(message.ViewIndexes))
+	if !column.HaveLength(len(reports), len(message.ViewIndexes), len(message.AgesMs)) {
+		return nil, fmt.Errorf("decode request: %d reports with %d view indexes and %d ages", len(reports), len(message.ViewIndexes), len(message.AgesMs))
 	}
 	request := &Request{
-		Probe:         Probe{region.Nonce(message.ProbeNonce), clock.Instant(message.ProbeSendTime)},
-		ViewIndex:     region.LedgerIndex(message.ViewIndex),
+		Probe:       Probe{region.Nonce(message.ProbeNonce), clock.Instant(message.ProbeSendTime)},
+		IsFromRelay: message.IsFromRelay,
+		Interest: readyset.Interest{
+			Index: region.LedgerIndex(message.ViewIndex), HeldCount: int(message.HeldCount), FollowsAll: message.FollowsAll,
+			FollowedOffset: int(message.FollowedOffset), Followed: column.Convert[region.ServiceID](message.Followed),
+		},
 		NeedsReply:    message.NeedsReply,
 		Registrations: registrations,
 	}
 	for i, report := range reports {
-		request.Heartbeats = append(request.Heartbeats, Heartbeat{report, region.LedgerIndex(message.ViewIndexes[i])})
+		age := time.Duration(message.AgesMs[i]) * time.Millisecond
+		request.Heartbeats = append(request.Heartbeats, Heartbeat{report, region.LedgerIndex(message.ViewIndexes[i]), age})
 	}
 	return request, nil
 }
@@ -55,16 +71,16 @@ func DecodeRequest(message *lumenpb.FeedRequest, machineCount int) (*Request, er
 // Encode converts the update to its wire form.
 func (u *Update) Encode() *lumenpb.FeedUpdate {
 	return &lumenpb.FeedUpdate{
-		IsUnavailable: u.IsUnavailable,
-		FromIndex:     uint64(u.Delta.FromIndex),
-		Index:         uint64(u.Delta.Index),
-		Records:       encodeChanges(u.Delta.Records),
-		Confirmations: encodeChanges(u.Delta.Confirmations),
-		Assignments:   column.Map(u.Assignments, encodeAssignment),
-		ProbeNonce:    uint64(u.Probe.Nonce),
-		ProbeSendTime: int64(u.Probe.SendTime),
-		HasProof:      u.HasProof,
-		ProofAgeNs:    int64(u.ProofAge),
+		IsUnavailable:   u.IsUnavailable,
+		Delta:           encodeDelta(&u.Delta),
+		TermIndex:       uint64(u.TermIndex),
+		HasLeader:       u.HasLeader,
+		LeaderSilenceNs: int64(u.LeaderSilence),
+		Assignments:     column.Map(u.Assignments, encodeAssignment),
+		ProbeNonce:      uint64(u.Probe.Nonce),
+		ProbeSendTime:   int64(u.Probe.SendTime),
+		HasProof:        u.HasProof,
+		ProofAgeNs:      int64(u.ProofAge),
 	}
 }
 
@@ -72,15 +88,13 @@ func (u *Update) Encode() *lumenpb.FeedUpdate {
 func DecodeUpdate(message *lumenpb.FeedUpdate) (*Update, error) {
 	update := &Update{
 		IsUnavailable: message.IsUnavailable,
-		Delta: readyset.Delta{
-			FromIndex:     region.LedgerIndex(message.FromIndex),
-			Index:         region.LedgerIndex(message.Index),
-			Records:       decodeChanges[region.InstanceID](message.Records),
-			Confirmations: decodeChanges[region.MachineID](message.Confirmations),
-		},
-		Probe:    Probe{region.Nonce(message.ProbeNonce), clock.Instant(message.ProbeSendTime)},
-		HasProof: message.HasProof && message.ProofAgeNs >= 0,
-		ProofAge: time.Duration(message.ProofAgeNs),
+		Delta:         decodeDelta(message.Delta),
+		TermIndex:     region.LedgerIndex(message.TermIndex),
+		HasLeader:     message.HasLeader && message.LeaderSilenceNs >= 0,
+		LeaderSilence: time.Duration(message.LeaderSilenceNs),
+		Probe:         Probe{region.Nonce(message.ProbeNonce), clock.Instant(message.ProbeSendTime)},
+		HasProof:      message.HasProof && message.ProofAgeNs >= 0,
+		ProofAge:      time.Duration(message.ProofAgeNs),
 	}
 	for _, encoded := range message.Assignments {
 		if len(encoded.GrantInstances) != len(encoded.GrantGenerations) {
@@ -91,24 +105,26 @@ func DecodeUpdate(message *lumenpb.FeedUpdate) (*Update, error) {
 	return update, nil
 }
 
-func encodeChanges[ID ~uint32](changes readyset.Changes[ID]) *lumenpb.FeedUpdate_Changes {
-	if len(changes.Words)+len(changes.Added)+len(changes.Removed) == 0 {
-		return nil
-	}
-	return &lumenpb.FeedUpdate_Changes{
-		Words: changes.Words, Added: column.Convert[uint32](changes.Added), Removed: column.Convert[uint32](changes.Removed),
+func encodeDelta(delta *readyset.Delta) *lumenpb.Delta {
+	return &lumenpb.Delta{
+		FromIndex: uint64(delta.FromIndex), Index: uint64(delta.Index), HeldCount: uint32(delta.HeldCount), FollowCount: uint32(delta.FollowCount),
+		Positions: delta.Positions, ChangeAges: delta.ChangeAges, Flags: delta.Flags, Lengths: delta.Lengths, Words: delta.Words, Changes: delta.Changes,
 	}
 }
 
-func decodeChanges[ID ~uint32](message *lumenpb.FeedUpdate_Changes) readyset.Changes[ID] {
-	return readyset.Changes[ID]{
-		Words: message.GetWords(), Added: column.Convert[ID](message.GetAdded()), Removed: column.Convert[ID](message.GetRemoved()),
+func decodeDelta(message *lumenpb.Delta) readyset.Delta {
+	return readyset.Delta{
+		FromIndex: region.LedgerIndex(message.GetFromIndex()), Index: region.LedgerIndex(message.GetIndex()),
+		HeldCount: int(message.GetHeldCount()), FollowCount: int(message.GetFollowCount()),
+		Positions: message.GetPositions(), ChangeAges: message.GetChangeAges(), Flags: message.GetFlags(), Lengths: message.GetLengths(),
+		Words: message.GetWords(), Changes: message.GetChanges(),
 	}
 }
 
 func encodeAssignment(assignment Assignment) *lumenpb.FeedUpdate_Assignment {
 	return &lumenpb.FeedUpdate_Assignment{
 		Machine:          uint32(assignment.Machine),
+		IsConfirmed:      assignment.IsConfirmed,
 		Registration:     uint64(assignment.Registration),
 		Nonce:            uint64(assignment.Nonce),
 		Sequence:         uint64(assignment.Sequence),
@@ -120,6 +136,7 @@ func encodeAssignment(assignment Assignment) *lumenpb.FeedUpdate_Assignment {
 func decodeAssignment(message *lumenpb.FeedUpdate_Assignment) Assignment {
 	assignment := Assignment{
 		Machine:      region.MachineID(message.Machine),
+		IsConfirmed:  message.IsConfirmed,
 		Registration: region.LedgerIndex(message.Registration),
 		Nonce:        region.Nonce(message.Nonce),
 		Sequence:     region.Sequence(message.Sequence),

@@ -1,4 +1,4 @@
-// Package protocol defines the messages between agents and ledger nodes.
+// Package protocol defines the messages between agents, relays and ledger nodes.
 //
 // Messages carry state, not events: each one replaces all earlier ones from its sender. The
 // network may therefore drop, repeat, delay or reorder them, and a queue holds only the newest.
@@ -19,6 +19,8 @@ type Heartbeat struct {
 	ledger.Report
 	// ViewIndex is the ledger index that the agent had reached when it was in this state.
 	ViewIndex region.LedgerIndex
+	// Age is how long a relay has held the heartbeat.
+	Age time.Duration
 }
 
 // Probe identifies the moment at which one process sent a Request.
@@ -30,8 +32,10 @@ type Probe struct {
 // Request is a subscriber's message to its upstream.
 type Request struct {
 	Probe Probe
-	// ViewIndex acknowledges all updates up to this index.
-	ViewIndex region.LedgerIndex
+	// IsFromRelay says that the sender speaks for its whole relay group.
+	IsFromRelay bool
+	// Interest also acknowledges all updates up to its index.
+	Interest readyset.Interest
 	// NeedsReply asks for an Update even if nothing has changed.
 	NeedsReply    bool
 	Heartbeats    []Heartbeat
@@ -57,6 +61,7 @@ func (r *Request) ListMachines() iter.Seq[region.MachineID] {
 // Assignment is what the ledger holds for one machine.
 type Assignment struct {
 	Machine      region.MachineID
+	IsConfirmed  bool
 	Registration region.LedgerIndex
 	Nonce        region.Nonce
 	Sequence     region.Sequence // acknowledges all reports up to this number
@@ -70,10 +75,20 @@ type Update struct {
 	Delta         readyset.Delta
 	// Assignments holds, as of Delta.Index, at least those that changed after Delta.FromIndex.
 	Assignments []Assignment
+	// TermIndex is the index of the leader's first batch. No grant rests on a machine until its view has reached it.
+	TermIndex region.LedgerIndex
 	// Probe echoes the latest Request.
 	Probe Probe
 	// If HasProof is set, Delta.Index covers every entry that was committed ProofAge before
 	// Probe.SendTime.
 	HasProof bool
 	ProofAge time.Duration
+	// If HasLeader is set, the sender leads, or heard a leader LeaderSilence ago.
+	HasLeader     bool
+	LeaderSilence time.Duration
+}
+
+// NeedsAcknowledgement reports whether the upstream waits to hear that the update has been applied.
+func (u *Update) NeedsAcknowledgement() bool {
+	return len(u.Assignments) > 0 || u.Delta.FromIndex < u.TermIndex
 }

@@ -16,57 +16,67 @@ import (
 var twoServices = regiontest.TwoMachines + "services:\n" +
 	"  - {name: a, machines: [" + strings.Repeat("m1, m2, ", 50) + "m1]}\n  - {name: b, machines: [m2]}"
 
-func listReady(set *Set) (ready []region.InstanceID) {
-	for id := range set.plan.Instances {
-		if set.IsReady(region.InstanceID(id)) {
-			ready = append(ready, region.InstanceID(id))
-		}
-	}
-	return ready
+func listReady(ready readiness, service region.ServiceID) []region.InstanceID {
+	return slices.DeleteFunc(slices.Clone(ready.Plan().Services[service].Instances), func(id region.InstanceID) bool { return !ready.IsReady(id) })
 }
 
-// P5: whichever deltas arrive, in whatever order, a view equals the ledger at the view's index.
-func TestViewMatchesTheSourceAtItsIndex(t *testing.T) {
+// P5: whichever deltas arrive, in whatever order and over whichever hops, a view equals the ledger
+// at the view's index.
+func TestViewMatchesTheLedgerAtItsIndex(t *testing.T) {
 	compiled := regiontest.CompilePlan(t, twoServices)
 	rapid.Check(t, func(t *rapid.T) {
-		source, view := NewSet(compiled), NewView(compiled)
-		log := NewChangeLog(source, 0)
-		readyByIndex := [][]region.InstanceID{nil}
-		var deltas []Delta
-		applyAndCompare := func(delta Delta) {
-			if err := view.Apply(&delta); err != nil {
+		set := NewSet(compiled)
+		leader, relay, agent := NewMirror(set, 0), NewSourceView(compiled), NewView(compiled)
+		readyByIndex, sent := [][2][]region.InstanceID{{}}, map[*View][]Delta{}
+		exchangeDelta := func(source, view *View, maxDelay int) {
+			sent[view] = append(sent[view], source.BuildDelta(view.GetInterest(0)))
+			delay := rapid.IntRange(0, min(maxDelay, len(sent[view])-1)).Draw(t, "delay")
+			if err := view.Apply(&sent[view][len(sent[view])-1-delay]); err != nil {
 				t.Fatal(err)
 			}
-			expected := readyByIndex[view.Index()]
-			if actual := listReady(view.Set); !slices.Equal(actual, expected) || view.CountReady(0)+view.CountReady(1) != len(expected) {
-				t.Fatalf("ready at index %d = %v, expected %v", view.Index(), actual, expected)
+			for service, expected := range readyByIndex[view.Index()] {
+				state, _ := view.GetService(region.ServiceID(service))
+				if actual := listReady(view, region.ServiceID(service)); state != nil && (!slices.Equal(actual, expected) || int(state.ReadyCount) != len(expected)) {
+					t.Fatalf("ready at index %d = %v, expected %v", view.Index(), actual, expected)
+				}
 			}
 		}
 		const lastIndex = 30
 		for index := region.LedgerIndex(1); index <= lastIndex; index++ {
-			var instances []region.InstanceID
-			for _, id := range rapid.SliceOfN(rapid.IntRange(0, len(compiled.Instances)-1), 0, 4).Draw(t, "instances") {
-				instances = append(instances, region.InstanceID(id))
-				source.SetRecorded(region.InstanceID(id), !source.IsRecorded(region.InstanceID(id)), index)
+			instances := rapid.SliceOfN(rapid.SampledFrom([]region.InstanceID{0, 1, 63, 64, 100, 101}), 0, 2).Draw(t, "instances")
+			for _, id := range instances {
+				set.SetRecorded(id, !set.IsRecorded(id))
 			}
 			machine := region.MachineID(rapid.IntRange(0, 1).Draw(t, "machine"))
-			source.SetConfirmed(machine, rapid.Bool().Draw(t, "confirmed"), index)
-			log.Append(index, instances, []region.MachineID{machine})
-			readyByIndex = append(readyByIndex, listReady(source))
-			deltas = append(deltas, log.BuildDelta(index-region.LedgerIndex(rapid.IntRange(1, int(index)).Draw(t, "span"))))
-			applyAndCompare(deltas[len(deltas)-rapid.IntRange(1, len(deltas)).Draw(t, "delay")])
+			set.SetConfirmed(machine, rapid.IntRange(0, 5).Draw(t, "status") < 5)
+			leader.Mirror(set, index, instances, []region.MachineID{machine})
+			readyByIndex = append(readyByIndex, [2][]region.InstanceID{listReady(set, 0), listReady(set, 1)})
+			if service := rapid.IntRange(0, 9).Draw(t, "followed"); service < 2 {
+				agent.Follow(region.ServiceID(service))
+			}
+			exchangeDelta(leader, relay, 2)
+			exchangeDelta([]*View{relay, leader}[rapid.IntRange(0, 1).Draw(t, "upstream")], agent, 2)
 		}
-		if applyAndCompare(log.BuildDelta(view.Index())); view.Index() != lastIndex {
-			t.Fatalf("view index = %d, expected %d", view.Index(), lastIndex)
+		agent.Follow(0)
+		exchangeDelta(leader, relay, 0)
+		exchangeDelta(relay, agent, 0)
+		if state, _ := agent.GetService(0); state == nil || agent.Index() != lastIndex {
+			t.Fatalf("the agent holds %v at index %d, expected a state at index %d", state, agent.Index(), lastIndex)
 		}
 	})
 }
 
-func TestApplyRefusesIDsOutsideThePlan(t *testing.T) {
-	view := NewView(regiontest.CompilePlan(t, twoServices))
-	for _, records := range []Changes[region.InstanceID]{{Added: []region.InstanceID{0, 102}}, {Words: []uint64{1}}, {Words: []uint64{1, 1 << 63}}} {
-		if err := view.Apply(&Delta{Index: 1, Records: records}); err == nil || view.Index() != 0 || view.IsRecorded(0) {
-			t.Errorf("Apply(%+v) = %v at index %d, expected an error and no change", records, err, view.Index())
+func TestApplyRefusesADeltaOutsideThePlan(t *testing.T) {
+	view := NewCompleteView(regiontest.CompilePlan(t, twoServices))
+	for _, delta := range []Delta{
+		{Positions: []uint32{2}, Flags: []byte{0}, Lengths: []uint32{0}},
+		{Positions: []uint32{0}, Flags: []byte{0}, Lengths: []uint32{2}, Changes: []uint32{1, 101 << 1}},
+		{Positions: []uint32{0}, Flags: []byte{flagWhole}, Lengths: []uint32{1}, Words: []uint64{1}},
+		{Positions: []uint32{0}, Flags: []byte{flagWhole}, Lengths: []uint32{2}, Words: []uint64{1, 1 << 63}},
+	} {
+		delta.Index, delta.FollowCount, delta.ChangeAges = 1, 2, []uint64{0}
+		if err := view.Apply(&delta); err == nil || view.Index() != 0 || view.IsReady(0) {
+			t.Errorf("Apply(%+v) = %v at index %d, expected an error and no change", delta, err, view.Index())
 		}
 	}
 }

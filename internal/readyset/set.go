@@ -19,7 +19,6 @@ type Set struct {
 
 type serviceCounts struct {
 	recorded, ready int32
-	changeIndex     region.LedgerIndex
 }
 
 // NewSet returns a set with no record and no confirmed machine.
@@ -52,12 +51,6 @@ func (s *Set) CountReady(service region.ServiceID) int { return int(s.services[s
 // CountRecorded returns the number of ready records of service, suspended ones included.
 func (s *Set) CountRecorded(service region.ServiceID) int { return int(s.services[service].recorded) }
 
-// GetChangeIndex returns the index at which this set last saw the service's records or ready
-// instances change. Merged deltas make it an upper bound on the index of the change itself.
-func (s *Set) GetChangeIndex(service region.ServiceID) region.LedgerIndex {
-	return s.services[service].changeIndex
-}
-
 // IsServiceReady reports whether at least min_ready instances of service are ready.
 func (s *Set) IsServiceReady(service region.ServiceID) bool {
 	return s.CountReady(service) >= s.plan.Services[service].MinReady
@@ -65,29 +58,16 @@ func (s *Set) IsServiceReady(service region.ServiceID) bool {
 
 // IsEdgeSatisfied reports whether the target of edge is ready for a dependent on machine.
 func (s *Set) IsEdgeSatisfied(edge plan.Edge, machine region.MachineID) bool {
-	if !edge.MachineScope {
-		return s.IsServiceReady(edge.To)
-	}
-	for _, instance := range s.plan.ListLocalInstances(machine, edge.To) {
-		if !s.IsReady(instance) {
-			return false
-		}
-	}
-	return true
+	return isEdgeSatisfied(s, edge, machine)
 }
 
 // AreHardDependenciesReady reports whether every hard edge of an instance is satisfied.
 func (s *Set) AreHardDependenciesReady(instance region.InstanceID) bool {
-	for _, id := range s.plan.GetService(instance).Dependencies {
-		if edge := s.plan.Edges[id]; !edge.Soft && !s.IsEdgeSatisfied(edge, s.plan.Instances[instance].Machine) {
-			return false
-		}
-	}
-	return true
+	return areHardDependenciesReady(s, instance)
 }
 
-// SetRecorded adds or withdraws the record of instance at ledgerIndex.
-func (s *Set) SetRecorded(instance region.InstanceID, recorded bool, ledgerIndex region.LedgerIndex) {
+// SetRecorded adds or withdraws the record of instance.
+func (s *Set) SetRecorded(instance region.InstanceID, recorded bool) {
 	if s.IsRecorded(instance) == recorded {
 		return
 	}
@@ -95,14 +75,13 @@ func (s *Set) SetRecorded(instance region.InstanceID, recorded bool, ledgerIndex
 	placement := &s.plan.Instances[instance]
 	counts := &s.services[placement.Service]
 	counts.recorded += getIncrement(recorded)
-	counts.changeIndex = ledgerIndex
 	if s.IsConfirmed(placement.Machine) {
 		counts.ready += getIncrement(recorded)
 	}
 }
 
-// SetConfirmed confirms or suspends machine at ledgerIndex.
-func (s *Set) SetConfirmed(machine region.MachineID, confirmed bool, ledgerIndex region.LedgerIndex) {
+// SetConfirmed confirms or suspends machine.
+func (s *Set) SetConfirmed(machine region.MachineID, confirmed bool) {
 	if s.IsConfirmed(machine) == confirmed {
 		return
 	}
@@ -111,7 +90,6 @@ func (s *Set) SetConfirmed(machine region.MachineID, confirmed bool, ledgerIndex
 		if s.IsRecorded(instance) {
 			counts := &s.services[s.plan.Instances[instance].Service]
 			counts.ready += getIncrement(confirmed)
-			counts.changeIndex = ledgerIndex
 		}
 	}
 }

@@ -12,28 +12,123 @@ import (
 // 5 s staleness limit (P5) for clock drift and delivery.
 const MaxAge = 4500 * time.Millisecond
 
-// View is a replica of the ledger's Set, with a proof of how recently it was current.
+// ServiceState is the ready instances of one service.
+type ServiceState struct {
+	Words      []uint64 // a bitmap by region.InstanceIndex
+	ReadyCount int32
+	HasRecords bool // also if all of them are suspended
+}
+
+// IsReady reports whether the instance with the given index is ready.
+func (s *ServiceState) IsReady(index region.InstanceIndex) bool {
+	return s.Words[index/64]&(1<<(index%64)) != 0
+}
+
+// View is a replica of the ready instances of the services that it follows, with a proof of how
+// recently it was current. The followed services form a list that only grows, and the view holds a
+// prefix of it, so two counts tell an upstream what is missing. A View is not safe for concurrent use.
 type View struct {
-	*Set
-	index     region.LedgerIndex
+	plan  *plan.Plan
+	index region.LedgerIndex
+
+	// If positions is nil the view follows every service, in the order of their IDs.
+	followed  []region.ServiceID
+	positions map[region.ServiceID]int32
+
+	// These are indexed by position. changeIndexes is separate because deltas are built by scanning it.
+	services      []ServiceState
+	changeIndexes []region.LedgerIndex
+	logs          []changeLog // nil unless the view builds deltas
+
 	proofTime clock.Instant
 	hasProof  bool
 }
 
-// NewView returns an empty view at index 0 that is not fresh.
-func NewView(compiled *plan.Plan) *View { return &View{Set: NewSet(compiled)} }
+// NewView returns a view at index 0 that follows no service and is not fresh.
+func NewView(compiled *plan.Plan) *View {
+	return &View{plan: compiled, positions: map[region.ServiceID]int32{}}
+}
+
+// NewCompleteView is NewView for a view that follows every service.
+func NewCompleteView(compiled *plan.Plan) *View { return &View{plan: compiled} }
+
+// Plan returns the plan that the view's IDs refer to.
+func (v *View) Plan() *plan.Plan { return v.plan }
 
 // Index returns the ledger index that the view has reached.
 func (v *View) Index() region.LedgerIndex { return v.index }
 
-// RecordProof notes that the view holds every entry that was committed at proofTime, and reports
-// whether that is its newest proof.
-func (v *View) RecordProof(proofTime clock.Instant) bool {
-	if v.hasProof && proofTime <= v.proofTime {
+// Reset returns the view to index 0. It keeps following the same services.
+func (v *View) Reset() {
+	v.index, v.services, v.changeIndexes, v.hasProof = 0, nil, nil, false
+}
+
+// Follow adds a service to those that the view asks for, and reports whether it is new.
+func (v *View) Follow(service region.ServiceID) bool {
+	if _, isFollowed := v.positions[service]; isFollowed || v.positions == nil {
 		return false
 	}
-	v.proofTime, v.hasProof = proofTime, true
+	v.positions[service] = int32(len(v.followed))
+	v.followed = append(v.followed, service)
 	return true
+}
+
+// Interest tells an upstream what a view holds and follows.
+type Interest struct {
+	Index      region.LedgerIndex
+	HeldCount  int
+	FollowsAll bool
+	// Followed is the list of followed services from position FollowedOffset on.
+	FollowedOffset int
+	Followed       []region.ServiceID
+}
+
+// GetInterest returns the view's interest for an upstream that knows knownCount followed services.
+func (v *View) GetInterest(knownCount int) Interest {
+	offset := min(knownCount, len(v.followed))
+	return Interest{
+		Index: v.index, HeldCount: len(v.services), FollowsAll: v.positions == nil, FollowedOffset: offset, Followed: v.followed[offset:],
+	}
+}
+
+// GetService returns the state of a service and an upper bound on the index of its last change.
+// The state is nil if the view does not hold the service yet. The caller must not modify it.
+func (v *View) GetService(service region.ServiceID) (*ServiceState, region.LedgerIndex) {
+	position, isFollowed := int32(service), true
+	if v.positions != nil {
+		position, isFollowed = v.positions[service]
+	}
+	if !isFollowed || int(position) >= len(v.services) {
+		return nil, 0
+	}
+	return &v.services[position], v.changeIndexes[position]
+}
+
+// CountReady returns the number of ready instances of a service that the view holds, and otherwise 0.
+func (v *View) CountReady(service region.ServiceID) int {
+	if state, _ := v.GetService(service); state != nil {
+		return int(state.ReadyCount)
+	}
+	return 0
+}
+
+// IsReady reports whether the view holds the service of an instance, and shows the instance ready.
+func (v *View) IsReady(instance region.InstanceID) bool {
+	placement := v.plan.Instances[instance]
+	state, _ := v.GetService(placement.Service)
+	return state != nil && state.IsReady(placement.Index)
+}
+
+// AreHardDependenciesReady reports whether every hard edge of an instance is satisfied.
+func (v *View) AreHardDependenciesReady(instance region.InstanceID) bool {
+	return areHardDependenciesReady(v, instance)
+}
+
+// RecordProof notes that the view holds every entry that was committed at proofTime.
+func (v *View) RecordProof(proofTime clock.Instant) {
+	if !v.hasProof || proofTime > v.proofTime {
+		v.proofTime, v.hasProof = proofTime, true
+	}
 }
 
 // GetAge returns an upper bound on the view's staleness, and whether that is within MaxAge.

@@ -4,13 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"lumen/internal/clock"
-	"lumen/internal/feed"
 	"lumen/internal/link"
 	"lumen/internal/lumenpb"
 	"lumen/internal/pki"
-	"lumen/internal/protocol"
-	"lumen/internal/region"
 	"lumen/internal/transport"
 )
 
@@ -19,31 +15,9 @@ const fileChunkBytes = 256 << 10
 
 func (p *process) serveAgents(ctx context.Context) error {
 	server := transport.NewGRPCServer(transport.Config{Credentials: p.directory.Credentials, CheckPeer: pki.AllowRoles(pki.RoleAgent)})
-	lumenpb.RegisterFeedServer(server, &link.Server{MachineCount: len(p.plan.Machines), OpenSession: p.openSession})
+	lumenpb.RegisterFeedServer(server, &link.Server{Plan: p.plan, Receiver: p.replica, Mutex: &p.mutex, NeedsFlush: p.needsFlush})
 	lumenpb.RegisterFilesServer(server, &fileServer{process: p})
-	return p.serveEndpoint(ctx, p.self.AgentEndpoint, server.Serve, server.Stop)
-}
-
-// session implements link.Session.
-type session struct {
-	process    *process
-	subscriber *feed.Subscriber
-}
-
-func (p *process) openSession(machine region.MachineID, send func(*protocol.Update)) link.Session {
-	s := &session{process: p}
-	p.withReplica(func(_ clock.Instant, replica *Replica) { s.subscriber = replica.Publisher().Subscribe(machine, send) })
-	return s
-}
-
-func (s *session) Receive(request *protocol.Request) (err error) {
-	s.process.withReplica(func(now clock.Instant, replica *Replica) { err = replica.Receive(now, s.subscriber, request) })
-	s.process.requestFlush()
-	return err
-}
-
-func (s *session) Close() {
-	s.process.withReplica(func(_ clock.Instant, replica *Replica) { replica.Publisher().Unsubscribe(s.subscriber) })
+	return transport.Serve(ctx, p.Network, p.self.AgentEndpoint, p.Logger, server.Serve, server.Stop)
 }
 
 // fileServer implements lumenpb.FilesServer. Any node may answer: the files are named by digest.

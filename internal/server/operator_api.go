@@ -30,7 +30,7 @@ func (p *process) serveOperators(ctx context.Context) error {
 	p.registerMemberHandlers(mux)
 	server := transport.NewHTTPSServer(
 		transport.Config{Credentials: p.directory.Credentials, CheckPeer: pki.AllowRoles(pki.RoleOperator)}, mux, p.Logger)
-	return p.serveEndpoint(ctx, p.self.OperatorEndpoint,
+	return transport.Serve(ctx, p.Network, p.self.OperatorEndpoint, p.Logger,
 		func(listener net.Listener) error { return server.ServeTLS(listener, "", "") }, func() { server.Close() })
 }
 
@@ -71,7 +71,7 @@ func (p *process) commitCommand(request *http.Request, queue func(*coordinator.C
 		queue(replica.Coordinator())
 		replica.Coordinator().AfterNextBatch(func(index region.LedgerIndex) { result <- index })
 	})
-	p.requestFlush()
+	p.needsFlush.Raise()
 	select {
 	case index := <-result:
 		if index != 0 {

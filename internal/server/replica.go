@@ -45,7 +45,7 @@ type Replica struct {
 
 // NewReplica returns a follower with an empty ledger.
 func NewReplica(now clock.Instant, config ReplicaConfig) *Replica {
-	r := &Replica{config: config, publisher: feed.NewPublisher(len(config.Plan.Machines))}
+	r := &Replica{config: config, publisher: feed.NewPublisher(config.Plan)}
 	r.replaceState(now, ledger.NewState(config.Plan))
 	return r
 }
@@ -72,7 +72,7 @@ func (r *Replica) HandleEvent(now clock.Instant, event consensus.Event) error {
 		r.changeLeader(now, event)
 	case consensus.ReadConfirmed:
 		if r.coordinator.CanVouch(now) {
-			r.publisher.RecordProof(clock.Instant(event.ID))
+			r.source.view.RecordProof(clock.Instant(event.ID))
 		}
 	}
 	return nil
@@ -88,7 +88,9 @@ func (r *Replica) applyEntry(now clock.Instant, entry consensus.Committed) error
 	r.recordEntry(now, entry, changes)
 	if r.coordinator.IsLeading() {
 		r.publisher.SetSource(r.source)
-		r.publisher.NoteAssignments(changes.Assignments)
+		for _, machine := range changes.Assignments {
+			r.publisher.NoteAssignment(machine)
+		}
 		r.logBatch(batch)
 	}
 	return nil
@@ -120,8 +122,8 @@ func (r *Replica) changeLeader(now clock.Instant, change consensus.LeaderChanged
 	r.coordinator.BecomeLeader(start)
 }
 
-// Receive takes a request from a subscriber. It rejects one that speaks for another machine.
-func (r *Replica) Receive(now clock.Instant, subscriber *feed.Subscriber, request *protocol.Request) error {
+// ReceiveRequest takes a request from a subscriber. It rejects one that speaks for another machine.
+func (r *Replica) ReceiveRequest(now clock.Instant, subscriber *feed.Subscriber, request *protocol.Request) error {
 	if err := r.publisher.Receive(subscriber, request); err != nil {
 		return err
 	}
@@ -137,7 +139,7 @@ func (r *Replica) Receive(now clock.Instant, subscriber *feed.Subscriber, reques
 // Flush proposes, reads, saves and publishes what is due. Call it after each input, and at the
 // instant that it returns.
 func (r *Replica) Flush(now clock.Instant) clock.Instant {
-	deadline := r.publisher.Flush(now)
+	r.publisher.Flush(now)
 	if batch := r.coordinator.ProposeBatch(now); batch != nil {
 		r.config.Log.Propose(r.term, batch.Encode())
 	}
@@ -145,7 +147,7 @@ func (r *Replica) Flush(now clock.Instant) clock.Instant {
 		r.config.Log.SaveSnapshot(state.Index(), state.CaptureSnapshot().Encode)
 	}
 	if !r.coordinator.IsLeading() {
-		return deadline
+		return clock.Never
 	}
 	if now >= r.nextReadTime {
 		r.nextReadTime = now.Add(readInterval)
@@ -154,5 +156,5 @@ func (r *Replica) Flush(now clock.Instant) clock.Instant {
 			r.config.Log.RequestRead(consensus.ReadID(now))
 		}
 	}
-	return min(deadline, r.nextReadTime, r.coordinator.GetDeadline())
+	return min(r.nextReadTime, r.coordinator.GetDeadline())
 }

@@ -8,6 +8,7 @@ import (
 	"lumen/internal/clock"
 	"lumen/internal/consensus"
 	"lumen/internal/coordinator"
+	"lumen/internal/feed"
 	"lumen/internal/ledger"
 	"lumen/internal/protocol"
 	"lumen/internal/region"
@@ -53,7 +54,7 @@ func (r *testReplica) takeOffice(change consensus.LeaderChanged) ledger.TermStar
 	if err != nil {
 		r.t.Fatal(err)
 	}
-	r.deliverEvent(consensus.Committed{Index: r.source.Index() + 1, Term: change.Term, Data: r.proposal})
+	r.deliverEvent(consensus.Committed{Index: r.source.view.Index() + 1, Term: change.Term, Data: r.proposal})
 	return batch.TermStart
 }
 
@@ -81,13 +82,13 @@ func TestFirstBatchSuspendsAllMachinesWithoutRecentContactWithAWorkingLeader(t *
 func TestProofAgesThroughAPauseAndEndsWithTheLeadership(t *testing.T) {
 	r := newTestReplica(t)
 	var update *protocol.Update
-	subscriber := r.publisher.Subscribe(0, func(sent *protocol.Update) { update = sent })
-	r.now = r.now.Add(time.Minute)
-	if err := r.Receive(r.now, subscriber, &protocol.Request{Probe: protocol.Probe{Nonce: 1}, NeedsReply: true}); err != nil {
+	subscriber := feed.NewSubscriber(0, func(sent *protocol.Update) { update = sent })
+	r.now = r.now.Add(3 * time.Second)
+	if err := r.ReceiveRequest(r.now, subscriber, &protocol.Request{Probe: protocol.Probe{Nonce: 1}, NeedsReply: true}); err != nil {
 		t.Fatal(err)
 	}
-	if r.deliverEvent(consensus.ReadConfirmed{ID: r.readID}); !update.HasProof || update.ProofAge != time.Minute {
-		t.Errorf("update after a pause = %+v, expected a proof that is 1m old", update)
+	if r.deliverEvent(consensus.ReadConfirmed{ID: r.readID}); !update.HasProof || update.ProofAge != 3*time.Second {
+		t.Errorf("update after a pause = %+v, expected a proof that is 3s old", update)
 	}
 	if r.deliverEvent(consensus.LeaderChanged{Term: 3}); !update.IsUnavailable {
 		t.Errorf("update after the leadership = %+v, expected it to be unavailable", update)
@@ -96,13 +97,13 @@ func TestProofAgesThroughAPauseAndEndsWithTheLeadership(t *testing.T) {
 
 func TestSubscriberCannotSpeakForAnotherMachine(t *testing.T) {
 	r := newTestReplica(t)
-	subscriber := r.publisher.Subscribe(0, func(*protocol.Update) {})
+	subscriber := feed.NewSubscriber(0, func(*protocol.Update) {})
 	for _, request := range []*protocol.Request{
 		{Registrations: []ledger.Registration{{Machine: 1, Nonce: 1}}},
 		{Heartbeats: []protocol.Heartbeat{{Report: ledger.Report{Machine: 1}}}},
 	} {
 		r.proposal = nil
-		err := r.Receive(r.now, subscriber, request)
+		err := r.ReceiveRequest(r.now, subscriber, request)
 		if r.Flush(r.now); err == nil || r.proposal != nil {
 			t.Errorf("Receive(%+v) = %v with the proposal %v, expected an error and none", request, err, r.proposal)
 		}

@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net"
-	"net/netip"
 	"sync"
 	"time"
 
@@ -17,6 +15,7 @@ import (
 	"lumen/internal/coordinator"
 	"lumen/internal/datadir"
 	"lumen/internal/history"
+	"lumen/internal/link"
 	"lumen/internal/membership"
 	"lumen/internal/plan"
 	"lumen/internal/transport"
@@ -45,7 +44,7 @@ type process struct {
 
 	mutex      sync.Mutex
 	replica    *Replica
-	needsFlush chan struct{}
+	needsFlush link.Signal
 }
 
 // Run runs a ledger node until ctx ends, and then returns nil.
@@ -66,7 +65,7 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func openProcess(config Config) (p *process, err error) {
-	p = &process{Config: config, needsFlush: make(chan struct{}, 1)}
+	p = &process{Config: config, needsFlush: link.NewSignal()}
 	if p.directory, err = datadir.Open(config.Directory); err != nil {
 		return nil, err
 	}
@@ -113,13 +112,6 @@ func (p *process) withReplica(use func(now clock.Instant, replica *Replica)) {
 	use(clock.Now(), p.replica)
 }
 
-func (p *process) requestFlush() {
-	select {
-	case p.needsFlush <- struct{}{}:
-	default:
-	}
-}
-
 func (p *process) driveReplica(ctx context.Context) (err error) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -135,15 +127,4 @@ func (p *process) driveReplica(ctx context.Context) (err error) {
 		p.withReplica(func(now clock.Instant, replica *Replica) { timer.Reset(replica.Flush(now).Sub(now)) })
 	}
 	return err
-}
-
-// serveEndpoint binds endpoint and calls serve, which must return once stop has been called.
-func (p *process) serveEndpoint(ctx context.Context, endpoint netip.AddrPort, serve func(net.Listener) error, stop func()) error {
-	listener, err := transport.Listen(ctx, p.Network, endpoint, p.Logger)
-	if err != nil {
-		return err
-	}
-	defer stop()
-	defer context.AfterFunc(ctx, stop)()
-	return serve(listener)
 }

@@ -1,6 +1,9 @@
 package server
 
 import (
+	"time"
+
+	"lumen/internal/clock"
 	"lumen/internal/ledger"
 	"lumen/internal/manifest"
 	"lumen/internal/protocol"
@@ -11,7 +14,7 @@ import (
 // ledgerSource is the feed.Source of a ledger node. Followers keep it too, so that a new leader
 // sends deltas and not the whole ready set.
 type ledgerSource struct {
-	*readyset.ChangeLog
+	view              *readyset.View
 	state             *ledger.State
 	baseIndex         region.LedgerIndex   // changes up to here are not known one by one
 	assignmentIndexes []region.LedgerIndex // by machine: its last change after baseIndex
@@ -19,8 +22,8 @@ type ledgerSource struct {
 
 func newLedgerSource(state *ledger.State) *ledgerSource {
 	return &ledgerSource{
-		ChangeLog: readyset.NewChangeLog(state.ReadySet(), state.Index()),
-		state:     state,
+		view:  readyset.NewMirror(state.ReadySet(), state.Index()),
+		state: state,
 		// A view at index 0 has no assignment yet, not even an empty one.
 		baseIndex:         max(1, state.Index()),
 		assignmentIndexes: make([]region.LedgerIndex, len(state.Plan().Machines)),
@@ -28,20 +31,26 @@ func newLedgerSource(state *ledger.State) *ledgerSource {
 }
 
 func (s *ledgerSource) observe(changes *ledger.Changes) {
-	s.Append(s.state.Index(), changes.Records, changes.Confirmations)
+	s.view.Mirror(s.state.ReadySet(), s.state.Index(), changes.Records, changes.Confirmations)
 	for _, machine := range changes.Assignments {
 		s.assignmentIndexes[machine] = s.state.Index()
 	}
 }
 
-func (s *ledgerSource) Index() region.LedgerIndex { return s.state.Index() }
+func (s *ledgerSource) View() *readyset.View { return s.view }
+
+func (s *ledgerSource) TermIndex() region.LedgerIndex { return s.state.TermIndex() }
+
+func (s *ledgerSource) GetLeaderSilence(clock.Instant) (time.Duration, bool) { return 0, true }
 
 func (s *ledgerSource) GetAssignment(id region.MachineID, fromIndex region.LedgerIndex) (protocol.Assignment, bool) {
 	if fromIndex >= max(s.baseIndex, s.assignmentIndexes[id]) {
 		return protocol.Assignment{}, false
 	}
 	machine := s.state.GetMachine(id)
-	assignment := protocol.Assignment{Machine: id, Registration: machine.Registration, Nonce: machine.Nonce, Sequence: machine.Sequence}
+	assignment := protocol.Assignment{
+		Machine: id, IsConfirmed: machine.Status.IsConfirmed(), Registration: machine.Registration, Nonce: machine.Nonce, Sequence: machine.Sequence,
+	}
 	for _, instance := range s.state.Plan().Machines[id].Instances {
 		if machine.Sequence > 0 && len(assignment.Grants) == s.state.CountMachineStarts(id) {
 			break

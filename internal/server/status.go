@@ -24,7 +24,7 @@ func (p *process) handleStatus(*http.Request) (any, *client.Error) {
 			return
 		}
 		self.Role, status.Leader = client.RoleLeader, self.Name
-		if age, hasProof := replica.Publisher().GetProofAge(now); hasProof && age <= maxStatusAge {
+		if age, hasProof := replica.source.view.GetAge(now); hasProof && age <= maxStatusAge {
 			status.Progress = inspect.SummarizeProgress(replica.Coordinator().State(), replica.Coordinator().Scheduler())
 		} else if !replica.Coordinator().CanVouch(now) {
 			self.Problem = "waiting to hear which machines still run"

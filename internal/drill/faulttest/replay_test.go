@@ -13,6 +13,7 @@ import (
 	"lumen/internal/ledger"
 	"lumen/internal/lumenpb"
 	"lumen/internal/pki"
+	"lumen/internal/plan"
 	"lumen/internal/protocol"
 	"lumen/internal/region"
 	"lumen/internal/scenario"
@@ -23,6 +24,7 @@ import (
 // index and a fresh proof, so that only the assignment's content can keep the agent from launching.
 type replayServer struct {
 	lumenpb.UnimplementedFeedServer
+	plan        *plan.Plan
 	recorded    protocol.Update
 	assignment  atomic.Pointer[protocol.Assignment]
 	lastRequest atomic.Pointer[protocol.Request]
@@ -35,7 +37,7 @@ func (s *replayServer) Subscribe(stream lumenpb.Feed_SubscribeServer) error {
 		if err != nil {
 			return err
 		}
-		request, err := protocol.DecodeRequest(message, 1)
+		request, err := protocol.DecodeRequest(message, s.plan)
 		if err != nil {
 			return err
 		}
@@ -44,6 +46,7 @@ func (s *replayServer) Subscribe(stream lumenpb.Feed_SubscribeServer) error {
 		}
 		update := s.recorded
 		update.Probe, update.Delta.Index = request.Probe, region.LedgerIndex(s.lastIndex.Add(1))
+		update.Delta.FollowCount = request.Interest.FollowedOffset + len(request.Interest.Followed)
 		update.Assignments = []protocol.Assignment{*s.assignment.Load()}
 		if err := stream.Send(update.Encode()); err != nil {
 			return err
@@ -62,6 +65,8 @@ func (c cluster) replaceLedger(assignment protocol.Assignment) *replayServer {
 
 	directory, err := datadir.Open(c.getNodeDirectory(1))
 	requireNoError(c.t, err)
+	replay.plan, _, err = directory.ReadPlan()
+	requireNoError(c.t, err)
 	listener, err := transport.Listen(c.t.Context(), nil, c.GetLayout().Cluster.Nodes[0].AgentEndpoint, slog.Default())
 	requireNoError(c.t, err)
 	server := transport.NewGRPCServer(transport.Config{Credentials: directory.Credentials, CheckPeer: pki.AllowRoles(pki.RoleAgent)})
@@ -75,7 +80,7 @@ func (c cluster) replaceLedger(assignment protocol.Assignment) *replayServer {
 func (c cluster) expectNoLaunch(replay *replayServer, grant region.Grant) {
 	c.t.Helper()
 	expectedIndex := region.LedgerIndex(replay.lastIndex.Load() + 3)
-	c.WaitUntil(func() bool { return replay.lastRequest.Load().ViewIndex >= expectedIndex })
+	c.WaitUntil(func() bool { return replay.lastRequest.Load().Interest.Index >= expectedIndex })
 	if pid := c.GetFakePID(grant.Instance); pid != 0 {
 		c.t.Fatalf("the replayed grant %+v launched process %d", grant, pid)
 	}

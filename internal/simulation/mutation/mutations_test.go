@@ -124,7 +124,7 @@ var mutations = []mutation{
 	},
 	{
 		"P5", "falsely_empty_answer", "discovery/lookup.go",
-		"view.CountRecorded(service) > 0",
+		"state.HasRecords",
 		"false",
 		"discovery.TestLookupOutcomes",
 	},

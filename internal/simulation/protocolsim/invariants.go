@@ -93,14 +93,15 @@ func (s *simulation) hasEqualCounters(actual, expected *ledger.State) bool {
 			return false
 		}
 	}
-	return s.hasEqualRecords(actual.ReadySet(), expected.ReadySet())
+	return s.hasEqualRecords(readyset.NewMirror(actual.ReadySet(), actual.Index()), expected.ReadySet())
 }
 
-func (s *simulation) hasEqualRecords(actual, expected *readyset.Set) bool {
+func (s *simulation) hasEqualRecords(actual *readyset.View, expected *readyset.Set) bool {
 	for index, placement := range s.plan.Instances {
-		if id := region.InstanceID(index); actual.IsRecorded(id) != expected.IsRecorded(id) ||
-			actual.IsConfirmed(placement.Machine) != expected.IsConfirmed(placement.Machine) ||
-			actual.CountReady(placement.Service) != expected.CountReady(placement.Service) {
+		state, _ := actual.GetService(placement.Service)
+		if state != nil && (state.IsReady(placement.Index) != expected.IsReady(region.InstanceID(index)) ||
+			state.HasRecords != (expected.CountRecorded(placement.Service) > 0) ||
+			int(state.ReadyCount) != expected.CountReady(placement.Service)) {
 			return false
 		}
 	}
@@ -121,13 +122,13 @@ func (s *simulation) checkOpenGrant(id region.InstanceID) {
 }
 
 // checkView requires a view to equal the ledger at its index, and to be no staler than it claims.
-func (s *simulation) checkView(m *machine, now clock.Instant) {
-	view, entries := m.core.View(), s.invariants.entries
+func (s *simulation) checkView(m *machine, view *readyset.View, now clock.Instant) {
+	entries := s.invariants.entries
 	if view.Index() == 0 {
 		return
 	}
 	position, found := s.invariants.findEntry(view.Index())
-	if !found || !s.hasEqualRecords(view.Set, entries[position].state.ReadySet()) {
+	if !found || !s.hasEqualRecords(view, entries[position].state.ReadySet()) {
 		s.reportFailure("wrong view: that of %s differs from the ledger at index %d", m.name, view.Index())
 		return
 	}

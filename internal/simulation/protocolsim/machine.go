@@ -1,6 +1,7 @@
 package protocolsim
 
 import (
+	"slices"
 	"strconv"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"lumen/internal/history"
 	"lumen/internal/protocol"
 	"lumen/internal/region"
+	"lumen/internal/relay"
 	"lumen/internal/scenario"
 )
 
@@ -35,9 +37,11 @@ type machine struct {
 
 // agentMemory belongs to the machine's latest agent process.
 type agentMemory struct {
-	core   *agent.Core
-	cache  *discovery.Cache
-	states []region.InstanceState // from the supervisor
+	core                 *agent.Core
+	relay                *relay.Core // nil unless the machine is a candidate
+	streams              []stream    // to the relay
+	agentRole, relayRole subscriberRole
+	states               []region.InstanceState // from the supervisor
 }
 
 func (s *simulation) addMachines() {
@@ -74,15 +78,40 @@ func (s *simulation) switchMachinePower(m *machine) {
 func (s *simulation) startAgent(m *machine) {
 	core := agent.NewCore(s.readClock(m.host), agent.CoreConfig{
 		Plan: s.plan, Machine: m.id, BootID: m.bootID, Nonce: region.Nonce(s.random.Uint64() | 1),
-		Inventory: s.adoptInstances(m), Recorder: func(event history.Event) {
+		FollowAllServices: s.random.drawChance(0.1),
+		Inventory:         s.adoptInstances(m), Recorder: func(event history.Event) {
 			if s.recordEvent(event); event.Kind == history.RegistrationAccepted {
 				s.noteStep(m.process, "registration")
 			}
 		},
 	})
-	m.agentMemory = agentMemory{core: core, cache: discovery.NewCache(core.View())}
+	candidates := s.plan.GetRelayGroup(m.id).Candidates
+	if s.settings.hasDirectStreams {
+		candidates = nil
+	}
+	core.SetUpstreams(s.readClock(m.host), feed.Topology{RelayCount: len(candidates), NodeCount: len(s.nodes)}, 0)
+	m.agentMemory = agentMemory{core: core, agentRole: subscriberRole{s.listUpstreams(candidates),
+		func(now clock.Instant, from feed.UpstreamIndex, update *protocol.Update) {
+			s.receiveUpdate(m, now, from, update)
+		}}}
+	if slices.Contains(candidates, m.id) {
+		s.startRelay(m)
+	}
 	m.process.flush = func(now clock.Instant) clock.Instant { return s.flushAgent(m, now) }
 	s.repeatInput(m.process, maxLookupInterval, func(now clock.Instant) { s.lookUpService(m, now) })
+}
+
+func (s *simulation) startRelay(m *machine) {
+	m.relay = relay.NewCore(s.readClock(m.host), relay.CoreConfig{
+		Plan: s.plan, Machine: m.id, Nonce: region.Nonce(s.random.Uint64() | 1), NodeCount: len(s.nodes),
+	})
+	m.relayRole = subscriberRole{s.listUpstreams(nil), func(now clock.Instant, from feed.UpstreamIndex, update *protocol.Update) {
+		s.checkExit(m.host, m.relay.ReceiveUpdate(now, from, update))
+		s.checkView(m, m.relay.View(), now)
+		if slices.ContainsFunc(update.Assignments, func(assignment protocol.Assignment) bool { return len(assignment.Grants) > 0 }) {
+			s.noteStep(m.process, "relayed grant")
+		}
+	}}
 }
 
 // adoptInstances returns a new agent's inventory. Without a record it finds only live processes, and
@@ -120,7 +149,7 @@ func (s *simulation) reportState(state region.InstanceState) {
 func (s *simulation) receiveUpdate(m *machine, now clock.Instant, upstream feed.UpstreamIndex, update *protocol.Update) {
 	s.checkExit(m.host, m.core.ReceiveUpdate(now, upstream, update))
 	if !update.IsUnavailable {
-		s.checkView(m, now)
+		s.checkView(m, m.core.View(), now)
 	}
 }
 
@@ -139,18 +168,25 @@ func (s *simulation) flushAgent(m *machine, now clock.Instant) clock.Instant {
 			s.checkOpenGrant(grant.Instance)
 		})
 	}
-	if output.Request != nil {
-		s.sendRequest(m, output.Destination, output.Request)
+	s.sendRequest(m.process, m.agentRole, output.Route, output.Request)
+	if m.relay == nil {
+		return output.Deadline
 	}
-	return output.Deadline
+	relayed := m.relay.Flush(now)
+	s.sendRequest(m.process, m.relayRole, relayed.Route, relayed.Request)
+	return min(output.Deadline, relayed.Deadline)
 }
 
 // lookUpService is a discovery client. Services with lower IDs are asked for far more often.
 func (s *simulation) lookUpService(m *machine, now clock.Instant) {
 	service := region.ServiceID(s.random.IntN(1 + s.random.IntN(len(s.plan.Services))))
 	answer, outcome := discovery.Lookup(m.core.View(), now, discovery.Query{
-		Service: s.plan.Services[service].Name, Limit: drawOne(s.random, 0, 0, 1, 2), Machine: m.id, Rotation: s.random.Uint32(), Cache: m.cache,
+		Service: s.plan.Services[service].Name, Limit: drawOne(s.random, 0, 0, 1, 2), Machine: m.id, Rotation: s.random.Uint32(),
 	})
+	if outcome == discovery.Unfollowed {
+		s.result.Counts["newly followed service"]++
+		m.core.FollowService(service)
+	}
 	lookup := history.Lookup{SendTime: s.now}
 	if outcome == discovery.Answered {
 		s.result.Counts["answered lookup"]++

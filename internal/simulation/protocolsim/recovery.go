@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"lumen/internal/clock"
 	"lumen/internal/manifest"
 	"lumen/internal/plan"
 	"lumen/internal/region"
@@ -42,10 +43,14 @@ func (s *simulation) findUnconvergedPart() string {
 			continue
 		}
 		view := m.core.View()
-		if _, isFresh := view.GetAge(s.readClock(m.host)); !isFresh || !view.IsConfirmed(m.id) {
+		if _, isFresh := view.GetAge(s.readClock(m.host)); !isFresh || !s.invariants.getLatestEntry().state.ReadySet().IsConfirmed(m.id) {
 			return m.name + " is suspended or has no fresh view"
 		}
 		for id := range region.InstanceID(len(s.plan.Instances)) {
+			if state, _ := view.GetService(s.plan.Instances[id].Service); state == nil {
+				s.submitInput(m.process, func(clock.Instant) { m.core.FollowService(s.plan.Instances[id].Service) })
+				return "the view of " + m.name + " lacks " + s.plan.GetService(id).Name
+			}
 			if view.IsReady(id) != s.emulator.GetState(id).Phase.IsReady() {
 				return "the view of " + m.name + " is wrong about " + s.plan.FormatInstance(id)
 			}

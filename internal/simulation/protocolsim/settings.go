@@ -12,6 +12,7 @@ type settings struct {
 	nodeCount          int
 	hasDeadMinority    bool // a minority of the nodes fails permanently
 	snapshotEntryCount int
+	hasDirectStreams   bool // no agent uses a relay
 
 	faultPhase, meanFaultGap time.Duration
 	// aimRate is the probability of a fault at each notable protocol step.
@@ -27,6 +28,7 @@ func drawSettings(random randomSource) settings {
 		nodeCount:          nodeCount,
 		hasDeadMinority:    nodeCount > 1 && random.drawChance(0.2),
 		snapshotEntryCount: 4 << random.IntN(7),
+		hasDirectStreams:   random.drawChance(0.15),
 		faultPhase:         20*time.Second + random.drawDuration(40*time.Second),
 		meanFaultGap:       drawOne(random, time.Second, 3*time.Second, 8*time.Second),
 		aimRate:            drawOne(random, 0, 0.03, 0.15),

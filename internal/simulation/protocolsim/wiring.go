@@ -8,7 +8,9 @@ import (
 	"lumen/internal/clock"
 	"lumen/internal/consensus"
 	"lumen/internal/feed"
+	"lumen/internal/link"
 	"lumen/internal/protocol"
+	"lumen/internal/region"
 )
 
 // This file holds every path between two processes. Each passes its messages through the wire format.
@@ -35,50 +37,75 @@ func (s *simulation) sendWitnessRequest(sender *node, request consensus.WitnessR
 	}, nil)
 }
 
-// sendRequest sends an agent's request. Its upstreams are the ledger nodes, in order.
-func (s *simulation) sendRequest(sender *machine, destination feed.UpstreamIndex, request *protocol.Request) {
-	client, encoded := sender.process, copyThroughBytes(request.Encode())
-	for index, recipient := range s.nodes {
-		upstream := feed.UpstreamIndex(index)
-		if destination != feed.AllUpstreams && destination != upstream {
+// upstream is a ledger node or a relay. getEndpoint returns that of the host's present process.
+type upstream struct {
+	host        *host
+	getEndpoint func() (link.Receiver, *[]stream)
+}
+
+// subscriberRole is the agent or the relay of a machine.
+type subscriberRole struct {
+	upstreams     []upstream
+	receiveUpdate func(now clock.Instant, from feed.UpstreamIndex, update *protocol.Update)
+}
+
+func (s *simulation) listUpstreams(candidates []region.MachineID) (upstreams []upstream) {
+	for _, id := range candidates {
+		m := s.machines[id]
+		upstreams = append(upstreams, upstream{m.host, func() (link.Receiver, *[]stream) { return m.relay, &m.streams }})
+	}
+	for _, n := range s.nodes {
+		upstreams = append(upstreams, upstream{n.host, func() (link.Receiver, *[]stream) { return n.replica, &n.streams }})
+	}
+	return upstreams
+}
+
+func (s *simulation) sendRequest(client *process, role subscriberRole, route feed.Route, request *protocol.Request) {
+	if request == nil {
+		return
+	}
+	encoded := copyThroughBytes(request.Encode())
+	for i, recipient := range role.upstreams {
+		index := feed.UpstreamIndex(i)
+		if !route.Send.Contains(index) {
 			continue
 		}
+		sendUpdate := func(update *protocol.Update) {
+			encoded := copyThroughBytes(update.Encode())
+			s.sendMessage(recipient.host.process, client.host, func(now clock.Instant) {
+				role.receiveUpdate(now, index, requireValue(protocol.DecodeUpdate(encoded)))
+			}, nil)
+		}
 		s.sendMessage(client, recipient.host, func(now clock.Instant) {
-			decoded := requireValue(protocol.DecodeRequest(encoded, len(s.machines)))
-			requireSuccess(recipient.replica.Receive(now, s.openStream(recipient, upstream, client), decoded))
+			receiver, streams := recipient.getEndpoint()
+			subscriber := openStream(receiver.Publisher(), streams, client, request.IsFromRelay, sendUpdate)
+			requireSuccess(receiver.ReceiveRequest(now, subscriber, requireValue(protocol.DecodeRequest(encoded, s.plan))))
 		}, func(now clock.Instant) {
-			s.receiveUpdate(sender, now, upstream, &protocol.Update{IsUnavailable: true})
+			role.receiveUpdate(now, index, &protocol.Update{IsUnavailable: true})
 		})
 	}
 }
 
-// sendUpdate sends an update from the process that recipient knows as upstream.
-func (s *simulation) sendUpdate(sender *process, upstream feed.UpstreamIndex, recipient *machine, update *protocol.Update) {
-	encoded := copyThroughBytes(update.Encode())
-	s.sendMessage(sender, recipient.host, func(now clock.Instant) {
-		s.receiveUpdate(recipient, now, upstream, requireValue(protocol.DecodeUpdate(encoded)))
-	}, nil)
-}
-
-// stream is an upstream's end of the connection from one agent process.
+// stream is an upstream's end of the connection from one role of one agent process.
 type stream struct {
-	client     *process
-	subscriber *feed.Subscriber
+	client      *process
+	isFromRelay bool
+	subscriber  *feed.Subscriber
 }
 
 // openStream returns the subscriber of client. The stream of an agent that has ended stays open until
 // some new stream replaces it, and its updates reach the machine's next agent.
-func (s *simulation) openStream(server *node, upstream feed.UpstreamIndex, client *process) *feed.Subscriber {
-	if index := slices.IndexFunc(server.streams, func(open stream) bool { return open.client == client }); index >= 0 {
-		return server.streams[index].subscriber
+func openStream(publisher *feed.Publisher, streams *[]stream, client *process, isFromRelay bool, send func(*protocol.Update)) *feed.Subscriber {
+	open := *streams
+	if index := slices.IndexFunc(open, func(other stream) bool { return other.client == client && other.isFromRelay == isFromRelay }); index >= 0 {
+		return open[index].subscriber
 	}
-	publisher, recipient := server.replica.Publisher(), client.host.machine
-	if index := slices.IndexFunc(server.streams, func(open stream) bool { return !open.client.isRunning() }); index >= 0 {
-		publisher.Unsubscribe(server.streams[index].subscriber)
-		server.streams = slices.Delete(server.streams, index, index+1)
+	if index := slices.IndexFunc(open, func(other stream) bool { return !other.client.isRunning() }); index >= 0 {
+		publisher.Unsubscribe(open[index].subscriber)
+		open = slices.Delete(open, index, index+1)
 	}
-	subscriber := publisher.Subscribe(recipient.id, func(update *protocol.Update) { s.sendUpdate(server.process, upstream, recipient, update) })
-	server.streams = append(server.streams, stream{client, subscriber})
+	subscriber := feed.NewSubscriber(client.host.machine.id, send)
+	*streams = append(open, stream{client, isFromRelay, subscriber})
 	return subscriber
 }
 

@@ -1,0 +1,167 @@
+package feed
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"lumen/internal/clock"
+)
+
+const (
+	// A selector searches after replyTimeout without a reply, or after leaderTimeout without
+	// evidence that its upstream hears a leader.
+	replyTimeout  = time.Second
+	leaderTimeout = 2 * time.Second
+	// upgradeInterval, plus as much again at random, separates the probes of better relays.
+	upgradeInterval = 2 * time.Second
+
+	// An agent whose relays do not reply dials the ledger nodes after a random delay of up to
+	// fallbackDelay. At boot the whole region may be in that state, so there the delay grows by
+	// bootDelayPerMachine: 4,000 dials a second at most.
+	fallbackDelay       = 500 * time.Millisecond
+	bootDelayPerMachine = 250 * time.Microsecond
+	// Relays that reply and hear no leader nearly always mean that there is none. An agent then
+	// tries the nodes only for leaderTimeout at a time: 200 dials a second in the region.
+	recheckDelay           = 3 * time.Second
+	recheckDelayPerMachine = 10 * time.Millisecond
+)
+
+// UpstreamIndex counts the relay candidates, best first, and then the ledger nodes.
+type UpstreamIndex int
+
+const noUpstream UpstreamIndex = -1
+
+// UpstreamSet has one bit per UpstreamIndex.
+type UpstreamSet uint32
+
+// Contains reports whether index is in the set.
+func (s UpstreamSet) Contains(index UpstreamIndex) bool { return s&(1<<index) != 0 }
+
+func listUpstreamsBelow(end int) UpstreamSet { return 1<<end - 1 }
+
+// Route says where a request goes, and which streams stay open. Keep includes Send.
+type Route struct{ Send, Keep UpstreamSet }
+
+// Topology counts the upstreams of one subscriber.
+type Topology struct{ RelayCount, NodeCount int }
+
+// selector chooses an upstream. It leaves one only for another that hears a leader, so a change of
+// leader moves no agent.
+type selector struct {
+	Topology
+	machineCount int
+	random       *rand.Rand
+
+	current         UpstreamIndex
+	leaderTime      clock.Instant // when current last heard a leader
+	unansweredSince clock.Instant // clock.Never if every probe has had a reply
+	relayReplyTime  clock.Instant
+	hasHeardLeader  bool
+	wasDirect       bool
+
+	upgradeTime               clock.Instant
+	isSearching               bool
+	fallbackTime, recheckTime clock.Instant
+}
+
+func newSelector(now clock.Instant, topology Topology, machineCount int, random *rand.Rand) selector {
+	s := selector{
+		Topology: topology, machineCount: machineCount, random: random,
+		leaderTime: now, unansweredSince: clock.Never, relayReplyTime: now.Add(-leaderTimeout),
+	}
+	if topology.RelayCount == 0 {
+		s.current, s.wasDirect = noUpstream, true
+	}
+	return s
+}
+
+func (s *selector) drawDelay(limit time.Duration) time.Duration {
+	return time.Duration(s.random.Int64N(int64(limit) + 1))
+}
+
+func (s *selector) drawRecheckTime(now clock.Instant) clock.Instant {
+	return now.Add(recheckDelay + s.drawDelay(recheckDelayPerMachine*time.Duration(s.machineCount)))
+}
+
+// noteReply takes a reply whose sender heard a leader at leaderTime, if hasLeader is set.
+func (s *selector) noteReply(now clock.Instant, from UpstreamIndex, leaderTime clock.Instant, hasLeader bool) {
+	isRelay := int(from) < s.RelayCount
+	if isRelay {
+		s.relayReplyTime = now
+	}
+	isUsable := hasLeader && now.Sub(leaderTime) < leaderTimeout
+	if isUsable && (now >= s.getSearchTime() || isRelay && from < s.current) {
+		s.current, s.wasDirect, s.leaderTime = from, !isRelay, leaderTime
+	}
+	if from != s.current {
+		return
+	}
+	if s.unansweredSince = clock.Never; isUsable {
+		s.leaderTime, s.hasHeardLeader, s.isSearching = max(s.leaderTime, leaderTime), true, false
+	}
+}
+
+func (s *selector) noteUnavailable(from UpstreamIndex) {
+	if from == s.current {
+		s.current, s.relayReplyTime = noUpstream, s.relayReplyTime.Add(-leaderTimeout)
+	}
+}
+
+func (s *selector) getSearchTime() clock.Instant {
+	switch {
+	case s.current == noUpstream:
+		return s.leaderTime
+	case s.unansweredSince == clock.Never:
+		return s.leaderTime.Add(leaderTimeout)
+	default:
+		return min(s.leaderTime.Add(leaderTimeout), s.unansweredSince.Add(replyTimeout))
+	}
+}
+
+// getDeadline returns when the route widens, so that a probe is due ahead of the next heartbeat.
+func (s *selector) getDeadline(lastProbeTime clock.Instant) clock.Instant {
+	switch {
+	case !s.isSearching:
+		return s.getSearchTime()
+	case s.fallbackTime > lastProbeTime:
+		return s.fallbackTime
+	default:
+		return clock.Never
+	}
+}
+
+// chooseRoute returns the route of a request, which is a probe if it asks for a reply.
+func (s *selector) chooseRoute(now clock.Instant, isProbe bool) Route {
+	if isProbe {
+		s.unansweredSince = min(s.unansweredSince, now)
+	}
+	if now >= s.getSearchTime() {
+		searched := s.listSearchedUpstreams(now)
+		return Route{Send: searched, Keep: searched}
+	}
+	route := Route{Send: 1 << s.current, Keep: 1<<s.current | listUpstreamsBelow(min(int(s.current), s.RelayCount))}
+	if isProbe && now >= s.upgradeTime {
+		route.Send, s.upgradeTime = route.Keep, now.Add(upgradeInterval+s.drawDelay(upgradeInterval))
+	}
+	return route
+}
+
+func (s *selector) listSearchedUpstreams(now clock.Instant) UpstreamSet {
+	if !s.isSearching {
+		delayLimit := fallbackDelay
+		if !s.hasHeardLeader {
+			delayLimit += bootDelayPerMachine * time.Duration(s.machineCount)
+		}
+		s.isSearching, s.recheckTime = true, s.drawRecheckTime(now)
+		// The other relays get time to answer first.
+		s.fallbackTime = now.Add(fallbackDelay + s.drawDelay(delayLimit))
+	}
+	if now.Sub(s.recheckTime) >= leaderTimeout {
+		s.recheckTime = s.drawRecheckTime(now)
+	}
+	hasNoRelay := now >= s.fallbackTime && now.Sub(s.relayReplyTime) >= leaderTimeout
+	if s.wasDirect || hasNoRelay || now >= s.recheckTime {
+		return listUpstreamsBelow(s.RelayCount + s.NodeCount)
+	}
+	return listUpstreamsBelow(s.RelayCount)
+}

@@ -1,0 +1,72 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+
+	"lumen/internal/region"
+)
+
+const (
+	// RelayPort is where a relay candidate listens, on its machine's address.
+	RelayPort = 7430
+	// MaxRelayCandidates is the number of machines that can relay for one group.
+	MaxRelayCandidates = 3
+
+	maxRelayGroupSize = 128
+	// A domain with fewer than minRelayGroupSize machines shares groups within its parent, or
+	// the leader would have nearly a stream per machine.
+	minRelayGroupSize = 16
+)
+
+// RelayGroup is a set of machines whose messages one relay merges. It lies within one power domain,
+// so a power cut tends to take a relay and its machines together.
+type RelayGroup struct {
+	Machines   []region.MachineID // sorted
+	Candidates []region.MachineID // best first
+}
+
+// GetRelayGroup returns the group of a machine.
+func (p *Plan) GetRelayGroup(machine region.MachineID) *RelayGroup { return p.relayGroups[machine] }
+
+func (p *Plan) assignRelayGroups() error {
+	pools := make([][]region.MachineID, len(p.Domains))
+	for id := range p.Machines {
+		pools[p.Machines[id].Domain] = append(pools[p.Machines[id].Domain], region.MachineID(id))
+	}
+	deepestFirst := make([]region.DomainID, len(p.Domains))
+	for id := range deepestFirst {
+		deepestFirst[id] = region.DomainID(id)
+	}
+	slices.SortStableFunc(deepestFirst, func(a, b region.DomainID) int { return cmp.Compare(len(p.Domains[b].Path), len(p.Domains[a].Path)) })
+
+	p.relayGroups = make([]*RelayGroup, len(p.Machines))
+	for _, domain := range deepestFirst {
+		pool := pools[domain]
+		if parent := p.Domains[domain].Parent; len(pool) < minRelayGroupSize && parent != region.NoDomain {
+			pools[parent] = append(pools[parent], pool...)
+			continue
+		}
+		slices.Sort(pool)
+		groupCount := (len(pool) + maxRelayGroupSize - 1) / maxRelayGroupSize
+		for i := range groupCount {
+			p.addRelayGroup(pool[i*len(pool)/groupCount : (i+1)*len(pool)/groupCount])
+		}
+	}
+	return nil
+}
+
+// addRelayGroup spaces the candidates evenly, because neighboring machines tend to share a rack.
+func (p *Plan) addRelayGroup(machines []region.MachineID) {
+	eligible := slices.DeleteFunc(slices.Clone(machines), func(machine region.MachineID) bool {
+		return slices.ContainsFunc(p.Machines[machine].Instances, func(id region.InstanceID) bool { return p.Instances[id].Port == RelayPort })
+	})
+	group := &RelayGroup{Machines: machines}
+	candidateCount := min(len(eligible), MaxRelayCandidates)
+	for i := range candidateCount {
+		group.Candidates = append(group.Candidates, eligible[i*len(eligible)/candidateCount])
+	}
+	for _, machine := range machines {
+		p.relayGroups[machine] = group
+	}
+}

@@ -1,0 +1,127 @@
+package readyset
+
+import (
+	"sort"
+
+	"lumen/internal/plan"
+	"lumen/internal/region"
+)
+
+// changeLog holds the recent changes of one service, so that a subscriber costs only its index.
+type changeLog struct {
+	baseIndex region.LedgerIndex // the log holds every change after this index
+	changes   []uint32
+	indexes   []region.LedgerIndex // by change: an upper bound
+}
+
+// append keeps only as many changes as are smaller on the wire than the service's whole bitmap.
+func (l *changeLog) append(changes []uint32, index region.LedgerIndex, wordCount int) {
+	const changesPerWord = 2
+	limit := changesPerWord * (wordCount - 1)
+	if len(changes) > limit {
+		*l = changeLog{baseIndex: index}
+		return
+	}
+	l.changes = append(l.changes, changes...)
+	for range changes {
+		l.indexes = append(l.indexes, index)
+	}
+	if excess := len(l.changes) - limit; excess > 0 {
+		*l = changeLog{baseIndex: l.indexes[excess-1], changes: l.changes[excess:], indexes: l.indexes[excess:]}
+	}
+}
+
+// NewSourceView returns a complete view that can build deltas for others.
+func NewSourceView(compiled *plan.Plan) *View {
+	return &View{plan: compiled, logs: make([]changeLog, len(compiled.Services))}
+}
+
+// NewMirror returns a source view of set, which is at ledgerIndex. Mirror keeps it current.
+func NewMirror(set *Set, ledgerIndex region.LedgerIndex) *View {
+	v := NewCompleteView(set.plan)
+	v.holdServices(len(set.plan.Services))
+	v.index = ledgerIndex
+	for id := range set.recorded.EachSet() {
+		v.mirrorInstance(set, region.InstanceID(id))
+	}
+	v.logs = make([]changeLog, len(v.services))
+	for position := range v.services {
+		v.changeIndexes[position], v.logs[position].baseIndex = ledgerIndex, ledgerIndex
+	}
+	return v
+}
+
+// Mirror takes the records and confirmations that the entry at ledgerIndex changed in set.
+func (v *View) Mirror(set *Set, ledgerIndex region.LedgerIndex, instances []region.InstanceID, machines []region.MachineID) {
+	v.index = ledgerIndex
+	for _, id := range instances {
+		v.mirrorInstance(set, id)
+	}
+	for _, machine := range machines {
+		for _, id := range v.plan.Machines[machine].Instances {
+			if set.IsRecorded(id) {
+				v.mirrorInstance(set, id)
+			}
+		}
+	}
+}
+
+func (v *View) mirrorInstance(set *Set, id region.InstanceID) {
+	placement := v.plan.Instances[id]
+	state, isReady, hasRecords := &v.services[placement.Service], set.IsReady(id), set.CountRecorded(placement.Service) > 0
+	if state.IsReady(placement.Index) == isReady && state.HasRecords == hasRecords {
+		return
+	}
+	change := uint32(placement.Index) << 1
+	if isReady {
+		change |= 1
+	}
+	state.HasRecords = hasRecords
+	v.applyChanges(uint32(placement.Service), []uint32{change}, v.index)
+}
+
+// BuildDelta returns the delta from a source view for an interest whose FollowedOffset is 0.
+func (v *View) BuildDelta(interest Interest) Delta {
+	delta := Delta{FromIndex: interest.Index, Index: v.index, HeldCount: interest.HeldCount, FollowCount: len(interest.Followed)}
+	getFromIndex := func(position int) region.LedgerIndex {
+		if position < interest.HeldCount {
+			return interest.Index
+		}
+		return 0
+	}
+	switch {
+	case len(v.services) == 0:
+	case interest.FollowsAll:
+		delta.FollowCount = len(v.services)
+		for position, changeIndex := range v.changeIndexes {
+			if fromIndex := getFromIndex(position); changeIndex > fromIndex {
+				v.appendRow(&delta, position, region.ServiceID(position), fromIndex)
+			}
+		}
+	default:
+		for position, service := range interest.Followed {
+			if fromIndex := getFromIndex(position); v.changeIndexes[service] > fromIndex {
+				v.appendRow(&delta, position, service, fromIndex)
+			}
+		}
+	}
+	return delta
+}
+
+func (v *View) appendRow(delta *Delta, position int, service region.ServiceID, fromIndex region.LedgerIndex) {
+	state, log := &v.services[service], &v.logs[service]
+	flags, length := byte(0), len(state.Words)
+	if fromIndex == 0 || fromIndex < log.baseIndex {
+		flags, delta.Words = flagWhole, append(delta.Words, state.Words...)
+	} else {
+		start := sort.Search(len(log.indexes), func(i int) bool { return log.indexes[i] > fromIndex })
+		length, delta.Changes = len(log.changes)-start, append(delta.Changes, log.changes[start:]...)
+	}
+	if state.HasRecords {
+		flags |= flagHasRecords
+	}
+	delta.Positions = append(delta.Positions, uint32(position))
+	delta.ChangeAges = append(delta.ChangeAges, uint64(v.index-v.changeIndexes[service]))
+	delta.Flags = append(delta.Flags, flags)
+	delta.Lengths = append(delta.Lengths, uint32(length))
+}

@@ -1,0 +1,84 @@
+package relay
+
+import (
+	"context"
+	"log/slog"
+	"net/netip"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lumen/internal/clock"
+	"lumen/internal/link"
+	"lumen/internal/lumenpb"
+	"lumen/internal/pki"
+	"lumen/internal/plan"
+	"lumen/internal/region"
+	"lumen/internal/transport"
+)
+
+// Config describes one relay candidate. Run sets CoreConfig.NodeCount.
+type Config struct {
+	CoreConfig
+	Nodes       []link.Upstream
+	Credentials *pki.Credentials
+	Network     transport.Network
+	Logger      *slog.Logger
+}
+
+// GetEndpoint returns where a relay candidate listens.
+func GetEndpoint(compiled *plan.Plan, candidate region.MachineID) netip.AddrPort {
+	return netip.AddrPortFrom(compiled.Machines[candidate].Address, plan.RelayPort)
+}
+
+// process is the state of Run.
+type process struct {
+	mutex      sync.Mutex
+	core       *Core
+	needsFlush link.Signal
+}
+
+// Run serves the machine's group until ctx ends.
+func Run(ctx context.Context, config Config) error {
+	config.NodeCount = len(config.Nodes)
+	p := &process{core: NewCore(clock.Now(), config.CoreConfig), needsFlush: link.NewSignal()}
+	server := transport.NewGRPCServer(transport.Config{Credentials: config.Credentials, CheckPeer: pki.AllowRoles(pki.RoleAgent)})
+	lumenpb.RegisterFeedServer(server, &link.Server{Plan: config.Plan, Receiver: p.core, Mutex: &p.mutex, NeedsFlush: p.needsFlush})
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		return transport.Serve(ctx, config.Network, GetEndpoint(config.Plan, config.Machine), config.Logger, server.Serve, server.Stop)
+	})
+	group.Go(func() error { return p.driveCore(ctx, link.NewClient(config.Nodes, config.Logger)) })
+	return group.Wait()
+}
+
+func (p *process) driveCore(ctx context.Context, client *link.Client) (err error) {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for err == nil {
+		var delivery link.Delivery
+		select {
+		case delivery = <-client.Deliveries():
+		case <-p.needsFlush:
+		case <-timer.C:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+
+		p.mutex.Lock()
+		now := clock.Now()
+		if delivery.Update != nil {
+			err = p.core.ReceiveUpdate(now, delivery.From, delivery.Update)
+		}
+		output := p.core.Flush(now)
+		p.mutex.Unlock()
+
+		if output.Request != nil || output.IsIdle {
+			client.Send(ctx, output.Route, output.Request)
+		}
+		timer.Reset(output.Deadline.Sub(now))
+	}
+	return err
+}
