@@ -108,9 +108,15 @@ func (o *Operator) changeMembers(ctx context.Context, method, path string, body 
 	return membership, nil
 }
 
+// NodeFilesRequest is the body of POST /v1/node-files.
+type NodeFilesRequest struct {
+	// AuthorityProof shows that the caller holds the CA's key, and could therefore become a ledger node.
+	AuthorityProof []byte `json:"authority_proof"`
+}
+
 // GetNodeFiles returns the files from which the directory of a new node is made.
-func (o *Operator) GetNodeFiles(ctx context.Context) (files NodeFiles, err error) {
-	err = o.callLeader(ctx, http.MethodGet, "/v1/node-files", nil, &files)
+func (o *Operator) GetNodeFiles(ctx context.Context, request NodeFilesRequest) (files NodeFiles, err error) {
+	err = o.callLeader(ctx, http.MethodPost, "/v1/node-files", request, &files)
 	return files, err
 }
 

@@ -134,8 +134,9 @@ func TestDrillKeepPrintsWorkingCommands(t *testing.T) {
 func TestFakeTakesOverBeforeLargePackagesInitialize(t *testing.T) {
 	arguments := fake.Command{}.BuildArguments("lumen")
 	command := exec.Command(arguments[0], arguments[1:]...)
-	command.Env = []string{"GODEBUG=inittrace=1"}
-	for name, value := range fake.BuildEnvironment(t.TempDir(), false) {
+	environment := fake.BuildEnvironment(t.TempDir(), false)
+	environment["GODEBUG"] += ",inittrace=1"
+	for name, value := range environment {
 		command.Env = append(command.Env, name+"="+value)
 	}
 	output, _ := command.CombinedOutput()

@@ -22,11 +22,28 @@ type NodeWriter struct {
 	authority *pki.Authority
 }
 
-// NewNodeWriter fails unless authorityDirectory holds the CA of the cluster that files describe.
-func NewNodeWriter(authorityDirectory string, files client.NodeFiles) (*NodeWriter, error) {
-	authority, err := pki.LoadAuthority(authorityDirectory)
+func loadAuthority(directory string) (*pki.Authority, error) {
+	authority, err := pki.LoadAuthority(directory)
 	if err != nil {
 		return nil, fmt.Errorf("%w; --ca must name the directory ca that lumen init wrote", err)
+	}
+	return authority, nil
+}
+
+// CreateAuthorityProof returns what a ledger node requires before it hands out the input of NewNodeWriter.
+func CreateAuthorityProof(authorityDirectory string) ([]byte, error) {
+	authority, err := loadAuthority(authorityDirectory)
+	if err != nil {
+		return nil, err
+	}
+	return authority.CreateProof()
+}
+
+// NewNodeWriter fails unless authorityDirectory holds the CA of the cluster that files describe.
+func NewNodeWriter(authorityDirectory string, files client.NodeFiles) (*NodeWriter, error) {
+	authority, err := loadAuthority(authorityDirectory)
+	if err != nil {
+		return nil, err
 	}
 	w := &NodeWriter{files: files, authority: authority}
 	if err := decodeVersionedJSON(files.Cluster, &w.cluster, &w.cluster.Version); err != nil {

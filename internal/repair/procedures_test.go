@@ -87,7 +87,7 @@ func TestRegionBootsAfterEveryNodeIsReplaced(t *testing.T) {
 func TestMemberCommandsRefuseUnsafeChanges(t *testing.T) {
 	r := startRegion(t)
 	r.expectSuccess("init region.yaml --output other")
-	r.expectRefusal("member add --ca other/ca --output new/ledger-4"+r.formatNodes(4), "is the CA of cluster")
+	r.expectRefusal("member add --ca other/ca --output new/ledger-4"+r.formatNodes(4), "has not shown the key of this cluster's CA")
 	r.expectRefusal("member add --ca cluster/ca --output cluster/nodes/ledger-1"+r.formatNodes(4), "overwritten")
 	r.expectRefusal(r.formatAddCommand(1), "already votes")
 	r.expectRefusal("member add --ca cluster/ca --output new/x ../x="+r.block.GetAddress(4).String(), "node name")

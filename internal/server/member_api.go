@@ -14,6 +14,7 @@ import (
 	"lumen/internal/coordinator"
 	"lumen/internal/datadir"
 	"lumen/internal/ledger"
+	"lumen/internal/pki"
 	"lumen/internal/region"
 )
 
@@ -21,7 +22,7 @@ func (p *process) registerMemberHandlers(mux *http.ServeMux) {
 	mux.Handle("GET /v1/members", operatorHandler(p.handleListMembers))
 	mux.Handle("POST /v1/members", operatorHandler(p.handleAddMember))
 	mux.Handle("DELETE /v1/members/{id}", operatorHandler(p.handleRemoveMember))
-	mux.Handle("GET /v1/node-files", operatorHandler(p.handleGetNodeFiles))
+	mux.Handle("POST /v1/node-files", operatorHandler(p.handleGetNodeFiles))
 	mux.Handle("POST /v1/recovery/release", operatorHandler(p.handleReleaseMachines))
 }
 
@@ -88,7 +89,15 @@ func (p *process) describeMemberChange(err error) (any, *client.Error) {
 	return membership, nil
 }
 
-func (p *process) handleGetNodeFiles(*http.Request) (any, *client.Error) {
+func (p *process) handleGetNodeFiles(request *http.Request) (any, *client.Error) {
+	var body client.NodeFilesRequest
+	err := json.NewDecoder(request.Body).Decode(&body)
+	if err == nil {
+		err = pki.CheckProof(request.TLS, body.AuthorityProof)
+	}
+	if err != nil {
+		return nil, &client.Error{StatusCode: http.StatusForbidden, Message: err.Error()}
+	}
 	files, err := p.directory.Config.EncodeNodeFiles(p.encodedPlan, p.launches)
 	if err != nil {
 		return nil, &client.Error{StatusCode: http.StatusInternalServerError, Message: err.Error()}
