@@ -61,12 +61,14 @@ func (s *Subscription) Receive(now clock.Instant, from UpstreamIndex, update *pr
 	if err := view.Apply(&update.Delta); err != nil {
 		return false, err
 	}
+	// An update that the view could not use shows neither freshness nor a working upstream.
+	isApplied := view.Index() >= update.Delta.Index
 	// The probe's send time, unlike the update's arrival, is not moved by a pause or a buffer.
-	if update.HasProof && view.Index() >= update.Delta.Index {
+	if update.HasProof && isApplied {
 		view.RecordProof(update.Probe.SendTime.Add(-update.ProofAge))
 	}
 	s.knownCounts[from] = update.Delta.FollowCount
-	s.selector.noteReply(now, from, update.Probe.SendTime.Add(-update.LeaderSilence), update.HasLeader)
+	s.selector.noteReply(now, from, update.Probe.SendTime.Add(-update.LeaderSilence), update.HasLeader && isApplied)
 
 	advanced = view.Index() > previousIndex
 	s.hasNews = s.hasNews || advanced && update.NeedsAcknowledgement() || s.selector.current != previousUpstream

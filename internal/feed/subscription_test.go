@@ -93,3 +93,14 @@ func TestAgentWithoutAUsableRelayDialsTheLedger(t *testing.T) {
 	n.stale = allRelays
 	n.expectUpstream(8*time.Second, leaderIndex, 0b1111)
 }
+
+// A relay that claimed a leader here would keep its agents on a view that never advances.
+func TestUnusableUpdateIsNoContactWithALeader(t *testing.T) {
+	n := newTestNetwork(t)
+	n.now = n.now.Add(time.Minute)
+	gap := &protocol.Update{Probe: protocol.Probe{Nonce: 1, SendTime: n.now}, HasLeader: true, Delta: readyset.Delta{FromIndex: 5, Index: 6}}
+	_, err := n.Receive(n.now, 0, gap)
+	if actual, _ := n.GetLeaderSilence(n.now); err != nil || actual < time.Minute {
+		t.Errorf("leader silence = %v with error %v, expected at least 1m", actual, err)
+	}
+}
