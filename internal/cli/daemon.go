@@ -2,13 +2,20 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
+
+	"lumen/internal/logqueue"
 )
+
+// logFlushTimeout is the longest that a blocked log delays the exit.
+const logFlushTimeout = 2 * time.Second
 
 // runDaemon runs a ledger node or an agent until SIGINT or SIGTERM.
 func runDaemon(command *cobra.Command, run func(context.Context, *slog.Logger) error) error {
@@ -17,5 +24,11 @@ func runDaemon(command *cobra.Command, run func(context.Context, *slog.Logger) e
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP, syscall.SIGPWR, syscall.SIGPIPE)
 	ctx, cancel := cancelOnTermination(command)
 	defer cancel()
-	return run(ctx, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
+	output := logqueue.NewWriter(command.ErrOrStderr())
+	defer output.Stop(logFlushTimeout)
+	if err := run(ctx, slog.New(slog.NewTextHandler(output, nil))); err != nil {
+		fmt.Fprintln(output, err)
+		return errLogged
+	}
+	return nil
 }

@@ -23,6 +23,9 @@ const (
 // errFindings ends a command with exitFindings. The command has already printed the findings.
 var errFindings = errors.New("the command reported findings")
 
+// errLogged ends a command with exitInvalid. The command has already logged the cause.
+var errLogged = errors.New("the command logged its error")
+
 // commandConstructors is filled by the init function of each command's file.
 var commandConstructors []func() *cobra.Command
 
@@ -52,6 +55,8 @@ func Run(arguments []string) int {
 		return exitSuccess
 	case errors.Is(err, errFindings):
 		return exitFindings
+	case errors.Is(err, errLogged):
+		return exitInvalid
 	default:
 		fmt.Fprintln(os.Stderr, err)
 		return exitInvalid
