@@ -14,7 +14,7 @@ import (
 // Verdict summarizes a Report.
 type Verdict string
 
-// Broken edges and single points of failure alone leave the verdict at VerdictPassed.
+// Port conflicts, broken edges and single points of failure alone leave the verdict at VerdictPassed.
 const (
 	VerdictPassed  Verdict = "passed"
 	VerdictFailed  Verdict = "failed"
@@ -32,10 +32,11 @@ type Report struct {
 	MachineCount      int          `json:"machine_count"`
 	DomainCount       int          `json:"domain_count"`
 	Refusals
-	Infeasible   []Infeasibility `json:"infeasible"`
-	BrokenEdges  []Edge          `json:"broken_edges"`
-	WaivedEdges  []Edge          `json:"waived_edges"`
-	SinglePoints SinglePoints    `json:"single_points_of_failure"`
+	Infeasible    []Infeasibility `json:"infeasible"`
+	PortConflicts PortConflicts   `json:"port_conflicts"`
+	BrokenEdges   []Edge          `json:"broken_edges"`
+	WaivedEdges   []Edge          `json:"waived_edges"`
+	SinglePoints  SinglePoints    `json:"single_points_of_failure"`
 }
 
 // InputError is one defect of an input file.
@@ -57,6 +58,7 @@ func AnalyzeManifest(declared *manifest.Manifest, compiled *plan.Plan) Report {
 		DomainCount:   len(compiled.Domains),
 		Refusals:      findRefusals(graph, compiled),
 		Infeasible:    findInfeasibilities(declared, compiled),
+		PortConflicts: FindPortConflicts(declared, compiled),
 		BrokenEdges:   locateEdges(graph, compiled, compiled.BrokenEdges),
 		WaivedEdges:   locateEdges(graph, compiled, compiled.WaivedEdges),
 		SinglePoints:  findSinglePoints(compiled),
@@ -88,6 +90,7 @@ func (r Report) WriteText(output io.Writer) {
 		r.Refusals.WriteText(output)
 	}
 	writeSection(output, fmt.Sprintf("Infeasible in any start order (%d)", len(r.Infeasible)), r.Infeasible, maxTextFindings)
+	r.PortConflicts.WriteText(output)
 	writeSection(output, fmt.Sprintf("Soft edges broken to avoid a cycle (%d)", len(r.BrokenEdges)), r.BrokenEdges, maxTextLines)
 	writeSection(output, fmt.Sprintf("Soft edges waived because the target is refused or blocked (%d)", len(r.WaivedEdges)), r.WaivedEdges, maxTextLines)
 	writeSection(output, "Machines whose loss leaves the most services unserved", r.SinglePoints.Machines, maxRankedLosses)

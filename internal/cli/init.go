@@ -39,6 +39,7 @@ func runInit(command *cobra.Command, manifestPath, outputDirectory string, allow
 		return err
 	}
 	compiled := plan.Compile(declared)
+	analysis.FindPortConflicts(declared, compiled).WriteText(command.ErrOrStderr())
 	refusals := analysis.FindRefusals(declared, compiled)
 	refusals.WriteText(command.ErrOrStderr())
 	if len(refusals.Refused) > 0 && !allowRefused {

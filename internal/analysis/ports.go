@@ -1,0 +1,64 @@
+package analysis
+
+import (
+	"fmt"
+	"io"
+
+	"lumen/internal/manifest"
+	"lumen/internal/plan"
+	"lumen/internal/region"
+)
+
+const maxPortConflicts = 1000
+
+// PortConflict says that two services declare one port on a machine, so the listener of one can
+// pass the probe of the other. It is no finding, because one of them may use only UDP.
+type PortConflict struct {
+	Service      string `json:"service"`
+	OtherService string `json:"other_service"`
+	Machine      string `json:"machine"`
+	Port         uint16 `json:"port"`
+	Location
+}
+
+// String returns the conflict and where Service is declared.
+func (c PortConflict) String() string {
+	return fmt.Sprintf("%s and %s: port %d of %s  (%v)", c.Service, c.OtherService, c.Port, c.Machine, c.Location)
+}
+
+// PortConflicts holds one example for each pair of services, up to maxPortConflicts.
+type PortConflicts []PortConflict
+
+// FindPortConflicts compares each instance with the first on its machine and port. It ignores
+// oneshot services, which have no probe.
+func FindPortConflicts(declared *manifest.Manifest, compiled *plan.Plan) PortConflicts {
+	conflicts := PortConflicts{}
+	isReported := map[[2]region.ServiceID]bool{}
+	owners := map[uint16]region.ServiceID{}
+	for _, machine := range compiled.Machines {
+		clear(owners)
+		for _, id := range machine.Instances {
+			instance := compiled.Instances[id]
+			service := &declared.Services[instance.Service]
+			if instance.Port == 0 || service.Type == manifest.TypeOneshot {
+				continue
+			}
+			owner, isOwned := owners[instance.Port]
+			if !isOwned {
+				owners[instance.Port] = instance.Service
+			} else if pair := [2]region.ServiceID{owner, instance.Service}; owner != instance.Service && !isReported[pair] {
+				isReported[pair] = true
+				conflicts = append(conflicts, PortConflict{service.Name, compiled.Services[owner].Name, machine.Name, instance.Port, Location(service.Position)})
+				if len(conflicts) == maxPortConflicts {
+					return conflicts
+				}
+			}
+		}
+	}
+	return conflicts
+}
+
+// WriteText writes a warning, or nothing if there is no conflict.
+func (c PortConflicts) WriteText(output io.Writer) {
+	writeSection(output, "Warning: services that share a port, so that one can pass the other's probe", c, maxTextLines)
+}
