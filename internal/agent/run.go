@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -20,6 +21,7 @@ import (
 	"lumen/internal/link"
 	"lumen/internal/membership"
 	"lumen/internal/pki"
+	"lumen/internal/plan"
 	"lumen/internal/region"
 	"lumen/internal/supervisor"
 	"lumen/internal/transport"
@@ -34,6 +36,11 @@ type Config struct {
 	Network          transport.Network
 	Recorder         history.Recorder
 	Logger           *slog.Logger
+	// Store, if set, receives the view, so that the caller can look up without a socket.
+	Store *discovery.Store
+	// DuplicateCount is the number of extra copies of each request of the agent and its relay. It gains
+	// nothing; lumen bench sets it to offer retries (journal/bench.md).
+	DuplicateCount int
 	// DirectStream bypasses the relays. It saves one hop, and is off because the leader's work then
 	// grows with the machines. It suits a region of a few hundred machines (journal/relays.md).
 	DirectStream bool
@@ -41,6 +48,8 @@ type Config struct {
 	// because every change then reaches every machine. It suits a machine whose clients ask for
 	// arbitrary names, such as a proxy (journal/followed-services.md).
 	FollowAllServices bool
+	// Plan, if set, replaces the copy in Directory, so that the agents of one process can share it.
+	Plan *plan.Plan
 }
 
 // FormatIdentity returns the supervisor.Config.Identity of a machine.
@@ -80,7 +89,7 @@ func Run(ctx context.Context, config Config) error {
 		directory: directory,
 		machine:   machine,
 		identity:  FormatIdentity(directory.Config.Fingerprint, machine),
-		store:     discovery.NewStore(),
+		store:     cmp.Or(config.Store, discovery.NewStore()),
 		hasStates: link.NewSignal(),
 		members:   membership.OpenStore(directory, config.Logger),
 	}
@@ -105,9 +114,12 @@ func Run(ctx context.Context, config Config) error {
 
 func (p *process) superviseMachine(ctx context.Context) error {
 	loader := fileLoader{directory: p.directory, getNodes: p.getLedgerNodes, logger: p.Logger}
-	compiled, err := loader.loadPlan(ctx)
-	if err != nil {
-		return err
+	compiled := p.Plan
+	if compiled == nil {
+		var err error
+		if compiled, err = loader.loadPlan(ctx); err != nil {
+			return err
+		}
 	}
 	launches, err := loader.loadLaunches(ctx, compiled)
 	if err != nil {
@@ -168,6 +180,7 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 	topology := feed.Topology{RelayCount: len(relays), NodeCount: len(nodes.upstreams)}
 	p.store.Update(func() { core.SetUpstreams(clock.Now(), topology, nodes.epoch) })
 	client := link.NewClient(append(relays, nodes.upstreams...), p.Logger)
+	client.DuplicateCount = p.DuplicateCount
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {

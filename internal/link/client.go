@@ -34,6 +34,9 @@ type Delivery struct {
 
 // Client holds streams to the upstreams that its latest route keeps.
 type Client struct {
+	// DuplicateCount is the number of extra copies of each request, for load tests. Set it before Send.
+	DuplicateCount int
+
 	upstreams  []Upstream
 	senders    []*sender // by upstream; nil if there is no stream
 	deliveries chan Delivery
@@ -118,7 +121,13 @@ func (c *Client) runStream(ctx context.Context, index feed.UpstreamIndex, first 
 	go func() { cancel(c.receiveUpdates(ctx, index, stream, watchdog)) }()
 
 	// A failed Send reports only io.EOF; Recv has the cause.
-	send := func(request *protocol.Request) error { return stream.Send(request.Encode()) }
+	send := func(request *protocol.Request) (err error) {
+		message := request.Encode()
+		for i := 0; i <= c.DuplicateCount && err == nil; i++ {
+			err = stream.Send(message)
+		}
+		return err
+	}
 	if send(first) == nil {
 		_ = outgoing.forward(ctx, send)
 	}

@@ -25,6 +25,8 @@ type Config struct {
 	Credentials *pki.Credentials
 	Network     transport.Network
 	Logger      *slog.Logger
+	// DuplicateCount is that of the link.Client to the ledger nodes.
+	DuplicateCount int
 }
 
 // GetEndpoint returns where a relay candidate listens.
@@ -50,7 +52,9 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error {
 		return transport.Serve(ctx, config.Network, GetEndpoint(config.Plan, config.Machine), config.Logger, server.Serve, server.Stop)
 	})
-	group.Go(func() error { return p.driveCore(ctx, link.NewClient(config.Nodes, config.Logger)) })
+	client := link.NewClient(config.Nodes, config.Logger)
+	client.DuplicateCount = config.DuplicateCount
+	group.Go(func() error { return p.driveCore(ctx, client) })
 	return group.Wait()
 }
 
