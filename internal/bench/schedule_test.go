@@ -1,0 +1,57 @@
+package bench
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"lumen/internal/discovery"
+	"lumen/internal/plan"
+	"lumen/internal/region"
+)
+
+// P5: the checker must detect each kind of wrong or stale answer.
+func TestCheckAnswerDetectsViolations(t *testing.T) {
+	load := &schedule{
+		plan: &plan.Plan{
+			Services:  []plan.Service{{Name: "db"}, {Name: "web"}},
+			Instances: []plan.Instance{{Index: 0}, {Index: 1}, {Index: 2}, {Index: 3}, {Service: 1}},
+		},
+		duration:       10 * time.Second,
+		offsets:        []time.Duration{time.Second, 4 * time.Second, 9 * time.Second, 10 * time.Second, 0},
+		serviceOffsets: [][]time.Duration{{time.Second, 4 * time.Second, 9 * time.Second}, {0}},
+	}
+	type instances = []region.InstanceID
+	for name, test := range map[string]struct {
+		offset   time.Duration
+		answer   discovery.Answer
+		expected error
+	}{
+		"current":           {7 * time.Second, discovery.Answer{ReadyCount: 2, Instances: instances{1, 0}}, nil},
+		"3 s behind":        {7 * time.Second, discovery.Answer{ReadyCount: 1, Instances: instances{0}}, nil},
+		"6 s behind":        {7 * time.Second, discovery.Answer{}, errStale},
+		"declared age":      {0, discovery.Answer{Age: 5 * time.Second}, errStale},
+		"count too high":    {7 * time.Second, discovery.Answer{ReadyCount: 3, Instances: instances{0, 1, 2}}, errWrong},
+		"short list":        {7 * time.Second, discovery.Answer{ReadyCount: 2, Instances: instances{0}}, errWrong},
+		"not yet ready":     {7 * time.Second, discovery.Answer{ReadyCount: 2, Instances: instances{0, 2}}, errWrong},
+		"never ready":       {11 * time.Second, discovery.Answer{ReadyCount: 2, Instances: instances{0, 3}}, errWrong},
+		"repeated instance": {7 * time.Second, discovery.Answer{ReadyCount: 2, Instances: instances{0, 0}}, errWrong},
+		"other service":     {7 * time.Second, discovery.Answer{ReadyCount: 2, Instances: instances{0, 4}}, errWrong},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if actual := load.checkAnswer(0, test.answer, test.offset, test.offset); !errors.Is(actual, test.expected) {
+				t.Errorf("checkAnswer(%+v) at %v = %v, expected %v", test.answer, test.offset, actual, test.expected)
+			}
+		})
+	}
+}
+
+func TestComputePercentilesUsesNearestRank(t *testing.T) {
+	var latencies []time.Duration
+	for i := range 200 {
+		latencies = append(latencies, time.Duration(200-i)*time.Millisecond)
+	}
+	if actual, expected := computePercentiles(latencies).String(), "p50 100.0 ms, p99 198.0 ms, max 200.0 ms"; actual != expected {
+		t.Errorf("computePercentiles(1 to 200 ms) = %s, expected %s", actual, expected)
+	}
+}
