@@ -57,11 +57,23 @@ func (s *simulation) findUnconvergedPart() string {
 		}
 	}
 	for _, id := range s.observer.ListUnobstructed() {
-		if !s.exceedsUnprovenShare(id) {
+		if !s.exceedsUnprovenShare(id) && !s.timesOutWithoutQuorum(id) {
 			return s.plan.FormatInstance(id) + " can start and is not ready"
 		}
 	}
 	return ""
+}
+
+// timesOutWithoutQuorum reports whether a group member is retried again and again, and stopped by its
+// start_timeout because its quorum exists only during the attempts of a member that always fails.
+func (s *simulation) timesOutWithoutQuorum(id region.InstanceID) bool {
+	const minAttemptCount = 10
+	service, workingCount := s.plan.GetService(id), 0
+	for _, start := range s.scenario.Starts[s.plan.Instances[id].Service] {
+		workingCount += countIf(start.Failures != scenario.Always)
+	}
+	return service.StartTogether != manifest.TogetherNone && service.StartTimeout > 0 && workingCount < service.MinReady &&
+		s.invariants.getLatestEntry().state.GetInstance(id).Failures >= minAttemptCount
 }
 
 // exceedsUnprovenShare reports whether the scheduler must withhold a start for good: its service has
