@@ -100,7 +100,10 @@ func TestDNSWaitsOnlyForRecordsThatCanExist(t *testing.T) {
 			expectedWait time.Duration
 		}{{"db", dns.TypeAAAA, 0}, {"down", dns.TypeTXT, 0}, {"down", dns.TypeA, readyAfter}} {
 			start, request := time.Now(), new(dns.Msg).SetQuestion(test.service+serviceSuffix, test.recordType)
-			reply := newResolver(Config{Store: store}).buildDNSReply(t.Context(), request, false)
+			reply := new(dns.Msg)
+			if err := reply.Unpack(newResolver(Config{Store: store}).buildDNSReply(t.Context(), request, false)); err != nil {
+				t.Fatal(err)
+			}
 			if actual := time.Since(start); actual != test.expectedWait || reply.Rcode != dns.RcodeSuccess {
 				t.Errorf("expected NOERROR after %v; after %v the reply is\n%v", test.expectedWait, actual, reply)
 			}

@@ -82,7 +82,7 @@ func Serve(ctx context.Context, config Config) error {
 
 func serveDNS(ctx context.Context, server *dns.Server, resolver resolver, logger *slog.Logger) error {
 	server.Handler = dns.HandlerFunc(func(writer dns.ResponseWriter, request *dns.Msg) {
-		if err := writer.WriteMsg(resolver.buildDNSReply(ctx, request, server.Listener != nil)); err != nil {
+		if _, err := writer.Write(resolver.buildDNSReply(ctx, request, server.Listener != nil)); err != nil {
 			logger.Debug("DNS reply not sent", "error", err)
 		}
 	})
