@@ -64,7 +64,11 @@ func Serve(ctx context.Context, config Config) error {
 		if err != nil {
 			return err
 		}
-		return serveDNS(serving, &dns.Server{PacketConn: socket, UDPSize: maxUDPBytes}, dnsResolver, logger)
+		if address.IsUnspecified() {
+			// Only dns.Server sets each reply's source to the address that the query was sent to.
+			return serveDNS(serving, &dns.Server{PacketConn: socket, UDPSize: maxUDPBytes}, dnsResolver, logger)
+		}
+		return serveUDP(serving, socket, dnsResolver, logger)
 	})
 	group.Go(func() error {
 		listener, err := transport.Listen(serving, nil, dnsEndpoint, logger)

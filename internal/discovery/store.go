@@ -104,15 +104,19 @@ func newResolver(config Config) resolver {
 	return resolver{config.Store, config.Machine, semaphore.NewWeighted(maxWaitingLookups)}
 }
 
+func (r resolver) lookUpNow(query Query) lookupResult {
+	// A counter would resonate with callers that alternate between names.
+	query.Machine, query.Rotation = r.machine, rand.Uint32()
+	return r.store.lookUpNow(query)
+}
+
 // awaitResult repeats query after each update until isFinal accepts the result, timeout passes or
 // ctx ends. The returned result is always computed after the wait. overloaded means that the
 // lookup had to wait, and maxWaitingLookups others were waiting.
 func (r resolver) awaitResult(
 	ctx context.Context, query Query, timeout time.Duration, isFinal func(lookupResult) bool,
 ) (result lookupResult, overloaded bool) {
-	// A counter would resonate with callers that alternate between names.
-	query.Machine, query.Rotation = r.machine, rand.Uint32()
-	if result = r.store.lookUpNow(query); result.outcome == Unfollowed {
+	if result = r.lookUpNow(query); result.outcome == Unfollowed {
 		timeout = max(timeout, followTimeout)
 	}
 	if isFinal(result) || timeout == 0 {
@@ -130,7 +134,7 @@ func (r resolver) awaitResult(
 		case <-ctx.Done():
 		}
 		ended := ctx.Err() != nil
-		if result = r.store.lookUpNow(query); isFinal(result) || ended {
+		if result = r.lookUpNow(query); isFinal(result) || ended {
 			return result, false
 		}
 	}
