@@ -1,13 +1,16 @@
 package discovery
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/url"
 	"strconv"
-	"sync"
+	"strings"
 	"time"
+
+	"github.com/valyala/fasthttp"
 
 	"lumen/internal/region"
 )
@@ -22,48 +25,65 @@ const (
 	staleMessage = "the agent has no fresh view of the ledger"
 )
 
-func newHTTPHandler(resolver resolver) http.Handler {
-	mux := http.NewServeMux()
-	mux.HandleFunc("GET /v1/services/{name}", resolver.serveLookup)
-	mux.HandleFunc("GET /-/healthy", func(writer http.ResponseWriter, _ *http.Request) {
-		fmt.Fprintln(writer, "healthy")
-	})
-	mux.HandleFunc("GET /-/ready", func(writer http.ResponseWriter, _ *http.Request) {
-		if !resolver.store.isFresh() {
-			writeError(writer, http.StatusServiceUnavailable, staleMessage)
-			return
+// newHTTPHandler returns a handler whose waits end with ctx.
+func newHTTPHandler(ctx context.Context, resolver resolver) fasthttp.RequestHandler {
+	return func(exchange *fasthttp.RequestCtx) {
+		exchange.Response.Header.SetProtocol(exchange.Request.Header.Protocol()) // Minimal clients compare the whole status line.
+		path := string(exchange.Path())
+		service, isLookup := strings.CutPrefix(path, "/v1/services/")
+		switch {
+		case !exchange.IsGet() && !exchange.IsHead():
+			exchange.Response.Header.Set("Allow", "GET, HEAD")
+			writeError(exchange, http.StatusMethodNotAllowed, "the method must be GET or HEAD")
+		case isLookup && service != "":
+			resolver.serveLookup(ctx, exchange, service)
+		case path == "/-/healthy":
+			exchange.SetBodyString("healthy\n")
+		case path != "/-/ready":
+			writeError(exchange, http.StatusNotFound, fmt.Sprintf("path %q does not exist", path))
+		case resolver.store.isFresh():
+			exchange.SetBodyString("ready\n")
+		default:
+			writeError(exchange, http.StatusServiceUnavailable, staleMessage)
 		}
-		fmt.Fprintln(writer, "ready")
-	})
-	return mux
+	}
 }
 
-func (r resolver) serveLookup(writer http.ResponseWriter, request *http.Request) {
-	query, wait, err := parseLookupRequest(request)
+func hasHTTPAnswer(result lookupResult) bool { return !result.outcome.RequiresWait() }
+
+func (r resolver) serveLookup(ctx context.Context, exchange *fasthttp.RequestCtx, service string) {
+	query, wait, err := parseLookupRequest(service, string(exchange.URI().QueryString()))
 	if err != nil {
-		writeError(writer, http.StatusBadRequest, err.Error())
+		writeError(exchange, http.StatusBadRequest, err.Error())
 		return
 	}
-	result, overloaded := r.awaitResult(request.Context(), query, wait, func(result lookupResult) bool {
-		return !result.outcome.RequiresWait()
-	})
+	result, overloaded := r.lookUpNow(query), false
+	if !hasHTTPAnswer(result) {
+		if connection, isWatchable := exchange.Conn().(*httpConnection); isWatchable {
+			var stop func()
+			ctx, stop = connection.cancelOnDisconnect(ctx)
+			defer stop()
+		}
+		result, overloaded = r.awaitResult(ctx, query, wait, hasHTTPAnswer)
+	}
 	switch {
 	case overloaded:
-		writeError(writer, http.StatusServiceUnavailable, fmt.Sprintf("%d lookups are already waiting", maxWaitingLookups))
+		writeError(exchange, http.StatusServiceUnavailable, fmt.Sprintf("%d lookups are already waiting", maxWaitingLookups))
 	case result.outcome == Stale || result.outcome == Unfollowed:
-		writeError(writer, http.StatusServiceUnavailable, staleMessage)
+		writeError(exchange, http.StatusServiceUnavailable, staleMessage)
 	case result.outcome == Suspended:
-		writeError(writer, http.StatusServiceUnavailable, fmt.Sprintf("every ready record of service %q is suspended", query.Service))
+		writeError(exchange, http.StatusServiceUnavailable, fmt.Sprintf("every ready record of service %q is suspended", query.Service))
 	case result.outcome == Undeclared:
-		writeError(writer, http.StatusNotFound, fmt.Sprintf("service %q is not declared", query.Service))
+		writeError(exchange, http.StatusNotFound, fmt.Sprintf("service %q is not declared", query.Service))
 	default:
-		writeAnswer(writer, result)
+		setJSONHeaders(exchange)
+		exchange.Response.SwapBody(appendAnswerJSON(exchange.Response.SwapBody(nil), result))
 	}
 }
 
-func parseLookupRequest(request *http.Request) (query Query, wait time.Duration, err error) {
-	query, wait = Query{Service: request.PathValue("name"), Limit: DefaultLimit}, defaultWait
-	parameters, err := url.ParseQuery(request.URL.RawQuery)
+func parseLookupRequest(service, queryString string) (query Query, wait time.Duration, err error) {
+	query, wait = Query{Service: service, Limit: DefaultLimit}, defaultWait
+	parameters, err := url.ParseQuery(queryString)
 	if err != nil {
 		return query, 0, fmt.Errorf("parse the query string: %w", err)
 	}
@@ -87,34 +107,18 @@ func parseLookupRequest(request *http.Request) (query Query, wait time.Duration,
 	return query, min(wait, maxWait), nil
 }
 
-// The header values are shared, because Header.Set allocates.
-var (
-	jsonContentType = []string{"application/json"}
-	noStore         = []string{"no-store"}
-)
-
-func setJSONHeaders(header http.Header) {
-	header["Content-Type"], header["Cache-Control"] = jsonContentType, noStore
+func setJSONHeaders(exchange *fasthttp.RequestCtx) {
+	exchange.SetContentType("application/json")
+	exchange.Response.Header.Set("Cache-Control", "no-store")
 }
 
-func writeError(writer http.ResponseWriter, status int, message string) {
-	setJSONHeaders(writer.Header())
+func writeError(exchange *fasthttp.RequestCtx, status int, message string) {
+	setJSONHeaders(exchange)
 	if status == http.StatusServiceUnavailable {
-		writer.Header().Set("Retry-After", "1")
+		exchange.Response.Header.Set("Retry-After", "1")
 	}
-	writer.WriteHeader(status)
-	_ = json.NewEncoder(writer).Encode(map[string]string{"error": message}) // fails only if the client has gone
-}
-
-var bodyBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
-func writeAnswer(writer http.ResponseWriter, result lookupResult) {
-	body := bodyBuffers.Get().(*[]byte)
-	defer bodyBuffers.Put(body)
-	*body = appendAnswerJSON((*body)[:0], result)
-	setJSONHeaders(writer.Header())
-	writer.Header().Set("Content-Length", strconv.Itoa(len(*body)))
-	_, _ = writer.Write(*body) // fails only if the client has gone
+	exchange.SetStatusCode(status)
+	_ = json.NewEncoder(exchange).Encode(map[string]string{"error": message}) // writes to memory
 }
 
 // appendAnswerJSON encodes without reflection or allocation. Nothing needs escaping: the manifest

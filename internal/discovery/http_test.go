@@ -11,6 +11,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 	"github.com/miekg/dns"
+	"github.com/valyala/fasthttp"
 
 	"lumen/internal/clock"
 	"lumen/internal/readyset"
@@ -130,10 +131,16 @@ func TestNoAnswerWithoutFreshView(t *testing.T) {
 }
 
 // startRequest returns once the request has finished or waits. Code stays 0 while it waits.
-func startRequest(handler http.Handler, path string) *httptest.ResponseRecorder {
+func startRequest(handler fasthttp.RequestHandler, path string) *httptest.ResponseRecorder {
 	recorder := httptest.NewRecorder()
 	recorder.Code = 0
-	go handler.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, path, nil))
+	go func() {
+		var exchange fasthttp.RequestCtx
+		exchange.Request.SetRequestURI(path)
+		handler(&exchange)
+		recorder.Code = exchange.Response.StatusCode()
+		recorder.Body.Write(exchange.Response.Body())
+	}()
 	synctest.Wait()
 	return recorder
 }
@@ -150,7 +157,7 @@ func TestLongPollWaitsForChangeOfItsService(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := NewStore()
 		view := attachFreshView(t, store, 0)
-		poll := startRequest(newHTTPHandler(newResolver(Config{Store: store})), "/v1/services/db?index=10")
+		poll := startRequest(newHTTPHandler(t.Context(), newResolver(Config{Store: store})), "/v1/services/db?index=10")
 		store.Update(func() { view.applyEntry(buildWithdrawal(listInstances(view.Plan(), "dual")...)) })
 		expectRecordedStatus(t, poll, 0)
 		store.Update(func() { view.applyEntry(buildSuspension(0, 1)) })
@@ -172,7 +179,7 @@ func TestLongPollFailsIfViewExpiresDuringWait(t *testing.T) {
 func TestWaitingLookupsAreLimitedAndCompleteWithView(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := NewStore()
-		handler := newHTTPHandler(newResolver(Config{Store: store}))
+		handler := newHTTPHandler(t.Context(), newResolver(Config{Store: store}))
 		unbounded := startRequest(handler, "/v1/services/db?wait=100h")
 		time.Sleep(maxWait)
 		expectRecordedStatus(t, unbounded, http.StatusServiceUnavailable)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
-	"time"
 
 	"github.com/miekg/dns"
 	"golang.org/x/net/netutil"
@@ -53,10 +52,7 @@ func Serve(ctx context.Context, config Config) error {
 		if err != nil {
 			return err
 		}
-		server := transport.NewHTTPServer(newHTTPHandler(newResolver(config)), logger)
-		server.ReadTimeout, server.WriteTimeout = maxWait+time.Minute, maxWait+time.Minute
-		context.AfterFunc(serving, func() { server.Close() })
-		return server.Serve(netutil.LimitListener(listener, maxHTTPConnections))
+		return serveHTTP(serving, netutil.LimitListener(listener, maxHTTPConnections), newResolver(config), logger)
 	})
 	dnsResolver := newResolver(config)
 	group.Go(func() error {

@@ -1,0 +1,103 @@
+package discovery
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/valyala/fasthttp"
+)
+
+const (
+	// maxRequestBytes bounds a request's header, and its body, which is ignored.
+	maxRequestBytes = 8 << 10
+	// The read and write timeouts do not include a lookup's wait.
+	httpReadTimeout  = 10 * time.Second
+	httpWriteTimeout = time.Minute
+	httpIdleTimeout  = 2 * time.Minute
+)
+
+// serveHTTP uses fasthttp, because net/http costs several times more than the lookup itself
+// (journal/lookup-speed.md).
+func serveHTTP(ctx context.Context, listener net.Listener, resolver resolver, logger *slog.Logger) error {
+	server := fasthttp.Server{
+		Handler:               newHTTPHandler(ctx, resolver),
+		ReadBufferSize:        maxRequestBytes,
+		MaxRequestBodySize:    maxRequestBytes,
+		ReadTimeout:           httpReadTimeout,
+		WriteTimeout:          httpWriteTimeout,
+		IdleTimeout:           httpIdleTimeout,
+		NoDefaultServerHeader: true,
+		SecureErrorLogMessage: true,
+		Logger:                slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+	}
+	context.AfterFunc(ctx, func() { listener.Close() })
+	return server.Serve(httpListener{listener, ctx})
+}
+
+// httpListener closes its connections when ctx ends. Server.Shutdown would wait for their clients.
+type httpListener struct {
+	net.Listener
+	ctx context.Context
+}
+
+func (l httpListener) Accept() (net.Conn, error) {
+	const retryInterval = 50 * time.Millisecond
+	for {
+		connection, err := l.Listener.Accept()
+		if err == nil {
+			return &httpConnection{Conn: connection, unregister: context.AfterFunc(l.ctx, func() { connection.Close() })}, nil
+		}
+		if l.ctx.Err() != nil {
+			return nil, err
+		}
+		// fasthttp would stop serving after a passing shortage of descriptors.
+		time.Sleep(retryInterval)
+	}
+}
+
+// httpConnection detects a client that disconnects during a wait, which fasthttp does not.
+// Abandoned long polls would otherwise count toward maxWaitingLookups for up to maxWait.
+type httpConnection struct {
+	net.Conn
+	unregister func() bool
+	readAhead  []byte
+}
+
+// cancelOnDisconnect returns a context that ends when the client closes the connection. The caller
+// must call stop before the next Read.
+func (c *httpConnection) cancelOnDisconnect(parent context.Context) (ctx context.Context, stop func()) {
+	ctx, cancel := context.WithCancel(parent)
+	stopped := make(chan struct{})
+	// Setting a deadline fails only on a closed connection, whose reads fail too.
+	_ = c.SetReadDeadline(time.Time{})
+	go func() {
+		defer close(stopped)
+		var buffer [1]byte
+		length, err := c.Conn.Read(buffer[:])
+		if c.readAhead = append(c.readAhead, buffer[:length]...); err != nil {
+			cancel()
+		}
+	}()
+	return ctx, func() {
+		cancel()
+		_ = c.SetReadDeadline(time.Now())
+		<-stopped
+		_ = c.SetReadDeadline(time.Time{})
+	}
+}
+
+func (c *httpConnection) Read(buffer []byte) (int, error) {
+	if len(c.readAhead) == 0 {
+		return c.Conn.Read(buffer)
+	}
+	length := copy(buffer, c.readAhead)
+	c.readAhead = c.readAhead[length:]
+	return length, nil
+}
+
+func (c *httpConnection) Close() error {
+	c.unregister()
+	return c.Conn.Close()
+}

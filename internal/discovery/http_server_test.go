@@ -1,0 +1,41 @@
+package discovery
+
+import (
+	"bufio"
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestWaitKeepsPipelinedRequestAndEndsOnDisconnect(t *testing.T) {
+	server := startServer(t)
+	connection, err := net.Dial("tcp", strings.TrimPrefix(server.url, "http://"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer connection.Close()
+	if err := connection.SetDeadline(time.Now().Add(testTimeout)); err != nil {
+		t.Fatal(err)
+	}
+	for _, request := range []string{"GET /v1/services/db?wait=300ms", "GET /-/healthy", "DELETE /-/ready", "GET /other"} {
+		fmt.Fprintf(connection, "%s HTTP/1.1\r\nHost: localhost\r\n\r\n", request)
+		time.Sleep(50 * time.Millisecond) // The second request arrives during the first one's wait.
+	}
+	fmt.Fprint(connection, "GET /v1/services/db?wait=10m HTTP/1.0\r\n\r\n")
+	if err := connection.(*net.TCPConn).CloseWrite(); err != nil {
+		t.Fatal(err)
+	}
+	reader := bufio.NewReader(connection)
+	for i, expected := range []int{
+		http.StatusServiceUnavailable, http.StatusOK, http.StatusMethodNotAllowed, http.StatusNotFound, http.StatusServiceUnavailable,
+	} {
+		response, err := http.ReadResponse(reader, nil)
+		if err != nil || response.StatusCode != expected || (response.Proto == "HTTP/1.0") != (i == 4) {
+			t.Fatalf("ReadResponse() = %v, %v; expected status %d", response, err, expected)
+		}
+		response.Body.Close()
+	}
+}
