@@ -76,7 +76,7 @@ func NewCore(now clock.Instant, config CoreConfig) *Core {
 	}
 	// Launches are gated on these, and new instances look them up first.
 	for _, instance := range config.Plan.Machines[config.Machine].Instances {
-		for _, edge := range config.Plan.GetService(instance).Dependencies {
+		for _, edge := range config.Plan.Services[config.Plan.GetInstance(instance).Service].Dependencies {
 			view.Follow(config.Plan.Edges[edge].To)
 		}
 	}
@@ -196,7 +196,7 @@ func (c *Core) Flush(now clock.Instant) Output {
 func (c *Core) takeExternalGrants() (grants []region.Grant) {
 	for _, grant := range c.assignment.Grants {
 		local := c.grants[grant.Instance]
-		if c.isOwn(grant) && grant.Generation > local.Generation && c.config.Plan.GetService(grant.Instance).Type == manifest.TypeExternal {
+		if c.isOwn(grant) && grant.Generation > local.Generation && c.config.Plan.Services[c.config.Plan.GetInstance(grant.Instance).Service].Type == manifest.TypeExternal {
 			local.InstanceState = region.InstanceState{Grant: grant, Phase: region.PhaseAdopted}
 			c.grants[grant.Instance] = local
 			grants = append(grants, grant)
@@ -259,7 +259,7 @@ func (c *Core) recordEvent(now clock.Instant, event history.Event) {
 }
 
 func (c *Core) recordGrantEvent(now clock.Instant, grant region.Grant, event history.Event) {
-	placement := c.config.Plan.Instances[grant.Instance]
+	placement := c.config.Plan.GetInstance(grant.Instance)
 	event.Service, event.Index, event.Generation = placement.Service, placement.Index, grant.Generation
 	c.recordEvent(now, event)
 }

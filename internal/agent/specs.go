@@ -4,7 +4,6 @@ import (
 	"net/netip"
 	"strings"
 
-	"lumen/internal/column"
 	"lumen/internal/datadir"
 	"lumen/internal/manifest"
 	"lumen/internal/plan"
@@ -15,13 +14,14 @@ import (
 func buildSpecs(compiled *plan.Plan, machine region.MachineID, launches datadir.Launches) map[region.InstanceID]supervisor.Spec {
 	specs := map[region.InstanceID]supervisor.Spec{}
 	for _, id := range compiled.Machines[machine].Instances {
-		placement, service := compiled.Instances[id], compiled.GetService(id)
+		placement := compiled.GetInstance(id)
+		service := &compiled.Services[placement.Service]
 		specs[id] = supervisor.Spec{
 			ServiceName: service.Name,
 			Service:     placement.Service,
 			Index:       placement.Index,
 			Port:        placement.Port,
-			Peers:       formatPeers(compiled, service),
+			Peers:       formatPeers(compiled, placement.Service),
 			Policy:      service.Policy,
 			Launch:      launches[placement.Service],
 		}
@@ -31,16 +31,18 @@ func buildSpecs(compiled *plan.Plan, machine region.MachineID, launches datadir.
 
 // formatPeers lists a group's declared members in index order, as ADDRESS:PORT, or ADDRESS for a
 // member without a port. A quorum cannot form through a discovery that lists only ready instances.
-func formatPeers(compiled *plan.Plan, service *plan.Service) string {
-	if service.StartTogether == manifest.TogetherNone {
+func formatPeers(compiled *plan.Plan, service region.ServiceID) string {
+	if compiled.Services[service].StartTogether == manifest.TogetherNone {
 		return ""
 	}
-	return strings.Join(column.Map(service.Instances, func(id region.InstanceID) string {
-		member := compiled.Instances[id]
-		address := compiled.Machines[member.Machine].Address
-		if member.Port == 0 {
-			return address.String()
+	peers := make([]string, compiled.CountServiceInstances(service))
+	for index := range peers {
+		member := compiled.GetPlacement(compiled.GetInstanceID(service, region.InstanceIndex(index)))
+		if address := compiled.Machines[member.Machine].Address; member.Port == 0 {
+			peers[index] = address.String()
+		} else {
+			peers[index] = netip.AddrPortFrom(address, member.Port).String()
 		}
-		return netip.AddrPortFrom(address, member.Port).String()
-	}), ",")
+	}
+	return strings.Join(peers, ",")
 }

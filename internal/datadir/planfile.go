@@ -23,10 +23,14 @@ func (d *Directory) ReadPlan() (compiled *plan.Plan, encoded []byte, err error) 
 	return compiled, encoded, nil
 }
 
-// DecodePlan decodes encoded if it has the digest that the directory expects.
+// DecodePlan decodes encoded if it has the digest that the directory expects. A machine's directory
+// gets the result of plan.DecodeForMachine.
 func (d *Directory) DecodePlan(encoded []byte) (*plan.Plan, error) {
 	if err := d.checkPlanDigest(plan.ComputeDigest(encoded).String()); err != nil {
 		return nil, err
+	}
+	if machine, isMachine := d.Config.Identity.MachineID(); isMachine {
+		return plan.DecodeForMachine(encoded, machine)
 	}
 	return plan.Decode(encoded)
 }

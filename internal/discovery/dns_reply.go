@@ -102,7 +102,7 @@ func (b *replyBuilder) addAddressRecord(address netip.Addr) {
 func (b *replyBuilder) addAddressRecords(result lookupResult) {
 	listed := make([]region.MachineID, 0, DefaultLimit)
 	for _, id := range result.Instances {
-		if machine := result.plan.Instances[id].Machine; !slices.Contains(listed, machine) {
+		if machine := result.plan.GetPlacement(id).Machine; !slices.Contains(listed, machine) {
 			listed = append(listed, machine)
 			b.addAddressRecord(result.plan.Machines[machine].Address)
 		}
@@ -114,7 +114,7 @@ func (b *replyBuilder) addServiceRecords(result lookupResult) {
 	const priority, weight = 0, 1
 	listed := make([]region.MachineID, 0, DefaultLimit)
 	for _, id := range result.Instances {
-		machine, port := result.plan.Instances[id].Machine, result.plan.Instances[id].Port
+		machine, port := result.plan.GetPlacement(id).Machine, result.plan.GetPlacement(id).Port
 		target, address := result.zone.getTargets()[machine], result.plan.Machines[machine].Address
 		dataBytes, isListed := srvFieldBytes+len(target)+1, slices.Contains(listed, machine)
 		if !b.reserveBytes(recordHeaderBytes+dataBytes) || !isListed && !b.reserveBytes(getAddressRecordBytes(address)) {

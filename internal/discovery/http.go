@@ -133,11 +133,11 @@ func appendAnswerJSON(body []byte, result lookupResult) []byte {
 		if i > 0 {
 			body = append(body, ',')
 		}
-		instance, machine := &result.plan.Instances[id], getMachine(result.plan, id)
-		body = strconv.AppendUint(append(body, `{"index":`...), uint64(instance.Index), 10)
+		machine := getMachine(result.plan, id)
+		body = strconv.AppendUint(append(body, `{"index":`...), uint64(result.plan.GetInstanceIndex(result.Service, id)), 10)
 		body = append(append(body, `,"machine":"`...), machine.Name...)
 		body = machine.Address.AppendTo(append(body, `","address":"`...))
-		body = strconv.AppendUint(append(body, `","port":`...), uint64(instance.Port), 10)
+		body = strconv.AppendUint(append(body, `","port":`...), uint64(result.plan.GetPlacement(id).Port), 10)
 		body = append(body, '}')
 	}
 	return append(body, "]}\n"...)

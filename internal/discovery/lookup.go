@@ -104,7 +104,7 @@ func Lookup(view *readyset.View, now clock.Instant, query Query) (Answer, Outcom
 		LedgerIndex: view.Index(),
 		Age:         age,
 		ReadyCount:  readyCount,
-		Instances:   selectSubset(view.Plan().Services[service].Instances, readyWords, uint64(readyCount), query),
+		Instances:   selectSubset(view.Plan(), service, readyWords, uint64(readyCount), query),
 	}
 	if query.AfterIndex != 0 && changeIndex <= query.AfterIndex {
 		return answer, Unchanged

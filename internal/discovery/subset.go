@@ -30,14 +30,14 @@ func (f Filter) matchesInstance(compiled *plan.Plan, instance region.InstanceID)
 	case f.isAddressFamily():
 		return getMachine(compiled, instance).Address.Is4() == (f == FilterIPv4)
 	case f == FilterHasPort:
-		return compiled.Instances[instance].Port != 0
+		return compiled.GetPlacement(instance).Port != 0
 	default:
 		return true
 	}
 }
 
 func getMachine(compiled *plan.Plan, instance region.InstanceID) *plan.Machine {
-	return &compiled.Machines[compiled.Instances[instance].Machine]
+	return &compiled.Machines[compiled.GetPlacement(instance).Machine]
 }
 
 // filterMask is the declared instances of one service that pass one filter.
@@ -55,11 +55,11 @@ type maskKey struct {
 type Cache struct{ masks sync.Map }
 
 func (c *Cache) getMask(compiled *plan.Plan, service region.ServiceID, filter Filter) filterMask {
-	switch declared := &compiled.Services[service]; {
-	case declared.Type == manifest.TypeOneshot:
+	switch {
+	case compiled.Services[service].Type == manifest.TypeOneshot:
 		return filterMask{}
 	case filter == FilterNone:
-		return filterMask{count: len(declared.Instances)}
+		return filterMask{count: compiled.CountServiceInstances(service)}
 	case c == nil:
 		return scanMask(compiled, service, filter)
 	}
@@ -72,13 +72,13 @@ func (c *Cache) getMask(compiled *plan.Plan, service region.ServiceID, filter Fi
 }
 
 func scanMask(compiled *plan.Plan, service region.ServiceID, filter Filter) filterMask {
-	instances := compiled.Services[service].Instances
-	passing := bitset.New(uint(len(instances)))
-	for index, instance := range instances {
-		passing.SetTo(uint(index), filter.matchesInstance(compiled, instance))
+	instanceCount := compiled.CountServiceInstances(service)
+	passing := bitset.New(uint(instanceCount))
+	for index := range region.InstanceIndex(instanceCount) {
+		passing.SetTo(uint(index), filter.matchesInstance(compiled, compiled.GetInstanceID(service, index)))
 	}
 	if passing.All() {
-		return filterMask{count: len(instances)}
+		return filterMask{count: instanceCount}
 	}
 	return filterMask{count: int(passing.Count()), words: passing.Words()}
 }
@@ -101,7 +101,7 @@ const goldenRatioFraction = 0x9E3779B97F4A7C15
 
 // selectSubset takes instances at equal distances around the ready list. Neighboring instances
 // tend to share a power domain, so a contiguous subset would fail all at once.
-func selectSubset(instances []region.InstanceID, readyWords []uint64, readyCount uint64, query Query) []region.InstanceID {
+func selectSubset(compiled *plan.Plan, service region.ServiceID, readyWords []uint64, readyCount uint64, query Query) []region.InstanceID {
 	size := readyCount
 	if query.Limit > 0 {
 		size = min(size, uint64(query.Limit))
@@ -123,7 +123,7 @@ func selectSubset(instances []region.InstanceID, readyWords []uint64, readyCount
 		for range rank - precedingCount {
 			word &= word - 1
 		}
-		subset[i] = instances[wordIndex*64+bits.TrailingZeros64(word)]
+		subset[i] = compiled.GetInstanceID(service, region.InstanceIndex(wordIndex*64+bits.TrailingZeros64(word)))
 	}
 	return subset
 }

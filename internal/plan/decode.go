@@ -21,12 +21,30 @@ import (
 const maxBodyBytes = 512 << 20
 
 // Decode parses and validates the result of Encode. The plan does not alias encoded.
-func Decode(encoded []byte) (*Plan, error) {
+func Decode(encoded []byte) (*Plan, error) { return decodePlan(encoded, false) }
+
+// DecodeForMachine is Decode for an agent, in less than half the memory. Plan.Instances,
+// Service.Instances and the other machines' Machine.Instances may be nil: use GetInstance and the
+// methods beside it.
+func DecodeForMachine(encoded []byte, machine region.MachineID) (*Plan, error) {
+	p, err := decodePlan(encoded, true)
+	if err != nil || p.compact == nil {
+		return p, err
+	}
+	for id := range region.InstanceID(p.CountInstances()) {
+		if p.IsPlacedOn(id, machine) {
+			p.Machines[machine].Instances = append(p.Machines[machine].Instances, id)
+		}
+	}
+	return p, nil
+}
+
+func decodePlan(encoded []byte, preferCompact bool) (*Plan, error) {
 	body, err := decompressBody(encoded)
 	if err != nil {
 		return nil, fmt.Errorf("decode plan: %w", err)
 	}
-	p, err := decodeBody(body)
+	p, err := decodeBody(body, preferCompact)
 	if err != nil {
 		return nil, fmt.Errorf("decode plan: %w", err)
 	}
@@ -49,15 +67,18 @@ func decompressBody(encoded []byte) ([]byte, error) {
 	return decompressor.DecodeAll(rest[1:], nil)
 }
 
-func decodeBody(body []byte) (*Plan, error) {
+func decodeBody(body []byte, preferCompact bool) (*Plan, error) {
 	var message lumenpb.EncodedPlan
 	if err := proto.Unmarshal(body, &message); err != nil {
 		return nil, err
 	}
 	p := &Plan{Region: message.GetRegion()}
+	decodeInstances := func(message *lumenpb.EncodedPlan) error {
+		return p.decodeInstances(message.GetInstances(), preferCompact)
+	}
 	// Each table refers only to those before it.
 	for _, decodeTable := range []func(*lumenpb.EncodedPlan) error{
-		p.decodeDomains, p.decodeMachines, p.decodeServices, p.decodeInstances, p.decodeEdgeLists,
+		p.decodeDomains, p.decodeMachines, p.decodeServices, decodeInstances, p.decodeEdgeLists,
 	} {
 		if err := decodeTable(&message); err != nil {
 			return nil, err
@@ -173,8 +194,7 @@ func isServiceInRange(row *lumenpb.PlanService) bool {
 			row.SoftTimeoutNs, row.MaxAttempts, row.MaxStarts, row.MaxDependentStarts) >= 0
 }
 
-func (p *Plan) decodeInstances(message *lumenpb.EncodedPlan) error {
-	columns := message.GetInstances()
+func (p *Plan) decodeInstances(columns *lumenpb.PlanInstances, preferCompact bool) error {
 	instanceCount := 0
 	for _, length := range columns.GetRunLengths() {
 		instanceCount += int(length)
@@ -185,19 +205,32 @@ func (p *Plan) decodeInstances(message *lumenpb.EncodedPlan) error {
 	); err != nil {
 		return err
 	}
-	p.Instances = make([]Instance, 0, instanceCount)
+	for run, service := range columns.GetRunServices() {
+		if int(service) >= len(p.Services) {
+			return fmt.Errorf("instance run %d: service %d is out of range", run, service)
+		}
+	}
+	// The machines overwrite their deltas, which lowers an agent's peak memory.
+	table := &compactInstances{listFirstIDs(columns, len(p.Services)), columns.GetMachineDeltas(), make([]uint16, instanceCount)}
 	var machine region.MachineID
 	var port uint32
+	for id, machineDelta := range table.machines {
+		machine += region.MachineID(machineDelta)
+		port += uint32(columns.PortDeltas[id])
+		if int(machine) >= len(p.Machines) || port > math.MaxUint16 {
+			return fmt.Errorf("instance %d: machine %d or port %d is out of range", id, machine, port)
+		}
+		table.machines[id], table.ports[id] = int32(machine), uint16(port)
+	}
+	if preferCompact && table.firstIDs != nil {
+		p.compact = table
+		return nil
+	}
+	p.Instances = make([]Instance, 0, instanceCount)
 	for run, service := range columns.GetRunServices() {
 		for offset := range columns.RunLengths[run] {
-			id := len(p.Instances)
-			machine += region.MachineID(columns.MachineDeltas[id])
-			port += uint32(columns.PortDeltas[id])
-			if int(service) >= len(p.Services) || int(machine) >= len(p.Machines) || port > math.MaxUint16 {
-				return fmt.Errorf("instance %d: service %d, machine %d or port %d is out of range", id, service, machine, port)
-			}
-			index := region.InstanceIndex(columns.RunFirstIndexes[run] + offset)
-			p.Instances = append(p.Instances, Instance{region.ServiceID(service), machine, index, uint16(port)})
+			id, index := len(p.Instances), region.InstanceIndex(columns.RunFirstIndexes[run]+offset)
+			p.Instances = append(p.Instances, Instance{region.ServiceID(service), region.MachineID(table.machines[id]), index, table.ports[id]})
 		}
 	}
 	return nil

@@ -71,6 +71,9 @@ func allocateLists[T any](capacities []int) [][]T {
 }
 
 func (p *Plan) indexInstances() error {
+	if p.compact != nil {
+		return nil
+	}
 	serviceCounts, machineCounts := make([]int, len(p.Services)), make([]int, len(p.Machines))
 	for _, instance := range p.Instances {
 		serviceCounts[instance.Service]++

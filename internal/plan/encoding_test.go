@@ -54,6 +54,48 @@ func marshalBody(t testing.TB, message *lumenpb.EncodedPlan) []byte {
 	return body
 }
 
+func checkMachinePlan(t *rapid.T, encoded []byte) *Plan {
+	expected, err := Decode(encoded)
+	actual, machineErr := DecodeForMachine(encoded, 0)
+	if err != nil || machineErr != nil {
+		t.Fatalf("Decode() = %v, DecodeForMachine() = %v", err, machineErr)
+	}
+	if actual.CountInstances() != len(expected.Instances) || !reflect.DeepEqual(actual.relayGroups, expected.relayGroups) ||
+		!slices.Equal(actual.Machines[0].Instances, expected.Machines[0].Instances) {
+		t.Fatalf("DecodeForMachine() = %+v, expected the equivalent of %+v", actual, expected)
+	}
+	for i, instance := range expected.Instances {
+		id := region.InstanceID(i)
+		if actual.GetInstance(id) != instance || actual.GetPlacement(id) != expected.GetPlacement(id) ||
+			actual.GetInstanceID(instance.Service, instance.Index) != id || actual.GetInstanceIndex(instance.Service, id) != instance.Index ||
+			actual.CountServiceInstances(instance.Service) != len(expected.GetService(id).Instances) {
+			t.Fatalf("an accessor of instance %d disagrees with %+v", id, instance)
+		}
+	}
+	return actual
+}
+
+func TestDecodeForMachineAgreesWithDecode(t *testing.T) {
+	placements := rapid.Custom(func(t *rapid.T) manifest.Instance {
+		return manifest.Instance{
+			Machine: region.MachineID(rapid.IntRange(0, 2).Draw(t, "machine")), Port: rapid.SampledFrom([]uint16{0, RelayPort, 65535}).Draw(t, "port"),
+		}
+	})
+	rapid.Check(t, func(t *rapid.T) {
+		declared := &manifest.Manifest{Domains: []manifest.Domain{{Parent: region.NoDomain}}, Machines: make([]manifest.Machine, 3)}
+		for _, name := range []string{"a", "b", "c", "d"} {
+			instances := rapid.SliceOf(placements).Draw(t, "placements")
+			declared.Services = append(declared.Services, manifest.Service{Name: name, Policy: manifest.Policy{MinReady: 1}, Instances: instances})
+		}
+		compiled := Compile(declared)
+		if checkMachinePlan(t, compiled.Encode()).Instances != nil {
+			t.Fatal("DecodeForMachine() of a compiled plan is not compact")
+		}
+		compiled.Instances = rapid.Permutation(compiled.Instances).Draw(t, "instances")
+		checkMachinePlan(t, compiled.Encode())
+	})
+}
+
 func TestDecodeRestoresEncodedPlan(t *testing.T) {
 	checkRoundTrip(t, compileSample())
 	checkRoundTrip(t, Compile(&manifest.Manifest{}))
@@ -127,13 +169,14 @@ func TestDecodeRejectsInconsistentMessage(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	f.Add(compileSample().Encode())
 	f.Add(marshalBody(f, compileSample().buildMessage()))
+	decodeFullBody := func(body []byte) (*Plan, error) { return decodeBody(body, false) }
 	f.Fuzz(func(t *testing.T, input []byte) {
-		for _, decode := range []func([]byte) (*Plan, error){Decode, decodeBody} {
+		for _, decode := range []func([]byte) (*Plan, error){Decode, decodeFullBody} {
 			expected, err := decode(input)
 			if err != nil {
 				continue
 			}
-			if actual, err := decodeBody(marshalBody(t, expected.buildMessage())); err != nil || !reflect.DeepEqual(expected, actual) {
+			if actual, err := decodeFullBody(marshalBody(t, expected.buildMessage())); err != nil || !reflect.DeepEqual(expected, actual) {
 				t.Fatalf("an accepted plan re-encodes as %+v, %v; expected %+v", actual, err, expected)
 			}
 		}

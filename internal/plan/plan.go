@@ -29,6 +29,7 @@ type Plan struct {
 	// WaivedEdges are the soft edges from an admitted service to a refused or blocked one.
 	WaivedEdges []Edge
 
+	compact     *compactInstances           // nil unless it replaces the instance tables
 	relayGroups []*RelayGroup               // by machine
 	serviceIDs  map[string]region.ServiceID // by lowercase name
 }
@@ -95,14 +96,15 @@ func (p *Plan) FindService(name string) (region.ServiceID, bool) {
 	return id, found
 }
 
-// GetService returns the service of an instance.
+// GetService returns the service of an instance. It needs Instances, so that it is inlined in the
+// ledger's loops; an agent uses GetInstance.
 func (p *Plan) GetService(instance region.InstanceID) *Service {
 	return &p.Services[p.Instances[instance].Service]
 }
 
 // FormatInstance returns the name SERVICE/INDEX.
 func (p *Plan) FormatInstance(instance region.InstanceID) string {
-	return fmt.Sprintf("%s/%d", p.GetService(instance).Name, p.Instances[instance].Index)
+	return fmt.Sprintf("%s/%d", p.Services[p.GetInstance(instance).Service].Name, p.GetInstance(instance).Index)
 }
 
 // GetServiceName returns the declared name of id, which may be manifest.OrchestratorID.

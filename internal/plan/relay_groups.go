@@ -40,6 +40,12 @@ func (p *Plan) assignRelayGroups() error {
 	}
 	slices.SortStableFunc(deepestFirst, func(a, b region.DomainID) int { return cmp.Compare(len(p.Domains[b].Path), len(p.Domains[a].Path)) })
 
+	usesRelayPort := make([]bool, len(p.Machines))
+	for id := range region.InstanceID(p.CountInstances()) {
+		if placement := p.GetPlacement(id); placement.Port == RelayPort {
+			usesRelayPort[placement.Machine] = true
+		}
+	}
 	p.relayGroups = make([]*RelayGroup, len(p.Machines))
 	for _, domain := range deepestFirst {
 		pool := pools[domain]
@@ -50,17 +56,15 @@ func (p *Plan) assignRelayGroups() error {
 		slices.Sort(pool)
 		groupCount := (len(pool) + maxRelayGroupSize - 1) / maxRelayGroupSize
 		for i := range groupCount {
-			p.addRelayGroup(pool[i*len(pool)/groupCount : (i+1)*len(pool)/groupCount])
+			p.addRelayGroup(pool[i*len(pool)/groupCount:(i+1)*len(pool)/groupCount], usesRelayPort)
 		}
 	}
 	return nil
 }
 
 // addRelayGroup spaces the candidates evenly, because neighboring machines tend to share a rack.
-func (p *Plan) addRelayGroup(machines []region.MachineID) {
-	eligible := slices.DeleteFunc(slices.Clone(machines), func(machine region.MachineID) bool {
-		return slices.ContainsFunc(p.Machines[machine].Instances, func(id region.InstanceID) bool { return p.Instances[id].Port == RelayPort })
-	})
+func (p *Plan) addRelayGroup(machines []region.MachineID, usesRelayPort []bool) {
+	eligible := slices.DeleteFunc(slices.Clone(machines), func(machine region.MachineID) bool { return usesRelayPort[machine] })
 	group := &RelayGroup{Machines: machines}
 	candidateCount := min(len(eligible), MaxRelayCandidates)
 	for i := range candidateCount {

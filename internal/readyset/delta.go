@@ -66,7 +66,7 @@ func (v *View) countInstances(position int) int {
 	if v.positions != nil {
 		position = int(v.followed[position])
 	}
-	return len(v.plan.Services[position].Instances)
+	return v.plan.CountServiceInstances(region.ServiceID(position))
 }
 
 func countWords(bitCount int) int { return (bitCount + 63) / 64 }

@@ -26,8 +26,9 @@ func isEdgeSatisfied(ready readiness, edge plan.Edge, machine region.MachineID) 
 
 func areHardDependenciesReady(ready readiness, instance region.InstanceID) bool {
 	compiled := ready.Plan()
-	for _, id := range compiled.GetService(instance).Dependencies {
-		if edge := compiled.Edges[id]; !edge.Soft && !isEdgeSatisfied(ready, edge, compiled.Instances[instance].Machine) {
+	placement := compiled.GetInstance(instance)
+	for _, id := range compiled.Services[placement.Service].Dependencies {
+		if edge := compiled.Edges[id]; !edge.Soft && !isEdgeSatisfied(ready, edge, placement.Machine) {
 			return false
 		}
 	}

@@ -114,7 +114,7 @@ func (v *View) CountReady(service region.ServiceID) int {
 
 // IsReady reports whether the view holds the service of an instance, and shows the instance ready.
 func (v *View) IsReady(instance region.InstanceID) bool {
-	placement := v.plan.Instances[instance]
+	placement := v.plan.GetInstance(instance)
 	state, _ := v.GetService(placement.Service)
 	return state != nil && state.IsReady(placement.Index)
 }
