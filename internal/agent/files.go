@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"runtime/debug"
 	"time"
 
 	"lumen/internal/datadir"
@@ -28,6 +29,8 @@ type fileLoader struct {
 }
 
 func (l *fileLoader) loadPlan(ctx context.Context) (*plan.Plan, error) {
+	// An idle agent would hold the decoder's garbage for minutes.
+	defer debug.FreeOSMemory()
 	compiled, _, err := l.directory.ReadPlan()
 	if err != nil {
 		err = l.replaceFile(ctx, lumenpb.FetchRequest_PLAN, err, l.directory.WritePlan, func(data []byte) (err error) {

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"os"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -15,6 +16,10 @@ import (
 )
 
 const bootIDPath = "/proc/sys/kernel/random/boot_id"
+
+// agentGCPercent replaces Go's 100, which would double an agent's memory. Most of its heap is the
+// plan's columns, which the collector does not scan (journal/agent-memory.md).
+const agentGCPercent = 25
 
 func init() { registerCommand(newAgentCommand) }
 
@@ -28,6 +33,9 @@ func newAgentCommand() *cobra.Command {
 			bootID, err := os.ReadFile(bootIDPath)
 			if err != nil {
 				return err
+			}
+			if os.Getenv("GOGC") == "" {
+				debug.SetGCPercent(agentGCPercent)
 			}
 			return runDaemon(command, func(ctx context.Context, logger *slog.Logger) error {
 				config.Directory, config.BootID, config.Logger = arguments[0], region.BootID(bytes.TrimSpace(bootID)), logger
