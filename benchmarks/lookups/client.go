@@ -14,6 +14,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/miekg/dns"
+	"golang.org/x/sys/unix"
 
 	"lumen/client"
 	"lumen/internal/column"
@@ -54,7 +55,7 @@ func readServices(path string) (services []service, err error) {
 
 // connection sends one lookup at a time.
 type connection struct {
-	net.Conn
+	pollingSocket
 	protocol string
 	reader   *bufio.Reader
 	body     bytes.Buffer
@@ -62,16 +63,16 @@ type connection struct {
 	received time.Time // of the last reply, before it was decoded
 }
 
-func dialServer(protocol, endpoint string, lifetime time.Duration) (*connection, error) {
-	network, isKnown := map[string]string{"dns": "udp", "lumen": "tcp", "consul": "tcp"}[protocol]
+func dialServer(protocol string, endpoint netip.AddrPort, lifetime time.Duration) (*connection, error) {
+	socketType, isKnown := map[string]int{"dns": unix.SOCK_DGRAM, "lumen": unix.SOCK_STREAM, "consul": unix.SOCK_STREAM}[protocol]
 	if !isKnown {
 		return nil, fmt.Errorf("unknown protocol %q", protocol)
 	}
-	socket, err := net.Dial(network, endpoint)
+	socket, err := dialPollingSocket(socketType, endpoint, lifetime)
 	if err != nil {
 		return nil, err
 	}
-	return &connection{Conn: socket, protocol: protocol, reader: bufio.NewReaderSize(socket, 64<<10)}, socket.SetDeadline(time.Now().Add(lifetime))
+	return &connection{pollingSocket: socket, protocol: protocol, reader: bufio.NewReaderSize(socket, 64<<10)}, nil
 }
 
 // checkLookup returns when the reply arrived, and an error unless it lists exactly the expected instances.
@@ -87,7 +88,9 @@ func (c *connection) checkLookup(expected service) (received time.Time, err erro
 	case "consul":
 		var entries []consulEntry
 		err = c.getJSON("/v1/health/service/"+expected.name+"?passing&cached&stale", &entries)
-		actual = column.Map(entries, func(entry consulEntry) netip.AddrPort { return netip.AddrPortFrom(entry.Node.Address, entry.Service.Port) })
+		actual = column.Map(entries, func(entry consulEntry) netip.AddrPort {
+			return netip.AddrPortFrom(entry.Node.Address, entry.Service.Port)
+		})
 	}
 	if slices.SortFunc(actual, netip.AddrPort.Compare); err == nil && !slices.Equal(actual, expected.endpoints) {
 		err = fmt.Errorf("service %s has instances %v, expected %v", expected.name, actual, expected.endpoints)

@@ -28,7 +28,7 @@ sed -n "2,$((AGENTS + 1))p" region/machines.csv >machines
 # Looks up 200 services, and over DNS the name x.lumen, which makes the agent index all names.
 send_lookups() {
   shuf -n 200 services | sed "s|^|url http://$1:7480/v1/services/|" |
-    curl -sf --fail-early --noproxy '*' --retry 60 --retry-delay 1 --retry-connrefused --config - >/dev/null
+    curl -sf --no-progress-meter --parallel --parallel-max 8 --fail-early --noproxy '*' --retry 60 --retry-delay 1 --retry-connrefused --config - >/dev/null
   printf '\0\1\0\0\0\1\0\0\0\0\0\0\1x\5lumen\0\0\1\0\1' >"/dev/udp/$1/7453"
 }
 list_cpu_ticks() { for agent in "${agents[@]}"; do awk '{print $14 + $15}' "/proc/$agent/stat"; done; }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log"
 	"math/rand/v2"
+	"net/netip"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -15,35 +16,36 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 )
 
 const (
 	zipfExponent  = 1.1
 	warmupTimeout = 2 * time.Minute
+	heapBytes     = 1 << 30
 	replyTimeout  = 5 * time.Second
 )
 
 // load is one endpoint and the lookups to send it.
 type load struct {
-	protocol, endpoint string
-	services           []service
-	connectionCount    int
-	duration           time.Duration
+	protocol        string
+	endpoint        netip.AddrPort
+	services        []service
+	connectionCount int
+	duration        time.Duration
 }
 
 func main() {
 	var l load
 	flag.StringVar(&l.protocol, "protocol", "dns", "dns, lumen or consul")
-	flag.StringVar(&l.endpoint, "endpoint", "", "ADDRESS:PORT of the server")
-	flag.IntVar(&l.connectionCount, "connections", 64, "sockets, each with one lookup in flight")
+	flag.TextVar(&l.endpoint, "endpoint", netip.MustParseAddrPort("127.0.0.1:7453"), "IPv4 ADDRESS:PORT of the server")
+	flag.IntVar(&l.connectionCount, "connections", max(1, runtime.NumCPU()-4), "sockets, each with a core and one lookup in flight")
 	flag.DurationVar(&l.duration, "duration", 3*time.Second, "length of each of the two phases")
 	instancesPath := flag.String("instances", "", "CSV file of the expected answers: service,machine,address,port")
 	processID := flag.Int("pid", 0, "process ID of the server, for its CPU time")
 	flag.Parse()
-	// A connection that waits for its send time occupies a P. The generator's own pauses would count as latency.
-	runtime.GOMAXPROCS(l.connectionCount + runtime.NumCPU())
-	debug.SetGCPercent(4000)
+	// The generator's own pauses would count as latency.
+	debug.SetGCPercent(-1)
+	debug.SetMemoryLimit(heapBytes)
 
 	var err error
 	if l.services, err = readServices(*instancesPath); err != nil {
@@ -65,6 +67,11 @@ func (l load) printMeasurement(processID int) error {
 		} else if time.Since(start) > warmupTimeout {
 			return err
 		}
+	}
+	warmup := l
+	warmup.duration /= 3
+	if _, err := warmup.measureLatencies(0); err != nil {
+		return err
 	}
 	before, err := server.Stat()
 	if err != nil {
@@ -107,6 +114,7 @@ func (l load) checkAllServices() error {
 // its scheduled time. With a rate of 0, each connection sends as soon as it has its last answer.
 func (l load) measureLatencies(rate float64) ([]time.Duration, error) {
 	latencies := make([][]time.Duration, l.connectionCount)
+	runtime.GC()
 	var group errgroup.Group
 	for i := range latencies {
 		group.Go(func() error {
@@ -122,7 +130,7 @@ func (l load) measureLatencies(rate float64) ([]time.Duration, error) {
 					scheduled = time.Now()
 				} else {
 					scheduled = scheduled.Add(time.Duration(rand.ExpFloat64() * float64(l.connectionCount) / rate * float64(time.Second)))
-					sleepUntil(scheduled)
+					spinUntil(scheduled)
 				}
 				received, err := client.checkLookup(l.services[ranks.Uint64()])
 				if err != nil {
@@ -137,10 +145,9 @@ func (l load) measureLatencies(rate float64) ([]time.Duration, error) {
 	return slices.Sorted(slices.Values(slices.Concat(latencies...))), err
 }
 
-// sleepUntil avoids time.Sleep, which an idle runtime rounds up to a millisecond.
-func sleepUntil(deadline time.Time) {
-	for remaining := time.Until(deadline); remaining > 0; remaining = time.Until(deadline) {
-		interval := unix.NsecToTimespec(remaining.Nanoseconds())
-		_ = unix.Nanosleep(&interval, nil) // The loop resumes after EINTR.
+// spinUntil avoids time.Sleep, which an idle runtime rounds up to a millisecond.
+func spinUntil(deadline time.Time) {
+	for time.Until(deadline) > 0 {
+		continue
 	}
 }
