@@ -31,10 +31,21 @@ func (u *usage) chargeWorstCase(machine region.MachineID, sign region.Milliwatts
 	}
 }
 
+// mayBeReady reports whether an instance has a ready record, or may have had one in the lost ledger.
+// The latter counts as a suspended record, so that lookups wait instead of answering "none" (P5).
+func (s *State) mayBeReady(id region.InstanceID) bool {
+	return s.instances[id].Phase.IsReady() ||
+		s.machines[s.plan.Instances[id].Machine].IsUnaccounted && s.plan.GetService(id).Admission == plan.Admitted
+}
+
 func (s *State) releaseWorstCase(id region.MachineID) {
 	if machine := &s.machines[id]; machine.IsUnaccounted {
 		machine.IsUnaccounted = false
 		s.usage.chargeWorstCase(id, -1)
 		s.changes.BudgetChanged = true
+		for _, instance := range s.plan.Machines[id].Instances {
+			s.ready.SetRecorded(instance, s.mayBeReady(instance))
+			s.changes.Records = append(s.changes.Records, instance)
+		}
 	}
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"testing"
 
+	"lumen/internal/readyset"
 	"lumen/internal/region"
 	"lumen/internal/testsupport/regiontest"
 )
@@ -36,4 +37,32 @@ services: [{name: db, machines: [m1, m1, m2, m2], start_watts: 40, run_watts: 5}
 	l.registerAgent(m2, "first")
 	l.expectDraw(0, 5)
 	l.expectWave("db/1")
+}
+
+// P5
+func TestInstanceOfUnaccountedMachineCountsAsSuspended(t *testing.T) {
+	compiled := regiontest.CompilePlan(t, `
+domains: [{name: site, budget_watts: 1000}]
+machines: [{name: m1, address: 127.1.0.1, domain: site}, {name: m2, address: 127.1.0.2, domain: site}]
+services: [{name: db, machines: [m1, m2]}]`)
+	state, err := RestoreState(compiled, NewRecoverySnapshot(compiled, 1, []region.Milliwatts{region.Watt}).Encode())
+	if err != nil {
+		t.Fatal(err)
+	}
+	view := readyset.NewMirror(state.ReadySet(), state.Index())
+	for index, step := range []struct {
+		batch      Batch
+		hasRecords bool
+	}{
+		{Batch{}, true},
+		{Batch{TermStart: TermStartCold}, true},
+		{Batch{Registrations: []Registration{{Machine: m1, BootID: "first", Nonce: 1}}}, true},
+		{Batch{Releases: []region.MachineID{m2}}, false},
+	} {
+		changes := state.Apply(state.Index()+1, 1, &step.batch)
+		view.Mirror(state.ReadySet(), state.Index(), changes.Records, changes.Confirmations)
+		if service, _ := view.GetService(0); service.ReadyCount != 0 || service.HasRecords != step.hasRecords {
+			t.Fatalf("after batch %d: %+v, expected ReadyCount 0 and HasRecords %t", index, service, step.hasRecords)
+		}
+	}
 }

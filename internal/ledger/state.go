@@ -68,14 +68,14 @@ func deriveState(compiled *plan.Plan, stored records) *State {
 		services:   make([]serviceState, len(compiled.Services)),
 	}
 	for id := range s.machines {
-		s.ready.SetConfirmed(region.MachineID(id), s.machines[id].Status.IsConfirmed())
+		s.ready.SetConfirmed(region.MachineID(id), s.machines[id].Status.IsConfirmed() && !s.machines[id].IsUnaccounted)
 		if s.machines[id].IsUnaccounted {
 			s.usage.chargeWorstCase(region.MachineID(id), +1)
 		}
 	}
-	for id, instance := range s.instances {
+	for id := range s.instances {
 		s.account(region.InstanceID(id), +1)
-		s.ready.SetRecorded(region.InstanceID(id), instance.Phase.IsReady())
+		s.ready.SetRecorded(region.InstanceID(id), s.mayBeReady(region.InstanceID(id)))
 	}
 	s.settleServices()
 	return s
