@@ -96,6 +96,9 @@ func NewCore(now clock.Instant, config CoreConfig) *Core {
 // View returns the agent's view. Only ReceiveUpdate, FollowService and SetUpstreams change it.
 func (c *Core) View() *readyset.View { return c.view }
 
+// IsConfirmed reports whether the machine's ready records count at the view's index.
+func (c *Core) IsConfirmed() bool { return c.assignment != nil && c.assignment.IsConfirmed }
+
 // SetUpstreams replaces the upstreams by those of a membership that is on disk. In a later epoch the
 // agent believes nothing more from the lost ledger, and registers again with everything that runs.
 func (c *Core) SetUpstreams(now clock.Instant, topology feed.Topology, epoch region.Epoch) {
@@ -208,7 +211,7 @@ func (c *Core) takeExternalGrants() (grants []region.Grant) {
 // takeLaunches returns the grants that a fresh view shows open for this registration, with their
 // hard dependencies still ready (P1). It returns to the ledger those whose gate has closed.
 func (c *Core) takeLaunches(now clock.Instant) (launches []region.Grant) {
-	if _, isFresh := c.view.GetAge(now); !isFresh || c.registration == 0 || !c.assignment.IsConfirmed {
+	if _, isFresh := c.view.GetAge(now); !isFresh || c.registration == 0 || !c.IsConfirmed() {
 		return nil
 	}
 	for _, grant := range c.assignment.Grants {

@@ -51,6 +51,11 @@ type Subscriber struct {
 	assignmentIndex      region.LedgerIndex // of the latest change to one of its assignments
 	awaitedIndex         region.LedgerIndex // of the latest update that asked for an acknowledgement
 	needsReply, isQueued bool
+	resendTime           clock.Instant // before which the whole ready set is not sent again
+
+	// clockOffset is the least difference between a request's arrival and its send time.
+	clockOffset time.Duration
+	arrivalTime clock.Instant
 }
 
 // NewSubscriber returns the end of a stream from machine. It joins a publisher with its first
@@ -61,6 +66,17 @@ func NewSubscriber(machine region.MachineID, send func(*protocol.Update)) *Subsc
 
 // Machine returns the machine that the subscriber's certificate names.
 func (s *Subscriber) Machine() region.MachineID { return s.machine }
+
+// measureDelay returns how much longer than the stream's fastest request this one has taken.
+func (s *Subscriber) measureDelay(now clock.Instant, probe protocol.Probe) time.Duration {
+	const driftDivisor = 1000 // two clocks differ in rate by at most 1,000 ppm
+	offset := now.Sub(probe.SendTime)
+	if s.clockOffset += now.Sub(s.arrivalTime) / driftDivisor; probe.Nonce != s.probe.Nonce || offset < s.clockOffset {
+		s.clockOffset = offset
+	}
+	s.arrivalTime = now
+	return offset - s.clockOffset
+}
 
 // Publisher sends each subscriber what changed after the index that it acknowledged. Changed
 // assignments are pushed, one update in flight, so a slow subscriber gets fewer and larger updates.
@@ -144,9 +160,9 @@ func (p *Publisher) NoteAssignment(machine region.MachineID) {
 	}
 }
 
-// Receive takes the subscription fields of a request. An error ends the stream; in particular, the
+// Receive takes the subscription fields of a request, and ages its heartbeats. An error ends the stream; in particular, the
 // request may hold the state of a machine that the subscriber does not speak for.
-func (p *Publisher) Receive(subscriber *Subscriber, request *protocol.Request) error {
+func (p *Publisher) Receive(now clock.Instant, subscriber *Subscriber, request *protocol.Request) error {
 	if subscriber.machines == nil {
 		if err := p.addSubscriber(subscriber, request.IsFromRelay); err != nil {
 			return err
@@ -156,6 +172,11 @@ func (p *Publisher) Receive(subscriber *Subscriber, request *protocol.Request) e
 		if _, found := slices.BinarySearch(subscriber.machines, machine); !found {
 			return fmt.Errorf("machine %d may not speak for machine %d", subscriber.machine, machine)
 		}
+	}
+	// A heartbeat that sat in a buffer through a pause must not make a dead machine seem alive.
+	delay := subscriber.measureDelay(now, request.Probe)
+	for i := range request.Heartbeats {
+		request.Heartbeats[i].Age += delay
 	}
 	known := subscriber.interest.Followed
 	if request.Probe.Nonce != subscriber.probe.Nonce {
@@ -192,7 +213,7 @@ func (p *Publisher) Flush(now clock.Instant) {
 		p.isRecent, p.termIndex = isRecent, p.source.TermIndex()
 	}
 	for _, subscriber := range p.queue {
-		if subscriber.isQueued = false; p.isDue(subscriber) {
+		if subscriber.isQueued = false; p.isDue(now, subscriber) {
 			subscriber.needsReply = false
 			subscriber.send(p.buildUpdate(now, subscriber))
 		}
@@ -201,7 +222,10 @@ func (p *Publisher) Flush(now clock.Instant) {
 	p.queue = p.queue[:0]
 }
 
-func (p *Publisher) isDue(subscriber *Subscriber) bool {
+func (p *Publisher) isDue(now clock.Instant, subscriber *Subscriber) bool {
+	if p.source != nil && subscriber.interest.Index == 0 && now < subscriber.resendTime {
+		return false
+	}
 	isBehind, isInFlight := subscriber.interest.Index < subscriber.assignmentIndex, subscriber.interest.Index < subscriber.awaitedIndex
 	return subscriber.machines != nil && (subscriber.needsReply || p.source != nil && isBehind && !isInFlight)
 }
@@ -217,6 +241,9 @@ func (p *Publisher) buildUpdate(now clock.Instant, subscriber *Subscriber) *prot
 		if assignment, changed := p.source.GetAssignment(machine, subscriber.interest.Index); changed {
 			update.Assignments = append(update.Assignments, assignment)
 		}
+	}
+	if subscriber.interest.FollowsAll && update.Delta.FollowCount > update.Delta.HeldCount {
+		subscriber.resendTime = now.Add(replyTimeout)
 	}
 	if update.NeedsAcknowledgement() {
 		subscriber.awaitedIndex = update.Delta.Index

@@ -19,7 +19,7 @@ type Heartbeat struct {
 	ledger.Report
 	// ViewIndex is the ledger index that the agent had reached when it was in this state.
 	ViewIndex region.LedgerIndex
-	// Age is how long a relay has held the heartbeat.
+	// Age is how long buffers and a relay are known to have held the heartbeat.
 	Age time.Duration
 }
 

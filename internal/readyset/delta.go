@@ -21,7 +21,7 @@ type Delta struct {
 	Flags      []byte
 	Lengths    []uint32 // the row's number of Words if it has flagWhole, and otherwise of Changes
 
-	Words   []uint64
+	Words   []uint64 // none for a service with no ready instance
 	Changes []uint32 // in order: an instance index above one bit that says whether it is ready
 }
 
@@ -90,6 +90,9 @@ func (v *View) isWellFormed(delta *Delta) bool {
 			changes = changes[length:]
 			continue
 		}
+		if length == 0 {
+			continue
+		}
 		if length > len(words) || length != countWords(instanceCount) || instanceCount%64 != 0 && words[length-1]>>(instanceCount%64) != 0 {
 			return false
 		}
@@ -108,6 +111,7 @@ func (v *View) holdServices(count int) {
 func (v *View) replaceWords(position uint32, words []uint64, changeIndex region.LedgerIndex) {
 	state := &v.services[position]
 	state.ReadyCount, v.changeIndexes[position] = 0, changeIndex
+	clear(state.Words[len(words):])
 	for i, word := range words {
 		state.Words[i] = word
 		state.ReadyCount += int32(bits.OnesCount64(word))

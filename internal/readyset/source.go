@@ -111,7 +111,10 @@ func (v *View) BuildDelta(interest Interest) Delta {
 func (v *View) appendRow(delta *Delta, position int, service region.ServiceID, fromIndex region.LedgerIndex) {
 	state, log := &v.services[service], &v.logs[service]
 	flags, length := byte(0), len(state.Words)
-	if fromIndex == 0 || fromIndex < log.baseIndex {
+	if state.ReadyCount == 0 {
+		// After a power cut this holds for every service, and every relay asks at once.
+		flags, length = flagWhole, 0
+	} else if fromIndex == 0 || fromIndex < log.baseIndex {
 		flags, delta.Words = flagWhole, append(delta.Words, state.Words...)
 	} else {
 		start := sort.Search(len(log.indexes), func(i int) bool { return log.indexes[i] > fromIndex })

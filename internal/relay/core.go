@@ -110,7 +110,7 @@ func (c *Core) ReceiveRequest(now clock.Instant, subscriber *feed.Subscriber, re
 	if state == nil || request.IsFromRelay {
 		return fmt.Errorf("this relay serves only the agents of its group, not this stream of machine %d", subscriber.Machine())
 	}
-	if err := c.publisher.Receive(subscriber, request); err != nil {
+	if err := c.publisher.Receive(now, subscriber, request); err != nil {
 		return err
 	}
 	c.idleTime = now.Add(retentionTime)
@@ -136,7 +136,7 @@ func (c *Core) mergeRegistration(state *member, registration *ledger.Registratio
 func (c *Core) mergeHeartbeat(now clock.Instant, state *member, heartbeat *protocol.Heartbeat) {
 	held := state.heartbeat
 	reportOrder := cmp.Or(cmp.Compare(heartbeat.Registration, held.Registration), cmp.Compare(heartbeat.Sequence, held.Sequence))
-	if cmp.Or(reportOrder, cmp.Compare(heartbeat.ViewIndex, held.ViewIndex)) < 0 {
+	if cmp.Or(reportOrder, cmp.Compare(heartbeat.ViewIndex, held.ViewIndex), cmp.Compare(held.Age+now.Sub(state.heartbeatTime), heartbeat.Age)) < 0 {
 		return
 	}
 	state.heartbeat, state.heartbeatTime = *heartbeat, now
@@ -191,13 +191,13 @@ func (c *Core) addMemberStates(now clock.Instant, request *protocol.Request) {
 		if state.registration != nil {
 			request.Registrations = append(request.Registrations, *state.registration)
 		}
-		heartbeat := state.heartbeat
-		heartbeat.Age = now.Sub(state.heartbeatTime)
+		heartbeat, holdTime := state.heartbeat, now.Sub(state.heartbeatTime)
+		heartbeat.Age += holdTime
 		switch {
-		case heartbeat.Registration == 0 || heartbeat.Age > retentionTime:
+		case heartbeat.Registration == 0 || holdTime > retentionTime:
 		case state.hasUncommittedReport():
 			request.Heartbeats = append(request.Heartbeats, heartbeat)
-		case heartbeat.Age <= deliveryAge || !hasLeader:
+		case holdTime <= deliveryAge || !hasLeader:
 			heartbeat.Instances = nil
 			request.Heartbeats = append(request.Heartbeats, heartbeat)
 		}

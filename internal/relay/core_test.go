@@ -61,6 +61,19 @@ func TestRetriesAreMergedAndRepeatedUntilCommitted(t *testing.T) {
 }
 
 // P5
+func TestHeartbeatBufferedThroughAPauseKeepsItsAge(t *testing.T) {
+	core := NewCore(0, CoreConfig{Plan: compileTwoGroups(t), Nonce: 1, NodeCount: 1})
+	agent, buffered, now := feed.NewSubscriber(1, func(*protocol.Update) {}), buildRequest(1, 0), clock.Instant(4*time.Second)
+	buffered.Probe.SendTime = clock.Instant(time.Second)
+	if core.ReceiveRequest(0, agent, buildRequest(1, 0)) != nil || core.ReceiveRequest(now, agent, buffered) != nil {
+		t.Fatal("the relay refused a valid request")
+	}
+	if actual := core.Flush(now).Request.Heartbeats[0].Age.Round(10 * time.Millisecond); actual != 3*time.Second {
+		t.Errorf("age = %v, expected 3s", actual)
+	}
+}
+
+// P5
 func TestProofAgesInTheRelay(t *testing.T) {
 	core := NewCore(0, CoreConfig{Plan: compileTwoGroups(t), Nonce: 1, NodeCount: 1})
 	err := core.ReceiveUpdate(0, 0, &protocol.Update{Probe: protocol.Probe{Nonce: 1}, HasProof: true, ProofAge: time.Second})
@@ -82,7 +95,7 @@ func TestOnlyACandidateSpeaksForItsGroupAndForNoOther(t *testing.T) {
 	}{{0, 1, true}, {0, 16, false}, {1, 2, false}} {
 		request := buildRequest(test.subject, 1)
 		request.IsFromRelay = true
-		err := feed.NewPublisher(compiled).Receive(feed.NewSubscriber(test.sender, nil), request)
+		err := feed.NewPublisher(compiled).Receive(0, feed.NewSubscriber(test.sender, nil), request)
 		if actual := err == nil; actual != test.expected {
 			t.Errorf("relay %d for machine %d: error %v, expected acceptance to be %t", test.sender, test.subject, err, test.expected)
 		}

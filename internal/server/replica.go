@@ -124,7 +124,7 @@ func (r *Replica) changeLeader(now clock.Instant, change consensus.LeaderChanged
 
 // ReceiveRequest takes a request from a subscriber. It rejects one that speaks for another machine.
 func (r *Replica) ReceiveRequest(now clock.Instant, subscriber *feed.Subscriber, request *protocol.Request) error {
-	if err := r.publisher.Receive(subscriber, request); err != nil {
+	if err := r.publisher.Receive(now, subscriber, request); err != nil {
 		return err
 	}
 	for i := range request.Registrations {

@@ -90,6 +90,13 @@ func TestProofAgesThroughAPauseAndEndsWithTheLeadership(t *testing.T) {
 	if r.deliverEvent(consensus.ReadConfirmed{ID: r.readID}); !update.HasProof || update.ProofAge != 3*time.Second {
 		t.Errorf("update after a pause = %+v, expected a proof that is 3s old", update)
 	}
+	r.now = r.now.Add(time.Minute)
+	if err := r.ReceiveRequest(r.now, subscriber, &protocol.Request{Probe: protocol.Probe{Nonce: 1}, NeedsReply: true}); err != nil {
+		t.Fatal(err)
+	}
+	if r.deliverEvent(consensus.ReadConfirmed{ID: r.readID}); update.HasProof {
+		t.Errorf("update after a pause of 1m = %+v, expected no proof", update)
+	}
 	if r.deliverEvent(consensus.LeaderChanged{Term: 3}); !update.IsUnavailable {
 		t.Errorf("update after the leadership = %+v, expected it to be unavailable", update)
 	}

@@ -41,15 +41,16 @@ func (s *replayServer) Subscribe(stream lumenpb.Feed_SubscribeServer) error {
 		if err != nil {
 			return err
 		}
+		if request.IsFromRelay {
+			// The agent then dials this server, so that each acknowledgement is its own.
+			return nil
+		}
 		if s.lastRequest.Store(request); !request.NeedsReply {
 			continue
 		}
 		update := s.recorded
 		update.Probe, update.Delta.Index = request.Probe, region.LedgerIndex(s.lastIndex.Add(1))
 		update.Delta.FollowCount = request.Interest.FollowedOffset + len(request.Interest.Followed)
-		if request.Interest.FollowsAll {
-			update.Delta.FollowCount = len(s.plan.Services)
-		}
 		update.Assignments = []protocol.Assignment{*s.assignment.Load()}
 		if err := stream.Send(update.Encode()); err != nil {
 			return err

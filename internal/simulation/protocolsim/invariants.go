@@ -3,6 +3,7 @@ package protocolsim
 import (
 	"bytes"
 	"cmp"
+	"reflect"
 	"slices"
 	"time"
 
@@ -93,7 +94,7 @@ func (s *simulation) hasEqualCounters(actual, expected *ledger.State) bool {
 			return false
 		}
 	}
-	return s.hasEqualRecords(readyset.NewMirror(actual.ReadySet(), actual.Index()), expected.ReadySet())
+	return reflect.DeepEqual(actual.ReadySet(), expected.ReadySet())
 }
 
 func (s *simulation) hasEqualRecords(actual *readyset.View, expected *readyset.Set) bool {
@@ -131,6 +132,9 @@ func (s *simulation) checkView(m *machine, view *readyset.View, now clock.Instan
 	if !found || !s.hasEqualRecords(view, entries[position].state.ReadySet()) {
 		s.reportFailure("wrong view: that of %s differs from the ledger at index %d", m.name, view.Index())
 		return
+	}
+	if view == m.core.View() && m.core.IsConfirmed() != entries[position].state.ReadySet().IsConfirmed(m.id) {
+		s.reportFailure("wrong view: %s differs from the ledger at index %d about its own confirmation", m.name, view.Index())
 	}
 	age, isFresh := view.GetAge(now)
 	if !isFresh {

@@ -65,12 +65,13 @@ func (s *simulation) findUnconvergedPart() string {
 }
 
 // timesOutWithoutQuorum reports whether a group member is retried again and again, and stopped by its
-// start_timeout because its quorum exists only during the attempts of a member that always fails.
+// start_timeout because its quorum exists only during the shorter attempts of a member that always fails.
 func (s *simulation) timesOutWithoutQuorum(id region.InstanceID) bool {
 	const minAttemptCount = 10
 	service, workingCount := s.plan.GetService(id), 0
-	for _, start := range s.scenario.Starts[s.plan.Instances[id].Service] {
-		workingCount += countIf(start.Failures != scenario.Always)
+	starts := s.scenario.Starts[s.plan.Instances[id].Service]
+	for _, start := range starts {
+		workingCount += countIf(start.Failures != scenario.Always || start.Duration > starts[s.plan.Instances[id].Index].Duration)
 	}
 	return service.StartTogether != manifest.TogetherNone && service.StartTimeout > 0 && workingCount < service.MinReady &&
 		s.invariants.getLatestEntry().state.GetInstance(id).Failures >= minAttemptCount
