@@ -60,6 +60,7 @@ for _ in $(seq "$ROUNDS"); do
     echo "${binary##*/}"
     list_cpu_ticks | paste - before | awk -v ticks=$(($(getconf CLK_TCK) * IDLE_SECONDS)) '{print 100 * ($1 - $2) / ticks}' | print_summary "CPU %"
     list_mebibytes VmRSS | print_summary "RSS MiB"
+    list_mebibytes RssAnon | print_summary "anon MiB"
     list_mebibytes VmHWM | print_summary "peak MiB"
     list_child_counts | print_summary instances
     kill "${agents[@]}"

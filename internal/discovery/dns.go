@@ -70,7 +70,7 @@ func (b *replyBuilder) answerQuestion(question dns.Question, lookUp func(Query) 
 	case !hasDNSAnswer(result):
 		return dns.RcodeServerFailure
 	case result.outcome == Undeclared:
-		machine, exists := result.zone.getNames()[name]
+		machine, exists := result.zone.findName(name)
 		if !exists {
 			return dns.RcodeNameError
 		}

@@ -1,10 +1,12 @@
 package discovery
 
 import (
+	"slices"
 	"strings"
 	"sync"
 
 	"lumen/internal/plan"
+	"lumen/internal/region"
 )
 
 const (
@@ -14,41 +16,68 @@ const (
 	machineSuffix = ".machine." + zoneName
 )
 
-// zone indexes the DNS names of a plan. It is built on first use, since A and AAAA queries of
-// declared services do not need it.
+// zone indexes the DNS names of a plan. Each index is built on first use, since A and AAAA queries
+// of declared services need none.
 type zone struct {
-	// getNames maps every existing name, in lower case, to its machine or nil.
-	getNames func() map[string]*plan.Machine
+	plan *plan.Plan
 	// getTargets returns the name of each machine, by region.MachineID.
 	getTargets func() []string
+	// getSortedMachines returns the machines in the order of their targets.
+	getSortedMachines func() []region.MachineID
+	// getAncestors returns the names with a declared name below them. They exist, because NXDOMAIN
+	// would deny the whole subtree.
+	getAncestors func() map[string]bool
 }
 
 func newZone(compiled *plan.Plan) *zone {
-	getTargets := sync.OnceValue(func() []string {
-		targets := make([]string, len(compiled.Machines))
-		for i := range targets {
-			targets[i] = strings.ToLower(compiled.Machines[i].Name) + machineSuffix
+	z := &zone{plan: compiled}
+	z.getTargets, z.getSortedMachines, z.getAncestors = sync.OnceValue(z.listTargets), sync.OnceValue(z.sortMachines), sync.OnceValue(z.collectAncestors)
+	return z
+}
+
+// findName reports whether a lowercase name exists, and returns its machine or nil.
+func (z *zone) findName(name string) (machine *plan.Machine, exists bool) {
+	if service, isService := strings.CutSuffix(name, serviceSuffix); isService {
+		_, exists = z.plan.FindService(service)
+	} else if strings.HasSuffix(name, machineSuffix) {
+		targets, sorted := z.getTargets(), z.getSortedMachines()
+		compareTarget := func(id region.MachineID, name string) int { return strings.Compare(targets[id], name) }
+		if index, found := slices.BinarySearchFunc(sorted, name, compareTarget); found {
+			return &z.plan.Machines[sorted[index]], true
 		}
-		return targets
-	})
-	getNames := sync.OnceValue(func() map[string]*plan.Machine {
-		names := make(map[string]*plan.Machine)
-		// A name exists if one below it does: NXDOMAIN would deny the whole subtree.
-		addWithAncestors := func(name string) {
-			for ; name != ""; _, name, _ = strings.Cut(name, ".") {
-				if _, exists := names[name]; !exists {
-					names[name] = nil
-				}
-			}
+	}
+	return nil, exists || z.getAncestors()[name]
+}
+
+func (z *zone) listTargets() []string {
+	targets := make([]string, len(z.plan.Machines))
+	for i := range targets {
+		targets[i] = strings.ToLower(z.plan.Machines[i].Name) + machineSuffix
+	}
+	return targets
+}
+
+func (z *zone) sortMachines() []region.MachineID {
+	targets, sorted := z.getTargets(), make([]region.MachineID, len(z.plan.Machines))
+	for i := range sorted {
+		sorted[i] = region.MachineID(i)
+	}
+	slices.SortFunc(sorted, func(a, b region.MachineID) int { return strings.Compare(targets[a], targets[b]) })
+	return sorted
+}
+
+func (z *zone) collectAncestors() map[string]bool {
+	ancestors := map[string]bool{}
+	addAncestors := func(name string) {
+		for _, name, _ = strings.Cut(strings.ToLower(name), "."); name != "" && !ancestors[name]; _, name, _ = strings.Cut(name, ".") {
+			ancestors[name] = true
 		}
-		for i := range compiled.Services {
-			addWithAncestors(strings.ToLower(compiled.Services[i].Name) + serviceSuffix)
-		}
-		for i, target := range getTargets() {
-			addWithAncestors(target)
-			names[target] = &compiled.Machines[i]
-		}
-		return names
-	})
-	return &zone{getNames: getNames, getTargets: getTargets}
+	}
+	for i := range z.plan.Services {
+		addAncestors(z.plan.Services[i].Name + serviceSuffix)
+	}
+	for i := range z.plan.Machines {
+		addAncestors(z.plan.Machines[i].Name + machineSuffix)
+	}
+	return ancestors
 }
