@@ -16,6 +16,7 @@ import (
 	"lumen/internal/plan"
 	"lumen/internal/rehearsal"
 	"lumen/internal/scenario"
+	"lumen/internal/scheduler"
 )
 
 func init() {
@@ -26,6 +27,7 @@ func init() {
 type drillFlags struct {
 	scenarioPath, tracePath, historyPath string
 	directory, services                  string
+	policy                               scheduler.Policy
 	speed                                float64
 	singleThreadedFakes                  bool
 	emptyLedger, keep, asJSON            bool
@@ -51,6 +53,7 @@ func newDrillCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.scenarioPath, "scenario", "", "scenario `file` (default: machines boot at 0 s and starts take their start_estimate)")
+	addPolicyFlag(command, &options.policy)
 	flags.Float64Var(&options.speed, "speed", 1, "scenario seconds per second; protocol timeouts are not scaled")
 	flags.StringVar(&options.services, "services", string(child.FakeServices),
 		"`mode` of the instances: fake (one light process each), inline (emulated in the agent) or real (the manifest's commands)")
@@ -77,7 +80,7 @@ func (f *drillFlags) loadConfig(arguments []string) (config drill.Config, err er
 	}
 	config = drill.Config{
 		Speed: clock.Speed(f.speed), Services: child.ServiceMode(f.services), SingleThreadedFakes: f.singleThreadedFakes,
-		Directory: f.directory, EmptyLedger: f.emptyLedger,
+		Directory: f.directory, EmptyLedger: f.emptyLedger, Policy: f.policy,
 	}
 	if len(arguments) == 0 {
 		config.MapAllAddresses = true

@@ -35,5 +35,6 @@ func newServerCommand() *cobra.Command {
 	}
 	command.Flags().DurationVar(&config.Coordinator.MachineTimeout, "machine-timeout", coordinator.DefaultMachineTimeout,
 		"silence after which a machine's ready records stop counting; use the same value on every ledger node")
+	addPolicyFlag(command, &config.Coordinator.Scheduler.Policy)
 	return command
 }

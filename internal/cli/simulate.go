@@ -12,6 +12,7 @@ import (
 	"lumen/internal/planning"
 	"lumen/internal/rehearsal"
 	"lumen/internal/scenario"
+	"lumen/internal/scheduler"
 	"lumen/internal/simulation"
 )
 
@@ -19,6 +20,7 @@ func init() { registerCommand(newSimulateCommand) }
 
 type simulateFlags struct {
 	scenarioPath, tracePath, historyPath string
+	policy                               scheduler.Policy
 	seed                                 uint64
 	timeLimit                            time.Duration
 	emptyLedger, asJSON                  bool
@@ -68,6 +70,7 @@ func newSimulateCommand() *cobra.Command {
 	flags.StringVar(&options.scenarioPath, "scenario", "", "scenario `file` (default: machines boot at 0 s and starts take their start_estimate)")
 	flags.StringVar(&options.tracePath, "trace", "", "write the CSV trace to this `file`")
 	flags.StringVar(&options.historyPath, "history", "", "write the history for lumen verify to this `file`")
+	addPolicyFlag(command, &options.policy)
 	flags.Uint64Var(&options.seed, "seed", 1, "seed of the latencies, elections and fault targets")
 	flags.DurationVar(&options.timeLimit, "time-limit", simulation.DefaultTimeLimit, "fail after this much simulated time")
 	flags.BoolVar(&options.emptyLedger, "empty-ledger", false, "start from a new ledger instead of that of a running region whose power was cut")
@@ -93,6 +96,7 @@ func (f *simulateFlags) loadConfig(manifestPath string) (simulation.Config, erro
 	}
 	config := simulation.NewConfig(declared, played)
 	config.Seed, config.TimeLimit, config.EmptyLedger = f.seed, f.timeLimit, f.emptyLedger
+	config.Coordinator.Scheduler.Policy = f.policy
 	return config, nil
 }
 

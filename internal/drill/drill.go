@@ -17,6 +17,7 @@ import (
 	"lumen/internal/manifest"
 	"lumen/internal/rehearsal"
 	"lumen/internal/scenario"
+	"lumen/internal/scheduler"
 )
 
 // The range of Config.Speed.
@@ -29,7 +30,8 @@ const (
 type Config struct {
 	Manifest *manifest.Manifest
 	Scenario *scenario.Scenario
-	Speed    clock.Speed       // 0 means 1
+	Speed    clock.Speed // 0 means 1
+	Policy   scheduler.Policy
 	Services child.ServiceMode // "" means child.FakeServices
 	// SingleThreadedFakes makes a fake take 1 PID instead of about 4. It is off because it relies on
 	// details of the Go runtime; turn it on for a region that the PID limit refuses

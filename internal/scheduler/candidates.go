@@ -46,6 +46,7 @@ type candidates struct {
 	maskLength   int
 	serviceMasks []uint64            // by service: the domains of its cells that should be tried
 	openMask     []uint64            // the domains that the present pass may still grant in
+	closedCount  int                 // the domains that openMask lacks
 	subtrees     [][]region.DomainID // by domain: itself and its descendants
 }
 
@@ -153,6 +154,7 @@ func (c *candidates) disableCell(id cellID) {
 }
 
 func (c *candidates) openAllDomains() {
+	c.closedCount = 0
 	for i := range c.openMask {
 		c.openMask[i] = ^uint64(0)
 	}
@@ -161,9 +163,12 @@ func (c *candidates) openAllDomains() {
 // closeDomain hides a domain's subtree from findNext for the rest of the pass.
 func (c *candidates) closeDomain(root region.DomainID) {
 	for _, domain := range c.subtrees[root] {
+		c.closedCount += int(c.openMask[domain/64] >> (domain % 64) & 1)
 		c.openMask[domain/64] &^= 1 << (domain % 64)
 	}
 }
+
+func (c *candidates) areAllDomainsClosed() bool { return c.closedCount == len(c.subtrees) }
 
 // hasOpenDomain reports whether findNext would find a candidate.
 func (c *candidates) hasOpenDomain(service region.ServiceID) bool {

@@ -21,7 +21,7 @@ func (s *Scheduler) chooseGroup(service region.ServiceID) {
 	isWhole := s.isWholeGroup(service)
 
 	if len(members)-len(blocked) == missingCount && (!isWhole || s.fitsRemainingMembers(service)) {
-		s.chooseInstances(service)
+		s.chooseInstances(task{service: service})
 		if isWhole {
 			s.holdRemainingMembers(service)
 		}

@@ -9,7 +9,7 @@ import (
 	"lumen/internal/region"
 )
 
-// order ranks the admitted services. A wave serves lower ranks first.
+// order ranks the admitted services in a sequence of reservations.
 type order struct {
 	services []region.ServiceID // by rank
 	ranks    []uint             // by service
@@ -23,9 +23,9 @@ func newOrder(compiled *plan.Plan, services []region.ServiceID) order {
 	return order{services: services, ranks: ranks}
 }
 
-// orderByRemainingPath ranks by priority, then by the longest chain of start estimates that waits
-// for a service. Names break ties, so that the order of the manifest has no effect.
-func orderByRemainingPath(compiled *plan.Plan) order {
+// sortByRemainingPath sorts the admitted services by the longest chain of start estimates that waits
+// for each. Names break ties, so that the order of the manifest has no effect.
+func sortByRemainingPath(compiled *plan.Plan) []region.ServiceID {
 	remaining := make([]time.Duration, len(compiled.Services))
 	for _, id := range slices.Backward(compiled.Order) {
 		service := &compiled.Services[id]
@@ -34,10 +34,14 @@ func orderByRemainingPath(compiled *plan.Plan) order {
 		}
 		remaining[id] += service.StartEstimate
 	}
-	return newOrder(compiled, slices.SortedFunc(slices.Values(compiled.Order), func(a, b region.ServiceID) int {
-		return cmp.Or(
-			cmp.Compare(compiled.Services[a].EffectivePriority, compiled.Services[b].EffectivePriority),
-			cmp.Compare(remaining[b], remaining[a]),
-			cmp.Compare(compiled.Services[a].Name, compiled.Services[b].Name))
-	}))
+	return slices.SortedFunc(slices.Values(compiled.Order), func(a, b region.ServiceID) int {
+		return cmp.Or(cmp.Compare(remaining[b], remaining[a]), cmp.Compare(compiled.Services[a].Name, compiled.Services[b].Name))
+	})
+}
+
+// sortByPriority keeps the order of services within each priority.
+func sortByPriority(compiled *plan.Plan, services []region.ServiceID) {
+	slices.SortStableFunc(services, func(a, b region.ServiceID) int {
+		return cmp.Compare(compiled.Services[a].EffectivePriority, compiled.Services[b].EffectivePriority)
+	})
 }

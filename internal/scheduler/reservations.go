@@ -37,7 +37,6 @@ func (c condition) getStage() stage {
 type reservations struct {
 	*sequence
 	state   *ledger.State
-	order   order
 	demands []region.Milliwatts // by domain: the capacity at which every order of starts fits
 }
 
@@ -57,14 +56,14 @@ type unit struct {
 }
 
 // newReservations returns reservations in which every instance is pending.
-func newReservations(state *ledger.State, preferred order) *reservations {
-	return (&reservations{state: state, order: preferred, demands: computeDemands(state.Plan())}).rebuild()
+func newReservations(state *ledger.State) *reservations {
+	return (&reservations{state: state, demands: computeDemands(state.Plan())}).rebuild()
 }
 
 // rebuild returns new reservations for the present budgets.
 func (r *reservations) rebuild() *reservations {
 	rebuilt := *r
-	rebuilt.sequence = findSequence(r.state, r.order, r.demands)
+	rebuilt.sequence = findSequence(r.state, r.demands)
 	return &rebuilt
 }
 

@@ -23,7 +23,9 @@ const minWaveInterval = 20 * time.Millisecond
 // Config holds the scheduler's settings.
 type Config struct {
 	// Speed scales the manifest's durations and the retry backoff.
-	Speed clock.Speed
+	Speed  clock.Speed
+	Policy Policy
+	Tuning Tuning
 }
 
 // Scheduler is not safe for concurrent use.
@@ -32,7 +34,9 @@ type Scheduler struct {
 	plan  *plan.Plan
 	speed clock.Speed
 
-	order        order
+	tuning       Tuning
+	ranker       ranker
+	tasks        []task         // by rank
 	eligible     *bitset.BitSet // by rank: the gate is open, and there may be candidates
 	candidates   *candidates
 	shares       *shares
@@ -59,7 +63,7 @@ func New(now clock.Instant, state *ledger.State, config Config) *Scheduler {
 		state:      state,
 		plan:       compiled,
 		speed:      config.Speed,
-		order:      orderByRemainingPath(compiled),
+		tuning:     config.Tuning,
 		eligible:   bitset.New(uint(len(compiled.Services))),
 		candidates: newCandidates(compiled),
 		shares:     newShares(state),
@@ -69,9 +73,18 @@ func New(now clock.Instant, state *ledger.State, config Config) *Scheduler {
 		wave:       wave{trial: state.NewTrial()},
 		needsPass:  true,
 	}
-	s.reservations = newReservations(state, s.order)
+	s.reservations = newReservations(state)
 	s.softEdges = newSoftEdges(state, config.Speed)
-	for _, service := range s.order.services {
+	if s.tuning == nil {
+		s.tuning = Tuning{"prio": 5}
+	}
+	s.ranker = s.newRanker(config.Policy)
+	for id := range s.services {
+		s.services[id].ranks = taskRanks{unranked, unranked}
+	}
+	services := sortByRemainingPath(compiled)
+	sortByPriority(compiled, services)
+	for _, service := range services {
 		s.updateGate(service)
 		if compiled.Services[service].StartTogether != manifest.TogetherNone {
 			s.groups = append(s.groups, service)
@@ -111,6 +124,7 @@ func (s *Scheduler) Observe(now clock.Instant, changes *ledger.Changes) {
 	s.observeGates(changes)
 	if changes.BudgetChanged {
 		s.rebuildReservations()
+		s.ranker.observeBudgets()
 	}
 	if changes.GenerationRaised {
 		s.resumeAfterGeneration(now)
@@ -140,7 +154,10 @@ func (s *Scheduler) observeGates(changes *ledger.Changes) {
 func (s *Scheduler) updateGate(service region.ServiceID) {
 	isOpen := s.state.CheckGate(service).Reason == ledger.ReasonNone
 	s.services[service].isGateOpen = isOpen
-	s.eligible.SetTo(s.order.ranks[service], isOpen)
+	s.refreshEligibility(service)
+	if isOpen {
+		s.ranker.observeOpenGate(service)
+	}
 }
 
 func (s *Scheduler) rebuildReservations() {
@@ -185,5 +202,5 @@ func (s *Scheduler) getPassDeadline() clock.Instant {
 	if s.needsPass {
 		return s.nextPassTime
 	}
-	return max(s.nextPassTime, min(s.wave.deferrals.getDeadline(), s.retries.throttle.getDeadline()))
+	return max(s.nextPassTime, min(s.wave.deferrals.getDeadline(), s.retries.throttle.getDeadline(), s.ranker.getDeadline()))
 }

@@ -38,6 +38,11 @@ func getSurgeWatts(service *plan.Service) region.Milliwatts {
 	return service.StartWatts - getSteadyWatts(service)
 }
 
+// getCapacity returns what the present budget of a domain leaves for instances.
+func getCapacity(state *ledger.State, id region.DomainID) region.Milliwatts {
+	return state.GetBudget(id) - state.Plan().Domains[id].IdleWatts
+}
+
 // getGroupSize returns the number of instances that must be able to start at once.
 func getGroupSize(service *plan.Service) int {
 	switch service.StartTogether {
@@ -81,11 +86,11 @@ func computeDemands(compiled *plan.Plan) []region.Milliwatts {
 
 // findSequence returns nil if every order fits. Otherwise it puts large surges first, which fits
 // the most, unless putting high priorities first leaves out fewer instances of high priority.
-func findSequence(state *ledger.State, preferred order, demands []region.Milliwatts) *sequence {
+func findSequence(state *ledger.State, demands []region.Milliwatts) *sequence {
 	compiled := state.Plan()
 	capacities := map[region.DomainID]region.Milliwatts{}
 	for id, demand := range demands {
-		if capacity := state.GetBudget(region.DomainID(id)) - compiled.Domains[id].IdleWatts; capacity < demand {
+		if capacity := getCapacity(state, region.DomainID(id)); capacity < demand {
 			capacities[region.DomainID(id)] = capacity
 		}
 	}
@@ -93,7 +98,8 @@ func findSequence(state *ledger.State, preferred order, demands []region.Milliwa
 		return nil
 	}
 
-	services := slices.Clone(preferred.services)
+	services := sortByRemainingPath(compiled)
+	sortByPriority(compiled, services)
 	getGroupSurge := func(id region.ServiceID) region.Milliwatts {
 		return getSurgeWatts(&compiled.Services[id]) * region.Milliwatts(getGroupSize(&compiled.Services[id]))
 	}
@@ -109,9 +115,7 @@ func findSequence(state *ledger.State, preferred order, demands []region.Milliwa
 		}
 	}
 	tryOrder()
-	slices.SortStableFunc(services, func(a, b region.ServiceID) int {
-		return cmp.Compare(compiled.Services[a].EffectivePriority, compiled.Services[b].EffectivePriority)
-	})
+	sortByPriority(compiled, services)
 	tryOrder()
 	return best
 }

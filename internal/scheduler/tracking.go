@@ -25,7 +25,11 @@ func (c condition) isTimely() bool {
 	return c.phase == region.PhaseStarting && c.isConfirmed && !c.isOverdue && !c.isFailing
 }
 
+// isActive reports whether the instance is ready, or is expected to become so.
+func (c condition) isActive() bool { return c.isTimely() || c.getStage() == stageFinished }
+
 type trackedInstance struct {
+	grantTime clock.Instant
 	condition
 	backoffGeneration region.Generation // of the failed attempt whose backoff is running, or 0
 	failures          uint16
@@ -42,6 +46,10 @@ type trackedService struct {
 	isGateOpen    bool
 	startingCount int32 // on confirmed machines
 	overdueCount  int32
+	activeCount   int32
+	quota         int32 // the activeCount that satisfies a task with isQuota
+	ranks         taskRanks
+	durations     observedDurations
 	urgentRetries []region.InstanceID
 	groupPass     uint64 // the last pass that tried it as a group
 }
@@ -53,6 +61,9 @@ func (s *Scheduler) observeInstance(now clock.Instant, id region.InstanceID) {
 	if isStarting && !tracked.hasOverdueTimer {
 		timeout := s.speed.ToClock(s.plan.GetService(id).StartEstimate + overdueMargin)
 		s.overdueTimes.Push(now.Add(timeout), region.Grant{Instance: id, Generation: record.Generation})
+		s.observeGrant(now, id)
+	} else if tracked.hasOverdueTimer && record.Phase.IsReady() {
+		s.observeReady(now, id)
 	}
 	tracked.hasOverdueTimer = isStarting
 	tracked.isProposed = tracked.isProposed && record.Phase == region.PhaseIdle
@@ -93,7 +104,12 @@ func (s *Scheduler) setCondition(id region.InstanceID, current condition) {
 	s.countCondition(id, previous, -1)
 	s.countCondition(id, current, +1)
 	s.reservations.move(id, previous.getStage(), current.getStage())
-	s.softEdges.move(s.plan.Instances[id].Service, previous, current)
+	service := s.plan.Instances[id].Service
+	s.softEdges.move(service, previous, current)
+	change := countChange(previous.isActive(), current.isActive())
+	if s.services[service].activeCount += change; change < 0 {
+		s.refreshEligibility(service)
+	}
 }
 
 func (s *Scheduler) countCondition(id region.InstanceID, counted condition, sign int32) {
@@ -145,9 +161,7 @@ func (s *Scheduler) refreshCandidate(id region.InstanceID) {
 	} else {
 		s.candidates.add(id)
 	}
-	if service := s.plan.Instances[id].Service; s.services[service].isGateOpen {
-		s.eligible.Set(s.order.ranks[service])
-	}
+	s.refreshEligibility(s.plan.Instances[id].Service)
 }
 
 func (s *Scheduler) removeCandidate(id region.InstanceID) {

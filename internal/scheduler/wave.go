@@ -25,23 +25,29 @@ type wave struct {
 // checkpoint is a point in a pass that rollBack can return to.
 type checkpoint struct{ chosenCount, heldCount int }
 
-// chooseWave walks the eligible services in rank order. Only parked and deferred instances carry
+// chooseWave walks the eligible tasks in rank order. Only parked and deferred instances carry
 // over between passes, so a change needs no bookkeeping about whom it may unblock.
 func (s *Scheduler) chooseWave(now clock.Instant) []region.InstanceID {
 	s.wave.instances, s.wave.stepCount = nil, 0
 	s.wave.passCount++
+	s.updateRanking(now)
 	s.candidates.openAllDomains()
 	s.restoreDeferrals(now)
 	s.continueGroups()
 
 	for rank := range s.eligible.EachSet() {
-		service := s.order.services[rank]
-		if s.candidates.hasOpenDomain(service) {
-			s.chooseService(service)
-		} else if s.candidates.services[service].candidateCount == 0 && len(s.services[service].urgentRetries) == 0 {
+		ranked := s.tasks[rank]
+		if !s.hasCandidates(ranked.service) || s.isSatisfied(ranked) {
 			s.eligible.Clear(rank)
+			continue
 		}
-		s.chooseUrgentRetries(service)
+		if s.candidates.hasOpenDomain(ranked.service) {
+			s.chooseTask(ranked)
+		}
+		s.chooseUrgentRetries(ranked.service)
+		if s.candidates.areAllDomainsClosed() {
+			break
+		}
 	}
 	s.chooseQueuedRetries(now)
 
@@ -57,23 +63,32 @@ func (s *Scheduler) takeStep() bool {
 	return s.wave.stepCount <= maxPassSteps
 }
 
-func (s *Scheduler) chooseService(service region.ServiceID) {
-	if s.state.CountMissingMembers(service) == 0 {
-		s.chooseInstances(service)
+func (s *Scheduler) chooseTask(ranked task) {
+	if s.state.CountMissingMembers(ranked.service) == 0 {
+		s.chooseInstances(ranked)
 	} else if s.takeStep() {
-		s.chooseGroup(service)
+		s.chooseGroup(ranked.service)
 	}
 }
 
-// chooseInstances chooses single instances of a service until no more is admissible.
-func (s *Scheduler) chooseInstances(service region.ServiceID) {
-	for s.state.CheckStartLimits(service).Reason == ledger.ReasonNone {
-		id, found := s.candidates.findNext(service)
+// chooseInstances chooses single instances of a task until no more is admissible.
+func (s *Scheduler) chooseInstances(ranked task) {
+	for !s.isSatisfied(ranked) && s.state.CheckStartLimits(ranked.service).Reason == ledger.ReasonNone {
+		id, found := s.candidates.findNext(ranked.service)
 		if !found || !s.takeStep() {
+			return
+		}
+		if reserve := s.tuning["reserve"]; reserve > 0 && !ranked.isQuota && s.lacksReserve(id, reserve) {
 			return
 		}
 		s.tryInstance(id)
 	}
+}
+
+func (s *Scheduler) lacksReserve(id region.InstanceID, reserve float64) bool {
+	path := s.plan.GetDomainPath(s.plan.Instances[id].Machine)
+	root := path[len(path)-1]
+	return float64(s.state.GetBudget(root)-s.state.GetDraw(root)) < reserve*float64(s.shares.surge[root])
 }
 
 // tryInstance chooses an instance, or hides it from findNext.
@@ -96,7 +111,7 @@ func (s *Scheduler) tryInstance(id region.InstanceID) {
 		s.deferCell(id)
 	case rejection.Reason == ledger.ReasonNone:
 		s.chooseInstance(id)
-	case s.shares.fitsAfterTimelyStarts(id):
+	case s.tuning["backfill"] == 0 && s.shares.fitsAfterTimelyStarts(id):
 		// Smaller starts of lower ranks would otherwise take each watt as it returns.
 		s.candidates.closeDomain(rejection.Domain)
 	default:

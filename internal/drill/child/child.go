@@ -99,7 +99,7 @@ func (l *link) runNode(ctx context.Context, node region.NodeID) error {
 		os.Exit(0)
 	}()
 	settings := coordinator.NewConfig()
-	settings.Scheduler.Speed = l.settings.Speed
+	settings.Scheduler.Speed, settings.Scheduler.Policy = l.settings.Speed, l.settings.Policy
 	return server.Run(ctx, server.Config{
 		Directory: l.settings.NodeDirectories[node-1], Coordinator: settings,
 		Network:  partitionedNetwork{&l.table.IsNodeIsolated[node-1]},

@@ -10,6 +10,7 @@ import (
 	"lumen/internal/clock"
 	"lumen/internal/drill/fake"
 	"lumen/internal/region"
+	"lumen/internal/scheduler"
 )
 
 const settingsFile = "settings.json"
@@ -30,6 +31,7 @@ type Settings struct {
 	Services            ServiceMode
 	SingleThreadedFakes bool
 	Speed               clock.Speed
+	Policy              scheduler.Policy
 	// IsUntimed removes warmups and start timeouts, for the start that precedes the power cut.
 	IsUntimed       bool
 	NodeDirectories []string // indexed by region.NodeID minus 1

@@ -1,0 +1,163 @@
+package scheduler
+
+import (
+	"math"
+	"slices"
+
+	"lumen/internal/ledger"
+	"lumen/internal/plan"
+	"lumen/internal/region"
+)
+
+const (
+	// congestionRatio is the fraction of the longest drain time from which a resource is congested too.
+	congestionRatio = 0.8
+	// minHeadroomRatio keeps the drain time finite where the steady draw exceeds the capacity.
+	minHeadroomRatio = 0.02
+	// machineQuantile selects the machine that represents max_starts; serving does not wait for the slowest.
+	machineQuantile = 0.9
+)
+
+// demand is what starts need of a resource, in milliwatts or in starts.
+type demand struct {
+	work   float64 // the amount that is returned, times the seconds for which it is held
+	steady float64 // the amount that is not returned
+}
+
+func computeStartDemand(kind resourceKind, service *plan.Service, seconds float64) demand {
+	if kind != domainResource {
+		return demand{work: seconds}
+	}
+	return demand{float64(getSurgeWatts(service)) * (seconds + service.Warmup.Seconds()), float64(getSteadyWatts(service))}
+}
+
+func (d *demand) add(other demand, count float64) {
+	d.work += other.work * count
+	d.steady += other.steady * count
+}
+
+// computeDrainSeconds returns the time that the demand takes at full use of a capacity, which the
+// steady part shrinks in proportion to the finished work.
+func (d *demand) computeDrainSeconds(capacity float64) float64 {
+	if capacity <= 0 {
+		return 0
+	}
+	consumed := min(d.steady/capacity, 1-minHeadroomRatio)
+	if consumed == 0 {
+		return d.work / capacity
+	}
+	return d.work / capacity * -math.Log1p(-consumed) / consumed
+}
+
+// bottleneck pools the resources, all of one kind, that take longest to pass their starts.
+type bottleneck struct {
+	kind         resourceKind
+	drainSeconds float64
+	capacity     float64
+	counts       []int32 // by service: its instances that use the pool
+}
+
+// findBottleneck judges by the start estimates and the present budgets.
+func findBottleneck(state *ledger.State) bottleneck {
+	found := findDomainBottleneck(state)
+	for _, other := range []bottleneck{findDependencyBottleneck(state), findMachineBottleneck(state.Plan())} {
+		if other.drainSeconds > found.drainSeconds {
+			found = other
+		}
+	}
+	return found
+}
+
+// sumMachineDemands returns the demand of the admitted instances, by machine.
+func sumMachineDemands(compiled *plan.Plan, kind resourceKind) []demand {
+	demands := make([]demand, len(compiled.Machines))
+	for _, id := range compiled.Order {
+		service := &compiled.Services[id]
+		single := computeStartDemand(kind, service, service.StartEstimate.Seconds())
+		for _, instance := range service.Instances {
+			demands[compiled.Instances[instance].Machine].add(single, 1)
+		}
+	}
+	return demands
+}
+
+// countPooledInstances returns, by service, the instances on the machines with isPooled.
+func countPooledInstances(compiled *plan.Plan, isPooled []bool) []int32 {
+	counts := make([]int32, len(compiled.Services))
+	for _, placement := range compiled.Instances {
+		if isPooled[placement.Machine] {
+			counts[placement.Service]++
+		}
+	}
+	return counts
+}
+
+func findDomainBottleneck(state *ledger.State) bottleneck {
+	compiled, found := state.Plan(), bottleneck{kind: domainResource}
+	demands := make([]demand, len(compiled.Domains))
+	for machine, total := range sumMachineDemands(compiled, domainResource) {
+		for _, domain := range compiled.GetDomainPath(region.MachineID(machine)) {
+			demands[domain].add(total, 1)
+		}
+	}
+	getDrainSeconds := func(id region.DomainID) float64 {
+		return demands[id].computeDrainSeconds(float64(getCapacity(state, id)))
+	}
+	for id := range region.DomainID(len(demands)) {
+		found.drainSeconds = max(found.drainSeconds, getDrainSeconds(id))
+	}
+	isCongested := func(id region.DomainID) bool { return getDrainSeconds(id) >= congestionRatio*found.drainSeconds }
+	for id := range region.DomainID(len(demands)) {
+		if isCongested(id) && !slices.ContainsFunc(compiled.Domains[id].Path[1:], isCongested) {
+			found.capacity += float64(getCapacity(state, id))
+		}
+	}
+	isPooled := make([]bool, len(compiled.Machines))
+	for id := range isPooled {
+		isPooled[id] = slices.ContainsFunc(compiled.GetDomainPath(region.MachineID(id)), isCongested)
+	}
+	found.counts = countPooledInstances(compiled, isPooled)
+	return found
+}
+
+func findMachineBottleneck(compiled *plan.Plan) bottleneck {
+	found := bottleneck{kind: machineResource}
+	if len(compiled.Machines) == 0 {
+		return found
+	}
+	drainSeconds := make([]float64, len(compiled.Machines))
+	for id, total := range sumMachineDemands(compiled, machineResource) {
+		drainSeconds[id] = total.computeDrainSeconds(float64(compiled.Machines[id].MaxStarts))
+	}
+	found.drainSeconds = slices.Sorted(slices.Values(drainSeconds))[int(machineQuantile*float64(len(drainSeconds)))]
+	isPooled := make([]bool, len(compiled.Machines))
+	for id, seconds := range drainSeconds {
+		if isPooled[id] = seconds >= found.drainSeconds; isPooled[id] {
+			found.capacity += float64(compiled.Machines[id].MaxStarts)
+		}
+	}
+	found.counts = countPooledInstances(compiled, isPooled)
+	return found
+}
+
+func findDependencyBottleneck(state *ledger.State) bottleneck {
+	compiled := state.Plan()
+	found := bottleneck{kind: dependencyResource, counts: make([]int32, len(compiled.Services))}
+	drainSeconds, slowest := make([]float64, len(compiled.Services)), region.ServiceID(0)
+	for _, id := range compiled.Order {
+		service := &compiled.Services[id]
+		for _, dependency := range state.ListProtectedDependencies(id) {
+			limit := float64(compiled.Services[dependency].MaxDependentStarts)
+			drainSeconds[dependency] += service.StartEstimate.Seconds() * float64(len(service.Instances)) / limit
+			if drainSeconds[dependency] > found.drainSeconds {
+				slowest, found.drainSeconds, found.capacity = dependency, drainSeconds[dependency], limit
+			}
+		}
+	}
+	for _, id := range compiled.Order {
+		if slices.Contains(state.ListProtectedDependencies(id), slowest) {
+			found.counts[id] = int32(len(compiled.Services[id].Instances))
+		}
+	}
+	return found
+}

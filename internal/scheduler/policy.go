@@ -1,0 +1,106 @@
+package scheduler
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"lumen/internal/clock"
+	"lumen/internal/region"
+)
+
+// Policy selects the order of starts. Reservations, shares and groups apply under every policy.
+// It implements the value of a command-line flag.
+type Policy uint8
+
+// All but PolicyDefault are references for comparison, and slower: see journal/start-order.md.
+const (
+	PolicyDefault Policy = iota
+	PolicyBarrier
+	PolicyEager
+	PolicyCriticalPath
+)
+
+var policyNames = []string{"default", "barrier", "eager", "critical-path"}
+
+func (p Policy) String() string { return policyNames[p] }
+
+// Set parses the name of a policy.
+func (p *Policy) Set(name string) error {
+	index := slices.Index(policyNames, name)
+	if index < 0 {
+		return fmt.Errorf("expected one of %s", strings.Join(policyNames, ", "))
+	}
+	*p = Policy(index)
+	return nil
+}
+
+// Type names the value in a flag's help text.
+func (*Policy) Type() string { return "name" }
+
+// task is the unit of ranking: the starts of one service.
+type task struct {
+	service region.ServiceID
+	isQuota bool // only until the service has its quota of active instances
+}
+
+// ranker implements a Policy.
+type ranker interface {
+	// observeOpenGate is called on every node, possibly more than once for a service.
+	observeOpenGate(service region.ServiceID)
+	// observeBudgets is called on every node after a budget has changed.
+	observeBudgets()
+	// rankTasks is called before each pass. An omitted service does not start.
+	rankTasks(now clock.Instant) (tasks []task, hasChanged bool)
+	// getDeadline returns when a pass is due without a change of the ledger.
+	getDeadline() clock.Instant
+}
+
+func (s *Scheduler) newRanker(policy Policy) ranker {
+	switch policy {
+	case PolicyBarrier:
+		return newBarrierRanker(s)
+	case PolicyEager:
+		return &eagerRanker{isRanked: make([]bool, len(s.plan.Services))}
+	case PolicyCriticalPath:
+		ranked := &appendingRanker{}
+		for _, service := range sortByRemainingPath(s.plan) {
+			ranked.appendService(service)
+		}
+		return ranked
+	default:
+		return newAdaptiveRanker(s)
+	}
+}
+
+// appendingRanker ranks whole services in the order of appendService.
+type appendingRanker struct {
+	tasks      []task
+	hasChanged bool
+}
+
+func (r *appendingRanker) appendService(service region.ServiceID) {
+	r.tasks, r.hasChanged = append(r.tasks, task{service: service}), true
+}
+
+func (r *appendingRanker) rankTasks(clock.Instant) (tasks []task, hasChanged bool) {
+	hasChanged, r.hasChanged = r.hasChanged, false
+	return r.tasks, hasChanged
+}
+
+func (*appendingRanker) observeOpenGate(region.ServiceID) {}
+func (*appendingRanker) observeBudgets()                  {}
+func (*appendingRanker) getDeadline() clock.Instant       { return clock.Never }
+
+// eagerRanker serves the services in the order in which their gates first opened.
+type eagerRanker struct {
+	appendingRanker
+	isRanked []bool // by service
+}
+
+func (r *eagerRanker) observeOpenGate(service region.ServiceID) {
+	if !r.isRanked[service] {
+		r.isRanked[service] = true
+		r.appendService(service)
+	}
+}
