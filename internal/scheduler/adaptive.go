@@ -55,6 +55,7 @@ func (r *adaptiveRanker) rankTasks(now clock.Instant) (tasks []task, hasChanged 
 	type forecast struct {
 		seconds, path, fillPath, pending, share, cost, ratio, unlock float64
 		single                                                       demand
+		chain                                                        demand
 		isLast                                                       bool
 	}
 	f := make([]forecast, len(s.plan.Services))
@@ -91,6 +92,16 @@ func (r *adaptiveRanker) rankTasks(now clock.Instant) (tasks []task, hasChanged 
 		for _, edge := range service.Dependents {
 			x.path = max(x.path, f[s.plan.Edges[edge].From].path)
 		}
+		var own demand
+		own.add(x.single, x.share*max(0, float64(s.services[id].quota-s.services[id].activeCount)))
+		x.chain.add(x.single, x.share*x.pending)
+		for _, edge := range service.Dependents {
+			joined := f[s.plan.Edges[edge].From].chain
+			joined.add(own, 1)
+			if ratio := joined.work / (joined.steady + 1); ratio > x.unlock {
+				x.unlock, x.chain = ratio, joined
+			}
+		}
 		x.fillPath = span(x.pending)
 		x.path = max(x.fillPath, x.path+span(float64(service.MinReady-int(s.services[id].activeCount)))+t["hop"])
 		if !s.state.ReadySet().IsServiceReady(id) && s.services[id].isGateOpen {
@@ -105,6 +116,16 @@ func (r *adaptiveRanker) rankTasks(now clock.Instant) (tasks []task, hasChanged 
 			if allowance -= count; allowance <= 0 {
 				break
 			}
+		}
+	}
+	if t["exact"] > 0 && r.pool.kind == domainResource {
+		left := capacity
+		horizon = 0
+		for _, id := range slices.SortedStableFunc(slices.Values(r.services), func(a, b region.ServiceID) int { return cmp.Compare(f[b].ratio, f[a].ratio) }) {
+			var part demand
+			part.add(f[id].single, f[id].pending*f[id].share)
+			horizon += part.computeDrainSeconds(left)
+			left = max(left-part.steady, capacity*minHeadroomRatio)
 		}
 	}
 	type entry struct {
@@ -126,8 +147,14 @@ func (r *adaptiveRanker) rankTasks(now clock.Instant) (tasks []task, hasChanged 
 			fill.key = x.path
 		}
 		isLarge := float64(s.services[id].quota)*x.share*x.single.work/capacity > t["large"]
-		if t["lazy"] > 0 && x.path*t["lazy"] < horizon && isLarge {
+		if t["lazy"] > 0 && x.path*t["lazy"]+t["slack"] < horizon && isLarge {
 			head.class, head.key = fill.class, fill.key
+			if t["chain"] > 0 && r.pool.kind == domainResource {
+				head.key = x.unlock
+			}
+			if head.key > 0 {
+				head.key *= 1 + t["boost"] + t["slope"]*(x.path-x.fillPath)/horizon
+			}
 		}
 		if t["smallfirst"] > 0 && !isLarge {
 			head.key += t["smallfirst"]

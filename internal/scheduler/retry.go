@@ -86,9 +86,10 @@ func (s *Scheduler) queueRetry(id region.InstanceID) {
 	}
 }
 
-func (s *Scheduler) chooseUrgentRetries(id region.ServiceID) {
+func (s *Scheduler) chooseUrgentRetries(ranked task) {
+	id := ranked.service
 	service := &s.services[id]
-	if len(service.urgentRetries) == 0 || s.state.ReadySet().IsServiceReady(id) {
+	if len(service.urgentRetries) == 0 || (ranked.isQuota || s.tuning["retry"] == 0) && s.state.ReadySet().IsServiceReady(id) {
 		return
 	}
 	s.chooseRetries(service.urgentRetries)

@@ -44,7 +44,7 @@ func (s *Scheduler) chooseWave(now clock.Instant) []region.InstanceID {
 		if s.candidates.hasOpenDomain(ranked.service) {
 			s.chooseTask(ranked)
 		}
-		s.chooseUrgentRetries(ranked.service)
+		s.chooseUrgentRetries(ranked)
 		if s.candidates.areAllDomainsClosed() {
 			break
 		}
