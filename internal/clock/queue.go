@@ -1,20 +1,38 @@
 package clock
 
-import (
-	"container/heap"
-)
+// queueArity keeps the heap shallow, and the children of an entry in adjacent cache lines. With
+// container/heap, the timers took 7% of a full-size simulation.
+const queueArity = 4
 
 // Queue orders values by deadline, then by insertion. The zero value is empty.
 type Queue[T any] struct {
-	entries        queueEntries[T]
+	entries        []queueEntry[T]
 	insertionCount uint64
+}
+
+type queueEntry[T any] struct {
+	deadline Instant
+	sequence uint64
+	value    T
+}
+
+func (e *queueEntry[T]) precedes(other *queueEntry[T]) bool {
+	return e.deadline < other.deadline || e.deadline == other.deadline && e.sequence < other.sequence
 }
 
 // Push adds value with the given deadline.
 func (q *Queue[T]) Push(deadline Instant, value T) {
 	q.insertionCount++
-	q.entries = append(q.entries, queueEntry[T]{deadline, q.insertionCount, value})
-	heap.Push(&q.entries, nil)
+	added, index := queueEntry[T]{deadline, q.insertionCount, value}, len(q.entries)
+	q.entries = append(q.entries, added)
+	for index > 0 {
+		parent := (index - 1) / queueArity
+		if !added.precedes(&q.entries[parent]) {
+			break
+		}
+		q.entries[index], index = q.entries[parent], parent
+	}
+	q.entries[index] = added
 }
 
 // GetDeadline returns the earliest deadline, or Never if the queue is empty.
@@ -27,33 +45,18 @@ func (q *Queue[T]) GetDeadline() Instant {
 
 // Pop removes the value with the earliest deadline. The queue must not be empty.
 func (q *Queue[T]) Pop() T {
-	value := q.entries[0].value
-	heap.Pop(&q.entries)
+	entries, last, index := q.entries, len(q.entries)-1, 0
+	value := entries[0].value
+	for index != last {
+		earliest, firstChild := last, index*queueArity+1
+		for child := firstChild; child < min(firstChild+queueArity, last); child++ {
+			if entries[child].precedes(&entries[earliest]) {
+				earliest = child
+			}
+		}
+		entries[index], index = entries[earliest], earliest
+	}
+	clear(entries[last:])
+	q.entries = entries[:last]
 	return value
-}
-
-type queueEntry[T any] struct {
-	deadline Instant
-	sequence uint64
-	value    T
-}
-
-// queueEntries implements heap.Interface. Queue moves the entries in and out itself, because their
-// conversion to an interface would allocate.
-type queueEntries[T any] []queueEntry[T]
-
-func (e *queueEntries[T]) Len() int      { return len(*e) }
-func (e *queueEntries[T]) Swap(i, j int) { (*e)[i], (*e)[j] = (*e)[j], (*e)[i] }
-func (e *queueEntries[T]) Push(any)      {}
-
-func (e *queueEntries[T]) Less(i, j int) bool {
-	a, b := &(*e)[i], &(*e)[j]
-	return a.deadline < b.deadline || a.deadline == b.deadline && a.sequence < b.sequence
-}
-
-func (e *queueEntries[T]) Pop() any {
-	last := len(*e) - 1
-	clear((*e)[last:])
-	*e = (*e)[:last]
-	return nil
 }

@@ -13,6 +13,9 @@ const (
 	absenceTimeout = 30 * time.Second
 	// minSweepInterval bounds the cost of the sweep, which visits every machine.
 	minSweepInterval = 50 * time.Millisecond
+	// A sweep that no timeout is due for, as for the watermark, waits longer in a large region.
+	pollIntervalPerMachine = 5 * time.Microsecond
+	maxPollInterval        = 200 * time.Millisecond
 )
 
 // machineLiveness is what this node has seen of one machine.
@@ -93,7 +96,7 @@ func (l *liveness) observe(now clock.Instant, changes *ledger.Changes) {
 			seen.isAwaited = false
 			l.awaitedCount--
 		}
-		l.nextSweep = min(l.nextSweep, l.lastSweep.Add(minSweepInterval))
+		l.nextSweep = min(l.nextSweep, l.getPollTime())
 	}
 }
 
@@ -152,5 +155,9 @@ func (l *liveness) sweepMachines(now clock.Instant, batch *ledger.Batch) clock.I
 	if allHeardIndex >= oldestWaitingBoot {
 		batch.Watermark = allHeardIndex
 	}
-	return now
+	return min(next, l.getPollTime())
+}
+
+func (l *liveness) getPollTime() clock.Instant {
+	return l.lastSweep.Add(min(max(pollIntervalPerMachine*time.Duration(len(l.machines)), minSweepInterval), maxPollInterval))
 }

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"iter"
+	"slices"
 
 	"lumen/internal/ledger"
 	"lumen/internal/manifest"
@@ -30,12 +31,6 @@ type claim struct {
 	capacity int64
 }
 
-// ownership is one service's share of one resource.
-type ownership struct {
-	service  region.ServiceID
-	resource resourceID
-}
-
 // shares tracks how much of each resource is held by starts that may never finish.
 type shares struct {
 	state *ledger.State
@@ -43,19 +38,23 @@ type shares struct {
 	surge []region.Milliwatts // by domain: the charged start_watts above run_watts
 	// stuck is held by overdue starts and by silent machines. suspect adds the unproven starts.
 	stuck, suspect []int64
-	unproven       map[ownership]int64
+	// The unproven starts are split, because one map over all of them misses the CPU cache.
+	unprovenByService []map[resourceID]int64 // domains and dependencies
+	unprovenByMachine [][]region.ServiceID   // one element per start
 }
 
 func newShares(state *ledger.State) *shares {
 	compiled := state.Plan()
 	resourceCount := len(compiled.Domains) + len(compiled.Services) + len(compiled.Machines)
 	return &shares{
-		state:    state,
-		plan:     compiled,
-		surge:    make([]region.Milliwatts, len(compiled.Domains)),
-		stuck:    make([]int64, resourceCount),
-		suspect:  make([]int64, resourceCount),
-		unproven: map[ownership]int64{},
+		state:   state,
+		plan:    compiled,
+		surge:   make([]region.Milliwatts, len(compiled.Domains)),
+		stuck:   make([]int64, resourceCount),
+		suspect: make([]int64, resourceCount),
+
+		unprovenByService: make([]map[resourceID]int64, len(compiled.Services)),
+		unprovenByMachine: make([][]region.ServiceID, len(compiled.Machines)),
 	}
 }
 
@@ -104,14 +103,39 @@ func (s *shares) add(id region.InstanceID, counted condition, sign int64) {
 		if isStuck {
 			s.stuck[held.resource] += sign * held.amount
 		}
-		if key := (ownership{placement.Service, held.resource}); counted.isUnproven && counted.isConfirmed {
-			if total := s.unproven[key] + sign*held.amount; total != 0 {
-				s.unproven[key] = total
-			} else {
-				delete(s.unproven, key)
-			}
+		if counted.isUnproven && counted.isConfirmed {
+			s.addUnproven(placement, held, sign)
 		}
 	}
+}
+
+func (s *shares) addUnproven(placement plan.Instance, held claim, sign int64) {
+	amounts, starts := &s.unprovenByService[placement.Service], &s.unprovenByMachine[placement.Machine]
+	switch {
+	case held.kind != machineResource:
+		if *amounts == nil {
+			*amounts = map[resourceID]int64{}
+		}
+		(*amounts)[held.resource] += sign * held.amount
+	case sign > 0:
+		*starts = append(*starts, placement.Service)
+	default:
+		index := slices.Index(*starts, placement.Service)
+		*starts = slices.Delete(*starts, index, index+1)
+	}
+}
+
+// getUnproven returns what the unproven starts of placement's service hold of a resource.
+func (s *shares) getUnproven(placement plan.Instance, needed claim) (amount int64) {
+	if needed.kind != machineResource {
+		return s.unprovenByService[placement.Service][needed.resource]
+	}
+	for _, service := range s.unprovenByMachine[placement.Machine] {
+		if service == placement.Service {
+			amount++
+		}
+	}
+	return amount
 }
 
 // fitsAfterTimelyStarts reports whether an instance fits once the starts that are expected to
@@ -147,7 +171,7 @@ func (s *Scheduler) findExceededShare(id region.InstanceID) resourceKind {
 	for needed := range s.shares.listClaims(id, startingCondition) {
 		held, available := s.shares.stuck[needed.resource], needed.capacity
 		if isUnproven {
-			held = s.shares.unproven[ownership{service, needed.resource}]
+			held = s.shares.getUnproven(s.plan.Instances[id], needed)
 			available -= s.shares.suspect[needed.resource] - held
 		}
 		if needed.amount > 0 && held > 0 && 4*(held+needed.amount) > 3*available {
