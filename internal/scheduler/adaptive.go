@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -11,171 +10,151 @@ import (
 	"lumen/internal/region"
 )
 
-// Tuning holds the switches of the experiments on the default policy. An absent key is 0, or off.
-type Tuning map[string]float64
+// journal/start-order.md has the measurements behind these values.
+const (
+	rankingInterval = 15 * time.Second
 
+	// A quota is min_ready with a margin for stragglers.
+	quotaFactor     = 1.1
+	quotaExtraCount = 2
+
+	// A quota has slack while the bottleneck's drain time exceeds slackFactor times its path.
+	slackFactor = 1.5
+	// A quota is small if it occupies the bottleneck for at most maxSmallSeconds.
+	maxSmallSeconds = 0.5
+	// A quota below minPostponedCount instances always keeps the rank of its priority.
+	minPostponedCount = 32
+	// minSteadyRatio is the fraction of the headroom that run_watts must take for yield to matter.
+	minSteadyRatio = 0.1
+	// pathWeight raises the yield of a postponed quota by the length of the chain that waits for it.
+	pathWeight = 4
+)
+
+// tier is the most significant part of a score. Lower tiers are the priorities of quotas.
+type tier uint8
+
+const (
+	longTier tier = priorityCount + iota // starts that would otherwise finish after all others
+	fillTier
+	surplusTier
+)
+
+// score orders by ascending tier, then by descending value.
+type score struct {
+	tier  tier
+	value float64
+}
+
+// adaptiveRanker implements PolicyDefault. It ranks by a forecast, which it renews periodically.
 type adaptiveRanker struct {
-	s          *Scheduler
+	scheduler  *Scheduler
 	pool       bottleneck
-	services   []region.ServiceID
-	priorities []int
+	forecast   forecast
+	priorities []tier // by service; inherited through soft edges too
+	tasks      []task // in the order that breaks ties
 	nextTime   clock.Instant
-	tasks      []task
 }
 
 func newAdaptiveRanker(s *Scheduler) *adaptiveRanker {
-	r := &adaptiveRanker{s: s, pool: findBottleneck(s.state), services: sortByRemainingPath(s.plan), priorities: make([]int, len(s.plan.Services))}
+	r := &adaptiveRanker{
+		scheduler:  s,
+		pool:       findBottleneck(s.state),
+		forecast:   forecast{services: make([]serviceForecast, len(s.plan.Services))},
+		priorities: make([]tier, len(s.plan.Services)),
+	}
 	for _, id := range slices.Backward(s.plan.Order) {
 		service := &s.plan.Services[id]
-		r.priorities[id] = service.EffectivePriority
+		r.priorities[id] = tier(service.EffectivePriority)
 		for _, edge := range service.Dependents {
-			if s.tuning["softprio"] > 0 {
-				r.priorities[id] = min(r.priorities[id], r.priorities[s.plan.Edges[edge].From])
-			}
+			r.priorities[id] = min(r.priorities[id], r.priorities[s.plan.Edges[edge].From])
 		}
 		quota := len(service.Instances)
-		if margin := s.tuning["margin"]; margin > 0 && !s.softEdges.hasLocalDependent[id] && service.StartTogether == manifest.TogetherNone {
-			quota = min(quota, int(float64(service.MinReady)*(1+margin)+s.tuning["extra"]))
+		if !s.softEdges.hasLocalDependent[id] && service.StartTogether == manifest.TogetherNone {
+			quota = min(quota, int(quotaFactor*float64(service.MinReady))+quotaExtraCount)
 		}
 		s.services[id].quota = int32(quota)
+	}
+	for _, id := range sortByPriority(s.plan, sortByRemainingPath(s.plan)) {
+		r.tasks = append(r.tasks, task{service: id, isQuota: true}, task{service: id})
 	}
 	return r
 }
 
 func (*adaptiveRanker) observeOpenGate(region.ServiceID) {}
-func (r *adaptiveRanker) observeBudgets()                { r.pool, r.nextTime = findBottleneck(r.s.state), 0 }
 func (*adaptiveRanker) getDeadline() clock.Instant       { return clock.Never }
+
+func (r *adaptiveRanker) observeBudgets() { r.pool, r.nextTime = findBottleneck(r.scheduler.state), 0 }
 
 func (r *adaptiveRanker) rankTasks(now clock.Instant) (tasks []task, hasChanged bool) {
 	if now < r.nextTime {
-		return r.tasks, false
+		return nil, false
 	}
-	s, t := r.s, r.s.tuning
-	r.nextTime = now.Add(s.speed.ToClock(15 * time.Second))
-	type forecast struct {
-		seconds, path, fillPath, pending, share, cost, ratio, unlock float64
-		single                                                       demand
-		chain                                                        demand
-		isLast                                                       bool
+	r.nextTime = now.Add(max(r.scheduler.speed.ToClock(rankingInterval), throttleDelay*time.Duration(len(r.tasks))))
+	r.forecast.update(now, r.scheduler, &r.pool)
+	for index := range r.tasks {
+		id := r.tasks[index].service
+		p := &r.forecast.services[id]
+		r.tasks[index].allowsBackfill = r.priorities[id] > 0 && p.quota.work > maxSmallSeconds*r.forecast.capacity && r.scheduler.tune("bf", 1.5)*p.pathSeconds < r.forecast.drainSeconds
 	}
-	f := make([]forecast, len(s.plan.Services))
-	var total demand
-	capacity := r.pool.capacity
-	for _, id := range s.plan.Order {
-		service, x := &s.plan.Services[id], &f[id]
-		x.seconds = service.StartEstimate.Seconds()
-		if t["observe"] > 0 {
-			x.seconds = s.predictDuration(now, id).Seconds()
+	return sortByScore(r.tasks, r.scoreTask), true
+}
+
+// canWait reports whether a service's quota is large, has slack and is not needed for priority 0.
+func (r *adaptiveRanker) canWait(id region.ServiceID) bool {
+	predicted := &r.forecast.services[id]
+	return r.priorities[id] > 0 && predicted.quota.work > maxSmallSeconds*r.forecast.capacity &&
+		r.scheduler.tune("lazy", slackFactor)*predicted.pathSeconds < r.forecast.drainSeconds
+}
+
+// isPostponed reports whether a quota competes in fillTier. That gains time only where the order of
+// starts changes how many have passed the bottleneck at the end.
+func (r *adaptiveRanker) isPostponed(id region.ServiceID) bool {
+	isOrderSensitive := r.pool.kind == machineResource || r.forecast.total.steady > r.scheduler.tune("steady", minSteadyRatio)*r.forecast.capacity
+	return isOrderSensitive && float64(r.scheduler.services[id].quota) >= r.scheduler.tune("few", minPostponedCount) && r.canWait(id)
+}
+
+func (r *adaptiveRanker) scoreTask(ranked task) score {
+	predicted := &r.forecast.services[ranked.service]
+	switch {
+	case ranked.isQuota && !r.isPostponed(ranked.service):
+		if r.scheduler.tune("flat", 0) > 0 {
+			return score{min(1, r.priorities[ranked.service]), predicted.pathSeconds}
 		}
-		x.single = computeStartDemand(r.pool.kind, service, x.seconds)
-		x.pending = float64(len(service.Instances) - int(s.services[id].activeCount))
-		x.share = float64(r.pool.counts[id]) / float64(max(1, len(service.Instances)))
-		total.add(x.single, x.pending*x.share)
-		capacity -= x.single.steady * x.share * float64(s.services[id].activeCount)
+		return score{r.priorities[ranked.service], predicted.pathSeconds}
+	case predicted.isSurplus && (!ranked.isQuota || r.scheduler.tune("lastquota", 0) > 0):
+		return score{surplusTier, -r.forecast.getCost(ranked.service)}
+	case r.scheduler.tune("urgent", 2*slackFactor)*predicted.wholeSeconds > r.forecast.drainSeconds:
+		return score{longTier, predicted.wholeSeconds}
+	case r.pool.kind == machineResource:
+		// Shortest first leaves the fewest instances on the most loaded machines.
+		return score{fillTier, -predicted.startSeconds}
+	case r.pool.kind == dependencyResource:
+		return score{fillTier, predicted.wholeSeconds}
+	case ranked.isQuota:
+		waitingRatio := (predicted.pathSeconds - predicted.wholeSeconds) / r.forecast.drainSeconds
+		return score{fillTier, predicted.chainYield * (1 + r.scheduler.tune("slope", pathWeight)*waitingRatio)}
+	default:
+		return score{fillTier, predicted.single.getYield()}
 	}
-	capacity = max(capacity, 1)
-	horizon, longest := total.computeDrainSeconds(capacity), 0.0
-	for _, id := range slices.Backward(s.plan.Order) {
-		service, x := &s.plan.Services[id], &f[id]
-		span := func(count float64) float64 {
-			rounds := 1.0
-			if t["rounds"] > 0 && service.MaxStarts > 0 {
-				rounds = max(1, math.Ceil(count/float64(service.MaxStarts)))
-			}
-			return rounds*x.seconds + t["queue"]*max(0, count)*x.share*x.single.work/capacity
+}
+
+// sortByScore returns a stably sorted copy of items. It packs each score and index into one integer,
+// because a ranking of the full region must fit into one pass.
+func sortByScore[T any](items []T, getScore func(T) score) []T {
+	const indexBits, valueBits = 28, 32
+	keys := make([]uint64, len(items))
+	for index, item := range items {
+		scored := getScore(item)
+		value := math.Float32bits(float32(scored.value))
+		if !math.Signbit(scored.value) {
+			value ^= math.MaxInt32
 		}
-		x.ratio = x.single.work / (x.single.steady + 1)
-		if t["nowarm"] > 0 {
-			x.ratio = float64(getSurgeWatts(service)) * (x.seconds + service.Warmup.Seconds()*(1-t["nowarm"]*max(0, 1-horizon/600))) / (x.single.steady + 1)
-		}
-		x.unlock = x.ratio
-		for _, edge := range service.Dependents {
-			x.path = max(x.path, f[s.plan.Edges[edge].From].path)
-		}
-		var own demand
-		own.add(x.single, x.share*max(0, float64(s.services[id].quota-s.services[id].activeCount)))
-		x.chain.add(x.single, x.share*x.pending)
-		for _, edge := range service.Dependents {
-			joined := f[s.plan.Edges[edge].From].chain
-			joined.add(own, 1)
-			if ratio := joined.work / (joined.steady + 1); ratio > x.unlock {
-				x.unlock, x.chain = ratio, joined
-			}
-		}
-		x.fillPath = span(x.pending)
-		x.path = max(x.fillPath, x.path+span(float64(service.MinReady-int(s.services[id].activeCount)))+t["hop"])
-		if !s.state.ReadySet().IsServiceReady(id) && s.services[id].isGateOpen {
-			longest = max(longest, x.path)
-		}
-		x.cost = x.single.work + t["steadycost"]*x.single.steady*total.work/max(1, total.steady)
+		keys[index] = (uint64(scored.tier)<<valueBits|uint64(value))<<indexBits | uint64(index)
 	}
-	if allowance := t["last"] * float64(len(s.plan.Instances)); allowance > 0 {
-		for _, id := range slices.SortedStableFunc(slices.Values(r.services), func(a, b region.ServiceID) int { return cmp.Compare(f[b].cost, f[a].cost) }) {
-			count := min(f[id].pending, float64(len(s.plan.Services[id].Instances)-int(s.services[id].quota)), float64(r.pool.counts[id]))
-			f[id].isLast = count > 0
-			if allowance -= count; allowance <= 0 {
-				break
-			}
-		}
+	slices.Sort(keys)
+	sorted := make([]T, len(items))
+	for rank, key := range keys {
+		sorted[rank] = items[key&(1<<indexBits-1)]
 	}
-	if t["exact"] > 0 && r.pool.kind == domainResource {
-		left := capacity
-		horizon = 0
-		for _, id := range slices.SortedStableFunc(slices.Values(r.services), func(a, b region.ServiceID) int { return cmp.Compare(f[b].ratio, f[a].ratio) }) {
-			var part demand
-			part.add(f[id].single, f[id].pending*f[id].share)
-			horizon += part.computeDrainSeconds(left)
-			left = max(left-part.steady, capacity*minHeadroomRatio)
-		}
-	}
-	type entry struct {
-		task
-		class int
-		key   float64
-	}
-	var entries []entry
-	end := max(horizon, longest*t["pathhorizon"])
-	for _, id := range r.services {
-		x := &f[id]
-		head, fill := entry{task{id, true}, 5, x.path}, entry{task{id, false}, 7, x.fillPath}
-		switch {
-		case t["ratio"] > 0 && r.pool.kind == domainResource:
-			fill.key = x.ratio
-		case t["spt"] > 0 && r.pool.kind == machineResource:
-			fill.key = -x.seconds
-		case t["lpt"] == 0:
-			fill.key = x.path
-		}
-		isLarge := float64(s.services[id].quota)*x.share*x.single.work/capacity > t["large"]
-		if t["lazy"] > 0 && x.path*t["lazy"]+t["slack"] < horizon && isLarge {
-			head.class, head.key = fill.class, fill.key
-			if t["chain"] > 0 && r.pool.kind == domainResource {
-				head.key = x.unlock
-			}
-			if head.key > 0 {
-				head.key *= 1 + t["boost"] + t["slope"]*(x.path-x.fillPath)/horizon
-			}
-		}
-		if t["smallfirst"] > 0 && !isLarge {
-			head.key += t["smallfirst"]
-		}
-		switch {
-		case t["critical"] > 0 && !s.state.ReadySet().IsServiceReady(id) && x.path >= t["critical"]*max(horizon, longest):
-			fill.class, fill.key = 5, x.path-t["criticallag"]
-		case x.isLast:
-			fill.class, fill.key = 8, -x.cost
-		case x.fillPath*t["urgent"] > end:
-			fill.class, fill.key = 6-int(t["merge"]), x.fillPath
-		}
-		if p := r.priorities[id]; float64(p) < t["prio"] {
-			head.class, head.key = p, x.path
-		}
-		entries = append(entries, head, fill)
-	}
-	slices.SortStableFunc(entries, func(a, b entry) int { return cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(b.key, a.key)) })
-	r.tasks = r.tasks[:0]
-	for _, e := range entries {
-		r.tasks = append(r.tasks, e.task)
-	}
-	return r.tasks, true
+	return sorted
 }

@@ -8,8 +8,15 @@ import (
 	"lumen/internal/region"
 )
 
+// blockedGroup is a group that lacks the capacity for count of its members.
+type blockedGroup struct {
+	members []region.InstanceID
+	count   int
+}
+
 // chooseGroup chooses enough members to bring a start_together service to min_ready, or none.
-func (s *Scheduler) chooseGroup(service region.ServiceID) {
+func (s *Scheduler) chooseGroup(ranked task) {
+	service := ranked.service
 	// A second try in one pass would hold the capacity twice.
 	if s.services[service].groupPass == s.wave.passCount {
 		return
@@ -35,7 +42,11 @@ func (s *Scheduler) chooseGroup(service region.ServiceID) {
 		members = s.listRemainingMembers(service)
 		missingCount = len(members)
 	}
-	s.holdForGroup(members, missingCount)
+	if group := (blockedGroup{members, missingCount}); ranked.allowsBackfill {
+		s.wave.backfilled = append(s.wave.backfilled, group)
+	} else {
+		s.holdForGroup(group)
+	}
 }
 
 // chooseMembers chooses up to count members, and returns those that lack only capacity.
@@ -60,11 +71,11 @@ func (s *Scheduler) chooseMembers(service region.ServiceID, count int) (blocked 
 	return blocked
 }
 
-// holdForGroup keeps the capacity of count members from lower ranks, if it is going to return.
+// holdForGroup keeps the capacity of a group from lower ranks, if it is going to return.
 // Without that, a group that needs several budgets or limits at once might never see them all free.
-func (s *Scheduler) holdForGroup(members []region.InstanceID, count int) {
-	start := s.createCheckpoint()
-	for _, id := range members {
+func (s *Scheduler) holdForGroup(group blockedGroup) {
+	start, count := s.createCheckpoint(), group.count
+	for _, id := range group.members {
 		if count > 0 && s.shares.fitsAfterTimelyStarts(id) && s.reservations.permits(id) {
 			s.holdCapacity(id)
 			s.reservations.move(id, stagePending, stageStarting)
@@ -101,7 +112,7 @@ func (s *Scheduler) continueGroups() {
 		}
 		start, isWhole := s.createCheckpoint(), s.isWholeGroup(service)
 		if s.state.CountMissingMembers(service) > 0 {
-			s.chooseGroup(service)
+			s.chooseGroup(task{service: service})
 		} else if isWhole {
 			s.chooseMembers(service, len(s.plan.Services[service].Instances))
 		}

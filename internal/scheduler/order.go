@@ -39,9 +39,10 @@ func sortByRemainingPath(compiled *plan.Plan) []region.ServiceID {
 	})
 }
 
-// sortByPriority keeps the order of services within each priority.
-func sortByPriority(compiled *plan.Plan, services []region.ServiceID) {
+// sortByPriority sorts services in place, and keeps their order within each priority.
+func sortByPriority(compiled *plan.Plan, services []region.ServiceID) []region.ServiceID {
 	slices.SortStableFunc(services, func(a, b region.ServiceID) int {
 		return cmp.Compare(compiled.Services[a].EffectivePriority, compiled.Services[b].EffectivePriority)
 	})
+	return services
 }

@@ -42,15 +42,17 @@ func (*Policy) Type() string { return "name" }
 type task struct {
 	service region.ServiceID
 	isQuota bool // only until the service has its quota of active instances
+	// allowsBackfill lets lower ranks use the capacity that a blocked start_together group waits for.
+	allowsBackfill bool
 }
 
 // ranker implements a Policy.
 type ranker interface {
-	// observeOpenGate is called on every node, possibly more than once for a service.
+	// observeOpenGate is called on every node each time that a gate opens.
 	observeOpenGate(service region.ServiceID)
 	// observeBudgets is called on every node after a budget has changed.
 	observeBudgets()
-	// rankTasks is called before each pass. An omitted service does not start.
+	// rankTasks is called before each pass. tasks is valid only with hasChanged. An omitted service does not start.
 	rankTasks(now clock.Instant) (tasks []task, hasChanged bool)
 	// getDeadline returns when a pass is due without a change of the ledger.
 	getDeadline() clock.Instant
@@ -61,7 +63,7 @@ func (s *Scheduler) newRanker(policy Policy) ranker {
 	case PolicyBarrier:
 		return newBarrierRanker(s)
 	case PolicyEager:
-		return &eagerRanker{isRanked: make([]bool, len(s.plan.Services))}
+		return &eagerRanker{taskCounts: make([]int32, len(s.plan.Services))}
 	case PolicyCriticalPath:
 		ranked := &appendingRanker{}
 		for _, service := range sortByRemainingPath(s.plan) {
@@ -92,15 +94,34 @@ func (*appendingRanker) observeOpenGate(region.ServiceID) {}
 func (*appendingRanker) observeBudgets()                  {}
 func (*appendingRanker) getDeadline() clock.Instant       { return clock.Never }
 
-// eagerRanker serves the services in the order in which their gates first opened.
+// eagerRanker serves the services in the order in which their gates last opened.
 type eagerRanker struct {
 	appendingRanker
-	isRanked []bool // by service
+	taskCounts []int32 // by service
 }
 
 func (r *eagerRanker) observeOpenGate(service region.ServiceID) {
-	if !r.isRanked[service] {
-		r.isRanked[service] = true
-		r.appendService(service)
+	r.taskCounts[service]++
+	r.appendService(service)
+	if len(r.tasks) > 2*len(r.taskCounts) { // a follower never calls rankTasks
+		r.removeOutdatedTasks()
 	}
+}
+
+func (r *eagerRanker) rankTasks(now clock.Instant) (tasks []task, hasChanged bool) {
+	if r.hasChanged {
+		r.removeOutdatedTasks()
+	}
+	return r.appendingRanker.rankTasks(now)
+}
+
+// removeOutdatedTasks keeps the last task of each service.
+func (r *eagerRanker) removeOutdatedTasks() {
+	r.tasks = slices.DeleteFunc(r.tasks, func(ranked task) bool {
+		isOutdated := r.taskCounts[ranked.service] > 1
+		if isOutdated {
+			r.taskCounts[ranked.service]--
+		}
+		return isOutdated
+	})
 }

@@ -72,8 +72,8 @@ func (s *Scheduler) resumeAfterGeneration(now clock.Instant) {
 	}
 }
 
-// queueRetry makes a failed instance available. Its first retries also keep the rank of its service
-// while that is below min_ready, because they may be on the critical path.
+// queueRetry makes a failed instance available. Its first retries also keep the rank of its service,
+// because serving may need them.
 func (s *Scheduler) queueRetry(id region.InstanceID) {
 	tracked, service := &s.instances[id], &s.services[s.plan.Instances[id].Service]
 	if !tracked.isQueued {
@@ -89,7 +89,7 @@ func (s *Scheduler) queueRetry(id region.InstanceID) {
 func (s *Scheduler) chooseUrgentRetries(ranked task) {
 	id := ranked.service
 	service := &s.services[id]
-	if len(service.urgentRetries) == 0 || (ranked.isQuota || s.tuning["retry"] == 0) && s.state.ReadySet().IsServiceReady(id) {
+	if len(service.urgentRetries) == 0 || ranked.isQuota && s.state.ReadySet().IsServiceReady(id) {
 		return
 	}
 	s.chooseRetries(service.urgentRetries)
@@ -123,7 +123,7 @@ func (s *Scheduler) chooseRetries(instances []region.InstanceID) {
 		case !s.takeStep():
 			return
 		case s.state.CountMissingMembers(service) > 0:
-			s.chooseGroup(service)
+			s.chooseGroup(task{service: service})
 		default:
 			s.tryInstance(id)
 		}

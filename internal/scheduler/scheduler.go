@@ -76,15 +76,13 @@ func New(now clock.Instant, state *ledger.State, config Config) *Scheduler {
 	s.reservations = newReservations(state)
 	s.softEdges = newSoftEdges(state, config.Speed)
 	if s.tuning == nil {
-		s.tuning = Tuning{"prio": 5}
+		s.tuning = DefaultTuning
 	}
 	s.ranker = s.newRanker(config.Policy)
 	for id := range s.services {
 		s.services[id].ranks = taskRanks{unranked, unranked}
 	}
-	services := sortByRemainingPath(compiled)
-	sortByPriority(compiled, services)
-	for _, service := range services {
+	for _, service := range sortByPriority(compiled, sortByRemainingPath(compiled)) {
 		s.updateGate(service)
 		if compiled.Services[service].StartTogether != manifest.TogetherNone {
 			s.groups = append(s.groups, service)
@@ -153,11 +151,11 @@ func (s *Scheduler) observeGates(changes *ledger.Changes) {
 
 func (s *Scheduler) updateGate(service region.ServiceID) {
 	isOpen := s.state.CheckGate(service).Reason == ledger.ReasonNone
-	s.services[service].isGateOpen = isOpen
-	s.refreshEligibility(service)
-	if isOpen {
+	if isOpen && !s.services[service].isGateOpen {
 		s.ranker.observeOpenGate(service)
 	}
+	s.services[service].isGateOpen = isOpen
+	s.refreshEligibility(service)
 }
 
 func (s *Scheduler) rebuildReservations() {

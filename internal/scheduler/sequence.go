@@ -98,8 +98,7 @@ func findSequence(state *ledger.State, demands []region.Milliwatts) *sequence {
 		return nil
 	}
 
-	services := sortByRemainingPath(compiled)
-	sortByPriority(compiled, services)
+	services := sortByPriority(compiled, sortByRemainingPath(compiled))
 	getGroupSurge := func(id region.ServiceID) region.Milliwatts {
 		return getSurgeWatts(&compiled.Services[id]) * region.Milliwatts(getGroupSize(&compiled.Services[id]))
 	}

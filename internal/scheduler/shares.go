@@ -165,9 +165,6 @@ func (s *Scheduler) findExceededShare(id region.InstanceID) resourceKind {
 	if !isUnproven && !isStraggling || s.plan.Services[service].StartTogether != manifest.TogetherNone {
 		return noResource
 	}
-	if s.tuning["noshare"] > 0 {
-		return noResource
-	}
 	for needed := range s.shares.listClaims(id, startingCondition) {
 		held, available := s.shares.stuck[needed.resource], needed.capacity
 		if isUnproven {

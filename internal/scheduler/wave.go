@@ -14,12 +14,13 @@ const maxPassSteps = 20_000
 
 // wave is the working state of a pass.
 type wave struct {
-	trial     *ledger.Trial
-	instances []region.InstanceID // chosen
-	held      []region.InstanceID // charged for this pass only, to keep their capacity from lower ranks
-	stepCount int
-	passCount uint64
-	deferrals deferrals
+	trial      *ledger.Trial
+	instances  []region.InstanceID // chosen
+	held       []region.InstanceID // charged for this pass only, to keep their capacity from lower ranks
+	backfilled []blockedGroup      // their holds follow after all ranks
+	stepCount  int
+	passCount  uint64
+	deferrals  deferrals
 }
 
 // checkpoint is a point in a pass that rollBack can return to.
@@ -49,7 +50,13 @@ func (s *Scheduler) chooseWave(now clock.Instant) []region.InstanceID {
 			break
 		}
 	}
-	s.chooseQueuedRetries(now)
+	// Retries can go on for ever, so they never backfill.
+	for _, group := range s.wave.backfilled {
+		s.holdForGroup(group)
+	}
+	if s.wave.backfilled = nil; !s.candidates.areAllDomainsClosed() || s.retries.throttle.missedPass {
+		s.chooseQueuedRetries(now)
+	}
 
 	s.releaseHolds(0)
 	s.wave.trial.RollBack(0)
@@ -67,7 +74,7 @@ func (s *Scheduler) chooseTask(ranked task) {
 	if s.state.CountMissingMembers(ranked.service) == 0 {
 		s.chooseInstances(ranked)
 	} else if s.takeStep() {
-		s.chooseGroup(ranked.service)
+		s.chooseGroup(ranked)
 	}
 }
 
@@ -78,17 +85,8 @@ func (s *Scheduler) chooseInstances(ranked task) {
 		if !found || !s.takeStep() {
 			return
 		}
-		if reserve := s.tuning["reserve"]; reserve > 0 && !ranked.isQuota && s.lacksReserve(id, reserve) {
-			return
-		}
 		s.tryInstance(id)
 	}
-}
-
-func (s *Scheduler) lacksReserve(id region.InstanceID, reserve float64) bool {
-	path := s.plan.GetDomainPath(s.plan.Instances[id].Machine)
-	root := path[len(path)-1]
-	return float64(s.state.GetBudget(root)-s.state.GetDraw(root)) < reserve*float64(s.shares.surge[root])
 }
 
 // tryInstance chooses an instance, or hides it from findNext.
@@ -111,7 +109,7 @@ func (s *Scheduler) tryInstance(id region.InstanceID) {
 		s.deferCell(id)
 	case rejection.Reason == ledger.ReasonNone:
 		s.chooseInstance(id)
-	case s.tuning["backfill"] == 0 && s.shares.fitsAfterTimelyStarts(id):
+	case s.shares.fitsAfterTimelyStarts(id):
 		// Smaller starts of lower ranks would otherwise take each watt as it returns.
 		s.candidates.closeDomain(rejection.Domain)
 	default:

@@ -8,12 +8,14 @@ import (
 	"lumen/internal/plan"
 	"lumen/internal/protocol"
 	"lumen/internal/region"
+	"lumen/internal/scheduler"
 )
 
 // buildRunningLedger returns the ledger of the region before its power was cut: the result of a
 // start in which every machine boots and every grant is ready at once.
 func buildRunningLedger(compiled *plan.Plan, config coordinator.Config) *ledger.State {
 	state := ledger.NewState(compiled)
+	config.Scheduler.Policy = scheduler.PolicyCriticalPath // the cheapest, and the same for every run
 	leader := coordinator.New(0, state, config)
 	leader.BecomeLeader(ledger.TermStartCold)
 	heartbeats := make([]protocol.Heartbeat, len(compiled.Machines))

@@ -96,6 +96,13 @@ func Run(ctx context.Context, config Config) (Result, error) {
 }
 
 func newSimulator(config Config) *simulator {
+	// The ledger and the observer each take seconds to build at full size.
+	initialState := make(chan *ledger.State, 1)
+	if config.EmptyLedger {
+		initialState <- ledger.NewState(config.Plan)
+	} else {
+		go func() { initialState <- buildRunningLedger(config.Plan, config.Coordinator) }()
+	}
 	s := &simulator{
 		config:             config,
 		plan:               config.Plan,
@@ -110,11 +117,7 @@ func newSimulator(config Config) *simulator {
 	s.emulator = emulation.New(emulation.Config{
 		Plan: s.plan, Scenario: config.Scenario, Speed: 1, Record: s.recordEvent, Report: s.reportState,
 	})
-	if config.EmptyLedger {
-		s.startCluster(ledger.NewState(s.plan))
-	} else {
-		s.startCluster(buildRunningLedger(s.plan, config.Coordinator))
-	}
+	s.startCluster(<-initialState)
 	for id := range region.MachineID(len(s.machines)) {
 		s.scheduleBoot(id)
 	}
