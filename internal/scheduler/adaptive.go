@@ -18,7 +18,7 @@ const (
 	quotaFactor     = 1.1
 	quotaExtraCount = 2
 
-	// A quota has slack while the bottleneck's drain time exceeds slackFactor times its path.
+	// A task has slack while the bottleneck's drain time exceeds slackFactor times its path.
 	slackFactor = 1.5
 	// A quota is small if it occupies the bottleneck for at most maxSmallSeconds.
 	maxSmallSeconds = 0.5
@@ -92,38 +92,32 @@ func (r *adaptiveRanker) rankTasks(now clock.Instant) (tasks []task, hasChanged 
 	r.nextTime = now.Add(max(r.scheduler.speed.ToClock(rankingInterval), throttleDelay*time.Duration(len(r.tasks))))
 	r.forecast.update(now, r.scheduler, &r.pool)
 	for index := range r.tasks {
-		id := r.tasks[index].service
-		p := &r.forecast.services[id]
-		r.tasks[index].allowsBackfill = r.priorities[id] > 0 && p.quota.work > maxSmallSeconds*r.forecast.capacity && r.scheduler.tune("bf", 1.5)*p.pathSeconds < r.forecast.drainSeconds
+		r.tasks[index].allowsBackfill = r.isBulk(r.tasks[index].service)
 	}
 	return sortByScore(r.tasks, r.scoreTask), true
 }
 
-// canWait reports whether a service's quota is large, has slack and is not needed for priority 0.
-func (r *adaptiveRanker) canWait(id region.ServiceID) bool {
-	predicted := &r.forecast.services[id]
-	return r.priorities[id] > 0 && predicted.quota.work > maxSmallSeconds*r.forecast.capacity &&
-		r.scheduler.tune("lazy", slackFactor)*predicted.pathSeconds < r.forecast.drainSeconds
+// isBulk reports whether a service's quota is neither small nor needed for priority 0.
+func (r *adaptiveRanker) isBulk(id region.ServiceID) bool {
+	return r.priorities[id] > 0 && r.forecast.services[id].quota.work > maxSmallSeconds*r.forecast.capacity
 }
 
 // isPostponed reports whether a quota competes in fillTier. That gains time only where the order of
 // starts changes how many have passed the bottleneck at the end.
 func (r *adaptiveRanker) isPostponed(id region.ServiceID) bool {
-	isOrderSensitive := r.pool.kind == machineResource || r.forecast.total.steady > r.scheduler.tune("steady", minSteadyRatio)*r.forecast.capacity
-	return isOrderSensitive && float64(r.scheduler.services[id].quota) >= r.scheduler.tune("few", minPostponedCount) && r.canWait(id)
+	isOrderSensitive := r.pool.kind == machineResource || r.forecast.total.steady > minSteadyRatio*r.forecast.capacity
+	hasSlack := slackFactor*r.forecast.services[id].pathSeconds < r.forecast.drainSeconds
+	return isOrderSensitive && r.scheduler.services[id].quota >= minPostponedCount && hasSlack && r.isBulk(id)
 }
 
 func (r *adaptiveRanker) scoreTask(ranked task) score {
 	predicted := &r.forecast.services[ranked.service]
 	switch {
 	case ranked.isQuota && !r.isPostponed(ranked.service):
-		if r.scheduler.tune("flat", 0) > 0 {
-			return score{min(1, r.priorities[ranked.service]), predicted.pathSeconds}
-		}
 		return score{r.priorities[ranked.service], predicted.pathSeconds}
-	case predicted.isSurplus && (!ranked.isQuota || r.scheduler.tune("lastquota", 0) > 0):
+	case predicted.isSurplus && !ranked.isQuota:
 		return score{surplusTier, -r.forecast.getCost(ranked.service)}
-	case r.scheduler.tune("urgent", 2*slackFactor)*predicted.wholeSeconds > r.forecast.drainSeconds:
+	case slackFactor*predicted.wholeSeconds > r.forecast.drainSeconds:
 		return score{longTier, predicted.wholeSeconds}
 	case r.pool.kind == machineResource:
 		// Shortest first leaves the fewest instances on the most loaded machines.
@@ -132,7 +126,7 @@ func (r *adaptiveRanker) scoreTask(ranked task) score {
 		return score{fillTier, predicted.wholeSeconds}
 	case ranked.isQuota:
 		waitingRatio := (predicted.pathSeconds - predicted.wholeSeconds) / r.forecast.drainSeconds
-		return score{fillTier, predicted.chainYield * (1 + r.scheduler.tune("slope", pathWeight)*waitingRatio)}
+		return score{fillTier, predicted.chainYield * (1 + pathWeight*waitingRatio)}
 	default:
 		return score{fillTier, predicted.single.getYield()}
 	}

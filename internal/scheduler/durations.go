@@ -31,8 +31,6 @@ func (s *Scheduler) observeReady(now clock.Instant, id region.InstanceID) {
 func (s *Scheduler) predictDuration(now clock.Instant, id region.ServiceID) time.Duration {
 	service, estimate := &s.services[id], s.plan.Services[id].StartEstimate
 	switch observed := service.durations; {
-	case s.tune("observe", 1) == 0:
-		return estimate
 	case observed.count > 0:
 		return s.speed.ToScenario(observed.total / time.Duration(observed.count))
 	case service.startingCount > 0 && observed.firstGrant != 0:

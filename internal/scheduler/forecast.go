@@ -10,7 +10,7 @@ import (
 
 // surplusRatio is the fraction of all instances that starts last. Serving needs all but 1%, and the
 // difference is left to stragglers.
-const surplusRatio = 0.0085
+const surplusRatio = 0.009
 
 // forecast predicts the rest of a recovery. Times are scenario seconds from the present.
 type forecast struct {
@@ -87,7 +87,7 @@ func (f *forecast) updateChains(s *Scheduler, id region.ServiceID) {
 			roundCount = max(1, math.Ceil(count/float64(service.MaxStarts)))
 		}
 		pooledCount := predicted.pendingCount * count / float64(max(1, len(service.Instances)-activeCount))
-		return roundCount*predicted.startSeconds + s.tune("queue", 1)*pooledCount*predicted.single.work/f.capacity
+		return roundCount*predicted.startSeconds + pooledCount*predicted.single.work/f.capacity
 	}
 	predicted.wholeSeconds = getSecondsUntil(len(service.Instances))
 	predicted.pathSeconds = max(predicted.wholeSeconds, getSecondsUntil(service.MinReady)+dependentSeconds)
@@ -106,7 +106,7 @@ func (f *forecast) updateDrainSeconds(pending []region.ServiceID) {
 
 // markSurplus selects the services whose instances cost the bottleneck most.
 func (f *forecast) markSurplus(s *Scheduler, pool *bottleneck, pending []region.ServiceID) {
-	remainingCount := int32(s.tune("last", surplusRatio) * float64(len(s.plan.Instances)))
+	remainingCount := int32(surplusRatio * float64(len(s.plan.Instances)))
 	for _, id := range sortByScore(pending, func(id region.ServiceID) score { return score{value: f.getCost(id)} }) {
 		if remainingCount <= 0 {
 			return

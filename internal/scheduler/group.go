@@ -43,7 +43,7 @@ func (s *Scheduler) chooseGroup(ranked task) {
 		missingCount = len(members)
 	}
 	if group := (blockedGroup{members, missingCount}); ranked.allowsBackfill {
-		s.wave.backfilled = append(s.wave.backfilled, group)
+		s.wave.pendingHolds = append(s.wave.pendingHolds, group)
 	} else {
 		s.holdForGroup(group)
 	}
@@ -88,6 +88,14 @@ func (s *Scheduler) holdForGroup(group blockedGroup) {
 	if count > 0 {
 		s.rollBack(start)
 	}
+}
+
+// applyPendingHolds precedes single starts and retries, which would take each watt as it returns.
+func (s *Scheduler) applyPendingHolds() {
+	for _, group := range s.wave.pendingHolds {
+		s.holdForGroup(group)
+	}
+	s.wave.pendingHolds = nil
 }
 
 // isWholeGroup reports whether capacity is held for all members. A group with start_together: all

@@ -42,7 +42,7 @@ func (*Policy) Type() string { return "name" }
 type task struct {
 	service region.ServiceID
 	isQuota bool // only until the service has its quota of active instances
-	// allowsBackfill lets lower ranks use the capacity that a blocked start_together group waits for.
+	// allowsBackfill lets the groups that directly follow a blocked group use the capacity that it waits for.
 	allowsBackfill bool
 }
 

@@ -114,6 +114,7 @@ func (s *Scheduler) chooseQueuedRetries(now clock.Instant) {
 }
 
 func (s *Scheduler) chooseRetries(instances []region.InstanceID) {
+	s.applyPendingHolds()
 	for _, id := range instances {
 		if !s.candidates.isInOpenDomain(id) || !s.instances[id].isAvailable {
 			continue

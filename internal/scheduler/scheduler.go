@@ -25,7 +25,6 @@ type Config struct {
 	// Speed scales the manifest's durations and the retry backoff.
 	Speed  clock.Speed
 	Policy Policy
-	Tuning Tuning
 }
 
 // Scheduler is not safe for concurrent use.
@@ -34,7 +33,6 @@ type Scheduler struct {
 	plan  *plan.Plan
 	speed clock.Speed
 
-	tuning       Tuning
 	ranker       ranker
 	tasks        []task         // by rank
 	eligible     *bitset.BitSet // by rank: the gate is open, and there may be candidates
@@ -63,7 +61,6 @@ func New(now clock.Instant, state *ledger.State, config Config) *Scheduler {
 		state:      state,
 		plan:       compiled,
 		speed:      config.Speed,
-		tuning:     config.Tuning,
 		eligible:   bitset.New(uint(len(compiled.Services))),
 		candidates: newCandidates(compiled),
 		shares:     newShares(state),
@@ -75,9 +72,6 @@ func New(now clock.Instant, state *ledger.State, config Config) *Scheduler {
 	}
 	s.reservations = newReservations(state)
 	s.softEdges = newSoftEdges(state, config.Speed)
-	if s.tuning == nil {
-		s.tuning = DefaultTuning
-	}
 	s.ranker = s.newRanker(config.Policy)
 	for id := range s.services {
 		s.services[id].ranks = taskRanks{unranked, unranked}

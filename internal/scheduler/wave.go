@@ -14,13 +14,13 @@ const maxPassSteps = 20_000
 
 // wave is the working state of a pass.
 type wave struct {
-	trial      *ledger.Trial
-	instances  []region.InstanceID // chosen
-	held       []region.InstanceID // charged for this pass only, to keep their capacity from lower ranks
-	backfilled []blockedGroup      // their holds follow after all ranks
-	stepCount  int
-	passCount  uint64
-	deferrals  deferrals
+	trial        *ledger.Trial
+	instances    []region.InstanceID // chosen
+	held         []region.InstanceID // charged for this pass only, to keep their capacity from lower ranks
+	pendingHolds []blockedGroup      // of tasks with allowsBackfill
+	stepCount    int
+	passCount    uint64
+	deferrals    deferrals
 }
 
 // checkpoint is a point in a pass that rollBack can return to.
@@ -29,7 +29,7 @@ type checkpoint struct{ chosenCount, heldCount int }
 // chooseWave walks the eligible tasks in rank order. Only parked and deferred instances carry
 // over between passes, so a change needs no bookkeeping about whom it may unblock.
 func (s *Scheduler) chooseWave(now clock.Instant) []region.InstanceID {
-	s.wave.instances, s.wave.stepCount = nil, 0
+	s.wave.instances, s.wave.pendingHolds, s.wave.stepCount = nil, nil, 0
 	s.wave.passCount++
 	s.updateRanking(now)
 	s.candidates.openAllDomains()
@@ -50,11 +50,7 @@ func (s *Scheduler) chooseWave(now clock.Instant) []region.InstanceID {
 			break
 		}
 	}
-	// Retries can go on for ever, so they never backfill.
-	for _, group := range s.wave.backfilled {
-		s.holdForGroup(group)
-	}
-	if s.wave.backfilled = nil; !s.candidates.areAllDomainsClosed() || s.retries.throttle.missedPass {
+	if !s.candidates.areAllDomainsClosed() || s.retries.throttle.missedPass {
 		s.chooseQueuedRetries(now)
 	}
 
@@ -72,6 +68,7 @@ func (s *Scheduler) takeStep() bool {
 
 func (s *Scheduler) chooseTask(ranked task) {
 	if s.state.CountMissingMembers(ranked.service) == 0 {
+		s.applyPendingHolds()
 		s.chooseInstances(ranked)
 	} else if s.takeStep() {
 		s.chooseGroup(ranked)

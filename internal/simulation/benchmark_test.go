@@ -2,7 +2,9 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"lumen/internal/workload"
 )
@@ -23,5 +25,30 @@ func BenchmarkGeneratedRegion(b *testing.B) {
 				b.ReportMetric(*result.BoundSeconds, "bound_seconds")
 			}
 		})
+	}
+}
+
+// BenchmarkWaveChoice times each proposal of a full-size recovery that contains a wave.
+func BenchmarkWaveChoice(b *testing.B) {
+	declared, played, err := workload.Generate(workload.Options{Seed: 1, Scale: 1})
+	if err != nil {
+		b.Fatal(err)
+	}
+	var milliseconds []float64
+	for b.Loop() {
+		s := newSimulator(NewConfig(declared, played))
+		for limit := s.now; !s.observer.IsComplete() && limit.Sub(0) < DefaultTimeLimit; limit = limit.Add(time.Second) {
+			for hasEvent := true; hasEvent; {
+				start, previous := time.Now(), s.cluster.inFlight
+				hasEvent = s.runNextEvent(limit)
+				if batch := s.cluster.inFlight; batch != nil && batch != previous && len(batch.Wave.Instances) > 0 {
+					milliseconds = append(milliseconds, time.Since(start).Seconds()*1000)
+				}
+			}
+		}
+	}
+	slices.Sort(milliseconds)
+	for _, percentile := range []int{50, 99, 100} {
+		b.ReportMetric(milliseconds[(len(milliseconds)-1)*percentile/100], fmt.Sprintf("p%d_ms", percentile))
 	}
 }

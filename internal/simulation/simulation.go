@@ -154,20 +154,25 @@ func (s *simulator) runUntilFinished(ctx context.Context) error {
 
 // advanceClock runs all events up to limit.
 func (s *simulator) advanceClock(limit clock.Instant) {
-	for {
-		next := min(s.events.GetDeadline(), s.emulator.GetDeadline(), s.cluster.proposalTime)
-		s.now = min(next, limit)
-		switch {
-		case next > limit:
-			return
-		case next == s.events.GetDeadline():
-			s.events.Pop()()
-		case next == s.emulator.GetDeadline():
-			s.emulator.Advance(s.now)
-		default:
-			s.proposeBatch()
-		}
+	for s.runNextEvent(limit) {
 	}
+}
+
+// runNextEvent reports whether an event was due by limit.
+func (s *simulator) runNextEvent(limit clock.Instant) bool {
+	next := min(s.events.GetDeadline(), s.emulator.GetDeadline(), s.cluster.proposalTime)
+	s.now = min(next, limit)
+	switch {
+	case next > limit:
+		return false
+	case next == s.events.GetDeadline():
+		s.events.Pop()()
+	case next == s.emulator.GetDeadline():
+		s.emulator.Advance(s.now)
+	default:
+		s.proposeBatch()
+	}
+	return true
 }
 
 func (s *simulator) scheduleEvent(delay time.Duration, action func()) {
