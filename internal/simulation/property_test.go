@@ -13,6 +13,7 @@ import (
 	"lumen/internal/manifest"
 	"lumen/internal/region"
 	"lumen/internal/scenario"
+	"lumen/internal/scheduler"
 	"lumen/internal/workload"
 )
 
@@ -53,6 +54,16 @@ func TestArbitraryRegionsRecover(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		declared := drawManifest(t)
 		checkRecovery(t, artifactDirectory, NewConfig(declared, drawScenario(t, declared)))
+	})
+}
+
+func TestArbitraryRegionsRecoverUnderReferencePolicies(t *testing.T) {
+	artifactDirectory := t.ArtifactDir()
+	rapid.Check(t, func(t *rapid.T) {
+		declared := drawManifest(t)
+		config := NewConfig(declared, drawScenario(t, declared))
+		config.Coordinator.Scheduler.Policy = drawOneOf(t, "policy", scheduler.PolicyBarrier, scheduler.PolicyEager, scheduler.PolicyCriticalPath)
+		checkRecovery(t, artifactDirectory, config)
 	})
 }
 
