@@ -2,8 +2,11 @@ package discovery
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
+	"net/http"
+	"os"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -23,6 +26,7 @@ const (
 func serveHTTP(ctx context.Context, listener net.Listener, resolver resolver, logger *slog.Logger) error {
 	server := fasthttp.Server{
 		Handler:               newHTTPHandler(ctx, resolver),
+		ErrorHandler:          writeReadError,
 		ReadBufferSize:        maxRequestBytes,
 		MaxRequestBodySize:    maxRequestBytes,
 		ReadTimeout:           httpReadTimeout,
@@ -34,6 +38,19 @@ func serveHTTP(ctx context.Context, listener net.Listener, resolver resolver, lo
 	}
 	context.AfterFunc(ctx, func() { listener.Close() })
 	return server.Serve(httpListener{listener, ctx})
+}
+
+// writeReadError answers a request that could not be read. A timeout is retryable, because a pause
+// of the agent causes one too.
+func writeReadError(exchange *fasthttp.RequestCtx, err error) {
+	switch {
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		writeError(exchange, http.StatusServiceUnavailable, "the request was not read within "+httpReadTimeout.String())
+	case errors.As(err, new(*fasthttp.ErrSmallBuffer)):
+		writeError(exchange, http.StatusRequestHeaderFieldsTooLarge, "the request header is too large")
+	default:
+		writeError(exchange, http.StatusBadRequest, "the request is malformed or too large")
+	}
 }
 
 // httpListener closes its connections when ctx ends. Server.Shutdown would wait for their clients.

@@ -39,3 +39,18 @@ func TestWaitKeepsPipelinedRequestAndEndsOnDisconnect(t *testing.T) {
 		response.Body.Close()
 	}
 }
+
+// An agent that is paused between accepting a connection and reading it gets the same timeout.
+func TestReadTimeoutIsRetryable(t *testing.T) {
+	t.Parallel()
+	connection, err := net.Dial("tcp", strings.TrimPrefix(startServer(t).url, "http://"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer connection.Close()
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	if err != nil || response.StatusCode != http.StatusServiceUnavailable || response.Header.Get("Retry-After") == "" {
+		t.Fatalf("ReadResponse() = %v, %v; expected status 503 with Retry-After", response, err)
+	}
+	response.Body.Close()
+}
