@@ -1,0 +1,48 @@
+# An independent check of the promises
+
+The project's tests and `lumen verify` share their authors' assumptions. So a model that wrote none of the code listed the promises
+in the docs, and checked the built binary from outside. It read neither `verify`, `ledger`, `scheduler` nor `agent` before its own checker
+worked. It then wrote the fixes below. The check itself is not in the repository.
+
+## Method
+
+- 12 machines and 3 or 5 ledger nodes, each in its own network namespace with its own boot ID, without DNS and with unusable proxies.
+  16 services and 76 instances: three levels of tight budgets, every kind of start limit, a quorum group, a oneshot, a soft and a hard cycle.
+- Each instance is a small C program. It logs its start, lookups, readiness and exit on `CLOCK_BOOTTIME`, and most crash every 12 to 60 s.
+- HTTP, watch and DNS clients call every agent. The budget of an empty domain serves as a counter: its acknowledged writes date the
+  ledger's indexes, so staleness and lost writes are measured without reading the ledger.
+- 100 to 110 s of seeded, overlapping faults hit leaders, minorities, majorities, relays, witnesses, agents, domains and the region.
+  From the third run on, a node is then replaced, and `lumen recover` runs while one agent is paused.
+- A logged interval lies inside the charged one, and staleness counts from the send time, so overload cannot break those rules.
+  The four rules with a deadline are inconclusive when the host stalls. Forged events make each of the 32 rules fail.
+
+| promise | rules |
+| --- | --- |
+| P1 | `min_ready` dependencies were ready, had not lost power before this boot, and were not long dead. A local oneshot had finished. A new instance finds its dependency. |
+| P2 | Every ancestor's budget and every start limit holds at each start. |
+| P3 | Generations rise; one live process; a finished oneshot is not repeated; no acknowledged write or index is lost. |
+| P4 | `check` names the refused services, which never start. Only the soft edge on a cycle is broken. |
+| P5 | Only ready instances; at most 5 s and `age_ms` stale; dead ones leave within 9 s; never falsely empty; no answer without a majority; one content for each index; watches miss nothing; documented status codes. |
+| P6 | No Lumen process exits by itself or on SIGHUP or SIGPWR. Instances outlive agents. |
+| Others | Full recovery, unattended. The repair procedures work. No `command` or `env` in logs, status or another machine's files. |
+
+## Counts
+
+Ten real runs (seeds 1 to 9, and 4 again after finding 1) on a loaded 2-core machine: 266 faults (53 partitions, 48 kills, 40 pauses,
+35 wipes, 26 rollbacks, 26 power cuts, 20 corruptions, 10 rounds of signals, 8 ledger recoveries), 4,474 starts, 1,777 acknowledged writes,
+16,733 DNS replies and 60,391 HTTP lookups, of which 46,870 got status 200 and 11,116 were watches. The site's draw reached its budget
+exactly in every run. No rule failed during the fault mixes: the findings came from the recovery phase and from trials by hand.
+
+## Findings
+
+| | reproduction | cause | result |
+| --- | --- | --- | --- |
+| 1 | Pause the only machine of a service across `lumen recover`. Lookups get an empty list while it runs (P5). | The new ledger had no record to suspend. A full region takes 80 s to call, and discovery waited 4 s. | Fixed: an unaccounted machine's instances count as suspended. |
+| 2 | Start an agent with standard error on a full pipe. It never registers (P6). | Log writes blocked, so Lumen depended on the log's reader. | Fixed: `logqueue`. |
+| 3 | Pause an agent for 17 s. One valid lookup gets a reply that is not JSON. | The read timeout gave a plain-text 408, which clients do not retry. This is inferred: the run did not record the status. | Fixed: 503 with `Retry-After`. |
+| 4 | Give two services one port on a machine. The one that never listens becomes ready, and its dependent starts. | A network probe cannot tell which process listens. | `check` and `init` warn. Refusing would reject a valid pair of TCP and UDP services. |
+| 5 | Wipe or roll back an agent, and later run `lumen recover`. Its finished oneshot runs again in the same boot. | Both copies of the record are lost. The ledger does not send completions back to an agent. | Not fixed. It is now a documented limit, which the checker counts separately. |
+| 6 | The docs offered fences and revocation by serial number, and said that an agent can misreport only its own machine. | No command does either, and a relay speaks for its group. | Docs corrected. |
+
+Not checked: lost unsynced writes, full disks, wall-clock steps, certificate roles, hung probes, `external` instances under the fault
+mixes, and more than one relay group.
