@@ -96,7 +96,7 @@ func (r *reservations) move(id region.InstanceID, from, to stage) {
 			domain.spare += getSteadyWatts(compiled.GetService(id)) * region.Milliwatts(pendingChange)
 			continue
 		}
-		rank := r.sequence.order.ranks[placement.Service]
+		rank := r.order.ranks[placement.Service]
 		index := sort.Search(len(domain.units), func(i int) bool { return domain.units[i].rank >= rank })
 		owner := &domain.units[index]
 		owner.pendingCount += pendingChange
@@ -126,7 +126,7 @@ func (r *reservations) permits(id region.InstanceID) bool {
 	placement, steady := compiled.Instances[id], getSteadyWatts(compiled.GetService(id))
 	for _, domainID := range compiled.GetDomainPath(placement.Machine) {
 		domain := r.domains[domainID]
-		if steady > 0 && domain != nil && !domain.permits(r.sequence.order.ranks[placement.Service], steady) {
+		if steady > 0 && domain != nil && !domain.permits(r.order.ranks[placement.Service], steady) {
 			return false
 		}
 	}
