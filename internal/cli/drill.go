@@ -29,6 +29,8 @@ type drillFlags struct {
 	directory, services                  string
 	policy                               scheduler.Policy
 	speed                                float64
+	agentsPerProcess                     int
+	agentOptions                         child.AgentOptions
 	singleThreadedFakes                  bool
 	emptyLedger, keep, asJSON            bool
 }
@@ -62,6 +64,9 @@ func newDrillCommand() *cobra.Command {
 	flags.StringVar(&options.directory, "dir", "", "`directory` that receives and keeps the data directories, logs and operator.yaml (default: a temporary one)")
 	flags.BoolVar(&options.emptyLedger, "empty-ledger", false, "start from a new ledger instead of that of a running region whose power was cut")
 	flags.BoolVar(&options.singleThreadedFakes, "single-threaded-fakes", false, "make each fake take 1 PID instead of about 4, for a region that the PID limit refuses")
+	flags.IntVar(&options.agentsPerProcess, "agents-per-process", 0, "with --services inline, the `number` of agents in one process (default: 1, or 1000 if the host's limits need it)")
+	flags.BoolVar(&options.agentOptions.DirectStreams, "direct-streams", false, "connect the agents to the ledger nodes without relays")
+	flags.BoolVar(&options.agentOptions.FollowAllServices, "follow-all-services", false, "make each agent follow every service")
 	flags.BoolVar(&options.keep, "keep", false, "leave the cluster up until SIGINT or SIGTERM")
 	flags.BoolVar(&options.asJSON, "json", false, "print one JSON object")
 	return command
@@ -81,6 +86,7 @@ func (f *drillFlags) loadConfig(arguments []string) (config drill.Config, err er
 	config = drill.Config{
 		Speed: clock.Speed(f.speed), Services: child.ServiceMode(f.services), SingleThreadedFakes: f.singleThreadedFakes,
 		Directory: f.directory, EmptyLedger: f.emptyLedger, Policy: f.policy,
+		AgentsPerProcess: f.agentsPerProcess, AgentOptions: f.agentOptions,
 	}
 	if len(arguments) == 0 {
 		config.MapAllAddresses = true
@@ -129,7 +135,8 @@ func (f *drillFlags) runDrill(command *cobra.Command, config drill.Config) (err 
 		err = printJSON(command, struct {
 			rehearsal.Result
 			analysis.Refusals
-		}{result, refusals})
+			ControlPlane drill.Statistics `json:"control_plane"`
+		}{result, refusals, running.GetStatistics()})
 	} else {
 		err = result.WriteText(command.OutOrStdout())
 	}

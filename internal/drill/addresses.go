@@ -16,6 +16,9 @@ import (
 // maxBlockCount limits the search for a free block. Block N begins at 127.64.N.1.
 const maxBlockCount = 256
 
+// maxLockCount bounds the descriptors of a reservation. Further endpoints are only checked.
+const maxLockCount = 8192
+
 // assignAddresses returns the cluster's manifest with loopback addresses, which it has reserved.
 func assignAddresses(config Config) (*manifest.Manifest, reservation, error) {
 	for block := 0; ; block++ {
@@ -110,7 +113,11 @@ func reserveEndpoints(endpoints []endpoint) (reserved reservation, failed endpoi
 		lock, err := net.Listen("unix", "@lumen/drill/"+candidate.address.String())
 		holder := "drill"
 		if err == nil {
-			reserved = append(reserved, lock)
+			if len(reserved) < maxLockCount {
+				reserved = append(reserved, lock)
+			} else {
+				lock.Close()
+			}
 			holder, err = "program", checkBindable(candidate.address)
 		}
 		if errors.Is(err, syscall.EADDRINUSE) {

@@ -119,6 +119,7 @@ func (c *cluster) buildArguments(role string, number int) []string {
 func (c *cluster) buildSettings(config Config, isUntimed bool) child.Settings {
 	settings := child.Settings{
 		Executable: c.executable, Services: config.Services, Speed: config.Speed, Policy: config.Policy, IsUntimed: isUntimed,
+		AgentOptions:        config.AgentOptions,
 		SingleThreadedFakes: config.SingleThreadedFakes, Dependencies: make([][]fake.Dependency, len(c.plan.Services)),
 	}
 	for _, node := range c.layout.Cluster.Nodes {

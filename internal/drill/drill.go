@@ -37,6 +37,10 @@ type Config struct {
 	// details of the Go runtime; turn it on for a region that the PID limit refuses
 	// (journal/drill-fake-processes.md).
 	SingleThreadedFakes bool
+	// AgentsPerProcess above 1 needs inline instances. 0 means 1, or 1,000 for inline instances in a
+	// region that the host's limits would otherwise refuse.
+	AgentsPerProcess int
+	AgentOptions     child.AgentOptions
 	// Directory receives the cluster and is kept. Without it the cluster is temporary.
 	Directory string
 	// Executable runs the ledger nodes, agents and fakes. The default is that of this process.
@@ -74,6 +78,13 @@ func (c *Config) normalize() error {
 	}
 	if !slices.Contains([]child.ServiceMode{child.FakeServices, child.InlineServices, child.RealServices}, c.Services) {
 		return fmt.Errorf("services mode %q is not one of fake, inline and real", c.Services)
+	}
+	isInline := c.Services == child.InlineServices
+	if c.AgentsPerProcess < 0 || c.AgentsPerProcess > 1 && !isInline {
+		return fmt.Errorf("--agents-per-process is %d; it must not be negative, and a value above 1 needs --services inline", c.AgentsPerProcess)
+	}
+	if c.AgentsPerProcess == 0 && isInline && checkLimits(*c, readHostLimits()) != nil {
+		c.AgentsPerProcess = defaultAgentsPerProcess
 	}
 	return nil
 }

@@ -21,6 +21,7 @@ func runFirstStart(ctx context.Context, cluster *cluster, timed Config) error {
 	config := Config{
 		Manifest: timed.LedgerManifest, Scenario: scenario.NewDefault(timed.LedgerManifest), Speed: maxSpeed,
 		Services: timed.Services, SingleThreadedFakes: timed.SingleThreadedFakes,
+		AgentsPerProcess: timed.AgentsPerProcess, AgentOptions: timed.AgentOptions,
 		ReportProgress: timed.ReportProgress, ReportAction: timed.ReportAction,
 		Recorder: func(event history.Event) {
 			if event.Kind == history.UnexpectedExit {

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"crypto/rand"
 	"fmt"
 	"os"
@@ -28,6 +29,7 @@ type host struct {
 	node       region.NodeID // 0 for a machine
 	machine    region.MachineID
 	isIsolated *atomic.Bool
+	shared     *sharedProcess // nil unless the agent shares its process
 
 	// faultCounts counts the active faults, which may overlap.
 	faultCounts [effectCount]int
@@ -35,6 +37,7 @@ type host struct {
 	bootID      region.BootID // of a machine; empty until it has booted
 	pid         int           // 0 without a process
 	isPaused    bool
+	hasRun      bool
 }
 
 func (d *Drill) createHosts() {
@@ -83,9 +86,11 @@ func (d *Drill) reconcileHosts(hosts []*host) {
 		return h.faultCounts[unpowered]+h.faultCounts[killed] == 0 && (h.isNode() || h.bootID != "")
 	}
 	killProcesses(slices.DeleteFunc(slices.Clone(hosts), mustRun))
-	d.monitor.flush() // a new agent reads the table
+	if slices.ContainsFunc(hosts, func(h *host) bool { return h.hasRun }) {
+		d.monitor.flush() // a new agent reads its predecessor's instances from the table
+	}
 	for _, h := range hosts {
-		h.isIsolated.Store(h.faultCounts[isolated] > 0)
+		h.isIsolated.Store(h.faultCounts[isolated] > 0 || h.shared != nil && h.faultCounts[paused] > 0)
 		if h.pid == 0 && mustRun(h) && d.ctx.Err() == nil {
 			d.abortOnError(d.startProcess(h))
 		}
@@ -97,42 +102,57 @@ func (d *Drill) reconcileHosts(hosts []*host) {
 	}
 }
 
-// startProcess does not use os/exec, whose Wait would block one thread for each child.
 func (d *Drill) startProcess(h *host) error {
+	h.isPaused, h.hasRun = false, true
+	switch {
+	case h.isNode():
+		return d.forkProcess(h, d.cluster.buildArguments(child.NodeRole, int(h.node)), nil, nil)
+	case h.shared != nil:
+		h.pid = h.shared.pid
+		h.shared.sendCommand(child.StartAgent, h)
+		return nil
+	default:
+		arguments := append(d.cluster.buildArguments(child.AgentRole, int(h.machine)), string(h.bootID))
+		return d.forkProcess(h, arguments, []string{"GOMAXPROCS=1"}, nil) // or each agent of a large host has a thread for every core
+	}
+}
+
+// forkProcess does not use os/exec, whose Wait would block one thread for each child. Only a shared
+// process has a commandSocket.
+func (d *Drill) forkProcess(h *host, arguments, environment []string, commandSocket *os.File) error {
 	log, err := os.OpenFile(filepath.Join(h.directory, LogFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return fmt.Errorf("open the log of %s: %w", h.name, err)
 	}
 	defer log.Close()
-	arguments, environment := d.cluster.buildArguments(child.NodeRole, int(h.node)), os.Environ()
-	if !h.isNode() {
-		arguments = append(d.cluster.buildArguments(child.AgentRole, int(h.machine)), string(h.bootID))
-		environment = append(environment, "GOMAXPROCS=1") // or each agent of a large host has a thread for every core
-	}
 	h.pid, err = syscall.ForkExec(d.cluster.executable, arguments, &syscall.ProcAttr{
-		Env: environment, Files: []uintptr{log.Fd(), log.Fd(), log.Fd()},
+		Env: append(os.Environ(), environment...), Files: []uintptr{cmp.Or(commandSocket, log).Fd(), log.Fd(), log.Fd()},
 		// Linux shares CPU time between sessions, and each instance has its own. In the drill's session
-		// all ledger nodes and agents together would get the share of one starting instance.
-		Sys: &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL},
+		// all ledger nodes and agents together would get the share of one starting instance. Shared
+		// processes stay in it, because niceness applies within a session.
+		Sys: &syscall.SysProcAttr{Setsid: commandSocket == nil, Setpgid: commandSocket != nil, Pdeathsig: syscall.SIGKILL},
 	})
 	if err != nil {
 		return fmt.Errorf("start the process of %s: %w", h.name, err)
 	}
-	h.isPaused = false
 	return nil
 }
 
 // sendSignal cannot hit a reused PID, because pid is reset when the child is reaped.
 func (h *host) sendSignal(signal syscall.Signal) {
-	if h.pid != 0 {
+	if h.pid == 0 {
+		return
+	}
+	if h.isPaused = signal == syscall.SIGSTOP; h.shared != nil {
+		h.shared.sendCommand(signalOperations[signal], h)
+	} else {
 		_ = syscall.Kill(h.pid, signal)
-		h.isPaused = signal == syscall.SIGSTOP
 	}
 }
 
 // reapProcess reports whether the host had a process that has now exited.
 func (h *host) reapProcess(options int) (status syscall.WaitStatus, hasExited bool) {
-	for h.pid != 0 {
+	for h.pid != 0 && h.shared == nil {
 		pid, err := syscall.Wait4(h.pid, &status, options, nil)
 		if pid == 0 {
 			break
@@ -151,6 +171,9 @@ func killProcesses(hosts []*host) {
 	}
 	for _, h := range hosts {
 		h.reapProcess(0)
+		if h.pid = 0; h.shared != nil && h.shared.hasCancelledAgents {
+			h.shared.synchronize()
+		}
 	}
 }
 

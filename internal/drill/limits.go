@@ -36,7 +36,8 @@ type hostLimit struct {
 type processCost struct{ tasks, descriptors, memoryKibibytes int64 }
 
 var (
-	agentCost = processCost{tasks: 10, descriptors: 24, memoryKibibytes: 12 << 10}
+	agentCost       = processCost{tasks: 10, descriptors: 24, memoryKibibytes: 12 << 10}
+	sharedAgentCost = processCost{descriptors: 14, memoryKibibytes: 800}
 	// nodeCost also stands for the drill itself and for the cleaner.
 	nodeCost      = processCost{tasks: 12 + int64(runtime.NumCPU()), descriptors: 256, memoryKibibytes: 64 << 10}
 	instanceCosts = map[child.ServiceMode]processCost{
@@ -65,7 +66,14 @@ func checkLimits(config Config, limits []hostLimit) error {
 		total.memoryKibibytes += count * cost.memoryKibibytes
 	}
 	addProcesses(int64(len(declared.Orchestrator.Nodes))+2, nodeCost)
-	addProcesses(machineCount, agentCost)
+	// The drill and the leader hold two for each machine.
+	maxDescriptorCount := 2 * machineCount
+	if config.AgentsPerProcess > 1 {
+		addProcesses(machineCount, sharedAgentCost)
+		maxDescriptorCount = max(min(maxDescriptorCount, maxLockCount), min(machineCount, int64(config.AgentsPerProcess))*sharedAgentCost.descriptors)
+	} else {
+		addProcesses(machineCount, agentCost)
+	}
 	instanceCost := instanceCosts[services]
 	if config.SingleThreadedFakes {
 		instanceCost.tasks = min(instanceCost.tasks, 1)
@@ -77,8 +85,8 @@ func checkLimits(config Config, limits []hostLimit) error {
 	}
 	needed := map[resource]int64{
 		tasks: total.tasks, hostDescriptors: total.descriptors, memoryMebibytes: total.memoryKibibytes >> 10,
-		// The drill and the leader hold two for each machine, and an agent one for each process.
-		processDescriptors: nodeCost.descriptors + max(2*machineCount, maxHostedCount),
+		// An agent holds one for each process.
+		processDescriptors: nodeCost.descriptors + max(maxDescriptorCount, maxHostedCount),
 	}
 	for _, limit := range limits {
 		if needed[limit.resource] > limit.available {

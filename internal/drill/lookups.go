@@ -63,7 +63,7 @@ func (c *lookupClient) startLoad() {
 			random := rand.New(rand.NewPCG(seed, 0))
 			ranks := rand.NewZipf(random, zipfExponent, 1, uint64(len(ranking)-1))
 			for sleep(ctx, clientInterval) {
-				requestCtx, cancel := context.WithTimeout(ctx, clientTimeout)
+				requestCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), clientTimeout) // the end of the run is no failure
 				c.lookUp(requestCtx, region.MachineID(random.IntN(len(c.plan.Machines))), ranking[ranks.Uint64()], clientWait)
 				cancel()
 			}

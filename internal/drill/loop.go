@@ -37,6 +37,8 @@ type Drill struct {
 
 	// Only the control loop uses these.
 	nodes, machines []*host
+	sharedProcesses []*sharedProcess
+	nodeStartTime   time.Time // comparable with the times in the logs
 	timers          clock.Queue[func()]
 	faults          faultPlayer
 	isFinished      bool
@@ -64,6 +66,8 @@ func powerOn(cluster *cluster, config Config, isUntimed bool) (*Drill, error) {
 		for _, fault := range config.Scenario.Faults {
 			d.scheduleFaultStep(d.origin, fault.At, func() { d.playFault(&fault) })
 		}
+		d.abortOnError(d.startSharedProcesses())
+		d.nodeStartTime = time.Now()
 		d.reconcileHosts(d.nodes)
 		for _, machine := range d.machines {
 			d.scheduleBoot(d.origin, machine)
@@ -78,7 +82,10 @@ func (d *Drill) powerOff() (err error) {
 		d.cancel(errClosed)
 		d.isFinished = true
 		d.lookups.stopLoad()
-		err = d.killHosts(slices.Concat(d.nodes, d.machines))
+		err = d.killHosts(slices.Concat(d.nodes, d.listSharedHosts(), d.machines))
+		for _, process := range d.sharedProcesses {
+			process.socket.Close()
+		}
 	})
 	d.goroutines.Wait()
 	close(d.calls)
@@ -127,6 +134,7 @@ func (d *Drill) runLoop() {
 func (d *Drill) runTick() {
 	d.reapHosts(d.nodes)
 	d.reapHosts(d.machines)
+	d.reapHosts(d.listSharedHosts())
 	d.monitor.flush()
 	for _, domain := range d.monitor.takeTrippedDomains() {
 		d.tripBreaker(domain)

@@ -12,6 +12,7 @@ import (
 
 	"lumen/internal/clock"
 	"lumen/internal/drill/ipc"
+	"lumen/internal/drill/timing"
 	"lumen/internal/history"
 	"lumen/internal/region"
 	"lumen/internal/rehearsal"
@@ -33,6 +34,7 @@ type monitor struct {
 	now            clock.Instant
 	instances      *instanceTracker
 	observer       *rehearsal.Observer
+	timing         *timing.Collector
 	isFinished     bool
 	trippedDomains []region.DomainID // not cut yet
 }
@@ -51,6 +53,7 @@ func newMonitor(cluster *cluster, config Config) (m *monitor, origin clock.Insta
 		return nil, 0, errors.Join(fmt.Errorf("create %s: %w", m.runtimeDirectory+ipc.PipeFile, err), m.table.Close())
 	}
 	m.instances = newInstanceTracker(cluster.plan, config, m.table, m.observeEvent)
+	m.timing = timing.NewCollector(cluster.plan)
 	origin = clock.Now()
 	m.observer = rehearsal.NewObserver(rehearsal.Config{
 		Manifest: config.Manifest, Scenario: config.Scenario, Origin: origin, Speed: config.Speed,
@@ -142,6 +145,7 @@ func (m *monitor) observeEvent(event history.Event) {
 	m.now = max(m.now, event.Time)
 	event.Time = m.now
 	if !m.isFinished {
+		m.timing.Observe(event)
 		m.trippedDomains = append(m.trippedDomains, m.observer.Observe(event)...)
 	}
 }

@@ -28,10 +28,11 @@ const CommandName = "drill-child"
 const (
 	NodeRole    = "node"    // node ID
 	AgentRole   = "agent"   // machine ID, boot ID
+	SharedRole  = "agents"  // ID of the first machine
 	CleanerRole = "cleaner" // number of machines
 )
 
-var errUsage = errors.New("usage: " + CommandName + " node|agent|cleaner RUNTIME_DIRECTORY NUMBER [BOOT_ID]")
+var errUsage = errors.New("usage: " + CommandName + " node|agent|agents|cleaner RUNTIME_DIRECTORY NUMBER [BOOT_ID]")
 
 // Run is the whole life of a child process.
 func Run(arguments []string) error {
@@ -56,7 +57,9 @@ func Run(arguments []string) error {
 	case role == NodeRole && number >= 1 && number <= len(link.settings.NodeDirectories):
 		return link.runNode(ctx, region.NodeID(number))
 	case role == AgentRole && number < len(link.settings.Machines) && len(arguments) == 4:
-		return link.runAgent(ctx, region.MachineID(number), region.BootID(arguments[3]))
+		return agent.Run(ctx, link.buildAgentConfig(region.MachineID(number), region.BootID(arguments[3])))
+	case role == SharedRole && number < len(link.settings.Machines):
+		return link.runSharedAgents(ctx, region.MachineID(number))
 	default:
 		return errUsage
 	}
@@ -102,16 +105,17 @@ func (l *link) runNode(ctx context.Context, node region.NodeID) error {
 	settings.Scheduler.Speed, settings.Scheduler.Policy = l.settings.Speed, l.settings.Policy
 	return server.Run(ctx, server.Config{
 		Directory: l.settings.NodeDirectories[node-1], Coordinator: settings,
-		Network:  partitionedNetwork{&l.table.IsNodeIsolated[node-1]},
+		Network:  partitionedNetwork{isIsolated: &l.table.IsNodeIsolated[node-1]},
 		Recorder: NewRecorder(l.pipe), Logger: l.logger,
 	})
 }
 
-func (l *link) runAgent(ctx context.Context, machine region.MachineID, bootID region.BootID) error {
-	return agent.Run(ctx, agent.Config{
+func (l *link) buildAgentConfig(machine region.MachineID, bootID region.BootID) agent.Config {
+	return agent.Config{
 		Directory: l.settings.Machines[machine].Directory, BootID: bootID,
 		DiscoveryAddress: l.settings.Machines[machine].Address, OpenRunner: l.openRunner,
-		Network:  partitionedNetwork{&l.table.IsMachineIsolated[machine]},
+		Network:  partitionedNetwork{&l.table.IsMachineIsolated[machine], l.pipe},
 		Recorder: NewRecorder(l.pipe), Logger: l.logger,
-	})
+		DirectStream: l.settings.DirectStreams, FollowAllServices: l.settings.FollowAllServices,
+	}
 }

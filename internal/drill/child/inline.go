@@ -67,6 +67,9 @@ func (r *inlineRunner) resumeAttempt(state region.InstanceState, phaseTime ipc.N
 		if state.Phase = attempt.FinishStart(phaseTime, timeoutTime); state.Phase == region.PhaseStarting {
 			return
 		}
+		if spec.Warmup > 0 {
+			r.link.pipe.Flush() // the checker's warmup must not begin after this one
+		}
 		phaseTime = ipc.ReadClock()
 		if state.Phase != region.PhaseWarming || spec.Warmup > 0 {
 			r.config.Report(state)

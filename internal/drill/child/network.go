@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lumen/internal/drill/ipc"
 	"lumen/internal/transport"
 )
 
@@ -19,11 +20,18 @@ const partitionPollInterval = 10 * time.Millisecond
 // partitionedNetwork is the network of one host. While the host is isolated, neither data nor the
 // end of a connection passes in either direction, and no call fails before its deadline. What was
 // held is delivered afterwards, as TCP would retransmit it.
-type partitionedNetwork struct{ isIsolated *atomic.Bool }
+type partitionedNetwork struct {
+	isIsolated *atomic.Bool
+	pipe       ipc.Pipe // flushed before each write
+}
 
 // awaitHealing returns nil once the host is not isolated, or else the first error of check.
 func (n partitionedNetwork) awaitHealing(check func() error) error {
-	for n.isIsolated.Load() {
+	return waitUntilClear(n.isIsolated, check)
+}
+
+func waitUntilClear(flag *atomic.Bool, check func() error) error {
+	for flag.Load() {
 		if err := check(); err != nil {
 			return err
 		}
@@ -115,6 +123,7 @@ func (c *partitionedConnection) Write(data []byte) (int, error) {
 	if err := c.awaitHealing(&c.writeDeadline); err != nil {
 		return 0, err
 	}
+	c.network.pipe.Flush()
 	return c.Conn.Write(data)
 }
 

@@ -23,7 +23,7 @@ func failOnError(t *testing.T, err error) {
 
 // isolateConnection returns both ends of a connection whose first end has become isolated.
 func isolateConnection(t *testing.T) (network partitionedNetwork, inside, outside net.Conn) {
-	network = partitionedNetwork{new(atomic.Bool)}
+	network = partitionedNetwork{isIsolated: new(atomic.Bool)}
 	listener, err := network.Listen(t.Context(), netip.MustParseAddrPort("127.0.0.1:0"))
 	failOnError(t, err)
 	outside, err = net.Dial("tcp", listener.Addr().String())

@@ -25,8 +25,12 @@ const (
 	RealServices   ServiceMode = "real"
 )
 
+// AgentOptions selects the alternatives that agent.Config describes.
+type AgentOptions struct{ DirectStreams, FollowAllServices bool }
+
 // Settings is what a drill tells all its ledger nodes and agents.
 type Settings struct {
+	AgentOptions
 	Executable          string
 	Services            ServiceMode
 	SingleThreadedFakes bool

@@ -7,6 +7,7 @@ package ipc
 
 import (
 	"errors"
+	"sync"
 	"syscall"
 	"unsafe"
 
@@ -64,9 +65,11 @@ type Header struct {
 	Kind           Kind
 }
 
+const atomicWriteBytes = 4096
+
 // MaxPayloadBytes keeps a message within PIPE_BUF. The kernel then writes all of it or none, even
 // if the writer is killed, and never interleaves it with another.
-const MaxPayloadBytes = 4096 - int(unsafe.Sizeof(Header{}))
+const MaxPayloadBytes = atomicWriteBytes - int(unsafe.Sizeof(Header{}))
 
 // GetBytes returns the memory of h.
 func (h *Header) GetBytes() []byte {
@@ -74,7 +77,35 @@ func (h *Header) GetBytes() []byte {
 }
 
 // Pipe is a write end of the drill's pipe. It is safe for concurrent use.
-type Pipe struct{ descriptor int }
+type Pipe struct {
+	descriptor int
+	buffer     *messageBuffer
+}
+
+type messageBuffer struct {
+	mutex    sync.Mutex
+	messages []byte
+}
+
+// WithBuffer returns a pipe whose Send may return before the kernel holds the message. To keep the
+// pipe's order causal, call Flush before any effect that another process can see.
+func (p Pipe) WithBuffer() Pipe { return Pipe{p.descriptor, &messageBuffer{}} }
+
+// Flush returns once the kernel holds every message that was sent before the call.
+func (p Pipe) Flush() {
+	if p.buffer != nil {
+		p.buffer.mutex.Lock()
+		defer p.buffer.mutex.Unlock()
+		p.writeBuffer()
+	}
+}
+
+func (p Pipe) writeBuffer() {
+	if len(p.buffer.messages) > 0 {
+		p.writeMessages(p.buffer.messages)
+		p.buffer.messages = p.buffer.messages[:0]
+	}
+}
 
 // OpenPipe fails with ENXIO or ENOENT if the drill has ended.
 func OpenPipe(runtimeDirectory string) (Pipe, error) {
@@ -82,7 +113,7 @@ func OpenPipe(runtimeDirectory string) (Pipe, error) {
 	if err != nil {
 		return Pipe{}, err
 	}
-	return Pipe{descriptor}, syscall.SetNonblock(descriptor, false)
+	return Pipe{descriptor: descriptor}, syscall.SetNonblock(descriptor, false)
 }
 
 // Send returns once the kernel holds the message, which then outlives the sender. It sets Time and
@@ -92,9 +123,21 @@ func (p Pipe) Send(header Header, payload []byte) {
 		panic("ipc: the payload of a message exceeds MaxPayloadBytes")
 	}
 	header.Time, header.PayloadBytes = ReadClock(), uint16(len(payload))
-	message := append(header.GetBytes(), payload...)
+	if p.buffer == nil {
+		p.writeMessages(append(header.GetBytes(), payload...))
+		return
+	}
+	p.buffer.mutex.Lock()
+	defer p.buffer.mutex.Unlock()
+	if len(p.buffer.messages)+len(payload) > MaxPayloadBytes {
+		p.writeBuffer()
+	}
+	p.buffer.messages = append(append(p.buffer.messages, header.GetBytes()...), payload...)
+}
+
+func (p Pipe) writeMessages(messages []byte) {
 	for {
-		if _, err := syscall.Write(p.descriptor, message); !errors.Is(err, syscall.EINTR) {
+		if _, err := syscall.Write(p.descriptor, messages); !errors.Is(err, syscall.EINTR) {
 			return
 		}
 	}

@@ -1,0 +1,93 @@
+package drill
+
+import (
+	"encoding/gob"
+	"fmt"
+	"os"
+	"slices"
+	"syscall"
+
+	"lumen/internal/drill/child"
+)
+
+const (
+	// defaultAgentsPerProcess keeps a process below 20,000 descriptors.
+	defaultAgentsPerProcess = 1000
+	// sharedNiceness keeps the agents from starving the ledger nodes, which have their own hosts in a
+	// real region, and the checker.
+	sharedNiceness = 10
+)
+
+// sharedProcess runs the agents of consecutive machines. Its log is that of the first.
+type sharedProcess struct {
+	host
+	socket  *os.File
+	encoder *gob.Encoder
+	// hasCancelledAgents is true if an agent may still be ending.
+	hasCancelledAgents bool
+}
+
+var signalOperations = map[syscall.Signal]child.Operation{
+	syscall.SIGKILL: child.CancelAgent, syscall.SIGSTOP: child.FreezeAgent, syscall.SIGCONT: child.ResumeAgent,
+}
+
+// startSharedProcesses returns once each has loaded the plan. They run no agent yet.
+func (d *Drill) startSharedProcesses() error {
+	if d.config.AgentsPerProcess <= 1 {
+		return nil
+	}
+	for machines := range slices.Chunk(d.machines, d.config.AgentsPerProcess) {
+		process, err := d.startSharedProcess(machines[0])
+		if err != nil {
+			return err
+		}
+		d.sharedProcesses = append(d.sharedProcesses, process)
+		for _, machine := range machines {
+			machine.shared = process
+		}
+	}
+	for _, process := range d.sharedProcesses {
+		process.synchronize()
+	}
+	return nil
+}
+
+func (d *Drill) startSharedProcess(first *host) (*sharedProcess, error) {
+	sockets, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("create the command socket of %s: %w", first.name, err)
+	}
+	input := os.NewFile(uintptr(sockets[1]), "commands")
+	defer input.Close()
+	process := &sharedProcess{
+		host:   host{name: "the agents from " + first.name, directory: first.directory, machine: first.machine},
+		socket: os.NewFile(uintptr(sockets[0]), "commands"),
+	}
+	process.encoder = gob.NewEncoder(process.socket)
+	arguments := d.cluster.buildArguments(child.SharedRole, int(first.machine))
+	if err := d.forkProcess(&process.host, arguments, []string{"GOMAXPROCS=2"}, input); err != nil {
+		process.socket.Close()
+		return nil, err
+	}
+	_ = syscall.Setpriority(syscall.PRIO_PGRP, process.pid, sharedNiceness) // fails if the niceness is already higher
+	return process, nil
+}
+
+// sendCommand ignores an error, like synchronize: reapHosts reports a process that has ended.
+func (p *sharedProcess) sendCommand(operation child.Operation, machine *host) {
+	p.hasCancelledAgents = p.hasCancelledAgents || operation == child.CancelAgent
+	_ = p.encoder.Encode(child.Command{Operation: operation, Machine: machine.machine, BootID: machine.bootID})
+}
+
+func (p *sharedProcess) synchronize() {
+	p.sendCommand(child.Synchronize, &p.host)
+	_, _ = p.socket.Read(make([]byte, 1))
+	p.hasCancelledAgents = false
+}
+
+func (d *Drill) listSharedHosts() (hosts []*host) {
+	for _, process := range d.sharedProcesses {
+		hosts = append(hosts, &process.host)
+	}
+	return hosts
+}
