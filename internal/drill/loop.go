@@ -84,7 +84,7 @@ func (d *Drill) powerOff() (err error) {
 		d.lookups.stopLoad()
 		err = d.killHosts(slices.Concat(d.nodes, d.listSharedHosts(), d.machines))
 		for _, process := range d.sharedProcesses {
-			process.socket.Close()
+			close(process.commands)
 		}
 	})
 	d.goroutines.Wait()

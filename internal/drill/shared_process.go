@@ -21,8 +21,8 @@ const (
 // sharedProcess runs the agents of consecutive machines. Its log is that of the first.
 type sharedProcess struct {
 	host
-	socket  *os.File
-	encoder *gob.Encoder
+	socket   *os.File
+	commands chan child.Command // queued, so that a busy process delays no boot in another
 	// hasCancelledAgents is true if an agent may still be ending.
 	hasCancelledAgents bool
 }
@@ -63,20 +63,29 @@ func (d *Drill) startSharedProcess(first *host) (*sharedProcess, error) {
 		host:   host{name: "the agents from " + first.name, directory: first.directory, machine: first.machine},
 		socket: os.NewFile(uintptr(sockets[0]), "commands"),
 	}
-	process.encoder = gob.NewEncoder(process.socket)
 	arguments := d.cluster.buildArguments(child.SharedRole, int(first.machine))
 	if err := d.forkProcess(&process.host, arguments, []string{"GOMAXPROCS=2"}, input); err != nil {
 		process.socket.Close()
 		return nil, err
 	}
 	_ = syscall.Setpriority(syscall.PRIO_PGRP, process.pid, sharedNiceness) // fails if the niceness is already higher
+	process.commands = make(chan child.Command, min(d.config.AgentsPerProcess, len(d.machines)))
+	go process.forwardCommands()
 	return process, nil
 }
 
-// sendCommand ignores an error, like synchronize: reapHosts reports a process that has ended.
+// forwardCommands ignores errors, like synchronize: reapHosts reports a process that has ended.
+func (p *sharedProcess) forwardCommands() {
+	defer p.socket.Close()
+	encoder := gob.NewEncoder(p.socket)
+	for command := range p.commands {
+		_ = encoder.Encode(command)
+	}
+}
+
 func (p *sharedProcess) sendCommand(operation child.Operation, machine *host) {
 	p.hasCancelledAgents = p.hasCancelledAgents || operation == child.CancelAgent
-	_ = p.encoder.Encode(child.Command{Operation: operation, Machine: machine.machine, BootID: machine.bootID})
+	p.commands <- child.Command{Operation: operation, Machine: machine.machine, BootID: machine.bootID}
 }
 
 func (p *sharedProcess) synchronize() {

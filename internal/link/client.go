@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"time"
 
+	"lumen/internal/clock"
 	"lumen/internal/feed"
 	"lumen/internal/lumenpb"
 	"lumen/internal/protocol"
@@ -24,6 +25,8 @@ type Upstream struct {
 	Name     string
 	Endpoint netip.AddrPort
 	Config   transport.Config
+	// RedialDelay is the least time from a failure to the next dial.
+	RedialDelay time.Duration
 }
 
 // Delivery is an update with its sender. The end of a stream arrives as an unavailable update.
@@ -87,8 +90,9 @@ func mergeRequests(older, newer *protocol.Request) *protocol.Request {
 // set the rate of retries.
 func (c *Client) runSender(ctx context.Context, index feed.UpstreamIndex, outgoing mailbox[*protocol.Request]) {
 	hasFailed := false
+	var redialTime clock.Instant
 	_ = outgoing.forward(ctx, func(first *protocol.Request) error {
-		if hasFailed && !first.NeedsReply {
+		if hasFailed && (!first.NeedsReply || clock.Now() < redialTime) {
 			return nil
 		}
 		err := c.runStream(ctx, index, first, outgoing)
@@ -98,7 +102,7 @@ func (c *Client) runSender(ctx context.Context, index feed.UpstreamIndex, outgoi
 		if !hasFailed {
 			c.logger.Warn("upstream unreachable", "upstream", c.upstreams[index].Name, "error", err)
 		}
-		hasFailed = true
+		hasFailed, redialTime = true, clock.Now().Add(c.upstreams[index].RedialDelay)
 		return c.deliver(ctx, index, &protocol.Update{IsUnavailable: true})
 	})
 }

@@ -2,11 +2,13 @@ package server
 
 import (
 	"context"
+	"net/netip"
 	"slices"
 
 	"lumen/internal/link"
 	"lumen/internal/lumenpb"
 	"lumen/internal/pki"
+	"lumen/internal/region"
 	"lumen/internal/transport"
 )
 
@@ -17,7 +19,7 @@ func (p *process) serveAgents(ctx context.Context) error {
 	server := transport.NewGRPCServer(transport.Config{Credentials: p.directory.Credentials, CheckPeer: pki.AllowRoles(pki.RoleAgent)})
 	lumenpb.RegisterFeedServer(server, &link.Server{Plan: p.plan, Receiver: p.replica, Mutex: &p.mutex, NeedsFlush: p.needsFlush})
 	lumenpb.RegisterFilesServer(server, &fileServer{process: p})
-	return transport.Serve(ctx, p.Network, p.self.AgentEndpoint, p.Logger, server.Serve, server.Stop)
+	return transport.Serve(ctx, p.prioritizeRelays(), p.self.AgentEndpoint, p.Logger, server.Serve, server.Stop)
 }
 
 // fileServer implements lumenpb.FilesServer. Any node may answer: the files are named by digest.
@@ -44,4 +46,15 @@ func (s *fileServer) Fetch(request *lumenpb.FetchRequest, stream lumenpb.Files_F
 		}
 	}
 	return nil
+}
+
+// prioritizeRelays keeps agents that lack a relay from crowding out the relays that they wait for.
+func (p *process) prioritizeRelays() transport.Network {
+	isCandidate := map[netip.Addr]bool{}
+	for machine := range region.MachineID(len(p.plan.Machines)) {
+		for _, candidate := range p.plan.GetRelayGroup(machine).Candidates {
+			isCandidate[p.plan.Machines[candidate].Address] = true
+		}
+	}
+	return transport.PriorityNetwork{Network: transport.SelectNetwork(p.Network), HasPriority: isCandidate}
 }

@@ -114,7 +114,7 @@ func (l *link) buildAgentConfig(machine region.MachineID, bootID region.BootID) 
 	return agent.Config{
 		Directory: l.settings.Machines[machine].Directory, BootID: bootID,
 		DiscoveryAddress: l.settings.Machines[machine].Address, OpenRunner: l.openRunner,
-		Network:  partitionedNetwork{&l.table.IsMachineIsolated[machine], l.pipe},
+		Network:  partitionedNetwork{&l.table.IsMachineIsolated[machine], l.pipe, l.settings.Machines[machine].Address},
 		Recorder: NewRecorder(l.pipe), Logger: l.logger,
 		DirectStream: l.settings.DirectStreams, FollowAllServices: l.settings.FollowAllServices,
 	}

@@ -9,7 +9,10 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"lumen/internal/drill/ipc"
 	"lumen/internal/transport"
@@ -23,6 +26,8 @@ const partitionPollInterval = 10 * time.Millisecond
 type partitionedNetwork struct {
 	isIsolated *atomic.Bool
 	pipe       ipc.Pipe // flushed before each write
+	// source gives a machine its own range of ephemeral ports. It is optional.
+	source netip.Addr
 }
 
 // awaitHealing returns nil once the host is not isolated, or else the first error of check.
@@ -44,7 +49,18 @@ func (n partitionedNetwork) Dial(ctx context.Context, address netip.AddrPort) (n
 	if err := n.awaitHealing(ctx.Err); err != nil {
 		return nil, err
 	}
-	return n.wrapConnection(transport.HostNetwork{}.Dial(ctx, address))
+	var dialer net.Dialer
+	if n.source.IsValid() {
+		dialer.LocalAddr, dialer.Control = net.TCPAddrFromAddrPort(netip.AddrPortFrom(n.source, 0)), deferPortChoice
+	}
+	return n.wrapConnection(dialer.DialContext(ctx, "tcp", address.String()))
+}
+
+// deferPortChoice leaves the source port to connect, whose search is cheaper than that of bind.
+func deferPortChoice(_, _ string, socket syscall.RawConn) error {
+	return socket.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
+	})
 }
 
 func (n partitionedNetwork) Listen(ctx context.Context, address netip.AddrPort) (net.Listener, error) {
