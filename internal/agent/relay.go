@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"slices"
+	"time"
 
 	"lumen/client"
 	"lumen/internal/column"
@@ -20,10 +21,12 @@ func (p *process) listRelays(compiled *plan.Plan) []link.Upstream {
 	if p.DirectStream {
 		return nil
 	}
+	// A region of fewer than 4,000 machines can afford to dial all upstreams at once.
+	attemptDelay := time.Duration(len(compiled.Machines)/4000) * time.Second
 	return column.Map(compiled.GetRelayGroup(p.machine).Candidates, func(candidate region.MachineID) link.Upstream {
 		return link.Upstream{Name: compiled.Machines[candidate].Name, Endpoint: relay.GetEndpoint(compiled, candidate), Config: transport.Config{
 			Credentials: p.directory.Credentials, CheckPeer: pki.ExpectMachine(candidate), Network: p.Network,
-		}}
+		}, AttemptDelay: attemptDelay}
 	})
 }
 

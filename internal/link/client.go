@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"lumen/internal/clock"
@@ -27,6 +28,9 @@ type Upstream struct {
 	Config   transport.Config
 	// RedialDelay is the least time from a failure to the next dial.
 	RedialDelay time.Duration
+	// AttemptDelay is how long a new stream postpones the dialing of later upstreams, unless it fails
+	// or hears a leader first. Otherwise slow replies multiply the handshakes that make them slow.
+	AttemptDelay time.Duration
 }
 
 // Delivery is an update with its sender. The end of a stream arrives as an unavailable update.
@@ -47,8 +51,10 @@ type Client struct {
 }
 
 type sender struct {
-	outgoing mailbox[*protocol.Request]
-	cancel   context.CancelFunc
+	outgoing        mailbox[*protocol.Request]
+	cancel          context.CancelFunc
+	attemptDeadline clock.Instant
+	hasOutcome      atomic.Bool // it has failed, or heard a leader
 }
 
 // NewClient returns a client without streams.
@@ -61,6 +67,7 @@ func (c *Client) Deliveries() <-chan Delivery { return c.deliveries }
 
 // Send queues a request without blocking. The streams that it opens end with ctx at the latest.
 func (c *Client) Send(ctx context.Context, route feed.Route, request *protocol.Request) {
+	isAttemptPending := false
 	for i, current := range c.senders {
 		index := feed.UpstreamIndex(i)
 		if !route.Send.Contains(index) {
@@ -70,13 +77,17 @@ func (c *Client) Send(ctx context.Context, route feed.Route, request *protocol.R
 			}
 			continue
 		}
+		if current == nil && isAttemptPending {
+			continue
+		}
 		if current == nil {
 			senderCtx, cancel := context.WithCancel(ctx)
-			current = &sender{outgoing: newMailbox[*protocol.Request](), cancel: cancel}
+			current = &sender{outgoing: newMailbox[*protocol.Request](), cancel: cancel, attemptDeadline: clock.Now().Add(c.upstreams[i].AttemptDelay)}
 			c.senders[i] = current
-			go c.runSender(senderCtx, index, current.outgoing)
+			go c.runSender(senderCtx, index, current)
 		}
 		current.outgoing.put(request, mergeRequests)
+		isAttemptPending = isAttemptPending || !current.hasOutcome.Load() && clock.Now() < current.attemptDeadline
 	}
 }
 
@@ -88,14 +99,15 @@ func mergeRequests(older, newer *protocol.Request) *protocol.Request {
 
 // runSender dials whenever a request waits and there is no stream, so the subscription's probes
 // set the rate of retries.
-func (c *Client) runSender(ctx context.Context, index feed.UpstreamIndex, outgoing mailbox[*protocol.Request]) {
+func (c *Client) runSender(ctx context.Context, index feed.UpstreamIndex, current *sender) {
 	hasFailed := false
 	var redialTime clock.Instant
-	_ = outgoing.forward(ctx, func(first *protocol.Request) error {
+	_ = current.outgoing.forward(ctx, func(first *protocol.Request) error {
 		if hasFailed && (!first.NeedsReply || clock.Now() < redialTime) {
 			return nil
 		}
-		err := c.runStream(ctx, index, first, outgoing)
+		err := c.runStream(ctx, index, first, current)
+		current.hasOutcome.Store(true)
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
@@ -107,10 +119,10 @@ func (c *Client) runSender(ctx context.Context, index feed.UpstreamIndex, outgoi
 	})
 }
 
-func (c *Client) runStream(ctx context.Context, index feed.UpstreamIndex, first *protocol.Request, outgoing mailbox[*protocol.Request]) error {
+func (c *Client) runStream(ctx context.Context, index feed.UpstreamIndex, first *protocol.Request, current *sender) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	watchdog := time.AfterFunc(silenceTimeout, func() { cancel(errSilent) })
+	watchdog := time.AfterFunc(silenceTimeout+c.upstreams[index].AttemptDelay, func() { cancel(errSilent) })
 	defer watchdog.Stop()
 
 	connection, err := transport.NewGRPCClient(c.upstreams[index].Endpoint, c.upstreams[index].Config)
@@ -122,7 +134,7 @@ func (c *Client) runStream(ctx context.Context, index feed.UpstreamIndex, first 
 	if err != nil {
 		return err
 	}
-	go func() { cancel(c.receiveUpdates(ctx, index, stream, watchdog)) }()
+	go func() { cancel(c.receiveUpdates(ctx, index, current, stream, watchdog)) }()
 
 	// A failed Send reports only io.EOF; Recv has the cause.
 	send := func(request *protocol.Request) (err error) {
@@ -133,13 +145,13 @@ func (c *Client) runStream(ctx context.Context, index feed.UpstreamIndex, first 
 		return err
 	}
 	if send(first) == nil {
-		_ = outgoing.forward(ctx, send)
+		_ = current.outgoing.forward(ctx, send)
 	}
 	<-ctx.Done()
 	return context.Cause(ctx)
 }
 
-func (c *Client) receiveUpdates(ctx context.Context, index feed.UpstreamIndex, stream lumenpb.Feed_SubscribeClient, watchdog *time.Timer) error {
+func (c *Client) receiveUpdates(ctx context.Context, index feed.UpstreamIndex, current *sender, stream lumenpb.Feed_SubscribeClient, watchdog *time.Timer) error {
 	for {
 		message, err := stream.Recv()
 		if err != nil {
@@ -152,6 +164,9 @@ func (c *Client) receiveUpdates(ctx context.Context, index feed.UpstreamIndex, s
 		}
 		if err := c.deliver(ctx, index, update); err != nil {
 			return err
+		}
+		if update.HasLeader {
+			current.hasOutcome.Store(true)
 		}
 	}
 }
