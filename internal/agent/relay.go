@@ -21,13 +21,26 @@ func (p *process) listRelays(compiled *plan.Plan) []link.Upstream {
 	if p.DirectStream {
 		return nil
 	}
-	// A region of fewer than 4,000 machines can afford to dial all upstreams at once.
-	attemptDelay := time.Duration(len(compiled.Machines)/4000) * time.Second
 	return column.Map(compiled.GetRelayGroup(p.machine).Candidates, func(candidate region.MachineID) link.Upstream {
 		return link.Upstream{Name: compiled.Machines[candidate].Name, Endpoint: relay.GetEndpoint(compiled, candidate), Config: transport.Config{
 			Credentials: p.directory.Credentials, CheckPeer: pki.ExpectMachine(candidate), Network: p.Network,
-		}, AttemptDelay: attemptDelay}
+		}}
 	})
+}
+
+// limitDials keeps the handshakes of a large region from sustaining the overload that caused them
+// (journal/full-size-drill.md). Below 4,000 machines it sets no limit.
+func limitDials(relays, nodes []link.Upstream, machineCount int) {
+	if len(relays) == 0 {
+		return
+	}
+	delay := time.Duration(machineCount/4000) * time.Second
+	for i := range relays {
+		relays[i].AttemptDelay, relays[i].DialInterval = delay, delay/2
+	}
+	for i := range nodes {
+		nodes[i].FallbackDelay, nodes[i].DialInterval = 3*delay, 3*delay
+	}
 }
 
 // startRelay runs a relay if the machine is a candidate. stop returns once it has ended.

@@ -27,9 +27,6 @@ import (
 	"lumen/internal/transport"
 )
 
-// redialDelayPerMachine bounds the agents' redials of one ledger node at 10,000 a second.
-const redialDelayPerMachine = 100 * time.Microsecond
-
 // Config describes one agent process. Network and Recorder are optional.
 type Config struct {
 	Directory        string
@@ -182,9 +179,7 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 	relays := p.listRelays(core.View().Plan())
 	topology := feed.Topology{RelayCount: len(relays), NodeCount: len(nodes.upstreams)}
 	p.store.Update(func() { core.SetUpstreams(clock.Now(), topology, nodes.epoch) })
-	for i := range nodes.upstreams {
-		nodes.upstreams[i].RedialDelay = redialDelayPerMachine * time.Duration(len(core.View().Plan().Machines))
-	}
+	limitDials(relays, nodes.upstreams, len(core.View().Plan().Machines))
 	client := link.NewClient(append(relays, nodes.upstreams...), p.Logger)
 	client.DuplicateCount = p.DuplicateCount
 	timer := time.NewTimer(0)

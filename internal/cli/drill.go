@@ -128,6 +128,9 @@ func (f *drillFlags) runDrill(command *cobra.Command, config drill.Config) (err 
 	}
 	result, err := running.Wait(ctx)
 	if err != nil {
+		if result.Violations > 0 {
+			progress.printMessage(result.FormatViolations())
+		}
 		return err
 	}
 	progress.clearLine()

@@ -19,15 +19,17 @@ import (
 // while the old one may sit in TCP's retransmission backoff for minutes.
 const silenceTimeout = 5 * time.Second
 
-var errSilent = errors.New("no reply within " + silenceTimeout.String())
+var errSilent = errors.New("no reply for at least " + silenceTimeout.String())
 
 // Upstream is a process that a client may subscribe to.
 type Upstream struct {
 	Name     string
 	Endpoint netip.AddrPort
 	Config   transport.Config
-	// RedialDelay is the least time from a failure to the next dial.
-	RedialDelay time.Duration
+	// DialInterval is the least time between two dials.
+	DialInterval time.Duration
+	// FallbackDelay postpones the dialing while an earlier upstream without one has a stream, however slow.
+	FallbackDelay time.Duration
 	// AttemptDelay is how long a new stream postpones the dialing of later upstreams, unless it fails
 	// or hears a leader first. Otherwise slow replies multiply the handshakes that make them slow.
 	AttemptDelay time.Duration
@@ -45,21 +47,26 @@ type Client struct {
 	DuplicateCount int
 
 	upstreams  []Upstream
-	senders    []*sender // by upstream; nil if there is no stream
+	senders    []*sender      // by upstream; nil if there is no stream
+	dialTimes  []atomic.Int64 // by upstream, the clock.Instant from which it may be dialed
 	deliveries chan Delivery
 	logger     *slog.Logger
 }
 
 type sender struct {
-	outgoing        mailbox[*protocol.Request]
-	cancel          context.CancelFunc
-	attemptDeadline clock.Instant
-	hasOutcome      atomic.Bool // it has failed, or heard a leader
+	outgoing     mailbox[*protocol.Request]
+	cancel       context.CancelFunc
+	creationTime clock.Instant
+	hasStream    atomic.Bool // or is dialing
+	hasOutcome   atomic.Bool // it has failed, or heard a leader
 }
 
 // NewClient returns a client without streams.
 func NewClient(upstreams []Upstream, logger *slog.Logger) *Client {
-	return &Client{upstreams: upstreams, senders: make([]*sender, len(upstreams)), deliveries: make(chan Delivery), logger: logger}
+	return &Client{
+		upstreams: upstreams, senders: make([]*sender, len(upstreams)), dialTimes: make([]atomic.Int64, len(upstreams)),
+		deliveries: make(chan Delivery), logger: logger,
+	}
 }
 
 // Deliveries returns the channel of incoming updates.
@@ -67,7 +74,7 @@ func (c *Client) Deliveries() <-chan Delivery { return c.deliveries }
 
 // Send queues a request without blocking. The streams that it opens end with ctx at the latest.
 func (c *Client) Send(ctx context.Context, route feed.Route, request *protocol.Request) {
-	isAttemptPending := false
+	now, isAttemptPending, hasPreferredStream := clock.Now(), false, false
 	for i, current := range c.senders {
 		index := feed.UpstreamIndex(i)
 		if !route.Send.Contains(index) {
@@ -82,12 +89,16 @@ func (c *Client) Send(ctx context.Context, route feed.Route, request *protocol.R
 		}
 		if current == nil {
 			senderCtx, cancel := context.WithCancel(ctx)
-			current = &sender{outgoing: newMailbox[*protocol.Request](), cancel: cancel, attemptDeadline: clock.Now().Add(c.upstreams[i].AttemptDelay)}
+			current = &sender{outgoing: newMailbox[*protocol.Request](), cancel: cancel, creationTime: now}
 			c.senders[i] = current
 			go c.runSender(senderCtx, index, current)
 		}
-		current.outgoing.put(request, mergeRequests)
-		isAttemptPending = isAttemptPending || !current.hasOutcome.Load() && clock.Now() < current.attemptDeadline
+		upstream, age := &c.upstreams[i], now.Sub(current.creationTime)
+		if !hasPreferredStream || age >= upstream.FallbackDelay || current.hasStream.Load() {
+			current.outgoing.put(request, mergeRequests)
+		}
+		hasPreferredStream = hasPreferredStream || upstream.FallbackDelay == 0 && current.hasStream.Load()
+		isAttemptPending = isAttemptPending || !current.hasOutcome.Load() && age < upstream.AttemptDelay
 	}
 }
 
@@ -101,12 +112,14 @@ func mergeRequests(older, newer *protocol.Request) *protocol.Request {
 // set the rate of retries.
 func (c *Client) runSender(ctx context.Context, index feed.UpstreamIndex, current *sender) {
 	hasFailed := false
-	var redialTime clock.Instant
 	_ = current.outgoing.forward(ctx, func(first *protocol.Request) error {
-		if hasFailed && (!first.NeedsReply || clock.Now() < redialTime) {
+		if hasFailed && !first.NeedsReply || int64(clock.Now()) < c.dialTimes[index].Load() {
 			return nil
 		}
+		c.dialTimes[index].Store(int64(clock.Now().Add(c.upstreams[index].DialInterval)))
+		current.hasStream.Store(true)
 		err := c.runStream(ctx, index, first, current)
+		current.hasStream.Store(false)
 		current.hasOutcome.Store(true)
 		if ctx.Err() != nil {
 			return ctx.Err()
@@ -114,7 +127,7 @@ func (c *Client) runSender(ctx context.Context, index feed.UpstreamIndex, curren
 		if !hasFailed {
 			c.logger.Warn("upstream unreachable", "upstream", c.upstreams[index].Name, "error", err)
 		}
-		hasFailed, redialTime = true, clock.Now().Add(c.upstreams[index].RedialDelay)
+		hasFailed = true
 		return c.deliver(ctx, index, &protocol.Update{IsUnavailable: true})
 	})
 }
@@ -157,7 +170,7 @@ func (c *Client) receiveUpdates(ctx context.Context, index feed.UpstreamIndex, c
 		if err != nil {
 			return err
 		}
-		watchdog.Reset(silenceTimeout)
+		watchdog.Reset(silenceTimeout + c.upstreams[index].AttemptDelay)
 		update, err := protocol.DecodeUpdate(message)
 		if err != nil {
 			return err
