@@ -125,12 +125,13 @@ func (d *Drill) forkProcess(h *host, arguments, environment []string, commandSoc
 		return fmt.Errorf("open the log of %s: %w", h.name, err)
 	}
 	defer log.Close()
+	isNiced := commandSocket != nil && d.canAgentsSaturateHost()
 	h.pid, err = syscall.ForkExec(d.cluster.executable, arguments, &syscall.ProcAttr{
 		Env: append(os.Environ(), environment...), Files: []uintptr{cmp.Or(commandSocket, log).Fd(), log.Fd(), log.Fd()},
 		// Linux shares CPU time between sessions, and each instance has its own. In the drill's session
-		// all ledger nodes and agents together would get the share of one starting instance. Shared
+		// all ledger nodes and agents together would get the share of one starting instance. Niced
 		// processes stay in it, because niceness applies within a session.
-		Sys: &syscall.SysProcAttr{Setsid: commandSocket == nil, Setpgid: commandSocket != nil, Pdeathsig: syscall.SIGKILL},
+		Sys: &syscall.SysProcAttr{Setsid: !isNiced, Setpgid: isNiced, Pdeathsig: syscall.SIGKILL},
 	})
 	if err != nil {
 		return fmt.Errorf("start the process of %s: %w", h.name, err)

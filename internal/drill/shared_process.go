@@ -31,6 +31,9 @@ var signalOperations = map[syscall.Signal]child.Operation{
 	syscall.SIGKILL: child.CancelAgent, syscall.SIGSTOP: child.FreezeAgent, syscall.SIGCONT: child.ResumeAgent,
 }
 
+// canAgentsSaturateHost is false for a small region, whose agents would lose their CPU time to other programs at sharedNiceness.
+func (d *Drill) canAgentsSaturateHost() bool { return len(d.machines) > defaultAgentsPerProcess }
+
 // startSharedProcesses returns once each has loaded the plan. They run no agent yet.
 func (d *Drill) startSharedProcesses() error {
 	if d.config.AgentsPerProcess <= 1 {
@@ -68,7 +71,9 @@ func (d *Drill) startSharedProcess(first *host) (*sharedProcess, error) {
 		process.socket.Close()
 		return nil, err
 	}
-	_ = syscall.Setpriority(syscall.PRIO_PGRP, process.pid, sharedNiceness) // fails if the niceness is already higher
+	if d.canAgentsSaturateHost() {
+		_ = syscall.Setpriority(syscall.PRIO_PGRP, process.pid, sharedNiceness) // fails if the niceness is already higher
+	}
 	process.commands = make(chan child.Command, min(d.config.AgentsPerProcess, len(d.machines)))
 	go process.forwardCommands()
 	return process, nil
