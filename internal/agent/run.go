@@ -42,11 +42,11 @@ type Config struct {
 	// nothing; lumen bench sets it to offer retries (journal/bench.md).
 	DuplicateCount int
 	// DirectStream bypasses the relays. It saves one hop, and is off because the leader's work then
-	// grows with the machines. It suits a region of a few hundred machines (journal/relays.md).
+	// grows with the machines. It suits a region of a few hundred machines (journal/full-size-drill.md).
 	DirectStream bool
 	// FollowAllServices saves the first lookup of a service one round trip to the relay. It is off
 	// because every change then reaches every machine. It suits a machine whose clients ask for
-	// arbitrary names, such as a proxy (journal/followed-services.md).
+	// arbitrary names, such as a proxy (journal/full-size-drill.md).
 	FollowAllServices bool
 	// Plan, if set, replaces the copy in Directory, so that the agents of one process can share it.
 	Plan *plan.Plan
