@@ -170,6 +170,10 @@ func (c *Core) ReportState(now clock.Instant, state region.InstanceState) {
 	if state.Generation < local.Generation || state == local.InstanceState {
 		return
 	}
+	hadBeenReady := local.Grant == state.Grant && local.Phase >= region.PhaseWarming && local.Phase <= region.PhaseUnready
+	if state.Phase == region.PhaseExited && hadBeenReady {
+		state.Phase = region.PhaseExitedAfterReady
+	}
 	if !slices.Contains(c.unreported, state.Instance) {
 		c.unreported = append(c.unreported, state.Instance)
 	}

@@ -161,3 +161,14 @@ func TestAgentSearchesWithinTwoSecondsOfTheLastReply(t *testing.T) {
 		t.Errorf("the search began after %v, expected 2s", actual)
 	}
 }
+
+func TestExitThatReplacesAReadyReportIsNoFailedAttempt(t *testing.T) {
+	a := newTestAgent(t)
+	a.expectLaunches(a.buildUpdate(1), 1)
+	a.ReportState(a.now, buildState(1, region.PhaseRunning))
+	a.ReportState(a.now, buildState(1, region.PhaseExited))
+	expected := []region.InstanceState{buildState(1, region.PhaseExitedAfterReady)}
+	if actual := a.Flush(a.now.Add(time.Second)).Request.Heartbeats[0].Instances; !slices.Equal(actual, expected) {
+		t.Errorf("reported states = %v, expected %v", actual, expected)
+	}
+}

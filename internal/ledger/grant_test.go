@@ -164,3 +164,11 @@ services:
 	l.reportPhase("metrics/0", region.PhaseExited)
 	l.expectWave("app/1", ReasonDependency)
 }
+
+func TestExitAfterAnUnrecordedReadinessUsesNoAttempt(t *testing.T) {
+	l := newRunningLedger(t, regiontest.TwoMachines+`services: [{name: a, machines: [m1], max_attempts: 1}]`)
+	l.expectWave("a/0")
+	l.reportPhase("a/0", region.PhaseExitedAfterReady)
+	l.raiseGeneration()
+	l.expectWave("a/0")
+}

@@ -63,6 +63,8 @@ func advanceInstance(instance Instance, reported region.Phase) Instance {
 			instance.Failures++
 		}
 		instance.Phase = region.PhaseIdle
+	case region.PhaseExitedAfterReady:
+		instance.Phase, instance.Failures = region.PhaseIdle, 0
 	case region.PhaseReturned:
 		instance.Phase = region.PhaseIdle
 	}

@@ -39,10 +39,14 @@ const (
 	PhaseExited
 	// PhaseReturned means that the agent did not launch the grant. It is no failed attempt.
 	PhaseReturned
+	// PhaseExitedAfterReady is how an agent reports the exit of an instance that had been ready. The
+	// report may replace that of the readiness, and the ledger must still count no failed attempt.
+	PhaseExitedAfterReady
 )
 
 var phaseNames = [...]string{
 	"idle", "starting", "warming", "warming_unready", "running", "unready", "adopted", "completed", "exited", "returned",
+	"exited_after_ready",
 }
 
 // IsValid reports whether p is a declared phase.
