@@ -124,10 +124,29 @@ func (s *Scheduler) continueGroups() {
 		} else if isWhole {
 			s.chooseMembers(service, len(s.plan.Services[service].Instances))
 		}
-		if isWhole && len(s.wave.held) == start.heldCount && !s.awaitsLocalDependency(service) {
+		switch {
+		case len(s.wave.held) > start.heldCount || s.awaitsLocalDependency(service):
+		case isWhole:
 			s.holdRemainingMembers(service)
+		default:
+			s.holdFailedMembers(service)
 		}
 	}
+}
+
+// holdFailedMembers keeps the capacity of the members that a quorum has lost through their backoff.
+// A start that took it and hung would leave the other members waiting for good. The hold ends
+// when the backoff reaches its maximum, so that a crash loop stalls nothing unrelated.
+func (s *Scheduler) holdFailedMembers(service region.ServiceID) {
+	missingCount := s.state.CountMissingMembers(service)
+	if missingCount == 0 {
+		return
+	}
+	failed := slices.DeleteFunc(s.listRemainingMembers(service), func(id region.InstanceID) bool {
+		failureCount := s.state.GetInstance(id).Failures
+		return failureCount == 0 || computeBackoff(failureCount) == maxBackoff || !s.instances[id].isConfirmed || s.IsLeftOut(id)
+	})
+	s.holdForGroup(blockedGroup{failed, missingCount})
 }
 
 // awaitsLocalDependency reports whether some member waits for an edge with machine scope.

@@ -183,3 +183,13 @@ func TestCrashLoopsDoNotStarveLowerPriority(t *testing.T) {
 		t.Errorf("expected web to become ready:\n%s", formatResult(run.Result))
 	}
 }
+
+func TestHungStartCannotTakeThePowerOfALostGroupMember(t *testing.T) {
+	run := runTraced(t, inputs{manifest: twoMachines + `
+services:
+  - {name: mon, machines: [m1, m2], start_together: true, start_watts: 500, priority: 0}
+  - {name: hung, machines: [m1], start_watts: 100}`, durations: "mon,0,5,2\nhung,0,never,0\n"}.loadConfig(t))
+	if run.InstancesReady != 2 {
+		t.Errorf("expected both members to be ready:\n%s", formatResult(run.Result))
+	}
+}
