@@ -57,7 +57,7 @@ func (s *simulation) findUnconvergedPart() string {
 		}
 	}
 	for _, id := range s.observer.ListUnobstructed() {
-		if !s.exceedsUnprovenShare(id) && !s.timesOutWithoutQuorum(id) {
+		if !s.exceedsUnprovenShare(id) && !s.timesOutWithoutQuorum(id) && !s.lostGroupBudget(id) {
 			return s.plan.FormatInstance(id) + " can start and is not ready"
 		}
 	}
@@ -70,11 +70,40 @@ func (s *simulation) timesOutWithoutQuorum(id region.InstanceID) bool {
 	const minAttemptCount = 10
 	service, workingCount := s.plan.GetService(id), 0
 	starts := s.scenario.Starts[s.plan.Instances[id].Service]
-	for _, start := range starts {
-		workingCount += countIf(start.Failures != scenario.Always || start.Duration > starts[s.plan.Instances[id].Index].Duration)
+	// Members on one machine may take turns in its start limit.
+	state, attemptCount := s.invariants.getLatestEntry().state, 0
+	for _, member := range s.plan.ListLocalInstances(s.plan.Instances[id].Machine, s.plan.Instances[id].Service) {
+		attemptCount += int(state.GetInstance(member).Failures)
+	}
+	startCounts := map[region.MachineID]int{}
+	for index, start := range starts {
+		member := service.Instances[index]
+		if machine := s.plan.Instances[member].Machine; s.emulator.GetState(member).Phase.IsReady() {
+			workingCount++
+		} else if start.Failures != scenario.Always || start.Duration > starts[s.plan.Instances[id].Index].Duration {
+			startCounts[machine]++
+			limit := s.plan.Machines[machine].MaxStarts
+			workingCount += countIf(limit == 0 || startCounts[machine] <= limit)
+		}
 	}
 	return service.StartTogether != manifest.TogetherNone && service.StartTimeout > 0 && workingCount < service.MinReady &&
-		s.invariants.getLatestEntry().state.GetInstance(id).Failures >= minAttemptCount
+		attemptCount >= minAttemptCount && state.GetInstance(id).Failures > 0
+}
+
+// lostGroupBudget reports whether a group's missing members do not fit a budget that has since been
+// lowered from one under which the group began.
+func (s *simulation) lostGroupBudget(id region.InstanceID) bool {
+	state, placement := s.invariants.getLatestEntry().state, s.plan.Instances[id]
+	needed := region.Milliwatts(state.CountMissingMembers(placement.Service)) * s.plan.GetService(id).StartWatts
+	for _, domain := range s.plan.GetDomainPath(placement.Machine) {
+		for _, entry := range s.invariants.entries {
+			if needed > 0 && state.GetDraw(domain)+needed > state.GetBudget(domain) && entry.state != nil &&
+				entry.state.CountMissingMembers(placement.Service) == 0 && entry.state.GetDraw(domain) > state.GetBudget(domain) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // exceedsUnprovenShare reports whether the scheduler must withhold a start for good: its service has
