@@ -24,6 +24,7 @@ The protocol simulation does not cover them, because they are in `link`.
 The last run was healthy until its `kill_leader` was due. From that second, while the drill asked for the status to find the leader, commits fell
 from about 130 a second to 1, with 45% of the host idle. The status visits every instance under the replica's lock, and clients retry after 2 s, so that is
 the likely cause; no profile confirms it. The leader then took its own stall for the machines' silence and suspended 37,586.
+A status is now reused for 20 times its cost; that has not been tried at full size.
 
 After the kill the other nodes waited for every node or a majority of the witnesses, whose agents were starved, and elected a leader only when the
 killed node returned. Memory rose from 32 GiB to 60, and a process of agents died by SIGKILL, presumably from the kernel.

@@ -39,3 +39,14 @@ The first failing seed of each bug, in the simulation alone:
 \* That seed fails to recover, and breaks no promise.
 
 The history alone missed the launch on a stale view through 570 seeds, so the simulation now checks the view at each launch.
+
+## With relays and the default policy
+
+Of 12,000 seeds none broke a promise, and six stalled.
+
+| seeds | cause | change |
+| --- | --- | --- |
+| 3279, 11519 | An instance became ready and exited before either report committed. The exit replaced the readiness, so the ledger counted a failed attempt, and `max_attempts` ended the retries. | The agent reports such an exit with its own phase. |
+| 3227, 7690 | A quorum lost a member, and another start took its power during the backoff. | The capacity is held. |
+| 4335 | A group began under a raised budget, lost two members, and the budget fell again. | No schedule helps; exempt. |
+| 11295 | The quorum needed a member that always fails, because two others share a machine with `max_starts: 1`. | No schedule helps; exempt. |

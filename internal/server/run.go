@@ -44,6 +44,7 @@ type process struct {
 
 	mutex      sync.Mutex
 	replica    *Replica
+	progress   progressCache
 	needsFlush link.Signal
 }
 
