@@ -13,7 +13,7 @@ An agent whose reply is 1 s late dials 3 relays and then 5 ledger nodes, every s
 | Relays as first written | 841 ready after about a minute; 61% of CPU time in the kernel's search for a source port | |
 | A source address per machine; relays admitted first; 4 s between redials of a node (not measured apart) | 4,908 ready after 2 min; `connect` falls from 64% to 7%; 396,000 TCP sockets | |
 | One new relay at a time | 79,234 ready after 1 min, then nearly no progress | 34,691 ready at 360 s; 382,000 sockets; 1 violation, whose text was lost when the drill was killed |
-| A least interval between dials; no dial of a node while a relay's stream is merely slow; a longer silence timeout | Not run | 87,660 ready at 360 s and rising; 188,000 sockets, over half of them listeners; 29% idle afterwards |
+| A least interval between dials; no dial of a node while a relay's stream is merely slow; a longer silence timeout | 846,422 ready after 60 s and accelerating; stopped at 56 GiB | 87,660 ready at 360 s and rising; 188,000 sockets, over half of them listeners; 29% idle afterwards |
 
 The first guess, that only the host's shared port range was at fault, was wrong: the storm just became cheaper per dial. The limits have a
 price that is not measured. At full size an agent without any relay that loses its leader, or that a node turns away, can wait 30 s to dial again.
