@@ -78,14 +78,9 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer c.killProcesses()
-	if err := c.startProcesses(ctx, compiled); err != nil {
-		return Result{}, err
-	}
 	watchdog := time.AfterFunc(setupTimeout, func() { cancel(fmt.Errorf("timeout after %v", setupTimeout)) })
-	for _, worker := range c.listWorkers() {
-		if err := worker.decoder.Decode(new(bool)); err != nil {
-			return Result{}, fmt.Errorf("wait for all grants: %w; --dir keeps bench.log", cmp.Or(context.Cause(ctx), err))
-		}
+	if err := c.startProcesses(ctx, compiled); err != nil {
+		return Result{}, fmt.Errorf("wait for all grants: %w; --dir keeps bench.log", cmp.Or(context.Cause(ctx), err))
 	}
 	watchdog.Stop()
 	return c.measureLoad(ctx)

@@ -10,10 +10,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"syscall"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
 
 	"lumen/internal/datadir"
 	"lumen/internal/manifest"
@@ -30,6 +32,9 @@ const (
 	agentsPerWorker = 1000
 	relaysPerWorker = 20
 )
+
+// maxStartingAgents keeps the setup from overloading the host (journal/bench.md).
+const maxStartingAgents = 3000
 
 const unlimitedBudget = 1_000_000_000 * region.Watt
 
@@ -91,21 +96,30 @@ func (c *cluster) startProcesses(ctx context.Context, compiled *plan.Plan) error
 		}
 	}
 	c.relayCount = len(relays)
-	return errors.Join(c.startWorkers(ctx, &c.relayWorkers, relays, relaysPerWorker), c.startWorkers(ctx, &c.agentWorkers, others, agentsPerWorker))
+	if err := c.startWorkers(ctx, &c.relayWorkers, relays, relaysPerWorker); err != nil {
+		return err
+	}
+	return c.startWorkers(ctx, &c.agentWorkers, others, min(agentsPerWorker, 2*len(others)/runtime.NumCPU()+1))
 }
 
+// startWorkers returns once all instances of machines are granted.
 func (c *cluster) startWorkers(ctx context.Context, group *[]*process, machines []region.MachineID, machinesPerWorker int) error {
+	var starting errgroup.Group
+	starting.SetLimit(maxStartingAgents / machinesPerWorker)
 	for chunk := range slices.Chunk(machines, machinesPerWorker) {
 		// Dozens of workers, each with a thread for every core, would spend their time in the schedulers.
 		started, err := c.startProcess(ctx, group, []string{"GOMAXPROCS=2"}, WorkerCommand)
 		if err != nil {
 			return err
 		}
-		if err := started.encoder.Encode(workerConfig{Config: c.config, Root: c.layout.Root, Machines: chunk}); err != nil {
-			return err
-		}
+		starting.Go(func() error {
+			if err := started.encoder.Encode(workerConfig{Config: c.config, Root: c.layout.Root, Machines: chunk}); err != nil {
+				return err
+			}
+			return started.decoder.Decode(new(bool))
+		})
 	}
-	return nil
+	return starting.Wait()
 }
 
 func (c *cluster) startProcess(ctx context.Context, group *[]*process, defaultEnvironment []string, arguments ...string) (*process, error) {
