@@ -1,0 +1,24 @@
+# Measuring writes and the storm
+
+**Problem.** The full storm has 168M lookups in 60 s, and every answer must be checked. The drill sends each event to one checker, which
+would dominate the load.
+
+**Choice.** The time at which each instance reports is a function of the seed. Every worker process computes the whole schedule, and so
+knows bounds on the right answer without communication. Staleness then counts from the scheduled report, which is stricter than counting
+from the commit. The price is a launcher separate from the drill's, and no check of the other promises.
+
+Retries are copies made in `link.Client`, below the queue that keeps only the newest request. Copies made above it would be merged, and most would never
+reach a socket. Load generators that speak the protocol directly would give a higher write rate, but omit the agents' cost; they were not built.
+
+**A failure: starting everything at once.** The first version started the ledger nodes, relays and agents together, on 32 cores with a limit
+of 20,000 descriptors per process:
+
+| machines | result |
+| --- | --- |
+| 10,000 | Not all granted within 30 s. |
+| 10,000 | Granted, but a storm of 10 s had not finished 35 s after the command began. |
+| 40,000 | Not all granted within 125 s: 310,699 "upstream unreachable" warnings, 128 rounds of suspensions, and at 50 s no idle CPU, 68% of it in the kernel. |
+
+The last warnings were timeouts of dials to ledger nodes. The likely cause, not confirmed by a profile: agents whose relay is slow dial all five nodes,
+and on a shared host that work slows the relays further. The setup now starts the relays first and then 3,000 agents at a time, so `lumen bench`
+says nothing about all agents connecting at once.
