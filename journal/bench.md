@@ -22,3 +22,13 @@ of 20,000 descriptors per process:
 The last warnings were timeouts of dials to ledger nodes. The likely cause, not confirmed by a profile: agents whose relay is slow dial all five nodes,
 and on a shared host that work slows the relays further. The setup now starts the relays first and then 3,000 agents at a time, so `lumen bench`
 says nothing about all agents connecting at once.
+
+**The staged start was not enough.** These runs had short timeouts, on a virtual machine that other tenants delayed. The causes are not known.
+
+| machines | load | result |
+| --- | --- | --- |
+| 4,000 | 200,000 records/s | Finished: 115,768/s, p99 1,623 ms. |
+| 4,000 | 25,000, 50,000 and 100,000 records/s | Granted; not finished 15 s after the command began. |
+| 4,000 | A storm of 12 s, with 10 copies and with 1 | Granted; not finished after 30 s, at a mean of 18 busy cores. |
+| 2,000 with 1M instances | Two write runs | Not all granted within 15 s. |
+| 40,000 | The full storm | Not all granted within about 2 minutes: 29,631 "upstream unreachable" warnings, 255 rounds of suspensions. |
