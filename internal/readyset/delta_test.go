@@ -23,7 +23,14 @@ func listReady(ready readiness, service region.ServiceID) []region.InstanceID {
 // P5: whichever deltas arrive, in whatever order and over whichever hops, a view equals the ledger
 // at the view's index.
 func TestViewMatchesTheLedgerAtItsIndex(t *testing.T) {
-	compiled := regiontest.CompilePlan(t, twoServices)
+	checkViews(t, twoServices)
+	// A service of this size is mostly sent as changes, and a suspension of m1 fits its log.
+	checkViews(t, regiontest.TwoMachines+"services:\n"+
+		"  - {name: a, machines: [m1, m1, "+strings.Repeat("m2, ", 600)+"m1]}\n  - {name: b, machines: [m2]}")
+}
+
+func checkViews(t *testing.T, manifestBody string) {
+	compiled := regiontest.CompilePlan(t, manifestBody)
 	rapid.Check(t, func(t *rapid.T) {
 		set := NewSet(compiled)
 		leader, relay, agent := NewMirror(set, 0), NewSourceView(compiled), NewView(compiled)

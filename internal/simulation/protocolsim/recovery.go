@@ -73,7 +73,7 @@ func (s *simulation) timesOutWithoutQuorum(id region.InstanceID) bool {
 	// Members on one machine may take turns in its start limit.
 	state, attemptCount := s.invariants.getLatestEntry().state, 0
 	for _, member := range s.plan.ListLocalInstances(s.plan.Instances[id].Machine, s.plan.Instances[id].Service) {
-		attemptCount += int(state.GetInstance(member).Failures)
+		attemptCount += countIf(starts[s.plan.Instances[member].Index].Failures != scenario.Always) * int(state.GetInstance(member).Failures)
 	}
 	startCounts := map[region.MachineID]int{}
 	for index, start := range starts {
@@ -94,11 +94,24 @@ func (s *simulation) timesOutWithoutQuorum(id region.InstanceID) bool {
 // lowered from one under which the group began.
 func (s *simulation) lostGroupBudget(id region.InstanceID) bool {
 	state, placement := s.invariants.getLatestEntry().state, s.plan.Instances[id]
-	needed := region.Milliwatts(state.CountMissingMembers(placement.Service)) * s.plan.GetService(id).StartWatts
+	for index, other := range s.plan.Instances {
+		if otherID := region.InstanceID(index); state.GetInstance(otherID).Phase.DrawsStartWatts() &&
+			!s.isHung(otherID) && state.CountMissingMembers(other.Service) == 0 {
+			return false // that power will return
+		}
+	}
 	for _, domain := range s.plan.GetDomainPath(placement.Machine) {
+		neededCount, budget := state.CountMissingMembers(placement.Service), state.GetBudget(domain)
+		for _, member := range s.plan.GetService(id).Instances {
+			isOutside := !slices.Contains(s.plan.GetDomainPath(s.plan.Instances[member].Machine), domain)
+			neededCount -= countIf(isOutside && state.GetInstance(member).Phase == region.PhaseIdle)
+		}
+		if neededCount <= 0 || state.GetDraw(domain)+region.Milliwatts(neededCount)*s.plan.GetService(id).StartWatts <= budget {
+			continue
+		}
 		for _, entry := range s.invariants.entries {
-			if needed > 0 && state.GetDraw(domain)+needed > state.GetBudget(domain) && entry.state != nil &&
-				entry.state.CountMissingMembers(placement.Service) == 0 && entry.state.GetDraw(domain) > state.GetBudget(domain) {
+			if earlier := entry.state; earlier != nil && earlier.CountMissingMembers(placement.Service) == 0 &&
+				earlier.GetBudget(domain) > budget && earlier.GetDraw(domain) > budget {
 				return true
 			}
 		}
