@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"lumen/internal/clock"
 	"lumen/internal/region"
 )
 
@@ -64,7 +65,17 @@ func (n *Node) AddMember(ctx context.Context, member Member) error {
 
 // RemoveMember is Core.RemoveMember, but returns only once the removal is committed. A repeat succeeds.
 func (n *Node) RemoveMember(ctx context.Context, id region.NodeID) error {
-	return n.changeMembers(ctx, func() error { return n.core.RemoveMember(id) }, func(configuration *Configuration) bool {
+	// A node that died just now still counts as reachable, so wait until each has answered again or timed out.
+	evidenceTime := clock.Now().Add(2 * HeartbeatInterval)
+	propose := func() error {
+		for peerID, peer := range n.core.peers {
+			if peerID != id && peerID != n.core.id && n.core.isReachable(peerID) && peer.heardTime < evidenceTime {
+				return ErrChangeInProgress
+			}
+		}
+		return n.core.RemoveMember(id)
+	}
+	return n.changeMembers(ctx, propose, func(configuration *Configuration) bool {
 		return configuration.isRemoved(id) && id != 0
 	})
 }

@@ -98,8 +98,8 @@ func TestMemberCommandsRefuseUnsafeChanges(t *testing.T) {
 	r.expectRefusal(recoverCommand+" --from cluster/nodes/mistyped"+r.formatNodes(4), "mistyped")
 
 	r.killNodes(oldNodes, 3)
+	r.expectRefusal("member remove ledger-2", "no majority would be reachable")
 	r.waitUntilServed(1, 2, 3)
-	r.waitUntilServed(1, 2, 3) // A whole restart of churn outlasts the leader's reachability timeout.
 	r.expectRefusal("member remove ledger-2", "no majority would be reachable")
 	r.expectSuccess("member remove ledger-3", "is removed")
 
