@@ -12,23 +12,10 @@ import (
 
 	"lumen/internal/manifest"
 	"lumen/internal/scenario"
+	"lumen/internal/testsupport/regiontest"
 )
 
-const manifestPrefix = `version: 1
-region: test
-orchestrator:
-  nodes:
-    - {name: ledger-1, address: 127.0.1.1}
-    - {name: ledger-2, address: 127.0.1.2}
-    - {name: ledger-3, address: 127.0.1.3}
-`
-
-const twoMachines = `
-domains: [{name: site, budget_watts: 1000}]
-machines:
-  - {name: m1, address: 127.1.0.1, domain: site}
-  - {name: m2, address: 127.1.0.2, domain: site}
-`
+const manifestPrefix, twoMachines = regiontest.Header, regiontest.TwoMachines
 
 // inputs holds the files of a run, without their fixed first lines.
 type inputs struct{ manifest, boot, durations, faults string }
