@@ -3,6 +3,7 @@ package analysis
 import (
 	"fmt"
 	"io"
+	"slices"
 
 	"lumen/internal/manifest"
 	"lumen/internal/plan"
@@ -18,6 +19,8 @@ type PortConflict struct {
 	OtherService string `json:"other_service"`
 	Machine      string `json:"machine"`
 	Port         uint16 `json:"port"`
+	// BothProbed says that both are probed through the port, so that one listener is sure to make both ready.
+	BothProbed bool `json:"both_probed"`
 	Location
 }
 
@@ -48,7 +51,8 @@ func FindPortConflicts(declared *manifest.Manifest, compiled *plan.Plan) PortCon
 				owners[instance.Port] = instance.Service
 			} else if pair := [2]region.ServiceID{owner, instance.Service}; owner != instance.Service && !isReported[pair] {
 				isReported[pair] = true
-				conflicts = append(conflicts, PortConflict{service.Name, compiled.Services[owner].Name, machine.Name, instance.Port, Location(service.Position)})
+				bothProbed := isProbedThroughPort(service) && isProbedThroughPort(&declared.Services[owner])
+				conflicts = append(conflicts, PortConflict{service.Name, compiled.Services[owner].Name, machine.Name, instance.Port, bothProbed, Location(service.Position)})
 				if len(conflicts) == maxPortConflicts {
 					return conflicts
 				}
@@ -56,6 +60,18 @@ func FindPortConflicts(declared *manifest.Manifest, compiled *plan.Plan) PortCon
 		}
 	}
 	return conflicts
+}
+
+func isProbedThroughPort(service *manifest.Service) bool {
+	return slices.Contains([]manifest.ProbeKind{manifest.ProbeDefault, manifest.ProbeTCP, manifest.ProbeHTTP, manifest.ProbeGRPC}, service.Launch.Probe.Kind)
+}
+
+// CheckProbes fails if a cluster with these conflicts would record an instance ready that is not.
+func (c PortConflicts) CheckProbes() error {
+	if index := slices.IndexFunc(c, func(conflict PortConflict) bool { return conflict.BothProbed }); index >= 0 {
+		return fmt.Errorf("%v: one listener would make both ready; give one of them another port, or an exec, notify or running probe", c[index])
+	}
+	return nil
 }
 
 // WriteText writes a warning, or nothing if there is no conflict.

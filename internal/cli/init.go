@@ -39,7 +39,11 @@ func runInit(command *cobra.Command, manifestPath, outputDirectory string, allow
 		return err
 	}
 	compiled := plan.Compile(declared)
-	analysis.FindPortConflicts(declared, compiled).WriteText(command.ErrOrStderr())
+	conflicts := analysis.FindPortConflicts(declared, compiled)
+	conflicts.WriteText(command.ErrOrStderr())
+	if err := conflicts.CheckProbes(); err != nil {
+		return err
+	}
 	refusals := analysis.FindRefusals(declared, compiled)
 	refusals.WriteText(command.ErrOrStderr())
 	if len(refusals.Refused) > 0 && !allowRefused {
