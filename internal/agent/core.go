@@ -145,6 +145,12 @@ func (c *Core) acceptAssignment(now clock.Instant, assignment *protocol.Assignme
 		c.recordEvent(now, history.Event{Kind: history.RegistrationAccepted, LedgerIndex: c.registration})
 	}
 
+	// A recovered ledger learns of finished oneshots only from the inventory.
+	for _, state := range assignment.Completions {
+		if c.isOwn(state.Grant) && state.Generation > c.grants[state.Instance].Generation {
+			c.grants[state.Instance] = localGrant{InstanceState: state, receivedGeneration: state.Generation}
+		}
+	}
 	unreportedCount := len(c.unreported)
 	c.unreported = slices.DeleteFunc(c.unreported, func(id region.InstanceID) bool { return c.grants[id].sequence <= assignment.Sequence })
 	if len(c.unreported) < unreportedCount {

@@ -27,3 +27,17 @@ func TestAgentMovesToLaterEpochWithItsInventory(t *testing.T) {
 		t.Errorf("registrations = %+v, expected a first one with the inventory %v", actual, expected)
 	}
 }
+
+func TestCompletionFromTheLedgerSurvivesItsRecovery(t *testing.T) {
+	a, expected := newTestAgent(t), []region.InstanceState{buildState(5, region.PhaseCompleted)}
+	update := a.buildUpdate(0)
+	update.Assignments[0].Completions = expected
+	a.expectLaunches(update)
+	a.SetUpstreams(a.now, testTopology, 1)
+
+	recovered := a.buildUpdate(0)
+	recovered.Delta.Index, recovered.Assignments[0] = region.Epoch(1).GetBaseIndex(), protocol.Assignment{Machine: 1}
+	if actual := a.expectLaunches(recovered).Request.Registrations[0].Inventory; !slices.Equal(actual, expected) {
+		t.Errorf("inventory = %v, expected %v", actual, expected)
+	}
+}

@@ -539,6 +539,7 @@ type FeedUpdate_Assignment struct {
 	GrantInstances   []uint32               `protobuf:"varint,5,rep,packed,name=grant_instances,json=grantInstances,proto3" json:"grant_instances,omitempty"`
 	GrantGenerations []uint32               `protobuf:"varint,6,rep,packed,name=grant_generations,json=grantGenerations,proto3" json:"grant_generations,omitempty"`
 	IsConfirmed      bool                   `protobuf:"varint,7,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	Completions      *InstanceStates        `protobuf:"bytes,8,opt,name=completions,proto3" json:"completions,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -622,6 +623,13 @@ func (x *FeedUpdate_Assignment) GetIsConfirmed() bool {
 	return false
 }
 
+func (x *FeedUpdate_Assignment) GetCompletions() *InstanceStates {
+	if x != nil {
+		return x.Completions
+	}
+	return nil
+}
+
 var File_lumen_v1_feed_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_feed_proto_rawDesc = "" +
@@ -661,7 +669,7 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\alengths\x18\b \x03(\rR\alengths\x12\x14\n" +
 	"\x05words\x18\t \x03(\x06R\x05words\x12\x18\n" +
 	"\achanges\x18\n" +
-	" \x03(\rR\achanges\"\x87\x05\n" +
+	" \x03(\rR\achanges\"\xc3\x05\n" +
 	"\n" +
 	"FeedUpdate\x12%\n" +
 	"\x05delta\x18\x01 \x01(\v2\x0f.lumen.v1.DeltaR\x05delta\x12\x1d\n" +
@@ -678,7 +686,7 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\fproof_age_ns\x18\t \x01(\x03R\n" +
 	"proofAgeNs\x12%\n" +
 	"\x0eis_unavailable\x18\n" +
-	" \x01(\bR\risUnavailable\x1a\xf5\x01\n" +
+	" \x01(\bR\risUnavailable\x1a\xb1\x02\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\rR\amachine\x12\"\n" +
@@ -687,7 +695,8 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12'\n" +
 	"\x0fgrant_instances\x18\x05 \x03(\rR\x0egrantInstances\x12+\n" +
 	"\x11grant_generations\x18\x06 \x03(\rR\x10grantGenerations\x12!\n" +
-	"\fis_confirmed\x18\a \x01(\bR\visConfirmed\"_\n" +
+	"\fis_confirmed\x18\a \x01(\bR\visConfirmed\x12:\n" +
+	"\vcompletions\x18\b \x01(\v2\x18.lumen.v1.InstanceStatesR\vcompletions\"_\n" +
 	"\fFetchRequest\x12/\n" +
 	"\x04file\x18\x01 \x01(\x0e2\x1b.lumen.v1.FetchRequest.FileR\x04file\"\x1e\n" +
 	"\x04File\x12\b\n" +
@@ -724,6 +733,7 @@ var file_lumen_v1_feed_proto_goTypes = []any{
 	(*FeedUpdate_Assignment)(nil), // 6: lumen.v1.FeedUpdate.Assignment
 	(*Reports)(nil),               // 7: lumen.v1.Reports
 	(*Registration)(nil),          // 8: lumen.v1.Registration
+	(*InstanceStates)(nil),        // 9: lumen.v1.InstanceStates
 }
 var file_lumen_v1_feed_proto_depIdxs = []int32{
 	7, // 0: lumen.v1.FeedRequest.reports:type_name -> lumen.v1.Reports
@@ -731,15 +741,16 @@ var file_lumen_v1_feed_proto_depIdxs = []int32{
 	2, // 2: lumen.v1.FeedUpdate.delta:type_name -> lumen.v1.Delta
 	6, // 3: lumen.v1.FeedUpdate.assignments:type_name -> lumen.v1.FeedUpdate.Assignment
 	0, // 4: lumen.v1.FetchRequest.file:type_name -> lumen.v1.FetchRequest.File
-	1, // 5: lumen.v1.Feed.Subscribe:input_type -> lumen.v1.FeedRequest
-	4, // 6: lumen.v1.Files.Fetch:input_type -> lumen.v1.FetchRequest
-	3, // 7: lumen.v1.Feed.Subscribe:output_type -> lumen.v1.FeedUpdate
-	5, // 8: lumen.v1.Files.Fetch:output_type -> lumen.v1.FileChunk
-	7, // [7:9] is the sub-list for method output_type
-	5, // [5:7] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	9, // 5: lumen.v1.FeedUpdate.Assignment.completions:type_name -> lumen.v1.InstanceStates
+	1, // 6: lumen.v1.Feed.Subscribe:input_type -> lumen.v1.FeedRequest
+	4, // 7: lumen.v1.Files.Fetch:input_type -> lumen.v1.FetchRequest
+	3, // 8: lumen.v1.Feed.Subscribe:output_type -> lumen.v1.FeedUpdate
+	5, // 9: lumen.v1.Files.Fetch:output_type -> lumen.v1.FileChunk
+	8, // [8:10] is the sub-list for method output_type
+	6, // [6:8] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_lumen_v1_feed_proto_init() }

@@ -100,7 +100,13 @@ func DecodeUpdate(message *lumenpb.FeedUpdate) (*Update, error) {
 		if len(encoded.GrantInstances) != len(encoded.GrantGenerations) {
 			return nil, fmt.Errorf("decode update: %d grants with %d generations", len(encoded.GrantInstances), len(encoded.GrantGenerations))
 		}
-		update.Assignments = append(update.Assignments, decodeAssignment(encoded))
+		completions, err := ledger.DecodeInstanceStates(encoded.Completions)
+		if err != nil {
+			return nil, err
+		}
+		assignment := decodeAssignment(encoded)
+		assignment.Completions = completions
+		update.Assignments = append(update.Assignments, assignment)
 	}
 	return update, nil
 }
@@ -128,6 +134,7 @@ func encodeAssignment(assignment Assignment) *lumenpb.FeedUpdate_Assignment {
 		Registration:     uint64(assignment.Registration),
 		Nonce:            uint64(assignment.Nonce),
 		Sequence:         uint64(assignment.Sequence),
+		Completions:      ledger.EncodeInstanceStates(assignment.Completions),
 		GrantInstances:   column.Map(assignment.Grants, func(g region.Grant) uint32 { return uint32(g.Instance) }),
 		GrantGenerations: column.Map(assignment.Grants, func(g region.Grant) uint32 { return uint32(g.Generation) }),
 	}

@@ -64,8 +64,9 @@ type Assignment struct {
 	IsConfirmed  bool
 	Registration region.LedgerIndex
 	Nonce        region.Nonce
-	Sequence     region.Sequence // acknowledges all reports up to this number
-	Grants       []region.Grant  // all open grants that are not yet ready; while Sequence is 0, all external ones too
+	Sequence     region.Sequence        // acknowledges all reports up to this number
+	Completions  []region.InstanceState // while Sequence is 0: the finished oneshots, which an agent may have lost
+	Grants       []region.Grant         // all open grants that are not yet ready; while Sequence is 0, all external ones too
 }
 
 // Update is an upstream's message to a subscriber.

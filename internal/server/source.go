@@ -57,8 +57,11 @@ func (s *ledgerSource) GetAssignment(id region.MachineID, fromIndex region.Ledge
 		}
 		record := s.state.GetInstance(instance)
 		needsAdoption := machine.Sequence == 0 && record.Phase.IsOpen() && s.state.Plan().GetService(instance).Type == manifest.TypeExternal
+		grant := region.Grant{Instance: instance, Generation: record.Generation}
 		if record.Phase == region.PhaseStarting || needsAdoption {
-			assignment.Grants = append(assignment.Grants, region.Grant{Instance: instance, Generation: record.Generation})
+			assignment.Grants = append(assignment.Grants, grant)
+		} else if record.Phase == region.PhaseCompleted && machine.Sequence == 0 {
+			assignment.Completions = append(assignment.Completions, region.InstanceState{Grant: grant, Phase: record.Phase})
 		}
 	}
 	return assignment, true
