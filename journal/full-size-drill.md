@@ -24,14 +24,26 @@ The protocol simulation does not cover them, because they are in `link`.
 The last run was healthy until its `kill_leader` was due. From that second, while the drill asked for the status to find the leader, commits fell
 from about 130 a second to 1, with 45% of the host idle. The status visits every instance under the replica's lock, and clients retry after 2 s, so that is
 the likely cause; no profile confirms it. The leader then took its own stall for the machines' silence and suspended 37,586.
-A status is now reused for 20 times its cost; that has not been tried at full size.
+A status is now reused for 20 times its cost.
 
 After the kill the other nodes waited for every node or a majority of the witnesses, whose agents were starved, and elected a leader only when the
 killed node returned. Memory rose from 32 GiB to 60, and a process of agents died by SIGKILL, presumably from the kernel.
 
 The checker then counted 10 violations. The 5 that were kept read like "started although the ledger has not shown dependency dns ready since index 24197".
 A process that stalls for seconds between its freshness check and the recorded launch, or between recording and flushing, would give this. So would a real
-fault in the check. No history was written, so it is not settled.
+fault in the check. No history was written.
+
+A second run, with the default policy, the status cache and `--history`, was worse. It was overloaded before any fault: 31,000 instances ready at 612 s, only 161
+answered lookups, continual suspensions, and then the kernel killed processes for memory. So it does not test the status cache. Its first five violations
+were examined, and look alike:
+
+- The dependency has machine scope, and its ready record was committed before the grant. The rule on the processes' own order did not fire.
+- The agent fell silent and its machine was suspended, which is what made the dependency stop counting.
+- The start is dated 7 to 9 s later, and is the first event of that agent since the suspension or the grant.
+
+The monitor dates an event no earlier than the one before it in the pipe. With batched events and a full pipe, a launch therefore gets the time of its flush. That
+fits all five, and the agent's silence too. It is an inference: the history does not keep the time at which an event was recorded. Keeping it, and finding why the
+pipe fills, come next. The 56 later violations, most of them not listed, begin with the killed processes.
 
 ## Relays and followed services
 

@@ -40,8 +40,8 @@ exactly in every run. No rule failed during the fault mixes: the findings came f
 | 1 | Pause the only machine of a service across `lumen recover`. Lookups get an empty list while it runs (P5). | The new ledger had no record to suspend. A full region takes 80 s to call, and discovery waited 4 s. | Fixed: an unaccounted machine's instances count as suspended. |
 | 2 | Start an agent with standard error on a full pipe. It never registers (P6). | Log writes blocked, so Lumen depended on the log's reader. | Fixed: `logqueue`. |
 | 3 | Pause an agent for 17 s. One valid lookup gets a reply that is not JSON. | The read timeout gave a plain-text 408, which clients do not retry. This is inferred: the run did not record the status. | Fixed: 503 with `Retry-After`. |
-| 4 | Give two services one port on a machine. The one that never listens becomes ready, and its dependent starts. | A network probe cannot tell which process listens. | `check` and `init` warn. Refusing would reject a valid pair of TCP and UDP services. |
-| 5 | Wipe or roll back an agent, and later run `lumen recover`. Its finished oneshot runs again in the same boot. | Both copies of the record are lost. The ledger does not send completions back to an agent. | Not fixed. It is now a documented limit, which the checker counts separately. |
+| 4 | Give two services one port on a machine. The one that never listens becomes ready, and its dependent starts. | A network probe cannot tell which process listens. | `init` refuses if both are probed through the port. Otherwise it warns, as `check` does: a pair of TCP and UDP services is valid. |
+| 5 | Wipe or roll back an agent, and later run `lumen recover`. Its finished oneshot runs again in the same boot. | Both copies of the record are lost. The ledger does not send completions back to an agent. | A registration now returns the completions to the agent's memory. They are still lost if that agent restarts again while there is no ledger; the checker counts such repeats separately. |
 | 6 | The docs offered fences and revocation by serial number, and said that an agent can misreport only its own machine. | No command does either, and a relay speaks for its group. | Docs corrected. |
 
 Not checked: lost unsynced writes, full disks, wall-clock steps, certificate roles, hung probes, `external` instances under the fault
