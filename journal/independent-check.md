@@ -46,3 +46,5 @@ exactly in every run. No rule failed during the fault mixes: the findings came f
 
 Not checked: lost unsynced writes, full disks, wall-clock steps, certificate roles, hung probes, `external` instances under the fault
 mixes, and more than one relay group.
+
+After the last fix, at commit 0172f94, the check was repeated with 5 ledger nodes (seed 22): every rule passed.
