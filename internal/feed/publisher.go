@@ -100,11 +100,6 @@ func NewPublisher(compiled *plan.Plan) *Publisher {
 	return &Publisher{plan: compiled, byMachine: map[region.MachineID][]*Subscriber{}}
 }
 
-// CountSubscribers returns the numbers of streams from relays and from agents.
-func (p *Publisher) CountSubscribers() (relayCount, agentCount int) {
-	return p.relayCount, len(p.subscribers) - p.relayCount
-}
-
 func (p *Publisher) addSubscriber(subscriber *Subscriber, isRelay bool) error {
 	switch group := p.plan.GetRelayGroup(subscriber.machine); {
 	case isRelay && !slices.Contains(group.Candidates, subscriber.machine):

@@ -13,7 +13,6 @@ type ServiceCounts struct {
 	Open       int32 // open grants on confirmed machines
 	Completed  int32 // finished oneshots on confirmed machines
 	HeardReady int32 // ready records on machines that the present leader has heard
-	Retrying   int32 // instances whose last attempt failed
 	Failing    int32 // instances with failureThreshold failed attempts in a row
 }
 
@@ -28,11 +27,6 @@ type serviceState struct {
 	touched bool
 }
 
-// GetServiceCounts returns the counters of a service.
-func (s *State) GetServiceCounts(id region.ServiceID) ServiceCounts {
-	return s.services[id].ServiceCounts
-}
-
 // IsServiceFailed reports whether repeatedly failing instances leave a service short of min_ready.
 func (s *State) IsServiceFailed(id region.ServiceID) bool {
 	service, failing := &s.plan.Services[id], int(s.services[id].Failing)
@@ -40,9 +34,6 @@ func (s *State) IsServiceFailed(id region.ServiceID) bool {
 }
 
 func (c *ServiceCounts) add(instance Instance, status MachineStatus, sign int32) {
-	if instance.Failures > 0 {
-		c.Retrying += sign
-	}
 	if instance.IsFailing() {
 		c.Failing += sign
 	}
