@@ -11,6 +11,25 @@ type Status struct {
 	// Progress is nil unless a leader has just proved its data current. After a power cut the
 	// stored data says that everything is ready.
 	Progress *Progress `json:"progress"`
+	// LastKnown is set only while Progress is nil.
+	LastKnown *LastKnown `json:"last_known,omitempty"`
+}
+
+// LastKnown is the newest data of a node that cannot prove it current.
+type LastKnown struct {
+	Source
+	Progress *Progress `json:"progress"`
+}
+
+// Source says where an answer comes from, and how old it is.
+type Source struct {
+	Node        string `json:"node"`
+	LedgerIndex uint64 `json:"ledger_index"`
+	// IsCurrent is true if the node leads and has just proved that to a quorum.
+	IsCurrent bool `json:"is_current"`
+	// AgeSeconds is nil if the node has had no contact with a leader since it started. The data may
+	// then precede a power cut.
+	AgeSeconds *float64 `json:"age_seconds"`
 }
 
 // Role is the part that a ledger node plays.
@@ -33,8 +52,45 @@ type NodeStatus struct {
 	Problem string `json:"problem,omitempty"`
 }
 
-// Progress is the state of a recovery at one ledger index.
+// RegionState says in one word whether a recovery is moving.
+type RegionState string
+
+// The states of a region.
+const (
+	StateRecovering RegionState = "recovering"
+	StateStalled    RegionState = "stalled" // some blocker is a stall; other work may still move
+	StateServing    RegionState = "serving" // every service has min_ready, and 99% of the startable instances are ready
+	StatePaused     RegionState = "paused"
+	StateStopped    RegionState = "stopped" // by a stop order for the region
+	StateStandby    RegionState = "standby"
+)
+
+// Progress is the state of a recovery at one ledger index. In a drill, all durations but AgeSeconds
+// are multiplied by its speed.
 type Progress struct {
+	State RegionState `json:"state"`
+	// AgeSeconds is the time since the node copied its ledger for this summary.
+	AgeSeconds float64 `json:"age_seconds"`
+	// ElapsedSeconds is the time since this node saw the recovery begin.
+	ElapsedSeconds float64 `json:"elapsed_seconds"`
+	// IdleSeconds is the time since an instance last became ready.
+	IdleSeconds float64 `json:"idle_seconds"`
+	// ReadyPerSecond is the growth of Instances.Ready over about the last minute.
+	ReadyPerSecond float64 `json:"ready_per_second"`
+	// Forecast is nil if nothing is left that can start without an operator.
+	Forecast *Forecast `json:"forecast"`
+	// Priorities has one element for each effective priority that some service has.
+	Priorities []PriorityProgress `json:"priorities"`
+	// Blockers lists up to 100 of BlockerCount root causes: stalls first, then by what waits behind each.
+	Blockers     []Blocker `json:"blockers"`
+	BlockerCount int       `json:"blocker_count"`
+	// StallCount is the number of blockers that are stalls.
+	StallCount int `json:"stall_count"`
+	// Alarms are conditions that need an operator at once, such as a draw above a budget.
+	Alarms []string `json:"alarms"`
+	// Holds are the operators' orders that are in force: a pause, stop orders and standby.
+	Holds []Cause `json:"holds"`
+
 	LedgerIndex uint64         `json:"ledger_index"`
 	Generation  uint32         `json:"generation"`
 	Machines    MachineCounts  `json:"machines"`
@@ -77,8 +133,32 @@ type ServiceCounts struct {
 // DomainPower is the power that the ledger has charged to a domain.
 type DomainPower struct {
 	Name        string  `json:"name"`
+	Parent      string  `json:"parent,omitempty"`
 	DrawWatts   float64 `json:"draw_watts"`
 	BudgetWatts float64 `json:"budget_watts"`
+	// IdleWatts, StartingWatts and StrandedWatts are disjoint parts of DrawWatts. Stranded power is
+	// charged to instances on silent machines.
+	IdleWatts     float64 `json:"idle_watts"`
+	StartingWatts float64 `json:"starting_watts"`
+	StrandedWatts float64 `json:"stranded_watts"`
+	// Machines and Instances count the whole subtree.
+	Machines  MachineCounts  `json:"machines"`
+	Instances InstanceCounts `json:"instances"`
+}
+
+// PriorityProgress counts the services of one effective priority, and their instances.
+type PriorityProgress struct {
+	Priority  int            `json:"priority"`
+	Services  ServiceCounts  `json:"services"`
+	Instances InstanceCounts `json:"instances"`
+}
+
+// Forecast predicts the remaining time. It leaves out what waits behind a stall.
+type Forecast struct {
+	ServingSeconds   float64 `json:"serving_seconds"`
+	Priority0Seconds float64 `json:"priority0_seconds"`
+	// Bottleneck names what decides ServingSeconds, such as "budget_watts of site".
+	Bottleneck string `json:"bottleneck"`
 }
 
 // UnservedService is a service below its min_ready.
