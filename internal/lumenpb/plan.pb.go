@@ -33,6 +33,7 @@ type EncodedPlan struct {
 	Edges         *PlanEdges             `protobuf:"bytes,7,opt,name=edges,proto3" json:"edges,omitempty"`
 	BrokenEdges   *PlanEdges             `protobuf:"bytes,8,opt,name=broken_edges,json=brokenEdges,proto3" json:"broken_edges,omitempty"`
 	WaivedEdges   *PlanEdges             `protobuf:"bytes,9,opt,name=waived_edges,json=waivedEdges,proto3" json:"waived_edges,omitempty"`
+	RefusalEdges  *PlanEdges             `protobuf:"bytes,10,opt,name=refusal_edges,json=refusalEdges,proto3" json:"refusal_edges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -126,6 +127,13 @@ func (x *EncodedPlan) GetBrokenEdges() *PlanEdges {
 func (x *EncodedPlan) GetWaivedEdges() *PlanEdges {
 	if x != nil {
 		return x.WaivedEdges
+	}
+	return nil
+}
+
+func (x *EncodedPlan) GetRefusalEdges() *PlanEdges {
+	if x != nil {
+		return x.RefusalEdges
 	}
 	return nil
 }
@@ -628,7 +636,7 @@ var File_lumen_v1_plan_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\n" +
-	"\x13lumen/v1/plan.proto\x12\blumen.v1\"\xca\x03\n" +
+	"\x13lumen/v1/plan.proto\x12\blumen.v1\"\x84\x04\n" +
 	"\vEncodedPlan\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12.\n" +
 	"\adomains\x18\x02 \x03(\v2\x14.lumen.v1.PlanDomainR\adomains\x122\n" +
@@ -638,7 +646,9 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\tinstances\x18\x06 \x01(\v2\x17.lumen.v1.PlanInstancesR\tinstances\x12)\n" +
 	"\x05edges\x18\a \x01(\v2\x13.lumen.v1.PlanEdgesR\x05edges\x126\n" +
 	"\fbroken_edges\x18\b \x01(\v2\x13.lumen.v1.PlanEdgesR\vbrokenEdges\x126\n" +
-	"\fwaived_edges\x18\t \x01(\v2\x13.lumen.v1.PlanEdgesR\vwaivedEdges\"M\n" +
+	"\fwaived_edges\x18\t \x01(\v2\x13.lumen.v1.PlanEdgesR\vwaivedEdges\x128\n" +
+	"\rrefusal_edges\x18\n" +
+	" \x01(\v2\x13.lumen.v1.PlanEdgesR\frefusalEdges\"M\n" +
 	"\vPlanStrings\x12$\n" +
 	"\rconcatenation\x18\x01 \x01(\tR\rconcatenation\x12\x18\n" +
 	"\alengths\x18\x02 \x03(\rR\alengths\"e\n" +
@@ -718,13 +728,14 @@ var file_lumen_v1_plan_proto_depIdxs = []int32{
 	6,  // 5: lumen.v1.EncodedPlan.edges:type_name -> lumen.v1.PlanEdges
 	6,  // 6: lumen.v1.EncodedPlan.broken_edges:type_name -> lumen.v1.PlanEdges
 	6,  // 7: lumen.v1.EncodedPlan.waived_edges:type_name -> lumen.v1.PlanEdges
-	1,  // 8: lumen.v1.PlanMachines.names:type_name -> lumen.v1.PlanStrings
-	1,  // 9: lumen.v1.PlanMachines.addresses:type_name -> lumen.v1.PlanStrings
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	6,  // 8: lumen.v1.EncodedPlan.refusal_edges:type_name -> lumen.v1.PlanEdges
+	1,  // 9: lumen.v1.PlanMachines.names:type_name -> lumen.v1.PlanStrings
+	1,  // 10: lumen.v1.PlanMachines.addresses:type_name -> lumen.v1.PlanStrings
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_lumen_v1_plan_proto_init() }

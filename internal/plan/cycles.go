@@ -27,13 +27,23 @@ func (p *Plan) assignAdmissions(declared *DeclaredGraph) {
 	}
 }
 
-// classifyEdges fills Edges, BrokenEdges and WaivedEdges, each in the order of declared.Arcs.
+// isRefusalEdge needs the admissions, and endpoints that are declared or the orchestrator.
+func (p *Plan) isRefusalEdge(edge Edge) bool {
+	if edge.To == manifest.OrchestratorID {
+		return !edge.Soft && edge.From != manifest.OrchestratorID && p.Services[edge.From].Admission == Refused
+	}
+	return !edge.Soft && p.Services[edge.To].Admission != Admitted
+}
+
+// classifyEdges fills the four edge lists, each in the order of declared.Arcs.
 func (p *Plan) classifyEdges(declared *DeclaredGraph) {
 	edges := make([]Edge, 0, len(declared.Arcs))
 	arcs := make([]digraph.Arc, 0, len(declared.Arcs))
 	for index, arc := range declared.Arcs {
 		switch edge := declared.GetEdge(index); {
 		case declared.isRepeat(index):
+		case p.isRefusalEdge(edge):
+			p.RefusalEdges = append(p.RefusalEdges, edge)
 		case edge.From == manifest.OrchestratorID:
 			if edge.Soft {
 				p.BrokenEdges = append(p.BrokenEdges, edge)

@@ -30,6 +30,13 @@ func (p *Plan) decodeEdgeLists(message *lumenpb.EncodedPlan) (err error) {
 	p.WaivedEdges, err = decodeEdges("waived_edges", message.GetWaivedEdges(), func(edge Edge) bool {
 		return edge.Soft && isAdmitted(edge.From) && isDeclared(edge.To) && !isAdmitted(edge.To)
 	})
+	if err != nil {
+		return err
+	}
+	isEndpoint := func(id region.ServiceID) bool { return isDeclared(id) || id == manifest.OrchestratorID }
+	p.RefusalEdges, err = decodeEdges("refusal_edges", message.GetRefusalEdges(), func(edge Edge) bool {
+		return isEndpoint(edge.From) && isEndpoint(edge.To) && p.isRefusalEdge(edge)
+	})
 	return err
 }
 

@@ -44,6 +44,7 @@ func (p *Plan) buildMessage() *lumenpb.EncodedPlan {
 		Edges:        encodeEdges(p.Edges),
 		BrokenEdges:  encodeEdges(p.BrokenEdges),
 		WaivedEdges:  encodeEdges(p.WaivedEdges),
+		RefusalEdges: encodeEdges(p.RefusalEdges),
 	}
 	for _, domain := range p.Domains {
 		message.Domains = append(message.Domains,

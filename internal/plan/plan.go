@@ -28,6 +28,9 @@ type Plan struct {
 	BrokenEdges []Edge
 	// WaivedEdges are the soft edges from an admitted service to a refused or blocked one.
 	WaivedEdges []Edge
+	// RefusalEdges are the hard edges that explain refused and blocked services: those to such a
+	// service, and those from a refused one to manifest.OrchestratorID, which may also be From.
+	RefusalEdges []Edge
 
 	compact     *compactInstances           // nil unless it replaces the instance tables
 	relayGroups []*RelayGroup               // by machine
