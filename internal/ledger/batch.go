@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"time"
 
 	"lumen/internal/plan"
 	"lumen/internal/region"
@@ -28,6 +29,7 @@ type BudgetChange struct {
 // Batch is the content of one entry. Its fields are applied in order, and every command in it is
 // idempotent. All IDs are within the plan, except those of reported instances.
 type Batch struct {
+	Time          time.Duration // the ledger time of the proposal; see State.Time
 	TermStart     TermStart
 	Registrations []Registration
 	Reports       []Report
@@ -80,6 +82,7 @@ func (s *State) Apply(index region.LedgerIndex, term region.Term, batch *Batch) 
 	}
 	s.index = index
 	s.changes.reset()
+	s.applyTime(batch)
 
 	if batch.TermStart != TermContinued {
 		s.applyTermStart(term, batch.TermStart)
@@ -101,6 +104,7 @@ func (s *State) applyMachineCommands(batch *Batch) {
 	for _, machine := range batch.Suspensions {
 		s.suspendMachine(machine)
 	}
+	s.noteSuspensions(batch)
 	for _, machine := range batch.Absences {
 		if s.machines[machine].Status == StatusSuspended {
 			s.setMachineStatus(machine, StatusAbsent)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -21,6 +22,7 @@ var errOutsidePlan = errors.New("it was written for another plan")
 func (b *Batch) Encode() []byte {
 	message := &lumenpb.LedgerBatch{
 		FormatVersion:     batchFormatVersion,
+		Time:              int64(b.Time),
 		TermStart:         uint32(b.TermStart),
 		Registrations:     EncodeRegistrations(b.Registrations),
 		Reports:           &lumenpb.Reports{},
@@ -71,6 +73,7 @@ func DecodeBatch(compiled *plan.Plan, data []byte) (*Batch, error) {
 		return nil, err
 	}
 	batch := &Batch{
+		Time:          time.Duration(message.Time),
 		TermStart:     TermStart(message.TermStart),
 		Registrations: registrations,
 		Reports:       reports,

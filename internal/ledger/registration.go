@@ -32,6 +32,7 @@ func (s *State) applyRegistration(registration *Registration) {
 	s.changes.Assignments = append(s.changes.Assignments, registration.Machine)
 	s.releaseWorstCase(registration.Machine)
 	if rebooted {
+		s.chronology.noteReboot(machine)
 		machine.BootID, machine.BootIndex = registration.BootID, s.index
 		// The message may be older than another power cut, so the machine has yet to be heard.
 		s.suspendMachine(registration.Machine)

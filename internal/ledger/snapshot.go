@@ -38,6 +38,7 @@ func (s *Snapshot) Encode() []byte {
 		Machines:            column.Map(s.machines, encodeMachine),
 		BudgetMilliwatts:    column.Convert[int64](s.budgets),
 		WaiverCauses:        column.Convert[byte](s.waivers),
+		Chronology:          s.chronology.encode(),
 	})
 }
 
@@ -74,6 +75,7 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 		machines:   column.Map(message.Machines, decodeMachine),
 		budgets:    column.Convert[region.Milliwatts](message.BudgetMilliwatts),
 		waivers:    column.Convert[WaiverCause](message.WaiverCauses),
+		chronology: decodeChronology(message.Chronology),
 	}), nil
 }
 

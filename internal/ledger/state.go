@@ -34,6 +34,7 @@ type records struct {
 	machines   []Machine
 	budgets    []region.Milliwatts
 	waivers    []WaiverCause
+	chronology chronology
 }
 
 // Instance is the record of one instance.

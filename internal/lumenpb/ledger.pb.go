@@ -256,6 +256,7 @@ type LedgerBatch struct {
 	WaveGeneration    uint32                 `protobuf:"varint,15,opt,name=wave_generation,json=waveGeneration,proto3" json:"wave_generation,omitempty"`
 	WaveInstances     []uint32               `protobuf:"varint,16,rep,packed,name=wave_instances,json=waveInstances,proto3" json:"wave_instances,omitempty"`
 	Releases          []uint32               `protobuf:"varint,17,rep,packed,name=releases,proto3" json:"releases,omitempty"`
+	Time              int64                  `protobuf:"varint,30,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -409,6 +410,90 @@ func (x *LedgerBatch) GetReleases() []uint32 {
 	return nil
 }
 
+func (x *LedgerBatch) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+// Times are nanoseconds of ledger time.
+type LedgerChronology struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Time          int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
+	OutageIndex   uint64                 `protobuf:"varint,2,opt,name=outage_index,json=outageIndex,proto3" json:"outage_index,omitempty"`
+	OutageTime    int64                  `protobuf:"varint,3,opt,name=outage_time,json=outageTime,proto3" json:"outage_time,omitempty"`
+	RecoveryIndex uint64                 `protobuf:"varint,4,opt,name=recovery_index,json=recoveryIndex,proto3" json:"recovery_index,omitempty"`
+	RecoveryTime  int64                  `protobuf:"varint,5,opt,name=recovery_time,json=recoveryTime,proto3" json:"recovery_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerChronology) Reset() {
+	*x = LedgerChronology{}
+	mi := &file_lumen_v1_ledger_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerChronology) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerChronology) ProtoMessage() {}
+
+func (x *LedgerChronology) ProtoReflect() protoreflect.Message {
+	mi := &file_lumen_v1_ledger_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerChronology.ProtoReflect.Descriptor instead.
+func (*LedgerChronology) Descriptor() ([]byte, []int) {
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LedgerChronology) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *LedgerChronology) GetOutageIndex() uint64 {
+	if x != nil {
+		return x.OutageIndex
+	}
+	return 0
+}
+
+func (x *LedgerChronology) GetOutageTime() int64 {
+	if x != nil {
+		return x.OutageTime
+	}
+	return 0
+}
+
+func (x *LedgerChronology) GetRecoveryIndex() uint64 {
+	if x != nil {
+		return x.RecoveryIndex
+	}
+	return 0
+}
+
+func (x *LedgerChronology) GetRecoveryTime() int64 {
+	if x != nil {
+		return x.RecoveryTime
+	}
+	return 0
+}
+
 // The whole ledger, as columns indexed by the plan's IDs. This is a disk format.
 type LedgerSnapshot struct {
 	state               protoimpl.MessageState    `protogen:"open.v1"`
@@ -424,13 +509,14 @@ type LedgerSnapshot struct {
 	Machines            []*LedgerSnapshot_Machine `protobuf:"bytes,10,rep,name=machines,proto3" json:"machines,omitempty"`
 	BudgetMilliwatts    []int64                   `protobuf:"varint,11,rep,packed,name=budget_milliwatts,json=budgetMilliwatts,proto3" json:"budget_milliwatts,omitempty"`
 	WaiverCauses        []byte                    `protobuf:"bytes,12,opt,name=waiver_causes,json=waiverCauses,proto3" json:"waiver_causes,omitempty"`
+	Chronology          *LedgerChronology         `protobuf:"bytes,30,opt,name=chronology,proto3" json:"chronology,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
 
 func (x *LedgerSnapshot) Reset() {
 	*x = LedgerSnapshot{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[4]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +528,7 @@ func (x *LedgerSnapshot) String() string {
 func (*LedgerSnapshot) ProtoMessage() {}
 
 func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[4]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +541,7 @@ func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LedgerSnapshot) GetFormatVersion() uint32 {
@@ -542,6 +628,13 @@ func (x *LedgerSnapshot) GetWaiverCauses() []byte {
 	return nil
 }
 
+func (x *LedgerSnapshot) GetChronology() *LedgerChronology {
+	if x != nil {
+		return x.Chronology
+	}
+	return nil
+}
+
 type LedgerSnapshot_Machine struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Status          uint32                 `protobuf:"varint,1,opt,name=status,proto3" json:"status,omitempty"`
@@ -558,7 +651,7 @@ type LedgerSnapshot_Machine struct {
 
 func (x *LedgerSnapshot_Machine) Reset() {
 	*x = LedgerSnapshot_Machine{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[5]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +663,7 @@ func (x *LedgerSnapshot_Machine) String() string {
 func (*LedgerSnapshot_Machine) ProtoMessage() {}
 
 func (x *LedgerSnapshot_Machine) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[5]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +676,7 @@ func (x *LedgerSnapshot_Machine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot_Machine.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot_Machine) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{4, 0}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *LedgerSnapshot_Machine) GetStatus() uint32 {
@@ -662,7 +755,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\rregistrations\x18\x02 \x03(\x04R\rregistrations\x12\x1c\n" +
 	"\tsequences\x18\x03 \x03(\x04R\tsequences\x12'\n" +
 	"\x0finstance_counts\x18\x04 \x03(\rR\x0einstanceCounts\x126\n" +
-	"\tinstances\x18\x05 \x01(\v2\x18.lumen.v1.InstanceStatesR\tinstances\"\x9e\x05\n" +
+	"\tinstances\x18\x05 \x01(\v2\x18.lumen.v1.InstanceStatesR\tinstances\"\xb2\x05\n" +
 	"\vLedgerBatch\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -684,7 +777,15 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\rwaiver_causes\x18\x0e \x01(\fR\fwaiverCauses\x12'\n" +
 	"\x0fwave_generation\x18\x0f \x01(\rR\x0ewaveGeneration\x12%\n" +
 	"\x0ewave_instances\x18\x10 \x03(\rR\rwaveInstances\x12\x1a\n" +
-	"\breleases\x18\x11 \x03(\rR\breleases\"\xdb\x05\n" +
+	"\breleases\x18\x11 \x03(\rR\breleases\x12\x12\n" +
+	"\x04time\x18\x1e \x01(\x03R\x04time\"\xb6\x01\n" +
+	"\x10LedgerChronology\x12\x12\n" +
+	"\x04time\x18\x01 \x01(\x03R\x04time\x12!\n" +
+	"\foutage_index\x18\x02 \x01(\x04R\voutageIndex\x12\x1f\n" +
+	"\voutage_time\x18\x03 \x01(\x03R\n" +
+	"outageTime\x12%\n" +
+	"\x0erecovery_index\x18\x04 \x01(\x04R\rrecoveryIndex\x12#\n" +
+	"\rrecovery_time\x18\x05 \x01(\x03R\frecoveryTime\"\x97\x06\n" +
 	"\x0eLedgerSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -701,7 +802,10 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\bmachines\x18\n" +
 	" \x03(\v2 .lumen.v1.LedgerSnapshot.MachineR\bmachines\x12+\n" +
 	"\x11budget_milliwatts\x18\v \x03(\x03R\x10budgetMilliwatts\x12#\n" +
-	"\rwaiver_causes\x18\f \x01(\fR\fwaiverCauses\x1a\x81\x02\n" +
+	"\rwaiver_causes\x18\f \x01(\fR\fwaiverCauses\x12:\n" +
+	"\n" +
+	"chronology\x18\x1e \x01(\v2\x1a.lumen.v1.LedgerChronologyR\n" +
+	"chronology\x1a\x81\x02\n" +
 	"\aMachine\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12\x1d\n" +
@@ -725,26 +829,28 @@ func file_lumen_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_lumen_v1_ledger_proto_rawDescData
 }
 
-var file_lumen_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_lumen_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_lumen_v1_ledger_proto_goTypes = []any{
 	(*InstanceStates)(nil),         // 0: lumen.v1.InstanceStates
 	(*Registration)(nil),           // 1: lumen.v1.Registration
 	(*Reports)(nil),                // 2: lumen.v1.Reports
 	(*LedgerBatch)(nil),            // 3: lumen.v1.LedgerBatch
-	(*LedgerSnapshot)(nil),         // 4: lumen.v1.LedgerSnapshot
-	(*LedgerSnapshot_Machine)(nil), // 5: lumen.v1.LedgerSnapshot.Machine
+	(*LedgerChronology)(nil),       // 4: lumen.v1.LedgerChronology
+	(*LedgerSnapshot)(nil),         // 5: lumen.v1.LedgerSnapshot
+	(*LedgerSnapshot_Machine)(nil), // 6: lumen.v1.LedgerSnapshot.Machine
 }
 var file_lumen_v1_ledger_proto_depIdxs = []int32{
 	0, // 0: lumen.v1.Registration.inventory:type_name -> lumen.v1.InstanceStates
 	0, // 1: lumen.v1.Reports.instances:type_name -> lumen.v1.InstanceStates
 	1, // 2: lumen.v1.LedgerBatch.registrations:type_name -> lumen.v1.Registration
 	2, // 3: lumen.v1.LedgerBatch.reports:type_name -> lumen.v1.Reports
-	5, // 4: lumen.v1.LedgerSnapshot.machines:type_name -> lumen.v1.LedgerSnapshot.Machine
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 4: lumen.v1.LedgerSnapshot.machines:type_name -> lumen.v1.LedgerSnapshot.Machine
+	4, // 5: lumen.v1.LedgerSnapshot.chronology:type_name -> lumen.v1.LedgerChronology
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_lumen_v1_ledger_proto_init() }
@@ -758,7 +864,7 @@ func file_lumen_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lumen_v1_ledger_proto_rawDesc), len(file_lumen_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -41,6 +41,7 @@ type Replica struct {
 
 	term         region.Term
 	nextReadTime clock.Instant
+	timeOrigin   clock.Instant // ledger time 0 on this node's clock
 }
 
 // NewReplica returns a follower with an empty ledger.
@@ -58,6 +59,7 @@ func (r *Replica) Publisher() *feed.Publisher { return r.publisher }
 
 func (r *Replica) replaceState(now clock.Instant, state *ledger.State) {
 	r.coordinator, r.source = coordinator.New(now, state, r.config.Coordinator), newLedgerSource(state)
+	r.followLedgerTime(now, true)
 	r.publisher.SetSource(nil)
 }
 
@@ -84,6 +86,7 @@ func (r *Replica) applyEntry(now clock.Instant, entry consensus.Committed) error
 		return fmt.Errorf("decode ledger entry %d: %w", entry.Index, err)
 	}
 	changes := r.coordinator.Apply(now, entry.Index, entry.Term, batch)
+	r.followLedgerTime(now, changes.TermStarted)
 	r.source.observe(changes)
 	r.recordEntry(now, entry, changes)
 	if r.coordinator.IsLeading() {
@@ -141,6 +144,7 @@ func (r *Replica) ReceiveRequest(now clock.Instant, subscriber *feed.Subscriber,
 func (r *Replica) Flush(now clock.Instant) clock.Instant {
 	r.publisher.Flush(now)
 	if batch := r.coordinator.ProposeBatch(now); batch != nil {
+		batch.Time = r.GetLedgerTime(now)
 		r.config.Log.Propose(r.term, batch.Encode())
 	}
 	if state := r.coordinator.State(); state.Index() > 0 && r.config.Log.NeedsSnapshot() {

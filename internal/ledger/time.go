@@ -1,0 +1,75 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"lumen/internal/lumenpb"
+	"lumen/internal/region"
+)
+
+// Moment is an entry and its ledger time.
+type Moment struct {
+	Index region.LedgerIndex
+	Time  time.Duration
+}
+
+// chronology dates the entries for operators. No grant depends on it.
+type chronology struct {
+	time time.Duration
+	// outage is the latest cold term start, or suspension of the last confirmed machine.
+	outage   Moment
+	recovery Moment
+}
+
+// Time returns the ledger time of the last entry. Each leader continues the time of its predecessor on its own
+// monotonic clock, so all nodes agree on it. It does not advance while every node is down.
+func (s *State) Time() time.Duration { return s.chronology.time }
+
+// RecoveryStart returns the beginning of the latest recovery: the first entry of the ledger, or else the last
+// outage from which a machine returned with a new boot ID.
+func (s *State) RecoveryStart() Moment { return s.chronology.recovery }
+
+// applyTime must precede the batch's registrations.
+func (s *State) applyTime(batch *Batch) {
+	c := &s.chronology
+	c.time = max(c.time, batch.Time)
+	if batch.TermStart == TermStartCold {
+		c.outage = Moment{s.index, c.time}
+		if c.recovery.Index == 0 {
+			c.recovery = c.outage
+		}
+	}
+}
+
+// noteSuspensions detects an outage that the ledger nodes survived.
+func (s *State) noteSuspensions(batch *Batch) {
+	if len(batch.Suspensions) > 0 && !slices.ContainsFunc(s.machines, func(machine Machine) bool { return machine.Status.IsConfirmed() }) {
+		s.chronology.outage = Moment{s.index, s.chronology.time}
+	}
+}
+
+// noteReboot takes a machine's record from before its registration with a new boot ID. Its first boot within
+// a recovery begins no new one, even after a loss of the quorum.
+func (c *chronology) noteReboot(machine *Machine) {
+	wasLostInOutage := !machine.Status.IsConfirmed() && machine.SuspensionIndex <= c.outage.Index
+	if wasLostInOutage && machine.BootIndex > c.recovery.Index {
+		c.recovery = c.outage
+	}
+}
+
+func (c *chronology) encode() *lumenpb.LedgerChronology {
+	return &lumenpb.LedgerChronology{
+		Time:        int64(c.time),
+		OutageIndex: uint64(c.outage.Index), OutageTime: int64(c.outage.Time),
+		RecoveryIndex: uint64(c.recovery.Index), RecoveryTime: int64(c.recovery.Time),
+	}
+}
+
+func decodeChronology(message *lumenpb.LedgerChronology) chronology {
+	return chronology{
+		time:     time.Duration(message.GetTime()),
+		outage:   Moment{region.LedgerIndex(message.GetOutageIndex()), time.Duration(message.GetOutageTime())},
+		recovery: Moment{region.LedgerIndex(message.GetRecoveryIndex()), time.Duration(message.GetRecoveryTime())},
+	}
+}
