@@ -23,19 +23,23 @@ const (
 
 // EncodedPlan is the body of a plan file. It omits every field that the decoder can derive.
 type EncodedPlan struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
-	Domains       []*PlanDomain          `protobuf:"bytes,2,rep,name=domains,proto3" json:"domains,omitempty"`
-	Machines      *PlanMachines          `protobuf:"bytes,3,opt,name=machines,proto3" json:"machines,omitempty"`
-	ServiceNames  *PlanStrings           `protobuf:"bytes,4,opt,name=service_names,json=serviceNames,proto3" json:"service_names,omitempty"`
-	Services      []*PlanService         `protobuf:"bytes,5,rep,name=services,proto3" json:"services,omitempty"`
-	Instances     *PlanInstances         `protobuf:"bytes,6,opt,name=instances,proto3" json:"instances,omitempty"`
-	Edges         *PlanEdges             `protobuf:"bytes,7,opt,name=edges,proto3" json:"edges,omitempty"`
-	BrokenEdges   *PlanEdges             `protobuf:"bytes,8,opt,name=broken_edges,json=brokenEdges,proto3" json:"broken_edges,omitempty"`
-	WaivedEdges   *PlanEdges             `protobuf:"bytes,9,opt,name=waived_edges,json=waivedEdges,proto3" json:"waived_edges,omitempty"`
-	RefusalEdges  *PlanEdges             `protobuf:"bytes,10,opt,name=refusal_edges,json=refusalEdges,proto3" json:"refusal_edges,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Region           string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	Domains          []*PlanDomain          `protobuf:"bytes,2,rep,name=domains,proto3" json:"domains,omitempty"`
+	Machines         *PlanMachines          `protobuf:"bytes,3,opt,name=machines,proto3" json:"machines,omitempty"`
+	ServiceNames     *PlanStrings           `protobuf:"bytes,4,opt,name=service_names,json=serviceNames,proto3" json:"service_names,omitempty"`
+	Services         []*PlanService         `protobuf:"bytes,5,rep,name=services,proto3" json:"services,omitempty"`
+	Instances        *PlanInstances         `protobuf:"bytes,6,opt,name=instances,proto3" json:"instances,omitempty"`
+	Edges            *PlanEdges             `protobuf:"bytes,7,opt,name=edges,proto3" json:"edges,omitempty"`
+	BrokenEdges      *PlanEdges             `protobuf:"bytes,8,opt,name=broken_edges,json=brokenEdges,proto3" json:"broken_edges,omitempty"`
+	WaivedEdges      *PlanEdges             `protobuf:"bytes,9,opt,name=waived_edges,json=waivedEdges,proto3" json:"waived_edges,omitempty"`
+	RefusalEdges     *PlanEdges             `protobuf:"bytes,10,opt,name=refusal_edges,json=refusalEdges,proto3" json:"refusal_edges,omitempty"`
+	UnusedEdges      *PlanEdges             `protobuf:"bytes,11,opt,name=unused_edges,json=unusedEdges,proto3" json:"unused_edges,omitempty"`
+	Revision         *PlanRevision          `protobuf:"bytes,12,opt,name=revision,proto3" json:"revision,omitempty"`
+	MoveOrigins      []uint32               `protobuf:"varint,13,rep,packed,name=move_origins,json=moveOrigins,proto3" json:"move_origins,omitempty"`
+	MoveDestinations []uint32               `protobuf:"varint,14,rep,packed,name=move_destinations,json=moveDestinations,proto3" json:"move_destinations,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *EncodedPlan) Reset() {
@@ -138,6 +142,86 @@ func (x *EncodedPlan) GetRefusalEdges() *PlanEdges {
 	return nil
 }
 
+func (x *EncodedPlan) GetUnusedEdges() *PlanEdges {
+	if x != nil {
+		return x.UnusedEdges
+	}
+	return nil
+}
+
+func (x *EncodedPlan) GetRevision() *PlanRevision {
+	if x != nil {
+		return x.Revision
+	}
+	return nil
+}
+
+func (x *EncodedPlan) GetMoveOrigins() []uint32 {
+	if x != nil {
+		return x.MoveOrigins
+	}
+	return nil
+}
+
+func (x *EncodedPlan) GetMoveDestinations() []uint32 {
+	if x != nil {
+		return x.MoveDestinations
+	}
+	return nil
+}
+
+type PlanRevision struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ChangeCount   uint32                 `protobuf:"varint,1,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
+	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanRevision) Reset() {
+	*x = PlanRevision{}
+	mi := &file_lumen_v1_plan_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanRevision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanRevision) ProtoMessage() {}
+
+func (x *PlanRevision) ProtoReflect() protoreflect.Message {
+	mi := &file_lumen_v1_plan_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanRevision.ProtoReflect.Descriptor instead.
+func (*PlanRevision) Descriptor() ([]byte, []int) {
+	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PlanRevision) GetChangeCount() uint32 {
+	if x != nil {
+		return x.ChangeCount
+	}
+	return 0
+}
+
+func (x *PlanRevision) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
 // PlanStrings is a column of strings that share one allocation.
 type PlanStrings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -149,7 +233,7 @@ type PlanStrings struct {
 
 func (x *PlanStrings) Reset() {
 	*x = PlanStrings{}
-	mi := &file_lumen_v1_plan_proto_msgTypes[1]
+	mi := &file_lumen_v1_plan_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -161,7 +245,7 @@ func (x *PlanStrings) String() string {
 func (*PlanStrings) ProtoMessage() {}
 
 func (x *PlanStrings) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_plan_proto_msgTypes[1]
+	mi := &file_lumen_v1_plan_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -174,7 +258,7 @@ func (x *PlanStrings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanStrings.ProtoReflect.Descriptor instead.
 func (*PlanStrings) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{1}
+	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *PlanStrings) GetConcatenation() string {
@@ -196,13 +280,14 @@ type PlanDomain struct {
 	Name             string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Parent           int32                  `protobuf:"zigzag32,2,opt,name=parent,proto3" json:"parent,omitempty"`
 	BudgetMilliwatts int64                  `protobuf:"varint,3,opt,name=budget_milliwatts,json=budgetMilliwatts,proto3" json:"budget_milliwatts,omitempty"`
+	IsRemoved        bool                   `protobuf:"varint,4,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PlanDomain) Reset() {
 	*x = PlanDomain{}
-	mi := &file_lumen_v1_plan_proto_msgTypes[2]
+	mi := &file_lumen_v1_plan_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -214,7 +299,7 @@ func (x *PlanDomain) String() string {
 func (*PlanDomain) ProtoMessage() {}
 
 func (x *PlanDomain) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_plan_proto_msgTypes[2]
+	mi := &file_lumen_v1_plan_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -227,7 +312,7 @@ func (x *PlanDomain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanDomain.ProtoReflect.Descriptor instead.
 func (*PlanDomain) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{2}
+	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PlanDomain) GetName() string {
@@ -251,6 +336,13 @@ func (x *PlanDomain) GetBudgetMilliwatts() int64 {
 	return 0
 }
 
+func (x *PlanDomain) GetIsRemoved() bool {
+	if x != nil {
+		return x.IsRemoved
+	}
+	return false
+}
+
 // PlanMachines has one value per machine in each column.
 type PlanMachines struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -259,13 +351,16 @@ type PlanMachines struct {
 	Domains        []int32                `protobuf:"zigzag32,3,rep,packed,name=domains,proto3" json:"domains,omitempty"`
 	IdleMilliwatts []int64                `protobuf:"varint,4,rep,packed,name=idle_milliwatts,json=idleMilliwatts,proto3" json:"idle_milliwatts,omitempty"`
 	MaxStarts      []int64                `protobuf:"varint,5,rep,packed,name=max_starts,json=maxStarts,proto3" json:"max_starts,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// These two list IDs.
+	Removed       []uint32 `protobuf:"varint,6,rep,packed,name=removed,proto3" json:"removed,omitempty"`
+	Revoked       []uint32 `protobuf:"varint,7,rep,packed,name=revoked,proto3" json:"revoked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PlanMachines) Reset() {
 	*x = PlanMachines{}
-	mi := &file_lumen_v1_plan_proto_msgTypes[3]
+	mi := &file_lumen_v1_plan_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -277,7 +372,7 @@ func (x *PlanMachines) String() string {
 func (*PlanMachines) ProtoMessage() {}
 
 func (x *PlanMachines) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_plan_proto_msgTypes[3]
+	mi := &file_lumen_v1_plan_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -290,7 +385,7 @@ func (x *PlanMachines) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanMachines.ProtoReflect.Descriptor instead.
 func (*PlanMachines) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{3}
+	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PlanMachines) GetNames() *PlanStrings {
@@ -328,6 +423,20 @@ func (x *PlanMachines) GetMaxStarts() []int64 {
 	return nil
 }
 
+func (x *PlanMachines) GetRemoved() []uint32 {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
+}
+
+func (x *PlanMachines) GetRevoked() []uint32 {
+	if x != nil {
+		return x.Revoked
+	}
+	return nil
+}
+
 type PlanService struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Admission          uint32                 `protobuf:"varint,1,opt,name=admission,proto3" json:"admission,omitempty"`
@@ -345,13 +454,15 @@ type PlanService struct {
 	MaxStarts          int64                  `protobuf:"varint,13,opt,name=max_starts,json=maxStarts,proto3" json:"max_starts,omitempty"`
 	MaxDependentStarts int64                  `protobuf:"varint,14,opt,name=max_dependent_starts,json=maxDependentStarts,proto3" json:"max_dependent_starts,omitempty"`
 	StartTogether      uint32                 `protobuf:"varint,15,opt,name=start_together,json=startTogether,proto3" json:"start_together,omitempty"`
+	RemovedCount       uint32                 `protobuf:"varint,30,opt,name=removed_count,json=removedCount,proto3" json:"removed_count,omitempty"`
+	LaunchChangeCount  uint32                 `protobuf:"varint,31,opt,name=launch_change_count,json=launchChangeCount,proto3" json:"launch_change_count,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *PlanService) Reset() {
 	*x = PlanService{}
-	mi := &file_lumen_v1_plan_proto_msgTypes[4]
+	mi := &file_lumen_v1_plan_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +474,7 @@ func (x *PlanService) String() string {
 func (*PlanService) ProtoMessage() {}
 
 func (x *PlanService) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_plan_proto_msgTypes[4]
+	mi := &file_lumen_v1_plan_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +487,7 @@ func (x *PlanService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanService.ProtoReflect.Descriptor instead.
 func (*PlanService) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{4}
+	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PlanService) GetAdmission() uint32 {
@@ -484,6 +595,20 @@ func (x *PlanService) GetStartTogether() uint32 {
 	return 0
 }
 
+func (x *PlanService) GetRemovedCount() uint32 {
+	if x != nil {
+		return x.RemovedCount
+	}
+	return 0
+}
+
+func (x *PlanService) GetLaunchChangeCount() uint32 {
+	if x != nil {
+		return x.LaunchChangeCount
+	}
+	return 0
+}
+
 // PlanInstances lists the instances in ID order.
 type PlanInstances struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -500,7 +625,7 @@ type PlanInstances struct {
 
 func (x *PlanInstances) Reset() {
 	*x = PlanInstances{}
-	mi := &file_lumen_v1_plan_proto_msgTypes[5]
+	mi := &file_lumen_v1_plan_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +637,7 @@ func (x *PlanInstances) String() string {
 func (*PlanInstances) ProtoMessage() {}
 
 func (x *PlanInstances) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_plan_proto_msgTypes[5]
+	mi := &file_lumen_v1_plan_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +650,7 @@ func (x *PlanInstances) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanInstances.ProtoReflect.Descriptor instead.
 func (*PlanInstances) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{5}
+	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PlanInstances) GetRunServices() []uint32 {
@@ -576,7 +701,7 @@ type PlanEdges struct {
 
 func (x *PlanEdges) Reset() {
 	*x = PlanEdges{}
-	mi := &file_lumen_v1_plan_proto_msgTypes[6]
+	mi := &file_lumen_v1_plan_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +713,7 @@ func (x *PlanEdges) String() string {
 func (*PlanEdges) ProtoMessage() {}
 
 func (x *PlanEdges) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_plan_proto_msgTypes[6]
+	mi := &file_lumen_v1_plan_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +726,7 @@ func (x *PlanEdges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanEdges.ProtoReflect.Descriptor instead.
 func (*PlanEdges) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{6}
+	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PlanEdges) GetFromDeltas() []int32 {
@@ -636,7 +761,7 @@ var File_lumen_v1_plan_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\n" +
-	"\x13lumen/v1/plan.proto\x12\blumen.v1\"\x84\x04\n" +
+	"\x13lumen/v1/plan.proto\x12\blumen.v1\"\xc0\x05\n" +
 	"\vEncodedPlan\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12.\n" +
 	"\adomains\x18\x02 \x03(\v2\x14.lumen.v1.PlanDomainR\adomains\x122\n" +
@@ -648,22 +773,33 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\fbroken_edges\x18\b \x01(\v2\x13.lumen.v1.PlanEdgesR\vbrokenEdges\x126\n" +
 	"\fwaived_edges\x18\t \x01(\v2\x13.lumen.v1.PlanEdgesR\vwaivedEdges\x128\n" +
 	"\rrefusal_edges\x18\n" +
-	" \x01(\v2\x13.lumen.v1.PlanEdgesR\frefusalEdges\"M\n" +
+	" \x01(\v2\x13.lumen.v1.PlanEdgesR\frefusalEdges\x126\n" +
+	"\funused_edges\x18\v \x01(\v2\x13.lumen.v1.PlanEdgesR\vunusedEdges\x122\n" +
+	"\brevision\x18\f \x01(\v2\x16.lumen.v1.PlanRevisionR\brevision\x12!\n" +
+	"\fmove_origins\x18\r \x03(\rR\vmoveOrigins\x12+\n" +
+	"\x11move_destinations\x18\x0e \x03(\rR\x10moveDestinations\"G\n" +
+	"\fPlanRevision\x12!\n" +
+	"\fchange_count\x18\x01 \x01(\rR\vchangeCount\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"M\n" +
 	"\vPlanStrings\x12$\n" +
 	"\rconcatenation\x18\x01 \x01(\tR\rconcatenation\x12\x18\n" +
-	"\alengths\x18\x02 \x03(\rR\alengths\"e\n" +
+	"\alengths\x18\x02 \x03(\rR\alengths\"\x84\x01\n" +
 	"\n" +
 	"PlanDomain\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x11R\x06parent\x12+\n" +
-	"\x11budget_milliwatts\x18\x03 \x01(\x03R\x10budgetMilliwatts\"\xd2\x01\n" +
+	"\x11budget_milliwatts\x18\x03 \x01(\x03R\x10budgetMilliwatts\x12\x1d\n" +
+	"\n" +
+	"is_removed\x18\x04 \x01(\bR\tisRemoved\"\x86\x02\n" +
 	"\fPlanMachines\x12+\n" +
 	"\x05names\x18\x01 \x01(\v2\x15.lumen.v1.PlanStringsR\x05names\x123\n" +
 	"\taddresses\x18\x02 \x01(\v2\x15.lumen.v1.PlanStringsR\taddresses\x12\x18\n" +
 	"\adomains\x18\x03 \x03(\x11R\adomains\x12'\n" +
 	"\x0fidle_milliwatts\x18\x04 \x03(\x03R\x0eidleMilliwatts\x12\x1d\n" +
 	"\n" +
-	"max_starts\x18\x05 \x03(\x03R\tmaxStarts\"\xa8\x04\n" +
+	"max_starts\x18\x05 \x03(\x03R\tmaxStarts\x12\x18\n" +
+	"\aremoved\x18\x06 \x03(\rR\aremoved\x12\x18\n" +
+	"\arevoked\x18\a \x03(\rR\arevoked\"\xfd\x04\n" +
 	"\vPlanService\x12\x1c\n" +
 	"\tadmission\x18\x01 \x01(\rR\tadmission\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x1b\n" +
@@ -681,7 +817,9 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\n" +
 	"max_starts\x18\r \x01(\x03R\tmaxStarts\x120\n" +
 	"\x14max_dependent_starts\x18\x0e \x01(\x03R\x12maxDependentStarts\x12%\n" +
-	"\x0estart_together\x18\x0f \x01(\rR\rstartTogether\"\xc7\x01\n" +
+	"\x0estart_together\x18\x0f \x01(\rR\rstartTogether\x12#\n" +
+	"\rremoved_count\x18\x1e \x01(\rR\fremovedCount\x12.\n" +
+	"\x13launch_change_count\x18\x1f \x01(\rR\x11launchChangeCount\"\xc7\x01\n" +
 	"\rPlanInstances\x12!\n" +
 	"\frun_services\x18\x01 \x03(\rR\vrunServices\x12*\n" +
 	"\x11run_first_indexes\x18\x02 \x03(\rR\x0frunFirstIndexes\x12\x1f\n" +
@@ -709,33 +847,36 @@ func file_lumen_v1_plan_proto_rawDescGZIP() []byte {
 	return file_lumen_v1_plan_proto_rawDescData
 }
 
-var file_lumen_v1_plan_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_lumen_v1_plan_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_lumen_v1_plan_proto_goTypes = []any{
 	(*EncodedPlan)(nil),   // 0: lumen.v1.EncodedPlan
-	(*PlanStrings)(nil),   // 1: lumen.v1.PlanStrings
-	(*PlanDomain)(nil),    // 2: lumen.v1.PlanDomain
-	(*PlanMachines)(nil),  // 3: lumen.v1.PlanMachines
-	(*PlanService)(nil),   // 4: lumen.v1.PlanService
-	(*PlanInstances)(nil), // 5: lumen.v1.PlanInstances
-	(*PlanEdges)(nil),     // 6: lumen.v1.PlanEdges
+	(*PlanRevision)(nil),  // 1: lumen.v1.PlanRevision
+	(*PlanStrings)(nil),   // 2: lumen.v1.PlanStrings
+	(*PlanDomain)(nil),    // 3: lumen.v1.PlanDomain
+	(*PlanMachines)(nil),  // 4: lumen.v1.PlanMachines
+	(*PlanService)(nil),   // 5: lumen.v1.PlanService
+	(*PlanInstances)(nil), // 6: lumen.v1.PlanInstances
+	(*PlanEdges)(nil),     // 7: lumen.v1.PlanEdges
 }
 var file_lumen_v1_plan_proto_depIdxs = []int32{
-	2,  // 0: lumen.v1.EncodedPlan.domains:type_name -> lumen.v1.PlanDomain
-	3,  // 1: lumen.v1.EncodedPlan.machines:type_name -> lumen.v1.PlanMachines
-	1,  // 2: lumen.v1.EncodedPlan.service_names:type_name -> lumen.v1.PlanStrings
-	4,  // 3: lumen.v1.EncodedPlan.services:type_name -> lumen.v1.PlanService
-	5,  // 4: lumen.v1.EncodedPlan.instances:type_name -> lumen.v1.PlanInstances
-	6,  // 5: lumen.v1.EncodedPlan.edges:type_name -> lumen.v1.PlanEdges
-	6,  // 6: lumen.v1.EncodedPlan.broken_edges:type_name -> lumen.v1.PlanEdges
-	6,  // 7: lumen.v1.EncodedPlan.waived_edges:type_name -> lumen.v1.PlanEdges
-	6,  // 8: lumen.v1.EncodedPlan.refusal_edges:type_name -> lumen.v1.PlanEdges
-	1,  // 9: lumen.v1.PlanMachines.names:type_name -> lumen.v1.PlanStrings
-	1,  // 10: lumen.v1.PlanMachines.addresses:type_name -> lumen.v1.PlanStrings
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	3,  // 0: lumen.v1.EncodedPlan.domains:type_name -> lumen.v1.PlanDomain
+	4,  // 1: lumen.v1.EncodedPlan.machines:type_name -> lumen.v1.PlanMachines
+	2,  // 2: lumen.v1.EncodedPlan.service_names:type_name -> lumen.v1.PlanStrings
+	5,  // 3: lumen.v1.EncodedPlan.services:type_name -> lumen.v1.PlanService
+	6,  // 4: lumen.v1.EncodedPlan.instances:type_name -> lumen.v1.PlanInstances
+	7,  // 5: lumen.v1.EncodedPlan.edges:type_name -> lumen.v1.PlanEdges
+	7,  // 6: lumen.v1.EncodedPlan.broken_edges:type_name -> lumen.v1.PlanEdges
+	7,  // 7: lumen.v1.EncodedPlan.waived_edges:type_name -> lumen.v1.PlanEdges
+	7,  // 8: lumen.v1.EncodedPlan.refusal_edges:type_name -> lumen.v1.PlanEdges
+	7,  // 9: lumen.v1.EncodedPlan.unused_edges:type_name -> lumen.v1.PlanEdges
+	1,  // 10: lumen.v1.EncodedPlan.revision:type_name -> lumen.v1.PlanRevision
+	2,  // 11: lumen.v1.PlanMachines.names:type_name -> lumen.v1.PlanStrings
+	2,  // 12: lumen.v1.PlanMachines.addresses:type_name -> lumen.v1.PlanStrings
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_lumen_v1_plan_proto_init() }
@@ -749,7 +890,7 @@ func file_lumen_v1_plan_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lumen_v1_plan_proto_rawDesc), len(file_lumen_v1_plan_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3,32 +3,17 @@ package plan
 import (
 	"sort"
 
-	"lumen/internal/lumenpb"
 	"lumen/internal/manifest"
 	"lumen/internal/region"
 )
 
-// compactInstances holds the instances in 6 bytes each, where the exported tables take 24. It
-// requires IDs that ascend by service, then by index, as Compile assigns them.
+// compactInstances holds the instances in 6 bytes each, where the exported tables take 24. Positions
+// ascend by service, then by index. In a plan from Compile they equal the IDs.
 type compactInstances struct {
-	firstIDs []region.InstanceID // by service, and then the instance count
-	machines []int32
-	ports    []uint16
-}
-
-// listFirstIDs returns compactInstances.firstIDs, or nil if the IDs are in another order.
-func listFirstIDs(columns *lumenpb.PlanInstances, serviceCount int) []region.InstanceID {
-	firstIDs := make([]region.InstanceID, serviceCount+1)
-	for run, service := range columns.GetRunServices() {
-		if columns.RunFirstIndexes[run] != 0 || run > 0 && service <= columns.RunServices[run-1] {
-			return nil
-		}
-		firstIDs[service+1] = region.InstanceID(columns.RunLengths[run])
-	}
-	for service := range serviceCount {
-		firstIDs[service+1] += firstIDs[service]
-	}
-	return firstIDs
+	firstPositions []region.InstanceID // by service, and then the instance count
+	positions, ids permutation         // from ID to position, and back
+	machines       []int32
+	ports          []uint16
 }
 
 // The methods below work on every plan, including that of DecodeForMachine.
@@ -38,12 +23,15 @@ func (p *Plan) GetInstance(id region.InstanceID) Instance {
 	if p.compact == nil {
 		return p.Instances[id]
 	}
-	return p.compact.findInstance(id)
+	return p.findCompactInstance(id)
 }
 
-func (c *compactInstances) findInstance(id region.InstanceID) Instance {
-	service := sort.Search(len(c.firstIDs), func(i int) bool { return c.firstIDs[i] > id }) - 1
-	return Instance{region.ServiceID(service), region.MachineID(c.machines[id]), region.InstanceIndex(id - c.firstIDs[service]), c.ports[id]}
+func (p *Plan) findCompactInstance(id region.InstanceID) Instance {
+	c := p.compact
+	position := c.positions.apply(id)
+	service := region.ServiceID(sort.Search(len(c.firstPositions), func(i int) bool { return c.firstPositions[i] > position }) - 1)
+	index := region.InstanceIndex(position - c.firstPositions[service])
+	return Instance{service, region.MachineID(c.machines[id]), index, c.ports[id], int(index) >= p.CountServiceInstances(service)}
 }
 
 // GetPlacement returns the machine and port of an instance. Unlike GetInstance it never searches.
@@ -59,7 +47,7 @@ func (p *Plan) GetInstanceID(service region.ServiceID, index region.InstanceInde
 	if p.compact == nil {
 		return p.Services[service].Instances[index]
 	}
-	return p.compact.firstIDs[service] + region.InstanceID(index)
+	return p.compact.ids.apply(p.compact.firstPositions[service] + region.InstanceID(index))
 }
 
 // GetInstanceIndex is the inverse of GetInstanceID.
@@ -67,7 +55,7 @@ func (p *Plan) GetInstanceIndex(service region.ServiceID, id region.InstanceID) 
 	if p.compact == nil {
 		return p.Instances[id].Index
 	}
-	return region.InstanceIndex(id - p.compact.firstIDs[service])
+	return region.InstanceIndex(p.compact.positions.apply(id) - p.compact.firstPositions[service])
 }
 
 // CountServiceInstances returns the number of declared instances of service.
@@ -75,7 +63,7 @@ func (p *Plan) CountServiceInstances(service region.ServiceID) int {
 	if p.compact == nil {
 		return len(p.Services[service].Instances)
 	}
-	return int(p.compact.firstIDs[service+1] - p.compact.firstIDs[service])
+	return int(p.compact.firstPositions[service+1]-p.compact.firstPositions[service]) - int(p.Services[service].RemovedCount)
 }
 
 // CountInstances returns the number of declared instances.

@@ -31,7 +31,7 @@ func Compile(declared *manifest.Manifest) *Plan {
 		service := &declared.Services[id]
 		p.Services[id] = Service{Name: service.Name, Policy: service.Policy}
 		for index, instance := range service.Instances {
-			p.Instances = append(p.Instances, Instance{region.ServiceID(id), instance.Machine, region.InstanceIndex(index), instance.Port})
+			p.Instances = append(p.Instances, Instance{Service: region.ServiceID(id), Machine: instance.Machine, Index: region.InstanceIndex(index), Port: instance.Port})
 		}
 	}
 	graph := NewDeclaredGraph(declared)

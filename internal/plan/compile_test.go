@@ -196,7 +196,7 @@ func TestCompileIndexesInstancesAndEdges(t *testing.T) {
 		var id region.InstanceID
 		for serviceID, service := range declared.Services {
 			for index, instance := range service.Instances {
-				expected := Instance{region.ServiceID(serviceID), instance.Machine, region.InstanceIndex(index), instance.Port}
+				expected := Instance{region.ServiceID(serviceID), instance.Machine, region.InstanceIndex(index), instance.Port, false}
 				if compiled.Instances[id] != expected || compiled.Services[serviceID].Instances[index] != id ||
 					!slices.Contains(compiled.ListLocalInstances(expected.Machine, expected.Service), id) {
 					t.Fatalf("instance %d = %+v, expected %+v, listed by its service and machine", id, compiled.Instances[id], expected)

@@ -35,7 +35,7 @@ func (p *Plan) isRefusalEdge(edge Edge) bool {
 	return !edge.Soft && p.Services[edge.To].Admission != Admitted
 }
 
-// classifyEdges fills the four edge lists, each in the order of declared.Arcs.
+// classifyEdges fills the five edge lists, each in the order of declared.Arcs.
 func (p *Plan) classifyEdges(declared *DeclaredGraph) {
 	edges := make([]Edge, 0, len(declared.Arcs))
 	arcs := make([]digraph.Arc, 0, len(declared.Arcs))
@@ -44,12 +44,10 @@ func (p *Plan) classifyEdges(declared *DeclaredGraph) {
 		case declared.isRepeat(index):
 		case p.isRefusalEdge(edge):
 			p.RefusalEdges = append(p.RefusalEdges, edge)
-		case edge.From == manifest.OrchestratorID:
-			if edge.Soft {
-				p.BrokenEdges = append(p.BrokenEdges, edge)
-			}
-		case edge.To == manifest.OrchestratorID: // always satisfied
-		case p.Services[edge.From].Admission != Admitted:
+		case edge.From == manifest.OrchestratorID && edge.Soft:
+			p.BrokenEdges = append(p.BrokenEdges, edge)
+		case edge.From == manifest.OrchestratorID, edge.To == manifest.OrchestratorID, p.Services[edge.From].Admission != Admitted:
+			p.UnusedEdges = append(p.UnusedEdges, edge)
 		case p.Services[edge.To].Admission != Admitted:
 			p.WaivedEdges = append(p.WaivedEdges, edge)
 		default:

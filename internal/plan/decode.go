@@ -2,6 +2,7 @@ package plan
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -12,6 +13,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/proto"
 
+	"lumen/internal/column"
 	"lumen/internal/lumenpb"
 	"lumen/internal/manifest"
 	"lumen/internal/region"
@@ -28,14 +30,23 @@ func Decode(encoded []byte) (*Plan, error) { return decodePlan(encoded, false) }
 // methods beside it.
 func DecodeForMachine(encoded []byte, machine region.MachineID) (*Plan, error) {
 	p, err := decodePlan(encoded, true)
-	if err != nil || p.compact == nil {
+	if err != nil || p.compact == nil || int(machine) >= len(p.Machines) {
 		return p, err
 	}
+	var declared, removed []region.InstanceID
 	for id := range region.InstanceID(p.CountInstances()) {
-		if p.IsPlacedOn(id, machine) {
-			p.Machines[machine].Instances = append(p.Machines[machine].Instances, id)
+		switch {
+		case !p.IsPlacedOn(id, machine):
+		case p.GetInstance(id).IsRemoved:
+			removed = append(removed, id)
+		default:
+			declared = append(declared, id)
 		}
 	}
+	slices.SortFunc(declared, func(a, b region.InstanceID) int {
+		return cmp.Compare(p.compact.positions.apply(a), p.compact.positions.apply(b))
+	})
+	p.setMachineInstances(machine, declared, removed)
 	return p, nil
 }
 
@@ -72,13 +83,13 @@ func decodeBody(body []byte, preferCompact bool) (*Plan, error) {
 	if err := proto.Unmarshal(body, &message); err != nil {
 		return nil, err
 	}
-	p := &Plan{Region: message.GetRegion()}
+	p := &Plan{Region: message.GetRegion(), Revision: DecodeRevision(message.GetRevision())}
 	decodeInstances := func(message *lumenpb.EncodedPlan) error {
 		return p.decodeInstances(message.GetInstances(), preferCompact)
 	}
 	// Each table refers only to those before it.
 	for _, decodeTable := range []func(*lumenpb.EncodedPlan) error{
-		p.decodeDomains, p.decodeMachines, p.decodeServices, decodeInstances, p.decodeEdgeLists,
+		p.decodeDomains, p.decodeMachines, p.decodeServices, decodeInstances, p.decodeEdgeLists, p.decodeMoves,
 	} {
 		if err := decodeTable(&message); err != nil {
 			return nil, err
@@ -115,7 +126,7 @@ func decodeStrings(column *lumenpb.PlanStrings) ([]string, error) {
 func (p *Plan) decodeDomains(message *lumenpb.EncodedPlan) error {
 	p.Domains = make([]Domain, len(message.GetDomains()))
 	for id, row := range message.GetDomains() {
-		domain := Domain{Name: row.Name, Parent: region.DomainID(row.Parent), Budget: region.Milliwatts(row.BudgetMilliwatts)}
+		domain := Domain{Name: row.Name, Parent: region.DomainID(row.Parent), Budget: region.Milliwatts(row.BudgetMilliwatts), IsRemoved: row.IsRemoved}
 		if domain.Parent < region.NoDomain || int(domain.Parent) >= len(p.Domains) || domain.Budget < 0 {
 			return fmt.Errorf("domain %q: parent %d or budget_watts %v is out of range", domain.Name, domain.Parent, domain.Budget)
 		}
@@ -152,6 +163,26 @@ func (p *Plan) decodeMachines(message *lumenpb.EncodedPlan) error {
 		}
 		p.Machines[id].Machine = machine
 	}
+	if !column.AreBelow(slices.Concat(columns.GetRemoved(), columns.GetRevoked()), len(names)) {
+		return fmt.Errorf("a removed machine is not among the %d machines", len(names))
+	}
+	for _, id := range columns.GetRemoved() {
+		p.Machines[id].IsRemoved = true
+	}
+	for _, id := range columns.GetRevoked() {
+		p.Machines[id].IsRevoked = true
+	}
+	return nil
+}
+
+func (p *Plan) decodeMoves(message *lumenpb.EncodedPlan) error {
+	origins, destinations := message.GetMoveOrigins(), message.GetMoveDestinations()
+	if len(origins) != len(destinations) || !column.AreBelow(slices.Concat(origins, destinations), p.CountInstances()) {
+		return fmt.Errorf("the %d moves are not pairs among the %d instances", len(origins), p.CountInstances())
+	}
+	for i, origin := range origins {
+		p.Moves = append(p.Moves, Move{region.InstanceID(origin), region.InstanceID(destinations[i])})
+	}
 	return nil
 }
 
@@ -181,13 +212,14 @@ func (p *Plan) decodeServices(message *lumenpb.EncodedPlan) error {
 			MaxDependentStarts: int(row.MaxDependentStarts),
 			StartTogether:      manifest.StartTogether(row.StartTogether),
 		}}
+		p.Services[id].RemovedCount, p.Services[id].LaunchChangeCount = row.RemovedCount, row.LaunchChangeCount
 	}
 	return nil
 }
 
 func isServiceInRange(row *lumenpb.PlanService) bool {
 	const maxPriority = 4
-	return row.Admission <= uint32(Blocked) && row.Type <= uint32(manifest.TypeExternal) &&
+	return row.Admission <= uint32(Removed) && row.Type <= uint32(manifest.TypeExternal) &&
 		row.StartTogether <= uint32(manifest.TogetherAll) && row.MinReady >= 1 && row.Priority <= maxPriority &&
 		row.StartMilliwatts >= row.RunMilliwatts &&
 		min(row.Priority, row.RunMilliwatts, row.WarmupNs, row.StartEstimateNs, row.StartTimeoutNs, row.StopTimeoutNs,
@@ -211,7 +243,7 @@ func (p *Plan) decodeInstances(columns *lumenpb.PlanInstances, preferCompact boo
 		}
 	}
 	// The machines overwrite their deltas, which lowers an agent's peak memory.
-	table := &compactInstances{listFirstIDs(columns, len(p.Services)), columns.GetMachineDeltas(), make([]uint16, instanceCount)}
+	table := &compactInstances{machines: columns.GetMachineDeltas(), ports: make([]uint16, instanceCount)}
 	var machine region.MachineID
 	var port uint32
 	for id, machineDelta := range table.machines {
@@ -222,15 +254,15 @@ func (p *Plan) decodeInstances(columns *lumenpb.PlanInstances, preferCompact boo
 		}
 		table.machines[id], table.ports[id] = int32(machine), uint16(port)
 	}
-	if preferCompact && table.firstIDs != nil {
+	if preferCompact {
 		p.compact = table
-		return nil
+		return table.indexRuns(columns, p.Services)
 	}
 	p.Instances = make([]Instance, 0, instanceCount)
 	for run, service := range columns.GetRunServices() {
 		for offset := range columns.RunLengths[run] {
 			id, index := len(p.Instances), region.InstanceIndex(columns.RunFirstIndexes[run]+offset)
-			p.Instances = append(p.Instances, Instance{region.ServiceID(service), region.MachineID(table.machines[id]), index, table.ports[id]})
+			p.Instances = append(p.Instances, Instance{Service: region.ServiceID(service), Machine: region.MachineID(table.machines[id]), Index: index, Port: table.ports[id]})
 		}
 	}
 	return nil

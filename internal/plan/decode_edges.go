@@ -37,6 +37,10 @@ func (p *Plan) decodeEdgeLists(message *lumenpb.EncodedPlan) (err error) {
 	p.RefusalEdges, err = decodeEdges("refusal_edges", message.GetRefusalEdges(), func(edge Edge) bool {
 		return isEndpoint(edge.From) && isEndpoint(edge.To) && p.isRefusalEdge(edge)
 	})
+	if err != nil {
+		return err
+	}
+	p.UnusedEdges, err = decodeEdges("unused_edges", message.GetUnusedEdges(), func(edge Edge) bool { return isEndpoint(edge.From) && isEndpoint(edge.To) })
 	return err
 }
 

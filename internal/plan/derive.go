@@ -14,6 +14,10 @@ import (
 // deriveFields computes the fields that the encoding omits. Every ID must be in range. It returns
 // an error if the stored fields contradict each other.
 func (p *Plan) deriveFields() error {
+	p.hostedInstances, p.serviceInstances = map[region.MachineID][]region.InstanceID{}, map[region.ServiceID][]region.InstanceID{}
+	if p.Revision.ChangeCount > 0 {
+		p.ordinals = &ordinalTable{}
+	}
 	for _, derive := range []func() error{p.indexNames, p.deriveDomains, p.indexInstances, p.indexEdges, p.assignRelayGroups} {
 		if err := derive(); err != nil {
 			return err
@@ -90,17 +94,27 @@ func (p *Plan) indexInstances() error {
 		service.Instances[instance.Index] = region.InstanceID(id)
 	}
 	byMachine := allocateLists[region.InstanceID](machineCounts)
+	removedByMachine := map[region.MachineID][]region.InstanceID{}
 	for serviceID := range p.Services {
+		declaredCount := serviceCounts[serviceID] - int(p.Services[serviceID].RemovedCount)
+		if declaredCount < 0 {
+			return fmt.Errorf("service %q has more removed instances than its %d", p.Services[serviceID].Name, serviceCounts[serviceID])
+		}
 		for index, id := range p.Services[serviceID].Instances {
-			instance := p.Instances[id]
+			instance := &p.Instances[id]
 			if int(instance.Service) != serviceID || int(instance.Index) != index {
 				return fmt.Errorf("service %q has no instance with index %d", p.Services[serviceID].Name, index)
 			}
-			byMachine[instance.Machine] = append(byMachine[instance.Machine], id)
+			if instance.IsRemoved = index >= declaredCount; instance.IsRemoved {
+				removedByMachine[instance.Machine] = append(removedByMachine[instance.Machine], id)
+			} else {
+				byMachine[instance.Machine] = append(byMachine[instance.Machine], id)
+			}
 		}
+		p.separateRemovedInstances(region.ServiceID(serviceID))
 	}
 	for id, list := range byMachine {
-		p.Machines[id].Instances = list
+		p.setMachineInstances(region.MachineID(id), list, removedByMachine[region.MachineID(id)])
 	}
 	return nil
 }

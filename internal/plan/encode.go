@@ -45,10 +45,16 @@ func (p *Plan) buildMessage() *lumenpb.EncodedPlan {
 		BrokenEdges:  encodeEdges(p.BrokenEdges),
 		WaivedEdges:  encodeEdges(p.WaivedEdges),
 		RefusalEdges: encodeEdges(p.RefusalEdges),
+		UnusedEdges:  encodeEdges(p.UnusedEdges),
+		Revision:     p.Revision.Encode(),
+	}
+	for _, move := range p.Moves {
+		message.MoveOrigins = append(message.MoveOrigins, uint32(move.Origin))
+		message.MoveDestinations = append(message.MoveDestinations, uint32(move.Destination))
 	}
 	for _, domain := range p.Domains {
 		message.Domains = append(message.Domains,
-			&lumenpb.PlanDomain{Name: domain.Name, Parent: int32(domain.Parent), BudgetMilliwatts: int64(domain.Budget)})
+			&lumenpb.PlanDomain{Name: domain.Name, Parent: int32(domain.Parent), BudgetMilliwatts: int64(domain.Budget), IsRemoved: domain.IsRemoved})
 	}
 	for id := range p.Services {
 		message.Services = append(message.Services, encodeService(&p.Services[id]))
@@ -72,7 +78,13 @@ func encodeMachines(machines []Machine) *lumenpb.PlanMachines {
 		Names:     encodeStrings(machines, func(machine *Machine) string { return machine.Name }),
 		Addresses: encodeStrings(machines, func(machine *Machine) string { return string(machine.Address.AppendTo(nil)) }),
 	}
-	for _, machine := range machines {
+	for id, machine := range machines {
+		if machine.IsRemoved {
+			columns.Removed = append(columns.Removed, uint32(id))
+		}
+		if machine.IsRevoked {
+			columns.Revoked = append(columns.Revoked, uint32(id))
+		}
 		columns.Domains = append(columns.Domains, int32(machine.Domain))
 		columns.IdleMilliwatts = append(columns.IdleMilliwatts, int64(machine.IdleWatts))
 		columns.MaxStarts = append(columns.MaxStarts, int64(machine.MaxStarts))
@@ -97,6 +109,8 @@ func encodeService(service *Service) *lumenpb.PlanService {
 		MaxStarts:          int64(service.MaxStarts),
 		MaxDependentStarts: int64(service.MaxDependentStarts),
 		StartTogether:      uint32(service.StartTogether),
+		RemovedCount:       service.RemovedCount,
+		LaunchChangeCount:  service.LaunchChangeCount,
 	}
 }
 

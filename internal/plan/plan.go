@@ -11,9 +11,11 @@ import (
 )
 
 // Plan is a compiled manifest without its manifest.Launch fields. Slices are indexed by their ID
-// type, with the manifest's IDs. A Plan is immutable and safe for concurrent use.
+// type. Compile keeps the manifest's IDs, and a Successor those of its predecessor, removed rows
+// included. A Plan is immutable and safe for concurrent use.
 type Plan struct {
 	Region    string
+	Revision  Revision
 	Domains   []Domain
 	Machines  []Machine
 	Services  []Service
@@ -31,10 +33,19 @@ type Plan struct {
 	// RefusalEdges are the hard edges that explain refused and blocked services: those to such a
 	// service, and those from a refused one to manifest.OrchestratorID, which may also be From.
 	RefusalEdges []Edge
+	// UnusedEdges are the declared edges that no other list holds.
+	UnusedEdges []Edge
+	// Moves are the placements that differ from the manifest.
+	Moves []Move
 
 	compact     *compactInstances           // nil unless it replaces the instance tables
 	relayGroups []*RelayGroup               // by machine
 	serviceIDs  map[string]region.ServiceID // by lowercase name
+
+	// These two hold only the machines and services that have removed instances.
+	hostedInstances  map[region.MachineID][]region.InstanceID
+	serviceInstances map[region.ServiceID][]region.InstanceID
+	ordinals         *ordinalTable // nil in the plan of lumen init
 }
 
 // Domain is a node of the power hierarchy.
@@ -44,12 +55,15 @@ type Domain struct {
 	Budget    region.Milliwatts
 	IdleWatts region.Milliwatts // the sum over the machines of its subtree
 	Path      []region.DomainID // the domain itself, then its ancestors up to the root
+	IsRemoved bool
 }
 
 // Machine is a host and its placements.
 type Machine struct {
 	manifest.Machine
-	Instances []region.InstanceID // ordered by service ID, then by instance index
+	Instances []region.InstanceID // the declared ones, ordered by service ID, then by instance index
+	// A removed machine has no idle_watts. It is revoked, and its agent refused, once it has no open grant.
+	IsRemoved, IsRevoked bool
 }
 
 // Service is a service and its edges.
@@ -63,6 +77,8 @@ type Service struct {
 	Instances         []region.InstanceID // indexed by region.InstanceIndex; not always contiguous
 	Dependencies      []EdgeID            // the edges from this service
 	Dependents        []EdgeID            // the edges to this service
+	RemovedCount      uint32              // of removed instances, whose indexes follow the declared ones
+	LaunchChangeCount uint32              // of plan changes that altered its manifest.Launch
 }
 
 // Instance is one placement.
@@ -71,6 +87,8 @@ type Instance struct {
 	Machine region.MachineID
 	Index   region.InstanceIndex
 	Port    uint16
+	// A removed instance gets no grant and has no ready record. An open grant keeps its charge.
+	IsRemoved bool
 }
 
 // EdgeID is an index into Plan.Edges.
@@ -87,16 +105,30 @@ type Edge struct {
 type Admission uint8
 
 // A refused service is on a cycle of hard edges. A blocked one has a hard path to a refused one.
+// A removed one is no longer declared, and has no edges.
 const (
 	Admitted Admission = iota
 	Refused
 	Blocked
+	Removed
 )
 
-// FindService returns the service with the given name, compared without case.
+func (p *Plan) listEdgeLists() []*[]Edge {
+	return []*[]Edge{&p.Edges, &p.BrokenEdges, &p.WaivedEdges, &p.RefusalEdges, &p.UnusedEdges}
+}
+
+// ListDeclaredEdges returns the edges of all five lists.
+func (p *Plan) ListDeclaredEdges() (edges []Edge) {
+	for _, list := range p.listEdgeLists() {
+		edges = append(edges, *list...)
+	}
+	return edges
+}
+
+// FindService returns the declared service with the given name, compared without case.
 func (p *Plan) FindService(name string) (region.ServiceID, bool) {
 	id, found := p.serviceIDs[strings.ToLower(name)]
-	return id, found
+	return id, found && p.Services[id].Admission != Removed
 }
 
 // GetService returns the service of an instance. It needs Instances, so that it is inlined in the

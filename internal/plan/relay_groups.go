@@ -64,7 +64,7 @@ func (p *Plan) assignRelayGroups() error {
 
 // addRelayGroup spaces the candidates evenly, because neighboring machines tend to share a rack.
 func (p *Plan) addRelayGroup(machines []region.MachineID, usesRelayPort []bool) {
-	eligible := slices.DeleteFunc(slices.Clone(machines), func(machine region.MachineID) bool { return usesRelayPort[machine] })
+	eligible := slices.DeleteFunc(slices.Clone(machines), func(machine region.MachineID) bool { return usesRelayPort[machine] || p.Machines[machine].IsRemoved })
 	group := &RelayGroup{Machines: machines}
 	candidateCount := min(len(eligible), MaxRelayCandidates)
 	for i := range candidateCount {

@@ -1,0 +1,69 @@
+package plan
+
+import (
+	"slices"
+
+	"lumen/internal/region"
+)
+
+// Move says that the instance Destination stands in for Origin, which the manifest declares and the
+// plan has removed.
+type Move struct{ Origin, Destination region.InstanceID }
+
+// Move replaces a declared instance of the active plan by one of the same index at another placement.
+// It must be the successor's only change of placements.
+func (s *Successor) Move(id region.InstanceID, machine region.MachineID, port uint16) {
+	p, moved, origin := s.next, s.active.Instances[id], id
+	if i := slices.IndexFunc(p.Moves, func(move Move) bool { return move.Destination == id }); i >= 0 {
+		origin = p.Moves[i].Origin
+		p.Moves = slices.Delete(p.Moves, i, i+1)
+	}
+	destination := origin
+	if p.Instances[origin].Machine != machine || p.Instances[origin].Port != port {
+		// A removed instance at that placement may still run, as something other than this one.
+		destination = s.appendInstance(moved.Service, machine, port)
+		p.Moves = append(p.Moves, Move{origin, destination})
+	}
+	service := &p.Services[moved.Service]
+	service.Instances = slices.Clone(service.Instances)
+	service.Instances[moved.Index] = destination
+}
+
+// repeatMove applies an earlier move to matched instances, unless the manifest has overtaken it.
+func (s *Successor) repeatMove(move Move) bool {
+	destination, instances := s.next.Instances[move.Destination], s.next.GetService(move.Origin).Instances
+	index := slices.Index(instances, move.Origin)
+	if index < 0 || slices.Contains(instances, move.Destination) || s.next.Machines[destination.Machine].IsRemoved {
+		return false
+	}
+	instances[index] = move.Destination
+	return true
+}
+
+// ListRelocations returns the instances that a move, or the end of one, gives another placement
+// between two consecutive plans. Each Origin must have no open grant, or there would be two processes (P3).
+func ListRelocations(active, next *Plan) (relocations []Move) {
+	locateInActive, locateInNext := active.buildLocator(), next.buildLocator()
+	isListed := map[region.InstanceID]bool{}
+	for _, move := range slices.Concat(active.Moves, next.Moves) {
+		from, to := locateInActive(move.Origin), locateInNext(move.Origin)
+		if from != to && !active.Instances[from].IsRemoved && next.Instances[from].IsRemoved && !next.Instances[to].IsRemoved && !isListed[from] {
+			relocations, isListed[from] = append(relocations, Move{from, to}), true
+		}
+	}
+	return relocations
+}
+
+// buildLocator returns a function that gives the destination of an origin, or else the origin.
+func (p *Plan) buildLocator() func(region.InstanceID) region.InstanceID {
+	destinations := make(map[region.InstanceID]region.InstanceID, len(p.Moves))
+	for _, move := range p.Moves {
+		destinations[move.Origin] = move.Destination
+	}
+	return func(origin region.InstanceID) region.InstanceID {
+		if destination, isMoved := destinations[origin]; isMoved {
+			return destination
+		}
+		return origin
+	}
+}

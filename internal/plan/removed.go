@@ -1,0 +1,68 @@
+package plan
+
+import (
+	"slices"
+	"sync"
+
+	"lumen/internal/region"
+)
+
+// ListHostedInstances returns Machine.Instances followed by the machine's removed instances, which may
+// still have open grants. The result aliases the plan.
+func (p *Plan) ListHostedInstances(machine region.MachineID) []region.InstanceID {
+	if hosted, hasRemoved := p.hostedInstances[machine]; hasRemoved {
+		return hosted
+	}
+	return p.Machines[machine].Instances
+}
+
+// ListServiceInstances returns Service.Instances followed by the service's removed instances, and so is
+// indexed by region.InstanceIndex. It needs Instances. The result aliases the plan.
+func (p *Plan) ListServiceInstances(service region.ServiceID) []region.InstanceID {
+	if instances, hasRemoved := p.serviceInstances[service]; hasRemoved {
+		return instances
+	}
+	return p.Services[service].Instances
+}
+
+// separateRemovedInstances shortens the list of a service to its declared instances.
+func (p *Plan) separateRemovedInstances(id region.ServiceID) {
+	service := &p.Services[id]
+	if service.RemovedCount > 0 {
+		p.serviceInstances[id] = service.Instances
+		service.Instances = slices.Clip(service.Instances[:len(service.Instances)-int(service.RemovedCount)])
+	}
+}
+
+// setMachineInstances takes ownership of declared, including its spare capacity.
+func (p *Plan) setMachineInstances(machine region.MachineID, declared, removed []region.InstanceID) {
+	p.Machines[machine].Instances = slices.Clip(declared)
+	if len(removed) > 0 {
+		p.hostedInstances[machine] = append(declared, removed...)
+	}
+}
+
+// ordinalTable is built on first use, because only rehearsals need it.
+type ordinalTable struct {
+	once     sync.Once
+	ordinals []region.InstanceIndex
+}
+
+// GetOrdinal returns the number of instances of the same service that have a lower ID. It equals the
+// index in the plan of lumen init, and no plan change alters it, so a history names instances by it.
+func (p *Plan) GetOrdinal(id region.InstanceID) region.InstanceIndex {
+	table := p.ordinals
+	if table == nil {
+		return p.GetInstance(id).Index
+	}
+	table.once.Do(func() {
+		counts := make([]region.InstanceIndex, len(p.Services))
+		table.ordinals = make([]region.InstanceIndex, p.CountInstances())
+		for i := range table.ordinals {
+			service := p.GetInstance(region.InstanceID(i)).Service
+			table.ordinals[i] = counts[service]
+			counts[service]++
+		}
+	})
+	return table.ordinals[id]
+}
