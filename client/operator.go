@@ -52,6 +52,8 @@ type Operator struct {
 	roots      *x509.CertPool
 	config     atomic.Pointer[Config]
 	http       *http.Client
+
+	preferredNode atomic.Int32 // of callAnyNode: an index into Config.Nodes
 }
 
 // NewOperator returns a client for the cluster that an operator.yaml describes.

@@ -69,6 +69,8 @@ type process struct {
 	mutex     sync.Mutex
 	states    []region.InstanceState // from the supervisor
 	hasStates link.Signal
+
+	inspections chan inspection
 }
 
 // Run runs an agent until ctx ends, and then returns nil. Its instances keep running.
@@ -85,13 +87,14 @@ func Run(ctx context.Context, config Config) error {
 		config.Logger.Warn("file damaged; using the copy in "+pki.CAFile, "error", directory.ClusterDamage)
 	}
 	p := &process{
-		Config:    config,
-		directory: directory,
-		machine:   machine,
-		identity:  FormatIdentity(directory.Config.Fingerprint, machine),
-		store:     cmp.Or(config.Store, discovery.NewStore()),
-		hasStates: link.NewSignal(),
-		members:   membership.OpenStore(directory, config.Logger),
+		Config:      config,
+		directory:   directory,
+		machine:     machine,
+		identity:    FormatIdentity(directory.Config.Fingerprint, machine),
+		store:       cmp.Or(config.Store, discovery.NewStore()),
+		hasStates:   link.NewSignal(),
+		inspections: make(chan inspection),
+		members:     membership.OpenStore(directory, config.Logger),
 	}
 	lock, err := supervisor.AcquireLock(p.identity)
 	if err != nil {
@@ -103,7 +106,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error {
 		return discovery.Serve(groupCtx, discovery.Config{Store: p.store, Machine: machine, Address: p.DiscoveryAddress, Logger: p.Logger})
 	})
-	group.Go(func() error { return p.members.Serve(groupCtx, p.Network) })
+	group.Go(func() error { return p.serveOperators(groupCtx) })
 	group.Go(func() error { return p.hostWitness(groupCtx) })
 	group.Go(func() error { return p.superviseMachine(groupCtx) })
 	if err := group.Wait(); ctx.Err() == nil {
@@ -210,6 +213,8 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 			}
 		case service := <-p.store.FollowRequests():
 			p.store.Update(func() { core.FollowService(service) })
+		case inspect := <-p.inspections:
+			inspect(core, runner)
 		case <-nodes.changed:
 			return nil
 		case <-p.hasStates:

@@ -15,6 +15,7 @@ import (
 
 // machine is the supervisor.Runner of one agent, and the client of its discovery.
 type machine struct {
+	supervisor.EmulationInspector
 	worker          *worker
 	lookUpInProcess discovery.LookupFunc
 	discovery       *client.Discovery

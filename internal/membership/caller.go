@@ -1,29 +1,21 @@
 package membership
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
-	"fmt"
-	"io"
-	"net"
 	"net/http"
-	"net/netip"
 	"sync"
 	"time"
 
 	"lumen/client"
+	"lumen/internal/agentclient"
 	"lumen/internal/pki"
 	"lumen/internal/plan"
 	"lumen/internal/region"
 	"lumen/internal/transport"
 )
 
-// These allow 500 handshakes a second, and about 1,500 open sockets if no machine answers.
-const (
-	callInterval = 2 * time.Millisecond
-	callTimeout  = 3 * time.Second
-)
+// callInterval allows 500 handshakes a second, and about 1,500 open sockets if no machine answers.
+const callInterval = 2 * time.Millisecond
 
 // Caller calls the Store of agents. Network is optional.
 type Caller struct {
@@ -64,29 +56,7 @@ func (c Caller) callMachines(ctx context.Context, machines []region.MachineID, m
 }
 
 func (c Caller) callMachine(ctx context.Context, machine region.MachineID, method string, body []byte) (stored client.Membership, err error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	endpoint := netip.AddrPortFrom(c.Plan.Machines[machine].Address, c.Port)
-	request, err := http.NewRequestWithContext(ctx, method, "https://"+endpoint.String()+resourcePath, bytes.NewReader(body))
-	if err != nil {
-		return stored, err
-	}
-	// net/http detaches a dial and its handshake from the request's context, so each has its own bound.
-	response, err := (&http.Transport{
-		DialContext: func(context.Context, string, string) (net.Conn, error) {
-			return transport.SelectNetwork(c.Network).Dial(ctx, endpoint)
-		},
-		TLSClientConfig:     c.Credentials.NewClientConfig(pki.ExpectMachine(machine)),
-		TLSHandshakeTimeout: callTimeout,
-		DisableKeepAlives:   true,
-	}).RoundTrip(request)
-	if err != nil {
-		return stored, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return stored, fmt.Errorf("%s %s: %s", method, request.URL, response.Status)
-	}
-	err = json.NewDecoder(io.LimitReader(response.Body, maxBodyBytes)).Decode(&stored)
+	agents := agentclient.Client{Port: c.Port, Credentials: c.Credentials, Network: c.Network}
+	err = agents.Call(ctx, agentclient.Locate(c.Plan, machine), method, resourcePath, body, &stored)
 	return stored, err
 }

@@ -3,11 +3,9 @@
 package membership
 
 import (
-	"context"
 	"encoding/json"
 	"log/slog"
 	"net/http"
-	"net/netip"
 	"sync"
 
 	"lumen/client"
@@ -81,20 +79,10 @@ func (s *Store) adopt(announced client.Membership) error {
 	return nil
 }
 
-// Serve takes announcements from ledger nodes, and shows the membership to operators, until ctx ends.
-func (s *Store) Serve(ctx context.Context, network transport.Network) error {
-	config := &s.directory.Config
-	listener, err := transport.Listen(ctx, network, netip.AddrPortFrom(config.Address, config.AnnouncementPort), s.logger)
-	if err != nil {
-		return err
-	}
-	mux := http.NewServeMux()
-	mux.HandleFunc("GET "+resourcePath, s.handleGet)
-	mux.HandleFunc("PUT "+resourcePath, s.handlePut)
-	server := transport.NewHTTPSServer(
-		transport.Config{Credentials: s.directory.Credentials, CheckPeer: pki.AllowRoles(pki.RoleLedger, pki.RoleOperator)}, mux, s.logger)
-	defer context.AfterFunc(ctx, func() { server.Close() })()
-	return server.ServeTLS(listener, "", "")
+// RegisterHandlers adds the routes by which ledger nodes announce the membership, and users read it.
+func (s *Store) RegisterHandlers(mux *http.ServeMux) {
+	mux.HandleFunc("GET /v1/membership", s.handleGet)
+	mux.HandleFunc("PUT /v1/membership", s.handlePut)
 }
 
 func (s *Store) handleGet(writer http.ResponseWriter, _ *http.Request) {

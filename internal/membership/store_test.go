@@ -2,7 +2,7 @@ package membership
 
 import (
 	"log/slog"
-	"sync"
+	"net/http"
 	"testing"
 	"time"
 
@@ -13,6 +13,7 @@ import (
 	"lumen/internal/plan"
 	"lumen/internal/region"
 	"lumen/internal/testsupport"
+	"lumen/internal/transport"
 )
 
 func TestStoreAcceptsOnlyNewerMembershipFromUnremovedNode(t *testing.T) {
@@ -21,10 +22,16 @@ func TestStoreAcceptsOnlyNewerMembershipFromUnremovedNode(t *testing.T) {
 	directory := &datadir.Directory{Path: t.TempDir(), Credentials: authority.IssueMachine(0), Config: datadir.Config{
 		Address: block.GetAddress(1), Cluster: datadir.Cluster{AnnouncementPort: port, Nodes: []datadir.Node{{ID: 1}}},
 	}}
-	store := OpenStore(directory, slog.New(slog.DiscardHandler))
-	var server sync.WaitGroup
-	server.Go(func() { _ = store.Serve(t.Context(), nil) })
-	t.Cleanup(server.Wait)
+	logger, mux := slog.New(slog.DiscardHandler), http.NewServeMux()
+	store := OpenStore(directory, logger)
+	store.RegisterHandlers(mux)
+	listener, err := transport.Listen(t.Context(), nil, block.GetEndpoint(1, port), logger)
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := transport.NewHTTPSServer(transport.Config{Credentials: directory.Credentials, CheckPeer: func(pki.Identity) error { return nil }}, mux, logger)
+	go func() { _ = server.ServeTLS(listener, "", "") }()
+	defer server.Close()
 
 	compiled := &plan.Plan{Machines: make([]plan.Machine, 1)}
 	compiled.Machines[0].Address = directory.Config.Address

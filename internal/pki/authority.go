@@ -108,7 +108,7 @@ func (a *Authority) Issue(identity Identity, address netip.Addr) (KeyPair, error
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
-	if identity.Role != RoleOperator {
+	if identity.Role == RoleLedger || identity.Role == RoleAgent {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 		template.DNSNames = []string{ServerName}
 	}

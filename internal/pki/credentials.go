@@ -11,8 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"time"
-
-	"lumen/internal/region"
 )
 
 // Fingerprint is the SHA-256, in hexadecimal, of a cluster's CA certificate.
@@ -30,7 +28,7 @@ type Credentials struct {
 	fingerprint Fingerprint
 	certificate tls.Certificate
 	roots       *x509.CertPool
-	nodes       removedNodes
+	hosts       removedHosts
 	revocations
 }
 
@@ -63,7 +61,7 @@ func parseCredentials(authorityPEM []byte, pair KeyPair) (*Credentials, error) {
 	}
 	c := &Credentials{fingerprint: computeFingerprint(authority), roots: x509.NewCertPool()}
 	c.roots.AddCert(authority)
-	c.nodes.seen = map[SerialNumber]region.NodeID{}
+	c.hosts.seen, c.hosts.isRemoved = map[SerialNumber]Identity{}, map[Role]func(uint64) bool{}
 	if c.certificate, err = tls.X509KeyPair(pair.Certificate, pair.Key); err != nil {
 		return nil, fmt.Errorf("parse %s and %s: %w", CertificateFile, KeyFile, err)
 	}

@@ -22,6 +22,7 @@ const (
 	RoleLedger   Role = "ledger"
 	RoleAgent    Role = "agent"
 	RoleOperator Role = "operator"
+	RoleReadOnly Role = "read-only"
 )
 
 // Identity is the subject of a certificate.

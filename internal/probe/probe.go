@@ -43,9 +43,12 @@ func CheckHTTP(ctx context.Context, address netip.AddrPort, path string) error {
 	}
 	defer response.Body.Close()
 	if response.StatusCode < http.StatusOK || response.StatusCode >= http.StatusBadRequest {
-		return fmt.Errorf("%s returned HTTP status %d", address, response.StatusCode)
+		err = fmt.Errorf("%s returned HTTP status %d", address, response.StatusCode)
 	}
-	return nil
+	if response.StatusCode >= http.StatusInternalServerError { // the body of a client error often repeats path
+		return &OutputError{err, ReadOutput(response.Body)}
+	}
+	return err
 }
 
 // CheckGRPC succeeds if the standard health service at address reports service as SERVING.

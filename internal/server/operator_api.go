@@ -12,14 +12,13 @@ import (
 	"lumen/client"
 	"lumen/internal/clock"
 	"lumen/internal/coordinator"
+	"lumen/internal/httpapi"
 	"lumen/internal/ledger"
 	"lumen/internal/pki"
 	"lumen/internal/plan"
 	"lumen/internal/region"
 	"lumen/internal/transport"
 )
-
-const maxRequestBytes = 64 << 10
 
 var errNotLeader = &client.Error{StatusCode: http.StatusServiceUnavailable, Message: "this node is not the leader"}
 
@@ -28,26 +27,15 @@ func (p *process) serveOperators(ctx context.Context) error {
 	mux.Handle("GET /v1/status", operatorHandler(p.handleStatus))
 	mux.Handle("PUT /v1/domains/{name}/budget", operatorHandler(p.handleSetBudget))
 	p.registerMemberHandlers(mux)
+	p.registerInstanceHandlers(mux)
 	server := transport.NewHTTPSServer(
-		transport.Config{Credentials: p.directory.Credentials, CheckPeer: pki.AllowRoles(pki.RoleOperator)}, mux, p.Logger)
+		transport.Config{Credentials: p.directory.Credentials, CheckPeer: pki.AllowRoles(pki.RoleOperator, pki.RoleReadOnly)},
+		httpapi.Authorize(mux, httpapi.ListUserRoles), p.Logger)
 	return transport.Serve(ctx, p.Network, p.self.OperatorEndpoint, p.Logger,
 		func(listener net.Listener) error { return server.ServeTLS(listener, "", "") }, func() { server.Close() })
 }
 
-// operatorHandler returns the body of a JSON response.
-type operatorHandler func(*http.Request) (any, *client.Error)
-
-func (h operatorHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	request.Body = http.MaxBytesReader(writer, request.Body, maxRequestBytes)
-	writer.Header().Set("Content-Type", "application/json")
-	body, failure := h(request)
-	if failure != nil {
-		body = failure
-		writer.WriteHeader(failure.StatusCode)
-	}
-	// An error means that the client has gone.
-	_ = json.NewEncoder(writer).Encode(body)
-}
+type operatorHandler = httpapi.Handler
 
 func (p *process) handleSetBudget(request *http.Request) (any, *client.Error) {
 	name := request.PathValue("name")

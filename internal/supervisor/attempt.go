@@ -87,7 +87,7 @@ func (a *attempt) launch() error {
 	if a.spec.Type != manifest.TypeDaemon {
 		mainCommand = wrapCommand(mainCommand, a.paths.success, a.formatSuccessToken())
 	}
-	if a.tree.main, err = a.startProcess(mainCommand, a.tree.marker, a.paths.log); err != nil {
+	if a.tree.main, err = a.startProcess(mainCommand, a.tree.marker); err != nil {
 		return err
 	}
 	a.startTimers() // the wait behind other launches does not count
@@ -116,6 +116,7 @@ func (a *attempt) supervise(ctx context.Context) {
 		return
 	}
 	hasSucceeded := a.collectSuccess()
+	a.noteExit(a.describeExit(hasSucceeded))
 	// A oneshot that exits with status 0 because it was told to stop has not done its work.
 	if a.spec.Type == manifest.TypeOneshot && hasSucceeded && a.record.KillAt == 0 {
 		a.setPhase(region.PhaseCompleted)
@@ -194,6 +195,7 @@ func (a *attempt) hasExternalStartFailed() bool {
 	if a.collectSuccess() || a.record.WasReady || !isStatusKnown {
 		return false
 	}
+	a.noteExit(a.describeExit(false))
 	a.logger.Warn("the command of an external instance failed", "has_stop_command", a.canStop(), "log", a.paths.log)
 	return a.canStop()
 }
@@ -233,7 +235,7 @@ func (a *attempt) stop(ctx context.Context) error {
 func (a *attempt) runStopCommand(ctx context.Context) {
 	for delay := minStopRetryDelay; ctx.Err() == nil; delay = min(2*delay, maxStopRetryDelay) {
 		commandContext, cancel := context.WithTimeout(ctx, max(a.spec.StopTimeout, delay))
-		err := a.runAuxiliary(commandContext, a.spec.StopCommand, a.paths.log)
+		err := a.runAuxiliary(commandContext, a.spec.StopCommand, a.startProcess)
 		cancel()
 		if err == nil || ctx.Err() != nil {
 			return

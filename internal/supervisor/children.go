@@ -89,19 +89,21 @@ func (t *childTable) start(c command, m marker, output *os.File) (*process, erro
 	return newProcess(pid, pidfd), nil
 }
 
-// release ends the caller's ownership of a child, and reports whether it exited with status 0.
+// release ends the caller's ownership of a child, and returns nil if it exited with status 0.
 // A child that still runs is reaped later, as an orphan.
-func (t *childTable) release(pid int) (hasSucceeded bool) {
+func (t *childTable) release(pid int) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	delete(t.started, pid)
 	return reapChild(pid)
 }
 
-func reapChild(pid int) (hasSucceeded bool) {
+func reapChild(pid int) error {
 	var status unix.WaitStatus
-	reapedPID, _ := unix.Wait4(pid, &status, unix.WNOHANG, nil)
-	return reapedPID == pid && status.Exited() && status.ExitStatus() == 0
+	if reapedPID, _ := unix.Wait4(pid, &status, unix.WNOHANG, nil); reapedPID != pid {
+		return fmt.Errorf("process %d has not exited", pid)
+	}
+	return convertWaitStatus(status)
 }
 
 // findOrphans returns the orphans that match, and reaps all that have exited. The result includes
@@ -123,7 +125,7 @@ func (t *childTable) findOrphans(match func(pid int) (bool, error)) ([]int, erro
 			matches = append(matches, pid)
 		}
 		if isMatch || isReparented(pid) {
-			reapChild(pid)
+			_ = reapChild(pid)
 		}
 	}
 	return matches, nil

@@ -100,14 +100,14 @@ func findExecutable(name, searchPath, workingDirectory string) (string, error) {
 
 // runAuxiliary runs an exec probe or a stop_command until it exits or ctx ends, and then kills
 // what remains of it. An attempt runs one at a time, because they share a marker.
-func (a *attempt) runAuxiliary(ctx context.Context, arguments []string, outputPath string) error {
+func (a *attempt) runAuxiliary(ctx context.Context, arguments []string, start func(command, marker) (*process, error)) error {
 	auxiliary, err := a.buildCommand(arguments)
 	if err != nil {
 		return err
 	}
 	tree := processTree{marker: a.supervisor.buildMarker(a.grant), isChild: true}
 	tree.marker.isAuxiliary = true
-	if tree.main, err = a.startProcess(auxiliary, tree.marker, outputPath); err != nil {
+	if tree.main, err = start(auxiliary, tree.marker); err != nil {
 		return err
 	}
 	waitForExits(ctx, []*process{tree.main})
@@ -123,13 +123,13 @@ func (a *attempt) runAuxiliary(ctx context.Context, arguments []string, outputPa
 	case hasTimedOut:
 		return errors.New("the command timed out")
 	default:
-		return errors.New("the command did not exit with status 0")
+		return tree.exitError
 	}
 }
 
-// startProcess discards the output if outputPath cannot be opened: a log is not worth an outage.
-func (a *attempt) startProcess(c command, m marker, outputPath string) (*process, error) {
-	output, err := os.OpenFile(outputPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, fileMode)
+// startProcess discards the output if the log cannot be opened: a log is not worth an outage.
+func (a *attempt) startProcess(c command, m marker) (*process, error) {
+	output, err := os.OpenFile(a.paths.log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, fileMode)
 	if err != nil {
 		a.logger.Warn("discarding the output of an instance", "error", err)
 		if output, err = os.OpenFile(os.DevNull, os.O_WRONLY, 0); err != nil {

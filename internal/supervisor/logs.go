@@ -20,15 +20,23 @@ func (s *Supervisor) rotateLogs() {
 	}
 	for sleep(s.ctx, logCheckInterval) {
 		for _, path := range paths {
-			if info, err := os.Stat(path); err == nil && info.Size() > maxLogBytes {
-				// Instances hold the file open with O_APPEND, so it is truncated and not renamed.
-				// Truncate even if the copy fails, since the likely cause is a full disk.
-				if err := errors.Join(copyLogTail(path, info.Size()), os.Truncate(path, 0)); err != nil {
-					s.config.Logger.Warn("cannot rotate the log of an instance", "error", err)
-				}
+			if err := s.rotateLog(path); err != nil {
+				s.config.Logger.Warn("cannot rotate the log of an instance", "error", err)
 			}
 		}
 	}
+}
+
+func (s *Supervisor) rotateLog(path string) error {
+	s.logMutex.Lock()
+	defer s.logMutex.Unlock()
+	if info, err := os.Stat(path); err == nil && info.Size() > maxLogBytes {
+		s.rotatedBytes[path] += info.Size()
+		// Instances hold the file open with O_APPEND, so it is truncated and not renamed.
+		// Truncate even if the copy fails, since the likely cause is a full disk.
+		return errors.Join(copyLogTail(path, info.Size()), os.Truncate(path, 0))
+	}
+	return nil
 }
 
 // copyLogTail copies the maxLogBytes before the offset size to the file path.1.

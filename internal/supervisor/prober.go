@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"net/netip"
-	"os"
 	"time"
 
 	"lumen/internal/clock"
@@ -89,9 +88,12 @@ func (a *attempt) pollReadiness(ctx context.Context, initial record, timeoutAt c
 	var nextCountedAt clock.Instant
 	for {
 		probedAt := clock.Now()
-		switch err := a.probeOnce(ctx); {
-		case ctx.Err() != nil:
+		err := a.probeOnce(ctx)
+		if ctx.Err() != nil {
 			return
+		}
+		a.updateDiagnosis(func(diagnosis *Diagnosis) { diagnosis.ProbeFailure = err })
+		switch {
 		case err == nil:
 			wasReady, failureCount, timeoutAt = true, 0, clock.Never
 			deliver(verdict{})
@@ -137,7 +139,7 @@ func (a *attempt) probeOnce(ctx context.Context) error {
 	case manifest.ProbeGRPC:
 		return probe.CheckGRPC(ctx, address, settings.Target)
 	case manifest.ProbeExec:
-		return a.runAuxiliary(ctx, settings.Command, os.DevNull)
+		return a.runExecProbe(ctx)
 	default:
 		return fmt.Errorf("unknown probe kind %q", settings.Kind)
 	}

@@ -40,6 +40,7 @@ type Config struct {
 
 // Runner runs instances. It owns their probes and their warmup, start and stop timers.
 type Runner interface {
+	Inspector
 	// Launch starts one attempt and returns without waiting. A failed launch reports PhaseExited.
 	Launch(grant region.Grant)
 	// AdoptExternal takes the open grants of external instances that the ledger has kept and the

@@ -28,6 +28,12 @@ type Supervisor struct {
 
 	mutex    sync.Mutex
 	attempts map[region.InstanceID]*attempt // the newest of each instance
+
+	diagnosisMutex sync.Mutex
+	diagnoses      map[region.InstanceID]Diagnosis
+
+	logMutex     sync.Mutex       // excludes a read during a rotation
+	rotatedBytes map[string]int64 // by path: the bytes that rotations have removed from a log
 }
 
 var _ OpenFunc = Open
@@ -52,6 +58,8 @@ func Open(config Config) (Runner, []region.InstanceState, error) {
 		boot:           hashBootID(config.BootID),
 		directoryNames: nameInstanceDirectories(config.Specs),
 		attempts:       map[region.InstanceID]*attempt{},
+		diagnoses:      map[region.InstanceID]Diagnosis{},
+		rotatedBytes:   map[string]int64{},
 	}
 	socketName := formatSocketName("notify", config.Identity)
 	if s.notifySocket, err = bindSocket(socketName); err != nil {
@@ -99,6 +107,7 @@ func (s *Supervisor) Launch(grant region.Grant) {
 		err := a.launch()
 		if err != nil {
 			a.logger.Warn("cannot launch an instance", "error", err)
+			a.noteExit("the launch failed: " + err.Error())
 			a.setPhase(region.PhaseExited)
 		}
 		return err == nil

@@ -15,9 +15,10 @@ const searchRetryInterval = time.Second
 
 // A processTree is the main process of a command with all its descendants.
 type processTree struct {
-	marker  marker
-	main    *process // nil if it exited before adoption, or after release
-	isChild bool     // started by this agent process, and not adopted
+	marker    marker
+	main      *process // nil if it exited before adoption, or after release
+	isChild   bool     // started by this agent process, and not adopted
+	exitError error    // after the release of a child: nil for exit status 0
 }
 
 // contains reports whether pid belongs to the tree. The session identifies a process whose limits
@@ -99,7 +100,10 @@ func (t *processTree) release() (hasSucceeded bool) {
 	if t.main == nil {
 		return false
 	}
-	hasSucceeded = t.isChild && children.release(t.main.pid)
+	if t.isChild {
+		t.exitError = children.release(t.main.pid)
+		hasSucceeded = t.exitError == nil
+	}
 	t.main.close()
 	t.main = nil
 	return hasSucceeded

@@ -1,10 +1,12 @@
 package supervisor
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"os/signal"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -31,9 +33,16 @@ func runWrapper(successPath, token, path string, arguments []string) (exitStatus
 	// Signals to the process group are for the command. Unlike Ignore, Notify is not inherited.
 	signal.Notify(make(chan os.Signal, 1), unix.SIGTERM, unix.SIGINT, unix.SIGHUP, unix.SIGQUIT)
 	child := exec.Cmd{Path: path, Args: arguments, Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr}
-	if err := child.Run(); err != nil {
-		fmt.Fprintf(os.Stderr, "%s: %v\n", wrapperName, err)
+	if err := child.Start(); err != nil {
+		fmt.Fprintf(os.Stderr, "%s: fork and exec: %v\n", wrapperName, errors.Unwrap(err)) // the log must not show the command
 		return 1
+	}
+	if err := child.Wait(); err != nil {
+		fmt.Fprintf(os.Stderr, "%s: %v\n", wrapperName, err)
+		if status := child.ProcessState.Sys().(syscall.WaitStatus); status.Signaled() {
+			return 128 + int(status.Signal()) // as a shell reports it
+		}
+		return child.ProcessState.ExitCode()
 	}
 	if err := os.WriteFile(successPath, []byte(token), fileMode); err != nil {
 		fmt.Fprintf(os.Stderr, "%s: %v\n", wrapperName, err)

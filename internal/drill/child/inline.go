@@ -17,6 +17,7 @@ import (
 // inlineRunner emulates instances without processes. An instance costs a goroutine until it is warm.
 // Its state is in the drill's table, from which the next agent of the same boot resumes it.
 type inlineRunner struct {
+	supervisor.EmulationInspector
 	link       *link
 	config     supervisor.Config
 	ctx        context.Context // ends at Close

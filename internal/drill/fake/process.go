@@ -45,6 +45,7 @@ func runProcess(runtimeDirectory string, command Command) (exitStatus int) {
 	}
 	attempt.RecordPhase(region.PhaseStarting)
 	startTime := ipc.ReadClock()
+	print(command.Name + ": fake service starting in generation " + generation + "\n")
 	if !lookUpDependencies(&attempt, command) {
 		return 1
 	}
@@ -53,6 +54,8 @@ func runProcess(runtimeDirectory string, command Command) (exitStatus int) {
 		return 0
 	case region.PhaseWarming:
 		repeatNotification(pipe)
+	case region.PhaseExited:
+		print(command.Name + ": failing, as the scenario specifies\n")
 	}
 	return 1
 }

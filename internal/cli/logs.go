@@ -1,0 +1,81 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"lumen/client"
+	"lumen/internal/terminal"
+)
+
+const logPollInterval = 500 * time.Millisecond
+
+func init() { registerCommand(newLogsCommand) }
+
+func newLogsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "logs INSTANCE",
+		Short: "Print an instance's standard output and error",
+		Long: "Print the standard output and error of all attempts of the instance SERVICE/INDEX, from its machine.\n" +
+			"It needs one ledger node and no leader. Control characters are printed as escape sequences.",
+		Args: cobra.ExactArgs(1),
+	}
+	tailLines := command.Flags().Uint32P("tail", "n", 100, "print the last `N` lines")
+	follows := command.Flags().BoolP("follow", "f", false, "keep printing new output until interrupted")
+	return connectOperator(command, func(operator *client.Operator, arguments []string) error {
+		ctx, cancel := cancelOnTermination(command)
+		defer cancel()
+		reader := logReader{operator, arguments[0], client.LogQuery{TailLines: int(*tailLines)}, command}
+		err := reader.copyToEnd(ctx)
+		if err == nil && *follows {
+			err = reader.followLog(ctx)
+		}
+		if ctx.Err() == nil {
+			return err
+		}
+		return nil
+	})
+}
+
+type logReader struct {
+	operator *client.Operator
+	instance string
+	query    client.LogQuery
+	command  *cobra.Command
+}
+
+func (r *logReader) copyToEnd(ctx context.Context) error {
+	for {
+		chunk, err := r.operator.ReadLog(ctx, r.instance, r.query)
+		if err != nil {
+			return err
+		}
+		if chunk.HasGap {
+			r.command.PrintErrln("warning: the log was rotated, so some output is missing or repeated")
+		}
+		r.query.Offset = &chunk.NextOffset
+		if _, err := io.WriteString(r.command.OutOrStdout(), terminal.Escape(string(chunk.Data))); err != nil || !chunk.HasMore {
+			return err
+		}
+	}
+}
+
+// followLog outlasts a restart of the agent or of the ledger nodes.
+func (r *logReader) followLog(ctx context.Context) error {
+	for hasFailed := false; ctx.Err() == nil; time.Sleep(logPollInterval) {
+		err := r.copyToEnd(ctx)
+		if refusal, isRefusal := errors.AsType[*client.Error](err); isRefusal && refusal.StatusCode != http.StatusBadGateway {
+			return err
+		}
+		if err != nil && !hasFailed && ctx.Err() == nil {
+			r.command.PrintErrf("warning: %s; retrying\n", terminal.Escape(err.Error()))
+		}
+		hasFailed = err != nil
+	}
+	return nil
+}

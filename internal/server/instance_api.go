@@ -1,0 +1,59 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"lumen/client"
+	"lumen/internal/agentclient"
+	"lumen/internal/httpapi"
+	"lumen/internal/plan"
+	"lumen/internal/region"
+	"lumen/internal/target"
+)
+
+func (p *process) registerInstanceHandlers(mux *http.ServeMux) {
+	mux.Handle("GET /v1/instances/{service}/{index}", operatorHandler(p.handleGetInstance))
+	mux.Handle("GET /v1/instances/{service}/{index}/logs", operatorHandler(p.handleReadLog))
+}
+
+func (p *process) newAgentClient() agentclient.Client {
+	return agentclient.Client{Port: p.directory.Config.AnnouncementPort, Credentials: p.directory.Credentials, Network: p.Network}
+}
+
+func (p *process) handleGetInstance(request *http.Request) (any, *client.Error) {
+	return p.proxyInstanceRequest(request, "", &client.InstanceDetail{})
+}
+
+func (p *process) handleReadLog(request *http.Request) (any, *client.Error) {
+	query, failure := httpapi.ParseLogQuery(request)
+	if failure != nil {
+		return nil, failure
+	}
+	return p.proxyInstanceRequest(request, "/logs?"+query.Encode(), &client.LogChunk{})
+}
+
+func (p *process) proxyInstanceRequest(request *http.Request, suffix string, reply any) (any, *client.Error) {
+	compiled := p.plan
+	instance, err := target.Parse(compiled, request.PathValue("service")+"/"+request.PathValue("index"), target.Instance)
+	if err != nil {
+		return nil, httpapi.NewError(http.StatusNotFound, "%v", err)
+	}
+	if err := p.callInstance(request.Context(), compiled, region.InstanceID(instance.ID), suffix, reply); err != nil {
+		return nil, httpapi.NewError(http.StatusBadGateway, "%v", err)
+	}
+	return reply, nil
+}
+
+func (p *process) callInstance(ctx context.Context, compiled *plan.Plan, instance region.InstanceID, suffix string, reply any) error {
+	machine := compiled.GetPlacement(instance).Machine
+	err := p.newAgentClient().Call(ctx, agentclient.Locate(compiled, machine), http.MethodGet, fmt.Sprintf("/v1/instances/%d%s", instance, suffix), nil, reply)
+	if _, isRefusal := errors.AsType[*client.Error](err); isRefusal {
+		return fmt.Errorf("machine %s: %w", compiled.Machines[machine].Name, err)
+	} else if err != nil {
+		return fmt.Errorf("the agent of machine %s does not answer: %w", compiled.Machines[machine].Name, err)
+	}
+	return nil
+}

@@ -1,0 +1,21 @@
+// Package terminal keeps text from other programs and people from controlling the operator's terminal.
+package terminal
+
+import (
+	"strconv"
+	"strings"
+)
+
+// Escape replaces each character that is not graphic, except newlines and tabs, by its Go escape
+// sequence, and each invalid byte by U+FFFD.
+func Escape(text string) string {
+	var escaped strings.Builder
+	for _, character := range strings.ReplaceAll(text, "\r\n", "\n") {
+		if strconv.IsGraphic(character) || character == '\n' || character == '\t' {
+			escaped.WriteRune(character)
+		} else {
+			escaped.WriteString(strings.Trim(strconv.QuoteRune(character), "'"))
+		}
+	}
+	return escaped.String()
+}
