@@ -42,6 +42,7 @@ type Coordinator struct {
 	isInFlight bool
 	budgets    []ledger.BudgetChange
 	releases   []region.MachineID
+	controls   []ledger.Control
 	// The callbacks of AfterNextBatch: for the batch in flight, and for the one after it.
 	inFlightCallbacks, queuedCallbacks []func(region.LedgerIndex)
 }
@@ -73,6 +74,7 @@ func (c *Coordinator) BecomeLeader(start ledger.TermStart) {
 // BecomeFollower discards all that was not committed. Agents repeat it to the next leader.
 func (c *Coordinator) BecomeFollower() {
 	c.isLeader, c.isInFlight, c.budgets, c.releases = false, false, nil, nil
+	c.controls = nil
 	c.inbox.clear()
 	runCallbacks(&c.inFlightCallbacks, 0)
 	runCallbacks(&c.queuedCallbacks, 0)
@@ -127,6 +129,22 @@ func (c *Coordinator) ReleaseMachines(machines []region.MachineID) {
 	}
 }
 
+// QueueControl queues an operator's command. It is lost if this node does not lead until it commits.
+func (c *Coordinator) QueueControl(control ledger.Control) {
+	if c.isLeader {
+		c.controls = append(c.controls, control)
+	}
+}
+
+// getArmTime returns when a suspected outage ends standby. Until a term is one timeout old, machines
+// may be suspended only because the ledger itself was down.
+func (c *Coordinator) getArmTime() clock.Instant {
+	if !c.state.IsOutageSuspected() {
+		return clock.Never
+	}
+	return c.liveness.termStartTime.Add(c.liveness.timeout)
+}
+
 // AfterNextBatch calls callback with the index of the batch that carries the commands queued so far,
 // or with 0 if this node does not lead until then. In that case they may still commit.
 func (c *Coordinator) AfterNextBatch(callback func(region.LedgerIndex)) {
@@ -157,6 +175,8 @@ func (c *Coordinator) ProposeBatch(now clock.Instant) *ledger.Batch {
 		c.scheduler.FillBatch(now, &batch)
 		batch.Budgets, c.budgets = c.budgets, nil
 		batch.Releases, c.releases = c.releases, nil
+		batch.Controls, c.controls = c.controls, nil
+		batch.ArmsAfterOutage = now >= c.getArmTime()
 		c.inFlightCallbacks, c.queuedCallbacks = append(c.inFlightCallbacks, c.queuedCallbacks...), nil
 	}
 	if batch.IsEmpty() {
@@ -171,7 +191,7 @@ func (c *Coordinator) GetDeadline() clock.Instant {
 	if !c.IsLeading() || c.isInFlight {
 		return clock.Never
 	}
-	return min(c.liveness.getDeadline(), c.scheduler.GetDeadline())
+	return min(c.liveness.getDeadline(), c.scheduler.GetDeadline(), c.getArmTime())
 }
 
 // Apply applies a committed entry. The result is valid until the next call.

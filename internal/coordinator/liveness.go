@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	// absenceTimeout is the suspension after which a machine's grants release service-level limits.
+	// absenceTimeout is the suspension after which a machine's grants release service-level limits,
+	// and delay no stop.
 	absenceTimeout = 30 * time.Second
 	// minSweepInterval bounds the cost of the sweep, which visits every machine.
 	minSweepInterval = 50 * time.Millisecond
@@ -142,7 +143,7 @@ func (l *liveness) sweepMachines(now clock.Instant, batch *ledger.Batch) clock.I
 			if machine.BootIndex > l.state.Watermark() && (oldestWaitingBoot == 0 || machine.BootIndex < oldestWaitingBoot) {
 				oldestWaitingBoot = machine.BootIndex
 			}
-		case machine.Status == ledger.StatusAbsent || l.state.CountMachineStarts(id) == 0:
+		case machine.Status == ledger.StatusAbsent || l.state.CountMachineStarts(id) == 0 && l.state.CountPendingStops() == 0:
 		case now.Sub(seen.since) >= absenceTimeout:
 			batch.Absences = append(batch.Absences, id)
 		default:

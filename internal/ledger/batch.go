@@ -39,16 +39,19 @@ type Batch struct {
 	Watermark     region.LedgerIndex
 	Confirmations []Confirmation
 	Budgets       []BudgetChange
-	Generation    region.Generation // raises the generation to this value
-	Waivers       []Waiver
-	Wave          Wave
+	Controls      []Control
+	// ArmsAfterOutage ends standby if State.IsOutageSuspected still holds.
+	ArmsAfterOutage bool
+	Generation      region.Generation // raises the generation to this value
+	Waivers         []Waiver
+	Wave            Wave
 }
 
 // IsEmpty reports whether the batch has no command.
 func (b *Batch) IsEmpty() bool {
 	commandCount := len(b.Registrations) + len(b.Reports) + len(b.Suspensions) + len(b.Absences) + len(b.Releases) +
-		len(b.Confirmations) + len(b.Budgets) + len(b.Waivers) + len(b.Wave.Instances)
-	return commandCount == 0 && b.TermStart == TermContinued && b.Watermark == 0 && b.Generation == 0
+		len(b.Confirmations) + len(b.Budgets) + len(b.Controls) + len(b.Waivers) + len(b.Wave.Instances)
+	return commandCount == 0 && b.TermStart == TermContinued && b.Watermark == 0 && b.Generation == 0 && !b.ArmsAfterOutage
 }
 
 // Changes lists what one entry changed. An ID may repeat within a list.
@@ -62,6 +65,10 @@ type Changes struct {
 	Services         []region.ServiceID  // it became or stopped being ready or failed
 	Waivers          []plan.EdgeID
 	Rejected         []RejectedGrant
+	Fences           []region.MachineID // it was fenced, or its fence was lifted
+	Controls         []Control          // those that took effect
+	Events           []Event
+	ModeChanged      bool // a pause or standby began or ended
 	TermStarted      bool
 	BudgetChanged    bool
 	GenerationRaised bool
@@ -126,6 +133,14 @@ func (s *State) applyDecisions(batch *Batch) {
 		s.budgets[change.Domain] = change.Budget
 		s.changes.BudgetChanged = true
 	}
+	for i := range batch.Controls {
+		s.applyControl(&batch.Controls[i])
+	}
+	if batch.ArmsAfterOutage {
+		s.applyAutomaticArm()
+	}
+	s.settleOwners()
+	s.advanceStops()
 	if batch.Generation > s.generation {
 		s.generation = batch.Generation
 		s.changes.GenerationRaised = true

@@ -34,6 +34,8 @@ func (b *Batch) Encode() []byte {
 		ConfirmedIndexes:  column.Map(b.Confirmations, func(c Confirmation) uint64 { return uint64(c.HeardIndex) }),
 		BudgetDomains:     column.Map(b.Budgets, func(c BudgetChange) uint32 { return uint32(c.Domain) }),
 		BudgetMilliwatts:  column.Map(b.Budgets, func(c BudgetChange) int64 { return int64(c.Budget) }),
+		Controls:          column.Map(b.Controls, encodeControl),
+		ArmsAfterOutage:   b.ArmsAfterOutage,
 		Generation:        uint32(b.Generation),
 		WaiverEdges:       column.Map(b.Waivers, func(w Waiver) uint32 { return uint32(w.Edge) }),
 		WaiverCauses:      column.Map(b.Waivers, func(w Waiver) byte { return byte(w.Cause) }),
@@ -90,6 +92,14 @@ func DecodeBatch(compiled *plan.Plan, data []byte) (*Batch, error) {
 	}
 	for i, domain := range message.BudgetDomains {
 		batch.Budgets = append(batch.Budgets, BudgetChange{region.DomainID(domain), region.Milliwatts(message.BudgetMilliwatts[i])})
+	}
+	batch.ArmsAfterOutage = message.ArmsAfterOutage
+	for _, encoded := range message.Controls {
+		control := decodeControl(encoded)
+		if !control.isWithin(compiled) {
+			return nil, errOutsidePlan
+		}
+		batch.Controls = append(batch.Controls, control)
 	}
 	for i, edge := range message.WaiverEdges {
 		batch.Waivers = append(batch.Waivers, Waiver{plan.EdgeID(edge), WaiverCause(message.WaiverCauses[i])})

@@ -57,11 +57,12 @@ func DecodeInstanceStates(message *lumenpb.InstanceStates) ([]region.InstanceSta
 func EncodeRegistrations(registrations []Registration) []*lumenpb.Registration {
 	return column.Map(registrations, func(registration Registration) *lumenpb.Registration {
 		return &lumenpb.Registration{
-			Machine:   uint32(registration.Machine),
-			Previous:  uint64(registration.Previous),
-			BootId:    string(registration.BootID),
-			Nonce:     uint64(registration.Nonce),
-			Inventory: EncodeInstanceStates(registration.Inventory),
+			Machine:       uint32(registration.Machine),
+			Previous:      uint64(registration.Previous),
+			BootId:        string(registration.BootID),
+			Nonce:         uint64(registration.Nonce),
+			Inventory:     EncodeInstanceStates(registration.Inventory),
+			HasPassedGate: registration.HasPassedGate,
 		}
 	})
 }
@@ -79,11 +80,12 @@ func DecodeRegistrations(messages []*lumenpb.Registration, machineCount int) ([]
 			return nil, err
 		}
 		registrations = append(registrations, Registration{
-			Machine:   region.MachineID(message.Machine),
-			Previous:  region.LedgerIndex(message.Previous),
-			BootID:    region.BootID(message.BootId),
-			Nonce:     region.Nonce(message.Nonce),
-			Inventory: inventory,
+			Machine:       region.MachineID(message.Machine),
+			Previous:      region.LedgerIndex(message.Previous),
+			BootID:        region.BootID(message.BootId),
+			Nonce:         region.Nonce(message.Nonce),
+			Inventory:     inventory,
+			HasPassedGate: message.HasPassedGate,
 		})
 	}
 	return registrations, nil
@@ -91,6 +93,9 @@ func DecodeRegistrations(messages []*lumenpb.Registration, machineCount int) ([]
 
 // AppendReport adds a report to the wire form of a list of reports.
 func AppendReport(message *lumenpb.Reports, report *Report) {
+	if report.IsAtGate {
+		message.AtGatePositions = append(message.AtGatePositions, uint32(len(message.Machines)))
+	}
 	message.Machines = append(message.Machines, uint32(report.Machine))
 	message.Registrations = append(message.Registrations, uint64(report.Registration))
 	message.Sequences = append(message.Sequences, uint64(report.Sequence))
@@ -104,7 +109,8 @@ func DecodeReports(message *lumenpb.Reports, machineCount int) ([]Report, error)
 	if count == 0 {
 		return nil, nil
 	}
-	if !column.HaveLength(count, len(message.Registrations), len(message.Sequences), len(message.InstanceCounts)) {
+	if !column.HaveLength(count, len(message.Registrations), len(message.Sequences), len(message.InstanceCounts)) ||
+		!column.AreBelow(message.AtGatePositions, count) {
 		return nil, fmt.Errorf("decode reports: %w", errColumnLength)
 	}
 	if !column.AreBelow(message.Machines, machineCount) {
@@ -126,6 +132,9 @@ func DecodeReports(message *lumenpb.Reports, machineCount int) ([]Report, error)
 			Instances:    states[:stateCount:stateCount],
 		}
 		states = states[stateCount:]
+	}
+	for _, position := range message.AtGatePositions {
+		reports[position].IsAtGate = true
 	}
 	return reports, nil
 }

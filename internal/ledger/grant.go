@@ -30,11 +30,14 @@ const (
 	ReasonDependentLimit         // the max_dependent_starts of Rejection.Service
 	ReasonBudget                 // the budget of Rejection.Domain
 	ReasonIncompleteGroup        // the wave would leave a start_together group below min_ready
+	ReasonPaused                 // an operator has paused the region
+	ReasonHeld                   // a stop order holds the instance
+	ReasonHandedOver             // the region is in standby, or Lumen does not own the machine
 )
 
 var reasonNames = [...]string{
 	"none", "not_admitted", "dependency", "not_idle", "generation", "max_attempts", "machine", "local_dependency",
-	"machine_limit", "service_limit", "dependent_limit", "budget", "incomplete_group",
+	"machine_limit", "service_limit", "dependent_limit", "budget", "incomplete_group", "paused", "held", "handed_over",
 }
 
 func (r Reason) String() string { return reasonNames[r] }
@@ -52,11 +55,16 @@ type RejectedGrant struct {
 	Rejection
 }
 
-// CheckGate checks the dependencies that all instances of a service share.
+// CheckGate checks the mode, and the dependencies that all instances of a service share.
 func (s *State) CheckGate(id region.ServiceID) Rejection {
 	service := &s.plan.Services[id]
-	if service.Admission != plan.Admitted {
+	switch {
+	case service.Admission != plan.Admitted:
 		return Rejection{Reason: ReasonNotAdmitted}
+	case s.isStandby:
+		return Rejection{Reason: ReasonHandedOver}
+	case s.isPaused:
+		return Rejection{Reason: ReasonPaused}
 	}
 	for _, edgeID := range service.Dependencies {
 		edge := s.plan.Edges[edgeID]
@@ -72,6 +80,8 @@ func (s *State) CheckRecord(id region.InstanceID) Reason {
 	switch instance := s.instances[id]; {
 	case instance.Phase != region.PhaseIdle:
 		return ReasonNotIdle
+	case instance.IsHeld():
+		return ReasonHeld
 	case instance.Failures > 0 && isSaturated(int32(instance.Failures), s.plan.GetService(id).MaxAttempts):
 		return ReasonMaxAttempts
 	case instance.Generation >= s.generation:
@@ -87,8 +97,11 @@ func (s *State) CheckStart(id region.InstanceID) Rejection {
 		return Rejection{Reason: reason}
 	}
 	placement := s.plan.Instances[id]
-	if !s.IsMachineGrantable(placement.Machine) {
+	if !s.isHeardSinceBoot(placement.Machine) {
 		return Rejection{Reason: ReasonMachine}
+	}
+	if s.machines[placement.Machine].Owner != OwnerLumen {
+		return Rejection{Reason: ReasonHandedOver}
 	}
 	for _, edgeID := range s.localEdges[placement.Service] {
 		edge := s.plan.Edges[edgeID]

@@ -38,7 +38,9 @@ func (l testLedger) applyBatch(batch Batch) *Changes {
 }
 
 func (l testLedger) registerAgent(machine region.MachineID, bootID region.BootID, inventory ...region.InstanceState) Registration {
-	registration := Registration{machine, l.machines[machine].Registration, bootID, region.Nonce(l.index), inventory}
+	registration := Registration{
+		Machine: machine, Previous: l.machines[machine].Registration, BootID: bootID, Nonce: region.Nonce(l.index), Inventory: inventory,
+	}
 	l.applyBatch(Batch{Registrations: []Registration{registration}})
 	return registration
 }
@@ -68,7 +70,9 @@ func (l testLedger) buildState(name string, phase region.Phase) region.InstanceS
 func (l testLedger) buildReport(name string, phase region.Phase) Report {
 	state := l.buildState(name, phase)
 	machine := l.plan.Instances[state.Instance].Machine
-	return Report{machine, l.machines[machine].Registration, l.machines[machine].Sequence + 1, []region.InstanceState{state}}
+	return Report{
+		Machine: machine, Registration: l.machines[machine].Registration, Sequence: l.machines[machine].Sequence + 1, Instances: []region.InstanceState{state},
+	}
 }
 
 func (l testLedger) reportPhase(name string, phase region.Phase) {

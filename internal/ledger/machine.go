@@ -28,7 +28,14 @@ type Machine struct {
 	// IsUnaccounted means that the machine may hold grants of a lost ledger. It is charged as if all
 	// its instances were starting (P2).
 	IsUnaccounted bool
-	// Registration is the index of the entry that registered the current agent; 0 if none has.
+	// IsFenced means that an operator has attested that the machine is off, and no agent has registered since.
+	IsFenced bool
+	Owner    Owner
+	// IsAtGate means that the normal scheduler waits behind lumen gate in this boot. Only a machine
+	// with OwnerUndecided reports it.
+	IsAtGate bool
+	// Registration is the index of the entry that registered the current agent, or of a later fence; 0 if
+	// there is neither.
 	Registration region.LedgerIndex
 	// BootIndex is the first registration with BootID.
 	BootIndex region.LedgerIndex
@@ -45,9 +52,14 @@ type Confirmation struct {
 	HeardIndex region.LedgerIndex
 }
 
-// IsMachineGrantable reports whether a machine may get grants. A reboot may be the first sign of
-// a wider outage, so every confirmed machine must have been heard since.
+// IsMachineGrantable reports whether a machine may get grants.
 func (s *State) IsMachineGrantable(id region.MachineID) bool {
+	return s.machines[id].Owner == OwnerLumen && s.isHeardSinceBoot(id)
+}
+
+// isHeardSinceBoot also requires that of every other confirmed machine, because a reboot may be the
+// first sign of a wider outage.
+func (s *State) isHeardSinceBoot(id region.MachineID) bool {
 	machine := &s.machines[id]
 	return machine.Status == StatusHeard && machine.BootIndex <= s.watermark
 }
@@ -91,16 +103,20 @@ func (s *State) suspendMachine(id region.MachineID) {
 	}
 }
 
-func (s *State) setMachineStatus(id region.MachineID, status MachineStatus) {
+// updateMachine changes the fields of a machine that account reads.
+func (s *State) updateMachine(id region.MachineID, update func(*Machine)) {
 	instances := s.plan.Machines[id].Instances
 	for _, instance := range instances {
 		s.account(instance, -1)
 	}
-	s.machines[id].Status = status
+	update(&s.machines[id])
 	for _, instance := range instances {
 		s.account(instance, +1)
 	}
+}
 
+func (s *State) setMachineStatus(id region.MachineID, status MachineStatus) {
+	s.updateMachine(id, func(machine *Machine) { machine.Status = status })
 	s.changes.Statuses = append(s.changes.Statuses, id)
 	if status == StatusHeard {
 		s.changes.Grantable = append(s.changes.Grantable, id)

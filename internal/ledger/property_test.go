@@ -45,15 +45,15 @@ func drawBatch(t *rapid.T, s *State) *Batch {
 		}
 		switch nonce := region.Nonce(s.index); {
 		case isDrawn(20):
-			batch.Registrations = append(batch.Registrations, Registration{id, machine.Registration, machine.BootID + "+", nonce, nil})
+			batch.Registrations = append(batch.Registrations, Registration{id, machine.Registration, machine.BootID + "+", nonce, nil, false})
 		case isDrawn(20):
-			batch.Registrations = append(batch.Registrations, Registration{id, machine.Registration, machine.BootID, nonce, states})
+			batch.Registrations = append(batch.Registrations, Registration{id, machine.Registration, machine.BootID, nonce, states, false})
 		case isDrawn(20):
 			batch.Suspensions = append(batch.Suspensions, id)
 		case isDrawn(5):
 			batch.Absences = append(batch.Absences, id)
 		default:
-			batch.Reports = append(batch.Reports, Report{id, machine.Registration, machine.Sequence + 1, states})
+			batch.Reports = append(batch.Reports, Report{id, machine.Registration, machine.Sequence + 1, states, isDrawn(2)})
 			batch.Confirmations = append(batch.Confirmations, Confirmation{id, s.index})
 		}
 	}
@@ -76,15 +76,8 @@ func TestRandomBatchesKeepPromisesAndSurviveSnapshots(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		state := copyState(t, initial.State)
 		for range 40 {
-			batch, before, restored := drawBatch(t, state), copyState(t, state), copyState(t, state)
-			state.Apply(state.index+1, 1, batch)
-			restored.Apply(state.index, 1, batch)
-			if !bytes.Equal(state.CaptureSnapshot().Encode(), restored.CaptureSnapshot().Encode()) {
-				t.Fatalf("a restored state diverged at index %d", state.index)
-			}
-			if derived := copyState(t, state); !reflect.DeepEqual(state.usage, derived.usage) || !reflect.DeepEqual(state.services, derived.services) {
-				t.Fatalf("counters at index %d differ from a recount", state.index)
-			}
+			before := copyState(t, state)
+			applyAndRecount(t, state, drawBatch(t, state))
 			for domain, draw := range state.usage.draw {
 				if draw > state.budgets[domain] {
 					t.Fatalf("domain %d draws %v W of %v W", domain, draw, state.budgets[domain])
@@ -106,6 +99,24 @@ func TestRandomBatchesKeepPromisesAndSurviveSnapshots(t *testing.T) {
 		if count == 0 {
 			t.Errorf("no run granted %s", initial.plan.Services[service].Name)
 		}
+	}
+}
+
+// applyAndRecount applies batch, and compares the result with that of a restored state and with a recount.
+func applyAndRecount(t *rapid.T, state *State, batch *Batch) {
+	restored := copyState(t, state)
+	decoded, err := DecodeBatch(state.plan, batch.Encode())
+	if err != nil {
+		t.Fatal(err)
+	}
+	state.Apply(state.index+1, 1, batch)
+	restored.Apply(state.index, 1, decoded)
+	if !bytes.Equal(state.CaptureSnapshot().Encode(), restored.CaptureSnapshot().Encode()) {
+		t.Fatalf("a restored state diverged at index %d", state.index)
+	}
+	listCounters := func(s *State) []any { return []any{s.usage, s.services, s.stops, s.stoppingCounts, s.undecidedCount} }
+	if !reflect.DeepEqual(listCounters(state), listCounters(copyState(t, state))) {
+		t.Fatalf("counters at index %d differ from a recount", state.index)
 	}
 }
 
@@ -131,7 +142,7 @@ func TestDataOfAnotherPlanIsRefused(t *testing.T) {
 func FuzzApplyEntry(f *testing.F) {
 	l := newRunningLedger(f, mixedRegion)
 	f.Add((&Batch{
-		Registrations: []Registration{{m2, 3, "second", 9, []region.InstanceState{l.buildState("db/1", region.PhaseAdopted)}}},
+		Registrations: []Registration{{m2, 3, "second", 9, []region.InstanceState{l.buildState("db/1", region.PhaseAdopted)}, false}},
 		Reports:       []Report{l.buildReport("db/0", region.PhaseRunning)},
 		Waivers:       []Waiver{{1, WaivedByTimeout}},
 		Wave:          Wave{1, []region.InstanceID{0, 2, 3}},

@@ -13,6 +13,8 @@ type Registration struct {
 	BootID    region.BootID
 	Nonce     region.Nonce
 	Inventory []region.InstanceState
+	// HasPassedGate means that some ledger has opened the machine's gate in this boot.
+	HasPassedGate bool
 }
 
 // AcceptsRegistration reports whether a registration would replace its machine's current one.
@@ -37,6 +39,7 @@ func (s *State) applyRegistration(registration *Registration) {
 		// The message may be older than another power cut, so the machine has yet to be heard.
 		s.suspendMachine(registration.Machine)
 	}
+	s.registerOwner(registration, rebooted)
 
 	inventory := make(map[region.InstanceID]region.InstanceState, len(registration.Inventory))
 	for _, item := range registration.Inventory {
@@ -51,6 +54,9 @@ func (s *State) applyRegistration(registration *Registration) {
 		}
 		s.rebindInstance(id, inventory[id])
 	}
+	if machine.IsFenced {
+		s.liftFence(registration.Machine)
+	}
 }
 
 // rebindInstance makes the record of an instance agree with what its machine found, which is the
@@ -58,11 +64,13 @@ func (s *State) applyRegistration(registration *Registration) {
 func (s *State) rebindInstance(id region.InstanceID, found region.InstanceState) {
 	instance := s.instances[id]
 	switch {
+	case found.Phase.IsObservation():
+		s.applyObservation(s.plan.Instances[id].Machine, found)
 	case instance.Phase.IsOpen() && instance.Generation == found.Generation:
 		s.setInstance(id, advanceInstance(instance, found.Phase))
 	case found.Phase.IsOpen() || found.Phase == region.PhaseCompleted:
 		// The process exists, whatever the ledger recorded, so it must be charged.
-		s.setInstance(id, advanceInstance(Instance{Generation: found.Generation, Phase: region.PhaseStarting}, found.Phase))
+		s.setInstance(id, advanceInstance(Instance{Generation: found.Generation, Phase: region.PhaseStarting, Hold: instance.Hold}, found.Phase))
 	case instance.Phase.IsOpen() && s.plan.GetService(id).Type != manifest.TypeExternal:
 		s.setInstance(id, advanceInstance(instance, region.PhaseReturned))
 	}

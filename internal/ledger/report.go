@@ -13,6 +13,7 @@ type Report struct {
 	Registration region.LedgerIndex
 	Sequence     region.Sequence
 	Instances    []region.InstanceState
+	IsAtGate     bool // as in Machine
 }
 
 // AcceptsReport reports whether a report is from the current registration and has not been applied.
@@ -27,11 +28,17 @@ func (s *State) applyReport(report *Report) {
 	}
 	s.machines[report.Machine].Sequence = report.Sequence
 	s.changes.Assignments = append(s.changes.Assignments, report.Machine)
+	if report.IsAtGate {
+		s.machines[report.Machine].IsAtGate = true
+		s.claimMachineAtGate(report.Machine)
+	}
 	for _, item := range report.Instances {
 		if !s.plan.IsPlacedOn(item.Instance, report.Machine) {
 			continue
 		}
-		if instance := s.instances[item.Instance]; instance.Phase.IsOpen() && instance.Generation == item.Generation {
+		if instance := s.instances[item.Instance]; item.Phase.IsObservation() {
+			s.applyObservation(report.Machine, item)
+		} else if instance.Phase.IsOpen() && instance.Generation == item.Generation {
 			s.setInstance(item.Instance, advanceInstance(instance, item.Phase))
 		}
 	}
@@ -59,7 +66,7 @@ func advanceInstance(instance Instance, reported region.Phase) Instance {
 	case region.PhaseCompleted:
 		instance.Phase, instance.Failures = region.PhaseCompleted, 0
 	case region.PhaseExited:
-		if wasStarting && instance.Failures < math.MaxUint16 {
+		if wasStarting && !instance.IsStopping() && instance.Failures < math.MaxUint16 {
 			instance.Failures++
 		}
 		instance.Phase = region.PhaseIdle
@@ -67,6 +74,9 @@ func advanceInstance(instance Instance, reported region.Phase) Instance {
 		instance.Phase, instance.Failures = region.PhaseIdle, 0
 	case region.PhaseReturned:
 		instance.Phase = region.PhaseIdle
+	}
+	if !instance.Phase.IsOpen() {
+		instance.Hold &^= HoldStopping
 	}
 	return instance
 }

@@ -10,10 +10,12 @@ func (i Instance) IsFailing() bool { return i.Failures >= failureThreshold }
 
 // ServiceCounts counts the instances of one service.
 type ServiceCounts struct {
-	Open       int32 // open grants on confirmed machines
-	Completed  int32 // finished oneshots on confirmed machines
-	HeardReady int32 // ready records on machines that the present leader has heard
-	Failing    int32 // instances with failureThreshold failed attempts in a row
+	Open         int32 // open grants on confirmed machines
+	Completed    int32 // finished oneshots and observed instances on confirmed machines
+	HeardReady   int32 // ready records on machines that the present leader has heard
+	Failing      int32 // instances with failureThreshold failed attempts in a row
+	Held         int32 // instances that a stop order holds
+	AwaitingStop int32 // of those, the open grants that wait for their dependents to exit
 }
 
 // condition holds the facts about a service that its dependents' gates and waivers rest on.
@@ -40,7 +42,7 @@ func (c *ServiceCounts) add(instance Instance, status MachineStatus, sign int32)
 	if status.IsConfirmed() && instance.Phase.IsOpen() {
 		c.Open += sign
 	}
-	if status.IsConfirmed() && instance.Phase == region.PhaseCompleted {
+	if status.IsConfirmed() && instance.Phase.IsReady() && !instance.Phase.IsOpen() {
 		c.Completed += sign
 	}
 	if status == StatusHeard && instance.Phase.IsReady() {

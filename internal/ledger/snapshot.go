@@ -35,6 +35,10 @@ func (s *Snapshot) Encode() []byte {
 		InstanceGenerations: column.Map(s.instances, func(i Instance) uint32 { return uint32(i.Generation) }),
 		InstanceFailures:    column.Map(s.instances, func(i Instance) uint32 { return uint32(i.Failures) }),
 		InstancePhases:      column.Map(s.instances, func(i Instance) byte { return byte(i.Phase) }),
+		InstanceHolds:       column.Map(s.instances, func(i Instance) byte { return byte(i.Hold) }),
+		Events:              column.Map(s.events, encodeEvent),
+		IsPaused:            s.isPaused,
+		IsStandby:           s.isStandby,
 		Machines:            column.Map(s.machines, encodeMachine),
 		BudgetMilliwatts:    column.Convert[int64](s.budgets),
 		WaiverCauses:        column.Convert[byte](s.waivers),
@@ -52,7 +56,7 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 		return nil, err
 	}
 	if !column.HaveLength(len(compiled.Instances),
-		len(message.InstanceGenerations), len(message.InstanceFailures), len(message.InstancePhases)) ||
+		len(message.InstanceGenerations), len(message.InstanceFailures), len(message.InstancePhases), len(message.InstanceHolds)) ||
 		len(message.Machines) != len(compiled.Machines) || len(message.BudgetMilliwatts) != len(compiled.Domains) ||
 		len(message.WaiverCauses) != len(compiled.Edges) {
 		return nil, errOutsidePlan
@@ -63,6 +67,7 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 			Generation: region.Generation(message.InstanceGenerations[id]),
 			Failures:   uint16(message.InstanceFailures[id]),
 			Phase:      region.Phase(message.InstancePhases[id]),
+			Hold:       Hold(message.InstanceHolds[id]),
 		}
 	}
 	return deriveState(compiled, records{
@@ -72,6 +77,9 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 		watermark:  region.LedgerIndex(message.Watermark),
 		generation: region.Generation(message.Generation),
 		instances:  instances,
+		events:     column.Map(message.Events, decodeEvent),
+		isPaused:   message.IsPaused,
+		isStandby:  message.IsStandby,
 		machines:   column.Map(message.Machines, decodeMachine),
 		budgets:    column.Convert[region.Milliwatts](message.BudgetMilliwatts),
 		waivers:    column.Convert[WaiverCause](message.WaiverCauses),
@@ -83,6 +91,9 @@ func encodeMachine(machine Machine) *lumenpb.LedgerSnapshot_Machine {
 	return &lumenpb.LedgerSnapshot_Machine{
 		Status:          uint32(machine.Status),
 		IsUnaccounted:   machine.IsUnaccounted,
+		IsFenced:        machine.IsFenced,
+		Owner:           uint32(machine.Owner),
+		IsAtGate:        machine.IsAtGate,
 		Registration:    uint64(machine.Registration),
 		BootIndex:       uint64(machine.BootIndex),
 		SuspensionIndex: uint64(machine.SuspensionIndex),
@@ -96,6 +107,9 @@ func decodeMachine(message *lumenpb.LedgerSnapshot_Machine) Machine {
 	return Machine{
 		Status:          MachineStatus(message.Status),
 		IsUnaccounted:   message.IsUnaccounted,
+		IsFenced:        message.IsFenced,
+		Owner:           Owner(message.Owner),
+		IsAtGate:        message.IsAtGate,
 		Registration:    region.LedgerIndex(message.Registration),
 		BootIndex:       region.LedgerIndex(message.BootIndex),
 		SuspensionIndex: region.LedgerIndex(message.SuspensionIndex),

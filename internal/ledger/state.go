@@ -21,6 +21,11 @@ type State struct {
 	services        []serviceState
 	touchedServices []region.ServiceID
 	changes         Changes
+
+	stops             stopOrder
+	stoppingCounts    []int32 // by machine
+	undecidedCount    int     // of the machines with OwnerUndecided
+	isOutageSuspected bool
 }
 
 // records is the part of State that a snapshot stores.
@@ -35,13 +40,17 @@ type records struct {
 	budgets    []region.Milliwatts
 	waivers    []WaiverCause
 	chronology chronology
+	events     []Event // only ever appended to, so copies may share it
+	isPaused   bool
+	isStandby  bool
 }
 
 // Instance is the record of one instance.
 type Instance struct {
 	Generation region.Generation // of its latest grant; 0 if it never had one
 	Failures   uint16            // failed attempts in a row in this boot
-	Phase      region.Phase      // never PhaseAdopted, PhaseExited or PhaseReturned
+	Phase      region.Phase      // never PhaseAdopted, PhaseExited, PhaseReturned or PhaseUnobserved
+	Hold       Hold
 }
 
 // NewState returns the empty ledger of a plan.
@@ -67,8 +76,12 @@ func deriveState(compiled *plan.Plan, stored records) *State {
 		usage:      newUsage(compiled),
 		ready:      readyset.NewSet(compiled),
 		services:   make([]serviceState, len(compiled.Services)),
+
+		stops:          stopOrder{pendingCounts: make([]int32, len(compiled.Services))},
+		stoppingCounts: make([]int32, len(compiled.Machines)),
 	}
 	for id := range s.machines {
+		s.countUndecided(region.MachineID(id), +1)
 		s.ready.SetConfirmed(region.MachineID(id), s.machines[id].Status.IsConfirmed() && !s.machines[id].IsUnaccounted)
 		if s.machines[id].IsUnaccounted {
 			s.usage.chargeWorstCase(region.MachineID(id), +1)
@@ -132,11 +145,16 @@ func (s *State) setInstance(id region.InstanceID, updated Instance) {
 // account adds (sign +1) or removes (sign -1) the share of an instance in every derived counter.
 func (s *State) account(id region.InstanceID, sign int32) {
 	instance := s.instances[id]
-	if instance.Phase == region.PhaseIdle && instance.Failures == 0 {
-		return
-	}
 	placement := s.plan.Instances[id]
-	status := s.machines[placement.Machine].Status
-	s.usage.add(placement, instance.Phase, status, sign)
-	s.touchService(placement.Service).add(instance, status, sign)
+	machine := &s.machines[placement.Machine]
+	if machine.mayRunWithoutGrant(instance) {
+		s.usage.charge(placement.Machine, getDeclaredWatts(&s.plan.Services[placement.Service])*region.Milliwatts(sign))
+	}
+	if instance.Hold != 0 {
+		s.accountHold(placement, instance, sign)
+	}
+	if instance.Phase != region.PhaseIdle || instance.Failures > 0 {
+		s.usage.add(placement, instance.Phase, machine.Status, sign)
+		s.touchService(placement.Service).add(instance, machine.Status, sign)
+	}
 }

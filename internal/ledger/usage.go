@@ -42,14 +42,7 @@ func (u *usage) add(placement plan.Instance, phase region.Phase, status MachineS
 	if !phase.IsOpen() {
 		return
 	}
-	service := &u.plan.Services[placement.Service]
-	watts := service.RunWatts
-	if phase.DrawsStartWatts() {
-		watts = service.StartWatts
-	}
-	for _, domain := range u.plan.GetDomainPath(placement.Machine) {
-		u.draw[domain] += watts * region.Milliwatts(sign)
-	}
+	u.charge(placement.Machine, getGrantWatts(&u.plan.Services[placement.Service], phase)*region.Milliwatts(sign))
 	if phase != region.PhaseStarting {
 		return
 	}
@@ -61,6 +54,31 @@ func (u *usage) add(placement plan.Instance, phase region.Phase, status MachineS
 	for _, dependency := range u.protected[placement.Service] {
 		u.dependentStarts[dependency] += sign
 	}
+}
+
+func (u *usage) charge(machine region.MachineID, watts region.Milliwatts) {
+	for _, domain := range u.plan.GetDomainPath(machine) {
+		u.draw[domain] += watts
+	}
+}
+
+func getGrantWatts(service *plan.Service, phase region.Phase) region.Milliwatts {
+	switch {
+	case phase.DrawsStartWatts():
+		return service.StartWatts
+	case phase.IsOpen():
+		return service.RunWatts
+	default:
+		return 0
+	}
+}
+
+// GetInstanceDraw returns the power that is charged for an instance.
+func (s *State) GetInstanceDraw(id region.InstanceID) region.Milliwatts {
+	if s.machines[s.plan.Instances[id].Machine].mayRunWithoutGrant(s.instances[id]) {
+		return getDeclaredWatts(s.plan.GetService(id))
+	}
+	return getGrantWatts(s.plan.GetService(id), s.instances[id].Phase)
 }
 
 // GetDraw returns the power that is charged to a domain, idle watts included.

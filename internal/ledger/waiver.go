@@ -13,6 +13,7 @@ const (
 	NotWaived WaiverCause = iota
 	WaivedByFailure
 	WaivedByTimeout
+	WaivedByOperator
 )
 
 // Waiver suspends one soft edge.
@@ -38,9 +39,9 @@ func (s *State) HasCause(waiver Waiver) bool {
 	case waiver.Cause == WaivedByFailure:
 		return target.failed
 	case edge.MachineScope:
-		return waiver.Cause == WaivedByTimeout && !target.allReady
+		return waiver.Cause != NotWaived && !target.allReady
 	default:
-		return waiver.Cause == WaivedByTimeout && !target.ready
+		return waiver.Cause != NotWaived && !target.ready
 	}
 }
 

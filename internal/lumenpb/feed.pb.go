@@ -540,6 +540,10 @@ type FeedUpdate_Assignment struct {
 	GrantGenerations []uint32               `protobuf:"varint,6,rep,packed,name=grant_generations,json=grantGenerations,proto3" json:"grant_generations,omitempty"`
 	IsConfirmed      bool                   `protobuf:"varint,7,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
 	Completions      *InstanceStates        `protobuf:"bytes,8,opt,name=completions,proto3" json:"completions,omitempty"`
+	StopInstances    []uint32               `protobuf:"varint,9,rep,packed,name=stop_instances,json=stopInstances,proto3" json:"stop_instances,omitempty"`
+	StopGenerations  []uint32               `protobuf:"varint,10,rep,packed,name=stop_generations,json=stopGenerations,proto3" json:"stop_generations,omitempty"`
+	Owner            uint32                 `protobuf:"varint,11,opt,name=owner,proto3" json:"owner,omitempty"`
+	IsFenced         bool                   `protobuf:"varint,12,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -630,6 +634,34 @@ func (x *FeedUpdate_Assignment) GetCompletions() *InstanceStates {
 	return nil
 }
 
+func (x *FeedUpdate_Assignment) GetStopInstances() []uint32 {
+	if x != nil {
+		return x.StopInstances
+	}
+	return nil
+}
+
+func (x *FeedUpdate_Assignment) GetStopGenerations() []uint32 {
+	if x != nil {
+		return x.StopGenerations
+	}
+	return nil
+}
+
+func (x *FeedUpdate_Assignment) GetOwner() uint32 {
+	if x != nil {
+		return x.Owner
+	}
+	return 0
+}
+
+func (x *FeedUpdate_Assignment) GetIsFenced() bool {
+	if x != nil {
+		return x.IsFenced
+	}
+	return false
+}
+
 var File_lumen_v1_feed_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_feed_proto_rawDesc = "" +
@@ -669,7 +701,7 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\alengths\x18\b \x03(\rR\alengths\x12\x14\n" +
 	"\x05words\x18\t \x03(\x06R\x05words\x12\x18\n" +
 	"\achanges\x18\n" +
-	" \x03(\rR\achanges\"\xc3\x05\n" +
+	" \x03(\rR\achanges\"\xc8\x06\n" +
 	"\n" +
 	"FeedUpdate\x12%\n" +
 	"\x05delta\x18\x01 \x01(\v2\x0f.lumen.v1.DeltaR\x05delta\x12\x1d\n" +
@@ -686,7 +718,7 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\fproof_age_ns\x18\t \x01(\x03R\n" +
 	"proofAgeNs\x12%\n" +
 	"\x0eis_unavailable\x18\n" +
-	" \x01(\bR\risUnavailable\x1a\xb1\x02\n" +
+	" \x01(\bR\risUnavailable\x1a\xb6\x03\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\rR\amachine\x12\"\n" +
@@ -696,7 +728,12 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\x0fgrant_instances\x18\x05 \x03(\rR\x0egrantInstances\x12+\n" +
 	"\x11grant_generations\x18\x06 \x03(\rR\x10grantGenerations\x12!\n" +
 	"\fis_confirmed\x18\a \x01(\bR\visConfirmed\x12:\n" +
-	"\vcompletions\x18\b \x01(\v2\x18.lumen.v1.InstanceStatesR\vcompletions\"_\n" +
+	"\vcompletions\x18\b \x01(\v2\x18.lumen.v1.InstanceStatesR\vcompletions\x12%\n" +
+	"\x0estop_instances\x18\t \x03(\rR\rstopInstances\x12)\n" +
+	"\x10stop_generations\x18\n" +
+	" \x03(\rR\x0fstopGenerations\x12\x14\n" +
+	"\x05owner\x18\v \x01(\rR\x05owner\x12\x1b\n" +
+	"\tis_fenced\x18\f \x01(\bR\bisFenced\"_\n" +
 	"\fFetchRequest\x12/\n" +
 	"\x04file\x18\x01 \x01(\x0e2\x1b.lumen.v1.FetchRequest.FileR\x04file\"\x1e\n" +
 	"\x04File\x12\b\n" +

@@ -89,6 +89,7 @@ type Registration struct {
 	BootId        string                 `protobuf:"bytes,3,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	Nonce         uint64                 `protobuf:"fixed64,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Inventory     *InstanceStates        `protobuf:"bytes,5,opt,name=inventory,proto3" json:"inventory,omitempty"`
+	HasPassedGate bool                   `protobuf:"varint,6,opt,name=has_passed_gate,json=hasPassedGate,proto3" json:"has_passed_gate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -158,6 +159,13 @@ func (x *Registration) GetInventory() *InstanceStates {
 	return nil
 }
 
+func (x *Registration) GetHasPassedGate() bool {
+	if x != nil {
+		return x.HasPassedGate
+	}
+	return false
+}
+
 // The reports of several machines, as columns, so that decoding allocates nothing per report.
 type Reports struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -167,8 +175,10 @@ type Reports struct {
 	// The number of consecutive rows of `instances` that belong to each report.
 	InstanceCounts []uint32        `protobuf:"varint,4,rep,packed,name=instance_counts,json=instanceCounts,proto3" json:"instance_counts,omitempty"`
 	Instances      *InstanceStates `protobuf:"bytes,5,opt,name=instances,proto3" json:"instances,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The positions of the reports whose machine waits at the gate.
+	AtGatePositions []uint32 `protobuf:"varint,6,rep,packed,name=at_gate_positions,json=atGatePositions,proto3" json:"at_gate_positions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Reports) Reset() {
@@ -236,6 +246,13 @@ func (x *Reports) GetInstances() *InstanceStates {
 	return nil
 }
 
+func (x *Reports) GetAtGatePositions() []uint32 {
+	if x != nil {
+		return x.AtGatePositions
+	}
+	return nil
+}
+
 // The data of one ledger entry. This is a disk format.
 type LedgerBatch struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -256,6 +273,8 @@ type LedgerBatch struct {
 	WaveGeneration    uint32                 `protobuf:"varint,15,opt,name=wave_generation,json=waveGeneration,proto3" json:"wave_generation,omitempty"`
 	WaveInstances     []uint32               `protobuf:"varint,16,rep,packed,name=wave_instances,json=waveInstances,proto3" json:"wave_instances,omitempty"`
 	Releases          []uint32               `protobuf:"varint,17,rep,packed,name=releases,proto3" json:"releases,omitempty"`
+	Controls          []*Control             `protobuf:"bytes,18,rep,name=controls,proto3" json:"controls,omitempty"`
+	ArmsAfterOutage   bool                   `protobuf:"varint,19,opt,name=arms_after_outage,json=armsAfterOutage,proto3" json:"arms_after_outage,omitempty"`
 	Time              int64                  `protobuf:"varint,30,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -410,6 +429,20 @@ func (x *LedgerBatch) GetReleases() []uint32 {
 	return nil
 }
 
+func (x *LedgerBatch) GetControls() []*Control {
+	if x != nil {
+		return x.Controls
+	}
+	return nil
+}
+
+func (x *LedgerBatch) GetArmsAfterOutage() bool {
+	if x != nil {
+		return x.ArmsAfterOutage
+	}
+	return false
+}
+
 func (x *LedgerBatch) GetTime() int64 {
 	if x != nil {
 		return x.Time
@@ -509,6 +542,10 @@ type LedgerSnapshot struct {
 	Machines            []*LedgerSnapshot_Machine `protobuf:"bytes,10,rep,name=machines,proto3" json:"machines,omitempty"`
 	BudgetMilliwatts    []int64                   `protobuf:"varint,11,rep,packed,name=budget_milliwatts,json=budgetMilliwatts,proto3" json:"budget_milliwatts,omitempty"`
 	WaiverCauses        []byte                    `protobuf:"bytes,12,opt,name=waiver_causes,json=waiverCauses,proto3" json:"waiver_causes,omitempty"`
+	InstanceHolds       []byte                    `protobuf:"bytes,13,opt,name=instance_holds,json=instanceHolds,proto3" json:"instance_holds,omitempty"`
+	Events              []*LedgerEvent            `protobuf:"bytes,14,rep,name=events,proto3" json:"events,omitempty"`
+	IsPaused            bool                      `protobuf:"varint,15,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
+	IsStandby           bool                      `protobuf:"varint,16,opt,name=is_standby,json=isStandby,proto3" json:"is_standby,omitempty"`
 	Chronology          *LedgerChronology         `protobuf:"bytes,30,opt,name=chronology,proto3" json:"chronology,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -628,6 +665,34 @@ func (x *LedgerSnapshot) GetWaiverCauses() []byte {
 	return nil
 }
 
+func (x *LedgerSnapshot) GetInstanceHolds() []byte {
+	if x != nil {
+		return x.InstanceHolds
+	}
+	return nil
+}
+
+func (x *LedgerSnapshot) GetEvents() []*LedgerEvent {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *LedgerSnapshot) GetIsPaused() bool {
+	if x != nil {
+		return x.IsPaused
+	}
+	return false
+}
+
+func (x *LedgerSnapshot) GetIsStandby() bool {
+	if x != nil {
+		return x.IsStandby
+	}
+	return false
+}
+
 func (x *LedgerSnapshot) GetChronology() *LedgerChronology {
 	if x != nil {
 		return x.Chronology
@@ -645,6 +710,9 @@ type LedgerSnapshot_Machine struct {
 	Nonce           uint64                 `protobuf:"fixed64,6,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	BootId          string                 `protobuf:"bytes,7,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	IsUnaccounted   bool                   `protobuf:"varint,8,opt,name=is_unaccounted,json=isUnaccounted,proto3" json:"is_unaccounted,omitempty"`
+	IsFenced        bool                   `protobuf:"varint,9,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
+	Owner           uint32                 `protobuf:"varint,10,opt,name=owner,proto3" json:"owner,omitempty"`
+	IsAtGate        bool                   `protobuf:"varint,11,opt,name=is_at_gate,json=isAtGate,proto3" json:"is_at_gate,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -735,27 +803,50 @@ func (x *LedgerSnapshot_Machine) GetIsUnaccounted() bool {
 	return false
 }
 
+func (x *LedgerSnapshot_Machine) GetIsFenced() bool {
+	if x != nil {
+		return x.IsFenced
+	}
+	return false
+}
+
+func (x *LedgerSnapshot_Machine) GetOwner() uint32 {
+	if x != nil {
+		return x.Owner
+	}
+	return 0
+}
+
+func (x *LedgerSnapshot_Machine) GetIsAtGate() bool {
+	if x != nil {
+		return x.IsAtGate
+	}
+	return false
+}
+
 var File_lumen_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x15lumen/v1/ledger.proto\x12\blumen.v1\"h\n" +
+	"\x15lumen/v1/ledger.proto\x12\blumen.v1\x1a\x16lumen/v1/control.proto\"h\n" +
 	"\x0eInstanceStates\x12\x1c\n" +
 	"\tinstances\x18\x01 \x03(\rR\tinstances\x12 \n" +
 	"\vgenerations\x18\x02 \x03(\rR\vgenerations\x12\x16\n" +
-	"\x06phases\x18\x03 \x01(\fR\x06phases\"\xab\x01\n" +
+	"\x06phases\x18\x03 \x01(\fR\x06phases\"\xd3\x01\n" +
 	"\fRegistration\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\rR\amachine\x12\x1a\n" +
 	"\bprevious\x18\x02 \x01(\x04R\bprevious\x12\x17\n" +
 	"\aboot_id\x18\x03 \x01(\tR\x06bootId\x12\x14\n" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x126\n" +
-	"\tinventory\x18\x05 \x01(\v2\x18.lumen.v1.InstanceStatesR\tinventory\"\xca\x01\n" +
+	"\tinventory\x18\x05 \x01(\v2\x18.lumen.v1.InstanceStatesR\tinventory\x12&\n" +
+	"\x0fhas_passed_gate\x18\x06 \x01(\bR\rhasPassedGate\"\xf6\x01\n" +
 	"\aReports\x12\x1a\n" +
 	"\bmachines\x18\x01 \x03(\rR\bmachines\x12$\n" +
 	"\rregistrations\x18\x02 \x03(\x04R\rregistrations\x12\x1c\n" +
 	"\tsequences\x18\x03 \x03(\x04R\tsequences\x12'\n" +
 	"\x0finstance_counts\x18\x04 \x03(\rR\x0einstanceCounts\x126\n" +
-	"\tinstances\x18\x05 \x01(\v2\x18.lumen.v1.InstanceStatesR\tinstances\"\xb2\x05\n" +
+	"\tinstances\x18\x05 \x01(\v2\x18.lumen.v1.InstanceStatesR\tinstances\x12*\n" +
+	"\x11at_gate_positions\x18\x06 \x03(\rR\x0fatGatePositions\"\x8d\x06\n" +
 	"\vLedgerBatch\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -777,7 +868,9 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\rwaiver_causes\x18\x0e \x01(\fR\fwaiverCauses\x12'\n" +
 	"\x0fwave_generation\x18\x0f \x01(\rR\x0ewaveGeneration\x12%\n" +
 	"\x0ewave_instances\x18\x10 \x03(\rR\rwaveInstances\x12\x1a\n" +
-	"\breleases\x18\x11 \x03(\rR\breleases\x12\x12\n" +
+	"\breleases\x18\x11 \x03(\rR\breleases\x12-\n" +
+	"\bcontrols\x18\x12 \x03(\v2\x11.lumen.v1.ControlR\bcontrols\x12*\n" +
+	"\x11arms_after_outage\x18\x13 \x01(\bR\x0farmsAfterOutage\x12\x12\n" +
 	"\x04time\x18\x1e \x01(\x03R\x04time\"\xb6\x01\n" +
 	"\x10LedgerChronology\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12!\n" +
@@ -785,7 +878,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\voutage_time\x18\x03 \x01(\x03R\n" +
 	"outageTime\x12%\n" +
 	"\x0erecovery_index\x18\x04 \x01(\x04R\rrecoveryIndex\x12#\n" +
-	"\rrecovery_time\x18\x05 \x01(\x03R\frecoveryTime\"\x97\x06\n" +
+	"\rrecovery_time\x18\x05 \x01(\x03R\frecoveryTime\"\xfa\a\n" +
 	"\x0eLedgerSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -802,10 +895,15 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\bmachines\x18\n" +
 	" \x03(\v2 .lumen.v1.LedgerSnapshot.MachineR\bmachines\x12+\n" +
 	"\x11budget_milliwatts\x18\v \x03(\x03R\x10budgetMilliwatts\x12#\n" +
-	"\rwaiver_causes\x18\f \x01(\fR\fwaiverCauses\x12:\n" +
+	"\rwaiver_causes\x18\f \x01(\fR\fwaiverCauses\x12%\n" +
+	"\x0einstance_holds\x18\r \x01(\fR\rinstanceHolds\x12-\n" +
+	"\x06events\x18\x0e \x03(\v2\x15.lumen.v1.LedgerEventR\x06events\x12\x1b\n" +
+	"\tis_paused\x18\x0f \x01(\bR\bisPaused\x12\x1d\n" +
+	"\n" +
+	"is_standby\x18\x10 \x01(\bR\tisStandby\x12:\n" +
 	"\n" +
 	"chronology\x18\x1e \x01(\v2\x1a.lumen.v1.LedgerChronologyR\n" +
-	"chronology\x1a\x81\x02\n" +
+	"chronology\x1a\xd2\x02\n" +
 	"\aMachine\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12\x1d\n" +
@@ -815,7 +913,12 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05nonce\x18\x06 \x01(\x06R\x05nonce\x12\x17\n" +
 	"\aboot_id\x18\a \x01(\tR\x06bootId\x12%\n" +
-	"\x0eis_unaccounted\x18\b \x01(\bR\risUnaccountedB\x18Z\x16lumen/internal/lumenpbb\x06proto3"
+	"\x0eis_unaccounted\x18\b \x01(\bR\risUnaccounted\x12\x1b\n" +
+	"\tis_fenced\x18\t \x01(\bR\bisFenced\x12\x14\n" +
+	"\x05owner\x18\n" +
+	" \x01(\rR\x05owner\x12\x1c\n" +
+	"\n" +
+	"is_at_gate\x18\v \x01(\bR\bisAtGateB\x18Z\x16lumen/internal/lumenpbb\x06proto3"
 
 var (
 	file_lumen_v1_ledger_proto_rawDescOnce sync.Once
@@ -838,19 +941,23 @@ var file_lumen_v1_ledger_proto_goTypes = []any{
 	(*LedgerChronology)(nil),       // 4: lumen.v1.LedgerChronology
 	(*LedgerSnapshot)(nil),         // 5: lumen.v1.LedgerSnapshot
 	(*LedgerSnapshot_Machine)(nil), // 6: lumen.v1.LedgerSnapshot.Machine
+	(*Control)(nil),                // 7: lumen.v1.Control
+	(*LedgerEvent)(nil),            // 8: lumen.v1.LedgerEvent
 }
 var file_lumen_v1_ledger_proto_depIdxs = []int32{
 	0, // 0: lumen.v1.Registration.inventory:type_name -> lumen.v1.InstanceStates
 	0, // 1: lumen.v1.Reports.instances:type_name -> lumen.v1.InstanceStates
 	1, // 2: lumen.v1.LedgerBatch.registrations:type_name -> lumen.v1.Registration
 	2, // 3: lumen.v1.LedgerBatch.reports:type_name -> lumen.v1.Reports
-	6, // 4: lumen.v1.LedgerSnapshot.machines:type_name -> lumen.v1.LedgerSnapshot.Machine
-	4, // 5: lumen.v1.LedgerSnapshot.chronology:type_name -> lumen.v1.LedgerChronology
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7, // 4: lumen.v1.LedgerBatch.controls:type_name -> lumen.v1.Control
+	6, // 5: lumen.v1.LedgerSnapshot.machines:type_name -> lumen.v1.LedgerSnapshot.Machine
+	8, // 6: lumen.v1.LedgerSnapshot.events:type_name -> lumen.v1.LedgerEvent
+	4, // 7: lumen.v1.LedgerSnapshot.chronology:type_name -> lumen.v1.LedgerChronology
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_lumen_v1_ledger_proto_init() }
@@ -858,6 +965,7 @@ func file_lumen_v1_ledger_proto_init() {
 	if File_lumen_v1_ledger_proto != nil {
 		return
 	}
+	file_lumen_v1_control_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -97,8 +97,8 @@ func DecodeUpdate(message *lumenpb.FeedUpdate) (*Update, error) {
 		ProofAge:      time.Duration(message.ProofAgeNs),
 	}
 	for _, encoded := range message.Assignments {
-		if len(encoded.GrantInstances) != len(encoded.GrantGenerations) {
-			return nil, fmt.Errorf("decode update: %d grants with %d generations", len(encoded.GrantInstances), len(encoded.GrantGenerations))
+		if len(encoded.GrantInstances) != len(encoded.GrantGenerations) || len(encoded.StopInstances) != len(encoded.StopGenerations) {
+			return nil, fmt.Errorf("decode update: the grant or stop columns of machine %d differ in length", encoded.Machine)
 		}
 		completions, err := ledger.DecodeInstanceStates(encoded.Completions)
 		if err != nil {
@@ -135,22 +135,36 @@ func encodeAssignment(assignment Assignment) *lumenpb.FeedUpdate_Assignment {
 		Nonce:            uint64(assignment.Nonce),
 		Sequence:         uint64(assignment.Sequence),
 		Completions:      ledger.EncodeInstanceStates(assignment.Completions),
-		GrantInstances:   column.Map(assignment.Grants, func(g region.Grant) uint32 { return uint32(g.Instance) }),
-		GrantGenerations: column.Map(assignment.Grants, func(g region.Grant) uint32 { return uint32(g.Generation) }),
+		GrantInstances:   column.Map(assignment.Grants, getInstanceColumn),
+		GrantGenerations: column.Map(assignment.Grants, getGenerationColumn),
+		StopInstances:    column.Map(assignment.Stops, getInstanceColumn),
+		StopGenerations:  column.Map(assignment.Stops, getGenerationColumn),
+		Owner:            uint32(assignment.Owner),
+		IsFenced:         assignment.IsFenced,
 	}
 }
 
+func getInstanceColumn(grant region.Grant) uint32 { return uint32(grant.Instance) }
+
+func getGenerationColumn(grant region.Grant) uint32 { return uint32(grant.Generation) }
+
 func decodeAssignment(message *lumenpb.FeedUpdate_Assignment) Assignment {
-	assignment := Assignment{
+	return Assignment{
 		Machine:      region.MachineID(message.Machine),
 		IsConfirmed:  message.IsConfirmed,
 		Registration: region.LedgerIndex(message.Registration),
 		Nonce:        region.Nonce(message.Nonce),
 		Sequence:     region.Sequence(message.Sequence),
+		Grants:       decodeGrants(message.GrantInstances, message.GrantGenerations),
+		Stops:        decodeGrants(message.StopInstances, message.StopGenerations),
+		Owner:        ledger.Owner(message.Owner),
+		IsFenced:     message.IsFenced,
 	}
-	for i, instance := range message.GrantInstances {
-		assignment.Grants = append(assignment.Grants,
-			region.Grant{Instance: region.InstanceID(instance), Generation: region.Generation(message.GrantGenerations[i])})
+}
+
+func decodeGrants(instances, generations []uint32) (grants []region.Grant) {
+	for i, instance := range instances {
+		grants = append(grants, region.Grant{Instance: region.InstanceID(instance), Generation: region.Generation(generations[i])})
 	}
-	return assignment
+	return grants
 }

@@ -67,6 +67,9 @@ type Assignment struct {
 	Sequence     region.Sequence        // acknowledges all reports up to this number
 	Completions  []region.InstanceState // while Sequence is 0: the finished oneshots, which an agent may have lost
 	Grants       []region.Grant         // all open grants that are not yet ready; while Sequence is 0, all external ones too
+	Stops        []region.Grant         // the open grants that the agent must end
+	Owner        ledger.Owner
+	IsFenced     bool // the registration belongs to no agent
 }
 
 // Update is an upstream's message to a subscriber.

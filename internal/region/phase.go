@@ -42,11 +42,16 @@ const (
 	// PhaseExitedAfterReady is how an agent reports the exit of an instance that had been ready. The
 	// report may replace that of the readiness, and the ledger must still count no failed attempt.
 	PhaseExitedAfterReady
+	// PhaseObserved means that an instance passes its probe without a grant, on a machine that has
+	// been handed over.
+	PhaseObserved
+	// PhaseUnobserved is how an agent reports that such an instance fails its probe.
+	PhaseUnobserved
 )
 
 var phaseNames = [...]string{
 	"idle", "starting", "warming", "warming_unready", "running", "unready", "adopted", "completed", "exited", "returned",
-	"exited_after_ready",
+	"exited_after_ready", "observed", "unobserved",
 }
 
 // IsValid reports whether p is a declared phase.
@@ -56,7 +61,12 @@ func (p Phase) IsValid() bool { return int(p) < len(phaseNames) }
 func (p Phase) IsOpen() bool { return p >= PhaseStarting && p <= PhaseAdopted }
 
 // IsReady reports whether the phase carries a ready record.
-func (p Phase) IsReady() bool { return p == PhaseWarming || p == PhaseRunning || p == PhaseCompleted }
+func (p Phase) IsReady() bool {
+	return p == PhaseWarming || p == PhaseRunning || p == PhaseCompleted || p == PhaseObserved
+}
+
+// IsObservation reports whether the phase is a probe result that belongs to no grant.
+func (p Phase) IsObservation() bool { return p == PhaseObserved || p == PhaseUnobserved }
 
 // DrawsStartWatts reports whether the phase is charged start_watts.
 func (p Phase) DrawsStartWatts() bool { return p >= PhaseStarting && p <= PhaseWarmingUnready }

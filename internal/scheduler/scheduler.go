@@ -127,6 +127,12 @@ func (s *Scheduler) Observe(now clock.Instant, changes *ledger.Changes) {
 }
 
 func (s *Scheduler) observeGates(changes *ledger.Changes) {
+	if changes.ModeChanged {
+		for _, service := range s.plan.Order {
+			s.updateGate(service)
+			s.softEdges.markOutdated(service)
+		}
+	}
 	for _, target := range changes.Services {
 		for _, edge := range s.plan.Services[target].Dependents {
 			s.updateGate(s.plan.Edges[edge].From)

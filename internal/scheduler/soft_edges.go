@@ -143,6 +143,9 @@ func (e *softEdges) updateTimers(now clock.Instant) {
 }
 
 func (e *softEdges) isWaiting(service region.ServiceID) bool {
+	if e.state.IsPaused() || e.state.IsStandby() { // no soft dependency has a chance to start
+		return false
+	}
 	ready, dependencies := e.state.ReadySet(), e.plan.Services[service].Dependencies
 	isMissingHard := func(id plan.EdgeID) bool {
 		edge := e.plan.Edges[id]

@@ -50,6 +50,7 @@ func (s *ledgerSource) GetAssignment(id region.MachineID, fromIndex region.Ledge
 	machine := s.state.GetMachine(id)
 	assignment := protocol.Assignment{
 		Machine: id, IsConfirmed: machine.Status.IsConfirmed(), Registration: machine.Registration, Nonce: machine.Nonce, Sequence: machine.Sequence,
+		Stops: s.state.ListStops(id), Owner: machine.Owner, IsFenced: machine.IsFenced,
 	}
 	for _, instance := range s.state.Plan().Machines[id].Instances {
 		if machine.Sequence > 0 && len(assignment.Grants) == s.state.CountMachineStarts(id) {

@@ -1,0 +1,157 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"lumen/internal/plan"
+	"lumen/internal/region"
+	"lumen/internal/target"
+)
+
+// Action is the type of a Control.
+type Action uint8
+
+// The numeric values are part of the entry format.
+const (
+	ActionPause Action = iota
+	ActionResume
+	ActionRetry
+	ActionStop
+	ActionStart
+	ActionSetBudget
+	ActionFence
+	ActionWaive
+	ActionHandover
+	ActionArm
+)
+
+// actionRule defines one Action.
+type actionRule struct {
+	name  string
+	kinds []target.Kind
+	check func(*State, *Control) error // nil accepts every control
+	apply func(*State, *Control)
+}
+
+var (
+	regionKind = []target.Kind{target.Region}
+	everyKind  = []target.Kind{target.Region, target.Domain, target.Machine, target.Service, target.Instance}
+
+	actionRules = [...]actionRule{
+		ActionPause:     {"pause", regionKind, nil, func(s *State, _ *Control) { s.setPaused(true) }},
+		ActionResume:    {"resume", regionKind, nil, func(s *State, _ *Control) { s.setPaused(false) }},
+		ActionRetry:     {"retry", everyKind, (*State).checkSupervising, (*State).applyRetry},
+		ActionStop:      {"stop", everyKind, (*State).checkSupervising, (*State).applyStop},
+		ActionStart:     {"start", everyKind, (*State).checkSupervising, (*State).applyStart},
+		ActionSetBudget: {"set_budget", []target.Kind{target.Domain}, nil, (*State).applyBudget},
+		ActionFence:     {"fence", []target.Kind{target.Domain, target.Machine}, (*State).checkFence, (*State).applyFence},
+		ActionWaive:     {"waive", []target.Kind{target.Service}, (*State).checkWaive, (*State).applyWaive},
+		ActionHandover:  {"handover", regionKind, (*State).checkHandover, (*State).applyHandover},
+		ActionArm:       {"arm", regionKind, nil, func(s *State, _ *Control) { s.setStandby(false) }},
+	}
+)
+
+// ParseAction reverses Action.String.
+func ParseAction(name string) (Action, bool) {
+	index := slices.IndexFunc(actionRules[:], func(rule actionRule) bool { return rule.name == name })
+	return Action(index), index >= 0
+}
+
+func (a Action) String() string { return actionRules[a].name }
+
+// ListTargetKinds returns the kinds of target that the action accepts.
+func (a Action) ListTargetKinds() []target.Kind { return actionRules[a].kinds }
+
+// Control is an operator's command. No control bypasses the checks of a grant, so none can break a
+// promise, short of a false fence.
+type Control struct {
+	Action Action
+	Target target.Target
+	Attribution
+	// Detail describes the effect for the event.
+	Detail string
+
+	Budget     region.Milliwatts // of ActionSetBudget
+	Dependency region.ServiceID  // of ActionWaive
+	// ObservedIndex names the registrations that ActionFence ends: those that were current and
+	// silent at this index.
+	ObservedIndex region.LedgerIndex
+	// KeepsDependents limits ActionStop and ActionStart of a service to that service.
+	KeepsDependents bool
+	// IsForced makes ActionStop ignore the order, ActionRetry stop the attempts that are not ready,
+	// and ActionHandover accept a region that is not serving.
+	IsForced bool
+}
+
+// NewBudgetControl returns an unattributed control that sets the budget of a domain.
+func NewBudgetControl(domain region.DomainID, budget region.Milliwatts) Control {
+	return Control{Action: ActionSetBudget, Target: target.Target{Kind: target.Domain, ID: uint32(domain)}, Budget: budget}
+}
+
+// CheckControl returns why the ledger would refuse a control now, or nil.
+func (s *State) CheckControl(control *Control) error {
+	if check := actionRules[control.Action].check; check != nil {
+		return check(s, control)
+	}
+	return nil
+}
+
+func (s *State) applyControl(control *Control) {
+	if _, isRepeat := s.FindEvent(control.RequestID); isRepeat || s.CheckControl(control) != nil {
+		return
+	}
+	actionRules[control.Action].apply(s, control)
+	s.settleServices()
+	s.changes.Controls = append(s.changes.Controls, *control)
+	s.recordEvent(Event{Action: control.Action.String(), Target: control.Target.Format(s.plan), Detail: control.Detail, Attribution: control.Attribution})
+}
+
+// IsPaused reports whether an operator has paused all grants. A pause survives a power cut.
+func (s *State) IsPaused() bool { return s.isPaused }
+
+func (s *State) setPaused(isPaused bool) {
+	s.changes.ModeChanged = s.changes.ModeChanged || s.isPaused != isPaused
+	s.isPaused = isPaused
+}
+
+func (s *State) checkSupervising(*Control) error {
+	if s.isStandby {
+		return errors.New("the region is in standby, where its normal scheduler owns the instances")
+	}
+	return nil
+}
+
+func (s *State) applyBudget(control *Control) {
+	s.budgets[control.Target.ID] = control.Budget
+	s.changes.BudgetChanged = true
+}
+
+// listWaivedEdges returns the edges that an ActionWaive names: at most one for each scope.
+func (s *State) listWaivedEdges(control *Control) []plan.EdgeID {
+	return slices.DeleteFunc(slices.Clone(s.plan.Services[control.Target.ID].Dependencies),
+		func(id plan.EdgeID) bool { return s.plan.Edges[id].To != control.Dependency })
+}
+
+func (s *State) checkWaive(control *Control) error {
+	edges, dependent, dependency := s.listWaivedEdges(control), control.Target.GetName(s.plan), s.plan.Services[control.Dependency].Name
+	switch {
+	case len(edges) == 0:
+		return fmt.Errorf("%s does not wait for %s", dependent, dependency)
+	case !slices.ContainsFunc(edges, func(id plan.EdgeID) bool { return s.plan.Edges[id].Soft }):
+		return fmt.Errorf("the edge from %s to %s is hard; to drop it, change the manifest and run lumen apply", dependent, dependency)
+	case !slices.ContainsFunc(edges, func(id plan.EdgeID) bool { return s.HasCause(Waiver{id, WaivedByOperator}) }):
+		return fmt.Errorf("%s is ready, so the edge delays nothing", dependency)
+	default:
+		return nil
+	}
+}
+
+func (s *State) applyWaive(control *Control) {
+	for _, edge := range s.listWaivedEdges(control) {
+		if s.AcceptsWaiver(Waiver{edge, WaivedByOperator}) {
+			s.setWaiver(edge, WaivedByOperator)
+		}
+	}
+}

@@ -1,0 +1,53 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"lumen/internal/lumenpb"
+	"lumen/internal/plan"
+	"lumen/internal/region"
+	"lumen/internal/target"
+)
+
+func encodeAttribution(a Attribution) *lumenpb.Attribution {
+	return &lumenpb.Attribution{RequestId: string(a.RequestID), Actor: a.Actor, Reason: a.Reason, UnixMs: a.UnixMilliseconds}
+}
+
+func decodeAttribution(message *lumenpb.Attribution) Attribution {
+	return Attribution{RequestID(message.GetRequestId()), message.GetActor(), message.GetReason(), message.GetUnixMs()}
+}
+
+func encodeControl(c Control) *lumenpb.Control {
+	return &lumenpb.Control{
+		Action: uint32(c.Action), TargetKind: uint32(c.Target.Kind), TargetId: c.Target.ID, Attribution: encodeAttribution(c.Attribution),
+		Detail: c.Detail, BudgetMilliwatts: int64(c.Budget), Dependency: uint32(c.Dependency), ObservedIndex: uint64(c.ObservedIndex),
+		KeepsDependents: c.KeepsDependents, IsForced: c.IsForced,
+	}
+}
+
+func decodeControl(message *lumenpb.Control) Control {
+	return Control{
+		Action: Action(message.Action), Target: target.Target{Kind: target.Kind(message.TargetKind), ID: message.TargetId},
+		Attribution: decodeAttribution(message.Attribution), Detail: message.Detail, Budget: region.Milliwatts(message.BudgetMilliwatts),
+		Dependency: region.ServiceID(message.Dependency), ObservedIndex: region.LedgerIndex(message.ObservedIndex),
+		KeepsDependents: message.KeepsDependents, IsForced: message.IsForced,
+	}
+}
+
+func (c Control) isWithin(compiled *plan.Plan) bool {
+	return int(c.Action) < len(actionRules) && slices.Contains(c.Action.ListTargetKinds(), c.Target.Kind) && c.Target.IsWithin(compiled) &&
+		(c.Action != ActionWaive || int(c.Dependency) < len(compiled.Services))
+}
+
+func encodeEvent(e Event) *lumenpb.LedgerEvent {
+	return &lumenpb.LedgerEvent{
+		Index: uint64(e.Index), LedgerTime: int64(e.Time), Action: e.Action, Target: e.Target, Detail: e.Detail,
+		Attribution: encodeAttribution(e.Attribution),
+	}
+}
+
+func decodeEvent(message *lumenpb.LedgerEvent) Event {
+	moment := Moment{region.LedgerIndex(message.Index), time.Duration(message.LedgerTime)}
+	return Event{moment, message.Action, message.Target, message.Detail, decodeAttribution(message.Attribution)}
+}

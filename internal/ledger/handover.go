@@ -1,0 +1,169 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+
+	"lumen/internal/manifest"
+	"lumen/internal/plan"
+	"lumen/internal/region"
+	"lumen/internal/target"
+)
+
+// Owner says who may start instances on a machine in its present boot.
+type Owner uint8
+
+// The numeric values are part of the snapshot format. A machine that Lumen does not own gets no
+// grant. It is charged run_watts for its declared instances, and their probes give ready records.
+const (
+	OwnerLumen Owner = iota
+	// OwnerUndecided means rebooted since a handover. The machine's gate is closed.
+	OwnerUndecided
+	// OwnerScheduler means that the gate is open, so the region's normal scheduler may be running.
+	OwnerScheduler
+)
+
+// IsStandby reports whether the region has been handed over, and not armed since.
+func (s *State) IsStandby() bool { return s.isStandby }
+
+// IsOutageSuspected reports whether, in standby, a machine has rebooted while half of all are silent
+// or newly rebooted. The leader then proposes Batch.ArmsAfterOutage.
+func (s *State) IsOutageSuspected() bool { return s.isOutageSuspected }
+
+func (s *State) setStandby(isStandby bool) {
+	s.changes.ModeChanged = s.changes.ModeChanged || s.isStandby != isStandby
+	s.isStandby = isStandby
+}
+
+// checkHandover guards the budgets: the normal scheduler starts all that is missing at once.
+func (s *State) checkHandover(control *Control) error {
+	if s.isPaused {
+		return errors.New("the region is paused, which would also hold the next recovery; run lumen resume first")
+	}
+	if control.IsForced || s.isStandby {
+		return nil
+	}
+	for _, id := range s.plan.Order {
+		if !s.services[id].settled.ready {
+			return fmt.Errorf("service %s is below min_ready; wait, or pass --force", s.plan.Services[id].Name)
+		}
+		if count := s.usage.serviceStarts[id]; count > 0 {
+			return fmt.Errorf("service %s still has starts in progress (%d); wait, or pass --force", s.plan.Services[id].Name, count)
+		}
+	}
+	return nil
+}
+
+func (s *State) applyHandover(*Control) {
+	s.applyStart(&Control{Action: ActionStart})
+	for id := range s.machines {
+		s.setOwner(region.MachineID(id), OwnerScheduler)
+	}
+	s.setStandby(true)
+}
+
+func (s *State) applyAutomaticArm() {
+	if s.suspectsOutage() {
+		s.setStandby(false)
+		s.recordEvent(Event{Action: ActionArm.String(), Target: target.Region.String(), Attribution: Attribution{
+			Actor: SystemActor, Reason: "half of the machines are silent or newly rebooted",
+		}})
+	}
+}
+
+func (s *State) suspectsOutage() bool {
+	if !s.isStandby || s.undecidedCount == 0 {
+		return false
+	}
+	affectedCount := 0
+	for id := range s.machines {
+		if machine := &s.machines[id]; machine.Owner == OwnerUndecided || !machine.Status.IsConfirmed() {
+			affectedCount++
+		}
+	}
+	// One reboot is half of a region of two machines, and still no outage.
+	return 2*affectedCount >= len(s.machines) && affectedCount >= min(2, len(s.machines))
+}
+
+// settleOwners decides the owner of each rebooted machine, as far as that is possible. In standby
+// its gate opens only once the other machines have been heard since the reboot.
+func (s *State) settleOwners() {
+	s.isOutageSuspected = s.suspectsOutage()
+	if s.undecidedCount == 0 || s.isOutageSuspected || !s.isStandby && !s.changes.ModeChanged {
+		return
+	}
+	for i := range s.machines {
+		if id := region.MachineID(i); s.isStandby && s.machines[id].Owner == OwnerUndecided && s.isHeardSinceBoot(id) {
+			s.setOwner(id, OwnerScheduler)
+		} else {
+			s.claimMachineAtGate(id)
+		}
+	}
+}
+
+func (s *State) claimMachineAtGate(id region.MachineID) {
+	if machine := &s.machines[id]; !s.isStandby && machine.Owner == OwnerUndecided && machine.IsAtGate {
+		s.setOwner(id, OwnerLumen)
+	}
+}
+
+// registerOwner is the part of a registration that concerns the handover.
+func (s *State) registerOwner(registration *Registration, rebooted bool) {
+	machine := &s.machines[registration.Machine]
+	machine.IsAtGate = machine.IsAtGate && !rebooted
+	if registration.HasPassedGate { // only a recovered ledger does not know
+		s.setOwner(registration.Machine, OwnerScheduler)
+	} else if rebooted && (s.isStandby || machine.Owner == OwnerScheduler) {
+		s.setOwner(registration.Machine, OwnerUndecided)
+	}
+}
+
+func (s *State) setOwner(id region.MachineID, owner Owner) {
+	if s.machines[id].Owner == owner {
+		return
+	}
+	for _, instance := range s.plan.Machines[id].Instances {
+		if record := s.instances[instance]; owner == OwnerLumen && record.Phase == region.PhaseObserved {
+			s.setInstance(instance, Instance{Generation: record.Generation})
+		}
+	}
+	s.countUndecided(id, -1)
+	s.updateMachine(id, func(machine *Machine) { machine.Owner = owner })
+	s.countUndecided(id, +1)
+	s.changes.Assignments = append(s.changes.Assignments, id)
+	s.changes.Grantable = append(s.changes.Grantable, id)
+}
+
+// applyObservation takes the probe result of an instance that Lumen did not start. It may replace
+// the report of an exit, so it also closes the grant that it names.
+func (s *State) applyObservation(machine region.MachineID, item region.InstanceState) {
+	instance := s.instances[item.Instance]
+	if s.machines[machine].Owner == OwnerLumen || instance.Phase == region.PhaseCompleted ||
+		instance.Phase.IsOpen() && instance.Generation != item.Generation {
+		return
+	}
+	instance = Instance{Generation: instance.Generation}
+	if item.Phase == region.PhaseObserved {
+		instance.Phase = region.PhaseObserved
+	}
+	s.setInstance(item.Instance, instance)
+}
+
+func (s *State) countUndecided(id region.MachineID, sign int) {
+	if s.machines[id].Owner == OwnerUndecided {
+		s.undecidedCount += sign
+	}
+}
+
+// mayRunWithoutGrant reports whether another scheduler may be running an instance of the machine.
+func (m *Machine) mayRunWithoutGrant(instance Instance) bool {
+	return m.Owner != OwnerLumen && !m.IsFenced && !instance.Phase.IsOpen()
+}
+
+// getDeclaredWatts returns the charge of such an instance.
+func getDeclaredWatts(service *plan.Service) region.Milliwatts {
+	if service.Type == manifest.TypeOneshot {
+		return 0
+	}
+	return service.RunWatts
+}

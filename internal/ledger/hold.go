@@ -1,0 +1,172 @@
+package ledger
+
+import (
+	"iter"
+	"slices"
+
+	"lumen/internal/plan"
+	"lumen/internal/region"
+	"lumen/internal/target"
+)
+
+// Hold is what operators have ordered for one instance. It ends with the machine's boot (P6).
+type Hold uint8
+
+// The bits are part of the snapshot format.
+const (
+	// HoldGrants bars new grants until ActionStart.
+	HoldGrants Hold = 1 << iota
+	// HoldStopping tells the agent to end the open grant, and is cleared when that closes.
+	HoldStopping
+)
+
+// IsHeld reports whether a stop order bars new grants of the instance.
+func (i Instance) IsHeld() bool { return i.Hold&HoldGrants != 0 }
+
+// IsStopping reports whether the instance's agent has been told to end its open grant.
+func (i Instance) IsStopping() bool { return i.Hold&HoldStopping != 0 }
+
+// stopOrder ends held instances in reverse dependency order.
+type stopOrder struct {
+	// pendingCounts has, by service, the held open grants. An absent machine's do not count, or one
+	// dead machine would keep all dependencies of its instances running.
+	pendingCounts []int32
+	pendingCount  int
+	isOutdated    bool
+}
+
+func (o *stopOrder) add(service region.ServiceID, instance Instance, status MachineStatus, sign int32) {
+	if instance.IsHeld() && instance.Phase.IsOpen() && status != StatusAbsent {
+		o.pendingCounts[service] += sign
+		o.pendingCount += int(sign)
+		o.isOutdated = o.isOutdated || o.pendingCounts[service] == 0
+	}
+}
+
+// CountPendingStops returns the number of held instances that still run, less those of absent machines.
+func (s *State) CountPendingStops() int { return s.stops.pendingCount }
+
+// ListControlledInstances yields the instances that an ActionStop, ActionStart or ActionRetry applies to.
+func (s *State) ListControlledInstances(control *Control) iter.Seq[region.InstanceID] {
+	targets := []target.Target{control.Target}
+	if control.Target.Kind == target.Service && control.Action != ActionRetry && !control.KeepsDependents {
+		targets = appendHardDependents(s.plan, targets)
+	}
+	return func(yield func(region.InstanceID) bool) {
+		for _, part := range targets {
+			for id := range part.ListInstances(s.plan) {
+				if s.machines[s.plan.Instances[id].Machine].Owner == OwnerLumen && !yield(id) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func appendHardDependents(compiled *plan.Plan, services []target.Target) []target.Target {
+	isListed := make([]bool, len(compiled.Services))
+	for i := 0; i < len(services); i++ {
+		for _, id := range compiled.Services[services[i].ID].Dependents {
+			if edge := compiled.Edges[id]; !edge.Soft && !isListed[edge.From] {
+				isListed[edge.From] = true
+				services = append(services, target.Target{Kind: target.Service, ID: uint32(edge.From)})
+			}
+		}
+	}
+	return services
+}
+
+func (s *State) applyStop(control *Control) {
+	for id := range s.ListControlledInstances(control) {
+		s.setHold(id, s.instances[id].Hold|HoldGrants)
+		if control.IsForced {
+			s.orderStop(id)
+		}
+	}
+	s.stops.isOutdated = true
+}
+
+// applyStart leaves HoldStopping set, because the agent may already have sent its signal.
+func (s *State) applyStart(control *Control) {
+	for id := range s.ListControlledInstances(control) {
+		s.setHold(id, s.instances[id].Hold&^HoldGrants)
+	}
+}
+
+func (s *State) applyRetry(control *Control) {
+	for id := range s.ListControlledInstances(control) {
+		instance := s.instances[id]
+		instance.Failures = 0
+		s.setInstance(id, instance)
+		if control.IsForced && !instance.Phase.IsReady() {
+			s.orderStop(id)
+		}
+	}
+}
+
+func (s *State) setHold(id region.InstanceID, hold Hold) {
+	instance := s.instances[id]
+	instance.Hold = hold
+	s.setInstance(id, instance)
+}
+
+// orderStop tells the agent to end the open grant of an instance, if it has one.
+func (s *State) orderStop(id region.InstanceID) {
+	if instance := s.instances[id]; instance.Phase.IsOpen() && !instance.IsStopping() {
+		s.setHold(id, instance.Hold|HoldStopping)
+		s.changes.Assignments = append(s.changes.Assignments, s.plan.Instances[id].Machine)
+	}
+}
+
+// advanceStops orders the stop of each held service that no held, running instance depends on,
+// directly or through other services.
+func (s *State) advanceStops() {
+	if !s.stops.isOutdated {
+		return
+	}
+	isNeeded := make([]bool, len(s.plan.Services))
+	for _, id := range slices.Backward(s.plan.Order) {
+		if isNeeded[id] || s.stops.pendingCounts[id] > 0 {
+			for _, edge := range s.plan.Services[id].Dependencies {
+				isNeeded[s.plan.Edges[edge].To] = true
+			}
+		}
+	}
+	for id := range s.services {
+		if isNeeded[id] || s.services[id].AwaitingStop == 0 {
+			continue
+		}
+		for _, instance := range s.plan.Services[id].Instances {
+			if s.instances[instance].IsHeld() {
+				s.orderStop(instance)
+			}
+		}
+	}
+	s.stops.isOutdated = false
+}
+
+// ListStops returns the open grants that the agent of a machine must end.
+func (s *State) ListStops(machine region.MachineID) (stops []region.Grant) {
+	for _, id := range s.plan.Machines[machine].Instances {
+		if len(stops) == int(s.stoppingCounts[machine]) {
+			break
+		}
+		if instance := s.instances[id]; instance.IsStopping() {
+			stops = append(stops, region.Grant{Instance: id, Generation: instance.Generation})
+		}
+	}
+	return stops
+}
+
+// accountHold is the part of account for an instance that has a Hold.
+func (s *State) accountHold(placement plan.Instance, instance Instance, sign int32) {
+	s.stops.add(placement.Service, instance, s.machines[placement.Machine].Status, sign)
+	if instance.IsStopping() {
+		s.stoppingCounts[placement.Machine] += sign
+	} else if instance.Phase.IsOpen() {
+		s.services[placement.Service].AwaitingStop += sign
+	}
+	if instance.IsHeld() {
+		s.services[placement.Service].Held += sign
+	}
+}
