@@ -1,0 +1,40 @@
+package scheduler
+
+import (
+	"github.com/bits-and-blooms/bitset"
+
+	"lumen/internal/plan"
+	"lumen/internal/region"
+)
+
+// Reservations is an immutable summary of what the scheduler reserves.
+type Reservations struct {
+	// Demands has, by domain, the power above the idle draw at which every order of starts fits.
+	Demands  []region.Milliwatts
+	included *bitset.BitSet
+}
+
+// CaptureReservations takes constant time.
+func (s *Scheduler) CaptureReservations() Reservations {
+	captured := Reservations{Demands: s.reservations.demands}
+	if s.reservations.isBinding() {
+		captured.included = s.reservations.included
+	}
+	return captured
+}
+
+// IsLeftOut is Scheduler.IsLeftOut at the time of the capture.
+func (r Reservations) IsLeftOut(id region.InstanceID) bool {
+	return r.included != nil && !r.included.Test(uint(id))
+}
+
+// SplitStartWatts returns the part of start_watts that an instance gives back, and the part that it keeps.
+func SplitStartWatts(service *plan.Service) (surge, steady region.Milliwatts) {
+	return getSurgeWatts(service), getSteadyWatts(service)
+}
+
+// ComputeDrainSeconds returns the time that work takes at full use of capacity, of which steady is
+// used up by the end.
+func ComputeDrainSeconds(work, steady, capacity float64) float64 {
+	return (&demand{work: work, steady: steady}).computeDrainSeconds(capacity)
+}
