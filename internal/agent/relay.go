@@ -22,25 +22,17 @@ func (p *process) listRelays(compiled *plan.Plan) []link.Upstream {
 		return nil
 	}
 	return column.Map(compiled.GetRelayGroup(p.machine).Candidates, func(candidate region.MachineID) link.Upstream {
-		return link.Upstream{Name: compiled.Machines[candidate].Name, Endpoint: relay.GetEndpoint(compiled, candidate), Config: transport.Config{
+		return link.Upstream{Name: compiled.Machines[candidate].Name, Endpoint: relay.GetEndpoint(compiled, candidate), IsRelay: true, Config: transport.Config{
 			Credentials: p.directory.Credentials, CheckPeer: pki.ExpectMachine(candidate), Network: p.Network,
 		}}
 	})
 }
 
-// limitDials keeps the handshakes of a large region from sustaining the overload that caused them
-// (journal/full-size-drill.md). Below 4,000 machines it sets no limit.
-func limitDials(relays, nodes []link.Upstream, machineCount int) {
-	if len(relays) == 0 {
-		return
-	}
-	delay := time.Duration(machineCount/4000) * time.Second
-	for i := range relays {
-		relays[i].AttemptDelay, relays[i].DialInterval = delay, delay/2
-	}
-	for i := range nodes {
-		nodes[i].FallbackDelay, nodes[i].DialInterval = 3*delay, 3*delay
-	}
+// computeDialDelay keeps the handshakes of a large region from sustaining the overload that caused
+// them (journal/full-size-drill.md).
+func computeDialDelay(machineCount int) time.Duration {
+	const delayPerMachine, maxDelay = 100 * time.Microsecond, 4 * time.Second
+	return min(time.Duration(machineCount)*delayPerMachine, maxDelay)
 }
 
 // startRelay runs a relay if the machine is a candidate. stop returns once it has ended.

@@ -182,9 +182,8 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 	relays := p.listRelays(core.View().Plan())
 	topology := feed.Topology{RelayCount: len(relays), NodeCount: len(nodes.upstreams)}
 	p.store.Update(func() { core.SetUpstreams(clock.Now(), topology, nodes.epoch) })
-	limitDials(relays, nodes.upstreams, len(core.View().Plan().Machines))
 	client := link.NewClient(append(relays, nodes.upstreams...), p.Logger)
-	client.DuplicateCount = p.DuplicateCount
+	client.DuplicateCount, client.DialDelay = p.DuplicateCount, computeDialDelay(len(core.View().Plan().Machines))
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {

@@ -2,37 +2,27 @@ package link
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"net/netip"
-	"sync/atomic"
 	"time"
 
 	"lumen/internal/clock"
 	"lumen/internal/feed"
-	"lumen/internal/lumenpb"
 	"lumen/internal/protocol"
 	"lumen/internal/transport"
 )
 
-// silenceTimeout ends a stream without replies. After a partition a new connection works at once,
-// while the old one may sit in TCP's retransmission backoff for minutes.
-const silenceTimeout = 5 * time.Second
-
-var errSilent = errors.New("no reply for at least " + silenceTimeout.String())
+// idleTimeout is how long a connection outlives its stream. A subscriber that searches again and
+// again, because replies are late, must not add the handshakes that make them later.
+const idleTimeout = 30 * time.Second
 
 // Upstream is a process that a client may subscribe to.
 type Upstream struct {
 	Name     string
 	Endpoint netip.AddrPort
 	Config   transport.Config
-	// DialInterval is the least time between two dials.
-	DialInterval time.Duration
-	// FallbackDelay postpones the dialing while an earlier upstream without one has a stream, however slow.
-	FallbackDelay time.Duration
-	// AttemptDelay is how long a new stream postpones the dialing of later upstreams, unless it fails
-	// or hears a leader first. Otherwise slow replies multiply the handshakes that make them slow.
-	AttemptDelay time.Duration
+	// IsRelay is false for a ledger node. Relays precede the nodes.
+	IsRelay bool
 }
 
 // Delivery is an update with its sender. The end of a stream arrives as an unavailable update.
@@ -41,154 +31,80 @@ type Delivery struct {
 	Update *protocol.Update
 }
 
-// Client holds streams to the upstreams that its latest route keeps.
+// Client holds streams to the upstreams that its latest route keeps. Set its fields before Send.
 type Client struct {
-	// DuplicateCount is the number of extra copies of each request, for load tests. Set it before Send.
+	// DuplicateCount is the number of extra copies of each request, for load tests.
 	DuplicateCount int
+	// DialDelay is the longest that a dial waits: for a new relay that has accepted a connection and
+	// not yet heard a leader; to a node, for any relay that has a connection; and after a node's refusals.
+	DialDelay time.Duration
 
 	upstreams  []Upstream
-	senders    []*sender      // by upstream; nil if there is no stream
-	dialTimes  []atomic.Int64 // by upstream, the clock.Instant from which it may be dialed
+	senders    []*sender // by upstream; nil if it is not in use
 	deliveries chan Delivery
 	logger     *slog.Logger
 }
 
-type sender struct {
-	outgoing     mailbox[*protocol.Request]
-	cancel       context.CancelFunc
-	creationTime clock.Instant
-	hasStream    atomic.Bool // or is dialing
-	hasOutcome   atomic.Bool // it has failed, or heard a leader
-}
-
 // NewClient returns a client without streams.
 func NewClient(upstreams []Upstream, logger *slog.Logger) *Client {
-	return &Client{
-		upstreams: upstreams, senders: make([]*sender, len(upstreams)), dialTimes: make([]atomic.Int64, len(upstreams)),
-		deliveries: make(chan Delivery), logger: logger,
-	}
+	return &Client{upstreams: upstreams, senders: make([]*sender, len(upstreams)), deliveries: make(chan Delivery), logger: logger}
 }
 
 // Deliveries returns the channel of incoming updates.
 func (c *Client) Deliveries() <-chan Delivery { return c.deliveries }
 
 // Send queues a request without blocking. The streams that it opens end with ctx at the latest.
+// An empty route closes every connection.
 func (c *Client) Send(ctx context.Context, route feed.Route, request *protocol.Request) {
-	now, isAttemptPending, hasPreferredStream := clock.Now(), false, false
+	now, isAttemptPending, hasRelayConnection := clock.Now(), false, false
+	c.endStreams(now, route.Keep)
 	for i, current := range c.senders {
-		index := feed.UpstreamIndex(i)
-		if !route.Send.Contains(index) {
-			if current != nil && !route.Keep.Contains(index) {
-				current.cancel()
-				c.senders[i] = nil
-			}
-			continue
-		}
-		if current == nil && isAttemptPending {
+		if !route.Send.Contains(feed.UpstreamIndex(i)) {
 			continue
 		}
 		if current == nil {
-			senderCtx, cancel := context.WithCancel(ctx)
-			current = &sender{outgoing: newMailbox[*protocol.Request](), cancel: cancel, creationTime: now}
+			current = c.startSender(ctx, feed.UpstreamIndex(i))
 			c.senders[i] = current
-			go c.runSender(senderCtx, index, current)
 		}
-		upstream, age := &c.upstreams[i], now.Sub(current.creationTime)
-		if !hasPreferredStream || age >= upstream.FallbackDelay || current.hasStream.Load() {
+		if !current.isInUse {
+			current.isInUse, current.changeTime = true, now
+		}
+		isRelay, isConnected, isNew := c.upstreams[i].IsRelay, current.isConnected.Load(), now.Sub(current.changeTime) < c.DialDelay
+		if mustWait := isNew && (isAttemptPending || !isRelay && hasRelayConnection); isConnected || !mustWait {
 			current.outgoing.put(request, mergeRequests)
 		}
-		hasPreferredStream = hasPreferredStream || upstream.FallbackDelay == 0 && current.hasStream.Load()
-		isAttemptPending = isAttemptPending || !current.hasOutcome.Load() && age < upstream.AttemptDelay
+		if isRelay && isConnected {
+			hasRelayConnection, isAttemptPending = true, isAttemptPending || isNew && !current.hasHeardLeader.Load()
+		}
+	}
+}
+
+// endStreams ends the streams outside kept. A subscriber of one ledger node keeps its connections to
+// the others, so that a change of leader needs no handshake.
+func (c *Client) endStreams(now clock.Instant, kept feed.UpstreamSet) {
+	usesNode := false
+	for i := range c.upstreams {
+		usesNode = usesNode || !c.upstreams[i].IsRelay && kept.Contains(feed.UpstreamIndex(i))
+	}
+	for i, current := range c.senders {
+		switch {
+		case current == nil || kept.Contains(feed.UpstreamIndex(i)):
+		case current.isInUse && kept != 0:
+			current.isInUse, current.changeTime = false, now
+			current.outgoing.put(nil, mergeRequests)
+		case usesNode && !c.upstreams[i].IsRelay:
+		case kept == 0 || now.Sub(current.changeTime) >= idleTimeout:
+			current.cancel()
+			c.senders[i] = nil
+		}
 	}
 }
 
 func mergeRequests(older, newer *protocol.Request) *protocol.Request {
+	if older == nil || newer == nil {
+		return newer
+	}
 	merged := *newer
 	merged.NeedsReply = merged.NeedsReply || older.NeedsReply
 	return &merged
-}
-
-// runSender dials whenever a request waits and there is no stream, so the subscription's probes
-// set the rate of retries.
-func (c *Client) runSender(ctx context.Context, index feed.UpstreamIndex, current *sender) {
-	hasFailed := false
-	_ = current.outgoing.forward(ctx, func(first *protocol.Request) error {
-		if hasFailed && !first.NeedsReply || int64(clock.Now()) < c.dialTimes[index].Load() {
-			return nil
-		}
-		c.dialTimes[index].Store(int64(clock.Now().Add(c.upstreams[index].DialInterval)))
-		current.hasStream.Store(true)
-		err := c.runStream(ctx, index, first, current)
-		current.hasStream.Store(false)
-		current.hasOutcome.Store(true)
-		if ctx.Err() != nil {
-			return ctx.Err()
-		}
-		if !hasFailed {
-			c.logger.Warn("upstream unreachable", "upstream", c.upstreams[index].Name, "error", err)
-		}
-		hasFailed = true
-		return c.deliver(ctx, index, &protocol.Update{IsUnavailable: true})
-	})
-}
-
-func (c *Client) runStream(ctx context.Context, index feed.UpstreamIndex, first *protocol.Request, current *sender) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	watchdog := time.AfterFunc(silenceTimeout+c.upstreams[index].AttemptDelay, func() { cancel(errSilent) })
-	defer watchdog.Stop()
-
-	connection, err := transport.NewGRPCClient(c.upstreams[index].Endpoint, c.upstreams[index].Config)
-	if err != nil {
-		return err
-	}
-	defer connection.Close()
-	stream, err := lumenpb.NewFeedClient(connection).Subscribe(ctx)
-	if err != nil {
-		return err
-	}
-	go func() { cancel(c.receiveUpdates(ctx, index, current, stream, watchdog)) }()
-
-	// A failed Send reports only io.EOF; Recv has the cause.
-	send := func(request *protocol.Request) (err error) {
-		message := request.Encode()
-		for i := 0; i <= c.DuplicateCount && err == nil; i++ {
-			err = stream.Send(message)
-		}
-		return err
-	}
-	if send(first) == nil {
-		_ = current.outgoing.forward(ctx, send)
-	}
-	<-ctx.Done()
-	return context.Cause(ctx)
-}
-
-func (c *Client) receiveUpdates(ctx context.Context, index feed.UpstreamIndex, current *sender, stream lumenpb.Feed_SubscribeClient, watchdog *time.Timer) error {
-	for {
-		message, err := stream.Recv()
-		if err != nil {
-			return err
-		}
-		watchdog.Reset(silenceTimeout + c.upstreams[index].AttemptDelay)
-		update, err := protocol.DecodeUpdate(message)
-		if err != nil {
-			return err
-		}
-		if err := c.deliver(ctx, index, update); err != nil {
-			return err
-		}
-		if update.HasLeader {
-			current.hasOutcome.Store(true)
-		}
-	}
-}
-
-func (c *Client) deliver(ctx context.Context, index feed.UpstreamIndex, update *protocol.Update) error {
-	select {
-	case c.deliveries <- Delivery{From: index, Update: update}:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

@@ -1,4 +1,4 @@
-// Package link carries protocol messages over gRPC streams.
+// Package link carries protocol messages over TLS connections.
 package link
 
 import "context"

@@ -4,13 +4,16 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"lumen/internal/clock"
 	"lumen/internal/feed"
 	"lumen/internal/lumenpb"
+	"lumen/internal/pki"
 	"lumen/internal/plan"
 	"lumen/internal/protocol"
 	"lumen/internal/region"
@@ -24,13 +27,20 @@ type Receiver interface {
 	ReceiveRequest(now clock.Instant, subscriber *feed.Subscriber, request *protocol.Request) error
 }
 
-// Server implements lumenpb.FeedServer. It calls Receiver under Mutex, and then raises NeedsFlush.
+// Server serves the streams of agents and relays. It calls Receiver under Mutex, and then raises NeedsFlush.
 type Server struct {
-	lumenpb.UnimplementedFeedServer
 	Plan       *plan.Plan
 	Receiver   Receiver
 	Mutex      sync.Locker
 	NeedsFlush Signal
+}
+
+// NewGRPCServer returns a server for agents that also serves their streams, until ctx ends.
+func (s *Server) NewGRPCServer(ctx context.Context, credentials *pki.Credentials) *grpc.Server {
+	return transport.NewGRPCServer(transport.Config{
+		Credentials: credentials, CheckPeer: pki.AllowRoles(pki.RoleAgent),
+		ServeFrames: func(connection *transport.FrameConnection, peer pki.Identity) { s.serveConnection(ctx, connection, peer) },
+	})
 }
 
 // GetCallingMachine returns the machine whose agent made a gRPC call.
@@ -39,6 +49,10 @@ func GetCallingMachine(ctx context.Context, machineCount int) (region.MachineID,
 	if err != nil {
 		return 0, err
 	}
+	return getMachine(identity, machineCount)
+}
+
+func getMachine(identity pki.Identity, machineCount int) (region.MachineID, error) {
 	machine, isAgent := identity.MachineID()
 	if !isAgent || int(machine) >= machineCount {
 		return 0, status.Errorf(codes.PermissionDenied, "%s is not an agent of the plan's %d machines", identity, machineCount)
@@ -46,43 +60,50 @@ func GetCallingMachine(ctx context.Context, machineCount int) (region.MachineID,
 	return machine, nil
 }
 
-// Subscribe serves one stream.
-func (s *Server) Subscribe(stream lumenpb.Feed_SubscribeServer) error {
-	machine, err := GetCallingMachine(stream.Context(), len(s.Plan.Machines))
-	if err != nil {
-		return err
-	}
+// serveConnection serves one stream after another, and tells the peer why it refuses one.
+func (s *Server) serveConnection(ctx context.Context, connection *transport.FrameConnection, peer pki.Identity) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, connection.Close)
 	outgoing := newMailbox[*protocol.Update]()
-	subscriber := feed.NewSubscriber(machine, func(update *protocol.Update) {
-		outgoing.put(update, func(_, newer *protocol.Update) *protocol.Update { return newer })
-	})
+	go func() {
+		defer cancel()
+		_ = outgoing.forward(ctx, func(update *protocol.Update) error { return connection.Send(update.Encode()) })
+	}()
+	machine, err := getMachine(peer, len(s.Plan.Machines))
+	for err == nil {
+		err = s.serveStream(connection, feed.NewSubscriber(machine, func(update *protocol.Update) {
+			outgoing.put(update, func(_, newer *protocol.Update) *protocol.Update { return newer })
+		}))
+	}
+	defer time.AfterFunc(silenceTimeout, cancel).Stop()
+	_ = connection.EndStream(err.Error())
+}
+
+// serveStream returns nil if the peer ends the stream and keeps the connection.
+func (s *Server) serveStream(connection *transport.FrameConnection, subscriber *feed.Subscriber) error {
 	defer func() {
 		s.Mutex.Lock()
 		defer s.Mutex.Unlock()
 		s.Receiver.Publisher().Unsubscribe(subscriber)
 	}()
-
-	// A failed Send ends the stream, and with it Recv.
-	go func() {
-		_ = outgoing.forward(stream.Context(), func(update *protocol.Update) error { return stream.Send(update.Encode()) })
-	}()
 	for {
-		message, err := stream.Recv()
-		if err != nil {
+		var message lumenpb.FeedRequest
+		if err := connection.Receive(&message); err != nil {
+			if _, hasEnded := errors.AsType[*transport.StreamEndError](err); hasEnded {
+				return nil
+			}
 			return err
 		}
-		request, err := protocol.DecodeRequest(message, s.Plan)
+		request, err := protocol.DecodeRequest(&message, s.Plan)
 		if err != nil {
-			return status.Error(codes.InvalidArgument, err.Error())
+			return err
 		}
 		s.Mutex.Lock()
 		err = s.Receiver.ReceiveRequest(clock.Now(), subscriber, request)
 		s.Mutex.Unlock()
-		s.NeedsFlush.Raise()
-		if errors.Is(err, feed.ErrOverloaded) {
-			return status.Error(codes.ResourceExhausted, err.Error())
-		} else if err != nil {
-			return status.Error(codes.PermissionDenied, err.Error())
+		if s.NeedsFlush.Raise(); err != nil {
+			return err
 		}
 	}
 }

@@ -11,7 +11,6 @@ import (
 
 	"lumen/internal/clock"
 	"lumen/internal/link"
-	"lumen/internal/lumenpb"
 	"lumen/internal/pki"
 	"lumen/internal/plan"
 	"lumen/internal/region"
@@ -45,10 +44,8 @@ type process struct {
 func Run(ctx context.Context, config Config) error {
 	config.NodeCount = len(config.Nodes)
 	p := &process{core: NewCore(clock.Now(), config.CoreConfig), needsFlush: link.NewSignal()}
-	server := transport.NewGRPCServer(transport.Config{Credentials: config.Credentials, CheckPeer: pki.AllowRoles(pki.RoleAgent)})
-	lumenpb.RegisterFeedServer(server, &link.Server{Plan: config.Plan, Receiver: p.core, Mutex: &p.mutex, NeedsFlush: p.needsFlush})
-
 	group, ctx := errgroup.WithContext(ctx)
+	server := (&link.Server{Plan: config.Plan, Receiver: p.core, Mutex: &p.mutex, NeedsFlush: p.needsFlush}).NewGRPCServer(ctx, config.Credentials)
 	group.Go(func() error {
 		return transport.Serve(ctx, config.Network, GetEndpoint(config.Plan, config.Machine), config.Logger, server.Serve, server.Stop)
 	})

@@ -7,7 +7,6 @@ import (
 
 	"lumen/internal/link"
 	"lumen/internal/lumenpb"
-	"lumen/internal/pki"
 	"lumen/internal/region"
 	"lumen/internal/transport"
 )
@@ -16,8 +15,7 @@ import (
 const fileChunkBytes = 256 << 10
 
 func (p *process) serveAgents(ctx context.Context) error {
-	server := transport.NewGRPCServer(transport.Config{Credentials: p.directory.Credentials, CheckPeer: pki.AllowRoles(pki.RoleAgent)})
-	lumenpb.RegisterFeedServer(server, &link.Server{Plan: p.plan, Receiver: p.replica, Mutex: &p.mutex, NeedsFlush: p.needsFlush})
+	server := (&link.Server{Plan: p.plan, Receiver: p.replica, Mutex: &p.mutex, NeedsFlush: p.needsFlush}).NewGRPCServer(ctx, p.directory.Credentials)
 	lumenpb.RegisterFilesServer(server, &fileServer{process: p})
 	return transport.Serve(ctx, p.prioritizeRelays(), p.self.AgentEndpoint, p.Logger, server.Serve, server.Stop)
 }

@@ -48,11 +48,20 @@ type Config struct {
 	Credentials *pki.Credentials
 	// CheckPeer is required.
 	CheckPeer pki.PeerCheck
-	// MaxMessageBytes limits gRPC messages in both directions, so that an oversized one fails at
+	// MaxMessageBytes limits messages in both directions, so that an oversized one fails at
 	// its sender. Give both ends the same value. Zero means DefaultMaxMessageBytes.
 	MaxMessageBytes int
 	// Network is what a client dials through. A server uses the listener that it is given.
 	Network Network
+	// ServeFrames, if set, lets a gRPC server accept DialFrames too. It runs in a goroutine of its own,
+	// and must close connection, which the server's Stop does not.
+	ServeFrames func(connection *FrameConnection, peer pki.Identity)
+}
+
+func (c Config) dial(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	return SelectNetwork(c.Network).Dial(ctx, address)
 }
 
 func (c Config) getMessageLimit() int { return cmp.Or(c.MaxMessageBytes, DefaultMaxMessageBytes) }
@@ -61,8 +70,12 @@ func (c Config) getMessageLimit() int { return cmp.Or(c.MaxMessageBytes, Default
 // for every open stream.
 func NewGRPCServer(config Config, options ...grpc.ServerOption) *grpc.Server {
 	tlsConfig := config.Credentials.NewServerConfig(config.CheckPeer)
+	if config.ServeFrames != nil {
+		// Small first records help a browser to render. Here each would cost a system call.
+		tlsConfig.NextProtos, tlsConfig.DynamicRecordSizingDisabled = []string{frameProtocol}, true
+	}
 	return grpc.NewServer(append([]grpc.ServerOption{
-		grpc.Creds(revocableTLS{credentials.NewTLS(tlsConfig), config.Credentials}),
+		grpc.Creds(frameDispatcher{revocableTLS{credentials.NewTLS(tlsConfig), config.Credentials}, config}),
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
@@ -83,11 +96,7 @@ func NewGRPCClient(address netip.AddrPort, config Config, options ...grpc.DialOp
 	reconnect := backoff.DefaultConfig
 	reconnect.BaseDelay, reconnect.MaxDelay = minReconnectDelay, maxReconnectDelay
 	return grpc.NewClient("passthrough:///"+pki.ServerName, append([]grpc.DialOption{
-		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
-			ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-			defer cancel()
-			return SelectNetwork(config.Network).Dial(ctx, address)
-		}),
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return config.dial(ctx, address) }),
 		grpc.WithNoProxy(),
 		grpc.WithTransportCredentials(revocableTLS{credentials.NewTLS(tlsConfig), config.Credentials}),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnect, MinConnectTimeout: handshakeTimeout}),

@@ -13,9 +13,7 @@ import (
 	"testing"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/status"
 
 	"lumen/client"
 	"lumen/internal/datadir"
@@ -127,12 +125,10 @@ func TestAgentCannotReportForAnotherMachine(t *testing.T) {
 		{NeedsReply: true, Heartbeats: []protocol.Heartbeat{{Report: report}}},
 		{NeedsReply: true, Registrations: []ledger.Registration{{Machine: report.Machine, Previous: report.Registration, BootID: "other", Nonce: 1}}},
 	} {
-		stream, err := lumenpb.NewFeedClient(connectAsAgent(t, cluster)).Subscribe(t.Context())
-		requireNoError(t, err)
+		leader, _ := cluster.WaitForLeader()
+		stream := cluster.ConnectAsAgent("m1", leader)
 		requireNoError(t, stream.Send(request.Encode()))
-		if _, err := stream.Recv(); status.Code(err) != codes.PermissionDenied {
-			t.Errorf("reply to %+v = %v, expected PermissionDenied", request, err)
-		}
+		expectSubstrings(t, fmt.Sprint(stream.Receive(&lumenpb.FeedUpdate{})), "may not speak for machine")
 	}
 	cluster.ExpectRecovery()
 	expectEventCount(t, cluster, "client/0", history.GrantReceived, 1)

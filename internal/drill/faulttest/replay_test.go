@@ -23,7 +23,6 @@ import (
 // replayServer takes the place of a ledger node. It replies with a recorded update, under a new
 // index and a fresh proof, so that only the assignment's content can keep the agent from launching.
 type replayServer struct {
-	lumenpb.UnimplementedFeedServer
 	plan        *plan.Plan
 	recorded    protocol.Update
 	assignment  atomic.Pointer[protocol.Assignment]
@@ -31,13 +30,14 @@ type replayServer struct {
 	lastIndex   atomic.Uint64
 }
 
-func (s *replayServer) Subscribe(stream lumenpb.Feed_SubscribeServer) error {
+func (s *replayServer) serveStream(stream *transport.FrameConnection) error {
+	defer stream.Close()
 	for {
-		message, err := stream.Recv()
-		if err != nil {
+		var message lumenpb.FeedRequest
+		if err := stream.Receive(&message); err != nil {
 			return err
 		}
-		request, err := protocol.DecodeRequest(message, s.plan)
+		request, err := protocol.DecodeRequest(&message, s.plan)
 		if err != nil {
 			return err
 		}
@@ -73,8 +73,10 @@ func (c cluster) replaceLedger(assignment protocol.Assignment) *replayServer {
 	requireNoError(c.t, err)
 	listener, err := transport.Listen(c.t.Context(), nil, c.GetLayout().Cluster.Nodes[0].AgentEndpoint, slog.Default())
 	requireNoError(c.t, err)
-	server := transport.NewGRPCServer(transport.Config{Credentials: directory.Credentials, CheckPeer: pki.AllowRoles(pki.RoleAgent)})
-	lumenpb.RegisterFeedServer(server, replay)
+	server := transport.NewGRPCServer(transport.Config{
+		Credentials: directory.Credentials, CheckPeer: pki.AllowRoles(pki.RoleAgent),
+		ServeFrames: func(stream *transport.FrameConnection, _ pki.Identity) { _ = replay.serveStream(stream) },
+	})
 	go func() { _ = server.Serve(listener) }()
 	c.t.Cleanup(server.Stop)
 	return replay

@@ -1,16 +1,10 @@
 package faulttest
 
 import (
-	"context"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"lumen/internal/clock"
-	"lumen/internal/datadir"
-	"lumen/internal/drill/drilltest"
 	"lumen/internal/lumenpb"
-	"lumen/internal/pki"
 	"lumen/internal/protocol"
 	"lumen/internal/region"
 	"lumen/internal/transport"
@@ -25,23 +19,11 @@ const (
 // agentStream is a TLS stream from the test to a ledger node, with a machine's credentials.
 type agentStream struct {
 	cluster
-	stream lumenpb.Feed_SubscribeClient
+	stream *transport.FrameConnection
 }
 
 func (c cluster) openStream(machine string, node region.NodeID) agentStream {
-	directory, err := datadir.Open(c.GetLayout().GetMachineDirectory(machine))
-	requireNoError(c.t, err)
-	connection, err := transport.NewGRPCClient(c.GetLayout().Cluster.Nodes[node-1].AgentEndpoint,
-		transport.Config{Credentials: directory.Credentials, CheckPeer: pki.ExpectNode(node)})
-	requireNoError(c.t, err)
-	ctx, cancel := context.WithTimeout(c.t.Context(), drilltest.Timeout)
-	c.t.Cleanup(func() {
-		cancel()
-		connection.Close()
-	})
-	stream, err := lumenpb.NewFeedClient(connection).Subscribe(ctx, grpc.WaitForReady(true))
-	requireNoError(c.t, err)
-	return agentStream{c, stream}
+	return agentStream{c, c.ConnectAsAgent(machine, node)}
 }
 
 // sendRequest asks for the whole state, and returns the probe that the reply will echo.
@@ -53,9 +35,9 @@ func (s agentStream) sendRequest(request protocol.Request) protocol.Probe {
 
 func (s agentStream) receiveReply(probe protocol.Probe) *protocol.Update {
 	for {
-		message, err := s.stream.Recv()
-		requireNoError(s.t, err)
-		update, err := protocol.DecodeUpdate(message)
+		var message lumenpb.FeedUpdate
+		requireNoError(s.t, s.stream.Receive(&message))
+		update, err := protocol.DecodeUpdate(&message)
 		requireNoError(s.t, err)
 		if update.IsUnavailable || update.Probe == probe {
 			return update

@@ -1,0 +1,144 @@
+package link
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"lumen/internal/clock"
+	"lumen/internal/feed"
+	"lumen/internal/lumenpb"
+	"lumen/internal/protocol"
+	"lumen/internal/transport"
+)
+
+const (
+	// silenceTimeout ends a stream without replies. After a partition a new connection works at once,
+	// while the old one may sit in TCP's retransmission backoff for minutes.
+	silenceTimeout = 5 * time.Second
+	// minDialBackoff doubles with each connection to a ledger node that brings no update.
+	minDialBackoff = time.Second
+)
+
+var errSilent = errors.New("no reply for at least " + silenceTimeout.String())
+
+// sender keeps the connection to one upstream.
+type sender struct {
+	client   *Client
+	index    feed.UpstreamIndex
+	outgoing mailbox[*protocol.Request] // nil ends the stream and keeps the connection
+	cancel   context.CancelFunc
+
+	// Only Client.Send uses these.
+	isInUse    bool
+	changeTime clock.Instant // of isInUse
+
+	// These describe the latest TCP connection.
+	isConnected, hasUpdate, hasHeardLeader atomic.Bool
+}
+
+func (c *Client) startSender(ctx context.Context, index feed.UpstreamIndex) *sender {
+	s := &sender{client: c, index: index, outgoing: newMailbox[*protocol.Request]()}
+	ctx, s.cancel = context.WithCancel(ctx)
+	go s.run(ctx, &c.upstreams[index])
+	return s
+}
+
+// run dials whenever a request waits and there is no connection, so the subscription's probes set
+// the rate of retries.
+func (s *sender) run(ctx context.Context, upstream *Upstream) {
+	var backoff time.Duration
+	var dialTime clock.Instant
+	hasFailed := false
+	_ = s.outgoing.forward(ctx, func(first *protocol.Request) error {
+		if first == nil || hasFailed && !first.NeedsReply || clock.Now() < dialTime {
+			return nil
+		}
+		err := s.runConnection(ctx, upstream, first)
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if backoff = min(max(2*backoff, minDialBackoff), s.client.DialDelay); s.hasUpdate.Swap(false) || upstream.IsRelay {
+			backoff = 0
+		}
+		dialTime = clock.Now().Add(rand.N(backoff + 1))
+		if !hasFailed {
+			s.client.logger.Warn("upstream unreachable", "upstream", upstream.Name, "error", err)
+		}
+		hasFailed = true
+		return s.deliver(ctx, &protocol.Update{IsUnavailable: true})
+	})
+}
+
+func (s *sender) runConnection(ctx context.Context, upstream *Upstream, first *protocol.Request) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var isIdle atomic.Bool
+	timeout := silenceTimeout + s.client.DialDelay
+	watchdog := time.AfterFunc(timeout, func() {
+		if !isIdle.Load() {
+			cancel(errSilent)
+		}
+	})
+	defer watchdog.Stop()
+
+	connection, err := transport.DialFrames(ctx, upstream.Endpoint, upstream.Config)
+	if err != nil {
+		return err
+	}
+	s.hasHeardLeader.Store(false)
+	s.isConnected.Store(true)
+	defer s.isConnected.Store(false)
+	if err := connection.Handshake(ctx); err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, connection.Close)
+	go func() { cancel(s.receiveUpdates(ctx, connection, func() { watchdog.Reset(timeout) })) }()
+
+	send := func(request *protocol.Request) error {
+		if request == nil {
+			isIdle.Store(true)
+			return connection.EndStream("")
+		}
+		if isIdle.Load() {
+			watchdog.Reset(timeout)
+			isIdle.Store(false)
+		}
+		return connection.SendCopies(request.Encode(), 1+s.client.DuplicateCount)
+	}
+	if err := send(first); err != nil {
+		return err
+	}
+	return s.outgoing.forward(ctx, send)
+}
+
+func (s *sender) receiveUpdates(ctx context.Context, connection *transport.FrameConnection, noteReply func()) error {
+	for {
+		var message lumenpb.FeedUpdate
+		if err := connection.Receive(&message); err != nil {
+			return err
+		}
+		noteReply()
+		update, err := protocol.DecodeUpdate(&message)
+		if err != nil {
+			return err
+		}
+		if s.hasUpdate.Store(true); update.HasLeader {
+			s.hasHeardLeader.Store(true)
+		}
+		if err := s.deliver(ctx, update); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *sender) deliver(ctx context.Context, update *protocol.Update) error {
+	select {
+	case s.client.deliveries <- Delivery{From: s.index, Update: update}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
