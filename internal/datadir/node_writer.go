@@ -36,7 +36,7 @@ func CreateAuthorityProof(authorityDirectory string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return authority.CreateProof()
+	return authority.CreateProof(nil)
 }
 
 // NewNodeWriter fails unless authorityDirectory holds the CA of the cluster that files describe.
@@ -109,7 +109,7 @@ func (w *NodeWriter) writeNode(directory string, member client.Member, membershi
 		return err
 	}
 	return errors.Join(
-		writeFile(directory, pki.CAFile, w.authority.KeyPair.Certificate), writeFile(directory, ClusterFile, w.files.Cluster),
+		writeFile(directory, pki.CAFile, w.authority.RootsPEM), writeFile(directory, ClusterFile, w.files.Cluster),
 		writeFile(directory, PlanFile, w.files.Plan), writeFile(directory, LaunchFile, w.files.Launches),
 		(&Directory{Path: directory}).WriteMembership(membership))
 }

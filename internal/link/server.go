@@ -39,7 +39,9 @@ type Server struct {
 func (s *Server) NewGRPCServer(ctx context.Context, credentials *pki.Credentials) *grpc.Server {
 	return transport.NewGRPCServer(transport.Config{
 		Credentials: credentials, CheckPeer: pki.AllowRoles(pki.RoleAgent),
-		ServeFrames: func(connection *transport.FrameConnection, peer pki.Identity) { s.serveConnection(ctx, connection, peer) },
+		ServeFrames: func(connection *transport.FrameConnection, peer pki.Identity) {
+			s.serveConnection(ctx, connection, peer)
+		},
 	})
 }
 

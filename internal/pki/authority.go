@@ -9,17 +9,22 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"math/big"
 	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
+
+	"lumen/internal/region"
 )
 
-// The files of a credentials directory. An authority's directory has no CAFile.
+// The files of a credentials directory. An authority's directory has a CAFile only during a rotation.
 const (
 	CAFile          = "ca.pem"
 	CertificateFile = "certificate.pem"
@@ -38,12 +43,8 @@ var (
 	verificationTime = time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
 )
 
-// SerialNumber is the random, nonzero identifier of one certificate.
-type SerialNumber uint64
-
-func getSerialNumber(certificate *x509.Certificate) SerialNumber {
-	return SerialNumber(certificate.SerialNumber.Uint64())
-}
+// A serial number is the issue index, followed by randomSerialBits.
+const randomSerialBits = 64
 
 // KeyPair is a certificate and its private key, both in PEM.
 type KeyPair struct {
@@ -53,9 +54,12 @@ type KeyPair struct {
 // Authority is a cluster's certificate authority. It is safe for concurrent use.
 type Authority struct {
 	// KeyPair is the self-signed certificate and the signing key.
-	KeyPair     KeyPair
+	KeyPair KeyPair
+	// RootsPEM is the CAFile for what it issues: its certificate, and during a rotation its predecessor's.
+	RootsPEM    []byte
 	signer      tls.Certificate
 	generateKey keyGenerator
+	issueIndex  region.LedgerIndex
 }
 
 type keyGenerator func() (crypto.Signer, error)
@@ -66,12 +70,23 @@ func generateP256Key() (crypto.Signer, error) { return ecdsa.GenerateKey(ellipti
 
 // NewAuthority creates the CA of a new cluster.
 func NewAuthority(regionName string) (*Authority, error) {
-	return newAuthority(regionName, generateP256Key)
+	return newAuthority(pkix.Name{CommonName: "Lumen CA", Organization: []string{regionName}}, generateP256Key)
 }
 
-func newAuthority(regionName string, generateKey keyGenerator) (*Authority, error) {
-	pair, err := createKeyPair(generateKey, nil, &x509.Certificate{
-		Subject:               pkix.Name{CommonName: "Lumen CA", Organization: []string{regionName}},
+// NewSuccessor creates the next CA of the same cluster. Its RootsPEM includes a.
+func (a *Authority) NewSuccessor() (*Authority, error) {
+	successor, err := newAuthority(pkix.Name{
+		CommonName: "Lumen CA " + rand.Text()[:8], Organization: a.signer.Leaf.Subject.Organization, SerialNumber: string(a.Fingerprint()),
+	}, a.generateKey)
+	if err == nil {
+		successor.RootsPEM = slices.Concat(a.KeyPair.Certificate, successor.KeyPair.Certificate)
+	}
+	return successor, err
+}
+
+func newAuthority(subject pkix.Name, generateKey keyGenerator) (*Authority, error) {
+	pair, err := createKeyPair(generateKey, nil, 0, &x509.Certificate{
+		Subject:               subject,
 		KeyUsage:              x509.KeyUsageCertSign,
 		BasicConstraintsValid: true,
 		IsCA:                  true,
@@ -89,7 +104,16 @@ func LoadAuthority(directory string) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	return parseAuthority(pair, generateP256Key)
+	authority, err := parseAuthority(pair, generateP256Key)
+	if err != nil {
+		return nil, err
+	}
+	if rootsPEM, err := os.ReadFile(filepath.Join(directory, CAFile)); err == nil {
+		authority.RootsPEM = rootsPEM
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return authority, nil
 }
 
 func parseAuthority(pair KeyPair, generateKey keyGenerator) (*Authority, error) {
@@ -97,8 +121,21 @@ func parseAuthority(pair KeyPair, generateKey keyGenerator) (*Authority, error) 
 	if err != nil {
 		return nil, fmt.Errorf("parse the CA's key pair: %w", err)
 	}
-	return &Authority{KeyPair: pair, signer: signer, generateKey: generateKey}, nil
+	if !signer.Leaf.IsCA {
+		return nil, fmt.Errorf("the certificate of %q is not that of a CA", signer.Leaf.Subject.CommonName)
+	}
+	return &Authority{KeyPair: pair, RootsPEM: pair.Certificate, signer: signer, generateKey: generateKey}, nil
 }
+
+// WithIssueIndex returns a copy whose certificates have issueIndex instead of 0.
+func (a *Authority) WithIssueIndex(issueIndex region.LedgerIndex) *Authority {
+	copied := *a
+	copied.issueIndex = issueIndex
+	return &copied
+}
+
+// Name returns the Peer.Authority of its certificates.
+func (a *Authority) Name() AuthorityName { return AuthorityName(a.signer.Leaf.Subject.CommonName) }
 
 // Issue creates a key and a certificate for identity. A valid address is added as a subject
 // alternative name, for clients such as curl that compare it with the address they dialed.
@@ -115,7 +152,7 @@ func (a *Authority) Issue(identity Identity, address netip.Addr) (KeyPair, error
 	if address.IsValid() {
 		template.IPAddresses = []net.IP{address.AsSlice()}
 	}
-	return createKeyPair(a.generateKey, &a.signer, template)
+	return createKeyPair(a.generateKey, &a.signer, a.issueIndex, template)
 }
 
 // IssueCredentials is Issue for credentials that are used in this process and never stored.
@@ -124,14 +161,14 @@ func (a *Authority) IssueCredentials(identity Identity) (*Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	return parseCredentials(a.KeyPair.Certificate, pair)
+	return parseCredentials(a.RootsPEM, pair)
 }
 
 // Fingerprint identifies the cluster.
 func (a *Authority) Fingerprint() Fingerprint { return computeFingerprint(a.signer.Leaf) }
 
 // createKeyPair signs template with issuer, or with the new key if issuer is nil.
-func createKeyPair(generateKey keyGenerator, issuer *tls.Certificate, template *x509.Certificate) (KeyPair, error) {
+func createKeyPair(generateKey keyGenerator, issuer *tls.Certificate, issueIndex region.LedgerIndex, template *x509.Certificate) (KeyPair, error) {
 	key, err := generateKey()
 	if err != nil {
 		return KeyPair{}, fmt.Errorf("generate a key: %w", err)
@@ -140,7 +177,8 @@ func createKeyPair(generateKey keyGenerator, issuer *tls.Certificate, template *
 	if err != nil {
 		return KeyPair{}, fmt.Errorf("draw a serial number: %w", err)
 	}
-	template.SerialNumber = serialNumber.Add(serialNumber, big.NewInt(1))
+	template.SerialNumber = new(big.Int).SetUint64(uint64(issueIndex))
+	template.SerialNumber.Lsh(template.SerialNumber, randomSerialBits).Add(template.SerialNumber, serialNumber.Add(serialNumber, big.NewInt(1)))
 	template.NotBefore, template.NotAfter = validFrom, validUntil
 	if issuer == nil {
 		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
@@ -154,15 +192,19 @@ func createKeyPair(generateKey keyGenerator, issuer *tls.Certificate, template *
 		return KeyPair{}, fmt.Errorf("encode the key of %q: %w", template.Subject, err)
 	}
 	return KeyPair{
-		Certificate: pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}),
+		Certificate: pem.EncodeToMemory(&pem.Block{Type: certificateBlock, Bytes: certificate}),
 		Key:         pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}),
 	}, nil
 }
 
+// readKeyPair prefers a certificate at the start of KeyFile. A rotation writes one there, because no rename replaces two files.
 func readKeyPair(directory string) (pair KeyPair, err error) {
-	if pair.Certificate, err = os.ReadFile(filepath.Join(directory, CertificateFile)); err != nil {
+	if pair.Key, err = os.ReadFile(filepath.Join(directory, KeyFile)); err != nil {
 		return KeyPair{}, err
 	}
-	pair.Key, err = os.ReadFile(filepath.Join(directory, KeyFile))
+	if block, rest := pem.Decode(pair.Key); block != nil && block.Type == certificateBlock {
+		return KeyPair{pem.EncodeToMemory(block), rest}, nil
+	}
+	pair.Certificate, err = os.ReadFile(filepath.Join(directory, CertificateFile))
 	return pair, err
 }

@@ -1,41 +1,43 @@
 package pki
 
 import (
-	"crypto/sha256"
+	"cmp"
 	"crypto/tls"
-	"crypto/x509"
-	"encoding/hex"
-	"encoding/pem"
+	"errors"
 	"fmt"
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
+
+	"lumen/internal/region"
 )
 
-// Fingerprint is the SHA-256, in hexadecimal, of a cluster's CA certificate.
-type Fingerprint string
+// ErrOwnAuthorityMissing refuses roots with which a process could not load its own certificate.
+var ErrOwnAuthorityMissing = errors.New("the CAs do not include the one that issued this host's certificate")
 
-func computeFingerprint(authority *x509.Certificate) Fingerprint {
-	sum := sha256.Sum256(authority.Raw)
-	return Fingerprint(hex.EncodeToString(sum[:]))
-}
-
-// Credentials are one identity's key pair, the CA that it trusts and the revocations that it
+// Credentials are one identity's key pair, the CAs that it trusts and the revocations that it
 // knows of. They are safe for concurrent use.
 type Credentials struct {
-	identity    Identity
-	fingerprint Fingerprint
-	certificate tls.Certificate
-	roots       *x509.CertPool
-	hosts       removedHosts
-	revocations
+	certificate atomic.Pointer[ownCertificate]
+	roots       atomic.Pointer[Roots]
+	// replacementMutex keeps the certificate valid under the roots, in memory and on disk.
+	replacementMutex sync.Mutex
+
+	mutex            sync.Mutex
+	issuedBefore     map[Identity]region.LedgerIndex
+	isNodeRemoved    func(region.NodeID) bool
+	isMachineRemoved func(region.MachineID) bool
+	watchers         map[*watcher]struct{}
 }
 
 // LoadCredentials reads CAFile, CertificateFile and KeyFile from directory, and checks that they
 // belong together.
 func LoadCredentials(directory string) (*Credentials, error) {
-	authorityPEM, err := os.ReadFile(filepath.Join(directory, CAFile))
+	rootsPEM, err := os.ReadFile(filepath.Join(directory, CAFile))
 	if err != nil {
 		return nil, err
 	}
@@ -43,77 +45,113 @@ func LoadCredentials(directory string) (*Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	credentials, err := parseCredentials(authorityPEM, pair)
+	credentials, err := parseCredentials(rootsPEM, pair)
 	if err != nil {
 		return nil, fmt.Errorf("load credentials from %s: %w", directory, err)
 	}
 	return credentials, nil
 }
 
-func parseCredentials(authorityPEM []byte, pair KeyPair) (*Credentials, error) {
-	block, _ := pem.Decode(authorityPEM)
-	if block == nil {
-		return nil, fmt.Errorf("%s holds no PEM block", CAFile)
-	}
-	authority, err := x509.ParseCertificate(block.Bytes)
+func parseCredentials(rootsPEM []byte, pair KeyPair) (*Credentials, error) {
+	roots, err := ParseRoots(rootsPEM)
 	if err != nil {
-		return nil, fmt.Errorf("parse %s: %w", CAFile, err)
-	}
-	c := &Credentials{fingerprint: computeFingerprint(authority), roots: x509.NewCertPool()}
-	c.roots.AddCert(authority)
-	c.hosts.seen, c.hosts.isRemoved = map[SerialNumber]Identity{}, map[Role]func(uint64) bool{}
-	if c.certificate, err = tls.X509KeyPair(pair.Certificate, pair.Key); err != nil {
-		return nil, fmt.Errorf("parse %s and %s: %w", CertificateFile, KeyFile, err)
-	}
-	options := x509.VerifyOptions{
-		Roots: c.roots, CurrentTime: verificationTime, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
-	}
-	if _, err := c.certificate.Leaf.Verify(options); err != nil {
-		return nil, fmt.Errorf("verify %s against %s: %w", CertificateFile, CAFile, err)
-	}
-	if c.identity, err = parseIdentity(c.certificate.Leaf); err != nil {
 		return nil, err
 	}
+	certificate, err := roots.verifyKeyPair(pair)
+	if err != nil {
+		return nil, err
+	}
+	c := &Credentials{issuedBefore: map[Identity]region.LedgerIndex{}, watchers: map[*watcher]struct{}{}}
+	c.roots.Store(roots)
+	c.certificate.Store(certificate)
 	return c, nil
 }
 
+// Self returns the credentials' own certificate as their peers see it.
+func (c *Credentials) Self() Peer { return c.certificate.Load().self }
+
 // Identity returns the identity that the credentials prove.
-func (c *Credentials) Identity() Identity { return c.identity }
+func (c *Credentials) Identity() Identity { return c.Self().Identity }
 
 // Address returns the address that the certificate was issued for, or the zero value.
-func (c *Credentials) Address() (address netip.Addr) {
-	if addresses := c.certificate.Leaf.IPAddresses; len(addresses) > 0 {
+func (c *Credentials) Address() netip.Addr { return c.certificate.Load().getAddress() }
+
+func (c *ownCertificate) getAddress() (address netip.Addr) {
+	if addresses := c.Leaf.IPAddresses; len(addresses) > 0 {
 		address, _ = netip.AddrFromSlice(addresses[0])
 	}
 	return address
 }
 
-// SerialNumber returns the serial number of the credentials' own certificate.
-func (c *Credentials) SerialNumber() SerialNumber { return getSerialNumber(c.certificate.Leaf) }
+// Roots returns the trusted CAs.
+func (c *Credentials) Roots() *Roots { return c.roots.Load() }
 
 // Fingerprint identifies the cluster.
-func (c *Credentials) Fingerprint() Fingerprint { return c.fingerprint }
+func (c *Credentials) Fingerprint() Fingerprint { return c.Roots().fingerprint }
+
+// ReplaceKeyPair checks that pair is a later certificate of this host, calls persist, and then
+// presents pair in new handshakes.
+func (c *Credentials) ReplaceKeyPair(pair KeyPair, persist func() error) error {
+	c.replacementMutex.Lock()
+	defer c.replacementMutex.Unlock()
+	next, err := c.Roots().verifyKeyPair(pair)
+	if err != nil {
+		return err
+	}
+	if self := c.Self(); next.self.Identity != self.Identity || next.getAddress() != c.Address() || next.self.IssueIndex < self.IssueIndex {
+		return fmt.Errorf("the certificate is for %s at %s with issue index %d, expected %s at %s with at least %d",
+			next.self.Identity, next.getAddress(), next.self.IssueIndex, self.Identity, c.Address(), self.IssueIndex)
+	}
+	if err := persist(); err != nil {
+		return err
+	}
+	c.certificate.Store(next)
+	return nil
+}
+
+// ReplaceRoots calls persist, and then trusts exactly roots. It does nothing if they are unchanged.
+func (c *Credentials) ReplaceRoots(roots *Roots, persist func() error) error {
+	c.replacementMutex.Lock()
+	defer c.replacementMutex.Unlock()
+	if roots.pool.Equal(c.Roots().pool) {
+		return nil
+	}
+	if roots.fingerprint != c.Fingerprint() || !slices.Contains(roots.names, c.Self().Authority) {
+		return ErrOwnAuthorityMissing
+	}
+	if err := persist(); err != nil {
+		return err
+	}
+	c.changeRules(func() { c.roots.Store(roots) })
+	return nil
+}
 
 // NewServerConfig returns a configuration that requires a client certificate which is from this
-// cluster, is not revoked and passes check.
+// cluster, is not revoked and passes check. It follows ReplaceKeyPair and ReplaceRoots.
 func (c *Credentials) NewServerConfig(check PeerCheck) *tls.Config {
 	config := c.newConfig(check)
-	config.ClientAuth, config.ClientCAs = tls.RequireAndVerifyClientCert, c.roots
+	config.ClientAuth = tls.RequireAndVerifyClientCert
+	config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		current := config.Clone()
+		current.Certificates, current.ClientCAs = []tls.Certificate{c.certificate.Load().Certificate}, c.Roots().pool
+		return current, nil
+	}
 	return config
 }
 
 // NewClientConfig returns a configuration that requires a server certificate which is from this
-// cluster, is not revoked and passes check.
+// cluster, is not revoked and passes check. It holds the present key pair and roots, so a long-lived
+// client calls it for each connection.
 func (c *Credentials) NewClientConfig(check PeerCheck) *tls.Config {
 	config := c.newConfig(check)
-	config.ServerName, config.RootCAs = ServerName, c.roots
+	config.Certificates = []tls.Certificate{c.certificate.Load().Certificate}
+	config.ServerName, config.RootCAs = ServerName, c.Roots().pool
 	return config
 }
 
 func (c *Credentials) newConfig(check PeerCheck) *tls.Config {
 	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{c.certificate},
+		MinVersion: tls.VersionTLS13,
 		// Go's default, X25519MLKEM768, costs 19 to 37% more (journal/tls-handshake.md).
 		CurvePreferences: []tls.CurveID{tls.CurveP256},
 		Time:             func() time.Time { return verificationTime },
@@ -121,14 +159,7 @@ func (c *Credentials) newConfig(check PeerCheck) *tls.Config {
 		SessionTicketsDisabled: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
 			peer, err := GetPeer(&state)
-			if err != nil {
-				return err
-			}
-			c.notePeer(peer)
-			if c.IsRevoked(peer.SerialNumber) {
-				return fmt.Errorf("certificate %x of %s is revoked", peer.SerialNumber, peer.Identity)
-			}
-			return check(peer.Identity)
+			return cmp.Or(err, c.CheckRevocation(peer), check(peer.Identity))
 		},
 	}
 }

@@ -22,13 +22,16 @@ func mustCreateAuthority(t *testing.T) *Authority {
 
 func TestHandshakeChecksClusterRoleIdentityAndRevocation(t *testing.T) {
 	authority, foreign := mustCreateAuthority(t), mustCreateAuthority(t)
-	node, agent := mustIssue(t, authority, NewLedgerIdentity("ledger-1", 1)), mustIssue(t, authority, NewAgentIdentity("m1", 1))
-	operator, revoked := mustIssue(t, authority, NewOperatorIdentity("operator")), mustIssue(t, authority, agent.Identity())
-	node.Revoke(revoked.SerialNumber())
+	node, agent := mustIssue(t, authority, NewLedgerIdentity("ledger-1", 1)), mustIssue(t, authority.WithIssueIndex(7), NewAgentIdentity("m1", 1))
+	operator, revoked := mustIssue(t, authority, NewOperatorIdentity("operator")), mustIssue(t, authority.WithIssueIndex(6), agent.Identity())
+	node.Revoke(Revocation{agent.Identity(), 7}, Revocation{agent.Identity(), 3})
 	server, client := node.NewServerConfig(AllowRoles(RoleAgent)), agent.NewClientConfig(ExpectNode(1))
-	replaceCertificates := func(config *tls.Config, certificates ...tls.Certificate) *tls.Config {
+	replaceCertificates := func(config *tls.Config, holders ...*Credentials) *tls.Config {
 		config = config.Clone()
-		config.Certificates = certificates
+		config.Certificates, config.GetConfigForClient = nil, nil
+		for _, holder := range holders {
+			config.Certificates = append(config.Certificates, holder.certificate.Load().Certificate)
+		}
 		return config
 	}
 	listener := listenOnLoopback(t)
@@ -40,13 +43,13 @@ func TestHandshakeChecksClusterRoleIdentityAndRevocation(t *testing.T) {
 		{"expected peers", server, client, "<nil>"},
 		{"agent as server", agent.NewServerConfig(ExpectNode(1)), node.NewClientConfig(ExpectMachine(1)), "<nil>"},
 		{"another node", server, agent.NewClientConfig(ExpectNode(2)), "expected the ledger with ID 2"},
-		{"agent with a node's ID", replaceCertificates(server, agent.certificate), client, "expected the ledger with ID 1"},
-		{"operator as server", replaceCertificates(server, operator.certificate), client, "failed to verify certificate"},
+		{"agent with a node's ID", replaceCertificates(server, agent), client, "expected the ledger with ID 1"},
+		{"operator as server", replaceCertificates(server, operator), client, "failed to verify certificate"},
 		{"wrong role", server, operator.NewClientConfig(ExpectNode(1)), "expected a role in [agent]"},
 		{"revoked client", server, revoked.NewClientConfig(ExpectNode(1)), "is revoked"},
 		{"no client certificate", server, replaceCertificates(client), "didn't provide a certificate"},
-		{"client of another cluster", server, replaceCertificates(client, mustIssue(t, foreign, agent.Identity()).certificate), "unknown authority"},
-		{"server of another cluster", replaceCertificates(server, mustIssue(t, foreign, node.Identity()).certificate), client, "unknown authority"},
+		{"client of another cluster", server, replaceCertificates(client, mustIssue(t, foreign, agent.Identity())), "unknown authority"},
+		{"server of another cluster", replaceCertificates(server, mustIssue(t, foreign, node.Identity())), client, "unknown authority"},
 	} {
 		if actual := fmt.Sprint(runHandshake(listener, test.server, test.client)); !strings.Contains(actual, test.expected) {
 			t.Errorf("%s: handshake = %s, expected %s", test.name, actual, test.expected)
@@ -74,7 +77,7 @@ func TestCertificatesAreValidAtAnyWallClock(t *testing.T) {
 	}
 	for _, wallClock := range []time.Time{time.Unix(0, 0), time.Now().AddDate(10, 0, 0), time.Now().AddDate(1000, 0, 0)} {
 		client := &tls.Config{
-			RootCAs: operator.roots, Certificates: []tls.Certificate{operator.certificate}, Time: func() time.Time { return wallClock },
+			RootCAs: operator.Roots().pool, Certificates: []tls.Certificate{operator.certificate.Load().Certificate}, Time: func() time.Time { return wallClock },
 		}
 		if err := runHandshake(listenOnLoopback(t), server, client); err != nil {
 			t.Errorf("handshake at %v: %v", wallClock, err)

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
+	"crypto/x509/pkix"
 	"errors"
 	"io"
 	"net"
@@ -73,7 +74,7 @@ func BenchmarkHandshake(b *testing.B) {
 		{"Ed25519", generateEd25519Key},
 		{"ECDSA-P256", generateP256Key},
 	} {
-		authority, err := newAuthority("benchmark", keyType.generate)
+		authority, err := newAuthority(pkix.Name{CommonName: "benchmark"}, keyType.generate)
 		if err != nil {
 			b.Fatal(err)
 		}

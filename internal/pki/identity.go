@@ -8,6 +8,7 @@ import (
 	"crypto/x509/pkix"
 	"errors"
 	"fmt"
+	"math/big"
 	"slices"
 	"strconv"
 
@@ -29,7 +30,7 @@ const (
 type Identity struct {
 	Role Role   `json:"role"`
 	Name string `json:"name"`
-	// ID is a ledger node's region.NodeID, an agent's region.MachineID, or 0 for an operator.
+	// ID is a ledger node's region.NodeID, an agent's region.MachineID, or 0 for a user.
 	ID uint64 `json:"id"`
 }
 
@@ -76,7 +77,9 @@ func parseIdentity(certificate *x509.Certificate) (Identity, error) {
 // Peer is the verified other end of a connection.
 type Peer struct {
 	Identity
-	SerialNumber SerialNumber
+	// IssueIndex is the ledger index at which the certificate's issue was recorded, or 0.
+	IssueIndex region.LedgerIndex
+	Authority  AuthorityName
 }
 
 // GetPeer returns the peer of a connection. It fails if state is nil or holds no verified chain.
@@ -84,9 +87,13 @@ func GetPeer(state *tls.ConnectionState) (Peer, error) {
 	if state == nil || len(state.VerifiedChains) == 0 {
 		return Peer{}, errors.New("the peer presented no verified certificate")
 	}
-	certificate := state.VerifiedChains[0][0]
+	return parsePeer(state.VerifiedChains[0][0])
+}
+
+func parsePeer(certificate *x509.Certificate) (Peer, error) {
 	identity, err := parseIdentity(certificate)
-	return Peer{Identity: identity, SerialNumber: getSerialNumber(certificate)}, err
+	issueIndex := new(big.Int).Rsh(certificate.SerialNumber, randomSerialBits).Uint64()
+	return Peer{identity, region.LedgerIndex(issueIndex), AuthorityName(certificate.Issuer.CommonName)}, err
 }
 
 // PeerCheck decides during a handshake whether a member of the cluster is the expected peer.

@@ -14,7 +14,6 @@ import (
 	"lumen/internal/coordinator"
 	"lumen/internal/datadir"
 	"lumen/internal/ledger"
-	"lumen/internal/pki"
 	"lumen/internal/region"
 )
 
@@ -93,7 +92,7 @@ func (p *process) handleGetNodeFiles(request *http.Request) (any, *client.Error)
 	var body client.NodeFilesRequest
 	err := json.NewDecoder(request.Body).Decode(&body)
 	if err == nil {
-		err = pki.CheckProof(request.TLS, body.AuthorityProof)
+		err = p.directory.Credentials.Roots().CheckProof(nil, body.AuthorityProof)
 	}
 	if err != nil {
 		return nil, &client.Error{StatusCode: http.StatusForbidden, Message: err.Error()}

@@ -33,7 +33,9 @@ var frameBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // StreamEndError means that the peer has called EndStream. The connection can carry another stream.
 type StreamEndError struct{ Reason string }
 
-func (e *StreamEndError) Error() string { return fmt.Sprintf("the peer ended the stream: %q", e.Reason) }
+func (e *StreamEndError) Error() string {
+	return fmt.Sprintf("the peer ended the stream: %q", e.Reason)
+}
 
 // FrameConnection carries protobuf messages directly on mutual TLS, at a fraction of gRPC's memory
 // and CPU time (journal/full-size-drill.md). One goroutine may send while another receives.
@@ -58,7 +60,7 @@ func (c *FrameConnection) Handshake(ctx context.Context) error {
 	tlsConfig.NextProtos, tlsConfig.DynamicRecordSizingDisabled = []string{frameProtocol}, true
 	client := tls.Client(c.raw, tlsConfig)
 	err := client.HandshakeContext(ctx)
-	secured, _, err := revocableTLS{local: c.config.Credentials}.watchPeer(client, credentials.TLSInfo{State: client.ConnectionState()}, err)
+	secured, _, err := revocableTLS{local: c.config}.watchPeer(client, credentials.TLSInfo{State: client.ConnectionState()}, err)
 	if err != nil {
 		c.Close()
 		return err

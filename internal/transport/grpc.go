@@ -75,7 +75,7 @@ func NewGRPCServer(config Config, options ...grpc.ServerOption) *grpc.Server {
 		tlsConfig.NextProtos, tlsConfig.DynamicRecordSizingDisabled = []string{frameProtocol}, true
 	}
 	return grpc.NewServer(append([]grpc.ServerOption{
-		grpc.Creds(frameDispatcher{revocableTLS{credentials.NewTLS(tlsConfig), config.Credentials}, config}),
+		grpc.Creds(frameDispatcher{revocableTLS{credentials.NewTLS(tlsConfig), config}, config}),
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
@@ -98,7 +98,7 @@ func NewGRPCClient(address netip.AddrPort, config Config, options ...grpc.DialOp
 	return grpc.NewClient("passthrough:///"+pki.ServerName, append([]grpc.DialOption{
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return config.dial(ctx, address) }),
 		grpc.WithNoProxy(),
-		grpc.WithTransportCredentials(revocableTLS{credentials.NewTLS(tlsConfig), config.Credentials}),
+		grpc.WithTransportCredentials(revocableTLS{credentials.NewTLS(tlsConfig), config}),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnect, MinConnectTimeout: handshakeTimeout}),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{
 			Time: keepaliveInterval, Timeout: keepaliveTimeout, PermitWithoutStream: true,

@@ -28,17 +28,18 @@ func NewHTTPServer(handler http.Handler, logger *slog.Logger) *http.Server {
 func NewHTTPSServer(config Config, handler http.Handler, logger *slog.Logger) *http.Server {
 	server := NewHTTPServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		client, err := pki.GetPeer(request.TLS)
-		if err != nil || config.Credentials.IsRevoked(client.SerialNumber) {
+		if err != nil || config.Credentials.CheckRevocation(client) != nil {
 			writer.Header().Set("Connection", "close")
 			http.Error(writer, "the client certificate is missing or revoked", http.StatusForbidden)
 			return
 		}
 		ctx, cancel := context.WithCancel(request.Context())
 		defer cancel()
-		defer config.Credentials.AfterRevocation(client.SerialNumber, cancel)()
+		defer config.Credentials.AfterRevocation(client, cancel)()
 		handler.ServeHTTP(writer, request.WithContext(ctx))
 	}), logger)
 	server.TLSConfig = config.Credentials.NewServerConfig(config.CheckPeer)
+	server.TLSConfig.NextProtos = []string{"h2", "http/1.1"} // net/http sets them only on a copy, which GetConfigForClient replaces
 	return server
 }
 

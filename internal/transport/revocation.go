@@ -5,19 +5,18 @@ import (
 	"net"
 
 	"google.golang.org/grpc/credentials"
-
-	"lumen/internal/pki"
 )
 
 // revocableTLS closes a gRPC connection when its peer's certificate is revoked. A handshake check
 // alone would leave the peer's open streams running.
 type revocableTLS struct {
 	credentials.TransportCredentials
-	local *pki.Credentials
+	local Config
 }
 
+// ClientHandshake uses the present key pair and CAs, which a rotation may have replaced.
 func (r revocableTLS) ClientHandshake(ctx context.Context, authority string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return r.watchPeer(r.TransportCredentials.ClientHandshake(ctx, authority, raw))
+	return r.watchPeer(credentials.NewTLS(r.local.Credentials.NewClientConfig(r.local.CheckPeer)).ClientHandshake(ctx, authority, raw))
 }
 
 func (r revocableTLS) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
@@ -37,13 +36,13 @@ func (r revocableTLS) watchPeer(connection net.Conn, info credentials.AuthInfo, 
 		connection.Close()
 		return nil, nil, err
 	}
-	stop := r.local.AfterRevocation(verified.SerialNumber, func() { connection.Close() })
+	stop := r.local.Credentials.AfterRevocation(verified, func() { connection.Close() })
 	return &watchedConnection{connection, stop}, info, nil
 }
 
 type watchedConnection struct {
 	net.Conn
-	stopWatching func() bool
+	stopWatching func()
 }
 
 func (c *watchedConnection) Close() error {

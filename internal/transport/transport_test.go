@@ -131,9 +131,9 @@ func TestRevocationEndsOpenStream(t *testing.T) {
 				t.Fatal(err)
 			}
 			if revokedEnd == "client" {
-				node.Revoke(agent.SerialNumber())
+				node.Revoke(pki.Revocation{Identity: agent.Identity(), IssuedBefore: 1})
 			} else {
-				agent.Revoke(node.SerialNumber())
+				agent.Revoke(pki.Revocation{Identity: node.Identity(), IssuedBefore: 1})
 			}
 			if _, err := stream.Recv(); status.Code(err) != codes.Unavailable {
 				t.Errorf("Recv() after revocation = %v, expected Unavailable", err)
@@ -170,7 +170,7 @@ func TestHTTPSIdentifiesClientUntilRevoked(t *testing.T) {
 	if _, actual := sendRequest(); actual != operator.Identity().String() {
 		t.Errorf("GetRequestIdentity() = %s, expected %s", actual, operator.Identity())
 	}
-	node.Revoke(operator.SerialNumber())
+	node.Revoke(pki.Revocation{Identity: operator.Identity(), IssuedBefore: 1})
 	if actual, _ := sendRequest(); actual != http.StatusForbidden {
 		t.Errorf("status on the open connection after revocation = %d, expected 403", actual)
 	}

@@ -1,0 +1,80 @@
+package pki
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/hex"
+	"encoding/pem"
+	"fmt"
+	"slices"
+)
+
+const certificateBlock = "CERTIFICATE"
+
+// Fingerprint identifies a cluster. It is the SHA-256, in hexadecimal, of its first CA's certificate.
+type Fingerprint string
+
+// computeFingerprint reads it from the subject of a later CA.
+func computeFingerprint(authority *x509.Certificate) Fingerprint {
+	sum := sha256.Sum256(authority.Raw)
+	return Fingerprint(cmp.Or(authority.Subject.SerialNumber, hex.EncodeToString(sum[:])))
+}
+
+// AuthorityName tells the CAs of one cluster apart. It is the common name of a CA's subject.
+type AuthorityName string
+
+// Roots are trusted CAs of one cluster: two during a rotation, and otherwise one. They are immutable.
+type Roots struct {
+	fingerprint  Fingerprint
+	certificates []*x509.Certificate
+	names        []AuthorityName
+	pool         *x509.CertPool
+}
+
+// ParseRoots reads the certificates in encoded, and skips its other PEM blocks.
+func ParseRoots(encoded []byte) (*Roots, error) {
+	r := &Roots{pool: x509.NewCertPool()}
+	for block, rest := pem.Decode(encoded); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type != certificateBlock {
+			continue
+		}
+		authority, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, fmt.Errorf("parse %s: %w", CAFile, err)
+		}
+		fingerprint := computeFingerprint(authority)
+		if r.fingerprint = cmp.Or(r.fingerprint, fingerprint); r.fingerprint != fingerprint {
+			return nil, fmt.Errorf("%s holds CAs of the two clusters %s and %s", CAFile, r.fingerprint, fingerprint)
+		}
+		r.pool.AddCert(authority)
+		r.certificates, r.names = append(r.certificates, authority), append(r.names, AuthorityName(authority.Subject.CommonName))
+	}
+	if len(r.names) == 0 {
+		return nil, fmt.Errorf("%s holds no PEM block with a certificate", CAFile)
+	}
+	return r, nil
+}
+
+// Names returns the names of the CAs.
+func (r *Roots) Names() []AuthorityName { return slices.Clone(r.names) }
+
+// ownCertificate is a key pair that Roots have verified.
+type ownCertificate struct {
+	tls.Certificate
+	self Peer
+}
+
+func (r *Roots) verifyKeyPair(pair KeyPair) (*ownCertificate, error) {
+	certificate, err := tls.X509KeyPair(pair.Certificate, pair.Key)
+	if err != nil {
+		return nil, fmt.Errorf("parse %s and %s: %w", CertificateFile, KeyFile, err)
+	}
+	options := x509.VerifyOptions{Roots: r.pool, CurrentTime: verificationTime, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	if _, err := certificate.Leaf.Verify(options); err != nil {
+		return nil, fmt.Errorf("verify %s against %s: %w", CertificateFile, CAFile, err)
+	}
+	self, err := parsePeer(certificate.Leaf)
+	return &ownCertificate{certificate, self}, err
+}
