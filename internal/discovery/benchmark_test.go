@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"runtime"
 	"testing"
 
 	"github.com/miekg/dns"
@@ -77,4 +78,23 @@ func BenchmarkHTTPRoundTrip(b *testing.B) {
 			}
 		})
 	}
+}
+
+// BenchmarkIdleServer reports what each of many servers in one process keeps after a request on each socket.
+func BenchmarkIdleServer(b *testing.B) {
+	measureUsage := func() (bytes, goroutines float64) {
+		var memory runtime.MemStats
+		for range 4 { // Each collection halves the unused stacks, and two empty the pools.
+			runtime.GC()
+		}
+		runtime.ReadMemStats(&memory)
+		return float64(memory.HeapAlloc + memory.StackInuse), float64(runtime.NumGoroutine())
+	}
+	bytesBefore, goroutinesBefore := measureUsage()
+	for b.Loop() {
+		startServer(b).client.CloseIdleConnections()
+	}
+	bytes, goroutines := measureUsage()
+	b.ReportMetric((bytes-bytesBefore)/float64(b.N), "B/server")
+	b.ReportMetric((goroutines-goroutinesBefore)/float64(b.N), "goroutines/server")
 }

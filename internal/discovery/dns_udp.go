@@ -1,127 +1,99 @@
 package discovery
 
 import (
-	"bytes"
 	"context"
-	"log/slog"
 	"net"
 	"runtime"
-	"time"
+	"sync"
+	"syscall"
 
 	"github.com/miekg/dns"
-	"golang.org/x/net/ipv4"
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
 )
 
 const (
-	// udpBatchSize is the largest number of packets in one system call.
-	udpBatchSize = 16
 	// maxUDPWorkers leaves the other cores of a large machine to its services.
 	maxUDPWorkers = 4
+	// backlogPackets is the batch size at which one more worker starts.
+	backlogPackets = 8
 )
 
-// serveUDP answers in batches the queries that need no wait. It passes every other packet to a
-// dns.Server, which rejects it or gives it a goroutine to wait in.
-func serveUDP(ctx context.Context, socket *net.UDPConn, resolver resolver, logger *slog.Logger) error {
-	defer socket.Close()
-	// Go serializes the writes to one descriptor, and a write is most of a query's cost.
-	var duplicates []net.PacketConn
-	for range min(runtime.GOMAXPROCS(0), maxUDPWorkers) {
-		duplicate, err := duplicateSocket(socket)
-		if err != nil {
-			return err
-		}
-		defer duplicate.Close()
-		duplicates = append(duplicates, duplicate)
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	deferred := deferredPackets{PacketConn: socket, queue: make(chan udpPacket, udpBatchSize), closed: ctx.Done()}
-	group.Go(func() error {
-		return serveDNS(ctx, &dns.Server{PacketConn: deferred, UDPSize: maxUDPBytes}, resolver, logger)
-	})
-	for _, duplicate := range duplicates {
-		group.Go(func() error { return answerBatches(socket, duplicate, deferred, resolver, logger) })
-	}
-	return group.Wait()
+// udpBuffers serves one batch. An idle server holds none.
+type udpBuffers struct {
+	queries, replies [udpBatchSize]udpMessage
+	envelopes        [udpBatchSize]udpEnvelope
+	packets          [udpBatchSize][maxUDPBytes]byte
+	builders         [udpBatchSize]replyBuilder
 }
 
-// answerBatches returns when socket is closed.
-func answerBatches(socket, duplicate net.PacketConn, deferred deferredPackets, resolver resolver, logger *slog.Logger) error {
-	// The batch calls of package ipv4 work on both address families.
-	reader, writer := ipv4.NewPacketConn(socket), ipv4.NewPacketConn(duplicate)
-	var queries, replies [udpBatchSize]ipv4.Message
-	var builders [udpBatchSize]replyBuilder
-	for i := range queries {
-		queries[i].Buffers, replies[i].Buffers = [][]byte{make([]byte, maxUDPBytes)}, make([][]byte, 1)
-	}
-	for {
-		queryCount, err := reader.ReadBatch(queries[:], 0)
-		if err != nil {
-			return err
-		}
-		replyCount := 0
-		for _, query := range queries[:queryCount] {
-			var request dns.Msg
-			packet, builder := query.Buffers[0][:query.N], &builders[replyCount]
-			if request.Unpack(packet) != nil || !isPlainQuery(&request) ||
-				builder.answerRequest(&request, false, resolver.lookUpNow) == dns.RcodeServerFailure {
-				deferred.addPacket(udpPacket{bytes.Clone(packet), query.Addr})
-				continue
-			}
-			replies[replyCount].Buffers[0], replies[replyCount].Addr = builder.packet, query.Addr
-			replyCount++
-		}
-		for unsent := replies[:replyCount]; len(unsent) > 0; {
-			sentCount, err := writer.WriteBatch(unsent, 0)
-			if err != nil {
-				logger.Debug("DNS reply not sent", "error", err)
-			}
-			unsent = unsent[max(sentCount, 1):] // An error concerns the first packet alone.
-		}
-	}
+var udpBufferPool = sync.Pool{New: func() any { return new(udpBuffers) }}
+
+// udpServer answers queries in batches, on as many goroutines as the backlog needs.
+type udpServer struct {
+	socket       syscall.RawConn
+	resolver     resolver
+	extraWorkers *semaphore.Weighted
 }
 
-func isPlainQuery(request *dns.Msg) bool {
-	return !request.Response && len(request.Question) == 1 && len(request.Answer)+len(request.Ns) == 0 && len(request.Extra) <= 1
-}
-
-// duplicateSocket must not overlap a read: it puts socket in blocking mode for a moment.
-func duplicateSocket(socket *net.UDPConn) (net.PacketConn, error) {
-	file, err := socket.File()
+func serveUDP(ctx context.Context, socket *net.UDPConn, resolver resolver) error {
+	context.AfterFunc(ctx, func() { socket.Close() })
+	rawSocket, err := socket.SyscallConn()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	defer file.Close()
-	return net.FilePacketConn(file)
+	server := &udpServer{rawSocket, resolver, semaphore.NewWeighted(int64(min(runtime.GOMAXPROCS(0), maxUDPWorkers) - 1))}
+	return rawSocket.Read(func(descriptor uintptr) (isDone bool) {
+		server.drainSocket(ctx, descriptor)
+		return false
+	})
 }
 
-type udpPacket struct {
-	data   []byte
-	sender net.Addr
-}
-
-// deferredPackets is a socket whose reads come from a queue.
-type deferredPackets struct {
-	net.PacketConn
-	queue  chan udpPacket
-	closed <-chan struct{}
-}
-
-func (d deferredPackets) addPacket(packet udpPacket) {
-	select {
-	case d.queue <- packet:
-	case <-d.closed:
-	}
-}
-
-func (d deferredPackets) ReadFrom(buffer []byte) (int, net.Addr, error) {
-	select {
-	case packet := <-d.queue:
-		return copy(buffer, packet.data), packet.sender, nil
-	case <-d.closed:
-		return 0, nil, net.ErrClosed
+// drainSocket answers until no query is queued.
+func (s *udpServer) drainSocket(ctx context.Context, descriptor uintptr) {
+	buffers := udpBufferPool.Get().(*udpBuffers)
+	defer udpBufferPool.Put(buffers)
+	for ctx.Err() == nil {
+		for i := range buffers.queries {
+			buffers.queries[i] = buffers.envelopes[i].buildMessage(buffers.packets[i][:])
+		}
+		queryCount := transferMessages(unix.SYS_RECVMMSG, descriptor, buffers.queries[:])
+		if queryCount == 0 {
+			return
+		}
+		if queryCount >= backlogPackets && s.extraWorkers.TryAcquire(1) {
+			go func() {
+				defer s.extraWorkers.Release(1)
+				s.useSocket(func(descriptor uintptr) { s.drainSocket(ctx, descriptor) })
+			}()
+		}
+		sendMessages(descriptor, s.answerBatch(ctx, buffers, queryCount))
 	}
 }
 
-// SetReadDeadline keeps the deadlines of dns.Server from the batched reads.
-func (deferredPackets) SetReadDeadline(time.Time) error { return nil }
+// answerBatch returns the replies that need no wait. A response or a packet without a header gets none.
+func (s *udpServer) answerBatch(ctx context.Context, buffers *udpBuffers, queryCount int) []udpMessage {
+	replies := buffers.replies[:0]
+	for i, query := range buffers.queries[:queryCount] {
+		request, builder := new(dns.Msg), &buffers.builders[i]
+		if request.Unpack(buffers.packets[i][:query.length]) != nil {
+			*request = dns.Msg{MsgHdr: request.MsgHdr} // gets FORMERR
+		}
+		switch {
+		case query.length < headerBytes || request.Response:
+		case builder.answerRequest(request, false, s.resolver.lookUpNow) == dns.RcodeServerFailure:
+			go s.answerAfterWait(ctx, request, buffers.envelopes[i])
+		default:
+			replies = append(replies, buffers.envelopes[i].buildMessage(builder.packet))
+		}
+	}
+	return replies
+}
+
+func (s *udpServer) answerAfterWait(ctx context.Context, request *dns.Msg, envelope udpEnvelope) {
+	reply := envelope.buildMessage(s.resolver.buildDNSReply(ctx, request, false))
+	s.useSocket(func(descriptor uintptr) { sendMessages(descriptor, []udpMessage{reply}) })
+}
+
+// useSocket does nothing once the socket is closed.
+func (s *udpServer) useSocket(use func(descriptor uintptr)) { _ = s.socket.Control(use) }

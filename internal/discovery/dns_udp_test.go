@@ -2,7 +2,6 @@ package discovery
 
 import (
 	"errors"
-	"log/slog"
 	"net"
 	"testing"
 	"time"
@@ -40,7 +39,7 @@ func TestBatchedRepliesReachTheirSenders(t *testing.T) {
 			store, stopped := NewStore(), make(chan error)
 			attachFreshView(t, store, 0)
 			go func() {
-				stopped <- serveUDP(t.Context(), socket, newResolver(Config{Store: store}), slog.New(slog.DiscardHandler))
+				stopped <- serveUDP(t.Context(), socket, newResolver(Config{Store: store}))
 			}()
 			t.Cleanup(func() { <-stopped })
 			for i, request := range requests {

@@ -3,6 +3,7 @@ package discovery
 import (
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -33,11 +34,22 @@ func serveHTTP(ctx context.Context, listener net.Listener, resolver resolver, lo
 		WriteTimeout:          httpWriteTimeout,
 		IdleTimeout:           httpIdleTimeout,
 		NoDefaultServerHeader: true,
+		NoDefaultDate:         true, // Its goroutine would wake every second.
 		SecureErrorLogMessage: true,
 		Logger:                slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 	}
-	context.AfterFunc(ctx, func() { listener.Close() })
-	return server.Serve(httpListener{listener, ctx})
+	// Server.Serve would keep a pool of goroutines, and one more that cleans it periodically.
+	for {
+		connection, err := listener.Accept()
+		if err != nil {
+			return err
+		}
+		go func() {
+			if err := server.ServeConn(&httpConnection{Conn: connection}); err != nil {
+				logger.Debug("HTTP connection failed", "error", err)
+			}
+		}()
+	}
 }
 
 // writeReadError answers a request that could not be read. A timeout is retryable, because a pause
@@ -53,33 +65,12 @@ func writeReadError(exchange *fasthttp.RequestCtx, err error) {
 	}
 }
 
-// httpListener closes its connections when ctx ends. Server.Shutdown would wait for their clients.
-type httpListener struct {
-	net.Listener
-	ctx context.Context
-}
-
-func (l httpListener) Accept() (net.Conn, error) {
-	const retryInterval = 50 * time.Millisecond
-	for {
-		connection, err := l.Listener.Accept()
-		if err == nil {
-			return &httpConnection{Conn: connection, unregister: context.AfterFunc(l.ctx, func() { connection.Close() })}, nil
-		}
-		if l.ctx.Err() != nil {
-			return nil, err
-		}
-		// fasthttp would stop serving after a passing shortage of descriptors.
-		time.Sleep(retryInterval)
-	}
-}
-
 // httpConnection detects a client that disconnects during a wait, which fasthttp does not.
 // Abandoned long polls would otherwise count toward maxWaitingLookups for up to maxWait.
 type httpConnection struct {
 	net.Conn
-	unregister func() bool
-	readAhead  []byte
+	isUsed    bool
+	readAhead []byte
 }
 
 // cancelOnDisconnect returns a context that ends when the client closes the connection. The caller
@@ -106,15 +97,19 @@ func (c *httpConnection) cancelOnDisconnect(parent context.Context) (ctx context
 }
 
 func (c *httpConnection) Read(buffer []byte) (int, error) {
-	if len(c.readAhead) == 0 {
-		return c.Conn.Read(buffer)
+	if len(c.readAhead) > 0 {
+		length := copy(buffer, c.readAhead)
+		c.readAhead = c.readAhead[length:]
+		return length, nil
 	}
-	length := copy(buffer, c.readAhead)
-	c.readAhead = c.readAhead[length:]
-	return length, nil
-}
-
-func (c *httpConnection) Close() error {
-	c.unregister()
-	return c.Conn.Close()
+	length, err := c.Conn.Read(buffer)
+	if !c.isUsed && errors.Is(err, os.ErrDeadlineExceeded) {
+		// A request may have arrived while the agent was paused.
+		_ = c.SetReadDeadline(time.Now().Add(time.Second))
+		if length, err = c.Conn.Read(buffer); err != nil {
+			return 0, io.EOF // Any other error would get a response, which the client has not asked for.
+		}
+	}
+	c.isUsed = true
+	return length, err
 }

@@ -3,6 +3,7 @@ package discovery
 import (
 	"bufio"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"strings"
@@ -10,16 +11,22 @@ import (
 	"time"
 )
 
-func TestWaitKeepsPipelinedRequestAndEndsOnDisconnect(t *testing.T) {
+// dialHTTP connects to a new server.
+func dialHTTP(t *testing.T) net.Conn {
 	server := startServer(t)
 	connection, err := net.Dial("tcp", strings.TrimPrefix(server.url, "http://"))
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer connection.Close()
+	t.Cleanup(func() { connection.Close() })
 	if err := connection.SetDeadline(time.Now().Add(testTimeout)); err != nil {
 		t.Fatal(err)
 	}
+	return connection
+}
+
+func TestWaitKeepsPipelinedRequestAndEndsOnDisconnect(t *testing.T) {
+	connection := dialHTTP(t)
 	for _, request := range []string{"GET /v1/services/db?wait=300ms", "GET /-/healthy", "DELETE /-/ready", "GET /other"} {
 		fmt.Fprintf(connection, "%s HTTP/1.1\r\nHost: localhost\r\n\r\n", request)
 		time.Sleep(50 * time.Millisecond) // The second request arrives during the first one's wait.
@@ -40,14 +47,18 @@ func TestWaitKeepsPipelinedRequestAndEndsOnDisconnect(t *testing.T) {
 	}
 }
 
-// An agent that is paused between accepting a connection and reading it gets the same timeout.
+func TestUnusedConnectionIsClosedWithoutResponse(t *testing.T) {
+	t.Parallel()
+	if actual, err := io.ReadAll(dialHTTP(t)); len(actual) > 0 || err != nil {
+		t.Fatalf("ReadAll() = %q, %v; expected nothing", actual, err)
+	}
+}
+
+// An agent that is paused within a request gets the same timeout.
 func TestReadTimeoutIsRetryable(t *testing.T) {
 	t.Parallel()
-	connection, err := net.Dial("tcp", strings.TrimPrefix(startServer(t).url, "http://"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer connection.Close()
+	connection := dialHTTP(t)
+	fmt.Fprint(connection, "GET /-/healthy HTTP/1.1\r\n")
 	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
 	if err != nil || response.StatusCode != http.StatusServiceUnavailable || response.Header.Get("Retry-After") == "" {
 		t.Fatalf("ReadResponse() = %v, %v; expected status 503 with Retry-After", response, err)

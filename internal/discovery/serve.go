@@ -8,7 +8,6 @@ import (
 	"net/netip"
 
 	"github.com/miekg/dns"
-	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
 
 	"lumen/internal/region"
@@ -52,7 +51,7 @@ func Serve(ctx context.Context, config Config) error {
 		if err != nil {
 			return err
 		}
-		return serveHTTP(serving, netutil.LimitListener(listener, maxHTTPConnections), newResolver(config), logger)
+		return serveHTTP(serving, newClosingListener(serving, listener, maxHTTPConnections), newResolver(config), logger)
 	})
 	dnsResolver := newResolver(config)
 	group.Go(func() error {
@@ -64,14 +63,14 @@ func Serve(ctx context.Context, config Config) error {
 			// Only dns.Server sets each reply's source to the address that the query was sent to.
 			return serveDNS(serving, &dns.Server{PacketConn: socket, UDPSize: maxUDPBytes}, dnsResolver, logger)
 		}
-		return serveUDP(serving, socket, dnsResolver, logger)
+		return serveUDP(serving, socket, dnsResolver)
 	})
 	group.Go(func() error {
 		listener, err := transport.Listen(serving, nil, dnsEndpoint, logger)
 		if err != nil {
 			return err
 		}
-		server := &dns.Server{Listener: netutil.LimitListener(listener, maxDNSConnections), MaxTCPQueries: -1}
+		server := &dns.Server{Listener: newClosingListener(serving, listener, maxDNSConnections), MaxTCPQueries: -1}
 		return serveDNS(serving, server, dnsResolver, logger)
 	})
 	if err := group.Wait(); ctx.Err() == nil {
@@ -86,10 +85,7 @@ func serveDNS(ctx context.Context, server *dns.Server, resolver resolver, logger
 			logger.Debug("DNS reply not sent", "error", err)
 		}
 	})
-	stopped := make(chan error, 2)
-	// Shutdown has no effect on a server that has not started. With the ended context it closes the
-	// socket and does not wait for a handler that is writing to a TCP client that never reads.
-	server.NotifyStartedFunc = func() { context.AfterFunc(ctx, func() { stopped <- server.ShutdownContext(ctx) }) }
-	go func() { stopped <- server.ActivateAndServe() }()
-	return <-stopped
+	// Shutdown has no effect on a server that has not started.
+	server.NotifyStartedFunc = func() { context.AfterFunc(ctx, func() { _ = server.ShutdownContext(ctx) }) }
+	return server.ActivateAndServe()
 }
