@@ -18,7 +18,11 @@ import (
 	"lumen/internal/region"
 )
 
-const heartbeatInterval = time.Second
+const (
+	heartbeatInterval = time.Second
+	// reportInterval bounds a relay's message rate by the size of its group. The first report after a pause does not wait.
+	reportInterval = 20 * time.Millisecond
+)
 
 // ErrSuperseded means that another agent process has registered for this machine.
 var ErrSuperseded = errors.New("another agent has registered for this machine")
@@ -108,6 +112,7 @@ func (c *Core) SetUpstreams(now clock.Instant, topology feed.Topology, epoch reg
 	}
 	c.subscription = feed.NewSubscription(now, feed.SubscriptionConfig{
 		Topology: topology, View: c.view, Nonce: c.config.Nonce, Epoch: c.epoch, HeartbeatInterval: heartbeatInterval,
+		ReportInterval: reportInterval,
 	})
 }
 
@@ -121,6 +126,7 @@ func (c *Core) FollowService(service region.ServiceID) {
 // ReceiveUpdate takes a message from an upstream. After an error the agent must exit.
 func (c *Core) ReceiveUpdate(now clock.Instant, from feed.UpstreamIndex, update *protocol.Update) error {
 	advanced, err := c.subscription.Receive(now, from, update)
+	c.acceptAcknowledgements(now, update)
 	if !advanced {
 		return err
 	}
@@ -132,8 +138,28 @@ func (c *Core) ReceiveUpdate(now clock.Instant, from feed.UpstreamIndex, update 
 	return nil
 }
 
+func (c *Core) acceptAcknowledgements(now clock.Instant, update *protocol.Update) {
+	accept := func(acknowledgement protocol.Acknowledgement) {
+		if acknowledgement.Machine != c.config.Machine || acknowledgement.Registration != c.registration {
+			return
+		}
+		unreportedCount := len(c.unreported)
+		c.unreported = slices.DeleteFunc(c.unreported, func(id region.InstanceID) bool { return c.grants[id].sequence <= acknowledgement.Sequence })
+		if len(c.unreported) < unreportedCount {
+			c.recordEvent(now, history.Event{Kind: history.ReportAcknowledged, Sequence: acknowledgement.Sequence, LedgerIndex: max(update.CommitIndex, update.Delta.Index)})
+		}
+	}
+	for _, acknowledgement := range update.Acknowledgements {
+		accept(acknowledgement)
+	}
+	for i := range update.Assignments {
+		accept(update.Assignments[i].GetAcknowledgement())
+	}
+}
+
 func (c *Core) acceptAssignment(now clock.Instant, assignment *protocol.Assignment) error {
-	c.assignment = assignment
+	c.assignment = new(*assignment)
+	c.assignment.Grants = slices.Clone(assignment.Grants) // takeLaunches removes those that it has handled
 	if assignment.Nonce != c.config.Nonce {
 		if c.registration != 0 {
 			return ErrSuperseded
@@ -150,11 +176,6 @@ func (c *Core) acceptAssignment(now clock.Instant, assignment *protocol.Assignme
 		if c.isOwn(state.Grant) && state.Generation > c.grants[state.Instance].Generation {
 			c.grants[state.Instance] = localGrant{InstanceState: state, receivedGeneration: state.Generation}
 		}
-	}
-	unreportedCount := len(c.unreported)
-	c.unreported = slices.DeleteFunc(c.unreported, func(id region.InstanceID) bool { return c.grants[id].sequence <= assignment.Sequence })
-	if len(c.unreported) < unreportedCount {
-		c.recordEvent(now, history.Event{Kind: history.ReportAcknowledged, Sequence: assignment.Sequence, LedgerIndex: c.view.Index()})
 	}
 	for _, grant := range assignment.Grants {
 		if local := c.grants[grant.Instance]; c.isOwn(grant) && grant.Generation > local.receivedGeneration {
@@ -186,7 +207,7 @@ func (c *Core) ReportState(now clock.Instant, state region.InstanceState) {
 	c.sequence++
 	local.InstanceState, local.sequence = state, c.sequence
 	c.grants[state.Instance] = local
-	c.subscription.NoteNews()
+	c.subscription.NoteReport()
 	c.recordGrantEvent(now, state.Grant, history.Event{Kind: history.ReportSent, Phase: state.Phase, Sequence: c.sequence})
 }
 
@@ -236,6 +257,7 @@ func (c *Core) takeLaunches(now clock.Instant) (launches []region.Grant) {
 			c.ReportState(now, region.InstanceState{Grant: grant, Phase: region.PhaseReturned})
 		}
 	}
+	c.assignment.Grants = slices.DeleteFunc(c.assignment.Grants, func(grant region.Grant) bool { return grant.Generation <= c.grants[grant.Instance].Generation })
 	return launches
 }
 

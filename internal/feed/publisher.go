@@ -36,6 +36,10 @@ type Source interface {
 	GetLeaderSilence(now clock.Instant) (silence time.Duration, hasLeader bool)
 	// GetAssignment returns false if the assignment has not changed after fromIndex.
 	GetAssignment(machine region.MachineID, fromIndex region.LedgerIndex) (protocol.Assignment, bool)
+	// CommitIndex returns the index that covers all acknowledgements. The view may be behind it.
+	CommitIndex() region.LedgerIndex
+	// GetAcknowledgement returns false if no report of the machine was committed after fromIndex.
+	GetAcknowledgement(machine region.MachineID, fromIndex region.LedgerIndex) (protocol.Acknowledgement, bool)
 }
 
 // Subscriber is the publisher's end of one stream.
@@ -47,11 +51,15 @@ type Subscriber struct {
 	isRelay  bool
 	probe    protocol.Probe
 	interest readyset.Interest
+	// answeredProbe keeps the copies of one request from multiplying the replies.
+	answeredProbe protocol.Probe
 
 	assignmentIndex      region.LedgerIndex // of the latest change to one of its assignments
 	awaitedIndex         region.LedgerIndex // of the latest update that asked for an acknowledgement
 	needsReply, isQueued bool
 	resendTime           clock.Instant // before which the whole ready set is not sent again
+
+	unsentAcknowledgements []protocol.Acknowledgement
 
 	// clockOffset is the least difference between a request's arrival and its send time.
 	clockOffset time.Duration
@@ -80,7 +88,8 @@ func (s *Subscriber) measureDelay(now clock.Instant, probe protocol.Probe) time.
 
 // Publisher sends each subscriber what changed after the index that it acknowledged. Changed
 // assignments are pushed, one update in flight, so a slow subscriber gets fewer and larger updates.
-// All other changes go with those and with the replies to heartbeats.
+// Acknowledgements are pushed in partial updates, which need no reply. All other changes go with
+// assignments and with the replies to heartbeats.
 type Publisher struct {
 	plan        *plan.Plan
 	source      Source // nil on a node that does not lead
@@ -155,6 +164,14 @@ func (p *Publisher) NoteAssignment(machine region.MachineID) {
 	}
 }
 
+// NoteAcknowledgement takes the acknowledgement of a report that has just been committed.
+func (p *Publisher) NoteAcknowledgement(acknowledgement protocol.Acknowledgement) {
+	for _, subscriber := range p.byMachine[acknowledgement.Machine] {
+		subscriber.unsentAcknowledgements = append(subscriber.unsentAcknowledgements, acknowledgement)
+		p.enqueue(subscriber)
+	}
+}
+
 // Receive takes the subscription fields of a request, and ages its heartbeats. An error ends the stream; in particular, the
 // request may hold the state of a machine that the subscriber does not speak for.
 func (p *Publisher) Receive(now clock.Instant, subscriber *Subscriber, request *protocol.Request) error {
@@ -182,9 +199,11 @@ func (p *Publisher) Receive(now clock.Instant, subscriber *Subscriber, request *
 	if overlap := len(known) - request.Interest.FollowedOffset; overlap >= 0 && overlap < len(request.Interest.Followed) {
 		known, subscriber.needsReply = append(known, request.Interest.Followed[overlap:]...), true
 	}
+	if request.NeedsReply && request.Probe != subscriber.answeredProbe {
+		subscriber.answeredProbe, subscriber.needsReply = request.Probe, true
+	}
 	subscriber.probe, subscriber.interest = request.Probe, request.Interest
 	subscriber.interest.FollowedOffset, subscriber.interest.Followed = 0, known
-	subscriber.needsReply = subscriber.needsReply || request.NeedsReply
 	p.enqueue(subscriber)
 	return nil
 }
@@ -211,7 +230,10 @@ func (p *Publisher) Flush(now clock.Instant) {
 		if subscriber.isQueued = false; p.isDue(now, subscriber) {
 			subscriber.needsReply = false
 			subscriber.send(p.buildUpdate(now, subscriber))
+		} else if len(subscriber.unsentAcknowledgements) > 0 && p.source != nil && subscriber.machines != nil {
+			subscriber.send(&protocol.Update{IsPartial: true, Acknowledgements: subscriber.unsentAcknowledgements, CommitIndex: p.source.CommitIndex()})
 		}
+		subscriber.unsentAcknowledgements = nil
 	}
 	clear(p.queue)
 	p.queue = p.queue[:0]
@@ -232,7 +254,11 @@ func (p *Publisher) buildUpdate(now clock.Instant, subscriber *Subscriber) *prot
 	update := &protocol.Update{Delta: p.buildDelta(subscriber.interest), TermIndex: p.termIndex, Probe: subscriber.probe}
 	update.ProofAge, update.HasProof = p.source.View().GetAge(now)
 	update.LeaderSilence, update.HasLeader = p.source.GetLeaderSilence(now)
+	update.CommitIndex = p.source.CommitIndex()
 	for _, machine := range subscriber.machines {
+		if acknowledgement, changed := p.source.GetAcknowledgement(machine, subscriber.interest.Index); changed {
+			update.Acknowledgements = append(update.Acknowledgements, acknowledgement)
+		}
 		if assignment, changed := p.source.GetAssignment(machine, subscriber.interest.Index); changed {
 			update.Assignments = append(update.Assignments, assignment)
 		}

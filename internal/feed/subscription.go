@@ -21,6 +21,8 @@ type SubscriptionConfig struct {
 	HeartbeatInterval time.Duration
 	// NewsInterval is the least time between requests that carry news.
 	NewsInterval time.Duration
+	// ReportInterval is the least time between requests that only new reports cause.
+	ReportInterval time.Duration
 }
 
 // Subscription keeps one view current.
@@ -30,8 +32,9 @@ type Subscription struct {
 	// knownCounts has, by upstream, the number of the view's followed services that it knows of.
 	knownCounts []int
 
-	hasNews                        bool
+	hasNews, hasReport             bool
 	lastProbeTime, lastRequestTime clock.Instant
+	nextReportTime                 clock.Instant
 }
 
 // NewSubscription returns a subscription whose first request is due at once.
@@ -54,7 +57,7 @@ func (s *Subscription) Receive(now clock.Instant, from UpstreamIndex, update *pr
 		s.selector.noteUnavailable(from)
 		return false, nil
 	}
-	if update.Probe.Nonce != s.config.Nonce || update.Probe.SendTime > now {
+	if update.IsPartial || update.Probe.Nonce != s.config.Nonce || update.Probe.SendTime > now {
 		return false, nil
 	}
 	previousIndex, previousUpstream := view.Index(), s.selector.current
@@ -83,10 +86,16 @@ func (s *Subscription) GetLeaderSilence(now clock.Instant) (silence time.Duratio
 // NoteNews makes a request due without waiting for the next heartbeat.
 func (s *Subscription) NoteNews() { s.hasNews = true }
 
+// NoteReport makes a request due as soon as ReportInterval allows.
+func (s *Subscription) NoteReport() { s.hasReport = true }
+
 // BuildRequest returns the request that is due, or nil. The caller adds the state of its machines.
 func (s *Subscription) BuildRequest(now clock.Instant) (*protocol.Request, Route) {
 	if now < s.GetDeadline() {
 		return nil, Route{}
+	}
+	if s.hasReport {
+		s.hasReport, s.nextReportTime = false, now.Add(s.config.ReportInterval)
 	}
 	isProbe := now >= s.getProbeTime()
 	if s.hasNews, s.lastRequestTime = false, now; isProbe {
@@ -110,8 +119,12 @@ func (s *Subscription) getProbeTime() clock.Instant {
 
 // GetDeadline returns when the next request is due.
 func (s *Subscription) GetDeadline() clock.Instant {
+	deadline := s.getProbeTime()
 	if s.hasNews {
-		return min(s.getProbeTime(), s.lastRequestTime.Add(s.config.NewsInterval))
+		deadline = min(deadline, s.lastRequestTime.Add(s.config.NewsInterval))
 	}
-	return s.getProbeTime()
+	if s.hasReport {
+		deadline = min(deadline, s.nextReportTime)
+	}
+	return deadline
 }

@@ -61,7 +61,8 @@ type Changes struct {
 	Statuses         []region.MachineID  // its status changed
 	Confirmations    []region.MachineID  // it became confirmed or suspended
 	Grantable        []region.MachineID  // it met one of the conditions of IsMachineGrantable
-	Assignments      []region.MachineID  // its registration, confirmation, sequence number or grants changed
+	Assignments      []region.MachineID  // its registration or confirmation changed, or it got a grant
+	Reports          []region.MachineID  // a report of it was applied
 	Services         []region.ServiceID  // it became or stopped being ready or failed
 	Waivers          []plan.EdgeID
 	Rejected         []RejectedGrant
@@ -78,7 +79,7 @@ func (c *Changes) reset() {
 	*c = Changes{
 		Instances: c.Instances[:0], Records: c.Records[:0], Statuses: c.Statuses[:0], Confirmations: c.Confirmations[:0],
 		Grantable: c.Grantable[:0], Assignments: c.Assignments[:0], Services: c.Services[:0], Waivers: c.Waivers[:0],
-		Rejected: c.Rejected[:0],
+		Rejected: c.Rejected[:0], Reports: c.Reports[:0],
 	}
 }
 

@@ -27,7 +27,7 @@ func (s *State) applyReport(report *Report) {
 		return
 	}
 	s.machines[report.Machine].Sequence = report.Sequence
-	s.changes.Assignments = append(s.changes.Assignments, report.Machine)
+	s.changes.Reports = append(s.changes.Reports, report.Machine)
 	if report.IsAtGate {
 		s.machines[report.Machine].IsAtGate = true
 		s.claimMachineAtGate(report.Machine)

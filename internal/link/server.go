@@ -75,7 +75,7 @@ func (s *Server) serveConnection(ctx context.Context, connection *transport.Fram
 	machine, err := getMachine(peer, len(s.Plan.Machines))
 	for err == nil {
 		err = s.serveStream(connection, feed.NewSubscriber(machine, func(update *protocol.Update) {
-			outgoing.put(update, func(_, newer *protocol.Update) *protocol.Update { return newer })
+			outgoing.put(update, protocol.MergeUpdates)
 		}))
 	}
 	defer time.AfterFunc(silenceTimeout, cancel).Stop()

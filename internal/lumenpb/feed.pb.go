@@ -68,6 +68,7 @@ func (FetchRequest_File) EnumDescriptor() ([]byte, []int) {
 	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{3, 0}
 }
 
+// Package protocol documents the fields of FeedRequest and FeedUpdate.
 type FeedRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ProbeNonce    uint64                 `protobuf:"fixed64,1,opt,name=probe_nonce,json=probeNonce,proto3" json:"probe_nonce,omitempty"`
@@ -338,8 +339,12 @@ type FeedUpdate struct {
 	HasProof        bool                     `protobuf:"varint,8,opt,name=has_proof,json=hasProof,proto3" json:"has_proof,omitempty"`
 	ProofAgeNs      int64                    `protobuf:"varint,9,opt,name=proof_age_ns,json=proofAgeNs,proto3" json:"proof_age_ns,omitempty"`
 	IsUnavailable   bool                     `protobuf:"varint,10,opt,name=is_unavailable,json=isUnavailable,proto3" json:"is_unavailable,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	IsPartial       bool                     `protobuf:"varint,13,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	CommitIndex     uint64                   `protobuf:"varint,14,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	// The machine, registration and sequence number of each.
+	Acknowledgements []uint64 `protobuf:"varint,15,rep,packed,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FeedUpdate) Reset() {
@@ -440,6 +445,27 @@ func (x *FeedUpdate) GetIsUnavailable() bool {
 		return x.IsUnavailable
 	}
 	return false
+}
+
+func (x *FeedUpdate) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
+	}
+	return false
+}
+
+func (x *FeedUpdate) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *FeedUpdate) GetAcknowledgements() []uint64 {
+	if x != nil {
+		return x.Acknowledgements
+	}
+	return nil
 }
 
 type FetchRequest struct {
@@ -701,7 +727,7 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\alengths\x18\b \x03(\rR\alengths\x12\x14\n" +
 	"\x05words\x18\t \x03(\x06R\x05words\x12\x18\n" +
 	"\achanges\x18\n" +
-	" \x03(\rR\achanges\"\xc8\x06\n" +
+	" \x03(\rR\achanges\"\xb6\a\n" +
 	"\n" +
 	"FeedUpdate\x12%\n" +
 	"\x05delta\x18\x01 \x01(\v2\x0f.lumen.v1.DeltaR\x05delta\x12\x1d\n" +
@@ -718,7 +744,11 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\fproof_age_ns\x18\t \x01(\x03R\n" +
 	"proofAgeNs\x12%\n" +
 	"\x0eis_unavailable\x18\n" +
-	" \x01(\bR\risUnavailable\x1a\xb6\x03\n" +
+	" \x01(\bR\risUnavailable\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\r \x01(\bR\tisPartial\x12!\n" +
+	"\fcommit_index\x18\x0e \x01(\x04R\vcommitIndex\x12*\n" +
+	"\x10acknowledgements\x18\x0f \x03(\x04R\x10acknowledgements\x1a\xb6\x03\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\rR\amachine\x12\"\n" +
@@ -740,9 +770,7 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\x04PLAN\x10\x00\x12\f\n" +
 	"\bLAUNCHES\x10\x01\"\x1f\n" +
 	"\tFileChunk\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data2D\n" +
-	"\x04Feed\x12<\n" +
-	"\tSubscribe\x12\x15.lumen.v1.FeedRequest\x1a\x14.lumen.v1.FeedUpdate(\x010\x012?\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data2?\n" +
 	"\x05Files\x126\n" +
 	"\x05Fetch\x12\x16.lumen.v1.FetchRequest\x1a\x13.lumen.v1.FileChunk0\x01B\x18Z\x16lumen/internal/lumenpbb\x06proto3"
 
@@ -779,12 +807,10 @@ var file_lumen_v1_feed_proto_depIdxs = []int32{
 	6, // 3: lumen.v1.FeedUpdate.assignments:type_name -> lumen.v1.FeedUpdate.Assignment
 	0, // 4: lumen.v1.FetchRequest.file:type_name -> lumen.v1.FetchRequest.File
 	9, // 5: lumen.v1.FeedUpdate.Assignment.completions:type_name -> lumen.v1.InstanceStates
-	1, // 6: lumen.v1.Feed.Subscribe:input_type -> lumen.v1.FeedRequest
-	4, // 7: lumen.v1.Files.Fetch:input_type -> lumen.v1.FetchRequest
-	3, // 8: lumen.v1.Feed.Subscribe:output_type -> lumen.v1.FeedUpdate
-	5, // 9: lumen.v1.Files.Fetch:output_type -> lumen.v1.FileChunk
-	8, // [8:10] is the sub-list for method output_type
-	6, // [6:8] is the sub-list for method input_type
+	4, // 6: lumen.v1.Files.Fetch:input_type -> lumen.v1.FetchRequest
+	5, // 7: lumen.v1.Files.Fetch:output_type -> lumen.v1.FileChunk
+	7, // [7:8] is the sub-list for method output_type
+	6, // [6:7] is the sub-list for method input_type
 	6, // [6:6] is the sub-list for extension type_name
 	6, // [6:6] is the sub-list for extension extendee
 	0, // [0:6] is the sub-list for field type_name
@@ -804,7 +830,7 @@ func file_lumen_v1_feed_proto_init() {
 			NumEnums:      1,
 			NumMessages:   6,
 			NumExtensions: 0,
-			NumServices:   2,
+			NumServices:   1,
 		},
 		GoTypes:           file_lumen_v1_feed_proto_goTypes,
 		DependencyIndexes: file_lumen_v1_feed_proto_depIdxs,

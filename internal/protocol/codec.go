@@ -71,30 +71,40 @@ func DecodeRequest(message *lumenpb.FeedRequest, compiled *plan.Plan) (*Request,
 // Encode converts the update to its wire form.
 func (u *Update) Encode() *lumenpb.FeedUpdate {
 	return &lumenpb.FeedUpdate{
-		IsUnavailable:   u.IsUnavailable,
-		Delta:           encodeDelta(&u.Delta),
-		TermIndex:       uint64(u.TermIndex),
-		HasLeader:       u.HasLeader,
-		LeaderSilenceNs: int64(u.LeaderSilence),
-		Assignments:     column.Map(u.Assignments, encodeAssignment),
-		ProbeNonce:      uint64(u.Probe.Nonce),
-		ProbeSendTime:   int64(u.Probe.SendTime),
-		HasProof:        u.HasProof,
-		ProofAgeNs:      int64(u.ProofAge),
+		IsUnavailable:    u.IsUnavailable,
+		IsPartial:        u.IsPartial,
+		Acknowledgements: encodeAcknowledgements(u.Acknowledgements),
+		CommitIndex:      uint64(u.CommitIndex),
+		Delta:            encodeDelta(&u.Delta),
+		TermIndex:        uint64(u.TermIndex),
+		HasLeader:        u.HasLeader,
+		LeaderSilenceNs:  int64(u.LeaderSilence),
+		Assignments:      column.Map(u.Assignments, encodeAssignment),
+		ProbeNonce:       uint64(u.Probe.Nonce),
+		ProbeSendTime:    int64(u.Probe.SendTime),
+		HasProof:         u.HasProof,
+		ProofAgeNs:       int64(u.ProofAge),
 	}
 }
 
 // DecodeUpdate reverses Update.Encode. The view and the agent check its IDs against their plan.
 func DecodeUpdate(message *lumenpb.FeedUpdate) (*Update, error) {
+	acknowledgements, err := decodeAcknowledgements(message)
+	if err != nil {
+		return nil, err
+	}
 	update := &Update{
-		IsUnavailable: message.IsUnavailable,
-		Delta:         decodeDelta(message.Delta),
-		TermIndex:     region.LedgerIndex(message.TermIndex),
-		HasLeader:     message.HasLeader && message.LeaderSilenceNs >= 0,
-		LeaderSilence: time.Duration(message.LeaderSilenceNs),
-		Probe:         Probe{region.Nonce(message.ProbeNonce), clock.Instant(message.ProbeSendTime)},
-		HasProof:      message.HasProof && message.ProofAgeNs >= 0,
-		ProofAge:      time.Duration(message.ProofAgeNs),
+		IsUnavailable:    message.IsUnavailable,
+		IsPartial:        message.IsPartial,
+		Acknowledgements: acknowledgements,
+		CommitIndex:      region.LedgerIndex(message.CommitIndex),
+		Delta:            decodeDelta(message.Delta),
+		TermIndex:        region.LedgerIndex(message.TermIndex),
+		HasLeader:        message.HasLeader && message.LeaderSilenceNs >= 0,
+		LeaderSilence:    time.Duration(message.LeaderSilenceNs),
+		Probe:            Probe{region.Nonce(message.ProbeNonce), clock.Instant(message.ProbeSendTime)},
+		HasProof:         message.HasProof && message.ProofAgeNs >= 0,
+		ProofAge:         time.Duration(message.ProofAgeNs),
 	}
 	for _, encoded := range message.Assignments {
 		if len(encoded.GrantInstances) != len(encoded.GrantGenerations) || len(encoded.StopInstances) != len(encoded.StopGenerations) {

@@ -58,7 +58,8 @@ func (r *Request) ListMachines() iter.Seq[region.MachineID] {
 	}
 }
 
-// Assignment is what the ledger holds for one machine.
+// Assignment is what the ledger holds for one machine. A report alone does not cause it to be sent
+// again, so it may list grants that the machine has since reported ready or closed.
 type Assignment struct {
 	Machine      region.MachineID
 	IsConfirmed  bool
@@ -76,7 +77,13 @@ type Assignment struct {
 type Update struct {
 	// IsUnavailable says that the sender does not lead. No other field is then set.
 	IsUnavailable bool
-	Delta         readyset.Delta
+	// IsPartial says that only Acknowledgements and CommitIndex are set. The next other update repeats them.
+	IsPartial bool
+	// Acknowledgements, and the sequence numbers in Assignments, were committed at or before CommitIndex.
+	Acknowledgements []Acknowledgement
+	CommitIndex      region.LedgerIndex
+
+	Delta readyset.Delta
 	// Assignments holds, as of Delta.Index, at least those that changed after Delta.FromIndex.
 	Assignments []Assignment
 	// TermIndex is the index of the leader's first batch. No grant rests on a machine until its view has reached it.

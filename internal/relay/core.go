@@ -50,20 +50,25 @@ type member struct {
 	heartbeat       protocol.Heartbeat
 	heartbeatTime   clock.Instant
 	registration    *ledger.Registration
+
+	acknowledgement      protocol.Acknowledgement
+	acknowledgementIndex region.LedgerIndex // an upper bound on its commit
 }
 
 func (m *member) hasUncommittedReport() bool {
-	return cmp.Or(cmp.Compare(m.heartbeat.Registration, m.assignment.Registration), cmp.Compare(m.heartbeat.Sequence, m.assignment.Sequence)) > 0
+	return !m.acknowledgement.Covers(m.heartbeat.Registration, m.heartbeat.Sequence)
 }
 
 // Core is all the logic of a relay. It does no I/O, and is not safe for concurrent use.
 type Core struct {
 	*feed.Subscription
-	group     *plan.RelayGroup
-	members   []member // by position in the group
-	view      *readyset.View
-	publisher *feed.Publisher
-	termIndex region.LedgerIndex
+	group       *plan.RelayGroup
+	members     []member // by position in the group
+	view        *readyset.View
+	publisher   *feed.Publisher
+	termIndex   region.LedgerIndex
+	commitIndex region.LedgerIndex
+	epoch       region.Epoch
 
 	idleTime clock.Instant
 }
@@ -77,6 +82,7 @@ func NewCore(now clock.Instant, config CoreConfig) *Core {
 			HeartbeatInterval: heartbeatInterval, NewsInterval: newsInterval,
 		}),
 		group: group, members: make([]member, len(group.Machines)), view: view, publisher: feed.NewPublisher(config.Plan), idleTime: now,
+		epoch: config.Epoch,
 	}
 	c.publisher.SetSource(c)
 	return c
@@ -95,6 +101,15 @@ func (c *Core) TermIndex() region.LedgerIndex { return c.termIndex }
 func (c *Core) GetAssignment(machine region.MachineID, fromIndex region.LedgerIndex) (protocol.Assignment, bool) {
 	state := c.findMember(machine)
 	return state.assignment, state.assignmentIndex > fromIndex
+}
+
+// CommitIndex implements feed.Source.
+func (c *Core) CommitIndex() region.LedgerIndex { return max(c.commitIndex, c.view.Index()) }
+
+// GetAcknowledgement implements feed.Source.
+func (c *Core) GetAcknowledgement(machine region.MachineID, fromIndex region.LedgerIndex) (protocol.Acknowledgement, bool) {
+	state := c.findMember(machine)
+	return state.acknowledgement, state.acknowledgementIndex > fromIndex
 }
 
 func (c *Core) findMember(machine region.MachineID) *member {
@@ -149,6 +164,12 @@ func (c *Core) mergeHeartbeat(now clock.Instant, state *member, heartbeat *proto
 // ReceiveUpdate takes a message from a ledger node.
 func (c *Core) ReceiveUpdate(now clock.Instant, from feed.UpstreamIndex, update *protocol.Update) error {
 	advanced, err := c.Receive(now, from, update)
+	if update.CommitIndex.Epoch() == c.epoch {
+		c.commitIndex = max(c.commitIndex, update.CommitIndex)
+		for _, acknowledgement := range update.Acknowledgements {
+			c.forwardAcknowledgement(acknowledgement)
+		}
+	}
 	if !advanced {
 		return err
 	}
@@ -162,9 +183,18 @@ func (c *Core) ReceiveUpdate(now clock.Instant, from feed.UpstreamIndex, update 
 		if state.registration != nil && state.registration.Previous < assignment.Registration {
 			state.registration = nil
 		}
+		c.forwardAcknowledgement(assignment.GetAcknowledgement())
 		c.publisher.NoteAssignment(assignment.Machine)
 	}
 	return nil
+}
+
+func (c *Core) forwardAcknowledgement(acknowledgement protocol.Acknowledgement) {
+	state := c.findMember(acknowledgement.Machine)
+	if state != nil && !state.acknowledgement.Covers(acknowledgement.Registration, acknowledgement.Sequence) {
+		state.acknowledgement, state.acknowledgementIndex = acknowledgement, c.CommitIndex()
+		c.publisher.NoteAcknowledgement(acknowledgement)
+	}
 }
 
 // Flush sends the agents' updates, and returns the other work that is due. Call it after each

@@ -74,6 +74,7 @@ func (r *Replica) HandleEvent(now clock.Instant, event consensus.Event) error {
 		r.changeLeader(now, event)
 	case consensus.ReadConfirmed:
 		if r.coordinator.CanVouch(now) {
+			r.source.advanceView(nil)
 			r.source.view.RecordProof(clock.Instant(event.ID))
 		}
 	}
@@ -87,12 +88,16 @@ func (r *Replica) applyEntry(now clock.Instant, entry consensus.Committed) error
 	}
 	changes := r.coordinator.Apply(now, entry.Index, entry.Term, batch)
 	r.followLedgerTime(now, changes.TermStarted)
-	r.source.observe(changes)
+	r.source.observe(changes, r.coordinator.CanVouch(now))
 	r.recordEntry(now, entry, changes)
 	if r.coordinator.IsLeading() {
 		r.publisher.SetSource(r.source)
 		for _, machine := range changes.Assignments {
 			r.publisher.NoteAssignment(machine)
+		}
+		for _, machine := range changes.Reports {
+			acknowledgement, _ := r.source.GetAcknowledgement(machine, 0)
+			r.publisher.NoteAcknowledgement(acknowledgement)
 		}
 		r.logBatch(batch)
 	}

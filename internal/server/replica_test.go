@@ -84,14 +84,14 @@ func TestProofAgesThroughAPauseAndEndsWithTheLeadership(t *testing.T) {
 	var update *protocol.Update
 	subscriber := feed.NewSubscriber(0, func(sent *protocol.Update) { update = sent })
 	r.now = r.now.Add(3 * time.Second)
-	if err := r.ReceiveRequest(r.now, subscriber, &protocol.Request{Probe: protocol.Probe{Nonce: 1}, NeedsReply: true}); err != nil {
+	if err := r.ReceiveRequest(r.now, subscriber, &protocol.Request{Probe: protocol.Probe{Nonce: 1, SendTime: r.now}, NeedsReply: true}); err != nil {
 		t.Fatal(err)
 	}
 	if r.deliverEvent(consensus.ReadConfirmed{ID: r.readID}); !update.HasProof || update.ProofAge != 3*time.Second {
 		t.Errorf("update after a pause = %+v, expected a proof that is 3s old", update)
 	}
 	r.now = r.now.Add(time.Minute)
-	if err := r.ReceiveRequest(r.now, subscriber, &protocol.Request{Probe: protocol.Probe{Nonce: 1}, NeedsReply: true}); err != nil {
+	if err := r.ReceiveRequest(r.now, subscriber, &protocol.Request{Probe: protocol.Probe{Nonce: 1, SendTime: r.now}, NeedsReply: true}); err != nil {
 		t.Fatal(err)
 	}
 	if r.deliverEvent(consensus.ReadConfirmed{ID: r.readID}); update.HasProof {

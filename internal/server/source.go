@@ -3,6 +3,8 @@ package server
 import (
 	"time"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"lumen/internal/clock"
 	"lumen/internal/ledger"
 	"lumen/internal/manifest"
@@ -18,6 +20,8 @@ type ledgerSource struct {
 	state             *ledger.State
 	baseIndex         region.LedgerIndex   // changes up to here are not known one by one
 	assignmentIndexes []region.LedgerIndex // by machine: its last change after baseIndex
+	reportIndexes     []region.LedgerIndex // by machine: its last report after baseIndex
+	changedRecords    bitset.BitSet        // by instance: the view lacks a change of its ready record
 }
 
 func newLedgerSource(state *ledger.State) *ledgerSource {
@@ -27,14 +31,45 @@ func newLedgerSource(state *ledger.State) *ledgerSource {
 		// A view at index 0 has no assignment yet, not even an empty one.
 		baseIndex:         max(1, state.Index()),
 		assignmentIndexes: make([]region.LedgerIndex, len(state.Plan().Machines)),
+		reportIndexes:     make([]region.LedgerIndex, len(state.Plan().Machines)),
 	}
 }
 
-func (s *ledgerSource) observe(changes *ledger.Changes) {
-	s.view.Mirror(s.state.ReadySet(), s.state.Index(), changes.Records, changes.Confirmations)
+// observe takes the changes of one entry. With mayDefer, an entry that changes no assignment reaches
+// the view only with a later advanceView. Relays then ask from few distinct indexes, and share their deltas.
+func (s *ledgerSource) observe(changes *ledger.Changes, mayDefer bool) {
+	for _, id := range changes.Records {
+		s.changedRecords.Set(uint(id))
+	}
+	for _, machine := range changes.Reports {
+		s.reportIndexes[machine] = s.state.Index()
+	}
+	if !mayDefer || changes.TermStarted || len(changes.Assignments)+len(changes.Confirmations) > 0 {
+		s.advanceView(changes.Confirmations)
+	}
 	for _, machine := range changes.Assignments {
 		s.assignmentIndexes[machine] = s.state.Index()
 	}
+}
+
+// advanceView brings the view to the ledger's index. It visits the records in the order of their IDs, which is that of memory.
+func (s *ledgerSource) advanceView(confirmations []region.MachineID) {
+	var records []region.InstanceID
+	for id := range s.changedRecords.EachSet() {
+		records = append(records, region.InstanceID(id))
+	}
+	s.changedRecords.ClearAll()
+	s.view.Mirror(s.state.ReadySet(), s.state.Index(), records, confirmations)
+}
+
+func (s *ledgerSource) CommitIndex() region.LedgerIndex { return s.state.Index() }
+
+func (s *ledgerSource) GetAcknowledgement(id region.MachineID, fromIndex region.LedgerIndex) (protocol.Acknowledgement, bool) {
+	if fromIndex >= s.reportIndexes[id] {
+		return protocol.Acknowledgement{}, false
+	}
+	machine := s.state.GetMachine(id)
+	return protocol.Acknowledgement{Machine: id, Registration: machine.Registration, Sequence: machine.Sequence}, true
 }
 
 func (s *ledgerSource) View() *readyset.View { return s.view }

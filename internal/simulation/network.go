@@ -62,7 +62,7 @@ func (s *simulator) publishChanges(changes *ledger.Changes) {
 			stream.grants = append(stream.grants, region.Grant{Instance: id, Generation: instance.Generation})
 		}
 	}
-	for _, id := range changes.Assignments {
+	for _, id := range slices.Concat(changes.Reports, changes.Assignments) {
 		if stream := &s.machines[id].stream; stream.changeIndex != state.Index() {
 			stream.changeIndex = state.Index()
 			s.sendUpdate(id)
