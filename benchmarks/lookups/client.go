@@ -60,7 +60,11 @@ type connection struct {
 	reader   *bufio.Reader
 	body     bytes.Buffer
 	packet   [udpBytes]byte
-	received time.Time // of the last reply, before it was decoded
+
+	// These describe the last lookup. The reply is decoded after received.
+	expected            service
+	queryID             uint16
+	scheduled, received time.Time
 }
 
 func dialServer(protocol string, endpoint netip.AddrPort, lifetime time.Duration) (*connection, error) {
@@ -75,19 +79,38 @@ func dialServer(protocol string, endpoint netip.AddrPort, lifetime time.Duration
 	return &connection{pollingSocket: socket, protocol: protocol, reader: bufio.NewReaderSize(socket, 64<<10)}, nil
 }
 
-// checkLookup returns when the reply arrived, and an error unless it lists exactly the expected instances.
-func (c *connection) checkLookup(expected service) (received time.Time, err error) {
+var pathFormats = map[string]string{"lumen": "/v1/services/%s", "consul": "/v1/health/service/%s?passing&cached&stale"}
+
+func (c *connection) sendLookup(expected service) (err error) {
+	c.expected = expected
+	var request []byte
+	if c.protocol == "dns" {
+		query := new(dns.Msg).SetQuestion(expected.name+".service.lumen.", dns.TypeA).SetEdns0(udpBytes, false)
+		c.queryID = query.Id
+		if request, err = query.PackBuffer(c.packet[:]); err != nil {
+			return err
+		}
+	} else {
+		request = fmt.Appendf(c.packet[:0], "GET "+pathFormats[c.protocol]+" HTTP/1.1\r\nHost: localhost\r\n\r\n", expected.name)
+	}
+	_, err = c.Write(request)
+	return err
+}
+
+// checkReply returns an error unless the reply lists exactly the expected instances.
+func (c *connection) checkReply() (err error) {
+	expected := c.expected
 	var actual []netip.AddrPort
 	switch c.protocol {
 	case "dns":
-		actual, err = c.queryAddresses(expected.name, expected.endpoints[0].Port())
+		actual, err = c.readAddresses(expected.endpoints[0].Port())
 	case "lumen":
 		var answer client.Answer
-		err = c.getJSON("/v1/services/"+expected.name, &answer)
+		err = c.readJSON(&answer)
 		actual = column.Map(answer.Instances, client.Instance.GetEndpoint)
 	case "consul":
 		var entries []consulEntry
-		err = c.getJSON("/v1/health/service/"+expected.name+"?passing&cached&stale", &entries)
+		err = c.readJSON(&entries)
 		actual = column.Map(entries, func(entry consulEntry) netip.AddrPort {
 			return netip.AddrPortFrom(entry.Node.Address, entry.Service.Port)
 		})
@@ -95,7 +118,7 @@ func (c *connection) checkLookup(expected service) (received time.Time, err erro
 	if slices.SortFunc(actual, netip.AddrPort.Compare); err == nil && !slices.Equal(actual, expected.endpoints) {
 		err = fmt.Errorf("service %s has instances %v, expected %v", expected.name, actual, expected.endpoints)
 	}
-	return c.received, err
+	return err
 }
 
 type consulEntry struct {
@@ -103,16 +126,8 @@ type consulEntry struct {
 	Service struct{ Port uint16 }
 }
 
-// queryAddresses returns the A records of a service, each with the given port.
-func (c *connection) queryAddresses(name string, port uint16) ([]netip.AddrPort, error) {
-	request := new(dns.Msg).SetQuestion(name+".service.lumen.", dns.TypeA).SetEdns0(udpBytes, false)
-	packet, err := request.PackBuffer(c.packet[:])
-	if err != nil {
-		return nil, err
-	}
-	if _, err := c.Write(packet); err != nil {
-		return nil, err
-	}
+// readAddresses returns the A records of the reply, each with the given port.
+func (c *connection) readAddresses(port uint16) ([]netip.AddrPort, error) {
 	length, err := c.Read(c.packet[:])
 	if c.received = time.Now(); err != nil {
 		return nil, err
@@ -121,8 +136,8 @@ func (c *connection) queryAddresses(name string, port uint16) ([]netip.AddrPort,
 	if err := reply.Unpack(c.packet[:length]); err != nil {
 		return nil, err
 	}
-	if reply.Id != request.Id {
-		return nil, fmt.Errorf("reply has ID %d, expected %d", reply.Id, request.Id)
+	if reply.Id != c.queryID {
+		return nil, fmt.Errorf("reply has ID %d, expected %d", reply.Id, c.queryID)
 	}
 	return column.Map(reply.Answer, func(record dns.RR) netip.AddrPort {
 		var address netip.Addr
@@ -133,10 +148,7 @@ func (c *connection) queryAddresses(name string, port uint16) ([]netip.AddrPort,
 	}), nil
 }
 
-func (c *connection) getJSON(path string, reply any) error {
-	if _, err := fmt.Fprintf(c, "GET %s HTTP/1.1\r\nHost: localhost\r\n\r\n", path); err != nil {
-		return err
-	}
+func (c *connection) readJSON(reply any) error {
 	response, err := http.ReadResponse(c.reader, nil)
 	if err != nil {
 		return err
@@ -148,7 +160,7 @@ func (c *connection) getJSON(path string, reply any) error {
 		return err
 	}
 	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("GET %s: %s", path, response.Status)
+		return fmt.Errorf("look up %s: %s", c.expected.name, response.Status)
 	}
 	return json.Unmarshal(c.body.Bytes(), reply)
 }

@@ -2,6 +2,7 @@
 # Compares the lookups per second of one Lumen agent, CoreDNS and one Consul agent: the same answers
 # on the same cores. Needs coredns and consul on PATH.
 #
+# PROFILE_DIRECTORY receives a perf profile of each saturated server.
 # Usage: compare.sh [LUMEN_BINARY...]   (absolute paths; the default is a build of this checkout)
 source "$(dirname "$0")/processes.sh"
 : "${SERVER_CORES:=2}" "${SERVICES:=500}" "${SIZES:=3 5 8 2 16 3 32}" "${DURATION:=3s}" "${ROUNDS:=3}"
@@ -72,7 +73,8 @@ start_measured_server() {
 stop_measured_server() { kill "$server" && wait "$server" || true; }
 measure_endpoint() {
   printf '%-20s' "$1"
-  ./lookups -protocol "$2" -endpoint "$address:$3" -pid "$server" -instances expected.csv -duration "$DURATION"
+  ./lookups -protocol "$2" -endpoint "$address:$3" -pid "$server" -instances expected.csv -duration "$DURATION" \
+    -profile "${PROFILE_DIRECTORY:+$PROFILE_DIRECTORY/${1// /-}.perf}"
 }
 
 start_lumen_cluster "$1"

@@ -7,8 +7,8 @@ import (
 	"flag"
 	"fmt"
 	"log"
-	"math/rand/v2"
 	"net/netip"
+	"os/exec"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -19,7 +19,6 @@ import (
 )
 
 const (
-	zipfExponent  = 1.1
 	warmupTimeout = 2 * time.Minute
 	heapBytes     = 1 << 30
 	replyTimeout  = 5 * time.Second
@@ -30,16 +29,20 @@ type load struct {
 	protocol        string
 	endpoint        netip.AddrPort
 	services        []service
+	generatorCount  int
 	connectionCount int
 	duration        time.Duration
+	profilePath     string
 }
 
 func main() {
 	var l load
 	flag.StringVar(&l.protocol, "protocol", "dns", "dns, lumen or consul")
 	flag.TextVar(&l.endpoint, "endpoint", netip.MustParseAddrPort("127.0.0.1:7453"), "IPv4 ADDRESS:PORT of the server")
-	flag.IntVar(&l.connectionCount, "connections", max(1, runtime.NumCPU()-4), "sockets, each with a core and one lookup in flight")
+	flag.IntVar(&l.generatorCount, "generators", min(10, runtime.NumCPU()), "cores that send lookups")
+	flag.IntVar(&l.connectionCount, "connections", 12, "sockets of each generator, each with one lookup in flight")
 	flag.DurationVar(&l.duration, "duration", 3*time.Second, "length of each of the two phases")
+	flag.StringVar(&l.profilePath, "profile", "", "output `file` for a perf profile of the saturated server")
 	instancesPath := flag.String("instances", "", "CSV file of the expected answers: service,machine,address,port")
 	processID := flag.Int("pid", 0, "process ID of the server, for its CPU time")
 	flag.Parse()
@@ -70,6 +73,15 @@ func (l load) printMeasurement(processID int) error {
 	}
 	warmup := l
 	warmup.duration /= 3
+	if l.profilePath != "" {
+		profiler := exec.Command("perf", "record", "--quiet", "-g", "--event", "cpu-clock", "--pid", fmt.Sprint(processID),
+			"--output", l.profilePath, "sleep", fmt.Sprint(warmup.duration.Seconds()))
+		if err := profiler.Start(); err != nil {
+			return err
+		}
+		defer profiler.Wait() //nolint:errcheck // The profile is optional.
+		warmup.duration += time.Second
+	}
 	if _, err := warmup.measureLatencies(0); err != nil {
 		return err
 	}
@@ -85,13 +97,14 @@ func (l load) printMeasurement(processID int) error {
 	if err != nil {
 		return err
 	}
-	rate := float64(len(saturated)) / l.duration.Seconds()
+	rate := float64(len(saturated.latencies)) / l.duration.Seconds()
 	paced, err := l.measureLatencies(rate / 2)
 	if err != nil {
 		return err
 	}
-	fmt.Printf("%7.0f/s %6.1f CPU-us; at half: p50 %.2f p99 %.2f ms\n", rate, (after.CPUTime()-before.CPUTime())*1e6/float64(len(saturated)),
-		paced[len(paced)/2].Seconds()*1e3, paced[len(paced)*99/100].Seconds()*1e3)
+	fmt.Printf("%7.0f/s %6.1f CPU-us; at half: p50 %.2f p99 %.2f ms, send delay p99 %.2f ms\n",
+		rate, (after.CPUTime()-before.CPUTime())*1e6/float64(len(saturated.latencies)),
+		getPercentileMilliseconds(paced.latencies, 50), getPercentileMilliseconds(paced.latencies, 99), getPercentileMilliseconds(paced.sendDelays, 99))
 	return nil
 }
 
@@ -103,51 +116,36 @@ func (l load) checkAllServices() error {
 	}
 	defer client.Close()
 	for _, expected := range l.services {
-		if _, err := client.checkLookup(expected); err != nil {
+		if err := client.sendLookup(expected); err != nil {
+			return err
+		}
+		if err := client.checkReply(); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// measureLatencies returns the sorted latencies of Poisson arrivals at rate per second, each from
-// its scheduled time. With a rate of 0, each connection sends as soon as it has its last answer.
-func (l load) measureLatencies(rate float64) ([]time.Duration, error) {
-	latencies := make([][]time.Duration, l.connectionCount)
+// measureLatencies divides rate among the generators, and returns their sorted samples.
+func (l load) measureLatencies(rate float64) (merged samples, err error) {
+	results := make([]samples, l.generatorCount)
 	runtime.GC()
 	var group errgroup.Group
-	for i := range latencies {
-		group.Go(func() error {
-			client, err := dialServer(l.protocol, l.endpoint, l.duration+replyTimeout)
-			if err != nil {
-				return err
-			}
-			defer client.Close()
-			ranks := rand.NewZipf(rand.New(rand.NewPCG(rand.Uint64(), 0)), zipfExponent, 1, uint64(len(l.services)-1))
-			scheduled := time.Now()
-			for end := scheduled.Add(l.duration); scheduled.Before(end); {
-				if rate == 0 {
-					scheduled = time.Now()
-				} else {
-					scheduled = scheduled.Add(time.Duration(rand.ExpFloat64() * float64(l.connectionCount) / rate * float64(time.Second)))
-					spinUntil(scheduled)
-				}
-				received, err := client.checkLookup(l.services[ranks.Uint64()])
-				if err != nil {
-					return err
-				}
-				latencies[i] = append(latencies[i], received.Sub(scheduled))
-			}
-			return nil
+	for i := range results {
+		group.Go(func() (err error) {
+			results[i], err = l.generateLookups(rate / float64(l.generatorCount))
+			return err
 		})
 	}
-	err := group.Wait()
-	return slices.Sorted(slices.Values(slices.Concat(latencies...))), err
+	err = group.Wait()
+	for _, result := range results {
+		merged = samples{append(merged.sendDelays, result.sendDelays...), append(merged.latencies, result.latencies...)}
+	}
+	slices.Sort(merged.sendDelays)
+	slices.Sort(merged.latencies)
+	return merged, err
 }
 
-// spinUntil avoids time.Sleep, which an idle runtime rounds up to a millisecond.
-func spinUntil(deadline time.Time) {
-	for time.Until(deadline) > 0 {
-		continue
-	}
+func getPercentileMilliseconds(sorted []time.Duration, percent int) float64 {
+	return sorted[len(sorted)*percent/100].Seconds() * 1e3
 }

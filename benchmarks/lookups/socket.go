@@ -29,8 +29,12 @@ func dialPollingSocket(socketType int, endpoint netip.AddrPort, lifetime time.Du
 	return socket, nil
 }
 
+func (s pollingSocket) getPollEvent() unix.PollFd {
+	return unix.PollFd{Fd: int32(s.descriptor), Events: unix.POLLIN}
+}
+
 func (s pollingSocket) Read(buffer []byte) (int, error) {
-	events := []unix.PollFd{{Fd: int32(s.descriptor), Events: unix.POLLIN}}
+	events := []unix.PollFd{s.getPollEvent()}
 	for time.Now().Before(s.deadline) {
 		if readyCount, _ := unix.Poll(events, 0); readyCount > 0 {
 			length, err := unix.Read(s.descriptor, buffer)
