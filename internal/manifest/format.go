@@ -73,6 +73,12 @@ func (m *Manifest) formatService(service *Service) string {
 	fields.add("command", formatList(service.Launch.Command, input.FormatString))
 	fields.add("stop_command", formatList(service.Launch.StopCommand, input.FormatString))
 	fields.add("env", formatEnvironment(service.Launch.Env))
+	if user := service.Launch.User; user != "" {
+		fields.add("user", input.FormatString(user))
+	}
+	if directory := service.Launch.WorkingDirectory; directory != "" {
+		fields.add("working_directory", input.FormatString(directory))
+	}
 	fields.add("probe", formatProbe(service.Launch.Probe))
 	fields.addInteger("port", int(service.findCommonPort()), 0)
 	return "  - " + strings.Join(fields, "\n    ") + "\n"

@@ -17,12 +17,29 @@ var (
 
 // parseLaunch never quotes an argument, or the name or value of a variable, in an error.
 func parseLaunch(record input.Record) Launch {
-	return Launch{
+	launch := Launch{
 		Command:     parseCommand(record, "command"),
 		StopCommand: parseCommand(record, "stop_command"),
 		Env:         parseEnvironment(record.Get("env")),
 		Probe:       parseProbe(record.Get("probe")),
+		User:        record.Get("user").ParseText(),
 	}
+	if launch.User != "" && !IsValidUser(launch.User) {
+		record.Get("user").ReportInvalid("USER or USER:GROUP, each a name or a numeric ID")
+	}
+	if directory := record.Get("working_directory"); directory.IsSet() {
+		launch.WorkingDirectory = directory.ParseSecret()
+	}
+	return launch
+}
+
+// IsValidUser reports whether text has the syntax of Launch.User.
+func IsValidUser(text string) bool {
+	isName := func(name string) bool {
+		return name != "" && !strings.ContainsFunc(name, func(r rune) bool { return r <= ' ' || r == ':' || r == '/' })
+	}
+	user, group, hasGroup := strings.Cut(text, ":")
+	return isName(user) && (!hasGroup || isName(group))
 }
 
 func parseCommand(record input.Record, key string) []string {

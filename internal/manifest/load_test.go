@@ -116,6 +116,7 @@ func TestLoadRejectsInvalidServiceFieldsWithoutQuotingSecrets(t *testing.T) {
 		`command: [run, "SECRET\0"]`:             "contains a NUL character",
 		"command: [run, *SECRET]":                "invalid YAML: alias of an undefined anchor",
 		"command: [run, !SECRET x]":              "has a YAML tag",
+		`user: "app:"`:                           "expected USER or USER:GROUP",
 		"env: [A=SECRET]":                        "env must be a mapping",
 		"env: {A=SECRET}":                        `contains "="`,
 		"env: {A:SECRET}":                        "each entry of env must be a string",

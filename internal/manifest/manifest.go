@@ -110,6 +110,10 @@ type Launch struct {
 	StopCommand []string          `json:"stop_command,omitempty"`
 	Env         map[string]string `json:"env,omitempty"`
 	Probe       Probe             `json:"probe"`
+	// User is USER or USER:GROUP, each a name or a numeric ID. Empty means the agent's user.
+	User string `json:"user,omitempty"`
+	// WorkingDirectory is absolute, or relative to the instance's data directory.
+	WorkingDirectory string `json:"working_directory,omitempty"`
 }
 
 // Instance is one placement of a service.

@@ -10,7 +10,7 @@ import (
 var serviceKeys = []string{
 	"name", "depends_on", "min_ready", "priority", "start_watts", "run_watts", "warmup", "start_estimate",
 	"start_timeout", "stop_timeout", "max_attempts", "soft_timeout", "max_starts", "max_dependent_starts",
-	"start_together", "type", "command", "stop_command", "env", "port", "probe", "machines",
+	"start_together", "type", "command", "stop_command", "env", "user", "working_directory", "port", "probe", "machines",
 }
 
 // The spellings of enumerated fields, indexed by value. The first is the default.

@@ -63,6 +63,7 @@ func drawService(t *rapid.T, machineCount int) (service Service) {
 	service.Launch = Launch{
 		Command: commandGenerator.Draw(t, "command"), StopCommand: commandGenerator.Draw(t, "stop_command"),
 		Env: rapid.MapOfN(textGenerator, textGenerator, 0, 2).Draw(t, "env"), Probe: drawProbe(t),
+		User: rapid.SampledFrom([]string{"", "postgres", "1000:50", "010"}).Draw(t, "user"), WorkingDirectory: textGenerator.Draw(t, "working_directory"),
 	}
 	minimumPort, lastType := uint16(1), TypeExternal
 	if service.Launch.Probe.Kind == ProbeDefault {
