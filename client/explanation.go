@@ -25,26 +25,27 @@ type CauseKind string
 
 // The kinds of causes.
 const (
-	CauseDependency    CauseKind = "dependency" // never a root cause
-	CauseCycle         CauseKind = "cycle"
-	CauseBrokenEdge    CauseKind = "broken_edge"
-	CauseWaivedEdge    CauseKind = "waived_edge"
-	CauseNoInstances   CauseKind = "no_instances"
-	CauseStarting      CauseKind = "starting"
-	CauseSlowStart     CauseKind = "slow_start"
-	CauseCrashLoop     CauseKind = "crash_loop"
-	CauseFailingProbe  CauseKind = "failing_probe"
-	CauseDarkMachine   CauseKind = "dark_machine"
-	CauseDarkDomain    CauseKind = "dark_domain"
-	CauseUnheard       CauseKind = "unheard"
-	CauseBudget        CauseKind = "budget"
-	CauseStrandedPower CauseKind = "stranded_power"
-	CauseStartLimit    CauseKind = "start_limit"
-	CauseReservation   CauseKind = "reservation"
-	CausePause         CauseKind = "pause"
-	CauseStopOrder     CauseKind = "stop_order"
-	CauseStandby       CauseKind = "standby"
-	CauseGate          CauseKind = "gate"
+	CauseDependency     CauseKind = "dependency" // never a root cause
+	CauseSoftDependency CauseKind = "soft_dependency"
+	CauseCycle          CauseKind = "cycle"
+	CauseBrokenEdge     CauseKind = "broken_edge"
+	CauseWaivedEdge     CauseKind = "waived_edge"
+	CauseNoInstances    CauseKind = "no_instances"
+	CauseStarting       CauseKind = "starting"
+	CauseSlowStart      CauseKind = "slow_start"
+	CauseCrashLoop      CauseKind = "crash_loop"
+	CauseFailingProbe   CauseKind = "failing_probe"
+	CauseDarkMachine    CauseKind = "dark_machine"
+	CauseDarkDomain     CauseKind = "dark_domain"
+	CauseUnheard        CauseKind = "unheard"
+	CauseBudget         CauseKind = "budget"
+	CauseStrandedPower  CauseKind = "stranded_power"
+	CauseStartLimit     CauseKind = "start_limit"
+	CauseReservation    CauseKind = "reservation"
+	CausePause          CauseKind = "pause"
+	CauseStopOrder      CauseKind = "stop_order"
+	CauseStandby        CauseKind = "standby"
+	CauseGate           CauseKind = "gate"
 )
 
 // Cause is one fact about why something is not ready.
@@ -101,6 +102,9 @@ type Explanation struct {
 	Notes []Cause `json:"notes,omitempty"`
 	// Instances counts the subject's instances.
 	Instances InstanceCounts `json:"instances"`
+	// Operator.Explain adds one of these if the root cause is a start or a probe.
+	Detail        *InstanceDetail `json:"detail,omitempty"`
+	DetailProblem string          `json:"detail_problem,omitempty"`
 }
 
 // SearchResult lists the subjects whose names contain a query: exact matches, then prefixes, then the rest.

@@ -10,10 +10,37 @@ import (
 	"slices"
 )
 
+// agentCauses are those of which the instance's agent knows more than the ledger.
+var agentCauses = []CauseKind{CauseStarting, CauseSlowStart, CauseCrashLoop, CauseFailingProbe}
+
+// GetStatus returns the state of every ledger node, and the progress as the leader knows it. Without a
+// leader it returns what the most advanced node last knew. An unreachable node is no error.
+func (o *Operator) GetStatus(ctx context.Context) (*Status, error) {
+	status, err := o.GetLedgerStatus(ctx)
+	var newest Status
+	if err == nil && o.callNewestNode(ctx, status, "/v1/status", &newest) == nil {
+		status.Leader, status.Progress, status.LastKnown = newest.Leader, newest.Progress, newest.LastKnown
+	}
+	return status, ctx.Err()
+}
+
 // Explain returns why a service, instance, machine or domain is in its present state. Like the other
 // calls of this file, it falls back to a node's stored data if there is no leader: check Source.
 func (o *Operator) Explain(ctx context.Context, target string) (*Explanation, error) {
-	return queryNewestNode[Explanation](ctx, o, "/v1/explain?target="+url.QueryEscape(target))
+	explanation, err := queryNewestNode[Explanation](ctx, o, "/v1/explain?target="+url.QueryEscape(target))
+	if err != nil || len(explanation.Chain) == 0 {
+		return explanation, err
+	}
+	if root := explanation.Chain[len(explanation.Chain)-1]; slices.Contains(agentCauses, root.Kind) {
+		ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+		defer cancel()
+		if detail, err := o.GetInstance(ctx, root.Instance); err != nil {
+			explanation.DetailProblem = err.Error()
+		} else {
+			explanation.Detail = &detail
+		}
+	}
+	return explanation, nil
 }
 
 // Search returns the subjects whose names contain query, compared without case.
@@ -31,27 +58,31 @@ func (o *Operator) ListCycles(ctx context.Context) (*Cycles, error) {
 	return queryNewestNode[Cycles](ctx, o, "/v1/cycles")
 }
 
-// queryNewestNode asks the leader, or else the reachable node with the highest commit index.
 func queryNewestNode[Reply any](ctx context.Context, o *Operator, path string) (*Reply, error) {
-	status, err := o.GetStatus(ctx)
+	status, err := o.GetLedgerStatus(ctx)
 	if err != nil {
 		return nil, err
 	}
+	reply := new(Reply)
+	if err := o.callNewestNode(ctx, status, path, reply); err != nil {
+		return nil, err
+	}
+	return reply, nil
+}
+
+// callNewestNode asks the leader, or else the reachable node with the highest commit index.
+func (o *Operator) callNewestNode(ctx context.Context, status *Status, path string, reply any) error {
 	reachable := slices.DeleteFunc(slices.Clone(status.Nodes), func(node NodeStatus) bool { return node.Role == RoleUnreachable })
 	if len(reachable) == 0 {
-		return nil, fmt.Errorf("no ledger node is reachable; %s: %s", status.Nodes[0].Name, status.Nodes[0].Problem)
+		return fmt.Errorf("no ledger node is reachable; %s: %s", status.Nodes[0].Name, status.Nodes[0].Problem)
 	}
 	newest := slices.MaxFunc(reachable, func(a, b NodeStatus) int { return cmp.Compare(a.CommitIndex, b.CommitIndex) })
 	nodes := o.config.Load().Nodes
 	index := slices.IndexFunc(nodes, func(node ConfigNode) bool { return node.Name == cmp.Or(status.Leader, newest.Name) })
 	if index < 0 {
-		return nil, errors.New("the ledger nodes changed during the call; repeat it")
+		return errors.New("the ledger nodes changed during the call; repeat it")
 	}
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
-	reply := new(Reply)
-	if err := o.call(ctx, nodes[index], http.MethodGet, path, nil, reply); err != nil {
-		return nil, err
-	}
-	return reply, nil
+	return o.call(ctx, nodes[index], http.MethodGet, path, nil, reply)
 }

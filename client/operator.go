@@ -73,9 +73,10 @@ func NewOperator(configPath string) (*Operator, error) {
 // Close closes the client's idle connections.
 func (o *Operator) Close() { o.http.CloseIdleConnections() }
 
-// GetStatus asks every ledger node. An unreachable node is part of the status, and no error.
+// GetLedgerStatus is GetStatus without Progress and LastKnown, and costs the nodes next to nothing.
+// It asks every ledger node. An unreachable node is part of the status, and no error.
 // If a node reports a newer membership, the client adopts it and asks its nodes.
-func (o *Operator) GetStatus(ctx context.Context) (*Status, error) {
+func (o *Operator) GetLedgerStatus(ctx context.Context) (*Status, error) {
 	for {
 		config := o.config.Load()
 		status, err := o.collectStatus(ctx, config)
@@ -104,7 +105,7 @@ func (o *Operator) collectStatus(ctx context.Context, config *Config) (*Status, 
 			merged.Membership = reply.Membership
 		}
 		if reply.Leader != "" && reply.Nodes[0].Term > leaderTerm {
-			merged.Leader, merged.Progress, leaderTerm = reply.Leader, reply.Progress, reply.Nodes[0].Term
+			merged.Leader, leaderTerm = reply.Leader, reply.Nodes[0].Term
 			defer time.AfterFunc(stragglerTimeout, cancel).Stop()
 		}
 	}
@@ -113,7 +114,7 @@ func (o *Operator) collectStatus(ctx context.Context, config *Config) (*Status, 
 
 func (o *Operator) getNodeStatus(ctx context.Context, node ConfigNode) Status {
 	var reply Status
-	err := o.call(ctx, node, http.MethodGet, "/v1/status", nil, &reply)
+	err := o.call(ctx, node, http.MethodGet, "/v1/status?progress=false", nil, &reply)
 	if err == nil && len(reply.Nodes) == 1 {
 		return reply
 	}
@@ -134,7 +135,7 @@ func (o *Operator) SetBudget(ctx context.Context, domain string, milliwatts int6
 // callLeader repeats an idempotent call until a leader accepts or rejects it, or ctx ends.
 func (o *Operator) callLeader(ctx context.Context, method, path string, body, reply any) error {
 	for {
-		status, err := o.GetStatus(ctx)
+		status, err := o.GetLedgerStatus(ctx)
 		if err != nil {
 			return fmt.Errorf("wait for a leader: %w", err)
 		}

@@ -58,11 +58,12 @@ type RegionState string
 // The states of a region.
 const (
 	StateRecovering RegionState = "recovering"
-	StateStalled    RegionState = "stalled" // some blocker is a stall; other work may still move
+	StateStalled    RegionState = "stalled" // there is a stall, and no other work moves
 	StateServing    RegionState = "serving" // every service has min_ready, and 99% of the startable instances are ready
 	StatePaused     RegionState = "paused"
-	StateStopped    RegionState = "stopped" // by a stop order for the region
+	StateStopped    RegionState = "stopped" // stop orders keep it from serving
 	StateStandby    RegionState = "standby"
+	StateUnknown    RegionState = "unknown" // in LastKnown, which also has no forecast and no blockers
 )
 
 // Progress is the state of a recovery at one ledger index. In a drill, all durations but AgeSeconds
@@ -71,11 +72,11 @@ type Progress struct {
 	State RegionState `json:"state"`
 	// AgeSeconds is the time since the node copied its ledger for this summary.
 	AgeSeconds float64 `json:"age_seconds"`
-	// ElapsedSeconds is the time since this node saw the recovery begin.
+	// ElapsedSeconds is the time since the recovery began.
 	ElapsedSeconds float64 `json:"elapsed_seconds"`
 	// IdleSeconds is the time since an instance last became ready.
 	IdleSeconds float64 `json:"idle_seconds"`
-	// ReadyPerSecond is the growth of Instances.Ready over about the last minute.
+	// ReadyPerSecond is the rate at which starts finished over the last minute.
 	ReadyPerSecond float64 `json:"ready_per_second"`
 	// Forecast is nil if nothing is left that can start without an operator.
 	Forecast *Forecast `json:"forecast"`
@@ -110,7 +111,8 @@ type MachineCounts struct {
 	Unregistered int `json:"unregistered"`
 }
 
-// InstanceCounts divides Total by state. Slow is a part of Starting.
+// InstanceCounts divides Total by state. Slow is a part of Starting, and Held, the instances
+// under a stop order, overlaps all states.
 type InstanceCounts struct {
 	Total            int `json:"total"`
 	Ready            int `json:"ready"`
@@ -120,6 +122,7 @@ type InstanceCounts struct {
 	Waiting          int `json:"waiting"`
 	LeftOut          int `json:"left_out"`
 	OnSilentMachines int `json:"on_silent_machines"`
+	Held             int `json:"held"`
 }
 
 // ServiceCounts counts services.

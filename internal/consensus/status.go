@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"lumen/internal/clock"
 	"lumen/internal/region"
 )
 
@@ -22,6 +23,9 @@ type Status struct {
 	Configuration Configuration `json:"configuration"`
 	// WaitReason tells an operator for whom the ledger waits. It is empty while the ledger works.
 	WaitReason string `json:"wait_reason,omitempty"`
+	// ContactTerm and ContactTime describe the last contact with a leader, or as the leader with a quorum.
+	ContactTerm region.Term   `json:"-"`
+	ContactTime clock.Instant `json:"-"`
 }
 
 // GetStatus returns the status as of the last Flush.
@@ -29,7 +33,7 @@ func (c *Core) GetStatus() Status {
 	return Status{
 		ID: c.id, Term: c.getTerm(), Leader: region.NodeID(c.raftStatus.Lead),
 		CommitIndex: c.log.appliedIndex, LastIndex: c.log.getLastIndex(), SnapshotIndex: c.log.snapshotIndex,
-		Configuration: *c.log.getApplied(), WaitReason: c.describeWait(),
+		Configuration: *c.log.getApplied(), WaitReason: c.describeWait(), ContactTerm: c.lastContact.term, ContactTime: c.lastContact.time,
 	}
 }
 

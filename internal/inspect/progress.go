@@ -1,158 +1,175 @@
-// Package inspect describes the state of a recovery to an operator. It changes nothing.
 package inspect
 
 import (
-	"fmt"
+	"cmp"
+	"slices"
 
 	"lumen/client"
-	"lumen/internal/ledger"
+	"lumen/internal/column"
+	"lumen/internal/forecast"
 	"lumen/internal/plan"
 	"lumen/internal/region"
-	"lumen/internal/scheduler"
 )
 
-// maxListedServices bounds Progress.Unserved.
-const maxListedServices = 100
+const (
+	// maxListedRows bounds Progress.Unserved, Blockers and Alarms.
+	maxListedRows = 100
+	// rateSeconds is the window of Progress.ReadyPerSecond.
+	rateSeconds = 60
+)
 
-// SummarizeProgress counts the machines, instances and services by state.
-func SummarizeProgress(state *ledger.State, planner *scheduler.Scheduler) *client.Progress {
-	compiled := state.Plan()
+// GetProgress returns the summary for lumen status.
+func (d *Diagnosis) GetProgress() *client.Progress { return d.getProgress() }
+
+func (d *Diagnosis) summarizeProgress() *client.Progress {
+	ranked := d.rankBlockers()
 	progress := &client.Progress{
-		LedgerIndex: uint64(state.Index()),
-		Generation:  uint32(state.Generation()),
-		Machines:    countMachines(state),
-		Instances:   countInstances(state, planner),
-		Services:    client.ServiceCounts{Total: len(compiled.Services)},
-		Unserved:    []client.UnservedService{},
+		LedgerIndex:    uint64(d.state.Index()),
+		Generation:     uint32(d.state.Generation()),
+		ElapsedSeconds: d.capture.elapsed.Seconds(),
+		IdleSeconds:    d.capture.now.getSecondsSince(d.capture.readyTime),
+		ReadyPerSecond: d.computeReadyRate(),
+		Machines:       d.region.machines,
+		Instances:      d.region.InstanceCounts,
+		Blockers:       append([]client.Blocker{}, column.Map(ranked[:min(len(ranked), maxListedRows)], d.describeBlocker)...),
+		BlockerCount:   len(ranked),
+		Unserved:       d.listUnserved(),
+		Alarms:         d.listFenceAlarms(),
+		Holds:          d.listHolds(),
 	}
-	for id := range compiled.Domains {
-		domain := region.DomainID(id)
-		progress.Domains = append(progress.Domains, client.DomainPower{
-			Name: compiled.Domains[id].Name, DrawWatts: state.GetDraw(domain).Watts(), BudgetWatts: state.GetBudget(domain).Watts(),
-		})
-	}
-	for id := range compiled.Services {
-		switch compiled.Services[id].Admission {
-		case plan.Refused:
-			progress.Services.Refused++
-		case plan.Blocked:
-			progress.Services.Blocked++
-		}
-	}
-	// In dependency order, so that root causes come first.
-	for _, id := range compiled.Order {
-		if state.ReadySet().IsServiceReady(id) {
-			progress.Services.Ready++
-		} else if len(progress.Unserved) < maxListedServices {
-			progress.Unserved = append(progress.Unserved, client.UnservedService{
-				Name: compiled.Services[id].Name, Ready: state.ReadySet().CountReady(id), MinReady: compiled.Services[id].MinReady,
-				Reason: describeWait(state, planner, id),
-			})
+	d.countServices(progress)
+	d.describeDomains(progress)
+	d.judgeState(progress)
+	isUnderway := progress.State == client.StateRecovering || progress.State == client.StateStalled
+	if prediction := d.getPrediction(); isUnderway && len(prediction.Path) > 0 {
+		progress.Forecast = &client.Forecast{
+			ServingSeconds: prediction.ServingSeconds, Priority0Seconds: prediction.Priority0Seconds, Bottleneck: prediction.Bottleneck,
 		}
 	}
 	return progress
 }
 
-func countMachines(state *ledger.State) client.MachineCounts {
-	counts := client.MachineCounts{Total: len(state.Plan().Machines)}
-	for id := range counts.Total {
-		switch machine := state.GetMachine(region.MachineID(id)); {
-		case machine.Status.IsConfirmed():
-			counts.Confirmed++
-		case machine.Registration == 0:
-			counts.Unregistered++
-		default:
-			counts.Suspended++
+// rankBlockers returns the stalls first, and then orders by the work that waits.
+func (d *Diagnosis) rankBlockers() (ranked []*blocker) {
+	for index := range d.blockers {
+		if found := &d.blockers[index]; found.instanceCount+found.serviceCount > 0 {
+			ranked = append(ranked, found)
 		}
 	}
-	return counts
+	slices.SortStableFunc(ranked, compareBlockers)
+	return ranked
 }
 
-func countInstances(state *ledger.State, planner *scheduler.Scheduler) client.InstanceCounts {
-	counts := client.InstanceCounts{Total: len(state.Plan().Instances)}
-	for i, placement := range state.Plan().Instances {
-		id := region.InstanceID(i)
-		switch phase := state.GetInstance(id).Phase; {
-		case !state.ReadySet().IsConfirmed(placement.Machine):
-			counts.OnSilentMachines++
-		case phase.IsReady():
-			counts.Ready++
-		case phase == region.PhaseStarting:
-			counts.Starting++
-			if planner.IsOverdue(id) {
-				counts.Slow++
-			}
-		case phase.IsOpen():
-			counts.Unready++
-		case planner.IsLeftOut(id) && state.Plan().GetService(id).Admission == plan.Admitted:
-			counts.LeftOut++
-		default:
-			counts.Waiting++
-		}
+func compareBlockers(a, b *blocker) int {
+	switch {
+	case a.isStall == b.isStall:
+		return cmp.Compare(b.instanceCount, a.instanceCount)
+	case a.isStall:
+		return -1
+	default:
+		return 1
 	}
-	return counts
 }
 
-// describeWait gives the most common reason for which the instances of a service are not ready.
-func describeWait(state *ledger.State, planner *scheduler.Scheduler, id region.ServiceID) string {
-	const maxSampleCount = 64
-	if rejection := state.CheckGate(id); rejection.Reason != ledger.ReasonNone {
-		return describeRejection(state.Plan(), rejection)
-	}
-	counts, commonest, sampleCount := map[string]int{}, "no instance is declared", 0
-	for _, instance := range state.Plan().Services[id].Instances {
-		if state.ReadySet().IsReady(instance) {
+func (d *Diagnosis) computeReadyRate() float64 {
+	windowSeconds := min(rateSeconds, d.capture.now.getSecondsSince(0))
+	return float64(d.capture.countRecentStarts(d.capture.now)) / max(windowSeconds, 1)
+}
+
+func (d *Diagnosis) countServices(progress *client.Progress) {
+	var sums []tally
+	for id := range region.ServiceID(len(d.plan.Services)) {
+		service := &d.plan.Services[id]
+		if service.Admission == plan.Removed {
 			continue
 		}
-		reason := describeInstance(state, planner, instance)
-		if counts[reason]++; counts[reason] > counts[commonest] {
-			commonest = reason
+		for len(sums) <= service.EffectivePriority {
+			progress.Priorities = append(progress.Priorities, client.PriorityProgress{Priority: len(sums)})
+			sums = append(sums, tally{})
 		}
-		if sampleCount++; sampleCount == maxSampleCount {
+		row := &progress.Priorities[service.EffectivePriority]
+		sums[row.Priority].add(&d.byService[id])
+		row.Instances = sums[row.Priority].InstanceCounts
+		for _, counts := range []*client.ServiceCounts{&progress.Services, &row.Services} {
+			switch counts.Total++; {
+			case service.Admission == plan.Refused:
+				counts.Refused++
+			case service.Admission == plan.Blocked:
+				counts.Blocked++
+			case d.state.ReadySet().IsServiceReady(id):
+				counts.Ready++
+			}
+		}
+	}
+	progress.Priorities = slices.DeleteFunc(progress.Priorities, func(row client.PriorityProgress) bool { return row.Services.Total == 0 })
+}
+
+func (d *Diagnosis) describeDomains(progress *client.Progress) {
+	for index, domain := range d.plan.Domains {
+		if domain.IsRemoved {
+			continue
+		}
+		id, sum := region.DomainID(index), &d.byDomain[index]
+		power := client.DomainPower{
+			Name: domain.Name, DrawWatts: d.state.GetDraw(id).Watts(), BudgetWatts: d.state.GetBudget(id).Watts(),
+			IdleWatts: domain.IdleWatts.Watts(), StartingWatts: sum.startingWatts.Watts(), StrandedWatts: sum.strandedWatts.Watts(),
+			Machines: sum.machines, Instances: sum.InstanceCounts,
+		}
+		if domain.Parent != region.NoDomain {
+			power.Parent = d.plan.Domains[domain.Parent].Name
+		}
+		progress.Domains = append(progress.Domains, power)
+		if power.DrawWatts > power.BudgetWatts && len(progress.Alarms) < maxListedRows {
+			progress.Alarms = append(progress.Alarms, formatText(
+				"domain %s draws %v W, above its budget of %v W: shed load; lumen explain domain/%s lists the holders",
+				power.Name, power.DrawWatts, power.BudgetWatts, power.Name))
+		}
+	}
+}
+
+// listUnserved is in dependency order, so that root causes come first.
+func (d *Diagnosis) listUnserved() []client.UnservedService {
+	unserved := []client.UnservedService{}
+	for _, id := range d.plan.Order {
+		service, result := &d.plan.Services[id], &d.services[id]
+		if result.blocker == 0 {
+			continue
+		}
+		unserved = append(unserved, client.UnservedService{
+			Name: service.Name, Ready: d.state.ReadySet().CountReady(id), MinReady: service.MinReady,
+			Reason: d.describeBlocker(&d.blockers[result.blocker]).Summary,
+		})
+		if len(unserved) == maxListedRows {
 			break
 		}
 	}
-	return commonest
+	return unserved
 }
 
-func describeInstance(state *ledger.State, planner *scheduler.Scheduler, id region.InstanceID) string {
-	switch record := state.GetInstance(id); {
-	case !state.ReadySet().IsConfirmed(state.Plan().Instances[id].Machine):
-		return "its machines are silent"
-	case planner.IsOverdue(id):
-		return "slow: starting for over 2 minutes beyond start_estimate"
-	case record.Phase == region.PhaseStarting && record.Failures == 0:
-		return "starting"
-	case state.CheckRecord(id) == ledger.ReasonMaxAttempts:
-		return "failed max_attempts times"
-	case record.Failures > 0:
-		return "retrying after failed attempts"
-	case record.Phase.IsOpen():
-		return "its probes fail"
-	case planner.IsLeftOut(id):
-		return "left out: the budgets cannot hold it"
-	default:
-		return describeRejection(state.Plan(), state.CheckStart(id))
+func (d *Diagnosis) judgeState(progress *client.Progress) {
+	startableCount, unservedCount, isMoving := d.region.Total, 0, false
+	for _, found := range d.blockers {
+		unservedCount += found.serviceCount
+		if found.isStall {
+			progress.StallCount++
+		}
+		if found.isOverdue && found.isBreakage() && found.kind != slowStart {
+			startableCount -= found.instanceCount
+		}
+		isMoving = isMoving || found.instanceCount > 0 && !found.isAbnormal()
 	}
-}
-
-func describeRejection(compiled *plan.Plan, rejection ledger.Rejection) string {
-	switch rejection.Reason {
-	case ledger.ReasonDependency:
-		return "waits for " + compiled.Services[rejection.Service].Name
-	case ledger.ReasonLocalDependency:
-		return fmt.Sprintf("waits for %s on the same machine", compiled.Services[rejection.Service].Name)
-	case ledger.ReasonMachine:
-		return "waits until every confirmed machine has been heard again"
-	case ledger.ReasonMachineLimit:
-		return "waits for its machines' max_starts"
-	case ledger.ReasonServiceLimit:
-		return "waits for its max_starts"
-	case ledger.ReasonDependentLimit:
-		return "waits for max_dependent_starts of " + compiled.Services[rejection.Service].Name
-	case ledger.ReasonBudget:
-		return "waits for power in " + compiled.Domains[rejection.Domain].Name
+	switch {
+	case d.state.IsStandby():
+		progress.State = client.StateStandby
+	case d.state.IsPaused():
+		progress.State = client.StatePaused
+	case unservedCount == 0 && float64(d.region.Ready) >= forecast.ServingRatio*float64(startableCount):
+		progress.State = client.StateServing
+	case progress.StallCount > 0 && !isMoving:
+		progress.State = client.StateStalled
+	case d.region.Held > 0 && !isMoving:
+		progress.State = client.StateStopped
 	default:
-		return "waits for its group, or for capacity that is reserved for other starts"
+		progress.State = client.StateRecovering
 	}
 }

@@ -2,78 +2,114 @@ package inspect
 
 import (
 	"cmp"
-	"fmt"
 	"io"
 	"slices"
-	"text/tabwriter"
+	"strings"
 
 	"lumen/client"
 )
 
-// maxTableRows keeps the status on one screen.
-const maxTableRows = 10
+// These keep the status of any region on one screen.
+const maxBlockerRows, maxDomainRows, maxAlarmRows = 5, 5, 3
 
 // WriteStatus prints a status for a terminal.
 func WriteStatus(output io.Writer, status *client.Status) error {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	text := newTextWriter(output)
 	switch {
 	case status.Progress != nil:
-		writeProgress(table, status.Region, status.Progress)
+		writeProgress(text, status.Region, status.Progress)
 	case status.Leader != "":
-		fmt.Fprintf(table, "Region %s: %s leads, and has no current data yet.\n", status.Region, status.Leader)
+		text.writeLine("Region %s: UNKNOWN. %s leads, and has no current data yet.", status.Region, status.Leader)
 	default:
-		fmt.Fprintf(table, "Region %s: no leader. Nothing starts, and lookups wait, until a quorum returns.\n", status.Region)
+		text.writeLine("Region %s: NO LEADER answers. Without one nothing starts, and lookups wait.", status.Region)
 	}
-	fmt.Fprintln(table, "\nLEDGER NODE\tROLE\tTERM\tCOMMITTED")
+	if old := status.LastKnown; old != nil {
+		text.writeLine("\n%s", describeOldSource(old.Source))
+		text.writeLine("  services then:\t%s", formatServiceCounts(old.Progress.Services))
+		text.writeLine("  instances then:\t%s", formatInstanceCounts(old.Progress.Instances))
+		text.writeLine("  machines then:\t%s", formatMachineCounts(old.Progress.Machines))
+	}
+	text.writeLine("\nLEDGER NODE\tROLE\tTERM\tCOMMITTED")
 	for _, node := range status.Nodes {
-		fmt.Fprintf(table, "%s\t%s\t%d\t%d  %s\n", node.Name, node.Role, node.Term, node.CommitIndex, node.Problem)
+		text.writeLine("%s\t%s\t%d\t%d  %s", node.Name, node.Role, node.Term, node.CommitIndex, node.Problem)
 	}
-	return table.Flush()
+	return text.Flush()
 }
 
-func writeProgress(table io.Writer, regionName string, progress *client.Progress) {
-	services, instances, machines := progress.Services, progress.Instances, progress.Machines
-	fmt.Fprintf(table, "Region %s, generation %d\n", regionName, progress.Generation)
-	fmt.Fprintf(table, "Services:\t%d of %d ready%s\n", services.Ready, services.Total,
-		formatCount(services.Refused, "refused")+formatCount(services.Blocked, "blocked"))
-	fmt.Fprintf(table, "Instances:\t%d of %d ready%s\n", instances.Ready, instances.Total,
-		formatCount(instances.Starting, "starting")+formatCount(instances.Slow, "of them slow")+formatCount(instances.Waiting, "waiting")+
-			formatCount(instances.Unready, "failing probes")+formatCount(instances.LeftOut, "left out for lack of power")+
-			formatCount(instances.OnSilentMachines, "on silent machines"))
-	fmt.Fprintf(table, "Machines:\t%d of %d confirmed%s\n", machines.Confirmed, machines.Total,
-		formatCount(machines.Suspended, "suspended")+formatCount(machines.Unregistered, "never registered"))
-
-	if len(progress.Unserved) > 0 {
-		fmt.Fprintln(table, "\nBELOW MIN_READY\tREADY\tREASON")
-		for _, service := range progress.Unserved[:min(len(progress.Unserved), maxTableRows)] {
-			fmt.Fprintf(table, "%s\t%d of %d\t%s\n", service.Name, service.Ready, service.MinReady, service.Reason)
-		}
-		writeOmittedCount(table, services.Total-services.Ready-services.Refused-services.Blocked)
+func writeProgress(text textWriter, regionName string, progress *client.Progress) {
+	text.writeLine("Region %s: %s", regionName, formatHeadline(progress))
+	for _, alarm := range progress.Alarms[:min(len(progress.Alarms), maxAlarmRows)] {
+		text.writeLine("ALARM:\t%s", alarm)
 	}
+	if predicted := progress.Forecast; predicted != nil && progress.State == client.StateRecovering {
+		text.writeLine("Forecast:\t%s", formatForecast(predicted, progress.StallCount))
+	}
+	text.writeLine("Services:\t%s", formatServiceCounts(progress.Services))
+	text.writeLine("Instances:\t%s", formatInstanceCounts(progress.Instances))
+	text.writeLine("Machines:\t%s", formatMachineCounts(progress.Machines))
+	for _, hold := range progress.Holds {
+		text.writeLine("Hold:\t%s", hold.Summary)
+		text.writeRemedies("\t", hold.Remedies[:min(len(hold.Remedies), 1)])
+	}
+	writeBlockers(text, progress)
 
-	fullestFirst := slices.SortedStableFunc(slices.Values(progress.Domains), func(a, b client.DomainPower) int {
+	text.writeLine("\nPRIORITY\tSERVICES\tINSTANCES")
+	for _, row := range progress.Priorities {
+		text.writeLine("%d\t%d of %d\t%d of %d", row.Priority, row.Services.Ready, row.Services.Total, row.Instances.Ready, row.Instances.Total)
+	}
+	writeDomains(text, progress.Domains)
+}
+
+func formatHeadline(progress *client.Progress) string {
+	headline := strings.ToUpper(string(progress.State))
+	if progress.StallCount > 0 {
+		headline += ", with " + formatQuantity(progress.StallCount, "stall")
+	}
+	switch {
+	case progress.State != client.StateRecovering && progress.State != client.StateStalled:
+		return headline
+	case progress.ReadyPerSecond > 0:
+		return formatText("%s. %s elapsed; %.0f instances became ready per minute.", headline, formatSeconds(progress.ElapsedSeconds), 60*progress.ReadyPerSecond)
+	default:
+		return formatText("%s. %s elapsed; nothing became ready for %s.", headline, formatSeconds(progress.ElapsedSeconds), formatSeconds(progress.IdleSeconds))
+	}
+}
+
+func formatForecast(predicted *client.Forecast, stallCount int) string {
+	line := "serving in about " + formatSeconds(predicted.ServingSeconds)
+	if predicted.Priority0Seconds > 0 {
+		line += ", priority 0 in " + formatSeconds(predicted.Priority0Seconds)
+	}
+	if stallCount > 0 {
+		line += ", apart from the stalls"
+	}
+	return line + "; paced by " + predicted.Bottleneck
+}
+
+func formatServiceCounts(counts client.ServiceCounts) string {
+	return formatText("%d of %d ready", counts.Ready, counts.Total) + formatPart(counts.Refused, "refused") + formatPart(counts.Blocked, "blocked")
+}
+
+func writeBlockers(text textWriter, progress *client.Progress) {
+	if len(progress.Blockers) == 0 {
+		return
+	}
+	text.writeLine("\nWAITING\tSERVICES\tBLOCKER")
+	for _, row := range progress.Blockers[:min(len(progress.Blockers), maxBlockerRows)] {
+		text.writeLine("%d\t%d\t%s%s", row.WaitingInstances, row.WaitingServices, formatStallMark(row.IsStall), row.Summary)
+		text.writeRemedies("\t\t", row.Remedies[:min(len(row.Remedies), 2)])
+	}
+	text.writeOmittedCount(progress.BlockerCount - maxBlockerRows)
+}
+
+func writeDomains(text textWriter, domains []client.DomainPower) {
+	fullestFirst := slices.SortedStableFunc(slices.Values(domains), func(a, b client.DomainPower) int {
 		return cmp.Compare(b.DrawWatts/b.BudgetWatts, a.DrawWatts/a.BudgetWatts)
 	})
-	fmt.Fprintln(table, "\nDOMAIN\tDRAW\tBUDGET")
-	for _, domain := range fullestFirst[:min(len(fullestFirst), maxTableRows)] {
-		alarm := ""
-		if domain.DrawWatts > domain.BudgetWatts {
-			alarm = "  OVER BUDGET: shed load"
-		}
-		fmt.Fprintf(table, "%s\t%.1f W\t%.1f W%s\n", domain.Name, domain.DrawWatts, domain.BudgetWatts, alarm)
+	text.writeLine("\nDOMAIN\tPARENT\tDRAW\tBUDGET\tSTARTING\tSTRANDED")
+	for _, domain := range fullestFirst[:min(len(domains), maxDomainRows)] {
+		text.writeLine("%s\t%s\t%.1f W\t%.1f W\t%.1f W\t%.1f W",
+			domain.Name, cmp.Or(domain.Parent, "-"), domain.DrawWatts, domain.BudgetWatts, domain.StartingWatts, domain.StrandedWatts)
 	}
-	writeOmittedCount(table, len(fullestFirst))
-}
-
-func formatCount(count int, label string) string {
-	if count == 0 {
-		return ""
-	}
-	return fmt.Sprintf(", %d %s", count, label)
-}
-
-func writeOmittedCount(table io.Writer, rowCount int) {
-	if rowCount > maxTableRows {
-		fmt.Fprintf(table, "and %d more\n", rowCount-maxTableRows)
-	}
+	text.writeOmittedCount(len(domains) - maxDomainRows)
 }

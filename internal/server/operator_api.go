@@ -24,7 +24,7 @@ var errNotLeader = &client.Error{StatusCode: http.StatusServiceUnavailable, Mess
 
 func (p *process) serveOperators(ctx context.Context) error {
 	mux := http.NewServeMux()
-	mux.Handle("GET /v1/status", operatorHandler(p.handleStatus))
+	p.registerStatusHandlers(mux)
 	mux.Handle("PUT /v1/domains/{name}/budget", operatorHandler(p.handleSetBudget))
 	p.registerMemberHandlers(mux)
 	p.registerInstanceHandlers(mux)

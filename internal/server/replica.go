@@ -12,6 +12,7 @@ import (
 	"lumen/internal/coordinator"
 	"lumen/internal/feed"
 	"lumen/internal/history"
+	"lumen/internal/inspect"
 	"lumen/internal/ledger"
 	"lumen/internal/plan"
 	"lumen/internal/protocol"
@@ -38,6 +39,7 @@ type Replica struct {
 	coordinator *coordinator.Coordinator
 	source      *ledgerSource
 	publisher   *feed.Publisher
+	timeline    *inspect.Timeline
 
 	term         region.Term
 	nextReadTime clock.Instant
@@ -60,6 +62,7 @@ func (r *Replica) Publisher() *feed.Publisher { return r.publisher }
 func (r *Replica) replaceState(now clock.Instant, state *ledger.State) {
 	r.coordinator, r.source = coordinator.New(now, state, r.config.Coordinator), newLedgerSource(state)
 	r.followLedgerTime(now, true)
+	r.timeline = inspect.NewTimeline(now, state, r.config.Coordinator.Scheduler.Speed)
 	r.publisher.SetSource(nil)
 }
 
@@ -88,6 +91,7 @@ func (r *Replica) applyEntry(now clock.Instant, entry consensus.Committed) error
 	}
 	changes := r.coordinator.Apply(now, entry.Index, entry.Term, batch)
 	r.followLedgerTime(now, changes.TermStarted)
+	r.timeline.Observe(now, r.coordinator.State(), changes)
 	r.source.observe(changes, r.coordinator.CanVouch(now))
 	r.recordEntry(now, entry, changes)
 	if r.coordinator.IsLeading() {

@@ -44,7 +44,7 @@ type process struct {
 
 	mutex      sync.Mutex
 	replica    *Replica
-	progress   progressCache
+	diagnoses  diagnosisCache
 	needsFlush link.Signal
 }
 
@@ -56,7 +56,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	p.Logger.Info("ledger node started", "node", p.self.Name, "instance_count", len(p.plan.Instances))
 	group, groupCtx := errgroup.WithContext(ctx)
-	for _, run := range []func(context.Context) error{p.node.Run, p.driveReplica, p.serveAgents, p.serveOperators, p.announceMembership} {
+	for _, run := range []func(context.Context) error{p.node.Run, p.driveReplica, p.serveAgents, p.serveOperators, p.announceMembership, p.logStalls} {
 		group.Go(func() error { return run(groupCtx) })
 	}
 	if err := group.Wait(); ctx.Err() == nil {

@@ -1,0 +1,102 @@
+package server
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"lumen/client"
+	"lumen/internal/clock"
+	"lumen/internal/inspect"
+)
+
+const (
+	// maxProofAge is the age of the leader's proof past which its data is not called current.
+	maxProofAge = time.Second
+	// A diagnosis is reused for reuseFactor times as long as it took, so viewers cost a bounded part
+	// of one core, however many they are.
+	reuseFactor  = 10
+	maxReuseTime = 2 * time.Second
+	// The leader looks for stalls less often.
+	stallCheckFactor                             = 100
+	minStallCheckInterval, maxStallCheckInterval = time.Second, 30 * time.Second
+)
+
+// datedDiagnosis is a diagnosis with the circumstances of its capture.
+type datedDiagnosis struct {
+	*inspect.Diagnosis
+	captureTime clock.Instant
+	cost        time.Duration
+	wasProven   bool
+	// contactTime is when the ledger was last known to be current, or 0 if this process never knew that.
+	contactTime clock.Instant
+}
+
+// diagnosisCache shares one diagnosis between all callers.
+type diagnosisCache struct {
+	mutex  sync.Mutex
+	latest datedDiagnosis
+}
+
+// getDiagnosis returns a recent diagnosis, which shows every operator's action that preceded the call.
+func (p *process) getDiagnosis() datedDiagnosis {
+	requestTime := clock.Now()
+	p.diagnoses.mutex.Lock()
+	defer p.diagnoses.mutex.Unlock()
+	latest, isReusable, instanceCount := &p.diagnoses.latest, false, 0
+	p.withReplica(func(now clock.Instant, replica *Replica) {
+		state := replica.Coordinator().State()
+		events := state.Events()
+		instanceCount = len(state.Plan().Instances)
+		isReusable = latest.Diagnosis != nil && latest.wasProven == replica.hasRecentProof(now) &&
+			requestTime.Sub(latest.captureTime) < min(reuseFactor*latest.cost, latest.cost+maxReuseTime) &&
+			(len(events) == 0 || events[len(events)-1].Index <= latest.State().Index())
+	})
+	if isReusable {
+		return *latest
+	}
+	capture, raft := inspect.NewCapture(instanceCount), p.node.GetStatus()
+	p.withReplica(func(now clock.Instant, replica *Replica) {
+		state := replica.Coordinator().State()
+		capture.Fill(now, replica.GetLedgerTime(now), state, replica.Coordinator().Scheduler(), replica.timeline)
+		*latest = datedDiagnosis{captureTime: now, wasProven: replica.hasRecentProof(now)}
+		if latest.wasProven {
+			latest.contactTime = now
+		} else if raft.ContactTerm != 0 && state.Term() >= raft.ContactTerm {
+			latest.contactTime = raft.ContactTime
+		}
+	})
+	latest.Diagnosis = inspect.Diagnose(capture)
+	latest.cost = clock.Now().Sub(latest.captureTime)
+	return *latest
+}
+
+func (p *process) describeSource(diagnosis datedDiagnosis) client.Source {
+	source := client.Source{Node: p.self.Name, LedgerIndex: uint64(diagnosis.State().Index()), IsCurrent: diagnosis.wasProven}
+	if diagnosis.contactTime != 0 {
+		source.AgeSeconds = new(clock.Now().Sub(diagnosis.contactTime).Seconds())
+	}
+	return source
+}
+
+func (r *Replica) hasRecentProof(now clock.Instant) bool {
+	age, hasProof := r.source.view.GetAge(now)
+	return r.coordinator.IsLeading() && hasProof && age <= maxProofAge
+}
+
+// logStalls reports stalls in the leader's log, whether or not anyone asks for the status.
+func (p *process) logStalls(ctx context.Context) error {
+	var log inspect.StallLog
+	for interval := minStallCheckInterval; ; {
+		select {
+		case <-time.After(interval):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if _, isProven := p.getNodeStatus(); isProven {
+			diagnosis := p.getDiagnosis()
+			log.Update(p.Logger, diagnosis.Diagnosis)
+			interval = min(max(stallCheckFactor*diagnosis.cost, minStallCheckInterval), maxStallCheckInterval)
+		}
+	}
+}

@@ -1,0 +1,93 @@
+package server
+
+import (
+	"fmt"
+	"net/http"
+
+	"lumen/client"
+	"lumen/internal/clock"
+)
+
+func (p *process) registerStatusHandlers(mux *http.ServeMux) {
+	mux.Handle("GET /v1/status", operatorHandler(p.handleStatus))
+	mux.Handle("GET /v1/explain", operatorHandler(p.handleExplain))
+	mux.Handle("GET /v1/search", operatorHandler(func(request *http.Request) (any, *client.Error) {
+		diagnosis := p.getDiagnosis()
+		result := diagnosis.Search(request.FormValue("q"))
+		result.Source = p.describeSource(diagnosis)
+		return result, nil
+	}))
+	mux.Handle("GET /v1/critical-path", operatorHandler(func(*http.Request) (any, *client.Error) {
+		diagnosis := p.getDiagnosis()
+		return client.CriticalPath{Steps: diagnosis.FindCriticalPath(), Source: p.describeSource(diagnosis)}, nil
+	}))
+	mux.Handle("GET /v1/cycles", operatorHandler(func(*http.Request) (any, *client.Error) {
+		diagnosis := p.getDiagnosis()
+		cycles := diagnosis.ListCycles()
+		cycles.Source = p.describeSource(diagnosis)
+		return cycles, nil
+	}))
+}
+
+func (p *process) handleStatus(request *http.Request) (any, *client.Error) {
+	switch choice := request.FormValue("progress"); choice {
+	case "", "true":
+		return p.getStatus(), nil
+	case "false":
+		status, _ := p.getNodeStatus()
+		return status, nil
+	default:
+		return nil, &client.Error{StatusCode: http.StatusBadRequest, Message: fmt.Sprintf("progress %q is neither true nor false", choice)}
+	}
+}
+
+func (p *process) handleExplain(request *http.Request) (any, *client.Error) {
+	diagnosis := p.getDiagnosis()
+	explanation, err := diagnosis.Explain(request.FormValue("target"))
+	if err != nil {
+		return nil, &client.Error{StatusCode: http.StatusNotFound, Message: err.Error()}
+	}
+	explanation.Source = p.describeSource(diagnosis)
+	if !explanation.IsCurrent {
+		explanation.Summary = "as last known, " + explanation.Summary
+	}
+	return explanation, nil
+}
+
+// getNodeStatus returns a status without progress, and whether this node's ledger is proven current.
+func (p *process) getNodeStatus() (status *client.Status, isProven bool) {
+	raft := p.node.GetStatus()
+	self := client.NodeStatus{
+		Name: p.self.Name, Role: client.RoleFollower, Term: uint64(raft.Term), CommitIndex: uint64(raft.CommitIndex), Problem: raft.WaitReason,
+	}
+	status = &client.Status{}
+	status.Membership, _ = p.getMembership()
+	p.withReplica(func(now clock.Instant, replica *Replica) {
+		status.Region, isProven = replica.Coordinator().State().Plan().Region, replica.hasRecentProof(now)
+		if replica.Coordinator().IsLeading() {
+			self.Role, status.Leader = client.RoleLeader, self.Name
+			if !replica.Coordinator().CanVouch(now) {
+				self.Problem = "waiting to hear which machines still run"
+			}
+		}
+	})
+	status.Nodes = []client.NodeStatus{self}
+	return status, isProven
+}
+
+// getStatus returns this node's status, with either Progress or LastKnown.
+func (p *process) getStatus() *client.Status {
+	status, _ := p.getNodeStatus()
+	diagnosis := p.getDiagnosis()
+	progress := *diagnosis.GetProgress()
+	progress.AgeSeconds = clock.Now().Sub(diagnosis.captureTime).Seconds()
+	if diagnosis.wasProven && status.Leader != "" {
+		status.Progress = &progress
+		return status
+	}
+	// What old data shows as overdue, or as about to finish, may be neither.
+	progress.State, progress.Forecast = client.StateUnknown, nil
+	progress.Blockers, progress.BlockerCount, progress.StallCount = []client.Blocker{}, 0, 0
+	status.LastKnown = &client.LastKnown{Source: p.describeSource(diagnosis), Progress: &progress}
+	return status
+}
