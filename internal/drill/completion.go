@@ -22,6 +22,17 @@ const (
 // awaitEnd returns when the faults have been played and the run is complete or stalled.
 func (d *Drill) awaitEnd(ctx context.Context) error {
 	var stallDeadline, lastProgress clock.Instant
+	checkEnd := func() bool {
+		isComplete, deadline := d.monitor.checkCompletion()
+		now := clock.Now()
+		if deadline != stallDeadline || d.faults.scheduledCount > 0 {
+			stallDeadline, lastProgress = deadline, now
+		}
+		// A fault that waits for a leader does not count if none can be elected.
+		canPlayFault := len(d.faults.awaitingLeader)+len(d.faults.budgetChanges) > 0 && d.hasMajority()
+		isStalled := now >= max(stallDeadline, lastProgress.Add(minStallTimeout))
+		return d.faults.scheduledCount == 0 && (isStalled || isComplete && !canPlayFault)
+	}
 	for hasEnded := false; !hasEnded; {
 		if !sleep(ctx, tickInterval) {
 			return fmt.Errorf("the drill was interrupted: %w", context.Cause(ctx))
@@ -30,16 +41,11 @@ func (d *Drill) awaitEnd(ctx context.Context) error {
 			return context.Cause(d.ctx)
 		}
 		d.execute(func() {
-			d.monitor.flush()
-			isComplete, deadline := d.monitor.checkCompletion()
-			now := clock.Now()
-			if deadline != stallDeadline || d.faults.scheduledCount > 0 {
-				stallDeadline, lastProgress = deadline, now
+			// Boots and faults would be late if every check waited for the observer.
+			if checkEnd() {
+				d.monitor.flush()
+				hasEnded = checkEnd()
 			}
-			// A fault that waits for a leader does not count if none can be elected.
-			canPlayFault := len(d.faults.awaitingLeader)+len(d.faults.budgetChanges) > 0 && d.hasMajority()
-			isStalled := now >= max(stallDeadline, lastProgress.Add(minStallTimeout))
-			hasEnded = d.faults.scheduledCount == 0 && (isStalled || isComplete && !canPlayFault)
 		})
 	}
 	return nil
@@ -79,6 +85,7 @@ func (d *Drill) finish() (result rehearsal.Result, err error) {
 	d.execute(func() {
 		d.lookups.stopLoad()
 		d.runTick()
+		d.monitor.flush()
 		d.isFinished = true
 		result, err = d.monitor.finish()
 	})

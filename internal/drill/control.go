@@ -69,8 +69,8 @@ func (d *Drill) GetAgentPID(machine region.MachineID) (pid int) {
 
 // GetFakePID returns the process ID of an instance's fake, or 0 if it has none.
 func (d *Drill) GetFakePID(instance region.InstanceID) int {
-	d.monitor.mutex.Lock()
-	defer d.monitor.mutex.Unlock()
+	d.monitor.instanceMutex.Lock()
+	defer d.monitor.instanceMutex.Unlock()
 	if live := d.monitor.instances.live[instance]; len(live) > 0 {
 		return live[0].pid
 	}

@@ -87,7 +87,7 @@ func (d *Drill) reconcileHosts(hosts []*host) {
 	}
 	killProcesses(slices.DeleteFunc(slices.Clone(hosts), mustRun))
 	if slices.ContainsFunc(hosts, func(h *host) bool { return h.hasRun }) {
-		d.monitor.flush() // a new agent reads its predecessor's instances from the table
+		d.monitor.flushTable() // a new agent reads its predecessor's instances from the table
 	}
 	for _, h := range hosts {
 		h.isIsolated.Store(h.faultCounts[isolated] > 0 || h.shared != nil && h.faultCounts[paused] > 0)

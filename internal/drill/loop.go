@@ -135,7 +135,6 @@ func (d *Drill) runTick() {
 	d.reapHosts(d.nodes)
 	d.reapHosts(d.machines)
 	d.reapHosts(d.listSharedHosts())
-	d.monitor.flush()
 	for _, domain := range d.monitor.takeTrippedDomains() {
 		d.tripBreaker(domain)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -14,12 +15,14 @@ import (
 	"lumen/internal/drill/ipc"
 	"lumen/internal/drill/timing"
 	"lumen/internal/history"
-	"lumen/internal/region"
 	"lumen/internal/rehearsal"
 )
 
 // pipeBytes is the most that Linux grants without privileges. It holds about 15,000 messages.
 const pipeBytes = 1 << 20
+
+// maxBatchEvents bounds the time for which the observer holds its lock.
+const maxBatchEvents = 512
 
 // monitor passes the messages of all processes to the observer. The order in the pipe is causal,
 // because a process sends each message before it acts on it, so nothing is held back for sorting.
@@ -28,20 +31,20 @@ type monitor struct {
 	pipe             ipc.Pipe
 	table            *ipc.Table
 	input            *os.File
-	barriers         chan struct{} // closed when the reader ends
+	barriers         chan chan struct{} // for each KindBarrier, its eventBatch.observed
+	*eventQueue
 
-	mutex          sync.Mutex
-	now            clock.Instant
-	instances      *instanceTracker
-	observer       *rehearsal.Observer
-	timing         *timing.Collector
-	isFinished     bool
-	trippedDomains []region.DomainID // not cut yet
+	// Only the reader uses these.
+	now    clock.Instant
+	events []history.Event // not queued yet
+
+	instanceMutex sync.Mutex
+	instances     *instanceTracker
 }
 
 // newMonitor creates the pipe and the table, and analyzes the inputs. Power-on is at origin.
 func newMonitor(cluster *cluster, config Config) (m *monitor, origin clock.Instant, err error) {
-	m = &monitor{runtimeDirectory: cluster.runtimeDirectory, barriers: make(chan struct{})}
+	m = &monitor{runtimeDirectory: cluster.runtimeDirectory, barriers: make(chan chan struct{})}
 	m.table, err = ipc.CreateTable(m.runtimeDirectory, ipc.Dimensions{
 		InstanceCount: int64(len(cluster.plan.Instances)), ServiceCount: int64(len(cluster.plan.Services)),
 		MachineCount: int64(len(cluster.plan.Machines)), NodeCount: int64(len(cluster.layout.Cluster.Nodes)),
@@ -53,12 +56,11 @@ func newMonitor(cluster *cluster, config Config) (m *monitor, origin clock.Insta
 		return nil, 0, errors.Join(fmt.Errorf("create %s: %w", m.runtimeDirectory+ipc.PipeFile, err), m.table.Close())
 	}
 	m.instances = newInstanceTracker(cluster.plan, config, m.table, m.observeEvent)
-	m.timing = timing.NewCollector(cluster.plan)
 	origin = clock.Now()
-	m.observer = rehearsal.NewObserver(rehearsal.Config{
+	m.eventQueue = startEventQueue(rehearsal.NewObserver(rehearsal.Config{
 		Manifest: config.Manifest, Scenario: config.Scenario, Origin: origin, Speed: config.Speed,
 		Detail: history.DetailProtocol, Trace: config.Trace, History: config.History, Recorder: config.Recorder,
-	})
+	}), timing.NewCollector(cluster.plan))
 	go m.readMessages()
 	return m, origin, nil
 }
@@ -82,20 +84,23 @@ func (m *monitor) createPipe() error {
 
 func (m *monitor) close() error {
 	err := m.input.Close()
-	<-m.barriers
+	<-m.ended
 	return errors.Join(err, m.pipe.Close(), m.table.Close(),
 		os.Remove(m.runtimeDirectory+ipc.PipeFile), os.Remove(m.runtimeDirectory+ipc.TableFile))
 }
 
 // flush returns when every message sent before the call has been observed. Calls must not overlap.
-func (m *monitor) flush() {
+func (m *monitor) flush() { <-m.flushTable() }
+
+// flushTable is like flush, but returns once the table is current, without waiting for the observer.
+func (m *monitor) flushTable() (observed <-chan struct{}) {
 	m.pipe.Send(ipc.Header{Kind: ipc.KindBarrier}, nil)
-	<-m.barriers
+	return <-m.barriers
 }
 
 // readMessages returns when close has closed the pipe.
 func (m *monitor) readMessages() {
-	defer close(m.barriers)
+	defer close(m.batches)
 	input, buffer := bufio.NewReaderSize(m.input, pipeBytes), make([]byte, ipc.MaxPayloadBytes)
 	var header ipc.Header
 	for {
@@ -108,14 +113,23 @@ func (m *monitor) readMessages() {
 		}
 		m.handleMessage(&header, payload)
 		if header.Kind == ipc.KindBarrier {
-			m.barriers <- struct{}{}
+			observed := make(chan struct{})
+			m.queueEvents(observed)
+			m.barriers <- observed
+		} else if input.Buffered() == 0 || len(m.events) >= maxBatchEvents {
+			m.queueEvents(nil)
 		}
 	}
 }
 
+func (m *monitor) queueEvents(observed chan struct{}) {
+	m.batches <- eventBatch{slices.Clone(m.events), observed}
+	m.events = m.events[:0]
+}
+
 func (m *monitor) handleMessage(header *ipc.Header, payload []byte) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	m.instanceMutex.Lock()
+	defer m.instanceMutex.Unlock()
 	now := clock.Instant(header.Time)
 	switch header.Kind {
 	case ipc.KindEvent:
@@ -140,39 +154,8 @@ func (m *monitor) handleMessage(header *ipc.Header, payload []byte) {
 }
 
 func (m *monitor) observeEvent(event history.Event) {
-	// A sender can be overtaken between reading the clock and writing. The later time is as true:
-	// it too lies between those two steps.
+	// A sender can be overtaken between reading the clock and writing.
 	m.now = max(m.now, event.Time)
-	event.Time = m.now
-	if !m.isFinished {
-		m.timing.Observe(event)
-		m.trippedDomains = append(m.trippedDomains, m.observer.Observe(event)...)
-	}
-}
-
-func (m *monitor) takeTrippedDomains() []region.DomainID {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	domains := m.trippedDomains
-	m.trippedDomains = nil
-	return domains
-}
-
-func (m *monitor) getProgress() rehearsal.Progress {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.observer.GetProgress()
-}
-
-func (m *monitor) checkCompletion() (isComplete bool, stallDeadline clock.Instant) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return len(m.trippedDomains) == 0 && m.observer.IsComplete(), m.observer.GetStallDeadline()
-}
-
-func (m *monitor) finish() (rehearsal.Result, error) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.isFinished = true
-	return m.observer.Finish(clock.Now())
+	event.Time, event.Delay = m.now, m.now.Sub(event.Time)
+	m.events = append(m.events, event)
 }

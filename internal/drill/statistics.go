@@ -17,6 +17,7 @@ type Statistics struct {
 	timing.Summary
 	ElectionCount      int         `json:"election_count"`
 	FirstLeaderSeconds float64     `json:"first_leader_seconds"`
+	CheckerLagSeconds  float64     `json:"checker_lag_seconds"`
 	Nodes              []NodeUsage `json:"nodes"`
 }
 
@@ -33,6 +34,7 @@ var leadingLogLine = regexp.MustCompile(`(?m)^time=(\S+) level=INFO msg=leading 
 func (d *Drill) GetStatistics() (statistics Statistics) {
 	d.execute(func() {
 		statistics.Summary = d.monitor.timing.Summarize()
+		statistics.CheckerLagSeconds = d.monitor.maxLag.Seconds()
 		var electionSeconds []float64
 		for _, node := range d.nodes {
 			log, _ := os.ReadFile(filepath.Join(node.directory, LogFile))

@@ -23,6 +23,7 @@ const (
 	numericCount = 13
 	detailBit    = 1 << numericCount
 	lookupBit    = detailBit << 1
+	delayBit     = lookupBit << 1
 )
 
 // AppendEvent appends the self-delimiting encoding of event to buffer. Encodings do not depend on
@@ -48,6 +49,10 @@ func AppendEvent(buffer []byte, event Event) []byte {
 	if event.Lookup != nil {
 		mask |= lookupBit
 		buffer = appendLookup(buffer, event.Lookup)
+	}
+	if event.Delay != 0 {
+		mask |= delayBit
+		buffer = binary.AppendUvarint(buffer, uint64(event.Delay))
 	}
 	binary.LittleEndian.PutUint32(buffer[start:], uint32(len(buffer)-start))
 	binary.LittleEndian.PutUint16(buffer[start+lengthBytes+1:], mask)
@@ -104,7 +109,10 @@ func DecodeEvent(data []byte) (Event, int, error) {
 	if mask&lookupBit != 0 {
 		event.Lookup = fields.readLookup()
 	}
-	if fields.failed || len(fields.remaining) != 0 || mask >= lookupBit<<1 {
+	if mask&delayBit != 0 {
+		event.Delay = time.Duration(fields.readNumber())
+	}
+	if fields.failed || len(fields.remaining) != 0 {
 		return Event{}, 0, fmt.Errorf("%w: the fields of an event do not match its size of %d bytes", ErrCorrupt, size)
 	}
 	return event, size, nil

@@ -71,6 +71,8 @@ type Event struct {
 	Budget      region.Milliwatts
 	Detail      string
 	Lookup      *Lookup
+	// Delay is how much Time was raised to keep the record in causal order. The event's own time is that much earlier.
+	Delay time.Duration
 }
 
 // Lookup is one discovery request and its result.

@@ -39,7 +39,8 @@ func (c *Checker) applyEntry(event *history.Event) {
 			event.Node, event.Digest, event.LedgerIndex, digest)
 	}
 	if event.LedgerIndex > log.getHighestIndex() {
-		log.entries = append(log.entries, appliedEntry{event.LedgerIndex, c.now})
+		applyTime := max(c.now.Add(-event.Delay), log.getLastEntry(len(log.entries)).time)
+		log.entries = append(log.entries, appliedEntry{event.LedgerIndex, applyTime})
 	}
 }
 
@@ -51,6 +52,11 @@ func (c *Checker) applyMachineStatus(event *history.Event) {
 	}
 	position := log.countStatuses(event.Machine, status.index)
 	log.statuses[event.Machine] = slices.Insert(statuses, position, status)
+	for _, id := range c.layout.Hosted[event.Machine] {
+		if status.suspended && len(c.protocol.records[id]) > 0 {
+			c.noteRecordLoss(id, status.index)
+		}
+	}
 	if position == len(statuses) {
 		if status.suspended {
 			c.markSilent(event.Machine)

@@ -96,7 +96,7 @@ func (c *Checker) startProcess(id region.InstanceID, event *history.Event) {
 	c.addDraw(id, c.layout.Services[event.Service].StartWatts)
 	c.setStarting(id, true)
 
-	decision := c.computeEarliestDecision(machine)
+	decision := c.computeEarliestDecision(machine, c.now.Add(-event.Delay))
 	instance.earliestGrant = max(instance.earliestGrant, machine.bootTime)
 	if c.protocol == nil {
 		instance.earliestGrant = max(instance.earliestGrant, c.estimateEarliestGrant(machine, decision))

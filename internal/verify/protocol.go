@@ -1,6 +1,8 @@
 package verify
 
 import (
+	"slices"
+
 	"lumen/internal/clock"
 	"lumen/internal/history"
 	"lumen/internal/region"
@@ -30,14 +32,21 @@ type protocolState struct {
 	agents  []agentState
 	grants  []grantState
 	records [][]readyRecord // by instance, oldest first
+	gates   []gateCache     // by service
 	log     appliedLog
 }
 
 func newProtocolState(layout *topology.Topology) *protocolState {
+	// A lookup visits all instances of a service, so their first records are adjacent in memory.
+	records, firstRecords := make([][]readyRecord, len(layout.ServiceOf)), make([]readyRecord, len(layout.ServiceOf))
+	for id := range records {
+		records[id] = firstRecords[id : id : id+1]
+	}
 	return &protocolState{
 		agents:  make([]agentState, len(layout.Machines)),
 		grants:  make([]grantState, len(layout.ServiceOf)),
-		records: make([][]readyRecord, len(layout.ServiceOf)),
+		records: records,
+		gates:   slices.Repeat([]gateCache{{recordedIndex: endOfLog}}, len(layout.Services)),
 		log:     appliedLog{digests: map[region.LedgerIndex]uint64{}, statuses: make([][]machineStatus, len(layout.Machines))},
 	}
 }
@@ -125,15 +134,13 @@ func (c *Checker) checkReadyRecords(id region.InstanceID, decision clock.Instant
 	}
 	oldestFresh := max(grant.viewIndex, log.findIndexAppliedBy(decision.Add(-stalenessLimit)))
 	for _, edge := range c.layout.Hard[c.layout.ServiceOf[id]] {
-		atGrant := func(target region.InstanceID) bool { return c.protocol.mayHaveRecord(target, 0, grant.viewIndex) }
-		atLaunch := func(target region.InstanceID) bool { return c.mayCount(target, oldestFresh, endOfLog) }
 		name := c.layout.Services[edge.Service].Name
-		if !c.hasEnoughInstances(&edge, machine, atGrant) {
+		if !c.mayHaveBeenRecorded(&edge, machine, grant.viewIndex) {
 			c.reportViolation(ruleReadyRecord, "%s was granted by ledger index %d, before the ready records of dependency %s were committed",
 				c.layout.FormatInstance(id), grant.viewIndex, name)
 			return
 		}
-		if !c.hasEnoughInstances(&edge, machine, atLaunch) {
+		if !c.mayHaveCounted(&edge, machine, oldestFresh) {
 			c.reportViolation(ruleReadyRecord, "%s started although the ledger has not shown dependency %s ready since index %d",
 				c.layout.FormatInstance(id), name, oldestFresh)
 			return

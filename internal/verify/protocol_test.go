@@ -23,6 +23,7 @@ const (
 		2 apply node=1 index=102; 2 grant+start db/0 index=102;`
 	databaseRecorded = databaseStarted + "3 ready+report db/0 running sequence=1; 4 apply node=1 index=103; 4 acknowledge m1 sequence=1 index=103;"
 	databaseExited   = "10 exit+report db/0 exited sequence=2; 11 apply node=1 index=104; 11 acknowledge m1 sequence=2 index=104;"
+	appExited        = "6 start+exit+report app/0 exited sequence=1;"
 	databaseSilent   = "11 apply+suspend node=1 m1 index=104;"
 	databaseRebooted = "10 power_off+boot m1; 10 register m1 nonce=2; 11 apply+accept m1 nonce=2 index=104;"
 )
@@ -48,6 +49,12 @@ func TestGrantsAndReports(t *testing.T) {
 		{"gate closed just now", databaseExited + "17 start app/0", ""},
 		{"gate closed by an exit", databaseExited + "19 start app/0", "ready_record"},
 		{"gate closed by a suspension", databaseSilent + "19 start app/0", "ready_record"},
+		{"overtaken record of a launch", databaseSilent + "19 start app/0 delay=2", ""},
+		{"overtaken record of a late launch", databaseSilent + "21 start app/0 delay=2", "ready_record"},
+		{"overtaken record of an entry", "14 apply+suspend node=1 m1 index=104 delay=3; 19 start app/0", "ready_record"},
+		{"exit after an earlier start", appExited + databaseExited + "19 grant+start app/0 generation=2 index=103", "ready_record"},
+		{"suspension after an earlier start", appExited + databaseSilent + "19 grant+start app/0 generation=2 index=103", "ready_record"},
+		{"reboot after an earlier start", appExited + databaseRebooted + "19 grant+start app/0 generation=2 index=103", "ready_record"},
 		{"paused before the launch", "6 agent_fault m2 pause_agent;" + databaseExited + "90 agent_return m2 pause_agent; 90 start app/0", ""},
 		{"granted while live", "6 grant db/0 generation=2 index=104", "duplicate"},
 		{"open grant forgotten", "6 grant app/0 generation=2 index=104", "lost_record"},

@@ -89,7 +89,7 @@ func (c *Checker) acknowledgeReports(event *history.Event) {
 				record.certain.first = min(record.certain.first, event.LedgerIndex)
 			}
 			if record.nonce == event.Nonce && isAcknowledged(record.withdrawalSequence) {
-				record.possible.end = min(record.possible.end, event.LedgerIndex)
+				c.endRecord(id, record, event.LedgerIndex)
 			}
 		}
 	}
@@ -103,7 +103,7 @@ func (c *Checker) closeEarlierRecords(event *history.Event) {
 			if record := &c.protocol.records[id][index]; record.outlivesAgent && record.bootTime == c.machines[event.Machine].bootTime {
 				record.nonce, record.readySequence, record.withdrawalSequence = event.Nonce, 0, 0
 			} else if record.nonce != event.Nonce {
-				record.possible.end = min(record.possible.end, event.LedgerIndex)
+				c.endRecord(id, record, event.LedgerIndex)
 			}
 		}
 	}

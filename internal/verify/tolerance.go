@@ -66,9 +66,9 @@ func (t timeline) extendWindow(window interval, lead, tail time.Duration) clock.
 }
 
 // computeEarliestDecision returns the earliest time at which the agent can have last checked the gates
-// of a start that is recorded now. An agent that is paused after that check launches when it wakes.
-func (c *Checker) computeEarliestDecision(machine *machineState) clock.Instant {
-	return machine.pauses.extendWindow(interval{c.now.Add(-recordingDelay), c.now}, recordingDelay, 0)
+// of a start that was recorded at startTime. An agent that is paused after that check launches when it wakes.
+func (c *Checker) computeEarliestDecision(machine *machineState, startTime clock.Instant) clock.Instant {
+	return machine.pauses.extendWindow(interval{startTime.Add(-recordingDelay), startTime}, recordingDelay, 0)
 }
 
 // computeHorizon returns the time of the oldest change that a fresh view at moment may lack. A new leader

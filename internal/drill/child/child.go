@@ -51,9 +51,11 @@ func Run(arguments []string) error {
 		return runCleaner(runtimeDirectory, number)
 	}
 	link, err := openLink(runtimeDirectory)
-	switch {
-	case err != nil:
+	if err != nil {
 		return fmt.Errorf("no drill is running in %s: %w", runtimeDirectory, err)
+	}
+	go link.writeHeapProfiles()
+	switch {
 	case role == NodeRole && number >= 1 && number <= len(link.settings.NodeDirectories):
 		return link.runNode(ctx, region.NodeID(number))
 	case role == AgentRole && number < len(link.settings.Machines) && len(arguments) == 4:

@@ -50,6 +50,7 @@ type Summary struct {
 	HealthySuspensionCount  int          `json:"healthy_suspension_count"`
 	LookupCount             int          `json:"lookup_count"`
 	FailedLookupCount       int          `json:"failed_lookup_count"`
+	RecordingDelaySeconds   float64      `json:"recording_delay_seconds"`
 }
 
 type readyReport struct {
@@ -87,6 +88,8 @@ func NewCollector(compiled *plan.Plan) *Collector {
 
 // Observe consumes one event.
 func (c *Collector) Observe(event history.Event) {
+	event.Time = event.Time.Add(-event.Delay)
+	c.summary.RecordingDelaySeconds = max(c.summary.RecordingDelaySeconds, event.Delay.Seconds())
 	switch machine := &c.machines[event.Machine]; event.Kind {
 	case history.MachineBoot:
 		if machine.bootTime = event.Time; c.firstBootTime == 0 {

@@ -145,6 +145,8 @@ func setField(t testing.TB, event *history.Event, key string, value float64) {
 		event.Digest = uint64(value)
 	case "watts":
 		event.Budget = region.Milliwatts(value) * region.Watt
+	case "delay":
+		event.Delay = time.Duration(ToInstant(value))
 	case "sent":
 		event.Lookup.SendTime = ToInstant(value)
 	case "age":
