@@ -1,13 +1,9 @@
 package agent
 
 import (
-	"lumen/client"
-	"lumen/internal/column"
 	"lumen/internal/link"
 	"lumen/internal/membership"
-	"lumen/internal/pki"
 	"lumen/internal/region"
-	"lumen/internal/transport"
 )
 
 // ledgerNodes is the membership as the agent uses it.
@@ -19,10 +15,5 @@ type ledgerNodes struct {
 
 func (p *process) getLedgerNodes() ledgerNodes {
 	current, changed := p.members.Get()
-	upstreams := column.Map(current.Members, func(member client.Member) link.Upstream {
-		return link.Upstream{Name: member.Name, Endpoint: member.AgentEndpoint, Config: transport.Config{
-			Credentials: p.directory.Credentials, CheckPeer: pki.ExpectNode(region.NodeID(member.ID)), Network: p.Network,
-		}}
-	})
-	return ledgerNodes{upstreams, membership.GetEpoch(current), changed}
+	return ledgerNodes{link.ListNodes(current, p.directory.Credentials, p.Network), membership.GetEpoch(current), changed}
 }

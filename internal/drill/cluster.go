@@ -15,6 +15,7 @@ import (
 	"lumen/internal/datadir"
 	"lumen/internal/drill/child"
 	"lumen/internal/drill/fake"
+	"lumen/internal/localcluster"
 	"lumen/internal/manifest"
 	"lumen/internal/plan"
 	"lumen/internal/region"
@@ -27,7 +28,7 @@ const programName = "lumen"
 type cluster struct {
 	declared         *manifest.Manifest // with loopback addresses
 	plan             *plan.Plan
-	reservation      reservation
+	reservation      localcluster.Reservation
 	executable       string
 	runtimeDirectory string
 	layout           datadir.Layout
@@ -41,7 +42,8 @@ func (c *cluster) create(ctx context.Context, config Config) (err error) {
 	if err := checkLimits(config, readHostLimits()); err != nil {
 		return err
 	}
-	if c.declared, c.reservation, err = assignAddresses(config); err != nil {
+	options := localcluster.AddressOptions{MapAll: config.MapAllAddresses, ReservesInstancePorts: config.Services == child.RealServices}
+	if c.declared, c.reservation, err = localcluster.AssignAddresses(config.LedgerManifest, options); err != nil {
 		return err
 	}
 	c.plan = plan.Compile(c.declared)
@@ -80,7 +82,7 @@ func (c *cluster) close() (err error) {
 			err = fmt.Errorf("clean up %s: %w", c.runtimeDirectory, err)
 		}
 	}
-	c.reservation.release()
+	c.reservation.Release()
 	return err
 }
 

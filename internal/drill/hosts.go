@@ -1,7 +1,6 @@
 package drill
 
 import (
-	"cmp"
 	"crypto/rand"
 	"fmt"
 	"os"
@@ -14,13 +13,14 @@ import (
 	"lumen/internal/clock"
 	"lumen/internal/drill/child"
 	"lumen/internal/history"
+	"lumen/internal/localcluster"
 	"lumen/internal/region"
 	"lumen/internal/scenario"
 	"lumen/internal/supervisor"
 )
 
 // LogFile is the name of the log in the directory of each ledger node and machine.
-const LogFile = "lumen.log"
+const LogFile = localcluster.LogFile
 
 // host is a ledger node or a machine, with the one Lumen process that it runs.
 type host struct {
@@ -117,22 +117,12 @@ func (d *Drill) startProcess(h *host) error {
 	}
 }
 
-// forkProcess does not use os/exec, whose Wait would block one thread for each child. Only a shared
-// process has a commandSocket.
-func (d *Drill) forkProcess(h *host, arguments, environment []string, commandSocket *os.File) error {
-	log, err := os.OpenFile(filepath.Join(h.directory, LogFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	if err != nil {
-		return fmt.Errorf("open the log of %s: %w", h.name, err)
-	}
-	defer log.Close()
-	isNiced := commandSocket != nil && d.canAgentsSaturateHost()
-	h.pid, err = syscall.ForkExec(d.cluster.executable, arguments, &syscall.ProcAttr{
-		Env: append(os.Environ(), environment...), Files: []uintptr{cmp.Or(commandSocket, log).Fd(), log.Fd(), log.Fd()},
-		// Linux shares CPU time between sessions, and each instance has its own. In the drill's session
-		// all ledger nodes and agents together would get the share of one starting instance. Niced
-		// processes stay in it, because niceness applies within a session.
-		Sys: &syscall.SysProcAttr{Setsid: !isNiced, Setpgid: isNiced, Pdeathsig: syscall.SIGKILL},
-	})
+// forkProcess takes a commandSocket only for a shared process.
+func (d *Drill) forkProcess(h *host, arguments, environment []string, commandSocket *os.File) (err error) {
+	h.pid, err = localcluster.Command{
+		Executable: d.cluster.executable, Arguments: arguments, Environment: environment, LogPath: filepath.Join(h.directory, LogFile),
+		Input: commandSocket, SharesSession: commandSocket != nil && d.canAgentsSaturateHost(),
+	}.Start()
 	if err != nil {
 		return fmt.Errorf("start the process of %s: %w", h.name, err)
 	}
@@ -153,13 +143,9 @@ func (h *host) sendSignal(signal syscall.Signal) {
 
 // reapProcess reports whether the host had a process that has now exited.
 func (h *host) reapProcess(options int) (status syscall.WaitStatus, hasExited bool) {
-	for h.pid != 0 && h.shared == nil {
-		pid, err := syscall.Wait4(h.pid, &status, options, nil)
-		if pid == 0 {
-			break
-		}
-		if err != syscall.EINTR { //nolint:errorlint // Wait4 returns the Errno itself
-			h.pid, hasExited = 0, true
+	if h.pid != 0 && h.shared == nil {
+		if status, hasExited = localcluster.ReapProcess(h.pid, options); hasExited {
+			h.pid = 0
 		}
 	}
 	return status, hasExited

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"net/netip"
 	"os"
 	"slices"
 	"testing"
@@ -15,7 +16,7 @@ import (
 
 // startPairMonitor returns a monitor of one start_together service, which needs both its instances.
 func startPairMonitor(t *testing.T, recorder history.Recorder) *monitor {
-	declared := declareMachines("127.0.0.1")
+	declared := &manifest.Manifest{Machines: []manifest.Machine{{Name: "m", Address: netip.MustParseAddr("127.0.0.1")}}}
 	declared.Domains = []manifest.Domain{{Name: "site", Parent: region.NoDomain}}
 	declared.Services = []manifest.Service{{
 		Name: "pair", Policy: manifest.Policy{MinReady: 2, StartTogether: manifest.TogetherQuorum}, Instances: make([]manifest.Instance, 2),

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lumen/internal/drill/child"
+	"lumen/internal/localcluster"
 )
 
 // resource is the unit of a limit.
@@ -70,7 +71,7 @@ func checkLimits(config Config, limits []hostLimit) error {
 	maxDescriptorCount := 2 * machineCount
 	if config.AgentsPerProcess > 1 {
 		addProcesses(machineCount, sharedAgentCost)
-		maxDescriptorCount = max(min(maxDescriptorCount, maxLockCount), min(machineCount, int64(config.AgentsPerProcess))*sharedAgentCost.descriptors)
+		maxDescriptorCount = max(min(maxDescriptorCount, localcluster.MaxLockCount), min(machineCount, int64(config.AgentsPerProcess))*sharedAgentCost.descriptors)
 	} else {
 		addProcesses(machineCount, agentCost)
 	}

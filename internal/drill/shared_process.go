@@ -2,12 +2,12 @@ package drill
 
 import (
 	"encoding/gob"
-	"fmt"
 	"os"
 	"slices"
 	"syscall"
 
 	"lumen/internal/drill/child"
+	"lumen/internal/localcluster"
 )
 
 const (
@@ -56,15 +56,14 @@ func (d *Drill) startSharedProcesses() error {
 }
 
 func (d *Drill) startSharedProcess(first *host) (*sharedProcess, error) {
-	sockets, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
+	socket, input, err := localcluster.CreateSocketPair()
 	if err != nil {
-		return nil, fmt.Errorf("create the command socket of %s: %w", first.name, err)
+		return nil, err
 	}
-	input := os.NewFile(uintptr(sockets[1]), "commands")
 	defer input.Close()
 	process := &sharedProcess{
 		host:   host{name: "the agents from " + first.name, directory: first.directory, machine: first.machine},
-		socket: os.NewFile(uintptr(sockets[0]), "commands"),
+		socket: socket,
 	}
 	arguments := d.cluster.buildArguments(child.SharedRole, int(first.machine))
 	if err := d.forkProcess(&process.host, arguments, []string{"GOMAXPROCS=2"}, input); err != nil {

@@ -9,12 +9,10 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"lumen/internal/drill/ipc"
+	"lumen/internal/localcluster"
 	"lumen/internal/transport"
 )
 
@@ -49,18 +47,7 @@ func (n partitionedNetwork) Dial(ctx context.Context, address netip.AddrPort) (n
 	if err := n.awaitHealing(ctx.Err); err != nil {
 		return nil, err
 	}
-	var dialer net.Dialer
-	if n.source.IsValid() {
-		dialer.LocalAddr, dialer.Control = net.TCPAddrFromAddrPort(netip.AddrPortFrom(n.source, 0)), deferPortChoice
-	}
-	return n.wrapConnection(dialer.DialContext(ctx, "tcp", address.String()))
-}
-
-// deferPortChoice leaves the source port to connect, whose search is cheaper than that of bind.
-func deferPortChoice(_, _ string, socket syscall.RawConn) error {
-	return socket.Control(func(descriptor uintptr) {
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
-	})
+	return n.wrapConnection(localcluster.MachineNetwork{Source: n.source}.Dial(ctx, address))
 }
 
 func (n partitionedNetwork) Listen(ctx context.Context, address netip.AddrPort) (net.Listener, error) {

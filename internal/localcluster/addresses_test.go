@@ -1,4 +1,4 @@
-package drill
+package localcluster
 
 import (
 	"net"
@@ -9,7 +9,6 @@ import (
 
 	"lumen/internal/column"
 	"lumen/internal/discovery"
-	"lumen/internal/drill/child"
 	"lumen/internal/manifest"
 	"lumen/internal/testsupport"
 )
@@ -33,43 +32,25 @@ func TestMapAddressesKeepsOnlyIPv4Loopback(t *testing.T) {
 
 func TestAssignAddressesNamesClash(t *testing.T) {
 	block := testsupport.NewLoopbackBlock(t)
-	config := Config{LedgerManifest: declareMachines(block.GetAddress(1).String())}
+	declared := declareMachines(block.GetAddress(1).String())
 	expectClash := func(expected string) {
 		t.Helper()
-		if _, _, err := assignAddresses(config); err == nil || !strings.Contains(err.Error(), expected) {
-			t.Errorf("assignAddresses() = %v, expected %q", err, expected)
+		if _, _, err := AssignAddresses(declared, AddressOptions{}); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("AssignAddresses() = %v, expected %q", err, expected)
 		}
 	}
-	_, reserved, err := assignAddresses(config)
+	_, reserved, err := AssignAddresses(declared, AddressOptions{})
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer reserved.release()
+	defer reserved.Release()
 	expectClash(":7480: address already in use by another drill")
 
-	config.LedgerManifest = declareMachines(block.GetAddress(2).String())
+	declared = declareMachines(block.GetAddress(2).String())
 	socket, err := net.ListenPacket("udp", block.GetEndpoint(2, discovery.DefaultDNSPort).String())
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer socket.Close()
 	expectClash(":7453: address already in use by another program")
-}
-
-func TestCheckLimitsNamesExceededLimit(t *testing.T) {
-	declared := declareMachines("127.0.0.1")
-	declared.Services = []manifest.Service{{Instances: make([]manifest.Instance, 10_000)}}
-	hostLimits := readHostLimits()
-	for _, unit := range []resource{tasks, processDescriptors, hostDescriptors, memoryMebibytes} {
-		limits := []hostLimit{{name: "the test's limit", resource: unit, available: 5000}}
-		if err := checkLimits(Config{Manifest: declared, Services: child.FakeServices}, limits); err == nil || !strings.Contains(err.Error(), "the test's limit leaves 5000") {
-			t.Errorf("checkLimits(fake, 5000 %s) = %v, expected the name of the limit", unit, err)
-		}
-		if err := checkLimits(Config{Manifest: declared, Services: child.InlineServices}, limits); err != nil {
-			t.Errorf("checkLimits(inline, 5000 %s) = %v, expected nil", unit, err)
-		}
-		if !slices.ContainsFunc(hostLimits, func(limit hostLimit) bool { return limit.resource == unit && limit.available > 0 }) {
-			t.Errorf("readHostLimits() = %v, expected a limit on %s", hostLimits, unit)
-		}
-	}
 }

@@ -1,4 +1,4 @@
-package drill
+package localcluster
 
 import (
 	"errors"
@@ -9,21 +9,26 @@ import (
 	"syscall"
 
 	"lumen/internal/discovery"
-	"lumen/internal/drill/child"
 	"lumen/internal/manifest"
 )
 
 // maxBlockCount limits the search for a free block. Block N begins at 127.64.N.1.
 const maxBlockCount = 256
 
-// maxLockCount bounds the descriptors of a reservation. Further endpoints are only checked.
-const maxLockCount = 8192
+// MaxLockCount bounds the descriptors of a reservation. Further endpoints are only checked.
+const MaxLockCount = 8192
 
-// assignAddresses returns the cluster's manifest with loopback addresses, which it has reserved.
-func assignAddresses(config Config) (*manifest.Manifest, reservation, error) {
+// AddressOptions says which endpoints AssignAddresses replaces and reserves.
+type AddressOptions struct {
+	MapAll                bool // also those within 127.0.0.0/8
+	ReservesInstancePorts bool
+}
+
+// AssignAddresses returns a copy of declared with loopback addresses, which it has reserved.
+func AssignAddresses(declared *manifest.Manifest, options AddressOptions) (*manifest.Manifest, Reservation, error) {
 	for block := 0; ; block++ {
-		mapped, isKept := mapAddresses(config.LedgerManifest, netip.AddrFrom4([4]byte{127, 64, byte(block), 1}), config.MapAllAddresses)
-		reserved, failed, err := reserveEndpoints(listEndpoints(mapped, config.Services))
+		mapped, isKept := mapAddresses(declared, netip.AddrFrom4([4]byte{127, 64, byte(block), 1}), options.MapAll)
+		reserved, failed, err := reserveEndpoints(listEndpoints(mapped, options))
 		switch {
 		case err == nil:
 			return mapped, reserved, nil
@@ -71,7 +76,7 @@ type endpoint struct {
 	address netip.AddrPort
 }
 
-func listEndpoints(declared *manifest.Manifest, services child.ServiceMode) []endpoint {
+func listEndpoints(declared *manifest.Manifest, options AddressOptions) []endpoint {
 	var endpoints []endpoint
 	isListed := map[netip.AddrPort]bool{}
 	addPorts := func(owner string, host netip.Addr, ports ...uint16) {
@@ -88,7 +93,7 @@ func listEndpoints(declared *manifest.Manifest, services child.ServiceMode) []en
 		addPorts("ledger node "+node.Name, node.Address, node.Port, node.Port+1, node.Port+2)
 	}
 	for _, service := range declared.Services {
-		if services == child.RealServices && service.Type != manifest.TypeExternal {
+		if options.ReservesInstancePorts && service.Type != manifest.TypeExternal {
 			for _, instance := range service.Instances {
 				addPorts("service "+service.Name, declared.Machines[instance.Machine].Address, instance.Port)
 			}
@@ -97,23 +102,24 @@ func listEndpoints(declared *manifest.Manifest, services child.ServiceMode) []en
 	return endpoints
 }
 
-// reservation holds an abstract socket for each endpoint. It excludes other drills even while the
+// Reservation holds an abstract socket for each endpoint. It excludes other drills even while the
 // endpoint's own process is down.
-type reservation []net.Listener
+type Reservation []net.Listener
 
-func (r reservation) release() {
+// Release frees the endpoints.
+func (r Reservation) Release() {
 	for _, lock := range r {
 		lock.Close()
 	}
 }
 
 // reserveEndpoints reserves all endpoints, or else returns the first that is not free.
-func reserveEndpoints(endpoints []endpoint) (reserved reservation, failed endpoint, err error) {
+func reserveEndpoints(endpoints []endpoint) (reserved Reservation, failed endpoint, err error) {
 	for _, candidate := range endpoints {
 		lock, err := net.Listen("unix", "@lumen/drill/"+candidate.address.String())
 		holder := "drill"
 		if err == nil {
-			if len(reserved) < maxLockCount {
+			if len(reserved) < MaxLockCount {
 				reserved = append(reserved, lock)
 			} else {
 				lock.Close()
@@ -124,7 +130,7 @@ func reserveEndpoints(endpoints []endpoint) (reserved reservation, failed endpoi
 			err = fmt.Errorf("%w by another %s", syscall.EADDRINUSE, holder)
 		}
 		if err != nil {
-			reserved.release()
+			reserved.Release()
 			return nil, candidate, err
 		}
 	}
