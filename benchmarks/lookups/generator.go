@@ -10,8 +10,11 @@ import (
 
 const zipfExponent = 1.1
 
-// samples are the times from each lookup's scheduled start to its send, and to its reply.
-type samples struct{ sendDelays, latencies []time.Duration }
+type samples struct {
+	latencies []time.Duration // from each lookup's scheduled start
+	// stalled sums the generator's own pauses above 1 ms, which a busy hypervisor causes.
+	stalled time.Duration
+}
 
 // generateLookups occupies one core with Poisson arrivals at rate per second, each on a free
 // connection. With a rate of 0, each connection sends as soon as it has its last answer.
@@ -27,8 +30,11 @@ func (l load) generateLookups(rate float64) (result samples, err error) {
 	}
 	ranks := rand.NewZipf(rand.New(rand.NewPCG(rand.Uint64(), 0)), zipfExponent, 1, uint64(len(l.services)-1))
 	next := time.Now()
-	for end := next.Add(l.duration); next.Before(end) || len(free) < len(connections); {
-		now := time.Now()
+	for now, end := next, next.Add(l.duration); next.Before(end) || len(free) < len(connections); {
+		if pause := time.Since(now); pause > time.Millisecond {
+			result.stalled += pause
+		}
+		now = time.Now()
 		if now.Sub(end) > replyTimeout {
 			return result, os.ErrDeadlineExceeded
 		}
@@ -36,7 +42,7 @@ func (l load) generateLookups(rate float64) (result samples, err error) {
 			next = now
 		}
 		for ; len(free) > 0 && !next.After(now) && next.Before(end); free = free[1:] {
-			free[0].scheduled, result.sendDelays = next, append(result.sendDelays, time.Since(next))
+			free[0].scheduled = next
 			if err := free[0].sendLookup(l.services[ranks.Uint64()]); err != nil {
 				return result, err
 			}

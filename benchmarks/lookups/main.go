@@ -20,7 +20,7 @@ import (
 
 const (
 	warmupTimeout = 2 * time.Minute
-	heapBytes     = 1 << 30
+	heapBytes     = 4 << 30
 	replyTimeout  = 5 * time.Second
 )
 
@@ -102,9 +102,10 @@ func (l load) printMeasurement(processID int) error {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("%7.0f/s %6.1f CPU-us; at half: p50 %.2f p99 %.2f ms, send delay p99 %.2f ms\n",
+	fmt.Printf("%7.0f/s %6.1f CPU-us; at half: p50 %.2f p99 %.2f ms, generator stalled %.1f%%\n",
 		rate, (after.CPUTime()-before.CPUTime())*1e6/float64(len(saturated.latencies)),
-		getPercentileMilliseconds(paced.latencies, 50), getPercentileMilliseconds(paced.latencies, 99), getPercentileMilliseconds(paced.sendDelays, 99))
+		getPercentileMilliseconds(paced.latencies, 50), getPercentileMilliseconds(paced.latencies, 99),
+		100*paced.stalled.Seconds()/l.duration.Seconds()/float64(l.generatorCount))
 	return nil
 }
 
@@ -139,9 +140,8 @@ func (l load) measureLatencies(rate float64) (merged samples, err error) {
 	}
 	err = group.Wait()
 	for _, result := range results {
-		merged = samples{append(merged.sendDelays, result.sendDelays...), append(merged.latencies, result.latencies...)}
+		merged = samples{append(merged.latencies, result.latencies...), merged.stalled + result.stalled}
 	}
-	slices.Sort(merged.sendDelays)
 	slices.Sort(merged.latencies)
 	return merged, err
 }

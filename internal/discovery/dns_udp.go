@@ -1,9 +1,9 @@
 package discovery
 
 import (
+	"bytes"
 	"context"
 	"net"
-	"runtime"
 	"sync"
 	"syscall"
 
@@ -12,12 +12,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// maxUDPWorkers leaves the other cores of a large machine to its services.
-	maxUDPWorkers = 4
-	// backlogPackets is the batch size at which one more worker starts.
-	backlogPackets = 8
-)
+// backlogPackets is the batch size at which one more worker starts.
+const backlogPackets = 8
 
 // udpBuffers serves one batch. An idle server holds none.
 type udpBuffers struct {
@@ -25,6 +21,8 @@ type udpBuffers struct {
 	envelopes        [udpBatchSize]udpEnvelope
 	packets          [udpBatchSize][maxUDPBytes]byte
 	builders         [udpBatchSize]replyBuilder
+	parser           requestParser
+	subset           subsetBuffer
 }
 
 var udpBufferPool = sync.Pool{New: func() any { return new(udpBuffers) }}
@@ -42,7 +40,7 @@ func serveUDP(ctx context.Context, socket *net.UDPConn, resolver resolver) error
 	if err != nil {
 		return err
 	}
-	server := &udpServer{rawSocket, resolver, semaphore.NewWeighted(int64(min(runtime.GOMAXPROCS(0), maxUDPWorkers) - 1))}
+	server := &udpServer{rawSocket, resolver, semaphore.NewWeighted(int64(countWorkers() - 1))}
 	return rawSocket.Read(func(descriptor uintptr) (isDone bool) {
 		server.drainSocket(ctx, descriptor)
 		return false
@@ -57,7 +55,7 @@ func (s *udpServer) drainSocket(ctx context.Context, descriptor uintptr) {
 		for i := range buffers.queries {
 			buffers.queries[i] = buffers.envelopes[i].buildMessage(buffers.packets[i][:])
 		}
-		queryCount := transferMessages(unix.SYS_RECVMMSG, descriptor, buffers.queries[:])
+		queryCount := transferItems(unix.SYS_RECVMMSG, descriptor, buffers.queries[:])
 		if queryCount == 0 {
 			return
 		}
@@ -74,15 +72,16 @@ func (s *udpServer) drainSocket(ctx context.Context, descriptor uintptr) {
 // answerBatch returns the replies that need no wait. A response or a packet without a header gets none.
 func (s *udpServer) answerBatch(ctx context.Context, buffers *udpBuffers, queryCount int) []udpMessage {
 	replies := buffers.replies[:0]
+	lookUp := func(query Query) lookupResult {
+		query.subset = &buffers.subset
+		return s.resolver.lookUpNow(query)
+	}
 	for i, query := range buffers.queries[:queryCount] {
-		request, builder := new(dns.Msg), &buffers.builders[i]
-		if request.Unpack(buffers.packets[i][:query.length]) != nil {
-			*request = dns.Msg{MsgHdr: request.MsgHdr} // gets FORMERR
-		}
-		switch {
+		packet, builder := buffers.packets[i][:query.length], &buffers.builders[i]
+		switch request := buffers.parser.parseRequest(packet); {
 		case query.length < headerBytes || request.Response:
-		case builder.answerRequest(request, false, s.resolver.lookUpNow) == dns.RcodeServerFailure:
-			go s.answerAfterWait(ctx, request, buffers.envelopes[i])
+		case builder.answerRequest(request, false, lookUp) == dns.RcodeServerFailure:
+			go s.answerAfterWait(ctx, bytes.Clone(packet), buffers.envelopes[i])
 		default:
 			replies = append(replies, buffers.envelopes[i].buildMessage(builder.packet))
 		}
@@ -90,8 +89,8 @@ func (s *udpServer) answerBatch(ctx context.Context, buffers *udpBuffers, queryC
 	return replies
 }
 
-func (s *udpServer) answerAfterWait(ctx context.Context, request *dns.Msg, envelope udpEnvelope) {
-	reply := envelope.buildMessage(s.resolver.buildDNSReply(ctx, request, false))
+func (s *udpServer) answerAfterWait(ctx context.Context, packet []byte, envelope udpEnvelope) {
+	reply := envelope.buildMessage(s.resolver.buildDNSReply(ctx, new(requestParser).parseRequest(packet), false))
 	s.useSocket(func(descriptor uintptr) { sendMessages(descriptor, []udpMessage{reply}) })
 }
 

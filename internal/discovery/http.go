@@ -22,6 +22,7 @@ const (
 	// maxWait replaces any longer wait.
 	maxWait = 10 * time.Minute
 
+	lookupPath   = "/v1/services/"
 	staleMessage = "the agent has no fresh view of the ledger"
 )
 
@@ -30,7 +31,7 @@ func newHTTPHandler(ctx context.Context, resolver resolver) fasthttp.RequestHand
 	return func(exchange *fasthttp.RequestCtx) {
 		exchange.Response.Header.SetProtocol(exchange.Request.Header.Protocol()) // Minimal clients compare the whole status line.
 		path := string(exchange.Path())
-		service, isLookup := strings.CutPrefix(path, "/v1/services/")
+		service, isLookup := strings.CutPrefix(path, lookupPath)
 		switch {
 		case !exchange.IsGet() && !exchange.IsHead():
 			exchange.Response.Header.Set("Allow", "GET, HEAD")
@@ -83,6 +84,9 @@ func (r resolver) serveLookup(ctx context.Context, exchange *fasthttp.RequestCtx
 
 func parseLookupRequest(service, queryString string) (query Query, wait time.Duration, err error) {
 	query, wait = Query{Service: service, Limit: DefaultLimit}, defaultWait
+	if queryString == "" {
+		return query, wait, nil
+	}
 	parameters, err := url.ParseQuery(queryString)
 	if err != nil {
 		return query, 0, fmt.Errorf("parse the query string: %w", err)
@@ -133,11 +137,12 @@ func appendAnswerJSON(body []byte, result lookupResult) []byte {
 		if i > 0 {
 			body = append(body, ',')
 		}
-		machine := getMachine(result.plan, id)
+		placement := result.plan.GetPlacement(id)
+		machine := &result.plan.Machines[placement.Machine]
 		body = strconv.AppendUint(append(body, `{"index":`...), uint64(result.plan.GetInstanceIndex(result.Service, id)), 10)
 		body = append(append(body, `,"machine":"`...), machine.Name...)
 		body = machine.Address.AppendTo(append(body, `","address":"`...))
-		body = strconv.AppendUint(append(body, `","port":`...), uint64(result.plan.GetPlacement(id).Port), 10)
+		body = strconv.AppendUint(append(body, `","port":`...), uint64(placement.Port), 10)
 		body = append(body, '}')
 	}
 	return append(body, "]}\n"...)

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"syscall"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -25,7 +26,12 @@ const (
 // serveHTTP uses fasthttp, because net/http costs several times more than the lookup itself
 // (journal/lookup-speed.md).
 func serveHTTP(ctx context.Context, listener net.Listener, resolver resolver, logger *slog.Logger) error {
+	pollers := make([]httpPoller, countWorkers())
+	for i := range pollers {
+		pollers[i].resolver = resolver
+	}
 	server := fasthttp.Server{
+		ConnState:             func(connection net.Conn, state fasthttp.ConnState) { connection.(*httpConnection).noteState(state) },
 		Handler:               newHTTPHandler(ctx, resolver),
 		ErrorHandler:          writeReadError,
 		ReadBufferSize:        maxRequestBytes,
@@ -39,13 +45,13 @@ func serveHTTP(ctx context.Context, listener net.Listener, resolver resolver, lo
 		Logger:                slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 	}
 	// Server.Serve would keep a pool of goroutines, and one more that cleans it periodically.
-	for {
+	for i := 0; ; i = (i + 1) % len(pollers) {
 		connection, err := listener.Accept()
 		if err != nil {
 			return err
 		}
 		go func() {
-			if err := server.ServeConn(&httpConnection{Conn: connection}); err != nil {
+			if err := server.ServeConn(&httpConnection{Conn: connection, ctx: ctx, poller: &pollers[i]}); err != nil {
 				logger.Debug("HTTP connection failed", "error", err)
 			}
 		}()
@@ -71,6 +77,32 @@ type httpConnection struct {
 	net.Conn
 	isUsed    bool
 	readAhead []byte
+
+	ctx          context.Context
+	poller       *httpPoller
+	requestCount int
+	isBusy       bool // the next Read begins a request, and goes to the poller first
+}
+
+func (c *httpConnection) noteState(state fasthttp.ConnState) {
+	if state == fasthttp.StateActive {
+		c.requestCount++
+	}
+	c.isBusy = state == fasthttp.StateIdle && c.requestCount%busyRequestCount == 0
+}
+
+// servePolled returns when the poller has met a request that it does not answer, or has ended.
+func (c *httpConnection) servePolled() error {
+	socket, err := c.Conn.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return err
+	}
+	var rest remainder
+	err = socket.Control(func(descriptor uintptr) { rest = c.poller.serveSocket(c.ctx, int32(descriptor)) })
+	if c.readAhead = rest.unanswered; len(rest.unwritten) > 0 {
+		_, err = c.Write(rest.unwritten) // The last response's deadline still applies.
+	}
+	return err
 }
 
 // cancelOnDisconnect returns a context that ends when the client closes the connection. The caller
@@ -97,6 +129,11 @@ func (c *httpConnection) cancelOnDisconnect(parent context.Context) (ctx context
 }
 
 func (c *httpConnection) Read(buffer []byte) (int, error) {
+	if c.isBusy && len(c.readAhead) == 0 {
+		if err := c.servePolled(); err != nil {
+			return 0, err
+		}
+	}
 	if len(c.readAhead) > 0 {
 		length := copy(buffer, c.readAhead)
 		c.readAhead = c.readAhead[length:]

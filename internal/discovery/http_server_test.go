@@ -11,10 +11,8 @@ import (
 	"time"
 )
 
-// dialHTTP connects to a new server.
-func dialHTTP(t *testing.T) net.Conn {
-	server := startServer(t)
-	connection, err := net.Dial("tcp", strings.TrimPrefix(server.url, "http://"))
+func (s testServer) dialHTTP(t *testing.T) net.Conn {
+	connection, err := net.Dial("tcp", strings.TrimPrefix(s.url, "http://"))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -26,7 +24,7 @@ func dialHTTP(t *testing.T) net.Conn {
 }
 
 func TestWaitKeepsPipelinedRequestAndEndsOnDisconnect(t *testing.T) {
-	connection := dialHTTP(t)
+	connection := startServer(t).dialHTTP(t)
 	for _, request := range []string{"GET /v1/services/db?wait=300ms", "GET /-/healthy", "DELETE /-/ready", "GET /other"} {
 		fmt.Fprintf(connection, "%s HTTP/1.1\r\nHost: localhost\r\n\r\n", request)
 		time.Sleep(50 * time.Millisecond) // The second request arrives during the first one's wait.
@@ -49,7 +47,7 @@ func TestWaitKeepsPipelinedRequestAndEndsOnDisconnect(t *testing.T) {
 
 func TestUnusedConnectionIsClosedWithoutResponse(t *testing.T) {
 	t.Parallel()
-	if actual, err := io.ReadAll(dialHTTP(t)); len(actual) > 0 || err != nil {
+	if actual, err := io.ReadAll(startServer(t).dialHTTP(t)); len(actual) > 0 || err != nil {
 		t.Fatalf("ReadAll() = %q, %v; expected nothing", actual, err)
 	}
 }
@@ -57,7 +55,7 @@ func TestUnusedConnectionIsClosedWithoutResponse(t *testing.T) {
 // An agent that is paused within a request gets the same timeout.
 func TestReadTimeoutIsRetryable(t *testing.T) {
 	t.Parallel()
-	connection := dialHTTP(t)
+	connection := startServer(t).dialHTTP(t)
 	fmt.Fprint(connection, "GET /-/healthy HTTP/1.1\r\n")
 	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
 	if err != nil || response.StatusCode != http.StatusServiceUnavailable || response.Header.Get("Retry-After") == "" {

@@ -25,7 +25,11 @@ type Query struct {
 	Filter     Filter
 	// Cache changes no answer. Without it each lookup with a Filter scans the service's instances.
 	Cache *Cache
+
+	subset *subsetBuffer // if set, Answer.Instances may alias it
 }
+
+type subsetBuffer [DefaultLimit]region.InstanceID
 
 // Answer is the result of a lookup. It shares no memory with the view.
 type Answer struct {

@@ -108,7 +108,12 @@ func selectSubset(compiled *plan.Plan, service region.ServiceID, readyWords []ui
 	}
 	start, _ := bits.Mul64(uint64(query.Machine)*goldenRatioFraction, readyCount)
 	start += uint64(query.Rotation)
-	subset := make([]region.InstanceID, size)
+	var subset []region.InstanceID
+	if query.subset != nil && size <= DefaultLimit {
+		subset = query.subset[:size]
+	} else {
+		subset = make([]region.InstanceID, size)
+	}
 	// The ranks rise and wrap once, so two walks over the bitmap find them all.
 	wordIndex, precedingCount := 0, 0
 	for i := range size {

@@ -29,10 +29,11 @@ func (e *udpEnvelope) buildMessage(buffer []byte) udpMessage {
 	return udpMessage{header: unix.Msghdr{Name: (*byte)(unsafe.Pointer(&e.peer)), Namelen: unix.SizeofSockaddrInet6, Iov: &e.vector, Iovlen: 1}}
 }
 
-// transferMessages calls recvmmsg or sendmmsg, and returns the number of messages transferred. The
-// call never blocks, so it bypasses the scheduler, which would hand the processor to another thread after 20 µs.
-func transferMessages(systemCall, descriptor uintptr, messages []udpMessage) int {
-	count, _, errno := unix.RawSyscall6(systemCall, descriptor, uintptr(unsafe.Pointer(&messages[0])), uintptr(len(messages)), unix.MSG_DONTWAIT, 0, 0)
+// transferItems calls recvmmsg or sendmmsg with messages, or recvfrom or sendto with bytes, and
+// returns the number transferred. The call never blocks, so it bypasses the scheduler, which would
+// hand the processor to another thread after 20 µs.
+func transferItems[T udpMessage | byte](systemCall, descriptor uintptr, items []T) int {
+	count, _, errno := unix.RawSyscall6(systemCall, descriptor, uintptr(unsafe.Pointer(&items[0])), uintptr(len(items)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
 	if errno != 0 {
 		return 0
 	}
@@ -42,6 +43,6 @@ func transferMessages(systemCall, descriptor uintptr, messages []udpMessage) int
 // sendMessages drops a packet that cannot be sent, as the network may.
 func sendMessages(descriptor uintptr, messages []udpMessage) {
 	for len(messages) > 0 {
-		messages = messages[max(transferMessages(unix.SYS_SENDMMSG, descriptor, messages), 1):]
+		messages = messages[max(transferItems(unix.SYS_SENDMMSG, descriptor, messages), 1):]
 	}
 }

@@ -1,0 +1,161 @@
+package discovery
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"os"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/valyala/fasthttp"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// busyRequestCount is the number of requests after which a connection goes to a poller.
+	busyRequestCount = 8
+	// pollerLifetime ends a poller, which returns its connections. So a poller needs no timeouts of
+	// its own, and an idle server has none.
+	pollerLifetime = time.Second
+	pollBatchSize  = 64
+
+	answerHeader = "HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nCache-Control: no-store\r\nContent-Length: "
+)
+
+// httpPoller answers the lookups of many busy connections on one goroutine, with one set of buffers
+// and two system calls each (journal/lookup-speed.md). At anything but one complete lookup that has
+// an answer at once, it returns the connection to fasthttp.
+type httpPoller struct {
+	resolver resolver
+
+	mutex       sync.Mutex
+	epoll       int
+	connections map[int32]chan remainder // by descriptor; nil while the goroutine does not run
+}
+
+// remainder is what a poller has read and not answered, or answered and not written.
+type remainder struct{ unanswered, unwritten []byte }
+
+// serveSocket returns when the poller no longer uses descriptor, which must be between two requests.
+func (p *httpPoller) serveSocket(ctx context.Context, descriptor int32) remainder {
+	returned := make(chan remainder, 1)
+	if p.addSocket(ctx, descriptor, returned) != nil {
+		return remainder{}
+	}
+	return <-returned
+}
+
+func (p *httpPoller) addSocket(ctx context.Context, descriptor int32, returned chan remainder) (err error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.connections == nil {
+		if p.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+			return err
+		}
+		p.connections = map[int32]chan remainder{}
+		go p.pollSockets(ctx, p.epoll)
+	}
+	if err = unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, int(descriptor), &unix.EpollEvent{Events: unix.EPOLLIN, Fd: descriptor}); err == nil {
+		p.connections[descriptor] = returned
+	}
+	return err
+}
+
+func (p *httpPoller) returnSocket(descriptor int32, rest remainder) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	_ = unix.EpollCtl(p.epoll, unix.EPOLL_CTL_DEL, int(descriptor), nil) // Both descriptors are open.
+	p.connections[descriptor] <- rest
+	delete(p.connections, descriptor)
+}
+
+func (p *httpPoller) returnAllSockets() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, returned := range p.connections {
+		close(returned)
+	}
+	p.connections = nil
+}
+
+// pollSockets ignores errors, since fasthttp then serves the connections.
+func (p *httpPoller) pollSockets(ctx context.Context, epoll int) {
+	_ = unix.SetNonblock(epoll, true) // This makes the runtime wait for the file without a thread.
+	file := os.NewFile(uintptr(epoll), "epoll")
+	defer file.Close()
+	defer p.returnAllSockets()
+	deadline := time.Now().Add(pollerLifetime)
+	rawFile, err := file.SyscallConn()
+	if err != nil || file.SetReadDeadline(deadline) != nil {
+		return
+	}
+	exchange := polledExchange{resolver: p.resolver, reader: bufio.NewReaderSize(nil, maxPolledRequestBytes)}
+	var events [pollBatchSize]unix.EpollEvent
+	_ = rawFile.Read(func(uintptr) (isDone bool) {
+		for ctx.Err() == nil && time.Until(deadline) > 0 {
+			eventCount, err := unix.EpollWait(epoll, events[:], 0)
+			if eventCount <= 0 {
+				return err != nil
+			}
+			for _, event := range events[:eventCount] {
+				if rest, isAnswered := exchange.answerRequest(event.Fd); !isAnswered {
+					p.returnSocket(event.Fd, rest)
+				}
+			}
+		}
+		return true
+	})
+}
+
+const maxPolledRequestBytes = 1024
+
+// polledExchange holds the buffers of a poller.
+type polledExchange struct {
+	resolver       resolver
+	request        [maxPolledRequestBytes]byte
+	source         bytes.Reader
+	reader         *bufio.Reader
+	header         fasthttp.RequestHeader
+	subset         subsetBuffer
+	body, response []byte
+}
+
+func (e *polledExchange) answerRequest(descriptor int32) (rest remainder, isAnswered bool) {
+	request := e.request[:transferItems(unix.SYS_RECVFROM, uintptr(descriptor), e.request[:])]
+	if !e.buildResponse(request) {
+		return remainder{unanswered: bytes.Clone(request)}, false
+	}
+	if length := transferItems(unix.SYS_SENDTO, uintptr(descriptor), e.response); length < len(e.response) {
+		return remainder{unwritten: bytes.Clone(e.response[length:])}, false
+	}
+	return remainder{}, true
+}
+
+func (e *polledExchange) buildResponse(request []byte) bool {
+	e.source.Reset(request)
+	e.reader.Reset(&e.source)
+	const chunkedLength = -1
+	if header := &e.header; header.Read(e.reader) != nil || e.reader.Buffered() > 0 || !header.IsGet() || !header.IsHTTP11() ||
+		header.ConnectionClose() || header.ContentLength() > 0 || header.ContentLength() == chunkedLength {
+		return false
+	}
+	// A path that needs decoding names no declared service.
+	target, isLookup := bytes.CutPrefix(e.header.RequestURI(), []byte(lookupPath))
+	service, queryString, _ := strings.Cut(string(target), "?")
+	query, _, err := parseLookupRequest(service, queryString)
+	if !isLookup || err != nil {
+		return false
+	}
+	query.subset = &e.subset
+	result := e.resolver.lookUpNow(query)
+	if result.outcome != Answered {
+		return false
+	}
+	e.body = appendAnswerJSON(e.body[:0], result)
+	e.response = strconv.AppendInt(append(e.response[:0], answerHeader...), int64(len(e.body)), 10)
+	e.response = append(append(e.response, "\r\n\r\n"...), e.body...)
+	return true
+}
