@@ -8,7 +8,7 @@ import (
 )
 
 // rehearsalPackages know the scenario, which is what really happens.
-var rehearsalPackages = []string{"scenario", "workload", "emulation", "simulation", "drill", "bench", "localcluster", "rehearsal", "verify", "measure", "planning"}
+var rehearsalPackages = []string{"scenario", "workload", "emulation", "simulation", "drill", "bench", "localcluster", "rehearsal", "verify", "measure", "planning", "report"}
 
 // findViolation returns why importer may not import imported, or "" if it may.
 func findViolation(importer, imported string, isDirect bool) string {

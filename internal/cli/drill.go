@@ -9,6 +9,7 @@ import (
 
 	"lumen/internal/analysis"
 	"lumen/internal/clock"
+	"lumen/internal/dashboard"
 	"lumen/internal/drill"
 	"lumen/internal/drill/builtin"
 	"lumen/internal/drill/child"
@@ -26,6 +27,7 @@ func init() {
 
 type drillFlags struct {
 	scenarioPath, tracePath, historyPath string
+	reportPath                           string
 	directory, services                  string
 	policy                               scheduler.Policy
 	speed                                float64
@@ -61,6 +63,7 @@ func newDrillCommand() *cobra.Command {
 		"`mode` of the instances: fake (one light process each), inline (emulated in the agent) or real (the manifest's commands)")
 	flags.StringVar(&options.tracePath, "trace", "", "write the CSV trace to this `file`")
 	flags.StringVar(&options.historyPath, "history", "", "write the history for lumen verify to this `file`")
+	flags.StringVar(&options.reportPath, "report", "", "write the HTML report to this `file`")
 	flags.StringVar(&options.directory, "dir", "", "`directory` that receives and keeps the data directories, logs and operator.yaml (default: a temporary one)")
 	flags.BoolVar(&options.emptyLedger, "empty-ledger", false, "start from a new ledger instead of that of a running region whose power was cut")
 	flags.BoolVar(&options.singleThreadedFakes, "single-threaded-fakes", false, "make each fake take 1 PID instead of about 4, for a region that the PID limit refuses")
@@ -103,7 +106,7 @@ func (f *drillFlags) loadConfig(arguments []string) (config drill.Config, err er
 func (f *drillFlags) runDrill(command *cobra.Command, config drill.Config) (err error) {
 	refusals := analysis.FindRefusals(config.Manifest, plan.Compile(config.Manifest))
 	refusals.WriteText(command.ErrOrStderr())
-	records, err := createRecordFiles(f.tracePath, f.historyPath)
+	records, err := createRecordFiles(f.tracePath, f.historyPath, f.reportPath)
 	if err != nil {
 		return err
 	}
@@ -123,6 +126,12 @@ func (f *drillFlags) runDrill(command *cobra.Command, config drill.Config) (err 
 		return err
 	}
 	defer func() { err = errors.Join(err, running.Close()) }()
+	proxy, err := dashboard.StartProxy(running.GetOperator(), 0)
+	if err != nil {
+		return err
+	}
+	defer proxy.Close()
+	progress.printMessage("dashboard: " + proxy.URL)
 	if f.keep {
 		progress.printMessage("operator configuration: " + running.GetLayout().GetOperatorConfigPath())
 	}
@@ -143,8 +152,11 @@ func (f *drillFlags) runDrill(command *cobra.Command, config drill.Config) (err 
 	} else {
 		err = result.WriteText(command.OutOrStdout())
 	}
+	if err == nil {
+		err = records.writeReport(config.Manifest, config.Scenario)
+	}
 	if err == nil && f.keep {
-		fmt.Fprint(command.ErrOrStderr(), formatKeepInstructions(running))
+		fmt.Fprint(command.ErrOrStderr(), formatKeepInstructions(running), "The dashboard is at ", proxy.URL, "\n")
 		<-ctx.Done()
 	}
 	if err == nil && result.HasFindings() {

@@ -20,6 +20,7 @@ func init() { registerCommand(newSimulateCommand) }
 
 type simulateFlags struct {
 	scenarioPath, tracePath, historyPath string
+	reportPath                           string
 	policy                               scheduler.Policy
 	seed                                 uint64
 	timeLimit                            time.Duration
@@ -70,6 +71,7 @@ func newSimulateCommand() *cobra.Command {
 	flags.StringVar(&options.scenarioPath, "scenario", "", "scenario `file` (default: machines boot at 0 s and starts take their start_estimate)")
 	flags.StringVar(&options.tracePath, "trace", "", "write the CSV trace to this `file`")
 	flags.StringVar(&options.historyPath, "history", "", "write the history for lumen verify to this `file`")
+	flags.StringVar(&options.reportPath, "report", "", "write the HTML report to this `file`")
 	addPolicyFlag(command, &options.policy)
 	flags.Uint64Var(&options.seed, "seed", 1, "seed of the latencies, elections and fault targets")
 	flags.DurationVar(&options.timeLimit, "time-limit", simulation.DefaultTimeLimit, "fail after this much simulated time")
@@ -102,7 +104,7 @@ func (f *simulateFlags) loadConfig(manifestPath string) (simulation.Config, erro
 
 // runSimulation adds the output files and the progress lines to config, and runs it.
 func (f *simulateFlags) runSimulation(command *cobra.Command, config simulation.Config) (result simulation.Result, analyses planning.Analyses, err error) {
-	records, err := createRecordFiles(f.tracePath, f.historyPath)
+	records, err := createRecordFiles(f.tracePath, f.historyPath, f.reportPath)
 	if err != nil {
 		return result, analyses, err
 	}
@@ -120,5 +122,8 @@ func (f *simulateFlags) runSimulation(command *cobra.Command, config simulation.
 	}
 	ctx, cancel := cancelOnTermination(command)
 	defer cancel()
-	return planning.Run(ctx, config, f.planning)
+	if result, analyses, err = planning.Run(ctx, config, f.planning); err == nil {
+		err = records.writeReport(config.Manifest, config.Scenario)
+	}
+	return result, analyses, err
 }

@@ -8,11 +8,9 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"lumen/internal/scenario"
 	"lumen/internal/simulation"
 )
 
@@ -76,11 +74,7 @@ func Run(ctx context.Context, config simulation.Config, options Options) (result
 		return result, analyses, err
 	}
 	if log != nil {
-		end := scenario.Never
-		if result.ServingSeconds != nil {
-			end = time.Duration(*result.ServingSeconds*float64(time.Second)) + time.Millisecond/2 // it was rounded
-		}
-		steps := log.tracePath(end)
+		steps := log.tracePath(findPathEnd(result.ServingSeconds))
 		wasBinding := log.attributeTimes(steps)
 		analyses.CriticalPath = describePath(config.Plan, steps)
 		if options.SuggestionRuns > 0 {

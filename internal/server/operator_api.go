@@ -27,6 +27,7 @@ func (p *process) serveOperators(ctx context.Context) error {
 	p.registerStatusHandlers(mux)
 	mux.Handle("PUT /v1/domains/{name}/budget", operatorHandler(p.handleSetBudget))
 	p.registerMemberHandlers(mux)
+	p.registerRecordingHandlers(mux)
 	p.registerInstanceHandlers(mux)
 	server := transport.NewHTTPSServer(
 		transport.Config{Credentials: p.directory.Credentials, CheckPeer: pki.AllowRoles(pki.RoleOperator, pki.RoleReadOnly)},

@@ -16,6 +16,7 @@ import (
 	"lumen/internal/ledger"
 	"lumen/internal/plan"
 	"lumen/internal/protocol"
+	"lumen/internal/recording"
 	"lumen/internal/region"
 )
 
@@ -29,6 +30,7 @@ type ReplicaConfig struct {
 	Log         consensus.Log
 	Coordinator coordinator.Config
 	Recorder    history.Recorder
+	Recording   *recording.Recorder // optional
 	Logger      *slog.Logger
 }
 
@@ -62,6 +64,7 @@ func (r *Replica) Publisher() *feed.Publisher { return r.publisher }
 func (r *Replica) replaceState(now clock.Instant, state *ledger.State) {
 	r.coordinator, r.source = coordinator.New(now, state, r.config.Coordinator), newLedgerSource(state)
 	r.followLedgerTime(now, true)
+	r.config.Recording.NoteSnapshot()
 	r.timeline = inspect.NewTimeline(now, state, r.config.Coordinator.Scheduler.Speed)
 	r.publisher.SetSource(nil)
 }
@@ -89,7 +92,9 @@ func (r *Replica) applyEntry(now clock.Instant, entry consensus.Committed) error
 	if err != nil {
 		return fmt.Errorf("decode ledger entry %d: %w", entry.Index, err)
 	}
+	r.config.Recording.PrepareEntry(r.coordinator.State(), batch)
 	changes := r.coordinator.Apply(now, entry.Index, entry.Term, batch)
+	r.config.Recording.RecordEntry(r.coordinator.State(), batch, changes)
 	r.followLedgerTime(now, changes.TermStarted)
 	r.timeline.Observe(now, r.coordinator.State(), changes)
 	r.source.observe(changes, r.coordinator.CanVouch(now))

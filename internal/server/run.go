@@ -18,6 +18,7 @@ import (
 	"lumen/internal/link"
 	"lumen/internal/membership"
 	"lumen/internal/plan"
+	"lumen/internal/recording"
 	"lumen/internal/transport"
 )
 
@@ -41,6 +42,7 @@ type process struct {
 	encodedPlan []byte
 	launches    datadir.Launches
 	node        *consensus.Node
+	recording   *recording.Recorder
 
 	mutex      sync.Mutex
 	replica    *Replica
@@ -56,7 +58,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	p.Logger.Info("ledger node started", "node", p.self.Name, "instance_count", len(p.plan.Instances))
 	group, groupCtx := errgroup.WithContext(ctx)
-	for _, run := range []func(context.Context) error{p.node.Run, p.driveReplica, p.serveAgents, p.serveOperators, p.announceMembership, p.logStalls} {
+	for _, run := range []func(context.Context) error{p.node.Run, p.recording.Run, p.driveReplica, p.serveAgents, p.serveOperators, p.announceMembership, p.logStalls} {
 		group.Go(func() error { return run(groupCtx) })
 	}
 	if err := group.Wait(); ctx.Err() == nil {
@@ -100,8 +102,12 @@ func openProcess(config Config) (p *process, err error) {
 	if err != nil {
 		return nil, err
 	}
+	p.recording = recording.NewRecorder(recording.Config{
+		Directory: p.getRecordingDirectory(), MaxBytes: recording.DefaultMaxBytes, Speed: config.Coordinator.Scheduler.Speed, Logger: config.Logger,
+		Plan: p.plan, EncodedPlan: p.encodedPlan,
+	})
 	p.replica = NewReplica(clock.Now(), ReplicaConfig{
-		Node: id, Plan: p.plan, Log: p.node, Coordinator: config.Coordinator, Recorder: config.Recorder, Logger: config.Logger,
+		Node: id, Plan: p.plan, Log: p.node, Coordinator: config.Coordinator, Recorder: config.Recorder, Recording: p.recording, Logger: config.Logger,
 	})
 	return p, nil
 }

@@ -16,12 +16,16 @@ import (
 type Selection struct {
 	SampleCount int    // the most samples to return
 	Domain      string // the only domain to return
+	OmitsPower  bool
 }
 
 // Export returns the series in scenario time. compiled must have all of its domains.
 func (s *Series) Export(compiled *plan.Plan, speed clock.Speed, selection Selection) *client.Timeline {
 	factor := (len(s.Samples)-1)/cmp.Or(selection.SampleCount, MaxSamples) + 1
-	samples := mergeSamples(s.Samples, factor)
+	samples := s.Samples
+	if factor > 1 {
+		samples = mergeSamples(samples, factor)
+	}
 	listCounts := func(getCount func(Counts) int) []int {
 		return column.Map(samples, func(sample Sample) int {
 			if sample.Power == nil {
@@ -39,8 +43,11 @@ func (s *Series) Export(compiled *plan.Plan, speed clock.Speed, selection Select
 		ServicesReady:     listCounts(func(c Counts) int { return c.ServicesReady }),
 		Domains:           []client.DomainSeries{},
 	}
+	if selection.OmitsPower {
+		return exported
+	}
 	for index, id := range s.Domains {
-		if domain := &compiled.Domains[id]; selection.Domain == "" || strings.EqualFold(selection.Domain, domain.Name) {
+		if domain := &compiled.Domains[id]; !domain.IsRemoved && strings.EqualFold(cmp.Or(selection.Domain, domain.Name), domain.Name) {
 			exported.Domains = append(exported.Domains, exportDomain(compiled, domain, samples, index))
 		}
 	}

@@ -81,7 +81,9 @@ func (s *Series) SetPower(domainIndex int, power Power) {
 }
 
 // GetEnd returns the end of the last sample. Advance has no effect before then.
-func (s *Series) GetEnd() time.Duration { return time.Duration(s.DroppedCount+len(s.Samples)) * s.Interval }
+func (s *Series) GetEnd() time.Duration {
+	return time.Duration(s.DroppedCount+len(s.Samples)) * s.Interval
+}
 
 // Advance continues the present values up to elapsed.
 func (s *Series) Advance(elapsed time.Duration) {

@@ -1,0 +1,125 @@
+// Package report describes one recovery after the fact: a real one from the ledger nodes' recordings, or a drill
+// or a simulation from its history.
+package report
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"lumen/client"
+	"lumen/internal/history"
+	"lumen/internal/manifest"
+	"lumen/internal/measure"
+	"lumen/internal/planning"
+	"lumen/internal/rehearsal"
+	"lumen/internal/scenario"
+	"lumen/internal/verify"
+	"lumen/internal/verify/topology"
+)
+
+// Version is the version of the JSON form of a Report.
+const Version = 1
+
+// Kind says what was recorded.
+type Kind string
+
+// The kinds of runs. A report from the recordings of a drill's ledger nodes has KindLedger too.
+const (
+	KindLedger     Kind = "ledger"
+	KindDrill      Kind = "drill"
+	KindSimulation Kind = "simulation"
+)
+
+// Report describes one recovery. Times are scenario seconds since its beginning.
+type Report struct {
+	Version int     `json:"version"`
+	Region  string  `json:"region"`
+	Kind    Kind    `json:"kind"`
+	Speed   float64 `json:"speed"`
+	// Recovery is the ledger index at which a recovery of KindLedger began.
+	Recovery uint64 `json:"recovery,omitzero"`
+	// EndSeconds is the time of the counts, and the end of the timeline.
+	EndSeconds       float64 `json:"end_seconds"`
+	MachinesDeclared int     `json:"machines_declared"`
+	measure.Measures
+	Verdict      Verdict                `json:"verdict"`
+	CriticalPath *planning.CriticalPath `json:"critical_path"`
+	Actions      []Action               `json:"actions"`
+	Incidents    []Incident             `json:"incidents"`
+	Services     []Service              `json:"services"`
+	Timeline     *client.Timeline       `json:"timeline"`
+}
+
+// Action is what an operator did, or an alarm.
+type Action struct {
+	Seconds float64 `json:"seconds"`
+	Action  string  `json:"action"`
+	Target  string  `json:"target"`
+	Actor   string  `json:"actor,omitempty"`
+	Reason  string  `json:"reason,omitempty"`
+	Effect  string  `json:"effect,omitempty"`
+}
+
+// HasFindings reports whether the run broke a promise, stalled or left a service unserved.
+func (r *Report) HasFindings() bool { return r.getResult().HasFindings() }
+
+func (r *Report) getResult() rehearsal.Result {
+	return rehearsal.Result{Measures: r.Measures, Report: r.Verdict.Report}
+}
+
+// run is a record that the checker has read, so that its IDs are valid.
+type run struct {
+	kind     Kind
+	manifest *manifest.Manifest
+	header   history.Header
+	checked  verify.Report
+	scenario *scenario.Scenario // nil to derive one from the events
+	// duration is the scenario time up to which the record is known to be complete, if that is after its last event.
+	duration time.Duration
+
+	replayEvents func(observe func(*history.Event)) error
+}
+
+func (r *run) buildReport() (*Report, error) {
+	layout := topology.New(r.manifest)
+	isDerived := r.scenario == nil
+	if isDerived {
+		observed := newProcessTable(layout, r.header)
+		if err := r.replayEvents(func(event *history.Event) { observed.observeEvent(event) }); err != nil {
+			return nil, err
+		}
+		r.scenario = observed.deriveScenario()
+	}
+	c := newCollector(r, layout)
+	if err := r.replayEvents(c.observeEvent); err != nil {
+		return nil, err
+	}
+	report := c.finishReport()
+	report.Version, report.Region, report.Kind, report.Speed = Version, r.manifest.Region, r.kind, float64(r.header.Speed)
+	report.Verdict = newVerdict(r.kind, r.checked)
+	if isDerived {
+		report.withdrawVacuousTimes(len(layout.Order))
+	}
+	return report, nil
+}
+
+// withdrawVacuousTimes corrects for a derived scenario, in which all that has not yet booted never does. A region
+// that is still dark would otherwise be serving at time 0.
+func (r *Report) withdrawVacuousTimes(admittedCount int) {
+	missingCount := admittedCount
+	for _, service := range r.Services {
+		if service.ReadySeconds != nil {
+			missingCount--
+		}
+	}
+	if 100*missingCount <= admittedCount {
+		return
+	}
+	r.ServingSeconds, r.CompleteSeconds = nil, nil
+	reason := fmt.Sprintf("%d of %d admitted services have not reached min_ready", missingCount, admittedCount)
+	r.Reasons["serving_seconds"], r.Reasons["complete_seconds"] = reason, reason
+	if slices.ContainsFunc(r.Services, func(service Service) bool { return service.Priority == 0 && service.ReadySeconds == nil }) {
+		r.Priority0Seconds, r.Reasons["priority0_seconds"] = nil, "some services of priority 0 have not reached min_ready"
+	}
+}

@@ -1,0 +1,73 @@
+package server
+
+import (
+	"cmp"
+	"net/http"
+	"path/filepath"
+	"strconv"
+
+	"lumen/client"
+	"lumen/internal/clock"
+	"lumen/internal/dashboard"
+	"lumen/internal/httpapi"
+	"lumen/internal/plan"
+	"lumen/internal/recording"
+	"lumen/internal/timeline"
+)
+
+func (p *process) registerRecordingHandlers(mux *http.ServeMux) {
+	mux.HandleFunc("GET /{$}", dashboard.ServePage)
+	mux.Handle("GET /v1/timeline", httpapi.Handler(p.handleGetTimeline))
+	mux.Handle("GET /v1/recording", httpapi.Handler(p.handleListSegments))
+	mux.HandleFunc("GET /v1/recording/{name}", p.serveSegment)
+}
+
+func (p *process) getRecordingDirectory() string {
+	return filepath.Join(p.Directory, recording.DirectoryName)
+}
+
+func (p *process) handleGetTimeline(request *http.Request) (any, *client.Error) {
+	query := request.URL.Query()
+	sampleCount, err := strconv.Atoi(cmp.Or(query.Get("samples"), strconv.Itoa(timeline.MaxSamples)))
+	if err != nil || sampleCount < 1 {
+		return nil, httpapi.NewError(http.StatusBadRequest, "samples %.40q is not a count above 0", query.Get("samples"))
+	}
+	hasPower, err := strconv.ParseBool(cmp.Or(query.Get("power"), "true"))
+	if err != nil {
+		return nil, httpapi.NewError(http.StatusBadRequest, "power %.40q is neither true nor false", query.Get("power"))
+	}
+	var series *timeline.Series
+	var compiled *plan.Plan
+	p.withReplica(func(now clock.Instant, replica *Replica) {
+		state := replica.Coordinator().State()
+		series, compiled = p.recording.CopyTimeline(state, replica.GetLedgerTime(now)), state.Plan()
+	})
+	selection := timeline.Selection{SampleCount: sampleCount, Domain: query.Get("domain"), OmitsPower: !hasPower}
+	return series.Export(compiled, p.Coordinator.Scheduler.Speed, selection), nil
+}
+
+func (p *process) handleListSegments(request *http.Request) (any, *client.Error) {
+	var index client.RecordingIndex
+	p.withReplica(func(now clock.Instant, replica *Replica) {
+		state := replica.Coordinator().State()
+		index.Recovery, index.LedgerIndex = uint64(state.RecoveryStart().Index), uint64(state.Index())
+		index.ElapsedSeconds = (replica.GetLedgerTime(now) - state.RecoveryStart().Time).Seconds() * float64(p.Coordinator.Scheduler.Speed)
+	})
+	err := p.recording.Flush(request.Context())
+	if err == nil {
+		index.Segments, err = recording.ListSegments(p.getRecordingDirectory())
+	}
+	if err != nil {
+		return nil, httpapi.NewError(http.StatusInternalServerError, "list the recording: %v", err)
+	}
+	return index, nil
+}
+
+func (p *process) serveSegment(writer http.ResponseWriter, request *http.Request) {
+	if segment, isValid := recording.ParseSegmentName(request.PathValue("name")); isValid {
+		writer.Header().Set("Content-Type", "application/octet-stream")
+		http.ServeFile(writer, request, filepath.Join(p.getRecordingDirectory(), segment.Name))
+	} else {
+		http.NotFound(writer, request)
+	}
+}
