@@ -616,9 +616,10 @@ type PlanInstances struct {
 	RunServices     []uint32 `protobuf:"varint,1,rep,packed,name=run_services,json=runServices,proto3" json:"run_services,omitempty"`
 	RunFirstIndexes []uint32 `protobuf:"varint,2,rep,packed,name=run_first_indexes,json=runFirstIndexes,proto3" json:"run_first_indexes,omitempty"`
 	RunLengths      []uint32 `protobuf:"varint,3,rep,packed,name=run_lengths,json=runLengths,proto3" json:"run_lengths,omitempty"`
-	// One value per instance: the difference from the previous instance.
-	MachineDeltas []int32 `protobuf:"zigzag32,4,rep,packed,name=machine_deltas,json=machineDeltas,proto3" json:"machine_deltas,omitempty"`
-	PortDeltas    []int32 `protobuf:"zigzag32,5,rep,packed,name=port_deltas,json=portDeltas,proto3" json:"port_deltas,omitempty"`
+	// One value per instance: the difference from the previous instance, as a packed sint32. As
+	// repeated fields they would raise an agent's peak memory by 8 bytes per instance.
+	MachineDeltas []byte `protobuf:"bytes,4,opt,name=machine_deltas,json=machineDeltas,proto3" json:"machine_deltas,omitempty"`
+	PortDeltas    []byte `protobuf:"bytes,5,opt,name=port_deltas,json=portDeltas,proto3" json:"port_deltas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -674,14 +675,14 @@ func (x *PlanInstances) GetRunLengths() []uint32 {
 	return nil
 }
 
-func (x *PlanInstances) GetMachineDeltas() []int32 {
+func (x *PlanInstances) GetMachineDeltas() []byte {
 	if x != nil {
 		return x.MachineDeltas
 	}
 	return nil
 }
 
-func (x *PlanInstances) GetPortDeltas() []int32 {
+func (x *PlanInstances) GetPortDeltas() []byte {
 	if x != nil {
 		return x.PortDeltas
 	}
@@ -825,8 +826,8 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\x11run_first_indexes\x18\x02 \x03(\rR\x0frunFirstIndexes\x12\x1f\n" +
 	"\vrun_lengths\x18\x03 \x03(\rR\n" +
 	"runLengths\x12%\n" +
-	"\x0emachine_deltas\x18\x04 \x03(\x11R\rmachineDeltas\x12\x1f\n" +
-	"\vport_deltas\x18\x05 \x03(\x11R\n" +
+	"\x0emachine_deltas\x18\x04 \x01(\fR\rmachineDeltas\x12\x1f\n" +
+	"\vport_deltas\x18\x05 \x01(\fR\n" +
 	"portDeltas\"u\n" +
 	"\tPlanEdges\x12\x1f\n" +
 	"\vfrom_deltas\x18\x01 \x03(\x11R\n" +

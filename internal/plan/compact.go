@@ -3,17 +3,17 @@ package plan
 import (
 	"sort"
 
+	"lumen/internal/column"
 	"lumen/internal/manifest"
 	"lumen/internal/region"
 )
 
-// compactInstances holds the instances in 6 bytes each, where the exported tables take 24. Positions
+// compactInstances holds the instances in 2 to 4 bytes each, where the exported tables take 24. Positions
 // ascend by service, then by index. In a plan from Compile they equal the IDs.
 type compactInstances struct {
-	firstPositions []region.InstanceID // by service, and then the instance count
-	positions, ids permutation         // from ID to position, and back
-	machines       []int32
-	ports          []uint16
+	firstPositions  []region.InstanceID // by service, and then the instance count
+	positions, ids  permutation         // from ID to position, and back
+	machines, ports column.Packed
 }
 
 // The methods below work on every plan, including that of DecodeForMachine.
@@ -31,7 +31,8 @@ func (p *Plan) findCompactInstance(id region.InstanceID) Instance {
 	position := c.positions.apply(id)
 	service := region.ServiceID(sort.Search(len(c.firstPositions), func(i int) bool { return c.firstPositions[i] > position }) - 1)
 	index := region.InstanceIndex(position - c.firstPositions[service])
-	return Instance{service, region.MachineID(c.machines[id]), index, c.ports[id], int(index) >= p.CountServiceInstances(service)}
+	placement := c.getPlacement(id)
+	return Instance{service, placement.Machine, index, placement.Port, int(index) >= p.CountServiceInstances(service)}
 }
 
 // GetPlacement returns the machine and port of an instance. Unlike GetInstance it never searches.
@@ -39,7 +40,11 @@ func (p *Plan) GetPlacement(id region.InstanceID) manifest.Instance {
 	if p.compact == nil {
 		return manifest.Instance{Machine: p.Instances[id].Machine, Port: p.Instances[id].Port}
 	}
-	return manifest.Instance{Machine: region.MachineID(p.compact.machines[id]), Port: p.compact.ports[id]}
+	return p.compact.getPlacement(id)
+}
+
+func (c *compactInstances) getPlacement(id region.InstanceID) manifest.Instance {
+	return manifest.Instance{Machine: region.MachineID(c.machines.Get(int(id))), Port: uint16(c.ports.Get(int(id)))}
 }
 
 // GetInstanceID returns the ID of the instance of service that has the given index.
@@ -71,5 +76,5 @@ func (p *Plan) CountInstances() int {
 	if p.compact == nil {
 		return len(p.Instances)
 	}
-	return len(p.compact.ports)
+	return p.compact.ports.Len()
 }

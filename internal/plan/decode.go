@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"net/netip"
+	"runtime"
 	"slices"
 	"time"
 
@@ -21,6 +22,9 @@ import (
 
 // maxBodyBytes bounds the decompressed message. An instance takes 2 to 7 bytes of it.
 const maxBodyBytes = 512 << 20
+
+// largeBodyBytes is the size from which the garbage of decoding is worth extra collections.
+const largeBodyBytes = 1 << 20
 
 // Decode parses and validates the result of Encode. The plan does not alias encoded.
 func Decode(encoded []byte) (*Plan, error) { return decodePlan(encoded, false) }
@@ -84,17 +88,29 @@ func decodeBody(body []byte, preferCompact bool) (*Plan, error) {
 		return nil, err
 	}
 	p := &Plan{Region: message.GetRegion(), Revision: DecodeRevision(message.GetRevision())}
+	// An agent's peak memory is here, so each step reuses what the last one has released.
+	collectGarbage := func() {}
+	if preferCompact && len(body) > largeBodyBytes {
+		collectGarbage = runtime.GC
+	}
+	collectGarbage()
+	columns := cmp.Or(message.Instances, &lumenpb.PlanInstances{})
+	table := &compactInstances{machines: column.PackDeltas(columns.MachineDeltas), ports: column.PackDeltas(columns.PortDeltas)}
+	columns.MachineDeltas, columns.PortDeltas = nil, nil
 	decodeInstances := func(message *lumenpb.EncodedPlan) error {
-		return p.decodeInstances(message.GetInstances(), preferCompact)
+		message.Machines, message.Services = nil, nil
+		return p.decodeInstances(columns, table, preferCompact)
 	}
 	// Each table refers only to those before it.
 	for _, decodeTable := range []func(*lumenpb.EncodedPlan) error{
 		p.decodeDomains, p.decodeMachines, p.decodeServices, decodeInstances, p.decodeEdgeLists, p.decodeMoves,
 	} {
+		collectGarbage()
 		if err := decodeTable(&message); err != nil {
 			return nil, err
 		}
 	}
+	collectGarbage()
 	if err := p.deriveFields(); err != nil {
 		return nil, err
 	}
@@ -226,14 +242,14 @@ func isServiceInRange(row *lumenpb.PlanService) bool {
 			row.SoftTimeoutNs, row.MaxAttempts, row.MaxStarts, row.MaxDependentStarts) >= 0
 }
 
-func (p *Plan) decodeInstances(columns *lumenpb.PlanInstances, preferCompact bool) error {
+func (p *Plan) decodeInstances(columns *lumenpb.PlanInstances, table *compactInstances, preferCompact bool) error {
 	instanceCount := 0
 	for _, length := range columns.GetRunLengths() {
 		instanceCount += int(length)
 	}
 	if err := errors.Join(
 		checkColumnLengths("instance runs", len(columns.GetRunServices()), len(columns.GetRunFirstIndexes()), len(columns.GetRunLengths())),
-		checkColumnLengths("instances", instanceCount, len(columns.GetMachineDeltas()), len(columns.GetPortDeltas())),
+		checkColumnLengths("instances", instanceCount, table.machines.Len(), table.ports.Len()),
 	); err != nil {
 		return err
 	}
@@ -242,17 +258,10 @@ func (p *Plan) decodeInstances(columns *lumenpb.PlanInstances, preferCompact boo
 			return fmt.Errorf("instance run %d: service %d is out of range", run, service)
 		}
 	}
-	// The machines overwrite their deltas, which lowers an agent's peak memory.
-	table := &compactInstances{machines: columns.GetMachineDeltas(), ports: make([]uint16, instanceCount)}
-	var machine region.MachineID
-	var port uint32
-	for id, machineDelta := range table.machines {
-		machine += region.MachineID(machineDelta)
-		port += uint32(columns.PortDeltas[id])
-		if int(machine) >= len(p.Machines) || port > math.MaxUint16 {
+	for id := range instanceCount {
+		if machine, port := table.machines.Get(id), table.ports.Get(id); int(machine) >= len(p.Machines) || port > math.MaxUint16 {
 			return fmt.Errorf("instance %d: machine %d or port %d is out of range", id, machine, port)
 		}
-		table.machines[id], table.ports[id] = int32(machine), uint16(port)
 	}
 	if preferCompact {
 		p.compact = table
@@ -261,8 +270,8 @@ func (p *Plan) decodeInstances(columns *lumenpb.PlanInstances, preferCompact boo
 	p.Instances = make([]Instance, 0, instanceCount)
 	for run, service := range columns.GetRunServices() {
 		for offset := range columns.RunLengths[run] {
-			id, index := len(p.Instances), region.InstanceIndex(columns.RunFirstIndexes[run]+offset)
-			p.Instances = append(p.Instances, Instance{Service: region.ServiceID(service), Machine: region.MachineID(table.machines[id]), Index: index, Port: table.ports[id]})
+			placement, index := table.getPlacement(region.InstanceID(len(p.Instances))), region.InstanceIndex(columns.RunFirstIndexes[run]+offset)
+			p.Instances = append(p.Instances, Instance{Service: region.ServiceID(service), Machine: placement.Machine, Index: index, Port: placement.Port})
 		}
 	}
 	return nil

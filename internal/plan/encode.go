@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"encoding/binary"
 	"fmt"
 	"strings"
 
@@ -115,7 +116,7 @@ func encodeService(service *Service) *lumenpb.PlanService {
 }
 
 func encodeInstances(instances []Instance) *lumenpb.PlanInstances {
-	columns := &lumenpb.PlanInstances{MachineDeltas: make([]int32, len(instances)), PortDeltas: make([]int32, len(instances))}
+	columns := &lumenpb.PlanInstances{}
 	var previous Instance
 	for id, instance := range instances {
 		if id == 0 || instance.Service != previous.Service || instance.Index != previous.Index+1 {
@@ -124,8 +125,8 @@ func encodeInstances(instances []Instance) *lumenpb.PlanInstances {
 			columns.RunLengths = append(columns.RunLengths, 0)
 		}
 		columns.RunLengths[len(columns.RunLengths)-1]++
-		columns.MachineDeltas[id] = int32(instance.Machine - previous.Machine)
-		columns.PortDeltas[id] = int32(instance.Port) - int32(previous.Port)
+		columns.MachineDeltas = binary.AppendVarint(columns.MachineDeltas, int64(instance.Machine)-int64(previous.Machine))
+		columns.PortDeltas = binary.AppendVarint(columns.PortDeltas, int64(instance.Port)-int64(previous.Port))
 		previous = instance
 	}
 	return columns

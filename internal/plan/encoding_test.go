@@ -2,6 +2,7 @@ package plan
 
 import (
 	"bytes"
+	"encoding/binary"
 	"net/netip"
 	"reflect"
 	"slices"
@@ -145,8 +146,8 @@ func TestDecodeRejectsInconsistentMessage(t *testing.T) {
 		"bytes remain":             func(m *message) { m.ServiceNames.Lengths[2] = 9 },
 		"duplicate service name":   func(m *message) { m.ServiceNames.Concatenation = "aAc" },
 		"field out of range":       func(m *message) { m.Services[0].Type = 256 },
-		"machine 1 ":               func(m *message) { m.Instances.MachineDeltas[0] = 1 },
-		"port 65536":               func(m *message) { m.Instances.PortDeltas[0]++ },
+		"machine 1 ":               func(m *message) { m.Instances.MachineDeltas[0] = 1 << 1 },
+		"port 65536":               func(m *message) { binary.PutVarint(m.Instances.PortDeltas, 1<<16) },
 		"columns of instances":     func(m *message) { m.Instances.RunLengths[0] = 1 << 31 },
 		"index 2 among 2":          func(m *message) { m.Instances.RunFirstIndexes[0] = 1 },
 		"no instance with index 2": func(m *message) { m.Instances.RunServices[1] = 0 },
