@@ -39,6 +39,9 @@ func newAgentCommand() *cobra.Command {
 			}
 			return runDaemon(command, func(ctx context.Context, logger *slog.Logger) error {
 				config.Directory, config.BootID, config.Logger = arguments[0], region.BootID(bytes.TrimSpace(bootID)), logger
+				if err := agent.UnmapStartupPages(); err != nil {
+					logger.Debug("startup pages stay mapped", "error", err)
+				}
 				return agent.Run(ctx, config)
 			})
 		},
