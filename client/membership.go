@@ -82,6 +82,8 @@ type NodeFiles struct {
 	Cluster  []byte `json:"cluster"`
 	Plan     []byte `json:"plan"`
 	Launches []byte `json:"launches"`
+	// AppliedPlan is the active plan with its launch fields, unless that is Plan.
+	AppliedPlan []byte `json:"applied_plan,omitempty"`
 }
 
 // ListMembers returns the leader's list of members.

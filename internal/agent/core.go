@@ -78,17 +78,12 @@ func NewCore(now clock.Instant, config CoreConfig) *Core {
 	if config.FollowAllServices {
 		view = readyset.NewCompleteView(config.Plan)
 	}
-	// Launches are gated on these, and new instances look them up first.
-	for _, instance := range config.Plan.Machines[config.Machine].Instances {
-		for _, edge := range config.Plan.Services[config.Plan.GetInstance(instance).Service].Dependencies {
-			view.Follow(config.Plan.Edges[edge].To)
-		}
-	}
 	c := &Core{
 		config: config,
 		view:   view,
 		grants: map[region.InstanceID]localGrant{},
 	}
+	c.followViewPlan()
 	c.recordEvent(now, history.Event{Kind: history.RegistrationSent})
 	for _, state := range config.Inventory {
 		c.grants[state.Instance] = localGrant{InstanceState: state, receivedGeneration: state.Generation}
@@ -108,12 +103,17 @@ func (c *Core) IsConfirmed() bool { return c.assignment != nil && c.assignment.I
 func (c *Core) SetUpstreams(now clock.Instant, topology feed.Topology, epoch region.Epoch) {
 	if epoch > c.epoch {
 		c.epoch, c.registration, c.assignment = epoch, 0, nil
-		c.view.Reset()
+		c.view.ReplacePlan(c.view.Plan())
+		c.subscription = nil
 	}
+	earlier := c.subscription
 	c.subscription = feed.NewSubscription(now, feed.SubscriptionConfig{
 		Topology: topology, View: c.view, Nonce: c.config.Nonce, Epoch: c.epoch, HeartbeatInterval: heartbeatInterval,
 		ReportInterval: reportInterval,
 	})
+	if earlier != nil {
+		c.subscription.InheritPlans(earlier)
+	}
 }
 
 // FollowService adds a service that a client has asked for to the view.
@@ -129,6 +129,9 @@ func (c *Core) ReceiveUpdate(now clock.Instant, from feed.UpstreamIndex, update 
 	c.acceptAcknowledgements(now, update)
 	if !advanced {
 		return err
+	}
+	if c.view.Plan() != c.config.Plan {
+		c.followViewPlan()
 	}
 	for i := range update.Assignments {
 		if assignment := &update.Assignments[i]; assignment.Machine == c.config.Machine {
@@ -249,11 +252,11 @@ func (c *Core) takeLaunches(now clock.Instant) (launches []region.Grant) {
 		local := c.grants[grant.Instance]
 		switch {
 		case !c.isOwn(grant) || grant.Generation <= local.Generation || local.Phase.IsOpen():
-		case c.view.AreHardDependenciesReady(grant.Instance):
+		case c.isOfActivePlan(grant) && c.view.AreHardDependenciesReady(grant.Instance):
 			local.InstanceState = region.InstanceState{Grant: grant, Phase: region.PhaseStarting}
 			c.grants[grant.Instance] = local
 			launches = append(launches, grant)
-		default:
+		case !c.isOfActivePlan(grant) || c.holdsDependencies(grant.Instance):
 			c.ReportState(now, region.InstanceState{Grant: grant, Phase: region.PhaseReturned})
 		}
 	}
@@ -267,14 +270,14 @@ func (c *Core) addMachineState(request *protocol.Request) {
 		report := ledger.Report{
 			Machine: c.config.Machine, Registration: c.registration, Sequence: c.sequence, Instances: c.listStates(c.unreported),
 		}
-		request.Heartbeats = append(request.Heartbeats, protocol.Heartbeat{Report: report, ViewIndex: c.view.Index()})
+		request.Heartbeats = append(request.Heartbeats, protocol.Heartbeat{Report: report, ViewIndex: c.view.Index(), StagedVersion: c.getStagedVersion()})
 	case c.assignment != nil:
 		request.Registrations = append(request.Registrations, ledger.Registration{
 			Machine:   c.config.Machine,
 			Previous:  c.assignment.Registration,
 			BootID:    c.config.BootID,
 			Nonce:     c.config.Nonce,
-			Inventory: c.listStates(c.config.Plan.Machines[c.config.Machine].Instances),
+			Inventory: c.listStates(c.config.Plan.ListHostedInstances(c.config.Machine)),
 		})
 	}
 }
@@ -294,7 +297,8 @@ func (c *Core) recordEvent(now clock.Instant, event history.Event) {
 }
 
 func (c *Core) recordGrantEvent(now clock.Instant, grant region.Grant, event history.Event) {
-	placement := c.config.Plan.GetInstance(grant.Instance)
-	event.Service, event.Index, event.Generation = placement.Service, placement.Index, grant.Generation
-	c.recordEvent(now, event)
+	if compiled := c.config.Plan; c.config.Recorder != nil {
+		event.Service, event.Index, event.Generation = compiled.GetInstance(grant.Instance).Service, compiled.GetOrdinal(grant.Instance), grant.Generation
+		c.recordEvent(now, event)
+	}
 }

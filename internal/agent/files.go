@@ -3,8 +3,9 @@ package agent
 import (
 	"context"
 	"errors"
-	"io"
-	"log/slog"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
 	"runtime/debug"
 	"time"
 
@@ -12,97 +13,145 @@ import (
 	"lumen/internal/link"
 	"lumen/internal/lumenpb"
 	"lumen/internal/plan"
-	"lumen/internal/transport"
 )
 
+// The pause between two rounds of fetches doubles within this range.
 const (
-	fetchRetryInterval = time.Second
-	// fetchChunkTimeout bounds the wait for one chunk, so that a silent node is passed over.
-	fetchChunkTimeout = 3 * time.Second
+	minFetchInterval = 50 * time.Millisecond
+	maxFetchInterval = time.Second
 )
 
-// fileLoader reads the plan and the launches, and replaces a damaged copy from a ledger node.
-type fileLoader struct {
-	directory *datadir.Directory
-	getNodes  func() ledgerNodes
-	logger    *slog.Logger
-}
-
-func (l *fileLoader) loadPlan(ctx context.Context) (*plan.Plan, error) {
-	// An idle agent would hold the decoder's garbage for minutes.
-	defer debug.FreeOSMemory()
-	compiled, _, err := l.directory.ReadPlan()
+// loadFiles reads the plan and the launches, and replaces a damaged copy from a ledger node.
+func (p *process) loadFiles(ctx context.Context) (*datadir.PlanFiles, error) {
+	defer p.releaseMemory()
+	files, err := p.readFiles()
 	if err != nil {
-		err = l.replaceFile(ctx, lumenpb.FetchRequest_PLAN, err, l.directory.WritePlan, func(data []byte) (err error) {
-			compiled, err = l.directory.DecodePlan(data)
-			return err
-		})
+		p.Logger.Warn("file damaged; fetching it from a ledger node", "error", err)
+		return p.replaceFiles(ctx, 0)
 	}
-	return compiled, err
+	return files, nil
 }
 
-func (l *fileLoader) loadLaunches(ctx context.Context, compiled *plan.Plan) (datadir.Launches, error) {
-	launches, err := l.directory.ReadLaunches(compiled)
+// releaseMemory follows a decoding, whose garbage an idle agent would hold for minutes.
+func (p *process) releaseMemory() {
+	if p.Plans == nil {
+		debug.FreeOSMemory()
+	}
+}
+
+func (p *process) readFiles() (*datadir.PlanFiles, error) {
+	bundle, err := p.directory.ReadAppliedPlan()
+	if errors.Is(err, fs.ErrNotExist) {
+		return p.readInitialFiles()
+	} else if err != nil {
+		return nil, err
+	}
+	files, isShared := p.Plans.find(bundle.Revision)
+	if !isShared {
+		files, err = p.decodePlan(bundle.Plan)
+	}
+	if err == nil {
+		err = files.AttachMachineLaunches(bundle.Launches, p.machine)
+	}
 	if err != nil {
-		err = l.replaceFile(ctx, lumenpb.FetchRequest_LAUNCHES, err, l.directory.WriteLaunches, func(data []byte) (err error) {
-			launches, err = l.directory.DecodeLaunches(data, compiled)
-			return err
-		})
+		return nil, fmt.Errorf("%s: %w", datadir.AppliedPlanFile, err)
 	}
-	return launches, err
+	return &files, nil
 }
 
-// replaceFile asks the nodes in turn until one gives a copy that decode accepts, or ctx ends.
-func (l *fileLoader) replaceFile(ctx context.Context, file lumenpb.FetchRequest_File, damage error, write, decode func([]byte) error) error {
-	l.logger.Warn("file damaged; fetching it from a ledger node", "error", damage)
-	for round := 0; ; round++ {
-		for _, node := range l.getNodes().upstreams {
-			data, err := fetchFile(ctx, node, file)
-			if err == nil {
-				err = decode(data)
-			}
-			if err == nil {
-				if err := write(data); err != nil {
-					l.logger.Warn("fetched file not stored", "error", err)
-				}
-				return nil
-			}
-			if round == 0 {
-				l.logger.Warn("fetch failed", "node", node.Name, "error", err)
-			}
-		}
-		select {
-		case <-time.After(fetchRetryInterval):
-		case <-ctx.Done():
-			return ctx.Err()
+func (p *process) readInitialFiles() (_ *datadir.PlanFiles, err error) {
+	files, isShared := p.Plans.find(plan.Revision{})
+	if !isShared {
+		if files.Plan, _, err = p.directory.ReadPlan(); err != nil {
+			_, launchErr := p.directory.ReadLaunches(nil)
+			return nil, errors.Join(err, launchErr)
 		}
 	}
+	files.Launches, err = p.directory.ReadLaunches(files.Plan)
+	return &files, err
 }
 
-func fetchFile(ctx context.Context, node link.Upstream, file lumenpb.FetchRequest_File) ([]byte, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	watchdog := time.AfterFunc(fetchChunkTimeout, cancel)
-	defer watchdog.Stop()
+// decodePlan returns files without launches.
+func (p *process) decodePlan(encoded []byte) (files datadir.PlanFiles, err error) {
+	if files.EncodedPlan, files.Digest = encoded, plan.ComputeDigest(encoded); p.Plans != nil {
+		files.Plan, err = plan.Decode(encoded)
+	} else {
+		files.Plan, err = plan.DecodeForMachine(encoded, p.machine)
+	}
+	if err == nil && int(p.machine) >= len(files.Plan.Machines) {
+		err = fmt.Errorf("plan version %d lacks machine %d", files.Plan.Revision.Version(), p.machine)
+	}
+	return files, err
+}
 
-	connection, err := transport.NewGRPCClient(node.Endpoint, node.Config)
+// replaceFiles fetches and stores the active plan of some ledger node that has reached minVersion.
+func (p *process) replaceFiles(ctx context.Context, minVersion plan.Version) (*datadir.PlanFiles, error) {
+	var files datadir.PlanFiles
+	var bundle plan.Bundle
+	err := p.fetchFromAny(ctx, p.listNodesInRandomOrder, func(node link.Upstream) (err error) {
+		if bundle.Plan, err = link.FetchFile(ctx, node, &lumenpb.FetchRequest{IsForActivePlan: true}); err != nil {
+			return err
+		}
+		if files, err = p.decodePlan(bundle.Plan); err != nil {
+			return err
+		}
+		if bundle.Revision = files.Plan.Revision; bundle.Revision.Version() < minVersion {
+			return fmt.Errorf("the node has plan version %d, expected at least %d", bundle.Revision.Version(), minVersion)
+		}
+		bundle.Launches, err = p.fetchLaunches(ctx, node, &files)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	defer connection.Close()
-	stream, err := lumenpb.NewFilesClient(connection).Fetch(ctx, &lumenpb.FetchRequest{File: file})
+	if err := p.directory.WriteActivePlan(bundle); err != nil {
+		p.Logger.Warn("fetched file not stored", "error", err)
+	}
+	return &files, nil
+}
+
+// fetchLaunches completes files, and returns the encoding.
+func (p *process) fetchLaunches(ctx context.Context, node link.Upstream, files *datadir.PlanFiles) ([]byte, error) {
+	encoded, err := link.FetchFile(ctx, node, &lumenpb.FetchRequest{File: lumenpb.FetchRequest_LAUNCHES, Revision: files.Plan.Revision.Encode()})
 	if err != nil {
 		return nil, err
 	}
-	var data []byte
-	for {
-		chunk, err := stream.Recv()
-		if errors.Is(err, io.EOF) {
-			return data, nil
-		} else if err != nil {
-			return nil, err
+	return encoded, files.AttachMachineLaunches(encoded, p.machine)
+}
+
+func shuffleUpstreams(upstreams []link.Upstream) []link.Upstream {
+	rand.Shuffle(len(upstreams), func(i, j int) { upstreams[i], upstreams[j] = upstreams[j], upstreams[i] })
+	return upstreams
+}
+
+func (p *process) listNodesInRandomOrder() []link.Upstream {
+	return shuffleUpstreams(p.getLedgerNodes().upstreams)
+}
+
+// fetchFromAny calls fetch with one source after another, until it succeeds or ctx ends.
+func (p *process) fetchFromAny(ctx context.Context, listSources func() []link.Upstream, fetch func(link.Upstream) error) error {
+	// Early failures are normal: the source may still be getting the file itself.
+	const loggedRound = 8
+	for round, interval := 0, minFetchInterval; ; round, interval = round+1, min(2*interval, maxFetchInterval) {
+		for _, source := range listSources() {
+			err := fetch(source)
+			if err == nil || ctx.Err() != nil {
+				return ctx.Err()
+			}
+			if round == loggedRound {
+				p.Logger.Warn("fetch failed", "upstream", source.Name, "error", err)
+			}
 		}
-		watchdog.Reset(fetchChunkTimeout)
-		data = append(data, chunk.Data...)
+		if err := sleep(ctx, interval/2+rand.N(interval)); err != nil {
+			return err
+		}
 	}
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
 }

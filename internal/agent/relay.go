@@ -49,7 +49,7 @@ func (p *process) startRelay(ctx context.Context, compiled *plan.Plan, nodes led
 		err := relay.Run(ctx, relay.Config{
 			CoreConfig: relay.CoreConfig{Plan: compiled, Machine: p.machine, Nonce: drawNonce(), Epoch: nodes.epoch},
 			Nodes:      nodes.upstreams, Credentials: p.directory.Credentials, Network: p.Network, Logger: p.Logger.With("role", "relay"),
-			DuplicateCount: p.DuplicateCount,
+			DuplicateCount: p.DuplicateCount, ListPlans: p.listLoadedPlans, HasPlans: p.hasPlans, ServePlan: p.servePlan,
 		})
 		if ctx.Err() == nil {
 			p.Logger.Error("relay stopped", "error", err)

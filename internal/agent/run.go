@@ -8,7 +8,9 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"path/filepath"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -48,8 +50,10 @@ type Config struct {
 	// because every change then reaches every machine. It suits a machine whose clients ask for
 	// arbitrary names, such as a proxy (journal/full-size-drill.md).
 	FollowAllServices bool
-	// Plan, if set, replaces the copy in Directory, so that the agents of one process can share it.
-	Plan *plan.Plan
+	// Plans, if set, replaces the plans in Directory.
+	Plans *SharedPlans
+	// AdaptSpec, if set, may change what the runner gets for an instance, as a drill does.
+	AdaptSpec func(*plan.Plan, region.InstanceID, *supervisor.Spec)
 }
 
 // FormatIdentity returns the supervisor.Config.Identity of a machine.
@@ -71,6 +75,10 @@ type process struct {
 	hasStates link.Signal
 
 	inspections chan inspection
+
+	plans     planSwitch
+	hasPlans  link.Signal // tells the relay that plans has changed
+	usesRelay atomic.Bool // current during a fetch
 }
 
 // Run runs an agent until ctx ends, and then returns nil. Its instances keep running.
@@ -93,6 +101,7 @@ func Run(ctx context.Context, config Config) error {
 		identity:    FormatIdentity(directory.Config.Fingerprint, machine),
 		store:       cmp.Or(config.Store, discovery.NewStore()),
 		hasStates:   link.NewSignal(),
+		hasPlans:    link.NewSignal(),
 		inspections: make(chan inspection),
 		members:     membership.OpenStore(directory, config.Logger),
 	}
@@ -115,20 +124,25 @@ func Run(ctx context.Context, config Config) error {
 	return nil
 }
 
-func (p *process) superviseMachine(ctx context.Context) error {
-	loader := fileLoader{directory: p.directory, getNodes: p.getLedgerNodes, logger: p.Logger}
-	compiled := p.Plan
-	if compiled == nil {
-		var err error
-		if compiled, err = loader.loadPlan(ctx); err != nil {
-			return err
+// openRunner loads the plan, and adopts what still runs.
+func (p *process) openRunner(ctx context.Context) (supervisor.Runner, []region.InstanceState, error) {
+	files, err := p.loadFiles(ctx)
+	for ; err == nil; files, err = p.replaceFiles(ctx, files.Plan.Revision.Version()+1) {
+		p.setActiveFiles(files)
+		runner, inventory, err := p.OpenRunner(p.buildRunnerConfig(files))
+		if err != nil || !slices.ContainsFunc(inventory, func(state region.InstanceState) bool { return !files.Plan.IsPlacedOn(state.Instance, p.machine) }) {
+			return runner, inventory, err
 		}
+		// A registration without them would close their grants (P3).
+		p.Logger.Warn("instances of a later plan are running; fetching it from a ledger node", "plan_version", files.Plan.Revision.Version())
+		runner.Close()
 	}
-	launches, err := loader.loadLaunches(ctx, compiled)
-	if err != nil {
-		return err
-	}
-	runner, inventory, err := p.OpenRunner(supervisor.Config{
+	return nil, nil, err
+}
+
+func (p *process) buildRunnerConfig(files *datadir.PlanFiles) supervisor.Config {
+	compiled := files.Plan
+	return supervisor.Config{
 		Identity:     p.identity,
 		Directory:    filepath.Join(p.Directory, "instances"),
 		BootID:       p.BootID,
@@ -136,14 +150,20 @@ func (p *process) superviseMachine(ctx context.Context) error {
 		MachineName:  compiled.Machines[p.machine].Name,
 		Address:      compiled.Machines[p.machine].Address,
 		DiscoveryURL: "http://" + netip.AddrPortFrom(p.DiscoveryAddress, discovery.DefaultHTTPPort).String(),
-		Specs:        buildSpecs(compiled, p.machine, launches),
+		Specs:        p.buildSpecs(files),
 		Report:       p.queueState,
 		Logger:       p.Logger,
-	})
+	}
+}
+
+func (p *process) superviseMachine(ctx context.Context) error {
+	runner, inventory, err := p.openRunner(ctx)
 	if err != nil {
 		return err
 	}
 	defer runner.Close()
+	defer p.plans.close()
+	compiled := p.plans.active.Load().Plan
 	p.Logger.Info("agent started", "machine", compiled.Machines[p.machine].Name, "inventory_count", len(inventory))
 
 	core := NewCore(clock.Now(), CoreConfig{
@@ -174,12 +194,13 @@ func (p *process) takeStates() []region.InstanceState {
 	return states
 }
 
-// driveCore returns nil, with its streams closed, when the membership changes.
+// driveCore returns nil, with its streams closed, when the membership or the relay group changes.
 func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.Runner, nodes ledgerNodes) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer p.startRelay(ctx, core.View().Plan(), nodes)()
-	relays := p.listRelays(core.View().Plan())
+	routes := routeWatch{plan: core.GetRoutingPlan()}
+	defer p.startRelay(ctx, routes.plan, nodes)()
+	relays := p.listRelays(routes.plan)
 	topology := feed.Topology{RelayCount: len(relays), NodeCount: len(nodes.upstreams)}
 	p.store.Update(func() { core.SetUpstreams(clock.Now(), topology, nodes.epoch) })
 	client := link.NewClient(append(relays, nodes.upstreams...), p.Logger)
@@ -191,6 +212,8 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 		for _, state := range p.takeStates() {
 			core.ReportState(clock.Now(), state)
 		}
+		p.followPlans(ctx, core, runner)
+		p.checkRoutes(core, &routes)
 		now := clock.Now()
 		output := core.Flush(now)
 		if output.HasRegistered {
@@ -214,6 +237,10 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 			p.store.Update(func() { core.FollowService(service) })
 		case inspect := <-p.inspections:
 			inspect(core, runner)
+		case fetched := <-p.plans.fetched:
+			p.acceptFetchedPlan(core, fetched)
+		case <-routes.expired:
+			return nil
 		case <-nodes.changed:
 			return nil
 		case <-p.hasStates:

@@ -11,20 +11,29 @@ import (
 	"lumen/internal/supervisor"
 )
 
-func buildSpecs(compiled *plan.Plan, machine region.MachineID, launches datadir.Launches) map[region.InstanceID]supervisor.Spec {
-	specs := map[region.InstanceID]supervisor.Spec{}
-	for _, id := range compiled.Machines[machine].Instances {
+// buildSpecs includes the removed instances, which may still run.
+func (p *process) buildSpecs(files *datadir.PlanFiles) map[region.InstanceID]supervisor.Spec {
+	compiled, specs := files.Plan, map[region.InstanceID]supervisor.Spec{}
+	for _, id := range compiled.ListHostedInstances(p.machine) {
 		placement := compiled.GetInstance(id)
 		service := &compiled.Services[placement.Service]
-		specs[id] = supervisor.Spec{
+		launch, isKnown := files.Launches[placement.Service]
+		if !isKnown { // no node hands out the launch fields of a removed instance
+			launch.Probe = manifest.NewProbe(manifest.ProbeDefault)
+		}
+		spec := supervisor.Spec{
 			ServiceName: service.Name,
 			Service:     placement.Service,
 			Index:       placement.Index,
 			Port:        placement.Port,
 			Peers:       formatPeers(compiled, placement.Service),
 			Policy:      service.Policy,
-			Launch:      launches[placement.Service],
+			Launch:      launch,
 		}
+		if p.AdaptSpec != nil {
+			p.AdaptSpec(compiled, id, &spec)
+		}
+		specs[id] = spec
 	}
 	return specs
 }

@@ -48,6 +48,8 @@ func (m *machine) Launch(grant region.Grant) {
 
 func (*machine) AdoptExternal([]region.Grant) {}
 
+func (*machine) SetSpecs(map[region.InstanceID]supervisor.Spec) {}
+
 func (*machine) Close() error { return nil }
 
 func (m *machine) reportReady(instance region.InstanceID) {

@@ -92,6 +92,7 @@ func startAgents(ctx context.Context, abort context.CancelCauseFunc, config work
 	if err != nil {
 		return nil, err
 	}
+	plans := agent.NewSharedPlans(compiled)
 	w := &worker{schedule: newSchedule(compiled, config.Config), config: config.Config, machines: map[region.MachineID]*machine{}}
 	for _, id := range config.Machines {
 		declared, store := &compiled.Machines[id], discovery.NewStore()
@@ -105,7 +106,7 @@ func startAgents(ctx context.Context, abort context.CancelCauseFunc, config work
 			abort(agent.Run(ctx, agent.Config{
 				Directory: layout.GetMachineDirectory(declared.Name), BootID: "bench", DiscoveryAddress: declared.Address,
 				OpenRunner: m.openRunner, Recorder: m.recordEvent, Logger: logger,
-				Plan: compiled, Store: store, DuplicateCount: w.config.CopyCount - 1,
+				Plans: plans, Store: store, DuplicateCount: w.config.CopyCount - 1,
 			}))
 		}()
 	}

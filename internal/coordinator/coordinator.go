@@ -32,10 +32,12 @@ func NewConfig() Config {
 // Coordinator runs on every ledger node, so that a follower can lead without replanning. It is
 // not safe for concurrent use.
 type Coordinator struct {
-	state     *ledger.State
-	scheduler *scheduler.Scheduler
-	liveness  *liveness
-	inbox     *inbox
+	state      *ledger.State
+	scheduler  *scheduler.Scheduler
+	liveness   *liveness
+	inbox      *inbox
+	planChange *planChange // nil unless this leader has one in progress
+	config     Config
 
 	isLeader   bool
 	termStart  ledger.TermStart // the first batch, until it is applied
@@ -51,6 +53,7 @@ type Coordinator struct {
 func New(now clock.Instant, state *ledger.State, config Config) *Coordinator {
 	return &Coordinator{
 		state:     state,
+		config:    config,
 		scheduler: scheduler.New(now, state, config.Scheduler),
 		liveness:  newLiveness(now, state, config.MachineTimeout),
 		inbox:     newInbox(len(state.Plan().Machines)),
@@ -76,6 +79,7 @@ func (c *Coordinator) BecomeFollower() {
 	c.isLeader, c.isInFlight, c.budgets, c.releases = false, false, nil, nil
 	c.controls = nil
 	c.inbox.clear()
+	c.endPlanChange(ErrNotLeading)
 	runCallbacks(&c.inFlightCallbacks, 0)
 	runCallbacks(&c.queuedCallbacks, 0)
 }
@@ -102,6 +106,7 @@ func (c *Coordinator) ReceiveHeartbeat(now clock.Instant, heartbeat *protocol.He
 	if !c.IsLeading() || !c.isRegistered(heartbeat) {
 		return
 	}
+	c.planChange.noteHeartbeat(now, heartbeat)
 	c.liveness.noteContact(now.Add(-heartbeat.Age), heartbeat.Machine, heartbeat.ViewIndex)
 	if c.state.AcceptsReport(&heartbeat.Report) {
 		c.inbox.addHeartbeat(heartbeat)
@@ -172,7 +177,10 @@ func (c *Coordinator) ProposeBatch(now clock.Instant) *ledger.Batch {
 	if c.termStart == ledger.TermContinued {
 		c.inbox.fillBatch(&batch, c.state)
 		c.liveness.fillBatch(now, &batch)
-		c.scheduler.FillBatch(now, &batch)
+		// Agents would return the grants of a wave that precedes the activation.
+		if c.planChange.fillBatch(now, &batch, c.state); batch.PlanActivation == nil {
+			c.scheduler.FillBatch(now, &batch)
+		}
 		batch.Budgets, c.budgets = c.budgets, nil
 		batch.Releases, c.releases = c.releases, nil
 		batch.Controls, c.controls = c.controls, nil
@@ -191,13 +199,20 @@ func (c *Coordinator) GetDeadline() clock.Instant {
 	if !c.IsLeading() || c.isInFlight {
 		return clock.Never
 	}
-	return min(c.liveness.getDeadline(), c.scheduler.GetDeadline(), c.getArmTime())
+	return min(c.liveness.getDeadline(), c.scheduler.GetDeadline(), c.getArmTime(), c.planChange.getDeadline())
 }
 
 // Apply applies a committed entry. The result is valid until the next call.
 func (c *Coordinator) Apply(now clock.Instant, index region.LedgerIndex, term region.Term, batch *ledger.Batch) *ledger.Changes {
 	changes := c.state.Apply(index, term, batch)
-	c.scheduler.Observe(now, changes)
+	if changes.PlanChanged {
+		c.followPlan(now)
+	} else {
+		c.scheduler.Observe(now, changes)
+	}
+	if batch.PlanActivation != nil {
+		c.endPlanChange(changes.PlanRefusal)
+	}
 	c.liveness.observe(now, changes)
 
 	// A leader has applied all earlier terms, so only the empty entries of consensus are not its own.

@@ -75,6 +75,9 @@ func listEndpoints(nodes []Node, witnesses []consensus.Witness) map[netip.AddrPo
 	return used
 }
 
+// ListEndpoints returns those of the witnesses and of the nodes of lumen init.
+func (c *Cluster) ListEndpoints() map[netip.AddrPort]bool { return listEndpoints(c.Nodes, c.Witnesses) }
+
 // PlaceNodes checks nodes that are to run beside members, and gives them endpoints and IDs from firstID up.
 func (c *Cluster) PlaceNodes(requests []client.MemberRequest, firstID region.NodeID, members []client.Member, compiled *plan.Plan) ([]Node, error) {
 	if firstID.Epoch() != (firstID - 1).Epoch() {

@@ -50,11 +50,15 @@ func (l Launches) SelectForMachine(compiled *plan.Plan, machine region.MachineID
 
 // EncodeLaunches returns launches in the format of LaunchFile, which is also their wire format.
 func (c *Cluster) EncodeLaunches(launches Launches) ([]byte, error) {
+	return launches.encode(c.PlanDigest)
+}
+
+func (l Launches) encode(planDigest string) ([]byte, error) {
 	compressor, err := getCompressor()
 	if err != nil {
 		return nil, err
 	}
-	content, err := json.Marshal(launchDocument{FormatVersion, c.PlanDigest, launches})
+	content, err := json.Marshal(launchDocument{FormatVersion, planDigest, l})
 	if err != nil {
 		return nil, fmt.Errorf("encode launch fields: %w", err)
 	}
@@ -64,8 +68,7 @@ func (c *Cluster) EncodeLaunches(launches Launches) ([]byte, error) {
 	return compressor.EncodeAll(content, nil), nil
 }
 
-// ReadLaunches returns the stored launches. An agent that gets an error fetches the encoding from a
-// ledger node, and passes it to DecodeLaunches and WriteLaunches.
+// ReadLaunches returns the stored launches.
 func (d *Directory) ReadLaunches(compiled *plan.Plan) (Launches, error) {
 	path := filepath.Join(d.Path, LaunchFile)
 	encoded, err := os.ReadFile(path)
@@ -80,8 +83,22 @@ func (d *Directory) ReadLaunches(compiled *plan.Plan) (Launches, error) {
 }
 
 // DecodeLaunches verifies the checksum and plan digest of encoded, and that it covers every service
-// of the directory's machine, or for a ledger node every service.
+// of the directory's machine, or for a ledger node every service. A nil compiled omits the last check.
 func (d *Directory) DecodeLaunches(encoded []byte, compiled *plan.Plan) (Launches, error) {
+	launches, err := decodeLaunches(encoded, d.Config.PlanDigest)
+	switch machine, isMachine := d.Config.Identity.MachineID(); {
+	case err != nil || compiled == nil:
+		return launches, err
+	case !isMachine:
+		return launches, launches.checkCoverage(compiled, nil)
+	case int(machine) >= len(compiled.Machines):
+		return nil, fmt.Errorf("%s is not among the plan's %d machines", d.Config.Identity, len(compiled.Machines))
+	default:
+		return launches, launches.checkCoverage(compiled, &machine)
+	}
+}
+
+func decodeLaunches(encoded []byte, planDigest string) (Launches, error) {
 	decompressor, err := getDecompressor()
 	if err != nil {
 		return nil, err
@@ -94,20 +111,21 @@ func (d *Directory) DecodeLaunches(encoded []byte, compiled *plan.Plan) (Launche
 	if err := decodeVersionedJSON(content, &document, &document.Version); err != nil {
 		return nil, fmt.Errorf("decode launch fields: %w", err)
 	}
-	if err := d.checkPlanDigest(document.PlanDigest); err != nil {
-		return nil, err
-	}
-	machine, isMachine := d.Config.Identity.MachineID()
-	if isMachine && int(machine) >= len(compiled.Machines) {
-		return nil, fmt.Errorf("%s is not among the plan's %d machines", d.Config.Identity, len(compiled.Machines))
-	}
-	for service := range region.ServiceID(len(compiled.Services)) {
-		_, found := document.Services[service]
-		if !found && (!isMachine || len(compiled.ListLocalInstances(machine, service)) > 0) {
-			return nil, fmt.Errorf("launch fields of service %q are missing", compiled.Services[service].Name)
-		}
+	if document.PlanDigest != planDigest {
+		return nil, fmt.Errorf("plan digest is %.64q, expected %q", document.PlanDigest, planDigest)
 	}
 	return document.Services, nil
+}
+
+// checkCoverage requires the services that machine declares, or without a machine all declared services.
+func (l Launches) checkCoverage(compiled *plan.Plan, machine *region.MachineID) error {
+	for service := range region.ServiceID(len(compiled.Services)) {
+		_, found := l[service]
+		if !found && compiled.Services[service].Admission != plan.Removed && (machine == nil || len(compiled.ListLocalInstances(*machine, service)) > 0) {
+			return fmt.Errorf("launch fields of service %q are missing", compiled.Services[service].Name)
+		}
+	}
+	return nil
 }
 
 // WriteLaunches atomically replaces the stored launches by an encoding that DecodeLaunches has accepted.

@@ -15,7 +15,7 @@ import (
 	"lumen/internal/region"
 )
 
-// NodeWriter writes the directories of ledger nodes that lumen init did not create.
+// NodeWriter writes the directories of ledger nodes and machines that lumen init did not create.
 type NodeWriter struct {
 	cluster   Cluster
 	files     client.NodeFiles

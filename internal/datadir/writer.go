@@ -57,12 +57,8 @@ func newClusterWriter(root string, declared *manifest.Manifest, compiled *plan.P
 	if err != nil {
 		return nil, err
 	}
-	launches := make(Launches, len(declared.Services))
-	for i := range declared.Services {
-		launches[region.ServiceID(i)] = declared.Services[i].Launch
-	}
 	return &clusterWriter{
-		layout: Layout{Root: root, Cluster: cluster}, compiled: compiled, authority: authority, launches: launches,
+		layout: Layout{Root: root, Cluster: cluster}, compiled: compiled, authority: authority, launches: CollectLaunches(declared),
 		sharedFiles: map[string][]byte{
 			ClusterFile: encodedCluster, PlanFile: encodedPlan,
 			pki.CAFile: appendInitialCluster(authority.KeyPair.Certificate, encodedCluster),

@@ -37,8 +37,7 @@ func (s *Store) FollowRequests() <-chan region.ServiceID { return s.followReques
 // Attach makes the store answer from view, in place of any earlier one. From then on the caller
 // changes view only inside Update. The goroutine that calls Update may read it at any time.
 func (s *Store) Attach(view *readyset.View) {
-	cache, zone := &Cache{}, newZone(view.Plan())
-	s.Update(func() { s.view, s.cache, s.zone = view, cache, zone })
+	s.Update(func() { s.view = view })
 }
 
 // Update calls mutate under the write lock, then wakes the waiting lookups. mutate must not call
@@ -47,6 +46,9 @@ func (s *Store) Update(mutate func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	mutate()
+	if s.view != nil && (s.zone == nil || s.zone.plan != s.view.Plan()) {
+		s.cache, s.zone = &Cache{}, newZone(s.view.Plan())
+	}
 	close(s.updated)
 	s.updated = make(chan struct{})
 }

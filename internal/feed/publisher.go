@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"lumen/internal/clock"
@@ -91,7 +92,8 @@ func (s *Subscriber) measureDelay(now clock.Instant, probe protocol.Probe) time.
 // Acknowledgements are pushed in partial updates, which need no reply. All other changes go with
 // assignments and with the replies to heartbeats.
 type Publisher struct {
-	plan        *plan.Plan
+	plan        atomic.Pointer[plan.Plan]
+	planStatus  protocol.PlanStatus
 	source      Source // nil on a node that does not lead
 	subscribers []*Subscriber
 	byMachine   map[region.MachineID][]*Subscriber
@@ -106,15 +108,17 @@ type Publisher struct {
 
 // NewPublisher returns a publisher without a source.
 func NewPublisher(compiled *plan.Plan) *Publisher {
-	return &Publisher{plan: compiled, byMachine: map[region.MachineID][]*Subscriber{}}
+	p := &Publisher{byMachine: map[region.MachineID][]*Subscriber{}}
+	p.plan.Store(compiled)
+	return p
 }
 
-func (p *Publisher) addSubscriber(subscriber *Subscriber, isRelay bool) error {
-	switch group := p.plan.GetRelayGroup(subscriber.machine); {
-	case isRelay && !slices.Contains(group.Candidates, subscriber.machine):
+func (p *Publisher) addSubscriber(subscriber *Subscriber, isRelay, hasOtherPlan bool) error {
+	switch relayed := listRelayedMachines(p.Plan(), subscriber.machine); {
+	case isRelay && len(relayed) == 0 && !hasOtherPlan:
 		return fmt.Errorf("machine %d is no relay candidate", subscriber.machine)
 	case isRelay:
-		subscriber.machines, subscriber.isRelay = group.Machines, true
+		subscriber.machines, subscriber.isRelay = relayed, true
 		p.relayCount++
 	case len(p.subscribers)-p.relayCount >= maxAgentStreams:
 		return ErrOverloaded
@@ -122,10 +126,14 @@ func (p *Publisher) addSubscriber(subscriber *Subscriber, isRelay bool) error {
 		subscriber.machines = []region.MachineID{subscriber.machine}
 	}
 	p.subscribers = append(p.subscribers, subscriber)
+	p.indexSubscriber(subscriber)
+	return nil
+}
+
+func (p *Publisher) indexSubscriber(subscriber *Subscriber) {
 	for _, machine := range subscriber.machines {
 		p.byMachine[machine] = append(p.byMachine[machine], subscriber)
 	}
-	return nil
 }
 
 // Unsubscribe removes a stream that has ended.
@@ -175,13 +183,17 @@ func (p *Publisher) NoteAcknowledgement(acknowledgement protocol.Acknowledgement
 // Receive takes the subscription fields of a request, and ages its heartbeats. An error ends the stream; in particular, the
 // request may hold the state of a machine that the subscriber does not speak for.
 func (p *Publisher) Receive(now clock.Instant, subscriber *Subscriber, request *protocol.Request) error {
+	hasOtherPlan := request.Interest.Plan != p.Plan().Revision
 	if subscriber.machines == nil {
-		if err := p.addSubscriber(subscriber, request.IsFromRelay); err != nil {
+		if err := p.addSubscriber(subscriber, request.IsFromRelay, hasOtherPlan); err != nil {
 			return err
 		}
 	}
+	if hasOtherPlan {
+		subscriber.dropForeignMachines(request)
+	}
 	for machine := range request.ListMachines() {
-		if _, found := slices.BinarySearch(subscriber.machines, machine); !found {
+		if !subscriber.speaksFor(machine) {
 			return fmt.Errorf("machine %d may not speak for machine %d", subscriber.machine, machine)
 		}
 	}
@@ -201,6 +213,9 @@ func (p *Publisher) Receive(now clock.Instant, subscriber *Subscriber, request *
 	}
 	if request.NeedsReply && request.Probe != subscriber.answeredProbe {
 		subscriber.answeredProbe, subscriber.needsReply = request.Probe, true
+	}
+	if hasOtherPlan && request.Interest.NextPlan != subscriber.interest.NextPlan {
+		subscriber.needsReply = true
 	}
 	subscriber.probe, subscriber.interest = request.Probe, request.Interest
 	subscriber.interest.FollowedOffset, subscriber.interest.Followed = 0, known
@@ -240,7 +255,7 @@ func (p *Publisher) Flush(now clock.Instant) {
 }
 
 func (p *Publisher) isDue(now clock.Instant, subscriber *Subscriber) bool {
-	if p.source != nil && subscriber.interest.Index == 0 && now < subscriber.resendTime {
+	if interest, _ := subscriber.interest.ConvertToPlan(p.Plan().Revision); p.source != nil && interest.Index == 0 && now < subscriber.resendTime {
 		return false
 	}
 	isBehind, isInFlight := subscriber.interest.Index < subscriber.assignmentIndex, subscriber.interest.Index < subscriber.awaitedIndex
@@ -251,15 +266,23 @@ func (p *Publisher) buildUpdate(now clock.Instant, subscriber *Subscriber) *prot
 	if p.source == nil {
 		return &protocol.Update{IsUnavailable: true}
 	}
-	update := &protocol.Update{Delta: p.buildDelta(subscriber.interest), TermIndex: p.termIndex, Probe: subscriber.probe}
+	update := &protocol.Update{Plans: p.planStatus, TermIndex: p.termIndex, Probe: subscriber.probe}
 	update.ProofAge, update.HasProof = p.source.View().GetAge(now)
 	update.LeaderSilence, update.HasLeader = p.source.GetLeaderSilence(now)
 	update.CommitIndex = p.source.CommitIndex()
+	interest, holdsPlan := subscriber.interest.ConvertToPlan(p.Plan().Revision)
+	if !holdsPlan {
+		// FromIndex keeps a subscriber that has got the plan meanwhile from taking this for a complete delta.
+		index := p.source.View().Index()
+		update.Delta, subscriber.awaitedIndex = readyset.Delta{Plan: p.Plan().Revision, FromIndex: index, Index: index}, index
+		return update
+	}
+	update.Delta = p.buildDelta(interest)
 	for _, machine := range subscriber.machines {
-		if acknowledgement, changed := p.source.GetAcknowledgement(machine, subscriber.interest.Index); changed {
+		if acknowledgement, changed := p.source.GetAcknowledgement(machine, interest.Index); changed {
 			update.Acknowledgements = append(update.Acknowledgements, acknowledgement)
 		}
-		if assignment, changed := p.source.GetAssignment(machine, subscriber.interest.Index); changed {
+		if assignment, changed := p.source.GetAssignment(machine, interest.Index); changed {
 			update.Assignments = append(update.Assignments, assignment)
 		}
 	}

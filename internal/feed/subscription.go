@@ -29,6 +29,7 @@ type SubscriptionConfig struct {
 type Subscription struct {
 	config   SubscriptionConfig
 	selector selector
+	plans    planTracker
 	// knownCounts has, by upstream, the number of the view's followed services that it knows of.
 	knownCounts []int
 
@@ -60,9 +61,12 @@ func (s *Subscription) Receive(now clock.Instant, from UpstreamIndex, update *pr
 	if update.IsPartial || update.Probe.Nonce != s.config.Nonce || update.Probe.SendTime > now {
 		return false, nil
 	}
-	previousIndex, previousUpstream := view.Index(), s.selector.current
+	previousIndex, previousPlan, previousUpstream := view.Index(), view.Plan(), s.selector.current
 	if err := view.Apply(&update.Delta); err != nil {
 		return false, err
+	}
+	if s.notePlanStatus(update); view.Plan() != previousPlan {
+		s.holdNeededPlan()
 	}
 	// An update that the view could not use shows neither freshness nor a working upstream.
 	isApplied := view.Index() >= update.Delta.Index
@@ -82,6 +86,9 @@ func (s *Subscription) Receive(now clock.Instant, from UpstreamIndex, update *pr
 func (s *Subscription) GetLeaderSilence(now clock.Instant) (silence time.Duration, hasLeader bool) {
 	return now.Sub(s.selector.leaderTime), s.selector.hasHeardLeader
 }
+
+// UsesRelay is false while the subscriber has a stream of its own to a ledger node.
+func (s *Subscription) UsesRelay() bool { return !s.selector.wasDirect }
 
 // NoteNews makes a request due without waiting for the next heartbeat.
 func (s *Subscription) NoteNews() { s.hasNews = true }

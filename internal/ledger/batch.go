@@ -45,13 +45,16 @@ type Batch struct {
 	Generation      region.Generation // raises the generation to this value
 	Waivers         []Waiver
 	Wave            Wave
+	PlanChunk       *PlanChunk
+	PlanActivation  *PlanActivation
 }
 
 // IsEmpty reports whether the batch has no command.
 func (b *Batch) IsEmpty() bool {
 	commandCount := len(b.Registrations) + len(b.Reports) + len(b.Suspensions) + len(b.Absences) + len(b.Releases) +
 		len(b.Confirmations) + len(b.Budgets) + len(b.Controls) + len(b.Waivers) + len(b.Wave.Instances)
-	return commandCount == 0 && b.TermStart == TermContinued && b.Watermark == 0 && b.Generation == 0 && !b.ArmsAfterOutage
+	return commandCount == 0 && b.TermStart == TermContinued && b.Watermark == 0 && b.Generation == 0 && !b.ArmsAfterOutage &&
+		b.PlanChunk == nil && b.PlanActivation == nil
 }
 
 // Changes lists what one entry changed. An ID may repeat within a list.
@@ -73,6 +76,9 @@ type Changes struct {
 	TermStarted      bool
 	BudgetChanged    bool
 	GenerationRaised bool
+	// PlanChanged outdates all that is derived from the plan. The lists above then omit what the activation changed.
+	PlanChanged bool
+	PlanRefusal error // why a PlanActivation had no effect
 }
 
 func (c *Changes) reset() {
@@ -99,6 +105,12 @@ func (s *State) Apply(index region.LedgerIndex, term region.Term, batch *Batch) 
 	s.settleServices()
 	s.applyDecisions(batch)
 	s.settleServices()
+	if batch.PlanChunk != nil {
+		s.plans.applyChunk(batch.PlanChunk)
+	}
+	if batch.PlanActivation != nil {
+		s.applyActivation(batch.PlanActivation)
+	}
 	return &s.changes
 }
 

@@ -41,6 +41,8 @@ func (b *Batch) Encode() []byte {
 		WaiverCauses:      column.Map(b.Waivers, func(w Waiver) byte { return byte(w.Cause) }),
 		WaveGeneration:    uint32(b.Wave.Generation),
 		WaveInstances:     column.Convert[uint32](b.Wave.Instances),
+		PlanChunk:         b.PlanChunk.encode(),
+		PlanActivation:    b.PlanActivation.encode(),
 	}
 	for i := range b.Reports {
 		AppendReport(message.Reports, &b.Reports[i])
@@ -85,6 +87,9 @@ func DecodeBatch(compiled *plan.Plan, data []byte) (*Batch, error) {
 		Watermark:     region.LedgerIndex(message.Watermark),
 		Generation:    region.Generation(message.Generation),
 		Wave:          Wave{region.Generation(message.WaveGeneration), column.Convert[region.InstanceID](message.WaveInstances)},
+
+		PlanChunk:      decodePlanChunk(message.PlanChunk),
+		PlanActivation: decodePlanActivation(message.PlanActivation),
 	}
 	for i, machine := range message.ConfirmedMachines {
 		batch.Confirmations = append(batch.Confirmations,

@@ -28,7 +28,7 @@ func (s *State) applyFence(control *Control) {
 	for id := range control.Target.ListMachines(s.plan) {
 		s.releaseWorstCase(id)
 		s.suspendMachine(id)
-		for _, instance := range s.plan.Machines[id].Instances {
+		for _, instance := range s.plan.ListHostedInstances(id) {
 			record := s.instances[instance]
 			s.setInstance(instance, Instance{Generation: record.Generation, Hold: record.Hold & HoldGrants})
 		}
@@ -47,7 +47,7 @@ func (s *State) setFenced(id region.MachineID, isFenced bool) {
 // possibly beyond a budget, and may have been moved. It is stopped, and then competes for a new grant.
 func (s *State) liftFence(id region.MachineID) {
 	s.setFenced(id, false)
-	for _, instance := range s.plan.Machines[id].Instances {
+	for _, instance := range s.plan.ListHostedInstances(id) {
 		if s.machines[id].Owner == OwnerLumen {
 			s.orderStop(instance)
 		}

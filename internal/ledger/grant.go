@@ -18,7 +18,7 @@ type Reason uint8
 // The reasons for a rejection.
 const (
 	ReasonNone            Reason = iota
-	ReasonNotAdmitted            // the service is refused or blocked
+	ReasonNotAdmitted            // the service is refused or blocked, or the instance is removed
 	ReasonDependency             // Rejection.Service is not ready
 	ReasonNotIdle                // the instance has an open grant, or has completed
 	ReasonGeneration             // the wave is stale, or the instance had a grant in this generation
@@ -33,11 +33,12 @@ const (
 	ReasonPaused                 // an operator has paused the region
 	ReasonHeld                   // a stop order holds the instance
 	ReasonHandedOver             // the region is in standby, or Lumen does not own the machine
+	ReasonPortHeld               // a removed instance of Rejection.Service still runs on its port
 )
 
 var reasonNames = [...]string{
 	"none", "not_admitted", "dependency", "not_idle", "generation", "max_attempts", "machine", "local_dependency",
-	"machine_limit", "service_limit", "dependent_limit", "budget", "incomplete_group", "paused", "held", "handed_over",
+	"machine_limit", "service_limit", "dependent_limit", "budget", "incomplete_group", "paused", "held", "handed_over", "port_held",
 }
 
 func (r Reason) String() string { return reasonNames[r] }
@@ -97,6 +98,9 @@ func (s *State) CheckStart(id region.InstanceID) Rejection {
 		return Rejection{Reason: reason}
 	}
 	placement := s.plan.Instances[id]
+	if placement.IsRemoved {
+		return Rejection{Reason: ReasonNotAdmitted}
+	}
 	if !s.isHeardSinceBoot(placement.Machine) {
 		return Rejection{Reason: ReasonMachine}
 	}
@@ -108,6 +112,9 @@ func (s *State) CheckStart(id region.InstanceID) Rejection {
 		if s.waivers[edgeID] == NotWaived && !s.ready.IsEdgeSatisfied(edge, placement.Machine) {
 			return Rejection{Reason: ReasonLocalDependency, Service: edge.To}
 		}
+	}
+	if holder, isHeld := s.findPortHolder(placement); isHeld {
+		return Rejection{Reason: ReasonPortHeld, Service: holder}
 	}
 	if s.IsMachineSaturated(placement.Machine) {
 		return Rejection{Reason: ReasonMachineLimit}

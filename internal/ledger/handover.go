@@ -138,7 +138,7 @@ func (s *State) setOwner(id region.MachineID, owner Owner) {
 // the report of an exit, so it also closes the grant that it names.
 func (s *State) applyObservation(machine region.MachineID, item region.InstanceState) {
 	instance := s.instances[item.Instance]
-	if s.machines[machine].Owner == OwnerLumen || instance.Phase == region.PhaseCompleted ||
+	if s.machines[machine].Owner == OwnerLumen || instance.Phase == region.PhaseCompleted || s.plan.Instances[item.Instance].IsRemoved ||
 		instance.Phase.IsOpen() && instance.Generation != item.Generation {
 		return
 	}

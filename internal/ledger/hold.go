@@ -136,7 +136,7 @@ func (s *State) advanceStops() {
 		if isNeeded[id] || s.services[id].AwaitingStop == 0 {
 			continue
 		}
-		for _, instance := range s.plan.Services[id].Instances {
+		for _, instance := range s.plan.ListServiceInstances(region.ServiceID(id)) {
 			if s.instances[instance].IsHeld() {
 				s.orderStop(instance)
 			}
@@ -147,7 +147,7 @@ func (s *State) advanceStops() {
 
 // ListStops returns the open grants that the agent of a machine must end.
 func (s *State) ListStops(machine region.MachineID) (stops []region.Grant) {
-	for _, id := range s.plan.Machines[machine].Instances {
+	for _, id := range s.plan.ListHostedInstances(machine) {
 		if len(stops) == int(s.stoppingCounts[machine]) {
 			break
 		}
@@ -166,7 +166,7 @@ func (s *State) accountHold(placement plan.Instance, instance Instance, sign int
 	} else if instance.Phase.IsOpen() {
 		s.services[placement.Service].AwaitingStop += sign
 	}
-	if instance.IsHeld() {
+	if instance.IsHeld() && !placement.IsRemoved {
 		s.services[placement.Service].Held += sign
 	}
 }

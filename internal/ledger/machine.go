@@ -74,6 +74,7 @@ func (s *State) AcceptsConfirmation(confirmation Confirmation) bool {
 func (s *State) applyTermStart(term region.Term, start TermStart) {
 	s.term, s.termIndex = term, s.index
 	s.changes.TermStarted = true
+	s.plans.discardStaged() // its leader is gone
 	for id := range s.machines {
 		switch status := s.machines[id].Status; {
 		case status.IsConfirmed() && start == TermStartCold:
@@ -105,7 +106,7 @@ func (s *State) suspendMachine(id region.MachineID) {
 
 // updateMachine changes the fields of a machine that account reads.
 func (s *State) updateMachine(id region.MachineID, update func(*Machine)) {
-	instances := s.plan.Machines[id].Instances
+	instances := s.plan.ListHostedInstances(id)
 	for _, instance := range instances {
 		s.account(instance, -1)
 	}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"lumen/internal/plan"
 	"lumen/internal/region"
+	"lumen/internal/target"
 )
 
 // NewRecoverySnapshot returns the first state of a ledger that replaces a lost one. It has no grant
@@ -17,12 +18,18 @@ func NewRecoverySnapshot(compiled *plan.Plan, epoch region.Epoch, budgets []regi
 	return &Snapshot{initial}
 }
 
+// SetAppliedPlan gives a recovery snapshot the bundle of its plan, if that is not the plan of lumen init.
+func (s *Snapshot) SetAppliedPlan(revision plan.Revision, bundle []byte) {
+	s.plans.appendVersion(PlanVersion{revision, s.generation, Event{Moment: Moment{Index: s.index}, Action: "recover", Target: target.Region.String()}, bundle})
+}
+
 // chargeWorstCase adds (sign +1) or removes (sign -1) the most that a machine's instances can draw.
 // max_starts is no bound, because it does not limit the instances in their warmup.
 func (u *usage) chargeWorstCase(machine region.MachineID, sign region.Milliwatts) {
 	var watts region.Milliwatts
-	for _, id := range u.plan.Machines[machine].Instances {
-		if service := u.plan.GetService(id); service.Admission == plan.Admitted {
+	for _, id := range u.plan.ListHostedInstances(machine) {
+		// An earlier plan may have admitted any service.
+		if service := u.plan.GetService(id); service.Admission == plan.Admitted || u.plan.Revision.ChangeCount > 0 {
 			watts += service.StartWatts
 		}
 	}
@@ -34,8 +41,9 @@ func (u *usage) chargeWorstCase(machine region.MachineID, sign region.Milliwatts
 // mayBeReady reports whether an instance has a ready record, or may have had one in the lost ledger.
 // The latter counts as a suspended record, so that lookups wait instead of answering "none" (P5).
 func (s *State) mayBeReady(id region.InstanceID) bool {
-	return s.instances[id].Phase.IsReady() ||
-		s.machines[s.plan.Instances[id].Machine].IsUnaccounted && s.plan.GetService(id).Admission == plan.Admitted
+	placement := s.plan.Instances[id]
+	return !placement.IsRemoved &&
+		(s.instances[id].Phase.IsReady() || s.machines[placement.Machine].IsUnaccounted && s.plan.GetService(id).Admission == plan.Admitted)
 }
 
 func (s *State) releaseWorstCase(id region.MachineID) {

@@ -48,7 +48,7 @@ func (s *State) applyRegistration(registration *Registration) {
 			inventory[item.Instance] = item
 		}
 	}
-	for _, id := range s.plan.Machines[registration.Machine].Instances {
+	for _, id := range s.plan.ListHostedInstances(registration.Machine) {
 		if rebooted {
 			s.setInstance(id, Instance{Generation: s.instances[id].Generation})
 		}

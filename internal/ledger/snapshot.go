@@ -42,17 +42,23 @@ func (s *Snapshot) Encode() []byte {
 		Machines:            column.Map(s.machines, encodeMachine),
 		BudgetMilliwatts:    column.Convert[int64](s.budgets),
 		WaiverCauses:        column.Convert[byte](s.waivers),
+		Plans:               s.plans.encode(),
 		Chronology:          s.chronology.encode(),
 	})
 }
 
 // RestoreState returns the state that an encoded snapshot holds. Empty data is the empty ledger.
+// compiled is the plan of lumen init; a snapshot holds any later one.
 func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 	if len(data) == 0 {
 		return NewState(compiled), nil
 	}
 	message := &lumenpb.LedgerSnapshot{}
 	if err := unmarshalMessage(data, message, snapshotFormatVersion); err != nil {
+		return nil, err
+	}
+	plans, compiled, err := decodePlanRecords(message.Plans, compiled)
+	if err != nil {
 		return nil, err
 	}
 	if !column.HaveLength(len(compiled.Instances),
@@ -83,6 +89,7 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 		machines:   column.Map(message.Machines, decodeMachine),
 		budgets:    column.Convert[region.Milliwatts](message.BudgetMilliwatts),
 		waivers:    column.Convert[WaiverCause](message.WaiverCauses),
+		plans:      plans,
 		chronology: decodeChronology(message.Chronology),
 	}), nil
 }

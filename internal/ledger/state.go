@@ -43,6 +43,7 @@ type records struct {
 	events     []Event // only ever appended to, so copies may share it
 	isPaused   bool
 	isStandby  bool
+	plans      planRecords
 }
 
 // Instance is the record of one instance.
@@ -132,6 +133,10 @@ func (s *State) setInstance(id region.InstanceID, updated Instance) {
 	s.instances[id] = updated
 	s.account(id, +1)
 
+	if placement := s.plan.Instances[id]; placement.IsRemoved { // it may have released a port, a start limit or power
+		s.changes.Grantable = append(s.changes.Grantable, placement.Machine)
+		return
+	}
 	s.changes.Instances = append(s.changes.Instances, id)
 	if previous.Phase.IsReady() != updated.Phase.IsReady() {
 		s.ready.SetRecorded(id, updated.Phase.IsReady())
@@ -147,7 +152,7 @@ func (s *State) account(id region.InstanceID, sign int32) {
 	instance := s.instances[id]
 	placement := s.plan.Instances[id]
 	machine := &s.machines[placement.Machine]
-	if machine.mayRunWithoutGrant(instance) {
+	if machine.mayRunWithoutGrant(instance) && !placement.IsRemoved {
 		s.usage.charge(placement.Machine, getDeclaredWatts(&s.plan.Services[placement.Service])*region.Milliwatts(sign))
 	}
 	if instance.Hold != 0 {
@@ -155,6 +160,9 @@ func (s *State) account(id region.InstanceID, sign int32) {
 	}
 	if instance.Phase != region.PhaseIdle || instance.Failures > 0 {
 		s.usage.add(placement, instance.Phase, machine.Status, sign)
-		s.touchService(placement.Service).add(instance, machine.Status, sign)
+		s.accountFormerCharge(id, sign)
+		if !placement.IsRemoved {
+			s.touchService(placement.Service).add(instance, machine.Status, sign)
+		}
 	}
 }

@@ -50,7 +50,7 @@ func startUpstreams(t *testing.T) (*Client, []*testUpstream) {
 			t.Fatal(err)
 		}
 		upstream := &testUpstream{publisher: feed.NewPublisher(compiled), subscribers: make(chan *feed.Subscriber, 16)}
-		server := (&Server{Plan: compiled, Receiver: upstream, Mutex: new(sync.Mutex), NeedsFlush: NewSignal()}).NewGRPCServer(t.Context(), credentials)
+		server := (&Server{Receiver: upstream, Mutex: new(sync.Mutex), NeedsFlush: NewSignal()}).NewGRPCServer(t.Context(), credentials)
 		go func() { _ = server.Serve(listener) }()
 		t.Cleanup(server.Stop)
 		servers, upstreams = append(servers, upstream), append(upstreams, Upstream{

@@ -14,7 +14,6 @@ import (
 	"lumen/internal/feed"
 	"lumen/internal/lumenpb"
 	"lumen/internal/pki"
-	"lumen/internal/plan"
 	"lumen/internal/protocol"
 	"lumen/internal/region"
 	"lumen/internal/transport"
@@ -29,7 +28,6 @@ type Receiver interface {
 
 // Server serves the streams of agents and relays. It calls Receiver under Mutex, and then raises NeedsFlush.
 type Server struct {
-	Plan       *plan.Plan
 	Receiver   Receiver
 	Mutex      sync.Locker
 	NeedsFlush Signal
@@ -72,7 +70,7 @@ func (s *Server) serveConnection(ctx context.Context, connection *transport.Fram
 		defer cancel()
 		_ = outgoing.forward(ctx, func(update *protocol.Update) error { return connection.Send(update.Encode()) })
 	}()
-	machine, err := getMachine(peer, len(s.Plan.Machines))
+	machine, err := getMachine(peer, len(s.Receiver.Publisher().Plan().Machines))
 	for err == nil {
 		err = s.serveStream(connection, feed.NewSubscriber(machine, func(update *protocol.Update) {
 			outgoing.put(update, protocol.MergeUpdates)
@@ -97,7 +95,7 @@ func (s *Server) serveStream(connection *transport.FrameConnection, subscriber *
 			}
 			return err
 		}
-		request, err := protocol.DecodeRequest(&message, s.Plan)
+		request, err := protocol.DecodeRequest(&message, s.Receiver.Publisher().Plan())
 		if err != nil {
 			return err
 		}

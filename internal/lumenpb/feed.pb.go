@@ -65,7 +65,7 @@ func (x FetchRequest_File) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FetchRequest_File.Descriptor instead.
 func (FetchRequest_File) EnumDescriptor() ([]byte, []int) {
-	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{3, 0}
+	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{4, 0}
 }
 
 // Package protocol documents the fields of FeedRequest and FeedUpdate.
@@ -80,12 +80,16 @@ type FeedRequest struct {
 	ViewIndexes   []uint64        `protobuf:"varint,6,rep,packed,name=view_indexes,json=viewIndexes,proto3" json:"view_indexes,omitempty"`
 	Registrations []*Registration `protobuf:"bytes,7,rep,name=registrations,proto3" json:"registrations,omitempty"`
 	// One per report.
-	AgesMs         []uint32 `protobuf:"varint,8,rep,packed,name=ages_ms,json=agesMs,proto3" json:"ages_ms,omitempty"`
-	IsFromRelay    bool     `protobuf:"varint,9,opt,name=is_from_relay,json=isFromRelay,proto3" json:"is_from_relay,omitempty"`
-	HeldCount      uint32   `protobuf:"varint,10,opt,name=held_count,json=heldCount,proto3" json:"held_count,omitempty"`
-	FollowsAll     bool     `protobuf:"varint,11,opt,name=follows_all,json=followsAll,proto3" json:"follows_all,omitempty"`
-	FollowedOffset uint32   `protobuf:"varint,12,opt,name=followed_offset,json=followedOffset,proto3" json:"followed_offset,omitempty"`
-	Followed       []uint32 `protobuf:"varint,13,rep,packed,name=followed,proto3" json:"followed,omitempty"`
+	AgesMs         []uint32      `protobuf:"varint,8,rep,packed,name=ages_ms,json=agesMs,proto3" json:"ages_ms,omitempty"`
+	IsFromRelay    bool          `protobuf:"varint,9,opt,name=is_from_relay,json=isFromRelay,proto3" json:"is_from_relay,omitempty"`
+	HeldCount      uint32        `protobuf:"varint,10,opt,name=held_count,json=heldCount,proto3" json:"held_count,omitempty"`
+	FollowsAll     bool          `protobuf:"varint,11,opt,name=follows_all,json=followsAll,proto3" json:"follows_all,omitempty"`
+	FollowedOffset uint32        `protobuf:"varint,12,opt,name=followed_offset,json=followedOffset,proto3" json:"followed_offset,omitempty"`
+	Followed       []uint32      `protobuf:"varint,13,rep,packed,name=followed,proto3" json:"followed,omitempty"`
+	Plan           *PlanRevision `protobuf:"bytes,20,opt,name=plan,proto3" json:"plan,omitempty"`
+	NextPlan       *PlanRevision `protobuf:"bytes,21,opt,name=next_plan,json=nextPlan,proto3" json:"next_plan,omitempty"`
+	// One per report, without the trailing zeros.
+	StagedVersions []uint32 `protobuf:"varint,22,rep,packed,name=staged_versions,json=stagedVersions,proto3" json:"staged_versions,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -211,6 +215,87 @@ func (x *FeedRequest) GetFollowed() []uint32 {
 	return nil
 }
 
+func (x *FeedRequest) GetPlan() *PlanRevision {
+	if x != nil {
+		return x.Plan
+	}
+	return nil
+}
+
+func (x *FeedRequest) GetNextPlan() *PlanRevision {
+	if x != nil {
+		return x.NextPlan
+	}
+	return nil
+}
+
+func (x *FeedRequest) GetStagedVersions() []uint32 {
+	if x != nil {
+		return x.StagedVersions
+	}
+	return nil
+}
+
+type PlanStatus struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Active          *PlanRevision          `protobuf:"bytes,1,opt,name=active,proto3" json:"active,omitempty"`
+	FirstGeneration uint32                 `protobuf:"varint,2,opt,name=first_generation,json=firstGeneration,proto3" json:"first_generation,omitempty"`
+	Staged          *PlanRevision          `protobuf:"bytes,3,opt,name=staged,proto3" json:"staged,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *PlanStatus) Reset() {
+	*x = PlanStatus{}
+	mi := &file_lumen_v1_feed_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanStatus) ProtoMessage() {}
+
+func (x *PlanStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_lumen_v1_feed_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanStatus.ProtoReflect.Descriptor instead.
+func (*PlanStatus) Descriptor() ([]byte, []int) {
+	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PlanStatus) GetActive() *PlanRevision {
+	if x != nil {
+		return x.Active
+	}
+	return nil
+}
+
+func (x *PlanStatus) GetFirstGeneration() uint32 {
+	if x != nil {
+		return x.FirstGeneration
+	}
+	return 0
+}
+
+func (x *PlanStatus) GetStaged() *PlanRevision {
+	if x != nil {
+		return x.Staged
+	}
+	return nil
+}
+
 type Delta struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FromIndex     uint64                 `protobuf:"varint,1,opt,name=from_index,json=fromIndex,proto3" json:"from_index,omitempty"`
@@ -223,13 +308,14 @@ type Delta struct {
 	Lengths       []uint32               `protobuf:"varint,8,rep,packed,name=lengths,proto3" json:"lengths,omitempty"`
 	Words         []uint64               `protobuf:"fixed64,9,rep,packed,name=words,proto3" json:"words,omitempty"`
 	Changes       []uint32               `protobuf:"varint,10,rep,packed,name=changes,proto3" json:"changes,omitempty"`
+	Plan          *PlanRevision          `protobuf:"bytes,11,opt,name=plan,proto3" json:"plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Delta) Reset() {
 	*x = Delta{}
-	mi := &file_lumen_v1_feed_proto_msgTypes[1]
+	mi := &file_lumen_v1_feed_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -241,7 +327,7 @@ func (x *Delta) String() string {
 func (*Delta) ProtoMessage() {}
 
 func (x *Delta) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_feed_proto_msgTypes[1]
+	mi := &file_lumen_v1_feed_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -254,7 +340,7 @@ func (x *Delta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delta.ProtoReflect.Descriptor instead.
 func (*Delta) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{1}
+	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Delta) GetFromIndex() uint64 {
@@ -327,6 +413,13 @@ func (x *Delta) GetChanges() []uint32 {
 	return nil
 }
 
+func (x *Delta) GetPlan() *PlanRevision {
+	if x != nil {
+		return x.Plan
+	}
+	return nil
+}
+
 type FeedUpdate struct {
 	state           protoimpl.MessageState   `protogen:"open.v1"`
 	Delta           *Delta                   `protobuf:"bytes,1,opt,name=delta,proto3" json:"delta,omitempty"`
@@ -342,14 +435,15 @@ type FeedUpdate struct {
 	IsPartial       bool                     `protobuf:"varint,13,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	CommitIndex     uint64                   `protobuf:"varint,14,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// The machine, registration and sequence number of each.
-	Acknowledgements []uint64 `protobuf:"varint,15,rep,packed,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
+	Acknowledgements []uint64    `protobuf:"varint,15,rep,packed,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
+	Plans            *PlanStatus `protobuf:"bytes,20,opt,name=plans,proto3" json:"plans,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FeedUpdate) Reset() {
 	*x = FeedUpdate{}
-	mi := &file_lumen_v1_feed_proto_msgTypes[2]
+	mi := &file_lumen_v1_feed_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +455,7 @@ func (x *FeedUpdate) String() string {
 func (*FeedUpdate) ProtoMessage() {}
 
 func (x *FeedUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_feed_proto_msgTypes[2]
+	mi := &file_lumen_v1_feed_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +468,7 @@ func (x *FeedUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedUpdate.ProtoReflect.Descriptor instead.
 func (*FeedUpdate) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{2}
+	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FeedUpdate) GetDelta() *Delta {
@@ -468,16 +562,26 @@ func (x *FeedUpdate) GetAcknowledgements() []uint64 {
 	return nil
 }
 
+func (x *FeedUpdate) GetPlans() *PlanStatus {
+	if x != nil {
+		return x.Plans
+	}
+	return nil
+}
+
 type FetchRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	File          FetchRequest_File      `protobuf:"varint,1,opt,name=file,proto3,enum=lumen.v1.FetchRequest_File" json:"file,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	File     FetchRequest_File      `protobuf:"varint,1,opt,name=file,proto3,enum=lumen.v1.FetchRequest_File" json:"file,omitempty"`
+	Revision *PlanRevision          `protobuf:"bytes,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Overrides revision.
+	IsForActivePlan bool `protobuf:"varint,3,opt,name=is_for_active_plan,json=isForActivePlan,proto3" json:"is_for_active_plan,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_lumen_v1_feed_proto_msgTypes[3]
+	mi := &file_lumen_v1_feed_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +593,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_feed_proto_msgTypes[3]
+	mi := &file_lumen_v1_feed_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +606,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{3}
+	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FetchRequest) GetFile() FetchRequest_File {
@@ -510,6 +614,20 @@ func (x *FetchRequest) GetFile() FetchRequest_File {
 		return x.File
 	}
 	return FetchRequest_PLAN
+}
+
+func (x *FetchRequest) GetRevision() *PlanRevision {
+	if x != nil {
+		return x.Revision
+	}
+	return nil
+}
+
+func (x *FetchRequest) GetIsForActivePlan() bool {
+	if x != nil {
+		return x.IsForActivePlan
+	}
+	return false
 }
 
 type FileChunk struct {
@@ -521,7 +639,7 @@ type FileChunk struct {
 
 func (x *FileChunk) Reset() {
 	*x = FileChunk{}
-	mi := &file_lumen_v1_feed_proto_msgTypes[4]
+	mi := &file_lumen_v1_feed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +651,7 @@ func (x *FileChunk) String() string {
 func (*FileChunk) ProtoMessage() {}
 
 func (x *FileChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_feed_proto_msgTypes[4]
+	mi := &file_lumen_v1_feed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +664,7 @@ func (x *FileChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChunk.ProtoReflect.Descriptor instead.
 func (*FileChunk) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{4}
+	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FileChunk) GetData() []byte {
@@ -576,7 +694,7 @@ type FeedUpdate_Assignment struct {
 
 func (x *FeedUpdate_Assignment) Reset() {
 	*x = FeedUpdate_Assignment{}
-	mi := &file_lumen_v1_feed_proto_msgTypes[5]
+	mi := &file_lumen_v1_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +706,7 @@ func (x *FeedUpdate_Assignment) String() string {
 func (*FeedUpdate_Assignment) ProtoMessage() {}
 
 func (x *FeedUpdate_Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_feed_proto_msgTypes[5]
+	mi := &file_lumen_v1_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +719,7 @@ func (x *FeedUpdate_Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedUpdate_Assignment.ProtoReflect.Descriptor instead.
 func (*FeedUpdate_Assignment) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{2, 0}
+	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{3, 0}
 }
 
 func (x *FeedUpdate_Assignment) GetMachine() uint32 {
@@ -692,7 +810,7 @@ var File_lumen_v1_feed_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x13lumen/v1/feed.proto\x12\blumen.v1\x1a\x15lumen/v1/ledger.proto\"\xe6\x03\n" +
+	"\x13lumen/v1/feed.proto\x12\blumen.v1\x1a\x15lumen/v1/ledger.proto\x1a\x13lumen/v1/plan.proto\"\xf0\x04\n" +
 	"\vFeedRequest\x12\x1f\n" +
 	"\vprobe_nonce\x18\x01 \x01(\x06R\n" +
 	"probeNonce\x12&\n" +
@@ -712,7 +830,15 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\vfollows_all\x18\v \x01(\bR\n" +
 	"followsAll\x12'\n" +
 	"\x0ffollowed_offset\x18\f \x01(\rR\x0efollowedOffset\x12\x1a\n" +
-	"\bfollowed\x18\r \x03(\rR\bfollowed\"\x9d\x02\n" +
+	"\bfollowed\x18\r \x03(\rR\bfollowed\x12*\n" +
+	"\x04plan\x18\x14 \x01(\v2\x16.lumen.v1.PlanRevisionR\x04plan\x123\n" +
+	"\tnext_plan\x18\x15 \x01(\v2\x16.lumen.v1.PlanRevisionR\bnextPlan\x12'\n" +
+	"\x0fstaged_versions\x18\x16 \x03(\rR\x0estagedVersions\"\x97\x01\n" +
+	"\n" +
+	"PlanStatus\x12.\n" +
+	"\x06active\x18\x01 \x01(\v2\x16.lumen.v1.PlanRevisionR\x06active\x12)\n" +
+	"\x10first_generation\x18\x02 \x01(\rR\x0ffirstGeneration\x12.\n" +
+	"\x06staged\x18\x03 \x01(\v2\x16.lumen.v1.PlanRevisionR\x06staged\"\xc9\x02\n" +
 	"\x05Delta\x12\x1d\n" +
 	"\n" +
 	"from_index\x18\x01 \x01(\x04R\tfromIndex\x12\x14\n" +
@@ -727,7 +853,8 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\alengths\x18\b \x03(\rR\alengths\x12\x14\n" +
 	"\x05words\x18\t \x03(\x06R\x05words\x12\x18\n" +
 	"\achanges\x18\n" +
-	" \x03(\rR\achanges\"\xb6\a\n" +
+	" \x03(\rR\achanges\x12*\n" +
+	"\x04plan\x18\v \x01(\v2\x16.lumen.v1.PlanRevisionR\x04plan\"\xe2\a\n" +
 	"\n" +
 	"FeedUpdate\x12%\n" +
 	"\x05delta\x18\x01 \x01(\v2\x0f.lumen.v1.DeltaR\x05delta\x12\x1d\n" +
@@ -748,7 +875,8 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"is_partial\x18\r \x01(\bR\tisPartial\x12!\n" +
 	"\fcommit_index\x18\x0e \x01(\x04R\vcommitIndex\x12*\n" +
-	"\x10acknowledgements\x18\x0f \x03(\x04R\x10acknowledgements\x1a\xb6\x03\n" +
+	"\x10acknowledgements\x18\x0f \x03(\x04R\x10acknowledgements\x12*\n" +
+	"\x05plans\x18\x14 \x01(\v2\x14.lumen.v1.PlanStatusR\x05plans\x1a\xb6\x03\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\rR\amachine\x12\"\n" +
@@ -763,9 +891,11 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\x10stop_generations\x18\n" +
 	" \x03(\rR\x0fstopGenerations\x12\x14\n" +
 	"\x05owner\x18\v \x01(\rR\x05owner\x12\x1b\n" +
-	"\tis_fenced\x18\f \x01(\bR\bisFenced\"_\n" +
+	"\tis_fenced\x18\f \x01(\bR\bisFenced\"\xc0\x01\n" +
 	"\fFetchRequest\x12/\n" +
-	"\x04file\x18\x01 \x01(\x0e2\x1b.lumen.v1.FetchRequest.FileR\x04file\"\x1e\n" +
+	"\x04file\x18\x01 \x01(\x0e2\x1b.lumen.v1.FetchRequest.FileR\x04file\x122\n" +
+	"\brevision\x18\x02 \x01(\v2\x16.lumen.v1.PlanRevisionR\brevision\x12+\n" +
+	"\x12is_for_active_plan\x18\x03 \x01(\bR\x0fisForActivePlan\"\x1e\n" +
 	"\x04File\x12\b\n" +
 	"\x04PLAN\x10\x00\x12\f\n" +
 	"\bLAUNCHES\x10\x01\"\x1f\n" +
@@ -787,33 +917,42 @@ func file_lumen_v1_feed_proto_rawDescGZIP() []byte {
 }
 
 var file_lumen_v1_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_lumen_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_lumen_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_lumen_v1_feed_proto_goTypes = []any{
 	(FetchRequest_File)(0),        // 0: lumen.v1.FetchRequest.File
 	(*FeedRequest)(nil),           // 1: lumen.v1.FeedRequest
-	(*Delta)(nil),                 // 2: lumen.v1.Delta
-	(*FeedUpdate)(nil),            // 3: lumen.v1.FeedUpdate
-	(*FetchRequest)(nil),          // 4: lumen.v1.FetchRequest
-	(*FileChunk)(nil),             // 5: lumen.v1.FileChunk
-	(*FeedUpdate_Assignment)(nil), // 6: lumen.v1.FeedUpdate.Assignment
-	(*Reports)(nil),               // 7: lumen.v1.Reports
-	(*Registration)(nil),          // 8: lumen.v1.Registration
-	(*InstanceStates)(nil),        // 9: lumen.v1.InstanceStates
+	(*PlanStatus)(nil),            // 2: lumen.v1.PlanStatus
+	(*Delta)(nil),                 // 3: lumen.v1.Delta
+	(*FeedUpdate)(nil),            // 4: lumen.v1.FeedUpdate
+	(*FetchRequest)(nil),          // 5: lumen.v1.FetchRequest
+	(*FileChunk)(nil),             // 6: lumen.v1.FileChunk
+	(*FeedUpdate_Assignment)(nil), // 7: lumen.v1.FeedUpdate.Assignment
+	(*Reports)(nil),               // 8: lumen.v1.Reports
+	(*Registration)(nil),          // 9: lumen.v1.Registration
+	(*PlanRevision)(nil),          // 10: lumen.v1.PlanRevision
+	(*InstanceStates)(nil),        // 11: lumen.v1.InstanceStates
 }
 var file_lumen_v1_feed_proto_depIdxs = []int32{
-	7, // 0: lumen.v1.FeedRequest.reports:type_name -> lumen.v1.Reports
-	8, // 1: lumen.v1.FeedRequest.registrations:type_name -> lumen.v1.Registration
-	2, // 2: lumen.v1.FeedUpdate.delta:type_name -> lumen.v1.Delta
-	6, // 3: lumen.v1.FeedUpdate.assignments:type_name -> lumen.v1.FeedUpdate.Assignment
-	0, // 4: lumen.v1.FetchRequest.file:type_name -> lumen.v1.FetchRequest.File
-	9, // 5: lumen.v1.FeedUpdate.Assignment.completions:type_name -> lumen.v1.InstanceStates
-	4, // 6: lumen.v1.Files.Fetch:input_type -> lumen.v1.FetchRequest
-	5, // 7: lumen.v1.Files.Fetch:output_type -> lumen.v1.FileChunk
-	7, // [7:8] is the sub-list for method output_type
-	6, // [6:7] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	8,  // 0: lumen.v1.FeedRequest.reports:type_name -> lumen.v1.Reports
+	9,  // 1: lumen.v1.FeedRequest.registrations:type_name -> lumen.v1.Registration
+	10, // 2: lumen.v1.FeedRequest.plan:type_name -> lumen.v1.PlanRevision
+	10, // 3: lumen.v1.FeedRequest.next_plan:type_name -> lumen.v1.PlanRevision
+	10, // 4: lumen.v1.PlanStatus.active:type_name -> lumen.v1.PlanRevision
+	10, // 5: lumen.v1.PlanStatus.staged:type_name -> lumen.v1.PlanRevision
+	10, // 6: lumen.v1.Delta.plan:type_name -> lumen.v1.PlanRevision
+	3,  // 7: lumen.v1.FeedUpdate.delta:type_name -> lumen.v1.Delta
+	7,  // 8: lumen.v1.FeedUpdate.assignments:type_name -> lumen.v1.FeedUpdate.Assignment
+	2,  // 9: lumen.v1.FeedUpdate.plans:type_name -> lumen.v1.PlanStatus
+	0,  // 10: lumen.v1.FetchRequest.file:type_name -> lumen.v1.FetchRequest.File
+	10, // 11: lumen.v1.FetchRequest.revision:type_name -> lumen.v1.PlanRevision
+	11, // 12: lumen.v1.FeedUpdate.Assignment.completions:type_name -> lumen.v1.InstanceStates
+	5,  // 13: lumen.v1.Files.Fetch:input_type -> lumen.v1.FetchRequest
+	6,  // 14: lumen.v1.Files.Fetch:output_type -> lumen.v1.FileChunk
+	14, // [14:15] is the sub-list for method output_type
+	13, // [13:14] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_lumen_v1_feed_proto_init() }
@@ -822,13 +961,14 @@ func file_lumen_v1_feed_proto_init() {
 		return
 	}
 	file_lumen_v1_ledger_proto_init()
+	file_lumen_v1_plan_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lumen_v1_feed_proto_rawDesc), len(file_lumen_v1_feed_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

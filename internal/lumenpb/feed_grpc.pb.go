@@ -26,7 +26,7 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Replaces an agent's damaged files.
+// Gives an agent a new plan, or replaces its damaged files.
 type FilesClient interface {
 	Fetch(ctx context.Context, in *FetchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FileChunk], error)
 }
@@ -62,7 +62,7 @@ type Files_FetchClient = grpc.ServerStreamingClient[FileChunk]
 // All implementations must embed UnimplementedFilesServer
 // for forward compatibility.
 //
-// Replaces an agent's damaged files.
+// Gives an agent a new plan, or replaces its damaged files.
 type FilesServer interface {
 	Fetch(*FetchRequest, grpc.ServerStreamingServer[FileChunk]) error
 	mustEmbedUnimplementedFilesServer()

@@ -276,6 +276,8 @@ type LedgerBatch struct {
 	Controls          []*Control             `protobuf:"bytes,18,rep,name=controls,proto3" json:"controls,omitempty"`
 	ArmsAfterOutage   bool                   `protobuf:"varint,19,opt,name=arms_after_outage,json=armsAfterOutage,proto3" json:"arms_after_outage,omitempty"`
 	Time              int64                  `protobuf:"varint,30,opt,name=time,proto3" json:"time,omitempty"`
+	PlanChunk         *PlanChunk             `protobuf:"bytes,40,opt,name=plan_chunk,json=planChunk,proto3" json:"plan_chunk,omitempty"`
+	PlanActivation    *PlanActivation        `protobuf:"bytes,41,opt,name=plan_activation,json=planActivation,proto3" json:"plan_activation,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -450,6 +452,20 @@ func (x *LedgerBatch) GetTime() int64 {
 	return 0
 }
 
+func (x *LedgerBatch) GetPlanChunk() *PlanChunk {
+	if x != nil {
+		return x.PlanChunk
+	}
+	return nil
+}
+
+func (x *LedgerBatch) GetPlanActivation() *PlanActivation {
+	if x != nil {
+		return x.PlanActivation
+	}
+	return nil
+}
+
 // Times are nanoseconds of ledger time.
 type LedgerChronology struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -547,6 +563,7 @@ type LedgerSnapshot struct {
 	IsPaused            bool                      `protobuf:"varint,15,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
 	IsStandby           bool                      `protobuf:"varint,16,opt,name=is_standby,json=isStandby,proto3" json:"is_standby,omitempty"`
 	Chronology          *LedgerChronology         `protobuf:"bytes,30,opt,name=chronology,proto3" json:"chronology,omitempty"`
+	Plans               *PlanRecords              `protobuf:"bytes,40,opt,name=plans,proto3" json:"plans,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -700,6 +717,13 @@ func (x *LedgerSnapshot) GetChronology() *LedgerChronology {
 	return nil
 }
 
+func (x *LedgerSnapshot) GetPlans() *PlanRecords {
+	if x != nil {
+		return x.Plans
+	}
+	return nil
+}
+
 type LedgerSnapshot_Machine struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Status          uint32                 `protobuf:"varint,1,opt,name=status,proto3" json:"status,omitempty"`
@@ -828,7 +852,7 @@ var File_lumen_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x15lumen/v1/ledger.proto\x12\blumen.v1\x1a\x16lumen/v1/control.proto\"h\n" +
+	"\x15lumen/v1/ledger.proto\x12\blumen.v1\x1a\x16lumen/v1/control.proto\x1a\x1alumen/v1/plan_change.proto\"h\n" +
 	"\x0eInstanceStates\x12\x1c\n" +
 	"\tinstances\x18\x01 \x03(\rR\tinstances\x12 \n" +
 	"\vgenerations\x18\x02 \x03(\rR\vgenerations\x12\x16\n" +
@@ -846,7 +870,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\tsequences\x18\x03 \x03(\x04R\tsequences\x12'\n" +
 	"\x0finstance_counts\x18\x04 \x03(\rR\x0einstanceCounts\x126\n" +
 	"\tinstances\x18\x05 \x01(\v2\x18.lumen.v1.InstanceStatesR\tinstances\x12*\n" +
-	"\x11at_gate_positions\x18\x06 \x03(\rR\x0fatGatePositions\"\x8d\x06\n" +
+	"\x11at_gate_positions\x18\x06 \x03(\rR\x0fatGatePositions\"\x84\a\n" +
 	"\vLedgerBatch\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -871,14 +895,17 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\breleases\x18\x11 \x03(\rR\breleases\x12-\n" +
 	"\bcontrols\x18\x12 \x03(\v2\x11.lumen.v1.ControlR\bcontrols\x12*\n" +
 	"\x11arms_after_outage\x18\x13 \x01(\bR\x0farmsAfterOutage\x12\x12\n" +
-	"\x04time\x18\x1e \x01(\x03R\x04time\"\xb6\x01\n" +
+	"\x04time\x18\x1e \x01(\x03R\x04time\x122\n" +
+	"\n" +
+	"plan_chunk\x18( \x01(\v2\x13.lumen.v1.PlanChunkR\tplanChunk\x12A\n" +
+	"\x0fplan_activation\x18) \x01(\v2\x18.lumen.v1.PlanActivationR\x0eplanActivation\"\xb6\x01\n" +
 	"\x10LedgerChronology\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12!\n" +
 	"\foutage_index\x18\x02 \x01(\x04R\voutageIndex\x12\x1f\n" +
 	"\voutage_time\x18\x03 \x01(\x03R\n" +
 	"outageTime\x12%\n" +
 	"\x0erecovery_index\x18\x04 \x01(\x04R\rrecoveryIndex\x12#\n" +
-	"\rrecovery_time\x18\x05 \x01(\x03R\frecoveryTime\"\xfa\a\n" +
+	"\rrecovery_time\x18\x05 \x01(\x03R\frecoveryTime\"\xa7\b\n" +
 	"\x0eLedgerSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -903,7 +930,8 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"is_standby\x18\x10 \x01(\bR\tisStandby\x12:\n" +
 	"\n" +
 	"chronology\x18\x1e \x01(\v2\x1a.lumen.v1.LedgerChronologyR\n" +
-	"chronology\x1a\xd2\x02\n" +
+	"chronology\x12+\n" +
+	"\x05plans\x18( \x01(\v2\x15.lumen.v1.PlanRecordsR\x05plans\x1a\xd2\x02\n" +
 	"\aMachine\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12\x1d\n" +
@@ -942,22 +970,28 @@ var file_lumen_v1_ledger_proto_goTypes = []any{
 	(*LedgerSnapshot)(nil),         // 5: lumen.v1.LedgerSnapshot
 	(*LedgerSnapshot_Machine)(nil), // 6: lumen.v1.LedgerSnapshot.Machine
 	(*Control)(nil),                // 7: lumen.v1.Control
-	(*LedgerEvent)(nil),            // 8: lumen.v1.LedgerEvent
+	(*PlanChunk)(nil),              // 8: lumen.v1.PlanChunk
+	(*PlanActivation)(nil),         // 9: lumen.v1.PlanActivation
+	(*LedgerEvent)(nil),            // 10: lumen.v1.LedgerEvent
+	(*PlanRecords)(nil),            // 11: lumen.v1.PlanRecords
 }
 var file_lumen_v1_ledger_proto_depIdxs = []int32{
-	0, // 0: lumen.v1.Registration.inventory:type_name -> lumen.v1.InstanceStates
-	0, // 1: lumen.v1.Reports.instances:type_name -> lumen.v1.InstanceStates
-	1, // 2: lumen.v1.LedgerBatch.registrations:type_name -> lumen.v1.Registration
-	2, // 3: lumen.v1.LedgerBatch.reports:type_name -> lumen.v1.Reports
-	7, // 4: lumen.v1.LedgerBatch.controls:type_name -> lumen.v1.Control
-	6, // 5: lumen.v1.LedgerSnapshot.machines:type_name -> lumen.v1.LedgerSnapshot.Machine
-	8, // 6: lumen.v1.LedgerSnapshot.events:type_name -> lumen.v1.LedgerEvent
-	4, // 7: lumen.v1.LedgerSnapshot.chronology:type_name -> lumen.v1.LedgerChronology
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	0,  // 0: lumen.v1.Registration.inventory:type_name -> lumen.v1.InstanceStates
+	0,  // 1: lumen.v1.Reports.instances:type_name -> lumen.v1.InstanceStates
+	1,  // 2: lumen.v1.LedgerBatch.registrations:type_name -> lumen.v1.Registration
+	2,  // 3: lumen.v1.LedgerBatch.reports:type_name -> lumen.v1.Reports
+	7,  // 4: lumen.v1.LedgerBatch.controls:type_name -> lumen.v1.Control
+	8,  // 5: lumen.v1.LedgerBatch.plan_chunk:type_name -> lumen.v1.PlanChunk
+	9,  // 6: lumen.v1.LedgerBatch.plan_activation:type_name -> lumen.v1.PlanActivation
+	6,  // 7: lumen.v1.LedgerSnapshot.machines:type_name -> lumen.v1.LedgerSnapshot.Machine
+	10, // 8: lumen.v1.LedgerSnapshot.events:type_name -> lumen.v1.LedgerEvent
+	4,  // 9: lumen.v1.LedgerSnapshot.chronology:type_name -> lumen.v1.LedgerChronology
+	11, // 10: lumen.v1.LedgerSnapshot.plans:type_name -> lumen.v1.PlanRecords
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_lumen_v1_ledger_proto_init() }
@@ -966,6 +1000,7 @@ func file_lumen_v1_ledger_proto_init() {
 		return
 	}
 	file_lumen_v1_control_proto_init()
+	file_lumen_v1_plan_change_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

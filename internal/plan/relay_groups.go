@@ -29,6 +29,14 @@ type RelayGroup struct {
 // GetRelayGroup returns the group of a machine.
 func (p *Plan) GetRelayGroup(machine region.MachineID) *RelayGroup { return p.relayGroups[machine] }
 
+// HasRelayGroupOf reports whether the group of a machine has the same members, candidates and candidate
+// addresses as in other.
+func (p *Plan) HasRelayGroupOf(other *Plan, machine region.MachineID) bool {
+	group, otherGroup := p.GetRelayGroup(machine), other.GetRelayGroup(machine)
+	return slices.Equal(group.Machines, otherGroup.Machines) && slices.EqualFunc(group.Candidates, otherGroup.Candidates,
+		func(a, b region.MachineID) bool { return a == b && p.Machines[a].Address == other.Machines[b].Address })
+}
+
 func (p *Plan) assignRelayGroups() error {
 	pools := make([][]region.MachineID, len(p.Domains))
 	for id := range p.Machines {

@@ -1,7 +1,9 @@
 package plan
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"lumen/internal/region"
@@ -23,6 +25,29 @@ func (p *Plan) ListServiceInstances(service region.ServiceID) []region.InstanceI
 		return instances
 	}
 	return p.Services[service].Instances
+}
+
+// FindServiceRow is FindService, but also finds a removed service.
+func (p *Plan) FindServiceRow(name string) (region.ServiceID, bool) {
+	id, found := p.serviceIDs[strings.ToLower(name)]
+	return id, found
+}
+
+// IsRevoked reports whether the agent of a machine, which the plan need not have, is refused.
+func (p *Plan) IsRevoked(machine region.MachineID) bool {
+	return int(machine) < len(p.Machines) && p.Machines[machine].IsRevoked
+}
+
+// CheckDescent fails if the plan gives another meaning to an instance ID that earlier has on machine.
+// Only a recovery from an outdated plan can cause that.
+func (p *Plan) CheckDescent(earlier *Plan, machine region.MachineID) error {
+	for _, id := range earlier.ListHostedInstances(machine) {
+		former := earlier.GetInstance(id)
+		if !p.IsPlacedOn(id, machine) || !strings.EqualFold(p.Services[p.GetInstance(id).Service].Name, earlier.Services[former.Service].Name) {
+			return fmt.Errorf("plan %s does not descend from plan %s: it lacks %s", p.Revision, earlier.Revision, earlier.FormatInstance(id))
+		}
+	}
+	return nil
 }
 
 // separateRemovedInstances shortens the list of a service to its declared instances.

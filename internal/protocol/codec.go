@@ -28,11 +28,16 @@ func (r *Request) Encode() *lumenpb.FeedRequest {
 		NeedsReply:     r.NeedsReply,
 		Reports:        &lumenpb.Reports{},
 		Registrations:  ledger.EncodeRegistrations(r.Registrations),
+		Plan:           r.Interest.Plan.Encode(),
+		NextPlan:       r.Interest.NextPlan.Encode(),
 	}
 	for i := range r.Heartbeats {
 		ledger.AppendReport(message.Reports, &r.Heartbeats[i].Report)
 		message.ViewIndexes = append(message.ViewIndexes, uint64(r.Heartbeats[i].ViewIndex))
 		message.AgesMs = append(message.AgesMs, uint32(r.Heartbeats[i].Age.Milliseconds()))
+		if version := r.Heartbeats[i].StagedVersion; version != 0 {
+			message.StagedVersions = append(append(message.StagedVersions, make([]uint32, i-len(message.StagedVersions))...), uint32(version))
+		}
 	}
 	return message
 }
@@ -57,13 +62,17 @@ func DecodeRequest(message *lumenpb.FeedRequest, compiled *plan.Plan) (*Request,
 		Interest: readyset.Interest{
 			Index: region.LedgerIndex(message.ViewIndex), HeldCount: int(message.HeldCount), FollowsAll: message.FollowsAll,
 			FollowedOffset: int(message.FollowedOffset), Followed: column.Convert[region.ServiceID](message.Followed),
+			Plan: plan.DecodeRevision(message.Plan), NextPlan: plan.DecodeRevision(message.NextPlan),
 		},
 		NeedsReply:    message.NeedsReply,
 		Registrations: registrations,
 	}
 	for i, report := range reports {
 		age := time.Duration(message.AgesMs[i]) * time.Millisecond
-		request.Heartbeats = append(request.Heartbeats, Heartbeat{report, region.LedgerIndex(message.ViewIndexes[i]), age})
+		request.Heartbeats = append(request.Heartbeats, Heartbeat{Report: report, ViewIndex: region.LedgerIndex(message.ViewIndexes[i]), Age: age})
+		if i < len(message.StagedVersions) {
+			request.Heartbeats[i].StagedVersion = plan.Version(message.StagedVersions[i])
+		}
 	}
 	return request, nil
 }
@@ -76,6 +85,7 @@ func (u *Update) Encode() *lumenpb.FeedUpdate {
 		Acknowledgements: encodeAcknowledgements(u.Acknowledgements),
 		CommitIndex:      uint64(u.CommitIndex),
 		Delta:            encodeDelta(&u.Delta),
+		Plans:            u.Plans.encode(),
 		TermIndex:        uint64(u.TermIndex),
 		HasLeader:        u.HasLeader,
 		LeaderSilenceNs:  int64(u.LeaderSilence),
@@ -99,6 +109,7 @@ func DecodeUpdate(message *lumenpb.FeedUpdate) (*Update, error) {
 		Acknowledgements: acknowledgements,
 		CommitIndex:      region.LedgerIndex(message.CommitIndex),
 		Delta:            decodeDelta(message.Delta),
+		Plans:            decodePlanStatus(message.Plans),
 		TermIndex:        region.LedgerIndex(message.TermIndex),
 		HasLeader:        message.HasLeader && message.LeaderSilenceNs >= 0,
 		LeaderSilence:    time.Duration(message.LeaderSilenceNs),
@@ -123,6 +134,7 @@ func DecodeUpdate(message *lumenpb.FeedUpdate) (*Update, error) {
 
 func encodeDelta(delta *readyset.Delta) *lumenpb.Delta {
 	return &lumenpb.Delta{
+		Plan:      delta.Plan.Encode(),
 		FromIndex: uint64(delta.FromIndex), Index: uint64(delta.Index), HeldCount: uint32(delta.HeldCount), FollowCount: uint32(delta.FollowCount),
 		Positions: delta.Positions, ChangeAges: delta.ChangeAges, Flags: delta.Flags, Lengths: delta.Lengths, Words: delta.Words, Changes: delta.Changes,
 	}
@@ -130,6 +142,7 @@ func encodeDelta(delta *readyset.Delta) *lumenpb.Delta {
 
 func decodeDelta(message *lumenpb.Delta) readyset.Delta {
 	return readyset.Delta{
+		Plan:      plan.DecodeRevision(message.GetPlan()),
 		FromIndex: region.LedgerIndex(message.GetFromIndex()), Index: region.LedgerIndex(message.GetIndex()),
 		HeldCount: int(message.GetHeldCount()), FollowCount: int(message.GetFollowCount()),
 		Positions: message.GetPositions(), ChangeAges: message.GetChangeAges(), Flags: message.GetFlags(), Lengths: message.GetLengths(),

@@ -10,6 +10,7 @@ import (
 
 	"lumen/internal/clock"
 	"lumen/internal/ledger"
+	"lumen/internal/plan"
 	"lumen/internal/readyset"
 	"lumen/internal/region"
 )
@@ -21,6 +22,8 @@ type Heartbeat struct {
 	ViewIndex region.LedgerIndex
 	// Age is how long buffers and a relay are known to have held the heartbeat.
 	Age time.Duration
+	// StagedVersion is that of a plan which the agent holds and its view has not reached, or 0.
+	StagedVersion plan.Version
 }
 
 // Probe identifies the moment at which one process sent a Request.
@@ -83,7 +86,9 @@ type Update struct {
 	Acknowledgements []Acknowledgement
 	CommitIndex      region.LedgerIndex
 
+	// Delta is empty, and there are no assignments, if the subscriber lacks that plan.
 	Delta readyset.Delta
+	Plans PlanStatus
 	// Assignments holds, as of Delta.Index, at least those that changed after Delta.FromIndex.
 	Assignments []Assignment
 	// TermIndex is the index of the leader's first batch. No grant rests on a machine until its view has reached it.

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 
 	"lumen/internal/column"
+	"lumen/internal/plan"
 	"lumen/internal/region"
 )
 
@@ -12,6 +13,7 @@ import (
 // FollowCount services at Index. It holds values, not toggles, so overlapping and repeated deltas
 // are harmless. Its columns are those of the wire format, and are immutable.
 type Delta struct {
+	Plan                   plan.Revision
 	FromIndex, Index       region.LedgerIndex
 	HeldCount, FollowCount int
 
@@ -33,6 +35,9 @@ const (
 // Apply advances the view by delta. It ignores a delta that is old or that assumes what the view
 // lacks, and changes nothing if delta does not fit the plan.
 func (v *View) Apply(delta *Delta) error {
+	if delta.Plan != v.plan.Revision {
+		return v.applyUnderNextPlan(delta)
+	}
 	heldCount := len(v.services)
 	if delta.FromIndex > v.index || delta.Index < v.index || delta.HeldCount > heldCount || delta.FollowCount < heldCount {
 		return nil

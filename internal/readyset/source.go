@@ -82,7 +82,7 @@ func (v *View) mirrorInstance(set *Set, id region.InstanceID) {
 
 // BuildDelta returns the delta from a source view for an interest whose FollowedOffset is 0.
 func (v *View) BuildDelta(interest Interest) Delta {
-	delta := Delta{FromIndex: interest.Index, Index: v.index, HeldCount: interest.HeldCount, FollowCount: len(interest.Followed)}
+	delta := Delta{Plan: v.plan.Revision, FromIndex: interest.Index, Index: v.index, HeldCount: interest.HeldCount, FollowCount: len(interest.Followed)}
 	getFromIndex := func(position int) region.LedgerIndex {
 		if position < interest.HeldCount {
 			return interest.Index

@@ -28,8 +28,8 @@ func (s *ServiceState) IsReady(index region.InstanceIndex) bool {
 // recently it was current. The followed services form a list that only grows, and the view holds a
 // prefix of it, so two counts tell an upstream what is missing. A View is not safe for concurrent use.
 type View struct {
-	plan  *plan.Plan
-	index region.LedgerIndex
+	plan, nextPlan *plan.Plan
+	index          region.LedgerIndex
 
 	// If positions is nil the view follows every service, in the order of their IDs.
 	followed  []region.ServiceID
@@ -75,9 +75,11 @@ func (v *View) Follow(service region.ServiceID) bool {
 
 // Interest tells an upstream what a view holds and follows.
 type Interest struct {
-	Index      region.LedgerIndex
-	HeldCount  int
-	FollowsAll bool
+	// NextPlan is that of View.HoldPlan, or the zero value.
+	Plan, NextPlan plan.Revision
+	Index          region.LedgerIndex
+	HeldCount      int
+	FollowsAll     bool
 	// Followed is the list of followed services from position FollowedOffset on.
 	FollowedOffset int
 	Followed       []region.ServiceID
@@ -86,9 +88,13 @@ type Interest struct {
 // GetInterest returns the view's interest for an upstream that knows knownCount followed services.
 func (v *View) GetInterest(knownCount int) Interest {
 	offset := min(knownCount, len(v.followed))
-	return Interest{
-		Index: v.index, HeldCount: len(v.services), FollowsAll: v.positions == nil, FollowedOffset: offset, Followed: v.followed[offset:],
+	interest := Interest{
+		Plan: v.plan.Revision, Index: v.index, HeldCount: len(v.services), FollowsAll: v.positions == nil, FollowedOffset: offset, Followed: v.followed[offset:],
 	}
+	if v.nextPlan != nil {
+		interest.NextPlan = v.nextPlan.Revision
+	}
+	return interest
 }
 
 // GetService returns the state of a service and an upper bound on the index of its last change.

@@ -164,6 +164,8 @@ func (c *Core) mergeHeartbeat(now clock.Instant, state *member, heartbeat *proto
 // ReceiveUpdate takes a message from a ledger node.
 func (c *Core) ReceiveUpdate(now clock.Instant, from feed.UpstreamIndex, update *protocol.Update) error {
 	advanced, err := c.Receive(now, from, update)
+	c.publisher.SetPlan(c.view.Plan())
+	c.publisher.SetPlanStatus(c.PlanStatus())
 	if update.CommitIndex.Epoch() == c.epoch {
 		c.commitIndex = max(c.commitIndex, update.CommitIndex)
 		for _, acknowledgement := range update.Acknowledgements {

@@ -17,6 +17,9 @@ import (
 	"lumen/internal/transport"
 )
 
+// maxPlanTransfers bounds the memory that a group's fetches take from their relay.
+const maxPlanTransfers = 4
+
 // Config describes one relay candidate. Run sets CoreConfig.NodeCount.
 type Config struct {
 	CoreConfig
@@ -26,6 +29,10 @@ type Config struct {
 	Logger      *slog.Logger
 	// DuplicateCount is that of the link.Client to the ledger nodes.
 	DuplicateCount int
+	// ListPlans gives the argument of Core.OfferPlans, at the start and after each HasPlans.
+	ListPlans func() []*plan.Plan
+	HasPlans  link.Signal
+	ServePlan link.FileSource
 }
 
 // GetEndpoint returns where a relay candidate listens.
@@ -44,24 +51,32 @@ type process struct {
 func Run(ctx context.Context, config Config) error {
 	config.NodeCount = len(config.Nodes)
 	p := &process{core: NewCore(clock.Now(), config.CoreConfig), needsFlush: link.NewSignal()}
+	endpoint := GetEndpoint(config.Plan, config.Machine)
+	config.Plan = nil // or it would stay in memory after a plan change
+	config.HasPlans.Raise()
 	group, ctx := errgroup.WithContext(ctx)
-	server := (&link.Server{Plan: config.Plan, Receiver: p.core, Mutex: &p.mutex, NeedsFlush: p.needsFlush}).NewGRPCServer(ctx, config.Credentials)
+	server := (&link.Server{Receiver: p.core, Mutex: &p.mutex, NeedsFlush: p.needsFlush}).NewGRPCServer(ctx, config.Credentials)
+	link.RegisterFiles(server, config.ServePlan, maxPlanTransfers)
 	group.Go(func() error {
-		return transport.Serve(ctx, config.Network, GetEndpoint(config.Plan, config.Machine), config.Logger, server.Serve, server.Stop)
+		return transport.Serve(ctx, config.Network, endpoint, config.Logger, server.Serve, server.Stop)
 	})
 	client := link.NewClient(config.Nodes, config.Logger)
 	client.DuplicateCount = config.DuplicateCount
-	group.Go(func() error { return p.driveCore(ctx, client) })
+	group.Go(func() error { return p.driveCore(ctx, client, &config) })
 	return group.Wait()
 }
 
-func (p *process) driveCore(ctx context.Context, client *link.Client) (err error) {
+func (p *process) driveCore(ctx context.Context, client *link.Client, config *Config) (err error) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for err == nil {
 		var delivery link.Delivery
 		select {
 		case delivery = <-client.Deliveries():
+		case <-config.HasPlans:
+			p.mutex.Lock()
+			p.core.OfferPlans(clock.Now(), config.ListPlans())
+			p.mutex.Unlock()
 		case <-p.needsFlush:
 		case <-timer.C:
 		case <-ctx.Done():

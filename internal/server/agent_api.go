@@ -15,7 +15,7 @@ import (
 const fileChunkBytes = 256 << 10
 
 func (p *process) serveAgents(ctx context.Context) error {
-	server := (&link.Server{Plan: p.plan, Receiver: p.replica, Mutex: &p.mutex, NeedsFlush: p.needsFlush}).NewGRPCServer(ctx, p.directory.Credentials)
+	server := (&link.Server{Receiver: p.replica, Mutex: &p.mutex, NeedsFlush: p.needsFlush}).NewGRPCServer(ctx, p.directory.Credentials)
 	lumenpb.RegisterFilesServer(server, &fileServer{process: p})
 	return transport.Serve(ctx, p.prioritizeRelays(), p.self.AgentEndpoint, p.Logger, server.Serve, server.Stop)
 }
@@ -54,5 +54,5 @@ func (p *process) prioritizeRelays() transport.Network {
 			isCandidate[p.plan.Machines[candidate].Address] = true
 		}
 	}
-	return transport.PriorityNetwork{Network: transport.SelectNetwork(p.Network), HasPriority: isCandidate}
+	return transport.PriorityNetwork{Network: transport.SelectNetwork(p.Network), HasPriority: func(address netip.Addr) bool { return isCandidate[address] }}
 }

@@ -87,7 +87,7 @@ func (s *ledgerSource) GetAssignment(id region.MachineID, fromIndex region.Ledge
 		Machine: id, IsConfirmed: machine.Status.IsConfirmed(), Registration: machine.Registration, Nonce: machine.Nonce, Sequence: machine.Sequence,
 		Stops: s.state.ListStops(id), Owner: machine.Owner, IsFenced: machine.IsFenced,
 	}
-	for _, instance := range s.state.Plan().Machines[id].Instances {
+	for _, instance := range s.state.Plan().ListHostedInstances(id) {
 		if machine.Sequence > 0 && len(assignment.Grants) == s.state.CountMachineStarts(id) {
 			break
 		}

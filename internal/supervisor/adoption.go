@@ -69,7 +69,7 @@ func (s *Supervisor) recoverAttempts() ([]*attempt, error) {
 // it has no start_timeout, and its warmup may have only just begun.
 func (s *Supervisor) newAdoptedRecord(grant region.Grant) record {
 	r := s.newRecord(grant, region.PhaseAdopted)
-	r.WarmAt = clock.Now().Add(s.config.Specs[grant.Instance].Warmup)
+	r.WarmAt = clock.Now().Add(s.getSpecs()[grant.Instance].Warmup)
 	return r
 }
 

@@ -48,7 +48,7 @@ type attempt struct {
 }
 
 func (s *Supervisor) newAttempt(r record) *attempt {
-	spec, isDeclared := s.config.Specs[r.Instance]
+	spec, isDeclared := s.getSpecs()[r.Instance]
 	if !isDeclared { // an adopted process is still watched for its exit
 		spec = Spec{Policy: manifest.NewPolicy(), Launch: manifest.Launch{Probe: manifest.NewProbe(manifest.ProbeNotify)}}
 	}

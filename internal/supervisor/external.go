@@ -16,7 +16,7 @@ func (s *Supervisor) AdoptExternal(grants []region.Grant) {
 	for _, grant := range grants {
 		switch {
 		case !s.canAccept(grant):
-		case s.attempts[grant.Instance] != nil || s.config.Specs[grant.Instance].Type != manifest.TypeExternal:
+		case s.attempts[grant.Instance] != nil || s.getSpecs()[grant.Instance].Type != manifest.TypeExternal:
 			s.config.Report(region.InstanceState{Grant: grant, Phase: region.PhaseReturned})
 		default:
 			a := s.newAttempt(s.newAdoptedRecord(grant))
@@ -28,7 +28,7 @@ func (s *Supervisor) AdoptExternal(grants []region.Grant) {
 		}
 	}
 	// A record of generation 0 gives the next agent that proof for the first grant of this boot.
-	for instance, spec := range s.config.Specs {
+	for instance, spec := range s.getSpecs() {
 		if spec.Type == manifest.TypeExternal && s.attempts[instance] == nil {
 			s.newAttempt(s.newRecord(region.Grant{Instance: instance}, region.PhaseIdle)).saveRecord()
 		}

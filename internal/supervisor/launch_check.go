@@ -9,7 +9,7 @@ import (
 // CheckLaunches implements Inspector.
 func (s *Supervisor) CheckLaunches() map[region.InstanceID]error {
 	problems := map[region.InstanceID]error{}
-	for instance := range s.config.Specs {
+	for instance := range s.getSpecs() {
 		if err := s.newAttempt(s.newRecord(region.Grant{Instance: instance}, region.PhaseIdle)).checkCommands(); err != nil {
 			problems[instance] = err
 		}

@@ -14,12 +14,9 @@ const (
 
 // rotateLogs keeps the instances' logs within maxLogBytes until the supervisor closes.
 func (s *Supervisor) rotateLogs() {
-	var paths []string
-	for instance := range s.config.Specs {
-		paths = append(paths, s.buildPaths(instance).log)
-	}
 	for sleep(s.ctx, logCheckInterval) {
-		for _, path := range paths {
+		for instance := range s.getSpecs() {
+			path := s.buildPaths(instance).log
 			if err := s.rotateLog(path); err != nil {
 				s.config.Logger.Warn("cannot rotate the log of an instance", "error", err)
 			}

@@ -47,6 +47,8 @@ type Runner interface {
 	// inventory lacks. It launches none: each is probed, or reported as PhaseReturned if it cannot
 	// be running. It is called once, also without such grants, before the first Launch.
 	AdoptExternal(grants []region.Grant)
+	// SetSpecs replaces Config.Specs for later launches. It keeps every instance, and affects no attempt.
+	SetSpecs(specs map[region.InstanceID]Spec)
 	// Close ends supervision and leaves the instances running.
 	Close() error
 }

@@ -7,17 +7,18 @@ import (
 	"net"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"lumen/internal/region"
 )
 
 // Supervisor is the Runner of real processes. Its methods are safe for concurrent use.
 type Supervisor struct {
-	config         Config
-	identity       identityHash
-	boot           bootHash
-	directoryNames map[region.InstanceID]string
-	notifySocket   *net.UnixConn
+	config       Config
+	identity     identityHash
+	boot         bootHash
+	specs        atomic.Pointer[specTable] // replaces config.Specs
+	notifySocket *net.UnixConn
 
 	ctx        context.Context // ends at Close
 	cancel     context.CancelFunc
@@ -53,14 +54,14 @@ func Open(config Config) (Runner, []region.InstanceState, error) {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	s := &Supervisor{
-		config:         config,
-		identity:       hashIdentity(config.Identity),
-		boot:           hashBootID(config.BootID),
-		directoryNames: nameInstanceDirectories(config.Specs),
-		attempts:       map[region.InstanceID]*attempt{},
-		diagnoses:      map[region.InstanceID]Diagnosis{},
-		rotatedBytes:   map[string]int64{},
+		config:       config,
+		identity:     hashIdentity(config.Identity),
+		boot:         hashBootID(config.BootID),
+		attempts:     map[region.InstanceID]*attempt{},
+		diagnoses:    map[region.InstanceID]Diagnosis{},
+		rotatedBytes: map[string]int64{},
 	}
+	s.storeSpecs(config.Specs)
 	socketName := formatSocketName("notify", config.Identity)
 	if s.notifySocket, err = bindSocket(socketName); err != nil {
 		return nil, nil, fmt.Errorf("bind notify socket %s: %w", socketName, err)

@@ -60,7 +60,7 @@ func Parse(compiled *plan.Plan, text string, kinds ...Kind) (Target, error) {
 	}
 }
 
-// findID returns -1 for an undeclared name.
+// findID returns -1 for an unknown name. It finds removed rows, whose instances may still run.
 func findID(compiled *plan.Plan, kind Kind, name string) int {
 	switch kind {
 	case Region:
@@ -72,13 +72,13 @@ func findID(compiled *plan.Plan, kind Kind, name string) int {
 	case Machine:
 		return slices.IndexFunc(compiled.Machines, func(machine plan.Machine) bool { return strings.EqualFold(machine.Name, name) })
 	case Service:
-		if id, found := compiled.FindService(name); found {
+		if id, found := compiled.FindServiceRow(name); found {
 			return int(id)
 		}
 	case Instance:
 		serviceName, indexText, _ := strings.Cut(name, "/")
-		service, found := compiled.FindService(serviceName)
-		if index, err := strconv.ParseUint(indexText, 10, 31); found && err == nil && int(index) < compiled.CountServiceInstances(service) {
+		service, found := compiled.FindServiceRow(serviceName)
+		if index, err := strconv.ParseUint(indexText, 10, 31); found && err == nil && int(index) < compiled.CountServiceInstances(service)+int(compiled.Services[service].RemovedCount) {
 			return int(compiled.GetInstanceID(service, region.InstanceIndex(index)))
 		}
 	}
@@ -133,17 +133,17 @@ func (t Target) ListMachines(compiled *plan.Plan) iter.Seq[region.MachineID] {
 	}
 }
 
-// ListInstances yields the instances of the target. It needs a complete plan.
+// ListInstances yields the instances of the target, removed ones included. It needs a complete plan.
 func (t Target) ListInstances(compiled *plan.Plan) iter.Seq[region.InstanceID] {
 	switch t.Kind {
 	case Instance:
 		return slices.Values([]region.InstanceID{region.InstanceID(t.ID)})
 	case Service:
-		return slices.Values(compiled.Services[t.ID].Instances)
+		return slices.Values(compiled.ListServiceInstances(region.ServiceID(t.ID)))
 	default:
 		return func(yield func(region.InstanceID) bool) {
 			for machine := range t.ListMachines(compiled) {
-				for _, id := range compiled.Machines[machine].Instances {
+				for _, id := range compiled.ListHostedInstances(machine) {
 					if !yield(id) {
 						return
 					}

@@ -12,7 +12,7 @@ import (
 // queue behind the others. It grants no access: certificates do. See journal/full-size-drill.md.
 type PriorityNetwork struct {
 	Network
-	HasPriority map[netip.Addr]bool
+	HasPriority func(netip.Addr) bool
 }
 
 // Listen implements Network.
@@ -26,7 +26,7 @@ func (n PriorityNetwork) Listen(ctx context.Context, address netip.AddrPort) (ne
 
 type priorityListener struct {
 	net.Listener
-	hasPriority map[netip.Addr]bool
+	hasPriority func(netip.Addr) bool
 	limiter     *rate.Limiter
 }
 
@@ -37,7 +37,7 @@ func (l *priorityListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if source, isTCP := connection.RemoteAddr().(*net.TCPAddr); isTCP && l.hasPriority[source.AddrPort().Addr().Unmap()] || l.limiter.Allow() {
+		if source, isTCP := connection.RemoteAddr().(*net.TCPAddr); isTCP && l.hasPriority(source.AddrPort().Addr().Unmap()) || l.limiter.Allow() {
 			return connection, nil
 		}
 		connection.Close()

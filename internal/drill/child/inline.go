@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lumen/internal/drill/fake"
@@ -20,6 +21,7 @@ type inlineRunner struct {
 	supervisor.EmulationInspector
 	link       *link
 	config     supervisor.Config
+	specs      atomic.Pointer[map[region.InstanceID]supervisor.Spec]
 	ctx        context.Context // ends at Close
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -28,6 +30,7 @@ type inlineRunner struct {
 func (l *link) openInlineRunner(config supervisor.Config) (supervisor.Runner, []region.InstanceState, error) {
 	r := &inlineRunner{link: l, config: config}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.SetSpecs(config.Specs)
 	var inventory []region.InstanceState
 	for _, instance := range slices.Sorted(maps.Keys(config.Specs)) {
 		if state := l.table.GetState(instance); state.Phase != region.PhaseIdle {
@@ -38,6 +41,8 @@ func (l *link) openInlineRunner(config supervisor.Config) (supervisor.Runner, []
 	}
 	return r, inventory, nil
 }
+
+func (r *inlineRunner) SetSpecs(specs map[region.InstanceID]supervisor.Spec) { r.specs.Store(&specs) }
 
 func (r *inlineRunner) Launch(grant region.Grant) {
 	state := region.InstanceState{Grant: grant, Phase: region.PhaseStarting}
@@ -55,7 +60,7 @@ func (r *inlineRunner) AdoptExternal(grants []region.Grant) {
 
 // resumeAttempt reports the phases that follow state, which the attempt entered at phaseTime.
 func (r *inlineRunner) resumeAttempt(state region.InstanceState, phaseTime ipc.Nanoseconds) {
-	spec := r.config.Specs[state.Instance]
+	spec := (*r.specs.Load())[state.Instance]
 	if state.Phase == region.PhaseStarting {
 		timeoutTime := ipc.Never
 		if spec.StartTimeout > 0 {

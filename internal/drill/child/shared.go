@@ -62,7 +62,7 @@ func (l *link) runSharedAgents(ctx context.Context, firstMachine region.MachineI
 			l.pipe.Flush()
 		}
 	}()
-	agents := map[region.MachineID]*sharedAgent{}
+	plans, agents := agent.NewSharedPlans(compiled), map[region.MachineID]*sharedAgent{}
 	var cancelled []*sharedAgent
 	for decoder := gob.NewDecoder(os.Stdin); ; {
 		var command Command
@@ -71,7 +71,7 @@ func (l *link) runSharedAgents(ctx context.Context, firstMachine region.MachineI
 		}
 		switch target := agents[command.Machine]; command.Operation {
 		case StartAgent:
-			agents[command.Machine] = l.startSharedAgent(ctx, compiled, command)
+			agents[command.Machine] = l.startSharedAgent(ctx, plans, compiled.Machines[command.Machine].Name, command)
 		case CancelAgent:
 			target.cancel()
 			cancelled = append(cancelled, target)
@@ -89,11 +89,11 @@ func (l *link) runSharedAgents(ctx context.Context, firstMachine region.MachineI
 	}
 }
 
-func (l *link) startSharedAgent(ctx context.Context, compiled *plan.Plan, command Command) *sharedAgent {
+func (l *link) startSharedAgent(ctx context.Context, plans *agent.SharedPlans, name string, command Command) *sharedAgent {
 	started := &sharedAgent{ended: make(chan struct{})}
 	ctx, started.cancel = context.WithCancel(ctx)
 	config := l.buildAgentConfig(command.Machine, command.BootID)
-	config.Plan, config.Logger = compiled, l.logger.With("agent", compiled.Machines[command.Machine].Name)
+	config.Plans, config.Logger = plans, l.logger.With("agent", name)
 	record := config.Recorder
 	config.Recorder = func(event history.Event) { // an agent records each grant and report before it acts on it
 		_ = waitUntilClear(&started.isFrozen, ctx.Err)

@@ -1,0 +1,56 @@
+package agent
+
+import (
+	"lumen/internal/plan"
+	"lumen/internal/region"
+)
+
+// GetNeededPlan returns the plan that the driver must load and pass to OfferPlans, if there is one.
+func (c *Core) GetNeededPlan() (plan.Revision, bool) { return c.subscription.GetNeededPlan() }
+
+// OfferPlans replaces the plans that the driver has loaded. The view adopts one when the ledger activates it.
+func (c *Core) OfferPlans(plans ...*plan.Plan) { c.subscription.OfferPlans(plans...) }
+
+// GetRoutingPlan returns the plan whose relay group the machine must use. It may be ahead of the
+// view's, because only the relays of the active plan can advance the view.
+func (c *Core) GetRoutingPlan() *plan.Plan {
+	if next := c.view.NextPlan(); next != nil && next.Revision == c.subscription.PlanStatus().Active {
+		return next
+	}
+	return c.view.Plan()
+}
+
+// followViewPlan follows the services that launches are gated on, and that new instances look up first.
+func (c *Core) followViewPlan() {
+	compiled := c.view.Plan()
+	for _, instance := range compiled.Machines[c.config.Machine].Instances {
+		for _, edge := range compiled.Services[compiled.GetInstance(instance).Service].Dependencies {
+			c.view.Follow(compiled.Edges[edge].To)
+		}
+	}
+	c.config.Plan = compiled
+}
+
+// holdsDependencies is false for one round trip after a plan has added a dependency.
+func (c *Core) holdsDependencies(instance region.InstanceID) bool {
+	compiled := c.view.Plan()
+	for _, edge := range compiled.Services[compiled.GetInstance(instance).Service].Dependencies {
+		if state, _ := c.view.GetService(compiled.Edges[edge].To); state == nil {
+			return false
+		}
+	}
+	return true
+}
+
+// isOfActivePlan is false for a grant that was checked against an earlier plan. The agent returns it,
+// so a process always has the command, edges and watts of one plan.
+func (c *Core) isOfActivePlan(grant region.Grant) bool {
+	return grant.Generation >= c.subscription.PlanStatus().FirstGeneration
+}
+
+func (c *Core) getStagedVersion() plan.Version {
+	if next := c.view.NextPlan(); next != nil {
+		return next.Revision.Version()
+	}
+	return 0
+}

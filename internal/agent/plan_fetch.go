@@ -1,0 +1,116 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"lumen/internal/datadir"
+	"lumen/internal/link"
+	"lumen/internal/lumenpb"
+	"lumen/internal/plan"
+)
+
+// relayFetchTimeout is how long an agent asks only its relay candidates for a plan. They get it from the
+// ledger nodes, whose load therefore grows with the groups and not with the machines.
+const relayFetchTimeout = 8 * time.Second
+
+// fetchSuccessor returns the files of a later plan than active.
+func (p *process) fetchSuccessor(ctx context.Context, active *datadir.PlanFiles, revision plan.Revision) (*datadir.PlanFiles, error) {
+	defer p.releaseMemory()
+	var files datadir.PlanFiles
+	err := p.fetchFromAny(ctx, p.selectPlanSources(active.Plan), func(source link.Upstream) (err error) {
+		fetch := func() (datadir.PlanFiles, error) { return p.fetchPlan(ctx, source, revision) }
+		if p.Plans != nil {
+			files, err = p.Plans.findOrFetch(ctx, revision, fetch)
+		} else {
+			files, err = fetch()
+		}
+		if err != nil {
+			return err
+		}
+		return files.Plan.CheckDescent(active.Plan, p.machine)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if files.Launches = (datadir.Launches{}); p.needsLaunches(active, files.Plan) {
+		// Up to every machine does, and only ledger nodes may send them.
+		_ = sleep(ctx, rand.N(computeDialDelay(len(files.Plan.Machines))+1))
+		err = p.fetchFromAny(ctx, p.listNodesInRandomOrder, func(node link.Upstream) error {
+			_, err := p.fetchLaunches(ctx, node, &files)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	// The rest is unchanged, or belongs to removed instances, which may still need their probe or stop_command.
+	for service, launch := range active.Launches {
+		if _, isFetched := files.Launches[service]; !isFetched {
+			files.Launches[service] = launch
+		}
+	}
+	return &files, nil
+}
+
+func (p *process) selectPlanSources(active *plan.Plan) func() []link.Upstream {
+	relays, startTime := p.listRelays(active), time.Now()
+	if p.Plans != nil || len(relays) == 0 || slices.Contains(active.GetRelayGroup(p.machine).Candidates, p.machine) {
+		return p.listNodesInRandomOrder
+	}
+	return func() []link.Upstream {
+		if time.Since(startTime) < relayFetchTimeout && p.usesRelay.Load() {
+			return shuffleUpstreams(relays)
+		}
+		return slices.Concat(p.listNodesInRandomOrder(), relays)
+	}
+}
+
+func (p *process) fetchPlan(ctx context.Context, source link.Upstream, revision plan.Revision) (files datadir.PlanFiles, err error) {
+	encoded, err := link.FetchFile(ctx, source, &lumenpb.FetchRequest{Revision: revision.Encode()})
+	if err == nil {
+		files, err = p.decodePlan(encoded)
+	}
+	if err == nil && files.Plan.Revision != revision {
+		err = fmt.Errorf("got plan %s, expected %s", files.Plan.Revision, revision)
+	}
+	return files, err
+}
+
+func (p *process) needsLaunches(active *datadir.PlanFiles, next *plan.Plan) bool {
+	for _, id := range next.Machines[p.machine].Instances {
+		service := next.GetInstance(id).Service
+		if len(active.Plan.ListLocalInstances(p.machine, service)) == 0 ||
+			active.Plan.Services[service].LaunchChangeCount != next.Services[service].LaunchChangeCount {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *process) stagePlan(ctx context.Context, files *datadir.PlanFiles) error {
+	bundle, err := files.BuildBundle()
+	if err == nil && p.Plans != nil {
+		if bundle.Plan, err = nil, p.Plans.writes.Acquire(ctx, 1); err == nil {
+			defer p.Plans.writes.Release(1)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return p.directory.StagePlan(bundle)
+}
+
+// servePlan is the link.FileSource of the machine's relay. Launch fields never pass through a relay.
+func (p *process) servePlan(_ context.Context, request *lumenpb.FetchRequest) ([]byte, error) {
+	revision := plan.DecodeRevision(request.Revision)
+	for _, files := range []*datadir.PlanFiles{p.plans.active.Load(), p.plans.next.Load()} {
+		if request.File == lumenpb.FetchRequest_PLAN && files != nil && files.Plan.Revision == revision && files.EncodedPlan != nil {
+			return files.EncodedPlan, nil
+		}
+	}
+	return nil, fmt.Errorf("this relay does not serve the file %s of plan %s", request.File, revision)
+}

@@ -1,0 +1,150 @@
+package agent
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lumen/internal/datadir"
+	"lumen/internal/plan"
+	"lumen/internal/supervisor"
+)
+
+// When a plan changes a relay group, the old relay first gets time to tell its agents of the
+// activation, and the new one to listen.
+const (
+	relayRestartDelay = 100 * time.Millisecond
+	reconnectDelay    = 300 * time.Millisecond
+)
+
+// planSwitch holds the plans that the agent has loaded. Only the goroutine that drives the core changes it.
+type planSwitch struct {
+	active, next atomic.Pointer[datadir.PlanFiles] // active is that of the view
+	isNextStored bool
+
+	needed      plan.Revision // of next, or of the fetch in progress
+	cancelFetch context.CancelFunc
+	fetched     chan fetchedPlan // nil without a fetch
+	fetches     sync.WaitGroup
+	fetchMutex  sync.Mutex // keeps a canceled fetch from overwriting the staged file of a later one
+}
+
+type fetchedPlan struct {
+	files    *datadir.PlanFiles
+	isStored bool
+}
+
+func (s *planSwitch) discardNext() {
+	if s.cancelFetch != nil {
+		s.cancelFetch()
+	}
+	s.needed, s.cancelFetch, s.fetched = plan.Revision{}, nil, nil
+	s.next.Store(nil)
+}
+
+func (s *planSwitch) close() {
+	s.discardNext()
+	s.fetches.Wait()
+}
+
+func (p *process) setActiveFiles(files *datadir.PlanFiles) {
+	p.plans.active.Store(files)
+	p.directory.Credentials.RevokeMachines(files.Plan.IsRevoked)
+}
+
+// followPlans must be called between each input of the core and its Flush.
+func (p *process) followPlans(ctx context.Context, core *Core, runner supervisor.Runner) {
+	s := &p.plans
+	if core.View().Plan() != s.active.Load().Plan {
+		p.activateNextPlan(runner)
+		p.offerPlans(core)
+	}
+	switch revision, isNeeded := core.GetNeededPlan(); {
+	case isNeeded && revision != s.needed:
+		s.discardNext()
+		p.offerPlans(core)
+		p.startFetch(ctx, revision)
+	case !isNeeded && s.cancelFetch != nil:
+		s.discardNext()
+		p.offerPlans(core)
+	}
+	if s.fetched != nil {
+		p.usesRelay.Store(core.subscription.UsesRelay())
+	}
+}
+
+func (p *process) activateNextPlan(runner supervisor.Runner) {
+	files := p.plans.next.Load()
+	if p.plans.isNextStored {
+		if err := p.directory.ActivateStagedPlan(); err != nil {
+			p.Logger.Warn("plan not stored", "error", err)
+		}
+	}
+	p.setActiveFiles(files)
+	p.plans.discardNext()
+	runner.SetSpecs(p.buildSpecs(files))
+	p.Logger.Info("plan changed", "plan_version", files.Plan.Revision.Version())
+	// By then the relay has dropped the old plan too.
+	time.AfterFunc(time.Second, p.releaseMemory)
+}
+
+// startFetch ignores the end of ctx, so that the fetch survives a change of the upstreams.
+func (p *process) startFetch(ctx context.Context, revision plan.Revision) {
+	s, active, fetched := &p.plans, p.plans.active.Load(), make(chan fetchedPlan, 1)
+	ctx, s.cancelFetch = context.WithCancel(context.WithoutCancel(ctx))
+	s.needed, s.fetched = revision, fetched
+	p.usesRelay.Store(true)
+	s.fetches.Go(func() {
+		s.fetchMutex.Lock()
+		defer s.fetchMutex.Unlock()
+		files, err := p.fetchSuccessor(ctx, active, revision)
+		if err != nil {
+			return // it was canceled
+		}
+		// Without the file the agent fetches the plan again after a restart.
+		if err = p.stagePlan(ctx, files); err != nil && ctx.Err() == nil {
+			p.Logger.Warn("plan not stored", "error", err)
+		}
+		fetched <- fetchedPlan{files, err == nil}
+	})
+}
+
+func (p *process) acceptFetchedPlan(core *Core, fetched fetchedPlan) {
+	p.plans.next.Store(fetched.files)
+	p.plans.isNextStored, p.plans.fetched = fetched.isStored, nil
+	p.offerPlans(core)
+}
+
+func (p *process) offerPlans(core *Core) {
+	p.store.Update(func() { core.OfferPlans(p.listLoadedPlans()...) })
+	p.hasPlans.Raise()
+}
+
+func (p *process) listLoadedPlans() []*plan.Plan {
+	// In this order a plan that is being activated is seen at least once.
+	next, active := p.plans.next.Load(), p.plans.active.Load()
+	if next == nil {
+		return []*plan.Plan{active.Plan}
+	}
+	return []*plan.Plan{active.Plan, next.Plan}
+}
+
+// routeWatch notices that the active plan gives the machine another relay group.
+type routeWatch struct {
+	plan    *plan.Plan       // one with the group that is in use
+	expired <-chan time.Time // nil until the group changes
+}
+
+func (p *process) checkRoutes(core *Core, watch *routeWatch) {
+	switch current := core.GetRoutingPlan(); {
+	case current == watch.plan || watch.expired != nil:
+	case current.HasRelayGroupOf(watch.plan, p.machine):
+		watch.plan = current
+	case slices.Contains(current.GetRelayGroup(p.machine).Candidates, p.machine):
+		watch.expired = time.After(relayRestartDelay)
+	default:
+		watch.expired = time.After(reconnectDelay)
+	}
+}

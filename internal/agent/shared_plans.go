@@ -1,0 +1,63 @@
+package agent
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"lumen/internal/datadir"
+	"lumen/internal/plan"
+)
+
+const (
+	maxSharedPlans = 3 // besides the plan of lumen init
+	// maxSharedWrites bounds the threads that wait for the disk.
+	maxSharedWrites = 4
+)
+
+// SharedPlans lets the agents of one process, as in a large drill, hold one copy of each plan. One of
+// them fetches a new plan for all, and their directories store only their launch fields.
+type SharedPlans struct {
+	fetches, writes *semaphore.Weighted
+
+	mutex sync.Mutex
+	plans []datadir.PlanFiles // without launches
+}
+
+// NewSharedPlans takes the complete plan of lumen init.
+func NewSharedPlans(initial *plan.Plan) *SharedPlans {
+	return &SharedPlans{fetches: semaphore.NewWeighted(1), writes: semaphore.NewWeighted(maxSharedWrites), plans: []datadir.PlanFiles{{Plan: initial}}}
+}
+
+// find accepts a nil receiver.
+func (s *SharedPlans) find(revision plan.Revision) (_ datadir.PlanFiles, isFound bool) {
+	if s != nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if i := slices.IndexFunc(s.plans, func(files datadir.PlanFiles) bool { return files.Plan.Revision == revision }); i >= 0 {
+			return s.plans[i], true
+		}
+	}
+	return datadir.PlanFiles{}, false
+}
+
+func (s *SharedPlans) findOrFetch(ctx context.Context, revision plan.Revision, fetch func() (datadir.PlanFiles, error)) (datadir.PlanFiles, error) {
+	if err := s.fetches.Acquire(ctx, 1); err != nil {
+		return datadir.PlanFiles{}, err
+	}
+	defer s.fetches.Release(1)
+	if files, isFound := s.find(revision); isFound {
+		return files, nil
+	}
+	files, err := fetch()
+	if err == nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if s.plans = append(s.plans, files); len(s.plans) > 1+maxSharedPlans {
+			s.plans = slices.Delete(s.plans, 1, 2)
+		}
+	}
+	return files, err
+}

@@ -1,0 +1,93 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"lumen/internal/manifest"
+	"lumen/internal/plan"
+	"lumen/internal/region"
+)
+
+// formerCharge holds the watts of a service, or the domain of a machine, for its grants below
+// endGeneration. An open grant keeps both until it closes (P2).
+type formerCharge struct {
+	id                   uint32
+	endGeneration        region.Generation
+	startWatts, runWatts region.Milliwatts
+	domain               region.DomainID
+}
+
+// formerCharges is sorted by id, then by endGeneration.
+type formerCharges []formerCharge
+
+// find returns the charge of a grant, which is present unless an entry covers its generation.
+func (c formerCharges) find(present formerCharge, generation region.Generation) formerCharge {
+	i := sort.Search(len(c), func(i int) bool {
+		return c[i].id > present.id || c[i].id == present.id && c[i].endGeneration > generation
+	})
+	if i < len(c) && c[i].id == present.id {
+		return c[i]
+	}
+	return present
+}
+
+func describeWatts(compiled *plan.Plan, id uint32) formerCharge {
+	return formerCharge{id: id, startWatts: compiled.Services[id].StartWatts, runWatts: compiled.Services[id].RunWatts}
+}
+
+func describeDomain(compiled *plan.Plan, id uint32) formerCharge {
+	return formerCharge{id: id, domain: compiled.Machines[id].Domain}
+}
+
+// getGrantCharge returns the watts that the open grant of an instance holds, and the lowest domain that it holds them in.
+func (s *State) getGrantCharge(id region.InstanceID) (region.Milliwatts, region.DomainID) {
+	placement, instance := s.plan.Instances[id], s.instances[id]
+	former := s.plans.formerWatts.find(describeWatts(s.plan, uint32(placement.Service)), instance.Generation)
+	return getGrantWatts(&plan.Service{Policy: manifest.Policy{StartWatts: former.startWatts, RunWatts: former.runWatts}}, instance.Phase),
+		s.plans.formerDomains.find(describeDomain(s.plan, uint32(placement.Machine)), instance.Generation).domain
+}
+
+// accountFormerCharge replaces what usage.add has charged by what the grant was given with.
+func (s *State) accountFormerCharge(id region.InstanceID, sign int32) {
+	if len(s.plans.formerWatts)+len(s.plans.formerDomains) == 0 || !s.hasOpenGrant(id) {
+		return
+	}
+	placement, factor := s.plan.Instances[id], region.Milliwatts(sign)
+	s.usage.charge(placement.Machine, -factor*getGrantWatts(s.plan.GetService(id), s.instances[id].Phase))
+	watts, domain := s.getGrantCharge(id)
+	for _, ancestor := range s.plan.Domains[domain].Path {
+		s.usage.draw[ancestor] += factor * watts
+	}
+}
+
+func (s *State) carryWatts(next *plan.Plan) formerCharges {
+	return s.carryCharges(s.plans.formerWatts, next, len(s.plan.Services), describeWatts,
+		func(id uint32) []region.InstanceID { return s.plan.ListServiceInstances(region.ServiceID(id)) })
+}
+
+func (s *State) carryDomains(next *plan.Plan) formerCharges {
+	return s.carryCharges(s.plans.formerDomains, next, len(s.plan.Machines), describeDomain,
+		func(id uint32) []region.InstanceID { return s.plan.ListHostedInstances(region.MachineID(id)) })
+}
+
+// carryCharges adds the rows that next changes, and drops the entries that no open grant needs. The
+// generation has been raised.
+func (s *State) carryCharges(
+	charges formerCharges, next *plan.Plan, rowCount int, describe func(*plan.Plan, uint32) formerCharge, listInstances func(uint32) []region.InstanceID,
+) formerCharges {
+	charges = slices.Clone(charges)
+	for id := range uint32(rowCount) {
+		if former := describe(s.plan, id); former != describe(next, id) {
+			former.endGeneration = s.generation
+			charges = append(charges, former)
+		}
+	}
+	slices.SortStableFunc(charges, func(a, b formerCharge) int { return cmp.Compare(a.id, b.id) })
+	return slices.DeleteFunc(charges, func(charge formerCharge) bool {
+		return !slices.ContainsFunc(listInstances(charge.id), func(id region.InstanceID) bool {
+			return s.hasOpenGrant(id) && s.instances[id].Generation < charge.endGeneration
+		})
+	})
+}

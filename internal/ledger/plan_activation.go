@@ -1,0 +1,113 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"lumen/internal/plan"
+	"lumen/internal/region"
+)
+
+// PlanActivation makes the staged plan the active one. It is a compare-and-swap: Revision must directly
+// follow the active plan's.
+type PlanActivation struct {
+	Revision plan.Revision
+	Event    Event
+	// StopsRemoved orders the stop of every removed instance that has an open grant.
+	StopsRemoved bool
+}
+
+var errNotStaged = errors.New("the plan is not staged, or does not follow the active one")
+
+// CheckSuccessor returns why the ledger would refuse to activate next, a successor of Plan, now.
+func (s *State) CheckSuccessor(next *plan.Plan) error {
+	for _, relocation := range plan.ListRelocations(s.plan, next) {
+		if err := s.checkVacated(relocation.Origin); err != nil {
+			return err
+		}
+	}
+	hasRecord := func(id region.InstanceID) bool { return s.instances[id].Phase != region.PhaseIdle }
+	for id := range s.plan.Services {
+		// The type decides what closes a grant, so a change could close one whose process lives (P3).
+		if service := &s.plan.Services[id]; service.Type != next.Services[id].Type && slices.ContainsFunc(s.plan.ListServiceInstances(region.ServiceID(id)), hasRecord) {
+			return fmt.Errorf("the type of service %s cannot change while it has running or completed instances; run lumen stop service/%[1]s first, or rename it", service.Name)
+		}
+	}
+	for id := range s.plan.Machines {
+		if machine := &next.Machines[id]; machine.IsRevoked && !s.plan.Machines[id].IsRevoked && !s.IsMachineIdle(region.MachineID(id)) {
+			return fmt.Errorf("removed machine %s got a grant during the change; repeat the command", machine.Name)
+		}
+	}
+	return nil
+}
+
+// IsMachineIdle reports whether a machine certainly has no open grant.
+func (s *State) IsMachineIdle(id region.MachineID) bool {
+	return !s.machines[id].IsUnaccounted && !slices.ContainsFunc(s.plan.ListHostedInstances(id), s.hasOpenGrant)
+}
+
+func (s *State) hasOpenGrant(id region.InstanceID) bool { return s.instances[id].Phase.IsOpen() }
+
+// checkVacated fails unless an instance certainly has no process (P3).
+func (s *State) checkVacated(id region.InstanceID) error {
+	machineID := s.plan.Instances[id].Machine
+	machine, machineName, name := &s.machines[machineID], s.plan.Machines[machineID].Name, s.plan.FormatInstance(id)
+	mayRun := s.hasOpenGrant(id) || machine.IsUnaccounted || machine.Owner == OwnerScheduler && !machine.IsFenced
+	switch {
+	case !mayRun:
+		return nil
+	case !machine.Status.IsConfirmed():
+		return fmt.Errorf("%s may still run on %s, which is silent; make sure that the machine is powered off, and run lumen fence %[2]s first", name, machineName)
+	case machine.Owner == OwnerScheduler:
+		return fmt.Errorf("%s may run on %s under the region's normal scheduler; move it there, and apply the new placement", name, machineName)
+	default:
+		return fmt.Errorf("%s has an open grant on %s; run lumen stop %[1]s first, and wait for its exit", name, machineName)
+	}
+}
+
+// applyActivation is the last step of an entry, because it replaces all derived state.
+func (s *State) applyActivation(activation *PlanActivation) {
+	staged := s.plans.staged
+	if staged == nil || staged.Revision != activation.Revision || staged.Revision.ChangeCount != s.plan.Revision.ChangeCount+1 {
+		s.changes.PlanRefusal = errNotStaged
+		return
+	}
+	s.plans.discardStaged()
+	next, _, err := staged.Decode()
+	if err == nil {
+		err = s.CheckSuccessor(next)
+	}
+	if s.changes.PlanRefusal = err; err != nil {
+		return
+	}
+
+	s.generation++
+	s.recordEvent(activation.Event)
+	s.plans.appendVersion(PlanVersion{staged.Revision, s.generation, s.events[len(s.events)-1], staged.Encoded})
+	s.plans.active = staged
+	changes := s.changes
+	*s = *deriveState(next, s.carryRecords(next))
+	s.changes = changes
+	s.changes.PlanChanged, s.changes.GenerationRaised, s.changes.Waivers = true, true, nil
+
+	for id := range region.ServiceID(len(next.Services)) {
+		s.expireWaiversOfTarget(id)
+		if activation.StopsRemoved {
+			for _, instance := range next.ListServiceInstances(id)[len(next.Services[id].Instances):] {
+				s.orderStop(instance)
+			}
+		}
+	}
+}
+
+// findPortHolder returns the service of a removed instance that still runs on the port of placement. A new instance
+// could not bind it, and its probe would be answered by the old process.
+func (s *State) findPortHolder(placement plan.Instance) (holder region.ServiceID, isHeld bool) {
+	for _, id := range s.plan.ListHostedInstances(placement.Machine)[len(s.plan.Machines[placement.Machine].Instances):] {
+		if removed := s.plan.Instances[id]; removed.Port == placement.Port && removed.Port != 0 && s.hasOpenGrant(id) {
+			return removed.Service, true
+		}
+	}
+	return 0, false
+}
