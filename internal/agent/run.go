@@ -234,7 +234,7 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 				return err
 			}
 		case service := <-p.store.FollowRequests():
-			p.store.Update(func() { core.FollowService(service) })
+			p.store.Follow(service, core.FollowService)
 		case inspect := <-p.inspections:
 			inspect(core, runner)
 		case fetched := <-p.plans.fetched:

@@ -34,6 +34,17 @@ func NewStore() *Store {
 // FollowRequests delivers the services that lookups need and the view does not hold.
 func (s *Store) FollowRequests() <-chan region.ServiceID { return s.followRequests }
 
+// Follow calls follow under the write lock, for service and for the queued requests. It wakes no
+// lookup: each would repeat its request at once, and so spin until the upstream has replied.
+func (s *Store) Follow(service region.ServiceID, follow func(region.ServiceID)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	follow(service)
+	for range len(s.followRequests) {
+		follow(<-s.followRequests)
+	}
+}
+
 // Attach makes the store answer from view, in place of any earlier one. From then on the caller
 // changes view only inside Update. The goroutine that calls Update may read it at any time.
 func (s *Store) Attach(view *readyset.View) {
