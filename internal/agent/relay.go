@@ -31,7 +31,7 @@ func (p *process) listRelays(compiled *plan.Plan) []link.Upstream {
 // computeDialDelay keeps the handshakes of a large region from sustaining the overload that caused
 // them (journal/full-size-drill.md).
 func computeDialDelay(machineCount int) time.Duration {
-	const delayPerMachine, maxDelay = 100 * time.Microsecond, 4 * time.Second
+	const delayPerMachine, maxDelay = 250 * time.Microsecond, 10 * time.Second
 	return min(time.Duration(machineCount)*delayPerMachine, maxDelay)
 }
 

@@ -31,7 +31,7 @@ func (d *Drill) GetProgress() rehearsal.Progress {
 // FindLeader waits until a ledger node leads.
 func (d *Drill) FindLeader(ctx context.Context) (region.NodeID, error) {
 	for {
-		status, err := d.cluster.operator.GetStatus(ctx)
+		status, err := d.cluster.operator.GetLedgerStatus(ctx)
 		if err != nil {
 			return 0, fmt.Errorf("wait for a leader: %w", err)
 		}

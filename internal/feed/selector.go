@@ -40,7 +40,11 @@ func (s UpstreamSet) Contains(index UpstreamIndex) bool { return s&(1<<index) !=
 func listUpstreamsBelow(end int) UpstreamSet { return 1<<end - 1 }
 
 // Route says where a request goes, and which streams stay open. Keep includes Send.
-type Route struct{ Send, Keep UpstreamSet }
+type Route struct {
+	Send, Keep UpstreamSet
+	// IsFallback says that the ledger nodes are included only because no relay replies.
+	IsFallback bool
+}
 
 // Topology counts the upstreams of one subscriber.
 type Topology struct{ RelayCount, NodeCount int }
@@ -136,8 +140,7 @@ func (s *selector) chooseRoute(now clock.Instant, isProbe bool) Route {
 		s.unansweredSince = min(s.unansweredSince, now)
 	}
 	if now >= s.getSearchTime() {
-		searched := s.listSearchedUpstreams(now)
-		return Route{Send: searched, Keep: searched}
+		return s.chooseSearchRoute(now)
 	}
 	route := Route{Send: 1 << s.current, Keep: 1<<s.current | listUpstreamsBelow(min(int(s.current), s.RelayCount))}
 	if isProbe && now >= s.upgradeTime {
@@ -146,7 +149,7 @@ func (s *selector) chooseRoute(now clock.Instant, isProbe bool) Route {
 	return route
 }
 
-func (s *selector) listSearchedUpstreams(now clock.Instant) UpstreamSet {
+func (s *selector) chooseSearchRoute(now clock.Instant) Route {
 	if !s.isSearching {
 		delayLimit := fallbackDelay
 		if !s.hasHeardLeader {
@@ -160,8 +163,9 @@ func (s *selector) listSearchedUpstreams(now clock.Instant) UpstreamSet {
 		s.recheckTime = s.drawRecheckTime(now)
 	}
 	hasNoRelay := now >= s.fallbackTime && now.Sub(s.relayReplyTime) >= leaderTimeout
-	if s.wasDirect || hasNoRelay || now >= s.recheckTime {
-		return listUpstreamsBelow(s.RelayCount + s.NodeCount)
+	searched, needsNodes := listUpstreamsBelow(s.RelayCount), s.wasDirect || now >= s.recheckTime
+	if needsNodes || hasNoRelay {
+		searched = listUpstreamsBelow(s.RelayCount + s.NodeCount)
 	}
-	return listUpstreamsBelow(s.RelayCount)
+	return Route{Send: searched, Keep: searched, IsFallback: hasNoRelay && !needsNodes}
 }

@@ -35,8 +35,8 @@ type Delivery struct {
 type Client struct {
 	// DuplicateCount is the number of extra copies of each request, for load tests.
 	DuplicateCount int
-	// DialDelay is the longest that a dial waits: for a new relay that has accepted a connection and
-	// not yet heard a leader; to a node, for any relay that has a connection; and after a node's refusals.
+	// DialDelay is the longest that a dial waits after a node's refusals, or for a new relay that has
+	// neither failed nor heard a leader. A fallback waits twice as long for relays that are merely slow.
 	DialDelay time.Duration
 
 	upstreams  []Upstream
@@ -56,7 +56,7 @@ func (c *Client) Deliveries() <-chan Delivery { return c.deliveries }
 // Send queues a request without blocking. The streams that it opens end with ctx at the latest.
 // An empty route closes every connection.
 func (c *Client) Send(ctx context.Context, route feed.Route, request *protocol.Request) {
-	now, isAttemptPending, hasRelayConnection := clock.Now(), false, false
+	now, isAttemptPending, hasSlowRelay := clock.Now(), false, false
 	c.endStreams(now, route.Keep)
 	for i, current := range c.senders {
 		if !route.Send.Contains(feed.UpstreamIndex(i)) {
@@ -69,12 +69,13 @@ func (c *Client) Send(ctx context.Context, route feed.Route, request *protocol.R
 		if !current.isInUse {
 			current.isInUse, current.changeTime = true, now
 		}
-		isRelay, isConnected, isNew := c.upstreams[i].IsRelay, current.isConnected.Load(), now.Sub(current.changeTime) < c.DialDelay
-		if mustWait := isNew && (isAttemptPending || !isRelay && hasRelayConnection); isConnected || !mustWait {
-			current.outgoing.put(request, mergeRequests)
+		isRelay, isConnected, age := c.upstreams[i].IsRelay, current.isConnected.Load(), now.Sub(current.changeTime)
+		if mustWait := isRelay && isAttemptPending && age < c.DialDelay || !isRelay && route.IsFallback && hasSlowRelay && age < 2*c.DialDelay; mustWait && !isConnected {
+			continue
 		}
-		if isRelay && isConnected {
-			hasRelayConnection, isAttemptPending = true, isAttemptPending || isNew && !current.hasHeardLeader.Load()
+		current.outgoing.put(request, mergeRequests)
+		if isRelay && (isConnected || !current.hasFailed.Load()) {
+			hasSlowRelay, isAttemptPending = true, isAttemptPending || !current.hasHeardLeader.Load()
 		}
 	}
 }

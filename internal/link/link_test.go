@@ -62,7 +62,7 @@ func startUpstreams(t *testing.T) (*Client, []*testUpstream) {
 }
 
 func sendProbe(t *testing.T, client *Client, upstreams feed.UpstreamSet) {
-	client.Send(t.Context(), feed.Route{Send: upstreams, Keep: upstreams}, &protocol.Request{NeedsReply: true})
+	client.Send(t.Context(), feed.Route{Send: upstreams, Keep: upstreams, IsFallback: true}, &protocol.Request{NeedsReply: true})
 }
 
 func TestRepeatedSearchReusesConnections(t *testing.T) {
@@ -92,7 +92,7 @@ func TestSlowRelayPostponesLaterDials(t *testing.T) {
 		if len(client.senders[index].outgoing) > 0 || servers[index].dialCount.Load() > 0 {
 			t.Errorf("upstream %d was dialed during the first relay's attempt", index)
 		}
-		client.senders[index].changeTime = clock.Now().Add(-client.DialDelay)
+		client.senders[index].changeTime = clock.Now().Add(-2 * client.DialDelay)
 	}
 	sendProbe(t, client, 0b1111)
 	for _, server := range servers {

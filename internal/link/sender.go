@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -15,14 +16,14 @@ import (
 )
 
 const (
-	// silenceTimeout ends a stream without replies. After a partition a new connection works at once,
-	// while the old one may sit in TCP's retransmission backoff for minutes.
-	silenceTimeout = 5 * time.Second
+	// silenceTimeout ends a stream without replies. It is long because a new connection does not help
+	// with a slow peer, and the kernel ends the connection to a dead one much sooner.
+	silenceTimeout = 30 * time.Second
 	// minDialBackoff doubles with each connection to a ledger node that brings no update.
 	minDialBackoff = time.Second
 )
 
-var errSilent = errors.New("no reply for at least " + silenceTimeout.String())
+var errSilent = errors.New("no reply for " + silenceTimeout.String())
 
 // sender keeps the connection to one upstream.
 type sender struct {
@@ -35,6 +36,7 @@ type sender struct {
 	isInUse    bool
 	changeTime clock.Instant // of isInUse
 
+	hasFailed atomic.Bool
 	// These describe the latest TCP connection.
 	isConnected, hasUpdate, hasHeardLeader atomic.Bool
 }
@@ -51,9 +53,8 @@ func (c *Client) startSender(ctx context.Context, index feed.UpstreamIndex) *sen
 func (s *sender) run(ctx context.Context, upstream *Upstream) {
 	var backoff time.Duration
 	var dialTime clock.Instant
-	hasFailed := false
 	_ = s.outgoing.forward(ctx, func(first *protocol.Request) error {
-		if first == nil || hasFailed && !first.NeedsReply || clock.Now() < dialTime {
+		if first == nil || s.hasFailed.Load() && !first.NeedsReply || clock.Now() < dialTime {
 			return nil
 		}
 		err := s.runConnection(ctx, upstream, first)
@@ -64,10 +65,9 @@ func (s *sender) run(ctx context.Context, upstream *Upstream) {
 			backoff = 0
 		}
 		dialTime = clock.Now().Add(rand.N(backoff + 1))
-		if !hasFailed {
+		if !s.hasFailed.Swap(true) {
 			s.client.logger.Warn("upstream unreachable", "upstream", upstream.Name, "error", err)
 		}
-		hasFailed = true
 		return s.deliver(ctx, &protocol.Update{IsUnavailable: true})
 	})
 }
@@ -76,8 +76,7 @@ func (s *sender) runConnection(ctx context.Context, upstream *Upstream, first *p
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var isIdle atomic.Bool
-	timeout := silenceTimeout + s.client.DialDelay
-	watchdog := time.AfterFunc(timeout, func() {
+	watchdog := time.AfterFunc(silenceTimeout, func() {
 		if !isIdle.Load() {
 			cancel(errSilent)
 		}
@@ -92,10 +91,10 @@ func (s *sender) runConnection(ctx context.Context, upstream *Upstream, first *p
 	s.isConnected.Store(true)
 	defer s.isConnected.Store(false)
 	if err := connection.Handshake(ctx); err != nil {
-		return err
+		return cmp.Or(context.Cause(ctx), err)
 	}
 	context.AfterFunc(ctx, connection.Close)
-	go func() { cancel(s.receiveUpdates(ctx, connection, func() { watchdog.Reset(timeout) })) }()
+	go func() { cancel(s.receiveUpdates(ctx, connection, func() { watchdog.Reset(silenceTimeout) })) }()
 
 	send := func(request *protocol.Request) error {
 		if request == nil {
@@ -103,15 +102,15 @@ func (s *sender) runConnection(ctx context.Context, upstream *Upstream, first *p
 			return connection.EndStream("")
 		}
 		if isIdle.Load() {
-			watchdog.Reset(timeout)
+			watchdog.Reset(silenceTimeout)
 			isIdle.Store(false)
 		}
 		return connection.SendCopies(request.Encode(), 1+s.client.DuplicateCount)
 	}
-	if err := send(first); err != nil {
-		return err
+	if err = send(first); err == nil {
+		err = s.outgoing.forward(ctx, send)
 	}
-	return s.outgoing.forward(ctx, send)
+	return cmp.Or(context.Cause(ctx), err)
 }
 
 func (s *sender) receiveUpdates(ctx context.Context, connection *transport.FrameConnection, noteReply func()) error {

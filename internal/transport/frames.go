@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -10,6 +11,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/protobuf/proto"
@@ -26,6 +28,11 @@ const (
 	frameHeaderBytes = 4
 	endFlag          = 1 << 31
 )
+
+// frameUserTimeout ends a dial or a connection that the peer's kernel does not acknowledge. Unlike a
+// timer of this process, it does not fire because either process is slow. After a partition a new
+// connection works at once, while the old one may sit in TCP's retransmission backoff for minutes.
+const frameUserTimeout = 3 * time.Second
 
 // frameBuffers are held only during a call, so that an idle connection has none.
 var frameBuffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -47,7 +54,7 @@ type FrameConnection struct {
 
 // DialFrames opens a TCP connection to a server that has Config.ServeFrames. Call Handshake next.
 func DialFrames(ctx context.Context, address netip.AddrPort, config Config) (*FrameConnection, error) {
-	raw, err := config.dial(ctx, address)
+	raw, err := cmp.Or[Network](config.Network, HostNetwork{UserTimeout: frameUserTimeout}).Dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}

@@ -58,12 +58,6 @@ type Config struct {
 	ServeFrames func(connection *FrameConnection, peer pki.Identity)
 }
 
-func (c Config) dial(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	return SelectNetwork(c.Network).Dial(ctx, address)
-}
-
 func (c Config) getMessageLimit() int { return cmp.Or(c.MaxMessageBytes, DefaultMaxMessageBytes) }
 
 // NewGRPCServer returns a server for a listener from Listen. End it with Stop: GracefulStop waits
@@ -96,7 +90,11 @@ func NewGRPCClient(address netip.AddrPort, config Config, options ...grpc.DialOp
 	reconnect := backoff.DefaultConfig
 	reconnect.BaseDelay, reconnect.MaxDelay = minReconnectDelay, maxReconnectDelay
 	return grpc.NewClient("passthrough:///"+pki.ServerName, append([]grpc.DialOption{
-		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return config.dial(ctx, address) }),
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+			ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+			defer cancel()
+			return SelectNetwork(config.Network).Dial(ctx, address)
+		}),
 		grpc.WithNoProxy(),
 		grpc.WithTransportCredentials(revocableTLS{credentials.NewTLS(tlsConfig), config}),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnect, MinConnectTimeout: handshakeTimeout}),

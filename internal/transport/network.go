@@ -3,12 +3,16 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // Network opens TCP connections. A drill substitutes one that injects partitions. Every function of
@@ -21,11 +25,20 @@ type Network interface {
 }
 
 // HostNetwork is the kernel's network stack.
-type HostNetwork struct{}
+type HostNetwork struct {
+	// UserTimeout, if set, is the TCP_USER_TIMEOUT of each dial and its connection.
+	UserTimeout time.Duration
+}
 
 // Dial implements Network.
-func (HostNetwork) Dial(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "tcp", address.String())
+func (n HostNetwork) Dial(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
+	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) (err error) {
+		controlErr := socket.Control(func(descriptor uintptr) {
+			err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(n.UserTimeout.Milliseconds()))
+		})
+		return cmp.Or(controlErr, err)
+	}}
+	return dialer.DialContext(ctx, "tcp", address.String())
 }
 
 // Listen implements Network.

@@ -7,17 +7,17 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"time"
 
 	"lumen/internal/agent"
 	"lumen/internal/datadir"
-	"lumen/internal/drill/ipc"
 	"lumen/internal/history"
 	"lumen/internal/plan"
 	"lumen/internal/region"
 )
 
 // flushInterval bounds the delay of a message that no network write follows.
-const flushInterval = 2 * ipc.Millisecond
+const flushInterval = 2 * time.Millisecond
 
 // Operation is what a Command does.
 type Operation uint8
@@ -56,12 +56,9 @@ func (l *link) runSharedAgents(ctx context.Context, firstMachine region.MachineI
 	if err != nil {
 		return err
 	}
-	l.pipe = l.pipe.WithBuffer()
-	go func() {
-		for l.pipe.SleepUntil(ipc.ReadClock() + flushInterval) {
-			l.pipe.Flush()
-		}
-	}()
+	var flushTimer *time.Timer
+	l.pipe = l.pipe.WithBuffer(func() { flushTimer.Reset(flushInterval) })
+	flushTimer = time.AfterFunc(flushInterval, l.pipe.Flush)
 	plans, agents := agent.NewSharedPlans(compiled), map[region.MachineID]*sharedAgent{}
 	var cancelled []*sharedAgent
 	for decoder := gob.NewDecoder(os.Stdin); ; {

@@ -83,13 +83,17 @@ type Pipe struct {
 }
 
 type messageBuffer struct {
-	mutex    sync.Mutex
-	messages []byte
+	mutex         sync.Mutex
+	messages      []byte
+	scheduleFlush func()
 }
 
 // WithBuffer returns a pipe whose Send may return before the kernel holds the message. To keep the
-// pipe's order causal, call Flush before any effect that another process can see.
-func (p Pipe) WithBuffer() Pipe { return Pipe{p.descriptor, &messageBuffer{}} }
+// pipe's order causal, call Flush before any effect that another process can see. Send calls
+// scheduleFlush when the buffer gets its first message.
+func (p Pipe) WithBuffer(scheduleFlush func()) Pipe {
+	return Pipe{p.descriptor, &messageBuffer{scheduleFlush: scheduleFlush}}
+}
 
 // Flush returns once the kernel holds every message that was sent before the call.
 func (p Pipe) Flush() {
@@ -131,6 +135,9 @@ func (p Pipe) Send(header Header, payload []byte) {
 	defer p.buffer.mutex.Unlock()
 	if len(p.buffer.messages)+len(payload) > MaxPayloadBytes {
 		p.writeBuffer()
+	}
+	if len(p.buffer.messages) == 0 {
+		p.buffer.scheduleFlush()
 	}
 	p.buffer.messages = append(append(p.buffer.messages, header.GetBytes()...), payload...)
 }
