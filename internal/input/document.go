@@ -26,11 +26,14 @@ func ReadDocument(path string, errors *ErrorList, keys ...string) (Record, bool)
 	if !ok {
 		return Record{}, false
 	}
-	root := file.parseDocument(text)
-	if root == nil {
+	documents := file.parseDocuments(text)
+	if len(documents) == 0 {
 		return Record{}, false
 	}
-	document, ok := file.newValue("the document", root).ParseRecord(append([]string{"version"}, keys...)...)
+	if len(documents) > 1 {
+		file.reportf(documents[1].Line, "second YAML document; expected one document in the file")
+	}
+	document, ok := file.newValue("the document", documents[0].Content[0]).ParseRecord(append([]string{"version"}, keys...)...)
 	if !ok {
 		return Record{}, false
 	}
@@ -41,8 +44,8 @@ func ReadDocument(path string, errors *ErrorList, keys ...string) (Record, bool)
 	return document, true
 }
 
-// parseDocument returns the root node, or nil after it has reported an error.
-func (s *source) parseDocument(text []byte) *yaml.Node {
+// parseDocuments returns document nodes, or none after it has reported an error.
+func (s *source) parseDocuments(text []byte) []*yaml.Node {
 	// A parsed value takes 160 bytes, so count separators before the tree is allocated.
 	if max(bytes.Count(text, []byte(",")), countLineBreaks(text)) > MaxDocumentValues {
 		s.reportf(0, "document exceeds the limit of %d values or lines", MaxDocumentValues)
@@ -51,7 +54,7 @@ func (s *source) parseDocument(text []byte) *yaml.Node {
 	// JSON has its own parser: the YAML parser is slower and rejects valid escapes such as \/.
 	root, line, err := parseJSON(text)
 	if err == nil {
-		return root
+		return []*yaml.Node{{Kind: yaml.DocumentNode, Content: []*yaml.Node{root}}}
 	}
 	if strings.EqualFold(filepath.Ext(s.path), ".json") {
 		s.reportf(line, "invalid JSON: %v", err)

@@ -100,16 +100,22 @@ func (n *NameIndex) Declare(value Value) string {
 	return name
 }
 
+// Find returns the index of name.
+func (n *NameIndex) Find(name string) (int, bool) {
+	index, found := n.indexes[name]
+	if !found {
+		index, found = n.indexes[strings.ToLower(name)]
+	}
+	return index, found
+}
+
 // Resolve returns the index of the name in value, or reports that it is missing or unknown.
 func (n *NameIndex) Resolve(value Value) (int, bool) {
 	if value.text == "" {
 		value.Require().ParseText()
 		return 0, false
 	}
-	index, found := n.indexes[value.text]
-	if !found {
-		index, found = n.indexes[strings.ToLower(value.text)]
-	}
+	index, found := n.Find(value.text)
 	if !found && !n.IsIncomplete {
 		n.reportUnknown(value)
 	}

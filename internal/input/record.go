@@ -13,6 +13,17 @@ type Record struct {
 	values []Value
 }
 
+// NewEmptyRecord stands for a mapping that the file at path omits.
+func NewEmptyRecord(path string, errors *ErrorList) Record {
+	return Record{source: &source{path: path, errors: errors}}
+}
+
+// WithDefaults returns a record that has the value of defaults for each key that r lacks.
+func (r Record) WithDefaults(defaults Record) Record {
+	r.values = slices.Concat(r.values, defaults.values)
+	return r
+}
+
 // Position returns where the record begins.
 func (r Record) Position() Position { return Position{r.source.path, r.line} }
 
@@ -80,7 +91,7 @@ func (v Value) visitEntries(overridden map[string]bool, visit func(key, value Va
 	for pair := range slices.Chunk(v.node.Content, 2) {
 		key, value := v.source.newValue(v.field, pair[0]), v.source.newValue(v.field, pair[1])
 		switch name := key.node.Value; {
-		case key.node.Tag == mergeTag && value.isList():
+		case key.node.Tag == mergeTag && value.IsList():
 			merged = slices.AppendSeq(merged, value.ParseList())
 		case key.node.Tag == mergeTag:
 			merged = append(merged, value)

@@ -54,7 +54,8 @@ func (v Value) IsDeclared() bool { return v.IsSet() || v.node != nil && v.node.T
 // IsMapping reports whether the value is a mapping.
 func (v Value) IsMapping() bool { return v.node != nil && v.node.Kind == yaml.MappingNode }
 
-func (v Value) isList() bool { return v.node != nil && v.node.Kind == yaml.SequenceNode }
+// IsList reports whether the value is a list.
+func (v Value) IsList() bool { return v.node != nil && v.node.Kind == yaml.SequenceNode }
 
 func (v Value) isCollection() bool { return v.node != nil && v.node.Kind != yaml.ScalarNode }
 
@@ -105,7 +106,7 @@ func (v Value) ParsePath() string {
 
 // CountItems returns the length of a list, and 0 for any other value.
 func (v Value) CountItems() int {
-	if !v.isList() {
+	if !v.IsList() {
 		return 0
 	}
 	return len(v.node.Content)
@@ -113,7 +114,7 @@ func (v Value) CountItems() int {
 
 // ParseList iterates over the items of a list. A value that is not set has none.
 func (v Value) ParseList() iter.Seq[Value] {
-	if v.IsSet() && !v.isList() {
+	if v.IsSet() && !v.IsList() {
 		v.Reportf("%s must be a list, such as [a, b]", v.field)
 	}
 	return func(yield func(Value) bool) {

@@ -25,10 +25,10 @@ var (
 	yamlOffsetPattern = regexp.MustCompile(`^offset (\d+): `)
 )
 
-// parseYAML returns the root node, or nil after it has reported an error.
-func (s *source) parseYAML(text []byte) *yaml.Node {
+// parseYAML returns document nodes, or none after it has reported an error.
+func (s *source) parseYAML(text []byte) (documents []*yaml.Node) {
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
-	var root *yaml.Node
+	measured := map[*yaml.Node]expansion{}
 	for {
 		var document yaml.Node
 		if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
@@ -40,20 +40,15 @@ func (s *source) parseYAML(text []byte) *yaml.Node {
 		if len(document.Content) == 0 || document.Content[0].Tag == nullTag {
 			continue // a stray "---" declares nothing
 		}
-		if root != nil {
-			s.reportf(document.Line, "second YAML document; expected one document in the file")
-			break
+		if _, ok := s.measureExpansion(document.Content[0], 0, measured); !ok {
+			return nil
 		}
-		root = document.Content[0]
+		documents = append(documents, &document)
 	}
-	if root == nil {
+	if documents == nil {
 		s.reportf(1, "file is empty")
-		return nil
 	}
-	if _, ok := s.measureExpansion(root, 0, map[*yaml.Node]expansion{}); !ok {
-		return nil
-	}
-	return root
+	return documents
 }
 
 func (s *source) reportYAMLError(text []byte, err error) {

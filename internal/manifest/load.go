@@ -9,6 +9,8 @@ import (
 // DefaultRegion is the name of a region that declares none.
 const DefaultRegion = "default"
 
+var documentKeys = []string{"region", "orchestrator", "domains", "machines", "machines_file", "services", "instances_file"}
+
 // loader holds the state of one Load. After an error its manifest contains placeholders, so that
 // validation can continue, and is never returned.
 type loader struct {
@@ -20,17 +22,16 @@ type loader struct {
 	instanceCount int
 }
 
+func newLoader() loader {
+	return loader{domainNames: input.NewNameIndex("domain"), machineNames: input.NewNameIndex("machine"), serviceNames: input.NewNameIndex("service")}
+}
+
 // Load reads and validates the YAML or JSON manifest at path and the CSV files that it names. The
 // error is an *input.ErrorList with every defect found. Cycles between services, and services that
 // cannot fit their budgets, are not errors here.
 func Load(path string) (*Manifest, error) {
-	l := loader{
-		domainNames:  input.NewNameIndex("domain"),
-		machineNames: input.NewNameIndex("machine"),
-		serviceNames: input.NewNameIndex("service"),
-	}
-	document, ok := input.ReadDocument(path, &l.errors,
-		"region", "orchestrator", "domains", "machines", "machines_file", "services", "instances_file")
+	l := newLoader()
+	document, ok := input.ReadDocument(path, &l.errors, documentKeys...)
 	if ok && l.checkListLengths(document) {
 		l.manifest.Region = cmp.Or(document.Get("region").ParseName(), DefaultRegion)
 		l.readDomains(document.Get("domains"))

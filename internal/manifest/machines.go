@@ -47,12 +47,16 @@ func parseAddress(value input.Value) netip.Addr {
 	case text == "":
 	case err != nil:
 		value.ReportInvalid("an IPv4 or IPv6 literal without a port; host names are not allowed, since DNS is down in a cold start")
-	case address.Unmap().IsUnspecified() || address.IsMulticast() || address.Zone() != "":
+	case !isDialable(address):
 		value.ReportInvalid("a unicast address that other hosts can dial, without a zone")
 	default:
 		return address.Unmap()
 	}
 	return netip.Addr{}
+}
+
+func isDialable(address netip.Addr) bool {
+	return address.IsValid() && !address.Unmap().IsUnspecified() && !address.IsMulticast() && address.Zone() == ""
 }
 
 // parseLimit returns 0, which means no limit, for a value that is not set.

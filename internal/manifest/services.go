@@ -35,39 +35,47 @@ func (l *loader) readServices(document input.Record) *input.NameIndex {
 	}
 	l.manifest.Services = make([]Service, len(records))
 	for id, record := range records {
-		name := l.serviceNames.Declare(record.Get("name"))
-		if strings.EqualFold(name, OrchestratorName) {
-			record.Get("name").Reportf("service name %q is reserved; declare what its hosts need in orchestrator.depends_on", name)
-		}
+		name := declareService(l.serviceNames, record)
 		dependencyNames.Add(name)
-		l.manifest.Services[id] = Service{Name: name, Policy: parsePolicy(record), Launch: parseLaunch(record), Position: record.Position()}
+		l.manifest.Services[id] = Service{Name: name, Policy: parsePolicy(record, NewPolicy()), Launch: parseLaunch(record), Position: record.Position()}
 	}
 	dependencyNames.Add(OrchestratorName)
 
 	hasAllInstances := l.readInstances(records, document.Get("instances_file"))
 	for id, record := range records {
-		service := &l.manifest.Services[id]
-		service.DependsOn = l.readDependencies(record.Get("depends_on"), dependencyNames)
-		minReady, instanceCount := record.Get("min_ready"), len(service.Instances)
-		service.MinReady = parseMinReady(minReady, service)
-		if hasAllInstances && instanceCount > 0 && service.MinReady > instanceCount {
-			minReady.Reportf("min_ready %d exceeds the instance count %d of service %.80q", service.MinReady, instanceCount, service.Name)
-		}
-		checkProbe(record.Get("probe"), service)
+		l.completeService(&l.manifest.Services[id], record, dependencyNames, hasAllInstances)
 	}
 	return dependencyNames
 }
 
+func declareService(names *input.NameIndex, record input.Record) string {
+	name := names.Declare(record.Get("name"))
+	if strings.EqualFold(name, OrchestratorName) {
+		record.Get("name").Reportf("service name %q is reserved; declare what its hosts need in orchestrator.depends_on", name)
+	}
+	return name
+}
+
+// completeService reads the keys that need all services and instances.
+func (l *loader) completeService(service *Service, record input.Record, dependencyNames *input.NameIndex, hasAllInstances bool) {
+	service.DependsOn = l.readDependencies(record.Get("depends_on"), dependencyNames)
+	minReady, instanceCount := record.Get("min_ready"), len(service.Instances)
+	service.MinReady = parseMinReady(minReady, service)
+	if hasAllInstances && instanceCount > 0 && service.MinReady > instanceCount {
+		minReady.Reportf("min_ready %d exceeds the instance count %d of service %.80q", service.MinReady, instanceCount, service.Name)
+	}
+	checkProbe(record.Get("probe"), service)
+}
+
 // parsePolicy leaves MinReady, which depends on the instance count, to the caller.
-func parsePolicy(record input.Record) Policy {
-	defaults := NewPolicy()
+func parsePolicy(record input.Record, defaults Policy) Policy {
 	runWatts := record.Get("run_watts").ParseWatts(defaults.RunWatts)
 	startWatts := record.Get("start_watts").ParseWatts(getDefaultStartWatts(runWatts))
 	if startWatts < runWatts {
 		record.Get("start_watts").Reportf("start_watts %s is below run_watts %s", startWatts, runWatts)
 	}
 	return Policy{
-		Type:               ServiceType(record.Get("type").ParseChoice(serviceTypeNames, 0)),
+		Type:               ServiceType(record.Get("type").ParseChoice(serviceTypeNames, int(defaults.Type))),
 		Priority:           record.Get("priority").ParseInteger(0, lowestPriority, defaults.Priority),
 		StartWatts:         startWatts,
 		RunWatts:           runWatts,

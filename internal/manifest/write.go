@@ -33,8 +33,16 @@ func Write(directory string, declared *Manifest) (manifestPath string, err error
 }
 
 func (m *Manifest) writeDocument(writer *bufio.Writer) {
+	m.writeHeader(writer)
+	fmt.Fprintf(writer, "machines_file: %s\ninstances_file: %s\nservices:\n", machinesFileName, instancesFileName)
+	for id := range m.Services {
+		fmt.Fprint(writer, m.formatService(&m.Services[id]))
+	}
+}
+
+// writeHeader writes the keys that precede the machines and services.
+func (m *Manifest) writeHeader(writer *bufio.Writer) {
 	fmt.Fprintf(writer, "version: %d\nregion: %s\n", input.FormatVersion, input.FormatString(m.Region))
-	fmt.Fprintf(writer, "machines_file: %s\ninstances_file: %s\n", machinesFileName, instancesFileName)
 	fmt.Fprint(writer, "orchestrator:\n  nodes:\n")
 	for _, node := range m.Orchestrator.Nodes {
 		var fields fieldList
@@ -54,10 +62,6 @@ func (m *Manifest) writeDocument(writer *bufio.Writer) {
 		fields.add("parent", m.formatDomain(domain.Parent))
 		fields.add("budget_watts", domain.Budget.String())
 		fmt.Fprintf(writer, "  - %s\n", fields.formatFlow())
-	}
-	fmt.Fprint(writer, "services:\n")
-	for id := range m.Services {
-		fmt.Fprint(writer, m.formatService(&m.Services[id]))
 	}
 }
 

@@ -1,0 +1,81 @@
+package manifest
+
+import (
+	"fmt"
+	"net/netip"
+)
+
+// Import is what another tool's files declare, and what of them could not be translated exactly.
+type Import struct {
+	Services []*ImportedService
+	Machines []ImportedMachine
+	// IsPerHost means that the files describe one host, so that a dependency is one on the same machine.
+	IsPerHost bool
+	Notes     []Note
+}
+
+// ImportedService is a service whose references are still names.
+type ImportedService struct {
+	Name string
+	Policy
+	Launch    Launch
+	Port      uint16
+	DependsOn []ImportedDependency
+	// ReplicaCount is the number of instances on each machine of the operator's choice, all of which are needed.
+	ReplicaCount int
+	Placements   []Placement
+	// WorkloadID is another name under which the service's pods may be found.
+	WorkloadID string
+	Position   Position
+}
+
+// ImportedDependency is an edge to another ImportedService.
+type ImportedDependency struct {
+	Service  string
+	Soft     bool
+	Position Position
+}
+
+// ImportedMachine is a machine whose Domain may be empty.
+type ImportedMachine struct {
+	Name, Domain string
+	Address      netip.Addr
+	Position     Position
+}
+
+// Placement is an instance on a named machine.
+type Placement struct {
+	Machine string
+	Port    uint16
+}
+
+// Note describes a declaration that the manifest omits or changes. From and To are set if it is an edge.
+type Note struct {
+	Position Position
+	From, To string
+	Message  string
+}
+
+func (n Note) String() string {
+	if n.From == "" {
+		return fmt.Sprintf("%v: %s", n.Position, n.Message)
+	}
+	return fmt.Sprintf("%v: %s -> %s: %s", n.Position, n.From, n.To, n.Message)
+}
+
+// AddService adds a daemon with the defaults.
+func (i *Import) AddService(name string, position Position) *ImportedService {
+	service := &ImportedService{Name: name, Policy: NewPolicy(), Launch: Launch{Probe: NewProbe(ProbeDefault)}, ReplicaCount: 1, Position: position}
+	i.Services = append(i.Services, service)
+	return service
+}
+
+// AddNotef records a note.
+func (i *Import) AddNotef(position Position, format string, arguments ...any) {
+	i.AddEdgeNotef(position, "", "", format, arguments...)
+}
+
+// AddEdgeNotef records a note on the edge from a dependent to its dependency.
+func (i *Import) AddEdgeNotef(position Position, from, to, format string, arguments ...any) {
+	i.Notes = append(i.Notes, Note{position, from, to, fmt.Sprintf(format, arguments...)})
+}

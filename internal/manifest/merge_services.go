@@ -1,0 +1,195 @@
+package manifest
+
+import (
+	"cmp"
+	"path"
+	"slices"
+	"strings"
+
+	"lumen/internal/input"
+	"lumen/internal/region"
+)
+
+// mergedService is an imported service, an entry of the base file, or both.
+type mergedService struct {
+	imported *ImportedService // nil for a service of the base file alone
+	// entry has the base file's keys for this service, and record also those of service_defaults.
+	entry, record input.Record
+}
+
+// mergeServices returns the names that a dependency can have: each service, then the orchestrator.
+func (m *merger) mergeServices() *input.NameIndex {
+	services := m.matchServices()
+	dependencyNames, entries := input.NewNameIndex("service"), make([]input.Record, len(services))
+	for id, merged := range services {
+		service := &m.manifest.Services[id]
+		service.Policy, service.Launch = parsePolicy(merged.record, service.Policy), overrideLaunch(service.Launch, merged.record)
+		dependencyNames.Add(service.Name)
+		entries[id] = merged.entry
+	}
+	dependencyNames.Add(OrchestratorName)
+	hasAllInstances := m.readInstances(entries, m.document.Get("instances_file"))
+	for id, merged := range services {
+		m.placeService(&m.manifest.Services[id], merged)
+	}
+	m.checkCount(m.position, "services", len(services), MaxServices)
+	for id, merged := range services {
+		service := &m.manifest.Services[id]
+		m.completeService(service, merged.record, dependencyNames, hasAllInstances)
+		if merged.imported != nil {
+			m.addImportedDependencies(service, merged)
+			if !merged.record.Get("min_ready").IsSet() {
+				service.MinReady = max(service.MinReady, min(merged.imported.ReplicaCount, len(service.Instances)))
+			}
+		}
+	}
+	return dependencyNames
+}
+
+// matchServices declares the imported services that are not omitted, then those of the base file alone.
+func (m *merger) matchServices() (services []mergedService) {
+	defaults := m.readDefaults("service_defaults", slices.DeleteFunc(slices.Clone(serviceKeys), func(key string) bool {
+		return key == "name" || key == "depends_on"
+	})...)
+	for _, imported := range m.listKeptServices() {
+		m.serviceNames.Add(imported.Name)
+		services = append(services, mergedService{imported, input.NewEmptyRecord(m.position.File, &m.errors), defaults})
+		m.manifest.Services = append(m.manifest.Services,
+			Service{Name: imported.Name, Policy: imported.Policy, Launch: imported.Launch, Position: imported.Position})
+	}
+	entryNames := input.NewNameIndex("service")
+	for item := range m.document.Get("services").ParseList() {
+		entry, ok := item.ParseRecord(append(slices.Clone(serviceKeys), "drop_dependencies")...)
+		if !ok {
+			continue
+		}
+		name := declareService(entryNames, entry)
+		if id, isImported := m.serviceNames.Find(name); isImported {
+			services[id].entry, services[id].record = entry, entry.WithDefaults(defaults)
+			continue
+		}
+		m.serviceNames.Add(name)
+		services = append(services, mergedService{nil, entry, entry})
+		m.manifest.Services = append(m.manifest.Services,
+			Service{Name: name, Policy: NewPolicy(), Launch: Launch{Probe: NewProbe(ProbeDefault)}, Position: entry.Position()})
+	}
+	return services
+}
+
+func (m *merger) listKeptServices() []*ImportedService {
+	kept := slices.Clone(m.imported.Services)
+	for item := range m.document.Get("omit").ParseList() {
+		pattern, count := strings.ToLower(item.ParseText()), len(kept)
+		if _, err := path.Match(pattern, ""); err != nil {
+			item.ReportInvalid("a name, or a pattern with * and ?")
+		}
+		kept = slices.DeleteFunc(kept, func(service *ImportedService) bool {
+			isMatch, _ := path.Match(pattern, strings.ToLower(service.Name))
+			return isMatch
+		})
+		if len(kept) == count {
+			m.imported.AddNotef(item.Position(), "omit %q matches no imported service", pattern)
+		}
+	}
+	return kept
+}
+
+func overrideLaunch(launch Launch, record input.Record) Launch {
+	override := parseLaunch(record)
+	for key, replace := range map[string]func(){
+		"command":      func() { launch.Command = override.Command },
+		"stop_command": func() { launch.StopCommand = override.StopCommand },
+		"env":          func() { launch.Env = override.Env },
+		"probe":        func() { launch.Probe = override.Probe },
+	} {
+		if record.Get(key).IsSet() {
+			replace()
+		}
+	}
+	launch.User, launch.WorkingDirectory = cmp.Or(override.User, launch.User), cmp.Or(override.WorkingDirectory, launch.WorkingDirectory)
+	return launch
+}
+
+// placeService takes a service with the instances that the base file gives it, which replace the imported ones.
+func (m *merger) placeService(service *Service, merged mergedService) {
+	if merged.imported == nil {
+		if len(service.Instances) == 0 {
+			m.imported.AddNotef(service.Position, "%s matches no imported service, and has no instance", service.Name)
+		}
+		return
+	}
+	if len(service.Instances) == 0 {
+		service.Instances = m.listImportedInstances(merged)
+		m.instanceCount += len(service.Instances)
+	}
+	port := parsePort(merged.record.Get("port"), merged.imported.Port)
+	for index := range service.Instances {
+		service.Instances[index].Port = cmp.Or(service.Instances[index].Port, port)
+	}
+	if len(service.Instances) == 0 {
+		m.imported.AddNotef(service.Position, "%s has no instance, so it and its hard dependents never become ready; "+
+			"give it machines in the base file, or omit it", service.Name)
+	}
+}
+
+func (m *merger) listImportedInstances(merged mergedService) (instances []Instance) {
+	for _, placement := range merged.imported.Placements {
+		machine, isDeclared := m.machineNames.Find(placement.Machine)
+		if !isDeclared {
+			m.errors.Addf(merged.imported.Position, "%s runs on machine %q, which is neither among the saved nodes nor in the base file", merged.imported.Name, placement.Machine)
+		}
+		instances = append(instances, Instance{region.MachineID(machine), parsePort(merged.entry.Get("port"), placement.Port)})
+	}
+	var machines []region.MachineID
+	for name := range merged.record.Get("machines").ParseList() {
+		machine, _ := m.machineNames.Resolve(name)
+		machines = append(machines, region.MachineID(machine))
+	}
+	if instances != nil {
+		machines = nil
+	} else if machines == nil && len(m.manifest.Machines) == 1 && len(m.imported.Machines) == 0 {
+		machines = []region.MachineID{0}
+	}
+	if m.checkCount(merged.imported.Position, "instances", m.instanceCount+len(instances)+len(machines)*merged.imported.ReplicaCount, MaxInstances) {
+		for _, machine := range machines {
+			instances = append(instances, slices.Repeat([]Instance{{Machine: machine}}, merged.imported.ReplicaCount)...)
+		}
+	}
+	return instances
+}
+
+// addImportedDependencies adds the edges that the base file neither replaces nor drops.
+func (m *merger) addImportedDependencies(service *Service, merged mergedService) {
+	declared := slices.Clone(service.DependsOn)
+	dropped := slices.Collect(merged.entry.Get("drop_dependencies").ParseList())
+	for _, item := range dropped {
+		if !slices.ContainsFunc(merged.imported.DependsOn, func(edge ImportedDependency) bool { return item.IsKeyword(edge.Service) }) {
+			m.imported.AddNotef(item.Position(), "%s has no imported dependency %q to drop", service.Name, item.ParseText())
+		}
+	}
+	for _, edge := range merged.imported.DependsOn {
+		target, isKept := m.serviceNames.Find(edge.Service)
+		dropIndex := slices.IndexFunc(dropped, func(item input.Value) bool { return item.IsKeyword(edge.Service) })
+		declaredIndex := slices.IndexFunc(declared, func(other Dependency) bool { return int(other.Service) == target })
+		switch {
+		case !isKept:
+			m.imported.AddEdgeNotef(edge.Position, service.Name, edge.Service, "dropped, because %s omits the dependency", m.position.File)
+		case dropIndex >= 0:
+			m.imported.AddEdgeNotef(edge.Position, service.Name, edge.Service, "dropped by %v", dropped[dropIndex].Position())
+		case declaredIndex >= 0:
+			m.imported.AddEdgeNotef(edge.Position, service.Name, edge.Service, "replaced by %v", declared[declaredIndex].Position)
+		default:
+			isLocal := m.imported.IsPerHost && isOnEachOfSeveralMachines(&m.manifest.Services[target], service)
+			service.DependsOn = append(service.DependsOn, Dependency{region.ServiceID(target), edge.Soft, isLocal, edge.Position})
+		}
+	}
+}
+
+// isOnEachOfSeveralMachines reports whether dependency runs on several machines, among them all those of dependent.
+func isOnEachOfSeveralMachines(dependency, dependent *Service) bool {
+	isHost := map[region.MachineID]bool{}
+	for _, instance := range dependency.Instances {
+		isHost[instance.Machine] = true
+	}
+	return len(isHost) > 1 && !slices.ContainsFunc(dependent.Instances, func(instance Instance) bool { return !isHost[instance.Machine] })
+}
