@@ -42,6 +42,7 @@ const (
 	CauseStrandedPower  CauseKind = "stranded_power"
 	CauseStartLimit     CauseKind = "start_limit"
 	CauseReservation    CauseKind = "reservation"
+	CauseHeldPort       CauseKind = "held_port"
 	CausePause          CauseKind = "pause"
 	CauseStopOrder      CauseKind = "stop_order"
 	CauseStandby        CauseKind = "standby"

@@ -16,8 +16,8 @@ import (
 // ServingRatio is the fraction of the startable instances that a serving region has ready.
 const ServingRatio = 0.99
 
-// overlapExponent is that of the norm which combines the two times.
-var overlapExponent = 4.0
+// overlapExponent is that of the norm which combines the two times; see journal/forecast.md.
+const overlapExponent = 4.0
 
 // ObservedStarts sums the finished starts of one service.
 type ObservedStarts struct {
@@ -63,7 +63,7 @@ type Step struct {
 func Predict(input Input) *Prediction {
 	m := newModel(input)
 	prediction := m.samplePaths()
-	prediction.DrainSeconds, prediction.Bottleneck = m.queues.findDrainSeconds(m.spareCount)
+	prediction.DrainSeconds, prediction.Bottleneck = m.queues.findDrainSeconds(m.spareCount, m.removeSurplus())
 	if prediction.PathSeconds >= prediction.DrainSeconds {
 		prediction.Bottleneck = "the dependencies"
 	}

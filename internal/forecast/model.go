@@ -23,10 +23,12 @@ type model struct {
 }
 
 type serviceModel struct {
+	start           start
 	startSeconds    float64 // expected of one instance
 	longestAge      float64 // of its starts in progress
 	pendingCount    int     // instances that will become ready
 	missingCount    int     // those of them that min_ready needs
+	removedCount    int     // those of them that are surplus
 	representatives []representative
 }
 
@@ -64,7 +66,8 @@ func (m *model) addInstances(id region.ServiceID, pending [3][]representative) [
 		modeled.startSeconds = observed.getMeanSeconds()
 	}
 	modeled.missingCount = service.MinReady - state.ReadySet().CountReady(id)
-	start := m.queues.newStart(id, modeled.startSeconds)
+	modeled.start = m.queues.newStart(id, modeled.startSeconds)
+	start := &modeled.start
 	for _, instance := range service.Instances {
 		machine, phase := m.plan.Instances[instance].Machine, state.GetInstance(instance).Phase
 		switch isDark := !state.ReadySet().IsConfirmed(machine); {

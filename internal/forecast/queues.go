@@ -87,9 +87,18 @@ func (s *start) addReady(machine region.MachineID, phase region.Phase, age float
 	}
 }
 
+func (s *start) getPowerLoad(seconds float64) load {
+	return load{1, float64(s.surge) * (seconds + s.warmupSeconds), float64(s.steady)}
+}
+
+func (s *start) removeFromBudget(machine region.MachineID) {
+	single := s.getPowerLoad(s.seconds)
+	s.domains[s.domainOf[machine]].classes[s.yieldClass].add(load{-1, -single.work, -single.steady})
+}
+
 func (s *start) addPending(machine region.MachineID, age float64) {
 	seconds := max(s.seconds-age, minRemainingRatio*s.seconds)
-	s.domains[s.domainOf[machine]].classes[s.yieldClass].add(load{1, float64(s.surge) * (seconds + s.warmupSeconds), float64(s.steady)})
+	s.domains[s.domainOf[machine]].classes[s.yieldClass].add(s.getPowerLoad(seconds))
 	s.machines[machine].add(load{count: 1, work: seconds})
 	for _, limiter := range s.limiters {
 		s.dependencies[limiter].add(load{count: 1, work: seconds})
@@ -113,15 +122,15 @@ func findQuantile(segments []segment, spareCount float64) float64 {
 	}))
 }
 
-// findDrainSeconds returns when the slowest kind of capacity has passed all but spareCount instances, and its name.
-func (q *queues) findDrainSeconds(spareCount float64) (seconds float64, bottleneck string) {
-	compareWith := func(segments []segment, name string) {
+// findDrainSeconds returns when the slowest kind of capacity has passed all but its spare instances, and its name.
+func (q *queues) findDrainSeconds(limitSpareCount, budgetSpareCount float64) (seconds float64, bottleneck string) {
+	compareWith := func(segments []segment, spareCount float64, name string) {
 		if other := findQuantile(segments, spareCount); other > seconds {
 			seconds, bottleneck = other, name
 		}
 	}
-	for _, level := range q.drainDomains() {
-		compareWith(level.segments, "the budget of "+q.plan.Domains[level.slowest].Name)
+	for _, level := range q.mergeByDepth(q.drainDomains()) {
+		compareWith(level.segments, budgetSpareCount, "the budget of "+q.plan.Domains[level.domain].Name)
 	}
 	var segments []segment
 	for id, waiting := range q.machines {
@@ -129,23 +138,26 @@ func (q *queues) findDrainSeconds(spareCount float64) (seconds float64, bottlene
 			segments = append(segments, segment{0, waiting.work / float64(limit), waiting.count})
 		}
 	}
-	compareWith(segments, "the machines' max_starts")
+	compareWith(segments, limitSpareCount, "the machines' max_starts")
 	for id, waiting := range q.dependencies {
 		if service := &q.plan.Services[id]; waiting.count > 0 {
-			compareWith([]segment{{0, waiting.work / float64(service.MaxDependentStarts), waiting.count}}, "max_dependent_starts of "+service.Name)
+			compareWith([]segment{{0, waiting.work / float64(service.MaxDependentStarts), waiting.count}}, limitSpareCount,
+				"max_dependent_starts of "+service.Name)
 		}
 	}
 	return seconds, bottleneck
 }
 
-// domainLevel holds the domains of one depth, which share no instance.
-type domainLevel struct {
+// domainDrain is how a domain's budget passes its load.
+type domainDrain struct {
+	domain   region.DomainID
 	segments []segment
-	slowest  region.DomainID
+	total    load
 	end      float64
 }
 
-func (q *queues) drainDomains() (levels []domainLevel) {
+// drainDomains returns a result that is indexed by domain.
+func (q *queues) drainDomains() (drains []domainDrain) {
 	totals := make([]domainLoad, len(q.domains))
 	for id := range q.domains {
 		for _, ancestor := range q.plan.Domains[id].Path {
@@ -155,20 +167,31 @@ func (q *queues) drainDomains() (levels []domainLevel) {
 			}
 		}
 	}
-	for index, domain := range q.plan.Domains {
-		for len(levels) < len(domain.Path) {
-			levels = append(levels, domainLevel{})
-		}
-		id, level, now := region.DomainID(index), &levels[len(domain.Path)-1], 0.0
-		headroom := float64(q.state.GetBudget(id) - domain.IdleWatts - totals[id].steadyDraw)
+	for id := range region.DomainID(len(totals)) {
+		drain := domainDrain{domain: id}
+		headroom := float64(q.state.GetBudget(id) - q.plan.Domains[id].IdleWatts - totals[id].steadyDraw)
 		for _, waiting := range slices.Backward(totals[id].classes[:]) {
-			if seconds := scheduler.ComputeDrainSeconds(waiting.work, waiting.steady, headroom); seconds > 0 {
-				level.segments, now = append(level.segments, segment{now, now + seconds, waiting.count}), now+seconds
+			if end := drain.end + scheduler.ComputeDrainSeconds(waiting.work, waiting.steady, headroom); end > drain.end {
+				drain.segments, drain.end = append(drain.segments, segment{drain.end, end, waiting.count}), end
 			}
+			drain.total.add(waiting)
 			headroom -= waiting.steady
 		}
-		if now > level.end {
-			level.slowest, level.end = id, now
+		drains = append(drains, drain)
+	}
+	return drains
+}
+
+// mergeByDepth joins the domains of each depth, which share no instance, under the slowest of them.
+func (q *queues) mergeByDepth(drains []domainDrain) (levels []domainDrain) {
+	for _, drain := range drains {
+		depth := len(q.plan.Domains[drain.domain].Path)
+		for len(levels) < depth {
+			levels = append(levels, domainDrain{})
+		}
+		level := &levels[depth-1]
+		if level.segments = append(level.segments, drain.segments...); drain.end > level.end {
+			level.domain, level.end = drain.domain, drain.end
 		}
 	}
 	return levels

@@ -36,6 +36,7 @@ var causeRules = [obstacleKindCount]causeRule{
 	strandedPower:  {client.CauseStrandedPower, target.Domain, (*Diagnosis).describeStrandedPower},
 	shortage:       {client.CauseBudget, target.Domain, (*Diagnosis).describeShortage},
 	crashLoop:      {client.CauseCrashLoop, target.Service, (*Diagnosis).describeCrashLoop},
+	heldPort:       {client.CauseHeldPort, target.Service, (*Diagnosis).describeHeldPort},
 	noInstances:    {client.CauseNoInstances, target.Service, (*Diagnosis).describeNoInstances},
 	cycle:          {client.CauseCycle, target.Service, (*Diagnosis).describeRefusal},
 	closedGate:     {client.CauseGate, target.Region, (*Diagnosis).describeClosedGate},
@@ -199,13 +200,18 @@ func (d *Diagnosis) describeCrashLoop(found *blocker, name string) (string, []cl
 	}
 }
 
+func (d *Diagnosis) describeHeldPort(found *blocker, name string) (string, []client.Remedy) {
+	return "a removed instance of " + name + " still runs on the port of " + d.locateInstance(found.instance),
+		[]client.Remedy{newRemedy("to stop all removed instances", "free the port", "apply", "MANIFEST", "--stop-removed")}
+}
+
 func (*Diagnosis) describeNoInstances(_ *blocker, name string) (string, []client.Remedy) {
 	return name + " has no declared instance", []client.Remedy{newApplyRemedy("placing an instance of "+name, "place "+name)}
 }
 
 func (d *Diagnosis) describeRefusal(found *blocker, name string) (string, []client.Remedy) {
 	return "a cycle of hard dependencies is refused: " + d.cycles.formatCycle(d.cycles.findRefusedCycle(region.ServiceID(found.subject))),
-		[]client.Remedy{newApplyRemedy("making an edge of the cycle soft or removing it (lumen check gives the lines)", "resolve the cycle of "+name)}
+		[]client.Remedy{newApplyRemedy("making an edge of the cycle soft", "resolve the cycle of "+name)}
 }
 
 func (d *Diagnosis) locateInstance(id region.InstanceID) string {

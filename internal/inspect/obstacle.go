@@ -32,6 +32,7 @@ const (
 	strandedPower               // domain
 	shortage                    // domain
 	crashLoop                   // service
+	heldPort                    // service: that of the removed instance
 	noInstances                 // service
 	cycle                       // service: one of those on the cycle
 	closedGate                  // none: the machines whose lumen gate does not run
@@ -131,6 +132,8 @@ func (d *Diagnosis) findCapacityObstacle(id region.InstanceID) obstacle {
 	switch rejection.Reason {
 	case ledger.ReasonMachine:
 		return obstacle{unheard, d.hasStopped(&d.byMachine[placement.Machine]), 0}
+	case ledger.ReasonPortHeld:
+		return obstacle{heldPort, d.hasStopped(&d.byMachine[placement.Machine]), uint32(rejection.Service)}
 	case ledger.ReasonHandedOver:
 		return obstacle{closedGate, d.hasStopped(&d.byMachine[placement.Machine]), 0}
 	case ledger.ReasonMachineLimit:
