@@ -39,7 +39,7 @@ one global cap would let the rows of a single missing service hide every other e
 | --- | --- | --- |
 | Any unknown CSV column is an error. | It rejected an ordinary export with a `remarks` column. Ignoring all would let `max_start` drop a limit silently. | Extra columns are ignored only when every known column is present. |
 | A line above the header with enough cells is misplaced data. | It rejected the title `Machines, by name`. | Such a line is data only if its leading cells contain no spaces. |
-| `1.200` is always 1.2. | A spreadsheet that writes semicolons means 1200, and idle power would be understated 1,000 times. | It is an error for watts between semicolons. |
+| `1.200` is always 1.2. | A spreadsheet that writes semicolons means 1200, and idle power would be understated 1,000 times. | It is an error between semicolons. Seconds were exempt at first, because three decimals are usual there, and a boot of `1.200` s was then read as 1.2 s. |
 | Library syntax errors are passed through. | They quote the undefined anchor in `*password` and an invalid JSON escape, and do not name a tab or a no-break space. | The first two are replaced, and the whitespace is named. |
 
 A service that declares only `run_watts: 12` gets `start_watts: 12`. Rejecting it would blame a default that the operator never

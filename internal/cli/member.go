@@ -59,7 +59,7 @@ func newMemberListCommand() *cobra.Command {
 		if *asJSON {
 			return printJSON(command, list)
 		}
-		status, err := operator.GetStatus(ctx)
+		status, err := operator.GetLedgerStatus(ctx)
 		if err == nil {
 			_, err = fmt.Fprint(command.OutOrStdout(), repair.FormatMembers(list, status.Nodes))
 		}

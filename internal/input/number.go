@@ -45,7 +45,7 @@ func (v Value) ParseInteger(minimum, maximum, fallback int) int {
 
 // ParseWatts reads power from the token text, so 1.005 is exactly 1,005 milliwatts.
 func (v Value) ParseWatts(fallback region.Milliwatts) region.Milliwatts {
-	if v.ParseText() == "" || v.reportAmbiguous(",.") {
+	if v.ParseText() == "" || v.reportAmbiguous() {
 		return fallback
 	}
 	number, isExact, ok := v.parseNumber(3)
@@ -59,8 +59,7 @@ func (v Value) ParseWatts(fallback region.Milliwatts) region.Milliwatts {
 // ParseSeconds reads a decimal number of seconds, truncated to nanoseconds. The caller handles the
 // keyword "never" first.
 func (v Value) ParseSeconds(fallback time.Duration) time.Duration {
-	// Milliseconds are the usual precision, so 61.204 is a decimal number under any delimiter.
-	if v.ParseText() == "" || v.reportAmbiguous(",") {
+	if v.ParseText() == "" || v.reportAmbiguous() {
 		return fallback
 	}
 	number, _, ok := v.parseNumber(9)
@@ -105,14 +104,14 @@ func hasThousandsSeparator(text string) bool {
 	return index >= 1 && index <= 3 && text[0] != '0' && (text[index] == ',' || text[index] == '.')
 }
 
-// reportAmbiguous rejects a number such as 1,234 if its separator is one of separators and is not
+// reportAmbiguous rejects a number such as 1,234 if its separator is not
 // the decimal mark that the file implies. Spreadsheets delimit with semicolons where that is a comma.
-func (v Value) reportAmbiguous(separators string) bool {
+func (v Value) reportAmbiguous() bool {
 	decimalMark, groupMark := ".", ","
 	if v.source.delimiter == ';' {
 		decimalMark, groupMark = ",", "."
 	}
-	if !hasThousandsSeparator(v.text) || !strings.Contains(v.text, groupMark) || !strings.Contains(separators, groupMark) {
+	if !hasThousandsSeparator(v.text) || !strings.Contains(v.text, groupMark) {
 		return false
 	}
 	v.Reportf("ambiguous %s %q; write %q or %q",

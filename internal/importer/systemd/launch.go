@@ -22,6 +22,8 @@ var untranslatedDirectives = []string{
 	"JoinsNamespaceOf", "RequiresMountsFor", "WantsMountsFor", "Sockets", "Service", "Unit", "Also",
 }
 
+var serviceTypes = []string{"simple", "exec", "forking", "oneshot", "dbus", "notify", "notify-reload", "idle"}
+
 var timeSpanUnits = strings.NewReplacer(" ", "", "msec", "ms", "seconds", "s", "second", "s", "sec", "s",
 	"minutes", "m", "minute", "m", "min", "m", "hours", "h", "hour", "h", "hr", "h")
 
@@ -48,7 +50,11 @@ func (t *translator) translateUnit(loaded *loadedUnit) *manifest.ImportedService
 	if _, position := loaded.getSetting("Unit", "RefuseManualStart"); loaded.getBoolean("Unit", "RefuseManualStart", false) {
 		t.AddNotef(position, "systemctl cannot start %s; omit it in the base file", name)
 	}
-	if kind, _ := loaded.getSetting("Service", "Type"); kind == "oneshot" && !loaded.getBoolean("Service", "RemainAfterExit", false) {
+	kind, position := loaded.getSetting("Service", "Type")
+	if kind != "" && !slices.Contains(serviceTypes, kind) {
+		t.AddNotef(position, "ignored, as by systemd: Type=%s is not one of %s", kind, strings.Join(serviceTypes, ", "))
+	}
+	if kind == "oneshot" && !loaded.getBoolean("Service", "RemainAfterExit", false) {
 		return service
 	}
 	service.Type, service.Launch.StopCommand = manifest.TypeExternal, []string{"systemctl", "stop", "--", name}

@@ -1,0 +1,15 @@
+# m4 died in the power cut. Nothing proves that, so its cache stays charged, and db does not fit.
+version: 1
+region: stalls
+orchestrator:
+  nodes: [{name: ledger-1, address: 127.0.1.1}]
+domains:
+  - {name: site, budget_watts: 1000}
+  - {name: rack-a, parent: site, budget_watts: 400}
+  - {name: rack-b, parent: site, budget_watts: 400}
+machines_file: ../machines.csv
+services:
+  - {name: web, depends_on: [api], machines: [m1, m2]}
+  - {name: api, depends_on: [db], machines: [m1, m2]}
+  - {name: db, start_watts: 120, run_watts: 20, machines: [m3]}
+  - {name: cache, run_watts: 100, machines: [m1, m4]}
