@@ -72,11 +72,6 @@ type MemberRequest struct {
 	RaftEndpoint netip.AddrPort `json:"raft_endpoint"`
 }
 
-// ReleaseRequest is the body of POST /v1/recovery/release.
-type ReleaseRequest struct {
-	Machines []string `json:"machines"`
-}
-
 // NodeFiles holds the files that are equal on all ledger nodes. Launches may contain secrets.
 type NodeFiles struct {
 	Cluster  []byte `json:"cluster"`
@@ -120,13 +115,6 @@ type NodeFilesRequest struct {
 func (o *Operator) GetNodeFiles(ctx context.Context, request NodeFilesRequest) (files NodeFiles, err error) {
 	err = o.callLeader(ctx, http.MethodPost, "/v1/node-files", request, &files)
 	return files, err
-}
-
-// ReleaseMachines drops the worst-case charge of unaccounted machines, which must be powered off.
-func (o *Operator) ReleaseMachines(ctx context.Context, machines []string) (uint64, error) {
-	var receipt Receipt
-	err := o.callLeader(ctx, http.MethodPost, "/v1/recovery/release", ReleaseRequest{machines}, &receipt)
-	return receipt.LedgerIndex, err
 }
 
 // GetMembership returns the nodes that the client calls. Only their operator endpoints are set.

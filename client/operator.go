@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/url"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -34,11 +33,6 @@ type Error struct {
 }
 
 func (e *Error) Error() string { return e.Message }
-
-// BudgetRequest is the body of PUT /v1/domains/NAME/budget.
-type BudgetRequest struct {
-	Milliwatts int64 `json:"budget_milliwatts"`
-}
 
 // Receipt says that a command has been committed.
 type Receipt struct {
@@ -123,13 +117,6 @@ func (o *Operator) getNodeStatus(ctx context.Context, node ConfigNode) Status {
 		problem = err.Error()
 	}
 	return Status{Nodes: []NodeStatus{{Name: node.Name, Role: RoleUnreachable, Problem: problem}}}
-}
-
-// SetBudget sets the budget of a domain, and returns the ledger index of the change.
-func (o *Operator) SetBudget(ctx context.Context, domain string, milliwatts int64) (uint64, error) {
-	var receipt Receipt
-	err := o.callLeader(ctx, http.MethodPut, "/v1/domains/"+url.PathEscape(domain)+"/budget", BudgetRequest{milliwatts}, &receipt)
-	return receipt.LedgerIndex, err
 }
 
 // callLeader repeats an idempotent call until a leader accepts or rejects it, or ctx ends.

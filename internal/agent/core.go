@@ -36,6 +36,8 @@ type CoreConfig struct {
 	Inventory         []region.InstanceState
 	Recorder          history.Recorder
 	FollowAllServices bool
+	// HasPassedGate means that the machine's gate has opened in this boot.
+	HasPassedGate bool
 }
 
 // Output is the work that a Core asks of its driver.
@@ -44,6 +46,11 @@ type Output struct {
 	HasRegistered  bool
 	ExternalGrants []region.Grant
 
+	// Observed is the argument of Runner.Observe, if HasObservedChanged.
+	Observed           []region.InstanceID
+	HasObservedChanged bool
+
+	Stops    []region.Grant
 	Launches []region.Grant
 	Request  *protocol.Request // nil if none is due
 	Route    feed.Route
@@ -55,6 +62,7 @@ type localGrant struct {
 	region.InstanceState
 	sequence           region.Sequence   // of its last change
 	receivedGeneration region.Generation // the newest that an assignment has shown
+	stoppedGeneration  region.Generation // the newest whose stop has been output
 }
 
 // Core is all the protocol logic of an agent. It does no I/O, and is not safe for concurrent use.
@@ -70,6 +78,8 @@ type Core struct {
 	grants       map[region.InstanceID]localGrant
 	sequence     region.Sequence
 	unreported   []region.InstanceID // changed after the acknowledged sequence number
+	observed     []region.InstanceID // probed without a grant
+	isAtGate     bool
 }
 
 // NewCore returns an agent that has not registered. Call SetUpstreams next.
@@ -84,12 +94,18 @@ func NewCore(now clock.Instant, config CoreConfig) *Core {
 		grants: map[region.InstanceID]localGrant{},
 	}
 	c.followViewPlan()
-	c.recordEvent(now, history.Event{Kind: history.RegistrationSent})
 	for _, state := range config.Inventory {
 		c.grants[state.Instance] = localGrant{InstanceState: state, receivedGeneration: state.Generation}
+	}
+	c.recordRegistration(now, config.Inventory)
+	return c
+}
+
+func (c *Core) recordRegistration(now clock.Instant, inventory []region.InstanceState) {
+	c.recordEvent(now, history.Event{Kind: history.RegistrationSent})
+	for _, state := range inventory {
 		c.recordGrantEvent(now, state.Grant, history.Event{Kind: history.ReportSent, Phase: state.Phase})
 	}
-	return c
 }
 
 // View returns the agent's view. Only ReceiveUpdate, FollowService and SetUpstreams change it.
@@ -164,8 +180,12 @@ func (c *Core) acceptAssignment(now clock.Instant, assignment *protocol.Assignme
 	c.assignment = new(*assignment)
 	c.assignment.Grants = slices.Clone(assignment.Grants) // takeLaunches removes those that it has handled
 	if assignment.Nonce != c.config.Nonce {
-		if c.registration != 0 {
+		if c.registration != 0 && !assignment.IsFenced {
 			return ErrSuperseded
+		}
+		if c.registration != 0 { // a false fence: the next registration has what runs charged again
+			c.registration = 0
+			c.recordRegistration(now, c.listStates(c.config.Plan.ListHostedInstances(c.config.Machine)))
 		}
 		return nil
 	}
@@ -173,6 +193,7 @@ func (c *Core) acceptAssignment(now clock.Instant, assignment *protocol.Assignme
 		c.registration = assignment.Registration
 		c.recordEvent(now, history.Event{Kind: history.RegistrationAccepted, LedgerIndex: c.registration})
 	}
+	c.config.HasPassedGate = c.config.HasPassedGate || assignment.Owner == ledger.OwnerScheduler
 
 	// A recovered ledger learns of finished oneshots only from the inventory.
 	for _, state := range assignment.Completions {
@@ -197,6 +218,11 @@ func (c *Core) isOwn(grant region.Grant) bool {
 // ReportState takes a phase change from the supervisor.
 func (c *Core) ReportState(now clock.Instant, state region.InstanceState) {
 	local := c.grants[state.Instance]
+	if state.Phase.IsObservation() {
+		if state.Generation = local.Generation; !slices.Contains(c.observed, state.Instance) {
+			return
+		}
+	}
 	if state.Generation < local.Generation || state == local.InstanceState {
 		return
 	}
@@ -220,6 +246,9 @@ func (c *Core) Flush(now clock.Instant) Output {
 	if c.registration != 0 && !c.hasAdopted {
 		c.hasAdopted, output.HasRegistered, output.ExternalGrants = true, true, c.takeExternalGrants()
 	}
+	// These two return the grants that must no longer be launched.
+	output.Stops = c.takeStops(now)
+	output.Observed, output.HasObservedChanged = c.updateObserved(now)
 	output.Launches = c.takeLaunches(now)
 	if output.Request, output.Route = c.subscription.BuildRequest(now); output.Request != nil {
 		c.addMachineState(output.Request)
@@ -269,22 +298,24 @@ func (c *Core) addMachineState(request *protocol.Request) {
 	case c.registration != 0:
 		report := ledger.Report{
 			Machine: c.config.Machine, Registration: c.registration, Sequence: c.sequence, Instances: c.listStates(c.unreported),
+			IsAtGate: c.isAtGate,
 		}
 		request.Heartbeats = append(request.Heartbeats, protocol.Heartbeat{Report: report, ViewIndex: c.view.Index(), StagedVersion: c.getStagedVersion()})
 	case c.assignment != nil:
 		request.Registrations = append(request.Registrations, ledger.Registration{
-			Machine:   c.config.Machine,
-			Previous:  c.assignment.Registration,
-			BootID:    c.config.BootID,
-			Nonce:     c.config.Nonce,
-			Inventory: c.listStates(c.config.Plan.ListHostedInstances(c.config.Machine)),
+			Machine:       c.config.Machine,
+			Previous:      c.assignment.Registration,
+			BootID:        c.config.BootID,
+			Nonce:         c.config.Nonce,
+			Inventory:     c.listStates(c.config.Plan.ListHostedInstances(c.config.Machine)),
+			HasPassedGate: c.config.HasPassedGate,
 		})
 	}
 }
 
 func (c *Core) listStates(instances []region.InstanceID) (states []region.InstanceState) {
 	for _, id := range instances {
-		if local := c.grants[id]; local.Generation != 0 {
+		if local := c.grants[id]; local.Generation != 0 || local.Phase.IsObservation() {
 			states = append(states, local.InstanceState)
 		}
 	}

@@ -50,6 +50,8 @@ type Config struct {
 	// because every change then reaches every machine. It suits a machine whose clients ask for
 	// arbitrary names, such as a proxy (journal/full-size-drill.md).
 	FollowAllServices bool
+	// IsAlwaysAtGate stands for a lumen gate that runs in every boot. A drill has no normal scheduler to run one.
+	IsAlwaysAtGate bool
 	// Plans, if set, replaces the plans in Directory.
 	Plans *SharedPlans
 	// AdaptSpec, if set, may change what the runner gets for an instance, as a drill does.
@@ -73,6 +75,8 @@ type process struct {
 	mutex     sync.Mutex
 	states    []region.InstanceState // from the supervisor
 	hasStates link.Signal
+
+	isGateOpen bool
 
 	inspections chan inspection
 
@@ -168,7 +172,7 @@ func (p *process) superviseMachine(ctx context.Context) error {
 
 	core := NewCore(clock.Now(), CoreConfig{
 		Plan: compiled, Machine: p.machine, BootID: p.BootID, Nonce: drawNonce(), Inventory: inventory, Recorder: p.Recorder,
-		FollowAllServices: p.FollowAllServices,
+		FollowAllServices: p.FollowAllServices, HasPassedGate: gateOpen.isSet(p.Directory, p.BootID),
 	})
 	p.store.Attach(core.View())
 	for err == nil {
@@ -214,10 +218,17 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 		}
 		p.followPlans(ctx, core, runner)
 		p.checkRoutes(core, &routes)
+		p.synchronizeGate(core)
 		now := clock.Now()
 		output := core.Flush(now)
 		if output.HasRegistered {
 			runner.AdoptExternal(output.ExternalGrants)
+		}
+		for _, grant := range output.Stops {
+			runner.Stop(grant)
+		}
+		if output.HasObservedChanged {
+			runner.Observe(output.Observed)
 		}
 		for _, grant := range output.Launches {
 			runner.Launch(grant)

@@ -48,6 +48,10 @@ func (m *machine) Launch(grant region.Grant) {
 
 func (*machine) AdoptExternal([]region.Grant) {}
 
+func (*machine) Stop(region.Grant) {}
+
+func (*machine) Observe([]region.InstanceID) {}
+
 func (*machine) SetSpecs(map[region.InstanceID]supervisor.Spec) {}
 
 func (*machine) Close() error { return nil }

@@ -30,7 +30,7 @@ func newAgentCommand() *cobra.Command {
 		Short: "Run a machine's agent from its data directory",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			bootID, err := os.ReadFile(bootIDPath)
+			bootID, err := readBootID()
 			if err != nil {
 				return err
 			}
@@ -38,7 +38,7 @@ func newAgentCommand() *cobra.Command {
 				debug.SetGCPercent(agentGCPercent)
 			}
 			return runDaemon(command, func(ctx context.Context, logger *slog.Logger) error {
-				config.Directory, config.BootID, config.Logger = arguments[0], region.BootID(bytes.TrimSpace(bootID)), logger
+				config.Directory, config.BootID, config.Logger = arguments[0], bootID, logger
 				if err := agent.UnmapStartupPages(); err != nil {
 					logger.Debug("startup pages stay mapped", "error", err)
 				}
@@ -49,4 +49,9 @@ func newAgentCommand() *cobra.Command {
 	command.Flags().TextVar(&config.DiscoveryAddress, "discovery-address", netip.MustParseAddr("127.0.0.1"),
 		"IP `address` for discovery over HTTP (port 7480) and DNS (port 7453), which has no authentication")
 	return command
+}
+
+func readBootID() (region.BootID, error) {
+	content, err := os.ReadFile(bootIDPath)
+	return region.BootID(bytes.TrimSpace(content)), err
 }

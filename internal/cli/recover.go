@@ -2,7 +2,6 @@ package cli
 
 import (
 	"bufio"
-	"context"
 	"fmt"
 	"strings"
 
@@ -22,7 +21,6 @@ func newRecoverCommand() *cobra.Command {
 			"It shows what may be lost and asks first. It never changes the old data, and restarts no instance.",
 		Args: cobra.MinimumNArgs(1),
 	}
-	command.AddCommand(newRecoverReleaseCommand())
 	authorityDirectory := addAuthorityFlag(command)
 	outputDirectory := addRequiredFlag(command, "output", "the `directory` to create, with one data directory for each new node")
 	sources := command.Flags().StringArray("from", nil, "data `directory` of an old node, even a damaged one; repeat it for each that is left (required)")
@@ -67,22 +65,4 @@ func confirmRegion(command *cobra.Command, answer, regionName string) error {
 		return fmt.Errorf("the confirmation is %q, expected %q; nothing was recovered", answer, regionName)
 	}
 	return nil
-}
-
-func newRecoverReleaseCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "release --powered-off MACHINE,...",
-		Short: "Free the power held for machines that have not registered since a recovery",
-		Long: "Free the power held for machines that have not registered since a recovery.\n" +
-			"If one of them does run instances, its domains may exceed their budgets until it registers.",
-		Args: cobra.NoArgs,
-	}
-	machines := addRequiredFlag(command, "powered-off", "comma-separated `machines` that you know to be off")
-	return connectLeader(command, func(ctx context.Context, operator *client.Operator, _ []string) error {
-		index, err := operator.ReleaseMachines(ctx, strings.Split(*machines, ","))
-		if err == nil {
-			_, err = fmt.Fprintf(command.OutOrStdout(), "Released at ledger index %d.\n", index)
-		}
-		return err
-	})
 }

@@ -42,8 +42,6 @@ type Coordinator struct {
 	isLeader   bool
 	termStart  ledger.TermStart // the first batch, until it is applied
 	isInFlight bool
-	budgets    []ledger.BudgetChange
-	releases   []region.MachineID
 	controls   []ledger.Control
 	// The callbacks of AfterNextBatch: for the batch in flight, and for the one after it.
 	inFlightCallbacks, queuedCallbacks []func(region.LedgerIndex)
@@ -76,8 +74,7 @@ func (c *Coordinator) BecomeLeader(start ledger.TermStart) {
 
 // BecomeFollower discards all that was not committed. Agents repeat it to the next leader.
 func (c *Coordinator) BecomeFollower() {
-	c.isLeader, c.isInFlight, c.budgets, c.releases = false, false, nil, nil
-	c.controls = nil
+	c.isLeader, c.isInFlight, c.controls = false, false, nil
 	c.inbox.clear()
 	c.endPlanChange(ErrNotLeading)
 	runCallbacks(&c.inFlightCallbacks, 0)
@@ -118,20 +115,6 @@ func (c *Coordinator) ReceiveHeartbeat(now clock.Instant, heartbeat *protocol.He
 func (c *Coordinator) isRegistered(heartbeat *protocol.Heartbeat) bool {
 	return heartbeat.Registration != 0 && heartbeat.Registration == c.state.GetMachine(heartbeat.Machine).Registration &&
 		heartbeat.ViewIndex <= c.state.Index()
-}
-
-// SetBudget queues a budget change. It is lost if this node does not lead until it commits.
-func (c *Coordinator) SetBudget(change ledger.BudgetChange) {
-	if c.isLeader {
-		c.budgets = append(c.budgets, change)
-	}
-}
-
-// ReleaseMachines queues the release of unaccounted machines. It can be lost as a budget change can.
-func (c *Coordinator) ReleaseMachines(machines []region.MachineID) {
-	if c.isLeader {
-		c.releases = append(c.releases, machines...)
-	}
 }
 
 // QueueControl queues an operator's command. It is lost if this node does not lead until it commits.
@@ -181,9 +164,7 @@ func (c *Coordinator) ProposeBatch(now clock.Instant) *ledger.Batch {
 		if c.planChange.fillBatch(now, &batch, c.state); batch.PlanActivation == nil {
 			c.scheduler.FillBatch(now, &batch)
 		}
-		batch.Budgets, c.budgets = c.budgets, nil
-		batch.Releases, c.releases = c.releases, nil
-		batch.Controls, c.controls = c.controls, nil
+		batch.Controls, batch.Budgets, c.controls = c.controls, c.controls, nil
 		batch.ArmsAfterOutage = now >= c.getArmTime()
 		c.inFlightCallbacks, c.queuedCallbacks = append(c.inFlightCallbacks, c.queuedCallbacks...), nil
 	}

@@ -137,7 +137,7 @@ func (d *Drill) sendNextBudget() {
 	d.reportAction("%s: domain %s, %s watts", scenario.SetBudget, name, change.Budget)
 	d.recordEvent(change)
 	d.goroutines.Go(func() {
-		ledgerIndex, err := d.cluster.operator.SetBudget(d.ctx, name, int64(change.Budget))
+		ledgerIndex, err := d.cluster.operator.SetBudget(d.ctx, name, int64(change.Budget), "a fault of the scenario")
 		if err != nil {
 			d.abortOnError(fmt.Errorf("set the budget of domain %s: %w", name, err))
 			return

@@ -51,6 +51,18 @@ const (
 	EntryApplied     // Node, LedgerIndex, Digest (of the entry's data)
 	MachineSuspended // Node, LedgerIndex, Machine: its ready records stop counting
 	MachineConfirmed // Node, LedgerIndex, Machine: its ready records count
+
+	// Operators' controls.
+
+	// Node, LedgerIndex, Detail (the action). set_budget adds Domain and Budget; waive adds Service and,
+	// as Digest, its dependency; fence has one event for each Machine.
+	ControlApplied
+	StopReceived // instance, Nonce: the agent is about to end the process on the ledger's order
+
+	// What the normal scheduler did after a handover.
+
+	ForeignStart // Machine, Service, Index: a process of it is ready
+	ForeignExit  // Machine, Service, Index
 )
 
 // Event is one observation. IDs are those of the run's manifest.

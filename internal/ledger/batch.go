@@ -20,12 +20,6 @@ const (
 	TermStartCold
 )
 
-// BudgetChange sets the budget of a domain.
-type BudgetChange struct {
-	Domain region.DomainID
-	Budget region.Milliwatts
-}
-
 // Batch is the content of one entry. Its fields are applied in order, and every command in it is
 // idempotent. All IDs are within the plan, except those of reported instances.
 type Batch struct {
@@ -35,11 +29,10 @@ type Batch struct {
 	Reports       []Report
 	Suspensions   []region.MachineID
 	Absences      []region.MachineID // suspended machines that become StatusAbsent
-	Releases      []region.MachineID // unaccounted machines that an operator declares powered off
 	Watermark     region.LedgerIndex
 	Confirmations []Confirmation
-	Budgets       []BudgetChange
 	Controls      []Control
+	Budgets       []Control // Controls under the name that the simulator reads; not encoded
 	// ArmsAfterOutage ends standby if State.IsOutageSuspected still holds.
 	ArmsAfterOutage bool
 	Generation      region.Generation // raises the generation to this value
@@ -51,8 +44,8 @@ type Batch struct {
 
 // IsEmpty reports whether the batch has no command.
 func (b *Batch) IsEmpty() bool {
-	commandCount := len(b.Registrations) + len(b.Reports) + len(b.Suspensions) + len(b.Absences) + len(b.Releases) +
-		len(b.Confirmations) + len(b.Budgets) + len(b.Controls) + len(b.Waivers) + len(b.Wave.Instances)
+	commandCount := len(b.Registrations) + len(b.Reports) + len(b.Suspensions) + len(b.Absences) +
+		len(b.Confirmations) + len(b.Controls) + len(b.Waivers) + len(b.Wave.Instances)
 	return commandCount == 0 && b.TermStart == TermContinued && b.Watermark == 0 && b.Generation == 0 && !b.ArmsAfterOutage &&
 		b.PlanChunk == nil && b.PlanActivation == nil
 }
@@ -130,9 +123,6 @@ func (s *State) applyMachineCommands(batch *Batch) {
 			s.setMachineStatus(machine, StatusAbsent)
 		}
 	}
-	for _, machine := range batch.Releases {
-		s.releaseWorstCase(machine)
-	}
 	s.applyWatermark(batch.Watermark)
 	for _, confirmation := range batch.Confirmations {
 		if s.AcceptsConfirmation(confirmation) {
@@ -142,10 +132,6 @@ func (s *State) applyMachineCommands(batch *Batch) {
 }
 
 func (s *State) applyDecisions(batch *Batch) {
-	for _, change := range batch.Budgets {
-		s.budgets[change.Domain] = change.Budget
-		s.changes.BudgetChanged = true
-	}
 	for i := range batch.Controls {
 		s.applyControl(&batch.Controls[i])
 	}

@@ -28,12 +28,9 @@ func (b *Batch) Encode() []byte {
 		Reports:           &lumenpb.Reports{},
 		Suspensions:       column.Convert[uint32](b.Suspensions),
 		Absences:          column.Convert[uint32](b.Absences),
-		Releases:          column.Convert[uint32](b.Releases),
 		Watermark:         uint64(b.Watermark),
 		ConfirmedMachines: column.Map(b.Confirmations, func(c Confirmation) uint32 { return uint32(c.Machine) }),
 		ConfirmedIndexes:  column.Map(b.Confirmations, func(c Confirmation) uint64 { return uint64(c.HeardIndex) }),
-		BudgetDomains:     column.Map(b.Budgets, func(c BudgetChange) uint32 { return uint32(c.Domain) }),
-		BudgetMilliwatts:  column.Map(b.Budgets, func(c BudgetChange) int64 { return int64(c.Budget) }),
 		Controls:          column.Map(b.Controls, encodeControl),
 		ArmsAfterOutage:   b.ArmsAfterOutage,
 		Generation:        uint32(b.Generation),
@@ -59,14 +56,12 @@ func DecodeBatch(compiled *plan.Plan, data []byte) (*Batch, error) {
 	if err := unmarshalMessage(data, message, batchFormatVersion); err != nil {
 		return nil, err
 	}
-	if len(message.ConfirmedMachines) != len(message.ConfirmedIndexes) ||
-		len(message.BudgetDomains) != len(message.BudgetMilliwatts) || len(message.WaiverEdges) != len(message.WaiverCauses) {
+	if len(message.ConfirmedMachines) != len(message.ConfirmedIndexes) || len(message.WaiverEdges) != len(message.WaiverCauses) {
 		return nil, errColumnLength
 	}
 	machineCount := len(compiled.Machines)
 	if !column.AreBelow(message.Suspensions, machineCount) || !column.AreBelow(message.Absences, machineCount) ||
-		!column.AreBelow(message.Releases, machineCount) ||
-		!column.AreBelow(message.ConfirmedMachines, machineCount) || !column.AreBelow(message.BudgetDomains, len(compiled.Domains)) ||
+		!column.AreBelow(message.ConfirmedMachines, machineCount) ||
 		!column.AreBelow(message.WaiverEdges, len(compiled.Edges)) || !column.AreBelow(message.WaveInstances, len(compiled.Instances)) {
 		return nil, errOutsidePlan
 	}
@@ -83,7 +78,6 @@ func DecodeBatch(compiled *plan.Plan, data []byte) (*Batch, error) {
 		Reports:       reports,
 		Suspensions:   column.Convert[region.MachineID](message.Suspensions),
 		Absences:      column.Convert[region.MachineID](message.Absences),
-		Releases:      column.Convert[region.MachineID](message.Releases),
 		Watermark:     region.LedgerIndex(message.Watermark),
 		Generation:    region.Generation(message.Generation),
 		Wave:          Wave{region.Generation(message.WaveGeneration), column.Convert[region.InstanceID](message.WaveInstances)},
@@ -94,9 +88,6 @@ func DecodeBatch(compiled *plan.Plan, data []byte) (*Batch, error) {
 	for i, machine := range message.ConfirmedMachines {
 		batch.Confirmations = append(batch.Confirmations,
 			Confirmation{region.MachineID(machine), region.LedgerIndex(message.ConfirmedIndexes[i])})
-	}
-	for i, domain := range message.BudgetDomains {
-		batch.Budgets = append(batch.Budgets, BudgetChange{region.DomainID(domain), region.Milliwatts(message.BudgetMilliwatts[i])})
 	}
 	batch.ArmsAfterOutage = message.ArmsAfterOutage
 	for _, encoded := range message.Controls {

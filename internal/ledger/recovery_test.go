@@ -5,6 +5,7 @@ import (
 
 	"lumen/internal/readyset"
 	"lumen/internal/region"
+	"lumen/internal/target"
 	"lumen/internal/testsupport/regiontest"
 )
 
@@ -33,7 +34,9 @@ services: [{name: db, machines: [m1, m1, m2, m2], start_watts: 40, run_watts: 5}
 	l.expectDraw(0, 85)
 	l.expectWave("db/0 db/1", ReasonNotIdle, ReasonBudget)
 
-	l.applyBatch(Batch{Releases: []region.MachineID{m1, m2, m2}})
+	l.submitControl(ActionFence, "m2")
+	l.submitControl(ActionFence, "m2")
+	l.expectDraw(0, 5)
 	l.registerAgent(m2, "first")
 	l.expectDraw(0, 5)
 	l.expectWave("db/1")
@@ -57,7 +60,7 @@ services: [{name: db, machines: [m1, m2]}]`)
 		{Batch{}, true},
 		{Batch{TermStart: TermStartCold}, true},
 		{Batch{Registrations: []Registration{{Machine: m1, BootID: "first", Nonce: 1}}}, true},
-		{Batch{Releases: []region.MachineID{m2}}, false},
+		{Batch{Controls: []Control{{Action: ActionFence, Target: target.Target{Kind: target.Machine, ID: 1}, ObservedIndex: state.Index() + 3}}}, false},
 	} {
 		changes := state.Apply(state.Index()+1, 1, &step.batch)
 		view.Mirror(state.ReadySet(), state.Index(), changes.Records, changes.Confirmations)

@@ -265,14 +265,11 @@ type LedgerBatch struct {
 	Watermark         uint64                 `protobuf:"varint,7,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	ConfirmedMachines []uint32               `protobuf:"varint,8,rep,packed,name=confirmed_machines,json=confirmedMachines,proto3" json:"confirmed_machines,omitempty"`
 	ConfirmedIndexes  []uint64               `protobuf:"varint,9,rep,packed,name=confirmed_indexes,json=confirmedIndexes,proto3" json:"confirmed_indexes,omitempty"`
-	BudgetDomains     []uint32               `protobuf:"varint,10,rep,packed,name=budget_domains,json=budgetDomains,proto3" json:"budget_domains,omitempty"`
-	BudgetMilliwatts  []int64                `protobuf:"varint,11,rep,packed,name=budget_milliwatts,json=budgetMilliwatts,proto3" json:"budget_milliwatts,omitempty"`
 	Generation        uint32                 `protobuf:"varint,12,opt,name=generation,proto3" json:"generation,omitempty"`
 	WaiverEdges       []uint32               `protobuf:"varint,13,rep,packed,name=waiver_edges,json=waiverEdges,proto3" json:"waiver_edges,omitempty"`
 	WaiverCauses      []byte                 `protobuf:"bytes,14,opt,name=waiver_causes,json=waiverCauses,proto3" json:"waiver_causes,omitempty"`
 	WaveGeneration    uint32                 `protobuf:"varint,15,opt,name=wave_generation,json=waveGeneration,proto3" json:"wave_generation,omitempty"`
 	WaveInstances     []uint32               `protobuf:"varint,16,rep,packed,name=wave_instances,json=waveInstances,proto3" json:"wave_instances,omitempty"`
-	Releases          []uint32               `protobuf:"varint,17,rep,packed,name=releases,proto3" json:"releases,omitempty"`
 	Controls          []*Control             `protobuf:"bytes,18,rep,name=controls,proto3" json:"controls,omitempty"`
 	ArmsAfterOutage   bool                   `protobuf:"varint,19,opt,name=arms_after_outage,json=armsAfterOutage,proto3" json:"arms_after_outage,omitempty"`
 	Time              int64                  `protobuf:"varint,30,opt,name=time,proto3" json:"time,omitempty"`
@@ -375,20 +372,6 @@ func (x *LedgerBatch) GetConfirmedIndexes() []uint64 {
 	return nil
 }
 
-func (x *LedgerBatch) GetBudgetDomains() []uint32 {
-	if x != nil {
-		return x.BudgetDomains
-	}
-	return nil
-}
-
-func (x *LedgerBatch) GetBudgetMilliwatts() []int64 {
-	if x != nil {
-		return x.BudgetMilliwatts
-	}
-	return nil
-}
-
 func (x *LedgerBatch) GetGeneration() uint32 {
 	if x != nil {
 		return x.Generation
@@ -420,13 +403,6 @@ func (x *LedgerBatch) GetWaveGeneration() uint32 {
 func (x *LedgerBatch) GetWaveInstances() []uint32 {
 	if x != nil {
 		return x.WaveInstances
-	}
-	return nil
-}
-
-func (x *LedgerBatch) GetReleases() []uint32 {
-	if x != nil {
-		return x.Releases
 	}
 	return nil
 }
@@ -870,7 +846,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\tsequences\x18\x03 \x03(\x04R\tsequences\x12'\n" +
 	"\x0finstance_counts\x18\x04 \x03(\rR\x0einstanceCounts\x126\n" +
 	"\tinstances\x18\x05 \x01(\v2\x18.lumen.v1.InstanceStatesR\tinstances\x12*\n" +
-	"\x11at_gate_positions\x18\x06 \x03(\rR\x0fatGatePositions\"\x84\a\n" +
+	"\x11at_gate_positions\x18\x06 \x03(\rR\x0fatGatePositions\"\x94\x06\n" +
 	"\vLedgerBatch\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -881,18 +857,14 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\babsences\x18\x06 \x03(\rR\babsences\x12\x1c\n" +
 	"\twatermark\x18\a \x01(\x04R\twatermark\x12-\n" +
 	"\x12confirmed_machines\x18\b \x03(\rR\x11confirmedMachines\x12+\n" +
-	"\x11confirmed_indexes\x18\t \x03(\x04R\x10confirmedIndexes\x12%\n" +
-	"\x0ebudget_domains\x18\n" +
-	" \x03(\rR\rbudgetDomains\x12+\n" +
-	"\x11budget_milliwatts\x18\v \x03(\x03R\x10budgetMilliwatts\x12\x1e\n" +
+	"\x11confirmed_indexes\x18\t \x03(\x04R\x10confirmedIndexes\x12\x1e\n" +
 	"\n" +
 	"generation\x18\f \x01(\rR\n" +
 	"generation\x12!\n" +
 	"\fwaiver_edges\x18\r \x03(\rR\vwaiverEdges\x12#\n" +
 	"\rwaiver_causes\x18\x0e \x01(\fR\fwaiverCauses\x12'\n" +
 	"\x0fwave_generation\x18\x0f \x01(\rR\x0ewaveGeneration\x12%\n" +
-	"\x0ewave_instances\x18\x10 \x03(\rR\rwaveInstances\x12\x1a\n" +
-	"\breleases\x18\x11 \x03(\rR\breleases\x12-\n" +
+	"\x0ewave_instances\x18\x10 \x03(\rR\rwaveInstances\x12-\n" +
 	"\bcontrols\x18\x12 \x03(\v2\x11.lumen.v1.ControlR\bcontrols\x12*\n" +
 	"\x11arms_after_outage\x18\x13 \x01(\bR\x0farmsAfterOutage\x12\x12\n" +
 	"\x04time\x18\x1e \x01(\x03R\x04time\x122\n" +

@@ -33,7 +33,7 @@ func newBreakerModel(layout *topology.Topology) *breakerModel {
 
 // observeEvent returns the domains whose breakers the event trips.
 func (b *breakerModel) observeEvent(event *history.Event) (tripped []region.DomainID) {
-	if event.Kind == history.BudgetRequested || event.Kind == history.BudgetCommitted {
+	if event.Kind == history.BudgetRequested || event.Kind == history.BudgetCommitted || event.Kind == history.ControlApplied {
 		// A raised budget may be in use before the operator's call returns.
 		b.rating[event.Domain] = max(b.rating[event.Domain], event.Budget)
 	}

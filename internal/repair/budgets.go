@@ -27,10 +27,10 @@ func readBudgets(compiled *plan.Plan, stored consensus.StoredLog) ([]region.Mill
 		if err != nil {
 			return nil, fmt.Errorf("decode entry %d in %s: %w", entry.Index, stored.Path, err)
 		}
-		for _, change := range batch.Budgets {
+		for _, change := range batch.Controls {
 			// A later entry may have been acknowledged although this node never learned so.
-			if entry.Index <= stored.CommitIndex || change.Budget < budgets[change.Domain] {
-				budgets[change.Domain] = change.Budget
+			if change.Action == ledger.ActionSetBudget && (entry.Index <= stored.CommitIndex || change.Budget < budgets[change.Target.ID]) {
+				budgets[change.Target.ID] = change.Budget
 			}
 		}
 	}

@@ -15,7 +15,7 @@ func TestReadBudgetsAppliesOnlyCommittedRaises(t *testing.T) {
 	stored := consensus.StoredLog{Snapshot: consensus.Restored{Index: 1, Data: ledger.NewRecoverySnapshot(compiled, 0, []region.Milliwatts{500}).Encode()}}
 	var entries []consensus.Committed
 	for i, budget := range []region.Milliwatts{1, 300, 400} {
-		batch := ledger.Batch{Budgets: []ledger.BudgetChange{{Budget: budget}}}
+		batch := ledger.Batch{Controls: []ledger.Control{ledger.NewBudgetControl(0, budget)}}
 		entries = append(entries, consensus.Committed{Index: region.LedgerIndex(i + 1), Data: batch.Encode()})
 	}
 	for _, test := range []struct {

@@ -26,7 +26,7 @@ func (r *testRegion) formatAddCommand(node int) string {
 }
 
 func (r *testRegion) lowerBudget(watts int64) {
-	_, err := r.openOperator("operator.yaml").SetBudget(r.t.Context(), "site", watts*1000)
+	_, err := r.openOperator("operator.yaml").SetBudget(r.t.Context(), "site", watts*1000, "test")
 	r.requireNoError(err)
 }
 
@@ -178,12 +178,13 @@ func TestRecoveryFromCorruptNodesWithoutWitnesses(t *testing.T) {
 	// The 402 W of m2 and m3 leave room for churn, but not for db.
 	churnCount := len(r.listStarts("churn", 1))
 	testsupport.WaitUntil(t, testTimeout, func() bool { return len(r.listStarts("churn", 1)) >= churnCount+2 })
-	r.expectRefusal("recover release --powered-off m2,m9", `"m9" is not declared`)
+	r.expectRefusal("fence m9 --reason off", `"m9" names no domain or machine`)
 	r.expectSuccess("member list", "worst case since the recovery (2): m2 m3")
 	if actual := r.listStarts("starts", 1); len(actual) != 2 {
 		t.Errorf("m1 started the PIDs %v, expected only the 2 from before the power cut", actual)
 	}
-	r.expectSuccess("recover release --powered-off m2,m3", "Released")
+	r.expectSuccess("fence m2 --reason off", "Recorded")
+	r.expectSuccess("fence m3 --reason off", "Recorded")
 	r.waitUntilEpoch(2, 1)
 }
 

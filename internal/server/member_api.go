@@ -7,11 +7,9 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
-	"strings"
 
 	"lumen/client"
 	"lumen/internal/consensus"
-	"lumen/internal/coordinator"
 	"lumen/internal/datadir"
 	"lumen/internal/ledger"
 	"lumen/internal/region"
@@ -22,7 +20,6 @@ func (p *process) registerMemberHandlers(mux *http.ServeMux) {
 	mux.Handle("POST /v1/members", operatorHandler(p.handleAddMember))
 	mux.Handle("DELETE /v1/members/{id}", operatorHandler(p.handleRemoveMember))
 	mux.Handle("POST /v1/node-files", operatorHandler(p.handleGetNodeFiles))
-	mux.Handle("POST /v1/recovery/release", operatorHandler(p.handleReleaseMachines))
 }
 
 // getMembership returns the membership as of this node's commit index, and whether the node leads.
@@ -102,24 +99,4 @@ func (p *process) handleGetNodeFiles(request *http.Request) (any, *client.Error)
 		return nil, &client.Error{StatusCode: http.StatusInternalServerError, Message: err.Error()}
 	}
 	return files, nil
-}
-
-func (p *process) handleReleaseMachines(request *http.Request) (any, *client.Error) {
-	var body client.ReleaseRequest
-	if err := json.NewDecoder(request.Body).Decode(&body); err != nil || len(body.Machines) == 0 {
-		return nil, &client.Error{StatusCode: http.StatusBadRequest, Message: `the body must be {"machines": [NAME, ...]}, of at most 64 KiB`}
-	}
-	idsByName := make(map[string]region.MachineID, len(p.plan.Machines))
-	for id := range p.plan.Machines {
-		idsByName[strings.ToLower(p.plan.Machines[id].Name)] = region.MachineID(id)
-	}
-	var machines []region.MachineID
-	for _, name := range body.Machines {
-		id, isDeclared := idsByName[strings.ToLower(name)]
-		if !isDeclared {
-			return nil, &client.Error{StatusCode: http.StatusNotFound, Message: fmt.Sprintf("machine %q is not declared", name)}
-		}
-		machines = append(machines, id)
-	}
-	return p.commitCommand(request, func(leader *coordinator.Coordinator) { leader.ReleaseMachines(machines) })
 }

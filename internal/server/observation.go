@@ -40,10 +40,4 @@ func (r *Replica) logBatch(batch *ledger.Batch) {
 		logger.Warn("soft edges waived", "edge_count", count, "first_from", compiled.Services[edge.From].Name,
 			"first_to", compiled.Services[edge.To].Name, "ledger_index", state.Index())
 	}
-	for _, change := range batch.Budgets {
-		if draw := state.GetDraw(change.Domain); draw > change.Budget {
-			logger.Error("draw exceeds the lowered budget; shed load", "domain", compiled.Domains[change.Domain].Name,
-				"draw_watts", draw.Watts(), "budget_watts", change.Budget.Watts())
-		}
-	}
 }

@@ -2,20 +2,14 @@ package server
 
 import (
 	"context"
-	"encoding/json"
-	"fmt"
 	"net"
 	"net/http"
-	"slices"
-	"strings"
 
 	"lumen/client"
 	"lumen/internal/clock"
 	"lumen/internal/coordinator"
 	"lumen/internal/httpapi"
-	"lumen/internal/ledger"
 	"lumen/internal/pki"
-	"lumen/internal/plan"
 	"lumen/internal/region"
 	"lumen/internal/transport"
 )
@@ -25,7 +19,7 @@ var errNotLeader = &client.Error{StatusCode: http.StatusServiceUnavailable, Mess
 func (p *process) serveOperators(ctx context.Context) error {
 	mux := http.NewServeMux()
 	p.registerStatusHandlers(mux)
-	mux.Handle("PUT /v1/domains/{name}/budget", operatorHandler(p.handleSetBudget))
+	p.registerControlHandlers(mux)
 	p.registerMemberHandlers(mux)
 	p.registerRecordingHandlers(mux)
 	p.registerInstanceHandlers(mux)
@@ -37,21 +31,6 @@ func (p *process) serveOperators(ctx context.Context) error {
 }
 
 type operatorHandler = httpapi.Handler
-
-func (p *process) handleSetBudget(request *http.Request) (any, *client.Error) {
-	name := request.PathValue("name")
-	domain := slices.IndexFunc(p.plan.Domains, func(domain plan.Domain) bool { return strings.EqualFold(domain.Name, name) })
-	if domain < 0 {
-		return nil, &client.Error{StatusCode: http.StatusNotFound, Message: fmt.Sprintf("domain %q is not declared", name)}
-	}
-	body := client.BudgetRequest{Milliwatts: -1}
-	if err := json.NewDecoder(request.Body).Decode(&body); err != nil || body.Milliwatts < 0 {
-		return nil, &client.Error{StatusCode: http.StatusBadRequest, Message: `the body must be {"budget_milliwatts": N}, with N at least 0`}
-	}
-
-	change := ledger.BudgetChange{Domain: region.DomainID(domain), Budget: region.Milliwatts(body.Milliwatts)}
-	return p.commitCommand(request, func(leader *coordinator.Coordinator) { leader.SetBudget(change) })
-}
 
 // commitCommand calls queue, and returns a client.Receipt once the commands that it queued are committed.
 func (p *process) commitCommand(request *http.Request, queue func(*coordinator.Coordinator)) (any, *client.Error) {

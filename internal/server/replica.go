@@ -99,6 +99,7 @@ func (r *Replica) applyEntry(now clock.Instant, entry consensus.Committed) error
 	r.timeline.Observe(now, r.coordinator.State(), changes)
 	r.source.observe(changes, r.coordinator.CanVouch(now))
 	r.recordEntry(now, entry, changes)
+	r.recordControls(now, changes)
 	if r.coordinator.IsLeading() {
 		r.publisher.SetSource(r.source)
 		for _, machine := range changes.Assignments {
@@ -109,6 +110,7 @@ func (r *Replica) applyEntry(now clock.Instant, entry consensus.Committed) error
 			r.publisher.NoteAcknowledgement(acknowledgement)
 		}
 		r.logBatch(batch)
+		r.logControls(changes)
 	}
 	return nil
 }

@@ -12,10 +12,10 @@ import (
 
 // faultPlayer holds the faults that are not finished.
 type faultPlayer struct {
-	scheduledCount int                   // beginnings and ends in the event queue
-	waiting        []*scenario.Fault     // they need a leader
-	activeBudgets  []*scenario.Fault     // set_budget faults; a domain's last is in force
-	unacknowledged []ledger.BudgetChange // the operator repeats these to each new leader
+	scheduledCount int               // beginnings and ends in the event queue
+	waiting        []*scenario.Fault // they need a leader
+	activeBudgets  []*scenario.Fault // set_budget faults; a domain's last is in force
+	unacknowledged []ledger.Control  // the operator repeats these to each new leader
 }
 
 func (s *simulator) scheduleFaults() {
@@ -95,7 +95,7 @@ func (s *simulator) canPlayWaitingFaults() bool {
 // playWaitingFaults is called after each election.
 func (s *simulator) playWaitingFaults() {
 	for _, change := range s.faults.unacknowledged {
-		s.getReceiver().SetBudget(change)
+		s.getReceiver().QueueControl(change)
 	}
 	waiting := s.faults.waiting
 	s.faults.waiting = nil
@@ -115,16 +115,16 @@ func (s *simulator) playBudgetFault(fault *scenario.Fault) {
 
 // requestBudget sets the budget of domain to that of its last active fault, or of the manifest.
 func (s *simulator) requestBudget(domain region.DomainID) {
-	change := ledger.BudgetChange{Domain: domain, Budget: scenario.FindBudget(s.config.Manifest, s.faults.activeBudgets, domain)}
+	change := ledger.NewBudgetControl(domain, scenario.FindBudget(s.config.Manifest, s.faults.activeBudgets, domain))
 	s.recordEvent(history.Event{Kind: history.BudgetRequested, Domain: domain, Budget: change.Budget})
 	s.faults.unacknowledged = append(s.faults.unacknowledged, change)
-	s.getReceiver().SetBudget(change)
+	s.getReceiver().QueueControl(change)
 }
 
 // acknowledgeBudgets takes the changes of a committed entry, which are the oldest unacknowledged ones.
-func (s *simulator) acknowledgeBudgets(changes []ledger.BudgetChange, index region.LedgerIndex) {
+func (s *simulator) acknowledgeBudgets(changes []ledger.Control, index region.LedgerIndex) {
 	s.faults.unacknowledged = s.faults.unacknowledged[len(changes):]
 	for _, change := range changes {
-		s.recordEvent(history.Event{Kind: history.BudgetCommitted, Domain: change.Domain, Budget: change.Budget, LedgerIndex: index})
+		s.recordEvent(history.Event{Kind: history.BudgetCommitted, Domain: region.DomainID(change.Target.ID), Budget: change.Budget, LedgerIndex: index})
 	}
 }

@@ -38,9 +38,9 @@ type attempt struct {
 	paths      instancePaths
 	logger     *slog.Logger
 
-	notified   latch // one of its processes sent READY=1
-	superseded latch // the instance has a newer grant
-	finished   latch // its goroutine has returned
+	notified      latch // one of its processes sent READY=1
+	stopRequested latch // by a stop order, or a newer grant
+	finished      latch // its goroutine has returned
 
 	// Only the attempt's goroutine uses these.
 	record record
@@ -54,16 +54,16 @@ func (s *Supervisor) newAttempt(r record) *attempt {
 	}
 	spec.Probe = resolveProbe(spec.Probe, spec.Port)
 	return &attempt{
-		supervisor: s,
-		grant:      r.getGrant(),
-		spec:       spec,
-		paths:      s.buildPaths(r.Instance),
-		logger:     s.config.Logger.With("instance", fmt.Sprintf("%s/%d", spec.ServiceName, spec.Index), "generation", r.Generation),
-		notified:   newLatch(),
-		superseded: newLatch(),
-		finished:   newLatch(),
-		record:     r,
-		tree:       processTree{marker: s.buildMarker(r.getGrant())},
+		supervisor:    s,
+		grant:         r.getGrant(),
+		spec:          spec,
+		paths:         s.buildPaths(r.Instance),
+		logger:        s.config.Logger.With("instance", fmt.Sprintf("%s/%d", spec.ServiceName, spec.Index), "generation", r.Generation),
+		notified:      newLatch(),
+		stopRequested: newLatch(),
+		finished:      newLatch(),
+		record:        r,
+		tree:          processTree{marker: s.buildMarker(r.getGrant())},
 	}
 }
 
@@ -165,8 +165,8 @@ func (a *attempt) monitor(ctx context.Context) (mustStop bool) {
 		select {
 		case <-ctx.Done():
 			return false
-		case <-a.superseded.done:
-			a.logger.Warn("stopping an instance that has a newer grant")
+		case <-a.stopRequested.done:
+			a.logger.Info("stopping an instance on the ledger's order")
 			return true
 		case <-exited:
 			exited = nil

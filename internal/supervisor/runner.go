@@ -49,6 +49,11 @@ type Runner interface {
 	AdoptExternal(grants []region.Grant)
 	// SetSpecs replaces Config.Specs for later launches. It keeps every instance, and affects no attempt.
 	SetSpecs(specs map[region.InstanceID]Spec)
+	// Stop ends the attempt of grant, if that still runs, and returns without waiting.
+	Stop(grant region.Grant)
+	// Observe replaces the set of instances that are probed without an attempt. They are never
+	// signaled, and report PhaseObserved or PhaseUnobserved with generation 0.
+	Observe(instances []region.InstanceID)
 	// Close ends supervision and leaves the instances running.
 	Close() error
 }

@@ -27,8 +27,9 @@ type Supervisor struct {
 	// file system calls would cost a thread each.
 	launchMutex sync.Mutex
 
-	mutex    sync.Mutex
-	attempts map[region.InstanceID]*attempt // the newest of each instance
+	mutex        sync.Mutex
+	attempts     map[region.InstanceID]*attempt // the newest of each instance
+	observations map[region.InstanceID]context.CancelFunc
 
 	diagnosisMutex sync.Mutex
 	diagnoses      map[region.InstanceID]Diagnosis
@@ -58,6 +59,7 @@ func Open(config Config) (Runner, []region.InstanceState, error) {
 		identity:     hashIdentity(config.Identity),
 		boot:         hashBootID(config.BootID),
 		attempts:     map[region.InstanceID]*attempt{},
+		observations: map[region.InstanceID]context.CancelFunc{},
 		diagnoses:    map[region.InstanceID]Diagnosis{},
 		rotatedBytes: map[string]int64{},
 	}
@@ -97,7 +99,7 @@ func (s *Supervisor) Launch(grant region.Grant) {
 	a := s.newAttempt(s.newRecord(grant, region.PhaseStarting))
 	s.runAttempt(a, func() bool {
 		if previous != nil {
-			previous.superseded.set()
+			previous.stopRequested.set()
 			<-previous.finished.done
 		}
 		s.launchMutex.Lock()
@@ -113,6 +115,19 @@ func (s *Supervisor) Launch(grant region.Grant) {
 		}
 		return err == nil
 	})
+}
+
+// Stop implements Runner. An external instance without a stop_command keeps running, and its grant stays open.
+func (s *Supervisor) Stop(grant region.Grant) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch a := s.attempts[grant.Instance]; {
+	case a == nil || a.grant != grant:
+	case a.canStop():
+		a.stopRequested.set()
+	default:
+		a.logger.Error("cannot stop an external instance without a stop_command")
+	}
 }
 
 func (s *Supervisor) canAccept(grant region.Grant) bool {

@@ -90,8 +90,10 @@ func (c *Checker) Finish() Report { return c.report }
 func (c *Checker) validateEvent(event *history.Event) error {
 	switch event.Kind {
 	case history.ProcessStart, history.ProcessReady, history.ProcessUnready, history.ProcessWarm, history.ProcessExit,
-		history.GrantReceived, history.ReportSent:
+		history.GrantReceived, history.ReportSent, history.StopReceived, history.ForeignStart, history.ForeignExit:
 		return c.validateInstance(event)
+	case history.ControlApplied:
+		return c.validateControl(event)
 	case history.LookupCompleted:
 		if event.Lookup == nil {
 			return fmt.Errorf("the lookup of service ID %d has no result", event.Service)

@@ -96,7 +96,8 @@ func (c *Checker) checkSoftDependencies(id region.InstanceID) {
 	for index := range c.layout.Soft[service] {
 		edge := &c.layout.Soft[service][index]
 		target := &c.layout.Services[edge.Service]
-		if !edge.MachineScope && c.services[edge.Service].readyCount >= target.MinReady {
+		if !edge.MachineScope && c.services[edge.Service].readyCount >= target.MinReady ||
+			c.protocol != nil && c.protocol.controls.waived[waivedEdge{service, edge.Service}] {
 			continue
 		}
 		deadline := c.computeSoftDeadline(service)

@@ -29,11 +29,12 @@ type grantState struct {
 }
 
 type protocolState struct {
-	agents  []agentState
-	grants  []grantState
-	records [][]readyRecord // by instance, oldest first
-	gates   []gateCache     // by service
-	log     appliedLog
+	agents   []agentState
+	grants   []grantState
+	records  [][]readyRecord // by instance, oldest first
+	gates    []gateCache     // by service
+	log      appliedLog
+	controls controlState
 }
 
 func newProtocolState(layout *topology.Topology) *protocolState {
@@ -43,11 +44,12 @@ func newProtocolState(layout *topology.Topology) *protocolState {
 		records[id] = firstRecords[id : id : id+1]
 	}
 	return &protocolState{
-		agents:  make([]agentState, len(layout.Machines)),
-		grants:  make([]grantState, len(layout.ServiceOf)),
-		records: records,
-		gates:   slices.Repeat([]gateCache{{recordedIndex: endOfLog}}, len(layout.Services)),
-		log:     appliedLog{digests: map[region.LedgerIndex]uint64{}, statuses: make([][]machineStatus, len(layout.Machines))},
+		controls: controlState{waived: map[waivedEdge]bool{}},
+		agents:   make([]agentState, len(layout.Machines)),
+		grants:   make([]grantState, len(layout.ServiceOf)),
+		records:  records,
+		gates:    slices.Repeat([]gateCache{{recordedIndex: endOfLog}}, len(layout.Services)),
+		log:      appliedLog{digests: map[region.LedgerIndex]uint64{}, statuses: make([][]machineStatus, len(layout.Machines))},
 	}
 }
 
@@ -76,6 +78,12 @@ func (c *Checker) observeProtocol(event *history.Event) {
 		c.acknowledgeReports(event)
 	case history.LookupCompleted:
 		c.checkLookup(event)
+	case history.ControlApplied:
+		c.applyControl(event)
+	case history.StopReceived:
+		c.checkStop(event)
+	case history.ForeignStart, history.ForeignExit:
+		c.observeForeignProcess(event)
 	case history.EntryApplied:
 		c.applyEntry(event)
 	case history.MachineSuspended, history.MachineConfirmed:

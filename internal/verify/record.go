@@ -34,11 +34,10 @@ func (c *Checker) sendReport(event *history.Event) {
 		return // the ledger must refuse a superseded agent
 	}
 	id := c.layout.GetInstanceID(event.Service, event.Index)
-	instance, grant, records := &c.instances[id], &c.protocol.grants[id], c.protocol.records[id]
-	isOpen := func(record readyRecord) bool {
-		return record.generation == event.Generation && record.possible.end == endOfLog
-	}
+	instance := &c.instances[id]
 	switch {
+	case event.Phase.IsObservation():
+		c.sendObservation(id, event)
 	case event.Phase.IsReady():
 		if event.Generation > instance.readyGeneration {
 			c.reportViolation(ruleFalseReport, "%s is reported %s in generation %d, but no process of that generation became ready",
@@ -46,7 +45,7 @@ func (c *Checker) sendReport(event *history.Event) {
 		}
 		c.addRecord(id, event)
 	case event.Phase == region.PhaseAdopted:
-		if slices.ContainsFunc(records, isOpen) {
+		if slices.ContainsFunc(c.protocol.records[id], func(record readyRecord) bool { return record.isOpen(event.Generation) }) {
 			c.addRecord(id, event)
 		}
 	default:
@@ -55,13 +54,22 @@ func (c *Checker) sendReport(event *history.Event) {
 			instance.failedGeneration = event.Generation
 			c.countAttempt(id)
 		}
-		grant.held = grant.held && (event.Phase.IsOpen() || event.Generation != grant.generation)
-		for index := range records {
-			if record := &records[index]; isOpen(*record) {
-				record.endCertainty(c.protocol.log.getHighestIndex())
-				if record.nonce == event.Nonce && record.withdrawalSequence == 0 {
-					record.withdrawalSequence = event.Sequence
-				}
+		c.withdrawRecords(id, event)
+	}
+}
+
+func (r *readyRecord) isOpen(generation region.Generation) bool {
+	return r.generation == generation && r.possible.end == endOfLog
+}
+
+func (c *Checker) withdrawRecords(id region.InstanceID, event *history.Event) {
+	grant, records := &c.protocol.grants[id], c.protocol.records[id]
+	grant.held = grant.held && (event.Phase.IsOpen() || event.Generation != grant.generation)
+	for index := range records {
+		if record := &records[index]; record.isOpen(event.Generation) {
+			record.endCertainty(c.protocol.log.getHighestIndex())
+			if record.nonce == event.Nonce && record.withdrawalSequence == 0 {
+				record.withdrawalSequence = event.Sequence
 			}
 		}
 	}
@@ -72,7 +80,7 @@ func (c *Checker) addRecord(id region.InstanceID, event *history.Event) {
 		possible:   indexRange{c.protocol.log.getHighestIndex() + 1, endOfLog},
 		certain:    indexRange{endOfLog, endOfLog},
 		generation: event.Generation, nonce: event.Nonce, bootTime: c.machines[event.Machine].bootTime,
-		outlivesAgent: event.Phase == region.PhaseCompleted || c.layout.Services[event.Service].Type == manifest.TypeExternal,
+		outlivesAgent: !event.Phase.IsOpen() || c.layout.Services[event.Service].Type == manifest.TypeExternal,
 	}
 	if event.Phase.IsReady() && event.Nonce == c.protocol.agents[event.Machine].nonce {
 		record.readySequence = event.Sequence

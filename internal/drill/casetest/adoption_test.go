@@ -115,7 +115,7 @@ func TestExternalGrantOfEarlierAgentIsNotLaunched(t *testing.T) {
 	runVariants(t, directoryVariants, func(t *testing.T, damage damageFunc) {
 		cluster, shared := startRealServices(t, formatRegion(externalService))
 		setBudget := func(milliwatts int64) {
-			_, err := cluster.GetOperator().SetBudget(t.Context(), "pd-1", milliwatts)
+			_, err := cluster.GetOperator().SetBudget(t.Context(), "pd-1", milliwatts, "test")
 			requireNoError(t, err)
 		}
 		restorePower := cluster.BeginMachineFault(scenario.PowerCut, "m1")

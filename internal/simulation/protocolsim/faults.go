@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"lumen/internal/clock"
+	"lumen/internal/ledger"
 	"lumen/internal/region"
 	"lumen/internal/scenario"
 )
@@ -48,16 +49,32 @@ var faultKinds = []faultKind{
 	{"change budget", targetMachine, (*simulation).changeBudget},
 }
 
+var operatorFaultKinds = []faultKind{
+	{"pause region", targetMachine, (*simulation).pauseRegion},
+	{"stop instances", targetMachine, (*simulation).stopInstances},
+	{"retry instances", targetMachine, (*simulation).retryInstances},
+	{"waive edge", targetMachine, (*simulation).waiveEdge},
+	{"fence machine", targetMachine, (*simulation).fenceMachine},
+	{"hand over", targetMachine, (*simulation).handOverRegion},
+	{"hand over and arm", targetMachine, (*simulation).handOverAndArm},
+}
+
 type faultState struct {
-	enabledKinds []faultKind
-	endTime      clock.Instant       // of the last fault
-	budgets      []region.Milliwatts // by domain: what the operator requests
+	controls         []ledger.Control   // sent, and not known to be recorded or refused
+	finalOutageIndex region.LedgerIndex // the last entry before the power cut that must end standby
+	enabledKinds     []faultKind
+	endTime          clock.Instant       // of the last fault
+	budgets          []region.Milliwatts // by domain: what the operator requests
 }
 
 // runFaults returns once the last fault has ended, other than the loss of a minority.
 func (s *simulation) runFaults() {
 	enabledCount := s.random.drawInt(1, drawOne(s.random, 4, 8, len(faultKinds)))
 	s.faults.enabledKinds = drawPermutation(s.random, faultKinds)[:enabledCount]
+	if s.settings.hasOperator {
+		chosen := drawPermutation(s.random, operatorFaultKinds)[:s.random.drawInt(1, 4)]
+		s.faults.enabledKinds = append(s.faults.enabledKinds, chosen...)
+	}
 	for _, domain := range s.plan.Domains {
 		s.faults.budgets = append(s.faults.budgets, domain.Budget)
 	}

@@ -69,6 +69,9 @@ func (s *simulation) checkLedger(n *node) {
 	position, found := s.invariants.findEntry(actual.Index())
 	if !found {
 		entry := appliedEntry{actual.Index(), s.now, snapshot, requireValue(ledger.RestoreState(s.plan, snapshot))}
+		if position > 0 {
+			s.checkStopOrder(s.invariants.entries[position-1].state, entry.state)
+		}
 		s.invariants.entries = slices.Insert(s.invariants.entries, position, entry)
 		for id := range region.InstanceID(len(s.plan.Instances)) {
 			s.checkOpenGrant(id)

@@ -33,6 +33,7 @@ type machine struct {
 	isRecorded map[region.InstanceID]bool
 
 	agentMemory
+	normalScheduler
 }
 
 // agentMemory belongs to the machine's latest agent process.
@@ -42,6 +43,7 @@ type agentMemory struct {
 	streams              []stream    // to the relay
 	agentRole, relayRole subscriberRole
 	states               []region.InstanceState // from the supervisor
+	observed             []region.InstanceID
 }
 
 func (s *simulation) addMachines() {
@@ -51,6 +53,10 @@ func (s *simulation) addMachines() {
 			witnessState: consensus.WitnessState{Incarnation: consensus.InitialIncarnation}, isRecorded: map[region.InstanceID]bool{},
 		}
 		added.machine, added.powerCutCount, s.machines = added, 1, append(s.machines, added)
+		if added.hasGate = true; s.settings.hasOperator {
+			added.hasGate = s.random.drawChance(0.85)
+			s.stepNormalScheduler(added)
+		}
 		if boot := s.scenario.Boot[id]; boot != scenario.Never {
 			s.scheduleAction(boot, func() {
 				added.powerCutCount--
@@ -71,6 +77,7 @@ func (s *simulation) switchMachinePower(m *machine) {
 		s.emulator.Kill(s.now, instance)
 	}
 	clear(m.isRecorded)
+	s.powerOffNormalScheduler(m)
 	s.invariants.powerOffTimes[m.bootID] = s.now
 	s.recordEvent(history.Event{Kind: history.MachinePowerOff, Machine: m.id})
 }
@@ -78,8 +85,8 @@ func (s *simulation) switchMachinePower(m *machine) {
 func (s *simulation) startAgent(m *machine) {
 	core := agent.NewCore(s.readClock(m.host), agent.CoreConfig{
 		Plan: s.plan, Machine: m.id, BootID: m.bootID, Nonce: region.Nonce(s.random.Uint64() | 1),
-		FollowAllServices: s.random.drawChance(0.1),
-		Inventory:         s.adoptInstances(m), Recorder: func(event history.Event) {
+		FollowAllServices: s.random.drawChance(0.1), HasPassedGate: m.isGateOpen,
+		Inventory: s.adoptInstances(m), Recorder: func(event history.Event) {
 			if s.recordEvent(event); event.Kind == history.RegistrationAccepted {
 				s.noteStep(m.process, "registration")
 			}
@@ -99,6 +106,9 @@ func (s *simulation) startAgent(m *machine) {
 	}
 	m.process.flush = func(now clock.Instant) clock.Instant { return s.flushAgent(m, now) }
 	s.repeatInput(m.process, maxLookupInterval, func(now clock.Instant) { s.lookUpService(m, now) })
+	if s.settings.hasOperator {
+		s.repeatInput(m.process, maxProbeDelay, func(clock.Instant) { s.probeObserved(m) })
+	}
 }
 
 func (s *simulation) startRelay(m *machine) {
@@ -159,6 +169,10 @@ func (s *simulation) flushAgent(m *machine, now clock.Instant) clock.Instant {
 	}
 	m.states = m.states[:0]
 	output := m.core.Flush(now)
+	s.followHandover(m, &output)
+	for _, grant := range output.Stops {
+		s.stopProcess(m, grant)
+	}
 	for _, grant := range output.Launches {
 		s.noteStep(m.process, "launch")
 		s.checkLaunchView(m)

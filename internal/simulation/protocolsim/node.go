@@ -88,7 +88,10 @@ func (s *simulation) startNode(n *node) {
 		Node: n.id, Plan: s.plan, Log: core, Coordinator: coordinator.NewConfig(), Recorder: s.recordEvent, Logger: logger,
 	})}
 	n.process.flush = func(now clock.Instant) clock.Instant { return s.flushNode(n, now) }
-	s.repeatInput(n.process, time.Second, func(clock.Instant) { s.requestBudgets(n) })
+	s.repeatInput(n.process, time.Second, func(clock.Instant) {
+		s.requestBudgets(n)
+		s.requestControls(n)
+	})
 }
 
 func (s *simulation) flushNode(n *node, now clock.Instant) clock.Instant {
@@ -175,7 +178,7 @@ func (s *simulation) requestBudgets(n *node) {
 			continue
 		}
 		s.recordEvent(history.Event{Kind: history.BudgetRequested, Domain: domain, Budget: budget})
-		leader.SetBudget(ledger.BudgetChange{Domain: domain, Budget: budget})
+		leader.QueueControl(ledger.NewBudgetControl(domain, budget))
 		leader.AfterNextBatch(func(index region.LedgerIndex) {
 			if index != 0 {
 				s.recordEvent(history.Event{Kind: history.BudgetCommitted, Domain: domain, Budget: budget, LedgerIndex: index})

@@ -20,7 +20,10 @@ const recoveryTimeout = 10 * time.Minute
 func (s *simulation) awaitRecovery() {
 	for start := s.now; s.result.Failure == nil; s.runUntil(s.now.Add(250 * time.Millisecond)) {
 		s.result.RecoveryDuration = s.now.Sub(start)
-		difference := s.findUnconvergedPart()
+		difference := s.undoControls()
+		if difference == "" {
+			difference = s.findUnconvergedPart()
+		}
 		if difference == "" {
 			return
 		}

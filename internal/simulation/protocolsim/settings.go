@@ -13,6 +13,7 @@ type settings struct {
 	hasDeadMinority    bool // a minority of the nodes fails permanently
 	snapshotEntryCount int
 	hasDirectStreams   bool // no agent uses a relay
+	hasOperator        bool // operatorFaultKinds occur too
 
 	faultPhase, meanFaultGap time.Duration
 	// aimRate is the probability of a fault at each notable protocol step.

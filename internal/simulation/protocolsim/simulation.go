@@ -23,6 +23,9 @@ import (
 	"lumen/internal/scenario"
 )
 
+// FirstOperatorSeed is the lowest seed with an operator's controls. Lower seeds must recover unattended.
+const FirstOperatorSeed = 1_000_000
+
 // Result is the outcome of one seed.
 type Result struct {
 	// Failure is the first broken promise or invariant, or the missed recovery. It is nil for a pass.
@@ -85,6 +88,7 @@ func newSimulation(seed uint64, trace io.Writer) *simulation {
 		digest: xxhash.New(), trace: trace, result: Result{Counts: map[string]int{}},
 	}
 	s.settings = drawSettings(s.random)
+	s.settings.hasOperator = seed >= FirstOperatorSeed
 	s.manifest = drawManifest(s.random, s.settings.nodeCount)
 	s.scenario = drawScenario(s.random, s.manifest, !s.settings.hasDeadMinority)
 	return s

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"lumen/internal/ledger"
 )
 
 const quickSeedCount = 200
@@ -23,7 +25,7 @@ var (
 )
 
 // runSeeds starts the selected seeds in order, and returns the results of those that it started.
-func runSeeds() []Result {
+func runSeeds(first uint64) []Result {
 	var workers errgroup.Group
 	var failureCount atomic.Int64
 	var trace io.Writer
@@ -36,7 +38,7 @@ func runSeeds() []Result {
 	for ; startedCount < *seedCount && failureCount.Load() < *maxFailures; startedCount++ {
 		offset := startedCount
 		workers.Go(func() error {
-			if results[offset] = Run(*firstSeed+offset, trace); results[offset].Failure != nil {
+			if results[offset] = Run(first+offset, trace); results[offset].Failure != nil {
 				failureCount.Add(1)
 			}
 			return results[offset].Failure
@@ -47,11 +49,15 @@ func runSeeds() []Result {
 }
 
 // TestSeeds checks P1 to P6, the invariants and the recovery for each selected seed.
-func TestSeeds(t *testing.T) {
-	results, counts := runSeeds(), map[string]int{}
+func TestSeeds(t *testing.T) { checkSeeds(t, *firstSeed) }
+
+func TestSeedsWithControlsAndHandover(t *testing.T) { checkSeeds(t, FirstOperatorSeed) }
+
+func checkSeeds(t *testing.T, first uint64) {
+	results, counts := runSeeds(first), map[string]int{}
 	var totalDuration, longestRecovery time.Duration
 	for offset, result := range results {
-		if seed := *firstSeed + uint64(offset); result.Failure != nil {
+		if seed := first + uint64(offset); result.Failure != nil {
 			t.Errorf("seed %d failed: %v\nreplay: go test ./internal/simulation/protocolsim -run 'TestSeeds$' -v -first-seed %d -seed-count 1 -events",
 				seed, result.Failure, seed)
 		}
@@ -63,12 +69,12 @@ func TestSeeds(t *testing.T) {
 	t.Logf("counts: %v", counts)
 	t.Logf("%d seeds, %v simulated, longest recovery %v", len(results), totalDuration.Round(time.Second), longestRecovery)
 	if len(results) >= quickSeedCount {
-		requireCoverage(t, counts)
+		requireCoverage(t, first, counts)
 	}
 }
 
 // requireCoverage fails if a change has made the simulation miss a fault or a protocol step.
-func requireCoverage(t *testing.T, counts map[string]int) {
+func requireCoverage(t *testing.T, first uint64, counts map[string]int) {
 	expected := []string{
 		"lost message", "delayed message", "duplicated message", "old disk", "dead minority", "pause between a flush and its effects",
 		"election", "warm failover", "snapshot transfer", "registration", "adoption without a record", "wave", "waiver", "absence",
@@ -76,6 +82,12 @@ func requireCoverage(t *testing.T, counts map[string]int) {
 	}
 	for _, kind := range faultKinds {
 		expected = append(expected, kind.name)
+	}
+	if first >= FirstOperatorSeed {
+		expected = append(expected, "stop", "open gate", "power cut after a handover", "launch beside the normal scheduler")
+		for action := range ledger.ActionArm + 1 {
+			expected = append(expected, "control "+action.String())
+		}
 	}
 	for _, name := range expected {
 		if counts[name] == 0 {

@@ -1,0 +1,72 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"lumen/internal/datadir"
+	"lumen/internal/ledger"
+	"lumen/internal/region"
+)
+
+// A gateMarker is a symbolic link in the agent's directory whose target is the boot ID that it holds
+// for. It needs no data block on a full disk, and works whichever of agent and gate starts first.
+type gateMarker string
+
+const (
+	gateWaiting gateMarker = "gate-waiting"
+	gateOpen    gateMarker = "gate-open"
+
+	gatePollInterval = 100 * time.Millisecond
+)
+
+func (m gateMarker) isSet(directory string, bootID region.BootID) bool {
+	marked, err := os.Readlink(filepath.Join(directory, string(m)))
+	return err == nil && marked == string(bootID)
+}
+
+func (m gateMarker) set(directory string, bootID region.BootID) error {
+	return renameio.Symlink(string(bootID), filepath.Join(directory, string(m)))
+}
+
+// WaitAtGate returns nil once the machine of an agent's directory belongs to the normal scheduler.
+// It calls onWait first, unless that is already so.
+func WaitAtGate(ctx context.Context, directory string, bootID region.BootID, onWait func()) error {
+	if gateOpen.isSet(directory, bootID) {
+		return nil
+	}
+	if _, err := datadir.Open(directory); err != nil {
+		return err
+	}
+	if err := gateWaiting.set(directory, bootID); err != nil {
+		return fmt.Errorf("tell the agent that the gate is in use: %w", err)
+	}
+	for onWait(); !gateOpen.isSet(directory, bootID); {
+		select {
+		case <-time.After(gatePollInterval):
+		case <-ctx.Done():
+			return fmt.Errorf("the gate is still closed: %w", context.Cause(ctx))
+		}
+	}
+	return nil
+}
+
+// synchronizeGate passes a waiter to core, and an open gate to the waiter. A failure is retried at the next call.
+func (p *process) synchronizeGate(core *Core) {
+	switch owner := core.GetOwner(); {
+	case owner == ledger.OwnerUndecided && (p.IsAlwaysAtGate || gateWaiting.isSet(p.Directory, p.BootID)):
+		core.NoteGateWaiter()
+	case owner == ledger.OwnerScheduler && !p.isGateOpen:
+		if err := gateOpen.set(p.Directory, p.BootID); err != nil {
+			p.Logger.Error("cannot open the gate", "error", err)
+			return
+		}
+		p.isGateOpen = true
+		p.Logger.Info("gate open; the normal scheduler owns this machine until its next boot")
+	}
+}

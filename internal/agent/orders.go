@@ -1,0 +1,81 @@
+package agent
+
+import (
+	"slices"
+
+	"lumen/internal/clock"
+	"lumen/internal/history"
+	"lumen/internal/ledger"
+	"lumen/internal/region"
+)
+
+// takeStops returns the grants whose stop the ledger has newly ordered. An order is never withdrawn
+// and names one grant of this registration, so it needs no fresh view and cannot reach a later boot.
+func (c *Core) takeStops(now clock.Instant) (stops []region.Grant) {
+	if c.registration == 0 {
+		return nil
+	}
+	for _, grant := range c.assignment.Stops {
+		if local := c.grants[grant.Instance]; local.Grant == grant && local.Phase.IsOpen() && local.stoppedGeneration != grant.Generation {
+			local.stoppedGeneration = grant.Generation
+			c.grants[grant.Instance] = local
+			c.recordGrantEvent(now, grant, history.Event{Kind: history.StopReceived})
+			stops = append(stops, grant)
+		} else {
+			c.returnUnlaunched(now, grant)
+		}
+	}
+	return stops
+}
+
+func (c *Core) returnUnlaunched(now clock.Instant, grant region.Grant) {
+	if local := c.grants[grant.Instance]; c.isOwn(grant) && grant.Generation > local.Generation && !local.Phase.IsOpen() {
+		c.ReportState(now, region.InstanceState{Grant: grant, Phase: region.PhaseReturned})
+	}
+}
+
+// GetOwner returns who may start instances here, as far as the agent knows.
+func (c *Core) GetOwner() ledger.Owner {
+	switch {
+	case c.config.HasPassedGate:
+		return ledger.OwnerScheduler
+	case c.registration == 0:
+		return ledger.OwnerLumen
+	default:
+		return c.assignment.Owner
+	}
+}
+
+// NoteGateWaiter says that the machine's normal scheduler waits behind lumen gate in this boot.
+func (c *Core) NoteGateWaiter() {
+	if !c.isAtGate {
+		c.isAtGate = true
+		c.sequence++
+		c.subscription.NoteNews()
+	}
+}
+
+// updateObserved returns the instances to probe without a grant, and whether those have changed: on
+// a machine that Lumen does not own, all that have no attempt of Lumen's.
+func (c *Core) updateObserved(now clock.Instant) (instances []region.InstanceID, hasChanged bool) {
+	if c.registration == 0 {
+		return nil, false
+	}
+	if c.GetOwner() != ledger.OwnerLumen {
+		for _, grant := range c.assignment.Grants {
+			c.returnUnlaunched(now, grant)
+		}
+		instances = slices.DeleteFunc(slices.Clone(c.config.Plan.Machines[c.config.Machine].Instances),
+			func(id region.InstanceID) bool {
+				return c.grants[id].Phase.IsOpen() || c.grants[id].Phase == region.PhaseCompleted
+			})
+	}
+	for _, id := range c.observed {
+		if local := c.grants[id]; local.Phase.IsObservation() && c.GetOwner() == ledger.OwnerLumen { // the ledger has dropped it too
+			local.Phase = region.PhaseIdle
+			c.grants[id] = local
+		}
+	}
+	hasChanged, c.observed = !slices.Equal(instances, c.observed), instances
+	return instances, hasChanged
+}

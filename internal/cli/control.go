@@ -1,0 +1,137 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"lumen/client"
+	"lumen/internal/input"
+)
+
+const targetHelp = "\n\nTARGET is a service, SERVICE/INDEX, a machine, a domain or \"region\". If two kinds share a name, write\n" +
+	"service/NAME, machine/NAME or domain/NAME."
+
+// controlCommand declares the command of one control.
+type controlCommand struct {
+	action           client.Action
+	use, short, long string
+	argumentCount    int // the first is the target, which is the region if there is none
+	// parseValue reads the second argument.
+	parseValue func(control *client.Control, text string) error
+	// forceUsage and onlyUsage are empty if the control lacks that flag.
+	forceUsage, onlyUsage string
+}
+
+var controlCommands = []controlCommand{
+	{
+		action: client.ActionPause, use: "pause", short: "Stop granting starts anywhere in the region",
+		long: "Starts in progress go on, and nothing is stopped. A pause lasts until lumen resume, also across a power cut.",
+	},
+	{action: client.ActionResume, use: "resume", short: "Grant starts again after a pause"},
+	{
+		action: client.ActionRetry, use: "retry TARGET", argumentCount: 1, short: "Try failed instances again at once",
+		long:       "It clears their backoff and their count of failed attempts, also past max_attempts." + targetHelp,
+		forceUsage: "also restart the instances that run and are not ready, such as a hung start",
+	},
+	{
+		action: client.ActionStop, use: "stop TARGET", argumentCount: 1, short: "Stop instances, in reverse dependency order",
+		long: "Stopping a service also stops every service that needs it through hard edges. The instances are held until\n" +
+			"lumen start, or until their machine boots again. Lumen's own processes keep running." + targetHelp,
+		forceUsage: "signal all instances at once, without waiting for their dependents to exit",
+		onlyUsage:  "leave the dependents of a service running",
+	},
+	{
+		action: client.ActionStart, use: "start TARGET", argumentCount: 1, short: "Release the instances that lumen stop holds",
+		long:      "They start in dependency order and within the budgets. For a service, this includes its hard dependents." + targetHelp,
+		onlyUsage: "keep the dependents of a service held",
+	},
+	{
+		action: client.ActionFence, use: "fence MACHINE|DOMAIN", argumentCount: 1, short: "Attest that silent machines are powered off, and free their power",
+		long: "Check the power first: a false fence can overload a domain. If a fenced machine returns without a reboot, what it\n" +
+			"runs is charged again and stopped, with an alarm. A machine that boots needs no further command.",
+	},
+	{
+		action: client.ActionWaive, use: "waive SERVICE DEPENDENCY", argumentCount: 2, short: "Start a service without waiting for a soft dependency",
+		long:       "The waiver ends when the dependency is ready or the service's last grant closes. To drop a hard edge, change the manifest.",
+		parseValue: func(control *client.Control, text string) error { control.Dependency = text; return nil },
+	},
+	{
+		action: client.ActionHandover, use: "handover", short: "Hand the region to its normal scheduler, and go to standby",
+		long:       "lumen gate then passes on every machine. Lumen starts and restarts nothing until it is armed, and still answers lookups.",
+		forceUsage: "hand over although a service is below min_ready or is starting; the normal scheduler knows no budgets",
+	},
+	{
+		action: client.ActionArm, use: "arm", short: "Leave standby, so that machines that reboot are recovered",
+		long: "Machines whose gate has opened stay with the normal scheduler. The region arms itself once half of its machines\n" +
+			"are silent or newly rebooted and one has returned.",
+	},
+}
+
+var setBudgetCommand = controlCommand{
+	action: client.ActionSetBudget, use: "set DOMAIN WATTS", argumentCount: 2, short: "Set the power budget of a domain",
+	long: "The budget survives a power cut. One below the present draw stops new starts there, and stops nothing that runs.",
+	parseValue: func(control *client.Control, text string) error {
+		budget, err := input.ParseWattsArgument(text)
+		control.BudgetMilliwatts = new(int64(budget))
+		return err
+	},
+}
+
+func init() {
+	for _, declared := range controlCommands {
+		registerCommand(declared.buildCommand)
+	}
+	registerCommand(func() *cobra.Command {
+		command := &cobra.Command{Use: "budget", Short: "Change power budgets"}
+		command.AddCommand(setBudgetCommand.buildCommand())
+		return command
+	})
+}
+
+func (c controlCommand) buildCommand() *cobra.Command {
+	command := &cobra.Command{Use: c.use, Short: c.short, Long: c.short + ".\n" + c.long, Args: cobra.ExactArgs(c.argumentCount)}
+	control, flags := client.Control{Action: c.action, Target: "region"}, command.Flags()
+	flags.StringVar(&control.Reason, "reason", "", "`text` that lumen events shows beside your name (required without --dry-run)")
+	flags.BoolVar(&control.DryRun, "dry-run", false, "show the effect and change nothing")
+	asJSON := flags.Bool("json", false, "print one JSON object")
+	if c.forceUsage != "" {
+		flags.BoolVar(&control.Force, "force", false, c.forceUsage)
+	}
+	if c.onlyUsage != "" {
+		flags.BoolVar(&control.Only, "only", false, c.onlyUsage)
+	}
+	return connectLeader(command, func(ctx context.Context, operator *client.Operator, arguments []string) error {
+		if len(arguments) > 0 {
+			control.Target = arguments[0]
+		}
+		if c.parseValue != nil {
+			if err := c.parseValue(&control, arguments[1]); err != nil {
+				return err
+			}
+		}
+		result, err := operator.SubmitControl(ctx, control)
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return printJSON(command, result)
+		}
+		return printControlResult(command, result)
+	})
+}
+
+func printControlResult(command *cobra.Command, result *client.ControlResult) error {
+	text := fmt.Sprintf("%s %s: %s.\n", result.Action, result.Target, result.Effect)
+	for _, warning := range result.Warnings {
+		text += "Warning: " + warning + ".\n"
+	}
+	if result.DryRun {
+		text += "Dry run: nothing was changed."
+	} else {
+		text += fmt.Sprintf("Recorded at ledger index %d.", result.LedgerIndex)
+	}
+	_, err := fmt.Fprintln(command.OutOrStdout(), text)
+	return err
+}

@@ -1,0 +1,157 @@
+package control
+
+import (
+	"fmt"
+	"strings"
+
+	"lumen/internal/ledger"
+	"lumen/internal/region"
+)
+
+// maxListedNames bounds the services that one sentence names.
+const maxListedNames = 8
+
+// Effect is what a control would do to a state.
+type Effect struct {
+	Summary  string
+	Warnings []string
+}
+
+func (e *Effect) addWarning(applies bool, format string, arguments ...any) {
+	if applies {
+		e.Warnings = append(e.Warnings, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// DescribeEffect returns the effect of a command that state.CheckControl accepts.
+func DescribeEffect(state *ledger.State, command *ledger.Control) (effect Effect) {
+	switch command.Action {
+	case ledger.ActionPause:
+		effect.Summary = "no new grants until lumen resume, even after a power cut; starts in progress go on"
+		effect.addWarning(state.IsPaused(), "the region is already paused")
+	case ledger.ActionResume:
+		effect.Summary = "grants continue"
+		effect.addWarning(!state.IsPaused(), "the region is not paused")
+	case ledger.ActionStop, ledger.ActionStart, ledger.ActionRetry:
+		effect = describeInstanceControl(state, command)
+	case ledger.ActionSetBudget:
+		domain := region.DomainID(command.Target.ID)
+		effect.Summary = fmt.Sprintf("budget %s W, was %s W; the draw is %s W", command.Budget, state.GetBudget(domain), state.GetDraw(domain))
+		effect.addWarning(command.Budget < state.GetDraw(domain), "the draw exceeds this budget: nothing more starts there, and only lumen stop sheds load")
+		declared := state.Plan().Domains[domain].Budget
+		effect.addWarning(command.Budget > declared, "the manifest declares %s W; the feed must be able to carry more", declared)
+	case ledger.ActionFence:
+		effect = describeFence(state, command)
+	case ledger.ActionWaive:
+		effect.Summary = "starts without waiting for " + state.Plan().Services[command.Dependency].Name
+	case ledger.ActionHandover:
+		effect.Summary = "standby: the gates open, stop orders end, and Lumen only probes"
+		effect.addWarning(state.IsStandby(), "the region is already in standby")
+	case ledger.ActionArm:
+		effect.Summary = "Lumen starts the instances of each machine that reboots and waits at the gate"
+		effect.addWarning(!state.IsStandby(), "the region is not in standby")
+	}
+	return effect
+}
+
+// instanceCounts describes the instances that a control applies to.
+type instanceCounts struct {
+	total, open, silent, unready, held, failed int
+	watts                                      region.Milliwatts
+	services                                   []region.ServiceID // in order of first appearance
+	totalByService, readyByService             []int
+}
+
+func countInstances(state *ledger.State, command *ledger.Control) instanceCounts {
+	compiled := state.Plan()
+	counts := instanceCounts{totalByService: make([]int, len(compiled.Services)), readyByService: make([]int, len(compiled.Services))}
+	for id := range state.ListControlledInstances(command) {
+		record, placement := state.GetInstance(id), compiled.Instances[id]
+		if counts.totalByService[placement.Service]++; counts.totalByService[placement.Service] == 1 {
+			counts.services = append(counts.services, placement.Service)
+		}
+		isConfirmed := state.ReadySet().IsConfirmed(placement.Machine)
+		counts.total++
+		counts.watts += state.GetInstanceDraw(id)
+		incrementIf(&counts.readyByService[placement.Service], record.Phase.IsOpen() && record.Phase.IsReady() && isConfirmed)
+		incrementIf(&counts.open, record.Phase.IsOpen())
+		incrementIf(&counts.silent, record.Phase.IsOpen() && !isConfirmed)
+		incrementIf(&counts.unready, record.Phase.IsOpen() && !record.Phase.IsReady())
+		incrementIf(&counts.held, record.IsHeld())
+		incrementIf(&counts.failed, record.Failures > 0)
+	}
+	return counts
+}
+
+func incrementIf(count *int, condition bool) {
+	if condition {
+		*count++
+	}
+}
+
+func describeInstanceControl(state *ledger.State, command *ledger.Control) (effect Effect) {
+	counts := countInstances(state, command)
+	switch command.Action {
+	case ledger.ActionStop:
+		order := "dependents first"
+		if command.IsForced {
+			order = "all at once"
+		}
+		effect.Summary = fmt.Sprintf("holds %s of %s; ends the %d that run, %s, which frees %s W",
+			formatCount(counts.total, "instance"), formatServices(state, counts.services), counts.open, order, counts.watts)
+		var lost []region.ServiceID
+		for _, id := range counts.services {
+			service, ready := &state.Plan().Services[id], state.ReadySet()
+			if counts.totalByService[id] < len(service.Instances) && ready.IsServiceReady(id) && ready.CountReady(id)-counts.readyByService[id] < service.MinReady {
+				lost = append(lost, id)
+			}
+		}
+		effect.addWarning(len(lost) > 0, "the instances that remain leave %s below min_ready", formatServices(state, lost))
+		effect.addWarning(counts.silent > 0, "silent machines hold %s, which end only when those return", formatCount(counts.silent, "grant"))
+	case ledger.ActionStart:
+		effect.Summary = "releases " + formatCount(counts.held, "held instance")
+	default:
+		effect.Summary = "clears the failed attempts and the backoff of " + formatCount(counts.failed, "instance")
+		if command.IsForced {
+			effect.Summary += fmt.Sprintf("; restarts the %d that run and are not ready", counts.unready)
+		}
+		effect.addWarning(!command.IsForced && counts.unready > 0, "leaves %s running and not ready; --force restarts those", formatCount(counts.unready, "instance"))
+		effect.addWarning(counts.held > 0, "a stop order holds %s until lumen start", formatCount(counts.held, "instance"))
+	}
+	effect.addWarning(command.Action != ledger.ActionStop && state.IsPaused(), "nothing starts until lumen resume")
+	effect.addWarning(counts.total == 0, "the target has no instance on a machine that Lumen supervises")
+	return effect
+}
+
+func describeFence(state *ledger.State, command *ledger.Control) (effect Effect) {
+	machineCount, grantCount, watts := 0, 0, region.Milliwatts(0)
+	for machine := range command.Target.ListMachines(state.Plan()) {
+		machineCount++
+		for _, id := range state.Plan().Machines[machine].Instances {
+			incrementIf(&grantCount, state.GetInstance(id).Phase.IsOpen())
+			watts += state.GetInstanceDraw(id)
+		}
+	}
+	return Effect{
+		Summary:  fmt.Sprintf("closes %s on %s, which frees %s W", formatCount(grantCount, "grant"), formatCount(machineCount, "machine"), watts),
+		Warnings: []string{"a fence attests that the power is off; if it is on, a budget can be exceeded"},
+	}
+}
+
+func formatCount(count int, noun string) string {
+	if count != 1 {
+		noun += "s"
+	}
+	return fmt.Sprintf("%d %s", count, noun)
+}
+
+func formatServices(state *ledger.State, services []region.ServiceID) string {
+	var names []string
+	for _, id := range services[:min(len(services), maxListedNames)] {
+		names = append(names, state.Plan().Services[id].Name)
+	}
+	if len(services) > maxListedNames {
+		names = append(names, "...")
+	}
+	return fmt.Sprintf("%s (%s)", formatCount(len(services), "service"), strings.Join(names, ", "))
+}

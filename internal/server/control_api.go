@@ -1,0 +1,103 @@
+package server
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+	"strconv"
+	"time"
+
+	"lumen/client"
+	"lumen/internal/clock"
+	"lumen/internal/control"
+	"lumen/internal/coordinator"
+	"lumen/internal/httpapi"
+	"lumen/internal/ledger"
+	"lumen/internal/transport"
+)
+
+func (p *process) registerControlHandlers(mux *http.ServeMux) {
+	mux.Handle("POST /v1/controls", operatorHandler(p.handleControl))
+	mux.Handle("GET /v1/events", operatorHandler(p.handleListEvents))
+}
+
+func (p *process) handleControl(request *http.Request) (any, *client.Error) {
+	var body client.Control
+	var attribution ledger.Attribution
+	decoder := json.NewDecoder(request.Body)
+	decoder.DisallowUnknownFields() // a misspelled dry_run must not take effect
+	caller, err := transport.GetRequestIdentity(request)
+	if err = errors.Join(err, decoder.Decode(&body)); err == nil && !body.DryRun {
+		attribution, err = control.NewAttribution(body.RequestID, caller.Name, body.Reason, time.Now())
+	}
+	if err != nil {
+		return nil, &client.Error{StatusCode: http.StatusBadRequest, Message: err.Error()}
+	}
+
+	var result *client.ControlResult
+	var command *ledger.Control
+	failure := errNotLeader
+	p.withReplica(func(now clock.Instant, replica *Replica) {
+		if replica.hasRecentProof(now) {
+			result, command, failure = prepareControl(replica.Coordinator().State(), &body, attribution)
+		}
+	})
+	if command == nil {
+		return result, failure
+	}
+	_, commitFailure := p.commitCommand(request, func(leader *coordinator.Coordinator) { leader.QueueControl(*command) })
+	var event ledger.Event
+	var isApplied bool
+	p.withReplica(func(_ clock.Instant, replica *Replica) {
+		event, isApplied = replica.Coordinator().State().FindEvent(attribution.RequestID)
+	})
+	if commitFailure != nil || !isApplied {
+		// If the ledger refused the control, the repeated request gets the cause.
+		return nil, &client.Error{StatusCode: http.StatusServiceUnavailable, Message: "the leader or the ledger changed; repeat the request"}
+	}
+	result.LedgerIndex = uint64(event.Index)
+	return result, nil
+}
+
+// prepareControl returns no command for a request that is invalid, refused, a dry run or already applied.
+func prepareControl(state *ledger.State, request *client.Control, attribution ledger.Attribution) (*client.ControlResult, *ledger.Control, *client.Error) {
+	if event, isApplied := state.FindEvent(attribution.RequestID); isApplied {
+		return &client.ControlResult{Action: client.Action(event.Action), Target: event.Target, LedgerIndex: uint64(event.Index), Effect: event.Detail}, nil, nil
+	}
+	command, err := control.Resolve(state, request)
+	if err != nil {
+		return nil, nil, &client.Error{StatusCode: http.StatusBadRequest, Message: err.Error()}
+	}
+	if err := state.CheckControl(&command); err != nil {
+		return nil, nil, &client.Error{StatusCode: http.StatusConflict, Message: string(request.Action) + " refused: " + err.Error()}
+	}
+	effect := control.DescribeEffect(state, &command)
+	result := &client.ControlResult{
+		Action: request.Action, Target: command.Target.Format(state.Plan()), DryRun: request.DryRun, LedgerIndex: uint64(state.Index()),
+		Effect: effect.Summary, Warnings: effect.Warnings,
+	}
+	if request.DryRun {
+		return result, nil, nil
+	}
+	command.Attribution, command.Detail = attribution, effect.Summary
+	return result, &command, nil
+}
+
+func (p *process) handleListEvents(request *http.Request) (any, *client.Error) {
+	text := request.URL.Query().Get("after")
+	afterIndex, err := strconv.ParseUint("0"+text, 10, 64)
+	if err != nil {
+		return nil, httpapi.NewError(http.StatusBadRequest, "after %q is not a ledger index", text)
+	}
+	list := client.EventList{Events: []client.Event{}}
+	var events []ledger.Event
+	p.withReplica(func(now clock.Instant, replica *Replica) {
+		events, list.IsCurrent = replica.Coordinator().State().Events(), replica.hasRecentProof(now)
+	})
+	for _, event := range events {
+		if uint64(event.Index) > afterIndex {
+			list.Events = append(list.Events, control.ConvertEvent(event))
+		}
+	}
+	return list, nil
+}

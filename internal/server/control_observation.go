@@ -1,0 +1,48 @@
+package server
+
+import (
+	"context"
+	"log/slog"
+
+	"lumen/internal/clock"
+	"lumen/internal/history"
+	"lumen/internal/ledger"
+	"lumen/internal/region"
+)
+
+func (r *Replica) recordControls(now clock.Instant, changes *ledger.Changes) {
+	state := r.coordinator.State()
+	for _, control := range changes.Controls {
+		event := history.Event{Time: now, Kind: history.ControlApplied, Node: r.config.Node, LedgerIndex: state.Index(), Detail: control.Action.String()}
+		switch control.Action {
+		case ledger.ActionSetBudget:
+			event.Domain, event.Budget = region.DomainID(control.Target.ID), control.Budget
+		case ledger.ActionWaive:
+			event.Service, event.Digest = region.ServiceID(control.Target.ID), uint64(control.Dependency)
+		case ledger.ActionFence:
+			for event.Machine = range control.Target.ListMachines(state.Plan()) {
+				r.config.Recorder.Record(event)
+			}
+			continue
+		}
+		r.config.Recorder.Record(event)
+	}
+}
+
+func (r *Replica) logControls(changes *ledger.Changes) {
+	state, logger := r.coordinator.State(), r.config.Logger
+	for _, event := range changes.Events {
+		level := slog.LevelInfo
+		if event.Action == ledger.FalseFenceAlarm {
+			level = slog.LevelError
+		}
+		logger.Log(context.Background(), level, "event recorded", "action", event.Action, "target", event.Target, "actor", event.Actor,
+			"reason", event.Reason, "effect", event.Detail, "ledger_index", event.Index)
+	}
+	for _, control := range changes.Controls {
+		if domain := region.DomainID(control.Target.ID); control.Action == ledger.ActionSetBudget && state.GetDraw(domain) > control.Budget {
+			logger.Error("draw exceeds the lowered budget; shed load", "domain", state.Plan().Domains[domain].Name,
+				"draw_watts", state.GetDraw(domain).Watts(), "budget_watts", control.Budget.Watts())
+		}
+	}
+}
