@@ -10,7 +10,8 @@ source "$(dirname "$0")/processes.sh"
 server_cpus=0-$((SERVER_CORES - 1))
 build_program benchmarks/lookups
 if (($# == 0)); then build_program cmd/lumen && set -- "$work/lumen"; fi
-taskset -pc "$SERVER_CORES-$(($(nproc) - 1))" $$ >/dev/null
+generator_cpus=$SERVER_CORES-$(($(nproc) / 2))
+taskset -pc "$(($(nproc) * 3 / 4))-$(($(nproc) - 1))" $$ >/dev/null
 cd "$work"
 
 block=127.$((RANDOM % 100 + 100)).$((RANDOM % 256))
@@ -73,7 +74,7 @@ start_measured_server() {
 stop_measured_server() { kill "$server" && wait "$server" || true; }
 measure_endpoint() {
   printf '%-20s' "$1"
-  ./lookups -protocol "$2" -endpoint "$address:$3" -pid "$server" -instances expected.csv -duration "$DURATION" \
+  taskset -c "$generator_cpus" ./lookups -protocol "$2" -endpoint "$address:$3" -pid "$server" -instances expected.csv -duration "$DURATION" \
     -profile "${PROFILE_DIRECTORY:+$PROFILE_DIRECTORY/${1// /-}.perf}"
 }
 

@@ -1,6 +1,7 @@
 package discovery
 
 import (
+	"bufio"
 	"testing"
 
 	"github.com/miekg/dns"
@@ -25,4 +26,24 @@ func TestParseRequestAgreesWithUnpack(t *testing.T) {
 			}
 		}
 	})
+}
+
+// An agent collects at 25% growth, so even one allocation for each lookup causes frequent pauses.
+func TestBatchedLookupsAllocateNothing(t *testing.T) {
+	store := NewStore()
+	attachFreshView(t, store, 100)
+	server, buffers := udpServer{resolver: newResolver(Config{Store: store})}, new(udpBuffers)
+	packet, _ := new(dns.Msg).SetQuestion("wide"+serviceSuffix, dns.TypeA).SetEdns0(maxUDPBytes, false).PackBuffer(buffers.packets[0][:])
+	buffers.queries[0].length = uint32(len(packet))
+	exchange := polledExchange{resolver: server.resolver, reader: bufio.NewReader(nil)}
+	request := []byte("GET /v1/services/wide HTTP/1.1\r\nHost: localhost\r\n\r\n")
+	for protocol, answer := range map[string]func() bool{
+		"DNS":  func() bool { return len(server.answerBatch(t.Context(), buffers, 1)) == 1 },
+		"HTTP": func() bool { return exchange.buildResponse(request) },
+	} {
+		isAnswered := false
+		if actual := testing.AllocsPerRun(1000, func() { isAnswered = answer() }); actual > 0 || !isAnswered {
+			t.Errorf("%s: isAnswered = %t with %v allocations, expected true with 0", protocol, isAnswered, actual)
+		}
+	}
 }

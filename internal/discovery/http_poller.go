@@ -144,7 +144,7 @@ func (e *polledExchange) buildResponse(request []byte) bool {
 	}
 	// A path that needs decoding names no declared service.
 	target, isLookup := bytes.CutPrefix(e.header.RequestURI(), []byte(lookupPath))
-	service, queryString, _ := strings.Cut(string(target), "?")
+	service, queryString, _ := strings.Cut(borrowString(target), "?")
 	query, _, err := parseLookupRequest(service, queryString)
 	if !isLookup || err != nil {
 		return false
