@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"os"
 	"strconv"
 	"strings"
 	"sync"
@@ -81,33 +80,22 @@ func (p *httpPoller) returnAllSockets() {
 	p.connections = nil
 }
 
-// pollSockets ignores errors, since fasthttp then serves the connections.
+// pollSockets waits in the kernel. While one poller is busy, the runtime's network poller may have no
+// thread, and would wake another only after 10 ms.
 func (p *httpPoller) pollSockets(ctx context.Context, epoll int) {
-	_ = unix.SetNonblock(epoll, true) // This makes the runtime wait for the file without a thread.
-	file := os.NewFile(uintptr(epoll), "epoll")
-	defer file.Close()
+	const shutdownDelayMilliseconds = 100
+	defer unix.Close(epoll)
 	defer p.returnAllSockets()
-	deadline := time.Now().Add(pollerLifetime)
-	rawFile, err := file.SyscallConn()
-	if err != nil || file.SetReadDeadline(deadline) != nil {
-		return
-	}
 	exchange := polledExchange{resolver: p.resolver, reader: bufio.NewReaderSize(nil, maxPolledRequestBytes)}
 	var events [pollBatchSize]unix.EpollEvent
-	_ = rawFile.Read(func(uintptr) (isDone bool) {
-		for ctx.Err() == nil && time.Until(deadline) > 0 {
-			eventCount, err := unix.EpollWait(epoll, events[:], 0)
-			if eventCount <= 0 {
-				return err != nil
-			}
-			for _, event := range events[:eventCount] {
-				if rest, isAnswered := exchange.answerRequest(event.Fd); !isAnswered {
-					p.returnSocket(event.Fd, rest)
-				}
+	for start := time.Now(); ctx.Err() == nil && time.Since(start) < pollerLifetime; {
+		eventCount, _ := unix.EpollWait(epoll, events[:], shutdownDelayMilliseconds) // fails only with EINTR
+		for _, event := range events[:max(eventCount, 0)] {
+			if rest, isAnswered := exchange.answerRequest(event.Fd); !isAnswered {
+				p.returnSocket(event.Fd, rest)
 			}
 		}
-		return true
-	})
+	}
 }
 
 const maxPolledRequestBytes = 1024
