@@ -96,5 +96,6 @@ func TestCase2bSoftCycleBreaksAtSameEdgeInEveryOrder(t *testing.T) {
 		cluster.ExpectRecovery()
 		expectStartAfterReady(t, cluster, "c/0", "a/0", 1)
 		expectStartAfterReady(t, cluster, "b/0", "c/0", 1)
+		expectSubstrings(t, runWithCurrentData(t, cluster, 0, "lumen explain a"), "the soft edge a -> b is broken", "a -> b -> c -> a")
 	})
 }
