@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"syscall"
 
@@ -19,6 +20,7 @@ import (
 	"lumen/internal/manifest"
 	"lumen/internal/plan"
 	"lumen/internal/region"
+	"lumen/internal/supervisor"
 )
 
 // programName is the argv[0] of every child process.
@@ -68,6 +70,12 @@ func (c *cluster) create(ctx context.Context, config Config) (err error) {
 	}
 	if c.layout, err = datadir.CreateContext(ctx, directory, c.declared, c.plan); err != nil {
 		return err
+	}
+	hasUser := func(service manifest.Service) bool { return service.Launch.User != "" }
+	if config.Services == child.RealServices && os.Geteuid() == 0 && slices.ContainsFunc(c.declared.Services, hasUser) {
+		if err := supervisor.PermitSearch(directory, c.layout.GetMachineDirectory("")); err != nil {
+			return err
+		}
 	}
 	c.operator, err = client.NewOperator(c.layout.GetOperatorConfigPath())
 	return err

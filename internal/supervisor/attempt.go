@@ -37,6 +37,7 @@ type attempt struct {
 	spec       Spec
 	paths      instancePaths
 	logger     *slog.Logger
+	getAccount func() (account, error)
 
 	notified      latch // one of its processes sent READY=1
 	stopRequested latch // by a stop order, or a newer grant
@@ -59,6 +60,7 @@ func (s *Supervisor) newAttempt(r record) *attempt {
 		spec:          spec,
 		paths:         s.buildPaths(r.Instance),
 		logger:        s.config.Logger.With("instance", fmt.Sprintf("%s/%d", spec.ServiceName, spec.Index), "generation", r.Generation),
+		getAccount:    sync.OnceValues(func() (account, error) { return lookUpAccount(spec.User) }),
 		notified:      newLatch(),
 		stopRequested: newLatch(),
 		finished:      newLatch(),
@@ -80,12 +82,16 @@ func (a *attempt) launch() error {
 	if a.isExternal() && len(a.spec.Command) == 0 {
 		return nil
 	}
+	if err := a.prepareDataDirectory(); err != nil {
+		return err
+	}
 	mainCommand, err := a.buildCommand(a.spec.Command)
 	if err != nil {
 		return err
 	}
 	if a.spec.Type != manifest.TypeDaemon {
 		mainCommand = wrapCommand(mainCommand, a.paths.success, a.formatSuccessToken())
+		defer mainCommand.extraFile.Close()
 	}
 	if a.tree.main, err = a.startProcess(mainCommand, a.tree.marker); err != nil {
 		return err

@@ -73,7 +73,10 @@ func (t *childTable) start(c command, m marker, output *os.File) (*process, erro
 		Dir:   c.directory,
 		Env:   c.environment,
 		Files: []uintptr{input.Fd(), output.Fd(), output.Fd()},
-		Sys:   &syscall.SysProcAttr{Setsid: true, PidFD: &pidfd},
+		Sys:   &syscall.SysProcAttr{Setsid: true, PidFD: &pidfd, Credential: c.credential},
+	}
+	if c.extraFile != nil {
+		attributes.Files = append(attributes.Files, c.extraFile.Fd())
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -82,7 +85,7 @@ func (t *childTable) start(c command, m marker, output *os.File) (*process, erro
 		return err
 	})
 	if err != nil {
-		return nil, fmt.Errorf("fork and exec: %w", err)
+		return nil, fmt.Errorf("fork and exec: %w", c.explainDenial(err))
 	}
 	_ = markMainProcess(pid, m) // if this is denied, the inherited marker remains
 	t.started[pid] = true

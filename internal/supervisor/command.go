@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -24,7 +25,11 @@ type command struct {
 	arguments   []string
 	environment []string
 	directory   string
+	credential  *syscall.Credential // nil for the agent's user
+	extraFile   *os.File            // if set, it becomes extraDescriptor
 }
+
+const extraDescriptor = 3
 
 func (a *attempt) buildLumenVariables() map[string]string {
 	config := &a.supervisor.config
@@ -44,11 +49,18 @@ func (a *attempt) buildLumenVariables() map[string]string {
 	return variables
 }
 
-// buildCommand expands ${LUMEN_*} in arguments and in the values of env, creates the working
-// directory and locates the executable.
+// buildCommand expands ${LUMEN_*} in arguments, working_directory and the values of env, creates the
+// data directory and locates the executable.
 func (a *attempt) buildCommand(arguments []string) (command, error) {
 	if len(arguments) == 0 {
 		return command{}, errors.New("the instance has no command on this machine")
+	}
+	owner, err := a.getAccount()
+	if _, statErr := os.Stat(a.paths.dataDirectory); statErr != nil {
+		err = a.prepareDataDirectory()
+	}
+	if err != nil {
+		return command{}, err
 	}
 	variables := a.buildLumenVariables()
 	var replacements []string
@@ -58,6 +70,7 @@ func (a *attempt) buildCommand(arguments []string) (command, error) {
 	expander := strings.NewReplacer(replacements...)
 
 	environment := map[string]string{"PATH": defaultSearchPath}
+	maps.Copy(environment, owner.environment)
 	for name, value := range a.spec.Env {
 		environment[name] = expander.Replace(value)
 	}
@@ -66,17 +79,20 @@ func (a *attempt) buildCommand(arguments []string) (command, error) {
 		environment["NOTIFY_SOCKET"] = formatSocketName("notify", a.supervisor.config.Identity)
 	}
 
-	result := command{directory: a.paths.dataDirectory}
+	result := command{directory: expander.Replace(a.spec.WorkingDirectory), credential: owner.credential}
+	if !filepath.IsAbs(result.directory) {
+		result.directory = filepath.Join(a.paths.dataDirectory, result.directory)
+	}
+	if info, err := os.Stat(result.directory); err != nil || !info.IsDir() {
+		return command{}, errors.New("working_directory names no directory")
+	}
 	for _, name := range slices.Sorted(maps.Keys(environment)) {
 		result.environment = append(result.environment, name+"="+environment[name])
 	}
 	for _, argument := range arguments {
 		result.arguments = append(result.arguments, expander.Replace(argument))
 	}
-	err := os.MkdirAll(result.directory, directoryMode)
-	if err == nil {
-		result.path, err = findExecutable(result.arguments[0], environment["PATH"], result.directory)
-	}
+	result.path, err = findExecutable(result.arguments[0], environment["PATH"], result.directory)
 	return result, err
 }
 
@@ -135,6 +151,8 @@ func (a *attempt) startProcess(c command, m marker) (*process, error) {
 		if output, err = os.OpenFile(os.DevNull, os.O_WRONLY, 0); err != nil {
 			return nil, err
 		}
+	} else if c.credential != nil {
+		_ = output.Chown(int(c.credential.Uid), -1) // Only a program that opens /dev/stdout needs this.
 	}
 	defer output.Close()
 	return children.start(c, m, output)

@@ -32,6 +32,9 @@ type Config struct {
 	Address      netip.Addr
 	DiscoveryURL string
 	Specs        map[region.InstanceID]Spec
+	// AgentDirectory, if set, is the parent of Directory and holds the agent's keys. A service with its
+	// own user makes it searchable, and its other entries private.
+	AgentDirectory string
 	// Report receives each phase change after PhaseStarting, in order for each instance. It may
 	// be called from any goroutine, also before the OpenFunc returns, and does not block.
 	Report func(region.InstanceState)

@@ -23,7 +23,15 @@ func init() {
 }
 
 // wrapCommand returns a command that runs c and, if c exits with status 0, writes token to successPath.
+// The caller closes its extraFile.
 func wrapCommand(c command, successPath, token string) command {
+	if c.credential != nil {
+		// Another user cannot reach the state directory. If this fails, the wrapper logs the cause.
+		if file, err := os.OpenFile(successPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, fileMode); err == nil {
+			_ = file.Chown(int(c.credential.Uid), -1)
+			c.extraFile, successPath = file, fmt.Sprint("/proc/self/fd/", extraDescriptor)
+		}
+	}
 	c.arguments = append([]string{wrapperName, successPath, token, c.path}, c.arguments...)
 	c.path = "/proc/self/exe" // valid even after the agent's executable was replaced
 	return c
@@ -32,6 +40,7 @@ func wrapCommand(c command, successPath, token string) command {
 func runWrapper(successPath, token, path string, arguments []string) (exitStatus int) {
 	// Signals to the process group are for the command. Unlike Ignore, Notify is not inherited.
 	signal.Notify(make(chan os.Signal, 1), unix.SIGTERM, unix.SIGINT, unix.SIGHUP, unix.SIGQUIT)
+	unix.CloseOnExec(extraDescriptor)
 	child := exec.Cmd{Path: path, Args: arguments, Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr}
 	if err := child.Start(); err != nil {
 		fmt.Fprintf(os.Stderr, "%s: fork and exec: %v\n", wrapperName, errors.Unwrap(err)) // the log must not show the command

@@ -2,6 +2,7 @@ package child
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -32,9 +33,13 @@ func (l *link) openRunner(config supervisor.Config) (supervisor.Runner, []region
 }
 
 // scaleSpec converts the durations of spec to clock time, except the timeout of a single probe.
+// Without root, it also makes the instance run as the drill's user.
 func (l *link) scaleSpec(spec supervisor.Spec) supervisor.Spec {
 	for _, duration := range []*time.Duration{&spec.Warmup, &spec.StartTimeout, &spec.StopTimeout, &spec.Probe.Running, &spec.Probe.Interval} {
 		*duration = l.settings.Speed.ToClock(*duration)
+	}
+	if os.Geteuid() != 0 {
+		spec.User = ""
 	}
 	if l.settings.IsUntimed {
 		spec.Warmup, spec.StartTimeout = 0, 0
