@@ -1,0 +1,33 @@
+#!/usr/bin/env bash
+# Builds a static binary and a Debian package for each architecture. It needs Go and dpkg-deb.
+set -euo pipefail
+if (($# < 2)) || ! dpkg --validate-version "$1"; then
+  echo "usage: $0 VERSION OUTPUT_DIRECTORY [amd64] [arm64]" >&2
+  exit 2
+fi
+version=$1
+mkdir -p "$2"
+output_directory=$(realpath "$2")
+architectures=("${@:3}")
+((${#architectures[@]})) || architectures=(amd64 arm64)
+cd "$(dirname "$0")/.."
+umask 022
+staging=$(mktemp -d)
+trap 'rm -rf "$staging"' EXIT
+
+for architecture in "${architectures[@]}"; do
+  binary=$output_directory/lumen_${version}_linux_$architecture
+  CGO_ENABLED=0 GOOS=linux GOARCH=$architecture \
+    go build -trimpath -ldflags "-s -w -X lumen/internal/version.release=$version" -o "$binary" ./cmd/lumen
+
+  root=$staging/$architecture
+  install -D "$binary" "$root/usr/bin/lumen"
+  install -D -m 644 -t "$root/lib/systemd/system" deploy/systemd/*.service
+  install -D -m 644 -t "$root/usr/share/lumen" deploy/systemd/lumen-gate.conf deploy/prometheus/alerts.yaml
+  install -D -m 644 -t "$root/usr/share/doc/lumen" docs/*.md
+  install -D -m 644 <(echo 'source <(lumen completion bash)') "$root/usr/share/bash-completion/completions/lumen"
+  install -d "$root/var/lib/lumen"
+  install -D -t "$root/DEBIAN" deploy/debian/{postinst,prerm,postrm}
+  sed "s/@VERSION@/$version/; s/@ARCHITECTURE@/$architecture/; s/@SIZE@/$(du -sk "$root" | cut -f1)/" deploy/debian/control >"$root/DEBIAN/control"
+  dpkg-deb --root-owner-group -Zgzip -z6 --build "$root" "$output_directory"
+done
