@@ -95,9 +95,9 @@ func (o *Operator) SaveConfig() error {
 	return renameio.WriteFile(o.configPath, encoded, 0o600)
 }
 
-// TrustsAuthority reports whether certificatePEM is the content of the configuration's ca_file.
+// TrustsAuthority reports whether certificatePEM is in the configuration's ca_file.
 func (o *Operator) TrustsAuthority(certificatePEM []byte) bool {
-	roots := x509.NewCertPool()
+	roots := o.roots.Clone()
 	return roots.AppendCertsFromPEM(certificatePEM) && roots.Equal(o.roots)
 }
 

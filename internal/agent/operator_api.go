@@ -8,6 +8,7 @@ import (
 
 	"lumen/client"
 	"lumen/internal/httpapi"
+	"lumen/internal/metrics"
 	"lumen/internal/pki"
 	"lumen/internal/supervisor"
 	"lumen/internal/transport"
@@ -24,14 +25,18 @@ func (p *process) serveOperators(ctx context.Context) error {
 		return err
 	}
 	server := transport.NewHTTPSServer(transport.Config{
-		Credentials: p.directory.Credentials, CheckPeer: pki.AllowRoles(pki.RoleLedger, pki.RoleOperator, pki.RoleReadOnly),
+		Credentials: p.directory.Credentials, CheckPeer: pki.AllowRoles(pki.RoleLedger, pki.RoleAgent, pki.RoleOperator, pki.RoleReadOnly),
 	}, httpapi.Authorize(http.HandlerFunc(p.routeRequest), listCallerRoles), p.Logger)
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	return server.ServeTLS(listener, "", "")
 }
 
 func listCallerRoles(request *http.Request) []pki.Role {
-	return append(httpapi.ListUserRoles(request), pki.RoleLedger)
+	roles := append(httpapi.ListUserRoles(request), pki.RoleLedger)
+	if request.URL.Path == hostPath {
+		return append(roles, pki.RoleAgent)
+	}
+	return roles
 }
 
 // routeRequest builds its routes for each request. That costs far less than the request's handshake,
@@ -39,7 +44,11 @@ func listCallerRoles(request *http.Request) []pki.Role {
 func (p *process) routeRequest(writer http.ResponseWriter, request *http.Request) {
 	mux := http.NewServeMux()
 	p.members.RegisterHandlers(mux)
+	p.trust.RegisterAnnouncementHandler(mux)
+	p.trust.RegisterCertificateHandlers(mux)
 	p.registerInstanceHandlers(mux)
+	p.registerHostHandlers(mux)
+	metrics.RegisterHandlers(mux, p.collectMetrics, p.checkReadiness)
 	mux.ServeHTTP(writer, request)
 }
 

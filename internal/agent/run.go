@@ -70,6 +70,7 @@ type process struct {
 	machine   region.MachineID
 	identity  string
 	members   *membership.Store
+	trust     *membership.TrustStore
 	store     *discovery.Store
 
 	mutex     sync.Mutex
@@ -108,6 +109,7 @@ func Run(ctx context.Context, config Config) error {
 		hasPlans:    link.NewSignal(),
 		inspections: make(chan inspection),
 		members:     membership.OpenStore(directory, config.Logger),
+		trust:       membership.OpenTrustStore(directory, config.Logger),
 	}
 	lock, err := supervisor.AcquireLock(p.identity)
 	if err != nil {

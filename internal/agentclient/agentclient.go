@@ -46,10 +46,14 @@ type Client struct {
 
 // Call sends body, which is JSON or nil, and decodes the answer into reply. A refusal is a *client.Error.
 func (c Client) Call(ctx context.Context, target Target, method, path string, body []byte, reply any) error {
+	return c.CallEndpoint(ctx, netip.AddrPortFrom(target.Address, c.Port), pki.ExpectMachine(target.Machine), method, path, body, reply)
+}
+
+// CallEndpoint is Call for any host that passes check.
+func (c Client) CallEndpoint(ctx context.Context, endpoint netip.AddrPort, check pki.PeerCheck, method, path string, body []byte, reply any) error {
 	timeout := cmp.Or(c.Timeout, DefaultTimeout)
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	endpoint := netip.AddrPortFrom(target.Address, c.Port)
 	request, err := http.NewRequestWithContext(ctx, method, "https://"+endpoint.String()+path, bytes.NewReader(body))
 	if err != nil {
 		return err
@@ -59,7 +63,7 @@ func (c Client) Call(ctx context.Context, target Target, method, path string, bo
 		DialContext: func(context.Context, string, string) (net.Conn, error) {
 			return transport.SelectNetwork(c.Network).Dial(ctx, endpoint)
 		},
-		TLSClientConfig:     c.Credentials.NewClientConfig(pki.ExpectMachine(target.Machine)),
+		TLSClientConfig:     c.Credentials.NewClientConfig(check),
 		TLSHandshakeTimeout: timeout,
 		DisableKeepAlives:   true,
 	}).RoundTrip(request)

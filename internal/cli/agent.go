@@ -25,6 +25,7 @@ func init() { registerCommand(newAgentCommand) }
 
 func newAgentCommand() *cobra.Command {
 	config := agent.Config{OpenRunner: supervisor.Open}
+	var logging *logFlags
 	command := &cobra.Command{
 		Use:   "agent DIRECTORY",
 		Short: "Run a machine's agent from its data directory",
@@ -37,7 +38,7 @@ func newAgentCommand() *cobra.Command {
 			if os.Getenv("GOGC") == "" {
 				debug.SetGCPercent(agentGCPercent)
 			}
-			return runDaemon(command, func(ctx context.Context, logger *slog.Logger) error {
+			return runDaemon(command, logging, func(ctx context.Context, logger *slog.Logger) error {
 				config.Directory, config.BootID, config.Logger = arguments[0], bootID, logger
 				if err := agent.UnmapStartupPages(); err != nil {
 					logger.Debug("startup pages stay mapped", "error", err)
@@ -48,6 +49,7 @@ func newAgentCommand() *cobra.Command {
 	}
 	command.Flags().TextVar(&config.DiscoveryAddress, "discovery-address", netip.MustParseAddr("127.0.0.1"),
 		"IP `address` for discovery over HTTP (port 7480) and DNS (port 7453), which has no authentication")
+	logging = addLogFlags(command)
 	return command
 }
 

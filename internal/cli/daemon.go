@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -18,16 +17,20 @@ import (
 const logFlushTimeout = 2 * time.Second
 
 // runDaemon runs a ledger node or an agent until SIGINT or SIGTERM.
-func runDaemon(command *cobra.Command, run func(context.Context, *slog.Logger) error) error {
+func runDaemon(command *cobra.Command, logging *logFlags, run func(context.Context, *slog.Logger) error) error {
+	if err := logging.checkFormat(); err != nil {
+		return err
+	}
 	// Shutdown signals meant for the services are discarded (P6), and so is the loss of the log's
 	// reader. signal.Ignore would be inherited by the instances.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP, syscall.SIGPWR, syscall.SIGPIPE)
 	ctx, cancel := cancelOnTermination(command)
 	defer cancel()
-	output := logqueue.NewWriter(command.ErrOrStderr())
+	output := logqueue.NewWriter(command.ErrOrStderr(), logging.newLogger(command.ErrOrStderr()))
 	defer output.Stop(logFlushTimeout)
-	if err := run(ctx, slog.New(slog.NewTextHandler(output, nil))); err != nil {
-		fmt.Fprintln(output, err)
+	logger := logging.newLogger(output)
+	if err := run(ctx, logger); err != nil {
+		logger.Error("exiting", "error", err)
 		return errLogged
 	}
 	return nil

@@ -19,7 +19,7 @@ func TestDaemonRunsAndExitsWhileItsLogIsBlocked(t *testing.T) {
 	command.SetErr(blockedLog)
 	result := make(chan error, 1)
 	go func() {
-		result <- runDaemon(command, func(_ context.Context, logger *slog.Logger) error {
+		result <- runDaemon(command, addLogFlags(command), func(_ context.Context, logger *slog.Logger) error {
 			logger.Info("started")
 			return errors.New("disk full")
 		})

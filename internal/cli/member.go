@@ -15,12 +15,7 @@ import (
 func init() { registerCommand(newMemberCommand) }
 
 func newMemberCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use: "member", Short: "List, add and remove ledger nodes", Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
-	command.AddCommand(newMemberListCommand(), newMemberAddCommand(), newMemberRemoveCommand())
-	return command
+	return newCommandGroup("member", "List, add and remove ledger nodes", newMemberListCommand(), newMemberAddCommand(), newMemberRemoveCommand())
 }
 
 // connectLeader is connectOperator for a command that waits for a leader, up to --timeout.

@@ -12,13 +12,9 @@ import (
 
 // connectOperator makes command find a cluster through --config or LUMEN_CONFIG, and call run.
 func connectOperator(command *cobra.Command, run func(operator *client.Operator, arguments []string) error) *cobra.Command {
-	configPath := command.Flags().String("config", "", "the cluster's operator.yaml (default: $LUMEN_CONFIG)")
+	command.Flags().String("config", "", "the cluster's operator.yaml (default: $LUMEN_CONFIG)")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		path := cmp.Or(*configPath, os.Getenv("LUMEN_CONFIG"))
-		if path == "" {
-			return errors.New("no cluster given: pass --config or set LUMEN_CONFIG to the operator.yaml that lumen init or lumen drill wrote")
-		}
-		operator, err := client.NewOperator(path)
+		operator, path, err := openOperator(command)
 		if err != nil {
 			return err
 		}
@@ -30,4 +26,12 @@ func connectOperator(command *cobra.Command, run func(operator *client.Operator,
 		return err
 	}
 	return command
+}
+
+func openOperator(command *cobra.Command) (operator *client.Operator, configPath string, err error) {
+	if configPath = cmp.Or(command.Flag("config").Value.String(), os.Getenv("LUMEN_CONFIG")); configPath == "" {
+		return nil, "", errors.New("no cluster given: pass --config or set LUMEN_CONFIG to the operator.yaml that lumen init or lumen drill wrote")
+	}
+	operator, err = client.NewOperator(configPath)
+	return operator, configPath, err
 }

@@ -43,7 +43,15 @@ func newRootCommand() *cobra.Command {
 	for _, constructor := range commandConstructors {
 		root.AddCommand(constructor())
 	}
+	addNameCompletion(root)
 	return root
+}
+
+// newCommandGroup returns a parent of subcommands. Unlike Cobra's default, it rejects an unknown one.
+func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs, RunE: func(group *cobra.Command, _ []string) error { return group.Help() }}
+	group.AddCommand(subcommands...)
+	return group
 }
 
 // Run executes one command line and returns its exit status.

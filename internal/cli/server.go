@@ -19,6 +19,7 @@ func init() { registerCommand(newServerCommand) }
 
 func newServerCommand() *cobra.Command {
 	config := server.Config{Coordinator: coordinator.NewConfig()}
+	var logging *logFlags
 	command := &cobra.Command{
 		Use:   "server DIRECTORY",
 		Short: "Run a ledger node from its data directory",
@@ -27,7 +28,7 @@ func newServerCommand() *cobra.Command {
 			if timeout := config.Coordinator.MachineTimeout; timeout < minMachineTimeout {
 				return fmt.Errorf("--machine-timeout %v is below the minimum of %v", timeout, minMachineTimeout)
 			}
-			return runDaemon(command, func(ctx context.Context, logger *slog.Logger) error {
+			return runDaemon(command, logging, func(ctx context.Context, logger *slog.Logger) error {
 				config.Directory, config.Logger = arguments[0], logger
 				return server.Run(ctx, config)
 			})
@@ -36,5 +37,6 @@ func newServerCommand() *cobra.Command {
 	command.Flags().DurationVar(&config.Coordinator.MachineTimeout, "machine-timeout", coordinator.DefaultMachineTimeout,
 		"silence after which a machine's ready records stop counting; use the same value on every ledger node")
 	addPolicyFlag(command, &config.Coordinator.Scheduler.Policy)
+	logging = addLogFlags(command)
 	return command
 }

@@ -39,10 +39,11 @@ type Coordinator struct {
 	planChange *planChange // nil unless this leader has one in progress
 	config     Config
 
-	isLeader   bool
-	termStart  ledger.TermStart // the first batch, until it is applied
-	isInFlight bool
-	controls   []ledger.Control
+	isLeader     bool
+	termStart    ledger.TermStart // the first batch, until it is applied
+	isInFlight   bool
+	controls     []ledger.Control
+	trustChanges []ledger.TrustChange
 	// The callbacks of AfterNextBatch: for the batch in flight, and for the one after it.
 	inFlightCallbacks, queuedCallbacks []func(region.LedgerIndex)
 }
@@ -74,7 +75,7 @@ func (c *Coordinator) BecomeLeader(start ledger.TermStart) {
 
 // BecomeFollower discards all that was not committed. Agents repeat it to the next leader.
 func (c *Coordinator) BecomeFollower() {
-	c.isLeader, c.isInFlight, c.controls = false, false, nil
+	c.isLeader, c.isInFlight, c.controls, c.trustChanges = false, false, nil, nil
 	c.inbox.clear()
 	c.endPlanChange(ErrNotLeading)
 	runCallbacks(&c.inFlightCallbacks, 0)
@@ -124,6 +125,13 @@ func (c *Coordinator) QueueControl(control ledger.Control) {
 	}
 }
 
+// QueueTrustChange is QueueControl for a change of certificates.
+func (c *Coordinator) QueueTrustChange(change ledger.TrustChange) {
+	if c.isLeader {
+		c.trustChanges = append(c.trustChanges, change)
+	}
+}
+
 // getArmTime returns when a suspected outage ends standby. Until a term is one timeout old, machines
 // may be suspended only because the ledger itself was down.
 func (c *Coordinator) getArmTime() clock.Instant {
@@ -165,6 +173,7 @@ func (c *Coordinator) ProposeBatch(now clock.Instant) *ledger.Batch {
 			c.scheduler.FillBatch(now, &batch)
 		}
 		batch.Controls, batch.Budgets, c.controls = c.controls, c.controls, nil
+		batch.TrustChanges, c.trustChanges = c.trustChanges, nil
 		batch.ArmsAfterOutage = now >= c.getArmTime()
 		c.inFlightCallbacks, c.queuedCallbacks = append(c.inFlightCallbacks, c.queuedCallbacks...), nil
 	}

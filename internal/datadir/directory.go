@@ -53,6 +53,7 @@ type Node struct {
 	RaftEndpoint     netip.AddrPort `json:"raft_endpoint"`
 	AgentEndpoint    netip.AddrPort `json:"agent_endpoint"`
 	OperatorEndpoint netip.AddrPort `json:"operator_endpoint"`
+	Domain           string         `json:"domain,omitempty"`
 }
 
 // Config is what a ledger node or agent needs to find its cluster. Identity and Address are read

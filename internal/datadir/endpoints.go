@@ -36,7 +36,13 @@ func findMachineEndpoints(compiled *plan.Plan, address netip.Addr) map[netip.Add
 // assignEndpoints gives each ledger node its declared port for Raft, and for agents and operators
 // the next two ports that no node, discovery or instance uses at that address.
 func assignEndpoints(declared []manifest.Node, compiled *plan.Plan) ([]Node, error) {
-	return assignFreeEndpoints(declared, 1, map[netip.AddrPort]bool{}, compiled)
+	nodes, err := assignFreeEndpoints(declared, 1, map[netip.AddrPort]bool{}, compiled)
+	for i := range nodes {
+		if domain := declared[i].Domain; domain != region.NoDomain {
+			nodes[i].Domain = compiled.Domains[domain].Name
+		}
+	}
+	return nodes, err
 }
 
 func assignFreeEndpoints(declared []manifest.Node, firstID region.NodeID, used map[netip.AddrPort]bool, compiled *plan.Plan) ([]Node, error) {

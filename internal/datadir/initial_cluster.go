@@ -30,9 +30,10 @@ func readClusterFile(directory string) (content []byte, damage error) {
 		damage = fmt.Errorf("%s is not valid JSON", path)
 	}
 	authorityPEM, _ := os.ReadFile(filepath.Join(directory, pki.CAFile))
-	_, rest := pem.Decode(authorityPEM)
-	if block, _ := pem.Decode(rest); block != nil && block.Type == initialClusterBlock {
-		return block.Bytes, damage
+	for block, rest := pem.Decode(authorityPEM); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type == initialClusterBlock {
+			return block.Bytes, damage
+		}
 	}
 	return nil, damage
 }

@@ -22,17 +22,18 @@ type NodeWriter struct {
 	authority *pki.Authority
 }
 
-func loadAuthority(directory string) (*pki.Authority, error) {
+// LoadAuthority is pki.LoadAuthority for the value of a --ca flag.
+func LoadAuthority(directory string) (*pki.Authority, error) {
 	authority, err := pki.LoadAuthority(directory)
 	if err != nil {
-		return nil, fmt.Errorf("%w; --ca must name the directory ca that lumen init wrote", err)
+		return nil, fmt.Errorf("%w; --ca must name the directory ca that lumen init wrote, or its successor", err)
 	}
 	return authority, nil
 }
 
 // CreateAuthorityProof returns what a ledger node requires before it hands out the input of NewNodeWriter.
 func CreateAuthorityProof(authorityDirectory string) ([]byte, error) {
-	authority, err := loadAuthority(authorityDirectory)
+	authority, err := LoadAuthority(authorityDirectory)
 	if err != nil {
 		return nil, err
 	}
@@ -41,7 +42,7 @@ func CreateAuthorityProof(authorityDirectory string) ([]byte, error) {
 
 // NewNodeWriter fails unless authorityDirectory holds the CA of the cluster that files describe.
 func NewNodeWriter(authorityDirectory string, files client.NodeFiles) (*NodeWriter, error) {
-	authority, err := loadAuthority(authorityDirectory)
+	authority, err := LoadAuthority(authorityDirectory)
 	if err != nil {
 		return nil, err
 	}

@@ -133,14 +133,17 @@ func (w *clusterWriter) writeDirectory(directory string, identity pki.Identity, 
 }
 
 func (w *clusterWriter) writeOperator() error {
+	return w.writeUser(pki.NewOperatorIdentity("operator"), w.layout.Cluster.GetInitialMembership())
+}
+
+func (w *clusterWriter) writeUser(identity pki.Identity, membership client.Membership) error {
 	directory := w.layout.GetOperatorDirectory()
-	if err := w.issueKeyPair(directory, pki.NewOperatorIdentity("operator"), netip.Addr{}); err != nil {
+	if err := w.issueKeyPair(directory, identity, netip.Addr{}); err != nil {
 		return err
 	}
-	if err := writeFile(directory, pki.CAFile, w.authority.KeyPair.Certificate); err != nil {
+	if err := writeFile(directory, pki.CAFile, w.authority.RootsPEM); err != nil {
 		return err
 	}
-	membership := w.layout.Cluster.GetInitialMembership()
 	config := client.Config{
 		Version: client.ConfigVersion, HighestNodeID: membership.HighestNodeID, Region: w.layout.Cluster.Region,
 		CAFile:          filepath.Join(operatorEntry, pki.CAFile),

@@ -66,6 +66,11 @@ func Authorize(next http.Handler, listRoles func(*http.Request) []pki.Role) http
 	})
 }
 
+// RequireRole is Authorize with one role.
+func RequireRole(role pki.Role, next http.Handler) http.Handler {
+	return Authorize(next, func(*http.Request) []pki.Role { return []pki.Role{role} })
+}
+
 // ListUserRoles returns the roles of users who may make request, the least privileged first.
 func ListUserRoles(request *http.Request) []pki.Role {
 	if request.Method == http.MethodGet || request.Method == http.MethodHead {

@@ -32,6 +32,7 @@ type Batch struct {
 	Watermark     region.LedgerIndex
 	Confirmations []Confirmation
 	Controls      []Control
+	TrustChanges  []TrustChange
 	Budgets       []Control // Controls under the name that the simulator reads; not encoded
 	// ArmsAfterOutage ends standby if State.IsOutageSuspected still holds.
 	ArmsAfterOutage bool
@@ -45,7 +46,7 @@ type Batch struct {
 // IsEmpty reports whether the batch has no command.
 func (b *Batch) IsEmpty() bool {
 	commandCount := len(b.Registrations) + len(b.Reports) + len(b.Suspensions) + len(b.Absences) +
-		len(b.Confirmations) + len(b.Controls) + len(b.Waivers) + len(b.Wave.Instances)
+		len(b.Confirmations) + len(b.Controls) + len(b.TrustChanges) + len(b.Waivers) + len(b.Wave.Instances)
 	return commandCount == 0 && b.TermStart == TermContinued && b.Watermark == 0 && b.Generation == 0 && !b.ArmsAfterOutage &&
 		b.PlanChunk == nil && b.PlanActivation == nil
 }
@@ -134,6 +135,9 @@ func (s *State) applyMachineCommands(batch *Batch) {
 func (s *State) applyDecisions(batch *Batch) {
 	for i := range batch.Controls {
 		s.applyControl(&batch.Controls[i])
+	}
+	for _, change := range batch.TrustChanges {
+		s.applyTrustChange(change)
 	}
 	if batch.ArmsAfterOutage {
 		s.applyAutomaticArm()

@@ -32,6 +32,7 @@ func (b *Batch) Encode() []byte {
 		ConfirmedMachines: column.Map(b.Confirmations, func(c Confirmation) uint32 { return uint32(c.Machine) }),
 		ConfirmedIndexes:  column.Map(b.Confirmations, func(c Confirmation) uint64 { return uint64(c.HeardIndex) }),
 		Controls:          column.Map(b.Controls, encodeControl),
+		TrustChanges:      column.Map(b.TrustChanges, encodeTrustChange),
 		ArmsAfterOutage:   b.ArmsAfterOutage,
 		Generation:        uint32(b.Generation),
 		WaiverEdges:       column.Map(b.Waivers, func(w Waiver) uint32 { return uint32(w.Edge) }),
@@ -90,6 +91,7 @@ func DecodeBatch(compiled *plan.Plan, data []byte) (*Batch, error) {
 			Confirmation{region.MachineID(machine), region.LedgerIndex(message.ConfirmedIndexes[i])})
 	}
 	batch.ArmsAfterOutage = message.ArmsAfterOutage
+	batch.TrustChanges = column.Map(message.TrustChanges, decodeTrustChange)
 	for _, encoded := range message.Controls {
 		control := decodeControl(encoded)
 		if !control.isWithin(compiled) {

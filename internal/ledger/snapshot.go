@@ -44,6 +44,7 @@ func (s *Snapshot) Encode() []byte {
 		WaiverCauses:        column.Convert[byte](s.waivers),
 		Plans:               s.plans.encode(),
 		Chronology:          s.chronology.encode(),
+		Trust:               encodeTrust(s.trust),
 	})
 }
 
@@ -91,6 +92,7 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 		waivers:    column.Convert[WaiverCause](message.WaiverCauses),
 		plans:      plans,
 		chronology: decodeChronology(message.Chronology),
+		trust:      decodeTrust(message.Trust),
 	}), nil
 }
 

@@ -4,6 +4,7 @@
 package ledger
 
 import (
+	"lumen/internal/pki"
 	"lumen/internal/plan"
 	"lumen/internal/readyset"
 	"lumen/internal/region"
@@ -40,6 +41,7 @@ type records struct {
 	budgets    []region.Milliwatts
 	waivers    []WaiverCause
 	chronology chronology
+	trust      pki.Trust
 	events     []Event // only ever appended to, so copies may share it
 	isPaused   bool
 	isStandby  bool

@@ -20,10 +20,11 @@ type Writer struct {
 	stopped      chan struct{}
 }
 
-// NewWriter starts a Writer. Call Stop before the process exits.
-func NewWriter(output io.Writer) *Writer {
+// NewWriter starts a Writer. logger reports dropped records, and writes directly to output.
+// Call Stop before the process exits.
+func NewWriter(output io.Writer, logger *slog.Logger) *Writer {
 	w := &Writer{records: make(chan []byte, maxQueuedRecords), stopping: make(chan struct{}), stopped: make(chan struct{})}
-	go w.copyRecords(output)
+	go w.copyRecords(output, logger)
 	return w
 }
 
@@ -46,9 +47,8 @@ func (w *Writer) Stop(timeout time.Duration) {
 	}
 }
 
-func (w *Writer) copyRecords(output io.Writer) {
+func (w *Writer) copyRecords(output io.Writer, logger *slog.Logger) {
 	defer close(w.stopped)
-	logger := slog.New(slog.NewTextHandler(output, nil))
 	for isStopping := false; !isStopping || len(w.records) > 0; {
 		select {
 		case record := <-w.records:

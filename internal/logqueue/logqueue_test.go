@@ -3,6 +3,7 @@ package logqueue
 import (
 	"fmt"
 	"io"
+	"log/slog"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -12,7 +13,7 @@ import (
 func TestBlockedOutputDropsAndCountsOnlyTheOverflow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		reader, output := io.Pipe()
-		writer := NewWriter(output)
+		writer := NewWriter(output, slog.New(slog.NewTextHandler(output, nil)))
 		fmt.Fprintln(writer, "first")
 		synctest.Wait()
 		var expected strings.Builder

@@ -273,6 +273,7 @@ type LedgerBatch struct {
 	Controls          []*Control             `protobuf:"bytes,18,rep,name=controls,proto3" json:"controls,omitempty"`
 	ArmsAfterOutage   bool                   `protobuf:"varint,19,opt,name=arms_after_outage,json=armsAfterOutage,proto3" json:"arms_after_outage,omitempty"`
 	Time              int64                  `protobuf:"varint,30,opt,name=time,proto3" json:"time,omitempty"`
+	TrustChanges      []*TrustChange         `protobuf:"bytes,35,rep,name=trust_changes,json=trustChanges,proto3" json:"trust_changes,omitempty"`
 	PlanChunk         *PlanChunk             `protobuf:"bytes,40,opt,name=plan_chunk,json=planChunk,proto3" json:"plan_chunk,omitempty"`
 	PlanActivation    *PlanActivation        `protobuf:"bytes,41,opt,name=plan_activation,json=planActivation,proto3" json:"plan_activation,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -428,6 +429,13 @@ func (x *LedgerBatch) GetTime() int64 {
 	return 0
 }
 
+func (x *LedgerBatch) GetTrustChanges() []*TrustChange {
+	if x != nil {
+		return x.TrustChanges
+	}
+	return nil
+}
+
 func (x *LedgerBatch) GetPlanChunk() *PlanChunk {
 	if x != nil {
 		return x.PlanChunk
@@ -539,6 +547,7 @@ type LedgerSnapshot struct {
 	IsPaused            bool                      `protobuf:"varint,15,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
 	IsStandby           bool                      `protobuf:"varint,16,opt,name=is_standby,json=isStandby,proto3" json:"is_standby,omitempty"`
 	Chronology          *LedgerChronology         `protobuf:"bytes,30,opt,name=chronology,proto3" json:"chronology,omitempty"`
+	Trust               *Trust                    `protobuf:"bytes,35,opt,name=trust,proto3" json:"trust,omitempty"`
 	Plans               *PlanRecords              `protobuf:"bytes,40,opt,name=plans,proto3" json:"plans,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -693,6 +702,13 @@ func (x *LedgerSnapshot) GetChronology() *LedgerChronology {
 	return nil
 }
 
+func (x *LedgerSnapshot) GetTrust() *Trust {
+	if x != nil {
+		return x.Trust
+	}
+	return nil
+}
+
 func (x *LedgerSnapshot) GetPlans() *PlanRecords {
 	if x != nil {
 		return x.Plans
@@ -828,7 +844,7 @@ var File_lumen_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x15lumen/v1/ledger.proto\x12\blumen.v1\x1a\x16lumen/v1/control.proto\x1a\x1alumen/v1/plan_change.proto\"h\n" +
+	"\x15lumen/v1/ledger.proto\x12\blumen.v1\x1a\x16lumen/v1/control.proto\x1a\x1alumen/v1/plan_change.proto\x1a\x14lumen/v1/trust.proto\"h\n" +
 	"\x0eInstanceStates\x12\x1c\n" +
 	"\tinstances\x18\x01 \x03(\rR\tinstances\x12 \n" +
 	"\vgenerations\x18\x02 \x03(\rR\vgenerations\x12\x16\n" +
@@ -846,7 +862,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\tsequences\x18\x03 \x03(\x04R\tsequences\x12'\n" +
 	"\x0finstance_counts\x18\x04 \x03(\rR\x0einstanceCounts\x126\n" +
 	"\tinstances\x18\x05 \x01(\v2\x18.lumen.v1.InstanceStatesR\tinstances\x12*\n" +
-	"\x11at_gate_positions\x18\x06 \x03(\rR\x0fatGatePositions\"\x94\x06\n" +
+	"\x11at_gate_positions\x18\x06 \x03(\rR\x0fatGatePositions\"\xd0\x06\n" +
 	"\vLedgerBatch\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -867,7 +883,8 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x0ewave_instances\x18\x10 \x03(\rR\rwaveInstances\x12-\n" +
 	"\bcontrols\x18\x12 \x03(\v2\x11.lumen.v1.ControlR\bcontrols\x12*\n" +
 	"\x11arms_after_outage\x18\x13 \x01(\bR\x0farmsAfterOutage\x12\x12\n" +
-	"\x04time\x18\x1e \x01(\x03R\x04time\x122\n" +
+	"\x04time\x18\x1e \x01(\x03R\x04time\x12:\n" +
+	"\rtrust_changes\x18# \x03(\v2\x15.lumen.v1.TrustChangeR\ftrustChanges\x122\n" +
 	"\n" +
 	"plan_chunk\x18( \x01(\v2\x13.lumen.v1.PlanChunkR\tplanChunk\x12A\n" +
 	"\x0fplan_activation\x18) \x01(\v2\x18.lumen.v1.PlanActivationR\x0eplanActivation\"\xb6\x01\n" +
@@ -877,7 +894,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\voutage_time\x18\x03 \x01(\x03R\n" +
 	"outageTime\x12%\n" +
 	"\x0erecovery_index\x18\x04 \x01(\x04R\rrecoveryIndex\x12#\n" +
-	"\rrecovery_time\x18\x05 \x01(\x03R\frecoveryTime\"\xa7\b\n" +
+	"\rrecovery_time\x18\x05 \x01(\x03R\frecoveryTime\"\xce\b\n" +
 	"\x0eLedgerSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -902,7 +919,8 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"is_standby\x18\x10 \x01(\bR\tisStandby\x12:\n" +
 	"\n" +
 	"chronology\x18\x1e \x01(\v2\x1a.lumen.v1.LedgerChronologyR\n" +
-	"chronology\x12+\n" +
+	"chronology\x12%\n" +
+	"\x05trust\x18# \x01(\v2\x0f.lumen.v1.TrustR\x05trust\x12+\n" +
 	"\x05plans\x18( \x01(\v2\x15.lumen.v1.PlanRecordsR\x05plans\x1a\xd2\x02\n" +
 	"\aMachine\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\"\n" +
@@ -942,10 +960,12 @@ var file_lumen_v1_ledger_proto_goTypes = []any{
 	(*LedgerSnapshot)(nil),         // 5: lumen.v1.LedgerSnapshot
 	(*LedgerSnapshot_Machine)(nil), // 6: lumen.v1.LedgerSnapshot.Machine
 	(*Control)(nil),                // 7: lumen.v1.Control
-	(*PlanChunk)(nil),              // 8: lumen.v1.PlanChunk
-	(*PlanActivation)(nil),         // 9: lumen.v1.PlanActivation
-	(*LedgerEvent)(nil),            // 10: lumen.v1.LedgerEvent
-	(*PlanRecords)(nil),            // 11: lumen.v1.PlanRecords
+	(*TrustChange)(nil),            // 8: lumen.v1.TrustChange
+	(*PlanChunk)(nil),              // 9: lumen.v1.PlanChunk
+	(*PlanActivation)(nil),         // 10: lumen.v1.PlanActivation
+	(*LedgerEvent)(nil),            // 11: lumen.v1.LedgerEvent
+	(*Trust)(nil),                  // 12: lumen.v1.Trust
+	(*PlanRecords)(nil),            // 13: lumen.v1.PlanRecords
 }
 var file_lumen_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: lumen.v1.Registration.inventory:type_name -> lumen.v1.InstanceStates
@@ -953,17 +973,19 @@ var file_lumen_v1_ledger_proto_depIdxs = []int32{
 	1,  // 2: lumen.v1.LedgerBatch.registrations:type_name -> lumen.v1.Registration
 	2,  // 3: lumen.v1.LedgerBatch.reports:type_name -> lumen.v1.Reports
 	7,  // 4: lumen.v1.LedgerBatch.controls:type_name -> lumen.v1.Control
-	8,  // 5: lumen.v1.LedgerBatch.plan_chunk:type_name -> lumen.v1.PlanChunk
-	9,  // 6: lumen.v1.LedgerBatch.plan_activation:type_name -> lumen.v1.PlanActivation
-	6,  // 7: lumen.v1.LedgerSnapshot.machines:type_name -> lumen.v1.LedgerSnapshot.Machine
-	10, // 8: lumen.v1.LedgerSnapshot.events:type_name -> lumen.v1.LedgerEvent
-	4,  // 9: lumen.v1.LedgerSnapshot.chronology:type_name -> lumen.v1.LedgerChronology
-	11, // 10: lumen.v1.LedgerSnapshot.plans:type_name -> lumen.v1.PlanRecords
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	8,  // 5: lumen.v1.LedgerBatch.trust_changes:type_name -> lumen.v1.TrustChange
+	9,  // 6: lumen.v1.LedgerBatch.plan_chunk:type_name -> lumen.v1.PlanChunk
+	10, // 7: lumen.v1.LedgerBatch.plan_activation:type_name -> lumen.v1.PlanActivation
+	6,  // 8: lumen.v1.LedgerSnapshot.machines:type_name -> lumen.v1.LedgerSnapshot.Machine
+	11, // 9: lumen.v1.LedgerSnapshot.events:type_name -> lumen.v1.LedgerEvent
+	4,  // 10: lumen.v1.LedgerSnapshot.chronology:type_name -> lumen.v1.LedgerChronology
+	12, // 11: lumen.v1.LedgerSnapshot.trust:type_name -> lumen.v1.Trust
+	13, // 12: lumen.v1.LedgerSnapshot.plans:type_name -> lumen.v1.PlanRecords
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_lumen_v1_ledger_proto_init() }
@@ -973,6 +995,7 @@ func file_lumen_v1_ledger_proto_init() {
 	}
 	file_lumen_v1_control_proto_init()
 	file_lumen_v1_plan_change_proto_init()
+	file_lumen_v1_trust_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

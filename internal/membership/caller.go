@@ -37,19 +37,21 @@ func (c Caller) Survey(ctx context.Context, machines []region.MachineID) (newest
 
 // callMachines passes each answer to receive, one at a time. A failed call is normal: the machine is off.
 func (c Caller) callMachines(ctx context.Context, machines []region.MachineID, method string, body []byte, receive func(region.MachineID, client.Membership)) {
-	var calls sync.WaitGroup
 	var mutex sync.Mutex
-	for _, machine := range machines {
-		if ctx.Err() != nil {
-			break
+	paceCalls(ctx, machines, func(machine region.MachineID) {
+		if stored, err := c.callMachine(ctx, machine, method, body); err == nil {
+			mutex.Lock()
+			defer mutex.Unlock()
+			receive(machine, stored)
 		}
-		calls.Go(func() {
-			if stored, err := c.callMachine(ctx, machine, method, body); err == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				receive(machine, stored)
-			}
-		})
+	})
+}
+
+// paceCalls starts one call each callInterval until ctx ends, and waits for them.
+func paceCalls(ctx context.Context, machines []region.MachineID, call func(region.MachineID)) {
+	var calls sync.WaitGroup
+	for i := 0; i < len(machines) && ctx.Err() == nil; i++ {
+		calls.Go(func() { call(machines[i]) })
 		time.Sleep(callInterval)
 	}
 	calls.Wait()

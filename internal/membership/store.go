@@ -1,24 +1,20 @@
-// Package membership tells agents who the ledger nodes are. The leader calls the agents, whose
-// addresses never change, so it also reaches one that knows no present node.
+// Package membership tells agents who the ledger nodes are, and which certificates to trust. The leader
+// calls the agents, whose addresses never change, so it also reaches one that knows no present node.
 package membership
 
 import (
-	"encoding/json"
 	"log/slog"
 	"net/http"
 	"sync"
 
 	"lumen/client"
 	"lumen/internal/datadir"
+	"lumen/internal/httpapi"
 	"lumen/internal/pki"
 	"lumen/internal/region"
-	"lumen/internal/transport"
 )
 
-const (
-	resourcePath = "/v1/membership"
-	maxBodyBytes = 64 << 10
-)
+const resourcePath = "/v1/membership"
 
 // GetEpoch returns the epoch of the cluster that committed membership.
 func GetEpoch(membership client.Membership) region.Epoch {
@@ -81,33 +77,26 @@ func (s *Store) adopt(announced client.Membership) error {
 
 // RegisterHandlers adds the routes by which ledger nodes announce the membership, and users read it.
 func (s *Store) RegisterHandlers(mux *http.ServeMux) {
-	mux.HandleFunc("GET /v1/membership", s.handleGet)
-	mux.HandleFunc("PUT /v1/membership", s.handlePut)
+	mux.Handle("GET /v1/membership", httpapi.Handler(s.handleGet))
+	mux.Handle("PUT /v1/membership", httpapi.RequireRole(pki.RoleLedger, httpapi.Handler(s.handlePut)))
 }
 
-func (s *Store) handleGet(writer http.ResponseWriter, _ *http.Request) {
+func (s *Store) handleGet(*http.Request) (any, *client.Error) {
 	current, _ := s.Get()
-	_ = json.NewEncoder(writer).Encode(current) // An error means that the client has gone.
+	return current, nil
 }
 
-func (s *Store) handlePut(writer http.ResponseWriter, request *http.Request) {
-	if caller, err := transport.GetRequestIdentity(request); err != nil || caller.Role != pki.RoleLedger {
-		http.Error(writer, "only a ledger node may announce a membership", http.StatusForbidden)
-		return
-	}
+func (s *Store) handlePut(request *http.Request) (any, *client.Error) {
 	var announced client.Membership
-	err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxBodyBytes)).Decode(&announced)
-	if err == nil {
-		err = datadir.CheckMembership(announced)
+	if failure := httpapi.DecodeBody(request, &announced); failure != nil {
+		return nil, failure
 	}
-	if err != nil {
-		http.Error(writer, err.Error(), http.StatusBadRequest)
-		return
+	if err := datadir.CheckMembership(announced); err != nil {
+		return nil, httpapi.NewError(http.StatusBadRequest, "%v", err)
 	}
 	if err := s.adopt(announced); err != nil {
 		s.logger.Error("membership not stored", "error", err)
-		http.Error(writer, err.Error(), http.StatusInternalServerError)
-		return
+		return nil, httpapi.NewError(http.StatusInternalServerError, "%v", err)
 	}
-	s.handleGet(writer, request)
+	return s.handleGet(request)
 }

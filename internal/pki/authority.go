@@ -134,6 +134,9 @@ func (a *Authority) WithIssueIndex(issueIndex region.LedgerIndex) *Authority {
 	return &copied
 }
 
+// IsSuccessor reports whether a is from NewSuccessor.
+func (a *Authority) IsSuccessor() bool { return a.signer.Leaf.Subject.SerialNumber != "" }
+
 // Name returns the Peer.Authority of its certificates.
 func (a *Authority) Name() AuthorityName { return AuthorityName(a.signer.Leaf.Subject.CommonName) }
 

@@ -3,7 +3,6 @@ package pki
 import (
 	"cmp"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"net/netip"
 	"os"
@@ -15,9 +14,6 @@ import (
 
 	"lumen/internal/region"
 )
-
-// ErrOwnAuthorityMissing refuses roots with which a process could not load its own certificate.
-var ErrOwnAuthorityMissing = errors.New("the CAs do not include the one that issued this host's certificate")
 
 // Credentials are one identity's key pair, the CAs that it trusts and the revocations that it
 // knows of. They are safe for concurrent use.
@@ -109,6 +105,14 @@ func (c *Credentials) ReplaceKeyPair(pair KeyPair, persist func() error) error {
 	return nil
 }
 
+// CheckRoots refuses roots with which the process could not load its own credentials.
+func (c *Credentials) CheckRoots(roots *Roots) error {
+	if self := c.Self(); roots.fingerprint != c.Fingerprint() || !slices.Contains(roots.names, self.Authority) {
+		return fmt.Errorf("the CAs %q of cluster %s do not include %q, which issued the certificate of %s", roots.names, roots.fingerprint, self.Authority, self.Identity)
+	}
+	return nil
+}
+
 // ReplaceRoots calls persist, and then trusts exactly roots. It does nothing if they are unchanged.
 func (c *Credentials) ReplaceRoots(roots *Roots, persist func() error) error {
 	c.replacementMutex.Lock()
@@ -116,8 +120,8 @@ func (c *Credentials) ReplaceRoots(roots *Roots, persist func() error) error {
 	if roots.pool.Equal(c.Roots().pool) {
 		return nil
 	}
-	if roots.fingerprint != c.Fingerprint() || !slices.Contains(roots.names, c.Self().Authority) {
-		return ErrOwnAuthorityMissing
+	if err := c.CheckRoots(roots); err != nil {
+		return err
 	}
 	if err := persist(); err != nil {
 		return err

@@ -47,6 +47,13 @@ func NewAgentIdentity(name string, machine region.MachineID) Identity {
 // NewOperatorIdentity returns the identity of an operator.
 func NewOperatorIdentity(name string) Identity { return Identity{Role: RoleOperator, Name: name} }
 
+// AuthorityHolder is the identity with which a command that holds the CA's key calls hosts. No user
+// can have its name, so no revocation covers it.
+var AuthorityHolder = NewOperatorIdentity("CA holder")
+
+// IsUser reports whether the identity is that of a person or of a monitoring system.
+func (i Identity) IsUser() bool { return i.Role == RoleOperator || i.Role == RoleReadOnly }
+
 // NodeID returns the Raft ID, and whether the identity is a ledger node's.
 func (i Identity) NodeID() (region.NodeID, bool) { return region.NodeID(i.ID), i.Role == RoleLedger }
 
@@ -110,14 +117,15 @@ func AllowRoles(roles ...Role) PeerCheck {
 }
 
 // ExpectNode accepts only the given ledger node.
-func ExpectNode(node region.NodeID) PeerCheck { return expectIdentity(RoleLedger, uint64(node)) }
+func ExpectNode(node region.NodeID) PeerCheck { return ExpectIdentity(RoleLedger, uint64(node)) }
 
 // ExpectMachine accepts only the agent of the given machine.
 func ExpectMachine(machine region.MachineID) PeerCheck {
-	return expectIdentity(RoleAgent, uint64(machine))
+	return ExpectIdentity(RoleAgent, uint64(machine))
 }
 
-func expectIdentity(role Role, id uint64) PeerCheck {
+// ExpectIdentity accepts only the host with the given role and ID.
+func ExpectIdentity(role Role, id uint64) PeerCheck {
 	return func(peer Identity) error {
 		if peer.Role != role || peer.ID != id {
 			return fmt.Errorf("peer is %s, expected the %s with ID %d", peer, role, id)

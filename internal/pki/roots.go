@@ -23,7 +23,7 @@ func computeFingerprint(authority *x509.Certificate) Fingerprint {
 }
 
 // AuthorityName tells the CAs of one cluster apart. It is the common name of a CA's subject.
-type AuthorityName string
+type AuthorityName = string
 
 // Roots are trusted CAs of one cluster: two during a rotation, and otherwise one. They are immutable.
 type Roots struct {

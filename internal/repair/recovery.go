@@ -48,9 +48,10 @@ type Recovery struct {
 	plan    *plan.Plan
 	writer  *datadir.NodeWriter
 
-	lostEpoch region.Epoch
-	logs      []consensus.StoredLog
-	lastIndex region.LedgerIndex // the highest in logs
+	lostEpoch   region.Epoch
+	revocations []pki.Revocation
+	logs        []consensus.StoredLog
+	lastIndex   region.LedgerIndex // the highest in logs
 	// By domain: the lowest and the highest budget in the manifest and in logs.
 	budgets, highestBudgets    []region.Milliwatts
 	surveyedCount, answerCount int
@@ -95,7 +96,7 @@ func (r *Recovery) Commit(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	recovered, err := r.writer.WriteRecoveredCluster(r.OutputDirectory, nodes, ledger.NewRecoverySnapshot(r.plan, epoch, r.budgets).Encode())
+	recovered, err := r.writer.WriteRecoveredCluster(r.OutputDirectory, nodes, ledger.NewRecoverySnapshot(r.plan, epoch, r.budgets).KeepRevocations(r.revocations).Encode())
 	if err == nil {
 		r.Operator.AdoptMembership(recovered)
 	}
@@ -132,6 +133,8 @@ func (r *Recovery) readNodeFiles() error {
 			return fmt.Errorf("%s belongs to %s, expected a ledger node of cluster %s", directory.Path, directory.Config.Identity, r.cluster.Fingerprint)
 		}
 		r.lostEpoch = max(r.lostEpoch, id.Epoch())
+		stored, _ := directory.ReadRevocations() // A damaged copy must not prevent the recovery.
+		r.revocations = pki.MergeRevocations(r.revocations, stored.Revocations)
 	}
 	var err error
 	r.writer, err = datadir.NewNodeWriter(r.AuthorityDirectory, files)
@@ -181,7 +184,7 @@ func (r *Recovery) surveyMachines(ctx context.Context) error {
 	if !r.Operator.TrustsAuthority(authority.KeyPair.Certificate) {
 		return fmt.Errorf("the operator configuration belongs to another cluster than %s", r.AuthorityDirectory)
 	}
-	credentials, err := authority.IssueCredentials(pki.NewOperatorIdentity("recover"))
+	credentials, err := authority.IssueCredentials(pki.AuthorityHolder)
 	if err != nil {
 		return err
 	}

@@ -23,6 +23,8 @@ func (p *process) serveOperators(ctx context.Context) error {
 	p.registerMemberHandlers(mux)
 	p.registerRecordingHandlers(mux)
 	p.registerInstanceHandlers(mux)
+	p.registerMonitoringHandlers(mux)
+	p.registerCertificateHandlers(mux)
 	server := transport.NewHTTPSServer(
 		transport.Config{Credentials: p.directory.Credentials, CheckPeer: pki.AllowRoles(pki.RoleOperator, pki.RoleReadOnly)},
 		httpapi.Authorize(mux, httpapi.ListUserRoles), p.Logger)

@@ -45,6 +45,7 @@ type Replica struct {
 
 	term         region.Term
 	nextReadTime clock.Instant
+	counts       appliedCounts
 	timeOrigin   clock.Instant // ledger time 0 on this node's clock
 }
 
@@ -98,6 +99,7 @@ func (r *Replica) applyEntry(now clock.Instant, entry consensus.Committed) error
 	r.followLedgerTime(now, changes.TermStarted)
 	r.timeline.Observe(now, r.coordinator.State(), changes)
 	r.source.observe(changes, r.coordinator.CanVouch(now))
+	r.counts.addEntry(batch, changes)
 	r.recordEntry(now, entry, changes)
 	r.recordControls(now, changes)
 	if r.coordinator.IsLeading() {

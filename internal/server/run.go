@@ -44,6 +44,9 @@ type process struct {
 	node        *consensus.Node
 	recording   *recording.Recorder
 
+	trust          *membership.TrustStore
+	trustAnnouncer membership.TrustAnnouncer
+
 	mutex      sync.Mutex
 	replica    *Replica
 	diagnoses  diagnosisCache
@@ -58,7 +61,10 @@ func Run(ctx context.Context, config Config) error {
 	}
 	p.Logger.Info("ledger node started", "node", p.self.Name, "instance_count", len(p.plan.Instances))
 	group, groupCtx := errgroup.WithContext(ctx)
-	for _, run := range []func(context.Context) error{p.node.Run, p.recording.Run, p.driveReplica, p.serveAgents, p.serveOperators, p.announceMembership, p.logStalls} {
+	for _, run := range []func(context.Context) error{
+		p.node.Run, p.recording.Run, p.driveReplica, p.serveAgents, p.serveOperators, p.announceMembership, p.logStalls,
+		p.followTrust, p.announceTrust,
+	} {
 		group.Go(func() error { return run(groupCtx) })
 	}
 	if err := group.Wait(); ctx.Err() == nil {
@@ -84,7 +90,7 @@ func openProcess(config Config) (p *process, err error) {
 	if !isListed {
 		return nil, fmt.Errorf("open %s: %s is not listed; copy %s from a machine", config.Directory, p.directory.Config.Identity, datadir.MembersFile)
 	}
-	p.self = self
+	p.self, p.trust = self, membership.OpenTrustStore(p.directory, config.Logger)
 	if p.plan, p.encodedPlan, err = p.directory.ReadPlan(); err != nil {
 		return nil, err
 	}

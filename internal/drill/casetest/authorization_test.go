@@ -97,7 +97,7 @@ func TestEachEndpointAdmitsOnlyItsRole(t *testing.T) {
 	node := layout.Cluster.Nodes[0]
 	for endpoint, admitted := range map[netip.AddrPort]string{
 		node.RaftEndpoint: "ledger", layout.Cluster.Witnesses[0].Endpoint: "ledger", node.AgentEndpoint: "agent", node.OperatorEndpoint: "operator",
-		netip.AddrPortFrom(layout.Cluster.Witnesses[0].Endpoint.Addr(), layout.Cluster.AnnouncementPort): "ledger operator",
+		netip.AddrPortFrom(layout.Cluster.Witnesses[0].Endpoint.Addr(), layout.Cluster.AnnouncementPort): "ledger operator agent", // TestEachRouteAdmitsOnlyItsRoles narrows this
 	} {
 		roles := strings.Fields(admitted)
 		testsupport.WaitUntil(t, drilltest.Timeout, func() bool { return readServerPreface(endpoint, clients[roles[0]]) == nil })

@@ -70,6 +70,7 @@ func testWrongDates(t *testing.T, executable string) {
 	config.Executable = executable
 	cluster := drilltest.Start(t, config)
 	waitForReadyCount(cluster, 2)
+	revokedUser := revokeNewUser(t, cluster)
 	restorePower := cutRegionPower(cluster)
 	years := []int{1970, time.Now().Year() + 10}
 	for index, directory := range listDirectories(t, cluster) {
@@ -85,6 +86,7 @@ func testWrongDates(t *testing.T, executable string) {
 	for index, directory := range listDirectories(t, cluster) {
 		expectSubstrings(t, readText(directory, drill.LogFile), fmt.Sprintf("time=%d-01-01", years[index%2]))
 	}
+	expectRefusal(t, cluster, listOperatorEndpoints(cluster), revokedUser, cluster.GetLayout().Root)
 }
 
 func testClockSteps(t *testing.T, executable string) {

@@ -1,0 +1,54 @@
+package agent
+
+import (
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+
+	"lumen/client"
+	"lumen/internal/agentclient"
+	"lumen/internal/httpapi"
+	"lumen/internal/pki"
+	"lumen/internal/plan"
+	"lumen/internal/supervisor"
+)
+
+// hostPath is the only route that other agents may call.
+const hostPath = "/v1/host"
+
+const maxReportedLaunchProblems = 8
+
+func (p *process) registerHostHandlers(mux *http.ServeMux) {
+	mux.Handle("GET /v1/host", httpapi.Handler(p.handleGetHost))
+	mux.Handle("POST /v1/survey", httpapi.RequireRole(pki.RoleLedger, httpapi.Handler(p.handleSurvey)))
+}
+
+func (p *process) handleGetHost(*http.Request) (any, *client.Error) {
+	report := p.directory.ReportHost()
+	var compiled *plan.Plan
+	var inspector supervisor.Inspector
+	if failure := p.inspectCore(func(core *Core, runner supervisor.Runner) {
+		compiled, inspector = core.View().Plan(), runner
+	}); failure != nil {
+		return nil, failure
+	}
+	problems := inspector.CheckLaunches()
+	report.PlanRevision, report.LaunchProblemCount = compiled.Revision.String(), len(problems)
+	for _, instance := range slices.Sorted(maps.Keys(problems))[:min(len(problems), maxReportedLaunchProblems)] {
+		report.LaunchProblems = append(report.LaunchProblems, fmt.Sprintf("%s: %v", compiled.FormatInstance(instance), problems[instance]))
+	}
+	return report, nil
+}
+
+func (p *process) handleSurvey(request *http.Request) (any, *client.Error) {
+	var targets []agentclient.Target
+	if failure := httpapi.DecodeBody(request, &targets); failure != nil {
+		return nil, failure
+	}
+	if len(targets) > agentclient.MaxSurveyTargets {
+		return nil, httpapi.NewError(http.StatusBadRequest, "the survey has %d targets, above the limit of %d", len(targets), agentclient.MaxSurveyTargets)
+	}
+	peers := agentclient.Client{Port: p.directory.Config.AnnouncementPort, Credentials: p.directory.Credentials, Network: p.Network}
+	return peers.SurveyAgents(request.Context(), targets), nil
+}

@@ -1,0 +1,43 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+)
+
+// logFlags are the logging flags of a ledger node or an agent.
+type logFlags struct {
+	format string
+	level  slog.Level
+}
+
+func addLogFlags(command *cobra.Command) *logFlags {
+	flags := &logFlags{}
+	command.Flags().StringVar(&flags.format, "log-format", "text", "`format` of the log on standard error: text (key=value) or json")
+	command.Flags().TextVar(&flags.level, "log-level", slog.LevelInfo, "lowest `level` that is logged: debug, info, warn or error")
+	completeFlagValues(command, "log-format", "text", "json")
+	completeFlagValues(command, "log-level", "debug", "info", "warn", "error")
+	return flags
+}
+
+func completeFlagValues(command *cobra.Command, name string, values ...string) {
+	cobra.CheckErr(command.RegisterFlagCompletionFunc(name, cobra.FixedCompletions(values, cobra.ShellCompDirectiveNoFileComp)))
+}
+
+func (f *logFlags) checkFormat() error {
+	if f.format != "text" && f.format != "json" {
+		return fmt.Errorf("--log-format is %q, expected text or json", f.format)
+	}
+	return nil
+}
+
+func (f *logFlags) newLogger(output io.Writer) *slog.Logger {
+	options := &slog.HandlerOptions{Level: f.level}
+	if f.format == "json" {
+		return slog.New(slog.NewJSONHandler(output, options))
+	}
+	return slog.New(slog.NewTextHandler(output, options))
+}

@@ -1,0 +1,82 @@
+package server
+
+import (
+	"net/http"
+	"slices"
+	"time"
+
+	"lumen/client"
+	"lumen/internal/clock"
+	"lumen/internal/doctor"
+	"lumen/internal/forecast"
+	"lumen/internal/metrics"
+	"lumen/internal/plan"
+	"lumen/internal/region"
+)
+
+func (p *process) registerMonitoringHandlers(mux *http.ServeMux) {
+	mux.Handle("GET /v1/doctor", operatorHandler(p.handleDoctor))
+	mux.Handle("GET /v1/host", operatorHandler(p.handleGetHost))
+	metrics.RegisterHandlers(mux, p.collectMetrics, p.checkReadiness)
+}
+
+func (p *process) handleGetHost(*http.Request) (any, *client.Error) {
+	report := p.directory.ReportHost()
+	p.withReplica(func(_ clock.Instant, replica *Replica) {
+		report.PlanRevision = replica.Coordinator().State().Plan().Revision.String()
+	})
+	return report, nil
+}
+
+// doctorInput is what the checks need of the ledger.
+type doctorInput struct {
+	plan              plan.Plan // with the present budgets
+	isPaused          bool
+	confirmed, silent []region.MachineID
+}
+
+func (p *process) captureDoctorInput() (input *doctorInput) {
+	p.withReplica(func(now clock.Instant, replica *Replica) {
+		if !replica.hasRecentProof(now) {
+			return
+		}
+		state := replica.Coordinator().State()
+		input = &doctorInput{plan: *state.Plan(), isPaused: state.IsPaused()}
+		input.plan.Domains = slices.Clone(input.plan.Domains)
+		for id := range input.plan.Domains {
+			input.plan.Domains[id].Budget = state.GetBudget(region.DomainID(id))
+		}
+		for id := range region.MachineID(len(input.plan.Machines)) {
+			switch {
+			case input.plan.Machines[id].IsRemoved:
+			case state.GetMachine(id).Status.IsConfirmed():
+				input.confirmed = append(input.confirmed, id)
+			default:
+				input.silent = append(input.silent, id)
+			}
+		}
+	})
+	return input
+}
+
+func (p *process) handleDoctor(request *http.Request) (any, *client.Error) {
+	input := p.captureDoctorInput()
+	if input == nil {
+		return nil, errNotLeader
+	}
+	predicted := make(chan *forecast.Prediction, 1)
+	go func() { predicted <- forecast.PredictColdStart(&input.plan) }()
+	// A call to a silent machine would only add its timeout.
+	reports := p.newAgentClient().SurveyRegion(request.Context(), &input.plan, input.confirmed)
+	for _, id := range input.silent {
+		reports = append(reports, client.HostReport{Name: input.plan.Machines[id].Name, Error: "the ledger does not hear its agent"})
+	}
+	current, _ := p.getMembership()
+	prediction := <-predicted
+	return client.CheckList{Checks: append([]client.Check{
+		doctor.CheckNodeDomains(&input.plan, current.Members, p.directory.Config.Nodes),
+		doctor.CheckAdmissions(&input.plan),
+		doctor.CheckPause(input.isPaused),
+		doctor.CheckForecast(time.Duration(prediction.ServingSeconds*float64(time.Second)), prediction.Bottleneck),
+	}, doctor.CheckAgents(reports, input.plan.Revision.String())...)}, nil
+}

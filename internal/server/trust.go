@@ -1,0 +1,76 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"lumen/internal/clock"
+	"lumen/internal/membership"
+	"lumen/internal/pki"
+	"lumen/internal/region"
+)
+
+// trustPollInterval is the longest that a follower accepts a certificate after it has applied the revocation.
+const trustPollInterval = 100 * time.Millisecond
+
+// repeatStep calls step after each delay that it returns, until it fails or ctx ends.
+func repeatStep(ctx context.Context, step func() (time.Duration, error)) error {
+	for {
+		delay, err := step()
+		if err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(delay):
+		}
+	}
+}
+
+func (p *process) getTrust() (trust pki.Trust) {
+	p.withReplica(func(_ clock.Instant, replica *Replica) { trust = replica.Coordinator().State().Trust() })
+	return trust
+}
+
+// followTrust applies the ledger's trust to this node, off the replica's lock because it syncs files.
+func (p *process) followTrust(ctx context.Context) error {
+	var failedIndex region.LedgerIndex
+	return repeatStep(ctx, func() (time.Duration, error) {
+		trust := p.getTrust()
+		if err := p.trust.Adopt(trust); err != nil && failedIndex != trust.Index {
+			failedIndex = trust.Index
+			p.Logger.Error("trust not stored; retrying", "ledger_index", trust.Index, "error", err)
+		}
+		return trustPollInterval, nil
+	})
+}
+
+// announceTrust tells the agents while this node leads.
+func (p *process) announceTrust(ctx context.Context) error {
+	return repeatStep(ctx, func() (time.Duration, error) {
+		acknowledgedCount, err := p.trustAnnouncer.Announce(ctx, p.newAgentClient(), p.getTrustAudience())
+		if acknowledgedCount > 0 {
+			return trustPollInterval, err
+		}
+		return announcementInterval, err
+	})
+}
+
+// getTrustAudience lists no agent unless this node leads and the trust has ever changed.
+func (p *process) getTrustAudience() (audience membership.TrustAudience) {
+	p.withReplica(func(_ clock.Instant, replica *Replica) {
+		state := replica.Coordinator().State()
+		audience = membership.TrustAudience{Trust: state.Trust(), Plan: state.Plan()}
+		if !replica.Coordinator().IsLeading() || audience.Trust.Index == 0 {
+			return
+		}
+		audience.Registrations = make([]region.LedgerIndex, len(state.Plan().Machines))
+		for id := range audience.Registrations {
+			if machine := state.GetMachine(region.MachineID(id)); machine.Status.IsConfirmed() {
+				audience.Registrations[id] = machine.Registration
+			}
+		}
+	})
+	return audience
+}
