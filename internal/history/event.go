@@ -63,6 +63,10 @@ const (
 
 	ForeignStart // Machine, Service, Index: a process of it is ready
 	ForeignExit  // Machine, Service, Index
+
+	// What only a report reads.
+
+	OperatorEvent // Node, LedgerIndex, Detail (a client.Event in JSON)
 )
 
 // Event is one observation. IDs are those of the run's manifest.

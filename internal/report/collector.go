@@ -1,7 +1,7 @@
 package report
 
 import (
-	"fmt"
+	"encoding/json"
 	"slices"
 	"time"
 
@@ -40,8 +40,14 @@ type collector struct {
 	machines      []machineRow
 	machinesUp    int
 
-	actions   []Action
-	incidents incidentLog
+	actions      []Action
+	knownActions map[actionKey]bool
+	incidents    incidentLog
+}
+
+type actionKey struct {
+	index  region.LedgerIndex
+	detail string
 }
 
 type machineRow struct {
@@ -57,7 +63,8 @@ func newCollector(r *run, layout *topology.Topology) *collector {
 		run: r, layout: layout, plan: compiled, processes: newProcessTable(layout, r.header), tracker: tracker,
 		path: planning.NewPathRecorder(compiled), endTime: scenario.Never,
 		series: timeline.NewSeries(compiled, scenario.Never), seriesIndexes: slices.Repeat([]int{-1}, len(layout.Domains)),
-		power: make([]timeline.Power, len(layout.Domains)), machines: make([]machineRow, len(layout.Machines)), actions: []Action{},
+		power: make([]timeline.Power, len(layout.Domains)), machines: make([]machineRow, len(layout.Machines)),
+		actions: []Action{}, knownActions: map[actionKey]bool{},
 	}
 	for index, id := range c.series.Domains {
 		c.seriesIndexes[id] = index
@@ -71,9 +78,8 @@ func newCollector(r *run, layout *topology.Topology) *collector {
 func (c *collector) observeEvent(event *history.Event) {
 	now := c.processes.convertTime(event)
 	c.incidents.observeEvent(now, event, c.manifest)
-	if action, isAction := c.describeAction(event); isAction && c.kind != KindLedger {
-		action.Seconds = measure.ToSeconds(now)
-		c.actions = append(c.actions, action)
+	if event.Kind == history.OperatorEvent || event.Kind == history.BudgetCommitted {
+		c.collectAction(now, event)
 	}
 	if now > c.endTime {
 		return
@@ -109,11 +115,18 @@ func getDraw(policy *manifest.Policy, phase region.Phase) region.Milliwatts {
 	return policy.RunWatts
 }
 
-func (c *collector) describeAction(event *history.Event) (Action, bool) {
-	if event.Kind != history.BudgetCommitted {
-		return Action{}, false
+// collectAction takes a drill's actions from its ledger, which each node reports, and a simulation's from its scenario.
+func (c *collector) collectAction(now time.Duration, event *history.Event) {
+	action, key := Action{Seconds: measure.ToSeconds(now)}, actionKey{event.LedgerIndex, event.Detail}
+	switch {
+	case event.Kind == history.OperatorEvent && !c.knownActions[key] && json.Unmarshal([]byte(event.Detail), &action) == nil:
+		c.knownActions[key] = true
+	case event.Kind == history.BudgetCommitted && c.kind == KindSimulation:
+		action.Action, action.Target, action.Effect = "set_budget", "domain/"+c.layout.Domains[event.Domain].Name, "budget_watts is "+event.Budget.String()
+	default:
+		return
 	}
-	return Action{Action: "set_budget", Target: "domain/" + c.layout.Domains[event.Domain].Name, Effect: fmt.Sprintf("budget_watts is %s", event.Budget)}, true
+	c.actions = append(c.actions, action)
 }
 
 // observeEnvironment reports whether the event is a change of a machine or a budget.

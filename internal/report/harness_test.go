@@ -23,11 +23,12 @@ func requireNoError(t testing.TB, err error) {
 // testLog builds the entries of a ledger.
 type testLog struct {
 	*ledger.State
-	batches []*ledger.Batch
+	initialPlan *plan.Plan
+	batches     []*ledger.Batch
 }
 
 func newTestLog(compiled *plan.Plan) *testLog {
-	l := &testLog{State: ledger.NewState(compiled)}
+	l := &testLog{State: ledger.NewState(compiled), initialPlan: compiled}
 	l.applyBatch(0, ledger.Batch{TermStart: ledger.TermStartCold})
 	return l
 }
@@ -104,6 +105,6 @@ func buildFromDirectories(t testing.TB, recoveryIndex uint64, directories ...str
 
 func (l *testLog) buildReport(t testing.TB) *Report {
 	config := newNodeConfig(t)
-	recordBatches(t, config, l.Plan(), l.batches, 0, 1000)
+	recordBatches(t, config, l.initialPlan, l.batches, 0, 1000)
 	return buildFromDirectories(t, 0, config.Directory)
 }

@@ -47,7 +47,9 @@ func (l *incidentLog) observeEvent(now time.Duration, event *history.Event, decl
 	default:
 		return
 	}
-	if event.Kind == history.NodeFaultBegin || event.Node != 0 {
+	if nodes := declared.Orchestrator.Nodes; event.Node >= 1 && uint64(event.Node) <= uint64(len(nodes)) {
+		subject = nodes[event.Node-1].Name
+	} else if event.Kind == history.NodeFaultBegin || event.Node != 0 {
 		subject = fmt.Sprint("ledger node ", event.Node)
 	} else {
 		subject = declared.Machines[event.Machine].Name

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -89,12 +90,17 @@ func (p *process) handleListEvents(request *http.Request) (any, *client.Error) {
 	if err != nil {
 		return nil, httpapi.NewError(http.StatusBadRequest, "after %q is not a ledger index", text)
 	}
+	text = request.URL.Query().Get("limit")
+	limit, err := strconv.Atoi(cmp.Or(text, strconv.Itoa(ledger.MaxEvents)))
+	if err != nil || limit < 1 {
+		return nil, httpapi.NewError(http.StatusBadRequest, "limit %q is not a count above 0", text)
+	}
 	list := client.EventList{Events: []client.Event{}}
 	var events []ledger.Event
 	p.withReplica(func(now clock.Instant, replica *Replica) {
 		events, list.IsCurrent = replica.Coordinator().State().Events(), replica.hasRecentProof(now)
 	})
-	for _, event := range events {
+	for _, event := range events[max(0, len(events)-limit):] {
 		if uint64(event.Index) > afterIndex {
 			list.Events = append(list.Events, control.ConvertEvent(event))
 		}

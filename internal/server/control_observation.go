@@ -2,9 +2,11 @@ package server
 
 import (
 	"context"
+	"encoding/json"
 	"log/slog"
 
 	"lumen/internal/clock"
+	"lumen/internal/control"
 	"lumen/internal/history"
 	"lumen/internal/ledger"
 	"lumen/internal/region"
@@ -12,6 +14,10 @@ import (
 
 func (r *Replica) recordControls(now clock.Instant, changes *ledger.Changes) {
 	state := r.coordinator.State()
+	for _, event := range changes.Events {
+		encoded, _ := json.Marshal(control.ConvertEvent(event)) // only a wall clock past the year 9999 has no encoding
+		r.config.Recorder.Record(history.Event{Time: now, Kind: history.OperatorEvent, Node: r.config.Node, LedgerIndex: event.Index, Detail: string(encoded)})
+	}
 	for _, control := range changes.Controls {
 		event := history.Event{Time: now, Kind: history.ControlApplied, Node: r.config.Node, LedgerIndex: state.Index(), Detail: control.Action.String()}
 		switch control.Action {

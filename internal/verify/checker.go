@@ -112,7 +112,7 @@ func (c *Checker) validateEvent(event *history.Event) error {
 			return validateID("machine", int(event.Machine), len(c.machines))
 		}
 		return nil
-	case history.NodeFaultBegin, history.NodeFaultEnd, history.EntryApplied:
+	case history.NodeFaultBegin, history.NodeFaultEnd, history.EntryApplied, history.OperatorEvent:
 		return nil
 	default:
 		return fmt.Errorf("unknown kind %d", event.Kind)

@@ -18,8 +18,8 @@ const createSubjectLink = (subject) => (subject.kind === 'region' ? wrapIn('span
 
 function createRemedy(remedy) {
   return [
-    wrapIn('p.muted', remedy.condition),
     wrapIn('div.remedy', wrapIn('code', remedy.command), createElement('button', { 'data-copy': remedy.command, 'aria-label': `Copy ${remedy.command}` }, 'Copy')),
+    wrapIn('p.muted.condition', remedy.condition),
   ];
 }
 
@@ -30,7 +30,7 @@ function createCause(cause, { isBrief, badge } = {}) {
     wrapIn('div.cause-head',
       badge, cause.is_stall && createBadge('bad', 'Stall'), wrapIn('strong', createSubjectLink(cause.subject)), wrapIn('span.muted', cause.kind.replaceAll('_', ' ')),
       'waiting_instances' in cause &&
-        wrapIn('span.waiting', `${formatQuantity(cause.waiting_services, 'service')}, ${formatQuantity(cause.waiting_instances, 'instance')}`)),
+        wrapIn('span.waiting', `holds ${formatQuantity(cause.waiting_services, 'service')}, ${formatQuantity(cause.waiting_instances, 'instance')}`)),
     wrapIn('p', cause.summary),
     !isBrief && cause.holders && createTable([
       ['Held by', (holder) => createSubjectLink(holder.subject)],

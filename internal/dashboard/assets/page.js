@@ -23,8 +23,8 @@ function showCriticalPath() {
     createBar(endSeconds, [{ begin: Math.max(0, remaining - start), length: Math.min(remaining, start), style: 'solid' }]);
   showContent('critical-path',
     createTable([
-      ['Service', (step) => createExplainLink(`service/${step.service}`, step.service)],
-      ['Ready of needed', (step) => `${formatCount(step.ready)} of ${formatCount(step.min_ready)}`, 'number'],
+      ['Service', (step) => createExplainLink(`service/${step.service}`, step.service), 'nowrap'],
+      ['Ready / needed', (step) => `${formatCount(step.ready)} / ${formatCount(step.min_ready)}`, 'number'],
       ['Start takes', (step) => formatDuration(step.start_seconds), 'number'],
       ['Ready in', (step) => formatDuration(step.remaining_seconds), 'number'],
       ['', createStepBar, 'graphic'],

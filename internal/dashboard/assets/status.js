@@ -45,6 +45,12 @@ function diagnoseConnection() {
   return ['bad', 'No quorum', 'Nothing new starts until the ledger nodes elect a leader. Running instances continue.'];
 }
 
+// A closed gate and standby are normal, so only the other holds stand out.
+function createHold({ kind, summary, remedies }) {
+  const tone = ['gate', 'standby'].includes(kind) ? 'neutral' : 'warning';
+  return wrapIn(`p.notice.${tone}`, createBadge(tone, 'Hold'), ' ', wrapIn('bdi', summary), remedies?.length > 0 && [' — ', wrapIn('code', remedies[0].command)]);
+}
+
 function showFreshness() {
   if (!statusPoller.data && !statusPoller.error) return;
   const [status, problem] = [statusPoller.data, diagnoseConnection()];
@@ -63,8 +69,7 @@ function showFreshness() {
   showContent('nodes', nodes.map((node) => createBadge(getNodeTone(node), `${node.name} ${node.role}`)));
   showContent('notices',
     newest?.progress.alarms?.map((alarm) => createElement('p.notice.bad', { role: 'alert' }, createBadge('bad', 'Alarm'), ` ${alarm}`)),
-    newest?.progress.holds?.map((hold) => wrapIn('p.notice.warning', createBadge('warning', 'Hold'), ' ', wrapIn('bdi', hold.summary), ' ',
-      hold.remedies?.length > 0 && wrapIn('code', hold.remedies[0].command))),
+    newest?.progress.holds?.map(createHold),
     nodes.filter((node) => node.problem).map((node) => wrapIn('p.notice', createBadge('warning', node.name), ` ${node.problem}`)),
     !isStale && Object.entries(sectionPollers).filter(([, poller]) => poller.error).map(([name, poller]) =>
       wrapIn('p.notice', createBadge('warning', `${name}: not updating`), ` ${poller.error}`)));
@@ -76,7 +81,7 @@ function createInstanceBar(counts) {
 
 // describeCounts lists the nonzero counts whose keys are given.
 function describeCounts(counts, keys) {
-  return keys.filter((key) => counts[key] > 0).map((key) => `${formatCount(counts[key])} ${key.replaceAll('_', ' ')}`).join(' · ');
+  return keys.filter((key) => counts[key] > 0).map((key) => `${formatCount(counts[key])}_${key}`.replaceAll('_', '\u00a0')).join(', ');
 }
 
 const describeInstances = (counts, firstKeys = []) => describeCounts(counts, [...firstKeys, ...Object.keys(counts).filter((key) => key !== 'total' && key !== 'ready')]);
@@ -104,7 +109,7 @@ function showSummary(progress) {
     wrapIn('div',
       wrapIn('div.headline', describeOutlook(progress)),
       progress.stall_count > 0 && progress.state !== 'stalled' && wrapIn('p', createBadge('bad', formatQuantity(progress.stall_count, 'stall')),
-        isUnderWay ? ': the forecast leaves out the stalled work.' : ': see the blockers.'),
+        isUnderWay ? ' may delay this: see the blockers.' : ': see the blockers.'),
       wrapIn('p', `Began ${formatDuration(Math.round(progress.elapsed_seconds))} ago. `,
         isUnderWay && (progress.idle_seconds >= 30 || rate <= 0
           ? `Nothing has become ready for ${formatDuration(Math.round(progress.idle_seconds))}.`

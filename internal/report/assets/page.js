@@ -31,7 +31,8 @@ function showSummary(report) {
   const shownPromises = verdict.promises.filter((promise) => promise.status === 'held').map((promise) => promise.promise);
   showContent('summary',
     wrapIn('div',
-      wrapIn('div.headline', serving, servingSeconds != null && unservedCount > 0 && `, without ${formatQuantity(unservedCount, 'service')}`),
+      wrapIn('div.headline', serving),
+      unservedCount > 0 && wrapIn('p', createBadge('bad', `${formatQuantity(unservedCount, 'service')} unserved`)),
       wrapIn('p', hasPriority0 && `Priority 0 after ${formatDuration(report.priority0_seconds)}. `,
         report.complete_seconds != null && `Every startable instance after ${formatDuration(report.complete_seconds)}.`),
       wrapIn('p.muted', report.reasons.serving_seconds
@@ -40,13 +41,16 @@ function showSummary(report) {
     createCount('Services ready', services.length - unservedCount, services.length),
     createCount('Instances ready', report.instances_ready, report.instances_declared, `${formatCount(report.instances_startable)} were startable`),
     createStatistic('Promises',
-      verdict.violations ? createBadge('bad', formatQuantity(verdict.violations, 'violation')) : createBadge(verdict.limitations.length ? 'warning' : 'good', 'No violation found'),
-      wrapIn('div.muted', shownPromises.length ? `The record shows that ${shownPromises.join(', ')} held` : 'The record shows no promise in full')));
+      createBadge(verdict.violations ? 'bad' : verdict.limitations.length ? 'warning' : 'good', formatQuantity(verdict.violations, 'violation')),
+      wrapIn('div.muted', shownPromises.length ? `${shownPromises.join(', ')} shown to hold` : 'None is shown in full')));
 }
 
 function showUnserved({ root_causes: rootCauses, stalls, left_out: leftOut }) {
   const rows = [
-    ...rootCauses.map((cause) => [cause.service, `${formatQuantity(cause.unserved.length, 'service')} unserved`, cause.cause]),
+    ...[...Map.groupBy(rootCauses, (root) => root.cause)].map(([cause, roots]) => [
+      roots.slice(0, 4).map((root) => root.service).join(', ') + (roots.length > 4 ? ` and ${formatCount(roots.length - 4)} more` : ''),
+      `${formatQuantity(roots.flatMap((root) => root.unserved).length, 'service')} unserved`, cause,
+    ]),
     ...stalls.map((stall) => [stall.service, `${formatQuantity(stall.instance_count, 'instance')} stalled`, `${stall.first_instance}: ${stall.cause}`]),
     ...leftOut.map((entry) => [entry.service, `${formatQuantity(entry.instance_count, 'instance')} left out`, `lack of power in domain ${entry.domain}`]),
   ];
@@ -76,7 +80,8 @@ function showTimeline(report) {
   showContent('incidents', createTable([
     createTimeColumn('I'),
     ['Incident', (incident) => incident.description],
-    ['Where', (incident) => [incident.subject, incident.count > 1 && `, and ${formatCount(incident.count - 1)} more by ${formatDuration(incident.last_seconds)}`]],
+    ['Where', (incident) => [incident.subject, incident.count > 1 && ` and ${formatCount(incident.count - 1)} more`,
+      incident.last_seconds >= incident.seconds + 1 && `, until ${formatDuration(incident.last_seconds)}`]],
   ], incidents, 'No fault was recorded.'));
 }
 
@@ -111,7 +116,7 @@ function showCriticalPath({ critical_path: { total, steps } }) {
       ['', createStepBar, 'graphic'],
       ['Start took', (step) => formatDuration(step.dependencies_seconds + step.starting_seconds), 'number'],
       ['Waited', (step) => formatDuration(step.power_seconds + step.start_limits_seconds + step.other_seconds), 'number'],
-      ['Longest for', (step) => step.constraint],
+      ['Constraint', (step) => step.constraint],
     ], steps.slice(0, MAX_PATH_ROWS), 'No instance became ready.'),
     describeOmission(steps, MAX_PATH_ROWS));
 }

@@ -113,7 +113,7 @@ function drawChart(container) {
       lines.map((line) => wrapIn('span',
         createElement('svg.swatch', { 'aria-hidden': true }, createElement(`path.line.${line.style}`, { d: 'M0 6H22' })),
         `${line.label} `, wrapIn('strong', line.values[sample] < 0 ? 'unknown' : line.formatValue(line.values[sample], sample)))),
-      state.cursor != null && wrapIn('span.muted', `at ${formatDuration(getSeconds(sample + 1))}`)));
+      wrapIn('span.muted', `at ${formatDuration(getSeconds(sample + 1))}`)));
 }
 
 // showProgressChart draws the shares of totals = { instances, services, machines } over time.

@@ -15,7 +15,7 @@ function showPowerChart(container, timeline, series, options) {
   showChart(container, {
     label: `Draw and budget of ${series.name} over time`, timeline, height: 200, formatTick: formatWatts, ...options,
     lines: [
-      { label: 'Peak draw', style: 'primary', values: series.draw_watts, formatValue: formatWatts, isArea: true, isStepped: true },
+      { label: 'Draw', style: 'primary', values: series.draw_watts, formatValue: formatWatts, isArea: true, isStepped: true },
       { label: 'Budget', style: 'limit', values: listBudgets(series), formatValue: formatWatts, isStepped: true },
     ],
   });
