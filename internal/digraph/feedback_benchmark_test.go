@@ -43,7 +43,10 @@ func breakBySearchPerArc(g *Graph) (feedback []ArcIndex) {
 	return feedback
 }
 
-func breakByFixedOrder(g *Graph) []ArcIndex { return restoreArcs(g, orderByFixedArcs(g)) }
+func breakByFixedOrder(g *Graph) []ArcIndex {
+	order, _ := orderByLevel(g)
+	return restoreArcs(g, order)
+}
 
 func BenchmarkFeedbackArcs(b *testing.B) {
 	algorithms := []struct {

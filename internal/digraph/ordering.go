@@ -6,11 +6,31 @@ import (
 	"slices"
 )
 
-// orderByFixedArcs returns a vertex order in which every Fixed arc points forward.
-func orderByFixedArcs(g *Graph) []Vertex {
-	fixed := slices.DeleteFunc(slices.Clone(g.Arcs), func(arc Arc) bool { return !arc.Fixed })
-	order, _ := New(g.CountVertices(), fixed).SortTopologically()
-	return order
+// Variant selects an alternative for benchmarks/tuning.
+var Variant = 4
+
+// orderByLevel returns a vertex order in which every Fixed arc points forward. The level of a vertex is
+// the length of the longest Fixed path to it, less that of the longest from it. Of two opposite arcs,
+// the one that leads to the higher level makes the shorter path.
+func orderByLevel(g *Graph) (order []Vertex, levels []int) {
+	fixed := New(g.CountVertices(), slices.DeleteFunc(slices.Clone(g.Arcs), func(arc Arc) bool { return !arc.Fixed }))
+	order, _ = fixed.SortTopologically()
+	levels, heights := make([]int, len(order)), make([]int, len(order))
+	for _, vertex := range order {
+		for _, successor := range fixed.ListSuccessors(vertex) {
+			levels[successor] = max(levels[successor], levels[vertex]+1)
+		}
+	}
+	for _, vertex := range slices.Backward(order) {
+		for _, successor := range fixed.ListSuccessors(vertex) {
+			heights[vertex] = max(heights[vertex], heights[successor]+1)
+		}
+		levels[vertex] -= heights[vertex]
+	}
+	if Variant&1 != 0 {
+		slices.SortStableFunc(order, func(a, b Vertex) int { return cmp.Compare(levels[a], levels[b]) })
+	}
+	return order, levels
 }
 
 const (
@@ -28,7 +48,10 @@ type crossing struct {
 
 // siftVertices improves order in place. Each vertex moves to the position with the fewest backward
 // arcs between its Fixed predecessors and its Fixed successors.
-func siftVertices(g *Graph, order []Vertex) {
+func siftVertices(g *Graph, order []Vertex, levels []int) {
+	getWeight := func(arc Arc) int {
+		return []int{1, 2, 4, 20}[Variant/2] + min(1, Variant/2)*cmp.Compare(levels[arc.To], levels[arc.From])
+	}
 	reversed := g.Reverse()
 	keys := make([]int64, len(order))
 	var crossings []crossing
@@ -43,14 +66,14 @@ func siftVertices(g *Graph, order []Vertex) {
 				if arc := g.Arcs[index]; arc.Fixed {
 					upper = min(upper, keys[arc.To])
 				} else if arc.To != vertex {
-					crossings = append(crossings, crossing{keys[arc.To], 1})
+					crossings = append(crossings, crossing{keys[arc.To], getWeight(arc)})
 				}
 			}
 			for _, index := range reversed.ListOutgoing(vertex) {
 				if arc := g.Arcs[index]; arc.Fixed {
 					lower = max(lower, keys[arc.From])
 				} else if arc.From != vertex {
-					crossings = append(crossings, crossing{keys[arc.From], -1})
+					crossings = append(crossings, crossing{keys[arc.From], -getWeight(arc)})
 				}
 			}
 			keys[vertex] = chooseKey(crossings, lower, upper, keys[vertex])

@@ -133,7 +133,7 @@ func (t *Tracker) listObstacles(service region.ServiceID) iter.Seq2[region.Insta
 					found = t.findLaunchObstacle(id, shared)
 				}
 				if found.kind == obstacleNone && !groupFits {
-					found.kind = obstacleGroup
+					found = obstacle{obstacleGroup, int(service)}
 				}
 				if !yield(id, found) {
 					return
@@ -156,11 +156,16 @@ func (t *Tracker) findServiceObstacle(id region.ServiceID) obstacle {
 			return obstacle{obstacleDependency, int(edge.Service)}
 		}
 	}
-	if isLimitFull(t.layout.Services[id].MaxStarts, t.services[id].hungCount) {
+	return t.findLimitObstacle(id, 0)
+}
+
+// findLimitObstacle returns a service-level start limit that hung starts and addedCount others fill.
+func (t *Tracker) findLimitObstacle(id region.ServiceID, addedCount int) obstacle {
+	if isLimitFull(t.layout.Services[id].MaxStarts, t.services[id].hungCount+addedCount) {
 		return obstacle{obstacleServiceLimit, int(id)}
 	}
 	for _, limiter := range t.layout.Limiters[id] {
-		if isLimitFull(t.layout.Services[limiter].MaxDependentStarts, t.services[limiter].hungDependentCount) {
+		if isLimitFull(t.layout.Services[limiter].MaxDependentStarts, t.services[limiter].hungDependentCount+addedCount) {
 			return obstacle{obstacleDependentLimit, int(limiter)}
 		}
 	}
@@ -210,39 +215,6 @@ func (t *Tracker) findLaunchObstacle(id region.InstanceID, shared obstacle) obst
 	return obstacle{}
 }
 
-// canFormGroup reports whether min_ready members of a start_together service can run at once.
-// Members draw the same power and the limits nest, so a greedy choice is optimal.
-func (t *Tracker) canFormGroup(serviceID region.ServiceID, shared obstacle) bool {
-	service := &t.layout.Services[serviceID]
-	if service.StartTogether == manifest.TogetherNone {
-		return true
-	}
-	liveCount, addedCount := 0, 0
-	addedDraw, addedStarts := map[region.DomainID]region.Milliwatts{}, map[region.MachineID]int{}
-	exceedsBudget := func(domain region.DomainID) bool {
-		return t.steadyDraw[domain]+addedDraw[domain]+service.StartWatts > t.budgets[domain]
-	}
-	first, end := t.layout.GetInstanceRange(serviceID)
-	for id := first; id < end; id++ {
-		machine := t.layout.MachineOf[id]
-		if t.instances[id].live {
-			liveCount++
-		} else if t.findLaunchObstacle(id, shared).kind == obstacleNone &&
-			!isLimitFull(t.layout.Machines[machine].MaxStarts, t.machines[machine].hungCount+addedStarts[machine]) &&
-			!slices.ContainsFunc(t.layout.Ancestors[machine], exceedsBudget) {
-			addedCount++
-			addedStarts[machine]++
-			for _, domain := range t.layout.Ancestors[machine] {
-				addedDraw[domain] += service.StartWatts
-			}
-		}
-	}
-	for _, limiter := range t.layout.Limiters[serviceID] {
-		addedCount = min(addedCount, max(0, t.layout.Services[limiter].MaxDependentStarts-t.services[limiter].hungDependentCount))
-	}
-	return liveCount+min(addedCount, findTightestLimit(t.layout, serviceID)) >= service.MinReady
-}
-
 func (t *Tracker) describeObstacle(found obstacle) string {
 	switch found.kind {
 	case obstacleLedger:
@@ -261,7 +233,7 @@ func (t *Tracker) describeObstacle(found obstacle) string {
 	case obstacleDependentLimit:
 		return "hung starts hold max_dependent_starts of " + t.layout.Services[found.subject].Name
 	case obstacleGroup:
-		return "start_together: min_ready members cannot run at once within the budgets and start limits"
+		return t.describeGroup(region.ServiceID(found.subject))
 	case obstacleDarkMachines, obstacleShortage:
 		return t.describeClaims(found)
 	case obstacleQuorum:

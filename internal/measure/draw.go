@@ -26,12 +26,16 @@ func (t *Tracker) computeDraws() []region.Milliwatts {
 }
 
 // describePowerShortage returns "" if the instance has a process, or its start fits above draws.
-func (t *Tracker) describePowerShortage(id region.InstanceID, draws []region.Milliwatts) string {
+func (t *Tracker) describePowerShortage(id region.InstanceID, draws []region.Milliwatts, waitingMembers map[region.DomainID]region.InstanceID) string {
 	startWatts := t.layout.Services[t.layout.ServiceOf[id]].StartWatts
 	for _, domain := range t.layout.Ancestors[t.layout.MachineOf[id]] {
 		if !t.instances[id].live && draws[domain]+startWatts > t.budgets[domain] {
-			return fmt.Sprintf("start_watts does not fit domain %s, which with its unfinished starts draws %s of budget_watts %s",
+			cause := fmt.Sprintf("start_watts does not fit domain %s, which with its unfinished starts draws %s of budget_watts %s",
 				t.layout.Domains[domain].Name, draws[domain], t.budgets[domain])
+			if member, found := waitingMembers[domain]; found && t.layout.ServiceOf[member] != t.layout.ServiceOf[id] {
+				cause += fmt.Sprintf("; %s holds its start_watts while it waits for its quorum", t.layout.FormatInstance(member))
+			}
+			return cause
 		}
 	}
 	return ""

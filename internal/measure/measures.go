@@ -89,7 +89,7 @@ func ToSeconds(duration time.Duration) float64 {
 }
 
 func (t *Tracker) listStalls() []Stall {
-	stalls, draws := []Stall{}, t.computeDraws()
+	stalls, draws, waitingMembers := []Stall{}, t.computeDraws(), t.findWaitingMembers()
 	for _, service := range t.layout.Order {
 		stall := Stall{Service: t.layout.Services[service].Name}
 		hasCause := false
@@ -102,7 +102,7 @@ func (t *Tracker) listStalls() []Stall {
 				hasCause = found.kind != obstacleNone
 			}
 			if !hasCause { // running members may wait for one that has no power
-				if cause := t.describePowerShortage(id, draws); cause != "" {
+				if cause := t.describePowerShortage(id, draws, waitingMembers); cause != "" {
 					stall.FirstInstance, stall.Cause, hasCause = t.layout.FormatInstance(id), cause, true
 				}
 			}
@@ -197,7 +197,7 @@ func (t *Tracker) describeUnreadyInstance(id region.InstanceID) string {
 	case exceedsAttempts(service, int(max(start.Failures, t.instances[id].failureCount))):
 		return fmt.Sprintf("its failed attempts reach max_attempts %d", service.MaxAttempts)
 	case !t.canFormGroup(serviceID, shared):
-		return t.describeObstacle(obstacle{kind: obstacleGroup})
+		return t.describeGroup(serviceID)
 	case t.instances[id].live:
 		return "its process runs and is not ready"
 	default:

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -78,6 +79,9 @@ func (p *Plan) indexInstances() error {
 	if p.compact != nil {
 		return nil
 	}
+	p.hasSortedIDs = slices.IsSortedFunc(p.Instances, func(a, b Instance) int {
+		return cmp.Or(cmp.Compare(a.Service, b.Service), cmp.Compare(a.Index, b.Index))
+	})
 	serviceCounts, machineCounts := make([]int, len(p.Services)), make([]int, len(p.Machines))
 	for _, instance := range p.Instances {
 		serviceCounts[instance.Service]++

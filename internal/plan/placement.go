@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"sort"
 
 	"lumen/internal/region"
@@ -9,6 +10,11 @@ import (
 // ListLocalInstances returns the instances of service on machine. The result aliases the plan.
 func (p *Plan) ListLocalInstances(machine region.MachineID, service region.ServiceID) []region.InstanceID {
 	instances := p.Machines[machine].Instances
+	if all := p.Services[service].Instances; p.hasSortedIDs && len(all) > 0 { // reads no instance's row, each of which is a cache miss
+		start, _ := slices.BinarySearch(instances, all[0])
+		count, _ := slices.BinarySearch(instances[start:], all[0]+region.InstanceID(len(all)))
+		return instances[start : start+count]
+	}
 	start := sort.Search(len(instances), func(i int) bool { return p.GetInstance(instances[i]).Service >= service })
 	end := start
 	for end < len(instances) && p.GetInstance(instances[end]).Service == service {

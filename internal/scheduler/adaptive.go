@@ -6,28 +6,24 @@ import (
 	"time"
 
 	"lumen/internal/clock"
+	"lumen/internal/column"
 	"lumen/internal/manifest"
 	"lumen/internal/region"
 )
 
 // journal/start-order.md has the measurements behind these values.
 const (
-	rankingInterval = 15 * time.Second
+	rankingInterval     = 15 * time.Second
+	quietIntervalFactor = 8
 
 	// A quota is min_ready with a margin for stragglers.
 	quotaFactor     = 1.1
 	quotaExtraCount = 2
 
-	// A task has slack while the bottleneck's drain time exceeds slackFactor times its path.
-	slackFactor = 1.5
-	// A quota is small if it occupies the bottleneck for at most maxSmallSeconds.
-	maxSmallSeconds = 0.5
 	// A quota below minPostponedCount instances always keeps the rank of its priority.
 	minPostponedCount = 32
 	// minSteadyRatio is the fraction of the headroom that run_watts must take for yield to matter.
 	minSteadyRatio = 0.1
-	// pathWeight raises the yield of a postponed quota by the length of the chain that waits for it.
-	pathWeight = 4
 )
 
 // tier is the most significant part of a score. Lower tiers are the priorities of quotas.
@@ -36,6 +32,7 @@ type tier uint8
 const (
 	longTier tier = priorityCount + iota // starts that would otherwise finish after all others
 	fillTier
+	finalTier
 	surplusTier
 )
 
@@ -45,21 +42,29 @@ type score struct {
 	value float64
 }
 
+type scoredTask struct {
+	task
+	score
+}
+
 // adaptiveRanker implements PolicyDefault. It ranks by a forecast, which it renews periodically.
 type adaptiveRanker struct {
 	scheduler  *Scheduler
-	pool       bottleneck
 	forecast   forecast
-	priorities []tier // by service; inherited through soft edges too
-	tasks      []task // in the order that breaks ties
-	nextTime   clock.Instant
+	priorities []tier             // by service; inherited through soft edges too
+	services   []region.ServiceID // in the order that breaks ties
+	tasks      []scoredTask
+
+	// The time of the last ranking, and Scheduler.idleCount then.
+	lastTime      clock.Instant
+	lastIdleCount int
 }
 
 func newAdaptiveRanker(s *Scheduler) *adaptiveRanker {
 	r := &adaptiveRanker{
 		scheduler:  s,
-		pool:       findBottleneck(s.state),
-		forecast:   forecast{services: make([]serviceForecast, len(s.plan.Services))},
+		forecast:   newForecast(s.plan),
+		services:   sortByPriority(s.plan, sortByRemainingPath(s.plan)),
 		priorities: make([]tier, len(s.plan.Services)),
 	}
 	for _, id := range slices.Backward(s.plan.Order) {
@@ -74,59 +79,94 @@ func newAdaptiveRanker(s *Scheduler) *adaptiveRanker {
 		}
 		s.services[id].quota = int32(quota)
 	}
-	for _, id := range sortByPriority(s.plan, sortByRemainingPath(s.plan)) {
-		r.tasks = append(r.tasks, task{service: id, isQuota: true}, task{service: id})
-	}
 	return r
 }
 
 func (*adaptiveRanker) observeOpenGate(region.ServiceID) {}
 func (*adaptiveRanker) getDeadline() clock.Instant       { return clock.Never }
 
-func (r *adaptiveRanker) observeBudgets() { r.pool, r.nextTime = findBottleneck(r.scheduler.state), 0 }
+// isRankingDue renews the forecast sooner while machines return, and later while little starts.
+func (r *adaptiveRanker) isRankingDue(now clock.Instant) bool {
+	interval := r.scheduler.speed.ToClock(rankingInterval)
+	if change := r.scheduler.idleCount - r.lastIdleCount; change > r.lastIdleCount {
+		interval = 0
+	} else if max(change, -change) < len(r.services)/10 {
+		interval *= quietIntervalFactor
+	}
+	return r.tasks == nil || now.Sub(r.lastTime) >= max(interval, 2*throttleDelay*time.Duration(len(r.services)))
+}
 
 func (r *adaptiveRanker) rankTasks(now clock.Instant) (tasks []task, hasChanged bool) {
-	if now < r.nextTime {
+	if !r.isRankingDue(now) {
 		return nil, false
 	}
-	r.nextTime = now.Add(max(r.scheduler.speed.ToClock(rankingInterval), throttleDelay*time.Duration(len(r.tasks))))
-	r.forecast.update(now, r.scheduler, &r.pool)
-	for index := range r.tasks {
-		r.tasks[index].allowsBackfill = r.isBulk(r.tasks[index].service)
+	r.lastTime, r.lastIdleCount = now, r.scheduler.idleCount
+	r.forecast.update(r.scheduler)
+	r.tasks = r.tasks[:0]
+	for _, id := range r.services {
+		r.appendTasks(id)
 	}
-	return sortByScore(r.tasks, r.scoreTask), true
+	sorted := sortByScore(r.tasks, func(scored scoredTask) score { return scored.score })
+	return column.Map(sorted, func(scored scoredTask) task { return scored.task }), true
 }
 
 // isBulk reports whether a service's quota is neither small nor needed for priority 0.
 func (r *adaptiveRanker) isBulk(id region.ServiceID) bool {
-	return r.priorities[id] > 0 && r.forecast.services[id].quota.work > maxSmallSeconds*r.forecast.capacity
+	return r.priorities[id] > 0 && !r.forecast.services[id].isSmall
 }
 
 // isPostponed reports whether a quota competes in fillTier. That gains time only where the order of
 // starts changes how many have passed the bottleneck at the end.
 func (r *adaptiveRanker) isPostponed(id region.ServiceID) bool {
-	isOrderSensitive := r.pool.kind == machineResource || r.forecast.total.steady > minSteadyRatio*r.forecast.capacity
-	hasSlack := slackFactor*r.forecast.services[id].pathSeconds < r.forecast.drainSeconds
+	isOrderSensitive := r.scheduler.bottleneck.kind == machineResource || r.forecast.total.steady > minSteadyRatio*r.forecast.capacity
+	hasSlack := r.forecast.tuning.slack*r.forecast.services[id].pathSeconds < r.forecast.drainSeconds
 	return isOrderSensitive && r.scheduler.services[id].quota >= minPostponedCount && hasSlack && r.isBulk(id)
 }
 
-func (r *adaptiveRanker) scoreTask(ranked task) score {
-	predicted := &r.forecast.services[ranked.service]
-	switch {
-	case ranked.isQuota && !r.isPostponed(ranked.service):
-		return score{r.priorities[ranked.service], predicted.pathSeconds}
-	case predicted.isSurplus && !ranked.isQuota:
-		return score{surplusTier, -r.forecast.getCost(ranked.service)}
-	case slackFactor*predicted.wholeSeconds > r.forecast.drainSeconds:
+// appendTasks divides the starts of a service into at most maxServiceTasks tasks.
+func (r *adaptiveRanker) appendTasks(id region.ServiceID) {
+	predicted, quota := &r.forecast.services[id], r.scheduler.services[id].quota
+	appendTask := func(added task, scored score) {
+		added.service, added.allowsBackfill = id, r.isBulk(id)
+		r.tasks = append(r.tasks, scoredTask{added, scored})
+	}
+	if urgent := (score{r.priorities[id], predicted.pathSeconds}); r.isPostponed(id) {
+		if count := min(r.forecast.tuning.probe, r.forecast.tuning.small*r.forecast.capacity/predicted.single.work); count >= 1 {
+			appendTask(task{activeLimit: int32(count)}, urgent)
+		}
+		appendTask(task{activeLimit: quota}, r.scoreBulk(predicted, true))
+	} else {
+		appendTask(task{activeLimit: quota}, urgent)
+	}
+	scale := 1.0
+	if k := r.forecast.tuning.kept; k == 2 || k == 1 && r.scheduler.bottleneck.kind == machineResource {
+		scale = float64(r.scheduler.services[id].idleCount) / max(1, predicted.pendingCount)
+	}
+	appendTask(task{keptCount: int32(scale * (predicted.finalCount + predicted.surplusCount))}, r.scoreBulk(predicted, false))
+	if predicted.finalCount > 0 {
+		appendTask(task{keptCount: int32(scale * predicted.surplusCount)}, score{finalTier, predicted.startSeconds})
+	}
+	if predicted.surplusCount > 0 || predicted.finalCount > 0 {
+		appendTask(task{}, score{surplusTier, -predicted.costSeconds})
+	}
+}
+
+func (r *adaptiveRanker) scoreBulk(predicted *serviceForecast, isQuota bool) score {
+	switch tuning := &r.forecast.tuning; {
+	case tuning.longSlack*predicted.wholeSeconds > r.forecast.drainSeconds:
 		return score{longTier, predicted.wholeSeconds}
-	case r.pool.kind == machineResource:
+	case r.scheduler.bottleneck.kind == machineResource:
 		// Shortest first leaves the fewest instances on the most loaded machines.
 		return score{fillTier, -predicted.startSeconds}
-	case r.pool.kind == dependencyResource:
+	case r.scheduler.bottleneck.kind == dependencyResource:
 		return score{fillTier, predicted.wholeSeconds}
-	case ranked.isQuota:
+	case tuning.lead > 0 && isQuota:
+		return score{fillTier, -predicted.dueSeconds + tuning.weight/4*(predicted.pathSeconds-predicted.wholeSeconds)}
+	case tuning.lead > 0:
+		return score{fillTier, -predicted.bulkDueSeconds}
+	case isQuota:
 		waitingRatio := (predicted.pathSeconds - predicted.wholeSeconds) / r.forecast.drainSeconds
-		return score{fillTier, predicted.chainYield * (1 + pathWeight*waitingRatio)}
+		return score{fillTier, predicted.quotaYield * (1 + tuning.weight*waitingRatio)}
 	default:
 		return score{fillTier, predicted.single.getYield()}
 	}

@@ -36,6 +36,8 @@ func (d *demand) add(other demand, count float64) {
 	d.steady += other.steady * count
 }
 
+func (d *demand) scale(count float64) demand { return demand{d.work * count, d.steady * count} }
+
 // computeDrainSeconds returns the time that the demand takes at full use of a capacity, which the
 // steady part shrinks in proportion to the finished work.
 func (d *demand) computeDrainSeconds(capacity float64) float64 {
@@ -53,8 +55,38 @@ func (d *demand) computeDrainSeconds(capacity float64) float64 {
 type bottleneck struct {
 	kind         resourceKind
 	drainSeconds float64
-	capacity     float64
-	counts       []int32 // by service: its instances that use the pool
+	startLimit   float64           // the sum of the limits, unless the resources are budgets
+	domains      []region.DomainID // disjoint
+	// One of these says which instances use the pool.
+	byMachine, byService []bool
+}
+
+func (b *bottleneck) includes(placement plan.Instance) bool {
+	if b.kind == dependencyResource {
+		return b.byService[placement.Service]
+	}
+	return b.byMachine[placement.Machine]
+}
+
+// getBottleneckCapacity returns the start limit, or the headroom above the steady draw.
+func (s *Scheduler) getBottleneckCapacity() float64 {
+	capacity := s.bottleneck.startLimit
+	for _, domain := range s.bottleneck.domains {
+		capacity += float64(max(0, s.shares.getHeadroom(domain)))
+	}
+	return capacity
+}
+
+func (s *Scheduler) updateBottleneck() {
+	s.bottleneck = findBottleneck(s.state)
+	for service := range s.services {
+		s.services[service].pooledIdleCount = 0
+		for _, id := range s.plan.Services[service].Instances {
+			if s.instances[id].isIdle() && s.bottleneck.includes(s.plan.Instances[id]) {
+				s.services[service].pooledIdleCount++
+			}
+		}
+	}
 }
 
 // findBottleneck judges by the start estimates and the present budgets.
@@ -81,17 +113,6 @@ func sumMachineDemands(compiled *plan.Plan, kind resourceKind) []demand {
 	return demands
 }
 
-// countPooledInstances returns, by service, the instances on the machines with isPooled.
-func countPooledInstances(compiled *plan.Plan, isPooled []bool) []int32 {
-	counts := make([]int32, len(compiled.Services))
-	for _, placement := range compiled.Instances {
-		if isPooled[placement.Machine] {
-			counts[placement.Service]++
-		}
-	}
-	return counts
-}
-
 func findDomainBottleneck(state *ledger.State) bottleneck {
 	compiled, found := state.Plan(), bottleneck{kind: domainResource}
 	demands := make([]demand, len(compiled.Domains))
@@ -109,14 +130,14 @@ func findDomainBottleneck(state *ledger.State) bottleneck {
 	isCongested := func(id region.DomainID) bool { return getDrainSeconds(id) >= congestionRatio*found.drainSeconds }
 	for id := range region.DomainID(len(demands)) {
 		if isCongested(id) && !slices.ContainsFunc(compiled.Domains[id].Path[1:], isCongested) {
-			found.capacity += float64(getCapacity(state, id))
+			found.domains = append(found.domains, id)
 		}
 	}
 	isPooled := make([]bool, len(compiled.Machines))
 	for id := range isPooled {
 		isPooled[id] = slices.ContainsFunc(compiled.GetDomainPath(region.MachineID(id)), isCongested)
 	}
-	found.counts = countPooledInstances(compiled, isPooled)
+	found.byMachine = isPooled
 	return found
 }
 
@@ -129,20 +150,20 @@ func findMachineBottleneck(compiled *plan.Plan) bottleneck {
 	for id, total := range sumMachineDemands(compiled, machineResource) {
 		drainSeconds[id] = total.computeDrainSeconds(float64(compiled.Machines[id].MaxStarts))
 	}
-	found.drainSeconds = slices.Sorted(slices.Values(drainSeconds))[int(machineQuantile*float64(len(drainSeconds)))]
+	found.drainSeconds = slices.Sorted(slices.Values(drainSeconds))[int(getTuning("quantile", machineQuantile)*float64(len(drainSeconds)))]
 	isPooled := make([]bool, len(compiled.Machines))
 	for id, seconds := range drainSeconds {
 		if isPooled[id] = seconds >= found.drainSeconds; isPooled[id] {
-			found.capacity += float64(compiled.Machines[id].MaxStarts)
+			found.startLimit += float64(compiled.Machines[id].MaxStarts)
 		}
 	}
-	found.counts = countPooledInstances(compiled, isPooled)
+	found.byMachine = isPooled
 	return found
 }
 
 func findDependencyBottleneck(state *ledger.State) bottleneck {
 	compiled := state.Plan()
-	found := bottleneck{kind: dependencyResource, counts: make([]int32, len(compiled.Services))}
+	found := bottleneck{kind: dependencyResource, byService: make([]bool, len(compiled.Services))}
 	drainSeconds, slowest := make([]float64, len(compiled.Services)), region.ServiceID(0)
 	for _, id := range compiled.Order {
 		service := &compiled.Services[id]
@@ -150,14 +171,12 @@ func findDependencyBottleneck(state *ledger.State) bottleneck {
 			limit := float64(compiled.Services[dependency].MaxDependentStarts)
 			drainSeconds[dependency] += service.StartEstimate.Seconds() * float64(len(service.Instances)) / limit
 			if drainSeconds[dependency] > found.drainSeconds {
-				slowest, found.drainSeconds, found.capacity = dependency, drainSeconds[dependency], limit
+				slowest, found.drainSeconds, found.startLimit = dependency, drainSeconds[dependency], limit
 			}
 		}
 	}
 	for _, id := range compiled.Order {
-		if slices.Contains(state.ListProtectedDependencies(id), slowest) {
-			found.counts[id] = int32(len(compiled.Services[id].Instances))
-		}
+		found.byService[id] = slices.Contains(state.ListProtectedDependencies(id), slowest)
 	}
 	return found
 }

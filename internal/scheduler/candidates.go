@@ -7,6 +7,7 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
+	"lumen/internal/column"
 	"lumen/internal/plan"
 	"lumen/internal/region"
 )
@@ -28,7 +29,6 @@ type cell struct {
 
 type serviceCells struct {
 	firstCell, endCell cellID
-	firstSlot, endSlot slot
 	candidateCount     int32
 	nextDomain         region.DomainID // where the rotation over the domains continues
 }
@@ -73,42 +73,41 @@ func newCandidates(compiled *plan.Plan) *candidates {
 		}
 	}
 	var keys []uint64
-	for id := range compiled.Services {
-		keys = sortInstances(compiled, region.ServiceID(id), keys[:0])
-		c.appendService(region.ServiceID(id), keys)
+	machineDomains := column.Map(compiled.Machines, func(machine plan.Machine) region.DomainID { return machine.Domain })
+	machineCounts := make([]uint8, len(compiled.Machines))
+	for service := range compiled.Services {
+		// A cell lists one instance of each machine before the second of any, so that a lost machine
+		// strands little. Otherwise IDs ascend, which keeps consecutive starts close in memory.
+		keys = keys[:0]
+		for _, id := range compiled.Services[service].Instances {
+			machine := compiled.Instances[id].Machine
+			keys = append(keys, uint64(machineDomains[machine])<<keyDomainShift|uint64(machineCounts[machine])<<32|uint64(id))
+			machineCounts[machine]++
+		}
+		for _, id := range compiled.Services[service].Instances {
+			machineCounts[compiled.Instances[id].Machine] = 0
+		}
+		slices.Sort(keys)
+		c.appendService(region.ServiceID(service), keys)
 	}
 	return c
 }
 
-// scatterFactor is odd, so that multiplying by it permutes 32-bit values; gatherFactor undoes it.
-const (
-	scatterFactor uint32 = 0x9e3779b1
-	gatherFactor  uint32 = 0x0e8b2f51
-)
-
-// sortInstances returns sorted keys with the domain above the scattered instance ID. Scattering
-// spreads consecutive starts over machines, so that a lost machine strands little.
-func sortInstances(compiled *plan.Plan, service region.ServiceID, keys []uint64) []uint64 {
-	for _, id := range compiled.Services[service].Instances {
-		domain := compiled.Machines[compiled.Instances[id].Machine].Domain
-		keys = append(keys, uint64(domain)<<32|uint64(uint32(id)*scatterFactor))
-	}
-	slices.Sort(keys)
-	return keys
-}
+// keyDomainShift positions the domain in a sort key, whose low 32 bits are the instance ID.
+const keyDomainShift = 40
 
 func (c *candidates) appendService(service region.ServiceID, keys []uint64) {
 	bounds := &c.services[service]
-	bounds.firstCell, bounds.firstSlot = cellID(len(c.cells)), slot(len(c.instances))
+	bounds.firstCell = cellID(len(c.cells))
 	for i, key := range keys {
-		if i == 0 || key>>32 != keys[i-1]>>32 {
-			c.cells = append(c.cells, cell{service: service, domain: region.DomainID(key >> 32), searchStart: slot(len(c.instances))})
+		if i == 0 || key>>keyDomainShift != keys[i-1]>>keyDomainShift {
+			c.cells = append(c.cells, cell{service: service, domain: region.DomainID(key >> keyDomainShift), searchStart: slot(len(c.instances))})
 		}
-		id := region.InstanceID(uint32(key) * gatherFactor)
+		id := region.InstanceID(key)
 		c.locations[id] = location{slot: slot(len(c.instances)), cell: cellID(len(c.cells) - 1)}
 		c.instances = append(c.instances, id)
 	}
-	bounds.endCell, bounds.endSlot = cellID(len(c.cells)), slot(len(c.instances))
+	bounds.endCell = cellID(len(c.cells))
 }
 
 func (c *candidates) add(id region.InstanceID) {
@@ -206,8 +205,12 @@ func (c *candidates) findNext(service region.ServiceID) (region.InstanceID, bool
 	return c.instances[first], true
 }
 
+func (c *candidates) getDomain(id region.InstanceID) region.DomainID {
+	return c.cells[c.locations[id].cell].domain
+}
+
 // isInOpenDomain reports whether the present pass may still grant in the domain of an instance.
 func (c *candidates) isInOpenDomain(id region.InstanceID) bool {
-	domain := c.cells[c.locations[id].cell].domain
+	domain := c.getDomain(id)
 	return c.openMask[domain/64]&(1<<(domain%64)) != 0
 }

@@ -62,9 +62,11 @@ func (s *Scheduler) restoreDeferrals(now clock.Instant) {
 	}
 	for _, id := range deferred.cells {
 		s.candidates.enableCell(id)
+		s.refreshEligibility(s.candidates.cells[id].service)
 	}
 	for _, id := range deferred.instances {
 		s.refreshCandidate(id)
 	}
 	deferred.cells, deferred.instances = deferred.cells[:0], deferred.instances[:0]
+	s.wave.shareExceptions.instances = nil
 }

@@ -1,41 +1,99 @@
 package scheduler
 
 import (
+	"slices"
 	"time"
 
-	"lumen/internal/clock"
 	"lumen/internal/region"
 )
 
-// observedDurations summarizes the times from grant to ready record that this node has seen for one service.
-type observedDurations struct {
-	total      time.Duration
-	count      int32
-	firstGrant clock.Instant
+const (
+	// sampleSize is the number of a service's first starts that are timed. The first to finish would
+	// be a biased sample.
+	sampleSize = 64
+	// maxStragglerFactor bounds what an unfinished start adds to a sample that has mostly finished.
+	maxStragglerFactor = 3
+	// recordingTolerance is the relative error of an expected duration that is not worth a ledger record.
+	recordingTolerance = 0.1
+)
+
+// durationSample times starts of one service from grant to ready record. It uses ledger time, which is
+// also right on a node that replays its log.
+type durationSample struct {
+	unfinished    []sampledStart
+	finishedTotal time.Duration
+	finishedCount int
+	isCold        bool // the service had no ready instance at the first grant
 }
 
-func (s *Scheduler) observeGrant(now clock.Instant, id region.InstanceID) {
-	s.instances[id].grantTime = now
-	if observed := &s.services[s.plan.Instances[id].Service].durations; observed.firstGrant == 0 {
-		observed.firstGrant = now
+type sampledStart struct {
+	instance  region.InstanceID
+	grantTime time.Duration
+}
+
+// beginSample times a new grant, unless the sample of its service is full.
+func (s *Scheduler) beginSample(id region.InstanceID) {
+	service := s.plan.Instances[id].Service
+	sample := &s.samples[service]
+	count := sample.finishedCount + len(sample.unfinished)
+	if count >= sampleSize || count >= len(s.plan.Services[service].Instances) {
+		return
 	}
-}
-
-func (s *Scheduler) observeReady(now clock.Instant, id region.InstanceID) {
-	observed := &s.services[s.plan.Instances[id].Service].durations
-	observed.total += now.Sub(s.instances[id].grantTime)
-	observed.count++
-}
-
-// predictDuration returns the scenario time that one start of a service is expected to take.
-func (s *Scheduler) predictDuration(now clock.Instant, id region.ServiceID) time.Duration {
-	service, estimate := &s.services[id], s.plan.Services[id].StartEstimate
-	switch observed := service.durations; {
-	case observed.count > 0:
-		return s.speed.ToScenario(observed.total / time.Duration(observed.count))
-	case service.startingCount > 0 && observed.firstGrant != 0:
-		return max(estimate, s.speed.ToScenario(now.Sub(observed.firstGrant)))
-	default:
-		return estimate
+	if count == 0 {
+		sample.isCold = s.state.ReadySet().CountReady(service) == 0
 	}
+	sample.unfinished = append(sample.unfinished, sampledStart{id, s.state.Time()})
+	s.instances[id].isSampled = true
+}
+
+// endSample counts a sampled start that is ready, and discards any other.
+func (s *Scheduler) endSample(id region.InstanceID, isReady bool) {
+	service := s.plan.Instances[id].Service
+	sample := &s.samples[service]
+	index := slices.IndexFunc(sample.unfinished, func(start sampledStart) bool { return start.instance == id })
+	if isReady {
+		sample.finishedTotal += s.state.Time() - sample.unfinished[index].grantTime
+		sample.finishedCount++
+		s.unrecorded.Set(uint(service))
+	}
+	sample.unfinished = slices.Delete(sample.unfinished, index, index+1)
+	s.instances[id].isSampled = false
+}
+
+// restart makes the next starts a new sample. A service that has lost all instances starts cold again.
+func (d *durationSample) restart() { d.finishedTotal, d.finishedCount = 0, 0 }
+
+// predictDuration returns the scenario time that one start of a service is expected to take, given
+// what was expected before its sample.
+func (s *Scheduler) predictDuration(id region.ServiceID, expected time.Duration) time.Duration {
+	sample := &s.samples[id]
+	count := sample.finishedCount + len(sample.unfinished)
+	if count == 0 {
+		return expected
+	}
+	finishedTotal := s.speed.ToScenario(sample.finishedTotal)
+	total := finishedTotal
+	for _, start := range sample.unfinished {
+		if age := s.speed.ToScenario(s.state.Time() - start.grantTime); 2*sample.finishedCount < count {
+			total += max(age, expected)
+		} else {
+			mean := finishedTotal / time.Duration(sample.finishedCount)
+			total += min(max(age, mean), maxStragglerFactor*mean)
+		}
+	}
+	return total / time.Duration(count)
+}
+
+// computeEstimateBias returns the mean ratio of the sampled durations to their start_estimate. Estimates that
+// are all too short, as the defaults may be, would otherwise rank every untried service too low.
+func (s *Scheduler) computeEstimateBias() float64 {
+	const priorCount, maxRatio = 10, 10
+	total, count := float64(priorCount), float64(priorCount)
+	for id := range region.ServiceID(len(s.samples)) {
+		if estimate := s.plan.Services[id].StartEstimate; estimate > 0 && s.samples[id].finishedCount+len(s.samples[id].unfinished) > 0 {
+			total += min(maxRatio, float64(s.predictDuration(id, estimate))/float64(estimate))
+			count++
+		}
+	}
+	return total / count
 }

@@ -57,7 +57,7 @@ func (s *Scheduler) chooseMembers(service region.ServiceID, count int) (blocked 
 		}
 		switch reason := s.state.CheckStart(id).Reason; {
 		case reason == ledger.ReasonMachine || reason == ledger.ReasonLocalDependency:
-			s.parkInstance(id)
+			s.parkInstance(id, reason)
 		case reason == ledger.ReasonServiceLimit || !s.candidates.isInOpenDomain(id) || !s.reservations.permits(id):
 		case reason != ledger.ReasonNone:
 			blocked = append(blocked, id)
@@ -162,7 +162,7 @@ func (s *Scheduler) listRemainingMembers(service region.ServiceID) []region.Inst
 	return slices.DeleteFunc(slices.Clone(s.plan.Services[service].Instances), func(id region.InstanceID) bool {
 		tracked := &s.instances[id]
 		return tracked.getStage() != stagePending || tracked.phase.DrawsStartWatts() ||
-			s.state.CheckRecord(id) == ledger.ReasonMaxAttempts
+			s.state.CheckRecord(id) == ledger.ReasonMaxAttempts || s.state.GetMachine(s.plan.Instances[id].Machine).IsFenced
 	})
 }
 

@@ -24,11 +24,15 @@ type testLeader struct {
 func newTestLeader(t *testing.T, policy Policy, manifestBody string) *testLeader {
 	state := ledger.NewState(regiontest.CompilePlan(t, manifestBody))
 	l := &testLeader{t: t, Scheduler: New(0, state, Config{Speed: 1, Policy: policy})}
+	l.bootRegion()
+	return l
+}
+
+func (l *testLeader) bootRegion() {
 	l.applyBatch(ledger.Batch{TermStart: ledger.TermStartCold})
 	for id := range l.plan.Machines {
 		l.bootMachine(region.MachineID(id))
 	}
-	return l
 }
 
 func runWithEachPolicy(t *testing.T, manifestBody string, test func(*testLeader)) {
@@ -38,7 +42,12 @@ func runWithEachPolicy(t *testing.T, manifestBody string, test func(*testLeader)
 }
 
 func (l *testLeader) applyBatch(batch ledger.Batch) {
-	changes := l.state.Apply(l.state.Index()+1, 1, &batch)
+	batch.Time = l.now.Sub(0)
+	decoded, err := ledger.DecodeBatch(l.plan, batch.Encode())
+	if err != nil {
+		l.t.Fatal(err)
+	}
+	changes := l.state.Apply(l.state.Index()+1, 1, decoded)
 	if len(changes.Rejected) > 0 {
 		l.t.Fatalf("the ledger rejected %v", changes.Rejected)
 	}

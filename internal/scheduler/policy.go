@@ -41,7 +41,9 @@ func (*Policy) Type() string { return "name" }
 // task is the unit of ranking: the starts of one service.
 type task struct {
 	service region.ServiceID
-	isQuota bool // only until the service has its quota of active instances
+	// A limit of 0 is none. The last task of a service has neither.
+	activeLimit int32 // only until the service has this many active instances
+	keptCount   int32 // only while more of its instances than this are idle
 	// allowsBackfill lets the groups that directly follow a blocked group use the capacity that it waits for.
 	allowsBackfill bool
 }
@@ -50,8 +52,6 @@ type task struct {
 type ranker interface {
 	// observeOpenGate is called on every node each time that a gate opens.
 	observeOpenGate(service region.ServiceID)
-	// observeBudgets is called on every node after a budget has changed.
-	observeBudgets()
 	// rankTasks is called before each pass. tasks is valid only with hasChanged. An omitted service does not start.
 	rankTasks(now clock.Instant) (tasks []task, hasChanged bool)
 	// getDeadline returns when a pass is due without a change of the ledger.
@@ -91,7 +91,6 @@ func (r *appendingRanker) rankTasks(clock.Instant) (tasks []task, hasChanged boo
 }
 
 func (*appendingRanker) observeOpenGate(region.ServiceID) {}
-func (*appendingRanker) observeBudgets()                  {}
 func (*appendingRanker) getDeadline() clock.Instant       { return clock.Never }
 
 // eagerRanker serves the services in the order in which their gates last opened.

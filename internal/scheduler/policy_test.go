@@ -77,15 +77,6 @@ func TestDefaultStartsTheSmallerSteadyDrawFirst(t *testing.T) {
 	l.expectStarting(startCounts{"light": 7})
 }
 
-func TestObservedDurationReplacesTheEstimate(t *testing.T) {
-	l := newTestLeader(t, PolicyDefault, formatOneMachine(1)+` [{name: slow, start_estimate: 1s, machines: [m1, m1]}]`)
-	l.advanceTime(time.Minute)
-	l.reportStarts("slow", region.PhaseRunning)
-	if actual := l.predictDuration(l.now, 0); actual.Round(5*time.Second) != time.Minute {
-		t.Errorf("predictDuration = %v, expected about 1m", actual)
-	}
-}
-
 func TestGroupBackfillsButSingleStartWaitsForABlockedGroup(t *testing.T) {
 	for startTogether, expected := range map[string]startCounts{"true": {"first": 2, "last": 2}, "false": {"first": 2}} {
 		l := newTestLeader(t, PolicyDefault, formatOneMachine(4)+`

@@ -7,11 +7,20 @@ import (
 	"lumen/internal/region"
 )
 
-// unranked is the rank of a task that the policy has omitted.
-const unranked = math.MaxUint32
+const (
+	// unranked follows every rank.
+	unranked = math.MaxUint32
+	// maxServiceTasks is the most tasks that a policy may give to one service.
+	maxServiceTasks = 5
+)
 
-// taskRanks holds the indexes of one service's tasks in Scheduler.tasks.
-type taskRanks struct{ quota, whole uint32 }
+// taskRanks holds the indexes of one service's tasks in Scheduler.tasks, in ascending order.
+type taskRanks struct {
+	ranks [maxServiceTasks]uint32
+	count uint32
+}
+
+func (t *taskRanks) list() []uint32 { return t.ranks[:t.count] }
 
 // updateRanking adopts the policy's present order.
 func (s *Scheduler) updateRanking(now clock.Instant) {
@@ -21,16 +30,14 @@ func (s *Scheduler) updateRanking(now clock.Instant) {
 	}
 	s.tasks = tasks
 	s.eligible.ClearAll()
+	s.blocks = make([]rankBlock, len(tasks)/blockSize+1)
 	for id := range s.services {
-		s.services[id].ranks = taskRanks{unranked, unranked}
+		s.services[id].ranks.count = 0
 	}
 	for rank, ranked := range tasks {
 		service := &s.services[ranked.service]
-		if ranked.isQuota {
-			service.ranks.quota = uint32(rank)
-		} else {
-			service.ranks.whole = uint32(rank)
-		}
+		service.ranks.ranks[service.ranks.count] = uint32(rank)
+		service.ranks.count++
 		if service.isGateOpen && s.hasCandidates(ranked.service) {
 			s.eligible.Set(uint(rank))
 		}
@@ -40,18 +47,29 @@ func (s *Scheduler) updateRanking(now clock.Instant) {
 // refreshEligibility makes passes visit the tasks of a service if its gate is open.
 func (s *Scheduler) refreshEligibility(id region.ServiceID) {
 	service := &s.services[id]
-	for _, rank := range [...]uint32{service.ranks.quota, service.ranks.whole} {
-		if rank != unranked {
-			s.eligible.SetTo(uint(rank), service.isGateOpen)
+	for _, rank := range service.ranks.list() {
+		s.eligible.SetTo(uint(rank), service.isGateOpen)
+		s.blocks[rank/blockSize].isCurrent = false
+	}
+}
+
+// getNextRank returns the rank of a service's next start.
+func (s *Scheduler) getNextRank(id region.ServiceID) uint32 {
+	service := &s.services[id]
+	for _, rank := range service.ranks.list() {
+		if service.isGateOpen && !s.isSatisfied(s.tasks[rank]) {
+			return rank
 		}
 	}
+	return unranked
 }
 
 func (s *Scheduler) hasCandidates(id region.ServiceID) bool {
 	return s.candidates.services[id].candidateCount > 0 || len(s.services[id].urgentRetries) > 0
 }
 
-// isSatisfied reports whether a task is limited to a quota that has been reached.
+// isSatisfied reports whether a task has reached its limit.
 func (s *Scheduler) isSatisfied(ranked task) bool {
-	return ranked.isQuota && s.services[ranked.service].activeCount >= s.services[ranked.service].quota
+	service := &s.services[ranked.service]
+	return ranked.activeLimit > 0 && service.activeCount >= ranked.activeLimit || ranked.keptCount > 0 && service.idleCount <= ranked.keptCount
 }

@@ -89,7 +89,10 @@ func (s *Scheduler) queueRetry(id region.InstanceID) {
 func (s *Scheduler) chooseUrgentRetries(ranked task) {
 	id := ranked.service
 	service := &s.services[id]
-	if len(service.urgentRetries) == 0 || ranked.isQuota && s.state.ReadySet().IsServiceReady(id) {
+	if len(service.urgentRetries) == 0 || ranked.activeLimit > 0 && s.state.ReadySet().IsServiceReady(id) {
+		return
+	}
+	if s.state.CheckStartLimits(id).Reason != ledger.ReasonNone {
 		return
 	}
 	s.chooseRetries(service.urgentRetries)

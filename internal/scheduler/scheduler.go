@@ -6,7 +6,7 @@
 package scheduler
 
 import (
-	"time"
+	"sync"
 
 	"github.com/bits-and-blooms/bitset"
 
@@ -17,14 +17,13 @@ import (
 	"lumen/internal/region"
 )
 
-// minWaveInterval bounds the rate of scheduling passes. The first pass after a pause does not wait.
-const minWaveInterval = 20 * time.Millisecond
-
 // Config holds the scheduler's settings.
 type Config struct {
 	// Speed scales the manifest's durations and the retry backoff.
 	Speed  clock.Speed
 	Policy Policy
+	// DiscardsDurations keeps the durations of starts out of the ledger, for a run in which they are not realistic.
+	DiscardsDurations bool
 }
 
 // Scheduler is not safe for concurrent use.
@@ -34,8 +33,10 @@ type Scheduler struct {
 	speed clock.Speed
 
 	ranker       ranker
+	bottleneck   bottleneck
 	tasks        []task         // by rank
 	eligible     *bitset.BitSet // by rank: the gate is open, and there may be candidates
+	blocks       []rankBlock
 	candidates   *candidates
 	shares       *shares
 	reservations *reservations
@@ -44,46 +45,66 @@ type Scheduler struct {
 
 	instances    []trackedInstance
 	services     []trackedService
-	parked       [][]region.InstanceID // by machine: instances that wait for a change on it
-	groups       []region.ServiceID    // the services with start_together
-	overdueTimes clock.Queue[region.Grant]
+	parking      parking
+	groups       []region.ServiceID // the services with start_together
+	overdueTimes overdueTimers
+	idleCount    int // instances on confirmed machines
 	timelyCount  int // starts in the region that are expected to finish
 
-	wave         wave
-	needsPass    bool
-	nextPassTime clock.Instant
+	samples           []durationSample // by service
+	unrecorded        *bitset.BitSet   // by service: its sample has changed since the last pass
+	discardsDurations bool
+
+	budgets       []region.Milliwatts // those that the reservations and the bottleneck rest on
+	rebuildTime   clock.Instant       // of the reservations
+	outdatedGates *bitset.BitSet      // by service; empty between entries
+
+	wave      wave
+	needsPass bool
+	pacing    pacing
 }
 
 // New returns a scheduler for state. Every later change of state must be passed to Observe.
 func New(now clock.Instant, state *ledger.State, config Config) *Scheduler {
 	compiled := state.Plan()
 	s := &Scheduler{
-		state:      state,
-		plan:       compiled,
-		speed:      config.Speed,
-		eligible:   bitset.New(uint(len(compiled.Services))),
-		candidates: newCandidates(compiled),
-		shares:     newShares(state),
-		instances:  make([]trackedInstance, len(compiled.Instances)),
-		services:   make([]trackedService, len(compiled.Services)),
-		parked:     make([][]region.InstanceID, len(compiled.Machines)),
-		wave:       wave{trial: state.NewTrial()},
-		needsPass:  true,
+		state:     state,
+		plan:      compiled,
+		speed:     config.Speed,
+		eligible:  bitset.New(uint(len(compiled.Services))),
+		shares:    newShares(state),
+		instances: make([]trackedInstance, len(compiled.Instances)),
+		services:  make([]trackedService, len(compiled.Services)),
+		parking:   parking{hasParked: make([]bool, len(compiled.Machines)), machines: make([]parkedInstances, len(compiled.Machines))},
+		wave:      wave{trial: state.NewTrial()},
+		needsPass: true,
+		pacing:    newPacing(compiled, config.Speed),
+
+		samples:           make([]durationSample, len(compiled.Services)),
+		unrecorded:        bitset.New(uint(len(compiled.Services))),
+		discardsDurations: config.DiscardsDurations,
+		budgets:           listBudgets(state),
+		rebuildTime:       clock.Never,
+		outdatedGates:     bitset.New(uint(len(compiled.Services))),
 	}
-	s.reservations = newReservations(state)
+	// These three visit every instance, and only read the state.
+	var builders sync.WaitGroup
+	builders.Go(func() { s.reservations = newReservations(state) })
+	builders.Go(func() { s.bottleneck = findBottleneck(state) })
+	s.candidates = newCandidates(compiled)
+	builders.Wait()
 	s.softEdges = newSoftEdges(state, config.Speed)
 	s.ranker = s.newRanker(config.Policy)
-	for id := range s.services {
-		s.services[id].ranks = taskRanks{unranked, unranked}
-	}
 	for _, service := range sortByPriority(compiled, sortByRemainingPath(compiled)) {
 		s.updateGate(service)
 		if compiled.Services[service].StartTogether != manifest.TogetherNone {
 			s.groups = append(s.groups, service)
 		}
 	}
-	for id := range s.instances {
-		s.observeInstance(now, region.InstanceID(id))
+	for service := range compiled.Services {
+		for _, id := range compiled.Services[service].Instances {
+			s.observeInstance(now, id)
+		}
 	}
 	s.softEdges.updateTimers(now)
 	return s
@@ -92,16 +113,18 @@ func New(now clock.Instant, state *ledger.State, config Config) *Scheduler {
 // Observe takes the changes of one applied entry.
 func (s *Scheduler) Observe(now clock.Instant, changes *ledger.Changes) {
 	for _, id := range changes.Instances {
-		s.observeInstance(now, id)
+		s.observeRecord(now, id)
 		s.unparkMachine(s.plan.Instances[id].Machine)
 	}
 	for _, rejected := range changes.Rejected {
 		s.withdrawProposal(rejected.Instance)
+		s.unparkMachine(s.plan.Instances[rejected.Instance].Machine)
 	}
 	if changes.TermStarted {
 		// This node's last wave has either been applied by now, or never will be.
 		for _, id := range s.wave.instances {
 			s.withdrawProposal(id)
+			s.unparkMachine(s.plan.Instances[id].Machine)
 		}
 		s.wave.instances = nil
 	}
@@ -114,10 +137,7 @@ func (s *Scheduler) Observe(now clock.Instant, changes *ledger.Changes) {
 		s.unparkMachine(machine)
 	}
 	s.observeGates(changes)
-	if changes.BudgetChanged {
-		s.rebuildReservations()
-		s.ranker.observeBudgets()
-	}
+	s.observeCapacity(now, changes)
 	if changes.GenerationRaised {
 		s.resumeAfterGeneration(now)
 	}
@@ -135,42 +155,37 @@ func (s *Scheduler) observeGates(changes *ledger.Changes) {
 	}
 	for _, target := range changes.Services {
 		for _, edge := range s.plan.Services[target].Dependents {
-			s.updateGate(s.plan.Edges[edge].From)
+			s.outdatedGates.Set(uint(s.plan.Edges[edge].From))
 		}
 	}
 	for _, id := range changes.Waivers {
 		edge := s.plan.Edges[id]
-		s.updateGate(edge.From)
+		s.outdatedGates.Set(uint(edge.From))
 		if edge.MachineScope && s.state.GetWaiver(id) != ledger.NotWaived {
 			for _, instance := range s.plan.Services[edge.From].Instances {
 				s.unparkMachine(s.plan.Instances[instance].Machine)
 			}
 		}
 	}
+	// A gate is checked once, however many of its edges the entry changed.
+	for service := range s.outdatedGates.EachSet() {
+		s.updateGate(region.ServiceID(service))
+	}
+	s.outdatedGates.ClearAll()
 }
 
 func (s *Scheduler) updateGate(service region.ServiceID) {
 	isOpen := s.state.CheckGate(service).Reason == ledger.ReasonNone
 	if isOpen && !s.services[service].isGateOpen {
 		s.ranker.observeOpenGate(service)
+		s.pacing.noteOpenGate()
 	}
 	s.services[service].isGateOpen = isOpen
 	s.refreshEligibility(service)
 }
 
-func (s *Scheduler) rebuildReservations() {
-	previous := s.reservations
-	s.reservations = previous.rebuild()
-	if !previous.isBinding() && !s.reservations.isBinding() {
-		return
-	}
-	for id := range s.instances {
-		s.reservations.move(region.InstanceID(id), stagePending, s.instances[id].getStage())
-		s.refreshCandidate(region.InstanceID(id))
-	}
-}
-
 func (s *Scheduler) expireTimers(now clock.Instant) {
+	s.rebuildDueReservations(now)
 	s.expireOverdueTimers(now)
 	s.expireBackoffs(now)
 	s.softEdges.updateTimers(now)
@@ -185,7 +200,7 @@ func (s *Scheduler) FillBatch(now clock.Instant, batch *ledger.Batch) {
 		// The wave follows in the next batch, when the reissued instances can compete for it.
 		batch.Generation = s.state.Generation() + 1
 	} else if now >= s.getPassDeadline() {
-		s.needsPass, s.nextPassTime = false, now.Add(minWaveInterval)
+		s.needsPass = false
 		batch.Wave = ledger.Wave{Generation: s.state.Generation(), Instances: s.chooseWave(now)}
 	}
 }
@@ -193,12 +208,13 @@ func (s *Scheduler) FillBatch(now clock.Instant, batch *ledger.Batch) {
 // GetDeadline returns when FillBatch may have something to add without a change of the ledger.
 func (s *Scheduler) GetDeadline() clock.Instant {
 	return min(s.getPassDeadline(), s.overdueTimes.GetDeadline(), s.retries.backoffs.GetDeadline(),
-		s.retries.getGenerationDeadline(), s.softEdges.getDeadline())
+		s.retries.getGenerationDeadline(), s.softEdges.getDeadline(), s.rebuildTime)
 }
 
 func (s *Scheduler) getPassDeadline() clock.Instant {
 	if s.needsPass {
-		return s.nextPassTime
+		return s.pacing.getNextPassTime()
 	}
-	return max(s.nextPassTime, min(s.wave.deferrals.getDeadline(), s.retries.throttle.getDeadline(), s.ranker.getDeadline()))
+	return max(s.pacing.getNextPassTime(),
+		min(s.wave.deferrals.getDeadline(), s.wave.shareExceptions.getDeadline(), s.retries.throttle.getDeadline(), s.ranker.getDeadline()))
 }

@@ -103,12 +103,12 @@ func findSequence(state *ledger.State, demands []region.Milliwatts) *sequence {
 		return getSurgeWatts(&compiled.Services[id]) * region.Milliwatts(getGroupSize(&compiled.Services[id]))
 	}
 	slices.SortStableFunc(services, func(a, b region.ServiceID) int { return cmp.Compare(getGroupSurge(b), getGroupSurge(a)) })
-	best := buildSequence(compiled, capacities, insertDependencies(compiled, services, true))
+	best := buildSequence(state, capacities, insertDependencies(compiled, services, true))
 	tryOrder := func() {
 		if best.leftOutCounts == [priorityCount]int{} {
 			return
 		}
-		other := buildSequence(compiled, capacities, insertDependencies(compiled, services, false))
+		other := buildSequence(state, capacities, insertDependencies(compiled, services, false))
 		if slices.Compare(other.leftOutCounts[:], best.leftOutCounts[:]) < 0 {
 			best = other
 		}
@@ -117,6 +117,15 @@ func findSequence(state *ledger.State, demands []region.Milliwatts) *sequence {
 	sortByPriority(compiled, services)
 	tryOrder()
 	return best
+}
+
+// FindFeasibleInstances returns the instances that run at the end of a recovery in which nothing fails.
+func FindFeasibleInstances(state *ledger.State) *bitset.BitSet {
+	found := newReservations(state).sequence
+	if found == nil {
+		found = buildSequence(state, nil, state.Plan().Order)
+	}
+	return found.included
 }
 
 // insertDependencies returns services with each one's dependencies moved ahead of it.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
+	"lumen/internal/ledger"
 	"lumen/internal/plan"
 	"lumen/internal/region"
 )
@@ -14,6 +15,7 @@ type sequenceBuilder struct {
 	*sequence
 	plan       *plan.Plan
 	services   []region.ServiceID
+	isFenced   []bool // by machine: it is attested to be off, so nothing is reserved for it
 	canBeReady []bool // by service: min_ready instances are included
 
 	// The selection for the present service.
@@ -25,7 +27,8 @@ type sequenceBuilder struct {
 
 type selectionCount struct{ total, concurrent region.Milliwatts }
 
-func buildSequence(compiled *plan.Plan, capacities map[region.DomainID]region.Milliwatts, services []region.ServiceID) *sequence {
+func buildSequence(state *ledger.State, capacities map[region.DomainID]region.Milliwatts, services []region.ServiceID) *sequence {
+	compiled := state.Plan()
 	b := &sequenceBuilder{
 		sequence: &sequence{
 			included:    bitset.New(uint(len(compiled.Instances))),
@@ -35,6 +38,9 @@ func buildSequence(compiled *plan.Plan, capacities map[region.DomainID]region.Mi
 		plan:       compiled,
 		canBeReady: make([]bool, len(compiled.Services)),
 		counts:     make([]selectionCount, len(compiled.Domains)),
+	}
+	for id := range region.MachineID(len(compiled.Machines)) {
+		b.isFenced = append(b.isFenced, state.GetMachine(id).IsFenced)
 	}
 	for id, capacity := range capacities {
 		b.domains[id] = &tightDomain{spare: capacity, isUnfinished: &bitset.BitSet{}}
@@ -88,7 +94,7 @@ func (b *sequenceBuilder) selectInstances(id region.ServiceID) {
 	var singles []region.InstanceID
 	for _, instance := range service.Instances {
 		switch {
-		case !b.includesLocalDependencies(instance, localEdges):
+		case b.isFenced[b.plan.Instances[instance].Machine] || !b.includesLocalDependencies(instance, localEdges):
 		case b.groupCount < getGroupSize(service) && b.trySelect(instance, true):
 			b.groupCount++
 		default:

@@ -58,6 +58,11 @@ func newShares(state *ledger.State) *shares {
 	}
 }
 
+// getHeadroom returns what the budget of a domain leaves above its steady draw.
+func (s *shares) getHeadroom(domain region.DomainID) region.Milliwatts {
+	return s.state.GetBudget(domain) - s.state.GetDraw(domain) + s.surge[domain]
+}
+
 // startingCondition is the condition of a new grant.
 var startingCondition = condition{phase: region.PhaseStarting, isConfirmed: true}
 
@@ -65,8 +70,7 @@ func (s *shares) listClaims(id region.InstanceID, counted condition) iter.Seq[cl
 	return func(yield func(claim) bool) {
 		placement, service := s.plan.Instances[id], s.plan.GetService(id)
 		for _, domain := range s.plan.GetDomainPath(placement.Machine) {
-			headroom := s.state.GetBudget(domain) - s.state.GetDraw(domain) + s.surge[domain]
-			if !yield(claim{domainResource, resourceID(domain), int64(getSurgeWatts(service)), int64(headroom)}) {
+			if !yield(claim{domainResource, resourceID(domain), int64(getSurgeWatts(service)), int64(s.getHeadroom(domain))}) {
 				return
 			}
 		}
@@ -166,14 +170,23 @@ func (s *Scheduler) findExceededShare(id region.InstanceID) resourceKind {
 		return noResource
 	}
 	for needed := range s.shares.listClaims(id, startingCondition) {
-		held, available := s.shares.stuck[needed.resource], needed.capacity
-		if isUnproven {
-			held = s.shares.getUnproven(s.plan.Instances[id], needed)
-			available -= s.shares.suspect[needed.resource] - held
-		}
-		if needed.amount > 0 && held > 0 && 4*(held+needed.amount) > 3*available {
+		if s.shares.isExceeded(s.plan.Instances[id], needed, isUnproven) {
 			return needed.kind
 		}
 	}
 	return noResource
+}
+
+// isExceeded reports whether a claim of one more start exceeds its share.
+func (s *shares) isExceeded(placement plan.Instance, needed claim, isUnproven bool) bool {
+	// The suspect starts include the service's own, which are slower to look up.
+	if needed.amount == 0 || 4*(s.suspect[needed.resource]+needed.amount) <= 3*needed.capacity {
+		return false
+	}
+	held, available := s.stuck[needed.resource], needed.capacity
+	if isUnproven {
+		held = s.getUnproven(placement, needed)
+		available -= s.suspect[needed.resource] - held
+	}
+	return held > 0 && 4*(held+needed.amount) > 3*available
 }

@@ -1,15 +1,10 @@
 package scheduler
 
 import (
-	"time"
-
 	"lumen/internal/clock"
 	"lumen/internal/ledger"
 	"lumen/internal/region"
 )
-
-// overdueMargin is the time beyond its start_estimate after which a start may be hung.
-const overdueMargin = 2 * time.Minute
 
 // condition is the state under which an instance is counted in the scheduler's totals.
 type condition struct {
@@ -25,11 +20,12 @@ func (c condition) isTimely() bool {
 	return c.phase == region.PhaseStarting && c.isConfirmed && !c.isOverdue && !c.isFailing
 }
 
+func (c condition) isIdle() bool { return c.phase == region.PhaseIdle && c.isConfirmed }
+
 // isActive reports whether the instance is ready, or is expected to become so.
 func (c condition) isActive() bool { return c.isTimely() || c.getStage() == stageFinished }
 
 type trackedInstance struct {
-	grantTime clock.Instant
 	condition
 	backoffGeneration region.Generation // of the failed attempt whose backoff is running, or 0
 	failures          uint16
@@ -40,18 +36,28 @@ type trackedInstance struct {
 	isParked          bool
 	awaitsGeneration  bool
 	hasOverdueTimer   bool
+	isSampled         bool // in the unfinished starts of its service's sample
 }
 
 type trackedService struct {
-	isGateOpen    bool
-	startingCount int32 // on confirmed machines
-	overdueCount  int32
-	activeCount   int32
-	quota         int32 // the activeCount that satisfies a task with isQuota
-	ranks         taskRanks
-	durations     observedDurations
-	urgentRetries []region.InstanceID
-	groupPass     uint64 // the last pass that tried it as a group
+	isGateOpen      bool
+	startingCount   int32 // on confirmed machines
+	overdueCount    int32
+	activeCount     int32
+	idleCount       int32 // on confirmed machines
+	pooledIdleCount int32 // those of them that need the bottleneck
+	quota           int32 // the activeCount that its dependents and serving should wait for
+	ranks           taskRanks
+	urgentRetries   []region.InstanceID
+	groupPass       uint64 // the last pass that tried it as a group
+}
+
+// observeRecord is observeInstance for a record that the last entry changed.
+func (s *Scheduler) observeRecord(now clock.Instant, id region.InstanceID) {
+	if s.state.GetInstance(id).Phase == region.PhaseStarting && !s.instances[id].hasOverdueTimer {
+		s.beginSample(id)
+	}
+	s.observeInstance(now, id)
 }
 
 // observeInstance catches up with the ledger's record of an instance and of its machine.
@@ -59,15 +65,14 @@ func (s *Scheduler) observeInstance(now clock.Instant, id region.InstanceID) {
 	tracked, record := &s.instances[id], s.state.GetInstance(id)
 	isStarting := record.Phase == region.PhaseStarting
 	if isStarting && !tracked.hasOverdueTimer {
-		timeout := s.speed.ToClock(s.plan.GetService(id).StartEstimate + overdueMargin)
-		s.overdueTimes.Push(now.Add(timeout), region.Grant{Instance: id, Generation: record.Generation})
-		s.observeGrant(now, id)
-	} else if tracked.hasOverdueTimer && record.Phase.IsReady() {
-		s.observeReady(now, id)
+		s.startOverdueTimer(now, region.Grant{Instance: id, Generation: record.Generation})
 	}
 	tracked.hasOverdueTimer = isStarting
 	tracked.isProposed = tracked.isProposed && record.Phase == region.PhaseIdle
 	s.observeFailures(now, id, record)
+	if tracked.isSampled && (!isStarting || !s.state.ReadySet().IsConfirmed(s.plan.Instances[id].Machine)) {
+		s.endSample(id, record.Phase.IsReady())
+	}
 	s.refreshCondition(id)
 	s.refreshCandidate(id)
 	s.softEdges.observeInstance(now, id)
@@ -106,9 +111,19 @@ func (s *Scheduler) setCondition(id region.InstanceID, current condition) {
 	s.reservations.move(id, previous.getStage(), current.getStage())
 	service := s.plan.Instances[id].Service
 	s.softEdges.move(service, previous, current)
+	if change := countChange(previous.isIdle(), current.isIdle()); change != 0 {
+		s.idleCount += int(change)
+		s.services[service].idleCount += change
+		if s.bottleneck.includes(s.plan.Instances[id]) {
+			s.services[service].pooledIdleCount += change
+		}
+	}
 	change := countChange(previous.isActive(), current.isActive())
 	if s.services[service].activeCount += change; change < 0 {
 		s.refreshEligibility(service)
+		if s.services[service].activeCount == 0 {
+			s.samples[service].restart()
+		}
 	}
 }
 
@@ -128,21 +143,6 @@ func (s *Scheduler) countCondition(id region.InstanceID, counted condition, sign
 		s.timelyCount += int(sign)
 	}
 }
-
-func (s *Scheduler) expireOverdueTimers(now clock.Instant) {
-	for s.overdueTimes.GetDeadline() <= now {
-		grant := s.overdueTimes.Pop()
-		if record := s.state.GetInstance(grant.Instance); record.Phase == region.PhaseStarting && record.Generation == grant.Generation {
-			current := s.instances[grant.Instance].condition
-			current.isOverdue = true
-			s.setCondition(grant.Instance, current)
-			s.needsPass = true
-		}
-	}
-}
-
-// IsOverdue reports whether an instance has been starting for 2 minutes beyond its estimate.
-func (s *Scheduler) IsOverdue(id region.InstanceID) bool { return s.instances[id].isOverdue }
 
 // refreshCandidate decides whether passes should try an instance. What depends on its machine is
 // not checked here: a pass finds that out, and parks the instance.
@@ -165,24 +165,8 @@ func (s *Scheduler) refreshCandidate(id region.InstanceID) {
 }
 
 func (s *Scheduler) removeCandidate(id region.InstanceID) {
-	s.instances[id].isAvailable = false
-	s.candidates.remove(id)
-}
-
-func (s *Scheduler) parkInstance(id region.InstanceID) {
-	machine := s.plan.Instances[id].Machine
-	s.instances[id].isParked = true
-	s.parked[machine] = append(s.parked[machine], id)
-	s.removeCandidate(id)
-}
-
-func (s *Scheduler) unparkMachine(machine region.MachineID) {
-	if len(s.parked[machine]) == 0 || s.state.IsMachineSaturated(machine) || !s.state.IsMachineGrantable(machine) {
-		return
+	if s.instances[id].isAvailable {
+		s.instances[id].isAvailable = false
+		s.candidates.remove(id)
 	}
-	for _, id := range s.parked[machine] {
-		s.instances[id].isParked = false
-		s.refreshCandidate(id)
-	}
-	s.parked[machine] = s.parked[machine][:0]
 }

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"math/bits"
 	"slices"
 
 	"lumen/internal/clock"
@@ -14,13 +15,14 @@ const maxPassSteps = 20_000
 
 // wave is the working state of a pass.
 type wave struct {
-	trial        *ledger.Trial
-	instances    []region.InstanceID // chosen
-	held         []region.InstanceID // charged for this pass only, to keep their capacity from lower ranks
-	pendingHolds []blockedGroup      // of tasks with allowsBackfill
-	stepCount    int
-	passCount    uint64
-	deferrals    deferrals
+	trial           *ledger.Trial
+	instances       []region.InstanceID // chosen
+	held            []region.InstanceID // charged for this pass only, to keep their capacity from lower ranks
+	pendingHolds    []blockedGroup      // of tasks with allowsBackfill
+	stepCount       int
+	passCount       uint64
+	deferrals       deferrals
+	shareExceptions shareExceptions
 }
 
 // checkpoint is a point in a pass that rollBack can return to.
@@ -34,9 +36,35 @@ func (s *Scheduler) chooseWave(now clock.Instant) []region.InstanceID {
 	s.updateRanking(now)
 	s.candidates.openAllDomains()
 	s.restoreDeferrals(now)
+	s.resumeBestQueued()
 	s.continueGroups()
 
-	for rank := range s.eligible.EachSet() {
+	blockedCount := 0
+	for block, word := range s.eligible.Words() {
+		if word != 0 && !s.isPassOver() && (s.canSkipBlock(block) || !s.chooseBlock(block)) {
+			blockedCount += bits.OnesCount64(word)
+		}
+	}
+	if !s.candidates.areAllDomainsClosed() || s.retries.throttle.missedPass {
+		s.chooseQueuedRetries(now)
+	}
+	s.chooseBeyondShare(now)
+
+	s.resumeRemainingQueued()
+	s.pacing.notePass(now, blockedCount)
+	s.releaseHolds(0)
+	s.wave.trial.RollBack(0)
+	return s.wave.instances
+}
+
+func (s *Scheduler) isPassOver() bool {
+	return s.candidates.areAllDomainsClosed() || s.wave.stepCount > maxPassSteps
+}
+
+// chooseBlock visits the tasks of a block, and reports whether one got a start.
+func (s *Scheduler) chooseBlock(block int) bool {
+	chosenCount := len(s.wave.instances)
+	for rank := range s.listEligibleRanks(block) {
 		ranked := s.tasks[rank]
 		if !s.hasCandidates(ranked.service) || s.isSatisfied(ranked) {
 			s.eligible.Clear(rank)
@@ -45,18 +73,15 @@ func (s *Scheduler) chooseWave(now clock.Instant) []region.InstanceID {
 		if s.candidates.hasOpenDomain(ranked.service) {
 			s.chooseTask(ranked)
 		}
-		s.chooseUrgentRetries(ranked)
-		if s.candidates.areAllDomainsClosed() {
-			break
+		if s.chooseUrgentRetries(ranked); s.isPassOver() {
+			return true
 		}
 	}
-	if !s.candidates.areAllDomainsClosed() || s.retries.throttle.missedPass {
-		s.chooseQueuedRetries(now)
+	if len(s.wave.instances) > chosenCount {
+		return true
 	}
-
-	s.releaseHolds(0)
-	s.wave.trial.RollBack(0)
-	return s.wave.instances
+	s.summarizeBlock(block)
+	return false
 }
 
 // takeStep reports whether the pass may try one more instance.
@@ -95,10 +120,13 @@ func (s *Scheduler) tryInstance(id region.InstanceID) {
 		return
 	}
 	if rejection.Reason != ledger.ReasonNone && rejection.Reason != ledger.ReasonBudget {
-		s.parkInstance(id)
+		s.parkInstance(id, rejection.Reason)
 		return
 	}
 	exceeded := s.findExceededShare(id)
+	if exceeded != noResource && s.mayExceedShare(s.plan.Instances[id].Service) {
+		s.wave.shareExceptions.instances = append(s.wave.shareExceptions.instances, id)
+	}
 	switch {
 	case exceeded == machineResource:
 		s.deferInstance(id)

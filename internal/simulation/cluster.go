@@ -19,9 +19,9 @@ type cluster struct {
 	term   region.Term
 	// primary has applied the committed log. It belongs to the leader, or to the last one.
 	primary *coordinator.Coordinator
-	// follower stands for every node that has followed the last term from its start. It is nil in a
-	// run without faults, which needs no failover.
-	follower *coordinator.Coordinator
+	// follower stands for every node that has followed the last term from its start. It is nil
+	// once no fault is left that could cause a failover.
+	follower *follower
 
 	inFlight     *ledger.Batch
 	proposalTime clock.Instant
@@ -37,10 +37,10 @@ type node struct {
 	hasOldDisk  bool // it was wiped or rolled back, and has not caught up
 }
 
-func (s *simulator) startCluster(state *ledger.State) {
+func (s *simulator) startCluster(primary *coordinator.Coordinator) {
 	s.cluster = cluster{
-		term:         state.Term(),
-		primary:      coordinator.New(s.now, state, s.config.Coordinator),
+		term:         primary.State().Term(),
+		primary:      primary,
 		proposalTime: clock.Never,
 	}
 	for index := range s.config.Manifest.Orchestrator.Nodes {

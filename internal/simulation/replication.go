@@ -2,10 +2,13 @@ package simulation
 
 import (
 	"fmt"
+	"sync"
 	"time"
 
+	"lumen/internal/clock"
 	"lumen/internal/coordinator"
 	"lumen/internal/ledger"
+	"lumen/internal/region"
 )
 
 // timerResolution is the least delay of a timer, so that a past deadline cannot stop the clock.
@@ -21,7 +24,7 @@ func (s *simulator) getReceiver() *coordinator.Coordinator {
 func (s *simulator) proposeBatch() {
 	c := &s.cluster
 	if batch := c.primary.ProposeBatch(s.now); batch != nil {
-		c.inFlight = batch
+		c.inFlight, batch.Time = batch, s.now.Sub(0)
 		s.scheduleEvent(s.drawDelay(s.config.Network.Commit), func() {
 			if c.leader != nil && c.inFlight == batch {
 				s.applyEntry(batch)
@@ -36,13 +39,15 @@ func (s *simulator) applyEntry(batch *ledger.Batch) {
 	c := &s.cluster
 	c.inFlight = nil
 	index := c.primary.State().Index() + 1
-	if c.follower != nil {
-		c.follower.Apply(s.now, index, c.term, batch)
+	if !s.mayFailOver() {
+		c.follower = nil
+	} else if c.follower != nil {
+		c.follower.entries.push(committedEntry{s.now, index, c.term, batch})
 	}
 	changes := s.getReceiver().Apply(s.now, index, c.term, batch)
 	s.statistics.Entries++
 	s.statistics.RejectedGrants += len(changes.Rejected)
-	s.acknowledgeBudgets(batch.Budgets, index)
+	s.acknowledgeBudgets(batch.Controls, index)
 	s.publishChanges(changes)
 }
 
@@ -53,16 +58,46 @@ func (s *simulator) replaceReplicas(wasFollower bool) {
 	if len(s.config.Scenario.Faults) == 0 {
 		return
 	}
-	snapshot := c.primary.State().CaptureSnapshot().Encode()
+	now, term, snapshot := s.now, c.term, c.primary.State().CaptureSnapshot().Encode()
 	restoreReplica := func() *coordinator.Coordinator {
 		state, err := ledger.RestoreState(s.plan, snapshot)
 		if err != nil {
-			panic(fmt.Sprintf("restore the snapshot of term %d: %v", c.term, err))
+			panic(fmt.Sprintf("restore the snapshot of term %d: %v", term, err))
 		}
-		return coordinator.New(s.now, state, s.config.Coordinator)
+		return coordinator.New(now, state, s.config.Coordinator)
 	}
-	if c.follower == nil || !wasFollower {
-		c.follower = restoreReplica()
+	if c.follower != nil && wasFollower {
+		c.follower.entries.drain()
+		c.primary = c.follower.getReplica()
+	} else if s.statistics.Elections > 0 {
+		c.primary = restoreReplica()
 	}
-	c.primary, c.follower = c.follower, restoreReplica()
+	if c.follower = nil; s.mayFailOver() {
+		c.follower = newFollower(restoreReplica)
+	}
+}
+
+// mayFailOver reports whether a fault of the scenario can still cause an election.
+func (s *simulator) mayFailOver() bool {
+	return s.faults.scheduledCount > 0 || len(s.faults.waiting) > 0 || s.cluster.leader == nil
+}
+
+// follower restores its replica and applies the log on a second core.
+type follower struct {
+	getReplica func() *coordinator.Coordinator
+	entries    pipeline[committedEntry]
+}
+
+type committedEntry struct {
+	time  clock.Instant
+	index region.LedgerIndex
+	term  region.Term
+	batch *ledger.Batch
+}
+
+func newFollower(restoreReplica func() *coordinator.Coordinator) *follower {
+	getReplica := sync.OnceValue(restoreReplica)
+	return &follower{getReplica, pipeline[committedEntry]{chunkSize: 4096, consume: func(entry *committedEntry) {
+		getReplica().Apply(entry.time, entry.index, entry.term, entry.batch)
+	}}}
 }

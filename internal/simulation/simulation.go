@@ -14,12 +14,12 @@ import (
 	"lumen/internal/coordinator"
 	"lumen/internal/emulation"
 	"lumen/internal/history"
-	"lumen/internal/ledger"
 	"lumen/internal/manifest"
 	"lumen/internal/plan"
 	"lumen/internal/region"
 	"lumen/internal/rehearsal"
 	"lumen/internal/scenario"
+	"lumen/internal/scheduler"
 )
 
 // DefaultTimeLimit is far above any recovery. It bounds a run, whose idle time costs heartbeats.
@@ -76,7 +76,6 @@ type simulator struct {
 	now        clock.Instant
 	events     clock.Queue[func()]
 	emulator   *emulation.Emulator
-	observer   *rehearsal.Observer
 	statistics LedgerStatistics
 
 	cluster  cluster
@@ -84,6 +83,11 @@ type simulator struct {
 	machines []machine
 	// handledGenerations has the generation of each instance's last launched or returned grant.
 	handledGenerations []region.Generation
+
+	// The observer runs on a second core, within each simulated second.
+	unobserved     pipeline[history.Event]
+	observer       *rehearsal.Observer
+	trippedDomains []region.DomainID
 }
 
 // Run simulates one cold start. After a cancellation or at the time limit it returns an error, and
@@ -97,12 +101,8 @@ func Run(ctx context.Context, config Config) (Result, error) {
 
 func newSimulator(config Config) *simulator {
 	// The ledger and the observer each take seconds to build at full size.
-	initialState := make(chan *ledger.State, 1)
-	if config.EmptyLedger {
-		initialState <- ledger.NewState(config.Plan)
-	} else {
-		go func() { initialState <- buildRunningLedger(config.Plan, config.Coordinator) }()
-	}
+	initialLeader := make(chan *coordinator.Coordinator, 1)
+	go func() { initialLeader <- coordinator.New(0, buildInitialLedger(&config), config.Coordinator) }()
 	s := &simulator{
 		config:             config,
 		plan:               config.Plan,
@@ -114,15 +114,19 @@ func newSimulator(config Config) *simulator {
 			Trace: config.Trace, History: config.History, Recorder: config.Recorder,
 		}),
 	}
+	s.unobserved = pipeline[history.Event]{chunkSize: 256, consume: s.observeEvent}
 	s.emulator = emulation.New(emulation.Config{
 		Plan: s.plan, Scenario: config.Scenario, Speed: 1, Record: s.recordEvent, Report: s.reportState,
 	})
-	s.startCluster(<-initialState)
+	s.startCluster(<-initialLeader)
 	for id := range region.MachineID(len(s.machines)) {
 		s.scheduleBoot(id)
 	}
 	s.scheduleHeartbeats()
 	s.scheduleFaults()
+	if len(s.plan.Instances) >= minHugePageInstances && scheduler.Tuning["huge"] > 0 {
+		requestHugePages()
+	}
 	return s
 }
 
@@ -156,6 +160,7 @@ func (s *simulator) runUntilFinished(ctx context.Context) error {
 func (s *simulator) advanceClock(limit clock.Instant) {
 	for s.runNextEvent(limit) {
 	}
+	s.syncObserver()
 }
 
 // runNextEvent reports whether an event was due by limit.
@@ -179,12 +184,25 @@ func (s *simulator) scheduleEvent(delay time.Duration, action func()) {
 	s.events.Push(s.now.Add(delay), action)
 }
 
-// recordEvent observes event at the present time. A tripped breaker cuts its domain permanently.
+// recordEvent queues event, at the present time, for the observer.
 func (s *simulator) recordEvent(event history.Event) {
 	event.Time = s.now
-	for _, domain := range s.observer.Observe(event) {
+	s.unobserved.push(event)
+}
+
+func (s *simulator) observeEvent(event *history.Event) {
+	if tripped := s.observer.Observe(*event); len(tripped) > 0 {
+		s.trippedDomains = append(s.trippedDomains, tripped...)
+	}
+}
+
+// syncObserver must precede each use of the observer. A tripped breaker cuts its domain permanently.
+func (s *simulator) syncObserver() {
+	s.unobserved.drain()
+	for _, domain := range s.trippedDomains {
 		s.scheduleFaultStep(0, func() {
 			s.playFault(&scenario.Fault{Action: scenario.PowerCut, Target: scenario.TargetDomain, Domain: domain, For: scenario.Never})
 		})
 	}
+	s.trippedDomains = nil
 }

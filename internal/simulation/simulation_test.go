@@ -39,7 +39,7 @@ func TestSeedDeterminesRun(t *testing.T) {
 
 func TestRunningLedgerHasEveryInstanceReady(t *testing.T) {
 	config := newGeneratedConfig(t, workload.Options{Machines: 200})
-	ready := buildRunningLedger(config.Plan, config.Coordinator).ReadySet()
+	ready := buildRunningLedger(config.Plan).ReadySet()
 	for id := range region.InstanceID(len(config.Plan.Instances)) {
 		if !ready.IsReady(id) {
 			t.Fatalf("%s is not ready", config.Plan.FormatInstance(id))

@@ -105,6 +105,7 @@ func (l *link) runNode(ctx context.Context, node region.NodeID) error {
 	}()
 	settings := coordinator.NewConfig()
 	settings.Scheduler.Speed, settings.Scheduler.Policy = l.settings.Speed, l.settings.Policy
+	settings.Scheduler.DiscardsDurations = l.settings.IsUntimed
 	return server.Run(ctx, server.Config{
 		Directory: l.settings.NodeDirectories[node-1], Coordinator: settings,
 		Network:  partitionedNetwork{isIsolated: &l.table.IsNodeIsolated[node-1]},
@@ -114,7 +115,7 @@ func (l *link) runNode(ctx context.Context, node region.NodeID) error {
 
 func (l *link) buildAgentConfig(machine region.MachineID, bootID region.BootID) agent.Config {
 	return agent.Config{
-		Directory: l.settings.Machines[machine].Directory, BootID: bootID,
+		Directory: l.settings.Machines[machine].Directory, BootID: bootID, IsAlwaysAtGate: true,
 		DiscoveryAddress: l.settings.Machines[machine].Address, OpenRunner: l.openRunner,
 		Network:  partitionedNetwork{&l.table.IsMachineIsolated[machine], l.pipe, l.settings.Machines[machine].Address},
 		Recorder: NewRecorder(l.pipe), Logger: l.logger,

@@ -1,0 +1,80 @@
+package scheduler
+
+import (
+	"math"
+	"slices"
+
+	"lumen/internal/region"
+)
+
+// selectLastStarts takes the surplus and the final starts out of the bulk.
+func (f *forecast) selectLastStarts(s *Scheduler) {
+	headroom := f.updateCosts()
+	headroom += f.selectSurplus(s)
+	if s.bottleneck.kind == domainResource && f.tuning.final > 0 {
+		f.selectFinalStarts(headroom)
+	}
+}
+
+// shrinkHeadroom returns what is left of headroom after the steady draw of part.
+func (f *forecast) shrinkHeadroom(headroom float64, part demand) float64 {
+	return max(headroom-part.steady, f.capacity*minHeadroomRatio)
+}
+
+// updateCosts prices each start in the order of yield: its own time at the bottleneck, and what its
+// steady draw adds to all later starts. It returns the headroom at the end.
+func (f *forecast) updateCosts() float64 {
+	headrooms := append(make([]float64, 0, len(f.pending)+1), f.capacity)
+	for index, id := range f.pending {
+		headrooms = append(headrooms, f.shrinkHeadroom(headrooms[index], f.services[id].single.scale(f.services[id].pendingCount)))
+	}
+	var steadyPrice float64 // in seconds per milliwatt
+	for index, id := range slices.Backward(f.pending) {
+		predicted, before, after := &f.services[id], headrooms[index], headrooms[index+1]
+		predicted.costSeconds = predicted.single.work/after + predicted.single.steady*steadyPrice
+		steadyPrice += predicted.single.work * predicted.pendingCount / (before * after)
+		if f.tuning.marginal == 0 {
+			predicted.costSeconds = predicted.single.work + predicted.single.steady*f.total.getYield()
+		}
+	}
+	return headrooms[len(f.pending)]
+}
+
+// sortBulk returns the services with a bulk, by descending value.
+func (f *forecast) sortBulk(getValue func(region.ServiceID) float64) []region.ServiceID {
+	services := slices.DeleteFunc(slices.Clone(f.pending), func(id region.ServiceID) bool { return f.services[id].countBulk() < 1 })
+	return sortByScore(services, func(id region.ServiceID) score { return score{value: getValue(id)} })
+}
+
+// selectSurplus selects the costliest instances that serving does not need, and returns their steady draw.
+func (f *forecast) selectSurplus(s *Scheduler) (steady float64) {
+	var confirmedCount int32
+	for _, id := range f.plan.Order {
+		confirmedCount += s.softEdges.waits[id].confirmedCount
+	}
+	remainingCount := math.Floor(f.tuning.surplus * float64(confirmedCount))
+	for _, id := range f.sortBulk(func(id region.ServiceID) float64 { return f.services[id].costSeconds }) {
+		predicted := &f.services[id]
+		predicted.surplusCount = min(remainingCount, math.Floor(predicted.countBulk()))
+		remainingCount -= predicted.surplusCount
+		steady += predicted.surplusCount * predicted.single.steady
+	}
+	return steady
+}
+
+// selectFinalStarts fills headroom once, with the starts that gain most from being last. Serving waits
+// for their durations, but neither for their warmups nor for their surges to return.
+func (f *forecast) selectFinalStarts(headroom float64) {
+	getWatts := func(id region.ServiceID) float64 { return float64(max(1, f.plan.Services[id].StartWatts)) }
+	remainingWatts := f.tuning.final * headroom
+	for _, id := range f.sortBulk(func(id region.ServiceID) float64 {
+		return f.services[id].costSeconds*headroom/getWatts(id) - f.tuning.tail*f.services[id].startSeconds
+	}) {
+		predicted := &f.services[id]
+		predicted.finalCount = math.Floor(min(remainingWatts/getWatts(id), predicted.countBulk()))
+		if limit := f.plan.Services[id].MaxStarts; limit > 0 {
+			predicted.finalCount = min(predicted.finalCount, float64(limit))
+		}
+		remainingWatts -= predicted.finalCount * getWatts(id)
+	}
+}

@@ -1,0 +1,43 @@
+package scheduler
+
+import (
+	"time"
+
+	"lumen/internal/clock"
+	"lumen/internal/region"
+)
+
+// overdueMargin is the time beyond its start_estimate after which a start may be hung.
+const overdueMargin = 2 * time.Minute
+
+// overdueTimers has one entry for each run of grants with the same deadline, as a wave gives to a service.
+type overdueTimers struct {
+	clock.Queue[*[]region.Grant]
+	last         *[]region.Grant
+	lastDeadline clock.Instant
+}
+
+func (s *Scheduler) startOverdueTimer(now clock.Instant, grant region.Grant) {
+	timers := &s.overdueTimes
+	if deadline := now.Add(s.speed.ToClock(s.plan.GetService(grant.Instance).StartEstimate + overdueMargin)); deadline != timers.lastDeadline {
+		timers.last, timers.lastDeadline = new([]region.Grant), deadline
+		timers.Push(deadline, timers.last)
+	}
+	*timers.last = append(*timers.last, grant)
+}
+
+func (s *Scheduler) expireOverdueTimers(now clock.Instant) {
+	for s.overdueTimes.GetDeadline() <= now {
+		for _, grant := range *s.overdueTimes.Pop() {
+			if record := s.state.GetInstance(grant.Instance); record.Phase == region.PhaseStarting && record.Generation == grant.Generation {
+				current := s.instances[grant.Instance].condition
+				current.isOverdue = true
+				s.setCondition(grant.Instance, current)
+				s.needsPass = true
+			}
+		}
+	}
+}
+
+// IsOverdue reports whether an instance has been starting for 2 minutes beyond its estimate.
+func (s *Scheduler) IsOverdue(id region.InstanceID) bool { return s.instances[id].isOverdue }

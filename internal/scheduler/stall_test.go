@@ -1,0 +1,71 @@
+package scheduler
+
+import (
+	"testing"
+	"time"
+
+	"lumen/internal/ledger"
+	"lumen/internal/region"
+	"lumen/internal/target"
+)
+
+const overdueTime = 30*time.Second + overdueMargin
+
+func TestHungStartGetsASecondOnlyIfNoOtherServiceNeedsTheLimit(t *testing.T) {
+	runWithEachPolicy(t, `
+domains: [{name: site, budget_watts: 1000}]
+machines: [{name: m1, address: 127.1.0.1, domain: site, max_starts: 2}, {name: m2, address: 127.1.0.2, domain: site}]
+services:
+  - {name: hung, min_ready: 1, machines: [m1, m1, m1]}
+  - {name: dependent, depends_on: [hung], machines: [m1]}
+  - {name: late, start_estimate: 1h, machines: [m2]}
+  - {name: unrelated, depends_on: [late], machines: [m1]}`, func(l *testLeader) {
+		l.applyBatch(ledger.Batch{Suspensions: []region.MachineID{1}})
+		l.advanceTime(overdueTime + barrierTimeout)
+		l.expectStarting(startCounts{"hung": 1})
+		l.bootMachine(1)
+		l.expectStarting(startCounts{"hung": 1, "late": 1})
+		l.reportStarts("late", region.PhaseRunning)
+		l.advanceTime(barrierTimeout)
+		l.expectStarting(startCounts{"hung": 1, "unrelated": 1})
+		l.reportStarts("unrelated", region.PhaseRunning)
+		l.expectStarting(startCounts{"hung": 2})
+	})
+}
+
+func TestServiceWithThreeHungStartsKeepsToItsShare(t *testing.T) {
+	l := newTestLeader(t, PolicyDefault, formatOneMachine(4)+` [{name: hung, machines: `+repeatMachine(8)+`}]`)
+	l.advanceTime(3 * overdueTime)
+	l.expectStarting(startCounts{"hung": 3})
+}
+
+func TestFenceReleasesTheReservationOfItsMachineUntilItReturns(t *testing.T) {
+	l := newTestLeader(t, PolicyDefault, `
+domains: [{name: site, budget_watts: 10}]
+machines: [{name: m1, address: 127.1.0.1, domain: site}, {name: m2, address: 127.1.0.2, domain: site}]
+services:
+  - {name: large, start_watts: 10, run_watts: 1, machines: [m2]}
+  - {name: small, start_watts: 2, run_watts: 2, max_attempts: 1, machines: [m1]}`)
+	l.applyBatch(ledger.Batch{Suspensions: []region.MachineID{1}})
+	l.expectStarting(startCounts{})
+	l.applyBatch(ledger.Batch{Controls: []ledger.Control{
+		{Action: ledger.ActionFence, Target: target.Target{Kind: target.Machine, ID: 1}, ObservedIndex: l.state.Index()},
+	}})
+	l.expectStarting(startCounts{"small": 1})
+	l.reportStarts("small", region.PhaseExited)
+	l.bootMachine(1)
+	l.expectStarting(startCounts{"large": 1})
+}
+
+func TestFreeStartGoesToALowerRankIfTheBestQueuedInstanceIsBlocked(t *testing.T) {
+	l := newTestLeader(t, PolicyCriticalPath, threeSerialMachines+`services:
+  - {name: first, start_estimate: 40s, machines: [m1]}
+  - {name: other, start_estimate: 40s, machines: [m2]}
+  - {name: serial, start_estimate: 30s, max_starts: 1, machines: [m1, m2]}
+  - {name: last, start_estimate: 10s, machines: [m1]}`)
+	l.expectStarting(startCounts{"first": 1, "other": 1})
+	l.reportStarts("other", region.PhaseRunning)
+	l.expectStarting(startCounts{"first": 1, "serial": 1})
+	l.reportStarts("first", region.PhaseRunning)
+	l.expectStarting(startCounts{"last": 1, "serial": 1})
+}
