@@ -18,11 +18,11 @@ const (
 
 // tally sums the instances of a machine, a domain, a service or the region.
 type tally struct {
+	// slack is the time in seconds until the last progress is due. It is negative if that is past.
+	slack float64
 	client.InstanceCounts
 	machines                     client.MachineCounts
 	startingWatts, strandedWatts region.Milliwatts
-	// slack is the time in seconds until the last progress is due. It is negative if that is past.
-	slack float64
 	// slowInstance is one of the slow starts, if there are any.
 	slowInstance region.InstanceID
 	// strandedMachine holds maxStrandedWatts, the most of any silent machine.
@@ -73,8 +73,7 @@ func (d *Diagnosis) takeCensus() {
 	d.byMachine, d.byDomain = newTallies(len(compiled.Machines)), newTallies(len(compiled.Domains))
 	d.byService, d.byDependency = newTallies(len(compiled.Services)), newTallies(len(compiled.Services))
 	for id, placement := range compiled.Instances {
-		d.countInstance(&d.byMachine[placement.Machine], region.InstanceID(id))
-		d.countInstance(&d.byService[placement.Service], region.InstanceID(id))
+		d.countInstance(region.InstanceID(id), [2]*tally{&d.byMachine[placement.Machine], &d.byService[placement.Service]})
 	}
 	for id := range region.MachineID(len(compiled.Machines)) {
 		d.countMachine(id)
@@ -91,40 +90,41 @@ func (d *Diagnosis) takeCensus() {
 	d.bootSeconds = d.estimateBootSeconds()
 }
 
-func (d *Diagnosis) countInstance(sum *tally, id region.InstanceID) {
-	record, service := d.state.GetInstance(id), d.plan.GetService(id)
-	isConfirmed := d.state.ReadySet().IsConfirmed(d.plan.Instances[id].Machine)
-	if !isConfirmed {
-		sum.strandedWatts += d.state.GetInstanceDraw(id)
-	} else if record.Phase.DrawsStartWatts() {
-		sum.startingWatts += d.state.GetInstanceDraw(id)
-	}
-	if slack := d.getSlack(id); isConfirmed && slack > sum.slack {
-		sum.slack = slack
-	}
-	if d.plan.Instances[id].IsRemoved {
-		return
-	}
-	if sum.Total++; record.IsHeld() {
-		sum.Held++
-	}
-	switch {
-	case !isConfirmed:
-		sum.OnSilentMachines++
-	case record.Phase.IsReady():
-		sum.Ready++
-	case record.Phase == region.PhaseStarting:
-		if sum.Starting++; d.isSlow(id) {
-			if sum.Slow++; sum.Slow == 1 {
-				sum.slowInstance = id
-			}
+// countInstance adds an instance to its machine's and its service's tally.
+func (d *Diagnosis) countInstance(id region.InstanceID, sums [2]*tally) {
+	placement, record, slack := &d.plan.Instances[id], d.state.GetInstance(id), d.getSlack(id)
+	isConfirmed := d.state.ReadySet().IsConfirmed(placement.Machine)
+	for _, sum := range sums {
+		if !isConfirmed {
+			sum.strandedWatts += d.state.GetInstanceDraw(id)
+		} else if record.Phase.DrawsStartWatts() {
+			sum.startingWatts += d.state.GetInstanceDraw(id)
 		}
-	case record.Phase.IsOpen():
-		sum.Unready++
-	case d.capture.reservations.IsLeftOut(id) && service.Admission == plan.Admitted:
-		sum.LeftOut++
-	default:
-		sum.Waiting++
+		if isConfirmed && slack > sum.slack {
+			sum.slack = slack
+		}
+		if placement.IsRemoved {
+			continue
+		}
+		if sum.Total++; record.IsHeld() {
+			sum.Held++
+		}
+		switch {
+		case !isConfirmed:
+			sum.OnSilentMachines++
+		case record.Phase.IsReady():
+			sum.Ready++
+		case record.Phase == region.PhaseStarting:
+			if sum.Starting++; d.isSlow(id) {
+				sum.Slow, sum.slowInstance = sum.Slow+1, id
+			}
+		case record.Phase.IsOpen():
+			sum.Unready++
+		case d.capture.reservations.IsLeftOut(id) && d.plan.GetService(id).Admission == plan.Admitted:
+			sum.LeftOut++
+		default:
+			sum.Waiting++
+		}
 	}
 }
 

@@ -20,6 +20,7 @@ type Diagnosis struct {
 	plan    *plan.Plan
 	cycles  *cycleIndex
 	census
+	machines []machineSummary
 
 	blockers []blocker // the first stands for no obstacle
 	// blockerIndexes is indexed by severity, then by subject.
@@ -74,6 +75,7 @@ func Diagnose(capture *Capture) *Diagnosis {
 	d.getPrediction, d.getProgress = sync.OnceValue(d.predictRecovery), sync.OnceValue(d.summarizeProgress)
 	d.getDestinations, d.getCycles = sync.OnceValue(d.sortDestinations), sync.OnceValue(d.findCycles)
 	d.takeCensus()
+	d.summarizeMachines()
 	for id := range region.ServiceID(len(compiled.Services)) {
 		if admission := compiled.Services[id].Admission; admission == plan.Refused || admission == plan.Blocked {
 			d.diagnoseRefusal(id)
@@ -204,12 +206,9 @@ func (d *Diagnosis) findWait(id region.InstanceID) wait {
 	if d.blockers[service.gate.blocker].getSeverity() > d.blockers[worst.blocker].getSeverity() {
 		worst = service.gate
 	}
-	if !isConfirmed {
-		return worst
-	}
 	for _, edge := range service.localEdges {
-		if sum := &d.byService[edge.To]; sum.Ready+sum.OnSilentMachines == sum.Total {
-			continue
+		if !isConfirmed || !d.machines[placement.Machine].lacksLocalDependency {
+			break
 		}
 		for _, local := range d.plan.ListLocalInstances(placement.Machine, edge.To) {
 			worst = d.chooseWorse(worst, wait{d.instanceBlockers[local], edge, local}, id)

@@ -41,7 +41,9 @@ func (d *Diagnosis) Explain(name string) (*client.Explanation, error) {
 	}
 	explanation.Chain = column.Map(edges[:min(len(edges), maxChainLength)], d.describeEdge)
 	described := d.describeBlocker(root).Cause
-	described.Holders = d.listHolders(root.obstacle)
+	if described.Subject != explanation.Subject || subject.Kind != target.Domain { // else its note has them
+		described.Holders = d.listHolders(root.obstacle)
+	}
 	explanation.Chain, explanation.IsStall = append(explanation.Chain, described), root.isStall
 	for _, other := range causes {
 		if other.obstacle != root.obstacle && len(explanation.Others) < maxOtherCauses {

@@ -80,7 +80,7 @@ func (d *Diagnosis) findOwnObstacle(id region.InstanceID) obstacle {
 		return obstacle{kind: stopOrder}
 	case !d.state.ReadySet().IsConfirmed(placement.Machine):
 		return d.findOutage(placement.Machine)
-	case d.state.GetMachine(placement.Machine).Owner == ledger.OwnerScheduler:
+	case d.machines[placement.Machine].isHandedOver:
 		// Outside standby, nothing says that the normal scheduler works.
 		return obstacle{handedOver, d.hasStopped(&d.byMachine[placement.Machine]), 0}
 	case record.Failures > 0 && d.state.CheckRecord(id) == ledger.ReasonMaxAttempts:
@@ -103,7 +103,7 @@ func (d *Diagnosis) findOwnObstacle(id region.InstanceID) obstacle {
 func (d *Diagnosis) findOutage(machine region.MachineID) obstacle {
 	isOverdue := d.getSilence(machine) >= d.bootSeconds+stallSeconds
 	found, machineCount := obstacle{darkMachine, isOverdue, uint32(machine)}, 1
-	for _, domain := range d.plan.GetDomainPath(machine) {
+	for _, domain := range d.getDomainPath(machine) {
 		if counts := &d.byDomain[domain].machines; counts.Confirmed == 0 && counts.Total > machineCount {
 			found, machineCount = obstacle{darkDomain, isOverdue, uint32(domain)}, counts.Total
 		}
@@ -122,7 +122,7 @@ func (d *Diagnosis) findCapacityObstacle(id region.InstanceID) obstacle {
 			return obstacle{shortage, true, uint32(domain)}
 		}
 	}
-	rejection := d.state.CheckStart(id)
+	rejection := d.checkStart(id)
 	if rejection.Reason == ledger.ReasonNone {
 		rejection = d.services[placement.Service].groupRejection
 	}
@@ -166,11 +166,8 @@ func (d *Diagnosis) findPowerObstacle(domain region.DomainID, startWatts region.
 // findCrowdedCapacity explains a start that the ledger would accept. The scheduler keeps the last
 // quarter of a capacity from services that may hang, and the last watts for the first start in line.
 func (d *Diagnosis) findCrowdedCapacity(id region.InstanceID) ledger.Rejection {
-	isCrowded := func(used, needed, capacity int64) bool {
-		return used > 0 && capacity > 0 && 4*(used+needed) > 3*capacity
-	}
 	placement := d.plan.Instances[id]
-	for _, domain := range slices.Backward(d.plan.GetDomainPath(placement.Machine)) {
+	for _, domain := range slices.Backward(d.getDomainPath(placement.Machine)) {
 		used := d.byDomain[domain].startingWatts
 		if isCrowded(int64(used), int64(d.plan.GetService(id).StartWatts), int64(d.state.GetBudget(domain)-d.state.GetDraw(domain)+used)) {
 			return ledger.Rejection{Reason: ledger.ReasonBudget, Domain: domain}
@@ -181,10 +178,14 @@ func (d *Diagnosis) findCrowdedCapacity(id region.InstanceID) ledger.Rejection {
 			return ledger.Rejection{Reason: ledger.ReasonDependentLimit, Service: dependency}
 		}
 	}
-	if isCrowded(int64(d.byMachine[placement.Machine].Starting), 1, int64(d.plan.Machines[placement.Machine].MaxStarts)) {
+	if d.machines[placement.Machine].isCrowded {
 		return ledger.Rejection{Reason: ledger.ReasonMachineLimit}
 	}
 	return ledger.Rejection{}
+}
+
+func isCrowded(used, needed, capacity int64) bool {
+	return used > 0 && capacity > 0 && 4*(used+needed) > 3*capacity
 }
 
 // getSufficientBudget returns the budget at which all instances of a domain can start in any order.
@@ -195,7 +196,7 @@ func (d *Diagnosis) getSufficientBudget(domain region.DomainID) region.Milliwatt
 // findTightDomain returns the domain above a machine that lacks the largest part of a sufficient budget.
 func (d *Diagnosis) findTightDomain(machine region.MachineID) (tightest region.DomainID, isTight bool) {
 	lowestRatio := 1.0
-	for _, domain := range d.plan.GetDomainPath(machine) {
+	for _, domain := range d.getDomainPath(machine) {
 		if ratio := float64(d.state.GetBudget(domain)) / float64(d.getSufficientBudget(domain)); ratio < lowestRatio {
 			tightest, lowestRatio = domain, ratio
 		}

@@ -7,8 +7,7 @@ import (
 	"lumen/internal/region"
 )
 
-// GetForecastInput returns what the forecast is computed from.
-func (d *Diagnosis) GetForecastInput() forecast.Input {
+func (d *Diagnosis) buildForecastInput() forecast.Input {
 	input := forecast.Input{
 		State: d.state, Starts: d.capture.services, StartSamples: d.capture.startSamples, GetAge: d.getAge,
 		// A slow start or a late machine may still finish, and the forecast judges when.
@@ -26,7 +25,7 @@ func (d *Diagnosis) GetForecastInput() forecast.Input {
 }
 
 func (d *Diagnosis) predictRecovery() *forecast.Prediction {
-	return forecast.Predict(d.GetForecastInput())
+	return forecast.Predict(d.buildForecastInput())
 }
 
 // FindCriticalPath returns the chain of services that is predicted to finish last.

@@ -56,7 +56,7 @@ func (d *Diagnosis) getTally(subject target.Target) *tally {
 		return &d.byService[subject.ID]
 	case target.Instance:
 		sum := &tally{}
-		d.countInstance(sum, region.InstanceID(subject.ID))
+		d.countInstance(region.InstanceID(subject.ID), [2]*tally{sum, {}})
 		return sum
 	default:
 		return &d.region

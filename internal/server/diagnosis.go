@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -94,9 +95,21 @@ func (p *process) logStalls(ctx context.Context) error {
 			return ctx.Err()
 		}
 		if _, isProven := p.getNodeStatus(); isProven {
-			diagnosis := p.getDiagnosis()
-			log.Update(p.Logger, diagnosis.Diagnosis)
-			interval = min(max(stallCheckFactor*diagnosis.cost, minStallCheckInterval), maxStallCheckInterval)
+			interval = p.checkForStalls(&log)
 		}
 	}
+}
+
+// checkForStalls returns the time until the next check. As in an HTTP handler, a panic does not end the
+// process: a diagnosis changes no ledger state, and would else end each new leader in turn.
+func (p *process) checkForStalls(log *inspect.StallLog) (interval time.Duration) {
+	defer func() {
+		if failure := recover(); failure != nil {
+			p.Logger.Error("stall check failed", "panic", failure, "stack", string(debug.Stack()))
+			interval = maxStallCheckInterval
+		}
+	}()
+	diagnosis := p.getDiagnosis()
+	log.Update(p.Logger, diagnosis.Diagnosis)
+	return min(max(stallCheckFactor*diagnosis.cost, minStallCheckInterval), maxStallCheckInterval)
 }

@@ -123,8 +123,11 @@ func (s *simulator) requestBudget(domain region.DomainID) {
 
 // acknowledgeBudgets takes the changes of a committed entry, which are the oldest unacknowledged ones.
 func (s *simulator) acknowledgeBudgets(changes []ledger.Control, index region.LedgerIndex) {
-	s.faults.unacknowledged = s.faults.unacknowledged[len(changes):]
 	for _, change := range changes {
+		if change.Action != ledger.ActionSetBudget {
+			continue
+		}
+		s.faults.unacknowledged = s.faults.unacknowledged[1:]
 		s.recordEvent(history.Event{Kind: history.BudgetCommitted, Domain: region.DomainID(change.Target.ID), Budget: change.Budget, LedgerIndex: index})
 	}
 }
