@@ -7,6 +7,8 @@ import (
 	"context"
 	"fmt"
 	"log"
+	"math"
+	"math/rand/v2"
 	"os"
 	"runtime/pprof"
 	"slices"
@@ -16,10 +18,12 @@ import (
 
 	"lumen/internal/digraph"
 	"lumen/internal/history"
+	"lumen/internal/ledger"
 	"lumen/internal/manifest"
 	"lumen/internal/plan"
 	"lumen/internal/region"
 	"lumen/internal/rehearsal"
+	"lumen/internal/scenario"
 	"lumen/internal/scheduler"
 	"lumen/internal/simulation"
 	"lumen/internal/verify/topology"
@@ -47,6 +51,9 @@ func main() {
 	digraph.Variant = int(switches["cycles"])
 	config := simulation.NewConfig(declared, played)
 	config.Coordinator.Scheduler.Policy = scheduler.Policy(switches["policy"])
+	if sigma, isSet := switches["recorded"]; isSet {
+		config.RecordedDurations = listMeans(declared, played, sigma)
+	}
 	var draw region.Milliwatts
 	config.Recorder = func(event history.Event) {
 		switch service := &declared.Services[event.Service]; {
@@ -116,4 +123,20 @@ func editManifest(declared *manifest.Manifest, switches map[string]float64) {
 			service.StartEstimate = manifest.NewPolicy().StartEstimate
 		}
 	}
+}
+
+// listMeans returns the true mean durations, each times a log-normal factor.
+func listMeans(declared *manifest.Manifest, played *scenario.Scenario, sigma float64) (means []ledger.StartDuration) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for id, starts := range played.Starts {
+		var total time.Duration
+		for _, start := range starts {
+			if start.Duration != scenario.Never {
+				total += start.Duration
+			}
+		}
+		mean := float64(total) / float64(len(starts)) * math.Exp(sigma*random.NormFloat64())
+		means = append(means, ledger.StartDuration{Service: region.ServiceID(id), Estimate: declared.Services[id].StartEstimate, Mean: time.Duration(mean)})
+	}
+	return means
 }

@@ -76,6 +76,8 @@ func newSimulateCommand() *cobra.Command {
 	flags.Uint64Var(&options.seed, "seed", 1, "seed of the latencies, elections and fault targets")
 	flags.DurationVar(&options.timeLimit, "time-limit", simulation.DefaultTimeLimit, "fail after this much simulated time")
 	flags.BoolVar(&options.emptyLedger, "empty-ledger", false, "start from a new ledger instead of that of a running region whose power was cut")
+	flags.BoolVar(&options.planning.RecordedDurations, "recorded-durations", false,
+		"first simulate an earlier recovery, resampled as in a forecast, and keep the durations that its ledger recorded")
 	flags.BoolVar(&options.planning.CriticalPath, "critical-path", false, "show the chain of starts that decided serving_seconds, and what each waited for")
 	flags.IntVar(&options.planning.ForecastRuns, "forecast", 0, "show the range over this `number` of runs with resampled durations and boot times")
 	flags.Float64Var(&options.planning.ForecastSigma, "forecast-sigma", 0.2, "sigma of the log-normal factor on each service's durations in a forecast, at most 1")

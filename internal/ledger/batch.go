@@ -37,6 +37,7 @@ type Batch struct {
 	// ArmsAfterOutage ends standby if State.IsOutageSuspected still holds.
 	ArmsAfterOutage bool
 	Generation      region.Generation // raises the generation to this value
+	Durations       []StartDuration
 	Waivers         []Waiver
 	Wave            Wave
 	PlanChunk       *PlanChunk
@@ -46,7 +47,7 @@ type Batch struct {
 // IsEmpty reports whether the batch has no command.
 func (b *Batch) IsEmpty() bool {
 	commandCount := len(b.Registrations) + len(b.Reports) + len(b.Suspensions) + len(b.Absences) +
-		len(b.Confirmations) + len(b.Controls) + len(b.TrustChanges) + len(b.Waivers) + len(b.Wave.Instances)
+		len(b.Confirmations) + len(b.Controls) + len(b.TrustChanges) + len(b.Durations) + len(b.Waivers) + len(b.Wave.Instances)
 	return commandCount == 0 && b.TermStart == TermContinued && b.Watermark == 0 && b.Generation == 0 && !b.ArmsAfterOutage &&
 		b.PlanChunk == nil && b.PlanActivation == nil
 }
@@ -148,6 +149,7 @@ func (s *State) applyDecisions(batch *Batch) {
 		s.generation = batch.Generation
 		s.changes.GenerationRaised = true
 	}
+	s.durations = s.durations.addRecords(batch.Durations)
 	for _, waiver := range batch.Waivers {
 		if s.AcceptsWaiver(waiver) {
 			s.setWaiver(waiver.Edge, waiver.Cause)

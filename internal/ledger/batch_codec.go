@@ -35,6 +35,7 @@ func (b *Batch) Encode() []byte {
 		TrustChanges:      column.Map(b.TrustChanges, encodeTrustChange),
 		ArmsAfterOutage:   b.ArmsAfterOutage,
 		Generation:        uint32(b.Generation),
+		Durations:         encodeDurations(b.Durations),
 		WaiverEdges:       column.Map(b.Waivers, func(w Waiver) uint32 { return uint32(w.Edge) }),
 		WaiverCauses:      column.Map(b.Waivers, func(w Waiver) byte { return byte(w.Cause) }),
 		WaveGeneration:    uint32(b.Wave.Generation),
@@ -69,7 +70,8 @@ func DecodeBatch(compiled *plan.Plan, data []byte) (*Batch, error) {
 
 	registrations, registrationErr := DecodeRegistrations(message.Registrations, machineCount)
 	reports, reportErr := DecodeReports(message.Reports, machineCount)
-	if err := errors.Join(registrationErr, reportErr); err != nil {
+	durations, durationErr := decodeDurations(compiled, message.Durations)
+	if err := errors.Join(registrationErr, reportErr, durationErr); err != nil {
 		return nil, err
 	}
 	batch := &Batch{
@@ -81,6 +83,7 @@ func DecodeBatch(compiled *plan.Plan, data []byte) (*Batch, error) {
 		Absences:      column.Convert[region.MachineID](message.Absences),
 		Watermark:     region.LedgerIndex(message.Watermark),
 		Generation:    region.Generation(message.Generation),
+		Durations:     durations,
 		Wave:          Wave{region.Generation(message.WaveGeneration), column.Convert[region.InstanceID](message.WaveInstances)},
 
 		PlanChunk:      decodePlanChunk(message.PlanChunk),

@@ -20,6 +20,7 @@ func (s *State) CaptureSnapshot() *Snapshot {
 	copied := s.records
 	copied.instances, copied.machines = slices.Clone(s.instances), slices.Clone(s.machines)
 	copied.budgets, copied.waivers = slices.Clone(s.budgets), slices.Clone(s.waivers)
+	copied.durations = slices.Clone(s.durations)
 	return &Snapshot{copied}
 }
 
@@ -43,6 +44,7 @@ func (s *Snapshot) Encode() []byte {
 		BudgetMilliwatts:    column.Convert[int64](s.budgets),
 		WaiverCauses:        column.Convert[byte](s.waivers),
 		Plans:               s.plans.encode(),
+		Durations:           encodeDurations(s.ListDurations()),
 		Chronology:          s.chronology.encode(),
 		Trust:               encodeTrust(s.trust),
 	})
@@ -68,6 +70,10 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 		len(message.WaiverCauses) != len(compiled.Edges) {
 		return nil, errOutsidePlan
 	}
+	durations, err := decodeDurations(compiled, message.Durations)
+	if err != nil {
+		return nil, err
+	}
 	instances := make([]Instance, len(compiled.Instances))
 	for id := range instances {
 		instances[id] = Instance{
@@ -91,6 +97,7 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 		budgets:    column.Convert[region.Milliwatts](message.BudgetMilliwatts),
 		waivers:    column.Convert[WaiverCause](message.WaiverCauses),
 		plans:      plans,
+		durations:  durationTable(nil).addRecords(durations),
 		chronology: decodeChronology(message.Chronology),
 		trust:      decodeTrust(message.Trust),
 	}), nil

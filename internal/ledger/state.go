@@ -40,6 +40,7 @@ type records struct {
 	machines   []Machine
 	budgets    []region.Milliwatts
 	waivers    []WaiverCause
+	durations  durationTable
 	chronology chronology
 	trust      pki.Trust
 	events     []Event // only ever appended to, so copies may share it

@@ -273,6 +273,7 @@ type LedgerBatch struct {
 	Controls          []*Control             `protobuf:"bytes,18,rep,name=controls,proto3" json:"controls,omitempty"`
 	ArmsAfterOutage   bool                   `protobuf:"varint,19,opt,name=arms_after_outage,json=armsAfterOutage,proto3" json:"arms_after_outage,omitempty"`
 	Time              int64                  `protobuf:"varint,30,opt,name=time,proto3" json:"time,omitempty"`
+	Durations         *StartDurations        `protobuf:"bytes,50,opt,name=durations,proto3" json:"durations,omitempty"`
 	TrustChanges      []*TrustChange         `protobuf:"bytes,35,rep,name=trust_changes,json=trustChanges,proto3" json:"trust_changes,omitempty"`
 	PlanChunk         *PlanChunk             `protobuf:"bytes,40,opt,name=plan_chunk,json=planChunk,proto3" json:"plan_chunk,omitempty"`
 	PlanActivation    *PlanActivation        `protobuf:"bytes,41,opt,name=plan_activation,json=planActivation,proto3" json:"plan_activation,omitempty"`
@@ -429,6 +430,13 @@ func (x *LedgerBatch) GetTime() int64 {
 	return 0
 }
 
+func (x *LedgerBatch) GetDurations() *StartDurations {
+	if x != nil {
+		return x.Durations
+	}
+	return nil
+}
+
 func (x *LedgerBatch) GetTrustChanges() []*TrustChange {
 	if x != nil {
 		return x.TrustChanges
@@ -450,6 +458,67 @@ func (x *LedgerBatch) GetPlanActivation() *PlanActivation {
 	return nil
 }
 
+// Recorded durations of starts in nanoseconds, as columns of equal length.
+type StartDurations struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Services      []uint32               `protobuf:"varint,1,rep,packed,name=services,proto3" json:"services,omitempty"`
+	Estimates     []int64                `protobuf:"varint,2,rep,packed,name=estimates,proto3" json:"estimates,omitempty"`
+	Means         []int64                `protobuf:"varint,3,rep,packed,name=means,proto3" json:"means,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartDurations) Reset() {
+	*x = StartDurations{}
+	mi := &file_lumen_v1_ledger_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartDurations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartDurations) ProtoMessage() {}
+
+func (x *StartDurations) ProtoReflect() protoreflect.Message {
+	mi := &file_lumen_v1_ledger_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartDurations.ProtoReflect.Descriptor instead.
+func (*StartDurations) Descriptor() ([]byte, []int) {
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StartDurations) GetServices() []uint32 {
+	if x != nil {
+		return x.Services
+	}
+	return nil
+}
+
+func (x *StartDurations) GetEstimates() []int64 {
+	if x != nil {
+		return x.Estimates
+	}
+	return nil
+}
+
+func (x *StartDurations) GetMeans() []int64 {
+	if x != nil {
+		return x.Means
+	}
+	return nil
+}
+
 // Times are nanoseconds of ledger time.
 type LedgerChronology struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -464,7 +533,7 @@ type LedgerChronology struct {
 
 func (x *LedgerChronology) Reset() {
 	*x = LedgerChronology{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[4]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +545,7 @@ func (x *LedgerChronology) String() string {
 func (*LedgerChronology) ProtoMessage() {}
 
 func (x *LedgerChronology) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[4]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +558,7 @@ func (x *LedgerChronology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerChronology.ProtoReflect.Descriptor instead.
 func (*LedgerChronology) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LedgerChronology) GetTime() int64 {
@@ -547,6 +616,7 @@ type LedgerSnapshot struct {
 	IsPaused            bool                      `protobuf:"varint,15,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
 	IsStandby           bool                      `protobuf:"varint,16,opt,name=is_standby,json=isStandby,proto3" json:"is_standby,omitempty"`
 	Chronology          *LedgerChronology         `protobuf:"bytes,30,opt,name=chronology,proto3" json:"chronology,omitempty"`
+	Durations           *StartDurations           `protobuf:"bytes,50,opt,name=durations,proto3" json:"durations,omitempty"`
 	Trust               *Trust                    `protobuf:"bytes,35,opt,name=trust,proto3" json:"trust,omitempty"`
 	Plans               *PlanRecords              `protobuf:"bytes,40,opt,name=plans,proto3" json:"plans,omitempty"`
 	unknownFields       protoimpl.UnknownFields
@@ -555,7 +625,7 @@ type LedgerSnapshot struct {
 
 func (x *LedgerSnapshot) Reset() {
 	*x = LedgerSnapshot{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[5]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +637,7 @@ func (x *LedgerSnapshot) String() string {
 func (*LedgerSnapshot) ProtoMessage() {}
 
 func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[5]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +650,7 @@ func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LedgerSnapshot) GetFormatVersion() uint32 {
@@ -702,6 +772,13 @@ func (x *LedgerSnapshot) GetChronology() *LedgerChronology {
 	return nil
 }
 
+func (x *LedgerSnapshot) GetDurations() *StartDurations {
+	if x != nil {
+		return x.Durations
+	}
+	return nil
+}
+
 func (x *LedgerSnapshot) GetTrust() *Trust {
 	if x != nil {
 		return x.Trust
@@ -735,7 +812,7 @@ type LedgerSnapshot_Machine struct {
 
 func (x *LedgerSnapshot_Machine) Reset() {
 	*x = LedgerSnapshot_Machine{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[6]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +824,7 @@ func (x *LedgerSnapshot_Machine) String() string {
 func (*LedgerSnapshot_Machine) ProtoMessage() {}
 
 func (x *LedgerSnapshot_Machine) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[6]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +837,7 @@ func (x *LedgerSnapshot_Machine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot_Machine.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot_Machine) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{5, 0}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *LedgerSnapshot_Machine) GetStatus() uint32 {
@@ -862,7 +939,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\tsequences\x18\x03 \x03(\x04R\tsequences\x12'\n" +
 	"\x0finstance_counts\x18\x04 \x03(\rR\x0einstanceCounts\x126\n" +
 	"\tinstances\x18\x05 \x01(\v2\x18.lumen.v1.InstanceStatesR\tinstances\x12*\n" +
-	"\x11at_gate_positions\x18\x06 \x03(\rR\x0fatGatePositions\"\xd0\x06\n" +
+	"\x11at_gate_positions\x18\x06 \x03(\rR\x0fatGatePositions\"\x88\a\n" +
 	"\vLedgerBatch\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -883,18 +960,23 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x0ewave_instances\x18\x10 \x03(\rR\rwaveInstances\x12-\n" +
 	"\bcontrols\x18\x12 \x03(\v2\x11.lumen.v1.ControlR\bcontrols\x12*\n" +
 	"\x11arms_after_outage\x18\x13 \x01(\bR\x0farmsAfterOutage\x12\x12\n" +
-	"\x04time\x18\x1e \x01(\x03R\x04time\x12:\n" +
+	"\x04time\x18\x1e \x01(\x03R\x04time\x126\n" +
+	"\tdurations\x182 \x01(\v2\x18.lumen.v1.StartDurationsR\tdurations\x12:\n" +
 	"\rtrust_changes\x18# \x03(\v2\x15.lumen.v1.TrustChangeR\ftrustChanges\x122\n" +
 	"\n" +
 	"plan_chunk\x18( \x01(\v2\x13.lumen.v1.PlanChunkR\tplanChunk\x12A\n" +
-	"\x0fplan_activation\x18) \x01(\v2\x18.lumen.v1.PlanActivationR\x0eplanActivation\"\xb6\x01\n" +
+	"\x0fplan_activation\x18) \x01(\v2\x18.lumen.v1.PlanActivationR\x0eplanActivation\"`\n" +
+	"\x0eStartDurations\x12\x1a\n" +
+	"\bservices\x18\x01 \x03(\rR\bservices\x12\x1c\n" +
+	"\testimates\x18\x02 \x03(\x03R\testimates\x12\x14\n" +
+	"\x05means\x18\x03 \x03(\x03R\x05means\"\xb6\x01\n" +
 	"\x10LedgerChronology\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12!\n" +
 	"\foutage_index\x18\x02 \x01(\x04R\voutageIndex\x12\x1f\n" +
 	"\voutage_time\x18\x03 \x01(\x03R\n" +
 	"outageTime\x12%\n" +
 	"\x0erecovery_index\x18\x04 \x01(\x04R\rrecoveryIndex\x12#\n" +
-	"\rrecovery_time\x18\x05 \x01(\x03R\frecoveryTime\"\xce\b\n" +
+	"\rrecovery_time\x18\x05 \x01(\x03R\frecoveryTime\"\x86\t\n" +
 	"\x0eLedgerSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -919,7 +1001,8 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"is_standby\x18\x10 \x01(\bR\tisStandby\x12:\n" +
 	"\n" +
 	"chronology\x18\x1e \x01(\v2\x1a.lumen.v1.LedgerChronologyR\n" +
-	"chronology\x12%\n" +
+	"chronology\x126\n" +
+	"\tdurations\x182 \x01(\v2\x18.lumen.v1.StartDurationsR\tdurations\x12%\n" +
 	"\x05trust\x18# \x01(\v2\x0f.lumen.v1.TrustR\x05trust\x12+\n" +
 	"\x05plans\x18( \x01(\v2\x15.lumen.v1.PlanRecordsR\x05plans\x1a\xd2\x02\n" +
 	"\aMachine\x12\x16\n" +
@@ -950,42 +1033,45 @@ func file_lumen_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_lumen_v1_ledger_proto_rawDescData
 }
 
-var file_lumen_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_lumen_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_lumen_v1_ledger_proto_goTypes = []any{
 	(*InstanceStates)(nil),         // 0: lumen.v1.InstanceStates
 	(*Registration)(nil),           // 1: lumen.v1.Registration
 	(*Reports)(nil),                // 2: lumen.v1.Reports
 	(*LedgerBatch)(nil),            // 3: lumen.v1.LedgerBatch
-	(*LedgerChronology)(nil),       // 4: lumen.v1.LedgerChronology
-	(*LedgerSnapshot)(nil),         // 5: lumen.v1.LedgerSnapshot
-	(*LedgerSnapshot_Machine)(nil), // 6: lumen.v1.LedgerSnapshot.Machine
-	(*Control)(nil),                // 7: lumen.v1.Control
-	(*TrustChange)(nil),            // 8: lumen.v1.TrustChange
-	(*PlanChunk)(nil),              // 9: lumen.v1.PlanChunk
-	(*PlanActivation)(nil),         // 10: lumen.v1.PlanActivation
-	(*LedgerEvent)(nil),            // 11: lumen.v1.LedgerEvent
-	(*Trust)(nil),                  // 12: lumen.v1.Trust
-	(*PlanRecords)(nil),            // 13: lumen.v1.PlanRecords
+	(*StartDurations)(nil),         // 4: lumen.v1.StartDurations
+	(*LedgerChronology)(nil),       // 5: lumen.v1.LedgerChronology
+	(*LedgerSnapshot)(nil),         // 6: lumen.v1.LedgerSnapshot
+	(*LedgerSnapshot_Machine)(nil), // 7: lumen.v1.LedgerSnapshot.Machine
+	(*Control)(nil),                // 8: lumen.v1.Control
+	(*TrustChange)(nil),            // 9: lumen.v1.TrustChange
+	(*PlanChunk)(nil),              // 10: lumen.v1.PlanChunk
+	(*PlanActivation)(nil),         // 11: lumen.v1.PlanActivation
+	(*LedgerEvent)(nil),            // 12: lumen.v1.LedgerEvent
+	(*Trust)(nil),                  // 13: lumen.v1.Trust
+	(*PlanRecords)(nil),            // 14: lumen.v1.PlanRecords
 }
 var file_lumen_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: lumen.v1.Registration.inventory:type_name -> lumen.v1.InstanceStates
 	0,  // 1: lumen.v1.Reports.instances:type_name -> lumen.v1.InstanceStates
 	1,  // 2: lumen.v1.LedgerBatch.registrations:type_name -> lumen.v1.Registration
 	2,  // 3: lumen.v1.LedgerBatch.reports:type_name -> lumen.v1.Reports
-	7,  // 4: lumen.v1.LedgerBatch.controls:type_name -> lumen.v1.Control
-	8,  // 5: lumen.v1.LedgerBatch.trust_changes:type_name -> lumen.v1.TrustChange
-	9,  // 6: lumen.v1.LedgerBatch.plan_chunk:type_name -> lumen.v1.PlanChunk
-	10, // 7: lumen.v1.LedgerBatch.plan_activation:type_name -> lumen.v1.PlanActivation
-	6,  // 8: lumen.v1.LedgerSnapshot.machines:type_name -> lumen.v1.LedgerSnapshot.Machine
-	11, // 9: lumen.v1.LedgerSnapshot.events:type_name -> lumen.v1.LedgerEvent
-	4,  // 10: lumen.v1.LedgerSnapshot.chronology:type_name -> lumen.v1.LedgerChronology
-	12, // 11: lumen.v1.LedgerSnapshot.trust:type_name -> lumen.v1.Trust
-	13, // 12: lumen.v1.LedgerSnapshot.plans:type_name -> lumen.v1.PlanRecords
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	8,  // 4: lumen.v1.LedgerBatch.controls:type_name -> lumen.v1.Control
+	4,  // 5: lumen.v1.LedgerBatch.durations:type_name -> lumen.v1.StartDurations
+	9,  // 6: lumen.v1.LedgerBatch.trust_changes:type_name -> lumen.v1.TrustChange
+	10, // 7: lumen.v1.LedgerBatch.plan_chunk:type_name -> lumen.v1.PlanChunk
+	11, // 8: lumen.v1.LedgerBatch.plan_activation:type_name -> lumen.v1.PlanActivation
+	7,  // 9: lumen.v1.LedgerSnapshot.machines:type_name -> lumen.v1.LedgerSnapshot.Machine
+	12, // 10: lumen.v1.LedgerSnapshot.events:type_name -> lumen.v1.LedgerEvent
+	5,  // 11: lumen.v1.LedgerSnapshot.chronology:type_name -> lumen.v1.LedgerChronology
+	4,  // 12: lumen.v1.LedgerSnapshot.durations:type_name -> lumen.v1.StartDurations
+	13, // 13: lumen.v1.LedgerSnapshot.trust:type_name -> lumen.v1.Trust
+	14, // 14: lumen.v1.LedgerSnapshot.plans:type_name -> lumen.v1.PlanRecords
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_lumen_v1_ledger_proto_init() }
@@ -1002,7 +1088,7 @@ func file_lumen_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lumen_v1_ledger_proto_rawDesc), len(file_lumen_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

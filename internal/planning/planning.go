@@ -25,11 +25,13 @@ const baseRunMiB, instancesPerMiB = 32, 2000
 
 // Options selects the analyses. The zero value selects none.
 type Options struct {
-	CriticalPath   bool
-	ForecastRuns   int
-	ForecastSigma  float64 // of the log-normal factor on each service's durations
-	SuggestionRuns int     // the most changes to try
-	MemoryLimitMiB int     // for parallel runs; one run is always allowed
+	// RecordedDurations begins every run with the durations that an earlier recovery has recorded.
+	RecordedDurations bool
+	CriticalPath      bool
+	ForecastRuns      int
+	ForecastSigma     float64 // of the log-normal factor on each service's durations
+	SuggestionRuns    int     // the most changes to try
+	MemoryLimitMiB    int     // for parallel runs; one run is always allowed
 	// ReportRun is optional. It is called after each additional run, never concurrently.
 	ReportRun func(analysis string, finishedCount, totalCount int)
 }
@@ -64,6 +66,11 @@ func (a Analyses) HasViolations() bool {
 // Run simulates config and performs the analyses that the valid options select. The outputs of config
 // receive the first run only, and its Recorder must be nil.
 func Run(ctx context.Context, config simulation.Config, options Options) (result simulation.Result, analyses Analyses, err error) {
+	if options.RecordedDurations {
+		if config.RecordedDurations, err = recordDurations(ctx, config, options); err != nil {
+			return result, analyses, err
+		}
+	}
 	var log *eventLog
 	recorded := config
 	if options.CriticalPath || options.SuggestionRuns > 0 {
@@ -97,7 +104,7 @@ func countParallelRuns(instanceCount, memoryLimitMiB, coreCount int) int {
 func runVariants(ctx context.Context, config simulation.Config, options Options, analysis string, count int,
 	editConfig func(index int, variant *simulation.Config),
 ) ([]simulation.Result, error) {
-	config.Trace, config.History, config.ReportProgress = nil, nil, nil
+	config.Trace, config.History, config.ReportProgress, config.ObserveEntry = nil, nil, nil, nil
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(countParallelRuns(len(config.Plan.Instances), options.MemoryLimitMiB, runtime.GOMAXPROCS(0)))
 	results := make([]simulation.Result, count)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lumen/internal/ledger"
 	"lumen/internal/region"
 )
 
@@ -96,4 +97,24 @@ func (s *Scheduler) computeEstimateBias() float64 {
 		}
 	}
 	return total / count
+}
+
+// listNewDurations returns the results of cold samples that are nearly complete, where the ledger
+// expects something else. A restart beside running instances may find warm caches, and is not recorded.
+func (s *Scheduler) listNewDurations() (durations []ledger.StartDuration) {
+	if s.discardsDurations {
+		return nil
+	}
+	for index := range s.unrecorded.EachSet() {
+		id, sample := region.ServiceID(index), &s.samples[index]
+		if !sample.isCold || sample.finishedCount < min(s.plan.Services[id].MinReady, sampleSize/2) || 10*len(sample.unfinished) > sample.finishedCount {
+			continue
+		}
+		expected := s.state.GetExpectedDuration(id)
+		if actual := s.predictDuration(id, expected); !s.state.HasRecordedDuration(id) || float64((actual-expected).Abs()) > recordingTolerance*float64(expected) {
+			durations = append(durations, ledger.StartDuration{Service: id, Estimate: s.plan.Services[id].StartEstimate, Mean: max(actual, time.Millisecond)})
+		}
+	}
+	s.unrecorded.ClearAll()
+	return durations
 }

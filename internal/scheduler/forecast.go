@@ -89,7 +89,10 @@ func (f *forecast) update(s *Scheduler) {
 
 func (f *forecast) updateDemand(s *Scheduler, id region.ServiceID, bias float64) {
 	service, tracked, predicted := &f.plan.Services[id], &s.services[id], &f.services[id]
-	expected := time.Duration(bias * float64(service.StartEstimate))
+	expected := s.state.GetExpectedDuration(id)
+	if !s.state.HasRecordedDuration(id) {
+		expected = time.Duration(bias * float64(expected))
+	}
 	*predicted = serviceForecast{startSeconds: s.predictDuration(id, expected).Seconds(), pendingCount: float64(tracked.pooledIdleCount)}
 	predicted.single = computeStartDemand(s.bottleneck.kind, service, predicted.startSeconds)
 	predicted.quotaYield, predicted.bulkYield = predicted.single.getYield(), predicted.single.getYield()

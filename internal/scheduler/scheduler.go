@@ -200,7 +200,7 @@ func (s *Scheduler) FillBatch(now clock.Instant, batch *ledger.Batch) {
 		// The wave follows in the next batch, when the reissued instances can compete for it.
 		batch.Generation = s.state.Generation() + 1
 	} else if now >= s.getPassDeadline() {
-		s.needsPass = false
+		s.needsPass, batch.Durations = false, s.listNewDurations()
 		batch.Wave = ledger.Wave{Generation: s.state.Generation(), Instances: s.chooseWave(now)}
 	}
 }

@@ -69,3 +69,17 @@ func TestFreeStartGoesToALowerRankIfTheBestQueuedInstanceIsBlocked(t *testing.T)
 	l.reportStarts("first", region.PhaseRunning)
 	l.expectStarting(startCounts{"last": 1, "serial": 1})
 }
+
+func TestForcedRetryOfAWaitingMemberLetsItsDependencyRestart(t *testing.T) {
+	l := newTestLeader(t, PolicyDefault, threeSerialMachines+`services:
+  - {name: base, start_watts: 800, machines: [m2]}
+  - {name: group, start_together: true, start_watts: 400, depends_on: [base], machines: [m1, m2]}`)
+	l.expectStarting(startCounts{"base": 1})
+	l.reportStarts("base", region.PhaseRunning)
+	l.expectStarting(startCounts{"group": 2})
+	l.bootMachine(1)
+	l.expectStarting(startCounts{"group": 1})
+	l.applyBatch(ledger.Batch{Controls: []ledger.Control{{Action: ledger.ActionRetry, Target: target.Target{Kind: target.Service, ID: 1}, IsForced: true}}})
+	l.reportStarts("group", region.PhaseExited)
+	l.expectStarting(startCounts{"base": 1})
+}

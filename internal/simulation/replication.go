@@ -45,6 +45,9 @@ func (s *simulator) applyEntry(batch *ledger.Batch) {
 		c.follower.entries.push(committedEntry{s.now, index, c.term, batch})
 	}
 	changes := s.getReceiver().Apply(s.now, index, c.term, batch)
+	if s.config.ObserveEntry != nil {
+		s.config.ObserveEntry(s.now, c.primary, changes)
+	}
 	s.statistics.Entries++
 	s.statistics.RejectedGrants += len(changes.Rejected)
 	s.acknowledgeBudgets(batch.Controls, index)

@@ -40,5 +40,9 @@ func buildInitialLedger(config *Config) *ledger.State {
 	if config.EmptyLedger {
 		buildLedger = ledger.NewState
 	}
-	return buildLedger(config.Plan)
+	state := buildLedger(config.Plan)
+	if len(config.RecordedDurations) > 0 {
+		state.Apply(state.Index()+1, state.Term(), &ledger.Batch{Durations: config.RecordedDurations})
+	}
+	return state
 }

@@ -14,6 +14,7 @@ import (
 	"lumen/internal/coordinator"
 	"lumen/internal/emulation"
 	"lumen/internal/history"
+	"lumen/internal/ledger"
 	"lumen/internal/manifest"
 	"lumen/internal/plan"
 	"lumen/internal/region"
@@ -36,11 +37,15 @@ type Config struct {
 	TimeLimit   time.Duration
 	// EmptyLedger starts from a new ledger instead of that of a running region whose power was cut.
 	EmptyLedger bool
+	// RecordedDurations are in the ledger from the beginning.
+	RecordedDurations []ledger.StartDuration
 
 	// The outputs are optional. ReportProgress is called once per simulated second.
 	Trace, History io.Writer
 	Recorder       history.Recorder
 	ReportProgress func(elapsed time.Duration, progress rehearsal.Progress)
+	// ObserveEntry is called after each entry, with the coordinator that has applied it.
+	ObserveEntry func(now clock.Instant, applier *coordinator.Coordinator, changes *ledger.Changes)
 }
 
 // NewConfig compiles the manifest and returns the defaults.
@@ -59,6 +64,8 @@ func NewConfig(declared *manifest.Manifest, played *scenario.Scenario) Config {
 type Result struct {
 	rehearsal.Result
 	Ledger LedgerStatistics `json:"ledger"`
+	// RecordedDurations are in the ledger at the end.
+	RecordedDurations []ledger.StartDuration `json:"-"`
 }
 
 // LedgerStatistics counts what the ledger did after power-on.
@@ -96,7 +103,7 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	s := newSimulator(config)
 	runErr := s.runUntilFinished(ctx)
 	result, err := s.observer.Finish(s.now)
-	return Result{Result: result, Ledger: s.statistics}, errors.Join(runErr, err)
+	return Result{Result: result, Ledger: s.statistics, RecordedDurations: s.cluster.primary.State().ListDurations()}, errors.Join(runErr, err)
 }
 
 func newSimulator(config Config) *simulator {
