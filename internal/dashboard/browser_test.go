@@ -113,6 +113,7 @@ func expectAgeWithoutQuorum(page *browsertest.Page, cluster *drilltest.Cluster) 
 	restartNodes := cluster.BeginNodeFault(scenario.KillMajority, leader, others[0])
 	page.WaitUntil(age + " >= 4")
 	page.WaitForText("#summary", "3 of 7")
+	page.WaitForText("#summary", "The present state is unknown")
 	page.SaveScreenshot("no-quorum")
 
 	// A page that is opened now has only the surviving node's data.

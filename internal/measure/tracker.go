@@ -99,6 +99,19 @@ type Tracker struct {
 
 // NewTracker returns a tracker for a run whose power returns at origin.
 func NewTracker(layout *topology.Topology, actual *scenario.Scenario, origin clock.Instant, speed clock.Speed) *Tracker {
+	t := newTracker(layout, actual, origin, speed)
+	go t.getBounds() // takes seconds at full size, so it overlaps the run
+	return t
+}
+
+// NewTrackerWithoutTightBounds is NewTracker for a caller that needs only bound_seconds. The other bounds are nil.
+func NewTrackerWithoutTightBounds(layout *topology.Topology, actual *scenario.Scenario, origin clock.Instant, speed clock.Speed) *Tracker {
+	t := newTracker(layout, actual, origin, speed)
+	t.getBounds = func() Bounds { return Bounds{BoundSeconds: new(ToSeconds(t.analysis.Bound))} }
+	return t
+}
+
+func newTracker(layout *topology.Topology, actual *scenario.Scenario, origin clock.Instant, speed clock.Speed) *Tracker {
 	ideal := newIdealSchedule(layout, actual)
 	t := &Tracker{
 		layout: layout, actual: actual, analysis: ideal.Analysis, origin: origin, speed: speed,
@@ -109,7 +122,6 @@ func NewTracker(layout *topology.Topology, actual *scenario.Scenario, origin clo
 		steadyDraw: slices.Clone(layout.IdleDraw),
 		lostNodes:  map[region.NodeID]bool{},
 	}
-	go t.getBounds() // takes seconds at full size, so it overlaps the run
 	for _, domain := range layout.Domains {
 		t.budgets = append(t.budgets, domain.Budget)
 	}

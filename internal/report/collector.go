@@ -57,8 +57,8 @@ type machineRow struct {
 
 func (m machineRow) isUp() bool { return m.isPowered && m.faultCount == 0 }
 
-func newCollector(r *run, layout *topology.Topology) *collector {
-	tracker, compiled := measure.NewTracker(layout, r.scenario, r.header.Origin, r.header.Speed), plan.Compile(r.manifest)
+func newCollector(r *run, layout *topology.Topology, tracker *measure.Tracker) *collector {
+	compiled := plan.Compile(r.manifest)
 	c := &collector{
 		run: r, layout: layout, plan: compiled, processes: newProcessTable(layout, r.header), tracker: tracker,
 		path: planning.NewPathRecorder(compiled), endTime: scenario.Never,

@@ -83,15 +83,15 @@ type run struct {
 
 func (r *run) buildReport() (*Report, error) {
 	layout := topology.New(r.manifest)
-	isDerived := r.scenario == nil
+	isDerived, newTracker := r.scenario == nil, measure.NewTracker
 	if isDerived {
 		observed := newProcessTable(layout, r.header)
 		if err := r.replayEvents(func(event *history.Event) { observed.observeEvent(event) }); err != nil {
 			return nil, err
 		}
-		r.scenario = observed.deriveScenario()
+		r.scenario, newTracker = observed.deriveScenario(), measure.NewTrackerWithoutTightBounds
 	}
-	c := newCollector(r, layout)
+	c := newCollector(r, layout, newTracker(layout, r.scenario, r.header.Origin, r.header.Speed))
 	if err := r.replayEvents(c.observeEvent); err != nil {
 		return nil, err
 	}
@@ -99,6 +99,8 @@ func (r *run) buildReport() (*Report, error) {
 	report.Version, report.Region, report.Kind, report.Speed = Version, r.manifest.Region, r.kind, float64(r.header.Speed)
 	report.Verdict = newVerdict(r.kind, r.checked)
 	if isDerived {
+		const reason = "it needs a scenario"
+		report.Reasons["tight_bound_seconds"], report.Reasons["priority0_bound_seconds"] = reason, reason
 		report.withdrawVacuousTimes(len(layout.Order))
 	}
 	return report, nil

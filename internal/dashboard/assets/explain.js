@@ -94,7 +94,7 @@ function showExplanation() {
     error && wrapIn('p', createBadge('warning', 'Not updating'), ` ${error}`),
     !error && !data.is_current && wrapIn('p', createBadge('warning', 'Not current'), ` ${describeAge(data.age_seconds)}`),
     wrapIn('p', data.is_stall && [createBadge('bad', 'Stall'), ' '], data.summary),
-    createInstanceBar(data.instances), wrapIn('p.muted', describeInstances(data.instances, ['ready'])),
+    createInstanceBar(data.instances),
     createList('Why it waits', data.chain, getChainBadge), createInstanceDetail(),
     createList('Other causes', data.others), createList('Notes', data.notes));
 }

@@ -27,7 +27,7 @@ function showCriticalPath() {
       ['Ready / needed', (step) => `${formatCount(step.ready)} / ${formatCount(step.min_ready)}`, 'number'],
       ['Start takes', (step) => formatDuration(step.start_seconds), 'number'],
       ['Ready in', (step) => formatDuration(step.remaining_seconds), 'number'],
-      ['', createStepBar, 'graphic'],
+      ['', createStepBar, 'wide-column'],
     ], steps, 'No chain of starts is under way.'),
     button, pendingSteps.length > steps.length && wrapIn('span.muted', ` It ends at ${pendingSteps.at(-1).service} in ${formatDuration(endSeconds)}.`));
 }

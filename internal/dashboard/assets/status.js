@@ -63,6 +63,7 @@ function showFreshness() {
   showContent('state', createBadge(tone, title), stalls && [' ', createBadge('bad', stalls)]);
   showContent('freshness', problem && wrapIn(`p.notice.${problem[0]}`,
     wrapIn('strong', `${problem[1]}. ${newest ? describeAge(getAgeSeconds()) : 'There is no data yet.'}`), ` ${problem[2]}`));
+  if (newest) showSummary(newest.progress, isStale);
   const nodes = statusPoller.error ? [] : status.nodes;
   const getNodeTone = (node) => (node.role === 'unreachable' ? 'bad' : node.problem ? 'warning' : node.role === 'leader' ? 'good' : 'neutral');
   showContent('region', status?.region);
@@ -84,7 +85,7 @@ function describeCounts(counts, keys) {
   return keys.filter((key) => counts[key] > 0).map((key) => `${formatCount(counts[key])}_${key}`.replaceAll('_', '\u00a0')).join(', ');
 }
 
-const describeInstances = (counts, firstKeys = []) => describeCounts(counts, [...firstKeys, ...Object.keys(counts).filter((key) => key !== 'total' && key !== 'ready')]);
+const describeInstances = (counts) => describeCounts(counts, Object.keys(counts).filter((key) => key !== 'total' && key !== 'ready'));
 
 // A forecast is not precise to the second, and a figure that flickers is tiring.
 const formatForecast = (seconds) => formatDuration(seconds < 90 ? 5 * Math.ceil(seconds / 5) : 60 * Math.round(seconds / 60));
@@ -95,22 +96,22 @@ function describeOutlook({ state, forecast }) {
     case 'stalled': return 'Stalled: nothing moves without an operator';
     case 'paused': return 'Paused: nothing new starts';
     case 'stopped': return 'Stopped by an operator';
-    case 'unknown': return 'Only a leader knows the present state';
+    case 'unknown': return 'The present state is unknown';
     case 'standby': return 'Handed over, in standby';
     default: return forecast?.serving_seconds > 0 ? `Serving in about ${formatForecast(forecast.serving_seconds)}` : 'Recovering';
   }
 }
 
-function showSummary(progress) {
+function showSummary(progress, isStale) {
   const { forecast, services, instances, machines } = progress;
-  const isUnderWay = ['recovering', 'stalled'].includes(progress.state);
-  const rate = progress.ready_per_second;
+  const isUnderWay = !isStale && ['recovering', 'stalled'].includes(progress.state);
+  const [rate, elapsed] = [progress.ready_per_second, formatDuration(Math.round(progress.elapsed_seconds))];
   showContent('summary',
     wrapIn('div',
-      wrapIn('div.headline', describeOutlook(progress)),
+      wrapIn('div.headline', describeOutlook(isStale ? { state: 'unknown' } : progress)),
       progress.stall_count > 0 && progress.state !== 'stalled' && wrapIn('p', createBadge('bad', formatQuantity(progress.stall_count, 'stall')),
         isUnderWay ? ' may delay this: see the blockers.' : ': see the blockers.'),
-      wrapIn('p', `Began ${formatDuration(Math.round(progress.elapsed_seconds))} ago. `,
+      wrapIn('p', isStale ? `These figures are from ${elapsed} into the recovery.` : `Began ${elapsed} ago. `,
         isUnderWay && (progress.idle_seconds >= 30 || rate <= 0
           ? `Nothing has become ready for ${formatDuration(Math.round(progress.idle_seconds))}.`
           : `${formatQuantity(Number((60 * rate).toPrecision(2)), 'instance')} ready per minute.`)),
@@ -130,7 +131,7 @@ function showProgress() {
     ['Priority', (row) => row.priority],
     ['Services ready', (row) => formatReady(row.services), 'number'],
     ['Instances ready', (row) => formatReady(row.instances), 'number'],
-    ['', (row) => createInstanceBar(row.instances), 'graphic'],
+    ['', (row) => createInstanceBar(row.instances), 'wide-column'],
   ], priorities ?? [], 'No service is declared.'));
   if (!timelinePoller.data) return;
   const markers = forecast?.serving_seconds > 0 ? [{ seconds: elapsedSeconds + forecast.serving_seconds, label: 'forecast' }] : [];
@@ -178,7 +179,6 @@ function showPower() {
 function showStatus() {
   showFreshness();
   if (!newest) return;
-  showSummary(newest.progress);
   showBlockers(newest.progress);
   showProgress();
   showPower();

@@ -113,7 +113,7 @@ function showCriticalPath({ critical_path: { total, steps } }) {
     createTable([
       ['Instance', (step) => [step.instance, wrapIn('span.muted', ` on ${step.machine}`)]],
       ['Ready at', (step) => formatDuration(step.ready_seconds), 'number'],
-      ['', createStepBar, 'graphic'],
+      ['', createStepBar, 'wide-column'],
       ['Start took', (step) => formatDuration(step.dependencies_seconds + step.starting_seconds), 'number'],
       ['Waited', (step) => formatDuration(step.power_seconds + step.start_limits_seconds + step.other_seconds), 'number'],
       ['Constraint', (step) => step.constraint],

@@ -81,7 +81,7 @@ function createCount(label, count, total, detail, bar = createBar(total, [{ leng
 function createEventTable(events, timeColumn, emptyText) {
   return createTable([
     timeColumn,
-    ['Action', (event) => [wrapIn('strong', event.action), ' ', event.target, event.effect && wrapIn('div.muted', event.effect)]],
+    ['Action', (event) => [wrapIn('strong', event.action), ' ', event.target, event.effect && wrapIn('div.muted', event.effect)], 'wide-column'],
     ['Who', (event) => event.actor],
     ['Reason', (event) => wrapIn('bdi', event.reason)],
   ], events, emptyText);
