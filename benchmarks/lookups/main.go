@@ -4,6 +4,7 @@
 package main
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"log"
@@ -16,11 +17,13 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"lumen/internal/column"
 )
 
 const (
 	warmupTimeout = 2 * time.Minute
-	heapBytes     = 4 << 30
 	replyTimeout  = 5 * time.Second
 )
 
@@ -29,7 +32,7 @@ type load struct {
 	protocol        string
 	endpoint        netip.AddrPort
 	services        []service
-	generatorCount  int
+	generators      []*generator
 	connectionCount int
 	duration        time.Duration
 	profilePath     string
@@ -39,19 +42,25 @@ func main() {
 	var l load
 	flag.StringVar(&l.protocol, "protocol", "dns", "dns, lumen or consul")
 	flag.TextVar(&l.endpoint, "endpoint", netip.MustParseAddrPort("127.0.0.1:7453"), "IPv4 ADDRESS:PORT of the server")
-	flag.IntVar(&l.generatorCount, "generators", min(10, runtime.NumCPU()), "cores that send lookups")
+	generatorCount := flag.Int("generators", min(10, runtime.NumCPU()), "cores that send lookups")
 	flag.IntVar(&l.connectionCount, "connections", 12, "sockets of each generator, each with one lookup in flight")
 	flag.DurationVar(&l.duration, "duration", 3*time.Second, "length of each of the two phases")
 	flag.StringVar(&l.profilePath, "profile", "", "output `file` for a perf profile of the saturated server")
 	instancesPath := flag.String("instances", "", "CSV file of the expected answers: service,machine,address,port")
 	processID := flag.Int("pid", 0, "process ID of the server, for its CPU time")
 	flag.Parse()
-	// The generator's own pauses would count as latency.
-	debug.SetGCPercent(-1)
-	debug.SetMemoryLimit(heapBytes)
+	var cores unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &cores); err != nil {
+		log.Fatal(err)
+	}
+	for core := 0; len(l.generators) < min(*generatorCount, cores.Count()); core++ {
+		if cores.IsSet(core) {
+			l.generators = append(l.generators, newGenerator(core))
+		}
+	}
 
 	var err error
-	if l.services, err = readServices(*instancesPath); err != nil {
+	if l.services, err = readServices(*instancesPath, l.protocol); err != nil {
 		log.Fatal(err)
 	}
 	if err := l.printMeasurement(*processID); err != nil {
@@ -97,53 +106,61 @@ func (l load) printMeasurement(processID int) error {
 	if err != nil {
 		return err
 	}
-	rate := float64(len(saturated.latencies)) / l.duration.Seconds()
+	rate := float64(len(saturated)) / l.duration.Seconds()
 	paced, err := l.measureLatencies(rate / 2)
 	if err != nil {
 		return err
 	}
+	var stalled time.Duration
+	for _, g := range l.generators {
+		stalled += g.stalled
+	}
 	fmt.Printf("%7.0f/s %6.1f CPU-us; at half: p50 %.2f p99 %.2f ms, generator stalled %.1f%%\n",
-		rate, (after.CPUTime()-before.CPUTime())*1e6/float64(len(saturated.latencies)),
-		getPercentileMilliseconds(paced.latencies, 50), getPercentileMilliseconds(paced.latencies, 99),
-		100*paced.stalled.Seconds()/l.duration.Seconds()/float64(l.generatorCount))
+		rate, (after.CPUTime()-before.CPUTime())*1e6/float64(len(saturated)),
+		getPercentileMilliseconds(paced, 50), getPercentileMilliseconds(paced, 99),
+		100*stalled.Seconds()/l.duration.Seconds()/float64(len(l.generators)))
 	return nil
 }
 
 // checkAllServices also fills the server's caches.
 func (l load) checkAllServices() error {
-	client, err := dialServer(l.protocol, l.endpoint, replyTimeout)
+	socket, err := l.dialServer()
 	if err != nil {
 		return err
 	}
-	defer client.Close()
+	defer socket.Close()
 	for _, expected := range l.services {
-		if err := client.sendLookup(expected); err != nil {
-			return err
+		var reply []byte
+		if _, err = socket.Write(expected.request); err == nil {
+			reply, err = l.appendReply(nil, socket)
 		}
-		if err := client.checkReply(); err != nil {
+		if err = cmp.Or(err, checkReply(l.protocol, &expected, reply)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// measureLatencies divides rate among the generators, and returns their sorted samples.
-func (l load) measureLatencies(rate float64) (merged samples, err error) {
-	results := make([]samples, l.generatorCount)
-	runtime.GC()
-	var group errgroup.Group
-	for i := range results {
-		group.Go(func() (err error) {
-			results[i], err = l.generateLookups(rate / float64(l.generatorCount))
-			return err
-		})
+// measureLatencies divides rate among the generators, checks their replies, and returns the sorted latencies.
+func (l load) measureLatencies(rate float64) (latencies []time.Duration, err error) {
+	for _, step := range []func(*generator) error{
+		func(g *generator) error { return g.sendLookups(l, rate/float64(len(l.generators))) },
+		func(g *generator) error { return g.checkReplies(l) },
+	} {
+		var group errgroup.Group
+		for _, g := range l.generators {
+			group.Go(func() error { return step(g) })
+		}
+		if err := group.Wait(); err != nil {
+			return nil, err
+		}
 	}
-	err = group.Wait()
-	for _, result := range results {
-		merged = samples{append(merged.latencies, result.latencies...), merged.stalled + result.stalled}
+	for _, g := range l.generators {
+		latencies = append(latencies, column.Map(g.samples, func(s sample) time.Duration { return s.latency })...)
 	}
-	slices.Sort(merged.latencies)
-	return merged, err
+	slices.Sort(latencies)
+	debug.FreeOSMemory() // so that the runtime is idle in the next phase
+	return latencies, nil
 }
 
 func getPercentileMilliseconds(sorted []time.Duration, percent int) float64 {
