@@ -64,6 +64,8 @@ func (m *model) addInstances(id region.ServiceID, pending [3][]representative) [
 	modeled.startSeconds = max(service.StartEstimate.Seconds(), minStartSeconds) * m.meanServiceRatio
 	if observed := m.input.Starts[id]; observed.Count > 0 {
 		modeled.startSeconds = observed.getMeanSeconds()
+	} else if state.HasRecordedDuration(id) {
+		modeled.startSeconds = state.GetExpectedDuration(id).Seconds()
 	}
 	modeled.missingCount = service.MinReady - state.ReadySet().CountReady(id)
 	modeled.start = m.queues.newStart(id, modeled.startSeconds)

@@ -123,7 +123,7 @@ func (t *trial) sampleService(id region.ServiceID) {
 		return
 	}
 	mean := modeled.startSeconds
-	if t.input.Starts[id].Count == 0 {
+	if t.input.Starts[id].Count == 0 && !t.input.State.HasRecordedDuration(id) {
 		estimate := mean / t.meanServiceRatio
 		mean = estimate * t.serviceRatios.drawAbove(t.random, modeled.longestAge/estimate)
 	}
