@@ -51,7 +51,7 @@ func Parse(compiled *plan.Plan, text string, kinds ...Kind) (Target, error) {
 	}
 	switch len(matches) {
 	case 0:
-		return Target{}, fmt.Errorf("%q names no %s", text, strings.Join(column.Map(kinds, Kind.String), " or "))
+		return Target{}, fmt.Errorf("%q names no %s", text, strings.Replace(strings.Join(column.Map(kinds, Kind.String), " or "), " or", ",", max(0, len(kinds)-2)))
 	case 1:
 		return matches[0], nil
 	default:

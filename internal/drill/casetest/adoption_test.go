@@ -13,6 +13,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"lumen/client"
 	"lumen/internal/datadir"
 	"lumen/internal/drill"
 	"lumen/internal/drill/drilltest"
@@ -166,6 +167,8 @@ func TestCase7aReusedPIDIsNeitherAdoptedNorSignaled(t *testing.T) {
 	if strings.Contains(readText(cluster.GetLayout().GetMachineDirectory("m1"), drill.LogFile), "damaged") {
 		t.Error("the agent discarded the changed record, expected it to be valid")
 	}
+	runControl(t, cluster, 0, "stop region --reason test")
+	waitForProgress(cluster, func(progress *client.Progress) bool { return progress.Instances.Ready+progress.Instances.Unready == 0 })
 	requireNoError(t, unrelated.Process.Signal(syscall.SIGUSR1))
 	expectSubstrings(t, fmt.Sprint(unrelated.Wait()), syscall.SIGUSR1.String())
 }

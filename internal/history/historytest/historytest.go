@@ -63,6 +63,7 @@ var kinds = map[string]history.Kind{
 	"register": history.RegistrationSent, "accept": history.RegistrationAccepted, "grant": history.GrantReceived,
 	"report": history.ReportSent, "acknowledge": history.ReportAcknowledged, "lookup": history.LookupCompleted,
 	"apply": history.EntryApplied, "suspend": history.MachineSuspended, "confirm": history.MachineConfirmed,
+	"control": history.ControlApplied, "stop": history.StopReceived, "foreign_start": history.ForeignStart, "foreign_exit": history.ForeignExit,
 }
 
 // ParseEvents reads statements of the form "SECONDS KIND[+KIND...] ARGUMENT...", separated by semicolons

@@ -140,4 +140,34 @@ var mutations = []mutation{
 		"Data: nil}",
 		"consensus.TestSeededFaultsLoseNothing",
 	},
+	{
+		operatorPromise, "stop_order", "ledger/hold.go",
+		"if isNeeded[id] || s.services[id].AwaitingStop == 0",
+		"if s.services[id].AwaitingStop == 0",
+		"ledger.TestStopOfServiceEndsItsHardDependentsFirst",
+	},
+	{
+		operatorPromise, "fence_of_later_boot", "ledger/fence.go",
+		"checkFence(control *Control) error {",
+		"checkFence(control *Control) error { if control != nil { return nil }",
+		"ledger.TestFenceIsRefusedForMachineThatWasHeardSince",
+	},
+	{
+		operatorPromise, "grant_without_gate", "ledger/handover.go",
+		"s.setOwner(registration.Machine, OwnerUndecided)",
+		"s.setOwner(registration.Machine, OwnerLumen)",
+		"ledger.TestArmedLedgerGrantsOnlyOnMachinesAtTheGate",
+	},
+	{
+		operatorPromise, "gate_before_watermark", "ledger/handover.go",
+		"&& s.isHeardSinceBoot(id)",
+		"",
+		"ledger.TestOneRebootOpensItsGateOnceOtherMachinesAreHeard",
+	},
+	{
+		operatorPromise, "charge_of_foreign_instances", "ledger/handover.go",
+		"return m.Owner != OwnerLumen &&",
+		"return false &&",
+		"ledger.TestHandoverNeedsServingRegionAndEndsGrants",
+	},
 }

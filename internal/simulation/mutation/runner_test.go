@@ -22,6 +22,9 @@ var (
 // internalDirectory is the base of every path in the mutations.
 const internalDirectory = "../.."
 
+// operatorPromise marks the mutations that only a seed with an operator can reach.
+const operatorPromise = "operator"
+
 // mutation is a one-line bug.
 type mutation struct {
 	promise, name     string
@@ -47,7 +50,11 @@ func TestMutations(t *testing.T) {
 			}
 			expectFailure(t, overlayPath, directory, testName)
 			if *seedCount > 0 {
-				output := expectFailure(t, overlayPath, "simulation/protocolsim", "TestSeeds", "-max-failures=1", "-seed-count="+strconv.Itoa(*seedCount))
+				seedTest := "TestSeeds"
+				if m.promise == operatorPromise {
+					seedTest = "TestSeedsWithControlsAndHandover"
+				}
+				output := expectFailure(t, overlayPath, "simulation/protocolsim", seedTest, "-max-failures=1", "-seed-count="+strconv.Itoa(*seedCount))
 				checkFailedSeed(t, strings.Fields(seedFailure.FindString(output)))
 			}
 		})
