@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Simulates generated regions under each policy, and prints one CSV row of seconds per region.
 
-The four policy columns have uniform priorities. The last three keep the generated priorities.
+The four policy columns, and `recorded` (the default with --recorded-durations), have uniform priorities.
+The last three keep the generated priorities.
 """
 
 import argparse
@@ -25,26 +26,27 @@ def run_simulation(lumen, manifest_path, policy, *flags):
     return json.loads(process.stdout)
 
 
-def simulate_region(arguments, profile, seed, policy, *generate_flags):
+def simulate_region(arguments, profile, seed, policy, generate_flags=("--uniform-priorities",), simulate_flags=()):
     with tempfile.TemporaryDirectory() as directory:
         subprocess.run([arguments.lumen, "generate", "--output", directory, "--profile", profile, "--seed", seed,
                         "--scale", arguments.scale, "--hard-cycles", "0", *generate_flags], check=True, capture_output=True)
-        return run_simulation(arguments.lumen, f"{directory}/region.yaml", policy, "--scenario", f"{directory}/scenario.yaml")
+        return run_simulation(arguments.lumen, f"{directory}/region.yaml", policy, "--scenario", f"{directory}/scenario.yaml", *simulate_flags)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("lumen", help="path of the binary")
     parser.add_argument("--scale", default="1")
-    parser.add_argument("--seeds", nargs="+", default=["101", "102"])
+    parser.add_argument("--seeds", nargs="+", default=["201", "202"])
     parser.add_argument("--profiles", nargs="+", default=PROFILES)
     parser.add_argument("--jobs", type=int, default=1, help="concurrent simulations, of up to 4 GiB each")
     arguments = parser.parse_args()
-    print("profile", "seed", "bound", "tight_bound", *POLICIES, "serving", "priority0", "priority0_bound", sep=",")
+    print("profile", "seed", "bound", "tight_bound", *POLICIES, "recorded", "serving", "priority0", "priority0_bound", sep=",")
     with concurrent.futures.ThreadPoolExecutor(arguments.jobs) as executor:
         futures = {
-            region: [executor.submit(simulate_region, arguments, *region, policy, "--uniform-priorities") for policy in POLICIES]
-            + [executor.submit(simulate_region, arguments, *region, "default")]
+            region: [executor.submit(simulate_region, arguments, *region, policy) for policy in POLICIES]
+            + [executor.submit(simulate_region, arguments, *region, "default", simulate_flags=["--recorded-durations"])]
+            + [executor.submit(simulate_region, arguments, *region, "default", generate_flags=[])]
             for region in itertools.product(arguments.profiles, arguments.seeds)
         }
         for region, runs in futures.items():

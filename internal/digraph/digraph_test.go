@@ -116,3 +116,20 @@ func TestFindFeedbackArcsIsMinimalAcrossBatches(t *testing.T) {
 		}
 	}
 }
+
+func TestFindFeedbackArcsKeepsTheOppositeArcThatMakesTheShorterPath(t *testing.T) {
+	// A chain of Fixed arcs begins at 0, and a second one ends at 3. Keeping 3 -> 0 would join them.
+	arcs := []Arc{
+		{From: 3, To: 0}, {From: 0, To: 3},
+		{From: 0, To: 1, Fixed: true}, {From: 2, To: 3, Fixed: true}, {From: 1, To: 0}, {From: 3, To: 2},
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		numbering, renumbered := rapid.Permutation([]Vertex{0, 1, 2, 3}).Draw(t, "numbering"), slices.Clone(arcs)
+		for index, arc := range arcs {
+			renumbered[index].From, renumbered[index].To = numbering[arc.From], numbering[arc.To]
+		}
+		if actual, expected := New(len(numbering), renumbered).FindFeedbackArcs(), []ArcIndex{0, 4, 5}; !slices.Equal(actual, expected) {
+			t.Fatalf("FindFeedbackArcs() = %v, expected %v", actual, expected)
+		}
+	})
+}

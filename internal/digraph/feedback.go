@@ -9,7 +9,7 @@ import (
 // cycle: restoring any one of them closes a cycle. The Fixed arcs must form no cycle. The minimum
 // set is NP-hard, so the size is heuristic; journal/cycle-breaking.md compares the alternatives.
 func (g *Graph) FindFeedbackArcs() []ArcIndex {
-	order, levels := orderByLevel(g)
+	order, levels := orderByFixedArcs(g)
 	siftVertices(g, order, levels)
 	return restoreArcs(g, order)
 }

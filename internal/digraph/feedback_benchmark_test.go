@@ -44,7 +44,7 @@ func breakBySearchPerArc(g *Graph) (feedback []ArcIndex) {
 }
 
 func breakByFixedOrder(g *Graph) []ArcIndex {
-	order, _ := orderByLevel(g)
+	order, _ := orderByFixedArcs(g)
 	return restoreArcs(g, order)
 }
 

@@ -6,13 +6,10 @@ import (
 	"slices"
 )
 
-// Variant selects an alternative for benchmarks/tuning.
-var Variant = 4
-
-// orderByLevel returns a vertex order in which every Fixed arc points forward. The level of a vertex is
+// orderByFixedArcs returns a vertex order in which every Fixed arc points forward. The level of a vertex is
 // the length of the longest Fixed path to it, less that of the longest from it. Of two opposite arcs,
 // the one that leads to the higher level makes the shorter path.
-func orderByLevel(g *Graph) (order []Vertex, levels []int) {
+func orderByFixedArcs(g *Graph) (order []Vertex, levels []int) {
 	fixed := New(g.CountVertices(), slices.DeleteFunc(slices.Clone(g.Arcs), func(arc Arc) bool { return !arc.Fixed }))
 	order, _ = fixed.SortTopologically()
 	levels, heights := make([]int, len(order)), make([]int, len(order))
@@ -27,31 +24,28 @@ func orderByLevel(g *Graph) (order []Vertex, levels []int) {
 		}
 		levels[vertex] -= heights[vertex]
 	}
-	if Variant&1 != 0 {
-		slices.SortStableFunc(order, func(a, b Vertex) int { return cmp.Compare(levels[a], levels[b]) })
-	}
 	return order, levels
 }
 
 const (
 	// siftPassCount trades time for fewer feedback arcs; see journal/cycle-breaking.md.
 	siftPassCount = 8
+	// arcWeight is the cost of a backward arc between equal levels. It is 1 more towards a higher level, and 1 less towards a lower.
+	arcWeight = 4
 	// keySpacing leaves unused sort keys between vertices, so that a move renumbers no other.
 	keySpacing = 1 << 30
 )
 
-// crossing is the change in backward arcs when a vertex moves from before key to after it.
+// crossing is the change in the weight of backward arcs when a vertex moves from before key to after it.
 type crossing struct {
 	key    int64
 	change int
 }
 
-// siftVertices improves order in place. Each vertex moves to the position with the fewest backward
+// siftVertices improves order in place. Each vertex moves to the position with the least weight of backward
 // arcs between its Fixed predecessors and its Fixed successors.
 func siftVertices(g *Graph, order []Vertex, levels []int) {
-	getWeight := func(arc Arc) int {
-		return []int{1, 2, 4, 20}[Variant/2] + min(1, Variant/2)*cmp.Compare(levels[arc.To], levels[arc.From])
-	}
+	getWeight := func(arc Arc) int { return arcWeight + cmp.Compare(levels[arc.To], levels[arc.From]) }
 	reversed := g.Reverse()
 	keys := make([]int64, len(order))
 	var crossings []crossing

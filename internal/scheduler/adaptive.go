@@ -20,10 +20,18 @@ const (
 	quotaFactor     = 1.1
 	quotaExtraCount = 2
 
+	// A task has slack while the bottleneck's drain time exceeds slackFactor times its path.
+	slackFactor = 1.5
+	// Starts that take the bottleneck at most maxSmallSeconds in all are not worth postponing.
+	maxSmallSeconds = 0.15
+	// earlySampleCount instances of a postponed quota start early, to correct its expected duration.
+	earlySampleCount = 16
 	// A quota below minPostponedCount instances always keeps the rank of its priority.
 	minPostponedCount = 32
 	// minSteadyRatio is the fraction of the headroom that run_watts must take for yield to matter.
 	minSteadyRatio = 0.1
+	// pathWeight raises the yield of a postponed quota by the length of the chain that waits for it.
+	pathWeight = 4
 )
 
 // tier is the most significant part of a score. Lower tiers are the priorities of quotas.
@@ -32,7 +40,7 @@ type tier uint8
 const (
 	longTier tier = priorityCount + iota // starts that would otherwise finish after all others
 	fillTier
-	finalTier
+	finalTier // the last starts that serving needs
 	surplusTier
 )
 
@@ -119,7 +127,7 @@ func (r *adaptiveRanker) isBulk(id region.ServiceID) bool {
 // starts changes how many have passed the bottleneck at the end.
 func (r *adaptiveRanker) isPostponed(id region.ServiceID) bool {
 	isOrderSensitive := r.scheduler.bottleneck.kind == machineResource || r.forecast.total.steady > minSteadyRatio*r.forecast.capacity
-	hasSlack := r.forecast.tuning.slack*r.forecast.services[id].pathSeconds < r.forecast.drainSeconds
+	hasSlack := slackFactor*r.forecast.services[id].pathSeconds < r.forecast.drainSeconds
 	return isOrderSensitive && r.scheduler.services[id].quota >= minPostponedCount && hasSlack && r.isBulk(id)
 }
 
@@ -131,20 +139,20 @@ func (r *adaptiveRanker) appendTasks(id region.ServiceID) {
 		r.tasks = append(r.tasks, scoredTask{added, scored})
 	}
 	if urgent := (score{r.priorities[id], predicted.pathSeconds}); r.isPostponed(id) {
-		if count := min(r.forecast.tuning.probe, r.forecast.tuning.small*r.forecast.capacity/predicted.single.work); count >= 1 {
+		if count := min(earlySampleCount, maxSmallSeconds*r.forecast.capacity/predicted.single.work); count >= 1 {
 			appendTask(task{activeLimit: int32(count)}, urgent)
 		}
 		appendTask(task{activeLimit: quota}, r.scoreBulk(predicted, true))
 	} else {
 		appendTask(task{activeLimit: quota}, urgent)
 	}
-	scale := 1.0
-	if k := r.forecast.tuning.kept; k == 2 || k == 1 && r.scheduler.bottleneck.kind == machineResource {
-		scale = float64(r.scheduler.services[id].idleCount) / max(1, predicted.pendingCount)
+	keptCount := predicted.finalCount + predicted.surplusCount
+	if r.scheduler.bottleneck.kind == machineResource { // the machines outside the pool have queues too
+		keptCount *= float64(r.scheduler.services[id].idleCount) / max(1, predicted.pendingCount)
 	}
-	appendTask(task{keptCount: int32(scale * (predicted.finalCount + predicted.surplusCount))}, r.scoreBulk(predicted, false))
+	appendTask(task{keptCount: int32(keptCount)}, r.scoreBulk(predicted, false))
 	if predicted.finalCount > 0 {
-		appendTask(task{keptCount: int32(scale * predicted.surplusCount)}, score{finalTier, predicted.startSeconds})
+		appendTask(task{keptCount: int32(predicted.surplusCount)}, score{finalTier, predicted.startSeconds})
 	}
 	if predicted.surplusCount > 0 || predicted.finalCount > 0 {
 		appendTask(task{}, score{surplusTier, -predicted.costSeconds})
@@ -152,21 +160,17 @@ func (r *adaptiveRanker) appendTasks(id region.ServiceID) {
 }
 
 func (r *adaptiveRanker) scoreBulk(predicted *serviceForecast, isQuota bool) score {
-	switch tuning := &r.forecast.tuning; {
-	case tuning.longSlack*predicted.wholeSeconds > r.forecast.drainSeconds:
+	switch {
+	case slackFactor*predicted.wholeSeconds > r.forecast.drainSeconds:
 		return score{longTier, predicted.wholeSeconds}
 	case r.scheduler.bottleneck.kind == machineResource:
 		// Shortest first leaves the fewest instances on the most loaded machines.
 		return score{fillTier, -predicted.startSeconds}
 	case r.scheduler.bottleneck.kind == dependencyResource:
 		return score{fillTier, predicted.wholeSeconds}
-	case tuning.lead > 0 && isQuota:
-		return score{fillTier, -predicted.dueSeconds + tuning.weight/4*(predicted.pathSeconds-predicted.wholeSeconds)}
-	case tuning.lead > 0:
-		return score{fillTier, -predicted.bulkDueSeconds}
 	case isQuota:
 		waitingRatio := (predicted.pathSeconds - predicted.wholeSeconds) / r.forecast.drainSeconds
-		return score{fillTier, predicted.quotaYield * (1 + tuning.weight*waitingRatio)}
+		return score{fillTier, predicted.chainYield * (1 + pathWeight*waitingRatio)}
 	default:
 		return score{fillTier, predicted.single.getYield()}
 	}

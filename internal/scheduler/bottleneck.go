@@ -150,7 +150,7 @@ func findMachineBottleneck(compiled *plan.Plan) bottleneck {
 	for id, total := range sumMachineDemands(compiled, machineResource) {
 		drainSeconds[id] = total.computeDrainSeconds(float64(compiled.Machines[id].MaxStarts))
 	}
-	found.drainSeconds = slices.Sorted(slices.Values(drainSeconds))[int(getTuning("quantile", machineQuantile)*float64(len(drainSeconds)))]
+	found.drainSeconds = slices.Sorted(slices.Values(drainSeconds))[int(machineQuantile*float64(len(drainSeconds)))]
 	isPooled := make([]bool, len(compiled.Machines))
 	for id, seconds := range drainSeconds {
 		if isPooled[id] = seconds >= found.drainSeconds; isPooled[id] {

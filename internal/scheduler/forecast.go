@@ -12,7 +12,6 @@ import (
 // forecast predicts the rest of a recovery, for the instances on confirmed machines. Times are scenario
 // seconds from the present.
 type forecast struct {
-	tuning     tuning
 	plan       *plan.Plan
 	dependents [][]region.ServiceID // by service
 	services   []serviceForecast
@@ -25,22 +24,21 @@ type forecast struct {
 
 type serviceForecast struct {
 	pathSeconds  float64 // of the longest chain of starts that begins with this service
-	dueSeconds   float64 // when its quota should begin
 	startSeconds float64 // of one instance
 	readySeconds float64 // from its next start to min_ready
 	wholeSeconds float64 // of all pending instances
 
 	single       demand  // of one instance
-	pendingCount float64 // the instances that wait for the bottleneck, which the next three divide with the bulk
+	pendingCount float64 // the instances that wait for the bottleneck, of which all but the next three are the bulk
 	quotaCount   float64
 	finalCount   float64
 	surplusCount float64
 	costSeconds  float64 // what one instance adds to the drain time
-	isSmall      bool
+	isSmall      bool    // the quota takes the bottleneck at most maxSmallSeconds
 
-	quotaYield, bulkYield float64
-	bulkDueSeconds        float64
-	chain                 demand
+	// chain is the demand, with the highest yield, of either the service or its quota and a chain of dependents.
+	chain      demand
+	chainYield float64
 }
 
 func (p *serviceForecast) countBulk() float64 {
@@ -49,7 +47,7 @@ func (p *serviceForecast) countBulk() float64 {
 
 func newForecast(compiled *plan.Plan) forecast {
 	f := forecast{
-		tuning: loadTuning(), plan: compiled,
+		plan:     compiled,
 		services: make([]serviceForecast, len(compiled.Services)), dependents: make([][]region.ServiceID, len(compiled.Services)),
 	}
 	storage := make([]region.ServiceID, 0, len(compiled.Edges))
@@ -69,22 +67,16 @@ func (d *demand) getYield() float64 { return d.work / (d.steady + 1) }
 
 func (f *forecast) update(s *Scheduler) {
 	f.capacity, f.total, f.pending = max(1, s.getBottleneckCapacity()), demand{}, f.pending[:0]
-	bias := 1.0
-	if f.tuning.bias > 0 {
-		bias = s.computeEstimateBias()
-	}
+	bias := s.computeEstimateBias()
 	for _, id := range f.plan.Order {
 		f.updateDemand(s, id, bias)
 	}
 	f.pending = sortByScore(f.pending, func(id region.ServiceID) score { return score{value: f.services[id].single.getYield()} })
 	for _, id := range slices.Backward(f.plan.Order) {
-		f.updatePath(s, id)
+		f.updateChains(s, id)
 	}
 	f.selectLastStarts(s)
-	if s.bottleneck.kind == domainResource && f.tuning.closure > 0 {
-		f.poolYields(s)
-	}
-	f.planDueTimes(s)
+	f.updateDrainSeconds(s.bottleneck.kind)
 }
 
 func (f *forecast) updateDemand(s *Scheduler, id region.ServiceID, bias float64) {
@@ -95,7 +87,6 @@ func (f *forecast) updateDemand(s *Scheduler, id region.ServiceID, bias float64)
 	}
 	*predicted = serviceForecast{startSeconds: s.predictDuration(id, expected).Seconds(), pendingCount: float64(tracked.pooledIdleCount)}
 	predicted.single = computeStartDemand(s.bottleneck.kind, service, predicted.startSeconds)
-	predicted.quotaYield, predicted.bulkYield = predicted.single.getYield(), predicted.single.getYield()
 	if f.total.add(predicted.single, predicted.pendingCount); predicted.pendingCount > 0 {
 		f.pending = append(f.pending, id)
 	}
@@ -112,33 +103,59 @@ func (f *forecast) updateDemand(s *Scheduler, id region.ServiceID, bias float64)
 		return roundCount*predicted.startSeconds + pooledRatio*count*predicted.single.work/f.capacity
 	}
 	predicted.quotaCount = pooledRatio * countMissing(tracked.quota)
-	predicted.isSmall = predicted.quotaCount*predicted.single.work <= f.tuning.small*f.capacity
-	if f.tuning.spill > 0 && s.bottleneck.kind == domainResource && !predicted.isSmall {
-		predicted.quotaCount = max(0, countMissing(tracked.quota)-float64(tracked.idleCount-tracked.pooledIdleCount))
-	}
+	predicted.isSmall = predicted.quotaCount*predicted.single.work <= maxSmallSeconds*f.capacity
 	predicted.readySeconds, predicted.wholeSeconds = getSeconds(countMissing(int32(service.MinReady))), getSeconds(float64(tracked.idleCount))
 }
 
-// listWaitingDependents returns no dependent of a service that has its quota ready.
-func (f *forecast) listWaitingDependents(s *Scheduler, id region.ServiceID) []region.ServiceID {
-	if s.state.ReadySet().CountReady(id) >= int(s.services[id].quota) {
-		return nil
-	}
-	return f.dependents[id]
-}
-
-// updatePath needs the paths of the service's dependents.
-func (f *forecast) updatePath(s *Scheduler, id region.ServiceID) {
+// updateChains needs the forecasts of the service's dependents.
+func (f *forecast) updateChains(s *Scheduler, id region.ServiceID) {
 	predicted := &f.services[id]
-	predicted.chain.add(predicted.single, predicted.pendingCount)
+	predicted.chain, predicted.chainYield = predicted.single.scale(predicted.pendingCount), predicted.single.getYield()
 	predicted.pathSeconds = predicted.wholeSeconds
-	for _, dependent := range f.listWaitingDependents(s, id) {
+	if s.state.ReadySet().CountReady(id) >= int(s.services[id].quota) {
+		return // no dependent waits for it
+	}
+	for _, dependent := range f.dependents[id] {
 		predicted.pathSeconds = max(predicted.pathSeconds, predicted.readySeconds+f.services[dependent].pathSeconds)
-		if f.tuning.closure == 0 {
-			chain := f.services[dependent].chain
-			if chain.add(predicted.single, predicted.quotaCount); chain.getYield() > predicted.quotaYield {
-				predicted.chain, predicted.quotaYield = chain, chain.getYield()
-			}
+		chain := f.services[dependent].chain
+		if chain.add(predicted.single, predicted.quotaCount); chain.getYield() > predicted.chainYield {
+			predicted.chain, predicted.chainYield = chain, chain.getYield()
 		}
 	}
+}
+
+// updateDrainSeconds passes the quotas and the bulks through the bottleneck by descending yield.
+func (f *forecast) updateDrainSeconds(kind resourceKind) {
+	type part struct {
+		demand
+		yield float64
+	}
+	parts := make([]part, 0, 2*len(f.pending))
+	for _, id := range f.pending {
+		predicted := &f.services[id]
+		quotaYield, bulkCount := predicted.chainYield, predicted.countBulk()
+		if predicted.isSmall {
+			quotaYield = predicted.single.getYield()
+		}
+		if kind == machineResource { // each machine has a surplus of its own size, or none
+			bulkCount += predicted.surplusCount
+		}
+		if predicted.quotaCount > 0 {
+			parts = append(parts, part{predicted.single.scale(predicted.quotaCount), quotaYield})
+		}
+		if bulkCount > 0 {
+			parts = append(parts, part{predicted.single.scale(bulkCount), predicted.single.getYield()})
+		}
+	}
+	f.drainSeconds = 0
+	headroom := f.capacity
+	for _, next := range sortByScore(parts, func(scored part) score { return score{value: scored.yield} }) {
+		f.drainSeconds += next.computeDrainSeconds(headroom)
+		headroom = f.shrinkHeadroom(headroom, next.demand)
+	}
+}
+
+// shrinkHeadroom returns what is left of headroom after the steady draw of part.
+func (f *forecast) shrinkHeadroom(headroom float64, part demand) float64 {
+	return max(headroom-part.steady, f.capacity*minHeadroomRatio)
 }

@@ -7,18 +7,24 @@ import (
 	"lumen/internal/region"
 )
 
+// journal/start-order.md has the measurements behind these values.
+const (
+	// surplusRatio is the fraction of all instances that starts last. Serving needs all but 1%, and the
+	// difference is left to stragglers.
+	surplusRatio = 0.009
+	// finalRatio is the fraction of the last headroom that the final starts fill. Above 1 they would need a second round.
+	finalRatio = 0.9
+	// tailFactor times the mean duration is when all but the stragglers of a service are ready.
+	tailFactor = 2.5
+)
+
 // selectLastStarts takes the surplus and the final starts out of the bulk.
 func (f *forecast) selectLastStarts(s *Scheduler) {
 	headroom := f.updateCosts()
 	headroom += f.selectSurplus(s)
-	if s.bottleneck.kind == domainResource && f.tuning.final > 0 {
+	if s.bottleneck.kind == domainResource {
 		f.selectFinalStarts(headroom)
 	}
-}
-
-// shrinkHeadroom returns what is left of headroom after the steady draw of part.
-func (f *forecast) shrinkHeadroom(headroom float64, part demand) float64 {
-	return max(headroom-part.steady, f.capacity*minHeadroomRatio)
 }
 
 // updateCosts prices each start in the order of yield: its own time at the bottleneck, and what its
@@ -33,9 +39,6 @@ func (f *forecast) updateCosts() float64 {
 		predicted, before, after := &f.services[id], headrooms[index], headrooms[index+1]
 		predicted.costSeconds = predicted.single.work/after + predicted.single.steady*steadyPrice
 		steadyPrice += predicted.single.work * predicted.pendingCount / (before * after)
-		if f.tuning.marginal == 0 {
-			predicted.costSeconds = predicted.single.work + predicted.single.steady*f.total.getYield()
-		}
 	}
 	return headrooms[len(f.pending)]
 }
@@ -52,7 +55,7 @@ func (f *forecast) selectSurplus(s *Scheduler) (steady float64) {
 	for _, id := range f.plan.Order {
 		confirmedCount += s.softEdges.waits[id].confirmedCount
 	}
-	remainingCount := math.Floor(f.tuning.surplus * float64(confirmedCount))
+	remainingCount := math.Floor(surplusRatio * float64(confirmedCount))
 	for _, id := range f.sortBulk(func(id region.ServiceID) float64 { return f.services[id].costSeconds }) {
 		predicted := &f.services[id]
 		predicted.surplusCount = min(remainingCount, math.Floor(predicted.countBulk()))
@@ -66,9 +69,9 @@ func (f *forecast) selectSurplus(s *Scheduler) (steady float64) {
 // for their durations, but neither for their warmups nor for their surges to return.
 func (f *forecast) selectFinalStarts(headroom float64) {
 	getWatts := func(id region.ServiceID) float64 { return float64(max(1, f.plan.Services[id].StartWatts)) }
-	remainingWatts := f.tuning.final * headroom
+	remainingWatts := finalRatio * headroom
 	for _, id := range f.sortBulk(func(id region.ServiceID) float64 {
-		return f.services[id].costSeconds*headroom/getWatts(id) - f.tuning.tail*f.services[id].startSeconds
+		return f.services[id].costSeconds*headroom/getWatts(id) - tailFactor*f.services[id].startSeconds
 	}) {
 		predicted := &f.services[id]
 		predicted.finalCount = math.Floor(min(remainingWatts/getWatts(id), predicted.countBulk()))

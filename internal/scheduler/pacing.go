@@ -30,7 +30,7 @@ func newPacing(compiled *plan.Plan, speed clock.Speed) pacing {
 		total += float64(service.StartEstimate) * float64(len(service.Instances))
 		count += float64(len(service.Instances))
 	}
-	return pacing{maxInterval: min(speed.ToClock(time.Duration(total/max(1, count)))/time.Duration(getTuning("pace", passesPerStart)), 10*minPassInterval)}
+	return pacing{maxInterval: min(speed.ToClock(time.Duration(total/max(1, count)))/passesPerStart, 10*minPassInterval)}
 }
 
 func (p *pacing) notePass(now clock.Instant, blockedCount int) {

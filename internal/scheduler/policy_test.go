@@ -86,3 +86,13 @@ func TestGroupBackfillsButSingleStartWaitsForABlockedGroup(t *testing.T) {
 		l.expectStarting(expected)
 	}
 }
+
+func TestDefaultKeepsOneRoundOfLongWarmupsForTheEnd(t *testing.T) {
+	l := newTestLeader(t, PolicyDefault, formatOneMachine(10)+`
+  - {name: cache, min_ready: 1, start_estimate: 5s, warmup: 10m, machines: `+repeatMachine(12)+`}
+  - {name: web, min_ready: 1, machines: `+repeatMachine(90)+`}`)
+	l.expectStarting(startCounts{"cache": 3, "web": 5})
+	l.reportStarts("cache", region.PhaseRunning)
+	l.reportStarts("web", region.PhaseRunning)
+	l.expectStarting(startCounts{"web": 10})
+}

@@ -20,7 +20,6 @@ import (
 	"lumen/internal/region"
 	"lumen/internal/rehearsal"
 	"lumen/internal/scenario"
-	"lumen/internal/scheduler"
 )
 
 // DefaultTimeLimit is far above any recovery. It bounds a run, whose idle time costs heartbeats.
@@ -131,7 +130,7 @@ func newSimulator(config Config) *simulator {
 	}
 	s.scheduleHeartbeats()
 	s.scheduleFaults()
-	if len(s.plan.Instances) >= minHugePageInstances && scheduler.Tuning["huge"] > 0 {
+	if len(s.plan.Instances) >= minHugePageInstances {
 		requestHugePages()
 	}
 	return s
