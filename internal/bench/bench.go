@@ -1,11 +1,13 @@
 // Package bench offers an open-loop load of ready records and lookups to real ledger nodes, relays
-// and agents on one host, and checks every answer. docs/bench.md describes the method.
+// and agents, and checks every answer. docs/bench.md describes the method.
 package bench
 
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"slices"
 	"time"
@@ -13,17 +15,21 @@ import (
 	"lumen/client"
 	"lumen/internal/clock"
 	"lumen/internal/datadir"
+	"lumen/internal/localcluster"
 	"lumen/internal/plan"
+	"lumen/internal/region"
 	"lumen/internal/workload"
 )
 
 const (
-	setupTimeout  = 3 * time.Minute
-	leaderTimeout = 15 * time.Second
+	directoryPattern = "lumen-bench-"
+	setupTimeout     = 3 * time.Minute
+	leaderTimeout    = 30 * time.Second
 	// settleTime separates the last grant from the load.
 	settleTime = 2 * time.Second
 	// maxMultiplier limits Config.LookupCount and Config.CopyCount.
 	maxMultiplier = 100
+	maxHostCount  = 1000
 )
 
 // Config describes one run.
@@ -37,6 +43,15 @@ type Config struct {
 	CopyCount   int    // how often each lookup, and each request on each upstream hop, is sent
 	Directory   string // receives the cluster and is kept; "" means a temporary one
 	Executable  string // the lumen binary
+	// HasUndeclaredLookups leaves the dependencies out of the plan, so that a machine's first lookup of each asks its relay.
+	HasUndeclaredLookups bool
+	// HasEmbeddedAgents runs each agent's logic inside its relay, without sockets or discovery.
+	HasEmbeddedAgents bool
+	// With HostCount above 0, that many hosts join at Endpoint and run the machines. The ledger nodes use the ports above it.
+	HostCount int
+	Endpoint  netip.AddrPort
+	// IsProfiled writes each process's CPU profile of the load to Directory.
+	IsProfiled bool
 }
 
 func (c Config) checkRanges() error {
@@ -49,6 +64,12 @@ func (c Config) checkRanges() error {
 		return fmt.Errorf("lookups %d is outside the range 0 to %d", c.LookupCount, maxMultiplier)
 	case c.CopyCount < 1 || c.CopyCount > maxMultiplier:
 		return fmt.Errorf("copies %d is outside the range 1 to %d", c.CopyCount, maxMultiplier)
+	case c.HasEmbeddedAgents && c.LookupCount > 0:
+		return fmt.Errorf("lookups is %d, expected 0 with --embedded-agents", c.LookupCount)
+	case c.HostCount < 0 || c.HostCount > maxHostCount || c.HostCount > 0 != c.Endpoint.IsValid():
+		return fmt.Errorf("hosts is %d, expected 1 to %d with --listen and 0 without", c.HostCount, maxHostCount)
+	case c.IsProfiled && c.Directory == "":
+		return errors.New("--profile needs --dir")
 	}
 	return nil
 }
@@ -58,14 +79,27 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	if err := config.checkRanges(); err != nil {
 		return Result{}, err
 	}
-	declared, err := generateRegion(config.Region)
+	declared, err := generateRegion(config)
 	if err != nil {
 		return Result{}, err
 	}
+	declared, reservation, err := localcluster.AssignAddresses(declared, localcluster.AddressOptions{MapAll: true})
+	if err != nil {
+		return Result{}, err
+	}
+	defer reservation.Release()
+	if config.HostCount > 0 {
+		for i := range declared.Orchestrator.Nodes {
+			node := &declared.Orchestrator.Nodes[i]
+			node.Address, node.Port = config.Endpoint.Addr(), config.Endpoint.Port()+1+uint16(i)
+		}
+	}
 	compiled := plan.Compile(declared)
-	config.Rate = cmp.Or(config.Rate, float64(len(compiled.Instances))/config.Duration.Seconds())
+	instanceCount := float64(len(compiled.Instances))
+	config.Rate = cmp.Or(config.Rate, instanceCount/config.Duration.Seconds())
+	config.Duration = min(config.Duration, time.Duration(instanceCount/config.Rate*float64(time.Second)))
 	if config.Directory == "" {
-		if config.Directory, err = os.MkdirTemp("", "lumen-bench-"); err != nil {
+		if config.Directory, err = os.MkdirTemp("", directoryPattern); err != nil {
 			return Result{}, err
 		}
 		defer os.RemoveAll(config.Directory)
@@ -76,78 +110,72 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	}
 
 	ctx, cancel := context.WithCancelCause(ctx)
+	defer c.reapers.Wait()
 	defer cancel(nil)
-	defer c.killProcesses()
 	watchdog := time.AfterFunc(setupTimeout, func() { cancel(fmt.Errorf("timeout after %v", setupTimeout)) })
+	setupTime := clock.Now()
 	if err := c.startProcesses(ctx, compiled); err != nil {
-		return Result{}, fmt.Errorf("wait for all grants: %w; --dir keeps bench.log", cmp.Or(context.Cause(ctx), err))
+		return Result{}, fmt.Errorf("wait for all grants: %w; --dir keeps %s", cmp.Or(context.Cause(ctx), err), localcluster.LogFile)
 	}
 	watchdog.Stop()
-	return c.measureLoad(ctx)
+	setupSeconds := clock.Now().Sub(setupTime).Seconds()
+	result, err := c.measureLoad(ctx)
+	if err != nil {
+		return Result{}, fmt.Errorf("measure the load: %w; --dir keeps %s", cmp.Or(context.Cause(ctx), err), localcluster.LogFile)
+	}
+	result.SetupSeconds = setupSeconds
+	return result, nil
 }
 
 func (c *cluster) measureLoad(ctx context.Context) (Result, error) {
-	startTime := clock.Now().Add(settleTime)
-	for _, worker := range c.listWorkers() {
-		if err := worker.encoder.Encode(startTime); err != nil {
-			return Result{}, err
-		}
-	}
-	before, err := c.readLeader(ctx)
+	before, err := c.readLeader(ctx, 0)
 	if err != nil {
 		return Result{}, err
 	}
-	time.Sleep(startTime.Sub(clock.Now()))
-	groups := [][]*process{{before.process}, c.relayWorkers, c.agentWorkers}
-	cpuBefore, err := readCPUSeconds(groups...)
+	nodes, relays, agents, err := c.collectSamples(clock.Now().Add(settleTime))
 	if err != nil {
-		return Result{}, err
+		return Result{}, fmt.Errorf("read the samples of a worker: %w", err)
 	}
-	var total samples
-	for _, worker := range c.listWorkers() {
-		var collected samples
-		if err := worker.decoder.Decode(&collected); err != nil {
-			return Result{}, fmt.Errorf("read the samples of a worker: %w; --dir keeps bench.log", cmp.Or(context.Cause(ctx), err))
-		}
-		total.addSamples(collected)
-	}
-	elapsed := clock.Now().Sub(startTime)
-	cpuAfter, err := readCPUSeconds(groups...)
-	if err != nil {
-		return Result{}, err
-	}
-	getCores := func(group int) float64 { return (cpuAfter[group] - cpuBefore[group]) / elapsed.Seconds() }
-	after, err := c.readLeader(ctx)
+	total := sumSamples([]samples{relays, agents})
+	after, err := c.readLeader(ctx, total.AcknowledgedIndex)
+	leader := nodes[after.position]
 	return Result{
 		OfferedRate: c.config.Rate, AcknowledgedRate: float64(len(total.Acknowledgements)) / max(total.LastAcknowledgement, 1).Seconds(),
 		Offered: total.OfferedCount, Acknowledged: len(total.Acknowledgements), ReadyInLedger: after.readyCount,
 		Acknowledgement: computePercentiles(total.Acknowledgements), Lookups: total.Lookups, Resolution: computePercentiles(total.Resolutions),
-		LedgerEntries: after.CommitIndex - before.CommitIndex, Elections: after.Term - before.Term,
-		LeaderCores: getCores(0), CoresPerRelay: getCores(1) / float64(c.relayCount), AgentCores: getCores(2),
+		LedgerEntries: after.CommitIndex - before.CommitIndex, Elections: after.Term - before.Term, Suspensions: leader.SuspensionCount,
+		LeaderCores: leader.Cores, LeaderMebibytes: leader.PeakMebibytes,
+		CoresPerRelay: relays.Cores / float64(c.relayCount), AgentCores: agents.Cores,
 	}, err
 }
 
 type leaderStatus struct {
 	client.NodeStatus
-	process    *process
+	position   int
 	readyCount int
 }
 
-func (c *cluster) readLeader(ctx context.Context) (leader leaderStatus, err error) {
+// countsAllRecords reports whether a ready count includes every record up to acknowledgedIndex. A
+// status may be cached, and its count omits the records of suspended machines.
+func countsAllRecords(progress *client.Progress, acknowledgedIndex region.LedgerIndex) bool {
+	return progress != nil && progress.LedgerIndex >= uint64(acknowledgedIndex) && progress.Machines.Confirmed == progress.Machines.Total
+}
+
+func (c *cluster) readLeader(ctx context.Context, acknowledgedIndex region.LedgerIndex) (leader leaderStatus, err error) {
 	operator, err := client.NewOperator(c.layout.GetOperatorConfigPath())
 	if err != nil {
 		return leader, err
 	}
 	defer operator.Close()
-	ctx, cancel := context.WithTimeoutCause(ctx, leaderTimeout, fmt.Errorf("no leader had current data within %v", leaderTimeout))
+	ctx, cancel := context.WithTimeoutCause(ctx, leaderTimeout, fmt.Errorf("no leader had confirmed all machines within %v", leaderTimeout))
 	defer cancel()
 	err = waitUntil(ctx, func() bool {
 		status, err := operator.GetStatus(ctx)
-		if err != nil || status.Progress == nil {
+		if err != nil || !countsAllRecords(status.Progress, acknowledgedIndex) {
 			return false
 		}
 		position := slices.IndexFunc(status.Nodes, func(node client.NodeStatus) bool { return node.Name == status.Leader })
-		leader = leaderStatus{status.Nodes[position], c.nodes[position], status.Progress.Instances.Ready}
+		leader = leaderStatus{status.Nodes[position], position, status.Progress.Instances.Ready}
 		return true
 	})
 	return leader, err

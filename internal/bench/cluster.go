@@ -1,176 +1,155 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"encoding/gob"
-	"errors"
-	"fmt"
-	"math/rand/v2"
-	"net/netip"
-	"os"
-	"os/exec"
+	"io"
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
 	"syscall"
+	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
+	"lumen/internal/clock"
+	"lumen/internal/column"
 	"lumen/internal/datadir"
-	"lumen/internal/manifest"
+	"lumen/internal/localcluster"
 	"lumen/internal/plan"
 	"lumen/internal/region"
-	"lumen/internal/workload"
 )
 
 // WorkerCommand is the hidden subcommand that calls RunWorker.
 const WorkerCommand = "bench-worker"
 
-// These keep a worker below about 12,000 descriptors.
 const (
-	agentsPerWorker = 1000
-	relaysPerWorker = 20
+	// maxAgentsPerWorker keeps a worker below about 15,000 descriptors.
+	maxAgentsPerWorker = 1250
+	// maxStartingAgents keeps the setup from overloading the host (journal/bench.md).
+	maxStartingAgents = 5000
+	// On a saturated host the agents would otherwise starve the relays and nodes, which have their own hosts in a real region.
+	relayNiceness, agentNiceness = 3, 10
 )
 
-// maxStartingAgents keeps the setup from overloading the host (journal/bench.md).
-const maxStartingAgents = 3000
-
-const unlimitedBudget = 1_000_000_000 * region.Watt
-
-func formatNodeName(index int) string { return fmt.Sprintf("node-%d", index+1) }
-
-// generateRegion returns a region on loopback addresses in which every instance is granted at once.
-func generateRegion(options workload.Options) (*manifest.Manifest, error) {
-	declared, _, err := workload.Generate(options)
-	if err != nil {
-		return nil, err
-	}
-	// Drills use the blocks from 127.64.0.1.
-	address := netip.AddrFrom4([4]byte{127, byte(128 + rand.N(120)), byte(rand.N(256)), 0})
-	for i := range declared.Orchestrator.Nodes {
-		address = address.Next()
-		declared.Orchestrator.Nodes[i].Name, declared.Orchestrator.Nodes[i].Address = formatNodeName(i), address
-	}
-	for i := range declared.Machines {
-		address = address.Next()
-		declared.Machines[i].Address, declared.Machines[i].MaxStarts = address, 0
-	}
-	for i := range declared.Domains {
-		declared.Domains[i].Budget = unlimitedBudget
-	}
-	declared.Orchestrator.DependsOn = nil
-	for i := range declared.Services {
-		declared.Services[i].Policy, declared.Services[i].DependsOn = manifest.NewPolicy(), nil
-	}
-	return declared, nil
-}
-
 type process struct {
-	command *exec.Cmd
-	encoder *gob.Encoder
-	decoder *gob.Decoder
+	encoder     *gob.Encoder
+	decoder     *gob.Decoder
+	clockOffset time.Duration // of another host
 }
 
-// cluster is the processes of a run. Relays have workers of their own, which separates their CPU time.
+// cluster is the workers of a run. Relays have their own, which separates their CPU time.
 type cluster struct {
 	config                            Config
 	layout                            datadir.Layout
 	nodes, relayWorkers, agentWorkers []*process
+	processes                         []*process // all of these, each once
 	relayCount                        int
+	reapers                           sync.WaitGroup
 }
 
-// startProcesses must be followed by killProcesses, also after an error.
+// startProcesses returns once all instances are granted. The processes are killed when ctx ends.
 func (c *cluster) startProcesses(ctx context.Context, compiled *plan.Plan) error {
 	for _, node := range c.layout.Cluster.Nodes {
-		if _, err := c.startProcess(ctx, &c.nodes, nil, "server", c.layout.GetNodeDirectory(node.Name)); err != nil {
+		if _, err := c.startProcess(ctx, &c.nodes, workerConfig{Node: node.Name}, 0); err != nil {
 			return err
 		}
 	}
-	var relays, others []region.MachineID
-	for id := range region.MachineID(len(compiled.Machines)) {
-		if slices.Index(compiled.GetRelayGroup(id).Candidates, id) == 0 {
-			relays = append(relays, id)
-		} else {
-			others = append(others, id)
-		}
+	sets := c.divideMachines(compiled)
+	if c.config.HostCount > 0 {
+		return c.startHosts(ctx, compiled, sets)
 	}
-	c.relayCount = len(relays)
-	if err := c.startWorkers(ctx, &c.relayWorkers, relays, relaysPerWorker); err != nil {
-		return err
-	}
-	return c.startWorkers(ctx, &c.agentWorkers, others, min(agentsPerWorker, 2*len(others)/runtime.NumCPU()+1))
+	return c.startMachines(ctx, sets[0])
 }
 
-// startWorkers returns once all instances of machines are granted.
-func (c *cluster) startWorkers(ctx context.Context, group *[]*process, machines []region.MachineID, machinesPerWorker int) error {
+// machineSet is the machines of some relay groups. Relays holds the first candidate of each.
+type machineSet struct{ Relays, Others []region.MachineID }
+
+// divideMachines returns one set per host.
+func (c *cluster) divideMachines(compiled *plan.Plan) []machineSet {
+	sets := make([]machineSet, max(1, c.config.HostCount))
+	for id := range region.MachineID(len(compiled.Machines)) {
+		group, set := compiled.GetRelayGroup(id), &sets[c.relayCount%len(sets)]
+		if slices.Index(group.Candidates, id) != 0 {
+			continue
+		}
+		c.relayCount++
+		if set.Relays = append(set.Relays, id); !c.config.HasEmbeddedAgents {
+			set.Others = append(set.Others, slices.DeleteFunc(slices.Clone(group.Machines), func(other region.MachineID) bool { return other == id })...)
+		}
+	}
+	return sets
+}
+
+func (c *cluster) startMachines(ctx context.Context, machines machineSet) error {
+	if err := c.startWorkers(ctx, &c.relayWorkers, machines.Relays, relayNiceness); err != nil {
+		return err
+	}
+	return c.startWorkers(ctx, &c.agentWorkers, machines.Others, agentNiceness)
+}
+
+// startWorkers spreads machines over about one process per two cores, and returns once all their instances are granted.
+func (c *cluster) startWorkers(ctx context.Context, group *[]*process, machines []region.MachineID, niceness int) error {
+	machinesPerWorker := min(maxAgentsPerWorker, max(0, 2*len(machines)-1)/runtime.NumCPU()+1)
 	var starting errgroup.Group
 	starting.SetLimit(maxStartingAgents / machinesPerWorker)
 	for chunk := range slices.Chunk(machines, machinesPerWorker) {
-		// Dozens of workers, each with a thread for every core, would spend their time in the schedulers.
-		started, err := c.startProcess(ctx, group, []string{"GOMAXPROCS=2"}, WorkerCommand)
+		// Dozens of workers with several threads each would spend their time waking them.
+		started, err := c.startProcess(ctx, group, workerConfig{Machines: chunk}, niceness, "GOMAXPROCS=1")
 		if err != nil {
 			return err
 		}
-		starting.Go(func() error {
-			if err := started.encoder.Encode(workerConfig{Config: c.config, Root: c.layout.Root, Machines: chunk}); err != nil {
-				return err
-			}
-			return started.decoder.Decode(new(bool))
-		})
+		starting.Go(func() error { return started.decoder.Decode(new(bool)) })
 	}
 	return starting.Wait()
 }
 
-func (c *cluster) startProcess(ctx context.Context, group *[]*process, defaultEnvironment []string, arguments ...string) (*process, error) {
-	log, err := os.OpenFile(filepath.Join(c.layout.Root, "bench.log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+func (c *cluster) startProcess(ctx context.Context, group *[]*process, config workerConfig, niceness int, environment ...string) (*process, error) {
+	socket, input, err := localcluster.CreateSocketPair()
 	if err != nil {
 		return nil, err
 	}
-	defer log.Close()
-	command := exec.CommandContext(ctx, c.config.Executable, arguments...)
-	command.Env, command.Stderr = append(defaultEnvironment, os.Environ()...), log
-	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
-	input, inputErr := command.StdinPipe()
-	output, outputErr := command.StdoutPipe()
-	if err := errors.Join(inputErr, outputErr); err != nil {
+	defer input.Close()
+	pid, err := localcluster.Command{
+		Executable: c.config.Executable, Arguments: []string{"lumen", WorkerCommand}, Environment: environment,
+		LogPath: filepath.Join(c.layout.Root, localcluster.LogFile), Input: input, SharesSession: niceness > 0,
+	}.Start()
+	if err != nil {
+		socket.Close()
 		return nil, err
 	}
-	if err := command.Start(); err != nil {
-		return nil, err
-	}
-	started := &process{command, gob.NewEncoder(input), gob.NewDecoder(output)}
-	*group = append(*group, started)
-	return started, nil
+	_ = syscall.Setpriority(syscall.PRIO_PGRP, pid, niceness) // fails if the niceness is already higher
+	c.reapers.Go(func() {
+		defer socket.Close()
+		<-ctx.Done()
+		_ = syscall.Kill(pid, syscall.SIGKILL)
+		localcluster.ReapProcess(pid, 0)
+	})
+	started := c.addProcess(socket, group)
+	config.Config = c.config
+	return started, started.encoder.Encode(config)
 }
 
-func (c *cluster) listWorkers() []*process { return slices.Concat(c.relayWorkers, c.agentWorkers) }
-
-func (c *cluster) killProcesses() {
-	processes := append(c.listWorkers(), c.nodes...)
-	for _, p := range processes {
-		_ = p.command.Process.Kill()
-	}
-	for _, p := range processes {
-		_ = p.command.Wait()
-	}
+func (c *cluster) addProcess(socket io.ReadWriter, group *[]*process) *process {
+	added := &process{encoder: gob.NewEncoder(socket), decoder: gob.NewDecoder(socket)}
+	c.processes, *group = append(c.processes, added), append(*group, added)
+	return added
 }
 
-// readCPUSeconds returns the user and system time of each group of processes.
-func readCPUSeconds(groups ...[]*process) ([]float64, error) {
-	seconds := make([]float64, len(groups))
-	for i, group := range groups {
-		for _, p := range group {
-			entry, err := procfs.NewProc(p.command.Process.Pid)
-			if err != nil {
-				return nil, err
-			}
-			stat, err := entry.Stat()
-			if err != nil {
-				return nil, err
-			}
-			seconds[i] += stat.CPUTime()
+// collectSamples starts the load, and returns after its end.
+func (c *cluster) collectSamples(startTime clock.Instant) (nodes []samples, relays, agents samples, err error) {
+	for _, worker := range c.processes {
+		err = cmp.Or(err, worker.encoder.Encode(startTime.Add(worker.clockOffset)))
+	}
+	readSamples := func(worker *process) (collected samples) {
+		if err == nil {
+			err = worker.decoder.Decode(&collected)
 		}
+		return collected
 	}
-	return seconds, nil
+	nodes = column.Map(c.nodes, readSamples)
+	relays, agents = sumSamples(column.Map(c.relayWorkers, readSamples)), sumSamples(column.Map(c.agentWorkers, readSamples))
+	return nodes, relays, agents, err
 }

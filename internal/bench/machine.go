@@ -2,13 +2,21 @@ package bench
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"net"
+	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/valyala/fasthttp"
+
 	"lumen/client"
+	"lumen/internal/agent"
 	"lumen/internal/discovery"
 	"lumen/internal/history"
+	"lumen/internal/localcluster"
 	"lumen/internal/region"
 	"lumen/internal/supervisor"
 )
@@ -18,17 +26,47 @@ type machine struct {
 	supervisor.EmulationInspector
 	worker          *worker
 	lookUpInProcess discovery.LookupFunc
-	discovery       *client.Discovery
+	discovery       *fasthttp.HostClient
 	reportState     func(region.InstanceState)
-	unacknowledged  []sentReport // only the agent's goroutine uses it
+
+	// Only the agent's goroutine uses these: the scheduled times of its unacknowledged reports, in
+	// order, and the sequence numbers of those that it has seen.
+	offsets   []time.Duration
+	sequences []region.Sequence
 
 	mutex  sync.Mutex
 	grants map[region.InstanceID]region.Grant
 }
 
-type sentReport struct {
-	sequence region.Sequence
-	instance region.InstanceID
+const bootID = "bench"
+
+func (w *worker) addMachine(id region.MachineID) *machine {
+	m := &machine{worker: w, grants: map[region.InstanceID]region.Grant{}}
+	for _, instance := range w.plan.Machines[id].Instances {
+		m.offsets = append(m.offsets, w.offsets[instance])
+	}
+	slices.Sort(m.offsets)
+	w.machines[id] = m
+	w.pendingCount.Add(int64(len(m.offsets)))
+	return m
+}
+
+// prepareAgent returns the function that runs the production agent of a machine.
+func (w *worker) prepareAgent(id region.MachineID) (run func(context.Context) error, err error) {
+	m, declared, store := w.addMachine(id), &w.plan.Machines[id], discovery.NewStore()
+	m.lookUpInProcess = discovery.NewLookupFunc(store, id)
+	endpoint, network := netip.AddrPortFrom(declared.Address, discovery.DefaultHTTPPort), localcluster.MachineNetwork{Source: declared.Address}
+	m.discovery = &fasthttp.HostClient{
+		Addr: endpoint.String(), MaxIdleConnDuration: time.Hour, MaxConns: 1, MaxConnWaitTimeout: drainTimeout, NoDefaultUserAgentHeader: true,
+		Dial: func(string) (net.Conn, error) { return network.Dial(context.Background(), endpoint) },
+	}
+	return func(ctx context.Context) error {
+		return agent.Run(ctx, agent.Config{
+			Directory: w.layout.GetMachineDirectory(declared.Name), BootID: bootID, DiscoveryAddress: declared.Address,
+			OpenRunner: m.openRunner, Recorder: m.recordEvent, Logger: w.logger, Network: network,
+			Plans: w.plans, Store: store, DuplicateCount: w.config.CopyCount - 1,
+		})
+	}, nil
 }
 
 func (m *machine) openRunner(config supervisor.Config) (supervisor.Runner, []region.InstanceState, error) {
@@ -56,34 +94,52 @@ func (*machine) SetSpecs(map[region.InstanceID]supervisor.Spec) {}
 
 func (*machine) Close() error { return nil }
 
-func (m *machine) reportReady(instance region.InstanceID) {
+func (m *machine) getGrant(instance region.InstanceID) region.Grant {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.reportState(region.InstanceState{Grant: m.grants[instance], Phase: region.PhaseRunning})
+	return m.grants[instance]
 }
 
 // recordEvent times each report from its scheduled time to the agent's receipt of its commit.
 func (m *machine) recordEvent(event history.Event) {
-	w := m.worker
 	if event.Kind == history.ReportSent && event.Phase.IsReady() {
-		m.unacknowledged = append(m.unacknowledged, sentReport{event.Sequence, w.plan.Services[event.Service].Instances[event.Index]})
+		m.sequences = append(m.sequences, event.Sequence)
 	}
 	if event.Kind != history.ReportAcknowledged {
 		return
 	}
+	w := m.worker
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for ; len(m.unacknowledged) > 0 && m.unacknowledged[0].sequence <= event.Sequence; m.unacknowledged = m.unacknowledged[1:] {
-		offset := event.Time.Sub(w.startTime)
-		w.samples.Acknowledgements = append(w.samples.Acknowledgements, offset-w.offsets[m.unacknowledged[0].instance])
-		w.samples.LastAcknowledgement = max(w.samples.LastAcknowledgement, offset)
-		w.pendingCount.Add(-1)
+	count, _ := slices.BinarySearch(m.sequences, event.Sequence+1)
+	offset := event.Time.Sub(w.startTime)
+	for _, scheduled := range m.offsets[:count] {
+		w.samples.Acknowledgements = append(w.samples.Acknowledgements, offset-scheduled)
 	}
+	m.offsets, m.sequences = m.offsets[count:], slices.Delete(m.sequences, 0, count)
+	w.samples.LastAcknowledgement = max(w.samples.LastAcknowledgement, offset)
+	w.samples.AcknowledgedIndex = max(w.samples.AcknowledgedIndex, event.LedgerIndex)
+	w.pendingCount.Add(int64(-count))
+}
+
+// fetchAnswer does not use package client, whose two goroutines per connection cost more than the agent's answer.
+func (m *machine) fetchAnswer(ctx context.Context, name string) (reply client.Answer, err error) {
+	if err := ctx.Err(); err != nil {
+		return reply, err
+	}
+	status, body, err := m.discovery.Get(nil, "http://"+m.discovery.Addr+"/v1/services/"+name)
+	if err != nil {
+		return reply, err
+	} else if status != fasthttp.StatusOK {
+		return reply, fmt.Errorf("look up service %q: HTTP status %d", name, status)
+	}
+	err = json.Unmarshal(body, &reply)
+	return reply, err
 }
 
 // lookUpOverSocket also checks each listed machine and endpoint against the plan.
 func (m *machine) lookUpOverSocket(ctx context.Context, name string) (discovery.Answer, error) {
-	reply, err := m.discovery.LookUp(ctx, name, discovery.DefaultLimit)
+	reply, err := m.fetchAnswer(ctx, name)
 	if err != nil {
 		return discovery.Answer{}, err
 	}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"lumen/internal/region"
 )
 
 var (
@@ -13,7 +15,7 @@ var (
 	errStale = errors.New("stale answer")
 )
 
-// Result is the outcome of a run. All figures cover the load only, not the setup.
+// Result is the outcome of a run. Rates, counts and cores cover the load only.
 type Result struct {
 	OfferedRate      float64 `json:"offered_per_second"`
 	AcknowledgedRate float64 `json:"acknowledged_per_second"`
@@ -28,15 +30,19 @@ type Result struct {
 	LedgerEntries uint64      `json:"ledger_entries"`
 	Elections     uint64      `json:"elections"`
 	LeaderCores   float64     `json:"leader_cores"`
+	Suspensions   int         `json:"suspensions"`
+	// LeaderMebibytes is the peak resident memory, and SetupSeconds the time from the first process to the last grant.
+	LeaderMebibytes int     `json:"leader_mebibytes"`
+	SetupSeconds    float64 `json:"setup_seconds"`
 	// CoresPerRelay is the mean over the first relay candidates, each with its own agent.
 	CoresPerRelay float64 `json:"cores_per_relay"`
 	// AgentCores is the sum over all other agents, with the load generator and its checks.
 	AgentCores float64 `json:"agent_cores"`
 }
 
-// IsCorrect reports whether every record and answer passed its check, without an election.
+// IsCorrect reports whether every record and answer passed its check, without an election or a suspension.
 func (r Result) IsCorrect() bool {
-	return r.Acknowledged == r.Offered && r.ReadyInLedger == r.Offered && r.Lookups.ExampleError == "" && r.Elections == 0
+	return r.Acknowledged == r.Offered && r.ReadyInLedger == r.Offered && r.Lookups.ExampleError == "" && r.Elections == 0 && r.Suspensions == 0
 }
 
 func (r Result) String() string {
@@ -49,8 +55,8 @@ func (r Result) String() string {
 	if r.Lookups.ExampleError != "" {
 		text += "example  " + r.Lookups.ExampleError + "\n"
 	}
-	return text + fmt.Sprintf("ledger   %d entries, %d elections\ncores    leader %.2f, each relay %.3f, agents and load %.1f",
-		r.LedgerEntries, r.Elections, r.LeaderCores, r.CoresPerRelay, r.AgentCores)
+	return text + fmt.Sprintf("ledger   %d entries, %d elections, %d suspensions, leader %d MiB, setup %.0f s\ncores    leader %.2f, each relay %.3f, agents and load %.1f",
+		r.LedgerEntries, r.Elections, r.Suspensions, r.LeaderMebibytes, r.SetupSeconds, r.LeaderCores, r.CoresPerRelay, r.AgentCores)
 }
 
 // Percentiles summarizes latencies in milliseconds.
@@ -115,13 +121,22 @@ type samples struct {
 	OfferedCount                  int
 	Acknowledgements, Resolutions []time.Duration
 	LastAcknowledgement           time.Duration
+	AcknowledgedIndex             region.LedgerIndex
 	Lookups                       LookupCounts
+	Cores                         float64
+	// These are not summed.
+	PeakMebibytes, SuspensionCount int
 }
 
-func (s *samples) addSamples(other samples) {
-	s.OfferedCount += other.OfferedCount
-	s.Acknowledgements = append(s.Acknowledgements, other.Acknowledgements...)
-	s.Resolutions = append(s.Resolutions, other.Resolutions...)
-	s.LastAcknowledgement = max(s.LastAcknowledgement, other.LastAcknowledgement)
-	s.Lookups.addCounts(other.Lookups)
+func sumSamples(parts []samples) (sum samples) {
+	for _, part := range parts {
+		sum.OfferedCount += part.OfferedCount
+		sum.Acknowledgements = append(sum.Acknowledgements, part.Acknowledgements...)
+		sum.Resolutions = append(sum.Resolutions, part.Resolutions...)
+		sum.LastAcknowledgement = max(sum.LastAcknowledgement, part.LastAcknowledgement)
+		sum.AcknowledgedIndex = max(sum.AcknowledgedIndex, part.AcknowledgedIndex)
+		sum.Lookups.addCounts(part.Lookups)
+		sum.Cores += part.Cores
+	}
+	return sum
 }

@@ -11,11 +11,8 @@ import (
 	"lumen/internal/region"
 )
 
-const (
-	// maxStaleness is the bound of promise P5.
-	maxStaleness = 5 * time.Second
-	zipfExponent = 1.1
-)
+// maxStaleness is the bound of promise P5.
+const maxStaleness = 5 * time.Second
 
 // schedule is the load of a run. Every worker derives the same one from the seed, so each can check
 // an answer about any instance without communication. Offsets count from the start of the load.
@@ -30,7 +27,7 @@ type schedule struct {
 func newSchedule(compiled *plan.Plan, config Config) *schedule {
 	s := &schedule{
 		plan: compiled, duration: config.Duration, offsets: make([]time.Duration, len(compiled.Instances)),
-		serviceOffsets: make([][]time.Duration, len(compiled.Services)), dependencies: make([][]region.ServiceID, len(compiled.Services)),
+		serviceOffsets: make([][]time.Duration, len(compiled.Services)),
 	}
 	random := rand.New(rand.NewPCG(config.Region.Seed, 1))
 	for position, instance := range random.Perm(len(compiled.Instances)) {
@@ -40,16 +37,7 @@ func newSchedule(compiled *plan.Plan, config Config) *schedule {
 			s.serviceOffsets[service] = append(s.serviceOffsets[service], offset)
 		}
 	}
-	byPopularity := random.Perm(len(compiled.Services))
-	ranks := rand.NewZipf(random, zipfExponent, 1, uint64(len(byPopularity)-1))
-	for service, targets := range s.dependencies {
-		for len(targets) < min(config.LookupCount, len(byPopularity)) {
-			if target := region.ServiceID(byPopularity[ranks.Uint64()]); !slices.Contains(targets, target) {
-				targets = append(targets, target)
-			}
-		}
-		s.dependencies[service] = targets
-	}
+	s.dependencies, _ = drawLookupTargets(config, len(compiled.Services))
 	return s
 }
 
@@ -58,23 +46,43 @@ func (s *schedule) countReady(service region.ServiceID, offset time.Duration) in
 	return count
 }
 
+// hasRepeats needs one pass for the usual answer, an ascending list that has been rotated.
+func hasRepeats(instances []region.InstanceID) bool {
+	if len(instances) == 0 {
+		return false
+	}
+	descentCount, previous := 0, instances[len(instances)-1]
+	for _, instance := range instances {
+		if instance <= previous {
+			descentCount++
+		}
+		previous = instance
+	}
+	return descentCount > 1 && len(slices.Compact(slices.Sorted(slices.Values(instances)))) < len(instances)
+}
+
 // checkAnswer checks the answer to a lookup that ran between two offsets. Staleness counts from an
 // instance's scheduled time, not from its commit, so a slow write also fails the check.
 func (s *schedule) checkAnswer(service region.ServiceID, answer discovery.Answer, sent, received time.Duration) error {
-	if limit := s.countReady(service, received); answer.ReadyCount > limit {
-		return fmt.Errorf("%w: ready_count is %d, but %d instances have reported", errWrong, answer.ReadyCount, limit)
+	offsets := s.serviceOffsets[service]
+	if count := answer.ReadyCount; count > len(offsets) || count > 0 && offsets[count-1] > received {
+		return fmt.Errorf("%w: ready_count is %d, but %d instances have reported", errWrong, answer.ReadyCount, s.countReady(service, received))
 	}
 	if len(answer.Instances) != min(answer.ReadyCount, discovery.DefaultLimit) {
 		return fmt.Errorf("%w: %d instances are listed with ready_count %d", errWrong, len(answer.Instances), answer.ReadyCount)
 	}
-	for i, instance := range answer.Instances {
-		hasReported := s.offsets[instance] <= received && s.offsets[instance] < s.duration
-		if !hasReported || s.plan.Instances[instance].Service != service || slices.Contains(answer.Instances[:i], instance) {
-			return fmt.Errorf("%w: %s is unready, repeated or of another service", errWrong, s.plan.FormatInstance(instance))
+	if hasRepeats(answer.Instances) {
+		return fmt.Errorf("%w: an instance is repeated in %v", errWrong, answer.Instances)
+	}
+	// Compile gives the instances of a service consecutive IDs.
+	declared, latestOffset := s.plan.Services[service].Instances, min(received, s.duration-1)
+	for _, instance := range answer.Instances {
+		if s.offsets[instance] > latestOffset || int(instance-declared[0]) >= len(declared) {
+			return fmt.Errorf("%w: %s is unready or of another service", errWrong, s.plan.FormatInstance(instance))
 		}
 	}
-	if required := s.countReady(service, sent-maxStaleness); answer.ReadyCount < required || answer.Age >= maxStaleness {
-		return fmt.Errorf("%w: ready_count is %d at age %v, expected at least %d", errStale, answer.ReadyCount, answer.Age, required)
+	if count := answer.ReadyCount; count < len(offsets) && offsets[count] <= sent-maxStaleness || answer.Age >= maxStaleness {
+		return fmt.Errorf("%w: ready_count is %d at age %v, expected at least %d", errStale, count, answer.Age, s.countReady(service, sent-maxStaleness))
 	}
 	return nil
 }

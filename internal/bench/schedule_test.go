@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lumen/client"
 	"lumen/internal/discovery"
 	"lumen/internal/plan"
 	"lumen/internal/region"
@@ -14,7 +15,7 @@ import (
 func TestCheckAnswerDetectsViolations(t *testing.T) {
 	load := &schedule{
 		plan: &plan.Plan{
-			Services:  []plan.Service{{Name: "db"}, {Name: "web"}},
+			Services:  []plan.Service{{Name: "db", Instances: []region.InstanceID{0, 1, 2, 3}}, {Name: "web"}},
 			Instances: []plan.Instance{{Index: 0}, {Index: 1}, {Index: 2}, {Index: 3}, {Service: 1}},
 		},
 		duration:       10 * time.Second,
@@ -43,6 +44,20 @@ func TestCheckAnswerDetectsViolations(t *testing.T) {
 				t.Errorf("checkAnswer(%+v) at %v = %v, expected %v", test.answer, test.offset, actual, test.expected)
 			}
 		})
+	}
+}
+
+// P3: a count that omits records would look like their loss.
+func TestReadyCountNeedsTheAcknowledgedIndexAndAllMachines(t *testing.T) {
+	for _, test := range []struct {
+		ledgerIndex    uint64
+		confirmedCount int
+		expected       bool
+	}{{9, 2, true}, {8, 2, false}, {9, 1, false}} {
+		progress := client.Progress{LedgerIndex: test.ledgerIndex, Machines: client.MachineCounts{Total: 2, Confirmed: test.confirmedCount}}
+		if actual := countsAllRecords(&progress, 9); actual != test.expected {
+			t.Errorf("countsAllRecords(%+v, 9) = %t, expected %t", test, actual, test.expected)
+		}
 	}
 }
 

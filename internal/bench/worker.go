@@ -6,167 +6,150 @@ import (
 	"encoding/gob"
 	"io"
 	"log/slog"
-	"net/netip"
-	"slices"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"lumen/client"
 	"lumen/internal/agent"
 	"lumen/internal/clock"
+	"lumen/internal/coordinator"
 	"lumen/internal/datadir"
-	"lumen/internal/discovery"
+	"lumen/internal/history"
+	"lumen/internal/plan"
 	"lumen/internal/region"
+	"lumen/internal/server"
 )
 
-const (
-	// One lookup in socketInterval goes through HTTP.
-	socketInterval = 100
-	// drainTimeout bounds the wait for acknowledgements and answers after the last report.
-	drainTimeout = 20 * time.Second
-	pollInterval = 20 * time.Millisecond
-)
+const pollInterval = 20 * time.Millisecond
 
-// workerConfig is the first message to a worker. It replies true once all its instances are granted,
-// receives the start time, and replies with its samples. It exits at the end of its input.
+// workerConfig is the first message to a worker, which runs either a ledger node or agents. A worker
+// of agents replies true once all its instances are granted. Each then receives the start time,
+// replies with its samples, and runs until it is killed.
 type workerConfig struct {
 	Config   Config
-	Root     string
+	Node     string
 	Machines []region.MachineID
 }
 
 type worker struct {
-	*schedule
-	config   Config
-	machines map[region.MachineID]*machine
+	*schedule // nil for a ledger node
+	config    Config
+	layout    datadir.Layout
+	plans     *agent.SharedPlans
+	logger    *slog.Logger
+	machines  map[region.MachineID]*machine
 	// pendingCount counts the missing grants during setup, and then the missing acknowledgements.
 	pendingCount atomic.Int64
+	origin       time.Time // startTime on the clock of package time
 
 	mutex     sync.Mutex
 	startTime clock.Instant
 	samples   samples
 }
 
-// RunWorker runs some of the agents of a Run, which is at the other end of input and output.
-func RunWorker(ctx context.Context, input io.Reader, output io.Writer, logger *slog.Logger) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	decoder, encoder := gob.NewDecoder(input), gob.NewEncoder(output)
+// RunWorker runs one process of a Run, which is at the other end of socket.
+func RunWorker(ctx context.Context, socket io.ReadWriter, logger *slog.Logger) error {
+	decoder, encoder := gob.NewDecoder(socket), gob.NewEncoder(socket)
 	var config workerConfig
 	if err := decoder.Decode(&config); err != nil {
 		return err
 	}
-	w, err := startAgents(ctx, cancel, config, logger)
-	if err != nil {
+	w := &worker{config: config.Config, layout: datadir.Layout{Root: config.Config.Directory}, logger: logger, machines: map[region.MachineID]*machine{}}
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	name := config.Node
+	if name != "" {
+		go func() { abort(w.runNode(ctx, config.Node)) }()
+	} else {
+		if err := w.startAgents(ctx, abort, config.Machines); err != nil {
+			return err
+		}
+		name = w.plan.Machines[config.Machines[0]].Name
+	}
+	reports := w.listReports()
+	if config.Node == "" {
+		if err := encoder.Encode(true); err != nil {
+			return err
+		}
+	}
+	var startTime clock.Instant
+	if err := decoder.Decode(&startTime); err != nil {
 		return err
 	}
-	if err := waitUntil(ctx, w.hasNothingPending); err != nil {
+	collected, err := w.measureLoad(ctx, name, startTime, reports)
+	if err := cmp.Or(context.Cause(ctx), err); err != nil {
 		return err
 	}
-	if err := encoder.Encode(true); err != nil {
+	if err := encoder.Encode(collected); err != nil {
 		return err
 	}
-	if err := decoder.Decode(&w.startTime); err != nil {
-		return err
-	}
-	w.offerLoad(ctx)
-	w.mutex.Lock()
-	collected := w.samples
-	w.mutex.Unlock()
-	if err := cmp.Or(context.Cause(ctx), encoder.Encode(collected)); err != nil {
-		return err
-	}
-	// The other workers still need these relays and machines.
-	_, err = io.Copy(io.Discard, input)
-	return err
+	<-ctx.Done()
+	return context.Cause(ctx)
 }
 
-func startAgents(ctx context.Context, abort context.CancelCauseFunc, config workerConfig, logger *slog.Logger) (*worker, error) {
-	layout := datadir.Layout{Root: config.Root}
-	directory, err := datadir.Open(layout.GetNodeDirectory(formatNodeName(0)))
-	if err != nil {
-		return nil, err
-	}
-	compiled, _, err := directory.ReadPlan()
-	if err != nil {
-		return nil, err
-	}
-	plans := agent.NewSharedPlans(compiled)
-	w := &worker{schedule: newSchedule(compiled, config.Config), config: config.Config, machines: map[region.MachineID]*machine{}}
-	for _, id := range config.Machines {
-		declared, store := &compiled.Machines[id], discovery.NewStore()
-		m := &machine{worker: w, lookUpInProcess: discovery.NewLookupFunc(store, id), grants: map[region.InstanceID]region.Grant{}}
-		if m.discovery, err = client.NewDiscovery("http://" + netip.AddrPortFrom(declared.Address, discovery.DefaultHTTPPort).String()); err != nil {
-			return nil, err
+func (w *worker) runNode(ctx context.Context, name string) error {
+	countSuspension := func(event history.Event) {
+		if event.Kind == history.MachineSuspended {
+			w.mutex.Lock()
+			defer w.mutex.Unlock()
+			w.samples.SuspensionCount++
 		}
-		w.machines[id] = m
-		w.pendingCount.Add(int64(len(declared.Instances)))
-		go func() {
-			abort(agent.Run(ctx, agent.Config{
-				Directory: layout.GetMachineDirectory(declared.Name), BootID: "bench", DiscoveryAddress: declared.Address,
-				OpenRunner: m.openRunner, Recorder: m.recordEvent, Logger: logger,
-				Plans: plans, Store: store, DuplicateCount: w.config.CopyCount - 1,
-			}))
-		}()
 	}
-	return w, nil
+	return server.Run(ctx, server.Config{
+		Directory: w.layout.GetNodeDirectory(name), Coordinator: coordinator.NewConfig(), Recorder: countSuspension, Logger: w.logger,
+	})
+}
+
+func getPlanPath(layout datadir.Layout) string {
+	return filepath.Join(layout.GetNodeDirectory(formatNodeName(0)), datadir.PlanFile)
+}
+
+// startAgents returns once all instances of machines are granted.
+func (w *worker) startAgents(ctx context.Context, abort context.CancelCauseFunc, machines []region.MachineID) error {
+	encoded, err := os.ReadFile(getPlanPath(w.layout))
+	if err != nil {
+		return err
+	}
+	compiled, err := plan.Decode(encoded)
+	if err != nil {
+		return err
+	}
+	w.schedule, w.plans = newSchedule(compiled, w.config), agent.NewSharedPlans(compiled)
+	prepare := w.prepareAgent
+	if w.config.HasEmbeddedAgents {
+		prepare = w.prepareEmbeddedGroup
+	}
+	for _, id := range machines {
+		run, err := prepare(id)
+		if err != nil {
+			return err
+		}
+		go func() { abort(run(ctx)) }()
+	}
+	return waitUntil(ctx, w.hasNothingPending)
 }
 
 func (w *worker) hasNothingPending() bool { return w.pendingCount.Load() == 0 }
 
-func (w *worker) getOffset() time.Duration { return clock.Now().Sub(w.startTime) }
-
-// offerLoad is an open loop: no report or instance waits for an earlier one.
-func (w *worker) offerLoad(ctx context.Context) {
-	var instances []region.InstanceID
-	for id := range w.machines {
-		instances = append(instances, w.plan.Machines[id].Instances...)
+func (w *worker) measureLoad(ctx context.Context, name string, startTime clock.Instant, reports []scheduledReport) (samples, error) {
+	w.mutex.Lock()
+	w.startTime, w.samples = startTime, samples{OfferedCount: len(reports), Acknowledgements: make([]time.Duration, 0, len(reports))}
+	w.mutex.Unlock()
+	var load sync.WaitGroup
+	load.Go(func() { w.offerLoad(ctx, reports) })
+	profilePath := ""
+	if w.config.IsProfiled {
+		profilePath = filepath.Join(w.layout.Root, name+".pprof")
 	}
-	instances = slices.DeleteFunc(instances, func(id region.InstanceID) bool { return w.offsets[id] >= w.duration })
-	slices.SortFunc(instances, func(a, b region.InstanceID) int { return cmp.Compare(w.offsets[a], w.offsets[b]) })
-	w.samples.OfferedCount = len(instances)
-	w.pendingCount.Store(int64(len(instances)))
+	cores, peakMebibytes, err := measureUsage(startTime, w.config.Duration, profilePath)
+	load.Wait()
 
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var lookups sync.WaitGroup
-	for position, instance := range instances {
-		time.Sleep(w.offsets[instance] - w.getOffset())
-		w.machines[w.plan.Instances[instance].Machine].reportReady(instance)
-		if w.config.LookupCount > 0 {
-			lookups.Go(func() { w.lookUpDependencies(ctx, instance, position) })
-		}
-	}
-	defer time.AfterFunc(drainTimeout, cancel).Stop()
-	lookups.Wait()
-	_ = waitUntil(ctx, w.hasNothingPending) // the samples show what is missing
-}
-
-func (w *worker) lookUpDependencies(ctx context.Context, instance region.InstanceID, position int) {
-	placement := w.plan.Instances[instance]
-	m, targets := w.machines[placement.Machine], w.dependencies[placement.Service]
-	var counts LookupCounts
-	lookupCount := len(targets) * w.config.CopyCount
-	sent := w.getOffset()
-	for i := range lookupCount {
-		target, lookUp := targets[i/w.config.CopyCount], m.lookUpInProcess
-		if (position*lookupCount+i)%socketInterval == 0 {
-			lookUp = m.lookUpOverSocket
-			counts.OverSockets++
-		}
-		answer, err := lookUp(ctx, w.plan.Services[target].Name)
-		received := w.getOffset()
-		if err == nil {
-			err = w.checkAnswer(target, answer, sent, received)
-		}
-		counts.countLookup(answer.Age, err)
-		sent = received
-	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.samples.Lookups.addCounts(counts)
-	w.samples.Resolutions = append(w.samples.Resolutions, sent-w.offsets[instance])
+	w.samples.Cores, w.samples.PeakMebibytes = cores, peakMebibytes
+	return w.samples, err
 }
 
 func waitUntil(ctx context.Context, condition func() bool) error {

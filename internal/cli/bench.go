@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"os"
 	"time"
 
@@ -19,11 +20,12 @@ func init() {
 func newBenchCommand() *cobra.Command {
 	var config bench.Config
 	var asJSON bool
+	var joinedEndpoint netip.AddrPort
 	command := &cobra.Command{
 		Use:   "bench",
 		Short: "Measure a storm of ready records and lookups on a temporary cluster",
 		Long: "Measure a storm of ready records and lookups on a temporary cluster on this host.\n" +
-			"The exit status is 1 after a missing record, a wrong, stale or failed lookup, or an election.",
+			"The exit status is 1 after a missing record, a wrong, stale or failed lookup, an election or a suspension.",
 		Example: "  lumen bench --machines 40000 --duration 60s\n  lumen bench --machines 10000 --rate 100000 --lookups 0 --copies 1",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
@@ -31,6 +33,9 @@ func newBenchCommand() *cobra.Command {
 			defer cancel()
 			if config.Executable, err = os.Executable(); err != nil {
 				return err
+			}
+			if joinedEndpoint.IsValid() {
+				return bench.JoinRun(ctx, joinedEndpoint, config.Executable)
 			}
 			result, err := bench.Run(ctx, config)
 			if err != nil {
@@ -55,7 +60,13 @@ func newBenchCommand() *cobra.Command {
 	flags.DurationVar(&config.Duration, "duration", 10*time.Second, "longest time for which load is offered")
 	flags.IntVar(&config.LookupCount, "lookups", 8, "services that each instance looks up")
 	flags.IntVar(&config.CopyCount, "copies", 10, "times that each lookup and each upstream request is sent")
-	flags.StringVar(&config.Directory, "dir", "", "`directory` in which to keep the cluster and bench.log (default: a temporary one)")
+	flags.StringVar(&config.Directory, "dir", "", "`directory` in which to keep the cluster and its log (default: a temporary one)")
+	flags.BoolVar(&config.HasUndeclaredLookups, "undeclared-lookups", false, "do not declare the services that instances look up, so that agents must ask their relays")
+	flags.BoolVar(&config.HasEmbeddedAgents, "embedded-agents", false, "run each agent's logic inside its relay, without sockets; needs --lookups 0")
+	flags.BoolVar(&config.IsProfiled, "profile", false, "write a CPU profile of each process to --dir")
+	flags.IntVar(&config.HostCount, "hosts", 0, "number of other hosts that run the machines; needs --listen")
+	flags.TextVar(&config.Endpoint, "listen", netip.AddrPort{}, "`ADDRESS:PORT` at which the other hosts join, without authentication")
+	flags.TextVar(&joinedEndpoint, "join", netip.AddrPort{}, "run machines for the test at this `ADDRESS:PORT`, whose flags apply")
 	flags.BoolVar(&asJSON, "json", false, "print one JSON object")
 	return command
 }
@@ -65,7 +76,7 @@ func newBenchWorkerCommand() *cobra.Command {
 		Use: bench.WorkerCommand, Hidden: true, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn}))
-			return bench.RunWorker(command.Context(), command.InOrStdin(), command.OutOrStdout(), logger)
+			return bench.RunWorker(command.Context(), os.Stdin, logger)
 		},
 	}
 }

@@ -21,7 +21,7 @@ type MachineNetwork struct {
 // Dial implements transport.Network.
 func (n MachineNetwork) Dial(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
 	var dialer net.Dialer
-	if n.Source.IsValid() {
+	if n.Source.IsValid() && address.Addr().IsLoopback() {
 		dialer.LocalAddr, dialer.Control = net.TCPAddrFromAddrPort(netip.AddrPortFrom(n.Source, 0)), deferPortChoice
 	}
 	return dialer.DialContext(ctx, "tcp", address.String())
