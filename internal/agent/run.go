@@ -215,8 +215,11 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 	defer timer.Stop()
 	for {
 		// After every wake-up: a heartbeat must not confirm a state that is known to be old.
-		for _, state := range p.takeStates() {
-			core.ReportState(clock.Now(), state)
+		if states := p.takeStates(); len(states) > 0 {
+			reportTime := clock.Now()
+			for _, state := range states {
+				core.ReportState(reportTime, state)
+			}
 		}
 		p.followPlans(ctx, core, runner)
 		p.checkRoutes(core, &routes)
@@ -239,6 +242,10 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 			client.Send(ctx, output.Route, output.Request)
 		}
 		timer.Reset(output.Deadline.Sub(now))
+		hasStates := p.hasStates
+		if core.subscription.IsReportWaiting() {
+			hasStates = nil // the timer takes them all at once
+		}
 
 		select {
 		case delivery := <-client.Deliveries():
@@ -256,7 +263,7 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 			return nil
 		case <-nodes.changed:
 			return nil
-		case <-p.hasStates:
+		case <-hasStates:
 		case <-timer.C:
 		case <-ctx.Done():
 			return ctx.Err()

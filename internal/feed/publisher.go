@@ -246,7 +246,9 @@ func (p *Publisher) Flush(now clock.Instant) {
 			subscriber.needsReply = false
 			subscriber.send(p.buildUpdate(now, subscriber))
 		} else if len(subscriber.unsentAcknowledgements) > 0 && p.source != nil && subscriber.machines != nil {
-			subscriber.send(&protocol.Update{IsPartial: true, Acknowledgements: subscriber.unsentAcknowledgements, CommitIndex: p.source.CommitIndex()})
+			subscriber.send(&protocol.Update{
+				IsPartial: true, Acknowledgements: subscriber.unsentAcknowledgements, CommitIndex: p.source.CommitIndex(), Probe: subscriber.probe,
+			})
 		}
 		subscriber.unsentAcknowledgements = nil
 	}

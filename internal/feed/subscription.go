@@ -35,6 +35,7 @@ type Subscription struct {
 
 	hasNews, hasReport             bool
 	lastProbeTime, lastRequestTime clock.Instant
+	deliveredTime                  clock.Instant // when the latest request that a partial update echoes was sent
 	nextReportTime                 clock.Instant
 }
 
@@ -58,7 +59,13 @@ func (s *Subscription) Receive(now clock.Instant, from UpstreamIndex, update *pr
 		s.selector.noteUnavailable(from)
 		return false, nil
 	}
-	if update.IsPartial || update.Probe.Nonce != s.config.Nonce || update.Probe.SendTime > now {
+	if update.Probe.Nonce != s.config.Nonce || update.Probe.SendTime > now {
+		return false, nil
+	}
+	if update.IsPartial {
+		if from == s.selector.current {
+			s.deliveredTime = max(s.deliveredTime, update.Probe.SendTime)
+		}
 		return false, nil
 	}
 	previousIndex, previousPlan, previousUpstream := view.Index(), view.Plan(), s.selector.current
@@ -90,11 +97,19 @@ func (s *Subscription) GetLeaderSilence(now clock.Instant) (silence time.Duratio
 // UsesRelay is false while the subscriber has a stream of its own to a ledger node.
 func (s *Subscription) UsesRelay() bool { return !s.selector.wasDirect }
 
+// GetDeliveryAge returns the age of the latest request that has reached an upstream with a leader, if one has.
+func (s *Subscription) GetDeliveryAge(now clock.Instant) (age time.Duration, hasLeader bool) {
+	return now.Sub(max(s.selector.leaderTime, s.deliveredTime)), s.selector.hasHeardLeader
+}
+
 // NoteNews makes a request due without waiting for the next heartbeat.
 func (s *Subscription) NoteNews() { s.hasNews = true }
 
 // NoteReport makes a request due as soon as ReportInterval allows.
 func (s *Subscription) NoteReport() { s.hasReport = true }
+
+// IsReportWaiting reports whether a further NoteReport would change nothing.
+func (s *Subscription) IsReportWaiting() bool { return s.hasReport }
 
 // BuildRequest returns the request that is due, or nil. The caller adds the state of its machines.
 func (s *Subscription) BuildRequest(now clock.Instant) (*protocol.Request, Route) {

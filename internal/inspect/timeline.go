@@ -6,6 +6,7 @@ import (
 	"github.com/bits-and-blooms/bitset"
 
 	"lumen/internal/clock"
+	"lumen/internal/column"
 	"lumen/internal/forecast"
 	"lumen/internal/ledger"
 	"lumen/internal/region"
@@ -85,6 +86,7 @@ func (t *Timeline) Observe(instant clock.Instant, state *ledger.State, changes *
 	if changes.TermStarted || changes.BudgetChanged || changes.ModeChanged {
 		t.resumeTime = now
 	}
+	column.Prefetch(t.instances, changes.Instances)
 	for _, id := range changes.Instances {
 		record := state.GetInstance(id)
 		if t.isStarting.Test(uint(id)) && record.Phase.IsReady() {

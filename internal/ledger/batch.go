@@ -113,9 +113,7 @@ func (s *State) applyMachineCommands(batch *Batch) {
 	for i := range batch.Registrations {
 		s.applyRegistration(&batch.Registrations[i])
 	}
-	for i := range batch.Reports {
-		s.applyReport(&batch.Reports[i])
-	}
+	s.applyReports(batch.Reports)
 	for _, machine := range batch.Suspensions {
 		s.suspendMachine(machine)
 	}

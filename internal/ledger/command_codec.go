@@ -15,8 +15,8 @@ const maxBootIDLength = 128
 var errColumnLength = errors.New("columns differ in length")
 
 func appendInstanceStates(message *lumenpb.InstanceStates, states []region.InstanceState) *lumenpb.InstanceStates {
-	if message == nil && len(states) > 0 {
-		message = &lumenpb.InstanceStates{}
+	if count := len(states); message == nil && count > 0 {
+		message = &lumenpb.InstanceStates{Instances: make([]uint32, 0, count), Generations: make([]uint32, 0, count), Phases: make([]byte, 0, count)}
 	}
 	for _, state := range states {
 		message.Instances = append(message.Instances, uint32(state.Instance))

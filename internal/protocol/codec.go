@@ -66,6 +66,7 @@ func DecodeRequest(message *lumenpb.FeedRequest, compiled *plan.Plan) (*Request,
 		},
 		NeedsReply:    message.NeedsReply,
 		Registrations: registrations,
+		Heartbeats:    make([]Heartbeat, 0, len(reports)),
 	}
 	for i, report := range reports {
 		age := time.Duration(message.AgesMs[i]) * time.Millisecond

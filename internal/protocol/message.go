@@ -80,7 +80,7 @@ type Assignment struct {
 type Update struct {
 	// IsUnavailable says that the sender does not lead. No other field is then set.
 	IsUnavailable bool
-	// IsPartial says that only Acknowledgements and CommitIndex are set. The next other update repeats them.
+	// IsPartial says that only Acknowledgements, CommitIndex and Probe are set. The next other update repeats them.
 	IsPartial bool
 	// Acknowledgements, and the sequence numbers in Assignments, were committed at or before CommitIndex.
 	Acknowledgements []Acknowledgement

@@ -1,8 +1,10 @@
 package readyset
 
 import (
+	"slices"
 	"sort"
 
+	"lumen/internal/column"
 	"lumen/internal/plan"
 	"lumen/internal/region"
 )
@@ -54,8 +56,12 @@ func NewMirror(set *Set, ledgerIndex region.LedgerIndex) *View {
 // Mirror takes the records and confirmations that the entry at ledgerIndex changed in set.
 func (v *View) Mirror(set *Set, ledgerIndex region.LedgerIndex, instances []region.InstanceID, machines []region.MachineID) {
 	v.index = ledgerIndex
-	for _, id := range instances {
-		v.mirrorInstance(set, id)
+	const instancesPerPrefetch = 1024
+	for chunk := range slices.Chunk(instances, instancesPerPrefetch) {
+		column.Prefetch(v.plan.Instances, chunk)
+		for _, id := range chunk {
+			v.mirrorInstance(set, id)
+		}
 	}
 	for _, machine := range machines {
 		for _, id := range v.plan.Machines[machine].Instances {

@@ -217,7 +217,7 @@ func (c *Core) Flush(now clock.Instant) Output {
 // addMemberStates adds all that the leader may lack, so that the request replaces earlier ones.
 func (c *Core) addMemberStates(now clock.Instant, request *protocol.Request) {
 	// A leader has echoed a request that was sent this long ago, with all that had arrived by then.
-	deliveryAge, hasLeader := c.GetLeaderSilence(now)
+	deliveryAge, hasLeader := c.GetDeliveryAge(now)
 	for i := range c.members {
 		state := &c.members[i]
 		if state.registration != nil {

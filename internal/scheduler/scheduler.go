@@ -11,6 +11,7 @@ import (
 	"github.com/bits-and-blooms/bitset"
 
 	"lumen/internal/clock"
+	"lumen/internal/column"
 	"lumen/internal/ledger"
 	"lumen/internal/manifest"
 	"lumen/internal/plan"
@@ -67,13 +68,14 @@ type Scheduler struct {
 // New returns a scheduler for state. Every later change of state must be passed to Observe.
 func New(now clock.Instant, state *ledger.State, config Config) *Scheduler {
 	compiled := state.Plan()
+	instances := make([]trackedInstance, len(compiled.Instances))
 	s := &Scheduler{
 		state:     state,
 		plan:      compiled,
 		speed:     config.Speed,
 		eligible:  bitset.New(uint(len(compiled.Services))),
-		shares:    newShares(state),
-		instances: make([]trackedInstance, len(compiled.Instances)),
+		shares:    newShares(state, instances),
+		instances: instances,
 		services:  make([]trackedService, len(compiled.Services)),
 		parking:   parking{hasParked: make([]bool, len(compiled.Machines)), machines: make([]parkedInstances, len(compiled.Machines))},
 		wave:      wave{trial: state.NewTrial()},
@@ -112,6 +114,7 @@ func New(now clock.Instant, state *ledger.State, config Config) *Scheduler {
 
 // Observe takes the changes of one applied entry.
 func (s *Scheduler) Observe(now clock.Instant, changes *ledger.Changes) {
+	column.Prefetch(s.instances, changes.Instances)
 	for _, id := range changes.Instances {
 		s.observeRecord(now, id)
 		s.unparkMachine(s.plan.Instances[id].Machine)

@@ -33,25 +33,27 @@ type claim struct {
 
 // shares tracks how much of each resource is held by starts that may never finish.
 type shares struct {
-	state *ledger.State
-	plan  *plan.Plan
-	surge []region.Milliwatts // by domain: the charged start_watts above run_watts
+	state     *ledger.State
+	plan      *plan.Plan
+	instances []trackedInstance
+	surge     []region.Milliwatts // by domain: the charged start_watts above run_watts
 	// stuck is held by overdue starts and by silent machines. suspect adds the unproven starts.
 	stuck, suspect []int64
 	// The unproven starts are split, because one map over all of them misses the CPU cache.
-	unprovenByService []map[resourceID]int64 // domains and dependencies
+	unprovenByService []map[resourceID]int64 // domains and dependencies; nil until getUnproven needs it
 	unprovenByMachine [][]region.ServiceID   // one element per start
 }
 
-func newShares(state *ledger.State) *shares {
+func newShares(state *ledger.State, instances []trackedInstance) *shares {
 	compiled := state.Plan()
 	resourceCount := len(compiled.Domains) + len(compiled.Services) + len(compiled.Machines)
 	return &shares{
-		state:   state,
-		plan:    compiled,
-		surge:   make([]region.Milliwatts, len(compiled.Domains)),
-		stuck:   make([]int64, resourceCount),
-		suspect: make([]int64, resourceCount),
+		state:     state,
+		plan:      compiled,
+		instances: instances,
+		surge:     make([]region.Milliwatts, len(compiled.Domains)),
+		stuck:     make([]int64, resourceCount),
+		suspect:   make([]int64, resourceCount),
 
 		unprovenByService: make([]map[resourceID]int64, len(compiled.Services)),
 		unprovenByMachine: make([][]region.ServiceID, len(compiled.Machines)),
@@ -117,10 +119,9 @@ func (s *shares) addUnproven(placement plan.Instance, held claim, sign int64) {
 	amounts, starts := &s.unprovenByService[placement.Service], &s.unprovenByMachine[placement.Machine]
 	switch {
 	case held.kind != machineResource:
-		if *amounts == nil {
-			*amounts = map[resourceID]int64{}
+		if *amounts != nil {
+			(*amounts)[held.resource] += sign * held.amount
 		}
-		(*amounts)[held.resource] += sign * held.amount
 	case sign > 0:
 		*starts = append(*starts, placement.Service)
 	default:
@@ -129,9 +130,25 @@ func (s *shares) addUnproven(placement plan.Instance, held claim, sign int64) {
 	}
 }
 
+func (s *shares) sumUnproven(service region.ServiceID) {
+	s.unprovenByService[service] = map[resourceID]int64{}
+	for _, id := range s.plan.Services[service].Instances {
+		if counted := s.instances[id].condition; counted.isUnproven && counted.isConfirmed {
+			for held := range s.listClaims(id, counted) {
+				if held.kind != machineResource {
+					s.addUnproven(s.plan.Instances[id], held, +1)
+				}
+			}
+		}
+	}
+}
+
 // getUnproven returns what the unproven starts of placement's service hold of a resource.
 func (s *shares) getUnproven(placement plan.Instance, needed claim) (amount int64) {
 	if needed.kind != machineResource {
+		if s.unprovenByService[placement.Service] == nil {
+			s.sumUnproven(placement.Service)
+		}
 		return s.unprovenByService[placement.Service][needed.resource]
 	}
 	for _, service := range s.unprovenByMachine[placement.Machine] {
