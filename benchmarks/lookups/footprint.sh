@@ -2,7 +2,7 @@
 # Measures the memory and idle CPU of agent processes that hold the full region's plan: five ledger
 # nodes and the first relay group, with their instances running. Needs python3 with PyYAML.
 #
-# Usage: footprint.sh [LUMEN_BINARY...]   (absolute paths; the default is a build of this checkout)
+# Usage: footprint.sh [LUMEN_BINARY]   (an absolute path; the default is a build of this checkout)
 source "$(dirname "$0")/processes.sh"
 : "${AGENTS:=125}" "${IDLE_SECONDS:=20}" "${SCALE:=1}" "${ROUNDS:=3}"
 if (($# == 0)); then build_program cmd/lumen && set -- "$work/lumen"; fi
@@ -33,7 +33,6 @@ send_lookups() {
 }
 list_cpu_ticks() { for agent in "${agents[@]}"; do awk '{print $14 + $15}' "/proc/$agent/stat"; done; }
 list_mebibytes() { for agent in "${agents[@]}"; do awk -v key="$1:" '$1 == key {print $2 / 1024}' "/proc/$agent/status"; done; }
-list_child_counts() { for agent in "${agents[@]}"; do pgrep -cP "$agent" || true; done; }
 # The first machine is the group's relay.
 print_summary() {
   cat >values
@@ -42,7 +41,9 @@ print_summary() {
 }
 
 for _ in $(seq "$ROUNDS"); do
-  for binary; do
+  for binary in ./uncached "$1"; do
+    # The kernel maps far more of an executable that the linker has just written than of one read after a boot.
+    rm -f uncached && cp "$1" uncached && sync uncached && dd if=uncached iflag=nocache count=0 status=none
     agents=()
     while IFS=, read -r name address _; do
       start_process "$binary" agent "cluster/machines/$name" --discovery-address "$address"
@@ -62,7 +63,6 @@ for _ in $(seq "$ROUNDS"); do
     list_mebibytes VmRSS | print_summary "RSS MiB"
     list_mebibytes RssAnon | print_summary "anon MiB"
     list_mebibytes VmHWM | print_summary "peak MiB"
-    list_child_counts | print_summary instances
     kill "${agents[@]}"
     wait "${agents[@]}"
   done

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"os"
+	"runtime"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
@@ -19,7 +20,10 @@ const bootIDPath = "/proc/sys/kernel/random/boot_id"
 
 // agentGCPercent replaces Go's 100, which would double an agent's memory. Most of its heap is the
 // plan's columns, which the collector does not scan (journal/agent-memory.md).
-const agentGCPercent = 25
+const agentGCPercent = 10
+
+// maxAgentProcessors bounds the collector's threads and the allocator's caches, which grow with the processors.
+const maxAgentProcessors = 4
 
 func init() { registerCommand(newAgentCommand) }
 
@@ -37,6 +41,9 @@ func newAgentCommand() *cobra.Command {
 			}
 			if os.Getenv("GOGC") == "" {
 				debug.SetGCPercent(agentGCPercent)
+			}
+			if os.Getenv("GOMAXPROCS") == "" {
+				runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxAgentProcessors))
 			}
 			return runDaemon(command, logging, func(ctx context.Context, logger *slog.Logger) error {
 				config.Directory, config.BootID, config.Logger = arguments[0], bootID, logger

@@ -31,7 +31,7 @@ func Decode(encoded []byte) (*Plan, error) { return decodePlan(encoded, false) }
 
 // DecodeForMachine is Decode for an agent, in less than half the memory. Plan.Instances,
 // Service.Instances and the other machines' Machine.Instances may be nil: use GetInstance and the
-// methods beside it.
+// methods beside it. Edges holds only those from the services on machine, and Service.Dependents is nil.
 func DecodeForMachine(encoded []byte, machine region.MachineID) (*Plan, error) {
 	p, err := decodePlan(encoded, true)
 	if err != nil || p.compact == nil || int(machine) >= len(p.Machines) {
@@ -51,7 +51,26 @@ func DecodeForMachine(encoded []byte, machine region.MachineID) (*Plan, error) {
 		return cmp.Compare(p.compact.positions.apply(a), p.compact.positions.apply(b))
 	})
 	p.setMachineInstances(machine, declared, removed)
+	p.keepLocalEdges(machine)
 	return p, nil
+}
+
+func (p *Plan) keepLocalEdges(machine region.MachineID) {
+	isLocal := make([]bool, len(p.Services))
+	for _, id := range p.ListHostedInstances(machine) {
+		isLocal[p.GetInstance(id).Service] = true
+	}
+	var edges []Edge
+	for id := range p.Services {
+		service, kept := &p.Services[id], []EdgeID(nil)
+		if isLocal[id] {
+			for _, edge := range service.Dependencies {
+				kept, edges = append(kept, EdgeID(len(edges))), append(edges, p.Edges[edge])
+			}
+		}
+		service.Dependencies, service.Dependents = kept, nil
+	}
+	p.Edges = edges
 }
 
 func decodePlan(encoded []byte, preferCompact bool) (*Plan, error) {

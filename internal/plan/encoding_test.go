@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
+	"lumen/internal/column"
 	"lumen/internal/lumenpb"
 	"lumen/internal/manifest"
 	"lumen/internal/region"
@@ -72,6 +73,12 @@ func checkMachinePlan(t *rapid.T, encoded []byte) *Plan {
 			actual.CountServiceInstances(instance.Service) != len(expected.GetService(id).Instances) {
 			t.Fatalf("an accessor of instance %d disagrees with %+v", id, instance)
 		}
+		listEdges := func(p *Plan) []Edge {
+			return column.Map(p.Services[instance.Service].Dependencies, func(id EdgeID) Edge { return p.Edges[id] })
+		}
+		if instance.Machine == 0 && !slices.Equal(listEdges(actual), listEdges(expected)) {
+			t.Fatalf("instance %d has edges %v, expected %v", id, listEdges(actual), listEdges(expected))
+		}
 	}
 	return actual
 }
@@ -87,6 +94,11 @@ func TestDecodeForMachineAgreesWithDecode(t *testing.T) {
 		for _, name := range []string{"a", "b", "c", "d"} {
 			instances := rapid.SliceOf(placements).Draw(t, "placements")
 			declared.Services = append(declared.Services, manifest.Service{Name: name, Policy: manifest.Policy{MinReady: 1}, Instances: instances})
+		}
+		for id := range declared.Services {
+			for target := range region.ServiceID(id) {
+				declared.Services[id].DependsOn = append(declared.Services[id].DependsOn, manifest.Dependency{Service: target})
+			}
 		}
 		compiled := Compile(declared)
 		if checkMachinePlan(t, compiled.Encode()).Instances != nil {
