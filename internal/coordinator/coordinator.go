@@ -172,7 +172,7 @@ func (c *Coordinator) ProposeBatch(now clock.Instant) *ledger.Batch {
 		if c.planChange.fillBatch(now, &batch, c.state); batch.PlanActivation == nil {
 			c.scheduler.FillBatch(now, &batch)
 		}
-		batch.Controls, batch.Budgets, c.controls = c.controls, c.controls, nil
+		batch.Controls, c.controls = c.controls, nil
 		batch.TrustChanges, c.trustChanges = c.trustChanges, nil
 		batch.ArmsAfterOutage = now >= c.getArmTime()
 		c.inFlightCallbacks, c.queuedCallbacks = append(c.inFlightCallbacks, c.queuedCallbacks...), nil

@@ -33,7 +33,6 @@ type Batch struct {
 	Confirmations []Confirmation
 	Controls      []Control
 	TrustChanges  []TrustChange
-	Budgets       []Control // Controls under the name that the simulator reads; not encoded
 	// ArmsAfterOutage ends standby if State.IsOutageSuspected still holds.
 	ArmsAfterOutage bool
 	Generation      region.Generation // raises the generation to this value

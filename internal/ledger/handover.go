@@ -128,7 +128,13 @@ func (s *State) setOwner(id region.MachineID, owner Owner) {
 		}
 	}
 	s.countUndecided(id, -1)
-	s.updateMachine(id, func(machine *Machine) { machine.Owner = owner })
+	for _, instance := range s.plan.Machines[id].Instances {
+		s.chargeDeclared(id, instance, -1)
+	}
+	s.machines[id].Owner = owner
+	for _, instance := range s.plan.Machines[id].Instances {
+		s.chargeDeclared(id, instance, +1)
+	}
 	s.countUndecided(id, +1)
 	s.changes.Assignments = append(s.changes.Assignments, id)
 	s.changes.Grantable = append(s.changes.Grantable, id)
@@ -160,7 +166,14 @@ func (m *Machine) mayRunWithoutGrant(instance Instance) bool {
 	return m.Owner != OwnerLumen && !m.IsFenced && !instance.Phase.IsOpen()
 }
 
-// getDeclaredWatts returns the charge of such an instance.
+// chargeDeclared is the part of account that depends on the machine's owner.
+func (s *State) chargeDeclared(machine region.MachineID, id region.InstanceID, sign int32) {
+	if s.machines[machine].mayRunWithoutGrant(s.instances[id]) && !s.plan.Instances[id].IsRemoved {
+		s.usage.charge(machine, getDeclaredWatts(s.plan.GetService(id))*region.Milliwatts(sign))
+	}
+}
+
+// getDeclaredWatts returns the charge of an instance that may run without a grant.
 func getDeclaredWatts(service *plan.Service) region.Milliwatts {
 	if service.Type == manifest.TypeOneshot {
 		return 0

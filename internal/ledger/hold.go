@@ -104,10 +104,19 @@ func (s *State) applyRetry(control *Control) {
 	}
 }
 
+// setHold avoids setInstance, because one entry may hold every instance of the region. The hold of an
+// open grant matters to the scheduler only once that closes.
 func (s *State) setHold(id region.InstanceID, hold Hold) {
-	instance := s.instances[id]
+	instance, placement := &s.instances[id], s.plan.Instances[id]
+	if instance.Hold == hold {
+		return
+	}
+	s.accountHold(placement, *instance, -1)
 	instance.Hold = hold
-	s.setInstance(id, instance)
+	s.accountHold(placement, *instance, +1)
+	if instance.Phase == region.PhaseIdle {
+		s.changes.Instances = append(s.changes.Instances, id)
+	}
 }
 
 // orderStop tells the agent to end the open grant of an instance, if it has one.
@@ -158,12 +167,12 @@ func (s *State) ListStops(machine region.MachineID) (stops []region.Grant) {
 	return stops
 }
 
-// accountHold is the part of account for an instance that has a Hold.
+// accountHold is the part of account that concerns the Hold.
 func (s *State) accountHold(placement plan.Instance, instance Instance, sign int32) {
 	s.stops.add(placement.Service, instance, s.machines[placement.Machine].Status, sign)
 	if instance.IsStopping() {
 		s.stoppingCounts[placement.Machine] += sign
-	} else if instance.Phase.IsOpen() {
+	} else if instance.IsHeld() && instance.Phase.IsOpen() {
 		s.services[placement.Service].AwaitingStop += sign
 	}
 	if instance.IsHeld() && !placement.IsRemoved {

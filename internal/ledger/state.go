@@ -155,9 +155,7 @@ func (s *State) account(id region.InstanceID, sign int32) {
 	instance := s.instances[id]
 	placement := s.plan.Instances[id]
 	machine := &s.machines[placement.Machine]
-	if machine.mayRunWithoutGrant(instance) && !placement.IsRemoved {
-		s.usage.charge(placement.Machine, getDeclaredWatts(&s.plan.Services[placement.Service])*region.Milliwatts(sign))
-	}
+	s.chargeDeclared(placement.Machine, id, sign)
 	if instance.Hold != 0 {
 		s.accountHold(placement, instance, sign)
 	}

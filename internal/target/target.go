@@ -136,6 +136,14 @@ func (t Target) ListMachines(compiled *plan.Plan) iter.Seq[region.MachineID] {
 // ListInstances yields the instances of the target, removed ones included. It needs a complete plan.
 func (t Target) ListInstances(compiled *plan.Plan) iter.Seq[region.InstanceID] {
 	switch t.Kind {
+	case Region: // in the order of memory
+		return func(yield func(region.InstanceID) bool) {
+			for id := range region.InstanceID(len(compiled.Instances)) {
+				if !yield(id) {
+					return
+				}
+			}
+		}
 	case Instance:
 		return slices.Values([]region.InstanceID{region.InstanceID(t.ID)})
 	case Service:
