@@ -65,6 +65,9 @@ func BuildFromRecording(collection *recording.Collection, recoveryIndex uint64) 
 	}
 	report.Recovery, report.Actions, report.Incidents = recoveryIndex, audit.actions, append(report.Incidents, audit.elections.listIncidents()...)
 	slices.SortStableFunc(report.Incidents, func(a, b Incident) int { return cmp.Compare(a.Seconds, b.Seconds) })
+	if endIndex != 0 {
+		report.Created, report.ElapsedSeconds = time.Now().UTC().Truncate(time.Second), collection.Newest.ElapsedSeconds
+	}
 	report.Verdict.addLimitations(audit.limitations)
 	return report, nil
 }

@@ -39,6 +39,9 @@ type Report struct {
 	Speed   float64 `json:"speed"`
 	// Recovery is the ledger index at which a recovery of KindLedger began.
 	Recovery uint64 `json:"recovery,omitzero"`
+	// A report of a running cluster was made at Created, by this host's clock, ElapsedSeconds into the recovery.
+	Created        time.Time `json:"created,omitzero"`
+	ElapsedSeconds float64   `json:"elapsed_seconds,omitzero"`
 	// EndSeconds is the time of the counts, and the end of the timeline.
 	EndSeconds       float64 `json:"end_seconds"`
 	MachinesDeclared int     `json:"machines_declared"`

@@ -15,10 +15,11 @@ const PATH_PARTS = [
 
 const describeOmission = (items, limit) => items.length > limit && wrapIn('p.muted', `And ${formatCount(items.length - limit)} more, which the JSON lists.`);
 
-function describeKind({ kind, speed, recovery }) {
+function describeKind({ kind, speed, recovery, created, elapsed_seconds: elapsedSeconds }) {
   const atSpeed = speed === 1 ? '' : `, at speed ${speed}: times are scenario time`;
+  const age = created ? ` and read ${formatDuration(elapsedSeconds)} after it began (${created})` : '';
   return {
-    ledger: `Recorded by the ledger nodes, from ledger index ${recovery}${atSpeed}`,
+    ledger: `Recovery ${recovery}, recorded by the ledger nodes${age}${atSpeed}`,
     drill: `Drill with real Lumen processes${atSpeed}`,
     simulation: 'Simulation on a virtual clock',
   }[kind];
