@@ -149,16 +149,17 @@ func (p *process) openRunner(ctx context.Context) (supervisor.Runner, []region.I
 func (p *process) buildRunnerConfig(files *datadir.PlanFiles) supervisor.Config {
 	compiled := files.Plan
 	return supervisor.Config{
-		Identity:     p.identity,
-		Directory:    filepath.Join(p.Directory, "instances"),
-		BootID:       p.BootID,
-		Machine:      p.machine,
-		MachineName:  compiled.Machines[p.machine].Name,
-		Address:      compiled.Machines[p.machine].Address,
-		DiscoveryURL: "http://" + netip.AddrPortFrom(p.DiscoveryAddress, discovery.DefaultHTTPPort).String(),
-		Specs:        p.buildSpecs(files),
-		Report:       p.queueState,
-		Logger:       p.Logger,
+		Identity:       p.identity,
+		Directory:      filepath.Join(p.Directory, "instances"),
+		AgentDirectory: p.Directory,
+		BootID:         p.BootID,
+		Machine:        p.machine,
+		MachineName:    compiled.Machines[p.machine].Name,
+		Address:        compiled.Machines[p.machine].Address,
+		DiscoveryURL:   "http://" + netip.AddrPortFrom(p.DiscoveryAddress, discovery.DefaultHTTPPort).String(),
+		Specs:          p.buildSpecs(files),
+		Report:         p.queueState,
+		Logger:         p.Logger,
 	}
 }
 
