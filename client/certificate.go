@@ -41,6 +41,7 @@ type CertificateList struct {
 // Revocation covers the certificates of Holder that were issued before a ledger index.
 type Revocation struct {
 	Holder       string `json:"holder"`
+	ID           uint64 `json:"id"` // as in Host; 0 for a user
 	IssuedBefore uint64 `json:"issued_before"`
 }
 

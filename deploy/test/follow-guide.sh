@@ -4,29 +4,28 @@
 set -euo pipefail
 image=$(realpath "${1:?usage: $0 IMAGE_DIRECTORY PACKAGE_DIRECTORY}")
 package_directory=$(realpath "${2:?usage: $0 IMAGE_DIRECTORY PACKAGE_DIRECTORY}")
-if (($$ != 1)); then
-  # Every mount, link and process below ends with these namespaces.
-  work_directory=$(mktemp -d)
-  trap 'rm -rf "$work_directory"' EXIT
+work_directory=${3:-$(mktemp -d)}
+# Each container's systemd needs a cgroup of its own to track its units.
+hierarchies=$(findmnt --noheadings --list --output TARGET,FSTYPE,OPTIONS --types cgroup,cgroup2 | awk '/cgroup2|name=systemd/ { print $1 }')
+cgroup=lumen-test-${work_directory##*.}
+
+remove_test_state() {
+  rm -rf "$work_directory"
+  for hierarchy in $hierarchies; do
+    find "$hierarchy/$cgroup" -depth -type d -delete
+  done
+}
+
+if (($# < 3)); then
+  # Every mount, link and process of the inner call ends with these namespaces.
+  trap remove_test_state EXIT
   unshare --net --mount --pid --fork --kill-child --mount-proc "$0" "$image" "$package_directory" "$work_directory"
   exit
 fi
+[[ $$ == 1 ]]
 test_directory=$(realpath "$(dirname "$0")")
-cd "$3"
+cd "$work_directory"
 readonly operator=100 reboot_status=133
-
-# The containers cannot ask the host's systemd for a cgroup, which each of them needs to track its units.
-hierarchies=$(findmnt --noheadings --list --output TARGET,FSTYPE,OPTIONS --types cgroup,cgroup2 | awk '/cgroup2|name=systemd/ { print $1 }')
-cgroup=lumen-test-${PWD##*.}
-stop_containers() {
-  for hierarchy in $hierarchies; do
-    until [[ ! -d $hierarchy/$cgroup ]] || find "$hierarchy/$cgroup" -depth -type d -delete; do
-      find "$hierarchy/$cgroup" -name cgroup.procs -exec cat {} + | xargs --no-run-if-empty kill -KILL || true
-      sleep 0.2
-    done
-  done 2>/dev/null
-}
-trap stop_containers EXIT
 
 # run_container NUMBER ARGUMENT... runs the host 10.20.0.NUMBER.
 run_container() (

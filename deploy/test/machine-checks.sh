@@ -1,5 +1,5 @@
 # boot-machine.sh runs this inside its machine, in both boots.
-set -eu
+set -Eeu
 cd /root
 export LUMEN_CONFIG=/root/cluster/operator.yaml
 trap 'echo "FAIL: $BASH_COMMAND"; lumen status; journalctl -b -n 40 --no-pager -u "lumen-*"; sleep 1' ERR

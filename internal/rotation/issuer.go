@@ -41,7 +41,14 @@ func NewIssuer(ctx context.Context, operator *client.Operator, authorityDirector
 		return nil, fmt.Errorf("the cluster does not trust the CA in %s, which is retired or belongs to another cluster", authorityDirectory)
 	}
 	credentials, err := authority.IssueCredentials(pki.AuthorityHolder)
-	return &Issuer{operator, authorityDirectory, authority, credentials, reason}, err
+	if err != nil {
+		return nil, err
+	}
+	for _, revocation := range list.Revocations { // No new key may go to the holder of a revoked one.
+		identity := GetIdentity(client.Host{Holder: revocation.Holder, ID: revocation.ID})
+		credentials.Revoke(pki.Revocation{Identity: identity, IssuedBefore: region.LedgerIndex(revocation.IssuedBefore)})
+	}
+	return &Issuer{operator, authorityDirectory, authority, credentials, reason}, nil
 }
 
 // recordIssue returns the CA with the issue index of a new ledger record.

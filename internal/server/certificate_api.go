@@ -64,7 +64,7 @@ func (p *process) handleListCertificates(*http.Request) (any, *client.Error) {
 	audience := p.getTrustAudience()
 	list := client.CertificateList{Authorities: p.directory.Credentials.Roots().Names(), Revocations: []client.Revocation{}, UninformedMachines: []string{}}
 	for _, revocation := range audience.Trust.Revocations {
-		list.Revocations = append(list.Revocations, client.Revocation{Holder: revocation.FormatHolder(), IssuedBefore: uint64(revocation.IssuedBefore)})
+		list.Revocations = append(list.Revocations, client.Revocation{Holder: revocation.FormatHolder(), ID: revocation.ID, IssuedBefore: uint64(revocation.IssuedBefore)})
 	}
 	list.Revocations = slices.Compact(list.Revocations) // a user has one for each role
 	for _, machine := range p.trustAnnouncer.ListUninformed(audience) {

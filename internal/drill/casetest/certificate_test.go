@@ -114,6 +114,7 @@ func TestRevocationEndsStreamsAndHoldsWithoutLedger(t *testing.T) {
 	waitForProgress(cluster, func(progress *client.Progress) bool {
 		return progress.Machines.Suspended == 1 && progress.Instances.Ready == 1
 	})
+	expectSubstrings(t, runAsUser(t, layout.Root, 2, "certificate", "rotate", "machine/m2", "--ca", layout.GetAuthorityDirectory(), "--reason", "test"), "is revoked")
 
 	issued := issueCertificate(t, layout.Root, layout.GetAuthorityDirectory(), "machine/m2")
 	restartAgent := cluster.BeginMachineFault(scenario.KillAgent, "m2")

@@ -1,0 +1,38 @@
+package main
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// deploy/test/boot-machine.sh shows the effect of these settings under real systemd.
+func TestSystemdAcceptsUnitsThatLeaveInstancesRunning(t *testing.T) {
+	if _, err := exec.LookPath("systemd-analyze"); err != nil {
+		t.Skip("systemd-analyze is not installed")
+	}
+	independence := []string{"DefaultDependencies=no", "IgnoreOnIsolate=yes", "StartLimitIntervalSec=0", "Before=basic.target"}
+	directory, arguments := t.TempDir(), []string{"verify"}
+	for name, settings := range map[string][]string{
+		"lumen-server.service": independence,
+		"lumen-agent.service":  append(independence, "KillMode=process", "OOMPolicy=continue"),
+		"lumen-gate.service":   {"TimeoutStartSec=infinity"},
+	} {
+		unit, path := readFiles(t, "deploy/systemd/"+name), filepath.Join(directory, name)
+		for _, setting := range settings {
+			if !strings.Contains(unit, "\n"+setting+"\n") {
+				t.Errorf("%s lacks %s", name, setting)
+			}
+		}
+		if err := os.WriteFile(path, []byte(strings.ReplaceAll(unit, "/usr/bin/lumen", "/bin/true")), 0o644); err != nil {
+			t.Fatal(err)
+		}
+		arguments = append(arguments, path)
+	}
+	// An unknown key is only a warning.
+	if output, err := exec.CommandContext(t.Context(), "systemd-analyze", arguments...).CombinedOutput(); err != nil || strings.Contains(string(output), "lumen-") {
+		t.Errorf("systemd-analyze verify: %v\n%s", err, output)
+	}
+}

@@ -1,0 +1,27 @@
+package repair_test
+
+import (
+	"strings"
+	"testing"
+
+	"lumen/internal/testsupport"
+)
+
+func TestRecoveryAndNewNodeAfterRotationKeepRevocations(t *testing.T) {
+	r := startRegion(t)
+	const asAlice = " --ca ca-2 --config alice/operator.yaml"
+	r.expectSuccess("certificate rotate-ca begin --ca cluster/ca --output ca-2 --reason test")
+	r.expectSuccess("certificate issue user/alice --role operator --ca ca-2 --output alice --reason test")
+	r.expectSuccess("certificate issue user/bob --ca ca-2 --output bob --reason test")
+	r.expectSuccess("certificate revoke user/bob --reason test")
+	r.expectSuccess("certificate rotate-ca finish --reason test" + asAlice)
+
+	r.killNodes(oldNodes, 1, 2, 3)
+	r.expectSuccess(recoverCommand + " --confirm test" + r.formatNodes(4) + asAlice)
+	r.startNodes("recovered", 4)
+	r.expectSuccess(r.formatAddCommand(5) + asAlice)
+	r.startNodes("new", 5)
+	testsupport.WaitUntil(t, testTimeout, func() bool { return r.waitForProgress("../alice/operator.yaml").Machines.Confirmed == 3 })
+	testsupport.WaitUntil(t, testTimeout, func() bool { return strings.Contains(r.readFile("new/ledger-5/revocations.json"), "bob") })
+	r.expectSuccess("certificate list --config alice/operator.yaml", "Revoked: user/bob")
+}
