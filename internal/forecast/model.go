@@ -28,6 +28,7 @@ type serviceModel struct {
 	longestAge      float64 // of its starts in progress
 	pendingCount    int     // instances that will become ready
 	missingCount    int     // those of them that min_ready needs
+	idleCount       int     // those of them that wait on confirmed machines
 	removedCount    int     // those of them that are surplus
 	representatives []representative
 }
@@ -50,16 +51,17 @@ func newModel(input Input) *model {
 		durations: learnDurations(input), input: input, plan: compiled, services: make([]serviceModel, len(compiled.Services)),
 		queues: newQueues(input.State), bootSeconds: predictBootSeconds(input.BootAges, darkCount),
 	}
-	var pending [3][]representative // starting, idle and dark, so that each keeps its share of the representatives
+	var pending [3][]region.InstanceID // starting, idle and dark, so that each keeps its share of the representatives
 	for _, id := range compiled.Order {
-		pending = m.addInstances(id, [3][]representative{pending[0][:0], pending[1][:0], pending[2][:0]})
+		pending = m.addInstances(id, [3][]region.InstanceID{pending[0][:0], pending[1][:0], pending[2][:0]})
 		pending[0] = append(append(pending[0], pending[1]...), pending[2]...)
-		m.services[id].chooseRepresentatives(pending[0])
+		modeled := &m.services[id]
+		modeled.pendingCount, modeled.idleCount, modeled.representatives = len(pending[0]), len(pending[1]), m.chooseRepresentatives(pending[0])
 	}
 	return m
 }
 
-func (m *model) addInstances(id region.ServiceID, pending [3][]representative) [3][]representative {
+func (m *model) addInstances(id region.ServiceID, pending [3][]region.InstanceID) [3][]region.InstanceID {
 	state, service, modeled := m.input.State, &m.plan.Services[id], &m.services[id]
 	modeled.startSeconds = max(service.StartEstimate.Seconds(), minStartSeconds) * m.meanServiceRatio
 	if observed := m.input.Starts[id]; observed.Count > 0 {
@@ -80,25 +82,30 @@ func (m *model) addInstances(id region.ServiceID, pending [3][]representative) [
 			continue
 		case isDark:
 			start.addPending(machine, 0)
-			pending[2] = append(pending[2], representative{machine: machine, isDark: true})
+			pending[2] = append(pending[2], instance)
 		case phase == region.PhaseIdle:
 			start.addPending(machine, 0)
-			pending[1] = append(pending[1], representative{machine: machine})
+			pending[1] = append(pending[1], instance)
 		default:
 			age := m.input.GetAge(instance)
 			start.addPending(machine, age)
 			modeled.longestAge = max(modeled.longestAge, age)
-			pending[0] = append(pending[0], representative{machine: machine, isStarting: true, age: age})
+			pending[0] = append(pending[0], instance)
 		}
 		m.spareCount += 1 - ServingRatio
 	}
 	return pending
 }
 
-func (s *serviceModel) chooseRepresentatives(pending []representative) {
-	s.pendingCount = len(pending)
-	s.representatives = make([]representative, min(len(pending), maxRepresentatives))
-	for index := range s.representatives {
-		s.representatives[index] = pending[(2*index+1)*len(pending)/(2*len(s.representatives))]
+func (m *model) chooseRepresentatives(pending []region.InstanceID) []representative {
+	chosen, state := make([]representative, min(len(pending), maxRepresentatives)), m.input.State
+	for index := range chosen {
+		id := pending[(2*index+1)*len(pending)/(2*len(chosen))]
+		machine := m.plan.Instances[id].Machine
+		chosen[index] = representative{machine: machine, isDark: !state.ReadySet().IsConfirmed(machine)}
+		if !chosen[index].isDark && state.GetInstance(id).Phase != region.PhaseIdle {
+			chosen[index].isStarting, chosen[index].age = true, m.input.GetAge(id)
+		}
 	}
+	return chosen
 }

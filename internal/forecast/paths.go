@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"lumen/internal/region"
 )
@@ -20,6 +21,7 @@ type trial struct {
 	random   *rand.Rand
 	times    []serviceTimes
 	finishes []finish
+	last     finish // of the services so far
 }
 
 type serviceTimes struct {
@@ -39,12 +41,15 @@ type finish struct {
 // samplePaths returns the median trial.
 func (m *model) samplePaths() *Prediction {
 	predictions, priority0 := make([]*Prediction, trialCount), make([]float64, trialCount)
-	t := &trial{model: m, times: make([]serviceTimes, len(m.services))}
-	for index := range predictions {
-		t.seed, t.random, t.finishes = uint64(index), rand.New(rand.NewPCG(uint64(index), 0)), t.finishes[:0]
-		predictions[index] = t.predictPath()
-		priority0[index] = predictions[index].Priority0Seconds
+	var trials sync.WaitGroup
+	for seed := range uint64(trialCount) {
+		trials.Go(func() {
+			t := trial{model: m, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), times: make([]serviceTimes, len(m.services))}
+			predictions[seed] = t.predictPath()
+			priority0[seed] = predictions[seed].Priority0Seconds
+		})
 	}
+	trials.Wait()
 	slices.SortFunc(predictions, func(a, b *Prediction) int { return cmp.Compare(a.PathSeconds, b.PathSeconds) })
 	slices.Sort(priority0)
 	median := predictions[trialCount/2]
@@ -53,7 +58,6 @@ func (m *model) samplePaths() *Prediction {
 }
 
 func (t *trial) predictPath() *Prediction {
-	var last finish
 	prediction := &Prediction{}
 	for _, id := range t.plan.Order {
 		t.sampleService(id)
@@ -61,13 +65,14 @@ func (t *trial) predictPath() *Prediction {
 		if math.IsInf(ready, 1) {
 			continue
 		}
-		if ready > last.seconds {
-			last = finish{seconds: ready, service: id}
+		if ready > t.last.seconds {
+			t.last = finish{seconds: ready, service: id}
 		}
 		if t.plan.Services[id].Priority == 0 {
 			prediction.Priority0Seconds = max(prediction.Priority0Seconds, ready)
 		}
 	}
+	last := t.last
 	later := slices.DeleteFunc(t.finishes, func(other finish) bool { return other.seconds <= last.seconds })
 	slices.SortFunc(later, func(a, b finish) int { return cmp.Compare(b.seconds, a.seconds) })
 	spareCount := t.spareCount
@@ -141,7 +146,9 @@ func (t *trial) sampleService(id region.ServiceID) {
 			begin = max(begin, t.drawBootSeconds(instance.machine)+afterBoot)
 		}
 		readyTimes[index] = begin + mean*t.instanceRatios.drawAbove(t.random, instance.age/mean)
-		t.finishes = append(t.finishes, finish{readyTimes[index], weight, id})
+		if readyTimes[index] > t.last.seconds {
+			t.finishes = append(t.finishes, finish{readyTimes[index], weight, id})
+		}
 	}
 	slices.Sort(readyTimes)
 	times.local, times.afterBoot, times.predecessor = getReadyTime(readyTimes, float64(modeled.pendingCount-len(service.Instances)/2)/weight), afterBoot+mean, predecessor

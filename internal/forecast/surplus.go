@@ -22,14 +22,17 @@ const (
 func (m *model) removeSurplus() (spareCount float64) {
 	var isRemoved bitset.BitSet
 	services := slices.DeleteFunc(slices.Clone(m.plan.Order), func(id region.ServiceID) bool { return !m.services[id].hasSurplus() })
-	for part := 0; part < surplusPartCount && len(services) > 0; part++ {
-		m.removeCostliestStarts(services, int(m.spareCount/sparePartCount), &isRemoved)
+	partSize := int(m.spareCount / sparePartCount)
+	// A part that removes nothing has scanned every instance, and so would the next.
+	for part, previousCount := 0, -1; part < surplusPartCount && len(services) > 0 && int(isRemoved.Count()) > previousCount; part++ {
+		previousCount = int(isRemoved.Count())
+		m.removeCostliestStarts(services, partSize, &isRemoved)
 	}
 	return m.spareCount - float64(isRemoved.Count())
 }
 
 func (s *serviceModel) hasSurplus() bool {
-	return s.removedCount < s.pendingCount-max(s.missingCount, 0)
+	return s.removedCount < min(s.idleCount, s.pendingCount-max(s.missingCount, 0))
 }
 
 func (m *model) removeCostliestStarts(services []region.ServiceID, count int, isRemoved *bitset.BitSet) {

@@ -3,6 +3,7 @@ package inspect
 import (
 	"math"
 	"slices"
+	"sync"
 
 	"lumen/client"
 	"lumen/internal/plan"
@@ -23,7 +24,7 @@ type tally struct {
 	client.InstanceCounts
 	machines                     client.MachineCounts
 	startingWatts, strandedWatts region.Milliwatts
-	// slowInstance is one of the slow starts, if there are any.
+	// slowInstance is the slow start with the highest ID, or 0.
 	slowInstance region.InstanceID
 	// strandedMachine holds maxStrandedWatts, the most of any silent machine.
 	strandedMachine  region.MachineID
@@ -33,9 +34,7 @@ type tally struct {
 func newTallies(count int) []tally { return slices.Repeat([]tally{{slack: math.Inf(-1)}}, count) }
 
 func (t *tally) add(other *tally) {
-	if t.Slow == 0 {
-		t.slowInstance = other.slowInstance
-	}
+	t.slowInstance = max(t.slowInstance, other.slowInstance)
 	if other.maxStrandedWatts > t.maxStrandedWatts {
 		t.strandedMachine, t.maxStrandedWatts = other.strandedMachine, other.maxStrandedWatts
 	}
@@ -72,9 +71,7 @@ func (d *Diagnosis) takeCensus() {
 	d.region = newTallies(1)[0]
 	d.byMachine, d.byDomain = newTallies(len(compiled.Machines)), newTallies(len(compiled.Domains))
 	d.byService, d.byDependency = newTallies(len(compiled.Services)), newTallies(len(compiled.Services))
-	for id, placement := range compiled.Instances {
-		d.countInstance(region.InstanceID(id), [2]*tally{&d.byMachine[placement.Machine], &d.byService[placement.Service]})
-	}
+	d.countInstances()
 	for id := range region.MachineID(len(compiled.Machines)) {
 		d.countMachine(id)
 		d.region.add(&d.byMachine[id])
@@ -90,16 +87,41 @@ func (d *Diagnosis) takeCensus() {
 	d.bootSeconds = d.estimateBootSeconds()
 }
 
-// countInstance adds an instance to its machine's and its service's tally.
-func (d *Diagnosis) countInstance(id region.InstanceID, sums [2]*tally) {
+// countInstances gives each worker a range of machines, whose tallies then fit its CPU cache.
+func (d *Diagnosis) countInstances() {
+	const machinesPerWorker = 5000
+	var workers sync.WaitGroup
+	var serviceMutex sync.Mutex
+	for first := region.MachineID(0); int(first) < len(d.plan.Machines); first += machinesPerWorker {
+		workers.Go(func() {
+			byService := newTallies(len(d.byService))
+			for id, placement := range d.plan.Instances {
+				if placement.Machine-first < machinesPerWorker {
+					d.countInstance(region.InstanceID(id), &d.byMachine[placement.Machine], &byService[placement.Service])
+				}
+			}
+			serviceMutex.Lock()
+			defer serviceMutex.Unlock()
+			for id := range byService {
+				d.byService[id].add(&byService[id])
+			}
+		})
+	}
+	workers.Wait()
+}
+
+func (d *Diagnosis) countInstance(id region.InstanceID, sums ...*tally) {
 	placement, record, slack := &d.plan.Instances[id], d.state.GetInstance(id), d.getSlack(id)
 	isConfirmed := d.state.ReadySet().IsConfirmed(placement.Machine)
+	var strandedWatts, startingWatts region.Milliwatts
+	if !isConfirmed {
+		strandedWatts = d.state.GetInstanceDraw(id)
+	} else if record.Phase.DrawsStartWatts() {
+		startingWatts = d.state.GetInstanceDraw(id)
+	}
 	for _, sum := range sums {
-		if !isConfirmed {
-			sum.strandedWatts += d.state.GetInstanceDraw(id)
-		} else if record.Phase.DrawsStartWatts() {
-			sum.startingWatts += d.state.GetInstanceDraw(id)
-		}
+		sum.strandedWatts += strandedWatts
+		sum.startingWatts += startingWatts
 		if isConfirmed && slack > sum.slack {
 			sum.slack = slack
 		}

@@ -197,7 +197,7 @@ func (d *Diagnosis) diagnoseGate(id region.ServiceID) {
 
 // findWait returns the most serious obstacle of an admitted instance that is not ready.
 func (d *Diagnosis) findWait(id region.InstanceID) wait {
-	placement := d.plan.Instances[id]
+	placement := &d.plan.Instances[id]
 	service, isConfirmed := &d.services[placement.Service], d.state.ReadySet().IsConfirmed(placement.Machine)
 	worst := wait{blocker: d.internBlocker(d.findOwnObstacle(id), id)}
 	if isConfirmed && d.state.GetInstance(id).Phase.IsOpen() || d.blockers[worst.blocker].isOrder() {

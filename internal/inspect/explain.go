@@ -61,7 +61,7 @@ type subjectBlocker struct {
 
 func (d *Diagnosis) groupInstances(subject target.Target) (causes []subjectBlocker) {
 	positions := make([]int, len(d.blockers)) // 1 plus the index in causes
-	for id := range subject.ListInstances(d.plan) {
+	for id := range d.scanInstances(subject) {
 		index := d.instanceBlockers[id]
 		if index == 0 {
 			continue

@@ -66,10 +66,10 @@ func checkDiagnosis(t *testing.T, d *Diagnosis) {
 	}
 }
 
-// BenchmarkSteps measures each step of an answer near the peak of a recovery.
+// BenchmarkSteps measures each step of an answer while all machines are dark, and near the peak of a recovery.
 func BenchmarkSteps(b *testing.B) {
 	if _, err := runGenerated(b, workload.Options{Seed: 101, Scale: *benchmarkScale}, func(leader *observedLeader) bool {
-		if leader.elapsed < 15*time.Minute {
+		if leader.elapsed != time.Minute && leader.elapsed != 15*time.Minute {
 			return true
 		}
 		capture := NewCapture(len(leader.State().Plan().Instances))
@@ -86,9 +86,9 @@ func BenchmarkSteps(b *testing.B) {
 			{"search", func() { d.Search("a") }},
 			{"cycles", func() { d.findCycles() }},
 		} {
-			b.Run(step.name, func(b *testing.B) { inputtest.MeasureCPUTime(b, step.run) })
+			b.Run(leader.elapsed.String()+"/"+step.name, func(b *testing.B) { inputtest.MeasureCPUTime(b, step.run) })
 		}
-		return false
+		return leader.elapsed == time.Minute
 	}); err != nil {
 		b.Fatal(err)
 	}

@@ -6,7 +6,6 @@ import (
 
 	"lumen/client"
 	"lumen/internal/column"
-	"lumen/internal/plan"
 	"lumen/internal/region"
 	"lumen/internal/target"
 )
@@ -37,35 +36,33 @@ type holding struct {
 
 // listHolders returns nil for an obstacle that is no budget or start limit.
 func (d *Diagnosis) listHolders(found obstacle) []client.Holder {
+	isStarting := func(id region.InstanceID) bool { return d.state.GetInstance(id).Phase == region.PhaseStarting }
 	switch found.kind {
 	case budget, shortage, strandedPower, reservation:
-		isMember := make([]bool, len(d.plan.Machines))
-		for machine := range (target.Target{Kind: target.Domain, ID: found.subject}).ListMachines(d.plan) {
-			isMember[machine] = true
-		}
-		isCharged := func(id region.InstanceID) bool { return d.state.GetInstanceDraw(id) > 0 }
-		return d.sumHoldings(isCharged, func(placement plan.Instance) bool { return isMember[placement.Machine] })
-	case machineLimit, serviceLimit, dependentLimit:
-		isStarting := func(id region.InstanceID) bool { return d.state.GetInstance(id).Phase == region.PhaseStarting }
-		return d.sumHoldings(isStarting, func(placement plan.Instance) bool {
-			return found.kind == machineLimit && uint32(placement.Machine) == found.subject ||
-				found.kind == serviceLimit && uint32(placement.Service) == found.subject ||
-				found.kind == dependentLimit && slices.Contains(d.state.ListProtectedDependencies(placement.Service), region.ServiceID(found.subject))
+		return d.sumHoldings(target.Target{Kind: target.Domain, ID: found.subject}, func(id region.InstanceID) bool {
+			return d.state.GetInstance(id).Phase.IsOpen() || !d.machines[d.plan.Instances[id].Machine].isOrdinary && d.state.GetInstanceDraw(id) > 0
+		})
+	case machineLimit:
+		return d.sumHoldings(target.Target{Kind: target.Machine, ID: found.subject}, isStarting)
+	case serviceLimit:
+		return d.sumHoldings(target.Target{Kind: target.Service, ID: found.subject}, isStarting)
+	case dependentLimit:
+		return d.sumHoldings(target.Target{}, func(id region.InstanceID) bool {
+			return isStarting(id) && slices.Contains(d.state.ListProtectedDependencies(d.plan.Instances[id].Service), region.ServiceID(found.subject))
 		})
 	default:
 		return nil
 	}
 }
 
-func (d *Diagnosis) sumHoldings(holds func(region.InstanceID) bool, isMember func(plan.Instance) bool) []client.Holder {
+func (d *Diagnosis) sumHoldings(scope target.Target, holds func(region.InstanceID) bool) []client.Holder {
 	machineCount := len(d.plan.Machines)
 	holdings := make([]holding, machineCount+int(holderStateCount)*len(d.plan.Services))
-	for index, placement := range d.plan.Instances {
-		id := region.InstanceID(index)
-		if !isMember(placement) || !holds(id) {
+	for id := range d.scanInstances(scope) {
+		if !holds(id) {
 			continue
 		}
-		state := d.getHolderState(id)
+		placement, state := &d.plan.Instances[id], d.getHolderState(id)
 		sum := &holdings[placement.Machine]
 		if state != holderSilent {
 			sum = &holdings[machineCount+int(holderStateCount)*int(placement.Service)+int(state)]

@@ -9,6 +9,7 @@ import (
 // scattered over the machines, and unlike the plan's and the ledger's tables this one fits the CPU cache.
 type machineSummary struct {
 	domain                  region.DomainID
+	outage                  obstacle // if it is silent
 	isHandedOver, isCrowded bool
 	// lacksLocalDependency means that the target of some edge with machine scope is not ready there.
 	lacksLocalDependency bool
@@ -28,6 +29,7 @@ func (d *Diagnosis) summarizeMachines() {
 			isOrdinary:   d.state.IsMachineGrantable(id) && len(d.plan.ListHostedInstances(id)) == len(machine.Instances),
 			isSaturated:  d.state.IsMachineSaturated(id),
 		}
+		d.machines[id].outage = d.findOutage(id)
 	}
 	isVisited := make([]bool, len(d.plan.Services))
 	for _, edge := range d.plan.Edges {

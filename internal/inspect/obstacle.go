@@ -71,7 +71,7 @@ func (o obstacle) isBreakage() bool {
 // findOwnObstacle returns what keeps an instance that is not ready from becoming so, whatever its
 // dependencies and the free capacity.
 func (d *Diagnosis) findOwnObstacle(id region.InstanceID) obstacle {
-	placement, record := d.plan.Instances[id], d.state.GetInstance(id)
+	placement, record := &d.plan.Instances[id], d.state.GetInstance(id)
 	service := uint32(placement.Service)
 	switch {
 	case d.state.IsStandby():
@@ -79,7 +79,7 @@ func (d *Diagnosis) findOwnObstacle(id region.InstanceID) obstacle {
 	case record.IsHeld():
 		return obstacle{kind: stopOrder}
 	case !d.state.ReadySet().IsConfirmed(placement.Machine):
-		return d.findOutage(placement.Machine)
+		return d.machines[placement.Machine].outage
 	case d.machines[placement.Machine].isHandedOver:
 		// Outside standby, nothing says that the normal scheduler works.
 		return obstacle{handedOver, d.hasStopped(&d.byMachine[placement.Machine]), 0}
@@ -113,7 +113,7 @@ func (d *Diagnosis) findOutage(machine region.MachineID) obstacle {
 
 // findCapacityObstacle takes an idle instance on a confirmed machine whose dependencies are ready.
 func (d *Diagnosis) findCapacityObstacle(id region.InstanceID) obstacle {
-	placement := d.plan.Instances[id]
+	placement := &d.plan.Instances[id]
 	if d.state.IsPaused() {
 		return obstacle{kind: paused}
 	}
@@ -166,7 +166,7 @@ func (d *Diagnosis) findPowerObstacle(domain region.DomainID, startWatts region.
 // findCrowdedCapacity explains a start that the ledger would accept. The scheduler keeps the last
 // quarter of a capacity from services that may hang, and the last watts for the first start in line.
 func (d *Diagnosis) findCrowdedCapacity(id region.InstanceID) ledger.Rejection {
-	placement := d.plan.Instances[id]
+	placement := &d.plan.Instances[id]
 	for _, domain := range slices.Backward(d.getDomainPath(placement.Machine)) {
 		used := d.byDomain[domain].startingWatts
 		if isCrowded(int64(used), int64(d.plan.GetService(id).StartWatts), int64(d.state.GetBudget(domain)-d.state.GetDraw(domain)+used)) {

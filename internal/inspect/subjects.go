@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"iter"
 	"slices"
 	"strings"
 
@@ -46,6 +47,30 @@ func (d *Diagnosis) isRemoved(subject target.Target) bool {
 		subject.Kind == target.Machine && d.plan.Machines[subject.ID].IsRemoved
 }
 
+// scanInstances is Target.ListInstances with removed instances. For a domain or the region it goes by ID,
+// which reads the tables sequentially.
+func (d *Diagnosis) scanInstances(subject target.Target) iter.Seq[region.InstanceID] {
+	switch subject.Kind {
+	case target.Instance:
+		return subject.ListInstances(d.plan)
+	case target.Service:
+		return slices.Values(d.plan.ListServiceInstances(region.ServiceID(subject.ID)))
+	case target.Machine:
+		return slices.Values(d.plan.ListHostedInstances(region.MachineID(subject.ID)))
+	}
+	isMember := make([]bool, len(d.plan.Machines))
+	for machine := range subject.ListMachines(d.plan) {
+		isMember[machine] = true
+	}
+	return func(yield func(region.InstanceID) bool) {
+		for id, placement := range d.plan.Instances {
+			if isMember[placement.Machine] && !yield(region.InstanceID(id)) {
+				return
+			}
+		}
+	}
+}
+
 func (d *Diagnosis) getTally(subject target.Target) *tally {
 	switch subject.Kind {
 	case target.Domain:
@@ -56,7 +81,7 @@ func (d *Diagnosis) getTally(subject target.Target) *tally {
 		return &d.byService[subject.ID]
 	case target.Instance:
 		sum := &tally{}
-		d.countInstance(region.InstanceID(subject.ID), [2]*tally{sum, {}})
+		d.countInstance(region.InstanceID(subject.ID), sum)
 		return sum
 	default:
 		return &d.region
