@@ -244,6 +244,7 @@ func (d *Diagnosis) markStalls() {
 	isTolerable := float64(overdueCount) <= (1-forecast.ServingRatio)*float64(d.region.Total)
 	for index := range d.blockers {
 		found := &d.blockers[index]
-		found.isStall = found.isOverdue && (found.serviceCount > 0 || found.instanceCount > 0 && !(isTolerable && found.isBreakage()))
+		isExempt := isTolerable && found.isBreakage()
+		found.isStall = found.isOverdue && (found.serviceCount > 0 || found.instanceCount > 0 && !isExempt)
 	}
 }

@@ -107,7 +107,8 @@ func (s situation) diagnoseAt(t *testing.T, elapsed time.Duration) (diagnosis *D
 // expectInOrder requires text to have each of expected, one after the other.
 func expectInOrder(t *testing.T, text string, expected ...string) {
 	t.Helper()
-	rest, isFound := text, false
+	rest := text
+	var isFound bool
 	for _, part := range expected {
 		if _, rest, isFound = strings.Cut(rest, part); !isFound {
 			t.Errorf("expected %q, in the order %q, in:\n%s", part, expected, text)

@@ -105,7 +105,7 @@ func (t *translator) translateRelations(services map[unitName]*manifest.Imported
 			addNote("%s= is dropped, because %s", strongest.name, t.describeAbsence(pair.dependency))
 		case dependent == dependency:
 			addNote("%s= is dropped, because systemd ignores a unit's reference to itself", strongest.name)
-		case declared[startsAfter] == nil && !(isPulledIn && isOrderedByDefault(dependent, dependency, relations)):
+		case declared[startsAfter] == nil && (!isPulledIn || !isOrderedByDefault(dependent, dependency, relations)):
 			addNote("%s= is dropped, because without After= it orders nothing", strongest.name)
 		default:
 			if declared[requires] == nil {
