@@ -1,11 +1,12 @@
 package agentclient
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"net/http"
 	"slices"
-	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,32 +19,43 @@ import (
 const (
 	// MaxSurveyTargets bounds one POST /v1/survey. It is above the size of a relay group.
 	MaxSurveyTargets = 256
-	// maxConcurrentGroups bounds the caller's sockets if it must call every agent itself.
+	// If no delegate works, the leader has at most the product of these two in handshakes at once.
 	maxConcurrentGroups = 32
+	maxConcurrentCalls  = 8
+	// regionSurveyTimeout ends a survey in which most calls time out, as behind a firewall.
+	regionSurveyTimeout = 30 * time.Second
 )
 
-// FetchReport returns the report of one agent.
-func (c Client) FetchReport(ctx context.Context, target Target) (report client.HostReport) {
-	if err := c.Call(ctx, target, http.MethodGet, "/v1/host", nil, &report); err != nil {
-		return client.HostReport{Error: err.Error()}
-	}
-	return report
+// SurveyAgents returns the reports of targets, in the same order.
+func (c Client) SurveyAgents(ctx context.Context, targets []Target) []client.HostReport {
+	return c.completeReports(ctx, targets, make([]client.HostReport, len(targets)))
 }
 
-// SurveyAgents calls all targets at once, and returns their reports in the same order.
-func (c Client) SurveyAgents(ctx context.Context, targets []Target) []client.HostReport {
-	reports := make([]client.HostReport, len(targets))
-	var calls sync.WaitGroup
+// completeReports calls each target whose report is empty or an error.
+func (c Client) completeReports(ctx context.Context, targets []Target, reports []client.HostReport) []client.HostReport {
+	var calls errgroup.Group
+	calls.SetLimit(maxConcurrentCalls)
 	for i, target := range targets {
-		calls.Go(func() { reports[i] = c.FetchReport(ctx, target) })
+		if reports[i].Version != "" {
+			continue
+		}
+		calls.Go(func() error {
+			reports[i] = client.HostReport{}
+			if err := c.Call(ctx, target, http.MethodGet, "/v1/host", nil, &reports[i]); err != nil {
+				reports[i] = client.HostReport{Error: err.Error()}
+			}
+			return nil
+		})
 	}
-	calls.Wait()
+	_ = calls.Wait()
 	return reports
 }
 
 // SurveyRegion returns the reports of machines, in the same order. One agent of each relay group
 // calls the others, so the caller makes one handshake per group (journal/doctor-survey.md).
 func (c Client) SurveyRegion(ctx context.Context, compiled *plan.Plan, machines []region.MachineID) []client.HostReport {
+	ctx, cancel := context.WithTimeout(ctx, regionSurveyTimeout)
+	defer cancel()
 	indexesByGroup := map[*plan.RelayGroup][]int{}
 	for i, machine := range machines {
 		group := compiled.GetRelayGroup(machine)
@@ -72,17 +84,10 @@ func (c Client) SurveyRegion(ctx context.Context, compiled *plan.Plan, machines 
 func (c Client) surveyGroup(ctx context.Context, targets []Target) []client.HostReport {
 	var reports []client.HostReport
 	delegating := c
-	delegating.Timeout = 2 * DefaultTimeout
+	delegating.Timeout = 2 * cmp.Or(c.Timeout, DefaultTimeout)
 	body, err := json.Marshal(targets)
 	if err != nil || delegating.Call(ctx, targets[0], http.MethodPost, "/v1/survey", body, &reports) != nil || len(reports) != len(targets) {
 		return c.SurveyAgents(ctx, targets)
 	}
-	var retries sync.WaitGroup
-	for i := range reports {
-		if reports[i].Error != "" {
-			retries.Go(func() { reports[i] = c.FetchReport(ctx, targets[i]) })
-		}
-	}
-	retries.Wait()
-	return reports
+	return c.completeReports(ctx, targets, reports)
 }

@@ -36,11 +36,11 @@ func CheckAgents(reports []client.HostReport, planRevision string) []client.Chec
 			"agents", answerSummary, answerSummary,
 			"Check the machine's power and network, then systemctl status lumen-agent on it. If it is gone, remove it with lumen apply.",
 		}.buildCheck(missing),
-		rule{
+		skipWithoutAnswers(reports, rule{
 			"agent_plans", fmt.Sprintf("they hold the active plan %s", planRevision), fmt.Sprintf("agents lack the active plan %s", planRevision),
 			"An agent fetches a new plan by itself. If this lasts, read its log: journalctl -u lumen-agent.",
-		}.buildCheck(outdated),
-		executables,
+		}.buildCheck(outdated)),
+		skipWithoutAnswers(reports, executables),
 		checkStorage("agent_storage", reports),
 		describeVersions("agent_versions", reports),
 	}

@@ -53,7 +53,7 @@ func (i *Issuer) callHost(ctx context.Context, host client.Host, method string, 
 	identity := GetIdentity(host)
 	caller := agentclient.Client{Credentials: i.credentials, Timeout: hostTimeout}
 	if err = caller.CallEndpoint(ctx, host.Endpoint, pki.ExpectIdentity(identity.Role, identity.ID), method, certificatePath, body, &reply); err != nil {
-		err = fmt.Errorf("%s: %w", host.Holder, err)
+		err = fmt.Errorf("%s: %s", host.Holder, err.Error()) // not wrapped: its timeout is not that of the command
 	}
 	return reply, err
 }
