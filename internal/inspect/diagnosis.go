@@ -233,18 +233,21 @@ func (d *Diagnosis) chooseWorse(current, other wait, instance region.InstanceID)
 }
 
 // markStalls exempts the dead machines and broken instances that any large region has: those that
-// keep no service below min_ready, while they are within the 1% that serving does not need.
+// keep no service below min_ready, while they are fenced or within the 1% that serving does not need.
 func (d *Diagnosis) markStalls() {
+	isFenced := func(found *blocker) bool {
+		return (found.kind == darkMachine || found.kind == darkDomain) && d.state.GetMachine(d.plan.Instances[found.instance].Machine).IsFenced
+	}
 	overdueCount := 0
 	for _, found := range d.blockers {
-		if found.isOverdue {
+		if found.isOverdue && !isFenced(&found) {
 			overdueCount += found.instanceCount
 		}
 	}
 	isTolerable := float64(overdueCount) <= (1-forecast.ServingRatio)*float64(d.region.Total)
 	for index := range d.blockers {
 		found := &d.blockers[index]
-		isExempt := isTolerable && found.isBreakage()
+		isExempt := isTolerable && found.isBreakage() || isFenced(found)
 		found.isStall = found.isOverdue && (found.serviceCount > 0 || found.instanceCount > 0 && !isExempt)
 	}
 }

@@ -152,6 +152,23 @@ func TestFewDeadMachinesAreNoStall(t *testing.T) {
 	}
 }
 
+func TestFencedMachineIsAStallOnlyWhileAServiceNeedsIt(t *testing.T) {
+	fence := ledger.Control{Action: ledger.ActionFence, Target: target.Target{Kind: target.Machine, ID: 2}, ObservedIndex: 1000}
+	for machines, expected := range map[string]int{"m1, m3": 0, "m3": 1} {
+		dead := situation{services: "\n- {name: web, machines: [" + machines + "]}", boot: "m3,never", controlTime: time.Minute, controls: []ledger.Control{fence}}
+		if actual := dead.diagnoseAt(t, 10*time.Minute).GetProgress().StallCount; actual != expected {
+			t.Errorf("with instances on %s: %d stalls, expected %d", machines, actual, expected)
+		}
+	}
+}
+
+func TestExplainNamesACycleOnce(t *testing.T) {
+	d := situation{services: "\n- {name: a, depends_on: [b], machines: [m1]}\n- {name: b, depends_on: [a], machines: [m1]}"}.diagnoseAt(t, time.Minute)
+	if text := formatExplanation(t, d, "b"); strings.Count(text, "is refused") != 1 || !strings.Contains(text, "b -> a -> b") {
+		t.Errorf("expected only the cycle b -> a -> b:\n%s", text)
+	}
+}
+
 func TestStallLogReportsEachStallOnce(t *testing.T) {
 	slow := situation{services: stack + "\n- {name: db, machines: [m2]}", durations: "db,0,400,0"}
 	var output bytes.Buffer

@@ -45,6 +45,9 @@ func (d *Diagnosis) Explain(name string) (*client.Explanation, error) {
 		described.Holders = d.listHolders(root.obstacle)
 	}
 	explanation.Chain, explanation.IsStall = append(explanation.Chain, described), root.isStall
+	if root.kind == cycle { // it was described from the nearest service on the cycle
+		root.subject = uint32(d.cycles.representatives[region.ServiceID(root.subject)])
+	}
 	for _, other := range causes {
 		if other.obstacle != root.obstacle && len(explanation.Others) < maxOtherCauses {
 			explanation.Others = append(explanation.Others, d.describeBlocker(&other.blocker))

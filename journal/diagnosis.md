@@ -1,0 +1,35 @@
+# Diagnosing a recovery without slowing it
+
+The first `lumen status` visited all 2.1M instances under the lock that also guards grants and heartbeats. Every client call that only looked for the leader did so too.
+
+## Options
+
+| option | finding |
+| --- | --- |
+| Keep the counts and root causes current with each entry | Not built. One ready record can change the cause of thousands of services, and the leader would pay with nobody watching. |
+| A second state machine for readers | Not built. It doubles the work of every entry. |
+| Copy the flat arrays under the lock, and derive a ledger from the copy | Chosen. The lock is held for 2 ms, because the buffers are allocated and touched before. The diagnosis can use the ledger's own checks. |
+
+Callers share one diagnosis, and finding the leader needs none.
+
+## Cost
+
+Real, at full size, 15 minutes into a simulated recovery (`go test ./internal/inspect -run '^$' -bench Steps -scale 1`). A service's instances are scattered over
+40,000 machines, so the time goes to cache misses in the tables of machines.
+
+| version | diagnosis | explain of the site | measured |
+| --- | --- | --- | --- |
+| First | 493 to 578 ms | 276 to 341 ms | wall time, 32 idle cores, 3 runs |
+| With a compact table of machines | 404 to 577 ms | 277 to 423 ms | the same, alternating |
+| Counting by ranges of machines in parallel; scanning instances by ID | 460 ms | 171 ms | CPU time, 2 loaded cores, 1 run |
+
+The gain of the compact table is within the noise. With 16 full-size simulations in one process, the slowest status of that version took 2.3 to 2.5 s, which
+prompted the third. Its wall time on idle cores has not been measured.
+
+## What counts as a stall
+
+By the plain definition a full-size region is always stalled: 0.5% of the generated machines never boot, and an alarm that is always on tells nothing.
+Dead machines and broken instances are therefore stalls only where a service needs them, or beyond 1% of the instances. Healthy work that waits always counts.
+The headline is `STALLED` only when nothing else moves, since one late machine would otherwise hide that 99% of a recovery is on time.
+
+A crash loop changes the ledger every minute, and would look like progress for ever. Attempts after the third failure do not move an instance's time.

@@ -1,0 +1,34 @@
+# Importers
+
+An import decides what starts in a cold start, so a wrong guess either drops an edge or starts something that must not run.
+The rule is to follow the source tool, and to list every deviation with its file and line.
+
+## Decisions
+
+| question | rejected | chosen, and why |
+| --- | --- | --- |
+| Where do overrides merge? | In the generated YAML, which is then loaded. An error would point into a file that the operator never wrote. | In the manifest loader, with imported values as its defaults. One parser checks both, and errors name the base file's line. |
+| Compose profiles | All by default, which gives the published edge lists without a flag. | Only active ones. Profiles hold debugging and maintenance tools, which a cold start must not run. |
+| Replicas | `docker compose up` for each instance: the first grant would start them all. | Create the containers, then `docker start` one. |
+| A systemd order without a requirement | A hard edge, or none. | Soft: systemd waits too, and starts the unit even if the other fails. 95 of OpenBMC's 100 edges are of this kind, and 6 of them are broken as cycles. As hard edges they would refuse services. |
+| `systemctl --job-mode=ignore-requirements` | It keeps `Wants=` within the budget, but a database would start without the mount that it requires. | A plain `systemctl start`. Data matters more than the watts of an unordered requirement, which is listed. |
+| All units of a host | They include `poweroff.target`, and a region-wide stop would stop the network. | `--unit` is required there, and early-boot units are not pulled in. |
+| Backstage APIs as services | The edges would equal the catalog's rows. But an API has no pods, so with real placement every consumer would wait for ever. | Edges from consumer to providers. |
+
+## Libraries
+
+- compose-go keeps no positions. The files are first read with Lumen's own reader, following `include` and `extends`, which also applies its size limits.
+  Its `cli` package reads the process's environment, so only `loader` is used. Its schema library allocates 1.7 MB at the start of every `lumen` process
+  (`GODEBUG=inittrace=1`), agents included. That is the price of one binary.
+- go-systemd's parser keeps no line numbers, and rejects long lines and comments within a continuation. It gets a normalized text with one option for each assignment.
+
+## Files as people save them
+
+438 variants of 11 small inputs (encodings, line ends, delimiters, number formats, damaged values) went through every reader. Eight gave another result with no message.
+
+| variants | result | now |
+| --- | --- | --- |
+| 2: `1.200` seconds between semicolons | Read as 1.2 s | An error that names both readings |
+| 4: `Type=Oneshot`, `Type="oneshot"` and the like | An external service | The same, with a note, because systemd does not know these values either |
+| 1: no-break spaces in a health check | Kept | Unchanged: it is the command's text |
+| 1: an env file with CR line ends | One long value | Unchanged: Compose's own parser reads it so |
