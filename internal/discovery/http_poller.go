@@ -16,10 +16,10 @@ import (
 const (
 	// busyRequestCount is the number of requests after which a connection goes to a poller.
 	busyRequestCount = 8
-	// pollerLifetime ends a poller, which returns its connections. So a poller needs no timeouts of
-	// its own, and an idle server has none.
-	pollerLifetime = time.Second
-	pollBatchSize  = 64
+	// A poller returns a connection that was unused for a whole pollerIdleInterval. So it needs no
+	// other timeout, and an idle server has no poller.
+	pollerIdleInterval = time.Second
+	pollBatchSize      = 64
 
 	answerHeader = "HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nCache-Control: no-store\r\nContent-Length: "
 )
@@ -63,21 +63,26 @@ func (p *httpPoller) addSocket(ctx context.Context, descriptor int32, returned c
 	return err
 }
 
+// returnSocket needs the mutex.
 func (p *httpPoller) returnSocket(descriptor int32, rest remainder) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	_ = unix.EpollCtl(p.epoll, unix.EPOLL_CTL_DEL, int(descriptor), nil) // Both descriptors are open.
 	p.connections[descriptor] <- rest
 	delete(p.connections, descriptor)
 }
 
-func (p *httpPoller) returnAllSockets() {
+// returnIdleSockets reports whether the poller has none left, and must end.
+func (p *httpPoller) returnIdleSockets(isActive map[int32]bool) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, returned := range p.connections {
-		close(returned)
+	for descriptor := range p.connections {
+		if !isActive[descriptor] {
+			p.returnSocket(descriptor, remainder{})
+		}
 	}
-	p.connections = nil
+	if len(p.connections) == 0 {
+		p.connections = nil
+	}
+	return p.connections == nil
 }
 
 // pollSockets waits in the kernel. While one poller is busy, the runtime's network poller may have no
@@ -85,17 +90,28 @@ func (p *httpPoller) returnAllSockets() {
 func (p *httpPoller) pollSockets(ctx context.Context, epoll int) {
 	const shutdownDelayMilliseconds = 100
 	defer unix.Close(epoll)
-	defer p.returnAllSockets()
 	exchange := polledExchange{resolver: p.resolver, reader: bufio.NewReaderSize(nil, maxPolledRequestBytes)}
 	var events [pollBatchSize]unix.EpollEvent
-	for start := time.Now(); ctx.Err() == nil && time.Since(start) < pollerLifetime; {
+	isActive := map[int32]bool{}
+	for start := time.Now(); ctx.Err() == nil; {
+		if time.Since(start) > pollerIdleInterval {
+			if p.returnIdleSockets(isActive) {
+				return
+			}
+			clear(isActive)
+			start = time.Now()
+		}
 		eventCount, _ := unix.EpollWait(epoll, events[:], shutdownDelayMilliseconds) // fails only with EINTR
 		for _, event := range events[:max(eventCount, 0)] {
+			isActive[event.Fd] = true
 			if rest, isAnswered := exchange.answerRequest(event.Fd); !isAnswered {
+				p.mutex.Lock()
 				p.returnSocket(event.Fd, rest)
+				p.mutex.Unlock()
 			}
 		}
 	}
+	p.returnIdleSockets(nil)
 }
 
 const maxPolledRequestBytes = 1024

@@ -77,7 +77,7 @@ func TestBusyConnectionGetsTheResponsesOfANewOne(t *testing.T) {
 	}
 
 	connection := dialBusy()
-	time.Sleep(pollerLifetime)
+	time.Sleep(3 * pollerIdleInterval)
 	exchangeRequests(t, connection, lookup)
 
 	// P5: a poller gives no answer from a stale view.

@@ -91,7 +91,7 @@ func (c *httpConnection) noteState(state fasthttp.ConnState) {
 	c.isBusy = state == fasthttp.StateIdle && c.requestCount%busyRequestCount == 0
 }
 
-// servePolled returns when the poller has met a request that it does not answer, or has ended.
+// servePolled returns when the poller has met a request that it does not answer, or the connection is idle.
 func (c *httpConnection) servePolled() error {
 	socket, err := c.Conn.(syscall.Conn).SyscallConn()
 	if err != nil {
@@ -99,8 +99,9 @@ func (c *httpConnection) servePolled() error {
 	}
 	var rest remainder
 	err = socket.Control(func(descriptor uintptr) { rest = c.poller.serveSocket(c.ctx, int32(descriptor)) })
+	_ = c.SetDeadline(time.Now().Add(httpIdleTimeout))
 	if c.readAhead = rest.unanswered; len(rest.unwritten) > 0 {
-		_, err = c.Write(rest.unwritten) // The last response's deadline still applies.
+		_, err = c.Write(rest.unwritten)
 	}
 	return err
 }
