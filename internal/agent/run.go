@@ -24,6 +24,7 @@ import (
 	"lumen/internal/membership"
 	"lumen/internal/pki"
 	"lumen/internal/plan"
+	"lumen/internal/readyset"
 	"lumen/internal/region"
 	"lumen/internal/supervisor"
 	"lumen/internal/transport"
@@ -159,6 +160,7 @@ func (p *process) buildRunnerConfig(files *datadir.PlanFiles) supervisor.Config 
 		DiscoveryURL:   "http://" + netip.AddrPortFrom(p.DiscoveryAddress, discovery.DefaultHTTPPort).String(),
 		Specs:          p.buildSpecs(files),
 		Report:         p.queueState,
+		IsGateClosed:   p.isGateClosed,
 		Logger:         p.Logger,
 	}
 }
@@ -182,6 +184,16 @@ func (p *process) superviseMachine(ctx context.Context) error {
 		err = p.driveCore(ctx, core, runner, p.getLedgerNodes())
 	}
 	return err
+}
+
+// isGateClosed repeats the check of Core.takeLaunches on the present view (P1).
+func (p *process) isGateClosed(instance region.InstanceID) (isClosed bool) {
+	p.store.Read(func(view *readyset.View) {
+		isReady := view.AreHardDependenciesReady(instance)
+		_, isFresh := view.GetAge(clock.Now())
+		isClosed = !isReady || !isFresh
+	})
+	return isClosed
 }
 
 func drawNonce() region.Nonce { return region.Nonce(rand.Uint64() | 1) }

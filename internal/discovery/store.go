@@ -64,6 +64,13 @@ func (s *Store) Update(mutate func()) {
 	s.updated = make(chan struct{})
 }
 
+// Read calls use under the read lock, with a nil view before Attach. use must not call the store.
+func (s *Store) Read(use func(*readyset.View)) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	use(s.view)
+}
+
 // lookupResult is the result of Lookup, with the immutable data that its IDs refer to.
 type lookupResult struct {
 	Answer

@@ -3,6 +3,7 @@ package supervisor
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -74,11 +75,16 @@ func (a *attempt) isExternal() bool { return a.spec.Type == manifest.TypeExterna
 // canStop is false if nothing could show that the instance has ended.
 func (a *attempt) canStop() bool { return !a.isExternal() || len(a.spec.StopCommand) > 0 }
 
+var errGateClosed = errors.New("no fresh view shows the hard dependencies ready")
+
 // launch records the intent and starts the command.
 func (a *attempt) launch() error {
 	a.tree.isChild = true
 	a.startTimers()
 	a.saveRecord()
+	if isGateClosed := a.supervisor.config.IsGateClosed; isGateClosed != nil && isGateClosed(a.grant.Instance) {
+		return errGateClosed
+	}
 	if a.isExternal() && len(a.spec.Command) == 0 {
 		return nil
 	}

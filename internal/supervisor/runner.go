@@ -38,7 +38,10 @@ type Config struct {
 	// Report receives each phase change after PhaseStarting, in order for each instance. It may
 	// be called from any goroutine, also before the OpenFunc returns, and does not block.
 	Report func(region.InstanceState)
-	Logger *slog.Logger
+	// IsGateClosed is called as the last step before an instance starts, because a launch can wait long
+	// for other launches and for the disk. If it is set and returns true, the grant is returned.
+	IsGateClosed func(region.InstanceID) bool
+	Logger       *slog.Logger
 }
 
 // Runner runs instances. It owns their probes and their warmup, start and stop timers.

@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -108,7 +109,9 @@ func (s *Supervisor) Launch(grant region.Grant) {
 			return false
 		}
 		err := a.launch()
-		if err != nil {
+		if errors.Is(err, errGateClosed) {
+			a.setPhase(region.PhaseReturned)
+		} else if err != nil {
 			a.logger.Warn("cannot launch an instance", "error", err)
 			a.noteExit("the launch failed: " + err.Error())
 			a.setPhase(region.PhaseExited)

@@ -47,6 +47,10 @@ func (l *link) openInlineRunner(config supervisor.Config) (supervisor.Runner, []
 func (r *inlineRunner) SetSpecs(specs map[region.InstanceID]supervisor.Spec) { r.specs.Store(&specs) }
 
 func (r *inlineRunner) Launch(grant region.Grant) {
+	if r.config.IsGateClosed(grant.Instance) {
+		r.config.Report(region.InstanceState{Grant: grant, Phase: region.PhaseReturned})
+		return
+	}
 	state := region.InstanceState{Grant: grant, Phase: region.PhaseStarting}
 	r.link.recordState(state)
 	r.startAttempt(state, ipc.ReadClock())
