@@ -119,9 +119,17 @@ func decodeLaunches(encoded []byte, planDigest string) (Launches, error) {
 
 // checkCoverage requires the services that machine declares, or without a machine all declared services.
 func (l Launches) checkCoverage(compiled *plan.Plan, machine *region.MachineID) error {
+	isHosted := make([]bool, len(compiled.Services))
+	if machine != nil {
+		for _, instance := range compiled.Machines[*machine].Instances {
+			isHosted[compiled.GetInstance(instance).Service] = true
+		}
+	}
 	for service := range region.ServiceID(len(compiled.Services)) {
-		_, found := l[service]
-		if !found && compiled.Services[service].Admission != plan.Removed && (machine == nil || len(compiled.ListLocalInstances(*machine, service)) > 0) {
+		if machine != nil && !isHosted[service] {
+			continue
+		}
+		if _, found := l[service]; !found && compiled.Services[service].Admission != plan.Removed {
 			return fmt.Errorf("launch fields of service %q are missing", compiled.Services[service].Name)
 		}
 	}

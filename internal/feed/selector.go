@@ -14,6 +14,10 @@ const (
 	leaderTimeout = 2 * time.Second
 	// upgradeInterval, plus as much again at random, separates the probes of better relays.
 	upgradeInterval = 2 * time.Second
+	// A subscriber whose own timers fire late is probably what makes replies late. Its timeouts grow by
+	// slackFactor times that lateness, because a search would triple its work.
+	slackFactor = 8
+	maxSlack    = 8 * time.Second
 
 	// An agent whose relays do not reply dials the ledger nodes after a random delay of up to
 	// fallbackDelay. At boot the whole region may be in that state, so there the delay grows by
@@ -60,6 +64,7 @@ type selector struct {
 	leaderTime      clock.Instant // when current last heard a leader
 	unansweredSince clock.Instant // clock.Never if every probe has had a reply
 	relayReplyTime  clock.Instant
+	slack           time.Duration
 	hasHeardLeader  bool
 	wasDirect       bool
 
@@ -111,14 +116,21 @@ func (s *selector) noteUnavailable(from UpstreamIndex) {
 	}
 }
 
+// noteLateness takes how late a heartbeat is.
+func (s *selector) noteLateness(lateness time.Duration) {
+	if !s.isSearching {
+		s.slack = min(max(s.slack*3/4, slackFactor*lateness), maxSlack)
+	}
+}
+
 func (s *selector) getSearchTime() clock.Instant {
 	switch {
 	case s.current == noUpstream:
 		return s.leaderTime
 	case s.unansweredSince == clock.Never:
-		return s.leaderTime.Add(leaderTimeout)
+		return s.leaderTime.Add(leaderTimeout + s.slack)
 	default:
-		return min(s.leaderTime.Add(leaderTimeout), s.unansweredSince.Add(replyTimeout))
+		return min(s.leaderTime.Add(leaderTimeout), s.unansweredSince.Add(replyTimeout)).Add(s.slack)
 	}
 }
 

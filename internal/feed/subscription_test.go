@@ -104,3 +104,10 @@ func TestUnusableUpdateIsNoContactWithALeader(t *testing.T) {
 		t.Errorf("leader silence = %v with error %v, expected at least 1m", actual, err)
 	}
 }
+
+func TestLateAgentWaitsLongerForItsRelay(t *testing.T) {
+	n := newTestNetwork(t)
+	n.now, n.silent = n.now.Add(1500*time.Millisecond), 0b1 // the next heartbeat is 500 ms late
+	n.expectUpstream(2*time.Second, 0, 0b1)
+	n.expectUpstream(2*time.Second, 1, allRelays)
+}

@@ -95,36 +95,44 @@ func (v *View) BuildDelta(interest Interest) Delta {
 		}
 		return 0
 	}
+	var rows deltaRows
 	switch {
 	case len(v.services) == 0:
 	case interest.FollowsAll:
 		delta.FollowCount = len(v.services)
 		for position, changeIndex := range v.changeIndexes {
 			if fromIndex := getFromIndex(position); changeIndex > fromIndex {
-				v.appendRow(&delta, position, region.ServiceID(position), fromIndex)
+				v.appendRow(&delta, &rows, position, region.ServiceID(position), fromIndex)
 			}
 		}
 	default:
 		for position, service := range interest.Followed {
 			if fromIndex := getFromIndex(position); v.changeIndexes[service] > fromIndex {
-				v.appendRow(&delta, position, service, fromIndex)
+				v.appendRow(&delta, &rows, position, service, fromIndex)
 			}
 		}
 	}
+	delta.Words, delta.Changes = slices.Concat(rows.words...), slices.Concat(rows.changes...)
 	return delta
 }
 
-func (v *View) appendRow(delta *Delta, position int, service region.ServiceID, fromIndex region.LedgerIndex) {
+// deltaRows defers the copying of a delta's large columns until their sizes are known.
+type deltaRows struct {
+	words   [][]uint64
+	changes [][]uint32
+}
+
+func (v *View) appendRow(delta *Delta, rows *deltaRows, position int, service region.ServiceID, fromIndex region.LedgerIndex) {
 	state, log := &v.services[service], &v.logs[service]
 	flags, length := byte(0), len(state.Words)
 	if state.ReadyCount == 0 {
 		// After a power cut this holds for every service, and every relay asks at once.
 		flags, length = flagWhole, 0
 	} else if fromIndex == 0 || fromIndex < log.baseIndex {
-		flags, delta.Words = flagWhole, append(delta.Words, state.Words...)
+		flags, rows.words = flagWhole, append(rows.words, state.Words)
 	} else {
 		start := sort.Search(len(log.indexes), func(i int) bool { return log.indexes[i] > fromIndex })
-		length, delta.Changes = len(log.changes)-start, append(delta.Changes, log.changes[start:]...)
+		length, rows.changes = len(log.changes)-start, append(rows.changes, log.changes[start:])
 	}
 	if state.HasRecords {
 		flags |= flagHasRecords

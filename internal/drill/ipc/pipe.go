@@ -6,8 +6,8 @@
 package ipc
 
 import (
-	"errors"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"unsafe"
 
@@ -85,6 +85,7 @@ type Pipe struct {
 type messageBuffer struct {
 	mutex         sync.Mutex
 	messages      []byte
+	hasMessages   atomic.Bool
 	scheduleFlush func()
 }
 
@@ -97,7 +98,7 @@ func (p Pipe) WithBuffer(scheduleFlush func()) Pipe {
 
 // Flush returns once the kernel holds every message that was sent before the call.
 func (p Pipe) Flush() {
-	if p.buffer != nil {
+	if p.buffer != nil && p.buffer.hasMessages.Load() {
 		p.buffer.mutex.Lock()
 		defer p.buffer.mutex.Unlock()
 		p.writeBuffer()
@@ -106,8 +107,10 @@ func (p Pipe) Flush() {
 
 func (p Pipe) writeBuffer() {
 	if len(p.buffer.messages) > 0 {
-		p.writeMessages(p.buffer.messages)
+		// After an ordinary system call the goroutine could queue behind thousands, holding the lock.
+		p.writeMessages(p.buffer.messages, true)
 		p.buffer.messages = p.buffer.messages[:0]
+		p.buffer.hasMessages.Store(false)
 	}
 }
 
@@ -128,7 +131,7 @@ func (p Pipe) Send(header Header, payload []byte) {
 	}
 	header.Time, header.PayloadBytes = ReadClock(), uint16(len(payload))
 	if p.buffer == nil {
-		p.writeMessages(append(header.GetBytes(), payload...))
+		p.writeMessages(append(header.GetBytes(), payload...), false)
 		return
 	}
 	p.buffer.mutex.Lock()
@@ -137,15 +140,18 @@ func (p Pipe) Send(header Header, payload []byte) {
 		p.writeBuffer()
 	}
 	if len(p.buffer.messages) == 0 {
+		p.buffer.hasMessages.Store(true)
 		p.buffer.scheduleFlush()
 	}
 	p.buffer.messages = append(append(p.buffer.messages, header.GetBytes()...), payload...)
 }
 
-func (p Pipe) writeMessages(messages []byte) {
-	for {
-		if _, err := syscall.Write(p.descriptor, messages); !errors.Is(err, syscall.EINTR) {
-			return
+func (p Pipe) writeMessages(messages []byte, isRaw bool) {
+	for errno := syscall.EINTR; errno == syscall.EINTR; {
+		if isRaw {
+			_, _, errno = syscall.RawSyscall(syscall.SYS_WRITE, uintptr(p.descriptor), uintptr(unsafe.Pointer(&messages[0])), uintptr(len(messages)))
+		} else {
+			_, _, errno = syscall.Syscall(syscall.SYS_WRITE, uintptr(p.descriptor), uintptr(unsafe.Pointer(&messages[0])), uintptr(len(messages)))
 		}
 	}
 }
