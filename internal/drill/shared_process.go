@@ -16,6 +16,9 @@ const (
 	// sharedNiceness keeps the agents from starving the ledger nodes, which have their own hosts in a
 	// real region, and the checker.
 	sharedNiceness = 10
+	// With two threads each, the processes of a full region oversubscribe 32 cores, and throughput
+	// halves (journal/full-size-drill.md).
+	sharedEnvironment = "GOMAXPROCS=1"
 )
 
 // sharedProcess runs the agents of consecutive machines. Its log is that of the first.
@@ -66,7 +69,7 @@ func (d *Drill) startSharedProcess(first *host) (*sharedProcess, error) {
 		socket: socket,
 	}
 	arguments := d.cluster.buildArguments(child.SharedRole, int(first.machine))
-	if err := d.forkProcess(&process.host, arguments, []string{"GOMAXPROCS=2"}, input); err != nil {
+	if err := d.forkProcess(&process.host, arguments, []string{sharedEnvironment}, input); err != nil {
 		process.socket.Close()
 		return nil, err
 	}
