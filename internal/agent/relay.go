@@ -32,7 +32,7 @@ func (p *process) listRelays(compiled *plan.Plan) []link.Upstream {
 // them (journal/full-size-drill.md).
 func computeDialDelay(machineCount int) time.Duration {
 	const delayPerMachine, maxDelay = 250 * time.Microsecond, 10 * time.Second
-	return min(time.Duration(machineCount)*delayPerMachine, maxDelay)
+	return min(time.Duration(machineCount)*delayPerMachine, maxDelay).Truncate(time.Second) // a postponed dial waits for a whole heartbeat
 }
 
 // startRelay runs a relay if the machine is a candidate. stop returns once it has ended.

@@ -14,10 +14,11 @@ const (
 	leaderTimeout = 2 * time.Second
 	// upgradeInterval, plus as much again at random, separates the probes of better relays.
 	upgradeInterval = 2 * time.Second
-	// A subscriber whose own timers fire late is probably what makes replies late. Its timeouts grow by
-	// slackFactor times that lateness, because a search would triple its work.
-	slackFactor = 8
-	maxSlack    = 8 * time.Second
+	// Timeouts grow by a slack, in multiples of the recent lateness of the subscriber's own timers and of
+	// its replies. A search triples the work of whatever is overloaded.
+	timerSlackFactor = 8
+	replySlackFactor = 4
+	maxSlack         = 8 * time.Second
 
 	// An agent whose relays do not reply dials the ledger nodes after a random delay of up to
 	// fallbackDelay. At boot the whole region may be in that state, so there the delay grows by
@@ -98,7 +99,10 @@ func (s *selector) noteReply(now clock.Instant, from UpstreamIndex, leaderTime c
 	if isRelay {
 		s.relayReplyTime = now
 	}
-	isUsable := hasLeader && now.Sub(leaderTime) < leaderTimeout
+	if from == s.current && s.unansweredSince != clock.Never {
+		s.raiseSlack(replySlackFactor * now.Sub(s.unansweredSince))
+	}
+	isUsable := hasLeader && now.Sub(leaderTime) < leaderTimeout+s.slack
 	if isUsable && (now >= s.getSearchTime() || isRelay && from < s.current) {
 		s.current, s.wasDirect, s.leaderTime = from, !isRelay, leaderTime
 	}
@@ -116,12 +120,13 @@ func (s *selector) noteUnavailable(from UpstreamIndex) {
 	}
 }
 
-// noteLateness takes how late a heartbeat is.
-func (s *selector) noteLateness(lateness time.Duration) {
-	if !s.isSearching {
-		s.slack = min(max(s.slack*3/4, slackFactor*lateness), maxSlack)
-	}
+// noteHeartbeat takes how late a heartbeat is.
+func (s *selector) noteHeartbeat(lateness time.Duration) {
+	s.slack = s.slack * 3 / 4
+	s.raiseSlack(timerSlackFactor * lateness)
 }
+
+func (s *selector) raiseSlack(slack time.Duration) { s.slack = min(max(s.slack, slack), maxSlack) }
 
 func (s *selector) getSearchTime() clock.Instant {
 	switch {

@@ -121,7 +121,7 @@ func (s *Subscription) BuildRequest(now clock.Instant) (*protocol.Request, Route
 	}
 	isProbe := now >= s.getProbeTime()
 	if s.hasNews, s.lastRequestTime = false, now; isProbe {
-		s.selector.noteLateness(now.Sub(s.lastProbeTime) - s.config.HeartbeatInterval)
+		s.selector.noteHeartbeat(now.Sub(s.lastProbeTime) - s.config.HeartbeatInterval)
 		s.lastProbeTime = now
 	}
 	route, knownCount := s.selector.chooseRoute(now, isProbe), math.MaxInt

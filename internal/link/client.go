@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"lumen/internal/clock"
@@ -43,6 +44,8 @@ type Client struct {
 	senders    []*sender // by upstream; nil if it is not in use
 	deliveries chan Delivery
 	logger     *slog.Logger
+
+	hasHeardLeader atomic.Bool
 }
 
 // NewClient returns a client without streams.
@@ -70,7 +73,17 @@ func (c *Client) Send(ctx context.Context, route feed.Route, request *protocol.R
 			current.isInUse, current.changeTime = true, now
 		}
 		isRelay, isConnected, age := c.upstreams[i].IsRelay, current.isConnected.Load(), now.Sub(current.changeTime)
-		if mustWait := isRelay && isAttemptPending && age < c.DialDelay || !isRelay && route.IsFallback && hasSlowRelay && age < 2*c.DialDelay; mustWait && !isConnected {
+		var delay time.Duration
+		switch {
+		case isRelay && isAttemptPending:
+			delay = c.DialDelay
+		case isRelay && !c.hasHeardLeader.Load(): // a better candidate may be about to listen
+			delay = (c.DialDelay * time.Duration(i) / 5).Truncate(time.Second)
+		case !isRelay && route.IsFallback && hasSlowRelay:
+			delay = 2 * c.DialDelay
+		}
+		if age < delay && !isConnected {
+			hasSlowRelay = hasSlowRelay || isRelay
 			continue
 		}
 		current.outgoing.put(request, mergeRequests)
