@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -139,6 +140,9 @@ func (f *drillFlags) runDrill(command *cobra.Command, config drill.Config) (err 
 	if err != nil {
 		if result.Violations > 0 {
 			progress.printMessage(result.FormatViolations())
+		}
+		if statistics, encodeErr := json.Marshal(running.GetStatistics()); f.asJSON && encodeErr == nil {
+			progress.printMessage("control_plane until the interruption: " + string(statistics))
 		}
 		return err
 	}
