@@ -11,7 +11,7 @@ import (
 func (g *Graph) FindFeedbackArcs() []ArcIndex {
 	order, levels := orderByFixedArcs(g)
 	siftVertices(g, order, levels)
-	return restoreArcs(g, order)
+	return shortenPaths(g, restoreArcs(g, order))
 }
 
 // batchWords makes a batchMask one cache line.
@@ -33,8 +33,7 @@ func (m *batchMask) addMask(other *batchMask) {
 }
 
 // restoreArcs keeps the arcs that point forward in order, then each backward arc that closes no
-// cycle with the kept arcs, shortest first. It returns the other arcs. One traversal of the graph
-// decides batchSize candidates.
+// cycle with the kept arcs, shortest first. It returns the other arcs.
 func restoreArcs(g *Graph, order []Vertex) []ArcIndex {
 	positions := make([]int, len(order))
 	for position, vertex := range order {
@@ -42,7 +41,7 @@ func restoreArcs(g *Graph, order []Vertex) []ArcIndex {
 	}
 	getSpan := func(index ArcIndex) int { return positions[g.Arcs[index].From] - positions[g.Arcs[index].To] }
 	var kept []Arc
-	var candidates, feedback []ArcIndex
+	var candidates []ArcIndex
 	for index, arc := range g.Arcs {
 		if getSpan(ArcIndex(index)) < 0 {
 			kept = append(kept, arc)
@@ -51,15 +50,20 @@ func restoreArcs(g *Graph, order []Vertex) []ArcIndex {
 		}
 	}
 	slices.SortStableFunc(candidates, func(a, b ArcIndex) int { return cmp.Compare(getSpan(a), getSpan(b)) })
+	return restoreCandidates(g, kept, candidates)
+}
 
+// restoreCandidates adds to the acyclic arcs in kept each candidate, in order, that closes no cycle. It
+// returns the other candidates, sorted. One traversal of the graph decides batchSize of them.
+func restoreCandidates(g *Graph, kept []Arc, candidates []ArcIndex) (feedback []ArcIndex) {
 	// Bit i of reachedBy[v] says that kept arcs lead from the To of candidate i to v.
-	reachedBy := make([]batchMask, len(order))
+	reachedBy := make([]batchMask, g.CountVertices())
 	for batch := range slices.Chunk(candidates, batchSize) {
 		clear(reachedBy)
 		for bit, index := range batch {
 			reachedBy[g.Arcs[index].To].setBit(bit)
 		}
-		propagateMasks(New(len(order), kept), reachedBy)
+		propagateMasks(New(g.CountVertices(), kept), reachedBy)
 		for bit, index := range batch {
 			predecessors := &reachedBy[g.Arcs[index].From]
 			if predecessors.hasBit(bit) {

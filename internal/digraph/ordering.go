@@ -6,25 +6,10 @@ import (
 	"slices"
 )
 
-// orderByFixedArcs returns a vertex order in which every Fixed arc points forward. The level of a vertex is
-// the length of the longest Fixed path to it, less that of the longest from it. Of two opposite arcs,
-// the one that leads to the higher level makes the shorter path.
+// orderByFixedArcs returns a vertex order in which every Fixed arc points forward, and the levels by those arcs.
 func orderByFixedArcs(g *Graph) (order []Vertex, levels []int) {
-	fixed := New(g.CountVertices(), slices.DeleteFunc(slices.Clone(g.Arcs), func(arc Arc) bool { return !arc.Fixed }))
-	order, _ = fixed.SortTopologically()
-	levels, heights := make([]int, len(order)), make([]int, len(order))
-	for _, vertex := range order {
-		for _, successor := range fixed.ListSuccessors(vertex) {
-			levels[successor] = max(levels[successor], levels[vertex]+1)
-		}
-	}
-	for _, vertex := range slices.Backward(order) {
-		for _, successor := range fixed.ListSuccessors(vertex) {
-			heights[vertex] = max(heights[vertex], heights[successor]+1)
-		}
-		levels[vertex] -= heights[vertex]
-	}
-	return order, levels
+	paths := measurePaths(g.CountVertices(), slices.DeleteFunc(slices.Clone(g.Arcs), func(arc Arc) bool { return !arc.Fixed }))
+	return paths.order, paths.levels
 }
 
 const (
