@@ -121,6 +121,10 @@ func (o *Operator) getNodeStatus(ctx context.Context, node ConfigNode) Status {
 
 // callLeader repeats an idempotent call until a leader accepts or rejects it, or ctx ends.
 func (o *Operator) callLeader(ctx context.Context, method, path string, body, reply any) error {
+	return o.callLeaderWithin(ctx, commandTimeout, method, path, body, reply)
+}
+
+func (o *Operator) callLeaderWithin(ctx context.Context, attemptTimeout time.Duration, method, path string, body, reply any) error {
 	for {
 		status, err := o.GetLedgerStatus(ctx)
 		if err != nil {
@@ -128,7 +132,7 @@ func (o *Operator) callLeader(ctx context.Context, method, path string, body, re
 		}
 		config := o.config.Load()
 		if i := slices.IndexFunc(config.Nodes, func(node ConfigNode) bool { return node.Name == status.Leader }); i >= 0 {
-			callCtx, cancel := context.WithTimeout(ctx, commandTimeout)
+			callCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
 			err := o.call(callCtx, config.Nodes[i], method, path, body, reply)
 			cancel()
 			if failure, isResponse := errors.AsType[*Error](err); err == nil || isResponse && failure.StatusCode != http.StatusServiceUnavailable {

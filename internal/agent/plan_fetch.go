@@ -83,7 +83,7 @@ func (p *process) fetchPlan(ctx context.Context, source link.Upstream, revision 
 func (p *process) needsLaunches(active *datadir.PlanFiles, next *plan.Plan) bool {
 	for _, id := range next.Machines[p.machine].Instances {
 		service := next.GetInstance(id).Service
-		if len(active.Plan.ListLocalInstances(p.machine, service)) == 0 ||
+		if int(service) >= len(active.Plan.Services) || len(active.Plan.ListLocalInstances(p.machine, service)) == 0 ||
 			active.Plan.Services[service].LaunchChangeCount != next.Services[service].LaunchChangeCount {
 			return true
 		}

@@ -34,18 +34,10 @@ func runInit(command *cobra.Command, manifestPath, outputDirectory string, allow
 	if outputDirectory == "" {
 		return errors.New("--output is required: the directory in which to create the cluster")
 	}
-	declared, err := manifest.Load(manifestPath)
+	declared, compiled, refusals, err := compileManifest(command, manifestPath)
 	if err != nil {
 		return err
 	}
-	compiled := plan.Compile(declared)
-	conflicts := analysis.FindPortConflicts(declared, compiled)
-	conflicts.WriteText(command.ErrOrStderr())
-	if err := conflicts.CheckProbes(); err != nil {
-		return err
-	}
-	refusals := analysis.FindRefusals(declared, compiled)
-	refusals.WriteText(command.ErrOrStderr())
 	if len(refusals.Refused) > 0 && !allowRefused {
 		fmt.Fprintln(command.ErrOrStderr(), "\nNo cluster was created. Resolve the cycles, or pass --allow-refused to run without these services.")
 		return errFindings
@@ -69,4 +61,19 @@ func runInit(command *cobra.Command, manifestPath, outputDirectory string, allow
 	fmt.Fprintf(output, "Operator commands take --config %s.\n", layout.GetOperatorConfigPath())
 	fmt.Fprintf(output, "%s holds the only copy of the CA key. Keep it offline: no boot needs it.\n", layout.GetAuthorityDirectory())
 	return nil
+}
+
+// compileManifest prints the port conflicts and hard cycles of a manifest.
+func compileManifest(command *cobra.Command, path string) (declared *manifest.Manifest, compiled *plan.Plan, refusals analysis.Refusals, err error) {
+	if declared, err = manifest.Load(path); err != nil {
+		return nil, nil, refusals, err
+	}
+	compiled = plan.Compile(declared)
+	conflicts := analysis.FindPortConflicts(declared, compiled)
+	conflicts.WriteText(command.ErrOrStderr())
+	if err = conflicts.CheckProbes(); err == nil {
+		refusals = analysis.FindRefusals(declared, compiled)
+		refusals.WriteText(command.ErrOrStderr())
+	}
+	return declared, compiled, refusals, err
 }

@@ -20,7 +20,11 @@ func newMemberCommand() *cobra.Command {
 
 // connectLeader is connectOperator for a command that waits for a leader, up to --timeout.
 func connectLeader(command *cobra.Command, run func(context.Context, *client.Operator, []string) error) *cobra.Command {
-	timeout := command.Flags().Duration("timeout", 30*time.Second, "longest wait for a leader")
+	return connectLeaderWithin(command, 30*time.Second, run)
+}
+
+func connectLeaderWithin(command *cobra.Command, defaultTimeout time.Duration, run func(context.Context, *client.Operator, []string) error) *cobra.Command {
+	timeout := command.Flags().Duration("timeout", defaultTimeout, "longest wait for a leader")
 	return connectOperator(command, func(operator *client.Operator, arguments []string) error {
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
 		defer cancel()

@@ -15,7 +15,6 @@ import (
 	"lumen/client"
 	"lumen/internal/datadir"
 	"lumen/internal/drill/child"
-	"lumen/internal/drill/fake"
 	"lumen/internal/localcluster"
 	"lumen/internal/manifest"
 	"lumen/internal/plan"
@@ -130,18 +129,13 @@ func (c *cluster) buildSettings(config Config, isUntimed bool) child.Settings {
 	settings := child.Settings{
 		Executable: c.executable, Services: config.Services, Speed: config.Speed, Policy: config.Policy, IsUntimed: isUntimed,
 		AgentOptions:        config.AgentOptions,
-		SingleThreadedFakes: config.SingleThreadedFakes, Dependencies: make([][]fake.Dependency, len(c.plan.Services)),
+		SingleThreadedFakes: config.SingleThreadedFakes,
 	}
 	for _, node := range c.layout.Cluster.Nodes {
 		settings.NodeDirectories = append(settings.NodeDirectories, c.layout.GetNodeDirectory(node.Name))
 	}
 	for _, machine := range c.plan.Machines {
 		settings.Machines = append(settings.Machines, child.Machine{Directory: c.layout.GetMachineDirectory(machine.Name), Address: machine.Address})
-	}
-	for _, edge := range c.plan.Edges {
-		if target := &c.plan.Services[edge.To]; config.Services == child.FakeServices && !edge.Soft && target.Type != manifest.TypeOneshot {
-			settings.Dependencies[edge.From] = append(settings.Dependencies[edge.From], fake.Dependency{Service: edge.To, Name: target.Name})
-		}
 	}
 	return settings
 }

@@ -18,6 +18,7 @@ import (
 // process cannot send, and keeps the shared table current.
 type instanceTracker struct {
 	plan   *plan.Plan
+	config Config
 	table  *ipc.Table
 	record history.Recorder
 	live   [][]*liveAttempt // by region.InstanceID; a wrong run has more than one
@@ -31,19 +32,32 @@ type liveAttempt struct {
 
 // newInstanceTracker writes the scenario to a new table.
 func newInstanceTracker(compiled *plan.Plan, config Config, table *ipc.Table, record history.Recorder) *instanceTracker {
-	for id, instance := range compiled.Instances {
-		start, entry := config.Scenario.Starts[instance.Service][instance.Index], &table.Instances[id]
+	t := &instanceTracker{plan: &plan.Plan{}, config: config, table: table, record: record}
+	t.followPlan(compiled)
+	return t
+}
+
+// followPlan extends the table to a plan whose IDs extend those of the present one.
+func (t *instanceTracker) followPlan(next *plan.Plan) {
+	for id := region.InstanceID(len(t.live)); int(id) < len(next.Instances); id++ {
+		start, entry := t.config.Scenario.GetStart(next.Instances[id].Service, next.GetOrdinal(id), next.GetService(id).StartEstimate), &t.table.Instances[id]
 		entry.RemainingFailures.Store(start.Failures)
-		if entry.StartDuration = ipc.Never; start.Duration != scenario.Never {
-			entry.StartDuration = ipc.Nanoseconds(config.Speed.ToClock(start.Duration))
+		duration := ipc.Never
+		if start.Duration != scenario.Never {
+			duration = ipc.Nanoseconds(t.config.Speed.ToClock(start.Duration))
 		}
+		entry.StartDuration = duration
 	}
-	for id := range compiled.Services {
-		if service := &compiled.Services[id]; service.StartTogether != manifest.TogetherNone {
-			table.MissingMembers[id].Store(int32(service.MinReady))
+	getQuorum := func(compiled *plan.Plan, id int) int32 {
+		if id >= len(compiled.Services) || compiled.Services[id].StartTogether == manifest.TogetherNone {
+			return 0
 		}
+		return int32(compiled.Services[id].MinReady)
 	}
-	return &instanceTracker{plan: compiled, table: table, record: record, live: make([][]*liveAttempt, len(compiled.Instances))}
+	for id := range next.Services {
+		t.table.MissingMembers[id].Add(getQuorum(next, id) - getQuorum(t.plan, id))
+	}
+	t.plan, t.live = next, append(t.live, make([][]*liveAttempt, len(next.Instances)-len(t.live))...)
 }
 
 func (t *instanceTracker) findAttempt(grant region.Grant) *liveAttempt {
@@ -106,7 +120,7 @@ func (t *instanceTracker) endAttempt(now clock.Instant, attempt *liveAttempt) {
 
 // cutPower records the exits of a machine whose processes the drill has killed.
 func (t *instanceTracker) cutPower(now clock.Instant, machine region.MachineID) {
-	for _, instance := range t.plan.Machines[machine].Instances {
+	for _, instance := range t.plan.ListHostedInstances(machine) {
 		for len(t.live[instance]) > 0 {
 			t.endAttempt(now, t.live[instance][0])
 		}
@@ -129,6 +143,7 @@ func (t *instanceTracker) storeState(now clock.Instant, state region.InstanceSta
 func (t *instanceTracker) recordEvent(now clock.Instant, kind history.Kind, attempt *liveAttempt) {
 	instance := &t.plan.Instances[attempt.grant.Instance]
 	t.record(history.Event{
-		Time: now, Kind: kind, Machine: instance.Machine, Service: instance.Service, Index: instance.Index, Generation: attempt.grant.Generation,
+		Time: now, Kind: kind, Machine: instance.Machine, Service: instance.Service, Index: t.plan.GetOrdinal(attempt.grant.Instance),
+		Generation: attempt.grant.Generation,
 	})
 }

@@ -37,6 +37,7 @@ type monitor struct {
 	// Only the reader uses these.
 	now    clock.Instant
 	events []history.Event // not queued yet
+	plans  planParts
 
 	instanceMutex sync.Mutex
 	instances     *instanceTracker
@@ -46,7 +47,7 @@ type monitor struct {
 func newMonitor(cluster *cluster, config Config) (m *monitor, origin clock.Instant, err error) {
 	m = &monitor{runtimeDirectory: cluster.runtimeDirectory, barriers: make(chan chan struct{})}
 	m.table, err = ipc.CreateTable(m.runtimeDirectory, ipc.Dimensions{
-		InstanceCount: int64(len(cluster.plan.Instances)), ServiceCount: int64(len(cluster.plan.Services)),
+		InstanceCount: addSpareRows(len(cluster.plan.Instances)), ServiceCount: addSpareRows(len(cluster.plan.Services)),
 		MachineCount: int64(len(cluster.plan.Machines)), NodeCount: int64(len(cluster.layout.Cluster.Nodes)),
 	})
 	if err != nil {
@@ -139,6 +140,9 @@ func (m *monitor) handleMessage(header *ipc.Header, payload []byte) {
 		}
 		if event.Time = now; event.Kind == history.MachinePowerOff {
 			m.instances.cutPower(now, event.Machine)
+		} else if event.Kind == history.PlanActivated {
+			m.receivePlanPart(event)
+			return
 		}
 		m.observeEvent(event)
 	case ipc.KindPhase:

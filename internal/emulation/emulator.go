@@ -77,10 +77,26 @@ func (e *Emulator) Launch(now clock.Instant, grant region.Grant) {
 		e.setTimer(now, grant.Instance, startTimedOut, service.StartTimeout)
 	}
 	if service.StartTogether != manifest.TogetherNone && e.countMembers(grant.Instance) == service.MinReady {
-		for _, member := range service.Instances {
-			if e.processes[member].awaitsQuorum {
-				e.markReady(now, member)
-			}
+		e.releaseQuorum(now, e.config.Plan.Instances[grant.Instance].Service)
+	}
+}
+
+func (e *Emulator) releaseQuorum(now clock.Instant, service region.ServiceID) {
+	for _, member := range e.config.Plan.ListServiceInstances(service) {
+		if e.processes[member].awaitsQuorum {
+			e.markReady(now, member)
+		}
+	}
+}
+
+// SetPlan continues under a successor of the plan. It must not change the type or warmup of a running service.
+func (e *Emulator) SetPlan(now clock.Instant, next *plan.Plan) {
+	e.config.Plan = next
+	e.processes = append(e.processes, make([]process, len(next.Instances)-len(e.processes))...)
+	e.memberCounts = append(e.memberCounts, make([]int, len(next.Services)-len(e.memberCounts))...)
+	for id, count := range e.memberCounts {
+		if count >= next.Services[id].MinReady {
+			e.releaseQuorum(now, region.ServiceID(id))
 		}
 	}
 }
@@ -162,7 +178,7 @@ func (e *Emulator) setPhase(now clock.Instant, instance region.InstanceID, phase
 	for _, kind := range kinds {
 		e.config.Record.Record(history.Event{
 			Time: now, Kind: kind, Machine: placement.Machine,
-			Service: placement.Service, Index: placement.Index, Generation: process.generation,
+			Service: placement.Service, Index: e.config.Plan.GetOrdinal(instance), Generation: process.generation,
 		})
 	}
 }
@@ -181,5 +197,5 @@ func (e *Emulator) setTimer(now clock.Instant, instance region.InstanceID, kind 
 
 func (e *Emulator) getStart(instance region.InstanceID) scenario.Start {
 	placement := &e.config.Plan.Instances[instance]
-	return e.config.Scenario.Starts[placement.Service][placement.Index]
+	return e.config.Scenario.GetStart(placement.Service, e.config.Plan.GetOrdinal(instance), e.config.Plan.GetService(instance).StartEstimate)
 }

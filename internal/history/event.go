@@ -67,9 +67,13 @@ const (
 	// What only a report reads.
 
 	OperatorEvent // Node, LedgerIndex, Detail (a client.Event in JSON)
+
+	// PlanActivated has Node, LedgerIndex, Generation (the plan's first) and, as Detail, a Declaration. A
+	// node records the encoded plan there, which its rehearsal converts.
+	PlanActivated
 )
 
-// Event is one observation. IDs are those of the run's manifest.
+// Event is one observation. IDs are those of the run's manifest, which each Declaration extends.
 type Event struct {
 	Time        clock.Instant
 	Kind        Kind

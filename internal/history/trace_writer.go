@@ -33,6 +33,9 @@ func NewTraceWriter(output io.Writer, declared *manifest.Manifest, origin clock.
 	return &TraceWriter{output: buffered, declared: declared, origin: origin, speed: speed}
 }
 
+// SetManifest replaces the manifest by one that extends it.
+func (w *TraceWriter) SetManifest(declared *manifest.Manifest) { w.declared = declared }
+
 // Write appends the row of event, if its kind has one.
 func (w *TraceWriter) Write(event Event) {
 	if int(event.Kind) >= len(traceEventNames) || traceEventNames[event.Kind] == "" {

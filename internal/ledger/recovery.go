@@ -18,9 +18,12 @@ func NewRecoverySnapshot(compiled *plan.Plan, epoch region.Epoch, budgets []regi
 	return &Snapshot{initial}
 }
 
-// SetAppliedPlan gives a recovery snapshot the bundle of its plan, if that is not the plan of lumen init.
-func (s *Snapshot) SetAppliedPlan(revision plan.Revision, bundle []byte) {
-	s.plans.appendVersion(PlanVersion{revision, s.generation, Event{Moment: Moment{Index: s.index}, Action: "recover", Target: target.Region.String()}, bundle})
+// KeepAppliedPlan gives a recovery snapshot the bundle of its plan, which is nil for the plan of lumen init.
+func (s *Snapshot) KeepAppliedPlan(stored *StoredPlan) *Snapshot {
+	if stored != nil {
+		s.plans.appendVersion(PlanVersion{stored.Revision, s.generation, Event{Moment: Moment{Index: s.index}, Action: "recover", Target: target.Region.String()}, stored.Encoded})
+	}
+	return s
 }
 
 // chargeWorstCase adds (sign +1) or removes (sign -1) the most that a machine's instances can draw.

@@ -1,6 +1,15 @@
 package readyset
 
-import "lumen/internal/plan"
+import (
+	"slices"
+
+	"lumen/internal/plan"
+)
+
+// Equal reports whether two sets, whose plans may be separate copies, hold the same.
+func (s *Set) Equal(other *Set) bool {
+	return s.plan.Revision == other.plan.Revision && s.recorded.Equal(other.recorded) && s.confirmed.Equal(other.confirmed) && slices.Equal(s.services, other.services)
+}
 
 // HoldPlan lets the view pass the activation of next, which may be nil. Until then it keeps answering
 // under its own plan. Service IDs are stable, so it goes on following the same services.

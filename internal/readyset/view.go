@@ -122,7 +122,7 @@ func (v *View) CountReady(service region.ServiceID) int {
 func (v *View) IsReady(instance region.InstanceID) bool {
 	placement := v.plan.GetInstance(instance)
 	state, _ := v.GetService(placement.Service)
-	return state != nil && state.IsReady(placement.Index)
+	return state != nil && !placement.IsRemoved && state.IsReady(placement.Index)
 }
 
 // AreHardDependenciesReady reports whether every hard edge of an instance is satisfied.

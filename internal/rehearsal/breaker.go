@@ -9,7 +9,10 @@ import (
 )
 
 // processCounts counts an instance's processes by draw. A wrong run may have several.
-type processCounts struct{ surging, steady uint8 }
+type processCounts struct {
+	surging, steady uint8
+	generation      region.Generation // selects the plan version of the latest start
+}
 
 // breakerModel computes each domain's physical draw from what the machines observed.
 type breakerModel struct {
@@ -40,8 +43,9 @@ func (b *breakerModel) observeEvent(event *history.Event) (tripped []region.Doma
 	if event.Kind > history.ProcessExit {
 		return nil
 	}
-	change := b.updateProcesses(event)
-	for _, domain := range b.layout.Ancestors[event.Machine] {
+	version := b.layout.FindProcessVersion(event)
+	change := b.updateProcesses(event, version)
+	for domain := version.Machines[event.Machine].Domain; domain != region.NoDomain; domain = b.layout.Domains[domain].Parent {
 		if b.draw[domain] += change; b.draw[domain] <= b.rating[domain] {
 			b.tripped[domain] = false
 		} else if change > 0 && !b.tripped[domain] {
@@ -53,11 +57,11 @@ func (b *breakerModel) observeEvent(event *history.Event) (tripped []region.Doma
 }
 
 // updateProcesses applies a process event and returns the change of its machine's draw.
-func (b *breakerModel) updateProcesses(event *history.Event) region.Milliwatts {
-	service, counts := &b.layout.Services[event.Service], &b.processes[b.layout.GetInstanceID(event.Service, event.Index)]
+func (b *breakerModel) updateProcesses(event *history.Event, version *topology.Topology) region.Milliwatts {
+	service, counts := &version.Services[event.Service], &b.processes[b.layout.GetInstanceID(event.Service, event.Index)]
 	switch kind := event.Kind; {
 	case kind == history.ProcessStart:
-		counts.surging++
+		counts.surging, counts.generation = counts.surging+1, version.FirstGeneration
 		return service.StartWatts
 	case counts.surging > 0 && (kind == history.ProcessWarm || kind == history.ProcessReady && service.Warmup == 0):
 		counts.surging--

@@ -51,7 +51,9 @@ type Observer struct {
 	trace    *history.TraceWriter
 	history  *history.Writer
 	recorder history.Recorder
-	err      error // of the first invalid event
+	scenario *scenario.Scenario
+	indexes  [][]region.InstanceIndex // by service and ordinal; nil until the plan changes
+	err      error                    // of the first invalid event
 }
 
 // NewObserver analyzes the inputs and returns an observer that has seen no event.
@@ -66,9 +68,10 @@ func NewObserver(config Config) *Observer {
 		checker:  verify.NewChecker(layout, header),
 		breakers: newBreakerModel(layout),
 		recorder: config.Recorder,
+		scenario: config.Scenario,
 	}
 	if config.Detail == history.DetailProtocol {
-		o.warmups = &warmupQueue{layout: layout, speed: header.Speed, surging: map[region.InstanceID]region.Generation{}}
+		o.warmups = &warmupQueue{layout: layout, speed: header.Speed, surging: map[instanceName]region.Generation{}}
 	}
 	if config.Trace != nil {
 		o.trace = history.NewTraceWriter(config.Trace, config.Manifest, header.Origin, header.Speed)
@@ -96,7 +99,10 @@ func (o *Observer) Observe(event history.Event) (tripped []region.DomainID) {
 		o.err = cmp.Or(o.err, err)
 		return nil
 	}
-	o.tracker.Observe(&event)
+	if o.checker.Layout() != o.breakers.layout {
+		o.followPlan(event.Time)
+	}
+	o.trackEvent(&event)
 	o.recorder.Record(event)
 	if o.trace != nil {
 		o.trace.Write(event)

@@ -17,15 +17,25 @@ type warmupQueue struct {
 	speed  clock.Speed
 	due    []history.Event // in time order
 	// surging holds the generation of each live process whose warmup has not ended.
-	surging map[region.InstanceID]region.Generation
+	surging map[instanceName]region.Generation
+}
+
+// instanceName is stable across plan versions, which a topology's instance ID is not.
+type instanceName struct {
+	service region.ServiceID
+	ordinal region.InstanceIndex
 }
 
 // observeEvent reports whether to keep the event: false for the end of a warmup that has ended already.
 func (q *warmupQueue) observeEvent(event *history.Event) bool {
-	if event.Kind > history.ProcessExit || int(event.Service) >= len(q.layout.Services) || q.layout.Services[event.Service].Warmup == 0 {
+	if event.Kind > history.ProcessExit || int(event.Service) >= len(q.layout.Services) {
 		return true
 	}
-	id := q.layout.GetInstanceID(event.Service, event.Index)
+	warmup := q.layout.FindProcessVersion(event).Services[event.Service].Warmup
+	if warmup == 0 {
+		return true
+	}
+	id := instanceName{event.Service, event.Index}
 	switch {
 	case event.Kind == history.ProcessStart:
 		q.surging[id] = event.Generation
@@ -33,7 +43,7 @@ func (q *warmupQueue) observeEvent(event *history.Event) bool {
 		return event.Kind != history.ProcessWarm
 	case event.Kind == history.ProcessReady:
 		warm := *event
-		warm.Kind, warm.Time = history.ProcessWarm, event.Time.Add(q.speed.ToClock(q.layout.Services[event.Service].Warmup))
+		warm.Kind, warm.Time = history.ProcessWarm, event.Time.Add(q.speed.ToClock(warmup))
 		q.due = slices.Insert(q.due, sort.Search(len(q.due), func(i int) bool { return q.due[i].Time > warm.Time }), warm)
 	case event.Kind == history.ProcessWarm, event.Kind == history.ProcessExit:
 		delete(q.surging, id)

@@ -9,30 +9,34 @@ import (
 	"lumen/internal/region"
 )
 
-// readBudgets returns, by domain, the lowest budget that may be in force at the end of stored.
-func readBudgets(compiled *plan.Plan, stored consensus.StoredLog) ([]region.Milliwatts, error) {
-	state, err := ledger.RestoreState(compiled, stored.Snapshot.Data)
+// replayLog returns the state at the end of stored and, by domain, the lowest budget that may be in force there.
+func replayLog(initial *plan.Plan, stored consensus.StoredLog) (_ *ledger.State, budgets []region.Milliwatts, _ error) {
+	state, err := ledger.RestoreState(initial, stored.Snapshot.Data)
 	if err != nil {
-		return nil, fmt.Errorf("decode the snapshot in %s: %w", stored.Path, err)
+		return nil, nil, fmt.Errorf("decode the snapshot in %s: %w", stored.Path, err)
 	}
-	budgets := make([]region.Milliwatts, len(compiled.Domains))
-	for domain := range budgets {
-		budgets[domain] = state.GetBudget(region.DomainID(domain))
+	// An entry may have been acknowledged although this node never learned so.
+	updateBudgets := func(isCommitted bool) {
+		for domain := range state.Plan().Domains {
+			if budget := state.GetBudget(region.DomainID(domain)); domain == len(budgets) {
+				budgets = append(budgets, budget)
+			} else if isCommitted || budget < budgets[domain] {
+				budgets[domain] = budget
+			}
+		}
 	}
+	updateBudgets(true)
 	for _, entry := range stored.Entries {
 		if entry.Index <= stored.Snapshot.Index {
 			continue
 		}
-		batch, err := ledger.DecodeBatch(compiled, entry.Data)
+		batch, err := ledger.DecodeBatch(state.Plan(), entry.Data)
 		if err != nil {
-			return nil, fmt.Errorf("decode entry %d in %s: %w", entry.Index, stored.Path, err)
+			return nil, nil, fmt.Errorf("decode entry %d in %s: %w", entry.Index, stored.Path, err)
 		}
-		for _, change := range batch.Controls {
-			// A later entry may have been acknowledged although this node never learned so.
-			if change.Action == ledger.ActionSetBudget && (entry.Index <= stored.CommitIndex || change.Budget < budgets[change.Target.ID]) {
-				budgets[change.Target.ID] = change.Budget
-			}
+		if changes := state.Apply(entry.Index, entry.Term, batch); changes.BudgetChanged || changes.PlanChanged {
+			updateBudgets(entry.Index <= stored.CommitIndex)
 		}
 	}
-	return budgets, nil
+	return state, budgets, nil
 }

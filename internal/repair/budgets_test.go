@@ -10,7 +10,7 @@ import (
 )
 
 // P2
-func TestReadBudgetsAppliesOnlyCommittedRaises(t *testing.T) {
+func TestReplayLogAppliesOnlyCommittedRaises(t *testing.T) {
 	compiled := regiontest.CompilePlan(t, `domains: [{name: site, budget_watts: 1000}]`)
 	stored := consensus.StoredLog{Snapshot: consensus.Restored{Index: 1, Data: ledger.NewRecoverySnapshot(compiled, 0, []region.Milliwatts{500}).Encode()}}
 	var entries []consensus.Committed
@@ -23,8 +23,8 @@ func TestReadBudgetsAppliesOnlyCommittedRaises(t *testing.T) {
 		expected               region.Milliwatts
 	}{{1, 1, 500}, {2, 1, 300}, {3, 2, 300}, {3, 3, 400}} {
 		stored.Entries, stored.CommitIndex = entries[:test.lastIndex], test.commitIndex
-		if actual, err := readBudgets(compiled, stored); err != nil || actual[0] != test.expected {
-			t.Errorf("readBudgets(last index %d, commit index %d) = %v, %v, expected %v", test.lastIndex, test.commitIndex, actual, err, test.expected)
+		if _, actual, err := replayLog(compiled, stored); err != nil || actual[0] != test.expected {
+			t.Errorf("replayLog(last index %d, commit index %d) = %v, %v, expected %v", test.lastIndex, test.commitIndex, actual, err, test.expected)
 		}
 	}
 }

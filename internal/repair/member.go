@@ -30,15 +30,7 @@ func ParseNode(text string) (client.MemberRequest, error) {
 // AddMember commits a learner and then writes its data directory. In that order, no certificate ever
 // names an ID that another node may still get. A repeat completes an interrupted call.
 func AddMember(ctx context.Context, operator *client.Operator, request client.MemberRequest, authorityDirectory, outputDirectory string) (client.Member, error) {
-	proof, err := datadir.CreateAuthorityProof(authorityDirectory)
-	if err != nil {
-		return client.Member{}, err
-	}
-	files, err := operator.GetNodeFiles(ctx, client.NodeFilesRequest{AuthorityProof: proof})
-	if err != nil {
-		return client.Member{}, err
-	}
-	writer, err := datadir.NewNodeWriter(authorityDirectory, files)
+	writer, err := openNodeWriter(ctx, operator, authorityDirectory)
 	if err != nil {
 		return client.Member{}, err
 	}

@@ -44,9 +44,10 @@ type RecoveryConfig struct {
 // Recovery is a recovery that has been checked and has changed nothing yet.
 type Recovery struct {
 	RecoveryConfig
-	cluster datadir.Cluster
-	plan    *plan.Plan
-	writer  *datadir.NodeWriter
+	cluster     datadir.Cluster
+	plan        *plan.Plan
+	appliedPlan *ledger.StoredPlan // nil if plan is that of lumen init
+	writer      *datadir.NodeWriter
 
 	lostEpoch   region.Epoch
 	revocations []pki.Revocation
@@ -96,7 +97,8 @@ func (r *Recovery) Commit(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	recovered, err := r.writer.WriteRecoveredCluster(r.OutputDirectory, nodes, ledger.NewRecoverySnapshot(r.plan, epoch, r.budgets).KeepRevocations(r.revocations).Encode())
+	snapshot := ledger.NewRecoverySnapshot(r.plan, epoch, r.budgets).KeepRevocations(r.revocations).KeepAppliedPlan(r.appliedPlan)
+	recovered, err := r.writer.WriteRecoveredCluster(r.OutputDirectory, nodes, snapshot.Encode())
 	if err == nil {
 		r.Operator.AdoptMembership(recovered)
 	}
@@ -154,27 +156,46 @@ func (r *Recovery) readPlanAndLaunches(directory *datadir.Directory) (client.Nod
 	return r.cluster.EncodeNodeFiles(encodedPlan, launches)
 }
 
+// readLogs finds the newest plan, and the range of each budget.
 func (r *Recovery) readLogs() error {
-	r.budgets = column.Map(r.plan.Domains, func(domain plan.Domain) region.Milliwatts { return domain.Budget })
-	r.highestBudgets = slices.Clone(r.budgets)
+	initial := r.plan
 	for _, path := range r.SourceDirectories {
 		logs, err := consensus.ReadStoredLogs(filepath.Join(path, datadir.RaftDirectory))
 		if err != nil {
 			return err
 		}
 		r.logs = append(r.logs, logs...)
+		// The copy is of a committed activation, so it goes before an uncommitted one of the same version.
+		if bundle, err := (&datadir.Directory{Path: path}).ReadAppliedPlan(); err == nil {
+			r.adoptPlan(&ledger.StoredPlan{Revision: bundle.Revision, Encoded: bundle.Encode()})
+		}
 	}
+	var budgetLists [][]region.Milliwatts
 	for _, stored := range r.logs {
-		budgets, err := readBudgets(r.plan, stored)
+		state, budgets, err := replayLog(initial, stored)
 		if err != nil {
 			return err
 		}
-		for domain, budget := range budgets {
+		r.adoptPlan(state.AppliedPlan())
+		budgetLists, r.lastIndex = append(budgetLists, budgets), max(r.lastIndex, stored.GetLastIndex())
+	}
+	r.budgets = column.Map(r.plan.Domains, func(domain plan.Domain) region.Milliwatts { return domain.Budget })
+	r.highestBudgets = slices.Clone(r.budgets)
+	for _, budgets := range budgetLists {
+		for domain, budget := range budgets[:min(len(budgets), len(r.budgets))] {
 			r.budgets[domain], r.highestBudgets[domain] = min(r.budgets[domain], budget), max(r.highestBudgets[domain], budget)
 		}
-		r.lastIndex = max(r.lastIndex, stored.GetLastIndex())
 	}
 	return nil
+}
+
+// adoptPlan ignores a plan that is nil, damaged or not newer.
+func (r *Recovery) adoptPlan(stored *ledger.StoredPlan) {
+	if stored != nil && stored.Revision.IsNewerThan(r.plan.Revision) {
+		if compiled, _, err := stored.Decode(); err == nil {
+			r.plan, r.appliedPlan = compiled, stored
+		}
+	}
 }
 
 // surveyMachines asks evenly spaced agents for the nodes, in case operator.yaml lists only former ones.

@@ -54,6 +54,7 @@ func (r *Recovery) DescribeLosses() string {
 			fmt.Fprintf(&text, "    damaged: %.300q\n", stored.Damage)
 		}
 	}
+	fmt.Fprintf(&text, "\nThe cluster gets plan version %d, the newest in the old data. An agent that holds a later one will not join.\n", r.plan.Revision.Version())
 	text.WriteString("\nEach budget is the lowest in the manifest and the old data:\n")
 	for id, domain := range r.plan.Domains {
 		if r.budgets[id] < domain.Budget {

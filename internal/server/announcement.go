@@ -40,6 +40,7 @@ func (p *process) announceMembership(ctx context.Context) error {
 				uninformed = append(uninformed, id)
 			}
 		})
+		p.announcer.Plan = p.getPlan()
 		if err := p.announcer.Announce(ctx, membership, slices.Concat(silent, uninformed)); err != nil {
 			return err
 		}
@@ -48,8 +49,10 @@ func (p *process) announceMembership(ctx context.Context) error {
 
 func (p *process) visitMachines(visit func(region.MachineID, *ledger.Machine)) {
 	p.withReplica(func(_ clock.Instant, replica *Replica) {
-		for id := range region.MachineID(len(p.plan.Machines)) {
-			visit(id, replica.Coordinator().State().GetMachine(id))
+		for id := range region.MachineID(len(p.getPlan().Machines)) {
+			if !p.getPlan().IsRevoked(id) {
+				visit(id, replica.Coordinator().State().GetMachine(id))
+			}
 		}
 	})
 }

@@ -36,7 +36,7 @@ func (p *process) handleReadLog(request *http.Request) (any, *client.Error) {
 }
 
 func (p *process) proxyInstanceRequest(request *http.Request, suffix string, reply any) (any, *client.Error) {
-	compiled := p.plan
+	compiled := p.getPlan()
 	instance, err := target.Parse(compiled, request.PathValue("service")+"/"+request.PathValue("index"), target.Instance)
 	if err != nil {
 		return nil, httpapi.NewError(http.StatusNotFound, "%v", err)

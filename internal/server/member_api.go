@@ -37,10 +37,10 @@ func (p *process) handleListMembers(*http.Request) (any, *client.Error) {
 	needsAnnouncement := p.needsAnnouncement(membership)
 	p.visitMachines(func(id region.MachineID, machine *ledger.Machine) {
 		if needsAnnouncement && !p.announcer.IsInformed(id, membership) {
-			list.UninformedMachines = append(list.UninformedMachines, p.plan.Machines[id].Name)
+			list.UninformedMachines = append(list.UninformedMachines, p.getPlan().Machines[id].Name)
 		}
 		if machine.IsUnaccounted {
-			list.UnaccountedMachines = append(list.UnaccountedMachines, p.plan.Machines[id].Name)
+			list.UnaccountedMachines = append(list.UnaccountedMachines, p.getPlan().Machines[id].Name)
 		}
 	})
 	return list, nil
@@ -59,7 +59,7 @@ func (p *process) handleAddMember(request *http.Request) (any, *client.Error) {
 		return membership, nil
 	}
 	firstID := region.NodeID(membership.HighestNodeID + 1)
-	nodes, err := p.directory.Config.PlaceNodes([]client.MemberRequest{body}, firstID, membership.Members, p.plan)
+	nodes, err := p.directory.Config.PlaceNodes([]client.MemberRequest{body}, firstID, membership.Members, p.getPlan())
 	if err != nil {
 		return nil, &client.Error{StatusCode: http.StatusBadRequest, Message: err.Error()}
 	}
@@ -94,9 +94,12 @@ func (p *process) handleGetNodeFiles(request *http.Request) (any, *client.Error)
 	if err != nil {
 		return nil, &client.Error{StatusCode: http.StatusForbidden, Message: err.Error()}
 	}
-	files, err := p.directory.Config.EncodeNodeFiles(p.encodedPlan, p.launches)
+	files, err := p.directory.Config.EncodeNodeFiles(p.initialFiles.EncodedPlan, p.initialFiles.Launches)
 	if err != nil {
 		return nil, &client.Error{StatusCode: http.StatusInternalServerError, Message: err.Error()}
+	}
+	if applied := p.plans.Load().active.stored; applied != nil {
+		files.AppliedPlan = applied.Encoded
 	}
 	return files, nil
 }

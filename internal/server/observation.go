@@ -27,7 +27,7 @@ func (r *Replica) recordEntry(now clock.Instant, entry consensus.Committed, chan
 
 // logBatch logs the leader's decisions that an operator may need to know of.
 func (r *Replica) logBatch(batch *ledger.Batch) {
-	state, compiled, logger := r.coordinator.State(), r.config.Plan, r.config.Logger
+	state, compiled, logger := r.coordinator.State(), r.coordinator.State().Plan(), r.config.Logger
 	if batch.TermStart != ledger.TermContinued {
 		logger.Info("leading", "term", r.term, "all_machines_suspended", batch.TermStart == ledger.TermStartCold, "ledger_index", state.Index())
 	}

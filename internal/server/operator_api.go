@@ -21,6 +21,7 @@ func (p *process) serveOperators(ctx context.Context) error {
 	p.registerStatusHandlers(mux)
 	p.registerControlHandlers(mux)
 	p.registerMemberHandlers(mux)
+	p.registerPlanHandlers(mux)
 	p.registerRecordingHandlers(mux)
 	p.registerInstanceHandlers(mux)
 	p.registerMonitoringHandlers(mux)

@@ -43,10 +43,11 @@ type Replica struct {
 	publisher   *feed.Publisher
 	timeline    *inspect.Timeline
 
-	term         region.Term
-	nextReadTime clock.Instant
-	counts       appliedCounts
-	timeOrigin   clock.Instant // ledger time 0 on this node's clock
+	term          region.Term
+	nextReadTime  clock.Instant
+	needsSnapshot bool // so that no boot replays an activation, which takes as long as restoring a snapshot
+	counts        appliedCounts
+	timeOrigin    clock.Instant // ledger time 0 on this node's clock
 }
 
 // NewReplica returns a follower with an empty ledger.
@@ -68,6 +69,7 @@ func (r *Replica) replaceState(now clock.Instant, state *ledger.State) {
 	r.config.Recording.NoteSnapshot()
 	r.timeline = inspect.NewTimeline(now, state, r.config.Coordinator.Scheduler.Speed)
 	r.publisher.SetSource(nil)
+	r.publishPlanStatus()
 }
 
 // HandleEvent takes the next event of consensus. After an error the node must stop.
@@ -89,7 +91,7 @@ func (r *Replica) HandleEvent(now clock.Instant, event consensus.Event) error {
 }
 
 func (r *Replica) applyEntry(now clock.Instant, entry consensus.Committed) error {
-	batch, err := ledger.DecodeBatch(r.config.Plan, entry.Data)
+	batch, err := ledger.DecodeBatch(r.coordinator.State().Plan(), entry.Data)
 	if err != nil {
 		return fmt.Errorf("decode ledger entry %d: %w", entry.Index, err)
 	}
@@ -98,10 +100,18 @@ func (r *Replica) applyEntry(now clock.Instant, entry consensus.Committed) error
 	r.config.Recording.RecordEntry(r.coordinator.State(), batch, changes)
 	r.followLedgerTime(now, changes.TermStarted)
 	r.timeline.Observe(now, r.coordinator.State(), changes)
-	r.source.observe(changes, r.coordinator.CanVouch(now))
+	if changes.PlanChanged {
+		r.source, r.nextReadTime, r.needsSnapshot = newLedgerSource(r.coordinator.State()), now, true
+	} else {
+		r.source.observe(changes, r.coordinator.CanVouch(now))
+	}
+	r.publishPlanStatus()
 	r.counts.addEntry(batch, changes)
 	r.recordEntry(now, entry, changes)
 	r.recordControls(now, changes)
+	if changes.PlanChanged {
+		r.recordActivation(now, batch.PlanActivation)
+	}
 	if r.coordinator.IsLeading() {
 		r.publisher.SetSource(r.source)
 		for _, machine := range changes.Assignments {
@@ -165,7 +175,8 @@ func (r *Replica) Flush(now clock.Instant) clock.Instant {
 		batch.Time = r.GetLedgerTime(now)
 		r.config.Log.Propose(r.term, batch.Encode())
 	}
-	if state := r.coordinator.State(); state.Index() > 0 && r.config.Log.NeedsSnapshot() {
+	if state := r.coordinator.State(); state.Index() > 0 && (r.needsSnapshot || r.config.Log.NeedsSnapshot()) {
+		r.needsSnapshot = false
 		r.config.Log.SaveSnapshot(state.Index(), state.CaptureSnapshot().Encode)
 	}
 	if !r.coordinator.IsLeading() {

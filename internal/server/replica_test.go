@@ -18,7 +18,7 @@ import (
 // testReplica plays the consensus of node 1.
 type testReplica struct {
 	*Replica
-	t        *testing.T
+	t        testing.TB
 	now      clock.Instant
 	proposal []byte
 	readID   consensus.ReadID

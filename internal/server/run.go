@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,22 +31,26 @@ type Config struct {
 	Network     transport.Network
 	Recorder    history.Recorder
 	Logger      *slog.Logger
+	// AdaptManifest, if set, may alter or reject the compiled manifest of lumen apply, as a drill does.
+	AdaptManifest func(active, declared *plan.Plan) error
 }
 
 // process is the state of Run.
 type process struct {
 	Config
-	directory   *datadir.Directory
-	self        client.Member
-	announcer   *membership.Announcer
-	plan        *plan.Plan
-	encodedPlan []byte
-	launches    datadir.Launches
-	node        *consensus.Node
-	recording   *recording.Recorder
+	directory *datadir.Directory
+	self      client.Member
+	announcer *membership.Announcer
+	node      *consensus.Node
+	recording *recording.Recorder
 
 	trust          *membership.TrustStore
 	trustAnnouncer membership.TrustAnnouncer
+
+	initialFiles   *datadir.PlanFiles
+	plans          atomic.Pointer[planState]
+	hasPlanChanged link.Signal
+	planChanges    planChanges
 
 	mutex      sync.Mutex
 	replica    *Replica
@@ -59,10 +64,10 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	p.Logger.Info("ledger node started", "node", p.self.Name, "instance_count", len(p.plan.Instances))
+	p.Logger.Info("ledger node started", "node", p.self.Name, "instance_count", len(p.getPlan().Instances))
 	group, groupCtx := errgroup.WithContext(ctx)
 	for _, run := range []func(context.Context) error{
-		p.node.Run, p.recording.Run, p.driveReplica, p.serveAgents, p.serveOperators, p.announceMembership, p.logStalls,
+		p.node.Run, p.recording.Run, p.driveReplica, p.serveAgents, p.serveOperators, p.announceMembership, p.publishPlans, p.logStalls,
 		p.followTrust, p.announceTrust,
 	} {
 		group.Go(func() error { return run(groupCtx) })
@@ -74,7 +79,7 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func openProcess(config Config) (p *process, err error) {
-	p = &process{Config: config, needsFlush: link.NewSignal()}
+	p = &process{Config: config, needsFlush: link.NewSignal(), hasPlanChanged: link.NewSignal()}
 	if p.directory, err = datadir.Open(config.Directory); err != nil {
 		return nil, err
 	}
@@ -91,15 +96,12 @@ func openProcess(config Config) (p *process, err error) {
 		return nil, fmt.Errorf("open %s: %s is not listed; copy %s from a machine", config.Directory, p.directory.Config.Identity, datadir.MembersFile)
 	}
 	p.self, p.trust = self, membership.OpenTrustStore(p.directory, config.Logger)
-	if p.plan, p.encodedPlan, err = p.directory.ReadPlan(); err != nil {
-		return nil, err
-	}
-	if p.launches, err = p.directory.ReadLaunches(p.plan); err != nil {
+	if p.initialFiles, err = p.directory.ReadInitialFiles(); err != nil {
 		return nil, err
 	}
 
 	p.announcer = &membership.Announcer{Caller: membership.Caller{
-		Plan: p.plan, Port: p.directory.Config.AnnouncementPort, Credentials: p.directory.Credentials, Network: config.Network,
+		Plan: p.initialFiles.Plan, Port: p.directory.Config.AnnouncementPort, Credentials: p.directory.Credentials, Network: config.Network,
 	}}
 	config.Consensus.Logger = config.Logger
 	p.node, err = consensus.Open(consensus.Config{Options: config.Consensus, ListenConfig: consensus.ListenConfig{
@@ -110,11 +112,12 @@ func openProcess(config Config) (p *process, err error) {
 	}
 	p.recording = recording.NewRecorder(recording.Config{
 		Directory: p.getRecordingDirectory(), MaxBytes: recording.DefaultMaxBytes, Speed: config.Coordinator.Scheduler.Speed, Logger: config.Logger,
-		Plan: p.plan, EncodedPlan: p.encodedPlan,
+		Plan: p.initialFiles.Plan, EncodedPlan: p.initialFiles.EncodedPlan,
 	})
 	p.replica = NewReplica(clock.Now(), ReplicaConfig{
-		Node: id, Plan: p.plan, Log: p.node, Coordinator: config.Coordinator, Recorder: config.Recorder, Recording: p.recording, Logger: config.Logger,
+		Node: id, Plan: p.initialFiles.Plan, Log: p.node, Coordinator: config.Coordinator, Recorder: config.Recorder, Recording: p.recording, Logger: config.Logger,
 	})
+	p.followPlans(p.replica.Coordinator().State())
 	return p, nil
 }
 
@@ -131,7 +134,7 @@ func (p *process) driveReplica(ctx context.Context) (err error) {
 	for err == nil {
 		select {
 		case event := <-p.node.Events():
-			p.withReplica(func(now clock.Instant, replica *Replica) { err = replica.HandleEvent(now, event) })
+			p.withReplica(func(now clock.Instant, replica *Replica) { err = p.handleEvent(now, event) })
 		case <-p.needsFlush:
 		case <-timer.C:
 		case <-ctx.Done():

@@ -1,6 +1,10 @@
 package supervisor
 
 import (
+	"maps"
+	"reflect"
+	"slices"
+
 	"lumen/internal/region"
 )
 
@@ -18,5 +22,12 @@ func (s *Supervisor) storeSpecs(specs map[region.InstanceID]Spec) {
 
 // SetSpecs implements Runner.
 func (s *Supervisor) SetSpecs(specs map[region.InstanceID]Spec) {
+	former := s.getSpecs()
 	s.storeSpecs(specs)
+	s.mutex.Lock()
+	observed := slices.Collect(maps.Keys(s.observations))
+	s.mutex.Unlock()
+	// An observed instance has no next attempt, so its new probe applies at once.
+	s.Observe(slices.DeleteFunc(slices.Clone(observed), func(id region.InstanceID) bool { return !reflect.DeepEqual(former[id].Probe, specs[id].Probe) }))
+	s.Observe(observed)
 }

@@ -15,7 +15,6 @@ type budgetPeriod struct {
 }
 
 type domainState struct {
-	draw    region.Milliwatts
 	budgets []budgetPeriod
 }
 
@@ -50,14 +49,21 @@ func (d *domainState) findHighestBudget(moment clock.Instant) region.Milliwatts 
 }
 
 func (c *Checker) addDraw(id region.InstanceID, change region.Milliwatts) {
-	for _, domain := range c.layout.Ancestors[c.layout.MachineOf[id]] {
-		c.domains[domain].draw += change
+	granting := c.getVersion(id)
+	domain := granting.Machines[c.layout.MachineOf[id]].Domain
+	if c.layout.Versions == nil {
+		c.layout.AddDraw(c.draws[0], domain, change)
+	}
+	for i, version := range c.layout.Versions {
+		if version.LedgerIndex >= granting.LedgerIndex {
+			version.AddDraw(c.draws[i], domain, change)
+		}
 	}
 }
 
 func (c *Checker) endSurge(id region.InstanceID) {
 	if instance := &c.instances[id]; instance.surging {
-		service := &c.layout.Services[c.layout.ServiceOf[id]]
+		service := c.getPolicy(id)
 		instance.surging = false
 		c.addDraw(id, service.RunWatts-service.StartWatts)
 	}
@@ -67,10 +73,10 @@ func (c *Checker) endSurge(id region.InstanceID) {
 // had charged at the domain's latest grant, which is no older than the grant of this start.
 func (c *Checker) checkBudgets(id region.InstanceID) {
 	for _, domainID := range c.layout.Ancestors[c.layout.MachineOf[id]] {
-		domain := &c.domains[domainID]
-		if budget := domain.findHighestBudget(c.instances[id].earliestGrant); domain.draw > budget {
+		domain, draw := &c.domains[domainID], c.draws[max(0, slices.Index(c.layout.Versions, c.layout))][domainID]
+		if budget := domain.findHighestBudget(c.instances[id].earliestGrant); draw > budget {
 			c.reportViolation(ruleBudget, "the start of %s raises the draw of domain %s to %s watts, above budget_watts %s",
-				c.layout.FormatInstance(id), c.layout.Domains[domainID].Name, domain.draw, budget)
+				c.layout.FormatInstance(id), c.layout.Domains[domainID].Name, draw, budget)
 			return
 		}
 	}

@@ -24,7 +24,9 @@ type Checker struct {
 	services  []serviceState
 	machines  []machineState
 	domains   []domainState
-	ledger    ledgerHealth
+	// draws is indexed by plan version and domain. It counts the processes that were granted up to that version.
+	draws  [][]region.Milliwatts
+	ledger ledgerHealth
 	// silentMachines have had an agent fault or a suspension.
 	silentMachines []region.MachineID
 	groupChecks    []groupCheck   // in time order
@@ -37,20 +39,31 @@ func NewChecker(layout *topology.Topology, header history.Header) *Checker {
 		layout: layout, header: header, now: distantPast,
 		report:    Report{ViolationsByRule: map[string]int{}, FirstViolations: []Violation{}},
 		instances: slices.Repeat([]instanceState{{readyEnd: distantPast, earliestGrant: header.Origin}}, len(layout.ServiceOf)),
-		services: slices.Repeat([]serviceState{{
-			firstReady: clock.Never, firstBoot: clock.Never, readyEnd: distantPast, lastLoss: distantPast, softTimerReset: header.Origin,
-		}}, len(layout.Services)),
-		machines: slices.Repeat([]machineState{{bootTime: distantPast, rebootTime: distantPast, powerOffTime: distantPast}}, len(layout.Machines)),
-		ledger:   ledgerHealth{nodes: map[region.NodeID]nodeState{}, unavailableMachines: len(layout.Machines), majorityLoss: clock.Never},
+		ledger:    ledgerHealth{nodes: map[region.NodeID]nodeState{}, majorityLoss: clock.Never},
+		draws:     [][]region.Milliwatts{slices.Clone(layout.IdleDraw)},
 	}
-	for id, domain := range layout.Domains {
-		initial := budgetPeriod{budget: domain.Budget, requested: distantPast, committed: distantPast, end: clock.Never}
-		c.domains = append(c.domains, domainState{draw: layout.IdleDraw[id], budgets: []budgetPeriod{initial}})
-	}
+	c.extendTables()
 	if header.Detail == history.DetailProtocol {
 		c.protocol = newProtocolState(layout)
 	}
 	return c
+}
+
+// extendTables adds the services, machines and domains that are new in the layout.
+func (c *Checker) extendTables() {
+	for range c.layout.Services[len(c.services):] {
+		c.services = append(c.services, serviceState{
+			firstReady: clock.Never, firstBoot: clock.Never, readyEnd: distantPast, lastLoss: distantPast, softTimerReset: c.header.Origin, softDeadlineBound: clock.Never,
+		})
+	}
+	for range c.layout.Machines[len(c.machines):] {
+		c.machines = append(c.machines, machineState{bootTime: distantPast, rebootTime: distantPast, powerOffTime: distantPast})
+		c.ledger.unavailableMachines++
+	}
+	for _, domain := range c.layout.Domains[len(c.domains):] {
+		initial := budgetPeriod{budget: domain.Budget, requested: distantPast, committed: distantPast, end: clock.Never}
+		c.domains = append(c.domains, domainState{budgets: []budgetPeriod{initial}})
+	}
 }
 
 // Observe checks the next event. An event that is earlier than its predecessor takes that one's time.
@@ -75,6 +88,8 @@ func (c *Checker) checkEvent(event *history.Event) error {
 		c.observeProcess(event)
 	case event.Kind <= history.UnexpectedExit:
 		c.observeEnvironment(event)
+	case c.protocol != nil && event.Kind == history.PlanActivated:
+		return c.activatePlan(event)
 	case c.protocol != nil:
 		c.observeProtocol(event)
 	}
@@ -112,7 +127,7 @@ func (c *Checker) validateEvent(event *history.Event) error {
 			return validateID("machine", int(event.Machine), len(c.machines))
 		}
 		return nil
-	case history.NodeFaultBegin, history.NodeFaultEnd, history.EntryApplied, history.OperatorEvent:
+	case history.NodeFaultBegin, history.NodeFaultEnd, history.EntryApplied, history.OperatorEvent, history.PlanActivated:
 		return nil
 	default:
 		return fmt.Errorf("unknown kind %d", event.Kind)

@@ -52,25 +52,32 @@ func (c *Checker) checkDependencies(id region.InstanceID, decision clock.Instant
 }
 
 func (c *Checker) mayBeSatisfied(edge *manifest.Dependency, machine region.MachineID, allowed evidence) bool {
-	if target := &c.services[edge.Service]; !edge.MachineScope {
+	// The times below are not kept across plan versions.
+	if target := &c.services[edge.Service]; !edge.MachineScope && c.layout.Versions == nil {
 		if target.readyCount >= c.layout.Services[edge.Service].MinReady || target.readyEnd >= allowed.horizon && target.readyEnd > allowed.rebootTime {
 			return true
 		}
 		if target.firstReady == clock.Never || target.lastLoss < allowed.horizon {
 			return false
 		}
+	} else if !edge.MachineScope && c.hasMinReady(edge.Service) {
+		return true
 	}
 	return c.hasEnoughInstances(edge, machine, func(id region.InstanceID) bool { return allowed.admits(&c.instances[id]) })
+}
+
+func (c *Checker) hasMinReady(service region.ServiceID) bool {
+	return c.usesLatestVersion() && c.services[service].readyCount >= c.layout.Services[service].MinReady
 }
 
 // hasEnoughInstances reports whether the instances for which isReady holds satisfy edge on machine.
 func (c *Checker) hasEnoughInstances(edge *manifest.Dependency, machine region.MachineID, isReady func(region.InstanceID) bool) bool {
 	if edge.MachineScope {
-		return !slices.ContainsFunc(c.layout.ListLocalInstances(edge.Service, machine), func(id region.InstanceID) bool { return !isReady(id) })
+		return !slices.ContainsFunc(c.layout.ListLocalInstances(edge.Service, machine), func(id region.InstanceID) bool { return c.layout.IsDeclared(id) && !isReady(id) })
 	}
 	missingCount := c.layout.Services[edge.Service].MinReady
 	for id, end := c.layout.GetInstanceRange(edge.Service); id < end && missingCount > 0; id++ {
-		if isReady(id) {
+		if c.layout.IsDeclared(id) && isReady(id) {
 			missingCount--
 		}
 	}
@@ -96,7 +103,7 @@ func (c *Checker) checkSoftDependencies(id region.InstanceID) {
 	for index := range c.layout.Soft[service] {
 		edge := &c.layout.Soft[service][index]
 		target := &c.layout.Services[edge.Service]
-		if !edge.MachineScope && c.services[edge.Service].readyCount >= target.MinReady ||
+		if !edge.MachineScope && c.hasMinReady(edge.Service) ||
 			c.protocol != nil && c.protocol.controls.waived[waivedEdge{service, edge.Service}] {
 			continue
 		}
@@ -104,7 +111,7 @@ func (c *Checker) checkSoftDependencies(id region.InstanceID) {
 		if c.now >= deadline.Add(-c.header.Speed.ToClock(roundingError)) {
 			return
 		}
-		mayHaveFailed := len(target.Instances)-c.services[edge.Service].failedCount < target.MinReady
+		mayHaveFailed := c.layout.CountDeclared(edge.Service)-c.services[edge.Service].failedCount < target.MinReady
 		if !mayHaveFailed && !c.mayBeSatisfied(edge, machine, atGrant) {
 			c.reportViolation(ruleSoftDependency, "%s started while soft %s; soft_timeout passes at %.3f s at the earliest",
 				c.layout.FormatInstance(id), c.describeDependency(edge, machine), c.toSeconds(deadline))
@@ -125,7 +132,7 @@ func (c *Checker) computeSoftDeadline(service region.ServiceID) clock.Instant {
 		}
 	}
 	timeout := c.header.Speed.ToClock(c.layout.Services[service].SoftTimeout)
-	return begin.Add(timeout - time.Duration(maxClockDrift*float64(timeout)))
+	return min(c.services[service].softDeadlineBound, begin.Add(timeout-time.Duration(maxClockDrift*float64(timeout))))
 }
 
 // resetSoftTimers handles a power loss of every ledger node. No timer survives it, but a waiver does,

@@ -1,8 +1,11 @@
 package verify
 
 import (
+	"slices"
+
 	"lumen/internal/manifest"
 	"lumen/internal/region"
+	"lumen/internal/verify/topology"
 )
 
 // gateCache remembers at which indexes a service has min_ready records. Without it each start would
@@ -10,6 +13,10 @@ import (
 type gateCache struct {
 	recordedIndex region.LedgerIndex // the records may have been committed by this index, and so by any later one
 	countedEnd    region.LedgerIndex // from any index below this one on, they may count
+}
+
+func newGateCaches(layout *topology.Topology) []gateCache {
+	return slices.Repeat([]gateCache{{recordedIndex: endOfLog}}, len(layout.Services))
 }
 
 // mayHaveBeenRecorded reports whether the records that satisfy edge may have been committed by index.

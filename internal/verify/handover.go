@@ -18,7 +18,7 @@ func (c *Checker) observeForeignProcess(event *history.Event) {
 		c.withdrawReadiness(id, c.computeProbeDelay(service))
 		return
 	}
-	c.instances[id].live = true
+	c.instances[id].live, c.instances[id].planGeneration = true, c.layout.FirstGeneration
 	c.addDraw(id, service.RunWatts)
 	c.addReadiness(id)
 }

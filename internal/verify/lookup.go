@@ -15,7 +15,7 @@ func (c *Checker) checkLookup(event *history.Event) {
 		return
 	}
 	c.report.LookupsChecked++
-	if broken, defect := c.findLookupDefect(event.Service, event.Lookup); defect != "" {
+	if broken, defect := c.findLookupDefect(event.Service, c.convertToOrdinals(event.Service, event.Lookup)); defect != "" {
 		c.reportViolation(broken, "the answer of %s for %s with ledger_index %d %s",
 			c.layout.Machines[event.Machine].Name, c.layout.Services[event.Service].Name, event.Lookup.LedgerIndex, defect)
 	}
@@ -43,19 +43,22 @@ func (c *Checker) findLookupDefect(service region.ServiceID, lookup *history.Loo
 
 // compareWithLedger checks that an answer can describe the ledger at index.
 func (c *Checker) compareWithLedger(serviceID region.ServiceID, lookup *history.Lookup, index region.LedgerIndex) (rule, string) {
-	service := &c.layout.Services[serviceID]
+	service, version := &c.layout.Services[serviceID], c.layout.FindActiveVersion(index)
 	first, end := c.layout.GetInstanceRange(serviceID)
 	if service.Type == manifest.TypeOneshot {
 		end = first // absent from discovery
 	}
 	listed := slices.Compact(slices.Sorted(slices.Values(lookup.Instances)))
 	for _, instance := range listed {
-		if region.InstanceID(instance) >= end-first || !c.mayCount(first+region.InstanceID(instance), index, index) {
+		if id := first + region.InstanceID(instance); region.InstanceID(instance) >= end-first || !version.IsDeclared(id) || !c.mayCount(id, index, index) {
 			return ruleUnreadyAnswer, fmt.Sprintf("lists %s/%d, which has no ready record that counts", service.Name, instance)
 		}
 	}
 	possibleCount, certainCount := 0, 0
 	for id := first; id < end; id++ {
+		if !version.IsDeclared(id) {
+			continue
+		}
 		if c.mayCount(id, index, index) {
 			possibleCount++
 		}

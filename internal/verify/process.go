@@ -16,6 +16,8 @@ type instanceState struct {
 	generation, highestGeneration  region.Generation // of its latest process, and of any
 	readyGeneration                region.Generation // of its latest process that became ready
 	failedGeneration               region.Generation // of its latest attempt that was reported as failed
+	planGeneration                 region.Generation // selects the plan version of its latest process
+	vacatedGeneration              region.Generation // no lower one may start, because it has been moved
 	live, starting, surging, ready bool
 	failureCount                   uint8
 	readyEnd                       clock.Instant // when its agent could first know that it is no longer ready
@@ -31,6 +33,7 @@ type serviceState struct {
 	readyBegin, readyEnd                    clock.Instant // when readyCount last reached and left min_ready
 	lastLoss                                clock.Instant // the latest readyEnd of its instances
 	softTimerReset                          clock.Instant // no soft_timeout of it began earlier
+	softDeadlineBound                       clock.Instant // the earliest end of soft_timeout under an earlier plan version
 	hasGroupCheck                           bool
 }
 
@@ -40,14 +43,14 @@ func (c *Checker) observeProcess(event *history.Event) {
 		c.startProcess(id, event)
 		return
 	}
-	instance, service := &c.instances[id], &c.layout.Services[event.Service]
+	instance := &c.instances[id]
 	if event.Kind == history.ProcessReady {
 		instance.readyGeneration = max(instance.readyGeneration, event.Generation)
 	}
 	if !instance.live || instance.generation != event.Generation {
 		return // a process's last record can lose the race with the record of its power cut
 	}
-	switch event.Kind {
+	switch service := c.getPolicy(id); event.Kind {
 	case history.ProcessReady:
 		c.setStarting(id, false)
 		c.addReadiness(id)
@@ -93,7 +96,8 @@ func (c *Checker) startProcess(id region.InstanceID, event *history.Event) {
 	c.withdrawReadiness(id, 0)
 	instance.generation, instance.highestGeneration = event.Generation, max(event.Generation, instance.highestGeneration)
 	instance.live, instance.surging, machine.known = true, true, true
-	c.addDraw(id, c.layout.Services[event.Service].StartWatts)
+	instance.planGeneration = c.layout.FindProcessVersion(event).FirstGeneration
+	c.addDraw(id, c.getPolicy(id).StartWatts)
 	c.setStarting(id, true)
 
 	decision := c.computeEarliestDecision(machine, c.now.Add(-event.Delay))
@@ -103,17 +107,14 @@ func (c *Checker) startProcess(id region.InstanceID, event *history.Event) {
 	} else if c.checkGrant(id, event) {
 		instance.earliestGrant = max(instance.earliestGrant, c.protocol.grants[id].earliestCommit)
 	}
-	c.checkDependencies(id, decision)
-	c.checkBudgets(id)
-	c.checkStartLimits(id)
-	c.scheduleGroupCheck(id)
+	c.checkStart(id, decision)
 }
 
 func (c *Checker) endProcess(id region.InstanceID) {
 	if instance := &c.instances[id]; instance.live {
 		c.setStarting(id, false)
 		c.endSurge(id)
-		c.addDraw(id, -c.layout.Services[c.layout.ServiceOf[id]].RunWatts)
+		c.addDraw(id, -c.getPolicy(id).RunWatts)
 		instance.live, instance.earliestGrant = false, c.now
 	}
 }
@@ -138,12 +139,14 @@ func (c *Checker) addReadiness(id region.InstanceID) {
 	}
 	service, minReady := &c.services[serviceID], c.layout.Services[serviceID].MinReady
 	instance.ready, instance.powerLoss = true, clock.Never
-	if service.readyCount++; service.readyCount == minReady {
-		service.readyBegin = c.now
+	if c.layout.IsDeclared(id) {
+		if service.readyCount++; service.readyCount == minReady {
+			service.readyBegin = c.now
+		}
 	}
 	if instance.readyEnd == distantPast {
 		if service.everReadyCount++; service.everReadyCount == minReady {
-			service.firstReady = c.now
+			service.firstReady = min(service.firstReady, c.now)
 		}
 	}
 }
@@ -154,6 +157,9 @@ func (c *Checker) withdrawReadiness(id region.InstanceID, probeDelay time.Durati
 	}
 	c.instances[id].ready = false
 	c.setReadyEnd(id, c.now.Add(probeDelay))
+	if !c.layout.IsDeclared(id) {
+		return
+	}
 	serviceID := c.layout.ServiceOf[id]
 	service := &c.services[serviceID]
 	if service.readyCount == c.layout.Services[serviceID].MinReady {

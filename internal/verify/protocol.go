@@ -1,8 +1,6 @@
 package verify
 
 import (
-	"slices"
-
 	"lumen/internal/clock"
 	"lumen/internal/history"
 	"lumen/internal/region"
@@ -48,7 +46,7 @@ func newProtocolState(layout *topology.Topology) *protocolState {
 		agents:   make([]agentState, len(layout.Machines)),
 		grants:   make([]grantState, len(layout.ServiceOf)),
 		records:  records,
-		gates:    slices.Repeat([]gateCache{{recordedIndex: endOfLog}}, len(layout.Services)),
+		gates:    newGateCaches(layout),
 		log:      appliedLog{digests: map[region.LedgerIndex]uint64{}, statuses: make([][]machineStatus, len(layout.Machines))},
 	}
 }

@@ -109,14 +109,14 @@ func (l *link) runNode(ctx context.Context, node region.NodeID) error {
 	return server.Run(ctx, server.Config{
 		Directory: l.settings.NodeDirectories[node-1], Coordinator: settings,
 		Network:  partitionedNetwork{isIsolated: &l.table.IsNodeIsolated[node-1]},
-		Recorder: NewRecorder(l.pipe), Logger: l.logger,
+		Recorder: splitPlans(NewRecorder(l.pipe)), Logger: l.logger, AdaptManifest: l.adaptManifest,
 	})
 }
 
 func (l *link) buildAgentConfig(machine region.MachineID, bootID region.BootID) agent.Config {
 	return agent.Config{
 		Directory: l.settings.Machines[machine].Directory, BootID: bootID, IsAlwaysAtGate: true,
-		DiscoveryAddress: l.settings.Machines[machine].Address, OpenRunner: l.openRunner,
+		DiscoveryAddress: l.settings.Machines[machine].Address, OpenRunner: l.openRunner, AdaptSpec: l.adaptSpec,
 		Network:  partitionedNetwork{&l.table.IsMachineIsolated[machine], l.pipe, l.settings.Machines[machine].Address},
 		Recorder: NewRecorder(l.pipe), Logger: l.logger,
 		DirectStream: l.settings.DirectStreams, FollowAllServices: l.settings.FollowAllServices,

@@ -1,8 +1,6 @@
 package child
 
 import (
-	"fmt"
-	"os"
 	"slices"
 	"time"
 
@@ -10,6 +8,7 @@ import (
 	"lumen/internal/drill/fake"
 	"lumen/internal/drill/ipc"
 	"lumen/internal/manifest"
+	"lumen/internal/plan"
 	"lumen/internal/region"
 	"lumen/internal/supervisor"
 )
@@ -17,11 +16,6 @@ import (
 // openRunner is the supervisor.OpenFunc of a drill's agents.
 func (l *link) openRunner(config supervisor.Config) (supervisor.Runner, []region.InstanceState, error) {
 	config.Identity = FormatIdentity(l.runtimeDirectory, config.Machine)
-	scaled := make(map[region.InstanceID]supervisor.Spec, len(config.Specs))
-	for instance, spec := range config.Specs {
-		scaled[instance] = l.scaleSpec(spec)
-	}
-	config.Specs = scaled
 	switch l.settings.Services {
 	case InlineServices:
 		return l.openInlineRunner(config)
@@ -32,38 +26,38 @@ func (l *link) openRunner(config supervisor.Config) (supervisor.Runner, []region
 	}
 }
 
-// scaleSpec converts the durations of spec to clock time, except the timeout of a single probe.
-// Without root, it also makes the instance run as the drill's user.
-func (l *link) scaleSpec(spec supervisor.Spec) supervisor.Spec {
+// adaptSpec converts the durations of spec to clock time, except the timeout of a single probe. For fake
+// services it replaces the command.
+func (l *link) adaptSpec(compiled *plan.Plan, instance region.InstanceID, spec *supervisor.Spec) {
 	for _, duration := range []*time.Duration{&spec.Warmup, &spec.StartTimeout, &spec.StopTimeout, &spec.Probe.Running, &spec.Probe.Interval} {
 		*duration = l.settings.Speed.ToClock(*duration)
-	}
-	if os.Geteuid() != 0 {
-		spec.User = ""
 	}
 	if l.settings.IsUntimed {
 		spec.Warmup, spec.StartTimeout = 0, 0
 	}
-	return spec
+	if l.settings.Services != FakeServices {
+		return
+	}
+	command := fake.Command{
+		Name: compiled.FormatInstance(instance), Instance: instance, Service: spec.Service, IsOneshot: spec.Type == manifest.TypeOneshot,
+		AgentAddress: compiled.Machines[compiled.GetPlacement(instance).Machine].Address.As4(), DiscoveryPort: discovery.DefaultHTTPPort,
+	}
+	for _, id := range compiled.Services[spec.Service].Dependencies {
+		if edge := compiled.Edges[id]; !edge.Soft && compiled.Services[edge.To].Type != manifest.TypeOneshot {
+			command.Dependencies = append(command.Dependencies, fake.Dependency{Service: edge.To, Name: compiled.Services[edge.To].Name})
+		}
+	}
+	spec.Launch = manifest.Launch{
+		Command: command.BuildArguments(l.settings.Executable), Probe: manifest.NewProbe(manifest.ProbeNotify),
+		Env: fake.BuildEnvironment(l.runtimeDirectory, l.settings.SingleThreadedFakes),
+	}
+	if spec.Type == manifest.TypeExternal {
+		spec.Type = manifest.TypeDaemon // a drill has no other supervisor
+	}
 }
 
-// openFakeRunner returns the production supervisor, with every command replaced by a fake.
+// openFakeRunner returns the production supervisor, whose commands adaptSpec has replaced by fakes.
 func (l *link) openFakeRunner(config supervisor.Config) (supervisor.Runner, []region.InstanceState, error) {
-	environment := fake.BuildEnvironment(l.runtimeDirectory, l.settings.SingleThreadedFakes)
-	for instance, spec := range config.Specs {
-		command := fake.Command{
-			Name: fmt.Sprintf("%s/%d", spec.ServiceName, spec.Index), Instance: instance, Service: spec.Service,
-			IsOneshot: spec.Type == manifest.TypeOneshot, Dependencies: l.settings.Dependencies[spec.Service],
-			AgentAddress: config.Address.As4(), DiscoveryPort: discovery.DefaultHTTPPort,
-		}
-		spec.Launch = manifest.Launch{
-			Command: command.BuildArguments(l.settings.Executable), Env: environment, Probe: manifest.NewProbe(manifest.ProbeNotify),
-		}
-		if spec.Type == manifest.TypeExternal {
-			spec.Type = manifest.TypeDaemon // a drill has no other supervisor
-		}
-		config.Specs[instance] = spec
-	}
 	report := config.Report
 	config.Report = func(state region.InstanceState) {
 		if state.Phase == region.PhaseExited { // a fake cannot record its death by a signal

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 
 	"lumen/internal/clock"
-	"lumen/internal/drill/fake"
 	"lumen/internal/region"
 	"lumen/internal/scheduler"
 )
@@ -40,7 +39,6 @@ type Settings struct {
 	IsUntimed       bool
 	NodeDirectories []string // indexed by region.NodeID minus 1
 	Machines        []Machine
-	Dependencies    [][]fake.Dependency // indexed by region.ServiceID
 }
 
 // Machine locates one agent.

@@ -7,6 +7,8 @@ import (
 	"lumen/internal/region"
 )
 
+const notFoundLine = "HTTP/1.0 404 "
+
 // lookUpDependencies asks the agent for each dependency until it answers, and records every request.
 // It returns false if the drill ends first.
 func lookUpDependencies(attempt *Attempt, command Command) bool {
@@ -18,9 +20,11 @@ func lookUpDependencies(attempt *Attempt, command Command) bool {
 		header := ipc.Header{Kind: ipc.KindLookup, State: region.InstanceState{Grant: attempt.Grant}, Service: dependency.Service}
 		for {
 			header.SendTime = ipc.ReadClock()
-			body := extractAnswer(sendRequest(agent, request, buffer))
+			response := sendRequest(agent, request, buffer)
+			body := extractAnswer(response)
 			attempt.Pipe.Send(header, body)
-			if len(body) > 0 {
+			// After a plan change the name may be undeclared.
+			if len(body) > 0 || len(response) > len(notFoundLine) && string(response[:len(notFoundLine)]) == notFoundLine {
 				break
 			}
 			if !attempt.SleepUntil(ipc.ReadClock() + retryInterval) {

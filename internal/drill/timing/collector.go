@@ -90,6 +90,10 @@ func NewCollector(compiled *plan.Plan) *Collector {
 func (c *Collector) Observe(event history.Event) {
 	event.Time = event.Time.Add(-event.Delay)
 	c.summary.RecordingDelaySeconds = max(c.summary.RecordingDelaySeconds, event.Delay.Seconds())
+	services := c.launches.plan.Services
+	if event.Generation != 0 && (int(event.Service) >= len(services) || int(event.Index) >= len(services[event.Service].Instances)) || int(event.Machine) >= len(c.machines) {
+		return // a plan change has added it
+	}
 	switch machine := &c.machines[event.Machine]; event.Kind {
 	case history.MachineBoot:
 		if machine.bootTime = event.Time; c.firstBootTime == 0 {

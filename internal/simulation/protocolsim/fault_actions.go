@@ -37,6 +37,7 @@ func (s *simulation) killProcess(target *host, duration time.Duration) {
 func (s *simulation) eraseAgentDirectory(target *host, duration time.Duration) {
 	s.killProcess(target, duration)
 	clear(target.machine.isRecorded)
+	target.machine.storedPlan, target.machine.formerPlan = s.plan, s.plan
 	// With a node dead, the ledger rightly waits forever for witnesses that lost their state.
 	if !s.settings.hasDeadMinority {
 		target.machine.witnessState = consensus.WitnessState{Incarnation: consensus.Incarnation(s.random.Uint64())}
@@ -131,7 +132,7 @@ func (s *simulation) cutSubtreePower(domain region.DomainID, duration time.Durat
 
 // crashInstance ends one ready process of target, if it has any.
 func (s *simulation) crashInstance(target *host, _ time.Duration) {
-	for _, id := range drawPermutation(s.random, s.plan.Machines[target.machine.id].Instances) {
+	for _, id := range drawPermutation(s.random, s.plans.getLatest().ListHostedInstances(target.machine.id)) {
 		if state := s.emulator.GetState(id); state.Phase.IsReady() && state.Phase.IsOpen() {
 			s.emulator.Kill(s.now, id)
 			s.reportState(region.InstanceState{Grant: state.Grant, Phase: region.PhaseExited})

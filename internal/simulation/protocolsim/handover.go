@@ -25,7 +25,9 @@ type normalScheduler struct {
 }
 
 func (s *simulation) handOverRegion(*host, time.Duration) {
-	s.queueControl(ledger.Control{Action: ledger.ActionHandover, IsForced: s.random.drawChance(0.8)})
+	if !s.settings.hasPlanChanges { // the normal scheduler knows only the first plan
+		s.queueControl(ledger.Control{Action: ledger.ActionHandover, IsForced: s.random.drawChance(0.8)})
+	}
 }
 
 func (s *simulation) handOverAndArm(near *host, duration time.Duration) {

@@ -3,7 +3,6 @@ package protocolsim
 import (
 	"bytes"
 	"cmp"
-	"reflect"
 	"slices"
 	"time"
 
@@ -73,7 +72,7 @@ func (s *simulation) checkLedger(n *node) {
 			s.checkStopOrder(s.invariants.entries[position-1].state, entry.state)
 		}
 		s.invariants.entries = slices.Insert(s.invariants.entries, position, entry)
-		for id := range region.InstanceID(len(s.plan.Instances)) {
+		for id := range region.InstanceID(len(actual.Plan().Instances)) {
 			s.checkOpenGrant(id)
 		}
 	}
@@ -91,19 +90,22 @@ func (s *simulation) hasEqualCounters(actual, expected *ledger.State) bool {
 			return false
 		}
 	}
-	for index, placement := range s.plan.Instances {
+	for index, placement := range actual.Plan().Instances {
 		id := region.InstanceID(index)
 		if actual.CheckStart(id) != expected.CheckStart(id) || actual.CheckGate(placement.Service) != expected.CheckGate(placement.Service) {
 			return false
 		}
 	}
-	return reflect.DeepEqual(actual.ReadySet(), expected.ReadySet())
+	return actual.ReadySet().Equal(expected.ReadySet())
 }
 
 func (s *simulation) hasEqualRecords(actual *readyset.View, expected *readyset.Set) bool {
-	for index, placement := range s.plan.Instances {
+	if actual.Plan().Revision != expected.Plan().Revision {
+		return false
+	}
+	for index, placement := range expected.Plan().Instances {
 		state, _ := actual.GetService(placement.Service)
-		if state != nil && (state.IsReady(placement.Index) != expected.IsReady(region.InstanceID(index)) ||
+		if state != nil && (actual.IsReady(region.InstanceID(index)) != expected.IsReady(region.InstanceID(index)) ||
 			state.HasRecords != (expected.CountRecorded(placement.Service) > 0) ||
 			int(state.ReadyCount) != expected.CountReady(placement.Service)) {
 			return false
@@ -121,7 +123,7 @@ func (s *simulation) checkOpenGrant(id region.InstanceID) {
 	record := latest.state.GetInstance(id)
 	if !record.Phase.IsOpen() || record.Generation != actual.Generation || actual.Phase.DrawsStartWatts() && !record.Phase.DrawsStartWatts() {
 		s.reportFailure("uncharged process: %s is %s in generation %d, but the ledger at index %d holds %+v",
-			s.plan.FormatInstance(id), actual.Phase, actual.Generation, latest.index, record)
+			s.plans.getLatest().FormatInstance(id), actual.Phase, actual.Generation, latest.index, record)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"lumen/internal/discovery"
 	"lumen/internal/feed"
 	"lumen/internal/history"
+	"lumen/internal/plan"
 	"lumen/internal/protocol"
 	"lumen/internal/region"
 	"lumen/internal/relay"
@@ -31,6 +32,8 @@ type machine struct {
 	witnessState consensus.WitnessState
 	// isRecorded holds the instances whose last launch in this boot is in the agent's directory.
 	isRecorded map[region.InstanceID]bool
+	// formerPlan is the one that a power cut may leave on the disk, because an activation is not synced.
+	storedPlan, formerPlan *plan.Plan
 
 	agentMemory
 	normalScheduler
@@ -38,10 +41,11 @@ type machine struct {
 
 // agentMemory belongs to the machine's latest agent process.
 type agentMemory struct {
+	agentPlans
 	core                 *agent.Core
-	relay                *relay.Core // nil unless the machine is a candidate
-	streams              []stream    // to the relay
-	agentRole, relayRole subscriberRole
+	relay                *relay.Core            // nil unless the machine is a candidate
+	streams              []stream               // to the relay
+	agentRole, relayRole *subscriberRole        // replaced when the relay group changes
 	states               []region.InstanceState // from the supervisor
 	observed             []region.InstanceID
 }
@@ -51,6 +55,7 @@ func (s *simulation) addMachines() {
 		added := &machine{
 			host: s.addHost(declared.Name, declared.Domain), id: region.MachineID(id),
 			witnessState: consensus.WitnessState{Incarnation: consensus.InitialIncarnation}, isRecorded: map[region.InstanceID]bool{},
+			storedPlan: s.plan, formerPlan: s.plan,
 		}
 		added.machine, added.powerCutCount, s.machines = added, 1, append(s.machines, added)
 		if added.hasGate = true; s.settings.hasOperator {
@@ -73,37 +78,31 @@ func (s *simulation) switchMachinePower(m *machine) {
 		s.recordEvent(history.Event{Kind: history.MachineBoot, Machine: m.id})
 		return
 	}
-	for _, instance := range s.plan.Machines[m.id].Instances {
+	for _, instance := range s.plans.getLatest().ListHostedInstances(m.id) {
 		s.emulator.Kill(s.now, instance)
 	}
 	clear(m.isRecorded)
+	if m.storedPlan != m.formerPlan {
+		m.storedPlan = drawOne(s.random, m.storedPlan, m.formerPlan)
+	}
 	s.powerOffNormalScheduler(m)
 	s.invariants.powerOffTimes[m.bootID] = s.now
 	s.recordEvent(history.Event{Kind: history.MachinePowerOff, Machine: m.id})
 }
 
 func (s *simulation) startAgent(m *machine) {
-	core := agent.NewCore(s.readClock(m.host), agent.CoreConfig{
-		Plan: s.plan, Machine: m.id, BootID: m.bootID, Nonce: region.Nonce(s.random.Uint64() | 1),
+	config := agent.CoreConfig{
+		Machine: m.id, BootID: m.bootID, Nonce: region.Nonce(s.random.Uint64() | 1),
 		FollowAllServices: s.random.drawChance(0.1), HasPassedGate: m.isGateOpen,
 		Inventory: s.adoptInstances(m), Recorder: func(event history.Event) {
 			if s.recordEvent(event); event.Kind == history.RegistrationAccepted {
 				s.noteStep(m.process, "registration")
 			}
 		},
-	})
-	candidates := s.plan.GetRelayGroup(m.id).Candidates
-	if s.settings.hasDirectStreams {
-		candidates = nil
 	}
-	core.SetUpstreams(s.readClock(m.host), feed.Topology{RelayCount: len(candidates), NodeCount: len(s.nodes)}, 0)
-	m.agentMemory = agentMemory{core: core, agentRole: subscriberRole{s.listUpstreams(candidates),
-		func(now clock.Instant, from feed.UpstreamIndex, update *protocol.Update) {
-			s.receiveUpdate(m, now, from, update)
-		}}}
-	if slices.Contains(candidates, m.id) {
-		s.startRelay(m)
-	}
+	config.Plan = s.loadPlan(m, config.Inventory)
+	m.agentMemory = agentMemory{core: agent.NewCore(s.readClock(m.host), config), agentPlans: agentPlans{viewPlan: config.Plan, offeredPlans: []*plan.Plan{config.Plan}}}
+	s.connectAgent(m)
 	m.process.flush = func(now clock.Instant) clock.Instant { return s.flushAgent(m, now) }
 	s.repeatInput(m.process, maxLookupInterval, func(now clock.Instant) { s.lookUpService(m, now) })
 	if s.settings.hasOperator {
@@ -111,11 +110,28 @@ func (s *simulation) startAgent(m *machine) {
 	}
 }
 
+// connectAgent replaces the agent's streams and its relay.
+func (s *simulation) connectAgent(m *machine) {
+	m.routePlan, m.isRerouting, m.relay, m.relayRole, m.streams = m.core.GetRoutingPlan(), false, nil, nil, nil
+	candidates := m.routePlan.GetRelayGroup(m.id).Candidates
+	if s.settings.hasDirectStreams {
+		candidates = nil
+	}
+	m.core.SetUpstreams(s.readClock(m.host), feed.Topology{RelayCount: len(candidates), NodeCount: len(s.nodes)}, 0)
+	m.agentRole = &subscriberRole{s.listUpstreams(candidates), func(now clock.Instant, from feed.UpstreamIndex, update *protocol.Update) {
+		s.receiveUpdate(m, now, from, update)
+	}}
+	if slices.Contains(candidates, m.id) {
+		s.startRelay(m)
+		m.offerPlans(s.readClock(m.host), m.offeredPlans...)
+	}
+}
+
 func (s *simulation) startRelay(m *machine) {
 	m.relay = relay.NewCore(s.readClock(m.host), relay.CoreConfig{
-		Plan: s.plan, Machine: m.id, Nonce: region.Nonce(s.random.Uint64() | 1), NodeCount: len(s.nodes),
+		Plan: m.routePlan, Machine: m.id, Nonce: region.Nonce(s.random.Uint64() | 1), NodeCount: len(s.nodes),
 	})
-	m.relayRole = subscriberRole{s.listUpstreams(nil), func(now clock.Instant, from feed.UpstreamIndex, update *protocol.Update) {
+	m.relayRole = &subscriberRole{s.listUpstreams(nil), func(now clock.Instant, from feed.UpstreamIndex, update *protocol.Update) {
 		s.checkExit(m.host, m.relay.ReceiveUpdate(now, from, update))
 		s.checkView(m, m.relay.View(), now)
 		if slices.ContainsFunc(update.Assignments, func(assignment protocol.Assignment) bool { return len(assignment.Grants) > 0 }) {
@@ -127,7 +143,7 @@ func (s *simulation) startRelay(m *machine) {
 // adoptInstances returns a new agent's inventory. Without a record it finds only live processes, and
 // learns their readiness from a later probe.
 func (s *simulation) adoptInstances(m *machine) (inventory []region.InstanceState) {
-	for _, id := range s.plan.Machines[m.id].Instances {
+	for _, id := range s.plans.getLatest().ListHostedInstances(m.id) {
 		state := s.emulator.GetState(id)
 		switch {
 		case !m.isRecorded[id] && !state.Phase.IsOpen():
@@ -150,7 +166,7 @@ func (s *simulation) adoptInstances(m *machine) (inventory []region.InstanceStat
 
 // reportState queues a phase change for the instance's agent, if there is one.
 func (s *simulation) reportState(state region.InstanceState) {
-	if m := s.machines[s.plan.Instances[state.Instance].Machine]; m.process != nil {
+	if m := s.machines[s.plans.getLatest().Instances[state.Instance].Machine]; m.process != nil {
 		m.states = append(m.states, state)
 		s.requestFlush(m.process)
 	}
@@ -168,6 +184,7 @@ func (s *simulation) flushAgent(m *machine, now clock.Instant) clock.Instant {
 		m.core.ReportState(now, state)
 	}
 	m.states = m.states[:0]
+	s.followPlans(m, now)
 	output := m.core.Flush(now)
 	s.followHandover(m, &output)
 	for _, grant := range output.Stops {
@@ -193,9 +210,10 @@ func (s *simulation) flushAgent(m *machine, now clock.Instant) clock.Instant {
 
 // lookUpService is a discovery client. Services with lower IDs are asked for far more often.
 func (s *simulation) lookUpService(m *machine, now clock.Instant) {
-	service := region.ServiceID(s.random.IntN(1 + s.random.IntN(len(s.plan.Services))))
+	compiled := m.core.View().Plan()
+	service := region.ServiceID(s.random.IntN(1 + s.random.IntN(len(compiled.Services))))
 	answer, outcome := discovery.Lookup(m.core.View(), now, discovery.Query{
-		Service: s.plan.Services[service].Name, Limit: drawOne(s.random, 0, 0, 1, 2), Machine: m.id, Rotation: s.random.Uint32(),
+		Service: compiled.Services[service].Name, Limit: drawOne(s.random, 0, 0, 1, 2), Machine: m.id, Rotation: s.random.Uint32(),
 	})
 	if outcome == discovery.Unfollowed {
 		s.result.Counts["newly followed service"]++
@@ -206,7 +224,7 @@ func (s *simulation) lookUpService(m *machine, now clock.Instant) {
 		s.result.Counts["answered lookup"]++
 		lookup = history.Lookup{
 			SendTime: s.now, Answered: true, LedgerIndex: answer.LedgerIndex, Age: answer.Age, ReadyCount: answer.ReadyCount,
-			Instances: column.Map(answer.Instances, func(id region.InstanceID) region.InstanceIndex { return s.plan.Instances[id].Index }),
+			Instances: column.Map(answer.Instances, func(id region.InstanceID) region.InstanceIndex { return compiled.GetInstance(id).Index }),
 		}
 	}
 	s.recordEvent(history.Event{Kind: history.LookupCompleted, Machine: m.id, Service: service, Lookup: &lookup})

@@ -12,6 +12,7 @@ import (
 	"lumen/internal/coordinator"
 	"lumen/internal/history"
 	"lumen/internal/ledger"
+	"lumen/internal/plan"
 	"lumen/internal/region"
 	"lumen/internal/server"
 )
@@ -85,13 +86,16 @@ func (s *simulation) startNode(n *node) {
 		ID:      n.id, Store: n.disk, State: n.disk.Load(), Random: s.random.Rand,
 	}, now))
 	n.nodeMemory = nodeMemory{core: core, replica: server.NewReplica(now, server.ReplicaConfig{
-		Node: n.id, Plan: s.plan, Log: core, Coordinator: coordinator.NewConfig(), Recorder: s.recordEvent, Logger: logger,
+		Node: n.id, Plan: s.plan, Log: core, Coordinator: coordinator.NewConfig(), Recorder: s.recordNodeEvent, Logger: logger,
 	})}
 	n.process.flush = func(now clock.Instant) clock.Instant { return s.flushNode(n, now) }
 	s.repeatInput(n.process, time.Second, func(clock.Instant) {
 		s.requestBudgets(n)
 		s.requestControls(n)
 	})
+	if s.settings.hasPlanChanges {
+		s.repeatInput(n.process, maxPlanChangeInterval, func(clock.Instant) { s.requestPlanChange(n) })
+	}
 }
 
 func (s *simulation) flushNode(n *node, now clock.Instant) clock.Instant {
@@ -131,12 +135,12 @@ func (s *simulation) dispatchOutput(n *node, output consensus.Output) {
 }
 
 func (s *simulation) handleEvent(n *node, now clock.Instant, event consensus.Event) {
-	previousIndex := n.getState().Index()
+	previousIndex, previousPlan := n.getState().Index(), n.getState().Plan()
 	s.checkExit(n.host, n.replica.HandleEvent(now, event))
 	switch event := event.(type) {
 	case consensus.Committed:
 		if event.Index > s.invariants.getLatestEntry().index {
-			s.noteNewEntry(n, event)
+			s.noteNewEntry(n, event, previousPlan)
 		}
 		s.checkLedger(n)
 	case consensus.Restored:
@@ -152,8 +156,8 @@ func (s *simulation) handleEvent(n *node, now clock.Instant, event consensus.Eve
 	}
 }
 
-func (s *simulation) noteNewEntry(n *node, entry consensus.Committed) {
-	batch := requireValue(ledger.DecodeBatch(s.plan, entry.Data))
+func (s *simulation) noteNewEntry(n *node, entry consensus.Committed, previousPlan *plan.Plan) {
+	batch := requireValue(ledger.DecodeBatch(previousPlan, entry.Data))
 	s.writeTrace("%s applies entry %d of term %d: %+v", n.name, entry.Index, entry.Term, batch)
 	if len(batch.Wave.Instances) > 0 {
 		s.noteStep(n.process, "wave")

@@ -1,6 +1,7 @@
 package protocolsim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -20,7 +21,7 @@ const recoveryTimeout = 10 * time.Minute
 func (s *simulation) awaitRecovery() {
 	for start := s.now; s.result.Failure == nil; s.runUntil(s.now.Add(250 * time.Millisecond)) {
 		s.result.RecoveryDuration = s.now.Sub(start)
-		difference := s.undoControls()
+		difference := cmp.Or(s.undoPlanChanges(), s.undoControls())
 		if difference == "" {
 			difference = s.findUnconvergedPart()
 		}

@@ -14,6 +14,7 @@ type settings struct {
 	snapshotEntryCount int
 	hasDirectStreams   bool // no agent uses a relay
 	hasOperator        bool // operatorFaultKinds occur too
+	hasPlanChanges     bool
 
 	faultPhase, meanFaultGap time.Duration
 	// aimRate is the probability of a fault at each notable protocol step.

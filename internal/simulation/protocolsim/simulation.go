@@ -26,6 +26,9 @@ import (
 // FirstOperatorSeed is the lowest seed with an operator's controls. Lower seeds must recover unattended.
 const FirstOperatorSeed = 1_000_000
 
+// FirstPlanChangeSeed is the lowest seed in which the operator changes the plan, in place of handovers.
+const FirstPlanChangeSeed = 2_000_000
+
 // Result is the outcome of one seed.
 type Result struct {
 	// Failure is the first broken promise or invariant, or the missed recovery. It is nil for a pass.
@@ -44,6 +47,7 @@ type simulation struct {
 	manifest *manifest.Manifest
 	scenario *scenario.Scenario
 	plan     *plan.Plan
+	plans    planState
 
 	now      clock.Instant // true time, which no simulated process can read
 	actions  clock.Queue[func()]
@@ -88,7 +92,7 @@ func newSimulation(seed uint64, trace io.Writer) *simulation {
 		digest: xxhash.New(), trace: trace, result: Result{Counts: map[string]int{}},
 	}
 	s.settings = drawSettings(s.random)
-	s.settings.hasOperator = seed >= FirstOperatorSeed
+	s.settings.hasOperator, s.settings.hasPlanChanges = seed >= FirstOperatorSeed, seed >= FirstPlanChangeSeed
 	s.manifest = drawManifest(s.random, s.settings.nodeCount)
 	s.scenario = drawScenario(s.random, s.manifest, !s.settings.hasDeadMinority)
 	return s
@@ -96,6 +100,7 @@ func newSimulation(seed uint64, trace io.Writer) *simulation {
 
 func (s *simulation) buildRegion() {
 	s.plan = plan.Compile(s.manifest)
+	s.plans = planState{versions: []*plan.Plan{s.plan}, encoded: map[plan.Revision][]byte{}, isFinal: map[plan.Revision]bool{{}: true}}
 	s.observer = rehearsal.NewObserver(rehearsal.Config{Manifest: s.manifest, Scenario: s.scenario, Detail: history.DetailProtocol})
 	s.emulator = emulation.New(emulation.Config{Plan: s.plan, Scenario: s.scenario, Speed: 1, Record: s.recordEvent, Report: s.reportState})
 	s.invariants = newInvariantState()

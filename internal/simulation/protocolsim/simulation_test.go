@@ -53,6 +53,8 @@ func TestSeeds(t *testing.T) { checkSeeds(t, *firstSeed) }
 
 func TestSeedsWithControlsAndHandover(t *testing.T) { checkSeeds(t, FirstOperatorSeed) }
 
+func TestSeedsWithPlanChanges(t *testing.T) { checkSeeds(t, FirstPlanChangeSeed) }
+
 func checkSeeds(t *testing.T, first uint64) {
 	results, counts := runSeeds(first), map[string]int{}
 	var totalDuration, longestRecovery time.Duration
@@ -83,7 +85,9 @@ func requireCoverage(t *testing.T, first uint64, counts map[string]int) {
 	for _, kind := range faultKinds {
 		expected = append(expected, kind.name)
 	}
-	if first >= FirstOperatorSeed {
+	if first >= FirstPlanChangeSeed {
+		expected = append(expected, "apply", "move", "rollback", "failed plan change", "plan switch", "skipped plan version", "new relay group", "stop")
+	} else if first >= FirstOperatorSeed {
 		expected = append(expected, "stop", "open gate", "power cut after a handover", "launch beside the normal scheduler")
 		for action := range ledger.ActionArm + 1 {
 			expected = append(expected, "control "+action.String())

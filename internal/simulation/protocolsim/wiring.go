@@ -60,7 +60,7 @@ func (s *simulation) listUpstreams(candidates []region.MachineID) (upstreams []u
 	return upstreams
 }
 
-func (s *simulation) sendRequest(client *process, role subscriberRole, route feed.Route, request *protocol.Request) {
+func (s *simulation) sendRequest(client *process, role *subscriberRole, route feed.Route, request *protocol.Request) {
 	if request == nil {
 		return
 	}
@@ -70,34 +70,51 @@ func (s *simulation) sendRequest(client *process, role subscriberRole, route fee
 		if !route.Send.Contains(index) {
 			continue
 		}
+		receiveUpdate := func(now clock.Instant, update *protocol.Update) {
+			// A reply to an earlier agent of the machine reaches the present one, if that has the same upstreams.
+			if m := client.host.machine; !s.settings.hasPlanChanges || role == m.agentRole || role == m.relayRole {
+				role.receiveUpdate(now, index, update)
+			}
+		}
 		sendUpdate := func(update *protocol.Update) {
 			encoded := copyThroughBytes(update.Encode())
 			s.sendMessage(recipient.host.process, client.host, func(now clock.Instant) {
-				role.receiveUpdate(now, index, requireValue(protocol.DecodeUpdate(encoded)))
+				receiveUpdate(now, requireValue(protocol.DecodeUpdate(encoded)))
 			}, nil)
 		}
 		s.sendMessage(client, recipient.host, func(now clock.Instant) {
+			if m := recipient.host.machine; m != nil && m.relay == nil {
+				sendUpdate(&protocol.Update{IsUnavailable: true})
+				return
+			}
 			receiver, streams := recipient.getEndpoint()
-			subscriber := openStream(receiver.Publisher(), streams, client, request.IsFromRelay, sendUpdate)
-			requireSuccess(receiver.ReceiveRequest(now, subscriber, requireValue(protocol.DecodeRequest(encoded, s.plan))))
+			decoded, err := protocol.DecodeRequest(encoded, receiver.Publisher().Plan())
+			if err == nil {
+				err = receiver.ReceiveRequest(now, openStream(receiver.Publisher(), streams, client, role, sendUpdate), decoded)
+			}
+			if err != nil && request.Interest.Plan != receiver.Publisher().Plan().Revision {
+				sendUpdate(&protocol.Update{IsUnavailable: true})
+			} else {
+				requireSuccess(err)
+			}
 		}, func(now clock.Instant) {
-			role.receiveUpdate(now, index, &protocol.Update{IsUnavailable: true})
+			receiveUpdate(now, &protocol.Update{IsUnavailable: true})
 		})
 	}
 }
 
 // stream is an upstream's end of the connection from one role of one agent process.
 type stream struct {
-	client      *process
-	isFromRelay bool
-	subscriber  *feed.Subscriber
+	client     *process
+	role       *subscriberRole
+	subscriber *feed.Subscriber
 }
 
 // openStream returns the subscriber of client. The stream of an agent that has ended stays open until
 // some new stream replaces it, and its updates reach the machine's next agent.
-func openStream(publisher *feed.Publisher, streams *[]stream, client *process, isFromRelay bool, send func(*protocol.Update)) *feed.Subscriber {
+func openStream(publisher *feed.Publisher, streams *[]stream, client *process, role *subscriberRole, send func(*protocol.Update)) *feed.Subscriber {
 	open := *streams
-	if index := slices.IndexFunc(open, func(other stream) bool { return other.client == client && other.isFromRelay == isFromRelay }); index >= 0 {
+	if index := slices.IndexFunc(open, func(other stream) bool { return other.role == role }); index >= 0 {
 		return open[index].subscriber
 	}
 	if index := slices.IndexFunc(open, func(other stream) bool { return !other.client.isRunning() }); index >= 0 {
@@ -105,7 +122,7 @@ func openStream(publisher *feed.Publisher, streams *[]stream, client *process, i
 		open = slices.Delete(open, index, index+1)
 	}
 	subscriber := feed.NewSubscriber(client.host.machine.id, send)
-	*streams = append(open, stream{client, isFromRelay, subscriber})
+	*streams = append(open, stream{client, role, subscriber})
 	return subscriber
 }
 

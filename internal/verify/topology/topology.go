@@ -18,6 +18,10 @@ import (
 type Topology struct {
 	*manifest.Manifest
 	Graph
+	Activation
+	// Versions is nil until the plan changes. It then holds every version, with the instance IDs of the latest.
+	Versions []*Topology
+
 	ServiceOf []region.ServiceID    // by instance
 	MachineOf []region.MachineID    // by instance
 	Hosted    [][]region.InstanceID // by machine, ascending

@@ -1,0 +1,65 @@
+#!/bin/bash
+# Moves 1% of the placements of a running drill, and prints the timings of the plan change.
+# Usage: apply.sh REGION_DIRECTORY DRILL_DIRECTORY
+# REGION_DIRECTORY is from lumen generate, and DRILL_DIRECTORY the --dir of lumen drill --keep on this host.
+set -euo pipefail
+LUMEN=${LUMEN:-lumen} LUMEN_CONFIG=$2/operator.yaml exec python3 - "$1" "$2" <<'PYTHON'
+import csv, datetime, glob, json, os, random, re, shutil, subprocess, sys, tempfile, time
+
+MOVED_RATIO = 0.01
+READY_TIMEOUT_SECONDS = 300
+region_directory, drill_directory = sys.argv[1:]
+
+
+def run_lumen(*arguments):
+    return json.loads(subprocess.run([os.environ["LUMEN"], *arguments, "--json"], stdout=subprocess.PIPE).stdout)
+
+
+def write_moved_region(output_directory):
+    shutil.copytree(region_directory, output_directory, dirs_exist_ok=True, ignore=shutil.ignore_patterns("durations.csv"))
+    with open(f"{region_directory}/instances.csv") as file:
+        header, *rows = csv.reader(file)
+    machines, used = sorted({row[1] for row in rows}), {tuple(row[1:]) for row in rows if row[2:] and row[2]}
+    for row in random.sample(rows, int(MOVED_RATIO * len(rows))):
+        while (machine := random.choice(machines)) == row[1] or row[2:] and row[2] and (machine, row[2]) in used:
+            pass
+        row[1] = machine
+        used.add(tuple(row[1:]))
+    with open(f"{output_directory}/instances.csv", "w") as file:
+        csv.writer(file, lineterminator="\n").writerows([header, *rows])
+
+
+def read_log_lines(kind, pattern):
+    """Yields the time and the match of each line of the nodes' or machines' logs that matches pattern."""
+    for path in glob.glob(f"{drill_directory}/{kind}/*/lumen.log"):
+        with open(path) as file:
+            for match in re.finditer(r"^time=(\S+) .*" + pattern, file.read(), re.MULTILINE):
+                yield datetime.datetime.fromisoformat(match[1].replace("Z", "+00:00")).timestamp(), match
+
+
+random.seed(1)
+with tempfile.TemporaryDirectory() as directory:
+    write_moved_region(directory)
+    ready_count, start_time = run_lumen("status")["progress"]["instances"]["ready"], time.time()
+    result = run_lumen("apply", f"{directory}/region.yaml", "--allow-refused", "--stop-removed", "--reason", "benchmark")
+figures = {"change": result["summary"], "command_seconds": time.time() - start_time, "ready_again_seconds": None}
+while time.time() - start_time < READY_TIMEOUT_SECONDS and figures["ready_again_seconds"] is None:
+    time.sleep(2)
+    if run_lumen("status")["progress"]["instances"]["ready"] >= 0.999 * ready_count:
+        figures["ready_again_seconds"] = time.time() - start_time
+
+version = rf"plan_version={result['version']}\b"
+activations = [(end, int(match[2]) / 1000) for end, match in read_log_lines("nodes", rf'msg="plan activated" {version} duration_ms=(\d+)')]
+commit_time = min(end - duration for end, duration in activations)
+switches = sorted(moment - commit_time for moment, _ in read_log_lines("machines", rf'msg="plan changed" .*{version}'))
+figures |= {
+    "node_pause_seconds": max(duration for _, duration in activations),
+    # An agent launches no grant of the new plan before its switch, so these are the pause as the machines see it.
+    "switched_agent_count": len(switches),
+    **{f"agent_switch_{name}_seconds": switches[int(rank * (len(switches) - 1))] for name, rank in (("p50", 0.5), ("p99", 0.99), ("max", 1))},
+    "suspended_machine_count": sum(
+        int(match[2]) for moment, match in read_log_lines("nodes", r'msg="machines suspended" machine_count=(\d+)') if moment > start_time
+    ),
+}
+print(json.dumps({key: round(value, 3) if isinstance(value, float) else value for key, value in figures.items()}, indent=2))
+PYTHON

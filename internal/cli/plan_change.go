@@ -1,0 +1,145 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"lumen/client"
+	"lumen/internal/planchange"
+	"lumen/internal/terminal"
+)
+
+// planChangeTimeout exceeds the leader's longest wait for the machines to fetch a plan.
+const planChangeTimeout = 5 * time.Minute
+
+func init() {
+	registerCommand(newMoveCommand)
+	registerCommand(newRollbackCommand)
+	registerCommand(newPlansCommand)
+}
+
+// planChangeOptions holds the flags that apply, move and rollback share.
+type planChangeOptions struct {
+	change client.PlanChange
+	asJSON bool
+}
+
+func addPlanChangeFlags(command *cobra.Command) *planChangeOptions {
+	options, flags := &planChangeOptions{}, command.Flags()
+	flags.StringVar(&options.change.Reason, "reason", "", "`text` that lumen plans and lumen events show beside your name (required without --dry-run)")
+	flags.BoolVar(&options.change.DryRun, "dry-run", false, "show the difference and change nothing")
+	flags.Uint32Var(&options.change.BaseVersion, "base-version", 0, "refuse unless this plan `version`, such as that of a reviewed dry run, is still active")
+	flags.BoolVar(&options.asJSON, "json", false, "print one JSON object")
+	return options
+}
+
+func (o *planChangeOptions) addManifestFlags(command *cobra.Command) {
+	command.Flags().BoolVar(&o.change.AllowRefused, "allow-refused", false, "accept hard cycles that keep services from starting")
+	command.Flags().BoolVar(&o.change.StopRemoved, "stop-removed", false, "stop every removed instance that still runs, also those of earlier changes")
+}
+
+// runPlanChange makes the change against the version that its preview saw. directories is nil for a
+// change that cannot add a machine.
+func (o *planChangeOptions) runPlanChange(ctx context.Context, command *cobra.Command, operator *client.Operator, directories *provisionOptions) error {
+	if o.change.Reason == "" && !o.change.DryRun {
+		return errors.New("a reason is required: pass --reason TEXT, or --dry-run to see the difference")
+	}
+	preview := o.change
+	preview.DryRun = true
+	result, err := operator.ChangePlan(ctx, preview)
+	if err != nil {
+		return err
+	}
+	if !o.asJSON {
+		fmt.Fprint(command.OutOrStdout(), planchange.FormatDiff(result))
+	}
+	if result.DryRun = o.change.DryRun; !o.change.DryRun && result.Version != result.BaseVersion {
+		if err := o.commitPlanChange(ctx, command, operator, directories, result); err != nil {
+			return err
+		}
+	}
+	if o.asJSON {
+		return printJSON(command, result)
+	}
+	_, err = fmt.Fprint(command.OutOrStdout(), planchange.FormatOutcome(result))
+	return err
+}
+
+func (o *planChangeOptions) commitPlanChange(
+	ctx context.Context, command *cobra.Command, operator *client.Operator, directories *provisionOptions, result *client.PlanChangeResult,
+) error {
+	needsDirectories := directories != nil && len(result.NeedDirectories) > 0
+	if needsDirectories {
+		if err := directories.buildRequest(operator, result.NeedDirectories).Check(ctx); err != nil {
+			return fmt.Errorf("nothing was changed, because the new machines would get no directory: %w", err)
+		}
+	}
+	o.change.BaseVersion = result.BaseVersion
+	committed, err := operator.ChangePlan(ctx, o.change)
+	if err != nil {
+		return err
+	}
+	if result.Version, result.LedgerIndex = committed.Version, committed.LedgerIndex; needsDirectories {
+		if err := directories.provisionMachines(ctx, command, operator, result.NeedDirectories); err != nil {
+			return fmt.Errorf("plan version %d is active; run lumen provision for the new machines that lack a directory: %w", result.Version, err)
+		}
+	}
+	return nil
+}
+
+func newMoveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "move SERVICE/INDEX MACHINE",
+		Short: "Give one instance another machine, as when its own is dark",
+		Long: "Give one instance another machine, as when its own is dark.\n" +
+			"It must have no open grant: run lumen fence for a silent machine, or lumen stop on a live one. Its data is not copied.\n" +
+			"A later lumen apply keeps the move for as long as the manifest names the old machine.",
+		Args: cobra.ExactArgs(2),
+	}
+	options, move := addPlanChangeFlags(command), client.Move{}
+	command.Flags().Uint16Var(&move.Port, "port", 0, "its `port` on the new machine (default: the present one)")
+	return connectLeaderWithin(command, planChangeTimeout, func(ctx context.Context, operator *client.Operator, arguments []string) error {
+		move.Instance, move.Machine, options.change.Move = arguments[0], arguments[1], &move
+		return options.runPlanChange(ctx, command, operator, nil)
+	})
+}
+
+func newRollbackCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "rollback VERSION",
+		Short: "Return to an earlier plan version",
+		Long:  "Return to an earlier plan version, with its commands and moves.\nThis is a new version, under the rules of lumen apply. lumen plans lists the retained versions.",
+		Args:  cobra.ExactArgs(1),
+	}
+	options := addPlanChangeFlags(command)
+	options.addManifestFlags(command)
+	return connectLeaderWithin(command, planChangeTimeout, func(ctx context.Context, operator *client.Operator, arguments []string) error {
+		version, err := strconv.ParseUint(arguments[0], 10, 32)
+		if err != nil || version == 0 {
+			return fmt.Errorf("version %q is not a number from 1 up; lumen plans lists the versions", arguments[0])
+		}
+		options.change.RollbackVersion = uint32(version)
+		return options.runPlanChange(ctx, command, operator, nil)
+	})
+}
+
+func newPlansCommand() *cobra.Command {
+	command := &cobra.Command{Use: "plans", Short: "List the plan versions, the moved instances and the removed ones that still run", Args: cobra.NoArgs}
+	asJSON := command.Flags().Bool("json", false, "print one JSON object")
+	return connectLeader(command, func(ctx context.Context, operator *client.Operator, _ []string) error {
+		history, err := operator.ListPlans(ctx)
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return printJSON(command, history)
+		}
+		_, err = fmt.Fprint(command.OutOrStdout(), terminal.Escape(planchange.FormatHistory(history)))
+		return err
+	})
+}

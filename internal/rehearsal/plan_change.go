@@ -1,0 +1,132 @@
+package rehearsal
+
+import (
+	"slices"
+	"time"
+
+	"lumen/internal/clock"
+	"lumen/internal/history"
+	"lumen/internal/manifest"
+	"lumen/internal/measure"
+	"lumen/internal/plan"
+	"lumen/internal/region"
+	"lumen/internal/scenario"
+	"lumen/internal/verify/topology"
+)
+
+// DescribePlan returns the Detail of a plan's PlanActivated event. It holds only what the operator
+// declared: the checker derives admissions and broken edges itself.
+func DescribePlan(compiled *plan.Plan) (string, error) {
+	d := history.Declaration{Ordinals: make([][]region.InstanceIndex, len(compiled.Services))}
+	for _, domain := range compiled.Domains {
+		d.Domains = append(d.Domains, manifest.Domain{Name: domain.Name, Parent: domain.Parent, Budget: domain.Budget})
+	}
+	for _, machine := range compiled.Machines {
+		d.Machines = append(d.Machines, machine.Machine)
+	}
+	for id, service := range compiled.Services {
+		d.Services = append(d.Services, manifest.Service{Name: service.Name, Policy: service.Policy})
+		for _, instance := range service.Instances {
+			d.Ordinals[id] = append(d.Ordinals[id], compiled.GetOrdinal(instance))
+		}
+	}
+	for _, instance := range compiled.Instances {
+		service := &d.Services[instance.Service]
+		service.Instances = append(service.Instances, manifest.Instance{Machine: instance.Machine, Port: instance.Port})
+	}
+	for _, edge := range compiled.ListDeclaredEdges() {
+		dependencies := &d.OrchestratorDependencies
+		if edge.From != manifest.OrchestratorID {
+			dependencies = &d.Services[edge.From].DependsOn
+		}
+		*dependencies = append(*dependencies, manifest.Dependency{Service: edge.To, Soft: edge.Soft, MachineScope: edge.MachineScope})
+	}
+	for _, move := range compiled.Moves {
+		d.Moves = append(d.Moves, history.Move{
+			Service: compiled.Instances[move.Origin].Service, Origin: compiled.GetOrdinal(move.Origin), Destination: compiled.GetOrdinal(move.Destination),
+		})
+	}
+	return d.Encode()
+}
+
+// removedIndex is the index of an instance that the latest version does not declare.
+const removedIndex = ^region.InstanceIndex(0)
+
+// followPlan moves the breakers, the trace and the measures to the checker's latest plan version.
+func (o *Observer) followPlan(now clock.Instant) {
+	previous, next := o.breakers.layout, o.checker.Layout()
+	o.breakers.followPlan(next)
+	if o.warmups != nil {
+		o.warmups.layout = next
+	}
+	if o.trace != nil {
+		o.trace.SetManifest(next.Manifest)
+	}
+
+	// The measures see only what is declared, by index.
+	declared, actual := *next.Manifest, *o.scenario
+	declared.Services, actual.Starts = slices.Clone(next.Services), make([][]scenario.Start, len(next.Services))
+	actual.Boot = slices.Concat(actual.Boot, slices.Repeat([]time.Duration{scenario.Never}, len(next.Machines)-len(actual.Boot)))
+	indexes := make([][]region.InstanceIndex, len(next.Services))
+	for id := range declared.Services {
+		service := &declared.Services[id]
+		indexes[id], service.Instances = slices.Repeat([]region.InstanceIndex{removedIndex}, len(service.Instances)), nil
+		for index, ordinal := range next.Ordinals[id] {
+			indexes[id][ordinal] = region.InstanceIndex(index)
+			service.Instances = append(service.Instances, next.Services[id].Instances[ordinal])
+			actual.Starts[id] = append(actual.Starts[id], o.scenario.GetStart(region.ServiceID(id), ordinal, service.StartEstimate))
+		}
+	}
+	o.tracker = o.tracker.Succeed(now, topology.New(&declared), &actual, func(service region.ServiceID, index region.InstanceIndex) (carried measure.CarriedInstance) {
+		ordinal := next.Ordinals[service][index]
+		carried.IsLive, carried.IsStarting, carried.IsReady = o.checker.GetProcessState(next.GetInstanceID(service, ordinal))
+		if int(service) < len(previous.Services) && int(ordinal) < len(previous.Services[service].Instances) {
+			carried.FormerIndex = o.getIndex(service, ordinal)
+			carried.WasDeclared = carried.FormerIndex != removedIndex
+		}
+		return carried
+	})
+	o.indexes = indexes
+}
+
+func (o *Observer) getIndex(service region.ServiceID, ordinal region.InstanceIndex) region.InstanceIndex {
+	if o.indexes == nil {
+		return ordinal
+	}
+	return o.indexes[service][ordinal]
+}
+
+// trackEvent passes an event to the measures, unless its instance has been removed.
+func (o *Observer) trackEvent(event *history.Event) {
+	if o.indexes != nil && event.Kind <= history.ProcessExit {
+		converted := *event
+		if converted.Index = o.getIndex(event.Service, event.Index); converted.Index == removedIndex {
+			return
+		}
+		event = &converted
+	}
+	o.tracker.Observe(event)
+}
+
+// followPlan keeps each process in the domain that it started in. A higher idle draw was no decision of
+// Lumen's, so it raises the rating.
+func (b *breakerModel) followPlan(next *topology.Topology) {
+	b.processes = topology.Renumber(b.processes, b.layout, next, processCounts{})
+	draw := slices.Clone(next.IdleDraw)
+	for id, counts := range b.processes {
+		if counts.surging+counts.steady > 0 {
+			version := next.FindGrantVersion(counts.generation)
+			service := &version.Services[next.ServiceOf[id]]
+			watts := region.Milliwatts(counts.surging)*service.StartWatts + region.Milliwatts(counts.steady)*service.RunWatts
+			next.AddDraw(draw, version.Machines[next.MachineOf[id]].Domain, watts)
+		}
+	}
+	for id, domain := range next.Domains {
+		if id < len(b.rating) {
+			b.rating[id] = max(b.rating[id]+max(0, draw[id]-b.draw[id]), domain.Budget)
+		} else {
+			b.rating, b.tripped = append(b.rating, domain.Budget), append(b.tripped, false)
+		}
+	}
+	b.layout, b.draw = next, draw
+}

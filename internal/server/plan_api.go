@@ -1,0 +1,169 @@
+package server
+
+import (
+	"encoding/json"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"lumen/client"
+	"lumen/internal/clock"
+	"lumen/internal/control"
+	"lumen/internal/coordinator"
+	"lumen/internal/httpapi"
+	"lumen/internal/ledger"
+	"lumen/internal/plan"
+	"lumen/internal/planchange"
+	"lumen/internal/transport"
+)
+
+// maxPlanRequestBytes holds the largest bundle in base64.
+const maxPlanRequestBytes = plan.MaxBundleBytes/3*4 + httpapi.MaxRequestBytes
+
+func (p *process) registerPlanHandlers(mux *http.ServeMux) {
+	mux.Handle("GET /v1/plans", operatorHandler(p.handleListPlans))
+	mux.Handle("POST /v1/plans", operatorHandler(p.handleChangePlan).WithBodyLimit(maxPlanRequestBytes))
+}
+
+// planChanges admits one change at a time.
+type planChanges struct {
+	mutex  sync.Mutex
+	latest *planChangeCall
+	// preparationMutex bounds the memory and CPU time that dry runs take from the leader.
+	preparationMutex sync.Mutex
+}
+
+// planChangeCall outlives its HTTP request, so that a repeat of the request can wait for it.
+type planChangeCall struct {
+	requestID ledger.RequestID
+	done      chan struct{}
+	result    *client.PlanChangeResult
+	failure   *client.Error
+}
+
+func (p *process) handleListPlans(*http.Request) (any, *client.Error) {
+	state, _, isCurrent := p.copyLedger()
+	history := planchange.DescribeHistory(state)
+	history.IsCurrent = isCurrent
+	return history, nil
+}
+
+// copyLedger returns a state that the caller may read without the lock, and its plans.
+func (p *process) copyLedger() (_ *ledger.State, plans *planState, isCurrent bool) {
+	buffer := make([]ledger.Instance, len(p.getPlan().Instances))
+	clear(buffer) // takes the page faults
+	var copied ledger.Copy
+	p.withReplica(func(now clock.Instant, replica *Replica) {
+		copied, plans, isCurrent = replica.Coordinator().State().CaptureCopy(buffer), p.plans.Load(), replica.hasRecentProof(now)
+	})
+	return copied.DeriveState(), plans, isCurrent
+}
+
+func (p *process) handleChangePlan(request *http.Request) (any, *client.Error) {
+	var body client.PlanChange
+	decoder := json.NewDecoder(request.Body)
+	decoder.DisallowUnknownFields() // a misspelled dry_run must not take effect
+	if err := decoder.Decode(&body); err != nil {
+		return nil, httpapi.NewError(http.StatusBadRequest, "decode the request body: %v", err)
+	}
+	if body.DryRun {
+		return p.changePlan(&body, ledger.Attribution{})
+	}
+	caller, _ := transport.GetRequestIdentity(request) // httpapi.Authorize has checked it
+	attribution, err := control.NewAttribution(body.RequestID, caller.Name, body.Reason, time.Now())
+	if err != nil {
+		return nil, httpapi.NewError(http.StatusBadRequest, "%v", err)
+	}
+	call := p.startPlanChange(&body, attribution)
+	if call.requestID != attribution.RequestID {
+		return nil, httpapi.NewError(http.StatusConflict, "%v; see lumen plans", coordinator.ErrPlanChangeInProgress)
+	}
+	select {
+	case <-call.done:
+		return call.result, call.failure
+	case <-request.Context().Done():
+		return nil, errNotLeader
+	}
+}
+
+// startPlanChange returns the change in progress, and starts one if there is none.
+func (p *process) startPlanChange(request *client.PlanChange, attribution ledger.Attribution) *planChangeCall {
+	changes := &p.planChanges
+	changes.mutex.Lock()
+	defer changes.mutex.Unlock()
+	if changes.latest == nil {
+		call := &planChangeCall{requestID: attribution.RequestID, done: make(chan struct{})}
+		changes.latest = call
+		go func() {
+			call.result, call.failure = p.changePlan(request, attribution)
+			changes.mutex.Lock()
+			defer changes.mutex.Unlock()
+			changes.latest = nil
+			close(call.done)
+		}()
+	}
+	return changes.latest
+}
+
+func (p *process) changePlan(request *client.PlanChange, attribution ledger.Attribution) (*client.PlanChangeResult, *client.Error) {
+	change, err := p.preparePlanChange(request, attribution.RequestID)
+	if err == nil && change.Next != nil && !request.DryRun {
+		change.Activation.Event.Attribution = attribution
+		err = p.commitPlanChange(change)
+	}
+	switch {
+	case err == nil:
+		return &change.Result, nil
+	case errors.Is(err, coordinator.ErrNotLeading):
+		return nil, errNotLeader
+	case errors.As(err, &planchange.Refusal{}):
+		return nil, httpapi.NewError(http.StatusConflict, "%v", err)
+	default:
+		return nil, httpapi.NewError(http.StatusBadRequest, "%v", err)
+	}
+}
+
+func (p *process) preparePlanChange(request *client.PlanChange, requestID ledger.RequestID) (*planchange.Change, error) {
+	p.planChanges.preparationMutex.Lock()
+	defer p.planChanges.preparationMutex.Unlock()
+	state, plans, isCurrent := p.copyLedger()
+	if !isCurrent {
+		return nil, coordinator.ErrNotLeading
+	}
+	versions := state.ListPlanVersions()
+	if i := slices.IndexFunc(versions, func(version ledger.PlanVersion) bool { return version.Event.RequestID == requestID }); i >= 0 && requestID != "" {
+		version, event := uint32(versions[i].Revision.Version()), versions[i].Event
+		_, summary, _ := strings.Cut(event.Detail, ": ")
+		return &planchange.Change{Result: client.PlanChangeResult{BaseVersion: version - 1, Version: version, LedgerIndex: uint64(event.Index), Summary: summary}}, nil
+	}
+	active, err := plans.active.load()
+	if err != nil {
+		return nil, err
+	}
+	base := planchange.Base{State: state, Initial: p.initialFiles, Active: active, Cluster: &p.directory.Config.Cluster, AdaptManifest: p.AdaptManifest}
+	return planchange.Prepare(base, request, rand.Uint64())
+}
+
+func (p *process) commitPlanChange(change *planchange.Change) error {
+	bundle, err := change.EncodeBundle()
+	if err != nil {
+		return err
+	}
+	outcome := make(chan error, 1)
+	p.withReplica(func(_ clock.Instant, replica *Replica) {
+		leader := replica.Coordinator()
+		leader.ChangePlan(bundle, change.Activation, func(err error) {
+			change.Result.LedgerIndex = uint64(leader.State().Index())
+			outcome <- err
+		})
+	})
+	p.needsFlush.Raise()
+	if err := <-outcome; err != nil {
+		return planchange.Refuse("%w", err)
+	}
+	return nil
+}

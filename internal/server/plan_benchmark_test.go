@@ -1,0 +1,117 @@
+package server
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"lumen/client"
+	"lumen/internal/clock"
+	"lumen/internal/consensus"
+	"lumen/internal/coordinator"
+	"lumen/internal/datadir"
+	"lumen/internal/ledger"
+	"lumen/internal/manifest"
+	"lumen/internal/plan"
+	"lumen/internal/planchange"
+	"lumen/internal/region"
+	"lumen/internal/workload"
+)
+
+func requireValue[Value any](value Value, err error) Value {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func (r *testReplica) commitEntry(data []byte) {
+	r.proposal = nil
+	r.deliverEvent(consensus.Committed{Index: r.Coordinator().State().Index() + 1, Term: r.term, Data: data})
+}
+
+// newRecoveringReplica returns a leader on which the first runningCount services of the start order run.
+func newRecoveringReplica(b *testing.B, compiled *plan.Plan, runningCount int) *testReplica {
+	r := &testReplica{t: b, now: clock.Instant(time.Hour)}
+	config := coordinator.NewConfig()
+	config.MachineTimeout = time.Hour // no agent sends heartbeats
+	r.Replica = NewReplica(r.now, ReplicaConfig{Node: 1, Log: r, Coordinator: config, Logger: slog.New(slog.DiscardHandler), Plan: compiled})
+	r.takeOffice(consensus.LeaderChanged{Term: 2})
+	var registrations, confirmations ledger.Batch
+	for id := range region.MachineID(len(compiled.Machines)) {
+		registrations.Registrations = append(registrations.Registrations, ledger.Registration{Machine: id, BootID: "boot", Nonce: 1})
+		confirmations.Confirmations = append(confirmations.Confirmations, ledger.Confirmation{Machine: id, HeardIndex: 2})
+	}
+	for _, service := range compiled.Order[:runningCount] {
+		for _, id := range compiled.Services[service].Instances {
+			inventory := &registrations.Registrations[compiled.Instances[id].Machine].Inventory
+			*inventory = append(*inventory, region.InstanceState{Grant: region.Grant{Instance: id, Generation: 1}, Phase: region.PhaseRunning})
+		}
+	}
+	confirmations.Watermark = 2
+	r.commitEntry(registrations.Encode())
+	r.commitEntry(confirmations.Encode())
+	return r
+}
+
+func movePlacements(declared *manifest.Manifest, ratio float64) *client.CompiledManifest {
+	moved, random := *declared, rand.New(rand.NewPCG(1, 1))
+	moved.Services = slices.Clone(moved.Services)
+	for id := range moved.Services {
+		instances := slices.Clone(moved.Services[id].Instances)
+		for index := range instances {
+			if random.Float64() < ratio {
+				instances[index].Machine = region.MachineID(random.IntN(len(moved.Machines)))
+			}
+		}
+		moved.Services[id].Instances = instances
+	}
+	bundle := requireValue(datadir.NewPlanFiles(plan.Compile(&moved), datadir.CollectLaunches(&moved)).BuildBundle())
+	return &client.CompiledManifest{Plan: bundle.Plan, Launches: bundle.Launches}
+}
+
+// BenchmarkPlanChange moves 1% of the placements of the full region. pause-ms is the time from the
+// commit of the activation to the proposal of the next wave. Grants go on during the other steps.
+func BenchmarkPlanChange(b *testing.B) {
+	declared, _, err := workload.Generate(workload.Options{})
+	active := datadir.NewPlanFiles(plan.Compile(requireValue(declared, err)), datadir.CollectLaunches(declared))
+	request := &client.PlanChange{Manifest: movePlacements(declared, 0.01), AllowRefused: true}
+	for _, stage := range []struct {
+		name    string
+		divisor int
+	}{{"recovering", 2}, {"serving", 1}} {
+		b.Run(stage.name, func(b *testing.B) {
+			for b.Loop() {
+				measurePlanChange(b, newRecoveringReplica(b, active.Plan, len(active.Plan.Order)/stage.divisor), active, request)
+			}
+		})
+	}
+}
+
+func measurePlanChange(b *testing.B, r *testReplica, active *datadir.PlanFiles, request *client.PlanChange) {
+	reportTime := func(unit string, start time.Time) { b.ReportMetric(float64(time.Since(start).Milliseconds()), unit) }
+	state, start := r.Coordinator().State(), time.Now()
+	change := requireValue(planchange.Prepare(planchange.Base{State: state, Active: active, Cluster: &datadir.Cluster{}}, request, 1))
+	bundle := requireValue(change.EncodeBundle())
+	reportTime("prepare-ms", start)
+	b.ReportMetric(float64(len(bundle)), "bundle-bytes")
+
+	commitUntil := func(isDone func(*ledger.Batch) bool) {
+		for ; !isDone(requireValue(ledger.DecodeBatch(state.Plan(), r.proposal))); r.now = r.now.Add(time.Second) {
+			r.commitEntry(r.proposal)
+		}
+	}
+	r.Coordinator().ChangePlan(bundle, change.Activation, func(err error) { requireValue(0, err) })
+	commitUntil(func(batch *ledger.Batch) bool { return batch.PlanActivation != nil })
+	start = time.Now()
+	_, _, _ = state.StagedPlan().Decode() // the activation reports any error
+	reportTime("decode-ms", start)
+
+	runtime.GC()
+	start = time.Now()
+	commitUntil(func(batch *ledger.Batch) bool { return len(batch.Wave.Instances) > 0 })
+	reportTime("pause-ms", start)
+}

@@ -1,0 +1,126 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"sync"
+
+	"lumen/internal/clock"
+	"lumen/internal/consensus"
+	"lumen/internal/datadir"
+	"lumen/internal/ledger"
+	"lumen/internal/link"
+	"lumen/internal/lumenpb"
+	"lumen/internal/plan"
+	"lumen/internal/region"
+)
+
+// planState is what the node serves without the replica's lock. It is immutable.
+type planState struct {
+	plan           *plan.Plan
+	active, staged storedFiles
+	isCandidate    map[netip.Addr]bool
+}
+
+// storedFiles decodes a plan of the ledger on first use. Without stored it is the plan of lumen init.
+type storedFiles struct {
+	stored *ledger.StoredPlan
+	load   func() (*datadir.PlanFiles, error)
+}
+
+// getPlan returns the plan as of the node's last applied entry.
+func (p *process) getPlan() *plan.Plan { return p.plans.Load().plan }
+
+func (p *process) wrapStoredPlan(stored *ledger.StoredPlan, previous *planState) storedFiles {
+	switch {
+	case stored == nil:
+		return storedFiles{load: func() (*datadir.PlanFiles, error) { return p.initialFiles, nil }}
+	case stored == previous.active.stored:
+		return previous.active
+	case stored == previous.staged.stored:
+		return previous.staged
+	}
+	load := sync.OnceValues(func() (*datadir.PlanFiles, error) {
+		compiled, bundle, err := stored.Decode()
+		if err != nil {
+			return nil, err
+		}
+		return datadir.AttachLaunches(compiled, bundle)
+	})
+	go func() { _, _ = load() }() // so that the activation does not decode under the replica's lock
+	return storedFiles{stored, load}
+}
+
+// handleEvent is called under the replica's lock.
+func (p *process) handleEvent(now clock.Instant, event consensus.Event) error {
+	previous, err := p.getPlan().Revision, p.replica.HandleEvent(now, event)
+	state := p.replica.Coordinator().State()
+	if p.followPlans(state); state.Plan().Revision != previous {
+		p.Logger.Info("plan activated", "plan_version", state.Plan().Revision.Version(), "duration_ms", clock.Now().Sub(now).Milliseconds(), "ledger_index", state.Index())
+	}
+	return err
+}
+
+func (p *process) followPlans(state *ledger.State) {
+	previous := p.plans.Load()
+	if previous != nil && previous.active.stored == state.AppliedPlan() && previous.staged.stored == state.StagedPlan() {
+		return
+	}
+	compiled, isCandidate := state.Plan(), map[netip.Addr]bool{}
+	for machine := range region.MachineID(len(compiled.Machines)) {
+		if group := compiled.GetRelayGroup(machine); group.Machines[0] == machine {
+			for _, candidate := range group.Candidates {
+				isCandidate[compiled.Machines[candidate].Address] = true
+			}
+		}
+	}
+	p.plans.Store(&planState{compiled, p.wrapStoredPlan(state.AppliedPlan(), previous), p.wrapStoredPlan(state.StagedPlan(), previous), isCandidate})
+	p.hasPlanChanged.Raise()
+}
+
+// publishPlans revokes the removed machines of each active plan, and stores a copy of it for lumen recover.
+func (p *process) publishPlans(ctx context.Context) error {
+	// A node that replays its log, or has lost it, must not replace a newer copy.
+	written, _ := p.directory.ReadAppliedPlan()
+	for newest := written.Revision; ; {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-p.hasPlanChanged:
+		}
+		current := p.plans.Load()
+		p.directory.Credentials.RevokeMachines(current.plan.IsRevoked)
+		if stored := current.active.stored; stored != nil && stored.Revision.IsNewerThan(newest) {
+			_, bundle, _ := stored.Decode() // it has succeeded before the activation
+			newest = stored.Revision
+			if err := p.directory.WriteActivePlan(bundle); err != nil {
+				p.Logger.Warn("the copy of the plan for lumen recover was not stored", "plan_version", newest.Version(), "error", err)
+			}
+		}
+	}
+}
+
+// serveFile is the node's link.FileSource. Any node may answer: a revision names one plan.
+func (p *process) serveFile(ctx context.Context, request *lumenpb.FetchRequest) ([]byte, error) {
+	current, revision := p.plans.Load(), plan.DecodeRevision(request.Revision)
+	machine, err := link.GetCallingMachine(ctx, len(current.plan.Machines))
+	if err != nil {
+		return nil, err
+	}
+	source := current.active
+	if staged := current.staged.stored; staged != nil && staged.Revision == revision {
+		source = current.staged
+	} else if !request.IsForActivePlan && current.plan.Revision != revision {
+		return nil, fmt.Errorf("plan %s is neither active nor staged on this node", revision)
+	}
+	files, err := source.load()
+	if err != nil {
+		return nil, err
+	}
+	if request.File == lumenpb.FetchRequest_PLAN {
+		return files.EncodedPlan, nil
+	}
+	bundle, err := files.BuildMachineBundle(machine)
+	return bundle.Launches, err
+}

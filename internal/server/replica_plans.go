@@ -1,0 +1,33 @@
+package server
+
+import (
+	"lumen/internal/clock"
+	"lumen/internal/history"
+	"lumen/internal/ledger"
+	"lumen/internal/planchange"
+	"lumen/internal/protocol"
+)
+
+func (r *Replica) recordActivation(now clock.Instant, activation *ledger.PlanActivation) {
+	if r.config.Recorder == nil {
+		return
+	}
+	state := r.coordinator.State()
+	_, bundle, _ := state.AppliedPlan().Decode() // it has succeeded before the activation
+	r.config.Recorder(history.Event{
+		Time: now, Kind: history.PlanActivated, Node: r.config.Node, LedgerIndex: state.Index(), Generation: state.PlanGeneration(), Detail: string(bundle.Plan),
+	})
+	if activation.StopsRemoved {
+		r.config.Recorder(history.Event{Time: now, Kind: history.ControlApplied, Node: r.config.Node, LedgerIndex: state.Index(), Detail: planchange.ActionApply})
+	}
+}
+
+func (r *Replica) publishPlanStatus() {
+	state := r.coordinator.State()
+	status := protocol.PlanStatus{Active: state.Plan().Revision, FirstGeneration: state.PlanGeneration()}
+	if staged := state.StagedPlan(); staged != nil {
+		status.Staged = staged.Revision
+	}
+	r.publisher.SetPlan(state.Plan())
+	r.publisher.SetPlanStatus(status)
+}
