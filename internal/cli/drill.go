@@ -160,7 +160,7 @@ func (f *drillFlags) runDrill(command *cobra.Command, config drill.Config) (err 
 		err = records.writeReport(config.Manifest, config.Scenario)
 	}
 	if err == nil && f.keep {
-		fmt.Fprint(command.ErrOrStderr(), formatKeepInstructions(running), "The dashboard is at ", proxy.URL, "\n")
+		fmt.Fprint(command.ErrOrStderr(), "\nThe dashboard is at ", proxy.URL, formatKeepInstructions(running))
 		<-ctx.Done()
 	}
 	if err == nil && result.HasFindings() {

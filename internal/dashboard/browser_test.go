@@ -18,7 +18,7 @@ import (
 // startStalledRegion runs real commands. The probe of db fails with markup as its output.
 func startStalledRegion(t *testing.T) *drilltest.Cluster {
 	services := fmt.Sprintf(`
-- {name: dns, machines: [m1, m2], start_watts: 20, run_watts: 10, COMMAND}
+- {name: dns, machines: [m1, m2], min_ready: 2, start_watts: 20, run_watts: 10, COMMAND}
 - {name: db, machines: [m1], start_watts: 30, depends_on: [dns], probe: {exec: [sh, -c, 'echo "$0"; exit 1', %q]}, COMMAND}
 - {name: storefront, machines: [m2], depends_on: [db], COMMAND}
 - {name: vault, machines: [m1], depends_on: [keys], COMMAND}
