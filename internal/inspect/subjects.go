@@ -44,7 +44,18 @@ func (d *Diagnosis) Search(query string) *client.SearchResult {
 func (d *Diagnosis) isRemoved(subject target.Target) bool {
 	return subject.Kind == target.Service && d.plan.Services[subject.ID].Admission == plan.Removed ||
 		subject.Kind == target.Domain && d.plan.Domains[subject.ID].IsRemoved ||
-		subject.Kind == target.Machine && d.plan.Machines[subject.ID].IsRemoved
+		subject.Kind == target.Machine && d.plan.Machines[subject.ID].IsRemoved ||
+		subject.Kind == target.Instance && d.plan.Instances[subject.ID].IsRemoved
+}
+
+func (d *Diagnosis) summarizeRemoved(subject target.Target) string {
+	openCount := 0
+	for id := range d.scanInstances(subject) {
+		if d.state.GetInstance(id).Phase.IsOpen() {
+			openCount++
+		}
+	}
+	return formatText("removed from the plan; open grants: %d", openCount)
 }
 
 // scanInstances is Target.ListInstances with removed instances. For a domain or the region it goes by ID,
@@ -92,6 +103,9 @@ func (d *Diagnosis) getTally(subject target.Target) *tally {
 func (d *Diagnosis) summarizeSubject(subject target.Target) string {
 	sum := d.getTally(subject)
 	instances := "instances: " + formatInstanceCounts(sum.InstanceCounts)
+	if d.isRemoved(subject) {
+		return d.summarizeRemoved(subject)
+	}
 	switch subject.Kind {
 	case target.Instance:
 		return d.summarizeInstance(region.InstanceID(subject.ID))

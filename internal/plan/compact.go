@@ -50,7 +50,10 @@ func (c *compactInstances) getPlacement(id region.InstanceID) manifest.Instance 
 // GetInstanceID returns the ID of the instance of service that has the given index.
 func (p *Plan) GetInstanceID(service region.ServiceID, index region.InstanceIndex) region.InstanceID {
 	if p.compact == nil {
-		return p.Services[service].Instances[index]
+		if declared := p.Services[service].Instances; int(index) < len(declared) {
+			return declared[index]
+		}
+		return p.ListServiceInstances(service)[index]
 	}
 	return p.compact.ids.apply(p.compact.firstPositions[service] + region.InstanceID(index))
 }

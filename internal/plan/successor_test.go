@@ -108,6 +108,7 @@ func checkCompactForm(t *rapid.T, full *plan.Plan) {
 	for i, expected := range full.Instances {
 		id := region.InstanceID(i)
 		if actual := compact.GetInstance(id); actual != expected || compact.GetInstanceID(actual.Service, actual.Index) != id ||
+			full.GetInstanceID(actual.Service, actual.Index) != id ||
 			compact.GetInstanceIndex(actual.Service, id) != actual.Index || compact.CountServiceInstances(actual.Service) != full.CountServiceInstances(actual.Service) {
 			t.Fatalf("compact instance %d is %+v, expected %+v from every accessor", id, actual, expected)
 		}

@@ -41,3 +41,12 @@ func TestEachGrantIsCheckedAgainstItsOwnPlan(t *testing.T) {
 		}
 	}
 }
+
+func TestGrantsAreCheckedAfterTheRemovalOfAMachine(t *testing.T) {
+	log := newTestLog(regiontest.CompilePlan(t, chainRegion)).recoverChain()
+	log.activatePlan(t, strings.Replace(regiontest.TwoMachines, "- {name: m1", "# ", 1)+"services: [{name: cache, machines: [m2]}]")
+	log.grantInstances(0, regiontest.FindInstance(log.Plan(), "cache/0"))
+	if report := log.buildReport(t); report.Verdict.Violations > 0 {
+		t.Error(report.FormatSummary())
+	}
+}

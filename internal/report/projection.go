@@ -31,7 +31,7 @@ func newProjection(compiled *plan.Plan) *projection {
 	for _, service := range compiled.Services {
 		if p.serviceIDs = append(p.serviceIDs, region.ServiceID(len(declared.Services))); service.Admission != plan.Removed {
 			declared.Services = append(declared.Services,
-				manifest.Service{Name: service.Name, Policy: service.Policy, Instances: column.Map(service.Instances, compiled.GetPlacement)})
+				manifest.Service{Name: service.Name, Policy: service.Policy, Instances: column.Map(service.Instances, p.projectPlacement)})
 		}
 	}
 	for _, edge := range compiled.ListDeclaredEdges() {
@@ -45,6 +45,12 @@ func newProjection(compiled *plan.Plan) *projection {
 		*dependencies = append(*dependencies, dependency)
 	}
 	return p
+}
+
+func (p *projection) projectPlacement(id region.InstanceID) manifest.Instance {
+	placement := p.plan.GetPlacement(id)
+	placement.Machine = p.machineIDs[placement.Machine]
+	return placement
 }
 
 // removeSoftEdges keeps the checker from judging waivers, whose timers may have begun before the record.

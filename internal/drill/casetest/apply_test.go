@@ -141,6 +141,8 @@ func TestLookupsAreAnsweredThroughoutPlanChanges(t *testing.T) {
 		return status == http.StatusNotFound
 	})
 	waitForReadyCount(cluster, 5)
+	runControl(t, cluster, 0, "explain solo/0", "removed from the plan; open grants: 1")
+	runControl(t, cluster, 0, "logs solo/0", "generation 1")
 	runControl(t, cluster, 0, "rollback 1 --stop-removed --reason test")
 	cluster.WaitUntil(func() bool { return isAnswered("solo") })
 	close(done)

@@ -10,8 +10,8 @@ var mutations = []mutation{
 	},
 	{
 		"P1", "gate_at_launch", "agent/core.go",
-		"case c.view.AreHardDependenciesReady(grant.Instance):",
-		"case true:",
+		" && c.view.AreHardDependenciesReady(grant.Instance):",
+		":",
 		"agent.TestGrantWithAClosedGateIsReturnedUntilAcknowledged",
 	},
 	{
@@ -88,8 +88,8 @@ var mutations = []mutation{
 	},
 	{
 		"P4", "hard_cycle", "plan/cycles.go",
-		"case p.Services[edge.From].Admission != Admitted:",
-		"case p.Services[edge.From].Admission != Admitted: defer func() { p.Services[edge.From].Admission = Admitted }()",
+		"p.UnusedEdges = append(p.UnusedEdges, edge)",
+		"if edge.From != manifest.OrchestratorID { defer func() { p.Services[edge.From].Admission = Admitted }() }",
 		"plan.TestCompileMatchesAdmissionAndPriorityOracle",
 	},
 	{
@@ -169,5 +169,23 @@ var mutations = []mutation{
 		"return m.Owner != OwnerLumen &&",
 		"return false &&",
 		"ledger.TestHandoverNeedsServingRegionAndEndsGrants",
+	},
+	{
+		planPromise, "move_of_open_grant", "ledger/plan_activation.go",
+		"mayRun := s.hasOpenGrant(id) || ",
+		"mayRun := ",
+		"ledger.TestActivationRefusesToMoveAnInstanceThatMayRun",
+	},
+	{
+		planPromise, "former_watts", "ledger/former_charge.go",
+		"return s.hasOpenGrant(id) && s.instances[id].Generation < charge.endGeneration",
+		"return false",
+		"ledger.TestOpenGrantKeepsItsWattsAndDomainThroughPlanChanges",
+	},
+	{
+		planPromise, "grant_of_earlier_plan", "agent/core_plans.go",
+		"return grant.Generation >= ",
+		"return true || grant.Generation >= ",
+		"agent.TestGrantOfAnEarlierPlanIsReturned",
 	},
 }

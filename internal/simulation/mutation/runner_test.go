@@ -3,6 +3,7 @@
 package mutation
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
 	"os"
@@ -22,8 +23,13 @@ var (
 // internalDirectory is the base of every path in the mutations.
 const internalDirectory = "../.."
 
-// operatorPromise marks the mutations that only a seed with an operator can reach.
-const operatorPromise = "operator"
+// These mark the mutations that only a seed with an operator, or with plan changes, can reach.
+const (
+	operatorPromise = "operator"
+	planPromise     = "plan"
+)
+
+var seedTests = map[string]string{operatorPromise: "TestSeedsWithControlsAndHandover", planPromise: "TestSeedsWithPlanChanges"}
 
 // mutation is a one-line bug.
 type mutation struct {
@@ -50,10 +56,7 @@ func TestMutations(t *testing.T) {
 			}
 			expectFailure(t, overlayPath, directory, testName)
 			if *seedCount > 0 {
-				seedTest := "TestSeeds"
-				if m.promise == operatorPromise {
-					seedTest = "TestSeedsWithControlsAndHandover"
-				}
+				seedTest := cmp.Or(seedTests[m.promise], "TestSeeds")
 				output := expectFailure(t, overlayPath, "simulation/protocolsim", seedTest, "-max-failures=1", "-seed-count="+strconv.Itoa(*seedCount))
 				checkFailedSeed(t, strings.Fields(seedFailure.FindString(output)))
 			}
