@@ -18,7 +18,7 @@ func newDoctorCommand() *cobra.Command {
 		Use:   "doctor",
 		Short: "Check whether a cold start would work now",
 		Long: "Check whether a cold start would work now: the ledger nodes, the plan, and every agent with its\n" +
-			"executables and its disk. It changes nothing. The exit status is 1 if a check fails.",
+			"executables and its disk. It starts nothing. The exit status is 1 if a check fails.",
 		Args: cobra.NoArgs,
 	}
 	asJSON := command.Flags().Bool("json", false, "print one JSON object")
