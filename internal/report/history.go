@@ -31,6 +31,11 @@ func BuildFromHistory(declared *manifest.Manifest, played *scenario.Scenario, pa
 		return nil, err
 	}
 	r.replayEvents = func(observe func(*history.Event)) error { return replayHistory(file, observe) }
+	if r.kind == KindDrill {
+		if err := r.followLastPlan(); err != nil {
+			return nil, err
+		}
+	}
 	return r.buildReport()
 }
 
