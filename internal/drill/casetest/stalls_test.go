@@ -55,6 +55,9 @@ type stallExample struct {
 
 func TestSuggestedCommandsEndExampleStalls(t *testing.T) {
 	runVariants(t, map[string]stallExample{
+		"hard-cycle":     {4, "db -> dns -> db"},
+		"dark-domain":    {2, "all 2 machines of domain rack-b"},
+		"dark-machine":   {3, "machine m3 has been silent"},
 		"crash-loop":     {4, "db/0 on m3 has failed 3 attempts"},
 		"low-budget":     {4, "the budget of rack-b is too low"},
 		"stranded-power": {3, "m4 holds 100 W"},
@@ -83,6 +86,7 @@ func TestSuggestedCommandsEndExampleStalls(t *testing.T) {
 			}
 		}
 		waitForProgress(cluster, func(progress *client.Progress) bool { return progress.State == client.StateServing })
+		runWithCurrentData(t, cluster, 0, "lumen status && lumen explain db && lumen explain m3 && lumen explain site")
 		if result := cluster.Finish(); result.Violations > 0 {
 			t.Error(result.FormatViolations())
 		}

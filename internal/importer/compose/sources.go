@@ -3,6 +3,7 @@ package compose
 import (
 	"bytes"
 	"cmp"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -95,19 +96,21 @@ func (s *sources) readInclude(item input.Value, directory string) {
 	}
 }
 
-// resolvePath returns "" for a path that is remote or has a variable.
+// resolvePath returns "" for a path that is remote or is not found. compose-go judges the latter: the
+// path may have a variable, or belong to a service that nothing uses.
 func resolvePath(value input.Value, directory string) string {
-	switch path := value.ParseText(); {
-	case remotePathPattern.MatchString(path):
+	path := value.ParseText()
+	if remotePathPattern.MatchString(path) {
 		value.Reportf("a remote file is not fetched; save it and name its local path")
 		return ""
-	case path == "" || strings.Contains(path, "$"):
-		return ""
-	case filepath.IsAbs(path):
-		return path
-	default:
-		return filepath.Join(directory, path)
 	}
+	if !filepath.IsAbs(path) {
+		path = filepath.Join(directory, path)
+	}
+	if info, err := os.Stat(path); err != nil || info.IsDir() {
+		return ""
+	}
+	return path
 }
 
 // listDeclarations returns what a service is merged from, the strongest first.
