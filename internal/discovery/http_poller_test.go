@@ -36,6 +36,7 @@ func exchangeRequests(t *testing.T, connection net.Conn, parts ...string) (summa
 		if body, err := io.ReadAll(response.Body); err != nil || len(body) > 0 && json.Unmarshal(body, &answer) != nil {
 			t.Fatalf("the response to %q has the body %q and error %v", parts, body, err)
 		}
+		response.Body.Close()
 		summaries = append(summaries, responseSummary{response.StatusCode, len(answer.Instances), response.Header})
 	}
 	return summaries
