@@ -78,6 +78,9 @@ func TestLaunchNamesDirectoryThatUserCannotEnter(t *testing.T) {
 	m := newUserMachine(t, newShellSpec("true"))
 	closed := filepath.Dir(m.settings.AgentDirectory)
 	requireSuccess(t, os.Chmod(closed, directoryMode))
+	if m.CheckLaunches()[0] == nil {
+		t.Error("CheckLaunches() found no problem")
+	}
 	m.Launch(firstGrant)
 	m.expectPhases(region.PhaseExited)
 	if actual := m.GetDiagnosis(0).LastExit; !strings.Contains(actual, "cannot enter "+closed+";") {

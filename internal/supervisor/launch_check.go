@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"fmt"
+	"path/filepath"
 
 	"lumen/internal/region"
 )
@@ -29,5 +30,10 @@ func (a *attempt) checkCommands() error {
 			}
 		}
 	}
-	return nil
+	owner, err := a.getAccount()
+	if config := &a.supervisor.config; err == nil && config.AgentDirectory != "" {
+		// A launch opens the path from the agent's directory down.
+		return checkSearchable(owner.credential, filepath.Join(config.Directory, "..", ".."))
+	}
+	return err
 }

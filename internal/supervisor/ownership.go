@@ -96,12 +96,20 @@ func (c command) explainDenial(err error) error {
 	if c.credential == nil || !errors.Is(err, unix.EACCES) {
 		return err
 	}
-	for directory := c.directory; directory != "/"; directory = filepath.Dir(directory) {
-		if !canSearch(c.credential, directory) {
-			return fmt.Errorf("%w: user ID %d cannot enter %s; it needs search permission (chmod o+x)", err, c.credential.Uid, directory)
-		}
+	if cause := checkSearchable(c.credential, c.directory); cause != nil {
+		return fmt.Errorf("%w: %w", err, cause)
 	}
 	return fmt.Errorf("%w: user ID %d cannot run the executable", err, c.credential.Uid)
+}
+
+// checkSearchable judges an absolute directory and its ancestors by their modes.
+func checkSearchable(user *syscall.Credential, directory string) error {
+	for ; user != nil && directory != "/"; directory = filepath.Dir(directory) {
+		if !canSearch(user, directory) {
+			return fmt.Errorf("user ID %d cannot enter %s; it needs search permission (chmod o+x)", user.Uid, directory)
+		}
+	}
+	return nil
 }
 
 func canSearch(user *syscall.Credential, directory string) bool {
