@@ -4,9 +4,10 @@
 # REGION_DIRECTORY is from lumen generate, and DRILL_DIRECTORY the --dir of lumen drill --keep on this host.
 set -euo pipefail
 LUMEN=${LUMEN:-lumen} LUMEN_CONFIG=$2/operator.yaml exec python3 - "$1" "$2" <<'PYTHON'
-import csv, datetime, glob, json, os, random, re, shutil, subprocess, sys, tempfile, time
+import collections, csv, datetime, glob, json, os, random, re, shutil, subprocess, sys, tempfile, time
 
 MOVED_RATIO = 0.01
+FIRST_UNUSED_PORT = 25000
 READY_TIMEOUT_SECONDS = 300
 region_directory, drill_directory = sys.argv[1:]
 
@@ -19,12 +20,14 @@ def write_moved_region(output_directory):
     shutil.copytree(region_directory, output_directory, dirs_exist_ok=True, ignore=shutil.ignore_patterns("durations.csv"))
     with open(f"{region_directory}/instances.csv") as file:
         header, *rows = csv.reader(file)
-    machines, used = sorted({row[1] for row in rows}), {tuple(row[1:]) for row in rows if row[2:] and row[2]}
-    for row in random.sample(rows, int(MOVED_RATIO * len(rows))):
-        while (machine := random.choice(machines)) == row[1] or row[2:] and row[2] and (machine, row[2]) in used:
-            pass
-        row[1] = machine
-        used.add(tuple(row[1:]))
+    machines, last_ports = sorted({row[1] for row in rows}), collections.defaultdict(lambda: FIRST_UNUSED_PORT)
+    # A service on most machines may be a dependency with scope: machine.
+    instance_counts = collections.Counter(row[0] for row in rows)
+    movable_rows = [row for row in rows if row[2] and instance_counts[row[0]] < len(machines) / 2]
+    for row in random.sample(movable_rows, int(MOVED_RATIO * len(rows))):
+        row[1] = next(machine for machine in random.sample(machines, 2) if machine != row[1])
+        last_ports[row[1]] += 1
+        row[2] = last_ports[row[1]]
     with open(f"{output_directory}/instances.csv", "w") as file:
         csv.writer(file, lineterminator="\n").writerows([header, *rows])
 
