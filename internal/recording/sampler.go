@@ -67,7 +67,7 @@ func (s *sampler) advance(state *ledger.State, ledgerTime time.Duration) *stored
 func (s *sampler) followRecovery(state *ledger.State) {
 	if s.Series == nil || s.Recovery != state.RecoveryStart() {
 		s.Recovery, s.Series = state.RecoveryStart(), timeline.NewSeries(state.Plan(), maxSampleInterval)
-		s.Series.Skip(state.Time() - s.Recovery.Time)
+		s.Series.BeginAt(state.Time() - s.Recovery.Time)
 	}
 	if s.plan != state.Plan() {
 		s.plan = state.Plan()

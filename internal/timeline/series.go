@@ -100,6 +100,13 @@ func (s *Series) Skip(elapsed time.Duration) {
 	}
 }
 
+// BeginAt is Skip for a new series, whose first sample is then unknown too.
+func (s *Series) BeginAt(elapsed time.Duration) {
+	if s.Skip(elapsed); s.DroppedCount == 0 && len(s.Samples) > 1 {
+		s.Samples[0] = Sample{}
+	}
+}
+
 func (s *Series) appendSamples(elapsed time.Duration, filler Sample) {
 	for elapsed >= MaxSamples*s.Interval && s.Interval < s.MaxInterval {
 		s.Samples, s.Interval = mergeSamples(s.Samples, 2), 2*s.Interval

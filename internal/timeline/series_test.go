@@ -61,10 +61,11 @@ func TestEverySampleHoldsThePeakOfItsInterval(t *testing.T) {
 func TestSkippedTimeIsUnknown(t *testing.T) {
 	compiled := compileDomains(0)
 	series := NewSeries(compiled, time.Minute)
+	series.BeginAt(initialInterval)
 	series.SetCounts(Counts{InstancesReady: 1})
 	series.Skip(3 * initialInterval)
 	series.SetCounts(Counts{InstancesReady: 9})
-	expected := []int{1, client.UnknownSample, client.UnknownSample, 9}
+	expected := []int{client.UnknownSample, 1, client.UnknownSample, 9}
 	if actual := series.Export(compiled, 1, Selection{}).InstancesReady; !slices.Equal(actual, expected) {
 		t.Errorf("InstancesReady = %v, expected %v", actual, expected)
 	}
