@@ -32,3 +32,5 @@ says nothing about all agents connecting at once.
 | 4,000 | A storm of 12 s, with 10 copies and with 1 | Granted; not finished after 30 s, at a mean of 18 busy cores. |
 | 2,000 with 1M instances | Two write runs | Not all granted within 15 s. |
 | 40,000 | The full storm | Not all granted within about 2 minutes: 29,631 "upstream unreachable" warnings, 255 rounds of suspensions. |
+
+**A question for more machines.** A quarter of the storm takes 17 of 32 cores. Does the control plane carry the whole storm if the agents have enough CPU time?

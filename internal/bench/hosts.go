@@ -43,6 +43,7 @@ func (c *cluster) startHosts(ctx context.Context, compiled *plan.Plan, sets []ma
 	defer listener.Close()
 	context.AfterFunc(ctx, func() { listener.Close() })
 	var starting errgroup.Group
+	starting.SetLimit(max(1, maxStartingAgents*len(sets)/len(compiled.Machines)))
 	for _, machines := range sets {
 		connection, err := listener.Accept()
 		if err != nil {

@@ -36,6 +36,7 @@ type Subscription struct {
 	hasNews, hasReport             bool
 	lastProbeTime, lastRequestTime clock.Instant
 	deliveredTime                  clock.Instant // when the latest request that a partial update echoes was sent
+	awaitedTime                    clock.Instant // when the request whose echo is awaited was sent, or clock.Never
 	nextReportTime                 clock.Instant
 }
 
@@ -46,6 +47,7 @@ func NewSubscription(now clock.Instant, config SubscriptionConfig) *Subscription
 		config:        config,
 		selector:      newSelector(now, config.Topology, len(config.View.Plan().Machines), random),
 		knownCounts:   make([]int, config.RelayCount+config.NodeCount),
+		awaitedTime:   clock.Never,
 		lastProbeTime: now.Add(-config.HeartbeatInterval),
 	}
 }
@@ -61,6 +63,9 @@ func (s *Subscription) Receive(now clock.Instant, from UpstreamIndex, update *pr
 	}
 	if update.Probe.Nonce != s.config.Nonce || update.Probe.SendTime > now {
 		return false, nil
+	}
+	if update.Probe.SendTime >= s.awaitedTime {
+		s.awaitedTime = clock.Never
 	}
 	if update.IsPartial {
 		if from == s.selector.current {
@@ -116,10 +121,13 @@ func (s *Subscription) BuildRequest(now clock.Instant) (*protocol.Request, Route
 	if now < s.GetDeadline() {
 		return nil, Route{}
 	}
+	isProbe := now >= s.getProbeTime()
+	if isProbe || s.hasReport {
+		s.awaitedTime = min(s.awaitedTime, now)
+	}
 	if s.hasReport {
 		s.hasReport, s.nextReportTime = false, now.Add(s.config.ReportInterval)
 	}
-	isProbe := now >= s.getProbeTime()
 	if s.hasNews, s.lastRequestTime = false, now; isProbe {
 		s.selector.noteHeartbeat(now.Sub(s.lastProbeTime) - s.config.HeartbeatInterval)
 		s.lastProbeTime = now
@@ -140,14 +148,16 @@ func (s *Subscription) getProbeTime() clock.Instant {
 	return min(s.lastProbeTime.Add(s.config.HeartbeatInterval), s.selector.getDeadline(s.lastProbeTime))
 }
 
-// GetDeadline returns when the next request is due.
+// GetDeadline returns when the next request is due. While a reply is late the interval doubles, up to
+// that of the heartbeats: each request repeats all that is unacknowledged, and would make the reply later.
 func (s *Subscription) GetDeadline() clock.Instant {
-	deadline := s.getProbeTime()
+	backoff := s.lastRequestTime.Sub(min(s.awaitedTime, s.lastRequestTime))
+	deadline, newsTime := s.getProbeTime(), s.lastRequestTime.Add(max(s.config.NewsInterval, backoff))
 	if s.hasNews {
-		deadline = min(deadline, s.lastRequestTime.Add(s.config.NewsInterval))
+		deadline = min(deadline, newsTime)
 	}
 	if s.hasReport {
-		deadline = min(deadline, s.nextReportTime)
+		deadline = min(deadline, max(newsTime, s.nextReportTime))
 	}
 	return deadline
 }

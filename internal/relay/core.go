@@ -156,7 +156,9 @@ func (c *Core) mergeHeartbeat(now clock.Instant, state *member, heartbeat *proto
 	}
 	state.heartbeat, state.heartbeatTime = *heartbeat, now
 	isAwaited := !state.assignment.IsConfirmed || held.ViewIndex < c.termIndex
-	if reportOrder > 0 || isAwaited && heartbeat.ViewIndex > held.ViewIndex {
+	if reportOrder > 0 {
+		c.NoteReport()
+	} else if isAwaited && heartbeat.ViewIndex > held.ViewIndex {
 		c.NoteNews()
 	}
 }
