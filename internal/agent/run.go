@@ -39,6 +39,8 @@ type Config struct {
 	Network          transport.Network
 	Recorder         history.Recorder
 	Logger           *slog.Logger
+	// RecordsStarts adds history.ProcessStart events, for instances that record nothing themselves.
+	RecordsStarts bool
 	// Store, if set, receives the view, so that the caller can look up without a socket.
 	Store *discovery.Store
 	// DuplicateCount is the number of extra copies of each request of the agent and its relay. It gains
@@ -187,12 +189,17 @@ func (p *process) superviseMachine(ctx context.Context) error {
 }
 
 // isGateClosed repeats the check of Core.takeLaunches on the present view (P1).
-func (p *process) isGateClosed(instance region.InstanceID) (isClosed bool) {
+func (p *process) isGateClosed(grant region.Grant) (isClosed bool) {
+	var instance plan.Instance
 	p.store.Read(func(view *readyset.View) {
-		isReady := view.AreHardDependenciesReady(instance)
+		instance = view.Plan().GetInstance(grant.Instance)
+		isReady := view.AreHardDependenciesReady(grant.Instance)
 		_, isFresh := view.GetAge(clock.Now())
 		isClosed = !isReady || !isFresh
 	})
+	if !isClosed && p.RecordsStarts {
+		p.Recorder(history.Event{Kind: history.ProcessStart, Machine: p.machine, Service: instance.Service, Index: instance.Index, Generation: grant.Generation})
+	}
 	return isClosed
 }
 

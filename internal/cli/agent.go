@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lumen/internal/agent"
+	"lumen/internal/drill"
 	"lumen/internal/region"
 	"lumen/internal/supervisor"
 )
@@ -30,6 +31,7 @@ func init() { registerCommand(newAgentCommand) }
 func newAgentCommand() *cobra.Command {
 	config := agent.Config{OpenRunner: supervisor.Open}
 	var logging *logFlags
+	var recordDirectory string
 	command := &cobra.Command{
 		Use:   "agent DIRECTORY",
 		Short: "Run a machine's agent from its data directory",
@@ -50,6 +52,9 @@ func newAgentCommand() *cobra.Command {
 				if err := agent.UnmapStartupPages(); err != nil {
 					logger.Debug("startup pages stay mapped", "error", err)
 				}
+				if recordDirectory != "" {
+					return drill.RunRecordedAgent(ctx, config, recordDirectory)
+				}
 				return agent.Run(ctx, config)
 			})
 		},
@@ -57,6 +62,7 @@ func newAgentCommand() *cobra.Command {
 	command.Flags().TextVar(&config.DiscoveryAddress, "discovery-address", netip.MustParseAddr("127.0.0.1"),
 		"IP `address` for discovery over HTTP (port 7480) and DNS (port 7453), which has no authentication")
 	logging = addLogFlags(command)
+	addRecordFlag(command, &recordDirectory)
 	return command
 }
 

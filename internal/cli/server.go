@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lumen/internal/coordinator"
+	"lumen/internal/drill"
 	"lumen/internal/server"
 )
 
@@ -20,6 +21,7 @@ func init() { registerCommand(newServerCommand) }
 func newServerCommand() *cobra.Command {
 	config := server.Config{Coordinator: coordinator.NewConfig()}
 	var logging *logFlags
+	var recordDirectory string
 	command := &cobra.Command{
 		Use:   "server DIRECTORY",
 		Short: "Run a ledger node from its data directory",
@@ -30,7 +32,14 @@ func newServerCommand() *cobra.Command {
 			}
 			return runDaemon(command, logging, func(ctx context.Context, logger *slog.Logger) error {
 				config.Directory, config.Logger = arguments[0], logger
-				return server.Run(ctx, config)
+				if recordDirectory == "" {
+					return server.Run(ctx, config)
+				}
+				bootID, err := readBootID()
+				if err != nil {
+					return err
+				}
+				return drill.RunRecordedServer(ctx, config, bootID, recordDirectory)
 			})
 		},
 	}
@@ -38,5 +47,6 @@ func newServerCommand() *cobra.Command {
 		"silence after which a machine's ready records stop counting; use the same value on every ledger node")
 	addPolicyFlag(command, &config.Coordinator.Scheduler.Policy)
 	logging = addLogFlags(command)
+	addRecordFlag(command, &recordDirectory)
 	return command
 }

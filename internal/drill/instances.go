@@ -19,7 +19,7 @@ import (
 type instanceTracker struct {
 	plan   *plan.Plan
 	config Config
-	table  *ipc.Table
+	table  *ipc.Table // nil in MergeRecords
 	record history.Recorder
 	live   [][]*liveAttempt // by region.InstanceID; a wrong run has more than one
 }
@@ -129,6 +129,9 @@ func (t *instanceTracker) cutPower(now clock.Instant, machine region.MachineID) 
 }
 
 func (t *instanceTracker) storeState(now clock.Instant, state region.InstanceState) {
+	if t.table == nil {
+		return
+	}
 	countMembers := func(phase region.Phase) int32 {
 		if phase.IsOpen() || phase == region.PhaseCompleted {
 			return 1

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -34,6 +35,7 @@ const (
 type lookupClient struct {
 	plan       *plan.Plan
 	record     history.Recorder
+	address    netip.Addr // if valid, it replaces that of each machine
 	http       *http.Client
 	cancelLoad context.CancelFunc
 	goroutines sync.WaitGroup
@@ -43,10 +45,19 @@ func newLookupClient(compiled *plan.Plan, record history.Recorder) *lookupClient
 	return &lookupClient{plan: compiled, record: record, http: &http.Client{Transport: &http.Transport{MaxIdleConns: 128}}, cancelLoad: func() {}}
 }
 
-// startLoad starts the clients that ask random agents for names with a Zipf distribution, in which
-// the services with the most dependents rank first.
+// startLoad starts the clients that ask random agents.
 func (c *lookupClient) startLoad() {
-	if len(c.plan.Services) == 0 || len(c.plan.Machines) == 0 {
+	var ctx context.Context
+	ctx, c.cancelLoad = context.WithCancel(context.Background())
+	for seed := range uint64(clientCount) {
+		c.goroutines.Go(func() { c.sendLoad(ctx, seed, clientInterval, 0, len(c.plan.Machines)) })
+	}
+}
+
+// sendLoad asks the agents of a range of machines, until ctx ends, for names with a Zipf distribution,
+// in which the services with the most dependents rank first.
+func (c *lookupClient) sendLoad(ctx context.Context, seed uint64, interval time.Duration, firstMachine region.MachineID, machineCount int) {
+	if len(c.plan.Services) == 0 || machineCount == 0 {
 		return
 	}
 	ranking := make([]region.ServiceID, len(c.plan.Services))
@@ -56,18 +67,12 @@ func (c *lookupClient) startLoad() {
 	slices.SortStableFunc(ranking, func(a, b region.ServiceID) int {
 		return cmp.Compare(len(c.plan.Services[b].Dependents), len(c.plan.Services[a].Dependents))
 	})
-	var ctx context.Context
-	ctx, c.cancelLoad = context.WithCancel(context.Background())
-	for seed := range uint64(clientCount) {
-		c.goroutines.Go(func() {
-			random := rand.New(rand.NewPCG(seed, 0))
-			ranks := rand.NewZipf(random, zipfExponent, 1, uint64(len(ranking)-1))
-			for sleep(ctx, clientInterval) {
-				requestCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), clientTimeout) // the end of the run is no failure
-				c.lookUp(requestCtx, region.MachineID(random.IntN(len(c.plan.Machines))), ranking[ranks.Uint64()], clientWait)
-				cancel()
-			}
-		})
+	random := rand.New(rand.NewPCG(seed, 0))
+	ranks := rand.NewZipf(random, zipfExponent, 1, uint64(len(ranking)-1))
+	for sleep(ctx, interval) {
+		requestCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), clientTimeout) // the end of the run is no failure
+		c.lookUp(requestCtx, firstMachine+region.MachineID(random.IntN(machineCount)), ranking[ranks.Uint64()], clientWait)
+		cancel()
 	}
 }
 
@@ -86,7 +91,7 @@ func (d *Drill) LookUp(ctx context.Context, machine region.MachineID, service re
 func (c *lookupClient) lookUp(ctx context.Context, machine region.MachineID, service region.ServiceID, wait time.Duration) (*history.Lookup, int) {
 	sendTime := clock.Now()
 	statusCode, body := c.sendRequest(ctx, fmt.Sprintf("http://%s:%d/v1/services/%s?limit=%d&wait=%dms",
-		c.plan.Machines[machine].Address, discovery.DefaultHTTPPort, c.plan.Services[service].Name, maxRecordedInstances, wait.Milliseconds()))
+		cmp.Or(c.address, c.plan.Machines[machine].Address), discovery.DefaultHTTPPort, c.plan.Services[service].Name, maxRecordedInstances, wait.Milliseconds()))
 	lookup := parseAnswer(sendTime, body)
 	c.record(history.Event{Kind: history.LookupCompleted, Machine: machine, Service: service, Lookup: lookup})
 	return lookup, statusCode

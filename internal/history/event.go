@@ -71,6 +71,10 @@ const (
 	// PlanActivated has Node, LedgerIndex, Generation (the plan's first) and, as Detail, a Declaration. A
 	// node records the encoded plan there, which its rehearsal converts.
 	PlanActivated
+
+	// Only in the record of one ledger node, where it orders that record against those of the agents.
+
+	ReportApplied // Machine, Nonce, Sequence: the next EntryApplied includes that report, or with 0 the registration
 )
 
 // Event is one observation. IDs are those of the run's manifest, which each Declaration extends.

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"slices"
+
 	"github.com/cespare/xxhash/v2"
 
 	"lumen/internal/clock"
@@ -12,6 +14,12 @@ import (
 func (r *Replica) recordEntry(now clock.Instant, entry consensus.Committed, changes *ledger.Changes) {
 	if r.config.Recorder == nil {
 		return
+	}
+	if r.config.RecordsReports {
+		for _, id := range slices.Concat(changes.Assignments, changes.Reports) {
+			machine := r.coordinator.State().GetMachine(id)
+			r.config.Recorder(history.Event{Time: now, Kind: history.ReportApplied, Machine: id, Nonce: machine.Nonce, Sequence: machine.Sequence})
+		}
 	}
 	r.config.Recorder(history.Event{
 		Time: now, Kind: history.EntryApplied, Node: r.config.Node, LedgerIndex: entry.Index, Digest: xxhash.Sum64(entry.Data),

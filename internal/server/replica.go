@@ -25,13 +25,14 @@ const readInterval = 100 * time.Millisecond
 
 // ReplicaConfig describes one ledger node process.
 type ReplicaConfig struct {
-	Node        region.NodeID
-	Plan        *plan.Plan
-	Log         consensus.Log
-	Coordinator coordinator.Config
-	Recorder    history.Recorder
-	Recording   *recording.Recorder // optional
-	Logger      *slog.Logger
+	Node           region.NodeID
+	Plan           *plan.Plan
+	Log            consensus.Log
+	Coordinator    coordinator.Config
+	Recorder       history.Recorder
+	RecordsReports bool                // adds history.ReportApplied events
+	Recording      *recording.Recorder // optional
+	Logger         *slog.Logger
 }
 
 // Replica is the application of one consensus node. It does no I/O, and is not safe for

@@ -31,6 +31,8 @@ type Config struct {
 	Network     transport.Network
 	Recorder    history.Recorder
 	Logger      *slog.Logger
+	// RecordsReports adds history.ReportApplied events.
+	RecordsReports bool
 	// AdaptManifest, if set, may alter or reject the compiled manifest of lumen apply, as a drill does.
 	AdaptManifest func(active, declared *plan.Plan) error
 }
@@ -116,6 +118,7 @@ func openProcess(config Config) (p *process, err error) {
 	})
 	p.replica = NewReplica(clock.Now(), ReplicaConfig{
 		Node: id, Plan: p.initialFiles.Plan, Log: p.node, Coordinator: config.Coordinator, Recorder: config.Recorder, Recording: p.recording, Logger: config.Logger,
+		RecordsReports: config.RecordsReports,
 	})
 	p.followPlans(p.replica.Coordinator().State())
 	return p, nil

@@ -82,7 +82,7 @@ func (a *attempt) launch() error {
 	a.tree.isChild = true
 	a.startTimers()
 	a.saveRecord()
-	if isGateClosed := a.supervisor.config.IsGateClosed; isGateClosed != nil && isGateClosed(a.grant.Instance) {
+	if isGateClosed := a.supervisor.config.IsGateClosed; isGateClosed != nil && isGateClosed(a.grant) {
 		return errGateClosed
 	}
 	if a.isExternal() && len(a.spec.Command) == 0 {

@@ -12,7 +12,7 @@ import (
 func TestQueuedLaunchIsReturnedIfItsGateCloses(t *testing.T) {
 	m := newTestMachine(t, newShellSpec(readyScript))
 	var isClosed atomic.Bool
-	m.settings.IsGateClosed = func(region.InstanceID) bool { return isClosed.Load() }
+	m.settings.IsGateClosed = func(region.Grant) bool { return isClosed.Load() }
 	m.reopen()
 	m.launchMutex.Lock() // as by a launch that waits for the disk
 	m.Launch(firstGrant)

@@ -40,7 +40,7 @@ type Config struct {
 	Report func(region.InstanceState)
 	// IsGateClosed is called as the last step before an instance starts, because a launch can wait long
 	// for other launches and for the disk. If it is set and returns true, the grant is returned.
-	IsGateClosed func(region.InstanceID) bool
+	IsGateClosed func(region.Grant) bool
 	Logger       *slog.Logger
 }
 

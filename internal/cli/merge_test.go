@@ -1,0 +1,135 @@
+package cli
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"lumen/client"
+	"lumen/internal/agent"
+	"lumen/internal/clock"
+	"lumen/internal/drill/drilltest"
+	"lumen/internal/history"
+	"lumen/internal/pki"
+	"lumen/internal/supervisor"
+	"lumen/internal/testsupport"
+)
+
+// The budget admits one start at a time, so an event out of its causal order breaks P1 or P2.
+const recordedServices = `
+- {name: db, machines: [m1, m2], start_watts: 10, start_estimate: 1s, command: [sleep, "600"], probe: {running: 100ms}}
+- {name: app, machines: [m1, m2], start_watts: 10, start_estimate: 1s, command: [sleep, "600"], probe: {running: 100ms}, depends_on: [db]}`
+
+// recordedCluster runs lumen server and lumen agent with --record.
+type recordedCluster struct {
+	*testing.T
+	directory string
+}
+
+func (c recordedCluster) failOnError(err error) {
+	if c.Helper(); err != nil {
+		c.Fatal(err)
+	}
+}
+
+func (c recordedCluster) buildCommand(arguments string) *exec.Cmd {
+	command := exec.Command("lumen", strings.Fields(arguments)...)
+	command.Dir = c.directory
+	return command
+}
+
+func (c recordedCluster) expectOutput(arguments string, expectedStatus int, expected string) {
+	c.Helper()
+	command := c.buildCommand(arguments)
+	if output, _ := command.CombinedOutput(); command.ProcessState.ExitCode() != expectedStatus || !strings.Contains(string(output), expected) {
+		c.Fatalf("lumen %s: %v, expected status %d and %q in:\n%s", arguments, command.ProcessState, expectedStatus, expected, output)
+	}
+}
+
+func (c recordedCluster) startProcess(arguments string) (kill func()) {
+	command := c.buildCommand(arguments + " --record records")
+	c.failOnError(command.Start())
+	kill = func() {
+		_ = command.Process.Kill()
+		_ = command.Wait()
+	}
+	c.Cleanup(kill)
+	return kill
+}
+
+// skewClocks gives each node and machine a clock of its own, with an offset of days and a drift of up to 500 ppm.
+func (c recordedCluster) skewClocks() {
+	for index, owner := range []string{"machine-0", "node-1", "node-3", "machine-1", "node-2"} {
+		paths, _ := filepath.Glob(filepath.Join(c.directory, "records", owner+"-*"))
+		for _, path := range paths {
+			content, err := os.ReadFile(path)
+			c.failOnError(err)
+			header, events, _ := bytes.Cut(content, []byte("\n"))
+			content = append(bytes.Replace(header, []byte(`"boot_id":"`), []byte(`"boot_id":"`+owner), 1), '\n')
+			skew := func(moment *clock.Instant) { *moment += clock.Instant(index) * (clock.Instant(24*time.Hour) + *moment/8000) }
+			decoder := history.NewDecoder(bytes.NewReader(events))
+			for event, err := decoder.Read(); err == nil; event, err = decoder.Read() {
+				if skew(&event.Time); event.Lookup != nil {
+					skew(&event.Lookup.SendTime)
+				}
+				content = history.AppendEvent(content, event)
+			}
+			c.failOnError(os.WriteFile(path, content, 0o600))
+		}
+	}
+}
+
+func TestRecordsOfDifferentClocksMergeIntoOneHistory(t *testing.T) {
+	t.Parallel()
+	c, block := recordedCluster{t, t.TempDir()}, fmt.Sprintf("127.%d.%d.", 2+rand.IntN(60), rand.IntN(256))
+	declared := strings.NewReplacer("127.0.1.", block+"1", "127.1.0.", block).Replace(drilltest.FormatRegion(3, 2, 10, recordedServices))
+	c.failOnError(os.WriteFile(filepath.Join(c.directory, "region.yaml"), []byte(declared), 0o600))
+	c.expectOutput("init region.yaml --output cluster", 0, "")
+	credentials, err := pki.LoadCredentials(filepath.Join(c.directory, "cluster/machines/m1"))
+	c.failOnError(err)
+	t.Cleanup(func() {
+		c.failOnError(supervisor.KillAll(agent.FormatIdentity(credentials.Fingerprint(), 0), agent.FormatIdentity(credentials.Fingerprint(), 1)))
+	})
+	for node := 1; node <= 3; node++ {
+		c.startProcess(fmt.Sprint("server cluster/nodes/ledger-", node))
+	}
+	startAgent := func(machine string) (kill func()) {
+		return c.startProcess("agent cluster/machines/m" + machine + " --discovery-address " + block + machine)
+	}
+	killAgent := startAgent("1")
+	startAgent("2")
+	operator, err := client.NewOperator(filepath.Join(c.directory, "cluster/operator.yaml"))
+	c.failOnError(err)
+	defer operator.Close()
+	var ledgerIndex uint64
+	isRecovered := func() bool {
+		status, err := operator.GetStatus(t.Context())
+		if err != nil || status.Progress == nil || status.Progress.Instances.Ready != 4 || status.Progress.LedgerIndex <= ledgerIndex {
+			return false
+		}
+		ledgerIndex = status.Progress.LedgerIndex
+		return true
+	}
+	testsupport.WaitUntil(t, drilltest.Timeout, isRecovered)
+	killAgent()
+	startAgent("1")
+	testsupport.WaitUntil(t, drilltest.Timeout, isRecovered)
+
+	// The processes go on writing to the files that they have open.
+	c.failOnError(os.Rename(filepath.Join(c.directory, "records"), filepath.Join(c.directory, "open")))
+	c.failOnError(os.CopyFS(filepath.Join(c.directory, "records"), os.DirFS(filepath.Join(c.directory, "open"))))
+	c.skewClocks()
+	c.expectOutput("merge region.yaml records --output run.history", 0, "merged 6 records")
+	c.expectOutput("verify region.yaml run.history", 0, "0 (")
+
+	reversed := strings.NewReplacer(", depends_on: [db]", "", "{name: db,", "{name: db, depends_on: [app],").Replace(declared)
+	c.failOnError(os.WriteFile(filepath.Join(c.directory, "reversed.yaml"), []byte(reversed), 0o600))
+	c.expectOutput("verify reversed.yaml run.history", 1, "P1")
+	c.expectOutput("merge region.yaml records records --output twice.history", 2, "given twice")
+}
