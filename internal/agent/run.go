@@ -11,7 +11,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -231,8 +230,7 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 	p.store.Update(func() { core.SetUpstreams(clock.Now(), topology, nodes.epoch) })
 	client := link.NewClient(append(relays, nodes.upstreams...), p.Logger)
 	client.DuplicateCount, client.DialDelay = p.DuplicateCount, computeDialDelay(len(core.View().Plan().Machines))
-	timer := time.NewTimer(0)
-	defer timer.Stop()
+	alarm := link.Alarm{Signal: link.NewSignal()}
 	for {
 		// After every wake-up: a heartbeat must not confirm a state that is known to be old.
 		if states := p.takeStates(); len(states) > 0 {
@@ -261,10 +259,10 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 		if output.Request != nil {
 			client.Send(ctx, output.Route, output.Request)
 		}
-		timer.Reset(output.Deadline.Sub(now))
+		alarm.SetDeadline(now, output.Deadline)
 		hasStates := p.hasStates
 		if core.subscription.IsReportWaiting() {
-			hasStates = nil // the timer takes them all at once
+			hasStates = nil // the alarm takes them all at once
 		}
 
 		select {
@@ -284,7 +282,7 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 		case <-nodes.changed:
 			return nil
 		case <-hasStates:
-		case <-timer.C:
+		case <-alarm.Signal:
 		case <-ctx.Done():
 			return ctx.Err()
 		}

@@ -72,7 +72,9 @@ func (c recordedCluster) skewClocks() {
 			c.failOnError(err)
 			header, events, _ := bytes.Cut(content, []byte("\n"))
 			content = append(bytes.Replace(header, []byte(`"boot_id":"`), []byte(`"boot_id":"`+owner), 1), '\n')
-			skew := func(moment *clock.Instant) { *moment += clock.Instant(index) * (clock.Instant(24*time.Hour) + *moment/8000) }
+			skew := func(moment *clock.Instant) {
+				*moment += clock.Instant(index) * (clock.Instant(24*time.Hour) + *moment/8000)
+			}
 			decoder := history.NewDecoder(bytes.NewReader(events))
 			for event, err := decoder.Read(); err == nil; event, err = decoder.Read() {
 				if skew(&event.Time); event.Lookup != nil {

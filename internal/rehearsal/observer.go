@@ -88,8 +88,8 @@ func NewObserver(config Config) *Observer {
 // with an undeclared ID is dropped, and Finish returns its error.
 func (o *Observer) Observe(event history.Event) (tripped []region.DomainID) {
 	if o.warmups != nil {
-		for _, warm := range o.warmups.takeDueEvents(event.Time) {
-			o.Observe(warm)
+		for o.warmups.due.GetDeadline() < event.Time {
+			o.Observe(o.warmups.due.Pop())
 		}
 		if !o.warmups.observeEvent(&event) {
 			return nil

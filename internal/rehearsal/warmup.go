@@ -1,9 +1,6 @@
 package rehearsal
 
 import (
-	"slices"
-	"sort"
-
 	"lumen/internal/clock"
 	"lumen/internal/history"
 	"lumen/internal/region"
@@ -15,7 +12,7 @@ import (
 type warmupQueue struct {
 	layout *topology.Topology
 	speed  clock.Speed
-	due    []history.Event // in time order
+	due    clock.Queue[history.Event]
 	// surging holds the generation of each live process whose warmup has not ended.
 	surging map[instanceName]region.Generation
 }
@@ -44,17 +41,9 @@ func (q *warmupQueue) observeEvent(event *history.Event) bool {
 	case event.Kind == history.ProcessReady:
 		warm := *event
 		warm.Kind, warm.Time = history.ProcessWarm, event.Time.Add(q.speed.ToClock(warmup))
-		q.due = slices.Insert(q.due, sort.Search(len(q.due), func(i int) bool { return q.due[i].Time > warm.Time }), warm)
+		q.due.Push(warm.Time, warm)
 	case event.Kind == history.ProcessWarm, event.Kind == history.ProcessExit:
 		delete(q.surging, id)
 	}
 	return true
-}
-
-// takeDueEvents removes and returns the ProcessWarm events that are due before now.
-func (q *warmupQueue) takeDueEvents(now clock.Instant) []history.Event {
-	count := sort.Search(len(q.due), func(i int) bool { return q.due[i].Time >= now })
-	due := q.due[:count]
-	q.due = q.due[count:]
-	return due
 }

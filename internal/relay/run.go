@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"net/netip"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -67,8 +66,7 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func (p *process) driveCore(ctx context.Context, client *link.Client, config *Config) (err error) {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
+	alarm := link.Alarm{Signal: p.needsFlush}
 	for err == nil {
 		var delivery link.Delivery
 		select {
@@ -78,7 +76,6 @@ func (p *process) driveCore(ctx context.Context, client *link.Client, config *Co
 			p.core.OfferPlans(clock.Now(), config.ListPlans())
 			p.mutex.Unlock()
 		case <-p.needsFlush:
-		case <-timer.C:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -94,7 +91,7 @@ func (p *process) driveCore(ctx context.Context, client *link.Client, config *Co
 		if output.Request != nil || output.IsIdle {
 			client.Send(ctx, output.Route, output.Request)
 		}
-		timer.Reset(output.Deadline.Sub(now))
+		alarm.SetDeadline(now, output.Deadline)
 	}
 	return err
 }
