@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -63,20 +64,27 @@ func (c recordedCluster) startProcess(arguments string) (kill func()) {
 	return kill
 }
 
+func readRecord(path string) (header []byte, events []history.Event) {
+	content, _ := os.ReadFile(path)
+	header, content, _ = bytes.Cut(content, []byte("\n"))
+	decoder := history.NewDecoder(bytes.NewReader(content))
+	for event, err := decoder.Read(); err == nil; event, err = decoder.Read() {
+		events = append(events, event)
+	}
+	return header, events
+}
+
 // skewClocks gives each node and machine a clock of its own, with an offset of days and a drift of up to 500 ppm.
 func (c recordedCluster) skewClocks() {
 	for index, owner := range []string{"machine-0", "node-1", "node-3", "machine-1", "node-2"} {
 		paths, _ := filepath.Glob(filepath.Join(c.directory, "records", owner+"-*"))
 		for _, path := range paths {
-			content, err := os.ReadFile(path)
-			c.failOnError(err)
-			header, events, _ := bytes.Cut(content, []byte("\n"))
-			content = append(bytes.Replace(header, []byte(`"boot_id":"`), []byte(`"boot_id":"`+owner), 1), '\n')
+			header, events := readRecord(path)
+			content := append(bytes.Replace(header, []byte(`"boot_id":"`), []byte(`"boot_id":"`+owner), 1), '\n')
 			skew := func(moment *clock.Instant) {
 				*moment += clock.Instant(index) * (clock.Instant(24*time.Hour) + *moment/8000)
 			}
-			decoder := history.NewDecoder(bytes.NewReader(events))
-			for event, err := decoder.Read(); err == nil; event, err = decoder.Read() {
+			for _, event := range events {
 				if skew(&event.Time); event.Lookup != nil {
 					skew(&event.Lookup.SendTime)
 				}
@@ -109,19 +117,16 @@ func TestRecordsOfDifferentClocksMergeIntoOneHistory(t *testing.T) {
 	operator, err := client.NewOperator(filepath.Join(c.directory, "cluster/operator.yaml"))
 	c.failOnError(err)
 	defer operator.Close()
-	var ledgerIndex uint64
-	isRecovered := func() bool {
+	testsupport.WaitUntil(t, drilltest.Timeout, func() bool {
 		status, err := operator.GetStatus(t.Context())
-		if err != nil || status.Progress == nil || status.Progress.Instances.Ready != 4 || status.Progress.LedgerIndex <= ledgerIndex {
-			return false
-		}
-		ledgerIndex = status.Progress.LedgerIndex
-		return true
-	}
-	testsupport.WaitUntil(t, drilltest.Timeout, isRecovered)
+		return err == nil && status.Progress != nil && status.Progress.Instances.Ready == 4
+	})
 	killAgent()
 	startAgent("1")
-	testsupport.WaitUntil(t, drilltest.Timeout, isRecovered)
+	testsupport.WaitUntil(t, drilltest.Timeout, func() bool {
+		_, events := readRecord(filepath.Join(c.directory, "records/machine-0-2.record"))
+		return slices.ContainsFunc(events, func(event history.Event) bool { return event.Lookup != nil && event.Lookup.ReadyCount == 2 })
+	})
 
 	// The processes go on writing to the files that they have open.
 	c.failOnError(os.Rename(filepath.Join(c.directory, "records"), filepath.Join(c.directory, "open")))
