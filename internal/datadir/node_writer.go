@@ -59,6 +59,11 @@ func NewNodeWriter(authorityDirectory string, files client.NodeFiles) (*NodeWrit
 // Authority returns the cluster's CA.
 func (w *NodeWriter) Authority() *pki.Authority { return w.authority }
 
+// SetIssueIndex sets the issue index of the certificates that it writes, which is otherwise 0.
+func (w *NodeWriter) SetIssueIndex(index region.LedgerIndex) {
+	w.authority = w.authority.WithIssueIndex(index)
+}
+
 // IsDirectoryOf reports whether directory holds the credentials of member.
 func (w *NodeWriter) IsDirectoryOf(directory string, member client.Member) bool {
 	opened, err := Open(directory)

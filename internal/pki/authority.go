@@ -138,7 +138,7 @@ func (a *Authority) WithIssueIndex(issueIndex region.LedgerIndex) *Authority {
 func (a *Authority) IsSuccessor() bool { return a.signer.Leaf.Subject.SerialNumber != "" }
 
 // Name returns the Peer.Authority of its certificates.
-func (a *Authority) Name() AuthorityName { return AuthorityName(a.signer.Leaf.Subject.CommonName) }
+func (a *Authority) Name() string { return a.signer.Leaf.Subject.CommonName }
 
 // Issue creates a key and a certificate for identity. A valid address is added as a subject
 // alternative name, for clients such as curl that compare it with the address they dialed.

@@ -86,7 +86,7 @@ type Peer struct {
 	Identity
 	// IssueIndex is the ledger index at which the certificate's issue was recorded, or 0.
 	IssueIndex region.LedgerIndex
-	Authority  AuthorityName
+	Authority  string // the common name of its CA, which is unique within a cluster
 }
 
 // GetPeer returns the peer of a connection. It fails if state is nil or holds no verified chain.
@@ -100,7 +100,7 @@ func GetPeer(state *tls.ConnectionState) (Peer, error) {
 func parsePeer(certificate *x509.Certificate) (Peer, error) {
 	identity, err := parseIdentity(certificate)
 	issueIndex := new(big.Int).Rsh(certificate.SerialNumber, randomSerialBits).Uint64()
-	return Peer{identity, region.LedgerIndex(issueIndex), AuthorityName(certificate.Issuer.CommonName)}, err
+	return Peer{identity, region.LedgerIndex(issueIndex), certificate.Issuer.CommonName}, err
 }
 
 // PeerCheck decides during a handshake whether a member of the cluster is the expected peer.

@@ -22,14 +22,11 @@ func computeFingerprint(authority *x509.Certificate) Fingerprint {
 	return Fingerprint(cmp.Or(authority.Subject.SerialNumber, hex.EncodeToString(sum[:])))
 }
 
-// AuthorityName tells the CAs of one cluster apart. It is the common name of a CA's subject.
-type AuthorityName = string
-
 // Roots are trusted CAs of one cluster: two during a rotation, and otherwise one. They are immutable.
 type Roots struct {
 	fingerprint  Fingerprint
 	certificates []*x509.Certificate
-	names        []AuthorityName
+	names        []string
 	pool         *x509.CertPool
 }
 
@@ -49,7 +46,7 @@ func ParseRoots(encoded []byte) (*Roots, error) {
 			return nil, fmt.Errorf("%s holds CAs of the two clusters %s and %s", CAFile, r.fingerprint, fingerprint)
 		}
 		r.pool.AddCert(authority)
-		r.certificates, r.names = append(r.certificates, authority), append(r.names, AuthorityName(authority.Subject.CommonName))
+		r.certificates, r.names = append(r.certificates, authority), append(r.names, authority.Subject.CommonName)
 	}
 	if len(r.names) == 0 {
 		return nil, fmt.Errorf("%s holds no PEM block with a certificate", CAFile)
@@ -58,7 +55,7 @@ func ParseRoots(encoded []byte) (*Roots, error) {
 }
 
 // Names returns the names of the CAs.
-func (r *Roots) Names() []AuthorityName { return slices.Clone(r.names) }
+func (r *Roots) Names() []string { return slices.Clone(r.names) }
 
 // ownCertificate is a key pair that Roots have verified.
 type ownCertificate struct {

@@ -3,9 +3,13 @@ package repair
 import (
 	"context"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"lumen/client"
 	"lumen/internal/datadir"
+	"lumen/internal/pki"
+	"lumen/internal/region"
 )
 
 // Provision describes new data directories for machines. The CA's key never leaves this process.
@@ -36,7 +40,30 @@ func (p Provision) Write(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := p.recordReissues(ctx, writer); err != nil {
+		return err
+	}
 	return writer.WriteMachines(p.OutputDirectory, p.Machines, members.Membership)
+}
+
+// recordReissues keeps the earlier revocation or rotation of a machine from covering its new certificate.
+func (p Provision) recordReissues(ctx context.Context, writer *datadir.NodeWriter) error {
+	list, err := p.Operator.ListCertificates(ctx)
+	if err != nil {
+		return err
+	}
+	for _, revocation := range list.Revocations {
+		revoked, _ := pki.ParseHolder(revocation.Holder)
+		if revoked.Role != pki.RoleAgent || !slices.ContainsFunc(p.Machines, func(name string) bool { return strings.EqualFold(name, revoked.Name) }) {
+			continue
+		}
+		issueIndex, err := p.Operator.ChangeCertificates(ctx, client.CertificateChange{Action: client.ActionIssue, Holder: revocation.Holder, Reason: "a new data directory"})
+		if err != nil {
+			return err
+		}
+		writer.SetIssueIndex(region.LedgerIndex(issueIndex))
+	}
+	return nil
 }
 
 func openNodeWriter(ctx context.Context, operator *client.Operator, authorityDirectory string) (*datadir.NodeWriter, error) {

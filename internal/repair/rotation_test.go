@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"os"
 	"strings"
 	"testing"
 
@@ -24,4 +25,18 @@ func TestRecoveryAndNewNodeAfterRotationKeepRevocations(t *testing.T) {
 	testsupport.WaitUntil(t, testTimeout, func() bool { return r.waitForProgress("../alice/operator.yaml").Machines.Confirmed == 3 })
 	testsupport.WaitUntil(t, testTimeout, func() bool { return strings.Contains(r.readFile("new/ledger-5/revocations.json"), "bob") })
 	r.expectSuccess("certificate list --config alice/operator.yaml", "Revoked: user/bob")
+}
+
+func TestRevokedMachineReturnsWithProvisionedDirectory(t *testing.T) {
+	r := startRegion(t)
+	waitForConfirmedCount := func(expected int) {
+		testsupport.WaitUntil(t, testTimeout, func() bool { return r.waitForProgress("operator.yaml").Machines.Confirmed == expected })
+	}
+	r.expectSuccess("certificate revoke machine/m3 --reason test")
+	waitForConfirmedCount(2)
+	r.killDaemon(formatMachineDirectory(3))
+	r.requireNoError(os.RemoveAll(r.getPath(formatMachineDirectory(3))))
+	r.expectSuccess("provision m3 --ca cluster/ca --output cluster/machines")
+	r.startAgents(3)
+	waitForConfirmedCount(3)
 }

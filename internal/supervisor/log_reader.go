@@ -29,13 +29,16 @@ func (s *Supervisor) ReadLog(instance region.InstanceID, query client.LogQuery) 
 	path := s.buildPaths(instance).log
 	s.logMutex.Lock()
 	defer s.logMutex.Unlock()
-	older, olderSize, olderErr := openLogFile(path + ".1")
-	defer older.Close()
-	newer, newerSize, newerErr := openLogFile(path)
-	defer newer.Close()
-	if err := errors.Join(olderErr, newerErr); err != nil {
+	older, olderSize, err := openLogFile(path + ".1")
+	if err != nil {
 		return client.LogChunk{}, err
 	}
+	defer older.Close()
+	newer, newerSize, err := openLogFile(path)
+	if err != nil {
+		return client.LogChunk{}, err
+	}
+	defer newer.Close()
 	base := s.rotatedBytes[path]
 	return logWindow{{older, base - olderSize, base}, {newer, base, base + newerSize}}.readChunk(query)
 }
@@ -50,7 +53,7 @@ func openLogFile(path string) (_ *os.File, size int64, _ error) {
 	}
 	info, err := file.Stat()
 	if err != nil {
-		return file, 0, err
+		return nil, 0, errors.Join(err, file.Close())
 	}
 	return file, info.Size(), nil
 }
