@@ -51,11 +51,13 @@ func (s *simulator) buildRegistration(id region.MachineID, previous region.Ledge
 
 // handleGrants launches each new grant, or returns it if its gate has closed.
 func (s *simulator) handleGrants(message *update) {
+	stream := &s.machines[message.Machine].stream
 	for _, grant := range message.Grants {
 		if s.isHandled(grant) {
 			continue
 		}
 		s.handledGenerations[grant.Instance] = grant.Generation
+		stream.grants = slices.DeleteFunc(stream.grants, func(other region.Grant) bool { return other == grant })
 		if slices.Contains(message.closedGates, grant.Instance) {
 			s.statistics.ReturnedGrants++
 			s.reportState(region.InstanceState{Grant: grant, Phase: region.PhaseReturned})

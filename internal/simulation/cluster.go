@@ -125,6 +125,7 @@ func (s *simulator) finishElection() {
 	c.leader = candidates[s.random.IntN(len(candidates))]
 	s.replaceReplicas(c.leader.contactTerm == c.term)
 	c.term++
+	s.disturbanceTime = s.now
 	s.statistics.Elections++
 	s.applyEntry(&ledger.Batch{}) // the empty entry that Raft appends in each term
 

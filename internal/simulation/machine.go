@@ -90,6 +90,7 @@ func (s *simulator) cutPower(id region.MachineID) {
 // reconcileAgent starts, ends, connects or disconnects the agent after a boot or a change of faults.
 func (s *simulator) reconcileAgent(id region.MachineID) {
 	machine := &s.machines[id]
+	s.disturbanceTime = s.now
 	isRunning := machine.bootID != "" && machine.faults.kills == 0
 	if !isRunning {
 		machine.agent = agent{}

@@ -13,6 +13,8 @@ const (
 	heartbeatInterval = time.Second
 	// heartbeatGroupSize machines share one periodic message, as they do behind a relay.
 	heartbeatGroupSize = 128
+	// settlingTime after a disturbance, every confirmation and the watermark have been committed.
+	settlingTime = 10 * time.Second
 )
 
 // Delay is a duration drawn uniformly from Min to Max.
@@ -50,7 +52,7 @@ type update struct {
 // subscription is the ledger side of one machine's stream.
 type subscription struct {
 	changeIndex region.LedgerIndex // of the last change of its assignment
-	grants      []region.Grant     // a superset of its open grants that are not ready
+	grants      []region.Grant     // a superset of its open grants that no agent has handled
 }
 
 // publishChanges sends an update to each machine whose assignment an entry changed.
@@ -62,7 +64,13 @@ func (s *simulator) publishChanges(changes *ledger.Changes) {
 			stream.grants = append(stream.grants, region.Grant{Instance: id, Generation: instance.Generation})
 		}
 	}
-	for _, id := range slices.Concat(changes.Reports, changes.Assignments) {
+	for _, id := range changes.Reports { // nothing waits for an acknowledgement, so it has no latency
+		if machine, record := &s.machines[id], state.GetMachine(id); machine.isConnected &&
+			machine.agent.Registration == record.Registration && machine.agent.Sequence == record.Sequence {
+			machine.agent.Instances = nil
+		}
+	}
+	for _, id := range changes.Assignments {
 		if stream := &s.machines[id].stream; stream.changeIndex != state.Index() {
 			stream.changeIndex = state.Index()
 			s.sendUpdate(id)
@@ -87,9 +95,6 @@ func (s *simulator) sendUpdate(id region.MachineID) {
 		isFresh:    leader.CanVouch(s.now),
 	}
 	for _, grant := range machine.stream.grants {
-		if s.isHandled(grant) {
-			continue // the agent would ignore it
-		}
 		message.Grants = append(message.Grants, grant)
 		if !state.ReadySet().AreHardDependenciesReady(grant.Instance) {
 			message.closedGates = append(message.closedGates, grant.Instance)
@@ -120,7 +125,7 @@ func (s *simulator) scheduleHeartbeats() {
 		var startExchange func()
 		startExchange = func() {
 			s.scheduleEvent(heartbeatInterval, startExchange)
-			if s.cluster.primary.IsLeading() {
+			if s.cluster.primary.IsLeading() && !s.canSkipHeartbeats() {
 				index := s.cluster.primary.State().Index()
 				roundTrip := s.drawDelay(s.config.Network.Link) + s.drawDelay(s.config.Network.Link)
 				s.scheduleEvent(roundTrip, func() { s.finishExchange(region.MachineID(first), region.MachineID(end), index) })
@@ -128,6 +133,13 @@ func (s *simulator) scheduleHeartbeats() {
 		}
 		s.scheduleEvent(s.drawDelay(Delay{Max: heartbeatInterval}), startExchange)
 	}
+}
+
+// canSkipHeartbeats reports whether the present round would only keep the machines from timing out, and a
+// later one does that too.
+func (s *simulator) canSkipHeartbeats() bool {
+	period := max(1, s.config.Coordinator.MachineTimeout/heartbeatInterval-1)
+	return !s.mayFailOver() && s.now.Sub(s.disturbanceTime) > settlingTime && s.now.Sub(0)/heartbeatInterval%period != 0
 }
 
 // finishExchange delivers the heartbeats of the machines from first to end, to which the leader

@@ -87,6 +87,8 @@ type simulator struct {
 	cluster  cluster
 	faults   faultPlayer
 	machines []machine
+	// disturbanceTime is that of the last election, or change of an agent's process or connection.
+	disturbanceTime clock.Instant
 	// handledGenerations has the generation of each instance's last launched or returned grant.
 	handledGenerations []region.Generation
 
@@ -130,9 +132,6 @@ func newSimulator(config Config) *simulator {
 	}
 	s.scheduleHeartbeats()
 	s.scheduleFaults()
-	if len(s.plan.Instances) >= minHugePageInstances {
-		requestHugePages()
-	}
 	return s
 }
 
