@@ -56,3 +56,21 @@ Hard order with sifting: the fewest broken edges in all three graphs, with less 
 
 Each component is solved alone, so an edit in one changes no broken edge in another. Within a component an edit can
 change any of them.
+
+## Shorter chains
+
+Two minimal sets of the same size can differ by minutes. One kept edge from a core service to a backend delays everything above that core service.
+The measure here is the mean time at which a service is ready, from the estimates alone, in generated `deep-graph` regions of 18,000 services.
+
+| seconds | seed 1 | seed 2 | seed 3 | seed 201 |
+| --- | ---: | ---: | ---: | ---: |
+| Sifting, with weights of 3, 4 or 5 by the levels that the hard edges give | 724 | 661 | 636 | 913 |
+| + restoring in the order of those levels (not kept) | 638 | 650 | 643 | 910 |
+| **+ one exchange:** remove each soft edge that begins a longest chain, restore by the levels of the rest, and keep the better set | 631 | 648 | 636 | 910 |
+| + up to 4 exchanges | 631 | 648 | 636 | 910 |
+| Breaking exactly the edges that the generator added to close cycles | 630 | 648 | 635 | 651 |
+
+The weights alone took 751 s to 582 s in one of 12 regions, and changed the others by under 2%. Starting from the order of the levels was worse, at 630 s against 530 s on `mixed`.
+Lengths count edges, not estimates, so a new `start_estimate` changes no broken edge. The three synthetic graphs now have 1,848, 20,592 and 1,843 broken edges, for 0.2, 0.8 and 0.4 s of CPU time on a loaded machine.
+
+Seed 201 is an open failure: a better set exists, and none of these finds it. Its simulated recovery is 11% above `bound_seconds`.

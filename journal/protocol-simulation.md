@@ -19,9 +19,9 @@ The expectation was bugs in consensus or freshness. None appeared: every bug in 
 | | 1 | Seed 6944. | Open. |
 
 In seed 6944 a group member waits for its quorum and holds `start_watts`. Its peer needs a dependency that has died since, and that
-dependency no longer fits the budget. The remedy is to stop the waiting member, which only `start_timeout` does today.
+dependency no longer fits the budget. The remedy is to stop the waiting member, which `start_timeout` and `lumen retry --force` do.
 
-The three-quarter share has a price too. Under a shared limit of 2, a service whose first start hangs never gets a second one.
+The three-quarter share had a price too. Under a shared limit of 2, a service whose first start hung never got a second one; [it now does](scheduler-passes.md#two-stalls).
 
 ## Mutations
 

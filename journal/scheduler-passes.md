@@ -25,3 +25,17 @@ Random regions and the protocol simulation found these, all of them stalls:
 - A quorum that had lost a member counted as about to finish, so a higher rank closed the domain against the missing member. Partly started groups now go first.
 - A follower's backoff timer for an open grant ended the next backoff early. The run then beat the lower bound, which is how it was noticed.
 - A group held capacity that its own dependency needed to restart.
+
+## The cost of blocked tasks
+
+At full size, choosing waves took 15 s of CPU time in a simulated `mixed` recovery, and far more where a leaf budget or a start limit binds: each pass visited thousands of blocked services, and each free start on a machine
+resumed all of its 50 instances. Two remedies were not enough. With passes spaced by the number of blocked tasks, and one instance resumed per free start, `leaf-power` still took 41 s, `dependent-limits` 50 s and `machine-limits` 33 s.
+Each block of 64 ranks now also keeps a summary of the domains and limits that it waits for. A summary is only a cache that any new candidate discards, so a pass still cannot lose a wake-up.
+
+## Two stalls
+
+**One hung start under a limit of 2** kept its service from a second for good. Lifting the share after a timeout would let a second hang take the whole limit from a service whose machine boots late.
+The share is therefore lifted only for capacity that no unrelated service has yet to use, and only below 3 hung starts.
+
+**A waiting member holds the power that its dead dependency needs.** Reserving for the restart of every dependency would refuse budgets that fit. Stopping the member by a timer could kill a log replay, which Lumen never does unasked.
+The stall remains. The result of a rehearsal names the member, and `lumen retry --force` ends it.

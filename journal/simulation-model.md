@@ -6,15 +6,23 @@ hour has 144M heartbeats. The target is 60 s and 4 GiB, with production code mak
 **Choices.** The alternatives were rejected by these estimates, not built.
 
 - An update carries the state of its grants' gates at its ledger index, in place of a view per agent.
-- Every heartbeat reaches the real coordinator, but 128 machines share one event. They took 3% of a full-size profile.
+- Heartbeats reach the real coordinator, but 128 machines share one event.
 - One replica applies the log. A run with faults has a second, so that a new leader inherits nothing from the old one.
-- The ledger from before the power cut comes from the real coordinator with instant agents (13% of the profile).
-  Writing "all running" directly would be wrong wherever the budgets cannot hold everything.
+- The ledger from before the power cut registers each machine with the instances that the scheduler's reservations admit.
+  Writing "all running" would be wrong wherever the budgets cannot hold everything.
 
-**Profile.** `BenchmarkGeneratedRegion/scale=1` with the first, shorter workload and no checker, 81 s of CPU on a 2-core
-machine at load average 20: choosing waves 23%, the scheduler's tracking 21%, timer heaps 10%, the state machine 9%,
-the liveness sweep 6%. No single function dominates. The present workload with the checker took 94 s under heavier
-load and 69 s at a load average of about 4, which misses the target.
+**Profile.** A full-size `mixed` run took 77 s of CPU time, and the other profiles up to 130 s. No function dominates: each of
+5M events reads a dozen tables at random, and the hottest lines are single loads. The figures are from CPU profiles on a 32-core AMD EPYC virtual machine;
+[performance.md](../docs/performance.md#the-cost-of-scheduling) has the totals.
+
+| change | effect |
+| --- | --- |
+| The initial ledger from registrations, not from a run with instant agents | 13.7 s to 3.6 s |
+| The checker and the measures on the second core | 6 s off the first |
+| The follower's replica too, and only while a fault is left | About 20 s of `unreliable` was the follower's |
+| [Cheaper passes](scheduler-passes.md#the-cost-of-blocked-tasks) | `dependent-limits` now costs what `mixed` does; it was 1.7 times |
+| Starts in the order of their IDs, one overdue timer per wave and service, no event per acknowledgement, fewer idle heartbeats | Not timed alone |
+| Huge pages for the heap (commit 4aee244, removed) | 41.9 to 49.6 s of wall time, against 43.9 to 49.8 s without |
 
 **Wrong guesses.**
 

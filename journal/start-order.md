@@ -54,6 +54,41 @@ if always. Only groups may pass: single starts take each watt as it returns, as 
 
 `eager` first ranked by the *first* opening of a gate, and nearly equalled `critical-path`: in the ledger of a running region every gate is open, so it inherited the initial order.
 
+## Round 4: why `mixed` stays above its bound
+
+Seed 101 was 22% above `bound_seconds` at full size, and its tight bound is no higher, so power seemed not to bind. That was wrong. Its critical path waited 1,009 s for the site's budget, and on seed 2 at
+scale 0.2 the site drew 98% of its headroom from 800 s to the end. The tight bound ignores, among other things, that quotas with a large steady draw must precede their dependents.
+After this round seed 101 takes 2,124 s (18%), and 1,899 s (6%) with 100 times the budgets.
+
+These runs are at scale 0.2, with seeds 1 to 3. The switches are in commit 062dcd4.
+
+| variant | mixed | site | steady | leaf | unreliable | mean | kept |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | --- |
+| Round 3 | 16.3 | 14.1 | 22.9 | 21.9 | 17.2 | 18.5 | |
+| C: exact counts in the forecast and in the last 0.9%, unbiased durations, paced passes | 17.4 | 15.1 | 20.5 | 22.4 | 17.5 | 18.6 | yes |
+| C + Sidney's decomposition in place of the best chain | 17.3 | 15.0 | 20.5 | 22.3 | 17.1 | 18.4 | no |
+| C + forward-backward planning | 17.1 | 16.1 | 21.1 | 22.3 | 17.1 | 18.8 | no |
+| C + both | 17.4 | 15.4 | 20.5 | 22.3 | 16.5 | 18.4 | no |
+| C + 16 early starts of a postponed quota | 17.3 | 15.4 | 20.4 | 22.3 | 15.1 | 18.1 | yes |
+| C + estimates scaled by their mean error | 17.4 | 14.7 | 20.6 | 22.1 | 17.4 | 18.5 | yes |
+| C + a drain time without the last starts | 17.3 | 14.3 | 20.3 | 21.8 | 17.3 | 18.2 | yes |
+| C + the marginal cost of each start | 17.3 | 14.9 | 20.4 | 22.2 | 17.3 | 18.4 | yes |
+| C + the last two + a final round of short, costly starts | 15.9 | 10.6 | 18.4 | 20.3 | 17.9 | 16.6 | yes |
+| C + [broken edges weighted by level](cycle-breaking.md#shorter-chains) | 13.6 | 15.1 | 20.5 | 21.9 | 17.5 | 17.7 | yes |
+| C with no soft edge that lies on a cycle, which no plan may do | 13.3 | 14.2 | 18.5 | 20.5 | 17.4 | 16.8 | |
+| D: all that was kept | 14.5 | 10.4 | 18.4 | 20.4 | 13.6 | 15.5 | |
+| D without the marginal cost | 14.6 | 14.8 | 24.1 | 23.5 | 16.2 | 18.6 | |
+| D with a final round of 1.3 times the headroom | 13.8 | 13.5 | 21.6 | 21.9 | 15.3 | 17.2 | no |
+| D with shorter starts in that round | 12.1 | 10.0 | 18.4 | 19.8 | 13.7 | 14.8 | yes |
+| D with quotas postponed from 0.15 s of the bottleneck, not 0.5 s | 11.4 | 10.1 | 17.9 | 19.6 | 13.6 | 14.5 | yes |
+
+Small changes of D moved `mixed` between about 11.5 and 14.5, so differences below 0.7 in its mean are noise.
+
+Better planning of the middle was expected to gain most, and gained nothing: the budget is full there in any order. Time is lost at the two ends, while the first dependencies start and while the last starts finish.
+
+With every estimate at the default of 30 s, C has a mean of 21.1. Scaling the estimates gives 20.5, and the early starts 19.3.
+[recorded-durations.md](recorded-durations.md) has the gain from earlier recoveries.
+
 ## Not tried
 
-Forward-backward planning, the choice of broken soft edges, and durations from earlier runs.
+Keeping a machine's start free for a priority 0 instance that is not eligible yet. Under a shortage, admitting `min_ready` of every service of a priority before the rest of any.
