@@ -23,7 +23,7 @@ import (
 
 const (
 	directoryPattern = "lumen-bench-"
-	setupTimeout     = 3 * time.Minute
+	setupTimeout     = 10 * time.Minute
 	leaderTimeout    = 30 * time.Second
 	// settleTime separates the last grant from the load.
 	settleTime = 2 * time.Second
@@ -45,7 +45,7 @@ type Config struct {
 	Executable  string // the lumen binary
 	// HasUndeclaredLookups leaves the dependencies out of the plan, so that a machine's first lookup of each asks its relay.
 	HasUndeclaredLookups bool
-	// HasEmbeddedAgents runs each agent's logic inside its relay, without sockets or discovery.
+	// HasEmbeddedAgents runs each agent's logic inside its relay, without a connection between them.
 	HasEmbeddedAgents bool
 	// With HostCount above 0, that many hosts join at Endpoint and run the machines. The ledger nodes use the ports above it.
 	HostCount int
@@ -64,8 +64,8 @@ func (c Config) checkRanges() error {
 		return fmt.Errorf("lookups %d is outside the range 0 to %d", c.LookupCount, maxMultiplier)
 	case c.CopyCount < 1 || c.CopyCount > maxMultiplier:
 		return fmt.Errorf("copies %d is outside the range 1 to %d", c.CopyCount, maxMultiplier)
-	case c.HasEmbeddedAgents && c.LookupCount > 0:
-		return fmt.Errorf("lookups is %d, expected 0 with --embedded-agents", c.LookupCount)
+	case c.HasEmbeddedAgents && c.HasUndeclaredLookups:
+		return errors.New("--embedded-agents excludes --undeclared-lookups")
 	case c.HostCount < 0 || c.HostCount > maxHostCount || c.HostCount > 0 != c.Endpoint.IsValid():
 		return fmt.Errorf("hosts is %d, expected 1 to %d with --listen and 0 without", c.HostCount, maxHostCount)
 	case c.IsProfiled && c.Directory == "":

@@ -90,9 +90,13 @@ func (c *cluster) startMachines(ctx context.Context, machines machineSet) error 
 	return c.startWorkers(ctx, &c.agentWorkers, machines.Others, agentNiceness)
 }
 
-// startWorkers spreads machines over about one process per two cores, and returns once all their instances are granted.
+// startWorkers returns once all instances of machines are granted.
 func (c *cluster) startWorkers(ctx context.Context, group *[]*process, machines []region.MachineID, niceness int) error {
-	machinesPerWorker := min(maxAgentsPerWorker, max(0, 2*len(machines)-1)/runtime.NumCPU()+1)
+	workerCount := runtime.NumCPU()
+	if !c.config.HasEmbeddedAgents {
+		workerCount = max(1, workerCount/2) // for the relays, and as many for the agents
+	}
+	machinesPerWorker := min(maxAgentsPerWorker, max(0, len(machines)-1)/workerCount+1)
 	var starting errgroup.Group
 	starting.SetLimit(maxStartingAgents / machinesPerWorker)
 	for chunk := range slices.Chunk(machines, machinesPerWorker) {

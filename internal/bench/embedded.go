@@ -6,9 +6,12 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"lumen/internal/agent"
 	"lumen/internal/clock"
 	"lumen/internal/datadir"
+	"lumen/internal/discovery"
 	"lumen/internal/feed"
 	"lumen/internal/link"
 	"lumen/internal/localcluster"
@@ -20,10 +23,11 @@ import (
 // embeddedGroup is a relay with a real stream to the ledger, and the logic of its group's agents,
 // which it reaches by function calls. One host holds five times the full region of these.
 type embeddedGroup struct {
-	worker *worker
-	relay  *relay.Core
-	client *link.Client
-	states chan region.InstanceState
+	worker    *worker
+	relay     *relay.Core
+	client    *link.Client
+	states    chan region.InstanceState
+	endpoints []discovery.Config
 
 	// These are indexed by position in the group.
 	machines    []region.MachineID
@@ -57,15 +61,43 @@ func (w *worker) prepareEmbeddedGroup(candidate region.MachineID) (run func(cont
 		core := agent.NewCore(g.now, agent.CoreConfig{Plan: w.plan, Machine: id, BootID: bootID, Nonce: nonce, Recorder: m.recordEvent})
 		core.SetUpstreams(g.now, feed.Topology{RelayCount: 1}, 0)
 		g.agents = append(g.agents, core)
+		updateView := g.prepareLookups(id, core)
 		g.subscribers = append(g.subscribers, feed.NewSubscriber(id, func(update *protocol.Update) {
-			g.err, g.deadlines[position] = errors.Join(g.err, core.ReceiveUpdate(g.now, 0, update)), 0
+			updateView(func() { g.err = errors.Join(g.err, core.ReceiveUpdate(g.now, 0, update)) })
+			g.deadlines[position] = 0
 		}))
 	}
 	g.states, g.deadlines = make(chan region.InstanceState, instanceCount), make([]clock.Instant, len(g.machines))
 	return g.run, nil
 }
 
+// prepareLookups returns the function through which the agent's view must be changed.
+func (g *embeddedGroup) prepareLookups(id region.MachineID, core *agent.Core) (updateView func(mutate func())) {
+	w := g.worker
+	if w.config.LookupCount == 0 {
+		return func(mutate func()) { mutate() }
+	}
+	for _, instance := range w.plan.Machines[id].Instances {
+		for _, target := range w.dependencies[w.plan.Instances[instance].Service] {
+			core.FollowService(target)
+		}
+	}
+	store := w.machines[id].connectDiscovery(id)
+	store.Attach(core.View())
+	g.endpoints = append(g.endpoints, discovery.Config{Store: store, Machine: id, Address: w.plan.Machines[id].Address, Logger: w.logger})
+	return store.Update
+}
+
 func (g *embeddedGroup) run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, endpoint := range g.endpoints {
+		group.Go(func() error { return discovery.Serve(ctx, endpoint) })
+	}
+	group.Go(func() error { return g.driveCores(ctx) })
+	return group.Wait()
+}
+
+func (g *embeddedGroup) driveCores(ctx context.Context) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for g.err == nil {

@@ -51,15 +51,22 @@ func (w *worker) addMachine(id region.MachineID) *machine {
 	return m
 }
 
-// prepareAgent returns the function that runs the production agent of a machine.
-func (w *worker) prepareAgent(id region.MachineID) (run func(context.Context) error, err error) {
-	m, declared, store := w.addMachine(id), &w.plan.Machines[id], discovery.NewStore()
+// connectDiscovery returns the store that the machine's lookups reach, in process and over HTTP.
+func (m *machine) connectDiscovery(id region.MachineID) *discovery.Store {
+	address, store := m.worker.plan.Machines[id].Address, discovery.NewStore()
 	m.lookUpInProcess = discovery.NewLookupFunc(store, id)
-	endpoint, network := netip.AddrPortFrom(declared.Address, discovery.DefaultHTTPPort), localcluster.MachineNetwork{Source: declared.Address}
+	endpoint, network := netip.AddrPortFrom(address, discovery.DefaultHTTPPort), localcluster.MachineNetwork{Source: address}
 	m.discovery = &fasthttp.HostClient{
 		Addr: endpoint.String(), MaxIdleConnDuration: time.Hour, MaxConns: 1, MaxConnWaitTimeout: drainTimeout, NoDefaultUserAgentHeader: true,
 		Dial: func(string) (net.Conn, error) { return network.Dial(context.Background(), endpoint) },
 	}
+	return store
+}
+
+// prepareAgent returns the function that runs the production agent of a machine.
+func (w *worker) prepareAgent(id region.MachineID) (run func(context.Context) error, err error) {
+	m, declared := w.addMachine(id), &w.plan.Machines[id]
+	store, network := m.connectDiscovery(id), localcluster.MachineNetwork{Source: declared.Address}
 	return func(ctx context.Context) error {
 		return agent.Run(ctx, agent.Config{
 			Directory: w.layout.GetMachineDirectory(declared.Name), BootID: bootID, DiscoveryAddress: declared.Address,
