@@ -10,10 +10,10 @@ import sys
 
 LAYER_COUNT = 30
 SERVICES_PER_LAYER = 4
-NODE_COUNT = 3
+LEDGER_SIZE = 3
 
 addresses = sys.argv[1:]
-if len(addresses) < NODE_COUNT:
+if len(addresses) < LEDGER_SIZE:
     sys.exit(__doc__)
 hosts = [{"name": f"m{number}", "address": address, "domain": f"pd-{number}"} for number, address in enumerate(addresses, 1)]
 
@@ -34,7 +34,7 @@ def build_service(layer, index):
 manifest = {
     "version": 1,
     "region": "hosts",
-    "orchestrator": {"nodes": [{"name": f"ledger-{number}", "address": address} for number, address in enumerate(addresses[:NODE_COUNT], 1)]},
+    "orchestrator": {"nodes": [{"name": f"ledger-{number}", "address": address} for number, address in enumerate(addresses[:LEDGER_SIZE], 1)]},
     "domains": [{"name": "site", "budget_watts": 250 * len(hosts)}] + [{"name": host["domain"], "parent": "site", "budget_watts": 300} for host in hosts],
     "machines": hosts,
     "services": [build_service(layer, index) for layer in range(LAYER_COUNT) for index in range(SERVICES_PER_LAYER)],
