@@ -62,7 +62,7 @@ func newBenchCommand() *cobra.Command {
 	flags.IntVar(&config.CopyCount, "copies", 10, "times that each lookup and each upstream request is sent")
 	flags.StringVar(&config.Directory, "dir", "", "`directory` in which to keep the cluster and its log (default: a temporary one)")
 	flags.BoolVar(&config.HasUndeclaredLookups, "undeclared-lookups", false, "do not declare the services that instances look up, so that agents must ask their relays")
-	flags.BoolVar(&config.HasEmbeddedAgents, "embedded-agents", false, "run each agent's logic inside its relay, without sockets; needs --lookups 0")
+	flags.BoolVar(&config.HasEmbeddedAgents, "embedded-agents", false, "run each agent's logic inside its relay, without a connection between them")
 	flags.BoolVar(&config.IsProfiled, "profile", false, "write a CPU profile of each process to --dir")
 	flags.IntVar(&config.HostCount, "hosts", 0, "number of other hosts that run the machines; needs --listen")
 	flags.TextVar(&config.Endpoint, "listen", netip.AddrPort{}, "`ADDRESS:PORT` at which the other hosts join, without authentication")

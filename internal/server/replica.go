@@ -45,6 +45,7 @@ type Replica struct {
 	timeline    *inspect.Timeline
 
 	term          region.Term
+	ownStall      stallDetector
 	nextReadTime  clock.Instant
 	needsSnapshot bool // so that no boot replays an activation, which takes as long as restoring a snapshot
 	counts        appliedCounts
@@ -172,6 +173,9 @@ func (r *Replica) ReceiveRequest(now clock.Instant, subscriber *feed.Subscriber,
 // instant that it returns.
 func (r *Replica) Flush(now clock.Instant) clock.Instant {
 	r.publisher.Flush(now)
+	if r.ownStall.noteFlush(now, r.coordinator.IsLeading(), r.config.Coordinator.MachineTimeout) {
+		return r.ownStall.resumeTime
+	}
 	if batch := r.coordinator.ProposeBatch(now); batch != nil {
 		batch.Time = r.GetLedgerTime(now)
 		r.config.Log.Propose(r.term, batch.Encode())

@@ -16,6 +16,7 @@ import (
 	"lumen/internal/coordinator"
 	"lumen/internal/datadir"
 	"lumen/internal/history"
+	"lumen/internal/hugepage"
 	"lumen/internal/link"
 	"lumen/internal/membership"
 	"lumen/internal/plan"
@@ -69,7 +70,7 @@ func Run(ctx context.Context, config Config) error {
 	p.Logger.Info("ledger node started", "node", p.self.Name, "instance_count", len(p.getPlan().Instances))
 	group, groupCtx := errgroup.WithContext(ctx)
 	for _, run := range []func(context.Context) error{
-		p.node.Run, p.recording.Run, p.driveReplica, p.serveAgents, p.serveOperators, p.announceMembership, p.publishPlans, p.logStalls,
+		p.node.Run, p.recording.Run, p.driveReplica, hugepage.AdviseHeap, p.serveAgents, p.serveOperators, p.announceMembership, p.publishPlans, p.logStalls,
 		p.followTrust, p.announceTrust,
 	} {
 		group.Go(func() error { return run(groupCtx) })
