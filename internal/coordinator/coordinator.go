@@ -32,6 +32,7 @@ func NewConfig() Config {
 // Coordinator runs on every ledger node, so that a follower can lead without replanning. It is
 // not safe for concurrent use.
 type Coordinator struct {
+	pipeline   pipeline
 	state      *ledger.State
 	scheduler  *scheduler.Scheduler
 	liveness   *liveness
@@ -77,6 +78,7 @@ func (c *Coordinator) BecomeLeader(start ledger.TermStart) {
 func (c *Coordinator) BecomeFollower() {
 	c.isLeader, c.isInFlight, c.controls, c.trustChanges = false, false, nil, nil
 	c.inbox.clear()
+	c.pipeline = pipeline{}
 	c.endPlanChange(ErrNotLeading)
 	runCallbacks(&c.inFlightCallbacks, 0)
 	runCallbacks(&c.queuedCallbacks, 0)
@@ -161,8 +163,11 @@ func runCallbacks(callbacks *[]func(region.LedgerIndex), index region.LedgerInde
 // ProposeBatch returns the next batch to replicate, or nil. Call it after each input, and at
 // GetDeadline. It returns nil until the previous batch has been applied.
 func (c *Coordinator) ProposeBatch(now clock.Instant) *ledger.Batch {
-	if !c.isLeader || c.isInFlight {
+	if !c.isLeader || len(c.pipeline.hasDecisions) == maxBatchesInFlight {
 		return nil
+	}
+	if c.isInFlight {
+		return c.proposeReports()
 	}
 	batch := ledger.Batch{TermStart: c.termStart}
 	if c.termStart == ledger.TermContinued {
@@ -177,7 +182,7 @@ func (c *Coordinator) ProposeBatch(now clock.Instant) *ledger.Batch {
 		batch.ArmsAfterOutage = now >= c.getArmTime()
 		c.inFlightCallbacks, c.queuedCallbacks = append(c.inFlightCallbacks, c.queuedCallbacks...), nil
 	}
-	if batch.IsEmpty() {
+	if !c.pipeline.addBatch(&batch, true) {
 		return nil
 	}
 	c.isInFlight = true
@@ -186,7 +191,7 @@ func (c *Coordinator) ProposeBatch(now clock.Instant) *ledger.Batch {
 
 // GetDeadline returns when ProposeBatch may have something to propose without further input.
 func (c *Coordinator) GetDeadline() clock.Instant {
-	if !c.IsLeading() || c.isInFlight {
+	if !c.IsLeading() || c.isInFlight || len(c.pipeline.hasDecisions) == maxBatchesInFlight {
 		return clock.Never
 	}
 	return min(c.liveness.getDeadline(), c.scheduler.GetDeadline(), c.getArmTime(), c.planChange.getDeadline())
@@ -206,7 +211,7 @@ func (c *Coordinator) Apply(now clock.Instant, index region.LedgerIndex, term re
 	c.liveness.observe(now, changes)
 
 	// A leader has applied all earlier terms, so only the empty entries of consensus are not its own.
-	if c.isInFlight && !batch.IsEmpty() {
+	if c.pipeline.removeBatch(batch) {
 		c.isInFlight, c.termStart = false, ledger.TermContinued
 		runCallbacks(&c.inFlightCallbacks, index)
 		for i := range c.inbox.proposed {
