@@ -32,7 +32,6 @@ func NewConfig() Config {
 // Coordinator runs on every ledger node, so that a follower can lead without replanning. It is
 // not safe for concurrent use.
 type Coordinator struct {
-	pipeline   pipeline
 	state      *ledger.State
 	scheduler  *scheduler.Scheduler
 	liveness   *liveness
@@ -78,7 +77,6 @@ func (c *Coordinator) BecomeLeader(start ledger.TermStart) {
 func (c *Coordinator) BecomeFollower() {
 	c.isLeader, c.isInFlight, c.controls, c.trustChanges = false, false, nil, nil
 	c.inbox.clear()
-	c.pipeline = pipeline{}
 	c.endPlanChange(ErrNotLeading)
 	runCallbacks(&c.inFlightCallbacks, 0)
 	runCallbacks(&c.queuedCallbacks, 0)
@@ -163,11 +161,8 @@ func runCallbacks(callbacks *[]func(region.LedgerIndex), index region.LedgerInde
 // ProposeBatch returns the next batch to replicate, or nil. Call it after each input, and at
 // GetDeadline. It returns nil until the previous batch has been applied.
 func (c *Coordinator) ProposeBatch(now clock.Instant) *ledger.Batch {
-	if !c.isLeader || len(c.pipeline.hasDecisions) == maxBatchesInFlight {
+	if !c.isLeader || c.isInFlight {
 		return nil
-	}
-	if c.isInFlight {
-		return c.proposeReports()
 	}
 	batch := ledger.Batch{TermStart: c.termStart}
 	if c.termStart == ledger.TermContinued {
@@ -182,7 +177,7 @@ func (c *Coordinator) ProposeBatch(now clock.Instant) *ledger.Batch {
 		batch.ArmsAfterOutage = now >= c.getArmTime()
 		c.inFlightCallbacks, c.queuedCallbacks = append(c.inFlightCallbacks, c.queuedCallbacks...), nil
 	}
-	if !c.pipeline.addBatch(&batch, true) {
+	if batch.IsEmpty() {
 		return nil
 	}
 	c.isInFlight = true
@@ -191,7 +186,7 @@ func (c *Coordinator) ProposeBatch(now clock.Instant) *ledger.Batch {
 
 // GetDeadline returns when ProposeBatch may have something to propose without further input.
 func (c *Coordinator) GetDeadline() clock.Instant {
-	if !c.IsLeading() || c.isInFlight || len(c.pipeline.hasDecisions) == maxBatchesInFlight {
+	if !c.IsLeading() || c.isInFlight {
 		return clock.Never
 	}
 	return min(c.liveness.getDeadline(), c.scheduler.GetDeadline(), c.getArmTime(), c.planChange.getDeadline())
@@ -211,7 +206,7 @@ func (c *Coordinator) Apply(now clock.Instant, index region.LedgerIndex, term re
 	c.liveness.observe(now, changes)
 
 	// A leader has applied all earlier terms, so only the empty entries of consensus are not its own.
-	if c.pipeline.removeBatch(batch) {
+	if c.isInFlight && !batch.IsEmpty() {
 		c.isInFlight, c.termStart = false, ledger.TermContinued
 		runCallbacks(&c.inFlightCallbacks, index)
 		for i := range c.inbox.proposed {
