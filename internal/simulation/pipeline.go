@@ -2,6 +2,9 @@ package simulation
 
 import "sync"
 
+// Chunk sizes, in events and in entries. The observer is drained in every simulated second.
+const observerChunkSize, followerChunkSize = 256, 4096
+
 // pipeline passes items to consume in order. Full chunks run on another goroutine, one at a time, so
 // consume may touch only state that the producer leaves alone until drain returns.
 type pipeline[T any] struct {

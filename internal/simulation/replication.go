@@ -100,7 +100,7 @@ type committedEntry struct {
 
 func newFollower(restoreReplica func() *coordinator.Coordinator) *follower {
 	getReplica := sync.OnceValue(restoreReplica)
-	return &follower{getReplica, pipeline[committedEntry]{chunkSize: 4096, consume: func(entry *committedEntry) {
+	return &follower{getReplica, pipeline[committedEntry]{chunkSize: followerChunkSize, consume: func(entry *committedEntry) {
 		getReplica().Apply(entry.time, entry.index, entry.term, entry.batch)
 	}}}
 }

@@ -122,7 +122,7 @@ func newSimulator(config Config) *simulator {
 			Trace: config.Trace, History: config.History, Recorder: config.Recorder,
 		}),
 	}
-	s.unobserved = pipeline[history.Event]{chunkSize: 256, consume: s.observeEvent}
+	s.unobserved = pipeline[history.Event]{chunkSize: observerChunkSize, consume: s.observeEvent}
 	s.emulator = emulation.New(emulation.Config{
 		Plan: s.plan, Scenario: config.Scenario, Speed: 1, Record: s.recordEvent, Report: s.reportState,
 	})
