@@ -35,10 +35,15 @@ type Infeasibility struct {
 func (i Infeasibility) String() string { return fmt.Sprintf("%v: %s", i.Location, i.Message) }
 
 type feasibilityChecker struct {
-	declared        *manifest.Manifest
+	declared        *manifest.Manifest // may be nil
 	compiled        *plan.Plan
 	tightestDomains []*plan.Domain // by machine
 	findings        []Infeasibility
+}
+
+// FindPlanInfeasibilities checks the plan of a running cluster. Its findings have no Location.
+func FindPlanInfeasibilities(compiled *plan.Plan) []Infeasibility {
+	return findInfeasibilities(nil, compiled)
 }
 
 func findInfeasibilities(declared *manifest.Manifest, compiled *plan.Plan) []Infeasibility {
@@ -58,17 +63,23 @@ func findInfeasibilities(declared *manifest.Manifest, compiled *plan.Plan) []Inf
 }
 
 func (c *feasibilityChecker) reportDomain(kind InfeasibilityKind, id int, format string, arguments ...any) {
-	domain := &c.declared.Domains[id]
+	domain, location := &c.compiled.Domains[id], Location{}
+	if c.declared != nil {
+		location = Location(c.declared.Domains[id].Position)
+	}
 	c.findings = append(c.findings, Infeasibility{
-		Kind: kind, Domain: domain.Name, Location: Location(domain.Position),
+		Kind: kind, Domain: domain.Name, Location: location,
 		Message: fmt.Sprintf("domain %q: %s", domain.Name, fmt.Sprintf(format, arguments...)),
 	})
 }
 
 func (c *feasibilityChecker) reportService(kind InfeasibilityKind, id region.ServiceID, format string, arguments ...any) {
-	service := &c.declared.Services[id]
+	service, location := &c.compiled.Services[id], Location{}
+	if c.declared != nil {
+		location = Location(c.declared.Services[id].Position)
+	}
 	c.findings = append(c.findings, Infeasibility{
-		Kind: kind, Service: service.Name, Location: Location(service.Position),
+		Kind: kind, Service: service.Name, Location: location,
 		Message: fmt.Sprintf("service %q: %s", service.Name, fmt.Sprintf(format, arguments...)),
 	})
 }
@@ -115,7 +126,7 @@ func sumSteadyLoads(compiled *plan.Plan) []steadyLoad {
 	direct := slices.Repeat([]steadyLoad{{minSurge: noSurge}}, len(compiled.Domains))
 	subtrees := slices.Clone(direct)
 	for _, instance := range compiled.Instances {
-		if service := &compiled.Services[instance.Service]; service.Admission == plan.Admitted && service.Type != manifest.TypeOneshot {
+		if service := &compiled.Services[instance.Service]; !instance.IsRemoved && service.Admission == plan.Admitted && service.Type != manifest.TypeOneshot {
 			direct[compiled.Machines[instance.Machine].Domain].addLoad(steadyLoad{service.RunWatts, service.StartWatts - service.RunWatts})
 		}
 	}

@@ -84,9 +84,7 @@ func init() {
 		registerCommand(declared.buildCommand)
 	}
 	registerCommand(func() *cobra.Command {
-		command := &cobra.Command{Use: "budget", Short: "Change power budgets"}
-		command.AddCommand(setBudgetCommand.buildCommand())
-		return command
+		return newCommandGroup("budget", "Change power budgets", setBudgetCommand.buildCommand())
 	})
 }
 

@@ -89,7 +89,7 @@ func (f *drillFlags) loadConfig(arguments []string) (config drill.Config, err er
 	}
 	config = drill.Config{
 		Speed: clock.Speed(f.speed), Services: child.ServiceMode(f.services), SingleThreadedFakes: f.singleThreadedFakes,
-		Directory: f.directory, EmptyLedger: f.emptyLedger, Policy: f.policy,
+		Directory: f.directory, EmptyLedger: f.emptyLedger, Policy: f.policy, KeepsChecking: f.keep,
 		AgentsPerProcess: f.agentsPerProcess, AgentOptions: f.agentOptions,
 	}
 	if len(arguments) == 0 {
@@ -162,6 +162,8 @@ func (f *drillFlags) runDrill(command *cobra.Command, config drill.Config) (err 
 	if err == nil && f.keep {
 		fmt.Fprint(command.ErrOrStderr(), "\nThe dashboard is at ", proxy.URL, formatKeepInstructions(running))
 		<-ctx.Done()
+		result.Report = running.GetVerdict()
+		fmt.Fprint(command.ErrOrStderr(), "\nIncluding the time for which the cluster was kept:\n", result.FormatViolations())
 	}
 	if err == nil && result.HasFindings() {
 		return errFindings

@@ -121,6 +121,9 @@ func TestDrillKeepPrintsWorkingCommands(t *testing.T) {
 	testsupport.WaitUntil(t, drilltest.Timeout, func() bool { return len(listDrillProcesses(t, temporaryDirectory)) == 0 })
 
 	manifestPath := command.Args[2]
+	if output, err := os.ReadFile(filepath.Join(filepath.Dir(manifestPath), "stderr")); !regexp.MustCompile(`was kept:\nviolations +0 `).Match(output) {
+		t.Errorf("standard error = %s, %v; expected a final count of 0 violations", output, err)
+	}
 	for _, recordPath := range []string{historyPath, tracePath} {
 		if output, err := exec.Command("lumen", "verify", manifestPath, recordPath).CombinedOutput(); err != nil {
 			t.Errorf("lumen verify %s: %v\n%s", recordPath, err, output)

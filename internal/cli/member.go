@@ -4,13 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 
 	"lumen/client"
 	"lumen/internal/repair"
 )
+
+// leaderNoticeDelay is the time after which a command on a terminal says that it waits for a leader.
+const leaderNoticeDelay = 2 * time.Second
 
 func init() { registerCommand(newMemberCommand) }
 
@@ -28,6 +33,13 @@ func connectLeaderWithin(command *cobra.Command, defaultTimeout time.Duration, r
 	return connectOperator(command, func(operator *client.Operator, arguments []string) error {
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
 		defer cancel()
+		if term.IsTerminal(int(os.Stderr.Fd())) {
+			defer time.AfterFunc(leaderNoticeDelay, func() {
+				if status, err := operator.GetLedgerStatus(ctx); err == nil && status.Leader == "" && ctx.Err() == nil {
+					command.PrintErrf("No leader answers; waiting up to --timeout %v. lumen status says why.\n", *timeout)
+				}
+			}).Stop()
+		}
 		err := run(ctx, operator, arguments)
 		if errors.Is(err, context.DeadlineExceeded) {
 			return fmt.Errorf("no leader answered within --timeout %v; lumen status says why, and this command is safe to repeat", *timeout)

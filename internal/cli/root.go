@@ -44,7 +44,28 @@ func newRootCommand() *cobra.Command {
 		root.AddCommand(constructor())
 	}
 	addNameCompletion(root)
+	addUsageToErrors(root)
 	return root
+}
+
+// addUsageToErrors makes command and its subcommands show their usage when they reject their arguments.
+func addUsageToErrors(command *cobra.Command) {
+	usage := "\nusage: " + command.UseLine()
+	if command.HasSubCommands() {
+		usage = ""
+	}
+	for _, subcommand := range command.Commands() {
+		addUsageToErrors(subcommand)
+		usage += "\nusage: " + subcommand.UseLine()
+	}
+	if validateArguments := command.Args; validateArguments != nil {
+		command.Args = func(_ *cobra.Command, arguments []string) error {
+			if err := validateArguments(command, arguments); err != nil {
+				return fmt.Errorf("%w%s", err, usage)
+			}
+			return nil
+		}
+	}
 }
 
 // newCommandGroup returns a parent of subcommands. Unlike Cobra's default, it rejects an unknown one.

@@ -2,10 +2,12 @@ package control
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"lumen/internal/ledger"
 	"lumen/internal/region"
+	"lumen/internal/target"
 )
 
 // maxListedNames bounds the services that one sentence names.
@@ -56,15 +58,16 @@ func DescribeEffect(state *ledger.State, command *ledger.Control) (effect Effect
 
 // instanceCounts describes the instances that a control applies to.
 type instanceCounts struct {
-	total, open, silent, unready, held, failed int
-	watts                                      region.Milliwatts
-	services                                   []region.ServiceID // in order of first appearance
-	totalByService, readyByService             []int
+	total, open, silent, unready, held, failed    int
+	watts                                         region.Milliwatts
+	services                                      []region.ServiceID // in order of first appearance
+	totalByService, readyByService, heldByService []int
 }
 
 func countInstances(state *ledger.State, command *ledger.Control) instanceCounts {
 	compiled := state.Plan()
-	counts := instanceCounts{totalByService: make([]int, len(compiled.Services)), readyByService: make([]int, len(compiled.Services))}
+	serviceCount := len(compiled.Services)
+	counts := instanceCounts{totalByService: make([]int, serviceCount), readyByService: make([]int, serviceCount), heldByService: make([]int, serviceCount)}
 	for id := range state.ListControlledInstances(command) {
 		record, placement := state.GetInstance(id), compiled.Instances[id]
 		if counts.totalByService[placement.Service]++; counts.totalByService[placement.Service] == 1 {
@@ -78,6 +81,7 @@ func countInstances(state *ledger.State, command *ledger.Control) instanceCounts
 		incrementIf(&counts.silent, record.Phase.IsOpen() && !isConfirmed)
 		incrementIf(&counts.unready, record.Phase.IsOpen() && !record.Phase.IsReady())
 		incrementIf(&counts.held, record.IsHeld())
+		incrementIf(&counts.heldByService[placement.Service], record.IsHeld())
 		incrementIf(&counts.failed, record.Failures > 0)
 	}
 	return counts
@@ -100,27 +104,47 @@ func describeInstanceControl(state *ledger.State, command *ledger.Control) (effe
 		effect.Summary = fmt.Sprintf("holds %s of %s; ends the %d that run, %s, which frees %s W",
 			formatCount(counts.total, "instance"), formatServices(state, counts.services), counts.open, order, counts.watts)
 		var lost []region.ServiceID
+		isPartial := command.Target.Kind != target.Region && command.Target.Kind != target.Service
 		for _, id := range counts.services {
 			service, ready := &state.Plan().Services[id], state.ReadySet()
-			if counts.totalByService[id] < len(service.Instances) && ready.IsServiceReady(id) && ready.CountReady(id)-counts.readyByService[id] < service.MinReady {
+			if isPartial && ready.IsServiceReady(id) && ready.CountReady(id)-counts.readyByService[id] < service.MinReady {
 				lost = append(lost, id)
 			}
 		}
-		effect.addWarning(len(lost) > 0, "the instances that remain leave %s below min_ready", formatServices(state, lost))
+		effect.addWarning(len(lost) > 0, "this leaves %s below min_ready", formatServices(state, lost))
 		effect.addWarning(counts.silent > 0, "silent machines hold %s, which end only when those return", formatCount(counts.silent, "grant"))
 	case ledger.ActionStart:
 		effect.Summary = "releases " + formatCount(counts.held, "held instance")
+		if counts.held > 0 {
+			effect.Summary += " of " + formatServices(state, slices.DeleteFunc(slices.Clone(counts.services), func(id region.ServiceID) bool { return counts.heldByService[id] == 0 }))
+		}
+		effect.addWarning(counts.held == 0, "no stop order holds the target; if it is not ready, lumen explain says why")
+		awaited := listAwaitedServices(state, &counts)
+		effect.addWarning(len(awaited) > 0, "they still wait for %s below min_ready; lumen explain says why", formatServices(state, awaited))
 	default:
 		effect.Summary = "clears the failed attempts and the backoff of " + formatCount(counts.failed, "instance")
 		if command.IsForced {
 			effect.Summary += fmt.Sprintf("; restarts the %d that run and are not ready", counts.unready)
 		}
 		effect.addWarning(!command.IsForced && counts.unready > 0, "leaves %s running and not ready; --force restarts those", formatCount(counts.unready, "instance"))
+		effect.addWarning(counts.failed+counts.unready+counts.held == 0, "no instance of the target has failed; if it is not ready, lumen explain says why")
 		effect.addWarning(counts.held > 0, "a stop order holds %s until lumen start", formatCount(counts.held, "instance"))
 	}
 	effect.addWarning(command.Action != ledger.ActionStop && state.IsPaused(), "nothing starts until lumen resume")
 	effect.addWarning(counts.total == 0, "the target has no instance on a machine that Lumen supervises")
 	return effect
+}
+
+// listAwaitedServices returns the hard dependencies of the held instances that are below min_ready and
+// of which a start releases nothing.
+func listAwaitedServices(state *ledger.State, counts *instanceCounts) (awaited []region.ServiceID) {
+	for _, edge := range state.Plan().Edges {
+		if !edge.Soft && counts.heldByService[edge.From] > 0 && counts.heldByService[edge.To] == 0 && !state.ReadySet().IsServiceReady(edge.To) {
+			awaited = append(awaited, edge.To)
+		}
+	}
+	slices.Sort(awaited)
+	return slices.Compact(awaited)
 }
 
 func describeFence(state *ledger.State, command *ledger.Control) (effect Effect) {
@@ -146,6 +170,9 @@ func formatCount(count int, noun string) string {
 }
 
 func formatServices(state *ledger.State, services []region.ServiceID) string {
+	if len(services) == 0 {
+		return "0 services"
+	}
 	var names []string
 	for _, id := range services[:min(len(services), maxListedNames)] {
 		names = append(names, state.Plan().Services[id].Name)

@@ -49,8 +49,10 @@ func CheckAgents(reports []client.HostReport, planRevision string) []client.Chec
 func checkLedger(status *client.Status) client.Check {
 	var findings []string
 	failed := "the ledger works, with less tolerance for failures"
+	repair := "Replace a lost node with lumen member remove and lumen member add."
 	if status.Progress == nil {
 		failed, findings = "the ledger cannot grant starts", []string{"no leader has current data"}
+		repair = "If most nodes are lost permanently, see lumen recover --help."
 	}
 	for _, node := range status.Nodes {
 		if node.Problem != "" {
@@ -59,7 +61,7 @@ func checkLedger(status *client.Status) client.Check {
 	}
 	return rule{
 		"ledger", fmt.Sprintf("%s leads, and %d of %[2]d nodes answer", status.Leader, len(status.Nodes)), failed,
-		"Check systemctl status lumen-server on each listed host. Replace a lost node with lumen member remove and lumen member add.",
+		"Check systemctl status lumen-server on each listed host. " + repair,
 	}.buildCheck(findings)
 }
 

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"lumen/client"
+	"lumen/internal/analysis"
+	"lumen/internal/column"
 	"lumen/internal/datadir"
 	"lumen/internal/plan"
 )
@@ -31,6 +33,14 @@ func CheckAdmissions(compiled *plan.Plan) client.Check {
 		"services", "no service is refused", fmt.Sprintf("services would not start: %d refused, %d blocked", len(findings), blockedCount),
 		"lumen explain SERVICE shows the cycle. Make one of its edges soft in the manifest, and run lumen apply.",
 	}.buildCheck(findings)
+}
+
+// CheckFeasibility fails if no order of starts can start every admitted instance, as lumen check does.
+func CheckFeasibility(compiled *plan.Plan) client.Check {
+	return rule{
+		"feasibility", "no budget or start limit rules out an instance", "some instances cannot start in any order",
+		"Use lumen budget set if the supply allows it. Otherwise change the manifest, and run lumen apply.",
+	}.buildCheck(column.Map(analysis.FindPlanInfeasibilities(compiled), func(found analysis.Infeasibility) string { return found.Message }))
 }
 
 // CheckNodeDomains fails if ledger nodes share a power domain. A node's domain is that of the

@@ -87,7 +87,7 @@ func (d *Drill) finish() (result rehearsal.Result, err error) {
 		d.runTick()
 		d.monitor.flush()
 		d.isFinished = true
-		result, err = d.monitor.finish()
+		result, err = d.monitor.finish(d.config.KeepsChecking)
 	})
 	return result, err
 }

@@ -18,6 +18,7 @@ import (
 	"lumen/internal/rehearsal"
 	"lumen/internal/scenario"
 	"lumen/internal/scheduler"
+	"lumen/internal/verify"
 )
 
 // The range of Config.Speed.
@@ -47,6 +48,8 @@ type Config struct {
 	Executable string
 	// EmptyLedger starts from new disks instead of those of a running region whose power was cut.
 	EmptyLedger bool
+	// KeepsChecking leaves the checker running after Wait, for GetVerdict.
+	KeepsChecking bool
 	// MapAllAddresses moves addresses inside 127.0.0.0/8 to a free block too.
 	MapAllAddresses bool
 	// LedgerManifest makes a deliberately wrong run: the cluster obeys it, while the checker and the
@@ -114,7 +117,7 @@ func Start(ctx context.Context, config Config) (*Drill, error) {
 }
 
 // Wait returns the result once the faults have been played and the region has recovered or stalled.
-// The cluster keeps running, unobserved. If ctx ends first, the trace and the history are complete
+// The cluster keeps running, unmeasured. If ctx ends first, the trace and the history are complete
 // up to then. Call it at most once.
 func (d *Drill) Wait(ctx context.Context) (rehearsal.Result, error) {
 	err := d.awaitEnd(ctx)
@@ -123,6 +126,12 @@ func (d *Drill) Wait(ctx context.Context) (rehearsal.Result, error) {
 	}
 	result, finishErr := d.finish()
 	return result, errors.Join(err, finishErr)
+}
+
+// GetVerdict returns the checker's report on the events that were recorded before the call.
+func (d *Drill) GetVerdict() verify.Report {
+	d.execute(d.monitor.flush)
+	return d.monitor.getVerdict()
 }
 
 // Close kills every process of the drill and removes its temporary files. It is the last call.

@@ -9,6 +9,7 @@ import (
 	"lumen/internal/history"
 	"lumen/internal/region"
 	"lumen/internal/rehearsal"
+	"lumen/internal/verify"
 )
 
 // maxQueuedBatches holds tens of seconds of a full-size drill's events.
@@ -30,6 +31,7 @@ type eventQueue struct {
 	observer       *rehearsal.Observer
 	timing         *timing.Collector
 	isFinished     bool
+	keepsChecking  bool
 	trippedDomains []region.DomainID // not cut yet
 	maxLag         time.Duration
 }
@@ -50,12 +52,14 @@ func startEventQueue(observer *rehearsal.Observer, collector *timing.Collector) 
 func (q *eventQueue) observeEvents(events []history.Event) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.isFinished || len(events) == 0 {
+	if q.isFinished && !q.keepsChecking || len(events) == 0 {
 		return
 	}
 	q.maxLag = max(q.maxLag, clock.Now().Sub(events[0].Time))
 	for _, event := range events {
-		q.timing.Observe(event)
+		if !q.isFinished {
+			q.timing.Observe(event)
+		}
 		q.trippedDomains = append(q.trippedDomains, q.observer.Observe(event)...)
 	}
 }
@@ -80,9 +84,15 @@ func (q *eventQueue) checkCompletion() (isComplete bool, stallDeadline clock.Ins
 	return len(q.trippedDomains) == 0 && q.observer.IsComplete(), q.observer.GetStallDeadline()
 }
 
-func (q *eventQueue) finish() (rehearsal.Result, error) {
+func (q *eventQueue) finish(keepsChecking bool) (rehearsal.Result, error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.isFinished = true
+	q.isFinished, q.keepsChecking = true, keepsChecking
 	return q.observer.Finish(clock.Now())
+}
+
+func (q *eventQueue) getVerdict() verify.Report {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.observer.GetVerdict()
 }

@@ -164,9 +164,17 @@ func (d *Diagnosis) describeOutage(found *blocker, name string) (string, []clien
 		summary = formatText("all %d machines of domain %s have been silent for %s", d.byDomain[found.subject].machines.Total, name, silence)
 	}
 	if !found.isOverdue {
-		summary += ", and may still be booting"
+		return summary + ", and may still be booting", nil
 	}
-	return summary, d.listOutageRemedies(found)
+	if found.kind == darkMachine && d.isFenced(found) {
+		summary += ", and is fenced"
+	}
+	needed := d.listNeededInstances(found.obstacle)
+	if len(needed) > 0 {
+		service := d.plan.GetService(needed[0])
+		summary += formatText("; that keeps %s below min_ready %d", service.Name, service.MinReady)
+	}
+	return summary, d.listOutageRemedies(found, needed)
 }
 
 func (d *Diagnosis) describeSlowStart(found *blocker, _ string) (string, []client.Remedy) {

@@ -143,9 +143,9 @@ func (d *Diagnosis) diagnoseService(id region.ServiceID) {
 		}
 	}
 
-	// min_ready is reached through the instances with the least serious obstacles.
+	// min_ready is reached through the instances whose obstacles are the cheapest to remove.
 	slices.SortStableFunc(found, func(a, b blockerIndex) int {
-		return cmp.Compare(d.blockers[a].getSeverity(), d.blockers[b].getSeverity())
+		return cmp.Compare(d.blockers[a].getRepairCost(), d.blockers[b].getRepairCost())
 	})
 	missingCount := service.MinReady - d.state.ReadySet().CountReady(id)
 	for _, index := range found {
@@ -235,19 +235,20 @@ func (d *Diagnosis) chooseWorse(current, other wait, instance region.InstanceID)
 // markStalls exempts the dead machines and broken instances that any large region has: those that
 // keep no service below min_ready, while they are fenced or within the 1% that serving does not need.
 func (d *Diagnosis) markStalls() {
-	isFenced := func(found *blocker) bool {
-		return (found.kind == darkMachine || found.kind == darkDomain) && d.state.GetMachine(d.plan.Instances[found.instance].Machine).IsFenced
-	}
 	overdueCount := 0
 	for _, found := range d.blockers {
-		if found.isOverdue && !isFenced(&found) {
+		if found.isOverdue && !d.isFenced(&found) {
 			overdueCount += found.instanceCount
 		}
 	}
 	isTolerable := float64(overdueCount) <= (1-forecast.ServingRatio)*float64(d.region.Total)
 	for index := range d.blockers {
 		found := &d.blockers[index]
-		isExempt := isTolerable && found.isBreakage() || isFenced(found)
+		isExempt := isTolerable && found.isBreakage() || d.isFenced(found)
 		found.isStall = found.isOverdue && (found.serviceCount > 0 || found.instanceCount > 0 && !isExempt)
 	}
+}
+
+func (d *Diagnosis) isFenced(found *blocker) bool {
+	return found.isOutage() && d.state.GetMachine(d.plan.Instances[found.instance].Machine).IsFenced
 }

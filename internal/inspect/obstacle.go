@@ -57,6 +57,17 @@ func (o obstacle) getSeverity() int {
 	return int(o.kind)
 }
 
+// getRepairCost is the severity, except that a dead machine ranks last: it is the cause of a service's
+// wait only if the instances on live machines are too few.
+func (o obstacle) getRepairCost() int {
+	if o.isOverdue && o.isOutage() {
+		return 2 * int(obstacleKindCount)
+	}
+	return o.getSeverity()
+}
+
+func (o obstacle) isOutage() bool { return o.kind == darkMachine || o.kind == darkDomain }
+
 // isAbnormal reports whether the obstacle is more than a queue.
 func (o obstacle) isAbnormal() bool { return o.getSeverity() >= int(softDependency) }
 
@@ -159,6 +170,8 @@ func (d *Diagnosis) findPowerObstacle(domain region.DomainID, startWatts region.
 	found := obstacle{budget, d.hasStopped(sum), uint32(domain)}
 	if sum.slack <= 0 && sum.strandedWatts > sum.startingWatts && d.state.GetDraw(domain)-sum.strandedWatts+startWatts <= d.state.GetBudget(domain) {
 		found.kind = strandedPower
+		// Without a start or warmup that will end, only the silent machine can free power.
+		found.isOverdue = found.isOverdue || sum.startingWatts == 0 && d.machines[sum.strandedMachine].outage.isOverdue
 	}
 	return found
 }

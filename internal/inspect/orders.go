@@ -40,7 +40,7 @@ func (d *Diagnosis) describeGateWait(id region.MachineID) string {
 	case d.byMachine[id].machines.Confirmed == 0 || machine.Owner == ledger.OwnerScheduler:
 		return ""
 	case machine.Owner == ledger.OwnerLumen:
-		return "until lumen handover"
+		return "until lumen handover; only the normal scheduler waits for it"
 	case d.state.IsStandby():
 		return "after a reboot, until the other machines have been heard or a wider outage is found"
 	default:

@@ -65,37 +65,45 @@ func (d *Diagnosis) newFenceRemedy(outage obstacle) client.Remedy {
 	return newRemedy("only after checking that "+subject.Name+" is powered off", subject.Name+" is powered off", "fence", subject.Target)
 }
 
-// listOutageRemedies moves the instances without which their services stay below min_ready. An open
-// grant must be fenced first, or the instance could run twice.
-func (d *Diagnosis) listOutageRemedies(found *blocker) (remedies []client.Remedy) {
-	if !found.isOverdue {
-		return nil
-	}
-	outage := getOutageTarget(found.obstacle)
-	name := outage.GetName(d.plan)
-	replan := newApplyRemedy("placing its instances elsewhere and removing its machines", name+" is dark")
-	replan.Condition = "if " + name + " cannot be powered on, " + replan.Condition
-	needsFence, movedCounts := false, map[region.ServiceID]int{}
-	var chosen []region.MachineID
-	for id := range outage.ListInstances(d.plan) {
+// listNeededInstances returns the instances of an outage without which their services stay below
+// min_ready, and at most maxRemedies+1.
+func (d *Diagnosis) listNeededInstances(outage obstacle) (needed []region.InstanceID) {
+	neededCounts := map[region.ServiceID]int{}
+	for id := range getOutageTarget(outage).ListInstances(d.plan) {
 		service := d.plan.Instances[id].Service
-		if sum := &d.byService[service]; sum.Total-sum.OnSilentMachines+movedCounts[service] >= d.plan.Services[service].MinReady {
+		if sum := &d.byService[service]; d.plan.Instances[id].IsRemoved || sum.Total-sum.OnSilentMachines+neededCounts[service] >= d.plan.Services[service].MinReady {
 			continue
 		}
+		neededCounts[service]++
+		if needed = append(needed, id); len(needed) > maxRemedies {
+			break
+		}
+	}
+	return needed
+}
+
+// listOutageRemedies moves the needed instances. An open grant must be fenced first, or the instance
+// could run twice. If none is needed, a fence alone ends the stall.
+func (d *Diagnosis) listOutageRemedies(found *blocker, needed []region.InstanceID) (remedies []client.Remedy) {
+	name := getOutageTarget(found.obstacle).GetName(d.plan)
+	replan := newApplyRemedy("placing its instances elsewhere and removing its machines", name+" is dark")
+	replan.Condition = "if " + name + " cannot be powered on, " + replan.Condition
+	needsFence := len(needed) == 0 && !d.isFenced(found)
+	var chosen []region.MachineID
+	for _, id := range needed {
 		destination, exists := d.findDestination(id, chosen)
 		if !exists || len(chosen) == maxRemedies {
 			return []client.Remedy{replan}
 		}
-		movedCounts[service]++
 		chosen, needsFence = append(chosen, destination), needsFence || d.state.GetInstance(id).Phase.IsOpen()
 		remedies = append(remedies, newRemedy("if "+name+" cannot be powered on; the instance's local data stays behind", name+" is dark",
 			"move", d.plan.FormatInstance(id), d.plan.Machines[destination].Name))
 	}
+	if len(needed) == 0 {
+		remedies = append(remedies, replan)
+	}
 	if needsFence {
 		remedies = slices.Insert(remedies, 0, d.newFenceRemedy(found.obstacle))
-	}
-	if len(remedies) == 0 {
-		return []client.Remedy{replan}
 	}
 	return remedies
 }

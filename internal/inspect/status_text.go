@@ -10,7 +10,7 @@ import (
 )
 
 // These keep the status of any region on one screen.
-const maxBlockerRows, maxDomainRows, maxAlarmRows = 5, 5, 3
+const maxBlockerRows, maxDomainRows, maxAlarmRows, maxRemedyRows = 5, 5, 3, 2
 
 // WriteStatus prints a status for a terminal.
 func WriteStatus(output io.Writer, status *client.Status) error {
@@ -22,6 +22,7 @@ func WriteStatus(output io.Writer, status *client.Status) error {
 		text.writeLine("Region %s: UNKNOWN. %s leads, and has no current data yet.", status.Region, status.Leader)
 	default:
 		text.writeLine("Region %s: NO LEADER answers. Without one nothing starts, and lookups wait.", status.Region)
+		text.writeLine("Power on the hosts named below, and check lumen server there. If most are lost permanently, see lumen recover --help.")
 	}
 	if old := status.LastKnown; old != nil {
 		text.writeLine("\n%s", describeOldSource(old.Source))
@@ -48,6 +49,9 @@ func writeProgress(text textWriter, regionName string, progress *client.Progress
 	text.writeLine("Instances:\t%s", formatInstanceCounts(progress.Instances))
 	text.writeLine("Machines:\t%s", formatMachineCounts(progress.Machines))
 	for _, hold := range progress.Holds {
+		if slices.ContainsFunc(progress.Blockers[:min(len(progress.Blockers), maxBlockerRows)], func(row client.Blocker) bool { return row.Summary == hold.Summary }) {
+			continue
+		}
 		text.writeLine("Hold:\t%s", hold.Summary)
 		text.writeRemedies("\t", hold.Remedies[:min(len(hold.Remedies), 1)])
 	}
@@ -68,7 +72,7 @@ func formatHeadline(progress *client.Progress) string {
 	switch {
 	case progress.State != client.StateRecovering && progress.State != client.StateStalled:
 		return headline
-	case progress.ReadyPerSecond > 0:
+	case progress.ReadyPerSecond > 0 && progress.State == client.StateRecovering:
 		return formatText("%s. %s elapsed; %.0f instances became ready per minute.", headline, formatSeconds(progress.ElapsedSeconds), 60*progress.ReadyPerSecond)
 	default:
 		return formatText("%s. %s elapsed; nothing became ready for %s.", headline, formatSeconds(progress.ElapsedSeconds), formatSeconds(progress.IdleSeconds))
@@ -95,9 +99,14 @@ func writeBlockers(text textWriter, progress *client.Progress) {
 		return
 	}
 	text.writeLine("\nWAITING\tSERVICES\tBLOCKER")
-	for _, row := range progress.Blockers[:min(len(progress.Blockers), maxBlockerRows)] {
+	for index, row := range progress.Blockers[:min(len(progress.Blockers), maxBlockerRows)] {
 		text.writeLine("%d\t%d\t%s%s", row.WaitingInstances, row.WaitingServices, formatStallMark(row.IsStall), row.Summary)
-		text.writeRemedies("\t\t", row.Remedies[:min(len(row.Remedies), 2)])
+		if index == 0 || len(row.Remedies) <= maxRemedyRows {
+			text.writeRemedies("\t\t", row.Remedies)
+			continue
+		}
+		text.writeRemedies("\t\t", row.Remedies[:maxRemedyRows])
+		text.writeLine("\t\tand %d more: see lumen explain %s", len(row.Remedies)-maxRemedyRows, row.Subject.Target)
 	}
 	text.writeOmittedCount(progress.BlockerCount - maxBlockerRows)
 }

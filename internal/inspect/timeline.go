@@ -16,6 +16,8 @@ const (
 	ticksPerSecond = 10
 	// maxStartSamples bounds the recent starts from which the forecast learns how instances vary.
 	maxStartSamples = 1 << 15
+	// replayThreshold is the gain of ledger time on the node's clock from which entries count as replayed.
+	replayThreshold = time.Second
 )
 
 // tick is scenario time since a Timeline's origin. It has 32 bits to keep a capture short, and
@@ -54,11 +56,14 @@ type Timeline struct {
 	speed       clock.Speed
 	isStarting  bitset.BitSet
 	sampleCount int
+	// ledgerOrigin is the ledger time at origin, as far as the entries so far show it.
+	ledgerOrigin  time.Duration
+	recoveryIndex region.LedgerIndex
 }
 
 // NewTimeline returns the timeline of state. Every later change of state must be passed to Observe.
 func NewTimeline(now clock.Instant, state *ledger.State, speed clock.Speed) *Timeline {
-	t := &Timeline{origin: now, speed: speed}
+	t := &Timeline{origin: now, speed: speed, ledgerOrigin: state.Time(), recoveryIndex: state.RecoveryStart().Index}
 	t.extendToPlan(0, state)
 	return t
 }
@@ -83,6 +88,7 @@ func (t *Timeline) extendToPlan(now tick, state *ledger.State) {
 func (t *Timeline) Observe(instant clock.Instant, state *ledger.State, changes *ledger.Changes) {
 	now := t.getTick(instant)
 	t.extendToPlan(now, state)
+	t.discardOldStarts(instant, state)
 	if changes.TermStarted || changes.BudgetChanged || changes.ModeChanged {
 		t.resumeTime = now
 	}
@@ -106,6 +112,20 @@ func (t *Timeline) Observe(instant clock.Instant, state *ledger.State, changes *
 			seen.bootIndex, seen.bootTime = machine.BootIndex, now
 			seen.bootSeconds = float32(max(now.getSecondsSince(seen.silenceTime), 1))
 		}
+	}
+}
+
+// discardOldStarts keeps two kinds of start from the forecast: replayed ones, which take no time on
+// this node's clock, and those of an earlier recovery, whose durations the ledger has recorded.
+func (t *Timeline) discardOldStarts(now clock.Instant, state *ledger.State) {
+	if ledgerOrigin := state.Time() - now.Sub(t.origin); ledgerOrigin >= t.ledgerOrigin+replayThreshold {
+		t.ledgerOrigin = ledgerOrigin
+		t.isStarting.ClearAll()
+	}
+	if index := state.RecoveryStart().Index; index != t.recoveryIndex {
+		t.recoveryIndex, t.sampleCount, t.startSamples = index, 0, t.startSamples[:0]
+		clear(t.services)
+		clear(t.recentStarts[:])
 	}
 }
 

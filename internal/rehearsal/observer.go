@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 
 	"lumen/internal/clock"
 	"lumen/internal/history"
@@ -54,6 +55,8 @@ type Observer struct {
 	scenario *scenario.Scenario
 	indexes  [][]region.InstanceIndex // by service and ordinal; nil until the plan changes
 	err      error                    // of the first invalid event
+
+	isFinished bool
 }
 
 // NewObserver analyzes the inputs and returns an observer that has seen no event.
@@ -86,7 +89,12 @@ func NewObserver(config Config) *Observer {
 // Observe takes the next event, in time order and at equal times in causal order. It returns the
 // domains that the caller must now cut; it has recorded their BreakerTrip events itself. An event
 // with an undeclared ID is dropped, and Finish returns its error.
+//
+// After Finish, only the checker sees events, and no UnexpectedExit: the user of a kept drill kills processes.
 func (o *Observer) Observe(event history.Event) (tripped []region.DomainID) {
+	if o.isFinished && event.Kind == history.UnexpectedExit {
+		return nil
+	}
 	if o.warmups != nil {
 		for o.warmups.due.GetDeadline() < event.Time {
 			o.Observe(o.warmups.due.Pop())
@@ -101,6 +109,9 @@ func (o *Observer) Observe(event history.Event) (tripped []region.DomainID) {
 	}
 	if o.checker.Layout() != o.breakers.layout {
 		o.followPlan(event.Time)
+	}
+	if o.isFinished {
+		return nil
 	}
 	o.trackEvent(&event)
 	o.recorder.Record(event)
@@ -125,6 +136,13 @@ func (o *Observer) GetProgress() Progress {
 	return Progress{Progress: o.tracker.GetProgress(), Violations: o.checker.CountViolations()}
 }
 
+// GetVerdict returns a copy of the checker's report on all events so far, also those after Finish.
+func (o *Observer) GetVerdict() verify.Report {
+	report := o.checker.Finish()
+	report.ViolationsByRule = maps.Clone(report.ViolationsByRule)
+	return report
+}
+
 // IsComplete reports whether every startable instance is ready or can no longer become so. A run ends
 // when this holds after its faults have been played. Call it between faults, not between the events of one.
 func (o *Observer) IsComplete() bool { return o.tracker.IsComplete() }
@@ -139,7 +157,7 @@ func (o *Observer) GetStallDeadline() clock.Instant { return o.tracker.GetStallD
 // Finish ends the run at now and flushes the trace and the history, without closing their writers.
 // The result is valid even with an error, which reports a failed write or an invalid event.
 func (o *Observer) Finish(now clock.Instant) (Result, error) {
-	result := Result{Measures: o.tracker.Finish(now), Report: o.checker.Finish()}
+	result := Result{Measures: o.tracker.Finish(now), Report: o.GetVerdict()}
 	if result.Violations > 0 {
 		result.ServingSeconds = nil
 		result.Reasons["serving_seconds"] = "the run broke a promise"
@@ -151,6 +169,6 @@ func (o *Observer) Finish(now clock.Instant) (Result, error) {
 	if o.history != nil {
 		err = errors.Join(err, o.history.Close())
 	}
-	o.trace, o.history = nil, nil
+	o.trace, o.history, o.isFinished = nil, nil, true
 	return result, err
 }

@@ -76,6 +76,7 @@ func (p *process) handleDoctor(request *http.Request) (any, *client.Error) {
 	return client.CheckList{Checks: append([]client.Check{
 		doctor.CheckNodeDomains(&input.plan, current.Members, p.directory.Config.Nodes),
 		doctor.CheckAdmissions(&input.plan),
+		doctor.CheckFeasibility(&input.plan),
 		doctor.CheckPause(input.isPaused),
 		doctor.CheckForecast(time.Duration(prediction.ServingSeconds*float64(time.Second)), prediction.Bottleneck),
 	}, doctor.CheckAgents(reports, input.plan.Revision.String())...)}, nil

@@ -51,7 +51,8 @@ func Parse(compiled *plan.Plan, text string, kinds ...Kind) (Target, error) {
 	}
 	switch len(matches) {
 	case 0:
-		return Target{}, fmt.Errorf("%q names no %s", text, strings.Replace(strings.Join(column.Map(kinds, Kind.String), " or "), " or", ",", max(0, len(kinds)-2)))
+		kindList := strings.Replace(strings.Join(column.Map(kinds, Kind.String), " or "), " or", ",", max(0, len(kinds)-2))
+		return Target{}, fmt.Errorf("%q names no %s%s", text, kindList, suggestName(compiled, text, kinds))
 	case 1:
 		return matches[0], nil
 	default:

@@ -22,7 +22,9 @@ services: [{name: DB, machines: [m1, m2]}, {name: m2, machines: [m1]}, {name: re
 		"region/test": {"region", 4},
 		"m2":          {text: `"m2" is ambiguous; write machine/m2 or service/m2`},
 		"region":      {text: `"region" is ambiguous; write region/test or service/region`},
-		"db/2":        {text: `"db/2" names no region, domain, machine, service or instance`},
+		"db/2":        {text: `"db/2" names no region, domain, machine, service or instance; the instances of DB are DB/0 to DB/1`},
+		"dbb/0":       {text: `"dbb/0" names no region, domain, machine, service or instance; nearest service is "DB"`},
+		"absent":      {text: `"absent" names no region, domain, machine, service or instance`},
 		"":            {text: `"" names no region, domain, machine, service or instance`},
 	} {
 		parsed, err := Parse(compiled, text, Region, Domain, Machine, Service, Instance)
