@@ -32,6 +32,8 @@ Each drill printed 0 violations, but four had stopped checking before the repair
 - `stop` of a machine or domain warns when it holds every instance of a service. `start` and `retry` say when they will start nothing.
 - `lumen budget DOMAIN WATTS`, without `set`, exited with 0. It now fails, wrong arguments print the usage, and a misspelled service gets a suggestion.
 
+Repeated with these changes, `status` alone gave the cause and the repair of all six, and each drill, checked until its exit, had 0 violations.
+
 ## Not changed
 
 - `status` shows one cycle, and does not say which edge to make soft.
