@@ -116,11 +116,16 @@ func New(now clock.Instant, state *ledger.State, config Config) *Scheduler {
 func (s *Scheduler) Observe(now clock.Instant, changes *ledger.Changes) {
 	column.Prefetch(s.instances, changes.Instances)
 	for _, id := range changes.Instances {
-		s.observeRecord(now, id)
+		// A removed instance has no slot among the candidates, and counts toward no service.
+		if !s.plan.Instances[id].IsRemoved {
+			s.observeRecord(now, id)
+		}
 		s.unparkMachine(s.plan.Instances[id].Machine)
 	}
 	for _, rejected := range changes.Rejected {
-		s.withdrawProposal(rejected.Instance)
+		if !s.plan.Instances[rejected.Instance].IsRemoved {
+			s.withdrawProposal(rejected.Instance)
+		}
 		s.unparkMachine(s.plan.Instances[rejected.Instance].Machine)
 	}
 	if changes.TermStarted {

@@ -156,3 +156,10 @@ func (s *simulation) undoPlanChanges() string {
 	}
 	return ""
 }
+
+// beganUnderEarlierPlan reports whether a group lacks members that the plan of its start did not require.
+func (s *simulation) beganUnderEarlierPlan(id region.InstanceID) bool {
+	state := s.invariants.getLatestEntry().state
+	record := state.GetInstance(id)
+	return record.Phase == region.PhaseStarting && record.Generation < state.PlanGeneration() && state.CountMissingMembers(s.plan.Instances[id].Service) > 0
+}

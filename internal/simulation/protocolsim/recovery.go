@@ -61,7 +61,7 @@ func (s *simulation) findUnconvergedPart() string {
 		}
 	}
 	for _, id := range s.observer.ListUnobstructed() {
-		if !s.exceedsUnprovenShare(id) && !s.timesOutWithoutQuorum(id) && !s.lostGroupBudget(id) {
+		if !s.exceedsUnprovenShare(id) && !s.timesOutWithoutQuorum(id) && !s.lostGroupBudget(id) && !s.beganUnderEarlierPlan(id) {
 			return s.plan.FormatInstance(id) + " can start and is not ready"
 		}
 	}

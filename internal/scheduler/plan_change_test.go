@@ -1,0 +1,31 @@
+package scheduler
+
+import (
+	"slices"
+	"testing"
+
+	"lumen/internal/ledger"
+	"lumen/internal/plan"
+	"lumen/internal/region"
+	"lumen/internal/testsupport/regiontest"
+)
+
+// It would take the slot of another instance, which no pass could then remove from the candidates.
+func TestRemovedInstanceNeverBecomesACandidate(t *testing.T) {
+	const kept = regiontest.TwoMachines + "services:\n- {name: kept, machines: [m1]}\n"
+	active := regiontest.CompilePlan(t, kept+"- {name: removed, machines: [m2]}\n")
+	successor, id := plan.NewSuccessor(active, 1), regiontest.FindInstance(active, "removed/0")
+	successor.Declare(regiontest.CompilePlan(t, kept), false)
+	next, err := successor.Build()
+	if err != nil {
+		t.Fatal(err)
+	}
+	state := ledger.NewState(next)
+	state.Apply(1, 1, &ledger.Batch{TermStart: 1})
+	state.Apply(2, 1, &ledger.Batch{Generation: 1})
+	s := New(0, state, Config{Speed: 1})
+	s.Observe(0, &ledger.Changes{Instances: []region.InstanceID{id}})
+	if actual := []bool{s.instances[0].isAvailable, s.instances[id].isAvailable}; !slices.Equal(actual, []bool{true, false}) {
+		t.Errorf("isAvailable of kept/0 and removed/0 = %v, expected [true false]", actual)
+	}
+}
