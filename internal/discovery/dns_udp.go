@@ -51,13 +51,12 @@ func serveUDP(ctx context.Context, socket *net.UDPConn, resolver resolver) error
 func (s *udpServer) drainSocket(ctx context.Context, descriptor uintptr) {
 	buffers := udpBufferPool.Get().(*udpBuffers)
 	defer udpBufferPool.Put(buffers)
-	var spin spinPolicy
 	for ctx.Err() == nil {
 		for i := range buffers.queries {
 			buffers.queries[i] = buffers.envelopes[i].buildMessage(buffers.packets[i][:])
 		}
 		queryCount := transferItems(unix.SYS_RECVMMSG, descriptor, buffers.queries[:])
-		if !spin.recordBatch(queryCount) && queryCount == 0 {
+		if queryCount == 0 {
 			return
 		}
 		if queryCount >= backlogPackets && s.extraWorkers.TryAcquire(1) {

@@ -92,8 +92,6 @@ func (p *httpPoller) pollSockets(ctx context.Context, epoll int) {
 	defer unix.Close(epoll)
 	exchange := polledExchange{resolver: p.resolver, reader: bufio.NewReaderSize(nil, maxPolledRequestBytes)}
 	var events [pollBatchSize]unix.EpollEvent
-	var spin spinPolicy
-	timeout := 0
 	isActive := map[int32]bool{}
 	for start := time.Now(); ctx.Err() == nil; {
 		if time.Since(start) > pollerIdleInterval {
@@ -103,10 +101,7 @@ func (p *httpPoller) pollSockets(ctx context.Context, epoll int) {
 			clear(isActive)
 			start = time.Now()
 		}
-		eventCount, _ := unix.EpollWait(epoll, events[:], timeout) // fails only with EINTR
-		if timeout = shutdownDelayMilliseconds; spin.recordBatch(eventCount) {
-			timeout = 0
-		}
+		eventCount, _ := unix.EpollWait(epoll, events[:], shutdownDelayMilliseconds) // fails only with EINTR
 		for _, event := range events[:max(eventCount, 0)] {
 			isActive[event.Fd] = true
 			if rest, isAnswered := exchange.answerRequest(event.Fd); !isAnswered {
