@@ -22,5 +22,20 @@ Wrong guesses, from real agents with five ledger nodes on a loaded 2-core machin
 - A few lookups and the first NXDOMAIN, which built a map of all 58,000 names, added 7 to 9 MiB. Services are now found in the
   plan's own map, and machines by binary search.
 
-The peak comes from decoding: the decompressed body and protobuf's two `int32` columns are live together. Reading those
-columns from the zstd stream would remove most of it; this has not been tried.
+## Second round
+
+The agent then took 60 to 63 MiB, with a peak of up to 84, and the executable was growing.
+
+| change | gain, by itself |
+| --- | --- |
+| Blocks of 128 machines or ports, packed as offsets from their minimum | The columns take 5.7 MiB instead of 12. |
+| The deltas are protobuf `bytes`, which has the wire format of a packed `sint32` | No 16 MiB of `int32` at the peak (computed). |
+| A collection between the decoder's steps | The peak of decoding falls by 12 MiB. |
+| Only the edges of its own services; collections at 10% growth; at most 4 processors | The edges took 2.8 MiB. The others were not measured apart. |
+| `MADV_DONTNEED` on the executable after the start | 8 to 10 MiB of RSS and of the peak. The pages stay in the page cache, so this frees memory only under pressure. |
+
+The last was nearly removed as useless: with the file that `go build` had just written, 32 of its 35 MiB were mapped again. With a copy of the same file it works.
+The likely cause is that the linker leaves large folios, which the kernel maps whole. [Performance](../docs/performance.md#an-agents-memory-and-idle-cpu) gives both cases.
+
+A relay for 125 agents takes 4% of a core. A profile with 40 agents shows the TLS write and the thread wake-ups of each heartbeat, and no hot spot.
+Reading heartbeats in batches would add latency to every report, and was not tried.

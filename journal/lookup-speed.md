@@ -39,8 +39,50 @@ in Go's network poller. The range of three alternating runs of 1.5 s.
 
 The faster versions used only 1.2 to 1.4 of their 2 cores, so the generator was the limit. Each reply also had to wake a client.
 
+## The generator was wrong three times
+
+| generator | what it hid |
+| --- | --- |
+| 28 spinning cores, one lookup in flight each | Batches stayed small, and the agent used 1.3 of its 2 cores: 1.4 times CoreDNS, 6 times Consul. |
+| 10 cores with 12 sockets each | It saturated the agent, but paused for 1 to 2% of the time, which alone decides a p99. |
+| Pinned cores, replies stored in touched memory and checked afterwards | Pauses are 0.0% in most runs, and the script prints them. |
+
+## Second round
+
+With the agent saturated, `perf` put 62% of both protocols in the kernel: 6.7 µs for DNS and 13 µs for HTTP, mostly the loopback delivery of the reply.
+On 2 cores that is a roofline of 300,000 and 150,000 lookups/s, and ten times Consul is 100,000 to 145,000. So HTTP needed less kernel time too.
+12% of its time was the copy of the response, with a buffer for each connection; with one buffer it was 1.3%.
+
+Same machine type, runs of 2 s. Rows come from different virtual machines and generators, and differences below 15% are noise.
+
+| commit | change | DNS, thousands/s | HTTP, thousands/s | p99 at half, ms: DNS; HTTP |
+| --- | --- | --- | --- | --- |
+| `19fd8c9` | None | 97 to 120 | 79 to 90 | 2.9 to 4.5; 6.7 to 21 |
+| `85f67e8` | Raw `recvmmsg` on one descriptor, with workers started by the backlog | 145 to 173 | 89 to 105 | 3.4 to 8.8; 13 to 28 |
+| `0cfeb25` | Busy connections go to an epoll loop; plain queries skip most of `Msg.Unpack` | 192 to 232 | 123 to 149 | 1.8 to 6.3; 4.6 to 10 |
+| `fe0dd3f` | No allocation | 199 to 258 | 131 to 180 | 2.6 to 26; 4.5 to 14 |
+| `41d836e` | The loop waits in the kernel, not in Go's poller | 216 to 274 | 133 to 178 | 2.9 to 16; 2.3 to 23 |
+| `6d160dd` | Busy connections stay in the loop, instead of returning each second. Kept. | 215 to 224 | 151 to 162 | 4.5 to 11; 7.8 to 17, and 891 with a stalled generator |
+| `67401e8` | Workers poll without sleeping above 20,000 lookups/s. Removed. | 236 to 244 | 148 to 160 | 4.2 to 18; 5.9 to 16 |
+
+From `0cfeb25` the kernel has 73 to 77% of the time. io_uring was not built: it would save the entries into the kernel, under 4%. Reno instead of BBR changed nothing measurable.
+
+The last four changes each tested a guess about the p99: collections, a wake-up that Go's poller misses, the return to fasthttp, and sleeping virtual CPUs.
+None moved it. Polling lowered the median from 0.1 to 0.03 ms, which is not worth whole cores.
+
+## A first lookup spun
+
+A profile of the warm-up showed the agent's main loop at the top. Following a service counted as an update, which woke the waiting lookup, which asked
+again: a busy loop until the relay replied, at every first lookup of every agent. `Store.Follow` wakes nobody.
+
+## Idle servers
+
+A drill runs 40,000 of them on one host. Each kept 180 KB and 13 goroutines, with a duplicate socket and buffers for each worker. With buffers from a pool,
+taken only while packets are queued, each keeps 24 KB and 4.
+
 ## What fasthttp lacks
 
 - It does not notice a client that leaves during a long poll. `httpConnection` reads ahead, only while a lookup waits.
 - It answers HTTP/1.0 with an HTTP/1.1 status line. The package's tests passed, and a drill stalled, because its fake services compare
   that line. The handler now repeats the request's version.
+- It answers the read timeout of a connection that has sent nothing. Go's client opens spare connections, and logged each 503 as unsolicited.
