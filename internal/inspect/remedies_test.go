@@ -47,9 +47,9 @@ func TestStrandedPowerIsAStallAsSoonAsItsMachineIs(t *testing.T) {
 }
 
 func TestStatusShowsAnOrderOnce(t *testing.T) {
-	stopped := situation{services: storeInDarkDomain, controlTime: time.Minute, controls: []ledger.Control{{Action: ledger.ActionStop}}}
-	if text := stopped.formatStatusAt(t, 2*time.Minute); strings.Count(text, "lumen start region") != 1 {
-		t.Errorf("expected lumen start region once in:\n%s", text)
+	held := situation{services: stack + "\n- {name: db, machines: [m2]}", controlTime: 10 * time.Second, controls: []ledger.Control{{Action: ledger.ActionPause}}}
+	if text := held.formatStatusAt(t, 2*time.Minute); strings.Count(text, "lumen resume") != 1 {
+		t.Errorf("expected lumen resume once in:\n%s", text)
 	}
 }
 
