@@ -30,7 +30,11 @@ func CheckCluster(ctx context.Context, operator *client.Operator) (client.CheckL
 		})}, nil
 	}
 	fromLeader, err := operator.CheckRegion(ctx, status.Leader)
-	return client.CheckList{Checks: append(checks, fromLeader.Checks...)}, err
+	if err != nil {
+		unfinished := rule{name: "region", failed: "the leader did not finish its checks", advice: "Repeat the command. If the leader keeps changing, check the load of the ledger hosts."}
+		fromLeader.Checks = []client.Check{unfinished.buildCheck([]string{status.Leader + ": " + err.Error()})}
+	}
+	return client.CheckList{Checks: append(checks, fromLeader.Checks...)}, nil
 }
 
 // HasFailure reports whether any check has failed.
