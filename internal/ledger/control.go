@@ -137,6 +137,8 @@ func (s *State) listWaivedEdges(control *Control) []plan.EdgeID {
 func (s *State) checkWaive(control *Control) error {
 	edges, dependent, dependency := s.listWaivedEdges(control), control.Target.GetName(s.plan), s.plan.Services[control.Dependency].Name
 	switch {
+	case s.plan.Services[control.Target.ID].Admission != plan.Admitted:
+		return fmt.Errorf("%s is on or behind a cycle of hard edges; change the manifest and run lumen apply", dependent)
 	case len(edges) == 0:
 		return fmt.Errorf("%s does not wait for %s", dependent, dependency)
 	case !slices.ContainsFunc(edges, func(id plan.EdgeID) bool { return s.plan.Edges[id].Soft }):

@@ -33,12 +33,12 @@ type storedFiles struct {
 func (p *process) getPlan() *plan.Plan { return p.plans.Load().plan }
 
 func (p *process) wrapStoredPlan(stored *ledger.StoredPlan, previous *planState) storedFiles {
-	switch {
-	case stored == nil:
+	switch stored {
+	case nil:
 		return storedFiles{load: func() (*datadir.PlanFiles, error) { return p.initialFiles, nil }}
-	case stored == previous.active.stored:
+	case previous.active.stored:
 		return previous.active
-	case stored == previous.staged.stored:
+	case previous.staged.stored:
 		return previous.staged
 	}
 	load := sync.OnceValues(func() (*datadir.PlanFiles, error) {
