@@ -26,6 +26,12 @@ func init() {
 	registerCommand(newDrillChildCommand)
 }
 
+type drillResult struct {
+	rehearsal.Result
+	analysis.Refusals
+	ControlPlane drill.Statistics `json:"control_plane"`
+}
+
 type drillFlags struct {
 	scenarioPath, tracePath, historyPath string
 	reportPath                           string
@@ -141,18 +147,14 @@ func (f *drillFlags) runDrill(command *cobra.Command, config drill.Config) (err 
 		if result.Violations > 0 {
 			progress.printMessage(result.FormatViolations())
 		}
-		if statistics, encodeErr := json.Marshal(running.GetStatistics()); f.asJSON && encodeErr == nil {
-			progress.printMessage("control_plane until the interruption: " + string(statistics))
+		if partial, encodeErr := json.Marshal(drillResult{result, refusals, running.GetStatistics()}); f.asJSON && encodeErr == nil {
+			progress.printMessage("partial result: " + string(partial))
 		}
 		return err
 	}
 	progress.clearLine()
 	if f.asJSON {
-		err = printJSON(command, struct {
-			rehearsal.Result
-			analysis.Refusals
-			ControlPlane drill.Statistics `json:"control_plane"`
-		}{result, refusals, running.GetStatistics()})
+		err = printJSON(command, drillResult{result, refusals, running.GetStatistics()})
 	} else {
 		err = result.WriteText(command.OutOrStdout())
 	}
