@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
@@ -87,11 +88,17 @@ func (s *ledgerSource) GetAssignment(id region.MachineID, fromIndex region.Ledge
 		Machine: id, IsConfirmed: machine.Status.IsConfirmed(), Registration: machine.Registration, Nonce: machine.Nonce, Sequence: machine.Sequence,
 		Stops: s.state.ListStops(id), Owner: machine.Owner, IsFenced: machine.IsFenced,
 	}
-	for _, instance := range s.state.Plan().ListHostedInstances(id) {
-		if machine.Sequence > 0 && len(assignment.Grants) == s.state.CountMachineStarts(id) {
-			break
-		}
-		record := s.state.GetInstance(instance)
+	if machine.Sequence > 0 && s.state.CountMachineStarts(id) == 0 {
+		return assignment, true
+	}
+	// A machine's records are scattered. In a loop without branches their cache misses overlap.
+	hosted, records := s.state.Plan().ListHostedInstances(id), make([]ledger.Instance, 0, 128)
+	for _, instance := range hosted {
+		records = append(records, s.state.GetInstance(instance))
+	}
+	assignment.Grants = slices.Grow(assignment.Grants, s.state.CountMachineStarts(id))
+	for position, instance := range hosted {
+		record := &records[position]
 		needsAdoption := machine.Sequence == 0 && record.Phase.IsOpen() && s.state.Plan().GetService(instance).Type == manifest.TypeExternal
 		grant := region.Grant{Instance: instance, Generation: record.Generation}
 		if record.Phase == region.PhaseStarting || needsAdoption {
