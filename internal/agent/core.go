@@ -146,8 +146,10 @@ func (c *Core) ReceiveUpdate(now clock.Instant, from feed.UpstreamIndex, update 
 	if !advanced {
 		return err
 	}
-	if c.view.Plan() != c.config.Plan {
-		c.followViewPlan()
+	if former := c.config.Plan; c.view.Plan() != former {
+		if c.followViewPlan(); c.config.Plan.Revision.ChangeCount > former.Revision.ChangeCount+1 {
+			c.repeatObservations(now)
+		}
 	}
 	for i := range update.Assignments {
 		if assignment := &update.Assignments[i]; assignment.Machine == c.config.Machine {

@@ -55,6 +55,18 @@ func (c *Core) NoteGateWaiter() {
 	}
 }
 
+// repeatObservations follows a skipped plan version, which may have removed an instance and dropped its observation.
+func (c *Core) repeatObservations(now clock.Instant) {
+	for _, id := range c.observed {
+		if local := c.grants[id]; local.Phase == region.PhaseObserved {
+			state := local.InstanceState
+			local.Phase = region.PhaseIdle
+			c.grants[id] = local
+			c.ReportState(now, state)
+		}
+	}
+}
+
 // updateObserved returns the instances to probe without a grant, and whether those have changed: on
 // a machine that Lumen does not own, all that have no attempt of Lumen's.
 func (c *Core) updateObserved(now clock.Instant) (instances []region.InstanceID, hasChanged bool) {
@@ -71,7 +83,8 @@ func (c *Core) updateObserved(now clock.Instant) (instances []region.InstanceID,
 			})
 	}
 	for _, id := range c.observed {
-		if local := c.grants[id]; local.Phase.IsObservation() && c.GetOwner() == ledger.OwnerLumen { // the ledger has dropped it too
+		if local := c.grants[id]; local.Phase.IsObservation() && (c.GetOwner() == ledger.OwnerLumen || c.config.Plan.GetInstance(id).IsRemoved) {
+			// The ledger has dropped it too.
 			local.Phase = region.PhaseIdle
 			c.grants[id] = local
 		}
