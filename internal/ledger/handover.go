@@ -75,14 +75,16 @@ func (s *State) suspectsOutage() bool {
 	if !s.isStandby || s.undecidedCount == 0 {
 		return false
 	}
-	affectedCount := 0
+	affectedCount, declaredCount := 0, len(s.machines)
 	for id := range s.machines {
-		if machine := &s.machines[id]; machine.Owner == OwnerUndecided || !machine.Status.IsConfirmed() {
+		if machine := &s.machines[id]; s.plan.Machines[id].IsRemoved {
+			declaredCount--
+		} else if machine.Owner == OwnerUndecided || !machine.Status.IsConfirmed() {
 			affectedCount++
 		}
 	}
 	// One reboot is half of a region of two machines, and still no outage.
-	return 2*affectedCount >= len(s.machines) && affectedCount >= min(2, len(s.machines))
+	return 2*affectedCount >= declaredCount && affectedCount >= min(2, declaredCount)
 }
 
 // settleOwners decides the owner of each rebooted machine, as far as that is possible. In standby

@@ -53,13 +53,13 @@ func (s *State) hasOpenGrant(id region.InstanceID) bool { return s.instances[id]
 func (s *State) checkVacated(id region.InstanceID) error {
 	machineID := s.plan.Instances[id].Machine
 	machine, machineName, name := &s.machines[machineID], s.plan.Machines[machineID].Name, s.plan.FormatInstance(id)
-	mayRun := s.hasOpenGrant(id) || machine.IsUnaccounted || machine.Owner == OwnerScheduler && !machine.IsFenced
+	mayRun := s.hasOpenGrant(id) || machine.IsUnaccounted || machine.mayRunWithoutGrant(s.instances[id])
 	switch {
 	case !mayRun:
 		return nil
 	case !machine.Status.IsConfirmed():
 		return fmt.Errorf("%s may still run on %s, which is silent; make sure that the machine is powered off, and run lumen fence %[2]s first", name, machineName)
-	case machine.Owner == OwnerScheduler:
+	case machine.Owner != OwnerLumen:
 		return fmt.Errorf("%s may run on %s under the region's normal scheduler; move it there, and apply the new placement", name, machineName)
 	default:
 		return fmt.Errorf("%s has an open grant on %s; run lumen stop %[1]s first, and wait for its exit", name, machineName)
@@ -99,6 +99,8 @@ func (s *State) applyActivation(activation *PlanActivation) {
 			}
 		}
 	}
+	s.stops.isOutdated = true // the edges may have changed
+	s.advanceStops()
 }
 
 // findPortHolder returns the service of a removed instance that still runs on the port of placement. A new instance

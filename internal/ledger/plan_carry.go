@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"lumen/internal/column"
 	"lumen/internal/plan"
 	"lumen/internal/region"
 )
@@ -11,7 +12,11 @@ import (
 func (s *State) carryRecords(next *plan.Plan) records {
 	carried := s.records
 	carried.instances, carried.budgets, carried.waivers = s.carryInstances(next), s.CarryBudgets(next), s.carryWaivers(next)
-	carried.machines = append(slices.Clip(s.machines), make([]Machine, len(next.Machines)-len(s.machines))...)
+	var added Machine
+	if s.isStandby {
+		added.Owner = OwnerScheduler
+	}
+	carried.machines = append(slices.Clip(s.machines), slices.Repeat([]Machine{added}, len(next.Machines)-len(s.machines))...)
 	carried.plans.formerWatts, carried.plans.formerDomains = s.carryWatts(next), s.carryDomains(next)
 	return carried
 }
@@ -21,9 +26,9 @@ func (s *State) carryInstances(next *plan.Plan) []Instance {
 	copy(instances, s.instances)
 	isRelocated := map[region.InstanceID]bool{}
 	for _, relocation := range plan.ListRelocations(s.plan, next) {
-		isRelocated[relocation.Destination] = true
+		isRelocated[relocation.Origin], isRelocated[relocation.Destination] = true, true
 	}
-	isDomainHeld := s.findHeldDomains(len(next.Domains))
+	isDomainHeld := s.findHeldDomains(next, isRelocated)
 	for i, placement := range next.Instances {
 		switch record := &instances[i]; {
 		case placement.IsRemoved:
@@ -47,16 +52,26 @@ func (s *State) isServiceHeld(id region.ServiceID) bool {
 	return int(id) < len(s.services) && s.services[id].Held > 0 && int(s.services[id].Held) == len(s.plan.Services[id].Instances)
 }
 
-// findHeldDomains returns, by domain, whether its own machines declare instances and all of those are held.
-func (s *State) findHeldDomains(domainCount int) []bool {
-	isHeld, hasFreeInstance := make([]bool, domainCount), make([]bool, domainCount)
-	for i := range s.plan.Machines {
-		if machine := &s.plan.Machines[i]; !hasFreeInstance[machine.Domain] && len(machine.Instances) > 0 {
-			hasFreeInstance[machine.Domain] = slices.ContainsFunc(machine.Instances, func(id region.InstanceID) bool { return !s.instances[id].IsHeld() })
-			isHeld[machine.Domain] = !hasFreeInstance[machine.Domain]
+// findHeldDomains returns, by domain of next, whether it lies in a domain that declares instances and holds them all.
+// Relocated instances do not count, because a move requires their stop.
+func (s *State) findHeldDomains(next *plan.Plan, isRelocated map[region.InstanceID]bool) []bool {
+	hasHeld, hasFree := make([]bool, len(next.Domains)), make([]bool, len(next.Domains))
+	isHeld := func(id region.InstanceID) bool { return s.instances[id].IsHeld() && !isRelocated[id] }
+	isFree := func(id region.InstanceID) bool { return !s.instances[id].IsHeld() }
+	for machine := range region.MachineID(len(s.plan.Machines)) {
+		flags, instances := hasFree, s.plan.Machines[machine].Instances
+		if !slices.ContainsFunc(instances, isFree) {
+			if flags = hasHeld; !slices.ContainsFunc(instances, isHeld) {
+				continue
+			}
+		}
+		for _, domain := range s.plan.GetDomainPath(machine) {
+			flags[domain] = true
 		}
 	}
-	return isHeld
+	return column.Map(next.Domains, func(domain plan.Domain) bool {
+		return slices.ContainsFunc(domain.Path, func(id region.DomainID) bool { return hasHeld[id] && !hasFree[id] })
+	})
 }
 
 // CarryBudgets returns the budgets under next. One that an operator has set lasts until the manifest's own value changes.

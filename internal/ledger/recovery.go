@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"lumen/internal/plan"
 	"lumen/internal/region"
 	"lumen/internal/target"
@@ -13,7 +15,9 @@ func NewRecoverySnapshot(compiled *plan.Plan, epoch region.Epoch, budgets []regi
 	initial.index, initial.generation, initial.budgets = epoch.GetBaseIndex(), epoch.GetBaseGeneration(), budgets
 	for id := range initial.machines {
 		// The first leader suspends an unheard machine, and awaits it before it vouches for any view.
-		initial.machines[id] = Machine{Status: StatusUnheard, IsUnaccounted: true}
+		if !compiled.Machines[id].IsRevoked { // A revoked one has no grant, and cannot register.
+			initial.machines[id] = Machine{Status: StatusUnheard, IsUnaccounted: true}
+		}
 	}
 	return &Snapshot{initial}
 }
@@ -24,6 +28,17 @@ func (s *Snapshot) KeepAppliedPlan(stored *StoredPlan) *Snapshot {
 		s.plans.appendVersion(PlanVersion{stored.Revision, s.generation, Event{Moment: Moment{Index: s.index}, Action: "recover", Target: target.Region.String()}, stored.Encoded})
 	}
 	return s
+}
+
+// SetPaused decides whether the ledger of a recovery snapshot begins paused.
+func (s *Snapshot) SetPaused(isPaused bool) *Snapshot {
+	s.isPaused = isPaused
+	return s
+}
+
+// HasHeldInstances reports whether a stop order holds any declared instance.
+func (s *State) HasHeldInstances() bool {
+	return slices.ContainsFunc(s.services, func(service serviceState) bool { return service.Held > 0 })
 }
 
 // chargeWorstCase adds (sign +1) or removes (sign -1) the most that a machine's instances can draw.

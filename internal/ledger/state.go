@@ -96,6 +96,7 @@ func deriveState(compiled *plan.Plan, stored records) *State {
 		s.ready.SetRecorded(region.InstanceID(id), s.mayBeReady(region.InstanceID(id)))
 	}
 	s.settleServices()
+	s.isOutageSuspected = s.suspectsOutage()
 	return s
 }
 

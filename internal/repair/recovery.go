@@ -53,6 +53,8 @@ type Recovery struct {
 	revocations []pki.Revocation
 	logs        []consensus.StoredLog
 	lastIndex   region.LedgerIndex // the highest in logs
+	// startsPaused is true if the longest log ends with a pause or a stop order, which the new ledger must not override.
+	startsPaused bool
 	// By domain: the lowest and the highest budget in the manifest and in logs.
 	budgets, highestBudgets    []region.Milliwatts
 	surveyedCount, answerCount int
@@ -98,7 +100,7 @@ func (r *Recovery) Commit(ctx context.Context) error {
 		return err
 	}
 	snapshot := ledger.NewRecoverySnapshot(r.plan, epoch, r.budgets).KeepRevocations(r.revocations).KeepAppliedPlan(r.appliedPlan)
-	recovered, err := r.writer.WriteRecoveredCluster(r.OutputDirectory, nodes, snapshot.Encode())
+	recovered, err := r.writer.WriteRecoveredCluster(r.OutputDirectory, nodes, snapshot.SetPaused(r.startsPaused).Encode())
 	if err == nil {
 		r.Operator.AdoptMembership(recovered)
 	}
@@ -177,6 +179,13 @@ func (r *Recovery) readLogs() error {
 			return err
 		}
 		r.adoptPlan(state.AppliedPlan())
+		r.revocations = pki.MergeRevocations(r.revocations, state.Trust().Revocations)
+		if stored.GetLastIndex() > r.lastIndex {
+			r.startsPaused = false
+		}
+		if stored.GetLastIndex() >= r.lastIndex && (state.IsPaused() || state.HasHeldInstances()) {
+			r.startsPaused = true
+		}
 		budgetLists, r.lastIndex = append(budgetLists, budgets), max(r.lastIndex, stored.GetLastIndex())
 	}
 	r.budgets = column.Map(r.plan.Domains, func(domain plan.Domain) region.Milliwatts { return domain.Budget })

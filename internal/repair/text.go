@@ -69,7 +69,7 @@ func (r *Recovery) DescribeLosses() string {
 	fmt.Fprintf(&text, `
 What may be lost:
   Budget changes after index %d, or in damaged data. Such a budget RISES to the value above or the manifest's.
-  Counts of failed attempts, and waivers of soft dependencies.
+  Stop orders, fences, events, counts of failed attempts, and waivers of soft dependencies.
 Grants and ready records are rebuilt from the agents. Running instances keep running.
 Locked out for good: %s, and every earlier node.
 `, r.lastIndex, joinNames(r.Operator.GetMembership().Members))
@@ -85,5 +85,8 @@ func (r *Recovery) DescribeNextSteps() string {
 		fmt.Fprintf(&text, "       %s to %s\n", filepath.Join(r.OutputDirectory, node.Name), node.RaftEndpoint.Addr())
 	}
 	text.WriteString("  3. Run lumen member list until it names no machine. Agents need no restart.\n")
+	if r.startsPaused {
+		text.WriteString("  4. The region is PAUSED, because the old ledger had a pause or stop orders. Repeat each lumen stop that must stay, then run lumen resume.\n")
+	}
 	return text.String()
 }

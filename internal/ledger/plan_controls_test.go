@@ -1,0 +1,96 @@
+package ledger
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"lumen/internal/plan"
+	"lumen/internal/region"
+	"lumen/internal/testsupport/regiontest"
+)
+
+// formatMachines returns a manifest with one instance of db on each of machineCount machines.
+func formatMachines(machineCount int) string {
+	body, names := "domains: [{name: site, budget_watts: 1000}]\nmachines:\n", []string{}
+	for number := 1; number <= machineCount; number++ {
+		body += fmt.Sprintf("  - {name: m%d, address: 127.1.0.%[1]d, domain: site}\n", number)
+		names = append(names, fmt.Sprint("m", number))
+	}
+	return body + "services: [{name: db, start_watts: 10, run_watts: 1, machines: [" + strings.Join(names, ", ") + "]}]"
+}
+
+func TestStopProceedsOnceAPlanDropsTheEdgeThatDelayedIt(t *testing.T) {
+	l := newServingChain(t)
+	l.submitControl(ActionStop, "api")
+	l.expectStops("web/0")
+	l.expectActivation(l.stageManifest(strings.Replace(serviceChain, "depends_on: [api], ", "", 1)), "")
+	l.expectStops("api/0 web/0")
+}
+
+func TestStopOfRegionHoldsFirstInstanceOfADomain(t *testing.T) {
+	const body = `
+domains: [{name: site, budget_watts: 1000}, {name: rack, parent: site, budget_watts: 100}]
+machines: [{name: m1, address: 127.1.0.1, domain: site}, {name: m2, address: 127.1.0.2, domain: rack}]
+services:
+  - {name: db, machines: [m1]}
+`
+	l := newRunningLedger(t, body)
+	l.submitControl(ActionStop, "region")
+	l.expectActivation(l.stageManifest(body+"  - {name: web, machines: [m2]}"), "")
+	l.expectWave("web/0", ReasonHeld)
+}
+
+func TestMoveEndsTheStopOfTheOnlyInstanceOfADomain(t *testing.T) {
+	l := newRunningLedger(t, regiontest.TwoMachines+"services: [{name: db, machines: [m1]}]")
+	l.submitControl(ActionStop, "db/0")
+	l.expectActivation(l.stagePlan(func(successor *plan.Successor) { successor.Move(0, m2, 0) }), "")
+	l.expectWave("db/0")
+}
+
+// P3
+func TestMoveIsRefusedFromRebootedMachineThatIsNotAtTheGate(t *testing.T) {
+	l := newServingChain(t)
+	l.submitControl(ActionHandover, "region")
+	l.submitControl(ActionArm, "region")
+	l.registerAgent(m1, "second")
+	l.hearAllMachines()
+	l.reportPhase("db/0", region.PhaseObserved)
+	l.expectActivation(l.stagePlan(func(successor *plan.Successor) { successor.Move(0, m2, 0) }), "normal scheduler")
+}
+
+// P2, P3
+func TestMachineAddedInStandbyIsChargedAndNeedsTheGate(t *testing.T) {
+	l := newRunningLedger(t, formatMachines(1))
+	l.expectControl(Control{Action: ActionHandover, IsForced: true}, true)
+	l.expectActivation(l.stageManifest(formatMachines(2)), "")
+	l.submitControl(ActionArm, "region")
+	l.registerAgent(m2, "first")
+	l.hearAllMachines()
+	l.expectWave("db/1", ReasonHandedOver)
+	l.expectDraw(0, 2)
+}
+
+func TestRemovedMachinesDoNotCountTowardAnOutage(t *testing.T) {
+	l := newRunningLedger(t, formatMachines(6))
+	l.expectControl(Control{Action: ActionHandover, IsForced: true}, true)
+	l.expectActivation(l.stageManifest(formatMachines(4)), "")
+	l.applyBatch(Batch{Suspensions: []region.MachineID{4, 5}})
+	if l.registerAgent(m1, "second"); l.IsOutageSuspected() {
+		t.Error("IsOutageSuspected() = true after 1 of 4 declared machines rebooted")
+	}
+	l.registerAgent(m2, "second")
+	if l.restart(nil); !l.IsOutageSuspected() {
+		t.Error("IsOutageSuspected() = false in a restored state after 2 of 4 declared machines rebooted")
+	}
+}
+
+func TestRecoveryDoesNotChargeARevokedMachine(t *testing.T) {
+	l := newRunningLedger(t, formatMachines(2))
+	l.expectActivation(l.stagePlan(func(successor *plan.Successor) {
+		successor.Declare(regiontest.CompilePlan(t, formatMachines(1)), true)
+		successor.RevokeMachines(l.IsMachineIdle)
+	}), "")
+	l.State = deriveState(l.plan, NewRecoverySnapshot(l.plan, 1, l.budgets).records)
+	l.expectDraw(0, 10)
+}

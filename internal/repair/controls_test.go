@@ -1,0 +1,35 @@
+package repair_test
+
+import (
+	"os"
+	"testing"
+)
+
+// A node can fail between the entry and its copy in revocations.json.
+func TestRecoveryKeepsRevocationThatOnlyTheLogsHold(t *testing.T) {
+	r := startRegion(t)
+	r.expectSuccess("certificate revoke user/bob --reason test")
+	r.killNodes(oldNodes, 1, 2, 3)
+	for _, node := range []string{"ledger-1", "ledger-2", "ledger-3"} {
+		r.requireNoError(os.RemoveAll(r.getPath("cluster/nodes/" + node + "/revocations.json")))
+	}
+	r.recoverFromAllNodes()
+	r.expectSuccess("certificate list", "Revoked: user/bob")
+}
+
+func (r *testRegion) recoverFromAllNodes(expected ...string) {
+	r.expectSuccess(recoverCommand+" --from cluster/nodes/ledger-2 --from cluster/nodes/ledger-3 --confirm test"+r.formatNodes(4), expected...)
+	r.startNodes("recovered", 4)
+}
+
+func TestRecoveredRegionIsPausedAfterAPauseOrStop(t *testing.T) {
+	for _, command := range []string{"pause", "stop churn"} {
+		t.Run(command, func(t *testing.T) {
+			r := startRegion(t)
+			r.expectSuccess(command + " --reason test")
+			r.killNodes(oldNodes, 1, 2, 3)
+			r.recoverFromAllNodes("lumen resume")
+			r.expectRefusal("handover --force --reason test", "paused")
+		})
+	}
+}
