@@ -12,7 +12,7 @@ while [[ $1 == write ]]; do
 done
 
 acknowledged=$(sort "$journal")
-stored=$(send_request --show-error --retry 60 --retry-delay 1 --retry-connrefused | jq -r '.orders[]' | sort)
+stored=$(send_request --retry 60 --retry-delay 1 --retry-connrefused | jq -r '.orders[]' | sort) || { echo "$url does not answer" >&2; exit 2; }
 lost_count=$(comm -23 <(echo -n "$acknowledged") <(echo "$stored") | wc -l)
 echo "$(wc -w <<<"$acknowledged") orders acknowledged, $lost_count lost"
 [[ -n $acknowledged && $lost_count == 0 ]]
