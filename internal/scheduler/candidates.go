@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 	"sort"
+	"sync"
 
 	"github.com/bits-and-blooms/bitset"
 
@@ -72,25 +73,40 @@ func newCandidates(compiled *plan.Plan) *candidates {
 			c.subtrees[ancestor] = append(c.subtrees[ancestor], region.DomainID(id))
 		}
 	}
-	var keys []uint64
+	for service, keys := range listSortedKeys(compiled) {
+		c.appendService(region.ServiceID(service), keys)
+	}
+	return c
+}
+
+// listSortedKeys returns the sort keys of each service's instances.
+func listSortedKeys(compiled *plan.Plan) [][]uint64 {
+	const minConcurrentSortLength = 256 // grants pause for the sorts at a plan change
+	var sorts sync.WaitGroup
+	keysByService, allKeys := make([][]uint64, len(compiled.Services)), make([]uint64, 0, len(compiled.Instances))
 	machineDomains := column.Map(compiled.Machines, func(machine plan.Machine) region.DomainID { return machine.Domain })
 	machineCounts := make([]uint8, len(compiled.Machines))
 	for service := range compiled.Services {
 		// A cell lists one instance of each machine before the second of any, so that a lost machine
 		// strands little. Otherwise IDs ascend, which keeps consecutive starts close in memory.
-		keys = keys[:0]
+		start := len(allKeys)
 		for _, id := range compiled.Services[service].Instances {
 			machine := compiled.Instances[id].Machine
-			keys = append(keys, uint64(machineDomains[machine])<<keyDomainShift|uint64(machineCounts[machine])<<32|uint64(id))
+			allKeys = append(allKeys, uint64(machineDomains[machine])<<keyDomainShift|uint64(machineCounts[machine])<<32|uint64(id))
 			machineCounts[machine]++
 		}
 		for _, id := range compiled.Services[service].Instances {
 			machineCounts[compiled.Instances[id].Machine] = 0
 		}
-		slices.Sort(keys)
-		c.appendService(region.ServiceID(service), keys)
+		keys := allKeys[start:]
+		if keysByService[service] = keys; len(keys) < minConcurrentSortLength {
+			slices.Sort(keys)
+		} else {
+			sorts.Go(func() { slices.Sort(keys) })
+		}
 	}
-	return c
+	sorts.Wait()
+	return keysByService
 }
 
 // keyDomainShift positions the domain in a sort key, whose low 32 bits are the instance ID.
