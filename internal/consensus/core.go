@@ -32,13 +32,13 @@ const (
 	maxUncommittedBytes = 2 * MaxEntryBytes
 
 	defaultSnapshotEntryCount = 10_000
-	defaultSnapshotLogBytes   = 32 << 20
+	defaultSnapshotLogBytes   = 4 << 20
 )
 
 // Options are the settings that a Core and a Node share. Zero values select the defaults.
 type Options struct {
 	// NeedsSnapshot becomes true once the log holds SnapshotEntryCount entries (default 10,000) or
-	// SnapshotLogBytes of data (default 32 MiB) after the latest snapshot.
+	// SnapshotLogBytes of data (default 4 MiB) after the latest snapshot.
 	SnapshotEntryCount int
 	SnapshotLogBytes   int
 	Logger             *slog.Logger
