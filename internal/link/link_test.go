@@ -111,3 +111,29 @@ func TestSubscriberOfOneNodeKeepsConnectionsToTheOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestBestRelayHasAHeadStartOnlyAtBoot(t *testing.T) {
+	client, servers := startUpstreams(t)
+	client.DialDelay = time.Hour
+	config := client.upstreams[0].Config
+	config.ServeFrames = func(connection *transport.FrameConnection, _ pki.Identity) {
+		context.AfterFunc(t.Context(), connection.Close)
+		_ = connection.Send((&protocol.Update{HasLeader: true}).Encode())
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := transport.NewGRPCServer(config)
+	go func() { _ = server.Serve(listener) }()
+	defer server.Stop()
+	client.upstreams[0].Endpoint = listener.Addr().(*net.TCPAddr).AddrPort()
+
+	if sendProbe(t, client, 0b10); len(client.senders[1].outgoing) > 0 || servers[1].dialCount.Load() > 0 {
+		t.Fatal("the second relay was dialed at boot without a delay")
+	}
+	sendProbe(t, client, 0b01)
+	<-client.Deliveries()
+	sendProbe(t, client, 0b11)
+	testsupport.WaitUntil(t, time.Minute, func() bool { return servers[1].dialCount.Load() > 0 })
+}

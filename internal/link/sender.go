@@ -126,6 +126,7 @@ func (s *sender) receiveUpdates(ctx context.Context, connection *transport.Frame
 		}
 		if s.hasUpdate.Store(true); update.HasLeader {
 			s.hasHeardLeader.Store(true)
+			s.client.hasHeardLeader.Store(true)
 		}
 		if err := s.deliver(ctx, update); err != nil {
 			return err
