@@ -30,15 +30,21 @@ func (s *Snapshot) KeepAppliedPlan(stored *StoredPlan) *Snapshot {
 	return s
 }
 
-// SetPaused decides whether the ledger of a recovery snapshot begins paused.
-func (s *Snapshot) SetPaused(isPaused bool) *Snapshot {
-	s.isPaused = isPaused
+// KeepRestrictions keeps the ledger of a recovery snapshot from starting what lost, the newest readable
+// state, would not have started.
+func (s *Snapshot) KeepRestrictions(lost *State) *Snapshot {
+	s.isPaused = lost.HasPauseOrStop() // A hold would end at its machine's first registration.
+	for id := range min(len(s.machines), len(lost.machines)) {
+		if lost.machines[id].Owner != OwnerLumen {
+			s.machines[id].Owner = OwnerScheduler
+		}
+	}
 	return s
 }
 
-// HasHeldInstances reports whether a stop order holds any declared instance.
-func (s *State) HasHeldInstances() bool {
-	return slices.ContainsFunc(s.services, func(service serviceState) bool { return service.Held > 0 })
+// HasPauseOrStop reports whether the region is paused, or a stop order holds a declared instance.
+func (s *State) HasPauseOrStop() bool {
+	return s.isPaused || slices.ContainsFunc(s.services, func(service serviceState) bool { return service.Held > 0 })
 }
 
 // chargeWorstCase adds (sign +1) or removes (sign -1) the most that a machine's instances can draw.

@@ -2,7 +2,10 @@ package repair_test
 
 import (
 	"os"
+	"strings"
 	"testing"
+
+	"lumen/internal/testsupport"
 )
 
 // A node can fail between the entry and its copy in revocations.json.
@@ -32,4 +35,19 @@ func TestRecoveredRegionIsPausedAfterAPauseOrStop(t *testing.T) {
 			r.expectRefusal("handover --force --reason test", "paused")
 		})
 	}
+}
+
+// P3: the normal scheduler of a machine that does not wait at the gate may start the same instances.
+func TestRecoveredLedgerClaimsOnlyRebootedMachinesAtTheGate(t *testing.T) {
+	r := startRegion(t)
+	r.killDaemon(formatMachineDirectory(1)) // Its gate stays closed, as after a reboot.
+	r.expectSuccess("handover --force --reason test")
+	r.killNodes(oldNodes, 1, 2, 3)
+	r.recoverFromAllNodes()
+	r.startAgents(1)
+	testsupport.WaitUntil(t, testTimeout, func() bool { return !strings.Contains(r.expectSuccess("member list"), "worst case") })
+	const unsupervised = "no instance on a machine that Lumen supervises"
+	r.expectSuccess("stop m1 --dry-run", unsupervised)
+	r.startDaemon("./cluster/machines/m1", "gate")
+	testsupport.WaitUntil(t, testTimeout, func() bool { return !strings.Contains(r.expectSuccess("stop m1 --dry-run"), unsupervised) })
 }

@@ -53,8 +53,7 @@ type Recovery struct {
 	revocations []pki.Revocation
 	logs        []consensus.StoredLog
 	lastIndex   region.LedgerIndex // the highest in logs
-	// startsPaused is true if the longest log ends with a pause or a stop order, which the new ledger must not override.
-	startsPaused bool
+	lostState   *ledger.State      // at lastIndex
 	// By domain: the lowest and the highest budget in the manifest and in logs.
 	budgets, highestBudgets    []region.Milliwatts
 	surveyedCount, answerCount int
@@ -100,7 +99,7 @@ func (r *Recovery) Commit(ctx context.Context) error {
 		return err
 	}
 	snapshot := ledger.NewRecoverySnapshot(r.plan, epoch, r.budgets).KeepRevocations(r.revocations).KeepAppliedPlan(r.appliedPlan)
-	recovered, err := r.writer.WriteRecoveredCluster(r.OutputDirectory, nodes, snapshot.SetPaused(r.startsPaused).Encode())
+	recovered, err := r.writer.WriteRecoveredCluster(r.OutputDirectory, nodes, snapshot.KeepRestrictions(r.lostState).Encode())
 	if err == nil {
 		r.Operator.AdoptMembership(recovered)
 	}
@@ -161,6 +160,7 @@ func (r *Recovery) readPlanAndLaunches(directory *datadir.Directory) (client.Nod
 // readLogs finds the newest plan, and the range of each budget.
 func (r *Recovery) readLogs() error {
 	initial := r.plan
+	r.lostState = ledger.NewState(initial)
 	for _, path := range r.SourceDirectories {
 		logs, err := consensus.ReadStoredLogs(filepath.Join(path, datadir.RaftDirectory))
 		if err != nil {
@@ -181,10 +181,7 @@ func (r *Recovery) readLogs() error {
 		r.adoptPlan(state.AppliedPlan())
 		r.revocations = pki.MergeRevocations(r.revocations, state.Trust().Revocations)
 		if stored.GetLastIndex() > r.lastIndex {
-			r.startsPaused = false
-		}
-		if stored.GetLastIndex() >= r.lastIndex && (state.IsPaused() || state.HasHeldInstances()) {
-			r.startsPaused = true
+			r.lostState = state
 		}
 		budgetLists, r.lastIndex = append(budgetLists, budgets), max(r.lastIndex, stored.GetLastIndex())
 	}

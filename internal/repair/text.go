@@ -85,7 +85,7 @@ func (r *Recovery) DescribeNextSteps() string {
 		fmt.Fprintf(&text, "       %s to %s\n", filepath.Join(r.OutputDirectory, node.Name), node.RaftEndpoint.Addr())
 	}
 	text.WriteString("  3. Run lumen member list until it names no machine. Agents need no restart.\n")
-	if r.startsPaused {
+	if r.lostState.HasPauseOrStop() {
 		text.WriteString("  4. The region is PAUSED, because the old ledger had a pause or stop orders. Repeat each lumen stop that must stay, then run lumen resume.\n")
 	}
 	return text.String()
