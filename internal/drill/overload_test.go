@@ -62,6 +62,7 @@ func TestLeaderKillUnderLoadLeavesAgentsOnRelays(t *testing.T) {
 			t.Fatal("an agent that is no relay candidate connected to a ledger node after the leader was killed")
 		}
 	}
+	cluster.WaitUntil(func() bool { return len(listAgentConnections(t, cluster).direct) == 0 })
 }
 
 // agentConnections holds the inodes of established sockets. direct omits those of relay candidates.
