@@ -48,3 +48,35 @@ Not checked: lost unsynced writes, full disks, wall-clock steps, certificate rol
 mixes, and more than one relay group.
 
 After the last fix, at commit 0172f94, the check was repeated with 5 ledger nodes (seed 22): every rule passed.
+
+## Second check: controls, handover, plan changes and certificates
+
+Another model that wrote none of the code read these features, the service `user`, the stream framing and the lookup servers, and
+looked mainly at how they interact. It confirmed each finding with a test that fails without the fix.
+
+It also extended the black-box check, after reading the code. `stop`, `start`, `pause` and `apply` now run during 75 s of faults. Then come a true fence
+with a move across a leader kill, a handover, two plans in standby, a power cut with all machines at the gate, and both repair procedures.
+Seven new rules check holds, the stop order, pauses, one event per control, no start in standby, the gates, and lookups of probed instances.
+
+Three real runs (seeds 31 to 33) on a loaded 2-core machine had 67 faults, 60 accepted controls and plan changes, 1,313 starts, 859 acknowledged
+writes, 7,290 DNS replies and 24,381 HTTP lookups. The first run reproduced finding 7, and showed that one old rule did not know of moves. The second
+followed all fixes but that of finding 10, and the third followed all. Both passed all 39 rules, and forged events made each rule fail.
+
+| | reproduction | result, before the fix |
+| --- | --- | --- |
+| 7 | In standby, remove a probed instance and declare it again. | Lookups omitted it while it ran (P5). The ledger had dropped the observation, and the agent saw no change to report. |
+| 8 | `stop` or `pause`, then `recover`. | The new ledger had neither, and nothing said so. It now begins paused. |
+| 9 | Add a machine in standby, and start its agent after the region is armed. | It got grants without waiting at the gate (P3). |
+| 10 | `recover` after a handover, while a machine's gate is closed. | The same. |
+| 11 | Move a probed instance from a rebooted machine that does not wait at the gate. | The move was accepted, although the process ran (P3). |
+| 12 | Remove machines, then reboot another in standby. | Removed machines counted as silent, so one reboot could arm the region. |
+| 13 | Remove an idle machine, then `recover`. | It was charged its worst case, and could never register. |
+| 14 | Drop the edge that delays a stop. | The stop went on waiting. |
+| 15 | `stop region`, then give a domain its first instance. | It started. |
+| 16 | Stop the only instance of a domain, and move it within that. | It stayed held. |
+| 17 | `recover` when only the logs hold a revocation. | The revocation was lost. |
+
+Every change to an earlier test or checker rule was reviewed. One assertion had been lost, and is restored: after a failover, no agent
+keeps a direct connection to a ledger node. `verify` now dates a start and an entry by the sender's clock reading, and not by their arrival.
+
+Not checked from outside: certificates and roles, `user`, false fences, and the HTTP poller, which serves only reused connections.
