@@ -19,6 +19,9 @@ const relayFetchTimeout = 8 * time.Second
 
 // fetchSuccessor returns the files of a later plan than active.
 func (p *process) fetchSuccessor(ctx context.Context, active *datadir.PlanFiles, revision plan.Revision) (*datadir.PlanFiles, error) {
+	if err := p.Plans.awaitTurn(ctx); err != nil {
+		return nil, err
+	}
 	defer p.releaseMemory()
 	var files datadir.PlanFiles
 	err := p.fetchFromAny(ctx, p.selectPlanSources(active.Plan), func(source link.Upstream) (err error) {

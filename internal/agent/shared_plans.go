@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -15,12 +16,15 @@ const (
 	maxSharedPlans = 3 // besides the plan of lumen init
 	// maxSharedWrites bounds the threads that wait for the disk.
 	maxSharedWrites = 4
+	// sharedStagingInterval paces a plan change. Real machines each have a processor and a disk for
+	// it, and these agents share one of each (journal/plan-changes.md).
+	sharedStagingInterval = 40 * time.Millisecond
 )
 
 // SharedPlans lets the agents of one process, as in a large drill, hold one copy of each plan. One of
 // them fetches a new plan for all, and their directories store only their launch fields.
 type SharedPlans struct {
-	fetches, writes *semaphore.Weighted
+	turns, fetches, writes *semaphore.Weighted
 
 	mutex sync.Mutex
 	plans []datadir.PlanFiles // without launches
@@ -28,7 +32,22 @@ type SharedPlans struct {
 
 // NewSharedPlans takes the complete plan of lumen init.
 func NewSharedPlans(initial *plan.Plan) *SharedPlans {
-	return &SharedPlans{fetches: semaphore.NewWeighted(1), writes: semaphore.NewWeighted(maxSharedWrites), plans: []datadir.PlanFiles{{Plan: initial}}}
+	return &SharedPlans{
+		turns: semaphore.NewWeighted(1), fetches: semaphore.NewWeighted(1), writes: semaphore.NewWeighted(maxSharedWrites),
+		plans: []datadir.PlanFiles{{Plan: initial}},
+	}
+}
+
+// awaitTurn accepts a nil receiver.
+func (s *SharedPlans) awaitTurn(ctx context.Context) error {
+	if s == nil {
+		return nil
+	}
+	if err := s.turns.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.turns.Release(1)
+	return sleep(ctx, sharedStagingInterval)
 }
 
 // find accepts a nil receiver.

@@ -74,12 +74,14 @@ func (c *Cluster) GetStatus() *client.Status {
 // BeginNodeFault kills, pauses, isolates, wipes or rolls back ledger nodes until endFault is called.
 func (c *Cluster) BeginNodeFault(action scenario.Action, nodes ...region.NodeID) (endFault func()) {
 	c.t.Logf("%s: ledger nodes %v", action, nodes)
+	defer c.GetProgress() // flushes the fault's events
 	return c.BeginFault(action, nodes, nil)
 }
 
 // BeginMachineFault cuts the power of machines, or kills, pauses or isolates their agents, until endFault is called.
 func (c *Cluster) BeginMachineFault(action scenario.Action, machines ...string) (endFault func()) {
 	c.t.Logf("%s: machines %v", action, machines)
+	defer c.GetProgress() // flushes the fault's events
 	return c.BeginFault(action, nil, column.Map(machines, c.FindMachine))
 }
 
