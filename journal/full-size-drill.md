@@ -15,38 +15,65 @@ An agent whose reply is 1 s late dials 3 relays and then 5 ledger nodes, every s
 | One new relay at a time | 79,234 ready after 1 min, then nearly no progress | 34,691 ready at 360 s; 382,000 sockets; 1 violation, whose text was lost when the drill was killed |
 | A least interval between dials; no dial of a node while a relay's stream is merely slow; a longer silence timeout | 846,422 ready after 60 s and accelerating; stopped at 56 GiB | 87,660 ready at 360 s and rising; 188,000 sockets, over half of them listeners; 29% idle afterwards |
 
-The first guess, that only the host's shared port range was at fault, was wrong: the storm just became cheaper per dial. The limits have a
-price that is not measured. At full size an agent without any relay that loses its leader, or that a node turns away, can wait 30 s to dial again.
-The protocol simulation does not cover them, because they are in `link`.
+The first guess, that only the host's shared port range was at fault, was wrong: the storm just became cheaper per dial. The limits of the last row
+could keep an agent away for 30 s, and no drill finished with them: the host ran out of memory.
 
-## Open: the first leader fault
+## The roofline
 
-The last run was healthy until its `kill_leader` was due. From that second, while the drill asked for the status to find the leader, commits fell
-from about 130 a second to 1, with 45% of the host idle. The status visits every instance under the replica's lock, and clients retry after 2 s, so that is
-the likely cause; no profile confirms it. The leader then took its own stall for the machines' silence and suspended 37,586.
-A status is now reused for 20 times its cost.
+An agent exchanges 2 messages a second for its heartbeat, and about 6 for each start. At the peak of 7,000 starts a second that is 122,000 messages a second, and the relays add up to 64,000.
+At 27 µs for a bare TLS frame it would take 5 cores. Measured at the peak: 178,000 messages, 295,000 segments, 62 MB and 1.37M system calls a second, on 21 cores, so 118 µs a message.
+No function has more than 7% of that. An idle region takes 7.5 cores. An agent's view has about 60 KB, and each connection up to 40 KB of TLS buffers.
 
-After the kill the other nodes waited for every node or a majority of the witnesses, whose agents were starved, and elected a leader only when the
-killed node returned. Memory rose from 32 GiB to 60, and a process of agents died by SIGKILL, presumably from the kernel.
+## Removing the feedback
 
-The checker then counted 10 violations. The 5 that were kept read like "started although the ledger has not shown dependency dns ready since index 24197".
-A process that stalls for seconds between its freshness check and the recorded launch, or between recording and flushing, would give this. So would a real
-fault in the check. No history was written.
+Each row adds to the one above. Other work landed between the builds, as named, so a row's gain is not that of one change alone.
 
-A second run, with the default policy, the status cache and `--history`, was worse. It was overloaded before any fault: 31,000 instances ready at 612 s, only 161
-answered lookups, continual suspensions, and then the kernel killed processes for memory. So it does not test the status cache. Its first five violations
-were examined, and look alike:
+| step | all at once, no dependencies | realistic boot order |
+| --- | --- | --- |
+| Frames on TLS instead of gRPC; connections outlive their streams; dial delays cut to 4 s; a faster checker | 482,000 ready after 82 s; 530,000 sockets; 22% of CPU time in handshakes and 11% in dials | 49,000 ready at 481 s; host saturated |
+| The kernel, not a timer, ends dials and silent streams; delays of 10 and 20 s only for relays that accept connections. Also smaller discovery servers and acknowledgements. | | 124,000 ready at 483 s; handshakes 2%; still saturated, 2,500 suspensions a second, 61 GiB |
+| Timeouts grow with the agent's own lateness; deltas are allocated once; no convoy on the event buffer's lock. Also a busy loop removed from discovery. | | **Finished:** 185,000 ready at 473 s, 0 suspensions, 33 GiB, 30% idle |
+| No timer resets (`timers.adjust` had 4% of the host, and about 1% since) | **Finished:** 29,400 instances/s; 52,011 suspensions; registered in 28.8 s | |
+| `GOMAXPROCS=1` instead of 2 in the agents' processes; the same binary | 59,800 instances/s; 307 suspensions; 14.9 s; 111,000 connections to relays | |
+| Timeouts grow with slow replies; the best relay has a head start at boot. Also requests back off while a reply is late. | 99,400 instances/s; 0 suspensions; 11.3 s | |
+| The leader gathers a machine's records before it branches on them (37% of its locked time) | On another host, 3 alternating runs: from 64,100-77,500 to 73,900-101,000, but the host took less CPU time from the faster runs | |
 
-- The dependency has machine scope, and its ready record was committed before the grant. The rule on the processes' own order did not fire.
-- The agent fell silent and its machine was suspended, which is what made the dependency stop counting.
-- The start is dated 7 to 9 s later, and is the first event of that agent since the suspension or the grant.
+Wrong guesses:
 
-The monitor dates an event no earlier than the one before it in the pipe. With batched events and a full pipe, a launch therefore gets the time of its flush. That
-fits all five, and the agent's silence too. It is an inference: the history does not keep the time at which an event was recorded. Keeping it, and finding why the
-pipe fills, come next. The 56 later violations, most of them not listed, begin with the killed processes.
+- **That gRPC was the cause.** Without it the storm was as bad, and with the shorter dial delays it was worse. The frames' own gain was not measured.
+- **That a timer can tell a dead peer.** In a starved process the 2 s dial timeout fired on connections that the kernel had completed.
+- **That only handshakes multiply.** With connections reused, a searching agent still got a delta from each of three relays. Each suspension changed every large service,
+  which turned deltas into whole bitmaps: two thirds of all allocation. That made more agents late.
+
+The head start had a bug that only a full-size drill could show, because its delay is 0 in a small region: it also applied to failovers, and a relay's death suspended one healthy machine.
+The same run took 13.0 s to elect a leader from a running region's disks. A whole cold start fits in less than the 32 MiB after which a node took a snapshot, so it replayed all of it. With 4 MiB it takes 4.9 s.
+
+## The violations
+
+Overloaded drills reported P1 violations: "started although the ledger has not shown dependency X ready". In each one examined, the agent's own machine had been suspended 7 s or more before the start.
+
+**The hypothesis** was late recording. The monitor raises an event's time to that of its predecessor in the pipe, so a batched start got the time of its flush. Events now keep
+that delay, and the checker judges a start and a ledger entry at their own times.
+
+**It was not the explanation.** The next overloaded drill, with true times, had 43 such violations, the first five alike. The agent checked its view once for a list of grants and then launched
+them in turn, and each launch could block on the event pipe. Production had the same gap: the supervisor launches one instance at a time and first writes its record, so on a slow
+disk the last of a machine's 50 starts came long after its check. Each launch now repeats the check as its last step, and returns the grant if the view has expired or the gate has closed.
+A pause of the process between that step and the `fork` remains possible. A later full-size drill that was as overloaded, with 171,865 suspensions, had no violation.
+
+@@STALL
+
+**The pipe filled** because its reader also ran the checker, which visited up to `min_ready` instances of each dependency at each start: tens of thousands. The checker now caches
+each gate and runs behind a queue. It still fell 18 s behind, with 62% of its time in a sorted slice of warmups. With a heap it is at most 0.12 s behind.
+
+## Open
+
+- From a dependency's readiness to a launch takes 472 ms at p99, but 126 ms to a service's first launch. A large service puts a launch on most of the 40,000 agents at once, which
+  takes this host about 0.3 s at 118 µs a message. Separate machines would not have that queue; this is an inference.
+- A feedback remains. After a plan change saturated the host during its staging, 2,300 suspensions a second went on until the run was interrupted. It was not profiled.
+- An agent follows the whole bitmap of a dependency with machine scope, of which it needs one bit.
 
 ## Relays and followed services
 
 [The comparison](../docs/performance.md#the-full-size-drill) at 4,000 machines gives relays 2.5 times the throughput at a seventh of the
 leader's CPU time. The direct runs were paced by the admission of 500 connections a second, which also keeps their acknowledgements short. Following
-all services made no difference beyond noise in a burst of 4 s. A long recovery, where each agent would receive every change, was not compared.
+all services made no difference beyond noise in a burst of 4 s. In a long recovery, following all services triples the bytes and adds 250 KB to each agent, so agents follow only what is asked for.

@@ -4,3 +4,24 @@
 every segment. Since [the full-size drill](full-size-drill.md), agents rely on the kernel to tell a dead peer from a slow one. When packets really
 vanish, between the leader's host with the active relay and the others: do the others resume, does the isolated agent stop answering, and does it return
 after the partition heals? Three hosts are the fewest with a majority on one side.
+
+## Merging the records
+
+The checker needs causal order: a report that is placed after the entry that applied it looks like a broken promise, and those two can be under 1 ms apart.
+Only the last option was built. The others were rejected by reasoning.
+
+| option | defect |
+| --- | --- |
+| Sort by wall clock | Lumen must work with clocks at 1970, and NTP's error exceeds a round trip. |
+| Estimate one offset for each host | A drift of 50 ppm is 15 ms in 5 minutes. |
+| Send every event to one collector | The partition under test cuts that link too. |
+| A logical clock in each message | It changes the production protocol for the sake of a test. |
+| Order by the causes that the records name | Nodes must also record which reports each entry applied. |
+
+Times matter too, for staleness. Each clock starts as early as possible and is moved forward whenever an event would precede its cause, so it ends within about one
+message delay of the others. A second pass starts from those offsets, or a host that joined late would have its first events dated at 0. A test gives five processes clocks that
+are days apart and drift by up to 500 ppm.
+
+## The run
+
+@@H
