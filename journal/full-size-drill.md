@@ -60,7 +60,9 @@ them in turn, and each launch could block on the event pipe. Production had the 
 disk the last of a machine's 50 starts came long after its check. Each launch now repeats the check as its last step, and returns the grant if the view has expired or the gate has closed.
 A pause of the process between that step and the `fork` remains possible. A later full-size drill that was as overloaded, with 171,865 suspensions, had no violation.
 
-@@STALL
+`benchmarks/region/stall-agents.sh` stops 40 agents four times for 13 s, without telling the checker. It gave one violation in each of 3 of 14 runs. Twelve of those timed the last check and the start: in the
+one with a violation, that same instance had 13.0 s between them. So the remaining gap is real, and no check can close it; a drill's own pauses are recorded, and the checker allows for them.
+The script did not reproduce the larger symptom: 6 runs of builds without the last check had no violation. The evidence for the cause is therefore the full-size runs and the code.
 
 **The pipe filled** because its reader also ran the checker, which visited up to `min_ready` instances of each dependency at each start: tens of thousands. The checker now caches
 each gate and runs behind a queue. It still fell 18 s behind, with 62% of its time in a sorted slice of warmups. With a heap it is at most 0.12 s behind.

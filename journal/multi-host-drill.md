@@ -24,4 +24,13 @@ are days apart and drift by up to 500 ppm.
 
 ## The run
 
-@@H
+Three virtual machines, each with a ledger node and an agent, ran the manifest of `generate-hosts.py`. Each host in turn lost every packet for 10 to 12 s: first that of the
+active relay, and last that of the leader, which was another one.
+
+- All 360 instances were ready after 114 s. `verify` found 0 violations in 6,987 events and 3,165 answers. 68 lookups got no answer.
+- The kernel ended connections about 3.5 s into a partition. Only the isolated machine was suspended, and it returned each time.
+- The next leader took office 1.1 s after its predecessor was cut off.
+
+A first merge showed 3 budget violations in its last half second. Its records had been copied at different moments of the running recovery, so one host's starts had no counterpart in the
+others' ends of starts. The complete records of the same run have none, and `merge` now refuses a record that ends before a report which the ledger has applied.
+A reboot of a recording host has not been tried.

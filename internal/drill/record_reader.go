@@ -15,6 +15,7 @@ import (
 
 	"lumen/internal/history"
 	"lumen/internal/plan"
+	"lumen/internal/region"
 )
 
 // processRecord is the content of one recordFile.
@@ -60,7 +61,26 @@ func readRecords(directories []string, compiled *plan.Plan) (records []*processR
 			return nil, fmt.Errorf("%s is run %d, expected %d: a record is missing or given twice", record.path, record.Run, expectedRun)
 		}
 	}
-	return records, nil
+	return records, checkCompleteness(records)
+}
+
+// checkCompleteness finds an agent's record that was copied too early. Its missing events would look like broken promises.
+func checkCompleteness(records []*processRecord) error {
+	applied := map[region.Nonce]region.Sequence{}
+	for _, record := range slices.Backward(records) { // the nodes first
+		var last reportKey
+		for i := range record.events {
+			if key, isSend := getReportKey(&record.events[i]); isSend {
+				last = key
+			} else if record.events[i].Kind == history.ReportApplied {
+				applied[key.nonce] = max(applied[key.nonce], key.sequence)
+			}
+		}
+		if applied[last.nonce] > last.sequence {
+			return fmt.Errorf("%s ends at report %d, but the ledger has applied %d; copy the records after the recovery", record.path, last.sequence, applied[last.nonce])
+		}
+	}
+	return nil
 }
 
 // readEvents accepts a partial last event, which a killed process can leave.
