@@ -106,14 +106,15 @@ func TestRecordsOfDifferentClocksMergeIntoOneHistory(t *testing.T) {
 	t.Cleanup(func() {
 		c.failOnError(supervisor.KillAll(agent.FormatIdentity(credentials.Fingerprint(), 0), agent.FormatIdentity(credentials.Fingerprint(), 1)))
 	})
+	var kills []func()
 	for node := 1; node <= 3; node++ {
-		c.startProcess(fmt.Sprint("server cluster/nodes/ledger-", node))
+		kills = append(kills, c.startProcess(fmt.Sprint("server cluster/nodes/ledger-", node)))
 	}
 	startAgent := func(machine string) (kill func()) {
 		return c.startProcess("agent cluster/machines/m" + machine + " --discovery-address " + block + machine)
 	}
 	killAgent := startAgent("1")
-	startAgent("2")
+	kills = append(kills, startAgent("2"))
 	operator, err := client.NewOperator(filepath.Join(c.directory, "cluster/operator.yaml"))
 	c.failOnError(err)
 	defer operator.Close()
@@ -122,15 +123,15 @@ func TestRecordsOfDifferentClocksMergeIntoOneHistory(t *testing.T) {
 		return err == nil && status.Progress != nil && status.Progress.Instances.Ready == 4
 	})
 	killAgent()
-	startAgent("1")
+	kills = append(kills, startAgent("1"))
 	testsupport.WaitUntil(t, drilltest.Timeout, func() bool {
 		_, events := readRecord(filepath.Join(c.directory, "records/machine-0-2.record"))
 		return slices.ContainsFunc(events, func(event history.Event) bool { return event.Lookup != nil && event.Lookup.ReadyCount == 2 })
 	})
 
-	// The processes go on writing to the files that they have open.
-	c.failOnError(os.Rename(filepath.Join(c.directory, "records"), filepath.Join(c.directory, "open")))
-	c.failOnError(os.CopyFS(filepath.Join(c.directory, "records"), os.DirFS(filepath.Join(c.directory, "open"))))
+	for _, kill := range kills {
+		kill()
+	}
 	c.skewClocks()
 	c.expectOutput("merge region.yaml records --output run.history", 0, "merged 6 records")
 	c.expectOutput("verify region.yaml run.history", 0, "0 (")
