@@ -1,0 +1,65 @@
+# Journal
+
+One entry for each key design decision: the problem, the options with their numbers, and the wrong guesses.
+
+## The ledger and its protocol
+
+- [The wide quorum](wide-quorum.md)
+- [One batch in flight, and messages that carry state](one-batch-in-flight.md)
+- [Distrusting old ready records cheaply](old-ready-records.md)
+- [Moving agents to other ledger nodes](ledger-repair.md)
+- [Real power loss](power-loss.md)
+- [Key type, key exchange and time in TLS](tls-handshake.md)
+
+## Plans and inputs
+
+- [Reading manifests and scenarios](input-readers.md)
+- [Importers](importers.md)
+- [Choosing the soft edges to break](cycle-breaking.md)
+- [Ranking single points of failure](single-points.md)
+- [The plan's encoding](plan-encoding.md)
+- [Plan changes](plan-changes.md)
+- [Writing 40,000 self-contained directories](data-directories.md)
+
+## Scheduling
+
+- [Stateless scheduling passes](scheduler-passes.md)
+- [The order of starts](start-order.md)
+- [A lower bound with power and start limits](tight-bound.md)
+- [Durations from earlier recoveries](recorded-durations.md)
+- [Explaining a simulated run](planning.md)
+
+## Agents
+
+- [Marking a process with its grant](grant-marker.md)
+- [Adopting external instances](external-adoption.md)
+- [Real services, and their users](real-services.md)
+- [Discovery subsets and negative answers](discovery-answers.md)
+- [The speed of one agent's lookups](lookup-speed.md)
+- [An agent's memory](agent-memory.md)
+
+## Operating
+
+- [Diagnosing a recovery without slowing it](diagnosis.md)
+- [The forecast](forecast.md)
+- [Controls as ledger state](controls.md)
+- [Who owns a machine after a handover](handover.md)
+- [Recording a real recovery](recovery-recording.md)
+- [Asking 40,000 agents](doctor-survey.md)
+- [Revoking and rotating certificates](certificate-rotation.md)
+- [The systemd units](systemd-units.md)
+- [A trial by a new operator](operator-trial.md)
+
+## Rehearsing and checking
+
+- [The baseline](baseline.md)
+- [A checker that is sound and still strict](checker.md)
+- [What the simulation models](simulation-model.md)
+- [One seeded simulation of the whole protocol](protocol-simulation.md)
+- [How a drill collects events](drill-event-transport.md)
+- [Light fake processes](drill-fake-processes.md)
+- [Making a fault hit at the intended moment](fault-drills.md)
+- [40,000 agents on one host](full-size-drill.md)
+- [A drill across hosts](multi-host-drill.md)
+- [Measuring writes and the storm](bench.md)
+- [An independent check of the promises](independent-check.md)
