@@ -28,5 +28,9 @@ A new instance waits while a removed one runs on its port. Otherwise the old pro
   then remove. The leader would have used a core and unbounded memory. The drills had passed.
 - Two seeds showed false budget violations: the rehearsal kept warmups by the checker's instance IDs, which a new version renumbers.
 - An agent crashed on the first plan that gave it a new service. The simulation models that part of the driver; only real processes showed it.
+- 5 of 2,000 seeds did not recover. A plan change had left a starting member in a group that can never form, which one plan alone would not have begun. In seed 2,000,291
+  the scheduler held power and `max_starts` for the missing members, and four unrelated services stalled. It now drops that hold, also after a fence. Treating every group
+  above a machine's `max_starts` as a quorum fixed the seed too, but would drop the hold of a group that can still reach `min_ready`.
+  The [other four](../docs/testing.md#protocol-simulation) need an operator.
 
 [Changing the plan](../docs/apply.md#cost) has the measurements.

@@ -103,10 +103,25 @@ func (s *Scheduler) applyPendingHolds() {
 func (s *Scheduler) isWholeGroup(id region.ServiceID) bool {
 	service := &s.plan.Services[id]
 	isBelowSize := func(limit int) bool { return limit > 0 && limit < len(service.Instances) }
-	return service.StartTogether == manifest.TogetherAll && !s.reservations.isSplit(id) && !isBelowSize(service.MaxStarts) &&
+	return service.StartTogether == manifest.TogetherAll && !s.reservations.isSplit(id) &&
+		!s.services[id].exceedsMachineLimits && !isBelowSize(service.MaxStarts) &&
 		!slices.ContainsFunc(s.state.ListProtectedDependencies(id), func(dependency region.ServiceID) bool {
 			return isBelowSize(s.plan.Services[dependency].MaxDependentStarts)
 		})
+}
+
+// exceedsMachineLimits reports whether the machines' max_starts admit fewer than min_ready members at
+// once. Such a group can have a starting member from an earlier plan, and its holds would never end.
+func (s *Scheduler) exceedsMachineLimits(id region.ServiceID) bool {
+	service, startCounts, admittedCount := &s.plan.Services[id], map[region.MachineID]int{}, 0
+	for _, member := range service.Instances {
+		machine := s.plan.Instances[member].Machine
+		if limit := s.plan.Machines[machine].MaxStarts; limit == 0 || startCounts[machine] < limit {
+			startCounts[machine]++
+			admittedCount++
+		}
+	}
+	return admittedCount < service.MinReady
 }
 
 // continueGroups serves the partly started groups ahead of all ranks. Their members hold capacity
@@ -126,7 +141,7 @@ func (s *Scheduler) continueGroups() {
 		}
 		switch {
 		case len(s.wave.held) > start.heldCount || s.awaitsLocalDependency(service):
-		case isWhole:
+		case isWhole && s.hasEnoughMembers(service):
 			s.holdRemainingMembers(service)
 		default:
 			s.holdFailedMembers(service)
@@ -161,9 +176,19 @@ func (s *Scheduler) awaitsLocalDependency(service region.ServiceID) bool {
 func (s *Scheduler) listRemainingMembers(service region.ServiceID) []region.InstanceID {
 	return slices.DeleteFunc(slices.Clone(s.plan.Services[service].Instances), func(id region.InstanceID) bool {
 		tracked := &s.instances[id]
-		return tracked.getStage() != stagePending || tracked.phase.DrawsStartWatts() ||
-			s.state.CheckRecord(id) == ledger.ReasonMaxAttempts || s.state.GetMachine(s.plan.Instances[id].Machine).IsFenced
+		return tracked.getStage() != stagePending || tracked.phase.DrawsStartWatts() || s.isAbandoned(id)
 	})
+}
+
+// isAbandoned reports whether an instance has used its max_attempts or is on a fenced machine.
+func (s *Scheduler) isAbandoned(id region.InstanceID) bool {
+	return s.state.CheckRecord(id) == ledger.ReasonMaxAttempts || s.state.GetMachine(s.plan.Instances[id].Machine).IsFenced
+}
+
+// hasEnoughMembers reports whether at least min_ready members are not abandoned.
+func (s *Scheduler) hasEnoughMembers(id region.ServiceID) bool {
+	service := &s.plan.Services[id]
+	return len(slices.DeleteFunc(slices.Clone(service.Instances), s.isAbandoned)) >= service.MinReady
 }
 
 func (s *Scheduler) fitsRemainingMembers(service region.ServiceID) bool {

@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"lumen/internal/ledger"
 	"lumen/internal/region"
+	"lumen/internal/target"
 )
 
 const threeSerialMachines = `
@@ -39,4 +41,21 @@ func TestGroupHoldsNoCapacityWhileItsDependencyMustRestart(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestGroupReleasesCapacityWhenAFenceLeavesItBelowMinReady(t *testing.T) {
+	l := newTestLeader(t, PolicyDefault, threeSerialMachines+`services:
+  - {name: group, priority: 0, min_ready: 3, start_together: all, machines: [m1, m2, m3]}
+  - {name: unrelated, machines: [m2]}`)
+	l.expectStarting(startCounts{"group": 3})
+	l.applyBatch(ledger.Batch{Suspensions: []region.MachineID{2}})
+	l.bootMachine(1)
+	l.expectStarting(startCounts{"group": 2})
+	l.applyBatch(ledger.Batch{Controls: []ledger.Control{
+		{Action: ledger.ActionFence, Target: target.Target{Kind: target.Machine, ID: 2}, ObservedIndex: l.state.Index()},
+	}})
+	l.expectStarting(startCounts{"group": 1, "unrelated": 1})
+	l.reportStarts("unrelated", region.PhaseRunning)
+	l.bootMachine(2)
+	l.expectStarting(startCounts{"group": 3})
 }

@@ -101,6 +101,7 @@ func New(now clock.Instant, state *ledger.State, config Config) *Scheduler {
 		s.updateGate(service)
 		if compiled.Services[service].StartTogether != manifest.TogetherNone {
 			s.groups = append(s.groups, service)
+			s.services[service].exceedsMachineLimits = s.exceedsMachineLimits(service)
 		}
 	}
 	for service := range compiled.Services {

@@ -50,6 +50,8 @@ type trackedService struct {
 	ranks           taskRanks
 	urgentRetries   []region.InstanceID
 	groupPass       uint64 // the last pass that tried it as a group
+
+	exceedsMachineLimits bool // set for groups only
 }
 
 // observeRecord is observeInstance for a record that the last entry changed.

@@ -105,6 +105,7 @@ func TestSeedsThatFoundBugs(t *testing.T) {
 		"retry parked behind a group's hold on max_starts": 571,
 		"group holds the capacity of its own dependency":   7801,
 		"group holds the capacity of a local dependency":   10170,
+		"group above a machine's max_starts holds power":   2000291,
 	} {
 		if failure := Run(seed, nil).Failure; failure != nil {
 			t.Errorf("%s: seed %d failed: %v", name, seed, failure)
