@@ -5,32 +5,36 @@ would dominate the load.
 
 **Choice.** The time at which each instance reports is a function of the seed. Every worker process computes the whole schedule, and so
 knows bounds on the right answer without communication. Staleness then counts from the scheduled report, which is stricter than counting
-from the commit. The price is a launcher separate from the drill's, and no check of the other promises.
+from the commit. The price is that the other promises are not checked.
 
 Retries are copies made in `link.Client`, below the queue that keeps only the newest request. Copies made above it would be merged, and most would never
-reach a socket. Load generators that speak the protocol directly would give a higher write rate, but omit the agents' cost; they were not built.
+reach a socket.
 
-**A failure: starting everything at once.** The first version started the ledger nodes, relays and agents together, on 32 cores with a limit
-of 20,000 descriptors per process:
+## A count that looked like lost records
 
-| machines | result |
+One overloaded run ended with 1,845 records acknowledged and 1,415 "in the ledger". That figure was the status's ready count, which omits suspended machines.
+Pausing the agents after their last acknowledgement reproduces it: 1,000 acknowledged, 74 counted, 18 of 20 machines suspended. The original run's log was not examined.
+The count now waits until every machine is confirmed and the status has reached the last acknowledged index, and suspensions are reported.
+
+## Why storms of 4,000 machines never finished
+
+Given time, one ended after 69 s with 9.1M of 16.8M lookups failed. The region declared no dependencies, so nearly every name was new to its agent,
+and a lookup of a new name spun against the agent until the relay replied. The first guess was that the round trips themselves overloaded the host, because
+declaring the dependencies ended the overload. But without the spin, `--undeclared-lookups` passes too. The write runs that seemed to hang had been cut off: one took 18 s against a timeout of 15.
+
+## The full storm
+
+10,000 machines at a quarter of the rate take 17 of 32 cores, and pass. With 20,000 and 40,000 the host saturated, agents searched for other relays, and their
+handshakes kept it saturated. **The question for more machines:** does the control plane carry the whole storm if the agents have enough CPU time?
+These runs had hosts of 8 cores. One ran all five nodes, and spent about another core on its network tunnel.
+
+| hosts of machines | result |
 | --- | --- |
-| 10,000 | Not all granted within 30 s. |
-| 10,000 | Granted, but a storm of 10 s had not finished 35 s after the command began. |
-| 40,000 | Not all granted within 125 s: 310,699 "upstream unreachable" warnings, 128 rounds of suspensions, and at 50 s no idle CPU, 68% of it in the kernel. |
+| 14, started at once | The nodes' host saturated before all instances were granted, and stayed so. |
+| The same, with requests that back off | Entries took up to 6 s, and the leader suspended every machine. |
+| 14, one at a time | No suspension, but the setup passed its timeout of 3 minutes, which is now 10. |
+| 18, two at a time | All were granted. At about the start of the load the nodes' host saturated, and within 25 s the leader had made 40,000 suspensions. Three minutes later it still committed only one entry in 3 s. |
 
-The last warnings were timeouts of dials to ledger nodes. The likely cause, not confirmed by a profile: agents whose relay is slow dial all five nodes,
-and on a shared host that work slows the relays further. The setup now starts the relays first and then 3,000 agents at a time, so `lumen bench`
-says nothing about all agents connecting at once.
-
-**The staged start was not enough.** These runs had short timeouts, on a virtual machine that other tenants delayed. The causes are not known.
-
-| machines | load | result |
-| --- | --- | --- |
-| 4,000 | 200,000 records/s | Finished: 115,768/s, p99 1,623 ms. |
-| 4,000 | 25,000, 50,000 and 100,000 records/s | Granted; not finished 15 s after the command began. |
-| 4,000 | A storm of 12 s, with 10 copies and with 1 | Granted; not finished after 30 s, at a mean of 18 busy cores. |
-| 2,000 with 1M instances | Two write runs | Not all granted within 15 s. |
-| 40,000 | The full storm | Not all granted within about 2 minutes: 29,631 "upstream unreachable" warnings, 255 rounds of suspensions. |
-
-**A question for more machines.** A quarter of the storm takes 17 of 32 cores. Does the control plane carry the whole storm if the agents have enough CPU time?
+**Open: the leader did not recover from that overload.** The likely cause, not confirmed by a profile: an assignment lists all of a machine's open grants, and this load
+begins with 2.1M open. Every reply to a relay that lags rebuilds its changed assignments under the leader's lock, and each suspension and confirmation changes one again.
+Sending only new grants would remove that work.

@@ -7,7 +7,7 @@ those reports keep changing. Retries must not multiply work, and a failover must
 
 ## Options
 
-These were compared on paper; only the last was built.
+These were compared on paper.
 
 | option | objection |
 | --- | --- |
@@ -17,6 +17,18 @@ These were compared on paper; only the last was built.
 
 With one batch in flight the scheduler always sees the exact state, batches grow with load by themselves, and a sync takes about a millisecond, so
 the second commit is not noticeable.
+
+## Two batches in flight
+
+Commit `bda7780` lets a batch of reports follow the batch in flight, so that syncing overlaps applying; `8d8c568` removes it. Real, on 32 cores, through
+2,000 agents at 500,000 records/s:
+
+| batches in flight | acknowledged/s | p99, ms | entries |
+| --- | ---: | ---: | ---: |
+| 1, three runs | 473,000 to 478,000 | 209 to 309 | 61 to 82 |
+| 2, one run | 462,000 | 360 | 119 |
+
+At that rate nearly all of an entry's 40 ms is applying it, so there is little to overlap, and a second entry only waits behind the first. Lower rates were not compared.
 
 ## State instead of events
 
