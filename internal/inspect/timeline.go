@@ -6,7 +6,6 @@ import (
 	"github.com/bits-and-blooms/bitset"
 
 	"lumen/internal/clock"
-	"lumen/internal/column"
 	"lumen/internal/forecast"
 	"lumen/internal/ledger"
 	"lumen/internal/region"
@@ -92,8 +91,7 @@ func (t *Timeline) Observe(instant clock.Instant, state *ledger.State, changes *
 	if changes.TermStarted || changes.BudgetChanged || changes.ModeChanged {
 		t.resumeTime = now
 	}
-	column.Prefetch(t.instances, changes.Instances)
-	for _, id := range changes.Instances {
+	for id := range ledger.PrefetchInstances(state, changes.Instances, t.instances) {
 		record := state.GetInstance(id)
 		if t.isStarting.Test(uint(id)) && record.Phase.IsReady() {
 			t.observeStart(state.Plan().Instances[id].Service, now.getSecondsSince(t.instances[id]))

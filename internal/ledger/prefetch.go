@@ -1,14 +1,35 @@
 package ledger
 
 import (
+	"iter"
 	"slices"
 
 	"lumen/internal/column"
 	"lumen/internal/region"
 )
 
-// reportsPerPrefetch keeps what is prefetched within a core's own cache.
-const reportsPerPrefetch = 64
+// These keep what is prefetched within a core's own cache.
+const (
+	reportsPerPrefetch   = 32
+	instancesPerPrefetch = 128
+)
+
+// PrefetchInstances yields ids, each soon after it has prefetched its record, its placement and its
+// element of rows, which is the caller's table by instance.
+func PrefetchInstances[Row any](s *State, ids []region.InstanceID, rows []Row) iter.Seq[region.InstanceID] {
+	return func(yield func(region.InstanceID) bool) {
+		for chunk := range slices.Chunk(ids, instancesPerPrefetch) {
+			column.Prefetch(s.instances, chunk)
+			column.Prefetch(s.plan.Instances, chunk)
+			column.Prefetch(rows, chunk)
+			for _, id := range chunk {
+				if !yield(id) {
+					return
+				}
+			}
+		}
+	}
+}
 
 func (s *State) applyReports(reports []Report) {
 	var machines []region.MachineID

@@ -11,7 +11,6 @@ import (
 	"github.com/bits-and-blooms/bitset"
 
 	"lumen/internal/clock"
-	"lumen/internal/column"
 	"lumen/internal/ledger"
 	"lumen/internal/manifest"
 	"lumen/internal/plan"
@@ -115,8 +114,7 @@ func New(now clock.Instant, state *ledger.State, config Config) *Scheduler {
 
 // Observe takes the changes of one applied entry.
 func (s *Scheduler) Observe(now clock.Instant, changes *ledger.Changes) {
-	column.Prefetch(s.instances, changes.Instances)
-	for _, id := range changes.Instances {
+	for id := range ledger.PrefetchInstances(s.state, changes.Instances, s.instances) {
 		// A removed instance has no slot among the candidates, and counts toward no service.
 		if !s.plan.Instances[id].IsRemoved {
 			s.observeRecord(now, id)
