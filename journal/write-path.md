@@ -36,7 +36,7 @@ Applying a record touches about 15 arrays at scattered positions, in the ledger,
 | Both | 1,726 |
 
 The scheduler still misses on rows that were prefetched for a whole entry, and evicted. Prefetching 128 at a time took three alternating runs from
-1,566 to 1,732 ns down to 1,297 to 1,375, and gave 296,400 records/s at a p99 of 53 ms and 484,300 at 181 ms. That change is not merged.
+1,566 to 1,732 ns down to 1,297 to 1,375, and gave 296,400 records/s at a p99 of 53 ms and 484,300 at 181 ms.
 
 Before all these, the scheduler's map of unproven starts took a fifth of the time. It is now built only for a service that nears its share.
 Huge pages for processes of many agents changed nothing (8.1 cores with and without), so only ledger nodes ask for them.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"lumen/client"
+	"lumen/internal/analysis"
 	"lumen/internal/column"
 	"lumen/internal/ledger"
 	"lumen/internal/plan"
@@ -52,6 +53,7 @@ func (b *builder) listWarnings(next *plan.Plan, request *client.PlanChange) (war
 	}
 	if request.Move == nil {
 		warn("refused or blocked, and so never started again", listServices(next, plan.Refused, plan.Blocked))
+		warn("infeasible", column.Map(analysis.FindPlanInfeasibilities(next), func(found analysis.Infeasibility) string { return found.Message }))
 	}
 	if request.Move == nil && !request.StopRemoved {
 		running := column.Map(listRunningRemoved(b.State, next), func(id region.InstanceID) string {

@@ -154,3 +154,11 @@ func TestLookupsAreAnsweredThroughoutPlanChanges(t *testing.T) {
 		expectEventCount(t, cluster, name, history.ProcessExit, 0)
 	}
 }
+
+func TestApplyWarnsOfGroupThatCannotForm(t *testing.T) {
+	t.Parallel()
+	cluster := drilltest.Start(t, loadConfig(t, formatRegion(acyclicServices), "", ""))
+	waitForReadyCount(cluster, 4)
+	path := writeServices(t, `- {name: mon, start_together: true, start_watts: 600, machines: [m1, m1, m2]}`)
+	runControl(t, cluster, 0, "apply --dry-run "+path, "Warning: infeasible")
+}
