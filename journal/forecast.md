@@ -31,3 +31,8 @@ The second version was right for most of a run, and then jumped by up to 1,100 s
 domain could take the whole 1% and leave the next slowest untouched.
 
 At full size on unseen seeds, 521 of 525 forecasts were within 15%. The other four, all in one `service-limits` region, were up to 18.7% late; the cause was not investigated.
+
+## In real drills
+
+The first full-size drill forecast 1,255 s at a third of the way, against an outcome of 2,093. The simulation had not shown this. The likely cause was found by the operator trial:
+a restarted node timed the starts of its replayed log as 0 s. After that fix, the forecast at the same point was 2,362 against 2,106.

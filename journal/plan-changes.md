@@ -34,3 +34,11 @@ A new instance waits while a removed one runs on its port. Otherwise the old pro
   The [other four](../docs/testing.md#protocol-simulation) need an operator.
 
 [Changing the plan](../docs/apply.md#cost) has the measurements.
+
+## At full size
+
+The first change in a drill of 40,000 agents on one host never activated: 17 s after the command the host saturated, with 171,865 suspensions in 75 s. The guess was that all agents
+fetched their commands and synced two files at once, on one disk. Agents that share a process now take turns, 40 ms apart. The host then stayed 15 to 43% idle while the plan was
+staged, and the region served at 2,106 s. That is one run of each, with other commits between them.
+
+The activation is what remains. It took the leader 2.9 s, where the benchmark takes 0.7 s, and then every view is replaced at once, which saturated the host again. Neither was profiled.
