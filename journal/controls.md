@@ -36,3 +36,4 @@ until `lumen start` was considered; stopping them and granting them again needs 
 
 900 simulated seeds with controls and handovers passed on their first run, so the mutations in `internal/simulation/mutation` are the evidence that
 those seeds can fail.
+Each of the five fails its unit test, and four fail within the first 101 seeds. `gate_before_watermark` survived 500 seeds; the runner's default of 2,000 has not been tried.
