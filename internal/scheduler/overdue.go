@@ -38,6 +38,3 @@ func (s *Scheduler) expireOverdueTimers(now clock.Instant) {
 		}
 	}
 }
-
-// IsOverdue reports whether an instance has been starting for 2 minutes beyond its estimate.
-func (s *Scheduler) IsOverdue(id region.InstanceID) bool { return s.instances[id].isOverdue }
