@@ -180,7 +180,6 @@ func (p *process) superviseMachine(ctx context.Context) error {
 		Plan: compiled, Machine: p.machine, BootID: p.BootID, Nonce: drawNonce(), Inventory: inventory, Recorder: p.Recorder,
 		FollowAllServices: p.FollowAllServices, HasPassedGate: gateOpen.isSet(p.Directory, p.BootID),
 	})
-	p.store.Attach(core.View())
 	for err == nil {
 		err = p.driveCore(ctx, core, runner, p.getLedgerNodes())
 	}
@@ -245,6 +244,8 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 		now := clock.Now()
 		output := core.Flush(now)
 		if output.HasRegistered {
+			// A relay stays fresh for seconds after the quorum is lost. Only the registration proves a quorum since this process began.
+			p.store.Attach(core.View())
 			runner.AdoptExternal(output.ExternalGrants)
 		}
 		for _, grant := range output.Stops {
