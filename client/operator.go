@@ -34,6 +34,10 @@ type Error struct {
 
 func (e *Error) Error() string { return e.Message }
 
+func (e *Error) isTemporary() bool {
+	return e.StatusCode == http.StatusServiceUnavailable || e.StatusCode == http.StatusTooManyRequests
+}
+
 // Receipt says that a command has been committed.
 type Receipt struct {
 	LedgerIndex uint64 `json:"ledger_index"`
@@ -135,7 +139,7 @@ func (o *Operator) callLeaderWithin(ctx context.Context, attemptTimeout time.Dur
 			callCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
 			err := o.call(callCtx, config.Nodes[i], method, path, body, reply)
 			cancel()
-			if failure, isResponse := errors.AsType[*Error](err); err == nil || isResponse && failure.StatusCode != http.StatusServiceUnavailable {
+			if failure, isResponse := errors.AsType[*Error](err); err == nil || isResponse && !failure.isTemporary() {
 				return err
 			}
 		}

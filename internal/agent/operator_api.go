@@ -26,7 +26,7 @@ func (p *process) serveOperators(ctx context.Context) error {
 	}
 	server := transport.NewHTTPSServer(transport.Config{
 		Credentials: p.directory.Credentials, CheckPeer: pki.AllowRoles(pki.RoleLedger, pki.RoleAgent, pki.RoleOperator, pki.RoleReadOnly),
-	}, httpapi.Authorize(http.HandlerFunc(p.routeRequest), listCallerRoles), p.Logger)
+	}, httpapi.Authorize(httpapi.LimitUsers(http.HandlerFunc(p.routeRequest)), listCallerRoles), p.Logger)
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	return server.ServeTLS(listener, "", "")
 }

@@ -26,6 +26,10 @@ func (h Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 // WithBodyLimit returns h with another limit than MaxRequestBytes.
 func (h Handler) WithBodyLimit(maxBytes int64) http.Handler {
 	return http.MaxBytesHandler(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.ContentLength > maxBytes {
+			writeResponse(writer, nil, NewError(http.StatusRequestEntityTooLarge, "the request body has %d bytes, above the limit of %d", request.ContentLength, maxBytes))
+			return
+		}
 		body, failure := h(request)
 		writeResponse(writer, body, failure)
 	}), maxBytes)
@@ -71,9 +75,13 @@ func RequireRole(role pki.Role, next http.Handler) http.Handler {
 	return Authorize(next, func(*http.Request) []pki.Role { return []pki.Role{role} })
 }
 
+func isRead(request *http.Request) bool {
+	return request.Method == http.MethodGet || request.Method == http.MethodHead
+}
+
 // ListUserRoles returns the roles of users who may make request, the least privileged first.
 func ListUserRoles(request *http.Request) []pki.Role {
-	if request.Method == http.MethodGet || request.Method == http.MethodHead {
+	if isRead(request) {
 		return []pki.Role{pki.RoleReadOnly, pki.RoleOperator}
 	}
 	return []pki.Role{pki.RoleOperator}

@@ -28,7 +28,7 @@ func (p *process) serveOperators(ctx context.Context) error {
 	p.registerCertificateHandlers(mux)
 	server := transport.NewHTTPSServer(
 		transport.Config{Credentials: p.directory.Credentials, CheckPeer: pki.AllowRoles(pki.RoleOperator, pki.RoleReadOnly)},
-		httpapi.Authorize(mux, httpapi.ListUserRoles), p.Logger)
+		httpapi.Authorize(httpapi.LimitUsers(mux), httpapi.ListUserRoles), p.Logger)
 	return transport.Serve(ctx, p.Network, p.self.OperatorEndpoint, p.Logger,
 		func(listener net.Listener) error { return server.ServeTLS(listener, "", "") }, func() { server.Close() })
 }

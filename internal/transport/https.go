@@ -3,13 +3,21 @@ package transport
 import (
 	"context"
 	"log/slog"
+	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"lumen/internal/pki"
 )
 
-const httpIdleTimeout = 2 * time.Minute
+const (
+	httpIdleTimeout = 2 * time.Minute
+	// httpsReadTimeout lets the largest plan pass a link of 4 Mbit/s.
+	httpsReadTimeout = 5 * time.Minute
+	// maxHTTPSConnections keeps callers, who need no certificate to connect, from taking all descriptors.
+	maxHTTPSConnections = 2048
+)
 
 // NewHTTPServer returns a server that bounds headers, handshakes and idle connections. It has no
 // ReadTimeout or WriteTimeout: only the caller knows its longest request.
@@ -38,9 +46,22 @@ func NewHTTPSServer(config Config, handler http.Handler, logger *slog.Logger) *h
 		defer config.Credentials.AfterRevocation(client, cancel)()
 		handler.ServeHTTP(writer, request.WithContext(ctx))
 	}), logger)
+	server.ReadTimeout, server.ConnState = httpsReadTimeout, limitConnections(maxHTTPSConnections)
 	server.TLSConfig = config.Credentials.NewServerConfig(config.CheckPeer)
 	server.TLSConfig.NextProtos = []string{"h2", "http/1.1"} // net/http sets them only on a copy, which GetConfigForClient replaces
 	return server
+}
+
+// limitConnections returns an http.Server.ConnState that closes each connection beyond maxCount.
+func limitConnections(maxCount int32) func(net.Conn, http.ConnState) {
+	var count atomic.Int32
+	return func(connection net.Conn, state http.ConnState) {
+		if state == http.StateNew && count.Add(1) > maxCount {
+			connection.Close()
+		} else if state == http.StateClosed {
+			count.Add(-1)
+		}
+	}
 }
 
 // GetRequestIdentity returns the verified identity of the client that sent request.
