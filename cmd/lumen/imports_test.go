@@ -16,7 +16,7 @@ func findViolation(importer, imported string, isDirect bool) string {
 		return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(path+"/", "lumen/internal/"+name+"/") })
 	}
 	isTestSupport := isIn(importer, "testsupport") || strings.HasSuffix(importer, "test")
-	isProduction := !isTestSupport && !isIn(importer, rehearsalPackages...) && !isIn(importer, "cli") && importer != "lumen/cmd/lumen"
+	isProduction := !isTestSupport && !isIn(importer, rehearsalPackages...) && !isIn(importer, "cli") && !slices.Contains([]string{"lumen/cmd/lumen", "lumen/benchmarks/soak"}, importer)
 	switch {
 	case isProduction && isIn(imported, rehearsalPackages...):
 		return "ledger nodes and agents must not see the scenario"
