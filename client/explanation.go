@@ -87,6 +87,8 @@ type Blocker struct {
 	IsStall          bool `json:"is_stall"`
 	WaitingServices  int  `json:"waiting_services"`
 	WaitingInstances int  `json:"waiting_instances"`
+	// SimilarCount is the number of further causes of this kind whose work WaitingInstances includes.
+	SimilarCount int `json:"similar_count"`
 }
 
 // Explanation says why a subject is in its present state.

@@ -112,7 +112,7 @@ type MachineCounts struct {
 }
 
 // InstanceCounts divides Total by state. Slow is a part of Starting, and Held, the instances
-// under a stop order, overlaps all states.
+// under a stop order, overlaps all states. Removed, the open grants that a plan change has left behind, is outside Total.
 type InstanceCounts struct {
 	Total            int `json:"total"`
 	Ready            int `json:"ready"`
@@ -123,6 +123,7 @@ type InstanceCounts struct {
 	LeftOut          int `json:"left_out"`
 	OnSilentMachines int `json:"on_silent_machines"`
 	Held             int `json:"held"`
+	Removed          int `json:"removed"`
 }
 
 // ServiceCounts counts services.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,9 +20,10 @@ func init() { registerCommand(newLogsCommand) }
 
 func newLogsCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "logs INSTANCE",
+		Use:   "logs INSTANCE|SERVICE",
 		Short: "Print an instance's standard output and error",
 		Long: "Print the standard output and error of all attempts of the instance SERVICE/INDEX, from its machine.\n" +
+			"For a service it takes the instance that lumen explain names as the root cause, or else the first.\n" +
 			"It needs one ledger node and no leader. Control characters are printed as escape sequences.",
 		Args: cobra.ExactArgs(1),
 	}
@@ -30,7 +32,16 @@ func newLogsCommand() *cobra.Command {
 	return connectOperator(command, func(operator *client.Operator, arguments []string) error {
 		ctx, cancel := cancelOnTermination(command)
 		defer cancel()
-		reader := logReader{operator, arguments[0], client.LogQuery{TailLines: int(*tailLines)}, command}
+		instance := arguments[0]
+		if service := instance; !strings.Contains(instance, "/") {
+			explanation, err := operator.Explain(ctx, "service/"+service)
+			if err != nil {
+				return err
+			}
+			instance = chooseLogInstance(service, explanation)
+			command.PrintErrln("showing", instance)
+		}
+		reader := logReader{operator, instance, client.LogQuery{TailLines: int(*tailLines)}, command}
 		err := reader.copyToEnd(ctx)
 		if err == nil && *follows {
 			err = reader.followLog(ctx)
@@ -40,6 +51,15 @@ func newLogsCommand() *cobra.Command {
 		}
 		return nil
 	})
+}
+
+func chooseLogInstance(service string, explanation *client.Explanation) string {
+	for _, cause := range explanation.Chain {
+		if strings.HasPrefix(cause.Instance, service+"/") {
+			return cause.Instance
+		}
+	}
+	return service + "/0"
 }
 
 type logReader struct {

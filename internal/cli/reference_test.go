@@ -31,7 +31,7 @@ func writeReference(text *strings.Builder, parent *cobra.Command) {
 func TestCommandReferenceIsCurrent(t *testing.T) {
 	var expected strings.Builder
 	fmt.Fprintf(&expected, "# Commands\n\nGenerated from each command's `--help` by `%s`.\n\n"+
-		"The exit status is 0 for success, 1 for findings, and 2 for invalid input or usage. `source <(lumen completion bash)` completes\n"+
+		"The exit status is 0 for success, 1 for findings, and 2 for invalid input or usage. With `--json`, an error is also the `error` field of the output. `source <(lumen completion bash)` completes\n"+
 		"commands, flags and the names in the cluster of `LUMEN_CONFIG`; `zsh` and `fish` work too.\n", referenceCommand)
 	writeReference(&expected, newRootCommand())
 	if os.Getenv("UPDATE_REFERENCE") != "" {

@@ -79,7 +79,7 @@ func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra
 func Run(arguments []string) int {
 	root := newRootCommand()
 	root.SetArgs(arguments)
-	switch err := root.Execute(); {
+	switch command, err := root.ExecuteC(); {
 	case err == nil:
 		return exitSuccess
 	case errors.Is(err, errFindings):
@@ -88,6 +88,9 @@ func Run(arguments []string) int {
 		return exitInvalid
 	default:
 		fmt.Fprintln(os.Stderr, err)
+		if asJSON, _ := command.Flags().GetBool("json"); asJSON && command.Annotations[printedAnnotation] == "" {
+			_ = printJSON(command, map[string]string{"error": err.Error()})
+		}
 		return exitInvalid
 	}
 }
@@ -97,8 +100,12 @@ func cancelOnTermination(command *cobra.Command) (context.Context, context.Cance
 	return signal.NotifyContext(command.Context(), syscall.SIGINT, syscall.SIGTERM)
 }
 
+// printedAnnotation marks a command that has written its JSON object.
+const printedAnnotation = "printed_json"
+
 // printJSON writes value as the command's one JSON object.
 func printJSON(command *cobra.Command, value any) error {
+	command.Annotations = map[string]string{printedAnnotation: "true"}
 	encoder := json.NewEncoder(command.OutOrStdout())
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(value)

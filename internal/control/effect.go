@@ -151,7 +151,7 @@ func describeFence(state *ledger.State, command *ledger.Control) (effect Effect)
 	machineCount, grantCount, watts := 0, 0, region.Milliwatts(0)
 	for machine := range command.Target.ListMachines(state.Plan()) {
 		machineCount++
-		for _, id := range state.Plan().Machines[machine].Instances {
+		for _, id := range state.Plan().ListHostedInstances(machine) {
 			incrementIf(&grantCount, state.GetInstance(id).Phase.IsOpen())
 			watts += state.GetInstanceDraw(id)
 		}

@@ -52,7 +52,12 @@ func (d *Diagnosis) describeBlocker(found *blocker) client.Blocker {
 	if found.kind != cycle && found.instanceCount > 0 {
 		cause.Instance = d.plan.FormatInstance(found.instance)
 	}
-	return client.Blocker{Cause: cause, IsStall: found.isStall, WaitingServices: found.serviceCount, WaitingInstances: found.instanceCount}
+	if found.similarCount > 0 {
+		cause.Summary += formatText("; %d more cases are alike, and none keeps a service below min_ready", found.similarCount)
+	}
+	return client.Blocker{
+		Cause: cause, IsStall: found.isStall, SimilarCount: found.similarCount, WaitingServices: found.serviceCount, WaitingInstances: found.instanceCount,
+	}
 }
 
 func describeAs(summary string) func(*Diagnosis, *blocker, string) (string, []client.Remedy) {
@@ -219,7 +224,10 @@ func (*Diagnosis) describeNoInstances(_ *blocker, name string) (string, []client
 
 func (d *Diagnosis) describeRefusal(found *blocker, name string) (string, []client.Remedy) {
 	return "a cycle of hard dependencies is refused: " + d.cycles.formatCycle(d.cycles.findRefusedCycle(region.ServiceID(found.subject))),
-		[]client.Remedy{newApplyRemedy("making an edge of the cycle soft", "resolve the cycle of "+name)}
+		[]client.Remedy{
+			{Command: "lumen check MANIFEST", Condition: "to list the edges that would resolve it, with their lines"},
+			newApplyRemedy("making an edge of the cycle soft", "resolve the cycle of "+name),
+		}
 }
 
 func (d *Diagnosis) locateInstance(id region.InstanceID) string {

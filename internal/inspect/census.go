@@ -46,6 +46,7 @@ func (t *tally) add(other *tally) {
 	t.Waiting += other.Waiting
 	t.LeftOut += other.LeftOut
 	t.Held += other.Held
+	t.Removed += other.Removed
 	t.OnSilentMachines += other.OnSilentMachines
 	t.machines.Total += other.machines.Total
 	t.machines.Confirmed += other.machines.Confirmed
@@ -126,6 +127,9 @@ func (d *Diagnosis) countInstance(id region.InstanceID, sums ...*tally) {
 			sum.slack = slack
 		}
 		if placement.IsRemoved {
+			if record.Phase.IsOpen() {
+				sum.Removed++
+			}
 			continue
 		}
 		if sum.Total++; record.IsHeld() {

@@ -43,6 +43,7 @@ type blocker struct {
 	instance                    region.InstanceID
 	serviceCount, instanceCount int
 	isStall                     bool
+	similarCount                int // of the blockers that mergeSimilarBlockers has added
 	uncountedInstanceCount      int // of the service that is being diagnosed
 }
 

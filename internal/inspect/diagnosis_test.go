@@ -152,6 +152,28 @@ func TestFewDeadMachinesAreNoStall(t *testing.T) {
 	}
 }
 
+func TestManySlowStartsAreOneStall(t *testing.T) {
+	for serviceCount, expectedStallCount := range map[int]int{maxSimilarBlockers: maxSimilarBlockers + 1, maxSimilarBlockers + 1: 2} {
+		hung := situation{services: "\n- {name: db, machines: [m3]}", durations: "db,0,never,0"}
+		for index := range serviceCount {
+			hung.services += formatText("\n- {name: s%d, min_ready: 1, machines: [m1, m3]}", index)
+			hung.durations += formatText("\ns%d,%d,never,0", index, index%2)
+		}
+		progress := hung.diagnoseAt(t, 10*time.Minute).GetProgress()
+		waitingCount := 0
+		for _, row := range progress.Blockers {
+			waitingCount += row.WaitingInstances
+		}
+		text := formatStatus(t, &client.Status{Progress: progress})
+		if progress.StallCount != expectedStallCount || waitingCount != serviceCount+1 {
+			t.Errorf("expected %d stalls with %d instances:\n%s", expectedStallCount, serviceCount+1, text)
+		}
+		if serviceCount > maxSimilarBlockers {
+			expectInOrder(t, text, "5 more cases are alike", "STALL: db/0 on m3 is slow")
+		}
+	}
+}
+
 func TestFencedMachineIsAStallOnlyWhileAServiceNeedsIt(t *testing.T) {
 	fence := ledger.Control{Action: ledger.ActionFence, Target: target.Target{Kind: target.Machine, ID: 2}, ObservedIndex: 1000}
 	for machines, expected := range map[string]int{"m1, m3": 0, "m3": 1} {

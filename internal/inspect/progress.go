@@ -1,7 +1,6 @@
 package inspect
 
 import (
-	"cmp"
 	"slices"
 
 	"lumen/client"
@@ -37,6 +36,11 @@ func (d *Diagnosis) summarizeProgress() *client.Progress {
 		Alarms:         d.listFenceAlarms(),
 		Holds:          d.listHolds(),
 	}
+	for _, found := range ranked {
+		if found.isStall {
+			progress.StallCount++
+		}
+	}
 	d.countServices(progress)
 	d.describeDomains(progress)
 	d.judgeState(progress)
@@ -47,28 +51,6 @@ func (d *Diagnosis) summarizeProgress() *client.Progress {
 		}
 	}
 	return progress
-}
-
-// rankBlockers returns the stalls first, and then orders by the work that waits.
-func (d *Diagnosis) rankBlockers() (ranked []*blocker) {
-	for index := range d.blockers {
-		if found := &d.blockers[index]; found.instanceCount+found.serviceCount > 0 {
-			ranked = append(ranked, found)
-		}
-	}
-	slices.SortStableFunc(ranked, compareBlockers)
-	return ranked
-}
-
-func compareBlockers(a, b *blocker) int {
-	switch {
-	case a.isStall == b.isStall:
-		return cmp.Compare(b.instanceCount, a.instanceCount)
-	case a.isStall:
-		return -1
-	default:
-		return 1
-	}
 }
 
 func (d *Diagnosis) computeReadyRate() float64 {
@@ -150,9 +132,6 @@ func (d *Diagnosis) judgeState(progress *client.Progress) {
 	startableCount, unservedCount, isMoving := d.region.Total, 0, false
 	for _, found := range d.blockers {
 		unservedCount += found.serviceCount
-		if found.isStall {
-			progress.StallCount++
-		}
 		if found.isOverdue && found.isBreakage() && found.kind != slowStart {
 			startableCount -= found.instanceCount
 		}

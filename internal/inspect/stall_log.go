@@ -6,16 +6,16 @@ import "log/slog"
 const maxLoggedStalls = 20
 
 // StallLog logs each stall once. The zero value has logged none.
-type StallLog struct{ isLogged map[obstacle]bool }
+type StallLog struct{ isLogged map[blockerKey]bool }
 
 // Update logs the stalls that are new in a diagnosis, and the end of the last one.
 func (l *StallLog) Update(logger *slog.Logger, d *Diagnosis) {
-	isLogged, lineCount := map[obstacle]bool{}, 0
+	isLogged, lineCount := map[blockerKey]bool{}, 0
 	for _, found := range d.rankBlockers() {
 		if !found.isStall {
 			break
 		}
-		if !l.isLogged[found.obstacle] {
+		if !l.isLogged[found.getKey()] {
 			if lineCount++; lineCount > maxLoggedStalls {
 				continue
 			}
@@ -23,7 +23,7 @@ func (l *StallLog) Update(logger *slog.Logger, d *Diagnosis) {
 			logger.Error("stall", "kind", described.Kind, "subject", described.Subject.Target, "cause", described.Summary,
 				"waiting_services", described.WaitingServices, "waiting_instances", described.WaitingInstances)
 		}
-		isLogged[found.obstacle] = true
+		isLogged[found.getKey()] = true
 	}
 	if len(isLogged) == 0 && len(l.isLogged) > 0 {
 		logger.Info("no stall remains")

@@ -66,6 +66,9 @@ func writeProgress(text textWriter, regionName string, progress *client.Progress
 
 func formatHeadline(progress *client.Progress) string {
 	headline := strings.ToUpper(string(progress.State))
+	if progress.State == client.StateStopped && progress.Instances.Held < progress.Instances.Total {
+		headline += " in part"
+	}
 	if progress.StallCount > 0 {
 		headline += ", with " + formatQuantity(progress.StallCount, "stall")
 	}

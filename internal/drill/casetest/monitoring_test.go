@@ -90,7 +90,7 @@ func TestOperatorSeesWhyInstancesFailAndNoCommand(t *testing.T) {
 	if actual := runAsUser(t, root, 0, "logs", "crashing/0", "--tail", "1"); actual != `disk \x1b[2Jfull`+"\n" {
 		t.Errorf("lumen logs printed %q, expected one line with the escape character as text", actual)
 	}
-	expectSubstrings(t, runAsUser(t, root, 2, "logs", "crashing"), `such as "crashing/0"`)
+	expectSubstrings(t, runAsUser(t, root, 0, "logs", "crashing"), "showing crashing/0", "full")
 	expectSubstrings(t, runAsUser(t, root, 2, "logs", "crashing/1"), "names no instance")
 
 	report := runAsUser(t, root, 1, "doctor")
