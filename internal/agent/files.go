@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lumen/internal/datadir"
+	"lumen/internal/diskformat"
 	"lumen/internal/link"
 	"lumen/internal/lumenpb"
 	"lumen/internal/plan"
@@ -25,11 +26,11 @@ const (
 func (p *process) loadFiles(ctx context.Context) (*datadir.PlanFiles, error) {
 	defer p.releaseMemory()
 	files, err := p.readFiles()
-	if err != nil {
+	if err != nil && !errors.Is(err, diskformat.ErrVersion) {
 		p.Logger.Warn("file damaged; fetching it from a ledger node", "error", err)
 		return p.replaceFiles(ctx, 0)
 	}
-	return files, nil
+	return files, err
 }
 
 // releaseMemory follows a decoding, whose garbage an idle agent would hold for minutes.

@@ -11,6 +11,7 @@ import (
 
 	"lumen/client"
 	"lumen/internal/consensus"
+	"lumen/internal/diskformat"
 	"lumen/internal/pki"
 	"lumen/internal/region"
 )
@@ -96,7 +97,14 @@ func Open(directory string) (*Directory, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	config := Config{Cluster: cluster, Identity: credentials.Identity(), Address: credentials.Address()}
-	return &Directory{Path: directory, Config: config, Credentials: credentials, ClusterDamage: damage}, nil
+	opened := &Directory{Path: directory, Config: config, Credentials: credentials, ClusterDamage: damage}
+	// The readers of these files replace one that is damaged.
+	_, membershipErr := opened.ReadMembership()
+	_, revocationsErr := opened.ReadRevocations()
+	if err := diskformat.SelectVersionError(membershipErr, revocationsErr); err != nil {
+		return nil, err
+	}
+	return opened, nil
 }
 
 // GetRaftDirectory returns the directory of a ledger node's consensus store.
@@ -107,7 +115,7 @@ func (d *Directory) GetRaftDirectory() string { return filepath.Join(d.Path, Raf
 func decodeVersionedJSON(content []byte, value any, version *int) error {
 	err := json.Unmarshal(content, value)
 	if *version != FormatVersion && (err == nil || *version != 0) {
-		return fmt.Errorf("format version is %d; this build reads version %d", *version, FormatVersion)
+		return diskformat.CheckVersion(*version, FormatVersion)
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"lumen/internal/column"
+	"lumen/internal/diskformat"
 	"lumen/internal/lumenpb"
 	"lumen/internal/plan"
 	"lumen/internal/region"
@@ -126,8 +127,5 @@ func unmarshalMessage(data []byte, message versionedMessage, supportedVersion ui
 	if err := proto.Unmarshal(data, message); err != nil {
 		return err
 	}
-	if version := message.GetFormatVersion(); version != supportedVersion {
-		return fmt.Errorf("format version %d is not the supported version %d", version, supportedVersion)
-	}
-	return nil
+	return diskformat.CheckVersion(message.GetFormatVersion(), supportedVersion)
 }

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"lumen/internal/diskformat"
 	"lumen/internal/lumenpb"
 )
 
@@ -35,8 +36,8 @@ func DecodeBundle(encoded []byte) (Bundle, error) {
 	if err := proto.Unmarshal(encoded, &message); err != nil {
 		return Bundle{}, fmt.Errorf("decode plan bundle: %w", err)
 	}
-	if message.FormatVersion != bundleFormatVersion {
-		return Bundle{}, fmt.Errorf("decode plan bundle: format version is %d; this build reads version %d", message.FormatVersion, bundleFormatVersion)
+	if err := diskformat.CheckVersion(message.FormatVersion, bundleFormatVersion); err != nil {
+		return Bundle{}, fmt.Errorf("decode plan bundle: %w", err)
 	}
 	return Bundle{DecodeRevision(message.Revision), message.Plan, message.Launches}, nil
 }

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"lumen/internal/column"
+	"lumen/internal/diskformat"
 	"lumen/internal/lumenpb"
 	"lumen/internal/manifest"
 	"lumen/internal/region"
@@ -90,8 +91,8 @@ func decompressBody(encoded []byte) ([]byte, error) {
 	if !found || len(rest) < 2 {
 		return nil, fmt.Errorf("%d bytes do not begin with %q, a version and a body", len(encoded), formatMagic)
 	}
-	if rest[0] != formatVersion {
-		return nil, fmt.Errorf("format version is %d; this build reads version %d", rest[0], formatVersion)
+	if err := diskformat.CheckVersion(rest[0], formatVersion); err != nil {
+		return nil, err
 	}
 	decompressor, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxBodyBytes))
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 
 	"lumen/client"
 	"lumen/internal/column"
+	"lumen/internal/diskformat"
 	"lumen/internal/plan"
 )
 
@@ -103,7 +104,7 @@ func (m *merger) mergeEntry(entry *Entry) (err error) {
 	hasOtherPlan := checkpoint != nil && (m.plan == nil || !bytes.Equal(checkpoint.Plan, m.encodedPlan))
 	switch {
 	case checkpoint != nil && checkpoint.FormatVersion != formatVersion:
-		return fmt.Errorf("format version is %d; this build reads version %d", checkpoint.FormatVersion, formatVersion)
+		return diskformat.CheckVersion(checkpoint.FormatVersion, formatVersion)
 	case entry.Index < m.lastIndex, entry.Index == m.lastIndex && !hasOtherPlan:
 		return nil
 	case checkpoint == nil && (m.plan == nil || entry.Index != m.lastIndex+1):

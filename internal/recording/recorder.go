@@ -58,7 +58,7 @@ type Recorder struct {
 
 // NewRecorder returns a recorder that continues the timeline in config.Directory, if there is one.
 func NewRecorder(config Config) *Recorder {
-	r := &Recorder{config: config, queue: make(chan queueItem, maxQueuedItems), sampler: sampler{storedTimeline: readTimeline(config.Directory)}}
+	r := &Recorder{config: config, queue: make(chan queueItem, maxQueuedItems), sampler: restoreSampler(config)}
 	r.hasGap.Store(true)
 	return r
 }

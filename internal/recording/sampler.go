@@ -2,6 +2,7 @@ package recording
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"encoding/gob"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"lumen/internal/clock"
+	"lumen/internal/diskformat"
 	"lumen/internal/ledger"
 	"lumen/internal/plan"
 	"lumen/internal/region"
@@ -127,16 +129,27 @@ func (t *storedTimeline) write(directory string) error {
 	return os.Rename(path+".new", path)
 }
 
-// readTimeline returns the zero value for a file that is missing, damaged or of another version.
-func readTimeline(directory string) storedTimeline {
-	encoded, _ := os.ReadFile(filepath.Join(directory, timelineFile))
+// restoreSampler begins a new timeline if the file is missing or damaged. It never replaces a file of another version.
+func restoreSampler(config Config) (restored sampler) {
+	path := filepath.Join(config.Directory, timelineFile)
+	encoded, _ := os.ReadFile(path)
+	if stored, err := decodeTimeline(encoded); err == nil {
+		restored.storedTimeline = stored
+	} else if errors.Is(err, diskformat.ErrVersion) {
+		config.Logger.Warn("timeline not restored or saved", "path", path, "error", err)
+		restored.nextSaveTime = clock.Never
+	}
+	return restored
+}
+
+func decodeTimeline(encoded []byte) (stored storedTimeline, err error) {
 	decompressor, err := gzip.NewReader(bytes.NewReader(encoded))
 	if err == nil {
-		encoded, err = io.ReadAll(decompressor)
+		encoded, err = io.ReadAll(io.LimitReader(decompressor, int64(len(encoded)))) // write does not compress
 	}
-	var stored storedTimeline
-	if err != nil || gob.NewDecoder(bytes.NewReader(encoded)).Decode(&stored) != nil || stored.Version != formatVersion {
-		return storedTimeline{}
+	if err != nil {
+		return stored, err
 	}
-	return stored
+	err = gob.NewDecoder(bytes.NewReader(encoded)).Decode(&stored)
+	return stored, cmp.Or(diskformat.CheckVersion(stored.Version, formatVersion), err)
 }

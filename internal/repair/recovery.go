@@ -13,6 +13,7 @@ import (
 	"lumen/internal/column"
 	"lumen/internal/consensus"
 	"lumen/internal/datadir"
+	"lumen/internal/diskformat"
 	"lumen/internal/ledger"
 	"lumen/internal/membership"
 	"lumen/internal/pki"
@@ -125,6 +126,9 @@ func (r *Recovery) readNodeFiles() error {
 		} else if directories = append(directories, directory); r.plan == nil {
 			files, err = r.readPlanAndLaunches(directory)
 		}
+		if errors.Is(err, diskformat.ErrVersion) {
+			return err
+		}
 		damage = errors.Join(damage, err)
 	}
 	if r.plan == nil {
@@ -170,6 +174,8 @@ func (r *Recovery) readLogs() error {
 		// The copy is of a committed activation, so it goes before an uncommitted one of the same version.
 		if bundle, err := (&datadir.Directory{Path: path}).ReadAppliedPlan(); err == nil {
 			r.adoptPlan(&ledger.StoredPlan{Revision: bundle.Revision, Encoded: bundle.Encode()})
+		} else if errors.Is(err, diskformat.ErrVersion) {
+			return err
 		}
 	}
 	var budgetLists [][]region.Milliwatts

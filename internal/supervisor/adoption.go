@@ -30,7 +30,10 @@ func (s *Supervisor) recoverAttempts() ([]*attempt, error) {
 	if err != nil {
 		return nil, err
 	}
-	records := s.loadRecords()
+	records, err := s.loadRecords()
+	if err != nil {
+		return nil, err
+	}
 	for m := range marked {
 		if m == s.buildMarker(m.grant) && m.grant.Generation > records[m.grant.Instance].Generation {
 			records[m.grant.Instance] = s.newAdoptedRecord(m.grant)

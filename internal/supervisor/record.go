@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 
 	"lumen/internal/clock"
+	"lumen/internal/diskformat"
 	"lumen/internal/region"
 )
 
@@ -85,23 +87,23 @@ func readRecord(path string) (record, error) {
 	if err != nil {
 		return record{}, err
 	}
+	return decodeRecord(content)
+}
+
+// decodeRecord also returns what it understands of a record of another version.
+func decodeRecord(content []byte) (record, error) {
 	line, _, _ := bytes.Cut(content, []byte("\n"))
 	checksum, encoded, _ := bytes.Cut(line, []byte(" "))
 	if string(checksum) != formatChecksum(encoded) {
 		return record{}, errors.New("checksum mismatch")
 	}
 	var r record
-	if err := json.Unmarshal(encoded, &r); err != nil {
-		return record{}, err
-	}
-	if r.Version != recordVersion {
-		return record{}, fmt.Errorf("format version is %d, expected %d", r.Version, recordVersion)
-	}
-	return r, nil
+	err := json.Unmarshal(encoded, &r)
+	return r, cmp.Or(diskformat.CheckVersion(r.Version, recordVersion), err)
 }
 
-// loadRecords returns the intact records of this identity and boot. It logs the damaged ones.
-func (s *Supervisor) loadRecords() map[region.InstanceID]record {
+// loadRecords returns the intact records of this identity and boot. It logs and removes the damaged ones.
+func (s *Supervisor) loadRecords() (map[region.InstanceID]record, error) {
 	directory := filepath.Join(s.config.Directory, stateDirectoryName)
 	creationError := os.MkdirAll(directory, directoryMode)
 	entries, err := os.ReadDir(directory)
@@ -114,11 +116,15 @@ func (s *Supervisor) loadRecords() map[region.InstanceID]record {
 			continue
 		}
 		path := filepath.Join(directory, entry.Name())
-		if r, err := readRecord(path); err != nil {
+		if r, err := readRecord(path); errors.Is(err, diskformat.ErrVersion) {
+			if r.BootID == "" || r.BootID == s.config.BootID { // one of an earlier boot must not prevent a cold start
+				return nil, fmt.Errorf("%s: %w", path, err)
+			}
+		} else if err != nil {
 			s.config.Logger.Warn("discarding a damaged state file", "path", path, "error", errors.Join(err, os.Remove(path)))
 		} else if r.Identity == s.identity && r.BootID == s.config.BootID {
 			records[r.Instance] = r
 		}
 	}
-	return records
+	return records, nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lumen/internal/diskformat"
 	"lumen/internal/region"
 )
 
@@ -86,7 +87,7 @@ func IsDamage(err error) bool {
 	if errno, isHostError := errors.AsType[syscall.Errno](err); isHostError {
 		return errno == syscall.ENOENT
 	}
-	return err != nil && !errors.Is(err, ErrFormatVersion)
+	return err != nil && !errors.Is(err, diskformat.ErrVersion)
 }
 
 func (d *Disk) load() (state State, err error) {

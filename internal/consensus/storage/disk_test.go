@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"lumen/internal/diskformat"
 	"lumen/internal/region"
 )
 
@@ -213,7 +214,7 @@ func TestStoreIsNeitherSharedNorOverwritten(t *testing.T) {
 		t.Fatal(err)
 	}
 	closeDisk(t, disk)
-	if _, _, err := Open(memory, testDirectory); !errors.Is(err, ErrFormatVersion) {
-		t.Errorf("Open of a newer format = %v, expected ErrFormatVersion", err)
+	if _, _, err := Open(memory, testDirectory); !errors.Is(err, diskformat.ErrVersion) {
+		t.Errorf("Open of a newer format = %v, expected diskformat.ErrVersion", err)
 	}
 }

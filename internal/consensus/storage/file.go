@@ -9,6 +9,8 @@ import (
 	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lumen/internal/diskformat"
 )
 
 // A checksummed file is a CRC-32C of the rest, a format version and a body. Integers are big-endian.
@@ -22,12 +24,8 @@ const (
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
-var (
-	// ErrChecksum means that a file is truncated or altered.
-	ErrChecksum = errors.New("checksum mismatch")
-	// ErrFormatVersion means that intact data was written by an incompatible version of Lumen.
-	ErrFormatVersion = errors.New("unsupported format version")
-)
+// ErrChecksum means that a file is truncated or altered.
+var ErrChecksum = errors.New("checksum mismatch")
 
 // WriteChecksummedFile replaces the file at path atomically, and syncs it and its directory.
 func WriteChecksummedFile(fileSystem vfs.FS, path string, body []byte) error {
@@ -47,8 +45,8 @@ func ReadChecksummedFile(fileSystem vfs.FS, path string) ([]byte, error) {
 		binary.BigEndian.Uint32(contents) != crc32.Checksum(contents[checksumBytes:], castagnoliTable) {
 		return nil, fmt.Errorf("read %s: %w", path, ErrChecksum)
 	}
-	if version := binary.BigEndian.Uint32(contents[checksumBytes:]); version != fileFormatVersion {
-		return nil, fmt.Errorf("read %s: %w %d, expected %d", path, ErrFormatVersion, version, fileFormatVersion)
+	if err := diskformat.CheckVersion(binary.BigEndian.Uint32(contents[checksumBytes:]), fileFormatVersion); err != nil {
+		return nil, fmt.Errorf("read %s: %w", path, err)
 	}
 	return contents[fileHeaderBytes:], nil
 }

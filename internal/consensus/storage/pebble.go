@@ -6,18 +6,22 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"strconv"
 	"sync/atomic"
 	"time"
 
 	pebbleerrors "github.com/cockroachdb/errors"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"lumen/internal/diskformat"
 )
 
 const (
-	logFormatVersion = "1"
+	logFormatVersion = 1
 	// memTableBytes holds several of the largest usual entries, so that writes do not stall on a flush.
 	memTableBytes = 32 << 20
 	// cacheBytes is small because the log is read only once, at startup.
@@ -62,7 +66,7 @@ func createPebbleLog(fileSystem vfs.FS, path string) (*pebbleLog, error) {
 		if log.database, err = pebble.Open(path, log.buildOptions(fileSystem)); err != nil {
 			return err
 		}
-		return log.database.Set([]byte{versionKey}, []byte(logFormatVersion), pebble.Sync)
+		return log.database.Set([]byte{versionKey}, []byte(strconv.Itoa(logFormatVersion)), pebble.Sync)
 	})
 }
 
@@ -78,6 +82,9 @@ func openPebbleLog(fileSystem vfs.FS, path string, recordDamage func(error) erro
 	}
 	var state State
 	err := log.runGuarded("read", func() (err error) {
+		if err := checkPebbleVersion(fileSystem, path); err != nil {
+			return err
+		}
 		if log.database, err = pebble.Open(path, options); err != nil {
 			// Only the details name a damaged write-ahead log.
 			return cmp.Or(log.getCorruption(), fmt.Errorf("%w %s", err, pebbleerrors.FlattenDetails(err)))
@@ -92,6 +99,15 @@ func openPebbleLog(fileSystem vfs.FS, path string, recordDamage func(error) erro
 		return nil, State{}, err
 	}
 	return log, state, nil
+}
+
+// checkPebbleVersion precedes pebble.Open, whose error for a newer format looks like damage.
+func checkPebbleVersion(fileSystem vfs.FS, path string) error {
+	text, _ := atomicfs.ReadMarker(fileSystem, path, "format-version") // pebble.Open reports any other problem
+	if version, _ := strconv.Atoi(text); version > int(pebble.FormatNewest) {
+		return fmt.Errorf("pebble: %w", diskformat.CheckVersion(version, int(pebble.FormatNewest)))
+	}
+	return nil
 }
 
 func newPebbleLog(path string) *pebbleLog {
@@ -181,10 +197,8 @@ func (l *pebbleLog) readState() (state State, err error) {
 func (s *State) decodeValue(keyPrefix byte, value []byte) error {
 	switch keyPrefix {
 	case versionKey:
-		if string(value) != logFormatVersion {
-			return fmt.Errorf("%w %q, expected %q", ErrFormatVersion, value, logFormatVersion)
-		}
-		return nil
+		version, _ := strconv.Atoi(string(value)) // 0 after an error
+		return diskformat.CheckVersion(version, logFormatVersion)
 	case hardStateKey:
 		s.HardState = new(raftpb.HardState)
 		return proto.Unmarshal(value, s.HardState)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lumen/internal/diskformat"
 	"lumen/internal/region"
 )
 
@@ -34,6 +35,9 @@ func Salvage(directory string) (stores []Remains, err error) {
 		if _, err := fmt.Sscanf(entry.Name(), damagedPattern, new(int)); err == nil || entry.Name() == storeName {
 			remains := Remains{Path: filepath.Join(directory, entry.Name())}
 			remains.Err = errors.Join(remains.readLog(), remains.readSnapshot())
+			if errors.Is(remains.Err, diskformat.ErrVersion) {
+				return nil, fmt.Errorf("%s: %w", remains.Path, remains.Err)
+			}
 			stores = append(stores, remains)
 		}
 	}

@@ -1,0 +1,34 @@
+// Package diskformat tells data of another build from damaged data. Lumen repairs or replaces the
+// latter, and leaves the former unchanged.
+package diskformat
+
+import (
+	"errors"
+	"fmt"
+)
+
+// ErrVersion means that a build with another format wrote the data.
+var ErrVersion = errors.New("run the build that wrote it")
+
+// CheckVersion returns ErrVersion unless actual is supported. No build writes version 0, so that is
+// damage: an emptied file decodes to it.
+func CheckVersion[Version int | uint8 | uint32](actual, supported Version) error {
+	switch {
+	case actual == supported:
+		return nil
+	case actual <= 0:
+		return errors.New("the format version is missing")
+	default:
+		return fmt.Errorf("format version is %d, and this build reads version %d; %w", actual, supported, ErrVersion)
+	}
+}
+
+// SelectVersionError returns the first of errs that is ErrVersion, or nil.
+func SelectVersionError(errs ...error) error {
+	for _, err := range errs {
+		if errors.Is(err, ErrVersion) {
+			return err
+		}
+	}
+	return nil
+}
