@@ -6,6 +6,7 @@ import (
 
 	"lumen/internal/clock"
 	"lumen/internal/ledger"
+	"lumen/internal/plan"
 	"lumen/internal/protocol"
 	"lumen/internal/region"
 	"lumen/internal/scheduler"
@@ -29,39 +30,73 @@ var (
 	ErrNotLeading = errors.New("this node does not lead")
 )
 
+// PlanChange asks the leader to replace the plan. Its callbacks must not call the coordinator.
+type PlanChange struct {
+	Bundle     []byte // an encoded plan.Bundle
+	Activation ledger.PlanActivation
+	// OnDistributed is called at most once, when the machines hold the plan. The change then waits for ActivatePlan.
+	OnDistributed func()
+	// OnFinished is called exactly once, with nil if the plan has become active.
+	OnFinished func(error)
+}
+
+// Successor is the ledger state and the scheduler under the staged plan. Without it, as on a follower, the activation
+// builds both, and visits every instance several times (journal/plan-changes.md).
+type Successor struct {
+	ledger    *ledger.Successor
+	scheduler *scheduler.Scheduler
+}
+
+// PrepareSuccessor takes a copy of the leader's ledger, and may run beside the coordinator. The newer the copy, the
+// shorter the activation.
+func PrepareSuccessor(now clock.Instant, copied ledger.Copy, config Config) Successor {
+	successor := copied.DeriveSuccessor()
+	if successor == nil {
+		return Successor{}
+	}
+	return Successor{successor, scheduler.New(now, successor.State, config.Scheduler)}
+}
+
 // planChange is the leader's progress in replicating, distributing and activating one plan.
 type planChange struct {
-	activation ledger.PlanActivation
-	bundle     []byte
-	finish     func(error)
+	PlanChange
+	successor *Successor // nil until ActivatePlan
 
 	proposedBytes                   int
 	isHolder                        []bool // by machine
 	idleTime, endTime, nextPollTime clock.Instant
 }
 
-// ChangePlan stages bundle, an encoded plan.Bundle, and then proposes activation. Grants continue
-// meanwhile. finish is called exactly once, with nil if the plan has become active.
-func (c *Coordinator) ChangePlan(bundle []byte, activation ledger.PlanActivation, finish func(error)) {
+// ChangePlan stages a plan. Grants continue meanwhile.
+func (c *Coordinator) ChangePlan(change PlanChange) {
 	switch {
 	case !c.IsLeading():
-		finish(ErrNotLeading)
+		change.OnFinished(ErrNotLeading)
 	case c.planChange != nil:
-		finish(ErrPlanChangeInProgress)
+		change.OnFinished(ErrPlanChangeInProgress)
 	default:
-		c.planChange = &planChange{activation: activation, bundle: bundle, finish: finish, isHolder: make([]bool, len(c.state.Plan().Machines))}
+		c.planChange = &planChange{PlanChange: change, isHolder: make([]bool, len(c.state.Plan().Machines))}
+	}
+}
+
+// ActivatePlan has the activation of a distributed plan proposed, unless the change to that revision has ended.
+func (c *Coordinator) ActivatePlan(revision plan.Revision, successor Successor) {
+	if change := c.planChange; change != nil && change.Activation.Revision == revision {
+		change.successor = &successor
+		c.state.OfferSuccessor(successor.ledger)
 	}
 }
 
 func (c *Coordinator) endPlanChange(err error) {
 	if change := c.planChange; change != nil {
 		c.planChange = nil
-		change.finish(err)
+		c.state.OfferSuccessor(nil)
+		change.OnFinished(err)
 	}
 }
 
 func (p *planChange) noteHeartbeat(now clock.Instant, heartbeat *protocol.Heartbeat) {
-	if p != nil && heartbeat.StagedVersion == p.activation.Revision.Version() && !p.isHolder[heartbeat.Machine] {
+	if p != nil && heartbeat.StagedVersion == p.Activation.Revision.Version() && !p.isHolder[heartbeat.Machine] {
 		p.isHolder[heartbeat.Machine], p.idleTime = true, now.Add(distributionIdleTimeout)
 	}
 }
@@ -69,13 +104,16 @@ func (p *planChange) noteHeartbeat(now clock.Instant, heartbeat *protocol.Heartb
 func (p *planChange) fillBatch(now clock.Instant, batch *ledger.Batch, state *ledger.State) {
 	switch {
 	case p == nil:
-	case p.proposedBytes < len(p.bundle):
-		end := min(p.proposedBytes+planChunkBytes, len(p.bundle))
-		batch.PlanChunk = &ledger.PlanChunk{Revision: p.activation.Revision, Size: len(p.bundle), Offset: p.proposedBytes, Data: p.bundle[p.proposedBytes:end]}
+	case p.proposedBytes < len(p.Bundle):
+		end := min(p.proposedBytes+planChunkBytes, len(p.Bundle))
+		batch.PlanChunk = &ledger.PlanChunk{Revision: p.Activation.Revision, Size: len(p.Bundle), Offset: p.proposedBytes, Data: p.Bundle[p.proposedBytes:end]}
 		p.proposedBytes, p.idleTime, p.endTime = end, now.Add(distributionIdleTimeout), now.Add(distributionTimeout)
+	case p.successor != nil:
+		batch.PlanActivation = &p.Activation
 	case now >= p.nextPollTime:
 		if p.nextPollTime = now.Add(distributionPollInterval); now >= min(p.idleTime, p.endTime) || p.isDistributed(state) {
-			batch.PlanActivation = &p.activation
+			p.nextPollTime = clock.Never
+			p.OnDistributed()
 		}
 	}
 }
@@ -96,9 +134,22 @@ func (p *planChange) getDeadline() clock.Instant {
 	return p.nextPollTime
 }
 
+func (p *planChange) findUsedSuccessor() *Successor {
+	if p == nil || p.successor == nil || p.successor.ledger == nil || p.successor.ledger.Missed == nil {
+		return nil
+	}
+	return p.successor
+}
+
 // followPlan adapts the coordinator to the plan that an entry has activated.
 func (c *Coordinator) followPlan(now clock.Instant) {
-	c.scheduler = scheduler.New(now, c.state, c.config.Scheduler)
+	if prepared := c.planChange.findUsedSuccessor(); prepared != nil {
+		c.scheduler = prepared.scheduler
+		c.scheduler.AdoptState(now, c.state, prepared.ledger.Missed)
+	} else {
+		c.scheduler = nil // so that a collection can free it meanwhile
+		c.scheduler = scheduler.New(now, c.state, c.config.Scheduler)
+	}
 	machineCount := len(c.state.Plan().Machines)
 	for len(c.liveness.machines) < machineCount {
 		c.liveness.machines = append(c.liveness.machines, machineLiveness{since: now})

@@ -23,7 +23,6 @@ func (p *Publisher) SetPlan(compiled *plan.Plan) {
 		subscriber.resendTime = 0
 		p.indexSubscriber(subscriber)
 	}
-	p.replyToAll()
 }
 
 // Plan returns the plan that requests are checked against. Unlike the other methods, it is safe for concurrent use.
@@ -37,11 +36,18 @@ func listRelayedMachines(compiled *plan.Plan, relay region.MachineID) []region.M
 	return []region.MachineID{}
 }
 
-// SetPlanStatus pushes a changed status to all subscribers.
+// SetPlanStatus follows SetPlan. It pushes a changed status to the relays. An agent learns of it with its next grant or
+// heartbeat, so that a plan change causes no burst. Only a relay that cannot serve the active plan tells its agents at once.
 func (p *Publisher) SetPlanStatus(status protocol.PlanStatus) {
-	if p.planStatus != status {
-		p.planStatus = status
-		p.replyToAll()
+	if p.planStatus == status {
+		return
+	}
+	p.planStatus = status
+	for _, subscriber := range p.subscribers {
+		if subscriber.isRelay || status.Active != p.Plan().Revision {
+			subscriber.needsReply = true
+			p.enqueue(subscriber)
+		}
 	}
 }
 

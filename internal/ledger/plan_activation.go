@@ -69,7 +69,7 @@ func (s *State) checkVacated(id region.InstanceID) error {
 // applyActivation is the last step of an entry, because it replaces all derived state.
 func (s *State) applyActivation(activation *PlanActivation) {
 	staged := s.plans.staged
-	if staged == nil || staged.Revision != activation.Revision || staged.Revision.ChangeCount != s.plan.Revision.ChangeCount+1 {
+	if staged == nil || staged.Revision != activation.Revision || !staged.Revision.Follows(s.plan.Revision) {
 		s.changes.PlanRefusal = errNotStaged
 		return
 	}
@@ -87,7 +87,11 @@ func (s *State) applyActivation(activation *PlanActivation) {
 	s.plans.appendVersion(PlanVersion{staged.Revision, s.generation, s.events[len(s.events)-1], staged.Encoded})
 	s.plans.active = staged
 	changes := s.changes
-	*s = *deriveState(next, s.carryRecords(next))
+	if carried := s.carryRecords(next); s.successor != nil && s.successor.State.plan == next {
+		*s = *s.successor.takeState(carried)
+	} else {
+		*s = *deriveState(next, carried)
+	}
 	s.changes = changes
 	s.changes.PlanChanged, s.changes.GenerationRaised, s.changes.Waivers = true, true, nil
 

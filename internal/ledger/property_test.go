@@ -114,10 +114,13 @@ func applyAndRecount(t *rapid.T, state *State, batch *Batch) {
 	if !bytes.Equal(state.CaptureSnapshot().Encode(), restored.CaptureSnapshot().Encode()) {
 		t.Fatalf("a restored state diverged at index %d", state.index)
 	}
-	listCounters := func(s *State) []any { return []any{s.usage, s.services, s.stops, s.stoppingCounts, s.undecidedCount} }
 	if !reflect.DeepEqual(listCounters(state), listCounters(copyState(t, state))) {
 		t.Fatalf("counters at index %d differ from a recount", state.index)
 	}
+}
+
+func listCounters(s *State) []any {
+	return []any{s.usage, s.services, s.stops, s.stoppingCounts, s.undecidedCount}
 }
 
 func copyState(t *rapid.T, state *State) *State {

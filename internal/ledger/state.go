@@ -27,6 +27,8 @@ type State struct {
 	stoppingCounts    []int32 // by machine
 	undecidedCount    int     // of the machines with OwnerUndecided
 	isOutageSuspected bool
+
+	successor *Successor // optional
 }
 
 // records is the part of State that a snapshot stores.
@@ -85,19 +87,31 @@ func deriveState(compiled *plan.Plan, stored records) *State {
 		stoppingCounts: make([]int32, len(compiled.Machines)),
 	}
 	for id := range s.machines {
-		s.countUndecided(region.MachineID(id), +1)
-		s.ready.SetConfirmed(region.MachineID(id), s.machines[id].Status.IsConfirmed() && !s.machines[id].IsUnaccounted)
-		if s.machines[id].IsUnaccounted {
-			s.usage.chargeWorstCase(region.MachineID(id), +1)
-		}
+		s.deriveMachine(region.MachineID(id))
 	}
 	for id := range s.instances {
-		s.account(region.InstanceID(id), +1)
-		s.ready.SetRecorded(region.InstanceID(id), s.mayBeReady(region.InstanceID(id)))
+		s.deriveInstance(region.InstanceID(id))
 	}
 	s.settleServices()
 	s.isOutageSuspected = s.suspectsOutage()
 	return s
+}
+
+func (s *State) deriveMachine(id region.MachineID) {
+	s.accountMachine(id, +1)
+	s.ready.SetConfirmed(id, s.machines[id].Status.IsConfirmed() && !s.machines[id].IsUnaccounted)
+}
+
+func (s *State) deriveInstance(id region.InstanceID) {
+	s.account(id, +1)
+	s.ready.SetRecorded(id, s.mayBeReady(id))
+}
+
+// accountMachine is account for the counters that do not depend on the records of the machine's instances.
+func (s *State) accountMachine(id region.MachineID, sign int) {
+	if s.countUndecided(id, sign); s.machines[id].IsUnaccounted {
+		s.usage.chargeWorstCase(id, region.Milliwatts(sign))
+	}
 }
 
 // Plan returns the active plan.

@@ -22,6 +22,9 @@ func (r Revision) Version() Version { return Version(r.ChangeCount + 1) }
 // IsNewerThan compares the versions.
 func (r Revision) IsNewerThan(other Revision) bool { return r.ChangeCount > other.ChangeCount }
 
+// Follows reports whether the version is the next after that of other.
+func (r Revision) Follows(other Revision) bool { return r.ChangeCount == other.ChangeCount+1 }
+
 func (r Revision) String() string { return fmt.Sprintf("%d-%016x", r.Version(), r.Nonce) }
 
 // Encode converts the revision to its wire form, which is nil for the zero value.

@@ -38,13 +38,29 @@ func (v *View) Apply(delta *Delta) error {
 	if delta.Plan != v.plan.Revision {
 		return v.applyUnderNextPlan(delta)
 	}
-	heldCount := len(v.services)
-	if delta.FromIndex > v.index || delta.Index < v.index || delta.HeldCount > heldCount || delta.FollowCount < heldCount {
+	if !v.canUse(delta) {
 		return nil
 	}
+	err := v.checkDelta(delta)
+	if err == nil {
+		v.applyRows(delta)
+	}
+	return err
+}
+
+func (v *View) canUse(delta *Delta) bool {
+	return delta.FromIndex <= v.index && delta.Index >= v.index && delta.HeldCount <= len(v.services) && delta.FollowCount >= len(v.services)
+}
+
+func (v *View) checkDelta(delta *Delta) error {
 	if !v.isWellFormed(delta) {
 		return fmt.Errorf("apply delta at ledger index %d: it does not fit this plan's followed services", delta.Index)
 	}
+	return nil
+}
+
+func (v *View) applyRows(delta *Delta) {
+	heldCount := len(v.services)
 	v.holdServices(delta.FollowCount)
 	words, changes := delta.Words, delta.Changes
 	for row, position := range delta.Positions {
@@ -64,7 +80,6 @@ func (v *View) Apply(delta *Delta) error {
 		v.services[position].HasRecords = delta.Flags[row]&flagHasRecords != 0
 	}
 	v.index = delta.Index
-	return nil
 }
 
 func (v *View) countInstances(position int) int {

@@ -30,6 +30,8 @@ func (s *ServiceState) IsReady(index region.InstanceIndex) bool {
 type View struct {
 	plan, nextPlan *plan.Plan
 	index          region.LedgerIndex
+	// planIndex is where the view adopted plan. An instance index may have another placement from there on.
+	planIndex region.LedgerIndex
 
 	// If positions is nil the view follows every service, in the order of their IDs.
 	followed  []region.ServiceID
@@ -60,7 +62,7 @@ func (v *View) Index() region.LedgerIndex { return v.index }
 
 // Reset returns the view to index 0. It keeps following the same services.
 func (v *View) Reset() {
-	v.index, v.services, v.changeIndexes, v.hasProof = 0, nil, nil, false
+	v.index, v.planIndex, v.services, v.changeIndexes, v.hasProof = 0, 0, nil, nil, false
 }
 
 // Follow adds a service to those that the view asks for, and reports whether it is new.
@@ -107,7 +109,7 @@ func (v *View) GetService(service region.ServiceID) (*ServiceState, region.Ledge
 	if !isFollowed || int(position) >= len(v.services) {
 		return nil, 0
 	}
-	return &v.services[position], v.changeIndexes[position]
+	return &v.services[position], max(v.changeIndexes[position], v.planIndex)
 }
 
 // CountReady returns the number of ready instances of a service that the view holds, and otherwise 0.

@@ -54,13 +54,17 @@ func (p *process) handleListPlans(*http.Request) (any, *client.Error) {
 
 // copyLedger returns a state that the caller may read without the lock, and its plans.
 func (p *process) copyLedger() (_ *ledger.State, plans *planState, isCurrent bool) {
+	copied, plans, isCurrent := p.captureLedger()
+	return copied.DeriveState(), plans, isCurrent
+}
+
+func (p *process) captureLedger() (copied ledger.Copy, plans *planState, isCurrent bool) {
 	buffer := make([]ledger.Instance, len(p.getPlan().Instances))
 	clear(buffer) // takes the page faults
-	var copied ledger.Copy
 	p.withReplica(func(now clock.Instant, replica *Replica) {
 		copied, plans, isCurrent = replica.Coordinator().State().CaptureCopy(buffer), p.plans.Load(), replica.hasRecentProof(now)
 	})
-	return copied.DeriveState(), plans, isCurrent
+	return copied, plans, isCurrent
 }
 
 func (p *process) handleChangePlan(request *http.Request) (any, *client.Error) {
@@ -153,17 +157,37 @@ func (p *process) commitPlanChange(change *planchange.Change) error {
 	if err != nil {
 		return err
 	}
-	outcome := make(chan error, 1)
+	change.Next, change.Launches = nil, nil // the node decodes its own copy from the log
+	isDistributed, outcome := make(chan struct{}, 1), make(chan error, 1)
 	p.withReplica(func(_ clock.Instant, replica *Replica) {
-		leader := replica.Coordinator()
-		leader.ChangePlan(bundle, change.Activation, func(err error) {
-			change.Result.LedgerIndex = uint64(leader.State().Index())
-			outcome <- err
+		state := replica.Coordinator().State()
+		replica.Coordinator().ChangePlan(coordinator.PlanChange{
+			Bundle: bundle, Activation: change.Activation,
+			OnDistributed: func() { isDistributed <- struct{}{} },
+			OnFinished: func(err error) {
+				change.Result.LedgerIndex = uint64(state.Index())
+				outcome <- err
+			},
 		})
 	})
-	p.needsFlush.Raise()
-	if err := <-outcome; err != nil {
-		return planchange.Refuse("%w", err)
+	p.Logger.Info("plan staged", "plan_version", change.Result.Version, "bundle_bytes", len(bundle))
+	for {
+		p.needsFlush.Raise()
+		select {
+		case <-isDistributed:
+			p.activatePlan(change.Activation.Revision)
+		case err := <-outcome:
+			if err != nil {
+				return planchange.Refuse("%w", err)
+			}
+			return nil
+		}
 	}
-	return nil
+}
+
+func (p *process) activatePlan(revision plan.Revision) {
+	p.Logger.Info("plan distributed", "plan_version", revision.Version())
+	copied, _, _ := p.captureLedger()
+	successor := coordinator.PrepareSuccessor(clock.Now(), copied, p.Coordinator)
+	p.withReplica(func(_ clock.Instant, replica *Replica) { replica.Coordinator().ActivatePlan(revision, successor) })
 }

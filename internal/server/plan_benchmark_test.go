@@ -99,19 +99,29 @@ func measurePlanChange(b *testing.B, r *testReplica, active *datadir.PlanFiles, 
 	reportTime("prepare-ms", start)
 	b.ReportMetric(float64(len(bundle)), "bundle-bytes")
 
-	commitUntil := func(isDone func(*ledger.Batch) bool) {
-		for ; !isDone(requireValue(ledger.DecodeBatch(state.Plan(), r.proposal))); r.now = r.now.Add(time.Second) {
+	commitUntil := func(isDone func() bool) {
+		for ; !isDone(); r.now = r.now.Add(time.Second) {
 			r.commitEntry(r.proposal)
 		}
 	}
-	r.Coordinator().ChangePlan(bundle, change.Activation, func(err error) { requireValue(0, err) })
-	commitUntil(func(batch *ledger.Batch) bool { return batch.PlanActivation != nil })
+	var isDistributed, isActive bool
+	r.Coordinator().ChangePlan(coordinator.PlanChange{
+		Bundle: bundle, Activation: change.Activation,
+		OnDistributed: func() { isDistributed = true }, OnFinished: func(err error) { isActive = requireValue(true, err) },
+	})
+	commitUntil(func() bool { return isDistributed })
 	start = time.Now()
 	_, _, _ = state.StagedPlan().Decode() // the activation reports any error
 	reportTime("decode-ms", start)
 
+	start = time.Now()
+	r.Coordinator().ActivatePlan(change.Activation.Revision, coordinator.PrepareSuccessor(r.now, state.CaptureCopy(nil), r.config.Coordinator))
+	reportTime("successor-ms", start)
+
 	runtime.GC()
 	start = time.Now()
-	commitUntil(func(batch *ledger.Batch) bool { return len(batch.Wave.Instances) > 0 })
+	commitUntil(func() bool {
+		return isActive && len(requireValue(ledger.DecodeBatch(state.Plan(), r.proposal)).Wave.Instances) > 0
+	})
 	reportTime("pause-ms", start)
 }

@@ -102,16 +102,13 @@ func (r *Replica) applyEntry(now clock.Instant, entry consensus.Committed) error
 	r.config.Recording.RecordEntry(r.coordinator.State(), batch, changes)
 	r.followLedgerTime(now, changes.TermStarted)
 	r.timeline.Observe(now, r.coordinator.State(), changes)
-	if changes.PlanChanged {
-		r.source, r.nextReadTime, r.needsSnapshot = newLedgerSource(r.coordinator.State()), now, true
-	} else {
-		r.source.observe(changes, r.coordinator.CanVouch(now))
-	}
+	r.source.observe(changes, r.coordinator.CanVouch(now))
 	r.publishPlanStatus()
 	r.counts.addEntry(batch, changes)
 	r.recordEntry(now, entry, changes)
 	r.recordControls(now, changes)
 	if changes.PlanChanged {
+		r.needsSnapshot = true
 		r.recordActivation(now, batch.PlanActivation)
 	}
 	if r.coordinator.IsLeading() {

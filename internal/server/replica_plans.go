@@ -6,6 +6,7 @@ import (
 	"lumen/internal/ledger"
 	"lumen/internal/planchange"
 	"lumen/internal/protocol"
+	"lumen/internal/region"
 )
 
 func (r *Replica) recordActivation(now clock.Instant, activation *ledger.PlanActivation) {
@@ -20,6 +21,14 @@ func (r *Replica) recordActivation(now clock.Instant, activation *ledger.PlanAct
 	if activation.StopsRemoved {
 		r.config.Recorder(history.Event{Time: now, Kind: history.ControlApplied, Node: r.config.Node, LedgerIndex: state.Index(), Detail: planchange.ActionApply})
 	}
+}
+
+// followPlan keeps the change indexes, so that a subscriber gets only what the activation has changed for it.
+func (s *ledgerSource) followPlan() {
+	added := make([]region.LedgerIndex, len(s.state.Plan().Machines)-len(s.reportIndexes))
+	s.assignmentIndexes, s.reportIndexes = append(s.assignmentIndexes, added...), append(s.reportIndexes, added...)
+	s.changedRecords.ClearAll()
+	s.view.MirrorPlan(s.state.ReadySet(), s.state.Index())
 }
 
 func (r *Replica) publishPlanStatus() {

@@ -45,7 +45,9 @@ func (s *ledgerSource) observe(changes *ledger.Changes, mayDefer bool) {
 	for _, machine := range changes.Reports {
 		s.reportIndexes[machine] = s.state.Index()
 	}
-	if !mayDefer || changes.TermStarted || len(changes.Assignments)+len(changes.Confirmations) > 0 {
+	if changes.PlanChanged {
+		s.followPlan()
+	} else if !mayDefer || changes.TermStarted || len(changes.Assignments)+len(changes.Confirmations) > 0 {
 		s.advanceView(changes.Confirmations)
 	}
 	for _, machine := range changes.Assignments {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"lumen/internal/clock"
+	"lumen/internal/coordinator"
 	"lumen/internal/history"
 	"lumen/internal/ledger"
 	"lumen/internal/manifest"
@@ -15,7 +17,10 @@ import (
 	"lumen/internal/target"
 )
 
-const maxPlanChangeInterval = 6 * time.Second
+const (
+	maxPlanChangeInterval = 6 * time.Second
+	maxPreparationTime    = 500 * time.Millisecond
+)
 
 // planState follows the plan changes of a run. simulation.plan stays the plan of lumen init.
 type planState struct {
@@ -41,14 +46,23 @@ func (s *simulation) requestPlanChange(n *node) {
 	next := requireValue(successor.Build())
 	s.plans.encoded[next.Revision], s.plans.isFinal[next.Revision] = next.Encode(), !s.isInFaultPhase()
 	// Unlike the operator API this checks nothing, so the ledger's own refusals are exercised.
-	leader.ChangePlan(plan.Bundle{Revision: next.Revision, Plan: s.plans.encoded[next.Revision]}.Encode(),
-		ledger.PlanActivation{Revision: next.Revision, StopsRemoved: !s.isInFaultPhase() || s.random.drawChance(0.3)}, func(err error) {
+	leader.ChangePlan(coordinator.PlanChange{
+		Bundle:     plan.Bundle{Revision: next.Revision, Plan: s.plans.encoded[next.Revision]}.Encode(),
+		Activation: ledger.PlanActivation{Revision: next.Revision, StopsRemoved: !s.isInFaultPhase() || s.random.drawChance(0.3)},
+		OnDistributed: func() {
+			successor := coordinator.PrepareSuccessor(s.readClock(n.host), n.getState().CaptureCopy(nil), coordinator.NewConfig())
+			s.scheduleInput(n.process, time.Duration(next.Revision.Nonce%uint64(maxPreparationTime)), func(clock.Instant) {
+				leader.ActivatePlan(next.Revision, successor)
+			})
+		},
+		OnFinished: func(err error) {
 			if s.writeTrace("%s to plan %s: %v", name, next.Revision, err); err == nil {
 				s.noteStep(n.process, name)
 			} else {
 				s.result.Counts["failed plan change"]++
 			}
-		})
+		},
+	})
 	s.noteStep(n.process, "staged plan")
 }
 
@@ -157,9 +171,23 @@ func (s *simulation) undoPlanChanges() string {
 	return ""
 }
 
-// beganUnderEarlierPlan reports whether a group lacks members that the plan of its start did not require.
+// beganUnderEarlierPlan reports whether a group lacks members that the plan of its start did not require. That
+// also holds for the idle members if the machines' max_starts keep the group below min_ready.
 func (s *simulation) beganUnderEarlierPlan(id region.InstanceID) bool {
-	state := s.invariants.getLatestEntry().state
-	record := state.GetInstance(id)
-	return record.Phase == region.PhaseStarting && record.Generation < state.PlanGeneration() && state.CountMissingMembers(s.plan.Instances[id].Service) > 0
+	state, service := s.invariants.getLatestEntry().state, s.plan.GetService(id)
+	isEarlierStart := func(member region.InstanceID) bool {
+		record := state.GetInstance(member)
+		return record.Phase == region.PhaseStarting && record.Generation < state.PlanGeneration()
+	}
+	reachableCount, startCounts := 0, map[region.MachineID]int{}
+	for _, member := range service.Instances {
+		machine := s.plan.Instances[member].Machine
+		if limit := s.plan.Machines[machine].MaxStarts; state.GetInstance(member).Phase.IsReady() {
+			reachableCount++
+		} else if startCounts[machine]++; limit == 0 || startCounts[machine] <= limit {
+			reachableCount++
+		}
+	}
+	return state.CountMissingMembers(s.plan.Instances[id].Service) > 0 &&
+		(isEarlierStart(id) || reachableCount < service.MinReady && slices.ContainsFunc(service.Instances, isEarlierStart))
 }

@@ -1,0 +1,79 @@
+package ledger
+
+import (
+	"slices"
+
+	"lumen/internal/region"
+)
+
+// Successor is the state under the staged plan, derived ahead of the activation from an earlier copy. The activation
+// then accounts only for the records that have changed since. Its result is the same as without a Successor.
+type Successor struct {
+	// State must not be modified. The activation takes its content, and leaves it empty.
+	State *State
+	// Missed is set by that activation, to the changes since the copy. It omits the services and the waivers.
+	Missed *Changes
+}
+
+// DeriveSuccessor is DeriveState under the staged plan. It returns nil if no valid plan is staged.
+func (c Copy) DeriveSuccessor() *Successor {
+	earlier := State{plan: c.plan, records: c.snapshot.records}
+	if earlier.plans.staged == nil {
+		return nil
+	}
+	next, _, err := earlier.plans.staged.Decode()
+	if err != nil {
+		return nil
+	}
+	earlier.generation++
+	return &Successor{State: deriveState(next, earlier.carryRecords(next))}
+}
+
+// OfferSuccessor replaces the Successor that an activation of its plan will use. It accepts nil.
+func (s *State) OfferSuccessor(successor *Successor) { s.successor = successor }
+
+// takeState returns what deriveState would return for current.
+func (p *Successor) takeState(current records) *State {
+	s := new(*p.State)
+	*p.State, p.Missed = State{}, s.compareRecords(current)
+	for _, id := range p.Missed.Instances {
+		s.account(id, -1)
+	}
+	for _, id := range p.Missed.Statuses {
+		s.accountMachine(id, -1)
+	}
+	s.records = current
+	for _, id := range p.Missed.Statuses {
+		s.deriveMachine(id)
+	}
+	for _, id := range p.Missed.Instances {
+		s.deriveInstance(id)
+	}
+	s.settleServices()
+	s.isOutageSuspected = s.suspectsOutage()
+	return s
+}
+
+// compareRecords lists each machine and instance at most once. A changed machine changes all its instances.
+func (s *State) compareRecords(current records) *Changes {
+	changes := &Changes{BudgetChanged: !slices.Equal(s.budgets, current.budgets)}
+	hasChanged := make([]bool, len(s.instances))
+	for i, former := range s.machines {
+		id, machine := region.MachineID(i), &current.machines[i]
+		if former.Sequence = machine.Sequence; former == *machine { // each report raises Sequence, from which nothing is derived
+			continue
+		}
+		if changes.Statuses = append(changes.Statuses, id); former.IsFenced != machine.IsFenced {
+			changes.Fences = append(changes.Fences, id)
+		}
+		for _, instance := range s.plan.ListHostedInstances(id) {
+			hasChanged[instance] = true
+		}
+	}
+	for id, former := range s.instances {
+		if hasChanged[id] || former != current.instances[id] {
+			changes.Instances = append(changes.Instances, region.InstanceID(id))
+		}
+	}
+	return changes
+}

@@ -1,0 +1,22 @@
+package scheduler
+
+import (
+	"lumen/internal/clock"
+	"lumen/internal/ledger"
+)
+
+// AdoptState makes a scheduler that was built for a ledger.Successor follow state, which has taken over that
+// successor. missed is its Missed. No pass must have run.
+func (s *Scheduler) AdoptState(now clock.Instant, state *ledger.State, missed *ledger.Changes) {
+	s.state, s.shares.state, s.reservations.state, s.softEdges.state, s.wave.trial = state, state, state, state, state.NewTrial()
+	// ModeChanged has every gate and soft timer checked again.
+	changes := &ledger.Changes{Fences: missed.Fences, BudgetChanged: missed.BudgetChanged, ModeChanged: true}
+	for _, id := range missed.Instances {
+		if !s.plan.Instances[id].IsRemoved {
+			s.instances[id].hasOverdueTimer = false // it may be that of an earlier grant
+			s.observeInstance(now, id)
+			changes.Records = append(changes.Records, id)
+		}
+	}
+	s.Observe(now, changes)
+}
