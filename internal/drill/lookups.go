@@ -1,9 +1,11 @@
 package drill
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -90,28 +92,45 @@ func (d *Drill) LookUp(ctx context.Context, machine region.MachineID, service re
 
 func (c *lookupClient) lookUp(ctx context.Context, machine region.MachineID, service region.ServiceID, wait time.Duration) (*history.Lookup, int) {
 	sendTime := clock.Now()
-	statusCode, body := c.sendRequest(ctx, fmt.Sprintf("http://%s:%d/v1/services/%s?limit=%d&wait=%dms",
+	statusCode, body, err := c.sendRequest(ctx, fmt.Sprintf("http://%s:%d/v1/services/%s?limit=%d&wait=%dms",
 		cmp.Or(c.address, c.plan.Machines[machine].Address), discovery.DefaultHTTPPort, c.plan.Services[service].Name, maxRecordedInstances, wait.Milliseconds()))
-	lookup := parseAnswer(sendTime, body)
-	c.record(history.Event{Kind: history.LookupCompleted, Machine: machine, Service: service, Lookup: lookup})
-	return lookup, statusCode
+	event := history.Event{Kind: history.LookupCompleted, Machine: machine, Service: service}
+	if err != nil || statusCode != http.StatusOK { // a failure is a result: agents are often down
+		event.Detail, body = classifyFailure(body, err), nil
+	}
+	event.Lookup = parseAnswer(sendTime, body)
+	c.record(event)
+	return event.Lookup, statusCode
 }
 
-// sendRequest returns a body only with status 200. A failure is a result: agents are often down.
-func (c *lookupClient) sendRequest(ctx context.Context, url string) (statusCode int, body []byte) {
+func (c *lookupClient) sendRequest(ctx context.Context, url string) (statusCode int, body []byte, err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
-		return 0, nil
+		return 0, nil, err
 	}
 	response, err := c.http.Do(request)
 	if err != nil {
-		return 0, nil
+		return 0, nil, err
 	}
 	defer response.Body.Close()
-	if body, _ = io.ReadAll(response.Body); response.StatusCode != http.StatusOK {
-		body = nil
+	body, err = io.ReadAll(response.Body)
+	return response.StatusCode, body, err
+}
+
+// classifyFailure returns the key of a failed lookup in timing.Summary.FailedLookups.
+func classifyFailure(body []byte, err error) string {
+	switch {
+	case errors.Is(err, context.DeadlineExceeded):
+		return "client_timeout"
+	case err != nil:
+		return "connection_error"
+	case bytes.Contains(body, []byte("is suspended")):
+		return "records_suspended"
+	case bytes.Contains(body, []byte("no fresh view")):
+		return "stale_view"
+	default:
+		return "other"
 	}
-	return response.StatusCode, body
 }
 
 // parseAnswer takes an empty or truncated body as no answer.

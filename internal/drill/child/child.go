@@ -54,7 +54,7 @@ func Run(arguments []string) error {
 	if err != nil {
 		return fmt.Errorf("no drill is running in %s: %w", runtimeDirectory, err)
 	}
-	go link.writeHeapProfiles()
+	go link.writeProfiles()
 	switch {
 	case role == NodeRole && number >= 1 && number <= len(link.settings.NodeDirectories):
 		return link.runNode(ctx, region.NodeID(number))

@@ -2,6 +2,7 @@
 package timing
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -40,17 +41,18 @@ func (s samples) summarize() Distribution {
 
 // Summary is in clock time. docs/drill.md defines each field.
 type Summary struct {
-	ReadySpanSeconds        float64      `json:"ready_span_seconds"`
-	Acknowledgement         Distribution `json:"acknowledgement"`
-	BootSpanSeconds         float64      `json:"boot_span_seconds"`
-	Registration            Distribution `json:"registration"`
-	DependencyToLaunch      Distribution `json:"dependency_to_launch"`
-	DependencyToFirstLaunch Distribution `json:"dependency_to_first_launch"`
-	GrantResumption         Distribution `json:"grant_resumption"`
-	HealthySuspensionCount  int          `json:"healthy_suspension_count"`
-	LookupCount             int          `json:"lookup_count"`
-	FailedLookupCount       int          `json:"failed_lookup_count"`
-	RecordingDelaySeconds   float64      `json:"recording_delay_seconds"`
+	ReadySpanSeconds        float64        `json:"ready_span_seconds"`
+	Acknowledgement         Distribution   `json:"acknowledgement"`
+	BootSpanSeconds         float64        `json:"boot_span_seconds"`
+	Registration            Distribution   `json:"registration"`
+	DependencyToLaunch      Distribution   `json:"dependency_to_launch"`
+	DependencyToFirstLaunch Distribution   `json:"dependency_to_first_launch"`
+	GrantResumption         Distribution   `json:"grant_resumption"`
+	HealthySuspensionCount  int            `json:"healthy_suspension_count"`
+	LookupCount             int            `json:"lookup_count"`
+	FailedLookupCount       int            `json:"failed_lookup_count"`
+	FailedLookups           map[string]int `json:"failed_lookups"`
+	RecordingDelaySeconds   float64        `json:"recording_delay_seconds"`
 }
 
 type readyReport struct {
@@ -83,7 +85,10 @@ type Collector struct {
 
 // NewCollector returns a collector for a run of compiled.
 func NewCollector(compiled *plan.Plan) *Collector {
-	return &Collector{machines: make([]machineState, max(1, len(compiled.Machines))), launches: newLaunchTracker(compiled)}
+	return &Collector{
+		summary:  Summary{FailedLookups: map[string]int{}},
+		machines: make([]machineState, max(1, len(compiled.Machines))), launches: newLaunchTracker(compiled),
+	}
 }
 
 // Observe consumes one event.
@@ -120,6 +125,7 @@ func (c *Collector) Observe(event history.Event) {
 		if machine.isHealthySince(event.Lookup.SendTime) {
 			if c.summary.LookupCount++; !event.Lookup.Answered {
 				c.summary.FailedLookupCount++
+				c.summary.FailedLookups[cmp.Or(event.Detail, "other")]++
 			}
 		}
 	case history.ReportSent:

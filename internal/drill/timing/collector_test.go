@@ -37,7 +37,7 @@ func TestCollectorSummarizesRun(t *testing.T) {
 		{Kind: history.LookupCompleted, Machine: 1, Lookup: &history.Lookup{SendTime: clock.Never}}, // not registered
 		{Kind: history.RegistrationAccepted, Machine: 1, LedgerIndex: 13},
 		{Kind: history.ProcessStart, Machine: 1, Service: 1, Index: 1}, // delayed by its machine
-		{Kind: history.LookupCompleted, Lookup: &history.Lookup{SendTime: clock.Never}},
+		{Kind: history.LookupCompleted, Detail: "stale_view", Lookup: &history.Lookup{SendTime: clock.Never}},
 		{Kind: history.MachineSuspended, LedgerIndex: 2}, // replayed
 		{Kind: history.MachineSuspended, Node: 1, LedgerIndex: 14},
 		{Kind: history.MachineSuspended, Node: 2, LedgerIndex: 14},
@@ -49,7 +49,7 @@ func TestCollectorSummarizesRun(t *testing.T) {
 	expected := Summary{
 		ReadySpanSeconds: 4, Acknowledgement: buildSingle(2000), Registration: buildSingle(1000),
 		DependencyToLaunch: buildSingle(8000), DependencyToFirstLaunch: buildSingle(8000), GrantResumption: buildSingle(2000),
-		HealthySuspensionCount: 1, LookupCount: 1, FailedLookupCount: 1,
+		HealthySuspensionCount: 1, LookupCount: 1, FailedLookupCount: 1, FailedLookups: map[string]int{"stale_view": 1},
 	}
 	if difference := cmp.Diff(expected, collector.Summarize()); difference != "" {
 		t.Errorf("Summarize() (-expected +actual):\n%s", difference)
