@@ -48,6 +48,7 @@ func (p *process) routeRequest(writer http.ResponseWriter, request *http.Request
 	p.trust.RegisterCertificateHandlers(mux)
 	p.registerInstanceHandlers(mux)
 	p.registerHostHandlers(mux)
+	p.registerWitnessHandler(mux)
 	metrics.RegisterHandlers(mux, p.collectMetrics, p.checkReadiness)
 	mux.ServeHTTP(writer, request)
 }

@@ -80,6 +80,7 @@ type process struct {
 	hasStates link.Signal
 
 	isGateOpen bool
+	witness    witnessHost
 
 	inspections chan inspection
 
@@ -112,6 +113,9 @@ func Run(ctx context.Context, config Config) error {
 		inspections: make(chan inspection),
 		members:     membership.OpenStore(directory, config.Logger),
 		trust:       membership.OpenTrustStore(directory, config.Logger),
+	}
+	if err := p.loadWitnessEndpoint(); err != nil {
+		return err
 	}
 	lock, err := supervisor.AcquireLock(p.identity)
 	if err != nil {

@@ -2,22 +2,88 @@ package agent
 
 import (
 	"context"
+	"errors"
+	"net/http"
+	"net/netip"
+	"sync"
 	"time"
 
+	"lumen/client"
 	"lumen/internal/consensus"
+	"lumen/internal/diskformat"
+	"lumen/internal/httpapi"
+	"lumen/internal/pki"
 )
 
 const witnessRestartDelay = 10 * time.Second
 
-// hostWitness runs this machine's witness, if it has one, until ctx ends. A witness whose disk fails
-// is restarted, and does not take discovery and supervision down with it.
+// witnessHost holds the endpoint of this machine's witness, which is the zero value if it has none.
+type witnessHost struct {
+	mutex    sync.Mutex
+	endpoint netip.AddrPort
+	restart  context.CancelFunc
+}
+
+func (p *process) loadWitnessEndpoint() (err error) {
+	p.witness.restart = func() {}
+	if p.witness.endpoint, err = p.directory.ReadWitnessEndpoint(p.machine); err == nil || errors.Is(err, diskformat.ErrVersion) {
+		return err
+	}
+	p.Logger.Warn("witness endpoint damaged; waiting for the leader to send it", "error", err)
+	return nil
+}
+
+func (p *process) registerWitnessHandler(mux *http.ServeMux) {
+	mux.Handle("PUT /v1/witness", httpapi.RequireRole(pki.RoleLedger, httpapi.Handler(p.handlePutWitness)))
+}
+
+// handlePutWitness syncs the endpoint before it listens there, because a cold start may need the witness before there is a leader.
+func (p *process) handlePutWitness(request *http.Request) (any, *client.Error) {
+	var body struct {
+		Endpoint netip.AddrPort `json:"endpoint"`
+	}
+	if failure := httpapi.DecodeBody(request, &body); failure != nil {
+		return nil, failure
+	}
+	if address := p.directory.Config.Address; body.Endpoint.Addr() != address || body.Endpoint.Port() == 0 {
+		return nil, httpapi.NewError(http.StatusBadRequest, "endpoint is %s, expected a port at %s", body.Endpoint, address)
+	}
+	p.witness.mutex.Lock()
+	defer p.witness.mutex.Unlock()
+	if body.Endpoint != p.witness.endpoint {
+		if err := p.directory.WriteWitnessEndpoint(body.Endpoint); err != nil {
+			return nil, httpapi.NewError(http.StatusInternalServerError, "%v", err)
+		}
+		p.witness.endpoint = body.Endpoint
+		p.witness.restart()
+	}
+	return body, nil
+}
+
+// hostWitness runs this machine's witness, whenever it has one, until ctx ends.
 func (p *process) hostWitness(ctx context.Context) error {
-	witness, isWitness := p.directory.Config.FindWitness(p.machine)
-	for isWitness && ctx.Err() == nil {
+	for ctx.Err() == nil {
+		endpointCtx, cancel := context.WithCancel(ctx)
+		p.witness.mutex.Lock()
+		endpoint := p.witness.endpoint
+		p.witness.restart = cancel
+		p.witness.mutex.Unlock()
+		if endpoint.IsValid() {
+			p.runWitness(endpointCtx, endpoint)
+		}
+		<-endpointCtx.Done()
+		cancel()
+	}
+	return nil
+}
+
+// runWitness restarts a witness whose disk fails, so that it does not take discovery and supervision down with it.
+func (p *process) runWitness(ctx context.Context, endpoint netip.AddrPort) {
+	for ctx.Err() == nil {
 		err := consensus.RunWitness(ctx, consensus.WitnessConfig{Logger: p.Logger, ListenConfig: consensus.ListenConfig{
-			Directory: p.directory.GetWitnessDirectory(), Credentials: p.directory.Credentials, Endpoint: witness.Endpoint, Network: p.Network,
+			Directory: p.directory.GetWitnessDirectory(), Credentials: p.directory.Credentials, Endpoint: endpoint, Network: p.Network,
 		}})
-		if err != nil {
+		if err != nil && ctx.Err() == nil {
 			p.Logger.Error("witness stopped", "error", err, "restart_delay", witnessRestartDelay)
 		}
 		select {
@@ -25,5 +91,4 @@ func (p *process) hostWitness(ctx context.Context) error {
 		case <-time.After(witnessRestartDelay):
 		}
 	}
-	return nil
 }

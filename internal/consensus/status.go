@@ -23,6 +23,8 @@ type Status struct {
 	Configuration Configuration `json:"configuration"`
 	// WaitReason tells an operator for whom the ledger waits. It is empty while the ledger works.
 	WaitReason string `json:"wait_reason,omitempty"`
+	// UnreachableVoters is set only on a leader, since followers do not hear each other.
+	UnreachableVoters []string `json:"-"`
 	// ContactTerm and ContactTime describe the last contact with a leader, or as the leader with a quorum.
 	ContactTerm region.Term   `json:"-"`
 	ContactTime clock.Instant `json:"-"`
@@ -30,10 +32,15 @@ type Status struct {
 
 // GetStatus returns the status as of the last Flush.
 func (c *Core) GetStatus() Status {
+	var unreachableVoters []string
+	if c.leadership != nil {
+		unreachableVoters = c.listUnreachableVoters(c.log.getApplied())
+	}
 	return Status{
 		ID: c.id, Term: c.getTerm(), Leader: region.NodeID(c.raftStatus.Lead),
 		CommitIndex: c.log.appliedIndex, LastIndex: c.log.getLastIndex(), SnapshotIndex: c.log.snapshotIndex,
 		Configuration: *c.log.getApplied(), WaitReason: c.describeWait(), ContactTerm: c.lastContact.term, ContactTime: c.lastContact.time,
+		UnreachableVoters: unreachableVoters,
 	}
 }
 

@@ -21,7 +21,7 @@ func TestWitnessesAreSpreadAndAvoidLedgerMachinesAndUsedPorts(t *testing.T) {
 		}
 	}
 	compiled.Machines[2].Instances = []region.InstanceID{0}
-	witnesses, err := chooseWitnesses([]manifest.Node{{Address: compiled.Machines[0].Address, Domain: 0}}, nil, compiled)
+	witnesses, err := chooseWitnesses([]Node{{RaftEndpoint: netip.AddrPortFrom(compiled.Machines[0].Address, 7400), Domain: compiled.Domains[0].Name}}, compiled)
 	requireNoError(t, err)
 
 	var actual []region.MachineID

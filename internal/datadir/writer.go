@@ -37,7 +37,7 @@ func newClusterWriter(root string, declared *manifest.Manifest, compiled *plan.P
 	if err != nil {
 		return nil, err
 	}
-	witnesses, err := chooseWitnesses(declared.Orchestrator.Nodes, nodes, compiled)
+	witnesses, err := chooseWitnesses(nodes, compiled)
 	if err != nil {
 		return nil, err
 	}

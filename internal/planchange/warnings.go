@@ -8,6 +8,7 @@ import (
 	"lumen/client"
 	"lumen/internal/analysis"
 	"lumen/internal/column"
+	"lumen/internal/datadir"
 	"lumen/internal/ledger"
 	"lumen/internal/plan"
 	"lumen/internal/region"
@@ -71,7 +72,7 @@ func (b *builder) listWarnings(next *plan.Plan, request *client.PlanChange) (war
 	kept, replaced := b.listBudgetOverrides(next)
 	warn("lumen budget set stays in force", kept)
 	warn("the new budget replaces that of lumen budget set", replaced)
-	warn("the cluster loses witnesses, of which the ledger needs a majority while a node is down", b.listLostWitnesses(next))
+	warn("keep all ledger nodes up until running agents have replaced the witnesses", b.listLostWitnesses(next))
 	return warnings
 }
 
@@ -125,10 +126,7 @@ func (b *builder) listBudgetOverrides(next *plan.Plan) (kept, replaced []string)
 
 func (b *builder) listLostWitnesses(next *plan.Plan) (names []string) {
 	for _, witness := range b.Cluster.Witnesses {
-		isUsable := func(compiled *plan.Plan) bool {
-			return !compiled.Machines[witness.Machine].IsRemoved && compiled.Machines[witness.Machine].Address == witness.Endpoint.Addr()
-		}
-		if isUsable(b.Active.Plan) && !isUsable(next) {
+		if datadir.IsWitnessDeclared(witness, b.Active.Plan) && !datadir.IsWitnessDeclared(witness, next) {
 			names = append(names, witness.Name)
 		}
 	}

@@ -59,7 +59,7 @@ func (p *process) handleAddMember(request *http.Request) (any, *client.Error) {
 		return membership, nil
 	}
 	firstID := region.NodeID(membership.HighestNodeID + 1)
-	nodes, err := p.directory.Config.PlaceNodes([]client.MemberRequest{body}, firstID, membership.Members, p.getPlan())
+	nodes, err := p.getCluster().PlaceNodes([]client.MemberRequest{body}, firstID, membership.Members, p.getPlan())
 	if err != nil {
 		return nil, &client.Error{StatusCode: http.StatusBadRequest, Message: err.Error()}
 	}

@@ -148,8 +148,12 @@ func (p *process) preparePlanChange(request *client.PlanChange, requestID ledger
 	if err != nil {
 		return nil, err
 	}
-	base := planchange.Base{State: state, Initial: p.initialFiles, Active: active, Cluster: &p.directory.Config.Cluster, AdaptManifest: p.AdaptManifest}
-	return planchange.Prepare(base, request, rand.Uint64())
+	base := planchange.Base{State: state, Initial: p.initialFiles, Active: active, Cluster: p.getCluster(), AdaptManifest: p.AdaptManifest}
+	change, err := planchange.Prepare(base, request, rand.Uint64())
+	if err == nil && change.Next != nil {
+		err = checkWitnessLoss(p.node.GetStatus(), change.Next)
+	}
+	return change, err
 }
 
 func (p *process) commitPlanChange(change *planchange.Change) error {

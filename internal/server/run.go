@@ -71,7 +71,7 @@ func Run(ctx context.Context, config Config) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	for _, run := range []func(context.Context) error{
 		p.node.Run, p.recording.Run, p.driveReplica, hugepage.AdviseHeap, p.serveAgents, p.serveOperators, p.announceMembership, p.publishPlans, p.logStalls,
-		p.followTrust, p.announceTrust,
+		p.followTrust, p.announceTrust, p.maintainWitnesses,
 	} {
 		group.Go(func() error { return run(groupCtx) })
 	}

@@ -1,0 +1,77 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"lumen/internal/agentclient"
+	"lumen/internal/consensus"
+	"lumen/internal/datadir"
+	"lumen/internal/plan"
+)
+
+const witnessCheckInterval = 2 * time.Second
+
+// getCluster returns the description of lumen init, with the present witness candidates.
+func (p *process) getCluster() *datadir.Cluster {
+	cluster := p.directory.Config.Cluster
+	cluster.Witnesses = p.node.GetStatus().Configuration.WitnessCandidates
+	return &cluster
+}
+
+// maintainWitnesses replaces, while this node leads, the candidates whose machines have left the plan.
+// Otherwise years of hardware changes would leave a ledger that needs all its nodes.
+func (p *process) maintainWitnesses(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(witnessCheckInterval):
+		}
+		if _, isProven := p.getNodeStatus(); !isProven {
+			continue
+		}
+		candidates, err := p.getCluster().RenewWitnesses(p.getPlan())
+		if err == nil {
+			err = p.node.SetWitnessCandidates(ctx, candidates)
+		}
+		if err == nil {
+			p.appointWitnesses(ctx, candidates)
+		} else if ctx.Err() == nil {
+			p.Logger.Warn("witness candidates not updated", "error", err)
+		}
+	}
+}
+
+// appointWitnesses tells the candidates that cluster.json does not name to listen. It does so in every round,
+// because a machine may get a new directory at any time. One that does not answer is never put in force.
+func (p *process) appointWitnesses(ctx context.Context, candidates []consensus.Witness) {
+	var calls sync.WaitGroup
+	for _, candidate := range candidates {
+		if initial, _ := p.directory.Config.FindWitness(candidate.Machine); initial.Endpoint != candidate.Endpoint {
+			calls.Go(func() {
+				_ = p.newAgentClient().Call(ctx, agentclient.Locate(p.getPlan(), candidate.Machine),
+					http.MethodPut, "/v1/witness", fmt.Appendf(nil, `{"endpoint": %q}`, candidate.Endpoint), &struct{}{})
+			})
+		}
+	}
+	calls.Wait()
+}
+
+// checkWitnessLoss refuses a plan after whose activation no wide quorum would be left to replace the witnesses that it removes.
+func checkWitnessLoss(status consensus.Status, next *plan.Plan) error {
+	var lost []string
+	for _, witness := range status.Configuration.Witnesses {
+		if !datadir.IsWitnessDeclared(witness, next) {
+			lost = append(lost, witness.Name)
+		}
+	}
+	if len(status.UnreachableVoters) > 0 && 2*len(lost) > len(status.Configuration.Witnesses) {
+		return fmt.Errorf("the plan removes the witnesses %q, which the ledger needs while the nodes %q do not answer; remove fewer at a time, or restore or remove those nodes first",
+			lost, status.UnreachableVoters)
+	}
+	return nil
+}
