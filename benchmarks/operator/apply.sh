@@ -2,6 +2,7 @@
 # Moves 1% of the placements of a running drill, and prints the timings of the plan change.
 # Usage: apply.sh REGION_DIRECTORY DRILL_DIRECTORY
 # REGION_DIRECTORY is from lumen generate, and DRILL_DIRECTORY the --dir of lumen drill --keep on this host.
+# The drill's own result has the pause of the grants, as plan_change_pause.
 set -euo pipefail
 LUMEN=${LUMEN:-lumen} LUMEN_CONFIG=$2/operator.yaml exec python3 - "$1" "$2" <<'PYTHON'
 import collections, csv, datetime, glob, json, os, random, re, shutil, subprocess, sys, tempfile, time
@@ -56,8 +57,11 @@ activations = [(end, int(match[2]) / 1000) for end, match in read_log_lines("nod
 commit_time = min(end - duration for end, duration in activations)
 switches = sorted(moment - commit_time for moment, _ in read_log_lines("machines", rf'msg="plan changed" .*{version}'))
 figures |= {
-    "node_pause_seconds": max(duration for _, duration in activations),
-    # An agent launches no grant of the new plan before its switch, so these are the pause as the machines see it.
+    **{f"{step}_seconds": max(moment for moment, _ in read_log_lines("nodes", rf'msg="plan {step}" {version}')) - start_time for step in ("staged", "distributed")},
+    "activation_seconds": commit_time - start_time,
+    # The leader's is the shortest, and the only one that grants wait for.
+    "node_pause_seconds": sorted(duration for _, duration in activations),
+    # An agent switches with its first grant of the new plan, or else with its next heartbeat.
     "switched_agent_count": len(switches),
     **{f"agent_switch_{name}_seconds": switches[int(rank * (len(switches) - 1))] for name, rank in (("p50", 0.5), ("p99", 0.99), ("max", 1))},
     "suspended_machine_count": sum(

@@ -40,8 +40,9 @@ func (p *process) fetchSuccessor(ctx context.Context, active *datadir.PlanFiles,
 		return nil, err
 	}
 	if files.Launches = (datadir.Launches{}); p.needsLaunches(active, files.Plan) {
-		// Up to every machine does, and only ledger nodes may send them.
-		_ = sleep(ctx, rand.N(computeDialDelay(len(files.Plan.Machines))+1))
+		if p.Plans == nil { // those take turns
+			_ = sleep(ctx, rand.N(p.computeLaunchDelay(active.Plan, files.Plan)+1))
+		}
 		err = p.fetchFromAny(ctx, p.listNodesInRandomOrder, func(node link.Upstream) error {
 			_, err := p.fetchLaunches(ctx, node, &files)
 			return err
@@ -57,6 +58,13 @@ func (p *process) fetchSuccessor(ctx context.Context, active *datadir.PlanFiles,
 		}
 	}
 	return &files, nil
+}
+
+// computeLaunchDelay spreads the fetches of launch fields, which only ledger nodes may send.
+func (p *process) computeLaunchDelay(active, next *plan.Plan) time.Duration {
+	const delayPerFetch = 2 * time.Millisecond // a node accepts 500 such connections a second
+	fetchCount := min(max(0, next.CountNewLaunches(active)), len(next.Machines))
+	return delayPerFetch * time.Duration(fetchCount/max(1, len(p.getLedgerNodes().upstreams)))
 }
 
 func (p *process) selectPlanSources(active *plan.Plan) func() []link.Upstream {
@@ -94,17 +102,17 @@ func (p *process) needsLaunches(active *datadir.PlanFiles, next *plan.Plan) bool
 	return false
 }
 
-func (p *process) stagePlan(ctx context.Context, files *datadir.PlanFiles) error {
+func (p *process) stagePlan(files *datadir.PlanFiles) error {
 	bundle, err := files.BuildBundle()
-	if err == nil && p.Plans != nil {
-		if bundle.Plan, err = nil, p.Plans.writes.Acquire(ctx, 1); err == nil {
-			defer p.Plans.writes.Release(1)
-		}
-	}
-	if err != nil {
+	switch {
+	case err != nil:
 		return err
+	case p.Plans != nil: // a drill's power cut keeps the page cache
+		bundle.Plan = nil
+		return p.directory.StagePlanWithoutSync(bundle)
+	default:
+		return p.directory.StagePlan(bundle)
 	}
-	return p.directory.StagePlan(bundle)
 }
 
 // servePlan is the link.FileSource of the machine's relay. Launch fields never pass through a relay.

@@ -9,6 +9,7 @@ import (
 
 	"lumen/internal/datadir"
 	"lumen/internal/plan"
+	"lumen/internal/region"
 	"lumen/internal/supervisor"
 )
 
@@ -22,6 +23,7 @@ const (
 // planSwitch holds the plans that the agent has loaded. Only the goroutine that drives the core changes it.
 type planSwitch struct {
 	active, next atomic.Pointer[datadir.PlanFiles] // active is that of the view
+	nextSpecs    map[region.InstanceID]supervisor.Spec
 	isNextStored bool
 
 	needed      plan.Revision // of next, or of the fetch in progress
@@ -33,6 +35,7 @@ type planSwitch struct {
 
 type fetchedPlan struct {
 	files    *datadir.PlanFiles
+	specs    map[region.InstanceID]supervisor.Spec
 	isStored bool
 }
 
@@ -40,7 +43,7 @@ func (s *planSwitch) discardNext() {
 	if s.cancelFetch != nil {
 		s.cancelFetch()
 	}
-	s.needed, s.cancelFetch, s.fetched = plan.Revision{}, nil, nil
+	s.needed, s.cancelFetch, s.fetched, s.nextSpecs = plan.Revision{}, nil, nil, nil
 	s.next.Store(nil)
 }
 
@@ -83,8 +86,8 @@ func (p *process) activateNextPlan(runner supervisor.Runner) {
 		}
 	}
 	p.setActiveFiles(files)
+	runner.SetSpecs(p.plans.nextSpecs)
 	p.plans.discardNext()
-	runner.SetSpecs(p.buildSpecs(files))
 	p.Logger.Info("plan changed", "plan_version", files.Plan.Revision.Version())
 	// By then the relay has dropped the old plan too.
 	time.AfterFunc(time.Second, p.releaseMemory)
@@ -104,16 +107,16 @@ func (p *process) startFetch(ctx context.Context, revision plan.Revision) {
 			return // it was canceled
 		}
 		// Without the file the agent fetches the plan again after a restart.
-		if err = p.stagePlan(ctx, files); err != nil && ctx.Err() == nil {
+		if err = p.stagePlan(files); err != nil {
 			p.Logger.Warn("plan not stored", "error", err)
 		}
-		fetched <- fetchedPlan{files, err == nil}
+		fetched <- fetchedPlan{files, p.buildSpecs(files), err == nil}
 	})
 }
 
 func (p *process) acceptFetchedPlan(core *Core, fetched fetchedPlan) {
 	p.plans.next.Store(fetched.files)
-	p.plans.isNextStored, p.plans.fetched = fetched.isStored, nil
+	p.plans.nextSpecs, p.plans.isNextStored, p.plans.fetched = fetched.specs, fetched.isStored, nil
 	p.offerPlans(core)
 }
 

@@ -14,17 +14,15 @@ import (
 
 const (
 	maxSharedPlans = 3 // besides the plan of lumen init
-	// maxSharedWrites bounds the threads that wait for the disk.
-	maxSharedWrites = 4
 	// sharedStagingInterval paces a plan change. Real machines each have a processor and a disk for
 	// it, and these agents share one of each (journal/plan-changes.md).
-	sharedStagingInterval = 40 * time.Millisecond
+	sharedStagingInterval = 12 * time.Millisecond
 )
 
 // SharedPlans lets the agents of one process, as in a large drill, hold one copy of each plan. One of
 // them fetches a new plan for all, and their directories store only their launch fields.
 type SharedPlans struct {
-	turns, fetches, writes *semaphore.Weighted
+	turns, fetches *semaphore.Weighted
 
 	mutex sync.Mutex
 	plans []datadir.PlanFiles // without launches
@@ -33,7 +31,7 @@ type SharedPlans struct {
 // NewSharedPlans takes the complete plan of lumen init.
 func NewSharedPlans(initial *plan.Plan) *SharedPlans {
 	return &SharedPlans{
-		turns: semaphore.NewWeighted(1), fetches: semaphore.NewWeighted(1), writes: semaphore.NewWeighted(maxSharedWrites),
+		turns: semaphore.NewWeighted(1), fetches: semaphore.NewWeighted(1),
 		plans: []datadir.PlanFiles{{Plan: initial}},
 	}
 }

@@ -49,6 +49,11 @@ func (d *Directory) StagePlan(bundle plan.Bundle) error {
 	return d.replaceFile(stagedPlanFile, bundle.Encode())
 }
 
+// StagePlanWithoutSync is StagePlan for a directory that need not survive a power cut.
+func (d *Directory) StagePlanWithoutSync(bundle plan.Bundle) error {
+	return os.WriteFile(filepath.Join(d.Path, stagedPlanFile), bundle.Encode(), fileMode)
+}
+
 // ActivateStagedPlan is not synced. A power cut may undo it, and also ends every instance that needs the plan.
 func (d *Directory) ActivateStagedPlan() error {
 	return os.Rename(filepath.Join(d.Path, stagedPlanFile), filepath.Join(d.Path, AppliedPlanFile))

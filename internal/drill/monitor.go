@@ -1,7 +1,6 @@
 package drill
 
 import (
-	"bufio"
 	"errors"
 	"fmt"
 	"io"
@@ -102,7 +101,7 @@ func (m *monitor) flushTable() (observed <-chan struct{}) {
 // readMessages returns when close has closed the pipe.
 func (m *monitor) readMessages() {
 	defer close(m.batches)
-	input, buffer := bufio.NewReaderSize(m.input, pipeBytes), make([]byte, ipc.MaxPayloadBytes)
+	input, buffer := startReadAhead(m.input), make([]byte, ipc.MaxPayloadBytes)
 	var header ipc.Header
 	for {
 		if _, err := io.ReadFull(input, header.GetBytes()); err != nil {
@@ -117,7 +116,7 @@ func (m *monitor) readMessages() {
 			observed := make(chan struct{})
 			m.queueEvents(observed)
 			m.barriers <- observed
-		} else if input.Buffered() == 0 || len(m.events) >= maxBatchEvents {
+		} else if input.isEmpty() || len(m.events) >= maxBatchEvents {
 			m.queueEvents(nil)
 		}
 	}

@@ -34,12 +34,12 @@ func (m *monitor) receivePlanPart(event history.Event) {
 	}
 	compiled, err := plan.Decode(encoded)
 	if err == nil {
+		m.instances.followPlan(compiled)
 		event.Detail, err = rehearsal.DescribePlan(compiled)
 	}
 	if err != nil {
 		panic(fmt.Sprintf("decode the plan that ledger node %d has activated: %v", event.Node, err))
 	}
 	parts.activeIndex, event.Sequence, event.Digest = event.LedgerIndex, 0, 0
-	m.instances.followPlan(compiled)
 	m.observeEvent(event)
 }

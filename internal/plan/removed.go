@@ -50,6 +50,24 @@ func (p *Plan) CheckDescent(earlier *Plan, machine region.MachineID) error {
 	return nil
 }
 
+// CountNewLaunches returns the number of instances that earlier does not declare, or declares with other launch fields.
+// Its cost grows with the services and the removed rows.
+func (p *Plan) CountNewLaunches(earlier *Plan) (count int) {
+	for id := range region.ServiceID(len(p.Services)) {
+		if count += p.CountServiceInstances(id); int(id) >= len(earlier.Services) || earlier.Services[id].LaunchChangeCount != p.Services[id].LaunchChangeCount {
+			continue
+		}
+		count -= earlier.CountServiceInstances(id)
+		for offset := range int(p.Services[id].RemovedCount) {
+			removed := p.GetInstanceID(id, region.InstanceIndex(p.CountServiceInstances(id)+offset))
+			if int(removed) < earlier.CountInstances() && !earlier.GetInstance(removed).IsRemoved {
+				count++
+			}
+		}
+	}
+	return count
+}
+
 // separateRemovedInstances shortens the list of a service to its declared instances.
 func (p *Plan) separateRemovedInstances(id region.ServiceID) {
 	service := &p.Services[id]
