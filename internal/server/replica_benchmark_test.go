@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -41,8 +42,10 @@ func (r *immediateLeader) sendReport(machine region.MachineID, states []region.I
 }
 
 // grantFullRegion returns the leader of a full region in which every instance is starting.
-func grantFullRegion(b *testing.B) *immediateLeader {
-	declared, _, err := workload.Generate(workload.Options{Seed: 1})
+func grantFullRegion(b *testing.B) *immediateLeader { return grantRegion(b, workload.Options{Seed: 1}) }
+
+func grantRegion(b *testing.B, options workload.Options) *immediateLeader {
+	declared, _, err := workload.Generate(options)
 	if err != nil {
 		b.Fatal(err)
 	}
@@ -72,7 +75,7 @@ func grantFullRegion(b *testing.B) *immediateLeader {
 
 // commitReadyRecords returns the size of the entries.
 func (r *immediateLeader) commitReadyRecords(b *testing.B, instances []int, machines []region.MachineID) (byteCount int) {
-	const recordsPerEntry = 5000
+	const recordsPerEntry = 10_000
 	states := make([][]region.InstanceState, len(r.coordinator.State().Plan().Machines))
 	for chunk := range slices.Chunk(machines, recordsPerEntry) {
 		for i, machine := range chunk {
@@ -94,9 +97,15 @@ func (r *immediateLeader) commitReadyRecords(b *testing.B, instances []int, mach
 // BenchmarkReadyRecords measures the leader's serial work for scattered ready records, without disk or network.
 func BenchmarkReadyRecords(b *testing.B) {
 	go func() { _ = hugepage.AdviseHeap(b.Context()) }()
+	for _, machineCount := range []int{2000, 40_000} {
+		b.Run(fmt.Sprintf("machines=%d", machineCount), func(b *testing.B) { measureReadyRecords(b, machineCount) })
+	}
+}
+
+func measureReadyRecords(b *testing.B, machineCount int) {
 	for range b.N {
 		b.StopTimer()
-		r := grantFullRegion(b)
+		r := grantRegion(b, workload.Options{Seed: 1, Machines: machineCount, Instances: 2_100_000})
 		state := r.coordinator.State()
 		instances := rand.New(rand.NewPCG(1, 1)).Perm(len(state.Plan().Instances))
 		machines := make([]region.MachineID, len(instances))
