@@ -49,8 +49,10 @@ func (p *Plan) deriveDomains() error {
 			domain.Path = append(domain.Path, ancestor)
 		}
 	}
+	p.machineDomains = make([]region.DomainID, len(p.Machines))
 	for id := range p.Machines {
 		machine := &p.Machines[id]
+		p.machineDomains[id] = machine.Domain
 		for _, ancestor := range p.Domains[machine.Domain].Path {
 			domain := &p.Domains[ancestor]
 			if domain.IdleWatts += machine.IdleWatts; domain.IdleWatts < 0 {

@@ -30,5 +30,5 @@ func (p *Plan) IsPlacedOn(instance region.InstanceID, machine region.MachineID) 
 
 // GetDomainPath returns the domains that a start on machine is charged to, from its own to the root.
 func (p *Plan) GetDomainPath(machine region.MachineID) []region.DomainID {
-	return p.Domains[p.Machines[machine].Domain].Path
+	return p.Domains[p.machineDomains[machine]].Path
 }
