@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"slices"
+
 	"lumen/internal/ledger"
 	"lumen/internal/protocol"
 	"lumen/internal/region"
@@ -81,7 +83,7 @@ func (i *inbox) fillBatch(batch *ledger.Batch, state *ledger.State) {
 		}
 		return statesPerMachine + len(registration.Inventory)
 	})
-	i.proposed = i.proposed[:0]
+	i.proposed, batch.Reports = i.proposed[:0], slices.Grow(batch.Reports, min(len(i.heartbeats.order), maxBatchStates))
 	i.heartbeats.drain(func(heartbeat *protocol.Heartbeat) int {
 		if state.AcceptsReport(&heartbeat.Report) {
 			batch.Reports = append(batch.Reports, heartbeat.Report)

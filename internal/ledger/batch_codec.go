@@ -26,7 +26,7 @@ func (b *Batch) Encode() []byte {
 		Time:              int64(b.Time),
 		TermStart:         uint32(b.TermStart),
 		Registrations:     EncodeRegistrations(b.Registrations),
-		Reports:           &lumenpb.Reports{},
+		Reports:           EncodeReports(b.Reports, func(r *Report) *Report { return r }),
 		Suspensions:       column.Convert[uint32](b.Suspensions),
 		Absences:          column.Convert[uint32](b.Absences),
 		Watermark:         uint64(b.Watermark),
@@ -43,9 +43,6 @@ func (b *Batch) Encode() []byte {
 		WaveInstances:     column.Convert[uint32](b.Wave.Instances),
 		PlanChunk:         b.PlanChunk.encode(),
 		PlanActivation:    b.PlanActivation.encode(),
-	}
-	for i := range b.Reports {
-		AppendReport(message.Reports, &b.Reports[i])
 	}
 	return marshalMessage(message)
 }

@@ -14,10 +14,15 @@ const maxBootIDLength = 128
 
 var errColumnLength = errors.New("columns differ in length")
 
-func appendInstanceStates(message *lumenpb.InstanceStates, states []region.InstanceState) *lumenpb.InstanceStates {
-	if count := len(states); message == nil && count > 0 {
-		message = &lumenpb.InstanceStates{Instances: make([]uint32, 0, count), Generations: make([]uint32, 0, count), Phases: make([]byte, 0, count)}
+// allocateInstanceStates returns nil for a capacity of 0, which keeps the field off the wire.
+func allocateInstanceStates(capacity int) *lumenpb.InstanceStates {
+	if capacity == 0 {
+		return nil
 	}
+	return &lumenpb.InstanceStates{Instances: make([]uint32, 0, capacity), Generations: make([]uint32, 0, capacity), Phases: make([]byte, 0, capacity)}
+}
+
+func appendInstanceStates(message *lumenpb.InstanceStates, states []region.InstanceState) *lumenpb.InstanceStates {
 	for _, state := range states {
 		message.Instances = append(message.Instances, uint32(state.Instance))
 		message.Generations = append(message.Generations, uint32(state.Generation))
@@ -28,7 +33,7 @@ func appendInstanceStates(message *lumenpb.InstanceStates, states []region.Insta
 
 // EncodeInstanceStates converts states to their wire form.
 func EncodeInstanceStates(states []region.InstanceState) *lumenpb.InstanceStates {
-	return appendInstanceStates(nil, states)
+	return appendInstanceStates(allocateInstanceStates(len(states)), states)
 }
 
 // DecodeInstanceStates reverses EncodeInstanceStates. It does not check IDs against a plan.
@@ -91,19 +96,29 @@ func DecodeRegistrations(messages []*lumenpb.Registration, machineCount int) ([]
 	return registrations, nil
 }
 
-// AppendReport adds a report to the wire form of a list of reports.
-func AppendReport(message *lumenpb.Reports, report *Report) {
-	if report.IsAtGate {
-		message.AtGatePositions = append(message.AtGatePositions, uint32(len(message.Machines)))
+// EncodeReports converts the reports within rows to their wire form.
+func EncodeReports[Row any](rows []Row, getReport func(*Row) *Report) *lumenpb.Reports {
+	count, stateCount := len(rows), 0
+	for i := range rows {
+		stateCount += len(getReport(&rows[i]).Instances)
 	}
-	message.Machines = append(message.Machines, uint32(report.Machine))
-	message.Registrations = append(message.Registrations, uint64(report.Registration))
-	message.Sequences = append(message.Sequences, uint64(report.Sequence))
-	message.InstanceCounts = append(message.InstanceCounts, uint32(len(report.Instances)))
-	message.Instances = appendInstanceStates(message.Instances, report.Instances)
+	message := &lumenpb.Reports{
+		Machines: make([]uint32, count), Registrations: make([]uint64, count), Sequences: make([]uint64, count),
+		InstanceCounts: make([]uint32, count), Instances: allocateInstanceStates(stateCount),
+	}
+	for i := range rows {
+		report := getReport(&rows[i])
+		if report.IsAtGate {
+			message.AtGatePositions = append(message.AtGatePositions, uint32(i))
+		}
+		message.Machines[i], message.Registrations[i] = uint32(report.Machine), uint64(report.Registration)
+		message.Sequences[i], message.InstanceCounts[i] = uint64(report.Sequence), uint32(len(report.Instances))
+		appendInstanceStates(message.Instances, report.Instances)
+	}
+	return message
 }
 
-// DecodeReports reverses AppendReport for a plan with machineCount machines.
+// DecodeReports reverses EncodeReports for a plan with machineCount machines.
 func DecodeReports(message *lumenpb.Reports, machineCount int) ([]Report, error) {
 	count := len(message.GetMachines())
 	if count == 0 {

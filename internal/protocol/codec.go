@@ -26,13 +26,12 @@ func (r *Request) Encode() *lumenpb.FeedRequest {
 		FollowedOffset: uint32(r.Interest.FollowedOffset),
 		Followed:       column.Convert[uint32](r.Interest.Followed),
 		NeedsReply:     r.NeedsReply,
-		Reports:        &lumenpb.Reports{},
+		Reports:        ledger.EncodeReports(r.Heartbeats, func(h *Heartbeat) *ledger.Report { return &h.Report }),
 		Registrations:  ledger.EncodeRegistrations(r.Registrations),
 		Plan:           r.Interest.Plan.Encode(),
 		NextPlan:       r.Interest.NextPlan.Encode(),
 	}
 	for i := range r.Heartbeats {
-		ledger.AppendReport(message.Reports, &r.Heartbeats[i].Report)
 		message.ViewIndexes = append(message.ViewIndexes, uint64(r.Heartbeats[i].ViewIndex))
 		message.AgesMs = append(message.AgesMs, uint32(r.Heartbeats[i].Age.Milliseconds()))
 		if version := r.Heartbeats[i].StagedVersion; version != 0 {
