@@ -8,11 +8,8 @@ import (
 	"lumen/internal/region"
 )
 
-// These keep what is prefetched within a core's own cache.
-const (
-	reportsPerPrefetch   = 32
-	instancesPerPrefetch = 128
-)
+// instancesPerPrefetch keeps what is prefetched within a core's own cache.
+const instancesPerPrefetch = 128
 
 // PrefetchInstances yields ids, each soon after it has prefetched its record, its placement and its
 // element of rows, which is the caller's table by instance.
@@ -31,29 +28,14 @@ func PrefetchInstances[Row any](s *State, ids []region.InstanceID, rows []Row) i
 	}
 }
 
-func (s *State) applyReports(reports []Report) {
-	var machines []region.MachineID
-	var instances []region.InstanceID
-	var services []region.ServiceID
-	for chunk := range slices.Chunk(reports, reportsPerPrefetch) {
-		machines, instances, services = machines[:0], instances[:0], services[:0]
-		for i := range chunk {
-			machines = append(machines, chunk[i].Machine)
-			for _, item := range chunk[i].Instances {
-				if int(item.Instance) < len(s.instances) {
-					instances = append(instances, item.Instance)
-				}
-			}
-		}
-		column.Prefetch(s.machines, machines)
-		column.Prefetch(s.plan.Machines, machines)
-		column.Prefetch(s.instances, instances)
-		for _, id := range instances {
-			services = append(services, s.plan.Instances[id].Service)
-		}
-		column.Prefetch(s.plan.Services, services)
-		for i := range chunk {
-			s.applyReport(&chunk[i])
-		}
+// prefetchReported prefetches the records and placements of at most instancesPerPrefetch items.
+func (s *State) prefetchReported(items []reportedState) {
+	var instances [instancesPerPrefetch]region.InstanceID
+	var machines [instancesPerPrefetch]region.MachineID
+	for i, item := range items {
+		instances[i], machines[i] = item.Instance, item.machine
 	}
+	column.Prefetch(s.instances, instances[:len(items)])
+	column.Prefetch(s.plan.Instances, instances[:len(items)])
+	column.Prefetch(s.machines, machines[:len(items)])
 }

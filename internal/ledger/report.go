@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"math"
+	"slices"
 
 	"lumen/internal/region"
 )
@@ -22,7 +23,22 @@ func (s *State) AcceptsReport(report *Report) bool {
 	return report.Registration != 0 && report.Registration == machine.Registration && report.Sequence > machine.Sequence
 }
 
-func (s *State) applyReport(report *Report) {
+// applyReports may reorder the items of different instances: none reads what another changes.
+func (s *State) applyReports(reports []Report) {
+	reported := reportedStatesPool.Get().(*reportedStates)
+	defer reportedStatesPool.Put(reported)
+	for i := range reports {
+		s.acceptReport(&reports[i], reported)
+	}
+	for chunk := range slices.Chunk(reported.drainByInstance(len(s.instances)), instancesPerPrefetch) {
+		s.prefetchReported(chunk)
+		for _, item := range chunk {
+			s.applyReportedState(item)
+		}
+	}
+}
+
+func (s *State) acceptReport(report *Report, reported *reportedStates) {
 	if !s.AcceptsReport(report) {
 		return
 	}
@@ -33,14 +49,20 @@ func (s *State) applyReport(report *Report) {
 		s.claimMachineAtGate(report.Machine)
 	}
 	for _, item := range report.Instances {
-		if !s.plan.IsPlacedOn(item.Instance, report.Machine) {
-			continue
+		if int(item.Instance) < len(s.instances) {
+			reported.items = append(reported.items, reportedState{item, report.Machine})
 		}
-		if instance := s.instances[item.Instance]; item.Phase.IsObservation() {
-			s.applyObservation(report.Machine, item)
-		} else if instance.Phase.IsOpen() && instance.Generation == item.Generation {
-			s.setInstance(item.Instance, advanceInstance(instance, item.Phase))
-		}
+	}
+}
+
+func (s *State) applyReportedState(item reportedState) {
+	if s.plan.Instances[item.Instance].Machine != item.machine {
+		return
+	}
+	if instance := s.instances[item.Instance]; item.Phase.IsObservation() {
+		s.applyObservation(item.machine, item.InstanceState)
+	} else if instance.Phase.IsOpen() && instance.Generation == item.Generation {
+		s.setInstance(item.Instance, advanceInstance(instance, item.Phase))
 	}
 }
 
