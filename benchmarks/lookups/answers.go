@@ -60,9 +60,11 @@ func readServices(path, protocol string) (services []service, err error) {
 
 var pathFormats = map[string]string{"lumen": "/v1/services/%s", "consul": "/v1/health/service/%s?passing&cached&stale"}
 
+func usesUDP(protocol string) bool { return protocol == "dns" || protocol == "echo" }
+
 // buildRequest leaves a query's ID constant: a socket has one query in flight, and each reply is checked against it.
 func buildRequest(protocol, name string) ([]byte, error) {
-	if protocol == "dns" {
+	if usesUDP(protocol) {
 		return new(dns.Msg).SetQuestion(name+".service.lumen.", dns.TypeA).SetEdns0(udpBytes, false).Pack()
 	}
 	if format, isKnown := pathFormats[protocol]; isKnown {
@@ -75,6 +77,10 @@ func buildRequest(protocol, name string) ([]byte, error) {
 func checkReply(protocol string, expected *service, reply []byte) (err error) {
 	var actual []netip.AddrPort
 	switch protocol {
+	case "echo":
+		if bytes.Equal(reply, expected.request) {
+			return nil
+		}
 	case "dns":
 		actual, err = decodeAddresses(reply, expected)
 	case "lumen":

@@ -87,6 +87,9 @@ for _ in $(seq "$ROUNDS"); do
     measure_endpoint "${binary##*/} HTTP" lumen 7480
     stop_measured_server
   done
+  start_measured_server ./lookups -serve -endpoint "$address:7453"
+  measure_endpoint "UDP echo" echo 7453
+  stop_measured_server
   for plugins in $COREDNS_PLUGINS; do
     write_corefile "$plugins"
     start_measured_server coredns -quiet -conf Corefile

@@ -39,7 +39,7 @@ type connection struct {
 
 func (l load) dialServer() (pollingSocket, error) {
 	socketType := unix.SOCK_STREAM
-	if l.protocol == "dns" {
+	if usesUDP(l.protocol) {
 		socketType = unix.SOCK_DGRAM
 	}
 	return dialPollingSocket(socketType, l.endpoint, l.duration+replyTimeout)
@@ -50,7 +50,7 @@ func (l load) appendReply(replies []byte, socket pollingSocket) ([]byte, error) 
 	for start := len(replies); ; {
 		replies = slices.Grow(replies, readBytes)
 		length, err := socket.Read(replies[len(replies):][:readBytes])
-		if replies = replies[:len(replies)+length]; err != nil || l.protocol == "dns" || isResponseComplete(replies[start:]) {
+		if replies = replies[:len(replies)+length]; err != nil || usesUDP(l.protocol) || isResponseComplete(replies[start:]) {
 			return replies, err
 		}
 	}

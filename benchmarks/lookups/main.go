@@ -40,7 +40,8 @@ type load struct {
 
 func main() {
 	var l load
-	flag.StringVar(&l.protocol, "protocol", "dns", "dns, lumen or consul")
+	flag.StringVar(&l.protocol, "protocol", "dns", "dns, lumen, consul or echo")
+	servesEcho := flag.Bool("serve", false, "run the server of the protocol echo")
 	flag.TextVar(&l.endpoint, "endpoint", netip.MustParseAddrPort("127.0.0.1:7453"), "IPv4 ADDRESS:PORT of the server")
 	generatorCount := flag.Int("generators", min(10, runtime.NumCPU()), "cores that send lookups")
 	flag.IntVar(&l.connectionCount, "connections", 12, "sockets of each generator, each with one lookup in flight")
@@ -48,7 +49,9 @@ func main() {
 	flag.StringVar(&l.profilePath, "profile", "", "output `file` for a perf profile of the saturated server")
 	instancesPath := flag.String("instances", "", "CSV file of the expected answers: service,machine,address,port")
 	processID := flag.Int("pid", 0, "process ID of the server, for its CPU time")
-	flag.Parse()
+	if flag.Parse(); *servesEcho {
+		log.Fatal(serveEcho(l.endpoint))
+	}
 	var cores unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &cores); err != nil {
 		log.Fatal(err)

@@ -17,13 +17,17 @@ type pollingSocket struct {
 	deadline   time.Time
 }
 
+func convertEndpoint(endpoint netip.AddrPort) unix.Sockaddr {
+	return &unix.SockaddrInet4{Addr: endpoint.Addr().As4(), Port: int(endpoint.Port())}
+}
+
 func dialPollingSocket(socketType int, endpoint netip.AddrPort, lifetime time.Duration) (pollingSocket, error) {
 	descriptor, err := unix.Socket(unix.AF_INET, socketType, 0)
 	if err != nil {
 		return pollingSocket{}, err
 	}
 	socket := pollingSocket{descriptor, time.Now().Add(lifetime)}
-	if err := unix.Connect(descriptor, &unix.SockaddrInet4{Addr: endpoint.Addr().As4(), Port: int(endpoint.Port())}); err != nil {
+	if err := unix.Connect(descriptor, convertEndpoint(endpoint)); err != nil {
 		return socket, errors.Join(err, socket.Close())
 	}
 	return socket, nil
