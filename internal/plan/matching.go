@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"lumen/internal/manifest"
 	"lumen/internal/region"
 )
 
@@ -25,11 +26,27 @@ func newPlacementKey(machine region.MachineID, port uint16) placementKey {
 	return placementKey(machine)<<16 | placementKey(port)
 }
 
-type knownInstance struct {
-	key        placementKey
-	preference preference
-	id         region.InstanceID
+// sortKey holds a placementKey above a preference and an instance ID or a row number. Integers sort three
+// times as fast as structures.
+type sortKey uint64
+
+const (
+	numberBits     = 26
+	preferenceBits = 2
+)
+
+// These do not compile if the limits of a manifest outgrow a sortKey.
+const (
+	_ sortKey = manifest.MaxMachines << (16 + preferenceBits + numberBits)
+	_ sortKey = 1<<numberBits - 2*manifest.MaxInstances
+)
+
+func newSortKey(key placementKey, rank preference, number region.InstanceID) sortKey {
+	return (sortKey(key)<<preferenceBits|sortKey(rank))<<numberBits | sortKey(number)
 }
+
+func (k sortKey) getPlacement() placementKey   { return placementKey(k >> (preferenceBits + numberBits)) }
+func (k sortKey) getNumber() region.InstanceID { return region.InstanceID(k & (1<<numberBits - 1)) }
 
 // noInstance marks a row that no known instance matches.
 const noInstance = ^region.InstanceID(0)
@@ -62,52 +79,47 @@ func (s *Successor) appendInstance(service region.ServiceID, machine region.Mach
 }
 
 // listKnownInstances returns every instance that a service has had, sorted by all fields.
-func (s *Successor) listKnownInstances(service region.ServiceID, preferences map[region.InstanceID]preference) []knownInstance {
+func (s *Successor) listKnownInstances(service region.ServiceID, preferences map[region.InstanceID]preference) []sortKey {
 	if int(service) >= len(s.active.Services) {
 		return nil
 	}
 	ids := s.active.ListServiceInstances(service)
-	known := make([]knownInstance, len(ids))
+	known := make([]sortKey, len(ids))
 	for i, id := range ids {
 		instance := s.active.Instances[id]
 		rank, isMoved := preferences[id]
 		if !isMoved && instance.IsRemoved {
 			rank = preferRemoved
 		}
-		known[i] = knownInstance{newPlacementKey(instance.Machine, instance.Port), rank, id}
+		known[i] = newSortKey(newPlacementKey(instance.Machine, instance.Port), rank, id)
 	}
-	slices.SortFunc(known, func(a, b knownInstance) int {
-		if a.key != b.key {
-			return cmp.Compare(a.key, b.key)
-		}
-		return cmp.Or(cmp.Compare(a.preference, b.preference), cmp.Compare(a.id, b.id))
-	})
+	slices.Sort(known)
 	return known
 }
 
 // matchPlacements returns, for each of keys, a known instance or noInstance. Duplicates take the
 // preferred instances, in the order of their IDs.
-func matchPlacements(keys []placementKey, known []knownInstance) []region.InstanceID {
-	rows := make([]int, len(keys))
-	for i := range rows {
-		rows[i] = i
+func matchPlacements(keys []placementKey, known []sortKey) []region.InstanceID {
+	rows := make([]sortKey, len(keys))
+	for i, key := range keys {
+		rows[i] = newSortKey(key, preferDeclared, region.InstanceID(i))
 	}
-	slices.SortFunc(rows, func(a, b int) int { return cmp.Or(cmp.Compare(keys[a], keys[b]), a-b) })
+	slices.Sort(rows)
 	matched := slices.Repeat([]region.InstanceID{noInstance}, len(keys))
 	for len(rows) > 0 && len(known) > 0 {
-		switch key := keys[rows[0]]; {
-		case key < known[0].key:
+		switch key := rows[0].getPlacement(); {
+		case key < known[0].getPlacement():
 			rows = rows[1:]
-		case key > known[0].key:
+		case key > known[0].getPlacement():
 			known = known[1:]
 		default:
 			count := 1
-			for count < min(len(rows), len(known)) && keys[rows[count]] == key && known[count].key == key {
+			for count < min(len(rows), len(known)) && rows[count].getPlacement() == key && known[count].getPlacement() == key {
 				count++
 			}
-			slices.SortFunc(known[:count], func(a, b knownInstance) int { return cmp.Compare(a.id, b.id) })
+			slices.SortFunc(known[:count], func(a, b sortKey) int { return cmp.Compare(a.getNumber(), b.getNumber()) })
 			for i, instance := range known[:count] {
-				matched[rows[i]] = instance.id
+				matched[rows[i].getNumber()] = instance.getNumber()
 			}
 			rows, known = rows[count:], known[count:]
 		}

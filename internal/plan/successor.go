@@ -21,8 +21,10 @@ func NewSuccessor(active *Plan, nonce uint64) *Successor {
 	next := &Plan{
 		Region: active.Region, Revision: Revision{active.Revision.ChangeCount + 1, nonce},
 		Domains: slices.Clone(active.Domains), Machines: slices.Clone(active.Machines), Services: slices.Clone(active.Services),
-		Instances: slices.Clone(active.Instances), Moves: slices.Clone(active.Moves),
+		Moves: slices.Clone(active.Moves),
 	}
+	const spareRowDivisor = 16 // so that an ordinary change does not copy the table again
+	next.Instances = append(make([]Instance, 0, len(active.Instances)+len(active.Instances)/spareRowDivisor), active.Instances...)
 	for i, list := range next.listEdgeLists() {
 		*list = *active.listEdgeLists()[i]
 	}

@@ -48,6 +48,7 @@ type Summary struct {
 	DependencyToLaunch      Distribution   `json:"dependency_to_launch"`
 	DependencyToFirstLaunch Distribution   `json:"dependency_to_first_launch"`
 	GrantResumption         Distribution   `json:"grant_resumption"`
+	PlanChangePause         Distribution   `json:"plan_change_pause"`
 	HealthySuspensionCount  int            `json:"healthy_suspension_count"`
 	LookupCount             int            `json:"lookup_count"`
 	FailedLookupCount       int            `json:"failed_lookup_count"`
@@ -77,6 +78,7 @@ type Collector struct {
 	summary  Summary
 	machines []machineState
 	launches launchTracker
+	plans    planPauseTracker
 
 	firstBootTime, firstGrantTime, leaderFaultTime clock.Instant
 	appliedIndex, leaderFaultIndex                 region.LedgerIndex
@@ -95,6 +97,7 @@ func NewCollector(compiled *plan.Plan) *Collector {
 func (c *Collector) Observe(event history.Event) {
 	event.Time = event.Time.Add(-event.Delay)
 	c.summary.RecordingDelaySeconds = max(c.summary.RecordingDelaySeconds, event.Delay.Seconds())
+	c.plans.observeEvent(&event)
 	services := c.launches.plan.Services
 	if event.Generation != 0 && (int(event.Service) >= len(services) || int(event.Index) >= len(services[event.Service].Instances)) || int(event.Machine) >= len(c.machines) {
 		return // a plan change has added it
@@ -169,6 +172,6 @@ func (c *Collector) Summarize() Summary {
 	summary := c.summary
 	summary.Acknowledgement, summary.Registration = c.acknowledgements.summarize(), c.registrations.summarize()
 	summary.DependencyToLaunch, summary.DependencyToFirstLaunch = c.launches.delays.summarize(), c.launches.firstDelays.summarize()
-	summary.GrantResumption = c.resumptions.summarize()
+	summary.GrantResumption, summary.PlanChangePause = c.resumptions.summarize(), c.plans.pauses.summarize()
 	return summary
 }
