@@ -56,6 +56,9 @@ func restoreArcs(g *Graph, order []Vertex) []ArcIndex {
 // restoreCandidates adds to the acyclic arcs in kept each candidate, in order, that closes no cycle. It
 // returns the other candidates, sorted. One traversal of the graph decides batchSize of them.
 func restoreCandidates(g *Graph, kept []Arc, candidates []ArcIndex) (feedback []ArcIndex) {
+	if len(candidates) > g.CountVertices() {
+		feedback, candidates = splitCandidates(g, New(g.CountVertices(), kept), candidates)
+	}
 	// Bit i of reachedBy[v] says that kept arcs lead from the To of candidate i to v.
 	reachedBy := make([]batchMask, g.CountVertices())
 	for batch := range slices.Chunk(candidates, batchSize) {
@@ -81,6 +84,29 @@ func restoreCandidates(g *Graph, kept []Arc, candidates []ArcIndex) (feedback []
 	}
 	slices.Sort(feedback)
 	return feedback
+}
+
+// splitCandidates returns the candidates that close a cycle with kept alone, and the others in their order.
+// One traversal decides all arcs to batchSize vertices, so a dense graph takes no quadratic time.
+func splitCandidates(g, kept *Graph, candidates []ArcIndex) (closing, others []ArcIndex) {
+	reachedBy := make([]batchMask, g.CountVertices())
+	others = slices.Clone(candidates)
+	for first := 0; first < len(reachedBy); first += batchSize {
+		clear(reachedBy)
+		for bit := range min(batchSize, len(reachedBy)-first) {
+			reachedBy[first+bit].setBit(bit)
+		}
+		propagateMasks(kept, reachedBy)
+		others = slices.DeleteFunc(others, func(index ArcIndex) bool {
+			bit := int(g.Arcs[index].To) - first
+			closesCycle := 0 <= bit && bit < batchSize && reachedBy[g.Arcs[index].From].hasBit(bit)
+			if closesCycle {
+				closing = append(closing, index)
+			}
+			return closesCycle
+		})
+	}
+	return closing, others
 }
 
 // propagateMasks adds the mask of each vertex of an acyclic graph to all that it reaches.
