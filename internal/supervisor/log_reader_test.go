@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -26,7 +27,7 @@ func TestReadLogContinuesAcrossRotations(t *testing.T) {
 		for range count {
 			written = fmt.Appendf(written, "%999d\n", len(written))
 		}
-		m.logMutex.Lock() // a rotation during a write loses its rest
+		m.logMutex.Lock() // a truncation during a write loses its rest
 		_, err := file.Write(written[start:])
 		m.logMutex.Unlock()
 		requireSuccess(t, err)
@@ -53,10 +54,35 @@ func TestReadLogContinuesAcrossRotations(t *testing.T) {
 	appendLines(2)
 	expectOutput(client.LogQuery{TailLines: 700}, 700_000, false)
 	expectOutput(client.LogQuery{Offset: new(int64(8_000_000))}, 1_005_000, false)
-	expectOutput(client.LogQuery{Offset: new(int64(3000))}, maxLogBytes+2000, true)
+	current, err := file.Stat()
+	requireSuccess(t, err)
+	expectOutput(client.LogQuery{Offset: new(int64(3000))}, maxLogBytes+int(current.Size()), true)
 	m.reopen()
 	expectOutput(client.LogQuery{TailLines: 700}, 700_000, false)
-	expectOutput(client.LogQuery{Offset: new(int64(len(written)))}, 2000, true)
+	expectOutput(client.LogQuery{Offset: new(int64(len(written)))}, int(current.Size()), true)
+}
+
+func TestRotationLosesNoConcurrentOutput(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "output.log")
+	requireSuccess(t, os.WriteFile(path, make([]byte, maxLogBytes+maxBlockBytes+1), fileMode))
+	if err := removePrefix(path, maxBlockBytes); err != nil {
+		t.Skipf("the file system cannot collapse a range: %v", err)
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	requireSuccess(t, err)
+	defer file.Close()
+	s, result := &Supervisor{rotatedBytes: map[string]int64{}}, make(chan error, 1)
+	go func() { result <- s.rotateLog(path) }()
+	expected := int64(maxLogBytes + 1)
+	for ; len(result) == 0; expected++ {
+		_, err := file.WriteString("\n")
+		requireSuccess(t, err)
+	}
+	info, err := file.Stat()
+	requireSuccess(t, errors.Join(err, <-result))
+	if s.rotatedBytes[path] < maxLogBytes || s.rotatedBytes[path]+info.Size() != expected {
+		t.Errorf("%d bytes were rotated and %d remain, expected %d in all", s.rotatedBytes[path], info.Size(), expected)
+	}
 }
 
 func TestDiagnosisBoundsProbeOutputAndNamesSignal(t *testing.T) {

@@ -5,11 +5,15 @@ import (
 	"io"
 	"os"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
 	maxLogBytes      = 8 << 20
 	logCheckInterval = 2 * time.Second
+	// maxBlockBytes is a multiple of every file system's block size.
+	maxBlockBytes = 64 << 10
 )
 
 // rotateLogs keeps the instances' logs within maxLogBytes until the supervisor closes.
@@ -27,13 +31,29 @@ func (s *Supervisor) rotateLogs() {
 func (s *Supervisor) rotateLog(path string) error {
 	s.logMutex.Lock()
 	defer s.logMutex.Unlock()
-	if info, err := os.Stat(path); err == nil && info.Size() > maxLogBytes {
-		s.rotatedBytes[path] += info.Size()
-		// Instances hold the file open with O_APPEND, so it is truncated and not renamed.
-		// Truncate even if the copy fails, since the likely cause is a full disk.
-		return errors.Join(copyLogTail(path, info.Size()), os.Truncate(path, 0))
+	info, err := os.Stat(path)
+	if err != nil || info.Size() <= maxLogBytes {
+		return nil
 	}
-	return nil
+	// Instances hold the file open with O_APPEND, so it is shortened and not renamed.
+	size := (info.Size() - 1) / maxBlockBytes * maxBlockBytes
+	if err = copyLogTail(path, size); err != nil || removePrefix(path, size) != nil {
+		// Truncation loses what is written during the copy, but works on any file system, also a full one.
+		size = info.Size()
+		err = errors.Join(copyLogTail(path, size), os.Truncate(path, 0))
+	}
+	s.rotatedBytes[path] += size
+	return err
+}
+
+// removePrefix removes whole blocks before the last byte, atomically with respect to appends. It needs ext4 or XFS.
+func removePrefix(path string, size int64) error {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_COLLAPSE_RANGE, 0, size)
 }
 
 // copyLogTail copies the maxLogBytes before the offset size to the file path.1.
