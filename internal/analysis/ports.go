@@ -12,14 +12,15 @@ import (
 
 const maxPortConflicts = 1000
 
-// PortConflict says that two services declare one port on a machine, so the listener of one can
-// pass the probe of the other. It is no finding, because one of them may use only UDP.
+// PortConflict says that two instances declare one port on a machine, so the listener of one can
+// pass the probe of the other. It is no finding, because one of them may use only UDP,
+// and those of one service may use SO_REUSEPORT.
 type PortConflict struct {
 	Service      string `json:"service"`
 	OtherService string `json:"other_service"`
 	Machine      string `json:"machine"`
 	Port         uint16 `json:"port"`
-	// BothProbed says that both are probed through the port, so that one listener is sure to make both ready.
+	// BothProbed says that two services are probed through the port, so that one listener is sure to make both ready.
 	BothProbed bool `json:"both_probed"`
 	Location
 }
@@ -32,8 +33,8 @@ func (c PortConflict) String() string {
 // PortConflicts holds one example for each pair of services, up to maxPortConflicts.
 type PortConflicts []PortConflict
 
-// FindPortConflicts compares each instance with the first on its machine and port. It ignores
-// oneshot services, which have no probe.
+// FindPortConflicts compares each instance with an earlier one on its machine and port, if possible one
+// that is probed through it. It ignores oneshot services, which have no probe.
 func FindPortConflicts(declared *manifest.Manifest, compiled *plan.Plan) PortConflicts {
 	conflicts := PortConflicts{}
 	isReported := map[[2]region.ServiceID]bool{}
@@ -47,14 +48,16 @@ func FindPortConflicts(declared *manifest.Manifest, compiled *plan.Plan) PortCon
 				continue
 			}
 			owner, isOwned := owners[instance.Port]
-			if !isOwned {
+			if !isOwned || isProbedThroughPort(service) {
 				owners[instance.Port] = instance.Service
-			} else if pair := [2]region.ServiceID{owner, instance.Service}; owner != instance.Service && !isReported[pair] {
-				isReported[pair] = true
-				bothProbed := isProbedThroughPort(service) && isProbedThroughPort(&declared.Services[owner])
-				conflicts = append(conflicts, PortConflict{service.Name, compiled.Services[owner].Name, machine.Name, instance.Port, bothProbed, Location(service.Position)})
-				if len(conflicts) == maxPortConflicts {
-					return conflicts
+			}
+			if pair := [2]region.ServiceID{owner, instance.Service}; isOwned && !isReported[pair] {
+				bothProbed := owner != instance.Service && isProbedThroughPort(service) && isProbedThroughPort(&declared.Services[owner])
+				conflict := PortConflict{service.Name, compiled.Services[owner].Name, machine.Name, instance.Port, bothProbed, Location(service.Position)}
+				if len(conflicts) < maxPortConflicts {
+					isReported[pair], conflicts = true, append(conflicts, conflict)
+				} else if bothProbed { // CheckProbes must see one
+					return append(conflicts[:maxPortConflicts-1], conflict)
 				}
 			}
 		}
