@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"io"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -39,18 +40,41 @@ type ConfigNode struct {
 	Endpoint netip.AddrPort `yaml:"endpoint"`
 }
 
+// maxConfigBytes is far above the size with 9 nodes, and below that of a manifest passed by mistake.
+const maxConfigBytes = 64 << 10
+
+func decodeConfig(reader io.Reader) (*Config, error) {
+	data, err := io.ReadAll(io.LimitReader(reader, maxConfigBytes+1))
+	if err != nil {
+		return nil, err
+	} else if len(data) > maxConfigBytes {
+		return nil, fmt.Errorf("size exceeds the limit of %d KiB; expected the operator.yaml that lumen init writes", maxConfigBytes>>10)
+	}
+	config := &Config{}
+	if err := yaml.Unmarshal(data, config); err != nil && config.Version <= ConfigVersion {
+		return nil, err
+	}
+	if config.Version != ConfigVersion || len(config.Nodes) == 0 {
+		return nil, fmt.Errorf("found version %d with %d nodes; expected the operator.yaml of version %d that lumen init writes",
+			config.Version, len(config.Nodes), ConfigVersion)
+	}
+	for _, node := range config.Nodes {
+		if !node.Endpoint.IsValid() {
+			return nil, fmt.Errorf("node %q has no endpoint; expected ADDRESS:PORT", node.Name)
+		}
+	}
+	return config, nil
+}
+
 func loadConfig(path string) (*Config, *tls.Config, error) {
-	data, err := os.ReadFile(path)
+	file, err := os.Open(path)
 	if err != nil {
 		return nil, nil, err
 	}
-	config := &Config{}
-	if err := yaml.Unmarshal(data, config); err != nil {
+	defer file.Close()
+	config, err := decodeConfig(file)
+	if err != nil {
 		return nil, nil, err
-	}
-	if config.Version != ConfigVersion || len(config.Nodes) == 0 {
-		return nil, nil, fmt.Errorf("found version %d with %d nodes; expected the operator.yaml of version %d that lumen init writes",
-			config.Version, len(config.Nodes), ConfigVersion)
 	}
 
 	resolvePath := func(file string) string {

@@ -4,6 +4,7 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 
 	"github.com/klauspost/compress/zstd"
@@ -42,6 +43,9 @@ func (d *Declaration) Encode() (string, error) {
 	return encoded.String(), err
 }
 
+// maxDeclarationBytes bounds a decompressed declaration. An instance takes under 12 bytes of it.
+const maxDeclarationBytes = 512 << 20
+
 // DecodeDeclaration reverses Declaration.Encode. It checks no ID.
 func DecodeDeclaration(encoded string) (*Declaration, error) {
 	decompressor, err := zstd.NewReader(strings.NewReader(encoded), zstd.WithDecoderConcurrency(1))
@@ -50,7 +54,7 @@ func DecodeDeclaration(encoded string) (*Declaration, error) {
 	}
 	defer decompressor.Close()
 	declaration := &Declaration{}
-	if err := gob.NewDecoder(decompressor).Decode(declaration); err != nil {
+	if err := gob.NewDecoder(io.LimitReader(decompressor, maxDeclarationBytes)).Decode(declaration); err != nil {
 		return nil, fmt.Errorf("%w: decode a plan version: %w", ErrCorrupt, err)
 	}
 	return declaration, nil

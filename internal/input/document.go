@@ -46,8 +46,8 @@ func ReadDocument(path string, errors *ErrorList, keys ...string) (Record, bool)
 
 // parseDocuments returns document nodes, or none after it has reported an error.
 func (s *source) parseDocuments(text []byte) []*yaml.Node {
-	// A parsed value takes 160 bytes, so count separators before the tree is allocated.
-	if max(bytes.Count(text, []byte(",")), countLineBreaks(text)) > MaxDocumentValues {
+	// A parsed value takes 160 bytes, so count indicators before the tree is allocated.
+	if max(countIndicators(text), countLineBreaks(text)) > MaxDocumentValues {
 		s.reportf(0, "document exceeds the limit of %d values or lines", MaxDocumentValues)
 		return nil
 	}
@@ -61,6 +61,14 @@ func (s *source) parseDocuments(text []byte) []*yaml.Node {
 		return nil
 	}
 	return s.parseYAML(text)
+}
+
+// countIndicators counts the marks that can precede a value in YAML or JSON. Each adds at most two values.
+func countIndicators(text []byte) (count int) {
+	for _, indicator := range []string{",", ":", "[", "{", "?", "- ", "-\t", "-\n", "-\r"} {
+		count += bytes.Count(text, []byte(indicator))
+	}
+	return count
 }
 
 func countLineBreaks(text []byte) int { return bytes.Count(text, []byte("\n")) }

@@ -66,7 +66,12 @@ func decodeFile(path string) ([]byte, error) {
 	// A pipe has no size, so the limit is also enforced while reading.
 	limited := &io.LimitedReader{R: file, N: MaxFileBytes + 1}
 	text := bytes.NewBuffer(make([]byte, 0, info.Size()+bytes.MinRead))
-	if _, err := text.ReadFrom(transform.NewReader(limited, unicode.BOMOverride(transform.Nop))); err != nil {
+	decoded := transform.NewReader(limited, unicode.BOMOverride(transform.Nop))
+	// The caller refuses a binary file, for which its beginning suffices.
+	if _, err = text.ReadFrom(io.LimitReader(decoded, bytes.MinRead)); err == nil && text.Len() == bytes.MinRead && bytes.IndexByte(text.Bytes(), 0) < 0 {
+		_, err = text.ReadFrom(decoded)
+	}
+	if err != nil {
 		return nil, err
 	}
 	if limited.N == 0 {

@@ -4,9 +4,14 @@ import (
 	"bytes"
 	"encoding/csv"
 	"errors"
+	"fmt"
+	"io"
 	"slices"
 	"strings"
 )
+
+// maxRowBytes bounds the memory for the cells of a row, which is 40 times its size if they are empty.
+const maxRowBytes = 1 << 20
 
 // Columns names the columns of a table. A file may have them in any order.
 type Columns struct {
@@ -49,14 +54,33 @@ func ReadTable(path string, errors *ErrorList, columns Columns, visit func(row R
 	return file.readRows(text[header.endOffset:], header, visit)
 }
 
-func newCSVReader(text []byte, delimiter rune) *csv.Reader {
-	reader := csv.NewReader(bytes.NewReader(text))
+var errRowTooLarge = fmt.Errorf("row exceeds the limit of %d MiB, or lacks a closing quote", maxRowBytes>>20)
+
+type rowReader struct {
+	*csv.Reader
+	limited *io.LimitedReader
+}
+
+func newCSVReader(text []byte, delimiter rune) rowReader {
+	limited := &io.LimitedReader{R: bytes.NewReader(text)}
+	reader := csv.NewReader(limited)
 	reader.Comma = delimiter
 	reader.FieldsPerRecord = -1
 	reader.ReuseRecord = true
 	// Trimming allows a space before a quote, but would also swallow an empty cell between tabs.
 	reader.TrimLeadingSpace = delimiter != '\t' && bytes.IndexByte(text, '"') >= 0
-	return reader
+	return rowReader{reader, limited}
+}
+
+// Read is csv.Reader.Read, and fails for a row that is more than one buffer above maxRowBytes.
+func (r rowReader) Read() ([]string, error) {
+	const bufferBytes = 4096 // of csv.Reader, which reads ahead
+	r.limited.N = maxRowBytes + bufferBytes
+	cells, err := r.Reader.Read()
+	if r.limited.N == 0 {
+		return nil, errRowTooLarge
+	}
+	return cells, err
 }
 
 func (s *source) readRows(text []byte, header tableHeader, visit func(row Record) bool) bool {
@@ -67,8 +91,12 @@ func (s *source) readRows(text []byte, header tableHeader, visit func(row Record
 	}
 	isComplete := true
 	for {
+		rowOffset := reader.InputOffset()
 		cells, err := reader.Read()
-		if err != nil {
+		if errors.Is(err, errRowTooLarge) {
+			s.reportf(header.line+1+countLineBreaks(text[:rowOffset]), "%v", err)
+			return false
+		} else if err != nil {
 			parseError, ok := errors.AsType[*csv.ParseError](err)
 			if !ok {
 				return isComplete // reading from memory fails only with io.EOF

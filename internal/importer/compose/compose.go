@@ -35,12 +35,15 @@ type translator struct {
 }
 
 // Import reads a project.
-func Import(ctx context.Context, options Options) (_ *manifest.Import, err error) {
+func Import(ctx context.Context, options Options) (*manifest.Import, error) {
 	t := &translator{Import: manifest.Import{IsPerHost: true}, options: options, isOneshot: map[string]bool{}, mustBeHealthy: map[string]bool{}}
 	if t.sources = readSources(options.Files, &t.errors); t.errors.Err() != nil {
 		return nil, t.errors.Err()
 	}
-	if t.project, err = t.loadProject(ctx); err != nil {
+	if err := runWithinLimit(resourceUsage{maxLoadBytes, maxLoadCPUTime}, options.Files[0], func() (err error) {
+		t.project, err = t.loadProject(ctx)
+		return err
+	}); err != nil {
 		return nil, err
 	}
 	t.selectServices()

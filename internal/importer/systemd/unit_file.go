@@ -26,6 +26,7 @@ type logicalLine struct {
 }
 
 func joinLines(text string) (lines []logicalLine) {
+	var joined strings.Builder
 	isContinued := false
 	for index, line := range strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), "\n") {
 		line = strings.TrimSpace(line)
@@ -34,12 +35,14 @@ func joinLines(text string) (lines []logicalLine) {
 		}
 		if !isContinued {
 			lines = append(lines, logicalLine{number: index + 1})
+			joined.Reset()
 		}
 		// An even number of backslashes escape each other.
 		if isContinued = (len(line)-len(strings.TrimRight(line, `\`)))%2 == 1; isContinued {
 			line = line[:len(line)-1] + " "
 		}
-		lines[len(lines)-1].text += line
+		joined.WriteString(line)
+		lines[len(lines)-1].text = joined.String()
 	}
 	return lines
 }
