@@ -166,6 +166,7 @@ func (p *process) buildRunnerConfig(files *datadir.PlanFiles) supervisor.Config 
 		Specs:          p.buildSpecs(files),
 		Report:         p.queueState,
 		IsGateClosed:   p.isGateClosed,
+		RecordStart:    p.recordStart,
 		Logger:         p.Logger,
 	}
 }
@@ -192,17 +193,19 @@ func (p *process) superviseMachine(ctx context.Context) error {
 
 // isGateClosed repeats the check of Core.takeLaunches on the present view (P1).
 func (p *process) isGateClosed(grant region.Grant) (isClosed bool) {
-	var instance plan.Instance
 	p.store.Read(func(view *readyset.View) {
-		instance = view.Plan().GetInstance(grant.Instance)
 		isReady := view.AreHardDependenciesReady(grant.Instance)
 		_, isFresh := view.GetAge(clock.Now())
 		isClosed = !isReady || !isFresh
 	})
-	if !isClosed && p.RecordsStarts {
+	return isClosed
+}
+
+func (p *process) recordStart(grant region.Grant) {
+	if p.RecordsStarts {
+		instance := p.plans.active.Load().Plan.GetInstance(grant.Instance)
 		p.Recorder(history.Event{Kind: history.ProcessStart, Machine: p.machine, Service: instance.Service, Index: instance.Index, Generation: grant.Generation})
 	}
-	return isClosed
 }
 
 func drawNonce() region.Nonce { return region.Nonce(rand.Uint64() | 1) }

@@ -3,12 +3,13 @@ package supervisor
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"lumen/internal/clock"
 	"lumen/internal/manifest"
@@ -45,8 +46,9 @@ type attempt struct {
 	finished      latch // its goroutine has returned
 
 	// Only the attempt's goroutine uses these.
-	record record
-	tree   processTree
+	record        record
+	tree          processTree
+	gateCheckTime clock.Instant
 }
 
 func (s *Supervisor) newAttempt(r record) *attempt {
@@ -75,18 +77,13 @@ func (a *attempt) isExternal() bool { return a.spec.Type == manifest.TypeExterna
 // canStop is false if nothing could show that the instance has ended.
 func (a *attempt) canStop() bool { return !a.isExternal() || len(a.spec.StopCommand) > 0 }
 
-var errGateClosed = errors.New("no fresh view shows the hard dependencies ready")
-
 // launch records the intent and starts the command.
 func (a *attempt) launch() error {
 	a.tree.isChild = true
 	a.startTimers()
 	a.saveRecord()
-	if isGateClosed := a.supervisor.config.IsGateClosed; isGateClosed != nil && isGateClosed(a.grant) {
-		return errGateClosed
-	}
 	if a.isExternal() && len(a.spec.Command) == 0 {
-		return nil
+		return a.passGate()
 	}
 	if err := a.prepareDataDirectory(); err != nil {
 		return err
@@ -99,12 +96,18 @@ func (a *attempt) launch() error {
 		mainCommand = wrapCommand(mainCommand, a.paths.success, a.formatSuccessToken())
 		defer mainCommand.extraFile.Close()
 	}
+	mainCommand.beforeFork = a.passGate
 	if a.tree.main, err = a.startProcess(mainCommand, a.tree.marker); err != nil {
 		return err
 	}
 	a.startTimers() // the wait behind other launches does not count
 	if stat, err := readStat(a.tree.main.pid); err == nil {
 		a.record.PID, a.record.StartTicks = stat.PID, stat.Starttime
+	}
+	if a.canStop() && a.hasForkedLate() {
+		signalProcesses([]*process{a.tree.main}, unix.SIGKILL) // before the disk can delay it
+		a.logger.Warn("killing an instance that started after a pause of the agent", "error", errGateClosed)
+		a.record.KillAt = clock.Now()
 	}
 	a.saveRecord()
 	return nil

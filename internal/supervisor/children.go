@@ -81,6 +81,11 @@ func (t *childTable) start(c command, m marker, output *os.File) (*process, erro
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	err = runMarked(m, func() (err error) {
+		if c.beforeFork != nil {
+			if err := c.beforeFork(); err != nil {
+				return err
+			}
+		}
 		pid, err = syscall.ForkExec(c.path, c.arguments, attributes)
 		return err
 	})

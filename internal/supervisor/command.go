@@ -27,6 +27,7 @@ type command struct {
 	directory   string
 	credential  *syscall.Credential // nil for the agent's user
 	extraFile   *os.File            // if set, it becomes extraDescriptor
+	beforeFork  func() error        // if set, it is the last step before the fork, which its error cancels
 }
 
 const extraDescriptor = 3

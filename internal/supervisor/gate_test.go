@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"lumen/internal/clock"
 	"lumen/internal/region"
 )
 
@@ -28,4 +29,26 @@ func TestQueuedLaunchIsReturnedIfItsGateCloses(t *testing.T) {
 	next := region.Grant{Instance: firstGrant.Instance, Generation: firstGrant.Generation + 1}
 	m.Launch(next)
 	m.expectGrantPhases(next, region.PhaseRunning)
+}
+
+// P1
+func TestPauseBetweenGateCheckAndFork(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		closesGate bool
+		expected   region.Phase
+	}{"closed gate": {true, region.PhaseExited}, "open gate": {false, region.PhaseRunning}} {
+		t.Run(name, func(t *testing.T) {
+			m := newTestMachine(t, newShellSpec(readyScript))
+			var isClosed atomic.Bool
+			m.settings.IsGateClosed = func(region.Grant) bool { return isClosed.Load() }
+			m.settings.RecordStart = func(region.Grant) {
+				resumeTime := clock.Now().Add(maxForkDelay + 2*tickDuration)
+				<-startTimer(resumeTime)
+				isClosed.Store(testCase.closesGate)
+			}
+			m.reopen()
+			m.Launch(firstGrant)
+			m.expectPhases(testCase.expected)
+		})
+	}
 }

@@ -40,8 +40,11 @@ type Config struct {
 	Report func(region.InstanceState)
 	// IsGateClosed is called as the last step before an instance starts, because a launch can wait long
 	// for other launches and for the disk. If it is set and returns true, the grant is returned.
+	// It is called again after a fork that a pause has delayed, and true then kills the process.
 	IsGateClosed func(region.Grant) bool
-	Logger       *slog.Logger
+	// RecordStart, if set, is called between the first of those calls and the fork.
+	RecordStart func(region.Grant)
+	Logger      *slog.Logger
 }
 
 // Runner runs instances. It owns their probes and their warmup, start and stop timers.
