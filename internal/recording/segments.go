@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"lumen/client"
 )
@@ -41,15 +42,17 @@ func ListSegments(directory string) ([]client.RecordingSegment, error) {
 	return segments, err
 }
 
+// A small region would otherwise gather thousands of files before it reaches Config.MaxBytes.
+const maxRecoveries, maxSegments = 16, 256
+
 func removeOldSegments(directory string, maxBytes int64, keptName string) error {
 	segments, err := ListSegments(directory)
 	var totalBytes int64
-	for _, segment := range segments {
+	recoveries := map[uint64]bool{}
+	for index, segment := range slices.Backward(segments) {
 		totalBytes += segment.Bytes
-	}
-	for _, segment := range segments {
-		if totalBytes > maxBytes && segment.Name != keptName {
-			totalBytes -= segment.Bytes
+		recoveries[segment.Recovery] = true
+		if (totalBytes > maxBytes || len(recoveries) > maxRecoveries || len(segments)-index > maxSegments) && segment.Name != keptName {
 			err = errors.Join(err, os.Remove(filepath.Join(directory, segment.Name)))
 		}
 	}

@@ -102,7 +102,7 @@ func decodeRecord(content []byte) (record, error) {
 	return r, cmp.Or(diskformat.CheckVersion(r.Version, recordVersion), err)
 }
 
-// loadRecords returns the intact records of this identity and boot. It logs and removes the damaged ones.
+// loadRecords returns the intact records of this identity and boot. It removes those that are damaged or of another boot.
 func (s *Supervisor) loadRecords() (map[region.InstanceID]record, error) {
 	directory := filepath.Join(s.config.Directory, stateDirectoryName)
 	creationError := os.MkdirAll(directory, directoryMode)
@@ -122,7 +122,9 @@ func (s *Supervisor) loadRecords() (map[region.InstanceID]record, error) {
 			}
 		} else if err != nil {
 			s.config.Logger.Warn("discarding a damaged state file", "path", path, "error", errors.Join(err, os.Remove(path)))
-		} else if r.Identity == s.identity && r.BootID == s.config.BootID {
+		} else if r.BootID != s.config.BootID {
+			_, _ = os.Remove(s.buildPaths(r.Instance).success), os.Remove(path)
+		} else if r.Identity == s.identity {
 			records[r.Instance] = r
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -25,6 +26,8 @@ const (
 	snapshotPattern = "snapshot-%020d"
 	damagedPattern  = "damaged-%d"
 )
+
+const maxDamagedStores = 3
 
 // Disk is the Store of a real node: a Pebble database for the log, and a file for each snapshot.
 type Disk struct {
@@ -56,7 +59,7 @@ func Create(fileSystem vfs.FS, directory string, populate func(Store) error) err
 }
 
 // Open locks directory and reads its store. A missing store is created empty. A damaged one is moved
-// aside, never deleted, and replaced by an empty one whose State.Damage names the cause.
+// aside, and replaced by an empty one whose State.Damage names the cause.
 func Open(fileSystem vfs.FS, directory string) (*Disk, State, error) {
 	if err := CreateDirectory(fileSystem, directory); err != nil {
 		return nil, State{}, err
@@ -77,6 +80,8 @@ func Open(fileSystem vfs.FS, directory string) (*Disk, State, error) {
 	}
 	if state.Snapshot == nil {
 		state.Damage = disk.describeLatestDamage()
+	} else {
+		disk.removeOldDamagedStores()
 	}
 	return disk, state, nil
 }
@@ -119,25 +124,41 @@ func (d *Disk) moveAside(cause error) error {
 	if err := d.recordDamage(cause); err != nil {
 		return errors.Join(cause, err)
 	}
-	_, unusedPath := d.findDamagedPaths()
-	return renameDurably(d.fileSystem, d.directory, unusedPath)
+	highestNumber := slices.Max(append(d.listDamagedNumbers(), 0))
+	return renameDurably(d.fileSystem, d.directory, d.getDamagedPath(highestNumber+1))
 }
 
-func (d *Disk) findDamagedPaths() (latestPath, unusedPath string) {
-	for number := 1; ; number++ {
-		path := d.fileSystem.PathJoin(d.fileSystem.PathDir(d.directory), fmt.Sprintf(damagedPattern, number))
-		if _, err := d.fileSystem.Stat(path); err != nil {
-			return latestPath, path
+// listDamagedNumbers returns the numbers of the stores that were moved aside, oldest first.
+func (d *Disk) listDamagedNumbers() (numbers []int) {
+	names, _ := d.fileSystem.List(d.fileSystem.PathDir(d.directory))
+	for _, name := range names {
+		var number int
+		if _, err := fmt.Sscanf(name, damagedPattern, &number); err == nil && name == fmt.Sprintf(damagedPattern, number) {
+			numbers = append(numbers, number)
 		}
-		latestPath = path
+	}
+	slices.Sort(numbers)
+	return numbers
+}
+
+func (d *Disk) getDamagedPath(number int) string {
+	return d.fileSystem.PathJoin(d.fileSystem.PathDir(d.directory), fmt.Sprintf(damagedPattern, number))
+}
+
+// removeOldDamagedStores needs a node that has caught up: until then they may hold the only copy of the ledger.
+func (d *Disk) removeOldDamagedStores() {
+	numbers := d.listDamagedNumbers()
+	for _, number := range numbers[:max(0, len(numbers)-maxDamagedStores)] {
+		_ = d.fileSystem.RemoveAll(d.getDamagedPath(number)) // the next Open tries again
 	}
 }
 
 func (d *Disk) describeLatestDamage() string {
-	path, _ := d.findDamagedPaths()
-	if path == "" {
+	numbers := d.listDamagedNumbers()
+	if len(numbers) == 0 {
 		return ""
 	}
+	path := d.getDamagedPath(slices.Max(numbers))
 	cause, _ := readFile(d.fileSystem, d.fileSystem.PathJoin(path, damageName)) // the path alone is still useful
 	return fmt.Sprintf("%s (the damaged store is kept in %s)", cause, path)
 }
