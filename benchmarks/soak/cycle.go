@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lumen/client"
+	"lumen/internal/clock"
 	"lumen/internal/scenario"
 )
 
@@ -77,7 +78,7 @@ func (s *soak) cyclePower(ctx context.Context, random *rand.Rand) time.Time {
 func (s *soak) waitForRecovery(ctx context.Context, powerTime time.Time) (time.Duration, error) {
 	expected := len(s.cluster.GetPlan().Instances) - refusedInstanceCount
 	for s.cluster.GetProgress().InstancesReady != expected {
-		if !sleep(ctx, pollInterval) {
+		if !clock.Sleep(ctx, pollInterval) {
 			return 0, s.describeStall(ctx, expected)
 		}
 	}
@@ -89,7 +90,7 @@ func (s *soak) waitForRecovery(ctx context.Context, powerTime time.Time) (time.D
 			!slices.ContainsFunc(status.Nodes, func(node client.NodeStatus) bool { return node.CommitIndex < status.Progress.LedgerIndex }) {
 			return duration, nil
 		}
-		if !sleep(ctx, 5*pollInterval) {
+		if !clock.Sleep(ctx, 5*pollInterval) {
 			return 0, s.describeStall(ctx, expected)
 		}
 	}
@@ -133,14 +134,4 @@ func drawDuration(random *rand.Rand, limit time.Duration) time.Duration {
 
 func drawElement[T any](random *rand.Rand, elements []T) T {
 	return elements[random.IntN(len(elements))]
-}
-
-// sleep returns false if ctx ends before duration has passed.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }

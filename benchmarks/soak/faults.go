@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lumen/internal/clock"
 	"lumen/internal/region"
 	"lumen/internal/scenario"
 )
@@ -35,7 +36,7 @@ func (s *soak) playFaults(ctx context.Context, random *rand.Rand) error {
 	for range faultsPerCycle {
 		delay, drawn := drawDuration(random, maxActionDelay), s.drawFault(random)
 		faults.Go(func() error {
-			sleep(ctx, delay)
+			clock.Sleep(ctx, delay)
 			if len(drawn.nodes)+len(drawn.machines) == 0 {
 				leader, err := s.cluster.FindLeader(ctx)
 				if err != nil {
@@ -54,7 +55,7 @@ func (s *soak) playFaults(ctx context.Context, random *rand.Rand) error {
 func (s *soak) playFault(ctx context.Context, played fault) {
 	s.logAction(fmt.Sprintf("%s for %v: nodes %v, machines %v", played.action, played.duration, played.nodes, played.machines))
 	endFault := s.cluster.BeginFault(played.action, played.nodes, played.machines)
-	sleep(ctx, played.duration)
+	clock.Sleep(ctx, played.duration)
 	endFault()
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/miekg/dns"
 
 	"lumen/client"
+	"lumen/internal/clock"
 	"lumen/internal/discovery"
 )
 
@@ -28,7 +29,7 @@ func (s *soak) startLoad(ctx context.Context) (stopLoad func()) {
 		})
 	}
 	clients.Go(func() {
-		for sleep(ctx, time.Second) {
+		for clock.Sleep(ctx, time.Second) {
 			if status, err := s.cluster.GetOperator().GetStatus(ctx); err == nil && status.Progress != nil {
 				s.incrementCount("answers: status")
 			}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lumen/client"
+	"lumen/internal/clock"
 	"lumen/internal/datadir"
 	"lumen/internal/plan"
 	"lumen/internal/region"
@@ -18,12 +19,12 @@ import (
 
 // playControl submits a random control, and later the one that undoes it.
 func (s *soak) playControl(ctx context.Context, random *rand.Rand) error {
-	sleep(ctx, drawDuration(random, maxActionDelay))
+	clock.Sleep(ctx, drawDuration(random, maxActionDelay))
 	duration, machine := drawDuration(random, 2*time.Second), drawElement(random, s.killableMachines)
 	machineName, domain := s.cluster.GetPlan().Machines[machine].Name, s.cluster.GetPlan().Machines[machine].Domain
 	submitPair := func(action, undoAction client.Action, target string) error {
 		err := s.submitControl(ctx, client.Control{Action: action, Target: target})
-		sleep(ctx, duration)
+		clock.Sleep(ctx, duration)
 		return errors.Join(err, s.submitControl(ctx, client.Control{Action: undoAction, Target: target}))
 	}
 	switch random.IntN(7) {
@@ -43,12 +44,12 @@ func (s *soak) playControl(ctx context.Context, random *rand.Rand) error {
 		s.cluster.PlayFault(scenario.Fault{
 			Action: scenario.SetBudget, Target: scenario.TargetDomain, Domain: domain, Budget: s.cluster.GetPlan().Domains[domain].Budget / 3, For: duration,
 		})
-		sleep(ctx, duration)
+		clock.Sleep(ctx, duration)
 		return nil
 	default:
 		restorePower := s.cluster.BeginFault(scenario.PowerCut, nil, []region.MachineID{machine})
 		defer restorePower()
-		sleep(ctx, longFaultDuration)
+		clock.Sleep(ctx, longFaultDuration)
 		return s.submitControl(ctx, client.Control{Action: client.ActionFence, Target: machineName})
 	}
 }
@@ -63,7 +64,7 @@ func (s *soak) playPlanChanges(ctx context.Context, cycle int, random *rand.Rand
 	if err != nil {
 		return err
 	}
-	sleep(ctx, drawDuration(random, maxActionDelay))
+	clock.Sleep(ctx, drawDuration(random, maxActionDelay))
 	applied, err := s.changePlan(ctx, "apply", client.PlanChange{
 		Manifest: &client.CompiledManifest{Plan: bundle.Plan, Launches: bundle.Launches}, AllowRefused: true, StopRemoved: random.IntN(2) == 0,
 	})
@@ -76,7 +77,7 @@ func (s *soak) playPlanChanges(ctx context.Context, cycle int, random *rand.Rand
 	case 1, 2:
 		move := &client.Move{Instance: fmt.Sprint("web/", random.IntN(s.machineCount)), Machine: drawElement(random, declared.Machines).Name}
 		stopErr := s.submitControl(ctx, client.Control{Action: client.ActionStop, Target: move.Instance})
-		sleep(ctx, 500*time.Millisecond)
+		clock.Sleep(ctx, 500*time.Millisecond)
 		_, err = s.changePlan(ctx, "move", client.PlanChange{Move: move})
 		// A refused move leaves the instance held.
 		err = errors.Join(stopErr, err, s.submitControl(ctx, client.Control{Action: client.ActionStart, Target: move.Instance}))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"lumen/internal/clock"
 	"lumen/internal/datadir"
 	"lumen/internal/ledger"
 	"lumen/internal/region"
@@ -47,9 +48,7 @@ func WaitAtGate(ctx context.Context, directory string, bootID region.BootID, onW
 		return fmt.Errorf("tell the agent that the gate is in use: %w", err)
 	}
 	for onWait(); !gateOpen.isSet(directory, bootID); {
-		select {
-		case <-time.After(gatePollInterval):
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, gatePollInterval) {
 			return fmt.Errorf("the gate is still closed: %w", context.Cause(ctx))
 		}
 	}

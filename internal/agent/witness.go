@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lumen/client"
+	"lumen/internal/clock"
 	"lumen/internal/consensus"
 	"lumen/internal/diskformat"
 	"lumen/internal/httpapi"
@@ -86,9 +87,6 @@ func (p *process) runWitness(ctx context.Context, endpoint netip.AddrPort) {
 		if err != nil && ctx.Err() == nil {
 			p.Logger.Error("witness stopped", "error", err, "restart_delay", witnessRestartDelay)
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(witnessRestartDelay):
-		}
+		clock.Sleep(ctx, witnessRestartDelay)
 	}
 }

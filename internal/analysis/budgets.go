@@ -8,6 +8,7 @@ import (
 	"lumen/internal/manifest"
 	"lumen/internal/plan"
 	"lumen/internal/region"
+	"lumen/internal/terminal"
 )
 
 // InfeasibilityKind names the constraint that no schedule can meet.
@@ -168,7 +169,7 @@ func (c *feasibilityChecker) checkSingleStarts(id region.ServiceID) {
 	}
 	if infeasibleCount > 0 {
 		c.reportService(KindStartWatts, id, "start_watts %v never fits for %d of %s (min_ready %d): %s",
-			service.StartWatts, infeasibleCount, formatCount(len(service.Instances), "instance"), service.MinReady, formatHeadroom(tightest))
+			service.StartWatts, infeasibleCount, terminal.FormatQuantity(len(service.Instances), "instance"), service.MinReady, formatHeadroom(tightest))
 	}
 }
 

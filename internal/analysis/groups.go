@@ -7,6 +7,7 @@ import (
 	"lumen/internal/manifest"
 	"lumen/internal/plan"
 	"lumen/internal/region"
+	"lumen/internal/terminal"
 )
 
 // checkGroup reports each limit that keeps the members of a start_together group from starting at once.
@@ -21,7 +22,7 @@ func (c *feasibilityChecker) checkGroup(id region.ServiceID) {
 	}
 	reportLimit := func(format string, arguments ...any) {
 		c.reportService(KindStartTogether, id, "start_together needs %s, but %s",
-			formatCount(groupSize, "concurrent start"), fmt.Sprintf(format, arguments...))
+			terminal.FormatQuantity(groupSize, "concurrent start"), fmt.Sprintf(format, arguments...))
 	}
 	isTooLow := func(limit int) bool { return limit > 0 && limit < groupSize }
 	if isTooLow(service.MaxStarts) {

@@ -9,6 +9,7 @@ import (
 	"lumen/internal/input"
 	"lumen/internal/manifest"
 	"lumen/internal/plan"
+	"lumen/internal/terminal"
 )
 
 // Verdict summarizes a Report.
@@ -83,8 +84,8 @@ func ReportInputErrors(list *input.ErrorList) Report {
 // WriteText writes the report of a valid manifest for an operator, verdict first.
 func (r Report) WriteText(output io.Writer) {
 	fmt.Fprintf(output, "%s\nRegion %s: %s, %s, %s, %s\n", r.formatVerdict(), r.Region,
-		formatCount(r.ServiceCount, "service"), formatCount(r.InstanceCount, "instance"),
-		formatCount(r.MachineCount, "machine"), formatCount(r.DomainCount, "domain"))
+		terminal.FormatQuantity(r.ServiceCount, "service"), terminal.FormatQuantity(r.InstanceCount, "instance"),
+		terminal.FormatQuantity(r.MachineCount, "machine"), terminal.FormatQuantity(r.DomainCount, "domain"))
 	if len(r.Refused) > 0 {
 		fmt.Fprintln(output)
 		r.Refusals.WriteText(output)
@@ -104,10 +105,10 @@ func (r Report) formatVerdict() string {
 	}
 	var findings []string
 	if len(r.Refused) > 0 {
-		findings = append(findings, fmt.Sprintf("%s refused, %d blocked", formatCount(len(r.Refused), "service"), len(r.Blocked)))
+		findings = append(findings, fmt.Sprintf("%s refused, %d blocked", terminal.FormatQuantity(len(r.Refused), "service"), len(r.Blocked)))
 	}
 	if len(r.Infeasible) > 0 {
-		findings = append(findings, formatCount(len(r.Infeasible), "infeasible constraint"))
+		findings = append(findings, terminal.FormatQuantity(len(r.Infeasible), "infeasible constraint"))
 	}
 	return "FAILED: " + strings.Join(findings, ", ")
 }

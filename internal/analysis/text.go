@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"lumen/internal/manifest"
+	"lumen/internal/terminal"
 )
 
 // The lengths at which text output cuts a list.
@@ -61,14 +62,6 @@ func (e Edge) String() string {
 	return fmt.Sprintf("%s -> %s  (%v)", e.From, e.To, e.Location)
 }
 
-// formatCount returns count with a regular noun in the matching number.
-func formatCount(count int, noun string) string {
-	if count == 1 {
-		return "1 " + noun
-	}
-	return fmt.Sprintf("%d %ss", count, noun)
-}
-
 // writeLines writes up to limit items, one per line, and counts the rest.
 func writeLines[T fmt.Stringer](output io.Writer, indent string, items []T, limit int) {
 	for _, item := range items[:min(len(items), limit)] {
@@ -93,7 +86,7 @@ func (r Refusals) WriteText(output io.Writer) {
 		component.writeText(output)
 	}
 	if r.ComponentCount > maxTextLines {
-		fmt.Fprintf(output, "\n... and %s with hard cycles\n", formatCount(r.ComponentCount-maxTextLines, "more component"))
+		fmt.Fprintf(output, "\n... and %s with hard cycles\n", terminal.FormatQuantity(r.ComponentCount-maxTextLines, "more component"))
 	}
 }
 
@@ -104,7 +97,7 @@ func (c CycleComponent) writeText(output io.Writer) {
 	} else if c.CycleCount > 1 {
 		title = "Overlapping hard cycles of"
 	}
-	fmt.Fprintf(output, "\n%s %s:\n", title, formatCount(len(c.Services), "service"))
+	fmt.Fprintf(output, "\n%s %s:\n", title, terminal.FormatQuantity(len(c.Services), "service"))
 	for index, path := range c.Paths[:min(len(c.Paths), maxTextPaths)] {
 		if c.CycleCount > 1 {
 			fmt.Fprintf(output, "  Cycle %d of %d:\n", index+1, c.CycleCount)
@@ -112,7 +105,7 @@ func (c CycleComponent) writeText(output io.Writer) {
 		writeLines(output, "    ", path, maxTextPathEdges)
 	}
 	if c.Blocks.Count > 0 {
-		fmt.Fprintf(output, "  Blocks %s: %v\n", formatCount(c.Blocks.Count, "service"), c.Blocks)
+		fmt.Fprintf(output, "  Blocks %s: %v\n", terminal.FormatQuantity(c.Blocks.Count, "service"), c.Blocks)
 	}
 	switch len(c.SoftenAnyOf) {
 	case 0:

@@ -8,6 +8,7 @@ import (
 	"lumen/internal/ledger"
 	"lumen/internal/region"
 	"lumen/internal/target"
+	"lumen/internal/terminal"
 )
 
 // maxListedNames bounds the services that one sentence names.
@@ -102,7 +103,7 @@ func describeInstanceControl(state *ledger.State, command *ledger.Control) (effe
 			order = "all at once"
 		}
 		effect.Summary = fmt.Sprintf("holds %s of %s; ends the %d that run, %s, which frees %s W",
-			formatCount(counts.total, "instance"), formatServices(state, counts.services), counts.open, order, counts.watts)
+			terminal.FormatQuantity(counts.total, "instance"), formatServices(state, counts.services), counts.open, order, counts.watts)
 		var lost []region.ServiceID
 		isPartial := command.Target.Kind != target.Region && command.Target.Kind != target.Service
 		for _, id := range counts.services {
@@ -112,9 +113,9 @@ func describeInstanceControl(state *ledger.State, command *ledger.Control) (effe
 			}
 		}
 		effect.addWarning(len(lost) > 0, "this leaves %s below min_ready", formatServices(state, lost))
-		effect.addWarning(counts.silent > 0, "silent machines hold %s, which end only when those return", formatCount(counts.silent, "grant"))
+		effect.addWarning(counts.silent > 0, "silent machines hold %s, which end only when those return", terminal.FormatQuantity(counts.silent, "grant"))
 	case ledger.ActionStart:
-		effect.Summary = "releases " + formatCount(counts.held, "held instance")
+		effect.Summary = "releases " + terminal.FormatQuantity(counts.held, "held instance")
 		if counts.held > 0 {
 			effect.Summary += " of " + formatServices(state, slices.DeleteFunc(slices.Clone(counts.services), func(id region.ServiceID) bool { return counts.heldByService[id] == 0 }))
 		}
@@ -122,13 +123,13 @@ func describeInstanceControl(state *ledger.State, command *ledger.Control) (effe
 		awaited := listAwaitedServices(state, &counts)
 		effect.addWarning(len(awaited) > 0, "they still wait for %s below min_ready; lumen explain says why", formatServices(state, awaited))
 	default:
-		effect.Summary = "clears the failed attempts and the backoff of " + formatCount(counts.failed, "instance")
+		effect.Summary = "clears the failed attempts and the backoff of " + terminal.FormatQuantity(counts.failed, "instance")
 		if command.IsForced {
 			effect.Summary += fmt.Sprintf("; restarts the %d that run and are not ready", counts.unready)
 		}
-		effect.addWarning(!command.IsForced && counts.unready > 0, "leaves %s running and not ready; --force restarts those", formatCount(counts.unready, "instance"))
+		effect.addWarning(!command.IsForced && counts.unready > 0, "leaves %s running and not ready; --force restarts those", terminal.FormatQuantity(counts.unready, "instance"))
 		effect.addWarning(counts.failed+counts.unready+counts.held == 0, "no instance of the target has failed; if it is not ready, lumen explain says why")
-		effect.addWarning(counts.held > 0, "a stop order holds %s until lumen start", formatCount(counts.held, "instance"))
+		effect.addWarning(counts.held > 0, "a stop order holds %s until lumen start", terminal.FormatQuantity(counts.held, "instance"))
 	}
 	effect.addWarning(command.Action != ledger.ActionStop && state.IsPaused(), "nothing starts until lumen resume")
 	effect.addWarning(counts.total == 0, "the target has no instance on a machine that Lumen supervises")
@@ -157,16 +158,9 @@ func describeFence(state *ledger.State, command *ledger.Control) (effect Effect)
 		}
 	}
 	return Effect{
-		Summary:  fmt.Sprintf("closes %s on %s, which frees %s W", formatCount(grantCount, "grant"), formatCount(machineCount, "machine"), watts),
+		Summary:  fmt.Sprintf("closes %s on %s, which frees %s W", terminal.FormatQuantity(grantCount, "grant"), terminal.FormatQuantity(machineCount, "machine"), watts),
 		Warnings: []string{"a fence attests that the power is off; if it is on, a budget can be exceeded"},
 	}
-}
-
-func formatCount(count int, noun string) string {
-	if count != 1 {
-		noun += "s"
-	}
-	return fmt.Sprintf("%d %s", count, noun)
 }
 
 func formatServices(state *ledger.State, services []region.ServiceID) string {
@@ -180,5 +174,5 @@ func formatServices(state *ledger.State, services []region.ServiceID) string {
 	if len(services) > maxListedNames {
 		names = append(names, "...")
 	}
-	return fmt.Sprintf("%s (%s)", formatCount(len(services), "service"), strings.Join(names, ", "))
+	return fmt.Sprintf("%s (%s)", terminal.FormatQuantity(len(services), "service"), strings.Join(names, ", "))
 }

@@ -34,7 +34,7 @@ func (d *Drill) awaitEnd(ctx context.Context) error {
 		return d.faults.scheduledCount == 0 && (isStalled || isComplete && !canPlayFault)
 	}
 	for hasEnded := false; !hasEnded; {
-		if !sleep(ctx, tickInterval) {
+		if !clock.Sleep(ctx, tickInterval) {
 			return fmt.Errorf("the drill was interrupted: %w", context.Cause(ctx))
 		}
 		if d.ctx.Err() != nil {
@@ -66,7 +66,7 @@ func (d *Drill) awaitLedger(ctx context.Context) {
 		if err == nil && hasCaughtUp(status, nodeCount, d.monitor.getProgress().InstancesReady) {
 			return
 		}
-		if !sleep(ctx, tickInterval) {
+		if !clock.Sleep(ctx, tickInterval) {
 			d.reportAction("the ledger nodes have not caught up with the instances after %v", ledgerTimeout)
 			return
 		}

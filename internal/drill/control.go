@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"lumen/client"
+	"lumen/internal/clock"
 	"lumen/internal/datadir"
 	"lumen/internal/drill/child"
 	"lumen/internal/plan"
@@ -40,7 +41,7 @@ func (d *Drill) FindLeader(ctx context.Context) (region.NodeID, error) {
 				return node.ID, nil
 			}
 		}
-		sleep(ctx, tickInterval)
+		clock.Sleep(ctx, tickInterval)
 	}
 }
 

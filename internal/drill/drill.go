@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"time"
 
 	"lumen/internal/clock"
 	"lumen/internal/drill/child"
@@ -136,13 +135,3 @@ func (d *Drill) GetVerdict() verify.Report {
 
 // Close kills every process of the drill and removes its temporary files. It is the last call.
 func (d *Drill) Close() error { return errors.Join(d.powerOff(), d.cluster.close()) }
-
-// sleep returns false if ctx ends before duration has passed.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
-}

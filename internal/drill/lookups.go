@@ -71,7 +71,7 @@ func (c *lookupClient) sendLoad(ctx context.Context, seed uint64, interval time.
 	})
 	random := rand.New(rand.NewPCG(seed, 0))
 	ranks := rand.NewZipf(random, zipfExponent, 1, uint64(len(ranking)-1))
-	for sleep(ctx, interval) {
+	for clock.Sleep(ctx, interval) {
 		requestCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), clientTimeout) // the end of the run is no failure
 		c.lookUp(requestCtx, firstMachine+region.MachineID(random.IntN(machineCount)), ranking[ranks.Uint64()], clientWait)
 		cancel()

@@ -127,7 +127,7 @@ func RunRecordedAgent(ctx context.Context, config agent.Config, recordDirectory 
 	defer cancel()
 	client.Go(func() {
 		var compiled *plan.Plan
-		for compiled == nil && sleep(ctx, recordedLookupInterval) {
+		for compiled == nil && clock.Sleep(ctx, recordedLookupInterval) {
 			config.Store.Read(func(view *readyset.View) {
 				if view != nil {
 					compiled = view.Plan()

@@ -7,6 +7,8 @@ import (
 	"reflect"
 	"time"
 
+	"lumen/internal/clock"
+
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
@@ -31,9 +33,7 @@ func AdviseHeap(ctx context.Context) error {
 				_, _, _ = unix.Syscall(unix.SYS_MADVISE, page, pageBytes, unix.MADV_COLLAPSE)
 			}
 		}
-		select {
-		case <-time.After(checkInterval):
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, checkInterval) {
 			return nil
 		}
 	}

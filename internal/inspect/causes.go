@@ -9,6 +9,7 @@ import (
 	"lumen/internal/plan"
 	"lumen/internal/region"
 	"lumen/internal/target"
+	"lumen/internal/terminal"
 )
 
 // causeRule turns one kind of obstacle into a client.Cause.
@@ -89,7 +90,7 @@ func (d *Diagnosis) describeLimit(found *blocker, name string) (string, []client
 	default:
 		sum, summary = &d.byDependency[found.subject], formatText("max_dependent_starts %d of %s", d.plan.Services[found.subject].MaxDependentStarts, name)
 	}
-	summary += " is held by " + formatQuantity(sum.Starting, "start")
+	summary += " is held by " + terminal.FormatQuantity(sum.Starting, "start")
 	if !found.isOverdue {
 		return summary, nil
 	}
@@ -107,7 +108,7 @@ func (d *Diagnosis) describeReservation(found *blocker, name string) (string, []
 	domain := region.DomainID(found.subject)
 	summary := formatText("the scheduler reserves the rest of the budget of %s for starts that would not fit later", name)
 	if count := d.byDomain[domain].OnSilentMachines; count > 0 {
-		summary += ", such as those of " + formatQuantity(count, "instance") + " on silent machines"
+		summary += ", such as those of " + terminal.FormatQuantity(count, "instance") + " on silent machines"
 	}
 	return summary, []client.Remedy{d.newBudgetRemedy(domain, found.instance)}
 }
@@ -207,7 +208,7 @@ func (d *Diagnosis) describeCrashLoop(found *blocker, name string) (string, []cl
 	if d.state.CheckRecord(found.instance) == ledger.ReasonMaxAttempts {
 		outlook = "which is its max_attempts"
 	}
-	failures := formatQuantity(int(d.state.GetInstance(found.instance).Failures), "attempt")
+	failures := terminal.FormatQuantity(int(d.state.GetInstance(found.instance).Failures), "attempt")
 	return formatText("%s has failed %s in a row, %s", d.locateInstance(found.instance), failures, outlook), []client.Remedy{
 		newRemedy("after fixing the cause of the failures", "the cause is fixed", "retry", "service/"+name), d.newLogsRemedy(found.instance),
 	}

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"lumen/client"
+	"lumen/internal/terminal"
 )
 
 // WriteExplanation prints an explanation for a terminal.
@@ -26,7 +27,7 @@ func WriteExplanation(output io.Writer, explanation *client.Explanation) error {
 		if index == 0 {
 			text.writeLine("\nOther causes:")
 		}
-		writeCause(text, formatText("  %s: %s", formatQuantity(other.WaitingInstances, "instance"), formatStallMark(other.IsStall)), other.Cause)
+		writeCause(text, formatText("  %s: %s", terminal.FormatQuantity(other.WaitingInstances, "instance"), formatStallMark(other.IsStall)), other.Cause)
 	}
 	for _, note := range explanation.Notes {
 		writeCause(text, "\nNote: ", note)
@@ -37,7 +38,7 @@ func WriteExplanation(output io.Writer, explanation *client.Explanation) error {
 func writeCause(text textWriter, prefix string, cause client.Cause) {
 	text.writeLine("%s%s", prefix, cause.Summary)
 	for _, holder := range cause.Holders {
-		text.writeLine("    held by %s\t%s\t%s\t%v W", holder.Subject.Target, holder.State, formatQuantity(holder.InstanceCount, "instance"), holder.Watts)
+		text.writeLine("    held by %s\t%s\t%s\t%v W", holder.Subject.Target, holder.State, terminal.FormatQuantity(holder.InstanceCount, "instance"), holder.Watts)
 	}
 	text.writeRemedies("    ", cause.Remedies)
 }

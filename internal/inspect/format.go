@@ -20,14 +20,6 @@ func formatSeconds(seconds float64) string {
 	return time.Duration(seconds * float64(time.Second)).Round(time.Second).String()
 }
 
-// formatQuantity takes a noun with a regular plural.
-func formatQuantity(count int, noun string) string {
-	if count != 1 {
-		noun += "s"
-	}
-	return formatText("%d %s", count, noun)
-}
-
 // formatPart continues a list of counts, and omits a count of 0.
 func formatPart(count int, label string) string {
 	if count == 0 {

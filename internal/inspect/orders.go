@@ -7,6 +7,7 @@ import (
 	"lumen/internal/ledger"
 	"lumen/internal/region"
 	"lumen/internal/target"
+	"lumen/internal/terminal"
 )
 
 // listHolds describes the orders that are in force, and why machines wait at the gate.
@@ -29,7 +30,7 @@ func (d *Diagnosis) listHolds() []client.Cause {
 	for _, reason := range reasons {
 		first := d.describeSubject(target.Machine, uint32(machines[reason][0]))
 		holds = append(holds, client.Cause{Kind: client.CauseGate, Subject: first, Summary: formatText(
-			"the gate of %s, such as %s, stays closed %s", formatQuantity(len(machines[reason]), "machine"), first.Name, reason)})
+			"the gate of %s, such as %s, stays closed %s", terminal.FormatQuantity(len(machines[reason]), "machine"), first.Name, reason)})
 	}
 	return holds
 }
@@ -64,7 +65,7 @@ func (d *Diagnosis) describePause(*blocker, string) (string, []client.Remedy) {
 }
 
 func (d *Diagnosis) describeStopOrders(*blocker, string) (summary string, remedies []client.Remedy) {
-	summary = "stop orders hold " + formatQuantity(d.region.Held, "instance") + formatPart(d.state.CountPendingStops(), "of them still running") +
+	summary = "stop orders hold " + terminal.FormatQuantity(d.region.Held, "instance") + formatPart(d.state.CountPendingStops(), "of them still running") +
 		d.attributeOrder(ledger.ActionStop)
 	stopped := d.listStoppedTargets()
 	for _, name := range stopped {

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"lumen/client"
+	"lumen/internal/terminal"
 )
 
 // These keep the status of any region on one screen.
@@ -70,7 +71,7 @@ func formatHeadline(progress *client.Progress) string {
 		headline += " in part"
 	}
 	if progress.StallCount > 0 {
-		headline += ", with " + formatQuantity(progress.StallCount, "stall")
+		headline += ", with " + terminal.FormatQuantity(progress.StallCount, "stall")
 	}
 	switch {
 	case progress.State != client.StateRecovering && progress.State != client.StateStalled:

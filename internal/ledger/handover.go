@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 
-	"lumen/internal/manifest"
-	"lumen/internal/plan"
 	"lumen/internal/region"
 	"lumen/internal/target"
 )
@@ -171,14 +169,6 @@ func (m *Machine) mayRunWithoutGrant(instance Instance) bool {
 // chargeDeclared is the part of account that depends on the machine's owner.
 func (s *State) chargeDeclared(machine region.MachineID, id region.InstanceID, sign int32) {
 	if s.machines[machine].mayRunWithoutGrant(s.instances[id]) && !s.plan.Instances[id].IsRemoved {
-		s.usage.charge(machine, getDeclaredWatts(s.plan.GetService(id))*region.Milliwatts(sign))
+		s.usage.charge(machine, s.plan.GetService(id).GetSteadyWatts()*region.Milliwatts(sign))
 	}
-}
-
-// getDeclaredWatts returns the charge of an instance that may run without a grant.
-func getDeclaredWatts(service *plan.Service) region.Milliwatts {
-	if service.Type == manifest.TypeOneshot {
-		return 0
-	}
-	return service.RunWatts
 }

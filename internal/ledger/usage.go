@@ -76,7 +76,7 @@ func getGrantWatts(service *plan.Service, phase region.Phase) region.Milliwatts 
 // GetInstanceDraw returns the power that is charged for an instance.
 func (s *State) GetInstanceDraw(id region.InstanceID) region.Milliwatts {
 	if s.machines[s.plan.Instances[id].Machine].mayRunWithoutGrant(s.instances[id]) && !s.plan.Instances[id].IsRemoved {
-		return getDeclaredWatts(s.plan.GetService(id))
+		return s.plan.GetService(id).GetSteadyWatts()
 	}
 	watts, _ := s.getGrantCharge(id)
 	return watts

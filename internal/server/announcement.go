@@ -23,10 +23,8 @@ func (p *process) needsAnnouncement(membership client.Membership) bool {
 // includes every silent machine, whose copy may have been damaged since it was acknowledged.
 func (p *process) announceMembership(ctx context.Context) error {
 	for {
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, announcementInterval) {
 			return ctx.Err()
-		case <-time.After(announcementInterval):
 		}
 		membership, isLeader := p.getMembership()
 		if !isLeader || !p.needsAnnouncement(membership) {

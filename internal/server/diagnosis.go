@@ -89,9 +89,7 @@ func (r *Replica) hasRecentProof(now clock.Instant) bool {
 func (p *process) logStalls(ctx context.Context) error {
 	var log inspect.StallLog
 	for interval := minStallCheckInterval; ; {
-		select {
-		case <-time.After(interval):
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, interval) {
 			return ctx.Err()
 		}
 		if _, isProven := p.getNodeStatus(); isProven {

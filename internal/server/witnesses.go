@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lumen/internal/agentclient"
+	"lumen/internal/clock"
 	"lumen/internal/consensus"
 	"lumen/internal/datadir"
 	"lumen/internal/plan"
@@ -26,10 +27,8 @@ func (p *process) getCluster() *datadir.Cluster {
 // Otherwise years of hardware changes would leave a ledger that needs all its nodes.
 func (p *process) maintainWitnesses(ctx context.Context) error {
 	for {
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, witnessCheckInterval) {
 			return ctx.Err()
-		case <-time.After(witnessCheckInterval):
 		}
 		if _, isProven := p.getNodeStatus(); !isProven {
 			continue

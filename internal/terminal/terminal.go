@@ -1,4 +1,4 @@
-// Package terminal keeps text from other programs and people from controlling the operator's terminal.
+// Package terminal formats text for the operator's terminal, which text from other programs and people must not control.
 package terminal
 
 import (

@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"time"
 
+	"lumen/internal/clock"
+
 	"golang.org/x/sys/unix"
 )
 
@@ -88,10 +90,8 @@ func retryBind[Socket any](
 		if failureCount%int(bindLogInterval/bindRetryInterval) == 0 {
 			logger.Warn("bind failed; retrying", "protocol", protocol, "address", address, "error", err)
 		}
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, bindRetryInterval) {
 			return socket, fmt.Errorf("%w: %w", ctx.Err(), err)
-		case <-time.After(bindRetryInterval):
 		}
 	}
 }
