@@ -7,7 +7,6 @@ import (
 
 	"lumen/internal/clock"
 	"lumen/internal/column"
-	"lumen/internal/manifest"
 	"lumen/internal/region"
 )
 
@@ -15,10 +14,6 @@ import (
 const (
 	rankingInterval     = 15 * time.Second
 	quietIntervalFactor = 8
-
-	// A quota is min_ready with a margin for stragglers.
-	quotaFactor     = 1.1
-	quotaExtraCount = 2
 
 	// A task has slack while the bottleneck's drain time exceeds slackFactor times its path.
 	slackFactor = 1.5
@@ -81,11 +76,7 @@ func newAdaptiveRanker(s *Scheduler) *adaptiveRanker {
 		for _, edge := range service.Dependents {
 			r.priorities[id] = min(r.priorities[id], r.priorities[s.plan.Edges[edge].From])
 		}
-		quota := len(service.Instances)
-		if !s.softEdges.hasLocalDependent[id] && service.StartTogether == manifest.TogetherNone {
-			quota = min(quota, int(quotaFactor*float64(service.MinReady))+quotaExtraCount)
-		}
-		s.services[id].quota = int32(quota)
+		s.services[id].quota = int32(computeQuota(s.plan, id))
 	}
 	return r
 }
@@ -138,7 +129,14 @@ func (r *adaptiveRanker) appendTasks(id region.ServiceID) {
 		added.service, added.allowsBackfill = id, r.isBulk(id)
 		r.tasks = append(r.tasks, scoredTask{added, scored})
 	}
-	if urgent := (score{r.priorities[id], predicted.pathSeconds}); r.isPostponed(id) {
+	urgent := score{r.priorities[id], predicted.pathSeconds}
+	if r.scheduler.reservations.isServingImpossible() {
+		// The headroom shrinks to nearly nothing, so the last starts take hours and must have the lowest priority.
+		appendTask(task{activeLimit: quota}, urgent)
+		appendTask(task{}, score{tier(r.scheduler.plan.Services[id].EffectivePriority), -1 / (1 + predicted.single.getYield())})
+		return
+	}
+	if r.isPostponed(id) {
 		if count := min(earlySampleCount, maxSmallSeconds*r.forecast.capacity/predicted.single.work); count >= 1 {
 			appendTask(task{activeLimit: int32(count)}, urgent)
 		}

@@ -58,7 +58,7 @@ func (s *Scheduler) chooseMembers(service region.ServiceID, count int) (blocked 
 		switch reason := s.state.CheckStart(id).Reason; {
 		case reason == ledger.ReasonMachine || reason == ledger.ReasonLocalDependency:
 			s.parkInstance(id, reason)
-		case reason == ledger.ReasonServiceLimit || !s.candidates.isInOpenDomain(id) || !s.reservations.permits(id):
+		case reason == ledger.ReasonServiceLimit || !s.candidates.isInOpenDomain(id) || !s.respectsReservations(id):
 		case reason != ledger.ReasonNone:
 			blocked = append(blocked, id)
 		default:
@@ -76,14 +76,14 @@ func (s *Scheduler) chooseMembers(service region.ServiceID, count int) (blocked 
 func (s *Scheduler) holdForGroup(group blockedGroup) {
 	start, count := s.createCheckpoint(), group.count
 	for _, id := range group.members {
-		if count > 0 && s.shares.fitsAfterTimelyStarts(id) && s.reservations.permits(id) {
+		if count > 0 && s.shares.fitsAfterTimelyStarts(id) && s.respectsReservations(id) {
 			s.holdCapacity(id)
-			s.reservations.move(id, stagePending, stageStarting)
+			s.reservations.move(id, s.instances[id].getStage(), stageStarting)
 			count--
 		}
 	}
 	for _, id := range s.wave.held[start.heldCount:] {
-		s.reservations.move(id, stageStarting, stagePending)
+		s.reservations.move(id, stageStarting, s.instances[id].getStage())
 	}
 	if count > 0 {
 		s.rollBack(start)
@@ -176,7 +176,7 @@ func (s *Scheduler) awaitsLocalDependency(service region.ServiceID) bool {
 func (s *Scheduler) listRemainingMembers(service region.ServiceID) []region.InstanceID {
 	return slices.DeleteFunc(slices.Clone(s.plan.Services[service].Instances), func(id region.InstanceID) bool {
 		tracked := &s.instances[id]
-		return tracked.getStage() != stagePending || tracked.phase.DrawsStartWatts() || s.isAbandoned(id)
+		return !tracked.getStage().isPending() || tracked.phase.DrawsStartWatts() || s.isAbandoned(id)
 	})
 }
 

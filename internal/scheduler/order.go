@@ -9,20 +9,6 @@ import (
 	"lumen/internal/region"
 )
 
-// order ranks the admitted services in a sequence of reservations.
-type order struct {
-	services []region.ServiceID // by rank
-	ranks    []uint             // by service
-}
-
-func newOrder(compiled *plan.Plan, services []region.ServiceID) order {
-	ranks := make([]uint, len(compiled.Services))
-	for rank, service := range services {
-		ranks[service] = uint(rank)
-	}
-	return order{services: services, ranks: ranks}
-}
-
 // sortByRemainingPath sorts the admitted services by the longest chain of start estimates that waits
 // for each. Names break ties, so that the order of the manifest has no effect.
 func sortByRemainingPath(compiled *plan.Plan) []region.ServiceID {

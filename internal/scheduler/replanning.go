@@ -50,7 +50,7 @@ func (s *Scheduler) rebuildDueReservations(now clock.Instant) {
 	}
 	for service := range s.plan.Services {
 		for _, id := range s.plan.Services[service].Instances {
-			s.reservations.move(id, stagePending, s.instances[id].getStage())
+			s.reservations.move(id, stageUnconfirmed, s.instances[id].getStage())
 			s.refreshCandidate(id)
 		}
 	}

@@ -13,16 +13,21 @@ import (
 type stage uint8
 
 const (
-	stagePending  stage = iota // its run_watts are reserved
-	stageStarting              // its run_watts are charged, and it may need another attempt
+	stageUnconfirmed stage = iota // its run_watts are reserved, and may still be charged from before an outage
+	stagePending                  // its run_watts are reserved
+	stageStarting                 // its run_watts are charged, and it may need another attempt
 	stageFinished
 )
 
-// getStage counts an instance on a silent machine as pending: after a power cut the ledger still
-// shows it running, and it will have to start again.
+// isPending includes an instance on a silent machine: after a power cut the ledger still shows it
+// running, and it will have to start again.
+func (s stage) isPending() bool { return s <= stagePending }
+
 func (c condition) getStage() stage {
 	switch {
-	case !c.isConfirmed || c.phase == region.PhaseIdle:
+	case !c.isConfirmed:
+		return stageUnconfirmed
+	case c.phase == region.PhaseIdle:
 		return stagePending
 	case c.phase == region.PhaseStarting:
 		return stageStarting
@@ -48,14 +53,15 @@ type tightDomain struct {
 	isUnfinished *bitset.BitSet
 }
 
-// unit is the instances of one service within one tight domain.
+// unit is the instances of one step within one tight domain.
 type unit struct {
 	rank                          uint
 	steady, surge                 region.Milliwatts // of one instance; of one instance or group
 	pendingCount, unfinishedCount int32
+	unconfirmedCount              int32 // of the pending ones
 }
 
-// newReservations returns reservations in which every instance is pending.
+// newReservations returns reservations in which every instance has stageUnconfirmed.
 func newReservations(state *ledger.State) *reservations {
 	return (&reservations{state: state, demands: computeDemands(state.Plan())}).rebuild()
 }
@@ -68,6 +74,18 @@ func (r *reservations) rebuild() *reservations {
 }
 
 func (r *reservations) isBinding() bool { return r.sequence != nil }
+
+// isServingImpossible reports whether the budgets leave out over 1% of the instances.
+func (r *reservations) isServingImpossible() bool {
+	if !r.isBinding() || !r.isShort {
+		return false
+	}
+	leftOutCount := 0
+	for _, lost := range r.losses {
+		leftOutCount += lost.instanceCount
+	}
+	return 100*leftOutCount > len(r.rounds)
+}
 
 // isSplit reports whether the budgets can never hold all members of a group starting at once.
 func (r *reservations) isSplit(service region.ServiceID) bool {
@@ -85,7 +103,7 @@ func (r *reservations) move(id region.InstanceID, from, to stage) {
 	}
 	compiled := r.state.Plan()
 	placement := compiled.Instances[id]
-	pendingChange := countChange(from == stagePending, to == stagePending)
+	pendingChange := countChange(from.isPending(), to.isPending())
 	for _, domainID := range compiled.GetDomainPath(placement.Machine) {
 		domain := r.domains[domainID]
 		if domain == nil {
@@ -96,10 +114,11 @@ func (r *reservations) move(id region.InstanceID, from, to stage) {
 			domain.spare += getSteadyWatts(compiled.GetService(id)) * region.Milliwatts(pendingChange)
 			continue
 		}
-		rank := r.order.ranks[placement.Service]
+		rank := r.getRank(id, placement.Service)
 		index := sort.Search(len(domain.units), func(i int) bool { return domain.units[i].rank >= rank })
 		owner := &domain.units[index]
 		owner.pendingCount += pendingChange
+		owner.unconfirmedCount += countChange(from == stageUnconfirmed, to == stageUnconfirmed)
 		owner.unfinishedCount += countChange(from != stageFinished, to != stageFinished)
 		domain.isUnfinished.SetTo(uint(index), owner.unfinishedCount > 0)
 	}
@@ -117,16 +136,16 @@ func countChange(before, after bool) int32 {
 	}
 }
 
-// permits reports whether the steady draw of an instance leaves room for all that precedes it.
-func (r *reservations) permits(id region.InstanceID) bool {
+// respectsReservations reports whether the steady draw of an instance leaves room for all that precedes it.
+func (s *Scheduler) respectsReservations(id region.InstanceID) bool {
+	r := s.reservations
 	if !r.isBinding() {
 		return true
 	}
-	compiled := r.state.Plan()
-	placement, steady := compiled.Instances[id], getSteadyWatts(compiled.GetService(id))
-	for _, domainID := range compiled.GetDomainPath(placement.Machine) {
-		domain := r.domains[domainID]
-		if steady > 0 && domain != nil && !domain.permits(r.order.ranks[placement.Service], steady) {
+	placement, steady := s.plan.Instances[id], getSteadyWatts(s.plan.GetService(id))
+	for _, domain := range s.plan.GetDomainPath(placement.Machine) {
+		stuck := region.Milliwatts(s.shares.stuck[domain])
+		if steady > 0 && r.domains[domain] != nil && !r.permits(r.domains[domain], r.getRank(id, placement.Service), steady, stuck) {
 			return false
 		}
 	}
@@ -135,19 +154,32 @@ func (r *reservations) permits(id region.InstanceID) bool {
 
 // permits walks the sequence from its end. The surge of a unit can use the spare power and the
 // steady draw of what is pending after it, so the walk stops once that covers every surge.
-func (d *tightDomain) permits(rank uint, steady region.Milliwatts) bool {
-	available := d.spare
-	for end := uint(len(d.units)); end > 0 && available-steady < d.maxSurge; {
+//
+// In a shortage the later units take all power that is not kept from them. A pending unit then relies
+// neither on stuck, the surge of starts that may never finish, nor on the reservations of silent
+// machines, nor on those that precede rank, whose instances would have to wait instead.
+func (r *reservations) permits(d *tightDomain, rank uint, steady, stuck region.Milliwatts) bool {
+	available, uncertain := d.spare, stuck
+	for end := uint(len(d.units)); end > 0; {
+		if !r.isShort {
+			uncertain = 0
+		}
 		index, found := d.isUnfinished.PreviousSet(end - 1)
-		if !found {
+		if !found || available-uncertain-steady >= d.maxSurge {
 			break
 		}
 		// A unit that no longer fits, such as a restart in a full domain, gains nothing from a refusal.
 		earlier := &d.units[index]
-		if slack := available - earlier.surge; earlier.rank < rank && slack >= 0 && slack < steady {
+		slack := available - earlier.surge
+		if earlier.rank < rank && slack >= 0 && (slack < steady || earlier.pendingCount > 0 && slack-uncertain < steady) {
 			return false
 		}
 		available += earlier.steady * region.Milliwatts(earlier.pendingCount)
+		if earlier.rank < rank {
+			uncertain += earlier.steady * region.Milliwatts(earlier.pendingCount)
+		} else {
+			uncertain += earlier.steady * region.Milliwatts(earlier.unconfirmedCount)
+		}
 		end = index
 	}
 	return true

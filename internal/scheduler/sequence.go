@@ -3,6 +3,7 @@ package scheduler
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"github.com/bits-and-blooms/bitset"
 
@@ -15,14 +16,30 @@ import (
 // priorityCount is the number of priorities, which count from 0.
 const priorityCount = 5
 
-// sequence is an order of services in which each included instance, or group, fits its budgets
+// sequence is an order of steps in which each included instance, or group, fits its budgets
 // beside the steady draw of all before it.
 type sequence struct {
-	order         order
-	included      *bitset.BitSet // by instance
-	splitGroups   *bitset.BitSet // by service
-	domains       []*tightDomain // nil where every order fits
-	leftOutCounts [priorityCount]int
+	ranks       [][roundCount]uint // by service
+	rounds      []round            // by included instance
+	included    *bitset.BitSet     // by instance
+	splitGroups *bitset.BitSet     // by service
+	domains     []*tightDomain     // nil where every order fits
+	losses      [priorityCount]loss
+	isShort     bool // a budget has left an instance out
+}
+
+func (s *sequence) getRank(id region.InstanceID, service region.ServiceID) uint {
+	return s.ranks[service][s.rounds[id]]
+}
+
+// loss is what a sequence leaves out of one priority.
+type loss struct{ unservedCount, instanceCount int }
+
+// compareLosses prefers higher priorities, and within one, services at min_ready to instances.
+func compareLosses(a, b *sequence) int {
+	return slices.CompareFunc(a.losses[:], b.losses[:], func(x, y loss) int {
+		return cmp.Or(x.unservedCount-y.unservedCount, x.instanceCount-y.instanceCount)
+	})
 }
 
 // getSteadyWatts returns what an instance draws for good once it is ready.
@@ -85,7 +102,7 @@ func computeDemands(compiled *plan.Plan) []region.Milliwatts {
 }
 
 // findSequence returns nil if every order fits. Otherwise it puts large surges first, which fits
-// the most, unless putting high priorities first leaves out fewer instances of high priority.
+// the most, unless another order has smaller losses.
 func findSequence(state *ledger.State, demands []region.Milliwatts) *sequence {
 	compiled := state.Plan()
 	capacities := map[region.DomainID]region.Milliwatts{}
@@ -103,27 +120,34 @@ func findSequence(state *ledger.State, demands []region.Milliwatts) *sequence {
 		return getSurgeWatts(&compiled.Services[id]) * region.Milliwatts(getGroupSize(&compiled.Services[id]))
 	}
 	slices.SortStableFunc(services, func(a, b region.ServiceID) int { return cmp.Compare(getGroupSurge(b), getGroupSurge(a)) })
-	best := buildSequence(state, capacities, insertDependencies(compiled, services, true))
-	tryOrder := func() {
-		if best.leftOutCounts == [priorityCount]int{} {
-			return
-		}
-		other := buildSequence(state, capacities, insertDependencies(compiled, services, false))
-		if slices.Compare(other.leftOutCounts[:], best.leftOutCounts[:]) < 0 {
-			best = other
-		}
+	first := buildSequence(state, capacities, listWholeSteps(insertDependencies(compiled, services, true)))
+	if first.losses == [priorityCount]loss{} {
+		return first
 	}
-	tryOrder()
-	sortByPriority(compiled, services)
-	tryOrder()
-	return best
+
+	prioritize := func(unsorted []region.ServiceID) []region.ServiceID {
+		return insertDependencies(compiled, sortByPriority(compiled, slices.Clone(unsorted)), false)
+	}
+	alternatives := [][]step{
+		listWholeSteps(insertDependencies(compiled, services, false)),
+		listWholeSteps(prioritize(services)),
+		listRoundSteps(compiled, prioritize(services)),
+		listRoundSteps(compiled, prioritize(sortByMinReadyWatts(compiled, services))),
+	}
+	sequences := make([]*sequence, len(alternatives))
+	var builders sync.WaitGroup // grants pause for a rebuild
+	for index, steps := range alternatives {
+		builders.Go(func() { sequences[index] = buildSequence(state, capacities, steps) })
+	}
+	builders.Wait()
+	return slices.MinFunc(slices.Insert(sequences, 0, first), compareLosses)
 }
 
 // FindFeasibleInstances returns the instances that run at the end of a recovery in which nothing fails.
 func FindFeasibleInstances(state *ledger.State) *bitset.BitSet {
 	found := newReservations(state).sequence
 	if found == nil {
-		found = buildSequence(state, nil, state.Plan().Order)
+		found = buildSequence(state, nil, listWholeSteps(state.Plan().Order))
 	}
 	return found.included
 }

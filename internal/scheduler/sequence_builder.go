@@ -1,8 +1,6 @@
 package scheduler
 
 import (
-	"slices"
-
 	"github.com/bits-and-blooms/bitset"
 
 	"lumen/internal/ledger"
@@ -10,15 +8,15 @@ import (
 	"lumen/internal/region"
 )
 
-// sequenceBuilder appends services to a sequence, with as many instances as still fit.
+// sequenceBuilder appends steps to a sequence, with as many instances as still fit.
 type sequenceBuilder struct {
 	*sequence
-	plan       *plan.Plan
-	services   []region.ServiceID
-	isFenced   []bool // by machine: it is attested to be off, so nothing is reserved for it
-	canBeReady []bool // by service: min_ready instances are included
+	plan           *plan.Plan
+	rankCount      uint
+	isFenced       []bool // by machine: it is attested to be off, so nothing is reserved for it
+	includedCounts []int  // by service
 
-	// The selection for the present service.
+	// The selection for the present step.
 	selected       []region.InstanceID
 	groupCount     int // how many of them fit while starting at once
 	counts         []selectionCount
@@ -27,17 +25,19 @@ type sequenceBuilder struct {
 
 type selectionCount struct{ total, concurrent region.Milliwatts }
 
-func buildSequence(state *ledger.State, capacities map[region.DomainID]region.Milliwatts, services []region.ServiceID) *sequence {
+func buildSequence(state *ledger.State, capacities map[region.DomainID]region.Milliwatts, steps []step) *sequence {
 	compiled := state.Plan()
 	b := &sequenceBuilder{
 		sequence: &sequence{
+			ranks:       make([][roundCount]uint, len(compiled.Services)),
+			rounds:      make([]round, len(compiled.Instances)),
 			included:    bitset.New(uint(len(compiled.Instances))),
 			splitGroups: bitset.New(uint(len(compiled.Services))),
 			domains:     make([]*tightDomain, len(compiled.Domains)),
 		},
-		plan:       compiled,
-		canBeReady: make([]bool, len(compiled.Services)),
-		counts:     make([]selectionCount, len(compiled.Domains)),
+		plan:           compiled,
+		includedCounts: make([]int, len(compiled.Services)),
+		counts:         make([]selectionCount, len(compiled.Domains)),
 	}
 	for id := range region.MachineID(len(compiled.Machines)) {
 		b.isFenced = append(b.isFenced, state.GetMachine(id).IsFenced)
@@ -47,27 +47,30 @@ func buildSequence(state *ledger.State, capacities map[region.DomainID]region.Mi
 	}
 
 	// A service that cannot reach min_ready gets only the power that the others leave.
-	var partial []region.ServiceID
-	for _, id := range services {
-		if b.selectInstances(id); len(b.selected) >= compiled.Services[id].MinReady {
-			b.canBeReady[id] = true
-			b.appendSelection(id)
-		} else if b.hasLocalDependents(id) {
-			b.appendSelection(id)
-		} else {
-			partial = append(partial, id)
+	var partial []step
+	for _, next := range steps {
+		b.selectInstances(next)
+		if b.includedCounts[next.service]+len(b.selected) >= compiled.Services[next.service].MinReady || hasLocalDependents(compiled, next.service) {
+			b.appendSelection(next)
+		} else if next.round == wholeRound {
+			partial = append(partial, next)
 		}
 	}
-	for _, id := range partial {
-		b.selectInstances(id)
-		b.appendSelection(id)
+	for _, next := range partial {
+		b.selectInstances(next)
+		b.appendSelection(next)
 	}
-	b.order = newOrder(compiled, b.services)
+	for _, id := range compiled.Order {
+		lost := &b.losses[compiled.Services[id].EffectivePriority]
+		if lost.instanceCount += len(compiled.Services[id].Instances) - b.includedCounts[id]; !b.canBeReady(id) {
+			lost.unservedCount++
+		}
+	}
 	return b.sequence
 }
 
-func (b *sequenceBuilder) hasLocalDependents(id region.ServiceID) bool {
-	return slices.ContainsFunc(b.plan.Services[id].Dependents, func(edge plan.EdgeID) bool { return b.plan.Edges[edge].MachineScope })
+func (b *sequenceBuilder) canBeReady(id region.ServiceID) bool {
+	return b.includedCounts[id] >= b.plan.Services[id].MinReady
 }
 
 func (b *sequenceBuilder) clearSelection() {
@@ -77,35 +80,44 @@ func (b *sequenceBuilder) clearSelection() {
 	b.selected, b.touchedDomains, b.groupCount = b.selected[:0], b.touchedDomains[:0], 0
 }
 
-func (b *sequenceBuilder) selectInstances(id region.ServiceID) {
+func (b *sequenceBuilder) selectInstances(next step) {
 	b.clearSelection()
-	service := &b.plan.Services[id]
+	service, limit := &b.plan.Services[next.service], next.computeInstanceLimit(b.plan)-b.includedCounts[next.service]
 	var localEdges []plan.Edge
 	for _, edgeID := range service.Dependencies {
 		switch edge := b.plan.Edges[edgeID]; {
 		case edge.Soft:
 		case edge.MachineScope:
 			localEdges = append(localEdges, edge)
-		case !b.canBeReady[edge.To]:
+		case !b.canBeReady(edge.To):
 			return
 		}
 	}
 
+	groupSize := getGroupSize(service)
+	if b.includedCounts[next.service] > 0 {
+		groupSize = 0
+	}
 	var singles []region.InstanceID
 	for _, instance := range service.Instances {
 		switch {
+		case b.included.Test(uint(instance)):
 		case b.isFenced[b.plan.Instances[instance].Machine] || !b.includesLocalDependencies(instance, localEdges):
-		case b.groupCount < getGroupSize(service) && b.trySelect(instance, true):
+		case b.groupCount < min(groupSize, limit) && b.trySelect(instance, true):
 			b.groupCount++
 		default:
 			singles = append(singles, instance)
 		}
 	}
-	if b.groupCount < min(getGroupSize(service), service.MinReady) {
+	if b.groupCount < min(groupSize, service.MinReady) {
+		b.isShort = b.isShort || len(singles) > 0
 		b.clearSelection()
 		return
 	}
 	for _, instance := range singles {
+		if len(b.selected) >= limit {
+			return
+		}
 		b.trySelect(instance, false)
 	}
 }
@@ -134,6 +146,7 @@ func (b *sequenceBuilder) trySelect(id region.InstanceID, withGroup bool) bool {
 		count := increment(b.counts[domain])
 		peak := count.total*getSteadyWatts(service) + count.concurrent*getSurgeWatts(service)
 		if b.domains[domain] != nil && peak > b.domains[domain].spare {
+			b.isShort = b.isShort || !withGroup
 			return false
 		}
 	}
@@ -147,19 +160,20 @@ func (b *sequenceBuilder) trySelect(id region.InstanceID, withGroup bool) bool {
 	return true
 }
 
-func (b *sequenceBuilder) appendSelection(id region.ServiceID) {
-	service := &b.plan.Services[id]
+func (b *sequenceBuilder) appendSelection(next step) {
+	service := &b.plan.Services[next.service]
 	for _, domainID := range b.touchedDomains {
 		domain, count := b.domains[domainID], b.counts[domainID]
 		if domain == nil {
 			continue
 		}
 		added := unit{
-			rank:            uint(len(b.services)),
-			steady:          getSteadyWatts(service),
-			surge:           getSurgeWatts(service) * count.concurrent,
-			pendingCount:    int32(count.total),
-			unfinishedCount: int32(count.total),
+			rank:             b.rankCount,
+			steady:           getSteadyWatts(service),
+			surge:            getSurgeWatts(service) * count.concurrent,
+			pendingCount:     int32(count.total),
+			unfinishedCount:  int32(count.total),
+			unconfirmedCount: int32(count.total),
 		}
 		domain.isUnfinished.Set(uint(len(domain.units)))
 		domain.units = append(domain.units, added)
@@ -168,8 +182,12 @@ func (b *sequenceBuilder) appendSelection(id region.ServiceID) {
 	}
 	for _, instance := range b.selected {
 		b.included.Set(uint(instance))
+		b.rounds[instance] = next.round
 	}
-	b.splitGroups.SetTo(uint(id), b.groupCount < getGroupSize(service))
-	b.leftOutCounts[service.EffectivePriority] += len(service.Instances) - len(b.selected)
-	b.services = append(b.services, id)
+	if b.includedCounts[next.service] == 0 {
+		b.splitGroups.SetTo(uint(next.service), b.groupCount < getGroupSize(service))
+	}
+	b.includedCounts[next.service] += len(b.selected)
+	b.ranks[next.service][next.round] = b.rankCount
+	b.rankCount++
 }

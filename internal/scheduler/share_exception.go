@@ -36,7 +36,7 @@ func (s *Scheduler) chooseBeyondShare(now clock.Instant) {
 	for _, id := range exceptions.instances {
 		service, tracked := s.plan.Instances[id].Service, &s.instances[id]
 		isAllowed := s.mayExceedShare(service) && s.services[service].isGateOpen && !tracked.isProposed && tracked.backoffGeneration == 0 &&
-			!s.IsLeftOut(id) && s.state.CheckStart(id).Reason == ledger.ReasonNone && s.reservations.permits(id)
+			!s.IsLeftOut(id) && s.state.CheckStart(id).Reason == ledger.ReasonNone && s.respectsReservations(id)
 		for needed := range s.shares.listClaims(id, startingCondition) {
 			isAllowed = isAllowed && (!isNeeded.Test(uint(needed.resource)) || !s.shares.isExceeded(s.plan.Instances[id], needed, true))
 		}
@@ -68,7 +68,7 @@ func (s *Scheduler) findNeededResources() *bitset.BitSet {
 		for _, instance := range service.Instances {
 			// A dead machine must not count for ever against a service that is ready without it.
 			tracked := &s.instances[instance]
-			if tracked.getStage() == stagePending && (tracked.isConfirmed || !isReady) && !s.IsLeftOut(instance) {
+			if tracked.getStage().isPending() && (tracked.isConfirmed || !isReady) && !s.IsLeftOut(instance) {
 				for needed := range s.shares.listClaims(instance, startingCondition) {
 					isNeeded.Set(uint(needed.resource))
 				}

@@ -130,7 +130,7 @@ func (s *Scheduler) tryInstance(id region.InstanceID) {
 	switch {
 	case exceeded == machineResource:
 		s.deferInstance(id)
-	case exceeded != noResource || !s.reservations.permits(id):
+	case exceeded != noResource || !s.respectsReservations(id):
 		s.deferCell(id)
 	case rejection.Reason == ledger.ReasonNone:
 		s.chooseInstance(id)
