@@ -61,8 +61,26 @@ func (t *Tracker) IsComplete() bool {
 	return true
 }
 
-// ListUnobstructed returns the instances that keep IsComplete from holding.
-func (t *Tracker) ListUnobstructed() (instances []region.InstanceID) {
+// PermanentHolds lists instances whose capacity only an operator can release, which their events do not show.
+type PermanentHolds struct {
+	Starting []region.InstanceID // they hold what a hung start holds
+	Charged  []region.InstanceID // they hold run_watts without a process
+}
+
+func (t *Tracker) addHolds(holds PermanentHolds, change int) {
+	for _, id := range holds.Starting {
+		t.addHungStart(id, change)
+	}
+	for _, id := range holds.Charged {
+		steady := getPowerDemand(&t.layout.Services[t.layout.ServiceOf[id]]).steady
+		t.addSteadyDraw(t.layout.MachineOf[id], region.Milliwatts(change)*region.Milliwatts(steady))
+	}
+}
+
+// ListUnobstructed returns the startable instances that are not ready, and can become so beside holds.
+func (t *Tracker) ListUnobstructed(holds PermanentHolds) (instances []region.InstanceID) {
+	t.addHolds(holds, +1)
+	defer t.addHolds(holds, -1)
 	for service := range region.ServiceID(len(t.services)) {
 		for id, found := range t.listObstacles(service) {
 			if found.kind == obstacleNone {

@@ -25,11 +25,10 @@ func (t *Tracker) computeDraws() []region.Milliwatts {
 	return draws
 }
 
-// describePowerShortage returns "" if the instance has a process, or its start fits above draws.
+// describePowerShortage returns "" if the instance has a process, or its start, with its group, fits above draws.
 func (t *Tracker) describePowerShortage(id region.InstanceID, draws []region.Milliwatts, waitingMembers map[region.DomainID]region.InstanceID) string {
-	startWatts := t.layout.Services[t.layout.ServiceOf[id]].StartWatts
 	for _, domain := range t.layout.Ancestors[t.layout.MachineOf[id]] {
-		if !t.instances[id].live && draws[domain]+startWatts > t.budgets[domain] {
+		if !t.instances[id].live && draws[domain]+t.sumStartWatts(id, domain) > t.budgets[domain] {
 			cause := fmt.Sprintf("start_watts does not fit domain %s, which with its unfinished starts draws %s of budget_watts %s",
 				t.layout.Domains[domain].Name, draws[domain], t.budgets[domain])
 			if member, found := waitingMembers[domain]; found && t.layout.ServiceOf[member] != t.layout.ServiceOf[id] {

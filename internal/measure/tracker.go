@@ -254,12 +254,7 @@ func (t *Tracker) setState(id region.InstanceID, serviceID region.ServiceID, mac
 	*state = next
 	t.progress.InstancesStarting += startingChange
 	if startingChange != 0 && service.StartTimeout == 0 && !t.analysis.Startable[id] && t.getStart(id).Duration == never {
-		t.addSteadyDraw(machine, region.Milliwatts(startingChange)*service.StartWatts)
-		t.machines[machine].hungCount += startingChange
-		counts.hungCount += startingChange
-		for _, limiter := range t.layout.Limiters[serviceID] {
-			t.services[limiter].hungDependentCount += startingChange
-		}
+		t.addHungStart(id, startingChange)
 	}
 	if readyChange == 0 {
 		return
@@ -278,6 +273,17 @@ func (t *Tracker) setState(id region.InstanceID, serviceID region.ServiceID, mac
 	t.progress.ServicesReady += serviceChange
 	t.addPendingService(serviceID, -serviceChange)
 	t.updateConditions()
+}
+
+// addHungStart counts (change 1) or discounts (change -1) what a start that never ends holds.
+func (t *Tracker) addHungStart(id region.InstanceID, change int) {
+	service, machine := t.layout.ServiceOf[id], t.layout.MachineOf[id]
+	t.addSteadyDraw(machine, region.Milliwatts(change)*t.layout.Services[service].StartWatts)
+	t.machines[machine].hungCount += change
+	t.services[service].hungCount += change
+	for _, limiter := range t.layout.Limiters[service] {
+		t.services[limiter].hungDependentCount += change
+	}
 }
 
 func (t *Tracker) getStart(id region.InstanceID) scenario.Start {

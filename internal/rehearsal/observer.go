@@ -147,8 +147,10 @@ func (o *Observer) GetVerdict() verify.Report {
 // when this holds after its faults have been played. Call it between faults, not between the events of one.
 func (o *Observer) IsComplete() bool { return o.tracker.IsComplete() }
 
-// ListUnobstructed returns the instances that keep IsComplete from holding. It visits every instance.
-func (o *Observer) ListUnobstructed() []region.InstanceID { return o.tracker.ListUnobstructed() }
+// ListUnobstructed returns the instances that can still become ready beside holds. It visits every instance.
+func (o *Observer) ListUnobstructed(holds measure.PermanentHolds) []region.InstanceID {
+	return o.tracker.ListUnobstructed(holds)
+}
 
 // GetStallDeadline returns the time at which to end a run that is still incomplete. Progress moves it.
 // Its cost is linear in machines and services.

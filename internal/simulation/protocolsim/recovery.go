@@ -60,8 +60,8 @@ func (s *simulation) findUnconvergedPart() string {
 			}
 		}
 	}
-	for _, id := range s.observer.ListUnobstructed() {
-		if !s.exceedsUnprovenShare(id) && !s.timesOutWithoutQuorum(id) && !s.lostGroupBudget(id) && !s.beganUnderEarlierPlan(id) {
+	for _, id := range s.observer.ListUnobstructed(s.listPermanentHolds()) {
+		if !s.exceedsUnprovenShare(id) && !s.timesOutWithoutQuorum(id) && !s.lostGroupBudget(id) {
 			return s.plan.FormatInstance(id) + " can start and is not ready"
 		}
 	}
@@ -134,7 +134,7 @@ func (s *simulation) exceedsUnprovenShare(id region.InstanceID) bool {
 	exceedsShare := func(capacity int, getClaim func(other plan.Instance) int) bool {
 		held := 0
 		for otherID, other := range s.plan.Instances {
-			if !s.isHung(region.InstanceID(otherID)) {
+			if !s.isHung(region.InstanceID(otherID)) && !s.awaitsImpossibleQuorum(region.InstanceID(otherID)) {
 				continue
 			}
 			if other.Service == placement.Service {

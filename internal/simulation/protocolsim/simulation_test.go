@@ -102,10 +102,14 @@ func requireCoverage(t *testing.T, first uint64, counts map[string]int) {
 
 func TestSeedsThatFoundBugs(t *testing.T) {
 	for name, seed := range map[string]uint64{
-		"retry parked behind a group's hold on max_starts": 571,
-		"group holds the capacity of its own dependency":   7801,
-		"group holds the capacity of a local dependency":   10170,
-		"group above a machine's max_starts holds power":   2000291,
+		"retry parked behind a group's hold on max_starts":   571,
+		"group holds the capacity of its own dependency":     7801,
+		"group holds the capacity of a local dependency":     10170,
+		"group above a machine's max_starts holds power":     2000291,
+		"dark machine is charged after a handover":           1001421,
+		"member without a quorum holds power":                2000654,
+		"member without a quorum holds max_starts":           2001811,
+		"member without a quorum holds a dependency's limit": 2001293,
 	} {
 		if failure := Run(seed, nil).Failure; failure != nil {
 			t.Errorf("%s: seed %d failed: %v", name, seed, failure)
