@@ -50,6 +50,8 @@ func (c *Core) describeWait() string {
 		return "waiting for a leader to send a snapshot, because this node has no log: " + describeEmptyLog(c.damage)
 	case c.log.getApplied().isRemoved(c.id):
 		return "this node was removed from the cluster"
+	case c.raftStatus.Lead == 0 && c.lastContact.term != 0 && c.now.Sub(c.lastContact.time) < 3*minElectionTimeout:
+		return "waiting for an election" // followers hear each other only in campaigns
 	case c.raftStatus.Lead == 0 || c.leadership != nil && c.leadership.ticksSinceWideRound > electionTicks:
 		return c.describeMissingQuorum()
 	}

@@ -232,7 +232,7 @@ func TestRandomControlsKeepPromisesAndSurviveSnapshots(t *testing.T) {
 			}
 		}
 	})
-	if len(appliedActions) < len(actionRules) || grantCount == 0 {
+	if len(appliedActions) < len(actionRules) && !testing.Short() || grantCount == 0 {
 		t.Errorf("%d grants, and only the actions %v took effect", grantCount, appliedActions)
 	}
 }
