@@ -91,6 +91,15 @@ func (c *Coordinator) CanVouch(now clock.Instant) bool {
 	return c.IsLeading() && !c.liveness.isAwaitingMachines(now)
 }
 
+// SetLag takes how far the leader's own stalls or overload may have delayed heartbeats. Suspensions wait that much longer.
+func (c *Coordinator) SetLag(lag time.Duration) { c.liveness.setLag(lag) }
+
+// LimitProofTime returns the time that a quorum read of readTime proves. No proof passes the timeout of
+// a machine that is still confirmed, so a late suspension ages all views, and keeps no dead machine in answers (P5).
+func (c *Coordinator) LimitProofTime(readTime clock.Instant) clock.Instant {
+	return min(readTime, c.liveness.expiryTime)
+}
+
 // ReceiveRegistration queues a registration. It keeps a reference to the inventory.
 func (c *Coordinator) ReceiveRegistration(registration *ledger.Registration) {
 	if c.IsLeading() && c.state.AcceptsRegistration(registration) {
@@ -169,7 +178,7 @@ func (c *Coordinator) ProposeBatch(now clock.Instant) *ledger.Batch {
 		c.inbox.fillBatch(&batch, c.state)
 		c.liveness.fillBatch(now, &batch)
 		// Agents would return the grants of a wave that precedes the activation.
-		if c.planChange.fillBatch(now, &batch, c.state); batch.PlanActivation == nil {
+		if c.planChange.fillBatch(now, &batch, c.state); batch.PlanActivation == nil && !c.liveness.hasDeferred {
 			c.scheduler.FillBatch(now, &batch)
 		}
 		batch.Controls, c.controls = c.controls, nil
@@ -188,6 +197,9 @@ func (c *Coordinator) ProposeBatch(now clock.Instant) *ledger.Batch {
 func (c *Coordinator) GetDeadline() clock.Instant {
 	if !c.IsLeading() || c.isInFlight {
 		return clock.Never
+	}
+	if c.liveness.hasDeferred {
+		return c.liveness.getDeadline()
 	}
 	return min(c.liveness.getDeadline(), c.scheduler.GetDeadline(), c.getArmTime(), c.planChange.getDeadline())
 }

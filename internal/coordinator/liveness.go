@@ -17,14 +17,18 @@ const (
 	// A sweep that no timeout is due for, as for the watermark, waits longer in a large region.
 	pollIntervalPerMachine = 5 * time.Microsecond
 	maxPollInterval        = 200 * time.Millisecond
+	// maxBatchSuspensions lets the leader read heartbeats between the entries of a mass suspension.
+	maxBatchSuspensions = maxBatchStates / statesPerMachine
 )
 
 // machineLiveness is what this node has seen of one machine.
 type machineLiveness struct {
 	// since is the last contact with a confirmed machine, or the suspension of any other.
-	since      clock.Instant
-	heardIndex region.LedgerIndex
-	isAwaited  bool // suspended by this term's cold start, and not confirmed since
+	since        clock.Instant
+	contactTime  clock.Instant // also while it is suspended
+	heardIndex   region.LedgerIndex
+	isConfirming bool // in the batch in flight
+	isAwaited    bool // suspended by this term's cold start, and not confirmed since
 }
 
 // liveness proposes confirmations, suspensions and the watermark.
@@ -35,11 +39,17 @@ type liveness struct {
 	confirmations machineQueue[ledger.Confirmation]
 
 	lastSweep, nextSweep clock.Instant
+	// expiryTime is a lower bound on the timeout of every confirmed machine.
+	expiryTime clock.Instant
+	lag        time.Duration
+	// hasDeferred says that the last sweep left a machine confirmed past its timeout. No wave may rest on it.
+	hasDeferred bool
 
 	// A heartbeat counts as contact only if its view has reached minViewIndex, which is at least
 	// one timeout old. A machine that can send and not receive would else hold the watermark back.
 	minViewIndex, sampledIndex region.LedgerIndex
 	sampleTime                 clock.Instant
+	peakLag                    time.Duration // since sampleTime
 
 	termStartTime clock.Instant
 	awaitedCount  int
@@ -50,6 +60,7 @@ func newLiveness(now clock.Instant, state *ledger.State, timeout time.Duration) 
 	l := &liveness{
 		state:         state,
 		timeout:       timeout,
+		expiryTime:    now.Add(timeout),
 		machines:      make([]machineLiveness, machineCount),
 		confirmations: newMachineQueue[ledger.Confirmation](machineCount),
 	}
@@ -59,9 +70,15 @@ func newLiveness(now clock.Instant, state *ledger.State, timeout time.Duration) 
 	return l
 }
 
+func (l *liveness) setLag(lag time.Duration) { l.lag, l.peakLag = lag, max(l.peakLag, lag) }
+
 func (l *liveness) noteContact(contactTime clock.Instant, machine region.MachineID, viewIndex region.LedgerIndex) {
-	if viewIndex >= l.minViewIndex && l.state.GetMachine(machine).Status.IsConfirmed() {
-		l.machines[machine].since = max(l.machines[machine].since, contactTime)
+	if viewIndex < l.minViewIndex {
+		return
+	}
+	seen := &l.machines[machine]
+	if seen.contactTime = max(seen.contactTime, contactTime); l.state.ReadySet().IsConfirmed(machine) {
+		seen.since = max(seen.since, contactTime)
 	}
 }
 
@@ -83,12 +100,15 @@ func (l *liveness) observe(now clock.Instant, changes *ledger.Changes) {
 		l.minViewIndex, l.sampledIndex, l.sampleTime = l.state.Index(), l.state.Index(), now
 		l.termStartTime, l.awaitedCount, l.nextSweep = now, 0, now
 		for id := range l.machines {
-			l.machines[id].isAwaited = false
+			l.machines[id].isAwaited, l.machines[id].isConfirming = false, false
 		}
 	}
 	for _, machine := range changes.Statuses {
 		seen := &l.machines[machine]
-		seen.since = now
+		if seen.since = now; seen.isConfirming {
+			seen.since, seen.isConfirming = seen.contactTime, false
+			l.expiryTime = min(l.expiryTime, seen.since.Add(l.timeout))
+		}
 		switch isConfirmed := l.state.GetMachine(machine).Status.IsConfirmed(); {
 		case changes.TermStarted && !isConfirmed:
 			seen.isAwaited = true
@@ -109,15 +129,19 @@ func (l *liveness) getDeadline() clock.Instant { return l.nextSweep }
 
 func (l *liveness) fillBatch(now clock.Instant, batch *ledger.Batch) {
 	if now >= l.nextSweep {
-		if now.Sub(l.sampleTime) >= l.timeout {
-			l.minViewIndex, l.sampledIndex, l.sampleTime = l.sampledIndex, l.state.Index(), now
+		// The lag delays an index on its way to a machine, and again on its way back.
+		if now.Sub(l.sampleTime) >= l.timeout+l.peakLag+min(l.peakLag, l.timeout) {
+			l.minViewIndex, l.sampledIndex, l.sampleTime, l.peakLag = l.sampledIndex, l.state.Index(), now, l.lag
 		}
 		l.lastSweep = now
 		l.nextSweep = max(l.sweepMachines(now, batch), now.Add(minSweepInterval))
+		if len(batch.Suspensions) == maxBatchSuspensions {
+			l.nextSweep = now
+		}
 	}
 	l.confirmations.drain(func(confirmation *ledger.Confirmation) int {
-		if l.state.AcceptsConfirmation(*confirmation) {
-			batch.Confirmations = append(batch.Confirmations, *confirmation)
+		if seen := &l.machines[confirmation.Machine]; now.Sub(seen.contactTime) < l.timeout && l.state.AcceptsConfirmation(*confirmation) {
+			batch.Confirmations, seen.isConfirming = append(batch.Confirmations, *confirmation), true
 		}
 		return statesPerMachine
 	})
@@ -127,6 +151,7 @@ func (l *liveness) fillBatch(now clock.Instant, batch *ledger.Batch) {
 // machine. It returns when the next sweep is needed.
 func (l *liveness) sweepMachines(now clock.Instant, batch *ledger.Batch) clock.Instant {
 	next := now.Add(l.timeout)
+	l.expiryTime, l.hasDeferred = next, false
 	allHeardIndex, oldestWaitingBoot := l.state.Index(), region.LedgerIndex(0)
 	for i := range l.machines {
 		id, seen := region.MachineID(i), &l.machines[i]
@@ -134,11 +159,15 @@ func (l *liveness) sweepMachines(now clock.Instant, batch *ledger.Batch) clock.I
 		if l.confirmations.isQueued[id] {
 			allHeardIndex = min(allHeardIndex, seen.heardIndex)
 		}
+		expiryTime := seen.since.Add(l.timeout)
+		if machine.Status.IsConfirmed() {
+			l.expiryTime = min(l.expiryTime, expiryTime)
+		}
 		switch {
-		case machine.Status.IsConfirmed() && now.Sub(seen.since) >= l.timeout:
+		case machine.Status.IsConfirmed() && now >= expiryTime.Add(l.lag) && len(batch.Suspensions) < maxBatchSuspensions:
 			batch.Suspensions = append(batch.Suspensions, id)
 		case machine.Status.IsConfirmed():
-			next = min(next, seen.since.Add(l.timeout))
+			next, l.hasDeferred = min(next, expiryTime), l.hasDeferred || now >= expiryTime
 			allHeardIndex = min(allHeardIndex, seen.heardIndex)
 			if machine.BootIndex > l.state.Watermark() && (oldestWaitingBoot == 0 || machine.BootIndex < oldestWaitingBoot) {
 				oldestWaitingBoot = machine.BootIndex

@@ -22,6 +22,8 @@ const (
 	maxAgentStreams = 8192
 	// A proof that follows one older than renewalAge is pushed, since subscribers may be waiting.
 	renewalAge = 2 * time.Second
+	// A delta counts as lost if a relay's request from minResendTimeout later still lacks it. The timeout doubles with each loss.
+	minResendTimeout = 500 * time.Millisecond
 )
 
 // ErrOverloaded refuses a stream beyond maxAgentStreams.
@@ -59,12 +61,17 @@ type Subscriber struct {
 	awaitedIndex         region.LedgerIndex // of the latest update that asked for an acknowledgement
 	needsReply, isQueued bool
 	resendTime           clock.Instant // before which the whole ready set is not sent again
+	// sentIndex is that of the latest delta, which left at sentTime. resendCount counts its unacknowledged predecessors.
+	sentIndex   region.LedgerIndex
+	sentTime    clock.Instant
+	resendCount int
 
 	unsentAcknowledgements []protocol.Acknowledgement
 
 	// clockOffset is the least difference between a request's arrival and its send time.
 	clockOffset time.Duration
 	arrivalTime clock.Instant
+	delay       time.Duration // how much longer than the fastest request the latest one took
 }
 
 // NewSubscriber returns the end of a stream from machine. It joins a publisher with its first
@@ -75,17 +82,6 @@ func NewSubscriber(machine region.MachineID, send func(*protocol.Update)) *Subsc
 
 // Machine returns the machine that the subscriber's certificate names.
 func (s *Subscriber) Machine() region.MachineID { return s.machine }
-
-// measureDelay returns how much longer than the stream's fastest request this one has taken.
-func (s *Subscriber) measureDelay(now clock.Instant, probe protocol.Probe) time.Duration {
-	const driftDivisor = 1000 // two clocks differ in rate by at most 1,000 ppm
-	offset := now.Sub(probe.SendTime)
-	if s.clockOffset += now.Sub(s.arrivalTime) / driftDivisor; probe.Nonce != s.probe.Nonce || offset < s.clockOffset {
-		s.clockOffset = offset
-	}
-	s.arrivalTime = now
-	return offset - s.clockOffset
-}
 
 // Publisher sends each subscriber what changed after the index that it acknowledged. Changed
 // assignments are pushed, one update in flight, so a slow subscriber gets fewer and larger updates.
@@ -198,13 +194,13 @@ func (p *Publisher) Receive(now clock.Instant, subscriber *Subscriber, request *
 		}
 	}
 	// A heartbeat that sat in a buffer through a pause must not make a dead machine seem alive.
-	delay := subscriber.measureDelay(now, request.Probe)
+	subscriber.measureDelay(now, request.Probe)
 	for i := range request.Heartbeats {
-		request.Heartbeats[i].Age += delay
+		request.Heartbeats[i].Age += subscriber.delay
 	}
 	known := subscriber.interest.Followed
 	if request.Probe.Nonce != subscriber.probe.Nonce {
-		known, subscriber.needsReply = nil, true
+		known, subscriber.needsReply, subscriber.sentIndex = nil, true, 0
 	} else if request.Probe.SendTime < subscriber.probe.SendTime {
 		return nil
 	}
@@ -261,7 +257,23 @@ func (p *Publisher) isDue(now clock.Instant, subscriber *Subscriber) bool {
 		return false
 	}
 	isBehind, isInFlight := subscriber.interest.Index < subscriber.assignmentIndex, subscriber.interest.Index < subscriber.awaitedIndex
-	return subscriber.machines != nil && (subscriber.needsReply || p.source != nil && isBehind && !isInFlight)
+	needsReply := subscriber.needsReply && (p.source == nil || !subscriber.isDeltaInTransit(p.Plan().Revision))
+	return subscriber.machines != nil && (needsReply || p.source != nil && isBehind && !isInFlight)
+}
+
+// isDeltaInTransit reports whether a relay's latest request has probably crossed the last delta. A reply
+// would repeat that delta and its assignments, and so make a late relay later.
+func (s *Subscriber) isDeltaInTransit(active plan.Revision) bool {
+	const maxResendDoublings = 3
+	lossTime := s.sentTime.Add(minResendTimeout << min(s.resendCount, maxResendDoublings))
+	return s.isRelay && s.interest.Plan == active && s.interest.Index < s.sentIndex && s.arrivalTime.Add(-s.delay) < lossTime
+}
+
+func (s *Subscriber) noteDelta(now clock.Instant, delta *readyset.Delta) {
+	if s.resendCount++; delta.FromIndex >= s.sentIndex {
+		s.resendCount = 0
+	}
+	s.sentIndex, s.sentTime = delta.Index, now
 }
 
 func (p *Publisher) buildUpdate(now clock.Instant, subscriber *Subscriber) *protocol.Update {
@@ -280,6 +292,7 @@ func (p *Publisher) buildUpdate(now clock.Instant, subscriber *Subscriber) *prot
 		return update
 	}
 	update.Delta = p.buildDelta(interest)
+	subscriber.noteDelta(now, &update.Delta)
 	for _, machine := range subscriber.machines {
 		if acknowledgement, changed := p.source.GetAcknowledgement(machine, interest.Index); changed {
 			update.Acknowledgements = append(update.Acknowledgements, acknowledgement)

@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -50,7 +49,13 @@ func startUpstreams(t *testing.T) (*Client, []*testUpstream) {
 			t.Fatal(err)
 		}
 		upstream := &testUpstream{publisher: feed.NewPublisher(compiled), subscribers: make(chan *feed.Subscriber, 16)}
-		server := (&Server{Receiver: upstream, Mutex: new(sync.Mutex), NeedsFlush: NewSignal()}).NewGRPCServer(t.Context(), credentials)
+		streams := &Server{Receiver: upstream, NeedsFlush: NewSignal()}
+		go func() {
+			for range streams.NeedsFlush {
+				streams.HandleRequests()
+			}
+		}()
+		server := streams.NewGRPCServer(t.Context(), credentials)
 		go func() { _ = server.Serve(listener) }()
 		t.Cleanup(server.Stop)
 		servers, upstreams = append(servers, upstream), append(upstreams, Upstream{

@@ -3,7 +3,6 @@ package link
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -26,19 +25,21 @@ type Receiver interface {
 	ReceiveRequest(now clock.Instant, subscriber *feed.Subscriber, request *protocol.Request) error
 }
 
-// Server serves the streams of agents and relays. It calls Receiver under Mutex, and then raises NeedsFlush.
+// Server serves the streams of agents and relays. It raises NeedsFlush when HandleRequests has work.
 type Server struct {
 	Receiver   Receiver
-	Mutex      sync.Locker
 	NeedsFlush Signal
+
+	inbox   inbox
+	handled []arrival
 }
 
 // NewGRPCServer returns a server for agents that also serves their streams, until ctx ends.
 func (s *Server) NewGRPCServer(ctx context.Context, credentials *pki.Credentials) *grpc.Server {
 	return transport.NewGRPCServer(transport.Config{
 		Credentials: credentials, CheckPeer: pki.AllowRoles(pki.RoleAgent),
-		ServeFrames: func(connection *transport.FrameConnection, peer pki.Identity) {
-			s.serveConnection(ctx, connection, peer)
+		ServeFrames: func(connection *transport.FrameConnection, identity pki.Identity) {
+			s.serveConnection(ctx, connection, identity)
 		},
 	})
 }
@@ -60,50 +61,89 @@ func getMachine(identity pki.Identity, machineCount int) (region.MachineID, erro
 	return machine, nil
 }
 
-// serveConnection serves one stream after another, and tells the peer why it refuses one.
-func (s *Server) serveConnection(ctx context.Context, connection *transport.FrameConnection, peer pki.Identity) {
+// serveConnection reads one stream after another into the inbox, and tells the peer why it refuses one.
+// It never waits for the event loop, so no backlog forms in the socket.
+func (s *Server) serveConnection(ctx context.Context, connection *transport.FrameConnection, identity pki.Identity) {
 	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	context.AfterFunc(ctx, connection.Close)
+	endConnection := func(reason error) {
+		defer cancel()
+		defer time.AfterFunc(silenceTimeout, cancel).Stop()
+		_ = connection.EndStream(reason.Error())
+	}
 	outgoing := newMailbox[*protocol.Update]()
 	go func() {
 		defer cancel()
 		_ = outgoing.forward(ctx, func(update *protocol.Update) error { return connection.Send(update.Encode()) })
 	}()
-	machine, err := getMachine(peer, len(s.Receiver.Publisher().Plan().Machines))
-	for err == nil {
-		err = s.serveStream(connection, feed.NewSubscriber(machine, func(update *protocol.Update) {
-			outgoing.put(update, protocol.MergeUpdates)
-		}))
+	machine, err := getMachine(identity, len(s.Receiver.Publisher().Plan().Machines))
+	source := &peer{
+		machine: machine,
+		send:    func(update *protocol.Update) { outgoing.put(update, protocol.MergeUpdates) },
+		refuse:  func(reason error) { go endConnection(reason) },
 	}
-	defer time.AfterFunc(silenceTimeout, cancel).Stop()
-	_ = connection.EndStream(err.Error())
+	for err == nil {
+		var arrived arrival
+		arrived, err = readArrival(connection)
+		arrived.peer = source
+		s.inbox.add(arrived)
+		s.NeedsFlush.Raise()
+	}
+	endConnection(err)
 }
 
-// serveStream returns nil if the peer ends the stream and keeps the connection.
-func (s *Server) serveStream(connection *transport.FrameConnection, subscriber *feed.Subscriber) error {
-	defer func() {
-		s.Mutex.Lock()
-		defer s.Mutex.Unlock()
-		s.Receiver.Publisher().Unsubscribe(subscriber)
-	}()
-	for {
-		var message lumenpb.FeedRequest
-		if err := connection.Receive(&message); err != nil {
-			if _, hasEnded := errors.AsType[*transport.StreamEndError](err); hasEnded {
-				return nil
-			}
-			return err
-		}
-		request, err := protocol.DecodeRequest(&message, s.Receiver.Publisher().Plan())
-		if err != nil {
-			return err
-		}
-		s.Mutex.Lock()
-		err = s.Receiver.ReceiveRequest(clock.Now(), subscriber, request)
-		s.Mutex.Unlock()
-		if s.NeedsFlush.Raise(); err != nil {
-			return err
-		}
+// readArrival returns the end of the stream with every error.
+func readArrival(connection *transport.FrameConnection) (arrival, error) {
+	var header lumenpb.FeedRequestHeader
+	frame, err := connection.ReceiveFrame()
+	if err == nil {
+		err = frame.Decode(&header)
 	}
+	if err == nil {
+		return arrival{request: frame, needsReply: header.NeedsReply}, nil
+	}
+	if _, keepsConnection := errors.AsType[*transport.StreamEndError](err); keepsConnection {
+		err = nil
+	}
+	return arrival{endsStream: true}, err
+}
+
+// HandleRequests passes the newest request of each stream to Receiver, and removes the streams that
+// have ended. Only the receiver's event loop may call it.
+func (s *Server) HandleRequests() {
+	if s.handled = s.inbox.takeArrivals(s.handled); len(s.handled) == 0 {
+		return
+	}
+	now := clock.Now()
+	for _, arrived := range s.handled {
+		source := arrived.peer
+		if arrived.endsStream && source.subscriber != nil {
+			s.Receiver.Publisher().Unsubscribe(source.subscriber)
+			source.subscriber = nil
+		}
+		if arrived.request != (transport.Frame{}) && !source.isRefused {
+			if err := s.handleRequest(now, arrived); err != nil {
+				source.isRefused = true
+				source.refuse(err)
+			}
+		}
+		arrived.request.Release()
+	}
+}
+
+func (s *Server) handleRequest(now clock.Instant, arrived arrival) error {
+	var message lumenpb.FeedRequest
+	if err := arrived.request.Decode(&message); err != nil {
+		return err
+	}
+	message.NeedsReply = arrived.needsReply
+	request, err := protocol.DecodeRequest(&message, s.Receiver.Publisher().Plan())
+	if err != nil {
+		return err
+	}
+	source := arrived.peer
+	if source.subscriber == nil {
+		source.subscriber = feed.NewSubscriber(source.machine, source.send)
+	}
+	return s.Receiver.ReceiveRequest(now, source.subscriber, request)
 }

@@ -65,7 +65,7 @@ func (x FetchRequest_File) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FetchRequest_File.Descriptor instead.
 func (FetchRequest_File) EnumDescriptor() ([]byte, []int) {
-	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{4, 0}
+	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{5, 0}
 }
 
 // Package protocol documents the fields of FeedRequest and FeedUpdate.
@@ -236,6 +236,51 @@ func (x *FeedRequest) GetStagedVersions() []uint32 {
 	return nil
 }
 
+// The part of a FeedRequest that outlives its replacement by a newer one.
+type FeedRequestHeader struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NeedsReply    bool                   `protobuf:"varint,4,opt,name=needs_reply,json=needsReply,proto3" json:"needs_reply,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedRequestHeader) Reset() {
+	*x = FeedRequestHeader{}
+	mi := &file_lumen_v1_feed_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedRequestHeader) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedRequestHeader) ProtoMessage() {}
+
+func (x *FeedRequestHeader) ProtoReflect() protoreflect.Message {
+	mi := &file_lumen_v1_feed_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedRequestHeader.ProtoReflect.Descriptor instead.
+func (*FeedRequestHeader) Descriptor() ([]byte, []int) {
+	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FeedRequestHeader) GetNeedsReply() bool {
+	if x != nil {
+		return x.NeedsReply
+	}
+	return false
+}
+
 type PlanStatus struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Active          *PlanRevision          `protobuf:"bytes,1,opt,name=active,proto3" json:"active,omitempty"`
@@ -247,7 +292,7 @@ type PlanStatus struct {
 
 func (x *PlanStatus) Reset() {
 	*x = PlanStatus{}
-	mi := &file_lumen_v1_feed_proto_msgTypes[1]
+	mi := &file_lumen_v1_feed_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -259,7 +304,7 @@ func (x *PlanStatus) String() string {
 func (*PlanStatus) ProtoMessage() {}
 
 func (x *PlanStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_feed_proto_msgTypes[1]
+	mi := &file_lumen_v1_feed_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -272,7 +317,7 @@ func (x *PlanStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanStatus.ProtoReflect.Descriptor instead.
 func (*PlanStatus) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{1}
+	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *PlanStatus) GetActive() *PlanRevision {
@@ -315,7 +360,7 @@ type Delta struct {
 
 func (x *Delta) Reset() {
 	*x = Delta{}
-	mi := &file_lumen_v1_feed_proto_msgTypes[2]
+	mi := &file_lumen_v1_feed_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -327,7 +372,7 @@ func (x *Delta) String() string {
 func (*Delta) ProtoMessage() {}
 
 func (x *Delta) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_feed_proto_msgTypes[2]
+	mi := &file_lumen_v1_feed_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -340,7 +385,7 @@ func (x *Delta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delta.ProtoReflect.Descriptor instead.
 func (*Delta) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{2}
+	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Delta) GetFromIndex() uint64 {
@@ -443,7 +488,7 @@ type FeedUpdate struct {
 
 func (x *FeedUpdate) Reset() {
 	*x = FeedUpdate{}
-	mi := &file_lumen_v1_feed_proto_msgTypes[3]
+	mi := &file_lumen_v1_feed_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +500,7 @@ func (x *FeedUpdate) String() string {
 func (*FeedUpdate) ProtoMessage() {}
 
 func (x *FeedUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_feed_proto_msgTypes[3]
+	mi := &file_lumen_v1_feed_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +513,7 @@ func (x *FeedUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedUpdate.ProtoReflect.Descriptor instead.
 func (*FeedUpdate) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{3}
+	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FeedUpdate) GetDelta() *Delta {
@@ -581,7 +626,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_lumen_v1_feed_proto_msgTypes[4]
+	mi := &file_lumen_v1_feed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +638,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_feed_proto_msgTypes[4]
+	mi := &file_lumen_v1_feed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +651,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{4}
+	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FetchRequest) GetFile() FetchRequest_File {
@@ -639,7 +684,7 @@ type FileChunk struct {
 
 func (x *FileChunk) Reset() {
 	*x = FileChunk{}
-	mi := &file_lumen_v1_feed_proto_msgTypes[5]
+	mi := &file_lumen_v1_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +696,7 @@ func (x *FileChunk) String() string {
 func (*FileChunk) ProtoMessage() {}
 
 func (x *FileChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_feed_proto_msgTypes[5]
+	mi := &file_lumen_v1_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +709,7 @@ func (x *FileChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChunk.ProtoReflect.Descriptor instead.
 func (*FileChunk) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{5}
+	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FileChunk) GetData() []byte {
@@ -694,7 +739,7 @@ type FeedUpdate_Assignment struct {
 
 func (x *FeedUpdate_Assignment) Reset() {
 	*x = FeedUpdate_Assignment{}
-	mi := &file_lumen_v1_feed_proto_msgTypes[6]
+	mi := &file_lumen_v1_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +751,7 @@ func (x *FeedUpdate_Assignment) String() string {
 func (*FeedUpdate_Assignment) ProtoMessage() {}
 
 func (x *FeedUpdate_Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_feed_proto_msgTypes[6]
+	mi := &file_lumen_v1_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +764,7 @@ func (x *FeedUpdate_Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedUpdate_Assignment.ProtoReflect.Descriptor instead.
 func (*FeedUpdate_Assignment) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{3, 0}
+	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{4, 0}
 }
 
 func (x *FeedUpdate_Assignment) GetMachine() uint32 {
@@ -833,7 +878,10 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\bfollowed\x18\r \x03(\rR\bfollowed\x12*\n" +
 	"\x04plan\x18\x14 \x01(\v2\x16.lumen.v1.PlanRevisionR\x04plan\x123\n" +
 	"\tnext_plan\x18\x15 \x01(\v2\x16.lumen.v1.PlanRevisionR\bnextPlan\x12'\n" +
-	"\x0fstaged_versions\x18\x16 \x03(\rR\x0estagedVersions\"\x97\x01\n" +
+	"\x0fstaged_versions\x18\x16 \x03(\rR\x0estagedVersions\"4\n" +
+	"\x11FeedRequestHeader\x12\x1f\n" +
+	"\vneeds_reply\x18\x04 \x01(\bR\n" +
+	"needsReply\"\x97\x01\n" +
 	"\n" +
 	"PlanStatus\x12.\n" +
 	"\x06active\x18\x01 \x01(\v2\x16.lumen.v1.PlanRevisionR\x06active\x12)\n" +
@@ -917,37 +965,38 @@ func file_lumen_v1_feed_proto_rawDescGZIP() []byte {
 }
 
 var file_lumen_v1_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_lumen_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_lumen_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_lumen_v1_feed_proto_goTypes = []any{
 	(FetchRequest_File)(0),        // 0: lumen.v1.FetchRequest.File
 	(*FeedRequest)(nil),           // 1: lumen.v1.FeedRequest
-	(*PlanStatus)(nil),            // 2: lumen.v1.PlanStatus
-	(*Delta)(nil),                 // 3: lumen.v1.Delta
-	(*FeedUpdate)(nil),            // 4: lumen.v1.FeedUpdate
-	(*FetchRequest)(nil),          // 5: lumen.v1.FetchRequest
-	(*FileChunk)(nil),             // 6: lumen.v1.FileChunk
-	(*FeedUpdate_Assignment)(nil), // 7: lumen.v1.FeedUpdate.Assignment
-	(*Reports)(nil),               // 8: lumen.v1.Reports
-	(*Registration)(nil),          // 9: lumen.v1.Registration
-	(*PlanRevision)(nil),          // 10: lumen.v1.PlanRevision
-	(*InstanceStates)(nil),        // 11: lumen.v1.InstanceStates
+	(*FeedRequestHeader)(nil),     // 2: lumen.v1.FeedRequestHeader
+	(*PlanStatus)(nil),            // 3: lumen.v1.PlanStatus
+	(*Delta)(nil),                 // 4: lumen.v1.Delta
+	(*FeedUpdate)(nil),            // 5: lumen.v1.FeedUpdate
+	(*FetchRequest)(nil),          // 6: lumen.v1.FetchRequest
+	(*FileChunk)(nil),             // 7: lumen.v1.FileChunk
+	(*FeedUpdate_Assignment)(nil), // 8: lumen.v1.FeedUpdate.Assignment
+	(*Reports)(nil),               // 9: lumen.v1.Reports
+	(*Registration)(nil),          // 10: lumen.v1.Registration
+	(*PlanRevision)(nil),          // 11: lumen.v1.PlanRevision
+	(*InstanceStates)(nil),        // 12: lumen.v1.InstanceStates
 }
 var file_lumen_v1_feed_proto_depIdxs = []int32{
-	8,  // 0: lumen.v1.FeedRequest.reports:type_name -> lumen.v1.Reports
-	9,  // 1: lumen.v1.FeedRequest.registrations:type_name -> lumen.v1.Registration
-	10, // 2: lumen.v1.FeedRequest.plan:type_name -> lumen.v1.PlanRevision
-	10, // 3: lumen.v1.FeedRequest.next_plan:type_name -> lumen.v1.PlanRevision
-	10, // 4: lumen.v1.PlanStatus.active:type_name -> lumen.v1.PlanRevision
-	10, // 5: lumen.v1.PlanStatus.staged:type_name -> lumen.v1.PlanRevision
-	10, // 6: lumen.v1.Delta.plan:type_name -> lumen.v1.PlanRevision
-	3,  // 7: lumen.v1.FeedUpdate.delta:type_name -> lumen.v1.Delta
-	7,  // 8: lumen.v1.FeedUpdate.assignments:type_name -> lumen.v1.FeedUpdate.Assignment
-	2,  // 9: lumen.v1.FeedUpdate.plans:type_name -> lumen.v1.PlanStatus
+	9,  // 0: lumen.v1.FeedRequest.reports:type_name -> lumen.v1.Reports
+	10, // 1: lumen.v1.FeedRequest.registrations:type_name -> lumen.v1.Registration
+	11, // 2: lumen.v1.FeedRequest.plan:type_name -> lumen.v1.PlanRevision
+	11, // 3: lumen.v1.FeedRequest.next_plan:type_name -> lumen.v1.PlanRevision
+	11, // 4: lumen.v1.PlanStatus.active:type_name -> lumen.v1.PlanRevision
+	11, // 5: lumen.v1.PlanStatus.staged:type_name -> lumen.v1.PlanRevision
+	11, // 6: lumen.v1.Delta.plan:type_name -> lumen.v1.PlanRevision
+	4,  // 7: lumen.v1.FeedUpdate.delta:type_name -> lumen.v1.Delta
+	8,  // 8: lumen.v1.FeedUpdate.assignments:type_name -> lumen.v1.FeedUpdate.Assignment
+	3,  // 9: lumen.v1.FeedUpdate.plans:type_name -> lumen.v1.PlanStatus
 	0,  // 10: lumen.v1.FetchRequest.file:type_name -> lumen.v1.FetchRequest.File
-	10, // 11: lumen.v1.FetchRequest.revision:type_name -> lumen.v1.PlanRevision
-	11, // 12: lumen.v1.FeedUpdate.Assignment.completions:type_name -> lumen.v1.InstanceStates
-	5,  // 13: lumen.v1.Files.Fetch:input_type -> lumen.v1.FetchRequest
-	6,  // 14: lumen.v1.Files.Fetch:output_type -> lumen.v1.FileChunk
+	11, // 11: lumen.v1.FetchRequest.revision:type_name -> lumen.v1.PlanRevision
+	12, // 12: lumen.v1.FeedUpdate.Assignment.completions:type_name -> lumen.v1.InstanceStates
+	6,  // 13: lumen.v1.Files.Fetch:input_type -> lumen.v1.FetchRequest
+	7,  // 14: lumen.v1.Files.Fetch:output_type -> lumen.v1.FileChunk
 	14, // [14:15] is the sub-list for method output_type
 	13, // [13:14] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name
@@ -968,7 +1017,7 @@ func file_lumen_v1_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lumen_v1_feed_proto_rawDesc), len(file_lumen_v1_feed_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"net/netip"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -41,20 +40,20 @@ func GetEndpoint(compiled *plan.Plan, candidate region.MachineID) netip.AddrPort
 
 // process is the state of Run.
 type process struct {
-	mutex      sync.Mutex
-	core       *Core
-	needsFlush link.Signal
+	core    *Core
+	streams *link.Server
 }
 
 // Run serves the machine's group until ctx ends.
 func Run(ctx context.Context, config Config) error {
 	config.NodeCount = len(config.Nodes)
-	p := &process{core: NewCore(clock.Now(), config.CoreConfig), needsFlush: link.NewSignal()}
+	core := NewCore(clock.Now(), config.CoreConfig)
+	p := &process{core: core, streams: &link.Server{Receiver: core, NeedsFlush: link.NewSignal()}}
 	endpoint := GetEndpoint(config.Plan, config.Machine)
 	config.Plan = nil // or it would stay in memory after a plan change
 	config.HasPlans.Raise()
 	group, ctx := errgroup.WithContext(ctx)
-	server := (&link.Server{Receiver: p.core, Mutex: &p.mutex, NeedsFlush: p.needsFlush}).NewGRPCServer(ctx, config.Credentials)
+	server := p.streams.NewGRPCServer(ctx, config.Credentials)
 	link.RegisterFiles(server, config.ServePlan, maxPlanTransfers)
 	group.Go(func() error {
 		return transport.Serve(ctx, config.Network, endpoint, config.Logger, server.Serve, server.Stop)
@@ -66,28 +65,24 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func (p *process) driveCore(ctx context.Context, client *link.Client, config *Config) (err error) {
-	alarm := link.Alarm{Signal: p.needsFlush}
+	alarm := link.Alarm{Signal: p.streams.NeedsFlush}
 	for err == nil {
 		var delivery link.Delivery
 		select {
 		case delivery = <-client.Deliveries():
 		case <-config.HasPlans:
-			p.mutex.Lock()
 			p.core.OfferPlans(clock.Now(), config.ListPlans())
-			p.mutex.Unlock()
-		case <-p.needsFlush:
+		case <-p.streams.NeedsFlush:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 
-		p.mutex.Lock()
+		p.streams.HandleRequests()
 		now := clock.Now()
 		if delivery.Update != nil {
 			err = p.core.ReceiveUpdate(now, delivery.From, delivery.Update)
 		}
 		output := p.core.Flush(now)
-		p.mutex.Unlock()
-
 		if output.Request != nil || output.IsIdle {
 			client.Send(ctx, output.Route, output.Request)
 		}

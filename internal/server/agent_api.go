@@ -11,7 +11,7 @@ import (
 const maxFileTransfers = 64
 
 func (p *process) serveAgents(ctx context.Context) error {
-	server := (&link.Server{Receiver: p.replica, Mutex: &p.mutex, NeedsFlush: p.needsFlush}).NewGRPCServer(ctx, p.directory.Credentials)
+	server := p.streams.NewGRPCServer(ctx, p.directory.Credentials)
 	link.RegisterFiles(server, p.serveFile, maxFileTransfers)
 	// Agents that lack a relay must not crowd out the relays that they wait for.
 	network := transport.PriorityNetwork{

@@ -45,7 +45,8 @@ type Replica struct {
 	timeline    *inspect.Timeline
 
 	term          region.Term
-	ownStall      stallDetector
+	lag           lagMeter
+	requestDelay  time.Duration // the publisher's median, as of the last read
 	nextReadTime  clock.Instant
 	needsSnapshot bool // so that no boot replays an activation, which takes as long as restoring a snapshot
 	counts        appliedCounts
@@ -86,7 +87,7 @@ func (r *Replica) HandleEvent(now clock.Instant, event consensus.Event) error {
 	case consensus.ReadConfirmed:
 		if r.coordinator.CanVouch(now) {
 			r.source.advanceView(nil)
-			r.source.view.RecordProof(clock.Instant(event.ID))
+			r.source.view.RecordProof(r.coordinator.LimitProofTime(clock.Instant(event.ID)))
 		}
 	}
 	return nil
@@ -136,7 +137,7 @@ func (r *Replica) restoreSnapshot(now clock.Instant, snapshot consensus.Restored
 }
 
 func (r *Replica) changeLeader(now clock.Instant, change consensus.LeaderChanged) {
-	r.term = change.Term
+	r.term, r.lag, r.requestDelay = change.Term, lagMeter{}, 0
 	r.publisher.SetSource(nil)
 	if change.Leader != r.config.Node {
 		r.coordinator.BecomeFollower()
@@ -170,8 +171,8 @@ func (r *Replica) ReceiveRequest(now clock.Instant, subscriber *feed.Subscriber,
 // instant that it returns.
 func (r *Replica) Flush(now clock.Instant) clock.Instant {
 	r.publisher.Flush(now)
-	if r.ownStall.noteFlush(now, r.coordinator.IsLeading(), r.config.Coordinator.MachineTimeout) {
-		return r.ownStall.resumeTime
+	if r.coordinator.IsLeading() {
+		r.coordinator.SetLag(r.lag.measureLag(now, r.requestDelay))
 	}
 	if batch := r.coordinator.ProposeBatch(now); batch != nil {
 		batch.Time = r.GetLedgerTime(now)
@@ -185,7 +186,7 @@ func (r *Replica) Flush(now clock.Instant) clock.Instant {
 		return clock.Never
 	}
 	if now >= r.nextReadTime {
-		r.nextReadTime = now.Add(readInterval)
+		r.nextReadTime, r.requestDelay = now.Add(readInterval), r.publisher.ComputeMedianDelay(now)
 		if r.coordinator.CanVouch(now) {
 			// The ID is the time that a confirmation proves.
 			r.config.Log.RequestRead(consensus.ReadID(now))

@@ -57,6 +57,7 @@ type process struct {
 
 	mutex      sync.Mutex
 	replica    *Replica
+	streams    *link.Server
 	diagnoses  diagnosisCache
 	needsFlush link.Signal
 }
@@ -121,6 +122,7 @@ func openProcess(config Config) (p *process, err error) {
 		Node: id, Plan: p.initialFiles.Plan, Log: p.node, Coordinator: config.Coordinator, Recorder: config.Recorder, Recording: p.recording, Logger: config.Logger,
 		RecordsReports: config.RecordsReports,
 	})
+	p.streams = &link.Server{Receiver: p.replica, NeedsFlush: p.needsFlush}
 	p.followPlans(p.replica.Coordinator().State())
 	return p, nil
 }
@@ -132,19 +134,30 @@ func (p *process) withReplica(use func(now clock.Instant, replica *Replica)) {
 	use(clock.Now(), p.replica)
 }
 
+// driveReplica takes all waiting inputs before each flush, so that a slow turn leaves no backlog.
 func (p *process) driveReplica(ctx context.Context) (err error) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for err == nil {
+	handleEvent := func(event consensus.Event) {
+		p.withReplica(func(now clock.Instant, _ *Replica) { err = p.handleEvent(now, event) })
+	}
+	for events := p.node.Events(); err == nil; {
 		select {
-		case event := <-p.node.Events():
-			p.withReplica(func(now clock.Instant, replica *Replica) { err = p.handleEvent(now, event) })
+		case event := <-events:
+			handleEvent(event)
 		case <-p.needsFlush:
 		case <-timer.C:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		p.withReplica(func(now clock.Instant, replica *Replica) { timer.Reset(replica.Flush(now).Sub(now)) })
+		for count := len(events); count > 0 && err == nil; count-- {
+			handleEvent(<-events)
+		}
+		p.mutex.Lock()
+		p.streams.HandleRequests()
+		now := clock.Now()
+		timer.Reset(p.replica.Flush(now).Sub(now))
+		p.mutex.Unlock()
 	}
 	return err
 }

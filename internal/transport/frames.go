@@ -34,7 +34,7 @@ const (
 // connection works at once, while the old one may sit in TCP's retransmission backoff for minutes.
 const frameUserTimeout = 3 * time.Second
 
-// frameBuffers are held only during a call, so that an idle connection has none.
+// frameBuffers are held only for a message, so that an idle connection has none.
 var frameBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // StreamEndError means that the peer has called EndStream. The connection can carry another stream.
@@ -104,26 +104,50 @@ func (c *FrameConnection) EndStream(reason string) error {
 	return err
 }
 
+// Frame is a message that has not been decoded. The zero value is no message.
+type Frame struct{ buffer *[]byte }
+
+// Decode ignores the fields that message lacks.
+func (f Frame) Decode(message proto.Message) error {
+	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(*f.buffer, message)
+}
+
+// Release ends the use of the frame.
+func (f Frame) Release() {
+	if f.buffer != nil {
+		frameBuffers.Put(f.buffer)
+	}
+}
+
 // Receive waits for the next message.
 func (c *FrameConnection) Receive(message proto.Message) error {
-	if _, err := io.ReadFull(c.secured, c.header[:]); err != nil {
+	frame, err := c.ReceiveFrame()
+	if err != nil {
 		return err
+	}
+	defer frame.Release()
+	return frame.Decode(message)
+}
+
+// ReceiveFrame is Receive without the decoding.
+func (c *FrameConnection) ReceiveFrame() (Frame, error) {
+	if _, err := io.ReadFull(c.secured, c.header[:]); err != nil {
+		return Frame{}, err
 	}
 	header := binary.BigEndian.Uint32(c.header[:])
 	length := int(header &^ endFlag)
 	if err := c.checkLength(length); err != nil {
-		return err
+		return Frame{}, err
 	}
 	buffer := frameBuffers.Get().(*[]byte)
-	defer frameBuffers.Put(buffer)
 	*buffer = slices.Grow((*buffer)[:0], length)[:length]
 	if _, err := io.ReadFull(c.secured, *buffer); err != nil {
-		return err
+		return Frame{}, err
 	}
 	if header&endFlag != 0 {
-		return &StreamEndError{string(*buffer)}
+		return Frame{}, &StreamEndError{string(*buffer)}
 	}
-	return proto.Unmarshal(*buffer, message)
+	return Frame{buffer}, nil
 }
 
 func (c *FrameConnection) checkLength(length int) error {

@@ -112,8 +112,8 @@ var mutations = []mutation{
 	},
 	{
 		"P5", "proof_request_time", "server/replica.go",
-		"RecordProof(clock.Instant(event.ID))",
-		"RecordProof(now)",
+		"LimitProofTime(clock.Instant(event.ID))",
+		"LimitProofTime(now)",
 		"server.TestProofAgesThroughAPauseAndEndsWithTheLeadership",
 	},
 	{

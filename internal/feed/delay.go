@@ -1,0 +1,43 @@
+package feed
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lumen/internal/clock"
+	"lumen/internal/protocol"
+)
+
+// measureDelay sets the subscriber's delay for a request that has just arrived.
+func (s *Subscriber) measureDelay(now clock.Instant, probe protocol.Probe) {
+	const driftDivisor = 1000 // two clocks differ in rate by at most 1,000 ppm
+	offset := now.Sub(probe.SendTime)
+	if s.clockOffset += now.Sub(s.arrivalTime) / driftDivisor; probe.Nonce != s.probe.Nonce || offset < s.clockOffset {
+		s.clockOffset = offset
+	}
+	s.arrivalTime, s.delay = now, offset-s.clockOffset
+}
+
+// ComputeMedianDelay returns the delay that the latest requests for more than half of the subscribed
+// machines have had. So many are late only if the publisher is. Silent streams do not count.
+func (p *Publisher) ComputeMedianDelay(now clock.Instant) time.Duration {
+	const negligibleDelay = 100 * time.Millisecond
+	var late []*Subscriber
+	machineCount, lateCount := 0, 0
+	for _, subscriber := range p.subscribers {
+		if now.Sub(subscriber.arrivalTime) >= leaderTimeout {
+			continue
+		}
+		if machineCount += len(subscriber.machines); subscriber.delay > negligibleDelay {
+			late = append(late, subscriber)
+		}
+	}
+	slices.SortFunc(late, func(a, b *Subscriber) int { return cmp.Compare(b.delay, a.delay) })
+	for _, subscriber := range late {
+		if lateCount += len(subscriber.machines); 2*lateCount > machineCount {
+			return subscriber.delay
+		}
+	}
+	return 0
+}
