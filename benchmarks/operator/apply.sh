@@ -4,33 +4,15 @@
 # REGION_DIRECTORY is from lumen generate, and DRILL_DIRECTORY the --dir of lumen drill --keep on this host.
 # The drill's own result has the pause of the grants, as plan_change_pause.
 set -euo pipefail
-LUMEN=${LUMEN:-lumen} LUMEN_CONFIG=$2/operator.yaml exec python3 - "$1" "$2" <<'PYTHON'
-import collections, csv, datetime, glob, json, os, random, re, shutil, subprocess, sys, tempfile, time
+LUMEN=${LUMEN:-lumen} LUMEN_CONFIG=$2/operator.yaml exec python3 - "$1" "$2" "$(dirname "$0")" <<'PYTHON'
+import datetime, glob, json, os, re, subprocess, sys, tempfile, time
 
-MOVED_RATIO = 0.01
-FIRST_UNUSED_PORT = 25000
 READY_TIMEOUT_SECONDS = 300
-region_directory, drill_directory = sys.argv[1:]
+region_directory, drill_directory, script_directory = sys.argv[1:]
 
 
 def run_lumen(*arguments):
     return json.loads(subprocess.run([os.environ["LUMEN"], *arguments, "--json"], stdout=subprocess.PIPE).stdout)
-
-
-def write_moved_region(output_directory):
-    shutil.copytree(region_directory, output_directory, dirs_exist_ok=True, ignore=shutil.ignore_patterns("durations.csv"))
-    with open(f"{region_directory}/instances.csv") as file:
-        header, *rows = csv.reader(file)
-    machines, last_ports = sorted({row[1] for row in rows}), collections.defaultdict(lambda: FIRST_UNUSED_PORT)
-    # A service on most machines may be a dependency with scope: machine.
-    instance_counts = collections.Counter(row[0] for row in rows)
-    movable_rows = [row for row in rows if row[2] and instance_counts[row[0]] < len(machines) / 2]
-    for row in random.sample(movable_rows, int(MOVED_RATIO * len(rows))):
-        row[1] = next(machine for machine in random.sample(machines, 2) if machine != row[1])
-        last_ports[row[1]] += 1
-        row[2] = last_ports[row[1]]
-    with open(f"{output_directory}/instances.csv", "w") as file:
-        csv.writer(file, lineterminator="\n").writerows([header, *rows])
 
 
 def read_log_lines(kind, pattern):
@@ -41,9 +23,8 @@ def read_log_lines(kind, pattern):
                 yield datetime.datetime.fromisoformat(match[1].replace("Z", "+00:00")).timestamp(), match
 
 
-random.seed(1)
 with tempfile.TemporaryDirectory() as directory:
-    write_moved_region(directory)
+    subprocess.run([f"{script_directory}/move_placements.py", region_directory, directory], check=True)
     ready_count, start_time = run_lumen("status")["progress"]["instances"]["ready"], time.time()
     result = run_lumen("apply", f"{directory}/region.yaml", "--allow-refused", "--stop-removed", "--reason", "benchmark")
 figures = {"change": result["summary"], "command_seconds": time.time() - start_time, "ready_again_seconds": None}
