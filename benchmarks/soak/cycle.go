@@ -11,6 +11,7 @@ import (
 
 	"lumen/client"
 	"lumen/internal/clock"
+	"lumen/internal/region"
 	"lumen/internal/scenario"
 )
 
@@ -23,12 +24,31 @@ const (
 func (s *soak) runCycles(ctx context.Context) error {
 	stopLoad := s.startLoad(ctx)
 	defer stopLoad()
+	if s.keepsSurvivors {
+		if err := s.electEveryNode(ctx); err != nil {
+			return err
+		}
+	}
 	for cycle := 1; cycle <= s.cycleCount; cycle++ {
 		if err := s.runCycle(ctx, cycle); err != nil {
 			return fmt.Errorf("cycle %d: %w", cycle, err)
 		}
 	}
 	return s.checkAcknowledgedActions(ctx)
+}
+
+// electEveryNode pauses the leader until each node has led. A former leader keeps its connections to the
+// witness candidates, and that single step would look like growth if it came late in the run.
+func (s *soak) electEveryNode(ctx context.Context) error {
+	for hasLed := map[region.NodeID]bool{}; len(hasLed) < nodeCount; {
+		leader, err := s.cluster.FindLeader(ctx)
+		if err != nil {
+			return err
+		}
+		hasLed[leader] = true
+		s.playFault(ctx, fault{action: scenario.PauseLeader, nodes: []region.NodeID{leader}, duration: 2 * time.Second})
+	}
+	return nil
 }
 
 // runCycle has two recoveries. The first is disturbed, and the second is timed, because random faults

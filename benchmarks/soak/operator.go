@@ -101,9 +101,11 @@ func (s *soak) changePlan(ctx context.Context, action string, change client.Plan
 }
 
 // recordOutcome returns err unless it is a refusal, which a concurrent fault or control may rightly cause.
+// A move to the present machine is an invalid request.
 func (s *soak) recordOutcome(action, detail, reason string, err error) error {
 	var refusal *client.Error
-	if errors.As(err, &refusal) && refusal.StatusCode == http.StatusConflict && action != "apply" {
+	if errors.As(err, &refusal) && (refusal.StatusCode == http.StatusConflict && action != "apply" ||
+		refusal.StatusCode == http.StatusBadRequest && action == "move") {
 		s.incrementCount("refused: " + action)
 		s.logAction(fmt.Sprintf("%s %s is refused: %v", action, detail, err))
 		return nil
