@@ -22,7 +22,7 @@ func (s *Supervisor) receiveNotifications() {
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		if err != nil || !slices.Contains(strings.Split(string(message[:messageLength]), "\n"), "READY=1") {
+		if err != nil || !announcesReadiness(string(message[:messageLength])) {
 			continue
 		}
 		headers, err := unix.ParseSocketControlMessage(control[:controlLength])
@@ -35,6 +35,10 @@ func (s *Supervisor) receiveNotifications() {
 			}
 		}
 	}
+}
+
+func announcesReadiness(message string) bool {
+	return slices.Contains(strings.Split(message, "\n"), "READY=1")
 }
 
 // findAttemptOf returns the current attempt to which pid belongs, or nil.
