@@ -38,3 +38,6 @@ These runs had hosts of 8 cores. One ran all five nodes, and spent about another
 **Open: the leader did not recover from that overload.** The likely cause, not confirmed by a profile: an assignment lists all of a machine's open grants, and this load
 begins with 2.1M open. Every reply to a relay that lags rebuilds its changed assignments under the leader's lock, and each suspension and confirmation changes one again.
 Sending only new grants would remove that work.
+
+**The next questions for many hosts**, which 32 cores cannot answer because the agents alone need about 60: does the storm pass with each ledger node on a host of its own,
+does the leader now recover in the layout above, and what limits the ledger at 5 times the region once the relays have enough CPU time?

@@ -50,6 +50,8 @@ type Config struct {
 	// With HostCount above 0, that many hosts join at Endpoint and run the machines. The ledger nodes use the ports above it.
 	HostCount int
 	Endpoint  netip.AddrPort
+	// NodeHosts, if set, has one address per ledger node. The host that joins from it runs that node.
+	NodeHosts []netip.Addr
 	// IsProfiled writes each process's CPU profile of the load to Directory.
 	IsProfiled bool
 }
@@ -68,6 +70,8 @@ func (c Config) checkRanges() error {
 		return errors.New("--embedded-agents excludes --undeclared-lookups")
 	case c.HostCount < 0 || c.HostCount > maxHostCount || c.HostCount > 0 != c.Endpoint.IsValid():
 		return fmt.Errorf("hosts is %d, expected 1 to %d with --listen and 0 without", c.HostCount, maxHostCount)
+	case len(c.NodeHosts) > 0 && c.HostCount == 0:
+		return errors.New("--node-hosts needs --hosts")
 	case c.IsProfiled && c.Directory == "":
 		return errors.New("--profile needs --dir")
 	}
@@ -88,10 +92,17 @@ func Run(ctx context.Context, config Config) (Result, error) {
 		return Result{}, err
 	}
 	defer reservation.Release()
+	distinctCount, nodeCount := len(slices.Compact(slices.SortedFunc(slices.Values(config.NodeHosts), netip.Addr.Compare))), len(declared.Orchestrator.Nodes)
+	if count := len(config.NodeHosts); count > 0 && (count != nodeCount || distinctCount != count) {
+		return Result{}, fmt.Errorf("--node-hosts is %v, expected %d distinct addresses", config.NodeHosts, nodeCount)
+	}
 	if config.HostCount > 0 {
 		for i := range declared.Orchestrator.Nodes {
 			node := &declared.Orchestrator.Nodes[i]
 			node.Address, node.Port = config.Endpoint.Addr(), config.Endpoint.Port()+1+uint16(i)
+			if len(config.NodeHosts) > 0 {
+				node.Address = config.NodeHosts[i]
+			}
 		}
 	}
 	compiled := plan.Compile(declared)

@@ -52,7 +52,7 @@ type cluster struct {
 
 // startProcesses returns once all instances are granted. The processes are killed when ctx ends.
 func (c *cluster) startProcesses(ctx context.Context, compiled *plan.Plan) error {
-	for _, node := range c.layout.Cluster.Nodes {
+	for _, node := range c.layout.Cluster.Nodes[len(c.config.NodeHosts):] {
 		if _, err := c.startProcess(ctx, &c.nodes, workerConfig{Node: node.Name}, 0); err != nil {
 			return err
 		}

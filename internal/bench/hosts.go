@@ -27,43 +27,79 @@ import (
 const clockSampleCount = 50
 
 // hostConfig is the first message to a host that has joined. It then acts like a worker, except that
-// it answers readings of its clock before the start time, and sends its relays' and its agents' samples.
+// it answers readings of its clock before the start time, and sends its node's samples, or its relays' and its agents'.
 type hostConfig struct {
 	Config   Config
+	Node     string // a ledger node, instead of machines
 	Machines machineSet
 	Files    map[string][]byte // by path within Config.Directory
 }
 
-// startHosts gives whole relay groups to each host that joins, so that only relays need the network.
-func (c *cluster) startHosts(ctx context.Context, compiled *plan.Plan, sets []machineSet) error {
+// acceptHosts returns the connections from Config.NodeHosts, in that order, and from the hosts of machines.
+func (c *cluster) acceptHosts(ctx context.Context) (nodeHosts, machineHosts []net.Conn, err error) {
 	listener, err := transport.HostNetwork{}.Listen(ctx, c.config.Endpoint)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	defer listener.Close()
 	context.AfterFunc(ctx, func() { listener.Close() })
-	var starting errgroup.Group
-	starting.SetLimit(max(1, maxStartingAgents*len(sets)/len(compiled.Machines)))
-	for _, machines := range sets {
+	nodeHosts = make([]net.Conn, len(c.config.NodeHosts))
+	for len(machineHosts) < c.config.HostCount || slices.Contains(nodeHosts, nil) {
 		connection, err := listener.Accept()
 		if err != nil {
-			return err
+			return nil, nil, err
 		}
 		context.AfterFunc(ctx, func() { connection.Close() })
-		host := c.addProcess(connection, &c.relayWorkers)
+		source := connection.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
+		if index := slices.Index(c.config.NodeHosts, source); index >= 0 && nodeHosts[index] == nil {
+			nodeHosts[index] = connection
+		} else if machineHosts = append(machineHosts, connection); len(machineHosts) > c.config.HostCount {
+			return nil, nil, fmt.Errorf("accept host %s: it exceeds --hosts %d and is not in --node-hosts", source, c.config.HostCount)
+		}
+	}
+	return nodeHosts, machineHosts, nil
+}
+
+// startHosts gives whole relay groups to each host of machines, so that only relays need the network.
+func (c *cluster) startHosts(ctx context.Context, compiled *plan.Plan, sets []machineSet) error {
+	nodeHosts, machineHosts, err := c.acceptHosts(ctx)
+	if err != nil {
+		return err
+	}
+	var relative datadir.Layout
+	for index, connection := range nodeHosts {
+		name := formatNodeName(index)
+		if err := c.startHost(c.addProcess(connection, &c.nodes), hostConfig{Node: name}, relative.GetNodeDirectory(name)); err != nil {
+			return fmt.Errorf("start the ledger node of %s: %w", connection.RemoteAddr(), err)
+		}
+	}
+	var starting errgroup.Group
+	for index, connection := range machineHosts {
+		host, paths := c.addProcess(connection, &c.relayWorkers), []string{getPlanPath(relative)}
 		c.agentWorkers = append(c.agentWorkers, host)
+		for _, id := range slices.Concat(sets[index].Relays, sets[index].Others) {
+			paths = append(paths, relative.GetMachineDirectory(compiled.Machines[id].Name))
+		}
 		starting.Go(func() error {
-			files, err := c.readMachineFiles(compiled, machines)
-			if err == nil {
-				err = host.exchangeMessages(hostConfig{c.config, machines, files}, new(bool))
-			}
-			if err != nil {
+			if err := c.startHost(host, hostConfig{Machines: sets[index]}, paths...); err != nil {
 				return fmt.Errorf("start the machines of %s: %w", connection.RemoteAddr(), err)
 			}
-			return host.measureClockOffset()
+			return nil
 		})
 	}
 	return starting.Wait()
+}
+
+// startHost sends the files under paths, and returns once the host's instances are granted.
+func (c *cluster) startHost(host *process, config hostConfig, paths ...string) (err error) {
+	config.Config = c.config
+	if config.Files, err = readFiles(os.DirFS(c.layout.Root), paths); err != nil {
+		return err
+	}
+	if err := host.exchangeMessages(config, new(bool)); err != nil {
+		return err
+	}
+	return host.measureClockOffset()
 }
 
 func (p *process) exchangeMessages(request, reply any) error {
@@ -88,16 +124,12 @@ func (p *process) measureClockOffset() error {
 	return nil
 }
 
-// readMachineFiles includes the plan once.
-func (c *cluster) readMachineFiles(compiled *plan.Plan, machines machineSet) (map[string][]byte, error) {
-	files, relative := map[string][]byte{}, datadir.Layout{}
-	root, paths := os.DirFS(c.layout.Root), []string{getPlanPath(relative)}
-	for _, id := range slices.Concat(machines.Relays, machines.Others) {
-		paths = append(paths, relative.GetMachineDirectory(compiled.Machines[id].Name))
-	}
+// readFiles includes the plan only from the first path.
+func readFiles(root fs.FS, paths []string) (map[string][]byte, error) {
+	files := map[string][]byte{}
 	for _, top := range paths {
 		err := fs.WalkDir(root, top, func(path string, entry fs.DirEntry, err error) error {
-			if err == nil && !entry.IsDir() && (entry.Name() != datadir.PlanFile || path == top) {
+			if err == nil && !entry.IsDir() && (entry.Name() != datadir.PlanFile || top == paths[0]) {
 				files[path], err = fs.ReadFile(root, path)
 			}
 			return err
@@ -123,8 +155,8 @@ func writeFiles(directory string, files map[string][]byte) error {
 	return nil
 }
 
-// JoinRun runs a share of the machines of the Run that listens at endpoint, until that ends.
-func JoinRun(ctx context.Context, endpoint netip.AddrPort, executable string) error {
+// JoinRun runs a share of the Run that listens at endpoint, until that ends. directory is as in Config.
+func JoinRun(ctx context.Context, endpoint netip.AddrPort, executable, directory string) (err error) {
 	dialCtx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
 	var connection net.Conn
@@ -137,11 +169,14 @@ func JoinRun(ctx context.Context, endpoint netip.AddrPort, executable string) er
 	}
 	defer connection.Close()
 	defer context.AfterFunc(ctx, func() { connection.Close() })()
-	directory, err := os.MkdirTemp("", directoryPattern)
-	if err != nil {
+	if directory == "" {
+		if directory, err = os.MkdirTemp("", directoryPattern); err != nil {
+			return err
+		}
+		defer os.RemoveAll(directory)
+	} else if err := os.Mkdir(directory, 0o700); err != nil {
 		return err
 	}
-	defer os.RemoveAll(directory)
 
 	parent := &process{encoder: gob.NewEncoder(connection), decoder: gob.NewDecoder(connection)}
 	var config hostConfig
@@ -156,7 +191,12 @@ func JoinRun(ctx context.Context, endpoint netip.AddrPort, executable string) er
 	ctx, killWorkers := context.WithCancel(ctx)
 	defer c.reapers.Wait()
 	defer killWorkers()
-	if err := c.startMachines(ctx, config.Machines); err != nil {
+	if config.Node != "" {
+		_, err = c.startProcess(ctx, &c.nodes, workerConfig{Node: config.Node}, 0)
+	} else {
+		err = c.startMachines(ctx, config.Machines)
+	}
+	if err != nil {
 		return err
 	}
 	if err := c.forwardSamples(parent); err != nil {
@@ -178,9 +218,11 @@ func (c *cluster) forwardSamples(parent *process) error {
 	if err := parent.exchangeMessages(message, &startTime); err != nil {
 		return err
 	}
-	_, relays, agents, err := c.collectSamples(startTime)
+	nodes, relays, agents, err := c.collectSamples(startTime)
 	if err != nil {
 		return err
+	} else if len(nodes) > 0 {
+		return parent.encoder.Encode(nodes[0])
 	}
 	return errors.Join(parent.encoder.Encode(relays), parent.encoder.Encode(agents))
 }

@@ -20,6 +20,7 @@ func init() {
 func newBenchCommand() *cobra.Command {
 	var config bench.Config
 	var asJSON bool
+	var nodeHosts []string
 	var joinedEndpoint netip.AddrPort
 	command := &cobra.Command{
 		Use:   "bench",
@@ -35,7 +36,14 @@ func newBenchCommand() *cobra.Command {
 				return err
 			}
 			if joinedEndpoint.IsValid() {
-				return bench.JoinRun(ctx, joinedEndpoint, config.Executable)
+				return bench.JoinRun(ctx, joinedEndpoint, config.Executable, config.Directory)
+			}
+			for _, text := range nodeHosts {
+				address, err := netip.ParseAddr(text)
+				if err != nil {
+					return fmt.Errorf("--node-hosts: %w", err)
+				}
+				config.NodeHosts = append(config.NodeHosts, address)
 			}
 			result, err := bench.Run(ctx, config)
 			if err != nil {
@@ -65,8 +73,9 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&config.HasEmbeddedAgents, "embedded-agents", false, "run each agent's logic inside its relay, without a connection between them")
 	flags.BoolVar(&config.IsProfiled, "profile", false, "write a CPU profile of each process to --dir")
 	flags.IntVar(&config.HostCount, "hosts", 0, "number of other hosts that run the machines; needs --listen")
+	flags.StringSliceVar(&nodeHosts, "node-hosts", nil, "`addresses` of further hosts that join, and run one ledger node each")
 	flags.TextVar(&config.Endpoint, "listen", netip.AddrPort{}, "`ADDRESS:PORT` at which the other hosts join, without authentication")
-	flags.TextVar(&joinedEndpoint, "join", netip.AddrPort{}, "run machines for the test at this `ADDRESS:PORT`, whose flags apply")
+	flags.TextVar(&joinedEndpoint, "join", netip.AddrPort{}, "run a part of the test at this `ADDRESS:PORT`, whose flags apply")
 	flags.BoolVar(&asJSON, "json", false, "print one JSON object")
 	return command
 }
