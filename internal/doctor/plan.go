@@ -43,6 +43,18 @@ func CheckFeasibility(compiled *plan.Plan) client.Check {
 	}.buildCheck(column.Map(analysis.FindPlanInfeasibilities(compiled), func(found analysis.Infeasibility) string { return found.Message }))
 }
 
+// CheckPlanRows fails well before removed rows make the ledger refuse a plan change.
+func CheckPlanRows(compiled *plan.Plan) client.Check {
+	const maxRatio = 0.8
+	summary := "the plan holds no removed instance"
+	if count := compiled.CountRemovedInstances(); count > 0 {
+		summary = fmt.Sprintf("%d of the plan's %d instance rows are removed", count, compiled.CountInstances())
+	}
+	return rule{
+		"plan_rows", summary, "with its removed rows the plan is near a limit, past which it cannot grow", "To drop them, " + plan.RowLimitAdvice + ".",
+	}.buildCheck(compiled.ListTablesAbove(maxRatio))
+}
+
 // CheckNodeDomains fails if ledger nodes share a power domain. A node's domain is that of the
 // machine with its address, or else the one that initialNodes declare for that address.
 func CheckNodeDomains(compiled *plan.Plan, members []client.Member, initialNodes []datadir.Node) client.Check {

@@ -69,10 +69,8 @@ func (s *Successor) RevokeMachines(isIdle func(region.MachineID) bool) {
 // Build returns the plan. It is the last call.
 func (s *Successor) Build() (*Plan, error) {
 	p := s.next
-	if len(p.Instances) > manifest.MaxInstances || len(p.Machines) > manifest.MaxMachines ||
-		len(p.Services) > manifest.MaxServices || len(p.Domains) > manifest.MaxDomains {
-		return nil, fmt.Errorf("with its removed rows the plan has %d instances, %d machines, %d services and %d domains, above the limits of a manifest",
-			len(p.Instances), len(p.Machines), len(p.Services), len(p.Domains))
+	if tables := p.ListTablesAbove(1); len(tables) > 0 {
+		return nil, fmt.Errorf("with its removed rows the plan would have %s; %s", tables[0], RowLimitAdvice)
 	}
 	isDeclared := make([]bool, len(p.Instances))
 	for service := range p.Services {

@@ -27,7 +27,8 @@ func BuildFromHistory(declared *manifest.Manifest, played *scenario.Scenario, pa
 	if first.Header.Detail == history.DetailProtocol {
 		r.kind = KindDrill
 	}
-	if r.checked, err = verify.CheckFile(declared, path, verify.FileOptions{}); err != nil {
+	checked, err := verify.CheckFile(declared, path, verify.FileOptions{})
+	if err != nil {
 		return nil, err
 	}
 	r.replayEvents = func(observe func(*history.Event)) error { return replayHistory(file, observe) }
@@ -36,7 +37,11 @@ func BuildFromHistory(declared *manifest.Manifest, played *scenario.Scenario, pa
 			return nil, err
 		}
 	}
-	return r.buildReport()
+	report, err := r.buildReport()
+	if err == nil {
+		report.Verdict = newVerdict(r.kind, checked)
+	}
+	return report, err
 }
 
 func replayHistory(file *os.File, observe func(*history.Event)) error {

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"lumen/internal/column"
 	"lumen/internal/history"
+	"lumen/internal/plan"
 	"lumen/internal/recording"
 )
 
@@ -35,13 +37,38 @@ func BuildFromRecording(collection *recording.Collection, recoveryIndex uint64) 
 		endIndex, r.duration = newest.LedgerIndex, time.Duration(newest.ElapsedSeconds*float64(time.Second))
 	}
 
+	// The audit runs beside the analysis, which needs only the last plan from a first pass.
+	var auditor sync.WaitGroup
+	defer auditor.Wait()
 	audit := newLedgerAudit(recoveryIndex)
-	lastIndex, problems := recording.Merge(segments, endIndex, audit.checkStep)
-	if audit.plan == nil || audit.err != nil {
-		return nil, fmt.Errorf("read the recording of recovery %d: %w", recoveryIndex, errors.Join(append(problems, audit.err)...))
+	auditor.Go(func() { recording.Merge(segments, endIndex, audit.checkStep) })
+	var lastPlan *plan.Plan
+	lastIndex, problems := recording.Merge(segments, endIndex, func(step recording.Step) {
+		if step.Checkpoint != nil {
+			lastPlan, r.header = step.Plan, buildHeader(step)
+		}
+	})
+	wrapProblems := func(err error) error {
+		return fmt.Errorf("read the recording of recovery %d: %w", recoveryIndex, errors.Join(append(problems, err)...))
+	}
+	if lastPlan == nil {
+		return nil, wrapProblems(errors.New("it has no checkpoint"))
 	}
 	if lastIndex < endIndex {
 		r.duration = 0
+	}
+	latest := newProjection(lastPlan)
+	r.manifest, r.replayEvents = latest.manifest, func(observe func(*history.Event)) error {
+		events := newTranslator(latest, recoveryIndex, observe)
+		recording.Merge(segments, endIndex, func(step recording.Step) { events.translateEntry(step.Entry) })
+		return nil
+	}
+	report, err := r.buildReport()
+	if auditor.Wait(); err != nil || audit.err != nil {
+		return nil, wrapProblems(cmp.Or(err, audit.err))
+	}
+
+	if lastIndex < endIndex {
 		audit.limitations = append(audit.limitations, fmt.Sprintf("The record ends at ledger index %d, and the ledger has reached %d.", lastIndex, endIndex))
 	}
 	// A problem does not matter if the other nodes have every entry.
@@ -52,17 +79,7 @@ func BuildFromRecording(collection *recording.Collection, recoveryIndex uint64) 
 		audit.limitations = append(audit.limitations, column.Map(collection.Problems, error.Error)...)
 	}
 
-	latest := newProjection(audit.plan)
-	r.manifest, r.header, r.checked = latest.manifest, audit.header, audit.finishPeriod()
-	r.replayEvents = func(observe func(*history.Event)) error {
-		events := newTranslator(latest, recoveryIndex, observe)
-		recording.Merge(segments, endIndex, func(step recording.Step) { events.translateEntry(step.Entry) })
-		return nil
-	}
-	report, err := r.buildReport()
-	if err != nil {
-		return nil, err
-	}
+	report.Verdict = newVerdict(KindLedger, audit.finishPeriod())
 	report.Recovery, report.Actions, report.Incidents = recoveryIndex, audit.actions, append(report.Incidents, audit.elections.listIncidents()...)
 	slices.SortStableFunc(report.Incidents, func(a, b Incident) int { return cmp.Compare(a.Seconds, b.Seconds) })
 	if endIndex != 0 {

@@ -58,9 +58,14 @@ func (a *ledgerAudit) checkStep(step recording.Step) {
 	a.lastIndex, a.lastSeconds = step.Index, measure.ToSeconds(a.convertTime(step.Time))
 }
 
+// buildHeader takes a checkpoint.
+func buildHeader(step recording.Step) history.Header {
+	return history.Header{Origin: clock.Instant(step.Checkpoint.RecoveryTime), Speed: clock.Speed(step.Checkpoint.Speed)}
+}
+
 func (a *ledgerAudit) beginPeriod(step recording.Step) {
 	a.finishPeriod()
-	a.plan, a.header = step.Plan, history.Header{Origin: clock.Instant(step.Checkpoint.RecoveryTime), Speed: clock.Speed(step.Checkpoint.Speed)}
+	a.plan, a.header = step.Plan, buildHeader(step)
 	seconds := measure.ToSeconds(a.convertTime(step.Time))
 	if step.FollowsGap {
 		a.limitations = append(a.limitations, fmt.Sprintf(

@@ -14,7 +14,6 @@ import (
 	"lumen/internal/planning"
 	"lumen/internal/rehearsal"
 	"lumen/internal/scenario"
-	"lumen/internal/verify"
 	"lumen/internal/verify/topology"
 )
 
@@ -71,36 +70,35 @@ func (r *Report) getResult() rehearsal.Result {
 	return rehearsal.Result{Measures: r.Measures, Report: r.Verdict.Report}
 }
 
-// run is a record that the checker has read, so that its IDs are valid.
+// run is a record whose IDs are known to be valid.
 type run struct {
 	kind     Kind
 	manifest *manifest.Manifest
 	header   history.Header
-	checked  verify.Report
 	scenario *scenario.Scenario // nil to derive one from the events
 	// duration is the scenario time up to which the record is known to be complete, if that is after its last event.
 	duration time.Duration
 
-	replayEvents func(observe func(*history.Event)) error
+	replayEvents replayFunc
 }
 
+// buildReport leaves out the verdict.
 func (r *run) buildReport() (*Report, error) {
 	layout := topology.New(r.manifest)
 	isDerived, newTracker := r.scenario == nil, measure.NewTracker
 	if isDerived {
 		observed := newProcessTable(layout, r.header)
-		if err := r.replayEvents(func(event *history.Event) { observed.observeEvent(event) }); err != nil {
+		if err := r.replayEvents.replayPipelined(func(event *history.Event) { observed.observeEvent(event) }); err != nil {
 			return nil, err
 		}
 		r.scenario, newTracker = observed.deriveScenario(), measure.NewTrackerWithoutTightBounds
 	}
 	c := newCollector(r, layout, newTracker(layout, r.scenario, r.header.Origin, r.header.Speed))
-	if err := r.replayEvents(c.observeEvent); err != nil {
+	if err := r.replayEvents.replayPipelined(c.observeEvent); err != nil {
 		return nil, err
 	}
 	report := c.finishReport()
 	report.Version, report.Region, report.Kind, report.Speed = Version, r.manifest.Region, r.kind, float64(r.header.Speed)
-	report.Verdict = newVerdict(r.kind, r.checked)
 	if isDerived {
 		const reason = "it needs a scenario"
 		report.Reasons["tight_bound_seconds"], report.Reasons["priority0_bound_seconds"] = reason, reason

@@ -77,6 +77,7 @@ func (p *process) handleDoctor(request *http.Request) (any, *client.Error) {
 		doctor.CheckNodeDomains(&input.plan, current.Members, p.directory.Config.Nodes),
 		doctor.CheckAdmissions(&input.plan),
 		doctor.CheckFeasibility(&input.plan),
+		doctor.CheckPlanRows(&input.plan),
 		doctor.CheckPause(input.isPaused),
 		doctor.CheckForecast(time.Duration(prediction.ServingSeconds*float64(time.Second)), prediction.Bottleneck),
 	}, doctor.CheckAgents(reports, input.plan.Revision.String())...)}, nil

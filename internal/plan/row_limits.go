@@ -1,0 +1,34 @@
+package plan
+
+import (
+	"fmt"
+
+	"lumen/internal/manifest"
+)
+
+// RowLimitAdvice says how to drop the removed rows.
+const RowLimitAdvice = `replace the cluster by one from lumen init, as "Dropping removed rows" in docs/apply.md describes`
+
+// CountRemovedInstances returns the number of instance rows that earlier plans have left.
+func (p *Plan) CountRemovedInstances() (count int) {
+	for id := range p.Services {
+		count += int(p.Services[id].RemovedCount)
+	}
+	return count
+}
+
+// ListTablesAbove describes each table whose rows, removed ones included, exceed a ratio of the limit of a manifest.
+func (p *Plan) ListTablesAbove(ratio float64) (descriptions []string) {
+	for _, table := range []struct {
+		name            string
+		rowCount, limit int
+	}{
+		{"instances", p.CountInstances(), manifest.MaxInstances}, {"machines", len(p.Machines), manifest.MaxMachines},
+		{"services", len(p.Services), manifest.MaxServices}, {"domains", len(p.Domains), manifest.MaxDomains},
+	} {
+		if float64(table.rowCount) > ratio*float64(table.limit) {
+			descriptions = append(descriptions, fmt.Sprintf("%d %s, of at most %d", table.rowCount, table.name, table.limit))
+		}
+	}
+	return descriptions
+}

@@ -1,0 +1,100 @@
+package plan_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"strings"
+	"testing"
+
+	"lumen/internal/manifest"
+	"lumen/internal/plan"
+	"lumen/internal/region"
+	"lumen/internal/testsupport/regiontest"
+	"lumen/internal/workload"
+)
+
+func declarePlan(active, declared *plan.Plan) (*plan.Plan, error) {
+	successor := plan.NewSuccessor(active, 1)
+	successor.Declare(declared, true)
+	return successor.Build()
+}
+
+func TestRemovedRowsCountTowardTheLimits(t *testing.T) {
+	compileDomains := func(prefix string) *plan.Plan {
+		declared := &manifest.Manifest{}
+		for id := range manifest.MaxDomains/2 + 1 {
+			declared.Domains = append(declared.Domains, manifest.Domain{Name: fmt.Sprint(prefix, id), Parent: region.NoDomain})
+		}
+		return plan.Compile(declared)
+	}
+	active := compileDomains("a")
+	if actual := active.ListTablesAbove(0.5); len(actual) != 1 {
+		t.Errorf("ListTablesAbove(0.5) = %q, expected the domains", actual)
+	}
+	if _, err := declarePlan(active, compileDomains("b")); err == nil || !strings.Contains(err.Error(), plan.RowLimitAdvice) {
+		t.Errorf("replacing every domain gave the error %v, expected the limit and its advice", err)
+	}
+}
+
+func TestCountNewLaunchesCountsAddedAndRestoredInstances(t *testing.T) {
+	compile := func(machines string) *plan.Plan {
+		return regiontest.CompilePlan(t, regiontest.TwoMachines+"services: [{name: a, machines: ["+machines+"]}]")
+	}
+	active := compile("m1, m1, m1")
+	for _, step := range []struct {
+		machines string
+		expected int
+	}{{"m1, m2, m2", 2}, {"m2", 0}, {"m1, m2, m1, m1", 3}} {
+		next, err := declarePlan(active, compile(step.machines))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if actual := next.CountNewLaunches(active); actual != step.expected {
+			t.Errorf("CountNewLaunches for %s = %d, expected %d", step.machines, actual, step.expected)
+		}
+		active = next
+	}
+}
+
+func readHeapBytes() float64 {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.GC() // the first leaves the content of pools
+	runtime.ReadMemStats(&statistics)
+	return float64(statistics.HeapAlloc)
+}
+
+// BenchmarkRepeatedChanges moves 1% of the full region's placements again and again, and logs the sizes of the plan.
+func BenchmarkRepeatedChanges(b *testing.B) {
+	declared, _, err := workload.Generate(workload.Options{})
+	if err != nil {
+		b.Fatal(err)
+	}
+	measureMebibytes := func(decode func() (*plan.Plan, error)) float64 {
+		startBytes := readHeapBytes()
+		decoded, err := decode()
+		if err != nil {
+			b.Fatal(err)
+		}
+		defer runtime.KeepAlive(decoded)
+		defer runtime.KeepAlive(decode)
+		return (readHeapBytes() - startBytes) / (1 << 20)
+	}
+	active, random := plan.Compile(declared), rand.New(rand.NewPCG(1, 1))
+	moved := plan.Compile(declared)
+	for _, changeCount := range []uint32{0, 1, 10, 30, 100} {
+		for active.Revision.ChangeCount < changeCount {
+			for range len(moved.Instances) / 100 {
+				moved.Instances[random.IntN(len(moved.Instances))].Machine = region.MachineID(random.IntN(len(moved.Machines)))
+			}
+			if active, err = declarePlan(active, moved); err != nil {
+				b.Fatal(err)
+			}
+		}
+		encoded := active.Encode()
+		b.Logf("%d changes: %d rows, %d bytes encoded, %.0f MiB on a node, %.0f MiB on an agent", changeCount, len(active.Instances), len(encoded),
+			measureMebibytes(func() (*plan.Plan, error) { return plan.Decode(encoded) }),
+			measureMebibytes(func() (*plan.Plan, error) { return plan.DecodeForMachine(encoded, 0) }))
+	}
+}
