@@ -186,6 +186,9 @@ func TestRecoveryFromCorruptNodesWithoutWitnesses(t *testing.T) {
 	r.expectSuccess("fence m2 --reason off", "Recorded")
 	r.expectSuccess("fence m3 --reason off", "Recorded")
 	r.waitUntilEpoch(2, 1)
+	if first, _ := os.Readlink("/proc/" + r.listStarts("starts", 1)[2] + "/cwd"); !strings.Contains(first, "/db-") {
+		t.Errorf("the first start after the recovery runs in %s, expected db before app (P1)", first)
+	}
 }
 
 // P3: no log survives. The one recovered node then grows to three, and is itself lost.

@@ -2,8 +2,10 @@ package casetest
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"lumen/internal/drill/drilltest"
@@ -20,8 +22,8 @@ exec | top) test -e "$2.up" ;;
 is-active) test -e "$name.up" ;;
 esac`
 
-// runImported imports the files of a directory, and runs the manifest's own commands.
-func runImported(t *testing.T, files map[string]string, arguments ...string) (_ *drilltest.Cluster, manifest string) {
+// runImported imports the files of a directory, and runs the manifest's own commands. notes is the standard error.
+func runImported(t *testing.T, files map[string]string, arguments ...string) (_ *drilltest.Cluster, manifest, notes string) {
 	directory := t.TempDir()
 	files["base.yaml"] = fmt.Sprintf("{version: 1, service_defaults: {env: {PATH: '%s:/usr/bin:/bin'}}}", directory)
 	files["docker"], files["systemctl"] = supervisorStub, supervisorStub
@@ -30,17 +32,18 @@ func runImported(t *testing.T, files map[string]string, arguments ...string) (_ 
 		requireNoError(t, os.Chmod(inputtest.WriteFile(t, directory, name, content), 0o700))
 	}
 	command := newSelfCommand(t, append([]string{"lumen", "import", "--base", "base.yaml"}, arguments...)...)
-	command.Dir, command.Stderr = directory, t.Output()
+	var standardError strings.Builder
+	command.Dir, command.Stderr = directory, io.MultiWriter(&standardError, t.Output())
 	output, err := command.Output()
 	requireNoError(t, err)
 	cluster, _ := startRealServices(t, string(output))
 	cluster.ExpectRecovery()
-	return cluster, string(output)
+	return cluster, string(output), standardError.String()
 }
 
 func TestCase11aComposeConditionsBecomeHardEdges(t *testing.T) {
 	t.Parallel()
-	cluster, manifest := runImported(t, map[string]string{"shop/compose.yaml": `services:
+	cluster, manifest, _ := runImported(t, map[string]string{"shop/compose.yaml": `services:
   db: {image: db, healthcheck: {test: [CMD, pg_isready]}}
   migrate: {image: migrate}
   worker: {image: worker}
@@ -58,11 +61,12 @@ func TestCase11aComposeConditionsBecomeHardEdges(t *testing.T) {
 
 func TestCase11bDropInAddsHardEdge(t *testing.T) {
 	t.Parallel()
-	cluster, manifest := runImported(t, map[string]string{
+	cluster, manifest, notes := runImported(t, map[string]string{
 		"lib/app.service":           "[Service]\nExecStart=/usr/bin/app",
 		"lib/db.service":            "[Service]\nExecStart=/usr/bin/db",
-		"etc/app.service.d/db.conf": "[Unit]\nRequires=db.service\nAfter=db.service",
+		"etc/app.service.d/db.conf": "[Unit]\nRequires=db.service\nAfter=db.service\nConflicts=backup.service\nRequiresMountsFor=/data\nBindsTo=absent.service",
 	}, "systemd", "etc", "lib")
 	expectSubstrings(t, manifest, "name: app\n    type: external\n    depends_on: [db]")
+	expectSubstrings(t, notes, "db.conf:4: Conflicts=", "db.conf:5: RequiresMountsFor=", "db.conf:6: app -> absent")
 	expectStartAfterReady(t, cluster, "app/0", "db/0", 1)
 }

@@ -1,11 +1,13 @@
 package casetest
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -16,6 +18,7 @@ import (
 	"lumen/internal/datadir"
 	"lumen/internal/drill"
 	"lumen/internal/drill/drilltest"
+	"lumen/internal/region"
 	"lumen/internal/supervisor"
 	"lumen/internal/testsupport"
 )
@@ -142,6 +145,41 @@ func TestCase5cDaemonsWaitForTheirAddresses(t *testing.T) {
 		expectSubstrings(t, readText(cluster.layout.GetMachineDirectory("m1"), drill.LogFile), "192.0.2.4", syscall.ENETUNREACH.Error())
 		cluster.assignAddresses()
 		cluster.waitForRecovery(2)
+	})
+}
+
+// P3. With KillMode=process, systemd sends SIGTERM and SIGCONT to the main process alone.
+func TestCase7cInstancesOutliveTheStopOfTheAgentsUnit(t *testing.T) {
+	runInNetworkNamespace(t, func() {
+		unit := readText("../../../deploy/systemd/lumen-agent.service")
+		if actual := regexp.MustCompile(`(?m)^(Kill|ExecStop|SendSIG).*`).FindAllString(unit, -1); fmt.Sprint(actual) != "[KillMode=process]" {
+			t.Fatalf("the unit stops the agent with %q, expected only KillMode=process", actual)
+		}
+		cluster := startDaemons(t)
+		cluster.assignAddresses()
+		cluster.waitForRecovery(2)
+		waitForGeneration := func() uint32 {
+			var detail client.InstanceDetail
+			testsupport.WaitUntil(t, drilltest.Timeout, func() bool {
+				detail, _ = cluster.operator.GetInstance(t.Context(), "store/0")
+				return detail.Phase == region.PhaseRunning.String()
+			})
+			return detail.Generation
+		}
+		expected, directory := waitForGeneration(), cluster.layout.GetMachineDirectory("m1")
+		stopped := cluster.daemons[directory]
+		requireNoError(t, errors.Join(stopped.Process.Signal(syscall.SIGTERM), stopped.Process.Signal(syscall.SIGCONT), stopped.Wait()))
+		cluster.startDaemon(directory, "agent")
+		discovery, err := client.NewDiscovery("http://127.0.0.1:7480")
+		requireNoError(t, err)
+		_, err = discovery.LookUp(t.Context(), "store", 1) // waits for the new agent's view
+		requireNoError(t, err)
+
+		actual := waitForGeneration()
+		cluster.waitForRecovery(2)
+		if pids := readPIDs(cluster.layout.Root, "pids"); actual != expected || !drill.IsProcessAlive(pids[0]) || !drill.IsProcessAlive(pids[1]) {
+			t.Errorf("store/0 has generation %d, expected %d with the processes %v alive", actual, expected, pids)
+		}
 	})
 }
 

@@ -81,7 +81,7 @@ func TestCase2bSoftCycleBreaksAtSameEdgeInEveryOrder(t *testing.T) {
 		var services, bootRows string
 		for index, name := range order {
 			machine := name - 'a' + 1
-			services += fmt.Sprintf("- {name: %c, start_estimate: 5s, depends_on: [{service: %c, kind: soft}], machines: [m%d]}\n", name, targets[name], machine)
+			services += fmt.Sprintf("- {name: %c, start_estimate: 5s, soft_timeout: 2h, depends_on: [{service: %c, kind: soft}], machines: [m%d]}\n", name, targets[name], machine)
 			bootRows += fmt.Sprintf("m%d,%d\n", machine, 20*index)
 		}
 		manifest := drilltest.FormatRegion(1, 3, 1000, services)

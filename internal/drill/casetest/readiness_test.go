@@ -1,8 +1,6 @@
 package casetest
 
 import (
-	"io"
-	"log"
 	"net"
 	"net/http"
 	"net/http/httputil"
@@ -12,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -137,10 +136,15 @@ func TestCase4cProxyDoesNotMakeExternalServiceReady(t *testing.T) {
 	address := cluster.GetPlan().Machines[0].Address
 	backend := netip.AddrPortFrom(address, 15433)
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: backend.String()})
-	proxy.ErrorLog = log.New(io.Discard, "", 0)
+	var refusalCount atomic.Int32
+	proxy.ErrorHandler = func(writer http.ResponseWriter, _ *http.Request, _ error) {
+		refusalCount.Add(1)
+		writer.WriteHeader(http.StatusBadGateway)
+	}
 	serveHTTP(t, netip.AddrPortFrom(address, 15432), proxy)
 	cluster.WaitForEvent("db/0", history.ProcessStart, 1)
-	time.Sleep(3 * time.Second)
+	time.Sleep(30 * time.Second)
+	cluster.WaitUntil(func() bool { return refusalCount.Load() > 1 })
 	expectEventCount(t, cluster, "app/0", history.GrantReceived, 0)
 	serveHTTP(t, backend, okHandler)
 	cluster.ExpectRecovery()

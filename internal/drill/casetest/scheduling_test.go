@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"lumen/client"
 	"lumen/internal/drill/child"
 	"lumen/internal/drill/drilltest"
 	"lumen/internal/history"
@@ -49,6 +50,7 @@ func TestCase3bGroupNeedsItsLateMember(t *testing.T) {
 			t.Error(result.FormatViolations())
 		} else if result.InstancesReady < result.InstancesDeclared {
 			expectSubstrings(t, fmt.Sprint(result.Stalls), "mq/2", "budget_watts 30")
+			expectSubstrings(t, explainStall(t, cluster, "mq"), "mq/2", "budget of")
 		}
 	})
 }
@@ -62,6 +64,11 @@ func TestCase5aSlowStartIsFlaggedAndNotStopped(t *testing.T) {
 	config.Speed = 80
 	cluster := drilltest.Start(t, config)
 	waitForReason(cluster, "db", "slow")
+	explanation, err := cluster.GetOperator().Explain(t.Context(), "api")
+	requireNoError(t, err)
+	if cluster.GetProgress(); len(cluster.ListInstanceEvents("db/0", history.ProcessReady)) == 0 && explanation.IsCurrent {
+		expectSubstrings(t, fmt.Sprint(explanation.Chain), string(client.CauseSlowStart), "db/0")
+	}
 	cluster.ExpectRecovery()
 	expectEventCount(t, cluster, "db/0", history.ProcessStart, 1)
 	expectEventCount(t, cluster, "db/0", history.ProcessExit, 0)
