@@ -1,0 +1,17 @@
+package server
+
+import (
+	"os"
+	"runtime/debug"
+)
+
+// gcPercent replaces Go's 100, which would double a node's memory. Most of its heap is tables without
+// pointers, so a collection is cheap (journal/write-path.md).
+const gcPercent = 50
+
+// limitHeapGrowth affects the whole process. GOGC overrides it.
+func limitHeapGrowth() {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
+}
