@@ -9,9 +9,14 @@ import (
 	"lumen/internal/region"
 )
 
-// maxPassSteps bounds the instances that one pass tries, and so its duration and the size of a
-// wave. A pass that reaches it continues in the next.
-const maxPassSteps = 20_000
+// These bound the instances that one pass tries, and so its duration and the size of a wave. A pass
+// that reaches the bound continues in the next.
+const (
+	maxPassSteps = 20_000
+	// A step that chooses or parks its instance is not repeated by the next pass, and may exceed
+	// maxPassSteps. A large wave gives a machine several grants in one message (journal/write-path.md).
+	maxExtraSteps = 180_000
+)
 
 // wave is the working state of a pass.
 type wave struct {
@@ -20,9 +25,14 @@ type wave struct {
 	held            []region.InstanceID // charged for this pass only, to keep their capacity from lower ranks
 	pendingHolds    []blockedGroup      // of tasks with allowsBackfill
 	stepCount       int
+	parkedCount     int
 	passCount       uint64
 	deferrals       deferrals
 	shareExceptions shareExceptions
+}
+
+func (w *wave) exceedsStepLimit() bool {
+	return w.stepCount > maxPassSteps+min(len(w.instances)+w.parkedCount, maxExtraSteps)
 }
 
 // checkpoint is a point in a pass that rollBack can return to.
@@ -31,7 +41,7 @@ type checkpoint struct{ chosenCount, heldCount int }
 // chooseWave walks the eligible tasks in rank order. Only parked and deferred instances carry
 // over between passes, so a change needs no bookkeeping about whom it may unblock.
 func (s *Scheduler) chooseWave(now clock.Instant) []region.InstanceID {
-	s.wave.instances, s.wave.pendingHolds, s.wave.stepCount = nil, nil, 0
+	s.wave.instances, s.wave.pendingHolds, s.wave.stepCount, s.wave.parkedCount = nil, nil, 0, 0
 	s.wave.passCount++
 	s.updateRanking(now)
 	s.candidates.openAllDomains()
@@ -58,7 +68,7 @@ func (s *Scheduler) chooseWave(now clock.Instant) []region.InstanceID {
 }
 
 func (s *Scheduler) isPassOver() bool {
-	return s.candidates.areAllDomainsClosed() || s.wave.stepCount > maxPassSteps
+	return s.candidates.areAllDomainsClosed() || s.wave.exceedsStepLimit()
 }
 
 // chooseBlock visits the tasks of a block, and reports whether one got a start.
@@ -87,8 +97,8 @@ func (s *Scheduler) chooseBlock(block int) bool {
 // takeStep reports whether the pass may try one more instance.
 func (s *Scheduler) takeStep() bool {
 	s.wave.stepCount++
-	s.needsPass = s.needsPass || s.wave.stepCount > maxPassSteps
-	return s.wave.stepCount <= maxPassSteps
+	s.needsPass = s.needsPass || s.wave.exceedsStepLimit()
+	return !s.wave.exceedsStepLimit()
 }
 
 func (s *Scheduler) chooseTask(ranked task) {
@@ -121,6 +131,7 @@ func (s *Scheduler) tryInstance(id region.InstanceID) {
 	}
 	if rejection.Reason != ledger.ReasonNone && rejection.Reason != ledger.ReasonBudget {
 		s.parkInstance(id, rejection.Reason)
+		s.wave.parkedCount++
 		return
 	}
 	exceeded := s.findExceededShare(id)
