@@ -43,9 +43,11 @@ func NewMirror(set *Set, ledgerIndex region.LedgerIndex) *View {
 	v := NewCompleteView(set.plan)
 	v.holdServices(len(set.plan.Services))
 	v.index = ledgerIndex
+	copier := mirror{set: set, view: v}
 	for id := range set.recorded.EachSet() {
-		v.mirrorInstance(set, region.InstanceID(id))
+		copier.addInstance(region.InstanceID(id))
 	}
+	copier.flushChanges()
 	v.logs = make([]changeLog, len(v.services))
 	for position := range v.services {
 		v.changeIndexes[position], v.logs[position].baseIndex = ledgerIndex, ledgerIndex
@@ -56,25 +58,40 @@ func NewMirror(set *Set, ledgerIndex region.LedgerIndex) *View {
 // Mirror takes the records and confirmations that the entry at ledgerIndex changed in set.
 func (v *View) Mirror(set *Set, ledgerIndex region.LedgerIndex, instances []region.InstanceID, machines []region.MachineID) {
 	v.index = ledgerIndex
+	copier := mirror{set: set, view: v}
+	defer copier.flushChanges()
 	const instancesPerPrefetch = 1024
 	for chunk := range slices.Chunk(instances, instancesPerPrefetch) {
 		column.Prefetch(v.plan.Instances, chunk)
 		for _, id := range chunk {
-			v.mirrorInstance(set, id)
+			copier.addInstance(id)
 		}
 	}
 	for _, machine := range machines {
 		for _, id := range v.plan.Machines[machine].Instances {
 			if set.IsRecorded(id) {
-				v.mirrorInstance(set, id)
+				copier.addInstance(id)
 			}
 		}
 	}
 }
 
-func (v *View) mirrorInstance(set *Set, id region.InstanceID) {
-	placement := v.plan.Instances[id]
-	state, isReady, hasRecords := &v.services[placement.Service], set.IsReady(id), set.CountRecorded(placement.Service) > 0
+// mirror copies instances from a set to a view. It gathers consecutive changes of one service, so that
+// the service's log is trimmed once, or not written at all if they exceed it.
+type mirror struct {
+	set     *Set
+	view    *View
+	service region.ServiceID
+	changes []uint32
+}
+
+func (m *mirror) addInstance(id region.InstanceID) {
+	placement := m.view.plan.Instances[id]
+	if placement.Service != m.service {
+		m.flushChanges()
+		m.service = placement.Service
+	}
+	state, isReady, hasRecords := &m.view.services[m.service], m.set.IsReady(id), m.set.CountRecorded(m.service) > 0
 	if state.IsReady(placement.Index) == isReady && state.HasRecords == hasRecords {
 		return
 	}
@@ -82,8 +99,14 @@ func (v *View) mirrorInstance(set *Set, id region.InstanceID) {
 	if isReady {
 		change |= 1
 	}
-	state.HasRecords = hasRecords
-	v.applyChanges(uint32(placement.Service), []uint32{change}, v.index)
+	state.HasRecords, m.changes = hasRecords, append(m.changes, change)
+}
+
+func (m *mirror) flushChanges() {
+	if len(m.changes) > 0 {
+		m.view.applyChanges(uint32(m.service), m.changes, m.view.index)
+		m.changes = m.changes[:0]
+	}
 }
 
 // BuildDelta returns the delta from a source view for an interest whose FollowedOffset is 0.
