@@ -207,6 +207,12 @@ func (c *Coordinator) GetDeadline() clock.Instant {
 // Apply applies a committed entry. The result is valid until the next call.
 func (c *Coordinator) Apply(now clock.Instant, index region.LedgerIndex, term region.Term, batch *ledger.Batch) *ledger.Changes {
 	changes := c.state.Apply(index, term, batch)
+	c.ObserveEntry(now, batch, changes)
+	return changes
+}
+
+// ObserveEntry is the part of Apply that follows State().Apply. Unless the plan has changed, it only reads the ledger.
+func (c *Coordinator) ObserveEntry(now clock.Instant, batch *ledger.Batch, changes *ledger.Changes) {
 	if changes.PlanChanged {
 		c.followPlan(now)
 	} else {
@@ -220,12 +226,11 @@ func (c *Coordinator) Apply(now clock.Instant, index region.LedgerIndex, term re
 	// A leader has applied all earlier terms, so only the empty entries of consensus are not its own.
 	if c.isInFlight && !batch.IsEmpty() {
 		c.isInFlight, c.termStart = false, ledger.TermContinued
-		runCallbacks(&c.inFlightCallbacks, index)
+		runCallbacks(&c.inFlightCallbacks, c.state.Index())
 		for i := range c.inbox.proposed {
 			if heartbeat := &c.inbox.proposed[i]; c.isRegistered(heartbeat) {
 				c.liveness.noteHeard(heartbeat.Machine, heartbeat.ViewIndex)
 			}
 		}
 	}
-	return changes
 }

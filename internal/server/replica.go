@@ -99,10 +99,14 @@ func (r *Replica) applyEntry(now clock.Instant, entry consensus.Committed) error
 		return fmt.Errorf("decode ledger entry %d: %w", entry.Index, err)
 	}
 	r.config.Recording.PrepareEntry(r.coordinator.State(), batch)
-	changes := r.coordinator.Apply(now, entry.Index, entry.Term, batch)
-	r.config.Recording.RecordEntry(r.coordinator.State(), batch, changes)
+	changes := r.coordinator.State().Apply(entry.Index, entry.Term, batch)
+	runObservers(changes,
+		func() { r.coordinator.ObserveEntry(now, batch, changes) },
+		func() {
+			r.config.Recording.RecordEntry(r.coordinator.State(), batch, changes)
+			r.timeline.Observe(now, r.coordinator.State(), changes)
+		})
 	r.followLedgerTime(now, changes.TermStarted)
-	r.timeline.Observe(now, r.coordinator.State(), changes)
 	r.source.observe(changes, r.coordinator.CanVouch(now))
 	r.publishPlanStatus()
 	r.counts.addEntry(batch, changes)
