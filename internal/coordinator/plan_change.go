@@ -49,7 +49,7 @@ type Successor struct {
 
 // PrepareSuccessor takes a copy of the leader's ledger, and may run beside the coordinator. The newer the copy, the
 // shorter the activation.
-func PrepareSuccessor(now clock.Instant, copied ledger.Copy, config Config) Successor {
+func PrepareSuccessor(now clock.Instant, copied *ledger.State, config Config) Successor {
 	successor := copied.DeriveSuccessor()
 	if successor == nil {
 		return Successor{}

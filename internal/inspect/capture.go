@@ -19,7 +19,7 @@ type Capture struct {
 	times
 	now          tick
 	elapsed      time.Duration // since the recovery began, in scenario time
-	ledger       ledger.Copy
+	ledger       *ledger.State
 	buffer       []ledger.Instance
 	reservations scheduler.Reservations
 }
@@ -35,7 +35,7 @@ func NewCapture(instanceCount int) *Capture {
 // Fill copies a ledger whose present time is ledgerTime, with its scheduler and timeline.
 func (c *Capture) Fill(now clock.Instant, ledgerTime time.Duration, state *ledger.State, planner *scheduler.Scheduler, timeline *Timeline) {
 	c.now, c.elapsed = timeline.getTick(now), timeline.speed.ToScenario(ledgerTime-state.RecoveryStart().Time)
-	c.ledger, c.reservations = state.CaptureCopy(c.buffer), planner.CaptureReservations()
+	c.ledger, c.reservations = state.Clone(c.buffer), planner.CaptureReservations()
 	instances := append(c.instances[:0], timeline.instances...)
 	c.times = timeline.times
 	c.instances, c.machines = instances, slices.Clone(c.machines)

@@ -67,7 +67,7 @@ type serviceWait struct {
 
 // Diagnose consumes a filled capture.
 func Diagnose(capture *Capture) *Diagnosis {
-	state := capture.ledger.DeriveState()
+	state := capture.ledger
 	compiled := state.Plan()
 	d := &Diagnosis{
 		capture: capture, state: state, plan: compiled, cycles: newCycleIndex(compiled), blockers: make([]blocker, 1),

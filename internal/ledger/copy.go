@@ -1,22 +1,23 @@
 package ledger
 
-import "lumen/internal/plan"
+import "slices"
 
-// Copy is a snapshot that can become an independent State.
-type Copy struct {
-	plan     *plan.Plan
-	snapshot *Snapshot
+// Clone returns an independent State. It copies the instance records into buffer, so that the caller can
+// take the allocation and the page faults before it locks the state.
+func (s *State) Clone(buffer []Instance) *State {
+	clone := *s
+	clone.instances = nil
+	clone.records = clone.CaptureSnapshot().records
+	clone.instances = append(buffer[:0], s.instances...)
+	clone.usage, clone.ready, clone.services = s.usage.clone(), s.ready.Clone(), slices.Clone(s.services)
+	clone.stops.pendingCounts, clone.stoppingCounts = slices.Clone(s.stops.pendingCounts), slices.Clone(s.stoppingCounts)
+	clone.touchedServices, clone.changes, clone.successor = nil, Changes{}, nil
+	return &clone
 }
 
-// CaptureCopy copies the instance records into buffer, so that the caller can take the allocation
-// and the page faults before it locks the state.
-func (s *State) CaptureCopy(buffer []Instance) Copy {
-	rest := *s
-	rest.instances = nil
-	snapshot := rest.CaptureSnapshot()
-	snapshot.instances = append(buffer[:0], s.instances...)
-	return Copy{s.plan, snapshot}
+func (u *usage) clone() usage {
+	return usage{u.plan, slices.Clone(u.draw), slices.Clone(u.machineStarts), slices.Clone(u.serviceStarts), slices.Clone(u.dependentStarts), u.protected}
 }
 
-// DeriveState visits every instance. It may run on another goroutine, once.
-func (c Copy) DeriveState() *State { return deriveState(c.plan, c.snapshot.records) }
+// CaptureCopy is Clone.
+func (s *State) CaptureCopy(buffer []Instance) *State { return s.Clone(buffer) }

@@ -15,9 +15,9 @@ type Successor struct {
 	Missed *Changes
 }
 
-// DeriveSuccessor is DeriveState under the staged plan. It returns nil if no valid plan is staged.
-func (c Copy) DeriveSuccessor() *Successor {
-	earlier := State{plan: c.plan, records: c.snapshot.records}
+// DeriveSuccessor returns the state under the staged plan, and visits every instance. It returns nil if no valid plan is staged.
+func (s *State) DeriveSuccessor() *Successor {
+	earlier := State{plan: s.plan, records: s.records}
 	if earlier.plans.staged == nil {
 		return nil
 	}

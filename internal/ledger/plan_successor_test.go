@@ -34,11 +34,11 @@ func TestActivationWithASuccessorEqualsOneWithout(t *testing.T) {
 			}
 		}
 		applyBatches()
-		successor := state.CaptureCopy(nil).DeriveSuccessor()
+		successor := state.Clone(nil).DeriveSuccessor()
 		state.OfferSuccessor(successor)
 		applyBatches()
 
-		expected := state.CaptureCopy(nil).DeriveState()
+		expected := deriveState(state.plan, state.CaptureSnapshot().records)
 		activation.StopsRemoved = rapid.Bool().Draw(t, "stops_removed")
 		for _, activated := range []*State{state, expected} {
 			activated.Apply(activated.index+1, 1, &Batch{PlanActivation: &activation})

@@ -104,12 +104,15 @@ func TestRandomBatchesKeepPromisesAndSurviveSnapshots(t *testing.T) {
 
 // applyAndRecount applies batch, and compares the result with that of a restored state and with a recount.
 func applyAndRecount(t *rapid.T, state *State, batch *Batch) {
-	restored := copyState(t, state)
+	restored, clone := copyState(t, state), state.Clone(nil)
 	decoded, err := DecodeBatch(state.plan, batch.Encode())
 	if err != nil {
 		t.Fatal(err)
 	}
 	state.Apply(state.index+1, 1, batch)
+	if !reflect.DeepEqual(listCounters(clone), listCounters(restored)) || !bytes.Equal(clone.CaptureSnapshot().Encode(), restored.CaptureSnapshot().Encode()) {
+		t.Fatalf("entry %d changed an earlier clone", state.index)
+	}
 	restored.Apply(state.index, 1, decoded)
 	if !bytes.Equal(state.CaptureSnapshot().Encode(), restored.CaptureSnapshot().Encode()) {
 		t.Fatalf("a restored state diverged at index %d", state.index)

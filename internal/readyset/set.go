@@ -2,6 +2,8 @@
 package readyset
 
 import (
+	"slices"
+
 	"github.com/bits-and-blooms/bitset"
 
 	"lumen/internal/plan"
@@ -29,6 +31,11 @@ func NewSet(compiled *plan.Plan) *Set {
 		confirmed: bitset.New(uint(len(compiled.Machines))),
 		services:  make([]serviceCounts, len(compiled.Services)),
 	}
+}
+
+// Clone returns an independent copy.
+func (s *Set) Clone() *Set {
+	return &Set{s.plan, s.recorded.Clone(), s.confirmed.Clone(), slices.Clone(s.services)}
 }
 
 // Plan returns the plan that the set's IDs refer to.

@@ -35,7 +35,7 @@ type Config struct {
 // queueItem has one of its pointers set.
 type queueItem struct {
 	entry          *Entry
-	checkpoint     *ledger.Copy
+	checkpoint     *ledger.State
 	beginsRecovery bool
 	timeline       *storedTimeline
 	flushed        chan struct{} // closed once the earlier items can be read from the files
@@ -112,7 +112,7 @@ func (r *Recorder) beginSegment(state *ledger.State, beginsRecovery bool) {
 	if state.RecoveryStart().Index == 0 {
 		return
 	}
-	if r.hasGap.Store(false); !r.enqueue(queueItem{checkpoint: new(state.CaptureCopy(nil)), beginsRecovery: beginsRecovery}) {
+	if r.hasGap.Store(false); !r.enqueue(queueItem{checkpoint: state.Clone(nil), beginsRecovery: beginsRecovery}) {
 		r.hasGap.Store(true)
 	}
 }

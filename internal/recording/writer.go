@@ -70,7 +70,7 @@ func (r *Recorder) writeItem(w *segmentWriter, item queueItem) error {
 		r.queuedRecords.Add(-countRecords(item.entry))
 		return w.writeEntry(item.entry)
 	case item.checkpoint != nil:
-		return w.openSegment(item.checkpoint.DeriveState(), item.beginsRecovery)
+		return w.openSegment(item.checkpoint, item.beginsRecovery)
 	case item.timeline != nil && w.file != nil:
 		return item.timeline.write(w.Directory)
 	case item.flushed != nil:

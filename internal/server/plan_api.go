@@ -53,16 +53,11 @@ func (p *process) handleListPlans(*http.Request) (any, *client.Error) {
 }
 
 // copyLedger returns a state that the caller may read without the lock, and its plans.
-func (p *process) copyLedger() (_ *ledger.State, plans *planState, isCurrent bool) {
-	copied, plans, isCurrent := p.captureLedger()
-	return copied.DeriveState(), plans, isCurrent
-}
-
-func (p *process) captureLedger() (copied ledger.Copy, plans *planState, isCurrent bool) {
+func (p *process) copyLedger() (copied *ledger.State, plans *planState, isCurrent bool) {
 	buffer := make([]ledger.Instance, len(p.getPlan().Instances))
 	clear(buffer) // takes the page faults
 	p.withReplica(func(now clock.Instant, replica *Replica) {
-		copied, plans, isCurrent = replica.Coordinator().State().CaptureCopy(buffer), p.plans.Load(), replica.hasRecentProof(now)
+		copied, plans, isCurrent = replica.Coordinator().State().Clone(buffer), p.plans.Load(), replica.hasRecentProof(now)
 	})
 	return copied, plans, isCurrent
 }
@@ -191,7 +186,7 @@ func (p *process) commitPlanChange(change *planchange.Change) error {
 
 func (p *process) activatePlan(revision plan.Revision) {
 	p.Logger.Info("plan distributed", "plan_version", revision.Version())
-	copied, _, _ := p.captureLedger()
+	copied, _, _ := p.copyLedger()
 	successor := coordinator.PrepareSuccessor(clock.Now(), copied, p.Coordinator)
 	p.withReplica(func(_ clock.Instant, replica *Replica) { replica.Coordinator().ActivatePlan(revision, successor) })
 }

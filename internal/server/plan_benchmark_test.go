@@ -115,7 +115,7 @@ func measurePlanChange(b *testing.B, r *testReplica, active *datadir.PlanFiles, 
 	reportTime("decode-ms", start)
 
 	start = time.Now()
-	r.Coordinator().ActivatePlan(change.Activation.Revision, coordinator.PrepareSuccessor(r.now, state.CaptureCopy(nil), r.config.Coordinator))
+	r.Coordinator().ActivatePlan(change.Activation.Revision, coordinator.PrepareSuccessor(r.now, state.Clone(nil), r.config.Coordinator))
 	reportTime("successor-ms", start)
 
 	runtime.GC()
