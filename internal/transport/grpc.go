@@ -17,8 +17,8 @@ import (
 	"lumen/internal/pki"
 )
 
-// DefaultMaxMessageBytes is the limit for a zero Config.MaxMessageBytes.
-const DefaultMaxMessageBytes = 4 << 20
+// DefaultMaxMessageBytes is the limit for a zero Config.MaxMessageBytes. It holds the ready set of the largest manifest.
+const DefaultMaxMessageBytes = 16 << 20
 
 const (
 	// dialTimeout is short because the kernel doubles its SYN interval: a new attempt finds a
