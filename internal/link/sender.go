@@ -36,7 +36,8 @@ type sender struct {
 	isInUse    bool
 	changeTime clock.Instant // of isInUse
 
-	hasFailed atomic.Bool
+	hasFailed  atomic.Bool
+	isFollower atomic.Bool // its latest update said that it does not lead
 	// These describe the latest TCP connection.
 	isConnected, hasUpdate, hasHeardLeader atomic.Bool
 }
@@ -105,6 +106,12 @@ func (s *sender) runConnection(ctx context.Context, upstream *Upstream, first *p
 			watchdog.Reset(silenceTimeout)
 			isIdle.Store(false)
 		}
+		// A follower ignores the machines' states, and pushes an update when it leads. A search because the
+		// leader is late would else multiply the bytes by the number of nodes.
+		if s.isFollower.Load() {
+			request = new(*request)
+			request.Heartbeats, request.Registrations = nil, nil
+		}
 		return connection.SendCopies(request.Encode(), 1+s.client.DuplicateCount)
 	}
 	if err = send(first); err == nil {
@@ -124,6 +131,7 @@ func (s *sender) receiveUpdates(ctx context.Context, connection *transport.Frame
 		if err != nil {
 			return err
 		}
+		s.isFollower.Store(update.IsUnavailable)
 		if s.hasUpdate.Store(true); update.HasLeader {
 			s.hasHeardLeader.Store(true)
 			s.client.hasHeardLeader.Store(true)
