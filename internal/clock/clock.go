@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -20,8 +21,9 @@ const Never Instant = math.MaxInt64
 // Now reads CLOCK_BOOTTIME, which unlike Go's monotonic clock advances during a system suspend.
 func Now() Instant {
 	var reading unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &reading); err != nil {
-		panic(fmt.Sprintf("read CLOCK_BOOTTIME: %v", err))
+	// unix.ClockGettime would wake the runtime's monitor thread.
+	if _, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&reading)), 0); errno != 0 {
+		panic(fmt.Sprintf("read CLOCK_BOOTTIME: %v", errno))
 	}
 	return Instant(reading.Nano())
 }

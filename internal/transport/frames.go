@@ -65,7 +65,7 @@ func DialFrames(ctx context.Context, address netip.AddrPort, config Config) (*Fr
 func (c *FrameConnection) Handshake(ctx context.Context) error {
 	tlsConfig := c.config.Credentials.NewClientConfig(c.config.CheckPeer)
 	tlsConfig.NextProtos, tlsConfig.DynamicRecordSizingDisabled = []string{frameProtocol}, true
-	client := tls.Client(c.raw, tlsConfig)
+	client := tls.Client(EnableRawIO(c.raw), tlsConfig)
 	err := client.HandshakeContext(ctx)
 	secured, _, err := revocableTLS{local: c.config}.watchPeer(client, credentials.TLSInfo{State: client.ConnectionState()}, err)
 	if err != nil {
@@ -170,7 +170,7 @@ type frameDispatcher struct {
 }
 
 func (d frameDispatcher) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	secured, info, err := d.TransportCredentials.ServerHandshake(raw)
+	secured, info, err := d.TransportCredentials.ServerHandshake(EnableRawIO(raw))
 	if tlsInfo, _ := info.(credentials.TLSInfo); err != nil || tlsInfo.State.NegotiatedProtocol != frameProtocol {
 		return secured, info, err
 	}

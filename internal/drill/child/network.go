@@ -62,7 +62,7 @@ func (n partitionedNetwork) wrapConnection(connection net.Conn, err error) (net.
 	if err != nil {
 		return nil, err
 	}
-	return &partitionedConnection{Conn: connection, network: n}, nil
+	return &partitionedConnection{Conn: transport.EnableRawIO(connection), network: n}, nil
 }
 
 type partitionedListener struct {
