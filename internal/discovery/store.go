@@ -136,11 +136,13 @@ func (r resolver) lookUpNow(query Query) lookupResult {
 func (r resolver) awaitResult(
 	ctx context.Context, query Query, timeout time.Duration, isFinal func(lookupResult) bool,
 ) (result lookupResult, overloaded bool) {
-	if result = r.lookUpNow(query); result.outcome == Unfollowed {
-		timeout = max(timeout, followTimeout)
+	if result = r.lookUpNow(query); result.outcome == Unfollowed && timeout < followTimeout {
+		startTime := time.Now()
+		result, overloaded = r.awaitResult(ctx, query, followTimeout, func(next lookupResult) bool { return next.outcome != Unfollowed })
+		timeout -= time.Since(startTime)
 	}
-	if isFinal(result) || timeout == 0 {
-		return result, false
+	if overloaded || isFinal(result) || timeout <= 0 {
+		return result, overloaded
 	}
 	if !r.waiting.TryAcquire(1) {
 		return result, true
