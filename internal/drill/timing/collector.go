@@ -47,6 +47,7 @@ type Summary struct {
 	Registration            Distribution   `json:"registration"`
 	DependencyToLaunch      Distribution   `json:"dependency_to_launch"`
 	DependencyToFirstLaunch Distribution   `json:"dependency_to_first_launch"`
+	CommitToLaunch          Distribution   `json:"commit_to_launch"`
 	GrantResumption         Distribution   `json:"grant_resumption"`
 	PlanChangePause         Distribution   `json:"plan_change_pause"`
 	HealthySuspensionCount  int            `json:"healthy_suspension_count"`
@@ -147,12 +148,14 @@ func (c *Collector) Observe(event history.Event) {
 		c.launches.observeStart(event, machine)
 	case history.EntryApplied:
 		c.appliedIndex = max(c.appliedIndex, event.LedgerIndex)
+		c.launches.observeEntry(event)
 	case history.NodeFaultBegin:
 		if strings.HasSuffix(event.Detail, "_leader") && c.leaderFaultTime == 0 {
 			c.leaderFaultTime, c.leaderFaultIndex = event.Time, c.appliedIndex+1 // one batch may be in flight
 		}
 	case history.GrantReceived:
 		c.observeGrant(event)
+		c.launches.observeGrant(event)
 	default:
 	}
 }
@@ -173,5 +176,6 @@ func (c *Collector) Summarize() Summary {
 	summary.Acknowledgement, summary.Registration = c.acknowledgements.summarize(), c.registrations.summarize()
 	summary.DependencyToLaunch, summary.DependencyToFirstLaunch = c.launches.delays.summarize(), c.launches.firstDelays.summarize()
 	summary.GrantResumption, summary.PlanChangePause = c.resumptions.summarize(), c.plans.pauses.summarize()
+	summary.CommitToLaunch = c.launches.commitDelays.summarize()
 	return summary
 }

@@ -41,13 +41,17 @@ func TestCollectorSummarizesRun(t *testing.T) {
 		{Kind: history.MachineSuspended, LedgerIndex: 2}, // replayed
 		{Kind: history.MachineSuspended, Node: 1, LedgerIndex: 14},
 		{Kind: history.MachineSuspended, Node: 2, LedgerIndex: 14},
+		{Kind: history.EntryApplied, Node: 1, LedgerIndex: 15},
+		{Kind: history.EntryApplied, Node: 2, LedgerIndex: 15},
+		{Kind: history.GrantReceived, LedgerIndex: 15},
+		{Kind: history.ProcessStart},
 	} {
 		event.Time = clock.Instant(time.Duration(index+1) * time.Second)
 		collector.Observe(event)
 	}
 	buildSingle := func(delay float64) Distribution { return Distribution{1, delay, delay, delay, delay} }
 	expected := Summary{
-		ReadySpanSeconds: 4, Acknowledgement: buildSingle(2000), Registration: buildSingle(1000),
+		ReadySpanSeconds: 4, Acknowledgement: buildSingle(2000), Registration: buildSingle(1000), CommitToLaunch: buildSingle(3000),
 		DependencyToLaunch: buildSingle(8000), DependencyToFirstLaunch: buildSingle(8000), GrantResumption: buildSingle(2000),
 		HealthySuspensionCount: 1, LookupCount: 1, FailedLookupCount: 1, FailedLookups: map[string]int{"stale_view": 1},
 	}

@@ -1,10 +1,13 @@
 package timing
 
 import (
+	"cmp"
+
 	"lumen/internal/clock"
 	"lumen/internal/history"
 	"lumen/internal/manifest"
 	"lumen/internal/plan"
+	"lumen/internal/region"
 )
 
 // launchTracker measures, for first attempts, the time from the readiness of the process that
@@ -15,10 +18,14 @@ type launchTracker struct {
 	instances           []instanceProgress
 	services            []serviceProgress
 	delays, firstDelays samples
+	// commitDelays, of all launches, begin when a node applies the index of the view that brings the grant.
+	commitDelays samples
+	commitTimes  map[region.LedgerIndex]clock.Instant
 }
 
 type instanceProgress struct {
 	readyTime                clock.Instant // the first
+	commitTime               clock.Instant // of its latest grant
 	hasStarted, isUnreported bool
 }
 
@@ -31,6 +38,7 @@ type serviceProgress struct {
 func newLaunchTracker(compiled *plan.Plan) launchTracker {
 	return launchTracker{
 		plan: compiled, instances: make([]instanceProgress, len(compiled.Instances)), services: make([]serviceProgress, len(compiled.Services)),
+		commitTimes: map[region.LedgerIndex]clock.Instant{},
 	}
 }
 
@@ -56,8 +64,19 @@ func (t *launchTracker) observeReady(event history.Event) {
 	}
 }
 
+func (t *launchTracker) observeEntry(event history.Event) {
+	t.commitTimes[event.LedgerIndex] = cmp.Or(t.commitTimes[event.LedgerIndex], event.Time)
+}
+
+func (t *launchTracker) observeGrant(event history.Event) {
+	t.getInstance(event).commitTime = t.commitTimes[event.LedgerIndex]
+}
+
 func (t *launchTracker) observeStart(event history.Event, machine *machineState) {
 	instance, service := t.getInstance(event), &t.services[event.Service]
+	if instance.commitTime != 0 {
+		t.commitDelays.addDelay(instance.commitTime, event.Time)
+	}
 	if !instance.hasStarted && t.plan.Services[event.Service].StartTogether == manifest.TogetherNone {
 		if gateTime := t.findGateTime(event); gateTime != 0 && machine.isHealthySince(gateTime) {
 			if t.delays.addDelay(gateTime, event.Time); !service.hasStarted {
