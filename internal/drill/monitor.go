@@ -75,6 +75,7 @@ func (m *monitor) createPipe() error {
 		return err
 	}
 	_, _ = unix.FcntlInt(uintptr(descriptor), unix.F_SETPIPE_SZ, pipeBytes) // with a smaller pipe, senders only wait sooner
+	_ = unix.SetNonblock(descriptor, false)                                 // in the runtime's poller, each write would wake a thread
 	m.input = os.NewFile(uintptr(descriptor), path)
 	if m.pipe, err = ipc.OpenPipe(m.runtimeDirectory); err != nil {
 		m.input.Close()
@@ -84,6 +85,7 @@ func (m *monitor) createPipe() error {
 
 func (m *monitor) close() error {
 	err := m.input.Close()
+	m.pipe.Send(ipc.Header{Kind: ipc.KindWakeUp}, nil)
 	<-m.ended
 	return errors.Join(err, m.pipe.Close(), m.table.Close(),
 		os.Remove(m.runtimeDirectory+ipc.PipeFile), os.Remove(m.runtimeDirectory+ipc.TableFile))

@@ -3,7 +3,11 @@ package drill
 import (
 	"io"
 	"slices"
+	"time"
 )
+
+// readInterval lets messages accumulate, so that most writes wake no reader.
+const readInterval = time.Millisecond
 
 // readAhead drains a pipe while its consumer is busy, as with decoding a plan. A full pipe would stall every process.
 type readAhead struct {
@@ -22,6 +26,7 @@ func startReadAhead(input io.Reader) *readAhead {
 				return
 			}
 			r.chunks <- slices.Clone(buffer[:byteCount])
+			time.Sleep(readInterval)
 		}
 	}()
 	return r

@@ -12,6 +12,7 @@ import (
 	"lumen/internal/agent"
 	"lumen/internal/datadir"
 	"lumen/internal/history"
+	"lumen/internal/hugepage"
 	"lumen/internal/plan"
 	"lumen/internal/region"
 )
@@ -56,9 +57,9 @@ func (l *link) runSharedAgents(ctx context.Context, firstMachine region.MachineI
 	if err != nil {
 		return err
 	}
-	var flushTimer *time.Timer
-	l.pipe = l.pipe.WithBuffer(func() { flushTimer.Reset(flushInterval) })
-	flushTimer = time.AfterFunc(flushInterval, l.pipe.Flush)
+	l.bufferMessages()
+	go collectGarbageEarly(ctx)
+	go hugepage.AdviseHeap(ctx) //nolint:errcheck // it returns nil
 	plans, agents := agent.NewSharedPlans(compiled), map[region.MachineID]*sharedAgent{}
 	var cancelled []*sharedAgent
 	for decoder := gob.NewDecoder(os.Stdin); ; {
@@ -84,6 +85,19 @@ func (l *link) runSharedAgents(ctx context.Context, firstMachine region.MachineI
 			}
 		}
 	}
+}
+
+// bufferMessages resets no timer, because after a reset the Go runtime scans all timers of the process.
+func (l *link) bufferMessages() {
+	var isScheduled atomic.Bool
+	l.pipe = l.pipe.WithBuffer(func() {
+		if !isScheduled.Swap(true) {
+			time.AfterFunc(flushInterval, func() {
+				isScheduled.Store(false)
+				l.pipe.Flush()
+			})
+		}
+	})
 }
 
 func (l *link) startSharedAgent(ctx context.Context, plans *agent.SharedPlans, name string, command Command) *sharedAgent {

@@ -53,6 +53,8 @@ const (
 	KindLookup
 	// KindBarrier lets the drill wait until it has read all earlier messages.
 	KindBarrier
+	// KindWakeUp only ends a blocked read.
+	KindWakeUp
 )
 
 // Header precedes the payload of each message.
