@@ -10,6 +10,8 @@ import (
 const (
 	// minPassInterval bounds the rate of scheduling passes. The first pass after a pause does not wait.
 	minPassInterval = 20 * time.Millisecond
+	// openGateInterval replaces it after a gate has opened, which happens about once per service.
+	openGateInterval = 2 * time.Millisecond
 	// passesPerStart is the least number of passes during a mean start, so that returned capacity is
 	// idle for at most 0.1% of the time.
 	passesPerStart = 500
@@ -38,6 +40,6 @@ func (p *pacing) notePass(now clock.Instant, blockedCount int) {
 }
 
 // noteOpenGate cancels the longer interval, which a chain of dependencies would pay at each edge.
-func (p *pacing) noteOpenGate() { p.interval = min(p.interval, minPassInterval) }
+func (p *pacing) noteOpenGate() { p.interval = min(p.interval, openGateInterval) }
 
 func (p *pacing) getNextPassTime() clock.Instant { return p.lastPassTime.Add(p.interval) }
