@@ -125,7 +125,7 @@ func (c *Core) SetUpstreams(now clock.Instant, topology feed.Topology, epoch reg
 	earlier := c.subscription
 	c.subscription = feed.NewSubscription(now, feed.SubscriptionConfig{
 		Topology: topology, View: c.view, Nonce: c.config.Nonce, Epoch: c.epoch, HeartbeatInterval: heartbeatInterval,
-		ReportInterval: reportInterval,
+		ReportInterval: reportInterval, IsAgent: true,
 	})
 	if earlier != nil {
 		c.subscription.InheritPlans(earlier)

@@ -144,7 +144,11 @@ func TestGrantWithAClosedGateIsReturnedUntilAcknowledged(t *testing.T) {
 	}
 	update = a.buildUpdate(1)
 	update.Assignments[0].Sequence = 1
-	if actual := a.expectLaunches(update).Request.Heartbeats[0].Instances; len(actual) != 0 {
+	output := a.expectLaunches(update)
+	if output.Request != nil {
+		t.Errorf("request = %+v, expected the next heartbeat to acknowledge the grants", output.Request)
+	}
+	if actual := a.Flush(output.Deadline).Request.Heartbeats[0].Instances; len(actual) != 0 {
 		t.Errorf("reported states after the acknowledgement = %v, expected none", actual)
 	}
 }

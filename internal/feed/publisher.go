@@ -84,7 +84,7 @@ func NewSubscriber(machine region.MachineID, send func(*protocol.Update)) *Subsc
 func (s *Subscriber) Machine() region.MachineID { return s.machine }
 
 // Publisher sends each subscriber what changed after the index that it acknowledged. Changed
-// assignments are pushed, one update in flight, so a slow subscriber gets fewer and larger updates.
+// assignments are pushed, to a relay with one update in flight, so a slow relay gets fewer and larger updates.
 // Acknowledgements are pushed in partial updates, which need no reply. All other changes go with
 // assignments and with the replies to heartbeats.
 type Publisher struct {
@@ -304,8 +304,10 @@ func (p *Publisher) buildUpdate(now clock.Instant, subscriber *Subscriber) *prot
 	if subscriber.interest.FollowsAll && update.Delta.FollowCount > update.Delta.HeldCount {
 		subscriber.resendTime = now.Add(replyTimeout)
 	}
-	if update.NeedsAcknowledgement() {
+	if update.NeedsAcknowledgement(subscriber.isRelay) {
 		subscriber.awaitedIndex = update.Delta.Index
+	} else if !subscriber.isRelay {
+		subscriber.assignmentIndex = 0 // if the update is lost, the reply to a heartbeat repeats it
 	}
 	return update
 }

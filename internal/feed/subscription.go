@@ -16,6 +16,8 @@ type SubscriptionConfig struct {
 	Topology
 	View  *readyset.View
 	Nonce region.Nonce
+	// IsAgent is false for a relay.
+	IsAgent bool
 	// Epoch is that of the only ledger whose updates count.
 	Epoch             region.Epoch
 	HeartbeatInterval time.Duration
@@ -90,7 +92,7 @@ func (s *Subscription) Receive(now clock.Instant, from UpstreamIndex, update *pr
 	s.selector.noteReply(now, from, update.Probe.SendTime.Add(-update.LeaderSilence), update.HasLeader && isApplied)
 
 	advanced = view.Index() > previousIndex
-	s.hasNews = s.hasNews || advanced && update.NeedsAcknowledgement() || s.selector.current != previousUpstream
+	s.hasNews = s.hasNews || advanced && update.NeedsAcknowledgement(!s.config.IsAgent) || s.selector.current != previousUpstream
 	return advanced, nil
 }
 

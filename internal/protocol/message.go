@@ -6,6 +6,7 @@ package protocol
 
 import (
 	"iter"
+	"slices"
 	"time"
 
 	"lumen/internal/clock"
@@ -104,7 +105,10 @@ type Update struct {
 	LeaderSilence time.Duration
 }
 
-// NeedsAcknowledgement reports whether the upstream waits to hear that the update has been applied.
-func (u *Update) NeedsAcknowledgement() bool {
-	return len(u.Assignments) > 0 || u.Delta.FromIndex < u.TermIndex
+// NeedsAcknowledgement reports whether the upstream waits to hear that the update has been applied. An agent
+// acknowledges ordinary grants only with its next report or heartbeat, which halves the messages of a wave.
+func (u *Update) NeedsAcknowledgement(isForRelay bool) bool {
+	return u.Delta.FromIndex < u.TermIndex || slices.ContainsFunc(u.Assignments, func(assignment Assignment) bool {
+		return isForRelay || len(assignment.Grants) == 0 || !assignment.IsConfirmed || assignment.Sequence == 0
+	})
 }

@@ -60,6 +60,30 @@ func TestRetriesAreMergedAndRepeatedUntilCommitted(t *testing.T) {
 	}
 }
 
+func TestGrantsArePushedWithoutAcknowledgementsAndRepeatedInAReply(t *testing.T) {
+	core := NewCore(0, CoreConfig{Plan: compileTwoGroups(t), Nonce: 1, NodeCount: 1})
+	assignmentCount := 0
+	agent := feed.NewSubscriber(1, func(update *protocol.Update) { assignmentCount += len(update.Assignments) })
+	expectAssignments := func(expected int, err error) {
+		t.Helper()
+		if core.Flush(0); err != nil || assignmentCount != expected {
+			t.Fatalf("assignmentCount = %d with error %v, expected %d", assignmentCount, err, expected)
+		}
+	}
+	expectAssignments(0, core.ReceiveRequest(0, agent, buildRequest(1, 1)))
+	for index := range 2 {
+		expectAssignments(index+1, core.ReceiveUpdate(0, 0, &protocol.Update{
+			Probe: protocol.Probe{Nonce: 1}, Delta: readyset.Delta{Index: core.view.Index() + 1},
+			Assignments: []protocol.Assignment{{Machine: 1, IsConfirmed: true, Registration: 1, Sequence: 1, Grants: make([]region.Grant, 1)}},
+		}))
+	}
+	request := buildRequest(1, 1)
+	request.Probe.SendTime, request.NeedsReply = 1, false
+	expectAssignments(2, core.ReceiveRequest(0, agent, request))
+	request.NeedsReply = true
+	expectAssignments(3, core.ReceiveRequest(0, agent, request))
+}
+
 // P5
 func TestHeartbeatBufferedThroughAPauseKeepsItsAge(t *testing.T) {
 	core := NewCore(0, CoreConfig{Plan: compileTwoGroups(t), Nonce: 1, NodeCount: 1})
