@@ -37,6 +37,7 @@ func (p *process) loadFiles(ctx context.Context) (*datadir.PlanFiles, error) {
 func (p *process) releaseMemory() {
 	if p.Plans == nil {
 		debug.FreeOSMemory()
+		_ = UnmapStartupPages() // also those of the code that fetches and decodes
 	}
 }
 

@@ -29,7 +29,8 @@ type launchDocument struct {
 
 var (
 	getCompressor = sync.OnceValues(func() (*zstd.Encoder, error) {
-		return zstd.NewWriter(nil, zstd.WithEncoderCRC(true), zstd.WithEncoderLevel(zstd.SpeedFastest))
+		const windowBytes = 128 << 10 // with the default, each processor keeps 8 MiB
+		return zstd.NewWriter(nil, zstd.WithEncoderCRC(true), zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(windowBytes), zstd.WithLowerEncoderMem(true))
 	})
 	getDecompressor = sync.OnceValues(func() (*zstd.Decoder, error) {
 		return zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxLaunchBytes), zstd.WithDecoderConcurrency(1))
