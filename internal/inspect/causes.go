@@ -224,11 +224,9 @@ func (*Diagnosis) describeNoInstances(_ *blocker, name string) (string, []client
 }
 
 func (d *Diagnosis) describeRefusal(found *blocker, name string) (string, []client.Remedy) {
-	return "a cycle of hard dependencies is refused: " + d.cycles.formatCycle(d.cycles.findRefusedCycle(region.ServiceID(found.subject))),
-		[]client.Remedy{
-			{Command: "lumen check MANIFEST", Condition: "to list the edges that would resolve it, with their lines"},
-			newApplyRemedy("making an edge of the cycle soft", "resolve the cycle of "+name),
-		}
+	remedy := newApplyRemedy("making an edge of the cycle soft", "resolve the cycle of "+name)
+	remedy.Condition += "; lumen check lists those that suffice"
+	return "a cycle of hard dependencies is refused: " + d.cycles.formatCycle(d.cycles.findRefusedCycle(region.ServiceID(found.subject))), []client.Remedy{remedy}
 }
 
 func (d *Diagnosis) locateInstance(id region.InstanceID) string {

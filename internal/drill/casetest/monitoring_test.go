@@ -189,7 +189,7 @@ func TestMetricsPassPromtoolAndReadinessFollowsQuorum(t *testing.T) {
 func TestShellCompletesNamesFromCluster(t *testing.T) {
 	t.Parallel()
 	cluster := startReadyCluster(t)
-	for commandLine, expected := range map[string]string{"logs st": "store/\n", "fence m": "m1\nm2\n", "budget set pd": "pd-1\npd-2\n", "waive client s": "store\n"} {
+	for commandLine, expected := range map[string]string{"move st": "store/\n", "fence m": "m1\nm2\n", "budget set pd": "pd-1\npd-2\n", "waive client s": "store\n"} {
 		cluster.WaitUntil(func() bool { // a loaded host may exceed the timeout of one completion
 			return strings.HasPrefix(runAsUser(t, cluster.GetLayout().Root, 0, strings.Fields("__completeNoDesc "+commandLine)...), expected+":")
 		})
