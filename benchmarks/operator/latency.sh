@@ -1,16 +1,23 @@
 #!/usr/bin/env bash
-# Times lumen status and lumen explain against a running cluster, until it serves or DURATION seconds have passed.
+# Times lumen status and lumen explain against a running cluster, until it serves, DURATION seconds pass or SIGTERM arrives.
 #
 #   LUMEN_CONFIG=DRILL_DIRECTORY/operator.yaml [VIEWERS=20] [DURATION=600] benchmarks/operator/latency.sh LUMEN_BINARY
 #
-# Each viewer is a `lumen status --watch`. To measure what they cost, compare serving_seconds with and without this script.
+# Each viewer is a `lumen status --watch`. benchmarks/region/run-recovery.py measures what they cost.
 set -euo pipefail
 lumen=${1:?usage: latency.sh LUMEN_BINARY}
 config=${LUMEN_CONFIG:?set LUMEN_CONFIG to the operator.yaml of the cluster}
 duration=${DURATION:-600}
 directory=$(mktemp -d)
 viewer_pids=()
-trap 'kill "${viewer_pids[@]}" 2>/dev/null || true; rm -r "$directory"' EXIT
+
+print_table() {
+  echo command,calls,median_ms,max_ms
+  for file in "$directory"/*.times; do
+    sort -n "$file" | awk -v name="$(basename "$file" .times)" '{times[NR] = $1} END {print name "," NR "," times[int((NR + 1) / 2)] "," times[NR]}'
+  done
+}
+trap 'kill "${viewer_pids[@]}" 2>/dev/null || true; print_table; rm -r "$directory"' EXIT
 
 # time_command NAME ARGUMENT... appends the milliseconds to NAME.times. Exit status 1 is an answer too.
 time_command() {
@@ -39,9 +46,4 @@ while ((SECONDS < duration)); do
   domain=$(awk 'is_next {print $1; exit} /^DOMAIN/ {is_next = 1}' "$directory/status.output")
   if [[ $domain ]]; then time_command explain_domain explain "domain/$domain"; fi
   sleep 3
-done
-
-echo command,calls,median_ms,max_ms
-for file in "$directory"/*.times; do
-  sort -n "$file" | awk -v name="$(basename "$file" .times)" '{times[NR] = $1} END {print name "," NR "," times[int((NR + 1) / 2)] "," times[NR]}'
 done

@@ -53,15 +53,15 @@ def stop_viewers(viewers):
 def run_drill(drill_directory):
     command = [lumen, "drill", *inputs, "--services", "inline", "--dir", drill_directory, *drill_flags]
     drill = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
-    viewers, serving_line_count, partial_result, half_ready_seconds, previous = [], 0, None, None, None
+    viewers, serving_line_count, partial_result, half_ready_seconds, previous = [], 0, None, None, (0, 0)
     for line in drill.stderr:
         if line.startswith(PARTIAL_RESULT_PREFIX):
             partial_result = line.removeprefix(PARTIAL_RESULT_PREFIX)
         elif match := PROGRESS_LINE.match(line):
             seconds, ready_ratio = float(match[1]), int(match[4]) / int(match[5])
-            if previous is None and arguments.viewers:
+            if arguments.viewers and previous[1] == 0 < ready_ratio:
                 viewers = start_viewers(drill_directory)
-            if previous and previous[1] < 0.5 <= ready_ratio:
+            if previous[1] < 0.5 <= ready_ratio:
                 half_ready_seconds = seconds - (seconds - previous[0]) * (ready_ratio - 0.5) / (ready_ratio - previous[1])
             previous, serving_line_count = (seconds, ready_ratio), serving_line_count + (match[2] == match[3] and ready_ratio >= 0.99)
             if serving_line_count == SERVING_LINE_COUNT:
