@@ -9,6 +9,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"lumen/internal/diskformat"
 	"lumen/internal/manifest"
 	"lumen/internal/plan"
 	"lumen/internal/region"
@@ -27,15 +28,10 @@ type launchDocument struct {
 	Services   Launches `json:"services"`
 }
 
-var (
-	getCompressor = sync.OnceValues(func() (*zstd.Encoder, error) {
-		const windowBytes = 128 << 10 // with the default, each processor keeps 8 MiB
-		return zstd.NewWriter(nil, zstd.WithEncoderCRC(true), zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(windowBytes), zstd.WithLowerEncoderMem(true))
-	})
-	getDecompressor = sync.OnceValues(func() (*zstd.Decoder, error) {
-		return zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxLaunchBytes), zstd.WithDecoderConcurrency(1))
-	})
-)
+var getCompressor = sync.OnceValues(func() (*zstd.Encoder, error) {
+	const windowBytes = 128 << 10 // with the default, each processor keeps 8 MiB
+	return zstd.NewWriter(nil, zstd.WithEncoderCRC(true), zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(windowBytes), zstd.WithLowerEncoderMem(true))
+})
 
 // SelectForMachine returns the launches of the services that have an instance on machine.
 func (l Launches) SelectForMachine(compiled *plan.Plan, machine region.MachineID) Launches {
@@ -100,11 +96,7 @@ func (d *Directory) DecodeLaunches(encoded []byte, compiled *plan.Plan) (Launche
 }
 
 func decodeLaunches(encoded []byte, planDigest string) (Launches, error) {
-	decompressor, err := getDecompressor()
-	if err != nil {
-		return nil, err
-	}
-	content, err := decompressor.DecodeAll(encoded, nil)
+	content, err := diskformat.DecompressFrame(encoded, maxLaunchBytes)
 	if err != nil {
 		return nil, fmt.Errorf("decompress launch fields: %w", err)
 	}

@@ -27,6 +27,8 @@ const (
 	maxChangeBurst = 500
 
 	maxRequestsInProgress = 256
+	// A control may visit every instance under the lock for which grants wait.
+	maxChangesInProgress = 8
 	// A costly request copies the ledger, holds a whole plan or calls every agent.
 	maxCostlyRequestsInProgress = 4
 )
@@ -34,7 +36,7 @@ const (
 var (
 	healthClass = requestClass{"health checks", maxReadRate, maxReadBurst, maxRequestsInProgress}
 	readClass   = requestClass{"reads", maxReadRate, maxReadBurst, maxRequestsInProgress}
-	changeClass = requestClass{"changes", maxChangeRate, maxChangeBurst, maxRequestsInProgress}
+	changeClass = requestClass{"changes", maxChangeRate, maxChangeBurst, maxChangesInProgress}
 	costlyClass = requestClass{"plan and doctor requests", maxChangeRate, maxChangeBurst, maxCostlyRequestsInProgress}
 )
 

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/proto"
 
 	"lumen/internal/column"
@@ -94,12 +93,7 @@ func decompressBody(encoded []byte) ([]byte, error) {
 	if err := diskformat.CheckVersion(rest[0], formatVersion); err != nil {
 		return nil, err
 	}
-	decompressor, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxBodyBytes))
-	if err != nil {
-		return nil, err
-	}
-	defer decompressor.Close()
-	return decompressor.DecodeAll(rest[1:], nil)
+	return diskformat.DecompressFrame(rest[1:], maxBodyBytes)
 }
 
 func decodeBody(body []byte, preferCompact bool) (*Plan, error) {

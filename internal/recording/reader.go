@@ -8,7 +8,6 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
@@ -40,7 +39,6 @@ type Step struct {
 // merger is the state of Merge.
 type merger struct {
 	visit       func(Step)
-	decoder     *zstd.Decoder
 	lastIndex   uint64
 	plan        *plan.Plan
 	encodedPlan []byte
@@ -50,12 +48,7 @@ type merger struct {
 // once it has reached endIndex, if that is not 0. It returns the last index, and an error for each segment that
 // it could not read to its end.
 func Merge(segments []Segment, endIndex uint64, visit func(Step)) (lastIndex uint64, problems []error) {
-	decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxBlockBytes))
-	if err != nil {
-		return 0, []error{err}
-	}
-	defer decoder.Close()
-	m := merger{visit: visit, decoder: decoder}
+	m := merger{visit: visit}
 	for _, segment := range slices.SortedStableFunc(slices.Values(segments), func(a, b Segment) int { return cmp.Compare(a.FirstIndex, b.FirstIndex) }) {
 		if endIndex != 0 && m.lastIndex >= endIndex && segment.FirstIndex < m.lastIndex {
 			continue
@@ -72,9 +65,9 @@ func (m *merger) readSegment(segment Segment) error {
 	if err != nil {
 		return err
 	}
-	var block []byte
 	for frame := range splitDelimited(content) {
-		if block, err = m.decoder.DecodeAll(frame, block[:0]); err != nil {
+		block, err := diskformat.DecompressFrame(frame, maxBlockBytes)
+		if err != nil {
 			return fmt.Errorf("a block is damaged: %w", err)
 		}
 		for message := range splitDelimited(block) {

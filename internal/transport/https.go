@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"lumen/internal/pki"
 )
 
@@ -27,8 +29,19 @@ func NewHTTPServer(handler http.Handler, logger *slog.Logger) *http.Server {
 		ReadHeaderTimeout: handshakeTimeout,
 		IdleTimeout:       httpIdleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
-		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+		ErrorLog:          slog.NewLogLogger(&sampledHandler{logger.Handler(), rate.Sometimes{First: 10, Interval: time.Second}}, slog.LevelWarn),
 	}
+}
+
+// sampledHandler keeps callers without a certificate from filling the log with failed handshakes.
+type sampledHandler struct {
+	slog.Handler
+	sample rate.Sometimes
+}
+
+func (h *sampledHandler) Handle(ctx context.Context, record slog.Record) (err error) {
+	h.sample.Do(func() { err = h.Handler.Handle(ctx, record) })
+	return err
 }
 
 // NewHTTPSServer is NewHTTPServer with mutual TLS; start it with ServeTLS(listener, "", ""). The
