@@ -106,6 +106,11 @@ func TestFindFeedbackArcsIsMinimalAcrossBatches(t *testing.T) {
 	if len(feedback) < 3*batchSize {
 		t.Fatalf("%d feedback arcs, expected at least 3 batches", len(feedback))
 	}
+	requireMinimalFeedback(t, g, feedback)
+}
+
+func requireMinimalFeedback(t *testing.T, g *Graph, feedback []ArcIndex) {
+	t.Helper()
 	kept := removeArcs(g, feedback...)
 	if _, acyclic := kept.SortTopologically(); !acyclic {
 		t.Fatal("the kept arcs form a cycle")
@@ -132,4 +137,22 @@ func TestFindFeedbackArcsKeepsTheOppositeArcThatMakesTheShorterPath(t *testing.T
 			t.Fatalf("FindFeedbackArcs() = %v, expected %v", actual, expected)
 		}
 	})
+}
+
+func TestExchangeCostlyArcsBreaksTheArcThatLengthensManyPaths(t *testing.T) {
+	// Vertex 0 has 10 predecessors outside its component, and a chain of 3 arcs begins at vertex 1.
+	arcs := []Arc{{From: 0, To: 1}, {From: 1, To: 0}, {1, 2, true}, {2, 3, true}, {3, 4, true}}
+	for vertex := Vertex(5); vertex < 15; vertex++ {
+		arcs = append(arcs, Arc{From: vertex, To: 0, Fixed: true})
+	}
+	if actual, expected := exchangeCostlyArcs(New(15, arcs), []ArcIndex{1}), []ArcIndex{0}; !slices.Equal(actual, expected) {
+		t.Errorf("exchangeCostlyArcs() = %v, expected %v", actual, expected)
+	}
+}
+
+func TestFindFeedbackArcsIsMinimalInSmallLayeredGraphs(t *testing.T) {
+	for vertexCount := 10; vertexCount < 200; vertexCount++ {
+		g := generateLayeredGraph(vertexCount, 3*vertexCount, 0.2, vertexCount%4)
+		requireMinimalFeedback(t, g, g.FindFeedbackArcs())
+	}
 }

@@ -9,9 +9,34 @@ import (
 // cycle: restoring any one of them closes a cycle. The Fixed arcs must form no cycle. The minimum
 // set is NP-hard, so the size is heuristic; journal/cycle-breaking.md compares the alternatives.
 func (g *Graph) FindFeedbackArcs() []ArcIndex {
+	feedback := findForcedArcs(g)
+	indexes := g.listOtherIndexes(feedback)
+	for _, local := range chooseFeedbackArcs(New(g.CountVertices(), g.selectArcs(indexes))) {
+		feedback = append(feedback, indexes[local])
+	}
+	slices.Sort(feedback)
+	return feedback
+}
+
+// findForcedArcs returns the arcs that close a cycle with Fixed arcs alone. They are in every feedback
+// set, and would only mislead the choice of the others.
+func findForcedArcs(g *Graph) []ArcIndex {
+	fixed := New(g.CountVertices(), g.listFixedArcs())
+	heights := measurePaths(g.CountVertices(), fixed.Arcs).heights
+	forced, _ := splitCandidates(g, fixed, slices.DeleteFunc(g.listOtherIndexes(nil), func(index ArcIndex) bool {
+		return heights[g.Arcs[index].From] >= heights[g.Arcs[index].To]
+	}))
+	return forced
+}
+
+// chooseFeedbackArcs solves all components together, because most paths through one begin outside it.
+func chooseFeedbackArcs(g *Graph) []ArcIndex {
+	if _, acyclic := g.SortTopologically(); acyclic {
+		return nil
+	}
 	order, levels := orderByFixedArcs(g)
 	siftVertices(g, order, levels)
-	return shortenPaths(g, restoreArcs(g, order))
+	return exchangeCostlyArcs(g, shortenPaths(g, restoreArcs(g, order)))
 }
 
 // batchWords makes a batchMask one cache line.

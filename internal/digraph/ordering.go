@@ -4,11 +4,17 @@ import (
 	"cmp"
 	"math"
 	"slices"
+
+	"lumen/internal/column"
 )
+
+func (g *Graph) listFixedArcs() []Arc {
+	return slices.DeleteFunc(slices.Clone(g.Arcs), func(arc Arc) bool { return !arc.Fixed })
+}
 
 // orderByFixedArcs returns a vertex order in which every Fixed arc points forward, and the levels by those arcs.
 func orderByFixedArcs(g *Graph) (order []Vertex, levels []int) {
-	paths := measurePaths(g.CountVertices(), slices.DeleteFunc(slices.Clone(g.Arcs), func(arc Arc) bool { return !arc.Fixed }))
+	paths := measurePaths(g.CountVertices(), g.listFixedArcs())
 	return paths.order, paths.levels
 }
 
@@ -27,11 +33,21 @@ type crossing struct {
 	change int
 }
 
+// computeFanInShare returns, in 256ths, how much of the fan-in of an arc's two ends belongs to its To. Of two
+// opposite arcs, the one with the smaller share lengthens more paths.
+func computeFanInShare(reversed *Graph, arc Arc) int {
+	const priorCount = 2
+	from, to := len(reversed.ListOutgoing(arc.From))+priorCount, len(reversed.ListOutgoing(arc.To))+priorCount
+	return 256 * to / (from + to)
+}
+
 // siftVertices improves order in place. Each vertex moves to the position with the least weight of backward
 // arcs between its Fixed predecessors and its Fixed successors.
 func siftVertices(g *Graph, order []Vertex, levels []int) {
-	getWeight := func(arc Arc) int { return arcWeight + cmp.Compare(levels[arc.To], levels[arc.From]) }
 	reversed := g.Reverse()
+	weights := column.Map(g.Arcs, func(arc Arc) int {
+		return (arcWeight + cmp.Compare(levels[arc.To], levels[arc.From])) * computeFanInShare(reversed, arc)
+	})
 	keys := make([]int64, len(order))
 	var crossings []crossing
 	for range siftPassCount {
@@ -45,14 +61,14 @@ func siftVertices(g *Graph, order []Vertex, levels []int) {
 				if arc := g.Arcs[index]; arc.Fixed {
 					upper = min(upper, keys[arc.To])
 				} else if arc.To != vertex {
-					crossings = append(crossings, crossing{keys[arc.To], getWeight(arc)})
+					crossings = append(crossings, crossing{keys[arc.To], weights[index]})
 				}
 			}
 			for _, index := range reversed.ListOutgoing(vertex) {
 				if arc := g.Arcs[index]; arc.Fixed {
 					lower = max(lower, keys[arc.From])
 				} else if arc.From != vertex {
-					crossings = append(crossings, crossing{keys[arc.From], -getWeight(arc)})
+					crossings = append(crossings, crossing{keys[arc.From], -weights[index]})
 				}
 			}
 			keys[vertex] = chooseKey(crossings, lower, upper, keys[vertex])

@@ -3,6 +3,8 @@ package digraph
 import (
 	"cmp"
 	"slices"
+
+	"lumen/internal/column"
 )
 
 // pathLengths describes the longest paths of an acyclic graph, in arcs.
@@ -35,16 +37,24 @@ func measurePaths(vertexCount int, arcs []Arc) pathLengths {
 
 // listOtherArcs returns the arcs of g less those in removed.
 func (g *Graph) listOtherArcs(removed []ArcIndex) []Arc {
-	isRemoved, arcs := make([]bool, len(g.Arcs)), make([]Arc, 0, len(g.Arcs))
+	return g.selectArcs(g.listOtherIndexes(removed))
+}
+
+func (g *Graph) selectArcs(indexes []ArcIndex) []Arc {
+	return column.Map(indexes, func(index ArcIndex) Arc { return g.Arcs[index] })
+}
+
+func (g *Graph) listOtherIndexes(removed []ArcIndex) []ArcIndex {
+	isRemoved, indexes := make([]bool, len(g.Arcs)), make([]ArcIndex, 0, len(g.Arcs))
 	for _, index := range removed {
 		isRemoved[index] = true
 	}
-	for index, arc := range g.Arcs {
+	for index := range ArcIndex(len(g.Arcs)) {
 		if !isRemoved[index] {
-			arcs = append(arcs, arc)
+			indexes = append(indexes, index)
 		}
 	}
-	return arcs
+	return indexes
 }
 
 // shortenPaths replaces a minimal set of feedback arcs by one that leaves shorter paths, if it finds one.

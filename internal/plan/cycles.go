@@ -54,12 +54,9 @@ func (p *Plan) classifyEdges(declared *DeclaredGraph) {
 			edges, arcs = append(edges, edge), append(arcs, arc)
 		}
 	}
-	// Each component is solved alone, so an edit to one changes the broken edges of no other.
 	broken := make([]bool, len(edges))
-	for _, component := range digraph.New(len(declared.Services), arcs).FindCyclicComponents() {
-		for _, index := range component.FindFeedbackArcs() {
-			broken[component.ParentArcs[index]] = true
-		}
+	for _, index := range digraph.New(len(declared.Services), arcs).FindFeedbackArcs() {
+		broken[index] = true
 	}
 	for index, edge := range edges {
 		if broken[index] {
