@@ -18,6 +18,3 @@ func (s *State) Clone(buffer []Instance) *State {
 func (u *usage) clone() usage {
 	return usage{u.plan, slices.Clone(u.draw), slices.Clone(u.machineStarts), slices.Clone(u.serviceStarts), slices.Clone(u.dependentStarts), u.protected}
 }
-
-// CaptureCopy is Clone.
-func (s *State) CaptureCopy(buffer []Instance) *State { return s.Clone(buffer) }

@@ -28,7 +28,7 @@ func computeStartDemand(kind resourceKind, service *plan.Service, seconds float6
 	if kind != domainResource {
 		return demand{work: seconds}
 	}
-	return demand{float64(getSurgeWatts(service)) * (seconds + service.Warmup.Seconds()), float64(getSteadyWatts(service))}
+	return demand{float64(getSurgeWatts(service)) * (seconds + service.Warmup.Seconds()), float64(service.GetSteadyWatts())}
 }
 
 func (d *demand) add(other demand, count float64) {

@@ -30,7 +30,7 @@ func (r Reservations) IsLeftOut(id region.InstanceID) bool {
 
 // SplitStartWatts returns the part of start_watts that an instance gives back, and the part that it keeps.
 func SplitStartWatts(service *plan.Service) (surge, steady region.Milliwatts) {
-	return getSurgeWatts(service), getSteadyWatts(service)
+	return getSurgeWatts(service), service.GetSteadyWatts()
 }
 
 // ComputeDrainSeconds returns the time that work takes at full use of capacity, of which steady is

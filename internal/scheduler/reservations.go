@@ -111,7 +111,7 @@ func (r *reservations) move(id region.InstanceID, from, to stage) {
 		}
 		if !r.included.Test(uint(id)) {
 			// It started under a higher budget.
-			domain.spare += getSteadyWatts(compiled.GetService(id)) * region.Milliwatts(pendingChange)
+			domain.spare += compiled.GetService(id).GetSteadyWatts() * region.Milliwatts(pendingChange)
 			continue
 		}
 		rank := r.getRank(id, placement.Service)
@@ -142,7 +142,7 @@ func (s *Scheduler) respectsReservations(id region.InstanceID) bool {
 	if !r.isBinding() {
 		return true
 	}
-	placement, steady := s.plan.Instances[id], getSteadyWatts(s.plan.GetService(id))
+	placement, steady := s.plan.Instances[id], s.plan.GetService(id).GetSteadyWatts()
 	for _, domain := range s.plan.GetDomainPath(placement.Machine) {
 		stuck := region.Milliwatts(s.shares.stuck[domain])
 		if steady > 0 && r.domains[domain] != nil && !r.permits(r.domains[domain], r.getRank(id, placement.Service), steady, stuck) {

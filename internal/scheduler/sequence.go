@@ -42,17 +42,9 @@ func compareLosses(a, b *sequence) int {
 	})
 }
 
-// getSteadyWatts returns what an instance draws for good once it is ready.
-func getSteadyWatts(service *plan.Service) region.Milliwatts {
-	if service.Type == manifest.TypeOneshot {
-		return 0
-	}
-	return service.RunWatts
-}
-
 // getSurgeWatts returns the part of start_watts that an instance gives back.
 func getSurgeWatts(service *plan.Service) region.Milliwatts {
-	return service.StartWatts - getSteadyWatts(service)
+	return service.StartWatts - service.GetSteadyWatts()
 }
 
 // getCapacity returns what the present budget of a domain leaves for instances.
@@ -91,7 +83,7 @@ func computeDemands(compiled *plan.Plan) []region.Milliwatts {
 				}
 				counted.memberCount = min(counted.memberCount+1, getGroupSize(service))
 				counted.maxSurge = max(counted.maxSurge, getSurgeWatts(service)*region.Milliwatts(counted.memberCount))
-				demands[domain] += getSteadyWatts(service)
+				demands[domain] += service.GetSteadyWatts()
 			}
 		}
 	}

@@ -144,7 +144,7 @@ func (b *sequenceBuilder) trySelect(id region.InstanceID, withGroup bool) bool {
 	}
 	for _, domain := range path {
 		count := increment(b.counts[domain])
-		peak := count.total*getSteadyWatts(service) + count.concurrent*getSurgeWatts(service)
+		peak := count.total*service.GetSteadyWatts() + count.concurrent*getSurgeWatts(service)
 		if b.domains[domain] != nil && peak > b.domains[domain].spare {
 			b.isShort = b.isShort || !withGroup
 			return false
@@ -169,7 +169,7 @@ func (b *sequenceBuilder) appendSelection(next step) {
 		}
 		added := unit{
 			rank:             b.rankCount,
-			steady:           getSteadyWatts(service),
+			steady:           service.GetSteadyWatts(),
 			surge:            getSurgeWatts(service) * count.concurrent,
 			pendingCount:     int32(count.total),
 			unfinishedCount:  int32(count.total),

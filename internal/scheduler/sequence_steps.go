@@ -79,7 +79,7 @@ func listRoundSteps(compiled *plan.Plan, services []region.ServiceID) []step {
 // sortByMinReadyWatts returns a copy of services in the order that brings the most of them to min_ready.
 func sortByMinReadyWatts(compiled *plan.Plan, services []region.ServiceID) []region.ServiceID {
 	getWatts := func(id region.ServiceID) region.Milliwatts {
-		return getSteadyWatts(&compiled.Services[id]) * region.Milliwatts(compiled.Services[id].MinReady)
+		return compiled.Services[id].GetSteadyWatts() * region.Milliwatts(compiled.Services[id].MinReady)
 	}
 	return slices.SortedStableFunc(slices.Values(services), func(a, b region.ServiceID) int { return cmp.Compare(getWatts(a), getWatts(b)) })
 }

@@ -50,7 +50,7 @@ func (s *simulation) requestPlanChange(n *node) {
 		Bundle:     plan.Bundle{Revision: next.Revision, Plan: s.plans.encoded[next.Revision]}.Encode(),
 		Activation: ledger.PlanActivation{Revision: next.Revision, StopsRemoved: !s.isInFaultPhase() || s.random.drawChance(0.3)},
 		OnDistributed: func() {
-			successor := coordinator.PrepareSuccessor(s.readClock(n.host), n.getState().CaptureCopy(nil), coordinator.NewConfig())
+			successor := coordinator.PrepareSuccessor(s.readClock(n.host), n.getState().Clone(nil), coordinator.NewConfig())
 			s.scheduleInput(n.process, time.Duration(next.Revision.Nonce%uint64(maxPreparationTime)), func(clock.Instant) {
 				leader.ActivatePlan(next.Revision, successor)
 			})
@@ -169,25 +169,4 @@ func (s *simulation) undoPlanChanges() string {
 		return moved.name + " reboots"
 	}
 	return ""
-}
-
-// beganUnderEarlierPlan reports whether a group lacks members that the plan of its start did not require. That
-// also holds for the idle members if the machines' max_starts keep the group below min_ready.
-func (s *simulation) beganUnderEarlierPlan(id region.InstanceID) bool {
-	state, service := s.invariants.getLatestEntry().state, s.plan.GetService(id)
-	isEarlierStart := func(member region.InstanceID) bool {
-		record := state.GetInstance(member)
-		return record.Phase == region.PhaseStarting && record.Generation < state.PlanGeneration()
-	}
-	reachableCount, startCounts := 0, map[region.MachineID]int{}
-	for _, member := range service.Instances {
-		machine := s.plan.Instances[member].Machine
-		if limit := s.plan.Machines[machine].MaxStarts; state.GetInstance(member).Phase.IsReady() {
-			reachableCount++
-		} else if startCounts[machine]++; limit == 0 || startCounts[machine] <= limit {
-			reachableCount++
-		}
-	}
-	return state.CountMissingMembers(s.plan.Instances[id].Service) > 0 &&
-		(isEarlierStart(id) || reachableCount < service.MinReady && slices.ContainsFunc(service.Instances, isEarlierStart))
 }
