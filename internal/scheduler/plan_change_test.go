@@ -3,6 +3,7 @@ package scheduler
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"lumen/internal/ledger"
 	"lumen/internal/plan"
@@ -28,4 +29,17 @@ func TestRemovedInstanceNeverBecomesACandidate(t *testing.T) {
 	if actual := []bool{s.instances[0].isAvailable, s.instances[id].isAvailable}; !slices.Equal(actual, []bool{true, false}) {
 		t.Errorf("isAvailable of kept/0 and removed/0 = %v, expected [true false]", actual)
 	}
+}
+
+// P4: the scheduler of a successor is built before its plan is active.
+func TestSoftTimeoutOfAPreparedSchedulerCountsFromAdoption(t *testing.T) {
+	l := newTestLeader(t, PolicyDefault, regiontest.TwoMachines+`services:
+- {name: base, machines: [m1]}
+- {name: client, depends_on: [{service: base, kind: soft}], soft_timeout: 10s, machines: [m2]}`)
+	l.Scheduler = New(l.now, l.state, Config{Speed: 1})
+	l.now = l.now.Add(9 * time.Second)
+	l.AdoptState(l.now, l.state, &ledger.Changes{})
+	l.expectStarting(startCounts{"base": 1})
+	l.advanceTime(6 * time.Second)
+	l.expectStarting(startCounts{"base": 1, "client": 1})
 }

@@ -142,6 +142,12 @@ func (e *softEdges) updateTimers(now clock.Instant) {
 	}
 }
 
+func (e *softEdges) stopTimers() {
+	for id := range e.waits {
+		e.waits[id].isWaiting, e.waits[id].deadline = false, clock.Never
+	}
+}
+
 func (e *softEdges) isWaiting(service region.ServiceID) bool {
 	if e.state.IsPaused() || e.state.IsStandby() { // no soft dependency has a chance to start
 		return false
