@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lumen/internal/clock"
+	"lumen/internal/ledger"
 	"lumen/internal/manifest"
 	"lumen/internal/plan"
 	"lumen/internal/region"
@@ -55,7 +56,7 @@ func (s *simulation) findUnconvergedPart() string {
 				s.submitInput(m.process, func(clock.Instant) { m.core.FollowService(s.plan.Instances[id].Service) })
 				return "the view of " + m.name + " lacks " + s.plan.GetService(id).Name
 			}
-			if view.IsReady(id) != s.emulator.GetState(id).Phase.IsReady() {
+			if view.IsReady(id) != (s.emulator.GetState(id).Phase.IsReady() && !s.awaitsRepeatOfLostCompletion(id)) {
 				return "the view of " + m.name + " is wrong about " + s.plan.FormatInstance(id)
 			}
 		}
@@ -66,6 +67,24 @@ func (s *simulation) findUnconvergedPart() string {
 		}
 	}
 	return ""
+}
+
+// awaitsRepeatOfLostCompletion reports whether a oneshot finished, its agent's directory was erased before
+// any entry recorded that, and the ledger admits no second run for lack of a dependency or of capacity.
+func (s *simulation) awaitsRepeatOfLostCompletion(id region.InstanceID) bool {
+	process, placement := s.emulator.GetState(id), s.plan.Instances[id]
+	if process.Phase != region.PhaseCompleted || s.machines[placement.Machine].isRecorded[id] {
+		return false
+	}
+	for _, entry := range s.invariants.entries {
+		if entry.state != nil && entry.state.GetInstance(id).Phase == region.PhaseCompleted && entry.state.GetInstance(id).Generation == process.Generation {
+			return false
+		}
+	}
+	state := s.invariants.getLatestEntry().state
+	return slices.Contains([]ledger.Reason{
+		ledger.ReasonDependency, ledger.ReasonLocalDependency, ledger.ReasonMachineLimit, ledger.ReasonServiceLimit, ledger.ReasonDependentLimit, ledger.ReasonBudget,
+	}, cmp.Or(state.CheckGate(placement.Service).Reason, state.CheckStart(id).Reason))
 }
 
 // timesOutWithoutQuorum reports whether a group member is retried again and again, and stopped by its
