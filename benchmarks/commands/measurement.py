@@ -53,6 +53,10 @@ def read_peak_mebibytes(pids):
     return max((int(re.search(r"VmHWM:\s*(\d+)", pathlib.Path(f"/proc/{pid}/status").read_text())[1]) >> 10 for pid in pids), default="")
 
 
+def reset_peak_memory(pid):
+    pathlib.Path(f"/proc/{pid}/clear_refs").write_text("5")
+
+
 class Timer:
     def __init__(self, lumen, timeout_seconds):
         self.lumen, self.timeout_seconds = lumen, timeout_seconds
@@ -63,7 +67,7 @@ class Timer:
     def time_action(self, name, roofline_seconds, action, target="none stated", repeats=1, delay_seconds=0):
         """action returns its resource usage or None, and its failure or "". A slow one is not repeated."""
         for pid in self.node_pids + self.agent_pids:
-            pathlib.Path(f"/proc/{pid}/clear_refs").write_text("5")  # resets VmHWM
+            reset_peak_memory(pid)
         durations, failure = [], ""
         while len(durations) < repeats and sum(durations) < MAX_REPEATED_SECONDS and not failure:
             time.sleep(delay_seconds)
@@ -83,6 +87,7 @@ class Timer:
         self.time_action(name, roofline_seconds, lambda: self.run_command(f"{name.split(' (')[0]} {arguments}"), **options)
 
     def run_command(self, arguments):
+        reset_peak_memory("self")  # a child inherits it
         with open("stdout", "w") as output, open("stderr", "w") as errors:
             process = subprocess.Popen([self.lumen, *arguments.split()], stdin=subprocess.DEVNULL, stdout=output, stderr=errors)
         watchdog = threading.Timer(self.timeout_seconds, process.kill)

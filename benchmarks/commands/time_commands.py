@@ -77,7 +77,8 @@ def read_status():
 
 
 def wait_for_progress(condition, interval_seconds=2):
-    wait_until(lambda: (progress := read_status().get("progress")) and condition(progress), interval_seconds=interval_seconds)
+    """Returns the first status whose progress meets condition."""
+    return wait_until(lambda: (status := read_status()).get("progress") and condition(status["progress"]) and status, interval_seconds=interval_seconds)
 
 
 def start_drill(processes):
@@ -115,17 +116,22 @@ def time_plan_changes():
     timer.time_command("apply --dry-run", manifest_seconds, f"{MANIFEST} --allow-refused")
 
 
+def run_status():
+    usage, failure = timer.run_command("status --json")
+    return usage, failure or ("" if json.load(open("stdout")).get("progress") else "no current data")
+
+
 def time_reads():
     machine, _, domain = machines[0]
     instance = f"{services[0]}/{local_index}"
     diagnosis = {"target": "1 s at full size", "delay_seconds": DIAGNOSIS_CACHE_SECONDS}
-    timer.time_command("status", scan_seconds, repeats=3, **diagnosis)
+    timer.time_action("status", scan_seconds, run_status, repeats=3, **diagnosis)
     for kind, target in (("region", "region"), ("domain", f"domain/{domain}"), ("machine", f"machine/{machine}"), ("service", services[-1]), ("instance", instance)):
         timer.time_command(f"explain ({kind})", scan_seconds, target, **diagnosis)
     for name in ("events", "member list", "certificate list", "plans"):
         timer.time_command(name, HANDSHAKE_SECONDS, repeats=3)
 
-    status, cluster = read_status(), json.load(open(f"cluster/machines/{machine}/cluster.json"))
+    status, cluster = wait_for_progress(bool), json.load(open(f"cluster/machines/{machine}/cluster.json"))
     leader = next(node["operator_endpoint"] for node in cluster["nodes"] if node["name"] == status["leader"])
     timer.time_request("GET /", HANDSHAKE_SECONDS, leader, "/", CREDENTIALS, target="dashboard in 2 s")
     for path in ("/v1/status", "/v1/explain?target=region"):
@@ -150,7 +156,7 @@ def time_reads():
 
 def time_changes():
     machine, _, domain = machines[0]
-    survey_seconds = HANDSHAKE_SECONDS * (1 + read_status()["progress"]["machines"]["confirmed"] / os.cpu_count())
+    survey_seconds = HANDSHAKE_SECONDS * (1 + (machine_count if options.part == "drill" else len(machines)) / os.cpu_count())
     timer.time_command("doctor", scan_seconds + survey_seconds, repeats=3)
     timer.time_command("report (cluster)", event_seconds)
     if options.part == "nodes":  # it is refused once the dependency is ready

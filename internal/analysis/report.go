@@ -48,6 +48,8 @@ type InputError struct {
 
 // AnalyzeManifest runs every check on declared and its plan.
 func AnalyzeManifest(declared *manifest.Manifest, compiled *plan.Plan) Report {
+	singlePoints := make(chan SinglePoints, 1)
+	go func() { singlePoints <- findSinglePoints(compiled) }()
 	graph := plan.NewDeclaredGraph(declared)
 	report := Report{
 		Verdict:       VerdictPassed,
@@ -62,7 +64,7 @@ func AnalyzeManifest(declared *manifest.Manifest, compiled *plan.Plan) Report {
 		PortConflicts: FindPortConflicts(declared, compiled),
 		BrokenEdges:   locateEdges(graph, compiled, compiled.BrokenEdges),
 		WaivedEdges:   locateEdges(graph, compiled, compiled.WaivedEdges),
-		SinglePoints:  findSinglePoints(compiled),
+		SinglePoints:  <-singlePoints,
 	}
 	if len(report.Refused)+len(report.Infeasible) > 0 {
 		report.Verdict = VerdictFailed

@@ -68,7 +68,10 @@ func (t *translator) translateEntry(entry *recording.Entry) {
 	ids := make([]region.InstanceID, len(entry.InstanceSteps))
 	for i, step := range entry.InstanceSteps {
 		ids[i] = ids[max(0, i-1)] + region.InstanceID(step)
-		instance, generation, phase := &t.instances[ids[i]], region.Generation(entry.Generations[i]), region.Phase(entry.Phases[i])
+	}
+	column.Prefetch(t.plan.Instances, ids)
+	for i, id := range ids {
+		instance, generation, phase := &t.instances[id], region.Generation(entry.Generations[i]), region.Phase(entry.Phases[i])
 		if generation != instance.generation || phase != instance.phase {
 			instance.generation, instance.phase, instance.isNewGrant = generation, phase, phase == region.PhaseStarting && entry.Checkpoint == nil
 		}
