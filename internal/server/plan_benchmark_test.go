@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"runtime"
@@ -8,7 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"lumen/client"
+	"lumen/internal/agent"
 	"lumen/internal/clock"
 	"lumen/internal/consensus"
 	"lumen/internal/coordinator"
@@ -17,6 +21,7 @@ import (
 	"lumen/internal/manifest"
 	"lumen/internal/plan"
 	"lumen/internal/planchange"
+	"lumen/internal/protocol"
 	"lumen/internal/region"
 	"lumen/internal/workload"
 )
@@ -75,6 +80,7 @@ func movePlacements(declared *manifest.Manifest, ratio float64) *client.Compiled
 
 // BenchmarkPlanChange moves 1% of the placements of the full region. pause-ms is the time from the
 // commit of the activation to the proposal of the next wave. Grants go on during the other steps.
+// A leader has prepared a successor, and a follower has not.
 func BenchmarkPlanChange(b *testing.B) {
 	declared, _, err := workload.Generate(workload.Options{})
 	active := datadir.NewPlanFiles(plan.Compile(requireValue(declared, err)), datadir.CollectLaunches(declared))
@@ -83,15 +89,17 @@ func BenchmarkPlanChange(b *testing.B) {
 		name    string
 		divisor int
 	}{{"recovering", 2}, {"serving", 1}} {
-		b.Run(stage.name, func(b *testing.B) {
-			for b.Loop() {
-				measurePlanChange(b, newRecoveringReplica(b, active.Plan, len(active.Plan.Order)/stage.divisor), active, request)
-			}
-		})
+		for _, isPrepared := range []bool{false, true} {
+			b.Run(fmt.Sprintf("%s/prepared=%t", stage.name, isPrepared), func(b *testing.B) {
+				for b.Loop() {
+					measurePlanChange(b, newRecoveringReplica(b, active.Plan, len(active.Plan.Order)/stage.divisor), active, request, isPrepared)
+				}
+			})
+		}
 	}
 }
 
-func measurePlanChange(b *testing.B, r *testReplica, active *datadir.PlanFiles, request *client.PlanChange) {
+func measurePlanChange(b *testing.B, r *testReplica, active *datadir.PlanFiles, request *client.PlanChange, isPrepared bool) {
 	reportTime := func(unit string, start time.Time) { b.ReportMetric(float64(time.Since(start).Milliseconds()), unit) }
 	state, start := r.Coordinator().State(), time.Now()
 	change := requireValue(planchange.Prepare(planchange.Base{State: state, Active: active, Cluster: &datadir.Cluster{}}, request, 1))
@@ -114,14 +122,31 @@ func measurePlanChange(b *testing.B, r *testReplica, active *datadir.PlanFiles, 
 	_, _, _ = state.StagedPlan().Decode() // the activation reports any error
 	reportTime("decode-ms", start)
 
-	start = time.Now()
-	r.Coordinator().ActivatePlan(change.Activation.Revision, coordinator.PrepareSuccessor(r.now, state.Clone(nil), r.config.Coordinator))
-	reportTime("successor-ms", start)
+	var successor coordinator.Successor
+	if start = time.Now(); isPrepared {
+		successor = coordinator.PrepareSuccessor(r.now, state.Clone(nil), r.config.Coordinator)
+		reportTime("successor-ms", start)
+	}
+	r.Coordinator().ActivatePlan(change.Activation.Revision, successor)
+	getProposal := func() *ledger.Batch { return requireValue(ledger.DecodeBatch(state.Plan(), r.proposal)) }
+	commitUntil(func() bool { return getProposal().PlanActivation != nil })
 
 	runtime.GC()
-	start = time.Now()
-	commitUntil(func() bool {
-		return isActive && len(requireValue(ledger.DecodeBatch(state.Plan(), r.proposal)).Wave.Instances) > 0
-	})
+	formerIndex, start := state.Index(), time.Now()
+	commitUntil(func() bool { return isActive && len(getProposal().Wave.Instances) > 0 })
 	reportTime("pause-ms", start)
+	b.ReportMetric(measureDeltaBytes(r, formerIndex), "delta-bytes")
+	b.ReportMetric(measureDeltaBytes(r, 0), "view-bytes")
+}
+
+// measureDeltaBytes returns the mean size of the update for an agent whose view is at fromIndex.
+func measureDeltaBytes(r *testReplica, fromIndex region.LedgerIndex) float64 {
+	const machineCount = 1000
+	byteCount := 0
+	for machine := range region.MachineID(machineCount) {
+		interest := agent.NewCore(r.now, agent.CoreConfig{Plan: r.source.view.Plan(), Machine: machine}).View().GetInterest(0)
+		interest.Index, interest.HeldCount = fromIndex, len(interest.Followed)
+		byteCount += proto.Size((&protocol.Update{Delta: r.source.view.BuildDelta(interest)}).Encode())
+	}
+	return float64(byteCount) / machineCount
 }
