@@ -59,12 +59,14 @@ type inbox struct {
 	registrations machineQueue[ledger.Registration]
 	heartbeats    machineQueue[protocol.Heartbeat]
 	proposed      []protocol.Heartbeat // those of the batch in flight
+	repeatCounts  []int32              // by machine; all 0 outside fillBatch
 }
 
 func newInbox(machineCount int) *inbox {
 	return &inbox{
 		registrations: newMachineQueue[ledger.Registration](machineCount),
 		heartbeats:    newMachineQueue[protocol.Heartbeat](machineCount),
+		repeatCounts:  make([]int32, machineCount),
 	}
 }
 
@@ -87,14 +89,43 @@ func (i *inbox) fillBatch(batch *ledger.Batch, state *ledger.State) {
 		}
 		return statesPerMachine + len(registration.Inventory)
 	})
+	repeating := i.countRepeats()
 	i.proposed, batch.Reports = i.proposed[:0], slices.Grow(batch.Reports, min(len(i.heartbeats.order), maxReportedStates))
 	i.heartbeats.drain(maxReportedStates, func(heartbeat *protocol.Heartbeat) int {
-		if state.AcceptsReport(&heartbeat.Report) {
-			batch.Reports = append(batch.Reports, heartbeat.Report)
+		report := heartbeat.Report
+		if report.Instances = report.Instances[i.repeatCounts[report.Machine]:]; state.AcceptsReport(&report) {
+			batch.Reports = append(batch.Reports, report)
 			i.proposed = append(i.proposed, *heartbeat)
 		}
-		return 1 + len(heartbeat.Instances)
+		return 1 + len(report.Instances)
 	})
+	for _, machine := range repeating {
+		i.repeatCounts[machine] = 0
+	}
+}
+
+// countRepeats sets repeatCounts to the number of leading states of each queued report that the last
+// batch has applied. A machine sends them again until their acknowledgement reaches it.
+func (i *inbox) countRepeats() (machines []region.MachineID) {
+	for position := range i.proposed {
+		applied := &i.proposed[position]
+		if queued := &i.heartbeats.values[applied.Machine]; i.heartbeats.isQueued[applied.Machine] && queued.Registration == applied.Registration {
+			i.repeatCounts[applied.Machine] = countRepeatedStates(applied.Instances, queued.Instances)
+			machines = append(machines, applied.Machine)
+		}
+	}
+	return machines
+}
+
+// countRepeatedStates ends at an observation: unlike the state of a grant, one that the ledger has
+// ignored may take effect when it is repeated.
+func countRepeatedStates(applied, queued []region.InstanceState) (count int32) {
+	for _, state := range applied {
+		if int(count) < len(queued) && queued[count] == state && !state.Phase.IsObservation() {
+			count++
+		}
+	}
+	return count
 }
 
 func (i *inbox) clear() {
