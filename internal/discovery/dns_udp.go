@@ -5,15 +5,18 @@ import (
 	"context"
 	"net"
 	"sync"
-	"syscall"
+	"sync/atomic"
+	"time"
 
 	"github.com/miekg/dns"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 )
 
-// backlogPackets is the batch size at which one more worker starts.
-const backlogPackets = 8
+const (
+	// The socket is busy while it gets busyQueryCount queries in each busyInterval.
+	busyQueryCount = 256
+	busyInterval   = 250 * time.Millisecond
+)
 
 // udpBuffers serves one batch. An idle server holds none.
 type udpBuffers struct {
@@ -27,46 +30,91 @@ type udpBuffers struct {
 
 var udpBufferPool = sync.Pool{New: func() any { return new(udpBuffers) }}
 
-// udpServer answers queries in batches, on as many goroutines as the backlog needs.
+// resetQueries returns the messages that the next batch is received into.
+func (b *udpBuffers) resetQueries() []udpMessage {
+	for i := range b.queries {
+		b.queries[i] = b.envelopes[i].buildMessage(b.packets[i][:])
+	}
+	return b.queries[:]
+}
+
+// udpServer answers queries in batches: on one goroutine, or on countWorkers threads while it is busy.
 type udpServer struct {
-	socket       syscall.RawConn
-	resolver     resolver
-	extraWorkers *semaphore.Weighted
+	resolver resolver
+	mutex    sync.RWMutex // against the replacement of socket
+	socket   rawSocket
 }
 
 func serveUDP(ctx context.Context, socket *net.UDPConn, resolver resolver) error {
-	context.AfterFunc(ctx, func() { socket.Close() })
-	rawSocket, err := socket.SyscallConn()
+	s := &udpServer{resolver: resolver, socket: socket}
+	defer func() { s.socket.Close() }()
+	for isBusy := false; ctx.Err() == nil; {
+		if isBusy {
+			s.serveWhileBusy(ctx)
+		} else if err := s.serveUntilBusy(ctx); err != nil {
+			return err
+		}
+		s.mutex.Lock()
+		// Without a free descriptor, the server continues as it is.
+		if reopened, err := reopenSocket(s.socket, !isBusy); err == nil {
+			s.socket, isBusy = reopened, !isBusy
+		}
+		s.mutex.Unlock()
+	}
+	return ctx.Err()
+}
+
+// serveUntilBusy holds neither a thread nor buffers while it waits.
+func (s *udpServer) serveUntilBusy(ctx context.Context) error {
+	socket := s.socket
+	defer context.AfterFunc(ctx, func() { socket.Close() })()
+	raw, err := socket.SyscallConn()
 	if err != nil {
 		return err
 	}
-	server := &udpServer{rawSocket, resolver, semaphore.NewWeighted(int64(countWorkers() - 1))}
-	return rawSocket.Read(func(descriptor uintptr) (isDone bool) {
-		server.drainSocket(ctx, descriptor)
-		return false
+	start, total := time.Now(), 0
+	return raw.Read(func(descriptor uintptr) (isBusy bool) {
+		if time.Since(start) > busyInterval {
+			start, total = time.Now(), 0
+		}
+		buffers := udpBufferPool.Get().(*udpBuffers)
+		defer udpBufferPool.Put(buffers)
+		for total < busyQueryCount {
+			queryCount := transferItems(unix.SYS_RECVMMSG, descriptor, buffers.resetQueries())
+			if queryCount == 0 {
+				return false
+			}
+			total += queryCount
+			sendMessages(descriptor, s.answerBatch(ctx, buffers, queryCount))
+		}
+		return true
 	})
 }
 
-// drainSocket answers until no query is queued.
-func (s *udpServer) drainSocket(ctx context.Context, descriptor uintptr) {
-	buffers := udpBufferPool.Get().(*udpBuffers)
-	defer udpBufferPool.Put(buffers)
-	for ctx.Err() == nil {
-		for i := range buffers.queries {
-			buffers.queries[i] = buffers.envelopes[i].buildMessage(buffers.packets[i][:])
+// serveWhileBusy needs a blocking socket.
+func (s *udpServer) serveWhileBusy(ctx context.Context) {
+	var total atomic.Int64
+	var isIdle atomic.Bool
+	answerQueries := func(descriptor uintptr) {
+		_ = unix.SetsockoptTimeval(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVTIMEO, new(unix.NsecToTimeval(int64(workerExitDelay)))) // The value is valid.
+		for buffers := new(udpBuffers); !isIdle.Load(); {
+			queryCount := awaitMessages(descriptor, buffers.resetQueries())
+			total.Add(int64(queryCount))
+			sendMessages(descriptor, s.answerBatch(ctx, buffers, queryCount))
 		}
-		queryCount := transferItems(unix.SYS_RECVMMSG, descriptor, buffers.queries[:])
-		if queryCount == 0 {
-			return
-		}
-		if queryCount >= backlogPackets && s.extraWorkers.TryAcquire(1) {
-			go func() {
-				defer s.extraWorkers.Release(1)
-				s.useSocket(func(descriptor uintptr) { s.drainSocket(ctx, descriptor) })
-			}()
-		}
-		sendMessages(descriptor, s.answerBatch(ctx, buffers, queryCount))
 	}
+	var workers sync.WaitGroup
+	for index, count := 0, countWorkers(); index < count; index++ {
+		workers.Go(func() {
+			defer confineWorker(index, count)()
+			s.useSocket(answerQueries)
+		})
+	}
+	for ticks := time.Tick(busyInterval); !isIdle.Load(); {
+		<-ticks
+		isIdle.Store(total.Swap(0) < busyQueryCount || ctx.Err() != nil)
+	}
+	workers.Wait()
 }
 
 // answerBatch returns the replies that need no wait. A response or a packet without a header gets none.
@@ -95,4 +143,8 @@ func (s *udpServer) answerAfterWait(ctx context.Context, packet []byte, envelope
 }
 
 // useSocket does nothing once the socket is closed.
-func (s *udpServer) useSocket(use func(descriptor uintptr)) { _ = s.socket.Control(use) }
+func (s *udpServer) useSocket(use func(descriptor uintptr)) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	_ = useDescriptor(s.socket, use)
+}

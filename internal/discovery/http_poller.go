@@ -28,7 +28,8 @@ const (
 // and two system calls each (journal/lookup-speed.md). At anything but one complete lookup that has
 // an answer at once, it returns the connection to fasthttp.
 type httpPoller struct {
-	resolver resolver
+	resolver                 resolver
+	workerIndex, workerCount int
 
 	mutex       sync.Mutex
 	epoll       int
@@ -88,7 +89,7 @@ func (p *httpPoller) returnIdleSockets(isActive map[int32]bool) bool {
 // pollSockets waits in the kernel. While one poller is busy, the runtime's network poller may have no
 // thread, and would wake another only after 10 ms.
 func (p *httpPoller) pollSockets(ctx context.Context, epoll int) {
-	const shutdownDelayMilliseconds = 100
+	defer confineWorker(p.workerIndex, p.workerCount)()
 	defer unix.Close(epoll)
 	exchange := polledExchange{resolver: p.resolver, reader: bufio.NewReaderSize(nil, maxPolledRequestBytes)}
 	var events [pollBatchSize]unix.EpollEvent
@@ -101,7 +102,7 @@ func (p *httpPoller) pollSockets(ctx context.Context, epoll int) {
 			clear(isActive)
 			start = time.Now()
 		}
-		eventCount, _ := unix.EpollWait(epoll, events[:], shutdownDelayMilliseconds) // fails only with EINTR
+		eventCount, _ := unix.EpollWait(epoll, events[:], int(workerExitDelay.Milliseconds())) // fails only with EINTR
 		for _, event := range events[:max(eventCount, 0)] {
 			isActive[event.Fd] = true
 			if rest, isAnswered := exchange.answerRequest(event.Fd); !isAnswered {

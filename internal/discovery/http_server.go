@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"syscall"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -28,7 +27,7 @@ const (
 func serveHTTP(ctx context.Context, listener net.Listener, resolver resolver, logger *slog.Logger) error {
 	pollers := make([]httpPoller, countWorkers())
 	for i := range pollers {
-		pollers[i].resolver = resolver
+		pollers[i] = httpPoller{resolver: resolver, workerIndex: i, workerCount: len(pollers)}
 	}
 	server := fasthttp.Server{
 		ConnState:             func(connection net.Conn, state fasthttp.ConnState) { connection.(*httpConnection).noteState(state) },
@@ -93,12 +92,8 @@ func (c *httpConnection) noteState(state fasthttp.ConnState) {
 
 // servePolled returns when the poller has met a request that it does not answer, or the connection is idle.
 func (c *httpConnection) servePolled() error {
-	socket, err := c.Conn.(syscall.Conn).SyscallConn()
-	if err != nil {
-		return err
-	}
 	var rest remainder
-	err = socket.Control(func(descriptor uintptr) { rest = c.poller.serveSocket(c.ctx, int32(descriptor)) })
+	err := c.Conn.(*closingConnection).useDetached(func(descriptor uintptr) { rest = c.poller.serveSocket(c.ctx, int32(descriptor)) })
 	_ = c.SetDeadline(time.Now().Add(httpIdleTimeout))
 	if c.readAhead = rest.unanswered; len(rest.unwritten) > 0 {
 		_, err = c.Write(rest.unwritten)

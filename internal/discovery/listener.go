@@ -30,7 +30,7 @@ func (l closingListener) Accept() (net.Conn, error) {
 	for {
 		connection, err := l.Listener.Accept()
 		if err == nil {
-			return &closingConnection{connection.(*net.TCPConn), l.slots, context.AfterFunc(l.ctx, func() { connection.Close() })}, nil
+			return new(l.wrapConnection(connection)), nil
 		}
 		if l.ctx.Err() != nil {
 			return nil, err
@@ -39,15 +39,36 @@ func (l closingListener) Accept() (net.Conn, error) {
 	}
 }
 
+func (l closingListener) wrapConnection(connection net.Conn) closingConnection {
+	return closingConnection{connection.(*net.TCPConn), l, context.AfterFunc(l.ctx, func() { connection.Close() })}
+}
+
 type closingConnection struct {
 	*net.TCPConn
-	slots      *semaphore.Weighted
+	listener   closingListener
 	unregister func() bool
+}
+
+// useDetached calls use while the socket is outside the runtime's network poller, or does nothing if
+// no descriptor is free. It clears the deadlines, and no other method may run meanwhile.
+func (c *closingConnection) useDetached(use func(descriptor uintptr)) error {
+	file, err := reopenSocket(c.TCPConn, true)
+	if err != nil {
+		return nil //nolint:nilerr // The connection is unchanged.
+	}
+	defer file.Close()
+	use(file.Fd())
+	connection, err := net.FileConn(file)
+	if err == nil {
+		c.unregister()
+		*c = c.listener.wrapConnection(connection)
+	}
+	return err
 }
 
 func (c *closingConnection) Close() error {
 	if c.unregister() {
-		c.slots.Release(1)
+		c.listener.slots.Release(1)
 	}
 	return c.TCPConn.Close()
 }

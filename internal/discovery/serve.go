@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
-	"runtime"
 
 	"github.com/miekg/dns"
 	"golang.org/x/sync/errgroup"
@@ -27,10 +26,6 @@ const (
 	maxHTTPConnections = 2 * maxWaitingLookups
 	maxDNSConnections  = 1024
 )
-
-// countWorkers returns the most cores that each protocol's batches use. It leaves the other cores
-// of a large machine to its services.
-func countWorkers() int { return min(runtime.GOMAXPROCS(0), 4) }
 
 // Config describes one agent's discovery endpoints.
 type Config struct {

@@ -40,6 +40,15 @@ func transferItems[T udpMessage | byte](systemCall, descriptor uintptr, items []
 	return int(count)
 }
 
+// awaitMessages waits for the first packet on a blocking socket, and returns the number received.
+func awaitMessages(descriptor uintptr, messages []udpMessage) int {
+	count, _, errno := unix.Syscall6(unix.SYS_RECVMMSG, descriptor, uintptr(unsafe.Pointer(&messages[0])), uintptr(len(messages)), unix.MSG_WAITFORONE, 0, 0)
+	if errno != 0 {
+		return 0
+	}
+	return int(count)
+}
+
 // sendMessages drops a packet that cannot be sent, as the network may.
 func sendMessages(descriptor uintptr, messages []udpMessage) {
 	for len(messages) > 0 {
