@@ -99,7 +99,7 @@ type Publisher struct {
 	termIndex region.LedgerIndex
 	isRecent  bool
 	// completeDeltas are shared by the subscribers that follow all services from the same index.
-	completeDeltas []readyset.Delta
+	completeDeltas []*protocol.SharedDelta
 }
 
 // NewPublisher returns a publisher without a source.
@@ -291,7 +291,12 @@ func (p *Publisher) buildUpdate(now clock.Instant, subscriber *Subscriber) *prot
 		update.Delta, subscriber.awaitedIndex = readyset.Delta{Plan: p.Plan().Revision, FromIndex: index, Index: index}, index
 		return update
 	}
-	update.Delta = p.buildDelta(interest)
+	if interest.FollowsAll {
+		update.SharedDelta = p.buildCompleteDelta(interest)
+		update.Delta = update.SharedDelta.Delta
+	} else {
+		update.Delta = p.source.View().BuildDelta(interest)
+	}
 	subscriber.noteDelta(now, &update.Delta)
 	for _, machine := range subscriber.machines {
 		if acknowledgement, changed := p.source.GetAcknowledgement(machine, interest.Index); changed {
@@ -312,11 +317,8 @@ func (p *Publisher) buildUpdate(now clock.Instant, subscriber *Subscriber) *prot
 	return update
 }
 
-func (p *Publisher) buildDelta(interest readyset.Interest) readyset.Delta {
+func (p *Publisher) buildCompleteDelta(interest readyset.Interest) *protocol.SharedDelta {
 	view := p.source.View()
-	if !interest.FollowsAll {
-		return view.BuildDelta(interest)
-	}
 	const maxSharedDeltas = 64
 	if len(p.completeDeltas) == maxSharedDeltas || len(p.completeDeltas) > 0 && p.completeDeltas[0].Index != view.Index() {
 		p.completeDeltas = nil
@@ -326,6 +328,6 @@ func (p *Publisher) buildDelta(interest readyset.Interest) readyset.Delta {
 			return delta
 		}
 	}
-	p.completeDeltas = append(p.completeDeltas, view.BuildDelta(interest))
+	p.completeDeltas = append(p.completeDeltas, &protocol.SharedDelta{Delta: view.BuildDelta(interest)})
 	return p.completeDeltas[len(p.completeDeltas)-1]
 }

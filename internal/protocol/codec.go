@@ -79,12 +79,11 @@ func DecodeRequest(message *lumenpb.FeedRequest, compiled *plan.Plan) (*Request,
 
 // Encode converts the update to its wire form.
 func (u *Update) Encode() *lumenpb.FeedUpdate {
-	return &lumenpb.FeedUpdate{
+	message := &lumenpb.FeedUpdate{
 		IsUnavailable:    u.IsUnavailable,
 		IsPartial:        u.IsPartial,
 		Acknowledgements: encodeAcknowledgements(u.Acknowledgements),
 		CommitIndex:      uint64(u.CommitIndex),
-		Delta:            encodeDelta(&u.Delta),
 		Plans:            u.Plans.encode(),
 		TermIndex:        uint64(u.TermIndex),
 		HasLeader:        u.HasLeader,
@@ -95,6 +94,12 @@ func (u *Update) Encode() *lumenpb.FeedUpdate {
 		HasProof:         u.HasProof,
 		ProofAgeNs:       int64(u.ProofAge),
 	}
+	if u.SharedDelta != nil {
+		message.ProtoReflect().SetUnknown(u.SharedDelta.encodeField()) // Marshal copies these bytes
+	} else {
+		message.Delta = encodeDelta(&u.Delta)
+	}
+	return message
 }
 
 // DecodeUpdate reverses Update.Encode. The view and the agent check its IDs against their plan.

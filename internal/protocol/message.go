@@ -89,7 +89,9 @@ type Update struct {
 
 	// Delta is empty, and there are no assignments, if the subscriber lacks that plan.
 	Delta readyset.Delta
-	Plans PlanStatus
+	// SharedDelta, if set, equals Delta. Only the sender has it.
+	SharedDelta *SharedDelta
+	Plans       PlanStatus
 	// Assignments holds, as of Delta.Index, at least those that changed after Delta.FromIndex.
 	Assignments []Assignment
 	// TermIndex is the index of the leader's first batch. No grant rests on a machine until its view has reached it.

@@ -19,8 +19,9 @@ import (
 
 const (
 	heartbeatInterval = 250 * time.Millisecond
-	// newsInterval bounds the leader's message rate by the number of relays, whatever agents send.
-	newsInterval = 10 * time.Millisecond
+	// These bound the leader's message rate, whatever agents send: with full groups, to 32,000 a second.
+	minNewsInterval        = 10 * time.Millisecond
+	newsIntervalPerMachine = 250 * time.Nanosecond
 	// retentionTime is how long the last message of a silent machine is worth forwarding, and how
 	// long a relay that nobody uses stays subscribed.
 	retentionTime = 10 * time.Second
@@ -79,7 +80,7 @@ func NewCore(now clock.Instant, config CoreConfig) *Core {
 	c := &Core{
 		Subscription: feed.NewSubscription(now, feed.SubscriptionConfig{
 			Topology: feed.Topology{NodeCount: config.NodeCount}, View: view, Nonce: config.Nonce, Epoch: config.Epoch,
-			HeartbeatInterval: heartbeatInterval, NewsInterval: newsInterval,
+			HeartbeatInterval: heartbeatInterval, NewsInterval: max(minNewsInterval, newsIntervalPerMachine*time.Duration(len(config.Plan.Machines))),
 		}),
 		group: group, members: make([]member, len(group.Machines)), view: view, publisher: feed.NewPublisher(config.Plan), idleTime: now,
 		epoch: config.Epoch,
