@@ -96,8 +96,9 @@ type Publisher struct {
 	relayCount  int
 	queue       []*Subscriber // those that may be due for an update
 
-	termIndex region.LedgerIndex
-	isRecent  bool
+	termIndex  region.LedgerIndex
+	isRecent   bool
+	burstPhase time.Duration // 0 unless heartbeats are aligned
 	// completeDeltas are shared by the subscribers that follow all services from the same index.
 	completeDeltas []*protocol.SharedDelta
 }
@@ -280,7 +281,7 @@ func (p *Publisher) buildUpdate(now clock.Instant, subscriber *Subscriber) *prot
 	if p.source == nil {
 		return &protocol.Update{IsUnavailable: true}
 	}
-	update := &protocol.Update{Plans: p.planStatus, TermIndex: p.termIndex, Probe: subscriber.probe}
+	update := &protocol.Update{Plans: p.planStatus, TermIndex: p.termIndex, Probe: subscriber.probe, BurstPhase: p.convertBurstPhase(subscriber)}
 	update.ProofAge, update.HasProof = p.source.View().GetAge(now)
 	update.LeaderSilence, update.HasLeader = p.source.GetLeaderSilence(now)
 	update.CommitIndex = p.source.CommitIndex()

@@ -39,6 +39,7 @@ type Subscription struct {
 	lastProbeTime, lastRequestTime clock.Instant
 	deliveredTime                  clock.Instant // when the latest request that a partial update echoes was sent
 	awaitedTime                    clock.Instant // when the request whose echo is awaited was sent, or clock.Never
+	burstPhase                     time.Duration // of the current upstream
 	nextReportTime                 clock.Instant
 }
 
@@ -90,6 +91,9 @@ func (s *Subscription) Receive(now clock.Instant, from UpstreamIndex, update *pr
 	}
 	s.knownCounts[from] = update.Delta.FollowCount
 	s.selector.noteReply(now, from, update.Probe.SendTime.Add(-update.LeaderSilence), update.HasLeader && isApplied)
+	if from == s.selector.current {
+		s.burstPhase = update.BurstPhase
+	}
 
 	advanced = view.Index() > previousIndex
 	s.hasNews = s.hasNews || advanced && update.NeedsAcknowledgement(!s.config.IsAgent) || s.selector.current != previousUpstream
@@ -131,7 +135,7 @@ func (s *Subscription) BuildRequest(now clock.Instant) (*protocol.Request, Route
 		s.hasReport, s.nextReportTime = false, now.Add(s.config.ReportInterval)
 	}
 	if s.hasNews, s.lastRequestTime = false, now; isProbe {
-		s.selector.noteHeartbeat(now.Sub(s.lastProbeTime) - s.config.HeartbeatInterval)
+		s.selector.noteHeartbeat(now.Sub(s.getHeartbeatTime()))
 		s.lastProbeTime = now
 	}
 	route, knownCount := s.selector.chooseRoute(now, isProbe), math.MaxInt
@@ -147,7 +151,7 @@ func (s *Subscription) BuildRequest(now clock.Instant) (*protocol.Request, Route
 }
 
 func (s *Subscription) getProbeTime() clock.Instant {
-	return min(s.lastProbeTime.Add(s.config.HeartbeatInterval), s.selector.getDeadline(s.lastProbeTime))
+	return min(s.getHeartbeatTime(), s.selector.getDeadline(s.lastProbeTime))
 }
 
 // GetDeadline returns when the next request is due. While a reply is late the interval doubles, up to

@@ -481,6 +481,7 @@ type FeedUpdate struct {
 	CommitIndex     uint64                   `protobuf:"varint,14,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// The machine, registration and sequence number of each.
 	Acknowledgements []uint64    `protobuf:"varint,15,rep,packed,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
+	BurstPhaseNs     uint32      `protobuf:"varint,16,opt,name=burst_phase_ns,json=burstPhaseNs,proto3" json:"burst_phase_ns,omitempty"`
 	Plans            *PlanStatus `protobuf:"bytes,20,opt,name=plans,proto3" json:"plans,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -605,6 +606,13 @@ func (x *FeedUpdate) GetAcknowledgements() []uint64 {
 		return x.Acknowledgements
 	}
 	return nil
+}
+
+func (x *FeedUpdate) GetBurstPhaseNs() uint32 {
+	if x != nil {
+		return x.BurstPhaseNs
+	}
+	return 0
 }
 
 func (x *FeedUpdate) GetPlans() *PlanStatus {
@@ -902,7 +910,7 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\x05words\x18\t \x03(\x06R\x05words\x12\x18\n" +
 	"\achanges\x18\n" +
 	" \x03(\rR\achanges\x12*\n" +
-	"\x04plan\x18\v \x01(\v2\x16.lumen.v1.PlanRevisionR\x04plan\"\xe2\a\n" +
+	"\x04plan\x18\v \x01(\v2\x16.lumen.v1.PlanRevisionR\x04plan\"\x88\b\n" +
 	"\n" +
 	"FeedUpdate\x12%\n" +
 	"\x05delta\x18\x01 \x01(\v2\x0f.lumen.v1.DeltaR\x05delta\x12\x1d\n" +
@@ -923,7 +931,8 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"is_partial\x18\r \x01(\bR\tisPartial\x12!\n" +
 	"\fcommit_index\x18\x0e \x01(\x04R\vcommitIndex\x12*\n" +
-	"\x10acknowledgements\x18\x0f \x03(\x04R\x10acknowledgements\x12*\n" +
+	"\x10acknowledgements\x18\x0f \x03(\x04R\x10acknowledgements\x12$\n" +
+	"\x0eburst_phase_ns\x18\x10 \x01(\rR\fburstPhaseNs\x12*\n" +
 	"\x05plans\x18\x14 \x01(\v2\x14.lumen.v1.PlanStatusR\x05plans\x1a\xb6\x03\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +

@@ -93,6 +93,7 @@ func (u *Update) Encode() *lumenpb.FeedUpdate {
 		ProbeSendTime:    int64(u.Probe.SendTime),
 		HasProof:         u.HasProof,
 		ProofAgeNs:       int64(u.ProofAge),
+		BurstPhaseNs:     uint32(u.BurstPhase),
 	}
 	if u.SharedDelta != nil {
 		message.ProtoReflect().SetUnknown(u.SharedDelta.encodeField()) // Marshal copies these bytes
@@ -121,6 +122,7 @@ func DecodeUpdate(message *lumenpb.FeedUpdate) (*Update, error) {
 		Probe:            Probe{region.Nonce(message.ProbeNonce), clock.Instant(message.ProbeSendTime)},
 		HasProof:         message.HasProof && message.ProofAgeNs >= 0,
 		ProofAge:         time.Duration(message.ProofAgeNs),
+		BurstPhase:       time.Duration(message.BurstPhaseNs),
 	}
 	for _, encoded := range message.Assignments {
 		if len(encoded.GrantInstances) != len(encoded.GrantGenerations) || len(encoded.StopInstances) != len(encoded.StopGenerations) {

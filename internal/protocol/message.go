@@ -105,6 +105,8 @@ type Update struct {
 	// If HasLeader is set, the sender leads, or heard a leader LeaderSilence ago.
 	HasLeader     bool
 	LeaderSilence time.Duration
+	// BurstPhase, unless it is 0, tells the subscriber at which instants of its own clock to send heartbeats.
+	BurstPhase time.Duration
 }
 
 // NeedsAcknowledgement reports whether the upstream waits to hear that the update has been applied. An agent

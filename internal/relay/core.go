@@ -86,6 +86,7 @@ func NewCore(now clock.Instant, config CoreConfig) *Core {
 		epoch: config.Epoch,
 	}
 	c.publisher.SetSource(c)
+	c.publisher.AlignHeartbeats(uint64(config.Nonce))
 	return c
 }
 

@@ -1,0 +1,34 @@
+package feed
+
+import (
+	"time"
+
+	"lumen/internal/clock"
+)
+
+// burstInterval separates the instants at which a relay asks heartbeats to arrive. Waking an idle process costs
+// several times as much as a heartbeat (journal/overload.md).
+const burstInterval = 250 * time.Millisecond
+
+// AlignHeartbeats asks the subscribers to send their heartbeats in bursts. seed sets the phase of those.
+func (p *Publisher) AlignHeartbeats(seed uint64) {
+	p.burstPhase = 1 + time.Duration(seed%uint64(burstInterval))
+}
+
+// convertBurstPhase returns the phase of the bursts on the subscriber's clock, or 0 if there are none.
+func (p *Publisher) convertBurstPhase(subscriber *Subscriber) time.Duration {
+	if p.burstPhase == 0 {
+		return 0
+	}
+	return burstInterval + (p.burstPhase-subscriber.clockOffset)%burstInterval
+}
+
+// getHeartbeatTime returns the burst that is nearest to the end of the heartbeat interval.
+func (s *Subscription) getHeartbeatTime() clock.Instant {
+	due := s.lastProbeTime.Add(s.config.HeartbeatInterval)
+	if s.burstPhase == 0 {
+		return due
+	}
+	origin := clock.Instant(s.burstPhase)
+	return origin.Add(due.Sub(origin).Round(burstInterval))
+}
