@@ -50,6 +50,7 @@ type liveness struct {
 	minViewIndex, sampledIndex region.LedgerIndex
 	sampleTime                 clock.Instant
 	peakLag                    time.Duration // since sampleTime
+	backlogEndTime             clock.Instant // until which minViewIndex does not apply to contact
 
 	termStartTime clock.Instant
 	awaitedCount  int
@@ -73,7 +74,7 @@ func newLiveness(now clock.Instant, state *ledger.State, timeout time.Duration) 
 func (l *liveness) setLag(lag time.Duration) { l.lag, l.peakLag = lag, max(l.peakLag, lag) }
 
 func (l *liveness) noteContact(contactTime clock.Instant, machine region.MachineID, viewIndex region.LedgerIndex) {
-	if viewIndex < l.minViewIndex {
+	if viewIndex < l.minViewIndex && contactTime >= l.backlogEndTime {
 		return
 	}
 	seen := &l.machines[machine]

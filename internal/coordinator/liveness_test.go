@@ -74,3 +74,20 @@ func TestTimeoutAfterAConfirmationRunsFromTheHeartbeat(t *testing.T) {
 	l.advanceTime(time.Second, m2)
 	l.expectStatus(m1, ledger.StatusSuspended)
 }
+
+// P5
+func TestFeedBacklogExcusesAnOldViewAndNoSilence(t *testing.T) {
+	l := newTestLeader(t)
+	stuck := l.buildHeartbeat(m1)
+	for second := range 40 {
+		if second < 30 {
+			l.NoteFeedBacklog(l.now)
+			l.expectStatus(m1, ledger.StatusHeard)
+		}
+		l.ReceiveHeartbeat(l.now, stuck)
+		if l.advanceTime(time.Second); second == 3 {
+			l.expectStatus(m2, ledger.StatusSuspended)
+		}
+	}
+	l.expectStatus(m1, ledger.StatusSuspended)
+}

@@ -25,7 +25,7 @@ func (p *Publisher) convertBurstPhase(subscriber *Subscriber) time.Duration {
 
 // getHeartbeatTime returns the burst that is nearest to the end of the heartbeat interval.
 func (s *Subscription) getHeartbeatTime() clock.Instant {
-	due := s.lastProbeTime.Add(s.config.HeartbeatInterval)
+	due := s.lastProbeTime.Add(max(s.config.HeartbeatInterval, s.getCongestionInterval()))
 	if s.burstPhase == 0 {
 		return due
 	}

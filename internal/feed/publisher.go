@@ -62,9 +62,10 @@ type Subscriber struct {
 	needsReply, isQueued bool
 	resendTime           clock.Instant // before which the whole ready set is not sent again
 	// sentIndex is that of the latest delta, which left at sentTime. resendCount counts its unacknowledged predecessors.
-	sentIndex   region.LedgerIndex
-	sentTime    clock.Instant
-	resendCount int
+	sentIndex     region.LedgerIndex
+	sentTime      clock.Instant
+	resendCount   int
+	firstSentTime clock.Instant // of the oldest of them
 
 	unsentAcknowledgements []protocol.Acknowledgement
 
@@ -272,7 +273,7 @@ func (s *Subscriber) isDeltaInTransit(active plan.Revision) bool {
 
 func (s *Subscriber) noteDelta(now clock.Instant, delta *readyset.Delta) {
 	if s.resendCount++; delta.FromIndex >= s.sentIndex {
-		s.resendCount = 0
+		s.resendCount, s.firstSentTime = 0, now
 	}
 	s.sentIndex, s.sentTime = delta.Index, now
 }

@@ -40,6 +40,7 @@ type Subscription struct {
 	deliveredTime                  clock.Instant // when the latest request that a partial update echoes was sent
 	awaitedTime                    clock.Instant // when the request whose echo is awaited was sent, or clock.Never
 	burstPhase                     time.Duration // of the current upstream
+	roundTrip                      time.Duration // of the latest echo from the current upstream
 	nextReportTime                 clock.Instant
 }
 
@@ -70,6 +71,9 @@ func (s *Subscription) Receive(now clock.Instant, from UpstreamIndex, update *pr
 	if update.Probe.SendTime >= s.awaitedTime {
 		s.awaitedTime = clock.Never
 	}
+	if from == s.selector.current {
+		s.roundTrip = now.Sub(update.Probe.SendTime)
+	}
 	if update.IsPartial {
 		if from == s.selector.current {
 			s.deliveredTime = max(s.deliveredTime, update.Probe.SendTime)
@@ -95,6 +99,9 @@ func (s *Subscription) Receive(now clock.Instant, from UpstreamIndex, update *pr
 		s.burstPhase = update.BurstPhase
 	}
 
+	if s.selector.current != previousUpstream {
+		s.roundTrip = 0
+	}
 	advanced = view.Index() > previousIndex
 	s.hasNews = s.hasNews || advanced && update.NeedsAcknowledgement(!s.config.IsAgent) || s.selector.current != previousUpstream
 	return advanced, nil
@@ -154,11 +161,24 @@ func (s *Subscription) getProbeTime() clock.Instant {
 	return min(s.getHeartbeatTime(), s.selector.getDeadline(s.lastProbeTime))
 }
 
+// getCongestionInterval is the least time between a relay's requests, heartbeats included. It follows
+// the round trip, so that the relays do not keep a saturated network full with repeated reports.
+func (s *Subscription) getCongestionInterval() time.Duration {
+	if s.config.RelayCount > 0 || s.selector.current == noUpstream {
+		return 0
+	}
+	return min(max(s.roundTrip, s.getEchoDelay())-s.config.HeartbeatInterval, replyTimeout)
+}
+
+// getEchoDelay returns how long an echo had been missing at the last request.
+func (s *Subscription) getEchoDelay() time.Duration {
+	return s.lastRequestTime.Sub(min(s.awaitedTime, s.lastRequestTime))
+}
+
 // GetDeadline returns when the next request is due. While a reply is late the interval doubles, up to
 // that of the heartbeats: each request repeats all that is unacknowledged, and would make the reply later.
 func (s *Subscription) GetDeadline() clock.Instant {
-	backoff := s.lastRequestTime.Sub(min(s.awaitedTime, s.lastRequestTime))
-	deadline, newsTime := s.getProbeTime(), s.lastRequestTime.Add(max(s.config.NewsInterval, backoff))
+	deadline, newsTime := s.getProbeTime(), s.lastRequestTime.Add(max(s.config.NewsInterval, s.getEchoDelay(), s.getCongestionInterval()))
 	if s.hasNews {
 		deadline = min(deadline, newsTime)
 	}

@@ -191,6 +191,9 @@ func (r *Replica) Flush(now clock.Instant) clock.Instant {
 	}
 	if now >= r.nextReadTime {
 		r.nextReadTime, r.requestDelay = now.Add(readInterval), r.publisher.ComputeMedianDelay(now)
+		if r.publisher.IsBacklogged(now) {
+			r.coordinator.NoteFeedBacklog(now)
+		}
 		if r.coordinator.CanVouch(now) {
 			// The ID is the time that a confirmation proves.
 			r.config.Log.RequestRead(consensus.ReadID(now))
