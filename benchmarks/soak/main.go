@@ -24,6 +24,7 @@ const (
 type options struct {
 	cycleCount      int
 	machineCount    int
+	manifestCount   int
 	seed            uint64
 	keepsSurvivors  bool
 	services        string
@@ -46,6 +47,7 @@ func main() {
 func parseOptions() (o options, err error) {
 	flag.IntVar(&o.cycleCount, "cycles", 50, "number of cycles, each with at least two power cuts")
 	flag.IntVar(&o.machineCount, "machines", 32, "number of machines, each with about 10 instances")
+	flag.IntVar(&o.manifestCount, "manifests", 0, "if above 0, apply this many manifests in turn, so that few removed rows accumulate in the plan")
 	flag.Uint64Var(&o.seed, "seed", 1, "seed of the faults, controls and plan changes")
 	flag.BoolVar(&o.keepsSurvivors, "survivors", false, "never kill the ledger nodes, the first relay candidates and every fourth agent")
 	flag.StringVar(&o.services, "services", string(child.FakeServices), "instances: fake or inline")

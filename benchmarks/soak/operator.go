@@ -56,7 +56,12 @@ func (s *soak) playControl(ctx context.Context, random *rand.Rand) error {
 
 // playPlanChanges applies the cycle's manifest, and then may move an instance or roll back.
 func (s *soak) playPlanChanges(ctx context.Context, cycle int, random *rand.Rand) error {
-	declared, err := writeManifest(s.getOutputPath("applied.yaml"), s.machineCount, cycle, random)
+	manifestRandom := random
+	if s.manifestCount > 0 {
+		cycle %= s.manifestCount
+		manifestRandom = s.newRandom(cycle, planStream)
+	}
+	declared, err := writeManifest(s.getOutputPath("applied.yaml"), s.machineCount, cycle, manifestRandom)
 	if err != nil {
 		return err
 	}
