@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lumen/internal/analysis"
+	"lumen/internal/hugepage"
 	"lumen/internal/manifest"
 	"lumen/internal/planning"
 	"lumen/internal/rehearsal"
@@ -124,6 +125,7 @@ func (f *simulateFlags) runSimulation(command *cobra.Command, config simulation.
 	}
 	ctx, cancel := cancelOnTermination(command)
 	defer cancel()
+	go hugepage.AdviseHeap(ctx) //nolint:errcheck // it returns nil
 	if result, analyses, err = planning.Run(ctx, config, f.planning); err == nil {
 		err = records.writeReport(config.Manifest, config.Scenario)
 	}
