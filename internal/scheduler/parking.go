@@ -3,6 +3,8 @@ package scheduler
 import (
 	"slices"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"lumen/internal/ledger"
 	"lumen/internal/manifest"
 	"lumen/internal/region"
@@ -13,6 +15,8 @@ type parking struct {
 	hasParked []bool // by machine
 	machines  []parkedInstances
 	freed     []region.MachineID // those with isFreed
+	// unjudged has the services that had neither a ready nor an overdue instance when their share of a machine parked one.
+	unjudged bitset.BitSet
 }
 
 type parkedInstances struct {
@@ -38,6 +42,34 @@ func (s *Scheduler) parkInstance(id region.InstanceID, reason ledger.Reason) {
 	}
 	s.instances[id].isParked, s.parking.hasParked[placement.Machine] = true, true
 	s.removeCandidate(id)
+}
+
+// awaitMachineShare parks an instance while only a change on its machine can raise its service's share there.
+// Deferring all instances of a large service would try them thousands of times before the first is ready.
+func (s *Scheduler) awaitMachineShare(id region.InstanceID) {
+	placement := s.plan.Instances[id]
+	if s.isJudged(placement.Service) || s.hasHoldOn(placement.Machine) {
+		s.deferInstance(id)
+		return
+	}
+	s.parking.unjudged.Set(uint(placement.Service))
+	s.parkInstance(id, ledger.ReasonNone)
+}
+
+func (s *Scheduler) isJudged(id region.ServiceID) bool {
+	return s.services[id].overdueCount > 0 || s.state.ReadySet().CountReady(id) > 0
+}
+
+// resumeJudgedServices precedes a pass.
+func (s *Scheduler) resumeJudgedServices() {
+	for service := range s.parking.unjudged.EachSet() {
+		if s.isJudged(region.ServiceID(service)) {
+			s.parking.unjudged.Clear(service)
+			for _, id := range s.plan.Services[service].Instances {
+				s.unparkMachine(s.plan.Instances[id].Machine)
+			}
+		}
+	}
 }
 
 func (s *Scheduler) unparkInstance(id region.InstanceID) {

@@ -46,6 +46,7 @@ func (s *Scheduler) chooseWave(now clock.Instant) []region.InstanceID {
 	s.updateRanking(now)
 	s.candidates.openAllDomains()
 	s.restoreDeferrals(now)
+	s.resumeJudgedServices()
 	s.resumeBestQueued()
 	s.continueGroups()
 
@@ -140,7 +141,7 @@ func (s *Scheduler) tryInstance(id region.InstanceID) {
 	}
 	switch {
 	case exceeded == machineResource:
-		s.deferInstance(id)
+		s.awaitMachineShare(id)
 	case exceeded != noResource || !s.respectsReservations(id):
 		s.deferCell(id)
 	case rejection.Reason == ledger.ReasonNone:
