@@ -17,6 +17,8 @@ const (
 
 	// A task has slack while the bottleneck's drain time exceeds slackFactor times its path.
 	slackFactor = 1.5
+	// untriedFactor lengthens the chain behind a quota that may be postponed, since no start of it can be timed meanwhile.
+	untriedFactor = 2
 	// Starts that take the bottleneck at most maxSmallSeconds in all are not worth postponing.
 	maxSmallSeconds = 0.15
 	// earlySampleCount instances of a postponed quota start early, to correct its expected duration.
@@ -78,6 +80,7 @@ func newAdaptiveRanker(s *Scheduler) *adaptiveRanker {
 		}
 		s.services[id].quota = int32(computeQuota(s.plan, id))
 	}
+	s.keptStarts = newKeptStarts(s, column.Map(r.priorities, func(priority tier) bool { return priority == 0 }))
 	return r
 }
 
@@ -118,7 +121,8 @@ func (r *adaptiveRanker) isBulk(id region.ServiceID) bool {
 // starts changes how many have passed the bottleneck at the end.
 func (r *adaptiveRanker) isPostponed(id region.ServiceID) bool {
 	isOrderSensitive := r.scheduler.bottleneck.kind == machineResource || r.forecast.total.steady > minSteadyRatio*r.forecast.capacity
-	hasSlack := slackFactor*r.forecast.services[id].pathSeconds < r.forecast.drainSeconds
+	predicted := &r.forecast.services[id]
+	hasSlack := slackFactor*(predicted.wholeSeconds+untriedFactor*(predicted.pathSeconds-predicted.wholeSeconds)) < r.forecast.drainSeconds
 	return isOrderSensitive && r.scheduler.services[id].quota >= minPostponedCount && hasSlack && r.isBulk(id)
 }
 

@@ -33,6 +33,7 @@ func (s *Scheduler) expireOverdueTimers(now clock.Instant) {
 				current := s.instances[grant.Instance].condition
 				current.isOverdue = true
 				s.setCondition(grant.Instance, current)
+				s.unparkMachine(s.plan.Instances[grant.Instance].Machine)
 				s.needsPass = true
 			}
 		}

@@ -46,6 +46,7 @@ type Scheduler struct {
 	instances    []trackedInstance
 	services     []trackedService
 	parking      parking
+	keptStarts   keptStarts
 	groups       []region.ServiceID // the services with start_together
 	overdueTimes overdueTimers
 	idleCount    int // instances on confirmed machines

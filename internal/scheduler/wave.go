@@ -130,7 +130,7 @@ func (s *Scheduler) tryInstance(id region.InstanceID) {
 		s.deferInstance(id)
 		return
 	}
-	if rejection.Reason != ledger.ReasonNone && rejection.Reason != ledger.ReasonBudget {
+	if rejection.Reason != ledger.ReasonNone && rejection.Reason != ledger.ReasonBudget || s.takesKeptStart(id) {
 		s.parkInstance(id, rejection.Reason)
 		s.wave.parkedCount++
 		return

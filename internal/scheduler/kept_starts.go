@@ -1,0 +1,50 @@
+package scheduler
+
+import (
+	"slices"
+
+	"lumen/internal/region"
+)
+
+// maxKeptServiceSize is the most instances of a service for which machines keep a start free. A larger
+// one soon finds min_ready free starts anyway (journal/start-order.md).
+const maxKeptServiceSize = 100
+
+// keptStarts keeps one of a machine's max_starts free for a small service that priority 0 needs. Starts are
+// not preempted, so each edge of its chain would otherwise wait for an unrelated start to finish.
+type keptStarts struct {
+	isCritical []bool                // by service
+	instances  [][]region.InstanceID // by machine; nil under a reference policy
+}
+
+func newKeptStarts(s *Scheduler, isCritical []bool) keptStarts {
+	kept := keptStarts{isCritical, make([][]region.InstanceID, len(s.plan.Machines))}
+	for _, service := range s.plan.Order {
+		if instances := s.plan.Services[service].Instances; isCritical[service] && len(instances) <= maxKeptServiceSize {
+			for _, id := range instances {
+				if machine := s.plan.Instances[id].Machine; s.plan.Machines[machine].MaxStarts > 1 {
+					kept.instances[machine] = append(kept.instances[machine], id)
+				}
+			}
+		}
+	}
+	return kept
+}
+
+// takesKeptStart reports whether an instance would take the start that its machine keeps free. A machine
+// with an overdue start keeps none, so the instance waits only for starts that are on time.
+func (s *Scheduler) takesKeptStart(id region.InstanceID) bool {
+	placement, kept := s.plan.Instances[id], &s.keptStarts
+	if kept.instances == nil || len(kept.instances[placement.Machine]) == 0 || kept.isCritical[placement.Service] ||
+		s.state.CountMachineStarts(placement.Machine) != s.plan.Machines[placement.Machine].MaxStarts-1 || s.shares.hasStuckStart(placement.Machine) {
+		return false
+	}
+	return slices.ContainsFunc(kept.instances[placement.Machine], func(critical region.InstanceID) bool {
+		return s.instances[critical].isIdle() && !s.IsLeftOut(critical) && !s.state.ReadySet().IsServiceReady(s.plan.Instances[critical].Service)
+	})
+}
+
+// hasStuckStart includes the holds of groups.
+func (s *shares) hasStuckStart(machine region.MachineID) bool {
+	return s.stuck[len(s.plan.Domains)+len(s.plan.Services)+int(machine)] > 0
+}
