@@ -51,6 +51,15 @@ type tightDomain struct {
 	maxSurge     region.Milliwatts
 	units        []unit // in sequence order
 	isUnfinished *bitset.BitSet
+	blocks       []unitBlock
+}
+
+// unitBlock sums the reserved steady draw of blockSize consecutive units.
+type unitBlock struct{ pending, unconfirmed region.Milliwatts }
+
+func (b *unitBlock) add(steady region.Milliwatts, pendingCount, unconfirmedCount int32) {
+	b.pending += steady * region.Milliwatts(pendingCount)
+	b.unconfirmed += steady * region.Milliwatts(unconfirmedCount)
 }
 
 // unit is the instances of one step within one tight domain.
@@ -104,6 +113,7 @@ func (r *reservations) move(id region.InstanceID, from, to stage) {
 	compiled := r.state.Plan()
 	placement := compiled.Instances[id]
 	pendingChange := countChange(from.isPending(), to.isPending())
+	unconfirmedChange := countChange(from == stageUnconfirmed, to == stageUnconfirmed)
 	for _, domainID := range compiled.GetDomainPath(placement.Machine) {
 		domain := r.domains[domainID]
 		if domain == nil {
@@ -118,7 +128,8 @@ func (r *reservations) move(id region.InstanceID, from, to stage) {
 		index := sort.Search(len(domain.units), func(i int) bool { return domain.units[i].rank >= rank })
 		owner := &domain.units[index]
 		owner.pendingCount += pendingChange
-		owner.unconfirmedCount += countChange(from == stageUnconfirmed, to == stageUnconfirmed)
+		owner.unconfirmedCount += unconfirmedChange
+		domain.blocks[index/blockSize].add(owner.steady, pendingChange, unconfirmedChange)
 		owner.unfinishedCount += countChange(from != stageFinished, to != stageFinished)
 		domain.isUnfinished.SetTo(uint(index), owner.unfinishedCount > 0)
 	}
@@ -167,6 +178,12 @@ func (r *reservations) permits(d *tightDomain, rank uint, steady, stuck region.M
 		index, found := d.isUnfinished.PreviousSet(end - 1)
 		if !found || available-uncertain-steady >= d.maxSurge {
 			break
+		}
+		// Dark machines keep thousands of later units unfinished.
+		if first := index / blockSize * blockSize; first+blockSize <= end && d.units[first].rank >= rank {
+			block := d.blocks[index/blockSize]
+			available, uncertain, end = available+block.pending, uncertain+block.unconfirmed, first
+			continue
 		}
 		// A unit that no longer fits, such as a restart in a full domain, gains nothing from a refusal.
 		earlier := &d.units[index]

@@ -176,6 +176,10 @@ func (b *sequenceBuilder) appendSelection(next step) {
 			unconfirmedCount: int32(count.total),
 		}
 		domain.isUnfinished.Set(uint(len(domain.units)))
+		if len(domain.units)%blockSize == 0 {
+			domain.blocks = append(domain.blocks, unitBlock{})
+		}
+		domain.blocks[len(domain.blocks)-1].add(added.steady, added.pendingCount, added.unconfirmedCount)
 		domain.units = append(domain.units, added)
 		domain.spare -= added.steady * count.total
 		domain.maxSurge = max(domain.maxSurge, added.surge)
