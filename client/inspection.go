@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"time"
 )
 
 // agentCauses are those of which the instance's agent knows more than the ledger.
@@ -70,6 +71,9 @@ func queryNewestNode[Reply any](ctx context.Context, o *Operator, path string) (
 	return reply, nil
 }
 
+// diagnosisTimeout allows for a busy node of the largest region.
+const diagnosisTimeout = 20 * time.Second
+
 // callNewestNode asks the leader, or else the reachable node with the highest commit index.
 func (o *Operator) callNewestNode(ctx context.Context, status *Status, path string, reply any) error {
 	reachable := slices.DeleteFunc(slices.Clone(status.Nodes), func(node NodeStatus) bool { return node.Role == RoleUnreachable })
@@ -82,7 +86,7 @@ func (o *Operator) callNewestNode(ctx context.Context, status *Status, path stri
 	if index < 0 {
 		return errors.New("the ledger nodes changed during the call; repeat it")
 	}
-	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
+	ctx, cancel := context.WithTimeout(ctx, diagnosisTimeout)
 	defer cancel()
 	return o.call(ctx, nodes[index], http.MethodGet, path, nil, reply)
 }

@@ -79,6 +79,8 @@ type NodeFiles struct {
 	Launches []byte `json:"launches"`
 	// AppliedPlan is the active plan with its launch fields, unless that is Plan.
 	AppliedPlan []byte `json:"applied_plan,omitempty"`
+	// Revocations makes a new host refuse revoked certificates before it has reached the ledger.
+	Revocations []byte `json:"revocations"`
 }
 
 // ListMembers returns the leader's list of members.

@@ -40,7 +40,8 @@ func (w *NodeWriter) WriteMachines(outputDirectory string, names []string, membe
 			return fmt.Errorf("plan version %d does not declare machine %q", files.Plan.Revision.Version(), name)
 		}
 		directory := filepath.Join(outputDirectory, files.Plan.Machines[id].Name)
-		if err := errors.Join(CheckAbsent(directory), os.RemoveAll(staging), w.writeMachine(staging, files, id, membership)); err != nil {
+		if err := errors.Join(CheckAbsent(directory), os.RemoveAll(staging), w.writeMachine(staging, files, id, membership),
+			writeFile(staging, RevocationsFile, w.files.Revocations)); err != nil {
 			return err
 		}
 		if err := os.Rename(staging, directory); err != nil {

@@ -81,7 +81,10 @@ func (w *NodeWriter) WriteLearner(directory string, member client.Member, member
 
 // WriteRecoveredCluster creates outputDirectory, with a directory NAME for each of nodes. They form
 // a new cluster whose log begins with snapshot, at the base index of their IDs' epoch.
-func (w *NodeWriter) WriteRecoveredCluster(outputDirectory string, nodes []Node, snapshot []byte) (client.Membership, error) {
+func (w *NodeWriter) WriteRecoveredCluster(outputDirectory string, nodes []Node, snapshot []byte, revocations []pki.Revocation) (_ client.Membership, err error) {
+	if w.files.Revocations, err = EncodeRevocations(0, revocations); err != nil {
+		return client.Membership{}, err
+	}
 	recovered := Cluster{Nodes: nodes}
 	for _, witness := range w.cluster.Witnesses {
 		witness.Incarnation = 0 // unknown until the first leader has asked
@@ -117,7 +120,7 @@ func (w *NodeWriter) writeNode(directory string, member client.Member, membershi
 	return errors.Join(
 		writeFile(directory, pki.CAFile, w.authority.RootsPEM), writeFile(directory, ClusterFile, w.files.Cluster),
 		writeFile(directory, PlanFile, w.files.Plan), writeFile(directory, LaunchFile, w.files.Launches),
-		(&Directory{Path: directory}).WriteMembership(membership))
+		writeFile(directory, RevocationsFile, w.files.Revocations), (&Directory{Path: directory}).WriteMembership(membership))
 }
 
 // CheckAbsent fails if path exists.

@@ -10,9 +10,10 @@ import (
 	"slices"
 
 	"lumen/internal/pki"
+	"lumen/internal/region"
 )
 
-// RevocationsFile is absent until the first revocation or rotation.
+// RevocationsFile is absent from the directories of lumen init until the first revocation or rotation.
 const RevocationsFile = "revocations.json"
 
 type revocationsDocument struct {
@@ -47,11 +48,17 @@ func (d *Directory) ApplyTrust(trust pki.Trust) error {
 			return err
 		}
 	}
-	encoded, err := json.Marshal(revocationsDocument{FormatVersion, pki.Trust{Index: trust.Index, Revocations: d.Credentials.ListRevocations()}})
+	encoded, err := EncodeRevocations(trust.Index, d.Credentials.ListRevocations())
 	if err != nil {
 		return err
 	}
-	return d.replaceFile(RevocationsFile, append(encoded, '\n'))
+	return d.replaceFile(RevocationsFile, encoded)
+}
+
+// EncodeRevocations returns the content of RevocationsFile. With index 0, its host adopts whatever trust the ledger holds.
+func EncodeRevocations(index region.LedgerIndex, revocations []pki.Revocation) ([]byte, error) {
+	encoded, err := json.Marshal(revocationsDocument{FormatVersion, pki.Trust{Index: index, Revocations: revocations}})
+	return append(encoded, '\n'), err
 }
 
 func (d *Directory) writeRoots(rootsPEM []byte) error {

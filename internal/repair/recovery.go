@@ -100,7 +100,7 @@ func (r *Recovery) Commit(ctx context.Context) error {
 		return err
 	}
 	snapshot := ledger.NewRecoverySnapshot(r.plan, epoch, r.budgets).KeepRevocations(r.revocations).KeepAppliedPlan(r.appliedPlan)
-	recovered, err := r.writer.WriteRecoveredCluster(r.OutputDirectory, nodes, snapshot.KeepRestrictions(r.lostState).Encode())
+	recovered, err := r.writer.WriteRecoveredCluster(r.OutputDirectory, nodes, snapshot.KeepRestrictions(r.lostState).Encode(), r.revocations)
 	if err == nil {
 		r.Operator.AdoptMembership(recovered)
 	}

@@ -95,6 +95,9 @@ func (p *process) handleGetNodeFiles(request *http.Request) (any, *client.Error)
 		return nil, &client.Error{StatusCode: http.StatusForbidden, Message: err.Error()}
 	}
 	files, err := p.directory.Config.EncodeNodeFiles(p.initialFiles.EncodedPlan, p.initialFiles.Launches)
+	if err == nil {
+		files.Revocations, err = datadir.EncodeRevocations(0, p.directory.Credentials.ListRevocations())
+	}
 	if err != nil {
 		return nil, &client.Error{StatusCode: http.StatusInternalServerError, Message: err.Error()}
 	}
