@@ -2,6 +2,7 @@ package measure
 
 import (
 	"fmt"
+	"slices"
 
 	"lumen/internal/region"
 )
@@ -38,4 +39,14 @@ func (t *Tracker) describePowerShortage(id region.InstanceID, draws []region.Mil
 		}
 	}
 	return ""
+}
+
+// describeFullMachine returns "" unless the instance has no process, and unfinished starts fill its machine's max_starts.
+func (t *Tracker) describeFullMachine(id region.InstanceID) string {
+	machine := t.layout.MachineOf[id]
+	holders := slices.DeleteFunc(slices.Clone(t.layout.Hosted[machine]), func(other region.InstanceID) bool { return !t.instances[other].starting })
+	if t.instances[id].live || !isLimitFull(t.layout.Machines[machine].MaxStarts, len(holders)) {
+		return ""
+	}
+	return fmt.Sprintf("%s has not finished its start, and holds max_starts of machine %s", t.layout.FormatInstance(holders[0]), t.layout.Machines[machine].Name)
 }

@@ -102,7 +102,7 @@ func (t *Tracker) listStalls() []Stall {
 				hasCause = found.kind != obstacleNone
 			}
 			if !hasCause { // running members may wait for one that has no power
-				if cause := t.describePowerShortage(id, draws, waitingMembers); cause != "" {
+				if cause := cmp.Or(t.describeFullMachine(id), t.describePowerShortage(id, draws, waitingMembers)); cause != "" {
 					stall.FirstInstance, stall.Cause, hasCause = t.layout.FormatInstance(id), cause, true
 				}
 			}

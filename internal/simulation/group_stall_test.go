@@ -24,6 +24,12 @@ services:`
   - {name: group, start_together: true, start_watts: 10, depends_on: [base], machines: [m1, m2]}`,
 			faults: "{at: 45s, action: power_cut, machine: m2, for: 10s}",
 		},
+		"group/0 has not finished its start, and holds max_starts of machine m1": {
+			manifest: strings.Replace(machines, "domain: site}", "domain: site, max_starts: 1}", 1) + `
+  - {name: group, start_together: true, machines: [m1, m2]}
+  - {name: other, priority: 4, machines: [m1]}`,
+			faults: "{at: 10s, action: power_cut, machine: m2}",
+		},
 	} {
 		if actual := formatResult(runTraced(t, files.loadConfig(t)).Result); !strings.Contains(actual, expected) {
 			t.Errorf("expected %q in:\n%s", expected, actual)
