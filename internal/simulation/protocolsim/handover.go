@@ -127,11 +127,37 @@ func (s *simulation) undoHandover(state *ledger.State) string {
 	return ""
 }
 
+func hasHandoverAfter(state *ledger.State, index region.LedgerIndex) bool {
+	return slices.ContainsFunc(state.Events(), func(event ledger.Event) bool {
+		return event.Index > index && event.Action == ledger.ActionHandover.String()
+	})
+}
+
 func (s *simulation) checkGateAfterOutage(m *machine) {
-	isLaterHandover := func(event ledger.Event) bool {
-		return event.Index > s.faults.finalOutageIndex && event.Action == ledger.ActionHandover.String()
-	}
-	if s.faults.finalOutageIndex != 0 && !slices.ContainsFunc(s.invariants.getLatestEntry().state.Events(), isLaterHandover) {
+	if s.faults.finalOutageIndex != 0 && !hasHandoverAfter(s.invariants.getLatestEntry().state, s.faults.finalOutageIndex) {
 		s.reportFailure("missed outage: the gate of %s opens after a power cut of the whole region", m.name)
+	}
+}
+
+// checkOpenedGates requires that, in standby, the gate of a rebooted machine stays closed while the ledger
+// has kept confirming a machine that lost power before that reboot was registered.
+func (s *simulation) checkOpenedGates(previous, state *ledger.State) {
+	for _, m := range s.machines {
+		before, after := previous.GetMachine(m.id), state.GetMachine(m.id)
+		wasOpen := before.Owner == ledger.OwnerScheduler && before.BootID == after.BootID
+		if after.Owner != ledger.OwnerScheduler || wasOpen || hasHandoverAfter(state, previous.Index()) {
+			continue
+		}
+		registrationTime, registered := s.now, state
+		if position, found := s.invariants.findEntry(after.BootIndex); found {
+			registrationTime, registered = s.invariants.entries[position].time, s.invariants.entries[position].state
+		}
+		for _, other := range s.machines {
+			record := state.GetMachine(other.id)
+			end, hasEnded := s.invariants.powerOffTimes[record.BootID]
+			if hasEnded && end < registrationTime && registered.GetMachine(other.id).Status.IsConfirmed() && record.SuspensionIndex < after.BootIndex {
+				s.reportFailure("early gate: that of %s opens at index %d, while %s is confirmed and lost power before that boot", m.name, state.Index(), other.name)
+			}
+		}
 	}
 }

@@ -110,6 +110,8 @@ func TestSeedsThatFoundBugs(t *testing.T) {
 		"member without a quorum holds power":                2000654,
 		"member without a quorum holds max_starts":           2001811,
 		"member without a quorum holds a dependency's limit": 2001293,
+		"completion erased before its report":                9025,
+		"soft_timeout counted before the activation":         2007106,
 	} {
 		if failure := Run(seed, nil).Failure; failure != nil {
 			t.Errorf("%s: seed %d failed: %v", name, seed, failure)
