@@ -1,6 +1,9 @@
 package ledger
 
-import "lumen/internal/region"
+import (
+	"lumen/internal/column"
+	"lumen/internal/region"
+)
 
 // MachineStatus says how far a machine's records are trusted.
 type MachineStatus uint8
@@ -107,6 +110,8 @@ func (s *State) suspendMachine(id region.MachineID) {
 // updateMachine changes the fields of a machine that account reads.
 func (s *State) updateMachine(id region.MachineID, update func(*Machine)) {
 	instances := s.plan.ListHostedInstances(id)
+	column.Prefetch(s.instances, instances)
+	column.Prefetch(s.plan.Instances, instances)
 	for _, instance := range instances {
 		s.account(instance, -1)
 	}

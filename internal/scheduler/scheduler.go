@@ -137,7 +137,7 @@ func (s *Scheduler) Observe(now clock.Instant, changes *ledger.Changes) {
 		s.wave.instances = nil
 	}
 	for _, machine := range changes.Confirmations {
-		for _, id := range s.plan.Machines[machine].Instances {
+		for id := range ledger.PrefetchInstances(s.state, s.plan.Machines[machine].Instances, s.instances) {
 			s.observeInstance(now, id)
 		}
 	}
