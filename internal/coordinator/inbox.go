@@ -8,13 +8,9 @@ import (
 	"lumen/internal/region"
 )
 
-// maxBatchStates bounds the instance states that the registrations of one batch visit, and likewise its
-// confirmations and its suspensions. Applying each kind then takes less than a Raft heartbeat interval.
+// maxBatchStates bounds the instance states in the registrations, and in the reports, of one
+// batch. It keeps them under 1 MB, and applying them under a Raft heartbeat interval.
 const maxBatchStates = 50_000
-
-// maxReportedStates bounds the reports of one batch to about 1 MB. It equals the largest wave, so that
-// acknowledgements keep up with grants.
-const maxReportedStates = 200_000
 
 // statesPerMachine is the weight against maxBatchStates of a command that visits every instance
 // of a machine.
@@ -40,11 +36,11 @@ func (q *machineQueue[T]) enqueue(machine region.MachineID) *T {
 	return &q.values[machine]
 }
 
-// drain passes values to consume, which returns their weight, up to maxWeight.
-func (q *machineQueue[T]) drain(maxWeight int, consume func(*T) int) {
+// drain passes values to consume, which returns their weight, up to maxBatchStates.
+func (q *machineQueue[T]) drain(consume func(*T) int) {
 	var zero T
 	count := 0
-	for weight := 0; count < len(q.order) && weight < maxWeight; count++ {
+	for weight := 0; count < len(q.order) && weight < maxBatchStates; count++ {
 		machine := q.order[count]
 		weight += consume(&q.values[machine])
 		q.values[machine], q.isQueued[machine] = zero, false
@@ -52,7 +48,7 @@ func (q *machineQueue[T]) drain(maxWeight int, consume func(*T) int) {
 	q.order = q.order[:copy(q.order, q.order[count:])]
 }
 
-func (q *machineQueue[T]) clear() { q.drain(1, func(*T) int { return 0 }) }
+func (q *machineQueue[T]) clear() { q.drain(func(*T) int { return 0 }) }
 
 // inbox merges the messages that wait for a batch, so that retries add nothing to the log.
 type inbox struct {
@@ -83,15 +79,15 @@ func (i *inbox) addHeartbeat(heartbeat *protocol.Heartbeat) {
 
 func (i *inbox) fillBatch(batch *ledger.Batch, state *ledger.State) {
 	// A retry may have been queued while its original was in flight.
-	i.registrations.drain(maxBatchStates, func(registration *ledger.Registration) int {
+	i.registrations.drain(func(registration *ledger.Registration) int {
 		if state.AcceptsRegistration(registration) {
 			batch.Registrations = append(batch.Registrations, *registration)
 		}
 		return statesPerMachine + len(registration.Inventory)
 	})
 	repeating := i.countRepeats()
-	i.proposed, batch.Reports = i.proposed[:0], slices.Grow(batch.Reports, min(len(i.heartbeats.order), maxReportedStates))
-	i.heartbeats.drain(maxReportedStates, func(heartbeat *protocol.Heartbeat) int {
+	i.proposed, batch.Reports = i.proposed[:0], slices.Grow(batch.Reports, min(len(i.heartbeats.order), maxBatchStates))
+	i.heartbeats.drain(func(heartbeat *protocol.Heartbeat) int {
 		report := heartbeat.Report
 		if report.Instances = report.Instances[i.repeatCounts[report.Machine]:]; state.AcceptsReport(&report) {
 			batch.Reports = append(batch.Reports, report)

@@ -140,7 +140,7 @@ func (l *liveness) fillBatch(now clock.Instant, batch *ledger.Batch) {
 			l.nextSweep = now
 		}
 	}
-	l.confirmations.drain(maxBatchStates, func(confirmation *ledger.Confirmation) int {
+	l.confirmations.drain(func(confirmation *ledger.Confirmation) int {
 		if seen := &l.machines[confirmation.Machine]; now.Sub(seen.contactTime) < l.timeout && l.state.AcceptsConfirmation(*confirmation) {
 			batch.Confirmations, seen.isConfirming = append(batch.Confirmations, *confirmation), true
 		}
