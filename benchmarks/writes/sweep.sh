@@ -17,7 +17,7 @@ start_etcd() {
 	exec etcd --name "n$1" --data-dir "$data_directory/$1" --initial-cluster "$peers" \
 		--listen-peer-urls "http://$block.$1:2380" --initial-advertise-peer-urls "http://$block.$1:2380" \
 		--listen-client-urls "http://$block.$1:2379" --advertise-client-urls "http://$block.$1:2379" \
-		--max-txn-ops 4096 --quota-backend-bytes 8589934592 --backend-batch-limit "${BACKEND_BATCH_LIMIT:-10000}" \
+		--max-txn-ops 4096 --quota-backend-bytes 8589934592 --backend-batch-limit "${BACKEND_BATCH_LIMIT:-1000000}" \
 		--logger zap --log-level error
 }
 
