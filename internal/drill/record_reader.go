@@ -116,7 +116,7 @@ func (r *processRecord) readEvents(compiled *plan.Plan) error {
 // fitsPlan checks the IDs that the merge uses. The checker validates the others.
 func (r *processRecord) fitsPlan(event *history.Event, compiled *plan.Plan) bool {
 	if event.Kind != history.ProcessStart && event.Kind != history.ReportSent {
-		return int(r.Machine) < len(compiled.Machines)
+		return int(r.Machine) < len(compiled.Machines) && (event.Kind != history.LookupCompleted || event.Lookup != nil)
 	}
 	return int(event.Service) < len(compiled.Services) && int(event.Index) < compiled.CountServiceInstances(event.Service) &&
 		compiled.IsPlacedOn(compiled.GetInstanceID(event.Service, event.Index), r.Machine)

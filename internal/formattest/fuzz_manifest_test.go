@@ -18,6 +18,7 @@ import (
 	"lumen/internal/importer/systemd"
 	"lumen/internal/input/inputtest"
 	"lumen/internal/ledger"
+	"lumen/internal/lumenpb"
 	"lumen/internal/manifest"
 	"lumen/internal/plan"
 	"lumen/internal/region"
@@ -59,7 +60,9 @@ func checkPlanEncoding(t *testing.T, encoded []byte) error {
 }
 
 func FuzzCheckManifest(f *testing.F) {
-	f.Add(string(readFile(f, manifestPath)))
+	for _, seed := range listTextVariants(string(readFile(f, manifestPath))) {
+		f.Add(seed)
+	}
 	f.Add(`{version: 1, orchestrator: {nodes: [{name: n, address: "::1"}], depends_on: [a]}, domains: [{name: d, budget_watts: 1}],
 machines: [{name: m, address: "::2", domain: d}], services: [&a {name: a, depends_on: [b], machines: [m], port: 1}, {<<: *a, name: b}]}`)
 	directory := f.TempDir()
@@ -75,7 +78,7 @@ machines: [{name: m, address: "::2", domain: d}], services: [&a {name: a, depend
 func FuzzCompactPlan(f *testing.F) {
 	encoded := plan.Compile(loadManifest(f)).Encode()
 	header := slices.Clip(encoded[:len(planMagic)+1])
-	f.Add(decompressFrame(f, encoded[len(header):]))
+	addMessageVariants(f, &lumenpb.EncodedPlan{}, decompressFrame(f, encoded[len(header):]))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		limitAllocation(t, len(body))
 		_ = checkPlanEncoding(t, zstd.EncodeTo(header, body))
@@ -91,7 +94,9 @@ func skipOtherPaths(t *testing.T, document string) {
 
 // fuzzImporter requires that whatever an importer accepts gives a valid manifest.
 func fuzzImporter(f *testing.F, fileName, seed string, importFile func(path string) (*manifest.Import, error)) {
-	f.Add(seed, `{version: 1, service_defaults: {start_watts: 2}, machine_defaults: {max_starts: 3}, omit: ["debug-*"], services: [{name: extra}]}`)
+	for _, variant := range listTextVariants(seed) {
+		f.Add(variant, `{version: 1, service_defaults: {start_watts: 2}, machine_defaults: {max_starts: 3}, omit: ["debug-*"], services: [{name: extra}]}`)
+	}
 	directory, baseDirectory := f.TempDir(), f.TempDir()
 	f.Fuzz(func(t *testing.T, content, base string) {
 		skipOtherPaths(t, content+base)

@@ -135,7 +135,9 @@ func FuzzOperatorAPI(f *testing.F) {
 		{"PUT", "v1/host/certificate", `{"Certificate":"AA==","Key":"AA=="}`},
 	}
 	for index, request := range requests {
-		f.Add(uint8(index), request.text)
+		for _, text := range listTextVariants(request.text) {
+			f.Add(uint8(index), text)
+		}
 	}
 	declared := loadManifest(f)
 	declared.Orchestrator.Nodes = declared.Orchestrator.Nodes[:1]

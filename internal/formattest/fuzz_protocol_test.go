@@ -45,7 +45,11 @@ func checkSnapshot(t *testing.T, initial *plan.Plan, state *ledger.State) {
 
 func FuzzSnapshot(f *testing.F) {
 	compiled, log := readFixtureLog(f)
-	f.Add(log.Snapshot.Data)
+	var seed lumenpb.LedgerSnapshot
+	requireNoError(f, proto.Unmarshal(log.Snapshot.Data, &seed))
+	seed.Plans.FormerWatts = []*lumenpb.PlanRecords_FormerCharge{{Id: 1, EndGeneration: 2}}
+	seed.Plans.FormerDomains = []*lumenpb.PlanRecords_FormerCharge{{EndGeneration: 2}}
+	addMessageVariants(f, &seed, marshalMessage(f, &seed))
 	f.Add(ledger.NewState(compiled).CaptureSnapshot().Encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		limitAllocation(t, len(encoded))
@@ -59,10 +63,10 @@ func FuzzSnapshot(f *testing.F) {
 func FuzzLedgerEntry(f *testing.F) {
 	compiled, log := readFixtureLog(f)
 	for _, entry := range log.Entries {
-		f.Add(entry.Data)
+		addMessageVariants(f, &lumenpb.LedgerBatch{}, entry.Data)
 	}
 	request := buildRequest()
-	f.Add((&ledger.Batch{
+	addMessageVariants(f, &lumenpb.LedgerBatch{}, (&ledger.Batch{
 		Registrations: request.Registrations, Reports: []ledger.Report{request.Heartbeats[0].Report}, Suspensions: []region.MachineID{1},
 		Waivers: []ledger.Waiver{{Edge: 2, Cause: ledger.WaivedByTimeout}}, Generation: 2, Wave: ledger.Wave{Generation: 2, Instances: []region.InstanceID{0, 2, 4}},
 		PlanChunk: &ledger.PlanChunk{Size: 4, Data: []byte("plan")}, PlanActivation: &ledger.PlanActivation{}, TrustChanges: []ledger.TrustChange{{}},
@@ -109,7 +113,7 @@ func (l *immediateLog) Propose(term region.Term, data []byte) {
 // Whatever an agent sends, the leader and a relay must produce only entries and messages that decode.
 func FuzzRequest(f *testing.F) {
 	compiled := plan.Compile(loadManifest(f))
-	f.Add(marshalMessage(f, buildRequest().Encode()))
+	addMessageVariants(f, &lumenpb.FeedRequest{}, marshalMessage(f, buildRequest().Encode()))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		limitAllocation(t, len(encoded))
 		decodeRequest := func() *protocol.Request {
@@ -153,7 +157,7 @@ func FuzzUpdate(f *testing.F) {
 	compiled, err := plan.DecodeForMachine(plan.Compile(loadManifest(f)).Encode(), 0)
 	requireNoError(f, err)
 	grants := []region.Grant{{Instance: 2, Generation: 1}, {Instance: 4, Generation: 1}}
-	f.Add(marshalMessage(f, (&protocol.Update{
+	addMessageVariants(f, &lumenpb.FeedUpdate{}, marshalMessage(f, (&protocol.Update{
 		Delta: readyset.Delta{
 			Index: 3, FollowCount: 2, Positions: []uint32{0, 1}, ChangeAges: []uint64{0, 1}, Flags: []byte{3, 2}, Lengths: []uint32{1, 1}, Words: []uint64{1}, Changes: []uint32{1},
 		},

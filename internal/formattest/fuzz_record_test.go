@@ -7,6 +7,7 @@ import (
 	"io"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -36,11 +37,19 @@ func checkReport(t *testing.T, built *report.Report, err error) {
 	requireNoError(t, err)
 }
 
-func encodeEvents(t testing.TB, declared *manifest.Manifest, statements string) (encoded []byte) {
-	for _, event := range historytest.ParseEvents(t, declared, statements) {
-		encoded = history.AppendEvent(encoded, event)
+// listEventVariants returns the encoded events of statements, with each variant of each event.
+func listEventVariants(t testing.TB, declared *manifest.Manifest, statements string) (variants [][]byte) {
+	events := historytest.ParseEvents(t, declared, statements)
+	for index := range events {
+		addVariants(&events[index], func() {
+			var encoded []byte
+			for _, event := range events {
+				encoded = history.AppendEvent(encoded, event)
+			}
+			variants = append(variants, encoded)
+		})
 	}
-	return encoded
+	return variants
 }
 
 const agentEvents = `1 register+accept m1; 2 grant+start setup/0; 3 ready+exit setup/0; 3 report+acknowledge setup/0 completed
@@ -48,7 +57,9 @@ const agentEvents = `1 register+accept m1; 2 grant+start setup/0; 3 ready+exit s
 
 func FuzzHistory(f *testing.F) {
 	declared, directory := loadManifest(f), f.TempDir()
-	f.Add(encodeEvents(f, declared, "0 boot m1;"+agentEvents+"; 8 agent_fault+agent_return+power_off m1; 9 request_budget+commit_budget+trip rack"), 1.0, true)
+	for _, seed := range listEventVariants(f, declared, "0 boot m1;"+agentEvents+"; 8 agent_fault+agent_return+power_off m1; 9 request_budget+commit_budget+trip rack") {
+		f.Add(seed, 1.0, true)
+	}
 	f.Fuzz(func(t *testing.T, encoded []byte, speed float64, hasProtocol bool) {
 		limitAllocation(t, len(encoded))
 		var events []history.Event
@@ -89,9 +100,11 @@ func FuzzHistoryPlanVersion(f *testing.F) {
 		service.Launch = manifest.Launch{}
 		seed.Services = append(seed.Services, service)
 	}
-	text, err := json.Marshal(seed) // mutations of gob hardly ever decode
-	requireNoError(f, err)
-	f.Add(text)
+	addVariants(&seed, func() {
+		text, err := json.Marshal(seed) // mutations of gob hardly ever decode
+		requireNoError(f, err)
+		f.Add(text)
+	})
 	f.Fuzz(func(t *testing.T, text []byte) {
 		limitAllocation(t, len(text))
 		var declaration history.Declaration
@@ -119,8 +132,10 @@ func FuzzTrace(f *testing.F) {
 
 func FuzzMergeRecords(f *testing.F) {
 	declared, directory := loadManifest(f), f.TempDir()
-	f.Add(`{"version":1,"machine":0,"run":1,"boot_id":"a"}`+"\n"+string(encodeEvents(f, declared, agentEvents)),
-		`{"version":1,"node":1,"run":1,"boot_id":"b"}`+"\n"+string(history.AppendEvent(nil, history.Event{Kind: history.EntryApplied, Time: 1, Node: 1, LedgerIndex: 1})))
+	for _, seed := range listEventVariants(f, declared, agentEvents) {
+		f.Add(`{"version":1,"machine":0,"run":1,"boot_id":"a"}`+"\n"+string(seed),
+			`{"version":1,"node":1,"run":1,"boot_id":"b"}`+"\n"+string(history.AppendEvent(nil, history.Event{Kind: history.EntryApplied, Time: 1, Node: 1, LedgerIndex: 1})))
+	}
 	f.Fuzz(func(t *testing.T, agentRecord, nodeRecord string) {
 		limitAllocation(t, len(agentRecord)+len(nodeRecord))
 		inputtest.WriteFile(t, directory, "agent.record", agentRecord)
@@ -142,14 +157,18 @@ func FuzzMergeRecords(f *testing.F) {
 func FuzzRecording(f *testing.F) {
 	collection, err := recording.CollectFromDirectories([]string{filepath.Join(currentFixture, nodeDirectory)})
 	requireNoError(f, err)
-	var entries []byte
-	for _, segment := range collection.Segments {
-		for content := readFile(f, segment.Location); len(content) > 0; {
-			frame, size := protowire.ConsumeBytes(content)
-			entries, content = append(entries, decompressFrame(f, frame)...), content[size:]
-		}
+	var seed []*recording.Entry
+	recording.Merge(collection.Segments, 0, func(step recording.Step) { seed = append(seed, step.Entry) })
+	firstGrant := slices.IndexFunc(seed, func(entry *recording.Entry) bool { return entry.Checkpoint == nil && len(entry.Phases) > 0 })
+	for _, varied := range []*recording.Entry{seed[0], seed[firstGrant], seed[len(seed)-1]} {
+		addVariants(varied, func() {
+			var entries []byte
+			for _, entry := range seed {
+				entries = protowire.AppendBytes(entries, marshalMessage(f, entry))
+			}
+			f.Add(entries)
+		})
 	}
-	f.Add(entries)
 	f.Fuzz(func(t *testing.T, entries []byte) {
 		limitAllocation(t, len(entries))
 		segment := collection.Segments[0]

@@ -48,6 +48,6 @@ func encodeEvent(e Event) *lumenpb.LedgerEvent {
 }
 
 func decodeEvent(message *lumenpb.LedgerEvent) Event {
-	moment := Moment{region.LedgerIndex(message.Index), time.Duration(message.LedgerTime)}
-	return Event{moment, message.Action, message.Target, message.Detail, decodeAttribution(message.Attribution)}
+	moment := Moment{region.LedgerIndex(message.GetIndex()), time.Duration(message.GetLedgerTime())}
+	return Event{moment, message.GetAction(), message.GetTarget(), message.GetDetail(), decodeAttribution(message.GetAttribution())}
 }

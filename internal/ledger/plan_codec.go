@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"lumen/internal/column"
 	"lumen/internal/lumenpb"
 	"lumen/internal/plan"
@@ -74,5 +76,8 @@ func decodePlanRecords(message *lumenpb.PlanRecords, initial *plan.Plan) (r plan
 	last := &r.versions[len(r.versions)-1]
 	r.active = &StoredPlan{Revision: last.Revision, Encoded: last.Bundle}
 	active, _, err = r.active.Decode()
+	if err == nil && slices.ContainsFunc(r.formerDomains, func(charge formerCharge) bool { return uint(charge.domain) >= uint(len(active.Domains)) }) {
+		err = errOutsidePlan
+	}
 	return r, active, err
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"lumen/internal/clock"
+	"lumen/internal/column"
 	"lumen/internal/diskformat"
 	"lumen/internal/ledger"
 	"lumen/internal/plan"
@@ -49,7 +50,7 @@ func (s *sampler) advance(state *ledger.State, ledgerTime time.Duration) *stored
 	if s.isAhead(state) {
 		return nil
 	}
-	if s.LastIndex < state.Index() || s.Series == nil {
+	if s.LastIndex < state.Index() || s.plan == nil {
 		s.followRecovery(state)
 		s.Series.Skip(state.Time() - s.Recovery.Time)
 		s.samplePower(state)
@@ -67,7 +68,7 @@ func (s *sampler) advance(state *ledger.State, ledgerTime time.Duration) *stored
 }
 
 func (s *sampler) followRecovery(state *ledger.State) {
-	if s.Series == nil || s.Recovery != state.RecoveryStart() {
+	if s.Series == nil || s.Recovery != state.RecoveryStart() || s.plan == nil && !column.AreBelow(s.Series.Domains, len(state.Plan().Domains)) {
 		s.Recovery, s.Series = state.RecoveryStart(), timeline.NewSeries(state.Plan(), maxSampleInterval)
 		s.Series.BeginAt(state.Time() - s.Recovery.Time)
 	}
@@ -151,5 +152,8 @@ func decodeTimeline(encoded []byte) (stored storedTimeline, err error) {
 		return stored, err
 	}
 	err = gob.NewDecoder(bytes.NewReader(encoded)).Decode(&stored)
+	if err == nil && (stored.Series == nil || !stored.Series.IsValid()) {
+		err = errors.New("the series is inconsistent")
+	}
 	return stored, cmp.Or(diskformat.CheckVersion(stored.Version, formatVersion), err)
 }

@@ -3,6 +3,7 @@ package recording
 import (
 	"encoding/json"
 	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,8 +16,11 @@ import (
 // A timeline that decodes must be usable: a panic would keep its ledger node from starting.
 func FuzzTimeline(f *testing.F) {
 	state := ledger.NewState(regiontest.CompilePlan(f, regiontest.TwoMachines))
-	f.Add(`{"Version":1,"Series":{"Interval":125000000,"MaxInterval":64000000000,"DroppedCount":0,"Domains":[0],
-"Samples":[{"MachinesUp":1},{"Power":[{"Draw":1}]}],"Present":{"Power":[{"Budget":2}]}}}`)
+	const seed = `{"Version":1,"Series":{"Interval":125000000,"MaxInterval":64000000000,"DroppedCount":0,"Domains":[0],
+"Samples":[{"MachinesUp":1},{"Power":[{"Draw":1}]}],"Present":{"Power":[{"Budget":2}]}}}`
+	for _, change := range [][2]string{{"", ""}, {"Domains", "x"}, {"Samples", "x"}, {"Present", "x"}, {"125000000", "0"}, {"[0]", "[7]"}} {
+		f.Add(strings.Replace(seed, change[0], change[1], 1))
+	}
 	config := Config{Directory: f.TempDir(), Logger: slog.New(slog.DiscardHandler)}
 	f.Fuzz(func(t *testing.T, text string) {
 		var stored storedTimeline

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"lumen/internal/column"
 	"lumen/internal/plan"
 	"lumen/internal/region"
 )
@@ -46,6 +47,12 @@ func NewSeries(compiled *plan.Plan, maxInterval time.Duration) *Series {
 	s := &Series{Interval: initialInterval, MaxInterval: maxInterval, Samples: []Sample{{}}}
 	s.AddDomains(compiled)
 	return s
+}
+
+// IsValid reports whether a decoded series meets the conditions that its methods assume.
+func (s *Series) IsValid() bool {
+	return s.Interval >= initialInterval && s.Interval <= s.MaxInterval && s.DroppedCount >= 0 && len(s.Samples) > 0 && len(s.Samples) <= MaxSamples &&
+		column.HaveLength(len(s.Domains), len(s.Present.Power), len(s.Samples[len(s.Samples)-1].Power))
 }
 
 // AddDomains follows the plan's other domains too, up to MaxDomains, beginning with those nearest to a root.
@@ -108,7 +115,7 @@ func (s *Series) BeginAt(elapsed time.Duration) {
 }
 
 func (s *Series) appendSamples(elapsed time.Duration, filler Sample) {
-	for elapsed >= MaxSamples*s.Interval && s.Interval < s.MaxInterval {
+	for elapsed/MaxSamples >= s.Interval && s.Interval < s.MaxInterval {
 		s.Samples, s.Interval = mergeSamples(s.Samples, 2), 2*s.Interval
 	}
 	totalCount := int(elapsed/s.Interval) + 1
