@@ -10,17 +10,19 @@ import (
 	"lumen/internal/clock"
 )
 
-// collectGarbageEarly starts a collection whenever the heap has doubled, until ctx ends. The runtime's own
-// goal is then far away, so it makes no agent assist. A real agent's heap is a thousandth of this
-// one, whose assists would delay every agent of the process by up to a second (journal/launch-latency.md).
+// collectGarbageEarly starts each collection halfway to the runtime's heap goal, until ctx ends, so that
+// few agents must assist it. A real agent's heap is a small part of this one, whose assists would delay
+// every agent of the process (journal/launch-latency.md). The goal still bounds an overloaded process.
 func collectGarbageEarly(ctx context.Context) {
-	const runtimeGCPercent, minHeapBytes, checkInterval = 800, 16 << 20, 100 * time.Millisecond
-	debug.SetGCPercent(runtimeGCPercent)
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
-	for clock.Sleep(ctx, checkInterval) {
+	const gcPercent, minGrowthBytes, checkInterval = 150, 16 << 20, 100 * time.Millisecond
+	debug.SetGCPercent(gcPercent)
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	for previousBytes := uint64(0); clock.Sleep(ctx, checkInterval); {
 		metrics.Read(samples)
-		if liveBytes, heapBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64(); heapBytes > 2*liveBytes+minHeapBytes {
-			runtime.GC()
+		liveBytes, allocatedBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64()
+		if allocatedBytes-previousBytes > max(liveBytes*gcPercent/100/2, minGrowthBytes) {
+			previousBytes = allocatedBytes
+			go runtime.GC() // it yields after each swept span, so in a busy process it returns very late
 		}
 	}
 }
