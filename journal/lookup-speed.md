@@ -70,6 +70,31 @@ From `0cfeb25` the kernel has 73 to 77% of the time. io_uring was not built: it 
 The last four changes each tested a guess about the p99: collections, a wake-up that Go's poller misses, the return to fasthttp, and sleeping virtual CPUs.
 None moved it. Polling lowered the median from 0.1 to 0.03 ms, which is not worth whole cores.
 
+## The p99: two threads on one core
+
+CoreDNS had the same p99, so the next guess was the host or the generator. **That was wrong too.** A UDP echo server on two blocking threads has a p99 of 0.16 to 0.19 ms
+with the same generator and cores. Other cores for the agent changed nothing, and its slow lookups came in nearly every 100 ms.
+
+Samples of `/proc/PID/task/*/stat`, every 2 ms at half load, showed two runnable threads of the agent on one core, and none on the other, in 15 to 65% of the samples.
+Half the load of two cores is all that one can serve, so the queue grows until the kernel's balancer moves a thread. The agent woke its own threads all the time:
+for each backlog of UDP packets, for Go's network poller, which still watched the sockets of the epoll loops, and to take over the processor of a thread in `epoll_wait`.
+The kernel probably places such a thread beside its waker because it does not count a halted virtual CPU as available; that was not checked.
+
+The range of three runs of 2 s, for both protocols. The host was overloaded in most, so the p99 is given only where the generator stalled for at most 0.5% of the time.
+
+| | samples with an idle core and a queue | p99, ms: DNS | HTTP |
+| --- | ---: | ---: | ---: |
+| No change | 15 to 65% | 14, 26 | 6.4 |
+| `GOGC=off` alone | 8 to 27% | 1.3 | 7.3, 13, 37 |
+| Two spare processors (`GOMAXPROCS=4`) alone; it lowers the highest rate | 6 to 13% | | 1.0 |
+| Alone: busy sockets leave Go's poller, and UDP workers block in `recvmmsg` | 15 to 40% | 3.1, 9.4 | 5.6 |
+| Both | 6 to 14% | 1.2, 5.3 | 0.9, 3.3, 9.4 |
+| Both, and each worker on its own core | 0 to 1% | 0.22, 0.84 | 4.9 |
+
+`c183a93` has the last row. A worker gets a share of the allowed cores, not one core, so that on a large machine it can still avoid a busy one, and only while its sockets are busy.
+On a quiet host, in three alternating runs of 3 s, the p99 fell from 11 to 218 ms to 0.23 to 0.26 for DNS, and from 19 to 28 ms to 1.0 to 1.5 for HTTP.
+The slowest HTTP lookups are now in the first 100 ms of a run, when 120 connections open at once: about 20 ms, which can still decide the p99 of a run of 2 s.
+
 ## A first lookup spun
 
 A profile of the warm-up showed the agent's main loop at the top. Following a service counted as an update, which woke the waiting lookup, which asked
