@@ -58,7 +58,6 @@ func (l *link) runSharedAgents(ctx context.Context, firstMachine region.MachineI
 		return err
 	}
 	l.bufferMessages()
-	go collectGarbageEarly(ctx)
 	go hugepage.AdviseHeap(ctx) //nolint:errcheck // it returns nil
 	plans, agents := agent.NewSharedPlans(compiled), map[region.MachineID]*sharedAgent{}
 	var cancelled []*sharedAgent
