@@ -8,11 +8,20 @@ LUMEN=${LUMEN:-lumen} LUMEN_CONFIG=$2/operator.yaml exec python3 - "$1" "$2" "$(
 import datetime, glob, json, os, re, subprocess, sys, tempfile, time
 
 READY_TIMEOUT_SECONDS = 300
+STATUS_ATTEMPTS = 10
 region_directory, drill_directory, script_directory = sys.argv[1:]
 
 
 def run_lumen(*arguments):
     return json.loads(subprocess.run([os.environ["LUMEN"], *arguments, "--json"], stdout=subprocess.PIPE).stdout)
+
+
+def read_ready_count():
+    for _ in range(STATUS_ATTEMPTS):
+        if progress := run_lumen("status").get("progress"):
+            return progress["instances"]["ready"]
+        time.sleep(1)
+    sys.exit(f"no leader had current data in {STATUS_ATTEMPTS} attempts")
 
 
 def read_log_lines(kind, pattern):
@@ -25,12 +34,12 @@ def read_log_lines(kind, pattern):
 
 with tempfile.TemporaryDirectory() as directory:
     subprocess.run([f"{script_directory}/move_placements.py", region_directory, directory], check=True)
-    ready_count, start_time = run_lumen("status")["progress"]["instances"]["ready"], time.time()
+    ready_count, start_time = read_ready_count(), time.time()
     result = run_lumen("apply", f"{directory}/region.yaml", "--allow-refused", "--stop-removed", "--reason", "benchmark")
 figures = {"change": result["summary"], "command_seconds": time.time() - start_time, "ready_again_seconds": None}
 while time.time() - start_time < READY_TIMEOUT_SECONDS and figures["ready_again_seconds"] is None:
     time.sleep(2)
-    if run_lumen("status")["progress"]["instances"]["ready"] >= 0.999 * ready_count:
+    if read_ready_count() >= 0.999 * ready_count:
         figures["ready_again_seconds"] = time.time() - start_time
 
 version = rf"plan_version={result['version']}\b"
