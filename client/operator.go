@@ -10,6 +10,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -120,7 +121,13 @@ func (o *Operator) getNodeStatus(ctx context.Context, node ConfigNode) Status {
 	if err != nil && ctx.Err() == nil {
 		problem = err.Error()
 	}
-	return Status{Nodes: []NodeStatus{{Name: node.Name, Role: RoleUnreachable, Problem: problem}}}
+	return Status{Nodes: []NodeStatus{{Name: node.Name, Role: RoleUnreachable, Problem: problem, RefusesCertificate: isCertificateRefusal(err)}}}
+}
+
+func isCertificateRefusal(err error) bool {
+	alert, isNetworkError := errors.AsType[*net.OpError](err)
+	response, isResponse := errors.AsType[*Error](err)
+	return isNetworkError && alert.Op == "remote error" || isResponse && response.StatusCode == http.StatusForbidden
 }
 
 // callLeader repeats an idempotent call until a leader accepts or rejects it, or ctx ends.
@@ -129,11 +136,13 @@ func (o *Operator) callLeader(ctx context.Context, method, path string, body, re
 }
 
 func (o *Operator) callLeaderWithin(ctx context.Context, attemptTimeout time.Duration, method, path string, body, reply any) error {
+	var refusal error
 	for {
 		status, err := o.GetLedgerStatus(ctx)
 		if err != nil {
-			return fmt.Errorf("wait for a leader: %w", err)
+			return errors.Join(fmt.Errorf("wait for a leader: %w", err), refusal)
 		}
+		refusal = status.CheckCertificate()
 		config := o.config.Load()
 		if i := slices.IndexFunc(config.Nodes, func(node ConfigNode) bool { return node.Name == status.Leader }); i >= 0 {
 			callCtx, cancel := context.WithTimeout(ctx, attemptTimeout)

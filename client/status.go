@@ -1,5 +1,7 @@
 package client
 
+import "fmt"
+
 // Status is the state of a region, as its ledger nodes report it.
 type Status struct {
 	Region string `json:"region"`
@@ -50,6 +52,18 @@ type NodeStatus struct {
 	CommitIndex uint64 `json:"commit_index"`
 	// Problem says why the node is unreachable, or for whom it waits.
 	Problem string `json:"problem,omitempty"`
+	// RefusesCertificate says that an unreachable node runs, and does not accept the caller's certificate.
+	RefusesCertificate bool `json:"refuses_certificate,omitempty"`
+}
+
+// CheckCertificate returns an error if a node refuses the caller, so that the absence of a leader proves nothing.
+func (s *Status) CheckCertificate() error {
+	for _, node := range s.Nodes {
+		if node.RefusesCertificate {
+			return fmt.Errorf("%s runs and refuses your certificate; get a new one with lumen certificate issue", node.Name)
+		}
+	}
+	return nil
 }
 
 // RegionState says in one word whether a recovery is moving.

@@ -21,6 +21,8 @@ func WriteStatus(output io.Writer, status *client.Status) error {
 		writeProgress(text, status.Region, status.Progress)
 	case status.Leader != "":
 		text.writeLine("Region %s: UNKNOWN. %s leads, and has no current data yet.", status.Region, status.Leader)
+	case status.CheckCertificate() != nil:
+		text.writeLine("Region %s: UNKNOWN. %v.", status.Region, status.CheckCertificate())
 	default:
 		text.writeLine("Region %s: NO LEADER answers. Without one nothing starts, and lookups wait.", status.Region)
 		text.writeLine("Power on the hosts named below, and check lumen server there. If most are lost permanently, see lumen recover --help.")

@@ -2,9 +2,11 @@ package repair_test
 
 import (
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
+	"lumen/client"
 	"lumen/internal/testsupport"
 )
 
@@ -18,6 +20,16 @@ func TestRecoveryKeepsRevocationThatOnlyTheLogsHold(t *testing.T) {
 	}
 	r.recoverFromAllNodes()
 	r.expectSuccess("certificate list", "Revoked: user/bob")
+}
+
+func TestRevokedUserCannotMistakeAWorkingClusterForALostOne(t *testing.T) {
+	r := startRegion(t)
+	r.expectSuccess("certificate issue user/bob --role operator --ca cluster/ca --output cluster/bob --reason test")
+	r.expectSuccess("certificate revoke user/bob --reason test")
+	r.waitForStatus("bob/operator.yaml", func(status *client.Status) bool {
+		return !slices.ContainsFunc(status.Nodes, func(node client.NodeStatus) bool { return !node.RefusesCertificate })
+	})
+	r.expectRefusal(recoverCommand+" --config cluster/bob/operator.yaml --confirm test"+r.formatNodes(4), "refuses your certificate")
 }
 
 func (r *testRegion) recoverFromAllNodes(expected ...string) {

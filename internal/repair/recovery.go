@@ -242,6 +242,9 @@ func (r *Recovery) checkOldNodes(ctx context.Context, timeout time.Duration) err
 		if status.Leader != "" {
 			return fmt.Errorf("%w, led by %s; replace a failed node with lumen member remove and lumen member add", ErrQuorumWorks, status.Leader)
 		}
+		if err := status.CheckCertificate(); err != nil {
+			return fmt.Errorf("the cluster may still work: %w", err)
+		}
 		hasLog := func(node client.NodeStatus) bool { return node.CommitIndex > 0 }
 		if slices.ContainsFunc(status.Nodes, hasLog) && time.Since(start) < timeout {
 			continue
