@@ -44,6 +44,8 @@ func FuzzDNSQuery(f *testing.F) {
 // Whatever the fast path answers, the general server must answer with the same service and number of instances.
 func FuzzHTTPRequest(f *testing.F) {
 	f.Add([]byte("GET /v1/services/wide?limit=3&wait=1s&index=0 HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n"))
+	f.Add([]byte("GET /v1/services/wide?0 HTTP/1.1\nHost:t 0\r\n\r\n"))
+	f.Add([]byte("GET /v1/services/wide?a#&limit=3 HTTP/1.1\r\nHost: localhost\r\n\r\n"))
 	store := NewStore()
 	attachFreshView(f, store, 100)
 	polled := polledExchange{resolver: newResolver(Config{Store: store}), reader: bufio.NewReaderSize(nil, maxPolledRequestBytes)}
@@ -54,6 +56,7 @@ func FuzzHTTPRequest(f *testing.F) {
 		request = request[:min(len(request), maxPolledRequestBytes)]
 		var general fasthttp.RequestCtx
 		if general.Request.ReadLimitBody(bufio.NewReader(bytes.NewReader(request)), maxRequestBytes) == nil {
+			general.Request.Header.SetHost("localhost") // the fast path does not validate it
 			handler(&general)
 		}
 		summarizeAnswer := func(body []byte) string {

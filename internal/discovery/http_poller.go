@@ -151,7 +151,7 @@ func (e *polledExchange) buildResponse(request []byte) bool {
 	target, isLookup := bytes.CutPrefix(e.header.RequestURI(), []byte(lookupPath))
 	service, queryString, _ := strings.Cut(borrowString(target), "?")
 	query, _, err := parseLookupRequest(service, queryString)
-	if !isLookup || err != nil {
+	if isPlain := strings.Trim(queryString, "abcdefghijklmnopqrstuvwxyz0123456789=&.") == ""; !isLookup || !isPlain || err != nil {
 		return false
 	}
 	query.subset = &e.subset
