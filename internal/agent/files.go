@@ -9,6 +9,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"lumen/internal/clock"
 	"lumen/internal/datadir"
 	"lumen/internal/diskformat"
 	"lumen/internal/link"
@@ -144,16 +145,8 @@ func (p *process) fetchFromAny(ctx context.Context, listSources func() []link.Up
 				p.Logger.Warn("fetch failed", "upstream", source.Name, "error", err)
 			}
 		}
-		if err := sleep(ctx, interval/2+rand.N(interval)); err != nil {
-			return err
+		if !clock.Sleep(ctx, interval/2+rand.N(interval)) {
+			return ctx.Err()
 		}
 	}
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
 }

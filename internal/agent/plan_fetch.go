@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"lumen/internal/clock"
 	"lumen/internal/datadir"
 	"lumen/internal/link"
 	"lumen/internal/lumenpb"
@@ -41,7 +42,7 @@ func (p *process) fetchSuccessor(ctx context.Context, active *datadir.PlanFiles,
 	}
 	if files.Launches = (datadir.Launches{}); p.needsLaunches(active, files.Plan) {
 		if p.Plans == nil { // those take turns
-			_ = sleep(ctx, rand.N(p.computeLaunchDelay(active.Plan, files.Plan)+1))
+			clock.Sleep(ctx, rand.N(p.computeLaunchDelay(active.Plan, files.Plan)+1))
 		}
 		err = p.fetchFromAny(ctx, p.listNodesInRandomOrder, func(node link.Upstream) error {
 			_, err := p.fetchLaunches(ctx, node, &files)

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"lumen/internal/clock"
 	"lumen/internal/datadir"
 	"lumen/internal/plan"
 )
@@ -45,7 +46,8 @@ func (s *SharedPlans) awaitTurn(ctx context.Context) error {
 		return err
 	}
 	defer s.turns.Release(1)
-	return sleep(ctx, sharedStagingInterval)
+	clock.Sleep(ctx, sharedStagingInterval)
+	return ctx.Err()
 }
 
 // find accepts a nil receiver.

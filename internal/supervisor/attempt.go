@@ -256,7 +256,7 @@ func (a *attempt) runStopCommand(ctx context.Context) {
 			return
 		}
 		a.logger.Warn("stop_command failed; the grant stays open", "retry_delay", delay, "error", err)
-		sleep(ctx, delay)
+		clock.Sleep(ctx, delay)
 	}
 }
 

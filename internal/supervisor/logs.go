@@ -6,6 +6,8 @@ import (
 	"os"
 	"time"
 
+	"lumen/internal/clock"
+
 	"golang.org/x/sys/unix"
 )
 
@@ -18,7 +20,7 @@ const (
 
 // rotateLogs keeps the instances' logs within maxLogBytes until the supervisor closes.
 func (s *Supervisor) rotateLogs() {
-	for sleep(s.ctx, logCheckInterval) {
+	for clock.Sleep(s.ctx, logCheckInterval) {
 		for instance := range s.getSpecs() {
 			path := s.buildPaths(instance).log
 			if err := s.rotateLog(path); err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"lumen/internal/clock"
 	"lumen/internal/manifest"
 	"lumen/internal/region"
 )
@@ -51,7 +52,7 @@ func (a *attempt) observe(ctx context.Context) {
 		} else if failureCount++; reported == region.PhaseIdle || failureCount >= settings.FailureThreshold {
 			report(region.PhaseUnobserved)
 		}
-		if !sleep(ctx, settings.Interval) {
+		if !clock.Sleep(ctx, settings.Interval) {
 			return
 		}
 	}

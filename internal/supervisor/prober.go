@@ -112,7 +112,7 @@ func (a *attempt) pollReadiness(ctx context.Context, initial record, timeoutAt c
 		if now := clock.Now(); !wasReady {
 			delay = min(delay, computeStartProbeDelay(settings.Kind, now.Sub(initial.StartedAt)), timeoutAt.Sub(now))
 		}
-		if !sleep(ctx, delay) {
+		if !clock.Sleep(ctx, delay) {
 			return
 		}
 	}

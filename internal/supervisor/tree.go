@@ -76,7 +76,7 @@ func (t *processTree) terminate(ctx context.Context, killAt clock.Instant, logge
 		}
 		if err != nil {
 			logger.Warn("cannot list the processes of an instance; retrying", "error", err)
-			sleep(ctx, searchRetryInterval)
+			clock.Sleep(ctx, searchRetryInterval)
 			continue
 		}
 		// A process that exited after the listing may have forked first, so the last listing must
@@ -130,15 +130,5 @@ func waitForExits(ctx context.Context, processes []*process) {
 		case <-p.exited:
 		case <-ctx.Done():
 		}
-	}
-}
-
-// sleep reports whether duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }
