@@ -86,7 +86,7 @@ func (b *sequenceBuilder) selectInstances(next step) {
 	var localEdges []plan.Edge
 	for _, edgeID := range service.Dependencies {
 		switch edge := b.plan.Edges[edgeID]; {
-		case edge.Soft:
+		case edge.Soft, edge.MachineScope && b.includedCounts[edge.To] == len(b.plan.Services[edge.To].Instances):
 		case edge.MachineScope:
 			localEdges = append(localEdges, edge)
 		case !b.canBeReady(edge.To):
