@@ -39,6 +39,7 @@ type drillFlags struct {
 	policy                               scheduler.Policy
 	speed                                float64
 	agentsPerProcess                     int
+	twoAgentThreads                      bool
 	agentOptions                         child.AgentOptions
 	singleThreadedFakes                  bool
 	emptyLedger, keep, asJSON            bool
@@ -75,6 +76,7 @@ func newDrillCommand() *cobra.Command {
 	flags.BoolVar(&options.emptyLedger, "empty-ledger", false, "start from a new ledger instead of that of a running region whose power was cut")
 	flags.BoolVar(&options.singleThreadedFakes, "single-threaded-fakes", false, "make each fake take 1 PID instead of about 4, for a region that the PID limit refuses")
 	flags.IntVar(&options.agentsPerProcess, "agents-per-process", 0, "with --services inline, the `number` of agents in one process (default: 1, or 1000 if the host's limits need it)")
+	flags.BoolVar(&options.twoAgentThreads, "two-agent-threads", false, "give each process of several agents two threads: lower latency, unless they saturate the host")
 	flags.BoolVar(&options.agentOptions.DirectStreams, "direct-streams", false, "connect the agents to the ledger nodes without relays")
 	flags.BoolVar(&options.agentOptions.FollowAllServices, "follow-all-services", false, "make each agent follow every service")
 	flags.BoolVar(&options.keep, "keep", false, "leave the cluster up until SIGINT or SIGTERM")
@@ -96,7 +98,7 @@ func (f *drillFlags) loadConfig(arguments []string) (config drill.Config, err er
 	config = drill.Config{
 		Speed: clock.Speed(f.speed), Services: child.ServiceMode(f.services), SingleThreadedFakes: f.singleThreadedFakes,
 		Directory: f.directory, EmptyLedger: f.emptyLedger, Policy: f.policy, KeepsChecking: f.keep,
-		AgentsPerProcess: f.agentsPerProcess, AgentOptions: f.agentOptions,
+		AgentsPerProcess: f.agentsPerProcess, TwoAgentThreads: f.twoAgentThreads, AgentOptions: f.agentOptions,
 	}
 	if len(arguments) == 0 {
 		config.MapAllAddresses = true

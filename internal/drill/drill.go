@@ -41,6 +41,10 @@ type Config struct {
 	// region that the host's limits would otherwise refuse.
 	AgentsPerProcess int
 	AgentOptions     child.AgentOptions
+	// TwoAgentThreads gives each shared process a second thread in the timed run, which shortens the
+	// tail of launch and lookup latency. It is off because it takes 30% more CPU time; turn it on
+	// unless the agents saturate the host (journal/launch-latency.md).
+	TwoAgentThreads bool
 	// Directory receives the cluster and is kept. Without it the cluster is temporary.
 	Directory string
 	// Executable runs the ledger nodes, agents and fakes. The default is that of this process.

@@ -16,9 +16,6 @@ const (
 	// sharedNiceness keeps the agents from starving the ledger nodes, which have their own hosts in a
 	// real region, and the checker.
 	sharedNiceness = 10
-	// With two threads each, the processes of a full region oversubscribe 32 cores, and throughput
-	// halves (journal/full-size-drill.md).
-	sharedEnvironment = "GOMAXPROCS=1"
 )
 
 // sharedProcess runs the agents of consecutive machines. Its log is that of the first.
@@ -69,7 +66,11 @@ func (d *Drill) startSharedProcess(first *host) (*sharedProcess, error) {
 		socket: socket,
 	}
 	arguments := d.cluster.buildArguments(child.SharedRole, int(first.machine))
-	if err := d.forkProcess(&process.host, arguments, []string{sharedEnvironment}, input); err != nil {
+	threadLimit := "GOMAXPROCS=1"
+	if d.config.TwoAgentThreads {
+		threadLimit = "GOMAXPROCS=2"
+	}
+	if err := d.forkProcess(&process.host, arguments, []string{threadLimit}, input); err != nil {
 		process.socket.Close()
 		return nil, err
 	}
