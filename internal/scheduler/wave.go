@@ -18,8 +18,6 @@ const (
 	maxExtraSteps = 180_000
 )
 
-const firstWaveGrants = 2500
-
 // wave is the working state of a pass.
 type wave struct {
 	trial           *ledger.Trial
@@ -27,7 +25,6 @@ type wave struct {
 	held            []region.InstanceID // charged for this pass only, to keep their capacity from lower ranks
 	pendingHolds    []blockedGroup      // of tasks with allowsBackfill
 	stepCount       int
-	doublingCount   int
 	parkedCount     int
 	passCount       uint64
 	deferrals       deferrals
@@ -35,7 +32,7 @@ type wave struct {
 }
 
 func (w *wave) exceedsStepLimit() bool {
-	return len(w.instances) >= firstWaveGrants<<w.doublingCount || w.stepCount > maxPassSteps+min(len(w.instances)+w.parkedCount, maxExtraSteps)
+	return w.stepCount > maxPassSteps+min(len(w.instances)+w.parkedCount, maxExtraSteps)
 }
 
 // checkpoint is a point in a pass that rollBack can return to.
@@ -66,13 +63,6 @@ func (s *Scheduler) chooseWave(now clock.Instant) []region.InstanceID {
 
 	s.resumeRemainingQueued()
 	s.pacing.notePass(now, blockedCount)
-	if len(s.wave.instances) >= firstWaveGrants<<s.wave.doublingCount {
-		s.wave.doublingCount++
-		s.needsPass = true
-		s.pacing.noteOpenGate()
-	} else if len(s.wave.instances) < firstWaveGrants {
-		s.wave.doublingCount = 0
-	}
 	s.releaseHolds(0)
 	s.wave.trial.RollBack(0)
 	return s.wave.instances
