@@ -58,7 +58,7 @@ that delay, and the checker judges a start and a ledger entry at their own times
 **It was not the explanation.** The next overloaded drill, with true times, had 43 such violations, the first five alike. The agent checked its view once for a list of grants and then launched
 them in turn, and each launch could block on the event pipe. Production had the same gap: the supervisor launches one instance at a time and first writes its record, so on a slow
 disk the last of a machine's 50 starts came long after its check. Each launch now repeats the check as its last step, and returns the grant if the view has expired or the gate has closed.
-A pause of the process between that step and the `fork` remains possible. A later full-size drill that was as overloaded, with 171,865 suspensions, had no violation.
+A [pause between that step and the `fork`](launch-latency.md#a-pause-before-the-fork) remains possible. A later full-size drill that was as overloaded, with 171,865 suspensions, had no violation.
 
 `benchmarks/region/stall-agents.sh` stops 40 agents four times for 13 s, without telling the checker. It gave one violation in each of 3 of 14 runs. Twelve of those timed the last check and the start: in the
 one with a violation, that same instance had 13.0 s between them. So the remaining gap is real, and no check can close it; a drill's own pauses are recorded, and the checker allows for them.
@@ -69,9 +69,7 @@ each gate and runs behind a queue. It still fell 18 s behind, with 62% of its ti
 
 ## Open
 
-- From a dependency's readiness to a launch takes 472 ms at p99, but 126 ms to a service's first launch. A large service puts a launch on most of the 40,000 agents at once, which
-  takes this host about 0.3 s at 118 µs a message. Separate machines would not have that queue; this is an inference.
-- A feedback remains. After a plan change saturated the host during its staging, 2,300 suspensions a second went on until the run was interrupted. It was not profiled.
+- [Launch latency](launch-latency.md) misses its target.
 - An agent follows the whole bitmap of a dependency with machine scope, of which it needs one bit.
 
 ## Relays and followed services
