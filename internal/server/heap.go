@@ -7,7 +7,7 @@ import (
 
 // gcPercent replaces Go's 100, which would double a node's memory. Most of its heap is tables without
 // pointers, so a collection is cheap (journal/write-path.md).
-const gcPercent = 50
+const gcPercent = 25
 
 // limitHeapGrowth affects the whole process. GOGC overrides it.
 func limitHeapGrowth() {
