@@ -8,6 +8,10 @@ import (
 // journal/cycle-breaking.md has the measurements behind these values.
 const (
 	maxExchangeCount = 16
+	// maxArcVisits lowers that count in a graph with many feedback arcs, where each exchange takes many traversals.
+	maxArcVisits = 8_000_000
+	// maxConflictCount bounds the arcs that one exchange reconsiders.
+	maxConflictCount = 8 * batchSize
 	// minCostRatio is the fraction of the total height below which an arc is not worth an exchange.
 	minCostRatio = 0.002
 )
@@ -63,7 +67,7 @@ func newSolution(g *Graph, feedback []ArcIndex) *solution {
 func exchangeCostlyArcs(g *Graph, feedback []ArcIndex) []ArcIndex {
 	best, roots := newSolution(g, feedback), g.findComponentRoots()
 	var tried []ArcIndex
-	for len(tried) < maxExchangeCount {
+	for range min(maxExchangeCount, maxArcVisits/(len(g.Arcs)*(2+len(feedback)/batchSize))) {
 		position := slices.IndexFunc(best.costly, func(index ArcIndex) bool {
 			return roots[g.Arcs[index].From] == roots[g.Arcs[index].To] && !slices.Contains(tried, index)
 		})
@@ -95,6 +99,9 @@ func (s *solution) exchangeArc(removed ArcIndex) *solution {
 				candidates = append(candidates, index)
 			}
 		}
+	}
+	if len(candidates) > maxConflictCount {
+		return s
 	}
 	reversed := g.Reverse()
 	slices.SortStableFunc(candidates[len(path):], func(a, b ArcIndex) int {
