@@ -54,8 +54,7 @@ Hard order with sifting: the fewest broken edges in all three graphs, with less 
   a path back through one of 512 well-connected services. That helped only with over 100,000 broken edges, so it was
   removed. The generated full region has about 1,500.
 
-Each component is solved alone, so an edit in one changes no broken edge in another. Within a component an edit can
-change any of them.
+An edit can change any broken edge, except one that closes a cycle with hard edges alone.
 
 ## Shorter chains
 
@@ -71,6 +70,34 @@ The measure here is the mean time at which a service is ready, from the estimate
 | Breaking exactly the edges that the generator added to close cycles | 630 | 648 | 635 | 651 |
 
 The weights alone took 751 s to 582 s in one of 12 regions, and changed the others by under 2%. Starting from the order of the levels was worse, at 630 s against 530 s on `mixed`.
-Lengths count edges, not estimates, so a new `start_estimate` changes no broken edge. The three synthetic graphs now have 1,848, 20,592 and 1,843 broken edges, for 0.2, 0.8 and 0.4 s of CPU time on a loaded machine.
+Lengths count edges, not estimates, so a new `start_estimate` changes no broken edge. The three synthetic graphs then had 1,848, 20,592 and 1,843 broken edges, for 0.2, 0.8 and 0.4 s of CPU time on a loaded machine.
 
-Seed 201 is an open failure: a better set exists, and none of these finds it. Its simulated recovery is 11% above `bound_seconds`.
+## Fan-in and exchanges
+
+None of those found the better set of seed 201, and it was no exception: in 9 of seeds 1 to 30 the longest chain was over 5% longer than with the generator's set.
+The variants were tried on about 10 of the worst seeds. These are four of them, in the same measure as above.
+
+| seconds | 201 | 4 | 14 | 16 | kept |
+| --- | ---: | ---: | ---: | ---: | --- |
+| Before | 910 | 746 | 758 | 1,041 | |
+| Exchanging a costly edge for the cheapest path that closes a cycle with it | 909 | 743 | 639 | 1,041 | no |
+| The same, with costs from the whole graph instead of one component | 909 | 743 | 720 | 772 | no |
+| First removing the edges that close a cycle with hard edges alone, and solving each remaining component | 915 | 753 | 774 | 1,000 | no |
+| A: the same, solving the whole graph at once | 911 | 746 | 769 | 1,042 | yes |
+| A + sifting by which end has the larger fan-in | 654 | 745 | 736 | 758 | no |
+| A + sifting weighted by the share of the fan-in | 911 | 743 | 769 | 695 | yes |
+| A + exchanging for the shortest path, with conflicts decided by fan-in | 651 | 640 | 640 | 733 | yes |
+| **A + the last two** | 651 | 639 | 640 | 672 | |
+| The generator's set | 651 | 640 | 641 | 672 | |
+
+A component alone hides the thousands of services outside it that wait for a core service. The cheapest path was a wrong guess: it strings together broken edges that exclude each other.
+
+| 60 new graphs of that size (seeds 101 to 160): the longest chain against the generator's set | mean | over 10% longer | worst |
+| --- | ---: | ---: | ---: |
+| Before | +5.9% | 15 | +35% |
+| After | +0.5% | 0 | +4.5% |
+
+Their number of broken edges is the same. The three synthetic graphs now have 1,874, 20,677 and 1,869, for 0.6, 0.8 and 0.4 s of CPU time; without limits on the work of the exchanges, 0.6, 4.0 and 3.0 s.
+
+The simulated recovery of seed 201, which prompted all this, **did not change**: it is 11% above `bound_seconds`. Its critical path has two starts of 513 and 910 s. The bound
+ignores every soft edge on a cycle; with the edges that the plan keeps it is 2,896 s, and the run takes 2,898 s. Only the true durations show that another set would be better.

@@ -89,6 +89,36 @@ Better planning of the middle was expected to gain most, and gained nothing: the
 With every estimate at the default of 30 s, C has a mean of 21.1. Scaling the estimates gives 20.5, and the early starts 19.3.
 [recorded-durations.md](recorded-durations.md) has the gain from earlier recoveries.
 
-## Not tried
+## Round 5: `machine-limits`
 
-Keeping a machine's start free for a priority 0 instance that is not eligible yet. Under a shortage, admitting `min_ready` of every service of a priority before the rest of any.
+At full size the critical paths showed quotas that had been postponed for 1,200 s, ahead of dependents that then took 490 and 650 s. A chain behind a postponed quota is never
+timed, so its estimate needs more margin. Priority 0 waited at each edge for an unrelated start to free a machine.
+
+Mean seconds at scale 0.2, seeds 1 to 6, with the generated priorities. The tight bounds are 2,300 and 787 s.
+
+| variant | `serving_seconds` | `priority0_seconds` | kept |
+| --- | ---: | ---: | --- |
+| Round 4 | 2,479 | 831 | |
+| The chain behind a quota counts twice | 2,440 | 831 | yes |
+| 4 times; 100 times | 2,442; 2,447 | 830; 833 | no |
+| A machine keeps one start for priority 0's services of up to 16 instances | 2,473 | 826 | no |
+| The same, up to 100 instances | 2,484 | 800 | yes |
+
+Counting twice moved four other profiles by -1.0% to +1.4%, and 0.1% in the mean. Keeping starts for services of up to 2,000 instances gained nothing more on two seeds.
+
+## Shortages
+
+The sequence of reservations took whole services, so the last priority that fitted lost services that `min_ready` alone would have saved. Some priority 1 instances were also left out, for two reasons.
+Their surge relied on the reservations of dark machines, which the ledger still charges from before the outage. And lower priorities counted on the pending reservations of
+priority 1 as headroom for a start on a dark machine, so that priority 1 had to wait for it. Finally, the order that is fastest to serving starts costly instances last, whatever their priority, when almost no headroom is left.
+
+`power-shortage` at scale 0.025 (450 services), seeds 1 to 4:
+
+| variant | unserved services | priority 1 left out | 99% of the started priority 1 ready, s | the last of them, s |
+| --- | --- | --- | --- | --- |
+| Before | 153 to 218 | 9, 0, 0, 10 | 2,780 to 4,696 | 3,180 to 12,058 |
+| + `min_ready`, then quotas, then the rest | 87 to 120 | 7, 0, 0, 10 | | |
+| + no surge relies on a dark machine's reservation | 87 to 121 | 6, 0, 0, 0 | 2,586 to 4,523 | 3,597 to 11,459 |
+| + starts in the order of priority | 87 to 120 | none | 1,565 to 2,191 | 2,445 to 3,180 |
+
+The rule for the second reason came last, and was not measured alone. Dark machines keep thousands of reservations open, and walking them took 45% of a full-size run's CPU time; they are now summed by block.
