@@ -30,7 +30,7 @@ func listArgumentKinds(command *cobra.Command, argumentIndex int) (kinds []clien
 	if argumentIndex >= len(placeholders) {
 		return nil
 	}
-	placeholder := strings.Replace(placeholders[argumentIndex], "DEPENDENCY", "SERVICE", 1)
+	placeholder := strings.NewReplacer("DEPENDENCY", "SERVICE", "SERVICE/INDEX", "INSTANCE").Replace(placeholders[argumentIndex])
 	for _, kind := range []client.SubjectKind{client.SubjectService, client.SubjectInstance, client.SubjectMachine, client.SubjectDomain} {
 		if strings.Contains(placeholder, strings.ToUpper(string(kind))) || strings.Contains(placeholder, "TARGET") {
 			kinds = append(kinds, kind)
