@@ -3,7 +3,7 @@
 
   offline   the commands that need no cluster, except those of the next part
   simulate  simulate, and the commands that read its records
-  drill     the cluster commands on a drill with all agents: reads and apply at its peak, the others once it serves
+  drill     the cluster commands on a drill with all agents: reads and apply at its peak, the others near its end
   nodes     the cluster commands on real ledger nodes and --agents agent processes; the other machines stay dark
 
 A route that changes something is timed through its command.
@@ -27,7 +27,7 @@ BENCHMARKS = pathlib.Path(__file__).resolve().parent.parent
 MANIFEST, SCENARIO, REASON, CA = "region/region.yaml", "--scenario region/scenario.yaml", "--reason benchmark", "--ca cluster/ca"
 CREDENTIALS = "cluster/operator"
 FILES_PER_MACHINE = 8
-PEAK_READY_RATIO = 0.4
+PEAK_READY_RATIO, FINAL_READY_RATIO = 0.4, 0.95
 DIAGNOSIS_CACHE_SECONDS = 2.5
 
 
@@ -171,15 +171,15 @@ def time_changes():
     timer.time_command("provision", HANDSHAKE_SECONDS, f"{dark_machine} {CA} --output provisioned")
     timer.time_command("certificate issue", HANDSHAKE_SECONDS, f"user/viewer {CA} --output viewer {REASON}")
     timer.time_command("certificate revoke", survey_seconds, f"user/viewer {REASON}")
-    timer.time_command("certificate rotate", survey_seconds, f"machine/{machine} {CA} {REASON}")
-    timer.time_command("member add", survey_seconds, f"added=127.0.9.9 {CA} --output added")
-    timer.time_command("member remove", survey_seconds, "added")
     timer.time_command("stop --dry-run (region)", scan_seconds, "region")
     timer.time_command("stop (region)", scan_seconds, f"region {REASON}")
     timer.time_command("start (region)", scan_seconds, f"region {REASON}")
     timer.time_command("handover", scan_seconds, f"--force {REASON}")
     timer.time_command("gate", 0.001, f"cluster/machines/{machine}")
     timer.time_command("arm", HANDSHAKE_SECONDS, REASON)
+    timer.time_command("certificate rotate", survey_seconds, f"machine/{machine} {CA} {REASON}")
+    timer.time_command("member add", survey_seconds, f"added=127.0.9.9 {CA} --output added")
+    timer.time_command("member remove", survey_seconds, "added")
     timer.time_command("certificate rotate-ca begin", survey_seconds, f"{CA} --output new-ca {REASON}")
     timer.run_command(f"certificate issue user/rotated --role operator --ca new-ca --output rotated {REASON}")
     timer.time_command("certificate rotate-ca finish", 2 * survey_seconds, f"--config rotated/operator.yaml --ca new-ca --force {REASON}")
@@ -192,7 +192,7 @@ def time_cluster_commands():
         time_plan_changes()
         time_reads()
         if options.part == "drill":
-            wait_for_progress(lambda progress: progress["state"] == "serving")
+            wait_for_progress(lambda progress: progress["instances"]["ready"] >= FINAL_READY_RATIO * instance_count)
         time_changes()
     timer.node_pids, timer.agent_pids = [], []
     nodes = [str(path) for path in pathlib.Path("cluster/nodes").iterdir()]
