@@ -52,10 +52,11 @@ func (q *machineQueue[T]) clear() { q.drain(func(*T) int { return 0 }) }
 
 // inbox merges the messages that wait for a batch, so that retries add nothing to the log.
 type inbox struct {
-	registrations machineQueue[ledger.Registration]
-	heartbeats    machineQueue[protocol.Heartbeat]
-	proposed      []protocol.Heartbeat // those of the batch in flight
-	repeatCounts  []int32              // by machine; all 0 outside fillBatch
+	registrations  machineQueue[ledger.Registration]
+	heartbeats     machineQueue[protocol.Heartbeat]
+	proposed       []protocol.Heartbeat   // those of the batch in flight
+	proposedStates []region.InstanceState // holds their Instances, so that a sender may reuse its own
+	repeatCounts   []int32                // by machine; all 0 outside fillBatch
 }
 
 func newInbox(machineCount int) *inbox {
@@ -86,11 +87,14 @@ func (i *inbox) fillBatch(batch *ledger.Batch, state *ledger.State) {
 		return statesPerMachine + len(registration.Inventory)
 	})
 	repeating := i.countRepeats()
+	i.proposedStates = i.proposedStates[:0]
 	i.proposed, batch.Reports = i.proposed[:0], slices.Grow(batch.Reports, min(len(i.heartbeats.order), maxBatchStates))
 	i.heartbeats.drain(func(heartbeat *protocol.Heartbeat) int {
 		report := heartbeat.Report
 		if report.Instances = report.Instances[i.repeatCounts[report.Machine]:]; state.AcceptsReport(&report) {
 			batch.Reports = append(batch.Reports, report)
+			i.proposedStates = append(i.proposedStates, heartbeat.Instances...)
+			heartbeat.Instances = i.proposedStates[len(i.proposedStates)-len(heartbeat.Instances):]
 			i.proposed = append(i.proposed, *heartbeat)
 		}
 		return 1 + len(report.Instances)

@@ -25,10 +25,10 @@ func TestBatchOmitsOnlyTheStatesThatTheLastBatchApplied(t *testing.T) {
 		"lost with a term": {inFlight: states{first}, queued: states{first, third}, expected: states{first, third}, losesFirstBatch: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			l := newTestLeader(t)
+			l, reusedBuffer := newTestLeader(t), make(states, 0, 2)
 			sendReport := func(sequence region.Sequence, reported states) {
 				heartbeat := l.buildHeartbeat(m1)
-				heartbeat.Sequence, heartbeat.Instances = sequence, reported
+				heartbeat.Sequence, heartbeat.Instances = sequence, append(reusedBuffer[:0], reported...)
 				l.ReceiveHeartbeat(l.now, heartbeat)
 			}
 			sendReport(1, test.inFlight)
