@@ -41,8 +41,59 @@ The scheduler still misses on rows that were prefetched for a whole entry, and e
 Before all these, the scheduler's map of unproven starts took a fifth of the time. It is now built only for a service that nears its share.
 Huge pages for processes of many agents changed nothing (8.1 cores with and without), so only ledger nodes ask for them.
 
-[A second batch in flight](one-batch-in-flight.md) gained nothing. The next step would be to apply one entry on several cores, by running the scheduler
-and the other observers beside each other or by dividing the instances. It was not built: a recovery needs 35,000 records/s at its worst.
+[A second batch in flight](one-batch-in-flight.md) gained nothing.
+
+## From 0.8 to 1.1 million records a second
+
+The next round began at 731,000 to 825,000 records/s. The leader's event loop was busy for 83% of the time, and the scheduler's observer cost as much as the ledger itself.
+
+Each row is the range of three runs of `lumen bench --machines 2000 --instances 2100000 --rate 1250000 --lookups 0 --copies 1`, which overloads the leader.
+The builds had a timer around applying, and differ from the first row in one change.
+
+| build | applying, ns per record | acknowledged, thousands/s | p99, ms | log, MiB |
+| --- | ---: | ---: | ---: | ---: |
+| Reference, with batches of 200,000 states | 510 to 540 | 1,061 to 1,124 | 328 to 558 | 12 to 17 |
+| Without sorting an entry's states by instance | 630 to 660 | 1,027 to 1,066 | 482 to 581 | 12 to 14 |
+| Without a second core for the recording and the timeline | 610 to 640 | 1,023 to 1,093 | 422 to 539 | 13 to 16 |
+| Without the dense table of the machines' domains | 560 to 580 | 1,083 to 1,125 | 388 to 453 | 14 to 16 |
+| Without snapshots | 560 to 570 | 1,108 to 1,127 | 374 to 377 | 16 to 17 |
+| Batches of 50,000 states, as before. Kept. | 550 to 570 | 1,083 to 1,150 | 220 to 394 | 10 |
+| Repeated states left out of the next batch (two runs, on another host). Kept. | 520 to 530 | 1,134 to 1,150 | 272 to 387 | 9 to 10 |
+
+- **Sorting** is one counting pass over 2,048 ranges of IDs. Each table is then read in ascending order, and a service's rows once per entry.
+  It took the place of a layout by machine, which was not built: a machine of a full region reports one or two records at a time, so they would share no cache line.
+- **Larger batches were a wrong guess** (`ec1091e`, removed by `5454f7d`). The wait for commits stayed at a fifth of the time with half as many entries.
+  And with every machine in every batch, each report repeated the states that were in flight. Leaving those out shrinks such a log by 40%, and gains little at 50,000.
+- **Snapshots** every 4 MiB of log cost nothing beyond noise, so they were not compressed.
+- **Allocating the columns of reports once** had no gain beyond noise in `BenchmarkReadyRecords`: from 1,249 to 1,524 ns to 1,046 to 1,621.
+- **Appending to a service's change log once** per advance of the view was not timed alone. In profiles the view fell from between 0.12 and 0.20 s of a run to about 0.1 s.
+
+A leader's 0.85 µs per record are now 0.2 in the ledger, 0.3 in the scheduler, 0.2 waiting for the commit, and the rest in decoding, encoding and the view.
+A second batch in flight could now hide that wait. It was not built again: a recovery needs 35,000 records/s at its worst.
+
+## The flat region: messages, not records
+
+Granting and reporting 2.1M instances at once ran at a tenth of that rate. A wave had at most 20,000 grants, so it gave a machine about one, and each instance paid for its own
+messages on both hops. A pass may now go on while it chooses or parks instances. One run each, on one host, whose load fell from run to run:
+
+| steps of a pass | instances/s | the host's CPU time | the leader's | virtual CPUs waited |
+| ---: | ---: | ---: | ---: | ---: |
+| 20,000 | 62,400 | 1,365 s | 95 s | 61 s |
+| 100,000 | 130,600 | 674 s | 49 s | 22 s |
+| 400,000 | 157,300 | 595 s | 40 s | 13 s |
+
+The limit is 200,000, because the leader does nothing else for about 1 µs per grant. Most of what remains is the 8 s or more in which one host registers 40,000 agents.
+
+## A node's memory
+
+The leader of the flat region has 380 to 580 MiB of live data, more with more agents that dial it directly. Go's default lets the heap grow to twice that. Most of it has no pointers,
+so collections are cheap. Single runs on different hosts:
+
+| heap growth between collections | leader's peak, MiB | followers' |
+| ---: | ---: | ---: |
+| 100% | 940, 958, 998 | 578 to 744 |
+| 50% | 892; on overloaded hosts 1,006 and 1,168 | 522 to 761 |
+| 25%, kept | 709 | 465 to 470 |
 
 ## Retries that grew with the delay
 
