@@ -13,7 +13,7 @@ Every reader had a limit of size, but nobody had measured what a refusal costs. 
 | 40 Compose variables that each repeat the last | Out of memory | Watch the heap and CPU time while compose-go runs | 1.0 s, 723 MiB |
 | 200 Compose ranges of 65,535 ports | Over 11 s | The same | 3.6 s, 562 MiB |
 | 900 services that all depend on each other | Over 11 s | Decide the candidate arcs by vertex first | 3.7 s, and accepted |
-| A plan, then commands, that each decompress to 4 GiB | The leader grew to 4.5 GB | Allocate only the size in the frame's header | No large allocation |
+| A plan, then commands, that each decompress to 4 GiB | The leader grew to 4.5 GB | Allocate only the size in the frame's header | Under 0.1 s, 43 MiB |
 | 2,300 idle connections to the API | No limit | 2,048 at most | 252 closed at once |
 
 A limit for each feature of Compose was the alternative to the watch. Three features were costly in the first ten tries, so such a list would stay incomplete.
