@@ -31,7 +31,7 @@ worked. It then wrote the fixes below. The check itself is not in the repository
 Ten real runs (seeds 1 to 9, and 4 again after finding 1) on a loaded 2-core machine: 266 faults (53 partitions, 48 kills, 40 pauses,
 35 wipes, 26 rollbacks, 26 power cuts, 20 corruptions, 10 rounds of signals, 8 ledger recoveries), 4,474 starts, 1,777 acknowledged writes,
 16,733 DNS replies and 60,391 HTTP lookups, of which 46,870 got status 200 and 11,116 were watches. The site's draw reached its budget
-exactly in every run. No rule failed during the fault mixes: the findings came from the recovery phase and from trials by hand.
+exactly in every run. No rule failed during the fault mixes: the findings came from the recovery phase and from the model's single trials.
 
 ## Findings
 
@@ -80,3 +80,32 @@ Every change to an earlier test or checker rule was reviewed. One assertion had 
 keeps a direct connection to a ledger node. `verify` now dates a start and an entry by the sender's clock reading, and not by their arrival.
 
 Not checked from outside: certificates and roles, `user`, false fences, and the HTTP poller, which serves only reused connections.
+
+## Third check: the finished system
+
+A third model, which wrote no product code and none of the fixes, listed what the docs now promise. It reviewed the black-box check and found two weaknesses.
+Instances exited at once on SIGTERM, so a wrong stop order showed only in a race; they now take 400 ms. A slow run skipped the repair procedures and still passed.
+It added three scenarios to the fault mix, and a second checker for a drill's history that imports nothing from Lumen.
+
+| source | promise | checked by |
+| --- | --- | --- |
+| README, guarantees | P1 to P6 as above, now also for `external` instances; unattended recovery; a hung probe leaves answers within its bound | Small clusters; except P4 and probes, also at full size |
+| controls | A pause and a budget outlast a power cut, and a stop does not. Dependents stop first, over hard and soft edges, through a failover. A waiver frees one edge. `max_attempts` holds until a retry. One event for each control, and none for a repeat or a dry run. A false fence raises an alarm. The documented refusals. | Small clusters; pause, stop, budget and a true fence also at full size |
+| apply | Nothing restarts or stops unasked. `env` and its rollback apply at the next start. A move never gives two processes. `--base-version`. New and removed machines. A new cluster replaces one in standby. | Small clusters; placements also at full size |
+| handover | No start in standby; gates; arming after a cut; lookups follow the probes | Small clusters |
+| discovery | `age_ms`, status and DNS codes, TTL, watches, no falsely empty answer | Small clusters; age and listings also at full size |
+| certificates, API | Each role's routes. A revocation ends open connections, spares a later certificate, and holds without a quorum, on new hosts and after `recover`. Rotating a host or the CA suspends nothing and locks the old keys out. | Small clusters |
+| ledger repair, consensus | Replacing a dead or live leader; `recover`; removed nodes are refused. After all machines are replaced, the new witnesses allow a boot with a dead minority, and stop a rolled-back majority. | Small clusters |
+| instances | Nothing is inherited; `user`; `start_timeout`. No `command` or `env` in debug logs, command output, API answers, the report or another machine's files. | Small clusters |
+
+| | reproduction | result |
+| --- | --- | --- |
+| 18 | Revoke an operator, and add a ledger node. The new node served that operator until it had caught up. | Fixed: every new data directory holds the revocations. Two of four runs missed it, because they rotated the CA first. |
+| 19 | Replace the cluster to drop removed rows. `LUMEN_GENERATION` begins again. | The docs now say so. |
+| 20 | For about 4 s after a power cut in standby, `lumen stop` is refused because the region is still in standby. | Unchanged: a new leader waits that long before it arms the region. |
+
+The [soak](soak.md) has its own findings. Two of the checker's rules were wrong, and were changed after they failed. One expected an instance in answers until its exit, although a stop
+withdraws it at once. The other expected rising generations across finding 19.
+
+Not covered: lost unsynced writes, full disks, wall-clock steps, `http`, `grpc` and `notify` probes from outside, rate limits, log rotation, old ledger nodes that return after `recover`,
+and more than one host. At full size the instances are emulated, the record is the drill's own, and only `lumen verify` checks soft edges and groups.
