@@ -52,6 +52,13 @@ type tightDomain struct {
 	units        []unit // in sequence order
 	isUnfinished *bitset.BitSet
 	blocks       []unitBlock
+	lastRefused  steadyRequest // since the last change of a stage; zero if there is none
+}
+
+// steadyRequest asks to draw steady for good, beside stuck, the surge of starts that may never finish.
+type steadyRequest struct {
+	rank          uint
+	steady, stuck region.Milliwatts
 }
 
 // unitBlock sums the reserved steady draw of blockSize consecutive units.
@@ -119,6 +126,7 @@ func (r *reservations) move(id region.InstanceID, from, to stage) {
 		if domain == nil {
 			continue
 		}
+		domain.lastRefused = steadyRequest{}
 		if !r.included.Test(uint(id)) {
 			// It started under a higher budget.
 			domain.spare += compiled.GetService(id).GetSteadyWatts() * region.Milliwatts(pendingChange)
@@ -154,9 +162,18 @@ func (s *Scheduler) respectsReservations(id region.InstanceID) bool {
 		return true
 	}
 	placement, steady := s.plan.Instances[id], s.plan.GetService(id).GetSteadyWatts()
-	for _, domain := range s.plan.GetDomainPath(placement.Machine) {
-		stuck := region.Milliwatts(s.shares.stuck[domain])
-		if steady > 0 && r.domains[domain] != nil && !r.permits(r.domains[domain], r.getRank(id, placement.Service), steady, stuck) {
+	for _, domainID := range s.plan.GetDomainPath(placement.Machine) {
+		domain := r.domains[domainID]
+		if steady == 0 || domain == nil {
+			continue
+		}
+		// A pass repeats a refused request for each leaf domain of the service.
+		request := steadyRequest{r.getRank(id, placement.Service), steady, region.Milliwatts(s.shares.stuck[domainID])}
+		if last := domain.lastRefused; last.steady > 0 && request.steady >= last.steady && request.rank >= last.rank && request.stuck >= last.stuck {
+			return false
+		}
+		if !r.permits(domain, request) {
+			domain.lastRefused = request
 			return false
 		}
 	}
@@ -167,10 +184,11 @@ func (s *Scheduler) respectsReservations(id region.InstanceID) bool {
 // steady draw of what is pending after it, so the walk stops once that covers every surge.
 //
 // In a shortage the later units take all power that is not kept from them. A pending unit then relies
-// neither on stuck, the surge of starts that may never finish, nor on the reservations of silent
-// machines, nor on those that precede rank, whose instances would have to wait instead.
-func (r *reservations) permits(d *tightDomain, rank uint, steady, stuck region.Milliwatts) bool {
-	available, uncertain := d.spare, stuck
+// neither on stuck starts, nor on the reservations of silent machines, nor on those that precede
+// the request, whose instances would have to wait instead.
+func (r *reservations) permits(d *tightDomain, request steadyRequest) bool {
+	rank, steady := request.rank, request.steady
+	available, uncertain := d.spare, request.stuck
 	for end := uint(len(d.units)); end > 0; {
 		if !r.isShort {
 			uncertain = 0
