@@ -1,8 +1,11 @@
 package protocolsim
 
 import (
+	"slices"
+
 	"lumen/internal/ledger"
 	"lumen/internal/measure"
+	"lumen/internal/plan"
 	"lumen/internal/region"
 	"lumen/internal/scenario"
 )
@@ -23,37 +26,45 @@ func (s *simulation) listPermanentHolds() (holds measure.PermanentHolds) {
 }
 
 // awaitsImpossibleQuorum reports whether a group member started under an earlier plan, and waits
-// without a start_timeout for a quorum that the last plan could not form even in an idle region.
+// without a start_timeout for a quorum that the last plan cannot form, whatever the order of starts.
 func (s *simulation) awaitsImpossibleQuorum(id region.InstanceID) bool {
 	state, service := s.invariants.getLatestEntry().state, s.plan.Instances[id].Service
 	return s.emulator.GetState(id).Phase == region.PhaseStarting && state.GetInstance(id).Generation < state.PlanGeneration() &&
 		s.plan.Services[service].StartTimeout == 0 && state.CountMissingMembers(service) > s.countJoinableMembers(state, service)
 }
 
-// countJoinableMembers returns how many idle members the booting machines and the start limits admit
-// beside the starting members.
+// countJoinableMembers returns how many idle members the plan, the booting machines and the start limits
+// admit beside the starting members and the hung starts.
 func (s *simulation) countJoinableMembers(state *ledger.State, id region.ServiceID) (joinableCount int) {
-	service, startingCount, machineCounts := &s.plan.Services[id], 0, map[region.MachineID]int{}
-	for _, member := range service.Instances {
-		if state.GetInstance(member).Phase == region.PhaseStarting {
-			startingCount++
-			machineCounts[s.plan.Instances[member].Machine]++
+	service := &s.plan.Services[id]
+	if service.Admission != plan.Admitted {
+		return 0
+	}
+	var holders []plan.Instance
+	for index, other := range s.plan.Instances {
+		if otherID := region.InstanceID(index); s.isHung(otherID) || other.Service == id && state.GetInstance(otherID).Phase == region.PhaseStarting {
+			holders = append(holders, other)
 		}
 	}
-	for _, member := range service.Instances {
-		if machine := s.plan.Instances[member].Machine; state.GetInstance(member).Phase == region.PhaseIdle && s.scenario.Boot[machine] != scenario.Never {
-			machineCounts[machine]++
-			limit := s.plan.Machines[machine].MaxStarts
-			joinableCount += countIf(limit == 0 || machineCounts[machine] <= limit)
+	isFull := func(limit int, counts func(holder plan.Instance) bool) bool {
+		heldCount := 0
+		for _, holder := range holders {
+			heldCount += countIf(counts(holder))
 		}
+		return limit > 0 && heldCount >= limit
 	}
-	limits := []int{service.MaxStarts}
-	for _, dependency := range state.ListProtectedDependencies(id) {
-		limits = append(limits, s.plan.Services[dependency].MaxDependentStarts)
+	hasFullDependentLimit := func(dependency region.ServiceID) bool {
+		return isFull(s.plan.Services[dependency].MaxDependentStarts, func(holder plan.Instance) bool {
+			return slices.Contains(state.ListProtectedDependencies(holder.Service), dependency)
+		})
 	}
-	for _, limit := range limits {
-		if limit > 0 {
-			joinableCount = min(joinableCount, max(0, limit-startingCount))
+	for _, member := range service.Instances {
+		placement := s.plan.Instances[member]
+		if state.GetInstance(member).Phase == region.PhaseIdle && s.scenario.Boot[placement.Machine] != scenario.Never &&
+			!isFull(s.plan.Machines[placement.Machine].MaxStarts, func(holder plan.Instance) bool { return holder.Machine == placement.Machine }) &&
+			!isFull(service.MaxStarts, func(holder plan.Instance) bool { return holder.Service == id }) &&
+			!slices.ContainsFunc(state.ListProtectedDependencies(id), hasFullDependentLimit) {
+			holders, joinableCount = append(holders, placement), joinableCount+1
 		}
 	}
 	return joinableCount

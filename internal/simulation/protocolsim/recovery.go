@@ -70,7 +70,7 @@ func (s *simulation) findUnconvergedPart() string {
 }
 
 // awaitsRepeatOfLostCompletion reports whether a oneshot finished, its agent's directory was erased before
-// any entry recorded that, and the ledger admits no second run for lack of a dependency or of capacity.
+// any entry recorded that, and a refusal, a dependency or a lack of capacity prevents a second run.
 func (s *simulation) awaitsRepeatOfLostCompletion(id region.InstanceID) bool {
 	process, placement := s.emulator.GetState(id), s.plan.Instances[id]
 	if process.Phase != region.PhaseCompleted || s.machines[placement.Machine].isRecorded[id] {
@@ -83,7 +83,8 @@ func (s *simulation) awaitsRepeatOfLostCompletion(id region.InstanceID) bool {
 	}
 	state := s.invariants.getLatestEntry().state
 	return slices.Contains([]ledger.Reason{
-		ledger.ReasonDependency, ledger.ReasonLocalDependency, ledger.ReasonMachineLimit, ledger.ReasonServiceLimit, ledger.ReasonDependentLimit, ledger.ReasonBudget,
+		ledger.ReasonNotAdmitted, ledger.ReasonDependency, ledger.ReasonLocalDependency,
+		ledger.ReasonMachineLimit, ledger.ReasonServiceLimit, ledger.ReasonDependentLimit, ledger.ReasonBudget,
 	}, cmp.Or(state.CheckGate(placement.Service).Reason, state.CheckStart(id).Reason))
 }
 
