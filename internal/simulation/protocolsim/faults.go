@@ -3,6 +3,8 @@ package protocolsim
 import (
 	"time"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"lumen/internal/clock"
 	"lumen/internal/ledger"
 	"lumen/internal/region"
@@ -60,11 +62,12 @@ var operatorFaultKinds = []faultKind{
 }
 
 type faultState struct {
-	controls         []ledger.Control   // sent, and not known to be recorded or refused
-	finalOutageIndex region.LedgerIndex // the last entry before the power cut that must end standby
-	enabledKinds     []faultKind
-	endTime          clock.Instant       // of the last fault
-	budgets          []region.Milliwatts // by domain: what the operator requests
+	controls              []ledger.Control   // sent, and not known to be recorded or refused
+	finalOutageIndex      region.LedgerIndex // the last entry before the power cut that must end standby
+	enabledKinds          []faultKind
+	endTime               clock.Instant       // of the last fault
+	budgets               []region.Milliwatts // by domain: what the operator requests
+	unacknowledgedBudgets bitset.BitSet       // by domain: the last request has had no reply
 }
 
 // runFaults returns once the last fault has ended, other than the loss of a minority.

@@ -182,11 +182,17 @@ func (s *simulation) requestBudgets(n *node) {
 			continue
 		}
 		s.recordEvent(history.Event{Kind: history.BudgetRequested, Domain: domain, Budget: budget})
+		s.faults.unacknowledgedBudgets.Set(uint(domain))
 		leader.QueueControl(ledger.NewBudgetControl(domain, budget))
 		leader.AfterNextBatch(func(index region.LedgerIndex) {
 			if index != 0 {
-				s.recordEvent(history.Event{Kind: history.BudgetCommitted, Domain: domain, Budget: budget, LedgerIndex: index})
+				s.acknowledgeBudget(domain, budget, index)
 			}
 		})
 	}
+}
+
+func (s *simulation) acknowledgeBudget(domain region.DomainID, budget region.Milliwatts, index region.LedgerIndex) {
+	s.faults.unacknowledgedBudgets.Clear(uint(domain))
+	s.recordEvent(history.Event{Kind: history.BudgetCommitted, Domain: domain, Budget: budget, LedgerIndex: index})
 }

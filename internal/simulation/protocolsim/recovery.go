@@ -61,6 +61,11 @@ func (s *simulation) findUnconvergedPart() string {
 			}
 		}
 	}
+	for id, budget := range s.faults.budgets { // the observer would else judge by the budget before a lost reply
+		if domain := region.DomainID(id); s.faults.unacknowledgedBudgets.Test(uint(id)) && latest.state.GetBudget(domain) == budget {
+			s.acknowledgeBudget(domain, budget, latest.index)
+		}
+	}
 	for _, id := range s.observer.ListUnobstructed(s.listPermanentHolds()) {
 		if !s.exceedsUnprovenShare(id) && !s.timesOutWithoutQuorum(id) && !s.lostGroupBudget(id) {
 			return s.plan.FormatInstance(id) + " can start and is not ready"
