@@ -24,7 +24,7 @@ import (
 const (
 	directoryPattern = "lumen-bench-"
 	setupTimeout     = 10 * time.Minute
-	leaderTimeout    = 30 * time.Second
+	leaderTimeout    = 5 * time.Minute
 	// settleTime separates the last grant from the load.
 	settleTime = 2 * time.Second
 	// maxMultiplier limits Config.LookupCount and Config.CopyCount.
