@@ -40,6 +40,7 @@ func (p *process) fetchSuccessor(ctx context.Context, active *datadir.PlanFiles,
 	if err != nil {
 		return nil, err
 	}
+	p.plans.incomplete.Store(new(files))
 	if files.Launches = (datadir.Launches{}); p.needsLaunches(active, files.Plan) {
 		if p.Plans == nil { // those take turns
 			clock.Sleep(ctx, rand.N(p.computeLaunchDelay(active.Plan, files.Plan)+1))
@@ -119,7 +120,7 @@ func (p *process) stagePlan(files *datadir.PlanFiles) error {
 // servePlan is the link.FileSource of the machine's relay. Launch fields never pass through a relay.
 func (p *process) servePlan(_ context.Context, request *lumenpb.FetchRequest) ([]byte, error) {
 	revision := plan.DecodeRevision(request.Revision)
-	for _, files := range []*datadir.PlanFiles{p.plans.active.Load(), p.plans.next.Load()} {
+	for _, files := range []*datadir.PlanFiles{p.plans.incomplete.Load(), p.plans.next.Load(), p.plans.active.Load()} {
 		if request.File == lumenpb.FetchRequest_PLAN && files != nil && files.Plan.Revision == revision && files.EncodedPlan != nil {
 			return files.EncodedPlan, nil
 		}

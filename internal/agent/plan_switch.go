@@ -25,6 +25,8 @@ type planSwitch struct {
 	active, next atomic.Pointer[datadir.PlanFiles] // active is that of the view
 	nextSpecs    map[region.InstanceID]supervisor.Spec
 	isNextStored bool
+	// incomplete is the plan of the fetch in progress. The relay serves it while the machine waits for its own launch fields.
+	incomplete atomic.Pointer[datadir.PlanFiles]
 
 	needed      plan.Revision // of next, or of the fetch in progress
 	cancelFetch context.CancelFunc
@@ -102,6 +104,7 @@ func (p *process) startFetch(ctx context.Context, revision plan.Revision) {
 	s.fetches.Go(func() {
 		s.fetchMutex.Lock()
 		defer s.fetchMutex.Unlock()
+		defer s.incomplete.Store(nil)
 		files, err := p.fetchSuccessor(ctx, active, revision)
 		if err != nil {
 			return // it was canceled
