@@ -157,6 +157,7 @@ func (c *Coordinator) followPlan(now clock.Instant) {
 	c.liveness.confirmations.grow(machineCount)
 	c.inbox.registrations.grow(machineCount)
 	c.inbox.heartbeats.grow(machineCount)
+	c.inbox.repeatCounts = make([]int32, machineCount)
 }
 
 func (q *machineQueue[T]) grow(machineCount int) {
