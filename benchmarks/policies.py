@@ -37,7 +37,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("lumen", help="path of the binary")
     parser.add_argument("--scale", default="1")
-    parser.add_argument("--seeds", nargs="+", default=["201", "202"])
+    parser.add_argument("--seeds", nargs="+", default=["501", "502"])
     parser.add_argument("--profiles", nargs="+", default=PROFILES)
     parser.add_argument("--jobs", type=int, default=1, help="concurrent simulations, of up to 4 GiB each")
     arguments = parser.parse_args()

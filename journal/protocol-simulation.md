@@ -50,3 +50,21 @@ Of 12,000 seeds none broke a promise, and six stalled.
 | 3227, 7690 | A quorum lost a member, and another start took its power during the backoff. | The capacity is held. |
 | 4335 | A group began under a raised budget, lost two members, and the budget fell again. | No schedule helps; exempt. |
 | 11295 | The quorum needed a member that always fails, because two others share a machine with `max_starts: 1`. | No schedule helps; exempt. |
+
+## With an operator and plan changes
+
+Sweeps of 12,000 seeds of each kind, at several commits. One cause was a bug in the system; in the others the check of the recovery expected what no schedule can do.
+
+| seeds | cause | change |
+| --- | --- | --- |
+| 2007106 and 11 more | **P4.** A scheduler that was prepared for the next plan started its soft timeouts when it was built, so waivers came up to 0.6 s early. | They count from the activation. |
+| 1001421 | After a handover, a machine that never boots stays charged, as P2 requires. | The check counts that charge. |
+| 2000654, 2001811, 2001293, 2001658, 2000803, 2009387 | A group member from an earlier plan waits for a quorum that the last plan cannot form. | The check counts it as a hung start. |
+| 9025, 2001620, 2006299 | A oneshot finished, its agent's directory was erased before the report, and no second run is admissible. | The check expects no ready record. |
+| 2007858 | The reply to the last change of a budget was lost, so the check judged by the budget before. | It learns the committed budget. |
+
+Counting every waiting member as a hung start would have been simpler. It would also accept a scheduler that gives a lost member's capacity away, which was the bug of seeds 3227 and 7690.
+The narrow rule replaced an exemption for all members from an earlier plan.
+
+The mutation `gate_before_watermark` survived 2,000 seeds. The only check of gates followed a power cut of the whole region, and there the ledger's cold start suspends every machine anyway.
+Checking each gate as it opens catches it in the 12th seed.

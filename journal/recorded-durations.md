@@ -20,7 +20,7 @@ A drill's untimed first start records nothing, and neither does a restart beside
 | Every estimate is 30 s; the records have a log-normal error of 0.2 | 21.1 | 19.5 |
 
 The expectation was several points. Under a budget, the order depends more on watts and warmups, which are declared, and a large service reveals its duration long before its bulk starts.
-[performance.md](../docs/performance.md#start-order) has the full size, where only `machine-limits` gains.
+[performance.md](../docs/performance.md#start-order) has the full size. Only `machine-limits` gained there, until [fewer quotas were postponed](start-order.md#round-5-machine-limits).
 
 **Not built: a duration per instance.** It would let a service under `max_starts` begin with its fastest instances, as `bound_seconds` does. Nothing shows that the same instances are fast in two real recoveries, and
 a generated scenario would reward it only by repeating itself.

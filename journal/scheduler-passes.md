@@ -32,6 +32,11 @@ At full size, choosing waves took 15 s of CPU time in a simulated `mixed` recove
 resumed all of its 50 instances. Two remedies were not enough. With passes spaced by the number of blocked tasks, and one instance resumed per free start, `leaf-power` still took 41 s, `dependent-limits` 50 s and `machine-limits` 33 s.
 Each block of 64 ranks now also keeps a summary of the domains and limits that it waits for. A summary is only a cache that any new candidate discards, so a pass still cannot lose a wake-up.
 
+On `machine-limits`, each pass also retried the starts that exceeded their service's share of a machine. They are now parked until the machine changes. The rest of the profile is flat, so
+`lumen simulate` also asks for huge pages. In the alternating runs in which the host withheld no CPU time (one before, two after), eight profiles went from 38 to 59 s to 34 to 56 s,
+and `machine-limits` from 52 s to 51 and 55 s. Those runs also added [kept starts](start-order.md#round-5-machine-limits). Huge pages thus gain about 6%, and no gain of the parking was shown.
+The other runs differed by up to 40% with the host's load.
+
 ## Two stalls
 
 **One hung start under a limit of 2** kept its service from a second for good. Lifting the share after a timeout would let a second hang take the whole limit from a service whose machine boots late.

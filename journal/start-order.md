@@ -106,6 +106,18 @@ Mean seconds at scale 0.2, seeds 1 to 6, with the generated priorities. The tigh
 
 Counting twice moved four other profiles by -1.0% to +1.4%, and 0.1% in the mean. Keeping starts for services of up to 2,000 instances gained nothing more on two seeds.
 
+At full size, on seeds 501 and 502, these changes and the [new broken edges](cycle-breaking.md#fan-in-and-exchanges) took `machine-limits` from 2,639 and 2,488 s to 2,554 and 2,451, and its priority 0 from 907 and 965 s to 892 and 947.
+Priority 0 of `mixed` went from 906 and 1,040 s to 822 and 1,027. `leaf-power` changed by +0.2% and -1.1%, and `deep-graph` not at all.
+
+## Priority 0 in a real drill
+
+At `--speed 40`, priority 0 was ready at 475 s, against 422 s for `baseline` and 419 s simulated. The order was not the cause. The history shows 1 to 2 s of real time from each machine's registration to its first
+start, and up to 1 s more for 15 or so machines to register. A rebooted machine waits until all others have been heard since. In `baseline` an agent answered every new index at once; now an idle one
+reports it with a heartbeat, once a second. The difference is 57 s at `--speed 40` and 17 s at `--speed 8`.
+
+`--direct-streams` and `--follow-all-services` gave 474 and 473 s. Ten times the heartbeats gave 455 to 459 s, so they explain only a third with certainty; the rest was not isolated.
+Nothing was changed, since a real recovery pays about 2 s.
+
 ## Shortages
 
 The sequence of reservations took whole services, so the last priority that fitted lost services that `min_ready` alone would have saved. Some priority 1 instances were also left out, for two reasons.
@@ -121,4 +133,6 @@ priority 1 as headroom for a start on a dark machine, so that priority 1 had to 
 | + no surge relies on a dark machine's reservation | 87 to 121 | 6, 0, 0, 0 | 2,586 to 4,523 | 3,597 to 11,459 |
 | + starts in the order of priority | 87 to 120 | none | 1,565 to 2,191 | 2,445 to 3,180 |
 
-The rule for the second reason came last, and was not measured alone. Dark machines keep thousands of reservations open, and walking them took 45% of a full-size run's CPU time; they are now summed by block.
+The rule for the second reason came last, and was not measured alone. Dark machines keep thousands of reservations open, and walking them took 45% of a full-size run's CPU time; summing them by block was not enough.
+Remembering the last refused request took seed 301 from 186 s to 72 s, and changed no count of seeds 501 and 502.
+At full size, seeds 201 and 202 now leave 4,021 and 3,590 services unserved instead of about 7,000, and no instance of priority 1.
