@@ -35,9 +35,8 @@ These runs had hosts of 8 cores. One ran all five nodes, and spent about another
 | 14, one at a time | No suspension, but the setup passed its timeout of 3 minutes, which is now 10. |
 | 18, two at a time | All were granted. At about the start of the load the nodes' host saturated, and within 25 s the leader had made 40,000 suspensions. Three minutes later it still committed only one entry in 3 s. |
 
-**Open: the leader did not recover from that overload.** The likely cause, not confirmed by a profile: an assignment lists all of a machine's open grants, and this load
-begins with 2.1M open. Every reply to a relay that lags rebuilds its changed assignments under the leader's lock, and each suspension and confirmation changes one again.
-Sending only new grants would remove that work.
+The leader did not recover from that overload. [Its causes](overload.md) were not the first guess, the rebuilding of assignments.
 
 **The next questions for many hosts**, which 32 cores cannot answer because the agents alone need about 60: does the storm pass with each ledger node on a host of its own,
 does the leader now recover in the layout above, and what limits the ledger at 5 times the region once the relays have enough CPU time?
+It passes in both layouts, and at 5 times the limit is the leader's network ([figures](../docs/performance.md#the-storm)).

@@ -100,4 +100,4 @@ so collections are cheap. Single runs on different hosts:
 A relay sent up to 100 requests a second however late the replies were, each with all that was unacknowledged. The interval now doubles while an echo is
 missing. Its gain was not measured alone, and it did not end [the overload](bench.md#the-full-storm) that prompted it.
 
-A leader that has not run for half of `--machine-timeout` only reads heartbeats for 500 ms. It used to take its own stall for the silence of every machine.
+A leader that had not run for half of `--machine-timeout` then only read heartbeats for 500 ms. That [was not enough](overload.md), and has been replaced.
