@@ -175,7 +175,8 @@ def time_changes():
     timer.time_command("stop (region)", scan_seconds, f"region {REASON}")
     timer.time_command("start (region)", scan_seconds, f"region {REASON}")
     timer.time_command("handover", scan_seconds, f"--force {REASON}")
-    timer.time_command("gate", 0.001, f"cluster/machines/{machine}")
+    if options.part == "nodes":  # the machines of a drill have other boot IDs than this host
+        timer.time_command("gate", 0.001, f"cluster/machines/{machine}")
     timer.time_command("arm", HANDSHAKE_SECONDS, REASON)
     timer.time_command("certificate rotate", survey_seconds, f"machine/{machine} {CA} {REASON}")
     timer.time_command("member add", survey_seconds, f"added=127.0.9.9 {CA} --output added")

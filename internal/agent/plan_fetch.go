@@ -43,7 +43,7 @@ func (p *process) fetchSuccessor(ctx context.Context, active *datadir.PlanFiles,
 	p.plans.incomplete.Store(new(files))
 	if files.Launches = (datadir.Launches{}); p.needsLaunches(active, files.Plan) {
 		if p.Plans == nil { // those take turns
-			clock.Sleep(ctx, rand.N(p.computeLaunchDelay(active.Plan, files.Plan)+1))
+			clock.Sleep(ctx, rand.N(files.Plan.ComputeFetchWindow(active.Plan, len(p.getLedgerNodes().upstreams))+1))
 		}
 		err = p.fetchFromAny(ctx, p.listNodesInRandomOrder, func(node link.Upstream) error {
 			_, err := p.fetchLaunches(ctx, node, &files)
@@ -60,13 +60,6 @@ func (p *process) fetchSuccessor(ctx context.Context, active *datadir.PlanFiles,
 		}
 	}
 	return &files, nil
-}
-
-// computeLaunchDelay spreads the fetches of launch fields, which only ledger nodes may send.
-func (p *process) computeLaunchDelay(active, next *plan.Plan) time.Duration {
-	const delayPerFetch = 2 * time.Millisecond // a node accepts 500 such connections a second
-	fetchCount := min(max(0, next.CountNewLaunches(active)), len(next.Machines))
-	return delayPerFetch * time.Duration(fetchCount/max(1, len(p.getLedgerNodes().upstreams)))
 }
 
 func (p *process) selectPlanSources(active *plan.Plan) func() []link.Upstream {

@@ -34,6 +34,8 @@ var (
 type PlanChange struct {
 	Bundle     []byte // an encoded plan.Bundle
 	Activation ledger.PlanActivation
+	// FetchWindow extends the wait for the machines, which may be idle for that long.
+	FetchWindow time.Duration
 	// OnDistributed is called at most once, when the machines hold the plan. The change then waits for ActivatePlan.
 	OnDistributed func()
 	// OnFinished is called exactly once, with nil if the plan has become active.
@@ -97,7 +99,7 @@ func (c *Coordinator) endPlanChange(err error) {
 
 func (p *planChange) noteHeartbeat(now clock.Instant, heartbeat *protocol.Heartbeat) {
 	if p != nil && heartbeat.StagedVersion == p.Activation.Revision.Version() && !p.isHolder[heartbeat.Machine] {
-		p.isHolder[heartbeat.Machine], p.idleTime = true, now.Add(distributionIdleTimeout)
+		p.isHolder[heartbeat.Machine], p.idleTime = true, max(p.idleTime, now.Add(distributionIdleTimeout))
 	}
 }
 
@@ -107,7 +109,7 @@ func (p *planChange) fillBatch(now clock.Instant, batch *ledger.Batch, state *le
 	case p.proposedBytes < len(p.Bundle):
 		end := min(p.proposedBytes+planChunkBytes, len(p.Bundle))
 		batch.PlanChunk = &ledger.PlanChunk{Revision: p.Activation.Revision, Size: len(p.Bundle), Offset: p.proposedBytes, Data: p.Bundle[p.proposedBytes:end]}
-		p.proposedBytes, p.idleTime, p.endTime = end, now.Add(distributionIdleTimeout), now.Add(distributionTimeout)
+		p.proposedBytes, p.idleTime, p.endTime = end, now.Add(p.FetchWindow+distributionIdleTimeout), now.Add(distributionTimeout)
 	case p.successor != nil:
 		batch.PlanActivation = &p.Activation
 	case now >= p.nextPollTime:

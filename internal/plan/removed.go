@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"lumen/internal/region"
 )
@@ -48,6 +49,13 @@ func (p *Plan) CheckDescent(earlier *Plan, machine region.MachineID) error {
 		}
 	}
 	return nil
+}
+
+// ComputeFetchWindow returns the time over which the agents spread their fetches of launch fields, which only ledger nodes may send.
+func (p *Plan) ComputeFetchWindow(earlier *Plan, nodeCount int) time.Duration {
+	const delayPerFetch = 2 * time.Millisecond // a node accepts 500 such connections a second
+	fetchCount := min(max(0, p.CountNewLaunches(earlier)), len(p.Machines))
+	return delayPerFetch * time.Duration(fetchCount/max(1, nodeCount))
 }
 
 // CountNewLaunches returns the number of instances that earlier does not declare, or declares with other launch fields.

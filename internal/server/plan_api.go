@@ -156,12 +156,14 @@ func (p *process) commitPlanChange(change *planchange.Change) error {
 	if err != nil {
 		return err
 	}
+	current, _ := p.getMembership()
+	fetchWindow := change.Next.ComputeFetchWindow(p.getPlan(), len(current.Members))
 	change.Next, change.Launches = nil, nil // the node decodes its own copy from the log
 	isDistributed, outcome := make(chan struct{}, 1), make(chan error, 1)
 	p.withReplica(func(_ clock.Instant, replica *Replica) {
 		state := replica.Coordinator().State()
 		replica.Coordinator().ChangePlan(coordinator.PlanChange{
-			Bundle: bundle, Activation: change.Activation,
+			Bundle: bundle, Activation: change.Activation, FetchWindow: fetchWindow,
 			OnDistributed: func() { isDistributed <- struct{}{} },
 			OnFinished: func(err error) {
 				change.Result.LedgerIndex = uint64(state.Index())
