@@ -2,6 +2,7 @@ package drill
 
 import (
 	"slices"
+	"time"
 
 	"github.com/prometheus/procfs"
 
@@ -25,9 +26,10 @@ type instanceTracker struct {
 }
 
 type liveAttempt struct {
-	grant   region.Grant
-	pid     int // 0 unless it is a fake
-	isReady bool
+	grant     region.Grant
+	pid       int // 0 unless it is a fake
+	startTime clock.Instant
+	isReady   bool
 }
 
 // newInstanceTracker writes the scenario to a new table.
@@ -74,7 +76,7 @@ func (t *instanceTracker) applyPhase(now clock.Instant, state region.InstanceSta
 	attempt := t.findAttempt(state.Grant)
 	switch phase := state.Phase; {
 	case phase == region.PhaseStarting:
-		attempt = &liveAttempt{grant: state.Grant, pid: pid}
+		attempt = &liveAttempt{grant: state.Grant, pid: pid, startTime: now}
 		t.live[state.Instance] = append(t.live[state.Instance], attempt)
 		t.recordEvent(now, history.ProcessStart, attempt)
 	case attempt == nil || phase == region.PhaseAdopted:
@@ -97,19 +99,23 @@ func (t *instanceTracker) applyPhase(now clock.Instant, state region.InstanceSta
 
 // confirmExit accepts an agent's word that a fake has exited only if the kernel agrees.
 func (t *instanceTracker) confirmExit(now clock.Instant, state region.InstanceState) {
-	if attempt := t.findAttempt(state.Grant); attempt != nil && !IsProcessAlive(attempt.pid) {
+	if attempt := t.findAttempt(state.Grant); attempt != nil && !isProcessAliveSince(attempt.pid, attempt.startTime) {
 		t.applyPhase(now, state, 0)
 	}
 }
 
 // IsProcessAlive reports whether pid exists and is no zombie.
-func IsProcessAlive(pid int) bool {
+func IsProcessAlive(pid int) bool { return isProcessAliveSince(pid, clock.Never) }
+
+// isProcessAliveSince is false for a process that began after startTime, and so has reused the PID.
+func isProcessAliveSince(pid int, startTime clock.Instant) bool {
+	const tick = clock.Instant(10 * time.Millisecond) // USER_HZ is 100
 	process, err := procfs.NewProc(pid)
 	if err != nil {
 		return false
 	}
 	stat, err := process.Stat()
-	return err == nil && stat.State != "Z" && stat.State != "X"
+	return err == nil && stat.State != "Z" && stat.State != "X" && clock.Instant(stat.Starttime)*tick <= startTime
 }
 
 func (t *instanceTracker) endAttempt(now clock.Instant, attempt *liveAttempt) {
