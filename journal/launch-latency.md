@@ -66,7 +66,7 @@ The guess was that all are the intended wait for suspended records. Counted by c
 
 - **A bug.** An agent's first lookup of a service may wait 3 s for the relay. That wait also applied once the relay had replied that the records are suspended, although the client had asked for 100 ms.
   With the fix, 1,144 of 1,158 failures are the intended wait. The count rose because the four clients no longer spend most of that period blocked.
-- **A stalled process.** Of the other 14, 13 came while about 2,000 machines a second booted on the one host, and 1 during a plan change. None came at the kill of a relay or of the leader.
+- **A stalled process.** Of the other 14, 13 came while up to 1,300 machines a second booted on the one host, and 1 during a plan change. None came at the kill of a relay or of the leader.
 
 ## A pause before the fork
 
