@@ -51,8 +51,25 @@ func requireNoError(t *testing.T, err error) {
 func runParallel(t *testing.T, name string, test func(t *testing.T)) {
 	t.Run(name, func(t *testing.T) {
 		t.Parallel()
-		test(t)
+		repeatIfFaultWasLate(t, test)
 	})
+}
+
+// repeatIfFaultWasLate repeats an attempt that expectMidRecovery has skipped: a loaded host can delay the test's
+// own injection until the recovery is over. A failure in any attempt, skipped or not, fails the test.
+func repeatIfFaultWasLate(t *testing.T, test func(t *testing.T)) {
+	const maxAttempts = 3
+	for range maxAttempts {
+		wasLate := false
+		t.Run("attempt", func(t *testing.T) {
+			defer func() { wasLate = t.Skipped() }()
+			test(t)
+		})
+		if !wasLate {
+			return
+		}
+	}
+	t.Errorf("the fault missed the recovery in all %d attempts", maxAttempts)
 }
 
 func loadRegion(t *testing.T, nodeCount, machineCount, budgetWatts int, services string) drill.Config {
@@ -76,6 +93,7 @@ func startAtPeak(t *testing.T, nodeCount int, mode child.ServiceMode) cluster {
 		"start_estimate: 600ms, start_watts: 10, run_watts: 1, machines: "+formatPlacement(2)))
 	config.Services = mode
 	c := startCluster(t, config)
+	c.WaitForLeader() // so that no fault waits for the operator client's handshakes
 	c.WaitForEvent("cache/0", history.ProcessStart, 1)
 	return c
 }
@@ -114,13 +132,13 @@ func (c cluster) countStartsInProgress(moment clock.Instant) int {
 	return len(starting)
 }
 
-// expectMidRecovery checks, after the run, that starts were in progress at faultTime and that others followed.
+// expectMidRecovery skips an attempt of repeatIfFaultWasLate, unless starts were in progress at faultTime and others followed.
 func (c cluster) expectMidRecovery(faultTime clock.Instant) {
 	c.t.Helper()
 	startingCount, laterCount := c.countStartsInProgress(faultTime), len(c.listEventsAfter(faultTime, history.ProcessStart))
 	c.t.Logf("%d starts were in progress at the fault, and %d followed", startingCount, laterCount)
 	if startingCount == 0 || laterCount == 0 {
-		c.t.Error("expected both counts to be above 0")
+		c.t.Skip("the attempt does not count")
 	}
 	if !slices.ContainsFunc(c.listEventsAfter(faultTime, history.LookupCompleted), func(event history.Event) bool { return event.Lookup.Answered }) {
 		c.t.Error("no lookup was answered after the fault")

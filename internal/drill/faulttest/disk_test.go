@@ -136,6 +136,10 @@ func TestAllNodesCorruptNameTheirFilesAndStartNothing(t *testing.T) {
 // P3: the agent can write no record of its processes, and its successor still adopts them.
 func TestAgentWithFullDiskLaunchesWithoutDuplicates(t *testing.T) {
 	t.Parallel()
+	repeatIfFaultWasLate(t, checkAgentWithFullDisk)
+}
+
+func checkAgentWithFullDisk(t *testing.T) {
 	c := startAtPeak(t, 3, child.FakeServices)
 	c.LimitFileSize(c.GetAgentPID(c.FindMachine("m1")), 0)
 	faultTime := clock.Now()
