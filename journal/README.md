@@ -6,6 +6,7 @@ One entry for each key design decision: the problem, the options with their numb
 
 - [The wide quorum](wide-quorum.md)
 - [One batch in flight, and messages that carry state](one-batch-in-flight.md)
+- [The path of a ready record](write-path.md)
 - [Distrusting old ready records cheaply](old-ready-records.md)
 - [Moving agents to other ledger nodes](ledger-repair.md)
 - [Real power loss](power-loss.md)
