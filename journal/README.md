@@ -5,6 +5,8 @@ One entry for each key design decision: the problem, the options with their numb
 ## The ledger and its protocol
 
 - [The wide quorum](wide-quorum.md)
+- [Witnesses that follow the plan](witness-renewal.md)
+- [An overloaded leader](overload.md)
 - [One batch in flight, and messages that carry state](one-batch-in-flight.md)
 - [The path of a ready record](write-path.md)
 - [Distrusting old ready records cheaply](old-ready-records.md)
@@ -15,6 +17,7 @@ One entry for each key design decision: the problem, the options with their numb
 ## Plans and inputs
 
 - [Reading manifests and scenarios](input-readers.md)
+- [Bounding the cost of bad input](input-limits.md)
 - [Importers](importers.md)
 - [Choosing the soft edges to break](cycle-breaking.md)
 - [Ranking single points of failure](single-points.md)
@@ -36,6 +39,7 @@ One entry for each key design decision: the problem, the options with their numb
 - [Adopting external instances](external-adoption.md)
 - [Real services, and their users](real-services.md)
 - [Discovery subsets and negative answers](discovery-answers.md)
+- [From a ready dependency to a launch](launch-latency.md)
 - [The speed of one agent's lookups](lookup-speed.md)
 - [An agent's memory](agent-memory.md)
 
@@ -63,4 +67,5 @@ One entry for each key design decision: the problem, the options with their numb
 - [40,000 agents on one host](full-size-drill.md)
 - [A drill across hosts](multi-host-drill.md)
 - [Measuring writes and the storm](bench.md)
+- [Judging growth over many power cuts](soak.md)
 - [An independent check of the promises](independent-check.md)

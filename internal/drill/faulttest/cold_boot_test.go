@@ -51,8 +51,8 @@ func TestColdBootWithMinorityOfNodesDead(t *testing.T) {
 			bootMachines()
 			t.Logf("first start %v after power returned", c.waitForEventAfter(powerTime, history.ProcessStart).Time.Sub(powerTime))
 			c.ExpectRecovery()
-			c.expectMidRecovery(cutTime)
 			c.expectRecordedBudget()
+			c.expectMidRecovery(cutTime)
 		})
 	}
 }

@@ -57,9 +57,9 @@ func TestNodeWithFailingDiskStopsAndOthersContinue(t *testing.T) {
 				t.Fatalf("%d of %d instances are ready, expected all, and no finding but the exit:\n%s",
 					result.InstancesReady, result.InstancesDeclared, result.FormatViolations())
 			}
-			c.expectMidRecovery(exit.Time)
 			c.BeginNodeFault(scenario.PowerCut, node)()
 			c.waitForCatchUp(node)
+			c.expectMidRecovery(exit.Time)
 		})
 	}
 }
@@ -147,8 +147,8 @@ func checkAgentWithFullDisk(t *testing.T) {
 	c.WaitForEvent("web/0", history.ProcessStart, 1)
 	c.BeginMachineFault(scenario.KillAgent, "m1")()
 	result := c.ExpectRecovery()
-	c.expectMidRecovery(faultTime)
 	if actual := len(c.ListEvents(history.ProcessStart)); actual != result.InstancesReady {
 		t.Errorf("%d starts, expected one for each of the %d instances", actual, result.InstancesReady)
 	}
+	c.expectMidRecovery(faultTime)
 }
