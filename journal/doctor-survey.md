@@ -25,4 +25,4 @@ Real, on a 2-core machine at a load average of 15, with `lumen drill --services 
 
 Both runs called a whole group at once. The second showed that failing delegates could leave the leader with 4,096 concurrent handshakes, when
 it can least afford them. The limit is now 8 for each of 32 groups, and a survey ends after 30 s.
-It has not been timed at 40,000 machines.
+With 40,000 agents on one 32-core host it takes 6 to 7 s near the end of a recovery, and took 9 to 16 s in an earlier drill ([command timing](command-timing.md)).

@@ -14,8 +14,9 @@ directories all name instances by dense IDs, and 40,000 agents each hold the pla
 | The plan of a grant | The activation raises the generation, so a generation identifies its plan. Former watts and domains are a short list by generation. | A version or a charge in each of 2.1 million records |
 | Unlaunched older grants | The agent returns them. | Launching them: a process could get the command of one plan and the charge of another. |
 | Distribution | Agents fetch the staged plan before the activation, through their relays. | Fetching afterwards: views would be stale, and lookups would wait, for the whole transfer. |
-| Views | Sent again in full, and replaced together with the plan | Migrating bitmaps in every agent and relay |
-| Derived state | Rebuilt as after a snapshot, scheduler included. This is the pause. Backoffs and soft timers start again. | Incremental updates: a second path to every index, which only plan changes would exercise. |
+| Views | Each bitmap is resized, and the bits that differ are ordinary changes. A view that skips a version is sent in full. | Sending every view in full, as until `ff2a11a` |
+| Derived state | Rebuilt as after a snapshot, scheduler included. The leader does that ahead, from a copy. Backoffs and soft timers start again. | Incremental updates for each kind of change: a second path to every index, which only plan changes would exercise. |
+| Removed rows | A limit, warnings, and a new cluster in standby | Reusing IDs: see below. |
 | A move and the old manifest | The move stays until the manifest agrees, or `--revert-moves`. | The manifest wins: the next unrelated repair would undo the move. |
 | A removed machine | The plan revokes it once it has no open grant, so a rollback restores it. | The revocation list: a wrong export would cost a new certificate on every machine that it omitted. |
 | Histories | They name an instance by an ordinal that never changes, and hold each version's declarations. | The plan itself: the checker would share the compiler's decisions. |
@@ -41,4 +42,41 @@ The first change in a drill of 40,000 agents on one host never activated: 17 s a
 fetched their commands and synced two files at once, on one disk. Agents that share a process now take turns, 40 ms apart. The host then stayed 15 to 43% idle while the plan was
 staged, and the region served at 2,106 s. That is one run of each, with other commits between them.
 
-The activation is what remains. It took the leader 2.9 s, where the benchmark takes 0.7 s, and then every view is replaced at once, which saturated the host again. Neither was profiled.
+The command then took 65 s, and the activation held the leader for 2.9 s. Agents switched after 4.8 s at the median, 16,557 healthy machines were suspended, and a node peaked at 1.24 GiB.
+
+A profile of the benchmark gave 0.28 s to deriving the ledger's counters, 0.25 s to building the scheduler, and 0.3 s to the first wave. The other causes came from reading the code. The activation was pushed to
+every agent, with a whole view and an assignment to acknowledge. And the drill's reader decoded the plan while five nodes wrote 1.6 MB each into a pipe of 1 MiB, through which every process sends its events.
+
+| change | gain, by itself |
+| --- | --- |
+| The leader derives the next state and scheduler from a copy. The activation compares the records, and accounts again for those that differ. | From the activation to the next wave: 0.57 to 0.97 s before, 0.10 to 0.21 s after (benchmark, 32 cores, 6 runs each, with few changes after the copy) |
+| Deltas cross the activation. | 3.8 KB per agent instead of 19 KB (benchmark) |
+| The activation is pushed only to relays, and unchanged assignments are not sent again. | 80,000 fewer messages at once, or 9 s of CPU time at 118 µs each (computed) |
+| The drill reads ahead of its decoder. An agent builds its specs while the plan is staged. | Not measured apart |
+| Agents that share a process do not sync the staged file, and take turns of 12 ms instead of 40. | 28 s of the command (computed). This shortens only drills. |
+| The delay before fetching launch fields follows the size of the change. | A move no longer waits up to 10 s (computed). |
+| Matching sorts integers instead of structures. | 0.66 to 0.35 s of CPU time, twice per command (one profile each) |
+| The compressor of launch fields has a window of 128 KiB, and the agent unmaps the fetching code afterwards. | The largest agent after a change: 74 MiB before, 46 after. Its peak: 103 and 71. The first run had 125 agents and the second 4, so part of this is the relay's. |
+| A relay serves the plan before it has its own launch fields. | Staging with 16 agent processes: 15.7 s before, 8.7 s after (one run each, on different hosts, with random delays) |
+
+Together: a pause of 0.23 s, no suspension, and 19 s for the command. The node's memory fell mostly by the [collector's setting](write-path.md).
+The scan of all records remains, so the leader's activation still grows with the region: 0.1 s, and 0.3 to 0.45 s at 5 times. Followers keep the full rebuild, and a property test requires the same state from both paths.
+
+What went wrong on the way:
+
+- The prepared scheduler started its soft timers at the preparation, so waivers came early. 12 of 12,000 simulated seeds violated P4; the 200 of the short test had passed. The timers now start at the activation.
+- A relay served the plan only after its own random delay. Its agents gave up after 8 s, and each asked a ledger node. Drills hide this, because there one agent fetches for its whole process.
+- At 5 times, with 16 machines up, a relay's delay of up to 42 s outlasted the leader's idle timeout. The plan was activated without it, and 15 machines were suspended. The leader now waits for that window too; only a unit test covers this.
+- The new timing took seed 2,000,133 to a group that `max_starts` keeps below `min_ready`. The recovery check had demanded the start of its idle member, and was corrected.
+
+Open:
+
+- The slowest agent switches after 3 to 3.6 s. The cause is not known.
+- The third change in one drill cost an election, with 16,000 threads waiting for I/O. The guess is that 40,000 renames of unsynced files over existing ones made ext4 write them all at once, on the nodes' disk.
+- An agent holds two plans and the decoder's garbage. Staying under 64 MiB would need a plan sent as a difference, and tables that both versions share.
+
+## Removed rows
+
+Each change that moves 1% adds 21,000 rows, and at first 1 MiB on every agent ([figures](../docs/apply.md#dropping-removed-rows)). Reusing the ID of a removed row within its service would bound the rows, and was not built.
+An ID would no longer name one placement, on which rollback, the agent's stored records, the numbering of data directories and the checker all rely. It would also bound neither renamed services nor the agent's tables from ID to index,
+which grow with every break in the order. A lower limit than the manifest's was rejected too: it would refuse a repair during an outage in order to save memory.
