@@ -103,9 +103,37 @@ It added three scenarios to the fault mix, and a second checker for a drill's hi
 | 18 | Revoke an operator, and add a ledger node. The new node served that operator until it had caught up. | Fixed: every new data directory holds the revocations. Two of four runs missed it, because they rotated the CA first. |
 | 19 | Replace the cluster to drop removed rows. `LUMEN_GENERATION` begins again. | The docs now say so. |
 | 20 | For about 4 s after a power cut in standby, `lumen stop` is refused because the region is still in standby. | Unchanged: a new leader waits that long before it arms the region. |
+| 21 | Add a machine by a plan change. The leader panicked at its report, in one of two runs. | A table had the old plan's size. The benchmark of plan changes found it at the same time. Fixed. |
 
 The [soak](soak.md) has its own findings. Two of the checker's rules were wrong, and were changed after they failed. One expected an instance in answers until its exit, although a stop
 withdraws it at once. The other expected rising generations across finding 19.
+
+Besides forged events, a binary with eight deliberate bugs tested the check. It had unordered stops, an ignored revocation, controls for read-only users, falsely empty answers, twice the staleness
+limit, no suspension at a cold start, witnesses that ignore the log's position, and `env` in a log. Each broke the rule that is meant for it.
+
+### The final record
+
+Commit `39b205f`, after the last change to product code, on new seeds: **0 violations**. Every run on that commit is listed, and none was repeated. All shared one virtual machine with 32 AMD EPYC cores.
+
+- Small clusters, seeds 100 to 111: 10 fault mixes, 4 runs of the procedures, 4 replacements of the witnesses and 2 of the cluster. They have 280,495 records.
+- Full size: `mixed` with seed 911 at `--speed 5`, on 26 cores, from a running region's disks. It served at 2,466 s despite a pause of 60 s, and was interrupted with 2,072,048 of 2,089,640 startable
+  instances ready. No healthy machine was suspended. Of 72,730 lookups on healthy machines, 981 ended in the intended wait and 34 had no response within 500 ms.
+  The drill's checker, `lumen verify` and the second checker each read 13,689,467 events.
+- The two [soaks](../docs/testing.md#soak), with 930,921 events. Their disk use is not flat.
+
+| evaluations of a rule | small clusters | full size, second checker |
+| --- | ---: | ---: |
+| P1 | 21,133 | 13,653,894 |
+| P2 | 30,296 | 8,406,316 |
+| P3 | 23,331 | 7,104,101 |
+| P4 | 8,405 | |
+| P5 | 2,191,122 | 11,711,770 |
+| P6 | 8,305 | 50,219 |
+| Controls, apply and handover | 1,400 | 6,304,737 |
+| Access | 8,713 | |
+| Procedures and witnesses | 270 | |
+| Instances and secrets | 49,806 | |
+| Recovery: regions; services | 66 | 18,000 |
 
 Not covered: lost unsynced writes, full disks, wall-clock steps, `http`, `grpc` and `notify` probes from outside, rate limits, log rotation, old ledger nodes that return after `recover`,
 and more than one host. At full size the instances are emulated, the record is the drill's own, and only `lumen verify` checks soft edges and groups.

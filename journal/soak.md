@@ -23,6 +23,10 @@ No other test keeps one set of data directories through more than a few cuts. [T
 | 4 | On nodes that stay up it rose linearly, from 25 to 1,057 KiB and from 22 to 106 files. | They see one endless recovery, and each plan begins a segment. | Open, up to 256 segments. A lower limit for one recovery would lose the report of a night with many moves. |
 | 5 | An agent that never reboots went from 20 to 53 files. | The state file of a removed instance stays until the next boot. | Open |
 | 6 | `raft/` gains 1 to 2.5 KiB a cycle, which is inside the rule's tolerance. | With alternating manifests it is still 1 KiB, so probably the event list and the plan history in the snapshot. | They end at 10,000 events and 1,000 versions. |
+| 7 | Two P3 violations for a fake that its agent had stopped and reaped | The drill confirmed an exit by the PID alone. Its reuse is inferred: PIDs wrapped about every 58 s on that host, and the fake was 60 s old. | Fixed: the drill also compares the start time. |
+| 8 | The largest surviving node's memory rose by 1.8 and 1.9 MiB between the windows of two runs, inside the rule. | Not identified. The state grows by far less; Pebble's memory table of up to 32 MiB is a candidate. | Open. A longer run would show whether it ends. |
+
+The rule can fail. A build that leaked at each plan change (one descriptor and 256 KiB in a node, one goroutine in an agent) had all three reported after 37 cycles.
 
 ## Wrong guesses
 
