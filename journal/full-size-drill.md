@@ -67,6 +67,11 @@ The script did not reproduce the larger symptom: 6 runs of builds without the la
 **The pipe filled** because its reader also ran the checker, which visited up to `min_ready` instances of each dependency at each start: tens of thousands. The checker now caches
 each gate and runs behind a queue. It still fell 18 s behind, with 62% of its time in a sorted slice of warmups. With a heap it is at most 0.12 s behind.
 
+## Six runs without a result
+
+The script that compares runs with and without viewers interrupts a drill once it serves. Its small trial regions had completed before that, so the path was untested, and
+it read the interrupted drill's error object instead of its partial result. Only wall times and the viewers' latencies remain of six full-size runs.
+
 ## Open
 
 - [Launch latency](launch-latency.md) misses its target.
