@@ -70,7 +70,8 @@ def run_drill(drill_directory):
         else:
             sys.stderr.write(line)
     stop_viewers(viewers)
-    return json.loads(drill.communicate()[0] or partial_result) | {"half_ready_seconds": half_ready_seconds}
+    output = drill.communicate()[0]  # only an error after an interruption
+    return json.loads(partial_result or output) | {"half_ready_seconds": half_ready_seconds}
 
 
 def format_value(value):
