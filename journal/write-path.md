@@ -101,3 +101,14 @@ A relay sent up to 100 requests a second however late the replies were, each wit
 missing. Its gain was not measured alone, and it did not end [the overload](bench.md#the-full-storm) that prompted it.
 
 A leader that had not run for half of `--machine-timeout` then only read heartbeats for 500 ms. That [was not enough](overload.md), and has been replaced.
+
+## The flat region under steal
+
+Four runs of builds that differ in the limit of a batch and in the nodes' `GOGC`. The rate followed the CPU time that the hypervisor withheld more than either.
+
+| virtual CPUs waited for the host, s | instances/s | acknowledgement p99, s | slowest registration, s | suspensions of healthy machines | later elections | leader's peak, MiB | `GOGC` |
+| ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 7 | 165,900 | 4.6 | 8.6 | 0 | 0 | 892 | 50 |
+| 84 | **77,700** | 6.7 | **20.3** | 253 | 0 | **1,168** | 50 |
+| 125 | 116,800 | 7.7 | 12.9 | 452 | 0 | 709 | 25 |
+| 1,293 | **22,300** | 7.6 | **107** | 41,267 | **1** | 1,006 | 50 |
