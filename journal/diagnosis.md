@@ -33,3 +33,13 @@ Dead machines and broken instances are therefore stalls only where a service nee
 The headline is `STALLED` only when nothing else moves, since one late machine would otherwise hide that 99% of a recovery is on time.
 
 A crash loop changes the ledger every minute, and would look like progress for ever. Attempts after the third failure do not move an instance's time.
+
+## Hundreds of stalls in a healthy recovery
+
+A simulated full region showed 828 stalls at 15 minutes. The first guess was that they were false. At a tenth of the size nearly all were true ones: late machines and slow starts
+that keep no service below `min_ready`. A longer timeout would hide real stalls, and was not built. More than five of one kind now share a row, and that region shows 23 at 16 minutes, with a newer scheduler.
+
+## Copying the counters
+
+In a profile of the full-size drill, recounting the copied ledger took 1.2 of the 2.0 s of CPU time under `Diagnose`. The copy now includes the counters.
+On 2 cores, a diagnosis fell from 460 to 363 ms of CPU time, and the time under the lock rose from 2 to 5 ms. Each is one run, and the ledger's layout changed between them, so the gain is not isolated.
