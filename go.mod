@@ -1,4 +1,4 @@
-module lumen
+module lumen.example/lumen.git
 
 go 1.26.0
 

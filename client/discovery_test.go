@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"lumen/client"
+	"lumen.example/lumen.git/client"
 )
 
-// The tests against the agent's own server are in internal/discovery.
+// The tests against the agent's own server are in internal/agent/discovery.
 
 func TestLookUpHonorsRetryAfterAndRetriesTruncatedBody(t *testing.T) {
 	var requestCount atomic.Int32

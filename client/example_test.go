@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"log"
 
-	"lumen/client"
+	"lumen.example/lumen.git/client"
 )
 
 func ExampleDiscovery() {

@@ -18,7 +18,7 @@ trap 'rm -rf "$staging"' EXIT
 for architecture in "${architectures[@]}"; do
   binary=$output_directory/lumen_${version}_linux_$architecture
   CGO_ENABLED=0 GOOS=linux GOARCH=$architecture \
-    go build -trimpath -ldflags "-s -w -X lumen/internal/version.release=$version" -o "$binary" ./cmd/lumen
+    go build -trimpath -ldflags "-s -w -X lumen.example/lumen.git/internal/base/version.release=$version" -o "$binary" ./cmd/lumen
 
   root=$staging/$architecture
   install -D "$binary" "$root/usr/bin/lumen"

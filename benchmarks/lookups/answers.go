@@ -16,8 +16,8 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/miekg/dns"
 
-	"lumen/client"
-	"lumen/internal/column"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/column"
 )
 
 const udpBytes = 1232

@@ -19,7 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"lumen/internal/column"
+	"lumen.example/lumen.git/internal/base/column"
 )
 
 const (

@@ -2,7 +2,7 @@
 # Usage: dashboard.sh OPERATOR_CONFIG OUTPUT_DIRECTORY [SECONDS]
 # Watches a running cluster as 20 viewers, and then times its report. It needs these two programs, and no browser:
 #   go build -o bin/ ./cmd/lumen ./benchmarks/operator/viewers
-# BenchmarkPageLoad of internal/dashboard draws the saved answers.json in Chromium.
+# BenchmarkPageLoad of internal/server/dashboard draws the saved answers.json in Chromium.
 set -euo pipefail
 config=$1 output_directory=$2 seconds=${3:-60} binary_directory=${BINARY_DIRECTORY:-bin}
 mkdir -p "$output_directory"

@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lumen/internal/clock"
-	"lumen/internal/region"
-	"lumen/internal/scenario"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/rehearsal/scenario"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 
 	"github.com/miekg/dns"
 
-	"lumen/client"
-	"lumen/internal/clock"
-	"lumen/internal/discovery"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/agent/discovery"
+	"lumen.example/lumen.git/internal/base/clock"
 )
 
 // startLoad adds the requests that the drill's own checked lookups lack, and that could leak: DNS

@@ -12,7 +12,7 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"lumen/internal/drill/child"
+	"lumen.example/lumen.git/internal/rehearsal/drill/child"
 )
 
 const (

@@ -9,12 +9,12 @@ import (
 	"net/http"
 	"time"
 
-	"lumen/client"
-	"lumen/internal/clock"
-	"lumen/internal/datadir"
-	"lumen/internal/plan"
-	"lumen/internal/region"
-	"lumen/internal/scenario"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/cluster/datadir"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/rehearsal/scenario"
 )
 
 // playControl submits a random control, and later the one that undoes it.

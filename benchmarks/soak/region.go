@@ -6,7 +6,7 @@ import (
 	"os"
 	"strings"
 
-	"lumen/internal/manifest"
+	"lumen.example/lumen.git/internal/manifest"
 )
 
 const (

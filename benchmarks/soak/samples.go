@@ -18,9 +18,9 @@ import (
 	"github.com/prometheus/procfs"
 	"gonum.org/v1/gonum/stat"
 
-	"lumen/internal/drill"
-	"lumen/internal/pki"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/network/pki"
+	"lumen.example/lumen.git/internal/rehearsal/drill"
 )
 
 // sample holds what one host has after one cycle.

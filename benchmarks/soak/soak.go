@@ -9,9 +9,9 @@ import (
 	"slices"
 	"sync"
 
-	"lumen/internal/drill"
-	"lumen/internal/drill/child"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/rehearsal/drill"
+	"lumen.example/lumen.git/internal/rehearsal/drill/child"
 )
 
 // soak is one cluster, and what its cycles have measured.

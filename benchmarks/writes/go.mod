@@ -1,4 +1,4 @@
-module lumen/benchmarks/writes
+module lumen.example/lumen.git/benchmarks/writes
 
 go 1.26.0
 

@@ -36,7 +36,7 @@ func readFiles(t *testing.T, patterns ...string) (text string) {
 }
 
 func TestAPIReferenceListsExactlyTheRegisteredRoutes(t *testing.T) {
-	source := readFiles(t, "internal/server/*.go", "internal/agent/*.go", "internal/membership/*.go", "internal/metrics/*.go")
+	source := readFiles(t, "internal/server/*.go", "internal/agent/*.go", "internal/cluster/membership/*.go", "internal/network/metrics/*.go")
 	expected := listRoutes(`\.Handle(?:Func)?\("([^"]+)"`, source)
 	actual := listRoutes("`((?:GET|POST|PUT|DELETE) /[^`?]*)", readFiles(t, "docs/api.md"))
 	if difference := cmp.Diff(expected, actual); difference != "" || len(expected) == 0 {

@@ -7,24 +7,23 @@ import (
 	"testing"
 )
 
-// rehearsalPackages know the scenario, which is what really happens.
-var rehearsalPackages = []string{"scenario", "workload", "emulation", "simulation", "drill", "bench", "localcluster", "rehearsal", "verify", "measure", "planning", "report"}
-
 // findViolation returns why importer may not import imported, or "" if it may.
 func findViolation(importer, imported string, isDirect bool) string {
 	isIn := func(path string, names ...string) bool {
-		return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(path+"/", "lumen/internal/"+name+"/") })
+		return slices.ContainsFunc(names, func(name string) bool {
+			return strings.HasPrefix(path+"/", "lumen.example/lumen.git/internal/"+name+"/")
+		})
 	}
 	isTestSupport := isIn(importer, "testsupport") || strings.HasSuffix(importer, "test")
-	isProduction := !isTestSupport && !isIn(importer, rehearsalPackages...) && !isIn(importer, "cli") && !slices.Contains([]string{"lumen/cmd/lumen", "lumen/benchmarks/soak"}, importer)
+	isProduction := !isTestSupport && !isIn(importer, "rehearsal") && !isIn(importer, "cli") && !slices.Contains([]string{"lumen.example/lumen.git/cmd/lumen", "lumen.example/lumen.git/benchmarks/soak"}, importer)
 	switch {
-	case isProduction && isIn(imported, rehearsalPackages...):
+	case isProduction && isIn(imported, "rehearsal"):
 		return "ledger nodes and agents must not see the scenario"
-	case isIn(importer, "verify", "measure") && isIn(imported, "plan", "ledger", "readyset", "scheduler"):
+	case isIn(importer, "rehearsal/verify", "rehearsal/measure") && isIn(imported, "plan", "ledger", "scheduler"):
 		return "the checker must share no decision code with what it checks"
-	case isDirect && isIn(importer, "plan", "ledger", "scheduler", "coordinator", "readyset", "feed") && (imported == "os" || imported == "net"):
+	case isDirect && isIn(importer, "plan", "ledger", "scheduler", "server/coordinator", "feed") && !isIn(importer, "feed/link") && (imported == "os" || imported == "net"):
 		return "protocol logic does no I/O"
-	case importer == "lumen/client" && strings.HasPrefix(imported, "lumen/internal/"):
+	case importer == "lumen.example/lumen.git/client" && strings.HasPrefix(imported, "lumen.example/lumen.git/internal/"):
 		return "the public package stands alone"
 	case !isTestSupport && isIn(imported, "testsupport"):
 		return "only tests use test support"
@@ -33,7 +32,7 @@ func findViolation(importer, imported string, isDirect bool) string {
 }
 
 func TestImportRules(t *testing.T) {
-	output, err := exec.CommandContext(t.Context(), "go", "list", "-f", `{{.ImportPath}};{{join .Imports " "}};{{join .Deps " "}}`, "lumen/...").Output()
+	output, err := exec.CommandContext(t.Context(), "go", "list", "-f", `{{.ImportPath}};{{join .Imports " "}};{{join .Deps " "}}`, "lumen.example/lumen.git/...").Output()
 	if err != nil || len(output) == 0 {
 		t.Fatalf("go list printed %d bytes: %v", len(output), err)
 	}
@@ -49,10 +48,10 @@ func TestImportRules(t *testing.T) {
 
 func TestImportRulesCanFail(t *testing.T) {
 	for importer, imported := range map[string]string{
-		"lumen/internal/server": "lumen/internal/drill/fake",
-		"lumen/internal/verify": "lumen/internal/plan",
-		"lumen/internal/ledger": "os",
-		"lumen/client":          "lumen/internal/region",
+		"lumen.example/lumen.git/internal/server":           "lumen.example/lumen.git/internal/rehearsal/drill/fake",
+		"lumen.example/lumen.git/internal/rehearsal/verify": "lumen.example/lumen.git/internal/plan",
+		"lumen.example/lumen.git/internal/ledger":           "os",
+		"lumen.example/lumen.git/client":                    "lumen.example/lumen.git/internal/base/region",
 	} {
 		if findViolation(importer, imported, true) == "" {
 			t.Errorf("findViolation(%q, %q) found none", importer, imported)

@@ -19,7 +19,7 @@ import (
 type constantImporter map[string]*types.Package
 
 func (i constantImporter) Import(path string) (*types.Package, error) {
-	directory, isLocal := strings.CutPrefix(path, "lumen/")
+	directory, isLocal := strings.CutPrefix(path, "lumen.example/lumen.git/")
 	if !isLocal && path != "time" {
 		return nil, errors.ErrUnsupported
 	}
@@ -64,7 +64,7 @@ func TestDocumentedLimitsEqualTheirConstants(t *testing.T) {
 		if directory != "client" {
 			directory = "internal/" + directory
 		}
-		imported, _ := packages.Import("lumen/" + directory)
+		imported, _ := packages.Import("lumen.example/lumen.git/" + directory)
 		if declared, isConstant := imported.Scope().Lookup(name).(*types.Const); !isConstant {
 			t.Errorf("%s has no constant %s; update docs/limits.md", directory, name)
 		} else if actual, _ := constant.Float64Val(declared.Val()); actual != parseLimit(documented) || actual == 0 {

@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"lumen/internal/cli"
+	"lumen.example/lumen.git/internal/cli"
 )
 
 func main() { os.Exit(cli.Run(os.Args[1:])) }

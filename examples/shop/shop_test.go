@@ -9,13 +9,13 @@ import (
 	"syscall"
 	"testing"
 
-	"lumen/internal/drill"
-	"lumen/internal/drill/child"
-	"lumen/internal/drill/drilltest"
-	"lumen/internal/history"
-	"lumen/internal/manifest"
-	"lumen/internal/region"
-	"lumen/internal/scenario"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/rehearsal/drill"
+	"lumen.example/lumen.git/internal/rehearsal/drill/child"
+	"lumen.example/lumen.git/internal/rehearsal/drill/drilltest"
+	"lumen.example/lumen.git/internal/rehearsal/scenario"
 )
 
 // P1, P6

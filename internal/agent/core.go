@@ -7,15 +7,15 @@ import (
 	"slices"
 	"time"
 
-	"lumen/internal/clock"
-	"lumen/internal/feed"
-	"lumen/internal/history"
-	"lumen/internal/ledger"
-	"lumen/internal/manifest"
-	"lumen/internal/plan"
-	"lumen/internal/protocol"
-	"lumen/internal/readyset"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/feed"
+	"lumen.example/lumen.git/internal/feed/protocol"
+	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/ledger/readyset"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 const (

@@ -1,8 +1,8 @@
 package agent
 
 import (
-	"lumen/internal/plan"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // GetNeededPlan returns the plan that the driver must load and pass to OfferPlans, if there is one.

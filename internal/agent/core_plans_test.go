@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 func TestGrantOfAnEarlierPlanIsReturned(t *testing.T) {

@@ -6,12 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"lumen/internal/clock"
-	"lumen/internal/feed"
-	"lumen/internal/protocol"
-	"lumen/internal/readyset"
-	"lumen/internal/region"
-	"lumen/internal/testsupport/regiontest"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/feed"
+	"lumen.example/lumen.git/internal/feed/protocol"
+	"lumen.example/lumen.git/internal/ledger/readyset"
+	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
 
 const (

@@ -9,12 +9,12 @@ import (
 	"runtime/debug"
 	"time"
 
-	"lumen/internal/clock"
-	"lumen/internal/datadir"
-	"lumen/internal/diskformat"
-	"lumen/internal/link"
-	"lumen/internal/lumenpb"
-	"lumen/internal/plan"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/diskformat"
+	"lumen.example/lumen.git/internal/cluster/datadir"
+	"lumen.example/lumen.git/internal/feed/link"
+	"lumen.example/lumen.git/internal/lumenpb"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // The pause between two rounds of fetches doubles within this range.

@@ -9,10 +9,10 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"lumen/internal/clock"
-	"lumen/internal/datadir"
-	"lumen/internal/ledger"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/cluster/datadir"
+	"lumen.example/lumen.git/internal/ledger"
 )
 
 // A gateMarker is a symbolic link in the agent's directory whose target is the boot ID that it holds

@@ -6,12 +6,12 @@ import (
 	"net/http"
 	"slices"
 
-	"lumen/client"
-	"lumen/internal/agentclient"
-	"lumen/internal/httpapi"
-	"lumen/internal/pki"
-	"lumen/internal/plan"
-	"lumen/internal/supervisor"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/agent/supervisor"
+	"lumen.example/lumen.git/internal/network/agentclient"
+	"lumen.example/lumen.git/internal/network/httpapi"
+	"lumen.example/lumen.git/internal/network/pki"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // hostPath is the only route that other agents may call.

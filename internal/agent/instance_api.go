@@ -5,11 +5,11 @@ import (
 	"net/http"
 	"strconv"
 
-	"lumen/client"
-	"lumen/internal/httpapi"
-	"lumen/internal/probe"
-	"lumen/internal/region"
-	"lumen/internal/supervisor"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/agent/probe"
+	"lumen.example/lumen.git/internal/agent/supervisor"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/network/httpapi"
 )
 
 // The bounds of client.InstanceDetail.LogTail.

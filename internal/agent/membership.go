@@ -1,9 +1,9 @@
 package agent
 
 import (
-	"lumen/internal/link"
-	"lumen/internal/membership"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/cluster/membership"
+	"lumen.example/lumen.git/internal/feed/link"
 )
 
 // ledgerNodes is the membership as the agent uses it.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"lumen/internal/protocol"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/feed/protocol"
 )
 
 // P3, P5

@@ -3,10 +3,10 @@ package agent
 import (
 	"errors"
 
-	"lumen/internal/clock"
-	"lumen/internal/metrics"
-	"lumen/internal/region"
-	"lumen/internal/supervisor"
+	"lumen.example/lumen.git/internal/agent/supervisor"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/network/metrics"
 )
 
 // checkReadiness returns nil while the agent can launch instances and answer lookups.

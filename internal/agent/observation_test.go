@@ -4,10 +4,10 @@ import (
 	"slices"
 	"testing"
 
-	"lumen/internal/ledger"
-	"lumen/internal/plan"
-	"lumen/internal/region"
-	"lumen/internal/testsupport/regiontest"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
 
 // activateInStandby brings the view to next, and acknowledges all earlier reports.

@@ -6,12 +6,12 @@ import (
 	"net/netip"
 	"time"
 
-	"lumen/client"
-	"lumen/internal/httpapi"
-	"lumen/internal/metrics"
-	"lumen/internal/pki"
-	"lumen/internal/supervisor"
-	"lumen/internal/transport"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/agent/supervisor"
+	"lumen.example/lumen.git/internal/network/httpapi"
+	"lumen.example/lumen.git/internal/network/metrics"
+	"lumen.example/lumen.git/internal/network/pki"
+	"lumen.example/lumen.git/internal/network/transport"
 )
 
 // inspectionTimeout is below the timeout of a ledger node's call, so that the operator sees the cause.

@@ -3,10 +3,10 @@ package agent
 import (
 	"slices"
 
-	"lumen/internal/clock"
-	"lumen/internal/history"
-	"lumen/internal/ledger"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/ledger"
 )
 
 // takeStops returns the grants whose stop the ledger has newly ordered. An order is never withdrawn

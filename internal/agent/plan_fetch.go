@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"lumen/internal/clock"
-	"lumen/internal/datadir"
-	"lumen/internal/link"
-	"lumen/internal/lumenpb"
-	"lumen/internal/plan"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/cluster/datadir"
+	"lumen.example/lumen.git/internal/feed/link"
+	"lumen.example/lumen.git/internal/lumenpb"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // relayFetchTimeout is how long an agent asks only its relay candidates for a plan. They get it from the

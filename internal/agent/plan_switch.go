@@ -7,10 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lumen/internal/datadir"
-	"lumen/internal/plan"
-	"lumen/internal/region"
-	"lumen/internal/supervisor"
+	"lumen.example/lumen.git/internal/agent/supervisor"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/cluster/datadir"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // When a plan changes a relay group, the old relay first gets time to tell its agents of the

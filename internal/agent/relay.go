@@ -5,14 +5,14 @@ import (
 	"slices"
 	"time"
 
-	"lumen/client"
-	"lumen/internal/column"
-	"lumen/internal/link"
-	"lumen/internal/pki"
-	"lumen/internal/plan"
-	"lumen/internal/region"
-	"lumen/internal/relay"
-	"lumen/internal/transport"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/agent/relay"
+	"lumen.example/lumen.git/internal/base/column"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/feed/link"
+	"lumen.example/lumen.git/internal/network/pki"
+	"lumen.example/lumen.git/internal/network/transport"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // listRelays returns the candidates of the machine's group. A candidate's own agent uses its relay

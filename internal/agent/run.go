@@ -14,19 +14,19 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lumen/internal/clock"
-	"lumen/internal/datadir"
-	"lumen/internal/discovery"
-	"lumen/internal/feed"
-	"lumen/internal/history"
-	"lumen/internal/link"
-	"lumen/internal/membership"
-	"lumen/internal/pki"
-	"lumen/internal/plan"
-	"lumen/internal/readyset"
-	"lumen/internal/region"
-	"lumen/internal/supervisor"
-	"lumen/internal/transport"
+	"lumen.example/lumen.git/internal/agent/discovery"
+	"lumen.example/lumen.git/internal/agent/supervisor"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/cluster/datadir"
+	"lumen.example/lumen.git/internal/cluster/membership"
+	"lumen.example/lumen.git/internal/feed"
+	"lumen.example/lumen.git/internal/feed/link"
+	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/ledger/readyset"
+	"lumen.example/lumen.git/internal/network/pki"
+	"lumen.example/lumen.git/internal/network/transport"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // Config describes one agent process. Network and Recorder are optional.

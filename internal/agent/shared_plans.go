@@ -8,9 +8,9 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"lumen/internal/clock"
-	"lumen/internal/datadir"
-	"lumen/internal/plan"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/cluster/datadir"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 const (

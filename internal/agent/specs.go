@@ -4,11 +4,11 @@ import (
 	"net/netip"
 	"strings"
 
-	"lumen/internal/datadir"
-	"lumen/internal/manifest"
-	"lumen/internal/plan"
-	"lumen/internal/region"
-	"lumen/internal/supervisor"
+	"lumen.example/lumen.git/internal/agent/supervisor"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/cluster/datadir"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // buildSpecs includes the removed instances, which may still run.

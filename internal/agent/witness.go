@@ -8,12 +8,12 @@ import (
 	"sync"
 	"time"
 
-	"lumen/client"
-	"lumen/internal/clock"
-	"lumen/internal/consensus"
-	"lumen/internal/diskformat"
-	"lumen/internal/httpapi"
-	"lumen/internal/pki"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/diskformat"
+	"lumen.example/lumen.git/internal/consensus"
+	"lumen.example/lumen.git/internal/network/httpapi"
+	"lumen.example/lumen.git/internal/network/pki"
 )
 
 const witnessRestartDelay = 10 * time.Second

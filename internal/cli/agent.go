@@ -11,10 +11,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lumen/internal/agent"
-	"lumen/internal/drill"
-	"lumen/internal/region"
-	"lumen/internal/supervisor"
+	"lumen.example/lumen.git/internal/agent"
+	"lumen.example/lumen.git/internal/agent/supervisor"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/rehearsal/drill"
 )
 
 const bootIDPath = "/proc/sys/kernel/random/boot_id"

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lumen/client"
-	"lumen/internal/datadir"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/cluster/datadir"
 )
 
 func init() { registerCommand(newApplyCommand) }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lumen/internal/bench"
+	"lumen.example/lumen.git/internal/rehearsal/bench"
 )
 
 func init() {

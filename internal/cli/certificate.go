@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lumen/client"
-	"lumen/internal/datadir"
-	"lumen/internal/pki"
-	"lumen/internal/rotation"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/cluster/datadir"
+	"lumen.example/lumen.git/internal/cluster/rotation"
+	"lumen.example/lumen.git/internal/network/pki"
 )
 
 // announcementTimeout covers the calls to each machine of a region of 5 times the full size.

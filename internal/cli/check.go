@@ -5,10 +5,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lumen/internal/analysis"
-	"lumen/internal/input"
-	"lumen/internal/manifest"
-	"lumen/internal/plan"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/manifest/input"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/plan/analysis"
 )
 
 func init() { registerCommand(newCheckCommand) }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lumen/client"
+	"lumen.example/lumen.git/client"
 )
 
 // completionTimeout keeps the shell responsive while the cluster is down.

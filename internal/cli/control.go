@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lumen/client"
-	"lumen/internal/input"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/manifest/input"
 )
 
 const targetHelp = "\n\nTARGET is a service, SERVICE/INDEX, a machine, a domain or \"region\". If two kinds share a name, write\n" +

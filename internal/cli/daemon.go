@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lumen/internal/logqueue"
+	"lumen.example/lumen.git/internal/base/logqueue"
 )
 
 // logFlushTimeout is the longest that a blocked log delays the exit.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lumen/client"
-	"lumen/internal/doctor"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/server/doctor"
 )
 
 func init() { registerCommand(newDoctorCommand) }

@@ -8,17 +8,17 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lumen/internal/analysis"
-	"lumen/internal/clock"
-	"lumen/internal/dashboard"
-	"lumen/internal/drill"
-	"lumen/internal/drill/builtin"
-	"lumen/internal/drill/child"
-	"lumen/internal/manifest"
-	"lumen/internal/plan"
-	"lumen/internal/rehearsal"
-	"lumen/internal/scenario"
-	"lumen/internal/scheduler"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/plan/analysis"
+	"lumen.example/lumen.git/internal/rehearsal"
+	"lumen.example/lumen.git/internal/rehearsal/drill"
+	"lumen.example/lumen.git/internal/rehearsal/drill/builtin"
+	"lumen.example/lumen.git/internal/rehearsal/drill/child"
+	"lumen.example/lumen.git/internal/rehearsal/scenario"
+	"lumen.example/lumen.git/internal/scheduler"
+	"lumen.example/lumen.git/internal/server/dashboard"
 )
 
 func init() {

@@ -11,10 +11,10 @@ import (
 
 	"golang.org/x/term"
 
-	"lumen/internal/discovery"
-	"lumen/internal/drill"
-	"lumen/internal/manifest"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/agent/discovery"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/rehearsal/drill"
 )
 
 // The shortest time between two progress lines.

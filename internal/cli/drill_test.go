@@ -14,9 +14,9 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"lumen/internal/drill/drilltest"
-	"lumen/internal/drill/fake"
-	"lumen/internal/testsupport"
+	"lumen.example/lumen.git/internal/rehearsal/drill/drilltest"
+	"lumen.example/lumen.git/internal/rehearsal/drill/fake"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 // listDrillProcesses returns the live processes whose environment names temporaryDirectory.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lumen/client"
-	"lumen/internal/terminal"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/terminal"
 )
 
 func init() { registerCommand(newEventsCommand) }

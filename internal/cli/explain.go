@@ -3,8 +3,8 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"lumen/client"
-	"lumen/internal/inspect"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/server/inspect"
 )
 
 func init() { registerCommand(newExplainCommand) }

@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"lumen/internal/agent"
+	"lumen.example/lumen.git/internal/agent"
 )
 
 func init() { registerCommand(newGateCommand) }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lumen/internal/workload"
+	"lumen.example/lumen.git/internal/rehearsal/workload"
 )
 
 func init() { registerCommand(newGenerateCommand) }

@@ -10,13 +10,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lumen/internal/importer"
-	"lumen/internal/importer/backstage"
-	"lumen/internal/importer/compose"
-	"lumen/internal/importer/kubernetes"
-	"lumen/internal/importer/systemd"
-	"lumen/internal/manifest"
-	"lumen/internal/terminal"
+	"lumen.example/lumen.git/internal/base/terminal"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/manifest/importer"
+	"lumen.example/lumen.git/internal/manifest/importer/backstage"
+	"lumen.example/lumen.git/internal/manifest/importer/compose"
+	"lumen.example/lumen.git/internal/manifest/importer/kubernetes"
+	"lumen.example/lumen.git/internal/manifest/importer/systemd"
 )
 
 func init() { registerCommand(newImportCommand) }

@@ -6,10 +6,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lumen/internal/analysis"
-	"lumen/internal/datadir"
-	"lumen/internal/manifest"
-	"lumen/internal/plan"
+	"lumen.example/lumen.git/internal/cluster/datadir"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/plan/analysis"
 )
 
 func init() { registerCommand(newInitCommand) }

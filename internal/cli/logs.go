@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lumen/client"
-	"lumen/internal/terminal"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/terminal"
 )
 
 const logPollInterval = 500 * time.Millisecond

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"lumen/client"
-	"lumen/internal/repair"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/cluster/repair"
 )
 
 // leaderNoticeDelay is the time after which a command on a terminal says that it waits for a leader.

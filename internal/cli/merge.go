@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lumen/internal/drill"
-	"lumen/internal/manifest"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/rehearsal/drill"
 )
 
 func init() { registerCommand(newMergeCommand) }

@@ -12,14 +12,14 @@ import (
 	"testing"
 	"time"
 
-	"lumen/client"
-	"lumen/internal/agent"
-	"lumen/internal/clock"
-	"lumen/internal/drill/drilltest"
-	"lumen/internal/history"
-	"lumen/internal/pki"
-	"lumen/internal/supervisor"
-	"lumen/internal/testsupport"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/agent"
+	"lumen.example/lumen.git/internal/agent/supervisor"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/network/pki"
+	"lumen.example/lumen.git/internal/rehearsal/drill/drilltest"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 // The budget admits one start at a time, so an event out of its causal order breaks P1 or P2.

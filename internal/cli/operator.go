@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lumen/client"
+	"lumen.example/lumen.git/client"
 )
 
 // connectOperator makes command find a cluster through --config or LUMEN_CONFIG, and call run.

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lumen/client"
-	"lumen/internal/planchange"
-	"lumen/internal/terminal"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/terminal"
+	"lumen.example/lumen.git/internal/server/planchange"
 )
 
 // planChangeTimeout exceeds the leader's longest wait for the machines to fetch a plan.

@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"lumen/internal/scheduler"
+	"lumen.example/lumen.git/internal/scheduler"
 )
 
 func addPolicyFlag(command *cobra.Command, policy *scheduler.Policy) {

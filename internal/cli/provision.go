@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lumen/client"
-	"lumen/internal/datadir"
-	"lumen/internal/repair"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/cluster/datadir"
+	"lumen.example/lumen.git/internal/cluster/repair"
 )
 
 func init() { registerCommand(newProvisionCommand) }

@@ -6,9 +6,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"lumen/internal/manifest"
-	"lumen/internal/report"
-	"lumen/internal/scenario"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/rehearsal/report"
+	"lumen.example/lumen.git/internal/rehearsal/scenario"
 )
 
 // recordFiles holds the files of --trace, --history and --report. A writer is nil if its flag is not set.

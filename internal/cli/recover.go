@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lumen/client"
-	"lumen/internal/repair"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/cluster/repair"
 )
 
 func init() { registerCommand(newRecoverCommand) }

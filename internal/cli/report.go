@@ -7,11 +7,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lumen/client"
-	"lumen/internal/manifest"
-	"lumen/internal/recording"
-	"lumen/internal/report"
-	"lumen/internal/scenario"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/rehearsal/report"
+	"lumen.example/lumen.git/internal/rehearsal/scenario"
+	"lumen.example/lumen.git/internal/server/recording"
 )
 
 func init() { registerCommand(newReportCommand) }

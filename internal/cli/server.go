@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lumen/internal/coordinator"
-	"lumen/internal/drill"
-	"lumen/internal/server"
+	"lumen.example/lumen.git/internal/rehearsal/drill"
+	"lumen.example/lumen.git/internal/server"
+	"lumen.example/lumen.git/internal/server/coordinator"
 )
 
 // minMachineTimeout leaves room for one late agent heartbeat.

@@ -7,14 +7,14 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lumen/internal/analysis"
-	"lumen/internal/hugepage"
-	"lumen/internal/manifest"
-	"lumen/internal/planning"
-	"lumen/internal/rehearsal"
-	"lumen/internal/scenario"
-	"lumen/internal/scheduler"
-	"lumen/internal/simulation"
+	"lumen.example/lumen.git/internal/base/hugepage"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan/analysis"
+	"lumen.example/lumen.git/internal/rehearsal"
+	"lumen.example/lumen.git/internal/rehearsal/planning"
+	"lumen.example/lumen.git/internal/rehearsal/scenario"
+	"lumen.example/lumen.git/internal/rehearsal/simulation"
+	"lumen.example/lumen.git/internal/scheduler"
 )
 
 func init() { registerCommand(newSimulateCommand) }

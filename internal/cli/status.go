@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"lumen/client"
-	"lumen/internal/inspect"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/server/inspect"
 )
 
 func init() { registerCommand(newStatusCommand) }

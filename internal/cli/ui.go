@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lumen/client"
-	"lumen/internal/dashboard"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/server/dashboard"
 )
 
 func init() { registerCommand(newUICommand) }

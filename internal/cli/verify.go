@@ -5,12 +5,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lumen/internal/clock"
-	"lumen/internal/manifest"
-	"lumen/internal/measure"
-	"lumen/internal/scenario"
-	"lumen/internal/verify"
-	"lumen/internal/verify/topology"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/rehearsal/measure"
+	"lumen.example/lumen.git/internal/rehearsal/scenario"
+	"lumen.example/lumen.git/internal/rehearsal/verify"
+	"lumen.example/lumen.git/internal/rehearsal/verify/topology"
 )
 
 // Within these limits, the longest duration of an input converts to clock time without overflow.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lumen/internal/version"
+	"lumen.example/lumen.git/internal/base/version"
 )
 
 func init() { registerCommand(newVersionCommand) }

@@ -8,7 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 // MaxMembers allows seven ledger nodes, and two more while some are being replaced.

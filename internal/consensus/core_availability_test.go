@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"lumen/internal/consensus/storage"
+	"lumen.example/lumen.git/internal/consensus/storage"
 )
 
 func startSimulation(t testing.TB, seed uint64, nodeCount, witnessCount, spareCount int) *simulation {

@@ -3,7 +3,7 @@ package consensus
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 // delivery is the application's cursor. Events are derived from the log when they are taken, so a

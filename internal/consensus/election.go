@@ -5,7 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 // election replaces the library's election timer, which cannot be seeded.

@@ -2,8 +2,8 @@
 package consensus
 
 import (
-	"lumen/internal/clock"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 // Event is an output of a node to its application, which handles events in order. It is a

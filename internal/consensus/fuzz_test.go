@@ -14,8 +14,8 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 
-	"lumen/internal/consensus/storage"
-	"lumen/internal/lumenpb"
+	"lumen.example/lumen.git/internal/consensus/storage"
+	"lumen.example/lumen.git/internal/lumenpb"
 )
 
 func FuzzMessage(f *testing.F) {

@@ -3,8 +3,8 @@ package consensus
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
-	"lumen/internal/clock"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 const (

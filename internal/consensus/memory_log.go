@@ -8,8 +8,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"lumen/internal/consensus/storage"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/consensus/storage"
 )
 
 // memoryLog mirrors the written log, which compaction keeps small, so that no read waits for the disk.

@@ -14,10 +14,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
-	"lumen/internal/clock"
-	"lumen/internal/consensus/storage"
-	"lumen/internal/pki"
-	"lumen/internal/transport"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/consensus/storage"
+	"lumen.example/lumen.git/internal/network/pki"
+	"lumen.example/lumen.git/internal/network/transport"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"lumen/internal/region"
-	"lumen/internal/testsupport"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 // testTimeout is generous because tests must pass on a heavily loaded machine.

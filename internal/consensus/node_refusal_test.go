@@ -13,9 +13,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"lumen/internal/lumenpb"
-	"lumen/internal/pki"
-	"lumen/internal/transport"
+	"lumen.example/lumen.git/internal/lumenpb"
+	"lumen.example/lumen.git/internal/network/pki"
+	"lumen.example/lumen.git/internal/network/transport"
 )
 
 func TestFullDiskStopsNodeWithoutAcknowledging(t *testing.T) {

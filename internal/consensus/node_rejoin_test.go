@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"lumen/internal/region"
-	"lumen/internal/testsupport"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 func (c *socketCluster) waitForReason(id region.NodeID, expected string) {

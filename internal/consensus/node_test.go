@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"testing"
 
-	"lumen/internal/testsupport"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 func TestClusterKeepsRecordsThroughFailoverAndRestart(t *testing.T) {

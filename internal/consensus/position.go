@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 // Position names one log entry.

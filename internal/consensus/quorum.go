@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"lumen/internal/clock"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 // tally holds the highest values that were acknowledged by every voter, by a majority of voters, and

@@ -6,8 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"lumen/internal/clock"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 // maxPendingReads bounds each queue of reads. The application asks for about ten a second.

@@ -8,10 +8,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"lumen/internal/clock"
-	"lumen/internal/lumenpb"
-	"lumen/internal/pki"
-	"lumen/internal/transport"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/lumenpb"
+	"lumen.example/lumen.git/internal/network/pki"
+	"lumen.example/lumen.git/internal/network/transport"
 )
 
 // serveLedgerNodes runs a gRPC service that only ledger nodes may call, until ctx ends.

@@ -1,9 +1,9 @@
 package consensus
 
 import (
-	"lumen/internal/column"
-	"lumen/internal/consensus/storage"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/column"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/consensus/storage"
 )
 
 // StoredLog is what can be read of one store of a lost cluster.

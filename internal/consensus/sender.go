@@ -8,11 +8,11 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc"
 
-	"lumen/internal/clock"
-	"lumen/internal/lumenpb"
-	"lumen/internal/pki"
-	"lumen/internal/region"
-	"lumen/internal/transport"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/lumenpb"
+	"lumen.example/lumen.git/internal/network/pki"
+	"lumen.example/lumen.git/internal/network/transport"
 )
 
 const (

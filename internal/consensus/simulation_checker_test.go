@@ -6,8 +6,8 @@ import (
 	"hash/crc64"
 	"time"
 
-	"lumen/internal/clock"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 // checker sees only events. Each application's state is a digest of all the entries up to its index,

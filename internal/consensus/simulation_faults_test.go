@@ -8,7 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 // faultPlan selects a cluster and the faults that it suffers besides crashes and network faults.

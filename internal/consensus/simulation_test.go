@@ -9,9 +9,9 @@ import (
 	"syscall"
 	"time"
 
-	"lumen/internal/clock"
-	"lumen/internal/consensus/storage"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/consensus/storage"
 )
 
 // simulation runs Cores and witnesses on a virtual clock, network and disks, from one seed.

@@ -6,9 +6,9 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"lumen/internal/clock"
-	"lumen/internal/consensus/storage"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/consensus/storage"
 )
 
 // A snapshot counts as lost after snapshotBaseTimeout plus snapshotTimeoutPerByte (10 MB/s).

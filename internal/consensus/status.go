@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"lumen/internal/clock"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 // Status is one node's view of the cluster.

@@ -3,7 +3,7 @@ package consensus
 import (
 	"io"
 
-	"lumen/internal/lumenpb"
+	"lumen.example/lumen.git/internal/lumenpb"
 )
 
 // The RoundTrip methods let a simulated network deliver only what the wire format carries.

@@ -3,8 +3,8 @@ package consensus
 import (
 	"net/netip"
 
-	"lumen/internal/clock"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 // InitialIncarnation is the incarnation that InitializeWitness writes.

@@ -3,8 +3,8 @@ package consensus
 import (
 	"time"
 
-	"lumen/internal/clock"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 // witnessDelay is how long a leader waits for the last voter before it also asks the witnesses. It

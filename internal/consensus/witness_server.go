@@ -13,8 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"lumen/internal/consensus/storage"
-	"lumen/internal/lumenpb"
+	"lumen.example/lumen.git/internal/consensus/storage"
+	"lumen.example/lumen.git/internal/lumenpb"
 )
 
 const witnessStateName = "state"

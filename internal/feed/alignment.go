@@ -3,7 +3,7 @@ package feed
 import (
 	"time"
 
-	"lumen/internal/clock"
+	"lumen.example/lumen.git/internal/base/clock"
 )
 
 // burstInterval separates the instants at which a relay asks heartbeats to arrive. Waking an idle process costs

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"lumen/internal/clock"
+	"lumen.example/lumen.git/internal/base/clock"
 )
 
 func TestHeartbeatsOfUnrelatedClocksArriveInBursts(t *testing.T) {

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"lumen/internal/clock"
-	"lumen/internal/plan"
-	"lumen/internal/protocol"
-	"lumen/internal/readyset"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/feed/protocol"
+	"lumen.example/lumen.git/internal/ledger/readyset"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 func TestReportsBackOffUntilARequestIsEchoed(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"lumen/internal/clock"
-	"lumen/internal/protocol"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/feed/protocol"
 )
 
 // measureDelay sets the subscriber's delay for a request that has just arrived.

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"lumen/internal/clock"
-	"lumen/internal/readyset"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/ledger/readyset"
 )
 
 func TestBacklogNeedsOverdueDeltasAtAQuarterOfTheRelays(t *testing.T) {

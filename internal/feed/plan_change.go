@@ -3,10 +3,10 @@ package feed
 import (
 	"slices"
 
-	"lumen/internal/ledger"
-	"lumen/internal/plan"
-	"lumen/internal/protocol"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/feed/protocol"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // SetPlan makes the publisher serve the relay groups of another plan.

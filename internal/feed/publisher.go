@@ -9,11 +9,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lumen/internal/clock"
-	"lumen/internal/plan"
-	"lumen/internal/protocol"
-	"lumen/internal/readyset"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/feed/protocol"
+	"lumen.example/lumen.git/internal/ledger/readyset"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 const (

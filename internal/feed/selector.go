@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"lumen/internal/clock"
+	"lumen.example/lumen.git/internal/base/clock"
 )
 
 const (

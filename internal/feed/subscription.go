@@ -5,10 +5,10 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"lumen/internal/clock"
-	"lumen/internal/protocol"
-	"lumen/internal/readyset"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/feed/protocol"
+	"lumen.example/lumen.git/internal/ledger/readyset"
 )
 
 // SubscriptionConfig describes one subscriber. Nonce also seeds its random delays.

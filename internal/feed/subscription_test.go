@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"lumen/internal/clock"
-	"lumen/internal/protocol"
-	"lumen/internal/readyset"
-	"lumen/internal/testsupport/regiontest"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/feed/protocol"
+	"lumen.example/lumen.git/internal/ledger/readyset"
+	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
 
 const (

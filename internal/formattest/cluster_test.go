@@ -20,18 +20,18 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lumen/client"
-	"lumen/internal/agent"
-	"lumen/internal/clock"
-	"lumen/internal/coordinator"
-	"lumen/internal/datadir"
-	"lumen/internal/manifest"
-	"lumen/internal/pki"
-	"lumen/internal/plan"
-	"lumen/internal/server"
-	"lumen/internal/supervisor"
-	"lumen/internal/testsupport"
-	"lumen/internal/transport"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/agent"
+	"lumen.example/lumen.git/internal/agent/supervisor"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/cluster/datadir"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/network/pki"
+	"lumen.example/lumen.git/internal/network/transport"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/server"
+	"lumen.example/lumen.git/internal/server/coordinator"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 const (

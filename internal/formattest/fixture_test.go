@@ -10,13 +10,13 @@ import (
 	"testing"
 	"time"
 
-	"lumen/client"
-	"lumen/internal/column"
-	"lumen/internal/consensus"
-	"lumen/internal/datadir"
-	"lumen/internal/input/inputtest"
-	"lumen/internal/recording"
-	"lumen/internal/report"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/column"
+	"lumen.example/lumen.git/internal/cluster/datadir"
+	"lumen.example/lumen.git/internal/consensus"
+	"lumen.example/lumen.git/internal/manifest/input/inputtest"
+	"lumen.example/lumen.git/internal/rehearsal/report"
+	"lumen.example/lumen.git/internal/server/recording"
 )
 
 const (

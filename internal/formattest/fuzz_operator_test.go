@@ -16,15 +16,15 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"lumen/client"
-	"lumen/internal/clock"
-	"lumen/internal/datadir"
-	"lumen/internal/input"
-	"lumen/internal/input/inputtest"
-	"lumen/internal/pki"
-	"lumen/internal/plan"
-	"lumen/internal/repair"
-	"lumen/internal/target"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/cluster/datadir"
+	"lumen.example/lumen.git/internal/cluster/repair"
+	"lumen.example/lumen.git/internal/manifest/input"
+	"lumen.example/lumen.git/internal/manifest/input/inputtest"
+	"lumen.example/lumen.git/internal/network/pki"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/plan/target"
 )
 
 func FuzzTarget(f *testing.F) {

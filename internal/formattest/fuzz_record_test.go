@@ -14,17 +14,17 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"lumen/internal/clock"
-	"lumen/internal/drill"
-	"lumen/internal/history"
-	"lumen/internal/history/historytest"
-	"lumen/internal/input/inputtest"
-	"lumen/internal/manifest"
-	"lumen/internal/recording"
-	"lumen/internal/region"
-	"lumen/internal/report"
-	"lumen/internal/verify"
-	"lumen/internal/verify/topology"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/history/historytest"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/manifest/input/inputtest"
+	"lumen.example/lumen.git/internal/rehearsal/drill"
+	"lumen.example/lumen.git/internal/rehearsal/report"
+	"lumen.example/lumen.git/internal/rehearsal/verify"
+	"lumen.example/lumen.git/internal/rehearsal/verify/topology"
+	"lumen.example/lumen.git/internal/server/recording"
 )
 
 // checkReport requires that a report, if there is one, can be shown in both forms.

@@ -10,11 +10,11 @@ import (
 	"testing"
 	"time"
 
-	"lumen/client"
-	"lumen/internal/datadir"
-	"lumen/internal/input/inputtest"
-	"lumen/internal/plan"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/cluster/datadir"
+	"lumen.example/lumen.git/internal/manifest/input/inputtest"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 var generatedDirectory = flag.String("generate", "", "write a new fixture to this `directory`, such as testdata/cluster-2")

@@ -20,11 +20,11 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"lumen/internal/consensus/storage"
-	"lumen/internal/datadir"
-	"lumen/internal/input/inputtest"
-	"lumen/internal/lumenpb"
-	"lumen/internal/testsupport"
+	"lumen.example/lumen.git/internal/cluster/datadir"
+	"lumen.example/lumen.git/internal/consensus/storage"
+	"lumen.example/lumen.git/internal/lumenpb"
+	"lumen.example/lumen.git/internal/manifest/input/inputtest"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 const laterVersion = 99

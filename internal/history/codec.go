@@ -7,8 +7,8 @@ import (
 	"io"
 	"time"
 
-	"lumen/internal/clock"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 // MaxEventBytes limits one encoded event. It holds a lookup that lists 4 million instances.

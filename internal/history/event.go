@@ -4,8 +4,8 @@ package history
 import (
 	"time"
 
-	"lumen/internal/clock"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 // Kind says what an Event records, and so which of its fields are set.

@@ -10,7 +10,7 @@ import (
 	"io"
 	"math"
 
-	"lumen/internal/clock"
+	"lumen.example/lumen.git/internal/base/clock"
 )
 
 // Magic is the first bytes of a history file.

@@ -3,10 +3,10 @@ package history
 import (
 	"time"
 
-	"lumen/internal/clock"
-	"lumen/internal/input"
-	"lumen/internal/manifest"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/manifest/input"
 )
 
 var traceKinds = []Kind{ProcessStart, ProcessReady, ProcessWarm, ProcessExit}

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"lumen/internal/clock"
-	"lumen/internal/manifest"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/manifest"
 )
 
 var (

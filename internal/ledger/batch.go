@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"lumen/internal/plan"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // TermStart marks the first batch of a leader.

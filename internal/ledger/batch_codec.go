@@ -7,11 +7,11 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"lumen/internal/column"
-	"lumen/internal/diskformat"
-	"lumen/internal/lumenpb"
-	"lumen/internal/plan"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/column"
+	"lumen.example/lumen.git/internal/base/diskformat"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/lumenpb"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // batchFormatVersion is the version of the entries that this build writes.

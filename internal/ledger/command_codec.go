@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 
-	"lumen/internal/column"
-	"lumen/internal/lumenpb"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/column"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/lumenpb"
 )
 
 // maxBootIDLength bounds what an agent can store in the ledger. The kernel's IDs have 36 bytes.

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"lumen/internal/plan"
-	"lumen/internal/region"
-	"lumen/internal/target"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/plan/target"
 )
 
 // Action is the type of a Control.

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"lumen/internal/lumenpb"
-	"lumen/internal/plan"
-	"lumen/internal/region"
-	"lumen/internal/target"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/lumenpb"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/plan/target"
 )
 
 func encodeAttribution(a Attribution) *lumenpb.Attribution {

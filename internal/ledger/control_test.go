@@ -8,9 +8,9 @@ import (
 
 	"pgregory.net/rapid"
 
-	"lumen/internal/region"
-	"lumen/internal/target"
-	"lumen/internal/testsupport/regiontest"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/plan/target"
+	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
 
 const serviceChain = regiontest.TwoMachines + `

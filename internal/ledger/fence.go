@@ -3,8 +3,8 @@ package ledger
 import (
 	"fmt"
 
-	"lumen/internal/region"
-	"lumen/internal/target"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/plan/target"
 )
 
 // FalseFenceAlarm is the Event.Action for a fenced machine that returned with running instances.

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"sort"
 
-	"lumen/internal/manifest"
-	"lumen/internal/plan"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // formerCharge holds the watts of a service, or the domain of a machine, for its grants below

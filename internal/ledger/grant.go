@@ -1,9 +1,9 @@
 package ledger
 
 import (
-	"lumen/internal/manifest"
-	"lumen/internal/plan"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // Wave proposes grants in one generation. The members of a start_together group are adjacent.

@@ -3,8 +3,8 @@ package ledger
 import (
 	"testing"
 
-	"lumen/internal/region"
-	"lumen/internal/testsupport/regiontest"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
 
 const databaseAndApp = regiontest.TwoMachines + `

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 
-	"lumen/internal/region"
-	"lumen/internal/target"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/plan/target"
 )
 
 // Owner says who may start instances on a machine in its present boot.

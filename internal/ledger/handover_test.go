@@ -3,7 +3,7 @@ package ledger
 import (
 	"testing"
 
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 func (l testLedger) expectOwner(machine region.MachineID, expected Owner) {

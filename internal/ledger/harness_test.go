@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"lumen/internal/region"
-	"lumen/internal/testsupport/regiontest"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
 
 const m1, m2 region.MachineID = 0, 1

@@ -4,9 +4,9 @@ import (
 	"iter"
 	"slices"
 
-	"lumen/internal/plan"
-	"lumen/internal/region"
-	"lumen/internal/target"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/plan/target"
 )
 
 // Hold is what operators have ordered for one instance. It ends with the machine's boot (P6).

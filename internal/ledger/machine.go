@@ -1,8 +1,8 @@
 package ledger
 
 import (
-	"lumen/internal/column"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/column"
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 // MachineStatus says how far a machine's records are trusted.

@@ -3,8 +3,8 @@ package ledger
 import (
 	"testing"
 
-	"lumen/internal/region"
-	"lumen/internal/testsupport/regiontest"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
 
 // P1, P5: the records that a running region left behind count for nothing after a cold start.

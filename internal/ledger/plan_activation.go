@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"lumen/internal/plan"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // PlanActivation makes the staged plan the active one. It is a compare-and-swap: Revision must directly

@@ -3,9 +3,9 @@ package ledger
 import (
 	"slices"
 
-	"lumen/internal/column"
-	"lumen/internal/plan"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/column"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // carryRecords returns the records as they are under next, a successor of the active plan.

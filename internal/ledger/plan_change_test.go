@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"lumen/internal/plan"
-	"lumen/internal/region"
-	"lumen/internal/testsupport/regiontest"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
 
 // restart replaces the state by its snapshot, as a node would that has only the plan of lumen init.

@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"lumen/internal/plan"
-	"lumen/internal/region"
-	"lumen/internal/testsupport/regiontest"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
 
 // formatMachines returns a manifest with one instance of db on each of machineCount machines.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"sync"
 
-	"lumen/internal/plan"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 const (

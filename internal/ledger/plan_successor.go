@@ -3,7 +3,7 @@ package ledger
 import (
 	"slices"
 
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 // Successor is the state under the staged plan, derived ahead of the activation from an earlier copy. The activation

@@ -8,7 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"lumen/internal/target"
+	"lumen.example/lumen.git/internal/plan/target"
 )
 
 // P2, P3: the leader, which activates with a Successor, stays equal to the followers, whatever follows the copy.

@@ -4,8 +4,8 @@ import (
 	"iter"
 	"slices"
 
-	"lumen/internal/column"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/column"
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 // instancesPerPrefetch keeps what is prefetched within a core's own cache.

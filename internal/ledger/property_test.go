@@ -7,7 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 const mixedRegion = `

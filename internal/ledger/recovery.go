@@ -3,9 +3,9 @@ package ledger
 import (
 	"slices"
 
-	"lumen/internal/plan"
-	"lumen/internal/region"
-	"lumen/internal/target"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/plan/target"
 )
 
 // NewRecoverySnapshot returns the first state of a ledger that replaces a lost one. It has no grant

@@ -3,10 +3,10 @@ package ledger
 import (
 	"testing"
 
-	"lumen/internal/readyset"
-	"lumen/internal/region"
-	"lumen/internal/target"
-	"lumen/internal/testsupport/regiontest"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger/readyset"
+	"lumen.example/lumen.git/internal/plan/target"
+	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
 
 // P2

@@ -1,8 +1,8 @@
 package ledger
 
 import (
-	"lumen/internal/manifest"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
 )
 
 // Registration binds one agent process to the index of the entry that carries it. It is a

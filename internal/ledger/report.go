@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 // Report holds the state of each instance that changed on a machine since the last sequence

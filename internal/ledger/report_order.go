@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 func TestReorderingKeepsEveryItemAndTheOrderWithinAnInstance(t *testing.T) {

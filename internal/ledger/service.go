@@ -1,6 +1,6 @@
 package ledger
 
-import "lumen/internal/region"
+import "lumen.example/lumen.git/internal/base/region"
 
 // failureThreshold is the number of failed attempts in a row that count against a service.
 const failureThreshold = 3

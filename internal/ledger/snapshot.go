@@ -3,10 +3,10 @@ package ledger
 import (
 	"slices"
 
-	"lumen/internal/column"
-	"lumen/internal/lumenpb"
-	"lumen/internal/plan"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/column"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/lumenpb"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // snapshotFormatVersion is the version of the snapshots that this build writes.

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"lumen/internal/column"
-	"lumen/internal/lumenpb"
-	"lumen/internal/plan"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/column"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/lumenpb"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // StartDuration is the mean time from grant to ready record in a service's last cold start. It affects

@@ -4,10 +4,10 @@
 package ledger
 
 import (
-	"lumen/internal/pki"
-	"lumen/internal/plan"
-	"lumen/internal/readyset"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger/readyset"
+	"lumen.example/lumen.git/internal/network/pki"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // State is the ledger after some entry. It is not safe for concurrent use.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"lumen/internal/lumenpb"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/lumenpb"
 )
 
 // Moment is an entry and its ledger time.

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"lumen/internal/manifest"
-	"lumen/internal/plan"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 func TestRecoveryStartMovesOnlyAfterAnOutageWithAReboot(t *testing.T) {

@@ -3,10 +3,10 @@ package ledger
 import (
 	"cmp"
 
-	"lumen/internal/column"
-	"lumen/internal/lumenpb"
-	"lumen/internal/pki"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/column"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/lumenpb"
+	"lumen.example/lumen.git/internal/network/pki"
 )
 
 // TrustChange records the issue or revocation of certificates, or a change of the CAs.

@@ -5,8 +5,8 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
-	"lumen/internal/pki"
-	"lumen/internal/testsupport/regiontest"
+	"lumen.example/lumen.git/internal/network/pki"
+	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
 
 func TestTrustOnlyNarrowsAndSurvivesSnapshot(t *testing.T) {

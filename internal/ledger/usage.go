@@ -3,8 +3,8 @@ package ledger
 import (
 	"slices"
 
-	"lumen/internal/plan"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // usage is what open grants hold of the budgets and start limits.

@@ -1,8 +1,8 @@
 package ledger
 
 import (
-	"lumen/internal/plan"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // WaiverCause says why a soft edge does not gate its dependent.

@@ -456,7 +456,7 @@ const file_lumen_v1_consensus_proto_rawDesc = "" +
 	"\vRaftService\x129\n" +
 	"\aDeliver\x12\x13.lumen.v1.RaftFrame\x1a\x17.lumen.v1.RaftStreamEnd(\x012L\n" +
 	"\x0eWitnessService\x12:\n" +
-	"\x06Attest\x12\x18.lumen.v1.WitnessRequest\x1a\x16.lumen.v1.WitnessReplyB\x18Z\x16lumen/internal/lumenpbb\x06proto3"
+	"\x06Attest\x12\x18.lumen.v1.WitnessRequest\x1a\x16.lumen.v1.WitnessReplyB*Z(lumen.example/lumen.git/internal/lumenpbb\x06proto3"
 
 var (
 	file_lumen_v1_consensus_proto_rawDescOnce sync.Once

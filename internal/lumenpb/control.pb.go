@@ -322,7 +322,7 @@ const file_lumen_v1_control_proto_rawDesc = "" +
 	"\x06detail\x18\x04 \x01(\tR\x06detail\x127\n" +
 	"\vattribution\x18\x05 \x01(\v2\x15.lumen.v1.AttributionR\vattribution\x12\x1f\n" +
 	"\vledger_time\x18\x06 \x01(\x03R\n" +
-	"ledgerTimeB\x18Z\x16lumen/internal/lumenpbb\x06proto3"
+	"ledgerTimeB*Z(lumen.example/lumen.git/internal/lumenpbb\x06proto3"
 
 var (
 	file_lumen_v1_control_proto_rawDescOnce sync.Once

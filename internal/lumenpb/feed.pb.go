@@ -959,7 +959,7 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\tFileChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data2?\n" +
 	"\x05Files\x126\n" +
-	"\x05Fetch\x12\x16.lumen.v1.FetchRequest\x1a\x13.lumen.v1.FileChunk0\x01B\x18Z\x16lumen/internal/lumenpbb\x06proto3"
+	"\x05Fetch\x12\x16.lumen.v1.FetchRequest\x1a\x13.lumen.v1.FileChunk0\x01B*Z(lumen.example/lumen.git/internal/lumenpbb\x06proto3"
 
 var (
 	file_lumen_v1_feed_proto_rawDescOnce sync.Once

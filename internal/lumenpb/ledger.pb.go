@@ -1019,7 +1019,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x05owner\x18\n" +
 	" \x01(\rR\x05owner\x12\x1c\n" +
 	"\n" +
-	"is_at_gate\x18\v \x01(\bR\bisAtGateB\x18Z\x16lumen/internal/lumenpbb\x06proto3"
+	"is_at_gate\x18\v \x01(\bR\bisAtGateB*Z(lumen.example/lumen.git/internal/lumenpbb\x06proto3"
 
 var (
 	file_lumen_v1_ledger_proto_rawDescOnce sync.Once

@@ -834,7 +834,7 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"fromDeltas\x12\x0e\n" +
 	"\x02to\x18\x02 \x03(\rR\x02to\x12\x12\n" +
 	"\x04soft\x18\x03 \x03(\bR\x04soft\x12#\n" +
-	"\rmachine_scope\x18\x04 \x03(\bR\fmachineScopeB\x18Z\x16lumen/internal/lumenpbb\x06proto3"
+	"\rmachine_scope\x18\x04 \x03(\bR\fmachineScopeB*Z(lumen.example/lumen.git/internal/lumenpbb\x06proto3"
 
 var (
 	file_lumen_v1_plan_proto_rawDescOnce sync.Once

@@ -464,7 +464,7 @@ const file_lumen_v1_plan_change_proto_rawDesc = "" +
 	"\x0eend_generation\x18\x02 \x01(\rR\rendGeneration\x12)\n" +
 	"\x10start_milliwatts\x18\x03 \x01(\x03R\x0fstartMilliwatts\x12%\n" +
 	"\x0erun_milliwatts\x18\x04 \x01(\x03R\rrunMilliwatts\x12\x16\n" +
-	"\x06domain\x18\x05 \x01(\rR\x06domainB\x18Z\x16lumen/internal/lumenpbb\x06proto3"
+	"\x06domain\x18\x05 \x01(\rR\x06domainB*Z(lumen.example/lumen.git/internal/lumenpbb\x06proto3"
 
 var (
 	file_lumen_v1_plan_change_proto_rawDescOnce sync.Once

@@ -383,7 +383,7 @@ const file_lumen_v1_recording_proto_rawDesc = "" +
 	"\x06target\x18\x04 \x01(\tR\x06target\x12\x14\n" +
 	"\x05actor\x18\x05 \x01(\tR\x05actor\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12\x16\n" +
-	"\x06effect\x18\a \x01(\tR\x06effectB\x18Z\x16lumen/internal/lumenpbb\x06proto3"
+	"\x06effect\x18\a \x01(\tR\x06effectB*Z(lumen.example/lumen.git/internal/lumenpbb\x06proto3"
 
 var (
 	file_lumen_v1_recording_proto_rawDescOnce sync.Once

@@ -218,7 +218,7 @@ const file_lumen_v1_trust_proto_rawDesc = "" +
 	"\rissued_before\x18\x04 \x01(\x04R\fissuedBefore\"c\n" +
 	"\vTrustChange\x12+\n" +
 	"\x05event\x18\x01 \x01(\v2\x15.lumen.v1.LedgerEventR\x05event\x12'\n" +
-	"\x06change\x18\x02 \x01(\v2\x0f.lumen.v1.TrustR\x06changeB\x18Z\x16lumen/internal/lumenpbb\x06proto3"
+	"\x06change\x18\x02 \x01(\v2\x0f.lumen.v1.TrustR\x06changeB*Z(lumen.example/lumen.git/internal/lumenpbb\x06proto3"
 
 var (
 	file_lumen_v1_trust_proto_rawDescOnce sync.Once

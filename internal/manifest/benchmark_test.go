@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"lumen/internal/input/inputtest"
+	"lumen.example/lumen.git/internal/manifest/input/inputtest"
 )
 
 // writeFullRegion writes 40,000 machines, 18,000 services, 150,000 edges and 2.1M instances, and

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"lumen/internal/input"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest/input"
 )
 
 func (l *loader) readDomains(list input.Value) {

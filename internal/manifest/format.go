@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"lumen/internal/input"
+	"lumen.example/lumen.git/internal/manifest/input"
 )
 
 // fieldList holds the "key: value" entries of a YAML mapping, without those that have their default.

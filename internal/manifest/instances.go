@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"math"
 
-	"lumen/internal/input"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest/input"
 )
 
 var instanceColumns = input.Columns{Required: []string{"service", "machine"}, Optional: []string{"port"}}

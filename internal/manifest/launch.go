@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"lumen/internal/input"
+	"lumen.example/lumen.git/internal/manifest/input"
 )
 
 var (

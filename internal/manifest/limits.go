@@ -1,7 +1,7 @@
 package manifest
 
 import (
-	"lumen/internal/input"
+	"lumen.example/lumen.git/internal/manifest/input"
 )
 
 // Size limits. Each is more than five times what the target region needs.

@@ -3,7 +3,7 @@ package manifest
 import (
 	"cmp"
 
-	"lumen/internal/input"
+	"lumen.example/lumen.git/internal/manifest/input"
 )
 
 // DefaultRegion is the name of a region that declares none.

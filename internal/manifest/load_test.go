@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"lumen/internal/input"
-	"lumen/internal/input/inputtest"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest/input"
+	"lumen.example/lumen.git/internal/manifest/input/inputtest"
 )
 
 const minimalDocument = `version: 1

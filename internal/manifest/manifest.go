@@ -5,8 +5,8 @@ import (
 	"net/netip"
 	"time"
 
-	"lumen/internal/input"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest/input"
 )
 
 // OrchestratorName is the reserved service name of Lumen itself.

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"net/netip"
 
-	"lumen/internal/input"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest/input"
 )
 
 // Placeholders make an import valid without a base file. With the default watts, the budget limits nothing.

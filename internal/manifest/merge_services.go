@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"lumen/internal/input"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest/input"
 )
 
 // mergedService is an imported service, an entry of the base file, or both.

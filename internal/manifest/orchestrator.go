@@ -4,7 +4,7 @@ import (
 	"net/netip"
 	"slices"
 
-	"lumen/internal/input"
+	"lumen.example/lumen.git/internal/manifest/input"
 )
 
 var validNodeCounts = []int{1, 3, 5, 7}

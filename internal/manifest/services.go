@@ -3,8 +3,8 @@ package manifest
 import (
 	"strings"
 
-	"lumen/internal/input"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest/input"
 )
 
 var serviceKeys = []string{

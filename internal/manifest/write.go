@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"strconv"
 
-	"lumen/internal/input"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest/input"
 )
 
 const (

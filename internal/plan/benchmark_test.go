@@ -3,9 +3,9 @@ package plan_test
 import (
 	"testing"
 
-	"lumen/internal/input/inputtest"
-	"lumen/internal/plan"
-	"lumen/internal/workload"
+	"lumen.example/lumen.git/internal/manifest/input/inputtest"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/rehearsal/workload"
 )
 
 func BenchmarkFullRegion(b *testing.B) {

@@ -5,8 +5,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"lumen/internal/diskformat"
-	"lumen/internal/lumenpb"
+	"lumen.example/lumen.git/internal/base/diskformat"
+	"lumen.example/lumen.git/internal/lumenpb"
 )
 
 const bundleFormatVersion = 1

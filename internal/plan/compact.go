@@ -3,9 +3,9 @@ package plan
 import (
 	"sort"
 
-	"lumen/internal/column"
-	"lumen/internal/manifest"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/column"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
 )
 
 // compactInstances holds the instances in 2 to 4 bytes each, where the exported tables take 24. Positions

@@ -3,8 +3,8 @@ package plan
 import (
 	"fmt"
 
-	"lumen/internal/manifest"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
 )
 
 // Compile builds the plan of a valid manifest. Instance IDs are assigned by service, then by index.

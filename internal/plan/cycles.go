@@ -1,8 +1,8 @@
 package plan
 
 import (
-	"lumen/internal/digraph"
-	"lumen/internal/manifest"
+	"lumen.example/lumen.git/internal/base/digraph"
+	"lumen.example/lumen.git/internal/manifest"
 )
 
 // assignAdmissions marks the refused and the blocked services.

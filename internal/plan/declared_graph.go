@@ -5,9 +5,9 @@ import (
 	"slices"
 	"strings"
 
-	"lumen/internal/digraph"
-	"lumen/internal/manifest"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/digraph"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
 )
 
 // OrchestratorVertex is the orchestrator's vertex in a DeclaredGraph.

@@ -13,11 +13,11 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"lumen/internal/column"
-	"lumen/internal/diskformat"
-	"lumen/internal/lumenpb"
-	"lumen/internal/manifest"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/column"
+	"lumen.example/lumen.git/internal/base/diskformat"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/lumenpb"
+	"lumen.example/lumen.git/internal/manifest"
 )
 
 // maxBodyBytes bounds the decompressed message. An instance takes 2 to 7 bytes of it.

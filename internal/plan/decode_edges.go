@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"slices"
 
-	"lumen/internal/lumenpb"
-	"lumen/internal/manifest"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/lumenpb"
+	"lumen.example/lumen.git/internal/manifest"
 )
 
 func (p *Plan) decodeEdgeLists(message *lumenpb.EncodedPlan) (err error) {

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"strings"
 
-	"lumen/internal/digraph"
-	"lumen/internal/manifest"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/digraph"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
 )
 
 // deriveFields computes the fields that the encoding omits. Every ID must be in range. It returns

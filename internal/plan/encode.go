@@ -8,8 +8,8 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/proto"
 
-	"lumen/internal/lumenpb"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/lumenpb"
 )
 
 // An encoded plan is formatMagic, one byte of formatVersion, and a checksummed zstd frame that

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"lumen/internal/manifest"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
 )
 
 // preference orders the instances that share a service, machine and port, for a manifest that

@@ -3,7 +3,7 @@ package plan
 import (
 	"slices"
 
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 // Move says that the instance Destination stands in for Origin, which the manifest declares and the

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"sort"
 
-	"lumen/internal/lumenpb"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/lumenpb"
 )
 
 // permutation maps runs of consecutive values to others. It is sorted by from; nil is the identity.

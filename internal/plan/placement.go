@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sort"
 
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 // ListLocalInstances returns the instances of service on machine. The result aliases the plan.

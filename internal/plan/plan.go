@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"strings"
 
-	"lumen/internal/manifest"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
 )
 
 // Plan is a compiled manifest without its manifest.Launch fields. Slices are indexed by their ID

@@ -1,8 +1,8 @@
 package plan
 
 import (
-	"lumen/internal/manifest"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
 )
 
 // GetSteadyWatts returns what an instance draws once it is ready and warm.

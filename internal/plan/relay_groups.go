@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 const (

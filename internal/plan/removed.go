@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 // ListHostedInstances returns Machine.Instances followed by the machine's removed instances, which may

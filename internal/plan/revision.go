@@ -3,7 +3,7 @@ package plan
 import (
 	"fmt"
 
-	"lumen/internal/lumenpb"
+	"lumen.example/lumen.git/internal/lumenpb"
 )
 
 // Version numbers the plans of a cluster. That of lumen init is 1.

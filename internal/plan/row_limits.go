@@ -3,7 +3,7 @@ package plan
 import (
 	"fmt"
 
-	"lumen/internal/manifest"
+	"lumen.example/lumen.git/internal/manifest"
 )
 
 // RowLimitAdvice says how to drop the removed rows.

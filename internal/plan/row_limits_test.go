@@ -7,11 +7,11 @@ import (
 	"strings"
 	"testing"
 
-	"lumen/internal/manifest"
-	"lumen/internal/plan"
-	"lumen/internal/region"
-	"lumen/internal/testsupport/regiontest"
-	"lumen/internal/workload"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/rehearsal/workload"
+	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
 
 func declarePlan(active, declared *plan.Plan) (*plan.Plan, error) {

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"lumen/internal/manifest"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
 )
 
 // Successor builds the plan that follows an active one. IDs are append-only: what the next plan does

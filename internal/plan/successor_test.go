@@ -9,10 +9,10 @@ import (
 	"github.com/google/go-cmp/cmp/cmpopts"
 	"pgregory.net/rapid"
 
-	"lumen/internal/manifest"
-	"lumen/internal/plan"
-	"lumen/internal/plan/plantest"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/plan/plantest"
 )
 
 // drawPlan shuffles the names and uses few ports, so that two draws share rows under different IDs.

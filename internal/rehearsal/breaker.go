@@ -3,9 +3,9 @@ package rehearsal
 import (
 	"slices"
 
-	"lumen/internal/history"
-	"lumen/internal/region"
-	"lumen/internal/verify/topology"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/rehearsal/verify/topology"
 )
 
 // processCounts counts an instance's processes by draw. A wrong run may have several.

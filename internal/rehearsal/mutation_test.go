@@ -14,15 +14,15 @@ import (
 	"testing"
 	"time"
 
-	"lumen/internal/clock"
-	"lumen/internal/history"
-	"lumen/internal/manifest"
-	"lumen/internal/measure"
-	"lumen/internal/region"
-	"lumen/internal/scenario"
-	"lumen/internal/verify"
-	"lumen/internal/verify/topology"
-	"lumen/internal/workload"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/rehearsal/measure"
+	"lumen.example/lumen.git/internal/rehearsal/scenario"
+	"lumen.example/lumen.git/internal/rehearsal/verify"
+	"lumen.example/lumen.git/internal/rehearsal/verify/topology"
+	"lumen.example/lumen.git/internal/rehearsal/workload"
 )
 
 // generateValidRun returns a generated region and a history in which each service starts after all of

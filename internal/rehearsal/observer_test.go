@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"lumen/internal/history"
-	"lumen/internal/history/historytest"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/history/historytest"
 )
 
 const cacheService = `{name: cache, machines: [m2, m2, m2], min_ready: 1, start_watts: 55, warmup: 20s}`

@@ -4,14 +4,14 @@ import (
 	"slices"
 	"time"
 
-	"lumen/internal/clock"
-	"lumen/internal/history"
-	"lumen/internal/manifest"
-	"lumen/internal/measure"
-	"lumen/internal/plan"
-	"lumen/internal/region"
-	"lumen/internal/scenario"
-	"lumen/internal/verify/topology"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/rehearsal/measure"
+	"lumen.example/lumen.git/internal/rehearsal/scenario"
+	"lumen.example/lumen.git/internal/rehearsal/verify/topology"
 )
 
 // DescribePlan returns the Detail of a plan's PlanActivated event. It holds only what the operator

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"lumen/internal/history"
-	"lumen/internal/history/historytest"
-	"lumen/internal/plan"
+	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/history/historytest"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // P1 to P5: version 2 is active from index 104 and generation 2. Events name instances by ordinal.

@@ -5,8 +5,8 @@ import (
 	"io"
 	"strings"
 
-	"lumen/internal/measure"
-	"lumen/internal/verify"
+	"lumen.example/lumen.git/internal/rehearsal/measure"
+	"lumen.example/lumen.git/internal/rehearsal/verify"
 )
 
 // maxListedItems limits each list in the text form. The JSON form is complete.

@@ -1,10 +1,10 @@
 package rehearsal
 
 import (
-	"lumen/internal/clock"
-	"lumen/internal/history"
-	"lumen/internal/region"
-	"lumen/internal/verify/topology"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/rehearsal/verify/topology"
 )
 
 // warmupQueue dates each ProcessWarm no later than its definition does: warmup after the ready event.

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"lumen/internal/clock"
-	"lumen/internal/column"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/column"
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 // journal/start-order.md has the measurements behind these values.

@@ -4,9 +4,9 @@ import (
 	"math"
 	"slices"
 
-	"lumen/internal/ledger"
-	"lumen/internal/plan"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 const (

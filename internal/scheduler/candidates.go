@@ -8,9 +8,9 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
-	"lumen/internal/column"
-	"lumen/internal/plan"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/column"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // slot is an index into the instances sorted by service and domain.

@@ -3,8 +3,8 @@ package scheduler
 import (
 	"time"
 
-	"lumen/internal/clock"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 // throttleDelay is the time per item between two tries of a whole list. It is about 100 times the

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"lumen/internal/ledger"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"lumen/internal/ledger"
-	"lumen/internal/region"
-	"lumen/internal/testsupport/regiontest"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
 
 func (l *testLeader) expectPrediction(id region.ServiceID, expected time.Duration) {

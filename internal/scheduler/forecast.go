@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"lumen/internal/plan"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // forecast predicts the rest of a recovery, for the instances on confirmed machines. Times are scenario

@@ -3,9 +3,9 @@ package scheduler
 import (
 	"slices"
 
-	"lumen/internal/ledger"
-	"lumen/internal/manifest"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/manifest"
 )
 
 // blockedGroup is a group that lacks the capacity for count of its members.

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"lumen/internal/ledger"
-	"lumen/internal/region"
-	"lumen/internal/target"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/plan/target"
 )
 
 const threeSerialMachines = `

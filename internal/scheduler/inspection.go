@@ -3,8 +3,8 @@ package scheduler
 import (
 	"github.com/bits-and-blooms/bitset"
 
-	"lumen/internal/plan"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // Reservations is an immutable summary of what the scheduler reserves.

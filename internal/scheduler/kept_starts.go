@@ -3,7 +3,7 @@ package scheduler
 import (
 	"slices"
 
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 // maxKeptServiceSize is the most instances of a service for which machines keep a start free. A larger

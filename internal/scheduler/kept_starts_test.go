@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 const keptStartRegion = `

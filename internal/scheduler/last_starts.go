@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 // journal/start-order.md has the measurements behind these values.

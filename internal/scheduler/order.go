@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"lumen/internal/plan"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // sortByRemainingPath sorts the admitted services by the longest chain of start estimates that waits

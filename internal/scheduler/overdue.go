@@ -3,8 +3,8 @@ package scheduler
 import (
 	"time"
 
-	"lumen/internal/clock"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 // overdueMargin is the time beyond its start_estimate after which a start may be hung.

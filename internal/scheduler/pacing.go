@@ -3,8 +3,8 @@ package scheduler
 import (
 	"time"
 
-	"lumen/internal/clock"
-	"lumen/internal/plan"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
-	"lumen/internal/ledger"
-	"lumen/internal/manifest"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/manifest"
 )
 
 // parking holds the instances that wait for a change on their machine.

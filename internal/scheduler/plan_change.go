@@ -1,8 +1,8 @@
 package scheduler
 
 import (
-	"lumen/internal/clock"
-	"lumen/internal/ledger"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/ledger"
 )
 
 // AdoptState makes a scheduler that was built for a ledger.Successor follow state, which has taken over that

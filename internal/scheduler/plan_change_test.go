@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"lumen/internal/ledger"
-	"lumen/internal/plan"
-	"lumen/internal/region"
-	"lumen/internal/testsupport/regiontest"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
 
 // It would take the slot of another instance, which no pass could then remove from the candidates.

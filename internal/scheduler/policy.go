@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"lumen/internal/clock"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 // Policy selects the order of starts. Reservations, shares and groups apply under every policy.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 func formatOneMachine(budgetWatts int) string {

@@ -5,9 +5,9 @@ import (
 	"math/bits"
 	"slices"
 
-	"lumen/internal/ledger"
-	"lumen/internal/manifest"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/manifest"
 )
 
 // blockSize is the number of ranks in one word of Scheduler.eligible.

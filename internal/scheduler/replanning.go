@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"lumen/internal/clock"
-	"lumen/internal/ledger"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
 )
 
 // rebuildDelayPerInstance delays the rebuild after a fenced machine has returned. A rebuild visits

@@ -10,11 +10,11 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
-	"lumen/internal/clock"
-	"lumen/internal/ledger"
-	"lumen/internal/manifest"
-	"lumen/internal/plan"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // Config holds the scheduler's settings.

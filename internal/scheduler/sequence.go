@@ -7,10 +7,10 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
-	"lumen/internal/ledger"
-	"lumen/internal/manifest"
-	"lumen/internal/plan"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // priorityCount is the number of priorities, which count from 0.

@@ -3,9 +3,9 @@ package scheduler
 import (
 	"github.com/bits-and-blooms/bitset"
 
-	"lumen/internal/ledger"
-	"lumen/internal/plan"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // sequenceBuilder appends steps to a sequence, with as many instances as still fit.

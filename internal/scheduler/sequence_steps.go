@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"slices"
 
-	"lumen/internal/column"
-	"lumen/internal/manifest"
-	"lumen/internal/plan"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/column"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // A quota is min_ready with a margin for stragglers and dead machines.

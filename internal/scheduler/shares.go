@@ -4,10 +4,10 @@ import (
 	"iter"
 	"slices"
 
-	"lumen/internal/ledger"
-	"lumen/internal/manifest"
-	"lumen/internal/plan"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // resourceKind is the kind of a capacity that services share.

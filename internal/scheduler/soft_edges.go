@@ -5,10 +5,10 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
-	"lumen/internal/clock"
-	"lumen/internal/ledger"
-	"lumen/internal/plan"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // softWait is one service's wait for its soft dependencies.

@@ -1,9 +1,9 @@
 package scheduler
 
 import (
-	"lumen/internal/clock"
-	"lumen/internal/ledger"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
 )
 
 // condition is the state under which an instance is counted in the scheduler's totals.

@@ -4,9 +4,9 @@ import (
 	"math/bits"
 	"slices"
 
-	"lumen/internal/clock"
-	"lumen/internal/ledger"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
 )
 
 // These bound the instances that one pass tries, and so its duration and the size of a wave. A pass

@@ -4,8 +4,8 @@ import (
 	"context"
 	"net/netip"
 
-	"lumen/internal/link"
-	"lumen/internal/transport"
+	"lumen.example/lumen.git/internal/feed/link"
+	"lumen.example/lumen.git/internal/network/transport"
 )
 
 const maxFileTransfers = 64

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"lumen/client"
-	"lumen/internal/clock"
-	"lumen/internal/ledger"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
 )
 
 // announcementInterval is the pause between two rounds of calls.

@@ -9,16 +9,16 @@ import (
 	"slices"
 	"time"
 
-	"lumen/client"
-	"lumen/internal/clock"
-	"lumen/internal/control"
-	"lumen/internal/coordinator"
-	"lumen/internal/httpapi"
-	"lumen/internal/ledger"
-	"lumen/internal/pki"
-	"lumen/internal/plan"
-	"lumen/internal/region"
-	"lumen/internal/rotation"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/cluster/rotation"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/network/httpapi"
+	"lumen.example/lumen.git/internal/network/pki"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/server/control"
+	"lumen.example/lumen.git/internal/server/coordinator"
 )
 
 func (p *process) registerCertificateHandlers(mux *http.ServeMux) {

@@ -8,13 +8,13 @@ import (
 	"strconv"
 	"time"
 
-	"lumen/client"
-	"lumen/internal/clock"
-	"lumen/internal/control"
-	"lumen/internal/coordinator"
-	"lumen/internal/httpapi"
-	"lumen/internal/ledger"
-	"lumen/internal/transport"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/network/httpapi"
+	"lumen.example/lumen.git/internal/network/transport"
+	"lumen.example/lumen.git/internal/server/control"
+	"lumen.example/lumen.git/internal/server/coordinator"
 )
 
 func (p *process) registerControlHandlers(mux *http.ServeMux) {

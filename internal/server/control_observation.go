@@ -5,11 +5,11 @@ import (
 	"encoding/json"
 	"log/slog"
 
-	"lumen/internal/clock"
-	"lumen/internal/control"
-	"lumen/internal/history"
-	"lumen/internal/ledger"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/server/control"
 )
 
 func (r *Replica) recordControls(now clock.Instant, changes *ledger.Changes) {

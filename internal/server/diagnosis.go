@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"lumen/client"
-	"lumen/internal/clock"
-	"lumen/internal/inspect"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/server/inspect"
 )
 
 const (

@@ -5,13 +5,13 @@ import (
 	"slices"
 	"time"
 
-	"lumen/client"
-	"lumen/internal/clock"
-	"lumen/internal/doctor"
-	"lumen/internal/forecast"
-	"lumen/internal/metrics"
-	"lumen/internal/plan"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/network/metrics"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/server/doctor"
+	"lumen.example/lumen.git/internal/server/forecast"
 )
 
 func (p *process) registerMonitoringHandlers(mux *http.ServeMux) {

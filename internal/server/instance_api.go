@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"net/http"
 
-	"lumen/client"
-	"lumen/internal/agentclient"
-	"lumen/internal/httpapi"
-	"lumen/internal/plan"
-	"lumen/internal/region"
-	"lumen/internal/target"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/network/agentclient"
+	"lumen.example/lumen.git/internal/network/httpapi"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/plan/target"
 )
 
 func (p *process) registerInstanceHandlers(mux *http.ServeMux) {

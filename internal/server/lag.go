@@ -3,7 +3,7 @@ package server
 import (
 	"time"
 
-	"lumen/internal/clock"
+	"lumen.example/lumen.git/internal/base/clock"
 )
 
 const (

@@ -3,7 +3,7 @@ package server
 import (
 	"time"
 
-	"lumen/internal/clock"
+	"lumen.example/lumen.git/internal/base/clock"
 )
 
 // GetLedgerTime returns the present ledger time: that of the last entry, continued on this node's clock.

@@ -8,11 +8,11 @@ import (
 	"net/http"
 	"strconv"
 
-	"lumen/client"
-	"lumen/internal/consensus"
-	"lumen/internal/datadir"
-	"lumen/internal/ledger"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/cluster/datadir"
+	"lumen.example/lumen.git/internal/consensus"
+	"lumen.example/lumen.git/internal/ledger"
 )
 
 func (p *process) registerMemberHandlers(mux *http.ServeMux) {

@@ -3,10 +3,10 @@ package server
 import (
 	"errors"
 
-	"lumen/client"
-	"lumen/internal/clock"
-	"lumen/internal/ledger"
-	"lumen/internal/metrics"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/network/metrics"
 )
 
 // appliedCounts counts the commands that this process has applied, those replayed from its log included.

@@ -5,10 +5,10 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"lumen/internal/clock"
-	"lumen/internal/consensus"
-	"lumen/internal/history"
-	"lumen/internal/ledger"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/consensus"
+	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/ledger"
 )
 
 func (r *Replica) recordEntry(now clock.Instant, entry consensus.Committed, changes *ledger.Changes) {

@@ -3,7 +3,7 @@ package server
 import (
 	"sync"
 
-	"lumen/internal/ledger"
+	"lumen.example/lumen.git/internal/ledger"
 )
 
 // minConcurrentChanges is the number of changed instances that repays waking another thread.

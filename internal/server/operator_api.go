@@ -5,13 +5,13 @@ import (
 	"net"
 	"net/http"
 
-	"lumen/client"
-	"lumen/internal/clock"
-	"lumen/internal/coordinator"
-	"lumen/internal/httpapi"
-	"lumen/internal/pki"
-	"lumen/internal/region"
-	"lumen/internal/transport"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/network/httpapi"
+	"lumen.example/lumen.git/internal/network/pki"
+	"lumen.example/lumen.git/internal/network/transport"
+	"lumen.example/lumen.git/internal/server/coordinator"
 )
 
 var errNotLeader = &client.Error{StatusCode: http.StatusServiceUnavailable, Message: "this node is not the leader"}

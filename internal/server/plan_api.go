@@ -10,15 +10,15 @@ import (
 	"sync"
 	"time"
 
-	"lumen/client"
-	"lumen/internal/clock"
-	"lumen/internal/control"
-	"lumen/internal/coordinator"
-	"lumen/internal/httpapi"
-	"lumen/internal/ledger"
-	"lumen/internal/plan"
-	"lumen/internal/planchange"
-	"lumen/internal/transport"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/network/httpapi"
+	"lumen.example/lumen.git/internal/network/transport"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/server/control"
+	"lumen.example/lumen.git/internal/server/coordinator"
+	"lumen.example/lumen.git/internal/server/planchange"
 )
 
 // maxPlanRequestBytes holds the largest bundle in base64.

@@ -11,19 +11,19 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"lumen/client"
-	"lumen/internal/agent"
-	"lumen/internal/clock"
-	"lumen/internal/consensus"
-	"lumen/internal/coordinator"
-	"lumen/internal/datadir"
-	"lumen/internal/ledger"
-	"lumen/internal/manifest"
-	"lumen/internal/plan"
-	"lumen/internal/planchange"
-	"lumen/internal/protocol"
-	"lumen/internal/region"
-	"lumen/internal/workload"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/agent"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/cluster/datadir"
+	"lumen.example/lumen.git/internal/consensus"
+	"lumen.example/lumen.git/internal/feed/protocol"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/rehearsal/workload"
+	"lumen.example/lumen.git/internal/server/coordinator"
+	"lumen.example/lumen.git/internal/server/planchange"
 )
 
 func requireValue[Value any](value Value, err error) Value {

@@ -6,14 +6,14 @@ import (
 	"net/netip"
 	"sync"
 
-	"lumen/internal/clock"
-	"lumen/internal/consensus"
-	"lumen/internal/datadir"
-	"lumen/internal/ledger"
-	"lumen/internal/link"
-	"lumen/internal/lumenpb"
-	"lumen/internal/plan"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/cluster/datadir"
+	"lumen.example/lumen.git/internal/consensus"
+	"lumen.example/lumen.git/internal/feed/link"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/lumenpb"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // planState is what the node serves without the replica's lock. It is immutable.

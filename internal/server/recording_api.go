@@ -6,13 +6,13 @@ import (
 	"path/filepath"
 	"strconv"
 
-	"lumen/client"
-	"lumen/internal/clock"
-	"lumen/internal/dashboard"
-	"lumen/internal/httpapi"
-	"lumen/internal/plan"
-	"lumen/internal/recording"
-	"lumen/internal/timeline"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/network/httpapi"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/server/dashboard"
+	"lumen.example/lumen.git/internal/server/recording"
+	"lumen.example/lumen.git/internal/server/timeline"
 )
 
 func (p *process) registerRecordingHandlers(mux *http.ServeMux) {

@@ -7,17 +7,17 @@ import (
 	"log/slog"
 	"time"
 
-	"lumen/internal/clock"
-	"lumen/internal/consensus"
-	"lumen/internal/coordinator"
-	"lumen/internal/feed"
-	"lumen/internal/history"
-	"lumen/internal/inspect"
-	"lumen/internal/ledger"
-	"lumen/internal/plan"
-	"lumen/internal/protocol"
-	"lumen/internal/recording"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/consensus"
+	"lumen.example/lumen.git/internal/feed"
+	"lumen.example/lumen.git/internal/feed/protocol"
+	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/server/coordinator"
+	"lumen.example/lumen.git/internal/server/inspect"
+	"lumen.example/lumen.git/internal/server/recording"
 )
 
 // readInterval is how often the leader renews its proof. All probes share these reads.

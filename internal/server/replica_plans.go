@@ -1,12 +1,12 @@
 package server
 
 import (
-	"lumen/internal/clock"
-	"lumen/internal/history"
-	"lumen/internal/ledger"
-	"lumen/internal/planchange"
-	"lumen/internal/protocol"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/feed/protocol"
+	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/server/planchange"
 )
 
 func (r *Replica) recordActivation(now clock.Instant, activation *ledger.PlanActivation) {

@@ -5,14 +5,14 @@ import (
 	"testing"
 	"time"
 
-	"lumen/internal/clock"
-	"lumen/internal/consensus"
-	"lumen/internal/coordinator"
-	"lumen/internal/feed"
-	"lumen/internal/ledger"
-	"lumen/internal/protocol"
-	"lumen/internal/region"
-	"lumen/internal/testsupport/regiontest"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/consensus"
+	"lumen.example/lumen.git/internal/feed"
+	"lumen.example/lumen.git/internal/feed/protocol"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/server/coordinator"
+	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
 
 // testReplica plays the consensus of node 1.

@@ -10,18 +10,18 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lumen/client"
-	"lumen/internal/clock"
-	"lumen/internal/consensus"
-	"lumen/internal/coordinator"
-	"lumen/internal/datadir"
-	"lumen/internal/history"
-	"lumen/internal/hugepage"
-	"lumen/internal/link"
-	"lumen/internal/membership"
-	"lumen/internal/plan"
-	"lumen/internal/recording"
-	"lumen/internal/transport"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/hugepage"
+	"lumen.example/lumen.git/internal/cluster/datadir"
+	"lumen.example/lumen.git/internal/cluster/membership"
+	"lumen.example/lumen.git/internal/consensus"
+	"lumen.example/lumen.git/internal/feed/link"
+	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/network/transport"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/server/coordinator"
+	"lumen.example/lumen.git/internal/server/recording"
 )
 
 // Config describes one ledger node process. Consensus, Network and Recorder are optional.

@@ -6,12 +6,12 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
-	"lumen/internal/clock"
-	"lumen/internal/ledger"
-	"lumen/internal/manifest"
-	"lumen/internal/protocol"
-	"lumen/internal/readyset"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/feed/protocol"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/ledger/readyset"
+	"lumen.example/lumen.git/internal/manifest"
 )
 
 // ledgerSource is the feed.Source of a ledger node. Followers keep it too, so that a new leader

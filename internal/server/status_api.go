@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"net/http"
 
-	"lumen/client"
-	"lumen/internal/clock"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/clock"
 )
 
 func (p *process) registerStatusHandlers(mux *http.ServeMux) {

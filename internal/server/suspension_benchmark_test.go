@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 // BenchmarkMassSuspension measures the leader's serial work to suspend and confirm 40,000 machines with 2.1M open grants.

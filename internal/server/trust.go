@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"lumen/internal/clock"
-	"lumen/internal/membership"
-	"lumen/internal/pki"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/cluster/membership"
+	"lumen.example/lumen.git/internal/network/pki"
 )
 
 // trustPollInterval is the longest that a follower accepts a certificate after it has applied the revocation.

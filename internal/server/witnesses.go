@@ -7,11 +7,11 @@ import (
 	"sync"
 	"time"
 
-	"lumen/internal/agentclient"
-	"lumen/internal/clock"
-	"lumen/internal/consensus"
-	"lumen/internal/datadir"
-	"lumen/internal/plan"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/cluster/datadir"
+	"lumen.example/lumen.git/internal/consensus"
+	"lumen.example/lumen.git/internal/network/agentclient"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 const witnessCheckInterval = 2 * time.Second

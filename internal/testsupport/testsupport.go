@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"lumen/internal/pki"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/network/pki"
 )
 
 const pollInterval = 10 * time.Millisecond

@@ -20,11 +20,11 @@ import (
 	"syscall"
 	"time"
 
-	"lumen/client"
-	"lumen/internal/dashboard"
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/server/dashboard"
 )
 
-// pollIntervals repeats internal/dashboard/assets/page.js.
+// pollIntervals repeats internal/server/dashboard/assets/page.js.
 var pollIntervals = map[string]time.Duration{
 	"v1/status": 2 * time.Second, "v1/timeline?power=false": 4 * time.Second, "v1/timeline?samples=30": 10 * time.Second,
 	"v1/critical-path": 5 * time.Second, "v1/events?limit=200": 5 * time.Second, "v1/cycles": 30 * time.Second,

@@ -16,10 +16,10 @@ import (
 	"path/filepath"
 	"time"
 
-	"lumen/internal/coordinator"
-	"lumen/internal/history"
-	"lumen/internal/region"
-	"lumen/internal/server"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/server"
+	"lumen.example/lumen.git/internal/server/coordinator"
 )
 
 const replayDuration = 10 * time.Second

@@ -12,8 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"lumen/internal/diskformat"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/diskformat"
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 // A node's directory holds a lock file and one store, which holds the log and the snapshots. A store

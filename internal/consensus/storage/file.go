@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"lumen/internal/diskformat"
+	"lumen.example/lumen.git/internal/base/diskformat"
 )
 
 // A checksummed file is a CRC-32C of the rest, a format version and a body. Integers are big-endian.

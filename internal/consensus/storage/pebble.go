@@ -17,7 +17,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"lumen/internal/diskformat"
+	"lumen.example/lumen.git/internal/base/diskformat"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"lumen/internal/diskformat"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/diskformat"
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 // Remains is what can still be read of one store. The log and the snapshot are read independently.

@@ -4,7 +4,7 @@ package storage
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 // Store is a node's durable state. The log is read once, as a State, and afterwards only written.

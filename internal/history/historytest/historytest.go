@@ -10,11 +10,11 @@ import (
 	"testing"
 	"time"
 
-	"lumen/internal/clock"
-	"lumen/internal/history"
-	"lumen/internal/manifest"
-	"lumen/internal/region"
-	"lumen/internal/scenario"
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/rehearsal/scenario"
 )
 
 const manifestPrefix = `version: 1

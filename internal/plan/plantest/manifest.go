@@ -7,8 +7,8 @@ import (
 
 	"pgregory.net/rapid"
 
-	"lumen/internal/manifest"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
 )
 
 // DrawManifest draws a valid manifest of up to 8 services. Every dependency has its own line number.

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"lumen/internal/manifest"
-	"lumen/internal/plan"
-	"lumen/internal/region"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // Header is the part of a manifest that precedes its domains.

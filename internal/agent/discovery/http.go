@@ -1,0 +1,149 @@
+package discovery
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"lumen.example/lumen.git/internal/base/region"
+)
+
+const (
+	// DefaultLimit is the subset size of an HTTP lookup without a limit, and the largest over DNS.
+	DefaultLimit = 32
+	defaultWait  = 30 * time.Second
+	// maxWait replaces any longer wait.
+	maxWait = 10 * time.Minute
+
+	lookupPath   = "/v1/services/"
+	staleMessage = "the agent has no fresh view of the ledger"
+)
+
+// newHTTPHandler returns a handler whose waits end with ctx.
+func newHTTPHandler(ctx context.Context, resolver resolver) fasthttp.RequestHandler {
+	return func(exchange *fasthttp.RequestCtx) {
+		exchange.Response.Header.SetProtocol(exchange.Request.Header.Protocol()) // Minimal clients compare the whole status line.
+		path := string(exchange.Path())
+		service, isLookup := strings.CutPrefix(path, lookupPath)
+		switch {
+		case !exchange.IsGet() && !exchange.IsHead():
+			exchange.Response.Header.Set("Allow", "GET, HEAD")
+			writeError(exchange, http.StatusMethodNotAllowed, "the method must be GET or HEAD")
+		case isLookup && service != "":
+			resolver.serveLookup(ctx, exchange, service)
+		case path == "/-/healthy":
+			exchange.SetBodyString("healthy\n")
+		case path != "/-/ready":
+			writeError(exchange, http.StatusNotFound, fmt.Sprintf("path %q does not exist", path))
+		case resolver.store.isFresh():
+			exchange.SetBodyString("ready\n")
+		default:
+			writeError(exchange, http.StatusServiceUnavailable, staleMessage)
+		}
+	}
+}
+
+func hasHTTPAnswer(result lookupResult) bool { return !result.outcome.RequiresWait() }
+
+func (r resolver) serveLookup(ctx context.Context, exchange *fasthttp.RequestCtx, service string) {
+	query, wait, err := parseLookupRequest(service, string(exchange.URI().QueryString()))
+	if err != nil {
+		writeError(exchange, http.StatusBadRequest, err.Error())
+		return
+	}
+	result, overloaded := r.lookUpNow(query), false
+	if !hasHTTPAnswer(result) {
+		if connection, isWatchable := exchange.Conn().(*httpConnection); isWatchable {
+			var stop func()
+			ctx, stop = connection.cancelOnDisconnect(ctx)
+			defer stop()
+		}
+		result, overloaded = r.awaitResult(ctx, query, wait, hasHTTPAnswer)
+	}
+	switch {
+	case overloaded:
+		writeError(exchange, http.StatusServiceUnavailable, fmt.Sprintf("%d lookups are already waiting", maxWaitingLookups))
+	case result.outcome == Stale || result.outcome == Unfollowed:
+		writeError(exchange, http.StatusServiceUnavailable, staleMessage)
+	case result.outcome == Suspended:
+		writeError(exchange, http.StatusServiceUnavailable, fmt.Sprintf("every ready record of service %q is suspended", query.Service))
+	case result.outcome == Undeclared:
+		writeError(exchange, http.StatusNotFound, fmt.Sprintf("service %q is not declared", query.Service))
+	default:
+		setJSONHeaders(exchange)
+		exchange.Response.SwapBody(appendAnswerJSON(exchange.Response.SwapBody(nil), result))
+	}
+}
+
+func parseLookupRequest(service, queryString string) (query Query, wait time.Duration, err error) {
+	query, wait = Query{Service: service, Limit: DefaultLimit}, defaultWait
+	if queryString == "" {
+		return query, wait, nil
+	}
+	parameters, err := url.ParseQuery(queryString)
+	if err != nil {
+		return query, 0, fmt.Errorf("parse the query string: %w", err)
+	}
+	if text := parameters.Get("limit"); text != "" {
+		if query.Limit, err = strconv.Atoi(text); err != nil || query.Limit < 0 {
+			return query, 0, fmt.Errorf("limit %q is not a non-negative integer", text)
+		}
+	}
+	if text := parameters.Get("index"); text != "" {
+		index, err := strconv.ParseUint(text, 10, 64)
+		if err != nil {
+			return query, 0, fmt.Errorf("index %q is not a non-negative integer", text)
+		}
+		query.AfterIndex = region.LedgerIndex(index)
+	}
+	if text := parameters.Get("wait"); text != "" {
+		if wait, err = time.ParseDuration(text); err != nil || wait < 0 {
+			return query, 0, fmt.Errorf("wait %q is not a non-negative duration such as 30s", text)
+		}
+	}
+	return query, min(wait, maxWait), nil
+}
+
+func setJSONHeaders(exchange *fasthttp.RequestCtx) {
+	exchange.SetContentType("application/json")
+	exchange.Response.Header.Set("Cache-Control", "no-store")
+}
+
+func writeError(exchange *fasthttp.RequestCtx, status int, message string) {
+	setJSONHeaders(exchange)
+	if status == http.StatusServiceUnavailable {
+		exchange.Response.Header.Set("Retry-After", "1")
+	}
+	exchange.SetStatusCode(status)
+	_ = json.NewEncoder(exchange).Encode(map[string]string{"error": message}) // writes to memory
+}
+
+// appendAnswerJSON encodes without reflection or allocation. Nothing needs escaping: the manifest
+// admits only DNS names, and addresses without a zone.
+func appendAnswerJSON(body []byte, result lookupResult) []byte {
+	body = append(append(body, `{"service":"`...), result.plan.Services[result.Service].Name...)
+	body = strconv.AppendUint(append(body, `","ledger_index":`...), uint64(result.LedgerIndex), 10)
+	body = strconv.AppendInt(append(body, `,"age_ms":`...), result.Age.Milliseconds(), 10)
+	body = strconv.AppendInt(append(body, `,"ready_count":`...), int64(result.ReadyCount), 10)
+	body = append(body, `,"instances":[`...)
+	for i, id := range result.Instances {
+		if i > 0 {
+			body = append(body, ',')
+		}
+		placement := result.plan.GetPlacement(id)
+		machine := &result.plan.Machines[placement.Machine]
+		body = strconv.AppendUint(append(body, `{"index":`...), uint64(result.plan.GetInstanceIndex(result.Service, id)), 10)
+		body = append(append(body, `,"machine":"`...), machine.Name...)
+		body = machine.Address.AppendTo(append(body, `","address":"`...))
+		body = strconv.AppendUint(append(body, `","port":`...), uint64(placement.Port), 10)
+		body = append(body, '}')
+	}
+	return append(body, "]}\n"...)
+}

@@ -1,0 +1,124 @@
+// Package discovery answers, from an agent's view, which instances of a service are ready. Lookup
+// holds the rules and does no I/O; Serve offers them over HTTP and DNS.
+package discovery
+
+import (
+	"time"
+
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger/readyset"
+)
+
+// Query asks for ready instances of one service.
+type Query struct {
+	// Service is a name, compared without case.
+	Service string
+	// Limit is the largest number of instances to return; 0 means all.
+	Limit int
+	// Machine is the caller's machine. With Rotation it selects the subset, and answers are spread
+	// evenly over the values of each.
+	Machine  region.MachineID
+	Rotation uint32
+	// AfterIndex, if not 0, asks for a change of the service after that ledger index.
+	AfterIndex region.LedgerIndex
+	Filter     Filter
+	// Cache changes no answer. Without it each lookup with a Filter scans the service's instances.
+	Cache *Cache
+
+	subset *subsetBuffer // if set, Answer.Instances may alias it
+}
+
+type subsetBuffer [DefaultLimit]region.InstanceID
+
+// Answer is the result of a lookup. It shares no memory with the view.
+type Answer struct {
+	Service     region.ServiceID
+	LedgerIndex region.LedgerIndex
+	// Age is an upper bound on the staleness of the answer.
+	Age time.Duration
+	// ReadyCount counts the ready instances that pass the filter; Instances is a subset of them.
+	ReadyCount int
+	Instances  []region.InstanceID
+}
+
+// Outcome says whether a lookup has an answer, and if not, why.
+type Outcome uint8
+
+const (
+	// Stale means that there is no fresh view. The caller waits.
+	Stale Outcome = iota
+	// Suspended means that the service has ready records, all on suspended machines. The caller
+	// waits, because those instances may well be running.
+	Suspended
+	// Unchanged means that nothing changed after Query.AfterIndex. The caller waits; the Answer is
+	// valid, for a caller whose wait has ended.
+	Unchanged
+	// Answered means that the Answer is valid. It may list no instance.
+	Answered
+	// Undeclared means that the plan has no service of that name.
+	Undeclared
+	// Unmatched means that no instance, ready or not, can pass Query.Filter. FilterNone never
+	// yields it, nor does an address family while the service has no ready instance.
+	Unmatched
+	// Unfollowed means that the view does not hold Answer.Service. The caller has it followed, and waits.
+	Unfollowed
+)
+
+var outcomeNames = [...]string{"stale", "suspended", "unchanged", "answered", "undeclared", "unmatched", "unfollowed"}
+
+func (o Outcome) String() string { return outcomeNames[o] }
+
+// RequiresWait reports whether the caller should repeat the lookup after the view's next update.
+func (o Outcome) RequiresWait() bool {
+	return o == Stale || o == Suspended || o == Unchanged || o == Unfollowed
+}
+
+// Lookup answers query from view, which is nil while the agent has no plan. now must be read after
+// the view's last change. Negative outcomes need a fresh view too: a stale view's plan may have
+// been replaced.
+func Lookup(view *readyset.View, now clock.Instant, query Query) (Answer, Outcome) {
+	age, fresh := getViewAge(view, now)
+	if !fresh {
+		return Answer{}, Stale
+	}
+	service, declared := view.Plan().FindService(query.Service)
+	if !declared {
+		return Answer{}, Undeclared
+	}
+	state, changeIndex := view.GetService(service)
+	if state == nil {
+		return Answer{Service: service}, Unfollowed
+	}
+	mask := query.Cache.getMask(view.Plan(), service, query.Filter)
+	// Resolvers ask for both address families at once, and Go's reports the first failure. An
+	// empty reply for one family would turn "not ready yet" into a permanent "no such host".
+	if mask.count == 0 && query.Filter.isAddressFamily() && state.ReadyCount == 0 {
+		mask = query.Cache.getMask(view.Plan(), service, FilterNone)
+	}
+	if mask.count == 0 && query.Filter != FilterNone {
+		return Answer{}, Unmatched
+	}
+	if mask.count > 0 && state.ReadyCount == 0 && state.HasRecords {
+		return Answer{}, Suspended
+	}
+	readyWords, readyCount := mask.selectReady(state)
+	answer := Answer{
+		Service:     service,
+		LedgerIndex: view.Index(),
+		Age:         age,
+		ReadyCount:  readyCount,
+		Instances:   selectSubset(view.Plan(), service, readyWords, uint64(readyCount), query),
+	}
+	if query.AfterIndex != 0 && changeIndex <= query.AfterIndex {
+		return answer, Unchanged
+	}
+	return answer, Answered
+}
+
+func getViewAge(view *readyset.View, now clock.Instant) (age time.Duration, fresh bool) {
+	if view == nil {
+		return 0, false
+	}
+	return view.GetAge(now)
+}

@@ -1,0 +1,91 @@
+package discovery
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net/netip"
+
+	"github.com/miekg/dns"
+	"golang.org/x/sync/errgroup"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/network/transport"
+)
+
+// The ports for a zero Config.HTTPPort and Config.DNSPort.
+const (
+	DefaultHTTPPort = 7480
+	DefaultDNSPort  = 7453
+)
+
+// The connection limits keep clients from taking the descriptors that the agent needs for its
+// processes. Further connections wait in the kernel's accept queue.
+const (
+	maxHTTPConnections = 2 * maxWaitingLookups
+	maxDNSConnections  = 1024
+)
+
+// Config describes one agent's discovery endpoints.
+type Config struct {
+	Store   *Store
+	Machine region.MachineID
+	// Address defaults to 127.0.0.1. Discovery has no authentication, so keep it on loopback.
+	Address           netip.Addr
+	HTTPPort, DNSPort uint16
+	Logger            *slog.Logger
+}
+
+// Serve answers over HTTP, and DNS on UDP and TCP, until ctx ends; it then returns nil. Each bind
+// is retried without limit, and delays neither of the others.
+func Serve(ctx context.Context, config Config) error {
+	logger := cmp.Or(config.Logger, slog.Default())
+	address := cmp.Or(config.Address, netip.AddrFrom4([4]byte{127, 0, 0, 1}))
+	httpEndpoint := netip.AddrPortFrom(address, cmp.Or(config.HTTPPort, DefaultHTTPPort))
+	dnsEndpoint := netip.AddrPortFrom(address, cmp.Or(config.DNSPort, DefaultDNSPort))
+
+	group, serving := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		listener, err := transport.Listen(serving, nil, httpEndpoint, logger)
+		if err != nil {
+			return err
+		}
+		return serveHTTP(serving, newClosingListener(serving, listener, maxHTTPConnections), newResolver(config), logger)
+	})
+	dnsResolver := newResolver(config)
+	group.Go(func() error {
+		socket, err := transport.ListenUDP(serving, dnsEndpoint, logger)
+		if err != nil {
+			return err
+		}
+		if address.IsUnspecified() {
+			// Only dns.Server sets each reply's source to the address that the query was sent to.
+			return serveDNS(serving, &dns.Server{PacketConn: socket, UDPSize: maxUDPBytes}, dnsResolver, logger)
+		}
+		return serveUDP(serving, socket, dnsResolver)
+	})
+	group.Go(func() error {
+		listener, err := transport.Listen(serving, nil, dnsEndpoint, logger)
+		if err != nil {
+			return err
+		}
+		server := &dns.Server{Listener: newClosingListener(serving, listener, maxDNSConnections), MaxTCPQueries: -1}
+		return serveDNS(serving, server, dnsResolver, logger)
+	})
+	if err := group.Wait(); ctx.Err() == nil {
+		return fmt.Errorf("serve discovery on %s: %w", address, err)
+	}
+	return nil
+}
+
+func serveDNS(ctx context.Context, server *dns.Server, resolver resolver, logger *slog.Logger) error {
+	server.Handler = dns.HandlerFunc(func(writer dns.ResponseWriter, request *dns.Msg) {
+		if _, err := writer.Write(resolver.buildDNSReply(ctx, request, server.Listener != nil)); err != nil {
+			logger.Debug("DNS reply not sent", "error", err)
+		}
+	})
+	// Shutdown has no effect on a server that has not started.
+	server.NotifyStartedFunc = func() { context.AfterFunc(ctx, func() { _ = server.ShutdownContext(ctx) }) }
+	return server.ActivateAndServe()
+}

@@ -1,0 +1,134 @@
+package discovery
+
+import (
+	"math/bits"
+	"sync"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger/readyset"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
+)
+
+// Filter restricts a lookup to the instances that one DNS record type can describe.
+type Filter uint8
+
+// The filters of HTTP lookups, and of A, AAAA and SRV queries.
+const (
+	FilterNone Filter = iota
+	FilterIPv4
+	FilterIPv6
+	FilterHasPort
+)
+
+func (f Filter) isAddressFamily() bool { return f == FilterIPv4 || f == FilterIPv6 }
+
+func (f Filter) matchesInstance(compiled *plan.Plan, instance region.InstanceID) bool {
+	switch {
+	case f.isAddressFamily():
+		return getMachine(compiled, instance).Address.Is4() == (f == FilterIPv4)
+	case f == FilterHasPort:
+		return compiled.GetPlacement(instance).Port != 0
+	default:
+		return true
+	}
+}
+
+func getMachine(compiled *plan.Plan, instance region.InstanceID) *plan.Machine {
+	return &compiled.Machines[compiled.GetPlacement(instance).Machine]
+}
+
+// filterMask is the declared instances of one service that pass one filter.
+type filterMask struct {
+	count int
+	words []uint64 // by instance index; nil if all pass
+}
+
+type maskKey struct {
+	service region.ServiceID
+	filter  Filter
+}
+
+// Cache keeps the filter masks of one plan. Its zero value is empty, and concurrent lookups may share it.
+type Cache struct{ masks sync.Map }
+
+func (c *Cache) getMask(compiled *plan.Plan, service region.ServiceID, filter Filter) filterMask {
+	switch {
+	case compiled.Services[service].Type == manifest.TypeOneshot:
+		return filterMask{}
+	case filter == FilterNone:
+		return filterMask{count: compiled.CountServiceInstances(service)}
+	case c == nil:
+		return scanMask(compiled, service, filter)
+	}
+	mask, found := c.masks.Load(maskKey{service, filter})
+	if !found {
+		mask = scanMask(compiled, service, filter)
+		c.masks.Store(maskKey{service, filter}, mask)
+	}
+	return mask.(filterMask)
+}
+
+func scanMask(compiled *plan.Plan, service region.ServiceID, filter Filter) filterMask {
+	instanceCount := compiled.CountServiceInstances(service)
+	passing := bitset.New(uint(instanceCount))
+	for index := range region.InstanceIndex(instanceCount) {
+		passing.SetTo(uint(index), filter.matchesInstance(compiled, compiled.GetInstanceID(service, index)))
+	}
+	if passing.All() {
+		return filterMask{count: instanceCount}
+	}
+	return filterMask{count: int(passing.Count()), words: passing.Words()}
+}
+
+// selectReady returns the bitmap and the number of the ready instances that pass.
+func (m filterMask) selectReady(state *readyset.ServiceState) ([]uint64, int) {
+	switch {
+	case m.count == 0:
+		return nil, 0
+	case m.words == nil:
+		return state.Words, int(state.ReadyCount)
+	}
+	ready := bitset.From(m.words).Intersection(bitset.From(state.Words))
+	return ready.Words(), int(ready.Count())
+}
+
+// goldenRatioFraction is 2^64 divided by the golden ratio. Its multiples cover the range evenly for
+// any run of machine IDs.
+const goldenRatioFraction = 0x9E3779B97F4A7C15
+
+// selectSubset takes instances at equal distances around the ready list. Neighboring instances
+// tend to share a power domain, so a contiguous subset would fail all at once.
+func selectSubset(compiled *plan.Plan, service region.ServiceID, readyWords []uint64, readyCount uint64, query Query) []region.InstanceID {
+	size := readyCount
+	if query.Limit > 0 {
+		size = min(size, uint64(query.Limit))
+	}
+	start, _ := bits.Mul64(uint64(query.Machine)*goldenRatioFraction, readyCount)
+	start += uint64(query.Rotation)
+	var subset []region.InstanceID
+	if query.subset != nil && size <= DefaultLimit {
+		subset = query.subset[:size]
+	} else {
+		subset = make([]region.InstanceID, size)
+	}
+	// The ranks rise and wrap once, so two walks over the bitmap find them all.
+	wordIndex, precedingCount := 0, 0
+	for i := range size {
+		rank := int((start + i*readyCount/size) % readyCount)
+		if rank < precedingCount {
+			wordIndex, precedingCount = 0, 0
+		}
+		for ; precedingCount+bits.OnesCount64(readyWords[wordIndex]) <= rank; wordIndex++ {
+			precedingCount += bits.OnesCount64(readyWords[wordIndex])
+		}
+		word := readyWords[wordIndex]
+		for range rank - precedingCount {
+			word &= word - 1
+		}
+		subset[i] = compiled.GetInstanceID(service, region.InstanceIndex(wordIndex*64+bits.TrailingZeros64(word)))
+	}
+	return subset
+}

@@ -1,0 +1,160 @@
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"lumen.example/lumen.git/internal/manifest"
+)
+
+const defaultSearchPath = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
+
+// A command is ready to execute. Its fields may hold secrets, so no error includes them.
+type command struct {
+	path        string
+	arguments   []string
+	environment []string
+	directory   string
+	credential  *syscall.Credential // nil for the agent's user
+	extraFile   *os.File            // if set, it becomes extraDescriptor
+	beforeFork  func() error        // if set, it is the last step before the fork, which its error cancels
+}
+
+const extraDescriptor = 3
+
+func (a *attempt) buildLumenVariables() map[string]string {
+	config := &a.supervisor.config
+	variables := map[string]string{
+		"LUMEN_SERVICE":        a.spec.ServiceName,
+		"LUMEN_INDEX":          fmt.Sprint(a.spec.Index),
+		"LUMEN_MACHINE":        config.MachineName,
+		"LUMEN_ADDRESS":        config.Address.String(),
+		"LUMEN_PORT":           fmt.Sprint(a.spec.Port),
+		"LUMEN_GENERATION":     fmt.Sprint(a.grant.Generation),
+		"LUMEN_DATA_DIRECTORY": a.paths.dataDirectory,
+		"LUMEN_DISCOVERY_URL":  config.DiscoveryURL,
+	}
+	if a.spec.Peers != "" {
+		variables["LUMEN_PEERS"] = a.spec.Peers
+	}
+	return variables
+}
+
+// buildCommand expands ${LUMEN_*} in arguments, working_directory and the values of env, creates the
+// data directory and locates the executable.
+func (a *attempt) buildCommand(arguments []string) (command, error) {
+	if len(arguments) == 0 {
+		return command{}, errors.New("the instance has no command on this machine")
+	}
+	owner, err := a.getAccount()
+	if _, statErr := os.Stat(a.paths.dataDirectory); statErr != nil {
+		err = a.prepareDataDirectory()
+	}
+	if err != nil {
+		return command{}, err
+	}
+	variables := a.buildLumenVariables()
+	var replacements []string
+	for name, value := range variables {
+		replacements = append(replacements, "${"+name+"}", value)
+	}
+	expander := strings.NewReplacer(replacements...)
+
+	environment := map[string]string{"PATH": defaultSearchPath}
+	maps.Copy(environment, owner.environment)
+	for name, value := range a.spec.Env {
+		environment[name] = expander.Replace(value)
+	}
+	maps.Copy(environment, variables)
+	if a.spec.Probe.Kind == manifest.ProbeNotify {
+		environment["NOTIFY_SOCKET"] = formatSocketName("notify", a.supervisor.config.Identity)
+	}
+
+	result := command{directory: expander.Replace(a.spec.WorkingDirectory), credential: owner.credential}
+	if !filepath.IsAbs(result.directory) {
+		result.directory = filepath.Join(a.paths.dataDirectory, result.directory)
+	}
+	if info, err := os.Stat(result.directory); err != nil || !info.IsDir() {
+		return command{}, errors.New("working_directory names no directory")
+	}
+	for _, name := range slices.Sorted(maps.Keys(environment)) {
+		result.environment = append(result.environment, name+"="+environment[name])
+	}
+	for _, argument := range arguments {
+		result.arguments = append(result.arguments, expander.Replace(argument))
+	}
+	result.path, err = findExecutable(result.arguments[0], environment["PATH"], result.directory)
+	return result, err
+}
+
+// findExecutable resolves name by the instance's PATH and working directory, not the agent's.
+func findExecutable(name, searchPath, workingDirectory string) (string, error) {
+	directories := filepath.SplitList(searchPath)
+	if strings.Contains(name, "/") {
+		directories = []string{""}
+	}
+	for _, directory := range directories {
+		path := filepath.Join(directory, name)
+		if !filepath.IsAbs(path) {
+			path = filepath.Join(workingDirectory, path)
+		}
+		if _, err := exec.LookPath(path); err == nil {
+			return path, nil
+		}
+	}
+	return "", errors.New("the command's first argument names no executable file; check it and PATH in env")
+}
+
+// runAuxiliary runs an exec probe or a stop_command until it exits or ctx ends, and then kills
+// what remains of it. An attempt runs one at a time, because they share a marker.
+func (a *attempt) runAuxiliary(ctx context.Context, arguments []string, start func(command, marker) (*process, error)) error {
+	auxiliary, err := a.buildCommand(arguments)
+	if err != nil {
+		return err
+	}
+	tree := processTree{marker: a.supervisor.buildMarker(a.grant), isChild: true}
+	tree.marker.isAuxiliary = true
+	if tree.main, err = start(auxiliary, tree.marker); err != nil {
+		return err
+	}
+	waitForExits(ctx, []*process{tree.main})
+	hasTimedOut := tree.isMainAlive()
+	_ = unix.Kill(-tree.main.pid, unix.SIGKILL) // the unreaped child keeps its group ID from reuse
+	if children.isSubreaper || hasTimedOut {
+		// If the supervisor closes first, the next Open kills what is left.
+		_ = tree.terminate(a.supervisor.ctx, 0, a.logger, func() {})
+	}
+	switch {
+	case tree.release():
+		return nil
+	case hasTimedOut:
+		return errors.New("the command timed out")
+	default:
+		return tree.exitError
+	}
+}
+
+// startProcess discards the output if the log cannot be opened: a log is not worth an outage.
+func (a *attempt) startProcess(c command, m marker) (*process, error) {
+	output, err := os.OpenFile(a.paths.log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, fileMode)
+	if err != nil {
+		a.logger.Warn("discarding the output of an instance", "error", err)
+		if output, err = os.OpenFile(os.DevNull, os.O_WRONLY, 0); err != nil {
+			return nil, err
+		}
+	} else if c.credential != nil {
+		_ = output.Chown(int(c.credential.Uid), -1) // Only a program that opens /dev/stdout needs this.
+	}
+	defer output.Close()
+	return children.start(c, m, output)
+}

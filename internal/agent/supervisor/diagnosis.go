@@ -1,0 +1,117 @@
+package supervisor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/agent/probe"
+	"lumen.example/lumen.git/internal/base/region"
+)
+
+// Inspector tells an operator about the instances of a Runner. Its methods are safe for concurrent use.
+type Inspector interface {
+	// GetDiagnosis returns what this agent process has seen of the instance's failures.
+	GetDiagnosis(region.InstanceID) Diagnosis
+	// ReadLog returns a part of the instance's output.
+	ReadLog(region.InstanceID, client.LogQuery) (client.LogChunk, error)
+	// CheckLaunches returns, by instance, what would make a launch, an exec probe or a stop_command
+	// fail now. It starts nothing, and its errors quote no command.
+	CheckLaunches() map[region.InstanceID]error
+}
+
+// Diagnosis outlasts an attempt, since a crash loop is in its next attempt when the operator asks.
+type Diagnosis struct {
+	ProbeFailure error  // nil if the latest probe succeeded; may wrap a *probe.OutputError
+	LastExit     string // empty until an attempt has ended
+}
+
+var errUnknownStatus = errors.New("unknown exit status, because an earlier agent launched the process")
+
+// GetDiagnosis implements Inspector.
+func (s *Supervisor) GetDiagnosis(instance region.InstanceID) Diagnosis {
+	s.diagnosisMutex.Lock()
+	defer s.diagnosisMutex.Unlock()
+	return s.diagnoses[instance]
+}
+
+func (a *attempt) updateDiagnosis(update func(*Diagnosis)) {
+	s := a.supervisor
+	s.diagnosisMutex.Lock()
+	defer s.diagnosisMutex.Unlock()
+	diagnosis := s.diagnoses[a.grant.Instance]
+	update(&diagnosis)
+	s.diagnoses[a.grant.Instance] = diagnosis
+}
+
+func (a *attempt) noteExit(description string) {
+	a.updateDiagnosis(func(diagnosis *Diagnosis) { diagnosis.LastExit = description })
+}
+
+// describeExit says how the released main process ended.
+func (a *attempt) describeExit(hasSucceeded bool) string {
+	description := "exit status 0"
+	if !hasSucceeded {
+		description = cmp.Or(a.tree.exitError, errUnknownStatus).Error()
+	}
+	if a.record.KillAt != 0 {
+		description += ", after the agent stopped it"
+	}
+	return description
+}
+
+// convertWaitStatus returns nil for exit status 0.
+func convertWaitStatus(status unix.WaitStatus) error {
+	switch {
+	case status.Signaled():
+		return fmt.Errorf("killed by signal %d (%v)", int(status.Signal()), status.Signal())
+	case status.ExitStatus() != 0:
+		return fmt.Errorf("exit status %d", status.ExitStatus())
+	}
+	return nil
+}
+
+// outputDrainTimeout bounds the wait for a pipe that an escaped descendant of a probe holds open.
+const outputDrainTimeout = 100 * time.Millisecond
+
+// runExecProbe keeps the start of the probe's output. A pipe bounds what a probe can store, and costs no disk write.
+func (a *attempt) runExecProbe(ctx context.Context) error {
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return err
+	}
+	output := make(chan string, 1)
+	go func() {
+		defer reader.Close()
+		output <- probe.ReadOutput(reader)
+		_, _ = io.Copy(io.Discard, reader)
+	}()
+	err = a.runAuxiliary(ctx, a.spec.Probe.Command, func(c command, m marker) (*process, error) { return children.start(c, m, writer) })
+	writer.Close()
+	_ = reader.SetReadDeadline(time.Now().Add(outputDrainTimeout)) // fails only if the output has ended
+	if err != nil {
+		return &probe.OutputError{Cause: err, Output: <-output}
+	}
+	return nil
+}
+
+// EmulationInspector is the Inspector of a Runner that starts no processes.
+type EmulationInspector struct{}
+
+// GetDiagnosis implements Inspector.
+func (EmulationInspector) GetDiagnosis(region.InstanceID) Diagnosis { return Diagnosis{} }
+
+// ReadLog implements Inspector.
+func (EmulationInspector) ReadLog(region.InstanceID, client.LogQuery) (client.LogChunk, error) {
+	return client.LogChunk{}, errors.New("the instance is emulated inside its agent, and has no output")
+}
+
+// CheckLaunches implements Inspector.
+func (EmulationInspector) CheckLaunches() map[region.InstanceID]error { return nil }

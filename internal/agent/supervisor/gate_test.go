@@ -1,0 +1,54 @@
+package supervisor
+
+import (
+	"os"
+	"sync/atomic"
+	"testing"
+
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+)
+
+// P1
+func TestQueuedLaunchIsReturnedIfItsGateCloses(t *testing.T) {
+	m := newTestMachine(t, newShellSpec(readyScript))
+	var isClosed atomic.Bool
+	m.settings.IsGateClosed = func(region.Grant) bool { return isClosed.Load() }
+	m.reopen()
+	m.launchMutex.Lock() // as by a launch that waits for the disk
+	m.Launch(firstGrant)
+	isClosed.Store(true)
+	m.launchMutex.Unlock()
+	m.expectPhases(region.PhaseReturned)
+	if _, err := os.Stat(m.getDataPath("ready")); err == nil {
+		t.Error("the command ran behind a closed gate")
+	}
+	m.reopenExpecting(region.PhaseReturned)
+
+	isClosed.Store(false)
+	next := region.Grant{Instance: firstGrant.Instance, Generation: firstGrant.Generation + 1}
+	m.Launch(next)
+	m.expectGrantPhases(next, region.PhaseRunning)
+}
+
+// P1
+func TestPauseBetweenGateCheckAndFork(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		closesGate bool
+		expected   region.Phase
+	}{"closed gate": {true, region.PhaseExited}, "open gate": {false, region.PhaseRunning}} {
+		t.Run(name, func(t *testing.T) {
+			m := newTestMachine(t, newShellSpec(readyScript))
+			var isClosed atomic.Bool
+			m.settings.IsGateClosed = func(region.Grant) bool { return isClosed.Load() }
+			m.settings.RecordStart = func(region.Grant) {
+				resumeTime := clock.Now().Add(maxForkDelay + 2*tickDuration)
+				<-startTimer(resumeTime)
+				isClosed.Store(testCase.closesGate)
+			}
+			m.reopen()
+			m.Launch(firstGrant)
+			m.expectPhases(testCase.expected)
+		})
+	}
+}

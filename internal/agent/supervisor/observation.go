@@ -1,0 +1,59 @@
+package supervisor
+
+import (
+	"context"
+	"slices"
+
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
+)
+
+// Observe implements Runner.
+func (s *Supervisor) Observe(instances []region.InstanceID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for id, cancel := range s.observations {
+		if !slices.Contains(instances, id) {
+			cancel()
+			delete(s.observations, id)
+		}
+	}
+	for _, id := range instances {
+		if s.observations[id] == nil && s.ctx.Err() == nil {
+			ctx, cancel := context.WithCancel(s.ctx)
+			s.observations[id] = cancel
+			a := s.newAttempt(s.newRecord(region.Grant{Instance: id}, region.PhaseIdle))
+			s.goroutines.Go(func() { a.observe(ctx) })
+		}
+	}
+}
+
+// observe reports the first result at once, because the ledger may hold one of an earlier agent.
+func (a *attempt) observe(ctx context.Context) {
+	settings, reported := &a.spec.Probe, region.PhaseIdle
+	report := func(phase region.Phase) {
+		if phase != reported && ctx.Err() == nil {
+			reported = phase
+			a.supervisor.config.Report(region.InstanceState{Grant: a.grant, Phase: phase})
+		}
+	}
+	// These two probes need a process that Lumen started, so only the port can show readiness.
+	if settings.Kind == manifest.ProbeNotify || settings.Kind == manifest.ProbeRunning {
+		if settings.Kind = manifest.ProbeTCP; a.spec.Port == 0 {
+			report(region.PhaseUnobserved)
+			return
+		}
+	}
+	for failureCount := 0; ; {
+		if a.probeOnce(ctx) == nil {
+			failureCount = 0
+			report(region.PhaseObserved)
+		} else if failureCount++; reported == region.PhaseIdle || failureCount >= settings.FailureThreshold {
+			report(region.PhaseUnobserved)
+		}
+		if !clock.Sleep(ctx, settings.Interval) {
+			return
+		}
+	}
+}

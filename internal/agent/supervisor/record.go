@@ -1,0 +1,132 @@
+package supervisor
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/diskformat"
+	"lumen.example/lumen.git/internal/base/region"
+)
+
+const recordVersion = 1
+
+// A record is the saved state of an instance's newest attempt. Its file's first line is a CRC-32,
+// a space and JSON. It is never synced: it matters only within one boot, and the page cache
+// outlives the agent. A zero instant means that the timer is not set.
+type record struct {
+	Version    int               `json:"version"`
+	Identity   identityHash      `json:"identity_hash"`
+	BootID     region.BootID     `json:"boot_id"`
+	Instance   region.InstanceID `json:"instance"`
+	Generation region.Generation `json:"generation"`
+	Phase      region.Phase      `json:"phase"`
+	PID        int               `json:"pid"` // 0 while the launch is only intended
+	StartTicks uint64            `json:"start_ticks"`
+	StartedAt  clock.Instant     `json:"started_at"`
+	WasReady   bool              `json:"was_ready"`
+	TimeoutAt  clock.Instant     `json:"timeout_at"` // the end of start_timeout
+	WarmAt     clock.Instant     `json:"warm_at"`    // the end of warmup
+	KillAt     clock.Instant     `json:"kill_at"`    // the end of stop_timeout; set once a stop is decided
+}
+
+func (r record) getGrant() region.Grant {
+	return region.Grant{Instance: r.Instance, Generation: r.Generation}
+}
+
+func (r record) getState() region.InstanceState {
+	return region.InstanceState{Grant: r.getGrant(), Phase: r.Phase}
+}
+
+// computePhase returns the present phase of an attempt that is past PhaseStarting.
+func (r record) computePhase(isReady bool) region.Phase {
+	switch isWarming := clock.Now() < r.WarmAt; {
+	case isWarming && isReady:
+		return region.PhaseWarming
+	case isWarming:
+		return region.PhaseWarmingUnready
+	case isReady:
+		return region.PhaseRunning
+	default:
+		return region.PhaseUnready
+	}
+}
+
+func (s *Supervisor) newRecord(grant region.Grant, phase region.Phase) record {
+	return record{
+		Version: recordVersion, Identity: s.identity, BootID: s.config.BootID,
+		Instance: grant.Instance, Generation: grant.Generation, Phase: phase, StartedAt: clock.Now(),
+	}
+}
+
+func formatChecksum(content []byte) string { return fmt.Sprintf("%08x", crc32.ChecksumIEEE(content)) }
+
+// writeRecord overwrites the file's start with one write within one page, which SIGKILL cannot
+// tear. The rest of a longer, earlier record may follow the newline.
+func writeRecord(path string, r record) error {
+	content, err := json.Marshal(r)
+	if err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, fileMode)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(file, "%s %s\n", formatChecksum(content), content)
+	return errors.Join(err, file.Close())
+}
+
+func readRecord(path string) (record, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return record{}, err
+	}
+	return decodeRecord(content)
+}
+
+// decodeRecord also returns what it understands of a record of another version.
+func decodeRecord(content []byte) (record, error) {
+	line, _, _ := bytes.Cut(content, []byte("\n"))
+	checksum, encoded, _ := bytes.Cut(line, []byte(" "))
+	if string(checksum) != formatChecksum(encoded) {
+		return record{}, errors.New("checksum mismatch")
+	}
+	var r record
+	err := json.Unmarshal(encoded, &r)
+	return r, cmp.Or(diskformat.CheckVersion(r.Version, recordVersion), err)
+}
+
+// loadRecords returns the intact records of this identity and boot. It removes those that are damaged or of another boot.
+func (s *Supervisor) loadRecords() (map[region.InstanceID]record, error) {
+	directory := filepath.Join(s.config.Directory, stateDirectoryName)
+	creationError := os.MkdirAll(directory, directoryMode)
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		s.config.Logger.Warn("cannot read the state directory", "error", errors.Join(creationError, err))
+	}
+	records := map[region.InstanceID]record{}
+	for _, entry := range entries {
+		if filepath.Ext(entry.Name()) != recordSuffix {
+			continue
+		}
+		path := filepath.Join(directory, entry.Name())
+		if r, err := readRecord(path); errors.Is(err, diskformat.ErrVersion) {
+			if r.BootID == "" || r.BootID == s.config.BootID { // one of an earlier boot must not prevent a cold start
+				return nil, fmt.Errorf("%s: %w", path, err)
+			}
+		} else if err != nil {
+			s.config.Logger.Warn("discarding a damaged state file", "path", path, "error", errors.Join(err, os.Remove(path)))
+		} else if r.BootID != s.config.BootID {
+			_, _ = os.Remove(s.buildPaths(r.Instance).success), os.Remove(path)
+		} else if r.Identity == s.identity {
+			records[r.Instance] = r
+		}
+	}
+	return records, nil
+}

@@ -1,0 +1,72 @@
+// Package supervisor launches, probes, adopts and stops the instances of one machine.
+package supervisor
+
+import (
+	"log/slog"
+	"net/netip"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
+)
+
+// Spec is all that is needed to run one instance.
+type Spec struct {
+	ServiceName string
+	Service     region.ServiceID
+	Index       region.InstanceIndex
+	Port        uint16
+	Peers       string // the value of LUMEN_PEERS; empty unless the service has start_together
+	manifest.Policy
+	manifest.Launch
+}
+
+// Config describes one machine to its Runner.
+type Config struct {
+	// Identity is unique to this machine of this cluster and survives the loss of Directory. It
+	// separates the locks and processes of agents that share a kernel.
+	Identity     string
+	Directory    string // holds the runner's state, and each instance's log and data directory
+	BootID       region.BootID
+	Machine      region.MachineID
+	MachineName  string
+	Address      netip.Addr
+	DiscoveryURL string
+	Specs        map[region.InstanceID]Spec
+	// AgentDirectory, if set, is the parent of Directory and holds the agent's keys. A service with its
+	// own user makes it searchable, and its other entries private.
+	AgentDirectory string
+	// Report receives each phase change after PhaseStarting, in order for each instance. It may
+	// be called from any goroutine, also before the OpenFunc returns, and does not block.
+	Report func(region.InstanceState)
+	// IsGateClosed is called as the last step before an instance starts, because a launch can wait long
+	// for other launches and for the disk. If it is set and returns true, the grant is returned.
+	// It is called again after a fork that a pause has delayed, and true then kills the process.
+	IsGateClosed func(region.Grant) bool
+	// RecordStart, if set, is called between the first of those calls and the fork.
+	RecordStart func(region.Grant)
+	Logger      *slog.Logger
+}
+
+// Runner runs instances. It owns their probes and their warmup, start and stop timers.
+type Runner interface {
+	Inspector
+	// Launch starts one attempt and returns without waiting. A failed launch reports PhaseExited.
+	Launch(grant region.Grant)
+	// AdoptExternal takes the open grants of external instances that the ledger has kept and the
+	// inventory lacks. It launches none: each is probed, or reported as PhaseReturned if it cannot
+	// be running. It is called once, also without such grants, before the first Launch.
+	AdoptExternal(grants []region.Grant)
+	// SetSpecs replaces Config.Specs for later launches. It keeps every instance, and affects no attempt.
+	SetSpecs(specs map[region.InstanceID]Spec)
+	// Stop ends the attempt of grant, if that still runs, and returns without waiting.
+	Stop(grant region.Grant)
+	// Observe replaces the set of instances that are probed without an attempt. They are never
+	// signaled, and report PhaseObserved or PhaseUnobserved with generation 0.
+	Observe(instances []region.InstanceID)
+	// Close ends supervision and leaves the instances running.
+	Close() error
+}
+
+// OpenFunc opens a Runner. The inventory has the newest known grant of each instance that an
+// earlier agent process launched in this boot. It omits no grant with a live process.
+type OpenFunc func(Config) (runner Runner, inventory []region.InstanceState, err error)

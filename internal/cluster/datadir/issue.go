@@ -1,0 +1,47 @@
+package datadir
+
+import (
+	"errors"
+	"io/fs"
+	"net/netip"
+	"os"
+
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/network/pki"
+)
+
+// CreateUser creates directory, with an operator.yaml and the credentials of a user.
+func CreateUser(directory string, authority *pki.Authority, identity pki.Identity, regionName string, membership client.Membership) error {
+	return createAtomically(directory, func(staging string) error {
+		writer := clusterWriter{layout: Layout{Root: staging, Cluster: Cluster{Region: regionName}}, authority: authority}
+		return errors.Join(os.Mkdir(staging, directoryMode), writer.writeUser(identity, membership))
+	})
+}
+
+// CreateHostCredentials creates directory, with the three files that replace those of a data directory.
+func CreateHostCredentials(directory string, authority *pki.Authority, identity pki.Identity, address netip.Addr) error {
+	return createAtomically(directory, func(staging string) error {
+		writer := clusterWriter{authority: authority}
+		return errors.Join(writer.issueKeyPair(staging, identity, address), writeFile(staging, pki.CAFile, authority.RootsPEM))
+	})
+}
+
+// CreateSuccessorAuthority creates directory, with the next CA after the one in predecessorDirectory.
+func CreateSuccessorAuthority(directory, predecessorDirectory string) error {
+	predecessor, err := LoadAuthority(predecessorDirectory)
+	if err != nil {
+		return err
+	}
+	successor, err := predecessor.NewSuccessor()
+	if err != nil {
+		return err
+	}
+	return createAtomically(directory, func(staging string) error {
+		epochFiles, err := fs.Glob(os.DirFS(predecessorDirectory), "epoch-*") // of ReserveEpoch
+		err = errors.Join(err, writeKeyPair(staging, successor.KeyPair), writeFile(staging, pki.CAFile, successor.RootsPEM))
+		for _, name := range epochFiles {
+			err = errors.Join(err, writeFile(staging, name, nil))
+		}
+		return err
+	})
+}

@@ -1,0 +1,84 @@
+package datadir
+
+import (
+	"fmt"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
+)
+
+// PlanFiles is a plan with the launch fields that belong to it. It is immutable, and may contain secrets.
+type PlanFiles struct {
+	Plan        *plan.Plan
+	EncodedPlan []byte
+	Digest      plan.Digest // of EncodedPlan
+	Launches    Launches
+}
+
+// CollectLaunches returns the launch fields of all services of a manifest.
+func CollectLaunches(declared *manifest.Manifest) Launches {
+	launches := make(Launches, len(declared.Services))
+	for id := range declared.Services {
+		launches[region.ServiceID(id)] = declared.Services[id].Launch
+	}
+	return launches
+}
+
+// NewPlanFiles encodes compiled.
+func NewPlanFiles(compiled *plan.Plan, launches Launches) *PlanFiles {
+	encoded := compiled.Encode()
+	return &PlanFiles{compiled, encoded, plan.ComputeDigest(encoded), launches}
+}
+
+// DecodePlanFiles decodes a complete plan and the launch fields of all its services.
+func DecodePlanFiles(encodedPlan, encodedLaunches []byte) (*PlanFiles, error) {
+	compiled, err := plan.Decode(encodedPlan)
+	if err != nil {
+		return nil, err
+	}
+	return AttachLaunches(compiled, plan.Bundle{Plan: encodedPlan, Launches: encodedLaunches})
+}
+
+// AttachLaunches is DecodePlanFiles for a bundle whose plan has been decoded.
+func AttachLaunches(compiled *plan.Plan, bundle plan.Bundle) (*PlanFiles, error) {
+	digest := plan.ComputeDigest(bundle.Plan)
+	launches, err := decodeLaunches(bundle.Launches, digest.String())
+	if err != nil {
+		return nil, err
+	}
+	return &PlanFiles{compiled, bundle.Plan, digest, launches}, launches.checkCoverage(compiled, nil)
+}
+
+// AttachMachineLaunches sets Launches, which must cover the services of machine.
+func (f *PlanFiles) AttachMachineLaunches(encoded []byte, machine region.MachineID) (err error) {
+	if f.Launches, err = decodeLaunches(encoded, f.Digest.String()); err != nil {
+		return err
+	}
+	return f.Launches.checkCoverage(f.Plan, &machine)
+}
+
+// BuildBundle encodes the launch fields.
+func (f *PlanFiles) BuildBundle() (plan.Bundle, error) {
+	launches, err := f.Launches.encode(f.Digest.String())
+	return plan.Bundle{Revision: f.Plan.Revision, Plan: f.EncodedPlan, Launches: launches}, err
+}
+
+// BuildMachineBundle is BuildBundle with only the launch fields that machine may know.
+func (f *PlanFiles) BuildMachineBundle(machine region.MachineID) (plan.Bundle, error) {
+	if int(machine) >= len(f.Plan.Machines) {
+		return plan.Bundle{}, fmt.Errorf("machine %d is not among the %d machines of plan version %d", machine, len(f.Plan.Machines), f.Plan.Revision.Version())
+	}
+	selected := *f
+	selected.Launches = f.Launches.SelectForMachine(f.Plan, machine)
+	return selected.BuildBundle()
+}
+
+// DecodeBundle is DecodePlanFiles for an encoded plan.Bundle.
+func DecodeBundle(encoded []byte) (*PlanFiles, error) {
+	bundle, err := plan.DecodeBundle(encoded)
+	if err != nil {
+		return nil, err
+	}
+	return DecodePlanFiles(bundle.Plan, bundle.Launches)
+}

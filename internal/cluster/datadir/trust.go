@@ -1,0 +1,81 @@
+package datadir
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/network/pki"
+)
+
+// RevocationsFile is absent from the directories of lumen init until the first revocation or rotation.
+const RevocationsFile = "revocations.json"
+
+type revocationsDocument struct {
+	Version int `json:"version"`
+	pki.Trust
+}
+
+// ReadRevocations returns the stored trust. Its CAs are those of the credentials.
+func (d *Directory) ReadRevocations() (pki.Trust, error) {
+	var document revocationsDocument
+	path := filepath.Join(d.Path, RevocationsFile)
+	content, err := os.ReadFile(path)
+	if err == nil {
+		err = decodeVersionedJSON(content, &document, &document.Version)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return pki.Trust{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return document.Trust, nil
+}
+
+// ApplyTrust changes the credentials and syncs the change. The revocations take effect even if it
+// fails. The index is written last, so that an interrupted call is repeated.
+func (d *Directory) ApplyTrust(trust pki.Trust) error {
+	d.Credentials.Revoke(trust.Revocations...)
+	if trust.RootsPEM != "" {
+		roots, err := pki.ParseRoots([]byte(trust.RootsPEM))
+		if err == nil {
+			err = d.Credentials.ReplaceRoots(roots, func() error { return d.writeRoots([]byte(trust.RootsPEM)) })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	encoded, err := EncodeRevocations(trust.Index, d.Credentials.ListRevocations())
+	if err != nil {
+		return err
+	}
+	return d.replaceFile(RevocationsFile, encoded)
+}
+
+// EncodeRevocations returns the content of RevocationsFile. With index 0, its host adopts whatever trust the ledger holds.
+func EncodeRevocations(index region.LedgerIndex, revocations []pki.Revocation) ([]byte, error) {
+	encoded, err := json.Marshal(revocationsDocument{FormatVersion, pki.Trust{Index: index, Revocations: revocations}})
+	return append(encoded, '\n'), err
+}
+
+func (d *Directory) writeRoots(rootsPEM []byte) error {
+	encodedCluster, err := d.Config.encode()
+	if err != nil {
+		return err
+	}
+	return d.replaceFile(pki.CAFile, appendInitialCluster(rootsPEM, encodedCluster))
+}
+
+// ReplaceKeyPair checks and syncs a new certificate of this host, and starts to use it.
+func (d *Directory) ReplaceKeyPair(pair pki.KeyPair) error {
+	return d.Credentials.ReplaceKeyPair(pair, func() error {
+		// The first rename switches both, so that no power cut leaves a key beside the wrong certificate.
+		if err := d.replaceFile(pki.KeyFile, slices.Concat(pair.Certificate, pair.Key)); err != nil {
+			return err
+		}
+		return d.replaceFile(pki.CertificateFile, pair.Certificate)
+	})
+}

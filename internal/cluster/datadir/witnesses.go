@@ -1,0 +1,166 @@
+package datadir
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"lumen.example/lumen.git/internal/base/column"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/consensus"
+	"lumen.example/lumen.git/internal/plan"
+)
+
+// WitnessFile exists on a machine that a leader has made a witness candidate.
+const WitnessFile = "witness.json"
+
+const (
+	witnessDirectory = "witness"
+	// firstWitnessPort is a witness's port, unless something else uses it at that address.
+	firstWitnessPort = 7420
+	// maxWitnessCandidates leaves five live witnesses when two thirds of the region is down.
+	maxWitnessCandidates = 15
+	maxWitnesses         = 5
+)
+
+// GetWitnessDirectory returns the directory of the witness that a machine's agent may host.
+func (d *Directory) GetWitnessDirectory() string { return filepath.Join(d.Path, witnessDirectory) }
+
+// FindWitness returns the witness that the agent of machine must host, if any.
+func (c *Cluster) FindWitness(machine region.MachineID) (consensus.Witness, bool) {
+	for _, witness := range c.Witnesses {
+		if witness.Machine == machine {
+			return witness, true
+		}
+	}
+	return consensus.Witness{}, false
+}
+
+type witnessDocument struct {
+	Version  int            `json:"version"`
+	Endpoint netip.AddrPort `json:"endpoint"`
+}
+
+// ReadWitnessEndpoint returns where the machine's witness listens, or the zero value if it hosts none.
+// With an error, it returns what ClusterFile says.
+func (d *Directory) ReadWitnessEndpoint(machine region.MachineID) (netip.AddrPort, error) {
+	initial, _ := d.Config.FindWitness(machine)
+	var document witnessDocument
+	content, err := os.ReadFile(filepath.Join(d.Path, WitnessFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return initial.Endpoint, nil
+	}
+	if err == nil {
+		err = decodeVersionedJSON(content, &document, &document.Version)
+	}
+	if err != nil {
+		return initial.Endpoint, fmt.Errorf("%s: %w", filepath.Join(d.Path, WitnessFile), err)
+	}
+	return document.Endpoint, nil
+}
+
+// WriteWitnessEndpoint atomically replaces and syncs WitnessFile.
+func (d *Directory) WriteWitnessEndpoint(endpoint netip.AddrPort) error {
+	encoded, err := json.Marshal(witnessDocument{FormatVersion, endpoint})
+	if err != nil {
+		return err
+	}
+	return d.replaceFile(WitnessFile, append(encoded, '\n'))
+}
+
+// buildInitialState puts the first 5, 3 or 1 witness candidates in force.
+func (c *Cluster) buildInitialState() consensus.InitialState {
+	count := min(len(c.Witnesses), maxWitnesses)
+	if count > 0 && count%2 == 0 {
+		count--
+	}
+	initial := consensus.InitialState{Witnesses: c.Witnesses[:count], SpareWitnesses: c.Witnesses[count:]}
+	for _, node := range c.Nodes {
+		initial.Members = append(initial.Members, node.ConvertToConsensus())
+	}
+	return initial
+}
+
+// IsWitnessDeclared reports whether compiled still has the witness's machine, at the witness's address.
+func IsWitnessDeclared(witness consensus.Witness, compiled *plan.Plan) bool {
+	return int(witness.Machine) < len(compiled.Machines) && !compiled.Machines[witness.Machine].IsRemoved &&
+		compiled.Machines[witness.Machine].Address == witness.Endpoint.Addr()
+}
+
+// RenewWitnesses returns the candidates that compiled still declares, and then the best of its other machines.
+// The added ones have no incarnation yet.
+func (c *Cluster) RenewWitnesses(compiled *plan.Plan) ([]consensus.Witness, error) {
+	witnesses := slices.DeleteFunc(slices.Clone(c.Witnesses), func(witness consensus.Witness) bool { return !IsWitnessDeclared(witness, compiled) })
+	for _, id := range c.rankWitnessMachines(witnesses, compiled) {
+		machine := &compiled.Machines[id]
+		used := findMachineEndpoints(compiled, machine.Address)
+		maps.Copy(used, listEndpoints(c.Nodes, witnesses))
+		used[netip.AddrPortFrom(machine.Address, c.AnnouncementPort)] = true
+		endpoint := netip.AddrPortFrom(machine.Address, firstWitnessPort)
+		for ; used[endpoint]; endpoint = netip.AddrPortFrom(machine.Address, endpoint.Port()+1) {
+			if endpoint.Port() == math.MaxUint16 {
+				return nil, fmt.Errorf("machine %q needs a free port from %d up for its witness", machine.Name, firstWitnessPort)
+			}
+		}
+		witnesses = append(witnesses, consensus.Witness{Machine: id, Name: machine.Name, Endpoint: endpoint})
+	}
+	return witnesses, nil
+}
+
+// chooseWitnesses returns the candidates of a new cluster, best first.
+func chooseWitnesses(nodes []Node, compiled *plan.Plan) ([]consensus.Witness, error) {
+	witnesses, err := (&Cluster{Nodes: nodes}).RenewWitnesses(compiled)
+	for i := range witnesses {
+		witnesses[i].Incarnation = consensus.InitialIncarnation
+	}
+	return witnesses, err
+}
+
+// rankWitnessMachines repeatedly takes the machine least likely to fail together with the ledger nodes
+// and the earlier choices: one without a node, and then, from the root down, in the emptiest domains.
+func (c *Cluster) rankWitnessMachines(kept []consensus.Witness, compiled *plan.Plan) (ranked []region.MachineID) {
+	countByAddress, countByDomain := map[netip.Addr]int{}, make([]int, len(compiled.Domains))
+	occupyDomain := func(domain region.DomainID) {
+		for ; domain != region.NoDomain; domain = compiled.Domains[domain].Parent {
+			countByDomain[domain]++
+		}
+	}
+	for _, node := range c.Nodes {
+		countByAddress[node.RaftEndpoint.Addr()]++
+		if domain := slices.IndexFunc(compiled.Domains, func(domain plan.Domain) bool { return domain.Name == node.Domain }); domain >= 0 {
+			occupyDomain(region.DomainID(domain))
+		}
+	}
+	for _, witness := range kept {
+		occupyDomain(compiled.Machines[witness.Machine].Domain)
+	}
+	// A machine whose address has changed is chosen only once its former entry is gone.
+	listed := column.Map(c.Witnesses, func(witness consensus.Witness) region.MachineID { return witness.Machine })
+	for len(kept)+len(ranked) < maxWitnessCandidates {
+		var best region.MachineID
+		var bestCost, cost []int
+		for id := range region.MachineID(len(compiled.Machines)) {
+			machine := &compiled.Machines[id]
+			cost = append(cost[:0], countByAddress[machine.Address])
+			for _, domain := range slices.Backward(compiled.Domains[machine.Domain].Path) {
+				cost = append(cost, countByDomain[domain])
+			}
+			if (bestCost == nil || slices.Compare(cost, bestCost) < 0) && !machine.IsRemoved && !slices.Contains(ranked, id) && !slices.Contains(listed, id) {
+				best, bestCost = id, slices.Clone(cost)
+			}
+		}
+		if bestCost == nil {
+			break
+		}
+		ranked = append(ranked, best)
+		occupyDomain(compiled.Machines[best].Domain)
+	}
+	return ranked
+}

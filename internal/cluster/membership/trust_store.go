@@ -1,0 +1,92 @@
+package membership
+
+import (
+	"log/slog"
+	"net/http"
+	"sync"
+
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/cluster/datadir"
+	"lumen.example/lumen.git/internal/network/httpapi"
+	"lumen.example/lumen.git/internal/network/pki"
+)
+
+// maxTrustBytes holds pki.MaxRevocations with the longest names.
+const maxTrustBytes = 4 << 20
+
+// TrustStore is a host's durable copy of the ledger's pki.Trust, which therefore holds from the
+// host's boot. It only advances, and is safe for concurrent use.
+type TrustStore struct {
+	directory *datadir.Directory
+	logger    *slog.Logger
+
+	mutex sync.Mutex
+	index region.LedgerIndex
+}
+
+// OpenTrustStore applies the stored revocations to the directory's credentials. Call it before any listener starts.
+func OpenTrustStore(directory *datadir.Directory, logger *slog.Logger) *TrustStore {
+	stored, err := directory.ReadRevocations()
+	if err != nil {
+		logger.Warn("revocations damaged; waiting for the ledger's copy", "error", err)
+	}
+	directory.Credentials.Revoke(stored.Revocations...)
+	return &TrustStore{directory: directory, logger: logger, index: stored.Index}
+}
+
+// Adopt applies and syncs trust if it is newer than the stored one.
+func (s *TrustStore) Adopt(trust pki.Trust) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if trust.Index <= s.index {
+		return nil
+	}
+	if err := s.directory.ApplyTrust(trust); err != nil {
+		return err
+	}
+	s.index = trust.Index
+	s.logger.Info("trust changed", "ledger_index", trust.Index, "revocation_count", len(trust.Revocations), "authorities", s.directory.Credentials.Roots().Names())
+	return nil
+}
+
+// RegisterAnnouncementHandler adds the route that a TrustAnnouncer calls.
+func (s *TrustStore) RegisterAnnouncementHandler(mux *http.ServeMux) {
+	mux.Handle("PUT /v1/trust", httpapi.RequireRole(pki.RoleLedger, httpapi.Handler(s.handleAnnouncement).WithBodyLimit(maxTrustBytes)))
+}
+
+func (s *TrustStore) handleAnnouncement(request *http.Request) (any, *client.Error) {
+	var trust pki.Trust
+	if failure := httpapi.DecodeBody(request, &trust); failure != nil {
+		return nil, failure
+	}
+	if err := s.Adopt(trust); err != nil {
+		s.logger.Error("trust not stored", "error", err)
+		return nil, httpapi.NewError(http.StatusInternalServerError, "%v", err)
+	}
+	return client.Receipt{LedgerIndex: uint64(trust.Index)}, nil
+}
+
+// RegisterCertificateHandlers adds the routes that show and replace the host's own certificate.
+func (s *TrustStore) RegisterCertificateHandlers(mux *http.ServeMux) {
+	mux.Handle("GET /v1/host/certificate", httpapi.Handler(s.handleGetCertificate))
+	mux.Handle("PUT /v1/host/certificate", httpapi.Handler(s.handlePutCertificate))
+}
+
+func (s *TrustStore) handleGetCertificate(*http.Request) (any, *client.Error) {
+	self := s.directory.Credentials.Self()
+	return client.HostCertificate{IssueIndex: uint64(self.IssueIndex), Issuer: self.Authority, Authorities: s.directory.Credentials.Roots().Names()}, nil
+}
+
+func (s *TrustStore) handlePutCertificate(request *http.Request) (any, *client.Error) {
+	var pair pki.KeyPair
+	if failure := httpapi.DecodeBody(request, &pair); failure != nil {
+		return nil, failure
+	}
+	if err := s.directory.ReplaceKeyPair(pair); err != nil {
+		return nil, httpapi.NewError(http.StatusConflict, "replace the certificate: %v", err)
+	}
+	self := s.directory.Credentials.Self()
+	s.logger.Info("certificate replaced", "issue_index", self.IssueIndex, "issuer", self.Authority)
+	return s.handleGetCertificate(request)
+}

@@ -1,0 +1,92 @@
+package repair
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"lumen.example/lumen.git/client"
+)
+
+// maxListedMachines bounds the names on one line.
+const maxListedMachines = 10
+
+// FormatMembers returns the table of lumen member list.
+func FormatMembers(list client.MemberList, nodes []client.NodeStatus) string {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NAME\tID\tRAFT ENDPOINT\tVOTES\tSTATE")
+	for _, member := range list.Members {
+		votes, state := "yes", client.RoleUnreachable
+		if member.IsLearner {
+			votes = "not yet"
+		}
+		if i := slices.IndexFunc(nodes, func(node client.NodeStatus) bool { return node.Name == member.Name }); i >= 0 {
+			state = nodes[i].Role
+		}
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\n", member.Name, member.ID, member.RaftEndpoint, votes, state)
+	}
+	table.Flush()
+	return text.String() + formatMachines("Machines that have not acknowledged this list", list.UninformedMachines) +
+		formatMachines("Machines charged their worst case since the recovery", list.UnaccountedMachines)
+}
+
+func formatMachines(label string, names []string) string {
+	count := len(names)
+	if count == 0 {
+		return ""
+	} else if count > maxListedMachines {
+		names = append(names[:maxListedMachines:maxListedMachines], "... (--json lists all)")
+	}
+	return fmt.Sprintf("%s (%d): %s\n", label, count, strings.Join(names, " "))
+}
+
+// DescribeLosses returns what the operator must know before Commit.
+func (r *Recovery) DescribeLosses() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "No node of region %s leads, as seen from here. %d of %d machines asked have answered.\n\nOld data, which stays as it is:\n",
+		r.cluster.Region, r.answerCount, r.surveyedCount)
+	for _, stored := range r.logs {
+		fmt.Fprintf(&text, "  %s: read up to index %d\n", stored.Path, stored.GetLastIndex())
+		if stored.Damage != nil {
+			fmt.Fprintf(&text, "    damaged: %.300q\n", stored.Damage)
+		}
+	}
+	fmt.Fprintf(&text, "\nThe cluster gets plan version %d, the newest in the old data. An agent that holds a later one will not join.\n", r.plan.Revision.Version())
+	text.WriteString("\nEach budget is the lowest in the manifest and the old data:\n")
+	for id, domain := range r.plan.Domains {
+		if r.budgets[id] < domain.Budget {
+			fmt.Fprintf(&text, "  %s stays lowered to %s W (manifest: %s W)\n", domain.Name, r.budgets[id], domain.Budget)
+		} else if r.highestBudgets[id] > domain.Budget {
+			fmt.Fprintf(&text, "  %s returns to %s W (it was raised to %s W)\n", domain.Name, domain.Budget, r.highestBudgets[id])
+		}
+	}
+	if slices.Equal(r.budgets, r.highestBudgets) {
+		text.WriteString("  no change from the manifest was found\n")
+	}
+	fmt.Fprintf(&text, `
+What may be lost:
+  Budget changes after index %d, or in damaged data. Such a budget RISES to the value above or the manifest's.
+  Stop orders, fences, events, counts of failed attempts, and waivers of soft dependencies.
+Grants and ready records are rebuilt from the agents. Running instances keep running.
+Locked out for good: %s, and every earlier node.
+`, r.lastIndex, joinNames(r.Operator.GetMembership().Members))
+	return text.String()
+}
+
+// DescribeNextSteps returns what the operator must do after Commit.
+func (r *Recovery) DescribeNextSteps() string {
+	var text strings.Builder
+	text.WriteString("\nThe new cluster is written. Next:\n  1. Stop every old ledger node that you can reach, and disable its start at boot.\n" +
+		"  2. Move each directory to its host and run lumen server on it. The first election needs all of them.\n")
+	for _, node := range r.Nodes {
+		fmt.Fprintf(&text, "       %s to %s\n", filepath.Join(r.OutputDirectory, node.Name), node.RaftEndpoint.Addr())
+	}
+	text.WriteString("  3. Run lumen member list until it names no machine. Agents need no restart.\n")
+	if r.lostState.HasPauseOrStop() {
+		text.WriteString("  4. The region is PAUSED, because the old ledger had a pause or stop orders. Repeat each lumen stop that must stay, then run lumen resume.\n")
+	}
+	return text.String()
+}

@@ -1,0 +1,152 @@
+package link
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/feed"
+	"lumen.example/lumen.git/internal/feed/protocol"
+	"lumen.example/lumen.git/internal/lumenpb"
+	"lumen.example/lumen.git/internal/network/transport"
+)
+
+const (
+	// silenceTimeout ends a stream without replies. It is long because a new connection does not help
+	// with a slow peer, and the kernel ends the connection to a dead one much sooner.
+	silenceTimeout = 30 * time.Second
+	// minDialBackoff doubles with each connection to a ledger node that brings no update.
+	minDialBackoff = time.Second
+)
+
+var errSilent = errors.New("no reply for " + silenceTimeout.String())
+
+// sender keeps the connection to one upstream.
+type sender struct {
+	client   *Client
+	index    feed.UpstreamIndex
+	outgoing mailbox[*protocol.Request] // nil ends the stream and keeps the connection
+	cancel   context.CancelFunc
+
+	// Only Client.Send uses these.
+	isInUse    bool
+	changeTime clock.Instant // of isInUse
+
+	hasFailed  atomic.Bool
+	isFollower atomic.Bool // its latest update said that it does not lead
+	// These describe the latest TCP connection.
+	isConnected, hasUpdate, hasHeardLeader atomic.Bool
+}
+
+func (c *Client) startSender(ctx context.Context, index feed.UpstreamIndex) *sender {
+	s := &sender{client: c, index: index, outgoing: newMailbox[*protocol.Request]()}
+	ctx, s.cancel = context.WithCancel(ctx)
+	go s.run(ctx, &c.upstreams[index])
+	return s
+}
+
+// run dials whenever a request waits and there is no connection, so the subscription's probes set
+// the rate of retries.
+func (s *sender) run(ctx context.Context, upstream *Upstream) {
+	var backoff time.Duration
+	var dialTime clock.Instant
+	_ = s.outgoing.forward(ctx, func(first *protocol.Request) error {
+		if first == nil || s.hasFailed.Load() && !first.NeedsReply || clock.Now() < dialTime {
+			return nil
+		}
+		err := s.runConnection(ctx, upstream, first)
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if backoff = min(max(2*backoff, minDialBackoff), s.client.DialDelay); s.hasUpdate.Swap(false) || upstream.IsRelay {
+			backoff = 0
+		}
+		dialTime = clock.Now().Add(rand.N(backoff + 1))
+		if !s.hasFailed.Swap(true) {
+			s.client.logger.Warn("upstream unreachable", "upstream", upstream.Name, "error", err)
+		}
+		return s.deliver(ctx, &protocol.Update{IsUnavailable: true})
+	})
+}
+
+func (s *sender) runConnection(ctx context.Context, upstream *Upstream, first *protocol.Request) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var isIdle atomic.Bool
+	watchdog := time.AfterFunc(silenceTimeout, func() {
+		if !isIdle.Load() {
+			cancel(errSilent)
+		}
+	})
+	defer watchdog.Stop()
+
+	connection, err := transport.DialFrames(ctx, upstream.Endpoint, upstream.Config)
+	if err != nil {
+		return err
+	}
+	s.hasHeardLeader.Store(false)
+	s.isConnected.Store(true)
+	defer s.isConnected.Store(false)
+	if err := connection.Handshake(ctx); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	context.AfterFunc(ctx, connection.Close)
+	go func() { cancel(s.receiveUpdates(ctx, connection, func() { watchdog.Reset(silenceTimeout) })) }()
+
+	send := func(request *protocol.Request) error {
+		if request == nil {
+			isIdle.Store(true)
+			return connection.EndStream("")
+		}
+		if isIdle.Load() {
+			watchdog.Reset(silenceTimeout)
+			isIdle.Store(false)
+		}
+		// A follower ignores the machines' states, and pushes an update when it leads. A search because the
+		// leader is late would else multiply the bytes by the number of nodes.
+		if s.isFollower.Load() {
+			request = new(*request)
+			request.Heartbeats, request.Registrations = nil, nil
+		}
+		return connection.SendCopies(request.Encode(), 1+s.client.DuplicateCount)
+	}
+	if err = send(first); err == nil {
+		err = s.outgoing.forward(ctx, send)
+	}
+	return cmp.Or(context.Cause(ctx), err)
+}
+
+func (s *sender) receiveUpdates(ctx context.Context, connection *transport.FrameConnection, noteReply func()) error {
+	for {
+		var message lumenpb.FeedUpdate
+		if err := connection.Receive(&message); err != nil {
+			return err
+		}
+		noteReply()
+		update, err := protocol.DecodeUpdate(&message)
+		if err != nil {
+			return err
+		}
+		s.isFollower.Store(update.IsUnavailable)
+		if s.hasUpdate.Store(true); update.HasLeader {
+			s.hasHeardLeader.Store(true)
+			s.client.hasHeardLeader.Store(true)
+		}
+		if err := s.deliver(ctx, update); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *sender) deliver(ctx context.Context, update *protocol.Update) error {
+	select {
+	case s.client.deliveries <- Delivery{From: s.index, Update: update}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

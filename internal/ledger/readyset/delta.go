@@ -1,0 +1,155 @@
+package readyset
+
+import (
+	"fmt"
+	"math/bits"
+
+	"lumen.example/lumen.git/internal/base/column"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/plan"
+)
+
+// Delta brings a view that holds at least HeldCount services, at any index from FromIndex on, to
+// FollowCount services at Index. It holds values, not toggles, so overlapping and repeated deltas
+// are harmless. Its columns are those of the wire format, and are immutable.
+type Delta struct {
+	Plan                   plan.Revision
+	FromIndex, Index       region.LedgerIndex
+	HeldCount, FollowCount int
+
+	// One row for each service that changed, or that is new to the view and has ever changed.
+	Positions  []uint32
+	ChangeAges []uint64 // Index less the index of the change
+	Flags      []byte
+	Lengths    []uint32 // the row's number of Words if it has flagWhole, and otherwise of Changes
+
+	Words   []uint64 // none for a service with no ready instance
+	Changes []uint32 // in order: an instance index above one bit that says whether it is ready
+}
+
+const (
+	flagWhole = 1 << iota
+	flagHasRecords
+)
+
+// Apply advances the view by delta. It ignores a delta that is old or that assumes what the view
+// lacks, and changes nothing if delta does not fit the plan.
+func (v *View) Apply(delta *Delta) error {
+	if delta.Plan != v.plan.Revision {
+		return v.applyUnderNextPlan(delta)
+	}
+	if !v.canUse(delta) {
+		return nil
+	}
+	err := v.checkDelta(delta)
+	if err == nil {
+		v.applyRows(delta)
+	}
+	return err
+}
+
+func (v *View) canUse(delta *Delta) bool {
+	return delta.FromIndex <= v.index && delta.Index >= v.index && delta.HeldCount <= len(v.services) && delta.FollowCount >= len(v.services)
+}
+
+func (v *View) checkDelta(delta *Delta) error {
+	if !v.isWellFormed(delta) {
+		return fmt.Errorf("apply delta at ledger index %d: it does not fit this plan's followed services", delta.Index)
+	}
+	return nil
+}
+
+func (v *View) applyRows(delta *Delta) {
+	heldCount := len(v.services)
+	v.holdServices(delta.FollowCount)
+	words, changes := delta.Words, delta.Changes
+	for row, position := range delta.Positions {
+		changeIndex, length := delta.Index-region.LedgerIndex(delta.ChangeAges[row]), delta.Lengths[row]
+		isNew := changeIndex > v.index || int(position) >= heldCount
+		if delta.Flags[row]&flagWhole != 0 {
+			if isNew {
+				v.replaceWords(position, words[:length], changeIndex)
+			}
+			words = words[length:]
+		} else {
+			if isNew {
+				v.applyChanges(position, changes[:length], changeIndex)
+			}
+			changes = changes[length:]
+		}
+		v.services[position].HasRecords = delta.Flags[row]&flagHasRecords != 0
+	}
+	v.index = delta.Index
+}
+
+func (v *View) countInstances(position int) int {
+	if v.positions != nil {
+		position = int(v.followed[position])
+	}
+	return v.plan.CountServiceInstances(region.ServiceID(position))
+}
+
+func countWords(bitCount int) int { return (bitCount + 63) / 64 }
+
+func (v *View) isWellFormed(delta *Delta) bool {
+	followCount := len(v.followed)
+	if v.positions == nil {
+		followCount = len(v.plan.Services)
+	}
+	if delta.FollowCount > followCount || !column.AreBelow(delta.Positions, delta.FollowCount) ||
+		!column.HaveLength(len(delta.Positions), len(delta.ChangeAges), len(delta.Flags), len(delta.Lengths)) {
+		return false
+	}
+	words, changes := delta.Words, delta.Changes
+	for row, position := range delta.Positions {
+		instanceCount, length := v.countInstances(int(position)), int(delta.Lengths[row])
+		if delta.Flags[row]&flagWhole == 0 {
+			if length > len(changes) || !column.AreBelow(changes[:length], 2*instanceCount) {
+				return false
+			}
+			changes = changes[length:]
+			continue
+		}
+		if length == 0 {
+			continue
+		}
+		if length > len(words) || length != countWords(instanceCount) || instanceCount%64 != 0 && words[length-1]>>(instanceCount%64) != 0 {
+			return false
+		}
+		words = words[length:]
+	}
+	return true
+}
+
+func (v *View) holdServices(count int) {
+	for position := len(v.services); position < count; position++ {
+		v.services = append(v.services, ServiceState{Words: make([]uint64, countWords(v.countInstances(position)))})
+		v.changeIndexes = append(v.changeIndexes, 0)
+	}
+}
+
+func (v *View) replaceWords(position uint32, words []uint64, changeIndex region.LedgerIndex) {
+	state := &v.services[position]
+	state.ReadyCount, v.changeIndexes[position] = 0, changeIndex
+	clear(state.Words[len(words):])
+	for i, word := range words {
+		state.Words[i] = word
+		state.ReadyCount += int32(bits.OnesCount64(word))
+	}
+	if v.logs != nil {
+		v.logs[position] = changeLog{baseIndex: changeIndex}
+	}
+}
+
+func (v *View) applyChanges(position uint32, changes []uint32, changeIndex region.LedgerIndex) {
+	state := &v.services[position]
+	v.changeIndexes[position] = changeIndex
+	for _, change := range changes {
+		word, shift, value := &state.Words[change>>1/64], change>>1%64, uint64(change&1)
+		state.ReadyCount += int32(value) - int32(*word>>shift&1)
+		*word = *word&^(1<<shift) | value<<shift
+	}
+	if v.logs != nil {
+		v.logs[position].append(changes, changeIndex, len(state.Words))
+	}
+}

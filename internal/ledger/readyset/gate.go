@@ -1,0 +1,36 @@
+package readyset
+
+import (
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/plan"
+)
+
+// readiness is what a Set and a View share.
+type readiness interface {
+	Plan() *plan.Plan
+	IsReady(region.InstanceID) bool
+	CountReady(region.ServiceID) int
+}
+
+func isEdgeSatisfied(ready readiness, edge plan.Edge, machine region.MachineID) bool {
+	if !edge.MachineScope {
+		return ready.CountReady(edge.To) >= ready.Plan().Services[edge.To].MinReady
+	}
+	for _, instance := range ready.Plan().ListLocalInstances(machine, edge.To) {
+		if !ready.IsReady(instance) {
+			return false
+		}
+	}
+	return true
+}
+
+func areHardDependenciesReady(ready readiness, instance region.InstanceID) bool {
+	compiled := ready.Plan()
+	placement := compiled.GetInstance(instance)
+	for _, id := range compiled.Services[placement.Service].Dependencies {
+		if edge := compiled.Edges[id]; !edge.Soft && !isEdgeSatisfied(ready, edge, placement.Machine) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,92 @@
+// Package importer turns what its subpackages read from other tools' files into a manifest. No
+// importer uses the network or the environment, or runs anything that it reads.
+package importer
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"regexp"
+	"slices"
+	"strings"
+
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/manifest/input"
+)
+
+// BuildManifest gives the imported objects valid names and merges them with the base file, if basePath
+// is not empty. It leaves the notes of imported sorted by position.
+func BuildManifest(imported *manifest.Import, basePath string) (*manifest.Manifest, error) {
+	defer sortNotes(imported)
+	if len(imported.Services) == 0 {
+		return nil, errors.New("the input declares no service to import")
+	}
+	renameServices(imported)
+	for index := range imported.Machines {
+		machine := &imported.Machines[index]
+		if machine.Name = ConvertName(machine.Name); machine.Domain != "" {
+			machine.Domain = ConvertName(machine.Domain)
+		}
+	}
+	return manifest.Merge(imported, basePath)
+}
+
+func sortNotes(imported *manifest.Import) {
+	slices.SortFunc(imported.Notes, func(a, b manifest.Note) int {
+		return cmp.Or(strings.Compare(a.Position.File, b.Position.File), cmp.Compare(a.Position.Line, b.Position.Line),
+			strings.Compare(a.From, b.From), strings.Compare(a.To, b.To), strings.Compare(a.Message, b.Message))
+	})
+	imported.Notes = slices.Compact(imported.Notes)
+}
+
+// renameServices also sorts, so that repeated imports differ only where their inputs do.
+func renameServices(imported *manifest.Import) {
+	slices.SortFunc(imported.Services, func(a, b *manifest.ImportedService) int { return strings.Compare(a.Name, b.Name) })
+	owners := map[string]string{manifest.OrchestratorName: ""} // by lowercase new name
+	for _, service := range imported.Services {
+		if _, isTaken := owners[strings.ToLower(service.Name)]; !isTaken && input.IsValidName(service.Name) {
+			owners[strings.ToLower(service.Name)] = service.Name
+		}
+	}
+	newNames := map[string]string{}
+	for _, service := range imported.Services {
+		name := ConvertName(service.Name)
+		if owner, isTaken := owners[strings.ToLower(name)]; isTaken && owner != service.Name {
+			name = addChecksum(name, service.Name)
+		}
+		if owners[strings.ToLower(name)], newNames[service.Name] = service.Name, name; name != strings.ReplaceAll(service.Name, "@", "_") {
+			imported.AddNotef(service.Position, "%q is named %s", service.Name, name)
+		}
+	}
+	for _, service := range imported.Services {
+		service.Name = newNames[service.Name]
+		for index := range service.DependsOn {
+			service.DependsOn[index].Service = newNames[service.DependsOn[index].Service]
+		}
+		slices.SortFunc(service.DependsOn, func(a, b manifest.ImportedDependency) int { return strings.Compare(a.Service, b.Service) })
+		for index := range service.Placements {
+			service.Placements[index].Machine = ConvertName(service.Placements[index].Machine)
+		}
+	}
+}
+
+var invalidPartPattern = regexp.MustCompile(`[^A-Za-z0-9_.-]|^[.-]|\.$|\.\.+`)
+
+// ConvertName returns a valid name unchanged. In any other it replaces invalid characters by "_", and
+// shortens it if it must.
+func ConvertName(original string) string {
+	if input.IsValidName(original) {
+		return original
+	}
+	name := invalidPartPattern.ReplaceAllString(original, "_")
+	if !input.IsValidName(name) {
+		return addChecksum(name, original)
+	}
+	return name
+}
+
+// addChecksum returns one label of at most 63 characters.
+func addChecksum(name, original string) string {
+	return fmt.Sprintf("%.54s_%08x", strings.ReplaceAll(name, ".", "_"), crc32.ChecksumIEEE([]byte(original)))
+}

@@ -1,0 +1,151 @@
+package systemd
+
+import (
+	"cmp"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/coreos/go-systemd/v22/unit"
+
+	"lumen.example/lumen.git/internal/manifest/input"
+)
+
+var (
+	unitTypes = []string{".service", ".target", ".socket", ".mount", ".automount", ".swap", ".timer", ".path"}
+	// linkDirectives has the directive that the links in a directory with each suffix stand for.
+	linkDirectives = map[string]string{".wants": "Wants", ".requires": "Requires", ".upholds": "Upholds"}
+)
+
+// unitName is PREFIX.TYPE, the template PREFIX@.TYPE, or its instance PREFIX@INSTANCE.TYPE.
+type unitName string
+
+func (n unitName) getType() string { return filepath.Ext(string(n)) }
+
+func (n unitName) splitInstance() (prefix, instance string, hasAt bool) {
+	return strings.Cut(strings.TrimSuffix(string(n), n.getType()), "@")
+}
+
+func (n unitName) isTemplate() bool {
+	_, instance, hasAt := n.splitInstance()
+	return hasAt && instance == ""
+}
+
+// replaceInstance leaves a name without "@" unchanged.
+func (n unitName) replaceInstance(instance string) unitName {
+	if prefix, _, hasAt := n.splitInstance(); hasAt {
+		return unitName(prefix + "@" + instance + n.getType())
+	}
+	return n
+}
+
+// expandSpecifiers expands those that follow from the name. Others describe the host, and stay.
+func (n unitName) expandSpecifiers(text string) string {
+	if !strings.Contains(text, "%") {
+		return text
+	}
+	prefix, instance, _ := n.splitInstance()
+	last := prefix[strings.LastIndex(prefix, "-")+1:]
+	return strings.NewReplacer("%%", "%", "%n", string(n), "%N", strings.TrimSuffix(string(n), n.getType()), "%i", instance, "%p", prefix, "%j", last,
+		"%I", unit.UnitNameUnescape(instance), "%P", unit.UnitNameUnescape(prefix), "%J", unit.UnitNameUnescape(last)).Replace(text)
+}
+
+// searchPath indexes unit directories, of which earlier ones take precedence.
+type searchPath struct {
+	unitFiles map[unitName]string
+	aliases   map[unitName]unitName
+	aliasesOf map[unitName][]unitName
+	// subdirectories maps a name such as db.service.d to its paths.
+	subdirectories map[string][]string
+	ranks          map[string]int // of the directories
+}
+
+func indexDirectories(directories []string, errors *input.ErrorList) *searchPath {
+	s := &searchPath{map[unitName]string{}, map[unitName]unitName{}, map[unitName][]unitName{}, map[string][]string{}, map[string]int{}}
+	for rank, directory := range directories {
+		entries, err := os.ReadDir(directory)
+		if err != nil {
+			errors.Addf(input.Position{File: directory}, "cannot read directory: %v", err)
+		}
+		s.ranks[directory] = rank
+		for _, entry := range entries {
+			s.indexEntry(filepath.Join(directory, entry.Name()))
+		}
+	}
+	return s
+}
+
+// indexEntry judges a link by the name of its target, because the directories may be a copy from another host.
+func (s *searchPath) indexEntry(path string) {
+	name := unitName(filepath.Base(path))
+	if name.getType() == ".d" || linkDirectives[name.getType()] != "" {
+		s.subdirectories[string(name)] = append(s.subdirectories[string(name)], path)
+	}
+	if !slices.Contains(unitTypes, name.getType()) || s.unitFiles[name] != "" || s.aliases[name] != "" {
+		return
+	}
+	link, _ := os.Readlink(path)
+	if target := unitName(filepath.Base(link)); target != name && target.getType() == name.getType() {
+		s.aliases[name], s.aliasesOf[target] = target, append(s.aliasesOf[target], name)
+	} else if _, err := os.Stat(path); err == nil {
+		s.unitFiles[name] = path
+	}
+}
+
+// resolveAlias follows a bounded number of links.
+func (s *searchPath) resolveAlias(name unitName) unitName {
+	const maxLinks = 8
+	for range maxLinks {
+		_, instance, _ := name.splitInstance()
+		target := s.aliases[name]
+		if target == "" && s.unitFiles[name] == "" {
+			target = s.aliases[name.replaceInstance("")]
+		}
+		if target == "" {
+			break
+		}
+		if name = target; name.isTemplate() {
+			name = name.replaceInstance(instance)
+		}
+	}
+	return name
+}
+
+// findUnitFile returns "" if neither the unit nor its template has a file.
+func (s *searchPath) findUnitFile(name unitName) string {
+	return cmp.Or(s.unitFiles[name], s.unitFiles[name.replaceInstance("")])
+}
+
+// listSubdirectoryEntries returns the entries of a unit's directories with suffix, in the order of their
+// names. Of equal names, the one in the earlier directory of the search path counts, then the more specific one.
+func (s *searchPath) listSubdirectoryEntries(name unitName, suffix string, errors *input.ErrorList) (paths []string) {
+	template := name.replaceInstance("")
+	owners := slices.Concat([]unitName{name, template}, s.aliasesOf[name], s.aliasesOf[template])
+	prefix, _, _ := name.splitInstance()
+	for index := len(prefix) - 1; index > 0; index-- {
+		if prefix[index] == '-' {
+			owners = append(owners, unitName(prefix[:index+1]+name.getType()))
+		}
+	}
+	var directories []string
+	for _, owner := range owners {
+		directories = append(directories, s.subdirectories[string(owner)+suffix]...)
+	}
+	slices.SortStableFunc(directories, func(a, b string) int { return s.ranks[filepath.Dir(a)] - s.ranks[filepath.Dir(b)] })
+	byName := map[string]string{}
+	for _, directory := range slices.Backward(append(directories, s.subdirectories[name.getType()[1:]+suffix]...)) {
+		entries, err := os.ReadDir(directory)
+		if err != nil {
+			errors.Addf(input.Position{File: directory}, "cannot read directory: %v", err)
+		}
+		for _, entry := range entries {
+			byName[entry.Name()] = filepath.Join(directory, entry.Name())
+		}
+	}
+	for _, entryName := range slices.Sorted(maps.Keys(byName)) {
+		paths = append(paths, byName[entryName])
+	}
+	return paths
+}

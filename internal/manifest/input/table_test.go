@@ -1,0 +1,71 @@
+package input_test
+
+import (
+	"fmt"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"lumen.example/lumen.git/internal/manifest/input"
+	"lumen.example/lumen.git/internal/manifest/input/inputtest"
+)
+
+func readTable(t *testing.T, content string) (rows []string, err error) {
+	path := inputtest.WriteFile(t, t.TempDir(), "table.csv", content)
+	value, errors := readValue(t, "document.yaml", "version: 1\nvalue: "+input.FormatString(path))
+	value.ReadTable(input.Columns{Required: []string{"name", "idle_watts"}, Optional: []string{"port"}}, func(row input.Record) bool {
+		rows = append(rows, fmt.Sprintf("%s %s %d",
+			row.Require("name").ParseName(), row.Get("idle_watts").ParseWatts(0), row.Get("port").ParseInteger(0, 9999, 0)))
+		return true
+	})
+	return rows, errors.Err()
+}
+
+func TestReadTableAcceptsSpreadsheetDialects(t *testing.T) {
+	const clean = "name,idle_watts,port\na,1.5,80\nb,2,\n"
+	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(clean)
+	inputtest.CheckErrors(t, err)
+	for name, content := range map[string]string{
+		"clean":            clean,
+		"UTF-16":           utf16,
+		"BOM and quotes":   "\ufeff\"name\", \"idle_watts\",port\r\na, \"1,5\",80.0\r\nb,2",
+		"semicolons":       "sep=;\nname;idle_watts;port\na;1,500;80\n;;\nb;2;\n",
+		"tabs, reordered":  "Port\tNAME\tIdle Watts\n80\t\"a\"\t1.5\n\tb\t2\n",
+		"title and spaces": "Machines, by name\n,,\n\n name , idle_watts , port ,\n a , 1.5 , 80 ,\n\n b ,2,,\n",
+		"extra column":     "name,remarks,idle_watts,port\na,new rack,1.5,80\nb,,2,\n",
+		"carriage returns": "name,idle_watts,port\ra,1.5,80\rb,2,\r",
+	} {
+		t.Run(name, func(t *testing.T) {
+			actual, err := readTable(t, content)
+			inputtest.CheckErrors(t, err)
+			inputtest.CheckEqual(t, []string{"a 1.5 80", "b 2 0"}, actual)
+		})
+	}
+}
+
+func TestReadTableNamesTheCause(t *testing.T) {
+	for content, expected := range map[string][]string{
+		"a,1\n":                              {":1: header lacks required columns: name, idle_watts"},
+		"name,idle_wats\n":                   {`:1: unknown column "idle_wats"; nearest valid column is "idle_watts"`, ":1: header lacks"},
+		"name,idle_watts,Name\n":             {`:1: duplicate column "name"`},
+		"a,1\nname,idle_watts\nz,1\n":        {":1: data row above the header on line 2"},
+		"name,idle_watts\n\n\na,1,5\n":       {`:4: value "5" is in column 3, which has no header`},
+		"name,idle_watts\na,\"1,200\"\n":     {`:2: ambiguous idle_watts "1,200"; write "1200" or "1.200"`},
+		"name;idle_watts\na;1.200":           {`:2: ambiguous idle_watts "1.200"; write "1200" or "1,200"`},
+		"name;idle_watts;port\na;1;8.000":    {`:2: invalid port "8.000"`},
+		"Title\nname,idle_watts\na\"b,1\n,2": {":3: invalid CSV", ":4: missing value for name"},
+		"name,idle_watts\n=1+1,1\n":          {`:2: invalid name "=1+1"`},
+	} {
+		_, err := readTable(t, content)
+		inputtest.CheckErrors(t, err, expected...)
+	}
+}
+
+func FuzzReadTable(f *testing.F) {
+	f.Add("Title\nname;idle_watts;port\n\"a\";1,5;1e2\n")
+	f.Fuzz(func(t *testing.T, content string) {
+		if _, err := readTable(t, content); err != nil {
+			inputtest.CheckPrintable(t, err)
+		}
+	})
+}

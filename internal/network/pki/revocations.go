@@ -1,0 +1,104 @@
+package pki
+
+import (
+	"fmt"
+	"slices"
+
+	"lumen.example/lumen.git/internal/base/region"
+)
+
+// Revocation withdraws the certificates of one identity whose issue index is below IssuedBefore. It
+// needs no serial number, which nobody has for a stolen disk (journal/certificate-rotation.md).
+type Revocation struct {
+	Identity
+	IssuedBefore region.LedgerIndex `json:"issued_before"`
+}
+
+// watcher is one registration of AfterRevocation.
+type watcher struct {
+	peer     Peer
+	callback func()
+}
+
+// Revoke applies revocations for the life of the credentials. Their order does not matter.
+func (c *Credentials) Revoke(revocations ...Revocation) {
+	c.changeRules(func() {
+		for _, revocation := range revocations {
+			c.issuedBefore[revocation.Identity] = max(c.issuedBefore[revocation.Identity], revocation.IssuedBefore)
+		}
+	})
+}
+
+// ListRevocations returns the sum of the calls of Revoke, in no order.
+func (c *Credentials) ListRevocations() (revocations []Revocation) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for identity, issuedBefore := range c.issuedBefore {
+		revocations = append(revocations, Revocation{identity, issuedBefore})
+	}
+	return revocations
+}
+
+// RevokeNodes revokes every certificate of the ledger nodes for which isRemoved is true. It replaces
+// the previous call.
+func (c *Credentials) RevokeNodes(isRemoved func(region.NodeID) bool) {
+	c.changeRules(func() { c.isNodeRemoved = isRemoved })
+}
+
+// RevokeMachines is RevokeNodes for agents. isRemoved also gets IDs that the caller's plan lacks.
+func (c *Credentials) RevokeMachines(isRemoved func(region.MachineID) bool) {
+	c.changeRules(func() { c.isMachineRemoved = isRemoved })
+}
+
+// changeRules calls change under the lock, then notifies the watchers of the peers that it has revoked.
+func (c *Credentials) changeRules(change func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	change()
+	for w := range c.watchers {
+		c.notifyIfRevoked(w)
+	}
+}
+
+func (c *Credentials) notifyIfRevoked(w *watcher) {
+	if c.checkRules(w.peer) != nil {
+		delete(c.watchers, w)
+		go w.callback()
+	}
+}
+
+func (c *Credentials) checkRules(peer Peer) error {
+	node, isNode := peer.NodeID()
+	machine, isMachine := peer.MachineID()
+	switch {
+	case peer.IssueIndex < c.issuedBefore[peer.Identity]:
+		return fmt.Errorf("the certificate of %s is revoked", peer.Identity)
+	case isNode && c.isNodeRemoved != nil && c.isNodeRemoved(node), isMachine && c.isMachineRemoved != nil && c.isMachineRemoved(machine):
+		return fmt.Errorf("the certificate of %s is revoked by its removal", peer.Identity)
+	case !slices.Contains(c.roots.Load().names, peer.Authority):
+		return fmt.Errorf("the certificate of %s is revoked with its CA %q", peer.Identity, peer.Authority)
+	}
+	return nil
+}
+
+// CheckRevocation returns an error if the certificate of peer is revoked.
+func (c *Credentials) CheckRevocation(peer Peer) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.checkRules(peer)
+}
+
+// AfterRevocation calls callback in its own goroutine once the certificate of peer is revoked, which
+// may already be so. stop removes the registration.
+func (c *Credentials) AfterRevocation(peer Peer, callback func()) (stop func()) {
+	w := &watcher{peer, callback}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.watchers[w] = struct{}{}
+	c.notifyIfRevoked(w)
+	return func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		delete(c.watchers, w)
+	}
+}

@@ -1,0 +1,99 @@
+package analysis
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/plan"
+)
+
+const maxRankedLosses = 10
+
+// SinglePoints ranks the machines and domains whose loss leaves the most services unserved. A
+// domain that holds every machine is omitted.
+type SinglePoints struct {
+	Machines      []Loss `json:"machines"`
+	LeafDomains   []Loss `json:"leaf_domains"`
+	ParentDomains []Loss `json:"parent_domains"`
+}
+
+// Loss is the effect of one machine or domain that does not boot.
+type Loss struct {
+	Name string `json:"name"`
+	// ServicesUnserved is the sum of the two lists' counts.
+	ServicesUnserved int `json:"services_unserved"`
+	// BelowMinReady are left with too few instances; Blocked wait for a hard dependency.
+	BelowMinReady NameList `json:"below_min_ready"`
+	Blocked       NameList `json:"blocked"`
+
+	machines []region.MachineID
+}
+
+// String returns the counts and the services that cause them.
+func (l Loss) String() string {
+	return fmt.Sprintf("%s: %d unserved (%d blocked); below min_ready: %v", l.Name, l.ServicesUnserved, l.Blocked.Count, l.BelowMinReady)
+}
+
+func findSinglePoints(compiled *plan.Plan) SinglePoints {
+	machines, domains := make([]Loss, len(compiled.Machines)), make([]Loss, len(compiled.Domains))
+	isParent := make([]bool, len(domains))
+	for id, machine := range compiled.Machines {
+		machines[id] = Loss{Name: machine.Name, machines: []region.MachineID{region.MachineID(id)}}
+		for level, ancestor := range compiled.Domains[machine.Domain].Path {
+			domains[ancestor].machines = append(domains[ancestor].machines, region.MachineID(id))
+			isParent[ancestor] = isParent[ancestor] || level > 0
+		}
+	}
+	var leaves, parents []Loss
+	for id, loss := range domains {
+		switch loss.Name = compiled.Domains[id].Name; {
+		case len(loss.machines) == 0 || len(loss.machines) == len(machines):
+		case isParent[id]:
+			parents = append(parents, loss)
+		default:
+			leaves = append(leaves, loss)
+		}
+	}
+	model := newLossModel(compiled)
+	return SinglePoints{model.rankLosses(machines), model.rankLosses(leaves), model.rankLosses(parents)}
+}
+
+// rankLosses returns the worst of candidates, which it reorders, with their services named.
+func (m *lossModel) rankLosses(candidates []Loss) []Loss {
+	for batch := range slices.Chunk(candidates, lossBatchSize) {
+		m.evaluateLosses(batch)
+		serviceCounts := map[lossMask]int{} // the dependents of one service mostly share its mask
+		for id := range region.ServiceID(len(m.unserved)) {
+			if causes := m.getCauses(id); causes != 0 {
+				serviceCounts[causes]++
+			}
+		}
+		for causes, count := range serviceCounts {
+			for bit := range causes.iterateBits() {
+				batch[bit].ServicesUnserved += count
+			}
+		}
+	}
+	candidates = slices.DeleteFunc(candidates, func(loss Loss) bool { return loss.ServicesUnserved == 0 })
+	slices.SortFunc(candidates, func(a, b Loss) int {
+		return cmp.Or(cmp.Compare(b.ServicesUnserved, a.ServicesUnserved), strings.Compare(a.Name, b.Name))
+	})
+	worst := append([]Loss{}, candidates[:min(len(candidates), maxRankedLosses)]...)
+	for index := range worst {
+		worst[index].BelowMinReady, worst[index].Blocked = newNameList(), newNameList()
+	}
+	m.evaluateLosses(worst)
+	for _, id := range m.compiled.Order {
+		for bit := range m.getCauses(id).iterateBits() {
+			list := &worst[bit].BelowMinReady
+			if m.blocked[id]&(1<<bit) != 0 {
+				list = &worst[bit].Blocked
+			}
+			list.addName(m.compiled.Services[id].Name)
+		}
+	}
+	return worst
+}

@@ -1,0 +1,88 @@
+package bench
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"lumen.example/lumen.git/internal/agent/discovery"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/plan"
+)
+
+// maxStaleness is the bound of promise P5.
+const maxStaleness = 5 * time.Second
+
+// schedule is the load of a run. Every worker derives the same one from the seed, so each can check
+// an answer about any instance without communication. Offsets count from the start of the load.
+type schedule struct {
+	plan           *plan.Plan
+	duration       time.Duration        // an instance with a later offset never reports
+	offsets        []time.Duration      // by instance: when it becomes ready
+	serviceOffsets [][]time.Duration    // by service: the sorted offsets below duration
+	dependencies   [][]region.ServiceID // by service: what each of its instances looks up
+}
+
+func newSchedule(compiled *plan.Plan, config Config) *schedule {
+	s := &schedule{
+		plan: compiled, duration: config.Duration, offsets: make([]time.Duration, len(compiled.Instances)),
+		serviceOffsets: make([][]time.Duration, len(compiled.Services)),
+	}
+	random := rand.New(rand.NewPCG(config.Region.Seed, 1))
+	for position, instance := range random.Perm(len(compiled.Instances)) {
+		offset := time.Duration(float64(position) / config.Rate * float64(time.Second))
+		s.offsets[instance] = offset
+		if service := compiled.Instances[instance].Service; offset < s.duration {
+			s.serviceOffsets[service] = append(s.serviceOffsets[service], offset)
+		}
+	}
+	s.dependencies, _ = drawLookupTargets(config, len(compiled.Services))
+	return s
+}
+
+func (s *schedule) countReady(service region.ServiceID, offset time.Duration) int {
+	count, _ := slices.BinarySearch(s.serviceOffsets[service], offset+1)
+	return count
+}
+
+// hasRepeats needs one pass for the usual answer, an ascending list that has been rotated.
+func hasRepeats(instances []region.InstanceID) bool {
+	if len(instances) == 0 {
+		return false
+	}
+	descentCount, previous := 0, instances[len(instances)-1]
+	for _, instance := range instances {
+		if instance <= previous {
+			descentCount++
+		}
+		previous = instance
+	}
+	return descentCount > 1 && len(slices.Compact(slices.Sorted(slices.Values(instances)))) < len(instances)
+}
+
+// checkAnswer checks the answer to a lookup that ran between two offsets. Staleness counts from an
+// instance's scheduled time, not from its commit, so a slow write also fails the check.
+func (s *schedule) checkAnswer(service region.ServiceID, answer discovery.Answer, sent, received time.Duration) error {
+	offsets := s.serviceOffsets[service]
+	if count := answer.ReadyCount; count > len(offsets) || count > 0 && offsets[count-1] > received {
+		return fmt.Errorf("%w: ready_count is %d, but %d instances have reported", errWrong, answer.ReadyCount, s.countReady(service, received))
+	}
+	if len(answer.Instances) != min(answer.ReadyCount, discovery.DefaultLimit) {
+		return fmt.Errorf("%w: %d instances are listed with ready_count %d", errWrong, len(answer.Instances), answer.ReadyCount)
+	}
+	if hasRepeats(answer.Instances) {
+		return fmt.Errorf("%w: an instance is repeated in %v", errWrong, answer.Instances)
+	}
+	// Compile gives the instances of a service consecutive IDs.
+	declared, latestOffset := s.plan.Services[service].Instances, min(received, s.duration-1)
+	for _, instance := range answer.Instances {
+		if s.offsets[instance] > latestOffset || int(instance-declared[0]) >= len(declared) {
+			return fmt.Errorf("%w: %s is unready or of another service", errWrong, s.plan.FormatInstance(instance))
+		}
+	}
+	if count := answer.ReadyCount; count < len(offsets) && offsets[count] <= sent-maxStaleness || answer.Age >= maxStaleness {
+		return fmt.Errorf("%w: ready_count is %d at age %v, expected at least %d", errStale, count, answer.Age, s.countReady(service, sent-maxStaleness))
+	}
+	return nil
+}

@@ -1,0 +1,153 @@
+package child
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lumen.example/lumen.git/internal/agent/supervisor"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/rehearsal/drill/fake"
+	"lumen.example/lumen.git/internal/rehearsal/drill/ipc"
+)
+
+// inlineRunner emulates instances without processes. An instance costs a goroutine until it is warm.
+// Its state is in the drill's table, from which the next agent of the same boot resumes it.
+type inlineRunner struct {
+	supervisor.EmulationInspector
+	link       *link
+	config     supervisor.Config
+	specs      atomic.Pointer[map[region.InstanceID]supervisor.Spec]
+	ctx        context.Context // ends at Close
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	// running has the *inlineAttempt of each grant that has a goroutine.
+	running sync.Map
+}
+
+func (l *link) openInlineRunner(config supervisor.Config) (supervisor.Runner, []region.InstanceState, error) {
+	r := &inlineRunner{link: l, config: config}
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.SetSpecs(config.Specs)
+	var inventory []region.InstanceState
+	for _, instance := range slices.Sorted(maps.Keys(config.Specs)) {
+		if state := l.table.GetState(instance); state.Phase != region.PhaseIdle {
+			inventory = append(inventory, state)
+			phaseTime := ipc.Nanoseconds(l.table.Instances[instance].PhaseTime.Load())
+			r.startAttempt(state, phaseTime)
+		}
+	}
+	return r, inventory, nil
+}
+
+func (r *inlineRunner) SetSpecs(specs map[region.InstanceID]supervisor.Spec) { r.specs.Store(&specs) }
+
+func (r *inlineRunner) Launch(grant region.Grant) {
+	if r.config.IsGateClosed(grant) {
+		r.config.Report(region.InstanceState{Grant: grant, Phase: region.PhaseReturned})
+		return
+	}
+	state := region.InstanceState{Grant: grant, Phase: region.PhaseStarting}
+	r.link.recordState(state)
+	r.startAttempt(state, ipc.ReadClock())
+}
+
+// inlineAttempt lets Stop end the goroutine of an attempt.
+type inlineAttempt struct {
+	cancel     context.CancelFunc
+	ended      chan struct{}
+	finalPhase region.Phase
+}
+
+func (r *inlineRunner) startAttempt(state region.InstanceState, phaseTime ipc.Nanoseconds) {
+	ctx, cancel := context.WithCancel(r.ctx)
+	attempt := &inlineAttempt{cancel: cancel, ended: make(chan struct{})}
+	r.running.Store(state.Grant, attempt)
+	r.goroutines.Go(func() {
+		attempt.finalPhase = r.resumeAttempt(ctx, state, phaseTime)
+		r.running.Delete(state.Grant)
+		cancel()
+		close(attempt.ended)
+	})
+}
+
+// Stop may follow the end of the attempt. The drill and the agent ignore a repeated exit.
+func (r *inlineRunner) Stop(grant region.Grant) {
+	r.goroutines.Go(func() {
+		isComplete := r.config.Specs[grant.Instance].Type == manifest.TypeOneshot
+		if value, isRunning := r.running.Load(grant); isRunning {
+			attempt := value.(*inlineAttempt)
+			attempt.cancel()
+			<-attempt.ended
+			isComplete = !attempt.finalPhase.IsOpen()
+		}
+		if state := (region.InstanceState{Grant: grant, Phase: region.PhaseExited}); !isComplete {
+			r.link.recordState(state)
+			r.config.Report(state)
+		}
+	})
+}
+
+// Observe finds nothing, because only Lumen starts emulated instances.
+func (r *inlineRunner) Observe(instances []region.InstanceID) {
+	for _, id := range instances {
+		r.config.Report(region.InstanceState{Grant: region.Grant{Instance: id}, Phase: region.PhaseUnobserved})
+	}
+}
+
+// AdoptExternal returns every grant, because the drill's table omits no emulated instance.
+func (r *inlineRunner) AdoptExternal(grants []region.Grant) {
+	for _, grant := range grants {
+		r.config.Report(region.InstanceState{Grant: grant, Phase: region.PhaseReturned})
+	}
+}
+
+// resumeAttempt reports the phases that follow state, which the attempt entered at phaseTime, and
+// returns the last.
+func (r *inlineRunner) resumeAttempt(ctx context.Context, state region.InstanceState, phaseTime ipc.Nanoseconds) region.Phase {
+	spec := (*r.specs.Load())[state.Instance]
+	if state.Phase == region.PhaseStarting {
+		timeoutTime := ipc.Never
+		if spec.StartTimeout > 0 {
+			timeoutTime = phaseTime + ipc.Nanoseconds(spec.StartTimeout)
+		}
+		attempt := fake.Attempt{
+			Pipe: r.link.pipe, Table: r.link.table, Grant: state.Grant, Service: spec.Service,
+			IsOneshot: spec.Type == manifest.TypeOneshot, SleepUntil: func(deadline ipc.Nanoseconds) bool { return sleepUntil(ctx, deadline) },
+		}
+		if state.Phase = attempt.FinishStart(phaseTime, timeoutTime); state.Phase == region.PhaseStarting {
+			return state.Phase
+		}
+		if spec.Warmup > 0 {
+			r.link.pipe.Flush() // the checker's warmup must not begin after this one
+		}
+		phaseTime = ipc.ReadClock()
+		if state.Phase != region.PhaseWarming || spec.Warmup > 0 {
+			r.config.Report(state)
+		}
+	}
+	if state.Phase == region.PhaseWarming && sleepUntil(ctx, phaseTime+ipc.Nanoseconds(spec.Warmup)) {
+		state.Phase = region.PhaseRunning
+		r.config.Report(state)
+	}
+	return state.Phase
+}
+
+func sleepUntil(ctx context.Context, deadline ipc.Nanoseconds) bool {
+	select {
+	case <-time.After(time.Duration(deadline - ipc.ReadClock())):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (r *inlineRunner) Close() error {
+	r.cancel()
+	r.goroutines.Wait()
+	return nil
+}

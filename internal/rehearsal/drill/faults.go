@@ -1,0 +1,153 @@
+package drill
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/rehearsal/scenario"
+)
+
+// faultPlayer holds the scenario's faults that are not finished. The first of each queue is in progress.
+type faultPlayer struct {
+	scheduledCount int // beginnings and ends that have a timer
+	awaitingLeader []*scenario.Fault
+	activeBudgets  []*scenario.Fault // set_budget faults; a domain's last is in force
+	budgetChanges  []history.Event   // the operator calls to make, as their BudgetRequested events
+}
+
+func (d *Drill) scheduleFaultStep(start clock.Instant, delay time.Duration, step func()) {
+	if delay == scenario.Never {
+		return
+	}
+	d.faults.scheduledCount++
+	d.setTimer(start, delay, func() {
+		d.faults.scheduledCount--
+		step()
+	})
+}
+
+func (d *Drill) playFault(fault *scenario.Fault) {
+	switch fault.Action {
+	case scenario.SetBudget:
+		d.playBudgetFault(fault)
+	case scenario.PowerCut, scenario.Isolate, scenario.PauseAgent, scenario.KillAgent:
+		target := "the region"
+		switch fault.Target {
+		case scenario.TargetMachine:
+			target = "machine " + d.machines[fault.Machine].name
+		case scenario.TargetDomain:
+			target = "domain " + d.cluster.plan.Domains[fault.Domain].Name
+		}
+		d.playHostFault(fault, d.listHosts(fault.ListUnpoweredNodes(d.config.Manifest), fault.ListMachines(d.config.Manifest)), target)
+	default:
+		if d.faults.awaitingLeader = append(d.faults.awaitingLeader, fault); len(d.faults.awaitingLeader) == 1 {
+			d.playNextLedgerFault()
+		}
+	}
+}
+
+func (d *Drill) listHosts(nodes []region.NodeID, machines []region.MachineID) []*host {
+	var hosts []*host
+	for _, node := range nodes {
+		hosts = append(hosts, d.nodes[node-1])
+	}
+	for _, machine := range machines {
+		hosts = append(hosts, d.machines[machine])
+	}
+	return hosts
+}
+
+func (d *Drill) playHostFault(fault *scenario.Fault, hosts []*host, target string) {
+	duration, start := "permanent", clock.Now()
+	if fault.For != scenario.Never {
+		duration = "for " + fault.For.String()
+	}
+	d.reportAction("%s: %s, %s", fault.Action, target, duration)
+	d.beginFault(hosts, fault.Action)
+	d.scheduleFaultStep(start, fault.For, func() {
+		d.reportAction("%s ends: %s", fault.Action, target)
+		d.endFault(hosts, fault.Action)
+	})
+}
+
+// playNextLedgerFault plays the first fault of awaitingLeader once there is a leader, and then the others.
+func (d *Drill) playNextLedgerFault() {
+	d.goroutines.Go(func() {
+		leader, err := d.FindLeader(d.ctx)
+		if err != nil {
+			return // the drill has ended
+		}
+		d.execute(func() {
+			if d.nodes[leader-1].isAvailable() { // or else another fault has hit it meanwhile
+				d.playLedgerFault(d.faults.awaitingLeader[0], d.nodes[leader-1])
+				d.faults.awaitingLeader = d.faults.awaitingLeader[1:]
+			}
+			if len(d.faults.awaitingLeader) > 0 {
+				d.playNextLedgerFault()
+			}
+		})
+	})
+}
+
+func (d *Drill) playLedgerFault(fault *scenario.Fault, leader *host) {
+	followers := slices.DeleteFunc(listAvailableHosts(d.nodes), func(node *host) bool { return node == leader })
+	targets := []*host{leader}
+	switch fault.Action {
+	case scenario.WipeFollower, scenario.RollbackFollower:
+		if len(followers) == 0 {
+			d.reportAction("%s is skipped: the cluster has no follower", fault.Action)
+			return
+		}
+		targets = followers[:1]
+	case scenario.KillMajority:
+		targets = append(targets, followers[min(len(followers), len(d.nodes)/2):]...)
+	}
+	var names []string
+	for _, target := range targets {
+		names = append(names, target.name)
+	}
+	d.playHostFault(fault, targets, strings.Join(names, " and "))
+}
+
+func (d *Drill) playBudgetFault(fault *scenario.Fault) {
+	d.faults.activeBudgets = append(d.faults.activeBudgets, fault)
+	d.requestBudget(fault.Domain)
+	d.scheduleFaultStep(clock.Now(), fault.For, func() {
+		d.faults.activeBudgets = slices.DeleteFunc(d.faults.activeBudgets, func(active *scenario.Fault) bool { return active == fault })
+		d.requestBudget(fault.Domain)
+	})
+}
+
+func (d *Drill) requestBudget(domain region.DomainID) {
+	change := history.Event{Kind: history.BudgetRequested, Domain: domain, Budget: scenario.FindBudget(d.cluster.declared, d.faults.activeBudgets, domain)}
+	if d.faults.budgetChanges = append(d.faults.budgetChanges, change); len(d.faults.budgetChanges) == 1 {
+		d.sendNextBudget()
+	}
+}
+
+// sendNextBudget makes the calls of budgetChanges one at a time, so that they commit in order.
+func (d *Drill) sendNextBudget() {
+	change := d.faults.budgetChanges[0]
+	name := d.cluster.plan.Domains[change.Domain].Name
+	d.reportAction("%s: domain %s, %s watts", scenario.SetBudget, name, change.Budget)
+	d.recordEvent(change)
+	d.goroutines.Go(func() {
+		ledgerIndex, err := d.cluster.operator.SetBudget(d.ctx, name, int64(change.Budget), "a fault of the scenario")
+		if err != nil {
+			d.abortOnError(fmt.Errorf("set the budget of domain %s: %w", name, err))
+			return
+		}
+		change.Kind, change.LedgerIndex = history.BudgetCommitted, region.LedgerIndex(ledgerIndex)
+		d.recordEvent(change)
+		d.execute(func() {
+			if d.faults.budgetChanges = d.faults.budgetChanges[1:]; len(d.faults.budgetChanges) > 0 {
+				d.sendNextBudget()
+			}
+		})
+	})
+}

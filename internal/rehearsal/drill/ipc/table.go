@@ -1,0 +1,102 @@
+package ipc
+
+import (
+	"sync/atomic"
+	"syscall"
+	"unsafe"
+
+	"lumen.example/lumen.git/internal/base/region"
+)
+
+// Table is the part of the scenario's truth that spans processes and boots.
+type Table struct {
+	Instances []Instance // indexed by region.InstanceID
+	// MissingMembers is, by region.ServiceID, how many more instances must run before any is ready.
+	MissingMembers []atomic.Int32
+	// The partitions, indexed by region.MachineID and by region.NodeID minus 1.
+	IsMachineIsolated, IsNodeIsolated []atomic.Bool
+
+	memory []byte
+}
+
+// Instance is the true behavior of an instance, and its latest attempt in its machine's current boot.
+type Instance struct {
+	StartDuration     Nanoseconds  // constant once a child process exists
+	RemainingFailures atomic.Int32 // decremented by each attempt that fails
+
+	// The drill derives these from the messages, so they agree with the history wherever an agent is killed.
+	PhaseTime         atomic.Int64
+	generation, phase atomic.Uint32
+}
+
+// GetState returns the latest attempt of instance. It is consistent while that instance sends no message.
+func (t *Table) GetState(instance region.InstanceID) region.InstanceState {
+	entry := &t.Instances[instance]
+	grant := region.Grant{Instance: instance, Generation: region.Generation(entry.generation.Load())}
+	return region.InstanceState{Grant: grant, Phase: region.Phase(entry.phase.Load())}
+}
+
+// SetState stores the latest attempt of an instance, which entered its phase at phaseTime.
+func (t *Table) SetState(state region.InstanceState, phaseTime Nanoseconds) {
+	entry := &t.Instances[state.Instance]
+	entry.generation.Store(uint32(state.Generation))
+	entry.phase.Store(uint32(state.Phase))
+	entry.PhaseTime.Store(int64(phaseTime))
+}
+
+// Dimensions is the start of a table's file.
+type Dimensions struct{ InstanceCount, ServiceCount, MachineCount, NodeCount int64 }
+
+// CreateTable creates and maps a table of zeros.
+func CreateTable(runtimeDirectory string, dimensions Dimensions) (*Table, error) {
+	descriptor, err := syscall.Open(runtimeDirectory+TableFile, syscall.O_RDWR|syscall.O_CREAT|syscall.O_EXCL|syscall.O_CLOEXEC, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer syscall.Close(descriptor)
+	header := unsafe.Slice((*byte)(unsafe.Pointer(&dimensions)), unsafe.Sizeof(dimensions))
+	if _, err := syscall.Write(descriptor, header); err != nil {
+		return nil, err
+	}
+	size := int64(len(header)) + dimensions.InstanceCount*int64(unsafe.Sizeof(Instance{})) +
+		dimensions.ServiceCount*int64(unsafe.Sizeof(atomic.Int32{})) +
+		(dimensions.MachineCount+dimensions.NodeCount)*int64(unsafe.Sizeof(atomic.Bool{}))
+	if err := syscall.Ftruncate(descriptor, size); err != nil {
+		return nil, err
+	}
+	return OpenTable(runtimeDirectory)
+}
+
+// OpenTable maps the table of a running drill.
+func OpenTable(runtimeDirectory string) (*Table, error) {
+	descriptor, err := syscall.Open(runtimeDirectory+TableFile, syscall.O_RDWR|syscall.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer syscall.Close(descriptor)
+	var stat syscall.Stat_t
+	if err := syscall.Fstat(descriptor, &stat); err != nil {
+		return nil, err
+	}
+	memory, err := syscall.Mmap(descriptor, 0, int(stat.Size), syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	if err != nil {
+		return nil, err
+	}
+	table := &Table{memory: memory}
+	dimensions := takeSlice[Dimensions](&memory, 1)[0]
+	table.Instances = takeSlice[Instance](&memory, dimensions.InstanceCount)
+	table.MissingMembers = takeSlice[atomic.Int32](&memory, dimensions.ServiceCount)
+	table.IsMachineIsolated = takeSlice[atomic.Bool](&memory, dimensions.MachineCount)
+	table.IsNodeIsolated = takeSlice[atomic.Bool](&memory, dimensions.NodeCount)
+	return table, nil
+}
+
+// takeSlice removes count elements from the start of memory.
+func takeSlice[Element any](memory *[]byte, count int64) []Element {
+	first := (*Element)(unsafe.Pointer(unsafe.SliceData(*memory)))
+	*memory = (*memory)[count*int64(unsafe.Sizeof(*first)):]
+	return unsafe.Slice(first, count)
+}
+
+// Close unmaps the table. It must follow every other use.
+func (t *Table) Close() error { return syscall.Munmap(t.memory) }

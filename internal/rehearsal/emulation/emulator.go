@@ -1,0 +1,201 @@
+// Package emulation decides what a launched instance does, according to a scenario. It is
+// deterministic and does no I/O, so it runs under a virtual or a real clock.
+package emulation
+
+import (
+	"time"
+
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/rehearsal/scenario"
+)
+
+// Config holds an Emulator's inputs and outputs. The outputs must not call the Emulator.
+type Config struct {
+	Plan     *plan.Plan
+	Scenario *scenario.Scenario
+	Speed    clock.Speed
+	// Record receives the Process events.
+	Record history.Recorder
+	// Report receives each phase after PhaseStarting, after its events. Kill reports nothing.
+	Report func(region.InstanceState)
+}
+
+// Emulator holds the processes of a whole region for a whole run, because quorums span machines and
+// failure counts span boots. It is not safe for concurrent use.
+type Emulator struct {
+	config    Config
+	processes []process // indexed by region.InstanceID
+	// memberCounts has the number of live or completed instances of each service.
+	memberCounts []int
+	timers       clock.Queue[timer]
+}
+
+type process struct {
+	generation   region.Generation
+	launchCount  uint32
+	failureCount int32
+	phase        region.Phase
+	awaitsQuorum bool // its start duration has passed
+}
+
+type timer struct {
+	instance    region.InstanceID
+	launchCount uint32 // identifies the attempt
+	kind        timerKind
+}
+
+type timerKind uint8
+
+const (
+	startFinished timerKind = iota
+	startTimedOut
+	warmupFinished
+)
+
+// New returns an Emulator in which nothing runs.
+func New(config Config) *Emulator {
+	return &Emulator{
+		config:       config,
+		processes:    make([]process, len(config.Plan.Instances)),
+		memberCounts: make([]int, len(config.Plan.Services)),
+	}
+}
+
+// Launch starts an attempt. If the instance already has a process, the history shows two starts
+// without an exit, and only the second process continues.
+func (e *Emulator) Launch(now clock.Instant, grant region.Grant) {
+	process, service := &e.processes[grant.Instance], e.config.Plan.GetService(grant.Instance)
+	process.generation = grant.Generation
+	process.launchCount++
+	e.setPhase(now, grant.Instance, region.PhaseStarting, history.ProcessStart)
+	e.setTimer(now, grant.Instance, startFinished, e.getStart(grant.Instance).Duration)
+	if service.StartTimeout > 0 {
+		e.setTimer(now, grant.Instance, startTimedOut, service.StartTimeout)
+	}
+	if service.StartTogether != manifest.TogetherNone && e.countMembers(grant.Instance) == service.MinReady {
+		e.releaseQuorum(now, e.config.Plan.Instances[grant.Instance].Service)
+	}
+}
+
+func (e *Emulator) releaseQuorum(now clock.Instant, service region.ServiceID) {
+	for _, member := range e.config.Plan.ListServiceInstances(service) {
+		if e.processes[member].awaitsQuorum {
+			e.markReady(now, member)
+		}
+	}
+}
+
+// SetPlan continues under a successor of the plan. It must not change the type or warmup of a running service.
+func (e *Emulator) SetPlan(now clock.Instant, next *plan.Plan) {
+	e.config.Plan = next
+	e.processes = append(e.processes, make([]process, len(next.Instances)-len(e.processes))...)
+	e.memberCounts = append(e.memberCounts, make([]int, len(next.Services)-len(e.memberCounts))...)
+	for id, count := range e.memberCounts {
+		if count >= next.Services[id].MinReady {
+			e.releaseQuorum(now, region.ServiceID(id))
+		}
+	}
+}
+
+// Kill ends the process of instance, if it has one, as a power cut does. It also undoes the
+// completion of a oneshot. The interrupted attempt does not count toward the scenario's failures.
+func (e *Emulator) Kill(now clock.Instant, instance region.InstanceID) {
+	if e.processes[instance].phase.IsOpen() {
+		e.setPhase(now, instance, region.PhaseIdle, history.ProcessExit)
+	} else {
+		e.setPhase(now, instance, region.PhaseIdle)
+	}
+}
+
+// GetState returns the last attempt of instance. Its phase is PhaseIdle if there was none since Kill.
+func (e *Emulator) GetState(instance region.InstanceID) region.InstanceState {
+	process := &e.processes[instance]
+	return region.InstanceState{Grant: region.Grant{Instance: instance, Generation: process.generation}, Phase: process.phase}
+}
+
+// GetDeadline returns the time at which Advance next has work, or clock.Never.
+func (e *Emulator) GetDeadline() clock.Instant { return e.timers.GetDeadline() }
+
+// Advance performs every phase change that is due by now. Their events carry the time now.
+func (e *Emulator) Advance(now clock.Instant) {
+	for e.timers.GetDeadline() <= now {
+		expired := e.timers.Pop()
+		switch process := &e.processes[expired.instance]; {
+		case process.launchCount != expired.launchCount:
+		case expired.kind == startFinished && process.phase == region.PhaseStarting:
+			e.finishStart(now, expired.instance)
+		case expired.kind == startTimedOut && process.phase == region.PhaseStarting:
+			e.reportPhase(now, expired.instance, region.PhaseExited, history.ProcessExit)
+		case expired.kind == warmupFinished && process.phase == region.PhaseWarming:
+			e.reportPhase(now, expired.instance, region.PhaseRunning, history.ProcessWarm)
+		}
+	}
+}
+
+func (e *Emulator) finishStart(now clock.Instant, instance region.InstanceID) {
+	switch process, service := &e.processes[instance], e.config.Plan.GetService(instance); {
+	case process.failureCount < e.getStart(instance).Failures:
+		process.failureCount++
+		e.reportPhase(now, instance, region.PhaseExited, history.ProcessExit)
+	case service.StartTogether != manifest.TogetherNone && e.countMembers(instance) < service.MinReady:
+		process.awaitsQuorum = true
+	default:
+		e.markReady(now, instance)
+	}
+}
+
+func (e *Emulator) markReady(now clock.Instant, instance region.InstanceID) {
+	switch service := e.config.Plan.GetService(instance); {
+	case service.Type == manifest.TypeOneshot:
+		e.reportPhase(now, instance, region.PhaseCompleted, history.ProcessReady, history.ProcessExit)
+	case service.Warmup > 0:
+		e.setTimer(now, instance, warmupFinished, service.Warmup)
+		e.reportPhase(now, instance, region.PhaseWarming, history.ProcessReady)
+	default:
+		e.reportPhase(now, instance, region.PhaseRunning, history.ProcessReady)
+	}
+}
+
+func (e *Emulator) reportPhase(now clock.Instant, instance region.InstanceID, phase region.Phase, kinds ...history.Kind) {
+	e.setPhase(now, instance, phase, kinds...)
+	e.config.Report(e.GetState(instance))
+}
+
+// setPhase changes the phase of instance and records one event of each of kinds.
+func (e *Emulator) setPhase(now clock.Instant, instance region.InstanceID, phase region.Phase, kinds ...history.Kind) {
+	process, placement := &e.processes[instance], &e.config.Plan.Instances[instance]
+	if isMember(process.phase) {
+		e.memberCounts[placement.Service]--
+	}
+	if isMember(phase) {
+		e.memberCounts[placement.Service]++
+	}
+	process.phase, process.awaitsQuorum = phase, false
+	for _, kind := range kinds {
+		e.config.Record.Record(history.Event{
+			Time: now, Kind: kind, Machine: placement.Machine,
+			Service: placement.Service, Index: e.config.Plan.GetOrdinal(instance), Generation: process.generation,
+		})
+	}
+}
+
+func isMember(phase region.Phase) bool { return phase.IsOpen() || phase == region.PhaseCompleted }
+
+func (e *Emulator) countMembers(instance region.InstanceID) int {
+	return e.memberCounts[e.config.Plan.Instances[instance].Service]
+}
+
+func (e *Emulator) setTimer(now clock.Instant, instance region.InstanceID, kind timerKind, duration time.Duration) {
+	if duration != scenario.Never {
+		e.timers.Push(now.Add(e.config.Speed.ToClock(duration)), timer{instance, e.processes[instance].launchCount, kind})
+	}
+}
+
+func (e *Emulator) getStart(instance region.InstanceID) scenario.Start {
+	placement := &e.config.Plan.Instances[instance]
+	return e.config.Scenario.GetStart(placement.Service, e.config.Plan.GetOrdinal(instance), e.config.Plan.GetService(instance).StartEstimate)
+}

@@ -1,0 +1,149 @@
+// Package measure computes the measures of a rehearsal: what can start and how early, from the inputs
+// alone, and when it did, from what the machines observed.
+package measure
+
+import (
+	"slices"
+	"time"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/rehearsal/scenario"
+	"lumen.example/lumen.git/internal/rehearsal/verify/topology"
+)
+
+const (
+	never = scenario.Never
+
+	initialBackoff = time.Second
+	maximumBackoff = time.Minute
+	// failedAttemptCount failed attempts in a row make an instance count toward a failed service.
+	failedAttemptCount = 3
+)
+
+// Analysis is what follows from a manifest and a scenario alone.
+type Analysis struct {
+	Startable      []bool // by instance
+	StartableCount int
+	Reachable      []bool        // by service: it can reach min_ready
+	Bound          time.Duration // bound_seconds
+}
+
+// idealSchedule holds the earliest possible times, with unlimited power and no latency.
+type idealSchedule struct {
+	Analysis
+	layout        *topology.Topology
+	actual        *scenario.Scenario
+	firstReboot   []time.Duration // by machine
+	instanceReady []time.Duration
+	serviceReady  []time.Duration
+	serviceFailed []time.Duration
+}
+
+// Analyze finds the startable instances and the lower bound of serving_seconds.
+func Analyze(layout *topology.Topology, actual *scenario.Scenario) Analysis {
+	return newIdealSchedule(layout, actual).Analysis
+}
+
+func newIdealSchedule(layout *topology.Topology, actual *scenario.Scenario) *idealSchedule {
+	s := &idealSchedule{
+		Analysis: Analysis{Startable: make([]bool, len(layout.ServiceOf)), Reachable: make([]bool, len(layout.Services))},
+		layout:   layout, actual: actual,
+		firstReboot:   slices.Repeat([]time.Duration{never}, len(layout.Machines)),
+		instanceReady: make([]time.Duration, len(layout.ServiceOf)),
+		serviceReady:  make([]time.Duration, len(layout.Services)),
+		serviceFailed: make([]time.Duration, len(layout.Services)),
+	}
+	for _, fault := range actual.Faults {
+		if fault.Action == scenario.PowerCut {
+			for _, machine := range fault.ListMachines(layout.Manifest) {
+				s.firstReboot[machine] = min(s.firstReboot[machine], addTimes(addTimes(fault.At, fault.For), actual.Boot[machine]))
+			}
+		}
+	}
+	for _, service := range layout.Order {
+		s.markStartable(service)
+		s.scheduleService(service)
+		if s.Reachable[service] {
+			s.Bound = max(s.Bound, s.serviceReady[service])
+		}
+	}
+	s.Bound = s.raiseToServingRank(s.Bound, s.instanceReady)
+	return s
+}
+
+// raiseToServingRank returns the time at which 99% of the startable instances are ready according to
+// readyTimes, or bound if that is later.
+func (s *idealSchedule) raiseToServingRank(bound time.Duration, readyTimes []time.Duration) time.Duration {
+	var late []time.Duration
+	for id, ready := range readyTimes {
+		if ready > bound && s.Startable[id] {
+			late = append(late, ready)
+		}
+	}
+	if missing := len(late) - s.countSlack(); missing > 0 {
+		return selectSmallest(late, missing)
+	}
+	return bound
+}
+
+// countSlack returns the number of startable instances that serving_seconds does not wait for.
+func (s *idealSchedule) countSlack() int {
+	return s.StartableCount - countServingInstances(s.StartableCount)
+}
+
+// countServingInstances returns 99% of startableCount, rounded up.
+func countServingInstances(startableCount int) int { return (99*startableCount + 99) / 100 }
+
+func (s *idealSchedule) markStartable(id region.ServiceID) {
+	service := &s.layout.Services[id]
+	var localTargets []region.ServiceID
+	for _, edge := range s.layout.Hard[id] {
+		if edge.MachineScope {
+			localTargets = append(localTargets, edge.Service)
+		} else if !s.Reachable[edge.Service] {
+			return
+		}
+	}
+	first, end := s.layout.GetInstanceRange(id)
+	startable := s.Startable[first:end]
+	launchableCount, startableCount := 0, 0
+	for index, instance := range service.Instances {
+		launchable := s.actual.Boot[instance.Machine] != never
+		for _, target := range localTargets {
+			for _, local := range s.layout.ListLocalInstances(target, instance.Machine) {
+				launchable = launchable && s.Startable[local]
+			}
+		}
+		if !launchable {
+			continue
+		}
+		launchableCount++
+		if start := s.actual.Starts[id][index]; canSucceed(service, start) && !exceedsAttempts(service, int(start.Failures)) {
+			startable[index] = true
+			startableCount++
+		}
+	}
+	if service.StartTogether != manifest.TogetherNone && launchableCount < service.MinReady {
+		clear(startable)
+		return
+	}
+	s.StartableCount += startableCount
+	s.Reachable[id] = startableCount >= service.MinReady
+}
+
+// canSucceed reports whether some attempt succeeds, given enough of them.
+func canSucceed(service *manifest.Service, start scenario.Start) bool {
+	return start.Duration != never && start.Failures != scenario.Always && getAttemptDuration(service, start) == start.Duration
+}
+
+func exceedsAttempts(service *manifest.Service, failureCount int) bool {
+	return service.MaxAttempts > 0 && failureCount >= service.MaxAttempts
+}
+
+func getAttemptDuration(service *manifest.Service, start scenario.Start) time.Duration {
+	if service.StartTimeout > 0 {
+		return min(start.Duration, service.StartTimeout)
+	}
+	return start.Duration
+}

@@ -1,0 +1,262 @@
+package measure
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/rehearsal/scenario"
+)
+
+// stallTimeout is how long work waits beyond every estimate before it is a stall.
+const stallTimeout = 2 * time.Minute
+
+type obstacleKind uint8
+
+const (
+	obstacleNone      obstacleKind = iota
+	obstacleAbandoned              // its machine is lost or its attempts are used up, so it does not wait
+	obstacleLedger
+	obstacleDependency
+	obstacleBudget
+	obstacleMachineLimit
+	obstacleServiceLimit
+	obstacleDependentLimit
+	obstacleGroup
+	// These come from explainObstacle only.
+	obstacleDarkMachines
+	obstacleShortage
+	obstacleQuorum
+)
+
+// obstacle is what keeps an instance from becoming ready until something else does or a fault occurs.
+type obstacle struct {
+	kind    obstacleKind
+	subject int // the ID of the service, domain or machine
+}
+
+// IsComplete reports whether every startable instance is ready or can no longer become so, unless a
+// fault that has not been played changes that. If any instance can become ready, then one of them has
+// no obstacle now, so the search needs no fixed point. It resumes at the last such instance.
+func (t *Tracker) IsComplete() bool {
+	if t.pendingInstances == 0 {
+		return true
+	}
+	resumed := t.layout.ServiceOf[t.candidate]
+	if t.instances[t.candidate].starting && t.isPending(t.candidate) && t.layout.Services[resumed].StartTogether == manifest.TogetherNone {
+		return false
+	}
+	for offset := range t.services {
+		for id, found := range t.listObstacles(region.ServiceID((int(resumed) + offset) % len(t.services))) {
+			if found.kind == obstacleNone {
+				t.candidate = id
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// PermanentHolds lists instances whose capacity only an operator can release, which their events do not show.
+type PermanentHolds struct {
+	Starting []region.InstanceID // they hold what a hung start holds
+	Charged  []region.InstanceID // they hold run_watts without a process
+}
+
+func (t *Tracker) addHolds(holds PermanentHolds, change int) {
+	for _, id := range holds.Starting {
+		t.addHungStart(id, change)
+	}
+	for _, id := range holds.Charged {
+		steady := getPowerDemand(&t.layout.Services[t.layout.ServiceOf[id]]).steady
+		t.addSteadyDraw(t.layout.MachineOf[id], region.Milliwatts(change)*region.Milliwatts(steady))
+	}
+}
+
+// ListUnobstructed returns the startable instances that are not ready, and can become so beside holds.
+func (t *Tracker) ListUnobstructed(holds PermanentHolds) (instances []region.InstanceID) {
+	t.addHolds(holds, +1)
+	defer t.addHolds(holds, -1)
+	for service := range region.ServiceID(len(t.services)) {
+		for id, found := range t.listObstacles(service) {
+			if found.kind == obstacleNone {
+				instances = append(instances, id)
+			}
+		}
+	}
+	return instances
+}
+
+// GetStallDeadline returns the time at which an incomplete run is stalled if no event precedes it:
+// 2 minutes after every start, warmup, boot, fault and soft_timeout should have ended.
+func (t *Tracker) GetStallDeadline() clock.Instant {
+	var latestBoot, softTimeout time.Duration
+	for id, boot := range t.actual.Boot {
+		if boot != never && !t.machines[id].powered && !t.isLost(region.MachineID(id)) {
+			latestBoot = max(latestBoot, boot)
+		}
+	}
+	deadline := max(t.expectedProgress, latestBoot)
+	for _, fault := range t.actual.Faults {
+		deadline = max(deadline, fault.At)
+		if fault.For != scenario.Never {
+			deadline = max(deadline, addTimes(addTimes(fault.At, fault.For), latestBoot))
+		}
+	}
+	for id := range t.services {
+		service := &t.layout.Services[id]
+		if t.services[id].pendingCount > 0 && service.SoftTimeout > softTimeout &&
+			slices.ContainsFunc(service.DependsOn, func(edge manifest.Dependency) bool { return edge.Soft }) {
+			softTimeout = service.SoftTimeout
+		}
+	}
+	deadline = addTimes(deadline, addTimes(softTimeout, stallTimeout))
+	if float64(deadline)/float64(t.speed) >= float64(never/2) {
+		return clock.Never
+	}
+	return t.origin.Add(t.speed.ToClock(deadline))
+}
+
+func (t *Tracker) isPending(id region.InstanceID) bool {
+	return t.analysis.Startable[id] && !t.instances[id].ready
+}
+
+// isLost reports whether a permanent fault has removed the machine, or will before its first boot.
+func (t *Tracker) isLost(id region.MachineID) bool {
+	lossTime := t.machines[id].lossTime
+	return t.hasPassed(lossTime) || lossTime <= t.actual.Boot[id]
+}
+
+// listObstacles yields each pending instance of a service with its obstacle.
+func (t *Tracker) listObstacles(service region.ServiceID) iter.Seq2[region.InstanceID, obstacle] {
+	return func(yield func(region.InstanceID, obstacle) bool) {
+		if t.services[service].pendingCount == 0 {
+			return
+		}
+		shared := t.findServiceObstacle(service)
+		groupFits := t.canFormGroup(service, shared)
+		first, end := t.layout.GetInstanceRange(service)
+		id := first
+		if t.layout.ServiceOf[t.candidate] == service {
+			id = t.candidate
+		}
+		for range end - first {
+			if t.isPending(id) {
+				var found obstacle
+				if !t.instances[id].live {
+					found = t.findLaunchObstacle(id, shared)
+				}
+				if found.kind == obstacleNone && !groupFits {
+					found = obstacle{obstacleGroup, int(service)}
+				}
+				if !yield(id, found) {
+					return
+				}
+			}
+			if id++; id == end {
+				id = first
+			}
+		}
+	}
+}
+
+// findServiceObstacle returns what prevents every new grant of a service.
+func (t *Tracker) findServiceObstacle(id region.ServiceID) obstacle {
+	if 2*len(t.lostNodes) > len(t.layout.Orchestrator.Nodes) {
+		return obstacle{kind: obstacleLedger}
+	}
+	for _, edge := range t.layout.Hard[id] {
+		if !edge.MachineScope && !t.isGateOpen(edge.Service) {
+			return obstacle{obstacleDependency, int(edge.Service)}
+		}
+	}
+	return t.findLimitObstacle(id, 0)
+}
+
+// findLimitObstacle returns a service-level start limit that hung starts and addedCount others fill.
+func (t *Tracker) findLimitObstacle(id region.ServiceID, addedCount int) obstacle {
+	if isLimitFull(t.layout.Services[id].MaxStarts, t.services[id].hungCount+addedCount) {
+		return obstacle{obstacleServiceLimit, int(id)}
+	}
+	for _, limiter := range t.layout.Limiters[id] {
+		if isLimitFull(t.layout.Services[limiter].MaxDependentStarts, t.services[limiter].hungDependentCount+addedCount) {
+			return obstacle{obstacleDependentLimit, int(limiter)}
+		}
+	}
+	return obstacle{}
+}
+
+func isLimitFull(limit, count int) bool { return limit > 0 && count >= limit }
+
+// isGateOpen reports whether a service has min_ready ready instances on machines that can report.
+func (t *Tracker) isGateOpen(service region.ServiceID) bool {
+	surplus := t.services[service].readyCount - t.layout.Services[service].MinReady
+	for _, machine := range t.silencedMachines {
+		if surplus >= 0 && t.isLost(machine) {
+			for _, id := range t.layout.ListLocalInstances(service, machine) {
+				if t.instances[id].ready {
+					surplus--
+				}
+			}
+		}
+	}
+	return surplus >= 0
+}
+
+// findLaunchObstacle returns the obstacle of an instance with no process, given that of its service.
+func (t *Tracker) findLaunchObstacle(id region.InstanceID, shared obstacle) obstacle {
+	serviceID, machine := t.layout.ServiceOf[id], t.layout.MachineOf[id]
+	service := &t.layout.Services[serviceID]
+	if t.isLost(machine) || exceedsAttempts(service, int(t.instances[id].failureCount)) {
+		return obstacle{kind: obstacleAbandoned}
+	}
+	if shared.kind != obstacleNone {
+		return shared
+	}
+	for _, edge := range t.layout.Hard[serviceID] {
+		if edge.MachineScope && !t.isLocallyReady(edge.Service, machine) {
+			return obstacle{obstacleDependency, int(edge.Service)}
+		}
+	}
+	if isLimitFull(t.layout.Machines[machine].MaxStarts, t.machines[machine].hungCount) {
+		return obstacle{obstacleMachineLimit, int(machine)}
+	}
+	for _, domain := range t.layout.Ancestors[machine] {
+		if t.steadyDraw[domain]+service.StartWatts > t.budgets[domain] {
+			return obstacle{obstacleBudget, int(domain)}
+		}
+	}
+	return obstacle{}
+}
+
+func (t *Tracker) describeObstacle(found obstacle) string {
+	switch found.kind {
+	case obstacleLedger:
+		return "a majority of the ledger nodes is permanently lost"
+	case obstacleDependency:
+		return fmt.Sprintf("hard dependency %s is not ready", t.layout.Services[found.subject].Name)
+	case obstacleBudget:
+		return fmt.Sprintf("start_watts does not fit domain %s, whose steady draw is %s of budget_watts %s",
+			t.layout.Domains[found.subject].Name, t.steadyDraw[found.subject], t.budgets[found.subject])
+	case obstacleMachineLimit:
+		hosted := t.layout.Hosted[found.subject]
+		holder := hosted[slices.IndexFunc(hosted, func(id region.InstanceID) bool { return t.instances[id].starting })]
+		return fmt.Sprintf("%s hangs and holds max_starts of machine %s", t.layout.FormatInstance(holder), t.layout.Machines[found.subject].Name)
+	case obstacleServiceLimit:
+		return "hung starts hold max_starts of " + t.layout.Services[found.subject].Name
+	case obstacleDependentLimit:
+		return "hung starts hold max_dependent_starts of " + t.layout.Services[found.subject].Name
+	case obstacleGroup:
+		return t.describeGroup(region.ServiceID(found.subject))
+	case obstacleDarkMachines, obstacleShortage:
+		return t.describeClaims(found)
+	case obstacleQuorum:
+		return "start_together: its process runs, and its quorum has not formed"
+	default:
+		return "no progress, although its hard dependencies are ready and start_watts fits the budgets"
+	}
+}

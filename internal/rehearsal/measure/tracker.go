@@ -1,0 +1,325 @@
+package measure
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/rehearsal/scenario"
+	"lumen.example/lumen.git/internal/rehearsal/verify/topology"
+)
+
+// maxUnplannedExits is how often an instance may exit, beyond the scenario's failures, before its
+// events stop counting as progress. A real command in a crash loop must not keep a run going.
+const maxUnplannedExits = 3
+
+// Progress holds the counts of a live progress line.
+type Progress struct {
+	MachinesBooted     int
+	MachinesDeclared   int
+	InstancesStarting  int
+	InstancesReady     int
+	InstancesStartable int
+	ServicesReady      int
+	ServicesReachable  int  // those that can reach min_ready
+	Serving            bool // the condition of serving_seconds holds now
+}
+
+type instanceState struct {
+	failureCount, exitCount int32 // since the machine's boot
+	live, starting, ready   bool
+}
+
+type serviceState struct {
+	readyCount   int
+	pendingCount int // startable instances that are not ready
+	// Starts that never end hold these shares of max_starts and max_dependent_starts for good.
+	hungCount, hungDependentCount int
+}
+
+type machineState struct {
+	powered   bool
+	hungCount int
+	lossTime  time.Duration // of its first permanent fault
+}
+
+// condition records when a measure's condition last changed.
+type condition struct {
+	holds, held bool
+	since, end  time.Duration
+}
+
+func (c *condition) update(holds bool, now time.Duration) {
+	if holds && !c.holds {
+		c.held, c.since = true, now
+	} else if c.holds && !holds {
+		c.end = now
+	}
+	c.holds = holds
+}
+
+// Tracker follows the events of one run. Its times are scenario time.
+type Tracker struct {
+	layout    *topology.Topology
+	actual    *scenario.Scenario
+	analysis  Analysis
+	getBounds func() Bounds
+	origin    clock.Instant
+	speed     clock.Speed
+	now       time.Duration
+
+	instances []instanceState
+	services  []serviceState
+	machines  []machineState
+	budgets   []region.Milliwatts
+	// steadyDraw is the part of each domain's draw that only a fault releases.
+	steadyDraw []region.Milliwatts
+	lostNodes  map[region.NodeID]bool
+	// silencedMachines lose their agent for good while their instances keep running.
+	silencedMachines []region.MachineID
+
+	progress Progress
+	// The counts of what can become ready and is not.
+	pendingInstances, pendingServices, pendingPriority0 int
+	serving, priority0, complete                        condition
+	// expectedProgress is the latest time of any progress so far, or of one that is due.
+	expectedProgress time.Duration
+	// maxFailureCount is the most failed attempts of any startable instance. A crash loop counts as
+	// progress until shortly after that many, since each attempt may hold capacity that others wait for.
+	maxFailureCount int
+	// candidate is the instance that last showed that the run is incomplete.
+	candidate region.InstanceID
+	// claims is set, by domain, once a run has ended with instances that wait.
+	claims []domainClaims
+}
+
+// NewTracker returns a tracker for a run whose power returns at origin.
+func NewTracker(layout *topology.Topology, actual *scenario.Scenario, origin clock.Instant, speed clock.Speed) *Tracker {
+	t := newTracker(layout, actual, origin, speed)
+	go t.getBounds() // takes seconds at full size, so it overlaps the run
+	return t
+}
+
+// NewTrackerWithoutTightBounds is NewTracker for a caller that needs only bound_seconds. The other bounds are nil.
+func NewTrackerWithoutTightBounds(layout *topology.Topology, actual *scenario.Scenario, origin clock.Instant, speed clock.Speed) *Tracker {
+	t := newTracker(layout, actual, origin, speed)
+	t.getBounds = func() Bounds { return Bounds{BoundSeconds: new(ToSeconds(t.analysis.Bound))} }
+	return t
+}
+
+func newTracker(layout *topology.Topology, actual *scenario.Scenario, origin clock.Instant, speed clock.Speed) *Tracker {
+	ideal := newIdealSchedule(layout, actual)
+	t := &Tracker{
+		layout: layout, actual: actual, analysis: ideal.Analysis, origin: origin, speed: speed,
+		getBounds:  sync.OnceValue(ideal.computeBounds),
+		instances:  make([]instanceState, len(layout.ServiceOf)),
+		services:   make([]serviceState, len(layout.Services)),
+		machines:   slices.Repeat([]machineState{{lossTime: never}}, len(layout.Machines)),
+		steadyDraw: slices.Clone(layout.IdleDraw),
+		lostNodes:  map[region.NodeID]bool{},
+	}
+	for _, domain := range layout.Domains {
+		t.budgets = append(t.budgets, domain.Budget)
+	}
+	for id, startable := range t.analysis.Startable {
+		if startable {
+			t.services[layout.ServiceOf[id]].pendingCount++
+			t.maxFailureCount = max(t.maxFailureCount, int(t.getStart(region.InstanceID(id)).Failures))
+		}
+	}
+	for id := range layout.Services {
+		t.addPendingService(region.ServiceID(id), 1)
+	}
+	for _, fault := range actual.Faults {
+		if fault.For == never && fault.Action != scenario.SetBudget {
+			for _, machine := range fault.ListMachines(layout.Manifest) {
+				if fault.Action != scenario.PowerCut && t.machines[machine].lossTime == never {
+					t.silencedMachines = append(t.silencedMachines, machine)
+				}
+				t.machines[machine].lossTime = min(t.machines[machine].lossTime, fault.At)
+			}
+		}
+	}
+	t.pendingInstances = t.analysis.StartableCount
+	t.progress = Progress{MachinesDeclared: len(layout.Machines), InstancesStartable: t.pendingInstances, ServicesReachable: t.pendingServices}
+	t.updateConditions()
+	return t
+}
+
+// GetProgress returns the present counts.
+func (t *Tracker) GetProgress() Progress { return t.progress }
+
+// Observe takes the next event, whose IDs must be valid.
+func (t *Tracker) Observe(event *history.Event) {
+	t.now = max(t.now, t.toScenarioTime(event.Time))
+	switch event.Kind {
+	case history.ProcessStart, history.ProcessReady, history.ProcessUnready, history.ProcessExit:
+		t.observeProcess(event)
+	case history.MachineBoot:
+		t.progress.MachinesBooted += setFlag(&t.machines[event.Machine].powered, true)
+		t.expectProgress(0)
+	case history.MachinePowerOff:
+		t.progress.MachinesBooted += setFlag(&t.machines[event.Machine].powered, false)
+		for _, id := range t.layout.Hosted[event.Machine] {
+			t.setState(id, t.layout.ServiceOf[id], event.Machine, instanceState{})
+		}
+	case history.BudgetCommitted:
+		t.budgets[event.Domain] = event.Budget
+		t.expectProgress(0)
+	case history.BreakerTrip:
+		t.loseDomain(event.Domain)
+	case history.NodeFaultBegin:
+		if t.isPermanentFault(scenario.Action(event.Detail), event.Node) {
+			t.lostNodes[event.Node] = true
+		}
+	case history.NodeFaultEnd:
+		delete(t.lostNodes, event.Node)
+		t.expectProgress(0)
+	case history.AgentFaultEnd:
+		t.expectProgress(0)
+	}
+}
+
+// loseDomain notes the permanent power cut that follows the trip of a domain's breaker.
+func (t *Tracker) loseDomain(domain region.DomainID) {
+	cut := scenario.Fault{Action: scenario.PowerCut, Target: scenario.TargetDomain, Domain: domain}
+	for _, machine := range cut.ListMachines(t.layout.Manifest) {
+		t.machines[machine].lossTime = min(t.machines[machine].lossTime, t.now)
+	}
+	for _, node := range cut.ListUnpoweredNodes(t.layout.Manifest) {
+		t.lostNodes[node] = true
+	}
+}
+
+func (t *Tracker) toScenarioTime(instant clock.Instant) time.Duration {
+	return t.speed.ToScenario(instant.Sub(t.origin))
+}
+
+// hasPassed allows for the rounding of a conversion to clock time and back.
+func (t *Tracker) hasPassed(moment time.Duration) bool { return moment <= t.now+time.Microsecond }
+
+// isPermanentFault reports whether the latest fault that can have hit node is permanent.
+func (t *Tracker) isPermanentFault(action scenario.Action, node region.NodeID) bool {
+	for _, fault := range slices.Backward(t.actual.Faults) {
+		if fault.Action == action && t.hasPassed(fault.At) &&
+			(action != scenario.PowerCut || slices.Contains(fault.ListUnpoweredNodes(t.layout.Manifest), node)) {
+			return fault.For == never
+		}
+	}
+	return false
+}
+
+func (t *Tracker) expectProgress(delay time.Duration) {
+	t.expectedProgress = max(t.expectedProgress, addTimes(t.now, delay))
+}
+
+func (t *Tracker) observeProcess(event *history.Event) {
+	id, service := t.layout.GetInstanceID(event.Service, event.Index), &t.layout.Services[event.Service]
+	next := t.instances[id]
+	var delay time.Duration
+	switch event.Kind {
+	case history.ProcessStart:
+		next.live, next.starting, next.ready = true, true, false
+		delay = max(service.StartEstimate, getAttemptDuration(service, t.actual.Starts[event.Service][event.Index]))
+	case history.ProcessReady:
+		next.starting, next.ready = false, next.ready || next.live
+		delay = service.Warmup
+	case history.ProcessUnready:
+		next.ready = false
+	case history.ProcessExit:
+		if next.starting {
+			next.failureCount++
+		}
+		next.exitCount++
+		next.live, next.starting, next.ready = false, false, next.ready && service.Type == manifest.TypeOneshot
+	}
+	isProgress := next.exitCount-maxUnplannedExits <= t.getStart(id).Failures
+	if !t.analysis.Startable[id] {
+		isProgress = delay != never && int(t.instances[id].exitCount) < t.maxFailureCount+failedAttemptCount
+	}
+	if isProgress {
+		t.expectProgress(delay)
+	}
+	t.setState(id, event.Service, event.Machine, next)
+}
+
+// setState replaces the state of an instance and updates every count that follows from it.
+func (t *Tracker) setState(id region.InstanceID, serviceID region.ServiceID, machine region.MachineID, next instanceState) {
+	state, service, counts := &t.instances[id], &t.layout.Services[serviceID], &t.services[serviceID]
+	startingChange, readyChange := setFlag(&state.starting, next.starting), setFlag(&state.ready, next.ready)
+	*state = next
+	t.progress.InstancesStarting += startingChange
+	if startingChange != 0 && service.StartTimeout == 0 && !t.analysis.Startable[id] && t.getStart(id).Duration == never {
+		t.addHungStart(id, startingChange)
+	}
+	if readyChange == 0 {
+		return
+	}
+	if service.Type != manifest.TypeOneshot {
+		t.addSteadyDraw(machine, region.Milliwatts(readyChange)*service.RunWatts)
+	}
+	t.progress.InstancesReady += readyChange
+	if t.analysis.Startable[id] {
+		t.pendingInstances -= readyChange
+		counts.pendingCount -= readyChange
+	}
+	wasReady := counts.readyCount >= service.MinReady
+	counts.readyCount += readyChange
+	serviceChange := setFlag(&wasReady, counts.readyCount >= service.MinReady)
+	t.progress.ServicesReady += serviceChange
+	t.addPendingService(serviceID, -serviceChange)
+	t.updateConditions()
+}
+
+// addHungStart counts (change 1) or discounts (change -1) what a start that never ends holds.
+func (t *Tracker) addHungStart(id region.InstanceID, change int) {
+	service, machine := t.layout.ServiceOf[id], t.layout.MachineOf[id]
+	t.addSteadyDraw(machine, region.Milliwatts(change)*t.layout.Services[service].StartWatts)
+	t.machines[machine].hungCount += change
+	t.services[service].hungCount += change
+	for _, limiter := range t.layout.Limiters[service] {
+		t.services[limiter].hungDependentCount += change
+	}
+}
+
+func (t *Tracker) getStart(id region.InstanceID) scenario.Start {
+	return getStart(t.layout, t.actual, id)
+}
+
+func (t *Tracker) addSteadyDraw(machine region.MachineID, change region.Milliwatts) {
+	for _, domain := range t.layout.Ancestors[machine] {
+		t.steadyDraw[domain] += change
+	}
+}
+
+func (t *Tracker) addPendingService(id region.ServiceID, change int) {
+	if t.analysis.Reachable[id] {
+		t.pendingServices += change
+		if t.layout.Services[id].Priority == 0 {
+			t.pendingPriority0 += change
+		}
+	}
+}
+
+func (t *Tracker) updateConditions() {
+	startable := t.analysis.StartableCount
+	t.progress.Serving = t.pendingServices == 0 && startable-t.pendingInstances >= countServingInstances(startable)
+	t.serving.update(t.progress.Serving, t.now)
+	t.priority0.update(t.pendingPriority0 == 0, t.now)
+	t.complete.update(t.pendingInstances == 0, t.now)
+}
+
+// setFlag assigns value and returns the change of a count of set flags: -1, 0 or 1.
+func setFlag(flag *bool, value bool) int {
+	if *flag == value {
+		return 0
+	}
+	if *flag = value; value {
+		return 1
+	}
+	return -1
+}

@@ -1,0 +1,32 @@
+package planning
+
+import (
+	"time"
+
+	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/rehearsal/scenario"
+)
+
+// PathRecorder finds the critical path of a run that has been recorded.
+type PathRecorder struct{ log *eventLog }
+
+// NewPathRecorder returns a recorder that has seen no event.
+func NewPathRecorder(compiled *plan.Plan) PathRecorder { return PathRecorder{newEventLog(compiled)} }
+
+// RecordEvent takes the next event, whose time is scenario time since power-on. Each process may be ready only once.
+func (r PathRecorder) RecordEvent(event history.Event) { r.log.recordEvent(event) }
+
+// FindCriticalPath returns the path to servingSeconds, or if that is nil to the last ready event.
+func (r PathRecorder) FindCriticalPath(servingSeconds *float64) *CriticalPath {
+	steps := r.log.tracePath(findPathEnd(servingSeconds))
+	r.log.attributeTimes(steps)
+	return describePath(r.log.plan, steps)
+}
+
+func findPathEnd(servingSeconds *float64) time.Duration {
+	if servingSeconds == nil {
+		return scenario.Never
+	}
+	return time.Duration(*servingSeconds*float64(time.Second)) + time.Millisecond/2 // it was rounded
+}

@@ -1,0 +1,52 @@
+package planning
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	"gonum.org/v1/gonum/floats/scalar"
+
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/rehearsal/simulation"
+)
+
+// Change is one edit of the inputs, with the outcome of a run that has only that edit.
+type Change struct {
+	Kind        string   `json:"kind"`              // budget, start_limit, edge or duration
+	Targets     []string `json:"targets,omitempty"` // domains or services; of an edge, the dependent first
+	Description string   `json:"description"`
+
+	ServingSeconds *float64 `json:"serving_seconds"`
+	SavedSeconds   *float64 `json:"saved_seconds"` // nil unless both runs have a serving_seconds
+	Violations     int      `json:"violations"`
+}
+
+// evaluateCandidates runs each candidate with the seed of config. It returns the shortest recovery first.
+func evaluateCandidates(ctx context.Context, config simulation.Config, options Options, candidates []candidate, baseline *float64) ([]Change, error) {
+	results, err := runVariants(ctx, config, options, "suggestion", len(candidates), func(index int, variant *simulation.Config) {
+		declared, played := *config.Manifest, *config.Scenario
+		declared.Domains, declared.Machines = slices.Clone(declared.Domains), slices.Clone(declared.Machines)
+		declared.Services, played.Starts = slices.Clone(declared.Services), slices.Clone(played.Starts)
+		candidates[index].applyTo(&declared, &played)
+		variant.Manifest, variant.Plan, variant.Scenario = &declared, plan.Compile(&declared), &played
+	})
+	if err != nil {
+		return nil, err
+	}
+	changes := make([]Change, len(results))
+	for index, result := range results {
+		change := candidates[index].Change
+		change.ServingSeconds, change.Violations = result.ServingSeconds, result.Violations
+		if baseline != nil && change.ServingSeconds != nil {
+			change.SavedSeconds = new(scalar.Round(*baseline-*change.ServingSeconds, 3))
+		}
+		changes[index] = change
+	}
+	last := new(math.Inf(1))
+	slices.SortStableFunc(changes, func(a, b Change) int {
+		return cmp.Compare(*cmp.Or(a.ServingSeconds, last), *cmp.Or(b.ServingSeconds, last))
+	})
+	return changes, nil
+}

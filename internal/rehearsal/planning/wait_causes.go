@@ -1,0 +1,215 @@
+package planning
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/rehearsal/scenario"
+)
+
+// bindingUtilization is the share of a capacity above which the scheduler may defer a start.
+const bindingUtilization = 0.75
+
+// capacityReplay follows the use of every budget and start limit through an eventLog.
+type capacityReplay struct {
+	log    *eventLog
+	plan   *plan.Plan
+	phases []region.Phase // by instance
+
+	// By domain. steadyDraw includes what dark machines hold in the ledger.
+	budgets, steadyDraw, surgeDraw []region.Milliwatts
+	wasBinding                     []bool
+
+	machineStarts, serviceStarts, dependentStarts []int
+	limiters                                      [][]region.ServiceID // hard dependencies with max_dependent_starts
+	isOpen                                        []bool
+	gateTimes, bootTimes                          []time.Duration
+}
+
+// attributeTimes gives each moment from the eligibility of a step to its readiness a cause. It returns, by domain,
+// whether its budget was binding at any time.
+func (l *eventLog) attributeTimes(steps []*pathStep) (wasBinding []bool) {
+	r := newCapacityReplay(l)
+	entries := l.entries
+	advanceTo := func(now time.Duration) {
+		for ; len(entries) > 0 && entries[0].time <= now; entries = entries[1:] {
+			r.applyEntry(entries[0])
+		}
+	}
+	for index, step := range steps {
+		starting := cause{kind: causeDependencies}
+		if index == len(steps)-1 {
+			starting.kind = causeStarting
+		}
+		advanceTo(step.eligibleTime)
+		service := l.plan.GetService(step.instance)
+		softDeadline := r.findSoftDeadline(service, step.eligibleTime)
+		for now := step.eligibleTime; now < step.readyTime; advanceTo(now) {
+			next, spentOn := entries[0].time, r.findConstraint(step.instance)
+			if isBackoff := now >= step.startTime && spentOn.kind == causeOther; isBackoff || r.phases[step.instance] == region.PhaseStarting {
+				spentOn = starting
+			} else if now < softDeadline && len(listUnreadySoftTargets(l.plan, service, r.isOpen)) > 0 {
+				next, spentOn = min(next, softDeadline), cause{kind: causeDependencies}
+			}
+			step.durations[spentOn] += next - now
+			now = next
+		}
+	}
+	return r.wasBinding
+}
+
+func newCapacityReplay(log *eventLog) *capacityReplay {
+	domainCount, machineCount, serviceCount := len(log.plan.Domains), len(log.plan.Machines), len(log.plan.Services)
+	r := &capacityReplay{
+		log: log, plan: log.plan, phases: make([]region.Phase, len(log.phases)),
+		surgeDraw: make([]region.Milliwatts, domainCount), wasBinding: make([]bool, domainCount),
+		machineStarts: make([]int, machineCount), bootTimes: make([]time.Duration, machineCount),
+		serviceStarts: make([]int, serviceCount), dependentStarts: make([]int, serviceCount),
+		limiters: make([][]region.ServiceID, serviceCount), isOpen: make([]bool, serviceCount), gateTimes: make([]time.Duration, serviceCount),
+	}
+	for _, domain := range r.plan.Domains {
+		r.budgets, r.steadyDraw = append(r.budgets, domain.Budget), append(r.steadyDraw, domain.IdleWatts)
+	}
+	for _, edge := range r.plan.Edges {
+		if !edge.Soft && r.plan.Services[edge.To].MaxDependentStarts > 0 && !slices.Contains(r.limiters[edge.From], edge.To) {
+			r.limiters[edge.From] = append(r.limiters[edge.From], edge.To)
+		}
+	}
+	for id := range machineCount {
+		r.applyEntry(logEntry{kind: history.MachinePowerOff, subject: uint32(id)})
+	}
+	return r
+}
+
+func (r *capacityReplay) applyEntry(entry logEntry) {
+	switch entry.kind {
+	case history.MachineBoot:
+		r.setBootTime(region.MachineID(entry.subject), entry.time)
+	case history.MachinePowerOff:
+		r.setBootTime(region.MachineID(entry.subject), scenario.Never)
+	case history.BudgetCommitted:
+		change := &r.log.budgetChanges[entry.subject]
+		r.budgets[change.Domain] = change.Budget
+	default:
+		placement := r.plan.Instances[entry.subject]
+		r.phases[entry.subject] = entry.to
+		r.addUsage(placement, entry.from, -1)
+		r.addUsage(placement, entry.to, 1)
+		if entry.togglesGate {
+			r.isOpen[placement.Service], r.gateTimes[placement.Service] = entry.to.IsReady(), entry.time
+		}
+	}
+}
+
+// setBootTime takes scenario.Never for a dark machine, which holds the run_watts of its instances.
+func (r *capacityReplay) setBootTime(machine region.MachineID, bootTime time.Duration) {
+	wasDark := r.bootTimes[machine] == scenario.Never
+	if r.bootTimes[machine] = bootTime; wasDark == (bootTime == scenario.Never) {
+		return
+	}
+	var change region.Milliwatts
+	for _, id := range r.plan.Machines[machine].Instances {
+		if service := r.plan.GetService(id); service.Type != manifest.TypeOneshot {
+			change += service.RunWatts
+		}
+	}
+	if wasDark {
+		change = -change
+	}
+	for _, domain := range r.plan.GetDomainPath(machine) {
+		r.steadyDraw[domain] += change
+	}
+}
+
+func (r *capacityReplay) addUsage(placement plan.Instance, phase region.Phase, sign int) {
+	service := &r.plan.Services[placement.Service]
+	for _, domain := range r.plan.GetDomainPath(placement.Machine) {
+		if phase.DrawsStartWatts() {
+			r.surgeDraw[domain] += region.Milliwatts(sign) * service.StartWatts
+			r.wasBinding[domain] = r.wasBinding[domain] || r.getPowerUtilization(domain, service) > bindingUtilization
+		} else if phase.IsOpen() {
+			r.steadyDraw[domain] += region.Milliwatts(sign) * service.RunWatts
+		}
+	}
+	if phase == region.PhaseStarting {
+		r.machineStarts[placement.Machine] += sign
+		r.serviceStarts[placement.Service] += sign
+		for _, limiter := range r.limiters[placement.Service] {
+			r.dependentStarts[limiter] += sign
+		}
+	}
+}
+
+// getPowerUtilization returns the share of the headroom in use after one more start of service.
+func (r *capacityReplay) getPowerUtilization(domain region.DomainID, service *plan.Service) float64 {
+	return float64(r.surgeDraw[domain]+service.StartWatts) / float64(max(1, r.budgets[domain]-r.steadyDraw[domain]))
+}
+
+// findSoftDeadline returns the end of the soft_timeout of a service that is eligible at now.
+func (r *capacityReplay) findSoftDeadline(service *plan.Service, now time.Duration) time.Duration {
+	begin := now
+	for _, id := range service.Instances {
+		begin = min(begin, r.bootTimes[r.plan.Instances[id].Machine])
+	}
+	for _, id := range service.Dependencies {
+		if edge := r.plan.Edges[id]; !edge.Soft && !edge.MachineScope {
+			begin = max(begin, r.gateTimes[edge.To])
+		}
+	}
+	return begin + service.SoftTimeout
+}
+
+// findConstraint returns the capacity that a start of instance would fill most, if any is binding.
+func (r *capacityReplay) findConstraint(instance region.InstanceID) (fullest cause) {
+	placement, service, highest := r.plan.Instances[instance], r.plan.GetService(instance), bindingUtilization
+	compareUtilization := func(constraint cause, utilization float64) {
+		if utilization > highest {
+			fullest, highest = constraint, utilization
+		}
+	}
+	compareLimit := func(constraint cause, count, limit int) {
+		if limit > 0 && count > 0 {
+			compareUtilization(constraint, float64(count+1)/float64(limit))
+		}
+	}
+	for _, domain := range r.plan.GetDomainPath(placement.Machine) {
+		compareUtilization(cause{causeBudget, uint32(domain)}, r.getPowerUtilization(domain, service))
+	}
+	compareLimit(cause{causeMachineLimit, uint32(placement.Machine)}, r.machineStarts[placement.Machine], r.plan.Machines[placement.Machine].MaxStarts)
+	compareLimit(cause{causeServiceLimit, uint32(placement.Service)}, r.serviceStarts[placement.Service], service.MaxStarts)
+	for _, limiter := range r.limiters[placement.Service] {
+		compareLimit(cause{causeDependentLimit, uint32(limiter)}, r.dependentStarts[limiter], r.plan.Services[limiter].MaxDependentStarts)
+	}
+	return fullest
+}
+
+// sortConstraints returns the budgets and start limits with a wait of at least 1 s, the longest first.
+func sortConstraints(durations map[cause]time.Duration) (constraints []cause) {
+	for spentOn, duration := range durations {
+		if spentOn.kind >= causeBudget && duration >= time.Second {
+			constraints = append(constraints, spentOn)
+		}
+	}
+	slices.SortFunc(constraints, func(a, b cause) int {
+		return cmp.Or(cmp.Compare(durations[b], durations[a]), cmp.Compare(a.kind, b.kind), cmp.Compare(a.subject, b.subject))
+	})
+	return constraints
+}
+
+func describeConstraint(compiled *plan.Plan, constraint cause) string {
+	switch constraint.kind {
+	case causeBudget:
+		return "budget_watts of " + compiled.Domains[constraint.subject].Name
+	case causeMachineLimit:
+		return "max_starts of machine " + compiled.Machines[constraint.subject].Name
+	case causeServiceLimit:
+		return "max_starts of " + compiled.Services[constraint.subject].Name
+	default:
+		return "max_dependent_starts of " + compiled.Services[constraint.subject].Name
+	}
+}

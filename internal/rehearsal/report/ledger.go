@@ -1,0 +1,90 @@
+package report
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"lumen.example/lumen.git/internal/base/column"
+	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/server/recording"
+)
+
+// ListRecoveries returns the ledger indexes at which the recorded recoveries began, in order.
+func ListRecoveries(collection *recording.Collection) []uint64 {
+	recoveries := column.Map(collection.Segments, func(segment recording.Segment) uint64 { return segment.Recovery })
+	slices.Sort(recoveries)
+	return slices.Compact(recoveries)
+}
+
+// BuildFromRecording describes the recovery that began at recoveryIndex, or with 0 the latest.
+func BuildFromRecording(collection *recording.Collection, recoveryIndex uint64) (*Report, error) {
+	recoveries := ListRecoveries(collection)
+	if len(recoveries) == 0 {
+		return nil, errors.Join(append([]error{errors.New("no recovery has been recorded yet")}, collection.Problems...)...)
+	}
+	recoveryIndex = cmp.Or(recoveryIndex, max(collection.Newest.Recovery, slices.Max(recoveries)))
+	if !slices.Contains(recoveries, recoveryIndex) {
+		return nil, fmt.Errorf("recovery %d is not recorded; the recorded ones are %v", recoveryIndex, recoveries)
+	}
+	segments := slices.DeleteFunc(slices.Clone(collection.Segments), func(segment recording.Segment) bool { return segment.Recovery != recoveryIndex })
+	r, endIndex := run{kind: KindLedger}, uint64(0)
+	if newest := collection.Newest; newest.Recovery == recoveryIndex {
+		endIndex, r.duration = newest.LedgerIndex, time.Duration(newest.ElapsedSeconds*float64(time.Second))
+	}
+
+	// The audit runs beside the analysis, which needs only the last plan from a first pass.
+	var auditor sync.WaitGroup
+	defer auditor.Wait()
+	audit := newLedgerAudit(recoveryIndex)
+	auditor.Go(func() { recording.Merge(segments, endIndex, audit.checkStep) })
+	var lastPlan *plan.Plan
+	lastIndex, problems := recording.Merge(segments, endIndex, func(step recording.Step) {
+		if step.Checkpoint != nil {
+			lastPlan, r.header = step.Plan, buildHeader(step)
+		}
+	})
+	wrapProblems := func(err error) error {
+		return fmt.Errorf("read the recording of recovery %d: %w", recoveryIndex, errors.Join(append(problems, err)...))
+	}
+	if lastPlan == nil {
+		return nil, wrapProblems(errors.New("it has no checkpoint"))
+	}
+	if lastIndex < endIndex {
+		r.duration = 0
+	}
+	latest := newProjection(lastPlan)
+	r.manifest, r.replayEvents = latest.manifest, func(observe func(*history.Event)) error {
+		events := newTranslator(latest, recoveryIndex, observe)
+		recording.Merge(segments, endIndex, func(step recording.Step) { events.translateEntry(step.Entry) })
+		return nil
+	}
+	report, err := r.buildReport()
+	if auditor.Wait(); err != nil || audit.err != nil {
+		return nil, wrapProblems(cmp.Or(err, audit.err))
+	}
+
+	if lastIndex < endIndex {
+		audit.limitations = append(audit.limitations, fmt.Sprintf("The record ends at ledger index %d, and the ledger has reached %d.", lastIndex, endIndex))
+	}
+	// A problem does not matter if the other nodes have every entry.
+	if len(audit.limitations) > 0 || endIndex == 0 {
+		audit.limitations = append(audit.limitations, column.Map(problems, error.Error)...)
+	}
+	if len(audit.limitations) > 0 || !collection.HasLeader {
+		audit.limitations = append(audit.limitations, column.Map(collection.Problems, error.Error)...)
+	}
+
+	report.Verdict = newVerdict(KindLedger, audit.finishPeriod())
+	report.Recovery, report.Actions, report.Incidents = recoveryIndex, audit.actions, append(report.Incidents, audit.elections.listIncidents()...)
+	slices.SortStableFunc(report.Incidents, func(a, b Incident) int { return cmp.Compare(a.Seconds, b.Seconds) })
+	if endIndex != 0 {
+		report.Created, report.ElapsedSeconds = time.Now().UTC().Truncate(time.Second), collection.Newest.ElapsedSeconds
+	}
+	report.Verdict.addLimitations(audit.limitations)
+	return report, nil
+}

@@ -1,0 +1,190 @@
+package report
+
+import (
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/column"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/server/recording"
+)
+
+// silenceDetail is the fault that stands for a suspension.
+const silenceDetail = "silent"
+
+// translator turns recorded entries into history events, with ledger time as their clock. A grant stands for the
+// start of a process. A machine appears once it has booted or been confirmed in this recovery, so the records
+// from before a power cut yield no event.
+type translator struct {
+	*projection
+	recoveryIndex uint64
+	observe       func(*history.Event)
+	event         history.Event
+
+	entry     *recording.Entry
+	instances []mirroredInstance
+	machines  []mirroredMachine
+	budgets   []region.Milliwatts
+}
+
+type mirroredInstance struct {
+	generation region.Generation
+	phase      region.Phase
+	isNewGrant bool // the present entry opened it, and its start is not yet shown
+	shown      shownProcess
+}
+
+// shownProcess is what the events so far say of an instance. The zero value is no process.
+type shownProcess struct {
+	generation                                     region.Generation
+	exists, isLive, isStarting, isSurging, isReady bool
+}
+
+type mirroredMachine struct {
+	bootIndex, registration uint64
+	status                  ledger.MachineStatus
+	isShown, isShownSilent  bool
+}
+
+// newTranslator takes the projection of a plan that has all IDs of the entries.
+func newTranslator(p *projection, recoveryIndex uint64, observe func(*history.Event)) *translator {
+	return &translator{
+		projection: p, recoveryIndex: recoveryIndex, observe: observe,
+		instances: make([]mirroredInstance, len(p.plan.Instances)), machines: make([]mirroredMachine, len(p.plan.Machines)),
+		budgets: column.Map(p.plan.Domains, func(domain plan.Domain) region.Milliwatts { return domain.Budget }),
+	}
+}
+
+// translateEntry emits the entry's grants last, as the ledger applies them.
+func (t *translator) translateEntry(entry *recording.Entry) {
+	t.entry = entry
+	for id, budget := range entry.BudgetMilliwatts[:min(len(entry.BudgetMilliwatts), len(t.budgets))] {
+		if budget := region.Milliwatts(budget); budget != t.budgets[id] {
+			t.budgets[id] = budget
+			t.emitEvent(history.Event{Kind: history.BudgetCommitted, Domain: region.DomainID(id), Budget: budget})
+		}
+	}
+	ids := make([]region.InstanceID, len(entry.InstanceSteps))
+	for i, step := range entry.InstanceSteps {
+		ids[i] = ids[max(0, i-1)] + region.InstanceID(step)
+	}
+	column.Prefetch(t.plan.Instances, ids)
+	for i, id := range ids {
+		instance, generation, phase := &t.instances[id], region.Generation(entry.Generations[i]), region.Phase(entry.Phases[i])
+		if generation != instance.generation || phase != instance.phase {
+			instance.generation, instance.phase, instance.isNewGrant = generation, phase, phase == region.PhaseStarting && entry.Checkpoint == nil
+		}
+	}
+	for i, id := range entry.Machines {
+		if !t.plan.Machines[id].IsRemoved {
+			t.updateMachine(region.MachineID(id), entry.BootIndexes[i], entry.Registrations[i], ledger.MachineStatus(entry.MachineStatuses[i]))
+		}
+	}
+	for _, includesGrants := range []bool{false, true} {
+		for _, id := range ids {
+			t.showInstance(id, includesGrants)
+		}
+	}
+}
+
+func (t *translator) emitEvent(event history.Event) {
+	t.event = event
+	t.event.Time = clock.Instant(t.entry.Time)
+	t.observe(&t.event)
+}
+
+func (t *translator) updateMachine(id region.MachineID, bootIndex, registration uint64, status ledger.MachineStatus) {
+	machine, instances := &t.machines[id], t.plan.Machines[id].Instances
+	emit := func(kind history.Kind, detail string) {
+		t.emitEvent(history.Event{Kind: kind, Machine: t.machineIDs[id], Detail: detail})
+	}
+	if machine.isShown && machine.bootIndex != bootIndex {
+		for _, instance := range instances {
+			t.endProcess(instance)
+		}
+		emit(history.MachinePowerOff, "")
+		machine.isShown = false
+	}
+	switch {
+	case machine.isShownSilent && status.IsConfirmed():
+		emit(history.AgentFaultEnd, silenceDetail)
+		machine.isShownSilent = false
+	case machine.isShown && !machine.isShownSilent && status != machine.status && !status.IsConfirmed():
+		emit(history.AgentFaultBegin, silenceDetail)
+		machine.isShownSilent = true
+	}
+	if !machine.isShown && (status.IsConfirmed() || bootIndex > t.recoveryIndex && t.entry.Checkpoint == nil) {
+		emit(history.MachineBoot, "")
+		machine.isShown = true
+	}
+	machine.bootIndex, machine.registration, machine.status = bootIndex, registration, status
+	for _, instance := range instances {
+		t.showInstance(instance, false)
+	}
+}
+
+func (t *translator) emitProcessEvent(id region.InstanceID, kind history.Kind, detail string) {
+	placement := t.plan.Instances[id]
+	t.emitEvent(history.Event{
+		Kind: kind, Machine: t.machineIDs[placement.Machine], Service: t.serviceIDs[placement.Service], Index: placement.Index,
+		Generation: t.instances[id].shown.generation, Detail: detail,
+	})
+}
+
+func (t *translator) endProcess(id region.InstanceID) {
+	if t.instances[id].shown.isLive {
+		t.emitProcessEvent(id, history.ProcessExit, "")
+	}
+	t.instances[id].shown = shownProcess{}
+}
+
+// showInstance emits the events that take the shown process to the instance's record.
+func (t *translator) showInstance(id region.InstanceID, includesGrants bool) {
+	instance, placement := &t.instances[id], t.plan.Instances[id]
+	machine := &t.machines[placement.Machine]
+	if placement.IsRemoved || !machine.isShown {
+		instance.isNewGrant = false
+		return
+	}
+	if instance.phase == region.PhaseIdle || instance.generation != instance.shown.generation || instance.isNewGrant {
+		t.endProcess(id)
+	}
+	if instance.phase != region.PhaseIdle && !instance.shown.exists {
+		detail := adoptedDetail
+		// The inventory of a registration can also open a grant.
+		if instance.isNewGrant && machine.registration != t.entry.Index {
+			if detail = ""; !includesGrants {
+				return
+			}
+		}
+		instance.isNewGrant = false
+		instance.shown = shownProcess{generation: instance.generation, exists: true, isLive: true, isStarting: true, isSurging: t.plan.GetService(id).Warmup > 0}
+		t.emitProcessEvent(id, history.ProcessStart, detail)
+	}
+	if instance.shown.isLive && instance.phase != region.PhaseStarting {
+		t.advanceProcess(id, instance.phase.IsReady() && machine.status != ledger.StatusAbsent)
+	}
+}
+
+// advanceProcess takes a live process that has been ready.
+func (t *translator) advanceProcess(id region.InstanceID, isReady bool) {
+	phase, shown := t.instances[id].phase, &t.instances[id].shown
+	if shown.isStarting || isReady && !shown.isReady {
+		shown.isStarting, shown.isReady = false, true
+		t.emitProcessEvent(id, history.ProcessReady, "")
+	}
+	switch {
+	case phase == region.PhaseCompleted:
+		shown.isLive = false
+		t.emitProcessEvent(id, history.ProcessExit, "")
+		return
+	case shown.isSurging && !phase.DrawsStartWatts():
+		shown.isSurging = false
+		t.emitProcessEvent(id, history.ProcessWarm, "")
+	}
+	if shown.isReady && !isReady {
+		shown.isReady = false
+		t.emitProcessEvent(id, history.ProcessUnready, "")
+	}
+}

@@ -1,0 +1,87 @@
+// Package scenario reads what really happens in a rehearsal: boot times, true start durations and
+// faults. Ledger nodes and agents never import it.
+package scenario
+
+import (
+	"math"
+	"time"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
+)
+
+// Never is the duration of a boot or start that does not finish, and of a permanent fault.
+const Never = time.Duration(math.MaxInt64)
+
+// Always is the failure count of an instance whose every attempt fails.
+const Always = math.MaxInt32
+
+// Scenario is a valid scenario, resolved against one manifest. All times are scenario time.
+type Scenario struct {
+	Boot   []time.Duration // indexed by region.MachineID
+	Starts [][]Start       // indexed by region.ServiceID, then region.InstanceIndex
+	Faults []Fault         // ordered by At, then by declaration
+}
+
+// Start is the true behavior of one instance.
+type Start struct {
+	Duration time.Duration // from start to ready, or to the exit of a failed attempt
+	Failures int32         // the number of first attempts that fail, over the whole run
+}
+
+// Action is the kind of a fault, spelled as in the scenario file.
+type Action string
+
+// The fault actions.
+const (
+	KillLeader       Action = "kill_leader"
+	PauseLeader      Action = "pause_leader"
+	IsolateLeader    Action = "isolate_leader"
+	KillMajority     Action = "kill_majority"
+	WipeFollower     Action = "wipe_follower"
+	RollbackFollower Action = "rollback_follower"
+	PowerCut         Action = "power_cut"
+	Isolate          Action = "isolate"
+	PauseAgent       Action = "pause_agent"
+	KillAgent        Action = "kill_agent"
+	SetBudget        Action = "set_budget"
+)
+
+// Target says which of Fault.Machine and Fault.Domain is set.
+type Target uint8
+
+// TargetNone is the whole region for PowerCut, and the ledger for the ledger actions.
+const (
+	TargetNone Target = iota
+	TargetMachine
+	TargetDomain
+)
+
+// Fault is one scheduled action.
+type Fault struct {
+	At       time.Duration
+	For      time.Duration // Never if permanent
+	Action   Action
+	Target   Target
+	Machine  region.MachineID
+	Domain   region.DomainID
+	Budget   region.Milliwatts // for SetBudget
+	Position manifest.Position
+}
+
+// NewDefault returns the scenario in which every machine boots at time 0, every start takes its
+// start_estimate and nothing fails.
+func NewDefault(declared *manifest.Manifest) *Scenario {
+	result := &Scenario{
+		Boot:   make([]time.Duration, len(declared.Machines)),
+		Starts: make([][]Start, len(declared.Services)),
+	}
+	for id := range declared.Services {
+		service := &declared.Services[id]
+		result.Starts[id] = make([]Start, len(service.Instances))
+		for index := range service.Instances {
+			result.Starts[id][index].Duration = service.StartEstimate
+		}
+	}
+	return result
+}

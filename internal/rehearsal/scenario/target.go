@@ -1,0 +1,55 @@
+package scenario
+
+import (
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
+)
+
+// ListMachines returns the machines that the fault's target contains.
+func (f *Fault) ListMachines(declared *manifest.Manifest) []region.MachineID {
+	if f.Target == TargetMachine {
+		return []region.MachineID{f.Machine}
+	}
+	var machines []region.MachineID
+	for id := range declared.Machines {
+		if f.containsDomain(declared, declared.Machines[id].Domain) {
+			machines = append(machines, region.MachineID(id))
+		}
+	}
+	return machines
+}
+
+// ListUnpoweredNodes returns the ledger nodes that lose power through the fault.
+func (f *Fault) ListUnpoweredNodes(declared *manifest.Manifest) []region.NodeID {
+	var nodes []region.NodeID
+	for index, node := range declared.Orchestrator.Nodes {
+		if f.Action == PowerCut && f.containsDomain(declared, node.Domain) {
+			nodes = append(nodes, region.NodeID(index+1))
+		}
+	}
+	return nodes
+}
+
+func (f *Fault) containsDomain(declared *manifest.Manifest, domain region.DomainID) bool {
+	if f.Target != TargetDomain {
+		return f.Target == TargetNone && f.Action == PowerCut
+	}
+	for ; domain != region.NoDomain; domain = declared.Domains[domain].Parent {
+		if domain == f.Domain {
+			return true
+		}
+	}
+	return false
+}
+
+// FindBudget returns the budget of domain while the set_budget faults of active last, which are in
+// the order of their beginnings.
+func FindBudget(declared *manifest.Manifest, active []*Fault, domain region.DomainID) region.Milliwatts {
+	budget := declared.Domains[domain].Budget
+	for _, fault := range active {
+		if fault.Domain == domain {
+			budget = fault.Budget
+		}
+	}
+	return budget
+}

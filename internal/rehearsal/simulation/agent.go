@@ -1,0 +1,86 @@
+package simulation
+
+import (
+	"slices"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/feed/protocol"
+	"lumen.example/lumen.git/internal/ledger"
+)
+
+// agent is the memory of one modelled agent process. It is zero while the machine has none.
+type agent struct {
+	protocol.Heartbeat // messages share its Instances, so those are never modified
+	nonce              region.Nonce
+	handledIndex       region.LedgerIndex // of the last fresh update, whose grants it has handled
+}
+
+func (s *simulator) receiveUpdate(message *update) {
+	agent := &s.machines[message.Machine].agent
+	if message.index < agent.ViewIndex {
+		return
+	}
+	agent.ViewIndex = message.index
+	if message.Nonce != agent.nonce {
+		s.sendRegistration(s.buildRegistration(message.Machine, message.Registration))
+		return
+	}
+	if agent.Registration == 0 {
+		agent.Registration = message.Registration
+		s.sendHeartbeat(message.Machine)
+	}
+	if message.Sequence == agent.Sequence {
+		agent.Instances = nil
+	}
+	if message.isFresh {
+		agent.handledIndex = message.index
+		s.handleGrants(message)
+	}
+}
+
+func (s *simulator) buildRegistration(id region.MachineID, previous region.LedgerIndex) *ledger.Registration {
+	machine := &s.machines[id]
+	registration := &ledger.Registration{Machine: id, Previous: previous, BootID: machine.bootID, Nonce: machine.agent.nonce}
+	for _, instance := range s.plan.Machines[id].Instances {
+		if state := s.emulator.GetState(instance); state.Phase != region.PhaseIdle {
+			registration.Inventory = append(registration.Inventory, state)
+		}
+	}
+	return registration
+}
+
+// handleGrants launches each new grant, or returns it if its gate has closed.
+func (s *simulator) handleGrants(message *update) {
+	stream := &s.machines[message.Machine].stream
+	for _, grant := range message.Grants {
+		if s.isHandled(grant) {
+			continue
+		}
+		s.handledGenerations[grant.Instance] = grant.Generation
+		stream.grants = slices.DeleteFunc(stream.grants, func(other region.Grant) bool { return other == grant })
+		if slices.Contains(message.closedGates, grant.Instance) {
+			s.statistics.ReturnedGrants++
+			s.reportState(region.InstanceState{Grant: grant, Phase: region.PhaseReturned})
+		} else {
+			s.emulator.Launch(s.now, grant)
+		}
+	}
+}
+
+func (s *simulator) isHandled(grant region.Grant) bool {
+	return grant.Generation <= s.handledGenerations[grant.Instance]
+}
+
+// reportState adds state to its agent's unacknowledged report and sends that. Without an agent, the
+// next one finds the state for its inventory.
+func (s *simulator) reportState(state region.InstanceState) {
+	id := s.plan.Instances[state.Instance].Machine
+	agent := &s.machines[id].agent
+	if agent.nonce == 0 {
+		return
+	}
+	isReplaced := func(other region.InstanceState) bool { return other.Instance == state.Instance }
+	agent.Instances = append(slices.DeleteFunc(slices.Clone(agent.Instances), isReplaced), state)
+	agent.Sequence++
+	s.sendHeartbeat(id)
+}

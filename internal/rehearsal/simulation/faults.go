@@ -1,0 +1,133 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/rehearsal/scenario"
+)
+
+// faultPlayer holds the faults that are not finished.
+type faultPlayer struct {
+	scheduledCount int               // beginnings and ends in the event queue
+	waiting        []*scenario.Fault // they need a leader
+	activeBudgets  []*scenario.Fault // set_budget faults; a domain's last is in force
+	unacknowledged []ledger.Control  // the operator repeats these to each new leader
+}
+
+func (s *simulator) scheduleFaults() {
+	for _, fault := range s.config.Scenario.Faults {
+		s.scheduleFaultStep(fault.At, func() { s.playFault(&fault) })
+	}
+}
+
+func (s *simulator) scheduleFaultStep(delay time.Duration, step func()) {
+	if delay == scenario.Never {
+		return
+	}
+	s.faults.scheduledCount++
+	s.scheduleEvent(delay, func() {
+		s.faults.scheduledCount--
+		step()
+	})
+}
+
+func (s *simulator) playFault(fault *scenario.Fault) {
+	switch fault.Action {
+	case scenario.SetBudget:
+		s.playBudgetFault(fault)
+	case scenario.PowerCut, scenario.Isolate, scenario.PauseAgent, scenario.KillAgent:
+		s.playMachineFault(fault)
+	default:
+		if s.cluster.leader == nil {
+			s.faults.waiting = append(s.faults.waiting, fault)
+			return
+		}
+		for _, target := range s.selectNodes(fault.Action) {
+			s.playNodeFault(target, fault)
+		}
+	}
+}
+
+func (s *simulator) playMachineFault(fault *scenario.Fault) {
+	for _, id := range fault.ListUnpoweredNodes(s.config.Manifest) {
+		s.playNodeFault(s.cluster.nodes[id-1], fault)
+	}
+	machines := fault.ListMachines(s.config.Manifest)
+	for _, id := range machines {
+		s.beginMachineFault(id, fault.Action)
+	}
+	s.scheduleFaultStep(fault.For, func() {
+		for _, id := range machines {
+			s.endMachineFault(id, fault.Action)
+		}
+	})
+}
+
+func (s *simulator) playNodeFault(target *node, fault *scenario.Fault) {
+	s.beginNodeFault(target, fault.Action)
+	s.scheduleFaultStep(fault.For, func() { s.endNodeFault(target, fault.Action) })
+}
+
+// selectNodes returns the targets of a ledger fault. There must be a leader.
+func (s *simulator) selectNodes(action scenario.Action) []*node {
+	c := &s.cluster
+	followers := slices.DeleteFunc(c.listAvailableNodes(), func(available *node) bool { return available == c.leader })
+	s.random.Shuffle(len(followers), func(i, j int) { followers[i], followers[j] = followers[j], followers[i] })
+	switch action {
+	case scenario.WipeFollower, scenario.RollbackFollower:
+		return followers[:min(1, len(followers))]
+	case scenario.KillMajority:
+		return append(followers[len(c.nodes)/2:], c.leader)
+	default:
+		return []*node{c.leader}
+	}
+}
+
+// canPlayWaitingFaults reports whether a fault waits for a leader that exists or can be elected.
+func (s *simulator) canPlayWaitingFaults() bool {
+	return len(s.faults.waiting)+len(s.faults.unacknowledged) > 0 && len(s.cluster.listCandidates()) > 0
+}
+
+// playWaitingFaults is called after each election.
+func (s *simulator) playWaitingFaults() {
+	for _, change := range s.faults.unacknowledged {
+		s.getReceiver().QueueControl(change)
+	}
+	waiting := s.faults.waiting
+	s.faults.waiting = nil
+	for _, fault := range waiting {
+		s.playFault(fault)
+	}
+}
+
+func (s *simulator) playBudgetFault(fault *scenario.Fault) {
+	s.faults.activeBudgets = append(s.faults.activeBudgets, fault)
+	s.requestBudget(fault.Domain)
+	s.scheduleFaultStep(fault.For, func() {
+		s.faults.activeBudgets = slices.DeleteFunc(s.faults.activeBudgets, func(active *scenario.Fault) bool { return active == fault })
+		s.requestBudget(fault.Domain)
+	})
+}
+
+// requestBudget sets the budget of domain to that of its last active fault, or of the manifest.
+func (s *simulator) requestBudget(domain region.DomainID) {
+	change := ledger.NewBudgetControl(domain, scenario.FindBudget(s.config.Manifest, s.faults.activeBudgets, domain))
+	s.recordEvent(history.Event{Kind: history.BudgetRequested, Domain: domain, Budget: change.Budget})
+	s.faults.unacknowledged = append(s.faults.unacknowledged, change)
+	s.getReceiver().QueueControl(change)
+}
+
+// acknowledgeBudgets takes the changes of a committed entry, which are the oldest unacknowledged ones.
+func (s *simulator) acknowledgeBudgets(changes []ledger.Control, index region.LedgerIndex) {
+	for _, change := range changes {
+		if change.Action != ledger.ActionSetBudget {
+			continue
+		}
+		s.faults.unacknowledged = s.faults.unacknowledged[1:]
+		s.recordEvent(history.Event{Kind: history.BudgetCommitted, Domain: region.DomainID(change.Target.ID), Budget: change.Budget, LedgerIndex: index})
+	}
+}

@@ -1,0 +1,226 @@
+package protocolsim
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/rehearsal/scenario"
+)
+
+// recoveryTimeout covers 40 starts one after another, with their retries and soft timeouts.
+const recoveryTimeout = 10 * time.Minute
+
+// awaitRecovery requires the region to converge after the faults, without an operator.
+func (s *simulation) awaitRecovery() {
+	for start := s.now; s.result.Failure == nil; s.runUntil(s.now.Add(250 * time.Millisecond)) {
+		s.result.RecoveryDuration = s.now.Sub(start)
+		difference := cmp.Or(s.undoPlanChanges(), s.undoControls())
+		if difference == "" {
+			difference = s.findUnconvergedPart()
+		}
+		if difference == "" {
+			return
+		}
+		if s.result.RecoveryDuration >= recoveryTimeout {
+			s.reportFailure("no recovery within %v: %s\n%s", recoveryTimeout, difference, s.describeRegion())
+		}
+	}
+}
+
+// findUnconvergedPart returns "" once all startable instances are ready, and all nodes and views show it.
+func (s *simulation) findUnconvergedPart() string {
+	latest := s.invariants.getLatestEntry()
+	for _, n := range s.nodes {
+		if n.process != nil && n.getState().Index() < latest.index {
+			return n.name + " lacks committed entries"
+		}
+	}
+	for _, m := range s.machines {
+		if m.process == nil {
+			continue
+		}
+		view := m.core.View()
+		if _, isFresh := view.GetAge(s.readClock(m.host)); !isFresh || !s.invariants.getLatestEntry().state.ReadySet().IsConfirmed(m.id) {
+			return m.name + " is suspended or has no fresh view"
+		}
+		for id := range region.InstanceID(len(s.plan.Instances)) {
+			if state, _ := view.GetService(s.plan.Instances[id].Service); state == nil {
+				s.submitInput(m.process, func(clock.Instant) { m.core.FollowService(s.plan.Instances[id].Service) })
+				return "the view of " + m.name + " lacks " + s.plan.GetService(id).Name
+			}
+			if view.IsReady(id) != (s.emulator.GetState(id).Phase.IsReady() && !s.awaitsRepeatOfLostCompletion(id)) {
+				return "the view of " + m.name + " is wrong about " + s.plan.FormatInstance(id)
+			}
+		}
+	}
+	for id, budget := range s.faults.budgets { // the observer would else judge by the budget before a lost reply
+		if domain := region.DomainID(id); s.faults.unacknowledgedBudgets.Test(uint(id)) && latest.state.GetBudget(domain) == budget {
+			s.acknowledgeBudget(domain, budget, latest.index)
+		}
+	}
+	for _, id := range s.observer.ListUnobstructed(s.listPermanentHolds()) {
+		if !s.exceedsUnprovenShare(id) && !s.timesOutWithoutQuorum(id) && !s.lostGroupBudget(id) {
+			return s.plan.FormatInstance(id) + " can start and is not ready"
+		}
+	}
+	return ""
+}
+
+// awaitsRepeatOfLostCompletion reports whether a oneshot finished, its agent's directory was erased before
+// any entry recorded that, and a refusal, a dependency or a lack of capacity prevents a second run.
+func (s *simulation) awaitsRepeatOfLostCompletion(id region.InstanceID) bool {
+	process, placement := s.emulator.GetState(id), s.plan.Instances[id]
+	if process.Phase != region.PhaseCompleted || s.machines[placement.Machine].isRecorded[id] {
+		return false
+	}
+	for _, entry := range s.invariants.entries {
+		if entry.state != nil && entry.state.GetInstance(id).Phase == region.PhaseCompleted && entry.state.GetInstance(id).Generation == process.Generation {
+			return false
+		}
+	}
+	state := s.invariants.getLatestEntry().state
+	return slices.Contains([]ledger.Reason{
+		ledger.ReasonNotAdmitted, ledger.ReasonDependency, ledger.ReasonLocalDependency,
+		ledger.ReasonMachineLimit, ledger.ReasonServiceLimit, ledger.ReasonDependentLimit, ledger.ReasonBudget,
+	}, cmp.Or(state.CheckGate(placement.Service).Reason, state.CheckStart(id).Reason))
+}
+
+// timesOutWithoutQuorum reports whether a group member is retried again and again, and stopped by its
+// start_timeout because its quorum exists only during the shorter attempts of a member that always fails.
+func (s *simulation) timesOutWithoutQuorum(id region.InstanceID) bool {
+	const minAttemptCount = 10
+	service, workingCount := s.plan.GetService(id), 0
+	starts := s.scenario.Starts[s.plan.Instances[id].Service]
+	// Members on one machine may take turns in its start limit.
+	state, attemptCount := s.invariants.getLatestEntry().state, 0
+	for _, member := range s.plan.ListLocalInstances(s.plan.Instances[id].Machine, s.plan.Instances[id].Service) {
+		attemptCount += countIf(starts[s.plan.Instances[member].Index].Failures != scenario.Always) * int(state.GetInstance(member).Failures)
+	}
+	startCounts := map[region.MachineID]int{}
+	for index, start := range starts {
+		member := service.Instances[index]
+		if machine := s.plan.Instances[member].Machine; s.emulator.GetState(member).Phase.IsReady() {
+			workingCount++
+		} else if start.Failures != scenario.Always || start.Duration > starts[s.plan.Instances[id].Index].Duration {
+			startCounts[machine]++
+			limit := s.plan.Machines[machine].MaxStarts
+			workingCount += countIf(limit == 0 || startCounts[machine] <= limit)
+		}
+	}
+	return service.StartTogether != manifest.TogetherNone && service.StartTimeout > 0 && workingCount < service.MinReady &&
+		attemptCount >= minAttemptCount && state.GetInstance(id).Failures > 0
+}
+
+// lostGroupBudget reports whether a group's missing members do not fit a budget that has since been
+// lowered from one under which the group began.
+func (s *simulation) lostGroupBudget(id region.InstanceID) bool {
+	state, placement := s.invariants.getLatestEntry().state, s.plan.Instances[id]
+	for index, other := range s.plan.Instances {
+		if otherID := region.InstanceID(index); state.GetInstance(otherID).Phase.DrawsStartWatts() &&
+			!s.isHung(otherID) && state.CountMissingMembers(other.Service) == 0 {
+			return false // that power will return
+		}
+	}
+	for _, domain := range s.plan.GetDomainPath(placement.Machine) {
+		neededCount, budget := state.CountMissingMembers(placement.Service), state.GetBudget(domain)
+		for _, member := range s.plan.GetService(id).Instances {
+			isOutside := !slices.Contains(s.plan.GetDomainPath(s.plan.Instances[member].Machine), domain)
+			neededCount -= countIf(isOutside && state.GetInstance(member).Phase == region.PhaseIdle)
+		}
+		if neededCount <= 0 || state.GetDraw(domain)+region.Milliwatts(neededCount)*s.plan.GetService(id).StartWatts <= budget {
+			continue
+		}
+		for _, entry := range s.invariants.entries {
+			if earlier := entry.state; earlier != nil && earlier.CountMissingMembers(placement.Service) == 0 &&
+				earlier.GetBudget(domain) > budget && earlier.GetDraw(domain) > budget {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// exceedsUnprovenShare reports whether the scheduler must withhold a start for good: its service has
+// no ready instance, and with its hung starts would hold over three quarters of a shared capacity.
+func (s *simulation) exceedsUnprovenShare(id region.InstanceID) bool {
+	state, placement, service := s.invariants.getLatestEntry().state, s.plan.Instances[id], s.plan.GetService(id)
+	if state.ReadySet().CountReady(placement.Service) > 0 || service.StartTogether != manifest.TogetherNone {
+		return false
+	}
+	// getClaim returns how much of capacity a start of other holds.
+	exceedsShare := func(capacity int, getClaim func(other plan.Instance) int) bool {
+		held := 0
+		for otherID, other := range s.plan.Instances {
+			if !s.isHung(region.InstanceID(otherID)) && !s.awaitsImpossibleQuorum(region.InstanceID(otherID)) {
+				continue
+			}
+			if other.Service == placement.Service {
+				held += getClaim(other)
+			} else {
+				capacity -= getClaim(other)
+			}
+		}
+		return capacity > 0 && held > 0 && 4*(held+getClaim(placement)) > 3*capacity
+	}
+	exceedsHeadroom := func(domain region.DomainID) bool {
+		getSurge := func(other plan.Instance) int {
+			policy := &s.plan.Services[other.Service]
+			return countIf(slices.Contains(s.plan.GetDomainPath(other.Machine), domain)) * int(policy.StartWatts-policy.RunWatts)
+		}
+		headroom := int(state.GetBudget(domain) - state.GetDraw(domain))
+		for otherID, other := range s.plan.Instances {
+			headroom += countIf(state.GetInstance(region.InstanceID(otherID)).Phase.DrawsStartWatts()) * getSurge(other)
+		}
+		return exceedsShare(headroom, getSurge)
+	}
+	exceedsDependentLimit := func(dependency region.ServiceID) bool {
+		return exceedsShare(s.plan.Services[dependency].MaxDependentStarts, func(other plan.Instance) int {
+			return countIf(slices.Contains(state.ListProtectedDependencies(other.Service), dependency))
+		})
+	}
+	return slices.ContainsFunc(s.plan.GetDomainPath(placement.Machine), exceedsHeadroom) ||
+		slices.ContainsFunc(state.ListProtectedDependencies(placement.Service), exceedsDependentLimit) ||
+		exceedsShare(s.plan.Machines[placement.Machine].MaxStarts, func(other plan.Instance) int { return countIf(other.Machine == placement.Machine) })
+}
+
+func countIf(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+func (s *simulation) isHung(id region.InstanceID) bool {
+	placement := s.plan.Instances[id]
+	return s.emulator.GetState(id).Phase == region.PhaseStarting && s.plan.GetService(id).StartTimeout == 0 &&
+		s.scenario.Starts[placement.Service][placement.Index].Duration == scenario.Never
+}
+
+func (s *simulation) describeRegion() string {
+	var text strings.Builder
+	for _, stall := range requireValue(s.observer.Finish(s.now)).Stalls {
+		fmt.Fprintf(&text, "  stall of %s: %s\n", stall.FirstInstance, stall.Cause)
+	}
+	for _, n := range s.nodes {
+		if n.process != nil {
+			status := n.core.GetStatus()
+			fmt.Fprintf(&text, "  %s: term %d, leader %d, commit index %d %s\n", n.name, status.Term, status.Leader, status.CommitIndex, status.WaitReason)
+		}
+	}
+	state := s.invariants.getLatestEntry().state
+	for index, placement := range s.plan.Instances {
+		if id := region.InstanceID(index); state != nil && !state.GetInstance(id).Phase.IsReady() {
+			fmt.Fprintf(&text, "  %s: process %s, record %+v, gate %s, start %s\n", s.plan.FormatInstance(id),
+				s.emulator.GetState(id).Phase, state.GetInstance(id), state.CheckGate(placement.Service).Reason, state.CheckStart(id).Reason)
+		}
+	}
+	return text.String()
+}

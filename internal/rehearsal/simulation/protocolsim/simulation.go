@@ -1,0 +1,145 @@
+// Package protocolsim runs the production consensus, ledger, agent and discovery logic of a small
+// random region under faults, on virtual clocks, disks and networks. One seed determines a run.
+// docs/testing.md describes the faults and the checks.
+package protocolsim
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/rehearsal"
+	"lumen.example/lumen.git/internal/rehearsal/emulation"
+	"lumen.example/lumen.git/internal/rehearsal/scenario"
+)
+
+// FirstOperatorSeed is the lowest seed with an operator's controls. Lower seeds must recover unattended.
+const FirstOperatorSeed = 1_000_000
+
+// FirstPlanChangeSeed is the lowest seed in which the operator changes the plan, in place of handovers.
+const FirstPlanChangeSeed = 2_000_000
+
+// Result is the outcome of one seed.
+type Result struct {
+	// Failure is the first broken promise or invariant, or the missed recovery. It is nil for a pass.
+	Failure error
+	// Digest covers every recorded event and its time.
+	Digest uint64
+	// Counts says how often each fault and each notable protocol step occurred.
+	Counts map[string]int
+	// Duration is the simulated time of the run, and RecoveryDuration its part after the last fault.
+	Duration, RecoveryDuration time.Duration
+}
+
+type simulation struct {
+	random   randomSource
+	settings settings
+	manifest *manifest.Manifest
+	scenario *scenario.Scenario
+	plan     *plan.Plan
+	plans    planState
+
+	now      clock.Instant // true time, which no simulated process can read
+	actions  clock.Queue[func()]
+	emulator *emulation.Emulator
+	hosts    []*host // nodes, then machines
+	nodes    []*node
+	machines []*machine
+	faults   faultState
+
+	observer   *rehearsal.Observer
+	invariants invariantState
+	digest     *xxhash.Digest
+	trace      io.Writer
+	result     Result
+}
+
+// Run simulates one seed. If trace is not nil, it receives the region and each fault and event.
+func Run(seed uint64, trace io.Writer) (result Result) {
+	s := newSimulation(seed, trace)
+	defer func() {
+		if value := recover(); value != nil {
+			s.reportFailure("panic: %v\n%s", value, debug.Stack())
+		}
+		s.result.Digest, s.result.Duration = s.digest.Sum64(), s.now.Sub(0)
+		result = s.result
+	}()
+	s.buildRegion()
+	s.traceInputs()
+	s.runFaults()
+	s.awaitRecovery()
+	if verdict, err := s.observer.Finish(s.now); err != nil {
+		s.reportFailure("invalid history: %v", err)
+	} else if verdict.Violations > 0 {
+		s.result.Failure = errors.New(verdict.FormatViolations())
+	}
+	return s.result
+}
+
+func newSimulation(seed uint64, trace io.Writer) *simulation {
+	s := &simulation{
+		random: randomSource{rand.New(rand.NewPCG(seed, 0))},
+		digest: xxhash.New(), trace: trace, result: Result{Counts: map[string]int{}},
+	}
+	s.settings = drawSettings(s.random)
+	s.settings.hasOperator, s.settings.hasPlanChanges = seed >= FirstOperatorSeed, seed >= FirstPlanChangeSeed
+	s.manifest = drawManifest(s.random, s.settings.nodeCount)
+	s.scenario = drawScenario(s.random, s.manifest, !s.settings.hasDeadMinority)
+	return s
+}
+
+func (s *simulation) buildRegion() {
+	s.plan = plan.Compile(s.manifest)
+	s.plans = planState{versions: []*plan.Plan{s.plan}, encoded: map[plan.Revision][]byte{}, isFinal: map[plan.Revision]bool{{}: true}}
+	s.observer = rehearsal.NewObserver(rehearsal.Config{Manifest: s.manifest, Scenario: s.scenario, Detail: history.DetailProtocol})
+	s.emulator = emulation.New(emulation.Config{Plan: s.plan, Scenario: s.scenario, Speed: 1, Record: s.recordEvent, Report: s.reportState})
+	s.invariants = newInvariantState()
+	s.addNodes()
+	s.addMachines()
+}
+
+// runUntil performs all that is due up to limit. It stops at the first failure.
+func (s *simulation) runUntil(limit clock.Instant) {
+	for s.result.Failure == nil {
+		next := min(s.actions.GetDeadline(), s.emulator.GetDeadline())
+		s.now = min(next, limit)
+		switch {
+		case next > limit:
+			return
+		case next == s.emulator.GetDeadline():
+			s.emulator.Advance(s.now)
+		default:
+			s.actions.Pop()()
+		}
+	}
+}
+
+func (s *simulation) scheduleAction(delay time.Duration, action func()) {
+	s.actions.Push(s.now.Add(delay), action)
+}
+
+func (s *simulation) reportFailure(format string, arguments ...any) {
+	s.result.Failure = cmp.Or(s.result.Failure, fmt.Errorf("at %.3f s: %s", s.now.Sub(0).Seconds(), fmt.Sprintf(format, arguments...)))
+}
+
+// requireSuccess is for calls that no injected fault can fail. Run turns its panic into a Failure.
+func requireSuccess(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func requireValue[Value any](value Value, err error) Value {
+	requireSuccess(err)
+	return value
+}

@@ -1,0 +1,138 @@
+package protocolsim
+
+import (
+	"flag"
+	"io"
+	"os"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lumen.example/lumen.git/internal/ledger"
+)
+
+const quickSeedCount = 200
+
+var (
+	firstSeed    = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
+	seedCount    = flag.Uint64("seed-count", quickSeedCount, "the number of seeds of TestSeeds")
+	maxFailures  = flag.Int64("max-failures", 5, "the number of failed seeds after which TestSeeds starts no more")
+	printsEvents = flag.Bool("events", false, "print the region, faults and events of each seed")
+)
+
+// runSeeds starts the selected seeds in order, and returns the results of those that it started.
+func runSeeds(first uint64) []Result {
+	var workers errgroup.Group
+	var failureCount atomic.Int64
+	var trace io.Writer
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	if *printsEvents {
+		trace = os.Stdout
+		workers.SetLimit(1)
+	}
+	results, startedCount := make([]Result, *seedCount), uint64(0)
+	for ; startedCount < *seedCount && failureCount.Load() < *maxFailures; startedCount++ {
+		offset := startedCount
+		workers.Go(func() error {
+			if results[offset] = Run(first+offset, trace); results[offset].Failure != nil {
+				failureCount.Add(1)
+			}
+			return results[offset].Failure
+		})
+	}
+	_ = workers.Wait() // results holds every failure
+	return results[:startedCount]
+}
+
+// TestSeeds checks P1 to P6, the invariants and the recovery for each selected seed.
+func TestSeeds(t *testing.T) { checkSeeds(t, *firstSeed) }
+
+func TestSeedsWithControlsAndHandover(t *testing.T) { checkSeeds(t, FirstOperatorSeed) }
+
+func TestSeedsWithPlanChanges(t *testing.T) { checkSeeds(t, FirstPlanChangeSeed) }
+
+func checkSeeds(t *testing.T, first uint64) {
+	results, counts := runSeeds(first), map[string]int{}
+	var totalDuration, longestRecovery time.Duration
+	for offset, result := range results {
+		if seed := first + uint64(offset); result.Failure != nil {
+			t.Errorf("seed %d failed: %v\nreplay: go test ./internal/rehearsal/simulation/protocolsim -run 'TestSeeds$' -v -first-seed %d -seed-count 1 -events",
+				seed, result.Failure, seed)
+		}
+		totalDuration, longestRecovery = totalDuration+result.Duration, max(longestRecovery, result.RecoveryDuration)
+		for name, count := range result.Counts {
+			counts[name] += count
+		}
+	}
+	t.Logf("counts: %v", counts)
+	t.Logf("%d seeds, %v simulated, longest recovery %v", len(results), totalDuration.Round(time.Second), longestRecovery)
+	if len(results) >= quickSeedCount {
+		requireCoverage(t, first, counts)
+	}
+}
+
+// requireCoverage fails if a change has made the simulation miss a fault or a protocol step.
+func requireCoverage(t *testing.T, first uint64, counts map[string]int) {
+	expected := []string{
+		"lost message", "delayed message", "duplicated message", "old disk", "dead minority", "pause between a flush and its effects",
+		"election", "warm failover", "snapshot transfer", "registration", "adoption without a record", "wave", "waiver", "absence",
+		"launch", "answered lookup",
+	}
+	for _, kind := range faultKinds {
+		expected = append(expected, kind.name)
+	}
+	if first >= FirstPlanChangeSeed {
+		expected = append(expected, "apply", "move", "rollback", "failed plan change", "plan switch", "skipped plan version", "new relay group", "stop")
+	} else if first >= FirstOperatorSeed {
+		expected = append(expected, "stop", "open gate", "power cut after a handover", "launch beside the normal scheduler")
+		for action := range ledger.ActionArm + 1 {
+			expected = append(expected, "control "+action.String())
+		}
+	}
+	for _, name := range expected {
+		if counts[name] == 0 {
+			t.Errorf("no seed reached %q", name)
+		}
+	}
+}
+
+func TestSeedsThatFoundBugs(t *testing.T) {
+	for name, seed := range map[string]uint64{
+		"retry parked behind a group's hold on max_starts":   571,
+		"group holds the capacity of its own dependency":     7801,
+		"group holds the capacity of a local dependency":     10170,
+		"group above a machine's max_starts holds power":     2000291,
+		"dark machine is charged after a handover":           1001421,
+		"member without a quorum holds power":                2000654,
+		"member without a quorum holds max_starts":           2001811,
+		"member without a quorum holds a dependency's limit": 2001293,
+		"completion erased before its report":                9025,
+		"soft_timeout counted before the activation":         2007106,
+	} {
+		if failure := Run(seed, nil).Failure; failure != nil {
+			t.Errorf("%s: seed %d failed: %v", name, seed, failure)
+		}
+	}
+}
+
+func TestReplayGivesEqualDigest(t *testing.T) {
+	seeds := map[uint64]uint64{} // by digest
+	for seed := range uint64(12) {
+		var trace strings.Builder
+		expected, actual := Run(seed, nil), Run(seed, &trace)
+		if actual.Digest != expected.Digest {
+			t.Errorf("seed %d: the traced replay has digest %x, expected %x", seed, actual.Digest, expected.Digest)
+		}
+		if !strings.Contains(trace.String(), "applies entry") {
+			t.Errorf("seed %d: the trace of %d bytes shows no entry", seed, trace.Len())
+		}
+		if other, isRepeated := seeds[actual.Digest]; isRepeated {
+			t.Errorf("seeds %d and %d both have digest %x", other, seed, actual.Digest)
+		}
+		seeds[actual.Digest] = seed
+	}
+}

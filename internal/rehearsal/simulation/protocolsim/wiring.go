@@ -1,0 +1,133 @@
+package protocolsim
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/consensus"
+	"lumen.example/lumen.git/internal/feed"
+	"lumen.example/lumen.git/internal/feed/link"
+	"lumen.example/lumen.git/internal/feed/protocol"
+)
+
+// This file holds every path between two processes. Each passes its messages through the wire format.
+
+func (s *simulation) sendRaftMessage(sender *node, message consensus.Message) {
+	recipient, sendTime := s.nodes[message.GetRecipient()-1], s.now
+	s.sendMessage(sender.process, recipient.host, func(now clock.Instant) {
+		s.noteRaftDelivery(sendTime)
+		recipient.core.Step(now, requireValue(message.RoundTrip()))
+	}, nil)
+}
+
+// sendWitnessRequest models a call: only the process that made it can get the reply.
+func (s *simulation) sendWitnessRequest(sender *node, request consensus.WitnessRequest) {
+	caller, witness := sender.process, s.machines[request.Machine]
+	s.sendMessage(caller, witness.host, func(clock.Instant) {
+		reply := witness.witnessState.AnswerRequest(request.RoundTrip())
+		witness.witnessState = reply.State
+		s.sendMessage(witness.process, sender.host, func(now clock.Instant) {
+			if caller.isRunning() {
+				sender.core.StepWitnessReply(now, reply.RoundTrip(request))
+			}
+		}, nil)
+	}, nil)
+}
+
+// upstream is a ledger node or a relay. getEndpoint returns that of the host's present process.
+type upstream struct {
+	host        *host
+	getEndpoint func() (link.Receiver, *[]stream)
+}
+
+// subscriberRole is the agent or the relay of a machine.
+type subscriberRole struct {
+	upstreams     []upstream
+	receiveUpdate func(now clock.Instant, from feed.UpstreamIndex, update *protocol.Update)
+}
+
+func (s *simulation) listUpstreams(candidates []region.MachineID) (upstreams []upstream) {
+	for _, id := range candidates {
+		m := s.machines[id]
+		upstreams = append(upstreams, upstream{m.host, func() (link.Receiver, *[]stream) { return m.relay, &m.streams }})
+	}
+	for _, n := range s.nodes {
+		upstreams = append(upstreams, upstream{n.host, func() (link.Receiver, *[]stream) { return n.replica, &n.streams }})
+	}
+	return upstreams
+}
+
+func (s *simulation) sendRequest(client *process, role *subscriberRole, route feed.Route, request *protocol.Request) {
+	if request == nil {
+		return
+	}
+	encoded := copyThroughBytes(request.Encode())
+	for i, recipient := range role.upstreams {
+		index := feed.UpstreamIndex(i)
+		if !route.Send.Contains(index) {
+			continue
+		}
+		receiveUpdate := func(now clock.Instant, update *protocol.Update) {
+			// A reply to an earlier agent of the machine reaches the present one, if that has the same upstreams.
+			if m := client.host.machine; !s.settings.hasPlanChanges || role == m.agentRole || role == m.relayRole {
+				role.receiveUpdate(now, index, update)
+			}
+		}
+		sendUpdate := func(update *protocol.Update) {
+			encoded := copyThroughBytes(update.Encode())
+			s.sendMessage(recipient.host.process, client.host, func(now clock.Instant) {
+				receiveUpdate(now, requireValue(protocol.DecodeUpdate(encoded)))
+			}, nil)
+		}
+		s.sendMessage(client, recipient.host, func(now clock.Instant) {
+			if m := recipient.host.machine; m != nil && m.relay == nil {
+				sendUpdate(&protocol.Update{IsUnavailable: true})
+				return
+			}
+			receiver, streams := recipient.getEndpoint()
+			decoded, err := protocol.DecodeRequest(encoded, receiver.Publisher().Plan())
+			if err == nil {
+				err = receiver.ReceiveRequest(now, openStream(receiver.Publisher(), streams, client, role, sendUpdate), decoded)
+			}
+			if err != nil && request.Interest.Plan != receiver.Publisher().Plan().Revision {
+				sendUpdate(&protocol.Update{IsUnavailable: true})
+			} else {
+				requireSuccess(err)
+			}
+		}, func(now clock.Instant) {
+			receiveUpdate(now, &protocol.Update{IsUnavailable: true})
+		})
+	}
+}
+
+// stream is an upstream's end of the connection from one role of one agent process.
+type stream struct {
+	client     *process
+	role       *subscriberRole
+	subscriber *feed.Subscriber
+}
+
+// openStream returns the subscriber of client. The stream of an agent that has ended stays open until
+// some new stream replaces it, and its updates reach the machine's next agent.
+func openStream(publisher *feed.Publisher, streams *[]stream, client *process, role *subscriberRole, send func(*protocol.Update)) *feed.Subscriber {
+	open := *streams
+	if index := slices.IndexFunc(open, func(other stream) bool { return other.role == role }); index >= 0 {
+		return open[index].subscriber
+	}
+	if index := slices.IndexFunc(open, func(other stream) bool { return !other.client.isRunning() }); index >= 0 {
+		publisher.Unsubscribe(open[index].subscriber)
+		open = slices.Delete(open, index, index+1)
+	}
+	subscriber := feed.NewSubscriber(client.host.machine.id, send)
+	*streams = append(open, stream{client, role, subscriber})
+	return subscriber
+}
+
+func copyThroughBytes[Message proto.Message](message Message) Message {
+	copied := message.ProtoReflect().New().Interface()
+	requireSuccess(proto.Unmarshal(requireValue(proto.Marshal(message)), copied))
+	return copied.(Message)
+}

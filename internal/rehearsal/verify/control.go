@@ -1,0 +1,59 @@
+package verify
+
+import (
+	"errors"
+
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/history"
+)
+
+// controlState holds what operators have ordered.
+type controlState struct {
+	// The newest entry with a control, and the node that recorded it first. Others only repeat it.
+	index region.LedgerIndex
+	node  region.NodeID
+	// stopTime is when the last control that may end a process was first applied, at stopIndex.
+	stopTime  clock.Instant
+	stopIndex region.LedgerIndex
+	waived    map[waivedEdge]bool
+}
+
+type waivedEdge struct{ dependent, dependency region.ServiceID }
+
+func (c *Checker) validateControl(event *history.Event) error {
+	return errors.Join(validateID("domain", int(event.Domain), len(c.domains)), validateID("machine", int(event.Machine), len(c.machines)))
+}
+
+func (c *Checker) applyControl(event *history.Event) {
+	controls := &c.protocol.controls
+	if event.LedgerIndex < controls.index || event.LedgerIndex == controls.index && event.Node != controls.node {
+		return
+	}
+	controls.index, controls.node = event.LedgerIndex, event.Node
+	switch event.Detail {
+	case "set_budget":
+		c.domains[event.Domain].commitBudget(event.Budget, c.now)
+	case "waive":
+		controls.waived[waivedEdge{event.Service, region.ServiceID(event.Digest)}] = true
+	case "fence":
+		for _, id := range c.layout.Hosted[event.Machine] {
+			c.protocol.grants[id].held = false
+			for index := range c.protocol.records[id] {
+				c.protocol.records[id][index].endCertainty(event.LedgerIndex - 1)
+			}
+		}
+		fallthrough
+	case "stop", "retry", "apply":
+		if event.LedgerIndex > controls.stopIndex {
+			controls.stopIndex, controls.stopTime = event.LedgerIndex, c.now
+		}
+	}
+}
+
+func (c *Checker) checkStop(event *history.Event) {
+	if controls := &c.protocol.controls; controls.stopIndex == 0 || controls.stopTime < c.machines[event.Machine].bootTime {
+		c.reportViolation(ruleStopOrder, "%s is stopped, but no operator has ordered a stop since %s booted",
+			c.layout.FormatInstance(c.layout.GetInstanceID(event.Service, event.Index)), c.layout.Machines[event.Machine].Name)
+	}
+}

@@ -1,0 +1,176 @@
+package topology
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/manifest"
+)
+
+// Activation is what distinguishes a later plan version. It is zero for the run's manifest.
+type Activation struct {
+	LedgerIndex     region.LedgerIndex
+	FirstGeneration region.Generation
+	Ordinals        [][]region.InstanceIndex
+	Moves           []history.Move
+	isDeclared      [][]bool // by service and ordinal
+}
+
+// IsDeclared reports whether this version declares an instance.
+func (t *Topology) IsDeclared(id region.InstanceID) bool {
+	if t.Versions == nil {
+		return true
+	}
+	service := t.ServiceOf[id]
+	ordinal := int(id - t.firstID[service])
+	return int(service) < len(t.Services) && ordinal < len(t.Services[service].Instances) && (t.isDeclared == nil || t.isDeclared[service][ordinal])
+}
+
+// CountDeclared returns the number of instances that this version declares for a service.
+func (t *Topology) CountDeclared(service region.ServiceID) int {
+	if t.Ordinals == nil {
+		return len(t.Services[service].Instances)
+	}
+	return len(t.Ordinals[service])
+}
+
+// FindGrantVersion returns the version under which the grants of a generation were given.
+func (t *Topology) FindGrantVersion(generation region.Generation) *Topology {
+	return t.findVersion(func(version *Topology) bool { return version.FirstGeneration <= generation })
+}
+
+// FindProcessVersion is FindGrantVersion for a process event. If that version lacks the instance
+// altogether, as in a wrong run, it returns t.
+func (t *Topology) FindProcessVersion(event *history.Event) *Topology {
+	version := t.FindGrantVersion(event.Generation)
+	if version != t && (int(event.Service) >= len(version.Services) || int(event.Index) >= len(version.Services[event.Service].Instances)) {
+		return t
+	}
+	return version
+}
+
+// FindActiveVersion returns the version that was active at a ledger index.
+func (t *Topology) FindActiveVersion(index region.LedgerIndex) *Topology {
+	return t.findVersion(func(version *Topology) bool { return version.LedgerIndex <= index })
+}
+
+func (t *Topology) findVersion(hasBegun func(*Topology) bool) *Topology {
+	for i := len(t.Versions) - 1; i >= 0; i-- {
+		if hasBegun(t.Versions[i]) {
+			return t.Versions[i]
+		}
+	}
+	return t
+}
+
+// Succeed returns the version that a PlanActivated event declares. t must be the latest version.
+func (t *Topology) Succeed(event *history.Event) (*Topology, error) {
+	declaration, err := history.DecodeDeclaration(event.Detail)
+	if err == nil {
+		err = t.checkDeclaration(declaration)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the plan version at ledger index %d: %w", event.LedgerIndex, err)
+	}
+	declared := &manifest.Manifest{
+		Region: t.Region, Orchestrator: manifest.Orchestrator{Nodes: t.Orchestrator.Nodes, DependsOn: declaration.OrchestratorDependencies},
+		Domains: declaration.Domains, Machines: declaration.Machines, Services: declaration.Services,
+	}
+	isDeclared := make([][]bool, len(declared.Services))
+	for id := range declared.Services {
+		service := &declared.Services[id]
+		if service.Launch.Probe = manifest.NewProbe(manifest.ProbeDefault); id < len(t.Services) {
+			service.Launch = t.Services[id].Launch
+		}
+		isDeclared[id] = make([]bool, len(service.Instances))
+		for _, ordinal := range declaration.Ordinals[id] {
+			isDeclared[id][ordinal] = true
+		}
+	}
+	next := New(declared)
+	next.Activation = Activation{event.LedgerIndex, event.Generation, declaration.Ordinals, declaration.Moves, isDeclared}
+
+	for id, isExcluded := range next.Excluded {
+		if isExcluded { // it may still have starts, and has no edges in force
+			next.Limiters[id] = nil
+		}
+	}
+
+	versions := append(slices.Clone(t.Versions), next)
+	if t.Versions == nil {
+		versions = []*Topology{t, next}
+	}
+	for i, earlier := range versions[:len(versions)-1] {
+		renumbered := *earlier
+		renumbered.ServiceOf, renumbered.MachineOf, renumbered.Hosted, renumbered.firstID = next.ServiceOf, next.MachineOf, next.Hosted, next.firstID
+		renumbered.Versions, versions[i] = versions, &renumbered
+	}
+	next.Versions = versions
+	return next, nil
+}
+
+var errDeclaration = errors.New("an ID is out of range, or a list does not extend that of the previous version")
+
+func (t *Topology) checkDeclaration(d *history.Declaration) error {
+	isValid := len(d.Domains) >= len(t.Domains) && len(d.Machines) >= len(t.Machines) && len(d.Services) >= len(t.Services) && len(d.Ordinals) == len(d.Services)
+	require := func(value, limit int) bool {
+		isValid = isValid && value >= 0 && value < limit
+		return isValid
+	}
+	requireTargets := func(edges []manifest.Dependency) {
+		for _, edge := range edges {
+			require(int(edge.Service+1), len(d.Services)+1) // the orchestrator wraps around to 0
+		}
+	}
+	for _, domain := range d.Domains {
+		for depth := 0; domain.Parent != region.NoDomain && require(int(domain.Parent), len(d.Domains)) && require(depth, manifest.MaxDomainDepth); depth++ {
+			domain = d.Domains[domain.Parent]
+		}
+	}
+	for _, machine := range d.Machines {
+		require(int(machine.Domain), len(d.Domains))
+	}
+	requireTargets(d.OrchestratorDependencies)
+	for id := 0; id < len(d.Services) && isValid; id++ {
+		instances := d.Services[id].Instances
+		requireTargets(d.Services[id].DependsOn)
+		for _, instance := range instances {
+			require(int(instance.Machine), len(d.Machines))
+		}
+		for _, ordinal := range d.Ordinals[id] {
+			require(int(ordinal), len(instances))
+		}
+		if id < len(t.Services) {
+			earlier := t.Services[id].Instances
+			isValid = isValid && len(instances) >= len(earlier) && slices.Equal(instances[:len(earlier)], earlier)
+		}
+	}
+	for _, move := range d.Moves {
+		if require(int(move.Service), len(d.Services)) {
+			require(int(max(move.Origin, move.Destination)), len(d.Services[move.Service].Instances))
+		}
+	}
+	if !isValid {
+		return errDeclaration
+	}
+	return nil
+}
+
+// Renumber returns a table by the instance IDs of next, from one by those of its predecessor.
+func Renumber[Row any](rows []Row, previous, next *Topology, added Row) []Row {
+	renumbered := slices.Repeat([]Row{added}, len(next.ServiceOf))
+	for service := range previous.Services {
+		copy(renumbered[next.firstID[service]:], rows[previous.firstID[service]:previous.firstID[service+1]])
+	}
+	return renumbered
+}
+
+// AddDraw adds change to a domain and its ancestors in this version's hierarchy.
+func (t *Topology) AddDraw(draws []region.Milliwatts, domain region.DomainID, change region.Milliwatts) {
+	for ; domain != region.NoDomain; domain = t.Domains[domain].Parent {
+		draws[domain] += change
+	}
+}

@@ -1,0 +1,80 @@
+// Package control turns an operator's request into a ledger command, and describes its effect. It does no I/O.
+package control
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/manifest/input"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/plan/target"
+)
+
+// These limits keep ledger.MaxEvents events under about 8 MB.
+const (
+	maxReasonBytes    = 500
+	maxRequestIDBytes = 64
+)
+
+// NewAttribution returns the attribution of a request that will be recorded.
+func NewAttribution(requestID, actor, reason string, wallTime time.Time) (ledger.Attribution, error) {
+	switch {
+	case strings.TrimSpace(reason) == "":
+		return ledger.Attribution{}, errors.New("a reason is required: pass --reason TEXT, or --dry-run to see the effect")
+	case len(reason) > maxReasonBytes:
+		return ledger.Attribution{}, fmt.Errorf("reason has %d bytes, above the limit of %d", len(reason), maxReasonBytes)
+	case requestID == "" || len(requestID) > maxRequestIDBytes:
+		return ledger.Attribution{}, fmt.Errorf("request_id has %d bytes, expected 1 to %d", len(requestID), maxRequestIDBytes)
+	default:
+		return ledger.Attribution{RequestID: ledger.RequestID(requestID), Actor: actor, Reason: reason, UnixMilliseconds: wallTime.UnixMilli()}, nil
+	}
+}
+
+// Resolve returns the command that a request asks for, without its Attribution and Detail.
+func Resolve(state *ledger.State, request *client.Control) (command ledger.Control, err error) {
+	action, isKnown := ledger.ParseAction(string(request.Action))
+	if !isKnown {
+		return command, fmt.Errorf("action %q is unknown", request.Action)
+	}
+	command = ledger.Control{Action: action, KeepsDependents: request.Only, IsForced: request.Force}
+	if command.Target, err = target.Parse(state.Plan(), request.Target, action.ListTargetKinds()...); err != nil {
+		return command, err
+	}
+	switch action {
+	case ledger.ActionSetBudget:
+		if request.BudgetMilliwatts == nil || *request.BudgetMilliwatts < 0 || *request.BudgetMilliwatts > int64(input.MaxWatts) {
+			return command, fmt.Errorf("set_budget needs budget_milliwatts from 0 to %d", input.MaxWatts)
+		}
+		command.Budget = region.Milliwatts(*request.BudgetMilliwatts)
+	case ledger.ActionWaive:
+		command.Dependency, err = findService(state.Plan(), request.Dependency)
+	case ledger.ActionFence:
+		if request.ObservedIndex == 0 && !request.DryRun || request.ObservedIndex > uint64(state.Index()) {
+			return command, errors.New("fence needs observed_index, the ledger_index of a dry run")
+		}
+		command.ObservedIndex = cmp.Or(region.LedgerIndex(request.ObservedIndex), state.Index())
+	}
+	return command, err
+}
+
+func findService(compiled *plan.Plan, name string) (region.ServiceID, error) {
+	service, err := target.Parse(compiled, name, target.Service)
+	return region.ServiceID(service.ID), err
+}
+
+// ConvertEvent returns the public form of an event.
+func ConvertEvent(event ledger.Event) client.Event {
+	converted := client.Event{
+		LedgerIndex: uint64(event.Index), Action: event.Action, Target: event.Target, Actor: event.Actor, Reason: event.Reason, Effect: event.Detail,
+	}
+	if event.UnixMilliseconds != 0 {
+		converted.Time = time.UnixMilli(event.UnixMilliseconds).UTC()
+	}
+	return converted
+}

@@ -1,0 +1,242 @@
+// Package coordinator decides what the leader proposes: it merges the machines' messages, tracks
+// their liveness and asks the scheduler for waves. It does no I/O.
+//
+// One batch is in flight at a time. Each proposal therefore rests on the exact ledger state, and
+// batches grow with load instead of multiplying.
+package coordinator
+
+import (
+	"time"
+
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/feed/protocol"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/scheduler"
+)
+
+// DefaultMachineTimeout is the silence after which a machine is suspended.
+const DefaultMachineTimeout = 4 * time.Second
+
+// Config holds the settings that all ledger nodes should share.
+type Config struct {
+	MachineTimeout time.Duration
+	Scheduler      scheduler.Config
+}
+
+// NewConfig returns the production defaults.
+func NewConfig() Config {
+	return Config{MachineTimeout: DefaultMachineTimeout, Scheduler: scheduler.Config{Speed: 1}}
+}
+
+// Coordinator runs on every ledger node, so that a follower can lead without replanning. It is
+// not safe for concurrent use.
+type Coordinator struct {
+	state      *ledger.State
+	scheduler  *scheduler.Scheduler
+	liveness   *liveness
+	inbox      *inbox
+	planChange *planChange // nil unless this leader has one in progress
+	config     Config
+
+	isLeader     bool
+	termStart    ledger.TermStart // the first batch, until it is applied
+	isInFlight   bool
+	controls     []ledger.Control
+	trustChanges []ledger.TrustChange
+	// The callbacks of AfterNextBatch: for the batch in flight, and for the one after it.
+	inFlightCallbacks, queuedCallbacks []func(region.LedgerIndex)
+}
+
+// New returns a follower's coordinator, which takes ownership of state.
+func New(now clock.Instant, state *ledger.State, config Config) *Coordinator {
+	return &Coordinator{
+		state:     state,
+		config:    config,
+		scheduler: scheduler.New(now, state, config.Scheduler),
+		liveness:  newLiveness(now, state, config.MachineTimeout),
+		inbox:     newInbox(len(state.Plan().Machines)),
+	}
+}
+
+// State returns the ledger. The caller must not modify it.
+func (c *Coordinator) State() *ledger.State { return c.state }
+
+// Scheduler returns the scheduler, for inspection.
+func (c *Coordinator) Scheduler() *scheduler.Scheduler { return c.scheduler }
+
+// BecomeLeader starts a term. All earlier entries must have been applied. start must be
+// TermStartCold unless, within the machine timeout, this process had contact with the leader of
+// State().Term().
+func (c *Coordinator) BecomeLeader(start ledger.TermStart) {
+	c.BecomeFollower()
+	c.isLeader, c.termStart = true, start
+}
+
+// BecomeFollower discards all that was not committed. Agents repeat it to the next leader.
+func (c *Coordinator) BecomeFollower() {
+	c.isLeader, c.isInFlight, c.controls, c.trustChanges = false, false, nil, nil
+	c.inbox.clear()
+	c.endPlanChange(ErrNotLeading)
+	runCallbacks(&c.inFlightCallbacks, 0)
+	runCallbacks(&c.queuedCallbacks, 0)
+}
+
+// IsLeading reports whether this node leads and has applied its first batch.
+func (c *Coordinator) IsLeading() bool { return c.isLeader && c.termStart == ledger.TermContinued }
+
+// CanVouch reports whether the leader may prove views fresh. After a cold start it waits for the
+// machines that it suspended, so that no answer lists only the first few of them.
+func (c *Coordinator) CanVouch(now clock.Instant) bool {
+	return c.IsLeading() && !c.liveness.isAwaitingMachines(now)
+}
+
+// SetLag takes how far the leader's own stalls or overload may have delayed heartbeats. Suspensions wait that much longer.
+func (c *Coordinator) SetLag(lag time.Duration) { c.liveness.setLag(lag) }
+
+// NoteFeedBacklog says that the leader's updates are late. An old view is then no reason to suspend a
+// machine: the suspensions would enlarge every delta.
+func (c *Coordinator) NoteFeedBacklog(now clock.Instant) {
+	c.liveness.backlogEndTime = now.Add(c.liveness.timeout)
+}
+
+// LimitProofTime returns the time that a quorum read of readTime proves. No proof passes the timeout of
+// a machine that is still confirmed, so a late suspension ages all views, and keeps no dead machine in answers (P5).
+func (c *Coordinator) LimitProofTime(readTime clock.Instant) clock.Instant {
+	return min(readTime, c.liveness.expiryTime)
+}
+
+// ReceiveRegistration queues a registration. It keeps a reference to the inventory.
+func (c *Coordinator) ReceiveRegistration(registration *ledger.Registration) {
+	if c.IsLeading() && c.state.AcceptsRegistration(registration) {
+		c.inbox.addRegistration(registration)
+	}
+}
+
+// ReceiveHeartbeat notes a machine's liveness and queues its report, if that is new. It keeps a
+// reference to the reported instances.
+func (c *Coordinator) ReceiveHeartbeat(now clock.Instant, heartbeat *protocol.Heartbeat) {
+	if !c.IsLeading() || !c.isRegistered(heartbeat) {
+		return
+	}
+	c.planChange.noteHeartbeat(now, heartbeat)
+	c.liveness.noteContact(now.Add(-heartbeat.Age), heartbeat.Machine, heartbeat.ViewIndex)
+	if c.state.AcceptsReport(&heartbeat.Report) {
+		c.inbox.addHeartbeat(heartbeat)
+	} else {
+		c.liveness.noteHeard(heartbeat.Machine, heartbeat.ViewIndex)
+	}
+}
+
+func (c *Coordinator) isRegistered(heartbeat *protocol.Heartbeat) bool {
+	return heartbeat.Registration != 0 && heartbeat.Registration == c.state.GetMachine(heartbeat.Machine).Registration &&
+		heartbeat.ViewIndex <= c.state.Index()
+}
+
+// QueueControl queues an operator's command. It is lost if this node does not lead until it commits.
+func (c *Coordinator) QueueControl(control ledger.Control) {
+	if c.isLeader {
+		c.controls = append(c.controls, control)
+	}
+}
+
+// QueueTrustChange is QueueControl for a change of certificates.
+func (c *Coordinator) QueueTrustChange(change ledger.TrustChange) {
+	if c.isLeader {
+		c.trustChanges = append(c.trustChanges, change)
+	}
+}
+
+// getArmTime returns when a suspected outage ends standby. Until a term is one timeout old, machines
+// may be suspended only because the ledger itself was down.
+func (c *Coordinator) getArmTime() clock.Instant {
+	if !c.state.IsOutageSuspected() {
+		return clock.Never
+	}
+	return c.liveness.termStartTime.Add(c.liveness.timeout)
+}
+
+// AfterNextBatch calls callback with the index of the batch that carries the commands queued so far,
+// or with 0 if this node does not lead until then. In that case they may still commit.
+func (c *Coordinator) AfterNextBatch(callback func(region.LedgerIndex)) {
+	if c.isLeader {
+		c.queuedCallbacks = append(c.queuedCallbacks, callback)
+	} else {
+		callback(0)
+	}
+}
+
+func runCallbacks(callbacks *[]func(region.LedgerIndex), index region.LedgerIndex) {
+	for _, callback := range *callbacks {
+		callback(index)
+	}
+	*callbacks = nil
+}
+
+// ProposeBatch returns the next batch to replicate, or nil. Call it after each input, and at
+// GetDeadline. It returns nil until the previous batch has been applied.
+func (c *Coordinator) ProposeBatch(now clock.Instant) *ledger.Batch {
+	if !c.isLeader || c.isInFlight {
+		return nil
+	}
+	batch := ledger.Batch{TermStart: c.termStart}
+	if c.termStart == ledger.TermContinued {
+		c.inbox.fillBatch(&batch, c.state)
+		c.liveness.fillBatch(now, &batch)
+		// Agents would return the grants of a wave that precedes the activation.
+		if c.planChange.fillBatch(now, &batch, c.state); batch.PlanActivation == nil && !c.liveness.hasDeferred {
+			c.scheduler.FillBatch(now, &batch)
+		}
+		batch.Controls, c.controls = c.controls, nil
+		batch.TrustChanges, c.trustChanges = c.trustChanges, nil
+		batch.ArmsAfterOutage = now >= c.getArmTime()
+		c.inFlightCallbacks, c.queuedCallbacks = append(c.inFlightCallbacks, c.queuedCallbacks...), nil
+	}
+	if batch.IsEmpty() {
+		return nil
+	}
+	c.isInFlight = true
+	return new(batch)
+}
+
+// GetDeadline returns when ProposeBatch may have something to propose without further input.
+func (c *Coordinator) GetDeadline() clock.Instant {
+	if !c.IsLeading() || c.isInFlight {
+		return clock.Never
+	}
+	if c.liveness.hasDeferred {
+		return c.liveness.getDeadline()
+	}
+	return min(c.liveness.getDeadline(), c.scheduler.GetDeadline(), c.getArmTime(), c.planChange.getDeadline())
+}
+
+// Apply applies a committed entry. The result is valid until the next call.
+func (c *Coordinator) Apply(now clock.Instant, index region.LedgerIndex, term region.Term, batch *ledger.Batch) *ledger.Changes {
+	changes := c.state.Apply(index, term, batch)
+	c.ObserveEntry(now, batch, changes)
+	return changes
+}
+
+// ObserveEntry is the part of Apply that follows State().Apply. Unless the plan has changed, it only reads the ledger.
+func (c *Coordinator) ObserveEntry(now clock.Instant, batch *ledger.Batch, changes *ledger.Changes) {
+	if changes.PlanChanged {
+		c.followPlan(now)
+	} else {
+		c.scheduler.Observe(now, changes)
+	}
+	if batch.PlanActivation != nil {
+		c.endPlanChange(changes.PlanRefusal)
+	}
+	c.liveness.observe(now, changes)
+
+	// A leader has applied all earlier terms, so only the empty entries of consensus are not its own.
+	if c.isInFlight && !batch.IsEmpty() {
+		c.isInFlight, c.termStart = false, ledger.TermContinued
+		runCallbacks(&c.inFlightCallbacks, c.state.Index())
+		for i := range c.inbox.proposed {
+			if heartbeat := &c.inbox.proposed[i]; c.isRegistered(heartbeat) {
+				c.liveness.noteHeard(heartbeat.Machine, heartbeat.ViewIndex)
+			}
+		}
+	}
+}

@@ -1,0 +1,194 @@
+package coordinator
+
+import (
+	"time"
+
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+)
+
+const (
+	// absenceTimeout is the suspension after which a machine's grants release service-level limits,
+	// and delay no stop.
+	absenceTimeout = 30 * time.Second
+	// minSweepInterval bounds the cost of the sweep, which visits every machine.
+	minSweepInterval = 50 * time.Millisecond
+	// A sweep that no timeout is due for, as for the watermark, waits longer in a large region.
+	pollIntervalPerMachine = 5 * time.Microsecond
+	maxPollInterval        = 200 * time.Millisecond
+	// maxBatchSuspensions lets the leader read heartbeats between the entries of a mass suspension.
+	maxBatchSuspensions = maxBatchStates / statesPerMachine
+)
+
+// machineLiveness is what this node has seen of one machine.
+type machineLiveness struct {
+	// since is the last contact with a confirmed machine, or the suspension of any other.
+	since        clock.Instant
+	contactTime  clock.Instant // also while it is suspended
+	heardIndex   region.LedgerIndex
+	isConfirming bool // in the batch in flight
+	isAwaited    bool // suspended by this term's cold start, and not confirmed since
+}
+
+// liveness proposes confirmations, suspensions and the watermark.
+type liveness struct {
+	state         *ledger.State
+	timeout       time.Duration
+	machines      []machineLiveness
+	confirmations machineQueue[ledger.Confirmation]
+
+	lastSweep, nextSweep clock.Instant
+	// expiryTime is a lower bound on the timeout of every confirmed machine.
+	expiryTime clock.Instant
+	lag        time.Duration
+	// hasDeferred says that the last sweep left a machine confirmed past its timeout. No wave may rest on it.
+	hasDeferred bool
+
+	// A heartbeat counts as contact only if its view has reached minViewIndex, which is at least
+	// one timeout old. A machine that can send and not receive would else hold the watermark back.
+	minViewIndex, sampledIndex region.LedgerIndex
+	sampleTime                 clock.Instant
+	peakLag                    time.Duration // since sampleTime
+	backlogEndTime             clock.Instant // until which minViewIndex does not apply to contact
+
+	termStartTime clock.Instant
+	awaitedCount  int
+}
+
+func newLiveness(now clock.Instant, state *ledger.State, timeout time.Duration) *liveness {
+	machineCount := len(state.Plan().Machines)
+	l := &liveness{
+		state:         state,
+		timeout:       timeout,
+		expiryTime:    now.Add(timeout),
+		machines:      make([]machineLiveness, machineCount),
+		confirmations: newMachineQueue[ledger.Confirmation](machineCount),
+	}
+	for id := range l.machines {
+		l.machines[id].since = now
+	}
+	return l
+}
+
+func (l *liveness) setLag(lag time.Duration) { l.lag, l.peakLag = lag, max(l.peakLag, lag) }
+
+func (l *liveness) noteContact(contactTime clock.Instant, machine region.MachineID, viewIndex region.LedgerIndex) {
+	if viewIndex < l.minViewIndex && contactTime >= l.backlogEndTime {
+		return
+	}
+	seen := &l.machines[machine]
+	if seen.contactTime = max(seen.contactTime, contactTime); l.state.ReadySet().IsConfirmed(machine) {
+		seen.since = max(seen.since, contactTime)
+	}
+}
+
+// noteHeard takes the view index of a heartbeat whose report has been applied.
+func (l *liveness) noteHeard(machine region.MachineID, viewIndex region.LedgerIndex) {
+	seen := &l.machines[machine]
+	seen.heardIndex = max(seen.heardIndex, viewIndex)
+	confirmation := ledger.Confirmation{Machine: machine, HeardIndex: seen.heardIndex}
+	if viewIndex >= l.minViewIndex && l.state.AcceptsConfirmation(confirmation) {
+		*l.confirmations.enqueue(machine) = confirmation
+	}
+}
+
+// observe runs on followers too. A machine that stays unheard through several short terms keeps
+// its first timeout, so repeated failovers cannot keep a dead machine in answers.
+func (l *liveness) observe(now clock.Instant, changes *ledger.Changes) {
+	if changes.TermStarted {
+		l.confirmations.clear()
+		l.minViewIndex, l.sampledIndex, l.sampleTime = l.state.Index(), l.state.Index(), now
+		l.termStartTime, l.awaitedCount, l.nextSweep = now, 0, now
+		for id := range l.machines {
+			l.machines[id].isAwaited, l.machines[id].isConfirming = false, false
+		}
+	}
+	for _, machine := range changes.Statuses {
+		seen := &l.machines[machine]
+		if seen.since = now; seen.isConfirming {
+			seen.since, seen.isConfirming = seen.contactTime, false
+			l.expiryTime = min(l.expiryTime, seen.since.Add(l.timeout))
+		}
+		switch isConfirmed := l.state.GetMachine(machine).Status.IsConfirmed(); {
+		case changes.TermStarted && !isConfirmed:
+			seen.isAwaited = true
+			l.awaitedCount++
+		case seen.isAwaited && isConfirmed:
+			seen.isAwaited = false
+			l.awaitedCount--
+		}
+		l.nextSweep = min(l.nextSweep, l.getPollTime())
+	}
+}
+
+func (l *liveness) isAwaitingMachines(now clock.Instant) bool {
+	return l.awaitedCount > 0 && now.Sub(l.termStartTime) < l.timeout
+}
+
+func (l *liveness) getDeadline() clock.Instant { return l.nextSweep }
+
+func (l *liveness) fillBatch(now clock.Instant, batch *ledger.Batch) {
+	if now >= l.nextSweep {
+		// The lag delays an index on its way to a machine, and again on its way back.
+		if now.Sub(l.sampleTime) >= l.timeout+l.peakLag+min(l.peakLag, l.timeout) {
+			l.minViewIndex, l.sampledIndex, l.sampleTime, l.peakLag = l.sampledIndex, l.state.Index(), now, l.lag
+		}
+		l.lastSweep = now
+		l.nextSweep = max(l.sweepMachines(now, batch), now.Add(minSweepInterval))
+		if len(batch.Suspensions) == maxBatchSuspensions {
+			l.nextSweep = now
+		}
+	}
+	l.confirmations.drain(func(confirmation *ledger.Confirmation) int {
+		if seen := &l.machines[confirmation.Machine]; now.Sub(seen.contactTime) < l.timeout && l.state.AcceptsConfirmation(*confirmation) {
+			batch.Confirmations, seen.isConfirming = append(batch.Confirmations, *confirmation), true
+		}
+		return statesPerMachine
+	})
+}
+
+// sweepMachines adds the expired timeouts to batch, and the watermark if that admits a rebooted
+// machine. It returns when the next sweep is needed.
+func (l *liveness) sweepMachines(now clock.Instant, batch *ledger.Batch) clock.Instant {
+	next := now.Add(l.timeout)
+	l.expiryTime, l.hasDeferred = next, false
+	allHeardIndex, oldestWaitingBoot := l.state.Index(), region.LedgerIndex(0)
+	for i := range l.machines {
+		id, seen := region.MachineID(i), &l.machines[i]
+		machine := l.state.GetMachine(id)
+		if l.confirmations.isQueued[id] {
+			allHeardIndex = min(allHeardIndex, seen.heardIndex)
+		}
+		expiryTime := seen.since.Add(l.timeout)
+		if machine.Status.IsConfirmed() {
+			l.expiryTime = min(l.expiryTime, expiryTime)
+		}
+		switch {
+		case machine.Status.IsConfirmed() && now >= expiryTime.Add(l.lag) && len(batch.Suspensions) < maxBatchSuspensions:
+			batch.Suspensions = append(batch.Suspensions, id)
+		case machine.Status.IsConfirmed():
+			next, l.hasDeferred = min(next, expiryTime), l.hasDeferred || now >= expiryTime
+			allHeardIndex = min(allHeardIndex, seen.heardIndex)
+			if machine.BootIndex > l.state.Watermark() && (oldestWaitingBoot == 0 || machine.BootIndex < oldestWaitingBoot) {
+				oldestWaitingBoot = machine.BootIndex
+			}
+		case machine.Status == ledger.StatusAbsent || l.state.CountMachineStarts(id) == 0 && l.state.CountPendingStops() == 0:
+		case now.Sub(seen.since) >= absenceTimeout:
+			batch.Absences = append(batch.Absences, id)
+		default:
+			next = min(next, seen.since.Add(absenceTimeout))
+		}
+	}
+	if oldestWaitingBoot == 0 {
+		return next
+	}
+	if allHeardIndex >= oldestWaitingBoot {
+		batch.Watermark = allHeardIndex
+	}
+	return min(next, l.getPollTime())
+}
+
+func (l *liveness) getPollTime() clock.Instant {
+	return l.lastSweep.Add(min(max(pollIntervalPerMachine*time.Duration(len(l.machines)), minSweepInterval), maxPollInterval))
+}

@@ -1,0 +1,93 @@
+package coordinator
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/testsupport/regiontest"
+)
+
+// P1, P5
+func TestMassSuspensionIsDividedAndEndsWhenHeartbeatsResume(t *testing.T) {
+	var body strings.Builder
+	var machines []region.MachineID
+	body.WriteString("domains: [{name: d, budget_watts: 9}]\nservices: [{name: a, machines: [m0]}]\nmachines:\n")
+	for id := range region.MachineID(maxBatchSuspensions + 100) {
+		fmt.Fprintf(&body, "  - {name: m%d, address: 127.1.%d.%d, domain: d}\n", id, id/200, id%200+1)
+		machines = append(machines, id)
+	}
+	l := &testLeader{t: t, Coordinator: New(0, ledger.NewState(regiontest.CompilePlan(t, body.String())), NewConfig())}
+	l.startTerm(ledger.TermStartCold)
+	for _, id := range machines {
+		l.bootMachine(id, "first")
+	}
+	l.advanceTime(time.Second, machines...)
+	expiryTime := l.now.Add(DefaultMachineTimeout)
+	l.now = expiryTime.Add(time.Second)
+	batch := l.ProposeBatch(l.now)
+	if l.Apply(l.now, l.state.Index()+1, 1, batch); len(batch.Suspensions) != maxBatchSuspensions {
+		t.Fatalf("the first batch has %d suspensions, expected %d", len(batch.Suspensions), maxBatchSuspensions)
+	}
+	if actual := l.LimitProofTime(l.now); actual != expiryTime {
+		t.Errorf("LimitProofTime(%d) = %d, expected %d", l.now, actual, expiryTime)
+	}
+	l.advanceTime(time.Second, machines...)
+	if last := l.state.GetMachine(machines[len(machines)-1]); last.SuspensionIndex > last.Registration || l.LimitProofTime(l.now) != l.now {
+		t.Errorf("last machine = %+v and LimitProofTime(%d) = %d, expected no suspension and no limit", last, l.now, l.LimitProofTime(l.now))
+	}
+	l.expectStatus(m1, ledger.StatusHeard)
+}
+
+// P1
+func TestNoWaveRestsOnAMachineWhoseSuspensionIsDeferred(t *testing.T) {
+	l := newTestLeader(t)
+	l.SetLag(10 * time.Second)
+	l.advanceTime(5*time.Second, m2)
+	returned := l.buildHeartbeat(m2)
+	returned.Sequence, returned.Instances = 1, []region.InstanceState{{Grant: region.Grant{Instance: 1, Generation: 1}, Phase: region.PhaseReturned}}
+	l.ReceiveHeartbeat(l.now, returned)
+	for _, expected := range []region.Phase{region.PhaseIdle, region.PhaseStarting} {
+		if l.advanceTime(5*time.Second, m2); l.state.GetInstance(1).Phase != expected {
+			t.Fatalf("phase at %v = %v, expected %v", l.now.Sub(0), l.state.GetInstance(1).Phase, expected)
+		}
+	}
+}
+
+// P5
+func TestTimeoutAfterAConfirmationRunsFromTheHeartbeat(t *testing.T) {
+	l := newTestLeader(t)
+	l.advanceTime(10*time.Second, m2)
+	for _, test := range []struct {
+		age      time.Duration
+		expected ledger.MachineStatus
+	}{{5 * time.Second, ledger.StatusSuspended}, {3 * time.Second, ledger.StatusHeard}} {
+		delayed := l.buildHeartbeat(m1)
+		delayed.Age = test.age
+		l.ReceiveHeartbeat(l.now, delayed)
+		l.commitProposals()
+		l.expectStatus(m1, test.expected)
+	}
+	l.advanceTime(time.Second, m2)
+	l.expectStatus(m1, ledger.StatusSuspended)
+}
+
+// P5
+func TestFeedBacklogExcusesAnOldViewAndNoSilence(t *testing.T) {
+	l := newTestLeader(t)
+	stuck := l.buildHeartbeat(m1)
+	for second := range 40 {
+		if second < 30 {
+			l.NoteFeedBacklog(l.now)
+			l.expectStatus(m1, ledger.StatusHeard)
+		}
+		l.ReceiveHeartbeat(l.now, stuck)
+		if l.advanceTime(time.Second); second == 3 {
+			l.expectStatus(m2, ledger.StatusSuspended)
+		}
+	}
+	l.expectStatus(m1, ledger.StatusSuspended)
+}

@@ -1,0 +1,168 @@
+package coordinator
+
+import (
+	"errors"
+	"time"
+
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/feed/protocol"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/scheduler"
+)
+
+const (
+	// planChunkBytes keeps an entry short enough not to delay grants or Raft heartbeats.
+	planChunkBytes = 256 << 10
+
+	// The activation waits until every confirmed machine holds the staged plan, so that no view pauses.
+	// It waits no longer after distributionIdleTimeout without a new holder, or after distributionTimeout.
+	distributionIdleTimeout  = 10 * time.Second
+	distributionTimeout      = 2 * time.Minute
+	distributionPollInterval = 50 * time.Millisecond
+)
+
+// The errors of a plan change, besides the ledger's refusals.
+var (
+	ErrPlanChangeInProgress = errors.New("another plan change is in progress")
+	// ErrNotLeading leaves the outcome open: the activation may still commit.
+	ErrNotLeading = errors.New("this node does not lead")
+)
+
+// PlanChange asks the leader to replace the plan. Its callbacks must not call the coordinator.
+type PlanChange struct {
+	Bundle     []byte // an encoded plan.Bundle
+	Activation ledger.PlanActivation
+	// FetchWindow extends the wait for the machines, which may be idle for that long.
+	FetchWindow time.Duration
+	// OnDistributed is called at most once, when the machines hold the plan. The change then waits for ActivatePlan.
+	OnDistributed func()
+	// OnFinished is called exactly once, with nil if the plan has become active.
+	OnFinished func(error)
+}
+
+// Successor is the ledger state and the scheduler under the staged plan. Without it, as on a follower, the activation
+// builds both, and visits every instance several times (journal/plan-changes.md).
+type Successor struct {
+	ledger    *ledger.Successor
+	scheduler *scheduler.Scheduler
+}
+
+// PrepareSuccessor takes a copy of the leader's ledger, and may run beside the coordinator. The newer the copy, the
+// shorter the activation.
+func PrepareSuccessor(now clock.Instant, copied *ledger.State, config Config) Successor {
+	successor := copied.DeriveSuccessor()
+	if successor == nil {
+		return Successor{}
+	}
+	return Successor{successor, scheduler.New(now, successor.State, config.Scheduler)}
+}
+
+// planChange is the leader's progress in replicating, distributing and activating one plan.
+type planChange struct {
+	PlanChange
+	successor *Successor // nil until ActivatePlan
+
+	proposedBytes                   int
+	isHolder                        []bool // by machine
+	idleTime, endTime, nextPollTime clock.Instant
+}
+
+// ChangePlan stages a plan. Grants continue meanwhile.
+func (c *Coordinator) ChangePlan(change PlanChange) {
+	switch {
+	case !c.IsLeading():
+		change.OnFinished(ErrNotLeading)
+	case c.planChange != nil:
+		change.OnFinished(ErrPlanChangeInProgress)
+	default:
+		c.planChange = &planChange{PlanChange: change, isHolder: make([]bool, len(c.state.Plan().Machines))}
+	}
+}
+
+// ActivatePlan has the activation of a distributed plan proposed, unless the change to that revision has ended.
+func (c *Coordinator) ActivatePlan(revision plan.Revision, successor Successor) {
+	if change := c.planChange; change != nil && change.Activation.Revision == revision {
+		change.successor = &successor
+		c.state.OfferSuccessor(successor.ledger)
+	}
+}
+
+func (c *Coordinator) endPlanChange(err error) {
+	if change := c.planChange; change != nil {
+		c.planChange = nil
+		c.state.OfferSuccessor(nil)
+		change.OnFinished(err)
+	}
+}
+
+func (p *planChange) noteHeartbeat(now clock.Instant, heartbeat *protocol.Heartbeat) {
+	if p != nil && heartbeat.StagedVersion == p.Activation.Revision.Version() && !p.isHolder[heartbeat.Machine] {
+		p.isHolder[heartbeat.Machine], p.idleTime = true, max(p.idleTime, now.Add(distributionIdleTimeout))
+	}
+}
+
+func (p *planChange) fillBatch(now clock.Instant, batch *ledger.Batch, state *ledger.State) {
+	switch {
+	case p == nil:
+	case p.proposedBytes < len(p.Bundle):
+		end := min(p.proposedBytes+planChunkBytes, len(p.Bundle))
+		batch.PlanChunk = &ledger.PlanChunk{Revision: p.Activation.Revision, Size: len(p.Bundle), Offset: p.proposedBytes, Data: p.Bundle[p.proposedBytes:end]}
+		p.proposedBytes, p.idleTime, p.endTime = end, now.Add(p.FetchWindow+distributionIdleTimeout), now.Add(distributionTimeout)
+	case p.successor != nil:
+		batch.PlanActivation = &p.Activation
+	case now >= p.nextPollTime:
+		if p.nextPollTime = now.Add(distributionPollInterval); now >= min(p.idleTime, p.endTime) || p.isDistributed(state) {
+			p.nextPollTime = clock.Never
+			p.OnDistributed()
+		}
+	}
+}
+
+func (p *planChange) isDistributed(state *ledger.State) bool {
+	for id, isHolder := range p.isHolder {
+		if !isHolder && state.GetMachine(region.MachineID(id)).Status.IsConfirmed() {
+			return false
+		}
+	}
+	return true
+}
+
+func (p *planChange) getDeadline() clock.Instant {
+	if p == nil {
+		return clock.Never
+	}
+	return p.nextPollTime
+}
+
+func (p *planChange) findUsedSuccessor() *Successor {
+	if p == nil || p.successor == nil || p.successor.ledger == nil || p.successor.ledger.Missed == nil {
+		return nil
+	}
+	return p.successor
+}
+
+// followPlan adapts the coordinator to the plan that an entry has activated.
+func (c *Coordinator) followPlan(now clock.Instant) {
+	if prepared := c.planChange.findUsedSuccessor(); prepared != nil {
+		c.scheduler = prepared.scheduler
+		c.scheduler.AdoptState(now, c.state, prepared.ledger.Missed)
+	} else {
+		c.scheduler = nil // so that a collection can free it meanwhile
+		c.scheduler = scheduler.New(now, c.state, c.config.Scheduler)
+	}
+	machineCount := len(c.state.Plan().Machines)
+	for len(c.liveness.machines) < machineCount {
+		c.liveness.machines = append(c.liveness.machines, machineLiveness{since: now})
+	}
+	c.liveness.confirmations.grow(machineCount)
+	c.inbox.registrations.grow(machineCount)
+	c.inbox.heartbeats.grow(machineCount)
+	c.inbox.repeatCounts = make([]int32, machineCount)
+}
+
+func (q *machineQueue[T]) grow(machineCount int) {
+	addedCount := machineCount - len(q.values)
+	q.values, q.isQueued = append(q.values, make([]T, addedCount)...), append(q.isQueued, make([]bool, addedCount)...)
+}

@@ -1,0 +1,111 @@
+package forecast
+
+import (
+	"math"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/plan"
+)
+
+// maxRepresentatives bounds the instances of one service whose times are sampled.
+const maxRepresentatives = 12
+
+// model is the remaining work of a recovery.
+type model struct {
+	durations
+	input       Input
+	plan        *plan.Plan
+	services    []serviceModel
+	queues      *queues
+	bootSeconds float64
+	// spareCount is the number of instances that serving does not wait for.
+	spareCount float64
+}
+
+type serviceModel struct {
+	start           start
+	startSeconds    float64 // expected of one instance
+	longestAge      float64 // of its starts in progress
+	pendingCount    int     // instances that will become ready
+	missingCount    int     // those of them that min_ready needs
+	idleCount       int     // those of them that wait on confirmed machines
+	removedCount    int     // those of them that are surplus
+	representatives []representative
+}
+
+// representative stands for an equal part of a service's pending instances.
+type representative struct {
+	machine            region.MachineID
+	isStarting, isDark bool
+	age                float64
+}
+
+func newModel(input Input) *model {
+	compiled, darkCount := input.State.Plan(), 0
+	for id := range compiled.Machines {
+		if !input.State.ReadySet().IsConfirmed(region.MachineID(id)) && !compiled.Machines[id].IsRemoved {
+			darkCount++
+		}
+	}
+	m := &model{
+		durations: learnDurations(input), input: input, plan: compiled, services: make([]serviceModel, len(compiled.Services)),
+		queues: newQueues(input.State), bootSeconds: predictBootSeconds(input.BootAges, darkCount),
+	}
+	var pending [3][]region.InstanceID // starting, idle and dark, so that each keeps its share of the representatives
+	for _, id := range compiled.Order {
+		pending = m.addInstances(id, [3][]region.InstanceID{pending[0][:0], pending[1][:0], pending[2][:0]})
+		pending[0] = append(append(pending[0], pending[1]...), pending[2]...)
+		modeled := &m.services[id]
+		modeled.pendingCount, modeled.idleCount, modeled.representatives = len(pending[0]), len(pending[1]), m.chooseRepresentatives(pending[0])
+	}
+	return m
+}
+
+func (m *model) addInstances(id region.ServiceID, pending [3][]region.InstanceID) [3][]region.InstanceID {
+	state, service, modeled := m.input.State, &m.plan.Services[id], &m.services[id]
+	modeled.startSeconds = max(service.StartEstimate.Seconds(), minStartSeconds) * m.meanServiceRatio
+	if observed := m.input.Starts[id]; observed.Count > 0 {
+		modeled.startSeconds = observed.getMeanSeconds()
+	} else if state.HasRecordedDuration(id) {
+		modeled.startSeconds = state.GetExpectedDuration(id).Seconds()
+	}
+	modeled.missingCount = service.MinReady - state.ReadySet().CountReady(id)
+	modeled.start = m.queues.newStart(id, modeled.startSeconds)
+	start := &modeled.start
+	for _, instance := range service.Instances {
+		machine, phase := m.plan.Instances[instance].Machine, state.GetInstance(instance).Phase
+		switch isDark := !state.ReadySet().IsConfirmed(machine); {
+		case !isDark && phase.IsReady():
+			start.addReady(machine, phase, m.input.GetAge(instance))
+		case m.input.IsExcluded(instance) || isDark && math.IsInf(m.bootSeconds, 1):
+			m.queues.addSteadyDraw(machine, state.GetInstanceDraw(instance))
+			continue
+		case isDark:
+			start.addPending(machine, 0)
+			pending[2] = append(pending[2], instance)
+		case phase == region.PhaseIdle:
+			start.addPending(machine, 0)
+			pending[1] = append(pending[1], instance)
+		default:
+			age := m.input.GetAge(instance)
+			start.addPending(machine, age)
+			modeled.longestAge = max(modeled.longestAge, age)
+			pending[0] = append(pending[0], instance)
+		}
+		m.spareCount += 1 - ServingRatio
+	}
+	return pending
+}
+
+func (m *model) chooseRepresentatives(pending []region.InstanceID) []representative {
+	chosen, state := make([]representative, min(len(pending), maxRepresentatives)), m.input.State
+	for index := range chosen {
+		id := pending[(2*index+1)*len(pending)/(2*len(chosen))]
+		machine := m.plan.Instances[id].Machine
+		chosen[index] = representative{machine: machine, isDark: !state.ReadySet().IsConfirmed(machine)}
+		if !chosen[index].isDark && state.GetInstance(id).Phase != region.PhaseIdle {
+			chosen[index].isStarting, chosen[index].age = true, m.input.GetAge(id)
+		}
+	}
+	return chosen
+}

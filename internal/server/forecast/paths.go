@@ -1,0 +1,171 @@
+package forecast
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"lumen.example/lumen.git/internal/base/region"
+)
+
+// trialCount is odd, so that one trial is the median. The longest of many paths is longer than the
+// longest expected path, which is why durations are sampled.
+const trialCount = 9
+
+// trial is one pass over the dependency graph, with sampled durations.
+type trial struct {
+	*model
+	seed     uint64
+	random   *rand.Rand
+	times    []serviceTimes
+	finishes []finish
+	last     finish // of the services so far
+}
+
+type serviceTimes struct {
+	ready float64 // infinite if it never is
+	// local is when its typical instance is ready, and afterBoot how long that takes on a machine that has just booted.
+	local, afterBoot float64
+	// predecessor is 1 plus the dependency that opens its gate, or 0.
+	predecessor region.ServiceID
+}
+
+// finish says that count instances become ready at a time.
+type finish struct {
+	seconds, count float64
+	service        region.ServiceID
+}
+
+// samplePaths returns the median trial.
+func (m *model) samplePaths() *Prediction {
+	predictions, priority0 := make([]*Prediction, trialCount), make([]float64, trialCount)
+	var trials sync.WaitGroup
+	for seed := range uint64(trialCount) {
+		trials.Go(func() {
+			t := trial{model: m, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), times: make([]serviceTimes, len(m.services))}
+			predictions[seed] = t.predictPath()
+			priority0[seed] = predictions[seed].Priority0Seconds
+		})
+	}
+	trials.Wait()
+	slices.SortFunc(predictions, func(a, b *Prediction) int { return cmp.Compare(a.PathSeconds, b.PathSeconds) })
+	slices.Sort(priority0)
+	median := predictions[trialCount/2]
+	median.Priority0Seconds = priority0[trialCount/2]
+	return median
+}
+
+func (t *trial) predictPath() *Prediction {
+	prediction := &Prediction{}
+	for _, id := range t.plan.Order {
+		t.sampleService(id)
+		ready := t.times[id].ready
+		if math.IsInf(ready, 1) {
+			continue
+		}
+		if ready > t.last.seconds {
+			t.last = finish{seconds: ready, service: id}
+		}
+		if t.plan.Services[id].Priority == 0 {
+			prediction.Priority0Seconds = max(prediction.Priority0Seconds, ready)
+		}
+	}
+	last := t.last
+	later := slices.DeleteFunc(t.finishes, func(other finish) bool { return other.seconds <= last.seconds })
+	slices.SortFunc(later, func(a, b finish) int { return cmp.Compare(b.seconds, a.seconds) })
+	spareCount := t.spareCount
+	for _, other := range later {
+		if spareCount -= other.count; spareCount < 0 {
+			last = other
+			break
+		}
+	}
+	prediction.PathSeconds = last.seconds
+	for next := last.service + 1; next != 0 && last.seconds > 0; next = t.times[next-1].predecessor {
+		prediction.Path = append(prediction.Path, Step{next - 1, t.services[next-1].startSeconds, min(t.times[next-1].ready, last.seconds)})
+	}
+	slices.Reverse(prediction.Path)
+	return prediction
+}
+
+// findGate returns when the dependencies of a service are ready or waived, and the time that those
+// with machine scope take after a boot.
+func (t *trial) findGate(id region.ServiceID) (gate, afterBoot float64, predecessor region.ServiceID) {
+	var soft float64
+	var softPredecessor region.ServiceID
+	for _, edgeID := range t.plan.Services[id].Dependencies {
+		edge := &t.plan.Edges[edgeID]
+		ready := t.times[edge.To].ready
+		if edge.MachineScope {
+			ready, afterBoot = t.times[edge.To].local, max(afterBoot, t.times[edge.To].afterBoot)
+		}
+		if edge.Soft && ready > soft {
+			soft, softPredecessor = ready, edge.To+1
+		} else if !edge.Soft && ready > gate {
+			gate, predecessor = ready, edge.To+1
+		}
+	}
+	if timeout := gate + t.plan.Services[id].SoftTimeout.Seconds(); soft > timeout {
+		gate = timeout
+	} else if soft > gate {
+		gate, predecessor = soft, softPredecessor
+	}
+	return gate, afterBoot, predecessor
+}
+
+func (t *trial) sampleService(id region.ServiceID) {
+	service, modeled, times := &t.plan.Services[id], &t.services[id], &t.times[id]
+	if *times = (serviceTimes{}); modeled.missingCount > 0 {
+		times.ready, times.local = math.Inf(1), math.Inf(1)
+	}
+	if modeled.pendingCount == 0 {
+		return
+	}
+	gate, afterBoot, predecessor := t.findGate(id)
+	if math.IsInf(gate, 1) {
+		return
+	}
+	mean := modeled.startSeconds
+	if t.input.Starts[id].Count == 0 && !t.input.State.HasRecordedDuration(id) {
+		estimate := mean / t.meanServiceRatio
+		mean = estimate * t.serviceRatios.drawAbove(t.random, modeled.longestAge/estimate)
+	}
+
+	var buffer [maxRepresentatives]float64
+	readyTimes, weight := buffer[:len(modeled.representatives)], float64(modeled.pendingCount)/float64(len(modeled.representatives))
+	for index, instance := range modeled.representatives {
+		begin := gate
+		if service.MaxStarts > 0 {
+			begin += mean * math.Floor((float64(index)+0.5)*weight/float64(service.MaxStarts))
+		}
+		if instance.isStarting {
+			begin = -instance.age
+		} else if instance.isDark {
+			begin = max(begin, t.drawBootSeconds(instance.machine)+afterBoot)
+		}
+		readyTimes[index] = begin + mean*t.instanceRatios.drawAbove(t.random, instance.age/mean)
+		if readyTimes[index] > t.last.seconds {
+			t.finishes = append(t.finishes, finish{readyTimes[index], weight, id})
+		}
+	}
+	slices.Sort(readyTimes)
+	times.local, times.afterBoot, times.predecessor = getReadyTime(readyTimes, float64(modeled.pendingCount-len(service.Instances)/2)/weight), afterBoot+mean, predecessor
+	if modeled.missingCount <= modeled.pendingCount {
+		times.ready = getReadyTime(readyTimes, float64(modeled.missingCount)/weight)
+	}
+}
+
+// getReadyTime returns when count of the sorted readyTimes have passed.
+func getReadyTime(readyTimes []float64, count float64) float64 {
+	if count <= 0 {
+		return 0
+	}
+	return readyTimes[min(int(math.Ceil(count)), len(readyTimes))-1]
+}
+
+// drawBootSeconds gives one machine the same boot for all its instances.
+func (t *trial) drawBootSeconds(machine region.MachineID) float64 {
+	return t.bootSeconds * float64(rand.NewPCG(t.seed, uint64(machine)).Uint64()) / math.MaxUint64
+}

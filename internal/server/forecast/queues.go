@@ -1,0 +1,198 @@
+package forecast
+
+import (
+	"math"
+	"slices"
+	"sort"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/scheduler"
+)
+
+const (
+	// The scheduler starts by descending yield: surge energy per steady watt. Classes are half an octave wide.
+	yieldClassCount, classesPerOctave = 32, 2
+	// minRemainingRatio is the part of a start that is expected to remain once it has outlasted its mean.
+	minRemainingRatio = 0.2
+)
+
+// load is work that waits for a capacity.
+type load struct {
+	count  float64
+	work   float64 // milliwatt seconds, or seconds of a start limit
+	steady float64 // milliwatts
+}
+
+func (l *load) add(other load) {
+	l.count += other.count
+	l.work += other.work
+	l.steady += other.steady
+}
+
+// domainLoad is the load of one domain, by yield class.
+type domainLoad struct {
+	classes    [yieldClassCount]load
+	steadyDraw region.Milliwatts
+}
+
+// queues sums the remaining work by budget and by start limit.
+type queues struct {
+	state        *ledger.State
+	plan         *plan.Plan
+	domainOf     []region.DomainID // by machine; denser than the plan's table
+	domains      []domainLoad      // without their subdomains
+	machines     []load
+	dependencies []load // by service with max_dependent_starts
+}
+
+func newQueues(state *ledger.State) *queues {
+	compiled := state.Plan()
+	q := &queues{
+		state: state, plan: compiled, domains: make([]domainLoad, len(compiled.Domains)),
+		machines: make([]load, len(compiled.Machines)), dependencies: make([]load, len(compiled.Services)),
+	}
+	for id := range compiled.Machines {
+		q.domainOf = append(q.domainOf, compiled.Machines[id].Domain)
+	}
+	return q
+}
+
+func (q *queues) addSteadyDraw(machine region.MachineID, watts region.Milliwatts) {
+	q.domains[q.domainOf[machine]].steadyDraw += watts
+}
+
+// start is what one instance of a service needs.
+type start struct {
+	*queues
+	seconds, warmupSeconds float64
+	surge, steady          region.Milliwatts
+	yieldClass             int
+	limiters               []region.ServiceID
+}
+
+func (q *queues) newStart(id region.ServiceID, seconds float64) start {
+	s := start{queues: q, seconds: seconds, warmupSeconds: q.plan.Services[id].Warmup.Seconds(), limiters: q.state.ListProtectedDependencies(id)}
+	s.surge, s.steady = scheduler.SplitStartWatts(&q.plan.Services[id])
+	yield := float64(s.surge) * (seconds + s.warmupSeconds) / float64(s.steady+1)
+	s.yieldClass = min(int(classesPerOctave*math.Log2(1+yield)), yieldClassCount-1)
+	return s
+}
+
+func (s *start) addReady(machine region.MachineID, phase region.Phase, age float64) {
+	s.addSteadyDraw(machine, s.steady)
+	if phase.DrawsStartWatts() && age < s.warmupSeconds {
+		s.domains[s.domainOf[machine]].classes[yieldClassCount-1].work += float64(s.surge) * (s.warmupSeconds - age)
+	}
+}
+
+func (s *start) getPowerLoad(seconds float64) load {
+	return load{1, float64(s.surge) * (seconds + s.warmupSeconds), float64(s.steady)}
+}
+
+func (s *start) removeFromBudget(machine region.MachineID) {
+	single := s.getPowerLoad(s.seconds)
+	s.domains[s.domainOf[machine]].classes[s.yieldClass].add(load{-1, -single.work, -single.steady})
+}
+
+func (s *start) addPending(machine region.MachineID, age float64) {
+	seconds := max(s.seconds-age, minRemainingRatio*s.seconds)
+	s.domains[s.domainOf[machine]].classes[s.yieldClass].add(s.getPowerLoad(seconds))
+	s.machines[machine].add(load{count: 1, work: seconds})
+	for _, limiter := range s.limiters {
+		s.dependencies[limiter].add(load{count: 1, work: seconds})
+	}
+}
+
+// segment says that count instances pass a capacity evenly from begin to end.
+type segment struct{ begin, end, count float64 }
+
+// findQuantile returns the first second at which at most spareCount instances have yet to pass.
+func findQuantile(segments []segment, spareCount float64) float64 {
+	const maxSeconds = 1 << 20
+	return float64(sort.Search(maxSeconds, func(second int) bool {
+		now, remainingCount := float64(second), 0.0
+		for _, part := range segments {
+			if now < part.end {
+				remainingCount += part.count * min(1, (part.end-now)/(part.end-part.begin))
+			}
+		}
+		return remainingCount <= spareCount
+	}))
+}
+
+// findDrainSeconds returns when the slowest kind of capacity has passed all but its spare instances, and its name.
+func (q *queues) findDrainSeconds(limitSpareCount, budgetSpareCount float64) (seconds float64, bottleneck string) {
+	compareWith := func(segments []segment, spareCount float64, name string) {
+		if other := findQuantile(segments, spareCount); other > seconds {
+			seconds, bottleneck = other, name
+		}
+	}
+	for _, level := range q.mergeByDepth(q.drainDomains()) {
+		compareWith(level.segments, budgetSpareCount, "the budget of "+q.plan.Domains[level.domain].Name)
+	}
+	var segments []segment
+	for id, waiting := range q.machines {
+		if limit := q.plan.Machines[id].MaxStarts; limit > 0 && waiting.count > 0 {
+			segments = append(segments, segment{0, waiting.work / float64(limit), waiting.count})
+		}
+	}
+	compareWith(segments, limitSpareCount, "the machines' max_starts")
+	for id, waiting := range q.dependencies {
+		if service := &q.plan.Services[id]; waiting.count > 0 {
+			compareWith([]segment{{0, waiting.work / float64(service.MaxDependentStarts), waiting.count}}, limitSpareCount,
+				"max_dependent_starts of "+service.Name)
+		}
+	}
+	return seconds, bottleneck
+}
+
+// domainDrain is how a domain's budget passes its load.
+type domainDrain struct {
+	domain   region.DomainID
+	segments []segment
+	total    load
+	end      float64
+}
+
+// drainDomains returns a result that is indexed by domain.
+func (q *queues) drainDomains() (drains []domainDrain) {
+	totals := make([]domainLoad, len(q.domains))
+	for id := range q.domains {
+		for _, ancestor := range q.plan.Domains[id].Path {
+			totals[ancestor].steadyDraw += q.domains[id].steadyDraw
+			for class, waiting := range &q.domains[id].classes {
+				totals[ancestor].classes[class].add(waiting)
+			}
+		}
+	}
+	for id := range region.DomainID(len(totals)) {
+		drain := domainDrain{domain: id}
+		headroom := float64(q.state.GetBudget(id) - q.plan.Domains[id].IdleWatts - totals[id].steadyDraw)
+		for _, waiting := range slices.Backward(totals[id].classes[:]) {
+			if end := drain.end + scheduler.ComputeDrainSeconds(waiting.work, waiting.steady, headroom); end > drain.end {
+				drain.segments, drain.end = append(drain.segments, segment{drain.end, end, waiting.count}), end
+			}
+			drain.total.add(waiting)
+			headroom -= waiting.steady
+		}
+		drains = append(drains, drain)
+	}
+	return drains
+}
+
+// mergeByDepth joins the domains of each depth, which share no instance, under the slowest of them.
+func (q *queues) mergeByDepth(drains []domainDrain) (levels []domainDrain) {
+	for _, drain := range drains {
+		depth := len(q.plan.Domains[drain.domain].Path)
+		for len(levels) < depth {
+			levels = append(levels, domainDrain{})
+		}
+		level := &levels[depth-1]
+		if level.segments = append(level.segments, drain.segments...); drain.end > level.end {
+			level.domain, level.end = drain.domain, drain.end
+		}
+	}
+	return levels
+}

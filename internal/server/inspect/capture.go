@@ -1,0 +1,43 @@
+// Package inspect describes the state of a recovery to an operator. It changes nothing, and does no
+// I/O but printing.
+//
+// A ledger node holds its lock only for a Capture, which copies flat arrays. The Diagnosis of a
+// capture visits every instance, and then answers any number of callers.
+package inspect
+
+import (
+	"slices"
+	"time"
+
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/scheduler"
+)
+
+// Capture is a copy of all that a Diagnosis needs.
+type Capture struct {
+	times
+	now          tick
+	elapsed      time.Duration // since the recovery began, in scenario time
+	ledger       *ledger.State
+	buffer       []ledger.Instance
+	reservations scheduler.Reservations
+}
+
+// NewCapture allocates and touches the memory for instanceCount instances. Call it without the lock.
+func NewCapture(instanceCount int) *Capture {
+	c := &Capture{buffer: make([]ledger.Instance, instanceCount), times: times{instances: make([]tick, instanceCount)}}
+	clear(c.buffer)
+	clear(c.instances)
+	return c
+}
+
+// Fill copies a ledger whose present time is ledgerTime, with its scheduler and timeline.
+func (c *Capture) Fill(now clock.Instant, ledgerTime time.Duration, state *ledger.State, planner *scheduler.Scheduler, timeline *Timeline) {
+	c.now, c.elapsed = timeline.getTick(now), timeline.speed.ToScenario(ledgerTime-state.RecoveryStart().Time)
+	c.ledger, c.reservations = state.Clone(c.buffer), planner.CaptureReservations()
+	instances := append(c.instances[:0], timeline.instances...)
+	c.times = timeline.times
+	c.instances, c.machines = instances, slices.Clone(c.machines)
+	c.services, c.startSamples = slices.Clone(c.services), slices.Clone(c.startSamples)
+}

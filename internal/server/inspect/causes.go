@@ -1,0 +1,234 @@
+package inspect
+
+import (
+	"slices"
+
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/base/terminal"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/plan/target"
+)
+
+// causeRule turns one kind of obstacle into a client.Cause.
+type causeRule struct {
+	kind     client.CauseKind
+	subject  target.Kind
+	describe func(d *Diagnosis, found *blocker, name string) (summary string, remedies []client.Remedy)
+}
+
+var causeRules = [obstacleKindCount]causeRule{
+	nextWave:       {client.CauseReservation, target.Region, (*Diagnosis).describeNextWave},
+	unheard:        {client.CauseUnheard, target.Region, describeAs("grants wait until the leader has heard every confirmed machine again")},
+	starting:       {client.CauseStarting, target.Service, (*Diagnosis).describeStarting},
+	machineLimits:  {client.CauseStartLimit, target.Region, describeAs("starts queue for the max_starts of their machines")},
+	machineLimit:   {client.CauseStartLimit, target.Machine, (*Diagnosis).describeLimit},
+	serviceLimit:   {client.CauseStartLimit, target.Service, (*Diagnosis).describeLimit},
+	dependentLimit: {client.CauseStartLimit, target.Service, (*Diagnosis).describeLimit},
+	reservation:    {client.CauseReservation, target.Domain, (*Diagnosis).describeReservation},
+	budget:         {client.CauseBudget, target.Domain, (*Diagnosis).describeBudget},
+	softDependency: {client.CauseSoftDependency, target.Service, (*Diagnosis).describeSoftDependency},
+	darkMachine:    {client.CauseDarkMachine, target.Machine, (*Diagnosis).describeOutage},
+	darkDomain:     {client.CauseDarkDomain, target.Domain, (*Diagnosis).describeOutage},
+	slowStart:      {client.CauseSlowStart, target.Service, (*Diagnosis).describeSlowStart},
+	failingProbe:   {client.CauseFailingProbe, target.Service, (*Diagnosis).describeFailingProbe},
+	strandedPower:  {client.CauseStrandedPower, target.Domain, (*Diagnosis).describeStrandedPower},
+	shortage:       {client.CauseBudget, target.Domain, (*Diagnosis).describeShortage},
+	crashLoop:      {client.CauseCrashLoop, target.Service, (*Diagnosis).describeCrashLoop},
+	heldPort:       {client.CauseHeldPort, target.Service, (*Diagnosis).describeHeldPort},
+	noInstances:    {client.CauseNoInstances, target.Service, (*Diagnosis).describeNoInstances},
+	cycle:          {client.CauseCycle, target.Service, (*Diagnosis).describeRefusal},
+	closedGate:     {client.CauseGate, target.Region, (*Diagnosis).describeClosedGate},
+	paused:         {client.CausePause, target.Region, (*Diagnosis).describePause},
+	stopOrder:      {client.CauseStopOrder, target.Region, (*Diagnosis).describeStopOrders},
+	handedOver:     {client.CauseStandby, target.Region, (*Diagnosis).describeHandover},
+}
+
+func (d *Diagnosis) describeBlocker(found *blocker) client.Blocker {
+	rule := causeRules[found.kind]
+	cause := client.Cause{Kind: rule.kind, Subject: d.describeSubject(rule.subject, found.subject)}
+	cause.Summary, cause.Remedies = rule.describe(d, found, cause.Subject.Name)
+	if found.kind != cycle && found.instanceCount > 0 {
+		cause.Instance = d.plan.FormatInstance(found.instance)
+	}
+	if found.similarCount > 0 {
+		cause.Summary += formatText("; %d more cases are alike, and none keeps a service below min_ready", found.similarCount)
+	}
+	return client.Blocker{
+		Cause: cause, IsStall: found.isStall, SimilarCount: found.similarCount, WaitingServices: found.serviceCount, WaitingInstances: found.instanceCount,
+	}
+}
+
+func describeAs(summary string) func(*Diagnosis, *blocker, string) (string, []client.Remedy) {
+	return func(*Diagnosis, *blocker, string) (string, []client.Remedy) { return summary, nil }
+}
+
+func (d *Diagnosis) describeNextWave(found *blocker, _ string) (string, []client.Remedy) {
+	if !found.isOverdue {
+		return "starts queue behind others that rank higher", nil
+	}
+	return "the scheduler holds the remaining capacity for a start_together group, or back from slow services" + d.nameSlowHolder(&d.region),
+		d.listSlowHolderRemedies(&d.region)
+}
+
+func (d *Diagnosis) describeStarting(found *blocker, name string) (string, []client.Remedy) {
+	service, sum := &d.plan.Services[found.subject], &d.byService[found.subject]
+	return formatText("%s is starting: %d ready of min_ready %d, %d in progress, start_estimate %v",
+		name, sum.Ready, service.MinReady, sum.Starting, service.StartEstimate), nil
+}
+
+func (d *Diagnosis) describeLimit(found *blocker, name string) (string, []client.Remedy) {
+	var sum *tally
+	var summary string
+	switch found.kind {
+	case machineLimit:
+		sum, summary = &d.byMachine[found.subject], formatText("max_starts %d of machine %s", d.plan.Machines[found.subject].MaxStarts, name)
+	case serviceLimit:
+		sum, summary = &d.byService[found.subject], formatText("max_starts %d of %s", d.plan.Services[found.subject].MaxStarts, name)
+	default:
+		sum, summary = &d.byDependency[found.subject], formatText("max_dependent_starts %d of %s", d.plan.Services[found.subject].MaxDependentStarts, name)
+	}
+	summary += " is held by " + terminal.FormatQuantity(sum.Starting, "start")
+	if !found.isOverdue {
+		return summary, nil
+	}
+	return summary + d.nameSlowHolder(sum), append(d.listSlowHolderRemedies(sum), newApplyRemedy("raising the limit", "raise a start limit of "+name))
+}
+
+func (d *Diagnosis) nameSlowHolder(sum *tally) string {
+	if sum.Slow == 0 {
+		return ""
+	}
+	return formatText("; %s has been starting for %s", d.plan.FormatInstance(sum.slowInstance), formatSeconds(d.getAge(sum.slowInstance)))
+}
+
+func (d *Diagnosis) describeReservation(found *blocker, name string) (string, []client.Remedy) {
+	domain := region.DomainID(found.subject)
+	summary := formatText("the scheduler reserves the rest of the budget of %s for starts that would not fit later", name)
+	if count := d.byDomain[domain].OnSilentMachines; count > 0 {
+		summary += ", such as those of " + terminal.FormatQuantity(count, "instance") + " on silent machines"
+	}
+	return summary, []client.Remedy{d.newBudgetRemedy(domain, found.instance)}
+}
+
+func (d *Diagnosis) describeBudget(found *blocker, name string) (string, []client.Remedy) {
+	domain := region.DomainID(found.subject)
+	sum := &d.byDomain[domain]
+	summary := formatText("the budget of %s is in use: %v of %v W, with %v W in starts and warmups",
+		name, d.state.GetDraw(domain).Watts(), d.state.GetBudget(domain).Watts(), sum.startingWatts.Watts())
+	if !found.isOverdue {
+		return summary, nil
+	}
+	return summary + d.nameSlowHolder(sum), append(d.listSlowHolderRemedies(sum), d.newBudgetRemedy(domain, found.instance))
+}
+
+func (d *Diagnosis) describeShortage(found *blocker, name string) (string, []client.Remedy) {
+	domain := region.DomainID(found.subject)
+	return formatText("the budget of %s is too low: it is %v W, and all its instances need %v W",
+			name, d.state.GetBudget(domain).Watts(), d.getSufficientBudget(domain).Watts()),
+		[]client.Remedy{d.newBudgetRemedy(domain, found.instance)}
+}
+
+func (d *Diagnosis) describeStrandedPower(found *blocker, name string) (string, []client.Remedy) {
+	domain := region.DomainID(found.subject)
+	sum := &d.byDomain[domain]
+	return formatText("silent machines hold %v W of the %v W budget of %s, and %s needs %v W; %s holds %v W",
+			sum.strandedWatts.Watts(), d.state.GetBudget(domain).Watts(), name, d.plan.FormatInstance(found.instance),
+			d.plan.GetService(found.instance).StartWatts.Watts(), d.plan.Machines[sum.strandedMachine].Name, sum.maxStrandedWatts.Watts()),
+		[]client.Remedy{d.newFenceRemedy(d.findOutage(sum.strandedMachine)), d.newBudgetRemedy(domain, found.instance)}
+}
+
+func (d *Diagnosis) describeSoftDependency(found *blocker, name string) (summary string, remedies []client.Remedy) {
+	service := &d.plan.Services[found.subject]
+	for _, id := range service.Dependencies {
+		edge := d.plan.Edges[id]
+		if !edge.Soft || !d.isEdgeInForce(id) || !d.isDelayedAbnormally(edge) || len(remedies) == maxRemedies {
+			continue
+		}
+		dependency := d.plan.Services[edge.To].Name
+		if remedies == nil {
+			summary = formatText("%s waits up to soft_timeout %v for %s, which is held up", name, service.SoftTimeout, dependency)
+		}
+		remedies = append(remedies, newWaiveRemedy(name, dependency))
+	}
+	return summary, remedies
+}
+
+func (d *Diagnosis) isDelayedAbnormally(edge plan.Edge) bool {
+	if !edge.MachineScope {
+		return d.blockers[d.services[edge.To].blocker].isAbnormal()
+	}
+	return slices.ContainsFunc(d.plan.Services[edge.To].Instances, func(id region.InstanceID) bool { return d.blockers[d.instanceBlockers[id]].isAbnormal() })
+}
+
+func (d *Diagnosis) describeOutage(found *blocker, name string) (string, []client.Remedy) {
+	silence := formatSeconds(d.getSilence(d.plan.Instances[found.instance].Machine))
+	summary := formatText("machine %s has been silent for %s", name, silence)
+	if found.kind == darkDomain {
+		summary = formatText("all %d machines of domain %s have been silent for %s", d.byDomain[found.subject].machines.Total, name, silence)
+	}
+	if !found.isOverdue {
+		return summary + ", and may still be booting", nil
+	}
+	if found.kind == darkMachine && d.isFenced(found) {
+		summary += ", and is fenced"
+	}
+	needed := d.listNeededInstances(found.obstacle)
+	if len(needed) > 0 {
+		service := d.plan.GetService(needed[0])
+		summary += formatText("; that keeps %s below min_ready %d", service.Name, service.MinReady)
+	}
+	return summary, d.listOutageRemedies(found, needed)
+}
+
+func (d *Diagnosis) describeSlowStart(found *blocker, _ string) (string, []client.Remedy) {
+	service := d.plan.GetService(found.instance)
+	summary := formatText("%s is slow: starting for %s, with start_estimate %v",
+		d.locateInstance(found.instance), formatSeconds(d.getAge(found.instance)), service.StartEstimate)
+	if service.StartTogether != manifest.TogetherNone {
+		isMissing := func(id region.InstanceID) bool {
+			return !d.state.ReadySet().IsConfirmed(d.plan.Instances[id].Machine) || d.state.GetInstance(id).Phase == region.PhaseIdle
+		}
+		if index := slices.IndexFunc(service.Instances, isMissing); index >= 0 {
+			summary += "; it may need " + d.plan.FormatInstance(service.Instances[index]) + ", which is not running"
+		}
+	}
+	return summary, d.listRestartRemedies(found.instance, "if it hangs; a slow start may be replaying a log")
+}
+
+func (d *Diagnosis) describeFailingProbe(found *blocker, _ string) (string, []client.Remedy) {
+	return formatText("%s runs, but its probes fail (for %s)", d.locateInstance(found.instance), formatSeconds(d.getAge(found.instance))),
+		d.listRestartRemedies(found.instance, "to restart it")
+}
+
+func (d *Diagnosis) describeCrashLoop(found *blocker, name string) (string, []client.Remedy) {
+	outlook := "and is retried with a backoff"
+	if d.state.CheckRecord(found.instance) == ledger.ReasonMaxAttempts {
+		outlook = "which is its max_attempts"
+	}
+	failures := terminal.FormatQuantity(int(d.state.GetInstance(found.instance).Failures), "attempt")
+	return formatText("%s has failed %s in a row, %s", d.locateInstance(found.instance), failures, outlook), []client.Remedy{
+		newRemedy("after fixing the cause of the failures", "the cause is fixed", "retry", "service/"+name), d.newLogsRemedy(found.instance),
+	}
+}
+
+func (d *Diagnosis) describeHeldPort(found *blocker, name string) (string, []client.Remedy) {
+	return "a removed instance of " + name + " still runs on the port of " + d.locateInstance(found.instance),
+		[]client.Remedy{newRemedy("to stop all removed instances", "free the port", "apply", "MANIFEST", "--stop-removed")}
+}
+
+func (*Diagnosis) describeNoInstances(_ *blocker, name string) (string, []client.Remedy) {
+	return name + " has no declared instance", []client.Remedy{newApplyRemedy("placing an instance of "+name, "place "+name)}
+}
+
+func (d *Diagnosis) describeRefusal(found *blocker, name string) (string, []client.Remedy) {
+	remedy := newApplyRemedy("making an edge of the cycle soft", "resolve the cycle of "+name)
+	remedy.Condition += "; lumen check lists those that suffice"
+	return "a cycle of hard dependencies is refused: " + d.cycles.formatCycle(d.cycles.findRefusedCycle(region.ServiceID(found.subject))), []client.Remedy{remedy}
+}
+
+func (d *Diagnosis) locateInstance(id region.InstanceID) string {
+	return d.plan.FormatInstance(id) + " on " + d.plan.Machines[d.plan.Instances[id].Machine].Name
+}

@@ -1,0 +1,118 @@
+package inspect
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/manifest/input/inputtest"
+	"lumen.example/lumen.git/internal/rehearsal"
+	"lumen.example/lumen.git/internal/rehearsal/scenario"
+	"lumen.example/lumen.git/internal/rehearsal/simulation"
+	"lumen.example/lumen.git/internal/server/coordinator"
+	"lumen.example/lumen.git/internal/testsupport/regiontest"
+)
+
+// observedLeader follows the leader of a simulation as a ledger node follows its own ledger.
+type observedLeader struct {
+	*coordinator.Coordinator
+	timeline *Timeline
+	elapsed  time.Duration
+}
+
+func (l *observedLeader) fillCapture(capture *Capture) *Capture {
+	capture.Fill(clock.Instant(l.elapsed), l.elapsed, l.State(), l.Scheduler(), l.timeline)
+	return capture
+}
+
+func (l *observedLeader) diagnoseLedger() *Diagnosis { return Diagnose(l.fillCapture(NewCapture(0))) }
+
+// runObserved calls visit once per simulated second, until it returns false or the run ends.
+func runObserved(ctx context.Context, config simulation.Config, visit func(*observedLeader) bool) (simulation.Result, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var leader observedLeader
+	config.ObserveEntry = func(now clock.Instant, current *coordinator.Coordinator, changes *ledger.Changes) {
+		if leader.Coordinator = current; leader.timeline == nil {
+			leader.timeline = NewTimeline(0, current.State(), 1)
+		}
+		leader.timeline.Observe(now, current.State(), changes)
+	}
+	config.ReportProgress = func(elapsed time.Duration, _ rehearsal.Progress) {
+		if leader.elapsed = elapsed; leader.timeline != nil && !visit(&leader) {
+			cancel()
+		}
+	}
+	result, err := simulation.Run(ctx, config)
+	if errors.Is(err, context.Canceled) {
+		err = nil
+	}
+	return result, err
+}
+
+// situation is a small region and what happens to it. The CSV rows have no header.
+type situation struct {
+	orchestrator, services, boot, durations string
+	// controls are applied after controlTime.
+	controls    []ledger.Control
+	controlTime time.Duration
+}
+
+const fourMachines = `
+domains: [{name: site, budget_watts: 1000}, {name: pd-1, parent: site, budget_watts: 1000}, {name: pd-2, parent: site, budget_watts: 100}]
+machines:
+  - {name: m1, address: 127.1.0.1, domain: pd-1}
+  - {name: m2, address: 127.1.0.2, domain: pd-1, max_starts: 1}
+  - {name: m3, address: 127.1.0.3, domain: pd-2}
+  - {name: m4, address: 127.1.0.4, domain: pd-2}
+`
+
+func (s situation) diagnoseAt(t *testing.T, elapsed time.Duration) (diagnosis *Diagnosis) {
+	t.Helper()
+	directory := t.TempDir()
+	inputtest.WriteFile(t, directory, "boot.csv", "machine,boot_seconds\n"+s.boot)
+	inputtest.WriteFile(t, directory, "durations.csv", "service,index,seconds,failures\n"+s.durations)
+	declared, err := manifest.Load(inputtest.WriteFile(t, directory, "region.yaml", regiontest.Header+s.orchestrator+fourMachines+"services:"+s.services))
+	if err != nil {
+		t.Fatal(err)
+	}
+	// The fault only keeps the run going.
+	played, err := scenario.Load(inputtest.WriteFile(t, directory, "scenario.yaml",
+		"{version: 1, boot_file: boot.csv, durations_file: durations.csv, faults: [{at: 10h, action: kill_leader}]}"), declared)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, err = runObserved(t.Context(), simulation.NewConfig(declared, played), func(leader *observedLeader) bool {
+		if leader.elapsed == s.controlTime {
+			for _, control := range s.controls {
+				leader.QueueControl(control)
+			}
+		}
+		if leader.elapsed == elapsed {
+			diagnosis = leader.diagnoseLedger()
+		}
+		return diagnosis == nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return diagnosis
+}
+
+// expectInOrder requires text to have each of expected, one after the other.
+func expectInOrder(t *testing.T, text string, expected ...string) {
+	t.Helper()
+	rest := text
+	var isFound bool
+	for _, part := range expected {
+		if _, rest, isFound = strings.Cut(rest, part); !isFound {
+			t.Errorf("expected %q, in the order %q, in:\n%s", part, expected, text)
+			return
+		}
+	}
+}

@@ -1,0 +1,109 @@
+package inspect
+
+import (
+	"cmp"
+	"slices"
+
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/column"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/plan/target"
+)
+
+// maxHolders bounds Cause.Holders.
+const maxHolders = 12
+
+// holderState orders holders by how much an operator can gain from them.
+type holderState uint8
+
+const (
+	holderSilent holderState = iota
+	holderSlow
+	holderStarting
+	holderRunning
+	holderStateCount
+)
+
+var holderStateNames = [holderStateCount]string{"silent", "slow", "starting", "running"}
+
+// holding sums the grants of one silent machine, or of one service in one state.
+type holding struct {
+	state    holderState
+	instance region.InstanceID // one of them
+	count    int
+	watts    region.Milliwatts
+}
+
+// listHolders returns nil for an obstacle that is no budget or start limit.
+func (d *Diagnosis) listHolders(found obstacle) []client.Holder {
+	isStarting := func(id region.InstanceID) bool { return d.state.GetInstance(id).Phase == region.PhaseStarting }
+	switch found.kind {
+	case budget, shortage, strandedPower, reservation:
+		return d.sumHoldings(target.Target{Kind: target.Domain, ID: found.subject}, func(id region.InstanceID) bool {
+			return d.state.GetInstance(id).Phase.IsOpen() || !d.machines[d.plan.Instances[id].Machine].isOrdinary && d.state.GetInstanceDraw(id) > 0
+		})
+	case machineLimit:
+		return d.sumHoldings(target.Target{Kind: target.Machine, ID: found.subject}, isStarting)
+	case serviceLimit:
+		return d.sumHoldings(target.Target{Kind: target.Service, ID: found.subject}, isStarting)
+	case dependentLimit:
+		return d.sumHoldings(target.Target{}, func(id region.InstanceID) bool {
+			return isStarting(id) && slices.Contains(d.state.ListProtectedDependencies(d.plan.Instances[id].Service), region.ServiceID(found.subject))
+		})
+	default:
+		return nil
+	}
+}
+
+func (d *Diagnosis) sumHoldings(scope target.Target, holds func(region.InstanceID) bool) []client.Holder {
+	machineCount := len(d.plan.Machines)
+	holdings := make([]holding, machineCount+int(holderStateCount)*len(d.plan.Services))
+	for id := range d.scanInstances(scope) {
+		if !holds(id) {
+			continue
+		}
+		placement, state := &d.plan.Instances[id], d.getHolderState(id)
+		sum := &holdings[placement.Machine]
+		if state != holderSilent {
+			sum = &holdings[machineCount+int(holderStateCount)*int(placement.Service)+int(state)]
+		}
+		*sum = holding{state, id, sum.count + 1, sum.watts + d.state.GetInstanceDraw(id)}
+	}
+	holdings = slices.DeleteFunc(holdings, func(sum holding) bool { return sum.count == 0 })
+	slices.SortFunc(holdings, func(a, b holding) int {
+		return cmp.Or(cmp.Compare(a.state, b.state), cmp.Compare(b.watts, a.watts), cmp.Compare(a.instance, b.instance))
+	})
+	// Each state keeps a row, so that many silent machines do not hide the services.
+	var stateCounts [holderStateCount]int
+	holdings = slices.DeleteFunc(holdings, func(sum holding) bool {
+		stateCounts[sum.state]++
+		return len(holdings) > maxHolders && stateCounts[sum.state] > maxHolders/int(holderStateCount)
+	})
+	return column.Map(holdings, d.describeHolding)
+}
+
+func (d *Diagnosis) getHolderState(id region.InstanceID) holderState {
+	switch {
+	case !d.state.ReadySet().IsConfirmed(d.plan.Instances[id].Machine):
+		return holderSilent
+	case d.isSlow(id):
+		return holderSlow
+	case d.state.GetInstance(id).Phase.DrawsStartWatts():
+		return holderStarting
+	default:
+		return holderRunning
+	}
+}
+
+func (d *Diagnosis) describeHolding(sum holding) client.Holder {
+	holder := client.Holder{InstanceCount: sum.count, Watts: sum.watts.Watts(), State: holderStateNames[sum.state]}
+	switch placement := d.plan.Instances[sum.instance]; {
+	case sum.state == holderSilent:
+		holder.Subject = d.describeSubject(target.Machine, uint32(placement.Machine))
+	case sum.count == 1:
+		holder.Subject = d.describeSubject(target.Instance, uint32(sum.instance))
+	default:
+		holder.Subject = d.describeSubject(target.Service, uint32(placement.Service))
+	}
+	return holder
+}

@@ -1,0 +1,122 @@
+package inspect
+
+import (
+	"slices"
+
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/base/terminal"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/plan/target"
+)
+
+// listHolds describes the orders that are in force, and why machines wait at the gate.
+func (d *Diagnosis) listHolds() []client.Cause {
+	holds := []client.Cause{}
+	for kind, isInForce := range [...]bool{paused: d.state.IsPaused(), stopOrder: d.region.Held > 0, handedOver: d.state.IsStandby()} {
+		if isInForce {
+			holds = append(holds, d.describeBlocker(&blocker{obstacle: obstacle{kind: obstacleKind(kind)}}).Cause)
+		}
+	}
+	var reasons []string
+	machines := map[string][]region.MachineID{}
+	for id := range region.MachineID(len(d.plan.Machines)) {
+		if reason := d.describeGateWait(id); reason != "" {
+			if machines[reason] = append(machines[reason], id); len(machines[reason]) == 1 {
+				reasons = append(reasons, reason)
+			}
+		}
+	}
+	for _, reason := range reasons {
+		first := d.describeSubject(target.Machine, uint32(machines[reason][0]))
+		holds = append(holds, client.Cause{Kind: client.CauseGate, Subject: first, Summary: formatText(
+			"the gate of %s, such as %s, stays closed %s", terminal.FormatQuantity(len(machines[reason]), "machine"), first.Name, reason)})
+	}
+	return holds
+}
+
+// describeGateWait returns "" for a machine that is silent, or whose gate is open.
+func (d *Diagnosis) describeGateWait(id region.MachineID) string {
+	switch machine := d.state.GetMachine(id); {
+	case d.byMachine[id].machines.Confirmed == 0 || machine.Owner == ledger.OwnerScheduler:
+		return ""
+	case machine.Owner == ledger.OwnerLumen:
+		return "until lumen handover; only the normal scheduler waits for it"
+	case d.state.IsStandby():
+		return "after a reboot, until the other machines have been heard or a wider outage is found"
+	default:
+		return "until lumen handover, and nothing starts there until lumen gate runs"
+	}
+}
+
+// attributeOrder says who last gave an order, and why.
+func (d *Diagnosis) attributeOrder(action ledger.Action) string {
+	for _, event := range slices.Backward(d.state.Events()) {
+		if event.Action == action.String() {
+			return formatText(" (%s %s by %s: %q)", event.Action, event.Target, event.Actor, event.Reason)
+		}
+	}
+	return ""
+}
+
+func (d *Diagnosis) describePause(*blocker, string) (string, []client.Remedy) {
+	return "all grants are paused, also after a power cut" + d.attributeOrder(ledger.ActionPause),
+		[]client.Remedy{newRemedy("when the reason for the pause is gone", "the pause is over", "resume")}
+}
+
+func (d *Diagnosis) describeStopOrders(*blocker, string) (summary string, remedies []client.Remedy) {
+	summary = "stop orders hold " + terminal.FormatQuantity(d.region.Held, "instance") + formatPart(d.state.CountPendingStops(), "of them still running") +
+		d.attributeOrder(ledger.ActionStop)
+	stopped := d.listStoppedTargets()
+	for _, name := range stopped {
+		remedies = append(remedies, newRemedy("when the reason for the stop is gone", "the stop is over", "start", name))
+	}
+	if d.state.CountPendingStops() > 0 {
+		remedies = append(remedies, newRemedy("to stop the rest without waiting for their dependents", "a stop hangs", "stop", stopped[0], "--force"))
+	}
+	return summary, remedies
+}
+
+// listStoppedTargets returns the targets of the newest stop orders that no start has named since, or else the region.
+func (d *Diagnosis) listStoppedTargets() (stopped []string) {
+	isSettled := map[string]bool{}
+	for _, event := range slices.Backward(d.state.Events()) {
+		isStop := event.Action == ledger.ActionStop.String()
+		if isStop && !isSettled[event.Target] && !isSettled[target.Region.String()] && len(stopped) < maxRemedies {
+			stopped = append(stopped, event.Target)
+		}
+		isSettled[event.Target] = isSettled[event.Target] || isStop || event.Action == ledger.ActionStart.String()
+	}
+	if stopped == nil {
+		return []string{target.Region.String()}
+	}
+	return stopped
+}
+
+func (d *Diagnosis) describeHandover(found *blocker, _ string) (string, []client.Remedy) {
+	if d.state.IsStandby() {
+		return "in standby the region's normal scheduler owns the instances" + d.attributeOrder(ledger.ActionHandover),
+			[]client.Remedy{newRemedy("to begin a recovery by hand", "begin a recovery", "arm")}
+	}
+	return "Lumen starts nothing on a machine that has not rebooted since the handover: the normal scheduler owns " + d.locateInstance(found.instance), nil
+}
+
+func (d *Diagnosis) describeClosedGate(found *blocker, _ string) (string, []client.Remedy) {
+	machine := d.plan.Machines[d.plan.Instances[found.instance].Machine].Name
+	return formatText("rebooted machines such as %s get no grant until their lumen gate runs: the normal scheduler may be starting instances there", machine),
+		[]client.Remedy{{Command: "lumen gate AGENT_DIRECTORY", Condition: "on " + machine + ", after checking that its normal scheduler is not running"}}
+}
+
+// listFenceAlarms returns the false fences of this recovery whose machines have not rebooted since.
+func (d *Diagnosis) listFenceAlarms() []string {
+	alarms := []string{}
+	for _, event := range slices.Backward(d.state.Events()) {
+		if event.Action != ledger.FalseFenceAlarm || event.Index < d.state.RecoveryStart().Index || len(alarms) == maxListedRows {
+			continue
+		}
+		if machine, err := target.Parse(d.plan, event.Target, target.Machine); err == nil && d.state.GetMachine(region.MachineID(machine.ID)).BootIndex < event.Index {
+			alarms = append(alarms, formatText("%s was fenced, and returned without a reboot; %s", event.Target, event.Detail))
+		}
+	}
+	return alarms
+}

@@ -1,0 +1,153 @@
+package inspect
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/region"
+)
+
+const (
+	// maxRemedies bounds the commands of one kind for one cause.
+	maxRemedies = 5
+	// maxDestinationTries bounds the search for the machine that a suggested move goes to.
+	maxDestinationTries = 1000
+)
+
+// newRemedy needs no escaping, because names are DNS labels.
+func newRemedy(condition, reason string, arguments ...string) client.Remedy {
+	return client.Remedy{Command: fmt.Sprintf("lumen %s --reason '%s'", strings.Join(arguments, " "), reason), Condition: condition}
+}
+
+func newApplyRemedy(edit, reason string) client.Remedy {
+	return newRemedy("after "+edit+" in MANIFEST", reason, "apply", "MANIFEST")
+}
+
+func newWaiveRemedy(dependent, dependency string) client.Remedy {
+	return newRemedy("if "+dependent+" can start without "+dependency, dependency+" is not ready", "waive", dependent, dependency)
+}
+
+func (d *Diagnosis) newLogsRemedy(id region.InstanceID) client.Remedy {
+	return client.Remedy{Command: "lumen logs " + d.plan.FormatInstance(id), Condition: "to read its output"}
+}
+
+func (d *Diagnosis) listRestartRemedies(id region.InstanceID, condition string) []client.Remedy {
+	name := d.plan.FormatInstance(id)
+	return []client.Remedy{newRemedy(condition, name+" is not ready", "retry", name, "--force"), d.newLogsRemedy(id)}
+}
+
+func (d *Diagnosis) listSlowHolderRemedies(sum *tally) []client.Remedy {
+	if sum.Slow == 0 {
+		return nil
+	}
+	name := d.plan.FormatInstance(sum.slowInstance)
+	return []client.Remedy{
+		newRemedy("if it hangs; lumen start lets it try again later", name+" delays other starts", "stop", name), d.newLogsRemedy(sum.slowInstance),
+	}
+}
+
+// newBudgetRemedy suggests a budget that holds every instance of the domain, and the delayed one
+// beside the present draw.
+func (d *Diagnosis) newBudgetRemedy(domain region.DomainID, delayed region.InstanceID) client.Remedy {
+	groupSize := max(1, d.state.CountMissingMembers(d.plan.Instances[delayed].Service))
+	needed := max(d.getSufficientBudget(domain), d.state.GetDraw(domain)+region.Milliwatts(groupSize)*d.plan.GetService(delayed).StartWatts)
+	name, watts := d.plan.Domains[domain].Name, strconv.FormatFloat(math.Ceil(needed.Watts()), 'f', 0, 64)
+	return newRemedy("only if the supply of "+name+" really carries that", "the supply allows it", "budget", "set", name, watts)
+}
+
+func (d *Diagnosis) newFenceRemedy(outage obstacle) client.Remedy {
+	subject := d.describeSubject(getOutageTarget(outage).Kind, outage.subject)
+	return newRemedy("only after checking that "+subject.Name+" is powered off", subject.Name+" is powered off", "fence", subject.Target)
+}
+
+// listNeededInstances returns the instances of an outage without which their services stay below
+// min_ready, and at most maxRemedies+1.
+func (d *Diagnosis) listNeededInstances(outage obstacle) (needed []region.InstanceID) {
+	neededCounts := map[region.ServiceID]int{}
+	for id := range getOutageTarget(outage).ListInstances(d.plan) {
+		service := d.plan.Instances[id].Service
+		if sum := &d.byService[service]; d.plan.Instances[id].IsRemoved || sum.Total-sum.OnSilentMachines+neededCounts[service] >= d.plan.Services[service].MinReady {
+			continue
+		}
+		neededCounts[service]++
+		if needed = append(needed, id); len(needed) > maxRemedies {
+			break
+		}
+	}
+	return needed
+}
+
+// listOutageRemedies moves the needed instances. An open grant must be fenced first, or the instance
+// could run twice. If none is needed, a fence alone ends the stall.
+func (d *Diagnosis) listOutageRemedies(found *blocker, needed []region.InstanceID) (remedies []client.Remedy) {
+	name := getOutageTarget(found.obstacle).GetName(d.plan)
+	replan := newApplyRemedy("placing its instances elsewhere and removing its machines", name+" is dark")
+	replan.Condition = "if " + name + " cannot be powered on, " + replan.Condition
+	needsFence := len(needed) == 0 && !d.isFenced(found)
+	var chosen []region.MachineID
+	for _, id := range needed {
+		destination, exists := d.findDestination(id, chosen)
+		if !exists || len(chosen) == maxRemedies {
+			return []client.Remedy{replan}
+		}
+		chosen, needsFence = append(chosen, destination), needsFence || d.state.GetInstance(id).Phase.IsOpen()
+		remedies = append(remedies, newRemedy("if "+name+" cannot be powered on; the instance's local data stays behind", name+" is dark",
+			"move", d.plan.FormatInstance(id), d.plan.Machines[destination].Name))
+	}
+	if len(needed) == 0 {
+		remedies = append(remedies, replan)
+	}
+	if needsFence {
+		remedies = slices.Insert(remedies, 0, d.newFenceRemedy(found.obstacle))
+	}
+	return remedies
+}
+
+// sortDestinations returns the machines that take grants, those with the fewest instances first.
+func (d *Diagnosis) sortDestinations() (machines []region.MachineID) {
+	for id := range region.MachineID(len(d.plan.Machines)) {
+		if d.state.IsMachineGrantable(id) {
+			machines = append(machines, id)
+		}
+	}
+	slices.SortStableFunc(machines, func(a, b region.MachineID) int { return cmp.Compare(d.byMachine[a].Total, d.byMachine[b].Total) })
+	return machines
+}
+
+// findDestination prefers a machine that no earlier move has chosen and that has no instance of the service.
+func (d *Diagnosis) findDestination(id region.InstanceID, chosen []region.MachineID) (destination region.MachineID, exists bool) {
+	candidates := d.getDestinations()
+	for _, machine := range candidates[:min(len(candidates), maxDestinationTries)] {
+		if !d.canHost(machine, id) {
+			continue
+		}
+		if !slices.Contains(chosen, machine) && len(d.plan.ListLocalInstances(machine, d.plan.Instances[id].Service)) == 0 {
+			return machine, true
+		}
+		destination, exists = machine, true
+	}
+	return destination, exists
+}
+
+// canHost checks the port, the dependencies with machine scope, and the power once the starts in progress have finished.
+func (d *Diagnosis) canHost(machine region.MachineID, id region.InstanceID) bool {
+	placement, service := d.plan.Instances[id], d.plan.GetService(id)
+	for _, edgeID := range service.Dependencies {
+		if edge := d.plan.Edges[edgeID]; edge.MachineScope && len(d.plan.ListLocalInstances(machine, edge.To)) == 0 {
+			return false
+		}
+	}
+	for _, domain := range d.plan.GetDomainPath(machine) {
+		if sum := &d.byDomain[domain]; d.state.GetDraw(domain)-sum.startingWatts-sum.strandedWatts+service.StartWatts > d.state.GetBudget(domain) {
+			return false
+		}
+	}
+	return placement.Port == 0 || !slices.ContainsFunc(d.plan.Machines[machine].Instances, func(other region.InstanceID) bool {
+		return d.plan.Instances[other].Port == placement.Port
+	})
+}

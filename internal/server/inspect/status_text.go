@@ -1,0 +1,130 @@
+package inspect
+
+import (
+	"cmp"
+	"io"
+	"slices"
+	"strings"
+
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/terminal"
+)
+
+// These keep the status of any region on one screen.
+const maxBlockerRows, maxDomainRows, maxAlarmRows, maxRemedyRows = 5, 5, 3, 2
+
+// WriteStatus prints a status for a terminal.
+func WriteStatus(output io.Writer, status *client.Status) error {
+	text := newTextWriter(output)
+	switch {
+	case status.Progress != nil:
+		writeProgress(text, status.Region, status.Progress)
+	case status.Leader != "":
+		text.writeLine("Region %s: UNKNOWN. %s leads, and has no current data yet.", status.Region, status.Leader)
+	case status.CheckCertificate() != nil:
+		text.writeLine("Region %s: UNKNOWN. %v.", status.Region, status.CheckCertificate())
+	default:
+		text.writeLine("Region %s: NO LEADER answers. Without one nothing starts, and lookups wait.", status.Region)
+		text.writeLine("Power on the hosts named below, and check lumen server there. If most are lost permanently, see lumen recover --help.")
+	}
+	if old := status.LastKnown; old != nil {
+		text.writeLine("\n%s", describeOldSource(old.Source))
+		text.writeLine("  services then:\t%s", formatServiceCounts(old.Progress.Services))
+		text.writeLine("  instances then:\t%s", formatInstanceCounts(old.Progress.Instances))
+		text.writeLine("  machines then:\t%s", formatMachineCounts(old.Progress.Machines))
+	}
+	text.writeLine("\nLEDGER NODE\tROLE\tTERM\tCOMMITTED")
+	for _, node := range status.Nodes {
+		text.writeLine("%s\t%s\t%d\t%d  %s", node.Name, node.Role, node.Term, node.CommitIndex, node.Problem)
+	}
+	return text.Flush()
+}
+
+func writeProgress(text textWriter, regionName string, progress *client.Progress) {
+	text.writeLine("Region %s: %s", regionName, formatHeadline(progress))
+	for _, alarm := range progress.Alarms[:min(len(progress.Alarms), maxAlarmRows)] {
+		text.writeLine("ALARM:\t%s", alarm)
+	}
+	if predicted := progress.Forecast; predicted != nil && progress.State == client.StateRecovering {
+		text.writeLine("Forecast:\t%s", formatForecast(predicted, progress.StallCount))
+	}
+	text.writeLine("Services:\t%s", formatServiceCounts(progress.Services))
+	text.writeLine("Instances:\t%s", formatInstanceCounts(progress.Instances))
+	text.writeLine("Machines:\t%s", formatMachineCounts(progress.Machines))
+	for _, hold := range progress.Holds {
+		if slices.ContainsFunc(progress.Blockers[:min(len(progress.Blockers), maxBlockerRows)], func(row client.Blocker) bool { return row.Summary == hold.Summary }) {
+			continue
+		}
+		text.writeLine("Hold:\t%s", hold.Summary)
+		text.writeRemedies("\t", hold.Remedies[:min(len(hold.Remedies), 1)])
+	}
+	writeBlockers(text, progress)
+
+	text.writeLine("\nPRIORITY\tSERVICES\tINSTANCES")
+	for _, row := range progress.Priorities {
+		text.writeLine("%d\t%d of %d\t%d of %d", row.Priority, row.Services.Ready, row.Services.Total, row.Instances.Ready, row.Instances.Total)
+	}
+	writeDomains(text, progress.Domains)
+}
+
+func formatHeadline(progress *client.Progress) string {
+	headline := strings.ToUpper(string(progress.State))
+	if progress.State == client.StateStopped && progress.Instances.Held < progress.Instances.Total {
+		headline += " in part"
+	}
+	if progress.StallCount > 0 {
+		headline += ", with " + terminal.FormatQuantity(progress.StallCount, "stall")
+	}
+	switch {
+	case progress.State != client.StateRecovering && progress.State != client.StateStalled:
+		return headline
+	case progress.ReadyPerSecond > 0 && progress.State == client.StateRecovering:
+		return formatText("%s. %s elapsed; %.0f instances became ready per minute.", headline, formatSeconds(progress.ElapsedSeconds), 60*progress.ReadyPerSecond)
+	default:
+		return formatText("%s. %s elapsed; nothing became ready for %s.", headline, formatSeconds(progress.ElapsedSeconds), formatSeconds(progress.IdleSeconds))
+	}
+}
+
+func formatForecast(predicted *client.Forecast, stallCount int) string {
+	line := "serving in about " + formatSeconds(predicted.ServingSeconds)
+	if predicted.Priority0Seconds > 0 {
+		line += ", priority 0 in " + formatSeconds(predicted.Priority0Seconds)
+	}
+	if stallCount > 0 {
+		line += ", apart from the stalls"
+	}
+	return line + "; paced by " + predicted.Bottleneck
+}
+
+func formatServiceCounts(counts client.ServiceCounts) string {
+	return formatText("%d of %d ready", counts.Ready, counts.Total) + formatPart(counts.Refused, "refused") + formatPart(counts.Blocked, "blocked")
+}
+
+func writeBlockers(text textWriter, progress *client.Progress) {
+	if len(progress.Blockers) == 0 {
+		return
+	}
+	text.writeLine("\nWAITING\tSERVICES\tBLOCKER")
+	for index, row := range progress.Blockers[:min(len(progress.Blockers), maxBlockerRows)] {
+		text.writeLine("%d\t%d\t%s%s", row.WaitingInstances, row.WaitingServices, formatStallMark(row.IsStall), row.Summary)
+		if index == 0 || len(row.Remedies) <= maxRemedyRows {
+			text.writeRemedies("\t\t", row.Remedies)
+			continue
+		}
+		text.writeRemedies("\t\t", row.Remedies[:maxRemedyRows])
+		text.writeLine("\t\tand %d more: see lumen explain %s", len(row.Remedies)-maxRemedyRows, row.Subject.Target)
+	}
+	text.writeOmittedCount(progress.BlockerCount - maxBlockerRows)
+}
+
+func writeDomains(text textWriter, domains []client.DomainPower) {
+	fullestFirst := slices.SortedStableFunc(slices.Values(domains), func(a, b client.DomainPower) int {
+		return cmp.Compare(b.DrawWatts/b.BudgetWatts, a.DrawWatts/a.BudgetWatts)
+	})
+	text.writeLine("\nDOMAIN\tPARENT\tDRAW\tBUDGET\tSTARTING\tSTRANDED")
+	for _, domain := range fullestFirst[:min(len(domains), maxDomainRows)] {
+		text.writeLine("%s\t%s\t%.1f W\t%.1f W\t%.1f W\t%.1f W",
+			domain.Name, cmp.Or(domain.Parent, "-"), domain.DrawWatts, domain.BudgetWatts, domain.StartingWatts, domain.StrandedWatts)
+	}
+	text.writeOmittedCount(len(domains) - maxDomainRows)
+}

@@ -1,0 +1,147 @@
+package inspect
+
+import (
+	"iter"
+	"slices"
+	"strings"
+
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/column"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/plan/target"
+)
+
+// maxMatches bounds SearchResult.Matches.
+const maxMatches = 50
+
+// Search returns the services, domains and machines whose names contain query, and the instance that it names.
+func (d *Diagnosis) Search(query string) *client.SearchResult {
+	query = strings.ToLower(strings.TrimSpace(query))
+	var exact, prefixed, others []target.Target
+	if instance, err := target.Parse(d.plan, query, target.Instance); err == nil {
+		exact = append(exact, instance)
+	}
+	for _, kind := range []target.Kind{target.Service, target.Domain, target.Machine} {
+		for subject := (target.Target{Kind: kind}); subject.IsWithin(d.plan); subject.ID++ {
+			switch name := strings.ToLower(subject.GetName(d.plan)); {
+			case d.isRemoved(subject):
+			case name == query:
+				exact = append(exact, subject)
+			case strings.HasPrefix(name, query):
+				prefixed = append(prefixed, subject)
+			case strings.Contains(name, query):
+				others = append(others, subject)
+			}
+		}
+	}
+	matches := slices.Concat(exact, prefixed, others)
+	return &client.SearchResult{MatchCount: len(matches), Matches: column.Map(matches[:min(len(matches), maxMatches)], func(subject target.Target) client.Match {
+		return client.Match{Subject: d.describeSubject(subject.Kind, subject.ID), Summary: d.summarizeSubject(subject)}
+	})}
+}
+
+func (d *Diagnosis) isRemoved(subject target.Target) bool {
+	return subject.Kind == target.Service && d.plan.Services[subject.ID].Admission == plan.Removed ||
+		subject.Kind == target.Domain && d.plan.Domains[subject.ID].IsRemoved ||
+		subject.Kind == target.Machine && d.plan.Machines[subject.ID].IsRemoved ||
+		subject.Kind == target.Instance && d.plan.Instances[subject.ID].IsRemoved
+}
+
+func (d *Diagnosis) summarizeRemoved(subject target.Target) string {
+	openCount := 0
+	for id := range d.scanInstances(subject) {
+		if d.state.GetInstance(id).Phase.IsOpen() {
+			openCount++
+		}
+	}
+	return formatText("removed from the plan; open grants: %d", openCount)
+}
+
+// scanInstances is Target.ListInstances with removed instances. For a domain or the region it goes by ID,
+// which reads the tables sequentially.
+func (d *Diagnosis) scanInstances(subject target.Target) iter.Seq[region.InstanceID] {
+	switch subject.Kind {
+	case target.Instance:
+		return subject.ListInstances(d.plan)
+	case target.Service:
+		return slices.Values(d.plan.ListServiceInstances(region.ServiceID(subject.ID)))
+	case target.Machine:
+		return slices.Values(d.plan.ListHostedInstances(region.MachineID(subject.ID)))
+	}
+	isMember := make([]bool, len(d.plan.Machines))
+	for machine := range subject.ListMachines(d.plan) {
+		isMember[machine] = true
+	}
+	return func(yield func(region.InstanceID) bool) {
+		for id, placement := range d.plan.Instances {
+			if isMember[placement.Machine] && !yield(region.InstanceID(id)) {
+				return
+			}
+		}
+	}
+}
+
+func (d *Diagnosis) getTally(subject target.Target) *tally {
+	switch subject.Kind {
+	case target.Domain:
+		return &d.byDomain[subject.ID]
+	case target.Machine:
+		return &d.byMachine[subject.ID]
+	case target.Service:
+		return &d.byService[subject.ID]
+	case target.Instance:
+		sum := &tally{}
+		d.countInstance(region.InstanceID(subject.ID), sum)
+		return sum
+	default:
+		return &d.region
+	}
+}
+
+// summarizeSubject describes the state of a subject, without its name.
+func (d *Diagnosis) summarizeSubject(subject target.Target) string {
+	sum := d.getTally(subject)
+	instances := "instances: " + formatInstanceCounts(sum.InstanceCounts)
+	if d.isRemoved(subject) {
+		return d.summarizeRemoved(subject)
+	}
+	switch subject.Kind {
+	case target.Instance:
+		return d.summarizeInstance(region.InstanceID(subject.ID))
+	case target.Service:
+		if minReady := d.plan.Services[subject.ID].MinReady; sum.Ready < minReady {
+			return formatText("below min_ready %d; %s", minReady, instances)
+		}
+		return "ready; " + instances
+	case target.Machine:
+		state := "confirmed"
+		if sum.machines.Confirmed == 0 {
+			state = "silent for " + formatSeconds(d.getSilence(region.MachineID(subject.ID)))
+		}
+		if d.state.GetMachine(region.MachineID(subject.ID)).IsFenced {
+			state += ", fenced"
+		}
+		return formatText("%s, in domain %s; %s", state, d.plan.Domains[d.plan.Machines[subject.ID].Domain].Name, instances)
+	case target.Domain:
+		id := region.DomainID(subject.ID)
+		return formatText("%v of %v W; machines: %s; %s", d.state.GetDraw(id).Watts(), d.state.GetBudget(id).Watts(), formatMachineCounts(sum.machines), instances)
+	default:
+		return "machines: " + formatMachineCounts(sum.machines) + "; " + instances
+	}
+}
+
+func (d *Diagnosis) summarizeInstance(id region.InstanceID) string {
+	machine, phase := d.plan.Instances[id].Machine, d.state.GetInstance(id).Phase
+	name := d.plan.Machines[machine].Name
+	switch {
+	case !d.state.ReadySet().IsConfirmed(machine):
+		return "not ready, on the silent machine " + name
+	case phase.IsReady():
+		return formatText("ready (%s) on %s", phase, name)
+	case phase == region.PhaseIdle:
+		return "waiting for a grant on " + name
+	default:
+		return formatText("%s on %s", phase, name)
+	}
+}

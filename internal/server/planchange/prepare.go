@@ -1,0 +1,172 @@
+// Package planchange turns an operator's request into the next plan, and describes the difference.
+// It does no I/O.
+package planchange
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/cluster/datadir"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/plan/target"
+)
+
+// The values of ledger.Event.Action for an activation.
+const (
+	ActionApply    = "apply"
+	ActionMove     = "move"
+	ActionRollback = "rollback"
+)
+
+// Refusal is the error for a valid request that the ledger's state does not allow.
+type Refusal struct{ error }
+
+func (r Refusal) Unwrap() error { return r.error }
+
+// Refuse returns a Refusal.
+func Refuse(format string, arguments ...any) error { return Refusal{fmt.Errorf(format, arguments...)} }
+
+// Base is what a change starts from.
+type Base struct {
+	State           *ledger.State
+	Initial, Active *datadir.PlanFiles
+	Cluster         *datadir.Cluster
+	// AdaptManifest, if set, may alter or reject the compiled manifest of a request.
+	AdaptManifest func(active, declared *plan.Plan) error
+}
+
+// Change is a prepared change. Without Next there is nothing to do.
+type Change struct {
+	Result   client.PlanChangeResult
+	Next     *plan.Plan
+	Launches datadir.Launches
+	// Activation lacks only the attribution of its event.
+	Activation ledger.PlanActivation
+}
+
+// Prepare builds and checks the plan that request asks for. nonce must be random.
+func Prepare(base Base, request *client.PlanChange, nonce uint64) (*Change, error) {
+	active := base.Active.Plan
+	baseVersion := uint32(active.Revision.Version())
+	if request.BaseVersion != 0 && request.BaseVersion != baseVersion {
+		return nil, Refuse("the active plan is version %d, expected version %d; see lumen plans, and review the diff again", baseVersion, request.BaseVersion)
+	}
+	b := &builder{Base: base, successor: plan.NewSuccessor(active, nonce), event: ledger.Event{Target: target.Region.String()}}
+	next, err := b.buildPlan(request)
+	if err != nil {
+		return nil, err
+	}
+	diff := b.comparePlans(next)
+	stoppedCount := 0
+	if request.StopRemoved {
+		stoppedCount = len(listRunningRemoved(base.State, next))
+	}
+	summary, hasEffect := summarizeDiff(diff, stoppedCount)
+	change := &Change{Result: client.PlanChangeResult{
+		DryRun: request.DryRun, BaseVersion: baseVersion, Version: baseVersion, Summary: summary, Diff: diff,
+		Warnings: b.listWarnings(next, request), NeedDirectories: listNewAddresses(active, next),
+	}}
+	if hasEffect {
+		if b.event.Detail == "" {
+			b.event.Detail = summary
+		}
+		change.Result.Version++
+		b.event.Detail = fmt.Sprintf("plan version %d: %s", change.Result.Version, b.event.Detail)
+		change.Next, change.Launches = next, b.launches
+		change.Activation = ledger.PlanActivation{Revision: next.Revision, Event: b.event, StopsRemoved: request.StopRemoved}
+	}
+	return change, nil
+}
+
+// EncodeBundle returns the bytes that the ledger stages.
+func (c *Change) EncodeBundle() ([]byte, error) {
+	bundle, err := datadir.NewPlanFiles(c.Next, c.Launches).BuildBundle()
+	encoded := bundle.Encode()
+	if len(encoded) > plan.MaxBundleBytes {
+		return nil, fmt.Errorf("the compressed plan and launch fields take %d bytes; the limit is %d", len(encoded), plan.MaxBundleBytes)
+	}
+	return encoded, err
+}
+
+type builder struct {
+	Base
+	successor *plan.Successor
+	launches  datadir.Launches
+	event     ledger.Event
+}
+
+func (b *builder) buildPlan(request *client.PlanChange) (next *plan.Plan, err error) {
+	switch hasManifest, hasMove, hasVersion := request.Manifest != nil, request.Move != nil, request.RollbackVersion != 0; {
+	case hasManifest && !hasMove && !hasVersion:
+		err = b.declareManifest(request)
+	case hasMove && !hasManifest && !hasVersion:
+		err = b.moveInstance(request.Move)
+	case hasVersion && !hasManifest && !hasMove:
+		err = b.restoreVersion(plan.Version(request.RollbackVersion))
+	default:
+		err = errors.New("the request needs exactly one of manifest, move and rollback_version")
+	}
+	if err != nil {
+		return nil, err
+	}
+	for service, launch := range b.launches {
+		if former, wasDeclared := b.Active.Launches[service]; !wasDeclared || !reflect.DeepEqual(former, launch) {
+			b.successor.NoteLaunchChange(service)
+		}
+	}
+	b.successor.RevokeMachines(b.State.IsMachineIdle)
+	if next, err = b.successor.Build(); err != nil {
+		return nil, err
+	}
+	if refused := listServices(next, plan.Refused); len(refused) > 0 && !request.AllowRefused && request.Move == nil {
+		return nil, Refuse("hard cycles refuse %s; resolve them, or pass --allow-refused", formatNames(refused))
+	}
+	if err := b.State.CheckSuccessor(next); err != nil {
+		return nil, Refusal{err}
+	}
+	return next, nil
+}
+
+func (b *builder) declareManifest(request *client.PlanChange) error {
+	declared, err := datadir.DecodePlanFiles(request.Manifest.Plan, request.Manifest.Launches)
+	switch {
+	case err != nil:
+		return err
+	case declared.Plan.Revision != plan.Revision{}:
+		return fmt.Errorf("the request holds plan version %d, expected a compiled manifest", declared.Plan.Revision.Version())
+	case !strings.EqualFold(declared.Plan.Region, b.Active.Plan.Region):
+		return fmt.Errorf("the manifest is of region %q, but this cluster is of region %q", declared.Plan.Region, b.Active.Plan.Region)
+	case b.AdaptManifest != nil:
+		if err := b.AdaptManifest(b.Active.Plan, declared.Plan); err != nil {
+			return err
+		}
+	}
+	b.event.Action, b.launches = ActionApply, datadir.Launches{}
+	for declaredID, id := range b.successor.Declare(declared.Plan, !request.RevertMoves) {
+		b.launches[id] = declared.Launches[region.ServiceID(declaredID)]
+	}
+	return nil
+}
+
+func (b *builder) restoreVersion(version plan.Version) error {
+	earlier, versions := b.Initial, b.State.ListPlanVersions()
+	if version != earlier.Plan.Revision.Version() {
+		i := slices.IndexFunc(versions, func(stored ledger.PlanVersion) bool { return stored.Revision.Version() == version })
+		if i < 0 || versions[i].Bundle == nil {
+			return fmt.Errorf("plan version %d is not retained; lumen plans lists those that are", version)
+		}
+		var err error
+		if earlier, err = datadir.DecodeBundle(versions[i].Bundle); err != nil {
+			return err
+		}
+	}
+	b.event.Action, b.event.Target, b.launches = ActionRollback, fmt.Sprint("version ", version), earlier.Launches
+	b.successor.Restore(earlier.Plan)
+	return nil
+}

@@ -1,0 +1,60 @@
+package recording
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"lumen.example/lumen.git/client"
+)
+
+// segmentNameFormat takes the index at which the recovery began, and that of the checkpoint. Names sort by age.
+const segmentNameFormat = "%020d-%020d.segment"
+
+func formatSegmentName(recovery, firstIndex uint64) string {
+	return fmt.Sprintf(segmentNameFormat, recovery, firstIndex)
+}
+
+// ParseSegmentName returns all but the size of the segment with the given file name.
+func ParseSegmentName(name string) (segment client.RecordingSegment, isValid bool) {
+	_, err := fmt.Sscanf(name, segmentNameFormat, &segment.Recovery, &segment.FirstIndex)
+	segment.Name = formatSegmentName(segment.Recovery, segment.FirstIndex)
+	return segment, err == nil && segment.Name == name
+}
+
+// ListSegments returns the segments in directory, oldest first.
+func ListSegments(directory string) ([]client.RecordingSegment, error) {
+	segments := []client.RecordingSegment{}
+	files, err := os.ReadDir(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return segments, nil
+	}
+	for _, file := range files {
+		segment, isValid := ParseSegmentName(file.Name())
+		if info, err := file.Info(); isValid && err == nil { // otherwise it has just been removed
+			segment.Bytes = info.Size()
+			segments = append(segments, segment)
+		}
+	}
+	return segments, err
+}
+
+// A small region would otherwise gather thousands of files before it reaches Config.MaxBytes.
+const maxRecoveries, maxSegments = 16, 256
+
+func removeOldSegments(directory string, maxBytes int64, keptName string) error {
+	segments, err := ListSegments(directory)
+	var totalBytes int64
+	recoveries := map[uint64]bool{}
+	for index, segment := range slices.Backward(segments) {
+		totalBytes += segment.Bytes
+		recoveries[segment.Recovery] = true
+		if (totalBytes > maxBytes || len(recoveries) > maxRecoveries || len(segments)-index > maxSegments) && segment.Name != keptName {
+			err = errors.Join(err, os.Remove(filepath.Join(directory, segment.Name)))
+		}
+	}
+	return err
+}

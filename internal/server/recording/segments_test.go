@@ -1,0 +1,24 @@
+package recording
+
+import (
+	"testing"
+
+	"lumen.example/lumen.git/internal/manifest/input/inputtest"
+)
+
+func TestOldestSegmentsAreRemovedAtEachLimit(t *testing.T) {
+	for name, test := range map[string]struct {
+		segmentsPerRecovery uint64
+		maxBytes            int64
+		expectedCount       int
+	}{"bytes": {1, 5, 5}, "recoveries": {2, 1000, 2 * maxRecoveries}, "segments": {1000, 1000, maxSegments}} {
+		directory := t.TempDir()
+		for index := range uint64(300) {
+			inputtest.WriteFile(t, directory, formatSegmentName(index/test.segmentsPerRecovery, index), "x")
+		}
+		inputtest.CheckErrors(t, removeOldSegments(directory, test.maxBytes, ""))
+		if actual, _ := ListSegments(directory); len(actual) != test.expectedCount || int(actual[0].FirstIndex) != 300-test.expectedCount {
+			t.Errorf("limit of %s: segments = %v, expected the newest %d", name, actual, test.expectedCount)
+		}
+	}
+}
