@@ -15,7 +15,7 @@ import (
 )
 
 // batchFormatVersion is the version of the entries that this build writes.
-const batchFormatVersion = 1
+const batchFormatVersion = 2
 
 var errOutsidePlan = errors.New("it was written for another plan")
 

@@ -10,7 +10,7 @@ import (
 )
 
 // snapshotFormatVersion is the version of the snapshots that this build writes.
-const snapshotFormatVersion = 1
+const snapshotFormatVersion = 2
 
 // Snapshot is an immutable copy of a State. Its methods may run on another goroutine.
 type Snapshot struct{ records }

@@ -38,6 +38,7 @@ type EncodedPlan struct {
 	Revision         *PlanRevision          `protobuf:"bytes,12,opt,name=revision,proto3" json:"revision,omitempty"`
 	MoveOrigins      []uint32               `protobuf:"varint,13,rep,packed,name=move_origins,json=moveOrigins,proto3" json:"move_origins,omitempty"`
 	MoveDestinations []uint32               `protobuf:"varint,14,rep,packed,name=move_destinations,json=moveDestinations,proto3" json:"move_destinations,omitempty"`
+	ReplaceAfterNs   int64                  `protobuf:"varint,15,opt,name=replace_after_ns,json=replaceAfterNs,proto3" json:"replace_after_ns,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -168,6 +169,13 @@ func (x *EncodedPlan) GetMoveDestinations() []uint32 {
 		return x.MoveDestinations
 	}
 	return nil
+}
+
+func (x *EncodedPlan) GetReplaceAfterNs() int64 {
+	if x != nil {
+		return x.ReplaceAfterNs
+	}
+	return 0
 }
 
 type PlanRevision struct {
@@ -352,8 +360,11 @@ type PlanMachines struct {
 	IdleMilliwatts []int64                `protobuf:"varint,4,rep,packed,name=idle_milliwatts,json=idleMilliwatts,proto3" json:"idle_milliwatts,omitempty"`
 	MaxStarts      []int64                `protobuf:"varint,5,rep,packed,name=max_starts,json=maxStarts,proto3" json:"max_starts,omitempty"`
 	// These two list IDs.
-	Removed       []uint32 `protobuf:"varint,6,rep,packed,name=removed,proto3" json:"removed,omitempty"`
-	Revoked       []uint32 `protobuf:"varint,7,rep,packed,name=revoked,proto3" json:"revoked,omitempty"`
+	Removed []uint32 `protobuf:"varint,6,rep,packed,name=removed,proto3" json:"removed,omitempty"`
+	Revoked []uint32 `protobuf:"varint,7,rep,packed,name=revoked,proto3" json:"revoked,omitempty"`
+	// Both are empty in version 1.
+	Pools         *PlanStrings `protobuf:"bytes,8,opt,name=pools,proto3" json:"pools,omitempty"`
+	SpareSlots    []uint32     `protobuf:"varint,9,rep,packed,name=spare_slots,json=spareSlots,proto3" json:"spare_slots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,6 +448,20 @@ func (x *PlanMachines) GetRevoked() []uint32 {
 	return nil
 }
 
+func (x *PlanMachines) GetPools() *PlanStrings {
+	if x != nil {
+		return x.Pools
+	}
+	return nil
+}
+
+func (x *PlanMachines) GetSpareSlots() []uint32 {
+	if x != nil {
+		return x.SpareSlots
+	}
+	return nil
+}
+
 type PlanService struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Admission          uint32                 `protobuf:"varint,1,opt,name=admission,proto3" json:"admission,omitempty"`
@@ -454,6 +479,7 @@ type PlanService struct {
 	MaxStarts          int64                  `protobuf:"varint,13,opt,name=max_starts,json=maxStarts,proto3" json:"max_starts,omitempty"`
 	MaxDependentStarts int64                  `protobuf:"varint,14,opt,name=max_dependent_starts,json=maxDependentStarts,proto3" json:"max_dependent_starts,omitempty"`
 	StartTogether      uint32                 `protobuf:"varint,15,opt,name=start_together,json=startTogether,proto3" json:"start_together,omitempty"`
+	Replace            uint32                 `protobuf:"varint,16,opt,name=replace,proto3" json:"replace,omitempty"`
 	RemovedCount       uint32                 `protobuf:"varint,30,opt,name=removed_count,json=removedCount,proto3" json:"removed_count,omitempty"`
 	LaunchChangeCount  uint32                 `protobuf:"varint,31,opt,name=launch_change_count,json=launchChangeCount,proto3" json:"launch_change_count,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -591,6 +617,13 @@ func (x *PlanService) GetMaxDependentStarts() int64 {
 func (x *PlanService) GetStartTogether() uint32 {
 	if x != nil {
 		return x.StartTogether
+	}
+	return 0
+}
+
+func (x *PlanService) GetReplace() uint32 {
+	if x != nil {
+		return x.Replace
 	}
 	return 0
 }
@@ -762,7 +795,7 @@ var File_lumen_v1_plan_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\n" +
-	"\x13lumen/v1/plan.proto\x12\blumen.v1\"\xc0\x05\n" +
+	"\x13lumen/v1/plan.proto\x12\blumen.v1\"\xea\x05\n" +
 	"\vEncodedPlan\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12.\n" +
 	"\adomains\x18\x02 \x03(\v2\x14.lumen.v1.PlanDomainR\adomains\x122\n" +
@@ -778,7 +811,8 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\funused_edges\x18\v \x01(\v2\x13.lumen.v1.PlanEdgesR\vunusedEdges\x122\n" +
 	"\brevision\x18\f \x01(\v2\x16.lumen.v1.PlanRevisionR\brevision\x12!\n" +
 	"\fmove_origins\x18\r \x03(\rR\vmoveOrigins\x12+\n" +
-	"\x11move_destinations\x18\x0e \x03(\rR\x10moveDestinations\"G\n" +
+	"\x11move_destinations\x18\x0e \x03(\rR\x10moveDestinations\x12(\n" +
+	"\x10replace_after_ns\x18\x0f \x01(\x03R\x0ereplaceAfterNs\"G\n" +
 	"\fPlanRevision\x12!\n" +
 	"\fchange_count\x18\x01 \x01(\rR\vchangeCount\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"M\n" +
@@ -791,7 +825,7 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\x06parent\x18\x02 \x01(\x11R\x06parent\x12+\n" +
 	"\x11budget_milliwatts\x18\x03 \x01(\x03R\x10budgetMilliwatts\x12\x1d\n" +
 	"\n" +
-	"is_removed\x18\x04 \x01(\bR\tisRemoved\"\x86\x02\n" +
+	"is_removed\x18\x04 \x01(\bR\tisRemoved\"\xd4\x02\n" +
 	"\fPlanMachines\x12+\n" +
 	"\x05names\x18\x01 \x01(\v2\x15.lumen.v1.PlanStringsR\x05names\x123\n" +
 	"\taddresses\x18\x02 \x01(\v2\x15.lumen.v1.PlanStringsR\taddresses\x12\x18\n" +
@@ -800,7 +834,10 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\n" +
 	"max_starts\x18\x05 \x03(\x03R\tmaxStarts\x12\x18\n" +
 	"\aremoved\x18\x06 \x03(\rR\aremoved\x12\x18\n" +
-	"\arevoked\x18\a \x03(\rR\arevoked\"\xfd\x04\n" +
+	"\arevoked\x18\a \x03(\rR\arevoked\x12+\n" +
+	"\x05pools\x18\b \x01(\v2\x15.lumen.v1.PlanStringsR\x05pools\x12\x1f\n" +
+	"\vspare_slots\x18\t \x03(\rR\n" +
+	"spareSlots\"\x97\x05\n" +
 	"\vPlanService\x12\x1c\n" +
 	"\tadmission\x18\x01 \x01(\rR\tadmission\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x1b\n" +
@@ -818,7 +855,8 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\n" +
 	"max_starts\x18\r \x01(\x03R\tmaxStarts\x120\n" +
 	"\x14max_dependent_starts\x18\x0e \x01(\x03R\x12maxDependentStarts\x12%\n" +
-	"\x0estart_together\x18\x0f \x01(\rR\rstartTogether\x12#\n" +
+	"\x0estart_together\x18\x0f \x01(\rR\rstartTogether\x12\x18\n" +
+	"\areplace\x18\x10 \x01(\rR\areplace\x12#\n" +
 	"\rremoved_count\x18\x1e \x01(\rR\fremovedCount\x12.\n" +
 	"\x13launch_change_count\x18\x1f \x01(\rR\x11launchChangeCount\"\xc7\x01\n" +
 	"\rPlanInstances\x12!\n" +
@@ -873,11 +911,12 @@ var file_lumen_v1_plan_proto_depIdxs = []int32{
 	1,  // 10: lumen.v1.EncodedPlan.revision:type_name -> lumen.v1.PlanRevision
 	2,  // 11: lumen.v1.PlanMachines.names:type_name -> lumen.v1.PlanStrings
 	2,  // 12: lumen.v1.PlanMachines.addresses:type_name -> lumen.v1.PlanStrings
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	2,  // 13: lumen.v1.PlanMachines.pools:type_name -> lumen.v1.PlanStrings
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_lumen_v1_plan_proto_init() }

@@ -58,6 +58,7 @@ func (m *Manifest) formatService(service *Service) string {
 	fields.addUnlessDefault("type", serviceTypeNames[service.Type], serviceTypeNames[defaults.Type])
 	fields.add("depends_on", formatList(service.DependsOn, m.formatDependency))
 	fields.addUnlessDefault("start_together", startTogetherNames[service.StartTogether], startTogetherNames[defaults.StartTogether])
+	fields.addUnlessDefault("replace", service.Replace.String(), defaults.Replace.String())
 	fields.addInteger("min_ready", service.MinReady, service.GetDefaultMinReady())
 	fields.addInteger("priority", service.Priority, defaults.Priority)
 	fields.addUnlessDefault("start_watts", service.StartWatts.String(), defaults.StartWatts.String())

@@ -31,6 +31,10 @@ func (m *Manifest) WriteYAML(output io.Writer) error {
 		fields.add("domain", m.formatDomain(machine.Domain))
 		fields.addUnlessDefault("idle_watts", machine.IdleWatts.String(), "0")
 		fields.addInteger("max_starts", machine.MaxStarts, 0)
+		if machine.Pool != "" {
+			fields.add("pool", input.FormatString(machine.Pool))
+		}
+		fields.addInteger("spare_slots", machine.SpareSlots, DefaultSpareSlots)
 		fmt.Fprintf(writer, "  - %s\n", fields.formatFlow())
 	}
 	fmt.Fprint(writer, "services:\n")

@@ -12,6 +12,7 @@ const (
 	MaxServices     = 500_000
 	MaxDependencies = 5_000_000
 	MaxInstances    = 20_000_000
+	MaxSpareSlots   = 1_000
 
 	// maxTotalWatts keeps any sum of draws, in milliwatts, 9 times below the range of an int64.
 	maxTotalWatts = 1e15

@@ -42,8 +42,8 @@ func TestLoadReadsEveryField(t *testing.T) {
 		},
 		Domains: []Domain{{Name: "pd-001", Parent: 1, Budget: 45_000_500}, {Name: "site", Parent: region.NoDomain, Budget: 12e9}},
 		Machines: []Machine{
-			{"m1", address("127.1.0.1"), 0, 1005, 8}, {"m2", address("127.1.0.2"), 0, 110_500, 8},
-			{"m3", address("127.1.0.3"), 1, 1_250_250, 0}, {"m4", address("fd00::4"), 1, 95_000, 0},
+			{"m1", address("127.1.0.1"), 0, 1005, 8, "", DefaultSpareSlots}, {"m2", address("127.1.0.2"), 0, 110_500, 8, "", DefaultSpareSlots},
+			{"m3", address("127.1.0.3"), 1, 1_250_250, 0, "", DefaultSpareSlots}, {"m4", address("fd00::4"), 1, 95_000, 0, "", DefaultSpareSlots},
 		},
 		Services: []Service{
 			{

@@ -9,7 +9,7 @@ import (
 
 var machineColumns = input.Columns{
 	Required: []string{"name", "address", "domain"},
-	Optional: []string{"idle_watts", "max_starts"},
+	Optional: []string{"idle_watts", "max_starts", "pool", "spare_slots"},
 }
 
 func (l *loader) readMachines(document input.Record) {
@@ -22,6 +22,7 @@ func (l *loader) readMachines(document input.Record) {
 			IdleWatts: record.Get("idle_watts").ParseWatts(0),
 			MaxStarts: parseLimit(record.Get("max_starts")),
 		}
+		readSpareCapacity(&machine, record)
 		if owner, found := owners[machine.Address]; found {
 			record.Get("address").Reportf("duplicate address %s; machine %.80q already has it", machine.Address, l.manifest.Machines[owner].Name)
 		} else if machine.Address.IsValid() {

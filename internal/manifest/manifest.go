@@ -35,7 +35,15 @@ type Manifest struct {
 type Orchestrator struct {
 	Nodes     []Node
 	DependsOn []Dependency
+	// ReplaceAfter is how long a machine is silent before its instances are lost. 0 means DefaultReplaceAfter.
+	ReplaceAfter time.Duration
 }
+
+// DefaultReplaceAfter outlasts the boot of nearly every machine that returns at all.
+const DefaultReplaceAfter = 10 * time.Minute
+
+// DefaultSpareSlots is the SpareSlots of a machine that declares none.
+const DefaultSpareSlots = 1
 
 // Node is a ledger node. Its region.NodeID is its index plus 1.
 type Node struct {
@@ -60,6 +68,10 @@ type Machine struct {
 	Domain    region.DomainID
 	IdleWatts region.Milliwatts
 	MaxStarts int // 0 means no limit
+	// Pool names the machines that can run each other's commands, in lower case. Empty is the default pool.
+	Pool string
+	// SpareSlots is the number of replacements that the machine may run.
+	SpareSlots int
 }
 
 // Service is a set of identical instances.
@@ -89,6 +101,7 @@ type Policy struct {
 	MaxStarts          int
 	MaxDependentStarts int
 	StartTogether      StartTogether
+	Replace            ReplacePolicy
 }
 
 // NewPolicy returns the defaults of a service with one instance.
@@ -148,6 +161,16 @@ const (
 	TogetherNone StartTogether = iota
 	TogetherQuorum
 	TogetherAll
+)
+
+// ReplacePolicy says when a lost instance may be replaced on another machine.
+type ReplacePolicy uint8
+
+// The values never, always and after_fence of the replace field.
+const (
+	ReplaceNever ReplacePolicy = iota
+	ReplaceAlways
+	ReplaceAfterFence
 )
 
 // ProbeKind selects the readiness check.

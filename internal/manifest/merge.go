@@ -61,8 +61,9 @@ func (m *merger) addImportedMachines() {
 		machines = []ImportedMachine{{Name: placeholderMachine, Address: netip.AddrFrom4([4]byte{127, 0, 0, 1}), Position: m.position}}
 		m.imported.AddNotef(m.position, "no machine is declared; %s is a placeholder", placeholderMachine)
 	}
-	defaults := m.readDefaults("machine_defaults", "domain", "idle_watts", "max_starts")
-	idleWatts, maxStarts := defaults.Get("idle_watts").ParseWatts(0), parseLimit(defaults.Get("max_starts"))
+	defaults := m.readDefaults("machine_defaults", "domain", "idle_watts", "max_starts", "pool", "spare_slots")
+	added := Machine{IdleWatts: defaults.Get("idle_watts").ParseWatts(0), MaxStarts: parseLimit(defaults.Get("max_starts"))}
+	readSpareCapacity(&added, defaults)
 	defaultDomain, hasDomains := m.resolveDomain(defaults.Get("domain")), len(m.manifest.Domains) > 0
 	owners := map[netip.Addr]string{}
 	for _, machine := range m.manifest.Machines {
@@ -79,8 +80,8 @@ func (m *merger) addImportedMachines() {
 		}
 		owners[machine.Address] = machine.Name
 		m.machineNames.Add(machine.Name)
-		m.manifest.Machines = append(m.manifest.Machines,
-			Machine{machine.Name, machine.Address, m.chooseDomain(machine, defaultDomain, hasDomains), idleWatts, maxStarts})
+		added.Name, added.Address, added.Domain = machine.Name, machine.Address, m.chooseDomain(machine, defaultDomain, hasDomains)
+		m.manifest.Machines = append(m.manifest.Machines, added)
 	}
 	m.checkCount(m.position, "machines", len(m.manifest.Machines), MaxMachines)
 }

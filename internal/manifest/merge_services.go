@@ -43,6 +43,11 @@ func (m *merger) mergeServices() *input.NameIndex {
 			}
 		}
 	}
+	records := make([]input.Record, len(services))
+	for id, merged := range services {
+		records[id] = merged.record
+	}
+	m.checkReplacePolicies(records)
 	return dependencyNames
 }
 

@@ -10,13 +10,14 @@ import (
 var serviceKeys = []string{
 	"name", "depends_on", "min_ready", "priority", "start_watts", "run_watts", "warmup", "start_estimate",
 	"start_timeout", "stop_timeout", "max_attempts", "soft_timeout", "max_starts", "max_dependent_starts",
-	"start_together", "type", "command", "stop_command", "env", "user", "working_directory", "port", "probe", "machines",
+	"start_together", "replace", "type", "command", "stop_command", "env", "user", "working_directory", "port", "probe", "machines",
 }
 
 // The spellings of enumerated fields, indexed by value. The first is the default.
 var (
 	serviceTypeNames     = []string{TypeDaemon: "daemon", TypeOneshot: "oneshot", TypeExternal: "external"}
 	startTogetherNames   = []string{TogetherNone: "false", TogetherQuorum: "true", TogetherAll: "all"}
+	replacePolicyNames   = []string{ReplaceNever: "never", ReplaceAlways: "always", ReplaceAfterFence: "after_fence"}
 	dependencyKindNames  = []string{"hard", "soft"}
 	dependencyScopeNames = []string{"region", "machine"}
 )
@@ -45,6 +46,7 @@ func (l *loader) readServices(document input.Record) *input.NameIndex {
 	for id, record := range records {
 		l.completeService(&l.manifest.Services[id], record, dependencyNames, hasAllInstances)
 	}
+	l.checkReplacePolicies(records)
 	return dependencyNames
 }
 
@@ -88,6 +90,7 @@ func parsePolicy(record input.Record, defaults Policy) Policy {
 		MaxStarts:          parseLimit(record.Get("max_starts")),
 		MaxDependentStarts: parseLimit(record.Get("max_dependent_starts")),
 		StartTogether:      StartTogether(record.Get("start_together").ParseChoice(startTogetherNames, 0)),
+		Replace:            ReplacePolicy(record.Get("replace").ParseChoice(replacePolicyNames, int(defaults.Replace))),
 	}
 }
 

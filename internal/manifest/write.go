@@ -55,6 +55,9 @@ func (m *Manifest) writeHeader(writer *bufio.Writer) {
 	if len(m.Orchestrator.DependsOn) > 0 {
 		fmt.Fprintf(writer, "  depends_on: %s\n", formatList(m.Orchestrator.DependsOn, m.formatDependency))
 	}
+	if m.Orchestrator.ReplaceAfter != 0 {
+		fmt.Fprintf(writer, "  replace_after: %s\n", input.FormatDuration(m.Orchestrator.ReplaceAfter))
+	}
 	fmt.Fprint(writer, "domains:\n")
 	for _, domain := range m.Domains {
 		var fields fieldList
@@ -75,8 +78,8 @@ func (m *Manifest) formatDomain(id region.DomainID) string {
 func (m *Manifest) writeMachines(writer *bufio.Writer) {
 	fmt.Fprintln(writer, machineColumns.FormatHeader())
 	for _, machine := range m.Machines {
-		fmt.Fprintf(writer, "%s,%s,%s,%s,%d\n",
-			machine.Name, machine.Address, m.Domains[machine.Domain].Name, machine.IdleWatts, machine.MaxStarts)
+		fmt.Fprintf(writer, "%s,%s,%s,%s,%d,%s,%d\n",
+			machine.Name, machine.Address, m.Domains[machine.Domain].Name, machine.IdleWatts, machine.MaxStarts, machine.Pool, machine.SpareSlots)
 	}
 }
 

@@ -97,7 +97,7 @@ func drawManifest(t *rapid.T) *Manifest {
 	address := netip.MustParseAddr(rapid.SampledFrom([]string{"127.1.0.0", "::1", "fd00::"}).Draw(t, "address"))
 	for _, name := range drawNames(t, 1, 4) {
 		address = address.Next()
-		drawn.Machines = append(drawn.Machines, Machine{name, address, drawDomain(0), drawWatts(t, input.MaxWatts), limitGenerator.Draw(t, "max_starts")})
+		drawn.Machines = append(drawn.Machines, Machine{name, address, drawDomain(0), drawWatts(t, input.MaxWatts), limitGenerator.Draw(t, "max_starts"), rapid.SampledFrom([]string{"", "gpu"}).Draw(t, "pool"), rapid.IntRange(0, 2).Draw(t, "spare_slots")})
 	}
 	for index, name := range drawNames(t, 3, 3) {
 		drawn.Orchestrator.Nodes = append(drawn.Orchestrator.Nodes, Node{name, address, uint16(DefaultNodePort + 10*index), drawDomain(region.NoDomain)})

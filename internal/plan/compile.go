@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"fmt"
 
 	"lumen.example/lumen.git/internal/base/region"
@@ -11,10 +12,11 @@ import (
 // Admissions and the three edge lists, as names, do not depend on the order of declaration.
 func Compile(declared *manifest.Manifest) *Plan {
 	p := &Plan{
-		Region:   declared.Region,
-		Domains:  make([]Domain, len(declared.Domains)),
-		Machines: make([]Machine, len(declared.Machines)),
-		Services: make([]Service, len(declared.Services)),
+		Region:       declared.Region,
+		ReplaceAfter: cmp.Or(declared.Orchestrator.ReplaceAfter, manifest.DefaultReplaceAfter),
+		Domains:      make([]Domain, len(declared.Domains)),
+		Machines:     make([]Machine, len(declared.Machines)),
+		Services:     make([]Service, len(declared.Services)),
 	}
 	for id, domain := range declared.Domains {
 		p.Domains[id] = Domain{Name: domain.Name, Parent: domain.Parent, Budget: domain.Budget}

@@ -102,6 +102,7 @@ func decodeBody(body []byte, preferCompact bool) (*Plan, error) {
 		return nil, err
 	}
 	p := &Plan{Region: message.GetRegion(), Revision: DecodeRevision(message.GetRevision())}
+	p.ReplaceAfter = cmp.Or(max(0, time.Duration(message.GetReplaceAfterNs())), manifest.DefaultReplaceAfter)
 	// An agent's peak memory is here, so each step reuses what the last one has released.
 	collectGarbage := func() {}
 	if preferCompact && len(body) > largeBodyBytes {
@@ -177,10 +178,11 @@ func (p *Plan) decodeMachines(message *lumenpb.EncodedPlan) error {
 	p.Machines = make([]Machine, len(names))
 	for id, name := range names {
 		machine := manifest.Machine{
-			Name:      name,
-			Domain:    region.DomainID(columns.Domains[id]),
-			IdleWatts: region.Milliwatts(columns.IdleMilliwatts[id]),
-			MaxStarts: int(columns.MaxStarts[id]),
+			Name:       name,
+			Domain:     region.DomainID(columns.Domains[id]),
+			IdleWatts:  region.Milliwatts(columns.IdleMilliwatts[id]),
+			MaxStarts:  int(columns.MaxStarts[id]),
+			SpareSlots: manifest.DefaultSpareSlots,
 		}
 		if machine.Domain < 0 || int(machine.Domain) >= len(p.Domains) || machine.IdleWatts < 0 || machine.MaxStarts < 0 {
 			return fmt.Errorf("machine %q: domain %d, idle_watts %v or max_starts %d is out of range",
@@ -201,6 +203,20 @@ func (p *Plan) decodeMachines(message *lumenpb.EncodedPlan) error {
 	}
 	for _, id := range columns.GetRevoked() {
 		p.Machines[id].IsRevoked = true
+	}
+	return p.decodeSpareCapacity(columns)
+}
+
+func (p *Plan) decodeSpareCapacity(columns *lumenpb.PlanMachines) error {
+	if columns.GetPools() == nil { // version 1
+		return nil
+	}
+	pools, err := decodeStrings(columns.Pools)
+	if err = errors.Join(err, checkColumnLengths("machines", len(p.Machines), len(pools), len(columns.SpareSlots))); err != nil {
+		return err
+	}
+	for id, pool := range pools {
+		p.Machines[id].Pool, p.Machines[id].SpareSlots = pool, min(int(columns.SpareSlots[id]), manifest.MaxSpareSlots)
 	}
 	return nil
 }
@@ -241,6 +257,7 @@ func (p *Plan) decodeServices(message *lumenpb.EncodedPlan) error {
 			MaxStarts:          int(row.MaxStarts),
 			MaxDependentStarts: int(row.MaxDependentStarts),
 			StartTogether:      manifest.StartTogether(row.StartTogether),
+			Replace:            manifest.ReplacePolicy(row.Replace),
 		}}
 		p.Services[id].RemovedCount, p.Services[id].LaunchChangeCount = row.RemovedCount, row.LaunchChangeCount
 	}
@@ -250,7 +267,8 @@ func (p *Plan) decodeServices(message *lumenpb.EncodedPlan) error {
 func isServiceInRange(row *lumenpb.PlanService) bool {
 	const maxPriority = 4
 	return row.Admission <= uint32(Removed) && row.Type <= uint32(manifest.TypeExternal) &&
-		row.StartTogether <= uint32(manifest.TogetherAll) && row.MinReady >= 1 && row.Priority <= maxPriority &&
+		row.StartTogether <= uint32(manifest.TogetherAll) && row.Replace <= uint32(manifest.ReplaceAfterFence) &&
+		row.MinReady >= 1 && row.Priority <= maxPriority &&
 		row.StartMilliwatts >= row.RunMilliwatts &&
 		min(row.Priority, row.RunMilliwatts, row.WarmupNs, row.StartEstimateNs, row.StartTimeoutNs, row.StopTimeoutNs,
 			row.SoftTimeoutNs, row.MaxAttempts, row.MaxStarts, row.MaxDependentStarts) >= 0

@@ -16,7 +16,7 @@ import (
 // holds a lumenpb.EncodedPlan.
 const (
 	formatMagic        = "LUMENPLAN"
-	formatVersion byte = 1
+	formatVersion byte = 2
 )
 
 // Encode returns the plan in its disk and wire format.
@@ -38,16 +38,17 @@ func compressBody(body []byte) []byte {
 
 func (p *Plan) buildMessage() *lumenpb.EncodedPlan {
 	message := &lumenpb.EncodedPlan{
-		Region:       p.Region,
-		Machines:     encodeMachines(p.Machines),
-		ServiceNames: encodeStrings(p.Services, func(service *Service) string { return service.Name }),
-		Instances:    encodeInstances(p.Instances),
-		Edges:        encodeEdges(p.Edges),
-		BrokenEdges:  encodeEdges(p.BrokenEdges),
-		WaivedEdges:  encodeEdges(p.WaivedEdges),
-		RefusalEdges: encodeEdges(p.RefusalEdges),
-		UnusedEdges:  encodeEdges(p.UnusedEdges),
-		Revision:     p.Revision.Encode(),
+		Region:         p.Region,
+		Machines:       encodeMachines(p.Machines),
+		ServiceNames:   encodeStrings(p.Services, func(service *Service) string { return service.Name }),
+		Instances:      encodeInstances(p.Instances),
+		Edges:          encodeEdges(p.Edges),
+		BrokenEdges:    encodeEdges(p.BrokenEdges),
+		WaivedEdges:    encodeEdges(p.WaivedEdges),
+		RefusalEdges:   encodeEdges(p.RefusalEdges),
+		UnusedEdges:    encodeEdges(p.UnusedEdges),
+		Revision:       p.Revision.Encode(),
+		ReplaceAfterNs: int64(p.ReplaceAfter),
 	}
 	for _, move := range p.Moves {
 		message.MoveOrigins = append(message.MoveOrigins, uint32(move.Origin))
@@ -78,6 +79,7 @@ func encodeMachines(machines []Machine) *lumenpb.PlanMachines {
 	columns := &lumenpb.PlanMachines{
 		Names:     encodeStrings(machines, func(machine *Machine) string { return machine.Name }),
 		Addresses: encodeStrings(machines, func(machine *Machine) string { return string(machine.Address.AppendTo(nil)) }),
+		Pools:     encodeStrings(machines, func(machine *Machine) string { return machine.Pool }),
 	}
 	for id, machine := range machines {
 		if machine.IsRemoved {
@@ -89,6 +91,7 @@ func encodeMachines(machines []Machine) *lumenpb.PlanMachines {
 		columns.Domains = append(columns.Domains, int32(machine.Domain))
 		columns.IdleMilliwatts = append(columns.IdleMilliwatts, int64(machine.IdleWatts))
 		columns.MaxStarts = append(columns.MaxStarts, int64(machine.MaxStarts))
+		columns.SpareSlots = append(columns.SpareSlots, uint32(machine.SpareSlots))
 	}
 	return columns
 }
@@ -110,6 +113,7 @@ func encodeService(service *Service) *lumenpb.PlanService {
 		MaxStarts:          int64(service.MaxStarts),
 		MaxDependentStarts: int64(service.MaxDependentStarts),
 		StartTogether:      uint32(service.StartTogether),
+		Replace:            uint32(service.Replace),
 		RemovedCount:       service.RemovedCount,
 		LaunchChangeCount:  service.LaunchChangeCount,
 	}

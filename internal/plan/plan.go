@@ -5,6 +5,7 @@ package plan
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
@@ -37,6 +38,8 @@ type Plan struct {
 	UnusedEdges []Edge
 	// Moves are the placements that differ from the manifest.
 	Moves []Move
+	// ReplaceAfter is how long a machine is silent before its instances are lost.
+	ReplaceAfter time.Duration
 
 	compact        *compactInstances           // nil unless it replaces the instance tables
 	hasSortedIDs   bool                        // instance IDs ascend by service, then by index, as they do until a plan change

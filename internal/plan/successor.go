@@ -21,7 +21,7 @@ func NewSuccessor(active *Plan, nonce uint64) *Successor {
 	next := &Plan{
 		Region: active.Region, Revision: Revision{active.Revision.ChangeCount + 1, nonce},
 		Domains: slices.Clone(active.Domains), Machines: slices.Clone(active.Machines), Services: slices.Clone(active.Services),
-		Moves: slices.Clone(active.Moves),
+		Moves: slices.Clone(active.Moves), ReplaceAfter: active.ReplaceAfter,
 	}
 	const spareRowDivisor = 16 // so that an ordinary change does not copy the table again
 	next.Instances = append(make([]Instance, 0, len(active.Instances)+len(active.Instances)/spareRowDivisor), active.Instances...)
@@ -138,6 +138,7 @@ func matchNames[ID rowID, Row any](rows *[]Row, declared []Row, getName func(*Ro
 func (s *Successor) replaceDeclarations(source *Plan, ids idMapping) {
 	p := s.next
 	p.removeAllRows()
+	p.ReplaceAfter = source.ReplaceAfter
 	for i, domain := range source.Domains {
 		if domain.Parent != region.NoDomain {
 			domain.Parent = ids.domains[domain.Parent]

@@ -10,17 +10,16 @@ import (
 // ErrVersion means that a build with another format wrote the data.
 var ErrVersion = errors.New("run the build that wrote it")
 
-// CheckVersion returns ErrVersion unless actual is supported. No build writes version 0, so that is
-// damage: an emptied file decodes to it.
-func CheckVersion[Version int | uint8 | uint32](actual, supported Version) error {
+// CheckVersion returns ErrVersion unless actual is at most newest: a build reads every earlier version.
+// No build writes version 0, so that is damage: an emptied file decodes to it.
+func CheckVersion[Version int | uint8 | uint32](actual, newest Version) error {
 	switch {
-	case actual == supported:
-		return nil
 	case actual <= 0:
 		return errors.New("the format version is missing")
-	default:
-		return fmt.Errorf("format version is %d, and this build reads version %d; %w", actual, supported, ErrVersion)
+	case actual > newest:
+		return fmt.Errorf("format version is %d, and this build reads up to version %d; %w", actual, newest, ErrVersion)
 	}
+	return nil
 }
 
 // SelectVersionError returns the first of errs that is ErrVersion, or nil.

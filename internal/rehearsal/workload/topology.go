@@ -65,11 +65,12 @@ func (g *generator) addMachines(leaves []region.DomainID) {
 	for id := range g.declared.Machines {
 		subnet := id / hostsPerSubnet
 		g.declared.Machines[id] = manifest.Machine{
-			Name:      fmt.Sprintf("m%d", id+1),
-			Address:   netip.AddrFrom4([4]byte{127, byte(1 + subnet/256), byte(subnet), byte(1 + id%hostsPerSubnet)}),
-			Domain:    leaves[id*len(leaves)/g.options.Machines],
-			IdleWatts: region.Milliwatts(90+g.IntN(41)) * region.Watt,
-			MaxStarts: drawElement(g.random, g.profile.machineStartLimits),
+			SpareSlots: manifest.DefaultSpareSlots,
+			Name:       fmt.Sprintf("m%d", id+1),
+			Address:    netip.AddrFrom4([4]byte{127, byte(1 + subnet/256), byte(subnet), byte(1 + id%hostsPerSubnet)}),
+			Domain:     leaves[id*len(leaves)/g.options.Machines],
+			IdleWatts:  region.Milliwatts(90+g.IntN(41)) * region.Watt,
+			MaxStarts:  drawElement(g.random, g.profile.machineStartLimits),
 		}
 	}
 	for _, id := range g.Perm(g.options.Machines) {
