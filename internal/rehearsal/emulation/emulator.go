@@ -22,6 +22,8 @@ type Config struct {
 	Record history.Recorder
 	// Report receives each phase after PhaseStarting, after its events. Kill reports nothing.
 	Report func(region.InstanceState)
+	// IgnoresDependencies lets a start finish although a hard dependency is gone.
+	IgnoresDependencies bool
 }
 
 // Emulator holds the processes of a whole region for a whole run, because quorums span machines and
@@ -31,6 +33,7 @@ type Emulator struct {
 	processes []process // indexed by region.InstanceID
 	// memberCounts has the number of live or completed instances of each service.
 	memberCounts []int
+	dependencies dependencyTracker
 	timers       clock.Queue[timer]
 }
 
@@ -40,6 +43,10 @@ type process struct {
 	failureCount int32
 	phase        region.Phase
 	awaitsQuorum bool // its start duration has passed
+	// awaitsDependency means that its start duration has passed, and a hard dependency is gone.
+	awaitsDependency bool
+	isForeign        bool  // the normal scheduler runs the instance
+	hangCount        uint8 // of the active hangs
 }
 
 type timer struct {
@@ -54,15 +61,18 @@ const (
 	startFinished timerKind = iota
 	startTimedOut
 	warmupFinished
+	probesFailed
 )
 
 // New returns an Emulator in which nothing runs.
 func New(config Config) *Emulator {
-	return &Emulator{
+	e := &Emulator{
 		config:       config,
 		processes:    make([]process, len(config.Plan.Instances)),
 		memberCounts: make([]int, len(config.Plan.Services)),
 	}
+	e.dependencies.followPlan(config.Plan)
+	return e
 }
 
 // Launch starts an attempt. If the instance already has a process, the history shows two starts
@@ -84,7 +94,7 @@ func (e *Emulator) Launch(now clock.Instant, grant region.Grant) {
 func (e *Emulator) releaseQuorum(now clock.Instant, service region.ServiceID) {
 	for _, member := range e.config.Plan.ListServiceInstances(service) {
 		if e.processes[member].awaitsQuorum {
-			e.markReady(now, member)
+			e.finishStart(now, member)
 		}
 	}
 }
@@ -94,6 +104,12 @@ func (e *Emulator) SetPlan(now clock.Instant, next *plan.Plan) {
 	e.config.Plan = next
 	e.processes = append(e.processes, make([]process, len(next.Instances)-len(e.processes))...)
 	e.memberCounts = append(e.memberCounts, make([]int, len(next.Services)-len(e.memberCounts))...)
+	e.dependencies.followPlan(next)
+	for id, process := range e.processes {
+		if process.awaitsDependency {
+			e.setTimer(now, region.InstanceID(id), startFinished, 0)
+		}
+	}
 	for id, count := range e.memberCounts {
 		if count >= next.Services[id].MinReady {
 			e.releaseQuorum(now, region.ServiceID(id))
@@ -132,15 +148,24 @@ func (e *Emulator) Advance(now clock.Instant) {
 			e.reportPhase(now, expired.instance, region.PhaseExited, history.ProcessExit)
 		case expired.kind == warmupFinished && process.phase == region.PhaseWarming:
 			e.reportPhase(now, expired.instance, region.PhaseRunning, history.ProcessWarm)
+		case expired.kind == warmupFinished && process.phase == region.PhaseWarmingUnready:
+			e.reportPhase(now, expired.instance, region.PhaseUnready, history.ProcessWarm)
+		case expired.kind == probesFailed && process.hangCount > 0:
+			e.reportProbeResult(now, expired.instance)
 		}
 	}
 }
 
 func (e *Emulator) finishStart(now clock.Instant, instance region.InstanceID) {
-	switch process, service := &e.processes[instance], e.config.Plan.GetService(instance); {
+	process, service := &e.processes[instance], e.config.Plan.GetService(instance)
+	process.awaitsQuorum, process.awaitsDependency = false, false
+	switch missing, isMissing := e.findMissingDependency(instance); {
 	case process.failureCount < e.getStart(instance).Failures:
 		process.failureCount++
 		e.reportPhase(now, instance, region.PhaseExited, history.ProcessExit)
+	case isMissing:
+		process.awaitsDependency = true
+		e.dependencies.waiters[missing] = append(e.dependencies.waiters[missing], instance)
 	case service.StartTogether != manifest.TogetherNone && e.countMembers(instance) < service.MinReady:
 		process.awaitsQuorum = true
 	default:
@@ -174,7 +199,12 @@ func (e *Emulator) setPhase(now clock.Instant, instance region.InstanceID, phase
 	if isMember(phase) {
 		e.memberCounts[placement.Service]++
 	}
-	process.phase, process.awaitsQuorum = phase, false
+	wasServing := process.isServing()
+	process.phase, process.awaitsQuorum, process.awaitsDependency = phase, false, false
+	if !phase.IsOpen() || phase == region.PhaseStarting {
+		process.hangCount = 0
+	}
+	e.updateServingCount(now, instance, wasServing)
 	for _, kind := range kinds {
 		e.config.Record.Record(history.Event{
 			Time: now, Kind: kind, Machine: placement.Machine,

@@ -15,6 +15,7 @@ var actionNames = []string{
 	string(KillLeader), string(PauseLeader), string(IsolateLeader), string(KillMajority),
 	string(WipeFollower), string(RollbackFollower),
 	string(PowerCut), string(Isolate), string(PauseAgent), string(KillAgent), string(SetBudget),
+	string(KillInstance), string(HangInstance),
 }
 
 func (l *loader) readFaults(list input.Value) {
@@ -23,7 +24,7 @@ func (l *loader) readFaults(list input.Value) {
 		return
 	}
 	for item := range list.ParseList() {
-		if record, ok := item.ParseRecord("at", "action", "for", "machine", "domain", "budget_watts"); ok {
+		if record, ok := item.ParseRecord("at", "action", "for", "machine", "domain", "service", "index", "budget_watts"); ok {
 			l.scenario.Faults = append(l.scenario.Faults, l.parseFault(record))
 		}
 	}
@@ -48,6 +49,7 @@ func (l *loader) parseFault(record input.Record) Fault {
 		id, _ := l.domainNames.Resolve(domain)
 		fault.Target, fault.Domain = TargetDomain, region.DomainID(id)
 	}
+	l.parseInstanceTarget(record, &fault)
 	if index := record.Require("action").ParseChoice(actionNames, -1); index >= 0 {
 		fault.Action = Action(actionNames[index])
 		l.checkArguments(record, fault)
@@ -55,11 +57,41 @@ func (l *loader) parseFault(record input.Record) Fault {
 	return fault
 }
 
+func (l *loader) parseInstanceTarget(record input.Record, fault *Fault) {
+	service, index := record.Get("service"), record.Get("index")
+	if !service.IsSet() {
+		if index.IsSet() {
+			index.Reportf("fault has an index and no service")
+		}
+		return
+	}
+	if fault.Target != TargetNone {
+		service.Reportf("fault has both a service and a machine or domain; expected one target")
+	}
+	id, isDeclared := l.serviceNames.Resolve(service)
+	fault.Target, fault.Service = TargetService, region.ServiceID(id)
+	if index.IsSet() && isDeclared {
+		fault.Target, fault.Index = TargetInstance, region.InstanceIndex(index.ParseInteger(0, len(l.declared.Services[id].Instances)-1, 0))
+	}
+}
+
 // checkArguments reports the keys that the fault's action needs and lacks, or has and would ignore.
 func (l *loader) checkArguments(record input.Record, fault Fault) {
 	action, budget := record.Get("action"), record.Get("budget_watts")
+	if fault.HasInstanceTarget() != (fault.Action == KillInstance || fault.Action == HangInstance) {
+		if fault.HasInstanceTarget() {
+			action.Reportf("action %s takes no service", fault.Action)
+		} else {
+			action.Reportf("action %s needs a service", fault.Action)
+		}
+		return
+	}
 	switch fault.Action {
-	case PowerCut:
+	case PowerCut, HangInstance:
+	case KillInstance:
+		if fault.For != Never {
+			record.Get("for").Reportf("action %s takes no for: Lumen starts the instance again", fault.Action)
+		}
 	case Isolate, PauseAgent, KillAgent:
 		if fault.Target == TargetNone {
 			action.Reportf("action %s needs a machine or a domain", fault.Action)

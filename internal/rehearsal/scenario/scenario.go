@@ -45,9 +45,11 @@ const (
 	PauseAgent       Action = "pause_agent"
 	KillAgent        Action = "kill_agent"
 	SetBudget        Action = "set_budget"
+	KillInstance     Action = "kill_instance"
+	HangInstance     Action = "hang_instance"
 )
 
-// Target says which of Fault.Machine and Fault.Domain is set.
+// Target says which of a fault's IDs are set.
 type Target uint8
 
 // TargetNone is the whole region for PowerCut, and the ledger for the ledger actions.
@@ -55,6 +57,8 @@ const (
 	TargetNone Target = iota
 	TargetMachine
 	TargetDomain
+	TargetService
+	TargetInstance // Service and Index
 )
 
 // Fault is one scheduled action.
@@ -65,6 +69,8 @@ type Fault struct {
 	Target   Target
 	Machine  region.MachineID
 	Domain   region.DomainID
+	Service  region.ServiceID
+	Index    region.InstanceIndex
 	Budget   region.Milliwatts // for SetBudget
 	Position manifest.Position
 }

@@ -19,6 +19,19 @@ func (f *Fault) ListMachines(declared *manifest.Manifest) []region.MachineID {
 	return machines
 }
 
+// HasInstanceTarget reports whether the fault acts on instances.
+func (f *Fault) HasInstanceTarget() bool {
+	return f.Target == TargetService || f.Target == TargetInstance
+}
+
+// SelectInstances returns the fault's targets among serviceInstances, which is indexed by region.InstanceIndex.
+func (f *Fault) SelectInstances(serviceInstances []region.InstanceID) []region.InstanceID {
+	if f.Target == TargetInstance {
+		return serviceInstances[f.Index : f.Index+1]
+	}
+	return serviceInstances
+}
+
 // ListUnpoweredNodes returns the ledger nodes that lose power through the fault.
 func (f *Fault) ListUnpoweredNodes(declared *manifest.Manifest) []region.NodeID {
 	var nodes []region.NodeID

@@ -53,6 +53,11 @@ func (f formatter) writeDocument(writer *bufio.Writer) {
 			fmt.Fprintf(writer, ", machine: %s", input.FormatString(f.declared.Machines[fault.Machine].Name))
 		case TargetDomain:
 			fmt.Fprintf(writer, ", domain: %s", input.FormatString(f.declared.Domains[fault.Domain].Name))
+		case TargetService, TargetInstance:
+			fmt.Fprintf(writer, ", service: %s", input.FormatString(f.declared.Services[fault.Service].Name))
+		}
+		if fault.Target == TargetInstance {
+			fmt.Fprintf(writer, ", index: %d", fault.Index)
 		}
 		if fault.Action == SetBudget {
 			fmt.Fprintf(writer, ", budget_watts: %s", fault.Budget)

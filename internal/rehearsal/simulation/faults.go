@@ -41,6 +41,8 @@ func (s *simulator) playFault(fault *scenario.Fault) {
 		s.playBudgetFault(fault)
 	case scenario.PowerCut, scenario.Isolate, scenario.PauseAgent, scenario.KillAgent:
 		s.playMachineFault(fault)
+	case scenario.KillInstance, scenario.HangInstance:
+		s.playInstanceFault(fault)
 	default:
 		if s.cluster.leader == nil {
 			s.faults.waiting = append(s.faults.waiting, fault)
@@ -65,6 +67,16 @@ func (s *simulator) playMachineFault(fault *scenario.Fault) {
 			s.endMachineFault(id, fault.Action)
 		}
 	})
+}
+
+func (s *simulator) playInstanceFault(fault *scenario.Fault) {
+	for _, id := range fault.SelectInstances(s.plan.Services[fault.Service].Instances) {
+		if grant := s.emulator.GetState(id).Grant; fault.Action == scenario.KillInstance {
+			s.emulator.Crash(s.now, id)
+		} else if s.emulator.Hang(s.now, id) {
+			s.scheduleFaultStep(fault.For, func() { s.emulator.Resume(s.now, grant) })
+		}
+	}
 }
 
 func (s *simulator) playNodeFault(target *node, fault *scenario.Fault) {

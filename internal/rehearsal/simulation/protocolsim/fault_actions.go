@@ -133,9 +133,17 @@ func (s *simulation) cutSubtreePower(domain region.DomainID, duration time.Durat
 // crashInstance ends one ready process of target, if it has any.
 func (s *simulation) crashInstance(target *host, _ time.Duration) {
 	for _, id := range drawPermutation(s.random, s.plans.getLatest().ListHostedInstances(target.machine.id)) {
-		if state := s.emulator.GetState(id); state.Phase.IsReady() && state.Phase.IsOpen() {
-			s.emulator.Kill(s.now, id)
-			s.reportState(region.InstanceState{Grant: state.Grant, Phase: region.PhaseExited})
+		if s.emulator.Crash(s.now, id) {
+			return
+		}
+	}
+}
+
+// hangInstance freezes one ready process of target, if it has any, and often for longer than its probes tolerate.
+func (s *simulation) hangInstance(target *host, duration time.Duration) {
+	for _, id := range drawPermutation(s.random, s.plans.getLatest().ListHostedInstances(target.machine.id)) {
+		if grant := s.emulator.GetState(id).Grant; s.emulator.Hang(s.now, id) {
+			s.scheduleFaultStep(duration+drawOne(s.random, 0, 30*time.Second), func() { s.emulator.Resume(s.now, grant) })
 			return
 		}
 	}

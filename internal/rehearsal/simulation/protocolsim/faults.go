@@ -48,6 +48,7 @@ var faultKinds = []faultKind{
 	{"cut power of domain", targetMachine, (*simulation).cutDomainPower},
 	{"cut power of region", targetNode, (*simulation).cutRegionPower},
 	{"crash instance", targetMachine, (*simulation).crashInstance},
+	{"hang instance", targetMachine, (*simulation).hangInstance},
 	{"change budget", targetMachine, (*simulation).changeBudget},
 }
 

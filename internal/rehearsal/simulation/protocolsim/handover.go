@@ -65,6 +65,7 @@ func (s *simulation) endForeignProcess(m *machine, id region.InstanceID) {
 
 func (s *simulation) recordForeignEvent(kind history.Kind, id region.InstanceID) {
 	placement := s.plan.Instances[id]
+	s.emulator.SetForeign(s.now, id, kind == history.ForeignStart)
 	s.recordEvent(history.Event{Kind: kind, Machine: placement.Machine, Service: placement.Service, Index: placement.Index})
 }
 

@@ -10,6 +10,38 @@ import (
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
 )
 
+// listUnobstructed returns the instances that are not ready and can become so. A process that waits for a
+// hard dependency holds its capacity for good only if nothing that it waits for could start in its absence.
+func (s *simulation) listUnobstructed() []region.InstanceID {
+	holds, isAwaited := s.listPermanentHolds(), make([]bool, len(s.plan.Services))
+	var waiters []region.InstanceID
+	for id := range region.InstanceID(len(s.plan.Instances)) {
+		if s.emulator.AwaitsDependency(id) {
+			waiters = append(waiters, id)
+			s.markHardDependencies(s.plan.Instances[id].Service, isAwaited)
+		}
+	}
+	unobstructed := slices.DeleteFunc(s.observer.ListUnobstructed(holds), s.emulator.AwaitsDependency)
+	if len(waiters) == 0 || slices.ContainsFunc(unobstructed, func(id region.InstanceID) bool { return isAwaited[s.plan.Instances[id].Service] }) {
+		return unobstructed
+	}
+	for _, id := range waiters {
+		if s.plan.GetService(id).StartTimeout == 0 && !slices.Contains(holds.Starting, id) {
+			holds.Starting = append(holds.Starting, id)
+		}
+	}
+	return slices.DeleteFunc(s.observer.ListUnobstructed(holds), s.emulator.AwaitsDependency)
+}
+
+func (s *simulation) markHardDependencies(service region.ServiceID, isMarked []bool) {
+	for _, id := range s.plan.Services[service].Dependencies {
+		if edge := s.plan.Edges[id]; !edge.Soft && !isMarked[edge.To] {
+			isMarked[edge.To] = true
+			s.markHardDependencies(edge.To, isMarked)
+		}
+	}
+}
+
 // listPermanentHolds returns what Lumen must keep charged until an operator acts, since it neither
 // stops a launched instance nor assumes that a silent machine is off.
 func (s *simulation) listPermanentHolds() (holds measure.PermanentHolds) {

@@ -66,7 +66,7 @@ func (s *simulation) findUnconvergedPart() string {
 			s.acknowledgeBudget(domain, budget, latest.index)
 		}
 	}
-	for _, id := range s.observer.ListUnobstructed(s.listPermanentHolds()) {
+	for _, id := range s.listUnobstructed() {
 		if !s.exceedsUnprovenShare(id) && !s.timesOutWithoutQuorum(id) && !s.lostGroupBudget(id) {
 			return s.plan.FormatInstance(id) + " can start and is not ready"
 		}

@@ -9,7 +9,7 @@ import (
 
 var eventNames = map[history.Kind]string{
 	history.ProcessStart: "process start", history.ProcessReady: "process ready", history.ProcessWarm: "process warm",
-	history.ProcessExit: "process exit", history.MachineBoot: "boot", history.MachinePowerOff: "power off",
+	history.ProcessUnready: "process hangs", history.ProcessExit: "process exit", history.MachineBoot: "boot", history.MachinePowerOff: "power off",
 	history.AgentFaultBegin: "fault begins", history.AgentFaultEnd: "fault ends",
 	history.NodeFaultBegin: "fault begins", history.NodeFaultEnd: "fault ends",
 	history.RegistrationSent: "agent start", history.RegistrationAccepted: "registration accepted",

@@ -1,0 +1,106 @@
+package emulation
+
+import (
+	"slices"
+
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/plan"
+)
+
+// dependencyTracker holds what really serves, whatever the ledger has recorded.
+type dependencyTracker struct {
+	services []serviceDependencies // indexed by region.ServiceID
+	// waiters may also hold instances that have stopped waiting.
+	waiters map[dependency][]region.InstanceID
+}
+
+// serviceDependencies has the weakest requirements of any plan so far: a plan change does not alter a
+// program that was granted before it.
+type serviceDependencies struct {
+	hardEdges              []plan.Edge
+	minReady, servingCount int
+}
+
+// dependency is a service in the whole region, or on one machine.
+type dependency struct {
+	service region.ServiceID
+	machine region.MachineID
+	isLocal bool
+}
+
+func (t *dependencyTracker) followPlan(next *plan.Plan) {
+	t.waiters = map[dependency][]region.InstanceID{}
+	for id := range next.Services {
+		var hardEdges []plan.Edge
+		for _, edgeID := range next.Services[id].Dependencies {
+			if edge := next.Edges[edgeID]; !edge.Soft {
+				hardEdges = append(hardEdges, edge)
+			}
+		}
+		if id == len(t.services) {
+			t.services = append(t.services, serviceDependencies{hardEdges: hardEdges, minReady: next.Services[id].MinReady})
+			continue
+		}
+		known := &t.services[id]
+		known.hardEdges = slices.DeleteFunc(known.hardEdges, func(edge plan.Edge) bool { return !slices.Contains(hardEdges, edge) })
+		known.minReady = min(known.minReady, next.Services[id].MinReady)
+	}
+}
+
+// AwaitsDependency reports whether the process of instance would be ready if a hard dependency were not gone.
+func (e *Emulator) AwaitsDependency(instance region.InstanceID) bool {
+	return e.processes[instance].awaitsDependency
+}
+
+// SetForeign says whether the region's normal scheduler runs a ready process of instance.
+func (e *Emulator) SetForeign(now clock.Instant, instance region.InstanceID, isRunning bool) {
+	wasServing := e.processes[instance].isServing()
+	e.processes[instance].isForeign = isRunning
+	e.updateServingCount(now, instance, wasServing)
+}
+
+func (p *process) isServing() bool { return p.phase.IsReady() && p.hangCount == 0 || p.isForeign }
+
+func (e *Emulator) findMissingDependency(instance region.InstanceID) (missing dependency, isMissing bool) {
+	if e.config.IgnoresDependencies {
+		return dependency{}, false
+	}
+	placement := &e.config.Plan.Instances[instance]
+	isGone := func(id region.InstanceID) bool { return !e.processes[id].isServing() }
+	for _, edge := range e.dependencies.services[placement.Service].hardEdges {
+		if target := &e.dependencies.services[edge.To]; !edge.MachineScope && target.servingCount < target.minReady {
+			return dependency{service: edge.To}, true
+		}
+		if edge.MachineScope && slices.ContainsFunc(e.config.Plan.ListLocalInstances(placement.Machine, edge.To), isGone) {
+			return dependency{edge.To, placement.Machine, true}, true
+		}
+	}
+	return dependency{}, false
+}
+
+// updateServingCount follows a change of the process of instance, and retries the starts that wait for it.
+func (e *Emulator) updateServingCount(now clock.Instant, instance region.InstanceID, wasServing bool) {
+	if e.processes[instance].isServing() == wasServing {
+		return
+	}
+	placement := &e.config.Plan.Instances[instance]
+	service := &e.dependencies.services[placement.Service]
+	if wasServing {
+		service.servingCount--
+		return
+	}
+	if service.servingCount++; service.servingCount >= service.minReady {
+		e.retryWaiters(now, dependency{service: placement.Service})
+	}
+	e.retryWaiters(now, dependency{placement.Service, placement.Machine, true})
+}
+
+func (e *Emulator) retryWaiters(now clock.Instant, returned dependency) {
+	for _, waiter := range e.dependencies.waiters[returned] {
+		if e.processes[waiter].awaitsDependency {
+			e.setTimer(now, waiter, startFinished, 0)
+		}
+	}
+	delete(e.dependencies.waiters, returned)
+}

@@ -1,0 +1,73 @@
+package emulation
+
+import (
+	"math"
+	"time"
+
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/manifest"
+)
+
+// Crash ends the process of instance and reports its exit. It returns false, and does nothing, unless
+// that process has become ready.
+func (e *Emulator) Crash(now clock.Instant, instance region.InstanceID) bool {
+	hasBeenReady := e.processes[instance].hasBeenReady()
+	if hasBeenReady {
+		e.reportPhase(now, instance, region.PhaseExited, history.ProcessExit)
+	}
+	return hasBeenReady
+}
+
+// Hang freezes the process of instance until Resume. It serves no dependent and keeps its watts, and its
+// agent learns of that from failed probes. Hang returns false, and does nothing, unless the process has become ready.
+func (e *Emulator) Hang(now clock.Instant, instance region.InstanceID) bool {
+	process := &e.processes[instance]
+	if !process.hasBeenReady() || process.hangCount == math.MaxUint8 {
+		return false
+	}
+	wasServing := process.isServing()
+	if process.hangCount++; process.hangCount == 1 {
+		e.updateServingCount(now, instance, wasServing)
+		e.setPhase(now, instance, process.phase, history.ProcessUnready)
+		e.setTimer(now, instance, probesFailed, ComputeProbeDelay())
+	}
+	return true
+}
+
+// ComputeProbeDelay returns how long an emulated agent takes to notice a hang. A plan has no probes, so
+// these have the default settings.
+func ComputeProbeDelay() time.Duration {
+	probe := manifest.NewProbe(manifest.ProbeDefault)
+	return time.Duration(probe.FailureThreshold) * probe.Interval
+}
+
+// Resume undoes one Hang, if the process of grant still exists.
+func (e *Emulator) Resume(now clock.Instant, grant region.Grant) {
+	process := &e.processes[grant.Instance]
+	if process.generation != grant.Generation || process.hangCount == 0 {
+		return
+	}
+	wasServing := process.isServing()
+	if process.hangCount--; process.hangCount == 0 {
+		e.updateServingCount(now, grant.Instance, wasServing)
+		e.setPhase(now, grant.Instance, process.phase, history.ProcessReady)
+		e.reportProbeResult(now, grant.Instance)
+	}
+}
+
+func (p *process) hasBeenReady() bool { return p.phase.IsOpen() && p.phase != region.PhaseStarting }
+
+// reportProbeResult makes the phase of a process that has been ready agree with whether it hangs.
+func (e *Emulator) reportProbeResult(now clock.Instant, instance region.InstanceID) {
+	process := &e.processes[instance]
+	if process.phase.IsReady() == (process.hangCount == 0) {
+		return
+	}
+	opposites := map[region.Phase]region.Phase{
+		region.PhaseWarming: region.PhaseWarmingUnready, region.PhaseWarmingUnready: region.PhaseWarming,
+		region.PhaseRunning: region.PhaseUnready, region.PhaseUnready: region.PhaseRunning,
+	}
+	e.reportPhase(now, instance, opposites[process.phase])
+}
