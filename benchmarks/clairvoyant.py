@@ -38,14 +38,14 @@ def main():
     parser.add_argument("directory", help="output of lumen generate")
     arguments = parser.parse_args()
     directory = arguments.directory
-    keys = ["bound_seconds", "serving_seconds", "priority0_bound_seconds", "priority0_seconds"]
+    keys = ["bound_seconds", "serving_seconds", "settled_seconds", "services_unserved", "priority0_bound_seconds", "priority0_seconds"]
     print("round", *keys, sep=",")
     for round_index in range(3):
         if round_index > 0:
             sort_durations_by_launch(f"{directory}/durations.csv", f"{directory}/trace.csv")
         result = run_simulation(arguments.lumen, f"{directory}/region.yaml", "default",
                                 "--scenario", f"{directory}/scenario.yaml", "--trace", f"{directory}/trace.csv")
-        print(round_index, *(round(result[key]) for key in keys), sep=",", flush=True)
+        print(round_index, *(result[key] and round(result[key]) for key in keys), sep=",", flush=True)
 
 
 if __name__ == "__main__":

@@ -54,7 +54,7 @@ def main():
             values = [uniform[0]["bound_seconds"], uniform[0]["tight_bound_seconds"]]
             values += [result["serving_seconds"] for result in [*uniform, prioritized]]
             values += [prioritized["priority0_seconds"], prioritized["priority0_bound_seconds"]]
-            print(*region, *(round(value) for value in values), sep=",", flush=True)
+            print(*region, *(value and round(value) for value in values), sep=",", flush=True)
 
 
 if __name__ == "__main__":

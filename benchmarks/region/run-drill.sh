@@ -11,6 +11,6 @@ exit_status=$?
 python3 -c '
 import json, sys
 result = json.load(sys.stdin)
-print({key: result.get(key) for key in ("violations", "instances_ready", "serving_seconds", "complete_seconds", "control_plane")})
+print({key: result.get(key) for key in ("violations", "instances_ready", "serving_seconds", "settled_seconds", "services_unserved", "complete_seconds", "control_plane")})
 ' <"$result_prefix.json"
 exit $exit_status

@@ -86,7 +86,7 @@ with tempfile.TemporaryDirectory() as directory:
 figures, nodes = result["control_plane"], result["control_plane"].pop("nodes")
 figures |= {f"node_{key}": sorted(round(node[key]) for node in nodes) for key in ("cpu_seconds", "peak_memory_mib")}
 figures["simulated_seconds"] = simulated["serving_seconds"]
-figures |= {key: result[key] for key in ("violations", "half_ready_seconds", "priority0_seconds", "serving_seconds")}
+figures |= {key: result[key] for key in ("violations", "half_ready_seconds", "priority0_seconds", "serving_seconds", "settled_seconds", "services_unserved")}
 for key, value in figures.items():
     if not isinstance(value, dict) or value.get("count") != 0:
         print(key, format_value(value))

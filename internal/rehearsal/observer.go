@@ -39,7 +39,7 @@ type Progress struct {
 
 func (p Progress) String() string {
 	return fmt.Sprintf("machines %d/%d, services %d/%d, instances %d/%d ready and %d starting, violations %d",
-		p.MachinesBooted, p.MachinesDeclared, p.ServicesReady, p.ServicesReachable,
+		p.MachinesBooted, p.MachinesDeclared, p.ServicesReady, p.ServicesDeclared,
 		p.InstancesReady, p.InstancesStartable, p.InstancesStarting, p.Violations)
 }
 
@@ -161,8 +161,7 @@ func (o *Observer) GetStallDeadline() clock.Instant { return o.tracker.GetStallD
 func (o *Observer) Finish(now clock.Instant) (Result, error) {
 	result := Result{Measures: o.tracker.Finish(now), Report: o.GetVerdict()}
 	if result.Violations > 0 {
-		result.ServingSeconds = nil
-		result.Reasons["serving_seconds"] = "the run broke a promise"
+		result.WithdrawTimes()
 	}
 	err := o.err
 	if o.trace != nil {

@@ -33,6 +33,8 @@ func (r Result) WriteText(output io.Writer) error {
 		}
 		if reason := r.Reasons[key]; reason != "" {
 			value += " (" + reason + ")"
+		} else if key == "serving_seconds" && r.ServicesUnserved > 0 {
+			value += " (without the refused and blocked services)"
 		}
 		fmt.Fprintf(&text, "%-23s %s\n", key, value)
 	}
@@ -41,6 +43,7 @@ func (r Result) WriteText(output io.Writer) error {
 	writeList(&text, r.RootCauses, func(cause measure.RootCause) string {
 		return fmt.Sprintf("%s (%d unserved): %s", cause.Service, len(cause.Unserved), cause.Cause)
 	})
+	writeSeconds("settled_seconds", r.SettledSeconds)
 	writeSeconds("priority0_seconds", r.Priority0Seconds)
 	writeSeconds("complete_seconds", r.CompleteSeconds)
 	writeSeconds("bound_seconds", r.BoundSeconds)

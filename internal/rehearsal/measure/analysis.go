@@ -40,7 +40,7 @@ type idealSchedule struct {
 	serviceFailed []time.Duration
 }
 
-// Analyze finds the startable instances and the lower bound of serving_seconds.
+// Analyze finds the startable instances and the lower bound of settled_seconds.
 func Analyze(layout *topology.Topology, actual *scenario.Scenario) Analysis {
 	return newIdealSchedule(layout, actual).Analysis
 }
@@ -87,7 +87,7 @@ func (s *idealSchedule) raiseToServingRank(bound time.Duration, readyTimes []tim
 	return bound
 }
 
-// countSlack returns the number of startable instances that serving_seconds does not wait for.
+// countSlack returns the number of startable instances that settled_seconds does not wait for.
 func (s *idealSchedule) countSlack() int {
 	return s.StartableCount - countServingInstances(s.StartableCount)
 }

@@ -10,9 +10,10 @@ import (
 	"lumen.example/lumen.git/internal/base/region"
 )
 
-// Measures is the outcome of a run. Times are scenario seconds; nil means that the condition never held.
+// Measures is the outcome of a run. Times are scenario seconds; Reasons says why one is nil.
 type Measures struct {
 	ServingSeconds   *float64 `json:"serving_seconds"`
+	SettledSeconds   *float64 `json:"settled_seconds"`
 	Priority0Seconds *float64 `json:"priority0_seconds"`
 	CompleteSeconds  *float64 `json:"complete_seconds"`
 	Bounds
@@ -57,22 +58,13 @@ func (t *Tracker) Finish(now clock.Instant) Measures {
 			result.Reasons[key] = "the budgets cannot hold the run_watts of the required instances"
 		}
 	}
-	resolveCondition := func(key string, state condition, remainder string) *float64 {
-		if !state.held {
-			result.Reasons[key] = "the condition never held: " + remainder
-			return nil
+	if t.reachableServices.totalCount == 0 {
+		result.Bounds = Bounds{}
+		for _, key := range []string{"bound_seconds", "tight_bound_seconds", "priority0_bound_seconds"} {
+			result.Reasons[key] = "there are no services that can start"
 		}
-		if !state.holds {
-			result.Reasons[key] = fmt.Sprintf("the condition has not held since %.3f s: %s", state.end.Seconds(), remainder)
-		}
-		return new(ToSeconds(state.since))
 	}
-	instances := fmt.Sprintf("%d of %d startable instances are not ready", t.pendingInstances, t.analysis.StartableCount)
-	result.ServingSeconds = resolveCondition("serving_seconds", t.serving,
-		fmt.Sprintf("%d services that can reach min_ready are below it, and %s", t.pendingServices, instances))
-	result.Priority0Seconds = resolveCondition("priority0_seconds", t.priority0,
-		fmt.Sprintf("%d services of priority 0 that can reach min_ready are below it", t.pendingPriority0))
-	result.CompleteSeconds = resolveCondition("complete_seconds", t.complete, instances)
+	t.resolveTimes(&result)
 	hasEnded := t.IsComplete() || now >= t.GetStallDeadline()
 	t.candidate = 0 // list instances in index order, wherever the last search stopped
 	if hasEnded && t.pendingInstances > 0 {

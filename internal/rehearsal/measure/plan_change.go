@@ -41,7 +41,7 @@ func (t *Tracker) Succeed(
 			next.setState(id, service, layout.MachineOf[id], state)
 		}
 	}
-	next.serving, next.priority0, next.complete = t.serving, t.priority0, t.complete
+	next.serving, next.settled, next.priority0, next.complete = t.serving, t.settled, t.priority0, t.complete
 	next.updateConditions()
 	next.expectProgress(0)
 	return next

@@ -21,7 +21,7 @@ type Bounds struct {
 	Priority0BoundSeconds *float64 `json:"priority0_bound_seconds"`
 }
 
-// ComputeBounds returns the lower bounds of serving_seconds and priority0_seconds.
+// ComputeBounds returns the lower bounds of settled_seconds and priority0_seconds.
 func ComputeBounds(layout *topology.Topology, actual *scenario.Scenario) Bounds {
 	return newIdealSchedule(layout, actual).computeBounds()
 }

@@ -25,8 +25,8 @@ type Progress struct {
 	InstancesReady     int
 	InstancesStartable int
 	ServicesReady      int
-	ServicesReachable  int  // those that can reach min_ready
-	Serving            bool // the condition of serving_seconds holds now
+	ServicesDeclared   int
+	Settled            bool // the condition of settled_seconds holds now
 }
 
 type instanceState struct {
@@ -45,21 +45,6 @@ type machineState struct {
 	powered   bool
 	hungCount int
 	lossTime  time.Duration // of its first permanent fault
-}
-
-// condition records when a measure's condition last changed.
-type condition struct {
-	holds, held bool
-	since, end  time.Duration
-}
-
-func (c *condition) update(holds bool, now time.Duration) {
-	if holds && !c.holds {
-		c.held, c.since = true, now
-	} else if c.holds && !holds {
-		c.end = now
-	}
-	c.holds = holds
 }
 
 // Tracker follows the events of one run. Its times are scenario time.
@@ -82,10 +67,11 @@ type Tracker struct {
 	// silencedMachines lose their agent for good while their instances keep running.
 	silencedMachines []region.MachineID
 
-	progress Progress
-	// The counts of what can become ready and is not.
-	pendingInstances, pendingServices, pendingPriority0 int
-	serving, priority0, complete                        condition
+	progress         Progress
+	pendingInstances int // startable and not ready
+	// The services that serving_seconds, settled_seconds and priority0_seconds require.
+	admittedServices, reachableServices, priority0Services serviceSet
+	serving, settled, priority0, complete                  condition
 	// expectedProgress is the latest time of any progress so far, or of one that is due.
 	expectedProgress time.Duration
 	// maxFailureCount is the most failed attempts of any startable instance. A crash loop counts as
@@ -132,7 +118,7 @@ func newTracker(layout *topology.Topology, actual *scenario.Scenario, origin clo
 		}
 	}
 	for id := range layout.Services {
-		t.addPendingService(region.ServiceID(id), 1)
+		t.visitServiceSets(region.ServiceID(id), func(set *serviceSet) { set.totalCount++ })
 	}
 	for _, fault := range actual.Faults {
 		if fault.For == never && fault.Action != scenario.SetBudget {
@@ -145,7 +131,7 @@ func newTracker(layout *topology.Topology, actual *scenario.Scenario, origin clo
 		}
 	}
 	t.pendingInstances = t.analysis.StartableCount
-	t.progress = Progress{MachinesDeclared: len(layout.Machines), InstancesStartable: t.pendingInstances, ServicesReachable: t.pendingServices}
+	t.progress = Progress{MachinesDeclared: len(layout.Machines), InstancesStartable: t.pendingInstances, ServicesDeclared: len(layout.Services)}
 	t.updateConditions()
 	return t
 }
@@ -271,7 +257,7 @@ func (t *Tracker) setState(id region.InstanceID, serviceID region.ServiceID, mac
 	counts.readyCount += readyChange
 	serviceChange := setFlag(&wasReady, counts.readyCount >= service.MinReady)
 	t.progress.ServicesReady += serviceChange
-	t.addPendingService(serviceID, -serviceChange)
+	t.visitServiceSets(serviceID, func(set *serviceSet) { set.readyCount += serviceChange })
 	t.updateConditions()
 }
 
@@ -294,23 +280,6 @@ func (t *Tracker) addSteadyDraw(machine region.MachineID, change region.Milliwat
 	for _, domain := range t.layout.Ancestors[machine] {
 		t.steadyDraw[domain] += change
 	}
-}
-
-func (t *Tracker) addPendingService(id region.ServiceID, change int) {
-	if t.analysis.Reachable[id] {
-		t.pendingServices += change
-		if t.layout.Services[id].Priority == 0 {
-			t.pendingPriority0 += change
-		}
-	}
-}
-
-func (t *Tracker) updateConditions() {
-	startable := t.analysis.StartableCount
-	t.progress.Serving = t.pendingServices == 0 && startable-t.pendingInstances >= countServingInstances(startable)
-	t.serving.update(t.progress.Serving, t.now)
-	t.priority0.update(t.pendingPriority0 == 0, t.now)
-	t.complete.update(t.pendingInstances == 0, t.now)
 }
 
 // setFlag assigns value and returns the change of a count of set flags: -1, 0 or 1.

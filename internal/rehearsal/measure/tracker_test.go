@@ -15,8 +15,8 @@ func TestTrackerCompletionAndMeasures(t *testing.T) {
 	const served = "1 start+ready db/0; 2 start+ready app/0;"
 	// The run must be incomplete before its last event and complete after it. A service named hung hangs.
 	for _, test := range []struct{ name, services, faults, events, expectedJSON string }{
-		{"served", chain, "", served, `"serving_seconds":2,"priority0_seconds":1,"complete_seconds":2,"bound_seconds":60,"tight_bound_seconds":60,"priority0_bound_seconds":30,"reasons":{},"services_unserved":0`},
-		{"second power cut", chain, "", served + "9 power_off m1; 20 start+ready db/0", `"serving_seconds":20,"priority0_seconds":20`},
+		{"served", chain, "", served, `"serving_seconds":2,"settled_seconds":2,"priority0_seconds":1,"complete_seconds":2,"bound_seconds":60,"tight_bound_seconds":60,"priority0_bound_seconds":30,"reasons":{},"services_unserved":0`},
+		{"second power cut", chain, "", served + "9 power_off m1; 20 start+ready db/0", `"serving_seconds":20,"settled_seconds":20,"priority0_seconds":20`},
 		{"oneshot until its next boot", `{name: tune, type: oneshot, machines: [m1, m2]}`, "",
 			"1 start+ready+exit tune/0; 2 start+ready+exit tune/1; 3 power_off m1; 7 start+ready tune/0", `"complete_seconds":7`},
 		{"permanent power cut", chain, `{at: 5s, action: power_cut, machine: m1}`, "1 start db/0; 5 power_off m1",

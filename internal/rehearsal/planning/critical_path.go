@@ -11,7 +11,7 @@ import (
 	"lumen.example/lumen.git/internal/rehearsal/measure"
 )
 
-// CriticalPath is the chain of instances that ends when the region is serving, or else at the last
+// CriticalPath is the chain of instances that ends at settled_seconds, or else at the last
 // ready event. Each one's readiness let the next one start.
 type CriticalPath struct {
 	Total TimeSplit `json:"total"`

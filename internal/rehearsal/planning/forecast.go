@@ -18,6 +18,7 @@ type Forecast struct {
 	RunCount int `json:"run_count"`
 	// A range is nil if no run has that measure.
 	ServingSeconds      *Range `json:"serving_seconds"`
+	SettledSeconds      *Range `json:"settled_seconds"`
 	Priority0Seconds    *Range `json:"priority0_seconds"`
 	MaxServicesUnserved int    `json:"max_services_unserved"`
 	Violations          int    `json:"violations"`
@@ -42,13 +43,14 @@ func runForecast(ctx context.Context, config simulation.Config, options Options)
 		return nil, err
 	}
 	forecast := &Forecast{RunCount: len(results)}
-	var serving, priority0 []*float64
+	var serving, settled, priority0 []*float64
 	for _, result := range results {
 		serving, priority0 = append(serving, result.ServingSeconds), append(priority0, result.Priority0Seconds)
+		settled = append(settled, result.SettledSeconds)
 		forecast.MaxServicesUnserved = max(forecast.MaxServicesUnserved, result.ServicesUnserved)
 		forecast.Violations += result.Violations
 	}
-	forecast.ServingSeconds, forecast.Priority0Seconds = computeRange(serving), computeRange(priority0)
+	forecast.ServingSeconds, forecast.SettledSeconds, forecast.Priority0Seconds = computeRange(serving), computeRange(settled), computeRange(priority0)
 	return forecast, nil
 }
 

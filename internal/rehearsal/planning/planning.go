@@ -81,12 +81,12 @@ func Run(ctx context.Context, config simulation.Config, options Options) (result
 		return result, analyses, err
 	}
 	if log != nil {
-		steps := log.tracePath(findPathEnd(result.ServingSeconds))
+		steps := log.tracePath(findPathEnd(result.SettledSeconds))
 		wasBinding := log.attributeTimes(steps)
 		analyses.CriticalPath = describePath(config.Plan, steps)
 		if options.SuggestionRuns > 0 {
 			candidates := listCandidates(config.Plan, steps, wasBinding)
-			analyses.Suggestions, err = evaluateCandidates(ctx, config, options, candidates[:min(len(candidates), options.SuggestionRuns)], result.ServingSeconds)
+			analyses.Suggestions, err = evaluateCandidates(ctx, config, options, candidates[:min(len(candidates), options.SuggestionRuns)], result.Measures)
 		}
 	}
 	if err == nil && options.ForecastRuns > 0 {

@@ -17,16 +17,16 @@ func NewPathRecorder(compiled *plan.Plan) PathRecorder { return PathRecorder{new
 // RecordEvent takes the next event, whose time is scenario time since power-on. Each process may be ready only once.
 func (r PathRecorder) RecordEvent(event history.Event) { r.log.recordEvent(event) }
 
-// FindCriticalPath returns the path to servingSeconds, or if that is nil to the last ready event.
-func (r PathRecorder) FindCriticalPath(servingSeconds *float64) *CriticalPath {
-	steps := r.log.tracePath(findPathEnd(servingSeconds))
+// FindCriticalPath returns the path to settledSeconds, or if that is nil to the last ready event.
+func (r PathRecorder) FindCriticalPath(settledSeconds *float64) *CriticalPath {
+	steps := r.log.tracePath(findPathEnd(settledSeconds))
 	r.log.attributeTimes(steps)
 	return describePath(r.log.plan, steps)
 }
 
-func findPathEnd(servingSeconds *float64) time.Duration {
-	if servingSeconds == nil {
+func findPathEnd(settledSeconds *float64) time.Duration {
+	if settledSeconds == nil {
 		return scenario.Never
 	}
-	return time.Duration(*servingSeconds*float64(time.Second)) + time.Millisecond/2 // it was rounded
+	return time.Duration(*settledSeconds*float64(time.Second)) + time.Millisecond/2 // it was rounded
 }

@@ -18,9 +18,10 @@ func (a Analyses) WriteText(output io.Writer) error {
 		a.Forecast.writeRows(&text)
 	}
 	if a.Suggestions != nil {
-		text.WriteString("\nChanges, each simulated alone:\n  saved_seconds\tserving_seconds\tviolations\tchange\n")
+		text.WriteString("\nChanges, each simulated alone:\n  saved_seconds\tserving_seconds\tsettled_seconds\tservices_unserved\tviolations\tchange\n")
 		for _, change := range a.Suggestions {
-			fmt.Fprintf(&text, "  %s\t%s\t%d\t%s\n", formatSeconds(change.SavedSeconds), formatSeconds(change.ServingSeconds), change.Violations, change.Description)
+			fmt.Fprintf(&text, "  %s\t%s\t%s\t%d\t%d\t%s\n", formatSeconds(change.SavedSeconds), formatSeconds(change.ServingSeconds),
+				formatSeconds(change.SettledSeconds), change.ServicesUnserved, change.Violations, change.Description)
 		}
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
@@ -55,6 +56,7 @@ func (f *Forecast) writeRows(text *strings.Builder) {
 	fmt.Fprintf(text, "\nForecast over %d runs, with %d violations and at most %d services unserved:\n", f.RunCount, f.Violations, f.MaxServicesUnserved)
 	text.WriteString("  measure\truns\tminimum\tp10\tmedian\tp90\tmaximum\n")
 	writeRow("serving_seconds", f.ServingSeconds)
+	writeRow("settled_seconds", f.SettledSeconds)
 	writeRow("priority0_seconds", f.Priority0Seconds)
 }
 

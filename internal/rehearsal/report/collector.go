@@ -170,7 +170,7 @@ func (c *collector) sampleCounts() {
 
 func (c *collector) updateEndTime(now time.Duration) {
 	switch progress := c.tracker.GetProgress(); {
-	case !progress.Serving:
+	case !progress.Settled:
 	case progress.ServicesReady < len(c.layout.Order):
 		c.endTime = min(c.endTime, now+unservedPeriod)
 	case progress.InstancesReady < progress.InstancesStartable:
@@ -187,7 +187,7 @@ func (c *collector) finishReport() *Report {
 	measures := c.tracker.Finish(c.header.Origin.Add(c.header.Speed.ToClock(end)))
 	return &Report{
 		EndSeconds: measure.ToSeconds(end), MachinesDeclared: len(c.machines), Measures: measures,
-		CriticalPath: c.path.FindCriticalPath(measures.ServingSeconds), Actions: c.actions, Incidents: c.incidents.listIncidents(),
+		CriticalPath: c.path.FindCriticalPath(measures.SettledSeconds), Actions: c.actions, Incidents: c.incidents.listIncidents(),
 		Services: c.processes.listServices(), Timeline: c.series.Export(c.plan, 1, timeline.Selection{}),
 	}
 }

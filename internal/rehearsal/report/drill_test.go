@@ -48,11 +48,7 @@ func TestReportOfARealClusterSurvivesItsLeader(t *testing.T) {
 	}
 
 	t.Run("page", func(t *testing.T) {
-		page, path := browsertest.NewPage(t), filepath.Join(t.TempDir(), "report.html")
-		content, err := report.FormatHTML()
-		requireNoError(t, err)
-		requireNoError(t, os.WriteFile(path, content, 0o600))
-		page.Open("file://" + path)
+		page := openReport(t, report)
 		page.ExpectMarkupAsText("#actions")
 		for selector, text := range map[string]string{
 			"#summary": "Serving after", "#incidents": "a leader took office", "#critical-path": "db/0 on m3", "#verdict": "Not shown",

@@ -39,7 +39,7 @@ func BuildFromHistory(declared *manifest.Manifest, played *scenario.Scenario, pa
 	}
 	report, err := r.buildReport()
 	if err == nil {
-		report.Verdict = newVerdict(r.kind, checked)
+		report.setVerdict(checked)
 	}
 	return report, err
 }

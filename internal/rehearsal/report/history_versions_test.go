@@ -41,7 +41,7 @@ func TestHistoryWithAPlanChangeIsDescribedByItsLastPlan(t *testing.T) {
 
 	report, err := BuildFromHistory(first, nil, file.Name())
 	requireNoError(t, err)
-	if len(report.Services) != 2 || report.ServicesUnserved > 0 || *report.ServingSeconds != 9 || len(report.CriticalPath.Steps) != 2 {
+	if len(report.Services) != 2 || report.ServicesUnserved > 0 || *report.CompleteSeconds != 9 || len(report.CriticalPath.Steps) != 2 {
 		t.Errorf("the services are %+v, and the path is %+v:\n%s", report.Services, report.CriticalPath, report.FormatSummary())
 	}
 }

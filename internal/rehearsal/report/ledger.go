@@ -79,7 +79,7 @@ func BuildFromRecording(collection *recording.Collection, recoveryIndex uint64) 
 		audit.limitations = append(audit.limitations, column.Map(collection.Problems, error.Error)...)
 	}
 
-	report.Verdict = newVerdict(KindLedger, audit.finishPeriod())
+	report.setVerdict(audit.finishPeriod())
 	report.Recovery, report.Actions, report.Incidents = recoveryIndex, audit.actions, append(report.Incidents, audit.elections.listIncidents()...)
 	slices.SortStableFunc(report.Incidents, func(a, b Incident) int { return cmp.Compare(a.Seconds, b.Seconds) })
 	if endIndex != 0 {

@@ -3,8 +3,6 @@
 package report
 
 import (
-	"fmt"
-	"slices"
 	"time"
 
 	"lumen.example/lumen.git/client"
@@ -14,6 +12,7 @@ import (
 	"lumen.example/lumen.git/internal/rehearsal/measure"
 	"lumen.example/lumen.git/internal/rehearsal/planning"
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
+	"lumen.example/lumen.git/internal/rehearsal/verify"
 	"lumen.example/lumen.git/internal/rehearsal/verify/topology"
 )
 
@@ -70,6 +69,13 @@ func (r *Report) getResult() rehearsal.Result {
 	return rehearsal.Result{Measures: r.Measures, Report: r.Verdict.Report}
 }
 
+// setVerdict completes a report.
+func (r *Report) setVerdict(checked verify.Report) {
+	if r.Verdict = newVerdict(r.Kind, checked); checked.Violations > 0 {
+		r.WithdrawTimes()
+	}
+}
+
 // run is a record whose IDs are known to be valid.
 type run struct {
 	kind     Kind
@@ -102,27 +108,6 @@ func (r *run) buildReport() (*Report, error) {
 	if isDerived {
 		const reason = "it needs a scenario"
 		report.Reasons["tight_bound_seconds"], report.Reasons["priority0_bound_seconds"] = reason, reason
-		report.withdrawVacuousTimes(len(layout.Order))
 	}
 	return report, nil
-}
-
-// withdrawVacuousTimes corrects for a derived scenario, in which all that has not yet booted never does. A region
-// that is still dark would otherwise be serving at time 0.
-func (r *Report) withdrawVacuousTimes(admittedCount int) {
-	missingCount := admittedCount
-	for _, service := range r.Services {
-		if service.ReadySeconds != nil {
-			missingCount--
-		}
-	}
-	if 100*missingCount <= admittedCount {
-		return
-	}
-	r.ServingSeconds, r.CompleteSeconds = nil, nil
-	reason := fmt.Sprintf("%d of %d admitted services have not reached min_ready", missingCount, admittedCount)
-	r.Reasons["serving_seconds"], r.Reasons["complete_seconds"] = reason, reason
-	if slices.ContainsFunc(r.Services, func(service Service) bool { return service.Priority == 0 && service.ReadySeconds == nil }) {
-		r.Priority0Seconds, r.Reasons["priority0_seconds"] = nil, "some services of priority 0 have not reached min_ready"
-	}
 }

@@ -47,7 +47,7 @@ func BenchmarkWaveChoice(b *testing.B) {
 	runWithEachProfile(b, func(b *testing.B, config Config) {
 		var milliseconds []float64
 		for b.Loop() {
-			for s := newSimulator(config); !s.observer.GetProgress().Serving && s.now.Sub(0) < DefaultTimeLimit; {
+			for s := newSimulator(config); !s.observer.GetProgress().Settled && s.now.Sub(0) < DefaultTimeLimit; {
 				start, previous := time.Now(), s.cluster.inFlight
 				s.runNextEvent(s.now.Add(time.Second))
 				if batch := s.cluster.inFlight; batch != nil && batch != previous && len(batch.Wave.Instances) > 0 {

@@ -23,8 +23,7 @@ func checkRecovery(t *rapid.T, artifactDirectory string, config Config) {
 	config.Seed, config.EmptyLedger = rapid.Uint64().Draw(t, "runSeed"), rapid.Bool().Draw(t, "emptyLedger")
 	result, err := Run(t.Context(), config)
 	if err == nil && result.Violations == 0 && len(result.Stalls) == 0 && result.EventsChecked >= result.InstancesReady &&
-		result.InstancesReady == result.InstancesStartable && *result.TightBoundSeconds >= *result.BoundSeconds &&
-		*result.ServingSeconds >= *result.TightBoundSeconds && *result.Priority0Seconds >= *result.Priority0BoundSeconds {
+		result.InstancesReady == result.InstancesStartable && respectsBounds(result) {
 		return
 	}
 	_, manifestErr := manifest.Write(artifactDirectory, config.Manifest)
@@ -182,4 +181,13 @@ func drawFault(t *rapid.T, declared *manifest.Manifest) scenario.Fault {
 		fault.Domain = region.DomainID(rapid.IntRange(0, len(declared.Domains)-1).Draw(t, "domain"))
 	}
 	return fault
+}
+
+// respectsBounds requires settled_seconds unless no service can start, and no time below its lower bound.
+func respectsBounds(result Result) bool {
+	if result.BoundSeconds == nil {
+		return result.SettledSeconds == nil
+	}
+	return result.SettledSeconds != nil && *result.TightBoundSeconds >= *result.BoundSeconds && *result.SettledSeconds >= *result.TightBoundSeconds &&
+		(result.Priority0Seconds == nil || *result.Priority0Seconds >= *result.Priority0BoundSeconds)
 }

@@ -25,20 +25,26 @@ function describeKind({ kind, speed, recovery, created, elapsed_seconds: elapsed
   }[kind];
 }
 
+// formatHeadline never says "serving" alone while a service is unserved.
+function formatHeadline({ serving_seconds: servingSeconds, services_unserved: unservedCount, end_seconds: endSeconds, verdict }) {
+  if (verdict.violations > 0) return 'A promise was broken';
+  if (servingSeconds == null) return `Not serving after ${formatDuration(endSeconds)}`;
+  return `${unservedCount > 0 ? 'Partly serving' : 'Serving'} after ${formatDuration(servingSeconds)}`;
+}
+
 function showSummary(report) {
-  const { verdict, services, services_unserved: unservedCount, serving_seconds: servingSeconds } = report;
-  const serving = servingSeconds == null ? `Not serving after ${formatDuration(report.end_seconds)}` : `Serving after ${formatDuration(servingSeconds)}`;
-  const hasPriority0 = report.priority0_seconds != null && services.some((service) => service.priority === 0 && service.ready_seconds != null);
+  const { verdict, services, services_unserved: unservedCount, serving_seconds: servingSeconds, settled_seconds: settledSeconds } = report;
   const shownPromises = verdict.promises.filter((promise) => promise.status === 'held').map((promise) => promise.promise);
   showContent('summary',
     wrapIn('div',
-      wrapIn('div.headline', serving),
+      wrapIn('div.headline', formatHeadline(report)),
       unservedCount > 0 && wrapIn('p', createBadge('bad', `${formatQuantity(unservedCount, 'service')} unserved`)),
-      wrapIn('p', hasPriority0 && `Priority 0 after ${formatDuration(report.priority0_seconds)}. `,
+      wrapIn('p', servingSeconds == null && settledSeconds != null && `The services that could start were ready after ${formatDuration(settledSeconds)}. `,
+        report.priority0_seconds != null && `Priority 0 after ${formatDuration(report.priority0_seconds)}. `,
         report.complete_seconds != null && `Every startable instance after ${formatDuration(report.complete_seconds)}.`),
       wrapIn('p.muted', report.reasons.serving_seconds
         ? `Serving: ${report.reasons.serving_seconds}.`
-        : `With these boots and starts, no order could serve in under ${formatDuration(report.tight_bound_seconds ?? report.bound_seconds)}.`)),
+        : `With these boots and starts, no order could take under ${formatDuration(report.tight_bound_seconds ?? report.bound_seconds)}.`)),
     createCount('Services ready', services.length - unservedCount, services.length),
     createCount('Instances ready', report.instances_ready, report.instances_declared, `${formatCount(report.instances_startable)} were startable`),
     createStatistic('Promises',
