@@ -50,19 +50,21 @@ type Output struct {
 	Observed           []region.InstanceID
 	HasObservedChanged bool
 
-	Stops    []region.Grant
-	Launches []region.Grant
-	Request  *protocol.Request // nil if none is due
-	Route    feed.Route
-	Deadline clock.Instant // when Flush must be called again, even without new input
+	Stops       []region.Grant
+	Preemptions []region.Grant
+	Launches    []region.Grant
+	Request     *protocol.Request // nil if none is due
+	Route       feed.Route
+	Deadline    clock.Instant // when Flush must be called again, even without new input
 }
 
 // localGrant is the newest grant of one instance that this machine knows.
 type localGrant struct {
 	region.InstanceState
-	sequence           region.Sequence   // of its last change
-	receivedGeneration region.Generation // the newest that an assignment has shown
-	stoppedGeneration  region.Generation // the newest whose stop has been output
+	sequence            region.Sequence   // of its last change
+	receivedGeneration  region.Generation // the newest that an assignment has shown
+	stoppedGeneration   region.Generation // the newest whose stop has been output
+	preemptedGeneration region.Generation // the newest whose preemption has been output
 }
 
 // Core is all the protocol logic of an agent. It does no I/O, and is not safe for concurrent use.
@@ -248,8 +250,8 @@ func (c *Core) Flush(now clock.Instant) Output {
 	if c.registration != 0 && !c.hasAdopted {
 		c.hasAdopted, output.HasRegistered, output.ExternalGrants = true, true, c.takeExternalGrants()
 	}
-	// These two return the grants that must no longer be launched.
-	output.Stops = c.takeStops(now)
+	// These return the grants that must no longer be launched.
+	output.Stops, output.Preemptions = c.takeStops(now), c.takePreemptions(now)
 	output.Observed, output.HasObservedChanged = c.updateObserved(now)
 	output.Launches = c.takeLaunches(now)
 	if output.Request, output.Route = c.subscription.BuildRequest(now); output.Request != nil {

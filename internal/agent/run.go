@@ -258,6 +258,9 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 		for _, grant := range output.Stops {
 			runner.Stop(grant)
 		}
+		for _, grant := range output.Preemptions {
+			runner.Preempt(grant)
+		}
 		if output.HasObservedChanged {
 			runner.Observe(output.Observed)
 		}

@@ -77,6 +77,9 @@ const (
 	ReportApplied // Machine, Nonce, Sequence: the next EntryApplied includes that report, or with 0 the registration
 )
 
+// PreemptionDetail is the Detail of the ControlApplied and the StopReceived of a preemption. Both name the instance.
+const PreemptionDetail = "preempt"
+
 // Event is one observation. IDs are those of the run's manifest, which each Declaration extends.
 type Event struct {
 	Time        clock.Instant

@@ -39,6 +39,7 @@ type Batch struct {
 	Durations       []StartDuration
 	Waivers         []Waiver
 	Wave            Wave
+	Preemptions     []Preemption
 	PlanChunk       *PlanChunk
 	PlanActivation  *PlanActivation
 }
@@ -46,7 +47,7 @@ type Batch struct {
 // IsEmpty reports whether the batch has no command.
 func (b *Batch) IsEmpty() bool {
 	commandCount := len(b.Registrations) + len(b.Reports) + len(b.Suspensions) + len(b.Absences) +
-		len(b.Confirmations) + len(b.Controls) + len(b.TrustChanges) + len(b.Durations) + len(b.Waivers) + len(b.Wave.Instances)
+		len(b.Confirmations) + len(b.Controls) + len(b.TrustChanges) + len(b.Durations) + len(b.Waivers) + len(b.Wave.Instances) + len(b.Preemptions)
 	return commandCount == 0 && b.TermStart == TermContinued && b.Watermark == 0 && b.Generation == 0 && !b.ArmsAfterOutage &&
 		b.PlanChunk == nil && b.PlanActivation == nil
 }
@@ -63,6 +64,7 @@ type Changes struct {
 	Services         []region.ServiceID  // it became or stopped being ready or failed
 	Waivers          []plan.EdgeID
 	Rejected         []RejectedGrant
+	Preempted        []region.Grant     // the victims of the preemptions that took effect
 	Fences           []region.MachineID // it was fenced, or its fence was lifted
 	Controls         []Control          // those that took effect
 	Events           []Event
@@ -153,4 +155,5 @@ func (s *State) applyDecisions(batch *Batch) {
 		}
 	}
 	s.applyWave(batch.Wave)
+	s.applyPreemptions(batch.Preemptions)
 }

@@ -41,6 +41,7 @@ func (b *Batch) Encode() []byte {
 		WaiverCauses:      column.Map(b.Waivers, func(w Waiver) byte { return byte(w.Cause) }),
 		WaveGeneration:    uint32(b.Wave.Generation),
 		WaveInstances:     column.Convert[uint32](b.Wave.Instances),
+		Preemptions:       column.Map(b.Preemptions, encodePreemption),
 		PlanChunk:         b.PlanChunk.encode(),
 		PlanActivation:    b.PlanActivation.encode(),
 	}
@@ -69,7 +70,8 @@ func DecodeBatch(compiled *plan.Plan, data []byte) (*Batch, error) {
 	registrations, registrationErr := DecodeRegistrations(message.Registrations, machineCount)
 	reports, reportErr := DecodeReports(message.Reports, machineCount)
 	durations, durationErr := decodeDurations(compiled, message.Durations)
-	if err := errors.Join(registrationErr, reportErr, durationErr); err != nil {
+	preemptions, preemptionErr := decodePreemptions(compiled, message.Preemptions)
+	if err := errors.Join(registrationErr, reportErr, preemptionErr, durationErr); err != nil {
 		return nil, err
 	}
 	batch := &Batch{
@@ -82,6 +84,7 @@ func DecodeBatch(compiled *plan.Plan, data []byte) (*Batch, error) {
 		Watermark:     region.LedgerIndex(message.Watermark),
 		Generation:    region.Generation(message.Generation),
 		Durations:     durations,
+		Preemptions:   preemptions,
 		Wave:          Wave{region.Generation(message.WaveGeneration), column.Convert[region.InstanceID](message.WaveInstances)},
 
 		PlanChunk:      decodePlanChunk(message.PlanChunk),

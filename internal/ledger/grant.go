@@ -159,7 +159,7 @@ func (s *State) grantInstances(service region.ServiceID, ids []region.InstanceID
 			s.changes.Rejected = append(s.changes.Rejected, RejectedGrant{id, rejection})
 			continue
 		}
-		s.setInstance(id, Instance{Generation: s.generation, Failures: s.instances[id].Failures, Phase: region.PhaseStarting})
+		s.setInstance(id, Instance{Generation: s.generation, Failures: s.instances[id].Failures, Phase: region.PhaseStarting, Hold: s.instances[id].Hold & HoldPreempted})
 		s.changes.Assignments = append(s.changes.Assignments, s.plan.Instances[id].Machine)
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"lumen.example/lumen.git/internal/plan/target"
 )
 
-// Hold is what operators have ordered for one instance. It ends with the machine's boot (P6).
+// Hold is what operators and preemptions have ordered for one instance. It ends with the machine's boot (P6).
 type Hold uint8
 
 // The bits are part of the snapshot format.
@@ -18,6 +18,10 @@ const (
 	HoldGrants Hold = 1 << iota
 	// HoldStopping tells the agent to end the open grant, and is cleared when that closes.
 	HoldStopping
+	// HoldPreempting tells the agent to end the open grant unless that has become ready. It is cleared when the start ends.
+	HoldPreempting
+	// HoldPreempted records a Preemption for the rest of the boot.
+	HoldPreempted
 )
 
 // IsHeld reports whether a stop order bars new grants of the instance.
@@ -170,6 +174,9 @@ func (s *State) ListStops(machine region.MachineID) (stops []region.Grant) {
 // accountHold is the part of account that concerns the Hold.
 func (s *State) accountHold(placement plan.Instance, instance Instance, sign int32) {
 	s.stops.add(placement.Service, instance, s.machines[placement.Machine].Status, sign)
+	if instance.IsPreempting() {
+		s.preemptingCount += int(sign)
+	}
 	if instance.IsStopping() {
 		s.stoppingCounts[placement.Machine] += sign
 	} else if instance.IsHeld() && instance.Phase.IsOpen() {

@@ -37,7 +37,7 @@ func (s *State) carryInstances(next *plan.Plan) []Instance {
 			}
 		case i >= len(s.instances) || s.plan.Instances[i].IsRemoved:
 			// What an operator has stopped as a whole stays stopped.
-			record.Failures, record.Hold = 0, record.Hold&HoldStopping
+			record.Failures, record.Hold = 0, record.Hold&(HoldStopping|HoldPreempting)
 			if isDomainHeld[next.Machines[placement.Machine].Domain] || s.isServiceHeld(placement.Service) && !isRelocated[region.InstanceID(i)] {
 				record.Hold |= HoldGrants
 			}

@@ -88,7 +88,7 @@ func advanceInstance(instance Instance, reported region.Phase) Instance {
 	case region.PhaseCompleted:
 		instance.Phase, instance.Failures = region.PhaseCompleted, 0
 	case region.PhaseExited:
-		if wasStarting && !instance.IsStopping() && instance.Failures < math.MaxUint16 {
+		if wasStarting && !instance.IsStopping() && !instance.IsPreempting() && instance.Failures < math.MaxUint16 {
 			instance.Failures++
 		}
 		instance.Phase = region.PhaseIdle
@@ -96,6 +96,9 @@ func advanceInstance(instance Instance, reported region.Phase) Instance {
 		instance.Phase, instance.Failures = region.PhaseIdle, 0
 	case region.PhaseReturned:
 		instance.Phase = region.PhaseIdle
+	}
+	if instance.Phase != region.PhaseStarting {
+		instance.Hold &^= HoldPreempting
 	}
 	if !instance.Phase.IsOpen() {
 		instance.Hold &^= HoldStopping

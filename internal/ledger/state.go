@@ -25,6 +25,7 @@ type State struct {
 
 	stops             stopOrder
 	stoppingCounts    []int32 // by machine
+	preemptingCount   int     // of the instances with HoldPreempting
 	undecidedCount    int     // of the machines with OwnerUndecided
 	isOutageSuspected bool
 

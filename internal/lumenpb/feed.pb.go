@@ -728,21 +728,23 @@ func (x *FileChunk) GetData() []byte {
 }
 
 type FeedUpdate_Assignment struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Machine          uint32                 `protobuf:"varint,1,opt,name=machine,proto3" json:"machine,omitempty"`
-	Registration     uint64                 `protobuf:"varint,2,opt,name=registration,proto3" json:"registration,omitempty"`
-	Nonce            uint64                 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Sequence         uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	GrantInstances   []uint32               `protobuf:"varint,5,rep,packed,name=grant_instances,json=grantInstances,proto3" json:"grant_instances,omitempty"`
-	GrantGenerations []uint32               `protobuf:"varint,6,rep,packed,name=grant_generations,json=grantGenerations,proto3" json:"grant_generations,omitempty"`
-	IsConfirmed      bool                   `protobuf:"varint,7,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
-	Completions      *InstanceStates        `protobuf:"bytes,8,opt,name=completions,proto3" json:"completions,omitempty"`
-	StopInstances    []uint32               `protobuf:"varint,9,rep,packed,name=stop_instances,json=stopInstances,proto3" json:"stop_instances,omitempty"`
-	StopGenerations  []uint32               `protobuf:"varint,10,rep,packed,name=stop_generations,json=stopGenerations,proto3" json:"stop_generations,omitempty"`
-	Owner            uint32                 `protobuf:"varint,11,opt,name=owner,proto3" json:"owner,omitempty"`
-	IsFenced         bool                   `protobuf:"varint,12,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Machine              uint32                 `protobuf:"varint,1,opt,name=machine,proto3" json:"machine,omitempty"`
+	Registration         uint64                 `protobuf:"varint,2,opt,name=registration,proto3" json:"registration,omitempty"`
+	Nonce                uint64                 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Sequence             uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	GrantInstances       []uint32               `protobuf:"varint,5,rep,packed,name=grant_instances,json=grantInstances,proto3" json:"grant_instances,omitempty"`
+	GrantGenerations     []uint32               `protobuf:"varint,6,rep,packed,name=grant_generations,json=grantGenerations,proto3" json:"grant_generations,omitempty"`
+	IsConfirmed          bool                   `protobuf:"varint,7,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	Completions          *InstanceStates        `protobuf:"bytes,8,opt,name=completions,proto3" json:"completions,omitempty"`
+	StopInstances        []uint32               `protobuf:"varint,9,rep,packed,name=stop_instances,json=stopInstances,proto3" json:"stop_instances,omitempty"`
+	StopGenerations      []uint32               `protobuf:"varint,10,rep,packed,name=stop_generations,json=stopGenerations,proto3" json:"stop_generations,omitempty"`
+	Owner                uint32                 `protobuf:"varint,11,opt,name=owner,proto3" json:"owner,omitempty"`
+	IsFenced             bool                   `protobuf:"varint,12,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
+	PreemptedInstances   []uint32               `protobuf:"varint,90,rep,packed,name=preempted_instances,json=preemptedInstances,proto3" json:"preempted_instances,omitempty"`
+	PreemptedGenerations []uint32               `protobuf:"varint,91,rep,packed,name=preempted_generations,json=preemptedGenerations,proto3" json:"preempted_generations,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *FeedUpdate_Assignment) Reset() {
@@ -859,6 +861,20 @@ func (x *FeedUpdate_Assignment) GetIsFenced() bool {
 	return false
 }
 
+func (x *FeedUpdate_Assignment) GetPreemptedInstances() []uint32 {
+	if x != nil {
+		return x.PreemptedInstances
+	}
+	return nil
+}
+
+func (x *FeedUpdate_Assignment) GetPreemptedGenerations() []uint32 {
+	if x != nil {
+		return x.PreemptedGenerations
+	}
+	return nil
+}
+
 var File_lumen_v1_feed_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_feed_proto_rawDesc = "" +
@@ -910,7 +926,7 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\x05words\x18\t \x03(\x06R\x05words\x12\x18\n" +
 	"\achanges\x18\n" +
 	" \x03(\rR\achanges\x12*\n" +
-	"\x04plan\x18\v \x01(\v2\x16.lumen.v1.PlanRevisionR\x04plan\"\x88\b\n" +
+	"\x04plan\x18\v \x01(\v2\x16.lumen.v1.PlanRevisionR\x04plan\"\xee\b\n" +
 	"\n" +
 	"FeedUpdate\x12%\n" +
 	"\x05delta\x18\x01 \x01(\v2\x0f.lumen.v1.DeltaR\x05delta\x12\x1d\n" +
@@ -933,7 +949,7 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\fcommit_index\x18\x0e \x01(\x04R\vcommitIndex\x12*\n" +
 	"\x10acknowledgements\x18\x0f \x03(\x04R\x10acknowledgements\x12$\n" +
 	"\x0eburst_phase_ns\x18\x10 \x01(\rR\fburstPhaseNs\x12*\n" +
-	"\x05plans\x18\x14 \x01(\v2\x14.lumen.v1.PlanStatusR\x05plans\x1a\xb6\x03\n" +
+	"\x05plans\x18\x14 \x01(\v2\x14.lumen.v1.PlanStatusR\x05plans\x1a\x9c\x04\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\rR\amachine\x12\"\n" +
@@ -948,7 +964,9 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\x10stop_generations\x18\n" +
 	" \x03(\rR\x0fstopGenerations\x12\x14\n" +
 	"\x05owner\x18\v \x01(\rR\x05owner\x12\x1b\n" +
-	"\tis_fenced\x18\f \x01(\bR\bisFenced\"\xc0\x01\n" +
+	"\tis_fenced\x18\f \x01(\bR\bisFenced\x12/\n" +
+	"\x13preempted_instances\x18Z \x03(\rR\x12preemptedInstances\x123\n" +
+	"\x15preempted_generations\x18[ \x03(\rR\x14preemptedGenerations\"\xc0\x01\n" +
 	"\fFetchRequest\x12/\n" +
 	"\x04file\x18\x01 \x01(\x0e2\x1b.lumen.v1.FetchRequest.FileR\x04file\x122\n" +
 	"\brevision\x18\x02 \x01(\v2\x16.lumen.v1.PlanRevisionR\brevision\x12+\n" +

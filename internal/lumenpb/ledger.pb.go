@@ -277,6 +277,7 @@ type LedgerBatch struct {
 	TrustChanges      []*TrustChange         `protobuf:"bytes,35,rep,name=trust_changes,json=trustChanges,proto3" json:"trust_changes,omitempty"`
 	PlanChunk         *PlanChunk             `protobuf:"bytes,40,opt,name=plan_chunk,json=planChunk,proto3" json:"plan_chunk,omitempty"`
 	PlanActivation    *PlanActivation        `protobuf:"bytes,41,opt,name=plan_activation,json=planActivation,proto3" json:"plan_activation,omitempty"`
+	Preemptions       []*Preemption          `protobuf:"bytes,90,rep,name=preemptions,proto3" json:"preemptions,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -458,6 +459,82 @@ func (x *LedgerBatch) GetPlanActivation() *PlanActivation {
 	return nil
 }
 
+func (x *LedgerBatch) GetPreemptions() []*Preemption {
+	if x != nil {
+		return x.Preemptions
+	}
+	return nil
+}
+
+// Stops blocked starts for one instance. The victims are columns of equal length.
+type Preemption struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Beneficiary       uint32                 `protobuf:"varint,1,opt,name=beneficiary,proto3" json:"beneficiary,omitempty"`
+	VictimInstances   []uint32               `protobuf:"varint,2,rep,packed,name=victim_instances,json=victimInstances,proto3" json:"victim_instances,omitempty"`
+	VictimGenerations []uint32               `protobuf:"varint,3,rep,packed,name=victim_generations,json=victimGenerations,proto3" json:"victim_generations,omitempty"`
+	AllowsRepeat      bool                   `protobuf:"varint,4,opt,name=allows_repeat,json=allowsRepeat,proto3" json:"allows_repeat,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Preemption) Reset() {
+	*x = Preemption{}
+	mi := &file_lumen_v1_ledger_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Preemption) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Preemption) ProtoMessage() {}
+
+func (x *Preemption) ProtoReflect() protoreflect.Message {
+	mi := &file_lumen_v1_ledger_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Preemption.ProtoReflect.Descriptor instead.
+func (*Preemption) Descriptor() ([]byte, []int) {
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Preemption) GetBeneficiary() uint32 {
+	if x != nil {
+		return x.Beneficiary
+	}
+	return 0
+}
+
+func (x *Preemption) GetVictimInstances() []uint32 {
+	if x != nil {
+		return x.VictimInstances
+	}
+	return nil
+}
+
+func (x *Preemption) GetVictimGenerations() []uint32 {
+	if x != nil {
+		return x.VictimGenerations
+	}
+	return nil
+}
+
+func (x *Preemption) GetAllowsRepeat() bool {
+	if x != nil {
+		return x.AllowsRepeat
+	}
+	return false
+}
+
 // Recorded durations of starts in nanoseconds, as columns of equal length.
 type StartDurations struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -470,7 +547,7 @@ type StartDurations struct {
 
 func (x *StartDurations) Reset() {
 	*x = StartDurations{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[4]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +559,7 @@ func (x *StartDurations) String() string {
 func (*StartDurations) ProtoMessage() {}
 
 func (x *StartDurations) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[4]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +572,7 @@ func (x *StartDurations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDurations.ProtoReflect.Descriptor instead.
 func (*StartDurations) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StartDurations) GetServices() []uint32 {
@@ -533,7 +610,7 @@ type LedgerChronology struct {
 
 func (x *LedgerChronology) Reset() {
 	*x = LedgerChronology{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[5]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +622,7 @@ func (x *LedgerChronology) String() string {
 func (*LedgerChronology) ProtoMessage() {}
 
 func (x *LedgerChronology) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[5]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +635,7 @@ func (x *LedgerChronology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerChronology.ProtoReflect.Descriptor instead.
 func (*LedgerChronology) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LedgerChronology) GetTime() int64 {
@@ -625,7 +702,7 @@ type LedgerSnapshot struct {
 
 func (x *LedgerSnapshot) Reset() {
 	*x = LedgerSnapshot{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[6]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +714,7 @@ func (x *LedgerSnapshot) String() string {
 func (*LedgerSnapshot) ProtoMessage() {}
 
 func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[6]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +727,7 @@ func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LedgerSnapshot) GetFormatVersion() uint32 {
@@ -812,7 +889,7 @@ type LedgerSnapshot_Machine struct {
 
 func (x *LedgerSnapshot_Machine) Reset() {
 	*x = LedgerSnapshot_Machine{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[7]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +901,7 @@ func (x *LedgerSnapshot_Machine) String() string {
 func (*LedgerSnapshot_Machine) ProtoMessage() {}
 
 func (x *LedgerSnapshot_Machine) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[7]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +914,7 @@ func (x *LedgerSnapshot_Machine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot_Machine.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot_Machine) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{6, 0}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *LedgerSnapshot_Machine) GetStatus() uint32 {
@@ -939,7 +1016,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\tsequences\x18\x03 \x03(\x04R\tsequences\x12'\n" +
 	"\x0finstance_counts\x18\x04 \x03(\rR\x0einstanceCounts\x126\n" +
 	"\tinstances\x18\x05 \x01(\v2\x18.lumen.v1.InstanceStatesR\tinstances\x12*\n" +
-	"\x11at_gate_positions\x18\x06 \x03(\rR\x0fatGatePositions\"\x88\a\n" +
+	"\x11at_gate_positions\x18\x06 \x03(\rR\x0fatGatePositions\"\xc0\a\n" +
 	"\vLedgerBatch\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -965,7 +1042,14 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\rtrust_changes\x18# \x03(\v2\x15.lumen.v1.TrustChangeR\ftrustChanges\x122\n" +
 	"\n" +
 	"plan_chunk\x18( \x01(\v2\x13.lumen.v1.PlanChunkR\tplanChunk\x12A\n" +
-	"\x0fplan_activation\x18) \x01(\v2\x18.lumen.v1.PlanActivationR\x0eplanActivation\"`\n" +
+	"\x0fplan_activation\x18) \x01(\v2\x18.lumen.v1.PlanActivationR\x0eplanActivation\x126\n" +
+	"\vpreemptions\x18Z \x03(\v2\x14.lumen.v1.PreemptionR\vpreemptions\"\xad\x01\n" +
+	"\n" +
+	"Preemption\x12 \n" +
+	"\vbeneficiary\x18\x01 \x01(\rR\vbeneficiary\x12)\n" +
+	"\x10victim_instances\x18\x02 \x03(\rR\x0fvictimInstances\x12-\n" +
+	"\x12victim_generations\x18\x03 \x03(\rR\x11victimGenerations\x12#\n" +
+	"\rallows_repeat\x18\x04 \x01(\bR\fallowsRepeat\"`\n" +
 	"\x0eStartDurations\x12\x1a\n" +
 	"\bservices\x18\x01 \x03(\rR\bservices\x12\x1c\n" +
 	"\testimates\x18\x02 \x03(\x03R\testimates\x12\x14\n" +
@@ -1033,45 +1117,47 @@ func file_lumen_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_lumen_v1_ledger_proto_rawDescData
 }
 
-var file_lumen_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_lumen_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_lumen_v1_ledger_proto_goTypes = []any{
 	(*InstanceStates)(nil),         // 0: lumen.v1.InstanceStates
 	(*Registration)(nil),           // 1: lumen.v1.Registration
 	(*Reports)(nil),                // 2: lumen.v1.Reports
 	(*LedgerBatch)(nil),            // 3: lumen.v1.LedgerBatch
-	(*StartDurations)(nil),         // 4: lumen.v1.StartDurations
-	(*LedgerChronology)(nil),       // 5: lumen.v1.LedgerChronology
-	(*LedgerSnapshot)(nil),         // 6: lumen.v1.LedgerSnapshot
-	(*LedgerSnapshot_Machine)(nil), // 7: lumen.v1.LedgerSnapshot.Machine
-	(*Control)(nil),                // 8: lumen.v1.Control
-	(*TrustChange)(nil),            // 9: lumen.v1.TrustChange
-	(*PlanChunk)(nil),              // 10: lumen.v1.PlanChunk
-	(*PlanActivation)(nil),         // 11: lumen.v1.PlanActivation
-	(*LedgerEvent)(nil),            // 12: lumen.v1.LedgerEvent
-	(*Trust)(nil),                  // 13: lumen.v1.Trust
-	(*PlanRecords)(nil),            // 14: lumen.v1.PlanRecords
+	(*Preemption)(nil),             // 4: lumen.v1.Preemption
+	(*StartDurations)(nil),         // 5: lumen.v1.StartDurations
+	(*LedgerChronology)(nil),       // 6: lumen.v1.LedgerChronology
+	(*LedgerSnapshot)(nil),         // 7: lumen.v1.LedgerSnapshot
+	(*LedgerSnapshot_Machine)(nil), // 8: lumen.v1.LedgerSnapshot.Machine
+	(*Control)(nil),                // 9: lumen.v1.Control
+	(*TrustChange)(nil),            // 10: lumen.v1.TrustChange
+	(*PlanChunk)(nil),              // 11: lumen.v1.PlanChunk
+	(*PlanActivation)(nil),         // 12: lumen.v1.PlanActivation
+	(*LedgerEvent)(nil),            // 13: lumen.v1.LedgerEvent
+	(*Trust)(nil),                  // 14: lumen.v1.Trust
+	(*PlanRecords)(nil),            // 15: lumen.v1.PlanRecords
 }
 var file_lumen_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: lumen.v1.Registration.inventory:type_name -> lumen.v1.InstanceStates
 	0,  // 1: lumen.v1.Reports.instances:type_name -> lumen.v1.InstanceStates
 	1,  // 2: lumen.v1.LedgerBatch.registrations:type_name -> lumen.v1.Registration
 	2,  // 3: lumen.v1.LedgerBatch.reports:type_name -> lumen.v1.Reports
-	8,  // 4: lumen.v1.LedgerBatch.controls:type_name -> lumen.v1.Control
-	4,  // 5: lumen.v1.LedgerBatch.durations:type_name -> lumen.v1.StartDurations
-	9,  // 6: lumen.v1.LedgerBatch.trust_changes:type_name -> lumen.v1.TrustChange
-	10, // 7: lumen.v1.LedgerBatch.plan_chunk:type_name -> lumen.v1.PlanChunk
-	11, // 8: lumen.v1.LedgerBatch.plan_activation:type_name -> lumen.v1.PlanActivation
-	7,  // 9: lumen.v1.LedgerSnapshot.machines:type_name -> lumen.v1.LedgerSnapshot.Machine
-	12, // 10: lumen.v1.LedgerSnapshot.events:type_name -> lumen.v1.LedgerEvent
-	5,  // 11: lumen.v1.LedgerSnapshot.chronology:type_name -> lumen.v1.LedgerChronology
-	4,  // 12: lumen.v1.LedgerSnapshot.durations:type_name -> lumen.v1.StartDurations
-	13, // 13: lumen.v1.LedgerSnapshot.trust:type_name -> lumen.v1.Trust
-	14, // 14: lumen.v1.LedgerSnapshot.plans:type_name -> lumen.v1.PlanRecords
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	9,  // 4: lumen.v1.LedgerBatch.controls:type_name -> lumen.v1.Control
+	5,  // 5: lumen.v1.LedgerBatch.durations:type_name -> lumen.v1.StartDurations
+	10, // 6: lumen.v1.LedgerBatch.trust_changes:type_name -> lumen.v1.TrustChange
+	11, // 7: lumen.v1.LedgerBatch.plan_chunk:type_name -> lumen.v1.PlanChunk
+	12, // 8: lumen.v1.LedgerBatch.plan_activation:type_name -> lumen.v1.PlanActivation
+	4,  // 9: lumen.v1.LedgerBatch.preemptions:type_name -> lumen.v1.Preemption
+	8,  // 10: lumen.v1.LedgerSnapshot.machines:type_name -> lumen.v1.LedgerSnapshot.Machine
+	13, // 11: lumen.v1.LedgerSnapshot.events:type_name -> lumen.v1.LedgerEvent
+	6,  // 12: lumen.v1.LedgerSnapshot.chronology:type_name -> lumen.v1.LedgerChronology
+	5,  // 13: lumen.v1.LedgerSnapshot.durations:type_name -> lumen.v1.StartDurations
+	14, // 14: lumen.v1.LedgerSnapshot.trust:type_name -> lumen.v1.Trust
+	15, // 15: lumen.v1.LedgerSnapshot.plans:type_name -> lumen.v1.PlanRecords
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_lumen_v1_ledger_proto_init() }
@@ -1088,7 +1174,7 @@ func file_lumen_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lumen_v1_ledger_proto_rawDesc), len(file_lumen_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

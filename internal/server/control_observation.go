@@ -18,6 +18,13 @@ func (r *Replica) recordControls(now clock.Instant, changes *ledger.Changes) {
 		encoded, _ := json.Marshal(control.ConvertEvent(event)) // only a wall clock past the year 9999 has no encoding
 		r.config.Recorder.Record(history.Event{Time: now, Kind: history.OperatorEvent, Node: r.config.Node, LedgerIndex: event.Index, Detail: string(encoded)})
 	}
+	for _, victim := range changes.Preempted {
+		placement := state.Plan().Instances[victim.Instance]
+		r.config.Recorder.Record(history.Event{
+			Time: now, Kind: history.ControlApplied, Node: r.config.Node, LedgerIndex: state.Index(), Detail: history.PreemptionDetail,
+			Machine: placement.Machine, Service: placement.Service, Index: state.Plan().GetOrdinal(victim.Instance), Generation: victim.Generation,
+		})
+	}
 	for _, control := range changes.Controls {
 		event := history.Event{Time: now, Kind: history.ControlApplied, Node: r.config.Node, LedgerIndex: state.Index(), Detail: control.Action.String()}
 		switch control.Action {

@@ -41,9 +41,10 @@ type attempt struct {
 	logger     *slog.Logger
 	getAccount func() (account, error)
 
-	notified      latch // one of its processes sent READY=1
-	stopRequested latch // by a stop order, or a newer grant
-	finished      latch // its goroutine has returned
+	notified            latch // one of its processes sent READY=1
+	stopRequested       latch // by a stop order, or a newer grant
+	preemptionRequested latch
+	finished            latch // its goroutine has returned
 
 	// Only the attempt's goroutine uses these.
 	record        record
@@ -58,17 +59,18 @@ func (s *Supervisor) newAttempt(r record) *attempt {
 	}
 	spec.Probe = resolveProbe(spec.Probe, spec.Port)
 	return &attempt{
-		supervisor:    s,
-		grant:         r.getGrant(),
-		spec:          spec,
-		paths:         s.buildPaths(r.Instance),
-		logger:        s.config.Logger.With("instance", fmt.Sprintf("%s/%d", spec.ServiceName, spec.Index), "generation", r.Generation),
-		getAccount:    sync.OnceValues(func() (account, error) { return lookUpAccount(spec.User) }),
-		notified:      newLatch(),
-		stopRequested: newLatch(),
-		finished:      newLatch(),
-		record:        r,
-		tree:          processTree{marker: s.buildMarker(r.getGrant())},
+		supervisor:          s,
+		grant:               r.getGrant(),
+		spec:                spec,
+		paths:               s.buildPaths(r.Instance),
+		logger:              s.config.Logger.With("instance", fmt.Sprintf("%s/%d", spec.ServiceName, spec.Index), "generation", r.Generation),
+		getAccount:          sync.OnceValues(func() (account, error) { return lookUpAccount(spec.User) }),
+		notified:            newLatch(),
+		stopRequested:       newLatch(),
+		preemptionRequested: newLatch(),
+		finished:            newLatch(),
+		record:              r,
+		tree:                processTree{marker: s.buildMarker(r.getGrant())},
 	}
 }
 
@@ -124,7 +126,7 @@ func (a *attempt) startTimers() {
 func (a *attempt) supervise(ctx context.Context) {
 	defer a.tree.release()
 	if a.record.KillAt == 0 && a.monitor(ctx) {
-		a.record.KillAt = clock.Now().Add(a.spec.StopTimeout)
+		a.record.KillAt = cmp.Or(a.record.KillAt, clock.Now().Add(a.spec.StopTimeout))
 		a.saveRecord()
 	}
 	if ctx.Err() != nil || a.stop(ctx) != nil {
@@ -183,6 +185,9 @@ func (a *attempt) monitor(ctx context.Context) (mustStop bool) {
 		case <-a.stopRequested.done:
 			a.logger.Info("stopping an instance on the ledger's order")
 			return true
+		case <-a.getPreemptionRequest():
+			a.acceptPreemption()
+			return true
 		case <-exited:
 			exited = nil
 			if !a.isExternal() || a.hasExternalStartFailed() {
@@ -234,7 +239,7 @@ func (a *attempt) applyVerdict(v verdict) {
 // stop returns nil once nothing of the attempt runs. It fails only when ctx ends.
 func (a *attempt) stop(ctx context.Context) error {
 	killAt := cmp.Or(a.record.KillAt, clock.Now().Add(a.spec.StopTimeout))
-	terminate := func() error { return a.tree.terminate(ctx, killAt, a.logger, a.withdrawReadiness) }
+	terminate := func() error { return a.terminateTree(ctx, killAt) }
 	if a.isExternal() && a.canStop() {
 		a.withdrawReadiness()
 		// A command that still runs could start the service after stop_command has stopped it.

@@ -60,6 +60,8 @@ type Runner interface {
 	SetSpecs(specs map[region.InstanceID]Spec)
 	// Stop ends the attempt of grant, if that still runs, and returns without waiting.
 	Stop(grant region.Grant)
+	// Preempt is Stop, except that it spares an attempt that has been ready, and sends no SIGKILL without a start_timeout.
+	Preempt(grant region.Grant)
 	// Observe replaces the set of instances that are probed without an attempt. They are never
 	// signaled, and report PhaseObserved or PhaseUnobserved with generation 0.
 	Observe(instances []region.InstanceID)

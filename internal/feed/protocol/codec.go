@@ -125,7 +125,8 @@ func DecodeUpdate(message *lumenpb.FeedUpdate) (*Update, error) {
 		BurstPhase:       time.Duration(message.BurstPhaseNs),
 	}
 	for _, encoded := range message.Assignments {
-		if len(encoded.GrantInstances) != len(encoded.GrantGenerations) || len(encoded.StopInstances) != len(encoded.StopGenerations) {
+		if len(encoded.GrantInstances) != len(encoded.GrantGenerations) || len(encoded.StopInstances) != len(encoded.StopGenerations) ||
+			len(encoded.PreemptedInstances) != len(encoded.PreemptedGenerations) {
 			return nil, fmt.Errorf("decode update: the grant or stop columns of machine %d differ in length", encoded.Machine)
 		}
 		completions, err := ledger.DecodeInstanceStates(encoded.Completions)
@@ -171,6 +172,9 @@ func encodeAssignment(assignment Assignment) *lumenpb.FeedUpdate_Assignment {
 		StopGenerations:  column.Map(assignment.Stops, getGenerationColumn),
 		Owner:            uint32(assignment.Owner),
 		IsFenced:         assignment.IsFenced,
+
+		PreemptedInstances:   column.Map(assignment.Preemptions, getInstanceColumn),
+		PreemptedGenerations: column.Map(assignment.Preemptions, getGenerationColumn),
 	}
 }
 
@@ -187,6 +191,7 @@ func decodeAssignment(message *lumenpb.FeedUpdate_Assignment) Assignment {
 		Sequence:     region.Sequence(message.Sequence),
 		Grants:       decodeGrants(message.GrantInstances, message.GrantGenerations),
 		Stops:        decodeGrants(message.StopInstances, message.StopGenerations),
+		Preemptions:  decodeGrants(message.PreemptedInstances, message.PreemptedGenerations),
 		Owner:        ledger.Owner(message.Owner),
 		IsFenced:     message.IsFenced,
 	}

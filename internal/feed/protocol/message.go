@@ -73,6 +73,7 @@ type Assignment struct {
 	Completions  []region.InstanceState // while Sequence is 0: the finished oneshots, which an agent may have lost
 	Grants       []region.Grant         // all open grants that are not yet ready; while Sequence is 0, all external ones too
 	Stops        []region.Grant         // the open grants that the agent must end
+	Preemptions  []region.Grant         // those that it must end unless they have become ready
 	Owner        ledger.Owner
 	IsFenced     bool // the registration belongs to no agent
 }

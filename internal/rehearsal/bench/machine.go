@@ -95,6 +95,8 @@ func (*machine) AdoptExternal([]region.Grant) {}
 
 func (*machine) Stop(region.Grant) {}
 
+func (*machine) Preempt(region.Grant) {}
+
 func (*machine) Observe([]region.InstanceID) {}
 
 func (*machine) SetSpecs(map[region.InstanceID]supervisor.Spec) {}

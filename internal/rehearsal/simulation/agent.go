@@ -35,6 +35,9 @@ func (s *simulator) receiveUpdate(message *update) {
 	if message.isFresh {
 		agent.handledIndex = message.index
 		s.handleGrants(message)
+		for _, grant := range message.Preemptions {
+			s.emulator.Preempt(s.now, grant)
+		}
 	}
 }
 

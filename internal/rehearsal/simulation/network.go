@@ -94,6 +94,7 @@ func (s *simulator) sendUpdate(id region.MachineID) {
 		index:      state.Index(),
 		isFresh:    leader.CanVouch(s.now),
 	}
+	message.Preemptions = state.ListPreemptions(id)
 	for _, grant := range machine.stream.grants {
 		message.Grants = append(message.Grants, grant)
 		if !state.ReadySet().AreHardDependenciesReady(grant.Instance) {

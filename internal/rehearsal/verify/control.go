@@ -17,11 +17,15 @@ type controlState struct {
 	stopTime  clock.Instant
 	stopIndex region.LedgerIndex
 	waived    map[waivedEdge]bool
+	preempted map[region.Grant]bool
 }
 
 type waivedEdge struct{ dependent, dependency region.ServiceID }
 
 func (c *Checker) validateControl(event *history.Event) error {
+	if event.Detail == history.PreemptionDetail {
+		return c.validateInstance(event)
+	}
 	return errors.Join(validateID("domain", int(event.Domain), len(c.domains)), validateID("machine", int(event.Machine), len(c.machines)))
 }
 
@@ -34,6 +38,8 @@ func (c *Checker) applyControl(event *history.Event) {
 	switch event.Detail {
 	case "set_budget":
 		c.domains[event.Domain].commitBudget(event.Budget, c.now)
+	case history.PreemptionDetail:
+		controls.preempted[region.Grant{Instance: c.layout.GetInstanceID(event.Service, event.Index), Generation: event.Generation}] = true
 	case "waive":
 		controls.waived[waivedEdge{event.Service, region.ServiceID(event.Digest)}] = true
 	case "fence":
@@ -52,7 +58,9 @@ func (c *Checker) applyControl(event *history.Event) {
 }
 
 func (c *Checker) checkStop(event *history.Event) {
-	if controls := &c.protocol.controls; controls.stopIndex == 0 || controls.stopTime < c.machines[event.Machine].bootTime {
+	if event.Detail == history.PreemptionDetail {
+		c.checkPreemption(event)
+	} else if controls := &c.protocol.controls; controls.stopIndex == 0 || controls.stopTime < c.machines[event.Machine].bootTime {
 		c.reportViolation(ruleStopOrder, "%s is stopped, but no operator has ordered a stop since %s booted",
 			c.layout.FormatInstance(c.layout.GetInstanceID(event.Service, event.Index)), c.layout.Machines[event.Machine].Name)
 	}

@@ -42,7 +42,7 @@ func newProtocolState(layout *topology.Topology) *protocolState {
 		records[id] = firstRecords[id : id : id+1]
 	}
 	return &protocolState{
-		controls: controlState{waived: map[waivedEdge]bool{}},
+		controls: controlState{waived: map[waivedEdge]bool{}, preempted: map[region.Grant]bool{}},
 		agents:   make([]agentState, len(layout.Machines)),
 		grants:   make([]grantState, len(layout.ServiceOf)),
 		records:  records,

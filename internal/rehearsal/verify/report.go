@@ -33,6 +33,7 @@ var (
 	ruleEmptyAnswer    = rule{"P5", "empty_answer"}
 	ruleNoMajority     = rule{"P5", "answer_without_majority"}
 	ruleUnexpectedExit = rule{"P6", "unexpected_exit"}
+	rulePreemption     = rule{"P6", "preemption"}
 	ruleStopOrder      = rule{"P6", "stop_order"}
 )
 

@@ -92,6 +92,12 @@ func (r *inlineRunner) Stop(grant region.Grant) {
 	})
 }
 
+func (r *inlineRunner) Preempt(grant region.Grant) {
+	if r.link.table.GetState(grant.Instance).Phase <= region.PhaseStarting { // the table may lag behind the launch
+		r.Stop(grant)
+	}
+}
+
 // Observe finds nothing, because only Lumen starts emulated instances.
 func (r *inlineRunner) Observe(instances []region.InstanceID) {
 	for _, id := range instances {

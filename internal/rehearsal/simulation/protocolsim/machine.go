@@ -190,6 +190,10 @@ func (s *simulation) flushAgent(m *machine, now clock.Instant) clock.Instant {
 	for _, grant := range output.Stops {
 		s.stopProcess(m, grant)
 	}
+	for _, grant := range output.Preemptions {
+		s.result.Counts["preemption"]++
+		m.process.addEffect(func() { s.emulator.Preempt(s.now, grant) })
+	}
 	for _, grant := range output.Launches {
 		s.noteStep(m.process, "launch")
 		s.checkLaunchView(m)

@@ -1,0 +1,54 @@
+package supervisor
+
+import (
+	"context"
+
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+)
+
+// Preempt implements Runner. An external instance without a stop_command keeps running, and its grant stays open.
+func (s *Supervisor) Preempt(grant region.Grant) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if a := s.attempts[grant.Instance]; a != nil && a.grant == grant && a.canStop() {
+		a.preemptionRequested.set()
+	}
+}
+
+// getPreemptionRequest returns nil, which never receives, for an attempt that has been ready.
+func (a *attempt) getPreemptionRequest() <-chan struct{} {
+	if a.record.WasReady {
+		return nil
+	}
+	return a.preemptionRequested.done
+}
+
+// acceptPreemption rules out SIGKILL unless the service has a start_timeout: the instance may be replaying a log.
+func (a *attempt) acceptPreemption() {
+	a.logger.Info("stopping a blocked start, whose power or start limit another instance needs")
+	if a.spec.StartTimeout == 0 {
+		a.record.KillAt = clock.Never
+	}
+}
+
+// terminateTree ends the processes of the attempt. With a killAt of clock.Never it only sends SIGTERM,
+// until a stop order begins the stop_timeout.
+func (a *attempt) terminateTree(ctx context.Context, killAt clock.Instant) error {
+	if killAt == clock.Never {
+		untilStopOrder, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go func() {
+			select {
+			case <-a.stopRequested.done:
+				cancel()
+			case <-untilStopOrder.Done():
+			}
+		}()
+		if err := a.tree.terminate(untilStopOrder, killAt, a.logger, a.withdrawReadiness); err == nil || ctx.Err() != nil {
+			return err
+		}
+		killAt = clock.Now().Add(a.spec.StopTimeout)
+	}
+	return a.tree.terminate(ctx, killAt, a.logger, a.withdrawReadiness)
+}

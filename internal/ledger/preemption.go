@@ -1,0 +1,190 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"lumen.example/lumen.git/internal/base/column"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/lumenpb"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
+)
+
+// PreemptionAction is the Event.Action of an applied Preemption.
+const PreemptionAction = "preempt"
+
+// Preemption stops blocked starts, because they hold power or a start limit that Beneficiary needs.
+// It is the only stop of a start that neither an operator nor start_timeout causes, and no failed attempt.
+type Preemption struct {
+	Beneficiary region.InstanceID
+	Victims     []region.Grant
+	// AllowsRepeat permits victims that have already been preempted in this boot. Only the leader has a
+	// clock, so it is taken on trust that their present start has had its time.
+	AllowsRepeat bool
+}
+
+// IsPreempting reports whether the instance's agent has been told to end its open grant unless that has become ready.
+func (i Instance) IsPreempting() bool { return i.Hold&HoldPreempting != 0 }
+
+// WasPreempted reports whether the instance has been the victim of a Preemption in this boot.
+func (i Instance) WasPreempted() bool { return i.Hold&HoldPreempted != 0 }
+
+// IsSilentSinceOutage reports whether a machine has not been heard in the present recovery. Its records
+// are then from before a power cut, whereas those of any other silent machine may still be true.
+func (s *State) IsSilentSinceOutage(id region.MachineID) bool {
+	return !s.machines[id].Status.IsConfirmed() && s.machines[id].SuspensionIndex <= s.RecoveryStart().Index
+}
+
+// CountLostInstances returns how far recorded exits and reboots leave a service below min_ready instances
+// whose phase satisfies isCounted. A mere suspension loses none.
+func (s *State) CountLostInstances(id region.ServiceID, isCounted func(region.Phase) bool) int {
+	lostCount := s.plan.Services[id].MinReady
+	for _, instance := range s.plan.Services[id].Instances {
+		if lostCount > 0 && isCounted(s.instances[instance].Phase) && !s.IsSilentSinceOutage(s.plan.Instances[instance].Machine) {
+			lostCount--
+		}
+	}
+	return lostCount
+}
+
+// IsNotIdle selects, for CountLostInstances, the members that count toward a quorum.
+func IsNotIdle(phase region.Phase) bool { return phase != region.PhaseIdle }
+
+// HasLostQuorum reports whether recorded exits and reboots leave a start_together group below min_ready members.
+func (s *State) HasLostQuorum(id region.ServiceID) bool {
+	return s.plan.Services[id].StartTogether != manifest.TogetherNone && s.CountMissingMembers(id) > 0 && s.CountLostInstances(id, IsNotIdle) > 0
+}
+
+// BlockageCache finds blocked starts, and visits each service once. It is valid until the state changes.
+type BlockageCache struct {
+	state         *State
+	isLost        map[region.ServiceID]bool
+	hasLostQuorum map[region.ServiceID]bool
+}
+
+// NewBlockageCache returns an empty cache.
+func (s *State) NewBlockageCache() *BlockageCache {
+	return &BlockageCache{s, map[region.ServiceID]bool{}, map[region.ServiceID]bool{}}
+}
+
+func getCached(cache map[region.ServiceID]bool, id region.ServiceID, compute func(region.ServiceID) bool) bool {
+	if _, isCached := cache[id]; !isCached {
+		cache[id] = compute(id)
+	}
+	return cache[id]
+}
+
+// IsBlocked reports whether an instance is starting, and has lost a hard dependency or its quorum.
+func (c *BlockageCache) IsBlocked(id region.InstanceID) bool {
+	s, placement := c.state, c.state.plan.Instances[id]
+	if s.instances[id].Phase != region.PhaseStarting || placement.IsRemoved {
+		return false
+	}
+	return getCached(c.hasLostQuorum, placement.Service, s.HasLostQuorum) ||
+		slices.ContainsFunc(s.plan.Services[placement.Service].Dependencies, func(edge plan.EdgeID) bool {
+			return c.IsEdgeLost(s.plan.Edges[edge], placement.Machine)
+		})
+}
+
+// IsEdgeLost reports whether an edge is hard, and the ready records that it needs on machine have been withdrawn.
+func (c *BlockageCache) IsEdgeLost(edge plan.Edge, machine region.MachineID) bool {
+	s := c.state
+	switch {
+	case edge.Soft || s.ready.IsEdgeSatisfied(edge, machine):
+		return false
+	case edge.MachineScope:
+		return slices.ContainsFunc(s.plan.ListLocalInstances(machine, edge.To), func(id region.InstanceID) bool { return !s.ready.IsRecorded(id) })
+	default:
+		return getCached(c.isLost, edge.To, func(id region.ServiceID) bool { return s.CountLostInstances(id, region.Phase.IsReady) > 0 })
+	}
+}
+
+// awaitsOnlyCapacity reports whether an instance lacks power or a start limit, and nothing else. A group
+// member may lack them only beside the other missing members.
+func (s *State) awaitsOnlyCapacity(id region.InstanceID) bool {
+	service := s.plan.Instances[id].Service
+	if s.CheckGate(service).Reason != ReasonNone {
+		return false
+	}
+	switch s.CheckStart(id).Reason {
+	case ReasonMachineLimit, ReasonServiceLimit, ReasonDependentLimit, ReasonBudget:
+		return true
+	case ReasonNone:
+		return s.CountMissingMembers(service) > 1
+	default:
+		return false
+	}
+}
+
+func (s *State) applyPreemptions(preemptions []Preemption) {
+	if len(preemptions) == 0 {
+		return
+	}
+	blockages := s.NewBlockageCache()
+	for _, preemption := range preemptions {
+		if !s.awaitsOnlyCapacity(preemption.Beneficiary) {
+			continue
+		}
+		firstIndex := len(s.changes.Preempted)
+		for _, victim := range preemption.Victims {
+			instance, machine := s.instances[victim.Instance], s.plan.Instances[victim.Instance].Machine
+			if instance.Generation == victim.Generation && !instance.IsStopping() && !instance.IsPreempting() &&
+				(preemption.AllowsRepeat || !instance.WasPreempted()) && s.IsMachineGrantable(machine) && blockages.IsBlocked(victim.Instance) {
+				s.setHold(victim.Instance, instance.Hold|HoldPreempting|HoldPreempted)
+				s.changes.Assignments = append(s.changes.Assignments, machine)
+				s.changes.Preempted = append(s.changes.Preempted, victim)
+			}
+		}
+		if preempted := s.changes.Preempted[firstIndex:]; len(preempted) > 0 {
+			s.recordPreemption(preemption.Beneficiary, preempted)
+		}
+	}
+}
+
+func (s *State) recordPreemption(beneficiary region.InstanceID, victims []region.Grant) {
+	s.recordEvent(Event{
+		Action: PreemptionAction, Target: s.plan.FormatInstance(victims[0].Instance),
+		Detail:      fmt.Sprintf("blocked starts that are stopped and granted again later: %d", len(victims)),
+		Attribution: Attribution{Actor: SystemActor, Reason: s.plan.FormatInstance(beneficiary) + " needs their power or start limit"},
+	})
+}
+
+// ListPreemptions returns the open grants that the agent of a machine must end unless they have become ready.
+func (s *State) ListPreemptions(machine region.MachineID) (victims []region.Grant) {
+	if s.preemptingCount == 0 {
+		return nil
+	}
+	for _, id := range s.plan.ListHostedInstances(machine) {
+		if instance := s.instances[id]; instance.IsPreempting() {
+			victims = append(victims, region.Grant{Instance: id, Generation: instance.Generation})
+		}
+	}
+	return victims
+}
+
+func encodePreemption(preemption Preemption) *lumenpb.Preemption {
+	return &lumenpb.Preemption{
+		Beneficiary:       uint32(preemption.Beneficiary),
+		VictimInstances:   column.Map(preemption.Victims, func(victim region.Grant) uint32 { return uint32(victim.Instance) }),
+		VictimGenerations: column.Map(preemption.Victims, func(victim region.Grant) uint32 { return uint32(victim.Generation) }),
+		AllowsRepeat:      preemption.AllowsRepeat,
+	}
+}
+
+func decodePreemptions(compiled *plan.Plan, messages []*lumenpb.Preemption) (preemptions []Preemption, err error) {
+	for _, message := range messages {
+		if len(message.VictimInstances) != len(message.VictimGenerations) {
+			return nil, errColumnLength
+		}
+		if int(message.Beneficiary) >= len(compiled.Instances) || !column.AreBelow(message.VictimInstances, len(compiled.Instances)) {
+			return nil, errOutsidePlan
+		}
+		preemption := Preemption{Beneficiary: region.InstanceID(message.Beneficiary), AllowsRepeat: message.AllowsRepeat}
+		for i, instance := range message.VictimInstances {
+			preemption.Victims = append(preemption.Victims, region.Grant{Instance: region.InstanceID(instance), Generation: region.Generation(message.VictimGenerations[i])})
+		}
+		preemptions = append(preemptions, preemption)
+	}
+	return preemptions, nil
+}

@@ -1,0 +1,29 @@
+package verify
+
+import (
+	"slices"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/manifest"
+)
+
+// checkPreemption judges a stop that no operator has ordered.
+func (c *Checker) checkPreemption(event *history.Event) {
+	id := c.layout.GetInstanceID(event.Service, event.Index)
+	name := c.layout.FormatInstance(id)
+	hasLostInstance := func(edge manifest.Dependency) bool {
+		dependency, declared := &c.services[edge.Service], &c.layout.Services[edge.Service]
+		// A plan change can add an edge to a service that has never been ready.
+		return dependency.lastLoss != distantPast || dependency.readyCount < declared.MinReady ||
+			edge.MachineScope && dependency.readyCount < len(declared.Instances)
+	}
+	switch {
+	case !c.protocol.controls.preempted[region.Grant{Instance: id, Generation: event.Generation}]:
+		c.reportViolation(rulePreemption, "%s is preempted in generation %d, for which the ledger has no such record", name, event.Generation)
+	case slices.ContainsFunc(c.protocol.records[id], func(record readyRecord) bool { return record.generation == event.Generation }):
+		c.reportViolation(rulePreemption, "%s is preempted in generation %d, in which its agent has reported it ready", name, event.Generation)
+	case c.layout.Services[event.Service].StartTogether == manifest.TogetherNone && !slices.ContainsFunc(c.layout.Hard[event.Service], hasLostInstance):
+		c.reportViolation(rulePreemption, "%s is preempted, although it is in no group and no hard dependency has lost an instance", name)
+	}
+}
