@@ -53,8 +53,9 @@ var controlCommands = []controlCommand{
 			"runs is charged again and stopped, with an alarm. A machine that boots needs no further command.",
 	},
 	{
-		action: client.ActionWaive, use: "waive SERVICE DEPENDENCY", argumentCount: 2, short: "Start a service without waiting for a soft dependency",
-		long:       "The waiver ends when the dependency is ready or the service's last grant closes. To drop a hard edge, change the manifest.",
+		action: client.ActionWaive, use: "waive SERVICE|region DEPENDENCY", argumentCount: 2, short: "Start a service without waiting for a soft dependency",
+		long: "With region, it applies to every service with a soft edge to the dependency.\n" +
+			"The waiver ends when the dependency is ready or the service's last grant closes. To drop a hard edge, change the manifest.",
 		parseValue: func(control *client.Control, text string) error { control.Dependency = text; return nil },
 	},
 	{

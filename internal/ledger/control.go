@@ -47,7 +47,7 @@ var (
 		ActionStart:     {"start", everyKind, (*State).checkSupervising, (*State).applyStart},
 		ActionSetBudget: {"set_budget", []target.Kind{target.Domain}, nil, (*State).applyBudget},
 		ActionFence:     {"fence", []target.Kind{target.Domain, target.Machine}, (*State).checkFence, (*State).applyFence},
-		ActionWaive:     {"waive", []target.Kind{target.Service}, (*State).checkWaive, (*State).applyWaive},
+		ActionWaive:     {"waive", []target.Kind{target.Region, target.Service}, (*State).checkWaive, (*State).applyWaive},
 		ActionHandover:  {"handover", regionKind, (*State).checkHandover, (*State).applyHandover},
 		ActionArm:       {"arm", regionKind, nil, func(s *State, _ *Control) { s.setStandby(false) }},
 	}
@@ -128,16 +128,20 @@ func (s *State) applyBudget(control *Control) {
 	s.changes.BudgetChanged = true
 }
 
-// listWaivedEdges returns the edges that an ActionWaive names: at most one for each scope.
-func (s *State) listWaivedEdges(control *Control) []plan.EdgeID {
-	return slices.DeleteFunc(slices.Clone(s.plan.Services[control.Target.ID].Dependencies),
-		func(id plan.EdgeID) bool { return s.plan.Edges[id].To != control.Dependency })
+// ListWaivedEdges returns the edges that an ActionWaive names: those of one service, or of all, to its dependency.
+func (s *State) ListWaivedEdges(control *Control) []plan.EdgeID {
+	return slices.DeleteFunc(slices.Clone(s.plan.Services[control.Dependency].Dependents), func(id plan.EdgeID) bool {
+		return control.Target.Kind == target.Service && uint32(s.plan.Edges[id].From) != control.Target.ID
+	})
 }
 
 func (s *State) checkWaive(control *Control) error {
-	edges, dependent, dependency := s.listWaivedEdges(control), control.Target.GetName(s.plan), s.plan.Services[control.Dependency].Name
+	edges, dependent, dependency := s.ListWaivedEdges(control), control.Target.GetName(s.plan), s.plan.Services[control.Dependency].Name
+	isRegion := control.Target.Kind == target.Region
 	switch {
-	case s.plan.Services[control.Target.ID].Admission != plan.Admitted:
+	case isRegion && !slices.ContainsFunc(edges, func(id plan.EdgeID) bool { return s.plan.Edges[id].Soft }):
+		return fmt.Errorf("no service has a soft edge to %s", dependency)
+	case !isRegion && s.plan.Services[control.Target.ID].Admission != plan.Admitted:
 		return fmt.Errorf("%s is on or behind a cycle of hard edges; change the manifest and run lumen apply", dependent)
 	case len(edges) == 0:
 		return fmt.Errorf("%s does not wait for %s", dependent, dependency)
@@ -151,7 +155,7 @@ func (s *State) checkWaive(control *Control) error {
 }
 
 func (s *State) applyWaive(control *Control) {
-	for _, edge := range s.listWaivedEdges(control) {
+	for _, edge := range s.ListWaivedEdges(control) {
 		if s.AcceptsWaiver(Waiver{edge, WaivedByOperator}) {
 			s.setWaiver(edge, WaivedByOperator)
 		}

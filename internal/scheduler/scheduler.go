@@ -203,7 +203,7 @@ func (s *Scheduler) expireTimers(now clock.Instant) {
 // be called again before batch, or the first batch of a later term, has been observed.
 func (s *Scheduler) FillBatch(now clock.Instant, batch *ledger.Batch) {
 	s.expireTimers(now)
-	batch.Waivers = s.softEdges.listDueWaivers(now)
+	batch.Waivers = s.softEdges.listDueWaivers(now, &progressSearch{scheduler: s})
 	if now >= s.retries.getGenerationDeadline() {
 		// The wave follows in the next batch, when the reissued instances can compete for it.
 		batch.Generation = s.state.Generation() + 1

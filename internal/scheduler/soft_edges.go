@@ -19,6 +19,8 @@ type softWait struct {
 	isWaiting bool
 	// deadline is clock.Never until, while waiting, one instance lacks no hard dependency.
 	deadline clock.Instant
+	// checkTime is when the clock of a target may next end the wait before deadline.
+	checkTime clock.Instant
 }
 
 // softEdges proposes a waiver when a soft dependency has failed or soft_timeout has passed.
@@ -28,6 +30,7 @@ type softEdges struct {
 	speed clock.Speed
 
 	waits             []softWait
+	clocks            softClocks
 	deadlines         clock.Queue[region.ServiceID]
 	hasLocalDependent []bool
 	outdated          []region.ServiceID // isWaiting may have changed
@@ -43,6 +46,7 @@ func newSoftEdges(state *ledger.State, speed clock.Speed) *softEdges {
 		plan:              compiled,
 		speed:             speed,
 		waits:             make([]softWait, len(compiled.Services)),
+		clocks:            newSoftClocks(state),
 		hasLocalDependent: make([]bool, len(compiled.Services)),
 		isOutdated:        make([]bool, len(compiled.Services)),
 		unchecked:         bitset.New(uint(len(compiled.Services))),
@@ -83,6 +87,7 @@ func (e *softEdges) move(service region.ServiceID, from, to condition) {
 func (w *softWait) hasWork() bool { return w.confirmedCount > 0 && w.unfinishedCount > 0 }
 
 func (e *softEdges) observe(now clock.Instant, changes *ledger.Changes) {
+	e.clocks.observe(e.state, changes)
 	for _, target := range changes.Services {
 		for _, edge := range e.plan.Services[target].Dependents {
 			e.markOutdated(e.plan.Edges[edge].From)
@@ -116,6 +121,11 @@ func (e *softEdges) observeInstance(now clock.Instant, id region.InstanceID) {
 	}
 	wait.deadline = now.Add(e.speed.ToClock(service.SoftTimeout))
 	e.deadlines.Push(wait.deadline, placement.Service)
+	// A follower lists no waivers, and must have the same clocks when it takes over.
+	for _, edge := range service.Dependencies {
+		e.joinClock(now, e.plan.Edges[edge])
+	}
+	e.markUnchecked(placement.Service)
 }
 
 func (e *softEdges) updateTimers(now clock.Instant) {
@@ -165,7 +175,7 @@ func (e *softEdges) isWaiting(service region.ServiceID) bool {
 
 func (e *softEdges) getDeadline() clock.Instant { return e.deadlines.GetDeadline() }
 
-func (e *softEdges) listDueWaivers(now clock.Instant) []ledger.Waiver {
+func (e *softEdges) listDueWaivers(now clock.Instant, progress *progressSearch) []ledger.Waiver {
 	if !e.hasUnchecked {
 		return nil
 	}
@@ -177,7 +187,7 @@ func (e *softEdges) listDueWaivers(now clock.Instant) []ledger.Waiver {
 		}
 		for _, edge := range e.plan.Services[service].Dependencies {
 			waiver := ledger.Waiver{Edge: edge, Cause: ledger.WaivedByFailure}
-			if now >= wait.deadline {
+			if now >= wait.deadline || e.hasSharedTimeoutPassed(now, edge, progress) {
 				waiver.Cause = ledger.WaivedByTimeout
 			}
 			if e.state.AcceptsWaiver(waiver) {
@@ -188,4 +198,26 @@ func (e *softEdges) listDueWaivers(now clock.Instant) []ledger.Waiver {
 	e.unchecked.ClearAll()
 	e.hasUnchecked = false
 	return waivers
+}
+
+// hasSharedTimeoutPassed reports whether the clock of an edge's target ends its dependent's wait. If that may
+// happen later, it schedules another check.
+func (e *softEdges) hasSharedTimeoutPassed(now clock.Instant, id plan.EdgeID, progress *progressSearch) bool {
+	edge := e.plan.Edges[id]
+	wait := &e.waits[edge.From]
+	if wait.deadline == clock.Never || e.state.GetWaiver(id) != ledger.NotWaived {
+		return false
+	}
+	checkTime := e.joinClock(now, edge)
+	if now >= checkTime {
+		if !progress.hasTimelyStart(edge.To) {
+			return true
+		}
+		checkTime = now.Add(e.speed.ToClock(progressCheckInterval))
+	}
+	if checkTime < wait.deadline && (wait.checkTime <= now || checkTime < wait.checkTime) {
+		wait.checkTime = checkTime
+		e.deadlines.Push(checkTime, edge.From)
+	}
+	return false
 }

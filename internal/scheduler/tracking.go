@@ -43,6 +43,7 @@ type trackedService struct {
 	isGateOpen      bool
 	startingCount   int32 // on confirmed machines
 	overdueCount    int32
+	timelyCount     int32
 	activeCount     int32
 	idleCount       int32 // on confirmed machines
 	pooledIdleCount int32 // those of them that need the bottleneck
@@ -143,6 +144,7 @@ func (s *Scheduler) countCondition(id region.InstanceID, counted condition, sign
 	}
 	if counted.isTimely() {
 		s.timelyCount += int(sign)
+		service.timelyCount += sign
 	}
 }
 

@@ -31,7 +31,11 @@ func (r *Replica) recordControls(now clock.Instant, changes *ledger.Changes) {
 		case ledger.ActionSetBudget:
 			event.Domain, event.Budget = region.DomainID(control.Target.ID), control.Budget
 		case ledger.ActionWaive:
-			event.Service, event.Digest = region.ServiceID(control.Target.ID), uint64(control.Dependency)
+			for _, edge := range state.ListWaivedEdges(&control) {
+				event.Service, event.Digest = state.Plan().Edges[edge].From, uint64(control.Dependency)
+				r.config.Recorder.Record(event)
+			}
+			continue
 		case ledger.ActionFence:
 			for event.Machine = range control.Target.ListMachines(state.Plan()) {
 				r.config.Recorder.Record(event)

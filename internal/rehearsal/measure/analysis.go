@@ -38,6 +38,10 @@ type idealSchedule struct {
 	instanceReady []time.Duration
 	serviceReady  []time.Duration
 	serviceFailed []time.Duration
+	// softClocks has, by target, a time before which no dependent waits for it. nextSoftClocks is that of the next pass.
+	softClocks, nextSoftClocks []time.Duration
+	// sharesSoftClock is set if a target's clock ended a wait in this pass.
+	sharesSoftClock bool
 }
 
 // Analyze finds the startable instances and the lower bound of settled_seconds.
@@ -63,7 +67,9 @@ func newIdealSchedule(layout *topology.Topology, actual *scenario.Scenario) *ide
 	}
 	for _, service := range layout.Order {
 		s.markStartable(service)
-		s.scheduleService(service)
+	}
+	s.scheduleServices()
+	for _, service := range layout.Order {
 		if s.Reachable[service] {
 			s.Bound = max(s.Bound, s.serviceReady[service])
 		}

@@ -36,6 +36,8 @@ func TestStartableInstancesAndBound(t *testing.T) {
 		{name: "last attempt", services: `{name: db, machines: [m1], max_attempts: 2}`, failures: 1, expectedStartable: 1, expectedSeconds: 1},
 		{name: "soft edge", services: database + softApp, duration: 50 * time.Second, expectedStartable: 2, expectedSeconds: 1050},
 		{name: "soft_timeout", services: database + softApp, duration: 500 * time.Second, expectedStartable: 2, expectedSeconds: 1100},
+		{name: "B4 soft_timeout is paid once", services: database + softApp + `, {name: web, machines: [m2], soft_timeout: 100s, depends_on: [app, {service: db, kind: soft}]},
+			{name: cdn, machines: [m2], start_estimate: 1h, depends_on: [web]}`, duration: time.Hour, expectedStartable: 4, expectedSeconds: 4730},
 		{name: "soft target cannot start", services: database + softApp, duration: never, expectedStartable: 1, expectedSeconds: 1000},
 		{name: "soft target fails", services: database + softApp, duration: time.Second, failures: 5, expectedStartable: 2, expectedSeconds: 1006},
 		{name: "soft cycle", services: `{name: db, machines: [m1], depends_on: [app]}` + softApp, duration: time.Second, expectedStartable: 2, expectedSeconds: 1001},

@@ -10,6 +10,25 @@ import (
 	"lumen.example/lumen.git/internal/rehearsal/verify/topology"
 )
 
+// maxSchedulePasses limits the time that the bound takes. The result of every pass is a lower bound.
+const maxSchedulePasses = 4
+
+// scheduleServices needs several passes, because the first dependent to wait for a soft target may come late in the
+// order. Each pass starts the targets' clocks when the previous one found them to start.
+func (s *idealSchedule) scheduleServices() {
+	s.softClocks = make([]time.Duration, len(s.layout.Services))
+	for range maxSchedulePasses {
+		s.nextSoftClocks, s.sharesSoftClock = slices.Repeat([]time.Duration{never}, len(s.softClocks)), false
+		for _, service := range s.layout.Order {
+			s.scheduleService(service)
+		}
+		if !s.sharesSoftClock || slices.Equal(s.softClocks, s.nextSoftClocks) {
+			return
+		}
+		s.softClocks = s.nextSoftClocks
+	}
+}
+
 // scheduleService computes the earliest times of a service whose dependencies have theirs.
 func (s *idealSchedule) scheduleService(id region.ServiceID) {
 	service := &s.layout.Services[id]
@@ -80,10 +99,17 @@ func (s *idealSchedule) computeLaunchTimes(id region.ServiceID) []time.Duration 
 	for _, edge := range s.layout.Hard[id] {
 		waitForEdge(edge, never)
 	}
+	for _, edge := range service.DependsOn {
+		if edge.Soft && edge.Service != manifest.OrchestratorID {
+			s.nextSoftClocks[edge.Service] = min(s.nextSoftClocks[edge.Service], gate)
+		}
+	}
 	softDeadline := addTimes(gate, service.SoftTimeout)
 	for _, edge := range s.layout.Soft[id] {
 		if s.Reachable[edge.Service] {
-			waitForEdge(edge, min(softDeadline, s.serviceFailed[edge.Service]))
+			deadline := min(softDeadline, addTimes(s.softClocks[edge.Service], service.SoftTimeout))
+			s.sharesSoftClock = s.sharesSoftClock || deadline < softDeadline && (edge.MachineScope || deadline < s.serviceReady[edge.Service])
+			waitForEdge(edge, min(deadline, s.serviceFailed[edge.Service]))
 		}
 	}
 	if service.StartTogether != manifest.TogetherNone {

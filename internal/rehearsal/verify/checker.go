@@ -54,6 +54,7 @@ func (c *Checker) extendTables() {
 	for range c.layout.Services[len(c.services):] {
 		c.services = append(c.services, serviceState{
 			firstReady: clock.Never, firstBoot: clock.Never, readyEnd: distantPast, lastLoss: distantPast, softTimerReset: c.header.Origin, softDeadlineBound: clock.Never,
+			softClockBegin: clock.Never,
 		})
 	}
 	for range c.layout.Machines[len(c.machines):] {

@@ -3,7 +3,6 @@ package verify
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
@@ -94,65 +93,4 @@ func (c *Checker) describeDependency(edge *manifest.Dependency, machine region.M
 		description += fmt.Sprintf("; it was last ready at %.3f s", c.toSeconds(state.readyEnd))
 	}
 	return description
-}
-
-func (c *Checker) checkSoftDependencies(id region.InstanceID) {
-	service, machine := c.layout.ServiceOf[id], c.layout.MachineOf[id]
-	// Only the ledger checks soft edges, so they are judged at the grant.
-	atGrant := c.collectEvidence(machine, c.instances[id].earliestGrant)
-	for index := range c.layout.Soft[service] {
-		edge := &c.layout.Soft[service][index]
-		target := &c.layout.Services[edge.Service]
-		if !edge.MachineScope && c.hasMinReady(edge.Service) ||
-			c.protocol != nil && c.protocol.controls.waived[waivedEdge{service, edge.Service}] {
-			continue
-		}
-		deadline := c.computeSoftDeadline(service)
-		if c.now >= deadline.Add(-c.header.Speed.ToClock(roundingError)) {
-			return
-		}
-		mayHaveFailed := c.layout.CountDeclared(edge.Service)-c.services[edge.Service].failedCount < target.MinReady
-		if !mayHaveFailed && !c.mayBeSatisfied(edge, machine, atGrant) {
-			c.reportViolation(ruleSoftDependency, "%s started while soft %s; soft_timeout passes at %.3f s at the earliest",
-				c.layout.FormatInstance(id), c.describeDependency(edge, machine), c.toSeconds(deadline))
-			return
-		}
-	}
-}
-
-// computeSoftDeadline returns the earliest end of soft_timeout. The hard dependencies must have been ready.
-func (c *Checker) computeSoftDeadline(service region.ServiceID) clock.Instant {
-	begin := c.services[service].softTimerReset
-	if firstBoot := c.services[service].firstBoot; firstBoot != clock.Never {
-		begin = max(begin, firstBoot)
-	}
-	for _, edge := range c.layout.Hard[service] {
-		if !edge.MachineScope {
-			begin = max(begin, c.services[edge.Service].firstReady)
-		}
-	}
-	timeout := c.header.Speed.ToClock(c.layout.Services[service].SoftTimeout)
-	return min(c.services[service].softDeadlineBound, begin.Add(timeout-time.Duration(maxClockDrift*float64(timeout))))
-}
-
-// resetSoftTimers handles a power loss of every ledger node. No timer survives it, but a waiver does,
-// so it resets only the services whose soft dependencies the ledger certainly held as ready.
-func (c *Checker) resetSoftTimers() {
-	if c.protocol != nil || len(c.silentMachines) > 0 {
-		return
-	}
-	horizon := c.computeHorizon(c.now)
-	mayBeWaived := func(edge manifest.Dependency) bool {
-		if !edge.Soft || edge.Service == manifest.OrchestratorID {
-			return false
-		}
-		target := &c.services[edge.Service]
-		wasReady := target.readyCount >= c.layout.Services[edge.Service].MinReady || target.readyEnd == c.now
-		return edge.MachineScope || !wasReady || target.readyBegin > horizon
-	}
-	for id := range c.services {
-		if !slices.ContainsFunc(c.layout.Services[id].DependsOn, mayBeWaived) {
-			c.services[id].softTimerReset = c.now
-		}
-	}
 }

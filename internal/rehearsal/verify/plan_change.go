@@ -50,6 +50,7 @@ func (c *Checker) activatePlan(event *history.Event) error {
 
 // boundSoftDeadlines keeps the deadlines of the outgoing version, whose waivers and timers may carry over.
 func (c *Checker) boundSoftDeadlines() {
+	c.boundSoftClocks()
 	for id := range c.services {
 		isPending := func(edge manifest.Dependency) bool {
 			return !edge.MachineScope && c.services[edge.Service].firstReady == clock.Never

@@ -22,6 +22,7 @@ type instanceState struct {
 	failureCount                   uint8
 	readyEnd                       clock.Instant // when its agent could first know that it is no longer ready
 	powerLoss                      clock.Instant // the first since it was last ready, or clock.Never
+	startTime                      clock.Instant // of its latest process
 	earliestGrant                  clock.Instant // of its live process, or else of its next
 }
 
@@ -34,6 +35,7 @@ type serviceState struct {
 	lastLoss                                clock.Instant // the latest readyEnd of its instances
 	softTimerReset                          clock.Instant // no soft_timeout of it began earlier
 	softDeadlineBound                       clock.Instant // the earliest end of soft_timeout under an earlier plan version
+	softClockBegin                          clock.Instant // no dependent waited for it earlier, as of the last boundSoftClocks
 	hasGroupCheck                           bool
 }
 
@@ -95,7 +97,7 @@ func (c *Checker) startProcess(id region.InstanceID, event *history.Event) {
 	}
 	c.withdrawReadiness(id, 0)
 	instance.generation, instance.highestGeneration = event.Generation, max(event.Generation, instance.highestGeneration)
-	instance.live, instance.surging, machine.known = true, true, true
+	instance.live, instance.surging, instance.startTime, machine.known = true, true, c.now, true
 	instance.planGeneration = c.layout.FindProcessVersion(event).FirstGeneration
 	c.addDraw(id, c.getPolicy(id).StartWatts)
 	c.setStarting(id, true)

@@ -8,6 +8,7 @@ import (
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/base/terminal"
 	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/plan/target"
 )
 
@@ -47,6 +48,8 @@ func DescribeEffect(state *ledger.State, command *ledger.Control) (effect Effect
 		effect = describeFence(state, command)
 	case ledger.ActionWaive:
 		effect.Summary = "starts without waiting for " + state.Plan().Services[command.Dependency].Name
+		effect.addWarning(slices.ContainsFunc(state.ListWaivedEdges(command), func(id plan.EdgeID) bool { return !state.Plan().Edges[id].Soft }),
+			"hard edges to it stay in force")
 	case ledger.ActionHandover:
 		effect.Summary = "standby: the gates open, stop orders end, and Lumen only probes"
 		effect.addWarning(state.IsStandby(), "the region is already in standby")

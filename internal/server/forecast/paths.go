@@ -8,6 +8,8 @@ import (
 	"sync"
 
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // trialCount is odd, so that one trial is the median. The longest of many paths is longer than the
@@ -17,11 +19,12 @@ const trialCount = 9
 // trial is one pass over the dependency graph, with sampled durations.
 type trial struct {
 	*model
-	seed     uint64
-	random   *rand.Rand
-	times    []serviceTimes
-	finishes []finish
-	last     finish // of the services so far
+	seed       uint64
+	random     *rand.Rand
+	times      []serviceTimes
+	finishes   []finish
+	softClocks map[region.ServiceID]float64
+	last       finish // of the services so far
 }
 
 type serviceTimes struct {
@@ -44,7 +47,7 @@ func (m *model) samplePaths() *Prediction {
 	var trials sync.WaitGroup
 	for seed := range uint64(trialCount) {
 		trials.Go(func() {
-			t := trial{model: m, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), times: make([]serviceTimes, len(m.services))}
+			t := trial{model: m, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), times: make([]serviceTimes, len(m.services)), softClocks: map[region.ServiceID]float64{}}
 			predictions[seed] = t.predictPath()
 			priority0[seed] = predictions[seed].Priority0Seconds
 		})
@@ -95,16 +98,27 @@ func (t *trial) predictPath() *Prediction {
 func (t *trial) findGate(id region.ServiceID) (gate, afterBoot float64, predecessor region.ServiceID) {
 	var soft float64
 	var softPredecessor region.ServiceID
+	var missing []region.ServiceID
 	for _, edgeID := range t.plan.Services[id].Dependencies {
 		edge := &t.plan.Edges[edgeID]
+		if t.input.State.GetWaiver(edgeID) != ledger.NotWaived {
+			continue
+		}
 		ready := t.times[edge.To].ready
 		if edge.MachineScope {
 			ready, afterBoot = t.times[edge.To].local, max(afterBoot, t.times[edge.To].afterBoot)
 		}
-		if edge.Soft && ready > soft {
+		if edge.Soft && math.IsInf(ready, 1) {
+			missing = append(missing, edge.To)
+		} else if edge.Soft && ready > soft {
 			soft, softPredecessor = ready, edge.To+1
 		} else if !edge.Soft && ready > gate {
 			gate, predecessor = ready, edge.To+1
+		}
+	}
+	for _, target := range missing {
+		if shared := t.joinSoftClock(target, gate) + t.plan.Services[id].SoftTimeout.Seconds(); shared > soft {
+			soft, softPredecessor = shared, predecessor
 		}
 	}
 	if timeout := gate + t.plan.Services[id].SoftTimeout.Seconds(); soft > timeout {
@@ -113,6 +127,18 @@ func (t *trial) findGate(id region.ServiceID) (gate, afterBoot float64, predeces
 		gate, predecessor = soft, softPredecessor
 	}
 	return gate, afterBoot, predecessor
+}
+
+// joinSoftClock returns when the clock of a target that never becomes ready started, given a dependent that waits from begin.
+func (t *trial) joinSoftClock(target region.ServiceID, begin float64) float64 {
+	if _, hasStarted := t.softClocks[target]; !hasStarted {
+		t.softClocks[target] = begin
+		if slices.ContainsFunc(t.plan.Services[target].Dependents, func(edge plan.EdgeID) bool { return t.input.State.GetWaiver(edge) == ledger.WaivedByTimeout }) {
+			t.softClocks[target] = math.Inf(-1)
+		}
+	}
+	t.softClocks[target] = min(t.softClocks[target], begin)
+	return t.softClocks[target]
 }
 
 func (t *trial) sampleService(id region.ServiceID) {

@@ -1,0 +1,79 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/plan"
+)
+
+// progressCheckInterval is the scenario time after which a target that was on time is checked again.
+const progressCheckInterval = time.Second
+
+// softClocks has one soft_timeout clock for each target, so that a missing dependency delays a chain of
+// dependents once, and not once for each of them.
+type softClocks struct {
+	startTimes []clock.Instant // by target; clock.Never while it is ready, or no dependent has waited
+	recovery   ledger.Moment   // in which they started
+}
+
+func newSoftClocks(state *ledger.State) softClocks {
+	return softClocks{slices.Repeat([]clock.Instant{clock.Never}, len(state.Plan().Services)), state.RecoveryStart()}
+}
+
+func (c *softClocks) observe(state *ledger.State, changes *ledger.Changes) {
+	// A pause or an outage has given no target a chance to start.
+	if changes.ModeChanged || c.recovery != state.RecoveryStart() {
+		*c = newSoftClocks(state)
+	}
+	for _, target := range changes.Services {
+		if state.ReadySet().IsServiceReady(target) {
+			c.startTimes[target] = clock.Never
+		}
+	}
+}
+
+// joinClock starts the clock of an edge's target, unless it runs or the target is ready. It returns when the
+// dependent's soft_timeout passes on that clock, or clock.Never.
+func (e *softEdges) joinClock(now clock.Instant, edge plan.Edge) clock.Instant {
+	if !edge.Soft || e.state.ReadySet().IsServiceReady(edge.To) {
+		return clock.Never
+	}
+	startTime := &e.clocks.startTimes[edge.To]
+	*startTime = min(*startTime, now)
+	return startTime.Add(e.speed.ToClock(e.plan.Services[edge.From].SoftTimeout))
+}
+
+// progressSearch finds the services that are on their way to min_ready. It is valid until the scheduler's state changes.
+type progressSearch struct {
+	scheduler           *Scheduler
+	isVisited, isOnTime bitset.BitSet
+}
+
+// hasTimelyStart reports whether a service, or anything that it waits for, has a start that is not overdue.
+func (p *progressSearch) hasTimelyStart(id region.ServiceID) bool {
+	if !p.isVisited.Test(uint(id)) {
+		p.isVisited.Set(uint(id))
+		p.isOnTime.SetTo(uint(id), p.scheduler.services[id].timelyCount > 0 || p.waitsForTimelyStart(id))
+	}
+	return p.isOnTime.Test(uint(id))
+}
+
+func (p *progressSearch) waitsForTimelyStart(id region.ServiceID) bool {
+	s := p.scheduler
+	service, ready := &s.services[id], s.state.ReadySet()
+	if service.overdueCount > 0 || s.state.IsServiceFailed(id) || int(service.idleCount)+ready.CountReady(id) < s.plan.Services[id].MinReady {
+		return false
+	}
+	// An open gate leaves the next wave to wait for, or the capacity that other starts hold.
+	return service.isGateOpen && (s.needsPass || s.timelyCount > 0) ||
+		slices.ContainsFunc(s.plan.Services[id].Dependencies, func(edge plan.EdgeID) bool {
+			dependency := s.plan.Edges[edge].To
+			return s.state.GetWaiver(edge) == ledger.NotWaived && !ready.IsServiceReady(dependency) && p.hasTimelyStart(dependency)
+		})
+}
