@@ -3,6 +3,7 @@
 package agent
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -38,6 +39,8 @@ type CoreConfig struct {
 	FollowAllServices bool
 	// HasPassedGate means that the machine's gate has opened in this boot.
 	HasPassedGate bool
+	// Speed scales the durations of the manifest. 0 means 1.
+	Speed clock.Speed
 }
 
 // Output is the work that a Core asks of its driver.
@@ -65,6 +68,7 @@ type localGrant struct {
 	receivedGeneration  region.Generation // the newest that an assignment has shown
 	stoppedGeneration   region.Generation // the newest whose stop has been output
 	preemptedGeneration region.Generation // the newest whose preemption has been output
+	exits               ledger.ExitClassifier
 }
 
 // Core is all the protocol logic of an agent. It does no I/O, and is not safe for concurrent use.
@@ -73,19 +77,21 @@ type Core struct {
 	view         *readyset.View
 	subscription *feed.Subscription
 
-	epoch        region.Epoch         // of the only ledger that the agent believes
-	assignment   *protocol.Assignment // as of the view's index; nil before the first update
-	registration region.LedgerIndex   // 0 until the ledger has accepted this process
-	hasAdopted   bool                 // an output has had HasRegistered
-	grants       map[region.InstanceID]localGrant
-	sequence     region.Sequence
-	unreported   []region.InstanceID // changed after the acknowledged sequence number
-	observed     []region.InstanceID // probed without a grant
-	isAtGate     bool
+	epoch         region.Epoch         // of the only ledger that the agent believes
+	assignment    *protocol.Assignment // as of the view's index; nil before the first update
+	registration  region.LedgerIndex   // 0 until the ledger has accepted this process
+	hasAdopted    bool                 // an output has had HasRegistered
+	grants        map[region.InstanceID]localGrant
+	sequence      region.Sequence
+	unreported    []region.InstanceID // changed after the acknowledged sequence number
+	observed      []region.InstanceID // probed without a grant
+	unreadyTimers []unreadyTimer
+	isAtGate      bool
 }
 
 // NewCore returns an agent that has not registered. Call SetUpstreams next.
 func NewCore(now clock.Instant, config CoreConfig) *Core {
+	config.Speed = cmp.Or(config.Speed, 1)
 	view := readyset.NewView(config.Plan)
 	if config.FollowAllServices {
 		view = readyset.NewCompleteView(config.Plan)
@@ -98,6 +104,7 @@ func NewCore(now clock.Instant, config CoreConfig) *Core {
 	c.followViewPlan()
 	for _, state := range config.Inventory {
 		c.grants[state.Instance] = localGrant{InstanceState: state, receivedGeneration: state.Generation}
+		c.updateUnreadyTimer(state)
 	}
 	c.recordRegistration(now, config.Inventory)
 	return c
@@ -227,13 +234,11 @@ func (c *Core) ReportState(now clock.Instant, state region.InstanceState) {
 			return
 		}
 	}
+	state = local.exits.ClassifyState(now, c.config.Speed, local.InstanceState, state)
 	if state.Generation < local.Generation || state == local.InstanceState {
 		return
 	}
-	hadBeenReady := local.Grant == state.Grant && local.Phase >= region.PhaseWarming && local.Phase <= region.PhaseUnready
-	if state.Phase == region.PhaseExited && hadBeenReady {
-		state.Phase = region.PhaseExitedAfterReady
-	}
+	c.updateUnreadyTimer(state)
 	if !slices.Contains(c.unreported, state.Instance) {
 		c.unreported = append(c.unreported, state.Instance)
 	}
@@ -254,6 +259,7 @@ func (c *Core) Flush(now clock.Instant) Output {
 	output.Stops, output.Preemptions = c.takeStops(now), c.takePreemptions(now)
 	output.Observed, output.HasObservedChanged = c.updateObserved(now)
 	output.Launches = c.takeLaunches(now)
+	c.advanceUnreadyTimers(now)
 	if output.Request, output.Route = c.subscription.BuildRequest(now); output.Request != nil {
 		c.addMachineState(output.Request)
 	}
@@ -301,7 +307,7 @@ func (c *Core) addMachineState(request *protocol.Request) {
 	switch {
 	case c.registration != 0:
 		report := ledger.Report{
-			Machine: c.config.Machine, Registration: c.registration, Sequence: c.sequence, Instances: c.listStates(c.unreported),
+			Machine: c.config.Machine, Registration: c.registration, Sequence: c.sequence, Instances: c.appendRestartRequests(c.listStates(c.unreported)),
 			IsAtGate: c.isAtGate,
 		}
 		request.Heartbeats = append(request.Heartbeats, protocol.Heartbeat{Report: report, ViewIndex: c.view.Index(), StagedVersion: c.getStagedVersion()})

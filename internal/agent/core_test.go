@@ -170,6 +170,7 @@ func TestExitThatReplacesAReadyReportIsNoFailedAttempt(t *testing.T) {
 	a := newTestAgent(t)
 	a.expectLaunches(a.buildUpdate(1), 1)
 	a.ReportState(a.now, buildState(1, region.PhaseRunning))
+	a.now = a.now.Add(time.Minute)
 	a.ReportState(a.now, buildState(1, region.PhaseExited))
 	expected := []region.InstanceState{buildState(1, region.PhaseExitedAfterReady)}
 	if actual := a.Flush(a.now.Add(time.Second)).Request.Heartbeats[0].Instances; !slices.Equal(actual, expected) {

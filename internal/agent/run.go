@@ -56,6 +56,8 @@ type Config struct {
 	IsAlwaysAtGate bool
 	// Plans, if set, replaces the plans in Directory.
 	Plans *SharedPlans
+	// Speed is that of a drill. 0 means 1.
+	Speed clock.Speed
 	// AdaptSpec, if set, may change what the runner gets for an instance, as a drill does.
 	AdaptSpec func(*plan.Plan, region.InstanceID, *supervisor.Spec)
 }
@@ -183,7 +185,7 @@ func (p *process) superviseMachine(ctx context.Context) error {
 
 	core := NewCore(clock.Now(), CoreConfig{
 		Plan: compiled, Machine: p.machine, BootID: p.BootID, Nonce: drawNonce(), Inventory: inventory, Recorder: p.Recorder,
-		FollowAllServices: p.FollowAllServices, HasPassedGate: gateOpen.isSet(p.Directory, p.BootID),
+		Speed: p.Speed, FollowAllServices: p.FollowAllServices, HasPassedGate: gateOpen.isSet(p.Directory, p.BootID),
 	})
 	for err == nil {
 		err = p.driveCore(ctx, core, runner, p.getLedgerNodes())

@@ -37,16 +37,19 @@ type Batch struct {
 	ArmsAfterOutage bool
 	Generation      region.Generation // raises the generation to this value
 	Durations       []StartDuration
+	FailureResets   []region.InstanceID // their counts of failed attempts become 0
 	Waivers         []Waiver
 	Wave            Wave
 	Preemptions     []Preemption
 	PlanChunk       *PlanChunk
 	PlanActivation  *PlanActivation
+	// IsVersion1 marks an entry of format version 1, in which readiness resets the count of failed attempts at once.
+	IsVersion1 bool
 }
 
 // IsEmpty reports whether the batch has no command.
 func (b *Batch) IsEmpty() bool {
-	commandCount := len(b.Registrations) + len(b.Reports) + len(b.Suspensions) + len(b.Absences) +
+	commandCount := len(b.Registrations) + len(b.Reports) + len(b.Suspensions) + len(b.Absences) + len(b.FailureResets) +
 		len(b.Confirmations) + len(b.Controls) + len(b.TrustChanges) + len(b.Durations) + len(b.Waivers) + len(b.Wave.Instances) + len(b.Preemptions)
 	return commandCount == 0 && b.TermStart == TermContinued && b.Watermark == 0 && b.Generation == 0 && !b.ArmsAfterOutage &&
 		b.PlanChunk == nil && b.PlanActivation == nil
@@ -65,6 +68,7 @@ type Changes struct {
 	Waivers          []plan.EdgeID
 	Rejected         []RejectedGrant
 	Preempted        []region.Grant     // the victims of the preemptions that took effect
+	EarlyExits       []region.Grant     // it closed with PhaseExitedEarly
 	Fences           []region.MachineID // it was fenced, or its fence was lifted
 	Controls         []Control          // those that took effect
 	Events           []Event
@@ -90,7 +94,7 @@ func (s *State) Apply(index region.LedgerIndex, term region.Term, batch *Batch) 
 	if index <= s.index {
 		panic(fmt.Sprintf("apply ledger index %d after index %d", index, s.index))
 	}
-	s.index = index
+	s.index, s.isVersion1Entry = index, batch.IsVersion1
 	s.changes.reset()
 	s.applyTime(batch)
 
@@ -98,6 +102,9 @@ func (s *State) Apply(index region.LedgerIndex, term region.Term, batch *Batch) 
 		s.applyTermStart(term, batch.TermStart)
 	}
 	s.applyMachineCommands(batch)
+	for _, id := range batch.FailureResets {
+		s.resetFailures(id)
+	}
 	s.settleServices()
 	s.applyDecisions(batch)
 	s.settleServices()

@@ -37,6 +37,7 @@ func (b *Batch) Encode() []byte {
 		ArmsAfterOutage:   b.ArmsAfterOutage,
 		Generation:        uint32(b.Generation),
 		Durations:         encodeDurations(b.Durations),
+		FailureResets:     column.Convert[uint32](b.FailureResets),
 		WaiverEdges:       column.Map(b.Waivers, func(w Waiver) uint32 { return uint32(w.Edge) }),
 		WaiverCauses:      column.Map(b.Waivers, func(w Waiver) byte { return byte(w.Cause) }),
 		WaveGeneration:    uint32(b.Wave.Generation),
@@ -44,6 +45,9 @@ func (b *Batch) Encode() []byte {
 		Preemptions:       column.Map(b.Preemptions, encodePreemption),
 		PlanChunk:         b.PlanChunk.encode(),
 		PlanActivation:    b.PlanActivation.encode(),
+	}
+	if b.IsVersion1 {
+		message.FormatVersion = 1
 	}
 	return marshalMessage(message)
 }
@@ -62,7 +66,7 @@ func DecodeBatch(compiled *plan.Plan, data []byte) (*Batch, error) {
 	}
 	machineCount := len(compiled.Machines)
 	if !column.AreBelow(message.Suspensions, machineCount) || !column.AreBelow(message.Absences, machineCount) ||
-		!column.AreBelow(message.ConfirmedMachines, machineCount) ||
+		!column.AreBelow(message.ConfirmedMachines, machineCount) || !column.AreBelow(message.FailureResets, len(compiled.Instances)) ||
 		!column.AreBelow(message.WaiverEdges, len(compiled.Edges)) || !column.AreBelow(message.WaveInstances, len(compiled.Instances)) {
 		return nil, errOutsidePlan
 	}
@@ -85,6 +89,8 @@ func DecodeBatch(compiled *plan.Plan, data []byte) (*Batch, error) {
 		Generation:    region.Generation(message.Generation),
 		Durations:     durations,
 		Preemptions:   preemptions,
+		FailureResets: column.Convert[region.InstanceID](message.FailureResets),
+		IsVersion1:    message.FormatVersion == 1,
 		Wave:          Wave{region.Generation(message.WaveGeneration), column.Convert[region.InstanceID](message.WaveInstances)},
 
 		PlanChunk:      decodePlanChunk(message.PlanChunk),

@@ -99,10 +99,8 @@ func (s *State) applyStart(control *Control) {
 
 func (s *State) applyRetry(control *Control) {
 	for id := range s.ListControlledInstances(control) {
-		instance := s.instances[id]
-		instance.Failures = 0
-		s.setInstance(id, instance)
-		if control.IsForced && !instance.Phase.IsReady() {
+		s.resetFailures(id)
+		if control.IsForced && !s.instances[id].Phase.IsReady() {
 			s.orderStop(id)
 		}
 	}
@@ -179,6 +177,9 @@ func (s *State) accountHold(placement plan.Instance, instance Instance, sign int
 	}
 	if instance.IsStopping() {
 		s.stoppingCounts[placement.Machine] += sign
+		if s.machines[placement.Machine].Status != StatusAbsent && !placement.IsRemoved {
+			s.services[placement.Service].Stopping += sign
+		}
 	} else if instance.IsHeld() && instance.Phase.IsOpen() {
 		s.services[placement.Service].AwaitingStop += sign
 	}

@@ -67,7 +67,7 @@ func (s *State) rebindInstance(id region.InstanceID, found region.InstanceState)
 	case found.Phase.IsObservation():
 		s.applyObservation(s.plan.Instances[id].Machine, found)
 	case instance.Phase.IsOpen() && instance.Generation == found.Generation:
-		s.setInstance(id, advanceInstance(instance, found.Phase))
+		s.applyPhase(id, instance, found.Phase)
 	case found.Phase.IsOpen() || found.Phase == region.PhaseCompleted:
 		// The process exists, whatever the ledger recorded, so it must be charged.
 		s.setInstance(id, advanceInstance(Instance{Generation: found.Generation, Phase: region.PhaseStarting, Hold: instance.Hold}, found.Phase))

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"math"
 	"slices"
 
 	"lumen.example/lumen.git/internal/base/region"
@@ -23,7 +22,7 @@ func (s *State) AcceptsReport(report *Report) bool {
 	return report.Registration != 0 && report.Registration == machine.Registration && report.Sequence > machine.Sequence
 }
 
-// applyReports may reorder the items of different instances: none reads what another changes.
+// applyReports may reorder the items of different instances, in the same way on every node.
 func (s *State) applyReports(reports []Report) {
 	reported := reportedStatesPool.Get().(*reportedStates)
 	defer reportedStatesPool.Put(reported)
@@ -59,11 +58,26 @@ func (s *State) applyReportedState(item reportedState) {
 	if s.plan.Instances[item.Instance].Machine != item.machine {
 		return
 	}
-	if instance := s.instances[item.Instance]; item.Phase.IsObservation() {
+	switch instance := s.instances[item.Instance]; {
+	case item.Phase.IsObservation():
 		s.applyObservation(item.machine, item.InstanceState)
-	} else if instance.Phase.IsOpen() && instance.Generation == item.Generation {
-		s.setInstance(item.Instance, advanceInstance(instance, item.Phase))
+	case !instance.Phase.IsOpen() || instance.Generation != item.Generation:
+	case item.Phase == region.PhaseUnreadyTimedOut:
+		s.applyRestartRequest(item.Instance)
+	default:
+		s.applyPhase(item.Instance, instance, item.Phase)
 	}
+}
+
+// applyPhase sets the record of id to what instance, an open grant, becomes after a reported phase.
+func (s *State) applyPhase(id region.InstanceID, instance Instance, reported region.Phase) {
+	if s.isVersion1Entry && reported.IsReady() {
+		instance.Failures = 0
+	}
+	if reported == region.PhaseExitedEarly {
+		s.changes.EarlyExits = append(s.changes.EarlyExits, region.Grant{Instance: id, Generation: instance.Generation})
+	}
+	s.setInstance(id, advanceInstance(instance, reported))
 }
 
 // advanceInstance returns the record of an open grant after its machine reported a phase. A grant
@@ -73,7 +87,7 @@ func advanceInstance(instance Instance, reported region.Phase) Instance {
 	isWarming := instance.Phase.DrawsStartWatts() && reported.DrawsStartWatts()
 	switch reported {
 	case region.PhaseWarming, region.PhaseRunning:
-		instance.Phase, instance.Failures = region.PhaseRunning, 0
+		instance.Phase = region.PhaseRunning
 		if isWarming {
 			instance.Phase = region.PhaseWarming
 		}
@@ -87,9 +101,9 @@ func advanceInstance(instance Instance, reported region.Phase) Instance {
 		}
 	case region.PhaseCompleted:
 		instance.Phase, instance.Failures = region.PhaseCompleted, 0
-	case region.PhaseExited:
-		if wasStarting && !instance.IsStopping() && !instance.IsPreempting() && instance.Failures < math.MaxUint16 {
-			instance.Failures++
+	case region.PhaseExited, region.PhaseExitedEarly:
+		if wasStarting || reported == region.PhaseExitedEarly {
+			instance.countFailure()
 		}
 		instance.Phase = region.PhaseIdle
 	case region.PhaseExitedAfterReady:

@@ -6,7 +6,10 @@ import "lumen.example/lumen.git/internal/base/region"
 const failureThreshold = 3
 
 // IsFailing reports whether the instance counts toward the failure of its service.
-func (i Instance) IsFailing() bool { return i.Failures >= failureThreshold }
+func (i Instance) IsFailing() bool { return i.IsInCrashLoop() && !i.Phase.IsPastFirstReadiness() }
+
+// IsInCrashLoop is like IsFailing, but stays true during a readiness that has yet to prove stable.
+func (i Instance) IsInCrashLoop() bool { return i.Failures >= failureThreshold }
 
 // ServiceCounts counts the instances of one service.
 type ServiceCounts struct {
@@ -15,7 +18,8 @@ type ServiceCounts struct {
 	HeardReady   int32 // ready records on machines that the present leader has heard
 	Failing      int32 // instances with failureThreshold failed attempts in a row
 	Held         int32 // instances that a stop order holds
-	AwaitingStop int32 // of those, the open grants that wait for their dependents to exit
+	Stopping     int32 // open grants whose stop is ordered, less those of absent machines
+	AwaitingStop int32 // held open grants that wait for their dependents to exit
 }
 
 // condition holds the facts about a service that its dependents' gates and waivers rest on.

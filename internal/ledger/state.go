@@ -22,6 +22,7 @@ type State struct {
 	services        []serviceState
 	touchedServices []region.ServiceID
 	changes         Changes
+	isVersion1Entry bool // as in the Batch that is being applied
 
 	stops             stopOrder
 	stoppingCounts    []int32 // by machine

@@ -272,6 +272,7 @@ type LedgerBatch struct {
 	WaveInstances     []uint32               `protobuf:"varint,16,rep,packed,name=wave_instances,json=waveInstances,proto3" json:"wave_instances,omitempty"`
 	Controls          []*Control             `protobuf:"bytes,18,rep,name=controls,proto3" json:"controls,omitempty"`
 	ArmsAfterOutage   bool                   `protobuf:"varint,19,opt,name=arms_after_outage,json=armsAfterOutage,proto3" json:"arms_after_outage,omitempty"`
+	FailureResets     []uint32               `protobuf:"varint,80,rep,packed,name=failure_resets,json=failureResets,proto3" json:"failure_resets,omitempty"`
 	Time              int64                  `protobuf:"varint,30,opt,name=time,proto3" json:"time,omitempty"`
 	Durations         *StartDurations        `protobuf:"bytes,50,opt,name=durations,proto3" json:"durations,omitempty"`
 	TrustChanges      []*TrustChange         `protobuf:"bytes,35,rep,name=trust_changes,json=trustChanges,proto3" json:"trust_changes,omitempty"`
@@ -422,6 +423,13 @@ func (x *LedgerBatch) GetArmsAfterOutage() bool {
 		return x.ArmsAfterOutage
 	}
 	return false
+}
+
+func (x *LedgerBatch) GetFailureResets() []uint32 {
+	if x != nil {
+		return x.FailureResets
+	}
+	return nil
 }
 
 func (x *LedgerBatch) GetTime() int64 {
@@ -1016,7 +1024,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\tsequences\x18\x03 \x03(\x04R\tsequences\x12'\n" +
 	"\x0finstance_counts\x18\x04 \x03(\rR\x0einstanceCounts\x126\n" +
 	"\tinstances\x18\x05 \x01(\v2\x18.lumen.v1.InstanceStatesR\tinstances\x12*\n" +
-	"\x11at_gate_positions\x18\x06 \x03(\rR\x0fatGatePositions\"\xc0\a\n" +
+	"\x11at_gate_positions\x18\x06 \x03(\rR\x0fatGatePositions\"\xe7\a\n" +
 	"\vLedgerBatch\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1036,7 +1044,8 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x0fwave_generation\x18\x0f \x01(\rR\x0ewaveGeneration\x12%\n" +
 	"\x0ewave_instances\x18\x10 \x03(\rR\rwaveInstances\x12-\n" +
 	"\bcontrols\x18\x12 \x03(\v2\x11.lumen.v1.ControlR\bcontrols\x12*\n" +
-	"\x11arms_after_outage\x18\x13 \x01(\bR\x0farmsAfterOutage\x12\x12\n" +
+	"\x11arms_after_outage\x18\x13 \x01(\bR\x0farmsAfterOutage\x12%\n" +
+	"\x0efailure_resets\x18P \x03(\rR\rfailureResets\x12\x12\n" +
 	"\x04time\x18\x1e \x01(\x03R\x04time\x126\n" +
 	"\tdurations\x182 \x01(\v2\x18.lumen.v1.StartDurationsR\tdurations\x12:\n" +
 	"\rtrust_changes\x18# \x03(\v2\x15.lumen.v1.TrustChangeR\ftrustChanges\x122\n" +

@@ -480,6 +480,7 @@ type PlanService struct {
 	MaxDependentStarts int64                  `protobuf:"varint,14,opt,name=max_dependent_starts,json=maxDependentStarts,proto3" json:"max_dependent_starts,omitempty"`
 	StartTogether      uint32                 `protobuf:"varint,15,opt,name=start_together,json=startTogether,proto3" json:"start_together,omitempty"`
 	Replace            uint32                 `protobuf:"varint,16,opt,name=replace,proto3" json:"replace,omitempty"`
+	UnreadyTimeoutNs   int64                  `protobuf:"varint,80,opt,name=unready_timeout_ns,json=unreadyTimeoutNs,proto3" json:"unready_timeout_ns,omitempty"`
 	RemovedCount       uint32                 `protobuf:"varint,30,opt,name=removed_count,json=removedCount,proto3" json:"removed_count,omitempty"`
 	LaunchChangeCount  uint32                 `protobuf:"varint,31,opt,name=launch_change_count,json=launchChangeCount,proto3" json:"launch_change_count,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -624,6 +625,13 @@ func (x *PlanService) GetStartTogether() uint32 {
 func (x *PlanService) GetReplace() uint32 {
 	if x != nil {
 		return x.Replace
+	}
+	return 0
+}
+
+func (x *PlanService) GetUnreadyTimeoutNs() int64 {
+	if x != nil {
+		return x.UnreadyTimeoutNs
 	}
 	return 0
 }
@@ -837,7 +845,7 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\arevoked\x18\a \x03(\rR\arevoked\x12+\n" +
 	"\x05pools\x18\b \x01(\v2\x15.lumen.v1.PlanStringsR\x05pools\x12\x1f\n" +
 	"\vspare_slots\x18\t \x03(\rR\n" +
-	"spareSlots\"\x97\x05\n" +
+	"spareSlots\"\xc5\x05\n" +
 	"\vPlanService\x12\x1c\n" +
 	"\tadmission\x18\x01 \x01(\rR\tadmission\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x1b\n" +
@@ -856,7 +864,8 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"max_starts\x18\r \x01(\x03R\tmaxStarts\x120\n" +
 	"\x14max_dependent_starts\x18\x0e \x01(\x03R\x12maxDependentStarts\x12%\n" +
 	"\x0estart_together\x18\x0f \x01(\rR\rstartTogether\x12\x18\n" +
-	"\areplace\x18\x10 \x01(\rR\areplace\x12#\n" +
+	"\areplace\x18\x10 \x01(\rR\areplace\x12,\n" +
+	"\x12unready_timeout_ns\x18P \x01(\x03R\x10unreadyTimeoutNs\x12#\n" +
 	"\rremoved_count\x18\x1e \x01(\rR\fremovedCount\x12.\n" +
 	"\x13launch_change_count\x18\x1f \x01(\rR\x11launchChangeCount\"\xc7\x01\n" +
 	"\rPlanInstances\x12!\n" +

@@ -68,6 +68,7 @@ func (m *Manifest) formatService(service *Service) string {
 	fields.addDuration("start_timeout", service.StartTimeout, defaults.StartTimeout)
 	fields.addDuration("stop_timeout", service.StopTimeout, defaults.StopTimeout)
 	fields.addDuration("soft_timeout", service.SoftTimeout, defaults.SoftTimeout)
+	fields.addDuration("unready_timeout", service.UnreadyTimeout, service.getDefaultUnreadyTimeout())
 	fields.addInteger("max_attempts", service.MaxAttempts, defaults.MaxAttempts)
 	fields.addInteger("max_starts", service.MaxStarts, defaults.MaxStarts)
 	fields.addInteger("max_dependent_starts", service.MaxDependentStarts, defaults.MaxDependentStarts)

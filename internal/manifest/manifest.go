@@ -97,6 +97,7 @@ type Policy struct {
 	StartTimeout       time.Duration
 	StopTimeout        time.Duration
 	SoftTimeout        time.Duration
+	UnreadyTimeout     time.Duration // 0 means that failing probes never cause a restart
 	MaxAttempts        int
 	MaxStarts          int
 	MaxDependentStarts int

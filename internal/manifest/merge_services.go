@@ -48,6 +48,7 @@ func (m *merger) mergeServices() *input.NameIndex {
 		records[id] = merged.record
 	}
 	m.checkReplacePolicies(records)
+	m.readUnreadyTimeouts(records)
 	return dependencyNames
 }
 

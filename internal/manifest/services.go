@@ -9,7 +9,7 @@ import (
 
 var serviceKeys = []string{
 	"name", "depends_on", "min_ready", "priority", "start_watts", "run_watts", "warmup", "start_estimate",
-	"start_timeout", "stop_timeout", "max_attempts", "soft_timeout", "max_starts", "max_dependent_starts",
+	"start_timeout", "stop_timeout", "unready_timeout", "max_attempts", "soft_timeout", "max_starts", "max_dependent_starts",
 	"start_together", "replace", "type", "command", "stop_command", "env", "user", "working_directory", "port", "probe", "machines",
 }
 
@@ -47,6 +47,7 @@ func (l *loader) readServices(document input.Record) *input.NameIndex {
 		l.completeService(&l.manifest.Services[id], record, dependencyNames, hasAllInstances)
 	}
 	l.checkReplacePolicies(records)
+	l.readUnreadyTimeouts(records)
 	return dependencyNames
 }
 
@@ -86,6 +87,7 @@ func parsePolicy(record input.Record, defaults Policy) Policy {
 		StartTimeout:       record.Get("start_timeout").ParseDuration(defaults.StartTimeout),
 		StopTimeout:        record.Get("stop_timeout").ParseDuration(defaults.StopTimeout),
 		SoftTimeout:        record.Get("soft_timeout").ParseDuration(defaults.SoftTimeout),
+		UnreadyTimeout:     defaults.UnreadyTimeout,
 		MaxAttempts:        parseLimit(record.Get("max_attempts")),
 		MaxStarts:          parseLimit(record.Get("max_starts")),
 		MaxDependentStarts: parseLimit(record.Get("max_dependent_starts")),

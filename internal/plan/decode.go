@@ -251,6 +251,7 @@ func (p *Plan) decodeServices(message *lumenpb.EncodedPlan) error {
 			Warmup:             time.Duration(row.WarmupNs),
 			StartEstimate:      time.Duration(row.StartEstimateNs),
 			StartTimeout:       time.Duration(row.StartTimeoutNs),
+			UnreadyTimeout:     time.Duration(row.UnreadyTimeoutNs),
 			StopTimeout:        time.Duration(row.StopTimeoutNs),
 			SoftTimeout:        time.Duration(row.SoftTimeoutNs),
 			MaxAttempts:        int(row.MaxAttempts),
@@ -271,7 +272,7 @@ func isServiceInRange(row *lumenpb.PlanService) bool {
 		row.MinReady >= 1 && row.Priority <= maxPriority &&
 		row.StartMilliwatts >= row.RunMilliwatts &&
 		min(row.Priority, row.RunMilliwatts, row.WarmupNs, row.StartEstimateNs, row.StartTimeoutNs, row.StopTimeoutNs,
-			row.SoftTimeoutNs, row.MaxAttempts, row.MaxStarts, row.MaxDependentStarts) >= 0
+			row.SoftTimeoutNs, row.UnreadyTimeoutNs, row.MaxAttempts, row.MaxStarts, row.MaxDependentStarts) >= 0
 }
 
 func (p *Plan) decodeInstances(columns *lumenpb.PlanInstances, table *compactInstances, preferCompact bool) error {

@@ -107,6 +107,7 @@ func encodeService(service *Service) *lumenpb.PlanService {
 		WarmupNs:           int64(service.Warmup),
 		StartEstimateNs:    int64(service.StartEstimate),
 		StartTimeoutNs:     int64(service.StartTimeout),
+		UnreadyTimeoutNs:   int64(service.UnreadyTimeout),
 		StopTimeoutNs:      int64(service.StopTimeout),
 		SoftTimeoutNs:      int64(service.SoftTimeout),
 		MaxAttempts:        int64(service.MaxAttempts),

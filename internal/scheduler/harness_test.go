@@ -77,13 +77,18 @@ func (l *testLeader) advanceTime(duration time.Duration) {
 func (l *testLeader) reportStarts(serviceName string, phase region.Phase) {
 	service, _ := l.plan.FindService(serviceName)
 	for _, id := range l.plan.Services[service].Instances {
-		if record, machine := l.state.GetInstance(id), l.plan.Instances[id].Machine; record.Phase == region.PhaseStarting {
-			l.applyBatch(ledger.Batch{Reports: []ledger.Report{{
-				Machine: machine, Registration: l.state.GetMachine(machine).Registration, Sequence: l.state.GetMachine(machine).Sequence + 1,
-				Instances: []region.InstanceState{{Grant: region.Grant{Instance: id, Generation: record.Generation}, Phase: phase}},
-			}}})
+		if l.state.GetInstance(id).Phase == region.PhaseStarting {
+			l.reportInstance(id, phase)
 		}
 	}
+}
+
+func (l *testLeader) reportInstance(id region.InstanceID, phase region.Phase) {
+	machine := l.plan.Instances[id].Machine
+	l.applyBatch(ledger.Batch{Reports: []ledger.Report{{
+		Machine: machine, Registration: l.state.GetMachine(machine).Registration, Sequence: l.state.GetMachine(machine).Sequence + 1,
+		Instances: []region.InstanceState{{Grant: region.Grant{Instance: id, Generation: l.state.GetInstance(id).Generation}, Phase: phase}},
+	}}})
 }
 
 // startCounts holds the number of starting instances by service name.

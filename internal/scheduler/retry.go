@@ -25,6 +25,7 @@ type retries struct {
 	// all ranks and take turns, or crash loops could starve other starts for ever.
 	queue    []region.InstanceID
 	throttle throttle
+	resets   failureResets
 }
 
 func (r *retries) getGenerationDeadline() clock.Instant {
@@ -40,6 +41,7 @@ func computeBackoff(failureCount uint16) time.Duration {
 }
 
 func (s *Scheduler) observeFailures(now clock.Instant, id region.InstanceID, record ledger.Instance) {
+	s.observeReadiness(now, id, record)
 	tracked := &s.instances[id]
 	if record.Failures == tracked.failures {
 		return

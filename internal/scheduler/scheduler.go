@@ -79,6 +79,7 @@ func New(now clock.Instant, state *ledger.State, config Config) *Scheduler {
 		services:  make([]trackedService, len(compiled.Services)),
 		parking:   parking{hasParked: make([]bool, len(compiled.Machines)), machines: make([]parkedInstances, len(compiled.Machines))},
 		wave:      wave{trial: state.NewTrial()},
+		retries:   retries{resets: newFailureResets()},
 		needsPass: true,
 		pacing:    newPacing(compiled, config.Speed),
 
@@ -144,6 +145,7 @@ func (s *Scheduler) Observe(now clock.Instant, changes *ledger.Changes) {
 	for _, machine := range changes.Grantable {
 		s.unparkMachine(machine)
 	}
+	s.observeEarlyExits(now, changes.EarlyExits)
 	s.observeGates(changes)
 	s.observeCapacity(now, changes)
 	if changes.GenerationRaised {
@@ -196,6 +198,7 @@ func (s *Scheduler) expireTimers(now clock.Instant) {
 	s.rebuildDueReservations(now)
 	s.expireOverdueTimers(now)
 	s.expireBackoffs(now)
+	s.expireResetTimers(now)
 	s.softEdges.updateTimers(now)
 }
 
@@ -203,6 +206,7 @@ func (s *Scheduler) expireTimers(now clock.Instant) {
 // be called again before batch, or the first batch of a later term, has been observed.
 func (s *Scheduler) FillBatch(now clock.Instant, batch *ledger.Batch) {
 	s.expireTimers(now)
+	batch.FailureResets = s.retries.resets.listDue()
 	batch.Waivers = s.softEdges.listDueWaivers(now, &progressSearch{scheduler: s})
 	if now >= s.retries.getGenerationDeadline() {
 		// The wave follows in the next batch, when the reissued instances can compete for it.
@@ -215,7 +219,7 @@ func (s *Scheduler) FillBatch(now clock.Instant, batch *ledger.Batch) {
 
 // GetDeadline returns when FillBatch may have something to add without a change of the ledger.
 func (s *Scheduler) GetDeadline() clock.Instant {
-	return min(s.getPassDeadline(), s.overdueTimes.GetDeadline(), s.retries.backoffs.GetDeadline(),
+	return min(s.getPassDeadline(), s.overdueTimes.GetDeadline(), s.retries.backoffs.GetDeadline(), s.retries.resets.getDeadline(),
 		s.retries.getGenerationDeadline(), s.softEdges.getDeadline(), s.rebuildTime)
 }
 

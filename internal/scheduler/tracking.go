@@ -28,6 +28,7 @@ func (c condition) isActive() bool { return c.isTimely() || c.getStage() == stag
 type trackedInstance struct {
 	condition
 	backoffGeneration region.Generation // of the failed attempt whose backoff is running, or 0
+	lossGeneration    region.Generation // in which it last stopped being ready
 	failures          uint16
 	isProposed        bool // in the wave in flight
 	isAvailable       bool // a candidate, or in the queue of retries
@@ -50,7 +51,8 @@ type trackedService struct {
 	quota           int32 // the activeCount that its dependents and serving should wait for
 	ranks           taskRanks
 	urgentRetries   []region.InstanceID
-	groupPass       uint64 // the last pass that tried it as a group
+	lossGeneration  region.Generation // in which it last fell below min_ready
+	groupPass       uint64            // the last pass that tried it as a group
 
 	exceedsMachineLimits bool // set for groups only
 }

@@ -39,19 +39,24 @@ const (
 	PhaseExited
 	// PhaseReturned means that the agent did not launch the grant. It is no failed attempt.
 	PhaseReturned
-	// PhaseExitedAfterReady is how an agent reports the exit of an instance that had been ready. The
-	// report may replace that of the readiness, and the ledger must still count no failed attempt.
+	// PhaseExitedAfterReady is how an agent reports the exit of an instance whose attempt had succeeded.
+	// The report may replace that of the readiness, and the ledger must still count no failed attempt.
 	PhaseExitedAfterReady
 	// PhaseObserved means that an instance passes its probe without a grant, on a machine that has
 	// been handed over.
 	PhaseObserved
 	// PhaseUnobserved is how an agent reports that such an instance fails its probe.
 	PhaseUnobserved
+	// PhaseExitedEarly is how an agent reports an exit soon after first readiness. It is a failed attempt.
+	PhaseExitedEarly
+	// PhaseUnreadyTimedOut is no step: in a report, it asks the ledger to stop an instance whose
+	// unready_timeout has passed.
+	PhaseUnreadyTimedOut
 )
 
 var phaseNames = [...]string{
 	"idle", "starting", "warming", "warming_unready", "running", "unready", "adopted", "completed", "exited", "returned",
-	"exited_after_ready", "observed", "unobserved",
+	"exited_after_ready", "observed", "unobserved", "exited_early", "unready_timed_out",
 }
 
 // IsValid reports whether p is a declared phase.
@@ -64,6 +69,12 @@ func (p Phase) IsOpen() bool { return p >= PhaseStarting && p <= PhaseAdopted }
 func (p Phase) IsReady() bool {
 	return p == PhaseWarming || p == PhaseRunning || p == PhaseCompleted || p == PhaseObserved
 }
+
+// IsUnready reports whether the instance was ready under its open grant, and now fails its probes.
+func (p Phase) IsUnready() bool { return p == PhaseWarmingUnready || p == PhaseUnready }
+
+// IsPastFirstReadiness reports whether the grant is open, and its instance is or has been ready.
+func (p Phase) IsPastFirstReadiness() bool { return p >= PhaseWarming && p <= PhaseUnready }
 
 // IsObservation reports whether the phase is a probe result that belongs to no grant.
 func (p Phase) IsObservation() bool { return p == PhaseObserved || p == PhaseUnobserved }

@@ -77,6 +77,7 @@ func (s *simulator) isHandled(grant region.Grant) bool {
 // reportState adds state to its agent's unacknowledged report and sends that. Without an agent, the
 // next one finds the state for its inventory.
 func (s *simulator) reportState(state region.InstanceState) {
+	state = s.exits[state.Instance].ClassifyState(s.now, 1, region.InstanceState{}, state)
 	id := s.plan.Instances[state.Instance].Machine
 	agent := &s.machines[id].agent
 	if agent.nonce == 0 {

@@ -91,6 +91,7 @@ type simulator struct {
 	disturbanceTime clock.Instant
 	// handledGenerations has the generation of each instance's last launched or returned grant.
 	handledGenerations []region.Generation
+	exits              []ledger.ExitClassifier // by instance
 
 	// The observer runs on a second core, within each simulated second.
 	unobserved     pipeline[history.Event]
@@ -116,6 +117,7 @@ func newSimulator(config Config) *simulator {
 		plan:               config.Plan,
 		random:             rand.New(rand.NewPCG(config.Seed, 0)),
 		machines:           make([]machine, len(config.Plan.Machines)),
+		exits:              make([]ledger.ExitClassifier, len(config.Plan.Instances)),
 		handledGenerations: make([]region.Generation, len(config.Plan.Instances)),
 		observer: rehearsal.NewObserver(rehearsal.Config{
 			Manifest: config.Manifest, Scenario: config.Scenario, Detail: history.DetailProcess,

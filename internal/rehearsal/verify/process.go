@@ -64,7 +64,7 @@ func (c *Checker) observeProcess(event *history.Event) {
 	case history.ProcessUnready:
 		c.withdrawReadiness(id, c.computeProbeDelay(service))
 	case history.ProcessExit:
-		if instance.starting && c.protocol == nil {
+		if (instance.starting || service.Type != manifest.TypeOneshot) && c.protocol == nil { // an exit soon after readiness may count too
 			c.countAttempt(id)
 		}
 		c.endProcess(id)

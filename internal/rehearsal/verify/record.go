@@ -50,7 +50,8 @@ func (c *Checker) sendReport(event *history.Event) {
 		}
 	default:
 		// The inventory of a restarted agent repeats the report.
-		if event.Phase == region.PhaseExited && event.Generation > max(instance.readyGeneration, instance.failedGeneration) {
+		hasFailed := event.Phase == region.PhaseExitedEarly || event.Phase == region.PhaseExited && event.Generation > instance.readyGeneration
+		if hasFailed && event.Generation > instance.failedGeneration {
 			instance.failedGeneration = event.Generation
 			c.countAttempt(id)
 		}

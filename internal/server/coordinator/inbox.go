@@ -117,11 +117,11 @@ func (i *inbox) countRepeats() (machines []region.MachineID) {
 	return machines
 }
 
-// countRepeatedStates ends at an observation: unlike the state of a grant, one that the ledger has
+// countRepeatedStates ends at an observation or a restart request: unlike the state of a grant, one that the ledger has
 // ignored may take effect when it is repeated.
 func countRepeatedStates(applied, queued []region.InstanceState) (count int32) {
 	for _, state := range applied {
-		if int(count) < len(queued) && queued[count] == state && !state.Phase.IsObservation() {
+		if int(count) < len(queued) && queued[count] == state && !state.Phase.IsObservation() && state.Phase != region.PhaseUnreadyTimedOut {
 			count++
 		}
 	}

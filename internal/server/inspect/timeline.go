@@ -98,7 +98,7 @@ func (t *Timeline) Observe(instant clock.Instant, state *ledger.State, changes *
 			t.countStart(now)
 		}
 		t.isStarting.SetTo(uint(id), record.Phase == region.PhaseStarting && !record.IsFailing())
-		if !record.IsFailing() {
+		if !record.IsInCrashLoop() {
 			t.instances[id] = now
 		}
 	}

@@ -69,6 +69,7 @@ func describeService(compiled *plan.Plan, id int) row {
 		{"name", s.Name}, {"admission", admissionNames[s.Admission]}, {"type", s.Type}, {"min_ready", s.MinReady}, {"priority", s.Priority},
 		{"start_watts", s.StartWatts}, {"run_watts", s.RunWatts}, {"warmup", s.Warmup}, {"start_estimate", s.StartEstimate},
 		{"start_timeout", s.StartTimeout}, {"stop_timeout", s.StopTimeout}, {"soft_timeout", s.SoftTimeout}, {"max_attempts", s.MaxAttempts},
+		{"unready_timeout", s.UnreadyTimeout},
 		{"max_starts", s.MaxStarts}, {"max_dependent_starts", s.MaxDependentStarts}, {"start_together", s.StartTogether},
 	}}
 }

@@ -119,6 +119,6 @@ func (l *link) buildAgentConfig(machine region.MachineID, bootID region.BootID) 
 		DiscoveryAddress: l.settings.Machines[machine].Address, OpenRunner: l.openRunner, AdaptSpec: l.adaptSpec,
 		Network:  partitionedNetwork{&l.table.IsMachineIsolated[machine], l.pipe, l.settings.Machines[machine].Address},
 		Recorder: NewRecorder(l.pipe), Logger: l.logger,
-		DirectStream: l.settings.DirectStreams, FollowAllServices: l.settings.FollowAllServices,
+		Speed: l.settings.Speed, DirectStream: l.settings.DirectStreams, FollowAllServices: l.settings.FollowAllServices,
 	}
 }

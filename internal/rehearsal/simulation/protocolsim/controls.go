@@ -140,6 +140,12 @@ func (s *simulation) undoControls() string {
 			s.queueControl(ledger.Control{Action: ledger.ActionStart})
 			return "a stop order holds " + state.Plan().FormatInstance(id)
 		}
+		// The scenario lets it succeed, so a crash used its last attempt, and only an operator grants more.
+		if s.faults.crashedInstances.Test(uint(id)) && state.CheckRecord(id) == ledger.ReasonMaxAttempts && !state.Plan().Instances[id].IsRemoved {
+			s.faults.crashedInstances.Clear(uint(id))
+			s.queueControl(ledger.Control{Action: ledger.ActionRetry, Target: target.Target{Kind: target.Instance, ID: uint32(id)}})
+			return "crashes used the max_attempts of " + state.Plan().FormatInstance(id)
+		}
 	}
 	return s.undoHandover(state)
 }

@@ -134,6 +134,7 @@ func (s *simulation) cutSubtreePower(domain region.DomainID, duration time.Durat
 func (s *simulation) crashInstance(target *host, _ time.Duration) {
 	for _, id := range drawPermutation(s.random, s.plans.getLatest().ListHostedInstances(target.machine.id)) {
 		if s.emulator.Crash(s.now, id) {
+			s.faults.crashedInstances.Set(uint(id))
 			return
 		}
 	}

@@ -68,6 +68,7 @@ type faultState struct {
 	enabledKinds          []faultKind
 	endTime               clock.Instant       // of the last fault
 	budgets               []region.Milliwatts // by domain: what the operator requests
+	crashedInstances      bitset.BitSet       // by instance: a fault has ended it after it was ready
 	unacknowledgedBudgets bitset.BitSet       // by domain: the last request has had no reply
 }
 

@@ -1,0 +1,114 @@
+package scheduler
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/plan"
+)
+
+const (
+	// dependencyLossDelay is how long after an instance's exit the ledger may learn that a dependency had
+	// failed: default probes need up to 21 s. It does not scale with the speed, as machine_timeout does not.
+	dependencyLossDelay = 30 * time.Second
+	// dependencyCheckInterval is how often an early exit is compared with its dependencies within that delay.
+	dependencyCheckInterval = time.Second
+)
+
+// failureResets finds the counts of failed attempts that end without an operator: after
+// ledger.StableReadiness, and after an early exit that the loss of a hard dependency explains.
+type failureResets struct {
+	stableTimes  map[region.InstanceID]clock.Instant // of the ready instances that have failures
+	stableTimers clock.Queue[region.InstanceID]
+	earlyExits   clock.Queue[earlyExit]
+	due          map[region.InstanceID]struct{} // until the ledger has applied the reset
+}
+
+type earlyExit struct {
+	region.Grant
+	lastCheckTime clock.Instant
+}
+
+func newFailureResets() failureResets {
+	return failureResets{stableTimes: map[region.InstanceID]clock.Instant{}, due: map[region.InstanceID]struct{}{}}
+}
+
+func (r *failureResets) getDeadline() clock.Instant {
+	if len(r.due) > 0 {
+		return 0
+	}
+	return min(r.stableTimers.GetDeadline(), r.earlyExits.GetDeadline())
+}
+
+func (r *failureResets) listDue() []region.InstanceID { return slices.Sorted(maps.Keys(r.due)) }
+
+// observeReadiness must run before the instance's condition is refreshed.
+func (s *Scheduler) observeReadiness(now clock.Instant, id region.InstanceID, record ledger.Instance) {
+	tracked, resets, ready := &s.instances[id], &s.retries.resets, s.state.ReadySet()
+	if tracked.phase.IsReady() && tracked.isConfirmed && !ready.IsReady(id) {
+		tracked.lossGeneration = s.state.Generation()
+		if service := s.plan.Instances[id].Service; !ready.IsServiceReady(service) {
+			s.services[service].lossGeneration = s.state.Generation()
+		}
+	}
+	if record.Failures == 0 && tracked.failures == 0 {
+		return
+	}
+	if record.Failures == 0 {
+		delete(resets.due, id)
+	}
+	if record.Failures == 0 || !ready.IsReady(id) {
+		delete(resets.stableTimes, id)
+	} else if resets.stableTimes[id] == 0 {
+		resets.stableTimes[id] = now.Add(s.speed.ToClock(ledger.StableReadiness))
+		resets.stableTimers.Push(resets.stableTimes[id], id)
+	}
+}
+
+func (s *Scheduler) observeEarlyExits(now clock.Instant, grants []region.Grant) {
+	for _, grant := range grants {
+		if !s.plan.Instances[grant.Instance].IsRemoved {
+			s.retries.resets.earlyExits.Push(now, earlyExit{grant, now.Add(dependencyLossDelay)})
+		}
+	}
+}
+
+func (s *Scheduler) expireResetTimers(now clock.Instant) {
+	resets := &s.retries.resets
+	for resets.stableTimers.GetDeadline() <= now {
+		id := resets.stableTimers.Pop()
+		if stableTime, isReady := resets.stableTimes[id]; isReady && stableTime <= now {
+			resets.due[id] = struct{}{}
+		}
+	}
+	for resets.earlyExits.GetDeadline() <= now {
+		switch exit := resets.earlyExits.Pop(); {
+		case s.instances[exit.Instance].failures == 0:
+		case s.hasLostDependency(exit.Grant):
+			resets.due[exit.Instance] = struct{}{}
+		case now < exit.lastCheckTime:
+			resets.earlyExits.Push(now.Add(dependencyCheckInterval), exit)
+		}
+	}
+}
+
+// hasLostDependency reports whether a hard dependency has been unready since the generation of grant began.
+func (s *Scheduler) hasLostDependency(grant region.Grant) bool {
+	machine := s.plan.Instances[grant.Instance].Machine
+	wasLost := func(id region.InstanceID) bool { return s.instances[id].lossGeneration >= grant.Generation }
+	return !s.state.ReadySet().AreHardDependenciesReady(grant.Instance) ||
+		slices.ContainsFunc(s.plan.GetService(grant.Instance).Dependencies, func(id plan.EdgeID) bool {
+			switch edge := s.plan.Edges[id]; {
+			case edge.Soft:
+				return false
+			case edge.MachineScope:
+				return slices.ContainsFunc(s.plan.ListLocalInstances(machine, edge.To), wasLost)
+			default:
+				return s.services[edge.To].lossGeneration >= grant.Generation
+			}
+		})
+}
