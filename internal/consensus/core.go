@@ -67,14 +67,16 @@ type Output struct {
 	Messages []Message
 	// WitnessRequests may be lost. Their replies go to Core.StepWitnessReply.
 	WitnessRequests []WitnessRequest
+	// LogWrite, if not nil, is run like one of Tasks. There is one at a time, and commits wait for it.
+	LogWrite *Task
 	// Tasks are slow. The driver calls Run on each, on any goroutine, and then Core.FinishTask.
 	Tasks []*Task
 	// Deadline is when Flush must be called again, even without new input.
 	Deadline clock.Instant
 }
 
-// Core is all the logic of a node. It has no clock, goroutine or socket, and reaches the disk only
-// through its Store, so the same inputs always give the same outputs. A driver passes it any number
+// Core is all the logic of a node. It has no clock, goroutine or socket, and reaches its Store only
+// in tasks, so the same inputs always give the same outputs. A driver passes it any number
 // of inputs, calls Flush, and takes events with NextEvent. It is not safe for concurrent use.
 type Core struct {
 	id      region.NodeID
@@ -83,6 +85,7 @@ type Core struct {
 	random  *rand.Rand
 	raft    *raft.RawNode
 	log     *memoryLog
+	writer  logWriter
 	cluster ClusterID
 	damage  string
 
@@ -96,10 +99,13 @@ type Core struct {
 	leadership  *leadership // nil unless this node leads
 	lastContact contact
 	// priorContact is the last contact in a term below that of lastContact.
-	priorContact contact
-	leaderRound  contact // the newest Round received, to be echoed
-	peers        map[region.NodeID]peerRecord
-	witnesses    map[region.MachineID]witnessRecord
+	priorContact   contact
+	leaderRound    contact // the newest Round received, to be echoed
+	reach          int
+	reachDeadline  clock.Instant
+	peers          map[region.NodeID]peerRecord
+	witnesses      map[region.MachineID]witnessRecord
+	witnessDomains WitnessDomains
 
 	snapshots snapshotActivity
 	delivery  delivery
@@ -135,7 +141,7 @@ func NewCore(config CoreConfig, now clock.Instant) (*Core, error) {
 		ElectionTick: electionTicks, HeartbeatTick: 1,
 		MaxSizePerMsg: maxBatchBytes, MaxUncommittedEntriesSize: maxUncommittedBytes,
 		MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
-		PreVote: true, CheckQuorum: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
+		PreVote: true, CheckQuorum: true, StepDownOnRemoval: true, DisableProposalForwarding: true, AsyncStorageWrites: true,
 	})
 	if err != nil {
 		return nil, err
@@ -148,8 +154,8 @@ func NewCore(config CoreConfig, now clock.Instant) (*Core, error) {
 	return c, nil
 }
 
-// Flush fires the timers that are due, writes and syncs what the inputs have changed, and only then
-// returns the messages. An error is final: the node must stop.
+// Flush fires the timers that are due, and returns the work that they and the inputs have caused.
+// An error is final: the node must stop.
 func (c *Core) Flush(now clock.Instant) (Output, error) {
 	c.now = now
 	isTick := now >= c.nextTick
@@ -166,7 +172,7 @@ func (c *Core) Flush(now clock.Instant) (Output, error) {
 	if c.failure != nil {
 		return Output{}, c.failure
 	}
-	c.output.Deadline = c.nextTick
+	c.output.Deadline, c.output.LogWrite = c.nextTick, c.startLogWrite()
 	if c.leadership != nil {
 		c.output.Deadline = min(c.nextTick, c.requestAttestations(isTick))
 	} else if c.election.campaign != nil {
@@ -183,8 +189,13 @@ func (c *Core) processReady() {
 		if c.failure = c.persistReady(ready); c.failure != nil {
 			return
 		}
+		var localMessages []*raftpb.Message
 		for _, message := range ready.Messages {
-			c.sendRaftMessage(message)
+			if raft.IsLocalMsgTarget(message.GetTo()) {
+				localMessages = append(localMessages, message)
+			} else {
+				c.sendRaftMessage(message)
+			}
 		}
 		for _, entry := range ready.CommittedEntries {
 			c.applyEntry(entry)
@@ -192,7 +203,11 @@ func (c *Core) processReady() {
 		for _, state := range ready.ReadStates {
 			c.handleReadState(state)
 		}
-		c.raft.Advance(ready)
+		for _, message := range localMessages {
+			for _, response := range message.GetResponses() {
+				c.routeResponse(response)
+			}
+		}
 		c.observeRaft()
 		c.advanceQuorums()
 	}
@@ -207,15 +222,32 @@ func (c *Core) persistReady(ready raft.Ready) error {
 	if update.HardState == nil && !update.Sync {
 		return nil
 	}
-	if err := c.store.Save(update); err != nil {
-		return err
-	}
+	c.writer.queueUpdate(update)
 	if update.Snapshot != nil {
 		if err := c.log.restore(update.Snapshot); err != nil {
 			return err
 		}
 	}
 	return c.log.appendEntries(update.Entries)
+}
+
+// routeResponse takes a message that the library makes depend on a write. For the library an entry is
+// stable once memoryLog has it; only votes and acknowledgements, this node's own too, wait for the disk.
+func (c *Core) routeResponse(response *raftpb.Message) {
+	switch kind := response.GetType(); {
+	case region.NodeID(response.GetTo()) != c.id:
+		c.sendRaftMessage(response)
+	case kind == raftpb.MsgVoteResp:
+		c.writer.runAfterSync(func() { c.countVote(Message{Raft: response}) })
+	case kind == raftpb.MsgAppResp:
+		c.writer.runAfterSync(func() {
+			if c.leadership != nil && response.GetTerm() == c.raftStatus.GetTerm() {
+				c.recordAppendReply(Message{Raft: response})
+			}
+		})
+	default:
+		c.stepRaft(response)
+	}
 }
 
 // stepRaft ignores Step's error, which reports only a dropped message.
@@ -244,9 +276,9 @@ func (c *Core) getTerm() region.Term { return region.Term(c.raftStatus.GetTerm()
 
 func (c *Core) recordContact(time clock.Instant) {
 	if c.lastContact.term != c.getTerm() {
-		c.priorContact = c.lastContact
+		c.priorContact, c.lastContact = c.lastContact, contact{c.getTerm(), time}
 	}
-	c.lastContact = contact{c.getTerm(), time}
+	c.lastContact.time = max(c.lastContact.time, time)
 }
 
 func (c *Core) isReachable(id region.NodeID) bool {

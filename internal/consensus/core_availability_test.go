@@ -53,7 +53,7 @@ func TestAllNodesWorkBeforeAnyMachineBoots(t *testing.T) {
 func TestHealthyClusterSendsWitnessesNoPosition(t *testing.T) {
 	s := startSimulation(t, 1, 3, 1, 0)
 	s.runFor(10 * time.Second)
-	if position := s.witnesses[0].state.Position; position != (Position{}) {
+	if position := s.witnesses[0].core.synced.Position; position != (Position{}) {
 		t.Errorf("the witness synced %s, expected no position", position)
 	}
 }
@@ -88,7 +88,7 @@ func TestSilentWitnessesAreReplacedUntilTheyReturn(t *testing.T) {
 func TestWitnessThatLostItsStateDoesNotCount(t *testing.T) {
 	s := startSimulation(t, 1, 3, 1, 0)
 	s.crashNode(s.nodes[0])
-	s.witnesses[0].state = WitnessState{Incarnation: 2}
+	s.witnesses[0].core = NewWitnessCore(WitnessState{Incarnation: 2})
 	s.requireWait(t, "m0 lost its state")
 	s.startNode(s.nodes[0])
 	s.requireProgress(t)

@@ -15,7 +15,13 @@ import (
 func (s *simulation) exchangeMessage(message Message) []Message {
 	core := s.nodes[message.GetRecipient()-1].core
 	core.Step(s.now, message)
-	return mustSucceed(core.Flush(s.now)).Messages
+	output := mustSucceed(core.Flush(s.now))
+	if output.LogWrite == nil {
+		return output.Messages
+	}
+	output.LogWrite.Run()
+	core.FinishTask(s.now, output.LogWrite)
+	return append(output.Messages, mustSucceed(core.Flush(s.now)).Messages...)
 }
 
 func buildMessage(kind raftpb.MessageType, from, to region.NodeID, term region.Term) Message {
@@ -45,7 +51,7 @@ func TestVotesAndGrantsOfAnotherCampaignDoNotCount(t *testing.T) {
 	vote := buildMessage(raftpb.MsgVoteResp, 3, 1, core.getTerm())
 	vote.Nonce = core.election.campaign.nonce + 2
 	s.exchangeMessage(vote)
-	core.StepWitnessReply(s.now, s.witnesses[0].state.AnswerRequest(WitnessRequest{Cluster: 1, Term: core.getTerm(), Nonce: vote.Nonce}))
+	core.StepWitnessReply(s.now, s.witnesses[0].core.synced.AnswerRequest(WitnessRequest{Cluster: 1, Term: core.getTerm(), Nonce: vote.Nonce}))
 	if core.leadership != nil {
 		t.Fatal("a vote or grant with another nonce elected the node")
 	}
@@ -112,9 +118,9 @@ func TestWitnessAnswers(t *testing.T) {
 		"replaced cluster":            {request: WitnessRequest{Cluster: 1, Term: 9}},
 		"recovered cluster":           {WitnessRequest{Cluster: 99, Term: 2}, WitnessState{Cluster: 99, Term: 2}},
 	} {
-		expected := WitnessReply{test.request, true, test.expected}
+		expected := WitnessReply{Request: test.request, IsAccepted: true, State: test.expected}
 		if test.expected == (WitnessState{}) {
-			expected = WitnessReply{test.request, false, initial}
+			expected = WitnessReply{Request: test.request, State: initial}
 		}
 		if actual := initial.AnswerRequest(test.request); actual != expected {
 			t.Errorf("%s: reply = %+v, expected %+v", name, actual, expected)

@@ -5,8 +5,12 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 )
+
+// maxCampaignDuration allows for a voter's disk and then a witness's.
+const maxCampaignDuration = 2 * hungSyncDuration
 
 // election replaces the library's election timer, which cannot be seeded.
 type election struct {
@@ -15,6 +19,8 @@ type election struct {
 	votedTerm  region.Term
 	votedNonce uint64
 	campaign   *campaign // nil unless this node is a candidate
+	// noticeDeadline is until when some campaign is known to wait for a disk.
+	noticeDeadline clock.Instant
 }
 
 // campaign holds votes back from the library until they form a wide quorum.
@@ -24,6 +30,10 @@ type campaign struct {
 	votes              map[region.NodeID]Message
 	grants             map[witnessKey]int
 	hasRequestedGrants bool
+	startTime          clock.Instant
+	// A vote or grant is known to be pending until its deadline.
+	voteDeadlines  map[region.NodeID]clock.Instant
+	grantDeadlines map[witnessKey]clock.Instant
 }
 
 func (c *Core) resetElectionTimer() {
@@ -31,6 +41,7 @@ func (c *Core) resetElectionTimer() {
 }
 
 func (c *Core) tickElection() {
+	c.sendNotices()
 	c.election.idleTicks++
 	if c.election.idleTicks == c.election.timeoutTicks-1 {
 		// With whole ticks, two nodes that booted together would split one election in ten.
@@ -41,7 +52,8 @@ func (c *Core) tickElection() {
 	}
 	configuration := c.log.getApplied()
 	self, isMember := configuration.findMember(c.id)
-	if isMember && !self.IsLearner && (c.election.idleTicks >= c.election.timeoutTicks || configuration.countVoters() == 1) {
+	// Waiting for the disk lets the node with the fastest one win, and keeps one that hangs out of elections.
+	if isMember && !self.IsLearner && !c.writer.isSyncPending() && (c.election.idleTicks >= c.election.timeoutTicks || configuration.countVoters() == 1) {
 		c.resetElectionTimer()
 		_ = c.raft.Campaign()
 	}
@@ -50,7 +62,48 @@ func (c *Core) tickElection() {
 
 func (c *Core) beginCampaign() {
 	c.resetElectionTimer()
-	c.election.campaign = &campaign{nonce: c.random.Uint64() | 1, votes: map[region.NodeID]Message{}, grants: map[witnessKey]int{}}
+	c.election.campaign = &campaign{
+		nonce: c.random.Uint64() | 1, startTime: c.now, votes: map[region.NodeID]Message{}, grants: map[witnessKey]int{},
+		voteDeadlines: map[region.NodeID]clock.Instant{}, grantDeadlines: map[witnessKey]clock.Instant{},
+	}
+}
+
+// sendNotices extends an election for as long as it waits only for disks, so that the timeout can stay short.
+func (c *Core) sendNotices() {
+	campaign := c.election.campaign
+	if campaign == nil {
+		if c.raftStatus.Lead == 0 && c.election.votedTerm == c.getTerm() && c.writer.isSyncPending() {
+			c.sendNotice(VoteNotice, region.NodeID(c.raftStatus.GetVote()), c.election.votedNonce)
+		}
+		return
+	}
+	if c.now.Sub(campaign.startTime) >= maxCampaignDuration || c.tallyVotes(true).getWide() == 0 {
+		return
+	}
+	c.extendElection()
+	for voter := range c.log.getApplied().iterateVoters {
+		if voter.ID != c.id {
+			c.sendNotice(CampaignNotice, voter.ID, campaign.nonce)
+		}
+	}
+}
+
+// sendNotice uses a message type that no node passes to the library.
+func (c *Core) sendNotice(notice Notice, recipient region.NodeID, nonce uint64) {
+	c.sendMessage(Message{Raft: newRaftMessage(raftpb.MsgCheckQuorum, c.id, recipient, c.getTerm()), Notice: notice, Nonce: nonce})
+}
+
+func (c *Core) recordNotice(message Message) {
+	switch campaign := c.election.campaign; {
+	case message.Notice == CampaignNotice && message.getTerm() >= c.getTerm() && c.raftStatus.Lead == 0:
+		c.extendElection()
+	case message.Notice == VoteNotice && campaign != nil && message.Nonce == campaign.nonce:
+		campaign.voteDeadlines[message.GetSender()] = c.now.Add(minElectionTimeout)
+	}
+}
+
+func (c *Core) extendElection() {
+	c.election.idleTicks, c.election.noticeDeadline = 0, c.now.Add(minElectionTimeout)
 }
 
 // stepVoteRequest never repeats a vote: the candidate may have led in that term and forgotten it.
@@ -66,14 +119,20 @@ func (c *Core) stepVoteRequest(request Message) {
 }
 
 func (c *Core) recordVote(vote Message) {
-	if campaign := c.election.campaign; campaign != nil && vote.getTerm() == c.getTerm() && vote.Nonce == campaign.nonce {
+	if campaign := c.election.campaign; campaign != nil && vote.Nonce == campaign.nonce {
+		c.countVote(vote)
+	}
+}
+
+func (c *Core) countVote(vote Message) {
+	if campaign := c.election.campaign; campaign != nil && vote.getTerm() == c.getTerm() {
 		campaign.votes[vote.GetSender()] = vote
 		c.releaseVotes()
 	}
 }
 
 func (c *Core) releaseVotes() {
-	if c.tallyVotes().getWide() == 0 {
+	if c.tallyVotes(false).getWide() == 0 {
 		return
 	}
 	votes := c.election.campaign.votes

@@ -59,4 +59,7 @@ type Log interface {
 	SaveSnapshot(index region.LedgerIndex, encode func() []byte)
 	// NeedsSnapshot reports whether the application should call SaveSnapshot. It is cheap.
 	NeedsSnapshot() bool
+	// SetReach takes the number of machines that this node hears, at least once a second. A leader
+	// transfers its office to a node that hears more.
+	SetReach(machineCount int)
 }

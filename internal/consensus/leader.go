@@ -18,7 +18,9 @@ const (
 // leadership is the state of one term in office.
 type leadership struct {
 	firstIndex region.LedgerIndex
-	followers  map[region.NodeID]*follower
+	startTime  clock.Instant
+	// followers also holds this node, whose match is what it has synced.
+	followers map[region.NodeID]*follower
 	// wideIndex is the highest acknowledgement that the library may see. It starts just below
 	// firstIndex, since the library never commits by counting an earlier term's entries.
 	wideIndex region.LedgerIndex
@@ -30,9 +32,12 @@ type leadership struct {
 	appliedAtLastTick   region.LedgerIndex
 	// isChanging is true from the proposal of a configuration until it is applied.
 	isChanging bool
-	// isLeaving ends proposals once the leader has proposed its own removal, which will end its term.
-	// With a longer log than the remaining voters, it would refuse them a vote that they may still need.
+	// isLeaving ends proposals once the leader has begun a transfer or proposed its own removal, which will end
+	// its term. With a longer log than the remaining voters, it would refuse them a vote that they may still need.
 	isLeaving bool
+	transfer  *transfer
+	// bestReachTime is when no follower last reached more machines.
+	bestReachTime clock.Instant
 
 	attestations         map[witnessKey]attestation
 	requestedAttestation attestation
@@ -44,8 +49,10 @@ type leadership struct {
 }
 
 type follower struct {
-	match Position
-	round clock.Instant
+	match  Position
+	round  clock.Instant
+	stamp  Stamp
+	health Health
 	// snapshotDeadline, if not 0, is when a snapshot that was sent counts as lost.
 	snapshotDeadline clock.Instant
 }
@@ -60,7 +67,7 @@ func (l *leadership) getFollower(id region.NodeID) *follower {
 func (c *Core) beginLeadership() {
 	lastIndex := c.log.getLastIndex()
 	c.leadership = &leadership{
-		firstIndex: lastIndex + 1, wideIndex: lastIndex, followers: map[region.NodeID]*follower{},
+		startTime: c.now, bestReachTime: c.now, firstIndex: lastIndex + 1, wideIndex: lastIndex, followers: map[region.NodeID]*follower{},
 		attestations: map[witnessKey]attestation{}, witnessDeadline: clock.Never, answeredProbes: map[region.MachineID]int{},
 	}
 	c.resetElectionTimer()
@@ -80,6 +87,9 @@ func (c *Core) tickLeader() {
 	c.advanceQuorums()
 	if c.leadership.ticksSinceWideRound++; c.leadership.ticksSinceWideRound > wideQuorumTimeoutTicks {
 		c.stepDown(c.describeMissingQuorum())
+		return
+	}
+	if !c.tickTransfer() {
 		return
 	}
 	c.expireSentSnapshots()
@@ -121,7 +131,9 @@ func (c *Core) releaseAppendReply(id region.NodeID) {
 
 func (c *Core) recordHeartbeatReply(reply Message) {
 	follower := c.leadership.getFollower(reply.GetSender())
-	follower.round = max(follower.round, reply.Round)
+	if reply.Round >= follower.round {
+		follower.round, follower.stamp, follower.health = reply.Round, reply.Stamp, reply.Health
+	}
 	c.stepRaft(reply.Raft)
 	c.advanceQuorums()
 }

@@ -77,7 +77,7 @@ func (c *Core) beginChange() (*Configuration, error) {
 	if c.leadership == nil {
 		return nil, ErrNotLeader
 	}
-	if !c.isEstablishedLeader() || c.leadership.isChanging {
+	if !c.isEstablishedLeader() || c.leadership.isChanging || c.leadership.isLeaving {
 		return nil, ErrChangeInProgress
 	}
 	next := *c.log.getApplied()

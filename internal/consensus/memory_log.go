@@ -12,7 +12,7 @@ import (
 	"lumen.example/lumen.git/internal/consensus/storage"
 )
 
-// memoryLog mirrors the written log, which compaction keeps small, so that no read waits for the disk.
+// memoryLog is the whole log, which compaction keeps small. logWriter copies it to the disk.
 type memoryLog struct {
 	*raft.MemoryStorage
 	snapshotIndex region.LedgerIndex

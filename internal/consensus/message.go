@@ -28,7 +28,31 @@ type Message struct {
 	LacksMatch bool
 	// Round is a time on the leader's clock before it sent a message. A heartbeat reply echoes the newest.
 	Round clock.Instant
+	// Stamp marks a heartbeat reply. The leader echoes the latest.
+	Stamp Stamp
+	// Health is set in a heartbeat reply.
+	Health Health
+	// Notice, unless it is NoNotice, is the whole message. Raft then gives only the nodes and the term.
+	Notice Notice
 }
+
+// Stamp is a time on the clock of the process that Nonce names.
+type Stamp struct {
+	Nonce uint64
+	Time  clock.Instant
+}
+
+// Notice delays election timeouts while a campaign waits for a disk. It counts in no quorum.
+type Notice uint32
+
+const (
+	// NoNotice marks a message for the Raft library.
+	NoNotice Notice = iota
+	// VoteNotice says that the sender is syncing its vote for the campaign that Nonce names.
+	VoteNotice
+	// CampaignNotice says that the sender will take office once the syncs in progress end.
+	CampaignNotice
+)
 
 // GetSender returns the node that sent m.
 func (m Message) GetSender() region.NodeID { return region.NodeID(m.Raft.GetFrom()) }

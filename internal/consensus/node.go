@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// requestQueueLength holds the application's requests through a disk stall of over a minute.
+	// requestQueueLength holds the application's requests while the Raft loop is busy.
 	requestQueueLength = 1024
 	// inputQueueLength bounds received messages; beyond it, flow control holds their senders back.
 	inputQueueLength = 64
@@ -157,6 +157,9 @@ func (n *Node) runLoop(ctx context.Context) error {
 			return fmt.Errorf("ledger node stopped because its storage in %s failed: %w", n.config.Directory, err)
 		}
 		senders.send(ctx, output)
+		if output.LogWrite != nil {
+			output.Tasks = append(output.Tasks, output.LogWrite)
+		}
 		for _, task := range output.Tasks {
 			n.workers.Go(func() {
 				task.Run()

@@ -31,6 +31,11 @@ func (n *Node) stepDownAfterOverflow() {
 // RequestRead implements Log.
 func (n *Node) RequestRead(id ReadID) { trySend(n.requests, func() { n.core.RequestRead(id) }) }
 
+// SetReach implements Log.
+func (n *Node) SetReach(machineCount int) {
+	trySend(n.requests, func() { n.core.SetReach(machineCount) })
+}
+
 // SaveSnapshot implements Log.
 func (n *Node) SaveSnapshot(index region.LedgerIndex, encode func() []byte) {
 	n.queuedSnapshotCount.Add(1)

@@ -51,9 +51,6 @@ func findMajorityValue[Value cmp.Ordered](values []Value) Value {
 
 func (c *Core) tallyIndexes() tally[region.LedgerIndex] {
 	return computeTally(c.log, func(id region.NodeID) region.LedgerIndex {
-		if id == c.id {
-			return c.log.getLastIndex()
-		}
 		return c.leadership.getFollower(id).match.Index
 	}, func(key witnessKey) region.LedgerIndex { return c.leadership.attestations[key].index })
 }
@@ -67,19 +64,28 @@ func (c *Core) tallyRounds() tally[clock.Instant] {
 	}, func(key witnessKey) clock.Instant { return c.leadership.attestations[key].round })
 }
 
-// tallyVotes counts a vote or a grant as 1, and its absence as 0.
-func (c *Core) tallyVotes() tally[int] {
+// tallyVotes counts a vote or a grant as 1, and its absence as 0. With includesPending, it also counts those that are
+// being synced, and the grants that are not yet requested. Nothing counts until the candidate's own vote is synced.
+func (c *Core) tallyVotes(includesPending bool) tally[int] {
 	campaign, emptyLogCount := c.election.campaign, 0
+	if _, isSynced := campaign.votes[c.id]; !isSynced {
+		return tally[int]{}
+	}
 	votes := computeTally(c.log, func(id region.NodeID) int {
 		vote, hasVoted := campaign.votes[id]
 		if vote.HasEmptyLog {
 			emptyLogCount++
 		}
-		if hasVoted || id == c.id {
+		if hasVoted || includesPending && c.now < campaign.voteDeadlines[id] {
 			return 1
 		}
 		return 0
-	}, func(key witnessKey) int { return campaign.grants[key] })
+	}, func(key witnessKey) int {
+		if includesPending && (!campaign.hasRequestedGrants || c.now < campaign.grantDeadlines[key]) {
+			return 1
+		}
+		return campaign.grants[key]
+	})
 	if 2*emptyLogCount > c.log.getApplied().countVoters() {
 		votes.all = 0 // these voters may have committed without the others, which only the witnesses know
 	}

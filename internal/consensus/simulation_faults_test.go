@@ -78,6 +78,15 @@ func (s *simulation) injectFault(plan faultPlan) {
 		if plan.hasMembershipChanges {
 			s.changeMembers(node, plan.nodeCount)
 		}
+	case 12:
+		node.syncDuration = s.drawDuration(duration + 1)
+		s.scheduleAfter(duration, func() { node.syncDuration = 0 })
+		for _, witness := range s.witnesses[:s.random.IntN(len(s.witnesses)+1)] {
+			witness.syncDuration = s.drawDuration(duration + 1)
+			s.scheduleAfter(duration, func() { witness.syncDuration = 0 })
+		}
+	case 13:
+		node.reach = 1 + s.random.IntN(3)
 	case 11:
 		if s.random.IntN(4) == 0 {
 			for _, other := range s.nodes {
@@ -107,10 +116,10 @@ func (s *simulation) failWitness(duration time.Duration) {
 	}
 	witness := s.witnesses[s.random.IntN(len(s.witnesses))]
 	if s.random.IntN(2) == 0 {
-		witness.state = WitnessState{Incarnation: Incarnation(s.random.Uint64())}
+		witness.core = NewWitnessCore(WitnessState{Incarnation: Incarnation(s.random.Uint64())})
 		return
 	}
-	witness.isDown = true
+	witness.isDown, witness.core = true, NewWitnessCore(witness.core.synced)
 	s.scheduleAfter(3*duration, func() { witness.isDown = false })
 }
 

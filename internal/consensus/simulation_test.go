@@ -35,20 +35,23 @@ const (
 )
 
 type simulatedNode struct {
-	id          region.NodeID
-	core        *Core // nil while the node is down
-	disk        *storage.Memory
-	backups     []*storage.Memory
-	deadline    clock.Instant
-	pausedUntil clock.Instant
-	application application
+	id           region.NodeID
+	core         *Core // nil while the node is down
+	disk         *storage.Memory
+	backups      []*storage.Memory
+	deadline     clock.Instant
+	pausedUntil  clock.Instant
+	syncDuration time.Duration
+	reach        int
+	application  application
 	// forgottenTerm, if not 0, is the highest term that the node forgot; it then counts as old.
 	highestTerm, forgottenTerm region.Term
 }
 
 type simulatedWitness struct {
-	state  WitnessState
-	isDown bool
+	core         *WitnessCore
+	syncDuration time.Duration
+	isDown       bool
 }
 
 type scheduledAction struct {
@@ -77,7 +80,7 @@ func newSimulation(seed uint64, nodeCount, witnessCount, spareCount int) *simula
 	var initial InitialState
 	var candidates []Witness
 	for machine := range region.MachineID(witnessCount + spareCount) {
-		s.witnesses = append(s.witnesses, &simulatedWitness{state: WitnessState{Incarnation: InitialIncarnation}})
+		s.witnesses = append(s.witnesses, &simulatedWitness{core: NewWitnessCore(WitnessState{Incarnation: InitialIncarnation})})
 		candidates = append(candidates, Witness{Machine: machine, Name: fmt.Sprintf("m%d", machine), Incarnation: InitialIncarnation})
 	}
 	initial.Witnesses, initial.SpareWitnesses = candidates[:witnessCount], candidates[witnessCount:]
@@ -186,6 +189,12 @@ func (s *simulation) flushNode(node *simulatedNode) {
 	for _, request := range output.WitnessRequests {
 		s.transmit(int(node.id), firstWitnessHost+int(request.Machine), func() { s.answerWitnessRequest(node, request) })
 	}
+	if write := output.LogWrite; write != nil {
+		s.scheduleInput(node, node.syncDuration, func() {
+			write.Run()
+			node.core.FinishTask(s.now, write)
+		})
+	}
 	for _, task := range output.Tasks {
 		s.scheduleInput(node, s.drawDuration(30*time.Millisecond), func() {
 			task.Run()
@@ -200,13 +209,22 @@ func (s *simulation) flushNode(node *simulatedNode) {
 }
 
 func (s *simulation) answerWitnessRequest(node *simulatedNode, request WitnessRequest) {
-	if witness := s.witnesses[request.Machine]; !witness.isDown {
-		reply := witness.state.AnswerRequest(request)
-		witness.state = reply.State
-		s.transmit(firstWitnessHost+int(request.Machine), int(node.id), func() {
-			s.runInput(node, func() { node.core.StepWitnessReply(s.now, reply) })
-		})
+	witness := s.witnesses[request.Machine]
+	if witness.isDown {
+		return
 	}
+	core := witness.core
+	reply := core.AnswerRequest(s.now, request)
+	switch _, isDue := core.BeginWrite(s.now); {
+	case isDue && witness.syncDuration == 0:
+		core.FinishWrite(s.now)
+		reply = core.AnswerRequest(s.now, request)
+	case isDue:
+		s.scheduleAfter(witness.syncDuration, func() { core.FinishWrite(s.now) })
+	}
+	s.transmit(firstWitnessHost+int(request.Machine), int(node.id), func() {
+		s.runInput(node, func() { node.core.StepWitnessReply(s.now, reply) })
+	})
 }
 
 func (s *simulation) transmit(fromHost, toHost int, deliver func()) {

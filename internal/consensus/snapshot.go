@@ -17,7 +17,7 @@ const (
 	snapshotTimeoutPerByte = 100 * time.Nanosecond
 )
 
-// Task encodes, writes, reads or removes a snapshot, outside the Raft loop.
+// Task writes the log, or encodes, writes, reads or removes a snapshot, outside the Raft loop.
 type Task struct {
 	run    func() error
 	err    error
@@ -30,7 +30,7 @@ func (t *Task) Run() { t.err = t.run() }
 // FinishTask passes in a task of this Core whose Run has returned.
 func (c *Core) FinishTask(now clock.Instant, task *Task) {
 	c.now = now
-	c.processReady() // finish reads the written log
+	c.processReady() // finish reads memoryLog
 	if c.failure == nil {
 		task.finish(task.err)
 	}
@@ -79,15 +79,15 @@ func (c *Core) SaveSnapshot(index region.LedgerIndex, encode func() []byte) {
 
 func (c *Core) compactLog(index region.LedgerIndex) error {
 	snapshot := c.log.getConfigurationAt(index).describeSnapshot(mustSucceed(c.log.findPosition(index)))
-	if err := c.store.Save(storage.Update{Snapshot: snapshot, Sync: true}); err != nil {
-		return err
-	}
+	c.writer.queueUpdate(storage.Update{Snapshot: snapshot, Sync: true})
 	return c.log.compact(snapshot, region.LedgerIndex(c.options.SnapshotEntryCount/4))
 }
 
 func (c *Core) removeOldSnapshots() {
 	index := c.log.snapshotIndex
-	c.startWriteTask(func() error { return c.store.RemoveSnapshotsBefore(index) }, func() {})
+	c.writer.runAfterSync(func() {
+		c.startWriteTask(func() error { return c.store.RemoveSnapshotsBefore(index) }, func() {})
+	})
 }
 
 func (c *Core) sendSnapshot(message Message) {

@@ -23,6 +23,12 @@ type Status struct {
 	Configuration Configuration `json:"configuration"`
 	// WaitReason tells an operator for whom the ledger waits. It is empty while the ledger works.
 	WaitReason string `json:"wait_reason,omitempty"`
+	// SyncDuration is that of the last sync of this node's log, or of the write in progress if that is longer.
+	SyncDuration time.Duration `json:"-"`
+	// SlowWitnesses describes the witnesses in force that have recently reported a slow disk to this node.
+	SlowWitnesses []string `json:"-"`
+	// FailedWitnesses, on a leader, describes the witnesses in force that are silent or have a hung disk.
+	FailedWitnesses []string `json:"-"`
 	// UnreachableVoters is set only on a leader, since followers do not hear each other.
 	UnreachableVoters []string `json:"-"`
 	// ContactTerm and ContactTime describe the last contact with a leader, or as the leader with a quorum.
@@ -32,16 +38,50 @@ type Status struct {
 
 // GetStatus returns the status as of the last Flush.
 func (c *Core) GetStatus() Status {
-	var unreachableVoters []string
+	var unreachableVoters, failedWitnesses []string
 	if c.leadership != nil {
-		unreachableVoters = c.listUnreachableVoters(c.log.getApplied())
+		unreachableVoters, failedWitnesses = c.listUnreachableVoters(c.log.getApplied()), c.listFailedWitnesses()
 	}
 	return Status{
 		ID: c.id, Term: c.getTerm(), Leader: region.NodeID(c.raftStatus.Lead),
 		CommitIndex: c.log.appliedIndex, LastIndex: c.log.getLastIndex(), SnapshotIndex: c.log.snapshotIndex,
 		Configuration: *c.log.getApplied(), WaitReason: c.describeWait(), ContactTerm: c.lastContact.term, ContactTime: c.lastContact.time,
-		UnreachableVoters: unreachableVoters,
+		UnreachableVoters: unreachableVoters, SyncDuration: c.writer.getDuration(c.now), FailedWitnesses: failedWitnesses, SlowWitnesses: c.listSlowWitnesses(),
 	}
+}
+
+// DescribeSlowDisks names the disks that delay this node, whose log is in directory. It is empty if there is none.
+func (s Status) DescribeSlowDisks(directory string) string {
+	var disks []string
+	if s.SyncDuration >= slowSyncDuration {
+		disks = append(disks, describeSync(directory, s.SyncDuration))
+	}
+	if disks = append(disks, s.SlowWitnesses...); len(disks) == 0 {
+		return ""
+	}
+	return "slow disk: " + strings.Join(disks, ", ")
+}
+
+func describeSync(disk string, duration time.Duration) string {
+	return fmt.Sprintf("%s takes %.1f s to sync", disk, duration.Seconds())
+}
+
+func (c *Core) listFailedWitnesses() (descriptions []string) {
+	for _, witness := range c.log.getApplied().Witnesses {
+		if c.hasWitnessFailed(witness.Machine) {
+			descriptions = append(descriptions, "witness "+witness.Name+" does not answer, or cannot write to its disk")
+		}
+	}
+	return descriptions
+}
+
+func (c *Core) listSlowWitnesses() (descriptions []string) {
+	for _, witness := range c.log.getLatest().listActiveWitnesses() {
+		if record := c.witnesses[witness.Machine]; record.syncDuration >= slowSyncDuration && c.now.Sub(record.heardTime) < 3*minElectionTimeout {
+			descriptions = append(descriptions, describeSync("witness "+witness.Name, record.syncDuration))
+		}
+	}
+	return descriptions
 }
 
 func (c *Core) describeWait() string {
@@ -50,6 +90,8 @@ func (c *Core) describeWait() string {
 		return "waiting for a leader to send a snapshot, because this node has no log: " + describeEmptyLog(c.damage)
 	case c.log.getApplied().isRemoved(c.id):
 		return "this node was removed from the cluster"
+	case c.raftStatus.Lead == 0 && (c.now < c.election.noticeDeadline || c.writer.isSyncPending()):
+		return "waiting for an election, whose votes are being synced"
 	case c.raftStatus.Lead == 0 && c.lastContact.term != 0 && c.now.Sub(c.lastContact.time) < 3*minElectionTimeout:
 		return "waiting for an election" // followers hear each other only in campaigns
 	case c.raftStatus.Lead == 0 || c.leadership != nil && c.leadership.ticksSinceWideRound > electionTicks:

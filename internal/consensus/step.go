@@ -20,6 +20,8 @@ func (c *Core) Step(now clock.Instant, message Message) {
 	}
 	isToLeader := c.leadership != nil && message.getTerm() == c.getTerm()
 	switch kind := message.Raft.GetType(); {
+	case message.Notice != NoNotice:
+		c.recordNotice(message)
 	case message.LacksMatch:
 		if isToLeader {
 			c.handleForgottenEntries(message.GetSender())
@@ -44,6 +46,10 @@ func (c *Core) Step(now clock.Instant, message Message) {
 		for _, entry := range message.Raft.GetEntries() {
 			c.confirmRead(entry.GetData(), message.Raft.GetIndex())
 		}
+	case kind == raftpb.MsgTimeoutNow:
+		if message.getTerm() == c.getTerm() {
+			c.stepRaft(message.Raft)
+		}
 	case kind == raftpb.MsgPreVote || raft.IsResponseMsg(kind):
 		c.stepRaft(message.Raft)
 	}
@@ -55,7 +61,7 @@ func (c *Core) admitMessage(message Message) bool {
 		return false
 	}
 	if message.getTerm() > c.getTerm() {
-		c.processReady() // the checks on the new term's messages read the written log
+		c.processReady() // the checks on the new term's messages read memoryLog
 	}
 	if c.log.isEmpty() {
 		c.cluster = max(c.cluster, message.Cluster)
@@ -85,7 +91,10 @@ func (c *Core) stepLeaderMessage(message Message) {
 	}
 	c.stepRaft(message.Raft)
 	c.election.idleTicks = 0
-	c.recordContact(c.now)
+	// The message may have waited in a buffer through a pause. Its sender ran after this process sent Stamp.
+	if message.Stamp.Nonce == c.delivery.processNonce {
+		c.recordContact(message.Stamp.Time)
+	}
 	if message.getTerm() > c.leaderRound.term || message.Round > c.leaderRound.time {
 		c.leaderRound = contact{message.getTerm(), message.Round}
 	}
@@ -104,8 +113,8 @@ func (c *Core) sendRaftMessage(raftMessage *raftpb.Message) {
 		if c.leadership == nil || message.getTerm() != c.getTerm() {
 			return
 		}
-		message.Match = c.leadership.getFollower(message.GetRecipient()).match
-		message.Round = c.leadership.round
+		follower := c.leadership.getFollower(message.GetRecipient())
+		message.Match, message.Stamp, message.Round = follower.match, follower.stamp, c.leadership.round
 	}
 	switch {
 	case kind == raftpb.MsgSnap:
@@ -119,9 +128,13 @@ func (c *Core) sendRaftMessage(raftMessage *raftpb.Message) {
 	case kind == raftpb.MsgVoteResp && message.getTerm() == c.election.votedTerm:
 		message.Nonce, message.HasEmptyLog = c.election.votedNonce, c.log.isEmpty()
 	case kind == raftpb.MsgHeartbeatResp && message.getTerm() == c.leaderRound.term:
-		message.Round = c.leaderRound.time
+		message.Round, message.Stamp, message.Health = c.leaderRound.time, Stamp{c.delivery.processNonce, c.now}, c.getHealth()
 	}
-	c.sendMessage(message)
+	if kind != raftpb.MsgVoteResp && kind != raftpb.MsgAppResp {
+		c.sendMessage(message)
+	} else if !c.writer.isFull() {
+		c.writer.runAfterSync(func() { c.sendMessage(message) })
+	}
 }
 
 func (c *Core) sendMessage(message Message) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -30,7 +31,9 @@ func writeMessage(message Message, sendFrame func(*lumenpb.RaftFrame) error) err
 		MessageBytes: uint64(len(encoded)), SnapshotBytes: uint64(len(message.SnapshotBody)),
 		Cluster: uint64(message.Cluster), SenderEndpoint: string(message.SenderEndpoint.AppendTo(nil)),
 		Nonce: message.Nonce, Match: encodePosition(message.Match), Round: int64(message.Round),
-		LacksMatch: message.LacksMatch, HasEmptyLog: message.HasEmptyLog,
+		LacksMatch: message.LacksMatch, HasEmptyLog: message.HasEmptyLog, Notice: uint32(message.Notice),
+		StampNonce: message.Stamp.Nonce, StampTime: int64(message.Stamp.Time),
+		Reach: uint32(message.Health.Reach), SyncDurationNs: int64(message.Health.SyncDuration),
 	}
 	for _, part := range [][]byte{encoded, message.SnapshotBody} {
 		for chunk := range slices.Chunk(part, frameBytes) {
@@ -65,7 +68,9 @@ func readMessage(receiveFrame func() (*lumenpb.RaftFrame, error)) (Message, erro
 		Raft: new(raftpb.Message), SnapshotBody: data[messageBytes:],
 		Cluster: ClusterID(header.GetCluster()), SenderEndpoint: senderEndpoint,
 		Nonce: header.GetNonce(), Match: decodePosition(header.GetMatch()), Round: clock.Instant(header.GetRound()),
-		LacksMatch: header.GetLacksMatch(), HasEmptyLog: header.GetHasEmptyLog(),
+		LacksMatch: header.GetLacksMatch(), HasEmptyLog: header.GetHasEmptyLog(), Notice: Notice(header.GetNotice()),
+		Stamp:  Stamp{header.GetStampNonce(), clock.Instant(header.GetStampTime())},
+		Health: Health{int(header.GetReach()), time.Duration(header.GetSyncDurationNs())},
 	}
 	return message, proto.Unmarshal(data[:messageBytes], message.Raft)
 }
@@ -93,14 +98,15 @@ func decodeWitnessRequest(request *lumenpb.WitnessRequest) WitnessRequest {
 
 func encodeWitnessReply(reply WitnessReply) *lumenpb.WitnessReply {
 	return &lumenpb.WitnessReply{
-		Accepted: reply.IsAccepted, Incarnation: uint64(reply.State.Incarnation),
-		Cluster: uint64(reply.State.Cluster), Term: uint64(reply.State.Term), Position: encodePosition(reply.State.Position),
+		Accepted: reply.IsAccepted, Pending: reply.IsPending, SyncDurationNs: int64(reply.SyncDuration),
+		Incarnation: uint64(reply.State.Incarnation),
+		Cluster:     uint64(reply.State.Cluster), Term: uint64(reply.State.Term), Position: encodePosition(reply.State.Position),
 	}
 }
 
 func decodeWitnessReply(request WitnessRequest, reply *lumenpb.WitnessReply) WitnessReply {
-	return WitnessReply{request, reply.GetAccepted(), WitnessState{
+	return WitnessReply{request, reply.GetAccepted(), reply.GetPending(), WitnessState{
 		Incarnation: Incarnation(reply.GetIncarnation()), Cluster: ClusterID(reply.GetCluster()),
 		Term: region.Term(reply.GetTerm()), Position: decodePosition(reply.GetPosition()),
-	}}
+	}, time.Duration(reply.GetSyncDurationNs())}
 }

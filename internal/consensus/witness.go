@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"net/netip"
+	"time"
 
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
@@ -30,7 +31,11 @@ type WitnessRequest struct {
 type WitnessReply struct {
 	Request    WitnessRequest
 	IsAccepted bool
-	State      WitnessState
+	// IsPending says that the request will be accepted once it is synced. State is then the earlier, synced one.
+	IsPending bool
+	State     WitnessState
+	// SyncDuration is that of the witness's last write, or of the one in progress if that is longer.
+	SyncDuration time.Duration
 }
 
 // WitnessState is all that a witness stores. Within a cluster, Term and Position only rise.
@@ -41,7 +46,7 @@ type WitnessState struct {
 	Position    Position    `json:"position"`
 }
 
-// AnswerRequest is all the logic of a witness. If the reply's State differs from s, the caller must
+// AnswerRequest holds the rules of a witness. If the reply's State differs from s, the caller must
 // sync it before it sends the reply.
 func (s WitnessState) AnswerRequest(request WitnessRequest) WitnessReply {
 	if request.Cluster > s.Cluster {
@@ -56,5 +61,5 @@ func (s WitnessState) AnswerRequest(request WitnessRequest) WitnessReply {
 	if isAccepted {
 		s.Term = request.Term
 	}
-	return WitnessReply{request, isAccepted, s}
+	return WitnessReply{Request: request, IsAccepted: isAccepted, State: s}
 }

@@ -35,3 +35,8 @@ func (n *Node) SetWitnessCandidates(ctx context.Context, preferred []Witness) er
 		return slices.Equal(configuration.WitnessCandidates, configuration.buildCandidates(preferred))
 	})
 }
+
+// SetWitnessDomains is Core.SetWitnessDomains. The caller must not modify domains afterwards.
+func (n *Node) SetWitnessDomains(domains WitnessDomains) {
+	trySend(n.requests, func() { n.core.SetWitnessDomains(domains) })
+}

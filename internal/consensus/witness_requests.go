@@ -20,13 +20,14 @@ type attestation struct {
 // witnessRecord is a witness's latest reply.
 type witnessRecord struct {
 	WitnessState
-	heardTime clock.Instant
+	heardTime    clock.Instant
+	syncDuration time.Duration
 }
 
 // requestGrants asks the witnesses once a majority has voted, and again at each tick.
 func (c *Core) requestGrants(isTick bool) {
 	campaign := c.election.campaign
-	if (isTick || !campaign.hasRequestedGrants) && c.tallyVotes().majority > 0 {
+	if (isTick || !campaign.hasRequestedGrants) && c.tallyVotes(false).majority > 0 {
 		campaign.hasRequestedGrants = true
 		c.askActiveWitnesses(WitnessRequest{Nonce: campaign.nonce, Position: c.log.getLastPosition()})
 	}
@@ -74,21 +75,36 @@ func (c *Core) StepWitnessReply(now clock.Instant, reply WitnessReply) {
 	if request.Cluster != c.cluster || c.failure != nil {
 		return
 	}
-	c.witnesses[request.Machine] = witnessRecord{reply.State, now}
+	c.witnesses[request.Machine] = witnessRecord{reply.State, now, reply.SyncDuration}
 	if reply.State.Cluster == c.cluster && reply.State.Term > c.getTerm() {
 		c.raiseTerm(reply.State.Term)
 	}
-	if !reply.IsAccepted || request.Term != c.getTerm() {
+	if !reply.IsAccepted && !reply.IsPending || request.Term != c.getTerm() {
 		return
 	}
 	key := witnessKey{request.Machine, reply.State.Incarnation}
-	if campaign := c.election.campaign; campaign != nil && request.Nonce == campaign.nonce {
+	switch campaign := c.election.campaign; {
+	case campaign != nil && request.Nonce == campaign.nonce && reply.IsPending:
+		campaign.grantDeadlines[key] = now.Add(minElectionTimeout)
+	case campaign != nil && request.Nonce == campaign.nonce:
 		campaign.grants[key] = 1
 		c.releaseVotes()
-	} else if c.leadership != nil && request.Nonce == 0 {
-		previous := c.leadership.attestations[key]
-		c.leadership.attestations[key] = attestation{max(previous.index, request.Position.Index), max(previous.round, request.Round)}
+	case c.leadership != nil && request.Nonce == 0:
 		c.leadership.answeredProbes[request.Machine] = c.leadership.probeCount
-		c.advanceQuorums()
+		c.recordAttestation(key, reply)
 	}
+}
+
+// recordAttestation counts what the witness has synced. A round needs only the term, so reads do not wait for a position.
+func (c *Core) recordAttestation(key witnessKey, reply WitnessReply) {
+	if reply.State.Cluster != c.cluster || reply.State.Term != c.getTerm() {
+		return
+	}
+	attested := c.leadership.attestations[key]
+	attested.round = max(attested.round, reply.Request.Round)
+	if synced := reply.State.Position; synced.Term == c.getTerm() {
+		attested.index = max(attested.index, min(synced.Index, reply.Request.Position.Index))
+	}
+	c.leadership.attestations[key] = attested
+	c.advanceQuorums()
 }

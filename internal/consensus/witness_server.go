@@ -10,14 +10,21 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
+	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/consensus/storage"
 	"lumen.example/lumen.git/internal/lumenpb"
 )
 
-const witnessStateName = "state"
+const (
+	witnessStateName = "state"
+	// maxWitnessReplyDelay is how long a reply waits for the disk before it says that the request is pending.
+	maxWitnessReplyDelay = 100 * time.Millisecond
+)
 
 // WitnessConfig describes the witness that an agent hosts.
 type WitnessConfig struct {
@@ -39,51 +46,60 @@ func InitializeWitness(directory string) error {
 // a leader has committed it.
 func RunWitness(ctx context.Context, config WitnessConfig) error {
 	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	server := &witnessServer{fileSystem: config.getFileSystem(), directory: config.Directory, stop: stop}
+	server := &witnessServer{
+		fileSystem: config.getFileSystem(), directory: config.Directory, hasRequest: make(chan struct{}, 1), written: make(chan struct{}),
+	}
 	if err := server.loadState(logger); err != nil {
 		return err
 	}
-	err := config.serveLedgerNodes(ctx, logger, &lumenpb.WitnessService_ServiceDesc, server)
-	return errors.Join(err, server.failure)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return server.writeStates(ctx) })
+	group.Go(func() error { return config.serveLedgerNodes(ctx, logger, &lumenpb.WitnessService_ServiceDesc, server) })
+	return group.Wait()
 }
 
 type witnessServer struct {
 	lumenpb.UnimplementedWitnessServiceServer
 	fileSystem vfs.FS
 	directory  string
-	stop       func()
+	hasRequest chan struct{}
 
 	mutex   sync.Mutex
-	state   WitnessState
-	failure error
+	core    *WitnessCore
+	written chan struct{} // closed at the end of the next write
 }
 
 func (s *witnessServer) getStatePath() string {
 	return s.fileSystem.PathJoin(s.directory, witnessStateName)
 }
 
+// loadState also syncs the state, because the previous process may have ended before its sync.
 func (s *witnessServer) loadState(logger *slog.Logger) error {
+	state, err := s.readState(logger)
+	if err != nil {
+		return err
+	}
+	s.core = NewWitnessCore(state)
+	return s.saveState(state)
+}
+
+func (s *witnessServer) readState(logger *slog.Logger) (state WitnessState, err error) {
 	encoded, err := storage.ReadChecksummedFile(s.fileSystem, s.getStatePath())
 	if err == nil {
-		err = json.Unmarshal(encoded, &s.state)
-	}
-	if err == nil {
-		return s.saveState(s.state) // the previous process may have ended before its sync
+		err = json.Unmarshal(encoded, &state)
 	}
 	if !storage.IsDamage(err) {
-		return err
+		return state, err
 	}
 	// 52 bits stay exact in any JSON reader of the status.
 	incarnation := InitialIncarnation + 1 + rand.N[Incarnation](1<<52)
 	logger.Warn("witness state is lost; waiting for a leader to commit a new incarnation", "error", err, "incarnation", incarnation)
 	if !errors.Is(err, fs.ErrNotExist) {
 		if err := s.fileSystem.Rename(s.getStatePath(), fmt.Sprintf("%s.damaged-%d", s.getStatePath(), incarnation)); err != nil {
-			return err
+			return state, err
 		}
 	}
-	return s.saveState(WitnessState{Incarnation: incarnation})
+	return WitnessState{Incarnation: incarnation}, nil
 }
 
 func (s *witnessServer) saveState(state WitnessState) error {
@@ -94,21 +110,49 @@ func (s *witnessServer) saveState(state WitnessState) error {
 	if err != nil {
 		return fmt.Errorf("save witness state in %s: %w", s.directory, err)
 	}
-	s.state = state
 	return nil
 }
 
+// writeStates syncs each new state, outside the mutex, until ctx ends or a write fails.
+func (s *witnessServer) writeStates(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-s.hasRequest:
+		}
+		s.mutex.Lock()
+		state, isDue := s.core.BeginWrite(clock.Now())
+		s.mutex.Unlock()
+		if !isDue {
+			continue
+		}
+		if err := s.saveState(state); err != nil {
+			return err
+		}
+		s.mutex.Lock()
+		s.core.FinishWrite(clock.Now())
+		close(s.written)
+		s.written = make(chan struct{})
+		s.mutex.Unlock()
+	}
+}
+
 // Attest implements lumenpb.WitnessServiceServer.
-func (s *witnessServer) Attest(_ context.Context, request *lumenpb.WitnessRequest) (*lumenpb.WitnessReply, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	reply := s.state.AnswerRequest(decodeWitnessRequest(request))
-	if s.failure == nil && reply.State != s.state {
-		s.failure = s.saveState(reply.State)
+func (s *witnessServer) Attest(_ context.Context, encoded *lumenpb.WitnessRequest) (*lumenpb.WitnessReply, error) {
+	request, timeout := decodeWitnessRequest(encoded), time.After(maxWitnessReplyDelay)
+	for {
+		s.mutex.Lock()
+		reply, written := s.core.AnswerRequest(clock.Now(), request), s.written
+		s.mutex.Unlock()
+		trySend(s.hasRequest, struct{}{})
+		if reply.IsPending {
+			select {
+			case <-written:
+				continue
+			case <-timeout:
+			}
+		}
+		return encodeWitnessReply(reply), nil
 	}
-	if s.failure != nil {
-		s.stop()
-		return nil, s.failure
-	}
-	return encodeWitnessReply(reply), nil
 }

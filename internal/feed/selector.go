@@ -69,6 +69,8 @@ type selector struct {
 	hasHeardLeader  bool
 	wasDirect       bool
 
+	// surveysNodes is true for a relay.
+	surveysNodes              bool
 	upgradeTime               clock.Instant
 	isSearching               bool
 	fallbackTime, recheckTime clock.Instant
@@ -160,8 +162,14 @@ func (s *selector) chooseRoute(now clock.Instant, isProbe bool) Route {
 		return s.chooseSearchRoute(now)
 	}
 	route := Route{Send: 1 << s.current, Keep: 1<<s.current | listUpstreamsBelow(min(int(s.current), s.RelayCount))}
+	if s.surveysNodes {
+		route.Keep = listUpstreamsBelow(s.NodeCount)
+	}
 	if isProbe && now >= s.upgradeTime {
-		route.Send, s.upgradeTime = route.Keep, now.Add(upgradeInterval+s.drawDelay(upgradeInterval))
+		route.Send, s.upgradeTime = route.Keep, now.Add(surveyInterval)
+		if !s.surveysNodes {
+			s.upgradeTime = now.Add(upgradeInterval + s.drawDelay(upgradeInterval))
+		}
 	}
 	return route
 }

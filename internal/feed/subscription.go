@@ -41,26 +41,31 @@ type Subscription struct {
 	awaitedTime                    clock.Instant // when the request whose echo is awaited was sent, or clock.Never
 	burstPhase                     time.Duration // of the current upstream
 	roundTrip                      time.Duration // of the latest echo from the current upstream
-	nextReportTime                 clock.Instant
+	// termIndex is that of the latest update that advanced the view, or 0.
+	termIndex      region.LedgerIndex
+	hasDiverged    bool
+	nextReportTime clock.Instant
 }
 
 // NewSubscription returns a subscription whose first request is due at once.
 func NewSubscription(now clock.Instant, config SubscriptionConfig) *Subscription {
 	random := rand.New(rand.NewPCG(uint64(config.Nonce), uint64(now)))
-	return &Subscription{
+	s := &Subscription{
 		config:        config,
 		selector:      newSelector(now, config.Topology, len(config.View.Plan().Machines), random),
 		knownCounts:   make([]int, config.RelayCount+config.NodeCount),
 		awaitedTime:   clock.Never,
 		lastProbeTime: now.Add(-config.HeartbeatInterval),
 	}
+	s.selector.surveysNodes = !config.IsAgent && config.RelayCount == 0
+	return s
 }
 
 // Receive applies an update, and reports whether it advanced the view. Only then are the update's
 // assignments newer than those that the caller holds.
 func (s *Subscription) Receive(now clock.Instant, from UpstreamIndex, update *protocol.Update) (advanced bool, err error) {
 	view := s.config.View
-	if update.IsUnavailable || update.Delta.Index != 0 && update.Delta.Index.Epoch() != s.config.Epoch {
+	if s.hasDiverged || update.IsUnavailable || update.Delta.Index != 0 && update.Delta.Index.Epoch() != s.config.Epoch {
 		s.knownCounts[from] = 0
 		s.selector.noteUnavailable(from)
 		return false, nil
@@ -80,6 +85,12 @@ func (s *Subscription) Receive(now clock.Instant, from UpstreamIndex, update *pr
 		}
 		return false, nil
 	}
+	// A term begins after all that earlier terms committed. Otherwise the ledger has lost entries that the
+	// view holds, and its later indexes mean other entries. Only a new epoch repairs that.
+	if s.termIndex != 0 && s.termIndex < update.TermIndex && update.TermIndex <= view.Index() {
+		s.hasDiverged = true
+		return false, nil
+	}
 	previousIndex, previousPlan, previousUpstream := view.Index(), view.Plan(), s.selector.current
 	if err := view.Apply(&update.Delta); err != nil {
 		return false, err
@@ -89,8 +100,9 @@ func (s *Subscription) Receive(now clock.Instant, from UpstreamIndex, update *pr
 	}
 	// An update that the view could not use shows neither freshness nor a working upstream.
 	isApplied := view.Index() >= update.Delta.Index
-	// The probe's send time, unlike the update's arrival, is not moved by a pause or a buffer.
-	if update.HasProof && isApplied {
+	// The probe's send time, unlike the update's arrival, is not moved by a pause or a buffer. An upstream
+	// that is behind the view has not checked what the view holds.
+	if update.HasProof && view.Index() == update.Delta.Index {
 		view.RecordProof(update.Probe.SendTime.Add(-update.ProofAge))
 	}
 	s.knownCounts[from] = update.Delta.FollowCount
@@ -102,7 +114,9 @@ func (s *Subscription) Receive(now clock.Instant, from UpstreamIndex, update *pr
 	if s.selector.current != previousUpstream {
 		s.roundTrip = 0
 	}
-	advanced = view.Index() > previousIndex
+	if advanced = view.Index() > previousIndex; advanced {
+		s.termIndex = update.TermIndex
+	}
 	s.hasNews = s.hasNews || advanced && update.NeedsAcknowledgement(!s.config.IsAgent) || s.selector.current != previousUpstream
 	return advanced, nil
 }

@@ -101,6 +101,8 @@ type immediateLog struct {
 
 func (l *immediateLog) NeedsSnapshot() bool { return false }
 
+func (l *immediateLog) SetReach(int) {}
+
 func (l *immediateLog) RequestRead(id consensus.ReadID) {
 	l.events = append(l.events, consensus.ReadConfirmed{ID: id})
 }

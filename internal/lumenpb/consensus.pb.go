@@ -123,6 +123,11 @@ type RaftHeader struct {
 	Round          int64                  `protobuf:"varint,7,opt,name=round,proto3" json:"round,omitempty"`
 	LacksMatch     bool                   `protobuf:"varint,8,opt,name=lacks_match,json=lacksMatch,proto3" json:"lacks_match,omitempty"`
 	HasEmptyLog    bool                   `protobuf:"varint,9,opt,name=has_empty_log,json=hasEmptyLog,proto3" json:"has_empty_log,omitempty"`
+	Notice         uint32                 `protobuf:"varint,60,opt,name=notice,proto3" json:"notice,omitempty"`
+	StampNonce     uint64                 `protobuf:"fixed64,61,opt,name=stamp_nonce,json=stampNonce,proto3" json:"stamp_nonce,omitempty"`
+	StampTime      int64                  `protobuf:"varint,62,opt,name=stamp_time,json=stampTime,proto3" json:"stamp_time,omitempty"`
+	Reach          uint32                 `protobuf:"varint,63,opt,name=reach,proto3" json:"reach,omitempty"`
+	SyncDurationNs int64                  `protobuf:"varint,64,opt,name=sync_duration_ns,json=syncDurationNs,proto3" json:"sync_duration_ns,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -218,6 +223,41 @@ func (x *RaftHeader) GetHasEmptyLog() bool {
 		return x.HasEmptyLog
 	}
 	return false
+}
+
+func (x *RaftHeader) GetNotice() uint32 {
+	if x != nil {
+		return x.Notice
+	}
+	return 0
+}
+
+func (x *RaftHeader) GetStampNonce() uint64 {
+	if x != nil {
+		return x.StampNonce
+	}
+	return 0
+}
+
+func (x *RaftHeader) GetStampTime() int64 {
+	if x != nil {
+		return x.StampTime
+	}
+	return 0
+}
+
+func (x *RaftHeader) GetReach() uint32 {
+	if x != nil {
+		return x.Reach
+	}
+	return 0
+}
+
+func (x *RaftHeader) GetSyncDurationNs() int64 {
+	if x != nil {
+		return x.SyncDurationNs
+	}
+	return 0
 }
 
 type LogPosition struct {
@@ -343,14 +383,16 @@ func (x *WitnessRequest) GetNonce() uint64 {
 
 // WitnessReply mirrors consensus.WitnessReply.
 type WitnessReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Accepted      bool                   `protobuf:"varint,1,opt,name=accepted,proto3" json:"accepted,omitempty"`
-	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Cluster       uint64                 `protobuf:"varint,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Term          uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	Position      *LogPosition           `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Accepted       bool                   `protobuf:"varint,1,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	Incarnation    uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Cluster        uint64                 `protobuf:"varint,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Term           uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	Position       *LogPosition           `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
+	Pending        bool                   `protobuf:"varint,60,opt,name=pending,proto3" json:"pending,omitempty"`
+	SyncDurationNs int64                  `protobuf:"varint,61,opt,name=sync_duration_ns,json=syncDurationNs,proto3" json:"sync_duration_ns,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WitnessReply) Reset() {
@@ -418,6 +460,20 @@ func (x *WitnessReply) GetPosition() *LogPosition {
 	return nil
 }
 
+func (x *WitnessReply) GetPending() bool {
+	if x != nil {
+		return x.Pending
+	}
+	return false
+}
+
+func (x *WitnessReply) GetSyncDurationNs() int64 {
+	if x != nil {
+		return x.SyncDurationNs
+	}
+	return 0
+}
+
 var File_lumen_v1_consensus_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_consensus_proto_rawDesc = "" +
@@ -426,7 +482,7 @@ const file_lumen_v1_consensus_proto_rawDesc = "" +
 	"\tRaftFrame\x12,\n" +
 	"\x06header\x18\x01 \x01(\v2\x14.lumen.v1.RaftHeaderR\x06header\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"\x0f\n" +
-	"\rRaftStreamEnd\"\xb9\x02\n" +
+	"\rRaftStreamEnd\"\xd1\x03\n" +
 	"\n" +
 	"RaftHeader\x12#\n" +
 	"\rmessage_bytes\x18\x01 \x01(\x04R\fmessageBytes\x12%\n" +
@@ -438,7 +494,14 @@ const file_lumen_v1_consensus_proto_rawDesc = "" +
 	"\x05round\x18\a \x01(\x03R\x05round\x12\x1f\n" +
 	"\vlacks_match\x18\b \x01(\bR\n" +
 	"lacksMatch\x12\"\n" +
-	"\rhas_empty_log\x18\t \x01(\bR\vhasEmptyLog\"7\n" +
+	"\rhas_empty_log\x18\t \x01(\bR\vhasEmptyLog\x12\x16\n" +
+	"\x06notice\x18< \x01(\rR\x06notice\x12\x1f\n" +
+	"\vstamp_nonce\x18= \x01(\x06R\n" +
+	"stampNonce\x12\x1d\n" +
+	"\n" +
+	"stamp_time\x18> \x01(\x03R\tstampTime\x12\x14\n" +
+	"\x05reach\x18? \x01(\rR\x05reach\x12(\n" +
+	"\x10sync_duration_ns\x18@ \x01(\x03R\x0esyncDurationNs\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x87\x01\n" +
@@ -446,13 +509,15 @@ const file_lumen_v1_consensus_proto_rawDesc = "" +
 	"\acluster\x18\x01 \x01(\x04R\acluster\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x121\n" +
 	"\bposition\x18\x03 \x01(\v2\x15.lumen.v1.LogPositionR\bposition\x12\x14\n" +
-	"\x05nonce\x18\x04 \x01(\x04R\x05nonce\"\xad\x01\n" +
+	"\x05nonce\x18\x04 \x01(\x04R\x05nonce\"\xf1\x01\n" +
 	"\fWitnessReply\x12\x1a\n" +
 	"\baccepted\x18\x01 \x01(\bR\baccepted\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\acluster\x18\x03 \x01(\x04R\acluster\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x121\n" +
-	"\bposition\x18\x05 \x01(\v2\x15.lumen.v1.LogPositionR\bposition2H\n" +
+	"\bposition\x18\x05 \x01(\v2\x15.lumen.v1.LogPositionR\bposition\x12\x18\n" +
+	"\apending\x18< \x01(\bR\apending\x12(\n" +
+	"\x10sync_duration_ns\x18= \x01(\x03R\x0esyncDurationNs2H\n" +
 	"\vRaftService\x129\n" +
 	"\aDeliver\x12\x13.lumen.v1.RaftFrame\x1a\x17.lumen.v1.RaftStreamEnd(\x012L\n" +
 	"\x0eWitnessService\x12:\n" +

@@ -75,6 +75,7 @@ func (p *process) handleDoctor(request *http.Request) (any, *client.Error) {
 	prediction := <-predicted
 	return client.CheckList{Checks: append([]client.Check{
 		doctor.CheckNodeDomains(&input.plan, current.Members, p.directory.Config.Nodes),
+		doctor.CheckWitnesses(p.node.GetStatus(), p.findWitnessDomains()),
 		doctor.CheckAdmissions(&input.plan),
 		doctor.CheckFeasibility(&input.plan),
 		doctor.CheckPlanRows(&input.plan),

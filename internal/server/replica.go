@@ -23,6 +23,9 @@ import (
 // readInterval is how often the leader renews its proof. All probes share these reads.
 const readInterval = 100 * time.Millisecond
 
+// reachInterval is how often a node counts the machines that it hears.
+const reachInterval = 250 * time.Millisecond
+
 // ReplicaConfig describes one ledger node process.
 type ReplicaConfig struct {
 	Node           region.NodeID
@@ -48,6 +51,7 @@ type Replica struct {
 	lag           lagMeter
 	requestDelay  time.Duration // the publisher's median, as of the last read
 	nextReadTime  clock.Instant
+	nextReachTime clock.Instant
 	needsSnapshot bool // so that no boot replays an activation, which takes as long as restoring a snapshot
 	counts        appliedCounts
 	timeOrigin    clock.Instant // ledger time 0 on this node's clock
@@ -85,6 +89,7 @@ func (r *Replica) HandleEvent(now clock.Instant, event consensus.Event) error {
 	case consensus.LeaderChanged:
 		r.changeLeader(now, event)
 	case consensus.ReadConfirmed:
+		r.source.quorumTime = max(r.source.quorumTime, clock.Instant(event.ID))
 		if r.coordinator.CanVouch(now) {
 			r.source.advanceView(nil)
 			r.source.view.RecordProof(r.coordinator.LimitProofTime(clock.Instant(event.ID)))
@@ -107,6 +112,9 @@ func (r *Replica) applyEntry(now clock.Instant, entry consensus.Committed) error
 			r.timeline.Observe(now, r.coordinator.State(), changes)
 		})
 	r.followLedgerTime(now, changes.TermStarted)
+	if changes.TermStarted {
+		r.source.quorumTime = now
+	}
 	r.source.observe(changes, r.coordinator.CanVouch(now))
 	r.publishPlanStatus()
 	r.counts.addEntry(batch, changes)
@@ -175,6 +183,10 @@ func (r *Replica) ReceiveRequest(now clock.Instant, subscriber *feed.Subscriber,
 // instant that it returns.
 func (r *Replica) Flush(now clock.Instant) clock.Instant {
 	r.publisher.Flush(now)
+	if now >= r.nextReachTime {
+		r.nextReachTime = now.Add(reachInterval)
+		r.config.Log.SetReach(r.publisher.CountReachedMachines(now))
+	}
 	if r.coordinator.IsLeading() {
 		r.coordinator.SetLag(r.lag.measureLag(now, r.requestDelay))
 	}
@@ -194,10 +206,7 @@ func (r *Replica) Flush(now clock.Instant) clock.Instant {
 		if r.publisher.IsBacklogged(now) {
 			r.coordinator.NoteFeedBacklog(now)
 		}
-		if r.coordinator.CanVouch(now) {
-			// The ID is the time that a confirmation proves.
-			r.config.Log.RequestRead(consensus.ReadID(now))
-		}
+		r.config.Log.RequestRead(consensus.ReadID(now)) // the ID is the time that a confirmation proves
 	}
 	return min(r.nextReadTime, r.coordinator.GetDeadline())
 }

@@ -27,6 +27,7 @@ type testReplica struct {
 func (r *testReplica) Propose(_ region.Term, data []byte)             { r.proposal = data }
 func (r *testReplica) RequestRead(id consensus.ReadID)                { r.readID = id }
 func (r *testReplica) SaveSnapshot(region.LedgerIndex, func() []byte) {}
+func (r *testReplica) SetReach(int)                                   {}
 func (r *testReplica) NeedsSnapshot() bool                            { return false }
 
 func newTestReplica(t *testing.T) *testReplica {

@@ -22,6 +22,7 @@ type ledgerSource struct {
 	baseIndex         region.LedgerIndex   // changes up to here are not known one by one
 	assignmentIndexes []region.LedgerIndex // by machine: its last change after baseIndex
 	reportIndexes     []region.LedgerIndex // by machine: its last report after baseIndex
+	quorumTime        clock.Instant        // when this node last showed that it leads
 	changedRecords    bitset.BitSet        // by instance: the view lacks a change of its ready record
 }
 
@@ -79,7 +80,11 @@ func (s *ledgerSource) View() *readyset.View { return s.view }
 
 func (s *ledgerSource) TermIndex() region.LedgerIndex { return s.state.TermIndex() }
 
-func (s *ledgerSource) GetLeaderSilence(clock.Instant) (time.Duration, bool) { return 0, true }
+// GetLeaderSilence rests on confirmed reads, because a node whose consensus is blocked never learns that it was deposed.
+func (s *ledgerSource) GetLeaderSilence(now clock.Instant) (time.Duration, bool) {
+	const usualReadAge = 5 * readInterval
+	return max(0, now.Sub(s.quorumTime)-usualReadAge), true
+}
 
 func (s *ledgerSource) GetAssignment(id region.MachineID, fromIndex region.LedgerIndex) (protocol.Assignment, bool) {
 	if fromIndex >= max(s.baseIndex, s.assignmentIndexes[id]) {

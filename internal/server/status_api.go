@@ -3,6 +3,7 @@ package server
 import (
 	"fmt"
 	"net/http"
+	"strings"
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/clock"
@@ -71,6 +72,9 @@ func (p *process) getNodeStatus() (status *client.Status, isProven bool) {
 			}
 		}
 	})
+	if slowDisks := raft.DescribeSlowDisks(p.directory.GetRaftDirectory()); slowDisks != "" {
+		self.Problem = strings.TrimPrefix(self.Problem+"; "+slowDisks, "; ")
+	}
 	status.Nodes = []client.NodeStatus{self}
 	return status, isProven
 }

@@ -23,10 +23,16 @@ func (p *process) getCluster() *datadir.Cluster {
 	return &cluster
 }
 
+func (p *process) findWitnessDomains() consensus.WitnessDomains {
+	membership, _ := p.getMembership()
+	return p.getCluster().FindWitnessDomains(p.getPlan(), membership.Members)
+}
+
 // maintainWitnesses replaces, while this node leads, the candidates whose machines have left the plan.
 // Otherwise years of hardware changes would leave a ledger that needs all its nodes.
 func (p *process) maintainWitnesses(ctx context.Context) error {
 	for {
+		p.node.SetWitnessDomains(p.findWitnessDomains()) // on followers too, so that a new leader keeps the choice
 		if !clock.Sleep(ctx, witnessCheckInterval) {
 			return ctx.Err()
 		}

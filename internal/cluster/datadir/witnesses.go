@@ -75,12 +75,18 @@ func (d *Directory) WriteWitnessEndpoint(endpoint netip.AddrPort) error {
 	return d.replaceFile(WitnessFile, append(encoded, '\n'))
 }
 
-// buildInitialState puts the first 5, 3 or 1 witness candidates in force.
-func (c *Cluster) buildInitialState() consensus.InitialState {
+// countActiveWitnesses returns 5, 3 or 1, or 0 without candidates.
+func (c *Cluster) countActiveWitnesses() int {
 	count := min(len(c.Witnesses), maxWitnesses)
 	if count > 0 && count%2 == 0 {
 		count--
 	}
+	return count
+}
+
+// buildInitialState puts the first witness candidates in force.
+func (c *Cluster) buildInitialState() consensus.InitialState {
+	count := c.countActiveWitnesses()
 	initial := consensus.InitialState{Witnesses: c.Witnesses[:count], SpareWitnesses: c.Witnesses[count:]}
 	for _, node := range c.Nodes {
 		initial.Members = append(initial.Members, node.ConvertToConsensus())
@@ -120,7 +126,8 @@ func chooseWitnesses(nodes []Node, compiled *plan.Plan) ([]consensus.Witness, er
 	for i := range witnesses {
 		witnesses[i].Incarnation = consensus.InitialIncarnation
 	}
-	return witnesses, err
+	cluster := Cluster{Nodes: nodes, Witnesses: witnesses}
+	return cluster.FindWitnessDomains(compiled, cluster.GetInitialMembership().Members).SpreadWitnesses(witnesses, cluster.countActiveWitnesses()), err
 }
 
 // rankWitnessMachines repeatedly takes the machine least likely to fail together with the ledger nodes

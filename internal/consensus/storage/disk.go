@@ -35,6 +35,7 @@ type Disk struct {
 	fileSystem    vfs.FS
 	directory     string
 	lock          io.Closer
+	watermark     vfs.File   // nil while Create fills the store
 	snapshotMutex sync.Mutex // a local and a received snapshot can have the same index
 }
 
@@ -111,6 +112,9 @@ func (d *Disk) load() (state State, err error) {
 		if state.SnapshotBody, err = d.ReadSnapshot(GetSnapshotIndex(state.Snapshot)); err != nil {
 			return State{}, errors.Join(err, d.close())
 		}
+	}
+	if err := d.checkWatermark(); err != nil {
+		return State{}, errors.Join(err, d.close())
 	}
 	return state, nil
 }
@@ -189,6 +193,3 @@ func (d *Disk) RemoveSnapshotsBefore(index region.LedgerIndex) error {
 	}
 	return err
 }
-
-// Close releases the store and its lock.
-func (d *Disk) Close() error { return errors.Join(d.close(), d.lock.Close()) }

@@ -29,10 +29,14 @@ var ErrChecksum = errors.New("checksum mismatch")
 
 // WriteChecksummedFile replaces the file at path atomically, and syncs it and its directory.
 func WriteChecksummedFile(fileSystem vfs.FS, path string, body []byte) error {
+	return replaceFile(fileSystem, path, io.MultiReader(bytes.NewReader(encodeFileHeader(body)), bytes.NewReader(body)))
+}
+
+func encodeFileHeader(body []byte) []byte {
 	header := binary.BigEndian.AppendUint32(make([]byte, checksumBytes), fileFormatVersion)
 	checksum := crc32.Update(crc32.Checksum(header[checksumBytes:], castagnoliTable), castagnoliTable, body)
 	binary.BigEndian.PutUint32(header, checksum)
-	return replaceFile(fileSystem, path, io.MultiReader(bytes.NewReader(header), bytes.NewReader(body)))
+	return header
 }
 
 // ReadChecksummedFile returns the body that WriteChecksummedFile stored.

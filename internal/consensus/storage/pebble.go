@@ -212,15 +212,34 @@ func (s *State) decodeValue(keyPrefix byte, value []byte) error {
 	}
 }
 
-// Save implements Store.
-func (l *pebbleLog) Save(update Update) error {
-	return l.runGuarded("write", func() error {
+// commitUpdate returns the sequence number of the batch, or 0 if it has no key or Pebble has not kept the number.
+func (l *pebbleLog) commitUpdate(update Update) (sequenceNumber uint64, err error) {
+	return l.commitBatch(update.Sync, func(batch *pebble.Batch) error { return l.fillBatch(batch, update) })
+}
+
+// probeSequenceNumber returns a number above that of every batch in the log. Pebble shows it only in a
+// committed batch, so this deletes an entry that never exists.
+func (l *pebbleLog) probeSequenceNumber() (uint64, error) {
+	return l.commitBatch(false, func(batch *pebble.Batch) error { return batch.Delete(encodeEntryKey(0), nil) })
+}
+
+func (l *pebbleLog) commitBatch(needsSync bool, fill func(*pebble.Batch) error) (uint64, error) {
+	var sequenceNumber uint64
+	err := l.runGuarded("write", func() error {
 		batch := l.database.NewBatch()
-		if err := cmp.Or(l.getCorruption(), l.fillBatch(batch, update)); err != nil {
+		if err := cmp.Or(l.getCorruption(), fill(batch)); err != nil {
 			return err
 		}
-		return errors.Join(batch.Commit(&pebble.WriteOptions{Sync: update.Sync}), batch.Close())
+		err := batch.Commit(&pebble.WriteOptions{Sync: needsSync})
+		if batch.Count() > 0 {
+			sequenceNumber = uint64(batch.SeqNum())
+		}
+		return errors.Join(err, batch.Close())
 	})
+	if err != nil {
+		return 0, err
+	}
+	return sequenceNumber, nil
 }
 
 func (l *pebbleLog) fillBatch(batch *pebble.Batch, update Update) error {

@@ -103,6 +103,9 @@ func (c *Coordinator) NoteFeedBacklog(now clock.Instant) {
 // LimitProofTime returns the time that a quorum read of readTime proves. No proof passes the timeout of
 // a machine that is still confirmed, so a late suspension ages all views, and keeps no dead machine in answers (P5).
 func (c *Coordinator) LimitProofTime(readTime clock.Instant) clock.Instant {
+	if readTime > c.liveness.expiryTime && c.isInFlight {
+		c.liveness.renewExpiryTime(readTime)
+	}
 	return min(readTime, c.liveness.expiryTime)
 }
 
@@ -194,6 +197,9 @@ func (c *Coordinator) ProposeBatch(now clock.Instant) *ledger.Batch {
 	}
 	if batch.IsEmpty() {
 		return nil
+	}
+	if batch.TermStart != ledger.TermContinued {
+		c.liveness.termProposalTime = now
 	}
 	c.isInFlight = true
 	return new(batch)

@@ -52,8 +52,9 @@ type liveness struct {
 	peakLag                    time.Duration // since sampleTime
 	backlogEndTime             clock.Instant // until which minViewIndex does not apply to contact
 
-	termStartTime clock.Instant
-	awaitedCount  int
+	// The term's first batch was proposed at termProposalTime, and applied at termStartTime.
+	termProposalTime, termStartTime clock.Instant
+	awaitedCount                    int
 }
 
 func newLiveness(now clock.Instant, state *ledger.State, timeout time.Duration) *liveness {
@@ -122,6 +123,25 @@ func (l *liveness) observe(now clock.Instant, changes *ledger.Changes) {
 	}
 }
 
+// getProofLimit returns the latest time for which a confirmed machine may be vouched for. The time that a slow
+// disk took to commit the term's first batch delays the machine's suspension, but is no evidence that it lives.
+func (l *liveness) getProofLimit(seen *machineLiveness) clock.Instant {
+	if seen.since == l.termStartTime && seen.contactTime < l.termStartTime {
+		return l.termProposalTime.Add(l.timeout)
+	}
+	return seen.since.Add(l.timeout)
+}
+
+// renewExpiryTime keeps views fresh while a slow commit delays the next sweep.
+func (l *liveness) renewExpiryTime(now clock.Instant) {
+	l.expiryTime = now.Add(l.timeout)
+	for id := range l.machines {
+		if l.state.GetMachine(region.MachineID(id)).Status.IsConfirmed() {
+			l.expiryTime = min(l.expiryTime, l.getProofLimit(&l.machines[id]))
+		}
+	}
+}
+
 func (l *liveness) isAwaitingMachines(now clock.Instant) bool {
 	return l.awaitedCount > 0 && now.Sub(l.termStartTime) < l.timeout
 }
@@ -162,7 +182,7 @@ func (l *liveness) sweepMachines(now clock.Instant, batch *ledger.Batch) clock.I
 		}
 		expiryTime := seen.since.Add(l.timeout)
 		if machine.Status.IsConfirmed() {
-			l.expiryTime = min(l.expiryTime, expiryTime)
+			l.expiryTime = min(l.expiryTime, l.getProofLimit(seen))
 		}
 		switch {
 		case machine.Status.IsConfirmed() && now >= expiryTime.Add(l.lag) && len(batch.Suspensions) < maxBatchSuspensions:

@@ -9,6 +9,7 @@ import (
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/column"
+	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/cluster/datadir"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/plan/analysis"
@@ -60,11 +61,9 @@ func CheckPlanRows(compiled *plan.Plan) client.Check {
 func CheckNodeDomains(compiled *plan.Plan, members []client.Member, initialNodes []datadir.Node) client.Check {
 	namesByDomain := map[string][]string{}
 	for _, member := range members {
-		address, domain := member.RaftEndpoint.Addr(), ""
-		if i := slices.IndexFunc(compiled.Machines, func(m plan.Machine) bool { return m.Address == address && !m.IsRemoved }); i >= 0 {
-			domain = compiled.Domains[compiled.Machines[i].Domain].Name
-		} else if i := slices.IndexFunc(initialNodes, func(n datadir.Node) bool { return n.RaftEndpoint.Addr() == address }); i >= 0 {
-			domain = initialNodes[i].Domain
+		domain := ""
+		if id := datadir.FindNodeDomain(compiled, member.RaftEndpoint.Addr(), initialNodes); id != region.NoDomain {
+			domain = compiled.Domains[id].Name
 		}
 		namesByDomain[domain] = append(namesByDomain[domain], member.Name)
 	}

@@ -17,7 +17,10 @@ import (
 	"lumen.example/lumen.git/internal/server/coordinator"
 )
 
-const maxTaskDelay = 30 * time.Millisecond
+const (
+	maxTaskDelay = 30 * time.Millisecond
+	maxSyncDelay = time.Millisecond
+)
 
 // node is a ledger node.
 type node struct {
@@ -125,6 +128,12 @@ func (s *simulation) dispatchOutput(n *node, output consensus.Output) {
 	}
 	for _, request := range output.WitnessRequests {
 		s.sendWitnessRequest(n, request)
+	}
+	if write := output.LogWrite; write != nil {
+		s.scheduleInput(n.process, s.random.drawDuration(maxSyncDelay), func(now clock.Instant) {
+			write.Run()
+			n.core.FinishTask(now, write)
+		})
 	}
 	for _, task := range output.Tasks {
 		s.scheduleInput(n.process, s.random.drawDuration(maxTaskDelay), func(clock.Instant) {

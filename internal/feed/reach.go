@@ -1,0 +1,38 @@
+package feed
+
+import (
+	"time"
+
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+)
+
+const (
+	// surveyInterval separates a relay's probes of the ledger nodes that it does not use. They show each
+	// node how many machines it would reach as the leader.
+	surveyInterval = time.Second
+	// reachWindow is how long a request shows that its sender is reachable.
+	reachWindow = 3 * surveyInterval
+)
+
+// CountReachedMachines returns the number of machines that the recent requests have spoken for.
+func (p *Publisher) CountReachedMachines(now clock.Instant) (count int) {
+	isGroupReached, directMachines := map[region.MachineID]bool{}, map[region.MachineID]bool{} // a group's key is its first machine
+	for _, subscriber := range p.subscribers {
+		switch {
+		case now.Sub(subscriber.arrivalTime) >= reachWindow || len(subscriber.machines) == 0:
+		case !subscriber.isRelay:
+			directMachines[subscriber.machine] = true
+		case !isGroupReached[subscriber.machines[0]]:
+			isGroupReached[subscriber.machines[0]] = true
+			count += len(subscriber.machines)
+		}
+	}
+	compiled := p.Plan()
+	for machine := range directMachines {
+		if int(machine) < len(compiled.Machines) && !compiled.Machines[machine].IsRemoved && !isGroupReached[compiled.GetRelayGroup(machine).Machines[0]] {
+			count++
+		}
+	}
+	return count
+}
