@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/feed/protocol"
 	"lumen.example/lumen.git/internal/ledger/readyset"
 	"lumen.example/lumen.git/internal/testsupport/regiontest"
@@ -110,4 +111,28 @@ func TestLateAgentWaitsLongerForItsRelay(t *testing.T) {
 	n.now, n.silent = n.now.Add(1500*time.Millisecond), 0b1 // the next heartbeat is 500 ms late
 	n.expectUpstream(2*time.Second, 0, 0b1)
 	n.expectUpstream(2*time.Second, 1, allRelays)
+}
+
+// P5
+func TestA10ViewTakesNoFreshnessFromALedgerThatLostItsEntries(t *testing.T) {
+	n := newTestNetwork(t)
+	view := n.config.View
+	expectFreshness := func(termIndex, index region.LedgerIndex, expected bool) {
+		t.Helper()
+		n.now = n.now.Add(time.Minute)
+		_, err := n.Receive(n.now, 0, &protocol.Update{
+			Probe: protocol.Probe{Nonce: 1, SendTime: n.now}, HasLeader: true, HasProof: true,
+			TermIndex: termIndex, Delta: readyset.Delta{Plan: view.Plan().Revision, Index: index},
+		})
+		if _, actual := view.GetAge(n.now); err != nil || actual != expected {
+			t.Errorf("fresh = %t with error %v after index %d of the term from index %d, expected %t", actual, err, index, termIndex, expected)
+		}
+	}
+	expectFreshness(3, 20, true)
+	expectFreshness(3, 19, false)
+	expectFreshness(21, 30, true)
+	expectFreshness(3, 20, false) // a relay that lags
+	expectFreshness(21, 30, true)
+	expectFreshness(25, 35, false) // the entries from index 25 are other ones now
+	expectFreshness(36, 40, false)
 }

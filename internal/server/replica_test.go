@@ -117,3 +117,16 @@ func TestSubscriberCannotSpeakForAnotherMachine(t *testing.T) {
 		}
 	}
 }
+
+func TestA1LeaderWithoutConfirmedReadsReportsItsSilence(t *testing.T) {
+	r := newTestReplica(t)
+	r.now = r.now.Add(10 * time.Second)
+	if silence, _ := r.source.GetLeaderSilence(r.now); silence < 9*time.Second {
+		t.Errorf("silence after 10s without a read = %v, expected at least 9s", silence)
+	}
+	r.Flush(r.now)
+	r.deliverEvent(consensus.ReadConfirmed{ID: r.readID})
+	if silence, _ := r.source.GetLeaderSilence(r.now); silence != 0 {
+		t.Errorf("silence after a read = %v, expected 0", silence)
+	}
+}

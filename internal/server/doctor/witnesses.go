@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/consensus"
 )
 
@@ -25,8 +26,10 @@ func CheckWitnesses(status consensus.Status, domains consensus.WitnessDomains) c
 			findings = append(findings, fmt.Sprintf("%s powers a ledger node and %d of %d witnesses: %s", domain, len(names), len(witnesses), strings.Join(names, ", ")))
 		}
 	}
+	allNames := column.Map(witnesses, func(witness consensus.Witness) string { return witness.Name })
 	return rule{
-		"witnesses", "the witnesses work, and outlast any domain with a minority of the nodes", "the loss of one domain or ledger node may stop the ledger",
+		"witnesses", strings.Join(allNames, ", ") + " work, and most of them outlast any domain with a minority of the nodes",
+		"the loss of one domain or ledger node may stop the ledger",
 		"Repair the agents and disks of the witness candidates, or add machines in other domains. The leader changes the witnesses within seconds.",
 	}.buildCheck(findings)
 }
