@@ -133,6 +133,7 @@ func (c *cluster) buildSettings(config Config, isUntimed bool) child.Settings {
 	}
 	for _, node := range c.layout.Cluster.Nodes {
 		settings.NodeDirectories = append(settings.NodeDirectories, c.layout.GetNodeDirectory(node.Name))
+		settings.NodeAddresses = append(settings.NodeAddresses, node.RaftEndpoint.Addr())
 	}
 	for _, machine := range c.plan.Machines {
 		settings.Machines = append(settings.Machines, child.Machine{Directory: c.layout.GetMachineDirectory(machine.Name), Address: machine.Address})

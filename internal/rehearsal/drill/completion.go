@@ -29,7 +29,7 @@ func (d *Drill) awaitEnd(ctx context.Context) error {
 			stallDeadline, lastProgress = deadline, now
 		}
 		// A fault that waits for a leader does not count if none can be elected.
-		canPlayFault := len(d.faults.awaitingLeader)+len(d.faults.budgetChanges) > 0 && d.hasMajority()
+		canPlayFault := len(d.faults.awaitingLeader)+len(d.faults.budgetChanges)+d.faults.applyCount > 0 && d.hasMajority()
 		isStalled := now >= max(stallDeadline, lastProgress.Add(minStallTimeout))
 		return d.faults.scheduledCount == 0 && (isStalled || isComplete && !canPlayFault)
 	}

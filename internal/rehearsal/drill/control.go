@@ -48,12 +48,20 @@ func (d *Drill) FindLeader(ctx context.Context) (region.NodeID, error) {
 // PlayFault plays fault now, as if the scenario had it at this time.
 func (d *Drill) PlayFault(fault scenario.Fault) { d.execute(func() { d.playFault(&fault) }) }
 
+// ReleaseStarts ends the hold of Config.HeldServices.
+func (d *Drill) ReleaseStarts() {
+	for _, id := range d.config.HeldServices {
+		d.monitor.table.Services[id].IsHeld.Store(false)
+	}
+}
+
 // BeginFault applies action to exactly the given ledger nodes and machines, whatever their roles,
-// until endFault is called. The action must not be set_budget.
+// until endFault is called. The action must take no argument and no instance, and not be cut_leader.
 func (d *Drill) BeginFault(action scenario.Action, nodes []region.NodeID, machines []region.MachineID) (endFault func()) {
 	hosts := d.listHosts(nodes, machines)
-	d.execute(func() { d.beginFault(hosts, action) })
-	return func() { d.execute(func() { d.endFault(hosts, action) }) }
+	var end func()
+	d.execute(func() { end = d.beginHostFault(hosts, &scenario.Fault{Action: action}) })
+	return func() { d.execute(end) }
 }
 
 // GetNodePID returns the process ID of a ledger node, or 0 if it is down.

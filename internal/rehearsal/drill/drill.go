@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/rehearsal"
@@ -58,6 +59,11 @@ type Config struct {
 	// LedgerManifest makes a deliberately wrong run: the cluster obeys it, while the checker and the
 	// breakers use Manifest. Both must declare the same machines and instances.
 	LedgerManifest *manifest.Manifest
+	// PlayableFaults has the actions and targets that a test will pass to PlayFault. It is needed for
+	// faults of disks, launches and instances, for which a drill prepares at power-on.
+	PlayableFaults []scenario.Fault
+	// HeldServices finish no fake or inline start until ReleaseStarts, so that a test's fault cannot come late.
+	HeldServices []region.ServiceID
 
 	Trace, History io.Writer
 	// The callbacks are called from the drill's goroutines, and must not call the Drill. Recorder
@@ -91,6 +97,11 @@ func (c *Config) normalize() error {
 	}
 	if c.AgentsPerProcess == 0 && isInline && checkLimits(*c, readHostLimits()) != nil {
 		c.AgentsPerProcess = defaultAgentsPerProcess
+	}
+	for _, fault := range c.listPossibleFaults() {
+		if c.AgentsPerProcess > 1 && fault.Action.AffectsSystemCalls() && !fault.HasNodeTarget() {
+			return fmt.Errorf("%s: action %s on machines needs --agents-per-process 1, not %d", fault.Position, fault.Action, c.AgentsPerProcess)
+		}
 	}
 	return nil
 }

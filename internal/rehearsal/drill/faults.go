@@ -17,6 +17,7 @@ type faultPlayer struct {
 	scheduledCount int // beginnings and ends that have a timer
 	awaitingLeader []*scenario.Fault
 	activeBudgets  []*scenario.Fault // set_budget faults; a domain's last is in force
+	applyCount     int               // of the plan changes in progress
 	budgetChanges  []history.Event   // the operator calls to make, as their BudgetRequested events
 }
 
@@ -32,10 +33,16 @@ func (d *Drill) scheduleFaultStep(start clock.Instant, delay time.Duration, step
 }
 
 func (d *Drill) playFault(fault *scenario.Fault) {
-	switch fault.Action {
-	case scenario.SetBudget:
+	switch {
+	case fault.Action == scenario.SetBudget:
 		d.playBudgetFault(fault)
-	case scenario.PowerCut, scenario.Isolate, scenario.PauseAgent, scenario.KillAgent:
+	case fault.Action == scenario.KillInstance || fault.Action == scenario.HangInstance:
+		d.playInstanceFault(fault)
+	case fault.Action == scenario.Apply:
+		d.applyManifest(fault)
+	case fault.Target == scenario.TargetAllNodes:
+		d.playHostFault(fault, d.nodes, "all ledger nodes")
+	case !fault.NeedsLeader():
 		target := "the region"
 		switch fault.Target {
 		case scenario.TargetMachine:
@@ -68,11 +75,19 @@ func (d *Drill) playHostFault(fault *scenario.Fault, hosts []*host, target strin
 		duration = "for " + fault.For.String()
 	}
 	d.reportAction("%s: %s, %s", fault.Action, target, duration)
-	d.beginFault(hosts, fault.Action)
+	end := d.beginHostFault(hosts, fault)
 	d.scheduleFaultStep(start, fault.For, func() {
 		d.reportAction("%s ends: %s", fault.Action, target)
-		d.endFault(hosts, fault.Action)
+		end()
 	})
+}
+
+func (d *Drill) beginHostFault(hosts []*host, fault *scenario.Fault) (end func()) {
+	if fault.Action.IsDegradation() {
+		return d.beginDegradation(hosts, fault)
+	}
+	d.beginFault(hosts, fault.Action)
+	return func() { d.endFault(hosts, fault.Action) }
 }
 
 // playNextLedgerFault plays the first fault of awaitingLeader once there is a leader, and then the others.
@@ -97,14 +112,14 @@ func (d *Drill) playNextLedgerFault() {
 func (d *Drill) playLedgerFault(fault *scenario.Fault, leader *host) {
 	followers := slices.DeleteFunc(listAvailableHosts(d.nodes), func(node *host) bool { return node == leader })
 	targets := []*host{leader}
-	switch fault.Action {
-	case scenario.WipeFollower, scenario.RollbackFollower:
+	switch {
+	case fault.NeedsFollower():
 		if len(followers) == 0 {
 			d.reportAction("%s is skipped: the cluster has no follower", fault.Action)
 			return
 		}
 		targets = followers[:1]
-	case scenario.KillMajority:
+	case fault.Action == scenario.KillMajority:
 		targets = append(targets, followers[min(len(followers), len(d.nodes)/2):]...)
 	}
 	var names []string

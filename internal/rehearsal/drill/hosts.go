@@ -15,6 +15,7 @@ import (
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/rehearsal/drill/child"
+	"lumen.example/lumen.git/internal/rehearsal/drill/intercept"
 	"lumen.example/lumen.git/internal/rehearsal/localcluster"
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
 )
@@ -24,20 +25,22 @@ const LogFile = localcluster.LogFile
 
 // host is a ledger node or a machine, with the one Lumen process that it runs.
 type host struct {
-	name       string
-	directory  string
-	node       region.NodeID // 0 for a machine
-	machine    region.MachineID
-	isIsolated *atomic.Bool
-	shared     *sharedProcess // nil unless the agent shares its process
+	name        string
+	directory   string
+	node        region.NodeID // 0 for a machine
+	machine     region.MachineID
+	isIsolated  *atomic.Bool
+	shared      *sharedProcess  // nil unless the agent shares its process
+	interceptor *intercept.Host // nil unless a fault may affect its system calls
 
 	// faultCounts counts the active faults, which may overlap.
-	faultCounts [effectCount]int
-	powerCycle  int           // counts power cuts, so that one cancels a boot in progress
-	bootID      region.BootID // of a machine; empty until it has booted
-	pid         int           // 0 without a process
-	isPaused    bool
-	hasRun      bool
+	faultCounts         [effectCount]int
+	diskErrorFaultCount int
+	powerCycle          int           // counts power cuts, so that one cancels a boot in progress
+	bootID              region.BootID // of a machine; empty until it has booted
+	pid                 int           // 0 without a process
+	isPaused            bool
+	hasRun              bool
 }
 
 func (d *Drill) createHosts() {
@@ -106,22 +109,22 @@ func (d *Drill) startProcess(h *host) error {
 	h.isPaused, h.hasRun = false, true
 	switch {
 	case h.isNode():
-		return d.forkProcess(h, d.cluster.buildArguments(child.NodeRole, int(h.node)), nil, nil)
+		return d.forkHostProcess(h, d.cluster.buildArguments(child.NodeRole, int(h.node)), nil)
 	case h.shared != nil:
 		h.pid = h.shared.pid
 		h.shared.sendCommand(child.StartAgent, h)
 		return nil
 	default:
 		arguments := append(d.cluster.buildArguments(child.AgentRole, int(h.machine)), string(h.bootID))
-		return d.forkProcess(h, arguments, []string{"GOMAXPROCS=1"}, nil) // or each agent of a large host has a thread for every core
+		return d.forkHostProcess(h, arguments, []string{"GOMAXPROCS=1"}) // or each agent of a large host has a thread for every core
 	}
 }
 
-// forkProcess takes a commandSocket only for a shared process.
+// forkProcess takes a commandSocket only for a shared or an intercepted process.
 func (d *Drill) forkProcess(h *host, arguments, environment []string, commandSocket *os.File) (err error) {
 	h.pid, err = localcluster.Command{
 		Executable: d.cluster.executable, Arguments: arguments, Environment: environment, LogPath: filepath.Join(h.directory, LogFile),
-		Input: commandSocket, SharesSession: commandSocket != nil && d.canAgentsSaturateHost(),
+		Input: commandSocket, SharesSession: commandSocket != nil && h.interceptor == nil && d.canAgentsSaturateHost(),
 	}.Start()
 	if err != nil {
 		return fmt.Errorf("start the process of %s: %w", h.name, err)
@@ -191,7 +194,9 @@ func (d *Drill) reapHosts(hosts []*host) {
 			detail = fmt.Sprintf("exit status %d: %s", status.ExitStatus(), readFailure(filepath.Join(h.directory, LogFile)))
 		}
 		d.reportAction("the process of %s ended: %q", h.name, detail)
-		d.recordEvent(history.Event{Kind: history.UnexpectedExit, Node: h.node, Machine: h.machine, Detail: detail})
+		if !d.restartAfterDiskError(h) {
+			d.recordEvent(history.Event{Kind: history.UnexpectedExit, Node: h.node, Machine: h.machine, Detail: detail})
+		}
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/rehearsal/drill/child"
 	"lumen.example/lumen.git/internal/rehearsal/drill/ipc"
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
 )
@@ -18,11 +19,12 @@ import (
 // instanceTracker turns the phases that attempts send into process events, adds the events that a
 // process cannot send, and keeps the shared table current.
 type instanceTracker struct {
-	plan   *plan.Plan
-	config Config
-	table  *ipc.Table // nil in MergeRecords
-	record history.Recorder
-	live   [][]*liveAttempt // by region.InstanceID; a wrong run has more than one
+	plan         *plan.Plan
+	config       Config
+	table        *ipc.Table // nil in MergeRecords
+	record       history.Recorder
+	live         [][]*liveAttempt // by region.InstanceID; a wrong run has more than one
+	dependencies dependencyState
 }
 
 type liveAttempt struct {
@@ -30,12 +32,23 @@ type liveAttempt struct {
 	pid       int // 0 unless it is a fake
 	startTime clock.Instant
 	isReady   bool
+	hangCount int
 }
 
 // newInstanceTracker writes the scenario to a new table.
 func newInstanceTracker(compiled *plan.Plan, config Config, table *ipc.Table, record history.Recorder) *instanceTracker {
 	t := &instanceTracker{plan: &plan.Plan{}, config: config, table: table, record: record}
 	t.followPlan(compiled)
+	for _, fault := range config.listPossibleFaults() {
+		if fault.Action == scenario.HangInstance || fault.Action == scenario.KillInstance && config.Services == child.InlineServices {
+			for _, id := range fault.SelectInstances(compiled.Services[fault.Service].Instances) {
+				table.Instances[id].IsFaultTarget = true
+			}
+		}
+	}
+	for _, id := range config.HeldServices {
+		table.Services[id].IsHeld.Store(true)
+	}
 	return t
 }
 
@@ -57,9 +70,10 @@ func (t *instanceTracker) followPlan(next *plan.Plan) {
 		return int32(compiled.Services[id].MinReady)
 	}
 	for id := range next.Services {
-		t.table.MissingMembers[id].Add(getQuorum(next, id) - getQuorum(t.plan, id))
+		t.table.Services[id].MissingMembers.Add(getQuorum(next, id) - getQuorum(t.plan, id))
 	}
 	t.plan, t.live = next, append(t.live, make([][]*liveAttempt, len(next.Instances)-len(t.live))...)
+	t.followDependencies()
 }
 
 func (t *instanceTracker) findAttempt(grant region.Grant) *liveAttempt {
@@ -97,6 +111,19 @@ func (t *instanceTracker) applyPhase(now clock.Instant, state region.InstanceSta
 	t.storeState(now, state)
 }
 
+// changeHangCount freezes (change 1) or resumes (change -1) a fake or inline attempt that has become ready.
+func (t *instanceTracker) changeHangCount(now clock.Instant, grant region.Grant, change int) {
+	attempt := t.findAttempt(grant)
+	if attempt == nil {
+		return
+	}
+	attempt.hangCount += change
+	if isHung := attempt.hangCount > 0; t.table.Instances[grant.Instance].IsHung.Swap(isHung) != isHung {
+		t.setServing(grant.Instance, !isHung)
+		t.recordEvent(now, map[bool]history.Kind{true: history.ProcessUnready, false: history.ProcessReady}[isHung], attempt)
+	}
+}
+
 // confirmExit accepts an agent's word that a fake has exited only if the kernel agrees.
 func (t *instanceTracker) confirmExit(now clock.Instant, state region.InstanceState) {
 	if attempt := t.findAttempt(state.Grant); attempt != nil && !isProcessAliveSince(attempt.pid, attempt.startTime) {
@@ -121,6 +148,9 @@ func isProcessAliveSince(pid int, startTime clock.Instant) bool {
 func (t *instanceTracker) endAttempt(now clock.Instant, attempt *liveAttempt) {
 	live := &t.live[attempt.grant.Instance]
 	*live = slices.DeleteFunc(*live, func(other *liveAttempt) bool { return other == attempt })
+	if attempt.hangCount > 0 {
+		t.table.Instances[attempt.grant.Instance].IsHung.Store(false)
+	}
 	t.recordEvent(now, history.ProcessExit, attempt)
 }
 
@@ -145,7 +175,8 @@ func (t *instanceTracker) storeState(now clock.Instant, state region.InstanceSta
 		return 0
 	}
 	change := countMembers(t.table.GetState(state.Instance).Phase) - countMembers(state.Phase)
-	t.table.MissingMembers[t.plan.Instances[state.Instance].Service].Add(change)
+	t.table.Services[t.plan.Instances[state.Instance].Service].MissingMembers.Add(change)
+	t.setServing(state.Instance, state.Phase.IsReady() && !t.table.Instances[state.Instance].IsHung.Load())
 	t.table.SetState(state, ipc.Nanoseconds(now))
 }
 

@@ -66,6 +66,7 @@ func powerOn(cluster *cluster, config Config, isUntimed bool) (*Drill, error) {
 		for _, fault := range config.Scenario.Faults {
 			d.scheduleFaultStep(d.origin, fault.At, func() { d.playFault(&fault) })
 		}
+		d.abortOnError(d.selectInterceptedHosts())
 		d.abortOnError(d.startSharedProcesses())
 		d.nodeStartTime = time.Now()
 		d.reconcileHosts(d.nodes)

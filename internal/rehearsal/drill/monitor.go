@@ -150,6 +150,10 @@ func (m *monitor) handleMessage(header *ipc.Header, payload []byte) {
 		m.instances.applyPhase(now, header.State, int(header.PID))
 	case ipc.KindReportedExit:
 		m.instances.confirmExit(now, header.State)
+	case ipc.KindHang:
+		m.instances.changeHangCount(now, header.State.Grant, +1)
+	case ipc.KindResume:
+		m.instances.changeHangCount(now, header.State.Grant, -1)
 	case ipc.KindLookup:
 		m.observeEvent(history.Event{
 			Time: now, Kind: history.LookupCompleted, Machine: m.instances.plan.Instances[header.State.Instance].Machine,

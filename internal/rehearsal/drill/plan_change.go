@@ -3,14 +3,35 @@ package drill
 import (
 	"fmt"
 
+	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/cluster/datadir"
 	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/rehearsal"
+	"lumen.example/lumen.git/internal/rehearsal/scenario"
 )
 
 // addSpareRows leaves room in the table, which is a sparse file, for what plan changes add.
 func addSpareRows(count int) int64 { return 4*int64(count) + 1<<16 }
+
+// applyManifest does what lumen apply does. It waits for a leader.
+func (d *Drill) applyManifest(fault *scenario.Fault) {
+	d.reportAction("%s: %s", fault.Action, fault.ManifestPath)
+	d.faults.applyCount++
+	d.goroutines.Go(func() {
+		bundle, err := datadir.NewPlanFiles(plan.Compile(fault.Manifest), datadir.CollectLaunches(fault.Manifest)).BuildBundle()
+		if err == nil {
+			_, err = d.cluster.operator.ChangePlan(d.ctx, client.PlanChange{
+				Manifest: &client.CompiledManifest{Plan: bundle.Plan, Launches: bundle.Launches}, Reason: "a fault of the scenario",
+			})
+		}
+		if err != nil {
+			d.abortOnError(fmt.Errorf("%s: apply %s: %w", fault.Position, fault.ManifestPath, err))
+		}
+		d.execute(func() { d.faults.applyCount-- })
+	})
+}
 
 // planParts joins the parts in which each ledger node sends an activated plan.
 type planParts struct {

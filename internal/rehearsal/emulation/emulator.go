@@ -33,6 +33,7 @@ type Emulator struct {
 	processes []process // indexed by region.InstanceID
 	// memberCounts has the number of live or completed instances of each service.
 	memberCounts []int
+	launchFaults map[region.MachineID][]*scenario.Fault
 	dependencies dependencyTracker
 	timers       clock.Queue[timer]
 }
@@ -68,6 +69,7 @@ const (
 func New(config Config) *Emulator {
 	e := &Emulator{
 		config:       config,
+		launchFaults: map[region.MachineID][]*scenario.Fault{},
 		processes:    make([]process, len(config.Plan.Instances)),
 		memberCounts: make([]int, len(config.Plan.Services)),
 	}
@@ -82,7 +84,7 @@ func (e *Emulator) Launch(now clock.Instant, grant region.Grant) {
 	process.generation = grant.Generation
 	process.launchCount++
 	e.setPhase(now, grant.Instance, region.PhaseStarting, history.ProcessStart)
-	e.setTimer(now, grant.Instance, startFinished, e.getStart(grant.Instance).Duration)
+	e.setTimer(now, grant.Instance, startFinished, e.delayStart(now, grant.Instance))
 	if service.StartTimeout > 0 {
 		e.setTimer(now, grant.Instance, startTimedOut, service.StartTimeout)
 	}

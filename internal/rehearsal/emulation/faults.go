@@ -8,6 +8,7 @@ import (
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/rehearsal/scenario"
 )
 
 // Crash ends the process of instance and reports its exit. It returns false, and does nothing, unless
@@ -70,4 +71,26 @@ func (e *Emulator) reportProbeResult(now clock.Instant, instance region.Instance
 		region.PhaseRunning: region.PhaseUnready, region.PhaseUnready: region.PhaseRunning,
 	}
 	e.reportPhase(now, instance, opposites[process.phase])
+}
+
+// DelayLaunches plays a hang_disk, slow_disk or slow_launch fault on machine, which must begin now.
+func (e *Emulator) DelayLaunches(machine region.MachineID, fault *scenario.Fault) {
+	e.launchFaults[machine] = append(e.launchFaults[machine], fault)
+}
+
+// delayStart returns the duration of a start that begins now, with the delays of its machine's faults.
+func (e *Emulator) delayStart(now clock.Instant, instance region.InstanceID) time.Duration {
+	duration, elapsed := e.getStart(instance).Duration, e.config.Speed.ToScenario(now.Sub(0))
+	var delay time.Duration
+	for _, fault := range e.launchFaults[e.config.Plan.Instances[instance].Machine] {
+		switch remaining := fault.For - (elapsed - fault.At); {
+		case fault.Action == scenario.HangDisk && fault.For == scenario.Never:
+			return scenario.Never
+		case fault.Action == scenario.HangDisk:
+			delay = max(delay, remaining)
+		case remaining > 0:
+			delay = max(delay, fault.Delay)
+		}
+	}
+	return duration + min(delay, scenario.Never-duration)
 }

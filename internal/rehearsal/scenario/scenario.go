@@ -29,50 +29,39 @@ type Start struct {
 	Failures int32         // the number of first attempts that fail, over the whole run
 }
 
-// Action is the kind of a fault, spelled as in the scenario file.
-type Action string
-
-// The fault actions.
-const (
-	KillLeader       Action = "kill_leader"
-	PauseLeader      Action = "pause_leader"
-	IsolateLeader    Action = "isolate_leader"
-	KillMajority     Action = "kill_majority"
-	WipeFollower     Action = "wipe_follower"
-	RollbackFollower Action = "rollback_follower"
-	PowerCut         Action = "power_cut"
-	Isolate          Action = "isolate"
-	PauseAgent       Action = "pause_agent"
-	KillAgent        Action = "kill_agent"
-	SetBudget        Action = "set_budget"
-	KillInstance     Action = "kill_instance"
-	HangInstance     Action = "hang_instance"
-)
-
 // Target says which of a fault's IDs are set.
 type Target uint8
 
-// TargetNone is the whole region for PowerCut, and the ledger for the ledger actions.
+// TargetNone is the whole region for PowerCut and CutLeader, and the ledger for the ledger actions.
 const (
 	TargetNone Target = iota
 	TargetMachine
 	TargetDomain
 	TargetService
 	TargetInstance // Service and Index
+	TargetLeader
+	TargetFollower
+	TargetAllNodes
 )
 
 // Fault is one scheduled action.
 type Fault struct {
-	At       time.Duration
-	For      time.Duration // Never if permanent
-	Action   Action
-	Target   Target
-	Machine  region.MachineID
-	Domain   region.DomainID
-	Service  region.ServiceID
-	Index    region.InstanceIndex
-	Budget   region.Milliwatts // for SetBudget
-	Position manifest.Position
+	At      time.Duration
+	For     time.Duration // Never if permanent
+	Action  Action
+	Target  Target
+	Machine region.MachineID
+	Domain  region.DomainID
+	Service region.ServiceID
+	Index   region.InstanceIndex
+	Budget  region.Milliwatts // for SetBudget
+	// Delay is that of each sync for SlowDisk, and of each execve for SlowLaunch. It is clock time, like the
+	// protocol timeouts that it tests.
+	Delay time.Duration
+	// ManifestPath and Manifest are for Apply.
+	ManifestPath string
+	Manifest     *manifest.Manifest
+	Position     manifest.Position
 }
 
 // NewDefault returns the scenario in which every machine boots at time 0, every start takes its

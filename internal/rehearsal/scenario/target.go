@@ -1,6 +1,8 @@
 package scenario
 
 import (
+	"slices"
+
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
 )
@@ -19,9 +21,18 @@ func (f *Fault) ListMachines(declared *manifest.Manifest) []region.MachineID {
 	return machines
 }
 
-// HasInstanceTarget reports whether the fault acts on instances.
-func (f *Fault) HasInstanceTarget() bool {
-	return f.Target == TargetService || f.Target == TargetInstance
+// HasNodeTarget reports whether the fault is one of the disks of ledger nodes.
+func (f *Fault) HasNodeTarget() bool { return f.Target >= TargetLeader }
+
+// NeedsLeader reports whether the fault's hosts depend on which ledger node leads.
+func (f *Fault) NeedsLeader() bool {
+	return f.NeedsFollower() || f.Target == TargetLeader ||
+		slices.Contains([]Action{KillLeader, PauseLeader, IsolateLeader, CutLeader, KillMajority}, f.Action)
+}
+
+// NeedsFollower reports whether the fault acts on one follower.
+func (f *Fault) NeedsFollower() bool {
+	return f.Action == WipeFollower || f.Action == RollbackFollower || f.Target == TargetFollower
 }
 
 // SelectInstances returns the fault's targets among serviceInstances, which is indexed by region.InstanceIndex.
@@ -45,7 +56,7 @@ func (f *Fault) ListUnpoweredNodes(declared *manifest.Manifest) []region.NodeID 
 
 func (f *Fault) containsDomain(declared *manifest.Manifest, domain region.DomainID) bool {
 	if f.Target != TargetDomain {
-		return f.Target == TargetNone && f.Action == PowerCut
+		return f.Target == TargetNone && (f.Action == PowerCut || f.Action == CutLeader)
 	}
 	for ; domain != region.NoDomain; domain = declared.Domains[domain].Parent {
 		if domain == f.Domain {

@@ -55,12 +55,20 @@ func (f formatter) writeDocument(writer *bufio.Writer) {
 			fmt.Fprintf(writer, ", domain: %s", input.FormatString(f.declared.Domains[fault.Domain].Name))
 		case TargetService, TargetInstance:
 			fmt.Fprintf(writer, ", service: %s", input.FormatString(f.declared.Services[fault.Service].Name))
+		case TargetLeader, TargetFollower, TargetAllNodes:
+			fmt.Fprintf(writer, ", nodes: %s", nodeTargetNames[fault.Target-TargetLeader])
 		}
 		if fault.Target == TargetInstance {
 			fmt.Fprintf(writer, ", index: %d", fault.Index)
 		}
-		if fault.Action == SetBudget {
+		switch fault.Action {
+		case SetBudget:
 			fmt.Fprintf(writer, ", budget_watts: %s", fault.Budget)
+		case SlowDisk, SlowLaunch:
+			fmt.Fprintf(writer, ", delay: %s", input.FormatDuration(fault.Delay))
+		case Apply:
+			path, _ := filepath.Abs(fault.ManifestPath) // it fails only without a working directory
+			fmt.Fprintf(writer, ", manifest: %s", input.FormatString(path))
 		}
 		if fault.For != Never {
 			fmt.Fprintf(writer, ", for: %s", input.FormatDuration(fault.For))

@@ -12,10 +12,11 @@ import (
 
 // faultPlayer holds the faults that are not finished.
 type faultPlayer struct {
-	scheduledCount int               // beginnings and ends in the event queue
-	waiting        []*scenario.Fault // they need a leader
-	activeBudgets  []*scenario.Fault // set_budget faults; a domain's last is in force
-	unacknowledged []ledger.Control  // the operator repeats these to each new leader
+	scheduledCount int                       // beginnings and ends in the event queue
+	waiting        []*scenario.Fault         // they need a leader
+	activeBudgets  []*scenario.Fault         // set_budget faults; a domain's last is in force
+	slowDisks      map[*node][]time.Duration // the delays of the active slow_disk faults
+	unacknowledged []ledger.Control          // the operator repeats these to each new leader
 }
 
 func (s *simulator) scheduleFaults() {
@@ -36,21 +37,21 @@ func (s *simulator) scheduleFaultStep(delay time.Duration, step func()) {
 }
 
 func (s *simulator) playFault(fault *scenario.Fault) {
-	switch fault.Action {
-	case scenario.SetBudget:
+	switch {
+	case fault.Action == scenario.SetBudget:
 		s.playBudgetFault(fault)
-	case scenario.PowerCut, scenario.Isolate, scenario.PauseAgent, scenario.KillAgent:
-		s.playMachineFault(fault)
-	case scenario.KillInstance, scenario.HangInstance:
+	case fault.Action == scenario.KillInstance || fault.Action == scenario.HangInstance:
 		s.playInstanceFault(fault)
-	default:
-		if s.cluster.leader == nil {
-			s.faults.waiting = append(s.faults.waiting, fault)
-			return
-		}
-		for _, target := range s.selectNodes(fault.Action) {
+	case fault.NeedsLeader() && s.cluster.leader == nil:
+		s.faults.waiting = append(s.faults.waiting, fault)
+	case fault.NeedsLeader() || fault.HasNodeTarget():
+		for _, target := range s.selectNodes(fault) {
 			s.playNodeFault(target, fault)
 		}
+	case fault.Action.IsDegradation():
+		s.degradeMachines(fault)
+	default:
+		s.playMachineFault(fault)
 	}
 }
 
@@ -80,19 +81,29 @@ func (s *simulator) playInstanceFault(fault *scenario.Fault) {
 }
 
 func (s *simulator) playNodeFault(target *node, fault *scenario.Fault) {
+	if fault.Action == scenario.SlowDisk {
+		s.slowNodeDisk(target, fault)
+		return
+	}
 	s.beginNodeFault(target, fault.Action)
+	if fault.Action == scenario.CutLeader {
+		s.scheduleFaultStep(min(fault.For, cutLeaderDelay), func() { s.endNodeFault(target, fault.Action) })
+		return
+	}
 	s.scheduleFaultStep(fault.For, func() { s.endNodeFault(target, fault.Action) })
 }
 
-// selectNodes returns the targets of a ledger fault. There must be a leader.
-func (s *simulator) selectNodes(action scenario.Action) []*node {
+// selectNodes returns the targets of a ledger fault. There must be a leader, if it needs one.
+func (s *simulator) selectNodes(fault *scenario.Fault) []*node {
 	c := &s.cluster
 	followers := slices.DeleteFunc(c.listAvailableNodes(), func(available *node) bool { return available == c.leader })
 	s.random.Shuffle(len(followers), func(i, j int) { followers[i], followers[j] = followers[j], followers[i] })
-	switch action {
-	case scenario.WipeFollower, scenario.RollbackFollower:
+	switch {
+	case fault.Target == scenario.TargetAllNodes:
+		return c.nodes
+	case fault.NeedsFollower():
 		return followers[:min(1, len(followers))]
-	case scenario.KillMajority:
+	case fault.Action == scenario.KillMajority:
 		return append(followers[len(c.nodes)/2:], c.leader)
 	default:
 		return []*node{c.leader}

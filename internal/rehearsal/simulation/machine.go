@@ -21,7 +21,7 @@ func (c *faultCounts) addFault(action scenario.Action, increment int32) {
 	switch action {
 	case scenario.PowerCut:
 		c.powerCuts += increment
-	case scenario.Isolate, scenario.PauseAgent, scenario.IsolateLeader, scenario.PauseLeader:
+	case scenario.Isolate, scenario.PauseAgent, scenario.IsolateLeader, scenario.PauseLeader, scenario.CutLeader, scenario.HangDisk:
 		c.disconnections += increment
 	default:
 		c.kills += increment

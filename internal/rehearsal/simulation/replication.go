@@ -25,7 +25,7 @@ func (s *simulator) proposeBatch() {
 	c := &s.cluster
 	if batch := c.primary.ProposeBatch(s.now); batch != nil {
 		c.inFlight, batch.Time = batch, s.now.Sub(0)
-		s.scheduleEvent(s.drawDelay(s.config.Network.Commit), func() {
+		s.scheduleEvent(s.drawDelay(s.config.Network.Commit)+s.computeSyncDelay(), func() {
 			if c.leader != nil && c.inFlight == batch {
 				s.applyEntry(batch)
 			}

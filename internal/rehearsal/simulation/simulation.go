@@ -102,6 +102,11 @@ type simulator struct {
 // Run simulates one cold start. After a cancellation or at the time limit it returns an error, and
 // the trace and history hold the events up to then.
 func Run(ctx context.Context, config Config) (Result, error) {
+	for _, fault := range config.Scenario.Faults {
+		if fault.Action == scenario.Apply {
+			return Result{}, fmt.Errorf("%s: only lumen drill plays action %s", fault.Position, fault.Action)
+		}
+	}
 	s := newSimulator(config)
 	runErr := s.runUntilFinished(ctx)
 	result, err := s.observer.Finish(s.now)

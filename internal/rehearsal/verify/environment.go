@@ -130,7 +130,7 @@ func (c *Checker) postponeUnseenLosses(id region.MachineID) {
 func (c *Checker) observeNodeFault(event *history.Event) {
 	node := c.ledger.nodes[event.Node]
 	if event.Kind == history.NodeFaultBegin {
-		node = nodeState{node.faultCount + 1, true, node.unpowered || scenario.Action(event.Detail) == scenario.PowerCut}
+		node = nodeState{node.faultCount + 1, node.certainlyDown || !scenario.Action(event.Detail).IsDegradation(), node.unpowered || scenario.Action(event.Detail) == scenario.PowerCut}
 	} else {
 		node = nodeState{faultCount: max(0, node.faultCount-1)}
 	}

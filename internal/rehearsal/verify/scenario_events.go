@@ -56,18 +56,20 @@ func (b *environmentBuilder) addBoot(powerOn clock.Instant, machine region.Machi
 func (b *environmentBuilder) addFault(fault scenario.Fault) {
 	begin := b.addDelay(0, fault.At)
 	end := b.addDelay(begin, fault.For)
-	switch fault.Action {
-	case scenario.SetBudget:
+	switch {
+	case fault.Action == scenario.KillInstance || fault.Action == scenario.Apply: // the trace has their effects
+	case fault.Action == scenario.HangInstance: // the trace lacks it, so the instance still counts as ready
+	case fault.Action == scenario.SetBudget:
 		b.addBudget(begin, fault.Domain)
 		b.addBudget(end, fault.Domain)
-	case scenario.PowerCut:
+	case fault.Action == scenario.PowerCut:
 		for _, machine := range fault.ListMachines(b.declared) {
 			// The trace's exit rows give the exact time, which in a drill is a little after begin.
 			b.addEvent(min(begin.Add(recordingDelay), end), history.MachinePowerOff, history.Event{Machine: machine})
 			b.addBoot(end, machine)
 		}
 		b.addNodeFaults(begin, fault, fault.ListUnpoweredNodes(b.declared))
-	case scenario.Isolate, scenario.PauseAgent, scenario.KillAgent:
+	case !fault.NeedsLeader() && !fault.HasNodeTarget():
 		for _, machine := range fault.ListMachines(b.declared) {
 			event := history.Event{Machine: machine, Detail: string(fault.Action)}
 			b.addEvent(begin, history.AgentFaultBegin, event)
@@ -77,7 +79,7 @@ func (b *environmentBuilder) addFault(fault scenario.Fault) {
 		// A trace does not say which node leads, so each fault takes nodes of its own, past the declared ones.
 		nodeCount := len(b.declared.Orchestrator.Nodes)
 		nodes := []region.NodeID{region.NodeID(nodeCount + len(b.events) + 1)}
-		for fault.Action == scenario.KillMajority && 2*len(nodes) <= nodeCount {
+		for (fault.Action == scenario.KillMajority || fault.Target == scenario.TargetAllNodes) && 2*len(nodes) <= nodeCount {
 			nodes = append(nodes, nodes[len(nodes)-1]+1)
 		}
 		b.addNodeFaults(max(begin, b.leaderReturn), fault, nodes)

@@ -16,6 +16,7 @@ import (
 	"lumen.example/lumen.git/internal/agent"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/rehearsal/drill/intercept"
 	"lumen.example/lumen.git/internal/rehearsal/drill/ipc"
 	"lumen.example/lumen.git/internal/server"
 	"lumen.example/lumen.git/internal/server/coordinator"
@@ -23,6 +24,9 @@ import (
 
 // CommandName is the first argument of every child process. The executable must pass the others to Run.
 const CommandName = "drill-child"
+
+// InterceptVariable is set for a child whose standard input is a socket for intercept.InstallFilter.
+const InterceptVariable = "DRILL_INTERCEPT"
 
 // The roles of a child process, with the arguments that follow the runtime directory.
 const (
@@ -53,6 +57,11 @@ func Run(arguments []string) error {
 	link, err := openLink(runtimeDirectory)
 	if err != nil {
 		return fmt.Errorf("no drill is running in %s: %w", runtimeDirectory, err)
+	}
+	if os.Getenv(InterceptVariable) != "" {
+		if err := errors.Join(intercept.InstallFilter(unix.Stdin), os.Unsetenv(InterceptVariable)); err != nil {
+			return err
+		}
 	}
 	go link.writeProfiles()
 	switch {
@@ -108,7 +117,7 @@ func (l *link) runNode(ctx context.Context, node region.NodeID) error {
 	settings.Scheduler.DiscardsDurations = l.settings.IsUntimed
 	return server.Run(ctx, server.Config{
 		Directory: l.settings.NodeDirectories[node-1], Coordinator: settings,
-		Network:  partitionedNetwork{isIsolated: &l.table.IsNodeIsolated[node-1]},
+		Network:  partitionedNetwork{isIsolated: &l.table.IsNodeIsolated[node-1], findCutCount: l.findMachineLink(node)},
 		Recorder: splitPlans(NewRecorder(l.pipe)), Logger: l.logger, AdaptManifest: l.adaptManifest,
 	})
 }
@@ -117,7 +126,9 @@ func (l *link) buildAgentConfig(machine region.MachineID, bootID region.BootID) 
 	return agent.Config{
 		Directory: l.settings.Machines[machine].Directory, BootID: bootID, IsAlwaysAtGate: true,
 		DiscoveryAddress: l.settings.Machines[machine].Address, OpenRunner: l.openRunner, AdaptSpec: l.adaptSpec,
-		Network:  partitionedNetwork{&l.table.IsMachineIsolated[machine], l.pipe, l.settings.Machines[machine].Address},
+		Network: partitionedNetwork{
+			isIsolated: &l.table.IsMachineIsolated[machine], pipe: l.pipe, source: l.settings.Machines[machine].Address, findCutCount: l.findNodeLink(machine),
+		},
 		Recorder: NewRecorder(l.pipe), Logger: l.logger,
 		Speed: l.settings.Speed, DirectStream: l.settings.DirectStreams, FollowAllServices: l.settings.FollowAllServices,
 	}

@@ -136,6 +136,13 @@ func (r *inlineRunner) resumeAttempt(ctx context.Context, state region.InstanceS
 			r.config.Report(state)
 		}
 	}
+	if state.Phase.IsOpen() && r.link.table.Instances[state.Instance].IsFaultTarget {
+		if state.Phase == region.PhaseWarming && spec.Warmup == 0 {
+			state.Phase = region.PhaseRunning
+			r.config.Report(state)
+		}
+		return r.watchFaults(ctx, state, phaseTime+ipc.Nanoseconds(spec.Warmup))
+	}
 	if state.Phase == region.PhaseWarming && sleepUntil(ctx, phaseTime+ipc.Nanoseconds(spec.Warmup)) {
 		state.Phase = region.PhaseRunning
 		r.config.Report(state)

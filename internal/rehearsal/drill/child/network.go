@@ -7,10 +7,12 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/network/transport"
 	"lumen.example/lumen.git/internal/rehearsal/drill/ipc"
 	"lumen.example/lumen.git/internal/rehearsal/localcluster"
@@ -26,15 +28,40 @@ type partitionedNetwork struct {
 	pipe       ipc.Pipe // flushed before each write
 	// source gives a machine its own range of ephemeral ports. It is optional.
 	source netip.Addr
+	// findCutCount returns the counter of the link to a dialed address, or nil. It is optional.
+	findCutCount func(netip.Addr) *atomic.Int32
+	cutCount     *atomic.Int32 // of one dialed connection
 }
 
-// awaitHealing returns nil once the host is not isolated, or else the first error of check.
+func (l *link) findMachineLink(node region.NodeID) func(netip.Addr) *atomic.Int32 {
+	return func(address netip.Addr) *atomic.Int32 {
+		if id := slices.IndexFunc(l.settings.Machines, func(machine Machine) bool { return machine.Address == address }); id >= 0 {
+			return l.table.GetCutCount(node, region.MachineID(id))
+		}
+		return nil
+	}
+}
+
+func (l *link) findNodeLink(machine region.MachineID) func(netip.Addr) *atomic.Int32 {
+	return func(address netip.Addr) *atomic.Int32 {
+		if index := slices.Index(l.settings.NodeAddresses, address); index >= 0 {
+			return l.table.GetCutCount(region.NodeID(index+1), machine)
+		}
+		return nil
+	}
+}
+
+func (n partitionedNetwork) isBlocked() bool {
+	return n.isIsolated.Load() || n.cutCount != nil && n.cutCount.Load() > 0
+}
+
+// awaitHealing returns nil once the traffic is not blocked, or else the first error of check.
 func (n partitionedNetwork) awaitHealing(check func() error) error {
-	return waitUntilClear(n.isIsolated, check)
+	return waitUntilClear(n.isBlocked, check)
 }
 
-func waitUntilClear(flag *atomic.Bool, check func() error) error {
-	for flag.Load() {
+func waitUntilClear(isSet func() bool, check func() error) error {
+	for isSet() {
 		if err := check(); err != nil {
 			return err
 		}
@@ -44,6 +71,9 @@ func waitUntilClear(flag *atomic.Bool, check func() error) error {
 }
 
 func (n partitionedNetwork) Dial(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
+	if n.findCutCount != nil {
+		n.cutCount = n.findCutCount(address.Addr())
+	}
 	if err := n.awaitHealing(ctx.Err); err != nil {
 		return nil, err
 	}
@@ -106,7 +136,7 @@ func (c *partitionedConnection) Read(buffer []byte) (int, error) {
 		if c.isClosed.Load() {
 			return 0, net.ErrClosed
 		}
-		if !c.network.isIsolated.Load() || errors.Is(err, os.ErrDeadlineExceeded) {
+		if !c.network.isBlocked() || errors.Is(err, os.ErrDeadlineExceeded) {
 			return count, err
 		}
 		c.heldData.Write(buffer[:count])
@@ -134,7 +164,7 @@ func (c *partitionedConnection) Close() error {
 	if c.isClosed.Swap(true) {
 		return net.ErrClosed
 	}
-	if !c.network.isIsolated.Load() {
+	if !c.network.isBlocked() {
 		return c.Conn.Close()
 	}
 	go func() {

@@ -35,7 +35,7 @@ func splitPlans(record history.Recorder) history.Recorder {
 // adaptManifest keeps a drill on loopback and within its table. The operator's manifest has the
 // addresses from before the drill mapped them.
 func (l *link) adaptManifest(active, declared *plan.Plan) error {
-	if len(active.Instances)+len(declared.Instances) > len(l.table.Instances) || len(active.Services)+len(declared.Services) > len(l.table.MissingMembers) {
+	if len(active.Instances)+len(declared.Instances) > len(l.table.Instances) || len(active.Services)+len(declared.Services) > len(l.table.Services) {
 		return fmt.Errorf("this drill has no room for a manifest of %d services and %d instances; start a new one", len(declared.Services), len(declared.Instances))
 	}
 	addresses := make(map[string]netip.Addr, len(active.Machines))

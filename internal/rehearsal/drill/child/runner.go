@@ -47,8 +47,13 @@ func (l *link) adaptSpec(compiled *plan.Plan, instance region.InstanceID, spec *
 			command.Dependencies = append(command.Dependencies, fake.Dependency{Service: edge.To, Name: compiled.Services[edge.To].Name})
 		}
 	}
+	probe := manifest.NewProbe(manifest.ProbeNotify)
+	if l.table.Instances[instance].IsFaultTarget && spec.Type != manifest.TypeOneshot { // only a repeated probe finds a hang
+		probe = spec.Probe
+		probe.Kind, probe.Command = manifest.ProbeExec, command.BuildProbeArguments(l.settings.Executable)
+	}
 	spec.Launch = manifest.Launch{
-		Command: command.BuildArguments(l.settings.Executable), Probe: manifest.NewProbe(manifest.ProbeNotify),
+		Command: command.BuildArguments(l.settings.Executable), Probe: probe,
 		Env: fake.BuildEnvironment(l.runtimeDirectory, l.settings.SingleThreadedFakes),
 	}
 	if spec.Type == manifest.TypeExternal {

@@ -38,6 +38,7 @@ type Settings struct {
 	// IsUntimed removes warmups and start timeouts, for the start that precedes the power cut.
 	IsUntimed       bool
 	NodeDirectories []string // indexed by region.NodeID minus 1
+	NodeAddresses   []netip.Addr
 	Machines        []Machine
 }
 

@@ -106,7 +106,7 @@ func (l *link) startSharedAgent(ctx context.Context, plans *agent.SharedPlans, n
 	config.Plans, config.Logger = plans, l.logger.With("agent", name)
 	record := config.Recorder
 	config.Recorder = func(event history.Event) { // an agent records each grant and report before it acts on it
-		_ = waitUntilClear(&started.isFrozen, ctx.Err)
+		_ = waitUntilClear(started.isFrozen.Load, ctx.Err)
 		record(event)
 	}
 	go func() {

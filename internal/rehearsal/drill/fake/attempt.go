@@ -5,7 +5,7 @@ import (
 	"lumen.example/lumen.git/internal/rehearsal/drill/ipc"
 )
 
-const quorumPollInterval = 20 * ipc.Millisecond
+const pollInterval = 20 * ipc.Millisecond
 
 // Attempt is one start of an instance, in a process of its own or inline in an agent.
 type Attempt struct {
@@ -35,16 +35,16 @@ func (a *Attempt) FinishStart(startTime, timeoutTime ipc.Nanoseconds) region.Pha
 }
 
 func (a *Attempt) awaitOutcome(startTime, timeoutTime ipc.Nanoseconds) region.Phase {
-	truth := &a.Table.Instances[a.Grant.Instance]
+	truth, service := &a.Table.Instances[a.Grant.Instance], &a.Table.Services[a.Service]
 	deadline := startTime + min(truth.StartDuration, ipc.Never-startTime)
-	for ; a.SleepUntil(min(deadline, timeoutTime)); deadline = ipc.ReadClock() + quorumPollInterval {
+	for ; a.SleepUntil(min(deadline, timeoutTime)); deadline = ipc.ReadClock() + pollInterval {
 		switch {
 		case deadline > timeoutTime:
 			return region.PhaseExited
 		case truth.RemainingFailures.Load() > 0:
 			truth.RemainingFailures.Add(-1)
 			return region.PhaseExited
-		case a.Table.MissingMembers[a.Service].Load() > 0:
+		case service.MissingMembers.Load() > 0 || service.IsBlocked.Load() || service.IsHeld.Load() || truth.IsBlocked.Load():
 		case a.IsOneshot:
 			return region.PhaseCompleted
 		default:

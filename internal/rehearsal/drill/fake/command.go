@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	commandName = "drill-fake"
+	commandName      = "drill-fake"
+	probeCommandName = "drill-fake-probe"
 	// directoryVariable holds the drill's runtime directory.
 	directoryVariable    = "DRILL_RUNTIME_DIRECTORY"
 	singleThreadVariable = "DRILL_SINGLE_THREAD"
@@ -54,6 +55,11 @@ func (c Command) BuildArguments(executable string) []string {
 		arguments = append(arguments, strconv.Itoa(int(dependency.Service)), dependency.Name)
 	}
 	return arguments
+}
+
+// BuildProbeArguments returns the command line of an exec probe that passes while the fake is ready and not frozen.
+func (c Command) BuildProbeArguments(executable string) []string {
+	return []string{executable, probeCommandName, strconv.Itoa(int(c.Instance))}
 }
 
 // parseArguments is the inverse of BuildArguments.

@@ -23,10 +23,24 @@ const (
 func init() {
 	// The supervisor's wrapper of a oneshot has the same environment, and other arguments.
 	if runtimeDirectory, found := syscall.Getenv(directoryVariable); found {
-		if arguments := readArguments(); len(arguments) > 1 && arguments[1] == commandName {
+		switch arguments := readArguments(); {
+		case len(arguments) < 3:
+		case arguments[1] == commandName:
 			syscall.Exit(runProcess(runtimeDirectory, parseArguments(arguments)))
+		case arguments[1] == probeCommandName:
+			syscall.Exit(runProbe(runtimeDirectory, region.InstanceID(parseNumber(arguments[2]))))
 		}
 	}
+}
+
+func runProbe(runtimeDirectory string, instance region.InstanceID) (exitStatus int) {
+	table, err := ipc.OpenTable(runtimeDirectory)
+	exitOnError("map the drill's table", err)
+	generation, _ := syscall.Getenv("LUMEN_GENERATION")
+	if state := table.GetState(instance); int(state.Generation) == parseNumber(generation) && state.Phase.IsReady() && !table.Instances[instance].IsHung.Load() {
+		return 0
+	}
+	return 1
 }
 
 func runProcess(runtimeDirectory string, command Command) (exitStatus int) {
@@ -62,7 +76,7 @@ func runProcess(runtimeDirectory string, command Command) (exitStatus int) {
 
 // repeatNotification sends READY=1 until the drill ends.
 func repeatNotification(pipe ipc.Pipe) {
-	name, _ := syscall.Getenv("NOTIFY_SOCKET")
+	name, _ := syscall.Getenv("NOTIFY_SOCKET") // absent with an exec probe, so that each send fails
 	socket, err := syscall.Socket(syscall.AF_UNIX, syscall.SOCK_DGRAM, 0)
 	exitOnError("create the notify socket", err)
 	address, message := &syscall.SockaddrUnix{Name: name}, []byte("READY=1")

@@ -51,6 +51,9 @@ const (
 	// KindLookup is a lookup of Service by the fake of State, sent at SendTime. The payload is the
 	// body of the answer, or empty if there was none.
 	KindLookup
+	// KindHang and KindResume say that the drill has frozen or resumed the attempt of State.
+	KindHang
+	KindResume
 	// KindBarrier lets the drill wait until it has read all earlier messages.
 	KindBarrier
 	// KindWakeUp only ends a blocked read.

@@ -10,23 +10,39 @@ import (
 
 // Table is the part of the scenario's truth that spans processes and boots.
 type Table struct {
-	Instances []Instance // indexed by region.InstanceID
-	// MissingMembers is, by region.ServiceID, how many more instances must run before any is ready.
-	MissingMembers []atomic.Int32
+	Instances []Instance     // indexed by region.InstanceID
+	Services  []Service      // indexed by region.ServiceID
+	cutCounts []atomic.Int32 // by machine, then by node
 	// The partitions, indexed by region.MachineID and by region.NodeID minus 1.
 	IsMachineIsolated, IsNodeIsolated []atomic.Bool
 
 	memory []byte
 }
 
+// Service says what keeps the starts of a service from finishing.
+type Service struct {
+	// MissingMembers is how many more instances must run before any is ready.
+	MissingMembers atomic.Int32
+	IsBlocked      atomic.Bool // a hard dependency is gone
+	IsHeld         atomic.Bool // by a test
+}
+
+// GetCutCount returns the number of active faults that drop the traffic between node and machine.
+func (t *Table) GetCutCount(node region.NodeID, machine region.MachineID) *atomic.Int32 {
+	return &t.cutCounts[int(machine)*len(t.IsNodeIsolated)+int(node)-1]
+}
+
 // Instance is the true behavior of an instance, and its latest attempt in its machine's current boot.
 type Instance struct {
 	StartDuration     Nanoseconds  // constant once a child process exists
 	RemainingFailures atomic.Int32 // decremented by each attempt that fails
+	IsFaultTarget     bool         // a fault may kill or freeze it; constant once a child process exists
 
 	// The drill derives these from the messages, so they agree with the history wherever an agent is killed.
 	PhaseTime         atomic.Int64
 	generation, phase atomic.Uint32
+	IsHung            atomic.Bool
+	IsBlocked         atomic.Bool // a hard dependency with scope: machine is gone
 }
 
 // GetState returns the latest attempt of instance. It is consistent while that instance sends no message.
@@ -59,7 +75,8 @@ func CreateTable(runtimeDirectory string, dimensions Dimensions) (*Table, error)
 		return nil, err
 	}
 	size := int64(len(header)) + dimensions.InstanceCount*int64(unsafe.Sizeof(Instance{})) +
-		dimensions.ServiceCount*int64(unsafe.Sizeof(atomic.Int32{})) +
+		dimensions.ServiceCount*int64(unsafe.Sizeof(Service{})) +
+		dimensions.MachineCount*dimensions.NodeCount*int64(unsafe.Sizeof(atomic.Int32{})) +
 		(dimensions.MachineCount+dimensions.NodeCount)*int64(unsafe.Sizeof(atomic.Bool{}))
 	if err := syscall.Ftruncate(descriptor, size); err != nil {
 		return nil, err
@@ -85,7 +102,8 @@ func OpenTable(runtimeDirectory string) (*Table, error) {
 	table := &Table{memory: memory}
 	dimensions := takeSlice[Dimensions](&memory, 1)[0]
 	table.Instances = takeSlice[Instance](&memory, dimensions.InstanceCount)
-	table.MissingMembers = takeSlice[atomic.Int32](&memory, dimensions.ServiceCount)
+	table.Services = takeSlice[Service](&memory, dimensions.ServiceCount)
+	table.cutCounts = takeSlice[atomic.Int32](&memory, dimensions.MachineCount*dimensions.NodeCount)
 	table.IsMachineIsolated = takeSlice[atomic.Bool](&memory, dimensions.MachineCount)
 	table.IsNodeIsolated = takeSlice[atomic.Bool](&memory, dimensions.NodeCount)
 	return table, nil

@@ -1,0 +1,93 @@
+package drill
+
+import (
+	"slices"
+
+	"lumen.example/lumen.git/internal/base/region"
+)
+
+// servingState says whether an instance or a service can serve its dependents.
+type servingState uint8
+
+// Only a loss blocks dependents, so the table's lag behind the processes delays no ordinary start.
+const (
+	neverServed servingState = iota
+	serving
+	lost
+)
+
+func (s *servingState) update(isServing bool) (hasLossChanged bool) {
+	previous := *s
+	if isServing {
+		*s = serving
+	} else if previous == serving {
+		*s = lost
+	}
+	return (previous == lost) != (*s == lost)
+}
+
+// dependencyState is what really serves, from which the table's flags for gone dependencies follow.
+type dependencyState struct {
+	instances     []servingState
+	services      []servingState
+	servingCounts []int // by service
+}
+
+// followDependencies extends the state to the present plan, whose edges may differ.
+func (t *instanceTracker) followDependencies() {
+	state := &t.dependencies
+	state.instances = append(state.instances, make([]servingState, len(t.plan.Instances)-len(state.instances))...)
+	state.services = append(state.services, make([]servingState, len(t.plan.Services)-len(state.services))...)
+	state.servingCounts = append(state.servingCounts, make([]int, len(t.plan.Services)-len(state.servingCounts))...)
+	for id, service := range t.plan.Services {
+		state.services[id].update(state.servingCounts[id] >= service.MinReady)
+	}
+	for id := range region.ServiceID(len(t.plan.Services)) {
+		t.storeServiceBlock(id)
+	}
+	for id := range region.InstanceID(len(t.plan.Instances)) {
+		if t.table.Instances[id].IsBlocked.Load() {
+			t.storeInstanceBlock(id)
+		}
+	}
+}
+
+func (t *instanceTracker) setServing(id region.InstanceID, isServing bool) {
+	state, placement := &t.dependencies, &t.plan.Instances[id]
+	if t.table == nil || isServing == (state.instances[id] == serving) {
+		return
+	}
+	if state.instances[id].update(isServing) {
+		for _, hosted := range t.plan.ListHostedInstances(placement.Machine) {
+			t.storeInstanceBlock(hosted)
+		}
+	}
+	if isServing {
+		state.servingCounts[placement.Service]++
+	} else {
+		state.servingCounts[placement.Service]--
+	}
+	if service := &t.plan.Services[placement.Service]; state.services[placement.Service].update(state.servingCounts[placement.Service] >= service.MinReady) {
+		for _, edge := range service.Dependents {
+			t.storeServiceBlock(t.plan.Edges[edge].From)
+		}
+	}
+}
+
+func (t *instanceTracker) storeServiceBlock(id region.ServiceID) {
+	isBlocked := false
+	for _, edgeID := range t.plan.Services[id].Dependencies {
+		edge := t.plan.Edges[edgeID]
+		isBlocked = isBlocked || !edge.Soft && !edge.MachineScope && t.dependencies.services[edge.To] == lost
+	}
+	t.table.Services[id].IsBlocked.Store(isBlocked)
+}
+
+func (t *instanceTracker) storeInstanceBlock(id region.InstanceID) {
+	isBlocked, isLost := false, func(local region.InstanceID) bool { return t.dependencies.instances[local] == lost }
+	for _, edgeID := range t.plan.GetService(id).Dependencies {
+		edge := t.plan.Edges[edgeID]
+		isBlocked = isBlocked || !edge.Soft && edge.MachineScope && slices.ContainsFunc(t.plan.ListLocalInstances(t.plan.Instances[id].Machine, edge.To), isLost)
+	}
+	t.table.Instances[id].IsBlocked.Store(isBlocked)
+}
