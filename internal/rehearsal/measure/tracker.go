@@ -121,7 +121,7 @@ func newTracker(layout *topology.Topology, actual *scenario.Scenario, origin clo
 		t.visitServiceSets(region.ServiceID(id), func(set *serviceSet) { set.totalCount++ })
 	}
 	for _, fault := range actual.Faults {
-		if fault.For == never && fault.Action != scenario.SetBudget {
+		if fault.For == never && fault.Action != scenario.SetBudget && !fault.Action.IsDegradation() {
 			for _, machine := range fault.ListMachines(layout.Manifest) {
 				if fault.Action != scenario.PowerCut && t.machines[machine].lossTime == never {
 					t.silencedMachines = append(t.silencedMachines, machine)
@@ -193,7 +193,7 @@ func (t *Tracker) isPermanentFault(action scenario.Action, node region.NodeID) b
 	for _, fault := range slices.Backward(t.actual.Faults) {
 		if fault.Action == action && t.hasPassed(fault.At) &&
 			(action != scenario.PowerCut || slices.Contains(fault.ListUnpoweredNodes(t.layout.Manifest), node)) {
-			return fault.For == never
+			return fault.For == never && action != scenario.SlowDisk && action != scenario.CutLeader
 		}
 	}
 	return false
