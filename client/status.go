@@ -92,8 +92,16 @@ type Progress struct {
 	IdleSeconds float64 `json:"idle_seconds"`
 	// ReadyPerSecond is the rate at which starts finished over the last minute.
 	ReadyPerSecond float64 `json:"ready_per_second"`
-	// Forecast is nil if nothing is left that can start without an operator.
+	// Forecast is nil if nothing is left that can start without an operator or a machine that is not expected.
 	Forecast *Forecast `json:"forecast"`
+	// WaitsFor names the root cause that keeps the most services below min_ready for an unpredictable time, if one
+	// does. Forecast then covers only the other services.
+	WaitsFor string `json:"waits_for,omitempty"`
+	// ServingSeconds is the time that the recovery took. It is nil unless every service that is neither refused nor
+	// blocked is served now, and the node applied the entry at which that first held.
+	ServingSeconds *float64 `json:"serving_seconds"`
+	// ServicesUnserved counts the services below min_ready, for any cause.
+	ServicesUnserved int `json:"services_unserved"`
 	// Priorities has one element for each effective priority that some service has.
 	Priorities []PriorityProgress `json:"priorities"`
 	// Blockers lists up to 100 of BlockerCount root causes: stalls first, then by what waits behind each.

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"context"
 	"log/slog"
 	"net/netip"
@@ -13,11 +12,9 @@ import (
 
 	"lumen.example/lumen.git/internal/agent"
 	"lumen.example/lumen.git/internal/agent/supervisor"
-	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/rehearsal/drill"
 )
-
-const bootIDPath = "/proc/sys/kernel/random/boot_id"
 
 // agentGCPercent replaces Go's 100, which would double an agent's memory. Most of its heap is the
 // plan's columns, which the collector does not scan (journal/agent-memory.md).
@@ -41,7 +38,7 @@ func newAgentCommand() *cobra.Command {
 		Short: "Run a machine's agent from its data directory",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			bootID, err := readBootID()
+			bootID, err := clock.ReadBootID()
 			if err != nil {
 				return err
 			}
@@ -68,9 +65,4 @@ func newAgentCommand() *cobra.Command {
 	logging = addLogFlags(command)
 	addRecordFlag(command, &recordDirectory)
 	return command
-}
-
-func readBootID() (region.BootID, error) {
-	content, err := os.ReadFile(bootIDPath)
-	return region.BootID(bytes.TrimSpace(content)), err
 }

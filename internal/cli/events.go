@@ -48,9 +48,9 @@ func formatEvents(list *client.EventList) string {
 			date = event.Time.Format(time.RFC3339)
 		}
 		fmt.Fprintf(&text, "%8d  %-20s  %s %s, by %s: %s\n",
-			event.LedgerIndex, date, event.Action, terminal.Escape(event.Target), terminal.Escape(event.Actor), terminal.Escape(event.Reason))
+			event.LedgerIndex, date, event.Action, terminal.EscapeLine(event.Target), terminal.EscapeLine(event.Actor), terminal.EscapeLine(event.Reason))
 		if event.Effect != "" {
-			fmt.Fprintf(&text, "%32s%s\n", "", terminal.Escape(event.Effect))
+			fmt.Fprintf(&text, "%32s%s\n", "", terminal.EscapeLine(event.Effect))
 		}
 	}
 	if len(list.Events) == 0 {

@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lumen.example/lumen.git/internal/agent"
+	"lumen.example/lumen.git/internal/base/clock"
 )
 
 func init() { registerCommand(newGateCommand) }
@@ -17,7 +18,7 @@ func newGateCommand() *cobra.Command {
 			"node agent only after that: Lumen starts instances on a machine that waits here.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			bootID, err := readBootID()
+			bootID, err := clock.ReadBootID()
 			if err != nil {
 				return err
 			}

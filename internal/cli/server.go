@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/rehearsal/drill"
 	"lumen.example/lumen.git/internal/server"
 	"lumen.example/lumen.git/internal/server/coordinator"
@@ -35,7 +36,7 @@ func newServerCommand() *cobra.Command {
 				if recordDirectory == "" {
 					return server.Run(ctx, config)
 				}
-				bootID, err := readBootID()
+				bootID, err := clock.ReadBootID()
 				if err != nil {
 					return err
 				}

@@ -23,12 +23,25 @@ type chronology struct {
 }
 
 // Time returns the ledger time of the last entry. Each leader continues the time of its predecessor on its own
-// monotonic clock, so all nodes agree on it. It does not advance while every node is down.
+// monotonic clock, so all nodes agree on it. It does not advance while every ledger host is down.
 func (s *State) Time() time.Duration { return s.chronology.time }
 
 // RecoveryStart returns the beginning of the latest recovery: the first entry of the ledger, or else the last
 // outage from which a machine returned with a new boot ID.
 func (s *State) RecoveryStart() Moment { return s.chronology.recovery }
+
+// FindPresentStart is RecoveryStart, except while no machine has returned from a later outage. It then returns that
+// outage, which the first reboot will make the beginning of a recovery. It visits every machine.
+func (s *State) FindPresentStart() Moment {
+	if s.chronology.outage.Index > s.chronology.recovery.Index && !s.hasConfirmedMachine() {
+		return s.chronology.outage
+	}
+	return s.chronology.recovery
+}
+
+func (s *State) hasConfirmedMachine() bool {
+	return slices.ContainsFunc(s.machines, func(machine Machine) bool { return machine.Status.IsConfirmed() })
+}
 
 // applyTime must precede the batch's registrations.
 func (s *State) applyTime(batch *Batch) {
@@ -44,7 +57,7 @@ func (s *State) applyTime(batch *Batch) {
 
 // noteSuspensions detects an outage that the ledger nodes survived.
 func (s *State) noteSuspensions(batch *Batch) {
-	if len(batch.Suspensions) > 0 && !slices.ContainsFunc(s.machines, func(machine Machine) bool { return machine.Status.IsConfirmed() }) {
+	if len(batch.Suspensions) > 0 && !s.hasConfirmedMachine() {
 		s.chronology.outage = Moment{s.index, s.chronology.time}
 	}
 }

@@ -7,7 +7,9 @@ import (
 )
 
 // GetLedgerTime returns the present ledger time: that of the last entry, continued on this node's clock.
-func (r *Replica) GetLedgerTime(now clock.Instant) time.Duration { return now.Sub(r.timeOrigin) }
+func (r *Replica) GetLedgerTime(now clock.Instant) time.Duration {
+	return now.Sub(r.restoredTime.limitOrigin(r.timeOrigin, r.coordinator.State()))
+}
 
 // followLedgerTime aligns the local clock with the state's time. Within a term, the entry that was applied
 // soonest after its proposal gives the best alignment.

@@ -67,7 +67,7 @@ func collectProgress(scrape *metrics.Scrape, progress *client.Progress) {
 	})
 	scrape.AddGauge("lumen_region_stalls", "Root causes that need an operator.", float64(progress.StallCount))
 	scrape.AddGauge("lumen_region_alarms", "Alarms that lumen status shows.", float64(len(progress.Alarms)))
-	if progress.Forecast != nil {
+	if progress.Forecast != nil && progress.WaitsFor == "" {
 		scrape.AddGauge("lumen_region_forecast_seconds", "The predicted time until the region serves.", progress.Forecast.ServingSeconds)
 	}
 	for _, domain := range progress.Domains {

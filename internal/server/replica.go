@@ -55,6 +55,7 @@ type Replica struct {
 	needsSnapshot bool // so that no boot replays an activation, which takes as long as restoring a snapshot
 	counts        appliedCounts
 	timeOrigin    clock.Instant // ledger time 0 on this node's clock
+	restoredTime  restoredTime
 }
 
 // NewReplica returns a follower with an empty ledger.

@@ -72,7 +72,7 @@ func Run(ctx context.Context, config Config) error {
 	p.Logger.Info("ledger node started", "node", p.self.Name, "instance_count", len(p.getPlan().Instances))
 	group, groupCtx := errgroup.WithContext(ctx)
 	for _, run := range []func(context.Context) error{
-		p.node.Run, p.recording.Run, p.driveReplica, hugepage.AdviseHeap, p.serveAgents, p.serveOperators, p.announceMembership, p.publishPlans, p.logStalls,
+		p.node.Run, p.recording.Run, p.driveReplica, hugepage.AdviseHeap, p.serveAgents, p.serveOperators, p.announceMembership, p.publishPlans, p.logStalls, p.saveTime,
 		p.followTrust, p.announceTrust, p.maintainWitnesses,
 	} {
 		group.Go(func() error { return run(groupCtx) })
@@ -123,6 +123,7 @@ func openProcess(config Config) (p *process, err error) {
 		Node: id, Plan: p.initialFiles.Plan, Log: p.node, Coordinator: config.Coordinator, Recorder: config.Recorder, Recording: p.recording, Logger: config.Logger,
 		RecordsReports: config.RecordsReports,
 	})
+	p.replica.restoredTime = p.restoreTime()
 	p.streams = &link.Server{Receiver: p.replica, NeedsFlush: p.needsFlush}
 	p.followPlans(p.replica.Coordinator().State())
 	return p, nil

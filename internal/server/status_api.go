@@ -7,6 +7,7 @@ import (
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/server/inspect"
 )
 
 func (p *process) registerStatusHandlers(mux *http.ServeMux) {
@@ -20,7 +21,11 @@ func (p *process) registerStatusHandlers(mux *http.ServeMux) {
 	}))
 	mux.Handle("GET /v1/critical-path", operatorHandler(func(*http.Request) (any, *client.Error) {
 		diagnosis := p.getDiagnosis()
-		return client.CriticalPath{Steps: diagnosis.FindCriticalPath(), Source: p.describeSource(diagnosis)}, nil
+		path := client.CriticalPath{Steps: []client.PathStep{}, Source: p.describeSource(diagnosis)}
+		if path.IsCurrent {
+			path.Steps = diagnosis.FindCriticalPath()
+		}
+		return path, nil
 	}))
 	mux.Handle("GET /v1/cycles", operatorHandler(func(*http.Request) (any, *client.Error) {
 		diagnosis := p.getDiagnosis()
@@ -50,7 +55,7 @@ func (p *process) handleExplain(request *http.Request) (any, *client.Error) {
 	}
 	explanation.Source = p.describeSource(diagnosis)
 	if !explanation.IsCurrent {
-		explanation.Summary = "as last known, " + explanation.Summary
+		inspect.ReduceExplanation(explanation)
 	}
 	return explanation, nil
 }
@@ -86,12 +91,23 @@ func (p *process) getStatus() *client.Status {
 	progress := *diagnosis.GetProgress()
 	progress.AgeSeconds = clock.Now().Sub(diagnosis.captureTime).Seconds()
 	if diagnosis.wasProven && status.Leader != "" {
+		progress.ServingSeconds = p.findServingSeconds(diagnosis.Diagnosis)
 		status.Progress = &progress
 		return status
 	}
-	// What old data shows as overdue, or as about to finish, may be neither.
-	progress.State, progress.Forecast = client.StateUnknown, nil
-	progress.Blockers, progress.BlockerCount, progress.StallCount = []client.Blocker{}, 0, 0
-	status.LastKnown = &client.LastKnown{Source: p.describeSource(diagnosis), Progress: &progress}
+	status.LastKnown = &client.LastKnown{Source: p.describeSource(diagnosis), Progress: inspect.ReduceToLastKnown(progress)}
 	return status
+}
+
+func (p *process) findServingSeconds(diagnosis *inspect.Diagnosis) (seconds *float64) {
+	services, instanceCount := diagnosis.GetProgress().Services, diagnosis.CountServingInstances()
+	if services.Ready == 0 || services.Ready+services.Refused+services.Blocked < services.Total {
+		return nil
+	}
+	p.withReplica(func(_ clock.Instant, replica *Replica) {
+		if elapsed, isKnown := p.recording.FindServingTime(replica.Coordinator().State(), instanceCount); isKnown {
+			seconds = new(p.Coordinator.Scheduler.Speed.ToScenario(elapsed).Seconds())
+		}
+	})
+	return seconds
 }

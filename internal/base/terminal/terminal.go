@@ -19,3 +19,8 @@ func Escape(text string) string {
 	}
 	return escaped.String()
 }
+
+// EscapeLine is Escape for text within one line or column. It escapes newlines and tabs too.
+func EscapeLine(text string) string {
+	return strings.NewReplacer("\n", `\n`, "\t", `\t`).Replace(Escape(text))
+}

@@ -68,21 +68,20 @@ func learnDurations(input Input) durations {
 	return learned
 }
 
+// BootWindowSeconds is the time without a boot after which no more are expected.
+const BootWindowSeconds = 180
+
 // predictBootSeconds returns the time within which darkCount machines will have booted at the recent
-// rate, or infinity if boots have ceased.
+// rate, or infinity if none has booted recently.
 func predictBootSeconds(bootAges []float64, darkCount int) float64 {
-	const windowSeconds = 180
-	if len(bootAges) == 0 {
-		return 0
-	}
 	recentCount := 0
 	for _, age := range bootAges {
-		if age < windowSeconds {
+		if age < BootWindowSeconds {
 			recentCount++
 		}
 	}
 	if recentCount == 0 {
 		return math.Inf(1)
 	}
-	return min(windowSeconds*float64(darkCount)/float64(recentCount), max(slices.Max(bootAges), windowSeconds))
+	return min(BootWindowSeconds*float64(darkCount)/float64(recentCount), max(slices.Max(bootAges), BootWindowSeconds))
 }

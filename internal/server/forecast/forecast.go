@@ -42,6 +42,8 @@ type Input struct {
 	GetAge func(region.InstanceID) float64
 	// IsExcluded reports whether an instance that is not ready needs an operator to become so.
 	IsExcluded func(region.InstanceID) bool
+
+	bootsAtOnce bool
 }
 
 // Prediction holds times from the present.
@@ -75,7 +77,7 @@ func Predict(input Input) *Prediction {
 // PredictColdStart predicts a whole recovery from the start estimates, if every machine boots at once.
 func PredictColdStart(compiled *plan.Plan) *Prediction {
 	return Predict(Input{
-		State: ledger.NewState(compiled), Starts: make([]ObservedStarts, len(compiled.Services)),
+		State: ledger.NewState(compiled), Starts: make([]ObservedStarts, len(compiled.Services)), bootsAtOnce: true,
 		GetAge: func(region.InstanceID) float64 { return 0 }, IsExcluded: func(region.InstanceID) bool { return false },
 	})
 }

@@ -49,7 +49,10 @@ func newModel(input Input) *model {
 	}
 	m := &model{
 		durations: learnDurations(input), input: input, plan: compiled, services: make([]serviceModel, len(compiled.Services)),
-		queues: newQueues(input.State), bootSeconds: predictBootSeconds(input.BootAges, darkCount),
+		queues: newQueues(input.State),
+	}
+	if !input.bootsAtOnce {
+		m.bootSeconds = predictBootSeconds(input.BootAges, darkCount)
 	}
 	var pending [3][]region.InstanceID // starting, idle and dark, so that each keeps its share of the representatives
 	for _, id := range compiled.Order {

@@ -34,7 +34,7 @@ func NewCapture(instanceCount int) *Capture {
 
 // Fill copies a ledger whose present time is ledgerTime, with its scheduler and timeline.
 func (c *Capture) Fill(now clock.Instant, ledgerTime time.Duration, state *ledger.State, planner *scheduler.Scheduler, timeline *Timeline) {
-	c.now, c.elapsed = timeline.getTick(now), timeline.speed.ToScenario(ledgerTime-state.RecoveryStart().Time)
+	c.now, c.elapsed = timeline.getTick(now), timeline.speed.ToScenario(ledgerTime-state.FindPresentStart().Time)
 	c.ledger, c.reservations = state.Clone(c.buffer), planner.CaptureReservations()
 	instances := append(c.instances[:0], timeline.instances...)
 	c.times = timeline.times

@@ -126,6 +126,7 @@ func (d *Diagnosis) diagnoseService(id region.ServiceID) {
 	service, result := &d.plan.Services[id], &d.services[id]
 	if len(service.Instances) == 0 {
 		result.blocker = d.internBlocker(obstacle{noInstances, true, uint32(id)}, 0)
+		d.blockers[result.blocker].serviceCount++
 		return
 	}
 	if d.state.ReadySet().CountReady(id) == len(service.Instances) {

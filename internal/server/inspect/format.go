@@ -33,7 +33,7 @@ func formatInstanceCounts(counts client.InstanceCounts) string {
 		formatText("%d of %d ready", counts.Ready, counts.Total), formatPart(counts.Starting, "starting"), formatPart(counts.Slow, "of them slow"),
 		formatPart(counts.Waiting, "waiting"), formatPart(counts.Unready, "failing probes"),
 		formatPart(counts.LeftOut, "left out for lack of power"), formatPart(counts.OnSilentMachines, "on silent machines"),
-		formatPart(counts.Held, "under a stop order"), formatPart(counts.Removed, "removed from the plan and not stopped"),
+		formatPart(counts.Held, "of all these under a stop order"), formatPart(counts.Removed, "removed from the plan and not stopped"),
 	}, "")
 }
 

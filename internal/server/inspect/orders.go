@@ -18,10 +18,12 @@ func (d *Diagnosis) listHolds() []client.Cause {
 			holds = append(holds, d.describeBlocker(&blocker{obstacle: obstacle{kind: obstacleKind(kind)}}).Cause)
 		}
 	}
+	// Without a normal scheduler nothing waits at a gate, and only a handover shows that there is one.
+	hasScheduler := d.attributeOrder(ledger.ActionHandover) != ""
 	var reasons []string
 	machines := map[string][]region.MachineID{}
 	for id := range region.MachineID(len(d.plan.Machines)) {
-		if reason := d.describeGateWait(id); reason != "" {
+		if reason := d.describeGateWait(id); reason != "" && (hasScheduler || d.state.GetMachine(id).Owner != ledger.OwnerLumen) {
 			if machines[reason] = append(machines[reason], id); len(machines[reason]) == 1 {
 				reasons = append(reasons, reason)
 			}

@@ -46,12 +46,13 @@ func (l scriptedLedger) expectStatus(t *testing.T, expected ...string) {
 
 func TestStatusSaysWhyGateIsClosed(t *testing.T) {
 	l := newScriptedLedger(t)
-	l.expectStatus(t, "the gate of 4 machines, such as m1, stays closed until lumen handover")
 	l.applyControl(ledger.Control{Action: ledger.ActionHandover, IsForced: true})
 	l.applyControl(ledger.Control{Action: ledger.ActionArm})
 	l.expectStatus(t, "STALL", "the normal scheduler owns db/0 on m1")
 	l.registerMachine(0, "second")
 	l.expectStatus(t, "nothing starts there until lumen gate runs", "STALL: rebooted machines such as m1", "$ lumen gate")
+	l.applyBatch(ledger.Batch{Reports: []ledger.Report{{Registration: l.GetMachine(0).Registration, Sequence: 1, IsAtGate: true}}})
+	l.expectStatus(t, "the gate of 1 machine, such as m1, stays closed until lumen handover")
 }
 
 func TestStatusRaisesAlarms(t *testing.T) {

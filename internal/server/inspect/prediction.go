@@ -1,6 +1,8 @@
 package inspect
 
 import (
+	"slices"
+
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
@@ -16,12 +18,55 @@ func (d *Diagnosis) buildForecastInput() forecast.Input {
 			return found.kind >= failingProbe && (found.isOverdue || found.kind == crashLoop || found.isOrder())
 		},
 	}
+	input.BootAges = d.listBootAges()
+	return input
+}
+
+func (d *Diagnosis) listBootAges() (ages []float64) {
 	for id, seen := range d.capture.machines {
 		if seen.bootSeconds > 0 && d.byMachine[id].machines.Confirmed > 0 {
-			input.BootAges = append(input.BootAges, d.capture.now.getSecondsSince(seen.bootTime))
+			ages = append(ages, d.capture.now.getSecondsSince(seen.bootTime))
 		}
 	}
-	return input
+	return ages
+}
+
+// areMachinesBooting reports whether the time since the last boot is shorter than that over which the boots were spread.
+func (d *Diagnosis) areMachinesBooting() bool {
+	ages := d.listBootAges()
+	return len(ages) > 0 && slices.Min(ages) < min(slices.Max(ages)-slices.Min(ages), forecast.BootWindowSeconds)
+}
+
+// findUnboundedWait returns the blocker that keeps the most services below min_ready for a time that nothing
+// predicts, or nil. Serving does not wait for refused and blocked services.
+func (d *Diagnosis) findUnboundedWait() (largest *blocker) {
+	areMachinesBooting := d.areMachinesBooting()
+	for index := range d.blockers {
+		found := &d.blockers[index]
+		isUnbounded := found.isOverdue && found.kind != cycle || found.kind == crashLoop || found.isOrder() || found.isOutage() && !areMachinesBooting
+		if isUnbounded && found.serviceCount > 0 && (largest == nil || found.serviceCount > largest.serviceCount) {
+			largest = found
+		}
+	}
+	return largest
+}
+
+// hasForecast is false if nothing is left to start, or if all that is left waits for an unpredictable time.
+func (d *Diagnosis) hasForecast() bool {
+	isPredictable := func(found blocker) bool { return found.instanceCount > 0 && found.getSeverity() <= int(softDependency) }
+	return len(d.getPrediction().Path) > 0 && (d.findUnboundedWait() == nil || slices.ContainsFunc(d.blockers, isPredictable))
+}
+
+// describeOutlook sets the forecast of a recovery that is under way, and what it leaves out.
+func (d *Diagnosis) describeOutlook(progress *client.Progress) {
+	if unbounded := d.findUnboundedWait(); unbounded != nil {
+		progress.WaitsFor = d.describeBlocker(unbounded).Summary
+	}
+	if prediction := d.getPrediction(); d.hasForecast() {
+		progress.Forecast = &client.Forecast{
+			ServingSeconds: prediction.ServingSeconds, Priority0Seconds: prediction.Priority0Seconds, Bottleneck: prediction.Bottleneck,
+		}
+	}
 }
 
 func (d *Diagnosis) predictRecovery() *forecast.Prediction {
@@ -30,6 +75,9 @@ func (d *Diagnosis) predictRecovery() *forecast.Prediction {
 
 // FindCriticalPath returns the chain of services that is predicted to finish last.
 func (d *Diagnosis) FindCriticalPath() []client.PathStep {
+	if !d.hasForecast() {
+		return []client.PathStep{}
+	}
 	return append([]client.PathStep{}, column.Map(d.getPrediction().Path, func(step forecast.Step) client.PathStep {
 		service := &d.plan.Services[step.Service]
 		return client.PathStep{

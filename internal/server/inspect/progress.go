@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"math"
 	"slices"
 
 	"lumen.example/lumen.git/client"
@@ -42,13 +43,11 @@ func (d *Diagnosis) summarizeProgress() *client.Progress {
 		}
 	}
 	d.countServices(progress)
+	progress.ServicesUnserved = progress.Services.Total - progress.Services.Ready
 	d.describeDomains(progress)
 	d.judgeState(progress)
-	isUnderway := progress.State == client.StateRecovering || progress.State == client.StateStalled
-	if prediction := d.getPrediction(); isUnderway && len(prediction.Path) > 0 {
-		progress.Forecast = &client.Forecast{
-			ServingSeconds: prediction.ServingSeconds, Priority0Seconds: prediction.Priority0Seconds, Bottleneck: prediction.Bottleneck,
-		}
+	if progress.State == client.StateRecovering || progress.State == client.StateStalled {
+		d.describeOutlook(progress)
 	}
 	return progress
 }
@@ -128,21 +127,25 @@ func (d *Diagnosis) listUnserved() []client.UnservedService {
 	return unserved
 }
 
-func (d *Diagnosis) judgeState(progress *client.Progress) {
-	startableCount, unservedCount, isMoving := d.region.Total, 0, false
+// CountServingInstances returns the number of ready instances that serving needs: 99% of the startable ones.
+func (d *Diagnosis) CountServingInstances() int {
+	startableCount := d.region.Total
 	for _, found := range d.blockers {
-		unservedCount += found.serviceCount
-		if found.isOverdue && found.isBreakage() && found.kind != slowStart {
+		if found.isOverdue && (found.isBreakage() && found.kind != slowStart || found.kind == cycle) {
 			startableCount -= found.instanceCount
 		}
-		isMoving = isMoving || found.instanceCount > 0 && !found.isAbnormal()
 	}
+	return int(math.Ceil(forecast.ServingRatio * float64(startableCount)))
+}
+
+func (d *Diagnosis) judgeState(progress *client.Progress) {
+	isMoving := slices.ContainsFunc(d.blockers, func(found blocker) bool { return found.instanceCount > 0 && !found.isAbnormal() })
 	switch {
 	case d.state.IsStandby():
 		progress.State = client.StateStandby
 	case d.state.IsPaused():
 		progress.State = client.StatePaused
-	case unservedCount == 0 && float64(d.region.Ready) >= forecast.ServingRatio*float64(startableCount):
+	case progress.ServicesUnserved == 0 && progress.Services.Total > 0 && d.region.Ready >= d.CountServingInstances():
 		progress.State = client.StateServing
 	case progress.StallCount > 0 && !isMoving:
 		progress.State = client.StateStalled

@@ -45,8 +45,11 @@ func writeProgress(text textWriter, regionName string, progress *client.Progress
 	for _, alarm := range progress.Alarms[:min(len(progress.Alarms), maxAlarmRows)] {
 		text.writeLine("ALARM:\t%s", alarm)
 	}
-	if predicted := progress.Forecast; predicted != nil && progress.State == client.StateRecovering {
-		text.writeLine("Forecast:\t%s", formatForecast(predicted, progress.StallCount))
+	if progress.WaitsFor != "" {
+		text.writeLine("Waits for:\t%s", progress.WaitsFor)
+	}
+	if progress.Forecast != nil && progress.State == client.StateRecovering {
+		text.writeLine("Forecast:\t%s", formatForecast(progress))
 	}
 	text.writeLine("Services:\t%s", formatServiceCounts(progress.Services))
 	text.writeLine("Instances:\t%s", formatInstanceCounts(progress.Instances))
@@ -75,7 +78,12 @@ func formatHeadline(progress *client.Progress) string {
 	if progress.StallCount > 0 {
 		headline += ", with " + terminal.FormatQuantity(progress.StallCount, "stall")
 	}
+	if len(progress.Alarms) > 0 {
+		headline += ", with " + terminal.FormatQuantity(len(progress.Alarms), "alarm")
+	}
 	switch {
+	case progress.State == client.StateServing && progress.ServingSeconds != nil:
+		return formatText("%s. The recovery took %s.", headline, formatSeconds(*progress.ServingSeconds))
 	case progress.State != client.StateRecovering && progress.State != client.StateStalled:
 		return headline
 	case progress.ReadyPerSecond > 0 && progress.State == client.StateRecovering:
@@ -85,12 +93,17 @@ func formatHeadline(progress *client.Progress) string {
 	}
 }
 
-func formatForecast(predicted *client.Forecast, stallCount int) string {
-	line := "serving in about " + formatSeconds(predicted.ServingSeconds)
-	if predicted.Priority0Seconds > 0 {
+// formatForecast says "serving" only if the forecast covers every service.
+func formatForecast(progress *client.Progress) string {
+	predicted, goal := progress.Forecast, "serving"
+	if progress.WaitsFor != "" || progress.Services.Refused+progress.Services.Blocked > 0 {
+		goal = "the services that can start are ready"
+	}
+	line := goal + " in about " + formatSeconds(predicted.ServingSeconds)
+	if predicted.Priority0Seconds > 0 && progress.WaitsFor == "" {
 		line += ", priority 0 in " + formatSeconds(predicted.Priority0Seconds)
 	}
-	if stallCount > 0 {
+	if progress.StallCount > 0 {
 		line += ", apart from the stalls"
 	}
 	return line + "; paced by " + predicted.Bottleneck

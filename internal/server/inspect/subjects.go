@@ -16,13 +16,21 @@ import (
 const maxMatches = 50
 
 // Search returns the services, domains and machines whose names contain query, and the instance that it names.
+// KIND/TEXT searches one kind.
 func (d *Diagnosis) Search(query string) *client.SearchResult {
 	query = strings.ToLower(strings.TrimSpace(query))
 	var exact, prefixed, others []target.Target
 	if instance, err := target.Parse(d.plan, query, target.Instance); err == nil {
 		exact = append(exact, instance)
 	}
-	for _, kind := range []target.Kind{target.Service, target.Domain, target.Machine} {
+	kinds := []target.Kind{target.Service, target.Domain, target.Machine}
+	for _, kind := range kinds {
+		if name, hasPrefix := strings.CutPrefix(query, kind.String()+"/"); hasPrefix {
+			query, kinds = name, []target.Kind{kind}
+			break
+		}
+	}
+	for _, kind := range kinds {
 		for subject := (target.Target{Kind: kind}); subject.IsWithin(d.plan); subject.ID++ {
 			switch name := strings.ToLower(subject.GetName(d.plan)); {
 			case d.isRemoved(subject):

@@ -29,10 +29,11 @@ const (
 
 // storedTimeline is the content of timelineFile.
 type storedTimeline struct {
-	Version   int
-	Recovery  ledger.Moment
-	LastIndex region.LedgerIndex
-	Series    *timeline.Series // nil before the first entry
+	Version    int
+	Recovery   ledger.Moment
+	LastIndex  region.LedgerIndex
+	Series     *timeline.Series // nil before the first entry
+	Milestones []milestone
 }
 
 // sampler keeps the timeline of the latest recovery.
@@ -52,24 +53,30 @@ func (s *sampler) advance(state *ledger.State, ledgerTime time.Duration) *stored
 	}
 	if s.LastIndex < state.Index() || s.plan == nil {
 		s.followRecovery(state)
+		if s.LastIndex < state.Index() {
+			s.Milestones = s.addGap(state)
+		}
 		s.Series.Skip(state.Time() - s.Recovery.Time)
 		s.samplePower(state)
 	}
 	if ledgerTime-s.Recovery.Time < s.Series.GetEnd() {
 		return nil
 	}
-	s.Series.SetCounts(countProgress(state))
+	counts := countProgress(state)
+	s.Series.SetCounts(counts)
+	s.Milestones = s.addMilestone(state, counts)
 	s.Series.Advance(ledgerTime - s.Recovery.Time)
 	if clock.Now() < s.nextSaveTime {
 		return nil
 	}
 	s.nextSaveTime = clock.Now().Add(saveInterval)
-	return &storedTimeline{formatVersion, s.Recovery, s.LastIndex, s.Series.Clone()}
+	return &storedTimeline{formatVersion, s.Recovery, s.LastIndex, s.Series.Clone(), s.Milestones}
 }
 
 func (s *sampler) followRecovery(state *ledger.State) {
 	if s.Series == nil || s.Recovery != state.RecoveryStart() || s.plan == nil && !column.AreBelow(s.Series.Domains, len(state.Plan().Domains)) {
 		s.Recovery, s.Series = state.RecoveryStart(), timeline.NewSeries(state.Plan(), maxSampleInterval)
+		s.Milestones = nil
 		s.Series.BeginAt(state.Time() - s.Recovery.Time)
 	}
 	if s.plan != state.Plan() {
@@ -84,6 +91,10 @@ func (s *sampler) samplePower(state *ledger.State) {
 	}
 	s.followRecovery(state)
 	s.LastIndex = state.Index()
+	s.setPower(state)
+}
+
+func (s *sampler) setPower(state *ledger.State) {
 	for index, id := range s.Series.Domains {
 		s.Series.SetPower(index, timeline.Power{Draw: state.GetDraw(id), Budget: state.GetBudget(id)})
 	}
@@ -110,6 +121,12 @@ func countProgress(state *ledger.State) (counts timeline.Counts) {
 // CopyTimeline returns the timeline of the latest recovery up to ledgerTime, with the domains of state's plan.
 func (r *Recorder) CopyTimeline(state *ledger.State, ledgerTime time.Duration) *timeline.Series {
 	copied := sampler{nextSaveTime: clock.Never}
+	if outage := state.FindPresentStart(); outage != state.RecoveryStart() {
+		copied.Series = timeline.NewSeries(state.Plan(), maxSampleInterval)
+		copied.setPower(state)
+		copied.Series.Advance(ledgerTime - outage.Time)
+		return copied.Series
+	}
 	if r.sampler.Series != nil && !r.sampler.isAhead(state) {
 		copied.storedTimeline, copied.plan = r.sampler.storedTimeline, r.sampler.plan
 		copied.Series = copied.Series.Clone()

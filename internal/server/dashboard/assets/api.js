@@ -30,6 +30,8 @@ class Poller {
     await this.#poll();
   }
 
+  refresh() { return this.#poll(); }
+
   async #poll() {
     clearTimeout(this.#timer);
     const requestNumber = ++this.#requestCount;

@@ -93,16 +93,16 @@ function showExplanation() {
     wrapIn('h2', data.subject.name, ' ', wrapIn('span.muted', data.subject.kind)),
     error && wrapIn('p', createBadge('warning', 'Not updating'), ` ${error}`),
     !error && !data.is_current && wrapIn('p', createBadge('warning', 'Not current'), ` ${describeAge(data.age_seconds)}`),
-    wrapIn('p', data.is_stall && [createBadge('bad', 'Stall'), ' '], data.summary),
+    wrapIn('p', !error && data.is_stall && [createBadge('bad', 'Stall'), ' '], data.summary),
     createInstanceBar(data.instances),
-    createList('Why it waits', data.chain, getChainBadge), createInstanceDetail(),
-    createList('Other causes', data.others), createList('Notes', data.notes));
+    !error && [createList('Why it waits', data.chain, getChainBadge), createInstanceDetail(), createList('Other causes', data.others), createList('Notes', data.notes)]);
 }
 
 function openExplainedTarget() {
   const [target, panel] = [getExplainedTarget(), findElement('panel')];
   if (target && panel.hidden) elementBeforePanel = document.activeElement;
   panel.hidden = !target;
+  if (target) findElement('search').value = ''; // The focus returns there.
   explanationPoller.follow(target ? `explain?target=${encodeURIComponent(target)}` : null);
   showExplanation();
   (target ? panel : elementBeforePanel)?.focus({ preventScroll: true });

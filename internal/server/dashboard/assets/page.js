@@ -28,12 +28,23 @@ function showCriticalPath() {
       ['Start takes', (step) => formatDuration(step.start_seconds), 'number'],
       ['Ready in', (step) => formatDuration(step.remaining_seconds), 'number'],
       ['', createStepBar, 'wide-column'],
-    ], steps, 'No chain of starts is under way.'),
+    ], steps, pathPoller.data.is_current ? 'No chain of starts is under way.' : 'Unknown without a leader.'),
     button, pendingSteps.length > steps.length && wrapIn('span.muted', ` It ends at ${pendingSteps.at(-1).service} in ${formatDuration(endSeconds)}.`));
+}
+
+// Only a plan change alters the cycles. It is an event, and if it refuses or admits a service, the status shows it sooner.
+let cycleSourceKey = null;
+
+function refreshOutdatedCycles() {
+  const services = newest?.progress.services;
+  const key = [services?.total, services?.refused, services?.blocked, eventPoller.data?.events.at(-1)?.ledger_index].join();
+  if (key !== cycleSourceKey && cyclePoller.data) cyclePoller.refresh();
+  cycleSourceKey = key;
 }
 
 function showEvents() {
   if (!eventPoller.data) return;
+  refreshOutdatedCycles();
   const [events, button] = limitList('events', eventPoller.data.events.slice(-MAX_LISTED_EVENTS).reverse(), 8);
   const formatTime = (event) => (event.time ? `${new Date(event.time).toISOString().slice(5, 19).replace('T', ' ')}` : `entry ${event.ledger_index}`);
   showContent('events', createEventTable(events, ['Time (UTC)', formatTime, 'nowrap'], 'No operator has acted.'), button);
@@ -52,13 +63,14 @@ async function handleClick(event) {
 
 function handleKey(event) {
   const input = findElement('search');
-  if (event.key === '/' && event.target !== input && !event.ctrlKey && !event.metaKey) {
+  if (event.key === '/' && (event.target !== input || !input.value) && !event.ctrlKey && !event.metaKey) {
     event.preventDefault();
     input.focus();
     input.select();
   } else if (event.key === 'Escape') {
-    if (event.target === input) input.blur();
-    else closePanel();
+    if (event.target !== input) return closePanel();
+    input.value = '';
+    input.blur();
   }
 }
 

@@ -28,6 +28,7 @@ function receiveStatus() {
   if (source?.progress && (status.progress || (source.age_seconds ?? Infinity) + margin <= (getAgeSeconds() ?? Infinity))) {
     newest = { progress: source.progress, ageSeconds: source.age_seconds, receiveTime: readClocks() };
   }
+  refreshOutdatedCycles();
   showStatus();
 }
 
@@ -48,7 +49,8 @@ function diagnoseConnection() {
 // A closed gate and standby are normal, so only the other holds stand out.
 function createHold({ kind, summary, remedies }) {
   const tone = ['gate', 'standby'].includes(kind) ? 'neutral' : 'warning';
-  return wrapIn(`p.notice.${tone}`, createBadge(tone, 'Hold'), ' ', wrapIn('bdi', summary), remedies?.length > 0 && [' — ', wrapIn('code', remedies[0].command)]);
+  return wrapIn(`p.notice.${tone}`, createBadge(tone, 'Hold'), ' ', wrapIn('bdi', summary),
+    remedies?.length > 0 && wrapIn('span.command', ' — ', wrapIn('code', remedies[0].command)));
 }
 
 function showFreshness() {
@@ -59,8 +61,9 @@ function showFreshness() {
   const [tone, title] = isStale ? problem : [STATE_TONES[state] ?? 'neutral', state.charAt(0).toUpperCase() + state.slice(1)];
   document.body.classList.toggle('stale', isStale);
   const stalls = !isStale && state !== 'stalled' && newest?.progress.stall_count > 0 && formatQuantity(newest.progress.stall_count, 'stall');
-  document.title = [title, stalls, status?.region, 'Lumen'].filter(Boolean).join(' · ');
-  showContent('state', createBadge(tone, title), stalls && [' ', createBadge('bad', stalls)]);
+  const alarms = !isStale && newest?.progress.alarms?.length > 0 && formatQuantity(newest.progress.alarms.length, 'alarm');
+  document.title = [alarms, title, stalls, status?.region, 'Lumen'].filter(Boolean).join(' · ');
+  showContent('state', createBadge(tone, title), [alarms, stalls].map((text) => text && [' ', createBadge('bad', text)]));
   showContent('freshness', problem && wrapIn(`p.notice.${problem[0]}`,
     wrapIn('strong', `${problem[1]}. ${newest ? describeAge(getAgeSeconds()) : 'There is no data yet.'}`), ` ${problem[2]}`));
   if (newest) showSummary(newest.progress, isStale);
@@ -85,20 +88,28 @@ function describeCounts(counts, keys) {
   return keys.filter((key) => counts[key] > 0).map((key) => `${formatCount(counts[key])}_${key}`.replaceAll('_', '\u00a0')).join(', ');
 }
 
-const describeInstances = (counts) => describeCounts(counts, Object.keys(counts).filter((key) => key !== 'total' && key !== 'ready'));
+// describeInstances lists the disjoint states first, and then the counts that overlap them or lie outside the total.
+function describeInstances({ total, ready, slow, held, removed, ...states }) {
+  return [
+    describeCounts(states, Object.keys(states)), slow > 0 && `${formatCount(slow)} of the starts are slow`,
+    held > 0 && `a stop order covers ${formatCount(held)} of the ${formatCount(total)}`, removed > 0 && `${formatCount(removed)} removed ones still run`,
+  ].filter(Boolean).join('; ');
+}
 
 // A forecast is not precise to the second, and a figure that flickers is tiring.
 const formatForecast = (seconds) => formatDuration(seconds < 90 ? 5 * Math.ceil(seconds / 5) : 60 * Math.round(seconds / 60));
 
-function describeOutlook({ state, forecast }) {
+function describeOutlook({ state, forecast, services, waits_for: waitsFor, serving_seconds: servingSeconds }) {
   switch (state) {
-    case 'serving': return 'The region is serving';
+    case 'serving': return servingSeconds == null ? 'The region is serving' : `Serving after ${formatDuration(servingSeconds)}`;
     case 'stalled': return 'Stalled: nothing moves without an operator';
     case 'paused': return 'Paused: nothing new starts';
     case 'stopped': return 'Stopped by an operator';
     case 'unknown': return 'The present state is unknown';
     case 'standby': return 'Handed over, in standby';
-    default: return forecast?.serving_seconds > 0 ? `Serving in about ${formatForecast(forecast.serving_seconds)}` : 'Recovering';
+    default:
+      if (waitsFor || !(forecast?.serving_seconds > 0)) return 'Recovering';
+      return `${services.refused + services.blocked > 0 ? 'Partly serving' : 'Serving'} in about ${formatForecast(forecast.serving_seconds)}`;
   }
 }
 
@@ -109,14 +120,16 @@ function showSummary(progress, isStale) {
   showContent('summary',
     wrapIn('div',
       wrapIn('div.headline', describeOutlook(isStale ? { state: 'unknown' } : progress)),
-      progress.stall_count > 0 && progress.state !== 'stalled' && wrapIn('p', createBadge('bad', formatQuantity(progress.stall_count, 'stall')),
+      isUnderWay && progress.waits_for && wrapIn('p', `It waits for this, with no known end: ${progress.waits_for}.`),
+      !isStale && progress.stall_count > 0 && progress.state !== 'stalled' && wrapIn('p', createBadge('bad', formatQuantity(progress.stall_count, 'stall')),
         isUnderWay ? ' may delay this: see the blockers.' : ': see the blockers.'),
       wrapIn('p', isStale ? `These figures are from ${elapsed} into the recovery.` : `Began ${elapsed} ago. `,
         isUnderWay && (progress.idle_seconds >= 30 || rate <= 0
           ? `Nothing has become ready for ${formatDuration(Math.round(progress.idle_seconds))}.`
           : `${formatQuantity(Number((60 * rate).toPrecision(2)), 'instance')} ready per minute.`)),
       isUnderWay && forecast?.serving_seconds > 0 && wrapIn('p.muted',
-        forecast.priority0_seconds > 0 && `Priority 0 in about ${formatForecast(forecast.priority0_seconds)}. `,
+        progress.waits_for && `The other services in about ${formatForecast(forecast.serving_seconds)}. `,
+        !progress.waits_for && forecast.priority0_seconds > 0 && `Priority 0 in about ${formatForecast(forecast.priority0_seconds)}. `,
         forecast.bottleneck && `Bottleneck: ${forecast.bottleneck}.`)),
     createCount('Services ready', services.ready, services.total, describeCounts(services, ['refused', 'blocked'])),
     createCount('Instances ready', instances.ready, instances.total, describeInstances(instances), createInstanceBar(instances)),
@@ -152,6 +165,7 @@ function showPower() {
   const seriesByName = new Map(mapPoller.data?.domains.map((series) => [series.name, series]));
   const domains = newest.progress.domains.map((domain) => ({
     ...domain, share: divideWatts(domain.draw_watts, domain.budget_watts), series: seriesByName.get(domain.name),
+    peakWatts: Math.max(domain.draw_watts, ...(seriesByName.get(domain.name)?.draw_watts ?? [])),
     isDark: domain.machines.total > 0 && domain.machines.confirmed === 0,
   }));
   const selected = domains.find((domain) => domain.name === selectedDomain);
@@ -163,12 +177,13 @@ function showPower() {
   showContent('fullest', createTable([
     ['Fullest domains', createDomainButton],
     ['Draw', (domain) => formatWatts(domain.draw_watts), 'number'],
+    ['Peak', (domain) => formatWatts(domain.peakWatts), 'number'],
     ['Budget', (domain) => formatWatts(domain.budget_watts), 'number'],
     ['Stranded', (domain) => (domain.stranded_watts ? formatWatts(domain.stranded_watts) : '–'), 'number'],
     ['In use', (domain) => (domain.share > 1 ? createBadge('bad', formatPercent(domain.share)) : formatPercent(domain.share)), 'number'],
   ], domains.toSorted((a, b) => b.share - a.share).slice(0, 7)));
   showContent('domain', wrapIn('p', wrapIn('strong', createExplainLink(`domain/${selected.name}`, selected.name)),
-    ` draws ${formatWatts(selected.draw_watts)} of ${formatWatts(selected.budget_watts)} `,
+    ` draws ${formatWatts(selected.draw_watts)} of ${formatWatts(selected.budget_watts)}, and peaked at ${formatWatts(selected.peakWatts)} `,
     wrapIn('span.muted', `(${formatWatts(selected.idle_watts)} idle, ${formatWatts(selected.starting_watts)} starting, ${formatWatts(selected.stranded_watts)} on silent machines)`)));
   // The map's coarse series stands in until the detailed one arrives.
   const [timeline, series] = domainPoller.data ? [domainPoller.data, domainPoller.data.domains[0]] : [mapPoller.data, selected.series];

@@ -1,0 +1,39 @@
+package inspect
+
+import (
+	"strings"
+
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/column"
+)
+
+// A node without a quorum hears of no progress, so in its data every start becomes overdue.
+// The functions of this file keep the states and counts, and remove each conclusion from them.
+
+// ReduceToLastKnown returns a copy of progress for a node that cannot prove it current.
+func ReduceToLastKnown(progress client.Progress) *client.Progress {
+	progress.State, progress.Forecast, progress.WaitsFor = client.StateUnknown, nil, ""
+	progress.Blockers, progress.BlockerCount, progress.StallCount = []client.Blocker{}, 0, 0
+	progress.Holds, progress.Instances.Slow = removeRemedies(progress.Holds), 0
+	progress.Unserved = append([]client.UnservedService{}, column.Map(progress.Unserved, func(service client.UnservedService) client.UnservedService {
+		service.Reason = "unknown without a leader"
+		return service
+	})...)
+	return &progress
+}
+
+// ReduceExplanation is ReduceToLastKnown for an explanation, which it modifies.
+func ReduceExplanation(explanation *client.Explanation) {
+	counts := formatInstanceCounts(explanation.Instances)
+	explanation.Instances.Slow = 0
+	explanation.Summary = "as last known, " + strings.Replace(explanation.Summary, counts, formatInstanceCounts(explanation.Instances), 1)
+	explanation.Notes = removeRemedies(explanation.Notes)
+	explanation.IsStall, explanation.Chain, explanation.Others = false, []client.Cause{}, nil
+}
+
+func removeRemedies(causes []client.Cause) []client.Cause {
+	return append([]client.Cause{}, column.Map(causes, func(cause client.Cause) client.Cause {
+		cause.Remedies = nil
+		return cause
+	})...)
+}
