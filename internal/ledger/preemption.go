@@ -101,20 +101,19 @@ func (c *BlockageCache) IsEdgeLost(edge plan.Edge, machine region.MachineID) boo
 }
 
 // awaitsOnlyCapacity reports whether an instance lacks power or a start limit, and nothing else. A group
-// member may lack them only beside the other missing members.
+// member may lack them only beside the other members.
 func (s *State) awaitsOnlyCapacity(id region.InstanceID) bool {
 	service := s.plan.Instances[id].Service
 	if s.CheckGate(service).Reason != ReasonNone {
 		return false
 	}
-	switch s.CheckStart(id).Reason {
-	case ReasonMachineLimit, ReasonServiceLimit, ReasonDependentLimit, ReasonBudget:
-		return true
-	case ReasonNone:
-		return s.CountMissingMembers(service) > 1
-	default:
-		return false
-	}
+	reason := s.CheckStart(id).Reason
+	return reason.IsCapacity() || reason == ReasonNone && s.CountMissingMembers(service) > 0
+}
+
+// IsCapacity reports whether the reason is a budget or a start limit.
+func (r Reason) IsCapacity() bool {
+	return r == ReasonMachineLimit || r == ReasonServiceLimit || r == ReasonDependentLimit || r == ReasonBudget
 }
 
 func (s *State) applyPreemptions(preemptions []Preemption) {

@@ -98,7 +98,7 @@ func (o *Observer) getIndex(service region.ServiceID, ordinal region.InstanceInd
 
 // trackEvent passes an event to the measures, unless its instance has been removed.
 func (o *Observer) trackEvent(event *history.Event) {
-	if o.indexes != nil && event.Kind <= history.ProcessExit {
+	if o.indexes != nil && (event.Kind <= history.ProcessExit || event.Kind == history.StopReceived) {
 		converted := *event
 		if converted.Index = o.getIndex(event.Service, event.Index); converted.Index == removedIndex {
 			return

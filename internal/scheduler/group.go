@@ -102,12 +102,16 @@ func (s *Scheduler) applyPendingHolds() {
 // that can never fit whole starts as a quorum, since that may be enough.
 func (s *Scheduler) isWholeGroup(id region.ServiceID) bool {
 	service := &s.plan.Services[id]
-	isBelowSize := func(limit int) bool { return limit > 0 && limit < len(service.Instances) }
 	return service.StartTogether == manifest.TogetherAll && !s.reservations.isSplit(id) &&
-		!s.services[id].exceedsMachineLimits && !isBelowSize(service.MaxStarts) &&
-		!slices.ContainsFunc(s.state.ListProtectedDependencies(id), func(dependency region.ServiceID) bool {
-			return isBelowSize(s.plan.Services[dependency].MaxDependentStarts)
-		})
+		!s.services[id].exceedsMachineLimits && !s.isAboveServiceLimits(id, len(service.Instances))
+}
+
+// isAboveServiceLimits reports whether a service can never have startCount instances starting at once.
+func (s *Scheduler) isAboveServiceLimits(id region.ServiceID, startCount int) bool {
+	isExceeded := func(limit int) bool { return limit > 0 && limit < startCount }
+	return isExceeded(s.plan.Services[id].MaxStarts) || slices.ContainsFunc(s.state.ListProtectedDependencies(id), func(dependency region.ServiceID) bool {
+		return isExceeded(s.plan.Services[dependency].MaxDependentStarts)
+	})
 }
 
 // exceedsMachineLimits reports whether the machines' max_starts admit fewer than min_ready members at

@@ -51,6 +51,7 @@ func (s *Scheduler) rebuildDueReservations(now clock.Instant) {
 	for service := range s.plan.Services {
 		for _, id := range s.plan.Services[service].Instances {
 			s.reservations.move(id, stageUnconfirmed, s.instances[id].getStage())
+			s.reservations.refreshSilence(id)
 			s.refreshCandidate(id)
 		}
 	}

@@ -43,6 +43,10 @@ type reservations struct {
 	*sequence
 	state   *ledger.State
 	demands []region.Milliwatts // by domain: the capacity at which every order of starts fits
+	// isSilent has the instances with an open grant on a machine that fell silent during this recovery. They
+	// may still draw their run_watts, or may have to start again.
+	isSilent      *bitset.BitSet
+	recoveryIndex region.LedgerIndex // that isSilent rests on
 }
 
 // tightDomain is a domain in which the order of starts decides what fits.
@@ -62,7 +66,7 @@ type steadyRequest struct {
 }
 
 // unitBlock sums the reserved steady draw of blockSize consecutive units.
-type unitBlock struct{ pending, unconfirmed region.Milliwatts }
+type unitBlock struct{ pending, unconfirmed, silent region.Milliwatts }
 
 func (b *unitBlock) add(steady region.Milliwatts, pendingCount, unconfirmedCount int32) {
 	b.pending += steady * region.Milliwatts(pendingCount)
@@ -75,6 +79,7 @@ type unit struct {
 	steady, surge                 region.Milliwatts // of one instance; of one instance or group
 	pendingCount, unfinishedCount int32
 	unconfirmedCount              int32 // of the pending ones
+	silentCount                   int32 // of the unconfirmed ones
 }
 
 // newReservations returns reservations in which every instance has stageUnconfirmed.
@@ -85,7 +90,7 @@ func newReservations(state *ledger.State) *reservations {
 // rebuild returns new reservations for the present budgets.
 func (r *reservations) rebuild() *reservations {
 	rebuilt := *r
-	rebuilt.sequence = findSequence(r.state, r.demands)
+	rebuilt.sequence, rebuilt.isSilent = findSequence(r.state, r.demands), &bitset.BitSet{}
 	return &rebuilt
 }
 
@@ -132,14 +137,56 @@ func (r *reservations) move(id region.InstanceID, from, to stage) {
 			domain.spare += compiled.GetService(id).GetSteadyWatts() * region.Milliwatts(pendingChange)
 			continue
 		}
-		rank := r.getRank(id, placement.Service)
-		index := sort.Search(len(domain.units), func(i int) bool { return domain.units[i].rank >= rank })
+		index := domain.findUnit(r.getRank(id, placement.Service))
 		owner := &domain.units[index]
 		owner.pendingCount += pendingChange
 		owner.unconfirmedCount += unconfirmedChange
 		domain.blocks[index/blockSize].add(owner.steady, pendingChange, unconfirmedChange)
 		owner.unfinishedCount += countChange(from != stageFinished, to != stageFinished)
 		domain.isUnfinished.SetTo(uint(index), owner.unfinishedCount > 0)
+	}
+}
+
+func (d *tightDomain) findUnit(rank uint) int {
+	return sort.Search(len(d.units), func(i int) bool { return d.units[i].rank >= rank })
+}
+
+// refreshSilence updates isSilent for one instance.
+func (r *reservations) refreshSilence(id region.InstanceID) {
+	if !r.isBinding() {
+		return
+	}
+	compiled := r.state.Plan()
+	placement := compiled.Instances[id]
+	isSilent := r.state.GetInstance(id).Phase.IsOpen() && !r.state.ReadySet().IsConfirmed(placement.Machine) && !r.state.IsSilentSinceOutage(placement.Machine)
+	change := countChange(r.isSilent.Test(uint(id)), isSilent)
+	if change == 0 {
+		return
+	}
+	r.isSilent.SetTo(uint(id), isSilent)
+	steady := compiled.GetService(id).GetSteadyWatts() * region.Milliwatts(change)
+	for _, domainID := range compiled.GetDomainPath(placement.Machine) {
+		domain := r.domains[domainID]
+		if domain == nil {
+			continue
+		}
+		if domain.lastRefused = (steadyRequest{}); !r.included.Test(uint(id)) {
+			domain.spare -= steady
+			continue
+		}
+		index := domain.findUnit(r.getRank(id, placement.Service))
+		domain.units[index].silentCount += change
+		domain.blocks[index/blockSize].silent += steady
+	}
+}
+
+// observeRecovery follows the first reboot after an outage, which shows that the silent machines have lost power.
+func (s *Scheduler) observeRecovery() {
+	if r, index := s.reservations, s.state.RecoveryStart().Index; index != r.recoveryIndex {
+		r.recoveryIndex = index
+		for id := range r.isSilent.Clone().EachSet() {
+			r.refreshSilence(region.InstanceID(id))
+		}
 	}
 }
 
@@ -182,34 +229,36 @@ func (s *Scheduler) respectsReservations(id region.InstanceID) bool {
 
 // permits walks the sequence from its end. The surge of a unit can use the spare power and the
 // steady draw of what is pending after it, so the walk stops once that covers every surge.
+// It must fit whether or not the silent instances among those still run.
 //
 // In a shortage the later units take all power that is not kept from them. A pending unit then relies
 // neither on stuck starts, nor on the reservations of silent machines, nor on those that precede
 // the request, whose instances would have to wait instead.
 func (r *reservations) permits(d *tightDomain, request steadyRequest) bool {
 	rank, steady := request.rank, request.steady
-	available, uncertain := d.spare, request.stuck
+	available, uncertain, silent := d.spare, request.stuck, region.Milliwatts(0)
 	for end := uint(len(d.units)); end > 0; {
 		if !r.isShort {
 			uncertain = 0
 		}
 		index, found := d.isUnfinished.PreviousSet(end - 1)
-		if !found || available-uncertain-steady >= d.maxSurge {
+		if !found || available-max(uncertain, silent)-steady >= d.maxSurge {
 			break
 		}
 		// Dark machines keep thousands of later units unfinished.
 		if first := index / blockSize * blockSize; first+blockSize <= end && d.units[first].rank >= rank {
 			block := d.blocks[index/blockSize]
-			available, uncertain, end = available+block.pending, uncertain+block.unconfirmed, first
+			available, uncertain, silent, end = available+block.pending, uncertain+block.unconfirmed, silent+block.silent, first
 			continue
 		}
 		// A unit that no longer fits, such as a restart in a full domain, gains nothing from a refusal.
 		earlier := &d.units[index]
 		slack := available - earlier.surge
-		if earlier.rank < rank && slack >= 0 && (slack < steady || earlier.pendingCount > 0 && slack-uncertain < steady) {
+		if earlier.rank < rank && slack >= 0 && (slack-silent < steady || earlier.pendingCount > 0 && slack-uncertain < steady) {
 			return false
 		}
 		available += earlier.steady * region.Milliwatts(earlier.pendingCount)
+		silent += earlier.steady * region.Milliwatts(earlier.silentCount)
 		if earlier.rank < rank {
 			uncertain += earlier.steady * region.Milliwatts(earlier.pendingCount)
 		} else {

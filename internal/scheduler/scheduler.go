@@ -32,16 +32,18 @@ type Scheduler struct {
 	plan  *plan.Plan
 	speed clock.Speed
 
-	ranker       ranker
-	bottleneck   bottleneck
-	tasks        []task         // by rank
-	eligible     *bitset.BitSet // by rank: the gate is open, and there may be candidates
-	blocks       []rankBlock
-	candidates   *candidates
-	shares       *shares
-	reservations *reservations
-	softEdges    *softEdges
-	retries      retries
+	ranker        ranker
+	bottleneck    bottleneck
+	tasks         []task         // by rank
+	eligible      *bitset.BitSet // by rank: the gate is open, and there may be candidates
+	blocks        []rankBlock
+	candidates    *candidates
+	shares        *shares
+	reservations  *reservations
+	softEdges     *softEdges
+	retries       retries
+	preemption    preemption
+	restartSurges []region.Milliwatts
 
 	instances    []trackedInstance
 	services     []trackedService
@@ -70,18 +72,19 @@ func New(now clock.Instant, state *ledger.State, config Config) *Scheduler {
 	compiled := state.Plan()
 	instances := make([]trackedInstance, len(compiled.Instances))
 	s := &Scheduler{
-		state:     state,
-		plan:      compiled,
-		speed:     config.Speed,
-		eligible:  bitset.New(uint(len(compiled.Services))),
-		shares:    newShares(state, instances),
-		instances: instances,
-		services:  make([]trackedService, len(compiled.Services)),
-		parking:   parking{hasParked: make([]bool, len(compiled.Machines)), machines: make([]parkedInstances, len(compiled.Machines))},
-		wave:      wave{trial: state.NewTrial()},
-		retries:   retries{resets: newFailureResets()},
-		needsPass: true,
-		pacing:    newPacing(compiled, config.Speed),
+		state:      state,
+		plan:       compiled,
+		speed:      config.Speed,
+		eligible:   bitset.New(uint(len(compiled.Services))),
+		shares:     newShares(state, instances),
+		instances:  instances,
+		services:   make([]trackedService, len(compiled.Services)),
+		parking:    parking{hasParked: make([]bool, len(compiled.Machines)), machines: make([]parkedInstances, len(compiled.Machines))},
+		wave:       wave{trial: state.NewTrial()},
+		retries:    retries{resets: newFailureResets()},
+		needsPass:  true,
+		preemption: newPreemption(compiled),
+		pacing:     newPacing(compiled, config.Speed),
 
 		samples:           make([]durationSample, len(compiled.Services)),
 		unrecorded:        bitset.New(uint(len(compiled.Services))),
@@ -147,6 +150,8 @@ func (s *Scheduler) Observe(now clock.Instant, changes *ledger.Changes) {
 	}
 	s.observeEarlyExits(now, changes.EarlyExits)
 	s.observeGates(changes)
+	s.observeLosses(changes)
+	s.observeRecovery()
 	s.observeCapacity(now, changes)
 	if changes.GenerationRaised {
 		s.resumeAfterGeneration(now)
@@ -202,7 +207,7 @@ func (s *Scheduler) expireTimers(now clock.Instant) {
 	s.softEdges.updateTimers(now)
 }
 
-// FillBatch adds a wave, waivers and a new generation to batch, as far as each is due. It must not
+// FillBatch adds a wave, preemptions, waivers and a new generation to batch, as far as each is due. It must not
 // be called again before batch, or the first batch of a later term, has been observed.
 func (s *Scheduler) FillBatch(now clock.Instant, batch *ledger.Batch) {
 	s.expireTimers(now)
@@ -211,7 +216,10 @@ func (s *Scheduler) FillBatch(now clock.Instant, batch *ledger.Batch) {
 	if now >= s.retries.getGenerationDeadline() {
 		// The wave follows in the next batch, when the reissued instances can compete for it.
 		batch.Generation = s.state.Generation() + 1
-	} else if now >= s.getPassDeadline() {
+		return
+	}
+	// A preemption is judged by the state before any further grant.
+	if batch.Preemptions = s.listDuePreemptions(now); len(batch.Preemptions) == 0 && now >= s.getPassDeadline() {
 		s.needsPass, batch.Durations = false, s.listNewDurations()
 		batch.Wave = ledger.Wave{Generation: s.state.Generation(), Instances: s.chooseWave(now)}
 	}
@@ -220,7 +228,7 @@ func (s *Scheduler) FillBatch(now clock.Instant, batch *ledger.Batch) {
 // GetDeadline returns when FillBatch may have something to add without a change of the ledger.
 func (s *Scheduler) GetDeadline() clock.Instant {
 	return min(s.getPassDeadline(), s.overdueTimes.GetDeadline(), s.retries.backoffs.GetDeadline(), s.retries.resets.getDeadline(),
-		s.retries.getGenerationDeadline(), s.softEdges.getDeadline(), s.rebuildTime)
+		s.retries.getGenerationDeadline(), s.softEdges.getDeadline(), s.rebuildTime, s.getPreemptionDeadline())
 }
 
 func (s *Scheduler) getPassDeadline() clock.Instant {

@@ -70,6 +70,7 @@ func (s *Scheduler) observeInstance(now clock.Instant, id region.InstanceID) {
 	tracked, record := &s.instances[id], s.state.GetInstance(id)
 	isStarting := record.Phase == region.PhaseStarting
 	if isStarting && !tracked.hasOverdueTimer {
+		s.preemption.startTimes[id] = now
 		s.startOverdueTimer(now, region.Grant{Instance: id, Generation: record.Generation})
 	}
 	tracked.hasOverdueTimer = isStarting
@@ -79,6 +80,7 @@ func (s *Scheduler) observeInstance(now clock.Instant, id region.InstanceID) {
 		s.endSample(id, record.Phase.IsReady())
 	}
 	s.refreshCondition(id)
+	s.reservations.refreshSilence(id)
 	s.refreshCandidate(id)
 	s.softEdges.observeInstance(now, id)
 }

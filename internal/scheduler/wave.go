@@ -48,6 +48,7 @@ func (s *Scheduler) chooseWave(now clock.Instant) []region.InstanceID {
 	s.restoreDeferrals(now)
 	s.resumeJudgedServices()
 	s.resumeBestQueued()
+	s.chooseAdmissions()
 	s.continueGroups()
 
 	blockedCount := 0
@@ -143,6 +144,8 @@ func (s *Scheduler) tryInstance(id region.InstanceID) {
 	case exceeded == machineResource:
 		s.awaitMachineShare(id)
 	case exceeded != noResource || !s.respectsReservations(id):
+		s.deferCell(id)
+	case rejection.Reason == ledger.ReasonNone && s.takesKeptRoom(id):
 		s.deferCell(id)
 	case rejection.Reason == ledger.ReasonNone:
 		s.chooseInstance(id)

@@ -32,6 +32,7 @@ type Progress struct {
 type instanceState struct {
 	failureCount, exitCount int32 // since the machine's boot
 	live, starting, ready   bool
+	isStopped               bool // by an order, so that its exit is no failed attempt
 }
 
 type serviceState struct {
@@ -145,6 +146,8 @@ func (t *Tracker) Observe(event *history.Event) {
 	switch event.Kind {
 	case history.ProcessStart, history.ProcessReady, history.ProcessUnready, history.ProcessExit:
 		t.observeProcess(event)
+	case history.StopReceived:
+		t.instances[t.layout.GetInstanceID(event.Service, event.Index)].isStopped = true
 	case history.MachineBoot:
 		t.progress.MachinesBooted += setFlag(&t.machines[event.Machine].powered, true)
 		t.expectProgress(0)
@@ -209,7 +212,7 @@ func (t *Tracker) observeProcess(event *history.Event) {
 	var delay time.Duration
 	switch event.Kind {
 	case history.ProcessStart:
-		next.live, next.starting, next.ready = true, true, false
+		next.live, next.starting, next.ready, next.isStopped = true, true, false, false
 		delay = max(service.StartEstimate, getAttemptDuration(service, t.actual.Starts[event.Service][event.Index]))
 	case history.ProcessReady:
 		next.starting, next.ready = false, next.ready || next.live
@@ -217,7 +220,7 @@ func (t *Tracker) observeProcess(event *history.Event) {
 	case history.ProcessUnready:
 		next.ready = false
 	case history.ProcessExit:
-		if next.starting {
+		if next.starting && !next.isStopped {
 			next.failureCount++
 		}
 		next.exitCount++

@@ -5,6 +5,7 @@ import (
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/feed/protocol"
+	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/ledger"
 )
 
@@ -36,7 +37,7 @@ func (s *simulator) receiveUpdate(message *update) {
 		agent.handledIndex = message.index
 		s.handleGrants(message)
 		for _, grant := range message.Preemptions {
-			s.emulator.Preempt(s.now, grant)
+			s.preemptProcess(grant)
 		}
 	}
 }
@@ -67,6 +68,17 @@ func (s *simulator) handleGrants(message *update) {
 		} else {
 			s.emulator.Launch(s.now, grant)
 		}
+	}
+}
+
+func (s *simulator) preemptProcess(grant region.Grant) {
+	if s.emulator.GetState(grant.Instance) == (region.InstanceState{Grant: grant, Phase: region.PhaseStarting}) {
+		placement := s.plan.Instances[grant.Instance]
+		s.recordEvent(history.Event{
+			Kind: history.StopReceived, Detail: history.PreemptionDetail,
+			Machine: placement.Machine, Service: placement.Service, Index: placement.Index, Generation: grant.Generation,
+		})
+		s.emulator.Preempt(s.now, grant)
 	}
 }
 

@@ -20,9 +20,9 @@ services:`
 		},
 		"group/0 holds its start_watts while it waits for its quorum": {
 			manifest: machines + `
-  - {name: base, start_watts: 20, machines: [m2]}
-  - {name: group, start_together: true, start_watts: 10, depends_on: [base], machines: [m1, m2]}`,
-			faults: "{at: 45s, action: power_cut, machine: m2, for: 10s}",
+  - {name: group, priority: 0, start_together: true, start_watts: 10, machines: [m1, m2]}
+  - {name: other, start_watts: 20, machines: [m1]}`,
+			faults: "{at: 10s, action: power_cut, machine: m2}",
 		},
 		"group/0 has not finished its start, and holds max_starts of machine m1": {
 			manifest: strings.Replace(machines, "domain: site}", "domain: site, max_starts: 1}", 1) + `

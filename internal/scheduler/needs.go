@@ -1,0 +1,184 @@
+package scheduler
+
+import (
+	"math"
+	"slices"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/plan"
+)
+
+// needScope selects the instances of a need: those on the machine with that ID, or one of the constants.
+type needScope int64
+
+const (
+	minReadyScope needScope = math.MinInt64 + iota // any min_ready instances
+	sequenceScope                                  // all that the sequence of the reservations includes
+)
+
+type needKey struct {
+	service region.ServiceID
+	scope   needScope
+}
+
+// need is a set of instances that blocked starts wait for, directly or through other needs.
+type need struct {
+	needKey
+	// candidates lack nothing but capacity. missingCount of them must start, all at once if isGroup.
+	candidates   []region.InstanceID
+	missingCount int
+	isGroup      bool
+	// These two describe its starts that are not blocked.
+	isUnderway bool // one is on time
+	hungCount  int
+	// isProgressing means that a start is on time or will be granted, for this need or for one that it waits for.
+	isProgressing bool
+	parents       []*need
+	waiters       []*blockedStart
+}
+
+// blockedStart is a start that has lost a hard dependency or its quorum.
+type blockedStart struct {
+	instance     region.InstanceID
+	isRecovering bool // one of its needs is progressing
+	isVictim     bool
+}
+
+// needGraph is what the blocked starts wait for at one moment.
+type needGraph struct {
+	*Scheduler
+	blockages *ledger.BlockageCache
+	starts    []*blockedStart
+	needs     []*need // in the order of their discovery
+	byKey     map[needKey]*need
+	stepCount int
+}
+
+func (s *Scheduler) buildNeedGraph(blockages *ledger.BlockageCache, blocked []region.InstanceID) *needGraph {
+	g := &needGraph{Scheduler: s, blockages: blockages, byKey: map[needKey]*need{}}
+	for _, id := range blocked {
+		start := &blockedStart{instance: id}
+		g.starts = append(g.starts, start)
+		for _, awaited := range g.listAwaitedNeeds(id) {
+			awaited.waiters = append(awaited.waiters, start)
+		}
+	}
+	for index := 0; index < len(g.needs); index++ {
+		g.expandNeed(g.needs[index])
+	}
+	return g
+}
+
+func (g *needGraph) getNeed(service region.ServiceID, scope needScope) *need {
+	key := needKey{service, scope}
+	if g.byKey[key] == nil {
+		g.byKey[key] = &need{needKey: key}
+		g.needs = append(g.needs, g.byKey[key])
+	}
+	return g.byKey[key]
+}
+
+// listAwaitedNeeds returns the hard dependencies that an instance lacks, and its quorum if it is starting without one.
+func (g *needGraph) listAwaitedNeeds(id region.InstanceID) (awaited []*need) {
+	placement := g.plan.Instances[id]
+	for _, edgeID := range g.plan.Services[placement.Service].Dependencies {
+		if edge := g.plan.Edges[edgeID]; g.blockages.IsEdgeLost(edge, placement.Machine) {
+			awaited = append(awaited, g.getNeed(edge.To, getScope(edge, placement.Machine)))
+		}
+	}
+	if g.instances[id].phase == region.PhaseStarting && g.state.CountMissingMembers(placement.Service) > 0 {
+		awaited = append(awaited, g.getNeed(placement.Service, minReadyScope))
+	}
+	return awaited
+}
+
+func getScope(edge plan.Edge, machine region.MachineID) needScope {
+	if edge.MachineScope {
+		return needScope(machine)
+	}
+	return minReadyScope
+}
+
+func (n *need) addChildren(children ...*need) {
+	for _, child := range children {
+		if len(child.parents) == 0 || child.parents[len(child.parents)-1] != n {
+			child.parents = append(child.parents, n)
+		}
+	}
+}
+
+func (g *needGraph) listMembers(n *need) (members []region.InstanceID, requiredCount int) {
+	switch service := &g.plan.Services[n.service]; n.scope {
+	case minReadyScope:
+		return service.Instances, service.MinReady
+	case sequenceScope:
+		members = slices.DeleteFunc(slices.Clone(service.Instances), g.IsLeftOut)
+	default:
+		members = g.plan.ListLocalInstances(region.MachineID(n.scope), n.service)
+	}
+	return members, len(members)
+}
+
+// expandNeed finds the candidates of a need, and the needs that its other instances wait for.
+func (g *needGraph) expandNeed(n *need) {
+	missingMemberCount := g.state.CountMissingMembers(n.service)
+	if n.isGroup = missingMemberCount > 0; n.isGroup && n.scope != minReadyScope {
+		n.addChildren(g.getNeed(n.service, minReadyScope))
+		return
+	}
+	members, missingCount := g.listMembers(n)
+	g.stepCount += len(members)
+	var reserved []region.InstanceID
+	for _, id := range members {
+		switch tracked := &g.instances[id]; {
+		case !tracked.isConfirmed:
+		case tracked.phase.IsReady():
+			missingCount--
+		case g.blockages.IsBlocked(id):
+			missingCount--
+			n.addChildren(g.listAwaitedNeeds(id)...)
+		case tracked.isTimely():
+			missingCount--
+			n.isUnderway = true
+		case tracked.isOverdue:
+			n.hungCount++
+		case tracked.phase != region.PhaseIdle:
+			n.addChildren(g.listAwaitedNeeds(id)...)
+		case g.IsLeftOut(id) || g.isAbandoned(id):
+		case !g.lacksOnlyCapacity(id):
+			n.addChildren(g.listAwaitedNeeds(id)...)
+		case g.respectsReservations(id):
+			n.candidates = append(n.candidates, id)
+		default:
+			reserved = append(reserved, id)
+		}
+	}
+	if n.missingCount = missingCount; n.isGroup {
+		n.missingCount = missingMemberCount
+	}
+	if len(reserved) > 0 && len(n.candidates) < n.missingCount {
+		g.addPrecedingNeeds(n, reserved[0])
+	}
+}
+
+// lacksOnlyCapacity takes an idle instance. It ignores a backoff, which ends by itself.
+func (s *Scheduler) lacksOnlyCapacity(id region.InstanceID) bool {
+	reason := s.state.CheckStart(id).Reason
+	return s.services[s.plan.Instances[id].Service].isGateOpen && (reason == ledger.ReasonNone || reason.IsCapacity())
+}
+
+// addPrecedingNeeds adds the services whose reservations may keep an instance waiting.
+func (g *needGraph) addPrecedingNeeds(n *need, id region.InstanceID) {
+	r := g.reservations
+	rank := r.getRank(id, n.service)
+	for _, service := range g.plan.Order {
+		isEarlier := func(other region.InstanceID) bool {
+			return g.instances[other].isIdle() && !g.IsLeftOut(other) && r.getRank(other, service) < rank
+		}
+		if g.services[service].idleCount > 0 && slices.ContainsFunc(g.plan.Services[service].Instances, isEarlier) {
+			n.addChildren(g.getNeed(service, sequenceScope))
+		}
+	}
+	g.stepCount += len(g.plan.Instances)
+}

@@ -1,0 +1,157 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/plan"
+)
+
+const (
+	// blockageInterval spaces the searches for blocked starts. Each step of a search adds blockageStepDelay,
+	// which keeps it below about a tenth of a core.
+	blockageInterval  = time.Second
+	blockageStepDelay = time.Microsecond
+	// repeatMargin is the time beyond its start_estimate before which a start that follows a preemption is
+	// not preempted again. A dependency that keeps dying then cannot keep interrupting a log replay.
+	repeatMargin = time.Minute
+)
+
+// preemption resolves the deadlocks in which blocked starts hold the capacity of what they wait for
+// (journal/blocked-starts.md).
+type preemption struct {
+	startTimes []clock.Instant // by instance: when this scheduler saw its latest grant
+	// orderTimes has when this scheduler first saw the stop order of a blocked start.
+	orderTimes map[region.Grant]clock.Instant
+	// suspectMachines may have a start that has lost a dependency with machine scope.
+	suspectMachines *bitset.BitSet
+	admissions      []admission // of the last search
+	isOutdated      bool
+	nextTime        clock.Instant
+}
+
+func newPreemption(compiled *plan.Plan) preemption {
+	return preemption{
+		startTimes:      make([]clock.Instant, len(compiled.Instances)),
+		suspectMachines: bitset.New(uint(len(compiled.Machines))).SetAll(),
+	}
+}
+
+func (s *Scheduler) getPreemptionDeadline() clock.Instant {
+	if !s.preemption.isOutdated || experiment.noStop {
+		return clock.Never
+	}
+	return s.preemption.nextTime
+}
+
+func (s *Scheduler) observeLosses(changes *ledger.Changes) {
+	s.preemption.isOutdated = true
+	for _, id := range changes.Records {
+		if placement := s.plan.Instances[id]; s.softEdges.hasLocalDependent[placement.Service] && !s.state.ReadySet().IsRecorded(id) {
+			s.preemption.suspectMachines.Set(uint(placement.Machine))
+		}
+	}
+}
+
+// listDuePreemptions also renews the admissions.
+func (s *Scheduler) listDuePreemptions(now clock.Instant) []ledger.Preemption {
+	p := &s.preemption
+	if now < s.getPreemptionDeadline() {
+		return nil
+	}
+	blockages := s.state.NewBlockageCache()
+	blocked, stepCount := s.listBlockedStarts(blockages)
+	// While starts are blocked, time alone can permit a preemption.
+	p.isOutdated, p.admissions = len(blocked) > 0, nil
+	s.updateOrderTimes(now, blocked)
+	var preemptions []ledger.Preemption
+	if len(blocked) > 0 {
+		selected := s.buildNeedGraph(blockages, blocked).selectVictims(now)
+		p.admissions, preemptions, stepCount = selected.admissions, selected.preemptions, stepCount+selected.stepCount
+		s.needsPass = s.needsPass || len(p.admissions) > 0
+	}
+	p.nextTime = now.Add(max(minPassInterval, s.speed.ToClock(blockageInterval)) + blockageStepDelay*time.Duration(stepCount))
+	return preemptions
+}
+
+// listBlockedStarts returns those on confirmed machines, and the number of rows that it visited.
+func (s *Scheduler) listBlockedStarts(blockages *ledger.BlockageCache) (blocked []region.InstanceID, stepCount int) {
+	collect := func(instances []region.InstanceID) {
+		for _, id := range instances {
+			if s.instances[id].isConfirmed && blockages.IsBlocked(id) {
+				blocked = append(blocked, id)
+			}
+		}
+		stepCount += len(instances)
+	}
+	for _, id := range s.plan.Order {
+		if service := &s.services[id]; service.startingCount > 0 && (!service.isGateOpen || s.state.CountMissingMembers(id) > 0) {
+			collect(s.plan.Services[id].Instances)
+		}
+	}
+	for index := range s.preemption.suspectMachines.EachSet() {
+		machine, previousCount := region.MachineID(index), len(blocked)
+		hasStarts := s.state.CountMachineStarts(machine) > 0
+		if hasStarts && s.state.ReadySet().IsConfirmed(machine) {
+			collect(s.plan.Machines[machine].Instances)
+			hasStarts = len(blocked) > previousCount
+		}
+		s.preemption.suspectMachines.SetTo(index, hasStarts)
+	}
+	slices.Sort(blocked)
+	return slices.Compact(blocked), stepCount + len(s.plan.Order)
+}
+
+func (s *Scheduler) updateOrderTimes(now clock.Instant, blocked []region.InstanceID) {
+	previous := s.preemption.orderTimes
+	s.preemption.orderTimes = map[region.Grant]clock.Instant{}
+	for _, id := range blocked {
+		if record := s.state.GetInstance(id); record.IsPreempting() || record.IsStopping() {
+			grant := region.Grant{Instance: id, Generation: record.Generation}
+			orderTime, isKnown := previous[grant]
+			if !isKnown {
+				orderTime = now
+			}
+			s.preemption.orderTimes[grant] = orderTime
+		}
+	}
+}
+
+// isExiting reports whether a blocked start has a stop order, and has not ignored it for its stop_timeout.
+func (s *Scheduler) isExiting(now clock.Instant, id region.InstanceID) bool {
+	orderTime, hasOrder := s.preemption.orderTimes[region.Grant{Instance: id, Generation: s.state.GetInstance(id).Generation}]
+	return hasOrder && now.Sub(orderTime) <= s.speed.ToClock(s.plan.GetService(id).StopTimeout)+blockageInterval
+}
+
+// mayPreempt takes a blocked start.
+func (s *Scheduler) mayPreempt(now clock.Instant, id region.InstanceID) bool {
+	record := s.state.GetInstance(id)
+	hasHadItsTime := now.Sub(s.preemption.startTimes[id]) >= s.speed.ToClock(s.plan.GetService(id).StartEstimate+repeatMargin) && !experiment.noRepeat
+	return !record.IsPreempting() && !record.IsStopping() && s.state.IsMachineGrantable(s.plan.Instances[id].Machine) &&
+		(!record.WasPreempted() || hasHadItsTime)
+}
+
+// chooseAdmissions begins a pass. What blocked starts wait for is exempt from the shares and from the holds
+// of groups, which could otherwise wait for those starts in turn.
+func (s *Scheduler) chooseAdmissions() {
+	s.preemption.admissions = slices.DeleteFunc(s.preemption.admissions, func(admitted admission) bool {
+		start, service := s.createCheckpoint(), s.plan.Instances[admitted[0]].Service
+		if !s.services[service].isGateOpen || s.state.CountMissingMembers(service) > len(admitted) {
+			return true
+		}
+		for _, id := range admitted {
+			if s.instances[id].backoffGeneration != 0 || s.instances[id].isProposed || s.IsLeftOut(id) ||
+				s.state.CheckStart(id).Reason != ledger.ReasonNone || !s.respectsReservations(id) {
+				s.rollBack(start)
+				return false
+			}
+			s.chooseInstance(id)
+		}
+		return true
+	})
+}

@@ -1,0 +1,58 @@
+package scheduler
+
+import (
+	"testing"
+	"time"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/testsupport/regiontest"
+)
+
+// expectPreempting runs passes for 3 s, and compares the number of instances that are then told to stop.
+func (l *testLeader) expectPreempting(expected int) {
+	l.t.Helper()
+	l.advanceTime(3 * time.Second)
+	actual := 0
+	for machine := range region.MachineID(len(l.plan.Machines)) {
+		actual += len(l.state.ListPreemptions(machine))
+	}
+	if actual != expected {
+		l.t.Fatalf("%d instances are preempted at %v, expected %d", actual, l.now.Sub(0), expected)
+	}
+}
+
+// This is the final state of protocol seed 2006416 at commit c7effc4: two members were granted beside a
+// ready one from an earlier plan, which then ended.
+func TestB2MembersOfAnImpossibleQuorumReleaseTheirStartLimit(t *testing.T) {
+	l := newTestLeader(t, PolicyDefault, threeSerialMachines+`services:
+  - {name: base, max_dependent_starts: 2, machines: [m1]}
+  - {name: group, priority: 0, depends_on: [base], start_together: true, min_ready: 3, machines: [m1, m2, m3]}
+  - {name: other, depends_on: [base], machines: [m1]}`)
+	machine, ready := l.state.GetMachine(2), region.Grant{Instance: regiontest.FindInstance(l.plan, "group/2"), Generation: 1}
+	l.applyBatch(ledger.Batch{Registrations: []ledger.Registration{{
+		Machine: 2, Previous: machine.Registration, BootID: machine.BootID, Nonce: machine.Nonce + 1,
+		Inventory: []region.InstanceState{{Grant: ready, Phase: region.PhaseRunning}},
+	}}})
+	l.expectStarting(startCounts{"base": 1})
+	l.reportStarts("base", region.PhaseRunning)
+	l.expectStarting(startCounts{"group": 2})
+	l.bootMachine(2)
+	l.expectPreempting(2)
+	l.reportStarts("group", region.PhaseExited)
+	l.expectStarting(startCounts{"other": 1})
+}
+
+func TestVictimThatIgnoresItsStopIsReplacedAfterStopTimeout(t *testing.T) {
+	l := newTestLeader(t, PolicyDefault, threeSerialMachines+`services:
+  - {name: base, start_watts: 600, machines: [m1]}
+  - {name: app, depends_on: [base], start_watts: 300, stop_timeout: 20s, machines: [m2, m3]}`)
+	l.expectStarting(startCounts{"base": 1})
+	l.reportStarts("base", region.PhaseRunning)
+	l.expectStarting(startCounts{"app": 2})
+	l.bootMachine(0)
+	l.advanceTime(15 * time.Second)
+	l.expectPreempting(1)
+	l.advanceTime(5 * time.Second)
+	l.expectPreempting(2)
+}
