@@ -12,6 +12,8 @@ type Import struct {
 	// IsPerHost means that the files describe one host, so that a dependency is one on the same machine.
 	IsPerHost bool
 	Notes     []Note
+	// Complete, if set, receives the services that the base file does not omit, before they are merged.
+	Complete func(kept []*ImportedService)
 }
 
 // ImportedService is a service whose references are still names.
@@ -24,9 +26,17 @@ type ImportedService struct {
 	// ReplicaCount is the number of instances on each machine of the operator's choice, all of which are needed.
 	ReplicaCount int
 	Placements   []Placement
-	// WorkloadID is another name under which the service's pods may be found.
-	WorkloadID string
-	Position   Position
+	Workload     WorkloadFilter
+	Position     Position
+}
+
+// WorkloadFilter describes the pods of an imported service. Each field may be empty.
+type WorkloadFilter struct {
+	// ID is another name under which the pods may be found.
+	ID        string
+	Namespace string
+	// LabelSelector replaces the search by name.
+	LabelSelector string
 }
 
 // ImportedDependency is an edge to another ImportedService.

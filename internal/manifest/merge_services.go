@@ -57,7 +57,11 @@ func (m *merger) matchServices() (services []mergedService) {
 	defaults := m.readDefaults("service_defaults", slices.DeleteFunc(slices.Clone(serviceKeys), func(key string) bool {
 		return key == "name" || key == "depends_on"
 	})...)
-	for _, imported := range m.listKeptServices() {
+	kept := m.listKeptServices()
+	if m.imported.Complete != nil {
+		m.imported.Complete(kept)
+	}
+	for _, imported := range kept {
 		m.serviceNames.Add(imported.Name)
 		services = append(services, mergedService{imported, input.NewEmptyRecord(m.position.File, &m.errors), defaults})
 		m.manifest.Services = append(m.manifest.Services,

@@ -46,7 +46,12 @@ func Import(paths []string) (*manifest.Import, error) {
 	for _, id := range ids {
 		if entity := t.entities[id][0]; id.kind == "resource" || id.kind == "component" && !t.isIntermediary(id) {
 			t.services[id] = t.AddService(t.getServiceName(id), entity.Position())
-			t.services[id].WorkloadID = entity.GetField("metadata", "annotations", "backstage.io/kubernetes-id").ParseText()
+			annotations := entity.GetField("metadata", "annotations")
+			t.services[id].Workload = manifest.WorkloadFilter{
+				ID:            annotations.GetField("backstage.io/kubernetes-id").ParseText(),
+				Namespace:     annotations.GetField("backstage.io/kubernetes-namespace").ParseText(),
+				LabelSelector: annotations.GetField("backstage.io/kubernetes-label-selector").ParseText(),
+			}
 		}
 	}
 	for _, id := range ids {

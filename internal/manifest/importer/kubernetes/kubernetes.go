@@ -68,7 +68,7 @@ func AddPlacement(imported *manifest.Import, options Options) error {
 		services[strings.ToLower(service.Name)] = service
 	}
 	for _, service := range imported.Services {
-		services[strings.ToLower(cmp.Or(service.WorkloadID, service.Name))] = service
+		services[strings.ToLower(cmp.Or(service.Workload.ID, service.Name))] = service
 	}
 	for _, name := range slices.Sorted(maps.Keys(workloads)) {
 		found := workloads[name]

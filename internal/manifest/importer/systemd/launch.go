@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/manifest/importer"
 	"lumen.example/lumen.git/internal/manifest/input"
 )
 
@@ -38,7 +39,7 @@ func getServiceName(name unitName) string {
 func (t *translator) translateUnit(loaded *loadedUnit) *manifest.ImportedService {
 	service, name := t.AddService(getServiceName(loaded.name), loaded.position), string(loaded.name)
 	t.noteUntranslatedDirectives(loaded)
-	service.Type, service.Launch.Command = manifest.TypeOneshot, []string{"systemctl", "start", "--", name}
+	service.Type = manifest.TypeOneshot
 	if loaded.name.getType() == ".target" {
 		// systemctl start would start all that the target pulls in, without grants.
 		service.Launch.Command, service.StartEstimate = []string{"true"}, time.Second
@@ -54,12 +55,11 @@ func (t *translator) translateUnit(loaded *loadedUnit) *manifest.ImportedService
 	if kind != "" && !slices.Contains(serviceTypes, kind) {
 		t.AddNotef(position, "ignored, as by systemd: Type=%s is not one of %s", kind, strings.Join(serviceTypes, ", "))
 	}
-	if kind == "oneshot" && !loaded.getBoolean("Service", "RemainAfterExit", false) {
-		return service
+	if kind != "oneshot" || loaded.getBoolean("Service", "RemainAfterExit", false) {
+		service.Type, service.Launch.StopCommand = manifest.TypeExternal, buildStopCommand(loaded.name)
+		service.Launch.Probe = manifest.NewProbe(manifest.ProbeExec)
+		service.Launch.Probe.Command, service.Launch.Probe.Timeout = []string{"systemctl", "is-active", "--", name}, probeTimeout
 	}
-	service.Type, service.Launch.StopCommand = manifest.TypeExternal, []string{"systemctl", "stop", "--", name}
-	service.Launch.Probe = manifest.NewProbe(manifest.ProbeExec)
-	service.Launch.Probe.Command, service.Launch.Probe.Timeout = []string{"systemctl", "is-active", "--", name}, probeTimeout
 	for _, key := range []string{"TimeoutSec", "TimeoutStopSec"} {
 		text, position := loaded.getSetting("Service", key)
 		if timeout, isFinite := parseTimeSpan(text); isFinite {
@@ -69,6 +69,33 @@ func (t *translator) translateUnit(loaded *loadedUnit) *manifest.ImportedService
 		}
 	}
 	return service
+}
+
+// buildStopCommand leaves the units that require name running: each has its own grant.
+func buildStopCommand(name unitName) []string {
+	return []string{"systemctl", "stop", "--job-mode=ignore-requirements", "--", string(name)}
+}
+
+// addStartCommands follows the base file's omissions, because systemd must still start an omitted unit.
+func (t *translator) addStartCommands(kept []*manifest.ImportedService, units map[*manifest.ImportedService]*loadedUnit) {
+	isKept, hasGrant := map[unitName]bool{}, map[unitName]bool{}
+	for _, service := range kept {
+		name := units[service].name
+		if isKept[name] = true; name.getType() == ".service" {
+			hasGrant[name] = true
+		}
+	}
+	t.noteAutomaticStarts(isKept)
+	planner := t.newStartPlanner(hasGrant)
+	for _, service := range kept {
+		switch loaded := units[service]; {
+		case loaded.name.getType() == ".target":
+		case service.Type == manifest.TypeOneshot:
+			service.Launch.Command = importer.BuildOneshotCommand(planner.buildStartCommand(loaded), buildStopCommand(loaded.name))
+		default:
+			service.Launch.Command = planner.buildStartCommand(loaded)
+		}
+	}
 }
 
 func parseTimeSpan(text string) (span time.Duration, isFinite bool) {
@@ -85,6 +112,8 @@ func (t *translator) noteUntranslatedDirectives(loaded *loadedUnit) {
 		case len(found.words) == 0:
 		case slices.Contains(untranslatedDirectives, found.name):
 			t.AddNotef(found.position, "%s=%s is not translated", found.name, strings.Join(found.words, " "))
+		case found.name == "Upholds":
+			t.AddNotef(found.position, "with Upholds=, systemd starts %s without a grant; use Wants=", strings.Join(found.words, " "))
 		case strings.HasPrefix(found.name, "Condition") || strings.HasPrefix(found.name, "Assert"):
 			t.AddNotef(found.position, "%s= is not translated; where it fails, the unit does not become active", found.name)
 		default:

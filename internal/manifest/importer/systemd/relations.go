@@ -15,6 +15,7 @@ const (
 	stopsWith effect = iota // PartOf=, which does not affect a start
 	wants
 	requires
+	bindsTo // also requires: systemd stops the unit while the other one is inactive
 	startsAfter
 	effectCount
 )
@@ -29,8 +30,8 @@ type relationRule struct {
 var relationRules = map[string]relationRule{
 	"Requires":   {"Unit", requires, false},
 	"Requisite":  {"Unit", requires, false},
-	"BindsTo":    {"Unit", requires, false},
-	"BindTo":     {"Unit", requires, false},
+	"BindsTo":    {"Unit", bindsTo, false},
+	"BindTo":     {"Unit", bindsTo, false},
 	"Wants":      {"Unit", wants, false},
 	"Upholds":    {"Unit", wants, false},
 	"PartOf":     {"Unit", stopsWith, false},
@@ -49,7 +50,7 @@ type reference struct {
 }
 
 func (r reference) pullsIn() bool {
-	return !r.rule.isReversed && (r.rule.effect == wants || r.rule.effect == requires)
+	return !r.rule.isReversed && (r.rule.effect == wants || r.rule.effect == requires || r.rule.effect == bindsTo)
 }
 
 // listReferences relies on dependencies being additive: an empty assignment resets none.
@@ -93,6 +94,8 @@ func (t *translator) translateRelations(services map[unitName]*manifest.Imported
 		}
 	}
 	for pair, declared := range relations {
+		declared[requires] = cmp.Or(declared[bindsTo], declared[requires])
+		reverse := relations[unitPair{pair.dependency, pair.dependent}]
 		strongest := cmp.Or(declared[requires], declared[wants], declared[startsAfter], declared[stopsWith])
 		addNote := func(format string, arguments ...any) {
 			t.AddEdgeNotef(strongest.position, getServiceName(pair.dependent), getServiceName(pair.dependency), format, arguments...)
@@ -105,7 +108,10 @@ func (t *translator) translateRelations(services map[unitName]*manifest.Imported
 			addNote("%s= is dropped, because %s", strongest.name, t.describeAbsence(pair.dependency))
 		case dependent == dependency:
 			addNote("%s= is dropped, because systemd ignores a unit's reference to itself", strongest.name)
-		case declared[startsAfter] == nil && (!isPulledIn || !isOrderedByDefault(dependent, dependency, relations)):
+		case declared[startsAfter] == nil && declared[bindsTo] != nil && cmp.Or(reverse[startsAfter], reverse[bindsTo]) != nil:
+			t.startsTogether[pair] = true
+			addNote("%s= is dropped, because only systemd can start both at once; give the watts of both to each", strongest.name)
+		case declared[startsAfter] == nil && declared[bindsTo] == nil && (!isPulledIn || !isOrderedByDefault(dependent, dependency, relations)):
 			addNote("%s= is dropped, because without After= it orders nothing", strongest.name)
 		default:
 			if declared[requires] == nil {
@@ -128,6 +134,8 @@ func (t *translator) describeAbsence(name unitName) string {
 	switch file := t.findUnitFile(name); {
 	case strings.Contains(string(name), "%"):
 		return string(name) + " has a specifier that depends on the host"
+	case name == gateUnit:
+		return "a grant replaces the gate"
 	case file == "":
 		return string(name) + " has no unit file in the directories"
 	case isMasked(file):

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -17,6 +18,8 @@ var (
 	unitTypes = []string{".service", ".target", ".socket", ".mount", ".automount", ".swap", ".timer", ".path"}
 	// linkDirectives has the directive that the links in a directory with each suffix stand for.
 	linkDirectives = map[string]string{".wants": "Wants", ".requires": "Requires", ".upholds": "Upholds"}
+	// unitDirectoryPattern matches a file in one of systemd's own unit directories.
+	unitDirectoryPattern = regexp.MustCompile(`^(/etc|/run|/lib|/usr/lib|/usr/local/lib)/systemd/system/[^/]+$`)
 )
 
 // unitName is PREFIX.TYPE, the template PREFIX@.TYPE, or its instance PREFIX@INSTANCE.TYPE.
@@ -60,16 +63,19 @@ type searchPath struct {
 	// subdirectories maps a name such as db.service.d to its paths.
 	subdirectories map[string][]string
 	ranks          map[string]int // of the directories
+	links          []string       // the paths of the symbolic links among the units
 }
 
 func indexDirectories(directories []string, errors *input.ErrorList) *searchPath {
-	s := &searchPath{map[unitName]string{}, map[unitName]unitName{}, map[unitName][]unitName{}, map[string][]string{}, map[string]int{}}
+	s := &searchPath{map[unitName]string{}, map[unitName]unitName{}, map[unitName][]unitName{}, map[string][]string{}, map[string]int{}, nil}
 	for rank, directory := range directories {
+		s.ranks[directory] = rank
+	}
+	for _, directory := range directories {
 		entries, err := os.ReadDir(directory)
 		if err != nil {
 			errors.Addf(input.Position{File: directory}, "cannot read directory: %v", err)
 		}
-		s.ranks[directory] = rank
 		for _, entry := range entries {
 			s.indexEntry(filepath.Join(directory, entry.Name()))
 		}
@@ -77,7 +83,6 @@ func indexDirectories(directories []string, errors *input.ErrorList) *searchPath
 	return s
 }
 
-// indexEntry judges a link by the name of its target, because the directories may be a copy from another host.
 func (s *searchPath) indexEntry(path string) {
 	name := unitName(filepath.Base(path))
 	if name.getType() == ".d" || linkDirectives[name.getType()] != "" {
@@ -87,11 +92,50 @@ func (s *searchPath) indexEntry(path string) {
 		return
 	}
 	link, _ := os.Readlink(path)
-	if target := unitName(filepath.Base(link)); target != name && target.getType() == name.getType() {
+	if link != "" {
+		s.links = append(s.links, path)
+	}
+	if target := unitName(filepath.Base(link)); target != name && target.getType() == name.getType() && s.isAlias(path, link) {
 		s.aliases[name], s.aliasesOf[target] = target, append(s.aliasesOf[target], name)
 	} else if _, err := os.Stat(path); err == nil {
 		s.unitFiles[name] = path
 	}
+}
+
+// isAlias reports whether the link at path leads into a unit directory. Otherwise it is the unit's own
+// file, whatever the target's name. The directories may be a copy, in which an absolute link is broken.
+func (s *searchPath) isAlias(path, target string) bool {
+	if !filepath.IsAbs(target) {
+		target = filepath.Join(filepath.Dir(path), target)
+	}
+	if _, err := os.Stat(target); err != nil || unitDirectoryPattern.MatchString(target) {
+		return true
+	}
+	parent, _ := os.Stat(filepath.Dir(target))
+	for directory := range s.ranks {
+		if info, err := os.Stat(directory); err == nil && os.SameFile(info, parent) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *searchPath) listBrokenLinks() []string {
+	return slices.DeleteFunc(slices.Clone(s.links), func(link string) bool {
+		return s.findUnitFile(s.resolveAlias(unitName(filepath.Base(link)))) != ""
+	})
+}
+
+// listLinks returns a directive for each entry of a unit's .wants and similar directories that is not masked.
+func (s *searchPath) listLinks(name unitName, errors *input.ErrorList) (directives []directive) {
+	for _, suffix := range slices.Sorted(maps.Keys(linkDirectives)) {
+		for _, link := range s.listSubdirectoryEntries(name, suffix, errors) {
+			if !isMasked(link) {
+				directives = append(directives, directive{"Unit", linkDirectives[suffix], []string{filepath.Base(link)}, input.Position{File: link}})
+			}
+		}
+	}
+	return directives
 }
 
 // resolveAlias follows a bounded number of links.
@@ -141,7 +185,9 @@ func (s *searchPath) listSubdirectoryEntries(name unitName, suffix string, error
 			errors.Addf(input.Position{File: directory}, "cannot read directory: %v", err)
 		}
 		for _, entry := range entries {
-			byName[entry.Name()] = filepath.Join(directory, entry.Name())
+			if !strings.HasPrefix(entry.Name(), ".") { // systemd ignores hidden files
+				byName[entry.Name()] = filepath.Join(directory, entry.Name())
+			}
 		}
 	}
 	for _, entryName := range slices.Sorted(maps.Keys(byName)) {

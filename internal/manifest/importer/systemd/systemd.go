@@ -36,6 +36,10 @@ type translator struct {
 	files  map[string][]directive
 	units  map[unitName]*loadedUnit
 	queue  []*loadedUnit // the values of units, in the order of their selection
+	// inspected has the units that are read without being imported.
+	inspected map[unitName]*loadedUnit
+	// startsTogether has the pairs that only one systemd transaction can start.
+	startsTogether map[unitPair]bool
 }
 
 // loadedUnit has the directives of a unit's file, drop-ins and links, in the order in which they apply.
@@ -79,16 +83,25 @@ func Import(options Options) (*manifest.Import, error) {
 			directories = append(directories, given)
 		}
 	}
-	t := &translator{Import: manifest.Import{IsPerHost: true}, files: map[string][]directive{}, units: map[unitName]*loadedUnit{}}
+	t := &translator{
+		Import: manifest.Import{IsPerHost: true}, files: map[string][]directive{},
+		units: map[unitName]*loadedUnit{}, inspected: map[unitName]*loadedUnit{}, startsTogether: map[unitPair]bool{},
+	}
 	t.searchPath = indexDirectories(directories, &t.errors)
+	for _, link := range t.listBrokenLinks() {
+		t.AddNotef(input.Position{File: link}, "left out, because the target of this link is neither readable nor in the directories")
+	}
 	if err := t.selectUnits(options); err != nil {
 		return nil, errors.Join(t.errors.Err(), err)
 	}
-	services := map[unitName]*manifest.ImportedService{}
+	services, units := map[unitName]*manifest.ImportedService{}, map[*manifest.ImportedService]*loadedUnit{}
 	for _, loaded := range t.queue {
-		services[loaded.name] = t.translateUnit(loaded)
+		service := t.translateUnit(loaded)
+		services[loaded.name], units[service] = service, loaded
 	}
 	t.translateRelations(services)
+	t.noteDisabledUnits()
+	t.Complete = func(kept []*manifest.ImportedService) { t.addStartCommands(kept, units) }
 	return &t.Import, t.errors.Err()
 }
 
@@ -155,7 +168,7 @@ func (t *translator) selectRoot(name unitName, instances []string) {
 }
 
 func (t *translator) selectUnit(loaded *loadedUnit) {
-	if loaded != nil && !loaded.name.isTemplate() && t.units[loaded.name] == nil {
+	if loaded != nil && !loaded.name.isTemplate() && loaded.name != gateUnit && t.units[loaded.name] == nil {
 		t.units[loaded.name], t.queue = loaded, append(t.queue, loaded)
 	}
 }
@@ -172,10 +185,6 @@ func (t *translator) loadUnit(name unitName) *loadedUnit {
 			loaded.directives = append(loaded.directives, t.readDirectives(dropIn)...)
 		}
 	}
-	for _, suffix := range slices.Sorted(maps.Keys(linkDirectives)) {
-		for _, link := range t.listSubdirectoryEntries(name, suffix, &t.errors) {
-			loaded.directives = append(loaded.directives, directive{"Unit", linkDirectives[suffix], []string{filepath.Base(link)}, input.Position{File: link}})
-		}
-	}
+	loaded.directives = append(loaded.directives, t.listLinks(name, &t.errors)...)
 	return loaded
 }

@@ -1,0 +1,68 @@
+package systemd
+
+import (
+	"maps"
+	"path/filepath"
+	"slices"
+
+	"lumen.example/lumen.git/internal/manifest/input"
+)
+
+// inspectUnit loads a unit that need not be imported, and so reports nothing about its files. A
+// missing or masked unit has no directives.
+func (t *translator) inspectUnit(name unitName) *loadedUnit {
+	if t.units[name] == nil && t.inspected[name] == nil {
+		silent := &translator{searchPath: t.searchPath, files: map[string][]directive{}}
+		if t.inspected[name] = silent.loadUnit(name); t.inspected[name] == nil {
+			t.inspected[name] = &loadedUnit{name: name}
+		}
+	}
+	if t.units[name] != nil {
+		return t.units[name]
+	}
+	return t.inspected[name]
+}
+
+// noteAutomaticStarts names each relation by which systemd starts a unit in isKept from outside the
+// manifest. It advises masking one link: systemctl disable would also delete aliases, linked unit
+// files and the links of imported targets.
+func (t *translator) noteAutomaticStarts(isKept map[unitName]bool) {
+	owners := slices.Concat(slices.Collect(maps.Keys(t.unitFiles)), finalTargets)
+	for directory := range t.subdirectories {
+		if suffix := filepath.Ext(directory); linkDirectives[suffix] != "" {
+			owners = append(owners, unitName(directory[:len(directory)-len(suffix)]))
+		}
+	}
+	for _, owner := range owners {
+		if isKept[t.resolveAlias(owner)] && !slices.Contains(finalTargets, owner) || owner.isTemplate() {
+			continue
+		}
+		var ignored input.ErrorList
+		links := t.listLinks(owner, &ignored)
+		for found := range t.listReferences(&loadedUnit{name: owner, directives: slices.Concat(t.inspectUnit(owner).directives, links)}) {
+			switch {
+			case !found.pullsIn() || !isKept[found.other]:
+			case found.position.Line == 0 && owner.getType() == ".target":
+				directory := "/etc/systemd/system/" + filepath.Base(filepath.Dir(found.position.File))
+				t.AddNotef(found.position, "systemd starts %s with %s, without a grant; do not disable it, but mask this link: mkdir -p '%s' && ln -sf /dev/null '%s/%s'",
+					found.other, owner, directory, directory, filepath.Base(found.position.File))
+			default:
+				t.AddNotef(found.position, "systemd starts %s with %s, without a grant; import that unit too, or remove its %s=", found.other, owner, found.name)
+			}
+		}
+	}
+}
+
+// noteDisabledUnits names the units that an imported unit would pull in if they were enabled.
+func (t *translator) noteDisabledUnits() {
+	for name := range t.unitFiles {
+		if t.units[name] != nil || name.isTemplate() || !t.inspectUnit(name).hasDefaultDependencies() {
+			continue
+		}
+		for found := range t.listReferences(t.inspectUnit(name)) {
+			if found.rule.section == "Install" && t.units[found.other] != nil {
+				t.AddNotef(found.position, "%s is left out although it has %s=%s, because its link is absent or masked; --unit imports it", name, found.name, found.other)
+			}
+		}
+	}
+}

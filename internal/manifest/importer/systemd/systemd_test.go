@@ -1,0 +1,174 @@
+package systemd_test
+
+import (
+	"maps"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"lumen.example/lumen.git/internal/manifest/input/inputtest"
+)
+
+const hangingSection = "[Service]\nType=oneshot\nExecStart=/bin/sleep infinity\n"
+
+// P2: a start must not pull in a service that has its own grant.
+func TestF1StartPullsInOnlyUnitsWithoutAGrant(t *testing.T) {
+	h := newHost(t, map[string]string{
+		"front.service": "[Unit]\nWants=cache.service group.target a\\x2db.service slow.service\nAfter=cache.service slow.service\n" +
+			"Requires=early\\x2done.service omitted.service\nAfter=early\\x2done.service omitted.service\n" + daemonSection,
+		"group.target":         "[Unit]\nWants=member.service\n",
+		"omitted.service":      "[Unit]\nRequires=member.service\n" + daemonSection,
+		`early\x2done.service`: "[Unit]\nDefaultDependencies=no\n" + daemonSection,
+		"slow.service":         hangingSection,
+		"cache.service":        daemonSection, "member.service": daemonSection, `a\x2db.service`: daemonSection,
+		"bound.service": "[Unit]\nBindsTo=cache.service\n" + daemonSection,
+		"db.service":    "[Unit]\nWants=cache.service\nRequires=disk.service\nAfter=disk.service\n" + daemonSection,
+		"disk.service":  "[Unit]\nDefaultDependencies=no\n[Service]\nType=oneshot\nExecStart=/bin/false\n",
+	})
+	services, _ := h.importUnits("version: 1\nomit: [omitted]", "front", "db", "bound")
+	inputtest.CheckEqual(t, 1, len(services["bound"].DependsOn))
+	h.bootSystemd()
+	h.runCommand("systemctl", "start", "--no-block", "slow.service")
+	h.runCommand(services["front"].Launch.Command...)
+	h.checkStates("active", "front", `early\x2done`, "omitted", "group.target")
+	if h.buildCommand(services["db"].Launch.Command...).Run() == nil {
+		t.Error("the command of db succeeded, although disk.service failed")
+	}
+	h.checkStates("inactive", "cache", "member", `a\x2db`, "db")
+}
+
+// P2: the command must not exit, which frees its power, while the unit runs.
+func TestF1TerminatedOneshotStopsItsUnit(t *testing.T) {
+	h := newHost(t, map[string]string{"job.service": hangingSection})
+	services, _ := h.importUnits("", "job")
+	h.bootSystemd()
+	// The outer shell ignores the signal to the process group, and ends with the command.
+	command := h.buildCommand(append([]string{"sh", "-c", `trap : TERM; "$@"; touch "$0"`, h.directory + "/exited"}, services["job"].Launch.Command...)...)
+	command.Args = slices.Delete(command.Args, 4, 7) // timeout would send a second signal
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	h.checkError(command.Start())
+	h.waitForState("activating", "job")
+	h.checkError(syscall.Kill(-command.Process.Pid, syscall.SIGTERM))
+	_ = command.Wait()
+	h.waitUntil("the exit of the command", func() bool { _, err := os.Stat(h.directory + "/exited"); return err == nil })
+	if state := h.getState("job"); state != "failed" && state != "inactive" {
+		t.Errorf("job is %s after its command has exited", state)
+	}
+}
+
+func TestC2DeadUnitRestartsWithoutItsDependents(t *testing.T) {
+	h := newHost(t, map[string]string{"db.service": daemonSection, "app.service": "[Unit]\nRequires=db.service\nAfter=db.service\n" + daemonSection})
+	services, _ := h.importUnits("", "app")
+	db := services["db"].Launch
+	h.bootSystemd()
+	h.runCommand(db.Command...)
+	h.runCommand(services["app"].Launch.Command...)
+	h.runCommand("systemctl", "kill", "--signal=KILL", "db")
+	h.waitUntil("a failed probe", func() bool { return h.buildCommand(db.Probe.Command...).Run() != nil })
+	h.runCommand(db.StopCommand...)
+	h.runCommand(db.Command...)
+	h.checkStates("active", "db", "app")
+}
+
+func TestF2AdviceKeepsAliasesAndTheNextImport(t *testing.T) {
+	h := newHost(t, map[string]string{
+		"shop.target":          "[Unit]\n[Install]\nWantedBy=multi-user.target\n",
+		"redis-server.service": daemonSection + "[Install]\nAlias=redis.service\nWantedBy=multi-user.target\n",
+		"app.service":          "[Unit]\nRequires=redis.service\nAfter=redis.service\n" + daemonSection + "[Install]\nWantedBy=shop.target\n",
+		"retired.service":      daemonSection + "[Install]\nWantedBy=shop.target\n",
+		"redis.service":        "-> redis-server.service", "shop.target.wants/app.service": "-> ../app.service",
+		"multi-user.target.wants/shop.target":          "-> ../shop.target",
+		"multi-user.target.wants/redis-server.service": "-> ../redis-server.service",
+	})
+	before, notes := h.importUnits("", "shop.target")
+	advice := regexp.MustCompile(`mask this link: (.*)`).FindAllStringSubmatch(notes, -1)
+	if len(advice) != 2 || !strings.Contains(notes, "retired.service is left out") {
+		t.Fatalf("expected advice for 2 links, and a note on retired.service:\n%s", notes)
+	}
+	h.bootSystemd()
+	h.waitForState("active", "app")
+	for _, match := range advice {
+		h.runCommand("sh", "-c", match[1])
+	}
+	after, notes := h.importUnits("", "shop.target")
+	inputtest.CheckEqual(t, before, after)
+	inputtest.CheckEqual(t, false, strings.Contains(notes, "without a grant"))
+
+	h.bootSystemd()
+	h.waitForState("active", "multi-user.target")
+	h.checkStates("inactive", "app", "redis")
+	h.runCommand(after["redis-server"].Launch.Command...)
+	h.runCommand(after["app"].Launch.Command...)
+	h.checkStates("active", "app", "redis")
+}
+
+func readDeployFile(t *testing.T, name string) string {
+	content, err := os.ReadFile("../../../../deploy/" + name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(content)
+}
+
+// releasedDropIn is the gate's drop-in as the first release told operators to copy it.
+const releasedDropIn = "# A drop-in.\n[Unit]\nRequires=lumen-gate.service\nAfter=lumen-gate.service\n"
+
+func TestF3GateDoesNotHoldTheBootTarget(t *testing.T) {
+	h := newHost(t, map[string]string{
+		"lumen-gate.service": hangingSection, "kubelet.service": daemonSection,
+		"kubelet.service.d/lumen-gate.conf":       readDeployFile(t, "systemd/lumen-gate.conf"),
+		"multi-user.target.wants/kubelet.service": "-> ../kubelet.service",
+	})
+	h.bootSystemd()
+	h.waitForState("active", "multi-user.target")
+	h.waitForState("activating", "lumen-gate")
+	h.checkStates("inactive", "kubelet")
+}
+
+func TestF3ImportedUnitDoesNotWaitForTheHandover(t *testing.T) {
+	h := newHost(t, map[string]string{
+		"lumen-gate.service": hangingSection, "kubelet.service": daemonSection, "kubelet.service.d/lumen-gate.conf": releasedDropIn,
+		"multi-user.target.wants/kubelet.service": "-> ../kubelet.service",
+		"late.service": "[Unit]\nAfter=multi-user.target\n" + daemonSection, "helper.service": "[Unit]\nAfter=kubelet.service\n" + daemonSection,
+	})
+	services, _ := h.importUnits("", "late", "helper")
+	h.bootSystemd()
+	h.waitForState("activating", "lumen-gate")
+	h.runCommand(services["late"].Launch.Command...)
+	h.runCommand(services["helper"].Launch.Command...)
+	h.checkStates("inactive", "kubelet", "multi-user.target")
+}
+
+func TestF3SchedulerStartsAfterThePackageIsRemoved(t *testing.T) {
+	h := newHost(t, map[string]string{
+		"lumen-gate.service": hangingSection, "kubelet.service": daemonSection, "kubelet.service.d/lumen-gate.conf": releasedDropIn,
+		"../share/lumen/lumen-gate.conf":    readDeployFile(t, "systemd/lumen-gate.conf"),
+		"../share/lumen/link-gate-drop-ins": readDeployFile(t, "debian/link-gate-drop-ins"),
+		"../prerm":                          readDeployFile(t, "debian/prerm"),
+		"lumen-agent.service":               daemonSection, "lumen-server.service": daemonSection,
+	})
+	h.bootSystemd()
+	h.runCommand(h.directory+"/prerm", "remove")
+	h.checkError(os.RemoveAll(h.directory + "/share/lumen"))
+	h.checkError(os.Remove(h.directory + "/etc/lumen-gate.service"))
+	h.runCommand("systemctl", "daemon-reload")
+	h.runCommand("systemctl", "start", "kubelet")
+}
+
+func TestF4LinksMeanWhatTheyDoToSystemd(t *testing.T) {
+	h := newHost(t, map[string]string{
+		"shop.target": "[Unit]\n", "../opt/app-v2.service": daemonSection, "app.service": "-> @ROOT@/opt/app-v2.service",
+		"old.service": daemonSection, "gone.service": "-> @ROOT@/opt/absent.service",
+		"shop.target.wants/app.service": "-> ../app.service", "shop.target.wants/old.service": "-> /dev/null",
+	})
+	services, notes := h.importUnits("", "shop.target")
+	inputtest.CheckEqual(t, []string{"app", "shop.target"}, slices.Sorted(maps.Keys(services)))
+	inputtest.CheckEqual(t, true, strings.Contains(notes, "gone.service: left out"))
+	h.bootSystemd()
+	h.runCommand("systemctl", "start", "shop.target")
+	h.checkStates("active", "app")
+	h.checkStates("inactive", "old")
+}
