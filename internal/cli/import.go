@@ -73,6 +73,7 @@ func (f *importFlags) newComposeCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringArrayVar(&options.Profiles, "profile", nil, "also import the services of this `profile`, or '*' for all; repeatable")
+	flags.BoolVar(&options.NoOverride, "no-override", false, "do not add compose.override.yaml to a single file of a default name")
 	flags.StringVar(&options.ProjectName, "project-name", "", "the project's `name` (default: as for docker compose)")
 	flags.StringArrayVar(&options.EnvFiles, "env-file", nil, "`file` of variables (default: .env beside the first file); repeatable")
 	assignments := flags.StringArray("env", nil, "`NAME=VALUE`, or NAME to take it from this shell; it is written into the manifest; repeatable")

@@ -9,7 +9,8 @@ import (
 
 var machineColumns = input.Columns{
 	Required: []string{"name", "address", "domain"},
-	Optional: []string{"idle_watts", "max_starts", "pool", "spare_slots"},
+	Optional: []string{"idle_watts", "max_starts"},
+	Rare:     []string{"pool", "spare_slots"},
 }
 
 func (l *loader) readMachines(document input.Record) {

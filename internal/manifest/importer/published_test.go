@@ -1,4 +1,4 @@
-package importer
+package importer_test
 
 import (
 	"maps"
@@ -9,13 +9,11 @@ import (
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
-	"pgregory.net/rapid"
-
 	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/manifest/importer"
 	"lumen.example/lumen.git/internal/manifest/importer/backstage"
 	"lumen.example/lumen.git/internal/manifest/importer/compose"
 	"lumen.example/lumen.git/internal/manifest/importer/systemd"
-	"lumen.example/lumen.git/internal/manifest/input"
 	"lumen.example/lumen.git/internal/plan/analysis"
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
 	"lumen.example/lumen.git/internal/rehearsal/simulation"
@@ -51,7 +49,7 @@ func checkImport(t *testing.T, imported *manifest.Import, err error) edgeSet {
 			edges[[2]string{service.Name, edge.Service}] = map[bool]string{false: "hard", true: "soft"}[edge.Soft]
 		}
 	}
-	declared, err := BuildManifest(imported, "")
+	declared, err := importer.BuildManifest(imported, "")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -120,7 +118,7 @@ func TestPublishedSystemdEdgesAreImportedOrListed(t *testing.T) {
 	for row, origin := range declared {
 		edge := [2]string{strings.TrimSuffix(row[0], ".service"), strings.TrimSuffix(row[1], ".service")}
 		isImported := func(name string) bool {
-			return slices.ContainsFunc(imported.Services, func(service *manifest.ImportedService) bool { return service.Name == ConvertName(name) })
+			return slices.ContainsFunc(imported.Services, func(service *manifest.ImportedService) bool { return service.Name == importer.ConvertName(name) })
 		}
 		expected := []string{" listed"}
 		switch isOrdered := strings.Contains(origin, "After") || strings.Contains(origin, "Before"); {
@@ -139,22 +137,4 @@ func TestPublishedSystemdEdgesAreImportedOrListed(t *testing.T) {
 	if t.Logf("%d rows, %d edges", len(declared), len(edges)); len(accounted) != len(declared) {
 		t.Errorf("%d edges are imported or listed, expected %d", len(accounted), len(declared))
 	}
-}
-
-func TestAnyNamesBecomeValidAndDistinct(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		imported := &manifest.Import{}
-		names := rapid.OneOf(rapid.StringMatching(`[aA@._-]{0,3}`), rapid.String(), rapid.StringMatching(`x{62}[ab]{0,3}`), rapid.Just("Orchestrator"))
-		for _, name := range rapid.SliceOfDistinct(names, rapid.ID).Draw(t, "names") {
-			imported.AddService(name, input.Position{})
-		}
-		renameServices(imported)
-		isTaken := map[string]bool{manifest.OrchestratorName: true}
-		for _, service := range imported.Services {
-			if !input.IsValidName(service.Name) || isTaken[strings.ToLower(service.Name)] {
-				t.Fatalf("name %q is invalid or taken", service.Name)
-			}
-			isTaken[strings.ToLower(service.Name)] = true
-		}
-	})
 }

@@ -47,8 +47,12 @@ func ReadDocument(path string, errors *ErrorList, keys ...string) (Record, bool)
 // parseDocuments returns document nodes, or none after it has reported an error.
 func (s *source) parseDocuments(text []byte) []*yaml.Node {
 	// A parsed value takes 160 bytes, so count indicators before the tree is allocated.
-	if max(countIndicators(text), countLineBreaks(text)) > MaxDocumentValues {
+	indicatorCount := countIndicators(text)
+	if max(indicatorCount, countLineBreaks(text)) > MaxDocumentValues {
 		s.reportf(0, "document exceeds the limit of %d values or lines", MaxDocumentValues)
+		return nil
+	}
+	if !s.checkMemory(text, indicatorCount) {
 		return nil
 	}
 	// JSON has its own parser: the YAML parser is slower and rejects valid escapes such as \/.

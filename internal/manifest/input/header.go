@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 	"strings"
+
+	"github.com/agnivade/levenshtein"
 )
 
 // maxHeaderOffset limits the search for the header, in bytes.
@@ -15,6 +17,7 @@ type tableHeader struct {
 	delimiter rune
 	line      int
 	endOffset int
+	required  []string
 }
 
 var columnNameReplacer = strings.NewReplacer(" ", "_", "-", "_", "\u00a0", "_")
@@ -39,9 +42,12 @@ func (s *source) findHeader(text []byte, columns Columns) (tableHeader, bool) {
 	for lineIndex, line := range lines {
 		offset += len(line)
 		for _, delimiter := range ",;\t|" {
-			header := tableHeader{splitLine(line, delimiter), delimiter, lineIndex + 1, offset}
+			header := tableHeader{splitLine(line, delimiter), delimiter, lineIndex + 1, offset, columns.Required}
 			for index, name := range header.names {
 				header.names[index] = columnNameReplacer.Replace(strings.ToLower(name))
+			}
+			if len(header.names) > 0 && header.names[0] == "unnamed:_0" { // as pandas saves a row index that it has read
+				header.names[0] = ""
 			}
 			missing := header.listAbsent(columns.Required)
 			if len(missing) == 0 {
@@ -77,16 +83,24 @@ func (h tableHeader) listAbsent(names []string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(h.names, name) })
 }
 
-// checkColumnNames allows extra columns only beside all the known ones. Otherwise an extra column
+// isMisspelling allows one edit for every four characters of a candidate.
+func isMisspelling(name string, candidates []string) bool {
+	return slices.ContainsFunc(candidates, func(candidate string) bool {
+		return len(name) <= 2*len(candidate) && levenshtein.ComputeDistance(name, candidate) <= len(candidate)/4
+	})
+}
+
+// checkColumnNames allows extra columns only beside all the usual ones. Otherwise an extra column
 // may be a misspelled one, and ignoring it would drop a limit silently.
 func (s *source) checkColumnNames(header tableHeader, columns Columns) {
 	valid := columns.ListNames()
-	absent := header.listAbsent(valid)
+	usual := slices.Concat(columns.Required, columns.Optional)
+	absent, lacksUsual := header.listAbsent(valid), len(header.listAbsent(usual)) > 0
 	for index, name := range header.names {
 		switch isValid := slices.Contains(valid, name); {
-		case !isValid && name != "" && len(absent) > 0:
+		case !isValid && name != "" && (lacksUsual || isMisspelling(name, absent)):
 			s.reportf(header.line, "unknown column %.80q; nearest valid column is %q (extra columns are ignored only beside all of %s)",
-				name, findNearest(name, absent), columns.FormatHeader())
+				name, findNearest(name, absent), strings.Join(usual, ","))
 		case isValid && slices.Contains(header.names[:index], name):
 			s.reportf(header.line, "duplicate column %q", name)
 		}

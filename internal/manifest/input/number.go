@@ -124,18 +124,25 @@ var floatPattern = regexp.MustCompile(`^[-+]?[0-9_.]+([eE][-+]?[0-9]{1,2})?$`)
 // parseNumber extends parseFixedPoint to a cell's decimal comma, and to the signs, underscores and
 // exponents that serializers write (1.2e+07).
 func (v Value) parseNumber(decimalCount int) (number int64, isExact, ok bool) {
-	if number, isExact, ok = parseFixedPoint(v.text, decimalCount); ok {
-		return number, isExact, true
+	text := v.text
+	if v.source.delimiter != 0 {
+		text = strings.Replace(text, ",", ".", 1)
 	}
-	if v.source.delimiter != 0 && strings.Contains(v.text, ",") {
-		return parseFixedPoint(strings.Replace(v.text, ",", ".", 1), decimalCount)
+	if number, isExact, ok = parseFixedPoint(text, decimalCount); ok && isExact {
+		return number, true, true
 	}
-	if !floatPattern.MatchString(v.text) {
-		return 0, false, false
+	if !floatPattern.MatchString(text) {
+		return number, false, ok
 	}
-	float, err := strconv.ParseFloat(v.text, 64)
+	float, err := strconv.ParseFloat(text, 64)
 	if err != nil || float < 0 {
 		return 0, false, false
+	}
+	// Arithmetic in floating point leaves an error in the last digits, as in 110.10000000000001.
+	const maxRelativeError, maxAbsoluteError = 1e-13, 1e-4
+	scaled := float * math.Pow10(decimalCount)
+	if rounded := math.Round(scaled); scaled != rounded && math.Abs(scaled-rounded) < min(scaled*maxRelativeError, maxAbsoluteError) {
+		return int64(rounded), true, true
 	}
 	// The shortest representation restores up to 15 significant digits exactly.
 	return parseFixedPoint(strconv.FormatFloat(math.Abs(float), 'f', -1, 64), decimalCount)

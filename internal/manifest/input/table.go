@@ -17,10 +17,12 @@ const maxRowBytes = 1 << 20
 type Columns struct {
 	Required []string
 	Optional []string
+	// Rare are optional too, and a file may have extra columns without having them.
+	Rare []string
 }
 
 // ListNames returns the required columns, then the optional ones.
-func (c Columns) ListNames() []string { return slices.Concat(c.Required, c.Optional) }
+func (c Columns) ListNames() []string { return slices.Concat(c.Required, c.Optional, c.Rare) }
 
 // FormatHeader returns the header row with every column.
 func (c Columns) FormatHeader() string { return strings.Join(c.ListNames(), ",") }
@@ -93,6 +95,15 @@ func (s *source) readRows(text []byte, header tableHeader, visit func(row Record
 	for {
 		rowOffset := reader.InputOffset()
 		cells, err := reader.Read()
+		rowText, line := text[rowOffset:reader.InputOffset()], 0
+		if err == nil {
+			line, _ = reader.FieldPos(0)
+		} else if parseError, ok := errors.AsType[*csv.ParseError](err); ok && errors.Is(err, csv.ErrBareQuote) {
+			line = parseError.StartLine
+			if literalCells := splitWithLiteralQuotes(rowText, header.delimiter); literalCells != nil {
+				cells, err = literalCells, nil
+			}
+		}
 		if errors.Is(err, errRowTooLarge) {
 			s.reportf(header.line+1+countLineBreaks(text[:rowOffset]), "%v", err)
 			return false
@@ -105,8 +116,11 @@ func (s *source) readRows(text []byte, header tableHeader, visit func(row Record
 			isComplete = false
 			continue
 		}
-		line, _ := reader.FieldPos(0)
-		row.line = header.line + line
+		if row.line = header.line + line; header.hasSeveralRows(rowText) {
+			s.reportf(row.line, "a quote opens a cell that includes the next rows; remove the quote, or write it as \"\"\"\"")
+			isComplete = false
+			continue
+		}
 		if row.fillCells(cells) && !visit(row) {
 			return false
 		}
@@ -121,6 +135,7 @@ func (r Record) fillCells(cells []string) (hasValue bool) {
 	for index, cell := range cells {
 		switch cell = strings.TrimSpace(cell); {
 		case cell == "":
+		case index == 0 && r.values[0].field == "" && strings.Trim(cell, "0123456789") == "": // a data frame's row index
 		case index >= len(r.values) || r.values[index].field == "":
 			r.source.reportf(r.line, "value %.80q is in column %d, which has no header", cell, index+1)
 		default:

@@ -45,16 +45,16 @@ func TestReadTableAcceptsSpreadsheetDialects(t *testing.T) {
 
 func TestReadTableNamesTheCause(t *testing.T) {
 	for content, expected := range map[string][]string{
-		"a,1\n":                              {":1: header lacks required columns: name, idle_watts"},
-		"name,idle_wats\n":                   {`:1: unknown column "idle_wats"; nearest valid column is "idle_watts"`, ":1: header lacks"},
-		"name,idle_watts,Name\n":             {`:1: duplicate column "name"`},
-		"a,1\nname,idle_watts\nz,1\n":        {":1: data row above the header on line 2"},
-		"name,idle_watts\n\n\na,1,5\n":       {`:4: value "5" is in column 3, which has no header`},
-		"name,idle_watts\na,\"1,200\"\n":     {`:2: ambiguous idle_watts "1,200"; write "1200" or "1.200"`},
-		"name;idle_watts\na;1.200":           {`:2: ambiguous idle_watts "1.200"; write "1200" or "1,200"`},
-		"name;idle_watts;port\na;1;8.000":    {`:2: invalid port "8.000"`},
-		"Title\nname,idle_watts\na\"b,1\n,2": {":3: invalid CSV", ":4: missing value for name"},
-		"name,idle_watts\n=1+1,1\n":          {`:2: invalid name "=1+1"`},
+		"a,1\n":                                {":1: header lacks required columns: name, idle_watts"},
+		"name,idle_wats\n":                     {`:1: unknown column "idle_wats"; nearest valid column is "idle_watts"`, ":1: header lacks"},
+		"name,idle_watts,Name\n":               {`:1: duplicate column "name"`},
+		"a,1\nname,idle_watts\nz,1\n":          {":1: data row above the header on line 2"},
+		"name,idle_watts\n\n\na,1,5\n":         {`:4: value "5" is in column 3, which has no header`},
+		"name,idle_watts\na,\"1,200\"\n":       {`:2: ambiguous idle_watts "1,200"; write "1200" or "1.200"`},
+		"name;idle_watts\na;1.200":             {`:2: ambiguous idle_watts "1.200"; write "1200" or "1,200"`},
+		"name;idle_watts;port\na;1;8.000":      {`:2: invalid port "8.000"`},
+		"Title\nname,idle_watts\n\"a\"b,1\n,2": {":3: invalid CSV", ":4: missing value for name"},
+		"name,idle_watts\n=1+1,1\n":            {`:2: invalid name "=1+1"`},
 	} {
 		_, err := readTable(t, content)
 		inputtest.CheckErrors(t, err, expected...)
@@ -68,4 +68,33 @@ func FuzzReadTable(f *testing.F) {
 			inputtest.CheckPrintable(t, err)
 		}
 	})
+}
+
+func TestF9TablesAsPeopleAndDataFramesWriteThem(t *testing.T) {
+	for name, content := range map[string]string{
+		"float noise":      "name,idle_watts,port\na,110.10000000000001,80\nb,1.9999999999999998,\n",
+		"inch mark":        "name,note,idle_watts,port\na,19\" rack,110.1,80\nb,\"x, y\",2,\n",
+		"row index":        ",name,idle_watts,port\n0,a,110.1,80\n1,b,2,\n",
+		"saved row index":  "Unnamed: 0,name,idle_watts,port\n0,a,110.1,80\n1,b,2,\n",
+		"note of two rows": "name,idle_watts,port,note\na,110.1,80,\"new rack\nask at the desk, then wait\"\nb,2,,\n",
+	} {
+		t.Run(name, func(t *testing.T) {
+			actual, err := readTable(t, content)
+			inputtest.CheckErrors(t, err)
+			inputtest.CheckEqual(t, []string{"a 110.1 80", "b 2 0"}, actual)
+		})
+	}
+}
+
+func TestF9StrayQuotesDropNoRowSilently(t *testing.T) {
+	for content, expected := range map[string]string{
+		"name,idle_watts,port,note\na,1,80,x\nb,1,80,\"\nc,1,80,\"\nd,1,80,x\n": ":3: a quote opens a cell that includes the next rows",
+		"note,name,idle_watts,port\n\",a,1,80\n\",b,1,80\n":                     ":2: a quote opens a cell",
+		"name,idle_watts,a,b,port\na,1,19\" rack,\"x\" y,80\n":                  ":2: invalid CSV",
+		"name,idle_watts\na,1.0001\n":                                           `:2: invalid idle_watts "1.0001"`,
+		",name,idle_watts\na,b,1\n":                                             `:2: value "a" is in column 1`,
+	} {
+		_, err := readTable(t, content)
+		inputtest.CheckErrors(t, err, expected)
+	}
 }

@@ -2,6 +2,7 @@
 package backstage
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -10,13 +11,17 @@ import (
 	"lumen.example/lumen.git/internal/manifest/input"
 )
 
-// relationRule describes a list of references in an entity's spec.
+// relationRule describes a kind of reference. specKey is empty if only the catalog derives it.
 type relationRule struct {
-	key, defaultKind string
-	isReversed       bool // the declaring entity is the dependency
+	specKey, relationType, defaultKind string
+	isReversed                         bool // the declaring entity is the dependency
 }
 
-var relationRules = []relationRule{{"dependsOn", "", false}, {"dependencyOf", "", true}, {"consumesApis", "api", false}, {"providesApis", "api", true}}
+var relationRules = []relationRule{
+	{"dependsOn", "dependsOn", "", false}, {"dependencyOf", "dependencyOf", "", true},
+	{"consumesApis", "consumesApi", "api", false}, {"", "apiConsumedBy", "", true},
+	{"providesApis", "providesApi", "api", true}, {"", "apiProvidedBy", "", false},
+}
 
 // edge leads to a dependency. An API depends on its providers.
 type edge struct {
@@ -31,17 +36,20 @@ type translator struct {
 	entities            map[entityID][]input.Value
 	services            map[entityID]*manifest.ImportedService
 	edges               map[entityID][]edge
+	isRelated           map[[2]entityID]bool // by dependent and dependency
+	pages               pageSet
 }
 
 // Import reads catalog files and directories, and the local locations that they name.
 func Import(paths []string) (*manifest.Import, error) {
 	t := &translator{
-		isRead: map[string]bool{}, isNameTaken: map[string]bool{},
+		isRead: map[string]bool{}, isNameTaken: map[string]bool{}, isRelated: map[[2]entityID]bool{},
 		entities: map[entityID][]input.Value{}, services: map[entityID]*manifest.ImportedService{}, edges: map[entityID][]edge{},
 	}
 	for _, path := range paths {
 		t.readPath(path)
 	}
+	t.pages.checkCompleteness(&t.errors)
 	ids := slices.SortedFunc(maps.Keys(t.entities), func(a, b entityID) int { return strings.Compare(a.String(), b.String()) })
 	for _, id := range ids {
 		if entity := t.entities[id][0]; id.kind == "resource" || id.kind == "component" && !t.isIntermediary(id) {
@@ -56,7 +64,7 @@ func Import(paths []string) (*manifest.Import, error) {
 	}
 	for _, id := range ids {
 		for _, entity := range t.entities[id] {
-			t.readRelations(id, entity.GetField("spec"))
+			t.readRelations(id, entity)
 		}
 	}
 	for id, service := range t.services {
@@ -84,27 +92,48 @@ func (t *translator) getServiceName(id entityID) string {
 	return name
 }
 
-func (t *translator) readRelations(id entityID, spec input.Value) {
+// readRelations reads the spec, and the relations that the catalog's API adds, which may have other sources.
+func (t *translator) readRelations(id entityID, entity input.Value) {
 	for _, rule := range relationRules {
-		for item := range spec.GetField(rule.key).ParseList() {
-			from, to := id, parseReference(item.Require().ParseText(), rule.defaultKind, id.namespace)
-			if to.kind == "" { // Backstage requires the kind here, and catalogs omit it all the same
-				if to.kind = "component"; t.entities[to] == nil {
-					to.kind = "resource"
-				}
-			}
-			isKnown := func(id entityID) bool { return t.services[id] != nil || t.isIntermediary(id) }
-			unknown := slices.DeleteFunc([]entityID{from, to}, isKnown)
-			if rule.isReversed {
-				from, to = to, from
-			}
-			if len(unknown) > 0 {
-				t.AddEdgeNotef(item.Position(), from.String(), to.String(), "dropped, because %v is no component or resource of the catalog", unknown[0])
-			} else {
-				t.edges[from] = append(t.edges[from], edge{to, item.Position()})
-			}
+		for item := range entity.GetField("spec", rule.specKey).ParseList() {
+			t.addRelation(id, rule, item.Require().ParseText(), item.Position())
 		}
 	}
+	for item := range entity.GetField("relations").ParseList() {
+		index := slices.IndexFunc(relationRules, func(rule relationRule) bool { return item.GetField("type").IsKeyword(rule.relationType) })
+		if index < 0 {
+			continue
+		}
+		reference := item.GetField("targetRef")
+		if target := item.GetField("target"); !reference.IsSet() && target.IsMapping() { // the older form
+			parts := entityID{target.GetField("kind").ParseText(), cmp.Or(target.GetField("namespace").ParseText(), defaultNamespace), target.GetField("name").Require().ParseText()}
+			t.addRelation(id, relationRules[index], parts.String(), item.Position())
+		} else {
+			t.addRelation(id, relationRules[index], reference.Require().ParseText(), item.Position())
+		}
+	}
+}
+
+func (t *translator) addRelation(id entityID, rule relationRule, reference string, position input.Position) {
+	from, to := id, parseReference(reference, rule.defaultKind, id.namespace)
+	if to.kind == "" { // Backstage requires the kind here, and catalogs omit it all the same
+		if to.kind = "component"; t.entities[to] == nil {
+			to.kind = "resource"
+		}
+	}
+	isKnown := func(id entityID) bool { return t.services[id] != nil || t.isIntermediary(id) }
+	unknown := slices.DeleteFunc([]entityID{from, to}, isKnown)
+	if rule.isReversed {
+		from, to = to, from
+	}
+	switch {
+	case t.isRelated[[2]entityID{from, to}]:
+	case len(unknown) > 0:
+		t.AddEdgeNotef(position, from.String(), to.String(), "dropped, because %v is no component or resource of the catalog", unknown[0])
+	default:
+		t.edges[from] = append(t.edges[from], edge{to, position})
+	}
+	t.isRelated[[2]entityID{from, to}] = true
 }
 
 // addDependencies follows the edges of a service through APIs and libraries to other services.

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/bmatcuk/doublestar/v4"
+
 	"lumen.example/lumen.git/internal/manifest/input"
 )
 
@@ -31,6 +33,14 @@ func parseReference(text, defaultKind, defaultNamespace string) entityID {
 		id.namespace, id.name = namespace, rest
 	}
 	return id
+}
+
+func parseEntityID(entity input.Value) entityID {
+	return entityID{
+		strings.ToLower(entity.GetField("kind").ParseText()),
+		strings.ToLower(cmp.Or(entity.GetField("metadata", "namespace").ParseText(), defaultNamespace)),
+		strings.ToLower(entity.GetField("metadata", "name").ParseText()),
+	}
 }
 
 // readPath reads a file, or the catalog files below a directory.
@@ -77,6 +87,7 @@ func (t *translator) readFile(path string) {
 // readDocument takes an entity, or a list of them as the catalog's API returns it.
 func (t *translator) readDocument(document input.Value) {
 	if items := document.GetField("items"); items.IsList() {
+		t.pages.addPage(document)
 		document = items
 	}
 	if document.IsList() {
@@ -89,11 +100,9 @@ func (t *translator) readDocument(document input.Value) {
 		t.AddNotef(document.Position(), "skipped: the apiVersion is not of backstage.io")
 		return
 	}
-	id := entityID{
-		strings.ToLower(document.GetField("kind").Require().ParseText()),
-		strings.ToLower(cmp.Or(document.GetField("metadata", "namespace").ParseText(), defaultNamespace)),
-		strings.ToLower(document.GetField("metadata", "name").Require().ParseText()),
-	}
+	id := parseEntityID(document)
+	document.GetField("kind").Require()
+	document.GetField("metadata", "name").Require()
 	switch first, isDuplicate := t.entities[id]; {
 	case strings.Contains(id.name, "${{"):
 		t.AddNotef(document.Position(), "skipped: the skeleton of a template")
@@ -116,7 +125,7 @@ func (t *translator) followLocation(spec input.Value) {
 			t.AddNotef(target.Position(), "a remote location is not fetched; save it and pass its path")
 			continue
 		}
-		paths, _ := filepath.Glob(target.ParsePath())
+		paths := expandTarget(target)
 		if len(paths) == 0 {
 			t.AddNotef(target.Position(), "the location %q matches no file", target.ParseText())
 		}
@@ -124,4 +133,22 @@ func (t *translator) followLocation(spec input.Value) {
 			t.readFile(path)
 		}
 	}
+}
+
+// expandTarget returns the files that a location's pattern matches. The directory of the declaring
+// file is no part of the pattern, since its name may have brackets.
+func expandTarget(target input.Value) []string {
+	root, pattern := doublestar.SplitPattern(filepath.Clean(target.ParseText()))
+	if !filepath.IsAbs(root) {
+		root = filepath.Join(filepath.Dir(target.Position().File), root)
+	}
+	// Like Backstage's own glob, ** follows no symbolic link.
+	paths, err := doublestar.Glob(os.DirFS(root), pattern, doublestar.WithFilesOnly(), doublestar.WithNoFollow(), doublestar.WithFailOnIOErrors())
+	if err != nil {
+		target.Reportf("cannot expand the location %.80q: %v", target.ParseText(), err)
+	}
+	for index, path := range paths {
+		paths[index] = filepath.Join(root, path)
+	}
+	return paths
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/compose-spec/compose-go/v2/types"
@@ -16,7 +15,9 @@ import (
 
 // Options mirrors the options of docker compose.
 type Options struct {
-	Files       []string // later ones override earlier ones
+	Files []string // later ones override earlier ones
+	// NoOverride leaves out the override file beside a single file of a default name.
+	NoOverride  bool
 	Profiles    []string
 	ProjectName string
 	EnvFiles    []string // by default, .env beside the first file
@@ -32,28 +33,40 @@ type translator struct {
 	project *types.Project
 	// These hold the services whose completion or health another one waits for.
 	isOneshot, mustBeHealthy map[string]bool
+	// activatedServices are imported although their profiles are not active.
+	activatedServices []string
+	cycleMembers      []types.ServiceConfig
 }
 
 // Import reads a project.
 func Import(ctx context.Context, options Options) (*manifest.Import, error) {
 	t := &translator{Import: manifest.Import{IsPerHost: true}, options: options, isOneshot: map[string]bool{}, mustBeHealthy: map[string]bool{}}
-	if t.sources = readSources(options.Files, &t.errors); t.errors.Err() != nil {
+	if path := findOverrideFile(options.Files); path != "" && !options.NoOverride {
+		t.AddNotef(input.Position{File: path}, "read too, as by docker compose without --file; --no-override leaves it out")
+		t.options.Files = []string{options.Files[0], path}
+	}
+	if t.sources = readSources(t.options.Files, &t.errors); t.errors.Err() != nil {
 		return nil, t.errors.Err()
 	}
-	if err := runWithinLimit(resourceUsage{maxLoadBytes, maxLoadCPUTime}, options.Files[0], func() (err error) {
+	if err := runWithinLimit(computeLoadLimit(t.sources.countServices()), options.Files[0], func() (err error) {
 		t.project, err = t.loadProject(ctx)
 		return err
 	}); err != nil {
 		return nil, err
 	}
 	t.selectServices()
+	if count := len(t.cycleMembers) + len(t.activatedServices); count > maxOverriddenServices {
+		t.AddNotef(input.Position{File: options.Files[0]}, "docker compose will refuse the project: %d services are on cycles or required from inactive "+
+			"profiles, which exceeds the limit of %d; remove the cycles, or pass --profile", count, maxOverriddenServices)
+		t.cycleMembers, t.activatedServices = nil, nil
+	}
 	for _, service := range t.project.Services {
 		for name, dependency := range service.DependsOn {
 			t.isOneshot[name] = t.isOneshot[name] || dependency.Condition == types.ServiceConditionCompletedSuccessfully
 			t.mustBeHealthy[name] = t.mustBeHealthy[name] || dependency.Condition == types.ServiceConditionHealthy
 		}
 	}
-	prefix, err := t.buildComposeCommand()
+	prefix, err := t.buildProjectCommand()
 	if err != nil {
 		return nil, err
 	}
@@ -72,9 +85,11 @@ func (t *translator) selectServices() {
 				t.AddNotef(t.sources.locateKey(name, "profiles"), "%s is imported although its profile is not active, because %s requires it", name, queue[0])
 				delete(t.project.DisabledServices, name)
 				t.project.Services[name], queue = service, append(queue, name)
+				t.activatedServices = append(t.activatedServices, name)
 			}
 		}
 	}
+	t.cycleMembers = listCycleMembers(t.project.Services)
 	for name, service := range t.project.DisabledServices {
 		t.AddNotef(t.sources.locateKey(name, "profiles"), "%s and its edges are left out; --profile %s imports it", name, service.Profiles[0])
 	}
@@ -90,12 +105,9 @@ func (t *translator) selectServices() {
 func (t *translator) translateService(source types.ServiceConfig, composeCommand []string) {
 	service := t.AddService(source.Name, t.sources.locateKey(source.Name))
 	service.ReplicaCount = min(source.GetScale(), manifest.MaxInstances+1)
-	t.translateLaunch(service, source, composeCommand)
-	for _, port := range source.Ports {
-		if published, err := strconv.ParseUint(port.Published, 10, 16); err == nil && service.Port == 0 && service.ReplicaCount == 1 {
-			service.Port = uint16(published)
-		}
-	}
+	added := t.buildOverrides(source)
+	service.Port = t.selectPort(source, added)
+	t.translateLaunch(service, source, added.wrapCommand(composeCommand))
 	for _, name := range slices.Sorted(maps.Keys(source.DependsOn)) {
 		t.translateDependency(service, name, source.DependsOn[name])
 	}
@@ -124,15 +136,16 @@ func (t *translator) translateDependency(service *manifest.ImportedService, name
 	case dependency.Condition == types.ServiceConditionHealthy && getHealthTest(target) == nil:
 		t.AddEdgeNotef(position, service.Name, name, "the files have no health check, so the probe relies on that of the image")
 	}
-	// required: false says that the target may be absent, not that the order is optional.
-	service.DependsOn = append(service.DependsOn, manifest.ImportedDependency{Service: name, Position: position})
+	if !dependency.Required {
+		t.AddEdgeNotef(position, service.Name, name, "soft, because with required: false Compose continues if the dependency fails")
+	}
+	service.DependsOn = append(service.DependsOn, manifest.ImportedDependency{Service: name, Soft: !dependency.Required, Position: position})
 }
 
 func (t *translator) noteOutsideReferences(source types.ServiceConfig) {
-	for key, references := range map[string][]string{
-		"external_links": source.ExternalLinks, "volumes_from": source.VolumesFrom, "network_mode": {source.NetworkMode},
-		"ipc": {source.Ipc}, "pid": {source.Pid}, "uts": {source.Uts}, "cgroup": {source.Cgroup},
-	} {
+	referencesByKey := listImplicitReferences(source)
+	referencesByKey["external_links"] = source.ExternalLinks
+	for key, references := range referencesByKey {
 		for _, reference := range references {
 			if key == "external_links" || strings.HasPrefix(reference, types.ContainerPrefix) {
 				t.AddEdgeNotef(t.sources.locateKey(source.Name, key), source.Name, reference, "dropped, because %s names a container and no service", key)

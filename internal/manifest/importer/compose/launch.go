@@ -3,13 +3,13 @@ package compose
 import (
 	"cmp"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/compose-spec/compose-go/v2/types"
 
 	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/manifest/importer"
 	"lumen.example/lumen.git/internal/manifest/input"
 )
 
@@ -19,22 +19,6 @@ const (
 	// stopMargin lets docker stop finish after stop_grace_period.
 	stopMargin = 30 * time.Second
 )
-
-func (t *translator) buildComposeCommand() ([]string, error) {
-	command := []string{"docker", "compose", "--project-name", t.project.Name}
-	for index, path := range slices.Concat(t.options.Files, t.options.EnvFiles) {
-		absolute, err := filepath.Abs(path)
-		if err != nil {
-			return nil, err
-		}
-		if index < len(t.options.Files) {
-			command = append(command, "--file", absolute)
-		} else {
-			command = append(command, "--env-file", absolute)
-		}
-	}
-	return command, nil
-}
 
 // container names the container of an instance.
 type container struct {
@@ -59,35 +43,53 @@ func (c container) buildHealthQuery() []string {
 	return []string{"sh", "-c", fmt.Sprintf(script, `"$1"`), "sh", c.name}
 }
 
+// translateLaunch takes the command that reads the project, without a verb.
 func (t *translator) translateLaunch(service *manifest.ImportedService, source types.ServiceConfig, composeCommand []string) {
 	prefix := t.project.Name + "-" + source.Name + "-"
 	own := container{name: cmp.Or(source.ContainerName, prefix+"1")}
-	upOptions, startVerb := []string{"--detach"}, "start"
-	if t.isOneshot[source.Name] {
-		upOptions, startVerb = []string{"--exit-code-from", source.Name}, "start --attach"
-	}
-	if service.ReplicaCount > 1 {
-		// docker compose up would start all replicas on one grant.
-		own = container{fmt.Sprintf("%s$((LUMEN_INDEX %% %d + 1))", prefix, service.ReplicaCount), true}
-		upOptions = []string{"--no-start", "--no-recreate"}
-		composeCommand = append([]string{"sh", "-c", fmt.Sprintf(`"$@" && exec docker %s %s`, startVerb, own.name), "sh"}, composeCommand...)
-	}
-	service.Launch.Command = slices.Concat(composeCommand, []string{"up", "--no-deps"}, upOptions, []string{"--", source.Name})
-	service.Launch.Env = t.options.Variables
-	service.StopTimeout = max(service.StopTimeout, convertDuration(source.StopGracePeriod)+stopMargin)
-	if t.isOneshot[source.Name] {
-		service.Type = manifest.TypeOneshot
-		return
+	modeOptions, startVerb := []string{"--detach"}, "start"
+	if t.isOneshot[source.Name] && source.Provider == nil {
+		modeOptions, startVerb = []string{"--exit-code-from", source.Name}, "start --attach"
 	}
 	// Unlike docker stop, this succeeds if the container was never created.
-	service.Launch.StopCommand = slices.Concat(composeCommand, []string{"stop", "--", source.Name})
-	if own.isReplica {
-		service.Launch.StopCommand = []string{"sh", "-c", fmt.Sprintf(`id=$(docker ps --quiet --filter "name=^%s$") && { test -z "$id" || docker stop "$id"; }`, own.name)}
+	stopCommand := slices.Concat(composeCommand, []string{"stop", "--", source.Name})
+	if service.ReplicaCount > 1 && source.Provider == nil {
+		// docker compose up would start all replicas on one grant.
+		own = container{fmt.Sprintf("%s$((LUMEN_INDEX %% %d + 1))", prefix, service.ReplicaCount), true}
+		modeOptions = []string{"--no-start", "--no-recreate"}
+		composeCommand = append([]string{"sh", "-c", fmt.Sprintf(`"$@" && exec docker %s %s`, startVerb, own.name), "sh"}, composeCommand...)
+		stopCommand = []string{"sh", "-c", fmt.Sprintf(`id=$(docker ps --quiet --filter "name=^%s$") && { test -z "$id" || docker stop "$id"; }`, own.name)}
 	}
-	service.Type, service.Launch.Probe = manifest.TypeExternal, t.translateProbe(source, own)
-	if source.HealthCheck != nil {
-		service.StartEstimate = cmp.Or(convertDuration(source.HealthCheck.StartPeriod), service.StartEstimate)
+	service.Launch.Command = slices.Concat(composeCommand, []string{"up"}, t.listUpOptions(source), modeOptions, []string{"--", source.Name})
+	service.Launch.Env = t.options.Variables
+	service.StopTimeout = max(service.StopTimeout, convertDuration(source.StopGracePeriod)+stopMargin)
+	switch {
+	case source.Provider != nil:
+		t.AddNotef(t.sources.locateKey(source.Name, "provider"), "%s has no container, so it is a oneshot that runs its provider", source.Name)
+		service.Type = manifest.TypeOneshot
+	case t.isOneshot[source.Name]:
+		service.Type, service.Launch.Command = manifest.TypeOneshot, importer.BuildOneshotCommand(service.Launch.Command, stopCommand)
+	default:
+		service.Type, service.Launch.StopCommand, service.Launch.Probe = manifest.TypeExternal, stopCommand, t.translateProbe(source, own)
+		if service.UnreadyTimeout = importer.DeadTimeout; getHealthTest(source) != nil || t.mustBeHealthy[source.Name] {
+			service.UnreadyTimeout = importer.UnhealthyTimeout
+		}
+		if source.HealthCheck != nil {
+			service.StartEstimate = cmp.Or(convertDuration(source.HealthCheck.StartPeriod), service.StartEstimate)
+		}
 	}
+}
+
+func (t *translator) listUpOptions(source types.ServiceConfig) (options []string) {
+	if len(t.listProviders(source)) == 0 { // otherwise the overrides leave only the providers in depends_on
+		options = append(options, "--no-deps")
+	}
+	if !slices.Contains([]string{"", types.PullPolicyNever, types.PullPolicyMissing, types.PullPolicyIfNotPresent}, source.PullPolicy) {
+		t.AddNotef(t.sources.locateKey(source.Name, "pull_policy"),
+			"pull_policy: %s is replaced by missing, so that %s starts while its registry is down", source.PullPolicy, source.Name)
+		options = append(options, "--pull", types.PullPolicyMissing)
+	}
+	return options
 }
 
 func (t *translator) translateProbe(source types.ServiceConfig, own container) manifest.Probe {

@@ -5,6 +5,8 @@ import (
 	"runtime/metrics"
 	"syscall"
 	"time"
+
+	"lumen.example/lumen.git/internal/manifest/input"
 )
 
 // compose-go has no limits of its own. Its cost is exponential in variables that repeat each other,
@@ -12,6 +14,9 @@ import (
 const (
 	maxLoadBytes   = 512 << 20
 	maxLoadCPUTime = 20 * time.Second
+	// Each declared service adds these to the limits: about three times the cost of a typical one.
+	loadBytesPerService   = 128 << 10
+	loadCPUTimePerService = 5 * time.Millisecond
 )
 
 const usagePollInterval = 10 * time.Millisecond
@@ -19,6 +24,13 @@ const usagePollInterval = 10 * time.Millisecond
 type resourceUsage struct {
 	heapBytes int64
 	cpuTime   time.Duration
+}
+
+func computeLoadLimit(serviceCount int) resourceUsage {
+	return resourceUsage{
+		min(maxLoadBytes+int64(serviceCount)*loadBytesPerService, input.MeasureUsableMemory()),
+		maxLoadCPUTime + time.Duration(serviceCount)*loadCPUTimePerService,
+	}
 }
 
 func measureUsage() resourceUsage {

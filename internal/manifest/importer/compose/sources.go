@@ -113,6 +113,13 @@ func resolvePath(value input.Value, directory string) string {
 	return path
 }
 
+func (s *sources) countServices() (count int) {
+	for _, services := range s.services {
+		count += len(services)
+	}
+	return count
+}
+
 // listDeclarations returns what a service is merged from, the strongest first.
 func (s *sources) listDeclarations(service string) (declarations []declaration) {
 	for _, path := range slices.Backward(s.projectFiles) {

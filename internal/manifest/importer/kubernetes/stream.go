@@ -8,7 +8,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"slices"
+	"strings"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -19,25 +22,53 @@ import (
 // maxObjectBytes bounds the memory for one item. The API server stores at most 1.5 MiB, before indentation.
 const maxObjectBytes = 64 << 20
 
-// object has the fields of a Node or a Pod that placement needs.
+// object has the fields of a Node, a Pod or a PersistentVolume that placement needs.
 type object struct {
 	Kind     string
 	Metadata struct {
 		Name, Namespace, DeletionTimestamp string
 		Labels                             map[string]string
-		OwnerReferences                    []struct{ Kind, Name string }
+		OwnerReferences                    []ownerReference
 	}
 	Spec struct {
 		NodeName    string
 		HostNetwork bool
 		Containers  []struct {
-			Ports []struct{ HostPort, ContainerPort uint16 }
+			Ports []struct {
+				HostPort, ContainerPort uint16
+				HostIP, Protocol        string
+			}
 		}
+		NodeSelector struct {
+			Hostname string `json:"kubernetes.io/hostname"`
+		}
+		Volumes []map[string]any
+		// These are of a PersistentVolume.
+		ClaimRef                      claimName
+		NodeAffinity, CSI, NFS, ISCSI *struct{}
 	}
 	Status struct {
 		Phase     string
 		Addresses []struct{ Type, Address string }
 	}
+}
+
+type ownerReference struct {
+	Kind, Name string
+	Controller bool
+}
+
+// listPages has, for each kind of list that the API server has split, the position of a page that
+// has a successor, or the zero position once its last page has been read.
+type listPages map[string]input.Position
+
+func (p listPages) checkCompleteness() error {
+	for _, kind := range slices.Sorted(maps.Keys(p)) {
+		if p[kind].File != "" {
+			return fmt.Errorf("%v: metadata.continue says that the %.40s has more pages; save them all, and pass every file", p[kind], kind)
+		}
+	}
+	return nil
 }
 
 // objectStream decodes the items of lists one at a time, so that a file may be larger than memory.
@@ -70,7 +101,7 @@ func (s *objectStream) getPosition() input.Position {
 }
 
 // readObjects visits the items of each list in a file.
-func readObjects(path string, visit func(*object, input.Position)) error {
+func readObjects(path string, visit func(*object, input.Position), pages listPages) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -79,7 +110,7 @@ func readObjects(path string, visit func(*object, input.Position)) error {
 	s := &objectStream{source: transform.NewReader(bufio.NewReaderSize(file, 1<<16), unicode.BOMOverride(transform.Nop)), path: path, byteBudget: maxObjectBytes}
 	s.decoder = json.NewDecoder(s)
 	for isFirst := true; err == nil && (isFirst || s.decoder.More()); isFirst = false {
-		err = s.readList(visit)
+		err = s.readList(visit, pages)
 	}
 	if errors.Is(err, io.EOF) {
 		err = io.ErrUnexpectedEOF
@@ -90,12 +121,21 @@ func readObjects(path string, visit func(*object, input.Position)) error {
 	return nil
 }
 
-func (s *objectStream) readList(visit func(*object, input.Position)) error {
-	hasItems := false
+func (s *objectStream) readList(visit func(*object, input.Position), pages listPages) error {
+	var kind string
+	var metadata struct{ Continue string }
+	hasItems, listPosition := false, s.getPosition()
 	err := s.readElements('{', func() error {
 		key, err := s.decoder.Token()
-		if err != nil || key != "items" {
-			return cmp.Or(err, s.decoder.Decode(new(json.RawMessage)))
+		switch {
+		case err != nil:
+			return err
+		case key == "kind":
+			return s.decoder.Decode(&kind)
+		case key == "metadata":
+			return s.decoder.Decode(&metadata)
+		case key != "items":
+			return s.decoder.Decode(new(json.RawMessage))
 		}
 		hasItems = true
 		return s.readElements('[', func() error {
@@ -105,12 +145,19 @@ func (s *objectStream) readList(visit func(*object, input.Position)) error {
 			if err := s.decoder.Decode(&item); err != nil {
 				return err
 			}
+			// The API server's own lists name the kind only once, before the items.
+			item.Kind = cmp.Or(item.Kind, strings.TrimSuffix(kind, "List"))
 			visit(&item, position)
 			return nil
 		})
 	})
 	if err == nil && !hasItems {
 		return errors.New(`the object has no key "items"`)
+	}
+	if _, isKnown := pages[kind]; metadata.Continue == "" {
+		pages[kind] = input.Position{}
+	} else if !isKnown {
+		pages[kind] = listPosition
 	}
 	return err
 }

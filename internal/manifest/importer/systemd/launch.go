@@ -57,7 +57,7 @@ func (t *translator) translateUnit(loaded *loadedUnit) *manifest.ImportedService
 	}
 	if kind != "oneshot" || loaded.getBoolean("Service", "RemainAfterExit", false) {
 		service.Type, service.Launch.StopCommand = manifest.TypeExternal, buildStopCommand(loaded.name)
-		service.Launch.Probe = manifest.NewProbe(manifest.ProbeExec)
+		service.UnreadyTimeout, service.Launch.Probe = importer.DeadTimeout, manifest.NewProbe(manifest.ProbeExec)
 		service.Launch.Probe.Command, service.Launch.Probe.Timeout = []string{"systemctl", "is-active", "--", name}, probeTimeout
 	}
 	for _, key := range []string{"TimeoutSec", "TimeoutStopSec"} {

@@ -29,7 +29,6 @@ func TestF1StartPullsInOnlyUnitsWithoutAGrant(t *testing.T) {
 		"disk.service":  "[Unit]\nDefaultDependencies=no\n[Service]\nType=oneshot\nExecStart=/bin/false\n",
 	})
 	services, _ := h.importUnits("version: 1\nomit: [omitted]", "front", "db", "bound")
-	inputtest.CheckEqual(t, 1, len(services["bound"].DependsOn))
 	h.bootSystemd()
 	h.runCommand("systemctl", "start", "--no-block", "slow.service")
 	h.runCommand(services["front"].Launch.Command...)
@@ -38,6 +37,8 @@ func TestF1StartPullsInOnlyUnitsWithoutAGrant(t *testing.T) {
 		t.Error("the command of db succeeded, although disk.service failed")
 	}
 	h.checkStates("inactive", "cache", "member", `a\x2db`, "db")
+	// systemd would stop it at once if it started before cache.
+	inputtest.CheckEqual(t, 1, len(services["bound"].DependsOn))
 }
 
 // P2: the command must not exit, which frees its power, while the unit runs.
