@@ -48,7 +48,7 @@ const (
 
 	// What ledger nodes applied. Every node records each entry, also when it replays its log.
 
-	EntryApplied     // Node, LedgerIndex, Digest (of the entry's data)
+	EntryApplied     // Node, LedgerIndex, Digest (of the entry's data), Sequence (its term; 0 in an older history)
 	MachineSuspended // Node, LedgerIndex, Machine: its ready records stop counting
 	MachineConfirmed // Node, LedgerIndex, Machine: its ready records count
 
@@ -75,6 +75,9 @@ const (
 	// Only in the record of one ledger node, where it orders that record against those of the agents.
 
 	ReportApplied // Machine, Nonce, Sequence: the next EntryApplied includes that report, or with 0 the registration
+
+	// MessageDelayed says that a simulated network has delivered, or may now deliver, a heartbeat late.
+	MessageDelayed
 )
 
 // PreemptionDetail is the Detail of the ControlApplied and the StopReceived of a preemption. Both name the instance.

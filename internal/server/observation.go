@@ -6,6 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/consensus"
 	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/ledger"
@@ -23,6 +24,7 @@ func (r *Replica) recordEntry(now clock.Instant, entry consensus.Committed, chan
 	}
 	r.config.Recorder(history.Event{
 		Time: now, Kind: history.EntryApplied, Node: r.config.Node, LedgerIndex: entry.Index, Digest: xxhash.Sum64(entry.Data),
+		Sequence: region.Sequence(entry.Term),
 	})
 	for _, machine := range changes.Confirmations {
 		kind := history.MachineSuspended

@@ -81,3 +81,8 @@ func (a Action) AffectsSystemCalls() bool {
 
 // IsDegradation reports whether the action's hosts keep running, and can still reach most others.
 func (a Action) IsDegradation() bool { return a.AffectsSystemCalls() || a == CutLeader }
+
+// DelaysMessages reports whether messages from before or during the action may arrive when it ends.
+func (a Action) DelaysMessages() bool {
+	return slices.Contains([]Action{PauseLeader, IsolateLeader, CutLeader, Isolate, PauseAgent}, a)
+}

@@ -25,8 +25,9 @@ type Checker struct {
 	machines  []machineState
 	domains   []domainState
 	// draws is indexed by plan version and domain. It counts the processes that were granted up to that version.
-	draws  [][]region.Milliwatts
-	ledger ledgerHealth
+	draws     [][]region.Milliwatts
+	ledger    ledgerHealth
+	detection detectionState
 	// silentMachines have had an agent fault or a suspension.
 	silentMachines []region.MachineID
 	groupChecks    []groupCheck   // in time order
@@ -128,7 +129,7 @@ func (c *Checker) validateEvent(event *history.Event) error {
 			return validateID("machine", int(event.Machine), len(c.machines))
 		}
 		return nil
-	case history.NodeFaultBegin, history.NodeFaultEnd, history.EntryApplied, history.OperatorEvent, history.PlanActivated:
+	case history.NodeFaultBegin, history.NodeFaultEnd, history.EntryApplied, history.OperatorEvent, history.PlanActivated, history.MessageDelayed:
 		return nil
 	default:
 		return fmt.Errorf("unknown kind %d", event.Kind)

@@ -21,13 +21,10 @@ func (e evidence) admits(instance *instanceState) bool {
 
 // collectEvidence returns what may count for a decision at moment about a start on machine.
 func (c *Checker) collectEvidence(machine region.MachineID, moment clock.Instant) evidence {
-	result := evidence{horizon: c.header.Origin, rebootTime: c.machines[machine].rebootTime}
-	// Lost messages and elections delay detection without a recorded fault. Where protocol events
-	// exist, checkReadyRecords therefore measures the delay from the ledger's own entries.
 	if c.protocol == nil {
-		result.horizon = c.computeHorizon(moment)
+		return evidence{c.computeHorizon(moment), c.machines[machine].rebootTime}
 	}
-	return result
+	return evidence{c.computeDetectionHorizon(moment), c.machines[machine].rebootTime}
 }
 
 func (c *Checker) checkDependencies(id region.InstanceID, decision clock.Instant) {

@@ -33,6 +33,9 @@ type ledgerHealth struct {
 }
 
 func (c *Checker) observeEnvironment(event *history.Event) {
+	if (event.Kind == history.AgentFaultEnd || event.Kind == history.NodeFaultEnd) && scenario.Action(event.Detail).DelaysMessages() {
+		c.noteLateMessages()
+	}
 	switch event.Kind {
 	case history.NodeFaultBegin, history.NodeFaultEnd:
 		c.observeNodeFault(event)
@@ -72,7 +75,9 @@ func (c *Checker) observeMachine(event *history.Event) {
 			machine.pauseCount++
 		}
 	case history.AgentFaultEnd:
-		c.postponeUnseenLosses(event.Machine)
+		if !action.IsDegradation() {
+			c.postponeUnseenLosses(event.Machine)
+		}
 		if machine.faultCount = max(0, machine.faultCount-1); mayBePause {
 			machine.pauseCount = max(0, machine.pauseCount-1)
 		}
@@ -116,13 +121,13 @@ func (c *Checker) powerOffMachine(id region.MachineID) {
 	}
 }
 
-// postponeUnseenLosses dates each loss of readiness during an agent's fault to the fault's end: the
-// agent may be heard again just before it notices the loss.
+// postponeUnseenLosses restarts, at the end of an agent's fault, the probes that may not have run during it.
+// An exit is not postponed: an agent must check its processes before it is heard again.
 func (c *Checker) postponeUnseenLosses(id region.MachineID) {
 	begin := c.machines[id].faults.extendWindow(interval{c.now, c.now}, recordingDelay, 0)
 	for _, hosted := range c.layout.Hosted[id] {
-		if instance := &c.instances[hosted]; !instance.ready && instance.readyEnd >= begin && instance.powerLoss == clock.Never {
-			c.setReadyEnd(hosted, max(instance.readyEnd, c.now))
+		if instance := &c.instances[hosted]; !instance.ready && instance.needsProbes && instance.readyEnd >= begin && instance.powerLoss == clock.Never {
+			c.setReadyEnd(hosted, max(instance.readyEnd, c.now.Add(c.computeProbeDelay(c.getPolicy(hosted)))))
 		}
 	}
 }

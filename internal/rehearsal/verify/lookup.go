@@ -33,6 +33,9 @@ func (c *Checker) findLookupDefect(service region.ServiceID, lookup *history.Loo
 	if broken, defect := c.compareWithLedger(service, lookup, lookup.LedgerIndex); defect != "" {
 		return broken, defect
 	}
+	if defect := c.findDeadInstance(service, lookup); defect != "" {
+		return ruleDeadAnswer, defect
+	}
 	if oldestFresh := c.protocol.log.findIndexAppliedBy(lookup.SendTime.Add(-stalenessLimit)); lookup.LedgerIndex < oldestFresh {
 		if _, defect := c.compareWithLedger(service, lookup, oldestFresh); defect != "" {
 			return ruleStaleAnswer, fmt.Sprintf("is more than %s stale: at index %d it %s", stalenessLimit, oldestFresh, defect)

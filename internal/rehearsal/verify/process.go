@@ -19,6 +19,7 @@ type instanceState struct {
 	planGeneration                 region.Generation // selects the plan version of its latest process
 	vacatedGeneration              region.Generation // no lower one may start, because it has been moved
 	live, starting, surging, ready bool
+	needsProbes                    bool // only probes can detect its latest loss of readiness
 	failureCount                   uint8
 	readyEnd                       clock.Instant // when its agent could first know that it is no longer ready
 	powerLoss                      clock.Instant // the first since it was last ready, or clock.Never
@@ -157,7 +158,7 @@ func (c *Checker) withdrawReadiness(id region.InstanceID, probeDelay time.Durati
 	if !c.instances[id].ready {
 		return
 	}
-	c.instances[id].ready = false
+	c.instances[id].ready, c.instances[id].needsProbes = false, probeDelay > 0
 	c.setReadyEnd(id, c.now.Add(probeDelay))
 	if !c.layout.IsDeclared(id) {
 		return

@@ -69,7 +69,7 @@ func TestDeadDependencyCountsForBoundedTime(t *testing.T) {
 	runRuleCases(t, processHeader, databaseAndApp, "1 start+ready db/0; 1 start+ready db/1", []ruleCase{
 		{"probes take time", "100 unready db/0; 130 start app/0", ""},
 		{"probes have failed", "100 unready db/0; 135 start app/0", "hard_dependency"},
-		{"exit behind a paused agent", "9 agent_fault m1 pause_agent; 10 exit db/0; 99 agent_return m1 pause_agent; 100 start app/0", ""},
+		{"exit behind a paused agent", "9 agent_fault m1 pause_agent; 10 exit db/0; 99 agent_return m1 pause_agent; 100 start app/0", "hard_dependency"},
 		{"first start after a region-wide cut", `9 power_off m1; 9 power_off m2; 9 node_fault node=1 power_cut
 			9 node_fault node=2 power_cut; 9 node_fault node=3 power_cut; 10 boot m2; 11 start app/0`, "hard_dependency"},
 	})

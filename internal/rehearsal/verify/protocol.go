@@ -83,7 +83,10 @@ func (c *Checker) observeProtocol(event *history.Event) {
 	case history.ForeignStart, history.ForeignExit:
 		c.observeForeignProcess(event)
 	case history.EntryApplied:
+		c.noteTerm(event)
 		c.applyEntry(event)
+	case history.MessageDelayed:
+		c.noteLateMessages()
 	case history.MachineSuspended, history.MachineConfirmed:
 		c.applyMachineStatus(event)
 	}

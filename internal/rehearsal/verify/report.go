@@ -29,6 +29,7 @@ var (
 	ruleRefused        = rule{"P4", "refused_start"}
 	ruleSoftDependency = rule{"P4", "soft_dependency"}
 	ruleUnreadyAnswer  = rule{"P5", "unready_answer"}
+	ruleDeadAnswer     = rule{"P5", "dead_answer"}
 	ruleStaleAnswer    = rule{"P5", "stale_answer"}
 	ruleEmptyAnswer    = rule{"P5", "empty_answer"}
 	ruleNoMajority     = rule{"P5", "answer_without_majority"}

@@ -59,11 +59,12 @@ func TestFaultAtPeakOfRecovery(t *testing.T) {
 				name += "_pd-1"
 			}
 			runParallel(t, name, func(t *testing.T) {
-				c := startAtPeak(t, nodeCount, mode)
+				c := holdAtPeak(t, nodeCount, mode)
 				fault.Domain, fault.Budget, fault.For = c.GetPlan().Machines[0].Domain, 5*region.Watt, 5500*time.Millisecond
 				requestTime := clock.Now()
 				c.PlayFault(fault)
 				begin := c.waitForEventAfter(requestTime, faultBeginKinds...)
+				c.ReleaseStarts()
 				result := c.ExpectRecovery()
 				c.expectMidRecovery(begin.Time)
 				t.Logf("complete_seconds=%.1f lookups=%d", *result.CompleteSeconds, result.LookupsChecked)

@@ -51,25 +51,8 @@ func requireNoError(t *testing.T, err error) {
 func runParallel(t *testing.T, name string, test func(t *testing.T)) {
 	t.Run(name, func(t *testing.T) {
 		t.Parallel()
-		repeatIfFaultWasLate(t, test)
+		test(t)
 	})
-}
-
-// repeatIfFaultWasLate repeats an attempt that expectMidRecovery has skipped: a loaded host can delay the test's
-// own injection until the recovery is over. A failure in any attempt, skipped or not, fails the test.
-func repeatIfFaultWasLate(t *testing.T, test func(t *testing.T)) {
-	const maxAttempts = 3
-	for range maxAttempts {
-		wasLate := false
-		t.Run("attempt", func(t *testing.T) {
-			defer func() { wasLate = t.Skipped() }()
-			test(t)
-		})
-		if !wasLate {
-			return
-		}
-	}
-	t.Errorf("the fault missed the recovery in all %d attempts", maxAttempts)
 }
 
 func loadRegion(t *testing.T, nodeCount, machineCount, budgetWatts int, services string) drill.Config {
@@ -84,6 +67,14 @@ func startCluster(t *testing.T, config drill.Config) cluster {
 
 // startAtPeak returns when the second of four layers begins to start. The budget admits about half a layer at a time.
 func startAtPeak(t *testing.T, nodeCount int, mode child.ServiceMode) cluster {
+	c := holdAtPeak(t, nodeCount, mode)
+	c.ReleaseStarts()
+	return c
+}
+
+// holdAtPeak is startAtPeak, but the second layer keeps starting until ReleaseStarts, however late the test's fault is.
+func holdAtPeak(t *testing.T, nodeCount int, mode child.ServiceMode) cluster {
+	const cacheService = region.ServiceID(1)
 	config := loadRegion(t, nodeCount, len(allMachines), layeredBudgetWatts, fmt.Sprintf(`
 - {name: db, %[1]s}
 - {name: cache, depends_on: [db], warmup: 200ms, %[1]s}
@@ -91,7 +82,7 @@ func startAtPeak(t *testing.T, nodeCount int, mode child.ServiceMode) cluster {
 - {name: web, depends_on: [api, db], %[1]s}
 - {name: indexer, priority: 0, start_estimate: 6s, machines: [m6]}`,
 		"start_estimate: 600ms, start_watts: 10, run_watts: 1, machines: "+formatPlacement(2)))
-	config.Services = mode
+	config.Services, config.HeldServices = mode, []region.ServiceID{cacheService}
 	c := startCluster(t, config)
 	c.WaitForLeader() // so that no fault waits for the operator client's handshakes
 	c.WaitForEvent("cache/0", history.ProcessStart, 1)
@@ -132,13 +123,13 @@ func (c cluster) countStartsInProgress(moment clock.Instant) int {
 	return len(starting)
 }
 
-// expectMidRecovery skips an attempt of repeatIfFaultWasLate, unless starts were in progress at faultTime and others followed.
+// expectMidRecovery requires that starts were in progress at faultTime and others followed.
 func (c cluster) expectMidRecovery(faultTime clock.Instant) {
 	c.t.Helper()
 	startingCount, laterCount := c.countStartsInProgress(faultTime), len(c.listEventsAfter(faultTime, history.ProcessStart))
 	c.t.Logf("%d starts were in progress at the fault, and %d followed", startingCount, laterCount)
 	if startingCount == 0 || laterCount == 0 {
-		c.t.Skip("the attempt does not count")
+		c.t.Error("the fault missed the recovery")
 	}
 	if !slices.ContainsFunc(c.listEventsAfter(faultTime, history.LookupCompleted), func(event history.Event) bool { return event.Lookup.Answered }) {
 		c.t.Error("no lookup was answered after the fault")

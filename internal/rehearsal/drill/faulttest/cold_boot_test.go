@@ -41,11 +41,12 @@ func TestColdBootWithMinorityOfNodesDead(t *testing.T) {
 	t.Parallel()
 	for _, nodeCount := range nodeCounts {
 		runParallel(t, fmt.Sprintf("%d_nodes", nodeCount), func(t *testing.T) {
-			c := startAtPeak(t, nodeCount, child.InlineServices)
+			c := holdAtPeak(t, nodeCount, child.InlineServices)
 			c.setSiteBudget(recordedBudgetWatts * region.Watt)
 			nodes, cutTime := c.listNodes(), clock.Now()
 			bootNodes, bootMachines := c.BeginNodeFault(scenario.PowerCut, nodes...), c.cutMachinePower(allMachines...)
 			c.BeginNodeFault(scenario.PowerCut, nodes[:nodeCount/2]...)
+			c.ReleaseStarts()
 			powerTime := clock.Now()
 			bootNodes()
 			bootMachines()

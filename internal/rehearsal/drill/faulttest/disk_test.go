@@ -45,10 +45,15 @@ func TestNodeWithFailingDiskStopsAndOthersContinue(t *testing.T) {
 		"failed_sync_follower": {cluster.failNodeSyncs, 1, "input/output error"},
 	} {
 		runParallel(t, name, func(t *testing.T) {
-			c := startAtPeak(t, 3, child.InlineServices)
+			c := holdAtPeak(t, 3, child.InlineServices)
 			node, faultTime := c.listNodes()[test.nodeIndex], clock.Now()
 			test.injectFault(c, node)
+			c.WaitUntil(func() bool {
+				c.setSiteBudget(layeredBudgetWatts * region.Watt) // held starts cause no write
+				return len(c.ListEvents(history.UnexpectedExit)) > 0
+			})
 			exit := c.waitForEventAfter(faultTime, history.UnexpectedExit)
+			c.ReleaseStarts()
 			if exit.Node != node || strings.Contains(exit.Detail, "panic") ||
 				!strings.Contains(exit.Detail, test.expectedCause) || !strings.Contains(exit.Detail, c.getRaftDirectory(node)) {
 				t.Errorf("node %d exited with %q, expected node %d to name its store and %q", exit.Node, exit.Detail, node, test.expectedCause)
@@ -136,13 +141,10 @@ func TestAllNodesCorruptNameTheirFilesAndStartNothing(t *testing.T) {
 // P3: the agent can write no record of its processes, and its successor still adopts them.
 func TestAgentWithFullDiskLaunchesWithoutDuplicates(t *testing.T) {
 	t.Parallel()
-	repeatIfFaultWasLate(t, checkAgentWithFullDisk)
-}
-
-func checkAgentWithFullDisk(t *testing.T) {
-	c := startAtPeak(t, 3, child.FakeServices)
+	c := holdAtPeak(t, 3, child.FakeServices)
 	c.LimitFileSize(c.GetAgentPID(c.FindMachine("m1")), 0)
 	faultTime := clock.Now()
+	c.ReleaseStarts()
 	c.waitForMachineEvent(faultTime, "m1", history.GrantReceived)
 	c.WaitForEvent("web/0", history.ProcessStart, 1)
 	c.BeginMachineFault(scenario.KillAgent, "m1")()

@@ -28,14 +28,11 @@ func isQuiescent(progress *client.Progress) bool {
 // buffered ready reports and a buffered request for a proof.
 func TestResumedLeaderGrantsNothingAndProvesNothing(t *testing.T) {
 	t.Parallel()
-	repeatIfFaultWasLate(t, checkResumedLeader)
-}
-
-func checkResumedLeader(t *testing.T) {
-	c := startAtPeak(t, 3, child.InlineServices)
+	c := holdAtPeak(t, 3, child.InlineServices)
 	leader, stream, _ := c.callLeader("m1", protocol.Request{})
 	resumeLeader := c.BeginNodeFault(scenario.PauseLeader, leader)
 	pauseTime := clock.Now()
+	c.ReleaseStarts()
 	budgetChange := c.setSiteBudget(region.Watt)
 	c.waitForProgress(isQuiescent)
 

@@ -152,7 +152,7 @@ func (s *simulation) adoptInstances(m *machine) (inventory []region.InstanceStat
 			state.Phase = region.PhaseAdopted
 			s.noteStep(m.process, "adoption without a record")
 			s.scheduleInput(m.process, s.random.drawDuration(maxProbeDelay), func(clock.Instant) {
-				if probed := s.emulator.GetState(id); probed.Phase.IsReady() {
+				if probed := s.emulator.GetState(id); probed.Phase.IsOpen() && probed.Phase != region.PhaseStarting {
 					s.reportState(probed)
 				}
 			})

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/history"
 )
 
 // maxLongDelay exceeds most faults, so a delayed message may reach a later process or boot.
@@ -50,6 +51,13 @@ func (s *simulation) drawLongDelay() time.Duration {
 	delay := s.random.drawDuration(drawOne(s.random, 100*time.Millisecond, 2*time.Second, maxLongDelay))
 	s.extendFaults(delay)
 	return delay
+}
+
+// noteRequestDelivery tells the checker of a request that a fault has delayed.
+func (s *simulation) noteRequestDelivery(sendTime clock.Instant) {
+	if s.now.Sub(sendTime) > s.settings.maxLatency {
+		s.recordEvent(history.Event{Kind: history.MessageDelayed})
+	}
 }
 
 // blockLink drops the messages from sender to recipient for duration, those in flight included.

@@ -64,7 +64,7 @@ func (s *simulation) sendRequest(client *process, role *subscriberRole, route fe
 	if request == nil {
 		return
 	}
-	encoded := copyThroughBytes(request.Encode())
+	encoded, sendTime := copyThroughBytes(request.Encode()), s.now
 	for i, recipient := range role.upstreams {
 		index := feed.UpstreamIndex(i)
 		if !route.Send.Contains(index) {
@@ -87,6 +87,7 @@ func (s *simulation) sendRequest(client *process, role *subscriberRole, route fe
 				sendUpdate(&protocol.Update{IsUnavailable: true})
 				return
 			}
+			s.noteRequestDelivery(sendTime)
 			receiver, streams := recipient.getEndpoint()
 			decoded, err := protocol.DecodeRequest(encoded, receiver.Publisher().Plan())
 			if err == nil {

@@ -1,0 +1,75 @@
+package verify
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/history"
+)
+
+// renewalResolution merges the renewals of the many machines that one fault hits.
+const renewalResolution = 50 * time.Millisecond
+
+// renewal is a moment at which a leader may have begun machine_timeout anew for a machine that was already dead.
+type renewal struct {
+	time clock.Instant
+	// reach is the longest time since the previous sign of life: after a longer silence the machine must be suspended.
+	reach time.Duration
+}
+
+// detectionState bounds how long the ledger may count what has died. It rests on the faults and elections
+// that really occurred, and on nothing that the ledger says about a machine.
+type detectionState struct {
+	renewals []renewal // in time order
+	term     region.Sequence
+}
+
+// noteLateMessages takes the end of a pause, partition or delay, after which old heartbeats may arrive.
+func (c *Checker) noteLateMessages() { c.addRenewal(machineTimeout) }
+
+// noteTerm takes an applied entry. A new leader restarts machine_timeout if it has had contact, within that
+// timeout, with a leader whose own timeout had not passed.
+func (c *Checker) noteTerm(event *history.Event) {
+	if event.Sequence > c.detection.term {
+		c.detection.term = event.Sequence
+		c.addRenewal(2 * machineTimeout)
+	}
+}
+
+func (c *Checker) addRenewal(reach time.Duration) {
+	renewals := c.detection.renewals
+	if last := len(renewals) - 1; last >= 0 && c.now/clock.Instant(renewalResolution) == renewals[last].time/clock.Instant(renewalResolution) {
+		renewals[last] = renewal{c.now, max(reach, renewals[last].reach+c.now.Sub(renewals[last].time))}
+		return
+	}
+	c.detection.renewals = append(renewals, renewal{c.now, reach})
+}
+
+// computeDetectionHorizon returns the time of the oldest death that a fresh view at moment may lack.
+func (c *Checker) computeDetectionHorizon(moment clock.Instant) clock.Instant {
+	if c.detection.term == 0 {
+		return c.header.Origin // a history of an earlier release does not show its elections
+	}
+	horizon := moment.Add(-detectionDelay)
+	for _, renewed := range slices.Backward(c.detection.renewals) {
+		if renewed.time < horizon {
+			break
+		}
+		horizon = min(horizon, renewed.time.Add(-renewed.reach))
+	}
+	return max(horizon, c.header.Origin)
+}
+
+// findDeadInstance returns "" unless an answer lists an instance whose death every fresh view must show.
+func (c *Checker) findDeadInstance(service region.ServiceID, lookup *history.Lookup) string {
+	for _, index := range lookup.Instances {
+		id := c.layout.GetInstanceID(service, index)
+		if instance := &c.instances[id]; !instance.ready && instance.readyEnd != distantPast && instance.readyEnd < c.computeDetectionHorizon(lookup.SendTime) {
+			return fmt.Sprintf("lists %s, whose loss was detectable %s before the request", c.layout.FormatInstance(id), lookup.SendTime.Sub(instance.readyEnd))
+		}
+	}
+	return ""
+}
