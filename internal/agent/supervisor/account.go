@@ -16,15 +16,19 @@ type account struct {
 	environment map[string]string
 }
 
-// lookUpAccount resolves manifest.Launch.User. As at a login, the supplementary groups are those that list the user.
+// lookUpAccount resolves manifest.Launch.User. As in systemd, a declared group replaces the user's own.
 func lookUpAccount(declared string) (account, error) {
 	if declared == "" {
 		return account{}, nil
 	}
 	userName, groupName, hasGroup := strings.Cut(declared, ":")
-	entry, groupIDs, err := lookUpUser(userName)
+	entry, err := lookUpUser(userName)
 	if err == nil && hasGroup {
 		entry.Gid, err = lookUpGroupID(groupName)
+	}
+	var groupIDs []string
+	if err == nil && entry.Username != "" {
+		groupIDs, err = entry.GroupIds() // as initgroups: entry.Gid, and the groups that list the user
 	}
 	if err != nil {
 		return account{}, fmt.Errorf("resolve user %q: %w", declared, err)
@@ -50,18 +54,15 @@ func lookUpAccount(declared string) (account, error) {
 }
 
 // lookUpUser gives a numeric ID without an entry the group of the same number.
-func lookUpUser(name string) (entry *user.User, groupIDs []string, err error) {
+func lookUpUser(name string) (entry *user.User, err error) {
 	lookUp := user.Lookup
 	if _, isNumeric := parseID(name); isNumeric {
 		lookUp = user.LookupId
 	}
 	if entry, err = lookUp(name); errors.As(err, new(user.UnknownUserIdError)) {
-		return &user.User{Uid: name, Gid: name}, nil, nil
-	} else if err != nil {
-		return nil, nil, err
+		return &user.User{Uid: name, Gid: name}, nil
 	}
-	groupIDs, err = entry.GroupIds()
-	return entry, groupIDs, err
+	return entry, err
 }
 
 func lookUpGroupID(name string) (string, error) {

@@ -45,7 +45,7 @@ func TestUserGetsItsIdentityAndDataButNoAgentFile(t *testing.T) {
 
 	m.reopenExpecting(region.PhaseRunning)
 	m.closeSupervisor()
-	requireSuccess(t, os.RemoveAll(filepath.Join(m.settings.Directory, stateDirectoryName)))
+	stateLoss.apply(t, m.settings.Identity, m.settings.Directory)
 	m.reopenExpecting(region.PhaseAdopted)
 	m.expectPhases(region.PhaseRunning)
 }

@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"time"
@@ -19,30 +20,45 @@ const (
 	// exitingFlag is PF_EXITING in the flags of /proc/PID/stat.
 	exitingFlag = 0x4
 	// notifyGracePeriod is the least time that an adopted instance gets to repeat a READY=1 that it
-	// sent while no agent was listening.
+	// sent while no state holder was listening.
 	notifyGracePeriod = 10 * time.Second
 )
 
-// recoverAttempts rebuilds the newest attempt of each instance, in order of instance, from the
-// records and one scan for markers. The attempts are not yet supervised.
-func (s *Supervisor) recoverAttempts() ([]*attempt, error) {
+// recoverAttempts rebuilds the newest attempt of each instance, in order of instance, from one scan
+// for markers and the saved states. The attempts are not yet supervised. session is nil if no holder answers.
+func (s *Supervisor) recoverAttempts() (_ []*attempt, session *holderSession, _ error) {
+	// The scan is first, so that the greeting has all that a process which it missed has said.
 	marked, err := scanMarkers()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	records, err := s.loadRecords()
+	ctx, cancel := context.WithTimeout(context.Background(), greetingTimeout)
+	defer cancel()
+	var greeting holderGreeting
+	if session, err = s.holder.dial(ctx); err == nil {
+		greeting = session.greeting
+	}
+	attempts, err := s.restoreAttempts(marked, greeting)
+	if err != nil && session != nil {
+		session.connection.Close()
+	}
+	return attempts, session, err
+}
+
+func (s *Supervisor) restoreAttempts(marked map[marker][]int, greeting holderGreeting) ([]*attempt, error) {
+	states, err := s.loadStates(greeting.Entries)
 	if err != nil {
 		return nil, err
 	}
 	for m := range marked {
-		if m == s.buildMarker(m.grant) && m.grant.Generation > records[m.grant.Instance].Generation {
-			records[m.grant.Instance] = s.newAdoptedRecord(m.grant)
+		if m == s.buildMarker(m.grant) && m.grant.Generation > states[m.grant.Instance].record.Generation {
+			states[m.grant.Instance] = savedState{record: s.newAdoptedRecord(m.grant)}
 		}
 	}
 	for m, pids := range marked {
-		r := records[m.grant.Instance]
+		r := states[m.grant.Instance].record
 		isCurrent := !m.isAuxiliary && r.getGrant() == m.grant && r.Phase.IsOpen()
-		if m.identity == s.identity && m.boot == s.boot && !isCurrent {
+		if m.identity == s.identity && m.boot == s.boot && !isCurrent && !m.isHolder() {
 			leftovers, err := openProcesses(pids, m.isCarriedBy)
 			if err != nil {
 				return nil, err
@@ -53,9 +69,18 @@ func (s *Supervisor) recoverAttempts() ([]*attempt, error) {
 	}
 
 	var attempts []*attempt
-	for _, instance := range slices.Sorted(maps.Keys(records)) {
-		a := s.newAttempt(records[instance])
-		if a.record.Phase.IsOpen() {
+	notifications := map[region.InstanceID]notifyState{}
+	for _, notification := range greeting.Notifications {
+		notifications[notification.Grant.Instance] = notification
+	}
+	for _, instance := range slices.Sorted(maps.Keys(states)) {
+		state := states[instance]
+		if state.spec == nil && state.record.Phase.IsOpen() {
+			state.spec = s.readSettings(state.record)
+		}
+		a := s.restoreAttempt(state)
+		a.applyNotification(notifications[instance])
+		if a.isRestoredClosed = !a.record.Phase.IsOpen(); !a.isRestoredClosed {
 			if err := a.adopt(marked[a.tree.marker]); err != nil {
 				for _, adopted := range attempts {
 					adopted.tree.release()
@@ -95,6 +120,12 @@ func (a *attempt) adopt(pids []int) (err error) {
 		}
 	}
 
+	if !a.hasSpec && a.tree.main == nil { // it may be external; the agent must fetch the plan that declares it
+		return nil
+	}
+	if a.tree.main != nil && a.canStop() && !hasExecuted(r.PID) { // nothing watches the gate of a blocked execve
+		a.tree.main.sendSignal(unix.SIGKILL)
+	}
 	isOneshot := a.spec.Type == manifest.TypeOneshot
 	switch {
 	case isOneshot && a.spec.StartTimeout > 0: // it still runs, so it was never ready
@@ -113,8 +144,16 @@ func (a *attempt) adopt(pids []int) (err error) {
 			r.Phase = r.computePhase(false)
 		}
 	}
-	a.saveRecord()
+	if r.Phase.IsReady() && !isOneshot && a.getNotification().StoppingAt != 0 {
+		r.Phase = r.computePhase(false)
+	}
+	a.queueRecord()
 	return nil
+}
+
+// canSupervise is false for a closed grant, and for one with neither settings nor a process.
+func (a *attempt) canSupervise() bool {
+	return a.record.Phase.IsOpen() && (a.hasSpec || a.tree.main != nil)
 }
 
 // isRecordedProcess detects a reused PID. It does not require the marker, which a process can reset.
@@ -128,8 +167,8 @@ func (a *attempt) isRecordedProcess(pid int) (bool, error) {
 }
 
 // findMainProcess returns the oldest session leader among pids that is not known to be a
-// descendant, or the zero value. It skips exiting processes: one may be the previous agent, killed
-// while it carried the marker.
+// descendant, or the zero value. It skips exiting processes: one may be a child that the
+// previous agent never permitted to run.
 func findMainProcess(pids []int) (procfs.ProcStat, error) {
 	var oldest procfs.ProcStat
 	for _, pid := range pids {

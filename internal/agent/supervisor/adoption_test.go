@@ -35,7 +35,9 @@ var (
 	}
 )
 
-func (d stateDamage) apply(t testing.TB, directory string) {
+// apply also kills the state holder, so that no copy remains.
+func (d stateDamage) apply(t testing.TB, identity, directory string) {
+	requireSuccess(t, killHolders(hashIdentity(identity)))
 	directory = filepath.Join(directory, stateDirectoryName)
 	if d.rewrite == nil {
 		requireSuccess(t, os.RemoveAll(directory))
@@ -111,7 +113,7 @@ func TestAdoptionWithDamagedStateRepeatsWarmupAndAppliesNoTimeout(t *testing.T) 
 			m.expectPhases(region.PhaseRunning)
 			main, worker := m.openPIDFile("pid"), m.openPIDFile("worker")
 			m.closeSupervisor()
-			damage.apply(t, m.settings.Directory)
+			damage.apply(t, m.settings.Identity, m.settings.Directory)
 			requireSuccess(t, os.Remove(m.getDataPath("ready")))
 			spec.Warmup, spec.StartTimeout = time.Hour, time.Nanosecond
 			m.settings.Specs[0] = spec
@@ -135,7 +137,7 @@ func TestDescendantIsNotAdoptedAsMainProcess(t *testing.T) {
 	worker := m.openPIDFile("worker")
 	m.closeSupervisor()
 	killProcess(m.openPIDFile("pid"))
-	stateLoss.apply(t, m.settings.Directory)
+	stateLoss.apply(t, m.settings.Identity, m.settings.Directory)
 	m.reopenExpecting(region.PhaseUnready)
 	m.expectPhases(region.PhaseExited)
 	expectExited(t, true, worker)
@@ -191,7 +193,7 @@ func TestMarkerSurvivesTheLimitResetOfSu(t *testing.T) {
 	m.createFile("continue")
 	main, worker := m.openPIDFile("pid"), m.openPIDFile("worker")
 	m.closeSupervisor()
-	stateLoss.apply(t, m.settings.Directory)
+	stateLoss.apply(t, m.settings.Identity, m.settings.Directory)
 	m.reopenExpecting(region.PhaseAdopted)
 	m.expectPhases(region.PhaseRunning)
 	killProcess(main)
@@ -212,7 +214,7 @@ func TestOneshotStatusOutlivesAgent(t *testing.T) {
 				<-wrapper.exited
 				m.reopenExpectingEnd(expected)
 			} else {
-				stateLoss.apply(t, m.settings.Directory)
+				stateLoss.apply(t, m.settings.Identity, m.settings.Directory)
 				m.reopenExpecting(region.PhaseAdopted)
 				m.createFile("continue")
 				m.expectPhases(expected)
@@ -228,6 +230,9 @@ func TestUnwritableStateDoesNotPreventLaunchOrAdoption(t *testing.T) {
 	m.reopen()
 	m.Launch(firstGrant)
 	m.expectPhases(region.PhaseRunning)
+	m.reopenExpecting(region.PhaseRunning)
+	m.closeSupervisor()
+	requireSuccess(t, killHolders(m.identity))
 	m.reopenExpecting(region.PhaseAdopted)
 	m.expectPhases(region.PhaseRunning)
 }

@@ -5,11 +5,9 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"os"
 	"sync"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
@@ -34,27 +32,42 @@ func newLatch() latch {
 
 // An attempt is the life cycle of one grant.
 type attempt struct {
-	supervisor *Supervisor
-	grant      region.Grant
-	spec       Spec
-	paths      instancePaths
-	logger     *slog.Logger
-	getAccount func() (account, error)
+	supervisor       *Supervisor
+	grant            region.Grant
+	spec             Spec
+	hasSpec          bool // false if spec is a placeholder
+	isHeld           bool // as in savedState
+	isRestoredClosed bool // its grant had closed before Open, so record is constant
+	paths            instancePaths
+	logger           *slog.Logger
+	getAccount       func() (account, error)
 
 	notified            latch // one of its processes sent READY=1
 	stopRequested       latch // by a stop order, or a newer grant
 	preemptionRequested latch
-	finished            latch // its goroutine has returned
+	finished            latch      // its goroutine has returned
+	stopAnnounced       latch      // one of its processes sent STOPPING=1
+	succeeded           latch      // its wrapper has reported exit status 0
+	withdrawn           latch      // it has reported that it is not ready, and never will be
+	rechecks            chan latch // see awaitRecheck
+	isLaunching         atomic.Bool
+	notification        atomic.Pointer[notifyState]
 
 	// Only the attempt's goroutine uses these.
-	record        record
-	tree          processTree
-	gateCheckTime clock.Instant
+	record record
+	tree   processTree
 }
 
-func (s *Supervisor) newAttempt(r record) *attempt {
-	spec, isDeclared := s.getSpecs()[r.Instance]
-	if !isDeclared { // an adopted process is still watched for its exit
+// newAttempt returns an attempt with the settings of the active plan.
+func (s *Supervisor) newAttempt(r record) *attempt { return s.restoreAttempt(savedState{record: r}) }
+
+// restoreAttempt prefers the saved settings to those of the active plan.
+func (s *Supervisor) restoreAttempt(state savedState) *attempt {
+	r := state.record
+	spec, hasSpec := s.getSpecs()[r.Instance]
+	if state.spec != nil {
+		spec, hasSpec = *state.spec, true
+	} else if !hasSpec { // an adopted process is still watched for its exit
 		spec = Spec{Policy: manifest.NewPolicy(), Launch: manifest.Launch{Probe: manifest.NewProbe(manifest.ProbeNotify)}}
 	}
 	spec.Probe = resolveProbe(spec.Probe, spec.Port)
@@ -65,6 +78,12 @@ func (s *Supervisor) newAttempt(r record) *attempt {
 		paths:               s.buildPaths(r.Instance),
 		logger:              s.config.Logger.With("instance", fmt.Sprintf("%s/%d", spec.ServiceName, spec.Index), "generation", r.Generation),
 		getAccount:          sync.OnceValues(func() (account, error) { return lookUpAccount(spec.User) }),
+		hasSpec:             hasSpec,
+		isHeld:              state.isHeld,
+		stopAnnounced:       newLatch(),
+		succeeded:           newLatch(),
+		withdrawn:           newLatch(),
+		rechecks:            make(chan latch),
 		notified:            newLatch(),
 		stopRequested:       newLatch(),
 		preemptionRequested: newLatch(),
@@ -74,53 +93,12 @@ func (s *Supervisor) newAttempt(r record) *attempt {
 	}
 }
 
-func (a *attempt) isExternal() bool { return a.spec.Type == manifest.TypeExternal }
+func (s *Spec) isExternal() bool { return s.Type == manifest.TypeExternal }
+
+func (a *attempt) isExternal() bool { return a.spec.isExternal() }
 
 // canStop is false if nothing could show that the instance has ended.
 func (a *attempt) canStop() bool { return !a.isExternal() || len(a.spec.StopCommand) > 0 }
-
-// launch records the intent and starts the command.
-func (a *attempt) launch() error {
-	a.tree.isChild = true
-	a.startTimers()
-	a.saveRecord()
-	if a.isExternal() && len(a.spec.Command) == 0 {
-		return a.passGate()
-	}
-	if err := a.prepareDataDirectory(); err != nil {
-		return err
-	}
-	mainCommand, err := a.buildCommand(a.spec.Command)
-	if err != nil {
-		return err
-	}
-	if a.spec.Type != manifest.TypeDaemon {
-		mainCommand = wrapCommand(mainCommand, a.paths.success, a.formatSuccessToken())
-		defer mainCommand.extraFile.Close()
-	}
-	mainCommand.beforeFork = a.passGate
-	if a.tree.main, err = a.startProcess(mainCommand, a.tree.marker); err != nil {
-		return err
-	}
-	a.startTimers() // the wait behind other launches does not count
-	if stat, err := readStat(a.tree.main.pid); err == nil {
-		a.record.PID, a.record.StartTicks = stat.PID, stat.Starttime
-	}
-	if a.canStop() && a.hasForkedLate() {
-		signalProcesses([]*process{a.tree.main}, unix.SIGKILL) // before the disk can delay it
-		a.logger.Warn("killing an instance that started after a pause of the agent", "error", errGateClosed)
-		a.record.KillAt = clock.Now()
-	}
-	a.saveRecord()
-	return nil
-}
-
-func (a *attempt) startTimers() {
-	a.record.StartedAt = clock.Now()
-	if a.spec.StartTimeout > 0 && a.canStop() {
-		a.record.TimeoutAt = a.record.StartedAt.Add(a.spec.StartTimeout)
-	}
-}
 
 // supervise follows a launched or adopted attempt until its grant closes or ctx ends.
 func (a *attempt) supervise(ctx context.Context) {
@@ -143,9 +121,6 @@ func (a *attempt) supervise(ctx context.Context) {
 	a.setPhase(region.PhaseExited)
 }
 
-// collectSuccess releases the exited main process and reports whether its status was 0.
-func (a *attempt) collectSuccess() bool { return a.tree.release() || a.hasSavedSuccess() }
-
 // monitor reports readiness and the warmup's end. It returns true if the attempt must be stopped,
 // and false if its main process has exited or ctx has ended.
 func (a *attempt) monitor(ctx context.Context) (mustStop bool) {
@@ -159,20 +134,10 @@ func (a *attempt) monitor(ctx context.Context) (mustStop bool) {
 		return true
 	}
 
-	verdicts := make(chan verdict)
-	ctx, cancel := context.WithCancel(ctx)
-	var prober sync.WaitGroup
-	defer prober.Wait()
-	defer cancel()
-	initial := a.record
-	prober.Go(func() {
-		a.runProbes(ctx, initial, func(v verdict) {
-			select {
-			case verdicts <- v:
-			case <-ctx.Done():
-			}
-		})
-	})
+	probes := a.startProbing(ctx, nil)
+	defer func() { probes.stop() }()
+	stopAnnounced := a.stopAnnounced.done
+	var announcedStopEnded <-chan time.Time
 
 	for {
 		var warmupEnded <-chan time.Time
@@ -195,15 +160,48 @@ func (a *attempt) monitor(ctx context.Context) (mustStop bool) {
 			}
 		case <-warmupEnded:
 			a.setReadiness(a.record.Phase.IsReady())
-		case v := <-verdicts:
+		case <-stopAnnounced:
+			probes.stop()
+			probes, stopAnnounced = probing{stop: func() {}}, nil
+			a.withdrawReadiness()
+			if a.canStop() {
+				announcedStopEnded = startTimer(a.getNotification().StoppingAt.Add(a.spec.StopTimeout))
+			}
+		case <-announcedStopEnded:
+			if deadline := a.extendDeadline(0); deadline > clock.Now() {
+				announcedStopEnded = startTimer(deadline)
+				continue
+			}
+			a.logger.Warn("killing an instance that still runs after STOPPING=1", "stop_timeout", a.spec.StopTimeout)
+			a.record.KillAt = clock.Now()
+			return true
+		case checked := <-a.rechecks:
+			if !a.isExternal() && !a.tree.isMainAlive() {
+				return false
+			}
+			if a.record.Phase == region.PhaseStarting || !a.hasRepeatedProbe() {
+				checked.set()
+				continue
+			}
+			probes.stop()
+			probes = a.startProbing(ctx, checked.set)
+		case v := <-probes.verdicts:
 			if !a.isExternal() && !a.tree.isMainAlive() { // an orphan may have answered the probe
 				return false
+			}
+			if deadline := a.extendDeadline(a.record.TimeoutAt); v.hasTimedOut && deadline > a.record.TimeoutAt {
+				a.record.TimeoutAt = deadline
+				a.saveRecord()
+				probes.stop()
+				probes = a.startProbing(ctx, nil)
+				continue
 			}
 			if v.hasTimedOut {
 				a.logger.Warn("stopping an instance that is not ready", "start_timeout", a.spec.StartTimeout, "error", v.failure)
 				return true
 			}
 			a.applyVerdict(v)
+			probes.acknowledge()
 		}
 	}
 }
@@ -212,7 +210,7 @@ func (a *attempt) monitor(ctx context.Context) (mustStop bool) {
 func (a *attempt) hasExternalStartFailed() bool {
 	// Without a record or a wrapper to wait for, the lack of a success file proves nothing.
 	isStatusKnown := a.tree.main != nil || a.record.Phase == region.PhaseStarting
-	if a.collectSuccess() || a.record.WasReady || !isStatusKnown {
+	if !isStatusKnown || a.collectSuccess() || a.record.WasReady {
 		return false
 	}
 	a.noteExit(a.describeExit(false))
@@ -255,7 +253,7 @@ func (a *attempt) stop(ctx context.Context) error {
 func (a *attempt) runStopCommand(ctx context.Context) {
 	for delay := minStopRetryDelay; ctx.Err() == nil; delay = min(2*delay, maxStopRetryDelay) {
 		commandContext, cancel := context.WithTimeout(ctx, max(a.spec.StopTimeout, delay))
-		err := a.runAuxiliary(commandContext, a.spec.StopCommand, a.startProcess)
+		err := a.runAuxiliary(commandContext, a.spec.StopCommand, a.startLoggedProcess)
 		cancel()
 		if err == nil || ctx.Err() != nil {
 			return
@@ -270,23 +268,16 @@ func (a *attempt) withdrawReadiness() {
 	if a.record.Phase != region.PhaseStarting && a.spec.Type != manifest.TypeOneshot {
 		a.setReadiness(false)
 	}
+	a.withdrawn.set()
 }
 
 func (a *attempt) setReadiness(isReady bool) { a.setPhase(a.record.computePhase(isReady)) }
 
-// setPhase saves before it reports, so that a later inventory is never behind the ledger.
+// setPhase saves before it reports, so that a later inventory is not behind the ledger.
 func (a *attempt) setPhase(phase region.Phase) {
 	if phase != a.record.Phase {
 		a.record.Phase = phase
 		a.saveRecord()
 		a.supervisor.config.Report(a.record.getState())
-	}
-}
-
-// saveRecord carries on after a failure, because the marker alone suffices for adoption.
-func (a *attempt) saveRecord() {
-	if err := writeRecord(a.paths.record, a.record); err != nil {
-		a.logger.Warn("cannot save the state of an instance", "error", err)
-		_ = os.Remove(a.paths.record) // an outdated record could apply start_timeout to a ready process
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,14 +15,14 @@ import (
 // A childTable starts and reaps the children of this process. It makes the process a subreaper,
 // so what an exited instance leaves behind is found among the children, without a scan of /proc.
 type childTable struct {
-	// mutex serializes marked forks, and excludes reaping while children are listed: the kernel
+	// mutex excludes reaping while a child is forked or children are listed: the kernel
 	// may skip an entry of the list if another is removed meanwhile.
 	mutex       sync.Mutex
 	started     map[int]bool // children that the holder of their handle reaps; the others are orphans
 	isSubreaper bool         // false on a kernel without CONFIG_PROC_CHILDREN
 }
 
-// children is global because resource limits, SIGCHLD and the subreaper attribute are.
+// children is global because SIGCHLD and the subreaper attribute are.
 var children = childTable{started: map[int]bool{}}
 
 // initializeChildren checks the kernel's features and starts to reap orphans.
@@ -33,19 +32,10 @@ var initializeChildren = sync.OnceValue(func() error {
 		return fmt.Errorf("pidfd_open, which needs Linux 5.3: %w", err)
 	}
 	unix.Close(pidfd)
-	if err := runMarked(marker{}, func() error { return nil }); err != nil {
+	if err := checkMarkerLimits(); err != nil {
 		return err
 	}
-	// Descriptors that the agent itself inherited would otherwise stay open in every instance.
-	descriptors, err := listNumericEntries("/proc/self/fd")
-	if err != nil {
-		return err
-	}
-	for _, descriptor := range descriptors {
-		if descriptor > unix.Stderr {
-			unix.CloseOnExec(descriptor)
-		}
-	}
+	getDescriptorLimits()
 	_, err = os.Stat("/proc/thread-self/children")
 	children.isSubreaper = err == nil && unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) == nil
 	if children.isSubreaper {
@@ -60,42 +50,6 @@ var initializeChildren = sync.OnceValue(func() error {
 	}
 	return nil
 })
-
-// start runs c with the marker m, as the leader of a new session.
-func (t *childTable) start(c command, m marker, output *os.File) (*process, error) {
-	input, err := os.Open(os.DevNull)
-	if err != nil {
-		return nil, err
-	}
-	defer input.Close()
-	var pid, pidfd int
-	attributes := &syscall.ProcAttr{
-		Dir:   c.directory,
-		Env:   c.environment,
-		Files: []uintptr{input.Fd(), output.Fd(), output.Fd()},
-		Sys:   &syscall.SysProcAttr{Setsid: true, PidFD: &pidfd, Credential: c.credential},
-	}
-	if c.extraFile != nil {
-		attributes.Files = append(attributes.Files, c.extraFile.Fd())
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	err = runMarked(m, func() (err error) {
-		if c.beforeFork != nil {
-			if err := c.beforeFork(); err != nil {
-				return err
-			}
-		}
-		pid, err = syscall.ForkExec(c.path, c.arguments, attributes)
-		return err
-	})
-	if err != nil {
-		return nil, fmt.Errorf("fork and exec: %w", c.explainDenial(err))
-	}
-	_ = markMainProcess(pid, m) // if this is denied, the inherited marker remains
-	t.started[pid] = true
-	return newProcess(pid, pidfd), nil
-}
 
 // release ends the caller's ownership of a child, and returns nil if it exited with status 0.
 // A child that still runs is reaped later, as an orphan.

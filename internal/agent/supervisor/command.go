@@ -27,7 +27,7 @@ type command struct {
 	directory   string
 	credential  *syscall.Credential // nil for the agent's user
 	extraFile   *os.File            // if set, it becomes extraDescriptor
-	beforeFork  func() error        // if set, it is the last step before the fork, which its error cancels
+	launchHooks
 }
 
 const extraDescriptor = 3
@@ -51,8 +51,8 @@ func (a *attempt) buildLumenVariables() map[string]string {
 }
 
 // buildCommand expands ${LUMEN_*} in arguments, working_directory and the values of env, creates the
-// data directory and locates the executable.
-func (a *attempt) buildCommand(arguments []string) (command, error) {
+// data directory and locates the executable. It passes each path to notePath before it accesses it.
+func (a *attempt) buildCommand(arguments []string, notePath func(field, path string)) (command, error) {
 	if len(arguments) == 0 {
 		return command{}, errors.New("the instance has no command on this machine")
 	}
@@ -84,6 +84,7 @@ func (a *attempt) buildCommand(arguments []string) (command, error) {
 	if !filepath.IsAbs(result.directory) {
 		result.directory = filepath.Join(a.paths.dataDirectory, result.directory)
 	}
+	notePath("working_directory", result.directory)
 	if info, err := os.Stat(result.directory); err != nil || !info.IsDir() {
 		return command{}, errors.New("working_directory names no directory")
 	}
@@ -93,12 +94,21 @@ func (a *attempt) buildCommand(arguments []string) (command, error) {
 	for _, argument := range arguments {
 		result.arguments = append(result.arguments, expander.Replace(argument))
 	}
-	result.path, err = findExecutable(result.arguments[0], environment["PATH"], result.directory)
+	result.path, err = findExecutable(result.arguments[0], environment["PATH"], result.directory, notePath)
+	return result, err
+}
+
+// awaitAuxiliaryCommand is buildCommand for a caller that must return when ctx ends.
+func (a *attempt) awaitAuxiliaryCommand(ctx context.Context, arguments []string) (command, error) {
+	result, err := a.awaitCommand(ctx, func() (command, error) { return a.buildCommand(arguments, func(string, string) {}) })
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = errors.New("the file system of its working_directory or executable does not respond")
+	}
 	return result, err
 }
 
 // findExecutable resolves name by the instance's PATH and working directory, not the agent's.
-func findExecutable(name, searchPath, workingDirectory string) (string, error) {
+func findExecutable(name, searchPath, workingDirectory string, notePath func(field, path string)) (string, error) {
 	directories := filepath.SplitList(searchPath)
 	if strings.Contains(name, "/") {
 		directories = []string{""}
@@ -108,6 +118,7 @@ func findExecutable(name, searchPath, workingDirectory string) (string, error) {
 		if !filepath.IsAbs(path) {
 			path = filepath.Join(workingDirectory, path)
 		}
+		notePath("executable", path)
 		if _, err := exec.LookPath(path); err == nil {
 			return path, nil
 		}
@@ -117,14 +128,14 @@ func findExecutable(name, searchPath, workingDirectory string) (string, error) {
 
 // runAuxiliary runs an exec probe or a stop_command until it exits or ctx ends, and then kills
 // what remains of it. An attempt runs one at a time, because they share a marker.
-func (a *attempt) runAuxiliary(ctx context.Context, arguments []string, start func(command, marker) (*process, error)) error {
-	auxiliary, err := a.buildCommand(arguments)
+func (a *attempt) runAuxiliary(ctx context.Context, arguments []string, start func(context.Context, command, marker) (*process, error)) error {
+	auxiliary, err := a.awaitAuxiliaryCommand(ctx, arguments)
 	if err != nil {
 		return err
 	}
 	tree := processTree{marker: a.supervisor.buildMarker(a.grant), isChild: true}
 	tree.marker.isAuxiliary = true
-	if tree.main, err = start(auxiliary, tree.marker); err != nil {
+	if tree.main, err = start(ctx, auxiliary, tree.marker); err != nil {
 		return err
 	}
 	waitForExits(ctx, []*process{tree.main})
@@ -132,7 +143,7 @@ func (a *attempt) runAuxiliary(ctx context.Context, arguments []string, start fu
 	_ = unix.Kill(-tree.main.pid, unix.SIGKILL) // the unreaped child keeps its group ID from reuse
 	if children.isSubreaper || hasTimedOut {
 		// If the supervisor closes first, the next Open kills what is left.
-		_ = tree.terminate(a.supervisor.ctx, 0, a.logger, func() {})
+		_ = tree.terminate(a.supervisor.ctx, killAtOnce, a.logger, func() {})
 	}
 	switch {
 	case tree.release():
@@ -142,19 +153,4 @@ func (a *attempt) runAuxiliary(ctx context.Context, arguments []string, start fu
 	default:
 		return tree.exitError
 	}
-}
-
-// startProcess discards the output if the log cannot be opened: a log is not worth an outage.
-func (a *attempt) startProcess(c command, m marker) (*process, error) {
-	output, err := os.OpenFile(a.paths.log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, fileMode)
-	if err != nil {
-		a.logger.Warn("discarding the output of an instance", "error", err)
-		if output, err = os.OpenFile(os.DevNull, os.O_WRONLY, 0); err != nil {
-			return nil, err
-		}
-	} else if c.credential != nil {
-		_ = output.Chown(int(c.credential.Uid), -1) // Only a program that opens /dev/stdout needs this.
-	}
-	defer output.Close()
-	return children.start(c, m, output)
 }

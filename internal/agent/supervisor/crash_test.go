@@ -105,7 +105,7 @@ func TestKilledAgentNeverStartsDuplicates(t *testing.T) {
 		random := rand.New(rand.NewPCG(*crashSeed, round))
 		c.runAgent(min(random.IntN(6), 1), time.Duration(random.IntN(12_000))*time.Microsecond)
 		if choice := random.IntN(2 * len(stateDamages)); choice < len(stateDamages) {
-			stateDamages[choice].apply(t, c.settings.Directory)
+			stateDamages[choice].apply(t, c.settings.Identity, c.settings.Directory)
 		}
 		c.killRandomProcesses(random)
 	}

@@ -31,6 +31,7 @@ type Inspector interface {
 type Diagnosis struct {
 	ProbeFailure error  // nil if the latest probe succeeded; may wrap a *probe.OutputError
 	LastExit     string // empty until an attempt has ended
+	LaunchWait   string // the file or process for which a launch in progress waits
 }
 
 var errUnknownStatus = errors.New("unknown exit status, because an earlier agent launched the process")
@@ -93,7 +94,9 @@ func (a *attempt) runExecProbe(ctx context.Context) error {
 		output <- probe.ReadOutput(reader)
 		_, _ = io.Copy(io.Discard, reader)
 	}()
-	err = a.runAuxiliary(ctx, a.spec.Probe.Command, func(c command, m marker) (*process, error) { return children.start(c, m, writer) })
+	err = a.runAuxiliary(ctx, a.spec.Probe.Command, func(ctx context.Context, c command, m marker) (*process, error) {
+		return children.start(ctx, c, m, writer)
+	})
 	writer.Close()
 	_ = reader.SetReadDeadline(time.Now().Add(outputDrainTimeout)) // fails only if the output has ended
 	if err != nil {

@@ -43,7 +43,7 @@ func TestExternalInstanceOutlivesItsCommand(t *testing.T) {
 		m.createFile("ready")
 		m.expectPhases(region.PhaseRunning)
 		m.closeSupervisor()
-		stateLoss.apply(t, m.settings.Directory)
+		stateLoss.apply(t, m.settings.Identity, m.settings.Directory)
 		m.reopenExpecting(region.PhaseAdopted)
 		m.expectPhases(region.PhaseRunning)
 		expectExited(t, false, worker)

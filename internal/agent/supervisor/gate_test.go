@@ -15,10 +15,12 @@ func TestQueuedLaunchIsReturnedIfItsGateCloses(t *testing.T) {
 	var isClosed atomic.Bool
 	m.settings.IsGateClosed = func(region.Grant) bool { return isClosed.Load() }
 	m.reopen()
-	m.launchMutex.Lock() // as by a launch that waits for the disk
+	slot := make(chan struct{}, 1)
+	slot <- struct{}{} // as by a launch that waits for the disk
+	m.buildSlots.Store(firstGrant.Instance, slot)
 	m.Launch(firstGrant)
 	isClosed.Store(true)
-	m.launchMutex.Unlock()
+	<-slot
 	m.expectPhases(region.PhaseReturned)
 	if _, err := os.Stat(m.getDataPath("ready")); err == nil {
 		t.Error("the command ran behind a closed gate")
@@ -36,19 +38,22 @@ func TestPauseBetweenGateCheckAndFork(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		closesGate bool
 		expected   region.Phase
-	}{"closed gate": {true, region.PhaseExited}, "open gate": {false, region.PhaseRunning}} {
+	}{"closed gate": {true, region.PhaseReturned}, "open gate": {false, region.PhaseRunning}} {
 		t.Run(name, func(t *testing.T) {
 			m := newTestMachine(t, newShellSpec(readyScript))
 			var isClosed atomic.Bool
 			m.settings.IsGateClosed = func(region.Grant) bool { return isClosed.Load() }
 			m.settings.RecordStart = func(region.Grant) {
-				resumeTime := clock.Now().Add(maxForkDelay + 2*tickDuration)
+				resumeTime := clock.Now().Add(permitDuration + tickDuration)
 				<-startTimer(resumeTime)
 				isClosed.Store(testCase.closesGate)
 			}
 			m.reopen()
 			m.Launch(firstGrant)
 			m.expectPhases(testCase.expected)
+			if _, err := os.Stat(m.getDataPath("ready")); (err == nil) == testCase.closesGate {
+				t.Errorf("stat of the command's file = %v with closesGate=%t", err, testCase.closesGate)
+			}
 		})
 	}
 }

@@ -40,6 +40,7 @@ func TestLaunchPassesCleanEnvironmentAndExpandsOnlyLumenVariables(t *testing.T) 
 		"LUMEN_PEERS=a,b", "LUMEN_PORT=5432", "LUMEN_SERVICE=db", "NAME=db-3", "PATH=" + defaultSearchPath,
 		"127.0.0.1:5432 $LUMEN_PORT ${PATH} ${LUMEN_OTHER}", "0", "1", "2",
 	}
+	waitUntil(t, "the last line", func() bool { return strings.HasSuffix(m.readFile("../output.log"), "\n2") })
 	if difference := cmp.Diff(expected, strings.Split(m.readFile("../output.log"), "\n")); difference != "" {
 		t.Errorf("output.log differs (-expected +actual):\n%s", difference)
 	}

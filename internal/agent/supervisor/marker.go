@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -19,8 +20,7 @@ import (
 //	grant word  the complement of: instance (32 bits), generation (32)
 //	owner word  tag (2), identity hash (40), boot ID hash (21), auxiliary (1)
 //
-// A process is forked with them in the soft RLIMIT_LOCKS and RLIMIT_RSS, and then gets a copy in
-// RLIMIT_RTTIME from markMainProcess.
+// markMainProcess stores them in the soft RLIMIT_LOCKS and RLIMIT_RSS, and a copy in RLIMIT_RTTIME.
 type marker struct {
 	identity    identityHash
 	boot        bootHash
@@ -116,29 +116,30 @@ func readMarkerOfOtherUser(pid int) (marker, error) {
 	return selectMarker(parseRow("Max file locks"), parseRow("Max resident set"), parseRow("Max realtime timeout")), err
 }
 
-// runMarked calls fork while this process itself carries m, so that the child is marked from its
-// first instruction. Limits are process-wide: the caller holds children.mutex.
-func runMarked(m marker, fork func() error) error {
-	for index, value := range m.encode() {
-		resource := markerResources[index]
-		var original unix.Rlimit
-		if err := unix.Prlimit(0, resource, &unix.Rlimit{Cur: value, Max: unix.RLIM_INFINITY}, &original); err != nil {
-			return fmt.Errorf("the hard RLIMIT_RSS and RLIMIT_LOCKS (ulimit -Hm, -Hx) must be unlimited: %w", err)
+func checkMarkerLimits() error {
+	for _, resource := range markerResources {
+		var limit unix.Rlimit
+		if unix.Getrlimit(resource, &limit) != nil || limit.Max != unix.RLIM_INFINITY {
+			return errors.New("the hard RLIMIT_RSS and RLIMIT_LOCKS (ulimit -Hm, -Hx) must be unlimited")
 		}
-		defer unix.Prlimit(0, resource, &original, nil) //nolint:errcheck // it raises no hard limit
 	}
-	return fork()
+	return nil
 }
 
-// markMainProcess copies the marker of a new process to RLIMIT_RTTIME, which su and "ulimit -m" do
-// not reset. That cannot precede the fork, since the agent could not raise its hard limit again.
-// RLIMIT_RSS then takes the PID, which distinguishes the process from its descendants.
+// markMainProcess marks a child before it may run its command. If the hard limit permits, the marker
+// is copied to RLIMIT_RTTIME, which su and "ulimit -m" do not reset. RLIMIT_RSS then takes the PID,
+// which distinguishes the process from its descendants.
 func markMainProcess(pid int, m marker) error {
 	words := m.encode()
-	if err := unix.Prlimit(pid, unix.RLIMIT_RTTIME, &unix.Rlimit{Max: words[0], Cur: words[1]}, nil); err != nil {
-		return err
+	for index, resource := range markerResources {
+		if err := unix.Prlimit(pid, resource, &unix.Rlimit{Cur: words[index], Max: unix.RLIM_INFINITY}, nil); err != nil {
+			return fmt.Errorf("mark the process: %w", err)
+		}
 	}
-	return unix.Prlimit(pid, unix.RLIMIT_RSS, &unix.Rlimit{Cur: mainPIDTag<<tagShift | uint64(pid), Max: unix.RLIM_INFINITY}, nil)
+	if unix.Prlimit(pid, unix.RLIMIT_RTTIME, &unix.Rlimit{Max: words[0], Cur: words[1]}, nil) == nil {
+		_ = unix.Prlimit(pid, unix.RLIMIT_RSS, &unix.Rlimit{Cur: mainPIDTag<<tagShift | uint64(pid), Max: unix.RLIM_INFINITY}, nil) // as above
+	}
+	return nil
 }
 
 // hasOtherMainPID reports whether pid inherited the PID that markMainProcess gave to an ancestor.

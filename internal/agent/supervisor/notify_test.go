@@ -10,8 +10,8 @@ func FuzzNotification(f *testing.F) {
 	f.Add("MAINPID=7\nREADY=1\n")
 	assignment := regexp.MustCompile(`(?m)^READY=1$`)
 	f.Fuzz(func(t *testing.T, message string) {
-		if actual, expected := announcesReadiness(message), assignment.MatchString(message); actual != expected {
-			t.Fatalf("announcesReadiness(%q) = %t, expected %t", message, actual, expected)
+		if actual, expected := (notifyState{}).addMessage(message, 1).IsReady, assignment.MatchString(message); actual != expected {
+			t.Fatalf("IsReady after %q = %t, expected %t", message, actual, expected)
 		}
 	})
 }

@@ -3,28 +3,37 @@ package supervisor
 import (
 	"context"
 	"slices"
+	"time"
 
-	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
 )
+
+// An observation probes an instance that Lumen has not started.
+type observation struct {
+	attempt *attempt
+	cancel  context.CancelFunc
+}
 
 // Observe implements Runner.
 func (s *Supervisor) Observe(instances []region.InstanceID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for id, cancel := range s.observations {
+	for id, observation := range s.observations {
 		if !slices.Contains(instances, id) {
-			cancel()
+			observation.cancel()
 			delete(s.observations, id)
 		}
 	}
 	for _, id := range instances {
 		if s.observations[id] == nil && s.ctx.Err() == nil {
 			ctx, cancel := context.WithCancel(s.ctx)
-			s.observations[id] = cancel
 			a := s.newAttempt(s.newRecord(region.Grant{Instance: id}, region.PhaseIdle))
-			s.goroutines.Go(func() { a.observe(ctx) })
+			s.observations[id] = &observation{a, cancel}
+			s.goroutines.Go(func() {
+				defer a.withdrawn.set()
+				a.observe(ctx)
+			})
 		}
 	}
 }
@@ -52,7 +61,14 @@ func (a *attempt) observe(ctx context.Context) {
 		} else if failureCount++; reported == region.PhaseIdle || failureCount >= settings.FailureThreshold {
 			report(region.PhaseUnobserved)
 		}
-		if !clock.Sleep(ctx, settings.Interval) {
+		select {
+		case <-time.After(settings.Interval):
+		case checked := <-a.rechecks:
+			if a.probeAgain(ctx) != nil {
+				report(region.PhaseUnobserved)
+			}
+			checked.set()
+		case <-ctx.Done():
 			return
 		}
 	}

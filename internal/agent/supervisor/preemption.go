@@ -35,6 +35,7 @@ func (a *attempt) acceptPreemption() {
 // terminateTree ends the processes of the attempt. With a killAt of clock.Never it only sends SIGTERM,
 // until a stop order begins the stop_timeout.
 func (a *attempt) terminateTree(ctx context.Context, killAt clock.Instant) error {
+	getKillTime := func() clock.Instant { return a.extendDeadline(killAt) }
 	if killAt == clock.Never {
 		untilStopOrder, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -45,10 +46,10 @@ func (a *attempt) terminateTree(ctx context.Context, killAt clock.Instant) error
 			case <-untilStopOrder.Done():
 			}
 		}()
-		if err := a.tree.terminate(untilStopOrder, killAt, a.logger, a.withdrawReadiness); err == nil || ctx.Err() != nil {
+		if err := a.tree.terminate(untilStopOrder, getKillTime, a.logger, a.withdrawReadiness); err == nil || ctx.Err() != nil {
 			return err
 		}
 		killAt = clock.Now().Add(a.spec.StopTimeout)
 	}
-	return a.tree.terminate(ctx, killAt, a.logger, a.withdrawReadiness)
+	return a.tree.terminate(ctx, getKillTime, a.logger, a.withdrawReadiness)
 }

@@ -121,7 +121,7 @@ func TestNotifyProbeAcceptsOnlyTheGrantsProcessesAcrossRestarts(t *testing.T) {
 	m.expectPhases(region.PhaseRunning)
 	m.reopenExpecting(region.PhaseRunning)
 	m.closeSupervisor()
-	stateLoss.apply(t, m.settings.Directory)
+	stateLoss.apply(t, m.settings.Identity, m.settings.Directory)
 	m.reopenExpecting(region.PhaseAdopted)
 	m.expectPhases(region.PhaseRunning)
 }

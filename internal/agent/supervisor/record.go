@@ -34,6 +34,10 @@ type record struct {
 	TimeoutAt  clock.Instant     `json:"timeout_at"` // the end of start_timeout
 	WarmAt     clock.Instant     `json:"warm_at"`    // the end of warmup
 	KillAt     clock.Instant     `json:"kill_at"`    // the end of stop_timeout; set once a stop is decided
+
+	Sequence     uint64 `json:"sequence,omitempty"`      // orders the records of one grant
+	OutputInode  uint64 `json:"output_inode,omitempty"`  // of its outputPipe
+	HasSucceeded bool   `json:"has_succeeded,omitempty"` // its command has exited with status 0
 }
 
 func (r record) getGrant() region.Grant {
@@ -67,13 +71,17 @@ func (s *Supervisor) newRecord(grant region.Grant, phase region.Phase) record {
 
 func formatChecksum(content []byte) string { return fmt.Sprintf("%08x", crc32.ChecksumIEEE(content)) }
 
-// writeRecord overwrites the file's start with one write within one page, which SIGKILL cannot
-// tear. The rest of a longer, earlier record may follow the newline.
 func writeRecord(path string, r record) error {
 	content, err := json.Marshal(r)
 	if err != nil {
 		return err
 	}
+	return writeChecksummedLine(path, content)
+}
+
+// writeChecksummedLine overwrites the file's start with one write, which SIGKILL cannot tear within
+// one page. The rest of a longer, earlier line may follow the newline.
+func writeChecksummedLine(path string, content []byte) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, fileMode)
 	if err != nil {
 		return err
@@ -90,13 +98,25 @@ func readRecord(path string) (record, error) {
 	return decodeRecord(content)
 }
 
-// decodeRecord also returns what it understands of a record of another version.
-func decodeRecord(content []byte) (record, error) {
+func decodeChecksummedLine(content []byte) ([]byte, error) {
 	line, _, _ := bytes.Cut(content, []byte("\n"))
 	checksum, encoded, _ := bytes.Cut(line, []byte(" "))
 	if string(checksum) != formatChecksum(encoded) {
-		return record{}, errors.New("checksum mismatch")
+		return nil, errors.New("checksum mismatch")
 	}
+	return encoded, nil
+}
+
+func decodeRecord(content []byte) (record, error) {
+	encoded, err := decodeChecksummedLine(content)
+	if err != nil {
+		return record{}, err
+	}
+	return decodeRecordJSON(encoded)
+}
+
+// decodeRecordJSON also returns what it understands of a record of another version.
+func decodeRecordJSON(encoded []byte) (record, error) {
 	var r record
 	err := json.Unmarshal(encoded, &r)
 	return r, cmp.Or(diskformat.CheckVersion(r.Version, recordVersion), err)
@@ -123,7 +143,8 @@ func (s *Supervisor) loadRecords() (map[region.InstanceID]record, error) {
 		} else if err != nil {
 			s.config.Logger.Warn("discarding a damaged state file", "path", path, "error", errors.Join(err, os.Remove(path)))
 		} else if r.BootID != s.config.BootID {
-			_, _ = os.Remove(s.buildPaths(r.Instance).success), os.Remove(path)
+			paths := s.buildPaths(r.Instance)
+			_, _, _ = os.Remove(paths.success), os.Remove(paths.getSettings()), os.Remove(path)
 		} else if r.Identity == s.identity {
 			records[r.Instance] = r
 		}

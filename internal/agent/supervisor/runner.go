@@ -39,10 +39,10 @@ type Config struct {
 	// be called from any goroutine, also before the OpenFunc returns, and does not block.
 	Report func(region.InstanceState)
 	// IsGateClosed is called as the last step before an instance starts, because a launch can wait long
-	// for other launches and for the disk. If it is set and returns true, the grant is returned.
-	// It is called again after a fork that a pause has delayed, and true then kills the process.
+	// for the disk. If it is set and returns true, the grant is returned. It is called again after a
+	// pause, and while the execve blocks.
 	IsGateClosed func(region.Grant) bool
-	// RecordStart, if set, is called between the first of those calls and the fork.
+	// RecordStart, if set, is called between the first of those calls and the execve.
 	RecordStart func(region.Grant)
 	Logger      *slog.Logger
 }
@@ -65,6 +65,9 @@ type Runner interface {
 	// Observe replaces the set of instances that are probed without an attempt. They are never
 	// signaled, and report PhaseObserved or PhaseUnobserved with generation 0.
 	Observe(instances []region.InstanceID)
+	// Recheck examines every instance again. Its result is closed once those that have exited or fail
+	// a probe have been reported.
+	Recheck() <-chan struct{}
 	// Close ends supervision and leaves the instances running.
 	Close() error
 }

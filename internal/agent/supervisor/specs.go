@@ -25,6 +25,7 @@ func (s *Supervisor) SetSpecs(specs map[region.InstanceID]Spec) {
 	former := s.getSpecs()
 	s.storeSpecs(specs)
 	s.mutex.Lock()
+	s.saveIdleExternals()
 	observed := slices.Collect(maps.Keys(s.observations))
 	s.mutex.Unlock()
 	// An observed instance has no next attempt, so its new probe applies at once.

@@ -2,10 +2,8 @@ package supervisor
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -15,22 +13,23 @@ import (
 
 // Supervisor is the Runner of real processes. Its methods are safe for concurrent use.
 type Supervisor struct {
-	config       Config
-	identity     identityHash
-	boot         bootHash
-	specs        atomic.Pointer[specTable] // replaces config.Specs
-	notifySocket *net.UnixConn
+	config     Config
+	identity   identityHash
+	boot       bootHash
+	specs      atomic.Pointer[specTable] // replaces config.Specs
+	holder     *holderClient
+	stateFiles *latestQueue[savedState]
+	buildSlots sync.Map // see awaitCommand
 
-	ctx        context.Context // ends at Close
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
-	// launchMutex admits one launch at a time. Forks are serial in any case, and concurrent
-	// file system calls would cost a thread each.
-	launchMutex sync.Mutex
+	ctx         context.Context // ends at Close
+	cancel      context.CancelFunc
+	goroutines  sync.WaitGroup
+	stopWriters func() // ends the writers of the saved states, which outlast ctx
 
 	mutex        sync.Mutex
 	attempts     map[region.InstanceID]*attempt // the newest of each instance
-	observations map[region.InstanceID]context.CancelFunc
+	observations map[region.InstanceID]*observation
+	hasAdopted   bool // AdoptExternal has been called
 
 	diagnosisMutex sync.Mutex
 	diagnoses      map[region.InstanceID]Diagnosis
@@ -42,8 +41,7 @@ type Supervisor struct {
 var _ OpenFunc = Open
 
 // Open adopts what earlier agents of config.Identity launched in this boot. The Runner is a
-// *Supervisor. The caller holds the lock of AcquireLock. From then on the process is a subreaper,
-// and a child that other code starts during a launch may inherit that launch's marker.
+// *Supervisor. The caller holds the lock of AcquireLock. From then on the process is a subreaper.
 func Open(config Config) (Runner, []region.InstanceState, error) {
 	if err := initializeChildren(); err != nil {
 		return nil, nil, fmt.Errorf("open supervisor: %w", err)
@@ -60,18 +58,15 @@ func Open(config Config) (Runner, []region.InstanceState, error) {
 		identity:     hashIdentity(config.Identity),
 		boot:         hashBootID(config.BootID),
 		attempts:     map[region.InstanceID]*attempt{},
-		observations: map[region.InstanceID]context.CancelFunc{},
+		observations: map[region.InstanceID]*observation{},
+		stateFiles:   newLatestQueue[savedState](),
 		diagnoses:    map[region.InstanceID]Diagnosis{},
 		rotatedBytes: map[string]int64{},
 	}
 	s.storeSpecs(config.Specs)
-	socketName := formatSocketName("notify", config.Identity)
-	if s.notifySocket, err = bindSocket(socketName); err != nil {
-		return nil, nil, fmt.Errorf("bind notify socket %s: %w", socketName, err)
-	}
-	attempts, err := s.recoverAttempts()
+	s.holder = newHolderClient(s)
+	attempts, session, err := s.recoverAttempts()
 	if err != nil {
-		s.notifySocket.Close()
 		return nil, nil, fmt.Errorf("adopt running instances: %w", err)
 	}
 
@@ -81,9 +76,9 @@ func Open(config Config) (Runner, []region.InstanceState, error) {
 		if a.record.Phase != region.PhaseIdle {
 			inventory = append(inventory, a.record.getState())
 		}
-		s.runAttempt(a, a.record.Phase.IsOpen)
+		s.runAttempt(a, a.canSupervise)
 	}
-	s.goroutines.Go(s.receiveNotifications)
+	s.startWriters(session)
 	s.goroutines.Go(s.rotateLogs)
 	return s, inventory, nil
 }
@@ -98,25 +93,14 @@ func (s *Supervisor) Launch(grant region.Grant) {
 	}
 	previous := s.attempts[grant.Instance]
 	a := s.newAttempt(s.newRecord(grant, region.PhaseStarting))
+	a.isLaunching.Store(true)
 	s.runAttempt(a, func() bool {
 		if previous != nil {
 			previous.stopRequested.set()
 			<-previous.finished.done
 		}
-		s.launchMutex.Lock()
-		defer s.launchMutex.Unlock()
-		if s.ctx.Err() != nil {
-			return false
-		}
-		err := a.launch()
-		if errors.Is(err, errGateClosed) {
-			a.setPhase(region.PhaseReturned)
-		} else if err != nil {
-			a.logger.Warn("cannot launch an instance", "error", err)
-			a.noteExit("the launch failed: " + err.Error())
-			a.setPhase(region.PhaseExited)
-		}
-		return err == nil
+		defer a.isLaunching.Store(false)
+		return s.ctx.Err() == nil && a.tryLaunch()
 	})
 }
 
@@ -144,6 +128,7 @@ func (s *Supervisor) runAttempt(a *attempt, prepare func() bool) {
 	s.attempts[a.grant.Instance] = a
 	s.goroutines.Go(func() {
 		defer a.finished.set()
+		defer a.withdrawn.set()
 		if prepare() {
 			a.supervise(s.ctx)
 		}
@@ -155,7 +140,7 @@ func (s *Supervisor) Close() error {
 	s.mutex.Lock()
 	s.cancel()
 	s.mutex.Unlock()
-	err := s.notifySocket.Close()
 	s.goroutines.Wait()
-	return err
+	s.stopWriters()
+	return nil
 }

@@ -64,9 +64,9 @@ func (t *processTree) listMembers() ([]int, error) {
 	return slices.Compact(pids), nil
 }
 
-// terminate sends SIGTERM to the tree's processes, and SIGKILL from killAt on. It returns nil once
+// terminate sends SIGTERM to the tree's processes, and SIGKILL from getKillTime() on. It returns nil once
 // none is alive, and fails only when ctx ends. It calls onSurvivors before it signals any.
-func (t *processTree) terminate(ctx context.Context, killAt clock.Instant, logger *slog.Logger, onSurvivors func()) error {
+func (t *processTree) terminate(ctx context.Context, getKillTime func() clock.Instant, logger *slog.Logger, onSurvivors func()) error {
 	var exitedPIDs []int
 	for ctx.Err() == nil {
 		pids, err := t.listMembers()
@@ -86,7 +86,7 @@ func (t *processTree) terminate(ctx context.Context, killAt clock.Instant, logge
 		}
 		if len(members) > 0 {
 			onSurvivors()
-			stopProcesses(ctx, members, killAt)
+			stopProcesses(ctx, members, getKillTime)
 			closeProcesses(members)
 		}
 		exitedPIDs = pids
@@ -109,14 +109,20 @@ func (t *processTree) release() (hasSucceeded bool) {
 	return hasSucceeded
 }
 
-func stopProcesses(ctx context.Context, processes []*process, killAt clock.Instant) {
-	if remaining := killAt.Sub(clock.Now()); remaining > 0 {
+func killAtOnce() clock.Instant { return 0 }
+
+// stopProcesses calls getKillTime again when that time comes, since an instance may extend it.
+func stopProcesses(ctx context.Context, processes []*process, getKillTime func() clock.Instant) {
+	if getKillTime() > clock.Now() {
 		signalProcesses(processes, unix.SIGTERM)
 		signalProcesses(processes, unix.SIGCONT) // a stopped process cannot handle SIGTERM
-		graceContext, cancel := context.WithTimeout(ctx, remaining)
+	}
+	for getKillTime() > clock.Now() {
+		graceContext, cancel := context.WithTimeout(ctx, getKillTime().Sub(clock.Now()))
 		waitForExits(graceContext, processes)
+		hasTimedOut := graceContext.Err() != nil
 		cancel()
-		if ctx.Err() != nil {
+		if ctx.Err() != nil || !hasTimedOut {
 			return
 		}
 	}

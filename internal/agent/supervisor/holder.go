@@ -1,0 +1,185 @@
+package supervisor
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"os"
+	"os/signal"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"lumen.example/lumen.git/internal/base/region"
+)
+
+// The state holder is one process beside each agent. It holds what must outlive the agent and must not
+// depend on a disk: the notify socket, the instances' output pipes and a copy of the records. It
+// decides nothing, and an agent replaces one that has died (journal/state-holder.md).
+const (
+	holderName    = "lumen-state-holder" // its argv[0]
+	holderVersion = 1                    // of the messages below
+	// holderIdleTimeout is how long the holder outlives the agent and all instances.
+	holderIdleTimeout = time.Minute
+)
+
+// A holderRequest is a line of JSON from the agent. It has an entry, or a log path and a descriptor.
+type holderRequest struct {
+	Entry   *heldEntry `json:"entry,omitempty"`
+	LogPath string     `json:"log_path,omitempty"`
+}
+
+// A heldEntry is the state of an instance. The holder does not decode it, so a later agent may add fields.
+type heldEntry struct {
+	Instance region.InstanceID `json:"instance"`
+	IsOpen   bool              `json:"is_open"`
+	PID      int               `json:"pid"` // 0 if the instance needs no process
+	Record   json.RawMessage   `json:"record"`
+	Settings json.RawMessage   `json:"settings,omitempty"` // absent if unchanged
+}
+
+// A holderGreeting is the holder's first line on a connection. Each later one is a notifyState.
+type holderGreeting struct {
+	Version       int           `json:"version"`
+	Entries       []heldEntry   `json:"entries"`
+	Notifications []notifyState `json:"notifications"`
+}
+
+type stateHolder struct {
+	notifications *latestQueue[notifyState]
+	entries       map[region.InstanceID]heldEntry
+	outputInodes  sync.Map // of the pipes that are being copied
+	outputCount   atomic.Int64
+}
+
+func init() {
+	if len(os.Args) == 2 && os.Args[0] == holderName {
+		fmt.Fprintln(os.Stderr, runHolder(os.Args[1]))
+		os.Exit(1)
+	}
+}
+
+// runHolder serves one agent after another on the listener that it has inherited.
+func runHolder(notifySocketName string) error {
+	signal.Notify(make(chan os.Signal, 1), unix.SIGHUP, unix.SIGPWR) // P6
+	_ = os.WriteFile("/proc/self/comm", []byte("lumen-holder"), 0)   // ps would show "exe"
+	inherited, err := net.FileListener(os.NewFile(extraDescriptor, "listener"))
+	if err != nil {
+		return err
+	}
+	listener := inherited.(*net.UnixListener)
+	notifySocket, err := bindSocket(notifySocketName)
+	if err != nil {
+		return fmt.Errorf("bind notify socket %s: %w", notifySocketName, err)
+	}
+	h := &stateHolder{notifications: newLatestQueue[notifyState](), entries: map[region.InstanceID]heldEntry{}}
+	go receiveNotifications(notifySocket, h.notifications)
+	for {
+		_ = listener.SetDeadline(time.Now().Add(holderIdleTimeout))
+		connection, err := listener.AcceptUnix()
+		switch {
+		case err == nil:
+			h.serveAgent(connection)
+		case !errors.Is(err, os.ErrDeadlineExceeded):
+			time.Sleep(searchRetryInterval) // no descriptor is free
+		case !h.isNeeded():
+			os.Exit(0)
+		}
+	}
+}
+
+func (h *stateHolder) isNeeded() bool {
+	isAlive := func(entry heldEntry) bool { return entry.IsOpen && (entry.PID == 0 || readSessionID(entry.PID) >= 0) }
+	return h.outputCount.Load() > 0 || slices.ContainsFunc(slices.Collect(maps.Values(h.entries)), isAlive)
+}
+
+// serveAgent returns after the last request of an agent, so the next one is greeted with all that it has sent.
+func (h *stateHolder) serveAgent(connection *net.UnixConn) {
+	defer connection.Close()
+	if checkPeerUser(connection) != nil {
+		return
+	}
+	var sender sync.WaitGroup
+	defer sender.Wait()
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	greeting := holderGreeting{holderVersion, slices.Collect(maps.Values(h.entries)), slices.Collect(maps.Values(h.notifications.getLatest()))}
+	sender.Go(func() {
+		if encoder := json.NewEncoder(connection); encoder.Encode(greeting) == nil {
+			_ = h.notifications.drain(ctx, func(state notifyState) error { return encoder.Encode(state) })
+		}
+	})
+	reader := &descriptorReader{connection: connection}
+	for decoder := json.NewDecoder(reader); ; {
+		var request holderRequest
+		if decoder.Decode(&request) != nil {
+			return
+		}
+		if entry := request.Entry; entry != nil {
+			if entry.Settings == nil {
+				entry.Settings = h.entries[entry.Instance].Settings
+			}
+			h.entries[entry.Instance] = *entry
+		} else if len(reader.descriptors) > 0 {
+			h.startCopy(reader.descriptors[0], request.LogPath)
+			reader.descriptors = reader.descriptors[1:]
+		}
+	}
+}
+
+func (h *stateHolder) startCopy(descriptor int, logPath string) {
+	inode := readInode(descriptor)
+	if _, isKnown := h.outputInodes.LoadOrStore(inode, true); isKnown {
+		unix.Close(descriptor)
+		return
+	}
+	_ = unix.SetNonblock(descriptor, true) // cannot fail on an open descriptor
+	h.outputCount.Add(1)
+	go func() {
+		reader := os.NewFile(uintptr(descriptor), "output")
+		copyOutput(reader, logPath)
+		reader.Close()
+		h.outputInodes.Delete(inode)
+		h.outputCount.Add(-1)
+	}()
+}
+
+// A descriptorReader collects the descriptors that accompany a stream, in order.
+type descriptorReader struct {
+	connection  *net.UnixConn
+	descriptors []int
+}
+
+func (r *descriptorReader) Read(buffer []byte) (int, error) {
+	control := make([]byte, unix.CmsgSpace(4)) // the kernel ends a read after a message with descriptors
+	length, controlLength, _, _, err := r.connection.ReadMsgUnix(buffer, control)
+	if err != nil {
+		return 0, err
+	}
+	headers, _ := unix.ParseSocketControlMessage(control[:controlLength])
+	for index := range headers {
+		descriptors, _ := unix.ParseUnixRights(&headers[index])
+		r.descriptors = append(r.descriptors, descriptors...)
+	}
+	return length, nil
+}
+
+// checkPeerUser protects the commands and env in the entries: an abstract socket has no permissions.
+func checkPeerUser(connection *net.UnixConn) error {
+	raw, err := connection.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var peer *unix.Ucred
+	controlErr := raw.Control(func(socket uintptr) { peer, err = unix.GetsockoptUcred(int(socket), unix.SOL_SOCKET, unix.SO_PEERCRED) })
+	if err = errors.Join(controlErr, err); err == nil && int(peer.Uid) != os.Geteuid() {
+		return fmt.Errorf("the peer has user ID %d, expected %d", peer.Uid, os.Geteuid())
+	}
+	return err
+}

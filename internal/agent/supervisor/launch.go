@@ -1,0 +1,188 @@
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
+)
+
+// minLaunchTimeout keeps a very short start_timeout from ending a launch that merely waits for a processor.
+const minLaunchTimeout = 5 * time.Second
+
+var (
+	errStopOrdered   = errors.New("the instance was stopped before it ran")
+	errLaunchTimeout = errors.New("start_timeout passed")
+)
+
+// tryLaunch starts the command, or reports why the grant has closed. It waits for no other launch.
+func (a *attempt) tryLaunch() (isLaunched bool) {
+	ctx, cancel := context.WithCancelCause(a.supervisor.ctx)
+	defer cancel(nil)
+	go func() {
+		var timeout <-chan time.Time
+		if a.spec.StartTimeout > 0 {
+			timeout = time.After(max(a.spec.StartTimeout, minLaunchTimeout))
+		}
+		select {
+		case <-a.stopRequested.done:
+			cancel(errStopOrdered)
+		case <-a.preemptionRequested.done:
+			cancel(errStopOrdered)
+		case <-timeout:
+			cancel(errLaunchTimeout)
+		case <-ctx.Done():
+		}
+	}()
+	err := a.launch(ctx)
+	wait := a.supervisor.GetDiagnosis(a.grant.Instance).LaunchWait
+	a.noteLaunchWait("")
+	switch {
+	case err == nil:
+		return true
+	case a.supervisor.ctx.Err() != nil:
+		a.record.Phase = region.PhaseReturned
+		a.saveRecord()
+	case errors.Is(err, errGateClosed) || errors.Is(err, errStopOrdered):
+		a.setPhase(region.PhaseReturned)
+	default:
+		a.logger.Warn("cannot launch an instance", "error", err)
+		if errors.Is(err, errLaunchTimeout) { // the path is for explain, not for the log
+			err = fmt.Errorf("%w while it waited for %s", err, wait)
+		}
+		a.noteExit("the launch failed: " + err.Error())
+		a.setPhase(region.PhaseExited)
+	}
+	return false
+}
+
+func (a *attempt) launch(ctx context.Context) error {
+	a.tree.isChild = true
+	a.noteLaunchWait(holderName)
+	if err := a.supervisor.holder.waitUntilConnected(ctx); err != nil {
+		return err
+	}
+	if a.isExternal() && len(a.spec.Command) == 0 {
+		if err := errors.Join(a.saveIntent(ctx), a.checkGate()); err != nil {
+			return err
+		}
+		a.recordStart()
+		return nil
+	}
+	notePath := func(field, path string) {
+		if ctx.Err() == nil {
+			a.noteLaunchWait(field + " " + path)
+		}
+	}
+	mainCommand, err := a.awaitCommand(ctx, func() (command, error) { return a.buildMainCommand(notePath) })
+	if err != nil {
+		return err
+	}
+	defer mainCommand.extraFile.Close()
+	output, err := newOutputPipe(mainCommand.credential)
+	if err != nil {
+		return err
+	}
+	defer output.close()
+	mainCommand.launchHooks = launchHooks{notePath: notePath, checkGate: a.checkGate, afterGate: a.recordStart}
+	mainCommand.beforeExec = func(ctx context.Context, pid int) error {
+		stat, err := readStat(pid)
+		if err != nil {
+			return err
+		}
+		a.record.PID, a.record.StartTicks, a.record.OutputInode = pid, stat.Starttime, output.inode
+		a.noteLaunchWait(holderName)
+		if err := a.saveIntent(ctx); err != nil {
+			return err
+		}
+		return a.supervisor.holder.sendOutput(ctx, output.reader, a.paths.log)
+	}
+	if a.tree.main, err = children.start(ctx, mainCommand, a.tree.marker, output.writer); err != nil {
+		return err
+	}
+	a.startTimers() // a slow execve does not count as running
+	a.saveRecord()
+	return nil
+}
+
+func (a *attempt) buildMainCommand(notePath func(field, path string)) (command, error) {
+	notePath("data directory", a.paths.dataDirectory)
+	if err := a.prepareDataDirectory(); err != nil {
+		return command{}, err
+	}
+	mainCommand, err := a.buildCommand(a.spec.Command, notePath)
+	if err == nil && a.spec.Type != manifest.TypeDaemon {
+		notePath("state file", a.paths.success)
+		mainCommand = a.wrapCommand(mainCommand)
+	}
+	return mainCommand, err
+}
+
+// saveIntent returns once the state holder has the record. Its record of an earlier generation
+// therefore proves that this grant was never launched.
+func (a *attempt) saveIntent(ctx context.Context) error {
+	a.startTimers()
+	return awaitSignal(ctx, a.queueRecord())
+}
+
+func (a *attempt) startTimers() {
+	a.record.StartedAt = clock.Now()
+	if a.spec.StartTimeout > 0 && a.canStop() {
+		a.record.TimeoutAt = a.record.StartedAt.Add(a.spec.StartTimeout)
+	}
+}
+
+func (a *attempt) noteLaunchWait(description string) {
+	a.updateDiagnosis(func(diagnosis *Diagnosis) { diagnosis.LaunchWait = description })
+}
+
+// awaitCommand returns the result of build, or abandons it when ctx ends. A hung file system holds
+// the thread of build, so an instance runs one at a time.
+func (a *attempt) awaitCommand(ctx context.Context, build func() (command, error)) (command, error) {
+	stored, _ := a.supervisor.buildSlots.LoadOrStore(a.grant.Instance, make(chan struct{}, 1))
+	slot := stored.(chan struct{})
+	select {
+	case slot <- struct{}{}:
+	case <-ctx.Done():
+		return command{}, context.Cause(ctx)
+	}
+	var result command
+	var err error
+	built := make(chan struct{})
+	go func() {
+		result, err = build() // the collector closes the extraFile of an abandoned result
+		<-slot
+		close(built)
+	}()
+	if cause := awaitSignal(ctx, built); cause != nil {
+		return command{}, cause
+	}
+	return result, err
+}
+
+// awaitSignal returns nil once signal is closed, or the cause of the end of ctx.
+func awaitSignal(ctx context.Context, signal <-chan struct{}) error {
+	select {
+	case <-signal:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// startLoggedProcess starts an auxiliary command whose output goes to the instance's log.
+func (a *attempt) startLoggedProcess(ctx context.Context, c command, m marker) (*process, error) {
+	output, err := newOutputPipe(c.credential)
+	if err != nil {
+		return nil, err
+	}
+	defer output.close()
+	c.beforeExec = func(ctx context.Context, _ int) error {
+		return a.supervisor.holder.sendOutput(ctx, output.reader, a.paths.log)
+	}
+	return children.start(ctx, c, m, output.writer)
+}

@@ -1,0 +1,101 @@
+package supervisor
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"lumen.example/lumen.git/internal/manifest"
+)
+
+// recheckTimeout bounds the time for which one slow probe keeps its whole machine suspended.
+const recheckTimeout = 3 * time.Second
+
+// Recheck implements Runner.
+func (s *Supervisor) Recheck() <-chan struct{} {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var checks sync.WaitGroup
+	for _, a := range s.attempts {
+		checks.Go(a.awaitRecheck)
+	}
+	for _, observation := range s.observations {
+		checks.Go(observation.attempt.awaitRecheck)
+	}
+	done := make(chan struct{})
+	go func() {
+		checks.Wait()
+		close(done)
+	}()
+	return done
+}
+
+// Recheck implements Runner for emulated instances, which cannot end unnoticed.
+func (EmulationInspector) Recheck() <-chan struct{} {
+	checked := newLatch()
+	checked.set()
+	return checked.done
+}
+
+// awaitRecheck returns once the attempt has checked its instance, or has reported that it is not ready.
+func (a *attempt) awaitRecheck() {
+	if a.isLaunching.Load() {
+		return
+	}
+	checked := newLatch()
+	select {
+	case a.rechecks <- checked:
+	case <-a.withdrawn.done:
+	}
+	select {
+	case <-checked.done:
+	case <-a.withdrawn.done:
+	}
+}
+
+// hasRepeatedProbe reports whether a probe can show at any time that the instance is ready.
+func (a *attempt) hasRepeatedProbe() bool {
+	kind := a.spec.Probe.Kind
+	return a.spec.Type != manifest.TypeOneshot && kind != manifest.ProbeNotify && kind != manifest.ProbeRunning
+}
+
+// probeAgain runs the one probe that decides a recheck.
+func (a *attempt) probeAgain(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, recheckTimeout)
+	defer cancel()
+	return a.probeOnce(ctx)
+}
+
+// probing is one run of an attempt's probes.
+type probing struct {
+	verdicts    <-chan verdict
+	acknowledge func() // follows the handling of a verdict
+	stop        func() // returns when no probe runs
+}
+
+// startProbing begins with a recheck if onChecked is set, and calls that once its verdict is acknowledged.
+func (a *attempt) startProbing(ctx context.Context, onChecked func()) probing {
+	ctx, cancel := context.WithCancel(ctx)
+	verdicts, initial := make(chan verdict), a.record
+	deliver := func(v verdict) {
+		select {
+		case verdicts <- v:
+		case <-ctx.Done():
+		}
+	}
+	var prober sync.WaitGroup
+	prober.Go(func() {
+		if onChecked != nil {
+			deliver(verdict{failure: a.probeAgain(ctx)})
+		}
+		a.runProbes(ctx, initial, deliver)
+	})
+	result := probing{verdicts: verdicts, acknowledge: func() {}, stop: func() {
+		cancel()
+		prober.Wait()
+	}}
+	if onChecked != nil {
+		result.acknowledge = onChecked
+	}
+	return result
+}

@@ -1,0 +1,172 @@
+package supervisor
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"lumen.example/lumen.git/internal/base/clock"
+)
+
+const (
+	// permitDuration is the time after which a gate check is too old for the execve that follows it. It
+	// is within the 500 ms between the greatest age of a fresh view and the staleness limit.
+	permitDuration = 400 * time.Millisecond
+	// execPollInterval is how often the gate is checked again while an execve blocks.
+	execPollInterval = 100 * time.Millisecond
+	// forkedFlag is PF_FORKNOEXEC in the flags of /proc/PID/stat.
+	forkedFlag = 0x40
+)
+
+// launchHooks follow a child from its fork to its execve. Each is optional, and an error cancels the launch.
+type launchHooks struct {
+	// notePath names the file that the launch accesses next.
+	notePath func(field, path string)
+	// beforeExec is called once, when only the execve remains.
+	beforeExec func(ctx context.Context, pid int) error
+	// checkGate is called for each permit, and again while the execve blocks.
+	checkGate func() error
+	// afterGate is called after the first successful checkGate.
+	afterGate func()
+}
+
+func (h launchHooks) reportPath(field, path string) {
+	if h.notePath != nil {
+		h.notePath(field, path)
+	}
+}
+
+func (h launchHooks) runGateCheck() error {
+	if h.checkGate == nil {
+		return nil
+	}
+	return h.checkGate()
+}
+
+// start runs c with the marker m, as the leader of a new session. It blocks no other goroutine, and
+// returns soon after ctx ends. After an error the command has not run, and never will.
+func (t *childTable) start(ctx context.Context, c command, m marker, output *os.File) (*process, error) {
+	child, control, err := t.forkChild(c, output)
+	if err != nil {
+		return nil, fmt.Errorf("fork: %w", err)
+	}
+	defer control.Close()
+	isPermitted := false
+	if err = markMainProcess(child.pid, m); err == nil {
+		isPermitted, err = followChild(ctx, c, child.pid, control)
+	}
+	if err == nil || isPermitted && hasExecuted(child.pid) {
+		return child, nil
+	}
+	child.sendSignal(unix.SIGKILL)
+	if isPermitted { // the execve may complete first
+		exitContext, cancel := context.WithTimeout(context.Background(), permitDuration)
+		defer cancel()
+		waitForExits(exitContext, []*process{child})
+		if hasExecuted(child.pid) {
+			return child, nil
+		}
+	}
+	// It is reaped as an orphan, however long a file system holds it.
+	_ = t.release(child.pid)
+	child.close()
+	return nil, err
+}
+
+// hasExecuted reports whether a process or zombie has completed an execve since its fork.
+func hasExecuted(pid int) bool {
+	stat, err := readStat(pid)
+	return err == nil && stat.Flags&forkedFlag == 0
+}
+
+// forkChild returns the child, and the socket on which it waits for its first permit.
+func (t *childTable) forkChild(c command, output *os.File) (_ *process, control *os.File, err error) {
+	input, err := os.Open(os.DevNull)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer input.Close()
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	_ = unix.SetNonblock(pair[0], true) // cannot fail on an open descriptor
+	parentEnd, childEnd := os.NewFile(uintptr(pair[0]), "control"), os.NewFile(uintptr(pair[1]), "control")
+	defer childEnd.Close()
+	defer func() {
+		if err != nil {
+			parentEnd.Close()
+		}
+	}()
+	var sources [controlDescriptor + 1]int
+	for target, file := range [len(sources)]*os.File{input, output, output, c.extraFile, childEnd} {
+		if sources[target] = -1; file != nil {
+			if sources[target], err = unix.FcntlInt(file.Fd(), unix.F_DUPFD_CLOEXEC, len(sources)); err != nil {
+				return nil, nil, err
+			}
+			defer unix.Close(sources[target])
+		}
+	}
+	program, err := newChildProgram(c, sources)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer program.pinner.Unpin()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	pid, pidfd, err := program.fork()
+	if err != nil {
+		return nil, nil, err
+	}
+	t.started[pid] = true
+	return newProcess(pid, pidfd), parentEnd, nil
+}
+
+// followChild answers a child until its execve has succeeded, or it has died. isPermitted is true if
+// that execve may be in progress after an error.
+func followChild(ctx context.Context, c command, pid int, control *os.File) (isPermitted bool, err error) {
+	sendPermit := func(expiry clock.Instant) { _ = binary.Write(control, binary.NativeEndian, expiry) } // the next read shows a death
+	c.reportPath("working_directory", c.directory)
+	sendPermit(0)
+	for {
+		var message childMessage
+		_ = control.SetReadDeadline(time.Now().Add(execPollInterval))
+		err := binary.Read(control, binary.NativeEndian, &message)
+		isWaiting := errors.Is(err, os.ErrDeadlineExceeded)
+		switch {
+		case !isWaiting && err != nil && isPermitted:
+			return true, nil
+		case !isWaiting && err != nil:
+			return false, errors.New("the process was killed before it ran its command")
+		case message.Errno != 0:
+			return false, fmt.Errorf("%s: %w", message.Stage, c.explainDenial(syscall.Errno(message.Errno)))
+		case ctx.Err() != nil:
+			return isPermitted, context.Cause(ctx)
+		case isWaiting && !isPermitted:
+			continue
+		case !isPermitted && c.beforeExec != nil:
+			if err := c.beforeExec(ctx, pid); err != nil {
+				return false, err
+			}
+		}
+		expiry := clock.Now().Add(permitDuration)
+		if err := c.runGateCheck(); err != nil {
+			return isWaiting, err
+		}
+		if isWaiting {
+			continue
+		}
+		if !isPermitted && c.afterGate != nil {
+			c.afterGate()
+		}
+		c.reportPath("executable", c.path)
+		isPermitted = true
+		sendPermit(expiry)
+	}
+}
