@@ -23,6 +23,8 @@ type InstanceDetail struct {
 	ProbeOutput string `json:"probe_output,omitempty"`
 	// LastExit says how the latest attempt that ended did so, such as "exit status 3".
 	LastExit string `json:"last_exit,omitempty"`
+	// LaunchWait names the file or process for which a launch in progress waits.
+	LaunchWait string `json:"launch_wait,omitempty"`
 	// LogTail is the last few lines of the log.
 	LogTail string `json:"log_tail,omitempty"`
 }

@@ -87,6 +87,7 @@ type Core struct {
 	observed      []region.InstanceID // probed without a grant
 	unreadyTimers []unreadyTimer
 	isAtGate      bool
+	isUnchecked   bool
 }
 
 // NewCore returns an agent that has not registered. Call SetUpstreams next.
@@ -310,7 +311,7 @@ func (c *Core) addMachineState(request *protocol.Request) {
 			Machine: c.config.Machine, Registration: c.registration, Sequence: c.sequence, Instances: c.appendRestartRequests(c.listStates(c.unreported)),
 			IsAtGate: c.isAtGate,
 		}
-		request.Heartbeats = append(request.Heartbeats, protocol.Heartbeat{Report: report, ViewIndex: c.view.Index(), StagedVersion: c.getStagedVersion()})
+		request.Heartbeats = append(request.Heartbeats, protocol.Heartbeat{Report: report, ViewIndex: c.getVouchedIndex(), StagedVersion: c.getStagedVersion()})
 	case c.assignment != nil:
 		request.Registrations = append(request.Registrations, ledger.Registration{
 			Machine:       c.config.Machine,

@@ -107,9 +107,11 @@ func (p *process) replaceFiles(ctx context.Context, minVersion plan.Version) (*d
 	if err != nil {
 		return nil, err
 	}
-	if err := p.directory.WriteActivePlan(bundle); err != nil {
-		p.Logger.Warn("fetched file not stored", "error", err)
-	}
+	p.plans.disk.addAndWait(func() {
+		if err := p.directory.WriteActivePlan(bundle); err != nil {
+			p.Logger.Warn("fetched file not stored", "error", err)
+		}
+	})
 	return &files, nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -55,17 +56,40 @@ func WaitAtGate(ctx context.Context, directory string, bootID region.BootID, onW
 	return nil
 }
 
-// synchronizeGate passes a waiter to core, and an open gate to the waiter. A failure is retried at the next call.
+// gateFiles is what the agent knows of the markers. It accesses them in the background, one at a time.
+type gateFiles struct{ isBusy, hasWaiter, isOpen atomic.Bool }
+
+func (g *gateFiles) startAccess(access func()) {
+	if g.isBusy.CompareAndSwap(false, true) {
+		go func() {
+			defer g.isBusy.Store(false)
+			access()
+		}()
+	}
+}
+
+// synchronizeGate passes a waiter to core, and an open gate to the waiter. A failure is retried at a later call.
 func (p *process) synchronizeGate(core *Core) {
 	switch owner := core.GetOwner(); {
-	case owner == ledger.OwnerUndecided && (p.IsAlwaysAtGate || gateWaiting.isSet(p.Directory, p.BootID)):
+	case owner == ledger.OwnerUndecided && (p.IsAlwaysAtGate || p.gate.hasWaiter.Load()):
 		core.NoteGateWaiter()
-	case owner == ledger.OwnerScheduler && !p.isGateOpen:
-		if err := gateOpen.set(p.Directory, p.BootID); err != nil {
-			p.Logger.Error("cannot open the gate", "error", err)
-			return
-		}
-		p.isGateOpen = true
-		p.Logger.Info("gate open; the normal scheduler owns this machine until its next boot")
+	case owner == ledger.OwnerUndecided:
+		p.gate.startAccess(func() {
+			if gateWaiting.isSet(p.Directory, p.BootID) {
+				p.gate.hasWaiter.Store(true)
+				p.hasStates.Raise()
+			}
+		})
+	case owner == ledger.OwnerScheduler && !p.gate.isOpen.Load():
+		p.gate.startAccess(p.openGate)
 	}
+}
+
+func (p *process) openGate() {
+	if err := gateOpen.set(p.Directory, p.BootID); err != nil {
+		p.Logger.Error("cannot open the gate", "error", err)
+		return
+	}
+	p.gate.isOpen.Store(true)
+	p.Logger.Info("gate open; the normal scheduler owns this machine until its next boot")
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"strconv"
+	"time"
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/agent/probe"
@@ -16,6 +17,8 @@ import (
 const (
 	detailLogLines = 5
 	detailLogBytes = 1 << 10
+	// detailLogTimeout keeps a hung disk from hiding the other details.
+	detailLogTimeout = time.Second
 )
 
 func (p *process) registerInstanceHandlers(mux *http.ServeMux) {
@@ -57,15 +60,22 @@ func (p *process) handleGetInstance(request *http.Request) (any, *client.Error) 
 		return nil, failure
 	}
 	detail, diagnosis := instance.detail, instance.inspector.GetDiagnosis(instance.id)
-	detail.LastExit = diagnosis.LastExit
+	detail.LastExit, detail.LaunchWait = diagnosis.LastExit, diagnosis.LaunchWait
 	if diagnosis.ProbeFailure != nil {
 		detail.ProbeError = diagnosis.ProbeFailure.Error()
 	}
 	if failure, hasOutput := errors.AsType[*probe.OutputError](diagnosis.ProbeFailure); hasOutput {
 		detail.ProbeOutput = failure.Output
 	}
-	if tail, err := instance.inspector.ReadLog(instance.id, client.LogQuery{TailLines: detailLogLines}); err == nil {
-		detail.LogTail = string(tail.Data[max(0, len(tail.Data)-detailLogBytes):])
+	tail := make(chan []byte, 1)
+	go func() {
+		chunk, _ := instance.inspector.ReadLog(instance.id, client.LogQuery{TailLines: detailLogLines}) // the tail is optional
+		tail <- chunk.Data
+	}()
+	select {
+	case data := <-tail:
+		detail.LogTail = string(data[max(0, len(data)-detailLogBytes):])
+	case <-time.After(detailLogTimeout):
 	}
 	return detail, nil
 }

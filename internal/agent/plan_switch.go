@@ -24,7 +24,6 @@ const (
 type planSwitch struct {
 	active, next atomic.Pointer[datadir.PlanFiles] // active is that of the view
 	nextSpecs    map[region.InstanceID]supervisor.Spec
-	isNextStored bool
 	// incomplete is the plan of the fetch in progress. The relay serves it while the machine waits for its own launch fields.
 	incomplete atomic.Pointer[datadir.PlanFiles]
 
@@ -33,12 +32,14 @@ type planSwitch struct {
 	fetched     chan fetchedPlan // nil without a fetch
 	fetches     sync.WaitGroup
 	fetchMutex  sync.Mutex // keeps a canceled fetch from overwriting the staged file of a later one
+
+	disk   diskQueue
+	staged *datadir.PlanFiles // the content of the staged file, or nil; only operations of disk use it
 }
 
 type fetchedPlan struct {
-	files    *datadir.PlanFiles
-	specs    map[region.InstanceID]supervisor.Spec
-	isStored bool
+	files *datadir.PlanFiles
+	specs map[region.InstanceID]supervisor.Spec
 }
 
 func (s *planSwitch) discardNext() {
@@ -52,6 +53,7 @@ func (s *planSwitch) discardNext() {
 func (s *planSwitch) close() {
 	s.discardNext()
 	s.fetches.Wait()
+	s.disk.addAndWait(func() {})
 }
 
 func (p *process) setActiveFiles(files *datadir.PlanFiles) {
@@ -82,11 +84,15 @@ func (p *process) followPlans(ctx context.Context, core *Core, runner supervisor
 
 func (p *process) activateNextPlan(runner supervisor.Runner) {
 	files := p.plans.next.Load()
-	if p.plans.isNextStored {
+	p.plans.disk.add(func() {
+		if p.plans.staged != files {
+			return
+		}
+		p.plans.staged = nil
 		if err := p.directory.ActivateStagedPlan(); err != nil {
 			p.Logger.Warn("plan not stored", "error", err)
 		}
-	}
+	})
 	p.setActiveFiles(files)
 	runner.SetSpecs(p.plans.nextSpecs)
 	p.plans.discardNext()
@@ -110,16 +116,20 @@ func (p *process) startFetch(ctx context.Context, revision plan.Revision) {
 			return // it was canceled
 		}
 		// Without the file the agent fetches the plan again after a restart.
-		if err = p.stagePlan(files); err != nil {
-			p.Logger.Warn("plan not stored", "error", err)
-		}
-		fetched <- fetchedPlan{files, p.buildSpecs(files), err == nil}
+		s.disk.addAndWait(func() {
+			s.staged = files
+			if err := p.stagePlan(files); err != nil {
+				s.staged = nil
+				p.Logger.Warn("plan not stored", "error", err)
+			}
+		})
+		fetched <- fetchedPlan{files, p.buildSpecs(files)}
 	})
 }
 
 func (p *process) acceptFetchedPlan(core *Core, fetched fetchedPlan) {
 	p.plans.next.Store(fetched.files)
-	p.plans.nextSpecs, p.plans.isNextStored, p.plans.fetched = fetched.specs, fetched.isStored, nil
+	p.plans.nextSpecs, p.plans.fetched = fetched.specs, nil
 	p.offerPlans(core)
 }
 

@@ -81,8 +81,9 @@ type process struct {
 	states    []region.InstanceState // from the supervisor
 	hasStates link.Signal
 
-	isGateOpen bool
-	witness    witnessHost
+	gate    gateFiles
+	pauses  pauseWatch
+	witness witnessHost
 
 	inspections chan inspection
 
@@ -240,6 +241,7 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 	client.DuplicateCount, client.DialDelay = p.DuplicateCount, computeDialDelay(len(core.View().Plan().Machines))
 	alarm := link.Alarm{Signal: link.NewSignal()}
 	for {
+		p.pauses.checkForPause(clock.Now(), core, runner)
 		// After every wake-up: a heartbeat must not confirm a state that is known to be old.
 		if states := p.takeStates(); len(states) > 0 {
 			reportTime := clock.Now()
@@ -269,6 +271,9 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 		for _, grant := range output.Launches {
 			runner.Launch(grant)
 		}
+		if output.HasRegistered {
+			output.Deadline = now // a recheck may be due
+		}
 		if output.Request != nil {
 			client.Send(ctx, output.Route, output.Request)
 		}
@@ -295,6 +300,7 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 		case <-nodes.changed:
 			return nil
 		case <-hasStates:
+		case <-p.pauses.checked:
 		case <-alarm.Signal:
 		case <-ctx.Done():
 			return ctx.Err()

@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"cmp"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,7 +18,7 @@ func newUserMachine(t *testing.T, spec Spec) *testMachine {
 		t.Skip("changing the user needs root")
 	}
 	t.Parallel()
-	spec.User = "nobody"
+	spec.User = cmp.Or(spec.User, "nobody")
 	m := newTestMachine(t, spec)
 	m.settings.AgentDirectory, m.settings.Directory = m.settings.Directory, filepath.Join(m.settings.Directory, "instances")
 	requireSuccess(t, PermitSearch(filepath.Dir(m.settings.AgentDirectory)))
@@ -100,5 +101,15 @@ func TestCheckLaunchesResolvesUserAndWorkingDirectory(t *testing.T) {
 		if err := m.CheckLaunches()[0]; err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("CheckLaunches() = %v, expected %q", err, expected)
 		}
+	}
+}
+
+func TestD11DeclaredGroupReplacesTheUsersOwn(t *testing.T) {
+	spec := newShellSpec("id -Gn >groups")
+	spec.User = "nobody:daemon"
+	m := newUserMachine(t, spec)
+	m.Launch(firstGrant)
+	if actual := m.readFile("groups"); actual != "daemon" {
+		t.Errorf("groups of nobody:daemon = %q, expected daemon alone", actual)
 	}
 }

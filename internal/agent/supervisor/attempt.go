@@ -196,6 +196,9 @@ func (a *attempt) monitor(ctx context.Context) (mustStop bool) {
 				probes = a.startProbing(ctx, nil)
 				continue
 			}
+			if v.hasTimedOut && a.getNotification().IsReady { // READY=1 has ended an extension
+				v = verdict{}
+			}
 			if v.hasTimedOut {
 				a.logger.Warn("stopping an instance that is not ready", "start_timeout", a.spec.StartTimeout, "error", v.failure)
 				return true

@@ -6,7 +6,9 @@ import (
 	"log"
 	"net"
 	"os"
+	"os/signal"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -28,6 +30,8 @@ func TestMain(m *testing.M) {
 			}
 			time.Sleep(50 * time.Millisecond)
 		}
+	case "steps":
+		runNotifySteps(os.Args[2:])
 	case "listen":
 		listener, err := net.Listen("tcp", os.Args[2])
 		exitOnError(err)
@@ -41,6 +45,32 @@ func TestMain(m *testing.M) {
 	default:
 		os.Exit(m.Run())
 	}
+}
+
+// runNotifySteps acts as a service that sends each message once and, as services do, ignores a failure.
+func runNotifySteps(steps []string) {
+	signal.Ignore(syscall.SIGTERM)
+	for _, step := range steps {
+		switch verb, argument, _ := strings.Cut(step, " "); verb {
+		case "send":
+			if connection, err := net.Dial("unixgram", os.Getenv("NOTIFY_SOCKET")); err == nil {
+				_, _ = connection.Write([]byte(argument))
+			}
+		case "create":
+			exitOnError(os.WriteFile(argument, []byte("\n"), fileMode))
+		case "await":
+			for _, err := os.Stat(argument); err != nil; _, err = os.Stat(argument) {
+				time.Sleep(10 * time.Millisecond)
+			}
+		case "sleep":
+			duration, err := time.ParseDuration(argument)
+			exitOnError(err)
+			time.Sleep(duration)
+		case "exit":
+			return
+		}
+	}
+	time.Sleep(10 * testTimeout)
 }
 
 func exitOnError(err error) {

@@ -32,8 +32,8 @@ type notifyState struct {
 func (n notifyState) addMessage(message string, now clock.Instant) notifyState {
 	for assignment := range strings.SplitSeq(message, "\n") {
 		switch name, value, _ := strings.Cut(assignment, "="); {
-		case assignment == "READY=1":
-			n.IsReady = true
+		case assignment == "READY=1" && !n.IsReady: // an extension of the start does not apply to the stop
+			n.IsReady, n.ExtendedTo = true, 0
 		case assignment == successAssignment:
 			n.HasSucceeded = true
 		case assignment == "STOPPING=1" && n.StoppingAt == 0:

@@ -52,6 +52,7 @@ func writeDetail(text textWriter, explanation *client.Explanation) {
 		return
 	}
 	for _, part := range []struct{ title, content string }{
+		{"What blocks the launch", detail.LaunchWait},
 		{"Last exit", detail.LastExit}, {"Last probe", detail.ProbeError + "\n" + detail.ProbeOutput}, {"Last output", detail.LogTail},
 	} {
 		if content := strings.TrimSpace(part.content); content != "" {

@@ -67,6 +67,7 @@ function createInstanceDetail() {
   return [
     wrapIn('h3', `${detail.instance} on `, createExplainLink(`machine/${detail.machine}`, detail.machine), `: ${detail.phase.replaceAll('_', ' ')}`),
     error && wrapIn('p', createBadge('warning', 'Not updating'), ` ${error}`),
+    createOutput('What blocks the launch', detail.launch_wait),
     createOutput('Last exit', detail.last_exit), createOutput('Probe error', detail.probe_error),
     createOutput('Probe output', detail.probe_output), createOutput('End of its log', detail.log_tail),
   ];

@@ -1,0 +1,85 @@
+package supervisor
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"lumen.example/lumen.git/internal/base/region"
+)
+
+func TestOutputSurvivesTheAgentAndTheHolder(t *testing.T) {
+	t.Parallel()
+	m := launchOne(t, newShellSpec(`: >ready; for name in one two three; do until [ -e $name ]; do sleep 0.02; done; echo $name; echo >$name.done; done; `+idleScript))
+	m.expectPhases(region.PhaseRunning)
+	writeLine := func(name string) {
+		m.createFile(name)
+		m.readFile(name + ".done")
+	}
+	expectLog := func(expected string) {
+		waitUntil(t, "the log "+expected, func() bool { return m.readFile("../output.log") == expected })
+	}
+	m.closeSupervisor()
+	writeLine("one")
+	expectLog("one")
+	requireSuccess(t, killHolders(m.identity))
+	writeLine("two")
+	m.reopenExpecting(region.PhaseRunning)
+	expectLog("one\ntwo")
+	requireSuccess(t, killHolders(m.identity))
+	writeLine("three")
+	expectLog("one\ntwo\nthree")
+}
+
+// P3
+func TestProcessWithoutMarkerIsAdoptedWithoutStateFiles(t *testing.T) {
+	t.Parallel()
+	m := launchOne(t, newShellSpec("prlimit --pid $$ --rss=unlimited --locks=unlimited --rttime=1000000 || exit; "+readyScript))
+	m.expectPhases(region.PhaseRunning)
+	main := m.openPIDFile("pid")
+	defer killProcess(main)
+	m.closeSupervisor()
+	requireSuccess(t, os.RemoveAll(filepath.Join(m.settings.Directory, stateDirectoryName)))
+	m.reopenExpecting(region.PhaseRunning)
+	m.Stop(firstGrant)
+	m.expectPhases(region.PhaseUnready, region.PhaseExited)
+	expectExited(t, true, main)
+}
+
+// P1, P5
+func TestStateFilesKeepTheSettingsWithoutTheHolder(t *testing.T) {
+	t.Parallel()
+	spec := newShellSpec(idleScript)
+	spec.Probe.Command = []string{"sh", "-c", "echo granted >>probes; false"}
+	m := launchOne(t, spec)
+	m.readFile("probes")
+	m.closeSupervisor()
+	requireSuccess(t, killHolders(m.identity))
+	requireSuccess(t, os.Remove(m.getDataPath("probes")))
+	spec.Probe.Command = []string{"sh", "-c", "echo applied >>probes"}
+	m.settings.Specs[0] = spec
+	m.reopenExpecting(region.PhaseStarting)
+	if actual := m.readFile("probes"); !strings.HasPrefix(actual, "granted") {
+		t.Errorf("probes = %q, expected those of the grant", actual)
+	}
+}
+
+// P3: the files may be an older copy, so only the holder proves that a grant was never launched.
+func TestStateFileOfEarlierGenerationProvesNothing(t *testing.T) {
+	t.Parallel()
+	for hasHolder, expected := range map[bool]region.Phase{true: region.PhaseReturned, false: region.PhaseUnready} {
+		spec := newExternalSpec("exit 1")
+		spec.StopCommand = []string{"true"}
+		m := launchOne(t, spec)
+		m.expectPhases(region.PhaseExited)
+		m.closeSupervisor()
+		if !hasHolder {
+			requireSuccess(t, killHolders(m.identity))
+		}
+		m.reopenExpecting(region.PhaseExited)
+		next := region.Grant{Generation: 2}
+		m.AdoptExternal([]region.Grant{next})
+		m.expectGrantPhases(next, expected)
+	}
+}
