@@ -2,6 +2,8 @@ package supervisor
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,6 +23,14 @@ func (s *Supervisor) Recheck() <-chan struct{} {
 	}
 	for _, observation := range s.observations {
 		checks.Go(observation.attempt.awaitRecheck)
+	}
+	if slices.ContainsFunc(slices.Collect(maps.Values(s.getSpecs())), func(spec Spec) bool { return spec.isExternal() }) {
+		checks.Go(func() { // the proof of saveIdleExternals must precede the first grant
+			select {
+			case <-s.holder.states.flush():
+			case <-time.After(recheckTimeout):
+			}
+		})
 	}
 	done := make(chan struct{})
 	go func() {

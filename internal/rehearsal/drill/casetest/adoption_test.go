@@ -85,6 +85,22 @@ func TestKilledAgentAdoptsAndSupervisesItsProcesses(t *testing.T) {
 	})
 }
 
+// findStateHolder returns the PID of the holder that the running agent of machine has started.
+func findStateHolder(cluster *drilltest.Cluster, machine string) (holder int) {
+	cluster.WaitUntil(func() bool {
+		paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", cluster.GetAgentPID(cluster.FindMachine(machine))))
+		for _, path := range paths {
+			for _, pid := range readPIDs(path) {
+				if strings.HasPrefix(readText("/proc", fmt.Sprint(pid), "cmdline"), "lumen-state-holder") {
+					holder = pid
+				}
+			}
+		}
+		return holder != 0
+	})
+	return holder
+}
+
 // externalService is ready while the file SHARED/up exists.
 const externalService = `
 - {name: db, type: external, start_estimate: 2s, start_watts: 10, machines: [m1], command: [sh, -c, "echo $PPID >>SHARED/pids; : >SHARED/up"],
@@ -113,7 +129,9 @@ func TestReadyExternalInstanceIsProbedAfterLostDirectory(t *testing.T) {
 
 // P3
 func TestExternalGrantOfEarlierAgentIsNotLaunched(t *testing.T) {
-	runVariants(t, directoryVariants, func(t *testing.T, damage damageFunc) {
+	variants := map[string]damageFunc{"intact": directoryVariants["intact"], "emptied": os.Remove, "emptied_without_holder": os.Remove}
+	runVariants(t, variants, func(t *testing.T, damage damageFunc) {
+		losesHolder := strings.HasSuffix(t.Name(), "without_holder")
 		cluster, shared := startRealServices(t, formatRegion(externalService))
 		setBudget := func(milliwatts int64) {
 			_, err := cluster.GetOperator().SetBudget(t.Context(), "pd-1", milliwatts, "test")
@@ -123,7 +141,11 @@ func TestExternalGrantOfEarlierAgentIsNotLaunched(t *testing.T) {
 		setBudget(0)
 		restorePower()
 		waitForReason(cluster, "db", "budget")
+		holder := findStateHolder(cluster, "m1")
 		restartAgent := cluster.BeginMachineFault(scenario.KillAgent, "m1")
+		if losesHolder {
+			cluster.SignalProcess(holder, syscall.SIGKILL)
+		}
 		setBudget(1_000_000) // the ledger grants until it suspends m1
 		waitForReason(cluster, "db", "silent")
 		damageState(t, cluster, damage)
@@ -134,7 +156,7 @@ func TestExternalGrantOfEarlierAgentIsNotLaunched(t *testing.T) {
 		if start.Generation <= inherited.Generation {
 			t.Errorf("db/0 started in generation %d, expected one above the inherited %d", start.Generation, inherited.Generation)
 		}
-		if wasStopped, expected := readText(shared, "stops") != "", strings.HasSuffix(t.Name(), "emptied"); wasStopped != expected {
+		if wasStopped, expected := readText(shared, "stops") != "", losesHolder; wasStopped != expected {
 			t.Errorf("stop_command ran = %t, expected %t", wasStopped, expected)
 		}
 	})

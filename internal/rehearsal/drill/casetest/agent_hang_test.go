@@ -86,9 +86,10 @@ const recordedDaemon = `command: [sh, -c, "echo $$ >>SHARED/pids; exec sleep 600
 func TestA3FrozenDiskDelaysNoExitReport(t *testing.T) {
 	requireHostTools(t, "mkfs.ext4", "fsfreeze")
 	t.Parallel()
-	const services = "- {name: db, machines: [m1], port: 1, probe: {running: 100ms}, " + recordedDaemon + "}"
+	const services = "- {name: db, machines: [m1], port: 1, probe: {running: 100ms}, " + recordedDaemon + "}" +
+		"\n- {name: web, machines: [m2], command: [sleep, '600']}"
 	cluster, shared := startRealServices(t, formatRegion(services))
-	waitForReadyCount(cluster, 1)
+	waitForReadyCount(cluster, 2)
 	image := filepath.Join(t.TempDir(), "disk")
 	runHostTool(t, "mkfs.ext4", "-q", image, "16M")
 	directory := moveAgentToNewDisk(t, cluster, "-o", "loop", image)
@@ -101,12 +102,11 @@ func TestA3FrozenDiskDelaysNoExitReport(t *testing.T) {
 			t.Fatal("db/0 is listed 9 s after its death")
 		}
 	}
-	added := services + "\n- {name: added, machines: [m2], port: 2, probe: {running: 100ms}, command: [sleep, '600']}"
-	runControl(t, cluster, 0, "apply --reason test "+writeServices(t, strings.ReplaceAll(added, "SHARED", shared)))
-	cluster.WaitUntil(func() bool { return countListed(cluster, "m1", "added") == 1 })
+	runControl(t, cluster, 0, "apply --reason test "+writeServices(t, strings.NewReplacer("SHARED", shared, "[m2]", "[m2, m2]").Replace(services)))
+	cluster.WaitUntil(func() bool { return countListed(cluster, "m1", "web") == 2 })
 	expectAllConfirmed(t, cluster)
 	thaw()
-	waitForReadyCount(cluster, 2)
+	waitForReadyCount(cluster, 3)
 }
 
 // P1, P5. Only a probe can show the death of the external instance.
@@ -141,7 +141,7 @@ func TestA6SlowExecDelaysOnlyItsLaunch(t *testing.T) {
 - {name: db, machines: [m1], command: [sleep, "600"]}
 - {name: gate, machines: [m2], command: [sleep, "600"], probe: {exec: [test, -e, SHARED/traced]}}
 - {name: app, machines: [m1, m1, m1, m1, m1, m1], depends_on: [gate], command: [sleep, "600"]}`))
-	waitForReadyCount(cluster, 1)
+	cluster.WaitUntil(func() bool { return countListed(cluster, "m1", "db") == 1 })
 	agent := cluster.GetAgentPID(cluster.FindMachine("m1"))
 	tracer := exec.CommandContext(t.Context(), "strace", "-f", "-o", os.DevNull, "-p", fmt.Sprint(agent),
 		"-e", "trace=execve", "-e", fmt.Sprint("inject=execve:delay_enter=", execDelay.Microseconds()))
@@ -190,8 +190,8 @@ func TestA7BlockedMountDelaysOnlyItsLaunches(t *testing.T) {
 - {name: first, machines: [m1], command: [sleep, "600"]}
 - {name: second, machines: [m1], command: [sleep, "600"], depends_on: [first]}`, "MOUNT", mountPoint)))
 	waitForReadyCount(cluster, 2)
-	runControl(t, cluster, 1, "explain directory/0", "working_directory "+mountPoint+"/work")
-	cluster.WaitForEvent("executable/0", history.ProcessExit, 1)
+	runControl(t, cluster, 0, "explain directory/0", "working_directory "+mountPoint+"/work")
+	waitForProgress(cluster, func(progress *client.Progress) bool { return progress.Instances.Starting == 1 })
 	runControl(t, cluster, 1, "explain executable/0", "start_timeout passed while it waited for executable "+mountPoint+"/program")
 	runControl(t, cluster, 0, "stop directory --reason test")
 	waitForProgress(cluster, func(progress *client.Progress) bool { return progress.Instances.Starting == 0 })

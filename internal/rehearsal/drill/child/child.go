@@ -10,10 +10,12 @@ import (
 	"os"
 	"os/signal"
 	"strconv"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"lumen.example/lumen.git/internal/agent"
+	"lumen.example/lumen.git/internal/base/logqueue"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/rehearsal/drill/intercept"
@@ -63,6 +65,10 @@ func Run(arguments []string) error {
 			return err
 		}
 	}
+	// As in production: the log may be on a disk that hangs.
+	output := logqueue.NewWriter(os.Stderr, link.logger)
+	defer output.Stop(time.Second)
+	link.logger = slog.New(slog.NewTextHandler(output, nil))
 	go link.writeProfiles()
 	switch {
 	case role == NodeRole && number >= 1 && number <= len(link.settings.NodeDirectories):
