@@ -19,37 +19,47 @@ var filtersByType = map[uint16]Filter{dns.TypeA: FilterIPv4, dns.TypeAAAA: Filte
 
 // buildDNSReply returns the reply in wire format, after waiting up to dnsWait for an answer.
 func (r resolver) buildDNSReply(ctx context.Context, request *dns.Msg, overTCP bool) []byte {
-	var reply replyBuilder
-	reply.answerRequest(request, overTCP, func(query Query) lookupResult {
+	return packReply(buildReply(request, overTCP, func(query Query) lookupResult {
 		result, _ := r.awaitResult(ctx, query, dnsWait, hasDNSAnswer)
 		return result
-	})
-	return reply.packet
+	}), nil)
 }
 
-// answerRequest replaces b.packet by the reply to request, and returns the response code.
-func (b *replyBuilder) answerRequest(request *dns.Msg, overTCP bool, lookUp func(Query) lookupResult) (code int) {
+// packReply reuses buffer if that is large enough.
+func packReply(reply *dns.Msg, buffer []byte) []byte {
+	packet, err := reply.PackBuffer(buffer[:cap(buffer)])
+	if err != nil { // Only the question's name can be invalid. A header alone always packs.
+		packet, _ = new(dns.Msg).SetRcodeFormatError(reply).Pack()
+	}
+	return packet
+}
+
+func buildReply(request *dns.Msg, overTCP bool, lookUp func(Query) lookupResult) *dns.Msg {
 	options, maxBytes := request.IsEdns0(), dns.MinMsgSize
 	if overTCP {
 		maxBytes = dns.MaxMsgSize
 	} else if options != nil {
 		maxBytes = min(max(int(options.UDPSize()), dns.MinMsgSize), maxUDPBytes)
 	}
-	switch hasQuestion := b.beginReply(request, maxBytes); {
-	case request.Opcode != dns.OpcodeQuery:
-		code = dns.RcodeNotImplemented
-	case !hasQuestion:
-		code = dns.RcodeFormatError
-	case options != nil && options.Version() != 0:
-		code = dns.RcodeBadVers
-	default:
-		// Go's resolver takes an empty reply without this flag for a lame referral.
-		if code = b.answerQuestion(request.Question[0], lookUp); code != dns.RcodeRefused {
-			b.header.Bits |= flagAuthoritative
-		}
+	reply := new(replyBuilder)
+	reply.SetReply(request)
+	if options != nil {
+		reply.SetEdns0(maxUDPBytes, options.Do())
 	}
-	b.finishReply(code, options)
-	return code
+	reply.freeBytes, reply.Compress = maxBytes-reply.Len(), true
+	switch {
+	case request.Opcode != dns.OpcodeQuery:
+		reply.Rcode = dns.RcodeNotImplemented
+	case len(request.Question) != 1:
+		reply.Rcode = dns.RcodeFormatError
+	case options != nil && options.Version() != 0:
+		reply.Rcode = dns.RcodeBadVers
+	default:
+		reply.Rcode = reply.answerQuestion(request.Question[0], lookUp)
+		// Go's resolver takes an empty reply without this flag for a lame referral.
+		reply.Authoritative = reply.Rcode != dns.RcodeRefused
+	}
+	return &reply.Msg
 }
 
 // answerQuestion adds the records for question, and returns the response code.
@@ -83,9 +93,7 @@ func (b *replyBuilder) answerQuestion(question dns.Question, lookUp func(Query) 
 		b.addAddressRecords(result)
 	}
 	// With very long names not even one SRV record fits in 512 bytes.
-	if len(result.Instances) > 0 && b.header.Ancount == 0 {
-		b.header.Bits |= flagTruncated
-	}
+	b.Truncated = len(result.Instances) > 0 && len(b.Answer) == 0
 	return dns.RcodeSuccess
 }
 

@@ -58,28 +58,68 @@ func (r resolver) serveLookup(ctx context.Context, exchange *fasthttp.RequestCtx
 		writeError(exchange, http.StatusBadRequest, err.Error())
 		return
 	}
+	query.canStream = true
 	result, overloaded := r.lookUpNow(query), false
-	if !hasHTTPAnswer(result) {
-		if connection, isWatchable := exchange.Conn().(*httpConnection); isWatchable {
+	connection, hasConnection := exchange.Conn().(*httpConnection)
+	if !hasHTTPAnswer(result) || result.streamed != nil {
+		if hasConnection {
 			var stop func()
 			ctx, stop = connection.cancelOnDisconnect(ctx)
 			defer stop()
 		}
-		result, overloaded = r.awaitResult(ctx, query, wait, hasHTTPAnswer)
+		result, overloaded = r.awaitHTTPResult(ctx, query, wait)
 	}
 	switch {
 	case overloaded:
-		writeError(exchange, http.StatusServiceUnavailable, fmt.Sprintf("%d lookups are already waiting", maxWaitingLookups))
+		writeError(exchange, http.StatusServiceUnavailable, "too many lookups are waiting")
 	case result.outcome == Stale || result.outcome == Unfollowed:
 		writeError(exchange, http.StatusServiceUnavailable, staleMessage)
 	case result.outcome == Suspended:
 		writeError(exchange, http.StatusServiceUnavailable, fmt.Sprintf("every ready record of service %q is suspended", query.Service))
 	case result.outcome == Undeclared:
 		writeError(exchange, http.StatusNotFound, fmt.Sprintf("service %q is not declared", query.Service))
+	case result.streamed != nil:
+		if hasConnection {
+			connection.limitSendBuffer()
+		}
+		setJSONHeaders(exchange)
+		exchange.SetBodyStream(newAnswerStream(result, func() { r.streaming.Release(1) }))
 	default:
 		setJSONHeaders(exchange)
-		exchange.Response.SwapBody(appendAnswerJSON(exchange.Response.SwapBody(nil), result))
+		exchange.Response.SwapBody(appendAnswerJSON(exchange.Response.SwapBody(nil), &result))
 	}
+}
+
+// awaitHTTPResult is awaitResult, and then waits for a turn if the answer must be streamed. Unless it is
+// overloaded, such a result holds one unit of r.streaming.
+func (r resolver) awaitHTTPResult(ctx context.Context, query Query, wait time.Duration) (result lookupResult, overloaded bool) {
+	for deadline := time.Now().Add(wait); ; {
+		result, overloaded = r.awaitResult(ctx, query, time.Until(deadline), hasHTTPAnswer)
+		if overloaded || result.streamed == nil {
+			return result, overloaded
+		}
+		hasTurn := r.awaitStreamTurn(ctx)
+		if !hasTurn {
+			return result, true
+		}
+		result = r.lookUpNow(query)
+		if result.streamed != nil {
+			return result, false
+		}
+		r.streaming.Release(1)
+	}
+}
+
+// awaitStreamTurn ends neither with the wait parameter nor when a client closes its sending side: the
+// queue is part of making the answer.
+func (r resolver) awaitStreamTurn(ctx context.Context) bool {
+	if !r.queued.TryAcquire(1) {
+		return false
+	}
+	defer r.queued.Release(1)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), defaultWait)
+	defer cancel()
+	return r.streaming.Acquire(ctx, 1) == nil
 }
 
 func parseLookupRequest(service, queryString string) (query Query, wait time.Duration, err error) {
@@ -123,27 +163,4 @@ func writeError(exchange *fasthttp.RequestCtx, status int, message string) {
 	}
 	exchange.SetStatusCode(status)
 	_ = json.NewEncoder(exchange).Encode(map[string]string{"error": message}) // writes to memory
-}
-
-// appendAnswerJSON encodes without reflection or allocation. Nothing needs escaping: the manifest
-// admits only DNS names, and addresses without a zone.
-func appendAnswerJSON(body []byte, result lookupResult) []byte {
-	body = append(append(body, `{"service":"`...), result.plan.Services[result.Service].Name...)
-	body = strconv.AppendUint(append(body, `","ledger_index":`...), uint64(result.LedgerIndex), 10)
-	body = strconv.AppendInt(append(body, `,"age_ms":`...), result.Age.Milliseconds(), 10)
-	body = strconv.AppendInt(append(body, `,"ready_count":`...), int64(result.ReadyCount), 10)
-	body = append(body, `,"instances":[`...)
-	for i, id := range result.Instances {
-		if i > 0 {
-			body = append(body, ',')
-		}
-		placement := result.plan.GetPlacement(id)
-		machine := &result.plan.Machines[placement.Machine]
-		body = strconv.AppendUint(append(body, `{"index":`...), uint64(result.plan.GetInstanceIndex(result.Service, id)), 10)
-		body = append(append(body, `,"machine":"`...), machine.Name...)
-		body = machine.Address.AppendTo(append(body, `","address":"`...))
-		body = strconv.AppendUint(append(body, `","port":`...), uint64(placement.Port), 10)
-		body = append(body, '}')
-	}
-	return append(body, "]}\n"...)
 }

@@ -25,32 +25,29 @@ const (
 // serveHTTP uses fasthttp, because net/http costs several times more than the lookup itself
 // (journal/lookup-speed.md).
 func serveHTTP(ctx context.Context, listener net.Listener, resolver resolver, logger *slog.Logger) error {
-	pollers := make([]httpPoller, countWorkers())
-	for i := range pollers {
-		pollers[i] = httpPoller{resolver: resolver, workerIndex: i, workerCount: len(pollers)}
-	}
 	server := fasthttp.Server{
-		ConnState:             func(connection net.Conn, state fasthttp.ConnState) { connection.(*httpConnection).noteState(state) },
-		Handler:               newHTTPHandler(ctx, resolver),
-		ErrorHandler:          writeReadError,
-		ReadBufferSize:        maxRequestBytes,
-		MaxRequestBodySize:    maxRequestBytes,
-		ReadTimeout:           httpReadTimeout,
-		WriteTimeout:          httpWriteTimeout,
-		IdleTimeout:           httpIdleTimeout,
+		Handler:            newHTTPHandler(ctx, resolver),
+		ErrorHandler:       writeReadError,
+		ReadBufferSize:     maxRequestBytes,
+		MaxRequestBodySize: maxRequestBytes,
+		ReadTimeout:        httpReadTimeout,
+		WriteTimeout:       httpWriteTimeout,
+		IdleTimeout:        httpIdleTimeout,
+		// Without it, an idle connection keeps its buffers, and a response waits for that of the next pipelined request.
+		ReduceMemoryUsage:     true,
 		NoDefaultServerHeader: true,
 		NoDefaultDate:         true, // Its goroutine would wake every second.
 		SecureErrorLogMessage: true,
 		Logger:                slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 	}
 	// Server.Serve would keep a pool of goroutines, and one more that cleans it periodically.
-	for i := 0; ; i = (i + 1) % len(pollers) {
+	for {
 		connection, err := listener.Accept()
 		if err != nil {
 			return err
 		}
 		go func() {
-			if err := server.ServeConn(&httpConnection{Conn: connection, ctx: ctx, poller: &pollers[i]}); err != nil {
+			if err := server.ServeConn(&httpConnection{evictableConnection: connection.(*evictableConnection)}); err != nil {
 				logger.Debug("HTTP connection failed", "error", err)
 			}
 		}()
@@ -73,32 +70,13 @@ func writeReadError(exchange *fasthttp.RequestCtx, err error) {
 // httpConnection detects a client that disconnects during a wait, which fasthttp does not.
 // Abandoned long polls would otherwise count toward maxWaitingLookups for up to maxWait.
 type httpConnection struct {
-	net.Conn
+	*evictableConnection
 	isUsed    bool
 	readAhead []byte
-
-	ctx          context.Context
-	poller       *httpPoller
-	requestCount int
-	isBusy       bool // the next Read begins a request, and goes to the poller first
 }
 
-func (c *httpConnection) noteState(state fasthttp.ConnState) {
-	if state == fasthttp.StateActive {
-		c.requestCount++
-	}
-	c.isBusy = state == fasthttp.StateIdle && c.requestCount%busyRequestCount == 0
-}
-
-// servePolled returns when the poller has met a request that it does not answer, or the connection is idle.
-func (c *httpConnection) servePolled() error {
-	var rest remainder
-	err := c.Conn.(*closingConnection).useDetached(func(descriptor uintptr) { rest = c.poller.serveSocket(c.ctx, int32(descriptor)) })
-	_ = c.SetDeadline(time.Now().Add(httpIdleTimeout))
-	if c.readAhead = rest.unanswered; len(rest.unwritten) > 0 {
-		_, err = c.Write(rest.unwritten)
-	}
-	return err
+func (c *httpConnection) limitSendBuffer() {
+	_ = c.Conn.(*net.TCPConn).SetWriteBuffer(streamSocketBytes) // fails only on a closed connection
 }
 
 // cancelOnDisconnect returns a context that ends when the client closes the connection. The caller
@@ -111,7 +89,7 @@ func (c *httpConnection) cancelOnDisconnect(parent context.Context) (ctx context
 	go func() {
 		defer close(stopped)
 		var buffer [1]byte
-		length, err := c.Conn.Read(buffer[:])
+		length, err := c.Conn.Read(buffer[:]) // A lookup that waits is not evicted.
 		if c.readAhead = append(c.readAhead, buffer[:length]...); err != nil {
 			cancel()
 		}
@@ -125,21 +103,17 @@ func (c *httpConnection) cancelOnDisconnect(parent context.Context) (ctx context
 }
 
 func (c *httpConnection) Read(buffer []byte) (int, error) {
-	if c.isBusy && len(c.readAhead) == 0 {
-		if err := c.servePolled(); err != nil {
-			return 0, err
-		}
-	}
 	if len(c.readAhead) > 0 {
 		length := copy(buffer, c.readAhead)
 		c.readAhead = c.readAhead[length:]
 		return length, nil
 	}
-	length, err := c.Conn.Read(buffer)
+	length, err := c.evictableConnection.Read(buffer)
 	if !c.isUsed && errors.Is(err, os.ErrDeadlineExceeded) {
 		// A request may have arrived while the agent was paused.
 		_ = c.SetReadDeadline(time.Now().Add(time.Second))
-		if length, err = c.Conn.Read(buffer); err != nil {
+		length, err = c.evictableConnection.Read(buffer)
+		if err != nil {
 			return 0, io.EOF // Any other error would get a response, which the client has not asked for.
 		}
 	}

@@ -2,73 +2,119 @@ package discovery
 
 import (
 	"context"
+	"math"
 	"net"
+	"sync"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 )
 
-// closingListener limits the number of TCP connections. It closes itself and them when ctx ends, so
-// that no client delays a shutdown.
-type closingListener struct {
+// evictingListener limits the number of TCP connections. At the limit it closes the one that has waited
+// longest for its client, so that idle or stalled clients cannot keep others out. It closes itself and
+// all connections when ctx ends, so that no client delays a shutdown.
+type evictingListener struct {
 	net.Listener
-	ctx   context.Context
-	slots *semaphore.Weighted
+	ctx            context.Context
+	maxConnections int
+	origin         time.Time
+
+	mutex       sync.Mutex
+	connections map[*evictableConnection]struct{}
 }
 
-func newClosingListener(ctx context.Context, listener net.Listener, maxConnections int64) net.Listener {
-	context.AfterFunc(ctx, func() { listener.Close() })
-	return closingListener{listener, ctx, semaphore.NewWeighted(maxConnections)}
+func newEvictingListener(ctx context.Context, listener net.Listener, maxConnections int) net.Listener {
+	l := &evictingListener{
+		Listener: listener, ctx: ctx, maxConnections: maxConnections, origin: time.Now(), connections: map[*evictableConnection]struct{}{},
+	}
+	context.AfterFunc(ctx, func() {
+		listener.Close()
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		for connection := range l.connections {
+			connection.Conn.Close()
+		}
+	})
+	return l
 }
 
 // Accept fails only when ctx has ended. It outlasts a shortage of descriptors.
-func (l closingListener) Accept() (net.Conn, error) {
-	const retryInterval = 50 * time.Millisecond
-	if err := l.slots.Acquire(l.ctx, 1); err != nil {
-		return nil, err
-	}
-	for {
-		connection, err := l.Listener.Accept()
-		if err == nil {
-			return new(l.wrapConnection(connection)), nil
+func (l *evictingListener) Accept() (net.Conn, error) {
+	const retryInterval = 10 * time.Millisecond
+	for l.ctx.Err() == nil {
+		socket, err := l.Listener.Accept()
+		if err != nil {
+			l.evictConnection()
+			time.Sleep(retryInterval)
+			continue
 		}
-		if l.ctx.Err() != nil {
-			return nil, err
+		connection := &evictableConnection{Conn: socket, listener: l}
+		connection.blockTime.Store(notBlocked)
+		for l.ctx.Err() == nil {
+			isAdded := l.addConnection(connection)
+			if isAdded {
+				return connection, nil
+			}
+			hasEvicted := l.evictConnection()
+			if !hasEvicted {
+				time.Sleep(retryInterval)
+			}
 		}
-		time.Sleep(retryInterval)
+		socket.Close()
 	}
+	return nil, net.ErrClosed
 }
 
-func (l closingListener) wrapConnection(connection net.Conn) closingConnection {
-	return closingConnection{connection.(*net.TCPConn), l, context.AfterFunc(l.ctx, func() { connection.Close() })}
+func (l *evictingListener) addConnection(connection *evictableConnection) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.connections) >= l.maxConnections || l.ctx.Err() != nil {
+		return false
+	}
+	l.connections[connection] = struct{}{}
+	return true
 }
 
-type closingConnection struct {
-	*net.TCPConn
-	listener   closingListener
-	unregister func() bool
+// evictConnection reports whether some connection was waiting for its client.
+func (l *evictingListener) evictConnection() bool {
+	var oldest *evictableConnection
+	oldestTime := int64(notBlocked)
+	l.mutex.Lock()
+	for connection := range l.connections {
+		if blockTime := connection.blockTime.Load(); blockTime < oldestTime {
+			oldest, oldestTime = connection, blockTime
+		}
+	}
+	l.mutex.Unlock()
+	if oldest != nil {
+		oldest.Close()
+	}
+	return oldest != nil
 }
 
-// useDetached calls use while the socket is outside the runtime's network poller, or does nothing if
-// no descriptor is free. It clears the deadlines, and no other method may run meanwhile.
-func (c *closingConnection) useDetached(use func(descriptor uintptr)) error {
-	file, err := reopenSocket(c.TCPConn, true)
-	if err != nil {
-		return nil //nolint:nilerr // The connection is unchanged.
-	}
-	defer file.Close()
-	use(file.Fd())
-	connection, err := net.FileConn(file)
-	if err == nil {
-		c.unregister()
-		*c = c.listener.wrapConnection(connection)
-	}
-	return err
+const notBlocked = math.MaxInt64
+
+// evictableConnection can be evicted during a Read or Write, which must not overlap. A call on Conn itself does not count.
+type evictableConnection struct {
+	net.Conn
+	listener  *evictingListener
+	blockTime atomic.Int64 // when the call began, in nanoseconds since the listener's origin; or notBlocked
 }
 
-func (c *closingConnection) Close() error {
-	if c.unregister() {
-		c.listener.slots.Release(1)
-	}
-	return c.TCPConn.Close()
+func (c *evictableConnection) Read(buffer []byte) (int, error) {
+	c.blockTime.Store(int64(time.Since(c.listener.origin)))
+	defer c.blockTime.Store(notBlocked)
+	return c.Conn.Read(buffer)
+}
+
+func (c *evictableConnection) Write(data []byte) (int, error) {
+	c.blockTime.Store(int64(time.Since(c.listener.origin)))
+	defer c.blockTime.Store(notBlocked)
+	return c.Conn.Write(data)
+}
+
+func (c *evictableConnection) Close() error {
+	c.listener.mutex.Lock()
+	delete(c.listener.connections, c)
+	c.listener.mutex.Unlock()
+	return c.Conn.Close()
 }

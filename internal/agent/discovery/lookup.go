@@ -3,6 +3,7 @@
 package discovery
 
 import (
+	"slices"
 	"time"
 
 	"lumen.example/lumen.git/internal/base/clock"
@@ -26,10 +27,8 @@ type Query struct {
 	// Cache changes no answer. Without it each lookup with a Filter scans the service's instances.
 	Cache *Cache
 
-	subset *subsetBuffer // if set, Answer.Instances may alias it
+	canStream bool // a large answer may have streamed in place of Instances
 }
-
-type subsetBuffer [DefaultLimit]region.InstanceID
 
 // Answer is the result of a lookup. It shares no memory with the view.
 type Answer struct {
@@ -40,6 +39,8 @@ type Answer struct {
 	// ReadyCount counts the ready instances that pass the filter; Instances is a subset of them.
 	ReadyCount int
 	Instances  []region.InstanceID
+
+	streamed *subsetIterator
 }
 
 // Outcome says whether a lookup has an answer, and if not, why.
@@ -103,12 +104,15 @@ func Lookup(view *readyset.View, now clock.Instant, query Query) (Answer, Outcom
 		return Answer{}, Suspended
 	}
 	readyWords, readyCount := mask.selectReady(state)
-	answer := Answer{
-		Service:     service,
-		LedgerIndex: view.Index(),
-		Age:         age,
-		ReadyCount:  readyCount,
-		Instances:   selectSubset(view.Plan(), service, readyWords, uint64(readyCount), query),
+	answer := Answer{Service: service, LedgerIndex: view.Index(), Age: age, ReadyCount: readyCount}
+	if subset := newSubsetIterator(view.Plan(), service, readyWords, uint64(readyCount), query); query.canStream && subset.size > maxBufferedInstances {
+		subset.readyWords = slices.Clone(readyWords)
+		answer.streamed = new(subset)
+	} else {
+		answer.Instances = make([]region.InstanceID, subset.size)
+		for i := range answer.Instances {
+			answer.Instances[i] = subset.takeInstance()
+		}
 	}
 	if query.AfterIndex != 0 && changeIndex <= query.AfterIndex {
 		return answer, Unchanged

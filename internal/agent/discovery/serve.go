@@ -21,7 +21,7 @@ const (
 )
 
 // The connection limits keep clients from taking the descriptors that the agent needs for its
-// processes. Further connections wait in the kernel's accept queue.
+// processes.
 const (
 	maxHTTPConnections = 2 * maxWaitingLookups
 	maxDNSConnections  = 1024
@@ -51,7 +51,7 @@ func Serve(ctx context.Context, config Config) error {
 		if err != nil {
 			return err
 		}
-		return serveHTTP(serving, newClosingListener(serving, listener, maxHTTPConnections), newResolver(config), logger)
+		return serveHTTP(serving, newEvictingListener(serving, listener, maxHTTPConnections), newResolver(config), logger)
 	})
 	dnsResolver := newResolver(config)
 	group.Go(func() error {
@@ -70,7 +70,7 @@ func Serve(ctx context.Context, config Config) error {
 		if err != nil {
 			return err
 		}
-		server := &dns.Server{Listener: newClosingListener(serving, listener, maxDNSConnections), MaxTCPQueries: -1}
+		server := &dns.Server{Listener: newEvictingListener(serving, listener, maxDNSConnections), MaxTCPQueries: -1}
 		return serveDNS(serving, server, dnsResolver, logger)
 	})
 	if err := group.Wait(); ctx.Err() == nil {

@@ -118,10 +118,15 @@ type resolver struct {
 	store   *Store
 	machine region.MachineID
 	waiting *semaphore.Weighted
+	// These count the large HTTP answers that wait for their turn, and those that have it.
+	queued, streaming *semaphore.Weighted
 }
 
 func newResolver(config Config) resolver {
-	return resolver{config.Store, config.Machine, semaphore.NewWeighted(maxWaitingLookups)}
+	return resolver{
+		store: config.Store, machine: config.Machine, waiting: semaphore.NewWeighted(maxWaitingLookups),
+		queued: semaphore.NewWeighted(maxQueuedStreams), streaming: semaphore.NewWeighted(maxActiveStreams),
+	}
 }
 
 func (r resolver) lookUpNow(query Query) lookupResult {

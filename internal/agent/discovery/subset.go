@@ -99,36 +99,41 @@ func (m filterMask) selectReady(state *readyset.ServiceState) ([]uint64, int) {
 // any run of machine IDs.
 const goldenRatioFraction = 0x9E3779B97F4A7C15
 
-// selectSubset takes instances at equal distances around the ready list. Neighboring instances
+// subsetIterator takes instances at equal distances around the ready list. Neighboring instances
 // tend to share a power domain, so a contiguous subset would fail all at once.
-func selectSubset(compiled *plan.Plan, service region.ServiceID, readyWords []uint64, readyCount uint64, query Query) []region.InstanceID {
+type subsetIterator struct {
+	plan                              *plan.Plan
+	service                           region.ServiceID
+	readyWords                        []uint64
+	readyCount, start, size, position uint64
+	// The ranks rise and wrap once, so two walks over the bitmap find them all.
+	wordIndex, precedingCount int
+}
+
+func newSubsetIterator(compiled *plan.Plan, service region.ServiceID, readyWords []uint64, readyCount uint64, query Query) subsetIterator {
 	size := readyCount
 	if query.Limit > 0 {
 		size = min(size, uint64(query.Limit))
 	}
 	start, _ := bits.Mul64(uint64(query.Machine)*goldenRatioFraction, readyCount)
-	start += uint64(query.Rotation)
-	var subset []region.InstanceID
-	if query.subset != nil && size <= DefaultLimit {
-		subset = query.subset[:size]
-	} else {
-		subset = make([]region.InstanceID, size)
+	return subsetIterator{plan: compiled, service: service, readyWords: readyWords, readyCount: readyCount, start: start + uint64(query.Rotation), size: size}
+}
+
+func (s *subsetIterator) isDone() bool { return s.position == s.size }
+
+// takeInstance returns the next instance. The iterator must not be done.
+func (s *subsetIterator) takeInstance() region.InstanceID {
+	rank := int((s.start + s.position*s.readyCount/s.size) % s.readyCount)
+	s.position++
+	if rank < s.precedingCount {
+		s.wordIndex, s.precedingCount = 0, 0
 	}
-	// The ranks rise and wrap once, so two walks over the bitmap find them all.
-	wordIndex, precedingCount := 0, 0
-	for i := range size {
-		rank := int((start + i*readyCount/size) % readyCount)
-		if rank < precedingCount {
-			wordIndex, precedingCount = 0, 0
-		}
-		for ; precedingCount+bits.OnesCount64(readyWords[wordIndex]) <= rank; wordIndex++ {
-			precedingCount += bits.OnesCount64(readyWords[wordIndex])
-		}
-		word := readyWords[wordIndex]
-		for range rank - precedingCount {
-			word &= word - 1
-		}
-		subset[i] = compiled.GetInstanceID(service, region.InstanceIndex(wordIndex*64+bits.TrailingZeros64(word)))
+	for ; s.precedingCount+bits.OnesCount64(s.readyWords[s.wordIndex]) <= rank; s.wordIndex++ {
+		s.precedingCount += bits.OnesCount64(s.readyWords[s.wordIndex])
 	}
-	return subset
+	word := s.readyWords[s.wordIndex]
+	for range rank - s.precedingCount {
+		word &= word - 1
+	}
+	return s.plan.GetInstanceID(s.service, region.InstanceIndex(s.wordIndex*64+bits.TrailingZeros64(word)))
 }
