@@ -142,7 +142,7 @@ func TestLookupListsDistinctReadyInstances(t *testing.T) {
 			isUnready := func(instance region.InstanceID) bool { return !view.IsReady(instance) }
 			ready := slices.DeleteFunc(slices.Clone(instances), isUnready)
 			distinct := slices.Compact(slices.Sorted(slices.Values(answer.Instances)))
-			if !cmp.Equal(answer, uncached) || answer.ReadyCount != len(ready) || slices.ContainsFunc(distinct, isUnready) ||
+			if !cmp.Equal(answer, uncached, cmp.AllowUnexported(Answer{})) || answer.ReadyCount != len(ready) || slices.ContainsFunc(distinct, isUnready) ||
 				len(distinct) != min(query.Limit, len(ready)) || len(distinct) != len(answer.Instances) {
 				check.Fatalf("Lookup() = %+v, and %+v without the cache; ready instances are %v", answer, uncached, ready)
 			}

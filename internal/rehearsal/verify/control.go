@@ -18,6 +18,8 @@ type controlState struct {
 	stopIndex region.LedgerIndex
 	waived    map[waivedEdge]bool
 	preempted map[region.Grant]bool
+	// unreadyTimes holds grants of services with an unready_timeout, which Lumen may stop without an operator.
+	unreadyTimes map[region.Grant]clock.Instant
 }
 
 type waivedEdge struct{ dependent, dependency region.ServiceID }
@@ -60,7 +62,11 @@ func (c *Checker) applyControl(event *history.Event) {
 func (c *Checker) checkStop(event *history.Event) {
 	if event.Detail == history.PreemptionDetail {
 		c.checkPreemption(event)
-	} else if controls := &c.protocol.controls; controls.stopIndex == 0 || controls.stopTime < c.machines[event.Machine].bootTime {
+		return
+	}
+	controls := &c.protocol.controls
+	isOrdered := controls.stopIndex != 0 && controls.stopTime >= c.machines[event.Machine].bootTime
+	if !isOrdered && !c.hasUnreadyTimeoutPassed(event) {
 		c.reportViolation(ruleStopOrder, "%s is stopped, but no operator has ordered a stop since %s booted",
 			c.layout.FormatInstance(c.layout.GetInstanceID(event.Service, event.Index)), c.layout.Machines[event.Machine].Name)
 	}

@@ -59,6 +59,7 @@ func TestC2UnreadyInstancesAreRestartedOneAtATime(t *testing.T) {
 	if stops, expected := readText(shared, "stops"), "begin\nend\nbegin\nend\n"; !strings.HasPrefix(stops, expected) {
 		t.Errorf("stops = %q, expected %q", stops, expected)
 	}
+	cluster.ExpectRecovery()
 }
 
 func TestC2DeadExternalInstanceIsStartedAgain(t *testing.T) {

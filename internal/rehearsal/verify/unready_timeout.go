@@ -1,0 +1,27 @@
+package verify
+
+import (
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/history"
+)
+
+// noteUnreadyReport keeps the first time at which an agent reported a grant unready.
+func (c *Checker) noteUnreadyReport(id region.InstanceID, event *history.Event) {
+	controls, grant := &c.protocol.controls, region.Grant{Instance: id, Generation: event.Generation}
+	if _, isKnown := controls.unreadyTimes[grant]; isKnown || !event.Phase.IsUnready() || c.layout.Services[event.Service].UnreadyTimeout == 0 {
+		return
+	}
+	if controls.unreadyTimes == nil {
+		controls.unreadyTimes = map[region.Grant]clock.Instant{}
+	}
+	controls.unreadyTimes[grant] = c.now
+}
+
+// hasUnreadyTimeoutPassed reports whether unready_timeout justifies the stop of event. It allows a tenth
+// for the rate of the agent's clock.
+func (c *Checker) hasUnreadyTimeoutPassed(event *history.Event) bool {
+	grant := region.Grant{Instance: c.layout.GetInstanceID(event.Service, event.Index), Generation: event.Generation}
+	unreadyTime, wasUnready := c.protocol.controls.unreadyTimes[grant]
+	return wasUnready && c.now.Sub(unreadyTime) >= c.header.Speed.ToClock(c.layout.Services[event.Service].UnreadyTimeout)*9/10
+}
