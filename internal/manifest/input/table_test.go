@@ -86,6 +86,15 @@ func TestF9TablesAsPeopleAndDataFramesWriteThem(t *testing.T) {
 	}
 }
 
+func TestExtraColumnsDoNotNeedTheRareOnes(t *testing.T) {
+	columns := input.Columns{Required: []string{"name"}, Rare: []string{"spare_slots"}}
+	for header, expected := range map[string][]string{"name,note": nil, "name,spare_slot": {`nearest valid column is "spare_slots"`}} {
+		var errors input.ErrorList
+		input.ReadTable(inputtest.WriteFile(t, t.TempDir(), "table.csv", header+"\n"), &errors, columns, func(input.Record) bool { return true })
+		inputtest.CheckErrors(t, errors.Err(), expected...)
+	}
+}
+
 func TestF9StrayQuotesDropNoRowSilently(t *testing.T) {
 	for content, expected := range map[string]string{
 		"name,idle_watts,port,note\na,1,80,x\nb,1,80,\"\nc,1,80,\"\nd,1,80,x\n": ":3: a quote opens a cell that includes the next rows",

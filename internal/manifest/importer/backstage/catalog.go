@@ -16,6 +16,8 @@ import (
 
 const defaultNamespace = "default"
 
+var standardKinds = []string{"component", "resource", "api", "system", "domain", "group", "user", "template", "location"}
+
 var apiVersionPattern = regexp.MustCompile(`apiVersion.*backstage\.io/`)
 
 // entityID is a reference in lower case, as Backstage compares it.
@@ -108,6 +110,8 @@ func (t *translator) readDocument(document input.Value) {
 		t.AddNotef(document.Position(), "skipped: the skeleton of a template")
 	case id.kind == "location":
 		t.followLocation(document.GetField("spec"))
+	case !slices.Contains(standardKinds, id.kind):
+		t.AddNotef(document.Position(), "skipped: %.80q is no standard kind of entity", id.kind)
 	case isDuplicate:
 		t.AddNotef(document.Position(), "%v is also declared at %v; it has the relations of both", id, first[0].Position())
 		fallthrough

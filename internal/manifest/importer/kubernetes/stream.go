@@ -142,7 +142,10 @@ func (s *objectStream) readList(visit func(*object, input.Position), pages listP
 			var item object
 			position := s.getPosition()
 			s.byteBudget = maxObjectBytes
-			if err := s.decoder.Decode(&item); err != nil {
+			err := s.decoder.Decode(&item)
+			if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+				return fmt.Errorf("invalid %s (%.40s) in the item that begins on line %d", strings.ToLower(cmp.Or(mismatch.Field, "item")), mismatch.Value, position.Line)
+			} else if err != nil {
 				return err
 			}
 			// The API server's own lists name the kind only once, before the items.

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"lumen.example/lumen.git/internal/manifest/input"
 )
@@ -23,34 +24,43 @@ func (t *translator) inspectUnit(name unitName) *loadedUnit {
 	return t.inspected[name]
 }
 
-// noteAutomaticStarts names each relation by which systemd starts a unit in isKept from outside the
-// manifest. It advises masking one link: systemctl disable would also delete aliases, linked unit
+// noteAutomaticStarts names each relation by which systemd starts a service with a grant from
+// outside isKept. It advises masking one link: systemctl disable would also delete aliases, linked unit
 // files and the links of imported targets.
-func (t *translator) noteAutomaticStarts(isKept map[unitName]bool) {
-	owners := slices.Concat(slices.Collect(maps.Keys(t.unitFiles)), finalTargets)
-	for directory := range t.subdirectories {
+func (p *startPlanner) noteAutomaticStarts(isKept map[unitName]bool) {
+	owners := slices.Concat(slices.Collect(maps.Keys(p.unitFiles)), finalTargets)
+	for directory := range p.subdirectories {
 		if suffix := filepath.Ext(directory); linkDirectives[suffix] != "" {
 			owners = append(owners, unitName(directory[:len(directory)-len(suffix)]))
 		}
 	}
 	for _, owner := range owners {
-		if isKept[t.resolveAlias(owner)] && !slices.Contains(finalTargets, owner) || owner.isTemplate() {
+		if isKept[p.resolveAlias(owner)] && !slices.Contains(finalTargets, owner) || owner.isTemplate() {
 			continue
 		}
 		var ignored input.ErrorList
-		links := t.listLinks(owner, &ignored)
-		for found := range t.listReferences(&loadedUnit{name: owner, directives: slices.Concat(t.inspectUnit(owner).directives, links)}) {
+		links := p.listLinks(owner, &ignored)
+		for found := range p.listReferences(&loadedUnit{name: owner, directives: slices.Concat(p.inspectUnit(owner).directives, links)}) {
 			switch {
-			case !found.pullsIn() || !isKept[found.other]:
+			case !found.pullsIn() || !p.canStartService(found.other, isKept):
 			case found.position.Line == 0 && owner.getType() == ".target":
 				directory := "/etc/systemd/system/" + filepath.Base(filepath.Dir(found.position.File))
-				t.AddNotef(found.position, "systemd starts %s with %s, without a grant; do not disable it, but mask this link: mkdir -p '%s' && ln -sf /dev/null '%s/%s'",
+				p.AddNotef(found.position, "systemd starts %s with %s, without a grant; do not disable it, but mask this link: mkdir -p '%s' && ln -sf /dev/null '%s/%s'",
 					found.other, owner, directory, directory, filepath.Base(found.position.File))
 			default:
-				t.AddNotef(found.position, "systemd starts %s with %s, without a grant; import that unit too, or remove its %s=", found.other, owner, found.name)
+				p.AddNotef(found.position, "systemd starts %s with %s, without a grant; import that unit too, or remove its %s=", found.other, owner, found.name)
 			}
 		}
 	}
+}
+
+// canStartService reports whether name is a service with a grant, or an imported unit that pulls one
+// in, or the socket, timer or path that activates one.
+func (p *startPlanner) canStartService(name unitName, isKept map[unitName]bool) bool {
+	if slices.Contains([]string{".socket", ".timer", ".path"}, name.getType()) {
+		return p.hasGrant[unitName(strings.TrimSuffix(string(name), name.getType())+".service")]
+	}
+	return isKept[name] && p.isPullingInGrant(name)
 }
 
 // noteDisabledUnits names the units that an imported unit would pull in if they were enabled.

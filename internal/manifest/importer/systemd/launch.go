@@ -85,8 +85,8 @@ func (t *translator) addStartCommands(kept []*manifest.ImportedService, units ma
 			hasGrant[name] = true
 		}
 	}
-	t.noteAutomaticStarts(isKept)
 	planner := t.newStartPlanner(hasGrant)
+	planner.noteAutomaticStarts(isKept)
 	for _, service := range kept {
 		switch loaded := units[service]; {
 		case loaded.name.getType() == ".target":
