@@ -11,7 +11,7 @@ The rule is to follow the source tool, and to list every deviation with its file
 | Compose profiles | All by default, which gives the published edge lists without a flag. | Only active ones. Profiles hold debugging and maintenance tools, which a cold start must not run. |
 | Replicas | `docker compose up` for each instance: the first grant would start them all. | Create the containers, then `docker start` one. |
 | A systemd order without a requirement | A hard edge, or none. | Soft: systemd waits too, and starts the unit even if the other fails. 95 of OpenBMC's 100 edges are of this kind, and 6 of them are broken as cycles. As hard edges they would refuse services. |
-| `systemctl --job-mode=ignore-requirements` | It keeps `Wants=` within the budget, but a database would start without the mount that it requires. | A plain `systemctl start`. Data matters more than the watts of an unordered requirement, which is listed. |
+| `systemctl --job-mode=ignore-requirements` | It keeps `Wants=` within the budget, but a database would start without the mount that it requires. | At first a plain `systemctl start`, which broke budgets. Now [a transient unit](imported-commands.md) keeps both. |
 | All units of a host | They include `poweroff.target`, and a region-wide stop would stop the network. | `--unit` is required there, and early-boot units are not pulled in. |
 | Backstage APIs as services | The edges would equal the catalog's rows. But an API has no pods, so with real placement every consumer would wait for ever. | Edges from consumer to providers. |
 
@@ -32,3 +32,18 @@ The rule is to follow the source tool, and to list every deviation with its file
 | 4: `Type=Oneshot`, `Type="oneshot"` and the like | An external service | The same, with a note, because systemd does not know these values either |
 | 1: no-break spaces in a health check | Kept | Unchanged: it is the command's text |
 | 1: an env file with CR line ends | One long value | Unchanged: Compose's own parser reads it so |
+
+A second run, with 418 variants of 10 inputs, found no silent misreading that the source tool does not share: Compose itself drops accents from a project's name. It did show that a Backstage
+entity with a misspelled kind vanished unless it had a relation, and that a pod field of the wrong type was reported in Go's terms at the item's last line. Both are fixed.
+
+## Fields that were misread
+
+| question | rejected | chosen, and why |
+| --- | --- | --- |
+| Two ditto marks in a CSV file | Reading them as text: the file is valid CSV, in which one cell holds the rows between them. `LazyQuotes` for the whole file hides rows in more ways. | An error if two lines of one record each look like a row. Only a row with a bare quote is parsed again, leniently. |
+| `110.10000000000001` watts | Rounding every value, which would accept `1.0001` | Rounding within a relative error of 1e-13 |
+| A new optional column | Requiring it beside extra columns, as the others are: files of the first release with a `note` column would fail. | It is not required, and only a similar name counts as a misspelling. |
+| `required: false` | A hard edge, on the reading that only the target's absence is allowed | Soft: Compose also continues if the target fails. |
+| `compose.override.yaml` | Leaving it out, as `--file` does | It is read, with a note. A project is usually run without `--file`. |
+| `replace` for a pod with a claim | `always` for a Deployment: two pods could write to one volume. | `after_fence`, and only if the saved volume is remote. The pod alone does not show that. |
+| 18,000 Compose services | A parser of our own | Limits that grow with the number of services. compose-go is linear here: a generated project took 41 CPU seconds and 910 MiB (real, one run on a loaded 32-core machine), a quarter of it splitting key paths. |

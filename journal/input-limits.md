@@ -31,3 +31,10 @@ packages ran faster, and there the fuzzer found a hang on an inconsistent timeli
 
 An agent replaced any file that it could not decode, and a node moved such a store aside. After a downgrade, that would have dropped the revocations, or emptied every log at once.
 Version 0 remains damage, because an emptied file decodes to it. The cost: a flipped bit in the version of a file without a checksum now stops its agent.
+
+## A limit that the memory cannot hold
+
+A manifest of 42 MB with 21 million inline instances is within the limit of 32 million values. It took 5.7 GiB, so under `ulimit -v 5000000` it crashed before the limit of instances was checked.
+The YAML library offers only a whole tree. A lower fixed limit would refuse documents that work on large hosts, and still crash on small ones. The reader now estimates the cost first, and compares it
+with the memory available. `lumen check` peaked at 313 to 322 bytes for each item of a list (flow, block or JSON), and 485 for each entry of a mapping (real, 4 million of each, single runs). Under that cap,
+10.8 million instances pass, and 21 million are refused in 0.1 s. A flow mapping of keys without values, which no format has, takes 453 bytes an entry and is underestimated.

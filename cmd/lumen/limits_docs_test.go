@@ -36,7 +36,7 @@ func (i constantImporter) Import(path string) (*types.Package, error) {
 			addFile(name, nil)
 		}
 		if !isLocal {
-			addFile("time.go", "package time; const Second, Minute, Hour = 1e9, 60e9, 3600e9")
+			addFile("time.go", "package time; const Millisecond, Second, Minute, Hour = 1e6, 1e9, 60e9, 3600e9")
 		}
 		i[path], _ = (&types.Config{Importer: i, IgnoreFuncBodies: true, Error: func(error) {}}).Check(path, positions, files, nil)
 	}

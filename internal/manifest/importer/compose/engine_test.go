@@ -37,8 +37,10 @@ type mockEngine struct {
 
 func startEngine(t *testing.T) *mockEngine {
 	t.Helper()
-	if _, err := exec.LookPath("docker-compose"); err != nil {
-		t.Skip("docker-compose, version 2.36 or later, is not installed")
+	// conda-forge's build calls its version "dev", so only version 1 can be ruled out.
+	version, err := exec.CommandContext(t.Context(), "docker-compose", "version", "--short").Output()
+	if err != nil || strings.HasPrefix(string(version), "1.") {
+		t.Skip("a current docker-compose is not installed")
 	}
 	directory, err := os.MkdirTemp("", "engine") // t.TempDir is too long for a socket
 	inputtest.CheckErrors(t, err)

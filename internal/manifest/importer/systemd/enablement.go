@@ -27,7 +27,7 @@ func (t *translator) inspectUnit(name unitName) *loadedUnit {
 // noteAutomaticStarts names each relation by which systemd starts a service with a grant from
 // outside isKept. It advises masking one link: systemctl disable would also delete aliases, linked unit
 // files and the links of imported targets.
-func (p *startPlanner) noteAutomaticStarts(isKept map[unitName]bool) {
+func (p *commandPlanner) noteAutomaticStarts(isKept map[unitName]bool) {
 	owners := slices.Concat(slices.Collect(maps.Keys(p.unitFiles)), finalTargets)
 	for directory := range p.subdirectories {
 		if suffix := filepath.Ext(directory); linkDirectives[suffix] != "" {
@@ -42,7 +42,7 @@ func (p *startPlanner) noteAutomaticStarts(isKept map[unitName]bool) {
 		links := p.listLinks(owner, &ignored)
 		for found := range p.listReferences(&loadedUnit{name: owner, directives: slices.Concat(p.inspectUnit(owner).directives, links)}) {
 			switch {
-			case !found.pullsIn() || !p.canStartService(found.other, isKept):
+			case !found.pullsIn() || !isKept[found.other] || !p.isPullingInGrant(found.other):
 			case found.position.Line == 0 && owner.getType() == ".target":
 				directory := "/etc/systemd/system/" + filepath.Base(filepath.Dir(found.position.File))
 				p.AddNotef(found.position, "systemd starts %s with %s, without a grant; do not disable it, but mask this link: mkdir -p '%s' && ln -sf /dev/null '%s/%s'",
@@ -54,13 +54,16 @@ func (p *startPlanner) noteAutomaticStarts(isKept map[unitName]bool) {
 	}
 }
 
-// canStartService reports whether name is a service with a grant, or an imported unit that pulls one
-// in, or the socket, timer or path that activates one.
-func (p *startPlanner) canStartService(name unitName, isKept map[unitName]bool) bool {
-	if slices.Contains([]string{".socket", ".timer", ".path"}, name.getType()) {
-		return p.hasGrant[unitName(strings.TrimSuffix(string(name), name.getType())+".service")]
+// noteActivations names the sockets, timers and paths that can start a service with a grant.
+func (p *commandPlanner) noteActivations() {
+	for name := range p.hasGrant {
+		for _, suffix := range []string{".socket", ".timer", ".path"} {
+			trigger := unitName(strings.TrimSuffix(string(name), ".service") + suffix)
+			if file := p.findUnitFile(trigger); file != "" && !isMasked(file) {
+				p.AddNotef(input.Position{File: file}, "while %s is active, it can start %s without a grant", trigger, name)
+			}
+		}
 	}
-	return isKept[name] && p.isPullingInGrant(name)
 }
 
 // noteDisabledUnits names the units that an imported unit would pull in if they were enabled.

@@ -58,8 +58,19 @@ func (h *host) writeFiles(files map[string]string) {
 	}
 }
 
-// importUnits returns the services by name, and the notes. It merges base unless that is empty.
+// importUnits is importManifest with the services by name.
 func (h *host) importUnits(base string, units ...string) (map[string]manifest.Service, string) {
+	h.t.Helper()
+	declared, notes := h.importManifest(base, units...)
+	services := map[string]manifest.Service{}
+	for _, service := range declared.Services {
+		services[service.Name] = service
+	}
+	return services, notes
+}
+
+// importManifest also returns the notes. It merges base unless that is empty.
+func (h *host) importManifest(base string, units ...string) (*manifest.Manifest, string) {
 	h.t.Helper()
 	imported, err := systemd.Import(systemd.Options{Paths: []string{filepath.Join(h.directory, "etc")}, Units: units})
 	h.checkError(err)
@@ -69,15 +80,11 @@ func (h *host) importUnits(base string, units ...string) (map[string]manifest.Se
 	}
 	declared, err := importer.BuildManifest(imported, base)
 	h.checkError(err)
-	services := map[string]manifest.Service{}
-	for _, service := range declared.Services {
-		services[service.Name] = service
-	}
 	var notes strings.Builder
 	for _, note := range imported.Notes {
 		notes.WriteString(note.String() + "\n")
 	}
-	return services, notes.String()
+	return declared, notes.String()
 }
 
 // createCgroup returns a new cgroup, which is removed after the test.

@@ -56,7 +56,7 @@ func (t *translator) translateUnit(loaded *loadedUnit) *manifest.ImportedService
 		t.AddNotef(position, "ignored, as by systemd: Type=%s is not one of %s", kind, strings.Join(serviceTypes, ", "))
 	}
 	if kind != "oneshot" || loaded.getBoolean("Service", "RemainAfterExit", false) {
-		service.Type, service.Launch.StopCommand = manifest.TypeExternal, buildStopCommand(loaded.name)
+		service.Type = manifest.TypeExternal
 		service.UnreadyTimeout, service.Launch.Probe = importer.DeadTimeout, manifest.NewProbe(manifest.ProbeExec)
 		service.Launch.Probe.Command, service.Launch.Probe.Timeout = []string{"systemctl", "is-active", "--", name}, probeTimeout
 	}
@@ -71,13 +71,8 @@ func (t *translator) translateUnit(loaded *loadedUnit) *manifest.ImportedService
 	return service
 }
 
-// buildStopCommand leaves the units that require name running: each has its own grant.
-func buildStopCommand(name unitName) []string {
-	return []string{"systemctl", "stop", "--job-mode=ignore-requirements", "--", string(name)}
-}
-
-// addStartCommands follows the base file's omissions, because systemd must still start an omitted unit.
-func (t *translator) addStartCommands(kept []*manifest.ImportedService, units map[*manifest.ImportedService]*loadedUnit) {
+// addCommands follows the base file's omissions, because systemd must still start an omitted unit.
+func (t *translator) addCommands(kept []*manifest.ImportedService, units map[*manifest.ImportedService]*loadedUnit) {
 	isKept, hasGrant := map[unitName]bool{}, map[unitName]bool{}
 	for _, service := range kept {
 		name := units[service].name
@@ -85,15 +80,16 @@ func (t *translator) addStartCommands(kept []*manifest.ImportedService, units ma
 			hasGrant[name] = true
 		}
 	}
-	planner := t.newStartPlanner(hasGrant)
+	planner := t.newCommandPlanner(hasGrant)
 	planner.noteAutomaticStarts(isKept)
+	planner.noteActivations()
 	for _, service := range kept {
 		switch loaded := units[service]; {
 		case loaded.name.getType() == ".target":
 		case service.Type == manifest.TypeOneshot:
-			service.Launch.Command = importer.BuildOneshotCommand(planner.buildStartCommand(loaded), buildStopCommand(loaded.name))
+			service.Launch.Command = importer.BuildOneshotCommand(planner.buildStartCommand(loaded), planner.buildStopCommand(loaded.name))
 		default:
-			service.Launch.Command = planner.buildStartCommand(loaded)
+			service.Launch.Command, service.Launch.StopCommand = planner.buildStartCommand(loaded), planner.buildStopCommand(loaded.name)
 		}
 	}
 }

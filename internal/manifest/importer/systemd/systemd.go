@@ -101,7 +101,7 @@ func Import(options Options) (*manifest.Import, error) {
 	}
 	t.translateRelations(services)
 	t.noteDisabledUnits()
-	t.Complete = func(kept []*manifest.ImportedService) { t.addStartCommands(kept, units) }
+	t.Complete = func(kept []*manifest.ImportedService) { t.addCommands(kept, units) }
 	return &t.Import, t.errors.Err()
 }
 

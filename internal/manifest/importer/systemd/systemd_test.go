@@ -8,8 +8,13 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/manifest/input/inputtest"
+	"lumen.example/lumen.git/internal/rehearsal/drill"
+	"lumen.example/lumen.git/internal/rehearsal/drill/child"
+	"lumen.example/lumen.git/internal/rehearsal/drill/drilltest"
 )
 
 const hangingSection = "[Service]\nType=oneshot\nExecStart=/bin/sleep infinity\n"
@@ -62,16 +67,40 @@ func TestF1TerminatedOneshotStopsItsUnit(t *testing.T) {
 
 func TestC2DeadUnitRestartsWithoutItsDependents(t *testing.T) {
 	h := newHost(t, map[string]string{"db.service": daemonSection, "app.service": "[Unit]\nRequires=db.service\nAfter=db.service\n" + daemonSection})
-	services, _ := h.importUnits("", "app")
-	db := services["db"].Launch
+	declared, _ := h.importManifest("", "app")
 	h.bootSystemd()
-	h.runCommand(db.Command...)
-	h.runCommand(services["app"].Launch.Command...)
+	for index := range declared.Services {
+		service := &declared.Services[index]
+		for _, command := range []*[]string{&service.Launch.Command, &service.Launch.StopCommand, &service.Launch.Probe.Command} {
+			*command = h.buildCommand(*command...).Args
+		}
+		service.Launch.Probe.Interval, service.UnreadyTimeout = 100*time.Millisecond, service.UnreadyTimeout/20
+	}
+	cluster := drilltest.Start(t, drill.Config{Manifest: declared, Services: child.RealServices, EmptyLedger: true})
+	cluster.WaitForEvent("app/0", history.ProcessReady, 1)
+	getAppPID := func() string {
+		output, err := h.buildCommand("systemctl", "show", "-p", "MainPID", "app").Output()
+		h.checkError(err)
+		return string(output)
+	}
+	expected := getAppPID()
 	h.runCommand("systemctl", "kill", "--signal=KILL", "db")
-	h.waitUntil("a failed probe", func() bool { return h.buildCommand(db.Probe.Command...).Run() != nil })
-	h.runCommand(db.StopCommand...)
-	h.runCommand(db.Command...)
+	cluster.WaitForEvent("db/0", history.ProcessReady, 2)
 	h.checkStates("active", "db", "app")
+	inputtest.CheckEqual(t, expected, getAppPID())
+}
+
+// P2: the parts of a unit draw its power, unless they have their own grants.
+func TestStopReachesOnlyPartsWithoutAGrant(t *testing.T) {
+	const part = "[Unit]\nPartOf=db.service\n" + daemonSection
+	h := newHost(t, map[string]string{"db.service": daemonSection, `db\x2dmain.service`: part, "exporter.service": part})
+	services, _ := h.importUnits("", "db", "exporter")
+	h.bootSystemd()
+	h.runCommand(services["db"].Launch.StopCommand...)
+	h.runCommand("systemctl", "start", "db", `db\x2dmain`, "exporter")
+	h.runCommand(services["db"].Launch.StopCommand...)
+	h.checkStates("inactive", "db", `db\x2dmain`)
+	h.checkStates("active", "exporter")
 }
 
 func TestF2AdviceKeepsAliasesAndTheNextImport(t *testing.T) {

@@ -23,30 +23,44 @@ const startScript = `set -f; skipped=" $1 "; shift; ` +
 	`systemctl start --job-mode=ignore-dependencies -- "$name"; }; ` +
 	`for unit; do start_unit "${unit#+}" || [ "$unit" != "${unit#+}" ] || exit; done`
 
-// startPlanner finds the relations that systemd must not follow when Lumen starts a unit.
-type startPlanner struct {
+// stopScript stops unit $1 and its parts, such as the instances that a generator adds to postgresql.service,
+// except those in $2. The units that require it keep running. sed removes the quoting of escaped names.
+const stopScript = `set -f; skipped=" $2 "; set -- "$1"; parts=$(systemctl show --value -p ConsistsOf -- "$1") || exit; ` +
+	`for part in $(printf %s "$parts" | sed 's/"//g; s/\\\\/\\/g'); do case $skipped in *" $part "*) ;; *) set -- "$@" "$part";; esac; done; ` +
+	`exec systemctl stop --job-mode=ignore-requirements -- "$@"`
+
+// commandPlanner finds the relations that systemd must not follow when Lumen starts or stops a unit.
+type commandPlanner struct {
 	*translator
 	// hasGrant holds the service units of the manifest. Other types of units draw no power.
 	hasGrant map[unitName]bool
 	// orderedBefore has, for each unit, the imported units that name it in Before=.
-	orderedBefore            map[unitName][]unitName
+	orderedBefore map[unitName][]unitName
+	// parts has, for each unit, the services with a grant that systemd would stop with it.
+	parts                    map[unitName][]string
 	pullsInGrant, awaitsGate map[unitName]bool // memoized
 }
 
-func (t *translator) newStartPlanner(hasGrant map[unitName]bool) *startPlanner {
-	p := &startPlanner{t, hasGrant, map[unitName][]unitName{}, map[unitName]bool{}, map[unitName]bool{}}
-	for name := range hasGrant {
+func (t *translator) newCommandPlanner(hasGrant map[unitName]bool) *commandPlanner {
+	p := &commandPlanner{t, hasGrant, map[unitName][]unitName{}, map[unitName][]string{}, map[unitName]bool{}, map[unitName]bool{}}
+	for _, name := range slices.Sorted(maps.Keys(hasGrant)) {
 		for found := range t.listReferences(t.units[name]) {
 			if found.rule.effect == startsAfter && found.rule.isReversed {
 				p.orderedBefore[found.other] = append(p.orderedBefore[found.other], name)
+			} else if found.rule.effect == stopsWith {
+				p.parts[found.other] = append(p.parts[found.other], string(name))
 			}
 		}
 	}
 	return p
 }
 
+func (p *commandPlanner) buildStopCommand(name unitName) []string {
+	return []string{"sh", "-c", stopScript, "sh", string(name), strings.Join(p.parts[name], " ")}
+}
+
 // buildStartCommand returns a command that starts no other unit of the manifest, and waits for none.
-func (p *startPlanner) buildStartCommand(loaded *loadedUnit) []string {
+func (p *commandPlanner) buildStartCommand(loaded *loadedUnit) []string {
 	skipped := map[unitName]bool{}
 	units := p.listUnitsToStart(loaded, "", skipped)
 	if len(skipped) == 0 {
@@ -63,7 +77,7 @@ func (p *startPlanner) buildStartCommand(loaded *loadedUnit) []string {
 
 // listUnitsToStart returns the units between loaded and a service with its own grant, then loaded
 // with prefix. It adds the units that systemd must not start or wait for to skipped.
-func (p *startPlanner) listUnitsToStart(loaded *loadedUnit, prefix string, skipped map[unitName]bool) (units []string) {
+func (p *commandPlanner) listUnitsToStart(loaded *loadedUnit, prefix string, skipped map[unitName]bool) (units []string) {
 	for _, name := range p.orderedBefore[loaded.name] {
 		skipped[name] = true
 	}
@@ -88,11 +102,11 @@ func (p *startPlanner) listUnitsToStart(loaded *loadedUnit, prefix string, skipp
 	return append(units, prefix+string(loaded.name))
 }
 
-func (p *startPlanner) isPullingInGrant(name unitName) bool {
+func (p *commandPlanner) isPullingInGrant(name unitName) bool {
 	return p.hasPath(name, p.pullsInGrant, reference.pullsIn, func(name unitName) bool { return p.hasGrant[name] })
 }
 
-func (p *startPlanner) isBehindGate(name unitName) bool {
+func (p *commandPlanner) isBehindGate(name unitName) bool {
 	isOrder := func(found reference) bool {
 		return found.rule.effect == startsAfter && !found.rule.isReversed && !p.hasGrant[found.other]
 	}
@@ -100,7 +114,7 @@ func (p *startPlanner) isBehindGate(name unitName) bool {
 }
 
 // hasPath reports whether the references that satisfy isEdge lead from start to a unit that satisfies isGoal.
-func (p *startPlanner) hasPath(start unitName, results map[unitName]bool, isEdge func(reference) bool, isGoal func(unitName) bool) bool {
+func (p *commandPlanner) hasPath(start unitName, results map[unitName]bool, isEdge func(reference) bool, isGoal func(unitName) bool) bool {
 	if result, isKnown := results[start]; isKnown {
 		return result
 	}
