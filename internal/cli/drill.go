@@ -155,6 +155,10 @@ func (f *drillFlags) runDrill(command *cobra.Command, config drill.Config) (err 
 		return err
 	}
 	progress.clearLine()
+	kept := keptReport{drill: running, path: f.reportPath}
+	if f.keep {
+		kept.resultIndex = kept.findLedgerIndex(ctx)
+	}
 	if f.asJSON {
 		err = printJSON(command, drillResult{result, refusals, running.GetStatistics()})
 	} else {
@@ -165,7 +169,11 @@ func (f *drillFlags) runDrill(command *cobra.Command, config drill.Config) (err 
 	}
 	if err == nil && f.keep {
 		fmt.Fprint(command.ErrOrStderr(), "\nThe dashboard is at ", proxy.URL, formatKeepInstructions(running))
-		<-ctx.Done()
+		if f.reportPath == "" {
+			<-ctx.Done()
+		} else if err := kept.followLedger(ctx); err != nil {
+			progress.printMessage("warning: the report may lack the last actions: " + err.Error())
+		}
 		result.Report = running.GetVerdict()
 		fmt.Fprint(command.ErrOrStderr(), "\nIncluding the time for which the cluster was kept:\n", result.FormatViolations())
 	}

@@ -16,6 +16,7 @@ import (
 
 	"lumen.example/lumen.git/internal/rehearsal/drill/drilltest"
 	"lumen.example/lumen.git/internal/rehearsal/drill/fake"
+	"lumen.example/lumen.git/internal/server/webpage/browsertest"
 	"lumen.example/lumen.git/internal/testsupport"
 )
 
@@ -145,5 +146,22 @@ func TestFakeTakesOverBeforeLargePackagesInitialize(t *testing.T) {
 	output, _ := command.CombinedOutput()
 	if text := string(output); !strings.Contains(text, "open the drill's pipe") || !strings.Contains(text, "init syscall ") || strings.Contains(text, "init os ") {
 		t.Errorf("a fake without a drill printed:\n%s\nexpected it to fail after package syscall and before package os is initialized", text)
+	}
+}
+
+func TestE6KeptDrillUpdatesItsReport(t *testing.T) {
+	t.Parallel()
+	page, outputDirectory := browsertest.NewPage(t), t.TempDir()
+	reportPath := filepath.Join(outputDirectory, "report.html")
+	command, _, _ := startKeptDrill(t, t.TempDir(), "--dir", outputDirectory, "--report", reportPath)
+	if output, err := exec.Command("lumen", "pause", "--reason", "after the result", "--config", filepath.Join(outputDirectory, "operator.yaml")).CombinedOutput(); err != nil {
+		t.Fatalf("lumen pause: %v\n%s", err, output)
+	}
+	if err := syscall.Kill(-command.Process.Pid, syscall.SIGINT); err != nil || command.Wait() != nil {
+		t.Fatalf("after SIGINT: %v, %v; expected exit status 0", err, command.ProcessState)
+	}
+	page.Open("file://" + reportPath)
+	if text := page.GetText("#actions"); !strings.Contains(text, "after the result") {
+		t.Errorf("the actions read %q, expected the pause", text)
 	}
 }

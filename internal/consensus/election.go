@@ -20,7 +20,8 @@ type election struct {
 	votedNonce uint64
 	campaign   *campaign // nil unless this node is a candidate
 	// noticeDeadline is until when some campaign is known to wait for a disk.
-	noticeDeadline clock.Instant
+	noticeDeadline   clock.Instant
+	nextPresenceTime clock.Instant
 }
 
 // campaign holds votes back from the library until they form a wide quorum.
@@ -42,6 +43,7 @@ func (c *Core) resetElectionTimer() {
 
 func (c *Core) tickElection() {
 	c.sendNotices()
+	c.announcePresence()
 	c.election.idleTicks++
 	if c.election.idleTicks == c.election.timeoutTicks-1 {
 		// With whole ticks, two nodes that booted together would split one election in ten.
@@ -84,6 +86,18 @@ func (c *Core) sendNotices() {
 	for voter := range c.log.getApplied().iterateVoters {
 		if voter.ID != c.id {
 			c.sendNotice(CampaignNotice, voter.ID, campaign.nonce)
+		}
+	}
+}
+
+func (c *Core) announcePresence() {
+	if c.raftStatus.Lead != 0 || c.now < c.election.nextPresenceTime {
+		return
+	}
+	c.election.nextPresenceTime = c.now.Add(minElectionTimeout)
+	for voter := range c.log.getApplied().iterateVoters {
+		if voter.ID != c.id {
+			c.sendNotice(PresenceNotice, voter.ID, 0)
 		}
 	}
 }

@@ -52,6 +52,8 @@ const (
 	VoteNotice
 	// CampaignNotice says that the sender will take office once the syncs in progress end.
 	CampaignNotice
+	// PresenceNotice only shows that a node without a leader runs. Followers would otherwise call each other unreachable.
+	PresenceNotice
 )
 
 // GetSender returns the node that sent m.

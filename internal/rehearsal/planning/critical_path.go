@@ -25,6 +25,8 @@ type Step struct {
 	ReadySeconds float64 `json:"ready_seconds"`
 	TimeSplit
 	Constraint string `json:"constraint,omitempty"` // the budget or start limit of the longest wait
+	// RepairSeconds is the time of the action that ended its wait for an operator.
+	RepairSeconds float64 `json:"repair_seconds,omitzero"`
 }
 
 // TimeSplit divides a time into its causes, in seconds.
@@ -35,6 +37,8 @@ type TimeSplit struct {
 	Power        float64 `json:"power_seconds"`
 	StartLimits  float64 `json:"start_limits_seconds"`
 	Starting     float64 `json:"starting_seconds"`
+	// Operator has the waits that an operator's action ended: backoffs, hung starts, and power that no start would free.
+	Operator float64 `json:"operator_seconds"`
 	// Other has latency, faults, and waits in which no budget or start limit was near full.
 	Other float64 `json:"other_seconds"`
 }
@@ -46,6 +50,7 @@ const (
 	causeBoot
 	causeDependencies
 	causeStarting
+	causeOperator
 	causeBudget
 	causeMachineLimit
 	causeServiceLimit
@@ -64,6 +69,8 @@ type pathStep struct {
 	instance region.InstanceID
 	// The instance waits from eligibleTime to startTime, which is that of its first attempt.
 	eligibleTime, startTime, readyTime time.Duration
+	lastStartTime                      time.Duration // of its successful attempt
+	repairTime                         time.Duration // of the operator's action that this attempt followed, or 0
 	durations                          map[cause]time.Duration
 	waivedTargets                      []region.ServiceID // soft dependencies that were not ready at the start
 }
@@ -115,6 +122,7 @@ func (t *pathTracer) rewindStep(step *pathStep) logEntry {
 		return entry.kind == history.ProcessStart && region.InstanceID(entry.subject) == step.instance
 	}
 	step.startTime = t.rewindTo(isOwnStart).time
+	step.lastStartTime = step.startTime
 	service := t.plan.GetService(step.instance)
 	machines := map[region.MachineID]bool{t.plan.Instances[step.instance].Machine: true}
 	if service.StartTogether != manifest.TogetherNone {
@@ -160,6 +168,9 @@ func describePath(compiled *plan.Plan, steps []*pathStep) *CriticalPath {
 			Instance: compiled.FormatInstance(step.instance), Machine: compiled.Machines[compiled.Instances[step.instance].Machine].Name,
 			ReadySeconds: measure.ToSeconds(step.readyTime), TimeSplit: splitTime(step.durations),
 		}
+		if described.Operator > 0 {
+			described.RepairSeconds = measure.ToSeconds(step.repairTime)
+		}
 		if constraints := sortConstraints(step.durations); len(constraints) > 0 {
 			described.Constraint = describeConstraint(compiled, constraints[0])
 		}
@@ -186,6 +197,6 @@ func splitTime(durations map[cause]time.Duration) TimeSplit {
 	return TimeSplit{
 		Boot: measure.ToSeconds(sums[causeBoot]), Dependencies: measure.ToSeconds(sums[causeDependencies]), Power: measure.ToSeconds(sums[causeBudget]),
 		StartLimits: measure.ToSeconds(sums[causeMachineLimit] + sums[causeServiceLimit] + sums[causeDependentLimit]),
-		Starting:    measure.ToSeconds(sums[causeStarting]), Other: measure.ToSeconds(sums[causeOther]),
+		Starting:    measure.ToSeconds(sums[causeStarting]), Operator: measure.ToSeconds(sums[causeOperator]), Other: measure.ToSeconds(sums[causeOther]),
 	}
 }

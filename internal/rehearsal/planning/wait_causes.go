@@ -56,11 +56,32 @@ func (l *eventLog) attributeTimes(steps []*pathStep) (wasBinding []bool) {
 			} else if now < softDeadline && len(listUnreadySoftTargets(l.plan, service, r.isOpen)) > 0 {
 				next, spentOn = min(next, softDeadline), cause{kind: causeDependencies}
 			}
+			if repairBegin := r.findRepairWait(step, now, spentOn); now >= repairBegin && now < step.repairTime {
+				next, spentOn = min(next, step.repairTime), cause{kind: causeOperator}
+			} else if repairBegin > now {
+				next = min(next, repairBegin)
+			}
 			step.durations[spentOn] += next - now
 			now = next
 		}
 	}
 	return r.wasBinding
+}
+
+// findRepairWait returns from when the present wait of step, which is spent on spentOn, ends only through its repair.
+// It returns scenario.Never for a wait that is progress.
+func (r *capacityReplay) findRepairWait(step *pathStep, now time.Duration, spentOn cause) time.Duration {
+	isStarting := r.phases[step.instance] == region.PhaseStarting
+	switch {
+	case now >= step.repairTime:
+		return scenario.Never
+	case isStarting: // this attempt does not succeed
+		return step.startTime + r.plan.GetService(step.instance).StartEstimate
+	case spentOn.kind == causeOther, now >= step.startTime, spentOn.kind == causeBudget && r.surgeDraw[spentOn.subject] == 0:
+		return now
+	default:
+		return scenario.Never
+	}
 }
 
 func newCapacityReplay(log *eventLog) *capacityReplay {

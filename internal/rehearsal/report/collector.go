@@ -2,6 +2,7 @@ package report
 
 import (
 	"encoding/json"
+	"fmt"
 	"slices"
 	"time"
 
@@ -96,6 +97,11 @@ func (c *collector) observeEvent(event *history.Event) {
 			c.setPower(domain, timeline.Power{Draw: c.power[domain].Draw + getDraw(policy, to) - getDraw(policy, from), Budget: c.power[domain].Budget})
 		}
 	}
+	if from == region.PhaseStarting && to == region.PhaseIdle {
+		if id := c.layout.GetInstanceID(event.Service, event.Index); c.processes.instances[id].failureCount == brokenFailureCount {
+			c.incidents.addIncident(now, fmt.Sprintf("%d failed attempts", brokenFailureCount), c.layout.FormatInstance(id))
+		}
+	}
 	if from != to || c.observeEnvironment(event) {
 		inScenarioTime := *event
 		inScenarioTime.Time = clock.Instant(now)
@@ -185,9 +191,25 @@ func (c *collector) finishReport() *Report {
 	c.sampleCounts()
 	c.series.Advance(end)
 	measures := c.tracker.Finish(c.header.Origin.Add(c.header.Speed.ToClock(end)))
+	if c.listActions != nil {
+		c.actions = c.listActions()
+	}
+	var repairTimes []time.Duration
+	if c.kind != KindSimulation { // whose actions are faults of its scenario
+		repairTimes = listRepairTimes(c.actions)
+	}
+	path, machinesDown := c.path.FindCriticalPath(measures.SettledSeconds, repairTimes), []string{}
+	for id, machine := range c.layout.Machines {
+		if !c.machines[id].isUp() {
+			machinesDown = append(machinesDown, machine.Name)
+		}
+		if c.processes.bootTimes[id] == scenario.Never {
+			c.incidents.addIncident(end, "machine has not booted", machine.Name)
+		}
+	}
 	return &Report{
-		EndSeconds: measure.ToSeconds(end), MachinesDeclared: len(c.machines), Measures: measures,
-		CriticalPath: c.path.FindCriticalPath(measures.SettledSeconds), Actions: c.actions, Incidents: c.incidents.listIncidents(),
+		EndSeconds: measure.ToSeconds(end), MachinesDeclared: len(c.machines), MachinesDown: machinesDown, Measures: measures,
+		CriticalPath: path, EndedStalls: listEndedStalls(path, c.actions), Actions: c.actions, Incidents: c.incidents.listIncidents(),
 		Services: c.processes.listServices(), Timeline: c.series.Export(c.plan, 1, timeline.Selection{}),
 	}
 }

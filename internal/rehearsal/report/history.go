@@ -39,7 +39,7 @@ func BuildFromHistory(declared *manifest.Manifest, played *scenario.Scenario, pa
 	}
 	report, err := r.buildReport()
 	if err == nil {
-		report.setVerdict(checked)
+		report.SetVerdict(r.kind, checked)
 	}
 	return report, err
 }

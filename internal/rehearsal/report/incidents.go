@@ -13,6 +13,8 @@ const (
 	maxIncidents = 1000
 	// Equal incidents that follow each other within groupingSeconds become one.
 	groupingSeconds = 10
+
+	ledgerOutage = "ledger outage ended: a leader took office after a time without one"
 )
 
 // Incident is a fault, or a group of equal faults of which Subject had the first.

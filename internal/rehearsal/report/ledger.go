@@ -60,8 +60,13 @@ func BuildFromRecording(collection *recording.Collection, recoveryIndex uint64) 
 	latest := newProjection(lastPlan)
 	r.manifest, r.replayEvents = latest.manifest, func(observe func(*history.Event)) error {
 		events := newTranslator(latest, recoveryIndex, observe)
+		events.omitsLedgerOutages = true
 		recording.Merge(segments, endIndex, func(step recording.Step) { events.translateEntry(step.Entry) })
 		return nil
+	}
+	r.listActions = func() []Action {
+		auditor.Wait()
+		return audit.actions
 	}
 	report, err := r.buildReport()
 	if auditor.Wait(); err != nil || audit.err != nil {
@@ -79,9 +84,8 @@ func BuildFromRecording(collection *recording.Collection, recoveryIndex uint64) 
 		audit.limitations = append(audit.limitations, column.Map(collection.Problems, error.Error)...)
 	}
 
-	report.setVerdict(audit.finishPeriod())
-	report.Recovery, report.Actions, report.Incidents = recoveryIndex, audit.actions, append(report.Incidents, audit.elections.listIncidents()...)
-	slices.SortStableFunc(report.Incidents, func(a, b Incident) int { return cmp.Compare(a.Seconds, b.Seconds) })
+	report.Recovery, report.Incidents = recoveryIndex, append(report.Incidents, audit.elections.listIncidents()...)
+	report.SetVerdict(KindLedger, audit.finishPeriod())
 	if endIndex != 0 {
 		report.Created, report.ElapsedSeconds = time.Now().UTC().Truncate(time.Second), collection.Newest.ElapsedSeconds
 	}

@@ -3,10 +3,12 @@ package report
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/rehearsal/measure"
 	"lumen.example/lumen.git/internal/rehearsal/verify"
@@ -52,7 +54,10 @@ func (a *ledgerAudit) checkStep(step recording.Step) {
 			a.actions = append(a.actions, Action{measure.ToSeconds(a.convertTime(event.Time)), event.Action, event.Target, event.Actor, event.Reason, event.Effect})
 		}
 	}
-	if step.BeginsTerm {
+	// Only a leader that follows a gap in leadership suspends machines in its first entry.
+	if step.BeginsTerm && slices.Contains(step.MachineStatuses, byte(ledger.StatusSuspended)) {
+		a.elections.addIncident(a.convertTime(step.Time), ledgerOutage, "the ledger")
+	} else if step.BeginsTerm {
 		a.elections.addIncident(a.convertTime(step.Time), "a leader took office", "the ledger")
 	}
 	a.lastIndex, a.lastSeconds = step.Index, measure.ToSeconds(a.convertTime(step.Time))

@@ -68,7 +68,11 @@ func TestVerdictNamesTheBrokenPromise(t *testing.T) {
 		log, config := newTestLog(regiontest.CompilePlan(t, lenient)).recoverChain(), newNodeConfig(t)
 		config.Plan, config.EncodedPlan = log.Plan(), regiontest.CompilePlan(t, strict).Encode()
 		recordBatches(t, config, log.Plan(), log.batches, 0, 1)
-		for _, actual := range buildFromDirectories(t, 0, config.Directory).Verdict.Promises {
+		report := buildFromDirectories(t, 0, config.Directory)
+		if !strings.HasPrefix(report.FormatSummary(), promise+" (") || report.ServingSeconds != nil {
+			t.Errorf("E6: with %s broken, the report says:\n%s", promise, report.FormatSummary())
+		}
+		for _, actual := range report.Verdict.Promises {
 			if (actual.Status == StatusViolated) != (actual.Promise == promise) {
 				t.Errorf("with %s broken, %s is %s", promise, actual.Promise, actual.Status)
 			}

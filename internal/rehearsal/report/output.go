@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"strings"
 
+	"lumen.example/lumen.git/internal/base/terminal"
 	"lumen.example/lumen.git/internal/server/webpage"
 )
 
@@ -26,7 +27,12 @@ func (r *Report) FormatHTML() ([]byte, error) {
 // FormatSummary returns the outcome and the verdict as lines of text.
 func (r *Report) FormatSummary() string {
 	var text strings.Builder
+	for _, sentence := range r.Summary {
+		fmt.Fprintln(&text, terminal.EscapeLine(sentence))
+	}
+	text.WriteString("\n")
 	_ = r.getResult().WriteText(&text) // A strings.Builder does not fail.
+	fmt.Fprintf(&text, "%-23s %d\n", "ended_stalls", len(r.EndedStalls))
 	for _, promise := range r.Verdict.Promises {
 		fmt.Fprintf(&text, "%s %-20s %s\n", promise.Promise, strings.ReplaceAll(string(promise.Status), "_", " "), promise.Basis)
 	}

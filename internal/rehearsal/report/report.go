@@ -3,6 +3,8 @@
 package report
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"lumen.example/lumen.git/client"
@@ -43,7 +45,12 @@ type Report struct {
 	// EndSeconds is the time of the counts, and the end of the timeline.
 	EndSeconds       float64 `json:"end_seconds"`
 	MachinesDeclared int     `json:"machines_declared"`
+	// MachinesDown names the machines that are dark or silent at the end.
+	MachinesDown []string `json:"machines_down"`
+	// Summary has sentences on the broken promises, on where the time went, and on what is still down.
+	Summary []string `json:"summary"`
 	measure.Measures
+	EndedStalls  []EndedStall           `json:"ended_stalls"`
 	Verdict      Verdict                `json:"verdict"`
 	CriticalPath *planning.CriticalPath `json:"critical_path"`
 	Actions      []Action               `json:"actions"`
@@ -69,11 +76,13 @@ func (r *Report) getResult() rehearsal.Result {
 	return rehearsal.Result{Measures: r.Measures, Report: r.Verdict.Report}
 }
 
-// setVerdict completes a report.
-func (r *Report) setVerdict(checked verify.Report) {
-	if r.Verdict = newVerdict(r.Kind, checked); checked.Violations > 0 {
+// SetVerdict replaces the verdict by the result of checking a record of the given kind, and completes the report.
+func (r *Report) SetVerdict(kind Kind, checked verify.Report) {
+	if r.Verdict = newVerdict(kind, checked); checked.Violations > 0 {
 		r.WithdrawTimes()
 	}
+	slices.SortStableFunc(r.Incidents, func(a, b Incident) int { return cmp.Compare(a.Seconds, b.Seconds) })
+	r.Summary = r.composeSummary()
 }
 
 // run is a record whose IDs are known to be valid.
@@ -86,9 +95,11 @@ type run struct {
 	duration time.Duration
 
 	replayEvents replayFunc
+	// listActions is set if the events do not hold the actions.
+	listActions func() []Action
 }
 
-// buildReport leaves out the verdict.
+// buildReport leaves out the verdict and the summary.
 func (r *run) buildReport() (*Report, error) {
 	layout := topology.New(r.manifest)
 	isDerived, newTracker := r.scenario == nil, measure.NewTracker

@@ -21,6 +21,8 @@ type translator struct {
 	recoveryIndex uint64
 	observe       func(*history.Event)
 	event         history.Event
+	// omitsLedgerOutages shows no fault for a machine that a new leader suspends, unless it then stays silent.
+	omitsLedgerOutages bool
 
 	entry     *recording.Entry
 	instances []mirroredInstance
@@ -110,7 +112,7 @@ func (t *translator) updateMachine(id region.MachineID, bootIndex, registration 
 	case machine.isShownSilent && status.IsConfirmed():
 		emit(history.AgentFaultEnd, silenceDetail)
 		machine.isShownSilent = false
-	case machine.isShown && !machine.isShownSilent && status != machine.status && !status.IsConfirmed():
+	case machine.isShown && !machine.isShownSilent && status != machine.status && !status.IsConfirmed() && !(t.omitsLedgerOutages && t.entry.BeginsTerm):
 		emit(history.AgentFaultBegin, silenceDetail)
 		machine.isShownSilent = true
 	}

@@ -2,9 +2,9 @@ package casetest
 
 import (
 	"encoding/json"
+	"regexp"
 	"strings"
 	"testing"
-	"time"
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/history"
@@ -103,16 +103,23 @@ func TestE4ExplanationWithoutQuorumGivesNoAdvice(t *testing.T) {
 
 func TestE5StatusWithoutLeaderNamesOnlyDeadNodes(t *testing.T) {
 	t.Parallel()
-	cluster := drilltest.Start(t, loadConfig(t, drilltest.FormatRegion(5, 2, 1000, "\n- {name: db, start_estimate: 1s, machines: [m1]}"), "", ""))
+	cluster := drilltest.Start(t, loadConfig(t, drilltest.FormatRegion(7, 1, 1000, "\n- {name: db, start_estimate: 1s, machines: [m1]}"), "", ""))
 	waitForReadyCount(cluster, 1)
 	leader, others := cluster.WaitForLeader()
-	cluster.BeginNodeFault(scenario.KillMajority, leader, others[0], others[1])
-	for end := time.Now().Add(8 * time.Second); time.Now().Before(end) && !t.Failed(); time.Sleep(50 * time.Millisecond) {
+	cluster.BeginMachineFault(scenario.KillAgent, "m1") // the witness
+	cluster.BeginNodeFault(scenario.KillLeader, leader)
+	reasonCount, pattern := 0, regexp.MustCompile(`unreachable: ([^)]*)`)
+	cluster.WaitUntil(func() bool {
 		nodes := cluster.GetStatus().Nodes
-		for _, live := range others[2:] {
-			expectNoSubstrings(t, nodes[live-1].Problem, nodes[others[2]-1].Name, nodes[others[3]-1].Name)
+		for _, live := range others {
+			if match := pattern.FindStringSubmatch(nodes[live-1].Problem); match != nil {
+				if reasonCount++; match[1] != nodes[leader-1].Name {
+					t.Fatalf("%s says %q, and only %s is down", nodes[live-1].Name, nodes[live-1].Problem, nodes[leader-1].Name)
+				}
+			}
 		}
-	}
+		return reasonCount >= 100
+	})
 }
 
 func TestE9TextIsNotForgedOrMisleading(t *testing.T) {

@@ -9,6 +9,7 @@ const PATH_PARTS = [
   { label: 'Boot', style: 'grey', getSeconds: (step) => step.boot_seconds },
   { label: 'Waiting for power', style: 'hatched', getSeconds: (step) => step.power_seconds },
   { label: 'Waiting for a start limit', style: 'dotted', getSeconds: (step) => step.start_limits_seconds },
+  { label: 'Waiting for an operator', style: 'warning-fill', getSeconds: (step) => step.operator_seconds },
   { label: 'Other waits', style: 'pale', getSeconds: (step) => step.other_seconds },
   { label: 'Starting, and soft timeouts', style: 'solid', getSeconds: (step) => step.dependencies_seconds + step.starting_seconds },
 ];
@@ -35,6 +36,7 @@ function formatHeadline({ serving_seconds: servingSeconds, services_unserved: un
 function showSummary(report) {
   const { verdict, services, services_unserved: unservedCount, serving_seconds: servingSeconds, settled_seconds: settledSeconds } = report;
   const shownPromises = verdict.promises.filter((promise) => promise.status === 'held').map((promise) => promise.promise);
+  showContent('narrative', report.summary.map((sentence) => wrapIn('p', sentence)));
   showContent('summary',
     wrapIn('div',
       wrapIn('div.headline', formatHeadline(report)),
@@ -89,7 +91,7 @@ function showTimeline(report) {
     ['Incident', (incident) => incident.description],
     ['Where', (incident) => [incident.subject, incident.count > 1 && ` and ${formatCount(incident.count - 1)} more`,
       incident.last_seconds >= incident.seconds + 1 && `, until ${formatDuration(incident.last_seconds)}`]],
-  ], incidents, 'No fault was recorded.'));
+  ], incidents, 'Every machine booted, none fell silent, and no instance failed 3 attempts.'));
 }
 
 function showVerdict({ verdict }) {
@@ -122,7 +124,7 @@ function showCriticalPath({ critical_path: { total, steps } }) {
       ['Ready at', (step) => formatDuration(step.ready_seconds), 'number'],
       ['', createStepBar, 'wide-column'],
       ['Start took', (step) => formatDuration(step.dependencies_seconds + step.starting_seconds), 'number'],
-      ['Waited', (step) => formatDuration(step.power_seconds + step.start_limits_seconds + step.other_seconds), 'number'],
+      ['Waited', (step) => formatDuration(step.power_seconds + step.start_limits_seconds + step.operator_seconds + step.other_seconds), 'number'],
       ['Constraint', (step) => step.constraint],
     ], steps.slice(0, MAX_PATH_ROWS), 'No instance became ready.'),
     describeOmission(steps, MAX_PATH_ROWS));
