@@ -63,9 +63,6 @@ func (e *Emulator) SetForeign(now clock.Instant, instance region.InstanceID, isR
 func (p *process) isServing() bool { return p.phase.IsReady() && p.hangCount == 0 || p.isForeign }
 
 func (e *Emulator) findMissingDependency(instance region.InstanceID) (missing dependency, isMissing bool) {
-	if e.config.IgnoresDependencies {
-		return dependency{}, false
-	}
 	placement := &e.config.Plan.Instances[instance]
 	isGone := func(id region.InstanceID) bool { return !e.processes[id].isServing() }
 	for _, edge := range e.dependencies.services[placement.Service].hardEdges {

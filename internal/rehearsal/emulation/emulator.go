@@ -22,8 +22,6 @@ type Config struct {
 	Record history.Recorder
 	// Report receives each phase after PhaseStarting, after its events. Kill reports nothing.
 	Report func(region.InstanceState)
-	// IgnoresDependencies lets a start finish although a hard dependency is gone.
-	IgnoresDependencies bool
 }
 
 // Emulator holds the processes of a whole region for a whole run, because quorums span machines and
@@ -32,10 +30,11 @@ type Emulator struct {
 	config    Config
 	processes []process // indexed by region.InstanceID
 	// memberCounts has the number of live or completed instances of each service.
-	memberCounts []int
-	launchFaults map[region.MachineID][]*scenario.Fault
-	dependencies dependencyTracker
-	timers       clock.Queue[timer]
+	memberCounts          []int
+	transientFailureCount int
+	launchFaults          map[region.MachineID][]*scenario.Fault
+	dependencies          dependencyTracker
+	timers                clock.Queue[timer]
 }
 
 type process struct {
@@ -163,7 +162,9 @@ func (e *Emulator) finishStart(now clock.Instant, instance region.InstanceID) {
 	process.awaitsQuorum, process.awaitsDependency = false, false
 	switch missing, isMissing := e.findMissingDependency(instance); {
 	case process.failureCount < e.getStart(instance).Failures:
-		process.failureCount++
+		if process.failureCount++; e.getStart(instance).Failures != scenario.Always {
+			e.transientFailureCount++
+		}
 		e.reportPhase(now, instance, region.PhaseExited, history.ProcessExit)
 	case isMissing:
 		process.awaitsDependency = true

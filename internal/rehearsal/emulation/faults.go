@@ -94,3 +94,17 @@ func (e *Emulator) delayStart(now clock.Instant, instance region.InstanceID) tim
 	}
 	return duration + min(delay, scenario.Never-duration)
 }
+
+// HasHungStart reports whether the process of instance is in a start that does not finish by itself.
+func (e *Emulator) HasHungStart(instance region.InstanceID) bool {
+	process := &e.processes[instance]
+	return process.phase == region.PhaseStarting && !process.awaitsQuorum && !process.awaitsDependency && e.getStart(instance).Duration == scenario.Never
+}
+
+// FinishStart ends a hung start as if its duration had passed.
+func (e *Emulator) FinishStart(now clock.Instant, instance region.InstanceID) {
+	e.finishStart(now, instance)
+}
+
+// CountTransientFailures returns how many attempts have failed, of instances whose later attempts succeed.
+func (e *Emulator) CountTransientFailures() int { return e.transientFailureCount }

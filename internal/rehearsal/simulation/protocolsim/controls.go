@@ -90,6 +90,7 @@ func (s *simulation) fenceMachine(fenced *host, duration time.Duration) {
 func (s *simulation) stopProcess(m *machine, grant region.Grant) {
 	s.noteStep(m.process, "stop")
 	s.scheduleInput(m.process, s.random.drawDuration(maxStopDuration), func(clock.Instant) {
+		s.cancelLaunch(m, grant)
 		if state := s.emulator.GetState(grant.Instance); state.Grant == grant && state.Phase.IsOpen() {
 			s.emulator.Kill(s.now, grant.Instance)
 			s.reportState(region.InstanceState{Grant: grant, Phase: region.PhaseExited})

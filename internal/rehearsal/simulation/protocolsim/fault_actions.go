@@ -144,6 +144,7 @@ func (s *simulation) crashInstance(target *host, _ time.Duration) {
 func (s *simulation) hangInstance(target *host, duration time.Duration) {
 	for _, id := range drawPermutation(s.random, s.plans.getLatest().ListHostedInstances(target.machine.id)) {
 		if grant := s.emulator.GetState(id).Grant; s.emulator.Hang(s.now, id) {
+			s.faults.crashedInstances.Set(uint(id)) // its unready_timeout may end it
 			s.scheduleFaultStep(duration+drawOne(s.random, 0, 30*time.Second), func() { s.emulator.Resume(s.now, grant) })
 			return
 		}

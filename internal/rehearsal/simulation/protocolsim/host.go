@@ -27,6 +27,8 @@ type host struct {
 	clockOffset time.Duration
 	drift       float64
 
+	health diskHealth
+
 	blockCounts map[*host]int // by recipient: the active partitions
 	heldUntil   clock.Instant // incoming messages wait in a buffer until then
 }

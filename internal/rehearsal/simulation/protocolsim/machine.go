@@ -47,6 +47,8 @@ type agentMemory struct {
 	streams              []stream               // to the relay
 	agentRole, relayRole *subscriberRole        // replaced when the relay group changes
 	states               []region.InstanceState // from the supervisor
+	witness              *consensus.WitnessCore // nil while it is stopped
+	pendingLaunches      map[region.Grant]bool  // they wait for the disk
 	observed             []region.InstanceID
 }
 
@@ -102,6 +104,7 @@ func (s *simulation) startAgent(m *machine) {
 	}
 	config.Plan = s.loadPlan(m, config.Inventory)
 	m.agentMemory = agentMemory{core: agent.NewCore(s.readClock(m.host), config), agentPlans: agentPlans{viewPlan: config.Plan, offeredPlans: []*plan.Plan{config.Plan}}}
+	m.pendingLaunches = map[region.Grant]bool{}
 	s.connectAgent(m)
 	m.process.flush = func(now clock.Instant) clock.Instant { return s.flushAgent(m, now) }
 	s.repeatInput(m.process, maxLookupInterval, func(now clock.Instant) { s.lookUpService(m, now) })
@@ -192,16 +195,15 @@ func (s *simulation) flushAgent(m *machine, now clock.Instant) clock.Instant {
 	}
 	for _, grant := range output.Preemptions {
 		s.result.Counts["preemption"]++
-		m.process.addEffect(func() { s.emulator.Preempt(s.now, grant) })
+		m.process.addEffect(func() {
+			s.cancelLaunch(m, grant)
+			s.emulator.Preempt(s.now, grant)
+		})
 	}
 	for _, grant := range output.Launches {
 		s.noteStep(m.process, "launch")
 		s.checkLaunchView(m)
-		m.process.addEffect(func() {
-			m.isRecorded[grant.Instance] = true
-			s.emulator.Launch(s.now, grant)
-			s.checkOpenGrant(grant.Instance)
-		})
+		m.process.addEffect(func() { s.launchProcess(m, grant) })
 	}
 	s.sendRequest(m.process, m.agentRole, output.Route, output.Request)
 	if m.relay == nil {

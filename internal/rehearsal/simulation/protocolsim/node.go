@@ -82,7 +82,9 @@ func (s *simulation) drawWitnesses() (witnesses, spares []consensus.Witness) {
 func (s *simulation) startNode(n *node) {
 	// The previous process crashed, so any prefix of its unsynced writes may have reached the disk.
 	n.disk.Crash(drawOne(s.random, 0, 1, 2, 1000))
-	n.disk.WriteError = nil
+	if n.disk.WriteError = nil; !s.isDiskWritable(n.host) {
+		n.disk.WriteError = errUnwritableDisk
+	}
 	now, logger := s.readClock(n.host), slog.New(slog.DiscardHandler)
 	core := requireValue(consensus.NewCore(consensus.CoreConfig{
 		Options: consensus.Options{SnapshotEntryCount: s.settings.snapshotEntryCount},
@@ -105,7 +107,7 @@ func (s *simulation) flushNode(n *node, now clock.Instant) clock.Instant {
 	for {
 		deadline := n.replica.Flush(now)
 		output, err := n.core.Flush(now)
-		if errors.Is(err, errInterruptedWrite) {
+		if errors.Is(err, errInterruptedWrite) || errors.Is(err, errUnwritableDisk) {
 			s.killProcess(n.host, s.drawFaultDuration())
 			return clock.Never
 		}
@@ -130,13 +132,13 @@ func (s *simulation) dispatchOutput(n *node, output consensus.Output) {
 		s.sendWitnessRequest(n, request)
 	}
 	if write := output.LogWrite; write != nil {
-		s.scheduleInput(n.process, s.random.drawDuration(maxSyncDelay), func(now clock.Instant) {
+		s.scheduleInput(n.process, s.random.drawDuration(maxSyncDelay)+s.computeDiskDelay(n.host), func(now clock.Instant) {
 			write.Run()
 			n.core.FinishTask(now, write)
 		})
 	}
 	for _, task := range output.Tasks {
-		s.scheduleInput(n.process, s.random.drawDuration(maxTaskDelay), func(clock.Instant) {
+		s.scheduleInput(n.process, s.random.drawDuration(maxTaskDelay)+s.computeDiskDelay(n.host), func(clock.Instant) {
 			task.Run()
 			s.scheduleInput(n.process, s.random.drawDuration(maxTaskDelay), func(now clock.Instant) { n.core.FinishTask(now, task) })
 		})

@@ -144,6 +144,7 @@ func (s *simulation) followActivation(event history.Event) {
 	event.Detail = requireValue(rehearsal.DescribePlan(activated))
 	s.recordEvent(event)
 	s.emulator.SetPlan(s.now, activated)
+	s.restartAgentsAfterPlanChange()
 }
 
 // undoPlanChanges returns "" once the region runs what the first manifest declares, and nothing else.

@@ -30,7 +30,9 @@ func (s *simulation) followPlans(m *machine, now clock.Instant) {
 		if s.noteStep(m.process, "plan switch"); current.Revision.Version() > m.viewPlan.Revision.Version()+1 {
 			s.result.Counts["skipped plan version"]++
 		}
-		m.viewPlan, m.storedPlan, m.formerPlan = current, current, m.storedPlan
+		if m.viewPlan = current; s.isDiskWritable(m.host) && s.now >= m.health.hungUntil {
+			m.storedPlan, m.formerPlan = current, m.storedPlan
+		}
 		m.offerPlans(now, current)
 	}
 	if revision, isNeeded := m.core.GetNeededPlan(); isNeeded && revision != m.needed {

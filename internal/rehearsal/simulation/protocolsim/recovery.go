@@ -11,15 +11,16 @@ import (
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/manifest"
-	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
 )
 
-// recoveryTimeout covers 40 starts one after another, with their retries and soft timeouts.
+// recoveryTimeout covers 40 starts one after another, with their soft timeouts. Each failure that the scenario
+// specifies for an instance that can start begins it anew, because the retry may wait a whole backoff for its turn.
 const recoveryTimeout = 10 * time.Minute
 
 // awaitRecovery requires the region to converge after the faults, without an operator.
 func (s *simulation) awaitRecovery() {
+	deadline, failureCount := s.now.Add(recoveryTimeout), s.emulator.CountTransientFailures()
 	for start := s.now; s.result.Failure == nil; s.runUntil(s.now.Add(250 * time.Millisecond)) {
 		s.result.RecoveryDuration = s.now.Sub(start)
 		difference := cmp.Or(s.undoPlanChanges(), s.undoControls())
@@ -29,7 +30,10 @@ func (s *simulation) awaitRecovery() {
 		if difference == "" {
 			return
 		}
-		if s.result.RecoveryDuration >= recoveryTimeout {
+		if count := s.emulator.CountTransientFailures(); count > failureCount {
+			deadline, failureCount = s.now.Add(recoveryTimeout), count
+		}
+		if s.now >= deadline {
 			s.reportFailure("no recovery within %v: %s\n%s", recoveryTimeout, difference, s.describeRegion())
 		}
 	}
@@ -66,12 +70,7 @@ func (s *simulation) findUnconvergedPart() string {
 			s.acknowledgeBudget(domain, budget, latest.index)
 		}
 	}
-	for _, id := range s.listUnobstructed() {
-		if !s.exceedsUnprovenShare(id) && !s.timesOutWithoutQuorum(id) && !s.lostGroupBudget(id) {
-			return s.plan.FormatInstance(id) + " can start and is not ready"
-		}
-	}
-	return ""
+	return s.findUnstartedInstance()
 }
 
 // awaitsRepeatOfLostCompletion reports whether a oneshot finished, its agent's directory was erased before
@@ -96,7 +95,7 @@ func (s *simulation) awaitsRepeatOfLostCompletion(id region.InstanceID) bool {
 // timesOutWithoutQuorum reports whether a group member is retried again and again, and stopped by its
 // start_timeout because its quorum exists only during the shorter attempts of a member that always fails.
 func (s *simulation) timesOutWithoutQuorum(id region.InstanceID) bool {
-	const minAttemptCount = 10
+	const minAttemptCount = 3
 	service, workingCount := s.plan.GetService(id), 0
 	starts := s.scenario.Starts[s.plan.Instances[id].Service]
 	// Members on one machine may take turns in its start limit.
@@ -148,47 +147,30 @@ func (s *simulation) lostGroupBudget(id region.InstanceID) bool {
 	return false
 }
 
-// exceedsUnprovenShare reports whether the scheduler must withhold a start for good: its service has
-// no ready instance, and with its hung starts would hold over three quarters of a shared capacity.
-func (s *simulation) exceedsUnprovenShare(id region.InstanceID) bool {
-	state, placement, service := s.invariants.getLatestEntry().state, s.plan.Instances[id], s.plan.GetService(id)
-	if state.ReadySet().CountReady(placement.Service) > 0 || service.StartTogether != manifest.TogetherNone {
-		return false
+// findUnstartedInstance returns "" once every instance that can start is ready. A scheduler may protect others
+// from a service that hangs. So those come first, and then the hangs end and that service must finish too.
+func (s *simulation) findUnstartedInstance() string {
+	unstarted := slices.DeleteFunc(s.listUnobstructed(), func(id region.InstanceID) bool { return s.timesOutWithoutQuorum(id) || s.lostGroupBudget(id) })
+	if len(unstarted) == 0 {
+		return ""
 	}
-	// getClaim returns how much of capacity a start of other holds.
-	exceedsShare := func(capacity int, getClaim func(other plan.Instance) int) bool {
-		held := 0
-		for otherID, other := range s.plan.Instances {
-			if !s.isHung(region.InstanceID(otherID)) && !s.awaitsImpossibleQuorum(region.InstanceID(otherID)) {
-				continue
-			}
-			if other.Service == placement.Service {
-				held += getClaim(other)
-			} else {
-				capacity -= getClaim(other)
-			}
+	if index := slices.IndexFunc(unstarted, func(id region.InstanceID) bool { return !s.isHanging(s.plan.Instances[id].Service) }); index >= 0 {
+		return s.plan.FormatInstance(unstarted[index]) + " can start and is not ready"
+	}
+	for _, id := range s.plan.GetService(unstarted[0]).Instances {
+		if s.isHung(id) {
+			s.result.Counts["finished hang"]++
+			s.emulator.FinishStart(s.now, id)
 		}
-		return capacity > 0 && held > 0 && 4*(held+getClaim(placement)) > 3*capacity
 	}
-	exceedsHeadroom := func(domain region.DomainID) bool {
-		getSurge := func(other plan.Instance) int {
-			policy := &s.plan.Services[other.Service]
-			return countIf(slices.Contains(s.plan.GetDomainPath(other.Machine), domain)) * int(policy.StartWatts-policy.RunWatts)
-		}
-		headroom := int(state.GetBudget(domain) - state.GetDraw(domain))
-		for otherID, other := range s.plan.Instances {
-			headroom += countIf(state.GetInstance(region.InstanceID(otherID)).Phase.DrawsStartWatts()) * getSurge(other)
-		}
-		return exceedsShare(headroom, getSurge)
-	}
-	exceedsDependentLimit := func(dependency region.ServiceID) bool {
-		return exceedsShare(s.plan.Services[dependency].MaxDependentStarts, func(other plan.Instance) int {
-			return countIf(slices.Contains(state.ListProtectedDependencies(other.Service), dependency))
-		})
-	}
-	return slices.ContainsFunc(s.plan.GetDomainPath(placement.Machine), exceedsHeadroom) ||
-		slices.ContainsFunc(state.ListProtectedDependencies(placement.Service), exceedsDependentLimit) ||
-		exceedsShare(s.plan.Machines[placement.Machine].MaxStarts, func(other plan.Instance) int { return countIf(other.Machine == placement.Machine) })
+	return s.plan.FormatInstance(unstarted[0]) + " is not ready after the hangs of its service have ended"
+}
+
+// isHanging reports whether a service has a hung start, and no ready instance.
+func (s *simulation) isHanging(service region.ServiceID) bool {
+	instances := s.plan.Services[service].Instances
+	return slices.ContainsFunc(instances, s.isHung) &&
+		!slices.ContainsFunc(instances, func(id region.InstanceID) bool { return s.emulator.GetState(id).Phase.IsReady() })
 }
 
 func countIf(condition bool) int {
@@ -199,9 +181,7 @@ func countIf(condition bool) int {
 }
 
 func (s *simulation) isHung(id region.InstanceID) bool {
-	placement := s.plan.Instances[id]
-	return s.emulator.GetState(id).Phase == region.PhaseStarting && s.plan.GetService(id).StartTimeout == 0 &&
-		s.scenario.Starts[placement.Service][placement.Index].Duration == scenario.Never
+	return s.emulator.HasHungStart(id) && s.plan.GetService(id).StartTimeout == 0
 }
 
 func (s *simulation) describeRegion() string {

@@ -77,7 +77,7 @@ func drawService(random randomSource, machineCount int) manifest.Service {
 	}
 	if service.Type == manifest.TypeDaemon {
 		service.RunWatts, service.Warmup = drawWatts(random, 0, 3), drawOne(random, 0, 0, time.Second)
-		service.UnreadyTimeout = service.SoftTimeout % (30 * time.Second) / 2 // 1 s, 5 s or none
+		service.UnreadyTimeout = drawOne(random, 0, 0, 2*time.Second, 10*time.Second)
 	}
 	service.StartWatts = service.RunWatts + drawWatts(random, 1, 12)
 	return service

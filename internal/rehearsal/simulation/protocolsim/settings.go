@@ -9,12 +9,13 @@ import (
 // settings are one seed's choices. Each feature is off in many seeds (swarm testing), because one
 // kind of fault can prevent the states in which another does harm.
 type settings struct {
-	nodeCount          int
-	hasDeadMinority    bool // a minority of the nodes fails permanently
-	snapshotEntryCount int
-	hasDirectStreams   bool // no agent uses a relay
-	hasOperator        bool // operatorFaultKinds occur too
-	hasPlanChanges     bool
+	nodeCount               int
+	hasDeadMinority         bool // a minority of the nodes fails permanently
+	snapshotEntryCount      int
+	hasDirectStreams        bool // no agent uses a relay
+	hasOperator             bool // operatorFaultKinds occur too
+	hasPlanChanges          bool
+	restartsAfterPlanChange bool
 
 	faultPhase, meanFaultGap time.Duration
 	// aimRate is the probability of a fault at each notable protocol step.
@@ -27,17 +28,18 @@ type settings struct {
 func drawSettings(random randomSource) settings {
 	nodeCount := drawOne(random, 1, 3, 3, 3, 5)
 	return settings{
-		nodeCount:          nodeCount,
-		hasDeadMinority:    nodeCount > 1 && random.drawChance(0.2),
-		snapshotEntryCount: 4 << random.IntN(7),
-		hasDirectStreams:   random.drawChance(0.15),
-		faultPhase:         20*time.Second + random.drawDuration(40*time.Second),
-		meanFaultGap:       drawOne(random, time.Second, 3*time.Second, 8*time.Second),
-		aimRate:            drawOne(random, 0, 0.03, 0.15),
-		maxLatency:         drawOne(random, time.Millisecond, 5*time.Millisecond, 40*time.Millisecond),
-		lossRate:           drawOne(random, 0, 0, 0.02, 0.15),
-		duplicateRate:      drawOne(random, 0, 0, 0.02, 0.3),
-		longDelayRate:      drawOne(random, 0, 0, 0.01, 0.1),
+		nodeCount:               nodeCount,
+		hasDeadMinority:         nodeCount > 1 && random.drawChance(0.2),
+		snapshotEntryCount:      4 << random.IntN(7),
+		hasDirectStreams:        random.drawChance(0.15),
+		restartsAfterPlanChange: random.drawChance(0.4),
+		faultPhase:              20*time.Second + random.drawDuration(40*time.Second),
+		meanFaultGap:            drawOne(random, time.Second, 3*time.Second, 8*time.Second),
+		aimRate:                 drawOne(random, 0, 0.03, 0.15),
+		maxLatency:              drawOne(random, time.Millisecond, 5*time.Millisecond, 40*time.Millisecond),
+		lossRate:                drawOne(random, 0, 0, 0.02, 0.15),
+		duplicateRate:           drawOne(random, 0, 0, 0.02, 0.3),
+		longDelayRate:           drawOne(random, 0, 0, 0.01, 0.1),
 	}
 }
 

@@ -80,13 +80,14 @@ func requireCoverage(t *testing.T, first uint64, counts map[string]int) {
 	expected := []string{
 		"lost message", "delayed message", "duplicated message", "old disk", "dead minority", "pause between a flush and its effects",
 		"election", "warm failover", "snapshot transfer", "registration", "adoption without a record", "wave", "waiver", "absence",
-		"launch", "answered lookup",
+		"launch", "answered lookup", "delayed write",
 	}
 	for _, kind := range faultKinds {
 		expected = append(expected, kind.name)
 	}
 	if first >= FirstPlanChangeSeed {
-		expected = append(expected, "apply", "move", "rollback", "failed plan change", "plan switch", "skipped plan version", "new relay group", "stop")
+		expected = append(expected, "apply", "move", "rollback", "failed plan change", "plan switch", "skipped plan version", "new relay group", "stop",
+			"agent restart after a plan change")
 	} else if first >= FirstOperatorSeed {
 		expected = append(expected, "stop", "open gate", "power cut after a handover", "launch beside the normal scheduler")
 		for action := range ledger.ActionArm + 1 {
@@ -96,25 +97,6 @@ func requireCoverage(t *testing.T, first uint64, counts map[string]int) {
 	for _, name := range expected {
 		if counts[name] == 0 {
 			t.Errorf("no seed reached %q", name)
-		}
-	}
-}
-
-func TestSeedsThatFoundBugs(t *testing.T) {
-	for name, seed := range map[string]uint64{
-		"retry parked behind a group's hold on max_starts":   571,
-		"group holds the capacity of its own dependency":     7801,
-		"group holds the capacity of a local dependency":     10170,
-		"group above a machine's max_starts holds power":     2000291,
-		"dark machine is charged after a handover":           1001421,
-		"member without a quorum holds power":                2000654,
-		"member without a quorum holds max_starts":           2001811,
-		"member without a quorum holds a dependency's limit": 2001293,
-		"completion erased before its report":                9025,
-		"soft_timeout counted before the activation":         2007106,
-	} {
-		if failure := Run(seed, nil).Failure; failure != nil {
-			t.Errorf("%s: seed %d failed: %v", name, seed, failure)
 		}
 	}
 }

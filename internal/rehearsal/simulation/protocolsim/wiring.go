@@ -26,9 +26,11 @@ func (s *simulation) sendRaftMessage(sender *node, message consensus.Message) {
 // sendWitnessRequest models a call: only the process that made it can get the reply.
 func (s *simulation) sendWitnessRequest(sender *node, request consensus.WitnessRequest) {
 	caller, witness := sender.process, s.machines[request.Machine]
-	s.sendMessage(caller, witness.host, func(clock.Instant) {
-		reply := witness.witnessState.AnswerRequest(request.RoundTrip())
-		witness.witnessState = reply.State
+	s.sendMessage(caller, witness.host, func(now clock.Instant) {
+		reply, isAnswered := s.answerWitnessRequest(witness, now, request.RoundTrip())
+		if !isAnswered {
+			return
+		}
 		s.sendMessage(witness.process, sender.host, func(now clock.Instant) {
 			if caller.isRunning() {
 				sender.core.StepWitnessReply(now, reply.RoundTrip(request))
