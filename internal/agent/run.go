@@ -199,7 +199,8 @@ func (p *process) isGateClosed(grant region.Grant) (isClosed bool) {
 	p.store.Read(func(view *readyset.View) {
 		isReady := view.AreHardDependenciesReady(grant.Instance)
 		_, isFresh := view.GetAge(clock.Now())
-		isClosed = !isReady || !isFresh
+		// A launch that waited for the disk may have been overtaken by a forced handover.
+		isClosed = !isReady || !isFresh || p.gate.isOpen.Load()
 	})
 	return isClosed
 }

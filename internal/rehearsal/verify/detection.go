@@ -31,11 +31,11 @@ type detectionState struct {
 func (c *Checker) noteLateMessages() { c.addRenewal(machineTimeout) }
 
 // noteTerm takes an applied entry. A new leader restarts machine_timeout if it has had contact, within that
-// timeout, with a leader whose own timeout had not passed.
+// timeout, with a leader that could not commit the suspension before it lost its office.
 func (c *Checker) noteTerm(event *history.Event) {
 	if event.Sequence > c.detection.term {
 		c.detection.term = event.Sequence
-		c.addRenewal(2 * machineTimeout)
+		c.addRenewal(2*machineTimeout + recoveryDelay)
 	}
 }
 

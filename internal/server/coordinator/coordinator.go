@@ -123,12 +123,13 @@ func (c *Coordinator) ReceiveHeartbeat(now clock.Instant, heartbeat *protocol.He
 		return
 	}
 	c.planChange.noteHeartbeat(now, heartbeat)
-	c.liveness.noteContact(now.Add(-heartbeat.Age), heartbeat.Machine, heartbeat.ViewIndex)
 	if c.state.AcceptsReport(&heartbeat.Report) {
+		c.liveness.noteReport(&heartbeat.Report)
 		c.inbox.addHeartbeat(heartbeat)
 	} else {
 		c.liveness.noteHeard(heartbeat.Machine, heartbeat.ViewIndex)
 	}
+	c.liveness.noteContact(now.Add(-heartbeat.Age), heartbeat.Machine, heartbeat.ViewIndex)
 }
 
 func (c *Coordinator) isRegistered(heartbeat *protocol.Heartbeat) bool {

@@ -27,6 +27,7 @@ type machineLiveness struct {
 	since        clock.Instant
 	contactTime  clock.Instant // also while it is suspended
 	heardIndex   region.LedgerIndex
+	withdrawal   withdrawal
 	isConfirming bool // in the batch in flight
 	isAwaited    bool // suspended by this term's cold start, and not confirmed since
 }
@@ -102,7 +103,7 @@ func (l *liveness) observe(now clock.Instant, changes *ledger.Changes) {
 		l.minViewIndex, l.sampledIndex, l.sampleTime = l.state.Index(), l.state.Index(), now
 		l.termStartTime, l.awaitedCount, l.nextSweep = now, 0, now
 		for id := range l.machines {
-			l.machines[id].isAwaited, l.machines[id].isConfirming = false, false
+			l.machines[id].isAwaited, l.machines[id].isConfirming, l.machines[id].withdrawal = false, false, withdrawal{}
 		}
 	}
 	for _, machine := range changes.Statuses {
@@ -125,7 +126,11 @@ func (l *liveness) observe(now clock.Instant, changes *ledger.Changes) {
 
 // getProofLimit returns the latest time for which a confirmed machine may be vouched for. The time that a slow
 // disk took to commit the term's first batch delays the machine's suspension, but is no evidence that it lives.
-func (l *liveness) getProofLimit(seen *machineLiveness) clock.Instant {
+func (l *liveness) getProofLimit(id region.MachineID) clock.Instant {
+	seen := &l.machines[id]
+	if seen.withdrawal.isPending(l.state.GetMachine(id)) {
+		return seen.withdrawal.priorContact.Add(l.timeout)
+	}
 	if seen.since == l.termStartTime && seen.contactTime < l.termStartTime {
 		return l.termProposalTime.Add(l.timeout)
 	}
@@ -137,7 +142,7 @@ func (l *liveness) renewExpiryTime(now clock.Instant) {
 	l.expiryTime = now.Add(l.timeout)
 	for id := range l.machines {
 		if l.state.GetMachine(region.MachineID(id)).Status.IsConfirmed() {
-			l.expiryTime = min(l.expiryTime, l.getProofLimit(&l.machines[id]))
+			l.expiryTime = min(l.expiryTime, l.getProofLimit(region.MachineID(id)))
 		}
 	}
 }
@@ -182,7 +187,10 @@ func (l *liveness) sweepMachines(now clock.Instant, batch *ledger.Batch) clock.I
 		}
 		expiryTime := seen.since.Add(l.timeout)
 		if machine.Status.IsConfirmed() {
-			l.expiryTime = min(l.expiryTime, l.getProofLimit(seen))
+			l.expiryTime = min(l.expiryTime, l.getProofLimit(id))
+		}
+		if machine.Status.IsConfirmed() && seen.withdrawal.isPending(machine) {
+			next = min(next, l.getProofLimit(id))
 		}
 		switch {
 		case machine.Status.IsConfirmed() && now >= expiryTime.Add(l.lag) && len(batch.Suspensions) < maxBatchSuspensions:

@@ -188,4 +188,46 @@ var mutations = []mutation{
 		"return true || grant.Generation >= ",
 		"agent.TestGrantOfAnEarlierPlanIsReturned",
 	},
+	{
+		"P5", "machine_timeout", "server/coordinator/coordinator.go",
+		"DefaultMachineTimeout = 4 * time.Second",
+		"DefaultMachineTimeout = 5 * 4 * time.Second",
+		simulationPackage + ".TestSeeds",
+	},
+	{
+		regression, "uncommitted_withdrawal", "server/coordinator/withdrawals.go",
+		"return w.registration == machine.Registration &&",
+		"return false &&",
+		"server/coordinator.TestUncommittedExitLimitsProofs",
+	},
+	{
+		regression, "retry_behind_group_hold", "scheduler/wave.go",
+		" && s.hasHoldOn(",
+		" && false && s.hasHoldOn(",
+		"scheduler.TestStartResumesWhenAHoldEndsWithoutAnEntryForItsMachine",
+	},
+	{
+		regression, "hold_behind_closed_gate", "scheduler/group.go",
+		"tracked.startingCount == 0 || !tracked.isGateOpen",
+		"tracked.startingCount == 0",
+		"scheduler.TestGroupHoldsNoCapacityWhileItsDependencyMustRestart",
+	},
+	{
+		regression, "hold_behind_local_dependency", "scheduler/group.go",
+		" || s.awaitsLocalDependency(service)",
+		"",
+		"scheduler.TestGroupHoldsNoCapacityWhileItsDependencyMustRestart",
+	},
+	{
+		regression, "hold_above_machine_limits", "scheduler/group.go",
+		"return admittedCount < service.MinReady",
+		"return admittedCount < 0",
+		"scheduler.TestGroupAboveMachineLimitsHoldsNoCapacity",
+	},
+	{
+		regression, "soft_timeout_before_activation", "scheduler/plan_change.go",
+		"s.softEdges.stopTimers()",
+		"",
+		"scheduler.TestSoftTimeoutOfAPreparedSchedulerCountsFromAdoption",
+	},
 }

@@ -16,8 +16,9 @@ import (
 )
 
 var (
-	isEnabled = flag.Bool("mutate", false, "run TestMutations, which builds and tests one variant of the system per mutation")
-	seedCount = flag.Int("seed-count", 2000, "the number of seeds within which the simulation must catch a mutation; 0 skips it")
+	isEnabled     = flag.Bool("mutate", false, "run TestMutations, which builds and tests one variant of the system per mutation")
+	skipsBaseline = flag.Bool("skip-baseline", false, "assume that the tests pass without the mutations, as after go test ./...")
+	seedCount     = flag.Int("seed-count", 2000, "the number of seeds within which the simulation must catch a mutation; 0 skips it")
 )
 
 // internalDirectory is the base of every path in the mutations.
@@ -28,6 +29,11 @@ const (
 	operatorPromise = "operator"
 	planPromise     = "plan"
 )
+
+// regression marks a bug that the product once had. An explicit case pins it, because the seeds that reach it change.
+const regression = "regression"
+
+const simulationPackage = "rehearsal/simulation/protocolsim"
 
 var seedTests = map[string]string{operatorPromise: "TestSeedsWithControlsAndHandover", planPromise: "TestSeedsWithPlanChanges"}
 
@@ -42,6 +48,13 @@ type mutation struct {
 
 var seedFailure = regexp.MustCompile(`seed \d+ failed: (violations.*\s+)?.*`)
 
+// TestMutationsApply tells the author of a change, without -mutate, that a mutation must follow it.
+func TestMutationsApply(t *testing.T) {
+	for _, m := range mutations {
+		t.Run(m.name, func(t *testing.T) { writeOverlay(t, m) })
+	}
+}
+
 func TestMutations(t *testing.T) {
 	if !*isEnabled {
 		t.Skip("runs only with -mutate")
@@ -51,13 +64,15 @@ func TestMutations(t *testing.T) {
 			t.Parallel()
 			overlayPath := writeOverlay(t, m)
 			directory, testName, _ := strings.Cut(m.failingTest, ".")
-			if output, err := runTest(t, "", directory, testName); err != nil {
-				t.Fatalf("%s fails without the mutation: %v\n%s", m.failingTest, err, output)
+			if !*skipsBaseline {
+				if output, err := runTest(t, "", directory, testName); err != nil {
+					t.Fatalf("%s fails without the mutation: %v\n%s", m.failingTest, err, output)
+				}
 			}
 			expectFailure(t, overlayPath, directory, testName)
-			if *seedCount > 0 {
+			if *seedCount > 0 && m.promise != regression {
 				seedTest := cmp.Or(seedTests[m.promise], "TestSeeds")
-				output := expectFailure(t, overlayPath, "rehearsal/simulation/protocolsim", seedTest, "-max-failures=1", "-seed-count="+strconv.Itoa(*seedCount))
+				output := expectFailure(t, overlayPath, simulationPackage, seedTest, "-max-failures=1", "-seed-count="+strconv.Itoa(*seedCount))
 				checkFailedSeed(t, strings.Fields(seedFailure.FindString(output)))
 			}
 		})
@@ -70,7 +85,7 @@ func checkFailedSeed(t *testing.T, words []string) {
 		t.Fatalf("none of %d seeds failed", *seedCount)
 	}
 	t.Log(strings.Join(words, " "))
-	if output, err := runTest(t, "", "rehearsal/simulation/protocolsim", "TestSeeds", "-seed-count=1", "-first-seed="+words[1]); err != nil {
+	if output, err := runTest(t, "", simulationPackage, "TestSeeds", "-seed-count=1", "-first-seed="+words[1]); err != nil {
 		t.Errorf("seed %s fails without the mutation: %v\n%s", words[1], err, output)
 	}
 }
