@@ -6,6 +6,7 @@ One entry for each key design decision: the problem, the options with their numb
 
 - [The wide quorum](wide-quorum.md)
 - [Witnesses that follow the plan](witness-renewal.md)
+- [Slow disks, and leaders that are alive but unfit](ledger-health.md)
 - [An overloaded leader](overload.md)
 - [One batch in flight, and messages that carry state](one-batch-in-flight.md)
 - [The path of a ready record](write-path.md)

@@ -67,7 +67,7 @@ func describeSync(disk string, duration time.Duration) string {
 }
 
 func (c *Core) listFailedWitnesses() (descriptions []string) {
-	for _, witness := range c.log.getApplied().Witnesses {
+	for _, witness := range c.log.getApplied().listActiveWitnesses() {
 		if c.hasWitnessFailed(witness.Machine) {
 			descriptions = append(descriptions, "witness "+witness.Name+" does not answer, or cannot write to its disk")
 		}
@@ -116,6 +116,8 @@ func (c *Core) describeMissingQuorum() string {
 			return fmt.Sprintf("witness %s reports that cluster %d has replaced this node's cluster %d", witness.Name, record.Cluster, c.cluster)
 		case !found || c.now.Sub(record.heardTime) > maxSilence:
 			witnessProblems = append(witnessProblems, witness.Name+" does not answer")
+		case record.syncDuration >= hungSyncDuration:
+			witnessProblems = append(witnessProblems, witness.Name+" has a hung disk")
 		case record.Incarnation != witness.Incarnation:
 			witnessProblems = append(witnessProblems, witness.Name+" lost its state")
 		case c.log.getLastPosition().IsBefore(record.Position):

@@ -55,5 +55,6 @@ func (w *WitnessCore) BeginWrite(now clock.Instant) (state WitnessState, isDue b
 // FinishWrite says that the state from BeginWrite is durable.
 func (w *WitnessCore) FinishWrite(now clock.Instant) {
 	w.timer.finishWrite(now, true)
-	w.synced, w.nextCheckTime = w.writing, now.Add(diskCheckInterval)
+	// On a slow disk checks are rarer, because each may delay a commit.
+	w.synced, w.nextCheckTime = w.writing, now.Add(diskCheckInterval+min(4*w.timer.lastDuration, hungSyncDuration))
 }

@@ -85,7 +85,9 @@ func (c *Core) StepWitnessReply(now clock.Instant, reply WitnessReply) {
 	key := witnessKey{request.Machine, reply.State.Incarnation}
 	switch campaign := c.election.campaign; {
 	case campaign != nil && request.Nonce == campaign.nonce && reply.IsPending:
-		campaign.grantDeadlines[key] = now.Add(minElectionTimeout)
+		if reply.SyncDuration < hungSyncDuration {
+			campaign.grantDeadlines[key] = now.Add(minElectionTimeout)
+		}
 	case campaign != nil && request.Nonce == campaign.nonce:
 		campaign.grants[key] = 1
 		c.releaseVotes()

@@ -50,10 +50,11 @@ type Subscriber struct {
 	machine region.MachineID
 	send    func(*protocol.Update)
 
-	machines []region.MachineID // that it speaks for, sorted; nil unless the publisher lists it
-	isRelay  bool
-	probe    protocol.Probe
-	interest readyset.Interest
+	machines    []region.MachineID // that it speaks for, sorted; nil unless the publisher lists it
+	isRelay     bool
+	hasDiverged bool
+	probe       protocol.Probe
+	interest    readyset.Interest
 	// answeredProbe keeps the copies of one request from multiplying the replies.
 	answeredProbe protocol.Probe
 
@@ -147,6 +148,16 @@ func (p *Publisher) Unsubscribe(subscriber *Subscriber) {
 	subscriber.machines, subscriber.isRelay = nil, false
 }
 
+// FindDivergedMachine returns a subscriber whose view holds entries that the ledger has lost, if there is one.
+func (p *Publisher) FindDivergedMachine() (machine region.MachineID, found bool) {
+	for _, subscriber := range p.subscribers {
+		if subscriber.hasDiverged {
+			return subscriber.machine, true
+		}
+	}
+	return 0, false
+}
+
 // SetSource starts publishing source, or with nil tells all subscribers to look elsewhere.
 func (p *Publisher) SetSource(source Source) {
 	if p.source != source {
@@ -215,7 +226,7 @@ func (p *Publisher) Receive(now clock.Instant, subscriber *Subscriber, request *
 	if hasOtherPlan && request.Interest.NextPlan != subscriber.interest.NextPlan {
 		subscriber.needsReply = true
 	}
-	subscriber.probe, subscriber.interest = request.Probe, request.Interest
+	subscriber.probe, subscriber.interest, subscriber.hasDiverged = request.Probe, request.Interest, request.HasDiverged
 	subscriber.interest.FollowedOffset, subscriber.interest.Followed = 0, known
 	p.enqueue(subscriber)
 	return nil

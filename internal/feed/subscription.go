@@ -85,9 +85,7 @@ func (s *Subscription) Receive(now clock.Instant, from UpstreamIndex, update *pr
 		}
 		return false, nil
 	}
-	// A term begins after all that earlier terms committed. Otherwise the ledger has lost entries that the
-	// view holds, and its later indexes mean other entries. Only a new epoch repairs that.
-	if s.termIndex != 0 && s.termIndex < update.TermIndex && update.TermIndex <= view.Index() {
+	if s.contradictsView(update) {
 		s.hasDiverged = true
 		return false, nil
 	}
@@ -119,6 +117,15 @@ func (s *Subscription) Receive(now clock.Instant, from UpstreamIndex, update *pr
 	}
 	s.hasNews = s.hasNews || advanced && update.NeedsAcknowledgement(!s.config.IsAgent) || s.selector.current != previousUpstream
 	return advanced, nil
+}
+
+// contradictsView reports whether the ledger has lost entries that the view holds, so that its indexes mean other
+// entries. A term begins after all that earlier terms have committed. Only a new epoch repairs such a ledger.
+func (s *Subscription) contradictsView(update *protocol.Update) bool {
+	if update.TermIndex < s.termIndex {
+		return s.termIndex <= update.Delta.Index
+	}
+	return s.termIndex != 0 && s.termIndex < update.TermIndex && update.TermIndex <= s.config.View.Index()
 }
 
 // GetLeaderSilence returns an upper bound on the time since the upstream heard a leader, if it has.
@@ -168,7 +175,7 @@ func (s *Subscription) BuildRequest(now clock.Instant) (*protocol.Request, Route
 		}
 	}
 	probe := protocol.Probe{Nonce: s.config.Nonce, SendTime: now}
-	return &protocol.Request{Probe: probe, Interest: s.config.View.GetInterest(knownCount), NeedsReply: isProbe}, route
+	return &protocol.Request{Probe: probe, Interest: s.config.View.GetInterest(knownCount), NeedsReply: isProbe, HasDiverged: s.hasDiverged}, route
 }
 
 func (s *Subscription) getProbeTime() clock.Instant {

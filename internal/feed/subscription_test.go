@@ -135,4 +135,9 @@ func TestA10ViewTakesNoFreshnessFromALedgerThatLostItsEntries(t *testing.T) {
 	expectFreshness(21, 30, true)
 	expectFreshness(25, 35, false) // the entries from index 25 are other ones now
 	expectFreshness(36, 40, false)
+
+	n = newTestNetwork(t)
+	view = n.config.View
+	expectFreshness(21, 30, true)
+	expectFreshness(15, 35, false) // the ledger has lost the whole term
 }

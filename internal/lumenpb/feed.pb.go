@@ -90,6 +90,7 @@ type FeedRequest struct {
 	NextPlan       *PlanRevision `protobuf:"bytes,21,opt,name=next_plan,json=nextPlan,proto3" json:"next_plan,omitempty"`
 	// One per report, without the trailing zeros.
 	StagedVersions []uint32 `protobuf:"varint,22,rep,packed,name=staged_versions,json=stagedVersions,proto3" json:"staged_versions,omitempty"`
+	HasDiverged    bool     `protobuf:"varint,60,opt,name=has_diverged,json=hasDiverged,proto3" json:"has_diverged,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -234,6 +235,13 @@ func (x *FeedRequest) GetStagedVersions() []uint32 {
 		return x.StagedVersions
 	}
 	return nil
+}
+
+func (x *FeedRequest) GetHasDiverged() bool {
+	if x != nil {
+		return x.HasDiverged
+	}
+	return false
 }
 
 // The part of a FeedRequest that outlives its replacement by a newer one.
@@ -879,7 +887,7 @@ var File_lumen_v1_feed_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x13lumen/v1/feed.proto\x12\blumen.v1\x1a\x15lumen/v1/ledger.proto\x1a\x13lumen/v1/plan.proto\"\xf0\x04\n" +
+	"\x13lumen/v1/feed.proto\x12\blumen.v1\x1a\x15lumen/v1/ledger.proto\x1a\x13lumen/v1/plan.proto\"\x93\x05\n" +
 	"\vFeedRequest\x12\x1f\n" +
 	"\vprobe_nonce\x18\x01 \x01(\x06R\n" +
 	"probeNonce\x12&\n" +
@@ -902,7 +910,8 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\bfollowed\x18\r \x03(\rR\bfollowed\x12*\n" +
 	"\x04plan\x18\x14 \x01(\v2\x16.lumen.v1.PlanRevisionR\x04plan\x123\n" +
 	"\tnext_plan\x18\x15 \x01(\v2\x16.lumen.v1.PlanRevisionR\bnextPlan\x12'\n" +
-	"\x0fstaged_versions\x18\x16 \x03(\rR\x0estagedVersions\"4\n" +
+	"\x0fstaged_versions\x18\x16 \x03(\rR\x0estagedVersions\x12!\n" +
+	"\fhas_diverged\x18< \x01(\bR\vhasDiverged\"4\n" +
 	"\x11FeedRequestHeader\x12\x1f\n" +
 	"\vneeds_reply\x18\x04 \x01(\bR\n" +
 	"needsReply\"\x97\x01\n" +

@@ -75,6 +75,9 @@ func (p *process) getNodeStatus() (status *client.Status, isProven bool) {
 			if !replica.Coordinator().CanVouch(now) {
 				self.Problem = "waiting to hear which machines still run"
 			}
+			if machine, found := replica.Publisher().FindDivergedMachine(); found {
+				self.Problem = fmt.Sprintf("the ledger has lost entries that machine %s has seen; see lumen recover --help", replica.Publisher().Plan().Machines[machine].Name)
+			}
 		}
 	})
 	if slowDisks := raft.DescribeSlowDisks(p.directory.GetRaftDirectory()); slowDisks != "" {

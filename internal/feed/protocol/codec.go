@@ -57,7 +57,7 @@ func DecodeRequest(message *lumenpb.FeedRequest, compiled *plan.Plan) (*Request,
 	}
 	request := &Request{
 		Probe:       Probe{region.Nonce(message.ProbeNonce), clock.Instant(message.ProbeSendTime)},
-		IsFromRelay: message.IsFromRelay,
+		IsFromRelay: message.IsFromRelay, HasDiverged: message.HasDiverged,
 		Interest: readyset.Interest{
 			Index: region.LedgerIndex(message.ViewIndex), HeldCount: int(message.HeldCount), FollowsAll: message.FollowsAll,
 			FollowedOffset: int(message.FollowedOffset), Followed: column.Convert[region.ServiceID](message.Followed),

@@ -41,7 +41,9 @@ type Request struct {
 	// Interest also acknowledges all updates up to its index.
 	Interest readyset.Interest
 	// NeedsReply asks for an Update even if nothing has changed.
-	NeedsReply    bool
+	NeedsReply bool
+	// HasDiverged says that the sender's view holds entries that the ledger has lost.
+	HasDiverged   bool
 	Heartbeats    []Heartbeat
 	Registrations []ledger.Registration
 }
