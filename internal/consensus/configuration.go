@@ -113,8 +113,8 @@ func (c *Configuration) validate() error {
 	return nil
 }
 
-// listActiveWitnesses returns each machine of the current and the outgoing set once.
-func (c *Configuration) listActiveWitnesses() []Witness {
+// ListActiveWitnesses returns each machine of the current and the outgoing set once.
+func (c *Configuration) ListActiveWitnesses() []Witness {
 	active := slices.Clip(c.Witnesses)
 	for _, witness := range c.OutgoingWitnesses {
 		if findMachine(active, witness.Machine) < 0 {

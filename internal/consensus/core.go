@@ -103,6 +103,7 @@ type Core struct {
 	leaderRound    contact // the newest Round received, to be echoed
 	reach          int
 	reachDeadline  clock.Instant
+	transferTimes  []clock.Instant
 	peers          map[region.NodeID]peerRecord
 	witnesses      map[region.MachineID]witnessRecord
 	witnessDomains WitnessDomains

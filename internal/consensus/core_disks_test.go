@@ -87,6 +87,21 @@ func TestA2LeadershipMovesOnceToTheNodeThatReachesMostMachines(t *testing.T) {
 	}
 }
 
+func TestLeaderThatHearsBootingMachinesASecondLateKeepsItsOffice(t *testing.T) {
+	s := startSimulation(t, 1, 3, 1, 0)
+	leader := s.findLeader()
+	for step := range 200 {
+		for _, node := range s.nodes {
+			node.reach = step + 10
+		}
+		leader.reach = step
+		s.runFor(100 * time.Millisecond)
+	}
+	if count := len(s.checker.ledTerms); count != 1 {
+		t.Errorf("%d leaders, expected 1", count)
+	}
+}
+
 // P5
 func TestA5BufferedHeartbeatIsNoRecentContact(t *testing.T) {
 	s := startSimulation(t, 1, 3, 1, 0)

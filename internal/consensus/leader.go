@@ -36,8 +36,9 @@ type leadership struct {
 	// its term. With a longer log than the remaining voters, it would refuse them a vote that they may still need.
 	isLeaving bool
 	transfer  *transfer
-	// bestReachTime is when no follower last reached more machines.
-	bestReachTime clock.Instant
+	// targetReach is the best reach of a follower at targetReachTime. The leader has been below it since.
+	targetReach     int
+	targetReachTime clock.Instant
 
 	attestations         map[witnessKey]attestation
 	requestedAttestation attestation
@@ -67,7 +68,7 @@ func (l *leadership) getFollower(id region.NodeID) *follower {
 func (c *Core) beginLeadership() {
 	lastIndex := c.log.getLastIndex()
 	c.leadership = &leadership{
-		startTime: c.now, bestReachTime: c.now, firstIndex: lastIndex + 1, wideIndex: lastIndex, followers: map[region.NodeID]*follower{},
+		startTime: c.now, firstIndex: lastIndex + 1, wideIndex: lastIndex, followers: map[region.NodeID]*follower{},
 		attestations: map[witnessKey]attestation{}, witnessDeadline: clock.Never, answeredProbes: map[region.MachineID]int{},
 	}
 	c.resetElectionTimer()

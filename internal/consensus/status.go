@@ -67,7 +67,7 @@ func describeSync(disk string, duration time.Duration) string {
 }
 
 func (c *Core) listFailedWitnesses() (descriptions []string) {
-	for _, witness := range c.log.getApplied().listActiveWitnesses() {
+	for _, witness := range c.log.getApplied().ListActiveWitnesses() {
 		if c.hasWitnessFailed(witness.Machine) {
 			descriptions = append(descriptions, "witness "+witness.Name+" does not answer, or cannot write to its disk")
 		}
@@ -76,7 +76,7 @@ func (c *Core) listFailedWitnesses() (descriptions []string) {
 }
 
 func (c *Core) listSlowWitnesses() (descriptions []string) {
-	for _, witness := range c.log.getLatest().listActiveWitnesses() {
+	for _, witness := range c.log.getLatest().ListActiveWitnesses() {
 		if record := c.witnesses[witness.Machine]; record.syncDuration >= slowSyncDuration && c.now.Sub(record.heardTime) < 3*minElectionTimeout {
 			descriptions = append(descriptions, describeSync("witness "+witness.Name, record.syncDuration))
 		}

@@ -16,6 +16,9 @@ const (
 	// minLeadershipDuration for the machines to find it.
 	reachLeadDuration     = 2 * time.Second
 	minLeadershipDuration = 5 * time.Second
+	// Each transfer within transferRetentionTime doubles reachLeadDuration, up to maxLeadDoublings times.
+	transferRetentionTime = 5 * time.Minute
+	maxLeadDoublings      = 4
 	// A leader's disk is a reason to transfer if a sync takes stalledSyncDuration, and
 	// stalledSyncFactor times as long as the successor's.
 	stalledSyncDuration = time.Second
@@ -75,15 +78,16 @@ func (c *Core) findSuccessor() (best region.NodeID, bestHealth Health) {
 func (c *Core) considerTransfer() {
 	leadership, own := c.leadership, c.getHealth()
 	successor, health := c.findSuccessor()
-	// An application that has not renewed its reach is busy, which says nothing about its network.
-	if successor == 0 || health.Reach <= own.Reach || c.now >= c.reachDeadline {
-		leadership.bestReachTime = c.now
+	// While machines boot, a follower may always be slightly ahead, so the leader only has to catch up with an
+	// earlier count. An application that has not renewed its reach is busy, which says nothing about its network.
+	if own.Reach >= min(health.Reach, leadership.targetReach) || c.now >= c.reachDeadline {
+		leadership.targetReachTime, leadership.targetReach = c.now, health.Reach
 	}
 	var reason string
 	switch {
 	case successor == 0 || !c.isEstablishedLeader() || leadership.isLeaving:
 		return
-	case c.now.Sub(leadership.bestReachTime) >= reachLeadDuration && c.now.Sub(leadership.startTime) >= minLeadershipDuration:
+	case c.now.Sub(leadership.targetReachTime) >= c.getReachLeadDuration() && c.now.Sub(leadership.startTime) >= minLeadershipDuration:
 		reason = "the successor reaches more machines"
 	case health.Reach >= own.Reach && own.SyncDuration >= max(stalledSyncDuration, stalledSyncFactor*health.SyncDuration) &&
 		leadership.getFollower(c.id).match.Index < leadership.wideIndex:
@@ -91,9 +95,21 @@ func (c *Core) considerTransfer() {
 	default:
 		return
 	}
+	c.transferTimes = append(c.transferTimes[max(0, len(c.transferTimes)-maxLeadDoublings+1):], c.now)
 	leadership.transfer, leadership.isLeaving = &transfer{successor: successor, deadline: c.now.Add(2*minElectionTimeout + 2*health.SyncDuration)}, true
 	c.options.Logger.Warn("leader transfers its office", "term", c.getTerm(), "reason", reason, "peer", successor,
 		"machine_count", own.Reach, "peer_machine_count", health.Reach, "sync_duration", own.SyncDuration)
+}
+
+// getReachLeadDuration grows with this process's recent transfers, in case it is the office that overloads a node.
+func (c *Core) getReachLeadDuration() time.Duration {
+	duration := reachLeadDuration
+	for _, transferTime := range c.transferTimes {
+		if c.now.Sub(transferTime) < transferRetentionTime {
+			duration *= 2
+		}
+	}
+	return duration
 }
 
 // tickTransfer reports whether this node still leads.

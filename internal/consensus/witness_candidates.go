@@ -10,7 +10,7 @@ import (
 // buildCandidates ranks the witnesses that preferred omits last, so that they stay in force until live candidates replace them.
 func (c *Configuration) buildCandidates(preferred []Witness) []Witness {
 	candidates := slices.Clip(preferred)
-	for _, witness := range c.listActiveWitnesses() {
+	for _, witness := range c.ListActiveWitnesses() {
 		if findMachine(candidates, witness.Machine) < 0 {
 			candidates = append(candidates, witness)
 		}

@@ -57,7 +57,7 @@ func (c *Core) requestAttestations(isTick bool) (deadline clock.Instant) {
 }
 
 func (c *Core) askActiveWitnesses(request WitnessRequest) {
-	c.askWitnesses(c.log.getLatest().listActiveWitnesses(), request)
+	c.askWitnesses(c.log.getLatest().ListActiveWitnesses(), request)
 }
 
 func (c *Core) askWitnesses(witnesses []Witness, request WitnessRequest) {

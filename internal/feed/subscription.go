@@ -41,7 +41,8 @@ type Subscription struct {
 	awaitedTime                    clock.Instant // when the request whose echo is awaited was sent, or clock.Never
 	burstPhase                     time.Duration // of the current upstream
 	roundTrip                      time.Duration // of the latest echo from the current upstream
-	// termIndex is that of the latest update that advanced the view, or 0.
+	// termIndex is that of the latest update that advanced the view, at advanceTime, or 0.
+	advanceTime    clock.Instant
 	termIndex      region.LedgerIndex
 	hasDiverged    bool
 	nextReportTime clock.Instant
@@ -113,19 +114,26 @@ func (s *Subscription) Receive(now clock.Instant, from UpstreamIndex, update *pr
 		s.roundTrip = 0
 	}
 	if advanced = view.Index() > previousIndex; advanced {
-		s.termIndex = update.TermIndex
+		s.termIndex, s.advanceTime = update.TermIndex, now
 	}
 	s.hasNews = s.hasNews || advanced && update.NeedsAcknowledgement(!s.config.IsAgent) || s.selector.current != previousUpstream
 	return advanced, nil
 }
 
 // contradictsView reports whether the ledger has lost entries that the view holds, so that its indexes mean other
-// entries. A term begins after all that earlier terms have committed. Only a new epoch repairs such a ledger.
+// entries. Only a new epoch repairs such a ledger.
 func (s *Subscription) contradictsView(update *protocol.Update) bool {
-	if update.TermIndex < s.termIndex {
+	const driftMargin = time.Second
+	switch viewIndex := s.config.View.Index(); {
+	case s.termIndex == 0:
+		return false
+	case update.HasProof && update.Delta.Index < viewIndex && update.Probe.SendTime.Sub(s.advanceTime) > update.ProofAge+driftMargin:
+		return true // the proof covers every entry that the view had by then
+	case update.TermIndex < s.termIndex: // a term begins after all that earlier terms have committed
 		return s.termIndex <= update.Delta.Index
+	default:
+		return s.termIndex < update.TermIndex && update.TermIndex <= viewIndex
 	}
-	return s.termIndex != 0 && s.termIndex < update.TermIndex && update.TermIndex <= s.config.View.Index()
 }
 
 // GetLeaderSilence returns an upper bound on the time since the upstream heard a leader, if it has.

@@ -115,29 +115,34 @@ func TestLateAgentWaitsLongerForItsRelay(t *testing.T) {
 
 // P5
 func TestA10ViewTakesNoFreshnessFromALedgerThatLostItsEntries(t *testing.T) {
-	n := newTestNetwork(t)
-	view := n.config.View
-	expectFreshness := func(termIndex, index region.LedgerIndex, expected bool) {
-		t.Helper()
-		n.now = n.now.Add(time.Minute)
-		_, err := n.Receive(n.now, 0, &protocol.Update{
-			Probe: protocol.Probe{Nonce: 1, SendTime: n.now}, HasLeader: true, HasProof: true,
-			TermIndex: termIndex, Delta: readyset.Delta{Plan: view.Plan().Revision, Index: index},
-		})
-		if _, actual := view.GetAge(n.now); err != nil || actual != expected {
-			t.Errorf("fresh = %t with error %v after index %d of the term from index %d, expected %t", actual, err, index, termIndex, expected)
+	// The view is at index 30 of the term from index 21, and 5 s old.
+	for name, test := range map[string]struct {
+		termIndex, index region.LedgerIndex
+		proofAge         time.Duration
+		expectedLoss     bool
+	}{
+		"relay that lags":                  {21, 29, 4 * time.Second, false},
+		"relay in an earlier term":         {3, 20, 4 * time.Second, false},
+		"recent proof of an earlier index": {21, 29, 0, true},
+		"new term inside the view":         {25, 35, 0, true},
+		"earlier term beyond the view":     {15, 35, 0, true},
+	} {
+		n := newTestNetwork(t)
+		view := n.config.View
+		receiveProof := func(termIndex, index region.LedgerIndex, proofAge time.Duration) (isFresh bool) {
+			n.now = n.now.Add(5 * time.Second)
+			if _, err := n.Receive(n.now, 0, &protocol.Update{
+				Probe: protocol.Probe{Nonce: 1, SendTime: n.now}, HasLeader: true, HasProof: true, ProofAge: proofAge,
+				TermIndex: termIndex, Delta: readyset.Delta{Plan: view.Plan().Revision, Index: index},
+			}); err != nil {
+				t.Fatal(err)
+			}
+			_, isFresh = view.GetAge(n.now)
+			return isFresh
+		}
+		actual := [...]bool{receiveProof(21, 30, 0), receiveProof(test.termIndex, test.index, test.proofAge), receiveProof(36, 40, 0)}
+		if expected := [...]bool{true, false, !test.expectedLoss}; actual != expected {
+			t.Errorf("%s: freshness before, at and after the update = %v, expected %v", name, actual, expected)
 		}
 	}
-	expectFreshness(3, 20, true)
-	expectFreshness(3, 19, false)
-	expectFreshness(21, 30, true)
-	expectFreshness(3, 20, false) // a relay that lags
-	expectFreshness(21, 30, true)
-	expectFreshness(25, 35, false) // the entries from index 25 are other ones now
-	expectFreshness(36, 40, false)
-
-	n = newTestNetwork(t)
-	view = n.config.View
-	expectFreshness(21, 30, true)
-	expectFreshness(15, 35, false) // the ledger has lost the whole term
 }

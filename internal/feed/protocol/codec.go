@@ -20,6 +20,7 @@ func (r *Request) Encode() *lumenpb.FeedRequest {
 		ProbeNonce:     uint64(r.Probe.Nonce),
 		ProbeSendTime:  int64(r.Probe.SendTime),
 		IsFromRelay:    r.IsFromRelay,
+		HasDiverged:    r.HasDiverged,
 		ViewIndex:      uint64(r.Interest.Index),
 		HeldCount:      uint32(r.Interest.HeldCount),
 		FollowsAll:     r.Interest.FollowsAll,

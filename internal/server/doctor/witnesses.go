@@ -26,7 +26,7 @@ func CheckWitnesses(status consensus.Status, domains consensus.WitnessDomains) c
 			findings = append(findings, fmt.Sprintf("%s powers a ledger node and %d of %d witnesses: %s", domain, len(names), len(witnesses), strings.Join(names, ", ")))
 		}
 	}
-	allNames := column.Map(witnesses, func(witness consensus.Witness) string { return witness.Name })
+	allNames := column.Map(status.Configuration.ListActiveWitnesses(), func(witness consensus.Witness) string { return witness.Name })
 	return rule{
 		"witnesses", strings.Join(allNames, ", ") + " work, and most of them outlast any domain with a minority of the nodes",
 		"the loss of one domain or ledger node may stop the ledger",
