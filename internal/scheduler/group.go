@@ -102,8 +102,31 @@ func (s *Scheduler) applyPendingHolds() {
 // that can never fit whole starts as a quorum, since that may be enough.
 func (s *Scheduler) isWholeGroup(id region.ServiceID) bool {
 	service := &s.plan.Services[id]
-	return service.StartTogether == manifest.TogetherAll && !s.reservations.isSplit(id) &&
+	return service.StartTogether == manifest.TogetherAll && !s.reservations.isSplit(id) && !s.hasLostRoom(id) &&
 		!s.services[id].exceedsMachineLimits && !s.isAboveServiceLimits(id, len(service.Instances))
+}
+
+// hasLostRoom reports whether the remaining members can no longer start at once beside what has begun to run
+// since their turn in the sequence. That follows only a loss of members.
+func (s *Scheduler) hasLostRoom(id region.ServiceID) bool {
+	r, service := s.reservations, &s.plan.Services[id]
+	if !r.isBinding() {
+		return false
+	}
+	surges := map[region.DomainID]region.Milliwatts{}
+	for _, member := range service.Instances {
+		if s.instances[member].getStage() != stageFinished && !s.IsLeftOut(member) {
+			for _, domain := range s.plan.GetDomainPath(s.plan.Instances[member].Machine) {
+				surges[domain] += getSurgeWatts(service)
+			}
+		}
+	}
+	for domain, surge := range surges {
+		if tight := r.domains[domain]; tight != nil && surge > tight.computeRoom(r.getRank(service.Instances[0], id)) {
+			return true
+		}
+	}
+	return false
 }
 
 // isAboveServiceLimits reports whether a service can never have startCount instances starting at once.

@@ -30,7 +30,7 @@ type need struct {
 	missingCount int
 	isGroup      bool
 	// These two describe its starts that are not blocked.
-	isUnderway bool // one is on time
+	isUnderway bool // one is on time, or about to be granted
 	hungCount  int
 	// isProgressing means that a start is on time or will be granted, for this need or for one that it waits for.
 	isProgressing bool
@@ -53,6 +53,8 @@ type needGraph struct {
 	needs     []*need // in the order of their discovery
 	byKey     map[needKey]*need
 	stepCount int
+	// scannedCount is the part of stepCount that addPrecedingNeeds took.
+	scannedCount int
 }
 
 func (s *Scheduler) buildNeedGraph(blockages *ledger.BlockageCache, blocked []region.InstanceID) *needGraph {
@@ -123,13 +125,14 @@ func (g *needGraph) listMembers(n *need) (members []region.InstanceID, requiredC
 // expandNeed finds the candidates of a need, and the needs that its other instances wait for.
 func (g *needGraph) expandNeed(n *need) {
 	missingMemberCount := g.state.CountMissingMembers(n.service)
-	if n.isGroup = missingMemberCount > 0; n.isGroup && n.scope != minReadyScope {
+	n.isGroup = missingMemberCount > 0
+	if n.isGroup && n.scope != minReadyScope {
 		n.addChildren(g.getNeed(n.service, minReadyScope))
 		return
 	}
 	members, missingCount := g.listMembers(n)
 	g.stepCount += len(members)
-	var reserved []region.InstanceID
+	var idle []region.InstanceID
 	for _, id := range members {
 		switch tracked := &g.instances[id]; {
 		case !tracked.isConfirmed:
@@ -146,20 +149,46 @@ func (g *needGraph) expandNeed(n *need) {
 		case tracked.phase != region.PhaseIdle:
 			n.addChildren(g.listAwaitedNeeds(id)...)
 		case g.IsLeftOut(id) || g.isAbandoned(id):
+		case g.awaitsLedger(id):
+			n.isUnderway = true
 		case !g.lacksOnlyCapacity(id):
 			n.addChildren(g.listAwaitedNeeds(id)...)
-		case g.respectsReservations(id):
-			n.candidates = append(n.candidates, id)
 		default:
-			reserved = append(reserved, id)
+			idle = append(idle, id)
 		}
 	}
-	if n.missingCount = missingCount; n.isGroup {
+	n.missingCount = missingCount
+	if n.isGroup {
 		n.missingCount = missingMemberCount
 	}
-	if len(reserved) > 0 && len(n.candidates) < n.missingCount {
-		g.addPrecedingNeeds(n, reserved[0])
+	g.addCandidates(n, idle)
+}
+
+// addCandidates adds the instances that the reservations permit, those of a group all together.
+func (g *needGraph) addCandidates(n *need, idle []region.InstanceID) {
+	var refused []region.InstanceID
+	for _, id := range idle {
+		if !g.respectsReservations(id) {
+			refused = append(refused, id)
+			continue
+		}
+		n.candidates = append(n.candidates, id)
+		if n.isGroup {
+			g.instances[id].isProposed = true
+			g.refreshCondition(id)
+			defer g.withdrawProposal(id)
+		}
 	}
+	if len(refused) > 0 && g.scannedCount < maxSelectionSteps && (n.isGroup || len(n.candidates) < n.missingCount) {
+		g.addPrecedingNeeds(n, refused[0])
+	}
+}
+
+// awaitsLedger reports whether an idle instance on a confirmed machine can only be judged after the next
+// generation or watermark, which takes seconds at most. A crash loop is there too often to count.
+func (s *Scheduler) awaitsLedger(id region.InstanceID) bool {
+	reason := s.state.CheckStart(id).Reason
+	return (reason == ledger.ReasonGeneration || reason == ledger.ReasonMachine) && !s.instances[id].isFailing
 }
 
 // lacksOnlyCapacity takes an idle instance. It ignores a backoff, which ends by itself.
@@ -174,11 +203,12 @@ func (g *needGraph) addPrecedingNeeds(n *need, id region.InstanceID) {
 	rank := r.getRank(id, n.service)
 	for _, service := range g.plan.Order {
 		isEarlier := func(other region.InstanceID) bool {
-			return g.instances[other].isIdle() && !g.IsLeftOut(other) && r.getRank(other, service) < rank
+			return g.instances[other].isIdle() && !g.IsLeftOut(other) && (r.reordering != nil || r.getRank(other, service) < rank)
 		}
 		if g.services[service].idleCount > 0 && slices.ContainsFunc(g.plan.Services[service].Instances, isEarlier) {
 			n.addChildren(g.getNeed(service, sequenceScope))
 		}
 	}
 	g.stepCount += len(g.plan.Instances)
+	g.scannedCount += len(g.plan.Instances)
 }

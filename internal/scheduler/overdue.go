@@ -34,7 +34,7 @@ func (s *Scheduler) expireOverdueTimers(now clock.Instant) {
 				current.isOverdue = true
 				s.setCondition(grant.Instance, current)
 				s.unparkMachine(s.plan.Instances[grant.Instance].Machine)
-				s.needsPass = true
+				s.needsPass, s.reservations.isOutdated = true, true
 			}
 		}
 	}

@@ -47,6 +47,11 @@ type reservations struct {
 	// may still draw their run_watts, or may have to start again.
 	isSilent      *bitset.BitSet
 	recoveryIndex region.LedgerIndex // that isSilent rests on
+
+	isUnfinished    *bitset.BitSet // by included instance
+	unfinishedCount int
+	reordering      *reordering // nil while the sequence is in force
+	isOutdated      bool        // the reordering is
 }
 
 // tightDomain is a domain in which the order of starts decides what fits.
@@ -91,6 +96,10 @@ func newReservations(state *ledger.State) *reservations {
 func (r *reservations) rebuild() *reservations {
 	rebuilt := *r
 	rebuilt.sequence, rebuilt.isSilent = findSequence(r.state, r.demands), &bitset.BitSet{}
+	rebuilt.reordering, rebuilt.isOutdated = nil, true
+	if rebuilt.isBinding() {
+		rebuilt.isUnfinished, rebuilt.unfinishedCount = rebuilt.included.Clone(), int(rebuilt.included.Count())
+	}
 	return &rebuilt
 }
 
@@ -126,6 +135,11 @@ func (r *reservations) move(id region.InstanceID, from, to stage) {
 	placement := compiled.Instances[id]
 	pendingChange := countChange(from.isPending(), to.isPending())
 	unconfirmedChange := countChange(from == stageUnconfirmed, to == stageUnconfirmed)
+	unfinishedChange := countChange(from != stageFinished, to != stageFinished)
+	if unfinishedChange != 0 && r.included.Test(uint(id)) {
+		r.isUnfinished.SetTo(uint(id), unfinishedChange > 0)
+		r.unfinishedCount += int(unfinishedChange)
+	}
 	for _, domainID := range compiled.GetDomainPath(placement.Machine) {
 		domain := r.domains[domainID]
 		if domain == nil {
@@ -142,13 +156,25 @@ func (r *reservations) move(id region.InstanceID, from, to stage) {
 		owner.pendingCount += pendingChange
 		owner.unconfirmedCount += unconfirmedChange
 		domain.blocks[index/blockSize].add(owner.steady, pendingChange, unconfirmedChange)
-		owner.unfinishedCount += countChange(from != stageFinished, to != stageFinished)
+		owner.unfinishedCount += unfinishedChange
 		domain.isUnfinished.SetTo(uint(index), owner.unfinishedCount > 0)
 	}
 }
 
 func (d *tightDomain) findUnit(rank uint) int {
 	return sort.Search(len(d.units), func(i int) bool { return d.units[i].rank >= rank })
+}
+
+// computeRoom returns the surge that the unit of rank would have if it were the next to start.
+func (d *tightDomain) computeRoom(rank uint) region.Milliwatts {
+	room := d.spare
+	for _, block := range d.blocks {
+		room += block.pending
+	}
+	if index := d.findUnit(rank); index < len(d.units) && d.units[index].rank == rank {
+		room -= d.units[index].steady * region.Milliwatts(d.units[index].pendingCount)
+	}
+	return room
 }
 
 // refreshSilence updates isSilent for one instance.
@@ -170,7 +196,8 @@ func (r *reservations) refreshSilence(id region.InstanceID) {
 		if domain == nil {
 			continue
 		}
-		if domain.lastRefused = (steadyRequest{}); !r.included.Test(uint(id)) {
+		domain.lastRefused = steadyRequest{}
+		if !r.included.Test(uint(id)) {
 			domain.spare -= steady
 			continue
 		}
@@ -208,6 +235,9 @@ func (s *Scheduler) respectsReservations(id region.InstanceID) bool {
 	if !r.isBinding() {
 		return true
 	}
+	if r.reordering != nil {
+		return s.permitsReordered(r.reordering, id)
+	}
 	placement, steady := s.plan.Instances[id], s.plan.GetService(id).GetSteadyWatts()
 	for _, domainID := range s.plan.GetDomainPath(placement.Machine) {
 		domain := r.domains[domainID]
@@ -228,37 +258,44 @@ func (s *Scheduler) respectsReservations(id region.InstanceID) bool {
 }
 
 // permits walks the sequence from its end. The surge of a unit can use the spare power and the
-// steady draw of what is pending after it, so the walk stops once that covers every surge.
-// It must fit whether or not the silent instances among those still run.
+// steady draw of what is pending after it, so the walk stops once that covers every surge. It must fit
+// whether or not the silent instances among those still run. A unit on a confirmed machine that fits beside
+// all unconfirmed instances stays so, since an outage may have been a partition for some machines.
 //
 // In a shortage the later units take all power that is not kept from them. A pending unit then relies
 // neither on stuck starts, nor on the reservations of silent machines, nor on those that precede
 // the request, whose instances would have to wait instead.
 func (r *reservations) permits(d *tightDomain, request steadyRequest) bool {
 	rank, steady := request.rank, request.steady
-	available, uncertain, silent := d.spare, request.stuck, region.Milliwatts(0)
+	var later unitBlock
+	uncertain := request.stuck
 	for end := uint(len(d.units)); end > 0; {
 		if !r.isShort {
 			uncertain = 0
 		}
 		index, found := d.isUnfinished.PreviousSet(end - 1)
-		if !found || available-max(uncertain, silent)-steady >= d.maxSurge {
+		if !found || d.spare+later.pending-max(uncertain, later.unconfirmed)-steady >= d.maxSurge {
 			break
 		}
 		// Dark machines keep thousands of later units unfinished.
 		if first := index / blockSize * blockSize; first+blockSize <= end && d.units[first].rank >= rank {
 			block := d.blocks[index/blockSize]
-			available, uncertain, silent, end = available+block.pending, uncertain+block.unconfirmed, silent+block.silent, first
+			later = unitBlock{later.pending + block.pending, later.unconfirmed + block.unconfirmed, later.silent + block.silent}
+			uncertain, end = uncertain+block.unconfirmed, first
 			continue
 		}
 		// A unit that no longer fits, such as a restart in a full domain, gains nothing from a refusal.
 		earlier := &d.units[index]
-		slack := available - earlier.surge
-		if earlier.rank < rank && slack >= 0 && (slack-silent < steady || earlier.pendingCount > 0 && slack-uncertain < steady) {
-			return false
+		slack := d.spare + later.pending - earlier.surge
+		if earlier.rank < rank && slack >= 0 {
+			confirmedSlack := slack - later.unconfirmed
+			if slack-later.silent < steady || earlier.pendingCount > 0 && slack-uncertain < steady ||
+				earlier.unfinishedCount > earlier.unconfirmedCount && confirmedSlack >= 0 && confirmedSlack < steady {
+				return false
+			}
 		}
-		available += earlier.steady * region.Milliwatts(earlier.pendingCount)
-		silent += earlier.steady * region.Milliwatts(earlier.silentCount)
+		later.add(earlier.steady, earlier.pendingCount, earlier.unconfirmedCount)
+		later.silent += earlier.steady * region.Milliwatts(earlier.silentCount)
 		if earlier.rank < rank {
 			uncertain += earlier.steady * region.Milliwatts(earlier.pendingCount)
 		} else {

@@ -152,6 +152,7 @@ func (s *Scheduler) Observe(now clock.Instant, changes *ledger.Changes) {
 	s.observeGates(changes)
 	s.observeLosses(changes)
 	s.observeRecovery()
+	s.reservations.isOutdated = true
 	s.observeCapacity(now, changes)
 	if changes.GenerationRaised {
 		s.resumeAfterGeneration(now)
@@ -218,8 +219,10 @@ func (s *Scheduler) FillBatch(now clock.Instant, batch *ledger.Batch) {
 		batch.Generation = s.state.Generation() + 1
 		return
 	}
+	s.updateReordering()
 	// A preemption is judged by the state before any further grant.
-	if batch.Preemptions = s.listDuePreemptions(now); len(batch.Preemptions) == 0 && now >= s.getPassDeadline() {
+	batch.Preemptions = s.listDuePreemptions(now)
+	if len(batch.Preemptions) == 0 && now >= s.getPassDeadline() {
 		s.needsPass, batch.Durations = false, s.listNewDurations()
 		batch.Wave = ledger.Wave{Generation: s.state.Generation(), Instances: s.chooseWave(now)}
 	}

@@ -53,8 +53,10 @@ func (g *needGraph) selectVictims(now clock.Instant) *selection {
 			v.admitIfFitting(n)
 		}
 	}
+	v.stepLimit = v.stepCount + maxSelectionSteps
 	for _, n := range g.needs {
-		if v.admitIfFitting(n); len(n.candidates) > 0 && v.isAwaited(n, map[*need]bool{}) {
+		v.admitIfFitting(n)
+		if len(n.candidates) > 0 && v.isAwaited(n, map[*need]bool{}) {
 			v.preemptFor(n)
 		}
 	}
@@ -78,7 +80,8 @@ func (v *selection) addBlockedStart(start *blockedStart) {
 	if !v.instances[id].isOverdue {
 		v.adjustSurge(id, +1)
 	}
-	if start.isVictim = v.isExiting(v.now, id); start.isVictim {
+	start.isVictim = v.isExiting(v.now, id)
+	if start.isVictim {
 		v.adjustFully(v.adjustments, id, -1)
 	} else if v.mayPreempt(v.now, id) {
 		for _, held := range v.listFullClaims(id) {
@@ -138,7 +141,7 @@ func (v *selection) getShortfall(t *trial, needed claim) int64 {
 }
 
 // tryCandidate adds an instance to a trial if it fits, with further victims if allowsVictims.
-func (v *selection) tryCandidate(t *trial, id region.InstanceID, allowsVictims bool) {
+func (v *selection) tryCandidate(t *trial, id region.InstanceID, allowsVictims bool) (fits bool) {
 	claims, firstIndex := v.listFullClaims(id), len(t.victims)
 	isLacking := func(needed claim) bool { return v.getShortfall(t, needed) > 0 }
 	v.stepCount += len(claims)
@@ -153,10 +156,11 @@ func (v *selection) tryCandidate(t *trial, id region.InstanceID, allowsVictims b
 		}
 	}
 	// A later victim may have made an earlier one unnecessary. If the instance does not fit, all are.
-	fits := !slices.ContainsFunc(claims, isLacking)
+	fits = !slices.ContainsFunc(claims, isLacking)
 	for index := len(t.victims) - 1; index >= firstIndex; index-- {
 		victim := t.victims[index]
-		if v.adjustFully(t.adjustments, victim.instance, +1); fits && slices.ContainsFunc(claims, isLacking) {
+		v.adjustFully(t.adjustments, victim.instance, +1)
+		if fits && slices.ContainsFunc(claims, isLacking) {
 			v.adjustFully(t.adjustments, victim.instance, -1)
 		} else {
 			victim.isVictim, t.victims = false, slices.Delete(t.victims, index, index+1)
@@ -166,6 +170,7 @@ func (v *selection) tryCandidate(t *trial, id region.InstanceID, allowsVictims b
 		t.admitted = append(t.admitted, id)
 		v.adjustFully(t.adjustments, id, +1)
 	}
+	return fits
 }
 
 // findVictim returns the newest holder that covers shortfall, or else the largest, which gives the fewest
@@ -194,12 +199,19 @@ func (v *selection) findVictim(resource resourceID, shortfall int64, beneficiary
 // findTrial returns count candidates that fit together, or nil. It prefers those that need no victim.
 func (v *selection) findTrial(candidates []region.InstanceID, count int, allowsVictims bool) *trial {
 	t := &trial{adjustments: map[resourceID]int64{}}
-	for _, usesVictims := range slices.Compact([]bool{false, allowsVictims}) {
-		for _, id := range candidates {
-			if len(t.admitted) < count && v.stepCount < v.stepLimit && !slices.Contains(t.admitted, id) {
-				v.tryCandidate(t, id, usesVictims)
+	tryCandidates := func(instances []region.InstanceID, usesVictims bool) (refused []region.InstanceID) {
+		for _, id := range instances {
+			if len(t.admitted) == count || v.stepCount >= v.stepLimit {
+				break
+			}
+			if fits := v.tryCandidate(t, id, usesVictims); !fits {
+				refused = append(refused, id)
 			}
 		}
+		return refused
+	}
+	if refused := tryCandidates(candidates, false); allowsVictims {
+		tryCandidates(refused, true)
 	}
 	if len(t.admitted) == count {
 		return t
@@ -252,10 +264,12 @@ func (v *selection) preemptFor(n *need) {
 	if n.isGroup && v.exceedsServiceLimits(n) {
 		v.releaseMembers(n)
 	} else if n.isGroup {
-		last = v.commitTrial(v.findGroupTrial(n, true))
+		last = v.findGroupTrial(n, true)
+		v.commitTrial(last)
 	} else {
 		for index, servedCount := 0, 0; index < len(n.candidates) && servedCount < n.missingCount; index++ {
-			if t := v.commitTrial(v.findTrial(n.candidates[index:index+1], 1, true)); t != nil {
+			if t := v.findTrial(n.candidates[index:index+1], 1, true); t != nil {
+				v.commitTrial(t)
 				last, servedCount = t, servedCount+1
 			}
 		}
@@ -265,12 +279,11 @@ func (v *selection) preemptFor(n *need) {
 	}
 }
 
-// commitTrial proposes the victims of a trial, which may be nil, and returns it.
-func (v *selection) commitTrial(t *trial) *trial {
+// commitTrial proposes the victims of a trial, which may be nil.
+func (v *selection) commitTrial(t *trial) {
 	if t != nil && len(t.victims) > 0 {
 		v.proposePreemption(t.admitted[0], t.victims)
 	}
-	return t
 }
 
 func (v *selection) proposePreemption(beneficiary region.InstanceID, victims []*blockedStart) {

@@ -1,0 +1,104 @@
+package simulation
+
+import (
+	"math/bits"
+	"slices"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
+)
+
+// instanceSet has one bit for each instance of a small region.
+type instanceSet uint64
+
+func (s instanceSet) has(id region.InstanceID) bool { return s>>id&1 != 0 }
+
+func newInstanceSet(instances []region.InstanceID) (set instanceSet) {
+	for _, id := range instances {
+		set |= 1 << id
+	}
+	return set
+}
+
+// survivors is what was left when the ledger last recorded the loss of a ready instance.
+type survivors struct{ present, ready instanceSet }
+
+// canRecover reports whether goal can be reached beside the survivors. A start that lacks a dependency or its
+// quorum holds its power until it gets those, so the goal must be reachable both with it and without it.
+func (s survivors) canRecover(compiled *plan.Plan, goal instanceSet) bool {
+	unblocked := s.present
+	for index, placement := range compiled.Instances {
+		id, service := region.InstanceID(index), &compiled.Services[placement.Service]
+		lacksQuorum := service.StartTogether != manifest.TogetherNone && bits.OnesCount64(uint64(newInstanceSet(service.Instances)&s.present)) < service.MinReady
+		if !s.ready.has(id) && (lacksQuorum || lacksDependency(compiled, placement, s.ready)) {
+			unblocked &^= 1 << id
+		}
+	}
+	return canReach(compiled, s.present, goal, map[instanceSet]bool{}) && canReach(compiled, unblocked, goal, map[instanceSet]bool{})
+}
+
+// canReach reports whether any order of starts adds the instances of goal to those that are running. If none does,
+// no scheduler could recover without stopping one of those. It tries every order, and shares no code with the scheduler.
+func canReach(compiled *plan.Plan, running, goal instanceSet, isVisited map[instanceSet]bool) bool {
+	if goal&^running == 0 {
+		return true
+	}
+	if isVisited[running] {
+		return false
+	}
+	isVisited[running] = true
+	for id := range compiled.Services {
+		service := &compiled.Services[id]
+		members, startCount := newInstanceSet(service.Instances), 1
+		if service.StartTogether != manifest.TogetherNone {
+			startCount = max(1, service.MinReady-bits.OnesCount64(uint64(members&running)))
+		}
+		idle := members & goal &^ running
+		for starts := idle; starts != 0; starts = (starts - 1) & idle { // every subset
+			if bits.OnesCount64(uint64(starts)) == startCount && canStart(compiled, running, starts) && canReach(compiled, running|starts, goal, isVisited) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// canStart omits the service-level start limits, which admit every generated group.
+func canStart(compiled *plan.Plan, running, starts instanceSet) bool {
+	draws, startCounts := make([]region.Milliwatts, len(compiled.Domains)), map[region.MachineID]int{}
+	for index, placement := range compiled.Instances {
+		id, service := region.InstanceID(index), &compiled.Services[placement.Service]
+		var watts region.Milliwatts
+		if running.has(id) {
+			watts = service.GetSteadyWatts()
+		} else if starts.has(id) {
+			watts = service.StartWatts
+			startCounts[placement.Machine]++
+			limit := compiled.Machines[placement.Machine].MaxStarts
+			if limit > 0 && startCounts[placement.Machine] > limit || lacksDependency(compiled, placement, running) {
+				return false
+			}
+		}
+		for _, domain := range compiled.GetDomainPath(placement.Machine) {
+			if draws[domain] += watts; draws[domain] > compiled.Domains[domain].Budget {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func lacksDependency(compiled *plan.Plan, placement plan.Instance, running instanceSet) bool {
+	return slices.ContainsFunc(compiled.Services[placement.Service].Dependencies, func(id plan.EdgeID) bool {
+		switch edge := compiled.Edges[id]; {
+		case edge.Soft:
+			return false
+		case edge.MachineScope:
+			return newInstanceSet(compiled.ListLocalInstances(placement.Machine, edge.To))&^running != 0
+		default:
+			target := &compiled.Services[edge.To]
+			return bits.OnesCount64(uint64(newInstanceSet(target.Instances)&running)) < target.MinReady
+		}
+	})
+}

@@ -1,0 +1,200 @@
+package simulation
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/rehearsal/scenario"
+	"lumen.example/lumen.git/internal/server/coordinator"
+)
+
+var (
+	firstRegion = flag.Uint64("first-region", 0, "the first seed of TestLiveness")
+	regionCount = flag.Uint64("region-count", 1500, "the number of seeds of TestLiveness")
+)
+
+// quietTimeout is how long no process may start, become ready or exit before a run has ended.
+// It exceeds soft_timeout and every timer of the scheduler. maxRecoveryTime ends a livelock.
+const quietTimeout, maxRecoveryTime = 8 * time.Minute, time.Hour
+
+// livenessRun is a run that is judged by its processes alone, not by the ledger or by the measures.
+type livenessRun struct {
+	*simulator
+	lastEventTime                clock.Instant
+	launchTimes                  map[region.InstanceID]clock.Instant
+	preemptionCount, repeatCount int
+	survivors                    survivors
+}
+
+// runUntilReady runs until the faults have ended and every expected instance is ready, and returns those that are not.
+func runUntilReady(config Config, expected []region.InstanceID) (run *livenessRun, missing []region.InstanceID) {
+	run = &livenessRun{launchTimes: map[region.InstanceID]clock.Instant{}}
+	config.Recorder = func(event history.Event) {
+		if run.lastEventTime = event.Time; event.Kind == history.ProcessStart {
+			run.launchTimes[config.Plan.Services[event.Service].Instances[event.Index]] = event.Time
+		}
+	}
+	wasPreempted, wasReady := map[region.InstanceID]bool{}, instanceSet(0)
+	config.ObserveEntry = func(_ clock.Instant, applier *coordinator.Coordinator, changes *ledger.Changes) {
+		for _, victim := range changes.Preempted {
+			if run.preemptionCount++; wasPreempted[victim.Instance] {
+				run.repeatCount++
+			}
+		}
+		var present, ready instanceSet
+		for id := range region.InstanceID(len(config.Plan.Instances)) {
+			record := applier.State().GetInstance(id)
+			if wasPreempted[id] = record.WasPreempted(); record.Phase != region.PhaseIdle {
+				present |= 1 << id
+			}
+			if record.Phase.IsReady() {
+				ready |= 1 << id
+			}
+		}
+		if wasReady&^ready != 0 {
+			run.survivors = survivors{present, ready}
+		}
+		wasReady = ready
+	}
+	run.simulator = newSimulator(config)
+	for {
+		run.advanceClock(run.now.Add(time.Second))
+		missing = slices.DeleteFunc(slices.Clone(expected), func(id region.InstanceID) bool { return run.emulator.GetState(id).Phase.IsReady() })
+		if run.faults.scheduledCount+len(run.faults.waiting) == 0 &&
+			(len(missing) == 0 || run.now.Sub(run.lastEventTime) > quietTimeout || run.now.Sub(0) > maxRecoveryTime) {
+			return run, missing
+		}
+	}
+}
+
+// livenessResult is the outcome of one seed.
+type livenessResult struct {
+	config                       Config
+	kind                         tightness
+	failure                      string // empty if the region has recovered, or cannot
+	isComplete, isImpossible     bool   // without the faults; with them
+	duration                     time.Duration
+	preemptionCount, repeatCount int
+}
+
+func checkLiveness(seed uint64) livenessResult {
+	g := regionGenerator{rand.New(rand.NewPCG(seed, 1)), &manifest.Manifest{}}
+	result := livenessResult{kind: tightness(seed % uint64(tightnessCount))}
+	g.generateManifest(result.kind)
+	config := NewConfig(g.declared, g.generateScenario())
+	config.Seed, config.EmptyLedger = seed, g.IntN(4) == 0
+	var expected []region.InstanceID
+	for id := range region.InstanceID(len(config.Plan.Instances)) {
+		expected = append(expected, id)
+	}
+	reference, absent := runUntilReady(config, expected)
+	expected = slices.DeleteFunc(expected, func(id region.InstanceID) bool { return slices.Contains(absent, id) })
+
+	config.Scenario.Faults = g.generateFaults(result.kind, min(reference.lastEventTime.Sub(0), 5*time.Minute)+10*time.Second)
+	if aimed := region.InstanceID(g.IntN(len(config.Plan.Instances))); result.kind != oneOrder && g.IntN(4) > 0 {
+		config.Scenario.Faults = append(config.Scenario.Faults[:g.IntN(len(config.Scenario.Faults))],
+			g.aimFaults(config.Plan.Instances[aimed].Service, reference.launchTimes[aimed].Sub(0))...)
+	}
+	slices.SortStableFunc(config.Scenario.Faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
+	run, missing := runUntilReady(config, expected)
+	result.config, result.isComplete, result.duration = config, len(absent) == 0, run.lastEventTime.Sub(0)
+	result.preemptionCount, result.repeatCount = run.preemptionCount, run.repeatCount
+	result.isImpossible = len(missing) > 0 && result.kind == oneOrderWithKills && !run.survivors.canRecover(config.Plan, newInstanceSet(expected))
+	switch verdict, err := run.observer.Finish(run.now); {
+	case err != nil || verdict.Violations > 0:
+		result.failure = fmt.Sprintf("error %v\n%s", err, verdict.FormatViolations())
+	case len(missing) > 0 && !result.isImpossible:
+		result.failure = run.describeInstances(missing)
+	}
+	return result
+}
+
+func (r *livenessRun) describeInstances(instances []region.InstanceID) string {
+	var text strings.Builder
+	state := r.cluster.primary.State()
+	fmt.Fprintf(&text, "not ready at %v, with the last event at %v:\n", r.now.Sub(0), r.lastEventTime.Sub(0))
+	for _, id := range instances {
+		fmt.Fprintf(&text, "  %s: record %+v, gate %s, start %s\n", r.plan.FormatInstance(id), state.GetInstance(id),
+			state.CheckGate(r.plan.Instances[id].Service).Reason, state.CheckStart(id).Reason)
+	}
+	return text.String()
+}
+
+// TestLiveness requires that every instance that becomes ready without faults also does so after passing
+// faults. With -artifacts it keeps the inputs of each failure for lumen simulate.
+func TestLiveness(t *testing.T) {
+	t.Parallel()
+	const maxReportCount = 20
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	results := make(chan livenessResult)
+	go func() {
+		for offset := range *regionCount {
+			workers.Go(func() error { results <- checkLiveness(*firstRegion + offset); return nil })
+		}
+		_ = workers.Wait() // no worker returns an error
+		close(results)
+	}()
+	var totals [tightnessCount]livenessTotals
+	failureCount := 0
+	for result := range results {
+		if totals[result.kind].addResult(result); result.failure != "" {
+			if failureCount++; failureCount <= maxReportCount {
+				reportStall(t, result)
+			}
+		}
+	}
+	for kind, total := range totals {
+		t.Logf("%v: %+v", tightness(kind), total)
+	}
+}
+
+type livenessTotals struct {
+	regions, completeWithoutFaults, stalled, impossible, preemptions, repeatedPreemptions int
+	secondsOfRecovered                                                                    int
+}
+
+func (t *livenessTotals) addResult(result livenessResult) {
+	t.regions++
+	t.preemptions += result.preemptionCount
+	t.repeatedPreemptions += result.repeatCount
+	if result.isComplete {
+		t.completeWithoutFaults++
+	}
+	switch {
+	case result.failure != "":
+		t.stalled++
+	case result.isImpossible:
+		t.impossible++
+	default:
+		t.secondsOfRecovered += int(result.duration.Seconds())
+	}
+}
+
+func reportStall(t *testing.T, result livenessResult) {
+	config := result.config
+	directory := fmt.Sprintf("%s/%d", t.ArtifactDir(), config.Seed)
+	if err := os.Mkdir(directory, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	_, manifestErr := manifest.Write(directory, config.Manifest)
+	if _, scenarioErr := scenario.Write(directory, config.Manifest, config.Scenario); manifestErr != nil || scenarioErr != nil {
+		t.Errorf("write the inputs: %v, %v", manifestErr, scenarioErr)
+	}
+	t.Errorf("-first-region %d (%v, --empty-ledger=%v): %s", config.Seed, result.kind, config.EmptyLedger, result.failure)
+}

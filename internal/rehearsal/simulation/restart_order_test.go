@@ -1,0 +1,30 @@
+package simulation
+
+import "testing"
+
+// The liveness search found these. In each, the budget admits some orders of starts only.
+func TestLostInstancesRestartBesideLaterOnes(t *testing.T) {
+	for name, files := range map[string]inputs{
+		// After the cut, large fits only ahead of base/1, which precedes it in the sequence.
+		"in another order": {manifest: `
+domains: [{name: site, budget_watts: 100}]` + threeMachines + `services:
+  - {name: base, min_ready: 1, start_watts: 20, run_watts: 15, machines: [m1, m2]}
+  - {name: large, depends_on: [base], start_watts: 70, run_watts: 1, machines: [m2]}
+  - {name: last, depends_on: [large], start_watts: 10, run_watts: 10, machines: [m3]}`,
+			faults: "{at: 200s, action: power_cut, machine: m2, for: 5s}"},
+		"as a quorum, if all members no longer fit at once": {manifest: `
+domains: [{name: site, budget_watts: 95}]` + threeMachines + `services:
+  - {name: group, start_together: all, min_ready: 1, start_watts: 30, run_watts: 15, machines: [m1, m2, m3]}
+  - {name: last, start_watts: 20, run_watts: 15, machines: [m1, m2]}`,
+			faults: "{at: 200s, action: kill_instance, service: group}"},
+		// The ledger takes the two faults for one outage, although m1 keeps running.
+		"while a machine that survived an outage is silent": {manifest: `
+domains: [{name: site, budget_watts: 37}]` + threeMachines + `services:
+  - {name: base, start_watts: 7, run_watts: 2, warmup: 5s, machines: [m2]}
+  - {name: large, depends_on: [base], priority: 0, start_watts: 20, run_watts: 5, machines: [m2]}
+  - {name: small, start_watts: 5, run_watts: 5, machines: [m1, m1, m1, m2]}`,
+			boot: "m3,never", faults: "{at: 200s, action: isolate, machine: m1, for: 200s}, {at: 220s, action: power_cut, machine: m2, for: 5s}"},
+	} {
+		t.Run(name, func(t *testing.T) { runToRecovery(t, files) })
+	}
+}

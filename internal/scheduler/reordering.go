@@ -1,0 +1,244 @@
+package scheduler
+
+import (
+	"maps"
+	"math/bits"
+	"slices"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
+)
+
+// These bound the search for another order, which is exponential in the worst case.
+const (
+	maxReorderedCount = 64
+	maxReorderSteps   = 20_000
+)
+
+// startSet has one bit for each element of reordering.instances.
+type startSet uint64
+
+func (s startSet) count() int { return bits.OnesCount64(uint64(s)) }
+
+// reordering replaces the sequence of the reservations when a lost instance no longer fits at its rank,
+// because later ones already run. It permits each start after which some order still fits all the rest.
+type reordering struct {
+	plan      *plan.Plan
+	instances []region.InstanceID // the unfinished ones
+	services  []region.ServiceID  // of those
+	members   map[region.ServiceID]startSet
+	// headrooms is what each tight domain leaves beside the steady draw of all other instances.
+	headrooms map[region.DomainID]region.Milliwatts
+	// requirements has, by element of instances, what its hard dependencies need of the unfinished instances.
+	requirements [][]requirement
+	quorumCounts map[region.ServiceID]int // of a group: what its finished members lack of min_ready
+	retriable    startSet                 // the starts that are expected to end, and may then need another attempt
+	isFinishable map[startSet]bool
+	stepCount    int
+}
+
+type requirement struct {
+	instances startSet
+	count     int
+}
+
+// updateReordering must precede a pass and a search for blocked starts.
+func (s *Scheduler) updateReordering() {
+	r := s.reservations
+	if !r.isOutdated {
+		return
+	}
+	r.isOutdated, r.reordering = false, nil
+	if r.isBinding() && r.unfinishedCount <= maxReorderedCount && !r.fitsInSequence() {
+		if found := s.newReordering(); found.canFinish(s.getStarted(found)) {
+			r.reordering = found
+		}
+	}
+}
+
+// fitsInSequence reports whether each unfinished unit fits at its rank.
+func (r *reservations) fitsInSequence() bool {
+	for _, domain := range r.domains {
+		if domain == nil {
+			continue
+		}
+		available := domain.spare
+		for _, index := range slices.Backward(slices.Collect(domain.isUnfinished.EachSet())) {
+			next := &domain.units[index]
+			if next.unfinishedCount > next.silentCount && next.surge > available {
+				return false
+			}
+			available += next.steady * region.Milliwatts(next.pendingCount-next.silentCount)
+		}
+	}
+	return true
+}
+
+func (s *Scheduler) newReordering() *reordering {
+	r, blockages := s.reservations, s.state.NewBlockageCache()
+	o := &reordering{
+		plan: s.plan, members: map[region.ServiceID]startSet{}, headrooms: map[region.DomainID]region.Milliwatts{},
+		quorumCounts: map[region.ServiceID]int{}, isFinishable: map[startSet]bool{},
+	}
+	for index := range r.isUnfinished.EachSet() {
+		id, bit := region.InstanceID(index), startSet(1)<<len(o.instances)
+		if r.isSilent.Test(index) || s.isAbandoned(id) {
+			continue
+		}
+		service := s.plan.Instances[id].Service
+		if o.members[service] == 0 {
+			o.services = append(o.services, service)
+		}
+		o.instances, o.members[service] = append(o.instances, id), o.members[service]|bit
+		for _, domain := range s.plan.GetDomainPath(s.plan.Instances[id].Machine) {
+			if _, isKnown := o.headrooms[domain]; !isKnown && r.domains[domain] != nil {
+				o.headrooms[domain] = s.shares.getHeadroom(domain)
+			}
+		}
+		if s.instances[id].phase.IsOpen() {
+			o.addDraw(o.headrooms, id, s.plan.GetService(id).GetSteadyWatts())
+		}
+		if s.instances[id].getStage() == stageStarting && !s.instances[id].isOverdue && !blockages.IsBlocked(id) {
+			o.retriable |= bit
+		}
+	}
+	for _, id := range o.instances {
+		o.requirements = append(o.requirements, s.listRequirements(o, id))
+	}
+	for _, id := range o.services {
+		if service := &s.plan.Services[id]; service.StartTogether != manifest.TogetherNone {
+			o.quorumCounts[id] = s.findRequirement(o, service.Instances, service.MinReady).count
+		}
+	}
+	return o
+}
+
+func (s *Scheduler) listRequirements(o *reordering, id region.InstanceID) (requirements []requirement) {
+	for _, edgeID := range s.plan.GetService(id).Dependencies {
+		switch edge := s.plan.Edges[edgeID]; {
+		case edge.Soft:
+		case edge.MachineScope:
+			local := s.plan.ListLocalInstances(s.plan.Instances[id].Machine, edge.To)
+			requirements = append(requirements, s.findRequirement(o, local, len(local)))
+		case !s.state.ReadySet().IsServiceReady(edge.To):
+			requirements = append(requirements, s.findRequirement(o, s.plan.Services[edge.To].Instances, s.plan.Services[edge.To].MinReady))
+		}
+	}
+	return requirements
+}
+
+// findRequirement returns what the finished ones of instances lack of count.
+func (s *Scheduler) findRequirement(o *reordering, instances []region.InstanceID, count int) requirement {
+	found := requirement{count: count}
+	for _, id := range instances {
+		if index, isUnfinished := slices.BinarySearch(o.instances, id); isUnfinished {
+			found.instances |= 1 << index
+		} else if s.instances[id].phase != region.PhaseIdle {
+			found.count--
+		}
+	}
+	return found
+}
+
+// getStarted includes the instances that the present pass has chosen.
+func (s *Scheduler) getStarted(o *reordering) (started startSet) {
+	for index, id := range o.instances {
+		if !s.instances[id].getStage().isPending() {
+			started |= 1 << index
+		}
+	}
+	return started
+}
+
+// permitsReordered is respectsReservations under a reordering.
+func (s *Scheduler) permitsReordered(o *reordering, id region.InstanceID) bool {
+	index, isUnfinished := slices.BinarySearch(o.instances, id)
+	if !isUnfinished {
+		return true
+	}
+	started, added := s.getStarted(o), startSet(1)<<index
+	for other, otherID := range o.instances {
+		bit, isPeer := startSet(1)<<other, s.plan.Instances[otherID].Service == s.plan.Instances[id].Service && o.quorumCounts[s.plan.Instances[id].Service] > 0
+		mayFail := o.retriable&bit != 0 || s.instances[otherID].isProposed && !isPeer
+		if mayFail && o.canFinish(started&^bit) && !o.canFinish(started&^bit|added) {
+			return false
+		}
+	}
+	return o.canFinish(started | added)
+}
+
+func (o *reordering) addDraw(headrooms map[region.DomainID]region.Milliwatts, id region.InstanceID, watts region.Milliwatts) (fits bool) {
+	fits = true
+	for _, domain := range o.plan.GetDomainPath(o.plan.Instances[id].Machine) {
+		if headroom, isTight := headrooms[domain]; isTight {
+			headrooms[domain], fits = headroom+watts, fits && headroom+watts >= 0
+		}
+	}
+	return fits
+}
+
+// canFinish reports whether some order fits all instances that started lacks. It is false beyond maxReorderSteps.
+func (o *reordering) canFinish(started startSet) bool {
+	if isFinishable, isKnown := o.isFinishable[started]; isKnown || o.stepCount > maxReorderSteps {
+		return isFinishable
+	}
+	o.stepCount++
+	o.isFinishable[started] = o.searchOrders(started)
+	return o.isFinishable[started]
+}
+
+func (o *reordering) searchOrders(started startSet) bool {
+	headrooms := maps.Clone(o.headrooms)
+	for index, id := range o.instances {
+		if started>>index&1 != 0 {
+			o.addDraw(headrooms, id, -o.plan.GetService(id).GetSteadyWatts())
+		}
+	}
+	var eligible startSet
+	for index := range o.instances {
+		isUnmet := func(needed requirement) bool { return (needed.instances & started).count() < needed.count }
+		switch bit := startSet(1) << index; {
+		case started&bit != 0:
+		case !o.fitsTogether(headrooms, bit): // headrooms only shrink
+			return false
+		case !slices.ContainsFunc(o.requirements[index], isUnmet):
+			eligible |= bit
+		}
+	}
+	for _, service := range o.services {
+		startCount := max(1, o.quorumCounts[service]-(o.members[service]&started).count())
+		if o.searchStarts(headrooms, started, 0, o.members[service]&eligible, startCount) {
+			return true
+		}
+	}
+	return started.count() == len(o.instances)
+}
+
+// searchStarts tries each way of adding startCount of candidates to chosen.
+func (o *reordering) searchStarts(headrooms map[region.DomainID]region.Milliwatts, started, chosen, candidates startSet, startCount int) bool {
+	if startCount == 0 {
+		return o.canFinish(started | chosen)
+	}
+	for ; candidates.count() >= startCount && o.stepCount <= maxReorderSteps; candidates &= candidates - 1 {
+		o.stepCount++
+		if next := chosen | candidates&-candidates; o.fitsTogether(headrooms, next) && o.searchStarts(headrooms, started, next, candidates&(candidates-1), startCount-1) {
+			return true
+		}
+	}
+	return false
+}
+
+// fitsTogether checks concurrent starts against headrooms and the machines' max_starts.
+func (o *reordering) fitsTogether(headrooms map[region.DomainID]region.Milliwatts, starts startSet) bool {
+	remaining, startCounts := maps.Clone(headrooms), map[region.MachineID]int{}
+	for ; starts != 0; starts &= starts - 1 {
+		id := o.instances[bits.TrailingZeros64(uint64(starts))]
+		machine := o.plan.Instances[id].Machine
+		startCounts[machine]++
+		if limit := o.plan.Machines[machine].MaxStarts; !o.addDraw(remaining, id, -o.plan.GetService(id).StartWatts) || limit > 0 && startCounts[machine] > limit {
+			return false
+		}
+	}
+	return true
+}
