@@ -30,6 +30,7 @@ One entry for each key design decision: the problem, the options with their numb
 
 - [Stateless scheduling passes](scheduler-passes.md)
 - [The order of starts](start-order.md)
+- [One soft_timeout clock for each target](soft-timeout.md)
 - [A lower bound with power and start limits](tight-bound.md)
 - [Durations from earlier recoveries](recorded-durations.md)
 - [Explaining a simulated run](planning.md)
@@ -47,6 +48,7 @@ One entry for each key design decision: the problem, the options with their numb
 ## Operating
 
 - [Diagnosing a recovery without slowing it](diagnosis.md)
+- [What the operator was told that was false](false-statements.md)
 - [The forecast](forecast.md)
 - [Controls as ledger state](controls.md)
 - [Who owns a machine after a handover](handover.md)

@@ -112,7 +112,7 @@ func (t *translator) updateMachine(id region.MachineID, bootIndex, registration 
 	case machine.isShownSilent && status.IsConfirmed():
 		emit(history.AgentFaultEnd, silenceDetail)
 		machine.isShownSilent = false
-	case machine.isShown && !machine.isShownSilent && status != machine.status && !status.IsConfirmed() && !(t.omitsLedgerOutages && t.entry.BeginsTerm):
+	case machine.isShown && !machine.isShownSilent && status != machine.status && !status.IsConfirmed() && (!t.omitsLedgerOutages || !t.entry.BeginsTerm):
 		emit(history.AgentFaultBegin, silenceDetail)
 		machine.isShownSilent = true
 	}

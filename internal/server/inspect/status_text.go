@@ -25,7 +25,7 @@ func WriteStatus(output io.Writer, status *client.Status) error {
 		text.writeLine("Region %s: UNKNOWN. %v.", status.Region, status.CheckCertificate())
 	default:
 		text.writeLine("Region %s: NO LEADER answers. Without one nothing starts, and lookups wait.", status.Region)
-		text.writeLine("Power on the hosts named below, and check lumen server there. If most are lost permanently, see lumen recover --help.")
+		text.writeLine("%s", adviseWithoutLeader(status.Nodes))
 	}
 	if old := status.LastKnown; old != nil {
 		text.writeLine("\n%s", describeOldSource(old.Source))
@@ -38,6 +38,13 @@ func WriteStatus(output io.Writer, status *client.Status) error {
 		text.writeLine("%s\t%s\t%d\t%d  %s", node.Name, node.Role, node.Term, node.CommitIndex, node.Problem)
 	}
 	return text.Flush()
+}
+
+func adviseWithoutLeader(nodes []client.NodeStatus) string {
+	if !slices.ContainsFunc(nodes, func(node client.NodeStatus) bool { return node.Role == client.RoleUnreachable }) {
+		return "Every ledger node runs. Each says below what it waits for."
+	}
+	return "Power on the hosts named below, and check lumen server there. If most are lost permanently, see lumen recover --help."
 }
 
 func writeProgress(text textWriter, regionName string, progress *client.Progress) {
