@@ -46,6 +46,8 @@ const (
 	CausePause          CauseKind = "pause"
 	CauseStopOrder      CauseKind = "stop_order"
 	CauseStandby        CauseKind = "standby"
+	CauseDowntime       CauseKind = "downtime"
+	CausePredecessor    CauseKind = "predecessor"
 	CauseGate           CauseKind = "gate"
 )
 

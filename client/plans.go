@@ -26,6 +26,7 @@ type PlanChange struct {
 	BaseVersion uint32 `json:"base_version,omitempty"`
 
 	AllowRefused bool `json:"allow_refused,omitempty"` // accept hard cycles
+	AllowRemoval bool `json:"allow_removal,omitempty"` // accept the loss of a large part of the plan
 	StopRemoved  bool `json:"stop_removed,omitempty"`  // stop every removed instance that still runs
 	RevertMoves  bool `json:"revert_moves,omitempty"`  // return moved instances to the placements of Manifest
 }
@@ -107,6 +108,10 @@ type PlanHistory struct {
 	// RunningRemoved names the first 1,000 of the RunningRemovedCount removed instances that have open grants.
 	RunningRemoved      []string `json:"running_removed,omitempty"`
 	RunningRemovedCount int      `json:"running_removed_count"`
+	// StoppableCount is the number of them that are on live machines.
+	StoppableCount int `json:"stoppable_count"`
+	// SilentMachines names the first 1,000 machines that hold such grants and are silent. No stop reaches those.
+	SilentMachines []string `json:"silent_machines,omitempty"`
 	// IsCurrent is false if no leader answered, so that the newest version may be missing.
 	IsCurrent bool `json:"is_current"`
 }

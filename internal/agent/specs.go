@@ -30,6 +30,9 @@ func (p *process) buildSpecs(files *datadir.PlanFiles) map[region.InstanceID]sup
 			Policy:      service.Policy,
 			Launch:      launch,
 		}
+		if owner := compiled.GetDirectoryOwner(id); owner != id {
+			spec.InheritsDirectory, spec.DirectoryOwner = true, owner
+		}
 		if p.AdaptSpec != nil {
 			p.AdaptSpec(compiled, id, &spec)
 		}

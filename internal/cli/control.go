@@ -38,13 +38,15 @@ var controlCommands = []controlCommand{
 	{
 		action: client.ActionStop, use: "stop TARGET", argumentCount: 1, short: "Stop instances, in reverse dependency order",
 		long: "Stopping a service also stops every service that needs it through hard edges. The instances are held until\n" +
-			"lumen start, or until their machine boots again. Lumen's own processes keep running." + targetHelp,
+			"lumen start, or until their machine boots again. Lumen's own processes keep running.\n" +
+			"In standby only the region can be stopped. That prepares a planned outage: it ends standby, and what Lumen started." + targetHelp,
 		forceUsage: "signal all instances at once, without waiting for their dependents to exit",
 		onlyUsage:  "leave the dependents of a service running",
 	},
 	{
-		action: client.ActionStart, use: "start TARGET", argumentCount: 1, short: "Release the instances that lumen stop holds",
-		long:      "They start in dependency order and within the budgets. For a service, this includes its hard dependents." + targetHelp,
+		action: client.ActionStart, use: "start TARGET", argumentCount: 1, short: "Release held instances",
+		long: "They start in dependency order and within the budgets. For a service, this includes its hard dependents.\n" +
+			"An instance that is held because it went down in standby is released only if TARGET is that instance or its service." + targetHelp,
 		onlyUsage: "keep the dependents of a service held",
 	},
 	{

@@ -40,6 +40,7 @@ func addPlanChangeFlags(command *cobra.Command) *planChangeOptions {
 
 func (o *planChangeOptions) addManifestFlags(command *cobra.Command) {
 	command.Flags().BoolVar(&o.change.AllowRefused, "allow-refused", false, "accept hard cycles that keep services from starting")
+	command.Flags().BoolVar(&o.change.AllowRemoval, "allow-removal", false, "accept a change that removes a large part of the machines, services, instances or edges")
 	command.Flags().BoolVar(&o.change.StopRemoved, "stop-removed", false, "stop every removed instance that still runs, also those of earlier changes")
 }
 

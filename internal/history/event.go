@@ -83,6 +83,10 @@ const (
 // PreemptionDetail is the Detail of the ControlApplied and the StopReceived of a preemption. Both name the instance.
 const PreemptionDetail = "preempt"
 
+// These Details of ControlApplied add Machine, Service and Index: the instance went down in standby
+// and is held, or is no longer.
+const DetailHold, DetailRelease = "hold", "release"
+
 // Event is one observation. IDs are those of the run's manifest, which each Declaration extends.
 type Event struct {
 	Time        clock.Instant

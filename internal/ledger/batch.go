@@ -35,14 +35,16 @@ type Batch struct {
 	TrustChanges  []TrustChange
 	// ArmsAfterOutage ends standby if State.IsOutageSuspected still holds.
 	ArmsAfterOutage bool
-	Generation      region.Generation // raises the generation to this value
-	Durations       []StartDuration
-	FailureResets   []region.InstanceID // their counts of failed attempts become 0
-	Waivers         []Waiver
-	Wave            Wave
-	Preemptions     []Preemption
-	PlanChunk       *PlanChunk
-	PlanActivation  *PlanActivation
+	// HoldDelay, if not 0, reviews the downtimes in standby and holds the instances that have been down for so long.
+	HoldDelay      time.Duration
+	Generation     region.Generation // raises the generation to this value
+	Durations      []StartDuration
+	FailureResets  []region.InstanceID // their counts of failed attempts become 0
+	Waivers        []Waiver
+	Wave           Wave
+	Preemptions    []Preemption
+	PlanChunk      *PlanChunk
+	PlanActivation *PlanActivation
 	// IsVersion1 marks an entry of format version 1, in which readiness resets the count of failed attempts at once.
 	IsVersion1 bool
 }
@@ -51,7 +53,7 @@ type Batch struct {
 func (b *Batch) IsEmpty() bool {
 	commandCount := len(b.Registrations) + len(b.Reports) + len(b.Suspensions) + len(b.Absences) + len(b.FailureResets) +
 		len(b.Confirmations) + len(b.Controls) + len(b.TrustChanges) + len(b.Durations) + len(b.Waivers) + len(b.Wave.Instances) + len(b.Preemptions)
-	return commandCount == 0 && b.TermStart == TermContinued && b.Watermark == 0 && b.Generation == 0 && !b.ArmsAfterOutage &&
+	return commandCount == 0 && b.TermStart == TermContinued && b.Watermark == 0 && b.Generation == 0 && !b.ArmsAfterOutage && b.HoldDelay == 0 &&
 		b.PlanChunk == nil && b.PlanActivation == nil
 }
 
@@ -67,10 +69,11 @@ type Changes struct {
 	Services         []region.ServiceID  // it became or stopped being ready or failed
 	Waivers          []plan.EdgeID
 	Rejected         []RejectedGrant
-	Preempted        []region.Grant     // the victims of the preemptions that took effect
-	EarlyExits       []region.Grant     // it closed with PhaseExitedEarly
-	Fences           []region.MachineID // it was fenced, or its fence was lifted
-	Controls         []Control          // those that took effect
+	Preempted        []region.Grant      // the victims of the preemptions that took effect
+	EarlyExits       []region.Grant      // it closed with PhaseExitedEarly
+	Fences           []region.MachineID  // it was fenced, or its fence was lifted
+	DowntimeHolds    []region.InstanceID // its HoldDowntime began or ended
+	Controls         []Control           // those that took effect
 	Events           []Event
 	ModeChanged      bool // a pause or standby began or ended
 	TermStarted      bool
@@ -150,6 +153,8 @@ func (s *State) applyDecisions(batch *Batch) {
 		s.applyAutomaticArm()
 	}
 	s.settleOwners()
+	s.followDowntimes(batch.HoldDelay)
+	s.releaseTakeovers()
 	s.advanceStops()
 	if batch.Generation > s.generation {
 		s.generation = batch.Generation

@@ -35,6 +35,7 @@ func (b *Batch) Encode() []byte {
 		Controls:          column.Map(b.Controls, encodeControl),
 		TrustChanges:      column.Map(b.TrustChanges, encodeTrustChange),
 		ArmsAfterOutage:   b.ArmsAfterOutage,
+		HoldDelay:         int64(b.HoldDelay),
 		Generation:        uint32(b.Generation),
 		Durations:         encodeDurations(b.Durations),
 		FailureResets:     column.Convert[uint32](b.FailureResets),
@@ -100,7 +101,7 @@ func DecodeBatch(compiled *plan.Plan, data []byte) (*Batch, error) {
 		batch.Confirmations = append(batch.Confirmations,
 			Confirmation{region.MachineID(machine), region.LedgerIndex(message.ConfirmedIndexes[i])})
 	}
-	batch.ArmsAfterOutage = message.ArmsAfterOutage
+	batch.ArmsAfterOutage, batch.HoldDelay = message.ArmsAfterOutage, time.Duration(message.HoldDelay)
 	batch.TrustChanges = column.Map(message.TrustChanges, decodeTrustChange)
 	for _, encoded := range message.Controls {
 		control := decodeControl(encoded)

@@ -43,13 +43,13 @@ var (
 		ActionPause:     {"pause", regionKind, nil, func(s *State, _ *Control) { s.setPaused(true) }},
 		ActionResume:    {"resume", regionKind, nil, func(s *State, _ *Control) { s.setPaused(false) }},
 		ActionRetry:     {"retry", everyKind, (*State).checkSupervising, (*State).applyRetry},
-		ActionStop:      {"stop", everyKind, (*State).checkSupervising, (*State).applyStop},
-		ActionStart:     {"start", everyKind, (*State).checkSupervising, (*State).applyStart},
+		ActionStop:      {"stop", everyKind, (*State).checkStop, (*State).applyStop},
+		ActionStart:     {"start", everyKind, (*State).checkStart, (*State).applyStart},
 		ActionSetBudget: {"set_budget", []target.Kind{target.Domain}, nil, (*State).applyBudget},
 		ActionFence:     {"fence", []target.Kind{target.Domain, target.Machine}, (*State).checkFence, (*State).applyFence},
 		ActionWaive:     {"waive", []target.Kind{target.Region, target.Service}, (*State).checkWaive, (*State).applyWaive},
 		ActionHandover:  {"handover", regionKind, (*State).checkHandover, (*State).applyHandover},
-		ActionArm:       {"arm", regionKind, nil, func(s *State, _ *Control) { s.setStandby(false) }},
+		ActionArm:       {"arm", regionKind, nil, (*State).applyArm},
 	}
 )
 
@@ -83,6 +83,9 @@ type Control struct {
 	// IsForced makes ActionStop ignore the order, ActionRetry stop the attempts that are not ready,
 	// and ActionHandover accept a region that is not serving.
 	IsForced bool
+	// IncludesHandedOver extends ActionStop and ActionStart to the processes that Lumen started on machines
+	// that it has handed over. Such an ActionStop also ends standby.
+	IncludesHandedOver bool
 }
 
 // NewBudgetControl returns an unattributed control that sets the budget of a domain.
@@ -121,6 +124,20 @@ func (s *State) checkSupervising(*Control) error {
 		return errors.New("the region is in standby, where its normal scheduler owns the instances")
 	}
 	return nil
+}
+
+func (s *State) checkStop(control *Control) error {
+	if control.IncludesHandedOver {
+		return nil
+	}
+	return s.checkSupervising(control)
+}
+
+func (s *State) checkStart(control *Control) error {
+	if len(s.ListReleasedInstances(control)) > 0 {
+		return nil
+	}
+	return s.checkSupervising(control)
 }
 
 func (s *State) applyBudget(control *Control) {

@@ -31,7 +31,7 @@ const (
 	ReasonBudget                 // the budget of Rejection.Domain
 	ReasonIncompleteGroup        // the wave would leave a start_together group below min_ready
 	ReasonPaused                 // an operator has paused the region
-	ReasonHeld                   // a stop order holds the instance
+	ReasonHeld                   // a Hold bars the instance
 	ReasonHandedOver             // the region is in standby, or Lumen does not own the machine
 	ReasonPortHeld               // a removed instance of Rejection.Service still runs on its port
 )
@@ -81,7 +81,7 @@ func (s *State) CheckRecord(id region.InstanceID) Reason {
 	switch instance := s.instances[id]; {
 	case instance.Phase != region.PhaseIdle:
 		return ReasonNotIdle
-	case instance.IsHeld():
+	case instance.Hold&(HoldGrants|lastingHolds) != 0:
 		return ReasonHeld
 	case instance.Failures > 0 && isSaturated(int32(instance.Failures), s.plan.GetService(id).MaxAttempts):
 		return ReasonMaxAttempts

@@ -52,8 +52,11 @@ func (s *State) checkHandover(control *Control) error {
 	return nil
 }
 
-func (s *State) applyHandover(*Control) {
-	s.applyStart(&Control{Action: ActionStart})
+func (s *State) applyHandover(control *Control) {
+	s.applyStart(&Control{Action: ActionStart, IncludesHandedOver: control.IncludesHandedOver})
+	if !s.isStandby {
+		s.downtime = downtimeRecords{}
+	}
 	for id := range s.machines {
 		s.setOwner(region.MachineID(id), OwnerScheduler)
 	}
@@ -63,16 +66,17 @@ func (s *State) applyHandover(*Control) {
 func (s *State) applyAutomaticArm() {
 	if s.suspectsOutage() {
 		s.setStandby(false)
+		s.downtime = downtimeRecords{}
 		s.recordEvent(Event{Action: ActionArm.String(), Target: target.Region.String(), Attribution: Attribution{
 			Actor: SystemActor, Reason: "half of the machines are silent or newly rebooted",
 		}})
 	}
 }
 
-func (s *State) suspectsOutage() bool {
-	if !s.isStandby || s.undecidedCount == 0 {
-		return false
-	}
+func (s *State) suspectsOutage() bool { return s.isStandby && s.undecidedCount > 0 && s.isHalfSilent() }
+
+// isHalfSilent reports whether half of the machines are silent or newly rebooted.
+func (s *State) isHalfSilent() bool {
 	affectedCount, declaredCount := 0, len(s.machines)
 	for id := range s.machines {
 		if machine := &s.machines[id]; s.plan.Machines[id].IsRemoved {

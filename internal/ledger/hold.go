@@ -24,6 +24,16 @@ const (
 	HoldPreempted
 )
 
+// These bits outlast boots, and setInstance keeps them.
+const (
+	// HoldPredecessor bars new grants while State.FindPredecessor finds one.
+	HoldPredecessor Hold = 1 << 6
+	// HoldDowntime bars new grants until a probe sees the instance running, or ActionStart names it or its service.
+	HoldDowntime Hold = 1 << 7
+
+	lastingHolds = HoldPredecessor | HoldDowntime
+)
+
 // IsHeld reports whether a stop order bars new grants of the instance.
 func (i Instance) IsHeld() bool { return i.Hold&HoldGrants != 0 }
 
@@ -59,7 +69,8 @@ func (s *State) ListControlledInstances(control *Control) iter.Seq[region.Instan
 	return func(yield func(region.InstanceID) bool) {
 		for _, part := range targets {
 			for id := range part.ListInstances(s.plan) {
-				if s.machines[s.plan.Instances[id].Machine].Owner == OwnerLumen && !yield(id) {
+				isOwn := s.machines[s.plan.Instances[id].Machine].Owner == OwnerLumen || control.IncludesHandedOver && s.hasOpenGrant(id)
+				if isOwn && !yield(id) {
 					return
 				}
 			}
@@ -81,6 +92,9 @@ func appendHardDependents(compiled *plan.Plan, services []target.Target) []targe
 }
 
 func (s *State) applyStop(control *Control) {
+	if s.isStandby {
+		s.applyArm(control)
+	}
 	for id := range s.ListControlledInstances(control) {
 		s.setHold(id, s.instances[id].Hold|HoldGrants)
 		if control.IsForced {
@@ -92,6 +106,7 @@ func (s *State) applyStop(control *Control) {
 
 // applyStart leaves HoldStopping set, because the agent may already have sent its signal.
 func (s *State) applyStart(control *Control) {
+	s.releaseDowntimeHolds(control)
 	for id := range s.ListControlledInstances(control) {
 		s.setHold(id, s.instances[id].Hold&^HoldGrants)
 	}
@@ -185,5 +200,9 @@ func (s *State) accountHold(placement plan.Instance, instance Instance, sign int
 	}
 	if instance.IsHeld() && !placement.IsRemoved {
 		s.services[placement.Service].Held += sign
+	}
+	if instance.IsHeldAfterDowntime() && !placement.IsRemoved {
+		s.services[placement.Service].HeldAfterDowntime += sign
+		s.downtimeHoldCount += int(sign)
 	}
 }

@@ -16,6 +16,8 @@ type PlanActivation struct {
 	Event    Event
 	// StopsRemoved orders the stop of every removed instance that has an open grant.
 	StopsRemoved bool
+	// HoldsTakeovers makes an added instance wait for its predecessor. It is false only in entries of format version 1.
+	HoldsTakeovers bool
 }
 
 var errNotStaged = errors.New("the plan is not staged, or does not follow the active one")
@@ -87,7 +89,11 @@ func (s *State) applyActivation(activation *PlanActivation) {
 	s.plans.appendVersion(PlanVersion{staged.Revision, s.generation, s.events[len(s.events)-1], staged.Encoded})
 	s.plans.active = staged
 	changes := s.changes
-	if carried := s.carryRecords(next); s.successor != nil && s.successor.State.plan == next {
+	carried := s.carryRecords(next)
+	if activation.HoldsTakeovers {
+		s.holdTakeovers(next, &carried)
+	}
+	if s.successor != nil && s.successor.State.plan == next {
 		*s = *s.successor.takeState(carried)
 	} else {
 		*s = *deriveState(next, carried)

@@ -5,6 +5,7 @@ import (
 
 	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
 )
 
@@ -12,6 +13,9 @@ import (
 func (s *State) carryRecords(next *plan.Plan) records {
 	carried := s.records
 	carried.instances, carried.budgets, carried.waivers = s.carryInstances(next), s.CarryBudgets(next), s.carryWaivers(next)
+	if downtimes := s.downtime.downtimes; downtimes != nil {
+		carried.downtime.downtimes, carried.downtime.reviewTime = slices.Concat(downtimes, make([]downtime, len(next.Instances)-len(downtimes))), 0
+	}
 	var added Machine
 	if s.isStandby {
 		added.Owner = OwnerScheduler
@@ -30,6 +34,9 @@ func (s *State) carryInstances(next *plan.Plan) []Instance {
 	}
 	isDomainHeld := s.findHeldDomains(next, isRelocated)
 	for i, placement := range next.Instances {
+		if instances[i].IsHeldAfterDowntime() && next.Services[placement.Service].Replace == manifest.ReplaceAlways {
+			instances[i].Hold &^= HoldDowntime
+		}
 		switch record := &instances[i]; {
 		case placement.IsRemoved:
 			if record.Phase == region.PhaseObserved { // nothing probes it any longer
@@ -37,7 +44,7 @@ func (s *State) carryInstances(next *plan.Plan) []Instance {
 			}
 		case i >= len(s.instances) || s.plan.Instances[i].IsRemoved:
 			// What an operator has stopped as a whole stays stopped.
-			record.Failures, record.Hold = 0, record.Hold&(HoldStopping|HoldPreempting)
+			record.Failures, record.Hold = 0, record.Hold&(HoldStopping|HoldPreempting|lastingHolds)
 			if isDomainHeld[next.Machines[placement.Machine].Domain] || s.isServiceHeld(placement.Service) && !isRelocated[region.InstanceID(i)] {
 				record.Hold |= HoldGrants
 			}

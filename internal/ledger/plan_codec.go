@@ -27,14 +27,14 @@ func (a *PlanActivation) encode() *lumenpb.PlanActivation {
 	if a == nil {
 		return nil
 	}
-	return &lumenpb.PlanActivation{Revision: a.Revision.Encode(), Event: encodeEvent(a.Event), StopsRemoved: a.StopsRemoved}
+	return &lumenpb.PlanActivation{Revision: a.Revision.Encode(), Event: encodeEvent(a.Event), StopsRemoved: a.StopsRemoved, HoldsTakeovers: a.HoldsTakeovers}
 }
 
 func decodePlanActivation(message *lumenpb.PlanActivation) *PlanActivation {
 	if message == nil {
 		return nil
 	}
-	return &PlanActivation{plan.DecodeRevision(message.Revision), decodeEvent(message.Event), message.StopsRemoved}
+	return &PlanActivation{plan.DecodeRevision(message.Revision), decodeEvent(message.Event), message.StopsRemoved, message.HoldsTakeovers}
 }
 
 func (c formerCharge) encode() *lumenpb.PlanRecords_FormerCharge {

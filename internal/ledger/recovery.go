@@ -39,6 +39,11 @@ func (s *Snapshot) KeepRestrictions(lost *State) *Snapshot {
 			s.machines[id].Owner = OwnerScheduler
 		}
 	}
+	for id := range region.InstanceID(min(len(s.instances), len(lost.instances))) {
+		if s.instances[id].Hold = lost.instances[id].Hold & lastingHolds; s.instances[id].AwaitsPredecessor() {
+			s.takeovers = append(s.takeovers, id)
+		}
+	}
 	return s
 }
 

@@ -20,6 +20,8 @@ type ServiceCounts struct {
 	Held         int32 // instances that a stop order holds
 	Stopping     int32 // open grants whose stop is ordered, less those of absent machines
 	AwaitingStop int32 // held open grants that wait for their dependents to exit
+
+	HeldAfterDowntime int32 // declared instances with HoldDowntime
 }
 
 // condition holds the facts about a service that its dependents' gates and waivers rest on.

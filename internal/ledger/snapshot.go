@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"time"
 
 	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
@@ -21,6 +22,7 @@ func (s *State) CaptureSnapshot() *Snapshot {
 	copied.instances, copied.machines = slices.Clone(s.instances), slices.Clone(s.machines)
 	copied.budgets, copied.waivers = slices.Clone(s.budgets), slices.Clone(s.waivers)
 	copied.durations = slices.Clone(s.durations)
+	copied.downtime.downtimes = slices.Clone(s.downtime.downtimes)
 	return &Snapshot{copied}
 }
 
@@ -40,6 +42,11 @@ func (s *Snapshot) Encode() []byte {
 		Events:              column.Map(s.events, encodeEvent),
 		IsPaused:            s.isPaused,
 		IsStandby:           s.isStandby,
+		Downtimes:           column.Convert[uint32](s.downtime.downtimes),
+		HoldDelay:           int64(s.downtime.holdDelay),
+		ReviewTime:          int64(s.downtime.reviewTime),
+		LastReviewTime:      int64(s.downtime.lastReviewTime),
+		Takeovers:           column.Convert[uint32](s.takeovers),
 		Machines:            column.Map(s.machines, encodeMachine),
 		BudgetMilliwatts:    column.Convert[int64](s.budgets),
 		WaiverCauses:        column.Convert[byte](s.waivers),
@@ -70,6 +77,15 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 		len(message.WaiverCauses) != len(compiled.Edges) {
 		return nil, errOutsidePlan
 	}
+	if len(message.Downtimes) > 0 && len(message.Downtimes) != len(compiled.Instances) || !column.AreBelow(message.Takeovers, len(compiled.Instances)) {
+		return nil, errOutsidePlan
+	}
+	downtimes := downtimeRecords{}
+	if len(message.Downtimes) > 0 {
+		downtimes = downtimeRecords{
+			column.Convert[downtime](message.Downtimes), time.Duration(message.HoldDelay), time.Duration(message.ReviewTime), time.Duration(message.LastReviewTime),
+		}
+	}
 	durations, err := decodeDurations(compiled, message.Durations)
 	if err != nil {
 		return nil, err
@@ -93,6 +109,8 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 		events:     column.Map(message.Events, decodeEvent),
 		isPaused:   message.IsPaused,
 		isStandby:  message.IsStandby,
+		downtime:   downtimes,
+		takeovers:  column.Convert[region.InstanceID](message.Takeovers),
 		machines:   column.Map(message.Machines, decodeMachine),
 		budgets:    column.Convert[region.Milliwatts](message.BudgetMilliwatts),
 		waivers:    column.Convert[WaiverCause](message.WaiverCauses),

@@ -29,6 +29,7 @@ type State struct {
 	preemptingCount   int     // of the instances with HoldPreempting
 	undecidedCount    int     // of the machines with OwnerUndecided
 	isOutageSuspected bool
+	downtimeHoldCount int // of the declared instances with HoldDowntime
 
 	successor *Successor // optional
 }
@@ -51,6 +52,8 @@ type records struct {
 	isPaused   bool
 	isStandby  bool
 	plans      planRecords
+	downtime   downtimeRecords
+	takeovers  []region.InstanceID // those with HoldPredecessor; never modified, so copies may share it
 }
 
 // Instance is the record of one instance.
@@ -146,6 +149,7 @@ func (s *State) GetMachine(id region.MachineID) *Machine { return &s.machines[id
 // setInstance replaces the record of an instance and updates all that is derived from it.
 func (s *State) setInstance(id region.InstanceID, updated Instance) {
 	previous := s.instances[id]
+	updated.Hold = updated.Hold&^lastingHolds | previous.Hold&lastingHolds
 	if previous == updated {
 		return
 	}

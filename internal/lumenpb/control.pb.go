@@ -90,19 +90,20 @@ func (x *Attribution) GetUnixMs() int64 {
 }
 
 type Control struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Action           uint32                 `protobuf:"varint,1,opt,name=action,proto3" json:"action,omitempty"`
-	TargetKind       uint32                 `protobuf:"varint,2,opt,name=target_kind,json=targetKind,proto3" json:"target_kind,omitempty"`
-	TargetId         uint32                 `protobuf:"varint,3,opt,name=target_id,json=targetId,proto3" json:"target_id,omitempty"`
-	Attribution      *Attribution           `protobuf:"bytes,4,opt,name=attribution,proto3" json:"attribution,omitempty"`
-	Detail           string                 `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
-	BudgetMilliwatts int64                  `protobuf:"varint,6,opt,name=budget_milliwatts,json=budgetMilliwatts,proto3" json:"budget_milliwatts,omitempty"`
-	Dependency       uint32                 `protobuf:"varint,7,opt,name=dependency,proto3" json:"dependency,omitempty"`
-	ObservedIndex    uint64                 `protobuf:"varint,8,opt,name=observed_index,json=observedIndex,proto3" json:"observed_index,omitempty"`
-	KeepsDependents  bool                   `protobuf:"varint,9,opt,name=keeps_dependents,json=keepsDependents,proto3" json:"keeps_dependents,omitempty"`
-	IsForced         bool                   `protobuf:"varint,10,opt,name=is_forced,json=isForced,proto3" json:"is_forced,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Action             uint32                 `protobuf:"varint,1,opt,name=action,proto3" json:"action,omitempty"`
+	TargetKind         uint32                 `protobuf:"varint,2,opt,name=target_kind,json=targetKind,proto3" json:"target_kind,omitempty"`
+	TargetId           uint32                 `protobuf:"varint,3,opt,name=target_id,json=targetId,proto3" json:"target_id,omitempty"`
+	Attribution        *Attribution           `protobuf:"bytes,4,opt,name=attribution,proto3" json:"attribution,omitempty"`
+	Detail             string                 `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
+	BudgetMilliwatts   int64                  `protobuf:"varint,6,opt,name=budget_milliwatts,json=budgetMilliwatts,proto3" json:"budget_milliwatts,omitempty"`
+	Dependency         uint32                 `protobuf:"varint,7,opt,name=dependency,proto3" json:"dependency,omitempty"`
+	ObservedIndex      uint64                 `protobuf:"varint,8,opt,name=observed_index,json=observedIndex,proto3" json:"observed_index,omitempty"`
+	KeepsDependents    bool                   `protobuf:"varint,9,opt,name=keeps_dependents,json=keepsDependents,proto3" json:"keeps_dependents,omitempty"`
+	IsForced           bool                   `protobuf:"varint,10,opt,name=is_forced,json=isForced,proto3" json:"is_forced,omitempty"`
+	IncludesHandedOver bool                   `protobuf:"varint,100,opt,name=includes_handed_over,json=includesHandedOver,proto3" json:"includes_handed_over,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Control) Reset() {
@@ -205,6 +206,13 @@ func (x *Control) GetIsForced() bool {
 	return false
 }
 
+func (x *Control) GetIncludesHandedOver() bool {
+	if x != nil {
+		return x.IncludesHandedOver
+	}
+	return false
+}
+
 type LedgerEvent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -299,7 +307,7 @@ const file_lumen_v1_control_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x17\n" +
-	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\"\xec\x02\n" +
+	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\"\x9e\x03\n" +
 	"\aControl\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\rR\x06action\x12\x1f\n" +
 	"\vtarget_kind\x18\x02 \x01(\rR\n" +
@@ -314,7 +322,8 @@ const file_lumen_v1_control_proto_rawDesc = "" +
 	"\x0eobserved_index\x18\b \x01(\x04R\robservedIndex\x12)\n" +
 	"\x10keeps_dependents\x18\t \x01(\bR\x0fkeepsDependents\x12\x1b\n" +
 	"\tis_forced\x18\n" +
-	" \x01(\bR\bisForced\"\xc5\x01\n" +
+	" \x01(\bR\bisForced\x120\n" +
+	"\x14includes_handed_over\x18d \x01(\bR\x12includesHandedOver\"\xc5\x01\n" +
 	"\vLedgerEvent\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12\x16\n" +

@@ -272,6 +272,7 @@ type LedgerBatch struct {
 	WaveInstances     []uint32               `protobuf:"varint,16,rep,packed,name=wave_instances,json=waveInstances,proto3" json:"wave_instances,omitempty"`
 	Controls          []*Control             `protobuf:"bytes,18,rep,name=controls,proto3" json:"controls,omitempty"`
 	ArmsAfterOutage   bool                   `protobuf:"varint,19,opt,name=arms_after_outage,json=armsAfterOutage,proto3" json:"arms_after_outage,omitempty"`
+	HoldDelay         int64                  `protobuf:"varint,100,opt,name=hold_delay,json=holdDelay,proto3" json:"hold_delay,omitempty"`
 	FailureResets     []uint32               `protobuf:"varint,80,rep,packed,name=failure_resets,json=failureResets,proto3" json:"failure_resets,omitempty"`
 	Time              int64                  `protobuf:"varint,30,opt,name=time,proto3" json:"time,omitempty"`
 	Durations         *StartDurations        `protobuf:"bytes,50,opt,name=durations,proto3" json:"durations,omitempty"`
@@ -423,6 +424,13 @@ func (x *LedgerBatch) GetArmsAfterOutage() bool {
 		return x.ArmsAfterOutage
 	}
 	return false
+}
+
+func (x *LedgerBatch) GetHoldDelay() int64 {
+	if x != nil {
+		return x.HoldDelay
+	}
+	return 0
 }
 
 func (x *LedgerBatch) GetFailureResets() []uint32 {
@@ -700,6 +708,11 @@ type LedgerSnapshot struct {
 	Events              []*LedgerEvent            `protobuf:"bytes,14,rep,name=events,proto3" json:"events,omitempty"`
 	IsPaused            bool                      `protobuf:"varint,15,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
 	IsStandby           bool                      `protobuf:"varint,16,opt,name=is_standby,json=isStandby,proto3" json:"is_standby,omitempty"`
+	Downtimes           []uint32                  `protobuf:"varint,100,rep,packed,name=downtimes,proto3" json:"downtimes,omitempty"`
+	HoldDelay           int64                     `protobuf:"varint,101,opt,name=hold_delay,json=holdDelay,proto3" json:"hold_delay,omitempty"`
+	ReviewTime          int64                     `protobuf:"varint,102,opt,name=review_time,json=reviewTime,proto3" json:"review_time,omitempty"`
+	LastReviewTime      int64                     `protobuf:"varint,104,opt,name=last_review_time,json=lastReviewTime,proto3" json:"last_review_time,omitempty"`
+	Takeovers           []uint32                  `protobuf:"varint,103,rep,packed,name=takeovers,proto3" json:"takeovers,omitempty"`
 	Chronology          *LedgerChronology         `protobuf:"bytes,30,opt,name=chronology,proto3" json:"chronology,omitempty"`
 	Durations           *StartDurations           `protobuf:"bytes,50,opt,name=durations,proto3" json:"durations,omitempty"`
 	Trust               *Trust                    `protobuf:"bytes,35,opt,name=trust,proto3" json:"trust,omitempty"`
@@ -848,6 +861,41 @@ func (x *LedgerSnapshot) GetIsStandby() bool {
 		return x.IsStandby
 	}
 	return false
+}
+
+func (x *LedgerSnapshot) GetDowntimes() []uint32 {
+	if x != nil {
+		return x.Downtimes
+	}
+	return nil
+}
+
+func (x *LedgerSnapshot) GetHoldDelay() int64 {
+	if x != nil {
+		return x.HoldDelay
+	}
+	return 0
+}
+
+func (x *LedgerSnapshot) GetReviewTime() int64 {
+	if x != nil {
+		return x.ReviewTime
+	}
+	return 0
+}
+
+func (x *LedgerSnapshot) GetLastReviewTime() int64 {
+	if x != nil {
+		return x.LastReviewTime
+	}
+	return 0
+}
+
+func (x *LedgerSnapshot) GetTakeovers() []uint32 {
+	if x != nil {
+		return x.Takeovers
+	}
+	return nil
 }
 
 func (x *LedgerSnapshot) GetChronology() *LedgerChronology {
@@ -1024,7 +1072,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\tsequences\x18\x03 \x03(\x04R\tsequences\x12'\n" +
 	"\x0finstance_counts\x18\x04 \x03(\rR\x0einstanceCounts\x126\n" +
 	"\tinstances\x18\x05 \x01(\v2\x18.lumen.v1.InstanceStatesR\tinstances\x12*\n" +
-	"\x11at_gate_positions\x18\x06 \x03(\rR\x0fatGatePositions\"\xe7\a\n" +
+	"\x11at_gate_positions\x18\x06 \x03(\rR\x0fatGatePositions\"\x86\b\n" +
 	"\vLedgerBatch\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1044,7 +1092,9 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x0fwave_generation\x18\x0f \x01(\rR\x0ewaveGeneration\x12%\n" +
 	"\x0ewave_instances\x18\x10 \x03(\rR\rwaveInstances\x12-\n" +
 	"\bcontrols\x18\x12 \x03(\v2\x11.lumen.v1.ControlR\bcontrols\x12*\n" +
-	"\x11arms_after_outage\x18\x13 \x01(\bR\x0farmsAfterOutage\x12%\n" +
+	"\x11arms_after_outage\x18\x13 \x01(\bR\x0farmsAfterOutage\x12\x1d\n" +
+	"\n" +
+	"hold_delay\x18d \x01(\x03R\tholdDelay\x12%\n" +
 	"\x0efailure_resets\x18P \x03(\rR\rfailureResets\x12\x12\n" +
 	"\x04time\x18\x1e \x01(\x03R\x04time\x126\n" +
 	"\tdurations\x182 \x01(\v2\x18.lumen.v1.StartDurationsR\tdurations\x12:\n" +
@@ -1069,7 +1119,8 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\voutage_time\x18\x03 \x01(\x03R\n" +
 	"outageTime\x12%\n" +
 	"\x0erecovery_index\x18\x04 \x01(\x04R\rrecoveryIndex\x12#\n" +
-	"\rrecovery_time\x18\x05 \x01(\x03R\frecoveryTime\"\x86\t\n" +
+	"\rrecovery_time\x18\x05 \x01(\x03R\frecoveryTime\"\xac\n" +
+	"\n" +
 	"\x0eLedgerSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -1091,7 +1142,14 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x06events\x18\x0e \x03(\v2\x15.lumen.v1.LedgerEventR\x06events\x12\x1b\n" +
 	"\tis_paused\x18\x0f \x01(\bR\bisPaused\x12\x1d\n" +
 	"\n" +
-	"is_standby\x18\x10 \x01(\bR\tisStandby\x12:\n" +
+	"is_standby\x18\x10 \x01(\bR\tisStandby\x12\x1c\n" +
+	"\tdowntimes\x18d \x03(\rR\tdowntimes\x12\x1d\n" +
+	"\n" +
+	"hold_delay\x18e \x01(\x03R\tholdDelay\x12\x1f\n" +
+	"\vreview_time\x18f \x01(\x03R\n" +
+	"reviewTime\x12(\n" +
+	"\x10last_review_time\x18h \x01(\x03R\x0elastReviewTime\x12\x1c\n" +
+	"\ttakeovers\x18g \x03(\rR\ttakeovers\x12:\n" +
 	"\n" +
 	"chronology\x18\x1e \x01(\v2\x1a.lumen.v1.LedgerChronologyR\n" +
 	"chronology\x126\n" +

@@ -38,6 +38,8 @@ type EncodedPlan struct {
 	Revision         *PlanRevision          `protobuf:"bytes,12,opt,name=revision,proto3" json:"revision,omitempty"`
 	MoveOrigins      []uint32               `protobuf:"varint,13,rep,packed,name=move_origins,json=moveOrigins,proto3" json:"move_origins,omitempty"`
 	MoveDestinations []uint32               `protobuf:"varint,14,rep,packed,name=move_destinations,json=moveDestinations,proto3" json:"move_destinations,omitempty"`
+	DirectoryHeirs   []uint32               `protobuf:"varint,100,rep,packed,name=directory_heirs,json=directoryHeirs,proto3" json:"directory_heirs,omitempty"`
+	DirectoryOwners  []uint32               `protobuf:"varint,101,rep,packed,name=directory_owners,json=directoryOwners,proto3" json:"directory_owners,omitempty"`
 	ReplaceAfterNs   int64                  `protobuf:"varint,15,opt,name=replace_after_ns,json=replaceAfterNs,proto3" json:"replace_after_ns,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -167,6 +169,20 @@ func (x *EncodedPlan) GetMoveOrigins() []uint32 {
 func (x *EncodedPlan) GetMoveDestinations() []uint32 {
 	if x != nil {
 		return x.MoveDestinations
+	}
+	return nil
+}
+
+func (x *EncodedPlan) GetDirectoryHeirs() []uint32 {
+	if x != nil {
+		return x.DirectoryHeirs
+	}
+	return nil
+}
+
+func (x *EncodedPlan) GetDirectoryOwners() []uint32 {
+	if x != nil {
+		return x.DirectoryOwners
 	}
 	return nil
 }
@@ -483,6 +499,7 @@ type PlanService struct {
 	UnreadyTimeoutNs   int64                  `protobuf:"varint,80,opt,name=unready_timeout_ns,json=unreadyTimeoutNs,proto3" json:"unready_timeout_ns,omitempty"`
 	RemovedCount       uint32                 `protobuf:"varint,30,opt,name=removed_count,json=removedCount,proto3" json:"removed_count,omitempty"`
 	LaunchChangeCount  uint32                 `protobuf:"varint,31,opt,name=launch_change_count,json=launchChangeCount,proto3" json:"launch_change_count,omitempty"`
+	HasExecProbe       bool                   `protobuf:"varint,100,opt,name=has_exec_probe,json=hasExecProbe,proto3" json:"has_exec_probe,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -650,6 +667,13 @@ func (x *PlanService) GetLaunchChangeCount() uint32 {
 	return 0
 }
 
+func (x *PlanService) GetHasExecProbe() bool {
+	if x != nil {
+		return x.HasExecProbe
+	}
+	return false
+}
+
 // PlanInstances lists the instances in ID order.
 type PlanInstances struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -803,7 +827,7 @@ var File_lumen_v1_plan_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\n" +
-	"\x13lumen/v1/plan.proto\x12\blumen.v1\"\xea\x05\n" +
+	"\x13lumen/v1/plan.proto\x12\blumen.v1\"\xbe\x06\n" +
 	"\vEncodedPlan\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12.\n" +
 	"\adomains\x18\x02 \x03(\v2\x14.lumen.v1.PlanDomainR\adomains\x122\n" +
@@ -819,7 +843,9 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\funused_edges\x18\v \x01(\v2\x13.lumen.v1.PlanEdgesR\vunusedEdges\x122\n" +
 	"\brevision\x18\f \x01(\v2\x16.lumen.v1.PlanRevisionR\brevision\x12!\n" +
 	"\fmove_origins\x18\r \x03(\rR\vmoveOrigins\x12+\n" +
-	"\x11move_destinations\x18\x0e \x03(\rR\x10moveDestinations\x12(\n" +
+	"\x11move_destinations\x18\x0e \x03(\rR\x10moveDestinations\x12'\n" +
+	"\x0fdirectory_heirs\x18d \x03(\rR\x0edirectoryHeirs\x12)\n" +
+	"\x10directory_owners\x18e \x03(\rR\x0fdirectoryOwners\x12(\n" +
 	"\x10replace_after_ns\x18\x0f \x01(\x03R\x0ereplaceAfterNs\"G\n" +
 	"\fPlanRevision\x12!\n" +
 	"\fchange_count\x18\x01 \x01(\rR\vchangeCount\x12\x14\n" +
@@ -845,7 +871,7 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\arevoked\x18\a \x03(\rR\arevoked\x12+\n" +
 	"\x05pools\x18\b \x01(\v2\x15.lumen.v1.PlanStringsR\x05pools\x12\x1f\n" +
 	"\vspare_slots\x18\t \x03(\rR\n" +
-	"spareSlots\"\xc5\x05\n" +
+	"spareSlots\"\xeb\x05\n" +
 	"\vPlanService\x12\x1c\n" +
 	"\tadmission\x18\x01 \x01(\rR\tadmission\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x1b\n" +
@@ -867,7 +893,8 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\areplace\x18\x10 \x01(\rR\areplace\x12,\n" +
 	"\x12unready_timeout_ns\x18P \x01(\x03R\x10unreadyTimeoutNs\x12#\n" +
 	"\rremoved_count\x18\x1e \x01(\rR\fremovedCount\x12.\n" +
-	"\x13launch_change_count\x18\x1f \x01(\rR\x11launchChangeCount\"\xc7\x01\n" +
+	"\x13launch_change_count\x18\x1f \x01(\rR\x11launchChangeCount\x12$\n" +
+	"\x0ehas_exec_probe\x18d \x01(\bR\fhasExecProbe\"\xc7\x01\n" +
 	"\rPlanInstances\x12!\n" +
 	"\frun_services\x18\x01 \x03(\rR\vrunServices\x12*\n" +
 	"\x11run_first_indexes\x18\x02 \x03(\rR\x0frunFirstIndexes\x12\x1f\n" +

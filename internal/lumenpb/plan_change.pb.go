@@ -158,12 +158,13 @@ func (x *PlanChunk) GetData() []byte {
 }
 
 type PlanActivation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Revision      *PlanRevision          `protobuf:"bytes,1,opt,name=revision,proto3" json:"revision,omitempty"`
-	Event         *LedgerEvent           `protobuf:"bytes,2,opt,name=event,proto3" json:"event,omitempty"`
-	StopsRemoved  bool                   `protobuf:"varint,3,opt,name=stops_removed,json=stopsRemoved,proto3" json:"stops_removed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Revision       *PlanRevision          `protobuf:"bytes,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	Event          *LedgerEvent           `protobuf:"bytes,2,opt,name=event,proto3" json:"event,omitempty"`
+	StopsRemoved   bool                   `protobuf:"varint,3,opt,name=stops_removed,json=stopsRemoved,proto3" json:"stops_removed,omitempty"`
+	HoldsTakeovers bool                   `protobuf:"varint,100,opt,name=holds_takeovers,json=holdsTakeovers,proto3" json:"holds_takeovers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PlanActivation) Reset() {
@@ -213,6 +214,13 @@ func (x *PlanActivation) GetEvent() *LedgerEvent {
 func (x *PlanActivation) GetStopsRemoved() bool {
 	if x != nil {
 		return x.StopsRemoved
+	}
+	return false
+}
+
+func (x *PlanActivation) GetHoldsTakeovers() bool {
+	if x != nil {
+		return x.HoldsTakeovers
 	}
 	return false
 }
@@ -444,11 +452,12 @@ const file_lumen_v1_plan_change_proto_rawDesc = "" +
 	"\brevision\x18\x01 \x01(\v2\x16.lumen.v1.PlanRevisionR\brevision\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\x96\x01\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xbf\x01\n" +
 	"\x0ePlanActivation\x122\n" +
 	"\brevision\x18\x01 \x01(\v2\x16.lumen.v1.PlanRevisionR\brevision\x12+\n" +
 	"\x05event\x18\x02 \x01(\v2\x15.lumen.v1.LedgerEventR\x05event\x12#\n" +
-	"\rstops_removed\x18\x03 \x01(\bR\fstopsRemoved\"\xe9\x04\n" +
+	"\rstops_removed\x18\x03 \x01(\bR\fstopsRemoved\x12'\n" +
+	"\x0fholds_takeovers\x18d \x01(\bR\x0eholdsTakeovers\"\xe9\x04\n" +
 	"\vPlanRecords\x129\n" +
 	"\bversions\x18\x01 \x03(\v2\x1d.lumen.v1.PlanRecords.VersionR\bversions\x12+\n" +
 	"\x06staged\x18\x02 \x01(\v2\x13.lumen.v1.PlanChunkR\x06staged\x12E\n" +

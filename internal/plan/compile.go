@@ -31,7 +31,7 @@ func Compile(declared *manifest.Manifest) *Plan {
 	p.Instances = make([]Instance, 0, instanceCount)
 	for id := range declared.Services {
 		service := &declared.Services[id]
-		p.Services[id] = Service{Name: service.Name, Policy: service.Policy}
+		p.Services[id] = Service{Name: service.Name, Policy: service.Policy, HasExecProbe: service.Launch.Probe.Kind == manifest.ProbeExec}
 		for index, instance := range service.Instances {
 			p.Instances = append(p.Instances, Instance{Service: region.ServiceID(id), Machine: instance.Machine, Index: region.InstanceIndex(index), Port: instance.Port})
 		}

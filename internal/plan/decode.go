@@ -118,7 +118,7 @@ func decodeBody(body []byte, preferCompact bool) (*Plan, error) {
 	}
 	// Each table refers only to those before it.
 	for _, decodeTable := range []func(*lumenpb.EncodedPlan) error{
-		p.decodeDomains, p.decodeMachines, p.decodeServices, decodeInstances, p.decodeEdgeLists, p.decodeMoves,
+		p.decodeDomains, p.decodeMachines, p.decodeServices, decodeInstances, p.decodeEdgeLists, p.decodeMoves, p.decodeDirectoryOwners,
 	} {
 		collectGarbage()
 		if err := decodeTable(&message); err != nil {
@@ -261,6 +261,7 @@ func (p *Plan) decodeServices(message *lumenpb.EncodedPlan) error {
 			Replace:            manifest.ReplacePolicy(row.Replace),
 		}}
 		p.Services[id].RemovedCount, p.Services[id].LaunchChangeCount = row.RemovedCount, row.LaunchChangeCount
+		p.Services[id].HasExecProbe = row.HasExecProbe
 	}
 	return nil
 }

@@ -54,6 +54,7 @@ func (p *Plan) buildMessage() *lumenpb.EncodedPlan {
 		message.MoveOrigins = append(message.MoveOrigins, uint32(move.Origin))
 		message.MoveDestinations = append(message.MoveDestinations, uint32(move.Destination))
 	}
+	p.encodeDirectoryOwners(message)
 	for _, domain := range p.Domains {
 		message.Domains = append(message.Domains,
 			&lumenpb.PlanDomain{Name: domain.Name, Parent: int32(domain.Parent), BudgetMilliwatts: int64(domain.Budget), IsRemoved: domain.IsRemoved})
@@ -117,6 +118,7 @@ func encodeService(service *Service) *lumenpb.PlanService {
 		Replace:            uint32(service.Replace),
 		RemovedCount:       service.RemovedCount,
 		LaunchChangeCount:  service.LaunchChangeCount,
+		HasExecProbe:       service.HasExecProbe,
 	}
 }
 

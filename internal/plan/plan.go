@@ -38,6 +38,8 @@ type Plan struct {
 	UnusedEdges []Edge
 	// Moves are the placements that differ from the manifest.
 	Moves []Move
+	// directoryOwners holds the exceptions of GetDirectoryOwner.
+	directoryOwners map[region.InstanceID]region.InstanceID
 	// ReplaceAfter is how long a machine is silent before its instances are lost.
 	ReplaceAfter time.Duration
 
@@ -84,6 +86,7 @@ type Service struct {
 	Dependents        []EdgeID            // the edges to this service
 	RemovedCount      uint32              // of removed instances, whose indexes follow the declared ones
 	LaunchChangeCount uint32              // of plan changes that altered its manifest.Launch
+	HasExecProbe      bool                // so it can be probed without a port or a process of Lumen's; false in format version 1
 }
 
 // Instance is one placement.

@@ -88,7 +88,11 @@ func (s *Successor) Build() (*Plan, error) {
 	for id := range p.Domains {
 		p.Domains[id].Path, p.Domains[id].IdleWatts = nil, 0
 	}
-	return p, p.deriveFields()
+	if err := p.deriveFields(); err != nil {
+		return nil, err
+	}
+	s.assignDirectories()
+	return p, nil
 }
 
 // idMapping holds, by the IDs of another plan, those of the successor.

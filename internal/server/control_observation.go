@@ -25,6 +25,16 @@ func (r *Replica) recordControls(now clock.Instant, changes *ledger.Changes) {
 			Machine: placement.Machine, Service: placement.Service, Index: state.Plan().GetOrdinal(victim.Instance), Generation: victim.Generation,
 		})
 	}
+	for _, id := range changes.DowntimeHolds {
+		placement, detail := state.Plan().Instances[id], history.DetailRelease
+		if state.GetInstance(id).IsHeldAfterDowntime() {
+			detail = history.DetailHold
+		}
+		r.config.Recorder.Record(history.Event{
+			Time: now, Kind: history.ControlApplied, Node: r.config.Node, LedgerIndex: state.Index(), Detail: detail,
+			Machine: placement.Machine, Service: placement.Service, Index: state.Plan().GetOrdinal(id),
+		})
+	}
 	for _, control := range changes.Controls {
 		event := history.Event{Time: now, Kind: history.ControlApplied, Node: r.config.Node, LedgerIndex: state.Index(), Detail: control.Action.String()}
 		switch control.Action {
@@ -55,6 +65,10 @@ func (r *Replica) logControls(changes *ledger.Changes) {
 		}
 		logger.Log(context.Background(), level, "event recorded", "action", event.Action, "target", event.Target, "actor", event.Actor,
 			"reason", event.Reason, "effect", event.Detail, "ledger_index", event.Index)
+	}
+	if len(changes.DowntimeHolds) > 0 {
+		logger.Warn("holds changed for instances that went down in standby; lumen status names them",
+			"changed_count", len(changes.DowntimeHolds), "first_instance", state.Plan().FormatInstance(changes.DowntimeHolds[0]))
 	}
 	for _, control := range changes.Controls {
 		if domain := region.DomainID(control.Target.ID); control.Action == ledger.ActionSetBudget && state.GetDraw(domain) > control.Budget {

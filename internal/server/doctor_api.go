@@ -8,6 +8,7 @@ import (
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/network/metrics"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/server/doctor"
@@ -31,31 +32,29 @@ func (p *process) handleGetHost(*http.Request) (any, *client.Error) {
 // doctorInput is what the checks need of the ledger.
 type doctorInput struct {
 	plan              plan.Plan // with the present budgets
-	isPaused          bool
+	state             *ledger.State
 	confirmed, silent []region.MachineID
 }
 
-func (p *process) captureDoctorInput() (input *doctorInput) {
-	p.withReplica(func(now clock.Instant, replica *Replica) {
-		if !replica.hasRecentProof(now) {
-			return
+func (p *process) captureDoctorInput() *doctorInput {
+	state, _, isCurrent := p.copyLedger()
+	if !isCurrent {
+		return nil
+	}
+	input := &doctorInput{plan: *state.Plan(), state: state}
+	input.plan.Domains = slices.Clone(input.plan.Domains)
+	for id := range input.plan.Domains {
+		input.plan.Domains[id].Budget = state.GetBudget(region.DomainID(id))
+	}
+	for id := range region.MachineID(len(input.plan.Machines)) {
+		switch {
+		case input.plan.Machines[id].IsRemoved:
+		case state.GetMachine(id).Status.IsConfirmed():
+			input.confirmed = append(input.confirmed, id)
+		default:
+			input.silent = append(input.silent, id)
 		}
-		state := replica.Coordinator().State()
-		input = &doctorInput{plan: *state.Plan(), isPaused: state.IsPaused()}
-		input.plan.Domains = slices.Clone(input.plan.Domains)
-		for id := range input.plan.Domains {
-			input.plan.Domains[id].Budget = state.GetBudget(region.DomainID(id))
-		}
-		for id := range region.MachineID(len(input.plan.Machines)) {
-			switch {
-			case input.plan.Machines[id].IsRemoved:
-			case state.GetMachine(id).Status.IsConfirmed():
-				input.confirmed = append(input.confirmed, id)
-			default:
-				input.silent = append(input.silent, id)
-			}
-		}
-	})
+	}
 	return input
 }
 
@@ -73,13 +72,12 @@ func (p *process) handleDoctor(request *http.Request) (any, *client.Error) {
 	}
 	current, _ := p.getMembership()
 	prediction := <-predicted
-	return client.CheckList{Checks: append([]client.Check{
+	return client.CheckList{Checks: slices.Concat([]client.Check{
 		doctor.CheckNodeDomains(&input.plan, current.Members, p.directory.Config.Nodes),
 		doctor.CheckWitnesses(p.node.GetStatus(), p.findWitnessDomains()),
 		doctor.CheckAdmissions(&input.plan),
 		doctor.CheckFeasibility(&input.plan),
 		doctor.CheckPlanRows(&input.plan),
-		doctor.CheckPause(input.isPaused),
 		doctor.CheckForecast(time.Duration(prediction.ServingSeconds*float64(time.Second)), prediction.Bottleneck),
-	}, doctor.CheckAgents(reports, input.plan.Revision.String())...)}, nil
+	}, doctor.CheckState(input.state), doctor.CheckAgents(reports, input.plan.Revision.String()))}, nil
 }

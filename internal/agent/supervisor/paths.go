@@ -25,8 +25,8 @@ type instancePaths struct {
 	dataDirectory string
 }
 
-// nameInstanceDirectories names each directory SERVICE-PORT-OCCURRENCE. That is how instances are
-// matched across manifest versions, so an instance keeps its data when its index or ID changes.
+// nameInstanceDirectories names each directory SERVICE-PORT-OCCURRENCE, after the instance that first had it.
+// An instance therefore keeps its data when its index, its ID or its port changes.
 func nameInstanceDirectories(specs map[region.InstanceID]Spec) map[region.InstanceID]string {
 	names := make(map[region.InstanceID]string, len(specs))
 	occurrences := map[string]int{}
@@ -34,6 +34,12 @@ func nameInstanceDirectories(specs map[region.InstanceID]Spec) map[region.Instan
 		prefix := fmt.Sprintf("%s-%d", strings.ToLower(specs[instance].ServiceName), specs[instance].Port)
 		names[instance] = fmt.Sprintf("%s-%d", prefix, occurrences[prefix])
 		occurrences[prefix]++
+	}
+	ownNames := maps.Clone(names)
+	for instance, spec := range specs {
+		if spec.InheritsDirectory {
+			names[instance] = ownNames[spec.DirectoryOwner]
+		}
 	}
 	return names
 }

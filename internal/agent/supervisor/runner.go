@@ -16,6 +16,9 @@ type Spec struct {
 	Index       region.InstanceIndex
 	Port        uint16
 	Peers       string // the value of LUMEN_PEERS; empty unless the service has start_together
+	// With InheritsDirectory, the instance uses the directory that is named after DirectoryOwner.
+	InheritsDirectory bool
+	DirectoryOwner    region.InstanceID
 	manifest.Policy
 	manifest.Launch
 }

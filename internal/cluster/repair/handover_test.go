@@ -27,7 +27,7 @@ func TestGateOpensAtHandoverAndStaysOpenAcrossLossOfLedger(t *testing.T) {
 	testsupport.WaitUntil(t, testTimeout, func() bool {
 		return !strings.Contains(r.expectSuccess("member list"), "worst case") && r.lookUpApp(1).ReadyCount == machineCount
 	})
-	r.expectSuccess("stop region --dry-run", "no instance on a machine that Lumen supervises")
+	r.expectSuccess("retry region --dry-run", "no instance on a machine that Lumen supervises")
 	r.expectOriginalProcesses(1, 2, 3)
 	if actual := len(r.listStarts("churn", 1, 2, 3)); actual != startCount {
 		t.Errorf("churn has %d starts, expected the %d from before the handover", actual, startCount)

@@ -116,8 +116,20 @@ func describeInstanceControl(state *ledger.State, command *ledger.Control) (effe
 			}
 		}
 		effect.addWarning(len(lost) > 0, "this leaves %s below min_ready", formatServices(state, lost))
+		if state.IsStandby() {
+			effect.Summary = "ends standby, so that the next boot is recovered; " + effect.Summary
+		}
+		if command.IncludesHandedOver {
+			foreignCount := countObserved(state)
+			effect.addWarning(foreignCount > 0, "the normal scheduler runs %s, which only it can stop: drain it before the power goes", terminal.FormatQuantity(foreignCount, "instance"))
+		}
 		effect.addWarning(counts.silent > 0, "silent machines hold %s, which end only when those return", terminal.FormatQuantity(counts.silent, "grant"))
 	case ledger.ActionStart:
+		if released := state.ListReleasedInstances(command); len(released) > 0 {
+			return describeRelease(state, released, &counts)
+		}
+		keptCount := len(state.ListDowntimeHolds())
+		effect.addWarning(keptCount > 0, "leaves %s held that went down in standby; lumen status names them", terminal.FormatQuantity(keptCount, "instance"))
 		effect.Summary = "releases " + terminal.FormatQuantity(counts.held, "held instance")
 		if counts.held > 0 {
 			effect.Summary += " of " + formatServices(state, slices.DeleteFunc(slices.Clone(counts.services), func(id region.ServiceID) bool { return counts.heldByService[id] == 0 }))
@@ -136,6 +148,25 @@ func describeInstanceControl(state *ledger.State, command *ledger.Control) (effe
 	}
 	effect.addWarning(command.Action != ledger.ActionStop && state.IsPaused(), "nothing starts until lumen resume")
 	effect.addWarning(counts.total == 0, "the target has no instance on a machine that Lumen supervises")
+	return effect
+}
+
+func countObserved(state *ledger.State) (count int) {
+	for id := range region.InstanceID(len(state.Plan().Instances)) {
+		incrementIf(&count, state.GetInstance(id).Phase == region.PhaseObserved)
+	}
+	return count
+}
+
+// describeRelease describes a start that ends downtime holds, which are all of one service.
+func describeRelease(state *ledger.State, released []region.InstanceID, counts *instanceCounts) (effect Effect) {
+	effect.Summary = fmt.Sprintf("releases %s of %s that went down in standby", terminal.FormatQuantity(len(released), "instance"), state.Plan().GetService(released[0]).Name)
+	if counts.held > 0 {
+		effect.Summary += ", and " + terminal.FormatQuantity(counts.held, "stopped instance")
+	}
+	effect.addWarning(true, "if another instance has taken over the role of one, both will run")
+	effect.addWarning(state.IsStandby(), "in standby nothing starts before the next recovery")
+	effect.addWarning(state.IsPaused(), "nothing starts until lumen resume")
 	return effect
 }
 

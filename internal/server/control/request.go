@@ -47,6 +47,9 @@ func Resolve(state *ledger.State, request *client.Control) (command ledger.Contr
 		return command, err
 	}
 	switch action {
+	case ledger.ActionStop, ledger.ActionStart, ledger.ActionHandover:
+		// Only the stop of the region reaches handed-over machines: Lumen could not start a part again there.
+		command.IncludesHandedOver = command.Target.Kind == target.Region
 	case ledger.ActionSetBudget:
 		if request.BudgetMilliwatts == nil || *request.BudgetMilliwatts < 0 || *request.BudgetMilliwatts > int64(input.MaxWatts) {
 			return command, fmt.Errorf("set_budget needs budget_milliwatts from 0 to %d", input.MaxWatts)

@@ -21,12 +21,13 @@ const DefaultMachineTimeout = 4 * time.Second
 // Config holds the settings that all ledger nodes should share.
 type Config struct {
 	MachineTimeout time.Duration
+	HoldDelay      time.Duration // as in ledger.Batch
 	Scheduler      scheduler.Config
 }
 
 // NewConfig returns the production defaults.
 func NewConfig() Config {
-	return Config{MachineTimeout: DefaultMachineTimeout, Scheduler: scheduler.Config{Speed: 1}}
+	return Config{MachineTimeout: DefaultMachineTimeout, HoldDelay: ledger.DefaultHoldDelay, Scheduler: scheduler.Config{Speed: 1}}
 }
 
 // Coordinator runs on every ledger node, so that a follower can lead without replanning. It is
@@ -38,6 +39,7 @@ type Coordinator struct {
 	inbox      *inbox
 	planChange *planChange // nil unless this leader has one in progress
 	config     Config
+	entryTime  clock.Instant // when the last entry was applied
 
 	isLeader     bool
 	termStart    ledger.TermStart // the first batch, until it is applied
@@ -194,6 +196,9 @@ func (c *Coordinator) ProposeBatch(now clock.Instant) *ledger.Batch {
 		batch.Controls, c.controls = c.controls, nil
 		batch.TrustChanges, c.trustChanges = c.trustChanges, nil
 		batch.ArmsAfterOutage = now >= c.getArmTime()
+		if now >= c.getReviewTime() {
+			batch.HoldDelay = c.config.HoldDelay
+		}
 		c.inFlightCallbacks, c.queuedCallbacks = append(c.inFlightCallbacks, c.queuedCallbacks...), nil
 	}
 	if batch.IsEmpty() {
@@ -214,7 +219,7 @@ func (c *Coordinator) GetDeadline() clock.Instant {
 	if c.liveness.hasDeferred {
 		return c.liveness.getDeadline()
 	}
-	return min(c.liveness.getDeadline(), c.scheduler.GetDeadline(), c.getArmTime(), c.planChange.getDeadline())
+	return min(c.liveness.getDeadline(), c.scheduler.GetDeadline(), c.getArmTime(), c.getReviewTime(), c.planChange.getDeadline())
 }
 
 // Apply applies a committed entry. The result is valid until the next call.
@@ -235,6 +240,7 @@ func (c *Coordinator) ObserveEntry(now clock.Instant, batch *ledger.Batch, chang
 		c.endPlanChange(changes.PlanRefusal)
 	}
 	c.liveness.observe(now, changes)
+	c.entryTime = now
 
 	// A leader has applied all earlier terms, so only the empty entries of consensus are not its own.
 	if c.isInFlight && !batch.IsEmpty() {

@@ -14,29 +14,31 @@ type obstacleKind uint8
 
 // The comments give the type of obstacle.subject.
 const (
-	noObstacle     obstacleKind = iota
-	nextWave                    // none
-	unheard                     // none
-	starting                    // service
-	machineLimits               // none: those of all machines that are making progress
-	machineLimit                // machine
-	serviceLimit                // service
-	dependentLimit              // service
-	reservation                 // domain
-	budget                      // domain
-	softDependency              // service: the dependent
-	darkMachine                 // machine
-	darkDomain                  // domain
-	slowStart                   // service
-	failingProbe                // service
-	strandedPower               // domain
-	shortage                    // domain
-	crashLoop                   // service
-	heldPort                    // service: that of the removed instance
-	noInstances                 // service
-	cycle                       // service: one of those on the cycle
-	closedGate                  // none: the machines whose lumen gate does not run
-	paused                      // none, as for all below
+	noObstacle      obstacleKind = iota
+	nextWave                     // none
+	unheard                      // none
+	starting                     // service
+	machineLimits                // none: those of all machines that are making progress
+	machineLimit                 // machine
+	serviceLimit                 // service
+	dependentLimit               // service
+	reservation                  // domain
+	budget                       // domain
+	softDependency               // service: the dependent
+	darkMachine                  // machine
+	darkDomain                   // domain
+	slowStart                    // service
+	failingProbe                 // service
+	strandedPower                // domain
+	shortage                     // domain
+	crashLoop                    // service
+	heldPort                     // service: that of the removed instance
+	predecessorRuns              // service
+	downtimeHold                 // service
+	noInstances                  // service
+	cycle                        // service: one of those on the cycle
+	closedGate                   // none: the machines whose lumen gate does not run
+	paused                       // none, as for all below
 	stopOrder
 	handedOver
 	obstacleKindCount
@@ -76,7 +78,7 @@ func (o obstacle) isOrder() bool { return o.kind >= paused }
 
 // isBreakage reports whether the obstacle is a fault of a machine or a program.
 func (o obstacle) isBreakage() bool {
-	return o.kind >= darkMachine && o.kind <= failingProbe || o.kind == crashLoop || o.kind == handedOver
+	return o.kind >= darkMachine && o.kind <= failingProbe || o.kind == crashLoop || o.kind == downtimeHold || o.kind == handedOver
 }
 
 // findOwnObstacle returns what keeps an instance that is not ready from becoming so, whatever its
@@ -85,10 +87,14 @@ func (d *Diagnosis) findOwnObstacle(id region.InstanceID) obstacle {
 	placement, record := &d.plan.Instances[id], d.state.GetInstance(id)
 	service := uint32(placement.Service)
 	switch {
+	case record.IsHeldAfterDowntime():
+		return obstacle{downtimeHold, !d.state.IsStandby(), service}
 	case d.state.IsStandby():
 		return obstacle{kind: handedOver}
 	case record.IsHeld():
 		return obstacle{kind: stopOrder}
+	case record.AwaitsPredecessor():
+		return d.findPredecessorObstacle(id)
 	case !d.state.ReadySet().IsConfirmed(placement.Machine):
 		return d.machines[placement.Machine].outage
 	case d.machines[placement.Machine].isHandedOver:

@@ -18,6 +18,7 @@ func (d *Diagnosis) listHolds() []client.Cause {
 			holds = append(holds, d.describeBlocker(&blocker{obstacle: obstacle{kind: obstacleKind(kind)}}).Cause)
 		}
 	}
+	holds = append(holds, d.listDowntimeHolds()...)
 	// Without a normal scheduler nothing waits at a gate, and only a handover shows that there is one.
 	hasScheduler := d.attributeOrder(ledger.ActionHandover) != ""
 	var reasons []string

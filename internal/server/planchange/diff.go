@@ -71,6 +71,7 @@ func describeService(compiled *plan.Plan, id int) row {
 		{"start_timeout", s.StartTimeout}, {"stop_timeout", s.StopTimeout}, {"soft_timeout", s.SoftTimeout}, {"max_attempts", s.MaxAttempts},
 		{"unready_timeout", s.UnreadyTimeout},
 		{"max_starts", s.MaxStarts}, {"max_dependent_starts", s.MaxDependentStarts}, {"start_together", s.StartTogether},
+		{"exec probe", s.HasExecProbe},
 	}}
 }
 
@@ -171,17 +172,13 @@ func compareEdges(active, next *plan.Plan) (list client.Differences) {
 	return list
 }
 
-func isDeclared(compiled *plan.Plan, id region.InstanceID) bool {
-	return int(id) < len(compiled.Instances) && !compiled.Instances[id].IsRemoved
-}
-
 // compareInstances gives one item for all the instances of a service whose index changes.
 func (b *builder) compareInstances(next *plan.Plan) (list client.Differences) {
 	active := b.Active.Plan
 	for service := range region.ServiceID(len(next.Services)) {
 		renumberedCount := 0
 		for _, id := range next.ListServiceInstances(service) {
-			switch wasDeclared, isRemoved := isDeclared(active, id), next.Instances[id].IsRemoved; {
+			switch wasDeclared, isRemoved := active.IsDeclared(id), next.Instances[id].IsRemoved; {
 			case !wasDeclared && !isRemoved:
 				addDifference(&list, client.Added, func() (string, string) { return formatPlacement(next, id), "" })
 			case wasDeclared && isRemoved:

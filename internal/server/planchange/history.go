@@ -1,6 +1,8 @@
 package planchange
 
 import (
+	"slices"
+
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
@@ -19,6 +21,14 @@ func DescribeHistory(state *ledger.State) *client.PlanHistory {
 		Moves:               column.Map(active.Moves, func(move plan.Move) string { return formatMove(active, move) }),
 		RunningRemoved:      column.Map(running[:min(len(running), maxListedItems)], func(id region.InstanceID) string { return formatPlacement(active, id) }),
 		RunningRemovedCount: len(running),
+	}
+	for _, id := range running {
+		machine := active.Instances[id].Machine
+		if name := active.Machines[machine].Name; state.GetMachine(machine).Status.IsConfirmed() {
+			history.StoppableCount++
+		} else if len(history.SilentMachines) < maxListedItems && !slices.Contains(history.SilentMachines, name) {
+			history.SilentMachines = append(history.SilentMachines, name)
+		}
 	}
 	for _, version := range state.ListPlanVersions() {
 		history.Versions = append(history.Versions,

@@ -3,6 +3,7 @@
 package planchange
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"reflect"
@@ -79,7 +80,7 @@ func Prepare(base Base, request *client.PlanChange, nonce uint64) (*Change, erro
 		change.Result.Version++
 		b.event.Detail = fmt.Sprintf("plan version %d: %s", change.Result.Version, b.event.Detail)
 		change.Next, change.Launches = next, b.launches
-		change.Activation = ledger.PlanActivation{Revision: next.Revision, Event: b.event, StopsRemoved: request.StopRemoved}
+		change.Activation = ledger.PlanActivation{Revision: next.Revision, Event: b.event, StopsRemoved: request.StopRemoved, HoldsTakeovers: true}
 	}
 	return change, nil
 }
@@ -127,8 +128,11 @@ func (b *builder) buildPlan(request *client.PlanChange) (next *plan.Plan, err er
 	if refused := listServices(next, plan.Refused); len(refused) > 0 && !request.AllowRefused && request.Move == nil {
 		return nil, Refuse("hard cycles refuse %s; resolve them, or pass --allow-refused", formatNames(refused))
 	}
-	if err := b.State.CheckSuccessor(next); err != nil {
+	if err := cmp.Or(b.State.CheckSuccessor(next), b.State.CheckTakeovers(next, request.StopRemoved)); err != nil {
 		return nil, Refusal{err}
+	}
+	if removal := describeLargeRemoval(b.Active.Plan, next); removal != "" && !request.AllowRemoval && !request.DryRun {
+		return nil, Refuse("the change removes %s; check that the manifest is complete, and pass --allow-removal if that is intended", removal)
 	}
 	return next, nil
 }

@@ -115,8 +115,13 @@ func FormatHistory(history *client.PlanHistory) string {
 	}
 	if history.RunningRemovedCount > 0 {
 		shown := history.RunningRemoved[:min(len(history.RunningRemoved), maxTextItems)]
-		fmt.Fprintf(&text, "Removed and still running (%d): %s. Stop them with lumen stop, or lumen apply --stop-removed.\n",
-			history.RunningRemovedCount, strings.Join(shown, ", "))
+		fmt.Fprintf(&text, "Removed and still running (%d): %s.\n", history.RunningRemovedCount, strings.Join(shown, ", "))
+		for _, machine := range history.SilentMachines[:min(len(history.SilentMachines), maxTextItems)] {
+			fmt.Fprintf(&text, "%s is silent, so no stop reaches it. If it is powered off, free its power: lumen fence machine/%[1]s --reason TEXT\n", machine)
+		}
+		if history.StoppableCount > 0 {
+			fmt.Fprintf(&text, "Stop the %d on live machines with lumen apply --stop-removed.\n", history.StoppableCount)
+		}
 	}
 	if history.StagedVersion != 0 {
 		fmt.Fprintf(&text, "Version %d is being distributed.\n", history.StagedVersion)

@@ -55,6 +55,9 @@ func (b *builder) listWarnings(next *plan.Plan, request *client.PlanChange) (war
 			warnings = append(warnings, text+": "+formatNames(names))
 		}
 	}
+	if removal := describeLargeRemoval(b.Active.Plan, next); removal != "" && !request.AllowRemoval {
+		warnings = append(warnings, "this needs --allow-removal, because it removes "+removal)
+	}
 	if request.Move == nil {
 		warn("refused or blocked, and so never started again", listServices(next, plan.Refused, plan.Blocked))
 		warn("infeasible", column.Map(analysis.FindPlanInfeasibilities(next), func(found analysis.Infeasibility) string { return found.Message }))
@@ -65,6 +68,7 @@ func (b *builder) listWarnings(next *plan.Plan, request *client.PlanChange) (war
 		})
 		warn("removed instances keep running, with their power and ports, unless you pass --stop-removed", running)
 	}
+	warn("removed instances on silent machines keep their power until lumen fence names", b.listSilentOrigins(next))
 	if request.Manifest != nil {
 		moves := column.Map(next.Moves, func(move plan.Move) string { return formatMove(next, move) })
 		warn("lumen move overrides the manifest until you update it or pass --revert-moves", moves)
@@ -92,7 +96,7 @@ func (b *builder) listOutdatedServices(next *plan.Plan) (names []string) {
 	return names
 }
 
-func (b *builder) isAdded(id region.InstanceID) bool { return !isDeclared(b.Active.Plan, id) }
+func (b *builder) isAdded(id region.InstanceID) bool { return !b.Active.Plan.IsDeclared(id) }
 
 func (b *builder) listSilentDestinations(next *plan.Plan) (names []string) {
 	for id := range region.MachineID(len(b.Active.Plan.Machines)) {
@@ -101,6 +105,16 @@ func (b *builder) listSilentDestinations(next *plan.Plan) (names []string) {
 		}
 	}
 	return names
+}
+
+func (b *builder) listSilentOrigins(next *plan.Plan) (names []string) {
+	for _, id := range listRunningRemoved(b.State, next) {
+		if machine := next.Instances[id].Machine; !b.State.GetMachine(machine).Status.IsConfirmed() {
+			names = append(names, next.Machines[machine].Name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // listPortCollisions finds the ports that lumen init chose because no instance had declared them.

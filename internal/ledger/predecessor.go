@@ -1,0 +1,92 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
+)
+
+// AwaitsPredecessor reports whether the instance takes over from a removed one that may still run.
+func (i Instance) AwaitsPredecessor() bool { return i.Hold&HoldPredecessor != 0 }
+
+// FindPredecessor returns a removed instance that may still run, and that must end before the declared
+// instance id of compiled starts (P3): one with its data directory, or any if its service has one instance.
+// compiled is Plan or its successor.
+func (s *State) FindPredecessor(compiled *plan.Plan, id region.InstanceID) (predecessor region.InstanceID, exists bool) {
+	placement, declaredCount := compiled.Instances[id], len(compiled.GetService(id).Instances)
+	candidates := compiled.ListServiceInstances(placement.Service)[declaredCount:]
+	if declaredCount > 1 {
+		candidates = compiled.ListHostedInstances(placement.Machine)[len(compiled.Machines[placement.Machine].Instances):]
+	}
+	for _, removed := range candidates {
+		mayRun := s.hasOpenGrant(removed) || s.machines[compiled.Instances[removed].Machine].IsUnaccounted
+		if mayRun && (declaredCount == 1 || compiled.GetDirectoryOwner(removed) == compiled.GetDirectoryOwner(id)) {
+			return removed, true
+		}
+	}
+	return 0, false
+}
+
+// listTakeovers pairs each instance that next adds with the removed one whose role it takes: the other
+// port on its machine, or the other placement of a service's only instance. Without such a one, an only
+// instance is paired with itself.
+func (s *State) listTakeovers(next *plan.Plan) (takeovers []plan.Move) {
+	takeovers = plan.ListPortChanges(s.plan, next)
+	for id := range s.plan.Services {
+		former, present := s.plan.Services[id].Instances, next.Services[id].Instances
+		if len(present) == 1 && len(former) <= 1 && !slices.Equal(former, present) {
+			takeovers = append(takeovers, plan.Move{Origin: slices.Concat(former, present)[0], Destination: present[0]})
+		}
+	}
+	return takeovers
+}
+
+// CheckTakeovers returns why next would leave an instance waiting for a predecessor that nothing stops, or
+// running beside it.
+func (s *State) CheckTakeovers(next *plan.Plan, stopsRemoved bool) error {
+	for _, takeover := range s.listTakeovers(next) {
+		name := next.FormatInstance(takeover.Destination)
+		if predecessor, exists := s.FindPredecessor(next, takeover.Destination); exists && !stopsRemoved && !s.instances[predecessor].IsStopping() {
+			return fmt.Errorf("%s has a new placement, and may still run at its old one on %s; pass --stop-removed, which starts it once the old one has ended",
+				name, next.Machines[next.Instances[predecessor].Machine].Name)
+		}
+		isOwned := int(next.Instances[takeover.Destination].Machine) >= len(s.machines) || s.machines[next.Instances[takeover.Destination].Machine].Owner != OwnerScheduler
+		if origin := takeover.Origin; origin != takeover.Destination && !s.isStandby && isOwned && s.instances[origin].Phase == region.PhaseObserved {
+			return fmt.Errorf("%s has a new placement, and the region's normal scheduler runs it on %s; stop it there first, or fence that machine if it is off",
+				name, next.Machines[next.Instances[origin].Machine].Name)
+		}
+	}
+	return nil
+}
+
+// holdTakeovers adds to the records under next the holds of the instances that take over from others.
+func (s *State) holdTakeovers(next *plan.Plan, carried *records) {
+	carried.takeovers = slices.Clone(s.takeovers)
+	for _, takeover := range s.listTakeovers(next) {
+		origin, record := takeover.Origin, &carried.instances[takeover.Destination]
+		// Another port does not undo a retirement. Another machine is the operator's decision.
+		if next.Instances[origin].Machine == next.Instances[takeover.Destination].Machine && next.GetService(origin).Replace != manifest.ReplaceAlways {
+			record.Hold |= carried.instances[origin].Hold & HoldDowntime
+		}
+		if _, exists := s.FindPredecessor(next, takeover.Destination); exists {
+			record.Hold |= HoldPredecessor
+			carried.takeovers = append(carried.takeovers, takeover.Destination)
+		}
+	}
+}
+
+// releaseTakeovers ends the holds of the instances whose predecessors have ended.
+func (s *State) releaseTakeovers() {
+	var waiting []region.InstanceID
+	for _, id := range s.takeovers {
+		if _, exists := s.FindPredecessor(s.plan, id); exists && !s.plan.Instances[id].IsRemoved {
+			waiting = append(waiting, id)
+		} else {
+			s.setHold(id, s.instances[id].Hold&^HoldPredecessor)
+		}
+	}
+	s.takeovers = waiting
+}

@@ -1,0 +1,76 @@
+package doctor
+
+import (
+	"fmt"
+
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/column"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
+)
+
+// CheckState checks what the ledger has recorded about the region.
+func CheckState(state *ledger.State) []client.Check {
+	return []client.Check{CheckPause(state.IsPaused()), checkDowntimeHolds(state), checkPlacement(state), checkRemovedMachines(state)}
+}
+
+func checkDowntimeHolds(state *ledger.State) client.Check {
+	compiled := state.Plan()
+	return rule{
+		"holds", "no instance is held after going down in standby", "instances went down in standby, and no recovery would start them",
+		"If one was retired or failed over, remove it from the manifest and run lumen apply. Otherwise run lumen start SERVICE/INDEX --reason TEXT.",
+	}.buildCheck(column.Map(state.ListDowntimeHolds(), func(id region.InstanceID) string {
+		return compiled.FormatInstance(id) + " on " + compiled.Machines[compiled.Instances[id].Machine].Name
+	}))
+}
+
+// checkPlacement fails if the plan does not describe what runs. During a recovery nothing is expected to run yet.
+func checkPlacement(state *ledger.State) client.Check {
+	compiled := state.Plan()
+	var findings []string
+	if compiled.CountInstances() == compiled.CountRemovedInstances() {
+		findings = append(findings, "the plan declares no instance")
+	}
+	for _, id := range compiled.Order {
+		service, expectedCount := &compiled.Services[id], 0
+		for _, instance := range service.Instances {
+			if !state.CanProbe(instance) || state.ReadySet().IsReady(instance) {
+				expectedCount++
+			}
+		}
+		isForeign := len(service.Instances) > 0 && state.GetMachine(compiled.Instances[service.Instances[0]].Machine).Owner == ledger.OwnerScheduler
+		if (state.IsStandby() || isForeign) && expectedCount < service.MinReady && service.Type != manifest.TypeOneshot {
+			findings = append(findings, fmt.Sprintf("%s has %d ready of min_ready %d", service.Name, state.ReadySet().CountReady(id), service.MinReady))
+		}
+	}
+	return rule{
+		"placement", "the plan declares instances, and no handed-over service is below min_ready", "the plan does not match what runs",
+		"Start the services in the normal scheduler, or export its present placement and run lumen apply. lumen plans and lumen rollback undo a wrong export.",
+	}.buildCheck(findings)
+}
+
+// checkRemovedMachines finds the power that only a fence frees.
+func checkRemovedMachines(state *ledger.State) client.Check {
+	compiled := state.Plan()
+	var findings []string
+	for id := range region.MachineID(len(compiled.Machines)) {
+		machine := &compiled.Machines[id]
+		if !machine.IsRemoved || state.GetMachine(id).Status.IsConfirmed() || state.IsMachineIdle(id) {
+			continue
+		}
+		findings = append(findings, fmt.Sprintf("%s is charged %v W: lumen fence machine/%[1]s --reason TEXT", machine.Name, sumDraw(state, compiled, id)))
+	}
+	return rule{
+		"removed_machines", "no removed machine is both silent and charged", "removed machines are silent, and their grants still hold power",
+		"Make sure that each is powered off, and then run its command.",
+	}.buildCheck(findings)
+}
+
+func sumDraw(state *ledger.State, compiled *plan.Plan, machine region.MachineID) (watts region.Milliwatts) {
+	for _, id := range compiled.ListHostedInstances(machine) {
+		watts += state.GetInstanceDraw(id)
+	}
+	return watts
+}
