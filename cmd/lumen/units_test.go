@@ -16,9 +16,10 @@ func TestSystemdAcceptsUnitsThatLeaveInstancesRunning(t *testing.T) {
 	independence := []string{"DefaultDependencies=no", "IgnoreOnIsolate=yes", "StartLimitIntervalSec=0", "Before=basic.target"}
 	directory, arguments := t.TempDir(), []string{"verify"}
 	for name, settings := range map[string][]string{
-		"lumen-server.service": independence,
-		"lumen-agent.service":  append(independence, "KillMode=process", "OOMPolicy=continue"),
-		"lumen-gate.service":   {"TimeoutStartSec=infinity"},
+		"lumen-server.service":   independence,
+		"lumen-agent.service":    append(independence, "KillMode=process", "OOMPolicy=continue", "Wants=lumen-shutdown.service"),
+		"lumen-shutdown.service": {"DefaultDependencies=no", "IgnoreOnIsolate=yes", "Conflicts=shutdown.target", "TimeoutStopSec=infinity"},
+		"lumen-gate.service":     {"TimeoutStartSec=infinity"},
 	} {
 		unit, path := readFiles(t, "deploy/systemd/"+name), filepath.Join(directory, name)
 		for _, setting := range settings {

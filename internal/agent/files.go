@@ -29,7 +29,7 @@ func (p *process) loadFiles(ctx context.Context) (*datadir.PlanFiles, error) {
 	files, err := p.readFiles()
 	if err != nil && !errors.Is(err, diskformat.ErrVersion) {
 		p.Logger.Warn("file damaged; fetching it from a ledger node", "error", err)
-		return p.replaceFiles(ctx, 0)
+		return p.replaceFiles(ctx, p.listNodesInRandomOrder, 0)
 	}
 	return files, err
 }
@@ -88,10 +88,10 @@ func (p *process) decodePlan(encoded []byte) (files datadir.PlanFiles, err error
 }
 
 // replaceFiles fetches and stores the active plan of some ledger node that has reached minVersion.
-func (p *process) replaceFiles(ctx context.Context, minVersion plan.Version) (*datadir.PlanFiles, error) {
+func (p *process) replaceFiles(ctx context.Context, listNodes func() []link.Upstream, minVersion plan.Version) (*datadir.PlanFiles, error) {
 	var files datadir.PlanFiles
 	var bundle plan.Bundle
-	err := p.fetchFromAny(ctx, p.listNodesInRandomOrder, func(node link.Upstream) (err error) {
+	err := p.fetchFromAny(ctx, listNodes, func(node link.Upstream) (err error) {
 		if bundle.Plan, err = link.FetchFile(ctx, node, &lumenpb.FetchRequest{IsForActivePlan: true}); err != nil {
 			return err
 		}

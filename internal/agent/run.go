@@ -73,6 +73,7 @@ type process struct {
 	directory *datadir.Directory
 	machine   region.MachineID
 	identity  string
+	address   netip.Addr // of the present runner and registration
 	members   *membership.Store
 	trust     *membership.TrustStore
 	store     *discovery.Store
@@ -92,20 +93,19 @@ type process struct {
 	usesRelay atomic.Bool // current during a fetch
 }
 
-// Run runs an agent until ctx ends, and then returns nil. Its instances keep running.
-func Run(ctx context.Context, config Config) error {
+func openProcess(config Config) (*process, error) {
 	directory, err := datadir.Open(config.Directory)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	machine, isAgent := directory.Config.Identity.MachineID()
 	if !isAgent {
-		return fmt.Errorf("open %s: the directory belongs to %s, not to a machine", config.Directory, directory.Config.Identity)
+		return nil, fmt.Errorf("open %s: the directory belongs to %s, not to a machine", config.Directory, directory.Config.Identity)
 	}
 	if directory.ClusterDamage != nil {
 		config.Logger.Warn("file damaged; using the copy in "+pki.CAFile, "error", directory.ClusterDamage)
 	}
-	p := &process{
+	return &process{
 		Config:      config,
 		directory:   directory,
 		machine:     machine,
@@ -116,6 +116,14 @@ func Run(ctx context.Context, config Config) error {
 		inspections: make(chan inspection),
 		members:     membership.OpenStore(directory, config.Logger),
 		trust:       membership.OpenTrustStore(directory, config.Logger),
+	}, nil
+}
+
+// Run runs an agent until ctx ends, and then returns nil. Its instances keep running.
+func Run(ctx context.Context, config Config) error {
+	p, err := openProcess(config)
+	if err != nil {
+		return err
 	}
 	if err := p.loadWitnessEndpoint(); err != nil {
 		return err
@@ -128,7 +136,7 @@ func Run(ctx context.Context, config Config) error {
 
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		return discovery.Serve(groupCtx, discovery.Config{Store: p.store, Machine: machine, Address: p.DiscoveryAddress, Logger: p.Logger})
+		return discovery.Serve(groupCtx, discovery.Config{Store: p.store, Machine: p.machine, Address: p.DiscoveryAddress, Logger: p.Logger})
 	})
 	group.Go(func() error { return p.serveOperators(groupCtx) })
 	group.Go(func() error { return p.hostWitness(groupCtx) })
@@ -139,10 +147,12 @@ func Run(ctx context.Context, config Config) error {
 	return nil
 }
 
-// openRunner loads the plan, and adopts what still runs.
-func (p *process) openRunner(ctx context.Context) (supervisor.Runner, []region.InstanceState, error) {
-	files, err := p.loadFiles(ctx)
-	for ; err == nil; files, err = p.replaceFiles(ctx, files.Plan.Revision.Version()+1) {
+// openRunner adopts what still runs, under files or a later plan.
+func (p *process) openRunner(ctx context.Context, files *datadir.PlanFiles) (_ supervisor.Runner, _ []region.InstanceState, err error) {
+	for ; err == nil; files, err = p.replaceFiles(ctx, p.listNodesInRandomOrder, files.Plan.Revision.Version()+1) {
+		if files, err = p.awaitAddress(ctx, files); err != nil {
+			break
+		}
 		p.setActiveFiles(files)
 		runner, inventory, err := p.OpenRunner(p.buildRunnerConfig(files))
 		if err != nil || !slices.ContainsFunc(inventory, func(state region.InstanceState) bool { return !files.Plan.IsPlacedOn(state.Instance, p.machine) }) {
@@ -174,8 +184,9 @@ func (p *process) buildRunnerConfig(files *datadir.PlanFiles) supervisor.Config 
 	}
 }
 
-func (p *process) superviseMachine(ctx context.Context) error {
-	runner, inventory, err := p.openRunner(ctx)
+// superviseAtAddress returns errAddressLost once the plan has another address for the machine, or the host lacks it.
+func (p *process) superviseAtAddress(ctx context.Context, files *datadir.PlanFiles) error {
+	runner, inventory, err := p.openRunner(ctx, files)
 	if err != nil {
 		return err
 	}
@@ -188,8 +199,14 @@ func (p *process) superviseMachine(ctx context.Context) error {
 		Plan: compiled, Machine: p.machine, BootID: p.BootID, Nonce: drawNonce(), Inventory: inventory, Recorder: p.Recorder,
 		Speed: p.Speed, FollowAllServices: p.FollowAllServices, HasPassedGate: gateOpen.isSet(p.Directory, p.BootID),
 	})
+	p.address = compiled.Machines[p.machine].Address
+	addressCtx, cancel := watchAddress(ctx, p.address, false, addressCheckInterval)
+	defer cancel()
 	for err == nil {
-		err = p.driveCore(ctx, core, runner, p.getLedgerNodes())
+		err = p.driveCore(addressCtx, core, runner, p.getLedgerNodes())
+	}
+	if addressCtx.Err() != nil && ctx.Err() == nil {
+		return errAddressLost
 	}
 	return err
 }
@@ -251,6 +268,9 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 			}
 		}
 		p.followPlans(ctx, core, runner)
+		if p.getAddress(p.plans.active.Load()) != p.address {
+			return errAddressLost
+		}
 		p.checkRoutes(core, &routes)
 		p.synchronizeGate(core)
 		now := clock.Now()

@@ -25,7 +25,9 @@ while :; do sleep 0.1; done`, r.directory))
 
 func (r *testRegion) waitUntilSeen(machine, expected string) {
 	r.t.Helper()
-	testsupport.WaitUntil(r.t, testTimeout, func() bool { return slices.Equal(strings.Fields(r.readFile("seen-"+machine)), strings.Fields(expected)) })
+	testsupport.WaitUntil(r.t, testTimeout, func() bool {
+		return slices.Equal(strings.Fields(r.readFile("seen-"+machine)), strings.Fields(expected))
+	})
 }
 
 // P3.
@@ -84,7 +86,9 @@ func TestD7TruncatedExportNeedsFlag(t *testing.T) {
 func TestE7RemovedDeadMachineIsNamedWithItsFence(t *testing.T) {
 	r := startRegion(t)
 	r.cutMachinePower(3)
-	r.waitForStatus("operator.yaml", func(status *client.Status) bool { return status.Progress != nil && status.Progress.Machines.Suspended == 1 })
+	r.waitForStatus("operator.yaml", func(status *client.Status) bool {
+		return status.Progress != nil && status.Progress.Machines.Suspended == 1
+	})
 	r.writeFile("changed.yaml", strings.NewReplacer(fmt.Sprintf(", {name: m3, address: %s, domain: site}", r.block.GetAddress(103)), "", ", m3]", "]").Replace(r.readFile("region.yaml")))
 	r.expectSuccess("apply changed.yaml --reason test --stop-removed")
 	r.expectExit(1, "doctor", "", "lumen fence machine/m3")

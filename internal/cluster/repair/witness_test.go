@@ -47,7 +47,7 @@ func TestWitnessesFollowThePlan(t *testing.T) {
 		return strings.Contains(string(output), `needs while the nodes ["ledger-3"] do not answer`)
 	})
 	r.startNodes(oldNodes, 3)
-	testsupport.WaitUntil(t, testTimeout, func() bool { return r.buildCommand("apply changed.yaml --reason test").Run() == nil })
+	testsupport.WaitUntil(t, testTimeout, func() bool { return r.buildCommand("apply changed.yaml --reason test --allow-removal").Run() == nil })
 	for machine := 1; machine <= machineCount; machine++ {
 		r.cutMachinePower(machine)
 	}

@@ -1,0 +1,87 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/cluster/datadir"
+	"lumen.example/lumen.git/internal/feed/link"
+)
+
+const (
+	// An address may be assigned late in a boot, and the first launch waits for it.
+	addressWaitInterval  = 100 * time.Millisecond
+	addressCheckInterval = time.Second
+	// addressFetchInterval bounds the load of the agents that wait for a plan with another address.
+	addressFetchInterval = 2 * time.Second
+)
+
+// errAddressLost ends a registration: discovery would list the machine's instances where they are not (P5).
+var errAddressLost = errors.New("the machine's address has changed")
+
+// hasHostAddress reports whether an interface has address, or cannot tell. A bind would succeed for any address with ip_nonlocal_bind.
+func hasHostAddress(address netip.Addr) bool {
+	if address.IsLoopback() {
+		return true
+	}
+	assigned, err := net.InterfaceAddrs()
+	return err != nil || slices.ContainsFunc(assigned, func(candidate net.Addr) bool {
+		network, isIP := candidate.(*net.IPNet)
+		return isIP && network.IP.Equal(address.AsSlice())
+	})
+}
+
+func (p *process) getAddress(files *datadir.PlanFiles) netip.Addr {
+	return files.Plan.Machines[p.machine].Address
+}
+
+// awaitAddress returns files, or a later plan, once the host has the address that this gives the machine.
+func (p *process) awaitAddress(ctx context.Context, files *datadir.PlanFiles) (*datadir.PlanFiles, error) {
+	listSources := func(ctx context.Context) []link.Upstream {
+		clock.Sleep(ctx, addressFetchInterval)
+		return p.listNodesInRandomOrder()[:1]
+	}
+	for !hasHostAddress(p.getAddress(files)) && ctx.Err() == nil {
+		address := p.getAddress(files)
+		p.Logger.Warn("waiting, because this host lacks the machine's address; assign it, or change the manifest and run lumen apply",
+			"machine", files.Plan.Machines[p.machine].Name, "address", address, "plan_version", files.Plan.Revision.Version())
+		fetchCtx, cancel := watchAddress(ctx, address, true, addressWaitInterval)
+		later, err := p.replaceFiles(fetchCtx, func() []link.Upstream { return listSources(fetchCtx) }, files.Plan.Revision.Version()+1)
+		if cancel(); err == nil {
+			files = later
+		}
+	}
+	return files, ctx.Err()
+}
+
+// watchAddress returns a context that ends once hasHostAddress returns isPresent.
+func watchAddress(ctx context.Context, address netip.Addr, isPresent bool, interval time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	if !address.IsLoopback() {
+		go func() {
+			defer cancel()
+			for clock.Sleep(ctx, interval) && hasHostAddress(address) != isPresent {
+			}
+		}()
+	}
+	return ctx, cancel
+}
+
+// superviseMachine registers anew whenever the plan or the host has changed the machine's address.
+func (p *process) superviseMachine(ctx context.Context) error {
+	files, err := p.loadFiles(ctx)
+	for err == nil {
+		err = p.superviseAtAddress(ctx, files)
+		if errors.Is(err, errAddressLost) {
+			p.Logger.Warn("registration ended", "error", err)
+			p.takeStates() // the next inventory replaces them
+			files, err = p.plans.active.Load(), nil
+		}
+	}
+	return err
+}
