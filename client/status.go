@@ -52,6 +52,8 @@ type NodeStatus struct {
 	CommitIndex uint64 `json:"commit_index"`
 	// Problem says why the node is unreachable, or for whom it waits.
 	Problem string `json:"problem,omitempty"`
+	// HasSlowDisk says that Problem names a slow disk, of this node or of a witness.
+	HasSlowDisk bool `json:"has_slow_disk,omitempty"`
 	// RefusesCertificate says that an unreachable node runs, and does not accept the caller's certificate.
 	RefusesCertificate bool `json:"refuses_certificate,omitempty"`
 }

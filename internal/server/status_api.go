@@ -81,7 +81,7 @@ func (p *process) getNodeStatus() (status *client.Status, isProven bool) {
 		}
 	})
 	if slowDisks := raft.DescribeSlowDisks(p.directory.GetRaftDirectory()); slowDisks != "" {
-		self.Problem = strings.TrimPrefix(self.Problem+"; "+slowDisks, "; ")
+		self.Problem, self.HasSlowDisk = strings.TrimPrefix(self.Problem+"; "+slowDisks, "; "), true
 	}
 	status.Nodes = []client.NodeStatus{self}
 	return status, isProven

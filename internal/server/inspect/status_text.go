@@ -23,6 +23,9 @@ func WriteStatus(output io.Writer, status *client.Status) error {
 		text.writeLine("Region %s: UNKNOWN. %s leads, and has no current data yet.", status.Region, status.Leader)
 	case status.CheckCertificate() != nil:
 		text.writeLine("Region %s: UNKNOWN. %v.", status.Region, status.CheckCertificate())
+	case slices.ContainsFunc(status.Nodes, func(node client.NodeStatus) bool { return node.HasSlowDisk }):
+		text.writeLine("Region %s: NO LEADER yet. Without one nothing starts, and lookups wait.", status.Region)
+		text.writeLine("The disks named below are slow. An election waits for syncs of up to 5 s; if they take longer, reduce the load on those disks.")
 	default:
 		text.writeLine("Region %s: NO LEADER answers. Without one nothing starts, and lookups wait.", status.Region)
 		text.writeLine("%s", adviseWithoutLeader(status.Nodes))

@@ -20,6 +20,7 @@ import (
 	"lumen.example/lumen.git/internal/rehearsal/drill/drilltest"
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
 	"lumen.example/lumen.git/internal/server/coordinator"
+	"lumen.example/lumen.git/internal/server/inspect"
 )
 
 // These tests are named after the rows of journal/ledger-health.md.
@@ -171,10 +172,24 @@ func TestA8LedgerElectsAndGrantsWithSlowSyncs(t *testing.T) {
 			leader, faultTime := c.listNodes()[0], clock.Now()
 			c.PlayFault(fault)
 			c.BeginNodeFault(scenario.KillLeader, leader)
+			c.expectSlowDiskAdvice(test.expectedDisk)
 			c.expectJobStart(faultTime)
-			c.waitForProblem(test.expectedDisk)
 			c.ExpectRecovery()
 		})
+	}
+}
+
+// expectSlowDiskAdvice waits for a status that names disk. If that has no leader, it must not blame the power.
+func (c cluster) expectSlowDiskAdvice(disk string) {
+	c.t.Helper()
+	var text strings.Builder
+	c.WaitUntil(func() bool {
+		text.Reset()
+		requireNoError(c.t, inspect.WriteStatus(&text, c.GetStatus()))
+		return strings.Contains(text.String(), disk)
+	})
+	if strings.Contains(text.String(), "Power on") {
+		c.t.Errorf("expected no advice to power on a host in:\n%s", &text)
 	}
 }
 
