@@ -32,22 +32,28 @@ func (e *Emulator) Hang(now clock.Instant, instance region.InstanceID) bool {
 	if process.hangCount++; process.hangCount == 1 {
 		e.updateServingCount(now, instance, wasServing)
 		e.setPhase(now, instance, process.phase, history.ProcessUnready)
-		e.setTimer(now, instance, probesFailed, ComputeProbeDelay())
+		e.setTimer(now, instance, probesFailed, computeProbeDelay())
 	}
 	return true
 }
 
-// ComputeProbeDelay returns how long an emulated agent takes to notice a hang. A plan has no probes, so
+// computeProbeDelay returns how long an emulated agent takes to notice a hang. A plan has no probes, so
 // these have the default settings.
-func ComputeProbeDelay() time.Duration {
+func computeProbeDelay() time.Duration {
 	probe := manifest.NewProbe(manifest.ProbeDefault)
 	return time.Duration(probe.FailureThreshold) * probe.Interval
+}
+
+// IsHung reports whether the process of grant exists and is frozen.
+func (e *Emulator) IsHung(grant region.Grant) bool {
+	process := &e.processes[grant.Instance]
+	return process.generation == grant.Generation && process.hangCount > 0
 }
 
 // Resume undoes one Hang, if the process of grant still exists.
 func (e *Emulator) Resume(now clock.Instant, grant region.Grant) {
 	process := &e.processes[grant.Instance]
-	if process.generation != grant.Generation || process.hangCount == 0 {
+	if !e.IsHung(grant) {
 		return
 	}
 	wasServing := process.isServing()

@@ -103,6 +103,9 @@ func (t *Tracker) GetStallDeadline() clock.Instant {
 	deadline := max(t.expectedProgress, latestBoot)
 	for _, fault := range t.actual.Faults {
 		deadline = max(deadline, fault.At)
+		if fault.Action == scenario.HangInstance {
+			deadline = max(deadline, addTimes(fault.At, t.layout.Services[fault.Service].UnreadyTimeout))
+		}
 		if fault.For != scenario.Never {
 			deadline = max(deadline, addTimes(addTimes(fault.At, fault.For), latestBoot))
 		}

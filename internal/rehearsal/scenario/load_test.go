@@ -48,18 +48,26 @@ func TestLoadRejectsInvalidFaults(t *testing.T) {
 	declared := loadManifest(t)
 	declared.Orchestrator.Nodes = declared.Orchestrator.Nodes[:1]
 	for fields, expected := range map[string]string{
-		"action: power_cut":                                    "missing value for at",
-		"at: 1s":                                               "missing value for action",
-		"at: 1s, action: powercut":                             `nearest valid value is "power_cut"`,
-		"at: 1s, action: power_cut, fro: 1s":                   `nearest valid key is "for"`,
-		"at: 1s, action: power_cut, domain: pd-01":             `nearest declared domain is "pd-001"`,
-		"at: 1s, action: power_cut, domain: site, machine: m1": "both machine and domain",
-		"at: 1s, action: power_cut, budget_watts: 1":           "takes no budget_watts",
-		"at: 1s, action: isolate":                              "needs a machine or a domain",
-		"at: 1s, action: kill_leader, machine: m1":             "takes no machine or domain",
-		"at: 1s, action: set_budget, domain: site":             "missing value for budget_watts",
-		"at: 1s, action: set_budget, budget_watts: 1":          "needs a domain",
-		"at: 1s, action: wipe_follower":                        "needs a follower",
+		"action: power_cut":                                     "missing value for at",
+		"at: 1s":                                                "missing value for action",
+		"at: 1s, action: powercut":                              `nearest valid value is "power_cut"`,
+		"at: 1s, action: power_cut, fro: 1s":                    `nearest valid key is "for"`,
+		"at: 1s, action: power_cut, domain: pd-01":              `nearest declared domain is "pd-001"`,
+		"at: 1s, action: power_cut, domain: site, machine: m1":  "both machine and domain",
+		"at: 1s, action: power_cut, budget_watts: 1":            "takes no budget_watts",
+		"at: 1s, action: isolate":                               "needs a machine or a domain",
+		"at: 1s, action: kill_leader, machine: m1":              "takes no machine or domain",
+		"at: 1s, action: set_budget, domain: site":              "missing value for budget_watts",
+		"at: 1s, action: set_budget, budget_watts: 1":           "needs a domain",
+		"at: 1s, action: wipe_follower":                         "needs a follower",
+		"at: 1s, action: hang_disk":                             "needs a machine, a domain or nodes",
+		"at: 1s, action: hang_disk, nodes: follower":            "needs a follower",
+		"at: 1s, action: slow_disk, nodes: all":                 "missing value for delay",
+		"at: 1s, action: fill_disk, machine: m1, delay: 1s":     "takes no delay",
+		"at: 1s, action: kill_instance, machine: m1":            "needs a service",
+		"at: 1s, action: kill_instance, service: dns, for: 1s":  "takes no for",
+		"at: 1s, action: hang_instance, service: dns, index: 2": "invalid index",
+		"at: 1s, action: apply, manifest: absent.yaml":          "absent.yaml",
 	} {
 		_, err := loadTexts(t, declared, "version: 1\nfaults: [{"+fields+"}]", "", "")
 		inputtest.CheckErrors(t, err, expected)
@@ -97,6 +105,8 @@ func TestLoadInvertsWrite(t *testing.T) {
 		{Action: Isolate, Target: TargetDomain}, {Action: PauseAgent, Target: TargetMachine},
 		{Action: KillAgent, Target: TargetMachine, Machine: 3},
 		{Action: SetBudget, Target: TargetDomain}, {Action: SetBudget, Target: TargetDomain, Domain: 1, Budget: 1005},
+		{Action: CutLeader}, {Action: HangDisk, Target: TargetFollower}, {Action: SlowDisk, Target: TargetAllNodes, Delay: time.Second},
+		{Action: SlowLaunch, Target: TargetMachine, Delay: time.Second}, {Action: HangInstance, Target: TargetInstance, Index: 3},
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		expected := NewDefault(declared)

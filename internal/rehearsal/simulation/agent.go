@@ -39,6 +39,9 @@ func (s *simulator) receiveUpdate(message *update) {
 		for _, grant := range message.Preemptions {
 			s.preemptProcess(grant)
 		}
+		for _, grant := range message.Stops {
+			s.stopHungProcess(grant)
+		}
 	}
 }
 

@@ -75,6 +75,7 @@ func (s *simulator) playInstanceFault(fault *scenario.Fault) {
 		if grant := s.emulator.GetState(id).Grant; fault.Action == scenario.KillInstance {
 			s.emulator.Crash(s.now, id)
 		} else if s.emulator.Hang(s.now, id) {
+			s.watchHungProcess(grant)
 			s.scheduleFaultStep(fault.For, func() { s.emulator.Resume(s.now, grant) })
 		}
 	}

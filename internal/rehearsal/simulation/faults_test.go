@@ -32,6 +32,13 @@ func TestFaultsDelayRecoveryAsModelled(t *testing.T) {
 		{"{at: 10s, action: kill_agent, domain: site, for: 1m}", 1, []float64{0}, 70},
 		{"{at: 10s, action: set_budget, domain: site, budget_watts: 0, for: 1m}", 1, []float64{0}, 70},
 		{"{at: 5s, action: kill_majority, for: 10s}, {at: 10s, action: set_budget, domain: site, budget_watts: 0, for: 1m}", 2, []float64{0}, 70},
+		{"{at: 29s, action: cut_leader, for: 1m}", 2, []float64{0}, 30},
+		{"{at: 10s, action: hang_disk, nodes: all, for: 1m}", 2, []float64{0}, 70},
+		{"{at: 10s, action: fill_disk, nodes: leader, for: 1m}", 2, []float64{0}, 30},
+		{"{at: 10s, action: read_only_disk, nodes: follower}", 1, []float64{0}, 30},
+		{"{at: 10s, action: slow_disk, nodes: all, delay: 2s, for: 1m}", 1, []float64{0}, 34},
+		{"{at: 0s, action: hang_disk, machine: m1, for: 1m}", 1, []float64{0}, 90},
+		{"{at: 0s, action: slow_launch, machine: m1, delay: 6s}", 1, []float64{0}, 36},
 	} {
 		t.Run(test.faults, func(t *testing.T) {
 			run := runToRecovery(t, inputs{manifest: dbAndApp, faults: test.faults})
@@ -42,6 +49,26 @@ func TestFaultsDelayRecoveryAsModelled(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestStartWaitsWhileItsDependencyIsDeadOrHung(t *testing.T) {
+	for faults, expectedSeconds := range map[string]float64{
+		"{at: 50s, action: kill_instance, service: db}":                    80,
+		"{at: 50s, action: hang_instance, service: db, index: 0, for: 1m}": 110,
+	} {
+		run := runToRecovery(t, inputs{manifest: dbAndApp, faults: faults})
+		run.expectTimes("start app/0", 30)
+		run.expectTimes("ready app/0", expectedSeconds)
+	}
+}
+
+// The probes fail after 15 s, and the frozen process ignores SIGTERM.
+func TestHungInstanceRestartsAfterUnreadyTimeout(t *testing.T) {
+	run := runToRecovery(t, inputs{
+		manifest: twoMachines + "services: [{name: db, machines: [m1], unready_timeout: 5m, stop_timeout: 10s}]",
+		faults:   "{at: 50s, action: hang_instance, service: db}",
+	})
+	run.expectTimes("exit db/0", 50+15+300+10)
 }
 
 // P1: the agent of app is paused when its grant commits, and db is gone when it resumes.

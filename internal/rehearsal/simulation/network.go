@@ -94,7 +94,7 @@ func (s *simulator) sendUpdate(id region.MachineID) {
 		index:      state.Index(),
 		isFresh:    leader.CanVouch(s.now),
 	}
-	message.Preemptions = state.ListPreemptions(id)
+	message.Preemptions, message.Stops = state.ListPreemptions(id), state.ListStops(id)
 	for _, grant := range machine.stream.grants {
 		message.Grants = append(message.Grants, grant)
 		if !state.ReadySet().AreHardDependenciesReady(grant.Instance) {

@@ -131,7 +131,7 @@ func (c *Coordinator) ReceiveHeartbeat(now clock.Instant, heartbeat *protocol.He
 	} else {
 		c.liveness.noteHeard(heartbeat.Machine, heartbeat.ViewIndex)
 	}
-	c.liveness.noteContact(now.Add(-heartbeat.Age), heartbeat.Machine, heartbeat.ViewIndex)
+	c.liveness.noteContact(now.Add(-heartbeat.Age), heartbeat.Machine, heartbeat.ViewIndex, c.isInFlight)
 }
 
 func (c *Coordinator) isRegistered(heartbeat *protocol.Heartbeat) bool {

@@ -12,6 +12,8 @@ const (
 	// absenceTimeout is the suspension after which a machine's grants release service-level limits,
 	// and delay no stop.
 	absenceTimeout = 30 * time.Second
+	// bufferDrainTime is how long after a stall of the leader heartbeats may still come from buffers.
+	bufferDrainTime = 500 * time.Millisecond
 	// minSweepInterval bounds the cost of the sweep, which visits every machine.
 	minSweepInterval = 50 * time.Millisecond
 	// A sweep that no timeout is due for, as for the watermark, waits longer in a large region.
@@ -24,12 +26,14 @@ const (
 // machineLiveness is what this node has seen of one machine.
 type machineLiveness struct {
 	// since is the last contact with a confirmed machine, or the suspension of any other.
-	since        clock.Instant
-	contactTime  clock.Instant // also while it is suspended
-	heardIndex   region.LedgerIndex
-	withdrawal   withdrawal
-	isConfirming bool // in the batch in flight
-	isAwaited    bool // suspended by this term's cold start, and not confirmed since
+	since       clock.Instant
+	contactTime clock.Instant // also while it is suspended
+	// silenceBegin is the last contact before a silence of over one timeout, which ended at silenceEnd.
+	silenceBegin, silenceEnd clock.Instant
+	heardIndex               region.LedgerIndex
+	withdrawal               withdrawal
+	isConfirming             bool // in the batch in flight
+	isAwaited                bool // suspended by this term's cold start, and not confirmed since
 }
 
 // liveness proposes confirmations, suspensions and the watermark.
@@ -75,14 +79,21 @@ func newLiveness(now clock.Instant, state *ledger.State, timeout time.Duration) 
 
 func (l *liveness) setLag(lag time.Duration) { l.lag, l.peakLag = lag, max(l.peakLag, lag) }
 
-func (l *liveness) noteContact(contactTime clock.Instant, machine region.MachineID, viewIndex region.LedgerIndex) {
+func (l *liveness) noteContact(contactTime clock.Instant, machine region.MachineID, viewIndex region.LedgerIndex, awaitsCommit bool) {
 	if viewIndex < l.minViewIndex && contactTime >= l.backlogEndTime {
 		return
 	}
 	seen := &l.machines[machine]
-	if seen.contactTime = max(seen.contactTime, contactTime); l.state.ReadySet().IsConfirmed(machine) {
-		seen.since = max(seen.since, contactTime)
+	seen.contactTime = max(seen.contactTime, contactTime)
+	silence := contactTime.Sub(seen.since)
+	// A slow commit delays the suspension that is due. A late heartbeat, which may be older than it seems, must not cancel it.
+	if !l.state.ReadySet().IsConfirmed(machine) || awaitsCommit && silence > l.timeout+l.peakLag {
+		return
 	}
+	if silence > l.timeout {
+		seen.silenceBegin, seen.silenceEnd = seen.since, contactTime
+	}
+	seen.since = max(seen.since, contactTime)
 }
 
 // noteHeard takes the view index of a heartbeat whose report has been applied.
@@ -108,7 +119,7 @@ func (l *liveness) observe(now clock.Instant, changes *ledger.Changes) {
 	}
 	for _, machine := range changes.Statuses {
 		seen := &l.machines[machine]
-		if seen.since = now; seen.isConfirming {
+		if seen.since, seen.silenceEnd = now, 0; seen.isConfirming {
 			seen.since, seen.isConfirming = seen.contactTime, false
 			l.expiryTime = min(l.expiryTime, seen.since.Add(l.timeout))
 		}
@@ -130,6 +141,9 @@ func (l *liveness) getProofLimit(id region.MachineID) clock.Instant {
 	seen := &l.machines[id]
 	if seen.withdrawal.isPending(l.state.GetMachine(id)) {
 		return seen.withdrawal.priorContact.Add(l.timeout)
+	}
+	if seen.silenceEnd != 0 && seen.since.Sub(seen.silenceEnd) < bufferDrainTime {
+		return seen.silenceBegin.Add(l.timeout)
 	}
 	if seen.since == l.termStartTime && seen.contactTime < l.termStartTime {
 		return l.termProposalTime.Add(l.timeout)
@@ -187,16 +201,14 @@ func (l *liveness) sweepMachines(now clock.Instant, batch *ledger.Batch) clock.I
 		}
 		expiryTime := seen.since.Add(l.timeout)
 		if machine.Status.IsConfirmed() {
-			l.expiryTime = min(l.expiryTime, l.getProofLimit(id))
-		}
-		if machine.Status.IsConfirmed() && seen.withdrawal.isPending(machine) {
-			next = min(next, l.getProofLimit(id))
+			proofLimit := l.getProofLimit(id)
+			l.expiryTime, next = min(l.expiryTime, proofLimit), min(next, proofLimit)
 		}
 		switch {
 		case machine.Status.IsConfirmed() && now >= expiryTime.Add(l.lag) && len(batch.Suspensions) < maxBatchSuspensions:
 			batch.Suspensions = append(batch.Suspensions, id)
 		case machine.Status.IsConfirmed():
-			next, l.hasDeferred = min(next, expiryTime), l.hasDeferred || now >= expiryTime
+			l.hasDeferred = l.hasDeferred || now >= expiryTime
 			allHeardIndex = min(allHeardIndex, seen.heardIndex)
 			if machine.BootIndex > l.state.Watermark() && (oldestWaitingBoot == 0 || machine.BootIndex < oldestWaitingBoot) {
 				oldestWaitingBoot = machine.BootIndex

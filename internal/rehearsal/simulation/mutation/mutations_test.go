@@ -201,6 +201,12 @@ var mutations = []mutation{
 		"server/coordinator.TestUncommittedExitLimitsProofs",
 	},
 	{
+		regression, "late_heartbeat", "server/coordinator/liveness.go",
+		"if silence > l.timeout {",
+		"if false {",
+		"server/coordinator.TestLateHeartbeatOfADeadMachineRenewsNoProof",
+	},
+	{
 		regression, "retry_behind_group_hold", "scheduler/wave.go",
 		" && s.hasHoldOn(",
 		" && false && s.hasHoldOn(",
@@ -210,7 +216,7 @@ var mutations = []mutation{
 		regression, "hold_behind_closed_gate", "scheduler/group.go",
 		"tracked.startingCount == 0 || !tracked.isGateOpen",
 		"tracked.startingCount == 0",
-		"scheduler.TestGroupHoldsNoCapacityWhileItsDependencyMustRestart",
+		"scheduler.TestGroupBehindAClosedGateHoldsNoCapacity",
 	},
 	{
 		regression, "hold_behind_local_dependency", "scheduler/group.go",

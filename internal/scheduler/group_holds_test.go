@@ -25,3 +25,18 @@ services:
 	l.applyBatch(ledger.Batch{Confirmations: []ledger.Confirmation{{Machine: 1, HeardIndex: l.state.Index()}}})
 	l.expectStarting(startCounts{"group": 1, "unrelated": 1})
 }
+
+// The group's missing member cannot start while base is silent, so it must not keep m1 from others.
+func TestGroupBehindAClosedGateHoldsNoCapacity(t *testing.T) {
+	l := newTestLeader(t, PolicyDefault, threeSerialMachines+`services:
+  - {name: base, priority: 0, machines: [m3]}
+  - {name: unrelated, machines: [m1]}
+  - {name: group, priority: 0, start_together: all, depends_on: [base], machines: [m1, m2]}`)
+	l.expectStarting(startCounts{"base": 1, "unrelated": 1})
+	l.reportStarts("base", region.PhaseRunning)
+	l.reportStarts("unrelated", region.PhaseRunning)
+	l.expectStarting(startCounts{"group": 2})
+	l.applyBatch(ledger.Batch{Suspensions: []region.MachineID{2}})
+	l.bootMachine(0)
+	l.expectStarting(startCounts{"group": 1, "unrelated": 1})
+}

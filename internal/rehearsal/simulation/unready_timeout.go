@@ -1,0 +1,41 @@
+package simulation
+
+import (
+	"time"
+
+	"lumen.example/lumen.git/internal/base/region"
+)
+
+const unreadyPollInterval = time.Second
+
+// watchHungProcess models the agent's timer of unready_timeout, until the hang of grant ends.
+func (s *simulator) watchHungProcess(grant region.Grant) {
+	timeout, machine := s.plan.GetService(grant.Instance).UnreadyTimeout, &s.machines[s.plan.Instances[grant.Instance].Machine]
+	var elapsed time.Duration
+	var poll func()
+	poll = func() {
+		if timeout == 0 || !s.emulator.IsHung(grant) {
+			return
+		}
+		s.scheduleEvent(unreadyPollInterval, poll)
+		leader := s.cluster.primary
+		if s.emulator.GetState(grant.Instance).Phase.IsReady() || !machine.isConnected || !leader.IsLeading() ||
+			!leader.State().ReadySet().AreHardDependenciesReady(grant.Instance) {
+			return
+		}
+		if elapsed >= timeout && len(machine.agent.Instances) == 0 { // the request must not replace an unacknowledged state
+			s.reportState(region.InstanceState{Grant: grant, Phase: region.PhaseUnreadyTimedOut})
+		}
+		elapsed += unreadyPollInterval
+	}
+	poll()
+}
+
+// stopHungProcess obeys a stop order. A frozen process does not handle SIGTERM, so it ends after stop_timeout.
+func (s *simulator) stopHungProcess(grant region.Grant) {
+	s.scheduleFaultStep(s.plan.GetService(grant.Instance).StopTimeout, func() {
+		if s.emulator.GetState(grant.Instance).Grant == grant {
+			s.emulator.Crash(s.now, grant.Instance)
+		}
+	})
+}
