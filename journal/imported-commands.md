@@ -40,8 +40,8 @@ Each test was copied onto the code of the first release. systemd 252 boots in it
 | test | result on the first release |
 | --- | --- |
 | `TestF1StartPullsInOnlyUnitsWithoutAGrant` | The start waited for a hung unit that it wants, until the timeout of 60 s. |
-| `TestF1TerminatedOneshotStopsItsUnit` | The unit was still activating after its command had exited. |
-| `TestC2DeadUnitRestartsWithoutItsDependents` | It needs `unready_timeout`. A version that ran the commands itself found the dependent stopped. |
+| `TestF1StoppedOneshotKeepsItsPowerUntilItsUnitEnds` | The unit was still activating after its grant had closed. |
+| `TestC2DeadUnitRestartsWithoutItsDependents` | Without its line for `unready_timeout`: the unit was still dead after 3 minutes. Run by hand, the stop command also stopped the dependent. |
 | `TestF2AdviceKeepsAliasesAndTheNextImport` | No note named a link or the disabled unit. |
 | `TestF3GateDoesNotHoldTheBootTarget`, `TestF3ImportedUnitDoesNotWaitForTheHandover` | Timeouts after 60 s |
 | `TestF3SchedulerStartsAfterThePackageIsRemoved` | `systemctl start kubelet` exited with status 5. |

@@ -140,8 +140,13 @@ func (h *host) bootSystemd() {
 	h.waitUntil("the socket of systemd", func() bool { return h.buildCommand("systemctl", "show-environment").Run() == nil })
 }
 
+func (h *host) buildEnterCommand() []string {
+	return []string{"nsenter", "--target", strconv.Itoa(h.pid), "--all"}
+}
+
 func (h *host) buildCommand(arguments ...string) *exec.Cmd {
-	return exec.CommandContext(h.t.Context(), "nsenter", append([]string{"--target", strconv.Itoa(h.pid), "--all", "timeout", "--foreground", "60"}, arguments...)...)
+	command := slices.Concat(h.buildEnterCommand(), []string{"timeout", "60"}, arguments)
+	return exec.CommandContext(h.t.Context(), command[0], command[1:]...)
 }
 
 func (h *host) runCommand(arguments ...string) {

@@ -6,11 +6,12 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
+	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/manifest/input/inputtest"
 	"lumen.example/lumen.git/internal/rehearsal/drill"
 	"lumen.example/lumen.git/internal/rehearsal/drill/child"
@@ -46,22 +47,36 @@ func TestF1StartPullsInOnlyUnitsWithoutAGrant(t *testing.T) {
 	inputtest.CheckEqual(t, 1, len(services["bound"].DependsOn))
 }
 
-// P2: the command must not exit, which frees its power, while the unit runs.
-func TestF1TerminatedOneshotStopsItsUnit(t *testing.T) {
-	h := newHost(t, map[string]string{"job.service": hangingSection})
-	services, _ := h.importUnits("", "job")
+// startDrill runs a real cluster whose commands enter the host's namespaces.
+func (h *host) startDrill(declared *manifest.Manifest) *drilltest.Cluster {
+	for index := range declared.Services {
+		launch := &declared.Services[index].Launch
+		for _, command := range []*[]string{&launch.Command, &launch.StopCommand, &launch.Probe.Command} {
+			if len(*command) > 0 {
+				*command = slices.Concat(h.buildEnterCommand(), *command)
+			}
+		}
+	}
+	return drilltest.Start(h.t, drill.Config{Manifest: declared, Services: child.RealServices, EmptyLedger: true})
+}
+
+// P2: the grant must not close, which frees its power, while the unit runs.
+func TestF1StoppedOneshotKeepsItsPowerUntilItsUnitEnds(t *testing.T) {
+	h := newHost(t, map[string]string{
+		"job.service": "[Service]\nType=oneshot\nExecStart=/bin/sh -c 'trap \"sleep 1; exit\" TERM; touch @ROOT@/started; sleep infinity & wait'\n",
+	})
+	declared, _ := h.importManifest("", "job")
 	h.bootSystemd()
-	// The outer shell ignores the signal to the process group, and ends with the command.
-	command := h.buildCommand(append([]string{"sh", "-c", `trap : TERM; "$@"; touch "$0"`, h.directory + "/exited"}, services["job"].Launch.Command...)...)
-	command.Args = slices.Delete(command.Args, 4, 7) // timeout would send a second signal
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	h.checkError(command.Start())
-	h.waitForState("activating", "job")
-	h.checkError(syscall.Kill(-command.Process.Pid, syscall.SIGTERM))
-	_ = command.Wait()
-	h.waitUntil("the exit of the command", func() bool { _, err := os.Stat(h.directory + "/exited"); return err == nil })
+	cluster := h.startDrill(declared)
+	cluster.WaitUntil(func() bool { _, err := os.Stat(h.directory + "/started"); return err == nil })
+	_, err := cluster.GetOperator().SubmitControl(t.Context(), client.Control{Action: client.ActionStop, Target: "job", Reason: "test"})
+	h.checkError(err)
+	cluster.WaitUntil(func() bool {
+		progress := cluster.GetStatus().Progress
+		return progress != nil && progress.Instances.Waiting == 1
+	})
 	if state := h.getState("job"); state != "failed" && state != "inactive" {
-		t.Errorf("job is %s after its command has exited", state)
+		t.Errorf("job is %s after its grant has closed", state)
 	}
 }
 
@@ -71,12 +86,9 @@ func TestC2DeadUnitRestartsWithoutItsDependents(t *testing.T) {
 	h.bootSystemd()
 	for index := range declared.Services {
 		service := &declared.Services[index]
-		for _, command := range []*[]string{&service.Launch.Command, &service.Launch.StopCommand, &service.Launch.Probe.Command} {
-			*command = h.buildCommand(*command...).Args
-		}
 		service.Launch.Probe.Interval, service.UnreadyTimeout = 100*time.Millisecond, service.UnreadyTimeout/20
 	}
-	cluster := drilltest.Start(t, drill.Config{Manifest: declared, Services: child.RealServices, EmptyLedger: true})
+	cluster := h.startDrill(declared)
 	cluster.WaitForEvent("app/0", history.ProcessReady, 1)
 	getAppPID := func() string {
 		output, err := h.buildCommand("systemctl", "show", "-p", "MainPID", "app").Output()
