@@ -81,7 +81,7 @@ func (s *Supervisor) restoreAttempts(marked map[marker][]int, greeting holderGre
 		a := s.restoreAttempt(state)
 		a.applyNotification(notifications[instance])
 		if a.isRestoredClosed = !a.record.Phase.IsOpen(); !a.isRestoredClosed {
-			if err := a.adopt(marked[a.tree.marker]); err != nil {
+			if err := a.adopt(marked[a.tree.marker], state.spec != nil); err != nil {
 				for _, adopted := range attempts {
 					adopted.tree.release()
 				}
@@ -102,7 +102,7 @@ func (s *Supervisor) newAdoptedRecord(grant region.Grant) record {
 }
 
 // adopt opens the main process and sets the phase for the inventory. The pids carry the marker.
-func (a *attempt) adopt(pids []int) (err error) {
+func (a *attempt) adopt(pids []int, hasSavedSpec bool) (err error) {
 	r := &a.record
 	if r.PID == 0 {
 		stat, err := findMainProcess(pids)
@@ -125,6 +125,9 @@ func (a *attempt) adopt(pids []int) (err error) {
 	}
 	if a.tree.main != nil && a.canStop() && !hasExecuted(r.PID) { // nothing watches the gate of a blocked execve
 		a.tree.main.sendSignal(unix.SIGKILL)
+	}
+	if !hasSavedSpec {
+		a.discardLaterSettings()
 	}
 	isOneshot := a.spec.Type == manifest.TypeOneshot
 	switch {

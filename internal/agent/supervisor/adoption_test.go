@@ -109,13 +109,14 @@ func TestAdoptionWithDamagedStateRepeatsWarmupAndAppliesNoTimeout(t *testing.T) 
 	for _, damage := range stateDamages {
 		t.Run(damage.name, func(t *testing.T) {
 			spec := newShellSpec(workerScript + readyScript)
+			spec.Warmup = time.Hour
 			m := launchOne(t, spec)
-			m.expectPhases(region.PhaseRunning)
+			m.expectPhases(region.PhaseWarming)
 			main, worker := m.openPIDFile("pid"), m.openPIDFile("worker")
 			m.closeSupervisor()
 			damage.apply(t, m.settings.Identity, m.settings.Directory)
 			requireSuccess(t, os.Remove(m.getDataPath("ready")))
-			spec.Warmup, spec.StartTimeout = time.Hour, time.Nanosecond
+			spec.StartTimeout = time.Nanosecond
 			m.settings.Specs[0] = spec
 
 			m.reopenExpecting(region.PhaseAdopted)

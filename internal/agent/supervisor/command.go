@@ -21,12 +21,13 @@ const defaultSearchPath = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sb
 
 // A command is ready to execute. Its fields may hold secrets, so no error includes them.
 type command struct {
-	path        string
-	arguments   []string
-	environment []string
-	directory   string
-	credential  *syscall.Credential // nil for the agent's user
-	extraFile   *os.File            // if set, it becomes extraDescriptor
+	path           string
+	arguments      []string
+	environment    []string
+	directory      string
+	credential     *syscall.Credential // nil for the agent's user
+	extraFile      *os.File            // if set, it becomes extraDescriptor
+	settingsDigest uint64              // only of a main process
 	launchHooks
 }
 

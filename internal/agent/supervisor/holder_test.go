@@ -1,12 +1,15 @@
 package supervisor
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
 )
 
 func TestOutputSurvivesTheAgentAndTheHolder(t *testing.T) {
@@ -82,4 +85,23 @@ func TestStateFileOfEarlierGenerationProvesNothing(t *testing.T) {
 		m.AdoptExternal([]region.Grant{next})
 		m.expectGrantPhases(next, expected)
 	}
+}
+
+// P1, P2, P5
+func TestC4ProcessIsNotJudgedByLaterSettingsIfNoCopyRemains(t *testing.T) {
+	t.Parallel()
+	spec := newShellSpec(idleScript)
+	m := launchOne(t, spec)
+	main := m.openPIDFile("pid")
+	m.closeSupervisor()
+	stateLoss.apply(t, m.settings.Identity, m.settings.Directory)
+	spec.Probe = manifest.Probe{Kind: manifest.ProbeRunning, Running: time.Nanosecond}
+	m.settings.Specs[0] = spec
+	m.reopenExpecting(region.PhaseAdopted)
+	<-m.Recheck()
+	if actual := m.GetDiagnosis(0).ProbeFailure; !errors.Is(actual, errSettingsLost) {
+		t.Errorf("ProbeFailure = %v, expected %v", actual, errSettingsLost)
+	}
+	killProcess(main)
+	m.expectPhases(region.PhaseExited)
 }

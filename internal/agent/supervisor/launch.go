@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"lumen.example/lumen.git/internal/base/clock"
@@ -11,16 +12,30 @@ import (
 	"lumen.example/lumen.git/internal/manifest"
 )
 
-// minLaunchTimeout keeps a very short start_timeout from ending a launch that merely waits for a processor.
-const minLaunchTimeout = 5 * time.Second
+const (
+	// minLaunchTimeout keeps a very short start_timeout from ending a launch that merely waits for a processor.
+	minLaunchTimeout   = 5 * time.Second
+	launchSlotCount    = 4
+	launchSlotDuration = 100 * time.Millisecond
+)
 
 var (
 	errStopOrdered   = errors.New("the instance was stopped before it ran")
 	errLaunchTimeout = errors.New("start_timeout passed")
 )
 
-// tryLaunch starts the command, or reports why the grant has closed. It waits for no other launch.
+// takeLaunchSlot keeps a burst of launches from holding descriptors, which each fork must copy. A launch
+// that blocks loses its slot after launchSlotDuration.
+func (s *Supervisor) takeLaunchSlot() (release func()) {
+	s.launchSlots <- struct{}{}
+	release = sync.OnceFunc(func() { <-s.launchSlots })
+	time.AfterFunc(launchSlotDuration, release)
+	return release
+}
+
+// tryLaunch starts the command, or reports why the grant has closed.
 func (a *attempt) tryLaunch() (isLaunched bool) {
+	defer a.supervisor.takeLaunchSlot()()
 	ctx, cancel := context.WithCancelCause(a.supervisor.ctx)
 	defer cancel(nil)
 	go func() {
@@ -88,6 +103,7 @@ func (a *attempt) launch(ctx context.Context) error {
 		return err
 	}
 	defer output.close()
+	mainCommand.settingsDigest = a.spec.computeDigest()
 	mainCommand.launchHooks = launchHooks{notePath: notePath, checkGate: a.checkGate, afterGate: a.recordStart}
 	mainCommand.beforeExec = func(ctx context.Context, pid int) error {
 		stat, err := readStat(pid)

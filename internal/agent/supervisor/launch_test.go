@@ -3,9 +3,12 @@ package supervisor
 import (
 	"bytes"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"log/slog"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -194,4 +197,25 @@ func TestKillAllEndsOnlyTheNamedIdentities(t *testing.T) {
 	requireSuccess(t, KillAll(target.settings.Identity))
 	expectExited(t, true, main, worker)
 	expectExited(t, false, unrelated)
+}
+
+// Go raises the soft RLIMIT_NOFILE of the agent, and the fork blocks every signal.
+func TestCommandGetsOriginalDescriptorLimitAndDefaultSignals(t *testing.T) {
+	t.Parallel()
+	spec := newShellSpec(`echo $(ulimit -Sn) $(grep -E "^Sig(Blk|Ign)" /proc/self/status) >"$RESULT"; exec sleep 600`)
+	m := newTestMachine(t)
+	spec.Env, spec.Probe = map[string]string{"RESULT": filepath.Join(m.settings.Directory, "result")}, manifest.NewProbe(manifest.ProbeDefault)
+	encoded, err := json.Marshal(testAgentSettings{m.settings.Identity, m.settings.Directory, 1, map[region.InstanceID]Spec{0: spec}})
+	requireSuccess(t, err)
+	agent := exec.Command("sh", "-c", `trap "" HUP; ulimit -Sn 200; exec "$0" agent "$1"`, getTestExecutable(t), string(encoded))
+	requireSuccess(t, agent.Start())
+	defer func() { _, _ = agent.Process.Kill(), agent.Wait() }()
+	var actual []byte
+	waitUntil(t, "the result", func() bool {
+		actual, _ = os.ReadFile(spec.Env["RESULT"])
+		return len(actual) > 0
+	})
+	if expected := "200 SigBlk: 0000000000000000 SigIgn: 0000000000000000\n"; string(actual) != expected {
+		t.Errorf("limit and signal sets = %q, expected %q", actual, expected)
+	}
 }

@@ -59,6 +59,7 @@ func (t *childTable) start(ctx context.Context, c command, m marker, output *os.
 	defer control.Close()
 	isPermitted := false
 	if err = markMainProcess(child.pid, m); err == nil {
+		storeDigest(child.pid, c.settingsDigest)
 		isPermitted, err = followChild(ctx, c, child.pid, control)
 	}
 	if err == nil || isPermitted && hasExecuted(child.pid) {

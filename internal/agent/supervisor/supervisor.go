@@ -13,13 +13,14 @@ import (
 
 // Supervisor is the Runner of real processes. Its methods are safe for concurrent use.
 type Supervisor struct {
-	config     Config
-	identity   identityHash
-	boot       bootHash
-	specs      atomic.Pointer[specTable] // replaces config.Specs
-	holder     *holderClient
-	stateFiles *latestQueue[savedState]
-	buildSlots sync.Map // see awaitCommand
+	config      Config
+	identity    identityHash
+	boot        bootHash
+	specs       atomic.Pointer[specTable] // replaces config.Specs
+	holder      *holderClient
+	stateFiles  *latestQueue[savedState]
+	buildSlots  sync.Map // see awaitCommand
+	launchSlots chan struct{}
 
 	ctx         context.Context // ends at Close
 	cancel      context.CancelFunc
@@ -60,6 +61,7 @@ func Open(config Config) (Runner, []region.InstanceState, error) {
 		attempts:     map[region.InstanceID]*attempt{},
 		observations: map[region.InstanceID]*observation{},
 		stateFiles:   newLatestQueue[savedState](),
+		launchSlots:  make(chan struct{}, launchSlotCount),
 		diagnoses:    map[region.InstanceID]Diagnosis{},
 		rotatedBytes: map[string]int64{},
 	}

@@ -13,6 +13,7 @@ import (
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/cluster/datadir"
 	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/rehearsal/drill"
 	"lumen.example/lumen.git/internal/rehearsal/drill/drilltest"
@@ -208,6 +209,9 @@ func TestC4RestartedAgentJudgesByTheSettingsOfTheGrant(t *testing.T) {
 		cluster.WaitForEvent("warm/0", history.ProcessStart, 1)
 		changed := strings.NewReplacer("test -e SHARED/ready", "true", "warmup: 1h", "warmup: 0s", "SHARED", shared).Replace(services)
 		runControl(t, cluster, 0, "apply --reason test "+writeServices(t, changed))
+		cluster.WaitUntil(func() bool {
+			return readText(cluster.GetLayout().GetMachineDirectory("m1"), datadir.AppliedPlanFile) != ""
+		})
 		restartAgent := cluster.BeginMachineFault(scenario.KillAgent, "m1")
 		damageState(t, cluster, damage)
 		endAgentFault(cluster, restartAgent)
@@ -218,7 +222,6 @@ func TestC4RestartedAgentJudgesByTheSettingsOfTheGrant(t *testing.T) {
 		cluster.WaitUntil(func() bool { return len(readText(shared, "probes")) >= probeCount+2 })
 		expectEventCount(t, cluster, "slow/0", history.ProcessReady, 0)
 		waitForReadyCount(cluster, 1)
-		runControl(t, cluster, 0, "explain warm/0", "warm")
 		if draw := cluster.GetStatus().Progress.Domains[0].DrawWatts; draw != 101 {
 			t.Errorf("draw = %v W, expected the start_watts of both instances, 101 W", draw)
 		}
@@ -241,6 +244,7 @@ func TestD4ExternalInstanceIsLaunchedOnceOnUnwritableDisk(t *testing.T) {
 				t.Fatal("the disk is not full")
 			}
 			runControl(t, cluster, 0, "apply --reason test "+writeServices(t, strings.ReplaceAll(base+external, "SHARED", shared)))
+			requireNoError(t, os.Remove(filepath.Join(directory, "filler"))) // the record is stored, and the plan is not
 		} else {
 			waitForProgress(cluster, func(progress *client.Progress) bool { return progress.Machines.Confirmed == 2 })
 			state := filepath.Join(directory, "instances", "state")

@@ -1,0 +1,46 @@
+package supervisor
+
+import (
+	"errors"
+	"fmt"
+
+	"golang.org/x/sys/unix"
+
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/manifest"
+)
+
+// A main process carries a digest of the settings that judge it, in the soft RLIMIT_LOCKS that
+// markMainProcess has freed. If both saved copies are lost, it shows whether the active plan has the same.
+const (
+	digestTag  = 0b10
+	digestBits = tagShift
+)
+
+var errSettingsLost = errors.New("not probed: the settings of its grant are lost, and the plan has others; stop and start it")
+
+func (s *Spec) computeDigest() uint64 {
+	return digestTag<<tagShift | hashText(fmt.Sprintf("%d %v %q %q %q %v", s.Port, s.Warmup, s.Probe.Kind, s.Probe.Target, s.Probe.Command, s.Probe.Running), digestBits)
+}
+
+// storeDigest does nothing for the digest 0, or if the marker of pid still needs RLIMIT_LOCKS.
+func storeDigest(pid int, digest uint64) {
+	var residentSet unix.Rlimit
+	if digest != 0 && unix.Prlimit(pid, unix.RLIMIT_RSS, nil, &residentSet) == nil && residentSet.Cur>>tagShift == mainPIDTag {
+		_ = unix.Prlimit(pid, unix.RLIMIT_LOCKS, &unix.Rlimit{Cur: digest, Max: unix.RLIM_INFINITY}, nil) // as the read above
+	}
+}
+
+// discardLaterSettings leaves an adopted process in the phase that the ledger has, and watches only for
+// its exit, if it was launched with other settings than those of a.spec.
+func (a *attempt) discardLaterSettings() {
+	var locks unix.Rlimit
+	if a.tree.main == nil || unix.Prlimit(a.tree.main.pid, unix.RLIMIT_LOCKS, nil, &locks) != nil ||
+		locks.Cur>>tagShift != digestTag || locks.Cur == a.spec.computeDigest() {
+		return
+	}
+	a.hasSpec, a.spec.Probe, a.spec.Warmup = false, manifest.NewProbe(manifest.ProbeNotify), maxExtension
+	a.record.TimeoutAt, a.record.WarmAt = 0, clock.Now().Add(a.spec.Warmup)
+	a.updateDiagnosis(func(diagnosis *Diagnosis) { diagnosis.ProbeFailure = errSettingsLost })
+	a.logger.Error("cannot judge an adopted instance", "error", errSettingsLost)
+}
