@@ -38,6 +38,8 @@ One entry for each key design decision: the problem, the options with their numb
 ## Agents
 
 - [Marking a process with its grant](grant-marker.md)
+- [Launches that block](launch-isolation.md)
+- [What must outlive the agent: the state holder](state-holder.md)
 - [Adopting external instances](external-adoption.md)
 - [Real services, and their users](real-services.md)
 - [Discovery subsets and negative answers](discovery-answers.md)

@@ -45,3 +45,7 @@ of an adopted instance go to init, so its exit still needs a scan; concurrent ex
 A state file describes processes, so it is void after a reboot, and within a boot the page cache outlives the agent. A record is
 one `write` within one page, with a checksum and the boot ID, and is never synced. Since the marker alone prevents duplicates,
 a failed write does not fail the launch.
+
+## Later changes
+
+The agent no longer marks itself around the fork: [the child waits for its marker](launch-isolation.md). The records have [a second copy in memory](state-holder.md).

@@ -1,9 +1,13 @@
 package supervisor
 
 import (
+	"errors"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
@@ -55,5 +59,34 @@ func TestPauseBetweenGateCheckAndFork(t *testing.T) {
 				t.Errorf("stat of the command's file = %v with closesGate=%t", err, testCase.closesGate)
 			}
 		})
+	}
+}
+
+// P1. A write lease on the executable blocks its execve.
+func TestGateThatClosesDuringSlowExecRunsNothing(t *testing.T) {
+	t.Parallel()
+	spec := newShellSpec("")
+	spec.Command = []string{filepath.Join(t.TempDir(), "program")}
+	requireSuccess(t, os.WriteFile(spec.Command[0], []byte("#!/bin/sh\n"+readyScript), 0o700))
+	lease, err := os.Open(spec.Command[0])
+	requireSuccess(t, err)
+	defer lease.Close()
+	waitUntil(t, "the lease", func() bool { // a concurrent fork holds the written file for a moment
+		_, err = unix.FcntlInt(lease.Fd(), unix.F_SETLEASE, unix.F_WRLCK)
+		return !errors.Is(err, unix.EAGAIN)
+	})
+	if err != nil {
+		t.Skipf("the file system has no leases: %v", err)
+	}
+	m := newTestMachine(t, spec)
+	m.settings.IsGateClosed = func(region.Grant) bool {
+		kind, _ := unix.FcntlInt(lease.Fd(), unix.F_GETLEASE, 0)
+		return kind != unix.F_WRLCK // the execve waits for the lease
+	}
+	m.reopen()
+	m.Launch(firstGrant)
+	m.expectPhases(region.PhaseReturned)
+	if _, err := os.Stat(m.getDataPath("ready")); err == nil {
+		t.Error("the command ran behind a closed gate")
 	}
 }

@@ -71,7 +71,7 @@ func freezeFileSystem(t *testing.T, directory string) (thaw func()) {
 
 func countListed(cluster *drilltest.Cluster, machine, service string) int {
 	lookup, _ := cluster.LookUpService(machine, service, 0)
-	return int(lookup.ReadyCount)
+	return lookup.ReadyCount
 }
 
 func expectAllConfirmed(t *testing.T, cluster *drilltest.Cluster) {
