@@ -24,6 +24,7 @@ One entry for each key design decision: the problem, the options with their numb
 - [Ranking single points of failure](single-points.md)
 - [The plan's encoding](plan-encoding.md)
 - [Plan changes](plan-changes.md)
+- [New ports, machines and addresses, and shutdown](takeovers.md)
 - [Writing 40,000 self-contained directories](data-directories.md)
 
 ## Scheduling
@@ -54,6 +55,7 @@ One entry for each key design decision: the problem, the options with their numb
 - [The forecast](forecast.md)
 - [Controls as ledger state](controls.md)
 - [Who owns a machine after a handover](handover.md)
+- [Holding what went down in standby](downtime-holds.md)
 - [Recording a real recovery](recovery-recording.md)
 - [Asking 40,000 agents](doctor-survey.md)
 - [Revoking and rotating certificates](certificate-rotation.md)

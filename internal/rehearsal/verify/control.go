@@ -17,6 +17,7 @@ type controlState struct {
 	stopTime  clock.Instant
 	stopIndex region.LedgerIndex
 	waived    map[waivedEdge]bool
+	holds     map[region.InstanceID]holdPeriod
 	preempted map[region.Grant]bool
 	// unreadyTimes holds grants of services with an unready_timeout, which Lumen may stop without an operator.
 	unreadyTimes map[region.Grant]clock.Instant
@@ -25,6 +26,9 @@ type controlState struct {
 type waivedEdge struct{ dependent, dependency region.ServiceID }
 
 func (c *Checker) validateControl(event *history.Event) error {
+	if isHoldEvent(event) {
+		return c.validateInstance(event)
+	}
 	if event.Detail == history.PreemptionDetail {
 		return c.validateInstance(event)
 	}
@@ -32,6 +36,10 @@ func (c *Checker) validateControl(event *history.Event) error {
 }
 
 func (c *Checker) applyControl(event *history.Event) {
+	if isHoldEvent(event) {
+		c.applyHold(event)
+		return
+	}
 	controls := &c.protocol.controls
 	if event.LedgerIndex < controls.index || event.LedgerIndex == controls.index && event.Node != controls.node {
 		return

@@ -42,7 +42,7 @@ func newProtocolState(layout *topology.Topology) *protocolState {
 		records[id] = firstRecords[id : id : id+1]
 	}
 	return &protocolState{
-		controls: controlState{waived: map[waivedEdge]bool{}, preempted: map[region.Grant]bool{}},
+		controls: controlState{waived: map[waivedEdge]bool{}, holds: map[region.InstanceID]holdPeriod{}, preempted: map[region.Grant]bool{}},
 		agents:   make([]agentState, len(layout.Machines)),
 		grants:   make([]grantState, len(layout.ServiceOf)),
 		records:  records,
@@ -98,6 +98,7 @@ func (c *Checker) receiveGrant(event *history.Event) {
 	if event.Generation <= grant.generation {
 		return // a replayed or rebound grant is harmless unless it is launched
 	}
+	c.checkHold(id, event)
 	if c.instances[id].live {
 		c.reportViolation(ruleDuplicate, "%s is granted in generation %d while its process of generation %d is live",
 			c.layout.FormatInstance(id), event.Generation, c.instances[id].generation)

@@ -165,6 +165,24 @@ var mutations = []mutation{
 		"ledger.TestOneRebootOpensItsGateOnceOtherMachinesAreHeard",
 	},
 	{
+		operatorPromise, "hold_ends_with_boot", "ledger/state.go",
+		" | previous.Hold&lastingHolds",
+		" | previous.Hold&HoldPredecessor",
+		"ledger.TestD1HoldLastsUntilStartNamesIt",
+	},
+	{
+		operatorPromise, "grant_of_held_instance", "ledger/grant.go",
+		"HoldGrants|lastingHolds",
+		"HoldGrants|HoldPredecessor",
+		"ledger.TestD1HoldLastsUntilStartNamesIt",
+	},
+	{
+		operatorPromise, "no_downtime_hold", "ledger/downtime_review.go",
+		"s.setDowntimeHold(id, true)",
+		"s.setDowntimeHold(id, false)",
+		"ledger.TestD1HoldsWhatWentDownInStandby",
+	},
+	{
 		operatorPromise, "charge_of_foreign_instances", "ledger/handover.go",
 		"return m.Owner != OwnerLumen &&",
 		"return false &&",

@@ -125,13 +125,11 @@ func (s *simulation) undoHandover(state *ledger.State) string {
 	if state.IsStandby() {
 		return "the region is in standby"
 	}
-	return ""
+	return s.releaseDowntimeHolds(state)
 }
 
 func hasHandoverAfter(state *ledger.State, index region.LedgerIndex) bool {
-	return slices.ContainsFunc(state.Events(), func(event ledger.Event) bool {
-		return event.Index > index && event.Action == ledger.ActionHandover.String()
-	})
+	return hasControlAfter(state, index, ledger.ActionHandover)
 }
 
 func (s *simulation) checkGateAfterOutage(m *machine) {

@@ -14,7 +14,6 @@ import (
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/server"
-	"lumen.example/lumen.git/internal/server/coordinator"
 )
 
 const (
@@ -91,7 +90,7 @@ func (s *simulation) startNode(n *node) {
 		ID:      n.id, Store: n.disk, State: n.disk.Load(), Random: s.random.Rand,
 	}, now))
 	n.nodeMemory = nodeMemory{core: core, replica: server.NewReplica(now, server.ReplicaConfig{
-		Node: n.id, Plan: s.plan, Log: core, Coordinator: coordinator.NewConfig(), Recorder: s.recordNodeEvent, Logger: logger,
+		Node: n.id, Plan: s.plan, Log: core, Coordinator: newCoordinatorConfig(), Recorder: s.recordNodeEvent, Logger: logger,
 	})}
 	n.process.flush = func(now clock.Instant) clock.Instant { return s.flushNode(n, now) }
 	s.repeatInput(n.process, time.Second, func(clock.Instant) {

@@ -56,7 +56,7 @@ func drawWatts(random randomSource, low, high int) region.Milliwatts {
 }
 
 func drawService(random randomSource, machineCount int) manifest.Service {
-	service := manifest.Service{Policy: manifest.NewPolicy(), Launch: manifest.Launch{Probe: manifest.NewProbe(manifest.ProbeDefault)}}
+	service := manifest.Service{Policy: manifest.NewPolicy(), Launch: manifest.Launch{Probe: manifest.NewProbe(manifest.ProbeExec)}}
 	for range random.drawInt(1, 5) {
 		service.Instances = append(service.Instances, manifest.Instance{Machine: region.MachineID(random.IntN(machineCount))})
 	}

@@ -89,7 +89,7 @@ func requireCoverage(t *testing.T, first uint64, counts map[string]int) {
 		expected = append(expected, "apply", "move", "rollback", "failed plan change", "plan switch", "skipped plan version", "new relay group", "stop",
 			"agent restart after a plan change")
 	} else if first >= FirstOperatorSeed {
-		expected = append(expected, "stop", "open gate", "power cut after a handover", "launch beside the normal scheduler")
+		expected = append(expected, "stop", "open gate", "power cut after a handover", "downtime hold", "launch beside the normal scheduler")
 		for action := range ledger.ActionArm + 1 {
 			expected = append(expected, "control "+action.String())
 		}

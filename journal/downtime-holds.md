@@ -1,0 +1,44 @@
+# Holding what went down in standby
+
+A recovery started every declared instance. With PostgreSQL 15, a primary that had been stopped after the handover came back beside its promoted
+replica, and both took writes. `lumen doctor` had passed. [The manual](../docs/handover.md#what-a-recovery-does-not-start) states the rule; this is why it has that form.
+
+## When to decide
+
+| option | flaw |
+| --- | --- |
+| At the arming, from the time at which each instance went down | Ledger time passes only with entries. In a quiet standby, a week-old retirement is the last entry before the power cut, and looks seconds old. |
+| On the leader, from its own memory | A restart or a snapshot forgets the times. |
+| By sampling all instances every few seconds | A machine that reboots without its instances looks as if they had failed after their local dependencies, which exempts them. |
+| **Follow each change in the ledger, and let the leader propose a review when a minute is up** | Chosen. The hold exists before the outage, so `doctor` can name it while there is time. |
+
+The ledger keeps 4 bytes for each instance, and only from a handover until the outage. Nothing is followed before the first review entry, so a log of format version 1 replays as before.
+
+## The exemptions
+
+- **A drain counts only instances that are still down, and have been for a minute.** Read literally, "5% went down within 10 minutes" is true of every rolling restart,
+  which would exempt a retirement beside it for good. It is also true of the outage itself, which would leave the last 10 minutes uncovered instead of one.
+- **Once half of the machines are silent, earlier decisions stand.** A first version counted anew, so that the rest of a drain fell below 10 instances as its machines went dark, and was held.
+- **A dependency may be noticed up to 20 s after its dependent.** An exit is reported at once, and a failed probe only after `failure_threshold` intervals. This does not apply with
+  `scope: machine`: draining a machine stops a database and then its local dependencies, and that is a retirement.
+- **A silent machine is never excused by a dependency**, or one on the same dead machine would release its primary.
+- **The plan records whether a probe is `exec`.** Without a port, the ledger could not otherwise tell "down" from "cannot be probed". Learning it from a successful observation misses all that Lumen itself started.
+
+One exemption is a risk: a primary that goes down after its coordination service, and is then failed over, is not held.
+
+## A planned outage
+
+`lumen stop region` was refused in standby, and after `lumen arm` it skipped every handed-over machine. A procedure of three commands would have had one wrong order, in which the drain becomes
+holds. So the one command now arms the region and ends what Lumen started. Smaller targets stay refused, because Lumen could not start them again.
+
+## Evidence
+
+The tests were copied to commit `927113b`, which has the code of the first release. The D1 test ran there without its checks of the new texts.
+
+| test | there |
+| --- | --- |
+| `TestD1RetiredPrimariesAreNotStarted` | "the retired primary of orders takes writes", and so does that of billing, whose machine had died |
+| `TestD8PlannedOutageInStandbyEndsInUnattendedStart` | "stop refused: the region is in standby" |
+| `TestE7DoctorFailsInStandbyWithoutReadyServices`, `TestE7RemovedDeadMachineIsNamedWithItsFence` | `doctor` exits with status 0 |
+
+The protocol simulation uses a delay of 6 s, and checks each entry for a hold that is early, missing or lost, and for a grant during one. `lumen verify` checks the last of these from a history.
