@@ -72,6 +72,7 @@ One entry for each key design decision: the problem, the options with their numb
 - [How a drill collects events](drill-event-transport.md)
 - [Light fake processes](drill-fake-processes.md)
 - [Making a fault hit at the intended moment](fault-drills.md)
+- [Faults that leave a process alive](untidy-faults.md)
 - [40,000 agents on one host](full-size-drill.md)
 - [A drill across hosts](multi-host-drill.md)
 - [Measuring writes and the storm](bench.md)

@@ -35,4 +35,4 @@ effect after it is issued.
 - **A restarted agent answered without a quorum.** Its relay's view was still under 4.5 s old, so the answer kept P5, but the case expects a wait. The test had passed only while that relay
   happened to be idle. The system changed: an agent now answers only after its own registration, which needs a quorum.
 - **Two tests injected their fault after the recovery had ended**, at 8.6 s instead of 1.6 s, on a 2-core machine with a load average of 29. One's test process also made a third of its usual
-  lookups, so it was probably stalled; that was not proven. Such an attempt is now repeated, at most twice. Every attempt must keep the promises, and one must hit the recovery.
+  lookups, so it was probably stalled; that was not proven. For a time such an attempt was repeated, which is a rerun. A test now holds the starts of one service until its fault is in.
