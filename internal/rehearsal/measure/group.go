@@ -31,6 +31,12 @@ func (t *Tracker) canFormGroup(id region.ServiceID, shared obstacle) bool {
 func (t *Tracker) tryGroup(service region.ServiceID, shared obstacle) groupTrial {
 	trial := groupTrial{addedDraw: map[region.DomainID]region.Milliwatts{}, addedStarts: map[region.MachineID]int{}}
 	for id, end := t.layout.GetInstanceRange(service); id < end; id++ {
+		// A member that waits for the quorum keeps its machine's slot. One that hangs is in hungCount.
+		if t.instances[id].starting && t.getStart(id).Duration != never {
+			trial.addedStarts[t.layout.MachineOf[id]]++
+		}
+	}
+	for id, end := t.layout.GetInstanceRange(service); id < end; id++ {
 		if t.instances[id].live {
 			trial.liveCount++
 		} else if found := t.findMemberObstacle(id, shared, &trial); found.kind == obstacleNone {

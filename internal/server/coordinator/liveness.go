@@ -140,7 +140,7 @@ func (l *liveness) observe(now clock.Instant, changes *ledger.Changes) {
 func (l *liveness) getProofLimit(id region.MachineID) clock.Instant {
 	seen := &l.machines[id]
 	if seen.withdrawal.isPending(l.state.GetMachine(id)) {
-		return seen.withdrawal.priorContact.Add(l.timeout)
+		return seen.withdrawal.proofLimit
 	}
 	if seen.silenceEnd != 0 && seen.since.Sub(seen.silenceEnd) < bufferDrainTime {
 		return seen.silenceBegin.Add(l.timeout)

@@ -13,8 +13,8 @@ import (
 type withdrawal struct {
 	registration region.LedgerIndex
 	sequence     region.Sequence
-	// priorContact is the machine's last contact before the oldest such report that is not applied.
-	priorContact clock.Instant
+	// proofLimit is what the machine's was before the oldest such report that is not applied.
+	proofLimit clock.Instant
 }
 
 func (w withdrawal) isPending(machine *ledger.Machine) bool {
@@ -38,7 +38,7 @@ func (l *liveness) noteReport(report *ledger.Report) {
 	}
 	seen := &l.machines[report.Machine]
 	if !seen.withdrawal.isPending(l.state.GetMachine(report.Machine)) {
-		seen.withdrawal = withdrawal{registration: report.Registration, priorContact: seen.since}
+		seen.withdrawal = withdrawal{registration: report.Registration, proofLimit: l.getProofLimit(report.Machine)}
 	}
 	seen.withdrawal.sequence = max(seen.withdrawal.sequence, report.Sequence)
 }
