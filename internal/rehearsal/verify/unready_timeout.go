@@ -1,6 +1,8 @@
 package verify
 
 import (
+	"time"
+
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/history"
@@ -9,7 +11,7 @@ import (
 // noteUnreadyReport keeps the first time at which an agent reported a grant unready.
 func (c *Checker) noteUnreadyReport(id region.InstanceID, event *history.Event) {
 	controls, grant := &c.protocol.controls, region.Grant{Instance: id, Generation: event.Generation}
-	if _, isKnown := controls.unreadyTimes[grant]; isKnown || !event.Phase.IsUnready() || c.layout.Services[event.Service].UnreadyTimeout == 0 {
+	if _, isKnown := controls.unreadyTimes[grant]; isKnown || !event.Phase.IsUnready() {
 		return
 	}
 	if controls.unreadyTimes == nil {
@@ -19,9 +21,12 @@ func (c *Checker) noteUnreadyReport(id region.InstanceID, event *history.Event) 
 }
 
 // hasUnreadyTimeoutPassed reports whether unready_timeout justifies the stop of event. It allows a tenth
-// for the rate of the agent's clock.
+// for the rate of the agent's clock. The agent may have used the plan of the grant or the latest one.
 func (c *Checker) hasUnreadyTimeoutPassed(event *history.Event) bool {
 	grant := region.Grant{Instance: c.layout.GetInstanceID(event.Service, event.Index), Generation: event.Generation}
 	unreadyTime, wasUnready := c.protocol.controls.unreadyTimes[grant]
-	return wasUnready && c.now.Sub(unreadyTime) >= c.header.Speed.ToClock(c.layout.Services[event.Service].UnreadyTimeout)*9/10
+	hasPassed := func(timeout time.Duration) bool {
+		return wasUnready && timeout > 0 && c.now.Sub(unreadyTime) >= c.header.Speed.ToClock(timeout)*9/10
+	}
+	return hasPassed(c.getPolicy(grant.Instance).UnreadyTimeout) || hasPassed(c.layout.Services[event.Service].UnreadyTimeout)
 }
