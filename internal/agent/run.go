@@ -199,6 +199,7 @@ func (p *process) superviseAtAddress(ctx context.Context, files *datadir.PlanFil
 		Plan: compiled, Machine: p.machine, BootID: p.BootID, Nonce: drawNonce(), Inventory: inventory, Recorder: p.Recorder,
 		Speed: p.Speed, FollowAllServices: p.FollowAllServices, HasPassedGate: gateOpen.isSet(p.Directory, p.BootID),
 	})
+	p.pauses = pauseWatch{}
 	p.address = compiled.Machines[p.machine].Address
 	addressCtx, cancel := watchAddress(ctx, p.address, false, addressCheckInterval)
 	defer cancel()

@@ -24,6 +24,7 @@ import (
 	"lumen.example/lumen.git/internal/agent"
 	"lumen.example/lumen.git/internal/agent/supervisor"
 	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/cluster/datadir"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/network/pki"
@@ -139,8 +140,15 @@ func (c *testCluster) runHost(ctx context.Context, directory string) error {
 		}
 	}
 	defer lock.Close()
+	// The state holder would pass what it has seen in this copy to the agent of the next.
+	var identity string
+	defer func() { _ = supervisor.KillAll(identity) }()
+	openRunner := func(config supervisor.Config) (supervisor.Runner, []region.InstanceState, error) {
+		identity = config.Identity
+		return supervisor.Open(config)
+	}
 	return agent.Run(ctx, agent.Config{
-		Directory: path, BootID: bootID, DiscoveryAddress: c.network.GetAddress(21), OpenRunner: supervisor.Open, Network: c.network, Logger: logger,
+		Directory: path, BootID: bootID, DiscoveryAddress: c.network.GetAddress(21), OpenRunner: openRunner, Network: c.network, Logger: logger,
 	})
 }
 

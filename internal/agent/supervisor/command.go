@@ -101,7 +101,9 @@ func (a *attempt) buildCommand(arguments []string, notePath func(field, path str
 
 // awaitAuxiliaryCommand is buildCommand for a caller that must return when ctx ends.
 func (a *attempt) awaitAuxiliaryCommand(ctx context.Context, arguments []string) (command, error) {
-	result, err := a.awaitCommand(ctx, func() (command, error) { return a.buildCommand(arguments, func(string, string) {}) })
+	result, err := a.getBuildSlot(arguments).awaitCommand(ctx, launchHooks{}, func(notePath func(field, path string)) (command, error) {
+		return a.buildCommand(arguments, notePath)
+	})
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = errors.New("the file system of its working_directory or executable does not respond")
 	}

@@ -19,9 +19,8 @@ func TestQueuedLaunchIsReturnedIfItsGateCloses(t *testing.T) {
 	var isClosed atomic.Bool
 	m.settings.IsGateClosed = func(region.Grant) bool { return isClosed.Load() }
 	m.reopen()
-	slot := make(chan struct{}, 1)
+	slot := m.newAttempt(record{}).getBuildSlot([]string{"sh"}).occupied
 	slot <- struct{}{} // as by a launch that waits for the disk
-	m.buildSlots.Store(firstGrant.Instance, slot)
 	m.Launch(firstGrant)
 	isClosed.Store(true)
 	<-slot

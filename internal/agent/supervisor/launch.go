@@ -93,7 +93,7 @@ func (a *attempt) launch(ctx context.Context) error {
 			a.noteLaunchWait(field + " " + path)
 		}
 	}
-	mainCommand, err := a.awaitCommand(ctx, func() (command, error) { return a.buildMainCommand(notePath) })
+	mainCommand, err := a.getBuildSlot(a.spec.Command).awaitCommand(ctx, launchHooks{notePath: notePath}, a.buildMainCommand)
 	if err != nil {
 		return err
 	}
@@ -154,30 +154,6 @@ func (a *attempt) startTimers() {
 
 func (a *attempt) noteLaunchWait(description string) {
 	a.updateDiagnosis(func(diagnosis *Diagnosis) { diagnosis.LaunchWait = description })
-}
-
-// awaitCommand returns the result of build, or abandons it when ctx ends. A hung file system holds
-// the thread of build, so an instance runs one at a time.
-func (a *attempt) awaitCommand(ctx context.Context, build func() (command, error)) (command, error) {
-	stored, _ := a.supervisor.buildSlots.LoadOrStore(a.grant.Instance, make(chan struct{}, 1))
-	slot := stored.(chan struct{})
-	select {
-	case slot <- struct{}{}:
-	case <-ctx.Done():
-		return command{}, context.Cause(ctx)
-	}
-	var result command
-	var err error
-	built := make(chan struct{})
-	go func() {
-		result, err = build() // the collector closes the extraFile of an abandoned result
-		<-slot
-		close(built)
-	}()
-	if cause := awaitSignal(ctx, built); cause != nil {
-		return command{}, cause
-	}
-	return result, err
 }
 
 // awaitSignal returns nil once signal is closed, or the cause of the end of ctx.

@@ -19,7 +19,7 @@ type Supervisor struct {
 	specs       atomic.Pointer[specTable] // replaces config.Specs
 	holder      *holderClient
 	stateFiles  *latestQueue[savedState]
-	buildSlots  sync.Map // see awaitCommand
+	buildSlots  sync.Map // from buildKey to *buildSlot
 	launchSlots chan struct{}
 
 	ctx         context.Context // ends at Close

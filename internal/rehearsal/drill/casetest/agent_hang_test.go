@@ -185,17 +185,27 @@ func TestA7BlockedMountDelaysOnlyItsLaunches(t *testing.T) {
 		t.Skipf("cannot mount FUSE: %v", err)
 	}
 	t.Cleanup(func() { requireNoError(t, syscall.Unmount(mountPoint, syscall.MNT_DETACH)) })
-	cluster, _ := startRealServices(t, formatRegion(strings.ReplaceAll(`
+	services := strings.ReplaceAll(`
 - {name: directory, machines: [m1], command: [sleep, "600"], working_directory: MOUNT/work}
 - {name: executable, machines: [m1], command: [MOUNT/program], start_timeout: 1s, max_attempts: 1}
 - {name: first, machines: [m1], command: [sleep, "600"]}
-- {name: second, machines: [m1], command: [sleep, "600"], depends_on: [first]}`, "MOUNT", mountPoint)))
+- {name: second, machines: [m1], command: [sleep, "600"], depends_on: [first]}`, "MOUNT", mountPoint)
+	cluster, _ := startRealServices(t, formatRegion(services))
 	waitForReadyCount(cluster, 2)
 	runControl(t, cluster, 0, "explain directory/0", "working_directory "+mountPoint+"/work")
 	waitForProgress(cluster, func(progress *client.Progress) bool { return progress.Instances.Starting == 1 })
 	runControl(t, cluster, 1, "explain executable/0", "start_timeout passed while it waited for executable "+mountPoint+"/program")
 	runControl(t, cluster, 0, "stop directory --reason test")
 	waitForProgress(cluster, func(progress *client.Progress) bool { return progress.Instances.Starting == 0 })
+
+	runControl(t, cluster, 0, "start directory --reason test")
+	cluster.WaitForEvent("directory/0", history.ProcessStart, 2)
+	cluster.WaitUntil(func() bool {
+		return strings.Contains(runControl(t, cluster, 0, "explain directory/0"), mountPoint+"/work")
+	})
+	runControl(t, cluster, 0, "apply --reason test "+writeServices(t, strings.Replace(services, mountPoint+"/work", "/", 1)))
+	runControl(t, cluster, 0, "retry directory --force --reason test")
+	waitForReadyCount(cluster, 3)
 }
 
 // P1, P2, P5

@@ -74,6 +74,7 @@ func TestDeadMachineLeavesAnswersWithinBound(t *testing.T) {
 		const limit = coordinator.DefaultMachineTimeout + maxStaleness
 		cluster := drilltest.Start(t, loadConfig(t, formatRegion(storeAndClient), "", ""))
 		waitForAnswer(cluster, "store", true)
+		waitForAnswer(cluster, "client", true) // a fake that loses its dependency first never becomes ready
 		cluster.BeginMachineFault(action, "m1")
 		failureTime := clock.Now()
 		time.Sleep(limit)
