@@ -17,10 +17,29 @@ type controlState struct {
 	stopTime  clock.Instant
 	stopIndex region.LedgerIndex
 	waived    map[waivedEdge]bool
-	holds     map[region.InstanceID]holdPeriod
-	preempted map[region.Grant]bool
+	holds     map[instanceKey]holdPeriod
+	preempted map[grantKey]bool
 	// unreadyTimes holds grants of services with an unready_timeout, which Lumen may stop without an operator.
-	unreadyTimes map[region.Grant]clock.Instant
+	unreadyTimes map[grantKey]clock.Instant
+}
+
+// instanceKey identifies an instance across plan versions, which renumber the checker's instance IDs.
+type instanceKey struct {
+	service region.ServiceID
+	ordinal region.InstanceIndex
+}
+
+type grantKey struct {
+	instanceKey
+	generation region.Generation
+}
+
+func identifyInstance(event *history.Event) instanceKey {
+	return instanceKey{event.Service, event.Index}
+}
+
+func identifyGrant(event *history.Event) grantKey {
+	return grantKey{identifyInstance(event), event.Generation}
 }
 
 type waivedEdge struct{ dependent, dependency region.ServiceID }
@@ -49,7 +68,7 @@ func (c *Checker) applyControl(event *history.Event) {
 	case "set_budget":
 		c.domains[event.Domain].commitBudget(event.Budget, c.now)
 	case history.PreemptionDetail:
-		controls.preempted[region.Grant{Instance: c.layout.GetInstanceID(event.Service, event.Index), Generation: event.Generation}] = true
+		controls.preempted[identifyGrant(event)] = true
 	case "waive":
 		controls.waived[waivedEdge{event.Service, region.ServiceID(event.Digest)}] = true
 	case "fence":

@@ -16,7 +16,7 @@ func isHoldEvent(event *history.Event) bool {
 
 // applyHold takes the beginning or the end of a hold. Every node repeats both.
 func (c *Checker) applyHold(event *history.Event) {
-	id, holds := c.layout.GetInstanceID(event.Service, event.Index), c.protocol.controls.holds
+	id, holds := identifyInstance(event), c.protocol.controls.holds
 	switch period := holds[id]; {
 	case event.LedgerIndex <= max(period.begin, period.end):
 	case event.Detail == history.DetailHold:
@@ -28,7 +28,7 @@ func (c *Checker) applyHold(event *history.Event) {
 
 // checkHold requires that a grant was not first seen in a view from within a hold.
 func (c *Checker) checkHold(id region.InstanceID, event *history.Event) {
-	if period := c.protocol.controls.holds[id]; period.begin != 0 && event.LedgerIndex > period.begin &&
+	if period := c.protocol.controls.holds[identifyInstance(event)]; period.begin != 0 && event.LedgerIndex > period.begin &&
 		(period.end == 0 || event.LedgerIndex < period.end) && event.LedgerIndex <= c.protocol.log.getHighestIndex() {
 		c.reportViolation(ruleHeldGrant, "%s is granted in generation %d, although it went down in standby and is held since ledger index %d",
 			c.layout.FormatInstance(id), event.Generation, period.begin)

@@ -3,7 +3,6 @@ package verify
 import (
 	"slices"
 
-	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/manifest"
 )
@@ -19,7 +18,7 @@ func (c *Checker) checkPreemption(event *history.Event) {
 			edge.MachineScope && dependency.readyCount < len(declared.Instances)
 	}
 	switch {
-	case !c.protocol.controls.preempted[region.Grant{Instance: id, Generation: event.Generation}]:
+	case !c.protocol.controls.preempted[identifyGrant(event)]:
 		c.reportViolation(rulePreemption, "%s is preempted in generation %d, for which the ledger has no such record", name, event.Generation)
 	case slices.ContainsFunc(c.protocol.records[id], func(record readyRecord) bool { return record.generation == event.Generation }):
 		c.reportViolation(rulePreemption, "%s is preempted in generation %d, in which its agent has reported it ready", name, event.Generation)

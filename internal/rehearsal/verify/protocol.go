@@ -42,7 +42,7 @@ func newProtocolState(layout *topology.Topology) *protocolState {
 		records[id] = firstRecords[id : id : id+1]
 	}
 	return &protocolState{
-		controls: controlState{waived: map[waivedEdge]bool{}, holds: map[region.InstanceID]holdPeriod{}, preempted: map[region.Grant]bool{}},
+		controls: controlState{waived: map[waivedEdge]bool{}, holds: map[instanceKey]holdPeriod{}, preempted: map[grantKey]bool{}},
 		agents:   make([]agentState, len(layout.Machines)),
 		grants:   make([]grantState, len(layout.ServiceOf)),
 		records:  records,

@@ -55,7 +55,7 @@ func (c *Checker) sendReport(event *history.Event) {
 			instance.failedGeneration = event.Generation
 			c.countAttempt(id)
 		}
-		c.noteUnreadyReport(id, event)
+		c.noteUnreadyReport(event)
 		c.withdrawRecords(id, event)
 	}
 }

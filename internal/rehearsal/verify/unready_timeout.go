@@ -4,18 +4,17 @@ import (
 	"time"
 
 	"lumen.example/lumen.git/internal/base/clock"
-	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/history"
 )
 
 // noteUnreadyReport keeps the first time at which an agent reported a grant unready.
-func (c *Checker) noteUnreadyReport(id region.InstanceID, event *history.Event) {
-	controls, grant := &c.protocol.controls, region.Grant{Instance: id, Generation: event.Generation}
+func (c *Checker) noteUnreadyReport(event *history.Event) {
+	controls, grant := &c.protocol.controls, identifyGrant(event)
 	if _, isKnown := controls.unreadyTimes[grant]; isKnown || !event.Phase.IsUnready() {
 		return
 	}
 	if controls.unreadyTimes == nil {
-		controls.unreadyTimes = map[region.Grant]clock.Instant{}
+		controls.unreadyTimes = map[grantKey]clock.Instant{}
 	}
 	controls.unreadyTimes[grant] = c.now
 }
@@ -23,10 +22,10 @@ func (c *Checker) noteUnreadyReport(id region.InstanceID, event *history.Event) 
 // hasUnreadyTimeoutPassed reports whether unready_timeout justifies the stop of event. It allows a tenth
 // for the rate of the agent's clock. The agent may have used the plan of the grant or the latest one.
 func (c *Checker) hasUnreadyTimeoutPassed(event *history.Event) bool {
-	grant := region.Grant{Instance: c.layout.GetInstanceID(event.Service, event.Index), Generation: event.Generation}
+	grant := identifyGrant(event)
 	unreadyTime, wasUnready := c.protocol.controls.unreadyTimes[grant]
 	hasPassed := func(timeout time.Duration) bool {
 		return wasUnready && timeout > 0 && c.now.Sub(unreadyTime) >= c.header.Speed.ToClock(timeout)*9/10
 	}
-	return hasPassed(c.getPolicy(grant.Instance).UnreadyTimeout) || hasPassed(c.layout.Services[event.Service].UnreadyTimeout)
+	return hasPassed(c.getPolicy(c.layout.GetInstanceID(event.Service, event.Index)).UnreadyTimeout) || hasPassed(c.layout.Services[event.Service].UnreadyTimeout)
 }
