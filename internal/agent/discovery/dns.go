@@ -19,47 +19,50 @@ var filtersByType = map[uint16]Filter{dns.TypeA: FilterIPv4, dns.TypeAAAA: Filte
 
 // buildDNSReply returns the reply in wire format, after waiting up to dnsWait for an answer.
 func (r resolver) buildDNSReply(ctx context.Context, request *dns.Msg, overTCP bool) []byte {
-	return packReply(buildReply(request, overTCP, func(query Query) lookupResult {
+	packet, _ := encodeReply(nil, request, overTCP, func(query Query) lookupResult {
 		result, _ := r.awaitResult(ctx, query, dnsWait, hasDNSAnswer)
 		return result
-	}), nil)
-}
-
-// packReply reuses buffer if that is large enough.
-func packReply(reply *dns.Msg, buffer []byte) []byte {
-	packet, err := reply.PackBuffer(buffer[:cap(buffer)])
-	if err != nil { // Only the question's name can be invalid. A header alone always packs.
-		packet, _ = new(dns.Msg).SetRcodeFormatError(reply).Pack()
-	}
+	})
 	return packet
 }
 
-func buildReply(request *dns.Msg, overTCP bool, lookUp func(Query) lookupResult) *dns.Msg {
+// encodeReply returns the reply in wire format, and its response code. It reuses buffer if that is large enough.
+func encodeReply(buffer []byte, request *dns.Msg, overTCP bool, lookUp func(Query) lookupResult) (packet []byte, code int) {
+	reply := replyBuilders.Get().(*replyBuilder)
+	defer replyBuilders.Put(reply)
+	reply.answerRequest(request, overTCP, lookUp)
+	packet, err := reply.PackBuffer(buffer[:cap(buffer)])
+	if err != nil { // Only the question's name can be invalid. A header alone always packs.
+		packet, _ = new(dns.Msg).SetRcodeFormatError(request).Pack()
+	}
+	return packet, reply.Rcode
+}
+
+func (b *replyBuilder) answerRequest(request *dns.Msg, overTCP bool, lookUp func(Query) lookupResult) {
 	options, maxBytes := request.IsEdns0(), dns.MinMsgSize
 	if overTCP {
 		maxBytes = dns.MaxMsgSize
 	} else if options != nil {
 		maxBytes = min(max(int(options.UDPSize()), dns.MinMsgSize), maxUDPBytes)
 	}
-	reply := new(replyBuilder)
-	reply.SetReply(request)
+	b.Msg = dns.Msg{Answer: b.Answer[:0], Extra: b.Extra[:0]}
+	b.SetReply(request)
 	if options != nil {
-		reply.SetEdns0(maxUDPBytes, options.Do())
+		b.SetEdns0(maxUDPBytes, options.Do())
 	}
-	reply.freeBytes, reply.Compress = maxBytes-reply.Len(), true
+	b.freeBytes, b.Compress = maxBytes-b.Len(), true
 	switch {
 	case request.Opcode != dns.OpcodeQuery:
-		reply.Rcode = dns.RcodeNotImplemented
+		b.Rcode = dns.RcodeNotImplemented
 	case len(request.Question) != 1:
-		reply.Rcode = dns.RcodeFormatError
+		b.Rcode = dns.RcodeFormatError
 	case options != nil && options.Version() != 0:
-		reply.Rcode = dns.RcodeBadVers
+		b.Rcode = dns.RcodeBadVers
 	default:
-		reply.Rcode = reply.answerQuestion(request.Question[0], lookUp)
+		b.Rcode = b.answerQuestion(request.Question[0], lookUp)
 		// Go's resolver takes an empty reply without this flag for a lame referral.
-		reply.Authoritative = reply.Rcode != dns.RcodeRefused
+		b.Authoritative = b.Rcode != dns.RcodeRefused
 	}
-	return &reply.Msg
 }
 
 // answerQuestion adds the records for question, and returns the response code.

@@ -3,6 +3,7 @@ package discovery
 import (
 	"net/netip"
 	"slices"
+	"sync"
 
 	"github.com/miekg/dns"
 
@@ -20,7 +21,14 @@ const (
 type replyBuilder struct {
 	dns.Msg
 	freeBytes int
+	// These back the records of the most frequent reply. An agent's heap is so small that
+	// allocations, through the collections that they cause, decide the rate (journal/lookup-speed.md).
+	ipv4Records   [DefaultLimit]dns.A
+	ipv4Addresses [DefaultLimit][4]byte
 }
+
+// replyBuilders is a pool, so that an idle server holds none.
+var replyBuilders = sync.Pool{New: func() any { return new(replyBuilder) }}
 
 func (b *replyBuilder) reserveBytes(count int) bool {
 	b.freeBytes -= count
@@ -29,14 +37,13 @@ func (b *replyBuilder) reserveBytes(count int) bool {
 
 func (b *replyBuilder) addAddressRecord(address netip.Addr) {
 	if b.reserveBytes(getAddressRecordBytes(address)) {
-		b.Answer = append(b.Answer, buildAddressRecord(b.Question[0].Name, address))
+		b.Answer = append(b.Answer, b.buildAddressRecord(b.Question[0].Name, address))
 	}
 }
 
 // addAddressRecords lists each machine once. No two machines share an address.
 func (b *replyBuilder) addAddressRecords(result lookupResult) {
 	listed := make([]region.MachineID, 0, DefaultLimit)
-	b.Answer = make([]dns.RR, 0, len(result.Instances))
 	for _, id := range result.Instances {
 		if machine := result.plan.GetPlacement(id).Machine; !slices.Contains(listed, machine) {
 			listed = append(listed, machine)
@@ -60,11 +67,11 @@ func (b *replyBuilder) addServiceRecords(result lookupResult) {
 		if !fits {
 			return
 		}
-		b.Answer = append(b.Answer, &dns.SRV{Hdr: buildRecordHeader(b.Question[0].Name, dns.TypeSRV), Weight: 1, Port: port, Target: target})
 		if !isListed {
 			listed = append(listed, machine)
-			b.Extra = append(b.Extra, buildAddressRecord(target, address))
+			b.Extra = append(b.Extra, b.buildAddressRecord(target, address))
 		}
+		b.Answer = append(b.Answer, &dns.SRV{Hdr: buildRecordHeader(b.Question[0].Name, dns.TypeSRV), Weight: 1, Port: port, Target: target})
 	}
 }
 
@@ -72,9 +79,12 @@ func buildRecordHeader(name string, recordType uint16) dns.RR_Header {
 	return dns.RR_Header{Name: name, Rrtype: recordType, Class: dns.ClassINET}
 }
 
-func buildAddressRecord(name string, address netip.Addr) dns.RR {
-	if address.Is4() {
-		return &dns.A{Hdr: buildRecordHeader(name, dns.TypeA), A: address.AsSlice()}
+// buildAddressRecord may be called once for each answer record, before that is added.
+func (b *replyBuilder) buildAddressRecord(name string, address netip.Addr) dns.RR {
+	if index := len(b.Answer); address.Is4() {
+		b.ipv4Addresses[index] = address.As4()
+		b.ipv4Records[index] = dns.A{Hdr: buildRecordHeader(name, dns.TypeA), A: b.ipv4Addresses[index][:]}
+		return &b.ipv4Records[index]
 	}
 	return &dns.AAAA{Hdr: buildRecordHeader(name, dns.TypeAAAA), AAAA: address.AsSlice()}
 }

@@ -47,12 +47,12 @@ func (r resolver) answerBatches(ctx context.Context, socket *net.UDPConn) error 
 			if request == nil {
 				continue
 			}
-			reply := buildReply(request, false, r.lookUpNow)
-			if reply.Rcode == dns.RcodeServerFailure {
+			packet, code := encodeReply(replies[replyCount].Buffers[0], request, false, r.lookUpNow)
+			if code == dns.RcodeServerFailure {
 				go func(peer net.Addr) { _, _ = socket.WriteTo(r.buildDNSReply(ctx, request, false), peer) }(query.Addr)
 				continue
 			}
-			replies[replyCount].Addr, replies[replyCount].Buffers[0] = query.Addr, packReply(reply, replies[replyCount].Buffers[0])
+			replies[replyCount].Addr, replies[replyCount].Buffers[0] = query.Addr, packet
 			replyCount++
 		}
 		for unsent := replies[:replyCount]; len(unsent) > 0; {

@@ -26,7 +26,7 @@ func FuzzDNSQuery(f *testing.F) {
 		if actual == nil {
 			return
 		}
-		packed := packReply(buildReply(actual, false, resolver.lookUpNow), nil)
+		packed, _ := encodeReply(nil, actual, false, resolver.lookUpNow)
 		maxBytes, reply := dns.MinMsgSize, new(dns.Msg)
 		if options := actual.IsEdns0(); options != nil {
 			maxBytes = max(maxBytes, int(options.UDPSize()))
