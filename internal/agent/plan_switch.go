@@ -10,6 +10,7 @@ import (
 	"lumen.example/lumen.git/internal/agent/supervisor"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/cluster/datadir"
+	"lumen.example/lumen.git/internal/network/transport"
 	"lumen.example/lumen.git/internal/plan"
 )
 
@@ -59,6 +60,7 @@ func (s *planSwitch) close() {
 func (p *process) setActiveFiles(files *datadir.PlanFiles) {
 	p.plans.active.Store(files)
 	p.directory.Credentials.RevokeMachines(files.Plan.IsRevoked)
+	transport.ReservePorts(files.Plan.ListHostedPorts(p.machine))
 }
 
 // followPlans must be called between each input of the core and its Flush.

@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"net/netip"
 	"strings"
 
 	"lumen.example/lumen.git/internal/agent/supervisor"
@@ -50,11 +49,7 @@ func formatPeers(compiled *plan.Plan, service region.ServiceID) string {
 	peers := make([]string, compiled.CountServiceInstances(service))
 	for index := range peers {
 		member := compiled.GetPlacement(compiled.GetInstanceID(service, region.InstanceIndex(index)))
-		if address := compiled.Machines[member.Machine].Address; member.Port == 0 {
-			peers[index] = address.String()
-		} else {
-			peers[index] = netip.AddrPortFrom(address, member.Port).String()
-		}
+		peers[index] = manifest.FormatPeer(compiled.Machines[member.Machine].Address, member.Port)
 	}
 	return strings.Join(peers, ",")
 }

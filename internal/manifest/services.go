@@ -68,6 +68,7 @@ func (l *loader) completeService(service *Service, record input.Record, dependen
 		minReady.Reportf("min_ready %d exceeds the instance count %d of service %.80q", service.MinReady, instanceCount, service.Name)
 	}
 	checkProbe(record.Get("probe"), service)
+	l.checkCommandSizes(service, record)
 }
 
 // parsePolicy leaves MinReady, which depends on the instance count, to the caller.

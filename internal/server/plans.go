@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"fmt"
+	"net"
 	"net/netip"
 	"sync"
 
@@ -13,6 +14,7 @@ import (
 	"lumen.example/lumen.git/internal/feed/link"
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/lumenpb"
+	"lumen.example/lumen.git/internal/network/transport"
 	"lumen.example/lumen.git/internal/plan"
 )
 
@@ -91,6 +93,7 @@ func (p *process) publishPlans(ctx context.Context) error {
 		}
 		current := p.plans.Load()
 		p.directory.Credentials.RevokeMachines(current.plan.IsRevoked)
+		p.reserveLocalPorts(current.plan)
 		if stored := current.active.stored; stored != nil && stored.Revision.IsNewerThan(newest) {
 			_, bundle, _ := stored.Decode() // it has succeeded before the activation
 			newest = stored.Revision
@@ -123,4 +126,20 @@ func (p *process) serveFile(ctx context.Context, request *lumenpb.FetchRequest) 
 	}
 	bundle, err := files.BuildMachineBundle(machine)
 	return bundle.Launches, err
+}
+
+// reserveLocalPorts keeps this node's connections off the ports of the machines that share its host.
+func (p *process) reserveLocalPorts(compiled *plan.Plan) {
+	isLocal := map[netip.Addr]bool{p.self.AgentEndpoint.Addr(): true}
+	addresses, _ := net.InterfaceAddrs() // Without them, the node's own address still counts.
+	for _, address := range addresses {
+		if prefix, err := netip.ParsePrefix(address.String()); err == nil {
+			isLocal[prefix.Addr()] = true
+		}
+	}
+	for machine := range region.MachineID(len(compiled.Machines)) {
+		if isLocal[compiled.Machines[machine].Address] {
+			transport.ReservePorts(compiled.ListHostedPorts(machine))
+		}
+	}
 }

@@ -1,5 +1,5 @@
-// Package probe implements the readiness checks that use the network. Each check opens one
-// connection to an IP address, uses neither DNS nor a proxy, and ends with its context.
+// Package probe implements readiness checks. Each one that uses the network opens one connection to an
+// IP address from a port that no instance declares, uses neither DNS nor a proxy, and ends with its context.
 package probe
 
 import (
@@ -14,15 +14,28 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/health/grpc_health_v1"
+
+	"lumen.example/lumen.git/internal/network/transport"
 )
 
 const maxResponseHeaderBytes = 64 << 10
 
-var httpTransport = &http.Transport{DisableKeepAlives: true, MaxResponseHeaderBytes: maxResponseHeaderBytes}
+var httpTransport = &http.Transport{
+	DisableKeepAlives: true, MaxResponseHeaderBytes: maxResponseHeaderBytes,
+	DialContext: func(ctx context.Context, _, endpoint string) (net.Conn, error) { return dialEndpoint(ctx, endpoint) },
+}
+
+func dialEndpoint(ctx context.Context, endpoint string) (net.Conn, error) {
+	address, err := netip.ParseAddrPort(endpoint)
+	if err != nil {
+		return nil, err
+	}
+	return transport.HostNetwork{}.Dial(ctx, address)
+}
 
 // CheckTCP succeeds if address accepts a connection.
 func CheckTCP(ctx context.Context, address netip.AddrPort) error {
-	connection, err := new(net.Dialer).DialContext(ctx, "tcp", address.String())
+	connection, err := transport.HostNetwork{}.Dial(ctx, address)
 	if err != nil {
 		return err
 	}
@@ -54,7 +67,7 @@ func CheckHTTP(ctx context.Context, address netip.AddrPort, path string) error {
 // CheckGRPC succeeds if the standard health service at address reports service as SERVING.
 func CheckGRPC(ctx context.Context, address netip.AddrPort, service string) error {
 	connection, err := grpc.NewClient("passthrough:///"+address.String(),
-		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
+		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithContextDialer(dialEndpoint))
 	if err != nil {
 		return err
 	}

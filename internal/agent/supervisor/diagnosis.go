@@ -94,8 +94,14 @@ func (a *attempt) runExecProbe(ctx context.Context) error {
 		output <- probe.ReadOutput(reader)
 		_, _ = io.Copy(io.Discard, reader)
 	}()
+	ctx, noteStart, cancel := limitExecProbe(ctx, a.spec.Probe.Timeout)
+	defer cancel()
 	err = a.runAuxiliary(ctx, a.spec.Probe.Command, func(ctx context.Context, c command, m marker) (*process, error) {
-		return children.start(ctx, c, m, writer)
+		started, err := children.start(ctx, c, m, writer)
+		if err == nil {
+			noteStart(started.pid)
+		}
+		return started, err
 	})
 	writer.Close()
 	_ = reader.SetReadDeadline(time.Now().Add(outputDrainTimeout)) // fails only if the output has ended

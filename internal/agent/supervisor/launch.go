@@ -88,6 +88,7 @@ func (a *attempt) launch(ctx context.Context) error {
 		a.recordStart()
 		return nil
 	}
+	a.record.ForeignListeners = a.findForeignListeners(ctx)
 	notePath := func(field, path string) {
 		if ctx.Err() == nil {
 			a.noteLaunchWait(field + " " + path)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"net/netip"
 	"time"
 
 	"lumen.example/lumen.git/internal/agent/probe"
@@ -67,9 +66,9 @@ func (a *attempt) runProbes(ctx context.Context, initial record, deliver func(ve
 	for isFinal := false; ; isFinal = true {
 		select {
 		case <-notified:
-			deliver(verdict{})
+			a.acceptFinalReadiness(ctx, initial, deliver)
 		case <-hasRun:
-			deliver(verdict{})
+			a.acceptFinalReadiness(ctx, initial, deliver)
 		case <-timeout:
 			if !isFinal {
 				timeout = time.After(finalWait)
@@ -82,13 +81,30 @@ func (a *attempt) runProbes(ctx context.Context, initial record, deliver func(ve
 	}
 }
 
+// acceptFinalReadiness follows a probe that is not repeated. With an unready_timeout, it goes on to
+// check that no signal has stopped the process.
+func (a *attempt) acceptFinalReadiness(ctx context.Context, initial record, deliver func(verdict)) {
+	deliver(verdict{})
+	if a.spec.UnreadyTimeout > 0 && !a.isExternal() {
+		initial.WasReady = true
+		a.pollReadiness(ctx, initial, clock.Never, deliver)
+	}
+}
+
 func (a *attempt) pollReadiness(ctx context.Context, initial record, timeoutAt clock.Instant, deliver func(verdict)) {
 	settings := a.spec.Probe
 	wasReady, failureCount := initial.WasReady, 0
 	var nextCountedAt clock.Instant
+	guard := portGuard{listeners: initial.ForeignListeners}
 	for {
 		probedAt := clock.Now()
-		err := a.probeOnce(ctx)
+		err := guard.checkPort(ctx, a.getEndpoint())
+		if err == nil {
+			err = a.probeOnce(ctx)
+		}
+		if err == nil && a.spec.Type == manifest.TypeDaemon && initial.PID != 0 {
+			err = probe.CheckNotStopped(initial.PID)
+		}
 		if ctx.Err() != nil {
 			return
 		}
@@ -110,7 +126,11 @@ func (a *attempt) pollReadiness(ctx context.Context, initial record, timeoutAt c
 		}
 		delay := settings.Interval
 		if now := clock.Now(); !wasReady {
-			delay = min(delay, computeStartProbeDelay(settings.Kind, now.Sub(initial.StartedAt)), timeoutAt.Sub(now))
+			startDelay := computeStartProbeDelay(settings.Kind, now.Sub(initial.StartedAt))
+			if settings.Kind == manifest.ProbeExec { // so that costly probes leave CPU time to the starts
+				startDelay = max(startDelay, now.Sub(probedAt))
+			}
+			delay = min(delay, startDelay, timeoutAt.Sub(now))
 		}
 		if !clock.Sleep(ctx, delay) {
 			return
@@ -128,9 +148,12 @@ func computeStartProbeDelay(kind manifest.ProbeKind, age time.Duration) time.Dur
 
 func (a *attempt) probeOnce(ctx context.Context) error {
 	settings := a.spec.Probe
+	if settings.Kind == manifest.ProbeExec {
+		return a.runExecProbe(ctx)
+	}
 	ctx, cancel := context.WithTimeout(ctx, settings.Timeout)
 	defer cancel()
-	address := netip.AddrPortFrom(a.supervisor.config.Address, a.spec.Port)
+	address := a.getEndpoint()
 	switch settings.Kind {
 	case manifest.ProbeTCP:
 		return probe.CheckTCP(ctx, address)
@@ -138,8 +161,8 @@ func (a *attempt) probeOnce(ctx context.Context) error {
 		return probe.CheckHTTP(ctx, address, settings.Target)
 	case manifest.ProbeGRPC:
 		return probe.CheckGRPC(ctx, address, settings.Target)
-	case manifest.ProbeExec:
-		return a.runExecProbe(ctx)
+	case manifest.ProbeNotify, manifest.ProbeRunning:
+		return nil
 	default:
 		return fmt.Errorf("unknown probe kind %q", settings.Kind)
 	}

@@ -62,7 +62,8 @@ func TestGRPCProbeFollowsHealthStatus(t *testing.T) {
 	status.SetServingStatus("orders", grpc_health_v1.HealthCheckResponse_SERVING)
 	go func() { _ = server.Serve(listener) }()
 	defer server.Stop()
-	spec := newShellSpec(idleScript)
+	spec := newShellSpec("exit 0")
+	spec.Type = manifest.TypeExternal // its server listens before the launch
 	spec.Port, spec.Probe.Kind, spec.Probe.Target = getPort(listener), manifest.ProbeGRPC, "orders"
 	m := launchOne(t, spec)
 	m.expectPhases(region.PhaseRunning)

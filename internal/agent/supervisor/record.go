@@ -38,6 +38,8 @@ type record struct {
 	Sequence     uint64 `json:"sequence,omitempty"`      // orders the records of one grant
 	OutputInode  uint64 `json:"output_inode,omitempty"`  // of its outputPipe
 	HasSucceeded bool   `json:"has_succeeded,omitempty"` // its command has exited with status 0
+
+	ForeignListeners foreignListeners `json:"foreign_listeners,omitzero"`
 }
 
 func (r record) getGrant() region.Grant {

@@ -52,6 +52,11 @@ func (t *processTree) listMembers() ([]int, error) {
 		}
 		pids = append(pids, marked[t.marker]...)
 	}
+	return appendDescendants(pids), nil
+}
+
+// appendDescendants returns the sorted PIDs of the processes and their descendants.
+func appendDescendants(pids []int) []int {
 	isVisited := map[int]bool{}
 	for index := 0; index < len(pids); index++ {
 		if pid := pids[index]; !isVisited[pid] {
@@ -61,7 +66,7 @@ func (t *processTree) listMembers() ([]int, error) {
 		}
 	}
 	slices.Sort(pids)
-	return slices.Compact(pids), nil
+	return slices.Compact(pids)
 }
 
 // terminate sends SIGTERM to the tree's processes, and SIGKILL from getKillTime() on. It returns nil once

@@ -3,13 +3,11 @@
 package transport
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
-	"syscall"
 	"time"
 
 	"lumen.example/lumen.git/internal/base/clock"
@@ -34,13 +32,9 @@ type HostNetwork struct {
 
 // Dial implements Network.
 func (n HostNetwork) Dial(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
-	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) (err error) {
-		controlErr := socket.Control(func(descriptor uintptr) {
-			err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(n.UserTimeout.Milliseconds()))
-		})
-		return cmp.Or(controlErr, err)
-	}}
-	return dialer.DialContext(ctx, "tcp", address.String())
+	return DialTCP(ctx, netip.Addr{}, address, func(descriptor int) error {
+		return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(n.UserTimeout.Milliseconds()))
+	})
 }
 
 // Listen implements Network.

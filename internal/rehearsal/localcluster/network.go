@@ -4,9 +4,6 @@ import (
 	"context"
 	"net"
 	"net/netip"
-	"syscall"
-
-	"golang.org/x/sys/unix"
 
 	"lumen.example/lumen.git/internal/network/transport"
 )
@@ -20,16 +17,8 @@ type MachineNetwork struct {
 
 // Dial implements transport.Network.
 func (n MachineNetwork) Dial(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
-	var dialer net.Dialer
-	if n.Source.IsValid() && address.Addr().IsLoopback() {
-		dialer.LocalAddr, dialer.Control = net.TCPAddrFromAddrPort(netip.AddrPortFrom(n.Source, 0)), deferPortChoice
+	if !address.Addr().IsLoopback() {
+		n.Source = netip.Addr{}
 	}
-	return dialer.DialContext(ctx, "tcp", address.String())
-}
-
-// deferPortChoice leaves the source port to connect, whose search is cheaper than that of bind.
-func deferPortChoice(_, _ string, socket syscall.RawConn) error {
-	return socket.Control(func(descriptor uintptr) {
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
-	})
+	return transport.DialTCP(ctx, n.Source, address, nil)
 }

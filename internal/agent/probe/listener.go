@@ -1,0 +1,56 @@
+package probe
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+// SocketInode identifies a socket within one boot.
+type SocketInode uint64
+
+// ListListeners returns the TCP sockets that would accept a connection to endpoint.
+func ListListeners(ctx context.Context, endpoint netip.AddrPort) (inodes []SocketInode) {
+	if isRefused(ctx, endpoint) {
+		return nil
+	}
+	files, err := procfs.NewDefaultFS()
+	if err != nil {
+		return nil
+	}
+	ipv4Sockets, _ := files.NetTCP()
+	ipv6Sockets, _ := files.NetTCP6() // The kernel may lack IPv6.
+	for _, socket := range slices.Concat(ipv4Sockets, ipv6Sockets) {
+		address, _ := netip.AddrFromSlice(socket.LocalAddr)
+		matches := address.Unmap() == endpoint.Addr() || address.IsUnspecified() && (address.Is6() || endpoint.Addr().Is4())
+		if socket.St == unix.BPF_TCP_LISTEN && socket.LocalPort == uint64(endpoint.Port()) && matches {
+			inodes = append(inodes, SocketInode(socket.Inode))
+		}
+	}
+	return inodes
+}
+
+// isRefused proves that nothing listens on endpoint, without a read of the host's whole socket table.
+func isRefused(ctx context.Context, endpoint netip.AddrPort) bool {
+	ctx, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
+	defer cancel()
+	return errors.Is(CheckTCP(ctx, endpoint), unix.ECONNREFUSED)
+}
+
+// DescribeOwner names a process that holds the socket. It reads the descriptors of every process.
+func DescribeOwner(inode SocketInode) string {
+	processes, _ := procfs.AllProcs()
+	for _, process := range processes {
+		if targets, _ := process.FileDescriptorTargets(); slices.Contains(targets, fmt.Sprintf("socket:[%d]", inode)) {
+			name, _ := process.Comm()
+			return fmt.Sprintf("process %d (%s)", process.PID, name)
+		}
+	}
+	return "a process that the agent may not inspect"
+}

@@ -1,0 +1,73 @@
+package probe
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"lumen.example/lumen.git/internal/base/clock"
+)
+
+const (
+	// sampleInterval is how often a probe that has outlasted its timeout is inspected.
+	sampleInterval = 200 * time.Millisecond
+	// maxCPUWait bounds a probe on a machine that gives it no CPU time at all.
+	maxCPUWait = 2 * time.Minute
+)
+
+// AwaitExecTimeout returns when an exec probe has used its timeout, or ctx ends. The time that the probe
+// waits for a CPU does not count: a cold start saturates the cores, and killing probes that are merely queued
+// wastes their work, so that none ever finishes. listProcesses returns the probe's present processes.
+func AwaitExecTimeout(ctx context.Context, timeout time.Duration, listProcesses func() []int) {
+	if !clock.Sleep(ctx, timeout) {
+		return
+	}
+	deadline := clock.Now().Add(maxCPUWait)
+	var sleepTime time.Duration
+	for sampleCount := 0; clock.Now() < deadline; sampleCount++ {
+		cpuTime, isRunnable := sampleProcesses(listProcesses())
+		if !isRunnable {
+			sleepTime += sampleInterval
+		}
+		if !isRunnable && sampleCount == 0 || cpuTime+sleepTime >= timeout || !clock.Sleep(ctx, sampleInterval) {
+			return
+		}
+	}
+}
+
+// sampleProcesses returns the CPU time of the processes and of their reaped children, and whether a thread is runnable.
+func sampleProcesses(pids []int) (cpuTime time.Duration, isRunnable bool) {
+	const tickDuration = 10 * time.Millisecond // USER_HZ is 100
+	for _, pid := range pids {
+		stat, err := readStat(pid)
+		if err != nil {
+			continue // it has exited
+		}
+		cpuTime += time.Duration(int(stat.UTime+stat.STime)+stat.CUTime+stat.CSTime) * tickDuration
+		threads, _ := procfs.AllThreads(pid)
+		isRunnable = isRunnable || slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
+			stat, err := thread.Stat()
+			return err == nil && stat.State == "R"
+		})
+	}
+	return cpuTime, isRunnable
+}
+
+// CheckNotStopped fails if a signal has stopped the process. The kernel still accepts its connections.
+func CheckNotStopped(pid int) error {
+	if stat, err := readStat(pid); err == nil && stat.State == "T" {
+		return errors.New("a signal has stopped the main process")
+	}
+	return nil
+}
+
+func readStat(pid int) (procfs.ProcStat, error) {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return procfs.ProcStat{}, err
+	}
+	return process.Stat()
+}
