@@ -43,6 +43,8 @@ One entry for each key design decision: the problem, the options with their numb
 - [What must outlive the agent: the state holder](state-holder.md)
 - [Adopting external instances](external-adoption.md)
 - [Real services, and their users](real-services.md)
+- [Failures after readiness](restarts.md)
+- [Probes that harmed or misjudged a start](probes.md)
 - [Discovery subsets and negative answers](discovery-answers.md)
 - [From a ready dependency to a launch](launch-latency.md)
 - [The speed of one agent's lookups](lookup-speed.md)

@@ -23,10 +23,6 @@ const agentGCPercent = 10
 // maxAgentProcessors bounds the collector's threads and the allocator's caches, which grow with the processors.
 const maxAgentProcessors = 4
 
-// Without an idle processor, the runtime hands that of a waiting discovery worker to another thread
-// every 20 µs (journal/lookup-speed.md).
-const spareAgentProcessors = 2
-
 func init() { registerCommand(newAgentCommand) }
 
 func newAgentCommand() *cobra.Command {
@@ -46,7 +42,7 @@ func newAgentCommand() *cobra.Command {
 				debug.SetGCPercent(agentGCPercent)
 			}
 			if os.Getenv("GOMAXPROCS") == "" {
-				runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0)+spareAgentProcessors, maxAgentProcessors))
+				runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxAgentProcessors))
 			}
 			return runDaemon(command, logging, func(ctx context.Context, logger *slog.Logger) error {
 				config.Directory, config.BootID, config.Logger = arguments[0], bootID, logger
