@@ -16,7 +16,8 @@ The tests named here are in `rehearsal/drill/casetest`. Each failure is from rea
 A probe is inspected only when its timeout has passed. If one of its threads is runnable, it continues until its CPU time, plus the time that it is found asleep from then on, reaches the timeout.
 A probe that hangs or spins therefore still ends. Before readiness, the delay after an exec probe is at least that probe's duration, up to `interval`.
 
-B6RESULT
+Real, with the whole drill on one core of a 32-core machine (`taskset -c 29 lumen drill region.yaml --services real`), one run each: of 52 instances that start in 10 s,
+`c7effc4` had none ready after 93 s, and this build had all ready after 24 s.
 
 ## Lumen took declared ports
 

@@ -12,21 +12,34 @@ import (
 const (
 	// udpBatchSize is the largest number of packets in one system call. An idle worker keeps their buffers.
 	udpBatchSize = 8
-	// udpWorkerCount lets one worker encode replies while the other is in the kernel.
-	udpWorkerCount = 2
-	headerBytes    = 12
+	headerBytes  = 12
 )
 
 // serveUDP answers queries in batches. dns.Server spends a goroutine and two system calls on each
 // (journal/lookup-speed.md).
 func serveUDP(ctx context.Context, socket *net.UDPConn, resolver resolver) error {
 	workers, ctx := errgroup.WithContext(ctx)
-	defer socket.Close()
-	context.AfterFunc(ctx, func() { socket.Close() })
-	for range udpWorkerCount {
-		workers.Go(func() error { return resolver.answerBatches(ctx, socket) })
+	for _, descriptor := range listWorkerSockets(socket) {
+		defer descriptor.Close()
+		context.AfterFunc(ctx, func() { descriptor.Close() })
+		workers.Go(func() error { return resolver.answerBatches(ctx, descriptor) })
 	}
 	return workers.Wait()
+}
+
+// listWorkerSockets returns socket and, if a descriptor is free, a duplicate for a second core. Go
+// admits one writer at a time to a descriptor, and sending is most of the work.
+func listWorkerSockets(socket *net.UDPConn) []*net.UDPConn {
+	file, err := socket.File()
+	if err != nil {
+		return []*net.UDPConn{socket}
+	}
+	defer file.Close()
+	duplicate, err := net.FilePacketConn(file)
+	if err != nil {
+		return []*net.UDPConn{socket}
+	}
+	return []*net.UDPConn{socket, duplicate.(*net.UDPConn)}
 }
 
 // answerBatches returns when socket is closed. A reply that cannot be sent is dropped, as the network may drop it.
