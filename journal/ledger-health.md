@@ -38,6 +38,10 @@ its incarnation at a power cut, when it is needed most.
 
 Simulated failover (`BenchmarkFailover`, 5 witnesses, 1,000 runs), as median, 99th percentile and worst: 0.64, 0.95 and 1.84 s before; 0.63, 0.96 and 1.53 s now.
 
+The leader's sync now overlaps the followers'. The real median commit (`BenchmarkCommitLatency`, 3 nodes, 5 witnesses, three alternating runs on an idle 32-core machine)
+was 1.03 to 1.48 ms, and is 0.85 to 0.91 ms. With syncs of 5 s on all nodes and witnesses at once, the service started after 91 s when all nodes restarted, and after 106 s
+when the leader died, in one run each, with one election and no suspension by timeout.
+
 Wrong guess: that confirmed reads suffice for freshness. Once reads no longer waited for commits, a dead instance stayed in fresh answers while its exit report
 waited for the disk. The protocol simulation found that, and proofs are now limited by the reports that are not yet applied.
 
