@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"lumen.example/lumen.git/internal/base/clock"
 )
 
@@ -161,4 +163,38 @@ func TestWitnessAcceptsOnlyWhatItHasSynced(t *testing.T) {
 	witness.BeginWrite(now)
 	witness.FinishWrite(now)
 	expectReply(attestation, true, false)
+}
+
+// P3: one node is dead, so each commit needs both other nodes and the witness.
+func TestNoEntryCommitsBeforeItsQuorumHasSynced(t *testing.T) {
+	for _, hungDisk := range []string{"leader", "follower", "witness"} {
+		s := startSimulation(t, 1, 3, 1, 0)
+		leader := s.findLeader()
+		follower := s.nodes[leader.id%3]
+		s.crashNode(s.nodes[follower.id%3])
+		s.requireProgress(t)
+		*map[string]*time.Duration{
+			"leader": &leader.syncDuration, "follower": &follower.syncDuration, "witness": &s.witnesses[0].syncDuration,
+		}[hungDisk] = time.Hour
+		lastIndex := leader.core.log.getLastIndex()
+		s.runFor(5 * time.Second)
+		if actual := s.checker.acknowledgedIndex; actual > lastIndex {
+			t.Errorf("index %d was acknowledged, expected at most %d with a hung disk of the %s", actual, lastIndex, hungDisk)
+		}
+	}
+}
+
+// P3: a candidate that forgot its own vote could lead twice in one term.
+func TestCandidateTakesNoOfficeBeforeItsOwnVoteIsSynced(t *testing.T) {
+	s := newSimulation(1, 3, 1, 0)
+	candidate := s.nodes[0]
+	candidate.syncDuration = time.Hour
+	candidate.core.stepRaft(newRaftMessage(raftpb.MsgTimeoutNow, 2, 1, candidate.core.getTerm()))
+	s.flushNode(candidate)
+	if s.runUntil(5*time.Second, func() bool { return candidate.core.leadership != nil }) {
+		t.Error("node 1 leads, expected it to wait for its disk")
+	}
+	if s.findLeader() == nil {
+		t.Errorf("expected another leader:%s", s.describeNodes())
+	}
 }
