@@ -79,3 +79,8 @@ never synced itself, so it is exact after a crash of the process, and older by t
 Agents are the second check. Comparing indexes is not enough, since a ledger that lost entries soon passes the view again. Comparing the first indexes of terms was not
 enough either: in the test, the rolled-back node began its term at the same index. An agent now also notices a proof that is newer than its view and ends before it.
 A ledger that repeats the term's index, and passes the view before the agent gets any proof, remains undetected.
+
+## What the seeded tests missed
+
+Four rules of the form "nothing counts before its sync" were removed one at a time. The seeded faults caught only the leader's own acknowledgement, because the others need a
+crash during one particular write. `TestNoEntryCommitsBeforeItsQuorumHasSynced` and `TestCandidateTakesNoOfficeBeforeItsOwnVoteIsSynced` now catch those three.
