@@ -29,6 +29,7 @@ One entry for each key design decision: the problem, the options with their numb
 
 ## Scheduling
 
+- [Instances that are in no plan](replacement.md)
 - [Stateless scheduling passes](scheduler-passes.md)
 - [The order of starts](start-order.md)
 - [One soft_timeout clock for each target](soft-timeout.md)

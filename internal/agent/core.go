@@ -88,6 +88,8 @@ type Core struct {
 	unreadyTimers []unreadyTimer
 	isAtGate      bool
 	isUnchecked   bool
+
+	loadedReplacements ReplacementSet
 }
 
 // NewCore returns an agent that has not registered. Call SetUpstreams next.
@@ -191,13 +193,14 @@ func (c *Core) acceptAcknowledgements(now clock.Instant, update *protocol.Update
 func (c *Core) acceptAssignment(now clock.Instant, assignment *protocol.Assignment) error {
 	c.assignment = new(*assignment)
 	c.assignment.Grants = slices.Clone(assignment.Grants) // takeLaunches removes those that it has handled
+	c.followReplacements()
 	if assignment.Nonce != c.config.Nonce {
 		if c.registration != 0 && !assignment.IsFenced {
 			return ErrSuperseded
 		}
 		if c.registration != 0 { // a false fence: the next registration has what runs charged again
 			c.registration = 0
-			c.recordRegistration(now, c.listStates(c.config.Plan.ListHostedInstances(c.config.Machine)))
+			c.recordRegistration(now, c.listStates(c.listHosted()))
 		}
 		return nil
 	}
@@ -224,7 +227,7 @@ func (c *Core) acceptAssignment(now clock.Instant, assignment *protocol.Assignme
 }
 
 func (c *Core) isOwn(grant region.Grant) bool {
-	return c.config.Plan.IsPlacedOn(grant.Instance, c.config.Machine)
+	return c.config.Plan.CanRunOn(grant.Instance, c.config.Machine)
 }
 
 // ReportState takes a phase change from the supervisor.
@@ -273,7 +276,7 @@ func (c *Core) Flush(now clock.Instant) Output {
 func (c *Core) takeExternalGrants() (grants []region.Grant) {
 	for _, grant := range c.assignment.Grants {
 		local := c.grants[grant.Instance]
-		if c.isOwn(grant) && grant.Generation > local.Generation && c.config.Plan.Services[c.config.Plan.GetInstance(grant.Instance).Service].Type == manifest.TypeExternal {
+		if c.isOwn(grant) && grant.Generation > local.Generation && c.config.Plan.Services[c.config.Plan.GetServiceID(grant.Instance)].Type == manifest.TypeExternal {
 			local.InstanceState = region.InstanceState{Grant: grant, Phase: region.PhaseAdopted}
 			c.grants[grant.Instance] = local
 			grants = append(grants, grant)
@@ -292,7 +295,8 @@ func (c *Core) takeLaunches(now clock.Instant) (launches []region.Grant) {
 		local := c.grants[grant.Instance]
 		switch {
 		case !c.isOwn(grant) || grant.Generation <= local.Generation || local.Phase.IsOpen():
-		case c.isOfActivePlan(grant) && c.view.AreHardDependenciesReady(grant.Instance):
+		case c.isOfActivePlan(grant) && !c.canLaunch(grant.Instance):
+		case c.isOfActivePlan(grant) && c.view.AreHardDependenciesReady(grant.Instance, c.config.Machine):
 			local.InstanceState = region.InstanceState{Grant: grant, Phase: region.PhaseStarting}
 			c.grants[grant.Instance] = local
 			launches = append(launches, grant)
@@ -318,7 +322,7 @@ func (c *Core) addMachineState(request *protocol.Request) {
 			Previous:      c.assignment.Registration,
 			BootID:        c.config.BootID,
 			Nonce:         c.config.Nonce,
-			Inventory:     c.listStates(c.config.Plan.ListHostedInstances(c.config.Machine)),
+			Inventory:     c.listStates(c.listHosted()),
 			HasPassedGate: c.config.HasPassedGate,
 		})
 	}
@@ -340,7 +344,7 @@ func (c *Core) recordEvent(now clock.Instant, event history.Event) {
 
 func (c *Core) recordGrantEvent(now clock.Instant, grant region.Grant, event history.Event) {
 	if compiled := c.config.Plan; c.config.Recorder != nil {
-		event.Service, event.Index, event.Generation = compiled.GetInstance(grant.Instance).Service, compiled.GetOrdinal(grant.Instance), grant.Generation
+		event.Service, event.Index, event.Generation = compiled.GetServiceID(grant.Instance), compiled.GetOrdinal(grant.Instance), grant.Generation
 		c.recordEvent(now, event)
 	}
 }

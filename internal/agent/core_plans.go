@@ -24,17 +24,16 @@ func (c *Core) GetRoutingPlan() *plan.Plan {
 func (c *Core) followViewPlan() {
 	compiled := c.view.Plan()
 	for _, instance := range compiled.Machines[c.config.Machine].Instances {
-		for _, edge := range compiled.Services[compiled.GetInstance(instance).Service].Dependencies {
-			c.view.Follow(compiled.Edges[edge].To)
-		}
+		c.followDependencies(instance)
 	}
 	c.config.Plan = compiled
+	c.followReplacements()
 }
 
 // holdsDependencies is false for one round trip after a plan has added a dependency.
 func (c *Core) holdsDependencies(instance region.InstanceID) bool {
 	compiled := c.view.Plan()
-	for _, edge := range compiled.Services[compiled.GetInstance(instance).Service].Dependencies {
+	for _, edge := range compiled.Services[compiled.GetServiceID(instance)].Dependencies {
 		if state, _ := c.view.GetService(compiled.Edges[edge].To); state == nil {
 			return false
 		}

@@ -40,7 +40,7 @@ func (p *process) findInstance(request *http.Request) (found localInstance, fail
 	}
 	found.id = region.InstanceID(id)
 	failure = p.inspectCore(func(core *Core, runner supervisor.Runner) {
-		if compiled := core.View().Plan(); compiled.IsPlacedOn(found.id, p.machine) {
+		if compiled := core.View().Plan(); compiled.CanRunOn(found.id, p.machine) {
 			local := core.grants[found.id]
 			found.inspector, found.detail = runner, client.InstanceDetail{
 				Instance: compiled.FormatInstance(found.id), Machine: compiled.Machines[p.machine].Name,

@@ -96,7 +96,7 @@ func (p *process) activateNextPlan(runner supervisor.Runner) {
 		}
 	})
 	p.setActiveFiles(files)
-	runner.SetSpecs(p.plans.nextSpecs)
+	runner.SetSpecs(p.replacements.addSpecs(p.plans.nextSpecs))
 	p.plans.discardNext()
 	p.Logger.Info("plan changed", "plan_version", files.Plan.Revision.Version())
 	// By then the relay has dropped the old plan too.

@@ -88,9 +88,10 @@ type process struct {
 
 	inspections chan inspection
 
-	plans     planSwitch
-	hasPlans  link.Signal // tells the relay that plans has changed
-	usesRelay atomic.Bool // current during a fetch
+	replacements replacementLoader
+	plans        planSwitch
+	hasPlans     link.Signal // tells the relay that plans has changed
+	usesRelay    atomic.Bool // current during a fetch
 }
 
 func openProcess(config Config) (*process, error) {
@@ -154,8 +155,8 @@ func (p *process) openRunner(ctx context.Context, files *datadir.PlanFiles) (_ s
 			break
 		}
 		p.setActiveFiles(files)
-		runner, inventory, err := p.OpenRunner(p.buildRunnerConfig(files))
-		if err != nil || !slices.ContainsFunc(inventory, func(state region.InstanceState) bool { return !files.Plan.IsPlacedOn(state.Instance, p.machine) }) {
+		runner, inventory, err := p.adoptInstances(ctx, files)
+		if err != nil || !slices.ContainsFunc(inventory, func(state region.InstanceState) bool { return !files.Plan.CanRunOn(state.Instance, p.machine) }) {
 			return runner, inventory, err
 		}
 		// A registration without them would close their grants (P3).
@@ -163,6 +164,20 @@ func (p *process) openRunner(ctx context.Context, files *datadir.PlanFiles) (_ s
 		runner.Close()
 	}
 	return nil, nil, err
+}
+
+// adoptInstances opens the runner. It does so twice if it finds a replacement that only a ledger node can describe.
+func (p *process) adoptInstances(ctx context.Context, files *datadir.PlanFiles) (supervisor.Runner, []region.InstanceState, error) {
+	runner, inventory, err := p.OpenRunner(p.buildRunnerConfig(files))
+	unknown := p.listUnknownReplacements(inventory)
+	if err != nil || len(unknown) == 0 {
+		return runner, inventory, err
+	}
+	runner.Close()
+	if p.replacements.specs, err = p.fetchReplacementSpecs(ctx, files, unknown, false); err != nil {
+		return nil, nil, err
+	}
+	return p.OpenRunner(p.buildRunnerConfig(files))
 }
 
 func (p *process) buildRunnerConfig(files *datadir.PlanFiles) supervisor.Config {
@@ -176,7 +191,7 @@ func (p *process) buildRunnerConfig(files *datadir.PlanFiles) supervisor.Config 
 		MachineName:    compiled.Machines[p.machine].Name,
 		Address:        compiled.Machines[p.machine].Address,
 		DiscoveryURL:   "http://" + netip.AddrPortFrom(p.DiscoveryAddress, discovery.DefaultHTTPPort).String(),
-		Specs:          p.buildSpecs(files),
+		Specs:          p.replacements.addSpecs(p.buildSpecs(files)),
 		Report:         p.queueState,
 		IsGateClosed:   p.isGateClosed,
 		RecordStart:    p.recordStart,
@@ -192,6 +207,7 @@ func (p *process) superviseAtAddress(ctx context.Context, files *datadir.PlanFil
 	}
 	defer runner.Close()
 	defer p.plans.close()
+	defer p.replacements.close()
 	compiled := p.plans.active.Load().Plan
 	p.Logger.Info("agent started", "machine", compiled.Machines[p.machine].Name, "inventory_count", len(inventory))
 
@@ -215,7 +231,7 @@ func (p *process) superviseAtAddress(ctx context.Context, files *datadir.PlanFil
 // isGateClosed repeats the check of Core.takeLaunches on the present view (P1).
 func (p *process) isGateClosed(grant region.Grant) (isClosed bool) {
 	p.store.Read(func(view *readyset.View) {
-		isReady := view.AreHardDependenciesReady(grant.Instance)
+		isReady := view.AreHardDependenciesReady(grant.Instance, p.machine)
 		_, isFresh := view.GetAge(clock.Now())
 		// A launch that waited for the disk may have been overtaken by a forced handover.
 		isClosed = !isReady || !isFresh || p.gate.isOpen.Load()
@@ -225,7 +241,7 @@ func (p *process) isGateClosed(grant region.Grant) (isClosed bool) {
 
 func (p *process) recordStart(grant region.Grant) {
 	if p.RecordsStarts {
-		instance := p.plans.active.Load().Plan.GetInstance(grant.Instance)
+		instance := p.plans.active.Load().Plan.LocateInstance(grant.Instance, p.machine)
 		p.Recorder(history.Event{Kind: history.ProcessStart, Machine: p.machine, Service: instance.Service, Index: instance.Index, Generation: grant.Generation})
 	}
 }
@@ -272,6 +288,7 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 		if p.getAddress(p.plans.active.Load()) != p.address {
 			return errAddressLost
 		}
+		p.followReplacements(ctx, core)
 		p.checkRoutes(core, &routes)
 		p.synchronizeGate(core)
 		now := clock.Now()
@@ -317,6 +334,8 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 			inspect(core, runner)
 		case fetched := <-p.plans.fetched:
 			p.acceptFetchedPlan(core, fetched)
+		case specs := <-p.replacements.fetched:
+			p.acceptReplacementSpecs(core, runner, specs)
 		case <-routes.expired:
 			return nil
 		case <-nodes.changed:

@@ -12,32 +12,37 @@ import (
 
 // buildSpecs includes the removed instances, which may still run.
 func (p *process) buildSpecs(files *datadir.PlanFiles) map[region.InstanceID]supervisor.Spec {
-	compiled, specs := files.Plan, map[region.InstanceID]supervisor.Spec{}
-	for _, id := range compiled.ListHostedInstances(p.machine) {
-		placement := compiled.GetInstance(id)
-		service := &compiled.Services[placement.Service]
-		launch, isKnown := files.Launches[placement.Service]
-		if !isKnown { // no node hands out the launch fields of a removed instance
-			launch.Probe = manifest.NewProbe(manifest.ProbeDefault)
-		}
-		spec := supervisor.Spec{
-			ServiceName: service.Name,
-			Service:     placement.Service,
-			Index:       placement.Index,
-			Port:        placement.Port,
-			Peers:       formatPeers(compiled, placement.Service),
-			Policy:      service.Policy,
-			Launch:      launch,
-		}
-		if owner := compiled.GetDirectoryOwner(id); owner != id {
-			spec.InheritsDirectory, spec.DirectoryOwner = true, owner
-		}
-		if p.AdaptSpec != nil {
-			p.AdaptSpec(compiled, id, &spec)
-		}
-		specs[id] = spec
+	specs := map[region.InstanceID]supervisor.Spec{}
+	for _, id := range files.Plan.ListHostedInstances(p.machine) {
+		specs[id] = p.buildSpec(files, id)
 	}
 	return specs
+}
+
+func (p *process) buildSpec(files *datadir.PlanFiles, id region.InstanceID) supervisor.Spec {
+	compiled := files.Plan
+	placement := compiled.LocateInstance(id, p.machine)
+	service := &compiled.Services[placement.Service]
+	launch, isKnown := files.Launches[placement.Service]
+	if !isKnown { // no node hands out the launch fields of a removed instance
+		launch.Probe = manifest.NewProbe(manifest.ProbeDefault)
+	}
+	spec := supervisor.Spec{
+		ServiceName: service.Name,
+		Service:     placement.Service,
+		Index:       placement.Index,
+		Port:        placement.Port,
+		Peers:       formatPeers(compiled, placement.Service),
+		Policy:      service.Policy,
+		Launch:      launch,
+	}
+	if owner := compiled.GetDirectoryOwner(id); owner != id {
+		spec.InheritsDirectory, spec.DirectoryOwner = true, owner
+	}
+	if p.AdaptSpec != nil {
+		p.AdaptSpec(compiled, id, &spec)
+	}
+	return spec
 }
 
 // formatPeers lists a group's declared members in index order, as ADDRESS:PORT, or ADDRESS for a

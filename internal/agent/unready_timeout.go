@@ -31,8 +31,8 @@ func (c *Core) advanceUnreadyTimers(now clock.Instant) {
 	for index := range c.unreadyTimers {
 		timer := &c.unreadyTimers[index]
 		id := timer.grant.Instance
-		timeout := c.config.Speed.ToClock(c.config.Plan.Services[c.config.Plan.GetInstance(id).Service].UnreadyTimeout)
-		if !canCount || timeout == 0 || !c.view.AreHardDependenciesReady(id) || c.grants[id].stoppedGeneration == timer.grant.Generation {
+		timeout := c.config.Speed.ToClock(c.config.Plan.Services[c.config.Plan.GetServiceID(id)].UnreadyTimeout)
+		if !canCount || timeout == 0 || !c.view.AreHardDependenciesReady(id, c.config.Machine) || c.grants[id].stoppedGeneration == timer.grant.Generation {
 			timer.countedTime, timer.isRequested = clock.Never, false
 			continue
 		}

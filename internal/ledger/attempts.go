@@ -53,7 +53,10 @@ func (i *Instance) countFailure() {
 }
 
 func (s *State) resetFailures(id region.InstanceID) {
-	instance := s.instances[id]
+	instance := s.GetInstance(id)
+	if instance.Failures == 0 {
+		return
+	}
 	instance.Failures = 0
 	s.setInstance(id, instance)
 }
@@ -61,8 +64,8 @@ func (s *State) resetFailures(id region.InstanceID) {
 // applyRestartRequest stops an instance that has been unready for its unready_timeout. The machine
 // repeats a request that has no effect, so the ledger stores nothing but the order.
 func (s *State) applyRestartRequest(id region.InstanceID) {
-	placement, phase := s.plan.Instances[id], s.instances[id].Phase
-	canRestart := !s.isStandby && !s.isPaused && !placement.IsRemoved && !s.instances[id].IsHeld() &&
+	placement, phase := s.GetPlacement(id), s.GetInstance(id).Phase
+	canRestart := !s.isStandby && !s.isPaused && !placement.IsRemoved && !s.GetInstance(id).IsHeld() &&
 		s.machines[placement.Machine].Owner == OwnerLumen
 	if canRestart && phase.IsUnready() && s.services[placement.Service].Stopping == 0 {
 		s.orderStop(id)

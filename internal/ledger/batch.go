@@ -41,6 +41,7 @@ type Batch struct {
 	Durations      []StartDuration
 	FailureResets  []region.InstanceID // their counts of failed attempts become 0
 	Waivers        []Waiver
+	Replacements   ReplacementCommands
 	Wave           Wave
 	Preemptions    []Preemption
 	PlanChunk      *PlanChunk
@@ -51,7 +52,7 @@ type Batch struct {
 
 // IsEmpty reports whether the batch has no command.
 func (b *Batch) IsEmpty() bool {
-	commandCount := len(b.Registrations) + len(b.Reports) + len(b.Suspensions) + len(b.Absences) + len(b.FailureResets) +
+	commandCount := b.Replacements.count() + len(b.Registrations) + len(b.Reports) + len(b.Suspensions) + len(b.Absences) + len(b.FailureResets) +
 		len(b.Confirmations) + len(b.Controls) + len(b.TrustChanges) + len(b.Durations) + len(b.Waivers) + len(b.Wave.Instances) + len(b.Preemptions)
 	return commandCount == 0 && b.TermStart == TermContinued && b.Watermark == 0 && b.Generation == 0 && !b.ArmsAfterOutage && b.HoldDelay == 0 &&
 		b.PlanChunk == nil && b.PlanActivation == nil
@@ -61,6 +62,7 @@ func (b *Batch) IsEmpty() bool {
 type Changes struct {
 	Instances        []region.InstanceID // its record changed
 	Records          []region.InstanceID // its ready record was added or withdrawn
+	Replacements     []region.InstanceID // it was created or removed, or its record or its machine changed; no list above has one
 	Statuses         []region.MachineID  // its status changed
 	Confirmations    []region.MachineID  // it became confirmed or suspended
 	Grantable        []region.MachineID  // it met one of the conditions of IsMachineGrantable
@@ -88,7 +90,7 @@ func (c *Changes) reset() {
 	*c = Changes{
 		Instances: c.Instances[:0], Records: c.Records[:0], Statuses: c.Statuses[:0], Confirmations: c.Confirmations[:0],
 		Grantable: c.Grantable[:0], Assignments: c.Assignments[:0], Services: c.Services[:0], Waivers: c.Waivers[:0],
-		Rejected: c.Rejected[:0], Reports: c.Reports[:0],
+		Rejected: c.Rejected[:0], Reports: c.Reports[:0], Replacements: c.Replacements[:0],
 	}
 }
 
@@ -166,6 +168,7 @@ func (s *State) applyDecisions(batch *Batch) {
 			s.setWaiver(waiver.Edge, waiver.Cause)
 		}
 	}
+	s.applyReplacementCommands(batch.Replacements, batch.Wave.Generation)
 	s.applyWave(batch.Wave)
 	s.applyPreemptions(batch.Preemptions)
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -44,6 +45,7 @@ func (b *Batch) Encode() []byte {
 		WaveGeneration:    uint32(b.Wave.Generation),
 		WaveInstances:     column.Convert[uint32](b.Wave.Instances),
 		Preemptions:       column.Map(b.Preemptions, encodePreemption),
+		Replacements:      b.Replacements.encode(),
 		PlanChunk:         b.PlanChunk.encode(),
 		PlanActivation:    b.PlanActivation.encode(),
 	}
@@ -66,8 +68,9 @@ func DecodeBatch(compiled *plan.Plan, data []byte) (*Batch, error) {
 		return nil, errColumnLength
 	}
 	machineCount := len(compiled.Machines)
+	isOutsidePlan := func(id uint32) bool { return int(region.InstanceID(id).Original()) >= len(compiled.Instances) }
 	if !column.AreBelow(message.Suspensions, machineCount) || !column.AreBelow(message.Absences, machineCount) ||
-		!column.AreBelow(message.ConfirmedMachines, machineCount) || !column.AreBelow(message.FailureResets, len(compiled.Instances)) ||
+		!column.AreBelow(message.ConfirmedMachines, machineCount) || slices.ContainsFunc(message.FailureResets, isOutsidePlan) ||
 		!column.AreBelow(message.WaiverEdges, len(compiled.Edges)) || !column.AreBelow(message.WaveInstances, len(compiled.Instances)) {
 		return nil, errOutsidePlan
 	}
@@ -76,7 +79,8 @@ func DecodeBatch(compiled *plan.Plan, data []byte) (*Batch, error) {
 	reports, reportErr := DecodeReports(message.Reports, machineCount)
 	durations, durationErr := decodeDurations(compiled, message.Durations)
 	preemptions, preemptionErr := decodePreemptions(compiled, message.Preemptions)
-	if err := errors.Join(registrationErr, reportErr, preemptionErr, durationErr); err != nil {
+	replacements, replacementErr := decodeReplacementCommands(compiled, message.Replacements)
+	if err := errors.Join(replacementErr, registrationErr, reportErr, preemptionErr, durationErr); err != nil {
 		return nil, err
 	}
 	batch := &Batch{
@@ -89,6 +93,7 @@ func DecodeBatch(compiled *plan.Plan, data []byte) (*Batch, error) {
 		Watermark:     region.LedgerIndex(message.Watermark),
 		Generation:    region.Generation(message.Generation),
 		Durations:     durations,
+		Replacements:  replacements,
 		Preemptions:   preemptions,
 		FailureResets: column.Convert[region.InstanceID](message.FailureResets),
 		IsVersion1:    message.FormatVersion == 1,

@@ -1,6 +1,9 @@
 package ledger
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
 // Clone returns an independent State. It copies the instance records into buffer, so that the caller can
 // take the allocation and the page faults before it locks the state.
@@ -11,10 +14,11 @@ func (s *State) Clone(buffer []Instance) *State {
 	clone.instances = append(buffer[:0], s.instances...)
 	clone.usage, clone.ready, clone.services = s.usage.clone(), s.ready.Clone(), slices.Clone(s.services)
 	clone.stops.pendingCounts, clone.stoppingCounts = slices.Clone(s.stops.pendingCounts), slices.Clone(s.stoppingCounts)
+	clone.replacementIndex = replacementIndex{maps.Clone(s.replacementIndex.byMachine), maps.Clone(s.replacementIndex.byService)}
 	clone.touchedServices, clone.changes, clone.successor = nil, Changes{}, nil
 	return &clone
 }
 
 func (u *usage) clone() usage {
-	return usage{u.plan, slices.Clone(u.draw), slices.Clone(u.machineStarts), slices.Clone(u.serviceStarts), slices.Clone(u.dependentStarts), u.protected}
+	return usage{u.plan, slices.Clone(u.draw), slices.Clone(u.machineStarts), slices.Clone(u.serviceStarts), slices.Clone(u.dependentStarts), u.protected, u.maxReplacementWatts}
 }

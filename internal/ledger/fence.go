@@ -28,8 +28,8 @@ func (s *State) applyFence(control *Control) {
 	for id := range control.Target.ListMachines(s.plan) {
 		s.releaseWorstCase(id)
 		s.suspendMachine(id)
-		for _, instance := range s.plan.ListHostedInstances(id) {
-			record := s.instances[instance]
+		for _, instance := range s.ListHosted(id) {
+			record := s.GetInstance(instance)
 			s.setInstance(instance, Instance{Generation: record.Generation, Hold: record.Hold & HoldGrants})
 		}
 		s.machines[id].Registration, s.machines[id].Nonce, s.machines[id].Sequence = s.index, 0, 0
@@ -47,7 +47,7 @@ func (s *State) setFenced(id region.MachineID, isFenced bool) {
 // possibly beyond a budget, and may have been moved. It is stopped, and then competes for a new grant.
 func (s *State) liftFence(id region.MachineID) {
 	s.setFenced(id, false)
-	for _, instance := range s.plan.ListHostedInstances(id) {
+	for _, instance := range s.ListHosted(id) {
 		if s.machines[id].Owner == OwnerLumen {
 			s.orderStop(instance)
 		}

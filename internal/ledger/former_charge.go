@@ -33,6 +33,10 @@ func (c formerCharges) find(present formerCharge, generation region.Generation) 
 	return present
 }
 
+func (c formerCharge) getWatts(phase region.Phase) region.Milliwatts {
+	return getGrantWatts(&plan.Service{Policy: manifest.Policy{StartWatts: c.startWatts, RunWatts: c.runWatts}}, phase)
+}
+
 func describeWatts(compiled *plan.Plan, id uint32) formerCharge {
 	return formerCharge{id: id, startWatts: compiled.Services[id].StartWatts, runWatts: compiled.Services[id].RunWatts}
 }
@@ -45,7 +49,7 @@ func describeDomain(compiled *plan.Plan, id uint32) formerCharge {
 func (s *State) getGrantCharge(id region.InstanceID) (region.Milliwatts, region.DomainID) {
 	placement, instance := s.plan.Instances[id], s.instances[id]
 	former := s.plans.formerWatts.find(describeWatts(s.plan, uint32(placement.Service)), instance.Generation)
-	return getGrantWatts(&plan.Service{Policy: manifest.Policy{StartWatts: former.startWatts, RunWatts: former.runWatts}}, instance.Phase),
+	return former.getWatts(instance.Phase),
 		s.plans.formerDomains.find(describeDomain(s.plan, uint32(placement.Machine)), instance.Generation).domain
 }
 
@@ -57,9 +61,7 @@ func (s *State) accountFormerCharge(id region.InstanceID, sign int32) {
 	placement, factor := s.plan.Instances[id], region.Milliwatts(sign)
 	s.usage.charge(placement.Machine, -factor*getGrantWatts(s.plan.GetService(id), s.instances[id].Phase))
 	watts, domain := s.getGrantCharge(id)
-	for _, ancestor := range s.plan.Domains[domain].Path {
-		s.usage.draw[ancestor] += factor * watts
-	}
+	s.usage.chargeDomain(domain, factor*watts)
 }
 
 func (s *State) carryWatts(next *plan.Plan) formerCharges {

@@ -33,12 +33,14 @@ const (
 	ReasonPaused                 // an operator has paused the region
 	ReasonHeld                   // a Hold bars the instance
 	ReasonHandedOver             // the region is in standby, or Lumen does not own the machine
-	ReasonPortHeld               // a removed instance of Rejection.Service still runs on its port
+	ReasonPortHeld               // a removed instance or a replacement of Rejection.Service still runs on its port
+	ReasonReplaced               // it must not run twice, and a replacement of it may be running
 )
 
 var reasonNames = [...]string{
 	"none", "not_admitted", "dependency", "not_idle", "generation", "max_attempts", "machine", "local_dependency",
 	"machine_limit", "service_limit", "dependent_limit", "budget", "incomplete_group", "paused", "held", "handed_over", "port_held",
+	"replaced",
 }
 
 func (r Reason) String() string { return reasonNames[r] }
@@ -78,12 +80,12 @@ func (s *State) CheckGate(id region.ServiceID) Rejection {
 
 // CheckRecord checks whether the instance's own record allows another grant.
 func (s *State) CheckRecord(id region.InstanceID) Reason {
-	switch instance := s.instances[id]; {
+	switch instance := s.GetInstance(id); {
 	case instance.Phase != region.PhaseIdle:
 		return ReasonNotIdle
 	case instance.Hold&(HoldGrants|lastingHolds) != 0:
 		return ReasonHeld
-	case instance.Failures > 0 && isSaturated(int32(instance.Failures), s.plan.GetService(id).MaxAttempts):
+	case instance.Failures > 0 && isSaturated(int32(instance.Failures), s.plan.GetService(id.Original()).MaxAttempts):
 		return ReasonMaxAttempts
 	case instance.Generation >= s.generation:
 		return ReasonGeneration
@@ -97,9 +99,12 @@ func (s *State) CheckStart(id region.InstanceID) Rejection {
 	if reason := s.CheckRecord(id); reason != ReasonNone {
 		return Rejection{Reason: reason}
 	}
-	placement := s.plan.Instances[id]
-	if placement.IsRemoved {
+	placement := s.GetPlacement(id)
+	if placement.IsRemoved || id.IsReplacement() && !s.IsAdmissible(id) {
 		return Rejection{Reason: ReasonNotAdmitted}
+	}
+	if len(s.replacements)+s.unaccountedCount > 0 && s.mayRunElsewhere(id.Original()) {
+		return Rejection{Reason: ReasonReplaced}
 	}
 	if !s.isHeardSinceBoot(placement.Machine) {
 		return Rejection{Reason: ReasonMachine}
@@ -159,9 +164,14 @@ func (s *State) grantInstances(service region.ServiceID, ids []region.InstanceID
 			s.changes.Rejected = append(s.changes.Rejected, RejectedGrant{id, rejection})
 			continue
 		}
-		s.setInstance(id, Instance{Generation: s.generation, Failures: s.instances[id].Failures, Phase: region.PhaseStarting, Hold: s.instances[id].Hold & HoldPreempted})
-		s.changes.Assignments = append(s.changes.Assignments, s.plan.Instances[id].Machine)
+		s.openGrant(id)
 	}
+}
+
+func (s *State) openGrant(id region.InstanceID) {
+	record := s.GetInstance(id)
+	s.setInstance(id, Instance{Generation: s.generation, Failures: record.Failures, Phase: region.PhaseStarting, Hold: record.Hold & HoldPreempted})
+	s.changes.Assignments = append(s.changes.Assignments, s.GetPlacement(id).Machine)
 }
 
 // completesGroup reports whether enough of ids pass CheckStart to satisfy the start_together rule.

@@ -147,6 +147,9 @@ func (s *State) setOwner(id region.MachineID, owner Owner) {
 // applyObservation takes the probe result of an instance that Lumen did not start. It may replace
 // the report of an exit, so it also closes the grant that it names.
 func (s *State) applyObservation(machine region.MachineID, item region.InstanceState) {
+	if item.Instance.IsReplacement() { // no other scheduler starts one
+		return
+	}
 	instance := s.instances[item.Instance]
 	if s.machines[machine].Owner == OwnerLumen || instance.Phase == region.PhaseCompleted || s.plan.Instances[item.Instance].IsRemoved ||
 		instance.Phase.IsOpen() && instance.Generation != item.Generation {

@@ -62,10 +62,7 @@ func (s *State) CountPendingStops() int { return s.stops.pendingCount }
 
 // ListControlledInstances yields the instances that an ActionStop, ActionStart or ActionRetry applies to.
 func (s *State) ListControlledInstances(control *Control) iter.Seq[region.InstanceID] {
-	targets := []target.Target{control.Target}
-	if control.Target.Kind == target.Service && control.Action != ActionRetry && !control.KeepsDependents {
-		targets = appendHardDependents(s.plan, targets)
-	}
+	targets := s.listControlledTargets(control)
 	return func(yield func(region.InstanceID) bool) {
 		for _, part := range targets {
 			for id := range part.ListInstances(s.plan) {
@@ -73,6 +70,30 @@ func (s *State) ListControlledInstances(control *Control) iter.Seq[region.Instan
 				if isOwn && !yield(id) {
 					return
 				}
+			}
+		}
+	}
+}
+
+func (s *State) listControlledTargets(control *Control) []target.Target {
+	targets := []target.Target{control.Target}
+	if control.Target.Kind == target.Service && control.Action != ActionRetry && !control.KeepsDependents {
+		targets = appendHardDependents(s.plan, targets)
+	}
+	return targets
+}
+
+// listControlled is ListControlledInstances, followed by the replacements that the control applies to.
+func (s *State) listControlled(control *Control) iter.Seq[region.InstanceID] {
+	return func(yield func(region.InstanceID) bool) {
+		for id := range s.ListControlledInstances(control) {
+			if !yield(id) {
+				return
+			}
+		}
+		for _, id := range s.ListControlledReplacements(control) {
+			if !yield(id) {
+				return
 			}
 		}
 	}
@@ -95,8 +116,8 @@ func (s *State) applyStop(control *Control) {
 	if s.isStandby {
 		s.applyArm(control)
 	}
-	for id := range s.ListControlledInstances(control) {
-		s.setHold(id, s.instances[id].Hold|HoldGrants)
+	for id := range s.listControlled(control) {
+		s.setHold(id, s.GetInstance(id).Hold|HoldGrants)
 		if control.IsForced {
 			s.orderStop(id)
 		}
@@ -107,15 +128,15 @@ func (s *State) applyStop(control *Control) {
 // applyStart leaves HoldStopping set, because the agent may already have sent its signal.
 func (s *State) applyStart(control *Control) {
 	s.releaseDowntimeHolds(control)
-	for id := range s.ListControlledInstances(control) {
-		s.setHold(id, s.instances[id].Hold&^HoldGrants)
+	for id := range s.listControlled(control) {
+		s.setHold(id, s.GetInstance(id).Hold&^HoldGrants)
 	}
 }
 
 func (s *State) applyRetry(control *Control) {
-	for id := range s.ListControlledInstances(control) {
+	for id := range s.listControlled(control) {
 		s.resetFailures(id)
-		if control.IsForced && !s.instances[id].Phase.IsReady() {
+		if control.IsForced && !s.GetInstance(id).Phase.IsReady() {
 			s.orderStop(id)
 		}
 	}
@@ -124,6 +145,12 @@ func (s *State) applyRetry(control *Control) {
 // setHold avoids setInstance, because one entry may hold every instance of the region. The hold of an
 // open grant matters to the scheduler only once that closes.
 func (s *State) setHold(id region.InstanceID, hold Hold) {
+	if id.IsReplacement() {
+		record := s.GetInstance(id)
+		record.Hold = hold
+		s.setReplacement(id, record)
+		return
+	}
 	instance, placement := &s.instances[id], s.plan.Instances[id]
 	if instance.Hold == hold {
 		return
@@ -138,9 +165,9 @@ func (s *State) setHold(id region.InstanceID, hold Hold) {
 
 // orderStop tells the agent to end the open grant of an instance, if it has one.
 func (s *State) orderStop(id region.InstanceID) {
-	if instance := s.instances[id]; instance.Phase.IsOpen() && !instance.IsStopping() {
+	if instance := s.GetInstance(id); instance.Phase.IsOpen() && !instance.IsStopping() {
 		s.setHold(id, instance.Hold|HoldStopping)
-		s.changes.Assignments = append(s.changes.Assignments, s.plan.Instances[id].Machine)
+		s.changes.Assignments = append(s.changes.Assignments, s.GetPlacement(id).Machine)
 	}
 }
 
@@ -162,8 +189,8 @@ func (s *State) advanceStops() {
 		if isNeeded[id] || s.services[id].AwaitingStop == 0 {
 			continue
 		}
-		for _, instance := range s.plan.ListServiceInstances(region.ServiceID(id)) {
-			if s.instances[instance].IsHeld() {
+		for _, instance := range slices.Concat(s.plan.ListServiceInstances(region.ServiceID(id)), s.ListServiceReplacements(region.ServiceID(id))) {
+			if s.GetInstance(instance).IsHeld() {
 				s.orderStop(instance)
 			}
 		}
@@ -173,19 +200,19 @@ func (s *State) advanceStops() {
 
 // ListStops returns the open grants that the agent of a machine must end.
 func (s *State) ListStops(machine region.MachineID) (stops []region.Grant) {
-	for _, id := range s.plan.ListHostedInstances(machine) {
+	for _, id := range s.ListHosted(machine) {
 		if len(stops) == int(s.stoppingCounts[machine]) {
 			break
 		}
-		if instance := s.instances[id]; instance.IsStopping() {
+		if instance := s.GetInstance(id); instance.IsStopping() {
 			stops = append(stops, region.Grant{Instance: id, Generation: instance.Generation})
 		}
 	}
 	return stops
 }
 
-// accountHold is the part of account that concerns the Hold.
-func (s *State) accountHold(placement plan.Instance, instance Instance, sign int32) {
+// accountStop is the part of accountHold that concerns the end of an open grant.
+func (s *State) accountStop(placement plan.Instance, instance Instance, sign int32) {
 	s.stops.add(placement.Service, instance, s.machines[placement.Machine].Status, sign)
 	if instance.IsPreempting() {
 		s.preemptingCount += int(sign)
@@ -198,6 +225,11 @@ func (s *State) accountHold(placement plan.Instance, instance Instance, sign int
 	} else if instance.IsHeld() && instance.Phase.IsOpen() {
 		s.services[placement.Service].AwaitingStop += sign
 	}
+}
+
+// accountHold is the part of account that concerns the Hold.
+func (s *State) accountHold(placement plan.Instance, instance Instance, sign int32) {
+	s.accountStop(placement, instance, sign)
 	if instance.IsHeld() && !placement.IsRemoved {
 		s.services[placement.Service].Held += sign
 	}

@@ -115,7 +115,15 @@ func (s *State) updateMachine(id region.MachineID, update func(*Machine)) {
 	for _, instance := range instances {
 		s.account(instance, -1)
 	}
+	replacements := s.ListHostedReplacements(id)
+	for _, replacement := range replacements {
+		s.accountReplacement(replacement, -1)
+	}
 	update(&s.machines[id])
+	for _, replacement := range replacements {
+		s.accountReplacement(replacement, +1)
+	}
+	s.changes.Replacements = append(s.changes.Replacements, replacements...)
 	for _, instance := range instances {
 		s.account(instance, +1)
 	}

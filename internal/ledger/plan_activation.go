@@ -29,10 +29,11 @@ func (s *State) CheckSuccessor(next *plan.Plan) error {
 			return err
 		}
 	}
-	hasRecord := func(id region.InstanceID) bool { return s.instances[id].Phase != region.PhaseIdle }
+	hasRecord := func(id region.InstanceID) bool { return s.GetInstance(id).Phase != region.PhaseIdle }
 	for id := range s.plan.Services {
 		// The type decides what closes a grant, so a change could close one whose process lives (P3).
-		if service := &s.plan.Services[id]; service.Type != next.Services[id].Type && slices.ContainsFunc(s.plan.ListServiceInstances(region.ServiceID(id)), hasRecord) {
+		if service := &s.plan.Services[id]; service.Type != next.Services[id].Type &&
+			slices.ContainsFunc(slices.Concat(s.plan.ListServiceInstances(region.ServiceID(id)), s.ListServiceReplacements(region.ServiceID(id))), hasRecord) {
 			return fmt.Errorf("the type of service %s cannot change while it has running or completed instances; run lumen stop service/%[1]s first, or rename it", service.Name)
 		}
 	}
@@ -46,10 +47,10 @@ func (s *State) CheckSuccessor(next *plan.Plan) error {
 
 // IsMachineIdle reports whether a machine certainly has no open grant.
 func (s *State) IsMachineIdle(id region.MachineID) bool {
-	return !s.machines[id].IsUnaccounted && !slices.ContainsFunc(s.plan.ListHostedInstances(id), s.hasOpenGrant)
+	return !s.machines[id].IsUnaccounted && !slices.ContainsFunc(s.ListHosted(id), s.hasOpenGrant)
 }
 
-func (s *State) hasOpenGrant(id region.InstanceID) bool { return s.instances[id].Phase.IsOpen() }
+func (s *State) hasOpenGrant(id region.InstanceID) bool { return s.GetInstance(id).Phase.IsOpen() }
 
 // checkVacated fails unless an instance certainly has no process (P3).
 func (s *State) checkVacated(id region.InstanceID) error {
@@ -109,15 +110,20 @@ func (s *State) applyActivation(activation *PlanActivation) {
 			}
 		}
 	}
+	for _, id := range s.ListReplacements() {
+		if activation.StopsRemoved && (s.GetPlacement(id).IsRemoved || next.Machines[s.GetPlacement(id).Machine].IsRemoved) {
+			s.orderStop(id)
+		}
+	}
 	s.stops.isOutdated = true // the edges may have changed
 	s.advanceStops()
 }
 
-// findPortHolder returns the service of a removed instance that still runs on the port of placement. A new instance
+// findPortHolder returns the service of a removed instance or a replacement that still runs on the port of placement. A new instance
 // could not bind it, and its probe would be answered by the old process.
 func (s *State) findPortHolder(placement plan.Instance) (holder region.ServiceID, isHeld bool) {
-	for _, id := range s.plan.ListHostedInstances(placement.Machine)[len(s.plan.Machines[placement.Machine].Instances):] {
-		if removed := s.plan.Instances[id]; removed.Port == placement.Port && removed.Port != 0 && s.hasOpenGrant(id) {
+	for _, id := range s.ListHosted(placement.Machine)[len(s.plan.Machines[placement.Machine].Instances):] {
+		if removed := s.plan.Instances[id.Original()]; removed.Port == placement.Port && removed.Port != 0 && s.hasOpenGrant(id) {
 			return removed.Service, true
 		}
 	}

@@ -36,6 +36,7 @@ func (s *State) OfferSuccessor(successor *Successor) { s.successor = successor }
 func (p *Successor) takeState(current records) *State {
 	s := new(*p.State)
 	*p.State, p.Missed = State{}, s.compareRecords(current)
+	s.deriveReplacements(-1)
 	for _, id := range p.Missed.Instances {
 		s.account(id, -1)
 	}
@@ -49,6 +50,7 @@ func (p *Successor) takeState(current records) *State {
 	for _, id := range p.Missed.Instances {
 		s.deriveInstance(id)
 	}
+	s.deriveReplacements(+1)
 	s.settleServices()
 	s.isOutageSuspected = s.suspectsOutage()
 	return s

@@ -40,9 +40,11 @@ func (s *State) IsSilentSinceOutage(id region.MachineID) bool {
 // whose phase satisfies isCounted. A mere suspension loses none.
 func (s *State) CountLostInstances(id region.ServiceID, isCounted func(region.Phase) bool) int {
 	lostCount := s.plan.Services[id].MinReady
-	for _, instance := range s.plan.Services[id].Instances {
-		if lostCount > 0 && isCounted(s.instances[instance].Phase) && !s.IsSilentSinceOutage(s.plan.Instances[instance].Machine) {
-			lostCount--
+	for _, instances := range [][]region.InstanceID{s.plan.Services[id].Instances, s.ListServiceReplacements(id)} {
+		for _, instance := range instances {
+			if lostCount > 0 && isCounted(s.GetInstance(instance).Phase) && !s.IsSilentSinceOutage(s.GetPlacement(instance).Machine) {
+				lostCount--
+			}
 		}
 	}
 	return lostCount

@@ -62,9 +62,7 @@ func (u *usage) chargeWorstCase(machine region.MachineID, sign region.Milliwatts
 			watts += service.StartWatts
 		}
 	}
-	for _, domain := range u.plan.GetDomainPath(machine) {
-		u.draw[domain] += sign * watts
-	}
+	u.charge(machine, sign*(watts+region.Milliwatts(u.plan.Machines[machine].SpareSlots)*u.maxReplacementWatts))
 }
 
 // mayBeReady reports whether an instance has a ready record, or may have had one in the lost ledger.
@@ -78,6 +76,7 @@ func (s *State) mayBeReady(id region.InstanceID) bool {
 func (s *State) releaseWorstCase(id region.MachineID) {
 	if machine := &s.machines[id]; machine.IsUnaccounted {
 		machine.IsUnaccounted = false
+		s.unaccountedCount--
 		s.usage.chargeWorstCase(id, -1)
 		s.changes.BudgetChanged = true
 		for _, instance := range s.plan.Machines[id].Instances {

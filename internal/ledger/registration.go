@@ -48,9 +48,10 @@ func (s *State) applyRegistration(registration *Registration) {
 			inventory[item.Instance] = item
 		}
 	}
-	for _, id := range s.plan.ListHostedInstances(registration.Machine) {
+	s.registerReplacements(registration, rebooted)
+	for _, id := range s.ListHosted(registration.Machine) {
 		if rebooted {
-			s.setInstance(id, Instance{Generation: s.instances[id].Generation})
+			s.setInstance(id, Instance{Generation: s.GetInstance(id).Generation})
 		}
 		s.rebindInstance(id, inventory[id])
 	}
@@ -62,16 +63,16 @@ func (s *State) applyRegistration(registration *Registration) {
 // rebindInstance makes the record of an instance agree with what its machine found, which is the
 // zero value if it found nothing.
 func (s *State) rebindInstance(id region.InstanceID, found region.InstanceState) {
-	instance := s.instances[id]
+	instance := s.GetInstance(id)
 	switch {
 	case found.Phase.IsObservation():
-		s.applyObservation(s.plan.Instances[id].Machine, found)
+		s.applyObservation(s.GetPlacement(id).Machine, found)
 	case instance.Phase.IsOpen() && instance.Generation == found.Generation:
 		s.applyPhase(id, instance, found.Phase)
 	case found.Phase.IsOpen() || found.Phase == region.PhaseCompleted:
 		// The process exists, whatever the ledger recorded, so it must be charged.
 		s.setInstance(id, advanceInstance(Instance{Generation: found.Generation, Phase: region.PhaseStarting, Hold: instance.Hold}, found.Phase))
-	case instance.Phase.IsOpen() && s.plan.GetService(id).Type != manifest.TypeExternal:
+	case instance.Phase.IsOpen() && s.plan.GetService(id.Original()).Type != manifest.TypeExternal:
 		s.setInstance(id, advanceInstance(instance, region.PhaseReturned))
 	}
 }

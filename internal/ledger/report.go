@@ -50,15 +50,17 @@ func (s *State) acceptReport(report *Report, reported *reportedStates) {
 	for _, item := range report.Instances {
 		if int(item.Instance) < len(s.instances) {
 			reported.items = append(reported.items, reportedState{item, report.Machine})
+		} else if s.HasReplacement(item.Instance) {
+			s.applyReportedState(reportedState{item, report.Machine})
 		}
 	}
 }
 
 func (s *State) applyReportedState(item reportedState) {
-	if s.plan.Instances[item.Instance].Machine != item.machine {
+	if s.GetPlacement(item.Instance).Machine != item.machine {
 		return
 	}
-	switch instance := s.instances[item.Instance]; {
+	switch instance := s.GetInstance(item.Instance); {
 	case item.Phase.IsObservation():
 		s.applyObservation(item.machine, item.InstanceState)
 	case !instance.Phase.IsOpen() || instance.Generation != item.Generation:

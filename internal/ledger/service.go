@@ -38,7 +38,7 @@ type serviceState struct {
 // IsServiceFailed reports whether repeatedly failing instances leave a service short of min_ready.
 func (s *State) IsServiceFailed(id region.ServiceID) bool {
 	service, failing := &s.plan.Services[id], int(s.services[id].Failing)
-	return failing > 0 && len(service.Instances)-failing < service.MinReady
+	return failing > 0 && len(service.Instances)-failing+s.CountWorkingReplacements(id) < service.MinReady
 }
 
 func (c *ServiceCounts) add(instance Instance, status MachineStatus, sign int32) {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -22,6 +23,7 @@ func (s *State) CaptureSnapshot() *Snapshot {
 	copied.instances, copied.machines = slices.Clone(s.instances), slices.Clone(s.machines)
 	copied.budgets, copied.waivers = slices.Clone(s.budgets), slices.Clone(s.waivers)
 	copied.durations = slices.Clone(s.durations)
+	copied.replacements = maps.Clone(s.replacements)
 	copied.downtime.downtimes = slices.Clone(s.downtime.downtimes)
 	return &Snapshot{copied}
 }
@@ -53,6 +55,7 @@ func (s *Snapshot) Encode() []byte {
 		Plans:               s.plans.encode(),
 		Durations:           encodeDurations(s.ListDurations()),
 		Chronology:          s.chronology.encode(),
+		Replacements:        s.encodeReplacements(),
 		Trust:               encodeTrust(s.trust),
 	})
 }
@@ -90,6 +93,10 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
+	replacements, err := decodeReplacements(compiled, message.Replacements)
+	if err != nil {
+		return nil, err
+	}
 	instances := make([]Instance, len(compiled.Instances))
 	for id := range instances {
 		instances[id] = Instance{
@@ -100,24 +107,25 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 		}
 	}
 	return deriveState(compiled, records{
-		index:      region.LedgerIndex(message.Index),
-		term:       region.Term(message.Term),
-		termIndex:  region.LedgerIndex(message.TermIndex),
-		watermark:  region.LedgerIndex(message.Watermark),
-		generation: region.Generation(message.Generation),
-		instances:  instances,
-		events:     column.Map(message.Events, decodeEvent),
-		isPaused:   message.IsPaused,
-		isStandby:  message.IsStandby,
-		downtime:   downtimes,
-		takeovers:  column.Convert[region.InstanceID](message.Takeovers),
-		machines:   column.Map(message.Machines, decodeMachine),
-		budgets:    column.Convert[region.Milliwatts](message.BudgetMilliwatts),
-		waivers:    column.Convert[WaiverCause](message.WaiverCauses),
-		plans:      plans,
-		durations:  durationTable(nil).addRecords(durations),
-		chronology: decodeChronology(message.Chronology),
-		trust:      decodeTrust(message.Trust),
+		index:        region.LedgerIndex(message.Index),
+		term:         region.Term(message.Term),
+		termIndex:    region.LedgerIndex(message.TermIndex),
+		watermark:    region.LedgerIndex(message.Watermark),
+		generation:   region.Generation(message.Generation),
+		instances:    instances,
+		events:       column.Map(message.Events, decodeEvent),
+		isPaused:     message.IsPaused,
+		isStandby:    message.IsStandby,
+		downtime:     downtimes,
+		takeovers:    column.Convert[region.InstanceID](message.Takeovers),
+		machines:     column.Map(message.Machines, decodeMachine),
+		budgets:      column.Convert[region.Milliwatts](message.BudgetMilliwatts),
+		waivers:      column.Convert[WaiverCause](message.WaiverCauses),
+		plans:        plans,
+		durations:    durationTable(nil).addRecords(durations),
+		chronology:   decodeChronology(message.Chronology),
+		replacements: replacements,
+		trust:        decodeTrust(message.Trust),
 	}), nil
 }
 

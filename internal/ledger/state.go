@@ -31,6 +31,9 @@ type State struct {
 	isOutageSuspected bool
 	downtimeHoldCount int // of the declared instances with HoldDowntime
 
+	replacementIndex replacementIndex
+	unaccountedCount int // of the machines with IsUnaccounted
+
 	successor *Successor // optional
 }
 
@@ -54,6 +57,8 @@ type records struct {
 	plans      planRecords
 	downtime   downtimeRecords
 	takeovers  []region.InstanceID // those with HoldPredecessor; never modified, so copies may share it
+
+	replacements map[region.InstanceID]replacement
 }
 
 // Instance is the record of one instance.
@@ -67,11 +72,12 @@ type Instance struct {
 // NewState returns the empty ledger of a plan.
 func NewState(compiled *plan.Plan) *State {
 	initial := records{
-		generation: 1,
-		instances:  make([]Instance, len(compiled.Instances)),
-		machines:   make([]Machine, len(compiled.Machines)),
-		budgets:    make([]region.Milliwatts, len(compiled.Domains)),
-		waivers:    make([]WaiverCause, len(compiled.Edges)),
+		generation:   1,
+		replacements: map[region.InstanceID]replacement{},
+		instances:    make([]Instance, len(compiled.Instances)),
+		machines:     make([]Machine, len(compiled.Machines)),
+		budgets:      make([]region.Milliwatts, len(compiled.Domains)),
+		waivers:      make([]WaiverCause, len(compiled.Edges)),
 	}
 	for id := range compiled.Domains {
 		initial.budgets[id] = compiled.Domains[id].Budget
@@ -90,6 +96,8 @@ func deriveState(compiled *plan.Plan, stored records) *State {
 
 		stops:          stopOrder{pendingCounts: make([]int32, len(compiled.Services))},
 		stoppingCounts: make([]int32, len(compiled.Machines)),
+
+		replacementIndex: replacementIndex{map[region.MachineID][]region.InstanceID{}, map[region.ServiceID][]region.InstanceID{}},
 	}
 	for id := range s.machines {
 		s.deriveMachine(region.MachineID(id))
@@ -97,6 +105,7 @@ func deriveState(compiled *plan.Plan, stored records) *State {
 	for id := range s.instances {
 		s.deriveInstance(region.InstanceID(id))
 	}
+	s.deriveReplacements(+1)
 	s.settleServices()
 	s.isOutageSuspected = s.suspectsOutage()
 	return s
@@ -115,6 +124,7 @@ func (s *State) deriveInstance(id region.InstanceID) {
 // accountMachine is account for the counters that do not depend on the records of the machine's instances.
 func (s *State) accountMachine(id region.MachineID, sign int) {
 	if s.countUndecided(id, sign); s.machines[id].IsUnaccounted {
+		s.unaccountedCount += sign
 		s.usage.chargeWorstCase(id, region.Milliwatts(sign))
 	}
 }
@@ -140,14 +150,23 @@ func (s *State) Generation() region.Generation { return s.generation }
 // ReadySet returns the ready records. The caller must not modify them.
 func (s *State) ReadySet() *readyset.Set { return s.ready }
 
-// GetInstance returns the record of an instance.
-func (s *State) GetInstance(id region.InstanceID) Instance { return s.instances[id] }
+// GetInstance returns the record of an instance or a replacement. That of an unknown replacement is the zero value.
+func (s *State) GetInstance(id region.InstanceID) Instance {
+	if id.IsReplacement() {
+		return s.replacements[id].Instance
+	}
+	return s.instances[id]
+}
 
 // GetMachine returns the record of a machine. The caller must not modify it.
 func (s *State) GetMachine(id region.MachineID) *Machine { return &s.machines[id] }
 
 // setInstance replaces the record of an instance and updates all that is derived from it.
 func (s *State) setInstance(id region.InstanceID, updated Instance) {
+	if id.IsReplacement() {
+		s.setReplacement(id, updated)
+		return
+	}
 	previous := s.instances[id]
 	updated.Hold = updated.Hold&^lastingHolds | previous.Hold&lastingHolds
 	if previous == updated {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
 )
 
@@ -15,6 +16,8 @@ type usage struct {
 	serviceStarts   []int32              // by service
 	dependentStarts []int32              // by service with max_dependent_starts
 	protected       [][]region.ServiceID // by service: its hard dependencies with max_dependent_starts
+
+	maxReplacementWatts region.Milliwatts // the highest start_watts of a service with replace
 }
 
 func newUsage(compiled *plan.Plan) usage {
@@ -28,6 +31,11 @@ func newUsage(compiled *plan.Plan) usage {
 	}
 	for id := range compiled.Domains {
 		u.draw[id] = compiled.Domains[id].IdleWatts
+	}
+	for id := range compiled.Services {
+		if service := &compiled.Services[id]; service.Replace != manifest.ReplaceNever {
+			u.maxReplacementWatts = max(u.maxReplacementWatts, service.StartWatts)
+		}
 	}
 	for _, edge := range compiled.Edges {
 		isLimited := !edge.Soft && compiled.Services[edge.To].MaxDependentStarts > 0
@@ -43,6 +51,11 @@ func (u *usage) add(placement plan.Instance, phase region.Phase, status MachineS
 		return
 	}
 	u.charge(placement.Machine, getGrantWatts(&u.plan.Services[placement.Service], phase)*region.Milliwatts(sign))
+	u.addStarts(placement, phase, status, sign)
+}
+
+// addStarts is the part of add that concerns the start limits.
+func (u *usage) addStarts(placement plan.Instance, phase region.Phase, status MachineStatus, sign int32) {
 	if phase != region.PhaseStarting {
 		return
 	}
@@ -62,6 +75,12 @@ func (u *usage) charge(machine region.MachineID, watts region.Milliwatts) {
 	}
 }
 
+func (u *usage) chargeDomain(lowest region.DomainID, watts region.Milliwatts) {
+	for _, domain := range u.plan.Domains[lowest].Path {
+		u.draw[domain] += watts
+	}
+}
+
 func getGrantWatts(service *plan.Service, phase region.Phase) region.Milliwatts {
 	switch {
 	case phase.DrawsStartWatts():
@@ -75,6 +94,10 @@ func getGrantWatts(service *plan.Service, phase region.Phase) region.Milliwatts 
 
 // GetInstanceDraw returns the power that is charged for an instance.
 func (s *State) GetInstanceDraw(id region.InstanceID) region.Milliwatts {
+	if id.IsReplacement() {
+		record := s.replacements[id]
+		return record.charge.getWatts(record.Phase)
+	}
 	if s.machines[s.plan.Instances[id].Machine].mayRunWithoutGrant(s.instances[id]) && !s.plan.Instances[id].IsRemoved {
 		return s.plan.GetService(id).GetSteadyWatts()
 	}
@@ -118,7 +141,7 @@ func (s *State) CheckStartLimits(service region.ServiceID) Rejection {
 
 // CheckSharedCapacity checks a start against the service-level start limits and the budgets.
 func (s *State) CheckSharedCapacity(id region.InstanceID) Rejection {
-	placement := s.plan.Instances[id]
+	placement := s.GetPlacement(id)
 	if rejection := s.CheckStartLimits(placement.Service); rejection.Reason != ReasonNone {
 		return rejection
 	}
@@ -148,14 +171,14 @@ func (t *Trial) Len() int { return len(t.charged) }
 
 // Charge counts an instance as starting, whether or not it fits.
 func (t *Trial) Charge(id region.InstanceID) {
-	t.state.usage.add(t.state.plan.Instances[id], region.PhaseStarting, StatusHeard, +1)
+	t.state.usage.add(t.state.GetPlacement(id), region.PhaseStarting, StatusHeard, +1)
 	t.charged = append(t.charged, id)
 }
 
 // RollBack removes all but the first count charges.
 func (t *Trial) RollBack(count int) {
 	for _, id := range t.charged[count:] {
-		t.state.usage.add(t.state.plan.Instances[id], region.PhaseStarting, StatusHeard, -1)
+		t.state.usage.add(t.state.GetPlacement(id), region.PhaseStarting, StatusHeard, -1)
 	}
 	t.charged = t.charged[:count]
 }

@@ -27,6 +27,8 @@ const (
 	FetchRequest_PLAN FetchRequest_File = 0
 	// The commands and environments of the calling machine's services.
 	FetchRequest_LAUNCHES FetchRequest_File = 1
+	// The same for the replacements that the ledger has on that machine.
+	FetchRequest_REPLACEMENT_LAUNCHES FetchRequest_File = 2
 )
 
 // Enum value maps for FetchRequest_File.
@@ -34,10 +36,12 @@ var (
 	FetchRequest_File_name = map[int32]string{
 		0: "PLAN",
 		1: "LAUNCHES",
+		2: "REPLACEMENT_LAUNCHES",
 	}
 	FetchRequest_File_value = map[string]int32{
-		"PLAN":     0,
-		"LAUNCHES": 1,
+		"PLAN":                 0,
+		"LAUNCHES":             1,
+		"REPLACEMENT_LAUNCHES": 2,
 	}
 )
 
@@ -362,6 +366,7 @@ type Delta struct {
 	Words         []uint64               `protobuf:"fixed64,9,rep,packed,name=words,proto3" json:"words,omitempty"`
 	Changes       []uint32               `protobuf:"varint,10,rep,packed,name=changes,proto3" json:"changes,omitempty"`
 	Plan          *PlanRevision          `protobuf:"bytes,11,opt,name=plan,proto3" json:"plan,omitempty"`
+	Replacements  []uint32               `protobuf:"varint,12,rep,packed,name=replacements,proto3" json:"replacements,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -469,6 +474,13 @@ func (x *Delta) GetChanges() []uint32 {
 func (x *Delta) GetPlan() *PlanRevision {
 	if x != nil {
 		return x.Plan
+	}
+	return nil
+}
+
+func (x *Delta) GetReplacements() []uint32 {
+	if x != nil {
+		return x.Replacements
 	}
 	return nil
 }
@@ -749,6 +761,7 @@ type FeedUpdate_Assignment struct {
 	StopGenerations      []uint32               `protobuf:"varint,10,rep,packed,name=stop_generations,json=stopGenerations,proto3" json:"stop_generations,omitempty"`
 	Owner                uint32                 `protobuf:"varint,11,opt,name=owner,proto3" json:"owner,omitempty"`
 	IsFenced             bool                   `protobuf:"varint,12,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
+	Replacements         []uint32               `protobuf:"fixed32,13,rep,packed,name=replacements,proto3" json:"replacements,omitempty"`
 	PreemptedInstances   []uint32               `protobuf:"varint,90,rep,packed,name=preempted_instances,json=preemptedInstances,proto3" json:"preempted_instances,omitempty"`
 	PreemptedGenerations []uint32               `protobuf:"varint,91,rep,packed,name=preempted_generations,json=preemptedGenerations,proto3" json:"preempted_generations,omitempty"`
 	unknownFields        protoimpl.UnknownFields
@@ -869,6 +882,13 @@ func (x *FeedUpdate_Assignment) GetIsFenced() bool {
 	return false
 }
 
+func (x *FeedUpdate_Assignment) GetReplacements() []uint32 {
+	if x != nil {
+		return x.Replacements
+	}
+	return nil
+}
+
 func (x *FeedUpdate_Assignment) GetPreemptedInstances() []uint32 {
 	if x != nil {
 		return x.PreemptedInstances
@@ -919,7 +939,7 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"PlanStatus\x12.\n" +
 	"\x06active\x18\x01 \x01(\v2\x16.lumen.v1.PlanRevisionR\x06active\x12)\n" +
 	"\x10first_generation\x18\x02 \x01(\rR\x0ffirstGeneration\x12.\n" +
-	"\x06staged\x18\x03 \x01(\v2\x16.lumen.v1.PlanRevisionR\x06staged\"\xc9\x02\n" +
+	"\x06staged\x18\x03 \x01(\v2\x16.lumen.v1.PlanRevisionR\x06staged\"\xed\x02\n" +
 	"\x05Delta\x12\x1d\n" +
 	"\n" +
 	"from_index\x18\x01 \x01(\x04R\tfromIndex\x12\x14\n" +
@@ -935,7 +955,8 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\x05words\x18\t \x03(\x06R\x05words\x12\x18\n" +
 	"\achanges\x18\n" +
 	" \x03(\rR\achanges\x12*\n" +
-	"\x04plan\x18\v \x01(\v2\x16.lumen.v1.PlanRevisionR\x04plan\"\xee\b\n" +
+	"\x04plan\x18\v \x01(\v2\x16.lumen.v1.PlanRevisionR\x04plan\x12\"\n" +
+	"\freplacements\x18\f \x03(\rR\freplacements\"\x92\t\n" +
 	"\n" +
 	"FeedUpdate\x12%\n" +
 	"\x05delta\x18\x01 \x01(\v2\x0f.lumen.v1.DeltaR\x05delta\x12\x1d\n" +
@@ -958,7 +979,7 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\fcommit_index\x18\x0e \x01(\x04R\vcommitIndex\x12*\n" +
 	"\x10acknowledgements\x18\x0f \x03(\x04R\x10acknowledgements\x12$\n" +
 	"\x0eburst_phase_ns\x18\x10 \x01(\rR\fburstPhaseNs\x12*\n" +
-	"\x05plans\x18\x14 \x01(\v2\x14.lumen.v1.PlanStatusR\x05plans\x1a\x9c\x04\n" +
+	"\x05plans\x18\x14 \x01(\v2\x14.lumen.v1.PlanStatusR\x05plans\x1a\xc0\x04\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\rR\amachine\x12\"\n" +
@@ -973,16 +994,18 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\x10stop_generations\x18\n" +
 	" \x03(\rR\x0fstopGenerations\x12\x14\n" +
 	"\x05owner\x18\v \x01(\rR\x05owner\x12\x1b\n" +
-	"\tis_fenced\x18\f \x01(\bR\bisFenced\x12/\n" +
+	"\tis_fenced\x18\f \x01(\bR\bisFenced\x12\"\n" +
+	"\freplacements\x18\r \x03(\aR\freplacements\x12/\n" +
 	"\x13preempted_instances\x18Z \x03(\rR\x12preemptedInstances\x123\n" +
-	"\x15preempted_generations\x18[ \x03(\rR\x14preemptedGenerations\"\xc0\x01\n" +
+	"\x15preempted_generations\x18[ \x03(\rR\x14preemptedGenerations\"\xda\x01\n" +
 	"\fFetchRequest\x12/\n" +
 	"\x04file\x18\x01 \x01(\x0e2\x1b.lumen.v1.FetchRequest.FileR\x04file\x122\n" +
 	"\brevision\x18\x02 \x01(\v2\x16.lumen.v1.PlanRevisionR\brevision\x12+\n" +
-	"\x12is_for_active_plan\x18\x03 \x01(\bR\x0fisForActivePlan\"\x1e\n" +
+	"\x12is_for_active_plan\x18\x03 \x01(\bR\x0fisForActivePlan\"8\n" +
 	"\x04File\x12\b\n" +
 	"\x04PLAN\x10\x00\x12\f\n" +
-	"\bLAUNCHES\x10\x01\"\x1f\n" +
+	"\bLAUNCHES\x10\x01\x12\x18\n" +
+	"\x14REPLACEMENT_LAUNCHES\x10\x02\"\x1f\n" +
 	"\tFileChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data2?\n" +
 	"\x05Files\x126\n" +

@@ -279,6 +279,7 @@ type LedgerBatch struct {
 	TrustChanges      []*TrustChange         `protobuf:"bytes,35,rep,name=trust_changes,json=trustChanges,proto3" json:"trust_changes,omitempty"`
 	PlanChunk         *PlanChunk             `protobuf:"bytes,40,opt,name=plan_chunk,json=planChunk,proto3" json:"plan_chunk,omitempty"`
 	PlanActivation    *PlanActivation        `protobuf:"bytes,41,opt,name=plan_activation,json=planActivation,proto3" json:"plan_activation,omitempty"`
+	Replacements      *ReplacementCommands   `protobuf:"bytes,51,opt,name=replacements,proto3" json:"replacements,omitempty"`
 	Preemptions       []*Preemption          `protobuf:"bytes,90,rep,name=preemptions,proto3" json:"preemptions,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -475,6 +476,13 @@ func (x *LedgerBatch) GetPlanActivation() *PlanActivation {
 	return nil
 }
 
+func (x *LedgerBatch) GetReplacements() *ReplacementCommands {
+	if x != nil {
+		return x.Replacements
+	}
+	return nil
+}
+
 func (x *LedgerBatch) GetPreemptions() []*Preemption {
 	if x != nil {
 		return x.Preemptions
@@ -551,6 +559,184 @@ func (x *Preemption) GetAllowsRepeat() bool {
 	return false
 }
 
+type ReplacementCommands struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Retirements []uint32               `protobuf:"fixed32,1,rep,packed,name=retirements,proto3" json:"retirements,omitempty"`
+	// Columns of equal length.
+	CreatedIds      []uint32 `protobuf:"fixed32,2,rep,packed,name=created_ids,json=createdIds,proto3" json:"created_ids,omitempty"`
+	CreatedMachines []uint32 `protobuf:"varint,3,rep,packed,name=created_machines,json=createdMachines,proto3" json:"created_machines,omitempty"`
+	Grants          []uint32 `protobuf:"fixed32,4,rep,packed,name=grants,proto3" json:"grants,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ReplacementCommands) Reset() {
+	*x = ReplacementCommands{}
+	mi := &file_lumen_v1_ledger_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplacementCommands) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplacementCommands) ProtoMessage() {}
+
+func (x *ReplacementCommands) ProtoReflect() protoreflect.Message {
+	mi := &file_lumen_v1_ledger_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplacementCommands.ProtoReflect.Descriptor instead.
+func (*ReplacementCommands) Descriptor() ([]byte, []int) {
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ReplacementCommands) GetRetirements() []uint32 {
+	if x != nil {
+		return x.Retirements
+	}
+	return nil
+}
+
+func (x *ReplacementCommands) GetCreatedIds() []uint32 {
+	if x != nil {
+		return x.CreatedIds
+	}
+	return nil
+}
+
+func (x *ReplacementCommands) GetCreatedMachines() []uint32 {
+	if x != nil {
+		return x.CreatedMachines
+	}
+	return nil
+}
+
+func (x *ReplacementCommands) GetGrants() []uint32 {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+type ReplacementRecord struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Id         uint32                 `protobuf:"fixed32,1,opt,name=id,proto3" json:"id,omitempty"`
+	Machine    uint32                 `protobuf:"varint,2,opt,name=machine,proto3" json:"machine,omitempty"`
+	Generation uint32                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	Failures   uint32                 `protobuf:"varint,4,opt,name=failures,proto3" json:"failures,omitempty"`
+	Phase      uint32                 `protobuf:"varint,5,opt,name=phase,proto3" json:"phase,omitempty"`
+	Hold       uint32                 `protobuf:"varint,6,opt,name=hold,proto3" json:"hold,omitempty"`
+	// What the open grant is charged, and where.
+	StartMilliwatts int64  `protobuf:"varint,7,opt,name=start_milliwatts,json=startMilliwatts,proto3" json:"start_milliwatts,omitempty"`
+	RunMilliwatts   int64  `protobuf:"varint,8,opt,name=run_milliwatts,json=runMilliwatts,proto3" json:"run_milliwatts,omitempty"`
+	Domain          uint32 `protobuf:"varint,9,opt,name=domain,proto3" json:"domain,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ReplacementRecord) Reset() {
+	*x = ReplacementRecord{}
+	mi := &file_lumen_v1_ledger_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplacementRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplacementRecord) ProtoMessage() {}
+
+func (x *ReplacementRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_lumen_v1_ledger_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplacementRecord.ProtoReflect.Descriptor instead.
+func (*ReplacementRecord) Descriptor() ([]byte, []int) {
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReplacementRecord) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ReplacementRecord) GetMachine() uint32 {
+	if x != nil {
+		return x.Machine
+	}
+	return 0
+}
+
+func (x *ReplacementRecord) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *ReplacementRecord) GetFailures() uint32 {
+	if x != nil {
+		return x.Failures
+	}
+	return 0
+}
+
+func (x *ReplacementRecord) GetPhase() uint32 {
+	if x != nil {
+		return x.Phase
+	}
+	return 0
+}
+
+func (x *ReplacementRecord) GetHold() uint32 {
+	if x != nil {
+		return x.Hold
+	}
+	return 0
+}
+
+func (x *ReplacementRecord) GetStartMilliwatts() int64 {
+	if x != nil {
+		return x.StartMilliwatts
+	}
+	return 0
+}
+
+func (x *ReplacementRecord) GetRunMilliwatts() int64 {
+	if x != nil {
+		return x.RunMilliwatts
+	}
+	return 0
+}
+
+func (x *ReplacementRecord) GetDomain() uint32 {
+	if x != nil {
+		return x.Domain
+	}
+	return 0
+}
+
 // Recorded durations of starts in nanoseconds, as columns of equal length.
 type StartDurations struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -563,7 +749,7 @@ type StartDurations struct {
 
 func (x *StartDurations) Reset() {
 	*x = StartDurations{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[5]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +761,7 @@ func (x *StartDurations) String() string {
 func (*StartDurations) ProtoMessage() {}
 
 func (x *StartDurations) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[5]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +774,7 @@ func (x *StartDurations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDurations.ProtoReflect.Descriptor instead.
 func (*StartDurations) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StartDurations) GetServices() []uint32 {
@@ -626,7 +812,7 @@ type LedgerChronology struct {
 
 func (x *LedgerChronology) Reset() {
 	*x = LedgerChronology{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[6]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +824,7 @@ func (x *LedgerChronology) String() string {
 func (*LedgerChronology) ProtoMessage() {}
 
 func (x *LedgerChronology) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[6]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +837,7 @@ func (x *LedgerChronology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerChronology.ProtoReflect.Descriptor instead.
 func (*LedgerChronology) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LedgerChronology) GetTime() int64 {
@@ -717,13 +903,14 @@ type LedgerSnapshot struct {
 	Durations           *StartDurations           `protobuf:"bytes,50,opt,name=durations,proto3" json:"durations,omitempty"`
 	Trust               *Trust                    `protobuf:"bytes,35,opt,name=trust,proto3" json:"trust,omitempty"`
 	Plans               *PlanRecords              `protobuf:"bytes,40,opt,name=plans,proto3" json:"plans,omitempty"`
+	Replacements        []*ReplacementRecord      `protobuf:"bytes,51,rep,name=replacements,proto3" json:"replacements,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
 
 func (x *LedgerSnapshot) Reset() {
 	*x = LedgerSnapshot{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[7]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +922,7 @@ func (x *LedgerSnapshot) String() string {
 func (*LedgerSnapshot) ProtoMessage() {}
 
 func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[7]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +935,7 @@ func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LedgerSnapshot) GetFormatVersion() uint32 {
@@ -926,6 +1113,13 @@ func (x *LedgerSnapshot) GetPlans() *PlanRecords {
 	return nil
 }
 
+func (x *LedgerSnapshot) GetReplacements() []*ReplacementRecord {
+	if x != nil {
+		return x.Replacements
+	}
+	return nil
+}
+
 type LedgerSnapshot_Machine struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Status          uint32                 `protobuf:"varint,1,opt,name=status,proto3" json:"status,omitempty"`
@@ -945,7 +1139,7 @@ type LedgerSnapshot_Machine struct {
 
 func (x *LedgerSnapshot_Machine) Reset() {
 	*x = LedgerSnapshot_Machine{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[8]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1151,7 @@ func (x *LedgerSnapshot_Machine) String() string {
 func (*LedgerSnapshot_Machine) ProtoMessage() {}
 
 func (x *LedgerSnapshot_Machine) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[8]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1164,7 @@ func (x *LedgerSnapshot_Machine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot_Machine.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot_Machine) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{7, 0}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *LedgerSnapshot_Machine) GetStatus() uint32 {
@@ -1072,7 +1266,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\tsequences\x18\x03 \x03(\x04R\tsequences\x12'\n" +
 	"\x0finstance_counts\x18\x04 \x03(\rR\x0einstanceCounts\x126\n" +
 	"\tinstances\x18\x05 \x01(\v2\x18.lumen.v1.InstanceStatesR\tinstances\x12*\n" +
-	"\x11at_gate_positions\x18\x06 \x03(\rR\x0fatGatePositions\"\x86\b\n" +
+	"\x11at_gate_positions\x18\x06 \x03(\rR\x0fatGatePositions\"\xc9\b\n" +
 	"\vLedgerBatch\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1101,14 +1295,33 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\rtrust_changes\x18# \x03(\v2\x15.lumen.v1.TrustChangeR\ftrustChanges\x122\n" +
 	"\n" +
 	"plan_chunk\x18( \x01(\v2\x13.lumen.v1.PlanChunkR\tplanChunk\x12A\n" +
-	"\x0fplan_activation\x18) \x01(\v2\x18.lumen.v1.PlanActivationR\x0eplanActivation\x126\n" +
+	"\x0fplan_activation\x18) \x01(\v2\x18.lumen.v1.PlanActivationR\x0eplanActivation\x12A\n" +
+	"\freplacements\x183 \x01(\v2\x1d.lumen.v1.ReplacementCommandsR\freplacements\x126\n" +
 	"\vpreemptions\x18Z \x03(\v2\x14.lumen.v1.PreemptionR\vpreemptions\"\xad\x01\n" +
 	"\n" +
 	"Preemption\x12 \n" +
 	"\vbeneficiary\x18\x01 \x01(\rR\vbeneficiary\x12)\n" +
 	"\x10victim_instances\x18\x02 \x03(\rR\x0fvictimInstances\x12-\n" +
 	"\x12victim_generations\x18\x03 \x03(\rR\x11victimGenerations\x12#\n" +
-	"\rallows_repeat\x18\x04 \x01(\bR\fallowsRepeat\"`\n" +
+	"\rallows_repeat\x18\x04 \x01(\bR\fallowsRepeat\"\x9b\x01\n" +
+	"\x13ReplacementCommands\x12 \n" +
+	"\vretirements\x18\x01 \x03(\aR\vretirements\x12\x1f\n" +
+	"\vcreated_ids\x18\x02 \x03(\aR\n" +
+	"createdIds\x12)\n" +
+	"\x10created_machines\x18\x03 \x03(\rR\x0fcreatedMachines\x12\x16\n" +
+	"\x06grants\x18\x04 \x03(\aR\x06grants\"\x8d\x02\n" +
+	"\x11ReplacementRecord\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\aR\x02id\x12\x18\n" +
+	"\amachine\x18\x02 \x01(\rR\amachine\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\rR\n" +
+	"generation\x12\x1a\n" +
+	"\bfailures\x18\x04 \x01(\rR\bfailures\x12\x14\n" +
+	"\x05phase\x18\x05 \x01(\rR\x05phase\x12\x12\n" +
+	"\x04hold\x18\x06 \x01(\rR\x04hold\x12)\n" +
+	"\x10start_milliwatts\x18\a \x01(\x03R\x0fstartMilliwatts\x12%\n" +
+	"\x0erun_milliwatts\x18\b \x01(\x03R\rrunMilliwatts\x12\x16\n" +
+	"\x06domain\x18\t \x01(\rR\x06domain\"`\n" +
 	"\x0eStartDurations\x12\x1a\n" +
 	"\bservices\x18\x01 \x03(\rR\bservices\x12\x1c\n" +
 	"\testimates\x18\x02 \x03(\x03R\testimates\x12\x14\n" +
@@ -1119,7 +1332,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\voutage_time\x18\x03 \x01(\x03R\n" +
 	"outageTime\x12%\n" +
 	"\x0erecovery_index\x18\x04 \x01(\x04R\rrecoveryIndex\x12#\n" +
-	"\rrecovery_time\x18\x05 \x01(\x03R\frecoveryTime\"\xac\n" +
+	"\rrecovery_time\x18\x05 \x01(\x03R\frecoveryTime\"\xed\n" +
 	"\n" +
 	"\x0eLedgerSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
@@ -1155,7 +1368,8 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"chronology\x126\n" +
 	"\tdurations\x182 \x01(\v2\x18.lumen.v1.StartDurationsR\tdurations\x12%\n" +
 	"\x05trust\x18# \x01(\v2\x0f.lumen.v1.TrustR\x05trust\x12+\n" +
-	"\x05plans\x18( \x01(\v2\x15.lumen.v1.PlanRecordsR\x05plans\x1a\xd2\x02\n" +
+	"\x05plans\x18( \x01(\v2\x15.lumen.v1.PlanRecordsR\x05plans\x12?\n" +
+	"\freplacements\x183 \x03(\v2\x1b.lumen.v1.ReplacementRecordR\freplacements\x1a\xd2\x02\n" +
 	"\aMachine\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12\x1d\n" +
@@ -1184,47 +1398,51 @@ func file_lumen_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_lumen_v1_ledger_proto_rawDescData
 }
 
-var file_lumen_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_lumen_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_lumen_v1_ledger_proto_goTypes = []any{
 	(*InstanceStates)(nil),         // 0: lumen.v1.InstanceStates
 	(*Registration)(nil),           // 1: lumen.v1.Registration
 	(*Reports)(nil),                // 2: lumen.v1.Reports
 	(*LedgerBatch)(nil),            // 3: lumen.v1.LedgerBatch
 	(*Preemption)(nil),             // 4: lumen.v1.Preemption
-	(*StartDurations)(nil),         // 5: lumen.v1.StartDurations
-	(*LedgerChronology)(nil),       // 6: lumen.v1.LedgerChronology
-	(*LedgerSnapshot)(nil),         // 7: lumen.v1.LedgerSnapshot
-	(*LedgerSnapshot_Machine)(nil), // 8: lumen.v1.LedgerSnapshot.Machine
-	(*Control)(nil),                // 9: lumen.v1.Control
-	(*TrustChange)(nil),            // 10: lumen.v1.TrustChange
-	(*PlanChunk)(nil),              // 11: lumen.v1.PlanChunk
-	(*PlanActivation)(nil),         // 12: lumen.v1.PlanActivation
-	(*LedgerEvent)(nil),            // 13: lumen.v1.LedgerEvent
-	(*Trust)(nil),                  // 14: lumen.v1.Trust
-	(*PlanRecords)(nil),            // 15: lumen.v1.PlanRecords
+	(*ReplacementCommands)(nil),    // 5: lumen.v1.ReplacementCommands
+	(*ReplacementRecord)(nil),      // 6: lumen.v1.ReplacementRecord
+	(*StartDurations)(nil),         // 7: lumen.v1.StartDurations
+	(*LedgerChronology)(nil),       // 8: lumen.v1.LedgerChronology
+	(*LedgerSnapshot)(nil),         // 9: lumen.v1.LedgerSnapshot
+	(*LedgerSnapshot_Machine)(nil), // 10: lumen.v1.LedgerSnapshot.Machine
+	(*Control)(nil),                // 11: lumen.v1.Control
+	(*TrustChange)(nil),            // 12: lumen.v1.TrustChange
+	(*PlanChunk)(nil),              // 13: lumen.v1.PlanChunk
+	(*PlanActivation)(nil),         // 14: lumen.v1.PlanActivation
+	(*LedgerEvent)(nil),            // 15: lumen.v1.LedgerEvent
+	(*Trust)(nil),                  // 16: lumen.v1.Trust
+	(*PlanRecords)(nil),            // 17: lumen.v1.PlanRecords
 }
 var file_lumen_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: lumen.v1.Registration.inventory:type_name -> lumen.v1.InstanceStates
 	0,  // 1: lumen.v1.Reports.instances:type_name -> lumen.v1.InstanceStates
 	1,  // 2: lumen.v1.LedgerBatch.registrations:type_name -> lumen.v1.Registration
 	2,  // 3: lumen.v1.LedgerBatch.reports:type_name -> lumen.v1.Reports
-	9,  // 4: lumen.v1.LedgerBatch.controls:type_name -> lumen.v1.Control
-	5,  // 5: lumen.v1.LedgerBatch.durations:type_name -> lumen.v1.StartDurations
-	10, // 6: lumen.v1.LedgerBatch.trust_changes:type_name -> lumen.v1.TrustChange
-	11, // 7: lumen.v1.LedgerBatch.plan_chunk:type_name -> lumen.v1.PlanChunk
-	12, // 8: lumen.v1.LedgerBatch.plan_activation:type_name -> lumen.v1.PlanActivation
-	4,  // 9: lumen.v1.LedgerBatch.preemptions:type_name -> lumen.v1.Preemption
-	8,  // 10: lumen.v1.LedgerSnapshot.machines:type_name -> lumen.v1.LedgerSnapshot.Machine
-	13, // 11: lumen.v1.LedgerSnapshot.events:type_name -> lumen.v1.LedgerEvent
-	6,  // 12: lumen.v1.LedgerSnapshot.chronology:type_name -> lumen.v1.LedgerChronology
-	5,  // 13: lumen.v1.LedgerSnapshot.durations:type_name -> lumen.v1.StartDurations
-	14, // 14: lumen.v1.LedgerSnapshot.trust:type_name -> lumen.v1.Trust
-	15, // 15: lumen.v1.LedgerSnapshot.plans:type_name -> lumen.v1.PlanRecords
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	11, // 4: lumen.v1.LedgerBatch.controls:type_name -> lumen.v1.Control
+	7,  // 5: lumen.v1.LedgerBatch.durations:type_name -> lumen.v1.StartDurations
+	12, // 6: lumen.v1.LedgerBatch.trust_changes:type_name -> lumen.v1.TrustChange
+	13, // 7: lumen.v1.LedgerBatch.plan_chunk:type_name -> lumen.v1.PlanChunk
+	14, // 8: lumen.v1.LedgerBatch.plan_activation:type_name -> lumen.v1.PlanActivation
+	5,  // 9: lumen.v1.LedgerBatch.replacements:type_name -> lumen.v1.ReplacementCommands
+	4,  // 10: lumen.v1.LedgerBatch.preemptions:type_name -> lumen.v1.Preemption
+	10, // 11: lumen.v1.LedgerSnapshot.machines:type_name -> lumen.v1.LedgerSnapshot.Machine
+	15, // 12: lumen.v1.LedgerSnapshot.events:type_name -> lumen.v1.LedgerEvent
+	8,  // 13: lumen.v1.LedgerSnapshot.chronology:type_name -> lumen.v1.LedgerChronology
+	7,  // 14: lumen.v1.LedgerSnapshot.durations:type_name -> lumen.v1.StartDurations
+	16, // 15: lumen.v1.LedgerSnapshot.trust:type_name -> lumen.v1.Trust
+	17, // 16: lumen.v1.LedgerSnapshot.plans:type_name -> lumen.v1.PlanRecords
+	6,  // 17: lumen.v1.LedgerSnapshot.replacements:type_name -> lumen.v1.ReplacementRecord
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_lumen_v1_ledger_proto_init() }
@@ -1241,7 +1459,7 @@ func file_lumen_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lumen_v1_ledger_proto_rawDesc), len(file_lumen_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

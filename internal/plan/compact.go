@@ -58,8 +58,11 @@ func (p *Plan) GetInstanceID(service region.ServiceID, index region.InstanceInde
 	return p.compact.ids.apply(p.compact.firstPositions[service] + region.InstanceID(index))
 }
 
-// GetInstanceIndex is the inverse of GetInstanceID.
+// GetInstanceIndex is the inverse of GetInstanceID. It also takes a replacement.
 func (p *Plan) GetInstanceIndex(service region.ServiceID, id region.InstanceID) region.InstanceIndex {
+	if id.IsReplacement() {
+		return p.LocateInstance(id, 0).Index
+	}
 	if p.compact == nil {
 		return p.Instances[id].Index
 	}

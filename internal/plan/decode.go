@@ -31,7 +31,7 @@ func Decode(encoded []byte) (*Plan, error) { return decodePlan(encoded, false) }
 
 // DecodeForMachine is Decode for an agent, in less than half the memory. Plan.Instances,
 // Service.Instances and the other machines' Machine.Instances may be nil: use GetInstance and the
-// methods beside it. Edges holds only those from the services on machine, and Service.Dependents is nil.
+// methods beside it. Edges holds only those from the services that machine has or may replace, and Service.Dependents is nil.
 func DecodeForMachine(encoded []byte, machine region.MachineID) (*Plan, error) {
 	p, err := decodePlan(encoded, true)
 	if err != nil || p.compact == nil || int(machine) >= len(p.Machines) {
@@ -63,7 +63,7 @@ func (p *Plan) keepLocalEdges(machine region.MachineID) {
 	var edges []Edge
 	for id := range p.Services {
 		service, kept := &p.Services[id], []EdgeID(nil)
-		if isLocal[id] {
+		if isLocal[id] || service.Replace != manifest.ReplaceNever && p.Machines[machine].SpareSlots > 0 {
 			for _, edge := range service.Dependencies {
 				kept, edges = append(kept, EdgeID(len(edges))), append(edges, p.Edges[edge])
 			}

@@ -145,9 +145,10 @@ func (p *Plan) GetService(instance region.InstanceID) *Service {
 	return &p.Services[p.Instances[instance].Service]
 }
 
-// FormatInstance returns the name SERVICE/INDEX.
+// FormatInstance returns the name SERVICE/INDEX of an instance or a replacement.
 func (p *Plan) FormatInstance(instance region.InstanceID) string {
-	return fmt.Sprintf("%s/%d", p.Services[p.GetInstance(instance).Service].Name, p.GetInstance(instance).Index)
+	located := p.LocateInstance(instance, 0) // no part of the name depends on the machine
+	return fmt.Sprintf("%s/%d", p.Services[located.Service].Name, located.Index)
 }
 
 // GetServiceName returns the declared name of id, which may be manifest.OrchestratorID.

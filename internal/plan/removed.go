@@ -101,7 +101,11 @@ type ordinalTable struct {
 
 // GetOrdinal returns the number of instances of the same service that have a lower ID. It equals the
 // index in the plan of lumen init, and no plan change alters it, so a history names instances by it.
+// The ordinal of a replacement is that of its original below its number, as in its ID.
 func (p *Plan) GetOrdinal(id region.InstanceID) region.InstanceIndex {
+	if id.IsReplacement() {
+		return region.InstanceIndex(region.NewReplacementID(region.InstanceID(p.GetOrdinal(id.Original())), id.ReplacementNumber()))
+	}
 	table := p.ordinals
 	if table == nil {
 		return p.GetInstance(id).Index

@@ -48,20 +48,25 @@ func (r *failureResets) listDue() []region.InstanceID { return slices.Sorted(map
 
 // observeReadiness must run before the instance's condition is refreshed.
 func (s *Scheduler) observeReadiness(now clock.Instant, id region.InstanceID, record ledger.Instance) {
-	tracked, resets, ready := &s.instances[id], &s.retries.resets, s.state.ReadySet()
+	tracked, ready := &s.instances[id], s.state.ReadySet()
 	if tracked.phase.IsReady() && tracked.isConfirmed && !ready.IsReady(id) {
 		tracked.lossGeneration = s.state.Generation()
 		if service := s.plan.Instances[id].Service; !ready.IsServiceReady(service) {
 			s.services[service].lossGeneration = s.state.Generation()
 		}
 	}
-	if record.Failures == 0 && tracked.failures == 0 {
-		return
+	if record.Failures > 0 || tracked.failures > 0 {
+		s.observeStability(now, id, record, ready.IsReady(id))
 	}
+}
+
+// observeStability times the readiness of an instance or a replacement that has failed attempts.
+func (s *Scheduler) observeStability(now clock.Instant, id region.InstanceID, record ledger.Instance, isReady bool) {
+	resets := &s.retries.resets
 	if record.Failures == 0 {
 		delete(resets.due, id)
 	}
-	if record.Failures == 0 || !ready.IsReady(id) {
+	if record.Failures == 0 || !isReady {
 		delete(resets.stableTimes, id)
 	} else if resets.stableTimes[id] == 0 {
 		resets.stableTimes[id] = now.Add(s.speed.ToClock(ledger.StableReadiness))
@@ -71,7 +76,7 @@ func (s *Scheduler) observeReadiness(now clock.Instant, id region.InstanceID, re
 
 func (s *Scheduler) observeEarlyExits(now clock.Instant, grants []region.Grant) {
 	for _, grant := range grants {
-		if !s.plan.Instances[grant.Instance].IsRemoved {
+		if !s.state.GetPlacement(grant.Instance).IsRemoved {
 			s.retries.resets.earlyExits.Push(now, earlyExit{grant, now.Add(dependencyLossDelay)})
 		}
 	}
@@ -87,7 +92,7 @@ func (s *Scheduler) expireResetTimers(now clock.Instant) {
 	}
 	for resets.earlyExits.GetDeadline() <= now {
 		switch exit := resets.earlyExits.Pop(); {
-		case s.instances[exit.Instance].failures == 0:
+		case s.state.GetInstance(exit.Instance).Failures == 0:
 		case s.hasLostDependency(exit.Grant):
 			resets.due[exit.Instance] = struct{}{}
 		case now < exit.lastCheckTime:
@@ -98,15 +103,15 @@ func (s *Scheduler) expireResetTimers(now clock.Instant) {
 
 // hasLostDependency reports whether a hard dependency has been unready since the generation of grant began.
 func (s *Scheduler) hasLostDependency(grant region.Grant) bool {
-	machine := s.plan.Instances[grant.Instance].Machine
+	placement := s.state.GetPlacement(grant.Instance)
 	wasLost := func(id region.InstanceID) bool { return s.instances[id].lossGeneration >= grant.Generation }
-	return !s.state.ReadySet().AreHardDependenciesReady(grant.Instance) ||
-		slices.ContainsFunc(s.plan.GetService(grant.Instance).Dependencies, func(id plan.EdgeID) bool {
+	return !s.state.ReadySet().IsGateOpen(placement) ||
+		slices.ContainsFunc(s.plan.Services[placement.Service].Dependencies, func(id plan.EdgeID) bool {
 			switch edge := s.plan.Edges[id]; {
 			case edge.Soft:
 				return false
 			case edge.MachineScope:
-				return slices.ContainsFunc(s.plan.ListLocalInstances(machine, edge.To), wasLost)
+				return slices.ContainsFunc(s.plan.ListLocalInstances(placement.Machine, edge.To), wasLost)
 			default:
 				return s.services[edge.To].lossGeneration >= grant.Generation
 			}

@@ -84,7 +84,7 @@ func (l *testLeader) reportStarts(serviceName string, phase region.Phase) {
 }
 
 func (l *testLeader) reportInstance(id region.InstanceID, phase region.Phase) {
-	machine := l.plan.Instances[id].Machine
+	machine := l.state.GetPlacement(id).Machine
 	l.applyBatch(ledger.Batch{Reports: []ledger.Report{{
 		Machine: machine, Registration: l.state.GetMachine(machine).Registration, Sequence: l.state.GetMachine(machine).Sequence + 1,
 		Instances: []region.InstanceState{{Grant: region.Grant{Instance: id, Generation: l.state.GetInstance(id).Generation}, Phase: phase}},

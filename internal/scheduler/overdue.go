@@ -17,9 +17,13 @@ type overdueTimers struct {
 	lastDeadline clock.Instant
 }
 
+func (s *Scheduler) getOverdueDelay(service region.ServiceID) time.Duration {
+	return s.speed.ToClock(s.plan.Services[service].StartEstimate + overdueMargin)
+}
+
 func (s *Scheduler) startOverdueTimer(now clock.Instant, grant region.Grant) {
 	timers := &s.overdueTimes
-	if deadline := now.Add(s.speed.ToClock(s.plan.GetService(grant.Instance).StartEstimate + overdueMargin)); deadline != timers.lastDeadline {
+	if deadline := now.Add(s.getOverdueDelay(s.plan.Instances[grant.Instance].Service)); deadline != timers.lastDeadline {
 		timers.last, timers.lastDeadline = new([]region.Grant), deadline
 		timers.Push(deadline, timers.last)
 	}
@@ -33,6 +37,7 @@ func (s *Scheduler) expireOverdueTimers(now clock.Instant) {
 				current := s.instances[grant.Instance].condition
 				current.isOverdue = true
 				s.setCondition(grant.Instance, current)
+				s.refreshLoss(grant.Instance)
 				s.unparkMachine(s.plan.Instances[grant.Instance].Machine)
 				s.needsPass, s.reservations.isOutdated = true, true
 			}

@@ -9,6 +9,7 @@ import (
 // successor. missed is its Missed. No pass must have run.
 func (s *Scheduler) AdoptState(now clock.Instant, state *ledger.State, missed *ledger.Changes) {
 	s.state, s.shares.state, s.reservations.state, s.softEdges.state, s.wave.trial = state, state, state, state, state.NewTrial()
+	s.replacer.trial = state.NewTrial()
 	// A soft_timeout counts from the activation at the earliest. ModeChanged has every gate and soft timer checked again.
 	s.softEdges.stopTimers()
 	changes := &ledger.Changes{Fences: missed.Fences, BudgetChanged: missed.BudgetChanged, ModeChanged: true}
@@ -19,5 +20,6 @@ func (s *Scheduler) AdoptState(now clock.Instant, state *ledger.State, missed *l
 			changes.Records = append(changes.Records, id)
 		}
 	}
+	s.observeAllReplacements(now)
 	s.Observe(now, changes)
 }

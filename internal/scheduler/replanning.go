@@ -13,6 +13,10 @@ import (
 // every instance, and a fenced domain returns one machine at a time.
 const rebuildDelayPerInstance = 10 * time.Microsecond
 
+func (s *Scheduler) getRebuildDelay() time.Duration {
+	return rebuildDelayPerInstance * time.Duration(len(s.instances))
+}
+
 func listBudgets(state *ledger.State) []region.Milliwatts {
 	budgets := make([]region.Milliwatts, len(state.Plan().Domains))
 	for id := range budgets {
@@ -27,7 +31,7 @@ func (s *Scheduler) observeCapacity(now clock.Instant, changes *ledger.Changes) 
 		if s.state.GetMachine(machine).IsFenced {
 			s.rebuildTime = now
 		} else {
-			s.rebuildTime = min(s.rebuildTime, now.Add(rebuildDelayPerInstance*time.Duration(len(s.instances))))
+			s.rebuildTime = min(s.rebuildTime, now.Add(s.getRebuildDelay()))
 		}
 	}
 	if !changes.BudgetChanged {

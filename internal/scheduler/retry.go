@@ -18,9 +18,10 @@ const (
 
 // retries holds the closed grants that wait to be reissued.
 type retries struct {
-	backoffs           clock.Queue[region.Grant]
-	awaitingGeneration []region.InstanceID
-	nextGenerationTime clock.Instant
+	backoffs               clock.Queue[region.Grant]
+	awaitingGeneration     []region.InstanceID
+	hasAwaitingReplacement bool
+	nextGenerationTime     clock.Instant
 	// queue holds the available instances whose last attempt failed, oldest first. They go after
 	// all ranks and take turns, or crash loops could starve other starts for ever.
 	queue    []region.InstanceID
@@ -29,7 +30,7 @@ type retries struct {
 }
 
 func (r *retries) getGenerationDeadline() clock.Instant {
-	if len(r.awaitingGeneration) == 0 {
+	if len(r.awaitingGeneration) == 0 && !r.hasAwaitingReplacement {
 		return clock.Never
 	}
 	return r.nextGenerationTime
@@ -68,6 +69,7 @@ func (s *Scheduler) expireBackoffs(now clock.Instant) {
 func (s *Scheduler) resumeAfterGeneration(now clock.Instant) {
 	awaiting := s.retries.awaitingGeneration
 	s.retries.awaitingGeneration, s.retries.nextGenerationTime = nil, now.Add(minGenerationInterval)
+	s.retries.hasAwaitingReplacement = false
 	for _, id := range awaiting {
 		s.instances[id].awaitsGeneration = false
 		s.refreshCandidate(id)

@@ -43,6 +43,8 @@ type Scheduler struct {
 	softEdges     *softEdges
 	retries       retries
 	preemption    preemption
+	silence       Silence
+	replacer      replacer
 	restartSurges []region.Milliwatts
 
 	instances    []trackedInstance
@@ -82,6 +84,7 @@ func New(now clock.Instant, state *ledger.State, config Config) *Scheduler {
 		parking:    parking{hasParked: make([]bool, len(compiled.Machines)), machines: make([]parkedInstances, len(compiled.Machines))},
 		wave:       wave{trial: state.NewTrial()},
 		retries:    retries{resets: newFailureResets()},
+		replacer:   newReplacer(state),
 		needsPass:  true,
 		preemption: newPreemption(compiled),
 		pacing:     newPacing(compiled, config.Speed),
@@ -100,6 +103,7 @@ func New(now clock.Instant, state *ledger.State, config Config) *Scheduler {
 	s.candidates = newCandidates(compiled)
 	builders.Wait()
 	s.softEdges = newSoftEdges(state, config.Speed)
+	s.silence.followPlan(now, state, config.Speed)
 	s.ranker = s.newRanker(config.Policy)
 	for _, service := range sortByPriority(compiled, sortByRemainingPath(compiled)) {
 		s.updateGate(service)
@@ -113,6 +117,7 @@ func New(now clock.Instant, state *ledger.State, config Config) *Scheduler {
 			s.observeInstance(now, id)
 		}
 	}
+	s.observeAllReplacements(now)
 	s.softEdges.updateTimers(now)
 	return s
 }
@@ -148,6 +153,8 @@ func (s *Scheduler) Observe(now clock.Instant, changes *ledger.Changes) {
 	for _, machine := range changes.Grantable {
 		s.unparkMachine(machine)
 	}
+	s.observeSilence(now, changes)
+	s.observeReplacements(now, changes)
 	s.observeEarlyExits(now, changes.EarlyExits)
 	s.observeGates(changes)
 	s.observeLosses(changes)
@@ -201,6 +208,7 @@ func (s *Scheduler) updateGate(service region.ServiceID) {
 }
 
 func (s *Scheduler) expireTimers(now clock.Instant) {
+	s.expireSilence(now)
 	s.rebuildDueReservations(now)
 	s.expireOverdueTimers(now)
 	s.expireBackoffs(now)
@@ -208,12 +216,15 @@ func (s *Scheduler) expireTimers(now clock.Instant) {
 	s.softEdges.updateTimers(now)
 }
 
-// FillBatch adds a wave, preemptions, waivers and a new generation to batch, as far as each is due. It must not
+// FillBatch adds a wave, replacements, preemptions, waivers and a new generation to batch, as far as each is due. It must not
 // be called again before batch, or the first batch of a later term, has been observed.
 func (s *Scheduler) FillBatch(now clock.Instant, batch *ledger.Batch) {
 	s.expireTimers(now)
+	s.decideReplacements(now)
+	defer func() { batch.Replacements = s.replacer.commands }()
+	s.softEdges.updateTimers(now)
 	batch.FailureResets = s.retries.resets.listDue()
-	batch.Waivers = s.softEdges.listDueWaivers(now, &progressSearch{scheduler: s})
+	batch.Waivers = s.softEdges.listDueWaivers(now, &progressSearch{scheduler: s, now: now})
 	if now >= s.retries.getGenerationDeadline() {
 		// The wave follows in the next batch, when the reissued instances can compete for it.
 		batch.Generation = s.state.Generation() + 1
@@ -231,7 +242,8 @@ func (s *Scheduler) FillBatch(now clock.Instant, batch *ledger.Batch) {
 // GetDeadline returns when FillBatch may have something to add without a change of the ledger.
 func (s *Scheduler) GetDeadline() clock.Instant {
 	return min(s.getPassDeadline(), s.overdueTimes.GetDeadline(), s.retries.backoffs.GetDeadline(), s.retries.resets.getDeadline(),
-		s.retries.getGenerationDeadline(), s.softEdges.getDeadline(), s.rebuildTime, s.getPreemptionDeadline())
+		s.retries.getGenerationDeadline(), s.softEdges.getDeadline(), s.rebuildTime, s.getPreemptionDeadline(),
+		s.silence.getDeadline(), s.replacer.getDeadline())
 }
 
 func (s *Scheduler) getPassDeadline() clock.Instant {

@@ -98,8 +98,9 @@ func computeDemands(compiled *plan.Plan) []region.Milliwatts {
 func findSequence(state *ledger.State, demands []region.Milliwatts) *sequence {
 	compiled := state.Plan()
 	capacities := map[region.DomainID]region.Milliwatts{}
+	reserves := computeReplacementReserves(state)
 	for id, demand := range demands {
-		if capacity := getCapacity(state, region.DomainID(id)); capacity < demand {
+		if capacity := getCapacity(state, region.DomainID(id)) - reserves[id]; capacity < demand {
 			capacities[region.DomainID(id)] = capacity
 		}
 	}

@@ -11,6 +11,7 @@ import (
 // sequenceBuilder appends steps to a sequence, with as many instances as still fit.
 type sequenceBuilder struct {
 	*sequence
+	state          *ledger.State
 	plan           *plan.Plan
 	rankCount      uint
 	isFenced       []bool // by machine: it is attested to be off, so nothing is reserved for it
@@ -35,6 +36,7 @@ func buildSequence(state *ledger.State, capacities map[region.DomainID]region.Mi
 			splitGroups: bitset.New(uint(len(compiled.Services))),
 			domains:     make([]*tightDomain, len(compiled.Domains)),
 		},
+		state:          state,
 		plan:           compiled,
 		includedCounts: make([]int, len(compiled.Services)),
 		counts:         make([]selectionCount, len(compiled.Domains)),
@@ -50,7 +52,7 @@ func buildSequence(state *ledger.State, capacities map[region.DomainID]region.Mi
 	var partial []step
 	for _, next := range steps {
 		b.selectInstances(next)
-		if b.includedCounts[next.service]+len(b.selected) >= compiled.Services[next.service].MinReady || hasLocalDependents(compiled, next.service) {
+		if b.countServing(next.service)+len(b.selected) >= compiled.Services[next.service].MinReady || hasLocalDependents(compiled, next.service) {
 			b.appendSelection(next)
 		} else if next.round == wholeRound {
 			partial = append(partial, next)
@@ -70,7 +72,12 @@ func buildSequence(state *ledger.State, capacities map[region.DomainID]region.Mi
 }
 
 func (b *sequenceBuilder) canBeReady(id region.ServiceID) bool {
-	return b.includedCounts[id] >= b.plan.Services[id].MinReady
+	return b.countServing(id) >= b.plan.Services[id].MinReady
+}
+
+// countServing includes the replacements, whose power is outside the sequence.
+func (b *sequenceBuilder) countServing(id region.ServiceID) int {
+	return b.includedCounts[id] + b.state.CountWorkingReplacements(id)
 }
 
 func (b *sequenceBuilder) clearSelection() {

@@ -52,6 +52,7 @@ func (e *softEdges) joinClock(now clock.Instant, edge plan.Edge) clock.Instant {
 // progressSearch finds the services that are on their way to min_ready. It is valid until the scheduler's state changes.
 type progressSearch struct {
 	scheduler           *Scheduler
+	now                 clock.Instant
 	isVisited, isOnTime bitset.BitSet
 }
 
@@ -59,15 +60,22 @@ type progressSearch struct {
 func (p *progressSearch) hasTimelyStart(id region.ServiceID) bool {
 	if !p.isVisited.Test(uint(id)) {
 		p.isVisited.Set(uint(id))
-		p.isOnTime.SetTo(uint(id), p.scheduler.services[id].timelyCount > 0 || p.waitsForTimelyStart(id))
+		p.isOnTime.SetTo(uint(id), p.scheduler.services[id].timelyCount > 0 || p.hasTimelyReplacement(id) || p.waitsForTimelyStart(id))
 	}
 	return p.isOnTime.Test(uint(id))
+}
+
+func (p *progressSearch) hasTimelyReplacement(service region.ServiceID) bool {
+	return slices.ContainsFunc(p.scheduler.state.ListServiceReplacements(service), func(id region.InstanceID) bool {
+		tracked := p.scheduler.replacer.tracked[id]
+		return tracked.record.Phase == region.PhaseStarting && !tracked.isOverdue(p.now) && p.scheduler.judgeReplacementLoss(p.now, id) == notLost
+	})
 }
 
 func (p *progressSearch) waitsForTimelyStart(id region.ServiceID) bool {
 	s := p.scheduler
 	service, ready := &s.services[id], s.state.ReadySet()
-	if service.overdueCount > 0 || s.state.IsServiceFailed(id) || int(service.idleCount)+ready.CountReady(id) < s.plan.Services[id].MinReady {
+	if service.overdueCount > 0 || s.state.IsServiceFailed(id) || int(service.idleCount)+len(s.replacer.needs[id].pending)+ready.CountReady(id) < s.plan.Services[id].MinReady {
 		return false
 	}
 	// An open gate leaves the next wave to wait for, or the capacity that other starts hold.

@@ -15,6 +15,7 @@ import (
 type softWait struct {
 	confirmedCount  int32 // instances on confirmed machines
 	unfinishedCount int32
+	replacements    []region.InstanceID // idle ones that min_ready needs
 	// isWaiting means that, of the dependencies with service scope, only soft ones are missing.
 	isWaiting bool
 	// deadline is clock.Never until, while waiting, one instance lacks no hard dependency.
@@ -84,7 +85,17 @@ func (e *softEdges) move(service region.ServiceID, from, to condition) {
 	}
 }
 
-func (w *softWait) hasWork() bool { return w.confirmedCount > 0 && w.unfinishedCount > 0 }
+func (w *softWait) hasWork() bool {
+	return w.confirmedCount > 0 && w.unfinishedCount > 0 || len(w.replacements) > 0
+}
+
+// setPendingReplacements lets replacements start the soft_timeout of a service that has no other instance to do so.
+func (e *softEdges) setPendingReplacements(service region.ServiceID, ids []region.InstanceID) {
+	if wait := &e.waits[service]; len(wait.replacements)+len(ids) > 0 {
+		wait.replacements = ids
+		e.markOutdated(service)
+	}
+}
 
 func (e *softEdges) observe(now clock.Instant, changes *ledger.Changes) {
 	e.clocks.observe(e.state, changes)
@@ -107,16 +118,19 @@ func (e *softEdges) observe(now clock.Instant, changes *ledger.Changes) {
 			for _, neighbor := range e.plan.Machines[placement.Machine].Instances {
 				e.observeInstance(now, neighbor)
 			}
+			for _, neighbor := range e.state.ListHostedReplacements(placement.Machine) {
+				e.observeInstance(now, neighbor)
+			}
 		}
 	}
 }
 
 // observeInstance starts its service's soft_timeout if only soft dependencies hold an instance back.
 func (e *softEdges) observeInstance(now clock.Instant, id region.InstanceID) {
-	placement, ready := e.plan.Instances[id], e.state.ReadySet()
+	placement, ready := e.state.GetPlacement(id), e.state.ReadySet()
 	wait, service := &e.waits[placement.Service], &e.plan.Services[placement.Service]
 	if !wait.isWaiting || wait.deadline != clock.Never || !ready.IsConfirmed(placement.Machine) ||
-		e.state.GetInstance(id).Phase != region.PhaseIdle || !ready.AreHardDependenciesReady(id) {
+		e.state.GetInstance(id).Phase != region.PhaseIdle || !ready.IsGateOpen(placement) {
 		return
 	}
 	wait.deadline = now.Add(e.speed.ToClock(service.SoftTimeout))
@@ -128,6 +142,15 @@ func (e *softEdges) observeInstance(now clock.Instant, id region.InstanceID) {
 	e.markUnchecked(placement.Service)
 }
 
+func (e *softEdges) observeInstances(now clock.Instant, wait *softWait, ids []region.InstanceID) {
+	for _, id := range ids {
+		if !wait.isWaiting || wait.deadline != clock.Never {
+			return
+		}
+		e.observeInstance(now, id)
+	}
+}
+
 func (e *softEdges) updateTimers(now clock.Instant) {
 	for _, service := range e.outdated {
 		e.isOutdated[service] = false
@@ -135,16 +158,11 @@ func (e *softEdges) updateTimers(now clock.Instant) {
 		if isWaiting {
 			e.markUnchecked(service)
 		}
-		if isWaiting == wait.isWaiting {
-			continue
+		if isWaiting != wait.isWaiting {
+			wait.isWaiting, wait.deadline = isWaiting, clock.Never
+			e.observeInstances(now, wait, e.plan.Services[service].Instances)
 		}
-		wait.isWaiting, wait.deadline = isWaiting, clock.Never
-		for _, id := range e.plan.Services[service].Instances {
-			if !isWaiting || wait.deadline != clock.Never {
-				break
-			}
-			e.observeInstance(now, id)
-		}
+		e.observeInstances(now, wait, wait.replacements)
 	}
 	e.outdated = e.outdated[:0]
 	for e.deadlines.GetDeadline() <= now {

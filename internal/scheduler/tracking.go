@@ -30,6 +30,7 @@ type trackedInstance struct {
 	backoffGeneration region.Generation // of the failed attempt whose backoff is running, or 0
 	lossGeneration    region.Generation // in which it last stopped being ready
 	failures          uint16
+	loss              lossCause
 	isProposed        bool // in the wave in flight
 	isAvailable       bool // a candidate, or in the queue of retries
 	isQueued          bool // in that queue, available or not
@@ -82,6 +83,7 @@ func (s *Scheduler) observeInstance(now clock.Instant, id region.InstanceID) {
 	s.refreshCondition(id)
 	s.reservations.refreshSilence(id)
 	s.refreshCandidate(id)
+	s.refreshLoss(id)
 	s.softEdges.observeInstance(now, id)
 }
 

@@ -45,6 +45,7 @@ func (s *Scheduler) chooseWave(now clock.Instant) []region.InstanceID {
 	s.wave.passCount++
 	s.updateRanking(now)
 	s.candidates.openAllDomains()
+	s.chooseReplacements(now)
 	s.restoreDeferrals(now)
 	s.resumeJudgedServices()
 	s.resumeBestQueued()
@@ -66,6 +67,7 @@ func (s *Scheduler) chooseWave(now clock.Instant) []region.InstanceID {
 	s.pacing.notePass(now, blockedCount)
 	s.releaseHolds(0)
 	s.wave.trial.RollBack(0)
+	s.replacer.trial.RollBack(0)
 	return s.wave.instances
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 
 	"lumen.example/lumen.git/internal/base/clock"
@@ -123,6 +124,14 @@ func (p *process) serveFile(ctx context.Context, request *lumenpb.FetchRequest) 
 	}
 	if request.File == lumenpb.FetchRequest_PLAN {
 		return files.EncodedPlan, nil
+	}
+	if request.File == lumenpb.FetchRequest_REPLACEMENT_LAUNCHES {
+		var replacements []region.InstanceID
+		p.withReplica(func(_ clock.Instant, replica *Replica) {
+			replacements = slices.Clone(replica.Coordinator().State().ListHostedReplacements(machine))
+		})
+		// A plan that was activated meanwhile may have added the original.
+		return files.EncodeReplacementLaunches(slices.DeleteFunc(replacements, func(id region.InstanceID) bool { return !files.Plan.CanRunOn(id, machine) }))
 	}
 	bundle, err := files.BuildMachineBundle(machine)
 	return bundle.Launches, err

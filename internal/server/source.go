@@ -17,13 +17,14 @@ import (
 // ledgerSource is the feed.Source of a ledger node. Followers keep it too, so that a new leader
 // sends deltas and not the whole ready set.
 type ledgerSource struct {
-	view              *readyset.View
-	state             *ledger.State
-	baseIndex         region.LedgerIndex   // changes up to here are not known one by one
-	assignmentIndexes []region.LedgerIndex // by machine: its last change after baseIndex
-	reportIndexes     []region.LedgerIndex // by machine: its last report after baseIndex
-	quorumTime        clock.Instant        // when this node last showed that it leads
-	changedRecords    bitset.BitSet        // by instance: the view lacks a change of its ready record
+	view                *readyset.View
+	state               *ledger.State
+	baseIndex           region.LedgerIndex   // changes up to here are not known one by one
+	assignmentIndexes   []region.LedgerIndex // by machine: its last change after baseIndex
+	reportIndexes       []region.LedgerIndex // by machine: its last report after baseIndex
+	quorumTime          clock.Instant        // when this node last showed that it leads
+	changedRecords      bitset.BitSet        // by instance: the view lacks a change of its ready record
+	changedReplacements []region.InstanceID  // likewise
 }
 
 func newLedgerSource(state *ledger.State) *ledgerSource {
@@ -43,6 +44,7 @@ func (s *ledgerSource) observe(changes *ledger.Changes, mayDefer bool) {
 	for _, id := range changes.Records {
 		s.changedRecords.Set(uint(id))
 	}
+	s.changedReplacements = append(s.changedReplacements, changes.Replacements...)
 	for _, machine := range changes.Reports {
 		s.reportIndexes[machine] = s.state.Index()
 	}
@@ -64,6 +66,8 @@ func (s *ledgerSource) advanceView(confirmations []region.MachineID) {
 	}
 	s.changedRecords.ClearAll()
 	s.view.Mirror(s.state.ReadySet(), s.state.Index(), records, confirmations)
+	s.view.MirrorReplacements(s.state.ReadySet(), s.changedReplacements)
+	s.changedReplacements = nil
 }
 
 func (s *ledgerSource) CommitIndex() region.LedgerIndex { return s.state.Index() }
@@ -94,19 +98,20 @@ func (s *ledgerSource) GetAssignment(id region.MachineID, fromIndex region.Ledge
 	assignment := protocol.Assignment{
 		Machine: id, IsConfirmed: machine.Status.IsConfirmed(), Registration: machine.Registration, Nonce: machine.Nonce, Sequence: machine.Sequence,
 		Stops: s.state.ListStops(id), Preemptions: s.state.ListPreemptions(id), Owner: machine.Owner, IsFenced: machine.IsFenced,
+		Replacements: s.state.ListHostedReplacements(id),
 	}
 	if machine.Sequence > 0 && s.state.CountMachineStarts(id) == 0 {
 		return assignment, true
 	}
 	// A machine's records are scattered. In a loop without branches their cache misses overlap.
-	hosted, records := s.state.Plan().ListHostedInstances(id), make([]ledger.Instance, 0, 128)
+	hosted, records := s.state.ListHosted(id), make([]ledger.Instance, 0, 128)
 	for _, instance := range hosted {
 		records = append(records, s.state.GetInstance(instance))
 	}
 	assignment.Grants = slices.Grow(assignment.Grants, s.state.CountMachineStarts(id))
 	for position, instance := range hosted {
 		record := &records[position]
-		needsAdoption := machine.Sequence == 0 && record.Phase.IsOpen() && s.state.Plan().GetService(instance).Type == manifest.TypeExternal
+		needsAdoption := machine.Sequence == 0 && record.Phase.IsOpen() && s.state.Plan().GetService(instance.Original()).Type == manifest.TypeExternal
 		grant := region.Grant{Instance: instance, Generation: record.Generation}
 		if record.Phase == region.PhaseStarting || needsAdoption {
 			assignment.Grants = append(assignment.Grants, grant)

@@ -45,7 +45,7 @@ func (b *replyBuilder) addAddressRecord(address netip.Addr) {
 func (b *replyBuilder) addAddressRecords(result lookupResult) {
 	listed := make([]region.MachineID, 0, DefaultLimit)
 	for _, id := range result.Instances {
-		if machine := result.plan.GetPlacement(id).Machine; !slices.Contains(listed, machine) {
+		if machine := result.GetPlacement(result.plan, id).Machine; !slices.Contains(listed, machine) {
 			listed = append(listed, machine)
 			b.addAddressRecord(result.plan.Machines[machine].Address)
 		}
@@ -56,7 +56,8 @@ func (b *replyBuilder) addAddressRecords(result lookupResult) {
 func (b *replyBuilder) addServiceRecords(result lookupResult) {
 	listed := make([]region.MachineID, 0, DefaultLimit)
 	for _, id := range result.Instances {
-		machine, port := result.plan.GetPlacement(id).Machine, result.plan.GetPlacement(id).Port
+		placement := result.GetPlacement(result.plan, id)
+		machine, port := placement.Machine, placement.Port
 		target, address := result.zone.getTargets()[machine], result.plan.Machines[machine].Address
 		isListed := slices.Contains(listed, machine)
 		recordBytes := recordHeaderBytes + srvFieldBytes + len(target) + 1

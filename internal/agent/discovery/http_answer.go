@@ -39,7 +39,7 @@ func appendInstance(body []byte, result *lookupResult, id region.InstanceID, isF
 	if !isFirst {
 		body = append(body, ',')
 	}
-	placement := result.plan.GetPlacement(id)
+	placement := result.GetPlacement(result.plan, id)
 	machine := &result.plan.Machines[placement.Machine]
 	body = strconv.AppendUint(append(body, `{"index":`...), uint64(result.plan.GetInstanceIndex(result.Service, id)), 10)
 	body = append(append(body, `,"machine":"`...), machine.Name...)

@@ -9,6 +9,8 @@ import (
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger/readyset"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // Query asks for ready instances of one service.
@@ -40,7 +42,18 @@ type Answer struct {
 	ReadyCount int
 	Instances  []region.InstanceID
 
-	streamed *subsetIterator
+	streamed     *subsetIterator
+	replacements []plan.Replacement // all that pass the filter
+}
+
+// GetPlacement returns the machine and port of one of Instances. compiled is the plan of the view.
+func (a *Answer) GetPlacement(compiled *plan.Plan, id region.InstanceID) manifest.Instance {
+	placement := compiled.GetPlacement(id.Original())
+	if id.IsReplacement() {
+		index, _ := slices.BinarySearchFunc(a.replacements, plan.Replacement{ID: id}, plan.Replacement.Compare)
+		placement.Machine = a.replacements[index].Machine
+	}
+	return placement
 }
 
 // Outcome says whether a lookup has an answer, and if not, why.
@@ -92,20 +105,21 @@ func Lookup(view *readyset.View, now clock.Instant, query Query) (Answer, Outcom
 		return Answer{Service: service}, Unfollowed
 	}
 	mask := query.Cache.getMask(view.Plan(), service, query.Filter)
+	replacements := query.Filter.selectReplacements(view.Plan(), state.Replacements)
 	// Resolvers ask for both address families at once, and Go's reports the first failure. An
 	// empty reply for one family would turn "not ready yet" into a permanent "no such host".
-	if mask.count == 0 && query.Filter.isAddressFamily() && state.ReadyCount == 0 {
+	if mask.count == 0 && query.Filter.isAddressFamily() && state.CountReady() == 0 {
 		mask = query.Cache.getMask(view.Plan(), service, FilterNone)
 	}
-	if mask.count == 0 && query.Filter != FilterNone {
+	if mask.count+len(replacements) == 0 && query.Filter != FilterNone {
 		return Answer{}, Unmatched
 	}
-	if mask.count > 0 && state.ReadyCount == 0 && state.HasRecords {
+	if mask.count > 0 && state.CountReady() == 0 && state.HasRecords {
 		return Answer{}, Suspended
 	}
 	readyWords, readyCount := mask.selectReady(state)
-	answer := Answer{Service: service, LedgerIndex: view.Index(), Age: age, ReadyCount: readyCount}
-	if subset := newSubsetIterator(view.Plan(), service, readyWords, uint64(readyCount), query); query.canStream && subset.size > maxBufferedInstances {
+	answer := Answer{Service: service, LedgerIndex: view.Index(), Age: age, ReadyCount: readyCount + len(replacements), replacements: replacements}
+	if subset := newSubsetIterator(view.Plan(), &answer, readyWords, query); query.canStream && subset.size > maxBufferedInstances {
 		subset.readyWords = slices.Clone(readyWords)
 		answer.streamed = new(subset)
 	} else {

@@ -2,6 +2,7 @@ package discovery
 
 import (
 	"math/bits"
+	"slices"
 	"sync"
 
 	"github.com/bits-and-blooms/bitset"
@@ -25,19 +26,28 @@ const (
 
 func (f Filter) isAddressFamily() bool { return f == FilterIPv4 || f == FilterIPv6 }
 
-func (f Filter) matchesInstance(compiled *plan.Plan, instance region.InstanceID) bool {
+func (f Filter) matchesPlacement(compiled *plan.Plan, placement manifest.Instance) bool {
 	switch {
 	case f.isAddressFamily():
-		return getMachine(compiled, instance).Address.Is4() == (f == FilterIPv4)
+		return compiled.Machines[placement.Machine].Address.Is4() == (f == FilterIPv4)
 	case f == FilterHasPort:
-		return compiled.GetPlacement(instance).Port != 0
+		return placement.Port != 0
 	default:
 		return true
 	}
 }
 
-func getMachine(compiled *plan.Plan, instance region.InstanceID) *plan.Machine {
-	return &compiled.Machines[compiled.GetPlacement(instance).Machine]
+// selectReplacements returns those of ready that pass the filter. A finished oneshot is in no answer.
+func (f Filter) selectReplacements(compiled *plan.Plan, ready []plan.Replacement) []plan.Replacement {
+	isExcluded := func(r plan.Replacement) bool {
+		located := compiled.LocateInstance(r.ID, r.Machine)
+		return compiled.Services[located.Service].Type == manifest.TypeOneshot ||
+			!f.matchesPlacement(compiled, manifest.Instance{Machine: r.Machine, Port: located.Port})
+	}
+	if !slices.ContainsFunc(ready, isExcluded) {
+		return ready
+	}
+	return slices.DeleteFunc(slices.Clone(ready), isExcluded)
 }
 
 // filterMask is the declared instances of one service that pass one filter.
@@ -75,7 +85,7 @@ func scanMask(compiled *plan.Plan, service region.ServiceID, filter Filter) filt
 	instanceCount := compiled.CountServiceInstances(service)
 	passing := bitset.New(uint(instanceCount))
 	for index := range region.InstanceIndex(instanceCount) {
-		passing.SetTo(uint(index), filter.matchesInstance(compiled, compiled.GetInstanceID(service, index)))
+		passing.SetTo(uint(index), filter.matchesPlacement(compiled, compiled.GetPlacement(compiled.GetInstanceID(service, index))))
 	}
 	if passing.All() {
 		return filterMask{count: instanceCount}
@@ -105,18 +115,23 @@ type subsetIterator struct {
 	plan                              *plan.Plan
 	service                           region.ServiceID
 	readyWords                        []uint64
+	replacements                      []plan.Replacement // they follow the bitmap in the ready list
 	readyCount, start, size, position uint64
 	// The ranks rise and wrap once, so two walks over the bitmap find them all.
 	wordIndex, precedingCount int
 }
 
-func newSubsetIterator(compiled *plan.Plan, service region.ServiceID, readyWords []uint64, readyCount uint64, query Query) subsetIterator {
+func newSubsetIterator(compiled *plan.Plan, answer *Answer, readyWords []uint64, query Query) subsetIterator {
+	readyCount := uint64(answer.ReadyCount)
 	size := readyCount
 	if query.Limit > 0 {
 		size = min(size, uint64(query.Limit))
 	}
 	start, _ := bits.Mul64(uint64(query.Machine)*goldenRatioFraction, readyCount)
-	return subsetIterator{plan: compiled, service: service, readyWords: readyWords, readyCount: readyCount, start: start + uint64(query.Rotation), size: size}
+	return subsetIterator{
+		plan: compiled, service: answer.Service, readyWords: readyWords, replacements: answer.replacements,
+		readyCount: readyCount, start: start + uint64(query.Rotation), size: size,
+	}
 }
 
 func (s *subsetIterator) isDone() bool { return s.position == s.size }
@@ -125,6 +140,9 @@ func (s *subsetIterator) isDone() bool { return s.position == s.size }
 func (s *subsetIterator) takeInstance() region.InstanceID {
 	rank := int((s.start + s.position*s.readyCount/s.size) % s.readyCount)
 	s.position++
+	if index := rank - int(s.readyCount) + len(s.replacements); index >= 0 {
+		return s.replacements[index].ID
+	}
 	if rank < s.precedingCount {
 		s.wordIndex, s.precedingCount = 0, 0
 	}

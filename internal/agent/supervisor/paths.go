@@ -32,6 +32,9 @@ func nameInstanceDirectories(specs map[region.InstanceID]Spec) map[region.Instan
 	occurrences := map[string]int{}
 	for _, instance := range slices.Sorted(maps.Keys(specs)) {
 		prefix := fmt.Sprintf("%s-%d", strings.ToLower(specs[instance].ServiceName), specs[instance].Port)
+		if instance.IsReplacement() { // it must not leave files where a later plan declares an instance
+			prefix += "-replacement"
+		}
 		names[instance] = fmt.Sprintf("%s-%d", prefix, occurrences[prefix])
 		occurrences[prefix]++
 	}

@@ -35,9 +35,13 @@ var getCompressor = sync.OnceValues(func() (*zstd.Encoder, error) {
 
 // SelectForMachine returns the launches of the services that have an instance on machine.
 func (l Launches) SelectForMachine(compiled *plan.Plan, machine region.MachineID) Launches {
+	return l.selectForInstances(compiled, compiled.Machines[machine].Instances)
+}
+
+func (l Launches) selectForInstances(compiled *plan.Plan, instances []region.InstanceID) Launches {
 	selected := make(Launches)
-	for _, instance := range compiled.Machines[machine].Instances {
-		service := compiled.Instances[instance].Service
+	for _, instance := range instances {
+		service := compiled.GetServiceID(instance)
 		if launch, found := l[service]; found {
 			selected[service] = launch
 		}
@@ -95,14 +99,32 @@ func (d *Directory) DecodeLaunches(encoded []byte, compiled *plan.Plan) (Launche
 	}
 }
 
-func decodeLaunches(encoded []byte, planDigest string) (Launches, error) {
+func decodeLaunchDocument(encoded []byte) (document launchDocument, err error) {
 	content, err := diskformat.DecompressFrame(encoded, maxLaunchBytes)
 	if err != nil {
-		return nil, fmt.Errorf("decompress launch fields: %w", err)
+		return document, fmt.Errorf("decompress launch fields: %w", err)
 	}
-	var document launchDocument
 	if err := decodeVersionedJSON(content, &document, &document.Version); err != nil {
-		return nil, fmt.Errorf("decode launch fields: %w", err)
+		return document, fmt.Errorf("decode launch fields: %w", err)
+	}
+	return document, nil
+}
+
+// DecodeAnyLaunches decodes the launches of a plan that the caller has named in its request.
+func DecodeAnyLaunches(encoded []byte) (Launches, error) {
+	document, err := decodeLaunchDocument(encoded)
+	return document.Services, err
+}
+
+// EncodeReplacementLaunches returns the launch fields that the machine of some replacements may know.
+func (f *PlanFiles) EncodeReplacementLaunches(replacements []region.InstanceID) ([]byte, error) {
+	return f.Launches.selectForInstances(f.Plan, replacements).encode(f.Digest.String())
+}
+
+func decodeLaunches(encoded []byte, planDigest string) (Launches, error) {
+	document, err := decodeLaunchDocument(encoded)
+	if err != nil {
+		return nil, err
 	}
 	if document.PlanDigest != planDigest {
 		return nil, fmt.Errorf("plan digest is %.64q, expected %q", document.PlanDigest, planDigest)

@@ -146,6 +146,7 @@ func encodeDelta(delta *readyset.Delta) *lumenpb.Delta {
 		Plan:      delta.Plan.Encode(),
 		FromIndex: uint64(delta.FromIndex), Index: uint64(delta.Index), HeldCount: uint32(delta.HeldCount), FollowCount: uint32(delta.FollowCount),
 		Positions: delta.Positions, ChangeAges: delta.ChangeAges, Flags: delta.Flags, Lengths: delta.Lengths, Words: delta.Words, Changes: delta.Changes,
+		Replacements: delta.Replacements,
 	}
 }
 
@@ -155,7 +156,7 @@ func decodeDelta(message *lumenpb.Delta) readyset.Delta {
 		FromIndex: region.LedgerIndex(message.GetFromIndex()), Index: region.LedgerIndex(message.GetIndex()),
 		HeldCount: int(message.GetHeldCount()), FollowCount: int(message.GetFollowCount()),
 		Positions: message.GetPositions(), ChangeAges: message.GetChangeAges(), Flags: message.GetFlags(), Lengths: message.GetLengths(),
-		Words: message.GetWords(), Changes: message.GetChanges(),
+		Words: message.GetWords(), Changes: message.GetChanges(), Replacements: message.GetReplacements(),
 	}
 }
 
@@ -171,6 +172,7 @@ func encodeAssignment(assignment Assignment) *lumenpb.FeedUpdate_Assignment {
 		GrantGenerations: column.Map(assignment.Grants, getGenerationColumn),
 		StopInstances:    column.Map(assignment.Stops, getInstanceColumn),
 		StopGenerations:  column.Map(assignment.Stops, getGenerationColumn),
+		Replacements:     column.Convert[uint32](assignment.Replacements),
 		Owner:            uint32(assignment.Owner),
 		IsFenced:         assignment.IsFenced,
 
@@ -193,6 +195,7 @@ func decodeAssignment(message *lumenpb.FeedUpdate_Assignment) Assignment {
 		Grants:       decodeGrants(message.GrantInstances, message.GrantGenerations),
 		Stops:        decodeGrants(message.StopInstances, message.StopGenerations),
 		Preemptions:  decodeGrants(message.PreemptedInstances, message.PreemptedGenerations),
+		Replacements: column.Convert[region.InstanceID](message.Replacements),
 		Owner:        ledger.Owner(message.Owner),
 		IsFenced:     message.IsFenced,
 	}

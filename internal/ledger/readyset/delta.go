@@ -25,11 +25,14 @@ type Delta struct {
 
 	Words   []uint64 // none for a service with no ready instance
 	Changes []uint32 // in order: an instance index above one bit that says whether it is ready
+	// Replacements has, for each row with flagReplacements, a count and then the ID and the machine of each ready replacement.
+	Replacements []uint32
 }
 
 const (
 	flagWhole = 1 << iota
 	flagHasRecords
+	flagReplacements
 )
 
 // Apply advances the view by delta. It ignores a delta that is old or that assumes what the view
@@ -53,7 +56,7 @@ func (v *View) canUse(delta *Delta) bool {
 }
 
 func (v *View) checkDelta(delta *Delta) error {
-	if !v.isWellFormed(delta) {
+	if !v.isWellFormed(delta) || !v.hasValidReplacements(delta) {
 		return fmt.Errorf("apply delta at ledger index %d: it does not fit this plan's followed services", delta.Index)
 	}
 	return nil
@@ -62,7 +65,7 @@ func (v *View) checkDelta(delta *Delta) error {
 func (v *View) applyRows(delta *Delta) {
 	heldCount := len(v.services)
 	v.holdServices(delta.FollowCount)
-	words, changes := delta.Words, delta.Changes
+	words, changes, replacements := delta.Words, delta.Changes, delta.Replacements
 	for row, position := range delta.Positions {
 		changeIndex, length := delta.Index-region.LedgerIndex(delta.ChangeAges[row]), delta.Lengths[row]
 		isNew := changeIndex > v.index || int(position) >= heldCount
@@ -77,16 +80,27 @@ func (v *View) applyRows(delta *Delta) {
 			}
 			changes = changes[length:]
 		}
-		v.services[position].HasRecords = delta.Flags[row]&flagHasRecords != 0
+		state := &v.services[position]
+		state.HasRecords = delta.Flags[row]&flagHasRecords != 0
+		if delta.Flags[row]&flagReplacements != 0 {
+			state.Replacements, replacements, _ = cutReplacements(replacements)
+			state.replacementIndex = changeIndex
+		} else if delta.FromIndex == 0 || int(position) >= delta.HeldCount { // a row from the start omits an empty list
+			state.Replacements, state.replacementIndex = nil, changeIndex
+		}
 	}
 	v.index = delta.Index
 }
 
-func (v *View) countInstances(position int) int {
+func (v *View) getServiceAt(position int) region.ServiceID {
 	if v.positions != nil {
-		position = int(v.followed[position])
+		return v.followed[position]
 	}
-	return v.plan.CountServiceInstances(region.ServiceID(position))
+	return region.ServiceID(position)
+}
+
+func (v *View) countInstances(position int) int {
+	return v.plan.CountServiceInstances(v.getServiceAt(position))
 }
 
 func countWords(bitCount int) int { return (bitCount + 63) / 64 }

@@ -24,9 +24,8 @@ func isEdgeSatisfied(ready readiness, edge plan.Edge, machine region.MachineID) 
 	return true
 }
 
-func areHardDependenciesReady(ready readiness, instance region.InstanceID) bool {
+func areHardDependenciesReady(ready readiness, placement plan.Instance) bool {
 	compiled := ready.Plan()
-	placement := compiled.GetInstance(instance)
 	for _, id := range compiled.Services[placement.Service].Dependencies {
 		if edge := compiled.Edges[id]; !edge.Soft && !isEdgeSatisfied(ready, edge, placement.Machine) {
 			return false

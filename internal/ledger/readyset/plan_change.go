@@ -1,6 +1,7 @@
 package readyset
 
 import (
+	"maps"
 	"math/bits"
 	"slices"
 
@@ -10,7 +11,8 @@ import (
 
 // Equal reports whether two sets, whose plans may be separate copies, hold the same.
 func (s *Set) Equal(other *Set) bool {
-	return s.plan.Revision == other.plan.Revision && s.recorded.Equal(other.recorded) && s.confirmed.Equal(other.confirmed) && slices.Equal(s.services, other.services)
+	return s.plan.Revision == other.plan.Revision && s.recorded.Equal(other.recorded) && s.confirmed.Equal(other.confirmed) && slices.Equal(s.services, other.services) &&
+		maps.EqualFunc(s.replacements, other.replacements, slices.Equal)
 }
 
 // HoldPlan lets the view pass the activation of next, which may be nil. Until then it keeps answering
@@ -48,6 +50,7 @@ func (v *View) MirrorPlan(set *Set, ledgerIndex region.LedgerIndex) {
 			state.HasRecords = expected.HasRecords
 			v.applyChanges(uint32(position), changes, ledgerIndex)
 		}
+		v.mirrorReplacements(set, region.ServiceID(position))
 	}
 }
 

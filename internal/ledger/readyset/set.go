@@ -2,6 +2,7 @@
 package readyset
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/bits-and-blooms/bitset"
@@ -17,6 +18,8 @@ type Set struct {
 	recorded  *bitset.BitSet
 	confirmed *bitset.BitSet
 	services  []serviceCounts
+	// replacements holds the ready ones, sorted. No list is modified in place, so views share them.
+	replacements map[region.ServiceID][]plan.Replacement
 }
 
 type serviceCounts struct {
@@ -30,12 +33,14 @@ func NewSet(compiled *plan.Plan) *Set {
 		recorded:  bitset.New(uint(len(compiled.Instances))),
 		confirmed: bitset.New(uint(len(compiled.Machines))),
 		services:  make([]serviceCounts, len(compiled.Services)),
+
+		replacements: map[region.ServiceID][]plan.Replacement{},
 	}
 }
 
 // Clone returns an independent copy.
 func (s *Set) Clone() *Set {
-	return &Set{s.plan, s.recorded.Clone(), s.confirmed.Clone(), slices.Clone(s.services)}
+	return &Set{s.plan, s.recorded.Clone(), s.confirmed.Clone(), slices.Clone(s.services), maps.Clone(s.replacements)}
 }
 
 // Plan returns the plan that the set's IDs refer to.
@@ -52,7 +57,7 @@ func (s *Set) IsReady(instance region.InstanceID) bool {
 	return s.IsRecorded(instance) && s.IsConfirmed(s.plan.Instances[instance].Machine)
 }
 
-// CountReady returns the number of ready instances of service.
+// CountReady returns the number of ready instances of service, replacements included.
 func (s *Set) CountReady(service region.ServiceID) int { return int(s.services[service].ready) }
 
 // CountRecorded returns the number of ready records of service, suspended ones included.
@@ -70,8 +75,11 @@ func (s *Set) IsEdgeSatisfied(edge plan.Edge, machine region.MachineID) bool {
 
 // AreHardDependenciesReady reports whether every hard edge of an instance is satisfied.
 func (s *Set) AreHardDependenciesReady(instance region.InstanceID) bool {
-	return areHardDependenciesReady(s, instance)
+	return s.IsGateOpen(s.plan.Instances[instance])
 }
+
+// IsGateOpen is AreHardDependenciesReady for a placement, which may be that of a replacement.
+func (s *Set) IsGateOpen(placement plan.Instance) bool { return areHardDependenciesReady(s, placement) }
 
 // SetRecorded adds or withdraws the record of instance.
 func (s *Set) SetRecorded(instance region.InstanceID, recorded bool) {

@@ -51,6 +51,8 @@ func NewMirror(set *Set, ledgerIndex region.LedgerIndex) *View {
 	v.logs = make([]changeLog, len(v.services))
 	for position := range v.services {
 		v.changeIndexes[position], v.logs[position].baseIndex = ledgerIndex, ledgerIndex
+		state, service := &v.services[position], region.ServiceID(position)
+		state.Replacements, state.replacementIndex, state.HasRecords = set.replacements[service], ledgerIndex, set.CountRecorded(service) > 0
 	}
 	return v
 }
@@ -159,6 +161,9 @@ func (v *View) appendRow(delta *Delta, rows *deltaRows, position int, service re
 	}
 	if state.HasRecords {
 		flags |= flagHasRecords
+	}
+	if state.replacementIndex > fromIndex && (fromIndex > 0 || len(state.Replacements) > 0) {
+		flags, delta.Replacements = flags|flagReplacements, appendReplacements(delta.Replacements, state.Replacements)
 	}
 	delta.Positions = append(delta.Positions, uint32(position))
 	delta.ChangeAges = append(delta.ChangeAges, uint64(v.index-v.changeIndexes[service]))

@@ -15,9 +15,16 @@ const MaxAge = 4500 * time.Millisecond
 // ServiceState is the ready instances of one service.
 type ServiceState struct {
 	Words      []uint64 // a bitmap by region.InstanceIndex
-	ReadyCount int32
-	HasRecords bool // also if all of them are suspended
+	ReadyCount int32    // of Words
+	HasRecords bool     // also if all of them are suspended
+	// Replacements lists the ready ones, sorted. It is replaced, never modified.
+	Replacements []plan.Replacement
+
+	replacementIndex region.LedgerIndex // an upper bound on the last change of Replacements
 }
+
+// CountReady returns the number of ready instances and replacements.
+func (s *ServiceState) CountReady() int { return int(s.ReadyCount) + len(s.Replacements) }
 
 // IsReady reports whether the instance with the given index is ready.
 func (s *ServiceState) IsReady(index region.InstanceIndex) bool {
@@ -115,7 +122,7 @@ func (v *View) GetService(service region.ServiceID) (*ServiceState, region.Ledge
 // CountReady returns the number of ready instances of a service that the view holds, and otherwise 0.
 func (v *View) CountReady(service region.ServiceID) int {
 	if state, _ := v.GetService(service); state != nil {
-		return int(state.ReadyCount)
+		return state.CountReady()
 	}
 	return 0
 }
@@ -127,9 +134,9 @@ func (v *View) IsReady(instance region.InstanceID) bool {
 	return state != nil && !placement.IsRemoved && state.IsReady(placement.Index)
 }
 
-// AreHardDependenciesReady reports whether every hard edge of an instance is satisfied.
-func (v *View) AreHardDependenciesReady(instance region.InstanceID) bool {
-	return areHardDependenciesReady(v, instance)
+// AreHardDependenciesReady reports whether every hard edge of an instance or a replacement on machine is satisfied.
+func (v *View) AreHardDependenciesReady(instance region.InstanceID, machine region.MachineID) bool {
+	return areHardDependenciesReady(v, v.plan.LocateInstance(instance, machine))
 }
 
 // RecordProof notes that the view holds every entry that was committed at proofTime.

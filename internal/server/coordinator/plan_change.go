@@ -145,6 +145,7 @@ func (p *planChange) findUsedSuccessor() *Successor {
 
 // followPlan adapts the coordinator to the plan that an entry has activated.
 func (c *Coordinator) followPlan(now clock.Instant) {
+	silence := c.scheduler.GetSilence()
 	if prepared := c.planChange.findUsedSuccessor(); prepared != nil {
 		c.scheduler = prepared.scheduler
 		c.scheduler.AdoptState(now, c.state, prepared.ledger.Missed)
@@ -152,6 +153,7 @@ func (c *Coordinator) followPlan(now clock.Instant) {
 		c.scheduler = nil // so that a collection can free it meanwhile
 		c.scheduler = scheduler.New(now, c.state, c.config.Scheduler)
 	}
+	c.scheduler.InheritSilence(now, silence)
 	machineCount := len(c.state.Plan().Machines)
 	for len(c.liveness.machines) < machineCount {
 		c.liveness.machines = append(c.liveness.machines, machineLiveness{since: now})

@@ -10,7 +10,7 @@ var mutations = []mutation{
 	},
 	{
 		"P1", "gate_at_launch", "agent/core.go",
-		" && c.view.AreHardDependenciesReady(grant.Instance):",
+		" && c.view.AreHardDependenciesReady(grant.Instance, c.config.Machine):",
 		":",
 		"agent.TestGrantWithAClosedGateIsReturnedUntilAcknowledged",
 	},

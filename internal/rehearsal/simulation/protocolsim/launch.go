@@ -20,7 +20,7 @@ func (s *simulation) launchProcess(m *machine, grant region.Grant) {
 	m.pendingLaunches[grant] = true
 	s.scheduleInput(m.process, delay, func(now clock.Instant) {
 		_, isFresh := m.core.View().GetAge(now)
-		if m.pendingLaunches[grant] && isFresh && !m.isGateOpen && m.core.View().AreHardDependenciesReady(grant.Instance) {
+		if m.pendingLaunches[grant] && isFresh && !m.isGateOpen && m.core.View().AreHardDependenciesReady(grant.Instance, m.id) {
 			delete(m.pendingLaunches, grant)
 			startProcess()
 		} else {

@@ -1,0 +1,187 @@
+package ledger
+
+import (
+	"slices"
+
+	"lumen.example/lumen.git/internal/base/column"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/lumenpb"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/plan/target"
+)
+
+// ReplacementCommands are the leader's decisions about replacements, in the order of their application.
+// The ledger checks all that safety rests on. When an instance is lost, and how many replacements its service
+// needs, is the leader's judgment.
+type ReplacementCommands struct {
+	Retirements []region.InstanceID // each needs CanRetire
+	Creations   []plan.Replacement
+	Grants      []region.InstanceID // in the generation of the wave, and ahead of it
+}
+
+func (c *ReplacementCommands) count() int {
+	return len(c.Retirements) + len(c.Creations) + len(c.Grants)
+}
+
+func (s *State) applyReplacementCommands(commands ReplacementCommands, generation region.Generation) {
+	for _, id := range commands.Retirements {
+		if s.CanRetire(id) {
+			s.removeReplacement(id)
+		}
+	}
+	for _, added := range commands.Creations {
+		if !s.HasReplacement(added.ID) && s.MayReplace(added.ID.Original()) && s.CanHost(added.Machine, added.ID.Original()) {
+			s.addReplacement(added, s.generation) // an earlier holder of the ID may have had a grant in this generation (P3)
+		}
+	}
+	for _, id := range commands.Grants {
+		if s.HasReplacement(id) && generation == s.generation && s.CheckGate(s.plan.GetServiceID(id)).Reason == ReasonNone && s.CheckStart(id).Reason == ReasonNone {
+			s.openGrant(id)
+		}
+	}
+}
+
+// CanRetire reports whether a replacement exists, no process of it can, and no stop order holds it.
+func (s *State) CanRetire(id region.InstanceID) bool {
+	record, exists := s.replacements[id]
+	return exists && !record.Phase.IsOpen() && !record.IsHeld() && (!s.machines[record.machine].IsFenced || s.plan.Machines[record.machine].IsRevoked)
+}
+
+// MayReplace reports whether the manifest and the state of a declared instance permit a replacement to start for it.
+func (s *State) MayReplace(original region.InstanceID) bool {
+	placement, service := s.plan.Instances[original], s.plan.GetService(original)
+	switch {
+	case s.isStandby || placement.IsRemoved || service.Admission != plan.Admitted || s.instances[original].Hold&(HoldGrants|lastingHolds) != 0:
+		return false
+	case s.unaccountedCount > 0: // such a machine may run a replacement of the lost ledger, under any ID
+		return false
+	case service.Replace == manifest.ReplaceAfterFence:
+		return s.machines[placement.Machine].IsFenced && !s.mayRunElsewhere(original)
+	default:
+		return service.Replace == manifest.ReplaceAlways && !s.ready.IsReady(original)
+	}
+}
+
+// mayRunElsewhere reports whether a replacement may be running for an instance that must not run twice (P3).
+func (s *State) mayRunElsewhere(original region.InstanceID) bool {
+	service := s.plan.Instances[original].Service
+	switch policy := s.plan.Services[service].Replace; {
+	case policy == manifest.ReplaceAlways:
+		return false
+	case policy == manifest.ReplaceAfterFence && s.unaccountedCount > 0:
+		return true
+	}
+	return slices.ContainsFunc(s.ListServiceReplacements(service), func(id region.InstanceID) bool {
+		// A removed original may be this instance at its earlier placement.
+		return s.hasOpenGrant(id) && (id.Original() == original || s.plan.Instances[id.Original()].IsRemoved)
+	})
+}
+
+// CanHost reports whether a new replacement of original may be placed on a machine.
+func (s *State) CanHost(machine region.MachineID, original region.InstanceID) bool {
+	isSibling := func(id region.InstanceID) bool { return id.Original() == original }
+	isFree := func(id region.InstanceID) bool { return !s.instances[id].IsHeld() }
+	if declared := s.plan.Machines[machine].Instances; len(declared) > 0 && !slices.ContainsFunc(declared, isFree) {
+		return false // an operator has stopped the machine
+	}
+	return s.HasFreeSlot(machine) && s.IsMachineGrantable(machine) && !slices.ContainsFunc(s.ListHostedReplacements(machine), isSibling) &&
+		s.isSuitable(machine, original)
+}
+
+// HasFreeSlot does not count a replacement that keeps failing, between its attempts, so that a service which is
+// broken everywhere takes no slot from one that works.
+func (s *State) HasFreeSlot(machine region.MachineID) bool {
+	usedCount := 0
+	for _, id := range s.ListHostedReplacements(machine) {
+		if record := s.replacements[id]; record.Phase.IsOpen() || record.Phase == region.PhaseIdle && !record.IsFailing() {
+			usedCount++
+		}
+	}
+	return usedCount < s.plan.Machines[machine].SpareSlots
+}
+
+// isSuitable checks the pool, the port and the machine-scope dependencies for a replacement of original.
+func (s *State) isSuitable(host region.MachineID, original region.InstanceID) bool {
+	placement, machine := s.plan.Instances[original], &s.plan.Machines[host]
+	if host == placement.Machine || machine.IsRemoved || machine.Pool != s.plan.Machines[placement.Machine].Pool {
+		return false
+	}
+	for _, edge := range s.localEdges[placement.Service] {
+		dependency := s.plan.Edges[edge].To
+		if len(s.plan.ListLocalInstances(host, dependency)) == 0 && len(s.plan.ListLocalInstances(placement.Machine, dependency)) > 0 {
+			return false
+		}
+	}
+	isRival := func(id region.InstanceID) bool {
+		return id.Original() != original && s.plan.Instances[id.Original()].Port == placement.Port
+	}
+	return placement.Port == 0 || placement.Port != plan.RelayPort &&
+		!slices.ContainsFunc(machine.Instances, isRival) && !slices.ContainsFunc(s.ListHostedReplacements(host), isRival)
+}
+
+// IsAdmissible reports whether an idle replacement may yet be granted where it is. Otherwise it should be retired.
+func (s *State) IsAdmissible(id region.InstanceID) bool {
+	record := s.replacements[id]
+	return s.MayReplace(id.Original()) && s.isSuitable(record.machine, id.Original()) && (!record.IsFailing() || s.HasFreeSlot(record.machine))
+}
+
+// ListControlledReplacements returns the replacements that an ActionStop, ActionStart or ActionRetry applies to: those
+// on the machines that it names, and those of the services and instances that it names.
+func (s *State) ListControlledReplacements(control *Control) (ids []region.InstanceID) {
+	for _, part := range s.listControlledTargets(control) {
+		switch part.Kind {
+		case target.Service:
+			ids = append(ids, s.ListServiceReplacements(region.ServiceID(part.ID))...)
+		case target.Instance:
+			ids = append(ids, s.ListReplacementsOf(region.InstanceID(part.ID))...)
+		default:
+			for machine := range part.ListMachines(s.plan) {
+				ids = append(ids, s.ListHostedReplacements(machine)...)
+			}
+		}
+	}
+	return slices.DeleteFunc(ids, func(id region.InstanceID) bool {
+		return s.machines[s.replacements[id].machine].Owner != OwnerLumen && !control.IncludesHandedOver
+	})
+}
+
+// CountWorkingReplacements returns the replacements of a service that are on confirmed machines, and do not keep failing.
+func (s *State) CountWorkingReplacements(service region.ServiceID) (count int) {
+	for _, id := range s.ListServiceReplacements(service) {
+		if record := s.replacements[id]; !record.IsFailing() && s.machines[record.machine].Status.IsConfirmed() {
+			count++
+		}
+	}
+	return count
+}
+
+func (c *ReplacementCommands) encode() *lumenpb.ReplacementCommands {
+	if c.count() == 0 {
+		return nil
+	}
+	return &lumenpb.ReplacementCommands{
+		Retirements:     column.Convert[uint32](c.Retirements),
+		CreatedIds:      column.Map(c.Creations, func(r plan.Replacement) uint32 { return uint32(r.ID) }),
+		CreatedMachines: column.Map(c.Creations, func(r plan.Replacement) uint32 { return uint32(r.Machine) }),
+		Grants:          column.Convert[uint32](c.Grants),
+	}
+}
+
+// decodeReplacementCommands need not check the IDs of retirements and grants, which Apply looks up.
+func decodeReplacementCommands(compiled *plan.Plan, message *lumenpb.ReplacementCommands) (ReplacementCommands, error) {
+	commands := ReplacementCommands{
+		Retirements: column.Convert[region.InstanceID](message.GetRetirements()), Grants: column.Convert[region.InstanceID](message.GetGrants()),
+	}
+	if len(message.GetCreatedIds()) != len(message.GetCreatedMachines()) {
+		return commands, errColumnLength
+	}
+	for i, id := range message.GetCreatedIds() {
+		added := plan.Replacement{ID: region.InstanceID(id), Machine: region.MachineID(message.CreatedMachines[i])}
+		if !compiled.IsValidReplacement(added) {
+			return commands, errOutsidePlan
+		}
+		commands.Creations = append(commands.Creations, added)
+	}
+	return commands, nil
+}

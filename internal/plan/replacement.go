@@ -1,0 +1,51 @@
+package plan
+
+import (
+	"cmp"
+	"fmt"
+
+	"lumen.example/lumen.git/internal/base/region"
+)
+
+// Replacement names an instance that the ledger has created for a lost one. Its ID alone is not unique
+// over time: once it has ended, the same ID may be created on another machine.
+type Replacement struct {
+	ID      region.InstanceID
+	Machine region.MachineID
+}
+
+// Compare orders replacements by original, then by number, then by machine.
+func (r Replacement) Compare(other Replacement) int {
+	return cmp.Or(cmp.Compare(r.ID.Original(), other.ID.Original()), cmp.Compare(r.ID, other.ID), cmp.Compare(r.Machine, other.Machine))
+}
+
+// IsValidReplacement reports whether the IDs of a replacement are within the plan.
+func (p *Plan) IsValidReplacement(r Replacement) bool {
+	return r.ID.IsReplacement() && int(r.ID.Original()) < p.CountInstances() && int(r.Machine) < len(p.Machines)
+}
+
+// CanRunOn is IsPlacedOn, but also accepts a replacement, which may be on any machine.
+func (p *Plan) CanRunOn(id region.InstanceID, machine region.MachineID) bool {
+	return p.IsPlacedOn(id, machine) || p.IsValidReplacement(Replacement{id, machine})
+}
+
+// LocateInstance is GetInstance for an ID that may also be that of a replacement on machine. A replacement has
+// the port of its original, and an index after all rows of its service.
+func (p *Plan) LocateInstance(id region.InstanceID, machine region.MachineID) Instance {
+	instance := p.GetInstance(id.Original())
+	if id.IsReplacement() {
+		rowCount := p.CountServiceInstances(instance.Service) + int(p.Services[instance.Service].RemovedCount)
+		instance.Machine, instance.Index = machine, instance.Index+region.InstanceIndex(rowCount*id.ReplacementNumber())
+	}
+	return instance
+}
+
+// GetServiceID returns the service of an instance or a replacement.
+func (p *Plan) GetServiceID(id region.InstanceID) region.ServiceID {
+	return p.GetInstance(id.Original()).Service
+}
+
+// FormatReplacement returns the name SERVICE/INDEX of a replacement, with its machine and its original.
+func (p *Plan) FormatReplacement(r Replacement) string {
+	return fmt.Sprintf("%s on %s, for %s", p.FormatInstance(r.ID), p.Machines[r.Machine].Name, p.FormatInstance(r.ID.Original()))
+}

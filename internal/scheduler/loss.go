@@ -1,0 +1,95 @@
+package scheduler
+
+import (
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/manifest"
+)
+
+// lossCause says why an instance or a replacement is not expected to become ready.
+type lossCause uint8
+
+const (
+	notLost lossCause = iota
+	lostWithMachine
+	lostByFailure // it keeps failing, or is overdue
+)
+
+// judgeLoss applies the replace policy of a service to one of its instances or replacements.
+func (s *Scheduler) judgeLoss(service region.ServiceID, machine region.MachineID, record ledger.Instance, isOverdue bool) lossCause {
+	declared := &s.plan.Services[service]
+	isExhausted := declared.MaxAttempts > 0 && int(record.Failures) >= declared.MaxAttempts && !record.Phase.IsOpen()
+	switch {
+	case declared.Replace == manifest.ReplaceNever || record.IsHeld():
+		return notLost
+	case s.state.GetMachine(machine).IsFenced:
+		return lostWithMachine
+	case declared.Replace == manifest.ReplaceAfterFence:
+		return notLost
+	case s.silence.isLost(machine):
+		return lostWithMachine
+	case s.state.ReadySet().IsConfirmed(machine) && !record.Phase.IsReady() && (record.IsFailing() || isExhausted || isOverdue):
+		return lostByFailure
+	default:
+		return notLost
+	}
+}
+
+// refreshLoss catches up with the loss of a declared instance.
+func (s *Scheduler) refreshLoss(id region.InstanceID) {
+	placement, tracked := s.plan.Instances[id], &s.instances[id]
+	if s.plan.Services[placement.Service].Replace == manifest.ReplaceNever {
+		return
+	}
+	cause := s.judgeLoss(placement.Service, placement.Machine, s.state.GetInstance(id), tracked.isOverdue)
+	if cause != tracked.loss {
+		s.replacer.lostCounts[placement.Service] += countChange(tracked.loss != notLost, cause != notLost)
+		s.replacer.outdated.Set(uint(placement.Service))
+		tracked.loss = cause
+	}
+}
+
+// observeSilence takes the machines whose confirmation or fence an entry has changed.
+func (s *Scheduler) observeSilence(now clock.Instant, changes *ledger.Changes) {
+	for _, machine := range changes.Confirmations {
+		if s.silence.observeMachine(now, s.state, machine) {
+			s.observeMachineLoss(machine)
+		}
+	}
+	for _, machine := range changes.Fences {
+		s.silence.observeMachine(now, s.state, machine)
+		s.observeMachineLoss(machine)
+	}
+}
+
+func (s *Scheduler) expireSilence(now clock.Instant) {
+	for _, machine := range s.silence.expire(now) {
+		s.observeMachineLoss(machine)
+	}
+}
+
+// observeMachineLoss follows each change of IsMachineLost.
+func (s *Scheduler) observeMachineLoss(machine region.MachineID) {
+	for _, id := range s.plan.Machines[machine].Instances {
+		s.refreshLoss(id)
+	}
+	for _, id := range s.state.ListHostedReplacements(machine) {
+		s.replacer.outdated.Set(uint(s.plan.GetServiceID(id)))
+	}
+}
+
+// IsMachineLost reports whether a machine is fenced, or has been silent for replace_after.
+func (s *Scheduler) IsMachineLost(machine region.MachineID) bool { return s.silence.isLost(machine) }
+
+// GetSilence returns the argument of InheritSilence. The scheduler must not be used afterwards.
+func (s *Scheduler) GetSilence() Silence { return s.silence }
+
+// InheritSilence continues the clocks of the scheduler of the previous plan, or each plan change would postpone every replacement.
+func (s *Scheduler) InheritSilence(now clock.Instant, earlier Silence) {
+	s.silence = earlier
+	s.silence.followPlan(now, s.state, s.speed)
+	for machine := range s.silence.lost.EachSet() {
+		s.observeMachineLoss(region.MachineID(machine))
+	}
+}

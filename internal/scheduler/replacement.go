@@ -1,0 +1,224 @@
+package scheduler
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/plan"
+)
+
+// replacer decides which replacements exist, and when they start.
+type replacer struct {
+	lostCounts []int32 // by service: its declared instances that are lost
+	tracked    map[region.InstanceID]trackedReplacement
+	timers     clock.Queue[region.ServiceID] // when a service becomes outdated by time alone
+
+	// These three are by service.
+	outdated bitset.BitSet // its need must be judged again
+	short    bitset.BitSet // it lacks replacements, and the next round of placement tries it
+	waiting  bitset.BitSet // it has replacements to grant
+	needs    map[region.ServiceID]replacementNeed
+
+	nextRoundTime clock.Instant
+	nextDomain    region.DomainID     // where the rotation of placements continues
+	surges        []region.Milliwatts // the result of sumTimelySurges; nil until a batch needs it
+	trial         *ledger.Trial
+	commands      ledger.ReplacementCommands // of the batch that is being filled
+}
+
+// trackedReplacement holds the timers of the latest attempt.
+type trackedReplacement struct {
+	record                  ledger.Instance
+	overdueTime, backoffEnd clock.Instant
+}
+
+func (t trackedReplacement) isOverdue(now clock.Instant) bool {
+	return t.record.Phase == region.PhaseStarting && now >= t.overdueTime
+}
+
+// replacementNeed is what a service with lost instances or with replacements requires of the leader.
+type replacementNeed struct {
+	missingCount int                 // of the replacements that min_ready requires and that do not exist
+	pending      []region.InstanceID // idle ones that min_ready requires
+	// retryTime follows a round that could not place them all.
+	retryTime clock.Instant
+}
+
+func newReplacer(state *ledger.State) replacer {
+	return replacer{
+		lostCounts: make([]int32, len(state.Plan().Services)), tracked: map[region.InstanceID]trackedReplacement{},
+		needs: map[region.ServiceID]replacementNeed{}, trial: state.NewTrial(),
+	}
+}
+
+// observeAllReplacements catches up without a list of changes.
+func (s *Scheduler) observeAllReplacements(now clock.Instant) {
+	for _, id := range slices.Concat(slices.Sorted(maps.Keys(s.replacer.tracked)), s.state.ListReplacements()) {
+		s.observeReplacement(now, id)
+	}
+}
+
+// observeReplacement catches up with the ledger's record of a replacement.
+func (s *Scheduler) observeReplacement(now clock.Instant, id region.InstanceID) {
+	r, service := &s.replacer, s.plan.GetServiceID(id)
+	r.outdated.Set(uint(service))
+	record, exists := s.state.GetInstance(id), s.state.HasReplacement(id)
+	tracked, wasTracked := r.tracked[id]
+	if exists != wasTracked || tracked.record.Phase.DrawsStartWatts() && !record.Phase.DrawsStartWatts() {
+		s.observeReplacementReserve(now)
+	}
+	if tracked.record.Phase.IsOpen() && !record.Phase.IsOpen() {
+		s.unparkMachine(s.plan.Instances[id.Original()].Machine) // an original that must not run twice may start now
+	}
+	s.observeStability(now, id, record, exists && record.Phase.IsReady() && s.state.ReadySet().IsConfirmed(s.state.GetPlacement(id).Machine))
+	if !exists {
+		delete(r.tracked, id)
+		return
+	}
+	if record.Phase == region.PhaseStarting && record.Generation != tracked.record.Generation {
+		tracked.overdueTime = now.Add(s.getOverdueDelay(service))
+		r.timers.Push(tracked.overdueTime, service)
+	}
+	if record.Failures > tracked.record.Failures {
+		tracked.backoffEnd = now.Add(s.speed.ToClock(computeBackoff(record.Failures)))
+		r.timers.Push(tracked.backoffEnd, service)
+	}
+	tracked.record = record
+	r.tracked[id] = tracked
+}
+
+func (s *Scheduler) observeReplacements(now clock.Instant, changes *ledger.Changes) {
+	for _, id := range changes.Replacements {
+		s.observeReplacement(now, id)
+	}
+	// A ready sibling permits a replacement, and a ready service retires those that fail.
+	for _, service := range changes.Services {
+		if _, hasNeed := s.replacer.needs[service]; hasNeed {
+			s.replacer.outdated.Set(uint(service))
+		}
+	}
+	if changes.TermStarted || changes.ModeChanged { // the commands of an earlier leader may have been lost in flight
+		for service := range s.replacer.needs {
+			s.replacer.outdated.Set(uint(service))
+		}
+	}
+}
+
+func (s *Scheduler) judgeReplacementLoss(now clock.Instant, id region.InstanceID) lossCause {
+	tracked := s.replacer.tracked[id]
+	if tracked.record.IsHeld() { // unless its original is held too, the operator has stopped its machine
+		return lostWithMachine
+	}
+	return s.judgeLoss(s.plan.GetServiceID(id), s.state.GetPlacement(id).Machine, tracked.record, tracked.isOverdue(now))
+}
+
+// decideReplacements adds the retirements and creations that are due.
+func (s *Scheduler) decideReplacements(now clock.Instant) {
+	r := &s.replacer
+	r.commands, r.surges = ledger.ReplacementCommands{}, nil
+	for r.timers.GetDeadline() <= now {
+		r.outdated.Set(uint(r.timers.Pop()))
+	}
+	for service := range r.outdated.EachSet() {
+		s.judgeNeed(now, region.ServiceID(service))
+	}
+	r.outdated.ClearAll()
+	// A placement waits for the retirements, which free slots and IDs.
+	if now >= r.nextRoundTime && r.short.Any() && len(r.commands.Retirements) == 0 {
+		s.placeReplacements(now)
+	}
+}
+
+// judgeNeed keeps the fewest replacements that bring a service to min_ready, and retires the other idle ones.
+func (s *Scheduler) judgeNeed(now clock.Instant, serviceID region.ServiceID) {
+	r, service, ids := &s.replacer, &s.plan.Services[serviceID], s.state.ListServiceReplacements(serviceID)
+	current := replacementNeed{missingCount: service.MinReady - len(service.Instances) + int(r.lostCounts[serviceID]), retryTime: r.needs[serviceID].retryTime}
+	var idle, failing, unneeded []region.InstanceID
+	for _, id := range ids {
+		switch phase, cause := r.tracked[id].record.Phase, s.judgeReplacementLoss(now, id); {
+		case phase != region.PhaseIdle:
+			if cause == notLost && !s.plan.Instances[id.Original()].IsRemoved {
+				current.missingCount--
+			}
+		case !s.state.CanRetire(id):
+		case !s.isStillPossible(id):
+			unneeded = append(unneeded, id)
+		case cause == lostByFailure:
+			failing = append(failing, id)
+		default:
+			idle = append(idle, id)
+		}
+	}
+	keptCount := min(len(idle), max(0, current.missingCount))
+	current.pending, current.missingCount, unneeded = idle[:keptCount], current.missingCount-keptCount, append(unneeded, idle[keptCount:]...)
+	// Those that fail are kept while they limit further replacements, and tried again while nothing else can serve.
+	if current.missingCount > 0 {
+		current.pending = slices.Concat(current.pending, failing)
+	} else if s.state.ReadySet().IsServiceReady(serviceID) {
+		unneeded = append(unneeded, failing...)
+	}
+	r.commands.Retirements = append(r.commands.Retirements, unneeded...)
+	isShort := current.missingCount > 0 && r.lostCounts[serviceID] > 0 && service.Admission == plan.Admitted && !s.state.IsStandby()
+	r.short.SetTo(uint(serviceID), isShort && now >= current.retryTime)
+	r.waiting.SetTo(uint(serviceID), len(current.pending) > 0)
+	s.softEdges.setPendingReplacements(serviceID, current.pending)
+	s.needsPass = s.needsPass || len(current.pending) > 0
+	if r.needs[serviceID] = current; current.missingCount <= 0 && len(ids) == 0 {
+		delete(r.needs, serviceID)
+	}
+}
+
+// isStillPossible reports whether an idle replacement may yet be granted where it is.
+func (s *Scheduler) isStillPossible(id region.InstanceID) bool {
+	// A machine that is merely unheard after a failover keeps its replacement.
+	return s.state.ReadySet().IsConfirmed(s.state.GetPlacement(id).Machine) && s.state.IsAdmissible(id) && s.instances[id.Original()].loss != notLost
+}
+
+// chooseReplacements begins a pass. Replacements go first because they are few, and min_ready needs each.
+func (s *Scheduler) chooseReplacements(now clock.Instant) {
+	r := &s.replacer
+	for service := range r.waiting.EachSet() {
+		if !s.services[service].isGateOpen {
+			continue
+		}
+		for _, id := range r.needs[region.ServiceID(service)].pending {
+			if now >= r.tracked[id].backoffEnd {
+				s.tryReplacement(now, id)
+			}
+		}
+	}
+}
+
+func (s *Scheduler) tryReplacement(now clock.Instant, id region.InstanceID) {
+	r := &s.replacer
+	switch rejection := s.state.CheckStart(id); rejection.Reason {
+	case ledger.ReasonNone:
+		r.trial.Charge(id)
+		r.commands.Grants = append(r.commands.Grants, id)
+	case ledger.ReasonGeneration:
+		s.retries.hasAwaitingReplacement = true
+	case ledger.ReasonNotAdmitted:
+		r.commands.Retirements = append(r.commands.Retirements, id)
+	case ledger.ReasonBudget:
+		if s.getReturningHeadroom(now, rejection.Domain) >= s.plan.GetService(id.Original()).StartWatts {
+			s.candidates.closeDomain(rejection.Domain) // or smaller starts would take each watt as it returns
+		} else {
+			r.commands.Retirements = append(r.commands.Retirements, id) // it may fit elsewhere
+		}
+	}
+}
+
+func (r *replacer) getDeadline() clock.Instant {
+	if r.outdated.Any() {
+		return 0
+	}
+	if r.short.Any() {
+		return min(r.timers.GetDeadline(), r.nextRoundTime)
+	}
+	return r.timers.GetDeadline()
+}

@@ -1,0 +1,154 @@
+package scheduler
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/plan"
+)
+
+const (
+	// A round of placement visits every machine, and where power is tight every instance.
+	minRoundInterval = time.Second
+	// placementRetryDelay is the wait of a service for which a round has found no machine or no original.
+	placementRetryDelay = 15 * time.Second
+	// maxFailureReplacements keeps a service that is broken everywhere from spreading.
+	maxFailureReplacements = 2
+)
+
+// placementRound is the working state of placeReplacements.
+type placementRound struct {
+	room *powerRoom
+	// spare has, by pool and by domain, the machines that may take a replacement. Each takes one in a round.
+	spare map[string][][]region.MachineID
+}
+
+// placeReplacements creates what the short services lack, in the order of their priority.
+func (s *Scheduler) placeReplacements(now clock.Instant) {
+	r := &s.replacer
+	var services []region.ServiceID
+	for service := range r.short.EachSet() {
+		services = append(services, region.ServiceID(service))
+	}
+	round := placementRound{s.newPowerRoom(now), s.listSpareMachines()}
+	for _, service := range sortByPriority(s.plan, services) {
+		current, delay := r.needs[service], s.speed.ToClock(placementRetryDelay)
+		placedCount := s.placeService(now, &round, service, current.missingCount)
+		if placedCount == 0 {
+			current.retryTime = now.Add(delay)
+			r.needs[service] = current
+		}
+		r.timers.Push(now.Add(delay), service) // the ledger may refuse a creation
+	}
+	r.short.ClearAll()
+	r.nextRoundTime = now.Add(minRoundInterval)
+}
+
+func (s *Scheduler) listSpareMachines() map[string][][]region.MachineID {
+	spare := map[string][][]region.MachineID{}
+	for id := range region.MachineID(len(s.plan.Machines)) {
+		machine := &s.plan.Machines[id]
+		if !s.state.HasFreeSlot(id) || !s.state.IsMachineGrantable(id) {
+			continue
+		}
+		if spare[machine.Pool] == nil {
+			spare[machine.Pool] = make([][]region.MachineID, len(s.plan.Domains))
+		}
+		spare[machine.Pool][machine.Domain] = append(spare[machine.Pool][machine.Domain], id)
+	}
+	return spare
+}
+
+// placeService returns the number of replacements that it has created, which is at most missingCount.
+func (s *Scheduler) placeService(now clock.Instant, round *placementRound, id region.ServiceID, missingCount int) (placedCount int) {
+	// An instance that fails or hangs may yet become ready, so those of lost machines go first.
+	lost := slices.DeleteFunc(slices.Clone(s.plan.Services[id].Instances), func(id region.InstanceID) bool { return s.instances[id].loss == notLost })
+	slices.SortStableFunc(lost, func(a, b region.InstanceID) int { return cmp.Compare(s.instances[a].loss, s.instances[b].loss) })
+	// maxFailedSearches bounds the cost of a large service that fits nowhere. The next round tries others.
+	const maxFailedSearches = 8
+	failedCount, offset := 0, int(s.state.Index())
+	for i := range lost {
+		if failedCount > 0 {
+			other := i + offset%(len(lost)-i)
+			lost[i], lost[other] = lost[other], lost[i]
+		}
+		original := lost[i]
+		replacementID, isPermitted := s.nameReplacement(now, original)
+		if !isPermitted {
+			continue
+		}
+		machine, isFound := s.findHost(round, original)
+		if isFound {
+			placedCount++
+			s.replacer.commands.Creations = append(s.replacer.commands.Creations, plan.Replacement{ID: replacementID, Machine: machine})
+		} else {
+			failedCount++
+		}
+		if placedCount == missingCount || failedCount == maxFailedSearches {
+			break
+		}
+	}
+	return placedCount
+}
+
+// nameReplacement returns the ID of the next replacement of a lost instance, unless it may have none now.
+func (s *Scheduler) nameReplacement(now clock.Instant, original region.InstanceID) (id region.InstanceID, isPermitted bool) {
+	failureCount, number := int(countChange(false, s.instances[original].loss == lostByFailure)), 1
+	for _, sibling := range s.state.ListReplacementsOf(original) {
+		switch s.judgeReplacementLoss(now, sibling) {
+		case notLost:
+			return 0, false
+		case lostByFailure:
+			failureCount++
+		}
+		if sibling.ReplacementNumber() == number {
+			number++
+		}
+	}
+	service := s.plan.Instances[original].Service
+	mayWorkElsewhere := s.state.ReadySet().CountReady(service) > 0 || len(s.plan.Services[service].Instances) == 1
+	isPermitted = failureCount == 0 || mayWorkElsewhere && failureCount <= maxFailureReplacements
+	return region.NewReplacementID(original, number), isPermitted && number <= region.MaxReplacementNumber && s.state.MayReplace(original)
+}
+
+// findHost prefers a domain in which the replacement takes nothing from any priority. Successive calls rotate over the domains.
+func (s *Scheduler) findHost(round *placementRound, original region.InstanceID) (region.MachineID, bool) {
+	r, service := &s.replacer, s.plan.GetService(original)
+	byDomain := round.spare[s.plan.Machines[s.plan.Instances[original].Machine].Pool]
+	for _, priority := range slices.Compact([]int{priorityCount - 1, service.EffectivePriority}) {
+		for range byDomain {
+			domain := r.nextDomain % region.DomainID(len(byDomain))
+			if r.nextDomain = domain + 1; len(byDomain[domain]) == 0 || !round.room.fits(domain, priority, service.StartWatts) {
+				continue
+			}
+			index := s.findBestMachine(byDomain[domain], original)
+			if index < 0 {
+				continue
+			}
+			machine := byDomain[domain][index]
+			byDomain[domain] = slices.Delete(byDomain[domain], index, index+1)
+			round.room.take(domain, service.StartWatts)
+			return machine, true
+		}
+	}
+	return 0, false
+}
+
+// findBestMachine returns an index into machines, or -1. It avoids a machine on which a start fails or hangs, since the cause may be the machine.
+func (s *Scheduler) findBestMachine(machines []region.MachineID, original region.InstanceID) int {
+	isTroubled := func(id region.InstanceID) bool { return s.instances[id].isOverdue || s.instances[id].isFailing }
+	fallback := -1
+	for index, machine := range machines {
+		switch {
+		case !s.state.CanHost(machine, original):
+		case !slices.ContainsFunc(s.plan.Machines[machine].Instances, isTroubled):
+			return index
+		case fallback < 0:
+			fallback = index
+		}
+	}
+	return fallback
+}

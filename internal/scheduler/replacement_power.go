@@ -1,0 +1,139 @@
+package scheduler
+
+import (
+	"slices"
+
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/plan"
+)
+
+// computeReplacementReserves returns, by domain, the power that is kept from the declared instances. A replacement
+// that is not ready keeps all its start_watts, so that it fits whenever its gate opens.
+func computeReplacementReserves(state *ledger.State) []region.Milliwatts {
+	compiled := state.Plan()
+	reserves := make([]region.Milliwatts, len(compiled.Domains))
+	for _, id := range state.ListReplacements() {
+		watts, machine := state.GetInstanceDraw(id), state.GetPlacement(id).Machine
+		if state.GetInstance(id).Phase == region.PhaseIdle && state.ReadySet().IsConfirmed(machine) {
+			watts = compiled.GetService(id.Original()).StartWatts
+		}
+		for _, domain := range compiled.GetDomainPath(machine) {
+			reserves[domain] += watts
+		}
+	}
+	return reserves
+}
+
+// getReturningHeadroom returns what a domain has free once the starts that are on time have finished.
+func (s *Scheduler) getReturningHeadroom(now clock.Instant, domain region.DomainID) region.Milliwatts {
+	if s.replacer.surges == nil {
+		s.replacer.surges = s.sumTimelySurges(now)
+	}
+	return s.shares.getHeadroom(domain) - region.Milliwatts(s.shares.stuck[domain]) + s.replacer.surges[domain]
+}
+
+// sumTimelySurges returns, by domain, the power that replacements are about to give back.
+func (s *Scheduler) sumTimelySurges(now clock.Instant) []region.Milliwatts {
+	surges := make([]region.Milliwatts, len(s.plan.Domains))
+	for id, tracked := range s.replacer.tracked {
+		machine := s.state.GetPlacement(id).Machine
+		isTimely := tracked.record.Phase.DrawsStartWatts() && s.judgeReplacementLoss(now, id) == notLost && !tracked.isOverdue(now)
+		if isTimely && s.state.ReadySet().IsConfirmed(machine) || slices.Contains(s.replacer.commands.Grants, id) {
+			for _, domain := range s.plan.GetDomainPath(machine) {
+				surges[domain] += getSurgeWatts(s.plan.GetService(id.Original()))
+			}
+		}
+	}
+	return surges
+}
+
+// powerRoom says how much power new replacements can take without touching what declared instances need.
+type powerRoom struct {
+	scheduler *Scheduler
+	now       clock.Instant
+	slack     []region.Milliwatts // by domain: what is left if every instance runs, after the largest surge
+	taken     []region.Milliwatts // by domain, in this round
+	// byPriority has, by domain, what is left after the unfinished instances of each priority and the higher ones.
+	// It takes a visit of every instance, so it is nil until slack does not suffice.
+	byPriority [][priorityCount]region.Milliwatts
+}
+
+func (s *Scheduler) newPowerRoom(now clock.Instant) *powerRoom {
+	room := &powerRoom{scheduler: s, now: now, slack: computeReplacementReserves(s.state), taken: make([]region.Milliwatts, len(s.plan.Domains))}
+	for id := range region.DomainID(len(room.slack)) {
+		room.slack[id] = min(getCapacity(s.state, id)-s.reservations.demands[id]-room.slack[id], s.getReturningHeadroom(now, id))
+	}
+	return room
+}
+
+func (r *powerRoom) fits(leaf region.DomainID, priority int, watts region.Milliwatts) bool {
+	for _, domain := range r.scheduler.plan.Domains[leaf].Path {
+		needed := r.taken[domain] + watts
+		if needed <= r.slack[domain] {
+			continue
+		}
+		if r.byPriority == nil {
+			r.byPriority = r.scheduler.computeRoomByPriority(r.now)
+		}
+		if needed > r.byPriority[domain][priority] {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *powerRoom) take(leaf region.DomainID, watts region.Milliwatts) {
+	for _, domain := range r.scheduler.plan.Domains[leaf].Path {
+		r.taken[domain] += watts
+	}
+}
+
+// unmetDemand is what the unfinished instances of one priority still need in one domain.
+type unmetDemand struct{ steady, maxSurge region.Milliwatts }
+
+func (s *Scheduler) sumUnmetDemands() [][priorityCount]unmetDemand {
+	demands := make([][priorityCount]unmetDemand, len(s.plan.Domains))
+	add := func(service *plan.Service, machine region.MachineID, phase region.Phase, surge region.Milliwatts) {
+		for _, domain := range s.plan.GetDomainPath(machine) {
+			demand := &demands[domain][service.EffectivePriority]
+			if demand.maxSurge = max(demand.maxSurge, surge); !phase.IsOpen() { // an open grant is charged already
+				demand.steady += service.GetSteadyWatts()
+			}
+		}
+	}
+	for _, id := range s.plan.Order {
+		service := &s.plan.Services[id]
+		for _, instance := range service.Instances {
+			tracked, machine := &s.instances[instance], s.plan.Instances[instance].Machine
+			if tracked.getStage() != stageFinished && !s.silence.isLost(machine) && !s.IsLeftOut(instance) {
+				add(service, machine, tracked.phase, getSurgeWatts(service)*region.Milliwatts(getGroupSize(service)))
+			}
+		}
+	}
+	for _, current := range s.replacer.needs {
+		for _, id := range current.pending {
+			service := s.plan.GetService(id.Original())
+			add(service, s.state.GetPlacement(id).Machine, region.PhaseIdle, getSurgeWatts(service))
+		}
+	}
+	return demands
+}
+
+func (s *Scheduler) computeRoomByPriority(now clock.Instant) [][priorityCount]region.Milliwatts {
+	rooms := make([][priorityCount]region.Milliwatts, len(s.plan.Domains))
+	for domain, demands := range s.sumUnmetDemands() {
+		var total unmetDemand
+		for priority, demand := range demands {
+			total = unmetDemand{total.steady + demand.steady, max(total.maxSurge, demand.maxSurge)}
+			rooms[domain][priority] = s.getReturningHeadroom(now, region.DomainID(domain)) - total.steady - total.maxSurge
+		}
+	}
+	return rooms
+}
+
+// observeReplacementReserve has the reservations rebuilt after a replacement has been created, has finished its start, or has ended.
+func (s *Scheduler) observeReplacementReserve(now clock.Instant) {
+	s.rebuildTime = min(s.rebuildTime, now.Add(s.getRebuildDelay()))
+}
