@@ -26,6 +26,11 @@ The ledger keeps 4 bytes for each instance, and only from a handover until the o
 
 One exemption is a risk: a primary that goes down after its coordination service, and is then failed over, is not held.
 
+## Cost
+
+Real, on a loaded 32-core machine, with 2.1 million instances (`go test ./internal/server/control -run '^$' -bench DowntimeReviews -benchtime 1x`). A review takes 1 ms, the first one 25 to 108 ms, and one
+in which every instance is down 47 ms. The entry that suspends all machines after a power cut takes 315 ms in standby and 171 ms otherwise. It took 470 ms when it visited the instances by machine.
+
 ## A planned outage
 
 `lumen stop region` was refused in standby, and after `lumen arm` it skipped every handed-over machine. A procedure of three commands would have had one wrong order, in which the drain becomes
@@ -39,6 +44,8 @@ The tests were copied to commit `927113b`, which has the code of the first relea
 | --- | --- |
 | `TestD1RetiredPrimariesAreNotStarted` | "the retired primary of orders takes writes", and so does that of billing, whose machine had died |
 | `TestD8PlannedOutageInStandbyEndsInUnattendedStart` | "stop refused: the region is in standby" |
-| `TestE7DoctorFailsInStandbyWithoutReadyServices`, `TestE7RemovedDeadMachineIsNamedWithItsFence` | `doctor` exits with status 0 |
+| `TestE7DoctorFailsInStandbyWithoutReadyServices` | `doctor` exits with status 0 |
+| `TestE7RemovedDeadMachineIsNamedWithItsFence` | `doctor` does not name the machine |
 
 The protocol simulation uses a delay of 6 s, and checks each entry for a hold that is early, missing or lost, and for a grant during one. `lumen verify` checks the last of these from a history.
+The first check for a missing hold applied only to regions of under 10 instances, and let the mutation `no_downtime_hold` pass 300 seeds. It now counts the instances that are down, and catches it at the 43rd.

@@ -1,12 +1,14 @@
 package ledger
 
 import (
+	"iter"
 	"slices"
 	"time"
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/plan/target"
 )
 
 // DefaultHoldDelay is the downtime in standby after which an instance is held.
@@ -60,23 +62,35 @@ func (s *State) isDown(id region.InstanceID) bool {
 // followDowntimes follows all of an entry's changes to machines and to the mode.
 func (s *State) followDowntimes(holdDelay time.Duration) {
 	if s.downtime.downtimes != nil || s.downtimeHoldCount > 0 {
-		changed := slices.Clone(s.changes.Instances)
-		for _, machine := range s.changes.Confirmations {
-			changed = append(changed, s.plan.Machines[machine].Instances...)
+		s.updateDowntimes(s.listChangedInstances)
+		if len(s.changes.Confirmations) > 0 {
+			s.requestReview() // an outage may have ended
 		}
-		s.updateDowntimes(changed)
 	}
 	if holdDelay > 0 && s.followsDowntimes() {
 		s.reviewDowntimes(holdDelay)
 	}
 }
 
+// listChangedInstances yields at least the instances whose record or machine the entry has changed.
+func (s *State) listChangedInstances(yield func(region.InstanceID) bool) {
+	if len(s.changes.Confirmations) > len(s.machines)/2 { // the order of memory is several times as fast
+		target.Target{Kind: target.Region}.ListInstances(s.plan)(yield)
+		return
+	}
+	changed := slices.Clone(s.changes.Instances)
+	for _, machine := range s.changes.Confirmations {
+		changed = append(changed, s.plan.Machines[machine].Instances...)
+	}
+	slices.Values(changed)(yield)
+}
+
 // updateDowntimes begins and ends the downtimes of instances, and ends the holds of those that are seen running.
-func (s *State) updateDowntimes(instances []region.InstanceID) {
+func (s *State) updateDowntimes(instances iter.Seq[region.InstanceID]) {
 	records, dependencies := &s.downtime, s.newDependencyDowntimes()
 	now := downtime(s.Time()/time.Second + 1)
-	var begun, exempt []region.InstanceID
-	for _, id := range instances {
+	var begun, exempt []region.InstanceID // written last, so that the order of instances decides no exemption
+	for id := range instances {
 		if s.instances[id].IsHeldAfterDowntime() && s.ready.IsReady(id) {
 			s.setDowntimeHold(id, false)
 		}
@@ -88,7 +102,10 @@ func (s *State) updateDowntimes(instances []region.InstanceID) {
 				s.requestReview() // what remains of a drain may now be too little to be one
 			}
 		case records.downtimes[id] != 0 || !s.isStandby:
-		case s.isProbed(id) && !s.instances[id].IsHeldAfterDowntime() && (dependencies.hasFailedBy(id, s.Time()+time.Second) || s.hasLocalDowntime(id)):
+		case !s.isProbed(id):
+			records.downtimes[id] = now
+			s.requestReview()
+		case !s.instances[id].IsHeldAfterDowntime() && (dependencies.hasFailedBy(id, s.Time()+time.Second) || s.hasLocalDowntime(id)):
 			exempt = append(exempt, id)
 		default:
 			begun = append(begun, id)
@@ -100,7 +117,7 @@ func (s *State) updateDowntimes(instances []region.InstanceID) {
 	for _, id := range exempt {
 		records.downtimes[id] = now | downtimeExempt
 	}
-	if len(begun)+len(exempt)+len(s.changes.Confirmations) > 0 {
+	if len(begun)+len(exempt) > 0 {
 		s.requestReview()
 	}
 }

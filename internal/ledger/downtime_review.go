@@ -87,11 +87,7 @@ func (s *State) examineAllInstances() {
 		records.downtimes = make([]downtime, len(s.instances))
 	}
 	earlier := slices.Clone(records.downtimes)
-	all := make([]region.InstanceID, len(s.instances))
-	for id := range all {
-		all[id] = region.InstanceID(id)
-	}
-	s.updateDowntimes(all)
+	s.updateDowntimes(target.Target{Kind: target.Region}.ListInstances(s.plan))
 	for id, recorded := range records.downtimes {
 		if earlier[id] == 0 && recorded != 0 && s.instances[id].IsHeldAfterDowntime() {
 			records.downtimes[id] |= downtimeExempt

@@ -50,24 +50,28 @@ func TestD5AgentActsOnlyWithItsAddress(t *testing.T) {
 		r.writeFile("changed.yaml", strings.Replace(r.readFile("region.yaml"), r.block.GetAddress(103).String(), address, 1))
 		r.expectSuccess("apply changed.yaml --reason test --output " + address)
 	}
+	waitUntilListed := func(count int) {
+		testsupport.WaitUntil(t, testTimeout, func() bool { return r.lookUpApp(1).ReadyCount == count })
+	}
 	waitUntilUsed := func(address string) {
-		r.waitUntilServed(1, 2, 3)
+		waitUntilListed(3)
+		r.expectSuccess("retry churn --reason test") // ends its backoff
 		testsupport.WaitUntil(t, testTimeout, func() bool { return r.readFile("churn.address-m3") == address+"\n" })
 	}
 
 	applyAddress("10.77.0.3")
-	r.waitUntilServed(1, 2)
+	waitUntilListed(2)
 	r.waitUntilLogged("this host lacks the machine's address", 1)
 	changeInterface(t, "address add 10.77.0.3/32 dev lo")
 	waitUntilUsed("10.77.0.3")
 
 	changeInterface(t, "address del 10.77.0.3/32 dev lo")
-	r.waitUntilServed(1, 2)
+	waitUntilListed(2)
 	r.cutMachinePower(3)
 	changeInterface(t, "address add 10.77.0.4/32 dev lo")
 	r.startAgents(3)
 	r.waitUntilLogged("this host lacks the machine's address", 3)
-	r.waitUntilServed(1, 2)
+	waitUntilListed(2)
 	applyAddress("10.77.0.4")
 	waitUntilUsed("10.77.0.4")
 }

@@ -12,8 +12,7 @@ import (
 	"lumen.example/lumen.git/internal/server/coordinator"
 )
 
-// BenchmarkRegionWideControls measures how long each control holds the leader's lock in a running region of full size.
-func BenchmarkRegionWideControls(b *testing.B) {
+func buildRunningState(b *testing.B) *ledger.State {
 	declared, _, err := workload.Generate(workload.Options{Seed: 1})
 	if err != nil {
 		b.Fatal(err)
@@ -27,6 +26,12 @@ func BenchmarkRegionWideControls(b *testing.B) {
 		batch.Confirmations = append(batch.Confirmations, ledger.Confirmation{Machine: region.MachineID(id), HeardIndex: 1})
 	}
 	state.Apply(1, 1, batch)
+	return state
+}
+
+// BenchmarkRegionWideControls measures how long each control holds the leader's lock in a running region of full size.
+func BenchmarkRegionWideControls(b *testing.B) {
+	state := buildRunningState(b)
 	leader := coordinator.New(0, state, coordinator.NewConfig())
 	for b.Loop() {
 		for _, action := range []ledger.Action{ledger.ActionPause, ledger.ActionResume, ledger.ActionStop, ledger.ActionStart, ledger.ActionHandover, ledger.ActionArm} {

@@ -8,7 +8,6 @@ import (
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/manifest"
-	"lumen.example/lumen.git/internal/plan"
 )
 
 // CheckState checks what the ledger has recorded about the region.
@@ -60,7 +59,7 @@ func checkRemovedMachines(state *ledger.State) client.Check {
 		if !machine.IsRemoved || state.GetMachine(id).Status.IsConfirmed() || state.IsMachineIdle(id) {
 			continue
 		}
-		findings = append(findings, fmt.Sprintf("%s is charged %v W: lumen fence machine/%[1]s --reason TEXT", machine.Name, sumDraw(state, compiled, id)))
+		findings = append(findings, fmt.Sprintf("%s is charged %v W: lumen fence machine/%[1]s --reason TEXT", machine.Name, sumDraw(state, id)))
 	}
 	return rule{
 		"removed_machines", "no removed machine is both silent and charged", "removed machines are silent, and their grants still hold power",
@@ -68,8 +67,8 @@ func checkRemovedMachines(state *ledger.State) client.Check {
 	}.buildCheck(findings)
 }
 
-func sumDraw(state *ledger.State, compiled *plan.Plan, machine region.MachineID) (watts region.Milliwatts) {
-	for _, id := range compiled.ListHostedInstances(machine) {
+func sumDraw(state *ledger.State, machine region.MachineID) (watts region.Milliwatts) {
+	for _, id := range state.Plan().ListHostedInstances(machine) {
 		watts += state.GetInstanceDraw(id)
 	}
 	return watts

@@ -74,6 +74,7 @@ func (b *builder) listWarnings(next *plan.Plan, request *client.PlanChange) (war
 		warn("lumen move overrides the manifest until you update it or pass --revert-moves", moves)
 	}
 	warn("new launch settings apply from the next start; nothing is restarted", b.listOutdatedServices(next))
+	warn("instances that run keep the old address until their next start, while discovery gives the new one, on", b.listReaddressedMachines(next))
 	warn("added instances wait for machines that are silent", b.listSilentDestinations(next))
 	warn("Lumen itself listens on the port of", b.listPortCollisions(next))
 	kept, replaced := b.listBudgetOverrides(next)
@@ -91,6 +92,15 @@ func (b *builder) listOutdatedServices(next *plan.Plan) (names []string) {
 	for id := range b.Active.Plan.Services {
 		if service := &b.Active.Plan.Services[id]; service.LaunchChangeCount != next.Services[id].LaunchChangeCount && slices.ContainsFunc(service.Instances, isOpen) {
 			names = append(names, service.Name)
+		}
+	}
+	return names
+}
+
+func (b *builder) listReaddressedMachines(next *plan.Plan) (names []string) {
+	for id := range region.MachineID(len(b.Active.Plan.Machines)) {
+		if machine := &next.Machines[id]; machine.Address != b.Active.Plan.Machines[id].Address && b.State.GetMachine(id).Status.IsConfirmed() && !b.State.IsMachineIdle(id) {
+			names = append(names, machine.Name)
 		}
 	}
 	return names

@@ -15,6 +15,9 @@ import (
 // holdDelay is short enough for holds to begin and end within the faults of a seed.
 const holdDelay = 6 * time.Second
 
+// maxHoldDelay allows for the rounding of a downtime to seconds, and for the delay of a review.
+const maxHoldDelay = holdDelay + 2*time.Second
+
 func newCoordinatorConfig() coordinator.Config {
 	config := coordinator.NewConfig()
 	config.HoldDelay = holdDelay
@@ -27,6 +30,7 @@ func (s *simulation) checkDowntimeHolds(position int, state *ledger.State) {
 	if s.settings.hasPlanChanges { // those seeds have no handover
 		return
 	}
+	isReviewable := state.Term() == previous.Term() && state.Time() > previous.Time() // else it is no ordinary batch
 	for index := range state.Plan().Instances {
 		id := region.InstanceID(index)
 		name, before, after := state.Plan().FormatInstance(id), previous.GetInstance(id), state.GetInstance(id)
@@ -42,29 +46,44 @@ func (s *simulation) checkDowntimeHolds(position int, state *ledger.State) {
 			if !previous.IsStandby() && !state.ReadySet().IsReady(id) && !hasControlAfter(state, previous.Index(), ledger.ActionStart) {
 				s.reportFailure("lost hold: that of %s ends at index %d without a probe or a start", name, state.Index())
 			}
-		case !after.IsHeldAfterDowntime() && isAlwaysHeld(state, id) && s.measureDowntime(position, previous, id, true) > 2*holdDelay:
-			s.reportFailure("missed hold: %s has been down in standby for over %v at index %d", name, 2*holdDelay, state.Index())
+		case !after.IsHeldAfterDowntime() && isReviewable && isSeenDown(state, id) && hasNoExemption(state, id) && s.measureDowntime(position, previous, id, true) > maxHoldDelay:
+			s.reportFailure("missed hold: %s has been down in standby for over %v at index %d", name, maxHoldDelay, state.Index())
 		}
 	}
 }
 
-// isAlwaysHeld reports whether no exemption can apply to an instance.
-func isAlwaysHeld(state *ledger.State, id region.InstanceID) bool {
+// isSeenDown reports whether, in standby and with no sign of a drain or an outage, an agent is heard to find no process.
+func isSeenDown(state *ledger.State, id region.InstanceID) bool {
 	const minDrainCount = 10
+	compiled, downCount, probingCount := state.Plan(), 0, 0
+	isProbing := func(machine region.MachineID) bool {
+		return state.GetMachine(machine).Status.IsConfirmed() && state.GetMachine(machine).Owner == ledger.OwnerScheduler
+	}
+	if !state.IsStandby() || !isProbing(compiled.Instances[id].Machine) || state.GetInstance(id).Phase != region.PhaseIdle {
+		return false
+	}
+	for other := range region.InstanceID(len(compiled.Instances)) {
+		downCount += countIf(!state.ReadySet().IsReady(other))
+	}
+	for machine := range region.MachineID(len(compiled.Machines)) {
+		probingCount += countIf(isProbing(machine))
+	}
+	return downCount < minDrainCount && 2*probingCount > len(compiled.Machines)
+}
+
+func hasNoExemption(state *ledger.State, id region.InstanceID) bool {
 	compiled, service := state.Plan(), state.Plan().GetService(id)
-	return len(compiled.Instances) < minDrainCount && service.Type == manifest.TypeDaemon && service.Replace != manifest.ReplaceAlways &&
+	return service.Replace != manifest.ReplaceAlways &&
 		!hasControlAfter(state, 0, ledger.ActionStart) &&
 		!slices.ContainsFunc(service.Dependencies, func(edge plan.EdgeID) bool { return !compiled.Edges[edge].Soft })
 }
 
 // measureDowntime returns the ledger time before last for which no entry has shown an instance ready. With
-// isStrict, those entries must also be of one leader in standby, who hears that the instance has no process.
+// isStrict, those entries must also be of one leader, and satisfy isSeenDown.
 func (s *simulation) measureDowntime(position int, last *ledger.State, id region.InstanceID, isStrict bool) (downtime time.Duration) {
 	for _, entry := range slices.Backward(s.invariants.entries[:position]) {
-		state, machine := entry.state, entry.state.GetMachine(s.plan.Instances[id].Machine)
-		isSeenDown := state.IsStandby() && state.Term() == last.Term() && machine.Status.IsConfirmed() && machine.Owner == ledger.OwnerScheduler &&
-			state.GetInstance(id).Phase == region.PhaseIdle
-		if state.ReadySet().IsReady(id) || isStrict && !isSeenDown {
+		state := entry.state
+		if state.ReadySet().IsReady(id) || isStrict && (state.Term() != last.Term() || !isSeenDown(state, id)) {
 			break
 		}
 		downtime = last.Time() - state.Time()

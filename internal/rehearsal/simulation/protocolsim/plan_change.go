@@ -45,10 +45,11 @@ func (s *simulation) requestPlanChange(n *node) {
 	successor.RevokeMachines(n.getState().IsMachineIdle)
 	next := requireValue(successor.Build())
 	s.plans.encoded[next.Revision], s.plans.isFinal[next.Revision] = next.Encode(), !s.isInFaultPhase()
+	stopsRemoved := !s.isInFaultPhase() || s.random.drawChance(0.3)
 	// Unlike the operator API this checks nothing, so the ledger's own refusals are exercised.
 	leader.ChangePlan(coordinator.PlanChange{
 		Bundle:     plan.Bundle{Revision: next.Revision, Plan: s.plans.encoded[next.Revision]}.Encode(),
-		Activation: ledger.PlanActivation{Revision: next.Revision, StopsRemoved: !s.isInFaultPhase() || s.random.drawChance(0.3)},
+		Activation: ledger.PlanActivation{Revision: next.Revision, StopsRemoved: stopsRemoved, HoldsTakeovers: true},
 		OnDistributed: func() {
 			successor := coordinator.PrepareSuccessor(s.readClock(n.host), n.getState().Clone(nil), coordinator.NewConfig())
 			s.scheduleInput(n.process, time.Duration(next.Revision.Nonce%uint64(maxPreparationTime)), func(clock.Instant) {

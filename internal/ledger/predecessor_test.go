@@ -1,0 +1,76 @@
+package ledger
+
+import (
+	"strings"
+	"testing"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/testsupport/regiontest"
+)
+
+// changeServices is lumen apply. It expects a refusal that contains expectedText, or success if that is empty.
+func (l testLedger) changeServices(services string, stopsRemoved bool, expectedText string) {
+	l.t.Helper()
+	activation := l.stageManifest(regiontest.TwoMachines + "services: [" + services + "]")
+	next, _, err := l.StagedPlan().Decode()
+	if err == nil {
+		err = l.CheckTakeovers(next, stopsRemoved)
+	}
+	if (err == nil) != (expectedText == "") || err != nil && !strings.Contains(err.Error(), expectedText) {
+		l.t.Fatalf("CheckTakeovers(%q, %t) = %v, expected %q", services, stopsRemoved, err, expectedText)
+	}
+	if err == nil {
+		activation.StopsRemoved, activation.HoldsTakeovers = stopsRemoved, true
+		l.expectActivation(activation, "")
+	}
+}
+
+// P3. The hold outlasts a reboot of the new machine, and a further change.
+func TestD2OnlyInstanceWaitsForFenceOfItsSilentMachine(t *testing.T) {
+	l := newRunningLedger(t, regiontest.TwoMachines+"services: [{name: db, machines: [m1]}]")
+	l.startInstance("db/0")
+	l.applyBatch(Batch{Suspensions: []region.MachineID{m1}})
+	l.changeServices("{name: db, machines: [m2]}", false, "--stop-removed")
+	l.changeServices("{name: db, machines: [m2]}", true, "")
+	l.changeServices("{name: db, machines: [m2], port: 1}", false, "")
+	l.registerAgent(m2, "second")
+	l.confirmMachine(m2, l.index)
+	l.applyBatch(Batch{Watermark: l.index})
+	l.expectWave("db/0", ReasonHeld)
+	l.submitControl(ActionFence, "m1")
+	l.expectWave("db/0")
+}
+
+func TestD2ServiceThatIsDeclaredAgainWaitsForItsOldProcess(t *testing.T) {
+	l := newRunningLedger(t, regiontest.TwoMachines+"services: [{name: db, machines: [m1]}]")
+	l.startInstance("db/0")
+	l.changeServices("", false, "")
+	l.changeServices("{name: db, machines: [m2]}", false, "--stop-removed")
+}
+
+func TestD2SurvivorOfScaleDownDoesNotWait(t *testing.T) {
+	l := newRunningLedger(t, regiontest.TwoMachines+"services: [{name: db, machines: [m1, m2]}]")
+	l.startInstance("db/1")
+	l.changeServices("{name: db, machines: [m1]}", false, "")
+	l.expectWave("db/0")
+}
+
+func TestD2InstanceOfTheNormalSchedulerIsNotStartedElsewhere(t *testing.T) {
+	l := newRunningLedger(t, regiontest.TwoMachines+"services: [{name: db, machines: [m1], port: 1}]")
+	l.applyBatch(Batch{Controls: []Control{{Action: ActionHandover, IsForced: true}, {Action: ActionArm}}})
+	l.reportPhase("db/0", region.PhaseObserved)
+	l.registerAgent(m2, "second")
+	l.changeServices("{name: db, machines: [m2], port: 1}", true, "normal scheduler runs it on m1")
+}
+
+func TestD1HoldOutlastsChangeOfPortAndRollback(t *testing.T) {
+	l := newRunningLedger(t, regiontest.TwoMachines+"services: [{name: db, machines: [m1], port: 1}]")
+	l.applyBatch(Batch{Controls: []Control{{Action: ActionHandover, IsForced: true}}})
+	l.passTime(2 * DefaultHoldDelay)
+	for _, services := range []string{"{name: db, machines: [m1], port: 2}", "{name: db, machines: [m1], port: 1}"} {
+		l.changeServices(services, false, "")
+		l.expectHolds("db/0")
+	}
+	l.changeServices("{name: db, machines: [m1], port: 1, replace: always}", false, "")
+	l.expectHolds("")
+}
