@@ -3,9 +3,12 @@ package cli
 import (
 	"context"
 	"os"
+	"slices"
 	"time"
 
+	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/rehearsal/drill"
 	"lumen.example/lumen.git/internal/rehearsal/report"
 	"lumen.example/lumen.git/internal/server/recording"
@@ -55,7 +58,7 @@ func (k *keptReport) updateFile(ctx context.Context) error {
 		return nil
 	}
 	list, err := k.drill.GetOperator().ListEvents(ctx, k.resultIndex)
-	if err != nil || len(list.Events) == 0 {
+	if err != nil || !slices.ContainsFunc(list.Events, func(event client.Event) bool { return event.Actor != ledger.SystemActor }) {
 		return err
 	}
 	collection, err := recording.CollectFromCluster(ctx, k.drill.GetOperator())
