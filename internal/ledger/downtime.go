@@ -56,7 +56,7 @@ func (s *State) CanProbe(id region.InstanceID) bool {
 func (s *State) isDown(id region.InstanceID) bool {
 	placement, service, phase := s.plan.Instances[id], s.plan.GetService(id), s.instances[id].Phase
 	isUp := phase.IsReady() || phase == region.PhaseStarting && service.Type != manifest.TypeExternal
-	return s.CanProbe(id) && !placement.IsRemoved && !(isUp && s.machines[placement.Machine].Status.IsConfirmed())
+	return s.CanProbe(id) && !placement.IsRemoved && (!isUp || !s.machines[placement.Machine].Status.IsConfirmed())
 }
 
 // followDowntimes follows all of an entry's changes to machines and to the mode.
