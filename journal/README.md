@@ -33,6 +33,7 @@ One entry for each key design decision: the problem, the options with their numb
 - [Stateless scheduling passes](scheduler-passes.md)
 - [The order of starts](start-order.md)
 - [One soft_timeout clock for each target](soft-timeout.md)
+- [Starts that hold what their dependency needs](blocked-starts.md)
 - [A lower bound with power and start limits](tight-bound.md)
 - [Durations from earlier recoveries](recorded-durations.md)
 - [Explaining a simulated run](planning.md)

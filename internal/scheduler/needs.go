@@ -29,9 +29,11 @@ type need struct {
 	candidates   []region.InstanceID
 	missingCount int
 	isGroup      bool
-	// These two describe its starts that are not blocked.
-	isUnderway bool // one is on time, or about to be granted
-	hungCount  int
+	isAdmitted   bool // some of them fit without a victim
+	// These three describe its starts that are not blocked.
+	timelyCount int
+	isUnderway  bool // enough are on time, or one is about to be granted
+	hungCount   int
 	// isProgressing means that a start is on time or will be granted, for this need or for one that it waits for.
 	isProgressing bool
 	parents       []*need
@@ -143,7 +145,7 @@ func (g *needGraph) expandNeed(n *need) {
 			n.addChildren(g.listAwaitedNeeds(id)...)
 		case tracked.isTimely():
 			missingCount--
-			n.isUnderway = true
+			n.timelyCount++
 		case tracked.isOverdue:
 			n.hungCount++
 		case tracked.phase != region.PhaseIdle:
@@ -162,6 +164,22 @@ func (g *needGraph) expandNeed(n *need) {
 		n.missingCount = missingMemberCount
 	}
 	g.addCandidates(n, idle)
+	n.isUnderway = n.isUnderway || n.timelyCount >= g.computeConcurrency(n)
+}
+
+// maxRestartRounds bounds how often the restarts of a large service reuse the same room, one round after another.
+const maxRestartRounds = 8
+
+// computeConcurrency returns how many candidates of a need must fit at once, groups apart.
+func (g *needGraph) computeConcurrency(n *need) int {
+	count := min((n.missingCount+maxRestartRounds-1)/maxRestartRounds, len(n.candidates))
+	for count > 1 && g.isAboveServiceLimits(n.service, count) {
+		count--
+	}
+	if n.isGroup || n.scope == sequenceScope {
+		return 1
+	}
+	return max(1, count)
 }
 
 // addCandidates adds the instances that the reservations permit, those of a group all together.
@@ -179,6 +197,9 @@ func (g *needGraph) addCandidates(n *need, idle []region.InstanceID) {
 			defer g.withdrawProposal(id)
 		}
 	}
+	slices.SortStableFunc(n.candidates, func(a, b region.InstanceID) int {
+		return int(countChange(g.instances[b].isFailing, g.instances[a].isFailing)) // crash loops last
+	})
 	if len(refused) > 0 && g.scannedCount < maxSelectionSteps && (n.isGroup || len(n.candidates) < n.missingCount) {
 		g.addPrecedingNeeds(n, refused[0])
 	}

@@ -43,7 +43,7 @@ func newPreemption(compiled *plan.Plan) preemption {
 }
 
 func (s *Scheduler) getPreemptionDeadline() clock.Instant {
-	if !s.preemption.isOutdated || experiment.noStop {
+	if !s.preemption.isOutdated {
 		return clock.Never
 	}
 	return s.preemption.nextTime
@@ -131,7 +131,7 @@ func (s *Scheduler) isExiting(now clock.Instant, id region.InstanceID) bool {
 // mayPreempt takes a blocked start.
 func (s *Scheduler) mayPreempt(now clock.Instant, id region.InstanceID) bool {
 	record := s.state.GetInstance(id)
-	hasHadItsTime := now.Sub(s.preemption.startTimes[id]) >= s.speed.ToClock(s.plan.GetService(id).StartEstimate+repeatMargin) && !experiment.noRepeat
+	hasHadItsTime := now.Sub(s.preemption.startTimes[id]) >= s.speed.ToClock(s.plan.GetService(id).StartEstimate+repeatMargin)
 	return !record.IsPreempting() && !record.IsStopping() && s.state.IsMachineGrantable(s.plan.Instances[id].Machine) &&
 		(!record.WasPreempted() || hasHadItsTime)
 }

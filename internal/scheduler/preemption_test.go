@@ -56,3 +56,40 @@ func TestVictimThatIgnoresItsStopIsReplacedAfterStopTimeout(t *testing.T) {
 	l.advanceTime(5 * time.Second)
 	l.expectPreempting(2)
 }
+
+func TestCrashLoopThatFitsDoesNotKeepItsSiblingFromGettingRoom(t *testing.T) {
+	l := newTestLeader(t, PolicyDefault, threeSerialMachines+`services:
+  - {name: base, min_ready: 1, machines: [m1, m2]}
+  - {name: app, depends_on: [base], machines: [m2]}`)
+	report := func(name string, phase region.Phase) {
+		id := regiontest.FindInstance(l.plan, name)
+		machine := l.plan.Instances[id].Machine
+		l.applyBatch(ledger.Batch{Reports: []ledger.Report{{
+			Machine: machine, Registration: l.state.GetMachine(machine).Registration, Sequence: l.state.GetMachine(machine).Sequence + 1,
+			Instances: []region.InstanceState{{Grant: region.Grant{Instance: id, Generation: l.state.GetInstance(id).Generation}, Phase: phase}},
+		}}})
+	}
+	l.expectStarting(startCounts{"base": 2})
+	report("base/1", region.PhaseRunning)
+	for range 5 {
+		l.advanceTime(10 * time.Second)
+		report("base/0", region.PhaseExited)
+	}
+	report("base/1", region.PhaseExitedAfterReady)
+	l.expectPreempting(1)
+}
+
+func TestOverdueMemberIsReleasedIfItsQuorumCannotFitBesideAHungStart(t *testing.T) {
+	l := newTestLeader(t, PolicyDefault, threeSerialMachines+`services:
+  - {name: group, priority: 0, start_together: true, min_ready: 2, start_watts: 400, machines: [m1, m2]}
+  - {name: hung, start_watts: 100, machines: [m3]}
+  - {name: other, start_watts: 500, machines: [m1]}`)
+	l.expectStarting(startCounts{"group": 2, "hung": 1})
+	l.applyBatch(ledger.Batch{Controls: []ledger.Control{ledger.NewBudgetControl(0, 850*region.Watt)}})
+	l.bootMachine(1)
+	l.expectPreempting(0)
+	l.advanceTime(overdueTime)
+	l.expectPreempting(1)
+	l.reportStarts("group", region.PhaseExited)
+	l.expectStarting(startCounts{"hung": 1, "other": 1})
+}

@@ -177,46 +177,6 @@ func (d *tightDomain) computeRoom(rank uint) region.Milliwatts {
 	return room
 }
 
-// refreshSilence updates isSilent for one instance.
-func (r *reservations) refreshSilence(id region.InstanceID) {
-	if !r.isBinding() {
-		return
-	}
-	compiled := r.state.Plan()
-	placement := compiled.Instances[id]
-	isSilent := r.state.GetInstance(id).Phase.IsOpen() && !r.state.ReadySet().IsConfirmed(placement.Machine) && !r.state.IsSilentSinceOutage(placement.Machine)
-	change := countChange(r.isSilent.Test(uint(id)), isSilent)
-	if change == 0 {
-		return
-	}
-	r.isSilent.SetTo(uint(id), isSilent)
-	steady := compiled.GetService(id).GetSteadyWatts() * region.Milliwatts(change)
-	for _, domainID := range compiled.GetDomainPath(placement.Machine) {
-		domain := r.domains[domainID]
-		if domain == nil {
-			continue
-		}
-		domain.lastRefused = steadyRequest{}
-		if !r.included.Test(uint(id)) {
-			domain.spare -= steady
-			continue
-		}
-		index := domain.findUnit(r.getRank(id, placement.Service))
-		domain.units[index].silentCount += change
-		domain.blocks[index/blockSize].silent += steady
-	}
-}
-
-// observeRecovery follows the first reboot after an outage, which shows that the silent machines have lost power.
-func (s *Scheduler) observeRecovery() {
-	if r, index := s.reservations, s.state.RecoveryStart().Index; index != r.recoveryIndex {
-		r.recoveryIndex = index
-		for id := range r.isSilent.Clone().EachSet() {
-			r.refreshSilence(region.InstanceID(id))
-		}
-	}
-}
-
 // countChange returns the change of a counter whose condition goes from before to after.
 func countChange(before, after bool) int32 {
 	switch {

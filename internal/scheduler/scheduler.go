@@ -32,20 +32,19 @@ type Scheduler struct {
 	plan  *plan.Plan
 	speed clock.Speed
 
-	ranker        ranker
-	bottleneck    bottleneck
-	tasks         []task         // by rank
-	eligible      *bitset.BitSet // by rank: the gate is open, and there may be candidates
-	blocks        []rankBlock
-	candidates    *candidates
-	shares        *shares
-	reservations  *reservations
-	softEdges     *softEdges
-	retries       retries
-	preemption    preemption
-	silence       Silence
-	replacer      replacer
-	restartSurges []region.Milliwatts
+	ranker       ranker
+	bottleneck   bottleneck
+	tasks        []task         // by rank
+	eligible     *bitset.BitSet // by rank: the gate is open, and there may be candidates
+	blocks       []rankBlock
+	candidates   *candidates
+	shares       *shares
+	reservations *reservations
+	softEdges    *softEdges
+	retries      retries
+	preemption   preemption
+	silence      Silence
+	replacer     replacer
 
 	instances    []trackedInstance
 	services     []trackedService

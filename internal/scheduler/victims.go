@@ -18,10 +18,11 @@ type selection struct {
 	now       clock.Instant
 	stepLimit int
 	// adjustments, added to shares.stuck, give what stays held once all starts that can finish have done so.
-	adjustments map[resourceID]int64
-	holders     map[resourceID][]holder // of the blocked starts that may be stopped, newest first
-	admissions  []admission
-	preemptions []ledger.Preemption
+	adjustments   map[resourceID]int64
+	holders       map[resourceID][]holder // of the blocked starts that may be stopped, newest first
+	admissions    []admission
+	admittedCount int // of the needs
+	preemptions   []ledger.Preemption
 }
 
 // holder is a blocked start with what its exit releases of one resource.
@@ -47,8 +48,8 @@ func (g *needGraph) selectVictims(now clock.Instant) *selection {
 		}
 	}
 	// Each need that fits lets its waiters finish, which may make room for another.
-	for admittedCount := -1; admittedCount < len(v.admissions); {
-		admittedCount = len(v.admissions)
+	for admittedCount := -1; admittedCount < v.admittedCount; {
+		admittedCount = v.admittedCount
 		for _, n := range g.needs {
 			v.admitIfFitting(n)
 		}
@@ -129,144 +130,57 @@ func (v *selection) isAwaited(n *need, isVisited map[*need]bool) bool {
 		slices.ContainsFunc(n.parents, func(parent *need) bool { return v.isAwaited(parent, isVisited) })
 }
 
-// trial is a set of candidates that fit together once its victims have exited.
-type trial struct {
-	adjustments map[resourceID]int64 // beyond those of the selection
-	admitted    admission
-	victims     []*blockedStart
-}
-
-func (v *selection) getShortfall(t *trial, needed claim) int64 {
-	return v.shares.stuck[needed.resource] + v.adjustments[needed.resource] + t.adjustments[needed.resource] + needed.amount - needed.capacity
-}
-
-// tryCandidate adds an instance to a trial if it fits, with further victims if allowsVictims.
-func (v *selection) tryCandidate(t *trial, id region.InstanceID, allowsVictims bool) (fits bool) {
-	claims, firstIndex := v.listFullClaims(id), len(t.victims)
-	isLacking := func(needed claim) bool { return v.getShortfall(t, needed) > 0 }
-	v.stepCount += len(claims)
-	for _, needed := range claims {
-		for allowsVictims && isLacking(needed) {
-			victim := v.findVictim(needed.resource, v.getShortfall(t, needed), v.plan.Instances[id].Service)
-			if victim == nil {
-				break
-			}
-			victim.isVictim, t.victims = true, append(t.victims, victim)
-			v.adjustFully(t.adjustments, victim.instance, -1)
-		}
-	}
-	// A later victim may have made an earlier one unnecessary. If the instance does not fit, all are.
-	fits = !slices.ContainsFunc(claims, isLacking)
-	for index := len(t.victims) - 1; index >= firstIndex; index-- {
-		victim := t.victims[index]
-		v.adjustFully(t.adjustments, victim.instance, +1)
-		if fits && slices.ContainsFunc(claims, isLacking) {
-			v.adjustFully(t.adjustments, victim.instance, -1)
-		} else {
-			victim.isVictim, t.victims = false, slices.Delete(t.victims, index, index+1)
-		}
-	}
-	if fits {
-		t.admitted = append(t.admitted, id)
-		v.adjustFully(t.adjustments, id, +1)
-	}
-	return fits
-}
-
-// findVictim returns the newest holder that covers shortfall, or else the largest, which gives the fewest
-// victims. One that has been preempted before is the last choice.
-func (v *selection) findVictim(resource resourceID, shortfall int64, beneficiary region.ServiceID) (victim *blockedStart) {
-	var bestScore int64
-	for _, held := range v.holders[resource] {
-		v.stepCount++
-		if held.isVictim || held.isRecovering || held.amount == 0 || v.plan.Instances[held.instance].Service == beneficiary {
-			continue
-		}
-		score := min(held.amount, shortfall)
-		if !v.state.GetInstance(held.instance).WasPreempted() {
-			score += shortfall
-		}
-		if score > bestScore {
-			victim, bestScore = held.blockedStart, score
-		}
-		if score == 2*shortfall {
-			break
-		}
-	}
-	return victim
-}
-
-// findTrial returns count candidates that fit together, or nil. It prefers those that need no victim.
-func (v *selection) findTrial(candidates []region.InstanceID, count int, allowsVictims bool) *trial {
-	t := &trial{adjustments: map[resourceID]int64{}}
-	tryCandidates := func(instances []region.InstanceID, usesVictims bool) (refused []region.InstanceID) {
-		for _, id := range instances {
-			if len(t.admitted) == count || v.stepCount >= v.stepLimit {
-				break
-			}
-			if fits := v.tryCandidate(t, id, usesVictims); !fits {
-				refused = append(refused, id)
-			}
-		}
-		return refused
-	}
-	if refused := tryCandidates(candidates, false); allowsVictims {
-		tryCandidates(refused, true)
-	}
-	if len(t.admitted) == count {
-		return t
-	}
-	for _, victim := range t.victims {
-		victim.isVictim = false
-	}
-	return nil
-}
-
-// findGroupTrial tries all members of a whole group, and a quorum only if those can never fit.
-func (v *selection) findGroupTrial(n *need, allowsVictims bool) *trial {
-	if v.isWholeGroup(n.service) && len(n.candidates) > n.missingCount {
-		if t := v.findTrial(n.candidates, len(n.candidates), allowsVictims); t != nil || !allowsVictims {
-			return t
-		}
-	}
-	return v.findTrial(n.candidates, n.missingCount, allowsVictims)
-}
-
 // admitIfFitting admits the next start of a need that is not progressing, if that needs no further victim.
 func (v *selection) admitIfFitting(n *need) {
 	var t *trial
 	switch {
 	case n.missingCount <= 0 || n.hungCount >= conclusiveHangCount:
 		n.candidates = nil
-	case len(n.candidates) == 0 || n.isUnderway:
+	case len(n.candidates) == 0 || n.isUnderway || n.isAdmitted:
 	case n.isGroup:
 		t = v.findGroupTrial(n, false)
 	default:
-		t = v.findTrial(n.candidates, 1, false)
+		t = v.findTrial(n.candidates, v.computeConcurrency(n), false)
 	}
 	if t != nil {
 		v.admit(n, t)
-		n.candidates = nil
+		// A crash loop that fits must not keep a healthy sibling from getting room.
+		n.candidates = slices.DeleteFunc(n.candidates, func(id region.InstanceID) bool {
+			return n.isProgressing || v.instances[id].isFailing || !n.isGroup && slices.Contains(t.admitted, id)
+		})
+		n.isAdmitted = true
 	}
 }
 
 // admit counts as progress unless it is one more attempt of a crash loop.
 func (v *selection) admit(n *need, t *trial) {
-	v.admissions = append(v.admissions, t.admitted)
+	if n.isGroup {
+		v.admissions = append(v.admissions, t.admitted)
+	} else if n.timelyCount == 0 {
+		v.admissions = append(v.admissions, t.admitted[:1])
+	}
+	v.admittedCount++
 	if !slices.ContainsFunc(t.admitted, func(id region.InstanceID) bool { return v.instances[id].isFailing }) {
 		v.markProgressing(n)
 	}
 }
 
-// preemptFor makes room for the missing members of a group at once, or for each missing instance in turn.
+// preemptFor makes room for the missing members of a group at once, or for each missing instance in turn
+// and for enough of them at once.
 func (v *selection) preemptFor(n *need) {
 	var last *trial
 	if n.isGroup && v.exceedsServiceLimits(n) {
-		v.releaseMembers(n)
+		v.releaseMembers(n, false)
 	} else if n.isGroup {
 		last = v.findGroupTrial(n, true)
 		v.commitTrial(last)
+		if last == nil && !n.isAdmitted && len(n.candidates) >= n.missingCount && v.idleCount > int(v.services[n.service].idleCount) {
+			v.releaseMembers(n, true)
+		}
 	} else {
+		if count := v.computeConcurrency(n); count > 1 {
+			v.commitTrial(v.fillTrial(n.candidates, count, true))
+		}
 		for index, servedCount := 0, 0; index < len(n.candidates) && servedCount < n.missingCount; index++ {
 			if t := v.findTrial(n.candidates[index:index+1], 1, true); t != nil {
 				v.commitTrial(t)
@@ -282,7 +196,7 @@ func (v *selection) preemptFor(n *need) {
 // commitTrial proposes the victims of a trial, which may be nil.
 func (v *selection) commitTrial(t *trial) {
 	if t != nil && len(t.victims) > 0 {
-		v.proposePreemption(t.admitted[0], t.victims)
+		v.proposePreemption(t.admitted[len(t.admitted)-1], t.victims)
 	}
 }
 
@@ -303,11 +217,13 @@ func (v *selection) exceedsServiceLimits(n *need) bool {
 	return v.isAboveServiceLimits(n.service, n.missingCount+int(v.services[n.service].startingCount))
 }
 
-// releaseMembers stops the members that would otherwise wait for ever with the start limit of other services.
-func (v *selection) releaseMembers(n *need) {
+// releaseMembers stops the members of a quorum that cannot fit, which would otherwise keep their capacity
+// from other services for good. If that may yet change, needsOverdue gives it the time to.
+func (v *selection) releaseMembers(n *need, needsOverdue bool) {
 	var victims []*blockedStart
 	for _, start := range n.waiters {
-		if v.plan.Instances[start.instance].Service == n.service && !start.isVictim && !start.isRecovering && v.mayPreempt(v.now, start.instance) {
+		if v.plan.Instances[start.instance].Service == n.service && !start.isVictim && !start.isRecovering &&
+			(!needsOverdue || v.instances[start.instance].isOverdue) && v.mayPreempt(v.now, start.instance) {
 			start.isVictim, victims = true, append(victims, start)
 		}
 	}

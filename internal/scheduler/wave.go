@@ -147,8 +147,6 @@ func (s *Scheduler) tryInstance(id region.InstanceID) {
 		s.awaitMachineShare(id)
 	case exceeded != noResource || !s.respectsReservations(id):
 		s.deferCell(id)
-	case rejection.Reason == ledger.ReasonNone && s.takesKeptRoom(id):
-		s.deferCell(id)
 	case rejection.Reason == ledger.ReasonNone:
 		s.chooseInstance(id)
 	case s.shares.fitsAfterTimelyStarts(id):
