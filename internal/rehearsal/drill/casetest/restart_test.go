@@ -3,12 +3,15 @@ package casetest
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/rehearsal/drill/child"
+	"lumen.example/lumen.git/internal/rehearsal/drill/drilltest"
 )
 
 func TestC1ExitSoonAfterReadinessUsesBackoffAndMaxAttempts(t *testing.T) {
@@ -76,4 +79,17 @@ func TestC2DeadExternalInstanceIsStartedAgain(t *testing.T) {
 	requireNoError(t, os.Remove(filepath.Join(shared, "active")))
 	cluster.WaitUntil(func() bool { return readText(shared, "calls") == "start\nstop\nstart\n" })
 	waitForReadyCount(cluster, 1)
+}
+
+func TestC1CrashLoopAfterReadinessIsAStallWithoutMaxAttempts(t *testing.T) {
+	t.Parallel()
+	config := loadConfig(t, formatRegion(`
+- {name: crash, machines: [m1], start_estimate: 1s, probe: {running: 1s}, command: [sh, -c, "sleep 0.5; echo heap is corrupt; exit 7"]}`), "", "")
+	config.Services = child.RealServices
+	cluster := drilltest.Start(t, config)
+	cluster.WaitUntil(func() bool { // It is no stall during the moments in which the instance is ready.
+		output, _ := runInShell(t, cluster, "lumen explain crash")
+		return !slices.ContainsFunc([]string{"STALL", "is retried with a backoff", "exit status 7", "heap is corrupt"},
+			func(expected string) bool { return !strings.Contains(output, expected) })
+	})
 }
