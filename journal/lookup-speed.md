@@ -111,3 +111,33 @@ taken only while packets are queued, each keeps 24 KB and 4.
 - It answers HTTP/1.0 with an HTTP/1.1 status line. The package's tests passed, and a drill stalled, because its fake services compare
   that line. The handler now repeats the request's version.
 - It answers the read timeout of a connection that has sent nothing. Go's client opens spare connections, and logged each 503 as unsolicited.
+
+## The fast paths were removed
+
+Three faults came from how connections were served, and each fix would have been needed in both HTTP servers. A storm needs 73 lookups/s from an agent, so the epoll loops, the hand-written
+DNS codec, the raw system calls and the pinning are gone. Commit `c7effc4` holds them.
+
+| test, on real sockets | at `927113b` | fix |
+| --- | --- | --- |
+| `TestA11AnswerDoesNotWaitForTheNextPipelinedRequest` | No answer in 9 s: fasthttp does not flush while it has buffered input. | `ReduceMemoryUsage`, which flushes each response |
+| `TestA12LargeAnswersForStalledClientsUseBoundedMemory` | 4.3 MB for each client | A large answer is encoded as it is read, from a copy of the service's bitmap. |
+| `TestA12IdleConnectionsDoNotKeepOthersOut`, and the same for DNS | A new connection at the limit timed out. | It closes the connection that has waited longest for its client. |
+
+Streaming alone would let 1,500 answers share the cores, and all arrive stale. A fixed number of slots would let clients that do not read block the others. So two streams are active, the
+others queue before their lookup, and a stream stops counting once its client has read nothing for 10 ms. With 1,500 clients that each read all 50,000 instances, in one process with the server
+and `GOMAXPROCS=4`, the peak RSS fell from 9.2 GiB to 108 MiB, and the slowest other lookup took 1.6 ms. The last answer arrived after 14.7 s instead of 11.2 s (real, one run each).
+
+Real, with `benchmarks/lookups/compare.sh` on one 32-core AMD EPYC virtual machine; the range of two or three runs of 1 or 2 s. CoreDNS answered 68,000 to 83,000 lookups/s, and Consul 9,400 to 12,900.
+
+| | DNS, thousands/s | HTTP, thousands/s | p99 at half, ms: DNS; HTTP |
+| --- | --- | --- | --- |
+| `c7effc4` | 241 to 293 | 156 to 199 | 1.0 to 5.0; 0.6 to 5.0 |
+| `dns.Server` alone | 39 to 49 | | 7.6 to 14 |
+| Batches of `x/net`, with `dns.Msg`; fasthttp alone | 43 to 60 | 88 to 101 | 5.2 to 12; 4.5 to 8.4 |
+| Also reused records, and no spare processors | 64 to 74 | | 3.8 to 4.3 |
+| Also a descriptor for each of two workers. Kept. | 98 to 123 | 98 to 103 | 5.3 to 8.5; 11 to 27 |
+| The same with `GOGC=100` and batches of 16. Not kept: it would double the heap. | 107 to 127 | | 5.2 to 5.6 |
+
+HTTP is 9 times Consul. DNS is 1.3 times CoreDNS, and misses the target of 2: the libraries allocate about 500 bytes for each query, and an agent collects at 10% growth.
+The first guess, that allocations were the only limit, was wrong: the agent used 1.2 of its 2 cores until each worker had its own descriptor. Neither protocol meets the former p99 of 2 ms at half its highest rate.
+An idle server keeps 62 KB and 6 goroutines, where it kept 24 KB and 4.

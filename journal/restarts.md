@@ -44,6 +44,7 @@ Real processes, at `927113b`. The key `unready_timeout`, which that build reject
 | test in `rehearsal/drill/casetest` | failure |
 | --- | --- |
 | `TestC1ExitSoonAfterReadinessUsesBackoffAndMaxAttempts` | The backoff after the second exit was 26 ms. |
-| `TestC1ExitAfterTheLossOfADependencyIsNoFailedAttempt` | The dependent was launched again before its dependency was found unready, failed, and had used its one attempt. |
+| `TestC1CrashLoopAfterReadinessIsAStallWithoutMaxAttempts` | `lumen explain` never showed a stall. |
+| `TestC1ExitAfterTheLossOfADependencyIsNoFailedAttempt` | The dependent never became ready again. |
 | `TestC2UnreadyInstancesAreRestartedOneAtATime`, `TestC2DeadExternalInstanceIsStartedAgain` | No restart. |
 | `TestC2StoppedDaemonIsRestartedWhateverItsProbe` | No restart, and both instances stayed ready. |
