@@ -61,14 +61,7 @@ func TestCrashLoopThatFitsDoesNotKeepItsSiblingFromGettingRoom(t *testing.T) {
 	l := newTestLeader(t, PolicyDefault, threeSerialMachines+`services:
   - {name: base, min_ready: 1, machines: [m1, m2]}
   - {name: app, depends_on: [base], machines: [m2]}`)
-	report := func(name string, phase region.Phase) {
-		id := regiontest.FindInstance(l.plan, name)
-		machine := l.plan.Instances[id].Machine
-		l.applyBatch(ledger.Batch{Reports: []ledger.Report{{
-			Machine: machine, Registration: l.state.GetMachine(machine).Registration, Sequence: l.state.GetMachine(machine).Sequence + 1,
-			Instances: []region.InstanceState{{Grant: region.Grant{Instance: id, Generation: l.state.GetInstance(id).Generation}, Phase: phase}},
-		}}})
-	}
+	report := func(name string, phase region.Phase) { l.reportInstance(regiontest.FindInstance(l.plan, name), phase) }
 	l.expectStarting(startCounts{"base": 2})
 	report("base/1", region.PhaseRunning)
 	for range 5 {

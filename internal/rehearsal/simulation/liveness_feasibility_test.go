@@ -3,10 +3,12 @@ package simulation
 import (
 	"math/bits"
 	"slices"
+	"testing"
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
 
 // instanceSet has one bit for each instance of a small region.
@@ -101,4 +103,19 @@ func lacksDependency(compiled *plan.Plan, placement plan.Instance, running insta
 			return bits.OnesCount64(uint64(newInstanceSet(target.Instances)&running)) < target.MinReady
 		}
 	})
+}
+
+// The exemption must not cover the state of B3 before the fault, and must cover a kill of db after the recovery.
+func TestExhaustiveSearchExemptsOnlyImpossibleRecoveries(t *testing.T) {
+	compiled := regiontest.CompilePlan(t, `
+domains: [{name: site, budget_watts: 79}]`+threeMachines+`services:
+  - {name: db, machines: [m2], start_watts: 60}
+  - {name: cache, machines: [m1, m3], start_watts: 30, run_watts: 15}`)
+	findSet := func(name string) instanceSet { return 1 << regiontest.FindInstance(compiled, name) }
+	database, oneCache, bothCaches := findSet("db/0"), findSet("cache/0"), findSet("cache/0")|findSet("cache/1")
+	for running, expected := range map[instanceSet]bool{0: true, oneCache: true, database | oneCache: true, bothCaches: false} {
+		if actual := (survivors{running, running}).canRecover(compiled, database|bothCaches); actual != expected {
+			t.Errorf("canRecover beside the instances %03b = %v, expected %v", running, actual, expected)
+		}
+	}
 }
