@@ -54,6 +54,7 @@ therefore allowed once the new start has had its `start_estimate` and a minute, 
   room for one, and serving took 12,447 s (452 s without the kill, never without stops). Room for an eighth of the missing instances takes 430 stops and 753 s.
 - **A crash loop can hide a healthy sibling.** If the failing instance fitted, no room was made for the other (protocol seed 3211).
 - **A quorum may never fit again**, beside a hung start or under a new plan's limits. Its members then held power for good (seeds 2010251 and 2006416), and are now released.
+- **Two crash loops can starve a start** that needs a service limit from one and a machine limit from the other (one in 2,204 cases of `TestArbitraryRegionsRecover`). The one on the machine now yields.
 - **B3.** An open grant on a machine that fell silent during this recovery may still draw, so a start must fit both with and without it. Treating the machines that have been silent since the
   outage in the same way would withhold the last starts of every tight domain with a dead machine. They are presumed off, except that a confirmed start that fits beside them is kept
   fitting: 2 of 100,000 regions had a machine that survived what the ledger took for an outage.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
 )
 
 // maxKeptServiceSize is the most instances of a service for which machines keep a start free. A larger
@@ -47,4 +48,27 @@ func (s *Scheduler) takesKeptStart(id region.InstanceID) bool {
 // hasStuckStart includes the holds of groups.
 func (s *shares) hasStuckStart(machine region.MachineID) bool {
 	return s.stuck[len(s.plan.Domains)+len(s.plan.Services)+int(machine)] > 0
+}
+
+// starvesNeighbor reports whether a crash loop would take its machine's last start from an instance that waits
+// for a service-level limit. Beside a second crash loop in that limit, the two might never be free at once.
+func (s *Scheduler) starvesNeighbor(id region.InstanceID) bool {
+	machine := s.plan.Instances[id].Machine
+	if !s.instances[id].isFailing || s.state.CountMachineStarts(machine) != s.plan.Machines[machine].MaxStarts-1 {
+		return false
+	}
+	return slices.ContainsFunc(s.plan.Machines[machine].Instances, func(neighbor region.InstanceID) bool {
+		if tracked := &s.instances[neighbor]; !tracked.isIdle() || tracked.isFailing || s.IsLeftOut(neighbor) || !s.services[s.plan.Instances[neighbor].Service].isGateOpen {
+			return false
+		}
+		// An overdue start may never release the limit.
+		switch rejection := s.state.CheckStart(neighbor); rejection.Reason {
+		case ledger.ReasonServiceLimit:
+			return s.services[rejection.Service].overdueCount == 0
+		case ledger.ReasonDependentLimit:
+			return s.shares.stuck[len(s.plan.Domains)+int(rejection.Service)] == 0
+		default:
+			return false
+		}
+	})
 }

@@ -145,7 +145,7 @@ func (s *Scheduler) tryInstance(id region.InstanceID) {
 	switch {
 	case exceeded == machineResource:
 		s.awaitMachineShare(id)
-	case exceeded != noResource || !s.respectsReservations(id):
+	case exceeded != noResource || !s.respectsReservations(id) || s.starvesNeighbor(id):
 		s.deferCell(id)
 	case rejection.Reason == ledger.ReasonNone:
 		s.chooseInstance(id)

@@ -1,6 +1,9 @@
 package simulation
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 // The liveness search found these. In each, the budget admits some orders of starts only.
 func TestLostInstancesRestartBesideLaterOnes(t *testing.T) {
@@ -26,5 +29,16 @@ domains: [{name: site, budget_watts: 37}]` + threeMachines + `services:
 			boot: "m3,never", faults: "{at: 200s, action: isolate, machine: m1, for: 200s}, {at: 220s, action: power_cut, machine: m2, for: 5s}"},
 	} {
 		t.Run(name, func(t *testing.T) { runToRecovery(t, files) })
+	}
+}
+
+// One crash loop holds the service's max_starts and another the machine's, so the two were never free at once.
+func TestTwoCrashLoopsDoNotStarveAStartThatNeedsBothOfTheirLimits(t *testing.T) {
+	run := runTraced(t, inputs{manifest: `
+domains: [{name: site, budget_watts: 1000}]` + strings.Replace(threeMachines, "domain: site}", "domain: site, max_starts: 1}", 1) + `services:
+  - {name: db, min_ready: 1, max_starts: 1, machines: [m2, m1]}
+  - {name: broken, machines: [m1]}`, boot: "m1,20", durations: "db,0,40,always\nbroken,0,40,always"}.loadConfig(t))
+	if times := run.times["start db/1"]; len(times) == 0 || times[0] > 200 {
+		t.Errorf("db/1 starts at %v s, expected before the fourth attempt of broken/0 has ended", times)
 	}
 }
