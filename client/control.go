@@ -13,16 +13,17 @@ type Action string
 
 // The controls. docs/controls.md describes each.
 const (
-	ActionPause     Action = "pause"
-	ActionResume    Action = "resume"
-	ActionRetry     Action = "retry"
-	ActionStop      Action = "stop"
-	ActionStart     Action = "start"
-	ActionSetBudget Action = "set_budget"
-	ActionFence     Action = "fence"
-	ActionWaive     Action = "waive"
-	ActionHandover  Action = "handover"
-	ActionArm       Action = "arm"
+	ActionPause       Action = "pause"
+	ActionResume      Action = "resume"
+	ActionRetry       Action = "retry"
+	ActionStop        Action = "stop"
+	ActionStart       Action = "start"
+	ActionSetBudget   Action = "set_budget"
+	ActionFence       Action = "fence"
+	ActionWaive       Action = "waive"
+	ActionHandover    Action = "handover"
+	ActionArm         Action = "arm"
+	ActionSetMinReady Action = "set_min_ready"
 )
 
 // Control is the body of POST /v1/controls.
@@ -38,6 +39,7 @@ type Control struct {
 
 	BudgetMilliwatts *int64 `json:"budget_milliwatts,omitempty"` // of set_budget
 	Dependency       string `json:"dependency,omitempty"`        // of waive
+	MinReady         int    `json:"min_ready,omitempty"`         // of set_min_ready
 	// ObservedIndex is required by fence, which is refused for a machine that has been heard after
 	// this ledger index. If it is 0, SubmitControl takes it from a dry run.
 	ObservedIndex uint64 `json:"observed_index,omitempty"`

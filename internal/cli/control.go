@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -59,6 +60,17 @@ var controlCommands = []controlCommand{
 		long: "With region, it applies to every service with a soft edge to the dependency.\n" +
 			"The waiver ends when the dependency is ready or the service's last grant closes. To drop a hard edge, change the manifest.",
 		parseValue: func(control *client.Control, text string) error { control.Dependency = text; return nil },
+	},
+	{
+		action: client.ActionSetMinReady, use: "min-ready SERVICE COUNT", argumentCount: 2, short: "Lower the min_ready of a service for this recovery",
+		long: "Its dependents then start once COUNT instances are ready. The declared value returns at the handover, with the next\n" +
+			"recovery, or when COUNT is that value. It is refused for a service with start_together.",
+		parseValue: func(control *client.Control, text string) (err error) {
+			if control.MinReady, err = strconv.Atoi(text); err != nil {
+				return fmt.Errorf("count %q is not a number of instances", text)
+			}
+			return nil
+		},
 	},
 	{
 		action: client.ActionHandover, use: "handover", short: "Hand the region to its normal scheduler, and go to standby",

@@ -87,6 +87,9 @@ const PreemptionDetail = "preempt"
 // and is held, or is no longer.
 const DetailHold, DetailRelease = "hold", "release"
 
+// DetailMinReady is the Detail of a ControlApplied that adds Service and, as Digest, the min_ready that now holds for it.
+const DetailMinReady = "min_ready"
+
 // Event is one observation. IDs are those of the run's manifest, which each Declaration extends.
 type Event struct {
 	Time        clock.Instant

@@ -69,6 +69,7 @@ type Changes struct {
 	Assignments      []region.MachineID  // its registration or confirmation changed, or it got a grant
 	Reports          []region.MachineID  // a report of it was applied
 	Services         []region.ServiceID  // it became or stopped being ready or failed
+	MinReadies       []region.ServiceID  // its min_ready was lowered or restored, other than by a plan change
 	Waivers          []plan.EdgeID
 	Rejected         []RejectedGrant
 	Preempted        []region.Grant      // the victims of the preemptions that took effect
@@ -107,6 +108,7 @@ func (s *State) Apply(index region.LedgerIndex, term region.Term, batch *Batch) 
 		s.applyTermStart(term, batch.TermStart)
 	}
 	s.applyMachineCommands(batch)
+	s.restoreMinReadies(s.RecoveryStart().Index)
 	for _, id := range batch.FailureResets {
 		s.resetFailures(id)
 	}

@@ -25,6 +25,7 @@ const (
 	ActionWaive
 	ActionHandover
 	ActionArm
+	ActionSetMinReady
 )
 
 // actionRule defines one Action.
@@ -40,16 +41,17 @@ var (
 	everyKind  = []target.Kind{target.Region, target.Domain, target.Machine, target.Service, target.Instance}
 
 	actionRules = [...]actionRule{
-		ActionPause:     {"pause", regionKind, nil, func(s *State, _ *Control) { s.setPaused(true) }},
-		ActionResume:    {"resume", regionKind, nil, func(s *State, _ *Control) { s.setPaused(false) }},
-		ActionRetry:     {"retry", everyKind, (*State).checkSupervising, (*State).applyRetry},
-		ActionStop:      {"stop", everyKind, (*State).checkStop, (*State).applyStop},
-		ActionStart:     {"start", everyKind, (*State).checkStart, (*State).applyStart},
-		ActionSetBudget: {"set_budget", []target.Kind{target.Domain}, nil, (*State).applyBudget},
-		ActionFence:     {"fence", []target.Kind{target.Domain, target.Machine}, (*State).checkFence, (*State).applyFence},
-		ActionWaive:     {"waive", []target.Kind{target.Region, target.Service}, (*State).checkWaive, (*State).applyWaive},
-		ActionHandover:  {"handover", regionKind, (*State).checkHandover, (*State).applyHandover},
-		ActionArm:       {"arm", regionKind, nil, (*State).applyArm},
+		ActionPause:       {"pause", regionKind, nil, func(s *State, _ *Control) { s.setPaused(true) }},
+		ActionResume:      {"resume", regionKind, nil, func(s *State, _ *Control) { s.setPaused(false) }},
+		ActionRetry:       {"retry", everyKind, (*State).checkSupervising, (*State).applyRetry},
+		ActionStop:        {"stop", everyKind, (*State).checkStop, (*State).applyStop},
+		ActionStart:       {"start", everyKind, (*State).checkStart, (*State).applyStart},
+		ActionSetBudget:   {"set_budget", []target.Kind{target.Domain}, nil, (*State).applyBudget},
+		ActionFence:       {"fence", []target.Kind{target.Domain, target.Machine}, (*State).checkFence, (*State).applyFence},
+		ActionWaive:       {"waive", []target.Kind{target.Region, target.Service}, (*State).checkWaive, (*State).applyWaive},
+		ActionHandover:    {"handover", regionKind, (*State).checkHandover, (*State).applyHandover},
+		ActionArm:         {"arm", regionKind, nil, (*State).applyArm},
+		ActionSetMinReady: {"set_min_ready", []target.Kind{target.Service}, (*State).checkMinReady, (*State).applyMinReady},
 	}
 )
 
@@ -75,6 +77,7 @@ type Control struct {
 
 	Budget     region.Milliwatts // of ActionSetBudget
 	Dependency region.ServiceID  // of ActionWaive
+	MinReady   int               // of ActionSetMinReady
 	// ObservedIndex names the registrations that ActionFence ends: those that were current and
 	// silent at this index.
 	ObservedIndex region.LedgerIndex

@@ -22,7 +22,7 @@ func encodeControl(c Control) *lumenpb.Control {
 	return &lumenpb.Control{
 		Action: uint32(c.Action), TargetKind: uint32(c.Target.Kind), TargetId: c.Target.ID, Attribution: encodeAttribution(c.Attribution),
 		Detail: c.Detail, BudgetMilliwatts: int64(c.Budget), Dependency: uint32(c.Dependency), ObservedIndex: uint64(c.ObservedIndex),
-		KeepsDependents: c.KeepsDependents, IsForced: c.IsForced, IncludesHandedOver: c.IncludesHandedOver,
+		KeepsDependents: c.KeepsDependents, IsForced: c.IsForced, IncludesHandedOver: c.IncludesHandedOver, MinReady: uint32(c.MinReady),
 	}
 }
 
@@ -31,7 +31,7 @@ func decodeControl(message *lumenpb.Control) Control {
 		Action: Action(message.Action), Target: target.Target{Kind: target.Kind(message.TargetKind), ID: message.TargetId},
 		Attribution: decodeAttribution(message.Attribution), Detail: message.Detail, Budget: region.Milliwatts(message.BudgetMilliwatts),
 		Dependency: region.ServiceID(message.Dependency), ObservedIndex: region.LedgerIndex(message.ObservedIndex),
-		KeepsDependents: message.KeepsDependents, IsForced: message.IsForced, IncludesHandedOver: message.IncludesHandedOver,
+		KeepsDependents: message.KeepsDependents, IsForced: message.IsForced, IncludesHandedOver: message.IncludesHandedOver, MinReady: int(message.MinReady),
 	}
 }
 

@@ -60,6 +60,7 @@ func (s *State) applyHandover(control *Control) {
 	for id := range s.machines {
 		s.setOwner(region.MachineID(id), OwnerScheduler)
 	}
+	s.restoreMinReadies(s.index + 1)
 	s.setStandby(true)
 }
 

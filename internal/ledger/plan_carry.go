@@ -22,6 +22,7 @@ func (s *State) carryRecords(next *plan.Plan) records {
 	}
 	carried.machines = append(slices.Clip(s.machines), slices.Repeat([]Machine{added}, len(next.Machines)-len(s.machines))...)
 	carried.plans.formerWatts, carried.plans.formerDomains = s.carryWatts(next), s.carryDomains(next)
+	carried.lowered = s.carryMinReadies(next)
 	return carried
 }
 

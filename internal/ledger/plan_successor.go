@@ -43,7 +43,11 @@ func (p *Successor) takeState(current records) *State {
 	for _, id := range p.Missed.Statuses {
 		s.accountMachine(id, -1)
 	}
+	lowered := slices.Concat(s.ListLoweredServices(), current.ListLoweredServices())
 	s.records = current
+	for _, id := range lowered {
+		s.deriveMinReady(id)
+	}
 	for _, id := range p.Missed.Statuses {
 		s.deriveMachine(id)
 	}

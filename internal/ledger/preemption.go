@@ -39,7 +39,7 @@ func (s *State) IsSilentSinceOutage(id region.MachineID) bool {
 // CountLostInstances returns how far recorded exits and reboots leave a service below min_ready instances
 // whose phase satisfies isCounted. A mere suspension loses none.
 func (s *State) CountLostInstances(id region.ServiceID, isCounted func(region.Phase) bool) int {
-	lostCount := s.plan.Services[id].MinReady
+	lostCount := s.GetMinReady(id)
 	for _, instances := range [][]region.InstanceID{s.plan.Services[id].Instances, s.ListServiceReplacements(id)} {
 		for _, instance := range instances {
 			if lostCount > 0 && isCounted(s.GetInstance(instance).Phase) && !s.IsSilentSinceOutage(s.GetPlacement(instance).Machine) {

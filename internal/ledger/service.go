@@ -38,7 +38,7 @@ type serviceState struct {
 // IsServiceFailed reports whether repeatedly failing instances leave a service short of min_ready.
 func (s *State) IsServiceFailed(id region.ServiceID) bool {
 	service, failing := &s.plan.Services[id], int(s.services[id].Failing)
-	return failing > 0 && len(service.Instances)-failing+s.CountWorkingReplacements(id) < service.MinReady
+	return failing > 0 && len(service.Instances)-failing+s.CountWorkingReplacements(id) < s.GetMinReady(id)
 }
 
 func (c *ServiceCounts) add(instance Instance, status MachineStatus, sign int32) {
@@ -72,7 +72,7 @@ func (s *State) settleServices() {
 		service.touched = false
 		current := condition{
 			ready:      s.ready.IsServiceReady(id),
-			heardReady: int(service.HeardReady) >= declared.MinReady,
+			heardReady: int(service.HeardReady) >= s.GetMinReady(id),
 			allReady:   s.ready.CountReady(id) == len(declared.Instances),
 			failed:     s.IsServiceFailed(id),
 		}

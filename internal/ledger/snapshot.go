@@ -56,6 +56,7 @@ func (s *Snapshot) Encode() []byte {
 		Durations:           encodeDurations(s.ListDurations()),
 		Chronology:          s.chronology.encode(),
 		Replacements:        s.encodeReplacements(),
+		LoweredMinReadies:   s.encodeMinReadies(),
 		Trust:               encodeTrust(s.trust),
 	})
 }
@@ -97,6 +98,10 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
+	lowered, err := decodeMinReadies(compiled, message.LoweredMinReadies)
+	if err != nil {
+		return nil, err
+	}
 	instances := make([]Instance, len(compiled.Instances))
 	for id := range instances {
 		instances[id] = Instance{
@@ -125,6 +130,7 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 		durations:    durationTable(nil).addRecords(durations),
 		chronology:   decodeChronology(message.Chronology),
 		replacements: replacements,
+		lowered:      lowered,
 		trust:        decodeTrust(message.Trust),
 	}), nil
 }

@@ -59,6 +59,7 @@ type records struct {
 	takeovers  []region.InstanceID // those with HoldPredecessor; never modified, so copies may share it
 
 	replacements map[region.InstanceID]replacement
+	lowered      map[region.ServiceID]loweredMinReady // never modified, so copies may share it
 }
 
 // Instance is the record of one instance.
@@ -106,6 +107,9 @@ func deriveState(compiled *plan.Plan, stored records) *State {
 		s.deriveInstance(region.InstanceID(id))
 	}
 	s.deriveReplacements(+1)
+	for _, id := range s.ListLoweredServices() {
+		s.deriveMinReady(id)
+	}
 	s.settleServices()
 	s.isOutageSuspected = s.suspectsOutage()
 	return s

@@ -102,6 +102,7 @@ type Control struct {
 	KeepsDependents    bool                   `protobuf:"varint,9,opt,name=keeps_dependents,json=keepsDependents,proto3" json:"keeps_dependents,omitempty"`
 	IsForced           bool                   `protobuf:"varint,10,opt,name=is_forced,json=isForced,proto3" json:"is_forced,omitempty"`
 	IncludesHandedOver bool                   `protobuf:"varint,100,opt,name=includes_handed_over,json=includesHandedOver,proto3" json:"includes_handed_over,omitempty"`
+	MinReady           uint32                 `protobuf:"varint,140,opt,name=min_ready,json=minReady,proto3" json:"min_ready,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -213,6 +214,73 @@ func (x *Control) GetIncludesHandedOver() bool {
 	return false
 }
 
+func (x *Control) GetMinReady() uint32 {
+	if x != nil {
+		return x.MinReady
+	}
+	return 0
+}
+
+type LoweredMinReady struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
+	Count         uint32                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoweredMinReady) Reset() {
+	*x = LoweredMinReady{}
+	mi := &file_lumen_v1_control_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoweredMinReady) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoweredMinReady) ProtoMessage() {}
+
+func (x *LoweredMinReady) ProtoReflect() protoreflect.Message {
+	mi := &file_lumen_v1_control_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoweredMinReady.ProtoReflect.Descriptor instead.
+func (*LoweredMinReady) Descriptor() ([]byte, []int) {
+	return file_lumen_v1_control_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LoweredMinReady) GetService() uint32 {
+	if x != nil {
+		return x.Service
+	}
+	return 0
+}
+
+func (x *LoweredMinReady) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *LoweredMinReady) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 type LedgerEvent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -227,7 +295,7 @@ type LedgerEvent struct {
 
 func (x *LedgerEvent) Reset() {
 	*x = LedgerEvent{}
-	mi := &file_lumen_v1_control_proto_msgTypes[2]
+	mi := &file_lumen_v1_control_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -239,7 +307,7 @@ func (x *LedgerEvent) String() string {
 func (*LedgerEvent) ProtoMessage() {}
 
 func (x *LedgerEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_control_proto_msgTypes[2]
+	mi := &file_lumen_v1_control_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -252,7 +320,7 @@ func (x *LedgerEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerEvent.ProtoReflect.Descriptor instead.
 func (*LedgerEvent) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_control_proto_rawDescGZIP(), []int{2}
+	return file_lumen_v1_control_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LedgerEvent) GetIndex() uint64 {
@@ -307,7 +375,7 @@ const file_lumen_v1_control_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x17\n" +
-	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\"\x9e\x03\n" +
+	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\"\xbc\x03\n" +
 	"\aControl\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\rR\x06action\x12\x1f\n" +
 	"\vtarget_kind\x18\x02 \x01(\rR\n" +
@@ -323,7 +391,12 @@ const file_lumen_v1_control_proto_rawDesc = "" +
 	"\x10keeps_dependents\x18\t \x01(\bR\x0fkeepsDependents\x12\x1b\n" +
 	"\tis_forced\x18\n" +
 	" \x01(\bR\bisForced\x120\n" +
-	"\x14includes_handed_over\x18d \x01(\bR\x12includesHandedOver\"\xc5\x01\n" +
+	"\x14includes_handed_over\x18d \x01(\bR\x12includesHandedOver\x12\x1c\n" +
+	"\tmin_ready\x18\x8c\x01 \x01(\rR\bminReady\"W\n" +
+	"\x0fLoweredMinReady\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\rR\aservice\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xc5\x01\n" +
 	"\vLedgerEvent\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12\x16\n" +
@@ -345,11 +418,12 @@ func file_lumen_v1_control_proto_rawDescGZIP() []byte {
 	return file_lumen_v1_control_proto_rawDescData
 }
 
-var file_lumen_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_lumen_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_lumen_v1_control_proto_goTypes = []any{
-	(*Attribution)(nil), // 0: lumen.v1.Attribution
-	(*Control)(nil),     // 1: lumen.v1.Control
-	(*LedgerEvent)(nil), // 2: lumen.v1.LedgerEvent
+	(*Attribution)(nil),     // 0: lumen.v1.Attribution
+	(*Control)(nil),         // 1: lumen.v1.Control
+	(*LoweredMinReady)(nil), // 2: lumen.v1.LoweredMinReady
+	(*LedgerEvent)(nil),     // 3: lumen.v1.LedgerEvent
 }
 var file_lumen_v1_control_proto_depIdxs = []int32{
 	0, // 0: lumen.v1.Control.attribution:type_name -> lumen.v1.Attribution
@@ -372,7 +446,7 @@ func file_lumen_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lumen_v1_control_proto_rawDesc), len(file_lumen_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -367,6 +367,7 @@ type Delta struct {
 	Changes       []uint32               `protobuf:"varint,10,rep,packed,name=changes,proto3" json:"changes,omitempty"`
 	Plan          *PlanRevision          `protobuf:"bytes,11,opt,name=plan,proto3" json:"plan,omitempty"`
 	Replacements  []uint32               `protobuf:"varint,12,rep,packed,name=replacements,proto3" json:"replacements,omitempty"`
+	MinReadies    []uint32               `protobuf:"varint,140,rep,packed,name=min_readies,json=minReadies,proto3" json:"min_readies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -481,6 +482,13 @@ func (x *Delta) GetPlan() *PlanRevision {
 func (x *Delta) GetReplacements() []uint32 {
 	if x != nil {
 		return x.Replacements
+	}
+	return nil
+}
+
+func (x *Delta) GetMinReadies() []uint32 {
+	if x != nil {
+		return x.MinReadies
 	}
 	return nil
 }
@@ -939,7 +947,7 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"PlanStatus\x12.\n" +
 	"\x06active\x18\x01 \x01(\v2\x16.lumen.v1.PlanRevisionR\x06active\x12)\n" +
 	"\x10first_generation\x18\x02 \x01(\rR\x0ffirstGeneration\x12.\n" +
-	"\x06staged\x18\x03 \x01(\v2\x16.lumen.v1.PlanRevisionR\x06staged\"\xed\x02\n" +
+	"\x06staged\x18\x03 \x01(\v2\x16.lumen.v1.PlanRevisionR\x06staged\"\x8f\x03\n" +
 	"\x05Delta\x12\x1d\n" +
 	"\n" +
 	"from_index\x18\x01 \x01(\x04R\tfromIndex\x12\x14\n" +
@@ -956,7 +964,9 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\achanges\x18\n" +
 	" \x03(\rR\achanges\x12*\n" +
 	"\x04plan\x18\v \x01(\v2\x16.lumen.v1.PlanRevisionR\x04plan\x12\"\n" +
-	"\freplacements\x18\f \x03(\rR\freplacements\"\x92\t\n" +
+	"\freplacements\x18\f \x03(\rR\freplacements\x12 \n" +
+	"\vmin_readies\x18\x8c\x01 \x03(\rR\n" +
+	"minReadies\"\x92\t\n" +
 	"\n" +
 	"FeedUpdate\x12%\n" +
 	"\x05delta\x18\x01 \x01(\v2\x0f.lumen.v1.DeltaR\x05delta\x12\x1d\n" +

@@ -904,6 +904,7 @@ type LedgerSnapshot struct {
 	Trust               *Trust                    `protobuf:"bytes,35,opt,name=trust,proto3" json:"trust,omitempty"`
 	Plans               *PlanRecords              `protobuf:"bytes,40,opt,name=plans,proto3" json:"plans,omitempty"`
 	Replacements        []*ReplacementRecord      `protobuf:"bytes,51,rep,name=replacements,proto3" json:"replacements,omitempty"`
+	LoweredMinReadies   []*LoweredMinReady        `protobuf:"bytes,140,rep,name=lowered_min_readies,json=loweredMinReadies,proto3" json:"lowered_min_readies,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1120,6 +1121,13 @@ func (x *LedgerSnapshot) GetReplacements() []*ReplacementRecord {
 	return nil
 }
 
+func (x *LedgerSnapshot) GetLoweredMinReadies() []*LoweredMinReady {
+	if x != nil {
+		return x.LoweredMinReadies
+	}
+	return nil
+}
+
 type LedgerSnapshot_Machine struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Status          uint32                 `protobuf:"varint,1,opt,name=status,proto3" json:"status,omitempty"`
@@ -1332,8 +1340,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\voutage_time\x18\x03 \x01(\x03R\n" +
 	"outageTime\x12%\n" +
 	"\x0erecovery_index\x18\x04 \x01(\x04R\rrecoveryIndex\x12#\n" +
-	"\rrecovery_time\x18\x05 \x01(\x03R\frecoveryTime\"\xed\n" +
-	"\n" +
+	"\rrecovery_time\x18\x05 \x01(\x03R\frecoveryTime\"\xb9\v\n" +
 	"\x0eLedgerSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -1369,7 +1376,8 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\tdurations\x182 \x01(\v2\x18.lumen.v1.StartDurationsR\tdurations\x12%\n" +
 	"\x05trust\x18# \x01(\v2\x0f.lumen.v1.TrustR\x05trust\x12+\n" +
 	"\x05plans\x18( \x01(\v2\x15.lumen.v1.PlanRecordsR\x05plans\x12?\n" +
-	"\freplacements\x183 \x03(\v2\x1b.lumen.v1.ReplacementRecordR\freplacements\x1a\xd2\x02\n" +
+	"\freplacements\x183 \x03(\v2\x1b.lumen.v1.ReplacementRecordR\freplacements\x12J\n" +
+	"\x13lowered_min_readies\x18\x8c\x01 \x03(\v2\x19.lumen.v1.LoweredMinReadyR\x11loweredMinReadies\x1a\xd2\x02\n" +
 	"\aMachine\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12\x1d\n" +
@@ -1418,6 +1426,7 @@ var file_lumen_v1_ledger_proto_goTypes = []any{
 	(*LedgerEvent)(nil),            // 15: lumen.v1.LedgerEvent
 	(*Trust)(nil),                  // 16: lumen.v1.Trust
 	(*PlanRecords)(nil),            // 17: lumen.v1.PlanRecords
+	(*LoweredMinReady)(nil),        // 18: lumen.v1.LoweredMinReady
 }
 var file_lumen_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: lumen.v1.Registration.inventory:type_name -> lumen.v1.InstanceStates
@@ -1438,11 +1447,12 @@ var file_lumen_v1_ledger_proto_depIdxs = []int32{
 	16, // 15: lumen.v1.LedgerSnapshot.trust:type_name -> lumen.v1.Trust
 	17, // 16: lumen.v1.LedgerSnapshot.plans:type_name -> lumen.v1.PlanRecords
 	6,  // 17: lumen.v1.LedgerSnapshot.replacements:type_name -> lumen.v1.ReplacementRecord
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	18, // 18: lumen.v1.LedgerSnapshot.lowered_min_readies:type_name -> lumen.v1.LoweredMinReady
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_lumen_v1_ledger_proto_init() }

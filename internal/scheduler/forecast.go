@@ -104,7 +104,7 @@ func (f *forecast) updateDemand(s *Scheduler, id region.ServiceID, bias float64)
 	}
 	predicted.quotaCount = pooledRatio * countMissing(tracked.quota)
 	predicted.isSmall = predicted.quotaCount*predicted.single.work <= maxSmallSeconds*f.capacity
-	predicted.readySeconds, predicted.wholeSeconds = getSeconds(countMissing(int32(service.MinReady))), getSeconds(float64(tracked.idleCount))
+	predicted.readySeconds, predicted.wholeSeconds = getSeconds(countMissing(int32(s.state.GetMinReady(id)))), getSeconds(float64(tracked.idleCount))
 }
 
 // updateChains needs the forecasts of the service's dependents.

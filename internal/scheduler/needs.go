@@ -115,7 +115,7 @@ func (n *need) addChildren(children ...*need) {
 func (g *needGraph) listMembers(n *need) (members []region.InstanceID, requiredCount int) {
 	switch service := &g.plan.Services[n.service]; n.scope {
 	case minReadyScope:
-		return service.Instances, service.MinReady
+		return service.Instances, g.state.GetMinReady(n.service)
 	case sequenceScope:
 		members = slices.DeleteFunc(slices.Clone(service.Instances), g.IsLeftOut)
 	default:

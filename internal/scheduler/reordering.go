@@ -122,7 +122,7 @@ func (s *Scheduler) listRequirements(o *reordering, id region.InstanceID) (requi
 			local := s.plan.ListLocalInstances(s.plan.Instances[id].Machine, edge.To)
 			requirements = append(requirements, s.findRequirement(o, local, len(local)))
 		case !s.state.ReadySet().IsServiceReady(edge.To):
-			requirements = append(requirements, s.findRequirement(o, s.plan.Services[edge.To].Instances, s.plan.Services[edge.To].MinReady))
+			requirements = append(requirements, s.findRequirement(o, s.plan.Services[edge.To].Instances, s.state.GetMinReady(edge.To)))
 		}
 	}
 	return requirements

@@ -34,6 +34,9 @@ func (s *Scheduler) observeCapacity(now clock.Instant, changes *ledger.Changes) 
 			s.rebuildTime = min(s.rebuildTime, now.Add(s.getRebuildDelay()))
 		}
 	}
+	if len(changes.MinReadies) > 0 {
+		s.rebuildTime = now
+	}
 	if !changes.BudgetChanged {
 		return
 	}

@@ -52,7 +52,7 @@ func buildSequence(state *ledger.State, capacities map[region.DomainID]region.Mi
 	var partial []step
 	for _, next := range steps {
 		b.selectInstances(next)
-		if b.countServing(next.service)+len(b.selected) >= compiled.Services[next.service].MinReady || hasLocalDependents(compiled, next.service) {
+		if b.countServing(next.service)+len(b.selected) >= state.GetMinReady(next.service) || hasLocalDependents(compiled, next.service) {
 			b.appendSelection(next)
 		} else if next.round == wholeRound {
 			partial = append(partial, next)
@@ -72,7 +72,7 @@ func buildSequence(state *ledger.State, capacities map[region.DomainID]region.Mi
 }
 
 func (b *sequenceBuilder) canBeReady(id region.ServiceID) bool {
-	return b.countServing(id) >= b.plan.Services[id].MinReady
+	return b.countServing(id) >= b.state.GetMinReady(id)
 }
 
 // countServing includes the replacements, whose power is outside the sequence.

@@ -75,7 +75,7 @@ func (p *progressSearch) hasTimelyReplacement(service region.ServiceID) bool {
 func (p *progressSearch) waitsForTimelyStart(id region.ServiceID) bool {
 	s := p.scheduler
 	service, ready := &s.services[id], s.state.ReadySet()
-	if service.overdueCount > 0 || s.state.IsServiceFailed(id) || int(service.idleCount)+len(s.replacer.needs[id].pending)+ready.CountReady(id) < s.plan.Services[id].MinReady {
+	if service.overdueCount > 0 || s.state.IsServiceFailed(id) || int(service.idleCount)+len(s.replacer.needs[id].pending)+ready.CountReady(id) < s.state.GetMinReady(id) {
 		return false
 	}
 	// An open gate leaves the next wave to wait for, or the capacity that other starts hold.

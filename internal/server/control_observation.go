@@ -35,6 +35,12 @@ func (r *Replica) recordControls(now clock.Instant, changes *ledger.Changes) {
 			Machine: placement.Machine, Service: placement.Service, Index: state.Plan().GetOrdinal(id),
 		})
 	}
+	for _, id := range changes.MinReadies {
+		r.config.Recorder.Record(history.Event{
+			Time: now, Kind: history.ControlApplied, Node: r.config.Node, LedgerIndex: state.Index(), Detail: history.DetailMinReady,
+			Service: id, Digest: uint64(state.GetMinReady(id)),
+		})
+	}
 	for _, control := range changes.Controls {
 		event := history.Event{Time: now, Kind: history.ControlApplied, Node: r.config.Node, LedgerIndex: state.Index(), Detail: control.Action.String()}
 		switch control.Action {

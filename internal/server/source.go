@@ -50,8 +50,11 @@ func (s *ledgerSource) observe(changes *ledger.Changes, mayDefer bool) {
 	}
 	if changes.PlanChanged {
 		s.followPlan()
-	} else if !mayDefer || changes.TermStarted || len(changes.Assignments)+len(changes.Confirmations) > 0 {
+	} else if !mayDefer || changes.TermStarted || len(changes.Assignments)+len(changes.Confirmations)+len(changes.MinReadies) > 0 {
 		s.advanceView(changes.Confirmations)
+		for _, id := range changes.MinReadies {
+			s.view.MirrorMinReady(s.state.ReadySet(), id)
+		}
 	}
 	for _, machine := range changes.Assignments {
 		s.assignmentIndexes[machine] = s.state.Index()

@@ -146,7 +146,7 @@ func encodeDelta(delta *readyset.Delta) *lumenpb.Delta {
 		Plan:      delta.Plan.Encode(),
 		FromIndex: uint64(delta.FromIndex), Index: uint64(delta.Index), HeldCount: uint32(delta.HeldCount), FollowCount: uint32(delta.FollowCount),
 		Positions: delta.Positions, ChangeAges: delta.ChangeAges, Flags: delta.Flags, Lengths: delta.Lengths, Words: delta.Words, Changes: delta.Changes,
-		Replacements: delta.Replacements,
+		Replacements: delta.Replacements, MinReadies: delta.MinReadies,
 	}
 }
 
@@ -156,7 +156,7 @@ func decodeDelta(message *lumenpb.Delta) readyset.Delta {
 		FromIndex: region.LedgerIndex(message.GetFromIndex()), Index: region.LedgerIndex(message.GetIndex()),
 		HeldCount: int(message.GetHeldCount()), FollowCount: int(message.GetFollowCount()),
 		Positions: message.GetPositions(), ChangeAges: message.GetChangeAges(), Flags: message.GetFlags(), Lengths: message.GetLengths(),
-		Words: message.GetWords(), Changes: message.GetChanges(), Replacements: message.GetReplacements(),
+		Words: message.GetWords(), Changes: message.GetChanges(), Replacements: message.GetReplacements(), MinReadies: message.GetMinReadies(),
 	}
 }
 

@@ -27,12 +27,15 @@ type Delta struct {
 	Changes []uint32 // in order: an instance index above one bit that says whether it is ready
 	// Replacements has, for each row with flagReplacements, a count and then the ID and the machine of each ready replacement.
 	Replacements []uint32
+	// MinReadies has the lowered min_ready of each row with flagMinReady. Any other row has the declared one.
+	MinReadies []uint32
 }
 
 const (
 	flagWhole = 1 << iota
 	flagHasRecords
 	flagReplacements
+	flagMinReady
 )
 
 // Apply advances the view by delta. It ignores a delta that is old or that assumes what the view
@@ -56,7 +59,7 @@ func (v *View) canUse(delta *Delta) bool {
 }
 
 func (v *View) checkDelta(delta *Delta) error {
-	if !v.isWellFormed(delta) || !v.hasValidReplacements(delta) {
+	if !v.isWellFormed(delta) || !v.hasValidReplacements(delta) || !delta.hasAllMinReadies() {
 		return fmt.Errorf("apply delta at ledger index %d: it does not fit this plan's followed services", delta.Index)
 	}
 	return nil
@@ -65,7 +68,7 @@ func (v *View) checkDelta(delta *Delta) error {
 func (v *View) applyRows(delta *Delta) {
 	heldCount := len(v.services)
 	v.holdServices(delta.FollowCount)
-	words, changes, replacements := delta.Words, delta.Changes, delta.Replacements
+	words, changes, replacements, minReadies := delta.Words, delta.Changes, delta.Replacements, delta.MinReadies
 	for row, position := range delta.Positions {
 		changeIndex, length := delta.Index-region.LedgerIndex(delta.ChangeAges[row]), delta.Lengths[row]
 		isNew := changeIndex > v.index || int(position) >= heldCount
@@ -81,7 +84,10 @@ func (v *View) applyRows(delta *Delta) {
 			changes = changes[length:]
 		}
 		state := &v.services[position]
-		state.HasRecords = delta.Flags[row]&flagHasRecords != 0
+		state.HasRecords, state.loweredMinReady = delta.Flags[row]&flagHasRecords != 0, 0
+		if delta.Flags[row]&flagMinReady != 0 {
+			state.loweredMinReady, minReadies = minReadies[0], minReadies[1:]
+		}
 		if delta.Flags[row]&flagReplacements != 0 {
 			state.Replacements, replacements, _ = cutReplacements(replacements)
 			state.replacementIndex = changeIndex

@@ -10,11 +10,12 @@ type readiness interface {
 	Plan() *plan.Plan
 	IsReady(region.InstanceID) bool
 	CountReady(region.ServiceID) int
+	GetMinReady(region.ServiceID) int
 }
 
 func isEdgeSatisfied(ready readiness, edge plan.Edge, machine region.MachineID) bool {
 	if !edge.MachineScope {
-		return ready.CountReady(edge.To) >= ready.Plan().Services[edge.To].MinReady
+		return ready.CountReady(edge.To) >= ready.GetMinReady(edge.To)
 	}
 	for _, instance := range ready.Plan().ListLocalInstances(machine, edge.To) {
 		if !ready.IsReady(instance) {

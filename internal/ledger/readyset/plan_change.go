@@ -51,6 +51,7 @@ func (v *View) MirrorPlan(set *Set, ledgerIndex region.LedgerIndex) {
 			v.applyChanges(uint32(position), changes, ledgerIndex)
 		}
 		v.mirrorReplacements(set, region.ServiceID(position))
+		v.MirrorMinReady(set, region.ServiceID(position))
 	}
 }
 

@@ -24,6 +24,7 @@ type Set struct {
 
 type serviceCounts struct {
 	recorded, ready int32
+	loweredMinReady uint32 // or 0
 }
 
 // NewSet returns a set with no record and no confirmed machine.
@@ -60,12 +61,17 @@ func (s *Set) IsReady(instance region.InstanceID) bool {
 // CountReady returns the number of ready instances of service, replacements included.
 func (s *Set) CountReady(service region.ServiceID) int { return int(s.services[service].ready) }
 
+// CountReadyReplacements returns the part of CountReady that no plan declares.
+func (s *Set) CountReadyReplacements(service region.ServiceID) int {
+	return len(s.replacements[service])
+}
+
 // CountRecorded returns the number of ready records of service, suspended ones included.
 func (s *Set) CountRecorded(service region.ServiceID) int { return int(s.services[service].recorded) }
 
 // IsServiceReady reports whether at least min_ready instances of service are ready.
 func (s *Set) IsServiceReady(service region.ServiceID) bool {
-	return s.CountReady(service) >= s.plan.Services[service].MinReady
+	return s.CountReady(service) >= s.GetMinReady(service)
 }
 
 // IsEdgeSatisfied reports whether the target of edge is ready for a dependent on machine.

@@ -53,6 +53,7 @@ func NewMirror(set *Set, ledgerIndex region.LedgerIndex) *View {
 		v.changeIndexes[position], v.logs[position].baseIndex = ledgerIndex, ledgerIndex
 		state, service := &v.services[position], region.ServiceID(position)
 		state.Replacements, state.replacementIndex, state.HasRecords = set.replacements[service], ledgerIndex, set.CountRecorded(service) > 0
+		v.MirrorMinReady(set, service)
 	}
 	return v
 }
@@ -164,6 +165,9 @@ func (v *View) appendRow(delta *Delta, rows *deltaRows, position int, service re
 	}
 	if state.replacementIndex > fromIndex && (fromIndex > 0 || len(state.Replacements) > 0) {
 		flags, delta.Replacements = flags|flagReplacements, appendReplacements(delta.Replacements, state.Replacements)
+	}
+	if state.loweredMinReady > 0 {
+		flags, delta.MinReadies = flags|flagMinReady, append(delta.MinReadies, state.loweredMinReady)
 	}
 	delta.Positions = append(delta.Positions, uint32(position))
 	delta.ChangeAges = append(delta.ChangeAges, uint64(v.index-v.changeIndexes[service]))

@@ -20,6 +20,7 @@ type ServiceState struct {
 	// Replacements lists the ready ones, sorted. It is replaced, never modified.
 	Replacements []plan.Replacement
 
+	loweredMinReady  uint32             // or 0
 	replacementIndex region.LedgerIndex // an upper bound on the last change of Replacements
 }
 

@@ -48,6 +48,13 @@ func (t *dependencyTracker) followPlan(next *plan.Plan) {
 	}
 }
 
+// LowerMinReady makes an operator's statement true that the dependents of a service work with count instances of it.
+func (e *Emulator) LowerMinReady(now clock.Instant, id region.ServiceID, count int) {
+	service := &e.dependencies.services[id]
+	service.minReady = min(service.minReady, count)
+	e.retryWaiters(now, dependency{service: id})
+}
+
 // AwaitsDependency reports whether the process of instance would be ready if a hard dependency were not gone.
 func (e *Emulator) AwaitsDependency(instance region.InstanceID) bool {
 	return e.processes[instance].awaitsDependency

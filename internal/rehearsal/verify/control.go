@@ -51,6 +51,9 @@ func (c *Checker) validateControl(event *history.Event) error {
 	if event.Detail == history.PreemptionDetail {
 		return c.validateInstance(event)
 	}
+	if event.Detail == history.DetailMinReady {
+		return validateID("service", int(event.Service), len(c.services))
+	}
 	return errors.Join(validateID("domain", int(event.Domain), len(c.domains)), validateID("machine", int(event.Machine), len(c.machines)))
 }
 
@@ -69,6 +72,12 @@ func (c *Checker) applyControl(event *history.Event) {
 		c.domains[event.Domain].commitBudget(event.Budget, c.now)
 	case history.PreemptionDetail:
 		controls.preempted[identifyGrant(event)] = true
+	case history.DetailMinReady:
+		c.applyMinReady(event)
+	case "handover":
+		for id := range region.ServiceID(len(c.services)) {
+			c.endMinReady(id)
+		}
 	case "waive":
 		controls.waived[waivedEdge{event.Service, region.ServiceID(event.Digest)}] = true
 	case "fence":

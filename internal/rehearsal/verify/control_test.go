@@ -22,6 +22,19 @@ func TestControls(t *testing.T) {
 	})
 }
 
+// P1
+func TestLoweredMinReady(t *testing.T) {
+	const services = `{name: db, min_ready: 2, machines: [m1, m2]}, {name: app, machines: [m2], depends_on: [db]}`
+	const lowering = "4 control min_ready db digest=1 index=4; "
+	runRuleCases(t, protocolHeader, services, "1 register+accept m1 index=1; 1 register+accept m2 index=1; 2 grant+start db/0; 3 ready+report db/0 running sequence=1", []ruleCase{
+		{"declared value", "5 grant+start app/0 index=5", "hard_dependency"},
+		{"lowered value", lowering + "5 grant+start app/0 index=5", ""},
+		{"another service", "4 control min_ready app digest=1 index=4; 5 grant+start app/0 index=5", "hard_dependency"},
+		{"restored value", lowering + "5 apply node=1 index=5 sequence=1; 5 control min_ready db digest=2 index=5; 60 grant+start app/0 index=6", "hard_dependency"},
+		{"after the handover", lowering + "5 apply node=1 index=5 sequence=1; 5 control handover index=5; 60 grant+start app/0 index=6", "hard_dependency"},
+	})
+}
+
 // P1 to P3.
 func TestProcessesOfTheNormalScheduler(t *testing.T) {
 	const services = `{name: db, machines: [m1], start_watts: 50, run_watts: 50}, {name: app, machines: [m2], depends_on: [db]},

@@ -49,7 +49,7 @@ func (c *Checker) checkDependencies(id region.InstanceID, decision clock.Instant
 
 func (c *Checker) mayBeSatisfied(edge *manifest.Dependency, machine region.MachineID, allowed evidence) bool {
 	// The times below are not kept across plan versions.
-	if target := &c.services[edge.Service]; !edge.MachineScope && c.layout.Versions == nil {
+	if target := &c.services[edge.Service]; !edge.MachineScope && c.layout.Versions == nil && target.minReadyPeriods == nil {
 		if target.readyCount >= c.layout.Services[edge.Service].MinReady || target.readyEnd >= allowed.horizon && target.readyEnd > allowed.rebootTime {
 			return true
 		}
@@ -59,7 +59,7 @@ func (c *Checker) mayBeSatisfied(edge *manifest.Dependency, machine region.Machi
 	} else if !edge.MachineScope && c.hasMinReady(edge.Service) {
 		return true
 	}
-	return c.hasEnoughInstances(edge, machine, func(id region.InstanceID) bool { return allowed.admits(&c.instances[id]) })
+	return c.hasEnoughInstancesSince(allowed.horizon, edge, machine, func(id region.InstanceID) bool { return allowed.admits(&c.instances[id]) })
 }
 
 func (c *Checker) hasMinReady(service region.ServiceID) bool {
@@ -68,10 +68,15 @@ func (c *Checker) hasMinReady(service region.ServiceID) bool {
 
 // hasEnoughInstances reports whether the instances for which isReady holds satisfy edge on machine.
 func (c *Checker) hasEnoughInstances(edge *manifest.Dependency, machine region.MachineID, isReady func(region.InstanceID) bool) bool {
+	return c.hasEnoughInstancesSince(distantPast, edge, machine, isReady)
+}
+
+// hasEnoughInstancesSince accepts no lowered min_ready that has ended before horizon.
+func (c *Checker) hasEnoughInstancesSince(horizon clock.Instant, edge *manifest.Dependency, machine region.MachineID, isReady func(region.InstanceID) bool) bool {
 	if edge.MachineScope {
 		return !slices.ContainsFunc(c.layout.ListLocalInstances(edge.Service, machine), func(id region.InstanceID) bool { return c.layout.IsDeclared(id) && !isReady(id) })
 	}
-	missingCount := c.layout.Services[edge.Service].MinReady
+	missingCount := c.findLowestMinReady(edge.Service, horizon)
 	for id, end := c.layout.GetInstanceRange(edge.Service); id < end && missingCount > 0; id++ {
 		if c.layout.IsDeclared(id) && isReady(id) {
 			missingCount--

@@ -43,6 +43,11 @@ func (c *Checker) activatePlan(event *history.Event) error {
 			c.domains[id].commitBudget(budget, c.now)
 		}
 	}
+	for id := range region.ServiceID(len(previous.Services)) {
+		if previous.Services[id].MinReady != next.Services[id].MinReady {
+			c.endMinReady(id)
+		}
+	}
 	c.recountInstances()
 	c.checkMatching(next.Versions[len(next.Versions)-2])
 	return nil

@@ -28,6 +28,8 @@ type instanceState struct {
 }
 
 type serviceState struct {
+	minReadyPeriods []minReadyPeriod
+
 	readyCount, everReadyCount, failedCount int
 	startingCount, dependentStartingCount   int
 	firstBoot                               clock.Instant // of any of its machines

@@ -50,6 +50,8 @@ func DescribeEffect(state *ledger.State, command *ledger.Control) (effect Effect
 		effect.Summary = "starts without waiting for " + state.Plan().Services[command.Dependency].Name
 		effect.addWarning(slices.ContainsFunc(state.ListWaivedEdges(command), func(id plan.EdgeID) bool { return !state.Plan().Edges[id].Soft }),
 			"hard edges to it stay in force")
+	case ledger.ActionSetMinReady:
+		effect = describeMinReady(state, command)
 	case ledger.ActionHandover:
 		effect.Summary = "standby: the gates open, stop orders end, and Lumen only probes"
 		effect.addWarning(state.IsStandby(), "the region is already in standby")
@@ -110,8 +112,8 @@ func describeInstanceControl(state *ledger.State, command *ledger.Control) (effe
 		var lost []region.ServiceID
 		isPartial := command.Target.Kind != target.Region && command.Target.Kind != target.Service
 		for _, id := range counts.services {
-			service, ready := &state.Plan().Services[id], state.ReadySet()
-			if isPartial && ready.IsServiceReady(id) && ready.CountReady(id)-counts.readyByService[id] < service.MinReady {
+			ready := state.ReadySet()
+			if isPartial && ready.IsServiceReady(id) && ready.CountReady(id)-counts.readyByService[id] < ready.GetMinReady(id) {
 				lost = append(lost, id)
 			}
 		}
@@ -195,6 +197,18 @@ func describeFence(state *ledger.State, command *ledger.Control) (effect Effect)
 		Summary:  fmt.Sprintf("closes %s on %s, which frees %s W", terminal.FormatQuantity(grantCount, "grant"), terminal.FormatQuantity(machineCount, "machine"), watts),
 		Warnings: []string{"a fence attests that the power is off; if it is on, a budget can be exceeded"},
 	}
+}
+
+func describeMinReady(state *ledger.State, command *ledger.Control) (effect Effect) {
+	id := region.ServiceID(command.Target.ID)
+	declared, readyCount := state.Plan().Services[id].MinReady, state.ReadySet().CountReady(id)
+	effect.Summary = fmt.Sprintf("min_ready %d, was %d; %d ready", command.MinReady, state.GetMinReady(id), readyCount)
+	if command.MinReady < declared {
+		effect.Summary += fmt.Sprintf("; the declared %d returns at the handover or with the next recovery", declared)
+	}
+	effect.addWarning(command.MinReady < declared, "its dependents will put their whole load on as few as %s", terminal.FormatQuantity(command.MinReady, "instance"))
+	effect.addWarning(readyCount < command.MinReady, "it stays below min_ready until more instances are ready; lumen explain says what they wait for")
+	return effect
 }
 
 func formatServices(state *ledger.State, services []region.ServiceID) string {

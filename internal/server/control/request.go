@@ -55,6 +55,10 @@ func Resolve(state *ledger.State, request *client.Control) (command ledger.Contr
 			return command, fmt.Errorf("set_budget needs budget_milliwatts from 0 to %d", input.MaxWatts)
 		}
 		command.Budget = region.Milliwatts(*request.BudgetMilliwatts)
+	case ledger.ActionSetMinReady:
+		if command.MinReady = request.MinReady; request.MinReady < 1 {
+			return command, fmt.Errorf("set_min_ready needs a min_ready of at least 1, not %d", request.MinReady)
+		}
 	case ledger.ActionWaive:
 		command.Dependency, err = findService(state.Plan(), request.Dependency)
 	case ledger.ActionFence:

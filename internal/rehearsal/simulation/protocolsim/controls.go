@@ -73,6 +73,21 @@ func (s *simulation) waiveEdge(*host, time.Duration) {
 	}
 }
 
+// lowerMinReady also tries groups, which the ledger must refuse. Half of the values stay until the recovery ends.
+func (s *simulation) lowerMinReady(_ *host, duration time.Duration) {
+	if len(s.plan.Edges) == 0 {
+		return
+	}
+	id := drawOne(s.random, s.plan.Edges...).To
+	declared := s.plan.Services[id].MinReady
+	control := ledger.Control{Action: ledger.ActionSetMinReady, Target: target.Target{Kind: target.Service, ID: uint32(id)}, MinReady: s.random.drawInt(1, max(1, declared-1))}
+	s.emulator.LowerMinReady(s.now, id, control.MinReady)
+	s.queueControl(control)
+	if control.MinReady = declared; s.random.drawChance(0.5) {
+		s.scheduleFaultStep(duration, func() { s.queueControl(control) })
+	}
+}
+
 // fenceMachine gives a fence that is true when it is given. The machine may be back before it commits.
 func (s *simulation) fenceMachine(fenced *host, duration time.Duration) {
 	s.cutHostPower(fenced, duration)

@@ -65,6 +65,7 @@ var operatorFaultKinds = []faultKind{
 	{"stop instances", targetMachine, (*simulation).stopInstances},
 	{"retry instances", targetMachine, (*simulation).retryInstances},
 	{"waive edge", targetMachine, (*simulation).waiveEdge},
+	{"lower min_ready", targetMachine, (*simulation).lowerMinReady},
 	{"fence machine", targetMachine, (*simulation).fenceMachine},
 	{"hand over", targetMachine, (*simulation).handOverRegion},
 	{"hand over and arm", targetMachine, (*simulation).handOverAndArm},
