@@ -8,8 +8,8 @@ func TestControls(t *testing.T) {
 		{"ordered stop", "5 control stop node=1 index=104; 6 stop db/0", ""},
 		{"stop without an order", "5 control pause node=1 index=104; 6 stop db/0", "stop_order"},
 		{"order of an earlier boot", "5 control stop node=1 index=104; 6 power_off+boot m1; 7 control stop node=1 index=104; 8 stop db/0", "stop_order"},
-		{"grant of a held instance", "5 control hold db/0 node=1 index=104; 5 apply node=1 index=105; 6 exit+report db/0 exited sequence=9; 7 grant db/0 generation=2 index=105", "held_grant"},
-		{"grant after the hold", "5 control hold db/0 node=1 index=104; 5 apply+control release db/0 node=1 index=105; 6 exit+report db/0 exited sequence=9; 7 grant db/0 generation=2 index=105", ""},
+		{"grant of a held instance", "5 control hold db/0 node=1 index=104; 5 apply node=1 index=105; 6 exit+report db/0 exited sequence=9; 7 grant+start db/0 generation=2 index=105", "held_grant"},
+		{"grant after the hold", "5 control hold db/0 node=1 index=104; 5 apply+control release db/0 node=1 index=105; 6 exit+report db/0 exited sequence=9; 7 grant+start db/0 generation=2 index=105", ""},
 		{"fenced record", "5 power_off m1; 9 apply+suspend+control fence node=1 m1 index=104; 10 lookup db index=104", ""},
 		{"fence of another machine", "5 power_off m1; 9 apply+suspend node=1 m1 index=104; 9 control fence m2 index=104; 10 lookup db index=104", "empty_answer"},
 	})

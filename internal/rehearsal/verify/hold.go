@@ -26,11 +26,12 @@ func (c *Checker) applyHold(event *history.Event) {
 	}
 }
 
-// checkHold requires that a grant was not first seen in a view from within a hold.
+// checkHold requires that the grant of a start was not first seen in a view from within a hold. An agent that
+// was paused may see an earlier grant there, and must return it.
 func (c *Checker) checkHold(id region.InstanceID, event *history.Event) {
-	if period := c.protocol.controls.holds[identifyInstance(event)]; period.begin != 0 && event.LedgerIndex > period.begin &&
-		(period.end == 0 || event.LedgerIndex < period.end) && event.LedgerIndex <= c.protocol.log.getHighestIndex() {
-		c.reportViolation(ruleHeldGrant, "%s is granted in generation %d, although it went down in standby and is held since ledger index %d",
+	period, viewIndex := c.protocol.controls.holds[identifyInstance(event)], c.protocol.grants[id].viewIndex
+	if period.begin != 0 && viewIndex > period.begin && (period.end == 0 || viewIndex < period.end) && viewIndex <= c.protocol.log.getHighestIndex() {
+		c.reportViolation(ruleHeldGrant, "%s started in generation %d, although it went down in standby and is held since ledger index %d",
 			c.layout.FormatInstance(id), event.Generation, period.begin)
 	}
 }

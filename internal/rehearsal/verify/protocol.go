@@ -98,7 +98,6 @@ func (c *Checker) receiveGrant(event *history.Event) {
 	if event.Generation <= grant.generation {
 		return // a replayed or rebound grant is harmless unless it is launched
 	}
-	c.checkHold(id, event)
 	if c.instances[id].live {
 		c.reportViolation(ruleDuplicate, "%s is granted in generation %d while its process of generation %d is live",
 			c.layout.FormatInstance(id), event.Generation, c.instances[id].generation)
@@ -130,6 +129,7 @@ func (c *Checker) checkGrant(id region.InstanceID, event *history.Event) bool {
 		c.reportViolation(ruleGrant, "%s started in generation %d on a grant that is not of the current registration of %s",
 			c.layout.FormatInstance(id), event.Generation, c.layout.Machines[event.Machine].Name)
 	default:
+		c.checkHold(id, event)
 		return true
 	}
 	return false

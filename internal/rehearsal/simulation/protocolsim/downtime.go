@@ -79,14 +79,19 @@ func hasNoExemption(state *ledger.State, id region.InstanceID) bool {
 }
 
 // measureDowntime returns the ledger time before last for which no entry has shown an instance ready. With
-// isStrict, those entries must also be of one leader, and satisfy isSeenDown.
+// isStrict, those entries must also be of one leader and one standby, and satisfy isSeenDown. The first of them then does not
+// count, because the review that follows it waits for its commit.
 func (s *simulation) measureDowntime(position int, last *ledger.State, id region.InstanceID, isStrict bool) (downtime time.Duration) {
+	later := last
 	for _, entry := range slices.Backward(s.invariants.entries[:position]) {
 		state := entry.state
-		if state.ReadySet().IsReady(id) || isStrict && (state.Term() != last.Term() || !isSeenDown(state, id)) {
+		if state.ReadySet().IsReady(id) || isStrict && (state.Term() != last.Term() || !isSeenDown(state, id) || hasControlAfter(last, state.Index(), ledger.ActionArm)) {
 			break
 		}
-		downtime = last.Time() - state.Time()
+		if !isStrict {
+			later = state
+		}
+		downtime, later = last.Time()-later.Time(), state
 	}
 	return downtime
 }
