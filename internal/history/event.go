@@ -90,7 +90,8 @@ const DetailHold, DetailRelease = "hold", "release"
 // DetailMinReady is the Detail of a ControlApplied that adds Service and, as Digest, the min_ready that now holds for it.
 const DetailMinReady = "min_ready"
 
-// Event is one observation. IDs are those of the run's manifest, which each Declaration extends.
+// Event is one observation. IDs are those of the run's manifest, which each Declaration extends. The Index of a
+// replacement is a region.NewReplacementOrdinal.
 type Event struct {
 	Time        clock.Instant
 	Kind        Kind

@@ -42,6 +42,9 @@ func ReadTrace(path string, declared *manifest.Manifest, speed clock.Speed, visi
 			Generation: region.Generation(row.Require("generation").ParseInteger(1, input.MaxCount, 1)),
 		}
 		if len(defects.Errors) == 0 {
+			if service := &declared.Services[event.Service]; service.Replace != manifest.ReplaceNever {
+				event.Index = region.NewReplacementOrdinal(SplitIndex(event.Index, len(service.Instances)))
+			}
 			if err := visit(event, row.Position().Line); err != nil {
 				defects.Addf(row.Position(), "%v", err)
 			}

@@ -33,3 +33,9 @@ func readSpareCapacity(machine *Machine, record input.Record) {
 	machine.Pool = strings.ToLower(record.Get("pool").ParseName())
 	machine.SpareSlots = record.Get("spare_slots").ParseInteger(0, MaxSpareSlots, DefaultSpareSlots)
 }
+
+// SetReplace sets the policy of a service that is not read from a file, with the default unready_timeout that follows from it.
+func (s *Service) SetReplace(policy ReplacePolicy) {
+	s.Replace = policy
+	s.UnreadyTimeout = s.getDefaultUnreadyTimeout()
+}

@@ -104,7 +104,7 @@ type ordinalTable struct {
 // The ordinal of a replacement is that of its original below its number, as in its ID.
 func (p *Plan) GetOrdinal(id region.InstanceID) region.InstanceIndex {
 	if id.IsReplacement() {
-		return region.InstanceIndex(region.NewReplacementID(region.InstanceID(p.GetOrdinal(id.Original())), id.ReplacementNumber()))
+		return region.NewReplacementOrdinal(p.GetOrdinal(id.Original()), id.ReplacementNumber())
 	}
 	table := p.ordinals
 	if table == nil {

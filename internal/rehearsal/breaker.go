@@ -58,7 +58,8 @@ func (b *breakerModel) observeEvent(event *history.Event) (tripped []region.Doma
 
 // updateProcesses applies a process event and returns the change of its machine's draw.
 func (b *breakerModel) updateProcesses(event *history.Event, version *topology.Topology) region.Milliwatts {
-	service, counts := &version.Services[event.Service], &b.processes[b.layout.GetInstanceID(event.Service, event.Index)]
+	b.processes = append(b.processes, make([]processCounts, len(b.layout.ServiceOf)-len(b.processes))...) // the checker adds replacements
+	service, counts := &version.Services[event.Service], &b.processes[b.layout.LocateInstance(event.Service, event.Index, event.Machine)]
 	switch kind := event.Kind; {
 	case kind == history.ProcessStart:
 		counts.surging, counts.generation = counts.surging+1, version.FirstGeneration

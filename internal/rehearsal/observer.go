@@ -69,10 +69,10 @@ func NewObserver(config Config) *Observer {
 	o := &Observer{
 		tracker:  measure.NewTracker(layout, config.Scenario, header.Origin, header.Speed),
 		checker:  verify.NewChecker(layout, header),
-		breakers: newBreakerModel(layout),
 		recorder: config.Recorder,
 		scenario: config.Scenario,
 	}
+	o.breakers = newBreakerModel(o.checker.Layout())
 	if config.Detail == history.DetailProtocol {
 		o.warmups = &warmupQueue{layout: layout, speed: header.Speed, surging: map[instanceName]region.Generation{}}
 	}

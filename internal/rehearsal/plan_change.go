@@ -93,7 +93,11 @@ func (o *Observer) getIndex(service region.ServiceID, ordinal region.InstanceInd
 	if o.indexes == nil {
 		return ordinal
 	}
-	return o.indexes[service][ordinal]
+	original, number := region.SplitOrdinal(ordinal)
+	if o.indexes[service][original] == removedIndex {
+		return removedIndex
+	}
+	return region.NewReplacementOrdinal(o.indexes[service][original], number)
 }
 
 // trackEvent passes an event to the measures, unless its instance has been removed.

@@ -50,6 +50,9 @@ func (r Result) WriteText(output io.Writer) error {
 	writeSeconds("tight_bound_seconds", r.TightBoundSeconds)
 	writeSeconds("priority0_bound_seconds", r.Priority0BoundSeconds)
 	fmt.Fprintf(&text, "%-23s %d (%d startable, %d declared)\n", "instances_ready", r.InstancesReady, r.InstancesStartable, r.InstancesDeclared)
+	if r.ReplacementsReady > 0 {
+		fmt.Fprintf(&text, "%-23s %d\n", "replacements_ready", r.ReplacementsReady)
+	}
 	fmt.Fprintf(&text, "%-23s %d\n", "stalls", len(r.Stalls))
 	writeList(&text, r.Stalls, func(stall measure.Stall) string {
 		return fmt.Sprintf("%s (%d waiting): %s", stall.FirstInstance, stall.InstanceCount, stall.Cause)

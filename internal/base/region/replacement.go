@@ -24,3 +24,13 @@ func (id InstanceID) Original() InstanceID { return id & MaxPlanInstanceID }
 
 // ReplacementNumber returns the number of NewReplacementID, or 0 for a row of the plan.
 func (id InstanceID) ReplacementNumber() int { return int(id >> replacementShift) }
+
+// NewReplacementOrdinal is NewReplacementID for the ordinals by which a history names instances. Number 0 gives original.
+func NewReplacementOrdinal(original InstanceIndex, number int) InstanceIndex {
+	return InstanceIndex(NewReplacementID(InstanceID(original), number))
+}
+
+// SplitOrdinal reverses NewReplacementOrdinal.
+func SplitOrdinal(ordinal InstanceIndex) (original InstanceIndex, number int) {
+	return InstanceIndex(InstanceID(ordinal).Original()), InstanceID(ordinal).ReplacementNumber()
+}

@@ -57,21 +57,21 @@ func (e *Emulator) LowerMinReady(now clock.Instant, id region.ServiceID, count i
 
 // AwaitsDependency reports whether the process of instance would be ready if a hard dependency were not gone.
 func (e *Emulator) AwaitsDependency(instance region.InstanceID) bool {
-	return e.processes[instance].awaitsDependency
+	return e.processes.Get(instance).awaitsDependency
 }
 
 // SetForeign says whether the region's normal scheduler runs a ready process of instance.
 func (e *Emulator) SetForeign(now clock.Instant, instance region.InstanceID, isRunning bool) {
-	wasServing := e.processes[instance].isServing()
-	e.processes[instance].isForeign = isRunning
+	wasServing := e.processes.Get(instance).isServing()
+	e.processes.Get(instance).isForeign = isRunning
 	e.updateServingCount(now, instance, wasServing)
 }
 
 func (p *process) isServing() bool { return p.phase.IsReady() && p.hangCount == 0 || p.isForeign }
 
 func (e *Emulator) findMissingDependency(instance region.InstanceID) (missing dependency, isMissing bool) {
-	placement := &e.config.Plan.Instances[instance]
-	isGone := func(id region.InstanceID) bool { return !e.processes[id].isServing() }
+	placement := e.GetPlacement(instance)
+	isGone := func(id region.InstanceID) bool { return !e.processes.Get(id).isServing() }
 	for _, edge := range e.dependencies.services[placement.Service].hardEdges {
 		if target := &e.dependencies.services[edge.To]; !edge.MachineScope && target.servingCount < target.minReady {
 			return dependency{service: edge.To}, true
@@ -85,10 +85,10 @@ func (e *Emulator) findMissingDependency(instance region.InstanceID) (missing de
 
 // updateServingCount follows a change of the process of instance, and retries the starts that wait for it.
 func (e *Emulator) updateServingCount(now clock.Instant, instance region.InstanceID, wasServing bool) {
-	if e.processes[instance].isServing() == wasServing {
+	if e.processes.Get(instance).isServing() == wasServing {
 		return
 	}
-	placement := &e.config.Plan.Instances[instance]
+	placement := e.GetPlacement(instance)
 	service := &e.dependencies.services[placement.Service]
 	if wasServing {
 		service.servingCount--
@@ -102,7 +102,7 @@ func (e *Emulator) updateServingCount(now clock.Instant, instance region.Instanc
 
 func (e *Emulator) retryWaiters(now clock.Instant, returned dependency) {
 	for _, waiter := range e.dependencies.waiters[returned] {
-		if e.processes[waiter].awaitsDependency {
+		if e.processes.Get(waiter).awaitsDependency {
 			e.setTimer(now, waiter, startFinished, 0)
 		}
 	}

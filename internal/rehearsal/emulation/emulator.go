@@ -27,8 +27,10 @@ type Config struct {
 // Emulator holds the processes of a whole region for a whole run, because quorums span machines and
 // failure counts span boots. It is not safe for concurrent use.
 type Emulator struct {
-	config    Config
-	processes []process // indexed by region.InstanceID
+	config            Config
+	processes         region.InstanceTable[process]
+	hosted            map[region.MachineID][]region.InstanceID // the replacements
+	replacementStarts map[region.ServiceID]scenario.Start
 	// memberCounts has the number of live or completed instances of each service.
 	memberCounts          []int
 	transientFailureCount int
@@ -41,6 +43,7 @@ type process struct {
 	generation   region.Generation
 	launchCount  uint32
 	failureCount int32
+	host         region.MachineID // of a replacement
 	phase        region.Phase
 	awaitsQuorum bool // its start duration has passed
 	// awaitsDependency means that its start duration has passed, and a hard dependency is gone.
@@ -67,11 +70,13 @@ const (
 // New returns an Emulator in which nothing runs.
 func New(config Config) *Emulator {
 	e := &Emulator{
-		config:       config,
-		launchFaults: map[region.MachineID][]*scenario.Fault{},
-		processes:    make([]process, len(config.Plan.Instances)),
-		memberCounts: make([]int, len(config.Plan.Services)),
+		config:            config,
+		launchFaults:      map[region.MachineID][]*scenario.Fault{},
+		hosted:            map[region.MachineID][]region.InstanceID{},
+		replacementStarts: map[region.ServiceID]scenario.Start{},
+		memberCounts:      make([]int, len(config.Plan.Services)),
 	}
+	e.processes.Extend(len(config.Plan.Instances))
 	e.dependencies.followPlan(config.Plan)
 	return e
 }
@@ -79,7 +84,7 @@ func New(config Config) *Emulator {
 // Launch starts an attempt. If the instance already has a process, the history shows two starts
 // without an exit, and only the second process continues.
 func (e *Emulator) Launch(now clock.Instant, grant region.Grant) {
-	process, service := &e.processes[grant.Instance], e.config.Plan.GetService(grant.Instance)
+	process, service := e.processes.Get(grant.Instance), e.getService(grant.Instance)
 	process.generation = grant.Generation
 	process.launchCount++
 	e.setPhase(now, grant.Instance, region.PhaseStarting, history.ProcessStart)
@@ -88,13 +93,13 @@ func (e *Emulator) Launch(now clock.Instant, grant region.Grant) {
 		e.setTimer(now, grant.Instance, startTimedOut, service.StartTimeout)
 	}
 	if service.StartTogether != manifest.TogetherNone && e.countMembers(grant.Instance) == service.MinReady {
-		e.releaseQuorum(now, e.config.Plan.Instances[grant.Instance].Service)
+		e.releaseQuorum(now, e.GetPlacement(grant.Instance).Service)
 	}
 }
 
 func (e *Emulator) releaseQuorum(now clock.Instant, service region.ServiceID) {
 	for _, member := range e.config.Plan.ListServiceInstances(service) {
-		if e.processes[member].awaitsQuorum {
+		if e.processes.Get(member).awaitsQuorum {
 			e.finishStart(now, member)
 		}
 	}
@@ -103,12 +108,14 @@ func (e *Emulator) releaseQuorum(now clock.Instant, service region.ServiceID) {
 // SetPlan continues under a successor of the plan. It must not change the type or warmup of a running service.
 func (e *Emulator) SetPlan(now clock.Instant, next *plan.Plan) {
 	e.config.Plan = next
-	e.processes = append(e.processes, make([]process, len(next.Instances)-len(e.processes))...)
+	e.processes.Extend(len(next.Instances))
 	e.memberCounts = append(e.memberCounts, make([]int, len(next.Services)-len(e.memberCounts))...)
 	e.dependencies.followPlan(next)
-	for id, process := range e.processes {
-		if process.awaitsDependency {
-			e.setTimer(now, region.InstanceID(id), startFinished, 0)
+	for machine := range region.MachineID(len(next.Machines)) {
+		for _, id := range e.ListHosted(machine) {
+			if e.processes.Get(id).awaitsDependency {
+				e.setTimer(now, id, startFinished, 0)
+			}
 		}
 	}
 	for id, count := range e.memberCounts {
@@ -121,7 +128,7 @@ func (e *Emulator) SetPlan(now clock.Instant, next *plan.Plan) {
 // Kill ends the process of instance, if it has one, as a power cut does. It also undoes the
 // completion of a oneshot. The interrupted attempt does not count toward the scenario's failures.
 func (e *Emulator) Kill(now clock.Instant, instance region.InstanceID) {
-	if e.processes[instance].phase.IsOpen() {
+	if e.processes.Get(instance).phase.IsOpen() {
 		e.setPhase(now, instance, region.PhaseIdle, history.ProcessExit)
 	} else {
 		e.setPhase(now, instance, region.PhaseIdle)
@@ -130,7 +137,7 @@ func (e *Emulator) Kill(now clock.Instant, instance region.InstanceID) {
 
 // GetState returns the last attempt of instance. Its phase is PhaseIdle if there was none since Kill.
 func (e *Emulator) GetState(instance region.InstanceID) region.InstanceState {
-	process := &e.processes[instance]
+	process := e.processes.Get(instance)
 	return region.InstanceState{Grant: region.Grant{Instance: instance, Generation: process.generation}, Phase: process.phase}
 }
 
@@ -141,7 +148,7 @@ func (e *Emulator) GetDeadline() clock.Instant { return e.timers.GetDeadline() }
 func (e *Emulator) Advance(now clock.Instant) {
 	for e.timers.GetDeadline() <= now {
 		expired := e.timers.Pop()
-		switch process := &e.processes[expired.instance]; {
+		switch process := e.processes.Get(expired.instance); {
 		case process.launchCount != expired.launchCount:
 		case expired.kind == startFinished && process.phase == region.PhaseStarting:
 			e.finishStart(now, expired.instance)
@@ -158,7 +165,7 @@ func (e *Emulator) Advance(now clock.Instant) {
 }
 
 func (e *Emulator) finishStart(now clock.Instant, instance region.InstanceID) {
-	process, service := &e.processes[instance], e.config.Plan.GetService(instance)
+	process, service := e.processes.Get(instance), e.getService(instance)
 	process.awaitsQuorum, process.awaitsDependency = false, false
 	switch missing, isMissing := e.findMissingDependency(instance); {
 	case process.failureCount < e.getStart(instance).Failures:
@@ -177,7 +184,7 @@ func (e *Emulator) finishStart(now clock.Instant, instance region.InstanceID) {
 }
 
 func (e *Emulator) markReady(now clock.Instant, instance region.InstanceID) {
-	switch service := e.config.Plan.GetService(instance); {
+	switch service := e.getService(instance); {
 	case service.Type == manifest.TypeOneshot:
 		e.reportPhase(now, instance, region.PhaseCompleted, history.ProcessReady, history.ProcessExit)
 	case service.Warmup > 0:
@@ -195,7 +202,7 @@ func (e *Emulator) reportPhase(now clock.Instant, instance region.InstanceID, ph
 
 // setPhase changes the phase of instance and records one event of each of kinds.
 func (e *Emulator) setPhase(now clock.Instant, instance region.InstanceID, phase region.Phase, kinds ...history.Kind) {
-	process, placement := &e.processes[instance], &e.config.Plan.Instances[instance]
+	process, placement := e.processes.Get(instance), e.GetPlacement(instance)
 	if isMember(process.phase) {
 		e.memberCounts[placement.Service]--
 	}
@@ -219,16 +226,22 @@ func (e *Emulator) setPhase(now clock.Instant, instance region.InstanceID, phase
 func isMember(phase region.Phase) bool { return phase.IsOpen() || phase == region.PhaseCompleted }
 
 func (e *Emulator) countMembers(instance region.InstanceID) int {
-	return e.memberCounts[e.config.Plan.Instances[instance].Service]
+	return e.memberCounts[e.GetPlacement(instance).Service]
 }
 
 func (e *Emulator) setTimer(now clock.Instant, instance region.InstanceID, kind timerKind, duration time.Duration) {
 	if duration != scenario.Never {
-		e.timers.Push(now.Add(e.config.Speed.ToClock(duration)), timer{instance, e.processes[instance].launchCount, kind})
+		e.timers.Push(now.Add(e.config.Speed.ToClock(duration)), timer{instance, e.processes.Get(instance).launchCount, kind})
 	}
 }
 
 func (e *Emulator) getStart(instance region.InstanceID) scenario.Start {
-	placement := &e.config.Plan.Instances[instance]
-	return e.config.Scenario.GetStart(placement.Service, e.config.Plan.GetOrdinal(instance), e.config.Plan.GetService(instance).StartEstimate)
+	placement := e.GetPlacement(instance)
+	if instance.IsReplacement() {
+		if _, isKnown := e.replacementStarts[placement.Service]; !isKnown {
+			e.replacementStarts[placement.Service] = e.config.Scenario.GetReplacementStart(placement.Service, e.getService(instance).StartEstimate)
+		}
+		return e.replacementStarts[placement.Service]
+	}
+	return e.config.Scenario.GetStart(placement.Service, e.config.Plan.GetOrdinal(instance), e.getService(instance).StartEstimate)
 }

@@ -14,7 +14,7 @@ import (
 // Crash ends the process of instance and reports its exit. It returns false, and does nothing, unless
 // that process has become ready.
 func (e *Emulator) Crash(now clock.Instant, instance region.InstanceID) bool {
-	hasBeenReady := e.processes[instance].hasBeenReady()
+	hasBeenReady := e.processes.Get(instance).hasBeenReady()
 	if hasBeenReady {
 		e.reportPhase(now, instance, region.PhaseExited, history.ProcessExit)
 	}
@@ -24,7 +24,7 @@ func (e *Emulator) Crash(now clock.Instant, instance region.InstanceID) bool {
 // Hang freezes the process of instance until Resume. It serves no dependent and keeps its watts, and its
 // agent learns of that from failed probes. Hang returns false, and does nothing, unless the process has become ready.
 func (e *Emulator) Hang(now clock.Instant, instance region.InstanceID) bool {
-	process := &e.processes[instance]
+	process := e.processes.Get(instance)
 	if !process.hasBeenReady() || process.hangCount == math.MaxUint8 {
 		return false
 	}
@@ -46,13 +46,13 @@ func computeProbeDelay() time.Duration {
 
 // IsHung reports whether the process of grant exists and is frozen.
 func (e *Emulator) IsHung(grant region.Grant) bool {
-	process := &e.processes[grant.Instance]
+	process := e.processes.Get(grant.Instance)
 	return process.generation == grant.Generation && process.hangCount > 0
 }
 
 // Resume undoes one Hang, if the process of grant still exists.
 func (e *Emulator) Resume(now clock.Instant, grant region.Grant) {
-	process := &e.processes[grant.Instance]
+	process := e.processes.Get(grant.Instance)
 	if !e.IsHung(grant) {
 		return
 	}
@@ -68,7 +68,7 @@ func (p *process) hasBeenReady() bool { return p.phase.IsOpen() && p.phase != re
 
 // reportProbeResult makes the phase of a process that has been ready agree with whether it hangs.
 func (e *Emulator) reportProbeResult(now clock.Instant, instance region.InstanceID) {
-	process := &e.processes[instance]
+	process := e.processes.Get(instance)
 	if process.phase.IsReady() == (process.hangCount == 0) {
 		return
 	}
@@ -88,7 +88,7 @@ func (e *Emulator) DelayLaunches(machine region.MachineID, fault *scenario.Fault
 func (e *Emulator) delayStart(now clock.Instant, instance region.InstanceID) time.Duration {
 	duration, elapsed := e.getStart(instance).Duration, e.config.Speed.ToScenario(now.Sub(0))
 	var delay time.Duration
-	for _, fault := range e.launchFaults[e.config.Plan.Instances[instance].Machine] {
+	for _, fault := range e.launchFaults[e.GetPlacement(instance).Machine] {
 		switch remaining := fault.For - (elapsed - fault.At); {
 		case fault.Action == scenario.HangDisk && fault.For == scenario.Never:
 			return scenario.Never
@@ -103,7 +103,7 @@ func (e *Emulator) delayStart(now clock.Instant, instance region.InstanceID) tim
 
 // HasHungStart reports whether the process of instance is in a start that does not finish by itself.
 func (e *Emulator) HasHungStart(instance region.InstanceID) bool {
-	process := &e.processes[instance]
+	process := e.processes.Get(instance)
 	return process.phase == region.PhaseStarting && !process.awaitsQuorum && !process.awaitsDependency && e.getStart(instance).Duration == scenario.Never
 }
 

@@ -25,7 +25,7 @@ const (
 type Analysis struct {
 	Startable      []bool // by instance
 	StartableCount int
-	Reachable      []bool        // by service: it can reach min_ready
+	Reachable      []bool        // by service: it can reach min_ready, with replacements if it permits them
 	Bound          time.Duration // bound_seconds
 }
 
@@ -42,6 +42,7 @@ type idealSchedule struct {
 	softClocks, nextSoftClocks []time.Duration
 	// sharesSoftClock is set if a target's clock ended a wait in this pass.
 	sharesSoftClock bool
+	replacements    idealReplacements
 }
 
 // Analyze finds the startable instances and the lower bound of settled_seconds.
@@ -65,6 +66,7 @@ func newIdealSchedule(layout *topology.Topology, actual *scenario.Scenario) *ide
 			}
 		}
 	}
+	s.prepareReplacements()
 	for _, service := range layout.Order {
 		s.markStartable(service)
 	}
@@ -103,10 +105,10 @@ func countServingInstances(startableCount int) int { return (99*startableCount +
 
 func (s *idealSchedule) markStartable(id region.ServiceID) {
 	service := &s.layout.Services[id]
-	var localTargets []region.ServiceID
+	hasLocalEdges := false
 	for _, edge := range s.layout.Hard[id] {
 		if edge.MachineScope {
-			localTargets = append(localTargets, edge.Service)
+			hasLocalEdges = true
 		} else if !s.Reachable[edge.Service] {
 			return
 		}
@@ -115,17 +117,11 @@ func (s *idealSchedule) markStartable(id region.ServiceID) {
 	startable := s.Startable[first:end]
 	launchableCount, startableCount := 0, 0
 	for index, instance := range service.Instances {
-		launchable := s.actual.Boot[instance.Machine] != never
-		for _, target := range localTargets {
-			for _, local := range s.layout.ListLocalInstances(target, instance.Machine) {
-				launchable = launchable && s.Startable[local]
-			}
-		}
-		if !launchable {
+		if s.actual.Boot[instance.Machine] == never || hasLocalEdges && !s.hasLocalDependencies(id, instance.Machine) {
 			continue
 		}
 		launchableCount++
-		if start := s.actual.Starts[id][index]; canSucceed(service, start) && !exceedsAttempts(service, int(start.Failures)) {
+		if !isLostByFailure(service, s.actual.Starts[id][index]) {
 			startable[index] = true
 			startableCount++
 		}
@@ -135,7 +131,7 @@ func (s *idealSchedule) markStartable(id region.ServiceID) {
 		return
 	}
 	s.StartableCount += startableCount
-	s.Reachable[id] = startableCount >= service.MinReady
+	s.Reachable[id] = startableCount >= service.MinReady || s.canRestoreMinReady(id, startableCount)
 }
 
 // canSucceed reports whether some attempt succeeds, given enough of them.

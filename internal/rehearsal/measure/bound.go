@@ -32,7 +32,7 @@ func (s *idealSchedule) scheduleServices() {
 // scheduleService computes the earliest times of a service whose dependencies have theirs.
 func (s *idealSchedule) scheduleService(id region.ServiceID) {
 	service := &s.layout.Services[id]
-	launches := s.computeLaunchTimes(id)
+	gate, launches := s.computeLaunchTimes(id)
 	first, end := s.layout.GetInstanceRange(id)
 	ready := s.instanceReady[first:end]
 	durations := make([]time.Duration, 0, len(launches))
@@ -63,28 +63,36 @@ func (s *idealSchedule) scheduleService(id region.ServiceID) {
 		}
 	}
 	s.serviceFailed[id] = selectSmallest(failed, max(1, len(launches)-service.MinReady+1))
-	s.serviceReady[id] = selectSmallest(slices.Clone(ready), service.MinReady)
+	replaced := s.listReplacementTimes(id, gate, launches, ready)
+	s.serviceReady[id], s.replacements.counts[id] = selectSmallest(slices.Concat(ready, replaced), service.MinReady), len(replaced)
+	durations = append(durations, slices.Repeat([]time.Duration{s.replacements.starts[id].Duration}, len(replaced))...)
 	if limit := findTightestLimit(s.layout, id); limit < service.MinReady && s.serviceReady[id] != never {
+		firstLaunch := slices.Min(launches)
+		if len(replaced) > 0 {
+			firstLaunch = gate
+		}
 		slices.Sort(durations)
 		var total time.Duration
 		for _, duration := range durations[:service.MinReady] {
 			total = addTimes(total, duration)
 		}
-		s.serviceReady[id] = max(s.serviceReady[id], addTimes(slices.Min(launches), total/time.Duration(limit)))
+		s.serviceReady[id] = max(s.serviceReady[id], addTimes(firstLaunch, total/time.Duration(limit)))
 	}
 }
 
-// computeLaunchTimes returns the earliest first launch of each instance of a service.
-func (s *idealSchedule) computeLaunchTimes(id region.ServiceID) []time.Duration {
+// computeLaunchTimes returns the earliest opening of the gate of a service, and the earliest first launch of each instance.
+func (s *idealSchedule) computeLaunchTimes(id region.ServiceID) (gate time.Duration, launches []time.Duration) {
 	service := &s.layout.Services[id]
 	if len(service.Instances) == 0 {
-		return nil
+		return never, nil
 	}
-	launches := make([]time.Duration, len(service.Instances))
+	launches = make([]time.Duration, len(service.Instances))
 	for index, instance := range service.Instances {
 		launches[index] = s.actual.Boot[instance.Machine]
 	}
-	gate := slices.Min(launches)
+	if gate = slices.Min(launches); service.Replace == manifest.ReplaceAlways {
+		gate = min(gate, s.replacements.silenceEnd)
+	}
 	waitForEdge := func(edge manifest.Dependency, deadline time.Duration) {
 		if !edge.MachineScope {
 			gate = max(gate, min(deadline, s.serviceReady[edge.Service]))
@@ -118,7 +126,7 @@ func (s *idealSchedule) computeLaunchTimes(id region.ServiceID) []time.Duration 
 	for index := range launches {
 		launches[index] = max(launches[index], gate)
 	}
-	return launches
+	return gate, launches
 }
 
 // findTightestLimit returns the lowest service-level start limit, or math.MaxInt if there is none.

@@ -39,10 +39,14 @@ type obstacle struct {
 	subject int // the ID of the service, domain or machine
 }
 
-// IsComplete reports whether every startable instance is ready or can no longer become so, unless a
-// fault that has not been played changes that. If any instance can become ready, then one of them has
+// IsComplete reports whether every startable instance is ready or can no longer become so, and no replacement is due,
+// unless a fault that has not been played changes that. If any instance can become ready, then one of them has
 // no obstacle now, so the search needs no fixed point. It resumes at the last such instance.
 func (t *Tracker) IsComplete() bool {
+	return t.areDeclaredInstancesComplete() && !t.hasDueReplacement()
+}
+
+func (t *Tracker) areDeclaredInstancesComplete() bool {
 	if t.pendingInstances == 0 {
 		return true
 	}
@@ -92,7 +96,7 @@ func (t *Tracker) ListUnobstructed(holds PermanentHolds) (instances []region.Ins
 }
 
 // GetStallDeadline returns the time at which an incomplete run is stalled if no event precedes it:
-// 2 minutes after every start, warmup, boot, fault and soft_timeout should have ended.
+// 2 minutes after every start, warmup, boot, fault, soft_timeout and replace_after should have ended.
 func (t *Tracker) GetStallDeadline() clock.Instant {
 	var latestBoot, softTimeout time.Duration
 	for id, boot := range t.actual.Boot {
@@ -117,7 +121,7 @@ func (t *Tracker) GetStallDeadline() clock.Instant {
 			softTimeout = service.SoftTimeout
 		}
 	}
-	deadline = addTimes(deadline, addTimes(softTimeout, stallTimeout))
+	deadline = addTimes(deadline, addTimes(addTimes(softTimeout, t.getLossDelay()), stallTimeout))
 	if float64(deadline)/float64(t.speed) >= float64(never/2) {
 		return clock.Never
 	}
@@ -200,8 +204,8 @@ func (t *Tracker) isGateOpen(service region.ServiceID) bool {
 	surplus := t.services[service].readyCount - t.layout.Services[service].MinReady
 	for _, machine := range t.silencedMachines {
 		if surplus >= 0 && t.isLost(machine) {
-			for _, id := range t.layout.ListLocalInstances(service, machine) {
-				if t.instances[id].ready {
+			for _, id := range t.layout.Hosted[machine] {
+				if t.layout.ServiceOf[id] == service && t.instances[id].ready {
 					surplus--
 				}
 			}
@@ -220,6 +224,12 @@ func (t *Tracker) findLaunchObstacle(id region.InstanceID, shared obstacle) obst
 	if shared.kind != obstacleNone {
 		return shared
 	}
+	return t.findMachineObstacle(serviceID, machine)
+}
+
+// findMachineObstacle returns what prevents a start of a service on one machine.
+func (t *Tracker) findMachineObstacle(serviceID region.ServiceID, machine region.MachineID) obstacle {
+	service := &t.layout.Services[serviceID]
 	for _, edge := range t.layout.Hard[serviceID] {
 		if edge.MachineScope && !t.isLocallyReady(edge.Service, machine) {
 			return obstacle{obstacleDependency, int(edge.Service)}

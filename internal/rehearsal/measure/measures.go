@@ -24,6 +24,7 @@ type Measures struct {
 	InstancesReady     int               `json:"instances_ready"`
 	InstancesStartable int               `json:"instances_startable"`
 	InstancesDeclared  int               `json:"instances_declared"`
+	ReplacementsReady  int               `json:"replacements_ready"`
 	Stalls             []Stall           `json:"stalls"`
 	LeftOut            []LeftOut         `json:"left_out"`
 }
@@ -50,8 +51,9 @@ func (t *Tracker) Finish(now clock.Instant) Measures {
 		Bounds:           t.getBounds(),
 		Reasons:          map[string]string{},
 		ServicesUnserved: len(t.services) - t.progress.ServicesReady,
-		InstancesReady:   t.progress.InstancesReady, InstancesStartable: t.analysis.StartableCount, InstancesDeclared: len(t.instances),
-		Stalls: []Stall{}, LeftOut: []LeftOut{},
+		InstancesReady:   t.progress.InstancesReady, InstancesStartable: t.analysis.StartableCount, InstancesDeclared: t.layout.CountRows(),
+		ReplacementsReady: t.countReadyReplacements(),
+		Stalls:            []Stall{}, LeftOut: []LeftOut{},
 	}
 	for key, bound := range map[string]*float64{"tight_bound_seconds": result.TightBoundSeconds, "priority0_bound_seconds": result.Priority0BoundSeconds} {
 		if bound == nil {
@@ -67,7 +69,7 @@ func (t *Tracker) Finish(now clock.Instant) Measures {
 	t.resolveTimes(&result)
 	hasEnded := t.IsComplete() || now >= t.GetStallDeadline()
 	t.candidate = 0 // list instances in index order, wherever the last search stopped
-	if hasEnded && t.pendingInstances > 0 {
+	if hasEnded && (t.pendingInstances > 0 || t.hasDueReplacement()) {
 		t.claims = t.sumClaims()
 		result.Stalls, result.LeftOut = t.listStalls(), t.listLeftOut()
 	}
@@ -100,6 +102,8 @@ func (t *Tracker) listStalls() []Stall {
 			}
 		}
 		if stall.InstanceCount > 0 {
+			stalls = append(stalls, stall)
+		} else if stall, isStalled := t.findReplacementStall(service); isStalled {
 			stalls = append(stalls, stall)
 		}
 	}
@@ -166,7 +170,7 @@ func (t *Tracker) describeRootCause(serviceID region.ServiceID) string {
 	for id, end := t.layout.GetInstanceRange(serviceID); id < end; id++ {
 		if !t.instances[id].ready {
 			return fmt.Sprintf("%d of %d instances are ready and min_ready is %d; %s: %s", t.services[serviceID].readyCount,
-				len(service.Instances), service.MinReady, t.layout.FormatInstance(id), t.describeUnreadyInstance(id))
+				len(service.Instances), service.MinReady, t.layout.FormatInstance(id), t.describeUnreadyInstance(id)+t.describeMissingReplacement(id))
 		}
 	}
 	return "it declares no instances"

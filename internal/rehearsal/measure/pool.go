@@ -68,7 +68,7 @@ func (p *pool) visitLoads(target *goal, visit func(*serviceLoad)) {
 			load.demand = getPowerDemand(&p.layout.Services[id])
 		}
 		first, end := p.layout.GetInstanceRange(id)
-		outsideCount, starts := 0, p.actual.Starts[id]
+		outsideCount, starts := p.replacements.counts[id], p.actual.Starts[id]
 		for instance := first; instance < end; instance++ {
 			if machine := p.layout.MachineOf[instance]; p.hasMachine[machine] && p.Startable[instance] {
 				load.members = append(load.members, member{p.instanceReady[instance], starts[instance-first].Duration, p.exposure.losesPower[machine]})

@@ -72,6 +72,7 @@ func (s *idealSchedule) computeSpans() []time.Duration {
 		for _, start := range s.actual.Starts[id] {
 			durations = append(durations, start.Duration)
 		}
+		durations = append(durations, slices.Repeat([]time.Duration{s.replacements.starts[id].Duration}, s.replacements.counts[id])...)
 		spans[id] = selectSmallest(durations, s.layout.Services[id].MinReady)
 	}
 	return spans

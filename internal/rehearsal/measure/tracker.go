@@ -50,13 +50,14 @@ type machineState struct {
 
 // Tracker follows the events of one run. Its times are scenario time.
 type Tracker struct {
-	layout    *topology.Topology
-	actual    *scenario.Scenario
-	analysis  Analysis
-	getBounds func() Bounds
-	origin    clock.Instant
-	speed     clock.Speed
-	now       time.Duration
+	layout       *topology.Topology
+	actual       *scenario.Scenario
+	analysis     Analysis
+	replacements *idealReplacements
+	getBounds    func() Bounds
+	origin       clock.Instant
+	speed        clock.Speed
+	now          time.Duration
 
 	instances []instanceState
 	services  []serviceState
@@ -80,6 +81,8 @@ type Tracker struct {
 	maxFailureCount int
 	// candidate is the instance that last showed that the run is incomplete.
 	candidate region.InstanceID
+	// replacedService last had a replacement that was due.
+	replacedService region.ServiceID
 	// claims is set, by domain, once a run has ended with instances that wait.
 	claims []domainClaims
 }
@@ -101,7 +104,7 @@ func NewTrackerWithoutTightBounds(layout *topology.Topology, actual *scenario.Sc
 func newTracker(layout *topology.Topology, actual *scenario.Scenario, origin clock.Instant, speed clock.Speed) *Tracker {
 	ideal := newIdealSchedule(layout, actual)
 	t := &Tracker{
-		layout: layout, actual: actual, analysis: ideal.Analysis, origin: origin, speed: speed,
+		layout: layout.Fork(), actual: actual, analysis: ideal.Analysis, replacements: &ideal.replacements, origin: origin, speed: speed,
 		getBounds:  sync.OnceValue(ideal.computeBounds),
 		instances:  make([]instanceState, len(layout.ServiceOf)),
 		services:   make([]serviceState, len(layout.Services)),
@@ -109,6 +112,7 @@ func newTracker(layout *topology.Topology, actual *scenario.Scenario, origin clo
 		steadyDraw: slices.Clone(layout.IdleDraw),
 		lostNodes:  map[region.NodeID]bool{},
 	}
+	t.analysis.Startable = slices.Clip(t.analysis.Startable) // the bounds read it on another goroutine
 	for _, domain := range layout.Domains {
 		t.budgets = append(t.budgets, domain.Budget)
 	}
@@ -147,7 +151,8 @@ func (t *Tracker) Observe(event *history.Event) {
 	case history.ProcessStart, history.ProcessReady, history.ProcessUnready, history.ProcessExit:
 		t.observeProcess(event)
 	case history.StopReceived:
-		t.instances[t.layout.GetInstanceID(event.Service, event.Index)].isStopped = true
+		id := t.locateInstance(event)
+		t.instances[id].isStopped = true
 	case history.MachineBoot:
 		t.progress.MachinesBooted += setFlag(&t.machines[event.Machine].powered, true)
 		t.expectProgress(0)
@@ -207,13 +212,13 @@ func (t *Tracker) expectProgress(delay time.Duration) {
 }
 
 func (t *Tracker) observeProcess(event *history.Event) {
-	id, service := t.layout.GetInstanceID(event.Service, event.Index), &t.layout.Services[event.Service]
+	id, service := t.locateInstance(event), &t.layout.Services[event.Service]
 	next := t.instances[id]
 	var delay time.Duration
 	switch event.Kind {
 	case history.ProcessStart:
 		next.live, next.starting, next.ready, next.isStopped = true, true, false, false
-		delay = max(service.StartEstimate, getAttemptDuration(service, t.actual.Starts[event.Service][event.Index]))
+		delay = max(service.StartEstimate, getAttemptDuration(service, t.getStart(id)))
 	case history.ProcessReady:
 		next.starting, next.ready = false, next.ready || next.live
 		delay = service.Warmup
@@ -251,7 +256,9 @@ func (t *Tracker) setState(id region.InstanceID, serviceID region.ServiceID, mac
 	if service.Type != manifest.TypeOneshot {
 		t.addSteadyDraw(machine, region.Milliwatts(readyChange)*service.RunWatts)
 	}
-	t.progress.InstancesReady += readyChange
+	if !t.layout.IsReplacement(id) {
+		t.progress.InstancesReady += readyChange
+	}
 	if t.analysis.Startable[id] {
 		t.pendingInstances -= readyChange
 		counts.pendingCount -= readyChange
@@ -276,6 +283,9 @@ func (t *Tracker) addHungStart(id region.InstanceID, change int) {
 }
 
 func (t *Tracker) getStart(id region.InstanceID) scenario.Start {
+	if t.layout.IsReplacement(id) {
+		return t.replacements.starts[t.layout.ServiceOf[id]]
+	}
 	return getStart(t.layout, t.actual, id)
 }
 

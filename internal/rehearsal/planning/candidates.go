@@ -41,10 +41,10 @@ func listCandidates(compiled *plan.Plan, steps []*pathStep, wasBinding []bool) [
 		}
 	}
 	for index, step := range steps {
-		service := compiled.Instances[step.instance].Service
+		service := compiled.GetServiceID(step.instance)
 		addCandidate(newDurationCandidate(compiled, service), step.readyTime-step.startTime)
 		if index+1 < len(steps) {
-			addCandidate(newEdgeCandidate(compiled, compiled.Instances[steps[index+1].instance].Service, service), step.readyTime-step.eligibleTime)
+			addCandidate(newEdgeCandidate(compiled, compiled.GetServiceID(steps[index+1].instance), service), step.readyTime-step.eligibleTime)
 		}
 		for _, target := range step.waivedTargets {
 			addCandidate(newEdgeCandidate(compiled, service, target), (step.startTime-step.eligibleTime)/time.Duration(len(step.waivedTargets)))

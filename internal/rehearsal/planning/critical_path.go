@@ -67,6 +67,7 @@ type cause struct {
 // pathStep is a Step with IDs.
 type pathStep struct {
 	instance region.InstanceID
+	machine  region.MachineID
 	// The instance waits from eligibleTime to startTime, which is that of its first attempt.
 	eligibleTime, startTime, readyTime time.Duration
 	lastStartTime                      time.Duration // of its successful attempt
@@ -77,20 +78,21 @@ type pathStep struct {
 
 // pathTracer reads an eventLog backward.
 type pathTracer struct {
-	plan      *plan.Plan
+	*eventLog
 	remaining []logEntry
 	isOpen    []bool // by service, after the remaining entries
 }
 
 // tracePath returns the steps that lead to the last ready event up to end. Only the boot has a duration yet.
 func (l *eventLog) tracePath(end time.Duration) (steps []*pathStep) {
-	t := pathTracer{plan: l.plan, remaining: l.entries}
+	t := pathTracer{eventLog: l, remaining: l.entries}
 	for id := range l.plan.Services {
 		t.isOpen = append(t.isOpen, l.isGateOpen(region.ServiceID(id)))
 	}
 	entry := t.rewindTo(func(entry logEntry) bool { return entry.kind == history.ProcessReady && entry.time <= end })
 	for entry.kind == history.ProcessReady {
 		step := &pathStep{instance: region.InstanceID(entry.subject), readyTime: entry.time}
+		step.machine = l.getPlacement(step.instance).Machine
 		entry = t.rewindStep(step)
 		step.eligibleTime = entry.time
 		step.durations = map[cause]time.Duration{}
@@ -107,7 +109,7 @@ func (l *eventLog) tracePath(end time.Duration) (steps []*pathStep) {
 func (t *pathTracer) rewindTo(matches func(logEntry) bool) logEntry {
 	for index, entry := range slices.Backward(t.remaining) {
 		if t.remaining = t.remaining[:index]; entry.togglesGate {
-			t.isOpen[t.plan.Instances[entry.subject].Service] = entry.from.IsReady()
+			t.isOpen[t.getPlacement(region.InstanceID(entry.subject)).Service] = entry.from.IsReady()
 		}
 		if matches(entry) {
 			return entry
@@ -123,8 +125,8 @@ func (t *pathTracer) rewindStep(step *pathStep) logEntry {
 	}
 	step.startTime = t.rewindTo(isOwnStart).time
 	step.lastStartTime = step.startTime
-	service := t.plan.GetService(step.instance)
-	machines := map[region.MachineID]bool{t.plan.Instances[step.instance].Machine: true}
+	service := t.plan.GetService(step.instance.Original())
+	machines := map[region.MachineID]bool{step.machine: true}
 	if service.StartTogether != manifest.TogetherNone {
 		for _, member := range service.Instances {
 			machines[t.plan.Instances[member].Machine] = true
@@ -145,7 +147,7 @@ func (t *pathTracer) rewindStep(step *pathStep) logEntry {
 		if entry.kind != history.ProcessReady {
 			return entry.kind == history.MachineBoot && machines[region.MachineID(entry.subject)]
 		}
-		placement := t.plan.Instances[entry.subject]
+		placement := t.getPlacement(region.InstanceID(entry.subject))
 		return slices.ContainsFunc(edges[placement.Service], func(edge plan.Edge) bool {
 			return edge.MachineScope && machines[placement.Machine] || !edge.MachineScope && entry.togglesGate
 		})
@@ -165,7 +167,7 @@ func describePath(compiled *plan.Plan, steps []*pathStep) *CriticalPath {
 	path := &CriticalPath{Total: splitTime(sumDurations(steps)), Steps: []Step{}}
 	for _, step := range steps {
 		described := Step{
-			Instance: compiled.FormatInstance(step.instance), Machine: compiled.Machines[compiled.Instances[step.instance].Machine].Name,
+			Instance: compiled.FormatInstance(step.instance), Machine: compiled.Machines[step.machine].Name,
 			ReadySeconds: measure.ToSeconds(step.readyTime), TimeSplit: splitTime(step.durations),
 		}
 		if described.Operator > 0 {

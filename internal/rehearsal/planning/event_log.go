@@ -1,6 +1,7 @@
 package planning
 
 import (
+	"slices"
 	"time"
 
 	"lumen.example/lumen.git/internal/base/region"
@@ -25,23 +26,48 @@ type eventLog struct {
 	plan          *plan.Plan
 	entries       []logEntry
 	budgetChanges []history.Event
-	phases        []region.Phase // by instance
-	readyCounts   []int          // by service
+	phases        region.InstanceTable[region.Phase]
+	hosts         map[region.InstanceID]region.MachineID   // the latest of each replacement
+	hosted        map[region.MachineID][]region.InstanceID // the replacements
+	readyCounts   []int                                    // by service
 }
 
 func newEventLog(compiled *plan.Plan) *eventLog {
-	return &eventLog{plan: compiled, phases: make([]region.Phase, len(compiled.Instances)), readyCounts: make([]int, len(compiled.Services))}
+	l := &eventLog{
+		plan: compiled, readyCounts: make([]int, len(compiled.Services)),
+		hosts: map[region.InstanceID]region.MachineID{}, hosted: map[region.MachineID][]region.InstanceID{},
+	}
+	l.phases.Extend(len(compiled.Instances))
+	return l
+}
+
+func (l *eventLog) getPlacement(id region.InstanceID) plan.Instance {
+	if id.IsReplacement() {
+		return l.plan.LocateInstance(id, l.hosts[id])
+	}
+	return l.plan.Instances[id]
+}
+
+func (l *eventLog) locateInstance(event *history.Event) region.InstanceID {
+	original, number := region.SplitOrdinal(event.Index)
+	id := region.NewReplacementID(l.plan.Services[event.Service].Instances[original], number)
+	if number > 0 && event.Kind == history.ProcessStart {
+		l.hosts[id], l.hosted[event.Machine] = event.Machine, append(l.hosted[event.Machine], id)
+	}
+	return id
 }
 
 func (l *eventLog) recordEvent(event history.Event) {
 	entry := logEntry{time: event.Time.Sub(0), kind: event.Kind, subject: uint32(event.Machine)}
 	switch event.Kind {
 	case history.ProcessStart, history.ProcessReady, history.ProcessWarm, history.ProcessExit:
-		id := l.plan.Services[event.Service].Instances[event.Index]
+		id := l.locateInstance(&event)
 		l.recordPhase(entry, id, l.getNextPhase(id, event.Kind))
 	case history.MachinePowerOff:
-		for _, id := range l.plan.Machines[event.Machine].Instances {
-			l.recordPhase(logEntry{time: entry.time, kind: history.ProcessExit}, id, region.PhaseIdle)
+		for _, id := range slices.Concat(l.plan.Machines[event.Machine].Instances, l.hosted[event.Machine]) {
+			if l.getPlacement(id).Machine == event.Machine {
+				l.recordPhase(logEntry{time: entry.time, kind: history.ProcessExit}, id, region.PhaseIdle)
+			}
 		}
 		l.entries = append(l.entries, entry)
 	case history.MachineBoot:
@@ -53,10 +79,10 @@ func (l *eventLog) recordEvent(event history.Event) {
 }
 
 func (l *eventLog) getNextPhase(id region.InstanceID, kind history.Kind) region.Phase {
-	switch service := l.plan.GetService(id); {
+	switch service := l.plan.GetService(id.Original()); {
 	case kind == history.ProcessStart:
 		return region.PhaseStarting
-	case kind == history.ProcessExit && l.phases[id] != region.PhaseCompleted:
+	case kind == history.ProcessExit && *l.phases.Get(id) != region.PhaseCompleted:
 		return region.PhaseIdle
 	case service.Type == manifest.TypeOneshot:
 		return region.PhaseCompleted
@@ -68,19 +94,19 @@ func (l *eventLog) getNextPhase(id region.InstanceID, kind history.Kind) region.
 }
 
 func (l *eventLog) recordPhase(entry logEntry, id region.InstanceID, phase region.Phase) {
-	if l.phases[id] == phase {
+	if *l.phases.Get(id) == phase {
 		return
 	}
-	service := l.plan.Instances[id].Service
+	service := l.plan.GetServiceID(id)
 	wasOpen := l.isGateOpen(service)
-	if l.phases[id].IsReady() {
+	if l.phases.Get(id).IsReady() {
 		l.readyCounts[service]--
 	}
 	if phase.IsReady() {
 		l.readyCounts[service]++
 	}
-	entry.subject, entry.from, entry.to, entry.togglesGate = uint32(id), l.phases[id], phase, wasOpen != l.isGateOpen(service)
-	l.entries, l.phases[id] = append(l.entries, entry), phase
+	entry.subject, entry.from, entry.to, entry.togglesGate = uint32(id), *l.phases.Get(id), phase, wasOpen != l.isGateOpen(service)
+	l.entries, *l.phases.Get(id) = append(l.entries, entry), phase
 }
 
 func (l *eventLog) isGateOpen(service region.ServiceID) bool {

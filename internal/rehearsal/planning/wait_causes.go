@@ -19,7 +19,7 @@ const bindingUtilization = 0.75
 type capacityReplay struct {
 	log    *eventLog
 	plan   *plan.Plan
-	phases []region.Phase // by instance
+	phases region.InstanceTable[region.Phase]
 
 	// By domain. steadyDraw includes what dark machines hold in the ledger.
 	budgets, steadyDraw, surgeDraw []region.Milliwatts
@@ -47,11 +47,11 @@ func (l *eventLog) attributeTimes(steps []*pathStep) (wasBinding []bool) {
 			starting.kind = causeStarting
 		}
 		advanceTo(step.eligibleTime)
-		service := l.plan.GetService(step.instance)
+		service := l.plan.GetService(step.instance.Original())
 		softDeadline := r.findSoftDeadline(service, step.eligibleTime)
 		for now := step.eligibleTime; now < step.readyTime; advanceTo(now) {
 			next, spentOn := entries[0].time, r.findConstraint(step.instance)
-			if isBackoff := now >= step.startTime && spentOn.kind == causeOther; isBackoff || r.phases[step.instance] == region.PhaseStarting {
+			if isBackoff := now >= step.startTime && spentOn.kind == causeOther; isBackoff || *r.phases.Get(step.instance) == region.PhaseStarting {
 				spentOn = starting
 			} else if now < softDeadline && len(listUnreadySoftTargets(l.plan, service, r.isOpen)) > 0 {
 				next, spentOn = min(next, softDeadline), cause{kind: causeDependencies}
@@ -71,12 +71,12 @@ func (l *eventLog) attributeTimes(steps []*pathStep) (wasBinding []bool) {
 // findRepairWait returns from when the present wait of step, which is spent on spentOn, ends only through its repair.
 // It returns scenario.Never for a wait that is progress.
 func (r *capacityReplay) findRepairWait(step *pathStep, now time.Duration, spentOn cause) time.Duration {
-	isStarting := r.phases[step.instance] == region.PhaseStarting
+	isStarting := *r.phases.Get(step.instance) == region.PhaseStarting
 	switch {
 	case now >= step.repairTime:
 		return scenario.Never
 	case isStarting: // this attempt does not succeed
-		return step.startTime + r.plan.GetService(step.instance).StartEstimate
+		return step.startTime + r.plan.GetService(step.instance.Original()).StartEstimate
 	case spentOn.kind == causeOther, now >= step.startTime, spentOn.kind == causeBudget && r.surgeDraw[spentOn.subject] == 0:
 		return now
 	default:
@@ -87,12 +87,13 @@ func (r *capacityReplay) findRepairWait(step *pathStep, now time.Duration, spent
 func newCapacityReplay(log *eventLog) *capacityReplay {
 	domainCount, machineCount, serviceCount := len(log.plan.Domains), len(log.plan.Machines), len(log.plan.Services)
 	r := &capacityReplay{
-		log: log, plan: log.plan, phases: make([]region.Phase, len(log.phases)),
+		log: log, plan: log.plan,
 		surgeDraw: make([]region.Milliwatts, domainCount), wasBinding: make([]bool, domainCount),
 		machineStarts: make([]int, machineCount), bootTimes: make([]time.Duration, machineCount),
 		serviceStarts: make([]int, serviceCount), dependentStarts: make([]int, serviceCount),
 		limiters: make([][]region.ServiceID, serviceCount), isOpen: make([]bool, serviceCount), gateTimes: make([]time.Duration, serviceCount),
 	}
+	r.phases.Extend(len(log.plan.Instances))
 	for _, domain := range r.plan.Domains {
 		r.budgets, r.steadyDraw = append(r.budgets, domain.Budget), append(r.steadyDraw, domain.IdleWatts)
 	}
@@ -117,8 +118,8 @@ func (r *capacityReplay) applyEntry(entry logEntry) {
 		change := &r.log.budgetChanges[entry.subject]
 		r.budgets[change.Domain] = change.Budget
 	default:
-		placement := r.plan.Instances[entry.subject]
-		r.phases[entry.subject] = entry.to
+		placement := r.log.getPlacement(region.InstanceID(entry.subject))
+		*r.phases.Get(region.InstanceID(entry.subject)) = entry.to
 		r.addUsage(placement, entry.from, -1)
 		r.addUsage(placement, entry.to, 1)
 		if entry.togglesGate {
@@ -187,7 +188,7 @@ func (r *capacityReplay) findSoftDeadline(service *plan.Service, now time.Durati
 
 // findConstraint returns the capacity that a start of instance would fill most, if any is binding.
 func (r *capacityReplay) findConstraint(instance region.InstanceID) (fullest cause) {
-	placement, service, highest := r.plan.Instances[instance], r.plan.GetService(instance), bindingUtilization
+	placement, service, highest := r.log.getPlacement(instance), r.plan.GetService(instance.Original()), bindingUtilization
 	compareUtilization := func(constraint cause, utilization float64) {
 		if utilization > highest {
 			fullest, highest = constraint, utilization

@@ -98,8 +98,8 @@ func (c *collector) observeEvent(event *history.Event) {
 		}
 	}
 	if from == region.PhaseStarting && to == region.PhaseIdle {
-		if id := c.layout.GetInstanceID(event.Service, event.Index); c.processes.instances[id].failureCount == brokenFailureCount {
-			c.incidents.addIncident(now, fmt.Sprintf("%d failed attempts", brokenFailureCount), c.layout.FormatInstance(id))
+		if id := c.processes.locateInstance(event); c.processes.instances[id].failureCount == brokenFailureCount {
+			c.incidents.addIncident(now, fmt.Sprintf("%d failed attempts", brokenFailureCount), c.processes.layout.FormatInstance(id))
 		}
 	}
 	if from != to || c.observeEnvironment(event) {

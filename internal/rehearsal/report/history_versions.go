@@ -29,10 +29,10 @@ func (r *run) followLastPlan() error {
 	r.manifest, r.scenario = declared, nil
 	r.replayEvents = func(observe func(*history.Event)) error {
 		return replayAll(func(event *history.Event) {
-			if event.Kind > history.ProcessExit {
+			if original, number := region.SplitOrdinal(event.Index); event.Kind > history.ProcessExit {
 				observe(event)
-			} else if index := indexes[event.Service][event.Index]; index >= 0 {
-				event.Service, event.Index = serviceIDs[event.Service], region.InstanceIndex(index)
+			} else if index := indexes[event.Service][original]; index >= 0 {
+				event.Service, event.Index = serviceIDs[event.Service], region.NewReplacementOrdinal(region.InstanceIndex(index), number)
 				observe(event)
 			}
 		})
@@ -45,7 +45,7 @@ func (r *run) followLastPlan() error {
 func projectDeclaration(first *manifest.Manifest, d *history.Declaration) (declared *manifest.Manifest, serviceIDs []region.ServiceID, indexes [][]int) {
 	declared = &manifest.Manifest{
 		Region: first.Region, Domains: d.Domains, Machines: d.Machines,
-		Orchestrator: manifest.Orchestrator{Nodes: first.Orchestrator.Nodes, DependsOn: d.OrchestratorDependencies},
+		Orchestrator: manifest.Orchestrator{Nodes: first.Orchestrator.Nodes, ReplaceAfter: first.Orchestrator.ReplaceAfter, DependsOn: d.OrchestratorDependencies},
 	}
 	edgeLists, hasDependent := [][]manifest.Dependency{d.OrchestratorDependencies}, map[region.ServiceID]bool{}
 	for _, service := range d.Services {

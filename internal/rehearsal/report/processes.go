@@ -59,11 +59,20 @@ type processTable struct {
 
 func newProcessTable(layout *topology.Topology, header history.Header) *processTable {
 	return &processTable{
-		layout: layout, header: header,
+		layout: layout.Fork(), header: header,
 		instances: slices.Repeat([]instanceRow{{duration: scenario.Never}}, len(layout.ServiceOf)),
 		services:  slices.Repeat([]serviceRow{{firstStart: scenario.Never, readyTime: scenario.Never}}, len(layout.Services)),
 		bootTimes: slices.Repeat([]time.Duration{scenario.Never}, len(layout.Machines)),
 	}
+}
+
+// locateInstance adds the row of a new replacement.
+func (t *processTable) locateInstance(event *history.Event) region.InstanceID {
+	id := t.layout.LocateInstance(event.Service, event.Index, event.Machine)
+	if int(id) == len(t.instances) {
+		t.instances = append(t.instances, instanceRow{duration: scenario.Never})
+	}
+	return id
 }
 
 func (t *processTable) convertTime(event *history.Event) time.Duration {
@@ -75,7 +84,7 @@ func (t *processTable) observeEvent(event *history.Event) (from, to region.Phase
 	t.now = t.convertTime(event)
 	switch {
 	case event.Kind <= history.ProcessExit:
-		id := t.layout.GetInstanceID(event.Service, event.Index)
+		id := t.locateInstance(event)
 		from = t.instances[id].phase
 		// A process's last event can follow that of its power cut.
 		if event.Kind == history.ProcessStart || from != region.PhaseIdle && t.instances[id].generation == event.Generation {

@@ -48,7 +48,7 @@ func (s *simulator) receiveUpdate(message *update) {
 func (s *simulator) buildRegistration(id region.MachineID, previous region.LedgerIndex) *ledger.Registration {
 	machine := &s.machines[id]
 	registration := &ledger.Registration{Machine: id, Previous: previous, BootID: machine.bootID, Nonce: machine.agent.nonce}
-	for _, instance := range s.plan.Machines[id].Instances {
+	for _, instance := range s.emulator.ListHosted(id) {
 		if state := s.emulator.GetState(instance); state.Phase != region.PhaseIdle {
 			registration.Inventory = append(registration.Inventory, state)
 		}
@@ -63,7 +63,8 @@ func (s *simulator) handleGrants(message *update) {
 		if s.isHandled(grant) {
 			continue
 		}
-		s.handledGenerations[grant.Instance] = grant.Generation
+		*s.handledGenerations.Get(grant.Instance) = grant.Generation
+		s.emulator.PlaceReplacement(grant.Instance, message.Machine)
 		stream.grants = slices.DeleteFunc(stream.grants, func(other region.Grant) bool { return other == grant })
 		if slices.Contains(message.closedGates, grant.Instance) {
 			s.statistics.ReturnedGrants++
@@ -76,24 +77,24 @@ func (s *simulator) handleGrants(message *update) {
 
 func (s *simulator) preemptProcess(grant region.Grant) {
 	if s.emulator.GetState(grant.Instance) == (region.InstanceState{Grant: grant, Phase: region.PhaseStarting}) {
-		placement := s.plan.Instances[grant.Instance]
+		placement := s.emulator.GetPlacement(grant.Instance)
 		s.recordEvent(history.Event{
 			Kind: history.StopReceived, Detail: history.PreemptionDetail,
-			Machine: placement.Machine, Service: placement.Service, Index: placement.Index, Generation: grant.Generation,
+			Machine: placement.Machine, Service: placement.Service, Index: s.plan.GetOrdinal(grant.Instance), Generation: grant.Generation,
 		})
 		s.emulator.Preempt(s.now, grant)
 	}
 }
 
 func (s *simulator) isHandled(grant region.Grant) bool {
-	return grant.Generation <= s.handledGenerations[grant.Instance]
+	return grant.Generation <= *s.handledGenerations.Get(grant.Instance)
 }
 
 // reportState adds state to its agent's unacknowledged report and sends that. Without an agent, the
 // next one finds the state for its inventory.
 func (s *simulator) reportState(state region.InstanceState) {
-	state = s.exits[state.Instance].ClassifyState(s.now, 1, region.InstanceState{}, state)
-	id := s.plan.Instances[state.Instance].Machine
+	state = s.exits.Get(state.Instance).ClassifyState(s.now, 1, region.InstanceState{}, state)
+	id := s.emulator.GetPlacement(state.Instance).Machine
 	agent := &s.machines[id].agent
 	if agent.nonce == 0 {
 		return

@@ -81,7 +81,7 @@ func (s *simulator) cutPower(id region.MachineID) {
 		return
 	}
 	machine.bootID = ""
-	for _, instance := range s.plan.Machines[id].Instances {
+	for _, instance := range s.emulator.ListHosted(id) {
 		s.emulator.Kill(s.now, instance)
 	}
 	s.recordEvent(history.Event{Kind: history.MachinePowerOff, Machine: id})

@@ -58,10 +58,12 @@ type subscription struct {
 // publishChanges sends an update to each machine whose assignment an entry changed.
 func (s *simulator) publishChanges(changes *ledger.Changes) {
 	state := s.cluster.primary.State()
-	for _, id := range changes.Instances {
-		if instance := state.GetInstance(id); instance.Phase == region.PhaseStarting {
-			stream := &s.machines[s.plan.Instances[id].Machine].stream
-			stream.grants = append(stream.grants, region.Grant{Instance: id, Generation: instance.Generation})
+	for _, ids := range [][]region.InstanceID{changes.Instances, changes.Replacements} {
+		for _, id := range ids {
+			if instance := state.GetInstance(id); instance.Phase == region.PhaseStarting {
+				stream := &s.machines[state.GetPlacement(id).Machine].stream
+				stream.grants = append(stream.grants, region.Grant{Instance: id, Generation: instance.Generation})
+			}
 		}
 	}
 	for _, id := range changes.Reports { // nothing waits for an acknowledgement, so it has no latency
@@ -97,7 +99,7 @@ func (s *simulator) sendUpdate(id region.MachineID) {
 	message.Preemptions, message.Stops = state.ListPreemptions(id), state.ListStops(id)
 	for _, grant := range machine.stream.grants {
 		message.Grants = append(message.Grants, grant)
-		if !state.ReadySet().AreHardDependenciesReady(grant.Instance) {
+		if !state.ReadySet().IsGateOpen(state.GetPlacement(grant.Instance)) {
 			message.closedGates = append(message.closedGates, grant.Instance)
 		}
 	}

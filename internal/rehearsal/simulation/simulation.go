@@ -90,8 +90,8 @@ type simulator struct {
 	// disturbanceTime is that of the last election, or change of an agent's process or connection.
 	disturbanceTime clock.Instant
 	// handledGenerations has the generation of each instance's last launched or returned grant.
-	handledGenerations []region.Generation
-	exits              []ledger.ExitClassifier // by instance
+	handledGenerations region.InstanceTable[region.Generation]
+	exits              region.InstanceTable[ledger.ExitClassifier]
 
 	// The observer runs on a second core, within each simulated second.
 	unobserved     pipeline[history.Event]
@@ -118,17 +118,17 @@ func newSimulator(config Config) *simulator {
 	initialLeader := make(chan *coordinator.Coordinator, 1)
 	go func() { initialLeader <- coordinator.New(0, buildInitialLedger(&config), config.Coordinator) }()
 	s := &simulator{
-		config:             config,
-		plan:               config.Plan,
-		random:             rand.New(rand.NewPCG(config.Seed, 0)),
-		machines:           make([]machine, len(config.Plan.Machines)),
-		exits:              make([]ledger.ExitClassifier, len(config.Plan.Instances)),
-		handledGenerations: make([]region.Generation, len(config.Plan.Instances)),
+		config:   config,
+		plan:     config.Plan,
+		random:   rand.New(rand.NewPCG(config.Seed, 0)),
+		machines: make([]machine, len(config.Plan.Machines)),
 		observer: rehearsal.NewObserver(rehearsal.Config{
 			Manifest: config.Manifest, Scenario: config.Scenario, Detail: history.DetailProcess,
 			Trace: config.Trace, History: config.History, Recorder: config.Recorder,
 		}),
 	}
+	s.exits.Extend(len(s.plan.Instances))
+	s.handledGenerations.Extend(len(s.plan.Instances))
 	s.unobserved = pipeline[history.Event]{chunkSize: observerChunkSize, consume: s.observeEvent}
 	s.emulator = emulation.New(emulation.Config{
 		Plan: s.plan, Scenario: config.Scenario, Speed: 1, Record: s.recordEvent, Report: s.reportState,

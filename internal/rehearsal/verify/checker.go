@@ -27,6 +27,7 @@ type Checker struct {
 	// draws is indexed by plan version and domain. It counts the processes that were granted up to that version.
 	draws     [][]region.Milliwatts
 	ledger    ledgerHealth
+	hasBooted bool // any machine
 	detection detectionState
 	// silentMachines have had an agent fault or a suspension.
 	silentMachines []region.MachineID
@@ -37,7 +38,7 @@ type Checker struct {
 // NewChecker returns a checker for the run that header describes.
 func NewChecker(layout *topology.Topology, header history.Header) *Checker {
 	c := &Checker{
-		layout: layout, header: header, now: distantPast,
+		layout: layout.Fork(), header: header, now: distantPast,
 		report:    Report{ViolationsByRule: map[string]int{}, FirstViolations: []Violation{}},
 		instances: slices.Repeat([]instanceState{{readyEnd: distantPast, earliestGrant: header.Origin}}, len(layout.ServiceOf)),
 		ledger:    ledgerHealth{nodes: map[region.NodeID]nodeState{}, majorityLoss: clock.Never},
@@ -141,10 +142,13 @@ func (c *Checker) validateInstance(event *history.Event) error {
 		return err
 	}
 	service := &c.layout.Services[event.Service]
-	if int(event.Index) >= len(service.Instances) {
+	if original, _ := region.SplitOrdinal(event.Index); int(original) >= len(service.Instances) {
 		return fmt.Errorf("index %d is out of range: service %s has %d instances", event.Index, service.Name, len(service.Instances))
 	}
-	id := c.layout.GetInstanceID(event.Service, event.Index)
+	if err := validateID("machine", int(event.Machine), len(c.machines)); err != nil {
+		return err
+	}
+	id := c.locateInstance(event)
 	if machine := c.layout.MachineOf[id]; machine != event.Machine {
 		return fmt.Errorf("the machine of %s differs from %s, where the manifest places it", c.layout.FormatInstance(id), c.layout.Machines[machine].Name)
 	}

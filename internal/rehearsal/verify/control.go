@@ -19,6 +19,7 @@ type controlState struct {
 	waived    map[waivedEdge]bool
 	holds     map[instanceKey]holdPeriod
 	preempted map[grantKey]bool
+	wasFenced map[region.MachineID]bool
 	// unreadyTimes holds grants of services with an unready_timeout, which Lumen may stop without an operator.
 	unreadyTimes map[grantKey]clock.Instant
 }
@@ -81,6 +82,7 @@ func (c *Checker) applyControl(event *history.Event) {
 	case "waive":
 		controls.waived[waivedEdge{event.Service, region.ServiceID(event.Digest)}] = true
 	case "fence":
+		controls.wasFenced[event.Machine] = true
 		for _, id := range c.layout.Hosted[event.Machine] {
 			c.protocol.grants[id].held = false
 			for index := range c.protocol.records[id] {
@@ -104,6 +106,6 @@ func (c *Checker) checkStop(event *history.Event) {
 	isOrdered := controls.stopIndex != 0 && controls.stopTime >= c.machines[event.Machine].bootTime
 	if !isOrdered && !c.hasUnreadyTimeoutPassed(event) {
 		c.reportViolation(ruleStopOrder, "%s is stopped, but no operator has ordered a stop since %s booted",
-			c.layout.FormatInstance(c.layout.GetInstanceID(event.Service, event.Index)), c.layout.Machines[event.Machine].Name)
+			c.layout.FormatInstance(c.locateInstance(event)), c.layout.Machines[event.Machine].Name)
 	}
 }

@@ -77,7 +77,10 @@ func (c *Checker) hasEnoughInstancesSince(horizon clock.Instant, edge *manifest.
 		return !slices.ContainsFunc(c.layout.ListLocalInstances(edge.Service, machine), func(id region.InstanceID) bool { return c.layout.IsDeclared(id) && !isReady(id) })
 	}
 	missingCount := c.findLowestMinReady(edge.Service, horizon)
-	for id, end := c.layout.GetInstanceRange(edge.Service); id < end && missingCount > 0; id++ {
+	for id := range c.layout.ListInstances(edge.Service) {
+		if missingCount == 0 {
+			break
+		}
 		if c.layout.IsDeclared(id) && isReady(id) {
 			missingCount--
 		}

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -65,8 +66,14 @@ func (c *Checker) computeDetectionHorizon(moment clock.Instant) clock.Instant {
 
 // findDeadInstance returns "" unless an answer lists an instance whose death every fresh view must show.
 func (c *Checker) findDeadInstance(service region.ServiceID, lookup *history.Lookup) string {
+	getReadyEnd := func(id region.InstanceID) clock.Instant {
+		if c.instances[id].ready {
+			return clock.Never
+		}
+		return c.instances[id].readyEnd
+	}
 	for _, index := range lookup.Instances {
-		id := c.layout.GetInstanceID(service, index)
+		id := slices.MaxFunc(c.listNamedInstances(service, index), func(a, b region.InstanceID) int { return cmp.Compare(getReadyEnd(a), getReadyEnd(b)) })
 		if instance := &c.instances[id]; !instance.ready && instance.readyEnd != distantPast && instance.readyEnd < c.computeDetectionHorizon(lookup.SendTime) {
 			return fmt.Sprintf("lists %s, whose loss was detectable %s before the request", c.layout.FormatInstance(id), lookup.SendTime.Sub(instance.readyEnd))
 		}

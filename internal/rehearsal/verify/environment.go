@@ -103,6 +103,10 @@ func (c *Checker) bootMachine(id region.MachineID) {
 	if machine.known {
 		machine.rebootTime = c.now
 	}
+	if !c.hasBooted {
+		c.hasBooted = true
+		c.noteReplacementHost()
+	}
 	for _, instance := range c.layout.Hosted[id] {
 		service := &c.services[c.layout.ServiceOf[instance]]
 		service.firstBoot = min(service.firstBoot, c.now)

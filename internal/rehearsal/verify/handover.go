@@ -13,7 +13,7 @@ const observedGeneration region.Generation = math.MaxUint32
 // observeForeignProcess follows a process of the region's normal scheduler. No promise covers its start,
 // but Lumen's own starts must allow for its draw, and must not duplicate it.
 func (c *Checker) observeForeignProcess(event *history.Event) {
-	id, service := c.layout.GetInstanceID(event.Service, event.Index), &c.layout.Services[event.Service]
+	id, service := c.locateInstance(event), &c.layout.Services[event.Service]
 	if c.endProcess(id); event.Kind == history.ForeignExit {
 		c.withdrawReadiness(id, c.computeProbeDelay(service))
 		return

@@ -47,19 +47,21 @@ func (c *Checker) findLookupDefect(service region.ServiceID, lookup *history.Loo
 // compareWithLedger checks that an answer can describe the ledger at index.
 func (c *Checker) compareWithLedger(serviceID region.ServiceID, lookup *history.Lookup, index region.LedgerIndex) (rule, string) {
 	service, version := &c.layout.Services[serviceID], c.layout.FindActiveVersion(index)
-	first, end := c.layout.GetInstanceRange(serviceID)
-	if service.Type == manifest.TypeOneshot {
-		end = first // absent from discovery
-	}
+	isDiscoverable := func(id region.InstanceID) bool { return service.Type != manifest.TypeOneshot && version.IsDeclared(id) }
+	mayCount := func(id region.InstanceID) bool { return isDiscoverable(id) && c.mayCount(id, index, index) }
 	listed := slices.Compact(slices.Sorted(slices.Values(lookup.Instances)))
 	for _, instance := range listed {
-		if id := first + region.InstanceID(instance); region.InstanceID(instance) >= end-first || !version.IsDeclared(id) || !c.mayCount(id, index, index) {
-			return ruleUnreadyAnswer, fmt.Sprintf("lists %s/%d, which has no ready record that counts", service.Name, instance)
+		if !slices.ContainsFunc(c.listNamedInstances(serviceID, instance), mayCount) {
+			original, number := region.SplitOrdinal(instance)
+			return ruleUnreadyAnswer, fmt.Sprintf("lists %s/%d, which has no ready record that counts", service.Name, int(original)+number*len(service.Instances))
 		}
 	}
+	if len(listed) < len(lookup.Instances) {
+		return ruleUnreadyAnswer, "lists an index twice"
+	}
 	possibleCount, certainCount := 0, 0
-	for id := first; id < end; id++ {
-		if !version.IsDeclared(id) {
+	for id := range c.layout.ListInstances(serviceID) {
+		if !isDiscoverable(id) {
 			continue
 		}
 		if c.mayCount(id, index, index) {
@@ -75,7 +77,7 @@ func (c *Checker) compareWithLedger(serviceID region.ServiceID, lookup *history.
 			continue
 		}
 		certainCount++
-		if _, isListed := slices.BinarySearch(listed, region.InstanceIndex(id-first)); !isListed && len(lookup.Instances) >= lookup.ReadyCount {
+		if _, isListed := slices.BinarySearch(listed, c.layout.GetOrdinal(id)); !isListed && len(lookup.Instances) >= lookup.ReadyCount {
 			return ruleLostRecord, fmt.Sprintf("omits %s, which has an acknowledged ready record", c.layout.FormatInstance(id))
 		}
 	}

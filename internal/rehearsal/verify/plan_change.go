@@ -49,6 +49,7 @@ func (c *Checker) activatePlan(event *history.Event) error {
 		}
 	}
 	c.recountInstances()
+	c.noteReplacementHost()
 	c.checkMatching(next.Versions[len(next.Versions)-2])
 	return nil
 }
@@ -187,6 +188,9 @@ func (c *Checker) checkStart(id region.InstanceID, decision clock.Instant) {
 	} else if instance.generation < instance.vacatedGeneration {
 		c.reportViolation(ruleDuplicate, "%s started in generation %d after it was moved", c.layout.FormatInstance(id), instance.generation)
 	}
+	if c.checkSiblings(id); c.layout.IsReplacement(id) && c.layout.IsDeclared(id) {
+		c.checkReplacement(id)
+	}
 	c.checkDependencies(id, decision)
 	c.checkBudgets(id)
 	if c.usesLatestVersion() { // the counts of starts are kept for no other
@@ -197,15 +201,22 @@ func (c *Checker) checkStart(id region.InstanceID, decision clock.Instant) {
 
 // convertToOrdinals returns an answer with the instances named as other events name them.
 func (c *Checker) convertToOrdinals(service region.ServiceID, lookup *history.Lookup) *history.Lookup {
-	ordinals := c.layout.FindActiveVersion(lookup.LedgerIndex).Ordinals
-	if ordinals == nil {
+	version := c.layout.FindActiveVersion(lookup.LedgerIndex)
+	if version.Ordinals == nil && len(c.layout.ListReplacements(service)) == 0 {
 		return lookup
 	}
 	converted := *lookup
 	converted.Instances = slices.Repeat([]region.InstanceIndex{math.MaxUint32}, len(lookup.Instances))
+	if int(service) >= len(version.Services) {
+		return &converted
+	}
 	for i, index := range lookup.Instances {
-		if int(service) < len(ordinals) && int(index) < len(ordinals[service]) {
-			converted.Instances[i] = ordinals[service][index]
+		switch original, number := history.SplitIndex(index, len(version.Services[service].Instances)); {
+		case int(original) >= version.CountDeclared(service):
+		case version.Ordinals == nil:
+			converted.Instances[i] = region.NewReplacementOrdinal(original, number)
+		default:
+			converted.Instances[i] = region.NewReplacementOrdinal(version.Ordinals[service][original], number)
 		}
 	}
 	return &converted

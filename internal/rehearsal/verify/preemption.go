@@ -9,7 +9,7 @@ import (
 
 // checkPreemption judges a stop that no operator has ordered.
 func (c *Checker) checkPreemption(event *history.Event) {
-	id := c.layout.GetInstanceID(event.Service, event.Index)
+	id := c.locateInstance(event)
 	name := c.layout.FormatInstance(id)
 	hasLostInstance := func(edge manifest.Dependency) bool {
 		dependency, declared := &c.services[edge.Service], &c.layout.Services[edge.Service]

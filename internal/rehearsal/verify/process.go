@@ -43,7 +43,7 @@ type serviceState struct {
 }
 
 func (c *Checker) observeProcess(event *history.Event) {
-	id := c.layout.GetInstanceID(event.Service, event.Index)
+	id := c.locateInstance(event)
 	if event.Kind == history.ProcessStart {
 		c.startProcess(id, event)
 		return
@@ -130,7 +130,7 @@ func (c *Checker) countAttempt(id region.InstanceID) {
 	if limit := c.layout.Services[service].MaxAttempts; limit > 0 {
 		threshold = min(threshold, limit)
 	}
-	if instance := &c.instances[id]; int(instance.failureCount) < threshold {
+	if instance := &c.instances[id]; int(instance.failureCount) < threshold && !c.layout.IsReplacement(id) {
 		if instance.failureCount++; int(instance.failureCount) == threshold {
 			c.services[service].failedCount++
 		}

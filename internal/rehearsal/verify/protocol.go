@@ -42,12 +42,14 @@ func newProtocolState(layout *topology.Topology) *protocolState {
 		records[id] = firstRecords[id : id : id+1]
 	}
 	return &protocolState{
-		controls: controlState{waived: map[waivedEdge]bool{}, holds: map[instanceKey]holdPeriod{}, preempted: map[grantKey]bool{}},
-		agents:   make([]agentState, len(layout.Machines)),
-		grants:   make([]grantState, len(layout.ServiceOf)),
-		records:  records,
-		gates:    newGateCaches(layout),
-		log:      appliedLog{digests: map[region.LedgerIndex]uint64{}, statuses: make([][]machineStatus, len(layout.Machines))},
+		controls: controlState{
+			waived: map[waivedEdge]bool{}, holds: map[instanceKey]holdPeriod{}, preempted: map[grantKey]bool{}, wasFenced: map[region.MachineID]bool{},
+		},
+		agents:  make([]agentState, len(layout.Machines)),
+		grants:  make([]grantState, len(layout.ServiceOf)),
+		records: records,
+		gates:   newGateCaches(layout),
+		log:     appliedLog{digests: map[region.LedgerIndex]uint64{}, statuses: make([][]machineStatus, len(layout.Machines))},
 	}
 }
 
@@ -93,7 +95,7 @@ func (c *Checker) observeProtocol(event *history.Event) {
 }
 
 func (c *Checker) receiveGrant(event *history.Event) {
-	id := c.layout.GetInstanceID(event.Service, event.Index)
+	id := c.locateInstance(event)
 	grant, agent := &c.protocol.grants[id], &c.protocol.agents[event.Machine]
 	if event.Generation <= grant.generation {
 		return // a replayed or rebound grant is harmless unless it is launched

@@ -33,7 +33,7 @@ func (c *Checker) sendReport(event *history.Event) {
 	if agent := &c.protocol.agents[event.Machine]; agent.accepted && agent.nonce != event.Nonce {
 		return // the ledger must refuse a superseded agent
 	}
-	id := c.layout.GetInstanceID(event.Service, event.Index)
+	id := c.locateInstance(event)
 	instance := &c.instances[id]
 	switch {
 	case event.Phase.IsObservation():

@@ -24,6 +24,7 @@ var (
 	ruleGrant          = rule{"P2", "grant"}
 	ruleDuplicate      = rule{"P3", "duplicate"}
 	ruleGeneration     = rule{"P3", "generation"}
+	ruleReplacement    = rule{"P3", "replacement"}
 	ruleHeldGrant      = rule{"P3", "held_grant"}
 	ruleLostRecord     = rule{"P3", "lost_record"}
 	ruleDivergence     = rule{"P3", "divergence"}

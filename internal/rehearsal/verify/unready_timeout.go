@@ -27,5 +27,5 @@ func (c *Checker) hasUnreadyTimeoutPassed(event *history.Event) bool {
 	hasPassed := func(timeout time.Duration) bool {
 		return wasUnready && timeout > 0 && c.now.Sub(unreadyTime) >= c.header.Speed.ToClock(timeout)*9/10
 	}
-	return hasPassed(c.getPolicy(c.layout.GetInstanceID(event.Service, event.Index)).UnreadyTimeout) || hasPassed(c.layout.Services[event.Service].UnreadyTimeout)
+	return hasPassed(c.getPolicy(c.locateInstance(event)).UnreadyTimeout) || hasPassed(c.layout.Services[event.Service].UnreadyTimeout)
 }

@@ -34,7 +34,7 @@ type role struct {
 
 // Generate returns the region that options select. Equal options give equal results. Every service
 // that no hard cycle refuses or blocks can reach min_ready within the budgets and start limits,
-// except in ShortageProfile.
+// except in ShortageProfile and LostMachinesProfile.
 func Generate(options Options) (*manifest.Manifest, *scenario.Scenario, error) {
 	options, err := options.resolveSizes()
 	if err != nil {
@@ -60,6 +60,9 @@ func Generate(options Options) (*manifest.Manifest, *scenario.Scenario, error) {
 	g.addHostServices()
 	g.addLayeredServices()
 	g.placeInstances(g.drawInstanceCounts())
+	if selected.losesServices {
+		g.declareReplacements()
+	}
 	g.addDependencies()
 	g.assignStartLimits()
 	g.scaleWatts()

@@ -129,7 +129,7 @@ func TestSmallRegionsHaveRequestedSizeAndAreFeasible(t *testing.T) {
 					bootingCount++
 				}
 			}
-			if service.MinReady < 1 || bootingCount < service.MinReady {
+			if service.MinReady < 1 || bootingCount < service.MinReady && options.Profile != LostMachinesProfile {
 				t.Fatalf("%s has min_ready %d and %d instances that boot", service.Name, service.MinReady, bootingCount)
 			}
 		}

@@ -30,8 +30,13 @@ func (g *generator) drawInstanceCounts() []int {
 	var ranked []int
 	sortKeys := make([]float64, len(services))
 	for id := g.hostServiceCount; id < len(services); id++ {
+		size := 0
 		if services[id].StartTogether != manifest.TogetherNone {
-			size := drawElement(g.random, []int{3, 3, maxQuorumSize})
+			size = drawElement(g.random, []int{3, 3, maxQuorumSize})
+		} else if g.isSmall(id) {
+			size = 1 + g.IntN(2)
+		}
+		if size > 0 {
 			otherCount := len(ranked) + len(services) - id - 1
 			if size <= g.options.Machines && otherCount > 0 && remaining-size >= otherCount {
 				counts[id] = size

@@ -34,6 +34,8 @@ type profile struct {
 
 	medianBoot, maxLateBoot time.Duration
 	lateShare, deadShare    float64 // of machines
+	// losesServices lets machines die whatever they run, and declares which services can be replaced.
+	losesServices bool
 
 	estimateSigma float64 // of a service's true median duration around its start_estimate
 	instanceSigma float64 // of an instance's duration around its service's median

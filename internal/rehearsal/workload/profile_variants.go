@@ -81,6 +81,9 @@ var profileAdjustments = map[string]func(*profile){
 		p.faultCount = len(faultKinds) - 1 // all but the region-wide power cut
 	},
 
+	// A region after a real power loss: 1% of the machines and one leaf domain never return.
+	LostMachinesProfile: func(p *profile) { p.losesServices, p.deadShare = true, 0.01 },
+
 	// A site that has lost part of its supply: 70% of the instances' steady draw fits.
 	ShortageProfile: func(p *profile) {
 		p.removeConstraints()

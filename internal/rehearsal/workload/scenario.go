@@ -21,7 +21,11 @@ func (g *generator) drawScenario() *scenario.Scenario {
 		spareCounts[id] = len(g.declared.Services[id].Instances) - g.declared.Services[id].MinReady
 	}
 	g.drawBootTimes(actual.Boot)
-	g.markDeadMachines(actual.Boot, spareCounts)
+	if g.profile.losesServices {
+		g.markLostMachines(actual.Boot)
+	} else {
+		g.markDeadMachines(actual.Boot, spareCounts)
+	}
 	for id, starts := range actual.Starts {
 		g.drawStarts(starts, g.declared.Services[id].StartEstimate, spareCounts[id])
 	}

@@ -13,8 +13,8 @@ import (
 	"lumen.example/lumen.git/internal/manifest"
 )
 
-// Topology is immutable. Its instance IDs count through the services in declaration order, and are
-// unrelated to those of a plan.
+// Topology is immutable, except that a Fork gains replacements. Its instance IDs count through the services in
+// declaration order, and are unrelated to those of a plan.
 type Topology struct {
 	*manifest.Manifest
 	Graph
@@ -28,6 +28,8 @@ type Topology struct {
 	Ancestors [][]region.DomainID   // by machine: its domain, then each parent
 	IdleDraw  []region.Milliwatts   // by domain, over its subtree
 	firstID   []region.InstanceID   // by service, and one past the last
+
+	replacements *replacementTable // nil unless it is a Fork
 }
 
 // New analyzes a valid manifest.
@@ -82,7 +84,7 @@ func (t *Topology) indexByMachine() {
 	}
 }
 
-// GetInstanceID returns the ID of the instance SERVICE/INDEX.
+// GetInstanceID returns the ID of the declared instance SERVICE/INDEX.
 func (t *Topology) GetInstanceID(service region.ServiceID, index region.InstanceIndex) region.InstanceID {
 	return t.firstID[service] + region.InstanceID(index)
 }
@@ -105,8 +107,9 @@ func (t *Topology) ListLocalInstances(service region.ServiceID, machine region.M
 
 // FormatInstance returns the name SERVICE/INDEX.
 func (t *Topology) FormatInstance(id region.InstanceID) string {
-	service := t.ServiceOf[id]
-	return fmt.Sprintf("%s/%d", t.Services[service].Name, id-t.firstID[service])
+	service := &t.Services[t.ServiceOf[id]]
+	original, number := region.SplitOrdinal(t.GetOrdinal(id))
+	return fmt.Sprintf("%s/%d", service.Name, int(original)+number*len(service.Instances))
 }
 
 // ComputePlacementDigest hashes what gives the IDs of an event their meaning. It omits policy, so

@@ -19,13 +19,13 @@ type Activation struct {
 	isDeclared      [][]bool // by service and ordinal
 }
 
-// IsDeclared reports whether this version declares an instance.
+// IsDeclared reports whether this version declares an instance, or the original of a replacement.
 func (t *Topology) IsDeclared(id region.InstanceID) bool {
 	if t.Versions == nil {
 		return true
 	}
 	service := t.ServiceOf[id]
-	ordinal := int(id - t.firstID[service])
+	ordinal := int(t.GetOriginal(id) - t.firstID[service])
 	return int(service) < len(t.Services) && ordinal < len(t.Services[service].Instances) && (t.isDeclared == nil || t.isDeclared[service][ordinal])
 }
 
@@ -46,7 +46,9 @@ func (t *Topology) FindGrantVersion(generation region.Generation) *Topology {
 // altogether, as in a wrong run, it returns t.
 func (t *Topology) FindProcessVersion(event *history.Event) *Topology {
 	version := t.FindGrantVersion(event.Generation)
-	if version != t && (int(event.Service) >= len(version.Services) || int(event.Index) >= len(version.Services[event.Service].Instances)) {
+	original, _ := region.SplitOrdinal(event.Index)
+	if version != t && (int(event.Service) >= len(version.Services) || int(original) >= len(version.Services[event.Service].Instances) ||
+		int(event.Machine) >= len(version.Machines)) {
 		return t
 	}
 	return version
@@ -66,7 +68,7 @@ func (t *Topology) findVersion(hasBegun func(*Topology) bool) *Topology {
 	return t
 }
 
-// Succeed returns the version that a PlanActivated event declares. t must be the latest version.
+// Succeed returns the version that a PlanActivated event declares. t must be the latest version of a Fork.
 func (t *Topology) Succeed(event *history.Event) (*Topology, error) {
 	declaration, err := history.DecodeDeclaration(event.Detail)
 	if err == nil {
@@ -76,7 +78,7 @@ func (t *Topology) Succeed(event *history.Event) (*Topology, error) {
 		return nil, fmt.Errorf("the plan version at ledger index %d: %w", event.LedgerIndex, err)
 	}
 	declared := &manifest.Manifest{
-		Region: t.Region, Orchestrator: manifest.Orchestrator{Nodes: t.Orchestrator.Nodes, DependsOn: declaration.OrchestratorDependencies},
+		Region: t.Region, Orchestrator: manifest.Orchestrator{Nodes: t.Orchestrator.Nodes, ReplaceAfter: t.Orchestrator.ReplaceAfter, DependsOn: declaration.OrchestratorDependencies},
 		Domains: declaration.Domains, Machines: declaration.Machines, Services: declaration.Services,
 	}
 	isDeclared := make([][]bool, len(declared.Services))
@@ -90,7 +92,10 @@ func (t *Topology) Succeed(event *history.Event) (*Topology, error) {
 			isDeclared[id][ordinal] = true
 		}
 	}
-	next := New(declared)
+	next := New(declared).Fork()
+	for _, row := range t.replacements.rows {
+		next.LocateInstance(row.Service, row.Ordinal, row.Machine)
+	}
 	next.Activation = Activation{event.LedgerIndex, event.Generation, declaration.Ordinals, declaration.Moves, isDeclared}
 
 	for id, isExcluded := range next.Excluded {
@@ -106,7 +111,7 @@ func (t *Topology) Succeed(event *history.Event) (*Topology, error) {
 	for i, earlier := range versions[:len(versions)-1] {
 		renumbered := *earlier
 		renumbered.ServiceOf, renumbered.MachineOf, renumbered.Hosted, renumbered.firstID = next.ServiceOf, next.MachineOf, next.Hosted, next.firstID
-		renumbered.Versions, versions[i] = versions, &renumbered
+		renumbered.replacements, renumbered.Versions, versions[i] = next.replacements, versions, &renumbered
 	}
 	next.Versions = versions
 	return next, nil
@@ -165,6 +170,7 @@ func Renumber[Row any](rows []Row, previous, next *Topology, added Row) []Row {
 	for service := range previous.Services {
 		copy(renumbered[next.firstID[service]:], rows[previous.firstID[service]:previous.firstID[service+1]])
 	}
+	copy(renumbered[next.CountRows():], rows[previous.CountRows():])
 	return renumbered
 }
 

@@ -1,0 +1,158 @@
+package measure
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/manifest"
+)
+
+// locateInstance returns the ID of the instance of an event, and adds the rows of a new replacement.
+func (t *Tracker) locateInstance(event *history.Event) region.InstanceID {
+	id := t.layout.LocateInstance(event.Service, event.Index, event.Machine)
+	if int(id) == len(t.instances) {
+		t.instances, t.analysis.Startable = append(t.instances, instanceState{}), append(t.analysis.Startable, false)
+	}
+	return id
+}
+
+// findDueReplacement returns a replacement that is starting, or an instance that is lost or will be, and has a host.
+// It finds none for a service that has min_ready, or cannot be granted.
+func (t *Tracker) findDueReplacement(id region.ServiceID) (found region.InstanceID, isDue bool) {
+	service := &t.layout.Services[id]
+	if service.Replace == manifest.ReplaceNever || t.isGateOpen(id) {
+		return 0, false
+	}
+	isReplaced := map[region.InstanceID]bool{}
+	for _, replacement := range t.layout.ListReplacements(id) {
+		if state := t.instances[replacement]; !t.isLost(t.layout.MachineOf[replacement]) {
+			if state.starting && canSucceed(service, t.getStart(replacement)) && t.findServiceObstacle(id).kind != obstacleDependency {
+				return replacement, true
+			}
+			original := t.layout.GetOriginal(replacement)
+			isReplaced[original] = isReplaced[original] || state.live || state.ready
+		}
+	}
+	if !t.replacements.isReplaceable(t.layout, id) || t.findServiceObstacle(id).kind != obstacleNone {
+		return 0, false
+	}
+	for original, end := t.layout.GetInstanceRange(id); original < end; original++ {
+		if !isReplaced[original] && t.willBeLost(original) && t.hasHost(original) {
+			return original, true
+		}
+	}
+	return 0, false
+}
+
+func (t *Tracker) isDead(machine region.MachineID) bool {
+	return t.actual.Boot[machine] == never || t.isLost(machine)
+}
+
+// willBeLost reports whether time alone makes an instance one that may be replaced.
+func (t *Tracker) willBeLost(id region.InstanceID) bool {
+	serviceID, state := t.layout.ServiceOf[id], t.instances[id]
+	if t.isDead(t.layout.MachineOf[id]) {
+		aliveCount := 0
+		for machine := range region.MachineID(len(t.machines)) {
+			if !t.isDead(machine) {
+				aliveCount++
+			}
+		}
+		return 2*aliveCount > len(t.machines)
+	}
+	service := &t.layout.Services[serviceID]
+	mayWorkElsewhere := t.services[serviceID].readyCount > 0 || len(service.Instances) == 1
+	isGivenUp := exceedsAttempts(service, int(state.failureCount))
+	return mayWorkElsewhere && !state.ready && (isGivenUp || isLostByFailure(service, t.getStart(id)) && (state.live || t.findLaunchObstacle(id, obstacle{}).kind == obstacleNone))
+}
+
+// hasHost reports whether a replacement of original could start somewhere, once the starts that end have ended.
+func (t *Tracker) hasHost(original region.InstanceID) bool {
+	serviceID, port := t.layout.ServiceOf[original], t.layout.GetPort(original)
+	for host := range region.MachineID(len(t.machines)) {
+		if t.isDead(host) || !t.layout.IsSuitableHost(host, original) || t.findMachineObstacle(serviceID, host).kind != obstacleNone {
+			continue
+		}
+		others := slices.DeleteFunc(slices.Clone(t.layout.Hosted[host]), func(id region.InstanceID) bool {
+			return !t.layout.IsReplacement(id) || !t.instances[id].live && !t.instances[id].ready
+		})
+		if len(others) < t.layout.Machines[host].SpareSlots && !slices.ContainsFunc(others, func(id region.InstanceID) bool { return port != 0 && t.layout.GetPort(id) == port }) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasDueReplacement resumes at the service that last had one.
+func (t *Tracker) hasDueReplacement() bool {
+	for offset := range t.services {
+		id := region.ServiceID((int(t.replacedService) + offset) % len(t.services))
+		if _, isDue := t.findDueReplacement(id); isDue {
+			t.replacedService = id
+			return true
+		}
+	}
+	return false
+}
+
+// getLossDelay returns how long after the last progress an instance of a service below min_ready may yet become lost.
+func (t *Tracker) getLossDelay() (delay time.Duration) {
+	for _, id := range t.layout.Order {
+		if service := &t.layout.Services[id]; service.Replace == manifest.ReplaceAlways && !t.isGateOpen(id) {
+			delay = max(delay, getReplaceAfter(t.layout), service.StartEstimate+overdueMargin)
+		}
+	}
+	return delay
+}
+
+// findReplacementStall returns the stall of a service whose replacement is still due at the end of the run.
+func (t *Tracker) findReplacementStall(service region.ServiceID) (Stall, bool) {
+	id, isDue := t.findDueReplacement(service)
+	if !isDue {
+		return Stall{}, false
+	}
+	cause := fmt.Sprintf("it is lost with or on machine %s, and no replacement is ready, although a machine has a slot and the power for one",
+		t.layout.Machines[t.layout.MachineOf[id]].Name)
+	if t.layout.IsReplacement(id) {
+		cause = "the process of this replacement runs and is not ready"
+	}
+	return Stall{Service: t.layout.Services[service].Name, InstanceCount: 1, FirstInstance: t.layout.FormatInstance(id), Cause: cause}, true
+}
+
+// describeMissingReplacement continues the cause of an instance that is not ready.
+func (t *Tracker) describeMissingReplacement(id region.InstanceID) string {
+	switch service := t.layout.ServiceOf[id]; {
+	case t.layout.Services[service].Replace == manifest.ReplaceAfterFence && t.isDead(t.layout.MachineOf[id]):
+		return "; it is replaced only after a fence"
+	case t.layout.Services[service].Replace != manifest.ReplaceAlways || !t.willBeLost(id):
+		return ""
+	case !t.replacements.isReplaceable(t.layout, service):
+		return "; a replacement does not become ready either"
+	case !t.hasHost(id):
+		return "; no machine of its pool has a spare slot, its port, its local dependencies and the power for a replacement"
+	default:
+		return ""
+	}
+}
+
+func (t *Tracker) countReadyReplacements() (count int) {
+	for _, state := range t.instances[t.layout.CountRows():] {
+		if state.ready {
+			count++
+		}
+	}
+	return count
+}
+
+// carryReplacements gives next the replacements of one instance, whose index a plan change has taken from formerIndex to index.
+func (t *Tracker) carryReplacements(next *Tracker, service region.ServiceID, formerIndex, index region.InstanceIndex) {
+	for _, id := range t.layout.ListReplacements(service) {
+		if original, number := region.SplitOrdinal(t.layout.GetOrdinal(id)); original == formerIndex {
+			event := history.Event{Service: service, Index: region.NewReplacementOrdinal(index, number), Machine: t.layout.MachineOf[id]}
+			next.setState(next.locateInstance(&event), service, event.Machine, t.instances[id])
+		}
+	}
+}

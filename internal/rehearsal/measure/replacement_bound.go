@@ -1,0 +1,136 @@
+package measure
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/rehearsal/scenario"
+	"lumen.example/lumen.git/internal/rehearsal/verify/topology"
+)
+
+// overdueMargin is the time beyond start_estimate after which a start is overdue.
+const overdueMargin = 2 * time.Minute
+
+// idealReplacements holds what the bounds allow replacements, for the services with replace: always. Each service
+// is judged as if it had the spare slots to itself.
+type idealReplacements struct {
+	// silenceEnd is the earliest time at which a machine is lost by its silence.
+	silenceEnd time.Duration
+	hasFault   []bool // by machine
+	starts     map[region.ServiceID]scenario.Start
+	counts     []int // by service: its replacements that can become ready
+}
+
+func getReplaceAfter(layout *topology.Topology) time.Duration {
+	return cmp.Or(layout.Orchestrator.ReplaceAfter, manifest.DefaultReplaceAfter)
+}
+
+func (s *idealSchedule) prepareReplacements() {
+	majorityTime := selectSmallest(slices.Clone(s.actual.Boot), len(s.actual.Boot)/2+1)
+	s.replacements = idealReplacements{
+		silenceEnd: addTimes(majorityTime, getReplaceAfter(s.layout)), hasFault: make([]bool, len(s.actual.Boot)),
+		starts: map[region.ServiceID]scenario.Start{}, counts: make([]int, len(s.layout.Services)),
+	}
+	for _, fault := range s.actual.Faults {
+		for _, machine := range fault.ListMachines(s.layout.Manifest) {
+			s.replacements.hasFault[machine] = true
+		}
+	}
+	for _, id := range s.layout.Order {
+		if service := &s.layout.Services[id]; service.Replace != manifest.ReplaceNever {
+			s.replacements.starts[id] = s.actual.GetReplacementStart(id, service.StartEstimate)
+		}
+	}
+}
+
+// isReplaceable reports whether a replacement of a service needs no fence, and becomes ready.
+func (r *idealReplacements) isReplaceable(layout *topology.Topology, id region.ServiceID) bool {
+	return layout.Services[id].Replace == manifest.ReplaceAlways && canSucceed(&layout.Services[id], r.starts[id])
+}
+
+// canRestoreMinReady reports whether replacements can make up for the instances of a service that are not startable.
+func (s *idealSchedule) canRestoreMinReady(id region.ServiceID, startableCount int) bool {
+	if !s.replacements.isReplaceable(s.layout, id) {
+		return false
+	}
+	service, usedSlots := &s.layout.Services[id], map[region.MachineID][]uint16{}
+	var failing []region.InstanceID
+	tryReplacement := func(original region.InstanceID) {
+		if startableCount < service.MinReady && s.takeIdealSlot(original, usedSlots) {
+			startableCount++
+		}
+	}
+	for original, end := s.layout.GetInstanceRange(id); original < end; original++ {
+		switch machine := s.layout.MachineOf[original]; {
+		case s.Startable[original]:
+		case s.actual.Boot[machine] != never:
+			if s.hasLocalDependencies(id, machine) && isLostByFailure(service, getStart(s.layout, s.actual, original)) {
+				failing = append(failing, original)
+			}
+		case s.replacements.silenceEnd != never:
+			tryReplacement(original)
+		}
+	}
+	for _, original := range failing {
+		if startableCount > 0 || len(service.Instances) == 1 {
+			tryReplacement(original)
+		}
+	}
+	return startableCount >= service.MinReady
+}
+
+// isLostByFailure reports whether a start hangs or fails until it is given up.
+func isLostByFailure(service *manifest.Service, start scenario.Start) bool {
+	return !canSucceed(service, start) || exceedsAttempts(service, int(start.Failures))
+}
+
+// takeIdealSlot looks for a host, and adds the port of original to its usedSlots.
+func (s *idealSchedule) takeIdealSlot(original region.InstanceID, usedSlots map[region.MachineID][]uint16) bool {
+	port := s.layout.GetPort(original)
+	for offset := range s.layout.Machines {
+		host := region.MachineID((offset + len(usedSlots)) % len(s.layout.Machines))
+		used := usedSlots[host]
+		if s.actual.Boot[host] != never && len(used) < s.layout.Machines[host].SpareSlots && (port == 0 || !slices.Contains(used, port)) &&
+			s.layout.IsSuitableHost(host, original) && s.hasLocalDependencies(s.layout.ServiceOf[original], host) {
+			usedSlots[host] = append(used, port)
+			return true
+		}
+	}
+	return false
+}
+
+// hasLocalDependencies reports whether all that a service needs on a machine is startable.
+func (s *idealSchedule) hasLocalDependencies(id region.ServiceID, machine region.MachineID) bool {
+	for _, edge := range s.layout.Hard[id] {
+		if edge.MachineScope && slices.ContainsFunc(s.layout.ListLocalInstances(edge.Service, machine), func(local region.InstanceID) bool { return !s.Startable[local] }) {
+			return false
+		}
+	}
+	return true
+}
+
+// listReplacementTimes returns the earliest ready time of a replacement of each instance that can be lost before it is ready.
+func (s *idealSchedule) listReplacementTimes(id region.ServiceID, gate time.Duration, launches, ready []time.Duration) (times []time.Duration) {
+	if !s.replacements.isReplaceable(s.layout, id) {
+		return nil
+	}
+	service := &s.layout.Services[id]
+	for index, launch := range launches {
+		machine, start := service.Instances[index].Machine, s.actual.Starts[id][index]
+		lossTime := addTimes(launch, service.StartEstimate+overdueMargin)
+		if start.Failures > 0 || !canSucceed(service, start) {
+			lossTime = min(lossTime, addTimes(launch, getAttemptDuration(service, start)))
+		}
+		if s.actual.Boot[machine] >= s.replacements.silenceEnd || s.replacements.hasFault[machine] {
+			lossTime = min(lossTime, s.replacements.silenceEnd)
+		}
+		// A fault may delay the instance itself beyond its ideal time.
+		if lossTime < ready[index] || lossTime != never && len(s.actual.Faults) > 0 {
+			times = append(times, addTimes(max(gate, lossTime), s.replacements.starts[id].Duration))
+		}
+	}
+	return times
+}

@@ -1,0 +1,113 @@
+package simulation
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"lumen.example/lumen.git/internal/rehearsal/verify"
+)
+
+const fiveMachines = `
+domains:
+  - {name: site, budget_watts: 1000}
+  - {name: hall-a, parent: site, budget_watts: 1000}
+  - {name: hall-b, parent: site, budget_watts: 1000}
+machines:
+  - {name: m1, address: 127.1.0.1, domain: hall-a}
+  - {name: m2, address: 127.1.0.2, domain: hall-a}
+  - {name: m3, address: 127.1.0.3, domain: hall-a}
+  - {name: m4, address: 127.1.0.4, domain: hall-b}
+  - {name: m5, address: 127.1.0.5, domain: hall-b}
+services:`
+
+const authAndWeb = fiveMachines + `
+  - {name: auth, replace: always, port: 80, machines: [m5]}
+  - {name: web, depends_on: [auth], machines: [m1]}`
+
+func (r tracedRun) expectServing(replacementCount int) {
+	r.t.Helper()
+	if r.HasFindings() || r.ServingSeconds == nil || r.ReplacementsReady != replacementCount || *r.SettledSeconds < *r.TightBoundSeconds {
+		r.t.Fatalf("expected all services, %d replacements and no time below its bound:\n%s", replacementCount, formatResult(r.Result))
+	}
+}
+
+func TestDeadMachineIsReplacedAfterReplaceAfter(t *testing.T) {
+	config := inputs{manifest: authAndWeb, boot: "m5,never\nm1,20\nm2,40\nm3,60", durations: "auth,0,50,0"}.loadConfig(t)
+	run := runTraced(t, config)
+	run.expectServing(1)
+	run.expectTimes("start auth/1", 640) // a majority is up after 40 s
+	run.expectTimes("start web/0", 690)
+	if *run.BoundSeconds != 720 || run.InstancesReady != 1 || run.InstancesStartable != 1 {
+		t.Errorf("expected bound_seconds 720 and one declared instance:\n%s", formatResult(run.Result))
+	}
+
+	trace := "seconds,event,service,index,machine,generation\n"
+	for _, row := range run.rows {
+		trace += strings.Join(row, ",") + "\n"
+	}
+	path := filepath.Join(t.TempDir(), "trace.csv")
+	if err := os.WriteFile(path, []byte(trace), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if report, err := verify.CheckFile(config.Manifest, path, verify.FileOptions{Scenario: config.Scenario}); err != nil || report.Violations > 0 {
+		t.Errorf("CheckFile of the trace: error %v\n%s", err, report.FormatViolations())
+	}
+}
+
+func TestInstanceThatHangsOrFailsOnOneMachineIsReplaced(t *testing.T) {
+	for durations, startTime := range map[string]float64{"auth,0,never,0": 150, "auth,0,30,always": 93} {
+		run := runTraced(t, inputs{manifest: authAndWeb, durations: durations}.loadConfig(t))
+		run.expectServing(1)
+		if times := run.times["start auth/1"]; len(times) != 1 || times[0] < startTime || times[0] > startTime+6 {
+			t.Errorf("%s: the replacement started at %v, expected just after %v", durations, times, startTime)
+		}
+	}
+}
+
+func TestServiceThatIsBrokenEverywhereDoesNotSpread(t *testing.T) {
+	run := runTraced(t, inputs{durations: "auth,0,never,0\nauth,1,never,0", manifest: fiveMachines + `
+  - {name: auth, replace: always, machines: [m4, m5]}`}.loadConfig(t))
+	if len(run.rows) != 2 || run.ServicesUnserved != 1 || len(run.Stalls) > 0 {
+		t.Errorf("expected two starts and no stall, got %v:\n%s", run.rows, formatResult(run.Result))
+	}
+}
+
+func TestUnservedServiceSaysWhyItIsNotReplaced(t *testing.T) {
+	for expected, services := range map[string]string{
+		"it is replaced only after a fence": "\n  - {name: auth, replace: after_fence, machines: [m5]}",
+		"no machine of its pool has":        "\n  - {name: auth, replace: always, port: 80, min_ready: 5, machines: [m1, m2, m3, m4, m5]}",
+	} {
+		run := runTraced(t, inputs{manifest: fiveMachines + services, boot: "m5,never"}.loadConfig(t))
+		if len(run.RootCauses) != 1 || !strings.Contains(run.RootCauses[0].Cause, expected) || len(run.Stalls) > 0 {
+			t.Errorf("expected the cause %q and no stall:\n%s", expected, formatResult(run.Result))
+		}
+	}
+}
+
+func TestLateHallIsNotHarmedByReplacements(t *testing.T) {
+	const late = "m4,1200\nm5,1200"
+	run := runToRecovery(t, inputs{manifest: authAndWeb, boot: late})
+	run.expectServing(1)
+	run.expectTimes("start auth/0", 1200)
+
+	// A replacement ends with its boot, and after a second cut the hall is late again.
+	run = runToRecovery(t, inputs{manifest: authAndWeb, boot: late, faults: "{at: 30m, action: power_cut, for: 1m}"})
+	run.expectServing(1)
+	run.expectTimes("start auth/1", 600, 2460)
+	run.expectTimes("start auth/0", 1200, 3060)
+}
+
+func TestReplacementOnALostHostIsReplacedInTurn(t *testing.T) {
+	files := inputs{manifest: authAndWeb, boot: "m5,never"}
+	host := ""
+	for _, row := range runTraced(t, files.loadConfig(t)).rows {
+		if row[2] == "auth" {
+			host = row[4]
+		}
+	}
+	files.manifest, files.faults = strings.Replace(authAndWeb, "[m1]", "[m1, m2, m3]", 1), "{at: 15m, action: power_cut, machine: "+host+"}"
+	run := runTraced(t, files.loadConfig(t))
+	run.expectTimes("ready auth/2", 900+600+30+3)
+}
