@@ -88,7 +88,8 @@ func TestProfilesRespectBoundsAndPathsCoverServingTime(t *testing.T) {
 	for _, profile := range workload.ListProfiles() {
 		t.Run(profile, func(t *testing.T) {
 			result, analyses := runOrFail(t, newGeneratedConfig(t, workload.Options{Seed: 3, Profile: profile, Scale: 0.005}), Options{CriticalPath: true})
-			if *result.Priority0Seconds < *result.Priority0BoundSeconds {
+			losesPriority0 := profile == workload.LostMachinesProfile && result.Priority0Seconds == nil
+			if !losesPriority0 && *result.Priority0Seconds < *result.Priority0BoundSeconds {
 				t.Errorf("priority0_seconds = %v, expected at least %v", *result.Priority0Seconds, *result.Priority0BoundSeconds)
 			}
 			if profile == workload.ShortageProfile {
@@ -103,7 +104,7 @@ func TestProfilesRespectBoundsAndPathsCoverServingTime(t *testing.T) {
 			}
 			total := analyses.CriticalPath.Total
 			sum := total.Boot + total.Dependencies + total.Power + total.StartLimits + total.Starting + total.Other
-			if serving := *result.ServingSeconds; math.Abs(sum-serving) > 0.01 || serving < *result.TightBoundSeconds {
+			if serving := *result.SettledSeconds; math.Abs(sum-serving) > 0.01 || serving < *result.TightBoundSeconds {
 				t.Errorf("serving_seconds = %v, expected the sum of %+v and at least %v", serving, total, *result.TightBoundSeconds)
 			}
 			isLimitProfile, isPowerProfile := strings.HasSuffix(profile, "-limits"), strings.HasSuffix(profile, "-power") || profile == "steady-draw"

@@ -23,7 +23,7 @@ func TestHistoryWithAPlanChangeIsDescribedByItsLastPlan(t *testing.T) {
 	activation := history.Event{Time: historytest.ToInstant(5), Kind: history.PlanActivated, LedgerIndex: 104, Generation: 2}
 	activation.Detail, err = rehearsal.DescribePlan(next)
 	requireNoError(t, err)
-	extended, err := topology.New(first).Succeed(&activation)
+	extended, err := topology.New(first).Fork().Succeed(&activation)
 	requireNoError(t, err)
 
 	file, err := os.Create(filepath.Join(t.TempDir(), "run.history"))
