@@ -65,6 +65,9 @@ func Generate(options Options) (*manifest.Manifest, *scenario.Scenario, error) {
 	}
 	g.addDependencies()
 	g.assignStartLimits()
+	if selected.reshape != nil {
+		selected.reshape(g)
+	}
 	g.scaleWatts()
 	g.assignBudgets()
 	if options.UniformPriorities {

@@ -44,6 +44,11 @@ type profile struct {
 
 	faultCount  int // the default of Options.Faults
 	faultWindow time.Duration
+
+	// groupsDisks puts the machines with disks in every fourth leaf domain, instead of in all of them.
+	groupsDisks bool
+	// reshape, if set, changes the region once it has its instances and dependencies.
+	reshape func(*generator)
 }
 
 // tier describes the services of one role. Its shares are of its own services.

@@ -18,6 +18,11 @@ const unconstrainedBudget = 5000 * region.Watt
 var profileAdjustments = map[string]func(*profile){
 	DefaultProfile: func(*profile) {},
 
+	"long-chain":      adjustLongChain,
+	"soft-cycles":     adjustSoftCycles,
+	"disk-domains":    adjustDiskDomains,
+	"late-dependency": adjustLateDependency,
+
 	// A web region of JIT-compiled services, whose starts draw far more than the utility feed supplies.
 	"site-power": func(p *profile) {
 		p.removeConstraints()

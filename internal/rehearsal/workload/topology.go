@@ -75,7 +75,11 @@ func (g *generator) addMachines(leaves []region.DomainID) {
 	}
 	for _, id := range g.Perm(g.options.Machines) {
 		g.allMachines = append(g.allMachines, region.MachineID(id))
-		if id%diskMachineInterval == 0 {
+		position := id
+		if g.profile.groupsDisks {
+			position = id * len(leaves) / g.options.Machines
+		}
+		if position%diskMachineInterval == 0 {
 			g.diskMachines = append(g.diskMachines, region.MachineID(id))
 		}
 	}
