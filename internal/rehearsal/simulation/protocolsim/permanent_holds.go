@@ -5,6 +5,7 @@ import (
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/rehearsal/measure"
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
@@ -50,11 +51,19 @@ func (s *simulation) listPermanentHolds() (holds measure.PermanentHolds) {
 		id, machine := region.InstanceID(index), state.GetMachine(placement.Machine)
 		if s.scenario.Boot[placement.Machine] == scenario.Never && machine.Owner == ledger.OwnerScheduler && !machine.IsFenced {
 			holds.Charged = append(holds.Charged, id)
-		} else if s.awaitsImpossibleQuorum(id) && !s.isHung(id) {
+		} else if s.awaitsImpossibleQuorum(id) && !s.isHung(id) || s.isHeldForWholeGroup(id) {
 			holds.Starting = append(holds.Starting, id)
 		}
 	}
 	return holds
+}
+
+// isHeldForWholeGroup reports whether an instance is a missing member of a start_together: all group that cannot
+// form. The manifest then asks that its capacity be held, until an operator fences a machine or stops the group.
+func (s *simulation) isHeldForWholeGroup(id region.InstanceID) bool {
+	service := s.plan.GetService(id)
+	return service.StartTogether == manifest.TogetherAll && !s.emulator.GetState(id).Phase.IsOpen() &&
+		slices.ContainsFunc(service.Instances, s.awaitsImpossibleQuorum)
 }
 
 // awaitsImpossibleQuorum reports whether a group member started under an earlier plan, and waits
