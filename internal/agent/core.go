@@ -276,7 +276,8 @@ func (c *Core) Flush(now clock.Instant) Output {
 func (c *Core) takeExternalGrants() (grants []region.Grant) {
 	for _, grant := range c.assignment.Grants {
 		local := c.grants[grant.Instance]
-		if c.isOwn(grant) && grant.Generation > local.Generation && c.config.Plan.Services[c.config.Plan.GetServiceID(grant.Instance)].Type == manifest.TypeExternal {
+		if c.isOwn(grant) && grant.Generation > local.Generation && !grant.Instance.IsPreparation() &&
+			c.config.Plan.Services[c.config.Plan.GetServiceID(grant.Instance)].Type == manifest.TypeExternal {
 			local.InstanceState = region.InstanceState{Grant: grant, Phase: region.PhaseAdopted}
 			c.grants[grant.Instance] = local
 			grants = append(grants, grant)
@@ -294,7 +295,9 @@ func (c *Core) takeLaunches(now clock.Instant) (launches []region.Grant) {
 	for _, grant := range c.assignment.Grants {
 		local := c.grants[grant.Instance]
 		switch {
-		case !c.isOwn(grant) || grant.Generation <= local.Generation || local.Phase.IsOpen():
+		case !c.isOwn(grant) || grant.Generation <= local.Generation || local.Phase.IsOpen() || c.isPreparing(grant.Instance):
+		case c.isLatePreparation(grant.Instance):
+			c.ReportState(now, region.InstanceState{Grant: grant, Phase: region.PhaseReturned})
 		case c.isOfActivePlan(grant) && !c.canLaunch(grant.Instance):
 		case c.isOfActivePlan(grant) && c.view.AreHardDependenciesReady(grant.Instance, c.config.Machine):
 			local.InstanceState = region.InstanceState{Grant: grant, Phase: region.PhaseStarting}
@@ -343,7 +346,7 @@ func (c *Core) recordEvent(now clock.Instant, event history.Event) {
 }
 
 func (c *Core) recordGrantEvent(now clock.Instant, grant region.Grant, event history.Event) {
-	if compiled := c.config.Plan; c.config.Recorder != nil {
+	if compiled := c.config.Plan; c.config.Recorder != nil && !grant.Instance.IsPreparation() {
 		event.Service, event.Index, event.Generation = compiled.GetServiceID(grant.Instance), compiled.GetOrdinal(grant.Instance), grant.Generation
 		c.recordEvent(now, event)
 	}

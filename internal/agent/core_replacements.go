@@ -35,16 +35,16 @@ func (c *Core) canLaunch(id region.InstanceID) bool {
 	return !id.IsReplacement() || c.loadedReplacements.Revision == c.config.Plan.Revision && slices.Contains(c.loadedReplacements.IDs, id)
 }
 
-// listHosted returns the machine's rows of the plan, and the replacements that it has had in this boot.
+// listHosted returns the machine's rows of the plan, and the replacements and preparations that it has had in this boot.
 func (c *Core) listHosted() []region.InstanceID {
-	var replacements []region.InstanceID
+	var others []region.InstanceID
 	for id := range c.grants {
-		if id.IsReplacement() {
-			replacements = append(replacements, id)
+		if id != id.Original() {
+			others = append(others, id)
 		}
 	}
-	slices.Sort(replacements)
-	return slices.Concat(c.config.Plan.ListHostedInstances(c.config.Machine), replacements)
+	slices.Sort(others)
+	return slices.Concat(c.config.Plan.ListHostedInstances(c.config.Machine), others)
 }
 
 // followDependencies follows the services that the launch of an instance is gated on.

@@ -78,6 +78,11 @@ const (
 
 	// MessageDelayed says that a simulated network has delivered, or may now deliver, a heartbeat late.
 	MessageDelayed
+
+	// What the prepare commands did. These never come from the ledger.
+
+	PreparationStart // instance
+	PreparationExit  // instance, however it ends, a power cut included
 )
 
 // PreemptionDetail is the Detail of the ControlApplied and the StopReceived of a preemption. Both name the instance.

@@ -9,7 +9,7 @@ import (
 	"lumen.example/lumen.git/internal/manifest/input"
 )
 
-var traceKinds = []Kind{ProcessStart, ProcessReady, ProcessWarm, ProcessExit}
+var traceKinds = []Kind{ProcessStart, ProcessReady, ProcessWarm, ProcessExit, PreparationStart, PreparationExit}
 
 // ReadTrace calls visit with each row of a trace CSV and its line, as an event of a run whose origin
 // is 0. It stops at the first invalid row or error of visit, and returns that with its position.

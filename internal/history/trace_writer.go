@@ -15,7 +15,7 @@ import (
 
 var (
 	traceColumns    = []string{"seconds", "event", "service", "index", "machine", "generation"}
-	traceEventNames = [...]string{ProcessStart: "start", ProcessReady: "ready", ProcessWarm: "warm", ProcessExit: "exit"}
+	traceEventNames = [...]string{ProcessStart: "start", ProcessReady: "ready", ProcessWarm: "warm", ProcessExit: "exit", PreparationStart: "prepare", PreparationExit: "prepared"}
 )
 
 // TraceWriter writes the trace CSV. Names in a valid manifest need no quoting.

@@ -43,6 +43,7 @@ type Batch struct {
 	Waivers        []Waiver
 	Replacements   ReplacementCommands
 	Wave           Wave
+	Preparations   []region.InstanceID // the instances to prepare, in the generation of Wave
 	Preemptions    []Preemption
 	PlanChunk      *PlanChunk
 	PlanActivation *PlanActivation
@@ -53,7 +54,8 @@ type Batch struct {
 // IsEmpty reports whether the batch has no command.
 func (b *Batch) IsEmpty() bool {
 	commandCount := b.Replacements.count() + len(b.Registrations) + len(b.Reports) + len(b.Suspensions) + len(b.Absences) + len(b.FailureResets) +
-		len(b.Confirmations) + len(b.Controls) + len(b.TrustChanges) + len(b.Durations) + len(b.Waivers) + len(b.Wave.Instances) + len(b.Preemptions)
+		len(b.Confirmations) + len(b.Controls) + len(b.TrustChanges) + len(b.Durations) + len(b.Waivers) + len(b.Wave.Instances) + len(b.Preemptions) +
+		len(b.Preparations)
 	return commandCount == 0 && b.TermStart == TermContinued && b.Watermark == 0 && b.Generation == 0 && !b.ArmsAfterOutage && b.HoldDelay == 0 &&
 		b.PlanChunk == nil && b.PlanActivation == nil
 }
@@ -63,6 +65,7 @@ type Changes struct {
 	Instances        []region.InstanceID // its record changed
 	Records          []region.InstanceID // its ready record was added or withdrawn
 	Replacements     []region.InstanceID // it was created or removed, or its record or its machine changed; no list above has one
+	Preparations     []region.InstanceID // its preparation opened or closed, or a reboot reset it
 	Statuses         []region.MachineID  // its status changed
 	Confirmations    []region.MachineID  // it became confirmed or suspended
 	Grantable        []region.MachineID  // it met one of the conditions of IsMachineGrantable
@@ -91,7 +94,7 @@ func (c *Changes) reset() {
 	*c = Changes{
 		Instances: c.Instances[:0], Records: c.Records[:0], Statuses: c.Statuses[:0], Confirmations: c.Confirmations[:0],
 		Grantable: c.Grantable[:0], Assignments: c.Assignments[:0], Services: c.Services[:0], Waivers: c.Waivers[:0],
-		Rejected: c.Rejected[:0], Reports: c.Reports[:0], Replacements: c.Replacements[:0],
+		Rejected: c.Rejected[:0], Reports: c.Reports[:0], Replacements: c.Replacements[:0], Preparations: c.Preparations[:0],
 	}
 }
 
@@ -172,5 +175,6 @@ func (s *State) applyDecisions(batch *Batch) {
 	}
 	s.applyReplacementCommands(batch.Replacements, batch.Wave.Generation)
 	s.applyWave(batch.Wave)
+	s.applyPreparations(batch.Preparations, batch.Wave.Generation)
 	s.applyPreemptions(batch.Preemptions)
 }

@@ -44,6 +44,7 @@ func (b *Batch) Encode() []byte {
 		WaiverCauses:      column.Map(b.Waivers, func(w Waiver) byte { return byte(w.Cause) }),
 		WaveGeneration:    uint32(b.Wave.Generation),
 		WaveInstances:     column.Convert[uint32](b.Wave.Instances),
+		Preparations:      column.Convert[uint32](b.Preparations),
 		Preemptions:       column.Map(b.Preemptions, encodePreemption),
 		Replacements:      b.Replacements.encode(),
 		PlanChunk:         b.PlanChunk.encode(),
@@ -71,7 +72,8 @@ func DecodeBatch(compiled *plan.Plan, data []byte) (*Batch, error) {
 	isOutsidePlan := func(id uint32) bool { return int(region.InstanceID(id).Original()) >= len(compiled.Instances) }
 	if !column.AreBelow(message.Suspensions, machineCount) || !column.AreBelow(message.Absences, machineCount) ||
 		!column.AreBelow(message.ConfirmedMachines, machineCount) || slices.ContainsFunc(message.FailureResets, isOutsidePlan) ||
-		!column.AreBelow(message.WaiverEdges, len(compiled.Edges)) || !column.AreBelow(message.WaveInstances, len(compiled.Instances)) {
+		!column.AreBelow(message.WaiverEdges, len(compiled.Edges)) || !column.AreBelow(message.WaveInstances, len(compiled.Instances)) ||
+		!column.AreBelow(message.Preparations, len(compiled.Instances)) {
 		return nil, errOutsidePlan
 	}
 
@@ -95,6 +97,7 @@ func DecodeBatch(compiled *plan.Plan, data []byte) (*Batch, error) {
 		Durations:     durations,
 		Replacements:  replacements,
 		Preemptions:   preemptions,
+		Preparations:  column.Convert[region.InstanceID](message.Preparations),
 		FailureResets: column.Convert[region.InstanceID](message.FailureResets),
 		IsVersion1:    message.FormatVersion == 1,
 		Wave:          Wave{region.Generation(message.WaveGeneration), column.Convert[region.InstanceID](message.WaveInstances)},

@@ -31,6 +31,7 @@ func (s *State) applyFence(control *Control) {
 		for _, instance := range s.ListHosted(id) {
 			record := s.GetInstance(instance)
 			s.setInstance(instance, Instance{Generation: record.Generation, Hold: record.Hold & HoldGrants})
+			s.abandonPreparation(instance)
 		}
 		s.machines[id].Registration, s.machines[id].Nonce, s.machines[id].Sequence = s.index, 0, 0
 		s.setFenced(id, true)

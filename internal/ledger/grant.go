@@ -35,12 +35,13 @@ const (
 	ReasonHandedOver             // the region is in standby, or Lumen does not own the machine
 	ReasonPortHeld               // a removed instance or a replacement of Rejection.Service still runs on its port
 	ReasonReplaced               // it must not run twice, and a replacement of it may be running
+	ReasonPreparing              // its preparation has yet to exit
 )
 
 var reasonNames = [...]string{
 	"none", "not_admitted", "dependency", "not_idle", "generation", "max_attempts", "machine", "local_dependency",
 	"machine_limit", "service_limit", "dependent_limit", "budget", "incomplete_group", "paused", "held", "handed_over", "port_held",
-	"replaced",
+	"replaced", "preparing",
 }
 
 func (r Reason) String() string { return reasonNames[r] }
@@ -58,9 +59,7 @@ type RejectedGrant struct {
 	Rejection
 }
 
-// CheckGate checks the mode, and the dependencies that all instances of a service share.
-func (s *State) CheckGate(id region.ServiceID) Rejection {
-	service := &s.plan.Services[id]
+func (s *State) checkMode(service *plan.Service) Rejection {
 	switch {
 	case service.Admission != plan.Admitted:
 		return Rejection{Reason: ReasonNotAdmitted}
@@ -68,6 +67,16 @@ func (s *State) CheckGate(id region.ServiceID) Rejection {
 		return Rejection{Reason: ReasonHandedOver}
 	case s.isPaused:
 		return Rejection{Reason: ReasonPaused}
+	default:
+		return Rejection{}
+	}
+}
+
+// CheckGate checks the mode, and the dependencies that all instances of a service share.
+func (s *State) CheckGate(id region.ServiceID) Rejection {
+	service := &s.plan.Services[id]
+	if rejection := s.checkMode(service); rejection.Reason != ReasonNone {
+		return rejection
 	}
 	for _, edgeID := range service.Dependencies {
 		edge := s.plan.Edges[edgeID]
@@ -83,6 +92,8 @@ func (s *State) CheckRecord(id region.InstanceID) Reason {
 	switch instance := s.GetInstance(id); {
 	case instance.Phase != region.PhaseIdle:
 		return ReasonNotIdle
+	case s.IsPreparing(id):
+		return ReasonPreparing
 	case instance.Hold&(HoldGrants|lastingHolds) != 0:
 		return ReasonHeld
 	case instance.Failures > 0 && isSaturated(int32(instance.Failures), s.plan.GetService(id.Original()).MaxAttempts):
@@ -99,6 +110,14 @@ func (s *State) CheckStart(id region.InstanceID) Rejection {
 	if reason := s.CheckRecord(id); reason != ReasonNone {
 		return Rejection{Reason: reason}
 	}
+	if rejection := s.checkPlacement(id); rejection.Reason != ReasonNone {
+		return rejection
+	}
+	return s.CheckSharedCapacity(id)
+}
+
+// checkPlacement checks that an instance may run on its machine, and that the machine has a free start.
+func (s *State) checkPlacement(id region.InstanceID) Rejection {
 	placement := s.GetPlacement(id)
 	if placement.IsRemoved || id.IsReplacement() && !s.IsAdmissible(id) {
 		return Rejection{Reason: ReasonNotAdmitted}
@@ -124,7 +143,7 @@ func (s *State) CheckStart(id region.InstanceID) Rejection {
 	if s.IsMachineSaturated(placement.Machine) {
 		return Rejection{Reason: ReasonMachineLimit}
 	}
-	return s.CheckSharedCapacity(id)
+	return Rejection{}
 }
 
 // CountMissingMembers returns the least number of grants that a wave may give to a service, if

@@ -57,7 +57,7 @@ func (o *stopOrder) add(service region.ServiceID, instance Instance, status Mach
 	}
 }
 
-// CountPendingStops returns the number of held instances that still run, less those of absent machines.
+// CountPendingStops returns the number of held instances that still run or are being prepared, less those of absent machines.
 func (s *State) CountPendingStops() int { return s.stops.pendingCount }
 
 // ListControlledInstances yields the instances that an ActionStop, ActionStart or ActionRetry applies to.
@@ -156,7 +156,9 @@ func (s *State) setHold(id region.InstanceID, hold Hold) {
 		return
 	}
 	s.accountHold(placement, *instance, -1)
+	s.accountPreparation(id, -1)
 	instance.Hold = hold
+	s.accountPreparation(id, +1)
 	s.accountHold(placement, *instance, +1)
 	if instance.Phase == region.PhaseIdle {
 		s.changes.Instances = append(s.changes.Instances, id)
@@ -178,6 +180,7 @@ func (s *State) advanceStops() {
 		return
 	}
 	isNeeded := make([]bool, len(s.plan.Services))
+	s.markNeededByPreparations(isNeeded)
 	for _, id := range slices.Backward(s.plan.Order) {
 		if isNeeded[id] || s.stops.pendingCounts[id] > 0 {
 			for _, edge := range s.plan.Services[id].Dependencies {

@@ -47,7 +47,7 @@ func (s *State) CheckSuccessor(next *plan.Plan) error {
 
 // IsMachineIdle reports whether a machine certainly has no open grant.
 func (s *State) IsMachineIdle(id region.MachineID) bool {
-	return !s.machines[id].IsUnaccounted && !slices.ContainsFunc(s.ListHosted(id), s.hasOpenGrant)
+	return !s.machines[id].IsUnaccounted && !slices.ContainsFunc(s.ListHosted(id), s.mayHaveProcess)
 }
 
 func (s *State) hasOpenGrant(id region.InstanceID) bool { return s.GetInstance(id).Phase.IsOpen() }
@@ -56,12 +56,14 @@ func (s *State) hasOpenGrant(id region.InstanceID) bool { return s.GetInstance(i
 func (s *State) checkVacated(id region.InstanceID) error {
 	machineID := s.plan.Instances[id].Machine
 	machine, machineName, name := &s.machines[machineID], s.plan.Machines[machineID].Name, s.plan.FormatInstance(id)
-	mayRun := s.hasOpenGrant(id) || machine.IsUnaccounted || machine.mayRunWithoutGrant(s.instances[id])
+	mayRun := s.mayHaveProcess(id) || machine.IsUnaccounted || machine.mayRunWithoutGrant(s.instances[id])
 	switch {
 	case !mayRun:
 		return nil
 	case !machine.Status.IsConfirmed():
 		return fmt.Errorf("%s may still run on %s, which is silent; make sure that the machine is powered off, and run lumen fence %[2]s first", name, machineName)
+	case s.IsPreparing(id):
+		return fmt.Errorf("%s is being prepared on %s; run lumen stop %[1]s first, and wait for the exit of its prepare command", name, machineName)
 	case machine.Owner != OwnerLumen:
 		return fmt.Errorf("%s may run on %s under the region's normal scheduler; move it there, and apply the new placement", name, machineName)
 	default:

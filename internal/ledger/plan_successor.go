@@ -77,7 +77,7 @@ func (s *State) compareRecords(current records) *Changes {
 		}
 	}
 	for id, former := range s.instances {
-		if hasChanged[id] || former != current.instances[id] {
+		if hasChanged[id] || former != current.instances[id] || s.GetPreparation(region.InstanceID(id)) != current.GetPreparation(region.InstanceID(id)) {
 			changes.Instances = append(changes.Instances, region.InstanceID(id))
 		}
 	}

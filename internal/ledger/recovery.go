@@ -59,7 +59,7 @@ func (u *usage) chargeWorstCase(machine region.MachineID, sign region.Milliwatts
 	for _, id := range u.plan.ListHostedInstances(machine) {
 		// An earlier plan may have admitted any service.
 		if service := u.plan.GetService(id); service.Admission == plan.Admitted || u.plan.Revision.ChangeCount > 0 {
-			watts += service.StartWatts
+			watts += max(service.StartWatts, service.Prepare.Watts)
 		}
 	}
 	u.charge(machine, sign*(watts+region.Milliwatts(u.plan.Machines[machine].SpareSlots)*u.maxReplacementWatts))

@@ -52,8 +52,10 @@ func (s *State) applyRegistration(registration *Registration) {
 	for _, id := range s.ListHosted(registration.Machine) {
 		if rebooted {
 			s.setInstance(id, Instance{Generation: s.GetInstance(id).Generation})
+			s.setPreparation(id, PreparationPending)
 		}
 		s.rebindInstance(id, inventory[id])
+		s.rebindPreparation(id, inventory)
 	}
 	if machine.IsFenced {
 		s.liftFence(registration.Machine)

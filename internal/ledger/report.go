@@ -50,6 +50,8 @@ func (s *State) acceptReport(report *Report, reported *reportedStates) {
 	for _, item := range report.Instances {
 		if int(item.Instance) < len(s.instances) {
 			reported.items = append(reported.items, reportedState{item, report.Machine})
+		} else if item.Instance.IsPreparation() {
+			s.applyPreparationReport(report.Machine, item)
 		} else if s.HasReplacement(item.Instance) {
 			s.applyReportedState(reportedState{item, report.Machine})
 		}

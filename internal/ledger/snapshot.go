@@ -23,7 +23,7 @@ func (s *State) CaptureSnapshot() *Snapshot {
 	copied.instances, copied.machines = slices.Clone(s.instances), slices.Clone(s.machines)
 	copied.budgets, copied.waivers = slices.Clone(s.budgets), slices.Clone(s.waivers)
 	copied.durations = slices.Clone(s.durations)
-	copied.replacements = maps.Clone(s.replacements)
+	copied.replacements, copied.preparations = maps.Clone(s.replacements), s.preparations.clone()
 	copied.downtime.downtimes = slices.Clone(s.downtime.downtimes)
 	return &Snapshot{copied}
 }
@@ -57,6 +57,7 @@ func (s *Snapshot) Encode() []byte {
 		Chronology:          s.chronology.encode(),
 		Replacements:        s.encodeReplacements(),
 		LoweredMinReadies:   s.encodeMinReadies(),
+		Preparations:        s.encodePreparations(),
 		Trust:               encodeTrust(s.trust),
 	})
 }
@@ -102,6 +103,10 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
+	preparations, err := decodePreparations(compiled, message.Preparations)
+	if err != nil {
+		return nil, err
+	}
 	instances := make([]Instance, len(compiled.Instances))
 	for id := range instances {
 		instances[id] = Instance{
@@ -130,6 +135,7 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 		durations:    durationTable(nil).addRecords(durations),
 		chronology:   decodeChronology(message.Chronology),
 		replacements: replacements,
+		preparations: preparations,
 		lowered:      lowered,
 		trust:        decodeTrust(message.Trust),
 	}), nil

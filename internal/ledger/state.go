@@ -59,6 +59,7 @@ type records struct {
 	takeovers  []region.InstanceID // those with HoldPredecessor; never modified, so copies may share it
 
 	replacements map[region.InstanceID]replacement
+	preparations preparationRecords
 	lowered      map[region.ServiceID]loweredMinReady // never modified, so copies may share it
 }
 
@@ -75,6 +76,7 @@ func NewState(compiled *plan.Plan) *State {
 	initial := records{
 		generation:   1,
 		replacements: map[region.InstanceID]replacement{},
+		preparations: preparationRecords{}.copyForPlan(compiled),
 		instances:    make([]Instance, len(compiled.Instances)),
 		machines:     make([]Machine, len(compiled.Machines)),
 		budgets:      make([]region.Milliwatts, len(compiled.Domains)),
@@ -179,6 +181,9 @@ func (s *State) setInstance(id region.InstanceID, updated Instance) {
 	s.account(id, -1)
 	s.instances[id] = updated
 	s.account(id, +1)
+	if previous.Phase != updated.Phase {
+		s.skipPreparation(id)
+	}
 
 	if placement := s.plan.Instances[id]; placement.IsRemoved { // it may have released a port, a start limit or power
 		s.changes.Grantable = append(s.changes.Grantable, placement.Machine)
@@ -200,6 +205,7 @@ func (s *State) account(id region.InstanceID, sign int32) {
 	placement := s.plan.Instances[id]
 	machine := &s.machines[placement.Machine]
 	s.chargeDeclared(placement.Machine, id, sign)
+	s.accountPreparation(id, sign)
 	if instance.Hold != 0 {
 		s.accountHold(placement, instance, sign)
 	}

@@ -111,7 +111,12 @@ func (s *State) GetDraw(domain region.DomainID) region.Milliwatts { return s.usa
 // GetBudget returns the present budget of a domain.
 func (s *State) GetBudget(domain region.DomainID) region.Milliwatts { return s.budgets[domain] }
 
-// CountMachineStarts returns the number of starting instances on a machine.
+// CountServiceStarts returns what counts toward the max_starts of a service, and toward its max_dependent_starts.
+func (s *State) CountServiceStarts(service region.ServiceID) (ownCount, dependentCount int) {
+	return int(s.usage.serviceStarts[service]), int(s.usage.dependentStarts[service])
+}
+
+// CountMachineStarts returns the number of starting instances and open preparations on a machine.
 func (s *State) CountMachineStarts(machine region.MachineID) int {
 	return int(s.usage.machineStarts[machine])
 }
@@ -142,10 +147,13 @@ func (s *State) CheckStartLimits(service region.ServiceID) Rejection {
 // CheckSharedCapacity checks a start against the service-level start limits and the budgets.
 func (s *State) CheckSharedCapacity(id region.InstanceID) Rejection {
 	placement := s.GetPlacement(id)
+	return s.checkCapacity(placement, s.plan.Services[placement.Service].StartWatts)
+}
+
+func (s *State) checkCapacity(placement plan.Instance, watts region.Milliwatts) Rejection {
 	if rejection := s.CheckStartLimits(placement.Service); rejection.Reason != ReasonNone {
 		return rejection
 	}
-	watts := s.plan.Services[placement.Service].StartWatts
 	for _, domain := range s.plan.GetDomainPath(placement.Machine) {
 		if s.usage.draw[domain]+watts > s.budgets[domain] {
 			return Rejection{Reason: ReasonBudget, Domain: domain}
@@ -169,16 +177,27 @@ func (s *State) NewTrial() *Trial { return &Trial{state: s} }
 // Len returns the number of provisional charges.
 func (t *Trial) Len() int { return len(t.charged) }
 
-// Charge counts an instance as starting, whether or not it fits.
+// Charge counts an instance or a preparation as starting, whether or not it fits.
 func (t *Trial) Charge(id region.InstanceID) {
-	t.state.usage.add(t.state.GetPlacement(id), region.PhaseStarting, StatusHeard, +1)
+	t.account(id, +1)
 	t.charged = append(t.charged, id)
 }
 
 // RollBack removes all but the first count charges.
 func (t *Trial) RollBack(count int) {
 	for _, id := range t.charged[count:] {
-		t.state.usage.add(t.state.GetPlacement(id), region.PhaseStarting, StatusHeard, -1)
+		t.account(id, -1)
 	}
 	t.charged = t.charged[:count]
+}
+
+func (t *Trial) account(id region.InstanceID, sign int32) {
+	s := t.state
+	if !id.IsPreparation() {
+		s.usage.add(s.GetPlacement(id), region.PhaseStarting, StatusHeard, sign)
+		return
+	}
+	placement := s.plan.Instances[id.Original()]
+	s.usage.addStarts(placement, region.PhaseStarting, StatusHeard, sign)
+	s.usage.charge(placement.Machine, s.plan.Services[placement.Service].Prepare.Watts*region.Milliwatts(sign))
 }

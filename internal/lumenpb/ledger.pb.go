@@ -281,6 +281,7 @@ type LedgerBatch struct {
 	PlanActivation    *PlanActivation        `protobuf:"bytes,41,opt,name=plan_activation,json=planActivation,proto3" json:"plan_activation,omitempty"`
 	Replacements      *ReplacementCommands   `protobuf:"bytes,51,opt,name=replacements,proto3" json:"replacements,omitempty"`
 	Preemptions       []*Preemption          `protobuf:"bytes,90,rep,name=preemptions,proto3" json:"preemptions,omitempty"`
+	Preparations      []uint32               `protobuf:"varint,180,rep,packed,name=preparations,proto3" json:"preparations,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -486,6 +487,13 @@ func (x *LedgerBatch) GetReplacements() *ReplacementCommands {
 func (x *LedgerBatch) GetPreemptions() []*Preemption {
 	if x != nil {
 		return x.Preemptions
+	}
+	return nil
+}
+
+func (x *LedgerBatch) GetPreparations() []uint32 {
+	if x != nil {
+		return x.Preparations
 	}
 	return nil
 }
@@ -737,6 +745,76 @@ func (x *ReplacementRecord) GetDomain() uint32 {
 	return 0
 }
 
+type PreparationRecords struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One per instance.
+	States []byte `protobuf:"bytes,1,opt,name=states,proto3" json:"states,omitempty"`
+	// One per open preparation, in the order of the instances.
+	Generations   []uint32 `protobuf:"varint,2,rep,packed,name=generations,proto3" json:"generations,omitempty"`
+	Milliwatts    []int64  `protobuf:"varint,3,rep,packed,name=milliwatts,proto3" json:"milliwatts,omitempty"`
+	Domains       []uint32 `protobuf:"varint,4,rep,packed,name=domains,proto3" json:"domains,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PreparationRecords) Reset() {
+	*x = PreparationRecords{}
+	mi := &file_lumen_v1_ledger_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PreparationRecords) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PreparationRecords) ProtoMessage() {}
+
+func (x *PreparationRecords) ProtoReflect() protoreflect.Message {
+	mi := &file_lumen_v1_ledger_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PreparationRecords.ProtoReflect.Descriptor instead.
+func (*PreparationRecords) Descriptor() ([]byte, []int) {
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PreparationRecords) GetStates() []byte {
+	if x != nil {
+		return x.States
+	}
+	return nil
+}
+
+func (x *PreparationRecords) GetGenerations() []uint32 {
+	if x != nil {
+		return x.Generations
+	}
+	return nil
+}
+
+func (x *PreparationRecords) GetMilliwatts() []int64 {
+	if x != nil {
+		return x.Milliwatts
+	}
+	return nil
+}
+
+func (x *PreparationRecords) GetDomains() []uint32 {
+	if x != nil {
+		return x.Domains
+	}
+	return nil
+}
+
 // Recorded durations of starts in nanoseconds, as columns of equal length.
 type StartDurations struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -749,7 +827,7 @@ type StartDurations struct {
 
 func (x *StartDurations) Reset() {
 	*x = StartDurations{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[7]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +839,7 @@ func (x *StartDurations) String() string {
 func (*StartDurations) ProtoMessage() {}
 
 func (x *StartDurations) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[7]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +852,7 @@ func (x *StartDurations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDurations.ProtoReflect.Descriptor instead.
 func (*StartDurations) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StartDurations) GetServices() []uint32 {
@@ -812,7 +890,7 @@ type LedgerChronology struct {
 
 func (x *LedgerChronology) Reset() {
 	*x = LedgerChronology{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[8]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +902,7 @@ func (x *LedgerChronology) String() string {
 func (*LedgerChronology) ProtoMessage() {}
 
 func (x *LedgerChronology) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[8]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +915,7 @@ func (x *LedgerChronology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerChronology.ProtoReflect.Descriptor instead.
 func (*LedgerChronology) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LedgerChronology) GetTime() int64 {
@@ -904,6 +982,7 @@ type LedgerSnapshot struct {
 	Trust               *Trust                    `protobuf:"bytes,35,opt,name=trust,proto3" json:"trust,omitempty"`
 	Plans               *PlanRecords              `protobuf:"bytes,40,opt,name=plans,proto3" json:"plans,omitempty"`
 	Replacements        []*ReplacementRecord      `protobuf:"bytes,51,rep,name=replacements,proto3" json:"replacements,omitempty"`
+	Preparations        *PreparationRecords       `protobuf:"bytes,180,opt,name=preparations,proto3" json:"preparations,omitempty"`
 	LoweredMinReadies   []*LoweredMinReady        `protobuf:"bytes,140,rep,name=lowered_min_readies,json=loweredMinReadies,proto3" json:"lowered_min_readies,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -911,7 +990,7 @@ type LedgerSnapshot struct {
 
 func (x *LedgerSnapshot) Reset() {
 	*x = LedgerSnapshot{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[9]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +1002,7 @@ func (x *LedgerSnapshot) String() string {
 func (*LedgerSnapshot) ProtoMessage() {}
 
 func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[9]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1015,7 @@ func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LedgerSnapshot) GetFormatVersion() uint32 {
@@ -1121,6 +1200,13 @@ func (x *LedgerSnapshot) GetReplacements() []*ReplacementRecord {
 	return nil
 }
 
+func (x *LedgerSnapshot) GetPreparations() *PreparationRecords {
+	if x != nil {
+		return x.Preparations
+	}
+	return nil
+}
+
 func (x *LedgerSnapshot) GetLoweredMinReadies() []*LoweredMinReady {
 	if x != nil {
 		return x.LoweredMinReadies
@@ -1147,7 +1233,7 @@ type LedgerSnapshot_Machine struct {
 
 func (x *LedgerSnapshot_Machine) Reset() {
 	*x = LedgerSnapshot_Machine{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[10]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1245,7 @@ func (x *LedgerSnapshot_Machine) String() string {
 func (*LedgerSnapshot_Machine) ProtoMessage() {}
 
 func (x *LedgerSnapshot_Machine) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[10]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1258,7 @@ func (x *LedgerSnapshot_Machine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot_Machine.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot_Machine) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{9, 0}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *LedgerSnapshot_Machine) GetStatus() uint32 {
@@ -1274,7 +1360,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\tsequences\x18\x03 \x03(\x04R\tsequences\x12'\n" +
 	"\x0finstance_counts\x18\x04 \x03(\rR\x0einstanceCounts\x126\n" +
 	"\tinstances\x18\x05 \x01(\v2\x18.lumen.v1.InstanceStatesR\tinstances\x12*\n" +
-	"\x11at_gate_positions\x18\x06 \x03(\rR\x0fatGatePositions\"\xc9\b\n" +
+	"\x11at_gate_positions\x18\x06 \x03(\rR\x0fatGatePositions\"\xee\b\n" +
 	"\vLedgerBatch\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1305,7 +1391,8 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"plan_chunk\x18( \x01(\v2\x13.lumen.v1.PlanChunkR\tplanChunk\x12A\n" +
 	"\x0fplan_activation\x18) \x01(\v2\x18.lumen.v1.PlanActivationR\x0eplanActivation\x12A\n" +
 	"\freplacements\x183 \x01(\v2\x1d.lumen.v1.ReplacementCommandsR\freplacements\x126\n" +
-	"\vpreemptions\x18Z \x03(\v2\x14.lumen.v1.PreemptionR\vpreemptions\"\xad\x01\n" +
+	"\vpreemptions\x18Z \x03(\v2\x14.lumen.v1.PreemptionR\vpreemptions\x12#\n" +
+	"\fpreparations\x18\xb4\x01 \x03(\rR\fpreparations\"\xad\x01\n" +
 	"\n" +
 	"Preemption\x12 \n" +
 	"\vbeneficiary\x18\x01 \x01(\rR\vbeneficiary\x12)\n" +
@@ -1329,7 +1416,14 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x04hold\x18\x06 \x01(\rR\x04hold\x12)\n" +
 	"\x10start_milliwatts\x18\a \x01(\x03R\x0fstartMilliwatts\x12%\n" +
 	"\x0erun_milliwatts\x18\b \x01(\x03R\rrunMilliwatts\x12\x16\n" +
-	"\x06domain\x18\t \x01(\rR\x06domain\"`\n" +
+	"\x06domain\x18\t \x01(\rR\x06domain\"\x88\x01\n" +
+	"\x12PreparationRecords\x12\x16\n" +
+	"\x06states\x18\x01 \x01(\fR\x06states\x12 \n" +
+	"\vgenerations\x18\x02 \x03(\rR\vgenerations\x12\x1e\n" +
+	"\n" +
+	"milliwatts\x18\x03 \x03(\x03R\n" +
+	"milliwatts\x12\x18\n" +
+	"\adomains\x18\x04 \x03(\rR\adomains\"`\n" +
 	"\x0eStartDurations\x12\x1a\n" +
 	"\bservices\x18\x01 \x03(\rR\bservices\x12\x1c\n" +
 	"\testimates\x18\x02 \x03(\x03R\testimates\x12\x14\n" +
@@ -1340,7 +1434,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\voutage_time\x18\x03 \x01(\x03R\n" +
 	"outageTime\x12%\n" +
 	"\x0erecovery_index\x18\x04 \x01(\x04R\rrecoveryIndex\x12#\n" +
-	"\rrecovery_time\x18\x05 \x01(\x03R\frecoveryTime\"\xb9\v\n" +
+	"\rrecovery_time\x18\x05 \x01(\x03R\frecoveryTime\"\xfc\v\n" +
 	"\x0eLedgerSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -1376,7 +1470,8 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\tdurations\x182 \x01(\v2\x18.lumen.v1.StartDurationsR\tdurations\x12%\n" +
 	"\x05trust\x18# \x01(\v2\x0f.lumen.v1.TrustR\x05trust\x12+\n" +
 	"\x05plans\x18( \x01(\v2\x15.lumen.v1.PlanRecordsR\x05plans\x12?\n" +
-	"\freplacements\x183 \x03(\v2\x1b.lumen.v1.ReplacementRecordR\freplacements\x12J\n" +
+	"\freplacements\x183 \x03(\v2\x1b.lumen.v1.ReplacementRecordR\freplacements\x12A\n" +
+	"\fpreparations\x18\xb4\x01 \x01(\v2\x1c.lumen.v1.PreparationRecordsR\fpreparations\x12J\n" +
 	"\x13lowered_min_readies\x18\x8c\x01 \x03(\v2\x19.lumen.v1.LoweredMinReadyR\x11loweredMinReadies\x1a\xd2\x02\n" +
 	"\aMachine\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\"\n" +
@@ -1406,7 +1501,7 @@ func file_lumen_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_lumen_v1_ledger_proto_rawDescData
 }
 
-var file_lumen_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_lumen_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_lumen_v1_ledger_proto_goTypes = []any{
 	(*InstanceStates)(nil),         // 0: lumen.v1.InstanceStates
 	(*Registration)(nil),           // 1: lumen.v1.Registration
@@ -1415,44 +1510,46 @@ var file_lumen_v1_ledger_proto_goTypes = []any{
 	(*Preemption)(nil),             // 4: lumen.v1.Preemption
 	(*ReplacementCommands)(nil),    // 5: lumen.v1.ReplacementCommands
 	(*ReplacementRecord)(nil),      // 6: lumen.v1.ReplacementRecord
-	(*StartDurations)(nil),         // 7: lumen.v1.StartDurations
-	(*LedgerChronology)(nil),       // 8: lumen.v1.LedgerChronology
-	(*LedgerSnapshot)(nil),         // 9: lumen.v1.LedgerSnapshot
-	(*LedgerSnapshot_Machine)(nil), // 10: lumen.v1.LedgerSnapshot.Machine
-	(*Control)(nil),                // 11: lumen.v1.Control
-	(*TrustChange)(nil),            // 12: lumen.v1.TrustChange
-	(*PlanChunk)(nil),              // 13: lumen.v1.PlanChunk
-	(*PlanActivation)(nil),         // 14: lumen.v1.PlanActivation
-	(*LedgerEvent)(nil),            // 15: lumen.v1.LedgerEvent
-	(*Trust)(nil),                  // 16: lumen.v1.Trust
-	(*PlanRecords)(nil),            // 17: lumen.v1.PlanRecords
-	(*LoweredMinReady)(nil),        // 18: lumen.v1.LoweredMinReady
+	(*PreparationRecords)(nil),     // 7: lumen.v1.PreparationRecords
+	(*StartDurations)(nil),         // 8: lumen.v1.StartDurations
+	(*LedgerChronology)(nil),       // 9: lumen.v1.LedgerChronology
+	(*LedgerSnapshot)(nil),         // 10: lumen.v1.LedgerSnapshot
+	(*LedgerSnapshot_Machine)(nil), // 11: lumen.v1.LedgerSnapshot.Machine
+	(*Control)(nil),                // 12: lumen.v1.Control
+	(*TrustChange)(nil),            // 13: lumen.v1.TrustChange
+	(*PlanChunk)(nil),              // 14: lumen.v1.PlanChunk
+	(*PlanActivation)(nil),         // 15: lumen.v1.PlanActivation
+	(*LedgerEvent)(nil),            // 16: lumen.v1.LedgerEvent
+	(*Trust)(nil),                  // 17: lumen.v1.Trust
+	(*PlanRecords)(nil),            // 18: lumen.v1.PlanRecords
+	(*LoweredMinReady)(nil),        // 19: lumen.v1.LoweredMinReady
 }
 var file_lumen_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: lumen.v1.Registration.inventory:type_name -> lumen.v1.InstanceStates
 	0,  // 1: lumen.v1.Reports.instances:type_name -> lumen.v1.InstanceStates
 	1,  // 2: lumen.v1.LedgerBatch.registrations:type_name -> lumen.v1.Registration
 	2,  // 3: lumen.v1.LedgerBatch.reports:type_name -> lumen.v1.Reports
-	11, // 4: lumen.v1.LedgerBatch.controls:type_name -> lumen.v1.Control
-	7,  // 5: lumen.v1.LedgerBatch.durations:type_name -> lumen.v1.StartDurations
-	12, // 6: lumen.v1.LedgerBatch.trust_changes:type_name -> lumen.v1.TrustChange
-	13, // 7: lumen.v1.LedgerBatch.plan_chunk:type_name -> lumen.v1.PlanChunk
-	14, // 8: lumen.v1.LedgerBatch.plan_activation:type_name -> lumen.v1.PlanActivation
+	12, // 4: lumen.v1.LedgerBatch.controls:type_name -> lumen.v1.Control
+	8,  // 5: lumen.v1.LedgerBatch.durations:type_name -> lumen.v1.StartDurations
+	13, // 6: lumen.v1.LedgerBatch.trust_changes:type_name -> lumen.v1.TrustChange
+	14, // 7: lumen.v1.LedgerBatch.plan_chunk:type_name -> lumen.v1.PlanChunk
+	15, // 8: lumen.v1.LedgerBatch.plan_activation:type_name -> lumen.v1.PlanActivation
 	5,  // 9: lumen.v1.LedgerBatch.replacements:type_name -> lumen.v1.ReplacementCommands
 	4,  // 10: lumen.v1.LedgerBatch.preemptions:type_name -> lumen.v1.Preemption
-	10, // 11: lumen.v1.LedgerSnapshot.machines:type_name -> lumen.v1.LedgerSnapshot.Machine
-	15, // 12: lumen.v1.LedgerSnapshot.events:type_name -> lumen.v1.LedgerEvent
-	8,  // 13: lumen.v1.LedgerSnapshot.chronology:type_name -> lumen.v1.LedgerChronology
-	7,  // 14: lumen.v1.LedgerSnapshot.durations:type_name -> lumen.v1.StartDurations
-	16, // 15: lumen.v1.LedgerSnapshot.trust:type_name -> lumen.v1.Trust
-	17, // 16: lumen.v1.LedgerSnapshot.plans:type_name -> lumen.v1.PlanRecords
+	11, // 11: lumen.v1.LedgerSnapshot.machines:type_name -> lumen.v1.LedgerSnapshot.Machine
+	16, // 12: lumen.v1.LedgerSnapshot.events:type_name -> lumen.v1.LedgerEvent
+	9,  // 13: lumen.v1.LedgerSnapshot.chronology:type_name -> lumen.v1.LedgerChronology
+	8,  // 14: lumen.v1.LedgerSnapshot.durations:type_name -> lumen.v1.StartDurations
+	17, // 15: lumen.v1.LedgerSnapshot.trust:type_name -> lumen.v1.Trust
+	18, // 16: lumen.v1.LedgerSnapshot.plans:type_name -> lumen.v1.PlanRecords
 	6,  // 17: lumen.v1.LedgerSnapshot.replacements:type_name -> lumen.v1.ReplacementRecord
-	18, // 18: lumen.v1.LedgerSnapshot.lowered_min_readies:type_name -> lumen.v1.LoweredMinReady
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	7,  // 18: lumen.v1.LedgerSnapshot.preparations:type_name -> lumen.v1.PreparationRecords
+	19, // 19: lumen.v1.LedgerSnapshot.lowered_min_readies:type_name -> lumen.v1.LoweredMinReady
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_lumen_v1_ledger_proto_init() }
@@ -1469,7 +1566,7 @@ func file_lumen_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lumen_v1_ledger_proto_rawDesc), len(file_lumen_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -500,6 +500,7 @@ type PlanService struct {
 	RemovedCount       uint32                 `protobuf:"varint,30,opt,name=removed_count,json=removedCount,proto3" json:"removed_count,omitempty"`
 	LaunchChangeCount  uint32                 `protobuf:"varint,31,opt,name=launch_change_count,json=launchChangeCount,proto3" json:"launch_change_count,omitempty"`
 	HasExecProbe       bool                   `protobuf:"varint,100,opt,name=has_exec_probe,json=hasExecProbe,proto3" json:"has_exec_probe,omitempty"`
+	Prepare            *PlanPreparation       `protobuf:"bytes,180,opt,name=prepare,proto3" json:"prepare,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -674,6 +675,73 @@ func (x *PlanService) GetHasExecProbe() bool {
 	return false
 }
 
+func (x *PlanService) GetPrepare() *PlanPreparation {
+	if x != nil {
+		return x.Prepare
+	}
+	return nil
+}
+
+type PlanPreparation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	EstimateNs    int64                  `protobuf:"varint,1,opt,name=estimate_ns,json=estimateNs,proto3" json:"estimate_ns,omitempty"`
+	Milliwatts    int64                  `protobuf:"varint,2,opt,name=milliwatts,proto3" json:"milliwatts,omitempty"`
+	TimeoutNs     int64                  `protobuf:"varint,3,opt,name=timeout_ns,json=timeoutNs,proto3" json:"timeout_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanPreparation) Reset() {
+	*x = PlanPreparation{}
+	mi := &file_lumen_v1_plan_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanPreparation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanPreparation) ProtoMessage() {}
+
+func (x *PlanPreparation) ProtoReflect() protoreflect.Message {
+	mi := &file_lumen_v1_plan_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanPreparation.ProtoReflect.Descriptor instead.
+func (*PlanPreparation) Descriptor() ([]byte, []int) {
+	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PlanPreparation) GetEstimateNs() int64 {
+	if x != nil {
+		return x.EstimateNs
+	}
+	return 0
+}
+
+func (x *PlanPreparation) GetMilliwatts() int64 {
+	if x != nil {
+		return x.Milliwatts
+	}
+	return 0
+}
+
+func (x *PlanPreparation) GetTimeoutNs() int64 {
+	if x != nil {
+		return x.TimeoutNs
+	}
+	return 0
+}
+
 // PlanInstances lists the instances in ID order.
 type PlanInstances struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -691,7 +759,7 @@ type PlanInstances struct {
 
 func (x *PlanInstances) Reset() {
 	*x = PlanInstances{}
-	mi := &file_lumen_v1_plan_proto_msgTypes[6]
+	mi := &file_lumen_v1_plan_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +771,7 @@ func (x *PlanInstances) String() string {
 func (*PlanInstances) ProtoMessage() {}
 
 func (x *PlanInstances) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_plan_proto_msgTypes[6]
+	mi := &file_lumen_v1_plan_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +784,7 @@ func (x *PlanInstances) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanInstances.ProtoReflect.Descriptor instead.
 func (*PlanInstances) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{6}
+	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PlanInstances) GetRunServices() []uint32 {
@@ -767,7 +835,7 @@ type PlanEdges struct {
 
 func (x *PlanEdges) Reset() {
 	*x = PlanEdges{}
-	mi := &file_lumen_v1_plan_proto_msgTypes[7]
+	mi := &file_lumen_v1_plan_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +847,7 @@ func (x *PlanEdges) String() string {
 func (*PlanEdges) ProtoMessage() {}
 
 func (x *PlanEdges) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_plan_proto_msgTypes[7]
+	mi := &file_lumen_v1_plan_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +860,7 @@ func (x *PlanEdges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanEdges.ProtoReflect.Descriptor instead.
 func (*PlanEdges) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{7}
+	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PlanEdges) GetFromDeltas() []int32 {
@@ -871,7 +939,7 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\arevoked\x18\a \x03(\rR\arevoked\x12+\n" +
 	"\x05pools\x18\b \x01(\v2\x15.lumen.v1.PlanStringsR\x05pools\x12\x1f\n" +
 	"\vspare_slots\x18\t \x03(\rR\n" +
-	"spareSlots\"\xeb\x05\n" +
+	"spareSlots\"\xa1\x06\n" +
 	"\vPlanService\x12\x1c\n" +
 	"\tadmission\x18\x01 \x01(\rR\tadmission\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x1b\n" +
@@ -894,7 +962,16 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\x12unready_timeout_ns\x18P \x01(\x03R\x10unreadyTimeoutNs\x12#\n" +
 	"\rremoved_count\x18\x1e \x01(\rR\fremovedCount\x12.\n" +
 	"\x13launch_change_count\x18\x1f \x01(\rR\x11launchChangeCount\x12$\n" +
-	"\x0ehas_exec_probe\x18d \x01(\bR\fhasExecProbe\"\xc7\x01\n" +
+	"\x0ehas_exec_probe\x18d \x01(\bR\fhasExecProbe\x124\n" +
+	"\aprepare\x18\xb4\x01 \x01(\v2\x19.lumen.v1.PlanPreparationR\aprepare\"q\n" +
+	"\x0fPlanPreparation\x12\x1f\n" +
+	"\vestimate_ns\x18\x01 \x01(\x03R\n" +
+	"estimateNs\x12\x1e\n" +
+	"\n" +
+	"milliwatts\x18\x02 \x01(\x03R\n" +
+	"milliwatts\x12\x1d\n" +
+	"\n" +
+	"timeout_ns\x18\x03 \x01(\x03R\ttimeoutNs\"\xc7\x01\n" +
 	"\rPlanInstances\x12!\n" +
 	"\frun_services\x18\x01 \x03(\rR\vrunServices\x12*\n" +
 	"\x11run_first_indexes\x18\x02 \x03(\rR\x0frunFirstIndexes\x12\x1f\n" +
@@ -922,37 +999,39 @@ func file_lumen_v1_plan_proto_rawDescGZIP() []byte {
 	return file_lumen_v1_plan_proto_rawDescData
 }
 
-var file_lumen_v1_plan_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_lumen_v1_plan_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_lumen_v1_plan_proto_goTypes = []any{
-	(*EncodedPlan)(nil),   // 0: lumen.v1.EncodedPlan
-	(*PlanRevision)(nil),  // 1: lumen.v1.PlanRevision
-	(*PlanStrings)(nil),   // 2: lumen.v1.PlanStrings
-	(*PlanDomain)(nil),    // 3: lumen.v1.PlanDomain
-	(*PlanMachines)(nil),  // 4: lumen.v1.PlanMachines
-	(*PlanService)(nil),   // 5: lumen.v1.PlanService
-	(*PlanInstances)(nil), // 6: lumen.v1.PlanInstances
-	(*PlanEdges)(nil),     // 7: lumen.v1.PlanEdges
+	(*EncodedPlan)(nil),     // 0: lumen.v1.EncodedPlan
+	(*PlanRevision)(nil),    // 1: lumen.v1.PlanRevision
+	(*PlanStrings)(nil),     // 2: lumen.v1.PlanStrings
+	(*PlanDomain)(nil),      // 3: lumen.v1.PlanDomain
+	(*PlanMachines)(nil),    // 4: lumen.v1.PlanMachines
+	(*PlanService)(nil),     // 5: lumen.v1.PlanService
+	(*PlanPreparation)(nil), // 6: lumen.v1.PlanPreparation
+	(*PlanInstances)(nil),   // 7: lumen.v1.PlanInstances
+	(*PlanEdges)(nil),       // 8: lumen.v1.PlanEdges
 }
 var file_lumen_v1_plan_proto_depIdxs = []int32{
 	3,  // 0: lumen.v1.EncodedPlan.domains:type_name -> lumen.v1.PlanDomain
 	4,  // 1: lumen.v1.EncodedPlan.machines:type_name -> lumen.v1.PlanMachines
 	2,  // 2: lumen.v1.EncodedPlan.service_names:type_name -> lumen.v1.PlanStrings
 	5,  // 3: lumen.v1.EncodedPlan.services:type_name -> lumen.v1.PlanService
-	6,  // 4: lumen.v1.EncodedPlan.instances:type_name -> lumen.v1.PlanInstances
-	7,  // 5: lumen.v1.EncodedPlan.edges:type_name -> lumen.v1.PlanEdges
-	7,  // 6: lumen.v1.EncodedPlan.broken_edges:type_name -> lumen.v1.PlanEdges
-	7,  // 7: lumen.v1.EncodedPlan.waived_edges:type_name -> lumen.v1.PlanEdges
-	7,  // 8: lumen.v1.EncodedPlan.refusal_edges:type_name -> lumen.v1.PlanEdges
-	7,  // 9: lumen.v1.EncodedPlan.unused_edges:type_name -> lumen.v1.PlanEdges
+	7,  // 4: lumen.v1.EncodedPlan.instances:type_name -> lumen.v1.PlanInstances
+	8,  // 5: lumen.v1.EncodedPlan.edges:type_name -> lumen.v1.PlanEdges
+	8,  // 6: lumen.v1.EncodedPlan.broken_edges:type_name -> lumen.v1.PlanEdges
+	8,  // 7: lumen.v1.EncodedPlan.waived_edges:type_name -> lumen.v1.PlanEdges
+	8,  // 8: lumen.v1.EncodedPlan.refusal_edges:type_name -> lumen.v1.PlanEdges
+	8,  // 9: lumen.v1.EncodedPlan.unused_edges:type_name -> lumen.v1.PlanEdges
 	1,  // 10: lumen.v1.EncodedPlan.revision:type_name -> lumen.v1.PlanRevision
 	2,  // 11: lumen.v1.PlanMachines.names:type_name -> lumen.v1.PlanStrings
 	2,  // 12: lumen.v1.PlanMachines.addresses:type_name -> lumen.v1.PlanStrings
 	2,  // 13: lumen.v1.PlanMachines.pools:type_name -> lumen.v1.PlanStrings
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	6,  // 14: lumen.v1.PlanService.prepare:type_name -> lumen.v1.PlanPreparation
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_lumen_v1_plan_proto_init() }
@@ -966,7 +1045,7 @@ func file_lumen_v1_plan_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lumen_v1_plan_proto_rawDesc), len(file_lumen_v1_plan_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -53,7 +53,8 @@ func (l *loader) checkCommandSizes(service *Service, record input.Record) {
 	}
 	slices.Sort(variables)
 	totalBytes := peersBytes + measureTexts("env", variables) +
-		max(measureTexts("command", launch.Command), measureTexts("stop_command", launch.StopCommand), measureTexts("probe", launch.Probe.Command))
+		max(measureTexts("command", launch.Command), measureTexts("stop_command", launch.StopCommand), measureTexts("probe", launch.Probe.Command),
+			measureTexts("prepare", launch.PrepareCommand))
 	if totalBytes > maxCommandBytes {
 		l.errors.Addf(service.Position, "the arguments and env of service %.80q take %d bytes, and Linux allows %d", service.Name, totalBytes, maxCommandBytes)
 	}

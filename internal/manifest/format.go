@@ -74,6 +74,7 @@ func (m *Manifest) formatService(service *Service) string {
 	fields.addInteger("max_dependent_starts", service.MaxDependentStarts, defaults.MaxDependentStarts)
 	fields.add("command", formatList(service.Launch.Command, input.FormatString))
 	fields.add("stop_command", formatList(service.Launch.StopCommand, input.FormatString))
+	fields.add("prepare", formatPreparation(service))
 	fields.add("env", formatEnvironment(service.Launch.Env))
 	if user := service.Launch.User; user != "" {
 		fields.add("user", input.FormatString(user))

@@ -103,6 +103,7 @@ type Policy struct {
 	MaxDependentStarts int
 	StartTogether      StartTogether
 	Replace            ReplacePolicy
+	Prepare            Preparation `json:",omitzero"`
 }
 
 // NewPolicy returns the defaults of a service with one instance.
@@ -124,6 +125,8 @@ type Launch struct {
 	StopCommand []string          `json:"stop_command,omitempty"`
 	Env         map[string]string `json:"env,omitempty"`
 	Probe       Probe             `json:"probe"`
+	// PrepareCommand is the command of Policy.Prepare.
+	PrepareCommand []string `json:"prepare_command,omitempty"`
 	// User is USER or USER:GROUP, each a name or a numeric ID. Empty means the agent's user.
 	User string `json:"user,omitempty"`
 	// WorkingDirectory is absolute, or relative to the instance's data directory.

@@ -259,6 +259,7 @@ func (p *Plan) decodeServices(message *lumenpb.EncodedPlan) error {
 			MaxDependentStarts: int(row.MaxDependentStarts),
 			StartTogether:      manifest.StartTogether(row.StartTogether),
 			Replace:            manifest.ReplacePolicy(row.Replace),
+			Prepare:            decodePreparation(row.Prepare),
 		}}
 		p.Services[id].RemovedCount, p.Services[id].LaunchChangeCount = row.RemovedCount, row.LaunchChangeCount
 		p.Services[id].HasExecProbe = row.HasExecProbe
@@ -273,7 +274,8 @@ func isServiceInRange(row *lumenpb.PlanService) bool {
 		row.MinReady >= 1 && row.Priority <= maxPriority &&
 		row.StartMilliwatts >= row.RunMilliwatts &&
 		min(row.Priority, row.RunMilliwatts, row.WarmupNs, row.StartEstimateNs, row.StartTimeoutNs, row.StopTimeoutNs,
-			row.SoftTimeoutNs, row.UnreadyTimeoutNs, row.MaxAttempts, row.MaxStarts, row.MaxDependentStarts) >= 0
+			row.SoftTimeoutNs, row.UnreadyTimeoutNs, row.MaxAttempts, row.MaxStarts, row.MaxDependentStarts,
+			row.Prepare.GetEstimateNs(), row.Prepare.GetMilliwatts(), row.Prepare.GetTimeoutNs()) >= 0
 }
 
 func (p *Plan) decodeInstances(columns *lumenpb.PlanInstances, table *compactInstances, preferCompact bool) error {

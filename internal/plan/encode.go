@@ -116,6 +116,7 @@ func encodeService(service *Service) *lumenpb.PlanService {
 		MaxDependentStarts: int64(service.MaxDependentStarts),
 		StartTogether:      uint32(service.StartTogether),
 		Replace:            uint32(service.Replace),
+		Prepare:            encodePreparation(service.Prepare),
 		RemovedCount:       service.RemovedCount,
 		LaunchChangeCount:  service.LaunchChangeCount,
 		HasExecProbe:       service.HasExecProbe,

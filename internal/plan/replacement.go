@@ -24,8 +24,11 @@ func (p *Plan) IsValidReplacement(r Replacement) bool {
 	return r.ID.IsReplacement() && int(r.ID.Original()) < p.CountInstances() && int(r.Machine) < len(p.Machines)
 }
 
-// CanRunOn is IsPlacedOn, but also accepts a replacement, which may be on any machine.
+// CanRunOn is IsPlacedOn, but also accepts a replacement, which may be on any machine, and a preparation.
 func (p *Plan) CanRunOn(id region.InstanceID, machine region.MachineID) bool {
+	if id.IsPreparation() {
+		id = id.Original()
+	}
 	return p.IsPlacedOn(id, machine) || p.IsValidReplacement(Replacement{id, machine})
 }
 

@@ -116,6 +116,9 @@ func (s *ledgerSource) GetAssignment(id region.MachineID, fromIndex region.Ledge
 		record := &records[position]
 		needsAdoption := machine.Sequence == 0 && record.Phase.IsOpen() && s.state.Plan().GetService(instance.Original()).Type == manifest.TypeExternal
 		grant := region.Grant{Instance: instance, Generation: record.Generation}
+		if s.state.IsPreparing(instance) {
+			assignment.Grants = append(assignment.Grants, s.state.GetPreparationGrant(instance))
+		}
 		if record.Phase == region.PhaseStarting || needsAdoption {
 			assignment.Grants = append(assignment.Grants, grant)
 		} else if record.Phase == region.PhaseCompleted && machine.Sequence == 0 {

@@ -64,19 +64,23 @@ func (s *Supervisor) newAttempt(r record) *attempt { return s.restoreAttempt(sav
 // restoreAttempt prefers the saved settings to those of the active plan.
 func (s *Supervisor) restoreAttempt(state savedState) *attempt {
 	r := state.record
-	spec, hasSpec := s.getSpecs()[r.Instance]
+	spec, hasSpec := s.findSpec(r.Instance)
 	if state.spec != nil {
 		spec, hasSpec = *state.spec, true
 	} else if !hasSpec { // an adopted process is still watched for its exit
 		spec = Spec{Policy: manifest.NewPolicy(), Launch: manifest.Launch{Probe: manifest.NewProbe(manifest.ProbeNotify)}}
 	}
 	spec.Probe = resolveProbe(spec.Probe, spec.Port)
+	name := fmt.Sprintf("%s/%d", spec.ServiceName, spec.Index)
+	if r.Instance.IsPreparation() {
+		name += " (prepare)"
+	}
 	return &attempt{
 		supervisor:          s,
 		grant:               r.getGrant(),
 		spec:                spec,
 		paths:               s.buildPaths(r.Instance),
-		logger:              s.config.Logger.With("instance", fmt.Sprintf("%s/%d", spec.ServiceName, spec.Index), "generation", r.Generation),
+		logger:              s.config.Logger.With("instance", name, "generation", r.Generation),
 		getAccount:          sync.OnceValues(func() (account, error) { return lookUpAccount(spec.User) }),
 		hasSpec:             hasSpec,
 		isHeld:              state.isHeld,

@@ -49,7 +49,7 @@ func nameInstanceDirectories(specs map[region.InstanceID]Spec) map[region.Instan
 
 func (s *Supervisor) buildPaths(instance region.InstanceID) instancePaths {
 	statePrefix := filepath.Join(s.config.Directory, stateDirectoryName, fmt.Sprint(instance))
-	directory := filepath.Join(s.config.Directory, "instances", s.specs.Load().directoryNames[instance])
+	directory := filepath.Join(s.config.Directory, "instances", s.specs.Load().directoryNames[getDirectoryUser(instance)])
 	return instancePaths{
 		record:        statePrefix + recordSuffix,
 		success:       statePrefix + ".success",

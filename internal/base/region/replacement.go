@@ -6,7 +6,7 @@ package region
 const (
 	replacementShift = 26
 	// MaxReplacementNumber bounds the replacements that one instance has at a time.
-	MaxReplacementNumber = 1<<(32-replacementShift) - 1
+	MaxReplacementNumber = 1<<(32-replacementShift) - 2
 	// MaxPlanInstanceID is the highest ID that a row of a plan can have.
 	MaxPlanInstanceID InstanceID = 1<<replacementShift - 1
 )
@@ -17,9 +17,9 @@ func NewReplacementID(original InstanceID, number int) InstanceID {
 }
 
 // IsReplacement reports whether the ID is that of a replacement, and so indexes no table.
-func (id InstanceID) IsReplacement() bool { return id > MaxPlanInstanceID }
+func (id InstanceID) IsReplacement() bool { return id > MaxPlanInstanceID && !id.IsPreparation() }
 
-// Original returns the ID of the row of the plan that a replacement stands for. Any other ID is its own original.
+// Original returns the ID of the row of the plan that a replacement or a preparation stands for. Any other ID is its own original.
 func (id InstanceID) Original() InstanceID { return id & MaxPlanInstanceID }
 
 // ReplacementNumber returns the number of NewReplacementID, or 0 for a row of the plan.

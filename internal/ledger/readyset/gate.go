@@ -25,10 +25,11 @@ func isEdgeSatisfied(ready readiness, edge plan.Edge, machine region.MachineID) 
 	return true
 }
 
-func areHardDependenciesReady(ready readiness, placement plan.Instance) bool {
+// areHardDependenciesReady checks, for a preparation, only the edges with machine scope.
+func areHardDependenciesReady(ready readiness, placement plan.Instance, isPreparation bool) bool {
 	compiled := ready.Plan()
 	for _, id := range compiled.Services[placement.Service].Dependencies {
-		if edge := compiled.Edges[id]; !edge.Soft && !isEdgeSatisfied(ready, edge, placement.Machine) {
+		if edge := compiled.Edges[id]; !edge.Soft && (edge.MachineScope || !isPreparation) && !isEdgeSatisfied(ready, edge, placement.Machine) {
 			return false
 		}
 	}

@@ -81,11 +81,13 @@ func (s *Set) IsEdgeSatisfied(edge plan.Edge, machine region.MachineID) bool {
 
 // AreHardDependenciesReady reports whether every hard edge of an instance is satisfied.
 func (s *Set) AreHardDependenciesReady(instance region.InstanceID) bool {
-	return s.IsGateOpen(s.plan.Instances[instance])
+	return areHardDependenciesReady(s, s.plan.Instances[instance.Original()], instance.IsPreparation())
 }
 
 // IsGateOpen is AreHardDependenciesReady for a placement, which may be that of a replacement.
-func (s *Set) IsGateOpen(placement plan.Instance) bool { return areHardDependenciesReady(s, placement) }
+func (s *Set) IsGateOpen(placement plan.Instance) bool {
+	return areHardDependenciesReady(s, placement, false)
+}
 
 // SetRecorded adds or withdraws the record of instance.
 func (s *Set) SetRecorded(instance region.InstanceID, recorded bool) {

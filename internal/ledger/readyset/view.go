@@ -137,7 +137,7 @@ func (v *View) IsReady(instance region.InstanceID) bool {
 
 // AreHardDependenciesReady reports whether every hard edge of an instance or a replacement on machine is satisfied.
 func (v *View) AreHardDependenciesReady(instance region.InstanceID, machine region.MachineID) bool {
-	return areHardDependenciesReady(v, v.plan.LocateInstance(instance, machine))
+	return areHardDependenciesReady(v, v.plan.LocateInstance(instance, machine), instance.IsPreparation())
 }
 
 // RecordProof notes that the view holds every entry that was committed at proofTime.

@@ -71,6 +71,7 @@ func describeService(compiled *plan.Plan, id int) row {
 		{"start_timeout", s.StartTimeout}, {"stop_timeout", s.StopTimeout}, {"soft_timeout", s.SoftTimeout}, {"max_attempts", s.MaxAttempts},
 		{"unready_timeout", s.UnreadyTimeout},
 		{"max_starts", s.MaxStarts}, {"max_dependent_starts", s.MaxDependentStarts}, {"start_together", s.StartTogether},
+		{"prepare", s.Prepare.IsDeclared}, {"prepare estimate", s.Prepare.Estimate}, {"prepare watts", s.Prepare.Watts}, {"prepare timeout", s.Prepare.Timeout},
 		{"exec probe", s.HasExecProbe},
 	}}
 }
@@ -79,6 +80,7 @@ func describeService(compiled *plan.Plan, id int) row {
 func compareLaunches(former, next manifest.Launch) (details []string) {
 	for _, compared := range []field{
 		{"command", slices.Equal(former.Command, next.Command)}, {"stop_command", slices.Equal(former.StopCommand, next.StopCommand)},
+		{"prepare command", slices.Equal(former.PrepareCommand, next.PrepareCommand)},
 		{"env", maps.Equal(former.Env, next.Env)}, {"probe", reflect.DeepEqual(former.Probe, next.Probe)},
 	} {
 		if compared.value == false {
