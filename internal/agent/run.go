@@ -242,7 +242,11 @@ func (p *process) isGateClosed(grant region.Grant) (isClosed bool) {
 func (p *process) recordStart(grant region.Grant) {
 	if p.RecordsStarts {
 		instance := p.plans.active.Load().Plan.LocateInstance(grant.Instance, p.machine)
-		p.Recorder(history.Event{Kind: history.ProcessStart, Machine: p.machine, Service: instance.Service, Index: instance.Index, Generation: grant.Generation})
+		kind := history.ProcessStart
+		if grant.Instance.IsPreparation() {
+			kind = history.PreparationStart
+		}
+		p.Recorder(history.Event{Kind: kind, Machine: p.machine, Service: instance.Service, Index: instance.Index, Generation: grant.Generation})
 	}
 }
 

@@ -38,7 +38,10 @@ func (a *attempt) checkCommands(ctx context.Context) error {
 		name       string
 		arguments  []string
 		isRequired bool
-	}{{"command", a.spec.Command, !a.isExternal()}, {"probe", a.spec.Probe.Command, false}, {"stop_command", a.spec.StopCommand, false}} {
+	}{
+		{"command", a.spec.Command, !a.isExternal()}, {"probe", a.spec.Probe.Command, false}, {"stop_command", a.spec.StopCommand, false},
+		{"prepare", a.spec.PrepareCommand, a.spec.Prepare.IsDeclared},
+	} {
 		if field.isRequired || len(field.arguments) > 0 {
 			if _, err := a.awaitAuxiliaryCommand(ctx, field.arguments); err != nil {
 				return fmt.Errorf("%s: %w", field.name, err)
