@@ -34,11 +34,15 @@ All are simulated.
 | **P5.** Reads need no disk. With a hung or slow one, a leader kept proving views while the report of an exit waited for its commit: without end on 1 node, and for 14 s on 3. | No proof passes one timeout after the last contact before such a report. Suspending the machine was no option, since that needs a commit too. |
 | **P5.** The last heartbeat of a dead machine arrived 10 to 12 s late, at a leader that was paused or could not commit. It renewed the machine, which was listed again. | After a silence of over one timeout, heartbeats prove nothing for 0.5 s. If only a slow commit has delayed the suspension, they do not cancel it. |
 | **P3.** A launch waited for a hung disk, a forced handover opened the gate, and then both Lumen and the normal scheduler ran the instance. | The last check before a launch includes the gate. |
+| Two permanent stalls: no room was made for a dependency beside its crash loop, and a member kept its watts for a quorum that could not fit beside a hung start. | See [blocked starts](blocked-starts.md). |
 
 ## The recovery check
 
 One exemption repeated the scheduler's three-quarter share, so it could not find a wrong share. Now every other service must recover beside a service that hangs. Then the hangs end, and that service must recover too.
 The timeout begins anew at each failure that the scenario specifies, and a quorum that needs an always failing member is judged after 3 attempts instead of 10.
+
+Other failures of the sweeps were errors of the checks: tables keyed by instance IDs that a plan change renumbers, a grant from before a hold that a paused agent saw during it, a downtime counted
+across two standbys or through a slow commit, and capacity that waiting members or `start_together: all` hold.
 
 Ten seeds were pinned as regressions. The generator had changed since, and they passed with their bugs put back. Each bug is now a mutation with an explicit test. One of those tests stopped
 catching its bug on the day that preemption arrived, which is why CI runs the mutations.
