@@ -102,7 +102,7 @@ func (s *Scheduler) computeEstimateBias() float64 {
 // listNewDurations returns the results of cold samples that are nearly complete, where the ledger
 // expects something else. A restart beside running instances may find warm caches, and is not recorded.
 func (s *Scheduler) listNewDurations() (durations []ledger.StartDuration) {
-	if s.discardsDurations {
+	if s.isUntimed {
 		return nil
 	}
 	for index := range s.unrecorded.EachSet() {

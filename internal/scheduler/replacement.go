@@ -3,6 +3,7 @@ package scheduler
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/bits-and-blooms/bitset"
 
@@ -46,7 +47,8 @@ type replacementNeed struct {
 	missingCount int                 // of the replacements that min_ready requires and that do not exist
 	pending      []region.InstanceID // idle ones that min_ready requires
 	// retryTime follows a round that could not place them all.
-	retryTime clock.Instant
+	retryTime  clock.Instant
+	retryDelay time.Duration
 }
 
 func newReplacer(state *ledger.State) replacer {
@@ -137,7 +139,7 @@ func (s *Scheduler) decideReplacements(now clock.Instant) {
 // judgeNeed keeps the fewest replacements that bring a service to min_ready, and retires the other idle ones.
 func (s *Scheduler) judgeNeed(now clock.Instant, serviceID region.ServiceID) {
 	r, service, ids := &s.replacer, &s.plan.Services[serviceID], s.state.ListServiceReplacements(serviceID)
-	current := replacementNeed{missingCount: service.MinReady - len(service.Instances) + int(r.lostCounts[serviceID]), retryTime: r.needs[serviceID].retryTime}
+	current := replacementNeed{missingCount: service.MinReady - len(service.Instances) + int(r.lostCounts[serviceID]), retryTime: r.needs[serviceID].retryTime, retryDelay: r.needs[serviceID].retryDelay}
 	var idle, failing, unneeded []region.InstanceID
 	for _, id := range ids {
 		switch phase, cause := r.tracked[id].record.Phase, s.judgeReplacementLoss(now, id); {
@@ -163,7 +165,7 @@ func (s *Scheduler) judgeNeed(now clock.Instant, serviceID region.ServiceID) {
 		unneeded = append(unneeded, failing...)
 	}
 	r.commands.Retirements = append(r.commands.Retirements, unneeded...)
-	isShort := current.missingCount > 0 && r.lostCounts[serviceID] > 0 && service.Admission == plan.Admitted && !s.state.IsStandby()
+	isShort := current.missingCount > 0 && r.lostCounts[serviceID] > 0 && service.Admission == plan.Admitted && !s.state.IsStandby() && !s.isUntimed
 	r.short.SetTo(uint(serviceID), isShort && now >= current.retryTime)
 	r.waiting.SetTo(uint(serviceID), len(current.pending) > 0)
 	s.softEdges.setPendingReplacements(serviceID, current.pending)

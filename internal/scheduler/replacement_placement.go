@@ -13,8 +13,8 @@ import (
 const (
 	// A round of placement visits every machine, and where power is tight every instance.
 	minRoundInterval = time.Second
-	// placementRetryDelay is the wait of a service for which a round has found no machine or no original.
-	placementRetryDelay = 15 * time.Second
+	// maxPlacementDelay bounds the wait of a service for which rounds find no machine or no original, which doubles.
+	maxPlacementDelay = 15 * time.Second
 	// maxFailureReplacements keeps a service that is broken everywhere from spreading.
 	maxFailureReplacements = 2
 )
@@ -35,12 +35,15 @@ func (s *Scheduler) placeReplacements(now clock.Instant) {
 	}
 	round := placementRound{s.newPowerRoom(now), s.listSpareMachines()}
 	for _, service := range sortByPriority(s.plan, services) {
-		current, delay := r.needs[service], s.speed.ToClock(placementRetryDelay)
+		current, delay := r.needs[service], max(minRoundInterval, s.speed.ToClock(maxPlacementDelay))
 		placedCount := s.placeService(now, &round, service, current.missingCount)
 		if placedCount == 0 {
-			current.retryTime = now.Add(delay)
-			r.needs[service] = current
+			delay = min(delay, max(minRoundInterval, 2*current.retryDelay))
+			current.retryTime, current.retryDelay = now.Add(delay), delay
+		} else {
+			current.retryDelay = 0
 		}
+		r.needs[service] = current
 		r.timers.Push(now.Add(delay), service) // the ledger may refuse a creation
 	}
 	r.short.ClearAll()

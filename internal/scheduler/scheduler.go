@@ -22,8 +22,8 @@ type Config struct {
 	// Speed scales the manifest's durations and the retry backoff.
 	Speed  clock.Speed
 	Policy Policy
-	// DiscardsDurations keeps the durations of starts out of the ledger, for a run in which they are not realistic.
-	DiscardsDurations bool
+	// IsUntimed marks a run whose durations are not realistic. They stay out of the ledger, and nothing is replaced.
+	IsUntimed bool
 }
 
 // Scheduler is not safe for concurrent use.
@@ -55,9 +55,9 @@ type Scheduler struct {
 	idleCount    int // instances on confirmed machines
 	timelyCount  int // starts in the region that are expected to finish
 
-	samples           []durationSample // by service
-	unrecorded        *bitset.BitSet   // by service: its sample has changed since the last pass
-	discardsDurations bool
+	samples    []durationSample // by service
+	unrecorded *bitset.BitSet   // by service: its sample has changed since the last pass
+	isUntimed  bool
 
 	budgets       []region.Milliwatts // those that the reservations and the bottleneck rest on
 	rebuildTime   clock.Instant       // of the reservations
@@ -88,12 +88,12 @@ func New(now clock.Instant, state *ledger.State, config Config) *Scheduler {
 		preemption: newPreemption(compiled),
 		pacing:     newPacing(compiled, config.Speed),
 
-		samples:           make([]durationSample, len(compiled.Services)),
-		unrecorded:        bitset.New(uint(len(compiled.Services))),
-		discardsDurations: config.DiscardsDurations,
-		budgets:           listBudgets(state),
-		rebuildTime:       clock.Never,
-		outdatedGates:     bitset.New(uint(len(compiled.Services))),
+		samples:       make([]durationSample, len(compiled.Services)),
+		unrecorded:    bitset.New(uint(len(compiled.Services))),
+		isUntimed:     config.IsUntimed,
+		budgets:       listBudgets(state),
+		rebuildTime:   clock.Never,
+		outdatedGates: bitset.New(uint(len(compiled.Services))),
 	}
 	// These three visit every instance, and only read the state.
 	var builders sync.WaitGroup

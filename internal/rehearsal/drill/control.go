@@ -80,7 +80,7 @@ func (d *Drill) GetAgentPID(machine region.MachineID) (pid int) {
 func (d *Drill) GetFakePID(instance region.InstanceID) int {
 	d.monitor.instanceMutex.Lock()
 	defer d.monitor.instanceMutex.Unlock()
-	if live := d.monitor.instances.live[instance]; len(live) > 0 {
+	if live := *d.monitor.instances.live.Get(instance); len(live) > 0 {
 		return live[0].pid
 	}
 	return 0

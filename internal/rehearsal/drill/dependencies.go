@@ -28,7 +28,7 @@ func (s *servingState) update(isServing bool) (hasLossChanged bool) {
 
 // dependencyState is what really serves, from which the table's flags for gone dependencies follow.
 type dependencyState struct {
-	instances     []servingState
+	instances     region.InstanceTable[servingState]
 	services      []servingState
 	servingCounts []int // by service
 }
@@ -36,7 +36,7 @@ type dependencyState struct {
 // followDependencies extends the state to the present plan, whose edges may differ.
 func (t *instanceTracker) followDependencies() {
 	state := &t.dependencies
-	state.instances = append(state.instances, make([]servingState, len(t.plan.Instances)-len(state.instances))...)
+	state.instances.Extend(len(t.plan.Instances))
 	state.services = append(state.services, make([]servingState, len(t.plan.Services)-len(state.services))...)
 	state.servingCounts = append(state.servingCounts, make([]int, len(t.plan.Services)-len(state.servingCounts))...)
 	for id, service := range t.plan.Services {
@@ -46,19 +46,19 @@ func (t *instanceTracker) followDependencies() {
 		t.storeServiceBlock(id)
 	}
 	for id := range region.InstanceID(len(t.plan.Instances)) {
-		if t.table.Instances[id].IsBlocked.Load() {
+		if t.table.GetInstance(id).IsBlocked.Load() {
 			t.storeInstanceBlock(id)
 		}
 	}
 }
 
 func (t *instanceTracker) setServing(id region.InstanceID, isServing bool) {
-	state, placement := &t.dependencies, &t.plan.Instances[id]
-	if t.table == nil || isServing == (state.instances[id] == serving) {
+	state, placement := &t.dependencies, t.getPlacement(id)
+	if t.table == nil || isServing == (*state.instances.Get(id) == serving) {
 		return
 	}
-	if state.instances[id].update(isServing) {
-		for _, hosted := range t.plan.ListHostedInstances(placement.Machine) {
+	if state.instances.Get(id).update(isServing) {
+		for _, hosted := range t.listHosted(placement.Machine) {
 			t.storeInstanceBlock(hosted)
 		}
 	}
@@ -84,10 +84,10 @@ func (t *instanceTracker) storeServiceBlock(id region.ServiceID) {
 }
 
 func (t *instanceTracker) storeInstanceBlock(id region.InstanceID) {
-	isBlocked, isLost := false, func(local region.InstanceID) bool { return t.dependencies.instances[local] == lost }
-	for _, edgeID := range t.plan.GetService(id).Dependencies {
+	isBlocked, isLost := false, func(local region.InstanceID) bool { return t.dependencies.instances.Declared[local] == lost }
+	for _, edgeID := range t.plan.GetService(id.Original()).Dependencies {
 		edge := t.plan.Edges[edgeID]
-		isBlocked = isBlocked || !edge.Soft && edge.MachineScope && slices.ContainsFunc(t.plan.ListLocalInstances(t.plan.Instances[id].Machine, edge.To), isLost)
+		isBlocked = isBlocked || !edge.Soft && edge.MachineScope && slices.ContainsFunc(t.plan.ListLocalInstances(t.getPlacement(id).Machine, edge.To), isLost)
 	}
-	t.table.Instances[id].IsBlocked.Store(isBlocked)
+	t.table.GetInstance(id).IsBlocked.Store(isBlocked)
 }

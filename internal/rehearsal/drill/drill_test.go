@@ -46,19 +46,19 @@ func expectProcessEvents(t *testing.T, cluster *drilltest.Cluster, instance stri
 	return events
 }
 
-func TestBuiltinRegionSurvivesLeaderKillInMidRecovery(t *testing.T) {
+func TestBuiltinRegionSurvivesLeaderKillAndDeadMachine(t *testing.T) {
 	t.Parallel()
 	declared, played, err := builtin.Load()
 	if err != nil {
 		t.Fatal(err)
 	}
 	cluster := drilltest.Start(t, drill.Config{Manifest: declared, Scenario: played})
-	if result := cluster.ExpectRecovery(); result.HasFindings() || result.InstancesReady != 300 || result.LookupsChecked == 0 {
-		t.Errorf("result = %+v, expected 300 ready instances, checked lookups and no finding", result)
+	if result := cluster.ExpectRecovery(); result.HasFindings() || result.InstancesReady != 285 || result.ReplacementsReady != 1 || result.LookupsChecked == 0 {
+		t.Errorf("result = %+v, expected 285 ready instances, a replacement, checked lookups and no finding", result)
 	}
 	events := cluster.ListEvents(history.ProcessStart, history.NodeFaultBegin)
-	if index := slices.IndexFunc(events, func(event history.Event) bool { return event.Kind == history.NodeFaultBegin }); index <= 0 || index >= 300 {
-		t.Errorf("the leader was killed after %d of 300 starts, expected some before and some after", index)
+	if index := slices.IndexFunc(events, func(event history.Event) bool { return event.Kind == history.NodeFaultBegin }); index <= 0 || index >= 285 {
+		t.Errorf("the leader was killed after %d of 286 starts, expected some before and some after", index)
 	}
 }
 

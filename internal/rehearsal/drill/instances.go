@@ -23,12 +23,14 @@ type instanceTracker struct {
 	config       Config
 	table        *ipc.Table // nil in MergeRecords
 	record       history.Recorder
-	live         [][]*liveAttempt // by region.InstanceID; a wrong run has more than one
+	live         region.InstanceTable[[]*liveAttempt]   // a wrong run has more than one
+	hosts        map[region.InstanceID]region.MachineID // of the latest start of each replacement
 	dependencies dependencyState
 }
 
 type liveAttempt struct {
 	grant     region.Grant
+	machine   region.MachineID
 	pid       int // 0 unless it is a fake
 	startTime clock.Instant
 	isReady   bool
@@ -37,12 +39,12 @@ type liveAttempt struct {
 
 // newInstanceTracker writes the scenario to a new table.
 func newInstanceTracker(compiled *plan.Plan, config Config, table *ipc.Table, record history.Recorder) *instanceTracker {
-	t := &instanceTracker{plan: &plan.Plan{}, config: config, table: table, record: record}
+	t := &instanceTracker{plan: &plan.Plan{}, config: config, table: table, record: record, hosts: map[region.InstanceID]region.MachineID{}}
 	t.followPlan(compiled)
 	for _, fault := range config.listPossibleFaults() {
 		if fault.Action == scenario.HangInstance || fault.Action == scenario.KillInstance && config.Services == child.InlineServices {
 			for _, id := range fault.SelectInstances(compiled.Services[fault.Service].Instances) {
-				table.Instances[id].IsFaultTarget = true
+				table.GetInstance(id).IsFaultTarget = true
 			}
 		}
 	}
@@ -54,14 +56,10 @@ func newInstanceTracker(compiled *plan.Plan, config Config, table *ipc.Table, re
 
 // followPlan extends the table to a plan whose IDs extend those of the present one.
 func (t *instanceTracker) followPlan(next *plan.Plan) {
-	for id := region.InstanceID(len(t.live)); int(id) < len(next.Instances); id++ {
-		start, entry := t.config.Scenario.GetStart(next.Instances[id].Service, next.GetOrdinal(id), next.GetService(id).StartEstimate), &t.table.Instances[id]
+	for id := region.InstanceID(len(t.live.Declared)); int(id) < len(next.Instances); id++ {
+		start, entry := t.config.Scenario.GetStart(next.Instances[id].Service, next.GetOrdinal(id), next.GetService(id).StartEstimate), t.table.GetInstance(id)
 		entry.RemainingFailures.Store(start.Failures)
-		duration := ipc.Never
-		if start.Duration != scenario.Never {
-			duration = ipc.Nanoseconds(t.config.Speed.ToClock(start.Duration))
-		}
-		entry.StartDuration = duration
+		entry.StartDuration = t.convertDuration(start)
 	}
 	getQuorum := func(compiled *plan.Plan, id int) int32 {
 		if id >= len(compiled.Services) || compiled.Services[id].StartTogether == manifest.TogetherNone {
@@ -71,13 +69,44 @@ func (t *instanceTracker) followPlan(next *plan.Plan) {
 	}
 	for id := range next.Services {
 		t.table.Services[id].MissingMembers.Add(getQuorum(next, id) - getQuorum(t.plan, id))
+		if service := &next.Services[id]; service.Replace != manifest.ReplaceNever {
+			start := t.config.Scenario.GetReplacementStart(region.ServiceID(id), service.StartEstimate)
+			t.table.Services[id].ReplacementDuration, t.table.Services[id].ReplacementFailures = t.convertDuration(start), start.Failures
+		}
 	}
-	t.plan, t.live = next, append(t.live, make([][]*liveAttempt, len(next.Instances)-len(t.live))...)
+	t.plan = next
+	t.live.Extend(len(next.Instances))
 	t.followDependencies()
 }
 
+func (t *instanceTracker) convertDuration(start scenario.Start) ipc.Nanoseconds {
+	if start.Duration == scenario.Never {
+		return ipc.Never
+	}
+	return ipc.Nanoseconds(t.config.Speed.ToClock(start.Duration))
+}
+
+func (t *instanceTracker) getPlacement(id region.InstanceID) plan.Instance {
+	if id.IsReplacement() {
+		return t.plan.LocateInstance(id, t.hosts[id])
+	}
+	return t.plan.Instances[id]
+}
+
+// listHosted includes the replacements.
+func (t *instanceTracker) listHosted(machine region.MachineID) []region.InstanceID {
+	var replacements []region.InstanceID
+	for id, host := range t.hosts {
+		if host == machine {
+			replacements = append(replacements, id)
+		}
+	}
+	slices.Sort(replacements)
+	return slices.Concat(t.plan.ListHostedInstances(machine), replacements)
+}
+
 func (t *instanceTracker) findAttempt(grant region.Grant) *liveAttempt {
-	for _, attempt := range t.live[grant.Instance] {
+	for _, attempt := range *t.live.Get(grant.Instance) {
 		if attempt.grant == grant {
 			return attempt
 		}
@@ -90,8 +119,9 @@ func (t *instanceTracker) applyPhase(now clock.Instant, state region.InstanceSta
 	attempt := t.findAttempt(state.Grant)
 	switch phase := state.Phase; {
 	case phase == region.PhaseStarting:
-		attempt = &liveAttempt{grant: state.Grant, pid: pid, startTime: now}
-		t.live[state.Instance] = append(t.live[state.Instance], attempt)
+		attempt = &liveAttempt{grant: state.Grant, machine: t.getPlacement(state.Instance).Machine, pid: pid, startTime: now}
+		live := t.live.Get(state.Instance)
+		*live = append(*live, attempt)
 		t.recordEvent(now, history.ProcessStart, attempt)
 	case attempt == nil || phase == region.PhaseAdopted:
 		return
@@ -104,7 +134,7 @@ func (t *instanceTracker) applyPhase(now clock.Instant, state region.InstanceSta
 	}
 	if !state.Phase.IsOpen() {
 		t.endAttempt(now, attempt)
-	} else if !state.Phase.DrawsStartWatts() && t.plan.GetService(state.Instance).Warmup > 0 {
+	} else if !state.Phase.DrawsStartWatts() && t.plan.GetService(state.Instance.Original()).Warmup > 0 {
 		// The observer ends each warmup by itself, but a real instance's agent started its timer earlier.
 		t.recordEvent(now, history.ProcessWarm, attempt)
 	}
@@ -118,7 +148,7 @@ func (t *instanceTracker) changeHangCount(now clock.Instant, grant region.Grant,
 		return
 	}
 	attempt.hangCount += change
-	if isHung := attempt.hangCount > 0; t.table.Instances[grant.Instance].IsHung.Swap(isHung) != isHung {
+	if isHung := attempt.hangCount > 0; t.table.GetInstance(grant.Instance).IsHung.Swap(isHung) != isHung {
 		t.setServing(grant.Instance, !isHung)
 		t.recordEvent(now, map[bool]history.Kind{true: history.ProcessUnready, false: history.ProcessReady}[isHung], attempt)
 	}
@@ -146,19 +176,19 @@ func isProcessAliveSince(pid int, startTime clock.Instant) bool {
 }
 
 func (t *instanceTracker) endAttempt(now clock.Instant, attempt *liveAttempt) {
-	live := &t.live[attempt.grant.Instance]
+	live := t.live.Get(attempt.grant.Instance)
 	*live = slices.DeleteFunc(*live, func(other *liveAttempt) bool { return other == attempt })
 	if attempt.hangCount > 0 {
-		t.table.Instances[attempt.grant.Instance].IsHung.Store(false)
+		t.table.GetInstance(attempt.grant.Instance).IsHung.Store(false)
 	}
 	t.recordEvent(now, history.ProcessExit, attempt)
 }
 
 // cutPower records the exits of a machine whose processes the drill has killed.
 func (t *instanceTracker) cutPower(now clock.Instant, machine region.MachineID) {
-	for _, instance := range t.plan.ListHostedInstances(machine) {
-		for len(t.live[instance]) > 0 {
-			t.endAttempt(now, t.live[instance][0])
+	for _, instance := range t.listHosted(machine) {
+		for live := t.live.Get(instance); len(*live) > 0; {
+			t.endAttempt(now, (*live)[0])
 		}
 		t.storeState(now, region.InstanceState{Grant: region.Grant{Instance: instance}})
 	}
@@ -175,15 +205,14 @@ func (t *instanceTracker) storeState(now clock.Instant, state region.InstanceSta
 		return 0
 	}
 	change := countMembers(t.table.GetState(state.Instance).Phase) - countMembers(state.Phase)
-	t.table.Services[t.plan.Instances[state.Instance].Service].MissingMembers.Add(change)
-	t.setServing(state.Instance, state.Phase.IsReady() && !t.table.Instances[state.Instance].IsHung.Load())
+	t.table.Services[t.plan.GetServiceID(state.Instance)].MissingMembers.Add(change)
+	t.setServing(state.Instance, state.Phase.IsReady() && !t.table.GetInstance(state.Instance).IsHung.Load())
 	t.table.SetState(state, ipc.Nanoseconds(now))
 }
 
 func (t *instanceTracker) recordEvent(now clock.Instant, kind history.Kind, attempt *liveAttempt) {
-	instance := &t.plan.Instances[attempt.grant.Instance]
 	t.record(history.Event{
-		Time: now, Kind: kind, Machine: instance.Machine, Service: instance.Service, Index: t.plan.GetOrdinal(attempt.grant.Instance),
+		Time: now, Kind: kind, Machine: attempt.machine, Service: t.plan.GetServiceID(attempt.grant.Instance), Index: t.plan.GetOrdinal(attempt.grant.Instance),
 		Generation: attempt.grant.Generation,
 	})
 }

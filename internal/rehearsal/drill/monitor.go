@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/rehearsal"
 	"lumen.example/lumen.git/internal/rehearsal/drill/ipc"
@@ -147,6 +148,9 @@ func (m *monitor) handleMessage(header *ipc.Header, payload []byte) {
 		}
 		m.observeEvent(event)
 	case ipc.KindPhase:
+		if id := header.State.Instance; id.IsReplacement() && header.State.Phase == region.PhaseStarting {
+			m.instances.hosts[id] = m.table.GetHost(id)
+		}
 		m.instances.applyPhase(now, header.State, int(header.PID))
 	case ipc.KindReportedExit:
 		m.instances.confirmExit(now, header.State)
@@ -156,7 +160,7 @@ func (m *monitor) handleMessage(header *ipc.Header, payload []byte) {
 		m.instances.changeHangCount(now, header.State.Grant, -1)
 	case ipc.KindLookup:
 		m.observeEvent(history.Event{
-			Time: now, Kind: history.LookupCompleted, Machine: m.instances.plan.Instances[header.State.Instance].Machine,
+			Time: now, Kind: history.LookupCompleted, Machine: m.instances.getPlacement(header.State.Instance).Machine,
 			Service: header.Service, Lookup: parseAnswer(clock.Instant(header.SendTime), payload),
 		})
 	}

@@ -43,7 +43,7 @@ func MergeRecords(declared *manifest.Manifest, directories []string, output io.W
 	observer, collector := rehearsal.NewObserver(rehearsal.Config{Manifest: declared, Detail: history.DetailProtocol, History: output}), timing.NewCollector(compiled)
 	var now clock.Instant
 	merger := recordMerger{
-		instances: &instanceTracker{plan: compiled, live: make([][]*liveAttempt, len(compiled.Instances)), record: func(event history.Event) {
+		instances: &instanceTracker{plan: compiled, hosts: map[region.InstanceID]region.MachineID{}, record: func(event history.Event) {
 			if observer.Observe(event); int(event.Machine) < len(compiled.Machines) {
 				collector.Observe(event)
 			}
@@ -51,6 +51,7 @@ func MergeRecords(declared *manifest.Manifest, directories []string, output io.W
 		}},
 		previous: map[region.MachineID]*processRecord{}, successors: map[*processRecord]*processRecord{}, remainingCounts: map[*processRecord]int{},
 	}
+	merger.instances.live.Extend(len(compiled.Instances))
 	for index, record := range records {
 		if merger.remainingCounts[record] = len(record.events); index > 0 && record.compareOwner(records[index-1]) == 0 {
 			merger.successors[records[index-1]] = record
@@ -93,7 +94,11 @@ func (m *recordMerger) visitEvent(record *processRecord, event history.Event) {
 // recordAgentEvent takes the agent's reports as the phases of its instances, as a drill of real services does.
 func (m *recordMerger) recordAgentEvent(event history.Event) {
 	if event.Kind == history.ProcessStart || event.Kind == history.ReportSent && event.Phase != region.PhaseStarting {
-		grant := region.Grant{Instance: m.instances.plan.GetInstanceID(event.Service, event.Index), Generation: event.Generation}
+		original, number := region.SplitOrdinal(event.Index)
+		grant := region.Grant{Instance: region.NewReplacementID(m.instances.plan.GetInstanceID(event.Service, original), number), Generation: event.Generation}
+		if number > 0 && event.Kind == history.ProcessStart {
+			m.instances.hosts[grant.Instance] = event.Machine
+		}
 		m.instances.applyPhase(event.Time, region.InstanceState{Grant: grant, Phase: cmp.Or(event.Phase, region.PhaseStarting)}, 0)
 	}
 	if event.Kind != history.ProcessStart {

@@ -118,6 +118,7 @@ func (r *processRecord) fitsPlan(event *history.Event, compiled *plan.Plan) bool
 	if event.Kind != history.ProcessStart && event.Kind != history.ReportSent {
 		return int(r.Machine) < len(compiled.Machines) && (event.Kind != history.LookupCompleted || event.Lookup != nil)
 	}
-	return int(event.Service) < len(compiled.Services) && int(event.Index) < compiled.CountServiceInstances(event.Service) &&
-		compiled.IsPlacedOn(compiled.GetInstanceID(event.Service, event.Index), r.Machine)
+	original, number := region.SplitOrdinal(event.Index)
+	return int(event.Service) < len(compiled.Services) && int(original) < compiled.CountServiceInstances(event.Service) &&
+		compiled.CanRunOn(region.NewReplacementID(compiled.GetInstanceID(event.Service, original), number), r.Machine)
 }

@@ -10,7 +10,7 @@ import (
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
 )
 
-//go:embed region.yaml scenario.yaml
+//go:embed region.yaml scenario.yaml boot.csv
 var files embed.FS
 
 // Load returns the built-in region and its scenario.

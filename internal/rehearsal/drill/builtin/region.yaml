@@ -3,6 +3,7 @@
 version: 1
 region: builtin
 orchestrator:
+  replace_after: 5s
   nodes:
     - {name: ledger-1, address: 127.0.1.1}
     - {name: ledger-2, address: 127.0.1.2}
@@ -218,6 +219,8 @@ services:
     machines: [m13, m14, m15, m16, m17, m18]
   - name: payments
     depends_on: [orders-db, identity, {service: fraud, kind: soft}]
+    min_ready: 100%
+    replace: always
     priority: 0
     start_watts: 20
     run_watts: 3

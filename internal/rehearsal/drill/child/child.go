@@ -15,9 +15,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lumen.example/lumen.git/internal/agent"
+	"lumen.example/lumen.git/internal/agent/supervisor"
 	"lumen.example/lumen.git/internal/base/logqueue"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/rehearsal/drill/intercept"
 	"lumen.example/lumen.git/internal/rehearsal/drill/ipc"
 	"lumen.example/lumen.git/internal/server"
@@ -120,7 +122,7 @@ func (l *link) runNode(ctx context.Context, node region.NodeID) error {
 	}()
 	settings := coordinator.NewConfig()
 	settings.Scheduler.Speed, settings.Scheduler.Policy = l.settings.Speed, l.settings.Policy
-	settings.Scheduler.DiscardsDurations = l.settings.IsUntimed
+	settings.Scheduler.IsUntimed = l.settings.IsUntimed
 	return server.Run(ctx, server.Config{
 		Directory: l.settings.NodeDirectories[node-1], Coordinator: settings,
 		Network:  partitionedNetwork{isIsolated: &l.table.IsNodeIsolated[node-1], findCutCount: l.findMachineLink(node)},
@@ -131,7 +133,10 @@ func (l *link) runNode(ctx context.Context, node region.NodeID) error {
 func (l *link) buildAgentConfig(machine region.MachineID, bootID region.BootID) agent.Config {
 	return agent.Config{
 		Directory: l.settings.Machines[machine].Directory, BootID: bootID, IsAlwaysAtGate: true,
-		DiscoveryAddress: l.settings.Machines[machine].Address, OpenRunner: l.openRunner, AdaptSpec: l.adaptSpec,
+		DiscoveryAddress: l.settings.Machines[machine].Address, OpenRunner: l.openRunner,
+		AdaptSpec: func(compiled *plan.Plan, id region.InstanceID, spec *supervisor.Spec) {
+			l.adaptSpec(compiled, machine, id, spec)
+		},
 		Network: partitionedNetwork{
 			isIsolated: &l.table.IsMachineIsolated[machine], pipe: l.pipe, source: l.settings.Machines[machine].Address, findCutCount: l.findNodeLink(machine),
 		},

@@ -2,10 +2,7 @@ package child
 
 import (
 	"context"
-	"maps"
-	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"lumen.example/lumen.git/internal/agent/supervisor"
@@ -19,9 +16,9 @@ import (
 // Its state is in the drill's table, from which the next agent of the same boot resumes it.
 type inlineRunner struct {
 	supervisor.EmulationInspector
+	*placer
 	link       *link
 	config     supervisor.Config
-	specs      atomic.Pointer[map[region.InstanceID]supervisor.Spec]
 	ctx        context.Context // ends at Close
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -30,14 +27,17 @@ type inlineRunner struct {
 }
 
 func (l *link) openInlineRunner(config supervisor.Config) (supervisor.Runner, []region.InstanceState, error) {
-	r := &inlineRunner{link: l, config: config}
+	r := &inlineRunner{placer: l.newPlacer(config), link: l, config: config}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
-	r.SetSpecs(config.Specs)
 	var inventory []region.InstanceState
-	for _, instance := range slices.Sorted(maps.Keys(config.Specs)) {
-		if state := l.table.GetState(instance); state.Phase != region.PhaseIdle {
+	for _, instance := range l.listHosted(config) {
+		_, hasSpec := config.Specs[instance]
+		switch state := l.table.GetState(instance); {
+		case state.Phase.IsOpen() && !hasSpec: // the agent fetches the spec of such a replacement, and opens another runner
+			inventory = append(inventory, region.InstanceState{Grant: state.Grant, Phase: region.PhaseAdopted})
+		case state.Phase != region.PhaseIdle:
 			inventory = append(inventory, state)
-			phaseTime := ipc.Nanoseconds(l.table.Instances[instance].PhaseTime.Load())
+			phaseTime := ipc.Nanoseconds(l.table.GetInstance(instance).PhaseTime.Load())
 			r.startAttempt(state, phaseTime)
 		}
 	}
@@ -52,6 +52,7 @@ func (r *inlineRunner) Launch(grant region.Grant) {
 		return
 	}
 	state := region.InstanceState{Grant: grant, Phase: region.PhaseStarting}
+	r.placeInstance(grant.Instance)
 	r.link.recordState(state)
 	r.startAttempt(state, ipc.ReadClock())
 }
@@ -78,7 +79,7 @@ func (r *inlineRunner) startAttempt(state region.InstanceState, phaseTime ipc.Na
 // Stop may follow the end of the attempt. The drill and the agent ignore a repeated exit.
 func (r *inlineRunner) Stop(grant region.Grant) {
 	r.goroutines.Go(func() {
-		isComplete := r.config.Specs[grant.Instance].Type == manifest.TypeOneshot
+		isComplete := r.getSpec(grant.Instance).Type == manifest.TypeOneshot
 		if value, isRunning := r.running.Load(grant); isRunning {
 			attempt := value.(*inlineAttempt)
 			attempt.cancel()
@@ -115,7 +116,7 @@ func (r *inlineRunner) AdoptExternal(grants []region.Grant) {
 // resumeAttempt reports the phases that follow state, which the attempt entered at phaseTime, and
 // returns the last.
 func (r *inlineRunner) resumeAttempt(ctx context.Context, state region.InstanceState, phaseTime ipc.Nanoseconds) region.Phase {
-	spec := (*r.specs.Load())[state.Instance]
+	spec := r.getSpec(state.Instance)
 	if state.Phase == region.PhaseStarting {
 		timeoutTime := ipc.Never
 		if spec.StartTimeout > 0 {
@@ -136,7 +137,7 @@ func (r *inlineRunner) resumeAttempt(ctx context.Context, state region.InstanceS
 			r.config.Report(state)
 		}
 	}
-	if state.Phase.IsOpen() && r.link.table.Instances[state.Instance].IsFaultTarget {
+	if state.Phase.IsOpen() && r.link.table.GetInstance(state.Instance).IsFaultTarget {
 		if state.Phase == region.PhaseWarming && spec.Warmup == 0 {
 			state.Phase = region.PhaseRunning
 			r.config.Report(state)

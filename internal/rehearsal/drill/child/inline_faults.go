@@ -12,7 +12,7 @@ const faultPollInterval = 10 * ipc.Millisecond
 // watchFaults reports the rest of an attempt that has become ready and that the scenario may kill or
 // freeze, and returns its last phase. The warmup ends at warmTime.
 func (r *inlineRunner) watchFaults(ctx context.Context, state region.InstanceState, warmTime ipc.Nanoseconds) region.Phase {
-	probe, truth := (*r.specs.Load())[state.Instance].Probe, &r.link.table.Instances[state.Instance]
+	probe, truth := r.getSpec(state.Instance).Probe, r.link.table.GetInstance(state.Instance)
 	lastSuccess := ipc.ReadClock()
 	for state.Phase.IsOpen() && sleepUntil(ctx, ipc.ReadClock()+faultPollInterval) {
 		now, previous := ipc.ReadClock(), state.Phase

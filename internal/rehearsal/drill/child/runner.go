@@ -28,7 +28,7 @@ func (l *link) openRunner(config supervisor.Config) (supervisor.Runner, []region
 
 // adaptSpec converts the durations of spec to clock time, except the timeout of a single probe. For fake
 // services it replaces the command.
-func (l *link) adaptSpec(compiled *plan.Plan, instance region.InstanceID, spec *supervisor.Spec) {
+func (l *link) adaptSpec(compiled *plan.Plan, machine region.MachineID, instance region.InstanceID, spec *supervisor.Spec) {
 	for _, duration := range []*time.Duration{&spec.Warmup, &spec.StartTimeout, &spec.StopTimeout, &spec.Probe.Running, &spec.Probe.Interval} {
 		*duration = l.settings.Speed.ToClock(*duration)
 	}
@@ -40,7 +40,7 @@ func (l *link) adaptSpec(compiled *plan.Plan, instance region.InstanceID, spec *
 	}
 	command := fake.Command{
 		Name: compiled.FormatInstance(instance), Instance: instance, Service: spec.Service, IsOneshot: spec.Type == manifest.TypeOneshot,
-		AgentAddress: compiled.Machines[compiled.GetPlacement(instance).Machine].Address.As4(), DiscoveryPort: discovery.DefaultHTTPPort,
+		AgentAddress: compiled.Machines[machine].Address.As4(), DiscoveryPort: discovery.DefaultHTTPPort,
 	}
 	for _, id := range compiled.Services[spec.Service].Dependencies {
 		if edge := compiled.Edges[id]; !edge.Soft && compiled.Services[edge.To].Type != manifest.TypeOneshot {
@@ -48,7 +48,7 @@ func (l *link) adaptSpec(compiled *plan.Plan, instance region.InstanceID, spec *
 		}
 	}
 	probe := manifest.NewProbe(manifest.ProbeNotify)
-	if l.table.Instances[instance].IsFaultTarget && spec.Type != manifest.TypeOneshot { // only a repeated probe finds a hang
+	if l.table.GetInstance(instance).IsFaultTarget && spec.Type != manifest.TypeOneshot { // only a repeated probe finds a hang
 		probe = spec.Probe
 		probe.Kind, probe.Command = manifest.ProbeExec, command.BuildProbeArguments(l.settings.Executable)
 	}
@@ -71,17 +71,18 @@ func (l *link) openFakeRunner(config supervisor.Config) (supervisor.Runner, []re
 		report(state)
 	}
 	runner, inventory, err := supervisor.Open(config)
-	if err == nil {
-		l.recordVanishedProcesses(config, inventory, ipc.KindReportedExit)
+	if err != nil {
+		return nil, nil, err
 	}
-	return runner, inventory, err
+	l.recordVanishedProcesses(config, inventory, ipc.KindReportedExit)
+	return &placingRunner{runner.(*supervisor.Supervisor), l.newPlacer(config)}, inventory, nil
 }
 
 // recordVanishedProcesses sends the exit of each process that the drill holds to be live and that a
 // new agent has not found.
 func (l *link) recordVanishedProcesses(config supervisor.Config, inventory []region.InstanceState, kind ipc.Kind) {
-	for instance, spec := range config.Specs {
-		state := l.table.GetState(instance)
+	for _, instance := range l.listHosted(config) {
+		state, spec := l.table.GetState(instance), config.Specs[instance]
 		isAdopted := func(found region.InstanceState) bool { return found.Grant == state.Grant && found.Phase.IsOpen() }
 		if state.Phase.IsOpen() && spec.Type != manifest.TypeExternal && !slices.ContainsFunc(inventory, isAdopted) {
 			state.Phase = region.PhaseExited
@@ -92,7 +93,7 @@ func (l *link) recordVanishedProcesses(config supervisor.Config, inventory []reg
 
 // realRunner is the production supervisor. Real commands record nothing, so it records what it does.
 type realRunner struct {
-	*supervisor.Supervisor
+	*placingRunner
 	link *link
 }
 
@@ -112,10 +113,11 @@ func (l *link) openRealRunner(config supervisor.Config) (supervisor.Runner, []re
 		}
 	}
 	l.recordVanishedProcesses(config, inventory, ipc.KindPhase)
-	return realRunner{runner.(*supervisor.Supervisor), l}, inventory, nil
+	return realRunner{&placingRunner{runner.(*supervisor.Supervisor), l.newPlacer(config)}, l}, inventory, nil
 }
 
 func (r realRunner) Launch(grant region.Grant) {
+	r.placeInstance(grant.Instance)
 	r.link.recordState(region.InstanceState{Grant: grant, Phase: region.PhaseStarting})
 	r.Supervisor.Launch(grant)
 }

@@ -35,7 +35,7 @@ func (a *Attempt) FinishStart(startTime, timeoutTime ipc.Nanoseconds) region.Pha
 }
 
 func (a *Attempt) awaitOutcome(startTime, timeoutTime ipc.Nanoseconds) region.Phase {
-	truth, service := &a.Table.Instances[a.Grant.Instance], &a.Table.Services[a.Service]
+	truth, service := a.Table.GetInstance(a.Grant.Instance), &a.Table.Services[a.Service]
 	deadline := startTime + min(truth.StartDuration, ipc.Never-startTime)
 	for ; a.SleepUntil(min(deadline, timeoutTime)); deadline = ipc.ReadClock() + pollInterval {
 		switch {

@@ -37,7 +37,7 @@ func runProbe(runtimeDirectory string, instance region.InstanceID) (exitStatus i
 	table, err := ipc.OpenTable(runtimeDirectory)
 	exitOnError("map the drill's table", err)
 	generation, _ := syscall.Getenv("LUMEN_GENERATION")
-	if state := table.GetState(instance); int(state.Generation) == parseNumber(generation) && state.Phase.IsReady() && !table.Instances[instance].IsHung.Load() {
+	if state := table.GetState(instance); int(state.Generation) == parseNumber(generation) && state.Phase.IsReady() && !table.GetInstance(instance).IsHung.Load() {
 		return 0
 	}
 	return 1

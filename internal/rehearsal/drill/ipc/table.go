@@ -10,13 +10,15 @@ import (
 
 // Table is the part of the scenario's truth that spans processes and boots.
 type Table struct {
-	Instances []Instance     // indexed by region.InstanceID
+	Instances []Instance     // indexed by region.InstanceID; GetInstance also takes a replacement
 	Services  []Service      // indexed by region.ServiceID
 	cutCounts []atomic.Int32 // by machine, then by node
 	// The partitions, indexed by region.MachineID and by region.NodeID minus 1.
 	IsMachineIsolated, IsNodeIsolated []atomic.Bool
 
-	memory []byte
+	replacements     []replacementRow
+	replacementCount *atomic.Int64
+	memory           []byte
 }
 
 // Service says what keeps the starts of a service from finishing.
@@ -25,6 +27,10 @@ type Service struct {
 	MissingMembers atomic.Int32
 	IsBlocked      atomic.Bool // a hard dependency is gone
 	IsHeld         atomic.Bool // by a test
+
+	// The behavior of each replacement, which is constant once one can be launched.
+	ReplacementFailures int32
+	ReplacementDuration Nanoseconds
 }
 
 // GetCutCount returns the number of active faults that drop the traffic between node and machine.
@@ -47,14 +53,14 @@ type Instance struct {
 
 // GetState returns the latest attempt of instance. It is consistent while that instance sends no message.
 func (t *Table) GetState(instance region.InstanceID) region.InstanceState {
-	entry := &t.Instances[instance]
+	entry := t.GetInstance(instance)
 	grant := region.Grant{Instance: instance, Generation: region.Generation(entry.generation.Load())}
 	return region.InstanceState{Grant: grant, Phase: region.Phase(entry.phase.Load())}
 }
 
 // SetState stores the latest attempt of an instance, which entered its phase at phaseTime.
 func (t *Table) SetState(state region.InstanceState, phaseTime Nanoseconds) {
-	entry := &t.Instances[state.Instance]
+	entry := t.GetInstance(state.Instance)
 	entry.generation.Store(uint32(state.Generation))
 	entry.phase.Store(uint32(state.Phase))
 	entry.PhaseTime.Store(int64(phaseTime))
@@ -74,7 +80,8 @@ func CreateTable(runtimeDirectory string, dimensions Dimensions) (*Table, error)
 	if _, err := syscall.Write(descriptor, header); err != nil {
 		return nil, err
 	}
-	size := int64(len(header)) + dimensions.InstanceCount*int64(unsafe.Sizeof(Instance{})) +
+	size := int64(len(header)) + int64(unsafe.Sizeof(atomic.Int64{})) +
+		dimensions.InstanceCount*int64(unsafe.Sizeof(Instance{})+unsafe.Sizeof(replacementRow{})) +
 		dimensions.ServiceCount*int64(unsafe.Sizeof(Service{})) +
 		dimensions.MachineCount*dimensions.NodeCount*int64(unsafe.Sizeof(atomic.Int32{})) +
 		(dimensions.MachineCount+dimensions.NodeCount)*int64(unsafe.Sizeof(atomic.Bool{}))
@@ -102,6 +109,8 @@ func OpenTable(runtimeDirectory string) (*Table, error) {
 	table := &Table{memory: memory}
 	dimensions := takeSlice[Dimensions](&memory, 1)[0]
 	table.Instances = takeSlice[Instance](&memory, dimensions.InstanceCount)
+	table.replacementCount = &takeSlice[atomic.Int64](&memory, 1)[0]
+	table.replacements = takeSlice[replacementRow](&memory, dimensions.InstanceCount)
 	table.Services = takeSlice[Service](&memory, dimensions.ServiceCount)
 	table.cutCounts = takeSlice[atomic.Int32](&memory, dimensions.MachineCount*dimensions.NodeCount)
 	table.IsMachineIsolated = takeSlice[atomic.Bool](&memory, dimensions.MachineCount)
