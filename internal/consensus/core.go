@@ -107,6 +107,7 @@ type Core struct {
 	peers          map[region.NodeID]peerRecord
 	witnesses      map[region.MachineID]witnessRecord
 	witnessDomains WitnessDomains
+	witnessCount   int
 
 	snapshots snapshotActivity
 	delivery  delivery

@@ -85,6 +85,21 @@ func TestSilentWitnessesAreReplacedUntilTheyReturn(t *testing.T) {
 	}
 }
 
+func TestWitnessCountChangesOnlyToLiveCandidates(t *testing.T) {
+	s := startSimulation(t, 1, 3, 3, 2)
+	for _, step := range []struct{ downCount, count, expected int }{{1, 5, 3}, {0, 5, 5}, {2, 1, 1}} {
+		s.setWitnessesDown(step.downCount)
+		s.runFor(5 * time.Second)
+		s.findLeader().core.SetWitnessCount(step.count)
+		s.runFor(5 * time.Second)
+		if witnesses := s.findLeader().core.GetStatus().Configuration.Witnesses; len(witnesses) != step.expected {
+			t.Fatalf("witnesses = %v after %+v", witnesses, step)
+		}
+	}
+	s.crashNode(s.findLeader())
+	s.requireProgress(t)
+}
+
 func TestWitnessThatLostItsStateDoesNotCount(t *testing.T) {
 	s := startSimulation(t, 1, 3, 1, 0)
 	s.crashNode(s.nodes[0])

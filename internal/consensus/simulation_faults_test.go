@@ -87,6 +87,9 @@ func (s *simulation) injectFault(plan faultPlan) {
 		}
 	case 13:
 		node.reach = 1 + s.random.IntN(3)
+		if node.core != nil {
+			node.core.SetWitnessCount(2*node.reach - 1)
+		}
 	case 11:
 		if s.random.IntN(4) == 0 {
 			for _, other := range s.nodes {

@@ -40,3 +40,8 @@ func (n *Node) SetWitnessCandidates(ctx context.Context, preferred []Witness) er
 func (n *Node) SetWitnessDomains(domains WitnessDomains) {
 	trySend(n.requests, func() { n.core.SetWitnessDomains(domains) })
 }
+
+// SetWitnessCount is Core.SetWitnessCount.
+func (n *Node) SetWitnessCount(count int) {
+	trySend(n.requests, func() { n.core.SetWitnessCount(count) })
+}

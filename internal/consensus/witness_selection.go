@@ -69,13 +69,16 @@ func (d WitnessDomains) SpreadWitnesses(candidates []Witness, activeCount int) [
 // SetWitnessDomains takes the domains of the candidates, for this node's terms as the leader.
 func (c *Core) SetWitnessDomains(domains WitnessDomains) { c.witnessDomains = domains }
 
+// SetWitnessCount takes the number of witnesses to keep in force, for this node's terms as the leader. With 0 the number stays.
+func (c *Core) SetWitnessCount(count int) { c.witnessCount = count }
+
 func (c *Core) hasWitnessFailed(machine region.MachineID) bool {
 	missedCount := c.leadership.probeCount - c.leadership.answeredProbes[machine]
 	return missedCount >= maxMissedProbes || c.witnesses[machine].syncDuration >= hungSyncDuration
 }
 
 // selectWitnesses returns the first live candidates, with their current incarnations. If too few are
-// live, it adds those with slow disks, and then silent witnesses stay, so that the set never shrinks.
+// live, it adds those with slow disks, and then silent witnesses stay, so that no failure shrinks the set.
 func (c *Core) selectWitnesses(current *Configuration) []Witness {
 	var live, slow, silent []Witness
 	for _, candidate := range current.WitnessCandidates {
@@ -101,6 +104,9 @@ func (c *Core) selectWitnesses(current *Configuration) []Witness {
 		}
 	}
 	count := len(current.Witnesses)
+	if c.witnessCount > 0 && c.witnessCount <= len(live)+len(slow) {
+		count = c.witnessCount
+	}
 	selected := append(c.witnessDomains.SpreadWitnesses(slices.Concat(live, slow), count), silent...)[:count]
 	slices.SortFunc(selected, func(a, b Witness) int {
 		return findMachine(current.WitnessCandidates, a.Machine) - findMachine(current.WitnessCandidates, b.Machine)

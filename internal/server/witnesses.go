@@ -41,6 +41,7 @@ func (p *process) maintainWitnesses(ctx context.Context) error {
 		}
 		candidates, err := p.getCluster().RenewWitnesses(p.getPlan())
 		if err == nil {
+			p.node.SetWitnessCount(datadir.CountActiveWitnesses(candidates))
 			err = p.node.SetWitnessCandidates(ctx, candidates)
 		}
 		if err == nil {

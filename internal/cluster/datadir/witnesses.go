@@ -75,9 +75,9 @@ func (d *Directory) WriteWitnessEndpoint(endpoint netip.AddrPort) error {
 	return d.replaceFile(WitnessFile, append(encoded, '\n'))
 }
 
-// countActiveWitnesses returns 5, 3 or 1, or 0 without candidates.
-func (c *Cluster) countActiveWitnesses() int {
-	count := min(len(c.Witnesses), maxWitnesses)
+// CountActiveWitnesses returns how many of candidates should be in force: 5, 3 or 1, or 0 without candidates.
+func CountActiveWitnesses(candidates []consensus.Witness) int {
+	count := min(len(candidates), maxWitnesses)
 	if count > 0 && count%2 == 0 {
 		count--
 	}
@@ -86,7 +86,7 @@ func (c *Cluster) countActiveWitnesses() int {
 
 // buildInitialState puts the first witness candidates in force.
 func (c *Cluster) buildInitialState() consensus.InitialState {
-	count := c.countActiveWitnesses()
+	count := CountActiveWitnesses(c.Witnesses)
 	initial := consensus.InitialState{Witnesses: c.Witnesses[:count], SpareWitnesses: c.Witnesses[count:]}
 	for _, node := range c.Nodes {
 		initial.Members = append(initial.Members, node.ConvertToConsensus())
@@ -127,7 +127,7 @@ func chooseWitnesses(nodes []Node, compiled *plan.Plan) ([]consensus.Witness, er
 		witnesses[i].Incarnation = consensus.InitialIncarnation
 	}
 	cluster := Cluster{Nodes: nodes, Witnesses: witnesses}
-	return cluster.FindWitnessDomains(compiled, cluster.GetInitialMembership().Members).SpreadWitnesses(witnesses, cluster.countActiveWitnesses()), err
+	return cluster.FindWitnessDomains(compiled, cluster.GetInitialMembership().Members).SpreadWitnesses(witnesses, CountActiveWitnesses(witnesses)), err
 }
 
 // rankWitnessMachines repeatedly takes the machine least likely to fail together with the ledger nodes

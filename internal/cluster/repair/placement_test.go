@@ -96,8 +96,7 @@ func TestE7RemovedDeadMachineIsNamedWithItsFence(t *testing.T) {
 		t.Error("lumen plans advises --stop-removed, which reaches no silent machine")
 	}
 	r.expectSuccess("fence machine/m3 --reason test")
-	// The exit status also depends on the witnesses, of which m3 may have been one.
-	if output, _ := r.buildCommand("doctor").Output(); !strings.Contains(string(output), "ok    removed_machines") {
-		t.Errorf("the fence has not freed the grants of m3:\n%s", output)
-	}
+	// m3 was one of three witnesses, and two machines can supply only one.
+	testsupport.WaitUntil(t, testTimeout, func() bool { return len(r.listWitnesses()) == 1 })
+	r.expectSuccess("doctor", "ok    removed_machines", "ok    witnesses")
 }
