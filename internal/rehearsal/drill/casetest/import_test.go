@@ -12,7 +12,7 @@ import (
 	"lumen.example/lumen.git/internal/rehearsal/drill/drilltest"
 )
 
-// supervisorStub stands for docker and systemctl. What it starts is ready 1 s later.
+// supervisorStub stands for docker, systemctl and systemd-run. What it starts is ready 1 s later.
 const supervisorStub = `#!/bin/sh
 cd "${0%/*}"
 for name; do :; done
@@ -26,7 +26,7 @@ esac`
 func runImported(t *testing.T, files map[string]string, arguments ...string) (_ *drilltest.Cluster, manifest, notes string) {
 	directory := t.TempDir()
 	files["base.yaml"] = fmt.Sprintf("{version: 1, service_defaults: {env: {PATH: '%s:/usr/bin:/bin'}}}", directory)
-	files["docker"], files["systemctl"] = supervisorStub, supervisorStub
+	files["docker"], files["systemctl"], files["systemd-run"] = supervisorStub, supervisorStub, supervisorStub
 	for name, content := range files {
 		requireNoError(t, os.MkdirAll(filepath.Join(directory, filepath.Dir(name)), 0o700))
 		requireNoError(t, os.Chmod(inputtest.WriteFile(t, directory, name, content), 0o700))
