@@ -29,6 +29,9 @@ An instance's end of its pipe is open for reading too. The death of the holder t
 If both copies are lost, a digest in `RLIMIT_LOCKS` shows whether the active plan has the settings of the grant. If not, the choices were to restart a process that may be healthy, or to
 leave it unprobed in the ledger's phase. Lumen never stops a ready instance by itself, so it does the second, and says so.
 
+The first version bound the notify socket in the holder alone. [The independent check](independent-check.md) stopped or killed a holder with `READY=1` unread, and the instance stayed
+starting for good. Now both processes keep a descriptor of the socket, and the holder sends heartbeats.
+
 ## The tests on the first release
 
 The test files were copied into a checkout of `927113b`, which has the code of `c7effc4`.

@@ -32,15 +32,14 @@ func (s *Supervisor) recoverAttempts() (_ []*attempt, session *holderSession, _ 
 	if err != nil {
 		return nil, nil, err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), greetingTimeout)
-	defer cancel()
 	var greeting holderGreeting
-	if session, err = s.holder.dial(ctx); err == nil {
+	if session, err = s.holder.dial(context.Background()); err == nil {
 		greeting = session.greeting
 	}
 	attempts, err := s.restoreAttempts(marked, greeting)
 	if err != nil && session != nil {
 		session.connection.Close()
+		s.holder.closeNotifySocket()
 	}
 	return attempts, session, err
 }

@@ -12,27 +12,32 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 )
 
 // The state holder is one process beside each agent. It holds what must outlive the agent and must not
 // depend on a disk: the notify socket, the instances' output pipes and a copy of the records. It
-// decides nothing, and an agent replaces one that has died (journal/state-holder.md).
+// decides nothing, and an agent replaces one that has died or hangs (journal/state-holder.md).
 const (
 	holderName    = "lumen-state-holder" // its argv[0]
 	holderVersion = 1                    // of the messages below
 	// holderIdleTimeout is how long the holder outlives the agent and all instances.
 	holderIdleTimeout = time.Minute
+	// holderHeartbeatInterval is the time between the empty notifyStates that show that the holder runs.
+	holderHeartbeatInterval = time.Second
 )
 
-// A holderRequest is a line of JSON from the agent. It has an entry, or a log path and a descriptor.
+// A holderRequest is a line of JSON from the agent. It has an entry, or describes the descriptor that accompanies it.
 type holderRequest struct {
-	Entry   *heldEntry `json:"entry,omitempty"`
-	LogPath string     `json:"log_path,omitempty"`
+	Entry          *heldEntry `json:"entry,omitempty"`
+	LogPath        string     `json:"log_path,omitempty"`
+	IsNotifySocket bool       `json:"is_notify_socket,omitempty"`
 }
 
 // A heldEntry is the state of an instance. The holder does not decode it, so a later agent may add fields.
@@ -45,6 +50,7 @@ type heldEntry struct {
 }
 
 // A holderGreeting is the holder's first line on a connection. Each later one is a notifyState.
+// The notify socket accompanies it, so that unread messages outlive either process.
 type holderGreeting struct {
 	Version       int           `json:"version"`
 	Entries       []heldEntry   `json:"entries"`
@@ -52,6 +58,7 @@ type holderGreeting struct {
 }
 
 type stateHolder struct {
+	notifySocket  syscall.Conn // nil until the first agent has sent it
 	notifications *latestQueue[notifyState]
 	entries       map[region.InstanceID]heldEntry
 	outputInodes  sync.Map // of the pipes that are being copied
@@ -59,14 +66,14 @@ type stateHolder struct {
 }
 
 func init() {
-	if len(os.Args) == 2 && os.Args[0] == holderName {
-		fmt.Fprintln(os.Stderr, runHolder(os.Args[1]))
+	if len(os.Args) == 1 && os.Args[0] == holderName {
+		fmt.Fprintln(os.Stderr, runHolder())
 		os.Exit(1)
 	}
 }
 
 // runHolder serves one agent after another on the listener that it has inherited.
-func runHolder(notifySocketName string) error {
+func runHolder() error {
 	signal.Notify(make(chan os.Signal, 1), unix.SIGHUP, unix.SIGPWR) // P6
 	_ = os.WriteFile("/proc/self/comm", []byte("lumen-holder"), 0)   // ps would show "exe"
 	inherited, err := net.FileListener(os.NewFile(extraDescriptor, "listener"))
@@ -74,12 +81,7 @@ func runHolder(notifySocketName string) error {
 		return err
 	}
 	listener := inherited.(*net.UnixListener)
-	notifySocket, err := bindSocket(notifySocketName)
-	if err != nil {
-		return fmt.Errorf("bind notify socket %s: %w", notifySocketName, err)
-	}
 	h := &stateHolder{notifications: newLatestQueue[notifyState](), entries: map[region.InstanceID]heldEntry{}}
-	go receiveNotifications(notifySocket, h.notifications)
 	for {
 		_ = listener.SetDeadline(time.Now().Add(holderIdleTimeout))
 		connection, err := listener.AcceptUnix()
@@ -110,10 +112,18 @@ func (h *stateHolder) serveAgent(connection *net.UnixConn) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	greeting := holderGreeting{holderVersion, slices.Collect(maps.Values(h.entries)), slices.Collect(maps.Values(h.notifications.getLatest()))}
+	notifySocket := h.notifySocket
 	sender.Go(func() {
-		if encoder := json.NewEncoder(connection); encoder.Encode(greeting) == nil {
-			_ = h.notifications.drain(ctx, func(state notifyState) error { return encoder.Encode(state) })
+		if sendLine(connection, greeting, notifySocket) != nil {
+			return
 		}
+		// A net.Conn completes one Write before it begins the next, so the lines do not interleave.
+		sender.Go(func() {
+			for clock.Sleep(ctx, holderHeartbeatInterval) {
+				_ = sendLine(connection, notifyState{}, nil) // a failure also ends the reader below
+			}
+		})
+		_ = h.notifications.drain(ctx, func(state notifyState) error { return sendLine(connection, state, nil) })
 	})
 	reader := &descriptorReader{connection: connection}
 	for decoder := json.NewDecoder(reader); ; {
@@ -127,10 +137,28 @@ func (h *stateHolder) serveAgent(connection *net.UnixConn) {
 			}
 			h.entries[entry.Instance] = *entry
 		} else if len(reader.descriptors) > 0 {
-			h.startCopy(reader.descriptors[0], request.LogPath)
+			if request.IsNotifySocket {
+				h.startReceiver(reader.descriptors[0])
+			} else {
+				h.startCopy(reader.descriptors[0], request.LogPath)
+			}
 			reader.descriptors = reader.descriptors[1:]
 		}
 	}
+}
+
+func (h *stateHolder) startReceiver(descriptor int) {
+	file := os.NewFile(uintptr(descriptor), "notify")
+	defer file.Close()
+	if h.notifySocket != nil {
+		return
+	}
+	socket, err := net.FileConn(file)
+	if err != nil {
+		os.Exit(1) // the agent starts another holder
+	}
+	h.notifySocket = socket.(*net.UnixConn)
+	go receiveNotifications(socket.(*net.UnixConn), h.notifications)
 }
 
 func (h *stateHolder) startCopy(descriptor int, logPath string) {
@@ -148,6 +176,29 @@ func (h *stateHolder) startCopy(descriptor int, logPath string) {
 		h.outputInodes.Delete(inode)
 		h.outputCount.Add(-1)
 	}()
+}
+
+// sendLine writes message as a line of JSON, with the descriptor of attachment unless that is nil.
+func sendLine(connection *net.UnixConn, message any, attachment syscall.Conn) error {
+	line, err := json.Marshal(message)
+	if err != nil {
+		return err
+	}
+	if attachment != nil {
+		raw, err := attachment.SyscallConn() // Fd would make the holder's reads block
+		if err != nil {
+			return err
+		}
+		controlErr := raw.Control(func(descriptor uintptr) {
+			_, _, err = connection.WriteMsgUnix(line[:1], unix.UnixRights(int(descriptor)), nil)
+		})
+		if err = errors.Join(controlErr, err); err != nil {
+			return err
+		}
+		line = line[1:]
+	}
+	_, err = connection.Write(append(line, '\n'))
+	return err
 }
 
 // A descriptorReader collects the descriptors that accompany a stream, in order.

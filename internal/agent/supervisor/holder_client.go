@@ -5,9 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -18,9 +21,10 @@ import (
 )
 
 const (
-	// greetingTimeout is how long a starting agent waits for an existing holder before it replaces it.
-	greetingTimeout    = 10 * time.Second
-	holderRestartDelay = 100 * time.Millisecond
+	// greetingTimeout is how long an agent waits for the greeting of a holder before it replaces it.
+	greetingTimeout     = 10 * time.Second
+	holderRestartDelay  = 100 * time.Millisecond
+	maxMissedHeartbeats = int32(greetingTimeout / holderHeartbeatInterval)
 )
 
 // A holderClient keeps a state holder running, and supplied with the newest state.
@@ -28,7 +32,12 @@ type holderClient struct {
 	supervisor *Supervisor
 	states     *latestQueue[savedState]
 	outputs    chan outputRequest
-	connected  latch // a holder has greeted this agent, so the notify socket is bound
+	connected  latch // a holder has greeted this agent, and the notify socket is bound
+	// notifySocket is never read here. It keeps the messages that a dead holder has not read for the next one.
+	notifySocket interface {
+		syscall.Conn
+		io.Closer
+	}
 }
 
 type outputRequest struct {
@@ -61,10 +70,17 @@ func (c *holderClient) dial(ctx context.Context) (*holderSession, error) {
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
+	defer cancel()
 	defer context.AfterFunc(ctx, func() { connection.Close() })()
-	session := &holderSession{connection: connection, decoder: json.NewDecoder(connection)}
+	reader := &descriptorReader{connection: connection}
+	session := &holderSession{connection: connection, decoder: json.NewDecoder(reader)}
 	if err = checkPeerUser(connection); err == nil {
 		err = session.decoder.Decode(&session.greeting)
+	}
+	for _, descriptor := range reader.descriptors {
+		c.closeNotifySocket()
+		c.notifySocket = os.NewFile(uintptr(descriptor), "notify")
 	}
 	if err == nil {
 		err = diskformat.CheckVersion(session.greeting.Version, holderVersion)
@@ -74,6 +90,26 @@ func (c *holderClient) dial(ctx context.Context) (*holderSession, error) {
 		return nil, err
 	}
 	return session, nil
+}
+
+// bindNotifySocket does nothing if this agent has the socket already.
+func (c *holderClient) bindNotifySocket() error {
+	if c.notifySocket != nil {
+		return nil
+	}
+	socket, err := bindSocket(formatSocketName("notify", c.supervisor.config.Identity))
+	if err != nil {
+		return fmt.Errorf("bind the notify socket: %w", err)
+	}
+	c.notifySocket = socket
+	return nil
+}
+
+func (c *holderClient) closeNotifySocket() {
+	if c.notifySocket != nil {
+		c.notifySocket.Close()
+		c.notifySocket = nil
+	}
 }
 
 // replaceHolder kills any holder of this identity, and starts one.
@@ -105,7 +141,7 @@ func (c *holderClient) startHolder(ctx context.Context, listener *os.File) error
 	}
 	defer output.Close()
 	holder, err := children.start(ctx, command{
-		path: selfExecutable, arguments: []string{holderName, formatSocketName("notify", c.supervisor.config.Identity)},
+		path: selfExecutable, arguments: []string{holderName},
 		environment: []string{"GOMAXPROCS=1"}, directory: "/", extraFile: listener,
 	}, c.supervisor.buildMarker(region.Grant{}), output)
 	if err == nil {
@@ -130,13 +166,13 @@ func killHolders(identity identityHash) error {
 
 // run serves session, which may be nil, and then its replacements, until ctx ends.
 func (c *holderClient) run(ctx context.Context, session *holderSession) {
+	defer c.closeNotifySocket()
 	for delay := holderRestartDelay; ; delay = min(2*delay, maxStopRetryDelay) {
 		var err error
 		if session == nil {
 			session, err = c.replaceHolder(ctx)
 		}
 		if err == nil {
-			c.connected.set()
 			err, session, delay = c.serve(ctx, session), nil, holderRestartDelay
 		}
 		if ctx.Err() != nil {
@@ -156,16 +192,26 @@ func (c *holderClient) serve(ctx context.Context, session *holderSession) error 
 		<-ctx.Done()
 		session.connection.Close()
 	})
+	var silentCount atomic.Int32
+	go c.killSilentHolder(ctx, &silentCount) // not awaited: a holder cannot exit while the disk hangs
 	var writeMutex sync.Mutex
-	send := func(request holderRequest, file *os.File) error {
+	send := func(request holderRequest, attachment syscall.Conn) error {
 		writeMutex.Lock()
 		defer writeMutex.Unlock()
-		err := session.sendRequest(request, file)
+		err := sendLine(session.connection, request, attachment)
 		if err != nil {
 			cancel(err)
 		}
 		return err
 	}
+	if err := c.bindNotifySocket(); err != nil {
+		cancel(err)
+		return err
+	}
+	if err := send(holderRequest{IsNotifySocket: true}, c.notifySocket); err != nil {
+		return err
+	}
+	c.connected.set()
 	workers.Go(func() {
 		settingsOf := map[region.InstanceID]region.Generation{}
 		_ = c.states.drain(ctx, func(state savedState) error {
@@ -191,34 +237,24 @@ func (c *holderClient) serve(ctx context.Context, session *holderSession) error 
 			cancel(err)
 			return context.Cause(ctx)
 		}
+		silentCount.Store(0)
 		c.supervisor.applyNotification(state)
 	}
 }
 
-func (s *holderSession) sendRequest(request holderRequest, file *os.File) error {
-	line, err := json.Marshal(request)
-	if err != nil {
-		return err
-	}
-	if file != nil {
-		raw, err := file.SyscallConn() // Fd would make the holder's reads block
-		if err != nil {
-			return err
+// killSilentHolder kills the holder once silentCount shows that it has missed maxMissedHeartbeats. It counts
+// intervals and not time, so a pause of the agent is none of the holder. The session still reads what the holder had sent.
+func (c *holderClient) killSilentHolder(ctx context.Context, silentCount *atomic.Int32) {
+	for clock.Sleep(ctx, holderHeartbeatInterval) {
+		if silentCount.Add(1) > maxMissedHeartbeats {
+			c.supervisor.config.Logger.Warn("state holder hangs; killing it")
+			_ = killHolders(c.supervisor.identity) // a failure is repeated after the next interval
 		}
-		controlErr := raw.Control(func(descriptor uintptr) {
-			_, _, err = s.connection.WriteMsgUnix(line[:1], unix.UnixRights(int(descriptor)), nil)
-		})
-		if err = errors.Join(controlErr, err); err != nil {
-			return err
-		}
-		line = line[1:]
 	}
-	_, err = s.connection.Write(append(line, '\n'))
-	return err
 }
 
 // resendOutputs gives a new holder the pipes that its predecessor was reading.
-func (c *holderClient) resendOutputs(send func(holderRequest, *os.File) error) {
+func (c *holderClient) resendOutputs(send func(holderRequest, syscall.Conn) error) {
 	var marked map[marker][]int
 	for instance, state := range c.states.getLatest() {
 		r := state.record

@@ -2,11 +2,14 @@ package supervisor
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
@@ -104,4 +107,33 @@ func TestC4ProcessIsNotJudgedByLaterSettingsIfNoCopyRemains(t *testing.T) {
 	}
 	killProcess(main)
 	m.expectPhases(region.PhaseExited)
+}
+
+func TestReadyMessageOutlivesAStoppedHolder(t *testing.T) {
+	t.Parallel()
+	for name, isKilled := range map[string]bool{"killed": true, "left stopped": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := launchOne(t, newNotifySpec(t, "create started", "await continue", "send READY=1", "create sent"))
+			m.readFile("started")
+			m.reopenExpecting(region.PhaseStarting) // this agent has the notify socket from the holder
+			marked, err := scanMarkers()
+			requireSuccess(t, err)
+			for found, pids := range marked {
+				if found.identity == m.identity && found.isHolder() {
+					requireSuccess(t, unix.Kill(pids[0], unix.SIGSTOP))
+					waitUntil(t, "the stop of the holder", func() bool {
+						status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pids[0]))
+						return strings.Contains(string(status), "(stopped)")
+					})
+				}
+			}
+			m.createFile("continue")
+			m.readFile("sent")
+			if isKilled {
+				requireSuccess(t, killHolders(m.identity))
+			}
+			m.expectPhases(region.PhaseRunning)
+		})
+	}
 }
