@@ -32,8 +32,8 @@ func TestHistoryWithAPlanChangeIsDescribedByItsLastPlan(t *testing.T) {
 	writer := history.NewWriter(file, history.Header{Speed: 1, Detail: history.DetailProtocol, PlacementDigest: topology.New(first).ComputePlacementDigest()})
 	for _, event := range slices.Concat(
 		[]history.Event{{Kind: history.MachineBoot}, {Kind: history.MachineBoot, Machine: 1}},
-		historytest.ParseEvents(t, first, "1 start old/0; 1 start db/1; 3 ready db/1"), []history.Event{activation},
-		historytest.ParseEvents(t, extended.Manifest, "6 start app/0 generation=2; 9 ready app/0 generation=2"),
+		historytest.ParseEvents(t, first, "1 register+accept m1 index=1; 1 register+accept m2 index=1; 1 grant+start old/0; 1 grant+start db/1; 3 ready+report db/1 running sequence=1"), []history.Event{activation},
+		historytest.ParseEvents(t, extended.Manifest, "6 grant+start app/0 generation=2 index=105; 9 ready app/0 generation=2"),
 	) {
 		writer.Write(event)
 	}
@@ -41,7 +41,7 @@ func TestHistoryWithAPlanChangeIsDescribedByItsLastPlan(t *testing.T) {
 
 	report, err := BuildFromHistory(first, nil, file.Name())
 	requireNoError(t, err)
-	if len(report.Services) != 2 || report.ServicesUnserved > 0 || *report.CompleteSeconds != 9 || len(report.CriticalPath.Steps) != 2 {
+	if len(report.Services) != 2 || report.ServicesUnserved > 0 || report.ServingSeconds == nil || *report.ServingSeconds != 9 || *report.CompleteSeconds != 9 || len(report.CriticalPath.Steps) != 2 {
 		t.Errorf("the services are %+v, and the path is %+v:\n%s", report.Services, report.CriticalPath, report.FormatSummary())
 	}
 }

@@ -23,7 +23,7 @@ func checkRecovery(t *rapid.T, artifactDirectory string, config Config) {
 	config.Seed, config.EmptyLedger = rapid.Uint64().Draw(t, "runSeed"), rapid.Bool().Draw(t, "emptyLedger")
 	result, err := Run(t.Context(), config)
 	if err == nil && result.Violations == 0 && len(result.Stalls) == 0 && result.EventsChecked >= result.InstancesReady &&
-		result.InstancesReady == result.InstancesStartable && respectsBounds(result) {
+		result.InstancesReady == result.InstancesStartable && respectsBounds(result) && hasServingTimes(config, result) {
 		return
 	}
 	_, manifestErr := manifest.Write(artifactDirectory, config.Manifest)
@@ -190,4 +190,13 @@ func respectsBounds(result Result) bool {
 	}
 	return result.SettledSeconds != nil && *result.TightBoundSeconds >= *result.BoundSeconds && *result.SettledSeconds >= *result.TightBoundSeconds &&
 		(result.Priority0Seconds == nil || *result.Priority0Seconds >= *result.Priority0BoundSeconds)
+}
+
+// hasServingTimes requires serving_seconds and priority0_seconds if every service is served.
+func hasServingTimes(config Config, result Result) bool {
+	if result.ServicesUnserved > 0 {
+		return true
+	}
+	hasPriority0 := slices.ContainsFunc(config.Manifest.Services, func(service manifest.Service) bool { return service.Priority == 0 })
+	return result.ServingSeconds != nil && *result.ServingSeconds == *result.SettledSeconds && (result.Priority0Seconds != nil) == hasPriority0
 }
