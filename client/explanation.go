@@ -49,6 +49,13 @@ const (
 	CauseDowntime       CauseKind = "downtime"
 	CausePredecessor    CauseKind = "predecessor"
 	CauseGate           CauseKind = "gate"
+	CauseMinReady       CauseKind = "min_ready" // an operator has lowered it
+
+	CauseReplacement         CauseKind = "replacement" // one exists
+	CauseReplacementDue      CauseKind = "replacement_due"
+	CauseReplacementUnplaced CauseKind = "replacement_unplaced"
+	CauseReplacementFailing  CauseKind = "replacement_failing"
+	CauseReplaced            CauseKind = "replaced" // an instance that must not run twice waits for the end of its replacement
 )
 
 // Cause is one fact about why something is not ready.

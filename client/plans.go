@@ -112,6 +112,10 @@ type PlanHistory struct {
 	StoppableCount int `json:"stoppable_count"`
 	// SilentMachines names the first 1,000 machines that hold such grants and are silent. No stop reaches those.
 	SilentMachines []string `json:"silent_machines,omitempty"`
+	// Replacements describes the first 1,000 of the ReplacementCount replacements that have open grants. No plan
+	// declares them, and they keep running after a handover.
+	Replacements     []string `json:"replacements,omitempty"`
+	ReplacementCount int      `json:"replacement_count"`
 	// IsCurrent is false if no leader answered, so that the newest version may be missing.
 	IsCurrent bool `json:"is_current"`
 }

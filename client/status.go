@@ -111,9 +111,14 @@ type Progress struct {
 	BlockerCount int       `json:"blocker_count"`
 	// StallCount is the number of blockers that are stalls.
 	StallCount int `json:"stall_count"`
+	// Decisions lists the first 20 of DecisionCount choices about lost machines that only a person can make.
+	Decisions     []Decision `json:"decisions"`
+	DecisionCount int        `json:"decision_count"`
+	// Replacements are outside Instances, and count toward min_ready.
+	Replacements ReplacementCounts `json:"replacements"`
 	// Alarms are conditions that need an operator at once, such as a draw above a budget.
 	Alarms []string `json:"alarms"`
-	// Holds are the operators' orders that are in force: a pause, stop orders and standby.
+	// Holds are the operators' orders that are in force: a pause, stop orders, a lowered min_ready and standby.
 	Holds []Cause `json:"holds"`
 
 	LedgerIndex uint64         `json:"ledger_index"`

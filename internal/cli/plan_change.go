@@ -130,7 +130,7 @@ func newRollbackCommand() *cobra.Command {
 }
 
 func newPlansCommand() *cobra.Command {
-	command := &cobra.Command{Use: "plans", Short: "List the plan versions, the moved instances and the removed ones that still run", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "plans", Short: "List the plan versions, the moved instances, the replacements, and the removed instances that still run", Args: cobra.NoArgs}
 	asJSON := command.Flags().Bool("json", false, "print one JSON object")
 	return connectLeader(command, func(ctx context.Context, operator *client.Operator, _ []string) error {
 		history, err := operator.ListPlans(ctx)

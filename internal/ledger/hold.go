@@ -60,8 +60,8 @@ func (o *stopOrder) add(service region.ServiceID, instance Instance, status Mach
 // CountPendingStops returns the number of held instances that still run or are being prepared, less those of absent machines.
 func (s *State) CountPendingStops() int { return s.stops.pendingCount }
 
-// ListControlledInstances yields the instances that an ActionStop, ActionStart or ActionRetry applies to.
-func (s *State) ListControlledInstances(control *Control) iter.Seq[region.InstanceID] {
+// listControlledInstances yields the instances that an ActionStop, ActionStart or ActionRetry applies to.
+func (s *State) listControlledInstances(control *Control) iter.Seq[region.InstanceID] {
 	targets := s.listControlledTargets(control)
 	return func(yield func(region.InstanceID) bool) {
 		for _, part := range targets {
@@ -83,10 +83,10 @@ func (s *State) listControlledTargets(control *Control) []target.Target {
 	return targets
 }
 
-// listControlled is ListControlledInstances, followed by the replacements that the control applies to.
-func (s *State) listControlled(control *Control) iter.Seq[region.InstanceID] {
+// ListControlled is listControlledInstances, followed by the replacements that the control applies to.
+func (s *State) ListControlled(control *Control) iter.Seq[region.InstanceID] {
 	return func(yield func(region.InstanceID) bool) {
-		for id := range s.ListControlledInstances(control) {
+		for id := range s.listControlledInstances(control) {
 			if !yield(id) {
 				return
 			}
@@ -116,7 +116,7 @@ func (s *State) applyStop(control *Control) {
 	if s.isStandby {
 		s.applyArm(control)
 	}
-	for id := range s.listControlled(control) {
+	for id := range s.ListControlled(control) {
 		s.setHold(id, s.GetInstance(id).Hold|HoldGrants)
 		if control.IsForced {
 			s.orderStop(id)
@@ -128,13 +128,13 @@ func (s *State) applyStop(control *Control) {
 // applyStart leaves HoldStopping set, because the agent may already have sent its signal.
 func (s *State) applyStart(control *Control) {
 	s.releaseDowntimeHolds(control)
-	for id := range s.listControlled(control) {
+	for id := range s.ListControlled(control) {
 		s.setHold(id, s.GetInstance(id).Hold&^HoldGrants)
 	}
 }
 
 func (s *State) applyRetry(control *Control) {
-	for id := range s.listControlled(control) {
+	for id := range s.ListControlled(control) {
 		s.resetFailures(id)
 		if control.IsForced && !s.GetInstance(id).Phase.IsReady() {
 			s.orderStop(id)

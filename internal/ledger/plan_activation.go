@@ -52,13 +52,18 @@ func (s *State) IsMachineIdle(id region.MachineID) bool {
 
 func (s *State) hasOpenGrant(id region.InstanceID) bool { return s.GetInstance(id).Phase.IsOpen() }
 
+// MayRun reports whether an instance of the plan may have a process, so that it cannot be moved.
+func (s *State) MayRun(id region.InstanceID) bool {
+	machine := &s.machines[s.plan.Instances[id].Machine]
+	return s.mayHaveProcess(id) || machine.IsUnaccounted || machine.mayRunWithoutGrant(s.instances[id])
+}
+
 // checkVacated fails unless an instance certainly has no process (P3).
 func (s *State) checkVacated(id region.InstanceID) error {
 	machineID := s.plan.Instances[id].Machine
 	machine, machineName, name := &s.machines[machineID], s.plan.Machines[machineID].Name, s.plan.FormatInstance(id)
-	mayRun := s.mayHaveProcess(id) || machine.IsUnaccounted || machine.mayRunWithoutGrant(s.instances[id])
 	switch {
-	case !mayRun:
+	case !s.MayRun(id):
 		return nil
 	case !machine.Status.IsConfirmed():
 		return fmt.Errorf("%s may still run on %s, which is silent; make sure that the machine is powered off, and run lumen fence %[2]s first", name, machineName)

@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 
 	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
@@ -10,6 +12,9 @@ import (
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/plan/target"
 )
+
+// ReplaceEvent is the Event.Action for the replacements that one entry creates.
+const ReplaceEvent = "replace"
 
 // ReplacementCommands are the leader's decisions about replacements, in the order of their application.
 // The ledger checks all that safety rests on. When an instance is lost, and how many replacements its service
@@ -30,16 +35,35 @@ func (s *State) applyReplacementCommands(commands ReplacementCommands, generatio
 			s.removeReplacement(id)
 		}
 	}
+	var created []plan.Replacement
 	for _, added := range commands.Creations {
 		if !s.HasReplacement(added.ID) && s.MayReplace(added.ID.Original()) && s.CanHost(added.Machine, added.ID.Original()) {
 			s.addReplacement(added, s.generation) // an earlier holder of the ID may have had a grant in this generation (P3)
+			created = append(created, added)
 		}
 	}
+	s.recordCreations(created)
 	for _, id := range commands.Grants {
 		if s.HasReplacement(id) && generation == s.generation && s.CheckGate(s.plan.GetServiceID(id)).Reason == ReasonNone && s.CheckStart(id).Reason == ReasonNone {
 			s.openGrant(id)
 		}
 	}
+}
+
+// recordCreations records one event for an entry, or a dark domain would displace the operators' events.
+func (s *State) recordCreations(created []plan.Replacement) {
+	const maxNamedCount = 3
+	if len(created) == 0 {
+		return
+	}
+	detail := strings.Join(column.Map(created[:min(len(created), maxNamedCount)], s.plan.FormatReplacement), "; ")
+	if len(created) > maxNamedCount {
+		detail += fmt.Sprintf("; and %d more, which lumen plans lists", len(created)-maxNamedCount)
+	}
+	s.recordEvent(Event{
+		Action: ReplaceEvent, Target: target.Region.String(), Detail: "creates " + detail,
+		Attribution: Attribution{Actor: SystemActor, Reason: "lost instances leave services below min_ready"},
+	})
 }
 
 // CanRetire reports whether a replacement exists, no process of it can, and no stop order holds it.
@@ -113,11 +137,17 @@ func (s *State) isSuitable(host region.MachineID, original region.InstanceID) bo
 			return false
 		}
 	}
+	return !s.IsPortTaken(host, original)
+}
+
+// IsPortTaken reports whether the port of original belongs to something else on host.
+func (s *State) IsPortTaken(host region.MachineID, original region.InstanceID) bool {
+	port := s.plan.Instances[original].Port
 	isRival := func(id region.InstanceID) bool {
-		return id.Original() != original && s.plan.Instances[id.Original()].Port == placement.Port
+		return id.Original() != original && s.plan.Instances[id.Original()].Port == port
 	}
-	return placement.Port == 0 || placement.Port != plan.RelayPort &&
-		!slices.ContainsFunc(machine.Instances, isRival) && !slices.ContainsFunc(s.ListHostedReplacements(host), isRival)
+	return port != 0 &&
+		(port == plan.RelayPort || slices.ContainsFunc(s.plan.Machines[host].Instances, isRival) || slices.ContainsFunc(s.ListHostedReplacements(host), isRival))
 }
 
 // IsAdmissible reports whether an idle replacement may yet be granted where it is. Otherwise it should be retired.
@@ -134,7 +164,11 @@ func (s *State) ListControlledReplacements(control *Control) (ids []region.Insta
 		case target.Service:
 			ids = append(ids, s.ListServiceReplacements(region.ServiceID(part.ID))...)
 		case target.Instance:
-			ids = append(ids, s.ListReplacementsOf(region.InstanceID(part.ID))...)
+			if id := region.InstanceID(part.ID); !id.IsReplacement() {
+				ids = append(ids, s.ListReplacementsOf(id)...)
+			} else if s.HasReplacement(id) {
+				ids = append(ids, id)
+			}
 		default:
 			for machine := range part.ListMachines(s.plan) {
 				ids = append(ids, s.ListHostedReplacements(machine)...)

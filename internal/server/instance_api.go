@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/network/agentclient"
 	"lumen.example/lumen.git/internal/network/httpapi"
@@ -36,19 +37,26 @@ func (p *process) handleReadLog(request *http.Request) (any, *client.Error) {
 }
 
 func (p *process) proxyInstanceRequest(request *http.Request, suffix string, reply any) (any, *client.Error) {
-	compiled := p.getPlan()
-	instance, err := target.Parse(compiled, request.PathValue("service")+"/"+request.PathValue("index"), target.Instance)
+	var compiled *plan.Plan
+	var instance target.Target
+	var machine region.MachineID
+	var err error
+	p.withReplica(func(_ clock.Instant, replica *Replica) {
+		state := replica.Coordinator().State()
+		if instance, err = target.ParseInLedger(state, request.PathValue("service")+"/"+request.PathValue("index"), target.Instance); err == nil {
+			compiled, machine = state.Plan(), state.GetPlacement(region.InstanceID(instance.ID)).Machine
+		}
+	})
 	if err != nil {
 		return nil, httpapi.NewError(http.StatusNotFound, "%v", err)
 	}
-	if err := p.callInstance(request.Context(), compiled, region.InstanceID(instance.ID), suffix, reply); err != nil {
+	if err := p.callInstance(request.Context(), compiled, machine, region.InstanceID(instance.ID), suffix, reply); err != nil {
 		return nil, httpapi.NewError(http.StatusBadGateway, "%v", err)
 	}
 	return reply, nil
 }
 
-func (p *process) callInstance(ctx context.Context, compiled *plan.Plan, instance region.InstanceID, suffix string, reply any) error {
-	machine := compiled.GetPlacement(instance).Machine
+func (p *process) callInstance(ctx context.Context, compiled *plan.Plan, machine region.MachineID, instance region.InstanceID, suffix string, reply any) error {
 	err := p.newAgentClient().Call(ctx, agentclient.Locate(compiled, machine), http.MethodGet, fmt.Sprintf("/v1/instances/%d%s", instance, suffix), nil, reply)
 	if _, isRefusal := errors.AsType[*client.Error](err); isRefusal {
 		return fmt.Errorf("machine %s: %w", compiled.Machines[machine].Name, err)

@@ -65,6 +65,12 @@ func collectProgress(scrape *metrics.Scrape, progress *client.Progress) {
 		"ready": services.Ready, "refused": services.Refused, "blocked": services.Blocked,
 		"below_min_ready": services.Total - services.Ready - services.Refused - services.Blocked,
 	})
+	replacements := progress.Replacements
+	scrape.AddCounts("lumen_region_replacements", "Replacements by state. lumen_region_instances omits them.", "state", map[string]int{
+		"ready": replacements.Ready, "starting": replacements.Starting, "waiting": replacements.Waiting, "failing": replacements.Failing,
+		"held": replacements.Held, "on_silent_machines": replacements.OnSilentMachines,
+	})
+	scrape.AddGauge("lumen_region_decisions", "Decisions about lost machines that wait for an operator.", float64(progress.DecisionCount))
 	scrape.AddGauge("lumen_region_stalls", "Root causes that need an operator.", float64(progress.StallCount))
 	scrape.AddGauge("lumen_region_alarms", "Alarms that lumen status shows.", float64(len(progress.Alarms)))
 	if progress.Forecast != nil && progress.WaitsFor == "" {

@@ -88,6 +88,9 @@ func findID(compiled *plan.Plan, kind Kind, name string) int {
 
 // IsWithin reports whether the plan has the target.
 func (t Target) IsWithin(compiled *plan.Plan) bool {
+	if t.IsReplacement() {
+		t.ID = uint32(region.InstanceID(t.ID).Original())
+	}
 	counts := [...]int{1, len(compiled.Domains), len(compiled.Machines), len(compiled.Services), compiled.CountInstances()}
 	return int(t.Kind) < len(counts) && int(t.ID) < counts[t.Kind]
 }
@@ -124,14 +127,15 @@ func (t Target) Format(compiled *plan.Plan) string {
 func (t Target) ListMachines(compiled *plan.Plan) iter.Seq[region.MachineID] {
 	return func(yield func(region.MachineID) bool) {
 		for i := range compiled.Machines {
-			id := region.MachineID(i)
-			isMember := t.Kind == Region || t.Kind == Machine && uint32(id) == t.ID ||
-				t.Kind == Domain && slices.Contains(compiled.GetDomainPath(id), region.DomainID(t.ID))
-			if isMember && !yield(id) {
+			if id := region.MachineID(i); t.hasMachine(compiled, id) && !yield(id) {
 				return
 			}
 		}
 	}
+}
+
+func (t Target) hasMachine(compiled *plan.Plan, id region.MachineID) bool {
+	return t.Kind == Region || t.Kind == Machine && uint32(id) == t.ID || t.Kind == Domain && slices.Contains(compiled.GetDomainPath(id), region.DomainID(t.ID))
 }
 
 // ListInstances yields the instances of the target, removed ones included. It needs a complete plan.
@@ -146,6 +150,9 @@ func (t Target) ListInstances(compiled *plan.Plan) iter.Seq[region.InstanceID] {
 			}
 		}
 	case Instance:
+		if t.IsReplacement() {
+			return slices.Values([]region.InstanceID{})
+		}
 		return slices.Values([]region.InstanceID{region.InstanceID(t.ID)})
 	case Service:
 		return slices.Values(compiled.ListServiceInstances(region.ServiceID(t.ID)))

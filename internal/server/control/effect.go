@@ -74,8 +74,8 @@ func countInstances(state *ledger.State, command *ledger.Control) instanceCounts
 	compiled := state.Plan()
 	serviceCount := len(compiled.Services)
 	counts := instanceCounts{totalByService: make([]int, serviceCount), readyByService: make([]int, serviceCount), heldByService: make([]int, serviceCount)}
-	for id := range state.ListControlledInstances(command) {
-		record, placement := state.GetInstance(id), compiled.Instances[id]
+	for id := range state.ListControlled(command) {
+		record, placement := state.GetInstance(id), state.GetPlacement(id)
 		if counts.totalByService[placement.Service]++; counts.totalByService[placement.Service] == 1 {
 			counts.services = append(counts.services, placement.Service)
 		}
@@ -118,6 +118,7 @@ func describeInstanceControl(state *ledger.State, command *ledger.Control) (effe
 			}
 		}
 		effect.addWarning(len(lost) > 0, "this leaves %s below min_ready", formatServices(state, lost))
+		effect.addWarning(command.Target.IsReplacement(), "if its service still needs a replacement, another is created elsewhere; stop the original to prevent that")
 		if state.IsStandby() {
 			effect.Summary = "ends standby, so that the next boot is recovered; " + effect.Summary
 		}
@@ -188,7 +189,7 @@ func describeFence(state *ledger.State, command *ledger.Control) (effect Effect)
 	machineCount, grantCount, watts := 0, 0, region.Milliwatts(0)
 	for machine := range command.Target.ListMachines(state.Plan()) {
 		machineCount++
-		for _, id := range state.Plan().ListHostedInstances(machine) {
+		for _, id := range state.ListHosted(machine) {
 			incrementIf(&grantCount, state.GetInstance(id).Phase.IsOpen())
 			watts += state.GetInstanceDraw(id)
 		}

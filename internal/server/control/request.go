@@ -43,7 +43,7 @@ func Resolve(state *ledger.State, request *client.Control) (command ledger.Contr
 		return command, fmt.Errorf("action %q is unknown", request.Action)
 	}
 	command = ledger.Control{Action: action, KeepsDependents: request.Only, IsForced: request.Force}
-	if command.Target, err = target.Parse(state.Plan(), request.Target, action.ListTargetKinds()...); err != nil {
+	if command.Target, err = target.ParseInLedger(state, request.Target, action.ListTargetKinds()...); err != nil {
 		return command, err
 	}
 	switch action {

@@ -33,7 +33,7 @@ func checkPlacement(state *ledger.State) client.Check {
 		findings = append(findings, "the plan declares no instance")
 	}
 	for _, id := range compiled.Order {
-		service, expectedCount := &compiled.Services[id], 0
+		service, expectedCount := &compiled.Services[id], state.ReadySet().CountReadyReplacements(id)
 		for _, instance := range service.Instances {
 			if !state.CanProbe(instance) || state.ReadySet().IsReady(instance) {
 				expectedCount++
@@ -68,7 +68,7 @@ func checkRemovedMachines(state *ledger.State) client.Check {
 }
 
 func sumDraw(state *ledger.State, machine region.MachineID) (watts region.Milliwatts) {
-	for _, id := range state.Plan().ListHostedInstances(machine) {
+	for _, id := range state.ListHosted(machine) {
 		watts += state.GetInstanceDraw(id)
 	}
 	return watts

@@ -42,6 +42,9 @@ type Input struct {
 	GetAge func(region.InstanceID) float64
 	// IsExcluded reports whether an instance that is not ready needs an operator to become so.
 	IsExcluded func(region.InstanceID) bool
+	// GetReplacements returns how many instances of min_ready replacements are expected to provide, and when the
+	// last of them may begin its start. That time is negative if it has begun.
+	GetReplacements func(region.ServiceID) (count int, delaySeconds float64)
 
 	bootsAtOnce bool
 }
@@ -79,5 +82,6 @@ func PredictColdStart(compiled *plan.Plan) *Prediction {
 	return Predict(Input{
 		State: ledger.NewState(compiled), Starts: make([]ObservedStarts, len(compiled.Services)), bootsAtOnce: true,
 		GetAge: func(region.InstanceID) float64 { return 0 }, IsExcluded: func(region.InstanceID) bool { return false },
+		GetReplacements: func(region.ServiceID) (int, float64) { return 0, 0 },
 	})
 }

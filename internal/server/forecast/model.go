@@ -31,6 +31,10 @@ type serviceModel struct {
 	idleCount       int     // those of them that wait on confirmed machines
 	removedCount    int     // those of them that are surplus
 	representatives []representative
+
+	// These are the results of Input.GetReplacements. missingCount omits the replacements.
+	replacementCount int
+	replacementDelay float64
 }
 
 // representative stands for an equal part of a service's pending instances.
@@ -72,7 +76,8 @@ func (m *model) addInstances(id region.ServiceID, pending [3][]region.InstanceID
 	} else if state.HasRecordedDuration(id) {
 		modeled.startSeconds = state.GetExpectedDuration(id).Seconds()
 	}
-	modeled.missingCount = service.MinReady - state.ReadySet().CountReady(id)
+	modeled.replacementCount, modeled.replacementDelay = m.input.GetReplacements(id)
+	modeled.missingCount = state.GetMinReady(id) - state.ReadySet().CountReady(id) - modeled.replacementCount
 	modeled.start = m.queues.newStart(id, modeled.startSeconds)
 	start := &modeled.start
 	for _, instance := range service.Instances {

@@ -64,6 +64,7 @@ func (t *trial) predictPath() *Prediction {
 	prediction := &Prediction{}
 	for _, id := range t.plan.Order {
 		t.sampleService(id)
+		t.sampleReplacements(id)
 		ready := t.times[id].ready
 		if math.IsInf(ready, 1) {
 			continue
@@ -180,6 +181,22 @@ func (t *trial) sampleService(id region.ServiceID) {
 	times.local, times.afterBoot, times.predecessor = getReadyTime(readyTimes, float64(modeled.pendingCount-len(service.Instances)/2)/weight), afterBoot+mean, predecessor
 	if modeled.missingCount <= modeled.pendingCount {
 		times.ready = getReadyTime(readyTimes, float64(modeled.missingCount)/weight)
+	}
+}
+
+// sampleReplacements follows sampleService, and makes the service wait for its last replacement too.
+func (t *trial) sampleReplacements(id region.ServiceID) {
+	modeled, times := &t.services[id], &t.times[id]
+	if modeled.replacementCount == 0 {
+		return
+	}
+	begin, predecessor := modeled.replacementDelay, region.ServiceID(0)
+	if gate, _, opener := t.findGate(id); begin >= 0 && gate > begin {
+		begin, predecessor = gate, opener
+	}
+	mean := modeled.startSeconds
+	if ready := begin + mean*t.instanceRatios.drawAbove(t.random, max(0, -begin)/mean); ready > times.ready {
+		times.ready, times.predecessor = ready, predecessor
 	}
 }
 

@@ -6,6 +6,7 @@
 package inspect
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -22,6 +23,7 @@ type Capture struct {
 	ledger       *ledger.State
 	buffer       []ledger.Instance
 	reservations scheduler.Reservations
+	losses       scheduler.Losses
 }
 
 // NewCapture allocates and touches the memory for instanceCount instances. Call it without the lock.
@@ -36,8 +38,10 @@ func NewCapture(instanceCount int) *Capture {
 func (c *Capture) Fill(now clock.Instant, ledgerTime time.Duration, state *ledger.State, planner *scheduler.Scheduler, timeline *Timeline) {
 	c.now, c.elapsed = timeline.getTick(now), timeline.speed.ToScenario(ledgerTime-state.FindPresentStart().Time)
 	c.ledger, c.reservations = state.Clone(c.buffer), planner.CaptureReservations()
+	c.losses = planner.CaptureLosses(now)
 	instances := append(c.instances[:0], timeline.instances...)
 	c.times = timeline.times
 	c.instances, c.machines = instances, slices.Clone(c.machines)
+	c.replacements = maps.Clone(c.replacements)
 	c.services, c.startSamples = slices.Clone(c.services), slices.Clone(c.startSamples)
 }

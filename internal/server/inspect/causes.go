@@ -20,39 +20,46 @@ type causeRule struct {
 }
 
 var causeRules = [obstacleKindCount]causeRule{
-	nextWave:        {client.CauseReservation, target.Region, (*Diagnosis).describeNextWave},
-	unheard:         {client.CauseUnheard, target.Region, describeAs("grants wait until the leader has heard every confirmed machine again")},
-	starting:        {client.CauseStarting, target.Service, (*Diagnosis).describeStarting},
-	machineLimits:   {client.CauseStartLimit, target.Region, describeAs("starts queue for the max_starts of their machines")},
-	machineLimit:    {client.CauseStartLimit, target.Machine, (*Diagnosis).describeLimit},
-	serviceLimit:    {client.CauseStartLimit, target.Service, (*Diagnosis).describeLimit},
-	dependentLimit:  {client.CauseStartLimit, target.Service, (*Diagnosis).describeLimit},
-	reservation:     {client.CauseReservation, target.Domain, (*Diagnosis).describeReservation},
-	budget:          {client.CauseBudget, target.Domain, (*Diagnosis).describeBudget},
-	softDependency:  {client.CauseSoftDependency, target.Service, (*Diagnosis).describeSoftDependency},
-	darkMachine:     {client.CauseDarkMachine, target.Machine, (*Diagnosis).describeOutage},
-	darkDomain:      {client.CauseDarkDomain, target.Domain, (*Diagnosis).describeOutage},
-	slowStart:       {client.CauseSlowStart, target.Service, (*Diagnosis).describeSlowStart},
-	failingProbe:    {client.CauseFailingProbe, target.Service, (*Diagnosis).describeFailingProbe},
-	strandedPower:   {client.CauseStrandedPower, target.Domain, (*Diagnosis).describeStrandedPower},
-	shortage:        {client.CauseBudget, target.Domain, (*Diagnosis).describeShortage},
-	crashLoop:       {client.CauseCrashLoop, target.Service, (*Diagnosis).describeCrashLoop},
-	heldPort:        {client.CauseHeldPort, target.Service, (*Diagnosis).describeHeldPort},
-	predecessorRuns: {client.CausePredecessor, target.Service, (*Diagnosis).describePredecessor},
-	downtimeHold:    {client.CauseDowntime, target.Service, (*Diagnosis).describeDowntimeHold},
-	noInstances:     {client.CauseNoInstances, target.Service, (*Diagnosis).describeNoInstances},
-	cycle:           {client.CauseCycle, target.Service, (*Diagnosis).describeRefusal},
-	closedGate:      {client.CauseGate, target.Region, (*Diagnosis).describeClosedGate},
-	paused:          {client.CausePause, target.Region, (*Diagnosis).describePause},
-	stopOrder:       {client.CauseStopOrder, target.Region, (*Diagnosis).describeStopOrders},
-	handedOver:      {client.CauseStandby, target.Region, (*Diagnosis).describeHandover},
+	nextWave:            {client.CauseReservation, target.Region, (*Diagnosis).describeNextWave},
+	unheard:             {client.CauseUnheard, target.Region, describeAs("grants wait until the leader has heard every confirmed machine again")},
+	starting:            {client.CauseStarting, target.Service, (*Diagnosis).describeStarting},
+	machineLimits:       {client.CauseStartLimit, target.Region, describeAs("starts queue for the max_starts of their machines")},
+	machineLimit:        {client.CauseStartLimit, target.Machine, (*Diagnosis).describeLimit},
+	serviceLimit:        {client.CauseStartLimit, target.Service, (*Diagnosis).describeLimit},
+	dependentLimit:      {client.CauseStartLimit, target.Service, (*Diagnosis).describeLimit},
+	reservation:         {client.CauseReservation, target.Domain, (*Diagnosis).describeReservation},
+	budget:              {client.CauseBudget, target.Domain, (*Diagnosis).describeBudget},
+	softDependency:      {client.CauseSoftDependency, target.Service, (*Diagnosis).describeSoftDependency},
+	replacing:           {client.CauseReplacement, target.Service, (*Diagnosis).describeReplacing},
+	replacementDue:      {client.CauseReplacementDue, target.Service, (*Diagnosis).describeDueReplacement},
+	replaced:            {client.CauseReplaced, target.Service, (*Diagnosis).describeReplaced},
+	unplacedReplacement: {client.CauseReplacementUnplaced, target.Service, (*Diagnosis).describeUnplacedReplacement},
+	failingReplacement:  {client.CauseReplacementFailing, target.Service, (*Diagnosis).describeFailingReplacement},
+	darkMachine:         {client.CauseDarkMachine, target.Machine, (*Diagnosis).describeOutage},
+	darkDomain:          {client.CauseDarkDomain, target.Domain, (*Diagnosis).describeOutage},
+	slowStart:           {client.CauseSlowStart, target.Service, (*Diagnosis).describeSlowStart},
+	failingProbe:        {client.CauseFailingProbe, target.Service, (*Diagnosis).describeFailingProbe},
+	strandedPower:       {client.CauseStrandedPower, target.Domain, (*Diagnosis).describeStrandedPower},
+	shortage:            {client.CauseBudget, target.Domain, (*Diagnosis).describeShortage},
+	crashLoop:           {client.CauseCrashLoop, target.Service, (*Diagnosis).describeCrashLoop},
+	heldPort:            {client.CauseHeldPort, target.Service, (*Diagnosis).describeHeldPort},
+	predecessorRuns:     {client.CausePredecessor, target.Service, (*Diagnosis).describePredecessor},
+	downtimeHold:        {client.CauseDowntime, target.Service, (*Diagnosis).describeDowntimeHold},
+	noInstances:         {client.CauseNoInstances, target.Service, (*Diagnosis).describeNoInstances},
+	cycle:               {client.CauseCycle, target.Service, (*Diagnosis).describeRefusal},
+	closedGate:          {client.CauseGate, target.Region, (*Diagnosis).describeClosedGate},
+	paused:              {client.CausePause, target.Region, (*Diagnosis).describePause},
+	stopOrder:           {client.CauseStopOrder, target.Region, (*Diagnosis).describeStopOrders},
+	handedOver:          {client.CauseStandby, target.Region, (*Diagnosis).describeHandover},
 }
 
 func (d *Diagnosis) describeBlocker(found *blocker) client.Blocker {
 	rule := causeRules[found.kind]
 	cause := client.Cause{Kind: rule.kind, Subject: d.describeSubject(rule.subject, found.subject)}
 	cause.Summary, cause.Remedies = rule.describe(d, found, cause.Subject.Name)
-	if found.kind != cycle && found.instanceCount > 0 {
+	if found.isAboutReplacement() {
+		cause.Instance = d.plan.FormatInstance(d.services[found.subject].replacement.instance)
+	} else if found.kind != cycle && found.instanceCount > 0 {
 		cause.Instance = d.plan.FormatInstance(found.instance)
 	}
 	if found.similarCount > 0 {
@@ -76,9 +83,10 @@ func (d *Diagnosis) describeNextWave(found *blocker, _ string) (string, []client
 }
 
 func (d *Diagnosis) describeStarting(found *blocker, name string) (string, []client.Remedy) {
-	service, sum := &d.plan.Services[found.subject], &d.byService[found.subject]
+	id := region.ServiceID(found.subject)
+	service, sum := &d.plan.Services[id], &d.byService[id]
 	return formatText("%s is starting: %d ready of min_ready %d, %d in progress, start_estimate %v",
-		name, sum.Ready, service.MinReady, sum.Starting, service.StartEstimate), nil
+		name, d.state.ReadySet().CountReady(id), d.state.GetMinReady(id), sum.Starting, service.StartEstimate), nil
 }
 
 func (d *Diagnosis) describeLimit(found *blocker, name string) (string, []client.Remedy) {
@@ -179,8 +187,8 @@ func (d *Diagnosis) describeOutage(found *blocker, name string) (string, []clien
 	}
 	needed := d.listNeededInstances(found.obstacle)
 	if len(needed) > 0 {
-		service := d.plan.GetService(needed[0])
-		summary += formatText("; that keeps %s below min_ready %d", service.Name, service.MinReady)
+		service := d.plan.Instances[needed[0]].Service
+		summary += formatText("; that keeps %s below min_ready %d", d.plan.Services[service].Name, d.state.GetMinReady(service))
 	}
 	return summary, d.listOutageRemedies(found, needed)
 }
@@ -232,5 +240,5 @@ func (d *Diagnosis) describeRefusal(found *blocker, name string) (string, []clie
 }
 
 func (d *Diagnosis) locateInstance(id region.InstanceID) string {
-	return d.plan.FormatInstance(id) + " on " + d.plan.Machines[d.plan.Instances[id].Machine].Name
+	return d.plan.FormatInstance(id) + " on " + d.plan.Machines[d.state.GetPlacement(id).Machine].Name
 }

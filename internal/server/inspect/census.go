@@ -64,7 +64,8 @@ type census struct {
 	// byDependency sums the dependents of each service with max_dependent_starts.
 	byDependency []tally
 	// bootSeconds is the estimate of a boot.
-	bootSeconds float64
+	bootSeconds        float64
+	areMachinesBooting bool
 }
 
 func (d *Diagnosis) takeCensus() {
@@ -73,6 +74,7 @@ func (d *Diagnosis) takeCensus() {
 	d.byMachine, d.byDomain = newTallies(len(compiled.Machines)), newTallies(len(compiled.Domains))
 	d.byService, d.byDependency = newTallies(len(compiled.Services)), newTallies(len(compiled.Services))
 	d.countInstances()
+	d.countReplacementLoads()
 	for id := range region.MachineID(len(compiled.Machines)) {
 		d.countMachine(id)
 		d.region.add(&d.byMachine[id])
@@ -85,7 +87,7 @@ func (d *Diagnosis) takeCensus() {
 			d.byDependency[dependency].add(&d.byService[id])
 		}
 	}
-	d.bootSeconds = d.estimateBootSeconds()
+	d.bootSeconds, d.areMachinesBooting = d.estimateBootSeconds(), d.isBootRecent()
 }
 
 // countInstances gives each worker a range of machines, whose tallies then fit its CPU cache.
@@ -172,6 +174,9 @@ func (d *Diagnosis) countMachine(id region.MachineID) {
 
 // getAge returns the seconds since the last progress of an instance.
 func (d *Diagnosis) getAge(id region.InstanceID) float64 {
+	if id.IsReplacement() {
+		return d.capture.now.getSecondsSince(d.capture.replacements[id])
+	}
 	return d.capture.now.getSecondsSince(d.capture.instances[id])
 }
 
@@ -179,9 +184,9 @@ func (d *Diagnosis) getAge(id region.InstanceID) float64 {
 func (d *Diagnosis) getSlack(id region.InstanceID) float64 {
 	switch phase := d.state.GetInstance(id).Phase; {
 	case phase == region.PhaseStarting:
-		return d.plan.GetService(id).StartEstimate.Seconds() - d.getAge(id)
+		return d.plan.GetService(id.Original()).StartEstimate.Seconds() - d.getAge(id)
 	case phase.DrawsStartWatts():
-		return d.plan.GetService(id).Warmup.Seconds() - d.getAge(id)
+		return d.plan.GetService(id.Original()).Warmup.Seconds() - d.getAge(id)
 	default:
 		return -d.getAge(id)
 	}

@@ -8,6 +8,7 @@ import (
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/server/forecast"
 )
@@ -63,6 +64,12 @@ type serviceWait struct {
 	gate           wait
 	localEdges     []*plan.Edge
 	groupRejection ledger.Rejection
+
+	// replacement is nil unless min_ready rests on replacements.
+	replacement *replacementWait
+	// isBehindReplacement means that blocker delays a replacement, and not instance.
+	isBehindReplacement bool
+	mustNotRunTwice     bool
 }
 
 // Diagnose consumes a filled capture.
@@ -129,10 +136,12 @@ func (d *Diagnosis) diagnoseService(id region.ServiceID) {
 		d.blockers[result.blocker].serviceCount++
 		return
 	}
-	if d.state.ReadySet().CountReady(id) == len(service.Instances) {
+	if d.byService[id].Ready == len(service.Instances) {
 		return
 	}
 	d.diagnoseGate(id)
+	// A plan change may have made it replace: never while its replacement runs.
+	result.mustNotRunTwice = service.Replace == manifest.ReplaceAfterFence || len(d.state.ListServiceReplacements(id)) > 0
 	var found []blockerIndex
 	for _, instance := range service.Instances {
 		if d.state.ReadySet().IsReady(instance) {
@@ -149,7 +158,7 @@ func (d *Diagnosis) diagnoseService(id region.ServiceID) {
 	slices.SortStableFunc(found, func(a, b blockerIndex) int {
 		return cmp.Compare(d.blockers[a].getRepairCost(), d.blockers[b].getRepairCost())
 	})
-	missingCount := service.MinReady - d.state.ReadySet().CountReady(id)
+	missingCount := d.state.GetMinReady(id) - d.state.ReadySet().CountReady(id)
 	for _, index := range found {
 		counted := &d.blockers[index]
 		if missingCount > 0 {
@@ -159,11 +168,14 @@ func (d *Diagnosis) diagnoseService(id region.ServiceID) {
 		counted.instanceCount, counted.uncountedInstanceCount = counted.instanceCount+counted.uncountedInstanceCount, 0
 	}
 	if result.blocker != 0 {
-		d.blockers[result.blocker].serviceCount++
 		result.instance = service.Instances[slices.IndexFunc(service.Instances, func(instance region.InstanceID) bool {
 			return d.instanceBlockers[instance] == result.blocker
 		})]
 		d.attachGroupMembers(id)
+		if service.Replace != manifest.ReplaceNever {
+			d.diagnoseReplacements(id)
+		}
+		d.blockers[result.blocker].serviceCount++
 	}
 }
 

@@ -20,13 +20,16 @@ const (
 
 // Explain returns an error if name is not that of exactly one service, instance, machine or domain, or "region".
 func (d *Diagnosis) Explain(name string) (*client.Explanation, error) {
-	subject, err := target.Parse(d.plan, name, target.Service, target.Instance, target.Machine, target.Domain, target.Region)
+	subject, err := target.ParseInLedger(d.state, name, target.Service, target.Instance, target.Machine, target.Domain, target.Region)
 	if err != nil {
 		return nil, err
 	}
+	if subject.IsReplacement() {
+		return d.explainReplacement(region.InstanceID(subject.ID)), nil
+	}
 	explanation := &client.Explanation{
 		Subject: d.describeSubject(subject.Kind, subject.ID), Summary: d.summarizeSubject(subject),
-		Instances: d.getTally(subject).InstanceCounts, Chain: []client.Cause{}, Notes: d.listNotes(subject),
+		Instances: d.getTally(subject).InstanceCounts, Chain: []client.Cause{}, Notes: append(d.listReplacementNotes(subject), d.listNotes(subject)...),
 	}
 	causes := d.groupInstances(subject)
 	var root *blocker
@@ -91,6 +94,12 @@ func (d *Diagnosis) traceService(id region.ServiceID) ([]plan.Edge, *blocker) {
 		return edges, &root
 	case len(d.plan.Services[id].Instances) == 0:
 		return nil, &root
+	case d.services[id].isBehindReplacement && d.services[id].blocker == d.services[id].gate.blocker:
+		edge := d.services[id].gate.edge
+		edges, deeper := d.traceService(edge.To)
+		return slices.Insert(edges, 0, *edge), deeper
+	case d.services[id].isBehindReplacement:
+		return nil, &root
 	default:
 		return d.traceInstance(d.services[id].instance)
 	}
@@ -112,8 +121,9 @@ func (d *Diagnosis) traceInstance(id region.InstanceID) (edges []plan.Edge, root
 			return edges, root
 		case found.edge.MachineScope:
 			edges, id = append(edges, *found.edge), found.localInstance
-		case len(d.plan.Services[found.edge.To].Instances) == 0:
-			return append(edges, *found.edge), &d.blockers[d.services[found.edge.To].blocker]
+		case len(d.plan.Services[found.edge.To].Instances) == 0 || d.services[found.edge.To].isBehindReplacement:
+			deeper, root := d.traceService(found.edge.To)
+			return slices.Concat(edges, []plan.Edge{*found.edge}, deeper), root
 		default:
 			edges, id = append(edges, *found.edge), d.services[found.edge.To].instance
 		}
@@ -123,7 +133,7 @@ func (d *Diagnosis) traceInstance(id region.InstanceID) (edges []plan.Edge, root
 func (d *Diagnosis) describeEdge(edge plan.Edge) client.Cause {
 	from, to := &d.plan.Services[edge.From], &d.plan.Services[edge.To]
 	cause := client.Cause{Kind: client.CauseDependency, Subject: d.describeSubject(target.Service, uint32(edge.To))}
-	cause.Summary = formatText("%s needs %s, which has %d ready of min_ready %d", from.Name, to.Name, d.byService[edge.To].Ready, to.MinReady)
+	cause.Summary = formatText("%s needs %s, which has %d ready of min_ready %d", from.Name, to.Name, d.state.ReadySet().CountReady(edge.To), d.state.GetMinReady(edge.To))
 	if edge.MachineScope {
 		cause.Summary = formatText("%s needs %s on its own machine", from.Name, to.Name)
 	}
@@ -137,7 +147,7 @@ func (d *Diagnosis) describeEdge(edge plan.Edge) client.Cause {
 func (d *Diagnosis) listNotes(subject target.Target) []client.Cause {
 	switch subject.Kind {
 	case target.Service:
-		return d.listEdgeNotes(region.ServiceID(subject.ID))
+		return append(d.listMinReadyHolds(region.ServiceID(subject.ID)), d.listEdgeNotes(region.ServiceID(subject.ID))...)
 	case target.Instance:
 		return d.listEdgeNotes(d.plan.Instances[subject.ID].Service)
 	case target.Domain:

@@ -40,7 +40,7 @@ func (d *Diagnosis) listHolders(found obstacle) []client.Holder {
 	switch found.kind {
 	case budget, shortage, strandedPower, reservation:
 		return d.sumHoldings(target.Target{Kind: target.Domain, ID: found.subject}, func(id region.InstanceID) bool {
-			return d.state.GetInstance(id).Phase.IsOpen() || !d.machines[d.plan.Instances[id].Machine].isOrdinary && d.state.GetInstanceDraw(id) > 0
+			return d.state.GetInstance(id).Phase.IsOpen() || !d.machines[d.state.GetPlacement(id).Machine].isOrdinary && d.state.GetInstanceDraw(id) > 0
 		})
 	case machineLimit:
 		return d.sumHoldings(target.Target{Kind: target.Machine, ID: found.subject}, isStarting)
@@ -48,7 +48,7 @@ func (d *Diagnosis) listHolders(found obstacle) []client.Holder {
 		return d.sumHoldings(target.Target{Kind: target.Service, ID: found.subject}, isStarting)
 	case dependentLimit:
 		return d.sumHoldings(target.Target{}, func(id region.InstanceID) bool {
-			return isStarting(id) && slices.Contains(d.state.ListProtectedDependencies(d.plan.Instances[id].Service), region.ServiceID(found.subject))
+			return isStarting(id) && slices.Contains(d.state.ListProtectedDependencies(d.state.GetPlacement(id).Service), region.ServiceID(found.subject))
 		})
 	default:
 		return nil
@@ -69,6 +69,12 @@ func (d *Diagnosis) sumHoldings(scope target.Target, holds func(region.InstanceI
 		}
 		*sum = holding{state, id, sum.count + 1, sum.watts + d.state.GetInstanceDraw(id)}
 	}
+	for _, id := range d.state.ListReplacements() {
+		placement := d.state.GetPlacement(id)
+		if scope.Contains(d.plan, placement) && holds(id) {
+			holdings = append(holdings, holding{d.getHolderState(id), id, 1, d.state.GetInstanceDraw(id)})
+		}
+	}
 	holdings = slices.DeleteFunc(holdings, func(sum holding) bool { return sum.count == 0 })
 	slices.SortFunc(holdings, func(a, b holding) int {
 		return cmp.Or(cmp.Compare(a.state, b.state), cmp.Compare(b.watts, a.watts), cmp.Compare(a.instance, b.instance))
@@ -84,7 +90,7 @@ func (d *Diagnosis) sumHoldings(scope target.Target, holds func(region.InstanceI
 
 func (d *Diagnosis) getHolderState(id region.InstanceID) holderState {
 	switch {
-	case !d.state.ReadySet().IsConfirmed(d.plan.Instances[id].Machine):
+	case !d.state.ReadySet().IsConfirmed(d.state.GetPlacement(id).Machine):
 		return holderSilent
 	case d.isSlow(id):
 		return holderSlow
@@ -97,8 +103,8 @@ func (d *Diagnosis) getHolderState(id region.InstanceID) holderState {
 
 func (d *Diagnosis) describeHolding(sum holding) client.Holder {
 	holder := client.Holder{InstanceCount: sum.count, Watts: sum.watts.Watts(), State: holderStateNames[sum.state]}
-	switch placement := d.plan.Instances[sum.instance]; {
-	case sum.state == holderSilent:
+	switch placement := d.state.GetPlacement(sum.instance); {
+	case sum.state == holderSilent && !sum.instance.IsReplacement():
 		holder.Subject = d.describeSubject(target.Machine, uint32(placement.Machine))
 	case sum.count == 1:
 		holder.Subject = d.describeSubject(target.Instance, uint32(sum.instance))

@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"slices"
 	"strings"
 
 	"lumen.example/lumen.git/client"
@@ -14,6 +15,8 @@ import (
 func ReduceToLastKnown(progress client.Progress) *client.Progress {
 	progress.State, progress.Forecast, progress.WaitsFor = client.StateUnknown, nil, ""
 	progress.Blockers, progress.BlockerCount, progress.StallCount = []client.Blocker{}, 0, 0
+	progress.Decisions, progress.DecisionCount = []client.Decision{}, 0
+	progress.Replacements.DueServices, progress.Replacements.DueSeconds, progress.Replacements.UnplacedServices = 0, 0, 0
 	progress.Holds, progress.Instances.Slow = removeRemedies(progress.Holds), 0
 	progress.Unserved = append([]client.UnservedService{}, column.Map(progress.Unserved, func(service client.UnservedService) client.UnservedService {
 		service.Reason = "unknown without a leader"
@@ -27,7 +30,9 @@ func ReduceExplanation(explanation *client.Explanation) {
 	counts := formatInstanceCounts(explanation.Instances)
 	explanation.Instances.Slow = 0
 	explanation.Summary = "as last known, " + strings.Replace(explanation.Summary, counts, formatInstanceCounts(explanation.Instances), 1)
-	explanation.Notes = removeRemedies(explanation.Notes)
+	explanation.Notes = slices.DeleteFunc(removeRemedies(explanation.Notes), func(note client.Cause) bool {
+		return note.Kind == client.CauseReplacementDue || note.Kind == client.CauseReplacement // both state times
+	})
 	explanation.IsStall, explanation.Chain, explanation.Others = false, []client.Cause{}, nil
 }
 

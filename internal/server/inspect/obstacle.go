@@ -14,31 +14,36 @@ type obstacleKind uint8
 
 // The comments give the type of obstacle.subject.
 const (
-	noObstacle      obstacleKind = iota
-	nextWave                     // none
-	unheard                      // none
-	starting                     // service
-	machineLimits                // none: those of all machines that are making progress
-	machineLimit                 // machine
-	serviceLimit                 // service
-	dependentLimit               // service
-	reservation                  // domain
-	budget                       // domain
-	softDependency               // service: the dependent
-	darkMachine                  // machine
-	darkDomain                   // domain
-	slowStart                    // service
-	failingProbe                 // service
-	strandedPower                // domain
-	shortage                     // domain
-	crashLoop                    // service
-	heldPort                     // service: that of the removed instance
-	predecessorRuns              // service
-	downtimeHold                 // service
-	noInstances                  // service
-	cycle                        // service: one of those on the cycle
-	closedGate                   // none: the machines whose lumen gate does not run
-	paused                       // none, as for all below
+	noObstacle          obstacleKind = iota
+	nextWave                         // none
+	unheard                          // none
+	starting                         // service
+	replacing                        // service
+	machineLimits                    // none: those of all machines that are making progress
+	machineLimit                     // machine
+	serviceLimit                     // service
+	dependentLimit                   // service
+	reservation                      // domain
+	budget                           // domain
+	softDependency                   // service: the dependent
+	replacementDue                   // service
+	replaced                         // service
+	darkMachine                      // machine
+	darkDomain                       // domain
+	slowStart                        // service
+	failingProbe                     // service
+	unplacedReplacement              // service
+	strandedPower                    // domain
+	shortage                         // domain
+	failingReplacement               // service
+	crashLoop                        // service
+	heldPort                         // service: that of the removed instance
+	predecessorRuns                  // service
+	downtimeHold                     // service
+	noInstances                      // service
+	cycle                            // service: one of those on the cycle
+	closedGate                       // none: the machines whose lumen gate does not run
+	paused                           // none, as for all below
 	stopOrder
 	handedOver
 	obstacleKindCount
@@ -73,12 +78,17 @@ func (o obstacle) isOutage() bool { return o.kind == darkMachine || o.kind == da
 // isAbnormal reports whether the obstacle is more than a queue.
 func (o obstacle) isAbnormal() bool { return o.getSeverity() >= int(softDependency) }
 
+// isAboutReplacement reports whether serviceWait.replacement describes the obstacle.
+func (o obstacle) isAboutReplacement() bool {
+	return o.kind == replacing || o.kind == replacementDue || o.kind == unplacedReplacement || o.kind == failingReplacement
+}
+
 // isOrder reports whether an operator has chosen the obstacle.
 func (o obstacle) isOrder() bool { return o.kind >= paused }
 
 // isBreakage reports whether the obstacle is a fault of a machine or a program.
 func (o obstacle) isBreakage() bool {
-	return o.kind >= darkMachine && o.kind <= failingProbe || o.kind == crashLoop || o.kind == downtimeHold || o.kind == handedOver
+	return o.kind >= replaced && o.kind <= failingProbe || o.kind == failingReplacement || o.kind == crashLoop || o.kind == downtimeHold || o.kind == handedOver
 }
 
 // findOwnObstacle returns what keeps an instance that is not ready from becoming so, whatever its
@@ -110,6 +120,8 @@ func (d *Diagnosis) findOwnObstacle(id region.InstanceID) obstacle {
 		return obstacle{starting, false, service}
 	case record.Phase.IsOpen():
 		return obstacle{failingProbe, d.getAge(id) >= stallSeconds, service}
+	case d.services[service].mustNotRunTwice && d.state.CheckStart(id).Reason == ledger.ReasonReplaced:
+		return d.findReplacedObstacle(id)
 	default:
 		return obstacle{}
 	}

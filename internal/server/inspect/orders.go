@@ -2,6 +2,8 @@ package inspect
 
 import (
 	"slices"
+	"strconv"
+	"strings"
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/region"
@@ -19,6 +21,7 @@ func (d *Diagnosis) listHolds() []client.Cause {
 		}
 	}
 	holds = append(holds, d.listDowntimeHolds()...)
+	holds = append(holds, d.listMinReadyHolds(d.state.ListLoweredServices()...)...)
 	// Without a normal scheduler nothing waits at a gate, and only a handover shows that there is one.
 	hasScheduler := d.attributeOrder(ledger.ActionHandover) != ""
 	var reasons []string
@@ -36,6 +39,23 @@ func (d *Diagnosis) listHolds() []client.Cause {
 			"the gate of %s, such as %s, stays closed %s", terminal.FormatQuantity(len(machines[reason]), "machine"), first.Name, reason)})
 	}
 	return holds
+}
+
+// listMinReadyHolds describes those of services whose min_ready is lowered, all in one cause.
+func (d *Diagnosis) listMinReadyHolds(services ...region.ServiceID) []client.Cause {
+	services = slices.DeleteFunc(services, func(id region.ServiceID) bool { return d.state.GetMinReady(id) == d.plan.Services[id].MinReady })
+	if len(services) == 0 {
+		return nil
+	}
+	hold := client.Cause{Kind: client.CauseMinReady, Subject: d.describeSubject(target.Service, uint32(services[0]))}
+	var parts []string
+	for _, id := range services[:min(len(services), maxRemedies)] {
+		service := &d.plan.Services[id]
+		parts = append(parts, formatText("%s from %d to %d", service.Name, service.MinReady, d.state.GetMinReady(id)))
+		hold.Remedies = append(hold.Remedies, newRemedy("to restore it sooner", "the declared value applies again", "min-ready", service.Name, strconv.Itoa(service.MinReady)))
+	}
+	hold.Summary = "min_ready is lowered for this recovery: " + strings.Join(parts, ", ") + formatPart(len(services)-len(parts), "more")
+	return []client.Cause{hold}
 }
 
 // describeGateWait returns "" for a machine that is silent, or whose gate is open.

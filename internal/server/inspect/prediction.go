@@ -15,7 +15,14 @@ func (d *Diagnosis) buildForecastInput() forecast.Input {
 		// A slow start or a late machine may still finish, and the forecast judges when.
 		IsExcluded: func(id region.InstanceID) bool {
 			found := &d.blockers[d.instanceBlockers[id]]
-			return found.kind >= failingProbe && (found.isOverdue || found.kind == crashLoop || found.isOrder())
+			return found.kind >= failingProbe && (found.isOverdue || found.kind == crashLoop || found.isOrder()) || found.kind == replaced ||
+				found.isOutage() && d.services[d.plan.Instances[id].Service].replacement != nil
+		},
+		GetReplacements: func(id region.ServiceID) (count int, delaySeconds float64) {
+			if found := d.services[id].replacement; found != nil && !found.isOverdue && !found.isOrder() {
+				return found.count, found.delaySeconds
+			}
+			return 0, 0
 		},
 	}
 	input.BootAges = d.listBootAges()
@@ -31,8 +38,8 @@ func (d *Diagnosis) listBootAges() (ages []float64) {
 	return ages
 }
 
-// areMachinesBooting reports whether the time since the last boot is shorter than that over which the boots were spread.
-func (d *Diagnosis) areMachinesBooting() bool {
+// isBootRecent reports whether the time since the last boot is shorter than that over which the boots were spread.
+func (d *Diagnosis) isBootRecent() bool {
 	ages := d.listBootAges()
 	return len(ages) > 0 && slices.Min(ages) < min(slices.Max(ages)-slices.Min(ages), forecast.BootWindowSeconds)
 }
@@ -40,10 +47,9 @@ func (d *Diagnosis) areMachinesBooting() bool {
 // findUnboundedWait returns the blocker that keeps the most services below min_ready for a time that nothing
 // predicts, or nil. Serving does not wait for refused and blocked services.
 func (d *Diagnosis) findUnboundedWait() (largest *blocker) {
-	areMachinesBooting := d.areMachinesBooting()
 	for index := range d.blockers {
 		found := &d.blockers[index]
-		isUnbounded := found.isOverdue && found.kind != cycle || found.kind == crashLoop || found.isOrder() || found.isOutage() && !areMachinesBooting
+		isUnbounded := found.isOverdue && found.kind != cycle || found.kind == crashLoop || found.isOrder() || found.isOutage() && !d.areMachinesBooting
 		if isUnbounded && found.serviceCount > 0 && (largest == nil || found.serviceCount > largest.serviceCount) {
 			largest = found
 		}
@@ -53,7 +59,9 @@ func (d *Diagnosis) findUnboundedWait() (largest *blocker) {
 
 // hasForecast is false if nothing is left to start, or if all that is left waits for an unpredictable time.
 func (d *Diagnosis) hasForecast() bool {
-	isPredictable := func(found blocker) bool { return found.instanceCount > 0 && found.getSeverity() <= int(softDependency) }
+	isPredictable := func(found blocker) bool {
+		return found.instanceCount+found.serviceCount > 0 && found.getSeverity() <= int(replacementDue)
+	}
 	return len(d.getPrediction().Path) > 0 && (d.findUnboundedWait() == nil || slices.ContainsFunc(d.blockers, isPredictable))
 }
 
@@ -81,7 +89,7 @@ func (d *Diagnosis) FindCriticalPath() []client.PathStep {
 	return append([]client.PathStep{}, column.Map(d.getPrediction().Path, func(step forecast.Step) client.PathStep {
 		service := &d.plan.Services[step.Service]
 		return client.PathStep{
-			Service: service.Name, Ready: d.byService[step.Service].Ready, MinReady: service.MinReady, Total: len(service.Instances),
+			Service: service.Name, Ready: min(d.state.ReadySet().CountReady(step.Service), len(service.Instances)), MinReady: d.state.GetMinReady(step.Service), Total: len(service.Instances),
 			EstimateSeconds: service.StartEstimate.Seconds(), StartSeconds: step.StartSeconds, RemainingSeconds: step.ReadySeconds,
 		}
 	})...)

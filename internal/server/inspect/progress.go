@@ -36,6 +36,7 @@ func (d *Diagnosis) summarizeProgress() *client.Progress {
 		Unserved:       d.listUnserved(),
 		Alarms:         d.listFenceAlarms(),
 		Holds:          d.listHolds(),
+		Replacements:   d.countReplacements(),
 	}
 	for _, found := range ranked {
 		if found.isStall {
@@ -45,6 +46,7 @@ func (d *Diagnosis) summarizeProgress() *client.Progress {
 	d.countServices(progress)
 	progress.ServicesUnserved = progress.Services.Total - progress.Services.Ready
 	d.describeDomains(progress)
+	d.describeDecisions(progress)
 	d.judgeState(progress)
 	if progress.State == client.StateRecovering || progress.State == client.StateStalled {
 		d.describeOutlook(progress)
@@ -117,7 +119,7 @@ func (d *Diagnosis) listUnserved() []client.UnservedService {
 			continue
 		}
 		unserved = append(unserved, client.UnservedService{
-			Name: service.Name, Ready: d.state.ReadySet().CountReady(id), MinReady: service.MinReady,
+			Name: service.Name, Ready: d.state.ReadySet().CountReady(id), MinReady: d.state.GetMinReady(id),
 			Reason: d.describeBlocker(&d.blockers[result.blocker]).Summary,
 		})
 		if len(unserved) == maxListedRows {
@@ -131,15 +133,22 @@ func (d *Diagnosis) listUnserved() []client.UnservedService {
 func (d *Diagnosis) CountServingInstances() int {
 	startableCount := d.region.Total
 	for _, found := range d.blockers {
-		if found.isOverdue && (found.isBreakage() && found.kind != slowStart || found.kind == cycle) {
+		if found.isOverdue && (found.isBreakage() && found.kind != slowStart || found.kind == cycle) || d.isSuperseded(&found) {
 			startableCount -= found.instanceCount
 		}
 	}
 	return int(math.Ceil(forecast.ServingRatio * float64(startableCount)))
 }
 
+// isSuperseded reports whether Lumen has stopped waiting for the instances of a blocker, although that is not overdue.
+func (d *Diagnosis) isSuperseded(found *blocker) bool {
+	return found.kind == replaced || found.isOutage() && d.capture.losses.IsLost(d.plan.Instances[found.instance].Machine)
+}
+
 func (d *Diagnosis) judgeState(progress *client.Progress) {
-	isMoving := slices.ContainsFunc(d.blockers, func(found blocker) bool { return found.instanceCount > 0 && !found.isAbnormal() })
+	isMoving := slices.ContainsFunc(d.blockers, func(found blocker) bool {
+		return found.instanceCount > 0 && !found.isAbnormal() || found.serviceCount > 0 && found.isAboutReplacement() && !found.isOverdue
+	})
 	switch {
 	case d.state.IsStandby():
 		progress.State = client.StateStandby

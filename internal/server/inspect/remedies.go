@@ -10,6 +10,7 @@ import (
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
 )
 
 const (
@@ -71,7 +72,8 @@ func (d *Diagnosis) listNeededInstances(outage obstacle) (needed []region.Instan
 	neededCounts := map[region.ServiceID]int{}
 	for id := range getOutageTarget(outage).ListInstances(d.plan) {
 		service := d.plan.Instances[id].Service
-		if sum := &d.byService[service]; d.plan.Instances[id].IsRemoved || sum.Total-sum.OnSilentMachines+neededCounts[service] >= d.plan.Services[service].MinReady {
+		liveCount := d.byService[service].Total - d.byService[service].OnSilentMachines + d.state.CountWorkingReplacements(service)
+		if d.plan.Instances[id].IsRemoved || d.services[service].replacement != nil || liveCount+neededCounts[service] >= d.state.GetMinReady(service) {
 			continue
 		}
 		neededCounts[service]++
@@ -91,9 +93,13 @@ func (d *Diagnosis) listOutageRemedies(found *blocker, needed []region.InstanceI
 	needsFence := len(needed) == 0 && !d.isFenced(found)
 	var chosen []region.MachineID
 	for _, id := range needed {
+		if d.plan.GetService(id).Replace == manifest.ReplaceAfterFence && !d.isFenced(found) {
+			needsFence = true // and its replacement follows
+			continue
+		}
 		destination, exists := d.findDestination(id, chosen)
 		if !exists || len(chosen) == maxRemedies {
-			return []client.Remedy{replan}
+			return []client.Remedy{d.newMoveRemedy(found.obstacle, needed), replan}
 		}
 		chosen, needsFence = append(chosen, destination), needsFence || d.state.GetInstance(id).Phase.IsOpen()
 		remedies = append(remedies, newRemedy("if "+name+" cannot be powered on; the instance's local data stays behind", name+" is dark",
@@ -134,9 +140,12 @@ func (d *Diagnosis) findDestination(id region.InstanceID, chosen []region.Machin
 	return destination, exists
 }
 
-// canHost checks the port, the dependencies with machine scope, and the power once the starts in progress have finished.
+// canHost checks the pool, the port, the dependencies with machine scope, and the power once the starts in progress have finished.
 func (d *Diagnosis) canHost(machine region.MachineID, id region.InstanceID) bool {
 	placement, service := d.plan.Instances[id], d.plan.GetService(id)
+	if d.plan.Machines[machine].Pool != d.plan.Machines[placement.Machine].Pool {
+		return false
+	}
 	for _, edgeID := range service.Dependencies {
 		if edge := d.plan.Edges[edgeID]; edge.MachineScope && len(d.plan.ListLocalInstances(machine, edge.To)) == 0 {
 			return false
@@ -147,7 +156,5 @@ func (d *Diagnosis) canHost(machine region.MachineID, id region.InstanceID) bool
 			return false
 		}
 	}
-	return placement.Port == 0 || !slices.ContainsFunc(d.plan.Machines[machine].Instances, func(other region.InstanceID) bool {
-		return d.plan.Instances[other].Port == placement.Port
-	})
+	return !d.state.IsPortTaken(machine, id)
 }

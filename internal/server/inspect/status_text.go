@@ -11,7 +11,7 @@ import (
 )
 
 // These keep the status of any region on one screen.
-const maxBlockerRows, maxDomainRows, maxAlarmRows, maxRemedyRows = 5, 5, 3, 2
+const maxBlockerRows, maxDecisionRows, maxDomainRows, maxAlarmRows, maxRemedyRows = 5, 5, 5, 3, 2
 
 // WriteStatus prints a status for a terminal.
 func WriteStatus(output io.Writer, status *client.Status) error {
@@ -63,6 +63,9 @@ func writeProgress(text textWriter, regionName string, progress *client.Progress
 	}
 	text.writeLine("Services:\t%s", formatServiceCounts(progress.Services))
 	text.writeLine("Instances:\t%s", formatInstanceCounts(progress.Instances))
+	if counts := progress.Replacements; counts != (client.ReplacementCounts{}) {
+		text.writeLine("Replacements:\t%s", formatReplacementCounts(counts))
+	}
 	text.writeLine("Machines:\t%s", formatMachineCounts(progress.Machines))
 	for _, hold := range progress.Holds {
 		if slices.ContainsFunc(progress.Blockers[:min(len(progress.Blockers), maxBlockerRows)], func(row client.Blocker) bool { return row.Summary == hold.Summary }) {
@@ -71,6 +74,7 @@ func writeProgress(text textWriter, regionName string, progress *client.Progress
 		text.writeLine("Hold:\t%s", hold.Summary)
 		text.writeRemedies("\t", hold.Remedies[:min(len(hold.Remedies), 1)])
 	}
+	writeDecisions(text, progress)
 	writeBlockers(text, progress)
 
 	text.writeLine("\nPRIORITY\tSERVICES\tINSTANCES")
@@ -121,6 +125,33 @@ func formatForecast(progress *client.Progress) string {
 
 func formatServiceCounts(counts client.ServiceCounts) string {
 	return formatText("%d of %d ready", counts.Ready, counts.Total) + formatPart(counts.Refused, "refused") + formatPart(counts.Blocked, "blocked")
+}
+
+func formatReplacementCounts(counts client.ReplacementCounts) string {
+	var parts []string
+	if counts.Total > 0 {
+		parts = append(parts, formatText("%d of %d ready", counts.Ready, counts.Total)+formatPart(counts.Starting, "starting")+formatPart(counts.Waiting, "waiting")+
+			formatPart(counts.Failing, "failing")+formatPart(counts.Held, "under a stop order")+formatPart(counts.OnSilentMachines, "on silent machines"))
+	}
+	if counts.DueServices > 0 {
+		parts = append(parts, formatText("due for %s within %s", terminal.FormatQuantity(counts.DueServices, "service"), formatSeconds(counts.DueSeconds)))
+	}
+	if counts.UnplacedServices > 0 {
+		parts = append(parts, "none can be placed for "+terminal.FormatQuantity(counts.UnplacedServices, "service"))
+	}
+	return strings.Join(parts, "; ")
+}
+
+func writeDecisions(text textWriter, progress *client.Progress) {
+	if len(progress.Decisions) == 0 {
+		return
+	}
+	text.writeLine("\nSERVICES\tFREES\tDECISION (FREES counts on the decisions above it)")
+	for _, row := range progress.Decisions[:min(len(progress.Decisions), maxDecisionRows)] {
+		text.writeLine("%d\t%d\t%s", row.WaitingServices, row.FreedServices, row.Summary)
+		text.writeRemedies("\t\t", []client.Remedy{row.Remedy})
+	}
+	text.writeOmittedCount(progress.DecisionCount - maxDecisionRows)
 }
 
 func writeBlockers(text textWriter, progress *client.Progress) {

@@ -20,7 +20,7 @@ const maxMatches = 50
 func (d *Diagnosis) Search(query string) *client.SearchResult {
 	query = strings.ToLower(strings.TrimSpace(query))
 	var exact, prefixed, others []target.Target
-	if instance, err := target.Parse(d.plan, query, target.Instance); err == nil {
+	if instance, err := target.ParseInLedger(d.state, query, target.Instance); err == nil {
 		exact = append(exact, instance)
 	}
 	kinds := []target.Kind{target.Service, target.Domain, target.Machine}
@@ -109,6 +109,9 @@ func (d *Diagnosis) getTally(subject target.Target) *tally {
 
 // summarizeSubject describes the state of a subject, without its name.
 func (d *Diagnosis) summarizeSubject(subject target.Target) string {
+	if id := region.InstanceID(subject.ID); subject.IsReplacement() {
+		return formatText("on %s, it replaces %s and %s", d.plan.Machines[d.state.GetPlacement(id).Machine].Name, d.plan.FormatInstance(id.Original()), d.summarizeReplacement(id))
+	}
 	sum := d.getTally(subject)
 	instances := "instances: " + formatInstanceCounts(sum.InstanceCounts)
 	if d.isRemoved(subject) {
@@ -118,8 +121,12 @@ func (d *Diagnosis) summarizeSubject(subject target.Target) string {
 	case target.Instance:
 		return d.summarizeInstance(region.InstanceID(subject.ID))
 	case target.Service:
-		if minReady := d.plan.Services[subject.ID].MinReady; sum.Ready < minReady {
-			return formatText("below min_ready %d; %s", minReady, instances)
+		id := region.ServiceID(subject.ID)
+		if count := d.state.ReadySet().CountReadyReplacements(id); count > 0 {
+			instances += formatText("; replacements: %d ready", count)
+		}
+		if !d.state.ReadySet().IsServiceReady(id) {
+			return formatText("below min_ready %d; %s", d.state.GetMinReady(id), instances)
 		}
 		return "ready; " + instances
 	case target.Machine:

@@ -37,6 +37,7 @@ type machineTimes struct {
 type times struct {
 	// instances has the last progress of each instance. The attempts of a crash loop are none.
 	instances    []tick
+	replacements map[region.InstanceID]tick // likewise; one that precedes the node's start is missing, and so dated to it
 	machines     []machineTimes
 	services     []forecast.ObservedStarts
 	startSamples []forecast.StartSample
@@ -63,6 +64,7 @@ type Timeline struct {
 // NewTimeline returns the timeline of state. Every later change of state must be passed to Observe.
 func NewTimeline(now clock.Instant, state *ledger.State, speed clock.Speed) *Timeline {
 	t := &Timeline{origin: now, speed: speed, ledgerOrigin: state.Time(), recoveryIndex: state.RecoveryStart().Index}
+	t.replacements = map[region.InstanceID]tick{}
 	t.extendToPlan(0, state)
 	return t
 }
@@ -88,7 +90,7 @@ func (t *Timeline) Observe(instant clock.Instant, state *ledger.State, changes *
 	now := t.getTick(instant)
 	t.extendToPlan(now, state)
 	t.discardOldStarts(instant, state)
-	if changes.TermStarted || changes.BudgetChanged || changes.ModeChanged {
+	if changes.TermStarted || changes.BudgetChanged || changes.ModeChanged || len(changes.MinReadies) > 0 {
 		t.resumeTime = now
 	}
 	for id := range ledger.PrefetchInstances(state, changes.Instances, t.instances) {
@@ -100,6 +102,16 @@ func (t *Timeline) Observe(instant clock.Instant, state *ledger.State, changes *
 		t.isStarting.SetTo(uint(id), record.Phase == region.PhaseStarting && !record.IsFailing())
 		if !record.IsInCrashLoop() {
 			t.instances[id] = now
+		}
+	}
+	for _, id := range changes.Replacements {
+		switch record := state.GetInstance(id); {
+		case !state.HasReplacement(id):
+			delete(t.replacements, id)
+		case record.Phase.IsReady():
+			t.replacements[id], t.readyTime = now, now
+		case !record.IsInCrashLoop():
+			t.replacements[id] = now
 		}
 	}
 	for _, id := range changes.Confirmations {

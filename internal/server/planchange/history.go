@@ -30,6 +30,13 @@ func DescribeHistory(state *ledger.State) *client.PlanHistory {
 			history.SilentMachines = append(history.SilentMachines, name)
 		}
 	}
+	for _, id := range state.ListReplacements() {
+		if record := state.GetInstance(id); record.Phase.IsOpen() {
+			if history.ReplacementCount++; history.ReplacementCount <= maxListedItems {
+				history.Replacements = append(history.Replacements, active.FormatReplacement(plan.Replacement{ID: id, Machine: state.GetPlacement(id).Machine}))
+			}
+		}
+	}
 	for _, version := range state.ListPlanVersions() {
 		history.Versions = append(history.Versions,
 			client.PlanVersion{Version: uint32(version.Revision.Version()), Event: control.ConvertEvent(version.Event), IsRetained: version.Bundle != nil})

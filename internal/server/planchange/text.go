@@ -110,8 +110,11 @@ func FormatHistory(history *client.PlanHistory) string {
 			version.Version, state, moment, version.Actor, version.Action, version.Target, change, strings.Join(strings.Fields(version.Reason), " "))
 	}
 	table.Flush()
-	for _, move := range history.Moves {
+	for _, move := range history.Moves[:min(len(history.Moves), maxTextItems)] {
 		fmt.Fprintf(&text, "Moved: %s.\n", move)
+	}
+	if len(history.Moves) > maxTextItems {
+		fmt.Fprintf(&text, "And %d more moves; --json lists all.\n", len(history.Moves)-maxTextItems)
 	}
 	if history.RunningRemovedCount > 0 {
 		shown := history.RunningRemoved[:min(len(history.RunningRemoved), maxTextItems)]
@@ -122,6 +125,12 @@ func FormatHistory(history *client.PlanHistory) string {
 		if history.StoppableCount > 0 {
 			fmt.Fprintf(&text, "Stop the %d on live machines with lumen apply --stop-removed.\n", history.StoppableCount)
 		}
+	}
+	for _, replacement := range history.Replacements[:min(len(history.Replacements), maxTextItems)] {
+		fmt.Fprintf(&text, "Replacement: %s.\n", replacement)
+	}
+	if history.ReplacementCount > maxTextItems {
+		fmt.Fprintf(&text, "And %d more replacements; --json lists up to %d.\n", history.ReplacementCount-maxTextItems, maxListedItems)
 	}
 	if history.StagedVersion != 0 {
 		fmt.Fprintf(&text, "Version %d is being distributed.\n", history.StagedVersion)

@@ -100,7 +100,7 @@ func (s *sampler) setPower(state *ledger.State) {
 	}
 }
 
-// countProgress visits every machine and service.
+// countProgress visits every machine and service. It counts declared instances only.
 func countProgress(state *ledger.State) (counts timeline.Counts) {
 	ready := state.ReadySet()
 	for id := range region.MachineID(len(state.Plan().Machines)) {
@@ -110,9 +110,14 @@ func countProgress(state *ledger.State) (counts timeline.Counts) {
 		}
 	}
 	for id := range region.ServiceID(len(state.Plan().Services)) {
-		counts.InstancesReady += ready.CountReady(id)
+		counts.InstancesReady += ready.CountReady(id) - ready.CountReadyReplacements(id)
 		if ready.IsServiceReady(id) {
 			counts.ServicesReady++
+		}
+	}
+	for _, id := range state.ListReplacements() {
+		if state.GetInstance(id).Phase == region.PhaseStarting && ready.IsConfirmed(state.GetPlacement(id).Machine) {
+			counts.InstancesStarting--
 		}
 	}
 	return counts

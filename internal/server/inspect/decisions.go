@@ -1,0 +1,184 @@
+package inspect
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"strconv"
+
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/column"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/base/terminal"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan/target"
+)
+
+// maxDecisions bounds Progress.Decisions. It must be below the 64 causes of one plan.WaitGraph.Propagate.
+const maxDecisions = 20
+
+// decisionKey identifies what one command decides.
+type decisionKey struct {
+	kind    client.DecisionKind
+	subject target.Target // the service of DecisionMinReady, and otherwise the dark machine or domain
+}
+
+// decision is a choice about lost machines that no declaration lets Lumen make (journal/decisions.md).
+type decision struct {
+	decisionKey
+	services []region.ServiceID // those that it keeps below min_ready directly
+	// instances are those of a move or a fence, without which the services stay below min_ready.
+	instances    []region.InstanceID
+	minReady     int
+	waitingCount int
+}
+
+// decisionSet collects the decisions of all services, in the order of their dependencies.
+type decisionSet struct {
+	list  []*decision
+	byKey map[decisionKey]*decision
+}
+
+func (s *decisionSet) addService(key decisionKey, service region.ServiceID) *decision {
+	found := s.byKey[key]
+	if found == nil {
+		found = &decision{decisionKey: key}
+		s.byKey[key], s.list = found, append(s.list, found)
+	}
+	if count := len(found.services); count == 0 || found.services[count-1] != service {
+		found.services = append(found.services, service)
+	}
+	return found
+}
+
+// describeDecisions ranks the decisions by the services that wait for each. A service is freed by the last of those that it waits for.
+func (d *Diagnosis) describeDecisions(progress *client.Progress) {
+	progress.Decisions = []client.Decision{}
+	decisions, stalled := d.collectDecisions()
+	if len(decisions) == 0 {
+		return
+	}
+	graph := d.plan.NewWaitGraph(d.state.ReadySet().IsServiceReady)
+	listServices := func(found *decision) []region.ServiceID { return found.services }
+	for index, count := range graph.CountWaiting(column.Map(decisions, listServices)) {
+		decisions[index].waitingCount = count
+	}
+	slices.SortStableFunc(decisions, func(a, b *decision) int { return cmp.Compare(b.waitingCount, a.waitingCount) })
+	listed := decisions[:min(len(decisions), maxDecisions)]
+	for _, omitted := range decisions[len(listed):] {
+		stalled = append(stalled, omitted.services...)
+	}
+	progress.Decisions, progress.DecisionCount = column.Map(listed, d.describeDecision), len(decisions)
+	for _, mask := range graph.Propagate(append(column.Map(listed, listServices), stalled)) {
+		if last := bits.Len64(mask) - 1; last >= 0 && last < len(listed) {
+			progress.Decisions[last].FreedServices++
+		}
+	}
+}
+
+// collectDecisions also returns the services that another kind of stall or an order keeps below min_ready.
+func (d *Diagnosis) collectDecisions() (decisions []*decision, stalled []region.ServiceID) {
+	set := decisionSet{byKey: map[decisionKey]*decision{}}
+	for _, id := range d.plan.Order {
+		result, sum := &d.services[id], &d.byService[id]
+		if result.blocker == 0 || d.state.IsStandby() {
+			continue
+		}
+		if found := &d.blockers[result.blocker]; found.isOrder() || found.isOverdue && !found.isOutage() && found.kind != unplacedReplacement {
+			stalled = append(stalled, id)
+		}
+		if sum.Total-sum.OnSilentMachines < d.state.GetMinReady(id) && (result.replacement == nil || result.replacement.kind == unplacedReplacement) {
+			d.addDecisions(&set, id)
+		}
+	}
+	return set.list, stalled
+}
+
+// addDecisions prefers what loses nothing: a fence that permits a replacement, then a lower min_ready, and only then a move without the data.
+func (d *Diagnosis) addDecisions(set *decisionSet, id region.ServiceID) {
+	service := &d.plan.Services[id]
+	var dead []region.InstanceID
+	brokenCount := 0
+	for _, instance := range service.Instances {
+		if d.state.ReadySet().IsReady(instance) {
+			continue
+		}
+		if own := d.findOwnObstacle(instance); own.isOverdue && own.isOutage() {
+			dead = append(dead, instance)
+		} else if own.isOverdue {
+			brokenCount++
+		}
+	}
+	liveCount := len(service.Instances) - len(dead) + d.state.CountWorkingReplacements(id)
+	missingCount := d.state.GetMinReady(id) - liveCount
+	if missingCount <= 0 {
+		return
+	}
+	kind := client.DecisionMove
+	if unfenced := d.listUnfenced(dead); service.Replace == manifest.ReplaceAfterFence && d.services[id].replacement == nil && len(unfenced) > 0 {
+		kind, dead = client.DecisionFence, unfenced
+	} else if liveCount > brokenCount && service.StartTogether == manifest.TogetherNone {
+		set.addService(decisionKey{client.DecisionMinReady, target.Target{Kind: target.Service, ID: uint32(id)}}, id).minReady = liveCount - brokenCount
+		return
+	}
+	for _, instance := range dead[:min(len(dead), missingCount)] {
+		found := set.addService(decisionKey{kind, getOutageTarget(d.machines[d.state.GetPlacement(instance).Machine].outage)}, id)
+		found.instances = append(found.instances, instance)
+	}
+}
+
+// listUnfenced returns, for each of dead that has one, the instance or replacement on a silent machine whose fence permits the next replacement.
+func (d *Diagnosis) listUnfenced(dead []region.InstanceID) (unfenced []region.InstanceID) {
+	for _, id := range dead {
+		if !d.state.GetMachine(d.plan.Instances[id].Machine).IsFenced {
+			unfenced = append(unfenced, id)
+		} else if replacement, exists := d.findRunningReplacement(id); exists && d.classifyReplacement(replacement) == replacementSilent {
+			unfenced = append(unfenced, replacement)
+		}
+	}
+	return unfenced
+}
+
+func (d *Diagnosis) describeDecision(found *decision) client.Decision {
+	described := client.Decision{Kind: found.kind, Subject: d.describeSubject(found.subject.Kind, found.subject.ID), WaitingServices: found.waitingCount}
+	name := described.Subject.Name
+	if found.kind == client.DecisionMinReady {
+		id := found.services[0]
+		described.Summary = formatText("%s has min_ready %d, and only %d of its %d instances can start",
+			name, d.state.GetMinReady(id), found.minReady, len(d.plan.Services[id].Instances))
+		described.Remedy = newRemedy("if "+terminal.FormatQuantity(found.minReady, "instance")+" of "+name+" can serve its dependents",
+			"its other machines are lost", "min-ready", name, strconv.Itoa(found.minReady))
+		return described
+	}
+	needed := d.plan.FormatInstance(found.instances[0]) + formatPart(len(found.instances)-1, "more")
+	outage := d.machines[d.state.GetPlacement(found.instances[0]).Machine].outage
+	if found.kind == client.DecisionFence {
+		described.Summary = formatText("%s %s is dark, and what must not run twice is replaced only after a fence: %s", described.Subject.Kind, name, needed)
+		described.Remedy = d.newFenceRemedy(outage)
+		return described
+	}
+	described.Summary = formatText("%s %s is dark, and min_ready needs instances that are on it: %s", described.Subject.Kind, name, needed)
+	described.Remedy = d.newMoveRemedy(outage, found.instances)
+	return described
+}
+
+// newMoveRemedy moves one needed instance alone, and otherwise all of the outage. It begins with the fence that the move requires.
+func (d *Diagnosis) newMoveRemedy(outage obstacle, needed []region.InstanceID) client.Remedy {
+	subject := getOutageTarget(outage)
+	name, arguments := subject.GetName(d.plan), []string{"move", subject.Format(d.plan)}
+	moved := subject.ListInstances(d.plan)
+	if len(needed) == 1 {
+		if destination, exists := d.findDestination(needed[0], nil); exists {
+			arguments, moved = []string{"move", d.plan.FormatInstance(needed[0]), d.plan.Machines[destination].Name}, slices.Values(needed)
+		}
+	}
+	remedy := newRemedy("if "+name+" cannot be powered on; local data stays behind", name+" is dark", arguments...)
+	for id := range moved {
+		if d.state.MayRun(id) {
+			remedy.Command = d.newFenceRemedy(outage).Command + " && " + remedy.Command
+			remedy.Condition = "only after checking that " + name + " is powered off, and if it cannot be powered on; local data stays behind"
+			break
+		}
+	}
+	return remedy
+}

@@ -1,0 +1,256 @@
+package inspect
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/manifest"
+)
+
+// replacementState classifies an existing replacement.
+type replacementState uint8
+
+const (
+	replacementReady replacementState = iota
+	replacementStarting
+	replacementWaiting
+	replacementFailing // it is slow, keeps failing, or fails its probes
+	replacementHeld
+	replacementSilent
+	replacementEnded // it has no grant, and its machine is fenced
+)
+
+// replacementWait describes a service whose min_ready rests on replacements.
+type replacementWait struct {
+	obstacle
+	// instance is the replacement that the obstacle concerns or, if that does not exist yet, its original.
+	instance region.InstanceID
+	// count replacements are expected to become ready. The last begins its start in delaySeconds, which is negative if it has.
+	count        int
+	delaySeconds float64
+	// getPlacementFailure is set for unplacedReplacement.
+	getPlacementFailure func() placementFailure
+}
+
+func (d *Diagnosis) classifyReplacement(id region.InstanceID) replacementState {
+	record, machine := d.state.GetInstance(id), d.state.GetPlacement(id).Machine
+	switch {
+	case d.state.GetMachine(machine).IsFenced:
+		return replacementEnded
+	case !d.state.ReadySet().IsConfirmed(machine):
+		return replacementSilent
+	case record.Phase.IsReady():
+		return replacementReady
+	case record.IsHeld():
+		return replacementHeld
+	case record.IsFailing() || d.isSlow(id) || d.state.CheckRecord(id) == ledger.ReasonMaxAttempts:
+		return replacementFailing
+	case record.Phase == region.PhaseStarting:
+		return replacementStarting
+	case record.Phase.IsOpen():
+		return replacementFailing
+	default:
+		return replacementWaiting
+	}
+}
+
+// countReplacementLoads adds the power and the progress of the replacements to the tallies, whose counts are of declared instances only.
+func (d *Diagnosis) countReplacementLoads() {
+	for _, id := range d.state.ListReplacements() {
+		placement, watts := d.state.GetPlacement(id), d.state.GetInstanceDraw(id)
+		for _, sum := range []*tally{&d.byMachine[placement.Machine], &d.byService[placement.Service]} {
+			if !d.state.ReadySet().IsConfirmed(placement.Machine) {
+				sum.strandedWatts += watts
+				continue
+			}
+			if sum.slack = max(sum.slack, d.getSlack(id)); d.state.GetInstance(id).Phase.DrawsStartWatts() {
+				sum.startingWatts += watts
+			}
+		}
+	}
+}
+
+func (d *Diagnosis) countReplacements() (counts client.ReplacementCounts) {
+	var ended int
+	byState := [...]*int{&counts.Ready, &counts.Starting, &counts.Waiting, &counts.Failing, &counts.Held, &counts.OnSilentMachines, &ended}
+	for _, id := range d.state.ListReplacements() {
+		*byState[d.classifyReplacement(id)]++
+		counts.Total++
+	}
+	counts.Total -= ended
+	for id := range d.services {
+		switch found := d.services[id].replacement; {
+		case found == nil:
+		case found.kind == replacementDue:
+			counts.DueServices, counts.DueSeconds = counts.DueServices+1, max(counts.DueSeconds, found.delaySeconds)
+		case found.kind == unplacedReplacement:
+			counts.UnplacedServices++
+		}
+	}
+	return counts
+}
+
+// replacementSupply divides the instances and replacements of one service that are not ready.
+type replacementSupply struct {
+	viable           []region.InstanceID // declared, and neither on a silent machine nor broken
+	due              []region.InstanceID // declared, on a silent machine, and to be replaced without an operator
+	working, failing []region.InstanceID // replacements
+	hasSilent        bool
+}
+
+func (d *Diagnosis) divideSupply(id region.ServiceID) (supply replacementSupply) {
+	isCovered := map[region.InstanceID]bool{}
+	for _, replacement := range d.state.ListServiceReplacements(id) {
+		switch state := d.classifyReplacement(replacement); {
+		case d.state.GetPlacement(replacement).IsRemoved:
+		case state == replacementFailing:
+			supply.failing = append(supply.failing, replacement)
+		case state == replacementStarting || state == replacementWaiting:
+			supply.working = append(supply.working, replacement)
+			fallthrough
+		case state == replacementReady:
+			isCovered[replacement.Original()] = true
+		}
+	}
+	for _, instance := range d.plan.Services[id].Instances {
+		if d.state.ReadySet().IsReady(instance) {
+			continue
+		}
+		switch own := d.findOwnObstacle(instance); {
+		case own.isOutage():
+			if supply.hasSilent = true; !isCovered[instance] && d.isReplacementExpected(instance, own) {
+				supply.due = append(supply.due, instance)
+			}
+		case own.kind != crashLoop && own.kind != slowStart && (own.kind != replaced || own.isOverdue):
+			supply.viable = append(supply.viable, instance)
+		}
+	}
+	return supply
+}
+
+// isReplacementExpected takes an instance on a silent machine. While machines still boot, its own is expected instead.
+func (d *Diagnosis) isReplacementExpected(id region.InstanceID, outage obstacle) bool {
+	machine, losses := d.plan.Instances[id].Machine, &d.capture.losses
+	if d.plan.GetService(id).Replace == manifest.ReplaceAfterFence {
+		return d.state.MayReplace(id)
+	}
+	return losses.IsLost(machine) || losses.IsClockRunning && (outage.isOverdue || !d.areMachinesBooting)
+}
+
+// getSecondsToReplacement takes an instance on a silent machine. An earlier replacement on a silent machine must be lost too.
+func (d *Diagnosis) getSecondsToReplacement(id region.InstanceID) float64 {
+	delay := d.capture.losses.GetTimeToLoss(d.plan.Instances[id].Machine)
+	for _, replacement := range d.state.ListReplacementsOf(id) {
+		if d.classifyReplacement(replacement) == replacementSilent {
+			delay = max(delay, d.capture.losses.GetTimeToLoss(d.state.GetPlacement(replacement).Machine))
+		}
+	}
+	return delay.Seconds()
+}
+
+// diagnoseReplacements follows the diagnosis of the declared instances of a service below min_ready. It changes the
+// service's blocker if those do not suffice, and a replacement exists, is due or has been tried.
+func (d *Diagnosis) diagnoseReplacements(id region.ServiceID) {
+	result, supply := &d.services[id], d.divideSupply(id)
+	missingCount := d.state.GetMinReady(id) - d.state.ReadySet().CountReady(id)
+	if len(supply.viable) >= missingCount {
+		return
+	}
+	found := d.findReplacementWait(id, &supply, missingCount-len(supply.viable))
+	if found == nil {
+		return
+	}
+	result.replacement, result.isBehindReplacement = found, true
+	result.blocker = d.internBlocker(found.obstacle, found.instance.Original())
+	isWorse := func(other blockerIndex) bool {
+		return d.blockers[other].getSeverity() > d.blockers[result.blocker].getSeverity()
+	}
+	if found.delaySeconds >= 0 && isWorse(result.gate.blocker) {
+		result.blocker = result.gate.blocker
+	}
+	slices.SortStableFunc(supply.viable, func(a, b region.InstanceID) int {
+		return cmp.Compare(d.blockers[d.instanceBlockers[a]].getSeverity(), d.blockers[d.instanceBlockers[b]].getSeverity())
+	})
+	if neededCount := min(len(supply.viable), missingCount-len(supply.working)); neededCount > 0 {
+		if last := supply.viable[neededCount-1]; isWorse(d.instanceBlockers[last]) {
+			result.blocker, result.instance, result.isBehindReplacement = d.instanceBlockers[last], last, false
+		}
+	}
+}
+
+// findReplacementWait returns nil if replacements will not provide neededCount instances, and the declared instances explain that best.
+func (d *Diagnosis) findReplacementWait(id region.ServiceID, supply *replacementSupply, neededCount int) *replacementWait {
+	dueCount := neededCount - len(supply.working)
+	if dueCount <= 0 {
+		last := slices.MaxFunc(supply.working, func(a, b region.InstanceID) int { return cmp.Compare(d.getStartDelay(a), d.getStartDelay(b)) })
+		return &replacementWait{obstacle: d.findReplacementObstacle(last), instance: last, count: neededCount, delaySeconds: d.getStartDelay(last)}
+	}
+	isUnplaced := d.capture.losses.IsUnplaced(id)
+	if len(supply.failing) > 0 && supply.hasSilent && (isUnplaced || len(supply.due) < dueCount) {
+		return &replacementWait{obstacle: obstacle{failingReplacement, true, uint32(id)}, instance: supply.failing[0]}
+	}
+	if len(supply.due) < dueCount {
+		return nil
+	}
+	slices.SortStableFunc(supply.due, func(a, b region.InstanceID) int {
+		return cmp.Compare(d.getSecondsToReplacement(a), d.getSecondsToReplacement(b))
+	})
+	last := supply.due[dueCount-1]
+	if delay := d.getSecondsToReplacement(last); delay > 0 || !isUnplaced {
+		return &replacementWait{obstacle: obstacle{replacementDue, false, uint32(id)}, instance: last, count: neededCount, delaySeconds: delay}
+	}
+	return &replacementWait{
+		obstacle: obstacle{unplacedReplacement, true, uint32(id)}, instance: last,
+		getPlacementFailure: sync.OnceValue(func() placementFailure { return d.findPlacementFailure(last) }),
+	}
+}
+
+// getStartDelay is 0 for a replacement that waits, and negative for one that is starting.
+func (d *Diagnosis) getStartDelay(id region.InstanceID) float64 {
+	if d.state.GetInstance(id).Phase == region.PhaseIdle {
+		return 0
+	}
+	return -max(d.getAge(id), 1.0/ticksPerSecond)
+}
+
+// findReplacementObstacle takes a replacement that is starting or waiting, and ignores its dependencies.
+func (d *Diagnosis) findReplacementObstacle(id region.InstanceID) obstacle {
+	service := d.plan.GetServiceID(id)
+	switch rejection := d.state.CheckStart(id); {
+	case rejection.Reason == ledger.ReasonNotIdle || d.services[service].gate.blocker != 0:
+		return obstacle{replacing, false, uint32(service)}
+	case d.state.IsPaused():
+		return obstacle{kind: paused}
+	case rejection.Reason == ledger.ReasonBudget:
+		return d.findPowerObstacle(rejection.Domain, d.plan.Services[service].StartWatts)
+	default:
+		return obstacle{replacing, d.hasStopped(&d.region), uint32(service)}
+	}
+}
+
+// findRunningReplacement takes an instance that must not run twice, and returns the replacement that bars its grant.
+func (d *Diagnosis) findRunningReplacement(id region.InstanceID) (replacement region.InstanceID, exists bool) {
+	for _, replacement := range d.state.ListServiceReplacements(d.plan.Instances[id].Service) {
+		if d.state.GetInstance(replacement).Phase.IsOpen() && (replacement.Original() == id || d.state.GetPlacement(replacement).IsRemoved) {
+			return replacement, true
+		}
+	}
+	return 0, false
+}
+
+// findReplacedObstacle takes an instance with ledger.ReasonReplaced. Its wait is harmless while its replacement is on a live machine.
+func (d *Diagnosis) findReplacedObstacle(id region.InstanceID) obstacle {
+	found := obstacle{kind: replaced, subject: uint32(d.plan.Instances[id].Service)}
+	if replacement, exists := d.findRunningReplacement(id); !exists {
+		found.isOverdue = d.hasStopped(&d.region)
+	} else if d.classifyReplacement(replacement) == replacementSilent {
+		found.isOverdue = d.machines[d.state.GetPlacement(replacement).Machine].outage.isOverdue
+	} else {
+		found.isOverdue = d.classifyReplacement(replacement) == replacementFailing && d.getAge(replacement) >= stallSeconds
+	}
+	return found
+}
