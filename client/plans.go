@@ -37,11 +37,12 @@ type CompiledManifest struct {
 	Launches []byte `json:"launches"`
 }
 
-// Move gives one instance another placement.
+// Move gives one instance, or all of a machine or a domain, another placement.
 type Move struct {
-	Instance string `json:"instance"` // SERVICE/INDEX
-	Machine  string `json:"machine"`
-	Port     uint16 `json:"port,omitempty"` // 0 keeps the instance's port
+	Instance string `json:"instance"` // SERVICE/INDEX, a machine or a domain
+	// Machine is the destination. For a machine or a domain it may also be a domain, or empty for any live machine.
+	Machine string `json:"machine"`
+	Port    uint16 `json:"port,omitempty"` // 0 keeps the instance's port
 }
 
 // PlanChangeResult says what a plan change did, or would do.

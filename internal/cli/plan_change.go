@@ -95,17 +95,21 @@ func (o *planChangeOptions) commitPlanChange(
 
 func newMoveCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "move SERVICE/INDEX MACHINE",
-		Short: "Give one instance another machine, as when its own is dark",
-		Long: "Give one instance another machine, as when its own is dark.\n" +
-			"It must have no open grant: run lumen fence for a silent machine, or lumen stop on a live one. Its data is not copied.\n" +
+		Use:   "move SERVICE/INDEX MACHINE | move MACHINE|DOMAIN [DESTINATION]",
+		Short: "Move one instance, or all of a machine or a domain, as when that is dark",
+		Long: "Move one instance, or all of a machine or a domain, as when that is dark.\n" +
+			"An instance must have no open grant: run lumen fence for a silent machine, or lumen stop on a live one. Its data is not copied.\n" +
+			"For a machine or a domain, Lumen chooses live machines of the same pool, within DESTINATION (a machine or a domain) if that is\n" +
+			"given, and names the instances that stay.\n" +
 			"A later lumen apply keeps the move for as long as the manifest names the old machine.",
-		Args: cobra.ExactArgs(2),
+		Args: cobra.RangeArgs(1, 2),
 	}
 	options, move := addPlanChangeFlags(command), client.Move{}
 	command.Flags().Uint16Var(&move.Port, "port", 0, "its `port` on the new machine (default: the present one)")
 	return connectLeaderWithin(command, planChangeTimeout, func(ctx context.Context, operator *client.Operator, arguments []string) error {
-		move.Instance, move.Machine, options.change.Move = arguments[0], arguments[1], &move
+		if move.Instance, options.change.Move = arguments[0], &move; len(arguments) > 1 {
+			move.Machine = arguments[1]
+		}
 		return options.runPlanChange(ctx, command, operator, nil)
 	})
 }

@@ -105,12 +105,14 @@ func (s *State) mayRunElsewhere(original region.InstanceID) bool {
 // CanHost reports whether a new replacement of original may be placed on a machine.
 func (s *State) CanHost(machine region.MachineID, original region.InstanceID) bool {
 	isSibling := func(id region.InstanceID) bool { return id.Original() == original }
-	isFree := func(id region.InstanceID) bool { return !s.instances[id].IsHeld() }
-	if declared := s.plan.Machines[machine].Instances; len(declared) > 0 && !slices.ContainsFunc(declared, isFree) {
-		return false // an operator has stopped the machine
-	}
-	return s.HasFreeSlot(machine) && s.IsMachineGrantable(machine) && !slices.ContainsFunc(s.ListHostedReplacements(machine), isSibling) &&
+	return !s.IsMachineStopped(machine) && s.HasFreeSlot(machine) && s.IsMachineGrantable(machine) && !slices.ContainsFunc(s.ListHostedReplacements(machine), isSibling) &&
 		s.isSuitable(machine, original)
+}
+
+// IsMachineStopped reports whether stop orders hold all the instances that a machine declares.
+func (s *State) IsMachineStopped(machine region.MachineID) bool {
+	declared := s.plan.Machines[machine].Instances
+	return len(declared) > 0 && !slices.ContainsFunc(declared, func(id region.InstanceID) bool { return !s.instances[id].IsHeld() })
 }
 
 // HasFreeSlot does not count a replacement that keeps failing, between its attempts, so that a service which is

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
 )
 
 // Move says that the instance Destination stands in for Origin, which the manifest declares and the
@@ -13,20 +14,43 @@ type Move struct{ Origin, Destination region.InstanceID }
 // Move replaces a declared instance of the active plan by one of the same index at another placement.
 // It must be the successor's only change of placements.
 func (s *Successor) Move(id region.InstanceID, machine region.MachineID, port uint16) {
-	p, moved, origin := s.next, s.active.Instances[id], id
-	if i := slices.IndexFunc(p.Moves, func(move Move) bool { return move.Destination == id }); i >= 0 {
-		origin = p.Moves[i].Origin
-		p.Moves = slices.Delete(p.Moves, i, i+1)
+	s.MoveAll([]Placement{{id, manifest.Instance{Machine: machine, Port: port}}})
+}
+
+// Placement is the new machine and port of a declared instance.
+type Placement struct {
+	ID region.InstanceID
+	manifest.Instance
+}
+
+// MoveAll is Move for several distinct instances.
+func (s *Successor) MoveAll(placements []Placement) {
+	p, origins := s.next, make(map[region.InstanceID]region.InstanceID, len(placements))
+	for _, placement := range placements {
+		origins[placement.ID] = placement.ID
 	}
-	destination := origin
-	if p.Instances[origin].Machine != machine || p.Instances[origin].Port != port {
-		// A removed instance at that placement may still run, as something other than this one.
-		destination = s.appendInstance(moved.Service, machine, port)
-		p.Moves = append(p.Moves, Move{origin, destination})
+	p.Moves = slices.DeleteFunc(p.Moves, func(move Move) bool {
+		_, movesAgain := origins[move.Destination]
+		if movesAgain {
+			origins[move.Destination] = move.Origin
+		}
+		return movesAgain
+	})
+	isCloned := map[region.ServiceID]bool{}
+	for _, placement := range placements {
+		moved, origin := s.active.Instances[placement.ID], origins[placement.ID]
+		destination := origin
+		if p.Instances[origin].Machine != placement.Machine || p.Instances[origin].Port != placement.Port {
+			// A removed instance at that placement may still run, as something other than this one.
+			destination = s.appendInstance(moved.Service, placement.Machine, placement.Port)
+			p.Moves = append(p.Moves, Move{origin, destination})
+		}
+		service := &p.Services[moved.Service]
+		if !isCloned[moved.Service] {
+			service.Instances, isCloned[moved.Service] = slices.Clone(service.Instances), true
+		}
+		service.Instances[moved.Index] = destination
 	}
-	service := &p.Services[moved.Service]
-	service.Instances = slices.Clone(service.Instances)
-	service.Instances[moved.Index] = destination
 }
 
 // repeatMove applies an earlier move to matched instances, unless the manifest has overtaken it.

@@ -52,5 +52,5 @@ func (t Target) IsReplacement() bool {
 
 // Contains reports whether a region, domain, machine or service covers a placement, which may be that of a replacement.
 func (t Target) Contains(compiled *plan.Plan, placement plan.Instance) bool {
-	return t.Kind == Service && t.ID == uint32(placement.Service) || t.hasMachine(compiled, placement.Machine)
+	return t.Kind == Service && t.ID == uint32(placement.Service) || t.HasMachine(compiled, placement.Machine)
 }

@@ -127,14 +127,15 @@ func (t Target) Format(compiled *plan.Plan) string {
 func (t Target) ListMachines(compiled *plan.Plan) iter.Seq[region.MachineID] {
 	return func(yield func(region.MachineID) bool) {
 		for i := range compiled.Machines {
-			if id := region.MachineID(i); t.hasMachine(compiled, id) && !yield(id) {
+			if id := region.MachineID(i); t.HasMachine(compiled, id) && !yield(id) {
 				return
 			}
 		}
 	}
 }
 
-func (t Target) hasMachine(compiled *plan.Plan, id region.MachineID) bool {
+// HasMachine reports whether ListMachines yields a machine.
+func (t Target) HasMachine(compiled *plan.Plan, id region.MachineID) bool {
 	return t.Kind == Region || t.Kind == Machine && uint32(id) == t.ID || t.Kind == Domain && slices.Contains(compiled.GetDomainPath(id), region.DomainID(t.ID))
 }
 

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"lumen.example/lumen.git/client"
-	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest/input/inputtest"
 	"lumen.example/lumen.git/internal/rehearsal/simulation"
 	"lumen.example/lumen.git/internal/rehearsal/workload"
@@ -45,7 +44,7 @@ func checkDiagnosis(t *testing.T, d *Diagnosis) {
 	for id, service := range d.plan.Services {
 		group.Go(func() {
 			explanation, err := d.Explain("service/" + service.Name)
-			isWaiting := d.state.ReadySet().CountReady(region.ServiceID(id)) < len(service.Instances)
+			isWaiting := d.byService[id].Ready < len(service.Instances)
 			if err != nil || isWaiting != (len(explanation.Chain) > 0) {
 				t.Errorf("Explain(%s) = %+v, %v; expected a chain if and only if an instance waits", service.Name, explanation, err)
 			} else if last := len(explanation.Chain) - 1; isWaiting && (explanation.Chain[last].Kind == client.CauseDependency || explanation.Chain[last].Summary == "") {

@@ -35,7 +35,7 @@ func (d *Diagnosis) findPlacementFailure(original region.InstanceID) placementFa
 		case d.plan.Machines[machine].Pool != d.plan.Machines[placement.Machine].Pool:
 		case d.state.CanHost(machine, original):
 			return lacksPower
-		case !d.state.HasFreeSlot(machine) || d.byMachine[machine].Held > 0:
+		case !d.state.HasFreeSlot(machine) || d.state.IsMachineStopped(machine):
 			failure = max(failure, lacksSlot)
 		case d.state.IsPortTaken(machine, original):
 			failure = max(failure, lacksPort)

@@ -11,14 +11,29 @@ import (
 	"lumen.example/lumen.git/internal/plan/target"
 )
 
-func (b *builder) moveInstance(move *client.Move) error {
+func (b *builder) applyMove(move *client.Move) error {
+	source, err := target.ParseInLedger(b.State, move.Instance, target.Instance, target.Machine, target.Domain)
+	switch {
+	case err != nil:
+		return err
+	case source.IsReplacement():
+		return fmt.Errorf("%s is a replacement, which no plan declares; after lumen stop %[1]s, Lumen creates another elsewhere", source.GetName(b.State.Plan()))
+	case source.Kind != target.Instance:
+		return b.moveAll(move, source)
+	case move.Machine == "":
+		return errors.New("the move of one instance needs a machine")
+	default:
+		return b.moveInstance(move, region.InstanceID(source.ID))
+	}
+}
+
+func (b *builder) moveInstance(move *client.Move, id region.InstanceID) error {
 	active := b.Active.Plan
-	instanceTarget, instanceErr := target.Parse(active, move.Instance, target.Instance)
-	machineTarget, machineErr := target.Parse(active, move.Machine, target.Machine)
-	if err := errors.Join(instanceErr, machineErr); err != nil {
+	machineTarget, err := target.Parse(active, move.Machine, target.Machine)
+	if err != nil {
 		return err
 	}
-	id, machineID := region.InstanceID(instanceTarget.ID), region.MachineID(machineTarget.ID)
+	machineID := region.MachineID(machineTarget.ID)
 	name, placement, machine := active.FormatInstance(id), active.Instances[id], &active.Machines[machineID]
 	port := cmp.Or(move.Port, placement.Port)
 	switch {
@@ -34,17 +49,25 @@ func (b *builder) moveInstance(move *client.Move) error {
 			return Refuse("port %d of %s belongs to %s; choose another machine, or pass --port", port, machine.Name, active.FormatInstance(other))
 		}
 	}
-	for _, edgeID := range active.Services[placement.Service].Dependencies {
-		// Such an edge holds trivially on a machine without the dependency.
-		edge := active.Edges[edgeID]
-		if edge.MachineScope && !edge.Soft && len(active.ListLocalInstances(machineID, edge.To)) == 0 && len(active.ListLocalInstances(placement.Machine, edge.To)) > 0 {
-			return Refuse("%s needs %s on its own machine, and %s has no instance of it; choose another machine", name, active.Services[edge.To].Name, machine.Name)
-		}
+	if dependency, isMissing := findMissingLocalDependency(active, placement, machineID); isMissing {
+		return Refuse("%s needs %s on its own machine, and %s has no instance of it; choose another machine", name, active.Services[dependency].Name, machine.Name)
 	}
 	b.event.Action, b.event.Target, b.launches = ActionMove, name, b.Active.Launches
 	b.event.Detail = fmt.Sprintf("from %s to %s", active.Machines[placement.Machine].Name, machine.Name)
 	b.successor.Move(id, machineID, port)
 	return nil
+}
+
+// findMissingLocalDependency returns a hard dependency with machine scope that an instance would lose on machine,
+// where such an edge would hold trivially.
+func findMissingLocalDependency(active *plan.Plan, placement plan.Instance, machine region.MachineID) (dependency region.ServiceID, isMissing bool) {
+	for _, edgeID := range active.Services[placement.Service].Dependencies {
+		edge := active.Edges[edgeID]
+		if edge.MachineScope && !edge.Soft && len(active.ListLocalInstances(machine, edge.To)) == 0 && len(active.ListLocalInstances(placement.Machine, edge.To)) > 0 {
+			return edge.To, true
+		}
+	}
+	return 0, false
 }
 
 // formatLocation returns MACHINE, or MACHINE:PORT.

@@ -71,7 +71,7 @@ func Prepare(base Base, request *client.PlanChange, nonce uint64) (*Change, erro
 	summary, hasEffect := summarizeDiff(diff, stoppedCount)
 	change := &Change{Result: client.PlanChangeResult{
 		DryRun: request.DryRun, BaseVersion: baseVersion, Version: baseVersion, Summary: summary, Diff: diff,
-		Warnings: b.listWarnings(next, request), NeedDirectories: listNewAddresses(active, next),
+		Warnings: append(b.listWarnings(next, request), b.moveWarnings...), NeedDirectories: listNewAddresses(active, next),
 	}}
 	if hasEffect {
 		if b.event.Detail == "" {
@@ -97,9 +97,10 @@ func (c *Change) EncodeBundle() ([]byte, error) {
 
 type builder struct {
 	Base
-	successor *plan.Successor
-	launches  datadir.Launches
-	event     ledger.Event
+	successor    *plan.Successor
+	launches     datadir.Launches
+	event        ledger.Event
+	moveWarnings []string
 }
 
 func (b *builder) buildPlan(request *client.PlanChange) (next *plan.Plan, err error) {
@@ -107,7 +108,7 @@ func (b *builder) buildPlan(request *client.PlanChange) (next *plan.Plan, err er
 	case hasManifest && !hasMove && !hasVersion:
 		err = b.declareManifest(request)
 	case hasMove && !hasManifest && !hasVersion:
-		err = b.moveInstance(request.Move)
+		err = b.applyMove(request.Move)
 	case hasVersion && !hasManifest && !hasMove:
 		err = b.restoreVersion(plan.Version(request.RollbackVersion))
 	default:

@@ -49,3 +49,18 @@ function showBlockers(progress) {
     blockers.length ? wrapIn('ol.causes', blockers.map((blocker) => createCause(blocker, { isBrief: true }))) : wrapIn('p.muted', emptyText),
     button, progress.blocker_count > listed.length && wrapIn('span.muted', ` of ${formatCount(progress.blocker_count)} in all`));
 }
+
+function createDecision(decision) {
+  return wrapIn('li',
+    wrapIn('div.cause-head', wrapIn('strong', createSubjectLink(decision.subject)), wrapIn('span.muted', decision.kind === 'min_ready' ? 'lower min_ready' : decision.kind),
+      wrapIn('span.waiting', `holds ${formatQuantity(decision.waiting_services, 'service')}, frees ${formatCount(decision.freed_services)}`)),
+    wrapIn('p', decision.summary), createRemedy(decision.remedy));
+}
+
+function showDecisions(progress) {
+  const listed = progress.decisions ?? [];
+  const [decisions, button] = limitList('decisions', listed, 3);
+  findElement('decision-section').hidden = listed.length === 0;
+  showContent('decisions', wrapIn('ol.causes', decisions.map(createDecision)),
+    button, progress.decision_count > listed.length && wrapIn('span.muted', ` of ${formatCount(progress.decision_count)} in all`));
+}

@@ -96,6 +96,15 @@ function describeInstances({ total, ready, slow, held, removed, ...states }) {
   ].filter(Boolean).join('; ');
 }
 
+// describeReplacements returns '' if there are none, and none is due.
+function describeReplacements({ total, due_services: dueCount, due_seconds: dueSeconds, unplaced_services: unplacedCount, ...states }, isStale) {
+  return [
+    total > 0 && describeCounts(states, Object.keys(states)),
+    !isStale && dueCount > 0 && `due for ${formatQuantity(dueCount, 'service')} within ${formatDuration(Math.round(dueSeconds))}`,
+    !isStale && unplacedCount > 0 && `none can be placed for ${formatQuantity(unplacedCount, 'service')}`,
+  ].filter(Boolean).join('; ');
+}
+
 // A forecast is not precise to the second, and a figure that flickers is tiring.
 const formatForecast = (seconds) => formatDuration(seconds < 90 ? 5 * Math.ceil(seconds / 5) : 60 * Math.round(seconds / 60));
 
@@ -117,6 +126,7 @@ function showSummary(progress, isStale) {
   const { forecast, services, instances, machines } = progress;
   const isUnderWay = !isStale && ['recovering', 'stalled'].includes(progress.state);
   const [rate, elapsed] = [progress.ready_per_second, formatDuration(Math.round(progress.elapsed_seconds))];
+  const replacements = describeReplacements(progress.replacements ?? {}, isStale);
   showContent('summary',
     wrapIn('div',
       wrapIn('div.headline', describeOutlook(isStale ? { state: 'unknown' } : progress)),
@@ -127,6 +137,7 @@ function showSummary(progress, isStale) {
         isUnderWay && (progress.idle_seconds >= 30 || rate <= 0
           ? `Nothing has become ready for ${formatDuration(Math.round(progress.idle_seconds))}.`
           : `${formatQuantity(Number((60 * rate).toPrecision(2)), 'instance')} ready per minute.`)),
+      replacements && wrapIn('p', `Replacements: ${replacements}.`),
       isUnderWay && forecast?.serving_seconds > 0 && wrapIn('p.muted',
         progress.waits_for && `The other services in about ${formatForecast(forecast.serving_seconds)}. `,
         !progress.waits_for && forecast.priority0_seconds > 0 && `Priority 0 in about ${formatForecast(forecast.priority0_seconds)}. `,
@@ -194,6 +205,7 @@ function showPower() {
 function showStatus() {
   showFreshness();
   if (!newest) return;
+  showDecisions(newest.progress);
   showBlockers(newest.progress);
   showProgress();
   showPower();

@@ -1,0 +1,209 @@
+package planchange
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/base/terminal"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/plan/target"
+)
+
+// maxPreferenceTries bounds the search for a machine with power to spare, after one without has been found.
+const maxPreferenceTries = 200
+
+// These say why an instance stays on its machine.
+const (
+	staysLocal    = "other services need them on their own machine"
+	staysReplaced = "their replacements serve, and a move would take those out of discovery"
+	staysUnplaced = "no machine of their pool has their port free and their local dependencies, or each has an instance of the service already"
+)
+
+// evacuation chooses a machine for each instance of a machine or a domain.
+type evacuation struct {
+	state *ledger.State
+	plan  *plan.Plan
+	pools map[string]*machineRotation
+	// spareWatts has, by domain, what is left once all instances of live machines run.
+	spareWatts []region.Milliwatts
+	added      map[region.MachineID][]region.InstanceID
+	// isHopeless spares a large service a search of all machines for each instance.
+	isHopeless     map[searchKey]bool
+	unpoweredCount int
+}
+
+type machineRotation struct {
+	machines []region.MachineID
+	next     int
+}
+
+type searchKey struct {
+	service       region.ServiceID
+	pool          string
+	port          uint16
+	allowsSibling bool
+}
+
+func (b *builder) moveAll(move *client.Move, source target.Target) error {
+	active := b.Active.Plan
+	destination, err := target.Parse(active, cmp.Or(move.Machine, target.Region.String()), target.Machine, target.Domain, target.Region)
+	if err != nil {
+		return err
+	}
+	if move.Port != 0 {
+		return errors.New("a port can be given only for the move of one instance")
+	}
+	e := newEvacuation(b.State, source, destination)
+	placements, stayed := e.placeInstances(source)
+	if len(placements) == 0 {
+		return Refuse("%s", strings.Join(slices.Insert(stayed, 0, "no instance of "+source.Format(active)+" can be moved"), "; "))
+	}
+	b.event.Action, b.event.Target, b.launches = ActionMove, source.Format(active), b.Active.Launches
+	b.event.Detail = terminal.FormatQuantity(len(placements), "instance") + " to " + destination.Format(active)
+	if b.moveWarnings = stayed; e.unpoweredCount > 0 {
+		b.moveWarnings = append(stayed, "no budget has room for "+terminal.FormatQuantity(e.unpoweredCount, "moved instance")+"; priorities decide what starts")
+	}
+	b.successor.MoveAll(placements)
+	return nil
+}
+
+func newEvacuation(state *ledger.State, source, destination target.Target) *evacuation {
+	compiled := state.Plan()
+	e := &evacuation{
+		state: state, plan: compiled, pools: map[string]*machineRotation{}, added: map[region.MachineID][]region.InstanceID{}, isHopeless: map[searchKey]bool{},
+	}
+	for id := range region.DomainID(len(compiled.Domains)) {
+		e.spareWatts = append(e.spareWatts, state.GetBudget(id)-state.GetDraw(id))
+	}
+	for id, placement := range compiled.Instances {
+		record := state.GetInstance(region.InstanceID(id))
+		if !placement.IsRemoved && record.Phase == region.PhaseIdle && !record.IsHeld() && state.ReadySet().IsConfirmed(placement.Machine) {
+			e.takePower(placement.Machine, &compiled.Services[placement.Service])
+		}
+	}
+	machines := slices.DeleteFunc(slices.Collect(destination.ListMachines(compiled)), func(id region.MachineID) bool {
+		return source.HasMachine(compiled, id) || compiled.Machines[id].IsRemoved || !state.ReadySet().IsConfirmed(id) || state.IsMachineStopped(id)
+	})
+	slices.SortStableFunc(machines, func(a, b region.MachineID) int {
+		return cmp.Compare(len(compiled.Machines[a].Instances), len(compiled.Machines[b].Instances))
+	})
+	for _, id := range machines {
+		pool := compiled.Machines[id].Pool
+		e.pools[pool] = cmp.Or(e.pools[pool], &machineRotation{})
+		e.pools[pool].machines = append(e.pools[pool].machines, id)
+	}
+	return e
+}
+
+func (e *evacuation) takePower(machine region.MachineID, service *plan.Service) {
+	for _, domain := range e.plan.GetDomainPath(machine) {
+		e.spareWatts[domain] -= service.GetSteadyWatts()
+	}
+}
+
+// placeInstances goes by priority. It returns a sentence for each cause for which instances stay.
+func (e *evacuation) placeInstances(source target.Target) (placements []plan.Placement, stayed []string) {
+	ids := slices.DeleteFunc(slices.Collect(source.ListInstances(e.plan)), func(id region.InstanceID) bool { return e.plan.Instances[id].IsRemoved })
+	slices.SortFunc(ids, func(a, b region.InstanceID) int {
+		return cmp.Or(cmp.Compare(e.plan.GetService(a).EffectivePriority, e.plan.GetService(b).EffectivePriority), cmp.Compare(a, b))
+	})
+	missingCounts, isLocal, names := e.countMissing(source, ids), make([]bool, len(e.plan.Services)), map[string][]string{}
+	for _, edge := range e.plan.Edges {
+		isLocal[edge.To] = isLocal[edge.To] || edge.MachineScope
+	}
+	isOpen := func(id region.InstanceID) bool { return e.state.GetInstance(id).Phase.IsOpen() }
+	for _, id := range ids {
+		moved, cause := e.plan.Instances[id], staysUnplaced
+		if isLocal[moved.Service] {
+			cause = staysLocal
+		} else if slices.ContainsFunc(e.state.ListReplacementsOf(id), isOpen) {
+			cause = staysReplaced
+		} else if machine, isFound := e.chooseMachine(id, missingCounts[moved.Service] > 0); isFound {
+			placements = append(placements, plan.Placement{ID: id, Instance: manifest.Instance{Machine: machine, Port: moved.Port}})
+			missingCounts[moved.Service]--
+			continue
+		}
+		names[cause] = append(names[cause], e.plan.FormatInstance(id))
+	}
+	for _, cause := range []string{staysUnplaced, staysReplaced, staysLocal} {
+		if len(names[cause]) > 0 {
+			stayed = append(stayed, fmt.Sprintf("these stay, because %s: %s", cause, formatNames(names[cause])))
+		}
+	}
+	return placements, stayed
+}
+
+// countMissing returns, for the services of ids, what min_ready lacks on the live machines outside source.
+func (e *evacuation) countMissing(source target.Target, ids []region.InstanceID) map[region.ServiceID]int {
+	counts := map[region.ServiceID]int{}
+	for _, id := range ids {
+		service := e.plan.Instances[id].Service
+		if _, isCounted := counts[service]; isCounted {
+			continue
+		}
+		missingCount := e.state.GetMinReady(service) - e.state.CountWorkingReplacements(service)
+		for _, sibling := range e.plan.Services[service].Instances {
+			if placement := e.plan.Instances[sibling]; e.state.ReadySet().IsConfirmed(placement.Machine) && !source.HasMachine(e.plan, placement.Machine) {
+				missingCount--
+			}
+		}
+		counts[service] = missingCount
+	}
+	return counts
+}
+
+// chooseMachine puts two instances of a service on one machine only if min_ready needs the instance, and nothing else is possible.
+func (e *evacuation) chooseMachine(id region.InstanceID, isNeeded bool) (machine region.MachineID, isFound bool) {
+	if machine, isFound = e.findMachine(id, false); !isFound && isNeeded {
+		machine, isFound = e.findMachine(id, true)
+	}
+	if isFound {
+		if !e.hasPower(machine, id) {
+			e.unpoweredCount++
+		}
+		e.added[machine] = append(e.added[machine], id)
+		e.takePower(machine, e.plan.GetService(id))
+	}
+	return machine, isFound
+}
+
+func (e *evacuation) findMachine(id region.InstanceID, allowsSibling bool) (found region.MachineID, isFound bool) {
+	moved := e.plan.Instances[id]
+	key := searchKey{moved.Service, e.plan.Machines[moved.Machine].Pool, moved.Port, allowsSibling}
+	rotation := e.pools[key.pool]
+	for try := 0; rotation != nil && !e.isHopeless[key] && try < len(rotation.machines) && (!isFound || try < maxPreferenceTries); try++ {
+		machine := rotation.machines[rotation.next]
+		if rotation.next = (rotation.next + 1) % len(rotation.machines); !e.canHost(machine, id, allowsSibling) {
+			continue
+		}
+		if found, isFound = machine, true; e.hasPower(machine, id) {
+			break
+		}
+	}
+	e.isHopeless[key] = !isFound
+	return found, isFound
+}
+
+func (e *evacuation) canHost(machine region.MachineID, id region.InstanceID, allowsSibling bool) bool {
+	moved := e.plan.Instances[id]
+	conflicts := func(other region.InstanceID) bool {
+		placement := &e.plan.Instances[other]
+		return !allowsSibling && placement.Service == moved.Service || moved.Port != 0 && placement.Port == moved.Port
+	}
+	if !allowsSibling && len(e.plan.ListLocalInstances(machine, moved.Service)) > 0 || slices.ContainsFunc(e.added[machine], conflicts) {
+		return false
+	}
+	_, lacksDependency := findMissingLocalDependency(e.plan, moved, machine)
+	return !lacksDependency && !e.state.IsPortTaken(machine, id)
+}
+
+func (e *evacuation) hasPower(machine region.MachineID, id region.InstanceID) bool {
+	return !slices.ContainsFunc(e.plan.GetDomainPath(machine), func(domain region.DomainID) bool { return e.spareWatts[domain] < e.plan.GetService(id).StartWatts })
+}
