@@ -108,5 +108,5 @@ func TestDecisionsAreRankedAndCountEachFreedServiceOnce(t *testing.T) {
 
 	lost.controlTime = 5 * time.Minute
 	lost.controls = []ledger.Control{{Action: ledger.ActionSetMinReady, Target: target.Target{Kind: target.Service, ID: 1}, MinReady: 1}}
-	expectInOrder(t, lost.formatStatusAt(t, 20*time.Minute), "4 of 6 ready", "Hold:", "store from 2 to 1", "lumen min-ready store 2", "DECISION", "lumen move small/0")
+	expectInOrder(t, lost.formatStatusAt(t, 310*time.Second), "Hold:", "store from 2 to 1", "lumen min-ready store 2", "DECISION", "lumen move small/0", "api is starting")
 }
