@@ -19,7 +19,8 @@ func newCheckCommand() *cobra.Command {
 		Use:   "check MANIFEST",
 		Short: "Find what would keep a region from starting, before an outage",
 		Long: `Check reports input errors, hard cycles and the edges that resolve them, budgets and start limits
-that no start order can meet, broken soft edges, and single points of failure.
+that no start order can meet, broken soft edges, single points of failure, the services that a loss of
+1% of the machines would leave down, and the declarations that would help most.
 
 The exit status is 2 for invalid input, 1 for a refused service or an infeasible constraint, and
 otherwise 0.`,

@@ -52,3 +52,15 @@ func (p *Plan) GetServiceID(id region.InstanceID) region.ServiceID {
 func (p *Plan) FormatReplacement(r Replacement) string {
 	return fmt.Sprintf("%s on %s, for %s", p.FormatInstance(r.ID), p.Machines[r.Machine].Name, p.FormatInstance(r.ID.Original()))
 }
+
+// FindMissingLocalDependency returns a hard dependency with machine scope that an instance would lose on machine,
+// where such an edge would hold trivially.
+func (p *Plan) FindMissingLocalDependency(placement Instance, machine region.MachineID) (dependency region.ServiceID, isMissing bool) {
+	for _, edgeID := range p.Services[placement.Service].Dependencies {
+		edge := p.Edges[edgeID]
+		if edge.MachineScope && !edge.Soft && len(p.ListLocalInstances(machine, edge.To)) == 0 && len(p.ListLocalInstances(placement.Machine, edge.To)) > 0 {
+			return edge.To, true
+		}
+	}
+	return 0, false
+}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
 )
 
@@ -43,10 +44,13 @@ type instanceClass struct {
 }
 
 // lostInstances counts the instances of a class on the machines of one loss.
-type lostInstances struct{ bit, count int32 }
+type lostInstances struct {
+	bit, count int32
+	machine    region.MachineID // the first of them
+}
 
 // lossModel finds the services that cannot reach min_ready without given machines. It follows hard
-// edges and ignores budgets.
+// edges, counts the replacements that need no fence, and ignores budgets.
 type lossModel struct {
 	compiled         *plan.Plan
 	classes          []instanceClass
@@ -56,6 +60,9 @@ type lossModel struct {
 	hardDependents   [][]region.ServiceID // by service, of either scope
 	// dirty marks the services to evaluate. The others keep the result of the previous batch.
 	dirty []bool
+	spare *spareCapacity
+	// isProtected marks the services that are taken to lose no instance.
+	isProtected []bool
 
 	// The results of evaluateLosses, by service. A blocked service can start no instance at all.
 	unserved, blocked []lossMask
@@ -71,6 +78,8 @@ func newLossModel(compiled *plan.Plan) *lossModel {
 		hardDependencies: make([][]region.ServiceID, serviceCount),
 		hardDependents:   make([][]region.ServiceID, serviceCount),
 		dirty:            slices.Repeat([]bool{true}, serviceCount),
+		spare:            newSpareCapacity(compiled),
+		isProtected:      make([]bool, serviceCount),
 		unserved:         make([]lossMask, serviceCount),
 		blocked:          make([]lossMask, serviceCount),
 	}
@@ -144,6 +153,7 @@ func (m *lossModel) classifyInstances() []classID {
 
 // evaluateLosses sets unserved and blocked for up to lossBatchSize losses, in one graph traversal.
 func (m *lossModel) evaluateLosses(losses []Loss) {
+	m.spare.beginBatch(losses)
 	for bit := range int32(len(losses)) {
 		for _, machine := range losses[bit].machines {
 			for _, id := range m.machineClasses[machine] {
@@ -151,7 +161,7 @@ func (m *lossModel) evaluateLosses(losses []Loss) {
 				if last := len(class.lostInstances) - 1; last >= 0 && class.lostInstances[last].bit == bit {
 					class.lostInstances[last].count++
 				} else {
-					class.lostInstances = append(class.lostInstances, lostInstances{bit, 1})
+					class.lostInstances = append(class.lostInstances, lostInstances{bit, 1, machine})
 					m.dirty[class.service] = true
 				}
 			}
@@ -191,17 +201,27 @@ func (m *lossModel) evaluateService(id region.ServiceID) {
 			unserved |= 1 << bit
 		}
 	}
+	var lostByBit [lossBatchSize]lostInstances
 	for _, classID := range m.serviceClasses[id] {
 		class := &m.classes[classID]
 		for bit := range (class.blocked &^ blocked).iterateBits() {
 			addMissing(bit, int32(class.size))
 		}
 		for _, lost := range class.lostInstances {
-			if class.blocked&(1<<lost.bit) == 0 {
+			if class.blocked&(1<<lost.bit) == 0 && !m.isProtected[id] {
 				addMissing(int(lost.bit), lost.count)
+				lostByBit[lost.bit] = lostInstances{lost.bit, lostByBit[lost.bit].count + lost.count, lost.machine}
 			}
 		}
 		class.lostInstances = class.lostInstances[:0]
+	}
+	if service.Replace == manifest.ReplaceAlways {
+		for bit := range (unserved &^ blocked &^ baselineMask).iterateBits() {
+			lost, neededCount := lostByBit[bit], missingCounts[bit]-spareCount
+			if neededCount <= lost.count && m.spare.takeSlots(id, lost.machine, bit, int(neededCount)) {
+				unserved &^= 1 << bit
+			}
+		}
 	}
 	if changed || unserved != m.unserved[id] {
 		for _, dependent := range m.hardDependents[id] {

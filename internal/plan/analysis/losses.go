@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"lumen.example/lumen.git/internal/base/region"
-	"lumen.example/lumen.git/internal/plan"
 )
 
 const maxRankedLosses = 10
@@ -37,7 +36,8 @@ func (l Loss) String() string {
 	return fmt.Sprintf("%s: %d unserved (%d blocked); below min_ready: %v", l.Name, l.ServicesUnserved, l.Blocked.Count, l.BelowMinReady)
 }
 
-func findSinglePoints(compiled *plan.Plan) SinglePoints {
+func (m *lossModel) findSinglePoints() SinglePoints {
+	compiled := m.compiled
 	machines, domains := make([]Loss, len(compiled.Machines)), make([]Loss, len(compiled.Domains))
 	isParent := make([]bool, len(domains))
 	for id, machine := range compiled.Machines {
@@ -57,18 +57,22 @@ func findSinglePoints(compiled *plan.Plan) SinglePoints {
 			leaves = append(leaves, loss)
 		}
 	}
-	model := newLossModel(compiled)
-	return SinglePoints{model.rankLosses(machines), model.rankLosses(leaves), model.rankLosses(parents)}
+	return SinglePoints{m.rankLosses(machines), m.rankLosses(leaves), m.rankLosses(parents)}
 }
 
-// rankLosses returns the worst of candidates, which it reorders, with their services named.
-func (m *lossModel) rankLosses(candidates []Loss) []Loss {
-	for batch := range slices.Chunk(candidates, lossBatchSize) {
+// countUnserved sets the ServicesUnserved of each loss. visit, if not nil, gets each unserved service of each batch.
+func (m *lossModel) countUnserved(losses []Loss, visit func(id region.ServiceID, causes lossMask)) {
+	for index := range losses {
+		losses[index].ServicesUnserved = 0
+	}
+	for batch := range slices.Chunk(losses, lossBatchSize) {
 		m.evaluateLosses(batch)
 		serviceCounts := map[lossMask]int{} // the dependents of one service mostly share its mask
 		for id := range region.ServiceID(len(m.unserved)) {
 			if causes := m.getCauses(id); causes != 0 {
-				serviceCounts[causes]++
+				if serviceCounts[causes]++; visit != nil {
+					visit(id, causes)
+				}
 			}
 		}
 		for causes, count := range serviceCounts {
@@ -77,6 +81,11 @@ func (m *lossModel) rankLosses(candidates []Loss) []Loss {
 			}
 		}
 	}
+}
+
+// rankLosses returns the worst of candidates, which it reorders, with their services named.
+func (m *lossModel) rankLosses(candidates []Loss) []Loss {
+	m.countUnserved(candidates, nil)
 	candidates = slices.DeleteFunc(candidates, func(loss Loss) bool { return loss.ServicesUnserved == 0 })
 	slices.SortFunc(candidates, func(a, b Loss) int {
 		return cmp.Or(cmp.Compare(b.ServicesUnserved, a.ServicesUnserved), strings.Compare(a.Name, b.Name))

@@ -71,7 +71,7 @@ func TestFindSinglePointsMatchesOracle(t *testing.T) {
 		compiled := plan.Compile(plantest.DrawManifest(t, rapid.Bool().Draw(t, "allow cycles")))
 		expected, expectedDomains := computeExpectedLosses(compiled)
 		maps.Copy(expected, expectedDomains)
-		points, actual := findSinglePoints(compiled), map[string]int{}
+		points, actual := newLossModel(compiled).findSinglePoints(), map[string]int{}
 		for _, loss := range slices.Concat(points.Machines, points.LeafDomains, points.ParentDomains) {
 			if actual[loss.Name] = loss.ServicesUnserved; loss.BelowMinReady.Count+loss.Blocked.Count != loss.ServicesUnserved {
 				t.Fatalf("the lists of %+v do not sum to ServicesUnserved", loss)
@@ -88,7 +88,7 @@ func TestFindSinglePointsRanksMachinesAcrossBatches(t *testing.T) {
 	expected, _ := computeExpectedLosses(compiled)
 	expectedCounts := slices.Sorted(maps.Values(expected))
 	slices.Reverse(expectedCounts)
-	actual := findSinglePoints(compiled).Machines
+	actual := newLossModel(compiled).findSinglePoints().Machines
 	if len(actual) != maxRankedLosses {
 		t.Fatalf("%d machines are ranked, expected %d", len(actual), maxRankedLosses)
 	}
@@ -125,6 +125,6 @@ func BenchmarkSinglePointsWorstCase(b *testing.B) {
 		compiled.Services[id].MinReady = len(compiled.Services[id].Instances)
 	}
 	inputtest.MeasureCPUTime(b, func() {
-		findSinglePoints(compiled)
+		newLossModel(compiled).findSinglePoints()
 	})
 }

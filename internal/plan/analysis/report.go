@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"sync"
 
 	"lumen.example/lumen.git/internal/base/terminal"
 	"lumen.example/lumen.git/internal/manifest"
@@ -38,6 +39,7 @@ type Report struct {
 	BrokenEdges   []Edge          `json:"broken_edges"`
 	WaivedEdges   []Edge          `json:"waived_edges"`
 	SinglePoints  SinglePoints    `json:"single_points_of_failure"`
+	RandomLoss    RandomLoss      `json:"random_loss"`
 }
 
 // InputError is one defect of an input file.
@@ -48,8 +50,13 @@ type InputError struct {
 
 // AnalyzeManifest runs every check on declared and its plan.
 func AnalyzeManifest(declared *manifest.Manifest, compiled *plan.Plan) Report {
-	singlePoints := make(chan SinglePoints, 1)
-	go func() { singlePoints <- findSinglePoints(compiled) }()
+	var losses sync.WaitGroup
+	var singlePoints SinglePoints
+	var randomLoss RandomLoss
+	losses.Go(func() {
+		model := newLossModel(compiled)
+		singlePoints, randomLoss = model.findSinglePoints(), model.assessRandomLoss(declared)
+	})
 	graph := plan.NewDeclaredGraph(declared)
 	report := Report{
 		Verdict:       VerdictPassed,
@@ -64,8 +71,9 @@ func AnalyzeManifest(declared *manifest.Manifest, compiled *plan.Plan) Report {
 		PortConflicts: FindPortConflicts(declared, compiled),
 		BrokenEdges:   locateEdges(graph, compiled, compiled.BrokenEdges),
 		WaivedEdges:   locateEdges(graph, compiled, compiled.WaivedEdges),
-		SinglePoints:  <-singlePoints,
 	}
+	losses.Wait()
+	report.SinglePoints, report.RandomLoss = singlePoints, randomLoss
 	if len(report.Refused)+len(report.Infeasible) > 0 {
 		report.Verdict = VerdictFailed
 	}
@@ -96,6 +104,7 @@ func (r Report) WriteText(output io.Writer) {
 	r.PortConflicts.WriteText(output)
 	writeSection(output, fmt.Sprintf("Soft edges broken to avoid a cycle (%d)", len(r.BrokenEdges)), r.BrokenEdges, maxTextLines)
 	writeSection(output, fmt.Sprintf("Soft edges waived because the target is refused or blocked (%d)", len(r.WaivedEdges)), r.WaivedEdges, maxTextLines)
+	r.RandomLoss.writeText(output)
 	writeSection(output, "Machines whose loss leaves the most services unserved", r.SinglePoints.Machines, maxRankedLosses)
 	writeSection(output, "Leaf domains whose loss leaves the most services unserved", r.SinglePoints.LeafDomains, maxRankedLosses)
 	writeSection(output, "Parent domains whose loss leaves the most services unserved", r.SinglePoints.ParentDomains, maxRankedLosses)

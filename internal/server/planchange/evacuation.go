@@ -200,7 +200,7 @@ func (e *evacuation) canHost(machine region.MachineID, id region.InstanceID, all
 	if !allowsSibling && len(e.plan.ListLocalInstances(machine, moved.Service)) > 0 || slices.ContainsFunc(e.added[machine], conflicts) {
 		return false
 	}
-	_, lacksDependency := findMissingLocalDependency(e.plan, moved, machine)
+	_, lacksDependency := e.plan.FindMissingLocalDependency(moved, machine)
 	return !lacksDependency && !e.state.IsPortTaken(machine, id)
 }
 

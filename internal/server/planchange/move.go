@@ -49,25 +49,13 @@ func (b *builder) moveInstance(move *client.Move, id region.InstanceID) error {
 			return Refuse("port %d of %s belongs to %s; choose another machine, or pass --port", port, machine.Name, active.FormatInstance(other))
 		}
 	}
-	if dependency, isMissing := findMissingLocalDependency(active, placement, machineID); isMissing {
+	if dependency, isMissing := active.FindMissingLocalDependency(placement, machineID); isMissing {
 		return Refuse("%s needs %s on its own machine, and %s has no instance of it; choose another machine", name, active.Services[dependency].Name, machine.Name)
 	}
 	b.event.Action, b.event.Target, b.launches = ActionMove, name, b.Active.Launches
 	b.event.Detail = fmt.Sprintf("from %s to %s", active.Machines[placement.Machine].Name, machine.Name)
 	b.successor.Move(id, machineID, port)
 	return nil
-}
-
-// findMissingLocalDependency returns a hard dependency with machine scope that an instance would lose on machine,
-// where such an edge would hold trivially.
-func findMissingLocalDependency(active *plan.Plan, placement plan.Instance, machine region.MachineID) (dependency region.ServiceID, isMissing bool) {
-	for _, edgeID := range active.Services[placement.Service].Dependencies {
-		edge := active.Edges[edgeID]
-		if edge.MachineScope && !edge.Soft && len(active.ListLocalInstances(machine, edge.To)) == 0 && len(active.ListLocalInstances(placement.Machine, edge.To)) > 0 {
-			return edge.To, true
-		}
-	}
-	return 0, false
 }
 
 // formatLocation returns MACHINE, or MACHINE:PORT.

@@ -29,7 +29,9 @@ func TestDecisionsOfStatusEndTheRecovery(t *testing.T) {
 - {name: queue, port: 7001, depends_on: [{service: disk, scope: machine}], machines: [m4], start_estimate: 1s}
 - {name: rival, port: 7001, machines: [m1, m2], start_estimate: 1s}
 - {name: mail, machines: [m4], start_estimate: 1s}`), "m4,never", ""))
-	decisions := waitForProgress(cluster, func(progress *client.Progress) bool { return progress.DecisionCount == 2 && progress.Services.Ready == 2 }).Decisions
+	decisions := waitForProgress(cluster, func(progress *client.Progress) bool {
+		return progress.DecisionCount == 2 && progress.Services.Ready == 2
+	}).Decisions
 	expectSubstrings(t, runControl(t, cluster, 1, "status"), "DECISION", "lumen min-ready store 1", "lumen move machine/m4")
 	runControl(t, cluster, 2, "min-ready store 3 --reason test", "outside 1 to the declared 2")
 
