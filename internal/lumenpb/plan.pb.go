@@ -41,8 +41,10 @@ type EncodedPlan struct {
 	DirectoryHeirs   []uint32               `protobuf:"varint,100,rep,packed,name=directory_heirs,json=directoryHeirs,proto3" json:"directory_heirs,omitempty"`
 	DirectoryOwners  []uint32               `protobuf:"varint,101,rep,packed,name=directory_owners,json=directoryOwners,proto3" json:"directory_owners,omitempty"`
 	ReplaceAfterNs   int64                  `protobuf:"varint,15,opt,name=replace_after_ns,json=replaceAfterNs,proto3" json:"replace_after_ns,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The manifest has `break_cycles: fastest`.
+	BreaksFastest bool `protobuf:"varint,190,opt,name=breaks_fastest,json=breaksFastest,proto3" json:"breaks_fastest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EncodedPlan) Reset() {
@@ -192,6 +194,13 @@ func (x *EncodedPlan) GetReplaceAfterNs() int64 {
 		return x.ReplaceAfterNs
 	}
 	return 0
+}
+
+func (x *EncodedPlan) GetBreaksFastest() bool {
+	if x != nil {
+		return x.BreaksFastest
+	}
+	return false
 }
 
 type PlanRevision struct {
@@ -895,7 +904,7 @@ var File_lumen_v1_plan_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\n" +
-	"\x13lumen/v1/plan.proto\x12\blumen.v1\"\xbe\x06\n" +
+	"\x13lumen/v1/plan.proto\x12\blumen.v1\"\xe6\x06\n" +
 	"\vEncodedPlan\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12.\n" +
 	"\adomains\x18\x02 \x03(\v2\x14.lumen.v1.PlanDomainR\adomains\x122\n" +
@@ -914,7 +923,8 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\x11move_destinations\x18\x0e \x03(\rR\x10moveDestinations\x12'\n" +
 	"\x0fdirectory_heirs\x18d \x03(\rR\x0edirectoryHeirs\x12)\n" +
 	"\x10directory_owners\x18e \x03(\rR\x0fdirectoryOwners\x12(\n" +
-	"\x10replace_after_ns\x18\x0f \x01(\x03R\x0ereplaceAfterNs\"G\n" +
+	"\x10replace_after_ns\x18\x0f \x01(\x03R\x0ereplaceAfterNs\x12&\n" +
+	"\x0ebreaks_fastest\x18\xbe\x01 \x01(\bR\rbreaksFastest\"G\n" +
 	"\fPlanRevision\x12!\n" +
 	"\fchange_count\x18\x01 \x01(\rR\vchangeCount\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"M\n" +

@@ -33,8 +33,9 @@ type Manifest struct {
 
 // Orchestrator declares the ledger nodes and what their hosts need.
 type Orchestrator struct {
-	Nodes     []Node
-	DependsOn []Dependency
+	Nodes       []Node
+	DependsOn   []Dependency
+	BreakCycles CycleBreaking `json:",omitzero"`
 	// ReplaceAfter is how long a machine is silent before its instances are lost. 0 means DefaultReplaceAfter.
 	ReplaceAfter time.Duration
 }

@@ -55,6 +55,9 @@ func (m *Manifest) writeHeader(writer *bufio.Writer) {
 	if len(m.Orchestrator.DependsOn) > 0 {
 		fmt.Fprintf(writer, "  depends_on: %s\n", formatList(m.Orchestrator.DependsOn, m.formatDependency))
 	}
+	if m.Orchestrator.BreakCycles != BreakMinimal {
+		fmt.Fprintf(writer, "  break_cycles: %s\n", cycleBreakingNames[m.Orchestrator.BreakCycles])
+	}
 	if m.Orchestrator.ReplaceAfter != 0 {
 		fmt.Fprintf(writer, "  replace_after: %s\n", input.FormatDuration(m.Orchestrator.ReplaceAfter))
 	}

@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
@@ -11,7 +12,13 @@ import (
 // Compile builds the plan of a valid manifest. Instance IDs are assigned by service, then by index.
 // Admissions and the three edge lists, as names, do not depend on the order of declaration.
 func Compile(declared *manifest.Manifest) *Plan {
+	return CompileWithDurations(declared, declared.ListStartEstimates())
+}
+
+// CompileWithDurations is Compile with the expected duration of one start, by service. Those choose the broken edges.
+func CompileWithDurations(declared *manifest.Manifest, durations []time.Duration) *Plan {
 	p := &Plan{
+		BreakCycles:  declared.Orchestrator.BreakCycles,
 		Region:       declared.Region,
 		ReplaceAfter: cmp.Or(declared.Orchestrator.ReplaceAfter, manifest.DefaultReplaceAfter),
 		Domains:      make([]Domain, len(declared.Domains)),
@@ -39,6 +46,7 @@ func Compile(declared *manifest.Manifest) *Plan {
 	graph := NewDeclaredGraph(declared)
 	p.assignAdmissions(graph)
 	p.classifyEdges(graph)
+	p.breakCycles(durations)
 	if err := p.deriveFields(); err != nil {
 		panic(fmt.Sprintf("compile an invalid manifest: %v", err))
 	}

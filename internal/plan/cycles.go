@@ -35,11 +35,9 @@ func (p *Plan) isRefusalEdge(edge Edge) bool {
 	return !edge.Soft && p.Services[edge.To].Admission != Admitted
 }
 
-// classifyEdges fills the five edge lists, each in the order of declared.Arcs.
+// classifyEdges fills the five edge lists, each in the order of declared.Arcs. It leaves the cycles in Edges.
 func (p *Plan) classifyEdges(declared *DeclaredGraph) {
-	edges := make([]Edge, 0, len(declared.Arcs))
-	arcs := make([]digraph.Arc, 0, len(declared.Arcs))
-	for index, arc := range declared.Arcs {
+	for index := range declared.Arcs {
 		switch edge := declared.GetEdge(index); {
 		case declared.isRepeat(index):
 		case p.isRefusalEdge(edge):
@@ -51,17 +49,6 @@ func (p *Plan) classifyEdges(declared *DeclaredGraph) {
 		case p.Services[edge.To].Admission != Admitted:
 			p.WaivedEdges = append(p.WaivedEdges, edge)
 		default:
-			edges, arcs = append(edges, edge), append(arcs, arc)
-		}
-	}
-	broken := make([]bool, len(edges))
-	for _, index := range digraph.New(len(declared.Services), arcs).FindFeedbackArcs() {
-		broken[index] = true
-	}
-	for index, edge := range edges {
-		if broken[index] {
-			p.BrokenEdges = append(p.BrokenEdges, edge)
-		} else {
 			p.Edges = append(p.Edges, edge)
 		}
 	}

@@ -103,6 +103,9 @@ func decodeBody(body []byte, preferCompact bool) (*Plan, error) {
 	}
 	p := &Plan{Region: message.GetRegion(), Revision: DecodeRevision(message.GetRevision())}
 	p.ReplaceAfter = cmp.Or(max(0, time.Duration(message.GetReplaceAfterNs())), manifest.DefaultReplaceAfter)
+	if message.GetBreaksFastest() {
+		p.BreakCycles = manifest.BreakFastest
+	}
 	// An agent's peak memory is here, so each step reuses what the last one has released.
 	collectGarbage := func() {}
 	if preferCompact && len(body) > largeBodyBytes {

@@ -10,6 +10,7 @@ import (
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/lumenpb"
+	"lumen.example/lumen.git/internal/manifest"
 )
 
 // An encoded plan is formatMagic, one byte of formatVersion, and a checksummed zstd frame that
@@ -38,6 +39,7 @@ func compressBody(body []byte) []byte {
 
 func (p *Plan) buildMessage() *lumenpb.EncodedPlan {
 	message := &lumenpb.EncodedPlan{
+		BreaksFastest:  p.BreakCycles == manifest.BreakFastest,
 		Region:         p.Region,
 		Machines:       encodeMachines(p.Machines),
 		ServiceNames:   encodeStrings(p.Services, func(service *Service) string { return service.Name }),

@@ -26,9 +26,11 @@ type Plan struct {
 	Edges []Edge
 	// Order lists the admitted services, each after all that it depends on through Edges.
 	Order []region.ServiceID
-	// BrokenEdges are the soft edges that would close a cycle. From and To may be
+	// BrokenEdges are the soft edges on a cycle that no start waits for. From and To may be
 	// manifest.OrchestratorID.
 	BrokenEdges []Edge
+	// BreakCycles says how those were chosen. Only a compiled manifest has it, and no successor.
+	BreakCycles manifest.CycleBreaking
 	// WaivedEdges are the soft edges from an admitted service to a refused or blocked one.
 	WaivedEdges []Edge
 	// RefusalEdges are the hard edges that explain refused and blocked services: those to such a

@@ -30,10 +30,7 @@ type solution struct {
 func newSolution(g *Graph, feedback []ArcIndex) *solution {
 	s := &solution{
 		pathLengths: measurePaths(g.CountVertices(), g.listOtherArcs(feedback)),
-		graph:       g, feedback: feedback, isFeedback: make([]bool, len(g.Arcs)), weights: make([]float64, g.CountVertices()),
-	}
-	for _, index := range feedback {
-		s.isFeedback[index] = true
+		graph:       g, feedback: feedback, isFeedback: g.markArcs(feedback), weights: make([]float64, g.CountVertices()),
 	}
 	costs := map[ArcIndex]float64{}
 	var longest []ArcIndex

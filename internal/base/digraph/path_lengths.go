@@ -44,11 +44,16 @@ func (g *Graph) selectArcs(indexes []ArcIndex) []Arc {
 	return column.Map(indexes, func(index ArcIndex) Arc { return g.Arcs[index] })
 }
 
-func (g *Graph) listOtherIndexes(removed []ArcIndex) []ArcIndex {
-	isRemoved, indexes := make([]bool, len(g.Arcs)), make([]ArcIndex, 0, len(g.Arcs))
-	for _, index := range removed {
-		isRemoved[index] = true
+func (g *Graph) markArcs(indexes []ArcIndex) []bool {
+	isMarked := make([]bool, len(g.Arcs))
+	for _, index := range indexes {
+		isMarked[index] = true
 	}
+	return isMarked
+}
+
+func (g *Graph) listOtherIndexes(removed []ArcIndex) []ArcIndex {
+	isRemoved, indexes := g.markArcs(removed), make([]ArcIndex, 0, len(g.Arcs))
 	for index := range ArcIndex(len(g.Arcs)) {
 		if !isRemoved[index] {
 			indexes = append(indexes, index)

@@ -70,6 +70,7 @@ func Run(ctx context.Context, config simulation.Config, options Options) (result
 		if config.RecordedDurations, err = recordDurations(ctx, config, options); err != nil {
 			return result, analyses, err
 		}
+		config.Plan = compileWithRecords(config.Manifest, config.RecordedDurations)
 	}
 	var log *eventLog
 	recorded := config

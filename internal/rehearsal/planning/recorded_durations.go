@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 
 	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/rehearsal/simulation"
 )
 
@@ -15,4 +17,15 @@ func recordDurations(ctx context.Context, config simulation.Config, options Opti
 		variant.Scenario = resampleScenario(config.Scenario, options.ForecastSigma, rand.New(rand.NewPCG(config.Seed, maxRuns+1)))
 	})
 	return results[0].RecordedDurations, err
+}
+
+// compileWithRecords returns the plan that lumen apply would activate on a ledger with records.
+func compileWithRecords(declared *manifest.Manifest, records []ledger.StartDuration) *plan.Plan {
+	durations := declared.ListStartEstimates()
+	for _, record := range records {
+		if record.Estimate == durations[record.Service] {
+			durations[record.Service] = record.Mean
+		}
+	}
+	return plan.CompileWithDurations(declared, durations)
 }

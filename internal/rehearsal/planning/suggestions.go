@@ -8,7 +8,6 @@ import (
 
 	"gonum.org/v1/gonum/floats/scalar"
 
-	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/rehearsal/measure"
 	"lumen.example/lumen.git/internal/rehearsal/simulation"
 )
@@ -34,7 +33,7 @@ func evaluateCandidates(ctx context.Context, config simulation.Config, options O
 		declared.Domains, declared.Machines = slices.Clone(declared.Domains), slices.Clone(declared.Machines)
 		declared.Services, played.Starts = slices.Clone(declared.Services), slices.Clone(played.Starts)
 		candidates[index].applyTo(&declared, &played)
-		variant.Manifest, variant.Plan, variant.Scenario = &declared, plan.Compile(&declared), &played
+		variant.Manifest, variant.Plan, variant.Scenario = &declared, compileWithRecords(&declared, variant.RecordedDurations), &played
 	})
 	if err != nil {
 		return nil, err

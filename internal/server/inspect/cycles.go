@@ -40,9 +40,12 @@ func newEdgeGraph(compiled *plan.Plan, edges []plan.Edge) edgeGraph {
 	return edgeGraph{digraph.New(len(compiled.Services)+1, arcs), edges}
 }
 
-// findPath returns a shortest nonempty path, which must exist.
+// findPath returns a shortest nonempty path, or nil.
 func (g edgeGraph) findPath(from, to region.ServiceID) (path []plan.Edge) {
 	parents := g.SearchBreadthFirst(digraph.Vertex(from))
+	if parents[to] == digraph.NoArc {
+		return nil
+	}
 	for vertex := digraph.Vertex(to); len(path) == 0 || vertex != digraph.Vertex(from); vertex = g.Arcs[parents[vertex]].From {
 		path = append(path, g.edges[parents[vertex]])
 	}
@@ -59,6 +62,8 @@ type cycleIndex struct {
 	// nextArcs has, by blocked service, the first arc of a shortest path to a refused one.
 	nextArcs []digraph.ArcIndex
 	getKept  func() edgeGraph
+	// getAll adds the broken edges. With break_cycles: fastest, a cycle may have several.
+	getAll func() edgeGraph
 }
 
 func newCycleIndex(compiled *plan.Plan) *cycleIndex {
@@ -71,6 +76,7 @@ func newCycleIndex(compiled *plan.Plan) *cycleIndex {
 	c := &cycleIndex{
 		plan: compiled, refusals: newEdgeGraph(compiled, edges), representatives: map[region.ServiceID]region.ServiceID{},
 		getKept: sync.OnceValue(func() edgeGraph { return newEdgeGraph(compiled, compiled.Edges) }),
+		getAll:  sync.OnceValue(func() edgeGraph { return newEdgeGraph(compiled, slices.Concat(compiled.Edges, compiled.BrokenEdges)) }),
 	}
 	var refused []digraph.Vertex
 	for _, component := range c.refusals.FindCyclicComponents() {
@@ -113,7 +119,11 @@ func (c *cycleIndex) findBrokenCycle(broken plan.Edge) []plan.Edge {
 	case manifest.OrchestratorID:
 		return []plan.Edge{broken, {From: broken.To, To: broken.From}}
 	default:
-		return append([]plan.Edge{broken}, c.getKept().findPath(broken.To, broken.From)...)
+		path := c.getKept().findPath(broken.To, broken.From)
+		if path == nil {
+			path = c.getAll().findPath(broken.To, broken.From)
+		}
+		return append([]plan.Edge{broken}, path...)
 	}
 }
 
@@ -129,7 +139,9 @@ func (c *cycleIndex) describeCycle(edges []plan.Edge) client.Cycle {
 	described := client.Cycle{IsRefused: !edges[0].Soft, Edges: column.Map(edges, func(edge plan.Edge) client.CycleEdge {
 		return client.CycleEdge{From: c.plan.GetServiceName(edge.From), To: c.plan.GetServiceName(edge.To), IsSoft: edge.Soft}
 	})}
-	described.Edges[0].IsBroken = !described.IsRefused
+	for index, edge := range edges {
+		described.Edges[index].IsBroken = !described.IsRefused && (index == 0 || edge.Soft && slices.Contains(c.plan.BrokenEdges, edge))
+	}
 	return described
 }
 

@@ -153,6 +153,7 @@ func compareEdges(active, next *plan.Plan) (list client.Differences) {
 		edge.Soft = false
 		return edge
 	}
+	wasBroken, isBroken := markBrokenEdges(active), markBrokenEdges(next)
 	formerEdges := active.ListDeclaredEdges()
 	unmatched := make(map[plan.Edge]plan.Edge, len(formerEdges))
 	for _, edge := range formerEdges {
@@ -163,6 +164,8 @@ func compareEdges(active, next *plan.Plan) (list client.Differences) {
 			addEdge(client.Added, edge, kindNames[edge.Soft])
 		} else if former != edge {
 			addEdge(client.Changed, edge, kindNames[former.Soft]+" -> "+kindNames[edge.Soft])
+		} else if wasBroken[edge] != isBroken[edge] {
+			addEdge(client.Changed, edge, brokenNames[wasBroken[edge]]+" -> "+brokenNames[isBroken[edge]])
 		}
 		delete(unmatched, getKey(edge))
 	}

@@ -152,6 +152,7 @@ func (b *builder) declareManifest(request *client.PlanChange) error {
 			return err
 		}
 	}
+	useRecordedDurations(b.State, declared.Plan)
 	b.event.Action, b.launches = ActionApply, datadir.Launches{}
 	for declaredID, id := range b.successor.Declare(declared.Plan, !request.RevertMoves) {
 		b.launches[id] = declared.Launches[region.ServiceID(declaredID)]
