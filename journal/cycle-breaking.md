@@ -101,3 +101,24 @@ Their number of broken edges is the same. The three synthetic graphs now have 1,
 
 The simulated recovery of seed 201, which prompted all this, **did not change**: it is 11% above `bound_seconds`. Its critical path has two starts of 513 and 910 s. The bound
 ignores every soft edge on a cycle; with the edges that the plan keeps it is 2,896 s, and the run takes 2,898 s. Only the true durations show that another set would be better.
+
+## Durations
+
+**Problem.** In `soft-cycles` every policy ended far above the bound, which counts no soft edge on a cycle. Lengths counted edges, so the set could not know a slow service.
+
+The structural set stays the first step. Each of up to 6 rounds then removes the kept soft edges that make a path longer than a limit, restores every edge that closes no cycle, shortest
+path first, and keeps the result if the longest plus the mean path falls by 1%. `break_cycles: fastest` takes the same first step with the tightest limit, and restores nothing.
+
+Simulated percent above the tight bound, at `--scale 0.05`, seeds 1 to 4:
+
+| variant | `deep-graph` | `soft-cycles` | the same with exact estimates | kept |
+| --- | ---: | ---: | --- | --- |
+| Lengths in edges | 4.5 | 7.5 | 4.2, 32.4 | |
+| A minimal set by estimates | 4.5 | 7.5 | 4.2, 32.4 | the default |
+| + an exchange with the shortest return path of each late edge | | | 4.2, 32.4 | no |
+| A minimal set by recorded durations | 2.7 | 7.6 | | in `lumen apply` |
+| `fastest` by estimates | 4.5 | 0.2 | not run, 0.3 | the option |
+| `fastest` by recorded durations | 0.4 | 0.2 | | |
+
+A better minimal set was expected to gain much in `soft-cycles`, and gains nothing. The late edges there point down the layers. To break one in a minimal set, a path of upward edges must be kept, which costs more.
+`fastest` broke only 7 to 17 edges beyond the 386 to 395 of the minimal set. It is no default, because the operator asked for those orderings and no cycle forbids them.
