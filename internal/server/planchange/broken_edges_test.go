@@ -39,7 +39,7 @@ services:
 	second := compiled.BrokenEdges[0].To
 	slow := second + 2
 	base.State.Apply(1, 1, &ledger.Batch{TermStart: ledger.TermStartCold})
-	base.State.Apply(2, 1, &ledger.Batch{Durations: []ledger.StartDuration{{Service: slow, Estimate: compiled.Services[slow].StartEstimate, Mean: time.Hour}}})
+	base.State.Apply(2, 1, &ledger.Batch{Durations: []ledger.StartDuration{{Service: slow, Estimate: compiled.Services[slow].StartEstimate, Mean: 5 * time.Minute}}})
 	change, err := Prepare(base, request, 1)
 	if err != nil || change.Next == nil {
 		t.Fatalf("with a record, Prepare = %+v, %v; expected a new plan", change, err)
