@@ -24,6 +24,8 @@ const (
 	ActionHandover    Action = "handover"
 	ActionArm         Action = "arm"
 	ActionSetMinReady Action = "set_min_ready"
+	ActionStayOff     Action = "stay_off"
+	ActionAllowOn     Action = "allow_on"
 )
 
 // Control is the body of POST /v1/controls.
@@ -40,13 +42,13 @@ type Control struct {
 	BudgetMilliwatts *int64 `json:"budget_milliwatts,omitempty"` // of set_budget
 	Dependency       string `json:"dependency,omitempty"`        // of waive
 	MinReady         int    `json:"min_ready,omitempty"`         // of set_min_ready
-	// ObservedIndex is required by fence, which is refused for a machine that has been heard after
+	// ObservedIndex is required by fence and stay_off, which are refused for a machine that has been heard after
 	// this ledger index. If it is 0, SubmitControl takes it from a dry run.
 	ObservedIndex uint64 `json:"observed_index,omitempty"`
 	// Only leaves the dependents of a service out of stop and start.
 	Only bool `json:"only,omitempty"`
-	// Force makes stop ignore the order, retry end the attempts that are not ready, and handover
-	// accept a region that is not serving.
+	// Force makes stop ignore the order, retry end the attempts that are not ready, handover
+	// accept a region that is not serving, and allow_on exceed a budget.
 	Force bool `json:"force,omitempty"`
 }
 
@@ -85,8 +87,8 @@ func (o *Operator) SubmitControl(ctx context.Context, control Control) (*Control
 	if control.RequestID == "" {
 		control.RequestID = rand.Text()
 	}
-	if control.Action == ActionFence && control.ObservedIndex == 0 && !control.DryRun {
-		preview, err := o.SubmitControl(ctx, Control{Action: ActionFence, Target: control.Target, DryRun: true})
+	if (control.Action == ActionFence || control.Action == ActionStayOff) && control.ObservedIndex == 0 && !control.DryRun {
+		preview, err := o.SubmitControl(ctx, Control{Action: control.Action, Target: control.Target, DryRun: true})
 		if err != nil {
 			return nil, err
 		}

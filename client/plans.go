@@ -62,12 +62,13 @@ type PlanChangeResult struct {
 
 // PlanDiff compares two plans. It holds no command and no value of env.
 type PlanDiff struct {
-	Domains   Differences `json:"domains"`
-	Machines  Differences `json:"machines"`
-	Services  Differences `json:"services"`
-	Edges     Differences `json:"edges"`
-	Instances Differences `json:"instances"`
-	Moves     Differences `json:"moves"`
+	Orchestrator Differences `json:"orchestrator"`
+	Domains      Differences `json:"domains"`
+	Machines     Differences `json:"machines"`
+	Services     Differences `json:"services"`
+	Edges        Differences `json:"edges"`
+	Instances    Differences `json:"instances"`
+	Moves        Differences `json:"moves"`
 }
 
 // Differences counts the differences among one kind of object, and lists the first 1,000.

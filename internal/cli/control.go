@@ -56,6 +56,16 @@ var controlCommands = []controlCommand{
 			"runs is charged again and stopped, with an alarm. A machine that boots needs no further command.",
 	},
 	{
+		action: client.ActionStayOff, use: "stay-off MACHINE|DOMAIN", argumentCount: 1, short: "Attest that silent machines are off and will stay off, and free their idle_watts too",
+		long: "It includes lumen fence. Open their breakers or pull their cords first: a machine can power on by itself.\n" +
+			"Run lumen allow-on before you switch them on. One that returns without it is charged again, with an alarm if that exceeds a budget.",
+	},
+	{
+		action: client.ActionAllowOn, use: "allow-on MACHINE|DOMAIN", argumentCount: 1, short: "Charge the idle_watts of machines that stay off, so that they can be switched on",
+		long:       "It is refused while a domain lacks the headroom, and says how much is missing. Lumen itself never switches power.",
+		forceUsage: "charge them although a budget is then exceeded; nothing more starts there until the draw has fallen",
+	},
+	{
 		action: client.ActionWaive, use: "waive SERVICE|region DEPENDENCY", argumentCount: 2, short: "Start a service without waiting for a soft dependency",
 		long: "With region, it applies to every service with a soft edge to the dependency.\n" +
 			"The waiver ends when the dependency is ready or the service's last grant closes. To drop a hard edge, change the manifest.",

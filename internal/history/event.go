@@ -92,6 +92,9 @@ const PreemptionDetail = "preempt"
 // and is held, or is no longer.
 const DetailHold, DetailRelease = "hold", "release"
 
+// These Details of ControlApplied add Machine: the fence agent has read it as off; its idle_watts are no longer charged, or are again.
+const DetailAutomaticFence, DetailStayOff, DetailAllowOn = "automatic_fence", "stay_off", "allow_on"
+
 // DetailMinReady is the Detail of a ControlApplied that adds Service and, as Digest, the min_ready that now holds for it.
 const DetailMinReady = "min_ready"
 

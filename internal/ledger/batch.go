@@ -32,6 +32,7 @@ type Batch struct {
 	Watermark     region.LedgerIndex
 	Confirmations []Confirmation
 	Controls      []Control
+	PowerEvidence PowerEvidence
 	TrustChanges  []TrustChange
 	// ArmsAfterOutage ends standby if State.IsOutageSuspected still holds.
 	ArmsAfterOutage bool
@@ -55,7 +56,7 @@ type Batch struct {
 func (b *Batch) IsEmpty() bool {
 	commandCount := b.Replacements.count() + len(b.Registrations) + len(b.Reports) + len(b.Suspensions) + len(b.Absences) + len(b.FailureResets) +
 		len(b.Confirmations) + len(b.Controls) + len(b.TrustChanges) + len(b.Durations) + len(b.Waivers) + len(b.Wave.Instances) + len(b.Preemptions) +
-		len(b.Preparations)
+		len(b.Preparations) + b.PowerEvidence.count()
 	return commandCount == 0 && b.TermStart == TermContinued && b.Watermark == 0 && b.Generation == 0 && !b.ArmsAfterOutage && b.HoldDelay == 0 &&
 		b.PlanChunk == nil && b.PlanActivation == nil
 }
@@ -78,6 +79,8 @@ type Changes struct {
 	Preempted        []region.Grant      // the victims of the preemptions that took effect
 	EarlyExits       []region.Grant      // it closed with PhaseExitedEarly
 	Fences           []region.MachineID  // it was fenced, or its fence was lifted
+	Unpowered        []region.MachineID  // its IsUnpowered changed
+	StayOffs         []region.MachineID  // its StaysOff changed
 	DowntimeHolds    []region.InstanceID // its HoldDowntime began or ended
 	Controls         []Control           // those that took effect
 	Events           []Event
@@ -144,6 +147,7 @@ func (s *State) applyMachineCommands(batch *Batch) {
 	s.applyWatermark(batch.Watermark)
 	for _, confirmation := range batch.Confirmations {
 		if s.AcceptsConfirmation(confirmation) {
+			s.noteConfirmation(confirmation)
 			s.setMachineStatus(confirmation.Machine, StatusHeard)
 		}
 	}
@@ -153,6 +157,7 @@ func (s *State) applyDecisions(batch *Batch) {
 	for i := range batch.Controls {
 		s.applyControl(&batch.Controls[i])
 	}
+	s.applyPowerEvidence(&batch.PowerEvidence)
 	for _, change := range batch.TrustChanges {
 		s.applyTrustChange(change)
 	}

@@ -47,6 +47,7 @@ func (b *Batch) Encode() []byte {
 		Preparations:      column.Convert[uint32](b.Preparations),
 		Preemptions:       column.Map(b.Preemptions, encodePreemption),
 		Replacements:      b.Replacements.encode(),
+		PowerEvidence:     b.PowerEvidence.encode(),
 		PlanChunk:         b.PlanChunk.encode(),
 		PlanActivation:    b.PlanActivation.encode(),
 	}
@@ -82,7 +83,8 @@ func DecodeBatch(compiled *plan.Plan, data []byte) (*Batch, error) {
 	durations, durationErr := decodeDurations(compiled, message.Durations)
 	preemptions, preemptionErr := decodePreemptions(compiled, message.Preemptions)
 	replacements, replacementErr := decodeReplacementCommands(compiled, message.Replacements)
-	if err := errors.Join(replacementErr, registrationErr, reportErr, preemptionErr, durationErr); err != nil {
+	evidence, evidenceErr := decodePowerEvidence(compiled, message.PowerEvidence)
+	if err := errors.Join(evidenceErr, replacementErr, registrationErr, reportErr, preemptionErr, durationErr); err != nil {
 		return nil, err
 	}
 	batch := &Batch{
@@ -96,6 +98,7 @@ func DecodeBatch(compiled *plan.Plan, data []byte) (*Batch, error) {
 		Generation:    region.Generation(message.Generation),
 		Durations:     durations,
 		Replacements:  replacements,
+		PowerEvidence: evidence,
 		Preemptions:   preemptions,
 		Preparations:  column.Convert[region.InstanceID](message.Preparations),
 		FailureResets: column.Convert[region.InstanceID](message.FailureResets),

@@ -26,6 +26,8 @@ const (
 	ActionHandover
 	ActionArm
 	ActionSetMinReady
+	ActionStayOff
+	ActionAllowOn
 )
 
 // actionRule defines one Action.
@@ -38,6 +40,7 @@ type actionRule struct {
 
 var (
 	regionKind = []target.Kind{target.Region}
+	powerKinds = []target.Kind{target.Domain, target.Machine}
 	everyKind  = []target.Kind{target.Region, target.Domain, target.Machine, target.Service, target.Instance}
 
 	actionRules = [...]actionRule{
@@ -47,11 +50,13 @@ var (
 		ActionStop:        {"stop", everyKind, (*State).checkStop, (*State).applyStop},
 		ActionStart:       {"start", everyKind, (*State).checkStart, (*State).applyStart},
 		ActionSetBudget:   {"set_budget", []target.Kind{target.Domain}, nil, (*State).applyBudget},
-		ActionFence:       {"fence", []target.Kind{target.Domain, target.Machine}, (*State).checkFence, (*State).applyFence},
+		ActionFence:       {"fence", powerKinds, (*State).checkFence, (*State).applyFence},
 		ActionWaive:       {"waive", []target.Kind{target.Region, target.Service}, (*State).checkWaive, (*State).applyWaive},
 		ActionHandover:    {"handover", regionKind, (*State).checkHandover, (*State).applyHandover},
 		ActionArm:         {"arm", regionKind, nil, (*State).applyArm},
 		ActionSetMinReady: {"set_min_ready", []target.Kind{target.Service}, (*State).checkMinReady, (*State).applyMinReady},
+		ActionStayOff:     {"stay_off", powerKinds, (*State).checkFence, (*State).applyStayOff},
+		ActionAllowOn:     {"allow_on", powerKinds, (*State).checkAllowOn, (*State).applyAllowOn},
 	}
 )
 
@@ -78,13 +83,13 @@ type Control struct {
 	Budget     region.Milliwatts // of ActionSetBudget
 	Dependency region.ServiceID  // of ActionWaive
 	MinReady   int               // of ActionSetMinReady
-	// ObservedIndex names the registrations that ActionFence ends: those that were current and
+	// ObservedIndex names the registrations that ActionFence and ActionStayOff end: those that were current and
 	// silent at this index.
 	ObservedIndex region.LedgerIndex
 	// KeepsDependents limits ActionStop and ActionStart of a service to that service.
 	KeepsDependents bool
 	// IsForced makes ActionStop ignore the order, ActionRetry stop the attempts that are not ready,
-	// and ActionHandover accept a region that is not serving.
+	// ActionHandover accept a region that is not serving, and ActionAllowOn exceed a budget.
 	IsForced bool
 	// IncludesHandedOver extends ActionStop and ActionStart to the processes that Lumen started on machines
 	// that it has handed over. Such an ActionStop also ends standby.

@@ -20,5 +20,8 @@ func (s *State) Clone(buffer []Instance) *State {
 }
 
 func (u *usage) clone() usage {
-	return usage{u.plan, slices.Clone(u.draw), slices.Clone(u.machineStarts), slices.Clone(u.serviceStarts), slices.Clone(u.dependentStarts), u.protected, u.maxReplacementWatts}
+	return usage{
+		u.plan, slices.Clone(u.draw), slices.Clone(u.freedIdle), slices.Clone(u.machineStarts), slices.Clone(u.serviceStarts), slices.Clone(u.dependentStarts),
+		u.protected, u.maxReplacementWatts,
+	}
 }

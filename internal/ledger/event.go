@@ -31,6 +31,11 @@ type Event struct {
 	Attribution
 }
 
+// IsAlarm reports whether the event says that an attestation or a declaration about power has proved false.
+func (e Event) IsAlarm() bool {
+	return e.Action == FalseFenceAlarm || e.Action == FalseFeedAlarm || e.Action == FalseStayOffAlarm
+}
+
 // Events returns the newest events, oldest first. Later entries do not modify the result.
 func (s *State) Events() []Event { return s.events }
 

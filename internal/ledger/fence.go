@@ -22,24 +22,29 @@ func (s *State) checkFence(control *Control) error {
 	return nil
 }
 
-// applyFence replaces each registration by one that belongs to no agent, so that no message from
-// before the fence counts.
 func (s *State) applyFence(control *Control) {
 	for id := range control.Target.ListMachines(s.plan) {
-		s.releaseWorstCase(id)
-		s.suspendMachine(id)
-		for _, instance := range s.ListHosted(id) {
-			record := s.GetInstance(instance)
-			s.setInstance(instance, Instance{Generation: record.Generation, Hold: record.Hold & HoldGrants})
-			s.abandonPreparation(instance)
-		}
-		s.machines[id].Registration, s.machines[id].Nonce, s.machines[id].Sequence = s.index, 0, 0
-		s.setFenced(id, true)
+		s.fenceMachine(id)
 	}
 }
 
+// fenceMachine replaces the registration by one that belongs to no agent, so that no message from
+// before the fence counts.
+func (s *State) fenceMachine(id region.MachineID) {
+	s.setUnpowered(id, false)
+	s.releaseWorstCase(id)
+	s.suspendMachine(id)
+	for _, instance := range s.ListHosted(id) {
+		record := s.GetInstance(instance)
+		s.setInstance(instance, Instance{Generation: record.Generation, Hold: record.Hold & HoldGrants})
+		s.abandonPreparation(instance)
+	}
+	s.machines[id].Registration, s.machines[id].Nonce, s.machines[id].Sequence = s.index, 0, 0
+	s.setFenced(id, true)
+}
+
 func (s *State) setFenced(id region.MachineID, isFenced bool) {
-	s.updateMachine(id, func(machine *Machine) { machine.IsFenced = isFenced })
+	s.updateMachine(id, func(machine *Machine) { machine.IsFenced, machine.MayBeLate = isFenced, false })
 	s.changes.Fences = append(s.changes.Fences, id)
 	s.changes.Assignments = append(s.changes.Assignments, id)
 }
@@ -48,6 +53,7 @@ func (s *State) setFenced(id region.MachineID, isFenced bool) {
 // possibly beyond a budget, and may have been moved. It is stopped, and then competes for a new grant.
 func (s *State) liftFence(id region.MachineID) {
 	s.setFenced(id, false)
+	s.refuteStayOff(id)
 	for _, instance := range s.ListHosted(id) {
 		if s.machines[id].Owner == OwnerLumen {
 			s.orderStop(instance)

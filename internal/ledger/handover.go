@@ -176,7 +176,7 @@ func (m *Machine) mayRunWithoutGrant(instance Instance) bool {
 
 // chargeDeclared is the part of account that depends on the machine's owner.
 func (s *State) chargeDeclared(machine region.MachineID, id region.InstanceID, sign int32) {
-	if s.machines[machine].mayRunWithoutGrant(s.instances[id]) && !s.plan.Instances[id].IsRemoved {
+	if s.machines[machine].mayRunWithoutGrant(s.instances[id]) && !s.machines[machine].IsUnpowered && !s.plan.Instances[id].IsRemoved {
 		s.usage.charge(machine, s.plan.GetService(id).GetSteadyWatts()*region.Milliwatts(sign))
 	}
 }

@@ -31,9 +31,15 @@ type Machine struct {
 	// IsUnaccounted means that the machine may hold grants of a lost ledger. It is charged as if all
 	// its instances were starting (P2).
 	IsUnaccounted bool
-	// IsFenced means that an operator has attested that the machine is off, and no agent has registered since.
+	// IsFenced means that an operator or the fence agent has attested that the machine is off, and no agent has registered since.
 	IsFenced bool
-	Owner    Owner
+	// MayBeLate means that only the fence agent has, so nobody has given the machine up.
+	MayBeLate bool
+	// StaysOff means that an operator has attested that a fenced machine will not power on. Its idle_watts are not charged.
+	StaysOff bool
+	// IsUnpowered means that a shared feed shows it to have lost power. Its grants stay open, and are not charged.
+	IsUnpowered bool
+	Owner       Owner
 	// IsAtGate means that the normal scheduler waits behind lumen gate in this boot. Only a machine
 	// with OwnerUndecided reports it.
 	IsAtGate bool
@@ -47,6 +53,8 @@ type Machine struct {
 	Sequence        region.Sequence
 	Nonce           region.Nonce
 	BootID          region.BootID
+
+	presentBoot, previousBoot contact // the latter is the last one that was confirmed
 }
 
 // Confirmation says that a machine was heard after the entry at HeardIndex.
@@ -103,6 +111,7 @@ func (s *State) applyWatermark(watermark region.LedgerIndex) {
 func (s *State) suspendMachine(id region.MachineID) {
 	s.machines[id].SuspensionIndex = s.index
 	if s.machines[id].Status.IsConfirmed() {
+		s.noteSilence(&s.machines[id])
 		s.setMachineStatus(id, StatusSuspended)
 	}
 }

@@ -69,9 +69,13 @@ func (s *State) compareRecords(current records) *Changes {
 		if former.Sequence = machine.Sequence; former == *machine { // each report raises Sequence, from which nothing is derived
 			continue
 		}
-		if changes.Statuses = append(changes.Statuses, id); former.IsFenced != machine.IsFenced {
+		if changes.Statuses = append(changes.Statuses, id); former.IsFenced != machine.IsFenced || former.MayBeLate != machine.MayBeLate {
 			changes.Fences = append(changes.Fences, id)
 		}
+		if former.IsUnpowered != machine.IsUnpowered {
+			changes.Unpowered = append(changes.Unpowered, id)
+		}
+		changes.BudgetChanged = changes.BudgetChanged || former.StaysOff != machine.StaysOff
 		for _, instance := range s.plan.ListHostedInstances(id) {
 			hasChanged[instance] = true
 		}

@@ -141,11 +141,19 @@ func (s *State) accountPreparation(id region.InstanceID, sign int32) {
 	}
 	placement, charge := s.plan.Instances[id], s.preparations.open[id]
 	s.usage.addStarts(placement, region.PhaseStarting, s.machines[placement.Machine].Status, sign)
-	s.usage.chargeDomain(charge.domain, charge.watts*region.Milliwatts(sign))
+	s.usage.chargeDomain(charge.domain, s.GetPreparationDraw(id)*region.Milliwatts(sign))
 	if s.isAwaitedByStop(id) {
 		s.stops.pendingCount += int(sign)
 		s.stops.isOutdated = true
 	}
+}
+
+// GetPreparationDraw returns the power that is charged for the preparation of an instance.
+func (s *State) GetPreparationDraw(id region.InstanceID) region.Milliwatts {
+	if id.IsReplacement() || !s.IsPreparing(id) || s.machines[s.plan.Instances[id].Machine].IsUnpowered {
+		return 0
+	}
+	return s.preparations.open[id].watts
 }
 
 // skipPreparation follows a start: a preparation must not touch what the instance has used in this boot.

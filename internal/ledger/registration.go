@@ -35,9 +35,13 @@ func (s *State) applyRegistration(registration *Registration) {
 	s.releaseWorstCase(registration.Machine)
 	if rebooted {
 		s.chronology.noteReboot(machine)
-		machine.BootID, machine.BootIndex = registration.BootID, s.index
 		// The message may be older than another power cut, so the machine has yet to be heard.
 		s.suspendMachine(registration.Machine)
+		machine.noteNewBoot()
+		machine.BootID, machine.BootIndex = registration.BootID, s.index
+		s.setUnpowered(registration.Machine, false)
+	} else {
+		s.refuteFeedOutage(registration.Machine)
 	}
 	s.registerOwner(registration, rebooted)
 

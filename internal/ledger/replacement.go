@@ -136,7 +136,7 @@ func (s *State) accountReplacement(id region.InstanceID, sign int32) {
 	status := s.machines[record.machine].Status
 	s.accountStop(placement, record.Instance, sign)
 	s.usage.addStarts(placement, record.Phase, status, sign)
-	s.usage.chargeDomain(record.charge.domain, record.charge.getWatts(record.Phase)*region.Milliwatts(sign))
+	s.usage.chargeDomain(record.charge.domain, s.GetInstanceDraw(id)*region.Milliwatts(sign))
 	if placement.IsRemoved {
 		return
 	}

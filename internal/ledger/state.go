@@ -129,6 +129,9 @@ func (s *State) deriveInstance(id region.InstanceID) {
 
 // accountMachine is account for the counters that do not depend on the records of the machine's instances.
 func (s *State) accountMachine(id region.MachineID, sign int) {
+	if s.machines[id].StaysOff {
+		s.usage.freeIdleWatts(id, sign)
+	}
 	if s.countUndecided(id, sign); s.machines[id].IsUnaccounted {
 		s.unaccountedCount += sign
 		s.usage.chargeWorstCase(id, region.Milliwatts(sign))
@@ -210,8 +213,12 @@ func (s *State) account(id region.InstanceID, sign int32) {
 		s.accountHold(placement, instance, sign)
 	}
 	if instance.Phase != region.PhaseIdle || instance.Failures > 0 {
-		s.usage.add(placement, instance.Phase, machine.Status, sign)
-		s.accountFormerCharge(id, sign)
+		if machine.IsUnpowered {
+			s.usage.addStarts(placement, instance.Phase, machine.Status, sign)
+		} else {
+			s.usage.add(placement, instance.Phase, machine.Status, sign)
+			s.accountFormerCharge(id, sign)
+		}
 		if !placement.IsRemoved {
 			s.touchService(placement.Service).add(instance, machine.Status, sign)
 		}

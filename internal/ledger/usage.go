@@ -12,6 +12,7 @@ import (
 type usage struct {
 	plan            *plan.Plan
 	draw            []region.Milliwatts  // by domain, over its subtree, idle watts included
+	freedIdle       []region.Milliwatts  // by domain: the idle_watts of the machines with StaysOff
 	machineStarts   []int32              // by machine
 	serviceStarts   []int32              // by service
 	dependentStarts []int32              // by service with max_dependent_starts
@@ -24,6 +25,7 @@ func newUsage(compiled *plan.Plan) usage {
 	u := usage{
 		plan:            compiled,
 		draw:            make([]region.Milliwatts, len(compiled.Domains)),
+		freedIdle:       make([]region.Milliwatts, len(compiled.Domains)),
 		machineStarts:   make([]int32, len(compiled.Machines)),
 		serviceStarts:   make([]int32, len(compiled.Services)),
 		dependentStarts: make([]int32, len(compiled.Services)),
@@ -94,6 +96,9 @@ func getGrantWatts(service *plan.Service, phase region.Phase) region.Milliwatts 
 
 // GetInstanceDraw returns the power that is charged for an instance.
 func (s *State) GetInstanceDraw(id region.InstanceID) region.Milliwatts {
+	if s.machines[s.GetPlacement(id).Machine].IsUnpowered {
+		return 0
+	}
 	if id.IsReplacement() {
 		record := s.replacements[id]
 		return record.charge.getWatts(record.Phase)

@@ -282,6 +282,7 @@ type LedgerBatch struct {
 	Replacements      *ReplacementCommands   `protobuf:"bytes,51,opt,name=replacements,proto3" json:"replacements,omitempty"`
 	Preemptions       []*Preemption          `protobuf:"bytes,90,rep,name=preemptions,proto3" json:"preemptions,omitempty"`
 	Preparations      []uint32               `protobuf:"varint,180,rep,packed,name=preparations,proto3" json:"preparations,omitempty"`
+	PowerEvidence     *PowerEvidence         `protobuf:"bytes,150,opt,name=power_evidence,json=powerEvidence,proto3" json:"power_evidence,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -498,6 +499,134 @@ func (x *LedgerBatch) GetPreparations() []uint32 {
 	return nil
 }
 
+func (x *LedgerBatch) GetPowerEvidence() *PowerEvidence {
+	if x != nil {
+		return x.PowerEvidence
+	}
+	return nil
+}
+
+type PowerEvidence struct {
+	state         protoimpl.MessageState      `protogen:"open.v1"`
+	OffReadings   []*PowerEvidence_OffReading `protobuf:"bytes,1,rep,name=off_readings,json=offReadings,proto3" json:"off_readings,omitempty"`
+	FeedOutages   []uint32                    `protobuf:"varint,2,rep,packed,name=feed_outages,json=feedOutages,proto3" json:"feed_outages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PowerEvidence) Reset() {
+	*x = PowerEvidence{}
+	mi := &file_lumen_v1_ledger_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PowerEvidence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PowerEvidence) ProtoMessage() {}
+
+func (x *PowerEvidence) ProtoReflect() protoreflect.Message {
+	mi := &file_lumen_v1_ledger_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PowerEvidence.ProtoReflect.Descriptor instead.
+func (*PowerEvidence) Descriptor() ([]byte, []int) {
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PowerEvidence) GetOffReadings() []*PowerEvidence_OffReading {
+	if x != nil {
+		return x.OffReadings
+	}
+	return nil
+}
+
+func (x *PowerEvidence) GetFeedOutages() []uint32 {
+	if x != nil {
+		return x.FeedOutages
+	}
+	return nil
+}
+
+// What the ledger last knew of one boot of a machine.
+type MachineContact struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BootIndex     uint64                 `protobuf:"varint,1,opt,name=boot_index,json=bootIndex,proto3" json:"boot_index,omitempty"`
+	HeardIndex    uint64                 `protobuf:"varint,2,opt,name=heard_index,json=heardIndex,proto3" json:"heard_index,omitempty"`
+	EndIndex      uint64                 `protobuf:"varint,3,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
+	EndTime       int64                  `protobuf:"varint,4,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MachineContact) Reset() {
+	*x = MachineContact{}
+	mi := &file_lumen_v1_ledger_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MachineContact) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MachineContact) ProtoMessage() {}
+
+func (x *MachineContact) ProtoReflect() protoreflect.Message {
+	mi := &file_lumen_v1_ledger_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MachineContact.ProtoReflect.Descriptor instead.
+func (*MachineContact) Descriptor() ([]byte, []int) {
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *MachineContact) GetBootIndex() uint64 {
+	if x != nil {
+		return x.BootIndex
+	}
+	return 0
+}
+
+func (x *MachineContact) GetHeardIndex() uint64 {
+	if x != nil {
+		return x.HeardIndex
+	}
+	return 0
+}
+
+func (x *MachineContact) GetEndIndex() uint64 {
+	if x != nil {
+		return x.EndIndex
+	}
+	return 0
+}
+
+func (x *MachineContact) GetEndTime() int64 {
+	if x != nil {
+		return x.EndTime
+	}
+	return 0
+}
+
 // Stops blocked starts for one instance. The victims are columns of equal length.
 type Preemption struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -511,7 +640,7 @@ type Preemption struct {
 
 func (x *Preemption) Reset() {
 	*x = Preemption{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[4]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +652,7 @@ func (x *Preemption) String() string {
 func (*Preemption) ProtoMessage() {}
 
 func (x *Preemption) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[4]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +665,7 @@ func (x *Preemption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preemption.ProtoReflect.Descriptor instead.
 func (*Preemption) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Preemption) GetBeneficiary() uint32 {
@@ -580,7 +709,7 @@ type ReplacementCommands struct {
 
 func (x *ReplacementCommands) Reset() {
 	*x = ReplacementCommands{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[5]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +721,7 @@ func (x *ReplacementCommands) String() string {
 func (*ReplacementCommands) ProtoMessage() {}
 
 func (x *ReplacementCommands) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[5]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +734,7 @@ func (x *ReplacementCommands) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacementCommands.ProtoReflect.Descriptor instead.
 func (*ReplacementCommands) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReplacementCommands) GetRetirements() []uint32 {
@@ -654,7 +783,7 @@ type ReplacementRecord struct {
 
 func (x *ReplacementRecord) Reset() {
 	*x = ReplacementRecord{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[6]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +795,7 @@ func (x *ReplacementRecord) String() string {
 func (*ReplacementRecord) ProtoMessage() {}
 
 func (x *ReplacementRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[6]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +808,7 @@ func (x *ReplacementRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacementRecord.ProtoReflect.Descriptor instead.
 func (*ReplacementRecord) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReplacementRecord) GetId() uint32 {
@@ -759,7 +888,7 @@ type PreparationRecords struct {
 
 func (x *PreparationRecords) Reset() {
 	*x = PreparationRecords{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[7]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +900,7 @@ func (x *PreparationRecords) String() string {
 func (*PreparationRecords) ProtoMessage() {}
 
 func (x *PreparationRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[7]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +913,7 @@ func (x *PreparationRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparationRecords.ProtoReflect.Descriptor instead.
 func (*PreparationRecords) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PreparationRecords) GetStates() []byte {
@@ -827,7 +956,7 @@ type StartDurations struct {
 
 func (x *StartDurations) Reset() {
 	*x = StartDurations{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[8]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +968,7 @@ func (x *StartDurations) String() string {
 func (*StartDurations) ProtoMessage() {}
 
 func (x *StartDurations) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[8]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +981,7 @@ func (x *StartDurations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDurations.ProtoReflect.Descriptor instead.
 func (*StartDurations) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StartDurations) GetServices() []uint32 {
@@ -890,7 +1019,7 @@ type LedgerChronology struct {
 
 func (x *LedgerChronology) Reset() {
 	*x = LedgerChronology{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[9]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +1031,7 @@ func (x *LedgerChronology) String() string {
 func (*LedgerChronology) ProtoMessage() {}
 
 func (x *LedgerChronology) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[9]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +1044,7 @@ func (x *LedgerChronology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerChronology.ProtoReflect.Descriptor instead.
 func (*LedgerChronology) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LedgerChronology) GetTime() int64 {
@@ -990,7 +1119,7 @@ type LedgerSnapshot struct {
 
 func (x *LedgerSnapshot) Reset() {
 	*x = LedgerSnapshot{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[10]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1131,7 @@ func (x *LedgerSnapshot) String() string {
 func (*LedgerSnapshot) ProtoMessage() {}
 
 func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[10]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1144,7 @@ func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LedgerSnapshot) GetFormatVersion() uint32 {
@@ -1214,6 +1343,66 @@ func (x *LedgerSnapshot) GetLoweredMinReadies() []*LoweredMinReady {
 	return nil
 }
 
+type PowerEvidence_OffReading struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TargetKind    uint32                 `protobuf:"varint,1,opt,name=target_kind,json=targetKind,proto3" json:"target_kind,omitempty"`
+	TargetId      uint32                 `protobuf:"varint,2,opt,name=target_id,json=targetId,proto3" json:"target_id,omitempty"`
+	ObservedIndex uint64                 `protobuf:"varint,3,opt,name=observed_index,json=observedIndex,proto3" json:"observed_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PowerEvidence_OffReading) Reset() {
+	*x = PowerEvidence_OffReading{}
+	mi := &file_lumen_v1_ledger_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PowerEvidence_OffReading) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PowerEvidence_OffReading) ProtoMessage() {}
+
+func (x *PowerEvidence_OffReading) ProtoReflect() protoreflect.Message {
+	mi := &file_lumen_v1_ledger_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PowerEvidence_OffReading.ProtoReflect.Descriptor instead.
+func (*PowerEvidence_OffReading) Descriptor() ([]byte, []int) {
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{4, 0}
+}
+
+func (x *PowerEvidence_OffReading) GetTargetKind() uint32 {
+	if x != nil {
+		return x.TargetKind
+	}
+	return 0
+}
+
+func (x *PowerEvidence_OffReading) GetTargetId() uint32 {
+	if x != nil {
+		return x.TargetId
+	}
+	return 0
+}
+
+func (x *PowerEvidence_OffReading) GetObservedIndex() uint64 {
+	if x != nil {
+		return x.ObservedIndex
+	}
+	return 0
+}
+
 type LedgerSnapshot_Machine struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Status          uint32                 `protobuf:"varint,1,opt,name=status,proto3" json:"status,omitempty"`
@@ -1227,13 +1416,18 @@ type LedgerSnapshot_Machine struct {
 	IsFenced        bool                   `protobuf:"varint,9,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
 	Owner           uint32                 `protobuf:"varint,10,opt,name=owner,proto3" json:"owner,omitempty"`
 	IsAtGate        bool                   `protobuf:"varint,11,opt,name=is_at_gate,json=isAtGate,proto3" json:"is_at_gate,omitempty"`
+	MayBeLate       bool                   `protobuf:"varint,150,opt,name=may_be_late,json=mayBeLate,proto3" json:"may_be_late,omitempty"`
+	StaysOff        bool                   `protobuf:"varint,151,opt,name=stays_off,json=staysOff,proto3" json:"stays_off,omitempty"`
+	IsUnpowered     bool                   `protobuf:"varint,152,opt,name=is_unpowered,json=isUnpowered,proto3" json:"is_unpowered,omitempty"`
+	PresentBoot     *MachineContact        `protobuf:"bytes,153,opt,name=present_boot,json=presentBoot,proto3" json:"present_boot,omitempty"`
+	PreviousBoot    *MachineContact        `protobuf:"bytes,154,opt,name=previous_boot,json=previousBoot,proto3" json:"previous_boot,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LedgerSnapshot_Machine) Reset() {
 	*x = LedgerSnapshot_Machine{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[11]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1439,7 @@ func (x *LedgerSnapshot_Machine) String() string {
 func (*LedgerSnapshot_Machine) ProtoMessage() {}
 
 func (x *LedgerSnapshot_Machine) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[11]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1452,7 @@ func (x *LedgerSnapshot_Machine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot_Machine.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot_Machine) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{10, 0}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *LedgerSnapshot_Machine) GetStatus() uint32 {
@@ -1338,6 +1532,41 @@ func (x *LedgerSnapshot_Machine) GetIsAtGate() bool {
 	return false
 }
 
+func (x *LedgerSnapshot_Machine) GetMayBeLate() bool {
+	if x != nil {
+		return x.MayBeLate
+	}
+	return false
+}
+
+func (x *LedgerSnapshot_Machine) GetStaysOff() bool {
+	if x != nil {
+		return x.StaysOff
+	}
+	return false
+}
+
+func (x *LedgerSnapshot_Machine) GetIsUnpowered() bool {
+	if x != nil {
+		return x.IsUnpowered
+	}
+	return false
+}
+
+func (x *LedgerSnapshot_Machine) GetPresentBoot() *MachineContact {
+	if x != nil {
+		return x.PresentBoot
+	}
+	return nil
+}
+
+func (x *LedgerSnapshot_Machine) GetPreviousBoot() *MachineContact {
+	if x != nil {
+		return x.PreviousBoot
+	}
+	return nil
+}
+
 var File_lumen_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_ledger_proto_rawDesc = "" +
@@ -1360,7 +1589,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\tsequences\x18\x03 \x03(\x04R\tsequences\x12'\n" +
 	"\x0finstance_counts\x18\x04 \x03(\rR\x0einstanceCounts\x126\n" +
 	"\tinstances\x18\x05 \x01(\v2\x18.lumen.v1.InstanceStatesR\tinstances\x12*\n" +
-	"\x11at_gate_positions\x18\x06 \x03(\rR\x0fatGatePositions\"\xee\b\n" +
+	"\x11at_gate_positions\x18\x06 \x03(\rR\x0fatGatePositions\"\xaf\t\n" +
 	"\vLedgerBatch\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1392,7 +1621,24 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x0fplan_activation\x18) \x01(\v2\x18.lumen.v1.PlanActivationR\x0eplanActivation\x12A\n" +
 	"\freplacements\x183 \x01(\v2\x1d.lumen.v1.ReplacementCommandsR\freplacements\x126\n" +
 	"\vpreemptions\x18Z \x03(\v2\x14.lumen.v1.PreemptionR\vpreemptions\x12#\n" +
-	"\fpreparations\x18\xb4\x01 \x03(\rR\fpreparations\"\xad\x01\n" +
+	"\fpreparations\x18\xb4\x01 \x03(\rR\fpreparations\x12?\n" +
+	"\x0epower_evidence\x18\x96\x01 \x01(\v2\x17.lumen.v1.PowerEvidenceR\rpowerEvidence\"\xec\x01\n" +
+	"\rPowerEvidence\x12E\n" +
+	"\foff_readings\x18\x01 \x03(\v2\".lumen.v1.PowerEvidence.OffReadingR\voffReadings\x12!\n" +
+	"\ffeed_outages\x18\x02 \x03(\rR\vfeedOutages\x1aq\n" +
+	"\n" +
+	"OffReading\x12\x1f\n" +
+	"\vtarget_kind\x18\x01 \x01(\rR\n" +
+	"targetKind\x12\x1b\n" +
+	"\ttarget_id\x18\x02 \x01(\rR\btargetId\x12%\n" +
+	"\x0eobserved_index\x18\x03 \x01(\x04R\robservedIndex\"\x88\x01\n" +
+	"\x0eMachineContact\x12\x1d\n" +
+	"\n" +
+	"boot_index\x18\x01 \x01(\x04R\tbootIndex\x12\x1f\n" +
+	"\vheard_index\x18\x02 \x01(\x04R\n" +
+	"heardIndex\x12\x1b\n" +
+	"\tend_index\x18\x03 \x01(\x04R\bendIndex\x12\x19\n" +
+	"\bend_time\x18\x04 \x01(\x03R\aendTime\"\xad\x01\n" +
 	"\n" +
 	"Preemption\x12 \n" +
 	"\vbeneficiary\x18\x01 \x01(\rR\vbeneficiary\x12)\n" +
@@ -1434,7 +1680,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\voutage_time\x18\x03 \x01(\x03R\n" +
 	"outageTime\x12%\n" +
 	"\x0erecovery_index\x18\x04 \x01(\x04R\rrecoveryIndex\x12#\n" +
-	"\rrecovery_time\x18\x05 \x01(\x03R\frecoveryTime\"\xfc\v\n" +
+	"\rrecovery_time\x18\x05 \x01(\x03R\frecoveryTime\"\xdd\r\n" +
 	"\x0eLedgerSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -1472,7 +1718,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x05plans\x18( \x01(\v2\x15.lumen.v1.PlanRecordsR\x05plans\x12?\n" +
 	"\freplacements\x183 \x03(\v2\x1b.lumen.v1.ReplacementRecordR\freplacements\x12A\n" +
 	"\fpreparations\x18\xb4\x01 \x01(\v2\x1c.lumen.v1.PreparationRecordsR\fpreparations\x12J\n" +
-	"\x13lowered_min_readies\x18\x8c\x01 \x03(\v2\x19.lumen.v1.LoweredMinReadyR\x11loweredMinReadies\x1a\xd2\x02\n" +
+	"\x13lowered_min_readies\x18\x8c\x01 \x03(\v2\x19.lumen.v1.LoweredMinReadyR\x11loweredMinReadies\x1a\xb3\x04\n" +
 	"\aMachine\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12\x1d\n" +
@@ -1487,7 +1733,12 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x05owner\x18\n" +
 	" \x01(\rR\x05owner\x12\x1c\n" +
 	"\n" +
-	"is_at_gate\x18\v \x01(\bR\bisAtGateB*Z(lumen.example/lumen.git/internal/lumenpbb\x06proto3"
+	"is_at_gate\x18\v \x01(\bR\bisAtGate\x12\x1f\n" +
+	"\vmay_be_late\x18\x96\x01 \x01(\bR\tmayBeLate\x12\x1c\n" +
+	"\tstays_off\x18\x97\x01 \x01(\bR\bstaysOff\x12\"\n" +
+	"\fis_unpowered\x18\x98\x01 \x01(\bR\visUnpowered\x12<\n" +
+	"\fpresent_boot\x18\x99\x01 \x01(\v2\x18.lumen.v1.MachineContactR\vpresentBoot\x12>\n" +
+	"\rprevious_boot\x18\x9a\x01 \x01(\v2\x18.lumen.v1.MachineContactR\fpreviousBootB*Z(lumen.example/lumen.git/internal/lumenpbb\x06proto3"
 
 var (
 	file_lumen_v1_ledger_proto_rawDescOnce sync.Once
@@ -1501,55 +1752,62 @@ func file_lumen_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_lumen_v1_ledger_proto_rawDescData
 }
 
-var file_lumen_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_lumen_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_lumen_v1_ledger_proto_goTypes = []any{
-	(*InstanceStates)(nil),         // 0: lumen.v1.InstanceStates
-	(*Registration)(nil),           // 1: lumen.v1.Registration
-	(*Reports)(nil),                // 2: lumen.v1.Reports
-	(*LedgerBatch)(nil),            // 3: lumen.v1.LedgerBatch
-	(*Preemption)(nil),             // 4: lumen.v1.Preemption
-	(*ReplacementCommands)(nil),    // 5: lumen.v1.ReplacementCommands
-	(*ReplacementRecord)(nil),      // 6: lumen.v1.ReplacementRecord
-	(*PreparationRecords)(nil),     // 7: lumen.v1.PreparationRecords
-	(*StartDurations)(nil),         // 8: lumen.v1.StartDurations
-	(*LedgerChronology)(nil),       // 9: lumen.v1.LedgerChronology
-	(*LedgerSnapshot)(nil),         // 10: lumen.v1.LedgerSnapshot
-	(*LedgerSnapshot_Machine)(nil), // 11: lumen.v1.LedgerSnapshot.Machine
-	(*Control)(nil),                // 12: lumen.v1.Control
-	(*TrustChange)(nil),            // 13: lumen.v1.TrustChange
-	(*PlanChunk)(nil),              // 14: lumen.v1.PlanChunk
-	(*PlanActivation)(nil),         // 15: lumen.v1.PlanActivation
-	(*LedgerEvent)(nil),            // 16: lumen.v1.LedgerEvent
-	(*Trust)(nil),                  // 17: lumen.v1.Trust
-	(*PlanRecords)(nil),            // 18: lumen.v1.PlanRecords
-	(*LoweredMinReady)(nil),        // 19: lumen.v1.LoweredMinReady
+	(*InstanceStates)(nil),           // 0: lumen.v1.InstanceStates
+	(*Registration)(nil),             // 1: lumen.v1.Registration
+	(*Reports)(nil),                  // 2: lumen.v1.Reports
+	(*LedgerBatch)(nil),              // 3: lumen.v1.LedgerBatch
+	(*PowerEvidence)(nil),            // 4: lumen.v1.PowerEvidence
+	(*MachineContact)(nil),           // 5: lumen.v1.MachineContact
+	(*Preemption)(nil),               // 6: lumen.v1.Preemption
+	(*ReplacementCommands)(nil),      // 7: lumen.v1.ReplacementCommands
+	(*ReplacementRecord)(nil),        // 8: lumen.v1.ReplacementRecord
+	(*PreparationRecords)(nil),       // 9: lumen.v1.PreparationRecords
+	(*StartDurations)(nil),           // 10: lumen.v1.StartDurations
+	(*LedgerChronology)(nil),         // 11: lumen.v1.LedgerChronology
+	(*LedgerSnapshot)(nil),           // 12: lumen.v1.LedgerSnapshot
+	(*PowerEvidence_OffReading)(nil), // 13: lumen.v1.PowerEvidence.OffReading
+	(*LedgerSnapshot_Machine)(nil),   // 14: lumen.v1.LedgerSnapshot.Machine
+	(*Control)(nil),                  // 15: lumen.v1.Control
+	(*TrustChange)(nil),              // 16: lumen.v1.TrustChange
+	(*PlanChunk)(nil),                // 17: lumen.v1.PlanChunk
+	(*PlanActivation)(nil),           // 18: lumen.v1.PlanActivation
+	(*LedgerEvent)(nil),              // 19: lumen.v1.LedgerEvent
+	(*Trust)(nil),                    // 20: lumen.v1.Trust
+	(*PlanRecords)(nil),              // 21: lumen.v1.PlanRecords
+	(*LoweredMinReady)(nil),          // 22: lumen.v1.LoweredMinReady
 }
 var file_lumen_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: lumen.v1.Registration.inventory:type_name -> lumen.v1.InstanceStates
 	0,  // 1: lumen.v1.Reports.instances:type_name -> lumen.v1.InstanceStates
 	1,  // 2: lumen.v1.LedgerBatch.registrations:type_name -> lumen.v1.Registration
 	2,  // 3: lumen.v1.LedgerBatch.reports:type_name -> lumen.v1.Reports
-	12, // 4: lumen.v1.LedgerBatch.controls:type_name -> lumen.v1.Control
-	8,  // 5: lumen.v1.LedgerBatch.durations:type_name -> lumen.v1.StartDurations
-	13, // 6: lumen.v1.LedgerBatch.trust_changes:type_name -> lumen.v1.TrustChange
-	14, // 7: lumen.v1.LedgerBatch.plan_chunk:type_name -> lumen.v1.PlanChunk
-	15, // 8: lumen.v1.LedgerBatch.plan_activation:type_name -> lumen.v1.PlanActivation
-	5,  // 9: lumen.v1.LedgerBatch.replacements:type_name -> lumen.v1.ReplacementCommands
-	4,  // 10: lumen.v1.LedgerBatch.preemptions:type_name -> lumen.v1.Preemption
-	11, // 11: lumen.v1.LedgerSnapshot.machines:type_name -> lumen.v1.LedgerSnapshot.Machine
-	16, // 12: lumen.v1.LedgerSnapshot.events:type_name -> lumen.v1.LedgerEvent
-	9,  // 13: lumen.v1.LedgerSnapshot.chronology:type_name -> lumen.v1.LedgerChronology
-	8,  // 14: lumen.v1.LedgerSnapshot.durations:type_name -> lumen.v1.StartDurations
-	17, // 15: lumen.v1.LedgerSnapshot.trust:type_name -> lumen.v1.Trust
-	18, // 16: lumen.v1.LedgerSnapshot.plans:type_name -> lumen.v1.PlanRecords
-	6,  // 17: lumen.v1.LedgerSnapshot.replacements:type_name -> lumen.v1.ReplacementRecord
-	7,  // 18: lumen.v1.LedgerSnapshot.preparations:type_name -> lumen.v1.PreparationRecords
-	19, // 19: lumen.v1.LedgerSnapshot.lowered_min_readies:type_name -> lumen.v1.LoweredMinReady
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	15, // 4: lumen.v1.LedgerBatch.controls:type_name -> lumen.v1.Control
+	10, // 5: lumen.v1.LedgerBatch.durations:type_name -> lumen.v1.StartDurations
+	16, // 6: lumen.v1.LedgerBatch.trust_changes:type_name -> lumen.v1.TrustChange
+	17, // 7: lumen.v1.LedgerBatch.plan_chunk:type_name -> lumen.v1.PlanChunk
+	18, // 8: lumen.v1.LedgerBatch.plan_activation:type_name -> lumen.v1.PlanActivation
+	7,  // 9: lumen.v1.LedgerBatch.replacements:type_name -> lumen.v1.ReplacementCommands
+	6,  // 10: lumen.v1.LedgerBatch.preemptions:type_name -> lumen.v1.Preemption
+	4,  // 11: lumen.v1.LedgerBatch.power_evidence:type_name -> lumen.v1.PowerEvidence
+	13, // 12: lumen.v1.PowerEvidence.off_readings:type_name -> lumen.v1.PowerEvidence.OffReading
+	14, // 13: lumen.v1.LedgerSnapshot.machines:type_name -> lumen.v1.LedgerSnapshot.Machine
+	19, // 14: lumen.v1.LedgerSnapshot.events:type_name -> lumen.v1.LedgerEvent
+	11, // 15: lumen.v1.LedgerSnapshot.chronology:type_name -> lumen.v1.LedgerChronology
+	10, // 16: lumen.v1.LedgerSnapshot.durations:type_name -> lumen.v1.StartDurations
+	20, // 17: lumen.v1.LedgerSnapshot.trust:type_name -> lumen.v1.Trust
+	21, // 18: lumen.v1.LedgerSnapshot.plans:type_name -> lumen.v1.PlanRecords
+	8,  // 19: lumen.v1.LedgerSnapshot.replacements:type_name -> lumen.v1.ReplacementRecord
+	9,  // 20: lumen.v1.LedgerSnapshot.preparations:type_name -> lumen.v1.PreparationRecords
+	22, // 21: lumen.v1.LedgerSnapshot.lowered_min_readies:type_name -> lumen.v1.LoweredMinReady
+	5,  // 22: lumen.v1.LedgerSnapshot.Machine.present_boot:type_name -> lumen.v1.MachineContact
+	5,  // 23: lumen.v1.LedgerSnapshot.Machine.previous_boot:type_name -> lumen.v1.MachineContact
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_lumen_v1_ledger_proto_init() }
@@ -1566,7 +1824,7 @@ func file_lumen_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lumen_v1_ledger_proto_rawDesc), len(file_lumen_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -314,6 +314,8 @@ type PlanDomain struct {
 	Parent           int32                  `protobuf:"zigzag32,2,opt,name=parent,proto3" json:"parent,omitempty"`
 	BudgetMilliwatts int64                  `protobuf:"varint,3,opt,name=budget_milliwatts,json=budgetMilliwatts,proto3" json:"budget_milliwatts,omitempty"`
 	IsRemoved        bool                   `protobuf:"varint,4,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
+	HasSharedFeed    bool                   `protobuf:"varint,150,opt,name=has_shared_feed,json=hasSharedFeed,proto3" json:"has_shared_feed,omitempty"`
+	IsQueryable      bool                   `protobuf:"varint,151,opt,name=is_queryable,json=isQueryable,proto3" json:"is_queryable,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -376,6 +378,20 @@ func (x *PlanDomain) GetIsRemoved() bool {
 	return false
 }
 
+func (x *PlanDomain) GetHasSharedFeed() bool {
+	if x != nil {
+		return x.HasSharedFeed
+	}
+	return false
+}
+
+func (x *PlanDomain) GetIsQueryable() bool {
+	if x != nil {
+		return x.IsQueryable
+	}
+	return false
+}
+
 // PlanMachines has one value per machine in each column.
 type PlanMachines struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -384,9 +400,10 @@ type PlanMachines struct {
 	Domains        []int32                `protobuf:"zigzag32,3,rep,packed,name=domains,proto3" json:"domains,omitempty"`
 	IdleMilliwatts []int64                `protobuf:"varint,4,rep,packed,name=idle_milliwatts,json=idleMilliwatts,proto3" json:"idle_milliwatts,omitempty"`
 	MaxStarts      []int64                `protobuf:"varint,5,rep,packed,name=max_starts,json=maxStarts,proto3" json:"max_starts,omitempty"`
-	// These two list IDs.
-	Removed []uint32 `protobuf:"varint,6,rep,packed,name=removed,proto3" json:"removed,omitempty"`
-	Revoked []uint32 `protobuf:"varint,7,rep,packed,name=revoked,proto3" json:"revoked,omitempty"`
+	// These three list IDs.
+	Removed   []uint32 `protobuf:"varint,6,rep,packed,name=removed,proto3" json:"removed,omitempty"`
+	Revoked   []uint32 `protobuf:"varint,7,rep,packed,name=revoked,proto3" json:"revoked,omitempty"`
+	Queryable []uint32 `protobuf:"varint,150,rep,packed,name=queryable,proto3" json:"queryable,omitempty"`
 	// Both are empty in version 1.
 	Pools         *PlanStrings `protobuf:"bytes,8,opt,name=pools,proto3" json:"pools,omitempty"`
 	SpareSlots    []uint32     `protobuf:"varint,9,rep,packed,name=spare_slots,json=spareSlots,proto3" json:"spare_slots,omitempty"`
@@ -469,6 +486,13 @@ func (x *PlanMachines) GetRemoved() []uint32 {
 func (x *PlanMachines) GetRevoked() []uint32 {
 	if x != nil {
 		return x.Revoked
+	}
+	return nil
+}
+
+func (x *PlanMachines) GetQueryable() []uint32 {
+	if x != nil {
+		return x.Queryable
 	}
 	return nil
 }
@@ -930,14 +954,16 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"M\n" +
 	"\vPlanStrings\x12$\n" +
 	"\rconcatenation\x18\x01 \x01(\tR\rconcatenation\x12\x18\n" +
-	"\alengths\x18\x02 \x03(\rR\alengths\"\x84\x01\n" +
+	"\alengths\x18\x02 \x03(\rR\alengths\"\xd1\x01\n" +
 	"\n" +
 	"PlanDomain\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x11R\x06parent\x12+\n" +
 	"\x11budget_milliwatts\x18\x03 \x01(\x03R\x10budgetMilliwatts\x12\x1d\n" +
 	"\n" +
-	"is_removed\x18\x04 \x01(\bR\tisRemoved\"\xd4\x02\n" +
+	"is_removed\x18\x04 \x01(\bR\tisRemoved\x12'\n" +
+	"\x0fhas_shared_feed\x18\x96\x01 \x01(\bR\rhasSharedFeed\x12\"\n" +
+	"\fis_queryable\x18\x97\x01 \x01(\bR\visQueryable\"\xf3\x02\n" +
 	"\fPlanMachines\x12+\n" +
 	"\x05names\x18\x01 \x01(\v2\x15.lumen.v1.PlanStringsR\x05names\x123\n" +
 	"\taddresses\x18\x02 \x01(\v2\x15.lumen.v1.PlanStringsR\taddresses\x12\x18\n" +
@@ -946,7 +972,8 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\n" +
 	"max_starts\x18\x05 \x03(\x03R\tmaxStarts\x12\x18\n" +
 	"\aremoved\x18\x06 \x03(\rR\aremoved\x12\x18\n" +
-	"\arevoked\x18\a \x03(\rR\arevoked\x12+\n" +
+	"\arevoked\x18\a \x03(\rR\arevoked\x12\x1d\n" +
+	"\tqueryable\x18\x96\x01 \x03(\rR\tqueryable\x12+\n" +
 	"\x05pools\x18\b \x01(\v2\x15.lumen.v1.PlanStringsR\x05pools\x12\x1f\n" +
 	"\vspare_slots\x18\t \x03(\rR\n" +
 	"spareSlots\"\xa1\x06\n" +

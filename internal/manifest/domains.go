@@ -12,15 +12,17 @@ import (
 func (l *loader) readDomains(list input.Value) {
 	var parents []input.Value
 	for item := range list.ParseList() {
-		record, ok := item.ParseRecord("name", "parent", "budget_watts")
+		record, ok := item.ParseRecord("name", "parent", "budget_watts", "shared_feed", "fence_options")
 		if !ok {
 			continue
 		}
 		l.manifest.Domains = append(l.manifest.Domains, Domain{
-			Name:     l.domainNames.Declare(record.Get("name")),
-			Budget:   record.Require("budget_watts").ParseWatts(0),
-			Position: record.Position(),
+			Name:          l.domainNames.Declare(record.Get("name")),
+			Budget:        record.Require("budget_watts").ParseWatts(0),
+			HasSharedFeed: record.Get("shared_feed").ParseChoice(booleanNames, 0) == 1,
+			Position:      record.Position(),
 		})
+		l.readFenceOptions("domain", l.manifest.Domains[len(parents)].Name, record.Get("fence_options"))
 		parents = append(parents, record.Get("parent"))
 	}
 	for id, parent := range parents {

@@ -35,6 +35,7 @@ func (m *Manifest) WriteYAML(output io.Writer) error {
 			fields.add("pool", input.FormatString(machine.Pool))
 		}
 		fields.addInteger("spare_slots", machine.SpareSlots, DefaultSpareSlots)
+		fields.add("fence_options", m.formatFenceOptions("machine", machine.Name))
 		fmt.Fprintf(writer, "  - %s\n", fields.formatFlow())
 	}
 	fmt.Fprint(writer, "services:\n")

@@ -29,6 +29,7 @@ type Manifest struct {
 	Domains      []Domain
 	Machines     []Machine
 	Services     []Service
+	Fencing      Fencing
 }
 
 // Orchestrator declares the ledger nodes and what their hosts need.
@@ -56,10 +57,12 @@ type Node struct {
 
 // Domain is a node of the power hierarchy. A parent may be declared after its children.
 type Domain struct {
-	Name     string
-	Parent   region.DomainID
-	Budget   region.Milliwatts
-	Position Position
+	Name   string
+	Parent region.DomainID
+	Budget region.Milliwatts
+	// HasSharedFeed declares that its machines can only lose power together with it.
+	HasSharedFeed bool
+	Position      Position
 }
 
 // Machine is a host that runs an agent. Its domain need not be a leaf.
@@ -132,6 +135,8 @@ type Launch struct {
 	User string `json:"user,omitempty"`
 	// WorkingDirectory is absolute, or relative to the instance's data directory.
 	WorkingDirectory string `json:"working_directory,omitempty"`
+	// Fencing is the only field of the launch of OrchestratorID, and nil in that of a service.
+	Fencing *Fencing `json:"fencing,omitempty"`
 }
 
 // Instance is one placement of a service.

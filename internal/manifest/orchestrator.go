@@ -13,12 +13,13 @@ func (l *loader) readOrchestrator(value input.Value, dependencyNames *input.Name
 	if !value.IsSet() {
 		return
 	}
-	if record, ok := value.ParseRecord("nodes", "depends_on", "break_cycles", "replace_after"); ok {
+	if record, ok := value.ParseRecord("nodes", "depends_on", "break_cycles", "replace_after", "fence_command"); ok {
 		l.manifest.Orchestrator = Orchestrator{
 			Nodes:     l.readNodes(record.Get("nodes")),
 			DependsOn: l.readDependencies(record.Get("depends_on"), dependencyNames),
 		}
 		l.manifest.Orchestrator.BreakCycles = CycleBreaking(record.Get("break_cycles").ParseChoice(cycleBreakingNames, 0))
+		l.readFenceCommand(record)
 		if replaceAfter := record.Get("replace_after"); replaceAfter.IsSet() {
 			l.manifest.Orchestrator.ReplaceAfter = parsePositiveDuration(replaceAfter, DefaultReplaceAfter)
 		}

@@ -61,12 +61,17 @@ func (m *Manifest) writeHeader(writer *bufio.Writer) {
 	if m.Orchestrator.ReplaceAfter != 0 {
 		fmt.Fprintf(writer, "  replace_after: %s\n", input.FormatDuration(m.Orchestrator.ReplaceAfter))
 	}
+	if command := m.Fencing.Command; len(command) > 0 {
+		fmt.Fprintf(writer, "  fence_command: %s\n", formatList(command, input.FormatString))
+	}
 	fmt.Fprint(writer, "domains:\n")
 	for _, domain := range m.Domains {
 		var fields fieldList
 		fields.add("name", input.FormatString(domain.Name))
 		fields.add("parent", m.formatDomain(domain.Parent))
 		fields.add("budget_watts", domain.Budget.String())
+		fields.addUnlessDefault("shared_feed", strconv.FormatBool(domain.HasSharedFeed), "false")
+		fields.add("fence_options", m.formatFenceOptions("domain", domain.Name))
 		fmt.Fprintf(writer, "  - %s\n", fields.formatFlow())
 	}
 }
@@ -81,8 +86,8 @@ func (m *Manifest) formatDomain(id region.DomainID) string {
 func (m *Manifest) writeMachines(writer *bufio.Writer) {
 	fmt.Fprintln(writer, machineColumns.FormatHeader())
 	for _, machine := range m.Machines {
-		fmt.Fprintf(writer, "%s,%s,%s,%s,%d,%s,%d\n",
-			machine.Name, machine.Address, m.Domains[machine.Domain].Name, machine.IdleWatts, machine.MaxStarts, machine.Pool, machine.SpareSlots)
+		fmt.Fprintf(writer, "%s,%s,%s,%s,%d,%s,%d,%s\n", machine.Name, machine.Address, m.Domains[machine.Domain].Name, machine.IdleWatts,
+			machine.MaxStarts, machine.Pool, machine.SpareSlots, m.formatFenceCell(machine.Name))
 	}
 }
 

@@ -26,10 +26,11 @@ func CompileWithDurations(declared *manifest.Manifest, durations []time.Duration
 		Services:     make([]Service, len(declared.Services)),
 	}
 	for id, domain := range declared.Domains {
-		p.Domains[id] = Domain{Name: domain.Name, Parent: domain.Parent, Budget: domain.Budget}
+		p.Domains[id] = Domain{Name: domain.Name, Parent: domain.Parent, Budget: domain.Budget, HasSharedFeed: domain.HasSharedFeed}
+		p.Domains[id].IsQueryable = declared.Fencing.CanQuery("domain", domain.Name)
 	}
 	for id, machine := range declared.Machines {
-		p.Machines[id].Machine = machine
+		p.Machines[id] = Machine{Machine: machine, IsQueryable: declared.Fencing.CanQuery("machine", machine.Name)}
 	}
 	instanceCount := 0
 	for id := range declared.Services {

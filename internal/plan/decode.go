@@ -161,6 +161,7 @@ func (p *Plan) decodeDomains(message *lumenpb.EncodedPlan) error {
 	p.Domains = make([]Domain, len(message.GetDomains()))
 	for id, row := range message.GetDomains() {
 		domain := Domain{Name: row.Name, Parent: region.DomainID(row.Parent), Budget: region.Milliwatts(row.BudgetMilliwatts), IsRemoved: row.IsRemoved}
+		domain.HasSharedFeed, domain.IsQueryable = row.HasSharedFeed, row.IsQueryable
 		if domain.Parent < region.NoDomain || int(domain.Parent) >= len(p.Domains) || domain.Budget < 0 {
 			return fmt.Errorf("domain %q: parent %d or budget_watts %v is out of range", domain.Name, domain.Parent, domain.Budget)
 		}
@@ -198,14 +199,17 @@ func (p *Plan) decodeMachines(message *lumenpb.EncodedPlan) error {
 		}
 		p.Machines[id].Machine = machine
 	}
-	if !column.AreBelow(slices.Concat(columns.GetRemoved(), columns.GetRevoked()), len(names)) {
-		return fmt.Errorf("a removed machine is not among the %d machines", len(names))
+	if !column.AreBelow(slices.Concat(columns.GetRemoved(), columns.GetRevoked(), columns.GetQueryable()), len(names)) {
+		return fmt.Errorf("a removed or queryable machine is not among the %d machines", len(names))
 	}
 	for _, id := range columns.GetRemoved() {
 		p.Machines[id].IsRemoved = true
 	}
 	for _, id := range columns.GetRevoked() {
 		p.Machines[id].IsRevoked = true
+	}
+	for _, id := range columns.GetQueryable() {
+		p.Machines[id].IsQueryable = true
 	}
 	return p.decodeSpareCapacity(columns)
 }

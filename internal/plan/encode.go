@@ -58,8 +58,10 @@ func (p *Plan) buildMessage() *lumenpb.EncodedPlan {
 	}
 	p.encodeDirectoryOwners(message)
 	for _, domain := range p.Domains {
-		message.Domains = append(message.Domains,
-			&lumenpb.PlanDomain{Name: domain.Name, Parent: int32(domain.Parent), BudgetMilliwatts: int64(domain.Budget), IsRemoved: domain.IsRemoved})
+		message.Domains = append(message.Domains, &lumenpb.PlanDomain{
+			Name: domain.Name, Parent: int32(domain.Parent), BudgetMilliwatts: int64(domain.Budget), IsRemoved: domain.IsRemoved,
+			HasSharedFeed: domain.HasSharedFeed, IsQueryable: domain.IsQueryable,
+		})
 	}
 	for id := range p.Services {
 		message.Services = append(message.Services, encodeService(&p.Services[id]))
@@ -90,6 +92,9 @@ func encodeMachines(machines []Machine) *lumenpb.PlanMachines {
 		}
 		if machine.IsRevoked {
 			columns.Revoked = append(columns.Revoked, uint32(id))
+		}
+		if machine.IsQueryable {
+			columns.Queryable = append(columns.Queryable, uint32(id))
 		}
 		columns.Domains = append(columns.Domains, int32(machine.Domain))
 		columns.IdleMilliwatts = append(columns.IdleMilliwatts, int64(machine.IdleWatts))

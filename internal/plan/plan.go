@@ -65,6 +65,9 @@ type Domain struct {
 	IdleWatts region.Milliwatts // the sum over the machines of its subtree
 	Path      []region.DomainID // the domain itself, then its ancestors up to the root
 	IsRemoved bool
+
+	HasSharedFeed bool
+	IsQueryable   bool // the fence agent can read whether it is off
 }
 
 // Machine is a host and its placements.
@@ -73,6 +76,7 @@ type Machine struct {
 	Instances []region.InstanceID // the declared ones, ordered by service ID, then by instance index
 	// A removed machine has no idle_watts. It is revoked, and its agent refused, once it has no open grant.
 	IsRemoved, IsRevoked bool
+	IsQueryable          bool // as in Domain
 }
 
 // Service is a service and its edges.

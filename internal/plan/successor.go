@@ -172,10 +172,10 @@ func (s *Successor) replaceDeclarations(source *Plan, ids idMapping) {
 
 func (p *Plan) removeAllRows() {
 	for id := range p.Domains {
-		p.Domains[id].IsRemoved = true
+		p.Domains[id].IsRemoved, p.Domains[id].IsQueryable = true, false
 	}
 	for id := range p.Machines {
-		p.Machines[id].IsRemoved, p.Machines[id].IdleWatts = true, 0
+		p.Machines[id].IsRemoved, p.Machines[id].IdleWatts, p.Machines[id].IsQueryable = true, 0, false
 	}
 	for id := range p.Services {
 		p.Services[id].Admission, p.Services[id].Instances = Removed, nil

@@ -20,13 +20,14 @@ type breakerModel struct {
 	processes []processCounts
 	draw      []region.Milliwatts
 	rating    []region.Milliwatts
-	tripped   []bool // until the draw is within the rating again
+	staysOff  map[region.MachineID]bool // its idle_watts are not in draw
+	tripped   []bool                    // until the draw is within the rating again
 }
 
 func newBreakerModel(layout *topology.Topology) *breakerModel {
 	model := &breakerModel{
 		layout: layout, processes: make([]processCounts, len(layout.ServiceOf)),
-		draw: slices.Clone(layout.IdleDraw), tripped: make([]bool, len(layout.Domains)),
+		draw: slices.Clone(layout.IdleDraw), tripped: make([]bool, len(layout.Domains)), staysOff: map[region.MachineID]bool{},
 	}
 	for _, domain := range layout.Domains {
 		model.rating = append(model.rating, domain.Budget)
@@ -39,6 +40,9 @@ func (b *breakerModel) observeEvent(event *history.Event) (tripped []region.Doma
 	if event.Kind == history.BudgetRequested || event.Kind == history.BudgetCommitted || event.Kind == history.ControlApplied {
 		// A raised budget may be in use before the operator's call returns.
 		b.rating[event.Domain] = max(b.rating[event.Domain], event.Budget)
+	}
+	if event.Kind == history.MachineBoot || event.Kind == history.ControlApplied && event.Detail == history.DetailStayOff {
+		b.setStaysOff(event.Machine, event.Kind != history.MachineBoot)
 	}
 	if event.Kind > history.ProcessExit {
 		return nil
@@ -54,6 +58,20 @@ func (b *breakerModel) observeEvent(event *history.Event) (tripped []region.Doma
 		}
 	}
 	return tripped
+}
+
+// setStaysOff removes the idle_watts of a machine from an attestation until its next boot.
+func (b *breakerModel) setStaysOff(id region.MachineID, staysOff bool) {
+	if b.staysOff[id] == staysOff {
+		return
+	}
+	change := b.layout.Machines[id].IdleWatts
+	if b.staysOff[id] = staysOff; staysOff {
+		change = -change
+	}
+	for _, domain := range b.layout.Ancestors[id] {
+		b.draw[domain] += change
+	}
 }
 
 // updateProcesses applies a process event and returns the change of its machine's draw.

@@ -117,6 +117,11 @@ func (o *Observer) trackEvent(event *history.Event) {
 func (b *breakerModel) followPlan(next *topology.Topology) {
 	b.processes = topology.Renumber(b.processes, b.layout, next, processCounts{})
 	draw := slices.Clone(next.IdleDraw)
+	for id, staysOff := range b.staysOff {
+		if staysOff {
+			next.AddDraw(draw, next.Machines[id].Domain, -next.Machines[id].IdleWatts)
+		}
+	}
 	for id, counts := range b.processes {
 		if counts.surging+counts.steady > 0 {
 			version := next.FindGrantVersion(counts.generation)

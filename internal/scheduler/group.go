@@ -207,9 +207,9 @@ func (s *Scheduler) listRemainingMembers(service region.ServiceID) []region.Inst
 	})
 }
 
-// isAbandoned reports whether an instance has used its max_attempts or is on a fenced machine.
+// isAbandoned reports whether an instance has used its max_attempts or is on a machine whose reservations have yielded.
 func (s *Scheduler) isAbandoned(id region.InstanceID) bool {
-	return s.state.CheckRecord(id) == ledger.ReasonMaxAttempts || s.state.GetMachine(s.plan.Instances[id].Machine).IsFenced
+	return s.state.CheckRecord(id) == ledger.ReasonMaxAttempts || s.yield.machines.Test(uint(s.plan.Instances[id].Machine))
 }
 
 // hasEnoughMembers reports whether at least min_ready members are not abandoned.

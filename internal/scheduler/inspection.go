@@ -12,20 +12,21 @@ type Reservations struct {
 	// Demands has, by domain, the power above the idle draw at which every order of starts fits.
 	Demands  []region.Milliwatts
 	included *bitset.BitSet
+	outlook  *outlook
 }
 
 // CaptureReservations takes constant time.
 func (s *Scheduler) CaptureReservations() Reservations {
 	captured := Reservations{Demands: s.reservations.demands}
 	if s.reservations.isBinding() {
-		captured.included = s.reservations.included
+		captured.included, captured.outlook = s.reservations.included, s.reservations.outlook
 	}
 	return captured
 }
 
-// IsLeftOut is Scheduler.IsLeftOut at the time of the capture.
+// IsLeftOut is Scheduler.IsLeftOut at the time of the capture, without the instances that wait for a lost machine.
 func (r Reservations) IsLeftOut(id region.InstanceID) bool {
-	return r.included != nil && !r.included.Test(uint(id))
+	return r.included != nil && !r.included.Test(uint(id)) && (r.outlook == nil || !r.outlook.isExcused.Test(uint(id)))
 }
 
 // SplitStartWatts returns the part of start_watts that an instance gives back, and the part that it keeps.

@@ -54,23 +54,27 @@ func (s *Scheduler) refreshLoss(id region.InstanceID) {
 func (s *Scheduler) observeSilence(now clock.Instant, changes *ledger.Changes) {
 	for _, machine := range changes.Confirmations {
 		if s.silence.observeMachine(now, s.state, machine) {
-			s.observeMachineLoss(machine)
+			s.observeMachineLoss(now, machine)
 		}
 	}
 	for _, machine := range changes.Fences {
 		s.silence.observeMachine(now, s.state, machine)
-		s.observeMachineLoss(machine)
+		s.observeMachineLoss(now, machine)
+	}
+	for _, machine := range changes.Unpowered {
+		s.observeYield(now, machine)
 	}
 }
 
 func (s *Scheduler) expireSilence(now clock.Instant) {
 	for _, machine := range s.silence.expire(now) {
-		s.observeMachineLoss(machine)
+		s.observeMachineLoss(now, machine)
 	}
 }
 
 // observeMachineLoss follows each change of IsMachineLost.
-func (s *Scheduler) observeMachineLoss(machine region.MachineID) {
+func (s *Scheduler) observeMachineLoss(now clock.Instant, machine region.MachineID) {
+	s.observeYield(now, machine)
 	for _, id := range s.plan.Machines[machine].Instances {
 		s.refreshLoss(id)
 	}
@@ -90,6 +94,6 @@ func (s *Scheduler) InheritSilence(now clock.Instant, earlier Silence) {
 	s.silence = earlier
 	s.silence.followPlan(now, s.state, s.speed)
 	for machine := range s.silence.lost.EachSet() {
-		s.observeMachineLoss(region.MachineID(machine))
+		s.observeMachineLoss(now, region.MachineID(machine))
 	}
 }

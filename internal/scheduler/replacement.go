@@ -72,7 +72,7 @@ func (s *Scheduler) observeReplacement(now clock.Instant, id region.InstanceID) 
 	record, exists := s.state.GetInstance(id), s.state.HasReplacement(id)
 	tracked, wasTracked := r.tracked[id]
 	if exists != wasTracked || tracked.record.Phase.DrawsStartWatts() && !record.Phase.DrawsStartWatts() {
-		s.observeReplacementReserve(now)
+		s.requestRebuild(now) // computeReplacementReserves has changed
 	}
 	if tracked.record.Phase.IsOpen() && !record.Phase.IsOpen() {
 		s.unparkMachine(s.plan.Instances[id.Original()].Machine) // an original that must not run twice may start now

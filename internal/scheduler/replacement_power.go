@@ -118,6 +118,14 @@ func (s *Scheduler) sumUnmetDemands() [][priorityCount]unmetDemand {
 			add(service, s.state.GetPlacement(id).Machine, region.PhaseIdle, getSurgeWatts(service))
 		}
 	}
+	for id := range demands {
+		if s.reservations.isBinding() && s.reservations.domains[id] != nil {
+			// What a late service needs for min_ready yields to a replacement of its own priority, and to none below.
+			for priority, watts := range s.reservations.domains[id].late.byPriority[:priorityCount-1] {
+				demands[id][priority+1].steady += watts
+			}
+		}
+	}
 	return demands
 }
 
@@ -131,9 +139,4 @@ func (s *Scheduler) computeRoomByPriority(now clock.Instant) [][priorityCount]re
 		}
 	}
 	return rooms
-}
-
-// observeReplacementReserve has the reservations rebuilt after a replacement has been created, has finished its start, or has ended.
-func (s *Scheduler) observeReplacementReserve(now clock.Instant) {
-	s.rebuildTime = min(s.rebuildTime, now.Add(s.getRebuildDelay()))
 }

@@ -9,31 +9,26 @@ import (
 	"lumen.example/lumen.git/internal/ledger"
 )
 
-// rebuildDelayPerInstance delays the rebuild after a fenced machine has returned. A rebuild visits
-// every instance, and a fenced domain returns one machine at a time.
-const rebuildDelayPerInstance = 10 * time.Microsecond
+// rebuildIntervalPerInstance spaces the rebuilds for machines and replacements. A rebuild visits every
+// instance, and a dark domain returns one machine at a time.
+const rebuildIntervalPerInstance = 10 * time.Microsecond
 
-func (s *Scheduler) getRebuildDelay() time.Duration {
-	return rebuildDelayPerInstance * time.Duration(len(s.instances))
+// requestRebuild has the reservations rebuilt at once, unless that has just been done.
+func (s *Scheduler) requestRebuild(now clock.Instant) {
+	s.rebuildTime = min(s.rebuildTime, max(now, s.nextRebuildTime))
 }
 
+// listBudgets returns, by domain, what the budget leaves for instances.
 func listBudgets(state *ledger.State) []region.Milliwatts {
 	budgets := make([]region.Milliwatts, len(state.Plan().Domains))
 	for id := range budgets {
-		budgets[id] = state.GetBudget(region.DomainID(id))
+		budgets[id] = getCapacity(state, region.DomainID(id))
 	}
 	return budgets
 }
 
-// observeCapacity renews what depends on the budgets and on the fences.
+// observeCapacity renews what depends on the budgets and on min_ready.
 func (s *Scheduler) observeCapacity(now clock.Instant, changes *ledger.Changes) {
-	for _, machine := range changes.Fences {
-		if s.state.GetMachine(machine).IsFenced {
-			s.rebuildTime = now
-		} else {
-			s.rebuildTime = min(s.rebuildTime, now.Add(s.getRebuildDelay()))
-		}
-	}
 	if len(changes.MinReadies) > 0 {
 		s.rebuildTime = now
 	}
@@ -51,10 +46,11 @@ func (s *Scheduler) rebuildDueReservations(now clock.Instant) {
 		return
 	}
 	previous := s.reservations
-	s.reservations, s.rebuildTime, s.needsPass = previous.rebuild(), clock.Never, true
+	s.reservations, s.rebuildTime, s.needsPass = previous.rebuild(s.yield), clock.Never, true
 	if !previous.isBinding() && !s.reservations.isBinding() {
 		return
 	}
+	s.nextRebuildTime = now.Add(rebuildIntervalPerInstance * time.Duration(len(s.instances)))
 	for service := range s.plan.Services {
 		for _, id := range s.plan.Services[service].Instances {
 			s.reservations.move(id, stageUnconfirmed, s.instances[id].getStage())

@@ -41,8 +41,9 @@ func (c condition) getStage() stage {
 // out of sequence only if all earlier ones still fit.
 type reservations struct {
 	*sequence
-	state   *ledger.State
-	demands []region.Milliwatts // by domain: the capacity at which every order of starts fits
+	state         *ledger.State
+	demands       []region.Milliwatts // by domain: the capacity at which every order of starts fits
+	maxStartWatts region.Milliwatts   // of any service
 	// isSilent has the instances with an open grant on a machine that fell silent during this recovery. They
 	// may still draw their run_watts, or may have to start again.
 	isSilent      *bitset.BitSet
@@ -61,6 +62,8 @@ type tightDomain struct {
 	units        []unit // in sequence order
 	isUnfinished *bitset.BitSet
 	blocks       []unitBlock
+	late         lateReserve
+	guard        priorityGuard
 	lastRefused  steadyRequest // since the last change of a stage; zero if there is none
 }
 
@@ -88,14 +91,18 @@ type unit struct {
 }
 
 // newReservations returns reservations in which every instance has stageUnconfirmed.
-func newReservations(state *ledger.State) *reservations {
-	return (&reservations{state: state, demands: computeDemands(state.Plan())}).rebuild()
+func newReservations(state *ledger.State, yielded yield) *reservations {
+	empty := reservations{state: state, demands: computeDemands(state.Plan())}
+	for _, id := range state.Plan().Order {
+		empty.maxStartWatts = max(empty.maxStartWatts, state.Plan().Services[id].StartWatts)
+	}
+	return empty.rebuild(yielded)
 }
 
-// rebuild returns new reservations for the present budgets.
-func (r *reservations) rebuild() *reservations {
+// rebuild returns new reservations for the present budgets and lost machines.
+func (r *reservations) rebuild(yielded yield) *reservations {
 	rebuilt := *r
-	rebuilt.sequence, rebuilt.isSilent = findSequence(r.state, r.demands), &bitset.BitSet{}
+	rebuilt.sequence, rebuilt.isSilent = findSequence(r.state, r.demands, yielded), &bitset.BitSet{}
 	rebuilt.reordering, rebuilt.isOutdated = nil, true
 	if rebuilt.isBinding() {
 		rebuilt.isUnfinished, rebuilt.unfinishedCount = rebuilt.included.Clone(), int(rebuilt.included.Count())
@@ -153,6 +160,8 @@ func (r *reservations) move(id region.InstanceID, from, to stage) {
 		}
 		index := domain.findUnit(r.getRank(id, placement.Service))
 		owner := &domain.units[index]
+		domain.guard.pending[compiled.GetService(id).EffectivePriority] += owner.steady * region.Milliwatts(pendingChange-unconfirmedChange)
+		domain.guard.unconfirmedCount += unconfirmedChange
 		owner.pendingCount += pendingChange
 		owner.unconfirmedCount += unconfirmedChange
 		domain.blocks[index/blockSize].add(owner.steady, pendingChange, unconfirmedChange)
@@ -195,6 +204,9 @@ func (s *Scheduler) respectsReservations(id region.InstanceID) bool {
 	if !r.isBinding() {
 		return true
 	}
+	if !s.respectsPriorities(id) {
+		return false
+	}
 	if r.reordering != nil {
 		return s.permitsReordered(r.reordering, id)
 	}
@@ -206,6 +218,9 @@ func (s *Scheduler) respectsReservations(id region.InstanceID) bool {
 		}
 		// A pass repeats a refused request for each leaf domain of the service.
 		request := steadyRequest{r.getRank(id, placement.Service), steady, region.Milliwatts(s.shares.stuck[domainID])}
+		if r.outlook != nil { // the sequence has done without the surge of lost machines
+			request.stuck = max(0, request.stuck-r.outlook.strandedSurge[domainID])
+		}
 		if last := domain.lastRefused; last.steady > 0 && request.steady >= last.steady && request.rank >= last.rank && request.stuck >= last.stuck {
 			return false
 		}

@@ -6,6 +6,7 @@
 package scheduler
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/bits-and-blooms/bitset"
@@ -44,6 +45,7 @@ type Scheduler struct {
 	retries      retries
 	preemption   preemption
 	silence      Silence
+	yield        yield
 	replacer     replacer
 
 	instances    []trackedInstance
@@ -59,9 +61,10 @@ type Scheduler struct {
 	unrecorded *bitset.BitSet   // by service: its sample has changed since the last pass
 	isUntimed  bool
 
-	budgets       []region.Milliwatts // those that the reservations and the bottleneck rest on
-	rebuildTime   clock.Instant       // of the reservations
-	outdatedGates *bitset.BitSet      // by service; empty between entries
+	budgets         []region.Milliwatts // those that the reservations and the bottleneck rest on
+	rebuildTime     clock.Instant       // of the reservations
+	nextRebuildTime clock.Instant       // the earliest that requestRebuild allows
+	outdatedGates   *bitset.BitSet      // by service; empty between entries
 
 	wave      wave
 	needsPass bool
@@ -84,6 +87,7 @@ func New(now clock.Instant, state *ledger.State, config Config) *Scheduler {
 		wave:       wave{trial: state.NewTrial()},
 		retries:    retries{resets: newFailureResets()},
 		replacer:   newReplacer(state),
+		yield:      newYield(state),
 		needsPass:  true,
 		preemption: newPreemption(compiled),
 		pacing:     newPacing(compiled, config.Speed),
@@ -97,7 +101,7 @@ func New(now clock.Instant, state *ledger.State, config Config) *Scheduler {
 	}
 	// These three visit every instance, and only read the state.
 	var builders sync.WaitGroup
-	builders.Go(func() { s.reservations = newReservations(state) })
+	builders.Go(func() { s.reservations = newReservations(state, s.yield) })
 	builders.Go(func() { s.bottleneck = findBottleneck(state) })
 	s.candidates = newCandidates(compiled)
 	builders.Wait()
@@ -144,7 +148,7 @@ func (s *Scheduler) Observe(now clock.Instant, changes *ledger.Changes) {
 		}
 		s.wave.instances = nil
 	}
-	for _, machine := range changes.Confirmations {
+	for _, machine := range slices.Concat(changes.Confirmations, changes.Unpowered) {
 		for id := range ledger.PrefetchInstances(s.state, s.plan.Machines[machine].Instances, s.instances) {
 			s.observeInstance(now, id)
 		}
@@ -157,7 +161,7 @@ func (s *Scheduler) Observe(now clock.Instant, changes *ledger.Changes) {
 	s.observeEarlyExits(now, changes.EarlyExits)
 	s.observeGates(changes)
 	s.observeLosses(changes)
-	s.observeRecovery()
+	s.observeRecovery(now)
 	s.reservations.isOutdated = true
 	s.observeCapacity(now, changes)
 	if changes.GenerationRaised {
@@ -201,6 +205,9 @@ func (s *Scheduler) updateGate(service region.ServiceID) {
 	if isOpen && !s.services[service].isGateOpen {
 		s.ranker.observeOpenGate(service)
 		s.pacing.noteOpenGate()
+		if s.reservations.isBinding() && s.reservations.outlook.isServiceLate(service) {
+			s.rebuildTime = min(s.rebuildTime, s.nextRebuildTime) // its instances may be left out only for their gate
+		}
 	}
 	s.services[service].isGateOpen = isOpen
 	s.refreshEligibility(service)
@@ -208,6 +215,7 @@ func (s *Scheduler) updateGate(service region.ServiceID) {
 
 func (s *Scheduler) expireTimers(now clock.Instant) {
 	s.expireSilence(now)
+	s.expireYield(now)
 	s.rebuildDueReservations(now)
 	s.expireOverdueTimers(now)
 	s.expireBackoffs(now)
@@ -242,7 +250,7 @@ func (s *Scheduler) FillBatch(now clock.Instant, batch *ledger.Batch) {
 func (s *Scheduler) GetDeadline() clock.Instant {
 	return min(s.getPassDeadline(), s.overdueTimes.GetDeadline(), s.retries.backoffs.GetDeadline(), s.retries.resets.getDeadline(),
 		s.retries.getGenerationDeadline(), s.softEdges.getDeadline(), s.rebuildTime, s.getPreemptionDeadline(),
-		s.silence.getDeadline(), s.replacer.getDeadline())
+		s.silence.getDeadline(), s.yield.time, s.replacer.getDeadline())
 }
 
 func (s *Scheduler) getPassDeadline() clock.Instant {

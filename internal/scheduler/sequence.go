@@ -25,20 +25,21 @@ type sequence struct {
 	splitGroups *bitset.BitSet     // by service
 	domains     []*tightDomain     // nil where every order fits
 	losses      [priorityCount]loss
-	isShort     bool // a budget has left an instance out
+	isShort     bool     // a budget has left an instance out
+	outlook     *outlook // nil unless machines have yielded
 }
 
 func (s *sequence) getRank(id region.InstanceID, service region.ServiceID) uint {
 	return s.ranks[service][s.rounds[id]]
 }
 
-// loss is what a sequence leaves out of one priority.
-type loss struct{ unservedCount, instanceCount int }
+// loss is what a sequence leaves out of one priority. lateCount has the late services for which it reserves nothing.
+type loss struct{ unservedCount, lateCount, instanceCount int }
 
 // compareLosses prefers higher priorities, and within one, services at min_ready to instances.
 func compareLosses(a, b *sequence) int {
 	return slices.CompareFunc(a.losses[:], b.losses[:], func(x, y loss) int {
-		return cmp.Or(x.unservedCount-y.unservedCount, x.instanceCount-y.instanceCount)
+		return cmp.Or(x.unservedCount-y.unservedCount, x.lateCount-y.lateCount, x.instanceCount-y.instanceCount)
 	})
 }
 
@@ -49,7 +50,7 @@ func getSurgeWatts(service *plan.Service) region.Milliwatts {
 
 // getCapacity returns what the present budget of a domain leaves for instances.
 func getCapacity(state *ledger.State, id region.DomainID) region.Milliwatts {
-	return state.GetBudget(id) - state.Plan().Domains[id].IdleWatts
+	return state.GetBudget(id) - state.GetIdleDraw(id)
 }
 
 // getGroupSize returns the number of instances that must be able to start at once.
@@ -95,17 +96,24 @@ func computeDemands(compiled *plan.Plan) []region.Milliwatts {
 
 // findSequence returns nil if every order fits. Otherwise it puts large surges first, which fits
 // the most, unless another order has smaller losses.
-func findSequence(state *ledger.State, demands []region.Milliwatts) *sequence {
+func findSequence(state *ledger.State, demands []region.Milliwatts, yielded yield) *sequence {
 	compiled := state.Plan()
 	capacities := map[region.DomainID]region.Milliwatts{}
-	reserves := computeReplacementReserves(state)
+	reserves, strandedSurges := computeReplacementReserves(state), sumStrandedSurges(state, yielded.machines)
 	for id, demand := range demands {
-		if capacity := getCapacity(state, region.DomainID(id)) - reserves[id]; capacity < demand {
+		if capacity := getCapacity(state, region.DomainID(id)) - reserves[id]; capacity-strandedSurges[id] < demand {
 			capacities[region.DomainID(id)] = capacity
 		}
 	}
 	if len(capacities) == 0 {
 		return nil
+	}
+	var present *outlook
+	if yielded.hasOccurred {
+		present = newOutlook(state, yielded.machines)
+		for id := range capacities {
+			capacities[id] -= present.held[id]
+		}
 	}
 
 	services := sortByPriority(compiled, sortByRemainingPath(compiled))
@@ -113,7 +121,7 @@ func findSequence(state *ledger.State, demands []region.Milliwatts) *sequence {
 		return getSurgeWatts(&compiled.Services[id]) * region.Milliwatts(getGroupSize(&compiled.Services[id]))
 	}
 	slices.SortStableFunc(services, func(a, b region.ServiceID) int { return cmp.Compare(getGroupSurge(b), getGroupSurge(a)) })
-	first := buildSequence(state, capacities, listWholeSteps(insertDependencies(compiled, services, true)))
+	first := buildSequence(state, present, capacities, listWholeSteps(insertDependencies(compiled, services, true)))
 	if first.losses == [priorityCount]loss{} {
 		return first
 	}
@@ -130,7 +138,7 @@ func findSequence(state *ledger.State, demands []region.Milliwatts) *sequence {
 	sequences := make([]*sequence, len(alternatives))
 	var builders sync.WaitGroup // grants pause for a rebuild
 	for index, steps := range alternatives {
-		builders.Go(func() { sequences[index] = buildSequence(state, capacities, steps) })
+		builders.Go(func() { sequences[index] = buildSequence(state, present, capacities, steps) })
 	}
 	builders.Wait()
 	return slices.MinFunc(slices.Insert(sequences, 0, first), compareLosses)
@@ -138,9 +146,9 @@ func findSequence(state *ledger.State, demands []region.Milliwatts) *sequence {
 
 // FindFeasibleInstances returns the instances that run at the end of a recovery in which nothing fails.
 func FindFeasibleInstances(state *ledger.State) *bitset.BitSet {
-	found := newReservations(state).sequence
+	found := newReservations(state, newYield(state)).sequence
 	if found == nil {
-		found = buildSequence(state, nil, listWholeSteps(state.Plan().Order))
+		found = buildSequence(state, nil, nil, listWholeSteps(state.Plan().Order))
 	}
 	return found.included
 }

@@ -14,8 +14,9 @@ type sequenceBuilder struct {
 	state          *ledger.State
 	plan           *plan.Plan
 	rankCount      uint
-	isFenced       []bool // by machine: it is attested to be off, so nothing is reserved for it
-	includedCounts []int  // by service
+	isAwaited      []bool        // by late service: its min_ready is included or reserved
+	isReserved     bitset.BitSet // by instance: it has a share of the late reserves
+	includedCounts []int         // by service
 
 	// The selection for the present step.
 	selected       []region.InstanceID
@@ -24,9 +25,12 @@ type sequenceBuilder struct {
 	touchedDomains []region.DomainID
 }
 
-type selectionCount struct{ total, concurrent region.Milliwatts }
+type selectionCount struct{ total, running, concurrent region.Milliwatts }
 
-func buildSequence(state *ledger.State, capacities map[region.DomainID]region.Milliwatts, steps []step) *sequence {
+// getAddedCount omits the instances that run, whose power is not in the capacity.
+func (c selectionCount) getAddedCount() region.Milliwatts { return c.total - c.running }
+
+func buildSequence(state *ledger.State, present *outlook, capacities map[region.DomainID]region.Milliwatts, steps []step) *sequence {
 	compiled := state.Plan()
 	b := &sequenceBuilder{
 		sequence: &sequence{
@@ -35,40 +39,74 @@ func buildSequence(state *ledger.State, capacities map[region.DomainID]region.Mi
 			included:    bitset.New(uint(len(compiled.Instances))),
 			splitGroups: bitset.New(uint(len(compiled.Services))),
 			domains:     make([]*tightDomain, len(compiled.Domains)),
+			outlook:     present,
 		},
 		state:          state,
 		plan:           compiled,
+		isAwaited:      make([]bool, len(compiled.Services)),
 		includedCounts: make([]int, len(compiled.Services)),
 		counts:         make([]selectionCount, len(compiled.Domains)),
 	}
-	for id := range region.MachineID(len(compiled.Machines)) {
-		b.isFenced = append(b.isFenced, state.GetMachine(id).IsFenced)
-	}
 	for id, capacity := range capacities {
-		b.domains[id] = &tightDomain{spare: capacity, isUnfinished: &bitset.BitSet{}}
+		b.domains[id] = &tightDomain{spare: capacity, isUnfinished: &bitset.BitSet{}, guard: priorityGuard{refusedPriority: priorityCount}}
 	}
 
 	// A service that cannot reach min_ready gets only the power that the others leave.
 	var partial []step
-	for _, next := range steps {
-		b.selectInstances(next)
-		if b.countServing(next.service)+len(b.selected) >= state.GetMinReady(next.service) || hasLocalDependents(compiled, next.service) {
-			b.appendSelection(next)
-		} else if next.round == wholeRound {
+	var late []region.ServiceID // they follow the live services of their round
+	isJudged := make([]bool, len(compiled.Services))
+	for index, next := range steps {
+		isLate := present.isServiceLate(next.service)
+		if !b.tryStep(next, isLate) && next.round == wholeRound {
 			partial = append(partial, next)
+		}
+		if isLate && !isJudged[next.service] {
+			isJudged[next.service] = true
+			late = append(late, next.service)
+		}
+		if index+1 == len(steps) || next.round != minReadyRound || steps[index+1].round != minReadyRound {
+			for _, id := range late {
+				b.reserveLateNeed(id)
+			}
+			late = late[:0]
 		}
 	}
 	for _, next := range partial {
 		b.selectInstances(next)
 		b.appendSelection(next)
 	}
-	for _, id := range compiled.Order {
-		lost := &b.losses[compiled.Services[id].EffectivePriority]
-		if lost.instanceCount += len(compiled.Services[id].Instances) - b.includedCounts[id]; !b.canBeReady(id) {
+	b.countLosses()
+	return b.sequence
+}
+
+// tryStep appends a step if its service then has min_ready, or if others need it on their machines.
+func (b *sequenceBuilder) tryStep(next step, isLate bool) bool {
+	isNeededLocally := hasLocalDependents(b.plan, next.service)
+	if isLate && !isNeededLocally {
+		return false
+	}
+	b.selectInstances(next)
+	if b.countServing(next.service)+len(b.selected) < b.state.GetMinReady(next.service) && !isNeededLocally {
+		return false
+	}
+	b.appendSelection(next)
+	return true
+}
+
+func (b *sequenceBuilder) countLosses() {
+	for _, id := range b.plan.Order {
+		lost := &b.losses[b.plan.Services[id].EffectivePriority]
+		if lost.instanceCount += len(b.plan.Services[id].Instances) - b.includedCounts[id]; b.outlook != nil {
+			lost.instanceCount -= b.outlook.excusedCounts[id]
+		}
+		switch {
+		case b.canBeReady(id) || b.isAwaited[id]:
+		case b.outlook.isServiceLate(id):
+			lost.lateCount++
+		default:
 			lost.unservedCount++
 		}
 	}
-	return b.sequence
 }
 
 func (b *sequenceBuilder) canBeReady(id region.ServiceID) bool {
@@ -87,9 +125,23 @@ func (b *sequenceBuilder) clearSelection() {
 	b.selected, b.touchedDomains, b.groupCount = b.selected[:0], b.touchedDomains[:0], 0
 }
 
-func (b *sequenceBuilder) selectInstances(next step) {
+// selectRunning begins a selection with the instances that run, whatever has become of their dependencies.
+func (b *sequenceBuilder) selectRunning(next step) {
 	b.clearSelection()
+	if b.outlook == nil {
+		return
+	}
+	for _, id := range b.plan.Services[next.service].Instances {
+		if b.outlook.hasPower(id) && !b.included.Test(uint(id)) {
+			b.trySelect(id, false)
+			b.groupCount++
+		}
+	}
+}
+
+func (b *sequenceBuilder) selectInstances(next step) {
 	service, limit := &b.plan.Services[next.service], next.computeInstanceLimit(b.plan)-b.includedCounts[next.service]
+	b.selectRunning(next)
 	var localEdges []plan.Edge
 	for _, edgeID := range service.Dependencies {
 		switch edge := b.plan.Edges[edgeID]; {
@@ -108,8 +160,8 @@ func (b *sequenceBuilder) selectInstances(next step) {
 	var singles []region.InstanceID
 	for _, instance := range service.Instances {
 		switch {
-		case b.included.Test(uint(instance)):
-		case b.isFenced[b.plan.Instances[instance].Machine] || !b.includesLocalDependencies(instance, localEdges):
+		case b.included.Test(uint(instance)) || b.outlook.hasPower(instance):
+		case b.outlook.hasYielded(b.plan.Instances[instance].Machine) || !b.includesLocalDependencies(instance, localEdges):
 		case b.groupCount < min(groupSize, limit) && b.trySelect(instance, true):
 			b.groupCount++
 		default:
@@ -118,7 +170,7 @@ func (b *sequenceBuilder) selectInstances(next step) {
 	}
 	if b.groupCount < min(groupSize, service.MinReady) {
 		b.isShort = b.isShort || len(singles) > 0
-		b.clearSelection()
+		b.selectRunning(next)
 		return
 	}
 	for _, instance := range singles {
@@ -143,17 +195,20 @@ func (b *sequenceBuilder) includesLocalDependencies(instance region.InstanceID, 
 // trySelect selects an instance if it fits, either starting with the group or after it.
 func (b *sequenceBuilder) trySelect(id region.InstanceID, withGroup bool) bool {
 	service, path := b.plan.GetService(id), b.plan.GetDomainPath(b.plan.Instances[id].Machine)
+	isRunning := b.outlook.hasPower(id)
 	increment := func(count selectionCount) selectionCount {
-		if count.total++; withGroup || count.concurrent == 0 {
+		if count.total++; isRunning {
+			count.running++
+		} else if withGroup || count.concurrent == 0 {
 			count.concurrent++
 		}
 		return count
 	}
 	for _, domain := range path {
-		count := increment(b.counts[domain])
-		peak := count.total*service.GetSteadyWatts() + count.concurrent*getSurgeWatts(service)
-		if b.domains[domain] != nil && peak > b.domains[domain].spare {
-			b.isShort = b.isShort || !withGroup
+		tight, count := b.domains[domain], increment(b.counts[domain])
+		if tight != nil && !isRunning &&
+			count.getAddedCount()*service.GetSteadyWatts()+max(count.concurrent*getSurgeWatts(service), tight.late.steady+tight.late.surge) > tight.spare {
+			b.isShort, tight.guard.refusedPriority = b.isShort || !withGroup, min(tight.guard.refusedPriority, service.EffectivePriority)
 			return false
 		}
 	}
@@ -177,7 +232,7 @@ func (b *sequenceBuilder) appendSelection(next step) {
 		added := unit{
 			rank:             b.rankCount,
 			steady:           service.GetSteadyWatts(),
-			surge:            getSurgeWatts(service) * count.concurrent,
+			surge:            getSurgeWatts(service) * max(1, count.concurrent),
 			pendingCount:     int32(count.total),
 			unfinishedCount:  int32(count.total),
 			unconfirmedCount: int32(count.total),
@@ -188,7 +243,9 @@ func (b *sequenceBuilder) appendSelection(next step) {
 		}
 		domain.blocks[len(domain.blocks)-1].add(added.steady, added.pendingCount, added.unconfirmedCount)
 		domain.units = append(domain.units, added)
-		domain.spare -= added.steady * count.total
+		domain.spare -= added.steady * count.getAddedCount()
+		domain.guard.unconfirmedCount += added.unconfirmedCount
+		domain.guard.maxSurge[service.EffectivePriority] = max(domain.guard.maxSurge[service.EffectivePriority], added.surge)
 		domain.maxSurge = max(domain.maxSurge, added.surge)
 	}
 	for _, instance := range b.selected {

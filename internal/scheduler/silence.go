@@ -14,9 +14,11 @@ import (
 // while a majority of the machines is confirmed, so neither a slow boot of the region nor a partition of the leader
 // loses any. Followers keep it too, so a failover does not restart it.
 type Silence struct {
-	timeout                       time.Duration
-	confirmed, lost               bitset.BitSet // by machine
-	confirmedCount, declaredCount int
+	timeout         time.Duration
+	confirmed, lost bitset.BitSet // by machine
+	removed         bitset.BitSet // by machine
+
+	confirmedCount, lostCount, declaredCount int // without the removed machines
 
 	// Times on the silence clock, which showed elapsed at updateTime.
 	elapsed    time.Duration
@@ -34,14 +36,16 @@ type silentMachine struct {
 func (c *Silence) followPlan(now clock.Instant, state *ledger.State, speed clock.Speed) {
 	c.advance(now)
 	compiled := state.Plan()
-	c.timeout, c.confirmedCount, c.declaredCount = speed.ToClock(compiled.ReplaceAfter), 0, 0
+	c.timeout, c.confirmedCount, c.lostCount, c.declaredCount = speed.ToClock(compiled.ReplaceAfter), 0, 0, 0
 	for id := range region.MachineID(len(compiled.Machines)) {
 		if int(id) == len(c.startTimes) {
 			c.startTimes = append(c.startTimes, c.elapsed)
 			c.queue = append(c.queue, silentMachine{id, c.elapsed})
 		}
+		c.removed.SetTo(uint(id), compiled.Machines[id].IsRemoved)
 		if !compiled.Machines[id].IsRemoved {
 			c.declaredCount++
+			c.lostCount += int(countChange(false, c.isLost(id)))
 			c.confirmedCount += int(countChange(false, c.confirmed.Test(uint(id))))
 		}
 		c.observeMachine(now, state, id)
@@ -49,6 +53,9 @@ func (c *Silence) followPlan(now clock.Instant, state *ledger.State, speed clock
 }
 
 func (c *Silence) isRunning() bool { return 2*c.confirmedCount > c.declaredCount }
+
+// getSilentCount returns the number of declared machines that are neither confirmed nor lost.
+func (c *Silence) getSilentCount() int { return c.declaredCount - c.confirmedCount - c.lostCount }
 
 func (c *Silence) advance(now clock.Instant) {
 	if c.isRunning() {
@@ -58,6 +65,13 @@ func (c *Silence) advance(now clock.Instant) {
 }
 
 func (c *Silence) isLost(machine region.MachineID) bool { return c.lost.Test(uint(machine)) }
+
+func (c *Silence) setLost(id region.MachineID, isLost bool) {
+	if !c.removed.Test(uint(id)) {
+		c.lostCount += int(countChange(c.isLost(id), isLost))
+	}
+	c.lost.SetTo(uint(id), isLost)
+}
 
 // observeMachine catches up with the confirmation and the fence of a machine, and reports whether isLost has changed.
 func (c *Silence) observeMachine(now clock.Instant, state *ledger.State, id region.MachineID) bool {
@@ -72,7 +86,7 @@ func (c *Silence) observeMachine(now clock.Instant, state *ledger.State, id regi
 	if change < 0 {
 		c.startTimes[id], c.queue = c.elapsed, append(c.queue, silentMachine{id, c.elapsed})
 	}
-	c.lost.SetTo(uint(id), !isConfirmed && (wasLost || record.IsFenced))
+	c.setLost(id, !isConfirmed && (wasLost || record.IsFenced))
 	return c.isLost(id) != wasLost
 }
 
@@ -87,7 +101,7 @@ func (c *Silence) expire(now clock.Instant) (machines []region.MachineID) {
 		if c.elapsed-first.startTime < c.timeout {
 			break
 		}
-		c.lost.Set(uint(first.machine))
+		c.setLost(first.machine, true)
 		machines = append(machines, first.machine)
 	}
 	return machines

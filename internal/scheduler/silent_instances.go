@@ -1,6 +1,9 @@
 package scheduler
 
-import "lumen.example/lumen.git/internal/base/region"
+import (
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+)
 
 // refreshSilence updates isSilent for one instance. The steady draw of a silent instance must not be lent to
 // the surge of an earlier one: its machine may only be cut off, and the instance still running.
@@ -10,7 +13,8 @@ func (r *reservations) refreshSilence(id region.InstanceID) {
 	}
 	compiled := r.state.Plan()
 	placement := compiled.Instances[id]
-	isSilent := r.state.GetInstance(id).Phase.IsOpen() && !r.state.ReadySet().IsConfirmed(placement.Machine) && !r.state.IsSilentSinceOutage(placement.Machine)
+	isSilent := r.state.GetInstance(id).Phase.IsOpen() && !r.state.ReadySet().IsConfirmed(placement.Machine) && !r.state.IsSilentSinceOutage(placement.Machine) &&
+		!r.outlook.hasYielded(placement.Machine)
 	change := countChange(r.isSilent.Test(uint(id)), isSilent)
 	if change == 0 {
 		return
@@ -34,9 +38,12 @@ func (r *reservations) refreshSilence(id region.InstanceID) {
 }
 
 // observeRecovery follows the first reboot after an outage, which shows that the silent machines have lost power.
-func (s *Scheduler) observeRecovery() {
+func (s *Scheduler) observeRecovery(now clock.Instant) {
 	if r, index := s.reservations, s.state.RecoveryStart().Index; index != r.recoveryIndex {
 		r.recoveryIndex = index
+		if s.yield.hasOccurred { // what ran has lost its power
+			s.yield.hasOccurred, s.rebuildTime = s.yield.machines.Any(), now
+		}
 		for id := range r.isSilent.Clone().EachSet() {
 			r.refreshSilence(region.InstanceID(id))
 		}

@@ -10,6 +10,7 @@ import (
 type condition struct {
 	phase       region.Phase // PhaseStarting from the moment at which a wave includes it
 	isConfirmed bool         // its machine is
+	isUnpowered bool         // its machine is, so the ledger charges nothing for it
 	isOverdue   bool
 	isFailing   bool // its last attempts failed
 	isUnproven  bool // it was granted while its service had no ready instance
@@ -97,6 +98,7 @@ func (s *Scheduler) refreshCondition(id region.InstanceID) {
 	tracked, placement := &s.instances[id], s.plan.Instances[id]
 	record := s.state.GetInstance(id)
 	current := condition{phase: record.Phase, isFailing: record.IsFailing(), isConfirmed: s.state.ReadySet().IsConfirmed(placement.Machine)}
+	current.isUnpowered = !current.isConfirmed && s.state.GetMachine(placement.Machine).IsUnpowered
 	if tracked.isProposed {
 		current.phase = region.PhaseStarting
 	}
@@ -137,7 +139,7 @@ func (s *Scheduler) setCondition(id region.InstanceID, current condition) {
 }
 
 func (s *Scheduler) countCondition(id region.InstanceID, counted condition, sign int32) {
-	if !counted.phase.DrawsStartWatts() {
+	if !counted.phase.DrawsStartWatts() || counted.isUnpowered {
 		return
 	}
 	s.shares.add(id, counted, int64(sign))

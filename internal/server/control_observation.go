@@ -41,18 +41,31 @@ func (r *Replica) recordControls(now clock.Instant, changes *ledger.Changes) {
 			Service: id, Digest: uint64(state.GetMinReady(id)),
 		})
 	}
+	for _, machine := range changes.StayOffs {
+		detail := history.DetailAllowOn
+		if state.GetMachine(machine).StaysOff {
+			detail = history.DetailStayOff
+		}
+		r.config.Recorder.Record(history.Event{Time: now, Kind: history.ControlApplied, Node: r.config.Node, LedgerIndex: state.Index(), Detail: detail, Machine: machine})
+	}
 	for _, control := range changes.Controls {
 		event := history.Event{Time: now, Kind: history.ControlApplied, Node: r.config.Node, LedgerIndex: state.Index(), Detail: control.Action.String()}
 		switch control.Action {
 		case ledger.ActionSetBudget:
 			event.Domain, event.Budget = region.DomainID(control.Target.ID), control.Budget
+		case ledger.ActionAllowOn:
+			continue
 		case ledger.ActionWaive:
 			for _, edge := range state.ListWaivedEdges(&control) {
 				event.Service, event.Digest = state.Plan().Edges[edge].From, uint64(control.Dependency)
 				r.config.Recorder.Record(event)
 			}
 			continue
-		case ledger.ActionFence:
+		case ledger.ActionFence, ledger.ActionStayOff:
+			event.Detail = ledger.ActionFence.String()
+			if control.Actor == ledger.SystemActor {
+				event.Detail = history.DetailAutomaticFence
+			}
 			for event.Machine = range control.Target.ListMachines(state.Plan()) {
 				r.config.Recorder.Record(event)
 			}
@@ -66,7 +79,7 @@ func (r *Replica) logControls(changes *ledger.Changes) {
 	state, logger := r.coordinator.State(), r.config.Logger
 	for _, event := range changes.Events {
 		level := slog.LevelInfo
-		if event.Action == ledger.FalseFenceAlarm {
+		if event.IsAlarm() {
 			level = slog.LevelError
 		}
 		logger.Log(context.Background(), level, "event recorded", "action", event.Action, "target", event.Target, "actor", event.Actor,

@@ -65,6 +65,8 @@ func (p *process) handleDoctor(request *http.Request) (any, *client.Error) {
 	}
 	predicted := make(chan *forecast.Prediction, 1)
 	go func() { predicted <- forecast.PredictColdStart(&input.plan) }()
+	powerChecks := make(chan []client.Check, 1)
+	go func() { powerChecks <- p.surveyPower(request.Context(), &input.plan, input.confirmed) }()
 	// A call to a silent machine would only add its timeout.
 	reports := p.newAgentClient().SurveyRegion(request.Context(), &input.plan, input.confirmed)
 	for _, id := range input.silent {
@@ -79,5 +81,5 @@ func (p *process) handleDoctor(request *http.Request) (any, *client.Error) {
 		doctor.CheckFeasibility(&input.plan),
 		doctor.CheckPlanRows(&input.plan),
 		doctor.CheckForecast(time.Duration(prediction.ServingSeconds*float64(time.Second)), prediction.Bottleneck),
-	}, doctor.CheckState(input.state), doctor.CheckAgents(reports, input.plan.Revision.String()))}, nil
+	}, doctor.CheckState(input.state), doctor.CheckAgents(reports, input.plan.Revision.String()), <-powerChecks)}, nil
 }

@@ -21,6 +21,7 @@ import (
 	"lumen.example/lumen.git/internal/network/transport"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/server/coordinator"
+	"lumen.example/lumen.git/internal/server/fenceagent"
 	"lumen.example/lumen.git/internal/server/recording"
 )
 
@@ -36,6 +37,8 @@ type Config struct {
 	RecordsReports bool
 	// AdaptManifest, if set, may alter or reject the compiled manifest of lumen apply, as a drill does.
 	AdaptManifest func(active, declared *plan.Plan) error
+	// ReadPower, if set, answers instead of the manifest's fence_command, as in a drill.
+	ReadPower fenceagent.Reader
 }
 
 // process is the state of Run.
@@ -159,6 +162,7 @@ func (p *process) driveReplica(ctx context.Context) (err error) {
 		p.streams.HandleRequests()
 		now := clock.Now()
 		timer.Reset(p.replica.Flush(now).Sub(now))
+		p.beginFenceQueries(ctx)
 		p.mutex.Unlock()
 	}
 	return err

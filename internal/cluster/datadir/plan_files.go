@@ -22,8 +22,14 @@ func CollectLaunches(declared *manifest.Manifest) Launches {
 	for id := range declared.Services {
 		launches[region.ServiceID(id)] = declared.Services[id].Launch
 	}
+	if len(declared.Fencing.Command) > 0 {
+		launches[manifest.OrchestratorID] = manifest.Launch{Fencing: &declared.Fencing}
+	}
 	return launches
 }
+
+// GetFencing returns nil without a fence_command. No selection for a machine includes it.
+func (l Launches) GetFencing() *manifest.Fencing { return l[manifest.OrchestratorID].Fencing }
 
 // NewPlanFiles encodes compiled.
 func NewPlanFiles(compiled *plan.Plan, launches Launches) *PlanFiles {

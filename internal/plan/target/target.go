@@ -126,6 +126,10 @@ func (t Target) Format(compiled *plan.Plan) string {
 // ListMachines yields the machines of a region, domain or machine, and none for other kinds.
 func (t Target) ListMachines(compiled *plan.Plan) iter.Seq[region.MachineID] {
 	return func(yield func(region.MachineID) bool) {
+		if t.Kind == Machine {
+			yield(region.MachineID(t.ID))
+			return
+		}
 		for i := range compiled.Machines {
 			if id := region.MachineID(i); t.HasMachine(compiled, id) && !yield(id) {
 				return

@@ -130,6 +130,7 @@ func (c *cluster) buildSettings(config Config, isUntimed bool) child.Settings {
 		Executable: c.executable, Services: config.Services, Speed: config.Speed, Policy: config.Policy, IsUntimed: isUntimed,
 		AgentOptions:        config.AgentOptions,
 		SingleThreadedFakes: config.SingleThreadedFakes,
+		RunsFenceCommand:    config.RunsFenceCommand || config.Services == child.RealServices,
 	}
 	for _, node := range c.layout.Cluster.Nodes {
 		settings.NodeDirectories = append(settings.NodeDirectories, c.layout.GetNodeDirectory(node.Name))

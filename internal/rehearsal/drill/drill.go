@@ -62,6 +62,8 @@ type Config struct {
 	// PlayableFaults has the actions and targets that a test will pass to PlayFault. It is needed for
 	// faults of disks, launches and instances, for which a drill prepares at power-on.
 	PlayableFaults []scenario.Fault
+	// RunsFenceCommand runs the manifest's fence agent, as real services do, instead of answering for it.
+	RunsFenceCommand bool
 	// HeldServices finish no fake or inline start until ReleaseStarts, so that a test's fault cannot come late.
 	HeldServices []region.ServiceID
 

@@ -53,6 +53,7 @@ func (d *Drill) beginFault(hosts []*host, action scenario.Action) {
 			if h.powerCycle++; h.bootID != "" {
 				h.bootID = ""
 				d.recordEvent(history.Event{Kind: history.MachinePowerOff, Machine: h.machine})
+				d.monitor.table.IsMachineBooted[h.machine].Store(false)
 			}
 		}
 	}

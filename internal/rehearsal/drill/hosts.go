@@ -77,6 +77,7 @@ func (d *Drill) scheduleBoot(powerTime clock.Instant, machine *host) {
 	d.setTimer(powerTime, duration, func() {
 		if machine.powerCycle == powerCycle {
 			machine.bootID = region.BootID(rand.Text())
+			d.monitor.table.IsMachineBooted[machine.machine].Store(true)
 			d.recordEvent(history.Event{Kind: history.MachineBoot, Machine: machine.machine})
 			d.reconcileHosts([]*host{machine})
 		}

@@ -121,7 +121,7 @@ func (t *Tracker) GetStallDeadline() clock.Instant {
 			softTimeout = service.SoftTimeout
 		}
 	}
-	deadline = addTimes(deadline, addTimes(addTimes(softTimeout, t.getLossDelay()), stallTimeout))
+	deadline = addTimes(deadline, addTimes(addTimes(softTimeout, max(t.getLossDelay(), t.getReleaseDelay())), stallTimeout))
 	if float64(deadline)/float64(t.speed) >= float64(never/2) {
 		return clock.Never
 	}

@@ -54,6 +54,10 @@ func (t *Tracker) isDead(machine region.MachineID) bool {
 // willBeLost reports whether time alone makes an instance one that may be replaced.
 func (t *Tracker) willBeLost(id region.InstanceID) bool {
 	serviceID, state := t.layout.ServiceOf[id], t.instances[id]
+	isOff := func(machine region.MachineID) bool { return t.isDead(machine) && !t.machines[machine].powered }
+	if t.layout.Services[serviceID].Replace == manifest.ReplaceAfterFence && !canBeFenced(t.layout, t.layout.MachineOf[id], isOff) {
+		return false
+	}
 	if t.isDead(t.layout.MachineOf[id]) {
 		aliveCount := 0
 		for machine := range region.MachineID(len(t.machines)) {
@@ -101,7 +105,7 @@ func (t *Tracker) hasDueReplacement() bool {
 // getLossDelay returns how long after the last progress an instance of a service below min_ready may yet become lost.
 func (t *Tracker) getLossDelay() (delay time.Duration) {
 	for _, id := range t.layout.Order {
-		if service := &t.layout.Services[id]; service.Replace == manifest.ReplaceAlways && !t.isGateOpen(id) {
+		if service := &t.layout.Services[id]; isReplacedUnattended(t.layout, id) && !t.isGateOpen(id) {
 			delay = max(delay, getReplaceAfter(t.layout), service.StartEstimate+overdueMargin)
 		}
 	}
@@ -125,9 +129,9 @@ func (t *Tracker) findReplacementStall(service region.ServiceID) (Stall, bool) {
 // describeMissingReplacement continues the cause of an instance that is not ready.
 func (t *Tracker) describeMissingReplacement(id region.InstanceID) string {
 	switch service := t.layout.ServiceOf[id]; {
-	case t.layout.Services[service].Replace == manifest.ReplaceAfterFence && t.isDead(t.layout.MachineOf[id]):
+	case t.layout.Services[service].Replace == manifest.ReplaceAfterFence && t.isDead(t.layout.MachineOf[id]) && !t.willBeLost(id):
 		return "; it is replaced only after a fence"
-	case t.layout.Services[service].Replace != manifest.ReplaceAlways || !t.willBeLost(id):
+	case t.layout.Services[service].Replace == manifest.ReplaceNever || !t.willBeLost(id):
 		return ""
 	case !t.replacements.isReplaceable(t.layout, service):
 		return "; a replacement does not become ready either"

@@ -14,8 +14,8 @@ import (
 // overdueMargin is the time beyond start_estimate after which a start is overdue.
 const overdueMargin = 2 * time.Minute
 
-// idealReplacements holds what the bounds allow replacements, for the services with replace: always. Each service
-// is judged as if it had the spare slots to itself.
+// idealReplacements holds what the bounds allow replacements, for the services that need no operator for one. Each
+// service is judged as if it had the spare slots to itself.
 type idealReplacements struct {
 	// silenceEnd is the earliest time at which a machine is lost by its silence.
 	silenceEnd time.Duration
@@ -46,9 +46,14 @@ func (s *idealSchedule) prepareReplacements() {
 	}
 }
 
-// isReplaceable reports whether a replacement of a service needs no fence, and becomes ready.
+// isReplaceable reports whether a replacement of a service needs no operator, and becomes ready.
 func (r *idealReplacements) isReplaceable(layout *topology.Topology, id region.ServiceID) bool {
-	return layout.Services[id].Replace == manifest.ReplaceAlways && canSucceed(&layout.Services[id], r.starts[id])
+	return isReplacedUnattended(layout, id) && canSucceed(&layout.Services[id], r.starts[id])
+}
+
+func isReplacedUnattended(layout *topology.Topology, id region.ServiceID) bool {
+	policy := layout.Services[id].Replace
+	return policy == manifest.ReplaceAlways || policy == manifest.ReplaceAfterFence && len(layout.Fencing.Command) > 0
 }
 
 // canRestoreMinReady reports whether replacements can make up for the instances of a service that are not startable.
@@ -66,6 +71,7 @@ func (s *idealSchedule) canRestoreMinReady(id region.ServiceID, startableCount i
 	for original, end := s.layout.GetInstanceRange(id); original < end; original++ {
 		switch machine := s.layout.MachineOf[original]; {
 		case s.Startable[original]:
+		case service.Replace == manifest.ReplaceAfterFence && !canBeFenced(s.layout, machine, func(id region.MachineID) bool { return s.actual.Boot[id] == never }):
 		case s.actual.Boot[machine] != never:
 			if s.hasLocalDependencies(id, machine) && isLostByFailure(service, getStart(s.layout, s.actual, original)) {
 				failing = append(failing, original)
@@ -123,6 +129,9 @@ func (s *idealSchedule) listReplacementTimes(id region.ServiceID, gate time.Dura
 		lossTime := addTimes(launch, service.StartEstimate+overdueMargin)
 		if start.Failures > 0 || !canSucceed(service, start) {
 			lossTime = min(lossTime, addTimes(launch, getAttemptDuration(service, start)))
+		}
+		if service.Replace == manifest.ReplaceAfterFence {
+			lossTime = never
 		}
 		if s.actual.Boot[machine] >= s.replacements.silenceEnd || s.replacements.hasFault[machine] {
 			lossTime = min(lossTime, s.replacements.silenceEnd)

@@ -46,6 +46,8 @@ type machineState struct {
 	powered   bool
 	hungCount int
 	lossTime  time.Duration // of its first permanent fault
+	// strandedSurge is what its starts drew above their steady draw at its last power cut.
+	strandedSurge region.Milliwatts
 }
 
 // Tracker follows the events of one run. Its times are scenario time.
@@ -65,6 +67,7 @@ type Tracker struct {
 	budgets   []region.Milliwatts
 	// steadyDraw is the part of each domain's draw that only a fault releases.
 	steadyDraw []region.Milliwatts
+	fullDraws  []region.Milliwatts // the result of sumFullDraws
 	lostNodes  map[region.NodeID]bool
 	// silencedMachines lose their agent for good while their instances keep running.
 	silencedMachines []region.MachineID
@@ -110,6 +113,7 @@ func newTracker(layout *topology.Topology, actual *scenario.Scenario, origin clo
 		services:   make([]serviceState, len(layout.Services)),
 		machines:   slices.Repeat([]machineState{{lossTime: never}}, len(layout.Machines)),
 		steadyDraw: slices.Clone(layout.IdleDraw),
+		fullDraws:  sumFullDraws(layout),
 		lostNodes:  map[region.NodeID]bool{},
 	}
 	t.analysis.Startable = slices.Clip(t.analysis.Startable) // the bounds read it on another goroutine
@@ -158,6 +162,7 @@ func (t *Tracker) Observe(event *history.Event) {
 		t.expectProgress(0)
 	case history.MachinePowerOff:
 		t.progress.MachinesBooted += setFlag(&t.machines[event.Machine].powered, false)
+		t.noteStrandedStarts(event.Machine)
 		for _, id := range t.layout.Hosted[event.Machine] {
 			t.setState(id, t.layout.ServiceOf[id], event.Machine, instanceState{})
 		}

@@ -19,7 +19,7 @@ const (
 )
 
 // repairActions are those that can let a start proceed.
-var repairActions = []string{"resume", "retry", "start", "set_budget", "fence", "waive", "set_min_ready", "arm", "apply", "move", "rollback"}
+var repairActions = []string{"resume", "retry", "start", "set_budget", "fence", "stay_off", "waive", "set_min_ready", "arm", "apply", "move", "rollback"}
 
 // EndedStall is a wait on the critical path that only an operator's action ended.
 type EndedStall struct {

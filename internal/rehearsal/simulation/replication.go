@@ -31,6 +31,7 @@ func (s *simulator) proposeBatch() {
 			}
 		})
 	}
+	s.beginFenceQueries(c.primary)
 	c.proposalTime = max(c.primary.GetDeadline(), s.now.Add(timerResolution))
 }
 

@@ -74,7 +74,7 @@ func (c *Checker) endSurge(id region.InstanceID) {
 func (c *Checker) checkBudgets(id region.InstanceID) {
 	for _, domainID := range c.layout.Ancestors[c.layout.MachineOf[id]] {
 		domain, draw := &c.domains[domainID], c.draws[max(0, slices.Index(c.layout.Versions, c.layout))][domainID]
-		if budget := domain.findHighestBudget(c.instances[id].earliestGrant); draw > budget {
+		if budget := domain.findHighestBudget(c.instances[id].earliestGrant); draw > budget && draw-c.sumAttestedIdleWatts(domainID, c.instances[id].earliestGrant) > budget {
 			c.reportViolation(ruleBudget, "the start of %s raises the draw of domain %s to %s watts, above budget_watts %s",
 				c.layout.FormatInstance(id), c.layout.Domains[domainID].Name, draw, budget)
 			return

@@ -20,6 +20,8 @@ type controlState struct {
 	holds     map[instanceKey]holdPeriod
 	preempted map[grantKey]bool
 	wasFenced map[region.MachineID]bool
+	// stayOffEnds has, for each machine that was attested to stay off, when that ended, or clock.Never.
+	stayOffEnds map[region.MachineID]clock.Instant
 	// unreadyTimes holds grants of services with an unready_timeout, which Lumen may stop without an operator.
 	unreadyTimes map[grantKey]clock.Instant
 }
@@ -81,6 +83,11 @@ func (c *Checker) applyControl(event *history.Event) {
 		}
 	case "waive":
 		controls.waived[waivedEdge{event.Service, region.ServiceID(event.Digest)}] = true
+	case history.DetailStayOff, history.DetailAllowOn:
+		c.applyStayOff(event.Machine, event.Detail == history.DetailStayOff)
+	case history.DetailAutomaticFence:
+		c.checkAutomaticFence(event.Machine)
+		fallthrough
 	case "fence":
 		controls.wasFenced[event.Machine] = true
 		for _, id := range c.layout.Hosted[event.Machine] {

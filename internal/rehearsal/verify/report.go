@@ -19,6 +19,7 @@ var (
 	ruleFalseReport    = rule{"P1", "false_ready_report"}
 	ruleBudget         = rule{"P2", "budget"}
 	ruleBreaker        = rule{"P2", "breaker_trip"}
+	ruleAutomaticFence = rule{"P2", "automatic_fence"}
 	ruleStartLimit     = rule{"P2", "start_limit"}
 	ruleStartTogether  = rule{"P2", "start_together"}
 	ruleGrant          = rule{"P2", "grant"}

@@ -46,6 +46,10 @@ func DescribeEffect(state *ledger.State, command *ledger.Control) (effect Effect
 		effect.addWarning(command.Budget > declared, "the manifest declares %s W; the feed must be able to carry more", declared)
 	case ledger.ActionFence:
 		effect = describeFence(state, command)
+	case ledger.ActionStayOff:
+		effect = describeStayOff(state, command)
+	case ledger.ActionAllowOn:
+		effect = describeAllowOn(state, command)
 	case ledger.ActionWaive:
 		effect.Summary = "starts without waiting for " + state.Plan().Services[command.Dependency].Name
 		effect.addWarning(slices.ContainsFunc(state.ListWaivedEdges(command), func(id plan.EdgeID) bool { return !state.Plan().Edges[id].Soft }),

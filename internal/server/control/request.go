@@ -61,9 +61,9 @@ func Resolve(state *ledger.State, request *client.Control) (command ledger.Contr
 		}
 	case ledger.ActionWaive:
 		command.Dependency, err = findService(state.Plan(), request.Dependency)
-	case ledger.ActionFence:
+	case ledger.ActionFence, ledger.ActionStayOff:
 		if request.ObservedIndex == 0 && !request.DryRun || request.ObservedIndex > uint64(state.Index()) {
-			return command, errors.New("fence needs observed_index, the ledger_index of a dry run")
+			return command, fmt.Errorf("%s needs observed_index, the ledger_index of a dry run", action)
 		}
 		command.ObservedIndex = cmp.Or(region.LedgerIndex(request.ObservedIndex), state.Index())
 	}

@@ -12,6 +12,7 @@ import (
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/feed/protocol"
 	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/plan/target"
 	"lumen.example/lumen.git/internal/scheduler"
 )
 
@@ -38,6 +39,7 @@ type Coordinator struct {
 	liveness   *liveness
 	inbox      *inbox
 	planChange *planChange // nil unless this leader has one in progress
+	evidence   evidence
 	config     Config
 	entryTime  clock.Instant // when the last entry was applied
 
@@ -55,6 +57,7 @@ func New(now clock.Instant, state *ledger.State, config Config) *Coordinator {
 	return &Coordinator{
 		state:     state,
 		config:    config,
+		evidence:  evidence{queryTimes: map[target.Target]clock.Instant{}},
 		scheduler: scheduler.New(now, state, config.Scheduler),
 		liveness:  newLiveness(now, state, config.MachineTimeout),
 		inbox:     newInbox(len(state.Plan().Machines)),
@@ -79,6 +82,7 @@ func (c *Coordinator) BecomeLeader(start ledger.TermStart) {
 func (c *Coordinator) BecomeFollower() {
 	c.isLeader, c.isInFlight, c.controls, c.trustChanges = false, false, nil, nil
 	c.inbox.clear()
+	c.evidence.due, c.evidence.answered, c.evidence.isFeedJudged = nil, nil, false
 	c.endPlanChange(ErrNotLeading)
 	runCallbacks(&c.inFlightCallbacks, 0)
 	runCallbacks(&c.queuedCallbacks, 0)
@@ -193,6 +197,7 @@ func (c *Coordinator) ProposeBatch(now clock.Instant) *ledger.Batch {
 		if c.planChange.fillBatch(now, &batch, c.state); batch.PlanActivation == nil && !c.liveness.hasDeferred {
 			c.scheduler.FillBatch(now, &batch)
 		}
+		c.fillEvidence(now, &batch)
 		batch.Controls, c.controls = c.controls, nil
 		batch.TrustChanges, c.trustChanges = c.trustChanges, nil
 		batch.ArmsAfterOutage = now >= c.getArmTime()
@@ -219,7 +224,7 @@ func (c *Coordinator) GetDeadline() clock.Instant {
 	if c.liveness.hasDeferred {
 		return c.liveness.getDeadline()
 	}
-	return min(c.liveness.getDeadline(), c.scheduler.GetDeadline(), c.getArmTime(), c.getReviewTime(), c.planChange.getDeadline())
+	return min(c.liveness.getDeadline(), c.scheduler.GetDeadline(), c.getArmTime(), c.getReviewTime(), c.planChange.getDeadline(), c.getEvidenceDeadline())
 }
 
 // Apply applies a committed entry. The result is valid until the next call.
@@ -241,6 +246,7 @@ func (c *Coordinator) ObserveEntry(now clock.Instant, batch *ledger.Batch, chang
 	}
 	c.liveness.observe(now, changes)
 	c.entryTime = now
+	c.evidence.isFeedJudged = c.evidence.isFeedJudged && len(changes.Confirmations) == 0 && !changes.PlanChanged
 
 	// A leader has applied all earlier terms, so only the empty entries of consensus are not its own.
 	if c.isInFlight && !batch.IsEmpty() {

@@ -169,7 +169,7 @@ func (q *queues) drainDomains() (drains []domainDrain) {
 	}
 	for id := range region.DomainID(len(totals)) {
 		drain := domainDrain{domain: id}
-		headroom := float64(q.state.GetBudget(id) - q.plan.Domains[id].IdleWatts - totals[id].steadyDraw)
+		headroom := float64(q.state.GetBudget(id) - q.state.GetIdleDraw(id) - totals[id].steadyDraw)
 		for _, waiting := range slices.Backward(totals[id].classes[:]) {
 			if end := drain.end + scheduler.ComputeDrainSeconds(waiting.work, waiting.steady, headroom); end > drain.end {
 				drain.segments, drain.end = append(drain.segments, segment{drain.end, end, waiting.count}), end

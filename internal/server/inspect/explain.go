@@ -155,7 +155,7 @@ func (d *Diagnosis) listNotes(subject target.Target) []client.Cause {
 		return []client.Cause{{
 			Kind: client.CauseBudget, Subject: described, Holders: d.listHolders(obstacle{kind: budget, subject: subject.ID}),
 			Summary: formatText("%s is charged %v W for idle machines, %v W for starts and warmups, and %v W for instances on silent machines",
-				described.Name, d.plan.Domains[subject.ID].IdleWatts.Watts(), sum.startingWatts.Watts(), sum.strandedWatts.Watts()),
+				described.Name, d.state.GetIdleDraw(region.DomainID(subject.ID)).Watts(), sum.startingWatts.Watts(), sum.strandedWatts.Watts()),
 		}}
 	case target.Machine:
 		return d.listMachineNotes(region.MachineID(subject.ID))

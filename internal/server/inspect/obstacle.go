@@ -221,7 +221,7 @@ func isCrowded(used, needed, capacity int64) bool {
 
 // getSufficientBudget returns the budget at which all instances of a domain can start in any order.
 func (d *Diagnosis) getSufficientBudget(domain region.DomainID) region.Milliwatts {
-	return d.plan.Domains[domain].IdleWatts + d.capture.reservations.Demands[domain]
+	return d.state.GetIdleDraw(domain) + d.capture.reservations.Demands[domain]
 }
 
 // findTightDomain returns the domain above a machine that lacks the largest part of a sufficient budget.

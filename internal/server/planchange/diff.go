@@ -1,6 +1,7 @@
 package planchange
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"reflect"
@@ -45,12 +46,18 @@ type row struct {
 	fields     []field
 }
 
+func describeOrchestrator(compiled *plan.Plan, _ int) row {
+	return row{manifest.OrchestratorName, true, []field{{"replace_after", compiled.ReplaceAfter}}}
+}
+
 func describeDomain(compiled *plan.Plan, id int) row {
 	domain, parent := &compiled.Domains[id], "none"
 	if domain.Parent != region.NoDomain {
 		parent = compiled.Domains[domain.Parent].Name
 	}
-	return row{domain.Name, !domain.IsRemoved, []field{{"name", domain.Name}, {"parent", parent}, {"budget_watts", domain.Budget}}}
+	return row{domain.Name, !domain.IsRemoved, []field{
+		{"name", domain.Name}, {"parent", parent}, {"budget_watts", domain.Budget}, {"shared_feed", domain.HasSharedFeed},
+	}}
 }
 
 func describeMachine(compiled *plan.Plan, id int) row {
@@ -58,6 +65,7 @@ func describeMachine(compiled *plan.Plan, id int) row {
 	return row{machine.Name, !machine.IsRemoved, []field{
 		{"name", machine.Name}, {"address", machine.Address}, {"domain", compiled.Domains[machine.Domain].Name},
 		{"idle_watts", machine.IdleWatts}, {"max_starts", machine.MaxStarts}, {"revoked", machine.IsRevoked},
+		{"pool", cmp.Or(machine.Pool, "none")}, {"spare_slots", machine.SpareSlots},
 	}}
 }
 
@@ -69,7 +77,7 @@ func describeService(compiled *plan.Plan, id int) row {
 		{"name", s.Name}, {"admission", admissionNames[s.Admission]}, {"type", s.Type}, {"min_ready", s.MinReady}, {"priority", s.Priority},
 		{"start_watts", s.StartWatts}, {"run_watts", s.RunWatts}, {"warmup", s.Warmup}, {"start_estimate", s.StartEstimate},
 		{"start_timeout", s.StartTimeout}, {"stop_timeout", s.StopTimeout}, {"soft_timeout", s.SoftTimeout}, {"max_attempts", s.MaxAttempts},
-		{"unready_timeout", s.UnreadyTimeout},
+		{"unready_timeout", s.UnreadyTimeout}, {"replace", s.Replace},
 		{"max_starts", s.MaxStarts}, {"max_dependent_starts", s.MaxDependentStarts}, {"start_together", s.StartTogether},
 		{"prepare", s.Prepare.IsDeclared}, {"prepare estimate", s.Prepare.Estimate}, {"prepare watts", s.Prepare.Watts}, {"prepare timeout", s.Prepare.Timeout},
 		{"exec probe", s.HasExecProbe},
@@ -98,13 +106,24 @@ func (b *builder) comparePlans(next *plan.Plan) *client.PlanDiff {
 	listLaunchChanges := func(id int) []string {
 		return compareLaunches(b.Active.Launches[region.ServiceID(id)], b.launches[region.ServiceID(id)])
 	}
+	former, present := *cmp.Or(b.Active.Launches.GetFencing(), &manifest.Fencing{}), *cmp.Or(b.launches.GetFencing(), &manifest.Fencing{})
+	listFenceChanges := func(int) (details []string) {
+		if !slices.Equal(former.Command, present.Command) {
+			details = append(details, "new fence_command")
+		}
+		if !maps.EqualFunc(former.Options, present.Options, maps.Equal) {
+			details = append(details, "new fence_options")
+		}
+		return details
+	}
 	return &client.PlanDiff{
-		Domains:   compareRows(active, next, len(active.Domains), len(next.Domains), describeDomain, nil),
-		Machines:  compareRows(active, next, len(active.Machines), len(next.Machines), describeMachine, nil),
-		Services:  compareRows(active, next, len(active.Services), len(next.Services), describeService, listLaunchChanges),
-		Edges:     compareEdges(active, next),
-		Instances: b.compareInstances(next),
-		Moves:     compareMoves(active, next),
+		Orchestrator: compareRows(active, next, 1, 1, describeOrchestrator, listFenceChanges),
+		Domains:      compareRows(active, next, len(active.Domains), len(next.Domains), describeDomain, nil),
+		Machines:     compareRows(active, next, len(active.Machines), len(next.Machines), describeMachine, nil),
+		Services:     compareRows(active, next, len(active.Services), len(next.Services), describeService, listLaunchChanges),
+		Edges:        compareEdges(active, next),
+		Instances:    b.compareInstances(next),
+		Moves:        compareMoves(active, next),
 	}
 }
 

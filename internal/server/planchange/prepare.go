@@ -14,6 +14,7 @@ import (
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/cluster/datadir"
 	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/plan/target"
 )
@@ -118,7 +119,7 @@ func (b *builder) buildPlan(request *client.PlanChange) (next *plan.Plan, err er
 		return nil, err
 	}
 	for service, launch := range b.launches {
-		if former, wasDeclared := b.Active.Launches[service]; !wasDeclared || !reflect.DeepEqual(former, launch) {
+		if former, wasDeclared := b.Active.Launches[service]; service != manifest.OrchestratorID && (!wasDeclared || !reflect.DeepEqual(former, launch)) {
 			b.successor.NoteLaunchChange(service)
 		}
 	}
@@ -156,6 +157,9 @@ func (b *builder) declareManifest(request *client.PlanChange) error {
 	b.event.Action, b.launches = ActionApply, datadir.Launches{}
 	for declaredID, id := range b.successor.Declare(declared.Plan, !request.RevertMoves) {
 		b.launches[id] = declared.Launches[region.ServiceID(declaredID)]
+	}
+	if launch, isDeclared := declared.Launches[manifest.OrchestratorID]; isDeclared {
+		b.launches[manifest.OrchestratorID] = launch
 	}
 	return nil
 }

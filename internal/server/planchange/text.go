@@ -21,7 +21,7 @@ type section struct {
 
 func listSections(diff *client.PlanDiff) []section {
 	return []section{
-		{"domains", &diff.Domains}, {"machines", &diff.Machines}, {"services", &diff.Services},
+		{"orchestrator", &diff.Orchestrator}, {"domains", &diff.Domains}, {"machines", &diff.Machines}, {"services", &diff.Services},
 		{"edges", &diff.Edges}, {"instances", &diff.Instances}, {"moves", &diff.Moves},
 	}
 }

@@ -33,6 +33,7 @@ type Settings struct {
 	Executable          string
 	Services            ServiceMode
 	SingleThreadedFakes bool
+	RunsFenceCommand    bool
 	Speed               clock.Speed
 	Policy              scheduler.Policy
 	// IsUntimed removes warmups and start timeouts, for the start that precedes the power cut.

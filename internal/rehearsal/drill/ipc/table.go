@@ -15,6 +15,7 @@ type Table struct {
 	cutCounts []atomic.Int32 // by machine, then by node
 	// The partitions, indexed by region.MachineID and by region.NodeID minus 1.
 	IsMachineIsolated, IsNodeIsolated []atomic.Bool
+	IsMachineBooted                   []atomic.Bool
 
 	replacements     []replacementRow
 	replacementCount *atomic.Int64
@@ -84,7 +85,7 @@ func CreateTable(runtimeDirectory string, dimensions Dimensions) (*Table, error)
 		dimensions.InstanceCount*int64(unsafe.Sizeof(Instance{})+unsafe.Sizeof(replacementRow{})) +
 		dimensions.ServiceCount*int64(unsafe.Sizeof(Service{})) +
 		dimensions.MachineCount*dimensions.NodeCount*int64(unsafe.Sizeof(atomic.Int32{})) +
-		(dimensions.MachineCount+dimensions.NodeCount)*int64(unsafe.Sizeof(atomic.Bool{}))
+		(2*dimensions.MachineCount+dimensions.NodeCount)*int64(unsafe.Sizeof(atomic.Bool{}))
 	if err := syscall.Ftruncate(descriptor, size); err != nil {
 		return nil, err
 	}
@@ -114,6 +115,7 @@ func OpenTable(runtimeDirectory string) (*Table, error) {
 	table.Services = takeSlice[Service](&memory, dimensions.ServiceCount)
 	table.cutCounts = takeSlice[atomic.Int32](&memory, dimensions.MachineCount*dimensions.NodeCount)
 	table.IsMachineIsolated = takeSlice[atomic.Bool](&memory, dimensions.MachineCount)
+	table.IsMachineBooted = takeSlice[atomic.Bool](&memory, dimensions.MachineCount)
 	table.IsNodeIsolated = takeSlice[atomic.Bool](&memory, dimensions.NodeCount)
 	return table, nil
 }

@@ -1,0 +1,129 @@
+package simulation
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+// The kinds of evidence, as the lines that follow the ledger nodes and the last fields of the site.
+var evidenceKinds = map[string]struct{ orchestrator, site string }{
+	"shared_feed":   {"", ", shared_feed: true"},
+	"fence_command": {"  fence_command: [fence_test]\n", ""},
+}
+
+// formatRacks returns a site of rackCount racks, r1 and up, with one machine each, m1 and up.
+func formatRacks(evidenceKind string, rackCount, budgetWatts int) string {
+	evidence := evidenceKinds[evidenceKind]
+	domains, machines := fmt.Sprintf("domains:\n- {name: site, budget_watts: %d%s}\n", budgetWatts, evidence.site), "machines:\n"
+	for rack := 1; rack <= rackCount; rack++ {
+		domains += fmt.Sprintf("- {name: r%d, parent: site, budget_watts: %d}\n", rack, budgetWatts)
+		machines += fmt.Sprintf("- {name: m%d, address: 127.1.0.%[1]d, domain: r%[1]d}\n", rack)
+	}
+	return evidence.orchestrator + domains + machines + "services:\n"
+}
+
+func formatBudgetFault(budgetWatts int) string {
+	return fmt.Sprintf("{at: 0s, action: set_budget, domain: site, budget_watts: %d}", budgetWatts)
+}
+
+func runWithEachEvidence(t *testing.T, test func(t *testing.T, evidenceKind string)) {
+	for name := range evidenceKinds {
+		t.Run(name, func(t *testing.T) { test(t, name) })
+	}
+}
+
+// expectReadyCounts compares the number of instances of each service that have ever been ready.
+func (r tracedRun) expectReadyCounts(expected map[string]int) {
+	r.t.Helper()
+	for service, count := range expected {
+		actual := 0
+		for event := range r.times {
+			if strings.HasPrefix(event, "ready "+service+"/") {
+				actual++
+			}
+		}
+		if actual != count {
+			r.t.Errorf("%s has %d ready instances, expected %d:\n%s", service, actual, count, formatResult(r.Result))
+		}
+	}
+}
+
+func TestLiveRacksStartBesideADarkOneUnderALoweredBudget(t *testing.T) {
+	const services = `
+- {name: base, priority: 0, start_watts: 15, run_watts: 10, machines: [m1, m2, m3]}
+- {name: app, start_watts: 15, run_watts: 10, depends_on: [base], machines: [m1, m2, m3, m1, m2, m3]}
+- {name: batch, priority: 3, start_watts: 10, run_watts: 10, machines: [m1, m2, m3]}`
+	for name, test := range map[string]struct {
+		evidenceKind string
+		budgetWatts  int
+	}{"the dark rack's charge fits too": {"", 120}, "shared_feed": {"shared_feed", 80}, "fence_command": {"fence_command", 80}} {
+		t.Run(name, func(t *testing.T) {
+			files := inputs{manifest: formatRacks(test.evidenceKind, 3, 200) + services, boot: "m3,never", faults: formatBudgetFault(test.budgetWatts)}
+			runTraced(t, files.loadConfig(t)).expectReadyCounts(map[string]int{"base": 2, "app": 4, "batch": 2})
+		})
+	}
+}
+
+// The dark machine is still charged 40 W for batch, which the lowered budget leaves out. gate delays high.
+func TestPrioritiesHoldAmongLiveMachinesWithoutEvidence(t *testing.T) {
+	run := runTraced(t, inputs{boot: "m3,never", faults: formatBudgetFault(80), manifest: formatRacks("", 3, 200) + `
+- {name: gate, priority: 1, start_watts: 0, machines: [m1]}
+- {name: high, priority: 1, start_watts: 20, run_watts: 20, min_ready: 2, depends_on: [gate], machines: [m1, m2]}
+- {name: low, priority: 3, start_watts: 20, run_watts: 20, machines: [m1, m2]}
+- {name: batch, priority: 4, start_watts: 40, run_watts: 40, machines: [m3]}`}.loadConfig(t))
+	run.expectReadyCounts(map[string]int{"high": 2, "low": 0})
+}
+
+// With m4's share of top reserved, high does not fit and low does.
+func TestLeftoverPowerWaitsForWhatADarkMachineYields(t *testing.T) {
+	runWithEachEvidence(t, func(t *testing.T, evidenceKind string) {
+		config := inputs{boot: "m4,never", faults: formatBudgetFault(100), manifest: formatRacks(evidenceKind, 4, 200) + `
+- {name: top, priority: 0, start_watts: 20, run_watts: 20, machines: [m1, m2, m3, m4]}
+- {name: high, priority: 1, start_watts: 40, run_watts: 40, machines: [m1]}
+- {name: low, priority: 3, start_watts: 15, run_watts: 15, machines: [m2]}`}.loadConfig(t)
+		runTraced(t, config).expectReadyCounts(map[string]int{"top": 3, "high": 1, "low": 0})
+	})
+}
+
+// db and its dependent need 40 W and a surge of 10 W once m4 is back. filler could use all of that.
+func TestMinReadyOfALateMachineYieldsOnlyToMinReady(t *testing.T) {
+	const services = `
+- {name: db, start_watts: 30, run_watts: 20, machines: [m4]}
+- {name: app, start_watts: 20, run_watts: 20, depends_on: [db], machines: [m1]}
+- {name: filler, priority: %d, min_ready: %d, start_watts: 10, run_watts: 10, machines: [m1, m2, m3, m1, m2, m3, m1, m2, m3]}`
+	runWithEachEvidence(t, func(t *testing.T, evidenceKind string) {
+		runFiller := func(priority, minReady int, boot string) tracedRun {
+			manifest := formatRacks(evidenceKind, 4, 200) + fmt.Sprintf(services, priority, minReady)
+			return runTraced(t, inputs{manifest: manifest, boot: "m4," + boot, faults: formatBudgetFault(90)}.loadConfig(t))
+		}
+		runFiller(2, 2, "never").expectReadyCounts(map[string]int{"filler": 4})
+		runFiller(3, 9, "never").expectReadyCounts(map[string]int{"filler": 4})
+		runFiller(2, 9, "never").expectReadyCounts(map[string]int{"filler": 9})
+		runFiller(3, 2, "1200").expectReadyCounts(map[string]int{"db": 1, "app": 1})
+	})
+}
+
+// Every instance fits only if the large surges go first.
+func TestLateHallAndSecondPowerCutEndInAFullRecoveryUnderTightBudgets(t *testing.T) {
+	const services = `
+- {name: db, start_watts: 50, run_watts: 10, min_ready: 100%, machines: [m1, m4]}
+- {name: web, start_watts: 12, run_watts: 10, replace: always, machines: [m1, m2, m3, m4]}
+- {name: app, start_watts: 12, run_watts: 10, depends_on: [db], machines: [m1, m2, m3, m4]}`
+	runWithEachEvidence(t, func(t *testing.T, evidenceKind string) {
+		for _, faults := range []string{"", "{at: 15m, action: power_cut, for: 1m}", "{at: 30m, action: power_cut, for: 1m}", "{at: 601s, action: kill_leader, for: 1m}"} {
+			runToRecovery(t, inputs{manifest: formatRacks(evidenceKind, 4, 102) + services, boot: "m4,1200", faults: faults})
+		}
+	})
+}
+
+// P3: only a machine that is off is fenced.
+func TestFenceAgentLetsAnAfterFenceServiceMove(t *testing.T) {
+	manifest := formatRacks("fence_command", 3, 100) + "- {name: lock, replace: after_fence, machines: [m3]}"
+	run := runTraced(t, inputs{manifest: manifest, boot: "m3,never"}.loadConfig(t))
+	if starts := run.times["start lock/1"]; run.ServicesUnserved != 0 || len(starts) != 1 || starts[0] < 600 || starts[0] > 606 {
+		t.Errorf("lock/1 started at %v, expected just after replace_after:\n%s", starts, formatResult(run.Result))
+	}
+	run = runToRecovery(t, inputs{manifest: manifest, faults: "{at: 1m, action: isolate, machine: m3, for: 30m}"})
+	run.expectReadyCounts(map[string]int{"lock": 1})
+}

@@ -1,0 +1,111 @@
+package scheduler
+
+import (
+	"slices"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
+)
+
+// lateReserve is the power that a tight domain keeps for the min_ready of late services, because a lost machine may return.
+// It has no unit: it only leaves out later steps, so no included instance ever waits for a lost machine. Their surges may borrow it.
+type lateReserve struct {
+	steady, surge region.Milliwatts
+	byPriority    [priorityCount]region.Milliwatts // of steady
+}
+
+// reserveLateNeed gives a late service min_ready, or nothing. It appends the instances that can start now, and
+// reserves for the others.
+func (b *sequenceBuilder) reserveLateNeed(id region.ServiceID) {
+	service := &b.plan.Services[id]
+	mayNeedLive := service.StartTogether != manifest.TogetherNone
+	for _, edgeID := range service.Dependencies {
+		if edge := b.plan.Edges[edgeID]; !edge.Soft && !edge.MachineScope && !b.canBeReady(edge.To) {
+			if mayNeedLive = true; !b.isAwaited[edge.To] {
+				return
+			}
+		}
+	}
+	next := step{id, minReadyRound}
+	if b.includedCounts[id] > 0 {
+		b.clearSelection()
+	} else {
+		b.selectInstances(next)
+	}
+	missingCount := b.state.GetMinReady(id) - b.countServing(id) - len(b.selected)
+	var reserved []region.InstanceID
+	for _, isLost := range []bool{false, true} {
+		for _, instance := range service.Instances {
+			machine := b.plan.Instances[instance].Machine
+			// Without mayNeedLive the selection has all that is live and fits, and otherwise only what runs.
+			isCandidate := b.outlook.hasYielded(machine) == isLost && (isLost || mayNeedLive) && !b.outlook.hasPower(instance) && !b.included.Test(uint(instance))
+			if record := b.state.GetMachine(machine); missingCount > 0 && isCandidate && (!record.IsFenced || record.MayBeLate) && b.tryReserve(id, instance, &reserved) {
+				missingCount--
+			}
+		}
+	}
+	if missingCount > 0 {
+		for _, instance := range reserved {
+			b.addReserve(id, instance, -1)
+		}
+		return
+	}
+	for _, instance := range reserved {
+		for _, domain := range b.plan.GetDomainPath(b.plan.Instances[instance].Machine) {
+			if tight := b.domains[domain]; tight != nil {
+				tight.late.surge = max(tight.late.surge, b.getLateSurge(instance))
+			}
+		}
+	}
+	if b.isAwaited[id] = true; len(b.selected) > 0 {
+		b.appendSelection(next)
+	}
+}
+
+// tryReserve reserves for an instance, and for what it needs on its machine, if that fits beside the selection of owner.
+func (b *sequenceBuilder) tryReserve(owner region.ServiceID, id region.InstanceID, reserved *[]region.InstanceID) bool {
+	if b.included.Test(uint(id)) || b.isReserved.Test(uint(id)) {
+		return true
+	}
+	machine := b.plan.Instances[id].Machine
+	isRefused := func(dependency region.InstanceID) bool { return !b.tryReserve(owner, dependency, reserved) }
+	for _, edgeID := range b.plan.GetService(id).Dependencies {
+		if edge := b.plan.Edges[edgeID]; edge.MachineScope && !edge.Soft && slices.ContainsFunc(b.plan.ListLocalInstances(machine, edge.To), isRefused) {
+			return false
+		}
+	}
+	for _, domain := range b.plan.GetDomainPath(machine) {
+		selected := b.counts[domain].getAddedCount() * b.plan.Services[owner].GetSteadyWatts()
+		if tight := b.domains[domain]; tight != nil && selected+tight.late.steady+b.getLateSteady(id)+max(tight.late.surge, b.getLateSurge(id)) > tight.spare {
+			return false
+		}
+	}
+	b.addReserve(owner, id, +1)
+	*reserved = append(*reserved, id)
+	return true
+}
+
+func (b *sequenceBuilder) addReserve(owner region.ServiceID, id region.InstanceID, sign region.Milliwatts) {
+	b.isReserved.SetTo(uint(id), sign > 0)
+	watts := sign * b.getLateSteady(id)
+	for _, domain := range b.plan.GetDomainPath(b.plan.Instances[id].Machine) {
+		if tight := b.domains[domain]; tight != nil {
+			tight.late.steady += watts
+			tight.late.byPriority[b.plan.Services[owner].EffectivePriority] += watts
+		}
+	}
+}
+
+// getLateSteady omits what a lost machine is still charged, which its reboot gives back.
+func (b *sequenceBuilder) getLateSteady(id region.InstanceID) region.Milliwatts {
+	steady := b.plan.GetService(id).GetSteadyWatts()
+	if b.outlook.hasYielded(b.plan.Instances[id].Machine) {
+		return max(0, steady-b.state.GetInstanceDraw(id))
+	}
+	return steady
+}
+
+func (b *sequenceBuilder) getLateSurge(id region.InstanceID) region.Milliwatts {
+	service := b.plan.GetService(id)
+	return getSurgeWatts(service) * region.Milliwatts(min(getGroupSize(service), service.MinReady))
+}

@@ -1,0 +1,42 @@
+package scheduler
+
+import "lumen.example/lumen.git/internal/base/region"
+
+// priorityGuard holds what a tight domain needs to keep priorities while machines are silent.
+type priorityGuard struct {
+	// These two are by priority, over the included instances. pending counts those on confirmed machines only.
+	pending, maxSurge [priorityCount]region.Milliwatts
+	unconfirmedCount  int32
+	// refusedPriority is the highest for which this domain's budget has left an instance out, or priorityCount.
+	refusedPriority int
+}
+
+// respectsPriorities reports whether an instance takes nothing that a higher priority on a live machine could use.
+// A short sequence cannot tell while machines are silent. They are still charged for instances that it leaves out, and
+// what it reserves for them may yet go to a higher priority that it has refused.
+func (s *Scheduler) respectsPriorities(id region.InstanceID) bool {
+	service := s.plan.GetService(id)
+	if !s.reservations.isShort || service.GetSteadyWatts() == 0 || !s.hasUndecidedMachine() {
+		return true
+	}
+	for _, domainID := range s.plan.GetDomainPath(s.plan.Instances[id].Machine) {
+		domain := s.reservations.domains[domainID]
+		if domain == nil {
+			continue
+		}
+		guard, headroom := &domain.guard, s.shares.getHeadroom(domainID)
+		if service.EffectivePriority > guard.refusedPriority && guard.unconfirmedCount > 0 {
+			return false
+		}
+		var total, higher, higherSurge region.Milliwatts
+		for priority, pending := range guard.pending {
+			if total += pending; priority < service.EffectivePriority && pending > 0 {
+				higher, higherSurge = higher+pending, max(higherSurge, guard.maxSurge[priority])
+			}
+		}
+		if hasUnplannedCharges := headroom-total < domain.spare; hasUnplannedCharges && higher > 0 && higher+higherSurge+service.GetSteadyWatts() > headroom {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,138 @@
+package scheduler
+
+import (
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+)
+
+// yieldDelay lets the replacements of a lost machine be created, and the search for evidence begin, before its reservations yield.
+const yieldDelay = 1500 * time.Millisecond
+
+// yield tracks the lost machines whose reservations go to starts on live ones (journal/yielding-reservations.md).
+type yield struct {
+	machines *bitset.BitSet
+	time     clock.Instant // at which the other lost machines join them
+	// hasOccurred says that the sequence has differed from that of a full region in this recovery, so what runs must be kept in it.
+	hasOccurred bool
+}
+
+func newYield(state *ledger.State) yield {
+	y := yield{machines: &bitset.BitSet{}, time: clock.Never}
+	for id := range region.MachineID(len(state.Plan().Machines)) {
+		y.machines.SetTo(uint(id), state.GetMachine(id).IsFenced)
+	}
+	y.hasOccurred = y.machines.Any()
+	return y
+}
+
+// observeYield follows a change of a machine's loss, fence or charge.
+func (s *Scheduler) observeYield(now clock.Instant, id region.MachineID) {
+	y, machine := &s.yield, s.state.GetMachine(id)
+	switch {
+	case machine.IsFenced && !machine.MayBeLate:
+		y.machines.Set(uint(id))
+		y.hasOccurred, s.rebuildTime = true, now
+	case y.machines.Test(uint(id)):
+		y.machines.SetTo(uint(id), s.silence.isLost(id))
+		s.requestRebuild(now)
+	case s.silence.isLost(id):
+		y.time = min(y.time, now.Add(yieldDelay))
+	}
+}
+
+// PostponeYield says that fences are about to free power. Shared out before them, what is left would go to
+// lower priorities, past services that need more of it.
+func (s *Scheduler) PostponeYield(now clock.Instant) {
+	if s.yield.time != clock.Never {
+		s.yield.time = now.Add(yieldDelay)
+	}
+}
+
+func (s *Scheduler) expireYield(now clock.Instant) {
+	if y := &s.yield; now >= y.time {
+		y.machines, y.time, y.hasOccurred = s.silence.lost.Clone(), clock.Never, true
+		s.requestRebuild(now)
+	}
+}
+
+// hasUndecidedMachine reports whether some silent machine may yet return, or yield.
+func (s *Scheduler) hasUndecidedMachine() bool {
+	return s.yield.time != clock.Never || s.silence.getSilentCount() > 0
+}
+
+// outlook is what a sequence rests on once machines have yielded. It is immutable.
+type outlook struct {
+	isLost    *bitset.BitSet // by machine
+	isRunning *bitset.BitSet // by instance: it has its power on a confirmed machine
+	// isLate has, by service, whether it or a hard dependency cannot reach min_ready without a lost machine.
+	isLate []bool
+	// isExcused has the instances that no budget would start now: those on lost machines, and those behind a late service.
+	isExcused     *bitset.BitSet
+	excusedCounts []int // by service
+
+	// These are by domain. The surge is that of lost machines, and part of held.
+	held, strandedSurge []region.Milliwatts
+}
+
+// newOutlook visits every instance.
+func newOutlook(state *ledger.State, isLost *bitset.BitSet) *outlook {
+	compiled := state.Plan()
+	o := &outlook{
+		isLost: isLost.Clone(), isRunning: bitset.New(uint(len(compiled.Instances))), isExcused: bitset.New(uint(len(compiled.Instances))),
+		isLate: make([]bool, len(compiled.Services)), excusedCounts: make([]int, len(compiled.Services)),
+		held: make([]region.Milliwatts, len(compiled.Domains)), strandedSurge: sumStrandedSurges(state, isLost),
+	}
+	for _, id := range compiled.Order {
+		service, isBlocked := &compiled.Services[id], false
+		for _, edgeID := range service.Dependencies {
+			edge := compiled.Edges[edgeID]
+			isBlocked = isBlocked || !edge.Soft && !edge.MachineScope && o.isLate[edge.To]
+		}
+		for _, instance := range service.Instances {
+			machine, watts := compiled.Instances[instance].Machine, region.Milliwatts(0)
+			if state.GetInstance(instance).Phase != region.PhaseIdle && state.ReadySet().IsConfirmed(machine) {
+				o.isRunning.Set(uint(instance))
+				watts = service.GetSteadyWatts()
+			} else if isLost.Test(uint(machine)) || isBlocked {
+				o.isExcused.Set(uint(instance))
+				o.excusedCounts[id]++
+			}
+			if isLost.Test(uint(machine)) {
+				watts = state.GetInstanceDraw(instance) + state.GetPreparationDraw(instance)
+			}
+			for _, domain := range compiled.GetDomainPath(machine) {
+				o.held[domain] += watts
+			}
+		}
+		o.isLate[id] = o.excusedCounts[id] > 0 && len(service.Instances)-o.excusedCounts[id]+state.CountWorkingReplacements(id) < state.GetMinReady(id)
+	}
+	return o
+}
+
+// sumStrandedSurges returns, by domain, what the starts on lost machines are charged above their steady draw.
+func sumStrandedSurges(state *ledger.State, isLost *bitset.BitSet) []region.Milliwatts {
+	compiled := state.Plan()
+	surges := make([]region.Milliwatts, len(compiled.Domains))
+	for machine := range isLost.EachSet() {
+		var watts region.Milliwatts
+		for _, id := range compiled.Machines[machine].Instances {
+			watts += max(0, state.GetInstanceDraw(id)-compiled.GetService(id).GetSteadyWatts()) + state.GetPreparationDraw(id)
+		}
+		for _, domain := range compiled.GetDomainPath(region.MachineID(machine)) {
+			surges[domain] += watts
+		}
+	}
+	return surges
+}
+
+// These accept a nil outlook, in which no machine has yielded.
+func (o *outlook) hasYielded(machine region.MachineID) bool {
+	return o != nil && o.isLost.Test(uint(machine))
+}
+func (o *outlook) hasPower(id region.InstanceID) bool     { return o != nil && o.isRunning.Test(uint(id)) }
+func (o *outlook) isServiceLate(id region.ServiceID) bool { return o != nil && o.isLate[id] }
