@@ -85,6 +85,9 @@ const (
 	PreparationExit  // instance, however it ends, a power cut included
 )
 
+// IsPreparation reports whether the kind is an event of a prepare command.
+func (k Kind) IsPreparation() bool { return k == PreparationStart || k == PreparationExit }
+
 // PreemptionDetail is the Detail of the ControlApplied and the StopReceived of a preemption. Both name the instance.
 const PreemptionDetail = "preempt"
 

@@ -10,8 +10,8 @@ import (
 
 // processCounts counts an instance's processes by draw. A wrong run may have several.
 type processCounts struct {
-	surging, steady uint8
-	generation      region.Generation // selects the plan version of the latest start
+	surging, steady, preparing uint8
+	generation                 region.Generation // selects the plan version of the latest start
 }
 
 // breakerModel computes each domain's physical draw from what the machines observed.
@@ -44,7 +44,7 @@ func (b *breakerModel) observeEvent(event *history.Event) (tripped []region.Doma
 	if event.Kind == history.MachineBoot || event.Kind == history.ControlApplied && event.Detail == history.DetailStayOff {
 		b.setStaysOff(event.Machine, event.Kind != history.MachineBoot)
 	}
-	if event.Kind > history.ProcessExit {
+	if event.Kind > history.ProcessExit && !event.Kind.IsPreparation() {
 		return nil
 	}
 	version := b.layout.FindProcessVersion(event)
@@ -82,6 +82,12 @@ func (b *breakerModel) updateProcesses(event *history.Event, version *topology.T
 	case kind == history.ProcessStart:
 		counts.surging, counts.generation = counts.surging+1, version.FirstGeneration
 		return service.StartWatts
+	case kind == history.PreparationStart:
+		counts.preparing, counts.generation = counts.preparing+1, version.FirstGeneration
+		return service.Prepare.Watts
+	case kind == history.PreparationExit && counts.preparing > 0:
+		counts.preparing--
+		return -service.Prepare.Watts
 	case counts.surging > 0 && (kind == history.ProcessWarm || kind == history.ProcessReady && service.Warmup == 0):
 		counts.surging--
 		counts.steady++

@@ -102,7 +102,7 @@ func (o *Observer) getIndex(service region.ServiceID, ordinal region.InstanceInd
 
 // trackEvent passes an event to the measures, unless its instance has been removed.
 func (o *Observer) trackEvent(event *history.Event) {
-	if o.indexes != nil && (event.Kind <= history.ProcessExit || event.Kind == history.StopReceived) {
+	if o.indexes != nil && (event.Kind <= history.ProcessExit || event.Kind == history.StopReceived || event.Kind.IsPreparation()) {
 		converted := *event
 		if converted.Index = o.getIndex(event.Service, event.Index); converted.Index == removedIndex {
 			return
@@ -123,10 +123,11 @@ func (b *breakerModel) followPlan(next *topology.Topology) {
 		}
 	}
 	for id, counts := range b.processes {
-		if counts.surging+counts.steady > 0 {
+		if counts.surging+counts.steady+counts.preparing > 0 {
 			version := next.FindGrantVersion(counts.generation)
 			service := &version.Services[next.ServiceOf[id]]
-			watts := region.Milliwatts(counts.surging)*service.StartWatts + region.Milliwatts(counts.steady)*service.RunWatts
+			watts := region.Milliwatts(counts.surging)*service.StartWatts + region.Milliwatts(counts.steady)*service.RunWatts +
+				region.Milliwatts(counts.preparing)*service.Prepare.Watts
 			next.AddDraw(draw, version.Machines[next.MachineOf[id]].Domain, watts)
 		}
 	}

@@ -47,6 +47,7 @@ type Scheduler struct {
 	silence      Silence
 	yield        yield
 	replacer     replacer
+	preparer     *preparer
 
 	instances    []trackedInstance
 	services     []trackedService
@@ -107,6 +108,7 @@ func New(now clock.Instant, state *ledger.State, config Config) *Scheduler {
 	builders.Wait()
 	s.softEdges = newSoftEdges(state, config.Speed)
 	s.silence.followPlan(now, state, config.Speed)
+	s.preparer = newPreparer(s)
 	s.ranker = s.newRanker(config.Policy)
 	for _, service := range sortByPriority(compiled, sortByRemainingPath(compiled)) {
 		s.updateGate(service)
@@ -156,6 +158,7 @@ func (s *Scheduler) Observe(now clock.Instant, changes *ledger.Changes) {
 	for _, machine := range changes.Grantable {
 		s.unparkMachine(machine)
 	}
+	s.observePreparations(now, changes)
 	s.observeSilence(now, changes)
 	s.observeReplacements(now, changes)
 	s.observeEarlyExits(now, changes.EarlyExits)
@@ -218,6 +221,7 @@ func (s *Scheduler) expireTimers(now clock.Instant) {
 	s.expireYield(now)
 	s.rebuildDueReservations(now)
 	s.expireOverdueTimers(now)
+	s.expirePreparationTimers(now)
 	s.expireBackoffs(now)
 	s.expireResetTimers(now)
 	s.softEdges.updateTimers(now)
@@ -243,6 +247,7 @@ func (s *Scheduler) FillBatch(now clock.Instant, batch *ledger.Batch) {
 	if len(batch.Preemptions) == 0 && now >= s.getPassDeadline() {
 		s.needsPass, batch.Durations = false, s.listNewDurations()
 		batch.Wave = ledger.Wave{Generation: s.state.Generation(), Instances: s.chooseWave(now)}
+		batch.Preparations = s.preparer.listProposed()
 	}
 }
 
@@ -250,7 +255,7 @@ func (s *Scheduler) FillBatch(now clock.Instant, batch *ledger.Batch) {
 func (s *Scheduler) GetDeadline() clock.Instant {
 	return min(s.getPassDeadline(), s.overdueTimes.GetDeadline(), s.retries.backoffs.GetDeadline(), s.retries.resets.getDeadline(),
 		s.retries.getGenerationDeadline(), s.softEdges.getDeadline(), s.rebuildTime, s.getPreemptionDeadline(),
-		s.silence.getDeadline(), s.yield.time, s.replacer.getDeadline())
+		s.silence.getDeadline(), s.yield.time, s.replacer.getDeadline(), s.preparer.getOverdueDeadline())
 }
 
 func (s *Scheduler) getPassDeadline() clock.Instant {
@@ -258,5 +263,5 @@ func (s *Scheduler) getPassDeadline() clock.Instant {
 		return s.pacing.getNextPassTime()
 	}
 	return max(s.pacing.getNextPassTime(),
-		min(s.wave.deferrals.getDeadline(), s.wave.shareExceptions.getDeadline(), s.retries.throttle.getDeadline(), s.ranker.getDeadline()))
+		min(s.wave.deferrals.getDeadline(), s.wave.shareExceptions.getDeadline(), s.retries.throttle.getDeadline(), s.ranker.getDeadline(), s.preparer.getPassDeadline()))
 }

@@ -84,6 +84,7 @@ func (s *Scheduler) observeInstance(now clock.Instant, id region.InstanceID) {
 	s.refreshCondition(id)
 	s.reservations.refreshSilence(id)
 	s.refreshCandidate(id)
+	s.observePreparation(now, id)
 	s.refreshLoss(id)
 	s.softEdges.observeInstance(now, id)
 }

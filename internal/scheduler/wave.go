@@ -64,6 +64,7 @@ func (s *Scheduler) chooseWave(now clock.Instant) []region.InstanceID {
 	s.chooseBeyondShare(now)
 
 	s.resumeRemainingQueued()
+	s.choosePreparations(now)
 	s.pacing.notePass(now, blockedCount)
 	s.releaseHolds(0)
 	s.wave.trial.RollBack(0)

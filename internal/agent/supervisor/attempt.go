@@ -64,7 +64,7 @@ func (s *Supervisor) newAttempt(r record) *attempt { return s.restoreAttempt(sav
 // restoreAttempt prefers the saved settings to those of the active plan.
 func (s *Supervisor) restoreAttempt(state savedState) *attempt {
 	r := state.record
-	spec, hasSpec := s.findSpec(r.Instance)
+	spec, hasSpec := FindSpec(s.getSpecs(), r.Instance)
 	if state.spec != nil {
 		spec, hasSpec = *state.spec, true
 	} else if !hasSpec { // an adopted process is still watched for its exit

@@ -5,14 +5,14 @@ import (
 	"lumen.example/lumen.git/internal/manifest"
 )
 
-// findSpec also accepts the ID of a preparation, which runs as a oneshot with its instance's user,
+// FindSpec also accepts the ID of a preparation, which runs as a oneshot with its instance's user,
 // environment, directory and log. Its only deadline is the timeout of prepare.
-func (s *Supervisor) findSpec(id region.InstanceID) (spec Spec, isKnown bool) {
+func FindSpec(specs map[region.InstanceID]Spec, id region.InstanceID) (spec Spec, isKnown bool) {
 	if !id.IsPreparation() {
-		spec, isKnown = s.getSpecs()[id]
+		spec, isKnown = specs[id]
 		return spec, isKnown
 	}
-	spec, isKnown = s.getSpecs()[id.Original()]
+	spec, isKnown = specs[id.Original()]
 	spec.Type, spec.StartTimeout, spec.Warmup = manifest.TypeOneshot, spec.Prepare.Timeout, 0
 	spec.Command, spec.StopCommand, spec.Probe = spec.PrepareCommand, nil, manifest.NewProbe(manifest.ProbeRunning)
 	return spec, isKnown

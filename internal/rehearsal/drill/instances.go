@@ -25,6 +25,7 @@ type instanceTracker struct {
 	record       history.Recorder
 	live         region.InstanceTable[[]*liveAttempt]   // a wrong run has more than one
 	hosts        map[region.InstanceID]region.MachineID // of the latest start of each replacement
+	preparations map[region.InstanceID]*liveAttempt     // by the ID of the preparation
 	dependencies dependencyState
 }
 
@@ -40,6 +41,7 @@ type liveAttempt struct {
 // newInstanceTracker writes the scenario to a new table.
 func newInstanceTracker(compiled *plan.Plan, config Config, table *ipc.Table, record history.Recorder) *instanceTracker {
 	t := &instanceTracker{plan: &plan.Plan{}, config: config, table: table, record: record, hosts: map[region.InstanceID]region.MachineID{}}
+	t.preparations = map[region.InstanceID]*liveAttempt{}
 	t.followPlan(compiled)
 	for _, fault := range config.listPossibleFaults() {
 		if fault.Action == scenario.HangInstance || fault.Action == scenario.KillInstance && config.Services == child.InlineServices {
@@ -59,7 +61,10 @@ func (t *instanceTracker) followPlan(next *plan.Plan) {
 	for id := region.InstanceID(len(t.live.Declared)); int(id) < len(next.Instances); id++ {
 		start, entry := t.config.Scenario.GetStart(next.Instances[id].Service, next.GetOrdinal(id), next.GetService(id).StartEstimate), t.table.GetInstance(id)
 		entry.RemainingFailures.Store(start.Failures)
-		entry.StartDuration = t.convertDuration(start)
+		entry.StartDuration = t.convertDuration(start.Duration)
+		if start.PrepareDuration > 0 {
+			t.table.GetInstance(id.PreparationID()).StartDuration = t.convertDuration(start.PrepareDuration)
+		}
 	}
 	getQuorum := func(compiled *plan.Plan, id int) int32 {
 		if id >= len(compiled.Services) || compiled.Services[id].StartTogether == manifest.TogetherNone {
@@ -71,7 +76,7 @@ func (t *instanceTracker) followPlan(next *plan.Plan) {
 		t.table.Services[id].MissingMembers.Add(getQuorum(next, id) - getQuorum(t.plan, id))
 		if service := &next.Services[id]; service.Replace != manifest.ReplaceNever {
 			start := t.config.Scenario.GetReplacementStart(region.ServiceID(id), service.StartEstimate)
-			t.table.Services[id].ReplacementDuration, t.table.Services[id].ReplacementFailures = t.convertDuration(start), start.Failures
+			t.table.Services[id].ReplacementDuration, t.table.Services[id].ReplacementFailures = t.convertDuration(start.Duration), start.Failures
 		}
 	}
 	t.plan = next
@@ -79,11 +84,11 @@ func (t *instanceTracker) followPlan(next *plan.Plan) {
 	t.followDependencies()
 }
 
-func (t *instanceTracker) convertDuration(start scenario.Start) ipc.Nanoseconds {
-	if start.Duration == scenario.Never {
+func (t *instanceTracker) convertDuration(duration time.Duration) ipc.Nanoseconds {
+	if duration == scenario.Never {
 		return ipc.Never
 	}
-	return ipc.Nanoseconds(t.config.Speed.ToClock(start.Duration))
+	return ipc.Nanoseconds(t.config.Speed.ToClock(duration))
 }
 
 func (t *instanceTracker) getPlacement(id region.InstanceID) plan.Instance {
@@ -106,6 +111,9 @@ func (t *instanceTracker) listHosted(machine region.MachineID) []region.Instance
 }
 
 func (t *instanceTracker) findAttempt(grant region.Grant) *liveAttempt {
+	if grant.Instance.IsPreparation() {
+		return t.preparations[grant.Instance]
+	}
 	for _, attempt := range *t.live.Get(grant.Instance) {
 		if attempt.grant == grant {
 			return attempt
@@ -116,6 +124,10 @@ func (t *instanceTracker) findAttempt(grant region.Grant) *liveAttempt {
 
 // applyPhase ignores a repeated phase other than PhaseStarting, and any phase of an attempt that has ended.
 func (t *instanceTracker) applyPhase(now clock.Instant, state region.InstanceState, pid int) {
+	if state.Instance.IsPreparation() {
+		t.applyPreparationPhase(now, state, pid)
+		return
+	}
 	attempt := t.findAttempt(state.Grant)
 	switch phase := state.Phase; {
 	case phase == region.PhaseStarting:
@@ -187,6 +199,7 @@ func (t *instanceTracker) endAttempt(now clock.Instant, attempt *liveAttempt) {
 // cutPower records the exits of a machine whose processes the drill has killed.
 func (t *instanceTracker) cutPower(now clock.Instant, machine region.MachineID) {
 	for _, instance := range t.listHosted(machine) {
+		t.cutPreparation(now, instance)
 		for live := t.live.Get(instance); len(*live) > 0; {
 			t.endAttempt(now, (*live)[0])
 		}

@@ -36,6 +36,7 @@ type Emulator struct {
 	transientFailureCount int
 	launchFaults          map[region.MachineID][]*scenario.Fault
 	dependencies          dependencyTracker
+	preparations          []preparation // by instance; empty until the first is launched
 	timers                clock.Queue[timer]
 }
 
@@ -65,6 +66,8 @@ const (
 	startTimedOut
 	warmupFinished
 	probesFailed
+	preparationFinished
+	preparationTimedOut
 )
 
 // New returns an Emulator in which nothing runs.
@@ -84,6 +87,10 @@ func New(config Config) *Emulator {
 // Launch starts an attempt. If the instance already has a process, the history shows two starts
 // without an exit, and only the second process continues.
 func (e *Emulator) Launch(now clock.Instant, grant region.Grant) {
+	if grant.Instance.IsPreparation() {
+		e.launchPreparation(now, grant)
+		return
+	}
 	process, service := e.processes.Get(grant.Instance), e.getService(grant.Instance)
 	process.generation = grant.Generation
 	process.launchCount++
@@ -128,6 +135,7 @@ func (e *Emulator) SetPlan(now clock.Instant, next *plan.Plan) {
 // Kill ends the process of instance, if it has one, as a power cut does. It also undoes the
 // completion of a oneshot. The interrupted attempt does not count toward the scenario's failures.
 func (e *Emulator) Kill(now clock.Instant, instance region.InstanceID) {
+	e.killPreparation(now, instance)
 	if e.processes.Get(instance).phase.IsOpen() {
 		e.setPhase(now, instance, region.PhaseIdle, history.ProcessExit)
 	} else {
@@ -137,6 +145,9 @@ func (e *Emulator) Kill(now clock.Instant, instance region.InstanceID) {
 
 // GetState returns the last attempt of instance. Its phase is PhaseIdle if there was none since Kill.
 func (e *Emulator) GetState(instance region.InstanceID) region.InstanceState {
+	if instance.IsPreparation() {
+		return e.getPreparationState(instance)
+	}
 	process := e.processes.Get(instance)
 	return region.InstanceState{Grant: region.Grant{Instance: instance, Generation: process.generation}, Phase: process.phase}
 }
@@ -149,6 +160,8 @@ func (e *Emulator) Advance(now clock.Instant) {
 	for e.timers.GetDeadline() <= now {
 		expired := e.timers.Pop()
 		switch process := e.processes.Get(expired.instance); {
+		case expired.kind == preparationFinished || expired.kind == preparationTimedOut:
+			e.expirePreparation(now, expired)
 		case process.launchCount != expired.launchCount:
 		case expired.kind == startFinished && process.phase == region.PhaseStarting:
 			e.finishStart(now, expired.instance)

@@ -86,7 +86,7 @@ func (e *Emulator) DelayLaunches(machine region.MachineID, fault *scenario.Fault
 
 // delayStart returns the duration of a start that begins now, with the delays of its machine's faults.
 func (e *Emulator) delayStart(now clock.Instant, instance region.InstanceID) time.Duration {
-	duration, elapsed := e.getStart(instance).Duration, e.config.Speed.ToScenario(now.Sub(0))
+	duration, elapsed := e.getRemainingDuration(instance), e.config.Speed.ToScenario(now.Sub(0))
 	var delay time.Duration
 	for _, fault := range e.launchFaults[e.GetPlacement(instance).Machine] {
 		switch remaining := fault.For - (elapsed - fault.At); {

@@ -26,7 +26,7 @@ func (e *Emulator) GetPlacement(id region.InstanceID) plan.Instance {
 	if id.IsReplacement() {
 		return e.config.Plan.LocateInstance(id, e.processes.Get(id).host)
 	}
-	return e.config.Plan.Instances[id]
+	return e.config.Plan.Instances[id.Original()]
 }
 
 // ListHosted returns the plan's rows on machine, and the replacements that were last placed there.

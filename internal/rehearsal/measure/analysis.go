@@ -33,7 +33,8 @@ type Analysis struct {
 type idealSchedule struct {
 	Analysis
 	layout        *topology.Topology
-	actual        *scenario.Scenario
+	actual        *scenario.Scenario // without the part of each start that can be prepared
+	unprepared    *scenario.Scenario
 	firstReboot   []time.Duration // by machine
 	instanceReady []time.Duration
 	serviceReady  []time.Duration
@@ -70,6 +71,7 @@ func newIdealSchedule(layout *topology.Topology, actual *scenario.Scenario) *ide
 	for _, service := range layout.Order {
 		s.markStartable(service)
 	}
+	s.subtractPreparations()
 	s.scheduleServices()
 	for _, service := range layout.Order {
 		if s.Reachable[service] {

@@ -38,6 +38,7 @@ func (s *idealSchedule) scheduleService(id region.ServiceID) {
 	durations := make([]time.Duration, 0, len(launches))
 	var failed []time.Duration
 	for index, launch := range launches {
+		launch = s.delayForPreparation(id, index, launch)
 		start := s.actual.Starts[id][index]
 		attempt := getAttemptDuration(service, start)
 		succeeds := canSucceed(service, start)

@@ -31,6 +31,7 @@ const (
 	obstacleDarkMachines
 	obstacleShortage
 	obstacleQuorum
+	obstaclePreparation
 )
 
 // obstacle is what keeps an instance from becoming ready until something else does or a fault occurs.
@@ -267,6 +268,8 @@ func (t *Tracker) describeObstacle(found obstacle) string {
 		return t.describeGroup(region.ServiceID(found.subject))
 	case obstacleDarkMachines, obstacleShortage:
 		return t.describeClaims(found)
+	case obstaclePreparation:
+		return "its prepare command has not exited, and has no timeout"
 	case obstacleQuorum:
 		return "start_together: its process runs, and its quorum has not formed"
 	default:

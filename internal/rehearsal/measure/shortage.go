@@ -70,6 +70,9 @@ func (t *Tracker) explainObstacle(id region.InstanceID, found obstacle) obstacle
 		return found
 	}
 	service, path := &t.layout.Services[t.layout.ServiceOf[id]], t.layout.Ancestors[t.layout.MachineOf[id]]
+	if t.instances[id].isPreparing {
+		return obstacle{kind: obstaclePreparation}
+	}
 	if t.instances[id].live {
 		if service.StartTogether != manifest.TogetherNone && t.isUnserved(t.layout.ServiceOf[id]) {
 			found.kind = obstacleQuorum

@@ -32,6 +32,7 @@ type Progress struct {
 type instanceState struct {
 	failureCount, exitCount int32 // since the machine's boot
 	live, starting, ready   bool
+	isPreparing             bool
 	isStopped               bool // by an order, so that its exit is no failed attempt
 }
 
@@ -154,6 +155,8 @@ func (t *Tracker) Observe(event *history.Event) {
 	switch event.Kind {
 	case history.ProcessStart, history.ProcessReady, history.ProcessUnready, history.ProcessExit:
 		t.observeProcess(event)
+	case history.PreparationStart, history.PreparationExit:
+		t.observePreparation(event)
 	case history.StopReceived:
 		id := t.locateInstance(event)
 		t.instances[id].isStopped = true

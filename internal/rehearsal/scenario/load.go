@@ -10,11 +10,12 @@ import (
 const (
 	neverKeyword  = "never"
 	alwaysKeyword = "always"
+	prepareColumn = "prepare_seconds"
 )
 
 var (
 	bootColumns     = input.Columns{Required: []string{"machine", "boot_seconds"}}
-	durationColumns = input.Columns{Required: []string{"service", "index"}, Optional: []string{"seconds", "failures"}}
+	durationColumns = input.Columns{Required: []string{"service", "index"}, Optional: []string{"seconds", "failures"}, Rare: []string{prepareColumn}}
 )
 
 // loader holds the state of one Load.
@@ -96,6 +97,9 @@ func (l *loader) readDurations(file input.Value) {
 		service := &l.declared.Services[id]
 		if start.Duration == notSet {
 			start.Duration = service.StartEstimate
+		}
+		if service.Prepare.IsDeclared {
+			start.PrepareDuration = parseSeconds(row.Get(prepareColumn), min(service.Prepare.Estimate, start.Duration))
 		}
 		switch starts := l.scenario.Starts[id]; {
 		case index >= len(starts):

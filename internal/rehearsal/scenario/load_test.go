@@ -31,8 +31,8 @@ func TestLoadReadsEveryField(t *testing.T) {
 	inputtest.CheckEqual(t, &Scenario{
 		Boot: []time.Duration{0, 61250 * time.Millisecond, Never, 1200500 * time.Millisecond},
 		Starts: [][]Start{
-			{{43670 * time.Millisecond, 0}, {Never, 0}, {45 * time.Second, 0}, {45 * time.Second, 2}},
-			{{30 * time.Second, 0}, {1500500 * time.Millisecond, Always}},
+			{{43670 * time.Millisecond, 0, 0}, {Never, 0, 0}, {45 * time.Second, 0, 0}, {45 * time.Second, 2, 0}},
+			{{30 * time.Second, 0, 0}, {1500500 * time.Millisecond, Always, 0}},
 			{},
 		},
 		Faults: []Fault{
@@ -115,7 +115,7 @@ func TestLoadInvertsWrite(t *testing.T) {
 		}
 		for _, starts := range expected.Starts {
 			for index := range starts {
-				starts[index] = Start{drawDurationOrNever(t), rapid.SampledFrom([]int32{0, 3, Always}).Draw(t, "failures")}
+				starts[index] = Start{drawDurationOrNever(t), rapid.SampledFrom([]int32{0, 3, Always}).Draw(t, "failures"), 0}
 			}
 		}
 		for index, fault := range rapid.SliceOf(rapid.SampledFrom(faults)).Draw(t, "faults") {

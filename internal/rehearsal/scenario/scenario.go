@@ -27,6 +27,21 @@ type Scenario struct {
 type Start struct {
 	Duration time.Duration // from start to ready, or to the exit of a failed attempt
 	Failures int32         // the number of first attempts that fail, over the whole run
+	// PrepareDuration is that of the prepare command, and what its success saves. It is 0 for a service without one.
+	PrepareDuration time.Duration
+}
+
+// GetPreparedDuration returns the Duration of a start whose preparation has succeeded.
+func (s Start) GetPreparedDuration() time.Duration {
+	if s.Duration == Never {
+		return Never
+	}
+	return max(0, s.Duration-s.PrepareDuration)
+}
+
+// newDefaultStart returns the behavior of an instance of which a scenario says nothing.
+func newDefaultStart(policy *manifest.Policy) Start {
+	return Start{Duration: policy.StartEstimate, PrepareDuration: policy.Prepare.Estimate}
 }
 
 // Target says which of a fault's IDs are set.
@@ -75,7 +90,7 @@ func NewDefault(declared *manifest.Manifest) *Scenario {
 		service := &declared.Services[id]
 		result.Starts[id] = make([]Start, len(service.Instances))
 		for index := range service.Instances {
-			result.Starts[id][index].Duration = service.StartEstimate
+			result.Starts[id][index] = newDefaultStart(&service.Policy)
 		}
 	}
 	return result

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -87,18 +88,27 @@ func (f formatter) writeBootTimes(writer *bufio.Writer) {
 }
 
 func (f formatter) writeDurations(writer *bufio.Writer) {
-	fmt.Fprintln(writer, durationColumns.FormatHeader())
+	header := slices.Concat(durationColumns.Required, durationColumns.Optional)
+	hasPreparations := slices.ContainsFunc(f.declared.Services, func(service manifest.Service) bool { return service.Prepare.IsDeclared })
+	if hasPreparations {
+		header = append(header, prepareColumn)
+	}
+	fmt.Fprintln(writer, strings.Join(header, ","))
 	for id, starts := range f.played.Starts {
 		service := &f.declared.Services[id]
 		for index, start := range starts {
-			if start == (Start{Duration: service.StartEstimate}) {
+			if start == newDefaultStart(&service.Policy) {
 				continue
 			}
 			failures := alwaysKeyword
 			if start.Failures != Always {
 				failures = strconv.Itoa(int(start.Failures))
 			}
-			fmt.Fprintf(writer, "%s,%d,%s,%s\n", service.Name, index, formatSeconds(start.Duration), failures)
+			fmt.Fprintf(writer, "%s,%d,%s,%s", service.Name, index, formatSeconds(start.Duration), failures)
+			if hasPreparations {
+				fmt.Fprint(writer, ",", formatSeconds(start.PrepareDuration))
+			}
+			fmt.Fprintln(writer)
 		}
 	}
 }

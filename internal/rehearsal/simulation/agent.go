@@ -49,9 +49,7 @@ func (s *simulator) buildRegistration(id region.MachineID, previous region.Ledge
 	machine := &s.machines[id]
 	registration := &ledger.Registration{Machine: id, Previous: previous, BootID: machine.bootID, Nonce: machine.agent.nonce}
 	for _, instance := range s.emulator.ListHosted(id) {
-		if state := s.emulator.GetState(instance); state.Phase != region.PhaseIdle {
-			registration.Inventory = append(registration.Inventory, state)
-		}
+		registration.Inventory = s.emulator.AppendStates(registration.Inventory, instance)
 	}
 	return registration
 }
@@ -63,7 +61,11 @@ func (s *simulator) handleGrants(message *update) {
 		if s.isHandled(grant) {
 			continue
 		}
-		*s.handledGenerations.Get(grant.Instance) = grant.Generation
+		if grant.Instance.IsPreparation() {
+			s.handledPreparations.Set(uint(grant.Instance.Original()))
+		} else {
+			*s.handledGenerations.Get(grant.Instance) = grant.Generation
+		}
 		s.emulator.PlaceReplacement(grant.Instance, message.Machine)
 		stream.grants = slices.DeleteFunc(stream.grants, func(other region.Grant) bool { return other == grant })
 		if slices.Contains(message.closedGates, grant.Instance) {
@@ -87,13 +89,18 @@ func (s *simulator) preemptProcess(grant region.Grant) {
 }
 
 func (s *simulator) isHandled(grant region.Grant) bool {
+	if grant.Instance.IsPreparation() {
+		return s.handledPreparations.Test(uint(grant.Instance.Original()))
+	}
 	return grant.Generation <= *s.handledGenerations.Get(grant.Instance)
 }
 
 // reportState adds state to its agent's unacknowledged report and sends that. Without an agent, the
 // next one finds the state for its inventory.
 func (s *simulator) reportState(state region.InstanceState) {
-	state = s.exits.Get(state.Instance).ClassifyState(s.now, 1, region.InstanceState{}, state)
+	if !state.Instance.IsPreparation() {
+		state = s.exits.Get(state.Instance).ClassifyState(s.now, 1, region.InstanceState{}, state)
+	}
 	id := s.emulator.GetPlacement(state.Instance).Machine
 	agent := &s.machines[id].agent
 	if agent.nonce == 0 {

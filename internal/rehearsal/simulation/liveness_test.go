@@ -111,6 +111,9 @@ func checkLiveness(seed uint64) livenessResult {
 			g.aimFaults(config.Plan.Instances[aimed].Service, reference.launchTimes[aimed].Sub(0))...)
 	}
 	slices.SortStableFunc(config.Scenario.Faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
+	if seed >= firstPreparedRegion {
+		expected = g.addPreparations(&config, result.kind, expected)
+	}
 	run, missing := runUntilReady(config, expected)
 	result.config, result.isComplete, result.duration = config, len(absent) == 0, run.lastEventTime.Sub(0)
 	result.preemptionCount, result.repeatCount = run.preemptionCount, run.repeatCount
@@ -137,15 +140,22 @@ func (r *livenessRun) describeInstances(instances []region.InstanceID) string {
 
 // TestLiveness requires that every instance that becomes ready without faults also does so after passing
 // faults. With -artifacts it keeps the inputs of each failure for lumen simulate.
-func TestLiveness(t *testing.T) {
+func TestLiveness(t *testing.T) { searchLiveness(t, *firstRegion, *regionCount) }
+
+// TestLivenessWithPreparations requires the same of a region that has gained preparations.
+func TestLivenessWithPreparations(t *testing.T) {
+	searchLiveness(t, firstPreparedRegion+*firstRegion, *regionCount/3)
+}
+
+func searchLiveness(t *testing.T, first, count uint64) {
 	t.Parallel()
 	const maxReportCount = 20
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	results := make(chan livenessResult)
 	go func() {
-		for offset := range *regionCount {
-			workers.Go(func() error { results <- checkLiveness(*firstRegion + offset); return nil })
+		for offset := range count {
+			workers.Go(func() error { results <- checkLiveness(first + offset); return nil })
 		}
 		_ = workers.Wait() // no worker returns an error
 		close(results)
@@ -196,5 +206,5 @@ func reportStall(t *testing.T, result livenessResult) {
 	if _, scenarioErr := scenario.Write(directory, config.Manifest, config.Scenario); manifestErr != nil || scenarioErr != nil {
 		t.Errorf("write the inputs: %v, %v", manifestErr, scenarioErr)
 	}
-	t.Errorf("-first-region %d (%v, --empty-ledger=%v): %s", config.Seed, result.kind, config.EmptyLedger, result.failure)
+	t.Errorf("-first-region %d (%v, --empty-ledger=%v): %s", config.Seed%firstPreparedRegion, result.kind, config.EmptyLedger, result.failure)
 }

@@ -83,6 +83,7 @@ func (s *simulator) cutPower(id region.MachineID) {
 	machine.bootID = ""
 	for _, instance := range s.emulator.ListHosted(id) {
 		s.emulator.Kill(s.now, instance)
+		s.handledPreparations.Clear(uint(instance))
 	}
 	s.recordEvent(history.Event{Kind: history.MachinePowerOff, Machine: id})
 }

@@ -66,6 +66,11 @@ func (s *simulator) publishChanges(changes *ledger.Changes) {
 			}
 		}
 	}
+	for _, id := range changes.Preparations {
+		if stream := &s.machines[s.plan.Instances[id].Machine].stream; state.IsPreparing(id) {
+			stream.grants = append(stream.grants, state.GetPreparationGrant(id))
+		}
+	}
 	for _, id := range changes.Reports { // nothing waits for an acknowledgement, so it has no latency
 		if machine, record := &s.machines[id], state.GetMachine(id); machine.isConnected &&
 			machine.agent.Registration == record.Registration && machine.agent.Sequence == record.Sequence {
@@ -87,6 +92,9 @@ func (s *simulator) sendUpdate(id region.MachineID) {
 	}
 	state := leader.State()
 	machine.stream.grants = slices.DeleteFunc(machine.stream.grants, func(grant region.Grant) bool {
+		if grant.Instance.IsPreparation() {
+			return state.GetPreparationGrant(grant.Instance.Original()) != grant
+		}
 		instance := state.GetInstance(grant.Instance)
 		return instance.Phase != region.PhaseStarting || instance.Generation != grant.Generation
 	})
@@ -99,7 +107,7 @@ func (s *simulator) sendUpdate(id region.MachineID) {
 	message.Preemptions, message.Stops = state.ListPreemptions(id), state.ListStops(id)
 	for _, grant := range machine.stream.grants {
 		message.Grants = append(message.Grants, grant)
-		if !state.ReadySet().IsGateOpen(state.GetPlacement(grant.Instance)) {
+		if !isGateOpen(state, grant.Instance) {
 			message.closedGates = append(message.closedGates, grant.Instance)
 		}
 	}
@@ -108,6 +116,13 @@ func (s *simulator) sendUpdate(id region.MachineID) {
 			s.receiveUpdate(message)
 		}
 	})
+}
+
+func isGateOpen(state *ledger.State, id region.InstanceID) bool {
+	if id.IsPreparation() {
+		return state.ReadySet().AreHardDependenciesReady(id)
+	}
+	return state.ReadySet().IsGateOpen(state.GetPlacement(id))
 }
 
 func (s *simulator) sendHeartbeat(id region.MachineID) {

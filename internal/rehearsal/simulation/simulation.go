@@ -10,6 +10,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/history"
@@ -92,6 +94,8 @@ type simulator struct {
 	// handledGenerations has the generation of each instance's last launched or returned grant.
 	handledGenerations region.InstanceTable[region.Generation]
 	exits              region.InstanceTable[ledger.ExitClassifier]
+
+	handledPreparations bitset.BitSet // by instance, in its machine's present boot
 
 	// The observer runs on a second core, within each simulated second.
 	unobserved     pipeline[history.Event]

@@ -5,6 +5,7 @@ import (
 
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/rehearsal/verify/topology"
 )
 
 // budgetPeriod is one value of a domain's budget. It takes effect between requested and committed, and
@@ -49,7 +50,10 @@ func (d *domainState) findHighestBudget(moment clock.Instant) region.Milliwatts 
 }
 
 func (c *Checker) addDraw(id region.InstanceID, change region.Milliwatts) {
-	granting := c.getVersion(id)
+	c.addVersionDraw(c.getVersion(id), id, change)
+}
+
+func (c *Checker) addVersionDraw(granting *topology.Topology, id region.InstanceID, change region.Milliwatts) {
 	domain := granting.Machines[c.layout.MachineOf[id]].Domain
 	if c.layout.Versions == nil {
 		c.layout.AddDraw(c.draws[0], domain, change)

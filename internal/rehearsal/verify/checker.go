@@ -89,6 +89,8 @@ func (c *Checker) checkEvent(event *history.Event) error {
 	switch {
 	case event.Kind <= history.ProcessExit:
 		c.observeProcess(event)
+	case event.Kind.IsPreparation():
+		c.observePreparation(event)
 	case event.Kind <= history.UnexpectedExit:
 		c.observeEnvironment(event)
 	case c.protocol != nil && event.Kind == history.PlanActivated:
@@ -109,6 +111,11 @@ func (c *Checker) validateEvent(event *history.Event) error {
 	switch event.Kind {
 	case history.ProcessStart, history.ProcessReady, history.ProcessUnready, history.ProcessWarm, history.ProcessExit,
 		history.GrantReceived, history.ReportSent, history.StopReceived, history.ForeignStart, history.ForeignExit:
+		return c.validateInstance(event)
+	case history.PreparationStart, history.PreparationExit:
+		if _, number := region.SplitOrdinal(event.Index); number != 0 {
+			return fmt.Errorf("a replacement of service ID %d is prepared", event.Service)
+		}
 		return c.validateInstance(event)
 	case history.ControlApplied:
 		return c.validateControl(event)

@@ -108,6 +108,7 @@ func (c *Checker) bootMachine(id region.MachineID) {
 		c.noteReplacementHost()
 	}
 	for _, instance := range c.layout.Hosted[id] {
+		c.instances[instance].preparation.isBarred = false
 		service := &c.services[c.layout.ServiceOf[instance]]
 		service.firstBoot = min(service.firstBoot, c.now)
 	}
@@ -117,6 +118,7 @@ func (c *Checker) powerOffMachine(id region.MachineID) {
 	c.machines[id].powered, c.machines[id].powerOffTime = false, c.now
 	for _, instance := range c.layout.Hosted[id] {
 		c.endProcess(instance)
+		c.endPreparation(instance)
 		c.withdrawReadiness(instance, 0)
 		c.instances[instance].powerLoss = min(c.instances[instance].powerLoss, c.now)
 	}

@@ -16,7 +16,7 @@ func (c *Checker) Layout() *topology.Topology { return c.layout }
 
 // GetProcessState returns what the events so far say of an instance of Layout.
 func (c *Checker) GetProcessState(id region.InstanceID) (isLive, isStarting, isReady bool) {
-	return c.instances[id].live, c.instances[id].starting, c.instances[id].ready
+	return c.instances[id].live, c.instances[id].live && c.instances[id].starting, c.instances[id].ready
 }
 
 func (c *Checker) activatePlan(event *history.Event) error {
@@ -88,6 +88,7 @@ func (c *Checker) recountInstances() {
 		if c.machines[c.layout.MachineOf[id]].bootTime != distantPast {
 			service.firstBoot = min(service.firstBoot, c.now)
 		}
+		c.recountPreparation(id, draws)
 		if !instance.live {
 			continue
 		}

@@ -21,6 +21,7 @@ type instanceState struct {
 	live, starting, surging, ready bool
 	needsProbes                    bool // only probes can detect its latest loss of readiness
 	failureCount                   uint8
+	preparation                    preparationState
 	readyEnd                       clock.Instant // when its agent could first know that it is no longer ready
 	powerLoss                      clock.Instant // the first since it was last ready, or clock.Never
 	startTime                      clock.Instant // of its latest process
@@ -89,6 +90,7 @@ func (c *Checker) computeProbeDelay(service *manifest.Service) time.Duration {
 
 func (c *Checker) startProcess(id region.InstanceID, event *history.Event) {
 	instance, machine := &c.instances[id], &c.machines[event.Machine]
+	c.checkPreparationEnded(id)
 	if instance.live {
 		c.reportViolation(ruleDuplicate, "%s started in generation %d while its process of generation %d is live",
 			c.layout.FormatInstance(id), event.Generation, instance.generation)

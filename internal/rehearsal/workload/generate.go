@@ -75,5 +75,7 @@ func Generate(options Options) (*manifest.Manifest, *scenario.Scenario, error) {
 			g.declared.Services[id].Priority = manifest.NewPolicy().Priority
 		}
 	}
-	return g.declared, g.drawScenario(), nil
+	actual := g.drawScenario()
+	g.addPreparations(actual, options.PreparedShare)
+	return g.declared, actual, nil
 }

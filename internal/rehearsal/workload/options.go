@@ -41,12 +41,17 @@ type Options struct {
 
 	// UniformPriorities gives every service the default priority, and changes nothing else.
 	UniformPriorities bool
+	// PreparedShare is the part of each start, from 0 to 1, that a prepare does. It changes nothing else.
+	PreparedShare float64
 }
 
 // resolveSizes derives the sizes that are 0 and validates all of them.
 func (o Options) resolveSizes() (Options, error) {
 	if !(o.Scale >= 0 && o.Scale <= maxScale) {
 		return o, fmt.Errorf("scale %v is outside the range 0 to %d", o.Scale, maxScale)
+	}
+	if !(o.PreparedShare >= 0 && o.PreparedShare <= 1) {
+		return o, fmt.Errorf("prepared share %v is outside the range 0 to 1", o.PreparedShare)
 	}
 	o.Machines = cmp.Or(o.Machines, scaleCount(fullMachineCount, cmp.Or(o.Scale, 1)))
 	machineScale := float64(o.Machines) / fullMachineCount

@@ -31,7 +31,7 @@ func (l *link) openInlineRunner(config supervisor.Config) (supervisor.Runner, []
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	var inventory []region.InstanceState
 	for _, instance := range l.listHosted(config) {
-		_, hasSpec := config.Specs[instance]
+		_, hasSpec := supervisor.FindSpec(config.Specs, instance)
 		switch state := l.table.GetState(instance); {
 		case state.Phase.IsOpen() && !hasSpec: // the agent fetches the spec of such a replacement, and opens another runner
 			inventory = append(inventory, region.InstanceState{Grant: state.Grant, Phase: region.PhaseAdopted})

@@ -23,7 +23,10 @@ func (l *link) newPlacer(config supervisor.Config) *placer {
 	return p
 }
 
-func (p *placer) getSpec(id region.InstanceID) supervisor.Spec { return (*p.specs.Load())[id] }
+func (p *placer) getSpec(id region.InstanceID) supervisor.Spec {
+	spec, _ := supervisor.FindSpec(*p.specs.Load(), id)
+	return spec
+}
 
 func (p *placer) placeInstance(id region.InstanceID) {
 	p.table.PlaceReplacement(id, p.getSpec(id).Service, p.machine)
@@ -45,8 +48,14 @@ func (r *placingRunner) Launch(grant region.Grant) {
 	r.Supervisor.Launch(grant)
 }
 
-// listHosted returns the declared instances of a runner, and the replacements that were last launched on its machine.
+// listHosted returns the declared instances of a runner, their preparations in this boot, and the replacements that were last launched on its machine.
 func (l *link) listHosted(config supervisor.Config) []region.InstanceID {
 	declared := slices.DeleteFunc(slices.Sorted(maps.Keys(config.Specs)), region.InstanceID.IsReplacement)
-	return append(declared, l.table.ListReplacements(config.Machine)...)
+	var preparations []region.InstanceID
+	for _, id := range declared {
+		if l.table.GetState(id.PreparationID()).Phase != region.PhaseIdle {
+			preparations = append(preparations, id.PreparationID())
+		}
+	}
+	return slices.Concat(declared, preparations, l.table.ListReplacements(config.Machine))
 }

@@ -29,11 +29,11 @@ func (l *link) openRunner(config supervisor.Config) (supervisor.Runner, []region
 // adaptSpec converts the durations of spec to clock time, except the timeout of a single probe. For fake
 // services it replaces the command.
 func (l *link) adaptSpec(compiled *plan.Plan, machine region.MachineID, instance region.InstanceID, spec *supervisor.Spec) {
-	for _, duration := range []*time.Duration{&spec.Warmup, &spec.StartTimeout, &spec.StopTimeout, &spec.Probe.Running, &spec.Probe.Interval} {
+	for _, duration := range []*time.Duration{&spec.Warmup, &spec.StartTimeout, &spec.StopTimeout, &spec.Prepare.Timeout, &spec.Probe.Running, &spec.Probe.Interval} {
 		*duration = l.settings.Speed.ToClock(*duration)
 	}
 	if l.settings.IsUntimed {
-		spec.Warmup, spec.StartTimeout = 0, 0
+		spec.Warmup, spec.StartTimeout, spec.Prepare.Timeout = 0, 0, 0
 	}
 	if l.settings.Services != FakeServices {
 		return
@@ -55,6 +55,10 @@ func (l *link) adaptSpec(compiled *plan.Plan, machine region.MachineID, instance
 	spec.Launch = manifest.Launch{
 		Command: command.BuildArguments(l.settings.Executable), Probe: probe,
 		Env: fake.BuildEnvironment(l.runtimeDirectory, l.settings.SingleThreadedFakes),
+	}
+	if spec.Prepare.IsDeclared && !instance.IsReplacement() {
+		command.Name, command.Instance, command.Dependencies = command.Name+"(prepare)", instance.PreparationID(), nil
+		spec.PrepareCommand = command.BuildArguments(l.settings.Executable)
 	}
 	if spec.Type == manifest.TypeExternal {
 		spec.Type = manifest.TypeDaemon // a drill has no other supervisor

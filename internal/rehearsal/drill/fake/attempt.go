@@ -36,11 +36,13 @@ func (a *Attempt) FinishStart(startTime, timeoutTime ipc.Nanoseconds) region.Pha
 
 func (a *Attempt) awaitOutcome(startTime, timeoutTime ipc.Nanoseconds) region.Phase {
 	truth, service := a.Table.GetInstance(a.Grant.Instance), &a.Table.Services[a.Service]
-	deadline := startTime + min(truth.StartDuration, ipc.Never-startTime)
+	deadline := startTime + min(a.Table.GetRemainingDuration(a.Grant.Instance), ipc.Never-startTime)
 	for ; a.SleepUntil(min(deadline, timeoutTime)); deadline = ipc.ReadClock() + pollInterval {
 		switch {
 		case deadline > timeoutTime:
 			return region.PhaseExited
+		case a.Grant.Instance.IsPreparation():
+			return region.PhaseCompleted
 		case truth.RemainingFailures.Load() > 0:
 			truth.RemainingFailures.Add(-1)
 			return region.PhaseExited

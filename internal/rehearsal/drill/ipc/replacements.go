@@ -26,8 +26,11 @@ func (t *Table) findReplacementRow(id region.InstanceID) *replacementRow {
 	return nil
 }
 
-// GetInstance returns the row of an instance or a replacement. One that has never been placed has a row of zeros.
+// GetInstance returns the row of an instance, a preparation or a replacement. One that has never been placed has a row of zeros.
 func (t *Table) GetInstance(id region.InstanceID) *Instance {
+	if id.IsPreparation() {
+		return &t.preparations[id.Original()]
+	}
 	if !id.IsReplacement() {
 		return &t.Instances[id]
 	}

@@ -10,13 +10,14 @@ import (
 
 // Table is the part of the scenario's truth that spans processes and boots.
 type Table struct {
-	Instances []Instance     // indexed by region.InstanceID; GetInstance also takes a replacement
+	Instances []Instance     // indexed by region.InstanceID; GetInstance also takes a replacement or a preparation
 	Services  []Service      // indexed by region.ServiceID
 	cutCounts []atomic.Int32 // by machine, then by node
 	// The partitions, indexed by region.MachineID and by region.NodeID minus 1.
 	IsMachineIsolated, IsNodeIsolated []atomic.Bool
 	IsMachineBooted                   []atomic.Bool
 
+	preparations     []Instance // by the instance that each prepares
 	replacements     []replacementRow
 	replacementCount *atomic.Int64
 	memory           []byte
@@ -82,7 +83,7 @@ func CreateTable(runtimeDirectory string, dimensions Dimensions) (*Table, error)
 		return nil, err
 	}
 	size := int64(len(header)) + int64(unsafe.Sizeof(atomic.Int64{})) +
-		dimensions.InstanceCount*int64(unsafe.Sizeof(Instance{})+unsafe.Sizeof(replacementRow{})) +
+		dimensions.InstanceCount*int64(2*unsafe.Sizeof(Instance{})+unsafe.Sizeof(replacementRow{})) +
 		dimensions.ServiceCount*int64(unsafe.Sizeof(Service{})) +
 		dimensions.MachineCount*dimensions.NodeCount*int64(unsafe.Sizeof(atomic.Int32{})) +
 		(2*dimensions.MachineCount+dimensions.NodeCount)*int64(unsafe.Sizeof(atomic.Bool{}))
@@ -112,6 +113,7 @@ func OpenTable(runtimeDirectory string) (*Table, error) {
 	table.Instances = takeSlice[Instance](&memory, dimensions.InstanceCount)
 	table.replacementCount = &takeSlice[atomic.Int64](&memory, 1)[0]
 	table.replacements = takeSlice[replacementRow](&memory, dimensions.InstanceCount)
+	table.preparations = takeSlice[Instance](&memory, dimensions.InstanceCount)
 	table.Services = takeSlice[Service](&memory, dimensions.ServiceCount)
 	table.cutCounts = takeSlice[atomic.Int32](&memory, dimensions.MachineCount*dimensions.NodeCount)
 	table.IsMachineIsolated = takeSlice[atomic.Bool](&memory, dimensions.MachineCount)

@@ -70,12 +70,14 @@ func (s *simulation) checkLedger(n *node) {
 		entry := appliedEntry{actual.Index(), s.now, snapshot, requireValue(ledger.RestoreState(s.plan, snapshot))}
 		if position > 0 {
 			s.checkStopOrder(s.invariants.entries[position-1].state, entry.state)
+			s.checkGrantedPreparations(s.invariants.entries[position-1].state, entry.state)
 			s.checkDowntimeHolds(position, entry.state)
 			s.checkOpenedGates(s.invariants.entries[position-1].state, entry.state)
 		}
 		s.invariants.entries = slices.Insert(s.invariants.entries, position, entry)
 		for id := range region.InstanceID(len(actual.Plan().Instances)) {
 			s.checkOpenGrant(id)
+			s.checkOpenPreparation(id)
 		}
 	}
 	expected := s.invariants.entries[position]

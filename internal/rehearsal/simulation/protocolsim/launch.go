@@ -10,7 +10,11 @@ func (s *simulation) launchProcess(m *machine, grant region.Grant) {
 	startProcess := func() {
 		m.isRecorded[grant.Instance] = s.isDiskWritable(m.host)
 		s.emulator.Launch(s.now, grant)
-		s.checkOpenGrant(grant.Instance)
+		if grant.Instance.IsPreparation() {
+			s.checkOpenPreparation(grant.Instance.Original())
+		} else {
+			s.checkOpenGrant(grant.Instance)
+		}
 	}
 	delay := s.computeDiskDelay(m.host)
 	if delay == 0 {

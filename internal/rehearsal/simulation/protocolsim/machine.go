@@ -147,6 +147,7 @@ func (s *simulation) startRelay(m *machine) {
 // learns their readiness from a later probe.
 func (s *simulation) adoptInstances(m *machine) (inventory []region.InstanceState) {
 	for _, id := range s.plans.getLatest().ListHostedInstances(m.id) {
+		inventory = append(inventory, s.adoptPreparation(m, id)...)
 		state := s.emulator.GetState(id)
 		switch {
 		case !m.isRecorded[id] && !state.Phase.IsOpen():
@@ -169,7 +170,7 @@ func (s *simulation) adoptInstances(m *machine) (inventory []region.InstanceStat
 
 // reportState queues a phase change for the instance's agent, if there is one.
 func (s *simulation) reportState(state region.InstanceState) {
-	if m := s.machines[s.plans.getLatest().Instances[state.Instance].Machine]; m.process != nil {
+	if m := s.machines[s.plans.getLatest().Instances[state.Instance.Original()].Machine]; m.process != nil {
 		m.states = append(m.states, state)
 		s.requestFlush(m.process)
 	}

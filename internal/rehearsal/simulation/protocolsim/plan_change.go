@@ -128,6 +128,7 @@ func changeService(random randomSource, changed *manifest.Manifest, id int) {
 	if random.drawChance(0.2) {
 		service.StartWatts, service.RunWatts = service.StartWatts/2, service.RunWatts/2
 	}
+	changePreparation(random, service)
 }
 
 func (s *simulation) recordNodeEvent(event history.Event) {

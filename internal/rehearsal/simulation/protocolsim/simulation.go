@@ -95,6 +95,9 @@ func newSimulation(seed uint64, trace io.Writer) *simulation {
 	s.settings.hasOperator, s.settings.hasPlanChanges = seed >= FirstOperatorSeed, seed >= FirstPlanChangeSeed
 	s.manifest = drawManifest(s.random, s.settings.nodeCount)
 	s.scenario = drawScenario(s.random, s.manifest, !s.settings.hasDeadMinority)
+	if seed%FirstOperatorSeed >= PreparationSeedOffset {
+		addPreparations(s.random, s.manifest, s.scenario)
+	}
 	return s
 }
 

@@ -25,7 +25,7 @@ var (
 )
 
 // runSeeds starts the selected seeds in order, and returns the results of those that it started.
-func runSeeds(first uint64) []Result {
+func runSeeds(first, count uint64) []Result {
 	var workers errgroup.Group
 	var failureCount atomic.Int64
 	var trace io.Writer
@@ -34,8 +34,8 @@ func runSeeds(first uint64) []Result {
 		trace = os.Stdout
 		workers.SetLimit(1)
 	}
-	results, startedCount := make([]Result, *seedCount), uint64(0)
-	for ; startedCount < *seedCount && failureCount.Load() < *maxFailures; startedCount++ {
+	results, startedCount := make([]Result, count), uint64(0)
+	for ; startedCount < count && failureCount.Load() < *maxFailures; startedCount++ {
 		offset := startedCount
 		workers.Go(func() error {
 			if results[offset] = Run(first+offset, trace); results[offset].Failure != nil {
@@ -55,8 +55,16 @@ func TestSeedsWithControlsAndHandover(t *testing.T) { checkSeeds(t, FirstOperato
 
 func TestSeedsWithPlanChanges(t *testing.T) { checkSeeds(t, FirstPlanChangeSeed) }
 
-func checkSeeds(t *testing.T, first uint64) {
-	results, counts := runSeeds(first), map[string]int{}
+func TestSeedsWithPreparations(t *testing.T) {
+	for _, first := range []uint64{0, FirstOperatorSeed, FirstPlanChangeSeed} {
+		checkSeedCount(t, first+PreparationSeedOffset, *seedCount/3)
+	}
+}
+
+func checkSeeds(t *testing.T, first uint64) { checkSeedCount(t, first, *seedCount) }
+
+func checkSeedCount(t *testing.T, first, count uint64) {
+	results, counts := runSeeds(first, count), map[string]int{}
 	var totalDuration, longestRecovery time.Duration
 	for offset, result := range results {
 		if seed := first + uint64(offset); result.Failure != nil {
@@ -70,6 +78,9 @@ func checkSeeds(t *testing.T, first uint64) {
 	}
 	t.Logf("counts: %v", counts)
 	t.Logf("%d seeds, %v simulated, longest recovery %v", len(results), totalDuration.Round(time.Second), longestRecovery)
+	if first%FirstOperatorSeed >= PreparationSeedOffset && len(results) >= quickSeedCount/3 && counts["adopted preparation"] == 0 {
+		t.Errorf("no seed from %d adopted a running preparation", first)
+	}
 	if len(results) >= quickSeedCount {
 		requireCoverage(t, first, counts)
 	}

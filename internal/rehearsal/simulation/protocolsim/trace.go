@@ -9,6 +9,7 @@ import (
 
 var eventNames = map[history.Kind]string{
 	history.ProcessStart: "process start", history.ProcessReady: "process ready", history.ProcessWarm: "process warm",
+	history.PreparationStart: "preparation start", history.PreparationExit: "preparation exit",
 	history.ProcessUnready: "process hangs", history.ProcessExit: "process exit", history.MachineBoot: "boot", history.MachinePowerOff: "power off",
 	history.AgentFaultBegin: "fault begins", history.AgentFaultEnd: "fault ends",
 	history.NodeFaultBegin: "fault begins", history.NodeFaultEnd: "fault ends",

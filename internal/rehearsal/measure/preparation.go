@@ -1,0 +1,74 @@
+package measure
+
+import (
+	"slices"
+	"time"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/rehearsal/scenario"
+)
+
+// canPrepare reports whether the prepare command of an instance exits with success.
+func canPrepare(service *manifest.Service, start scenario.Start) bool {
+	return service.Prepare.IsDeclared && start.PrepareDuration != never && getPreparationDuration(service, start) == start.PrepareDuration
+}
+
+func getPreparationDuration(service *manifest.Service, start scenario.Start) time.Duration {
+	if service.Prepare.Timeout > 0 {
+		return min(start.PrepareDuration, service.Prepare.Timeout)
+	}
+	return start.PrepareDuration
+}
+
+// subtractPreparations leaves, of each start that can be prepared, only the part that follows its preparation.
+// The bounds of capacity so omit the work of preparations, which keeps them valid.
+func (s *idealSchedule) subtractPreparations() {
+	s.unprepared = s.actual
+	s.actual = new(*s.actual)
+	s.actual.Starts = slices.Clone(s.actual.Starts)
+	for id := range s.layout.Services {
+		service := &s.layout.Services[id]
+		if !service.Prepare.IsDeclared {
+			continue
+		}
+		starts := slices.Clone(s.actual.Starts[id])
+		for index, start := range starts {
+			if canPrepare(service, start) {
+				starts[index].Duration = start.GetPreparedDuration()
+			}
+		}
+		s.actual.Starts[id] = starts
+	}
+}
+
+// delayForPreparation returns when the part of a start that subtractPreparations has left can begin: after the
+// preparation, or after the same work within a start at launch.
+func (s *idealSchedule) delayForPreparation(id region.ServiceID, index int, launch time.Duration) time.Duration {
+	service, whole := &s.layout.Services[id], s.unprepared.Starts[id][index]
+	if !canPrepare(service, whole) || whole.Duration == never {
+		return launch
+	}
+	machine := service.Instances[index].Machine
+	release := s.actual.Boot[machine]
+	for _, edge := range s.layout.Hard[id] {
+		if edge.MachineScope {
+			for _, local := range s.layout.ListLocalInstances(edge.Service, machine) {
+				release = max(release, s.instanceReady[local])
+			}
+		}
+	}
+	saving := getAttemptDuration(service, whole) - getAttemptDuration(service, s.actual.Starts[id][index])
+	return max(launch, min(addTimes(release, whole.PrepareDuration), addTimes(launch, saving)))
+}
+
+// observePreparation counts a preparation as progress, unless it never exits.
+func (t *Tracker) observePreparation(event *history.Event) {
+	id, service := t.layout.GetInstanceID(event.Service, event.Index), &t.layout.Services[event.Service]
+	t.instances[id].isPreparing = event.Kind == history.PreparationStart
+	if duration := getPreparationDuration(service, t.getStart(id)); t.instances[id].isPreparing && duration != never {
+		t.expectProgress(max(duration, service.Prepare.Estimate))
+	}
+	t.expectProgress(0)
+}

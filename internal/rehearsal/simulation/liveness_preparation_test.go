@@ -1,0 +1,41 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/rehearsal/scenario"
+)
+
+// firstPreparedRegion is the lowest seed of the liveness search with preparations.
+const firstPreparedRegion = 1 << 40
+
+// addPreparations gives most services a prepare, after the run that showed what can start without one. Some hang
+// until their timeout. Those of the last service, on which nothing depends, may all hang for good; the result omits it then.
+func (g regionGenerator) addPreparations(config *Config, kind tightness, expected []region.InstanceID) []region.InstanceID {
+	for id := range g.declared.Services {
+		service := &g.declared.Services[id]
+		if g.IntN(5) == 0 {
+			continue
+		}
+		service.Prepare = manifest.Preparation{
+			IsDeclared: true, Estimate: service.StartEstimate / 2, Timeout: chooseOneOf(g, 0, 30*time.Second, 3*time.Minute),
+			Watts: chooseOneOf(g, 0, region.Watt, service.StartWatts/2, service.StartWatts),
+		}
+		hangsForGood := id == len(g.declared.Services)-1 && service.Prepare.Timeout == 0 && kind == anyRestart
+		for index := range service.Instances {
+			start := &config.Scenario.Starts[id][index]
+			if start.PrepareDuration = g.drawSeconds(40); hangsForGood || service.Prepare.Timeout > 0 && g.IntN(10) == 0 {
+				start.PrepareDuration = scenario.Never
+			}
+		}
+		if hangsForGood {
+			expected = slices.DeleteFunc(expected, func(instance region.InstanceID) bool { return int(config.Plan.Instances[instance].Service) == id })
+		}
+	}
+	config.Plan = plan.Compile(g.declared)
+	return expected
+}

@@ -1,0 +1,177 @@
+package scheduler
+
+import (
+	"time"
+
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+)
+
+// preparer tracks the preparations. It is nil in a region that has none.
+type preparer struct {
+	candidates *candidates
+	tasks      []preparationTask // in the order of a pass
+	services   []preparedService
+	instances  []preparedInstance
+	machines   []parkedPreparations
+	freed      []region.MachineID // those with isFreed
+
+	open         map[region.InstanceID]openPreparation
+	overdueTimes clock.Queue[region.InstanceID]
+	// unprovenWatts is, by domain, what open preparations with isUnproven hold.
+	unprovenWatts []region.Milliwatts
+	// groupSizes has, by start limit, the most members of one group that must start at once under it.
+	groupSizes map[resourceID]int64
+
+	throttle     throttle
+	visitedCount int                 // of the tasks in the last pass
+	proposed     []region.InstanceID // by the last pass
+}
+
+type preparedService struct {
+	quotaRank, bulkRank uint32
+	quota               int32
+	takenCount          int32 // of the instances with isTaken
+	overdueCount        int32
+	isProven            bool // this scheduler has seen one of its preparations exit
+}
+
+type preparedInstance struct {
+	isTaken  bool // its machine is confirmed, and it has been prepared or started, or is being so
+	isParked bool
+}
+
+// openPreparation is the state under which a preparation is counted in the scheduler's totals.
+type openPreparation struct {
+	watts                  region.Milliwatts
+	overdueTime            clock.Instant
+	isConfirmed, isOverdue bool
+	isUnproven             bool // nothing showed at its grant that it will exit
+}
+
+func newPreparer(s *Scheduler) *preparer {
+	if !s.plan.HasPreparations() && s.state.CountOpenPreparations() == 0 {
+		return nil
+	}
+	p := &preparer{
+		candidates:    newCandidates(s.plan),
+		services:      make([]preparedService, len(s.plan.Services)),
+		instances:     make([]preparedInstance, len(s.plan.Instances)),
+		machines:      make([]parkedPreparations, len(s.plan.Machines)),
+		open:          map[region.InstanceID]openPreparation{},
+		unprovenWatts: make([]region.Milliwatts, len(s.plan.Domains)),
+		groupSizes:    computeGroupSizes(s),
+	}
+	p.rankTasks(s.plan)
+	return p
+}
+
+// observePreparations takes the preparations that an entry opened or closed.
+func (s *Scheduler) observePreparations(now clock.Instant, changes *ledger.Changes) {
+	if s.preparer == nil {
+		return
+	}
+	for _, id := range changes.Preparations {
+		if !s.plan.Instances[id].IsRemoved {
+			s.observeInstance(now, id)
+		}
+		s.unparkMachine(s.plan.Instances[id].Machine)
+	}
+}
+
+// observePreparation is the part of observeInstance that concerns the instance's preparation.
+func (s *Scheduler) observePreparation(now clock.Instant, id region.InstanceID) {
+	p := s.preparer
+	if p == nil {
+		return
+	}
+	placement, state := s.plan.Instances[id], s.state.GetPreparation(id)
+	service := &p.services[placement.Service]
+	tracked, wasOpen := p.open[id]
+	if wasOpen {
+		s.countPreparation(id, tracked, -1)
+		delete(p.open, id)
+		service.isProven = service.isProven || state == ledger.PreparationSucceeded || state == ledger.PreparationFailed
+	}
+	if state == ledger.PreparationOpen {
+		if !wasOpen {
+			tracked = openPreparation{isUnproven: s.mayHang(placement.Service), overdueTime: now.Add(s.getPreparationOverdueDelay(placement.Service))}
+			p.overdueTimes.Push(tracked.overdueTime, id)
+		}
+		tracked.watts, tracked.isConfirmed, tracked.isOverdue = s.state.GetPreparationDraw(id), s.instances[id].isConfirmed, now >= tracked.overdueTime
+		p.open[id] = tracked
+		s.countPreparation(id, tracked, +1)
+	}
+	s.refreshPreparationCandidate(id)
+}
+
+func (s *Scheduler) getPreparationOverdueDelay(service region.ServiceID) time.Duration {
+	return s.speed.ToClock(s.plan.Services[service].Prepare.Estimate + overdueMargin)
+}
+
+// countPreparation makes the shares treat a preparation as a start whose watts are all surge.
+func (s *Scheduler) countPreparation(id region.InstanceID, counted openPreparation, sign int64) {
+	placement, watts := s.plan.Instances[id], counted.watts*region.Milliwatts(sign)
+	for _, domain := range s.plan.GetDomainPath(placement.Machine) {
+		if s.shares.surge[domain] += watts; counted.isUnproven {
+			s.preparer.unprovenWatts[domain] += watts
+		}
+	}
+	if counted.isOverdue && counted.isConfirmed {
+		s.preparer.services[placement.Service].overdueCount += int32(sign)
+	}
+	if counted.isConfirmed && !counted.isOverdue {
+		return
+	}
+	for held := range s.shares.listClaims(id, condition{phase: region.PhaseStarting, isConfirmed: counted.isConfirmed}) {
+		if held.kind == domainResource {
+			held.amount = int64(counted.watts)
+		}
+		s.shares.stuck[held.resource] += sign * held.amount
+		s.shares.suspect[held.resource] += sign * held.amount
+	}
+}
+
+func (s *Scheduler) refreshPreparationCandidate(id region.InstanceID) {
+	p, service := s.preparer, s.plan.Instances[id].Service
+	if !s.plan.Services[service].Prepare.IsDeclared {
+		return
+	}
+	isPending := s.state.GetPreparation(id) == ledger.PreparationPending && s.instances[id].phase == region.PhaseIdle
+	p.setTaken(id, service, s.instances[id].isConfirmed && !isPending)
+	if isPending && s.instances[id].isConfirmed && !p.instances[id].isParked && !s.IsLeftOut(id) {
+		p.candidates.add(id)
+	} else {
+		p.candidates.remove(id)
+	}
+}
+
+func (p *preparer) setTaken(id region.InstanceID, service region.ServiceID, isTaken bool) {
+	p.services[service].takenCount += countChange(p.instances[id].isTaken, isTaken)
+	p.instances[id].isTaken = isTaken
+}
+
+func (s *Scheduler) expirePreparationTimers(now clock.Instant) {
+	for p := s.preparer; p != nil && p.overdueTimes.GetDeadline() <= now; {
+		if id := p.overdueTimes.Pop(); s.state.IsPreparing(id) {
+			s.observePreparation(now, id)
+			s.unparkMachine(s.plan.Instances[id].Machine)
+			s.needsPass, s.reservations.isOutdated = true, true
+		}
+	}
+}
+
+func (p *preparer) getOverdueDeadline() clock.Instant {
+	if p == nil || len(p.open) == 0 {
+		return clock.Never
+	}
+	return p.overdueTimes.GetDeadline()
+}
+
+func (p *preparer) getPassDeadline() clock.Instant {
+	if p == nil {
+		return clock.Never
+	}
+	return p.throttle.getDeadline()
+}

@@ -1,0 +1,112 @@
+package scheduler
+
+import (
+	"math"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
+)
+
+// keptDivisor selects the part of each headroom and start limit that preparations leave to the starts that are
+// about to become eligible (journal/preparation.md).
+const keptDivisor = 10
+
+// mayHang reports whether nothing shows that a service's preparations exit.
+func (s *Scheduler) mayHang(service region.ServiceID) bool {
+	return s.plan.Services[service].Prepare.Timeout == 0 && !s.preparer.services[service].isProven
+}
+
+type powerVerdict uint8
+
+const (
+	powerSpare   powerVerdict = iota
+	powerBusy                 // it will be spare once the starts and preparations that are on time have finished
+	powerRefused              // for this service only
+)
+
+// judgePreparationPower says whether a domain can spare the watts of one more preparation of a service.
+//
+// A domain's surplus is what it can lose for good while every order of starts still fits. Preparations that may hang take
+// at most half of that. A domain without a surplus takes only those that a timeout ends.
+func (s *Scheduler) judgePreparationPower(service region.ServiceID, domain region.DomainID) powerVerdict {
+	prepare, budget, headroom := &s.plan.Services[service].Prepare, s.state.GetBudget(domain), s.shares.getHeadroom(domain)
+	surplus := budget - s.state.GetIdleDraw(domain) - s.reservations.demands[domain]
+	needed, stuck := prepare.Watts+headroom/keptDivisor, region.Milliwatts(s.shares.stuck[domain])
+	switch {
+	case stuck+needed > headroom:
+		return powerRefused
+	case prepare.Timeout == 0 && stuck+prepare.Watts > surplus:
+		return powerRefused
+	case s.state.GetDraw(domain)+needed > budget:
+		return powerBusy
+	case s.mayHang(service) && s.preparer.unprovenWatts[domain] > 0 && 2*(s.preparer.unprovenWatts[domain]+prepare.Watts) > surplus:
+		return powerRefused
+	default:
+		return powerSpare
+	}
+}
+
+// countSpareUnits returns how many more preparations of a service a start limit admits. They leave at least one
+// start free, and enough for any group. With a timeout they may take a limit of 1, or what a group needs.
+func (s *Scheduler) countSpareUnits(service region.ServiceID, resource resourceID, limit, usedCount int) int64 {
+	if limit == 0 {
+		return math.MaxInt64
+	}
+	keptCount := max(1, int64(limit)/keptDivisor)
+	if s.plan.Services[service].Prepare.Timeout == 0 {
+		keptCount = max(keptCount, s.preparer.groupSizes[resource])
+	} else if limit == 1 {
+		keptCount = 0
+	}
+	return int64(limit-usedCount) - keptCount
+}
+
+// countSpareStarts is countSpareUnits for the max_starts of an instance's machine.
+func (s *Scheduler) countSpareStarts(placement plan.Instance) int64 {
+	resource := resourceID(len(s.plan.Domains)+len(s.plan.Services)) + resourceID(placement.Machine)
+	return s.countSpareUnits(placement.Service, resource, s.plan.Machines[placement.Machine].MaxStarts, s.state.CountMachineStarts(placement.Machine))
+}
+
+// getOwnLimitResource names the max_starts of a service, which no claim does. It follows the machines.
+func (s *Scheduler) getOwnLimitResource(service region.ServiceID) resourceID {
+	return resourceID(len(s.shares.stuck)) + resourceID(service)
+}
+
+func (s *Scheduler) canSpareServiceLimits(service region.ServiceID) bool {
+	ownCount, _ := s.state.CountServiceStarts(service)
+	if s.countSpareUnits(service, s.getOwnLimitResource(service), s.plan.Services[service].MaxStarts, ownCount) <= 0 {
+		return false
+	}
+	for _, dependency := range s.state.ListProtectedDependencies(service) {
+		_, dependentCount := s.state.CountServiceStarts(dependency)
+		if s.countSpareUnits(service, resourceID(len(s.plan.Domains))+resourceID(dependency), s.plan.Services[dependency].MaxDependentStarts, dependentCount) <= 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func computeGroupSizes(s *Scheduler) map[resourceID]int64 {
+	sizes := map[resourceID]int64{}
+	for _, id := range s.plan.Order {
+		service := &s.plan.Services[id]
+		if service.StartTogether == manifest.TogetherNone {
+			continue
+		}
+		memberCount := int64(service.MinReady)
+		if service.StartTogether == manifest.TogetherAll {
+			memberCount = int64(len(service.Instances))
+		}
+		counts := map[resourceID]int64{s.getOwnLimitResource(id): memberCount}
+		for _, member := range service.Instances {
+			for held := range s.shares.listClaims(member, startingCondition) {
+				counts[held.resource]++
+			}
+		}
+		for resource, count := range counts {
+			sizes[resource] = max(sizes[resource], min(count, memberCount))
+		}
+	}
+	return sizes
+}
