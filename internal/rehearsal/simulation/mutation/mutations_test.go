@@ -190,7 +190,7 @@ var mutations = []mutation{
 	},
 	{
 		planPromise, "move_of_open_grant", "ledger/plan_activation.go",
-		"mayRun := s.hasOpenGrant(id) || ",
+		"mayRun := s.mayHaveProcess(id) || ",
 		"mayRun := ",
 		"ledger.TestActivationRefusesToMoveAnInstanceThatMayRun",
 	},
