@@ -32,6 +32,7 @@ func (s *Supervisor) recoverAttempts() (_ []*attempt, session *holderSession, _ 
 	if err != nil {
 		return nil, nil, err
 	}
+	resumeHolders(marked, s.identity)
 	var greeting holderGreeting
 	if session, err = s.holder.dial(context.Background()); err == nil {
 		greeting = session.greeting

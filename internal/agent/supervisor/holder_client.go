@@ -152,16 +152,28 @@ func (c *holderClient) startHolder(ctx context.Context, listener *os.File) error
 }
 
 func killHolders(identity identityHash) error {
-	marked, err := scanMarkers()
+	marked, scanErr := scanMarkers()
+	holders, err := openHolders(marked, identity)
+	defer closeProcesses(holders)
+	stopProcesses(context.Background(), holders, killAtOnce)
+	return errors.Join(scanErr, err)
+}
+
+// resumeHolders saves a stopped holder from being killed by a new agent, which does not have its notify socket yet.
+func resumeHolders(marked map[marker][]int, identity identityHash) {
+	holders, _ := openHolders(marked, identity) // one that is missed is replaced after greetingTimeout
+	defer closeProcesses(holders)
+	signalProcesses(holders, unix.SIGCONT)
+}
+
+func openHolders(marked map[marker][]int, identity identityHash) (holders []*process, err error) {
 	for m, pids := range marked {
 		if m.identity == identity && m.isHolder() {
-			holders, openErr := openProcesses(pids, m.isCarriedBy)
-			stopProcesses(context.Background(), holders, killAtOnce)
-			closeProcesses(holders)
-			err = errors.Join(err, openErr)
+			opened, openErr := openProcesses(pids, m.isCarriedBy)
+			holders, err = append(holders, opened...), errors.Join(err, openErr)
 		}
 	}
-	return err
+	return holders, err
 }
 
 // run serves session, which may be nil, and then its replacements, until ctx ends.

@@ -111,28 +111,24 @@ func TestC4ProcessIsNotJudgedByLaterSettingsIfNoCopyRemains(t *testing.T) {
 
 func TestReadyMessageOutlivesAStoppedHolder(t *testing.T) {
 	t.Parallel()
-	for name, isKilled := range map[string]bool{"killed": true, "left stopped": false} {
+	for name, nextFault := range map[string]func(*testMachine){
+		"killed":          func(m *testMachine) { requireSuccess(m, killHolders(m.identity)) },
+		"left stopped":    func(*testMachine) {},
+		"agent restarted": func(m *testMachine) { m.reopenExpecting(region.PhaseStarting) },
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			m := launchOne(t, newNotifySpec(t, "create started", "await continue", "send READY=1", "create sent"))
 			m.readFile("started")
 			m.reopenExpecting(region.PhaseStarting) // this agent has the notify socket from the holder
-			marked, err := scanMarkers()
-			requireSuccess(t, err)
-			for found, pids := range marked {
-				if found.identity == m.identity && found.isHolder() {
-					requireSuccess(t, unix.Kill(pids[0], unix.SIGSTOP))
-					waitUntil(t, "the stop of the holder", func() bool {
-						status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pids[0]))
-						return strings.Contains(string(status), "(stopped)")
-					})
-				}
-			}
+			holder := m.signalMarked(m.buildMarker(region.Grant{}), unix.SIGSTOP)[0]
+			waitUntil(t, "the stop of the holder", func() bool {
+				status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", holder))
+				return strings.Contains(string(status), "(stopped)")
+			})
 			m.createFile("continue")
 			m.readFile("sent")
-			if isKilled {
-				requireSuccess(t, killHolders(m.identity))
-			}
+			nextFault(m)
 			m.expectPhases(region.PhaseRunning)
 		})
 	}

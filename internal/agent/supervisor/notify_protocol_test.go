@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
 )
@@ -65,4 +67,27 @@ func TestC3ExtensionEndsAndDoesNotOutlastReadiness(t *testing.T) {
 	m.expectPhases(region.PhaseRunning)
 	m.Stop(firstGrant)
 	waitUntil(t, "the exit", func() bool { return len(m.getPhases(firstGrant)) == 3 })
+}
+
+// P5
+func TestStoppedNotifyDaemonIsUnreadyByDefault(t *testing.T) {
+	t.Parallel()
+	spec := newNotifySpec(t, "send READY=1")
+	spec.Probe.Interval = 10 * time.Millisecond
+	m := launchOne(t, spec)
+	m.expectPhases(region.PhaseRunning)
+	m.signalMarked(m.buildMarker(firstGrant), unix.SIGSTOP)
+	m.expectPhases(region.PhaseRunning, region.PhaseUnready)
+	m.signalMarked(m.buildMarker(firstGrant), unix.SIGCONT)
+	m.expectPhases(region.PhaseRunning, region.PhaseUnready, region.PhaseRunning)
+}
+
+// signalMarked returns the PIDs that carry target.
+func (m *testMachine) signalMarked(target marker, signal unix.Signal) []int {
+	marked, err := scanMarkers()
+	requireSuccess(m, err)
+	for _, pid := range marked[target] {
+		requireSuccess(m, unix.Kill(pid, signal))
+	}
+	return marked[target]
 }

@@ -81,11 +81,10 @@ func (a *attempt) runProbes(ctx context.Context, initial record, deliver func(ve
 	}
 }
 
-// acceptFinalReadiness follows a probe that is not repeated. With an unready_timeout, it goes on to
-// check that no signal has stopped the process.
+// acceptFinalReadiness follows a probe that is not repeated. It goes on to check that no signal has stopped the process.
 func (a *attempt) acceptFinalReadiness(ctx context.Context, initial record, deliver func(verdict)) {
 	deliver(verdict{})
-	if a.spec.UnreadyTimeout > 0 && !a.isExternal() {
+	if !a.isExternal() {
 		initial.WasReady = true
 		a.pollReadiness(ctx, initial, clock.Never, deliver)
 	}
