@@ -41,15 +41,3 @@ func (p *Publisher) ComputeMedianDelay(now clock.Instant) time.Duration {
 	}
 	return 0
 }
-
-// IsBacklogged reports whether deltas are overdue at so many relays that the cause is the publisher's own network.
-func (p *Publisher) IsBacklogged(now clock.Instant) bool {
-	const minLateRelayCount = 4
-	lateCount := 0
-	for _, subscriber := range p.subscribers {
-		if subscriber.isRelay && subscriber.interest.Index < subscriber.sentIndex && now.Sub(subscriber.firstSentTime) > replyTimeout {
-			lateCount++
-		}
-	}
-	return lateCount >= max(minLateRelayCount, p.relayCount/4)
-}

@@ -63,10 +63,9 @@ type Subscriber struct {
 	needsReply, isQueued bool
 	resendTime           clock.Instant // before which the whole ready set is not sent again
 	// sentIndex is that of the latest delta, which left at sentTime. resendCount counts its unacknowledged predecessors.
-	sentIndex     region.LedgerIndex
-	sentTime      clock.Instant
-	resendCount   int
-	firstSentTime clock.Instant // of the oldest of them
+	sentIndex   region.LedgerIndex
+	sentTime    clock.Instant
+	resendCount int
 
 	unsentAcknowledgements []protocol.Acknowledgement
 
@@ -284,7 +283,7 @@ func (s *Subscriber) isDeltaInTransit(active plan.Revision) bool {
 
 func (s *Subscriber) noteDelta(now clock.Instant, delta *readyset.Delta) {
 	if s.resendCount++; delta.FromIndex >= s.sentIndex {
-		s.resendCount, s.firstSentTime = 0, now
+		s.resendCount = 0
 	}
 	s.sentIndex, s.sentTime = delta.Index, now
 }

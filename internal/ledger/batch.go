@@ -29,6 +29,7 @@ type Batch struct {
 	Reports       []Report
 	Suspensions   []region.MachineID
 	Absences      []region.MachineID // suspended machines that become StatusAbsent
+	Demotions     []region.MachineID // heard machines that become StatusUnheard
 	Watermark     region.LedgerIndex
 	Confirmations []Confirmation
 	Controls      []Control
@@ -54,7 +55,7 @@ type Batch struct {
 
 // IsEmpty reports whether the batch has no command.
 func (b *Batch) IsEmpty() bool {
-	commandCount := b.Replacements.count() + len(b.Registrations) + len(b.Reports) + len(b.Suspensions) + len(b.Absences) + len(b.FailureResets) +
+	commandCount := b.Replacements.count() + len(b.Registrations) + len(b.Reports) + len(b.Suspensions) + len(b.Absences) + len(b.Demotions) + len(b.FailureResets) +
 		len(b.Confirmations) + len(b.Controls) + len(b.TrustChanges) + len(b.Durations) + len(b.Waivers) + len(b.Wave.Instances) + len(b.Preemptions) +
 		len(b.Preparations) + b.PowerEvidence.count()
 	return commandCount == 0 && b.TermStart == TermContinued && b.Watermark == 0 && b.Generation == 0 && !b.ArmsAfterOutage && b.HoldDelay == 0 &&
@@ -144,6 +145,7 @@ func (s *State) applyMachineCommands(batch *Batch) {
 			s.setMachineStatus(machine, StatusAbsent)
 		}
 	}
+	s.applyDemotions(batch.Demotions)
 	s.applyWatermark(batch.Watermark)
 	for _, confirmation := range batch.Confirmations {
 		if s.AcceptsConfirmation(confirmation) {

@@ -30,6 +30,7 @@ func (b *Batch) Encode() []byte {
 		Reports:           EncodeReports(b.Reports, func(r *Report) *Report { return r }),
 		Suspensions:       column.Convert[uint32](b.Suspensions),
 		Absences:          column.Convert[uint32](b.Absences),
+		Demotions:         column.Convert[uint32](b.Demotions),
 		Watermark:         uint64(b.Watermark),
 		ConfirmedMachines: column.Map(b.Confirmations, func(c Confirmation) uint32 { return uint32(c.Machine) }),
 		ConfirmedIndexes:  column.Map(b.Confirmations, func(c Confirmation) uint64 { return uint64(c.HeardIndex) }),
@@ -71,7 +72,7 @@ func DecodeBatch(compiled *plan.Plan, data []byte) (*Batch, error) {
 	}
 	machineCount := len(compiled.Machines)
 	isOutsidePlan := func(id uint32) bool { return int(region.InstanceID(id).Original()) >= len(compiled.Instances) }
-	if !column.AreBelow(message.Suspensions, machineCount) || !column.AreBelow(message.Absences, machineCount) ||
+	if !column.AreBelow(message.Suspensions, machineCount) || !column.AreBelow(message.Absences, machineCount) || !column.AreBelow(message.Demotions, machineCount) ||
 		!column.AreBelow(message.ConfirmedMachines, machineCount) || slices.ContainsFunc(message.FailureResets, isOutsidePlan) ||
 		!column.AreBelow(message.WaiverEdges, len(compiled.Edges)) || !column.AreBelow(message.WaveInstances, len(compiled.Instances)) ||
 		!column.AreBelow(message.Preparations, len(compiled.Instances)) {
@@ -94,6 +95,7 @@ func DecodeBatch(compiled *plan.Plan, data []byte) (*Batch, error) {
 		Reports:       reports,
 		Suspensions:   column.Convert[region.MachineID](message.Suspensions),
 		Absences:      column.Convert[region.MachineID](message.Absences),
+		Demotions:     column.Convert[region.MachineID](message.Demotions),
 		Watermark:     region.LedgerIndex(message.Watermark),
 		Generation:    region.Generation(message.Generation),
 		Durations:     durations,

@@ -15,8 +15,8 @@ const (
 	StatusSuspended MachineStatus = iota
 	// StatusAbsent means suspended for so long that its grants hold no service-level start limit.
 	StatusAbsent
-	// StatusUnheard means confirmed by an earlier leader only. Its ready records count for
-	// discovery, so that a failover changes no answer, but no grant rests on them.
+	// StatusUnheard means confirmed by an earlier leader only, or demoted because its view lags. Its ready records
+	// count for discovery, so that neither a failover nor a full link changes an answer, but no grant rests on them.
 	StatusUnheard
 	// StatusHeard means confirmed by the present leader.
 	StatusHeard
@@ -68,7 +68,7 @@ func (s *State) IsMachineGrantable(id region.MachineID) bool {
 	return s.machines[id].Owner == OwnerLumen && s.isHeardSinceBoot(id)
 }
 
-// isHeardSinceBoot also requires that of every other confirmed machine, because a reboot may be the
+// isHeardSinceBoot also requires that of every other heard machine, because a reboot may be the
 // first sign of a wider outage.
 func (s *State) isHeardSinceBoot(id region.MachineID) bool {
 	machine := &s.machines[id]
@@ -92,6 +92,14 @@ func (s *State) applyTermStart(term region.Term, start TermStart) {
 			s.suspendMachine(region.MachineID(id))
 		case status == StatusHeard:
 			s.setMachineStatus(region.MachineID(id), StatusUnheard)
+		}
+	}
+}
+
+func (s *State) applyDemotions(machines []region.MachineID) {
+	for _, id := range machines {
+		if s.machines[id].Status == StatusHeard {
+			s.setMachineStatus(id, StatusUnheard)
 		}
 	}
 }

@@ -262,6 +262,7 @@ type LedgerBatch struct {
 	Reports           *Reports               `protobuf:"bytes,4,opt,name=reports,proto3" json:"reports,omitempty"`
 	Suspensions       []uint32               `protobuf:"varint,5,rep,packed,name=suspensions,proto3" json:"suspensions,omitempty"`
 	Absences          []uint32               `protobuf:"varint,6,rep,packed,name=absences,proto3" json:"absences,omitempty"`
+	Demotions         []uint32               `protobuf:"varint,160,rep,packed,name=demotions,proto3" json:"demotions,omitempty"`
 	Watermark         uint64                 `protobuf:"varint,7,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	ConfirmedMachines []uint32               `protobuf:"varint,8,rep,packed,name=confirmed_machines,json=confirmedMachines,proto3" json:"confirmed_machines,omitempty"`
 	ConfirmedIndexes  []uint64               `protobuf:"varint,9,rep,packed,name=confirmed_indexes,json=confirmedIndexes,proto3" json:"confirmed_indexes,omitempty"`
@@ -355,6 +356,13 @@ func (x *LedgerBatch) GetSuspensions() []uint32 {
 func (x *LedgerBatch) GetAbsences() []uint32 {
 	if x != nil {
 		return x.Absences
+	}
+	return nil
+}
+
+func (x *LedgerBatch) GetDemotions() []uint32 {
+	if x != nil {
+		return x.Demotions
 	}
 	return nil
 }
@@ -1589,7 +1597,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\tsequences\x18\x03 \x03(\x04R\tsequences\x12'\n" +
 	"\x0finstance_counts\x18\x04 \x03(\rR\x0einstanceCounts\x126\n" +
 	"\tinstances\x18\x05 \x01(\v2\x18.lumen.v1.InstanceStatesR\tinstances\x12*\n" +
-	"\x11at_gate_positions\x18\x06 \x03(\rR\x0fatGatePositions\"\xaf\t\n" +
+	"\x11at_gate_positions\x18\x06 \x03(\rR\x0fatGatePositions\"\xce\t\n" +
 	"\vLedgerBatch\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1597,7 +1605,8 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\rregistrations\x18\x03 \x03(\v2\x16.lumen.v1.RegistrationR\rregistrations\x12+\n" +
 	"\areports\x18\x04 \x01(\v2\x11.lumen.v1.ReportsR\areports\x12 \n" +
 	"\vsuspensions\x18\x05 \x03(\rR\vsuspensions\x12\x1a\n" +
-	"\babsences\x18\x06 \x03(\rR\babsences\x12\x1c\n" +
+	"\babsences\x18\x06 \x03(\rR\babsences\x12\x1d\n" +
+	"\tdemotions\x18\xa0\x01 \x03(\rR\tdemotions\x12\x1c\n" +
 	"\twatermark\x18\a \x01(\x04R\twatermark\x12-\n" +
 	"\x12confirmed_machines\x18\b \x03(\rR\x11confirmedMachines\x12+\n" +
 	"\x11confirmed_indexes\x18\t \x03(\x04R\x10confirmedIndexes\x12\x1e\n" +

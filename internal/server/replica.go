@@ -204,9 +204,6 @@ func (r *Replica) Flush(now clock.Instant) clock.Instant {
 	}
 	if now >= r.nextReadTime {
 		r.nextReadTime, r.requestDelay = now.Add(readInterval), r.publisher.ComputeMedianDelay(now)
-		if r.publisher.IsBacklogged(now) {
-			r.coordinator.NoteFeedBacklog(now)
-		}
 		r.config.Log.RequestRead(consensus.ReadID(now)) // the ID is the time that a confirmation proves
 	}
 	return min(r.nextReadTime, r.coordinator.GetDeadline())

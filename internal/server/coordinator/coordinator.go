@@ -100,12 +100,6 @@ func (c *Coordinator) CanVouch(now clock.Instant) bool {
 // SetLag takes how far the leader's own stalls or overload may have delayed heartbeats. Suspensions wait that much longer.
 func (c *Coordinator) SetLag(lag time.Duration) { c.liveness.setLag(lag) }
 
-// NoteFeedBacklog says that the leader's updates are late. An old view is then no reason to suspend a
-// machine: the suspensions would enlarge every delta.
-func (c *Coordinator) NoteFeedBacklog(now clock.Instant) {
-	c.liveness.backlogEndTime = now.Add(c.liveness.timeout)
-}
-
 // LimitProofTime returns the time that a quorum read of readTime proves. No proof passes the timeout of
 // a machine that is still confirmed, so a late suspension ages all views, and keeps no dead machine in answers (P5).
 func (c *Coordinator) LimitProofTime(readTime clock.Instant) clock.Instant {
@@ -135,7 +129,7 @@ func (c *Coordinator) ReceiveHeartbeat(now clock.Instant, heartbeat *protocol.He
 	} else {
 		c.liveness.noteHeard(heartbeat.Machine, heartbeat.ViewIndex)
 	}
-	c.liveness.noteContact(now.Add(-heartbeat.Age), heartbeat.Machine, heartbeat.ViewIndex, c.isInFlight)
+	c.liveness.noteContact(now.Add(-heartbeat.Age), heartbeat.Machine, c.isInFlight)
 }
 
 func (c *Coordinator) isRegistered(heartbeat *protocol.Heartbeat) bool {

@@ -111,7 +111,7 @@ func TestRebootedMachineWaitsUntilOthersAreHeardOrSuspended(t *testing.T) {
 	}
 }
 
-func TestMachineThatSendsAndCannotReceiveIsSuspended(t *testing.T) {
+func TestMachineThatSendsAndCannotReceiveIsDemotedUntilItReceives(t *testing.T) {
 	l := newTestLeader(t)
 	stuck := l.buildHeartbeat(m1)
 	l.bootMachine(m2, "second")
@@ -119,9 +119,11 @@ func TestMachineThatSendsAndCannotReceiveIsSuspended(t *testing.T) {
 		l.ReceiveHeartbeat(l.now, stuck)
 		l.advanceTime(time.Second, m2)
 	}
-	if l.expectStatus(m1, ledger.StatusSuspended); !l.state.IsMachineGrantable(m2) {
+	if l.expectStatus(m1, ledger.StatusUnheard); !l.state.IsMachineGrantable(m2) {
 		t.Error("m2 is not grantable")
 	}
+	l.advanceTime(100*time.Millisecond, m1, m2)
+	l.expectStatus(m1, ledger.StatusHeard)
 }
 
 // P5

@@ -32,7 +32,7 @@ type machineLiveness struct {
 	silenceBegin, silenceEnd clock.Instant
 	heardIndex               region.LedgerIndex
 	withdrawal               withdrawal
-	isConfirming             bool // in the batch in flight
+	isConfirming, isDemoting bool // in the batch in flight
 	isAwaited                bool // suspended by this term's cold start, and not confirmed since
 }
 
@@ -50,12 +50,11 @@ type liveness struct {
 	// hasDeferred says that the last sweep left a machine confirmed past its timeout. No wave may rest on it.
 	hasDeferred bool
 
-	// A heartbeat counts as contact only if its view has reached minViewIndex, which is at least
-	// one timeout old. A machine that can send and not receive would else hold the watermark back.
+	// A machine is demoted unless its view has reached minViewIndex, which is at least one timeout old.
+	// One that can send and not receive would else hold the watermark back, and collect grants.
 	minViewIndex, sampledIndex region.LedgerIndex
 	sampleTime                 clock.Instant
 	peakLag                    time.Duration // since sampleTime
-	backlogEndTime             clock.Instant // until which minViewIndex does not apply to contact
 
 	// The term's first batch was proposed at termProposalTime, and applied at termStartTime.
 	termProposalTime, termStartTime clock.Instant
@@ -68,6 +67,7 @@ func newLiveness(now clock.Instant, state *ledger.State, timeout time.Duration) 
 		state:         state,
 		timeout:       timeout,
 		expiryTime:    now.Add(timeout),
+		termStartTime: now,
 		machines:      make([]machineLiveness, machineCount),
 		confirmations: newMachineQueue[ledger.Confirmation](machineCount),
 	}
@@ -79,10 +79,8 @@ func newLiveness(now clock.Instant, state *ledger.State, timeout time.Duration) 
 
 func (l *liveness) setLag(lag time.Duration) { l.lag, l.peakLag = lag, max(l.peakLag, lag) }
 
-func (l *liveness) noteContact(contactTime clock.Instant, machine region.MachineID, viewIndex region.LedgerIndex, awaitsCommit bool) {
-	if viewIndex < l.minViewIndex && contactTime >= l.backlogEndTime {
-		return
-	}
+// noteContact takes any heartbeat, however old its view: liveness must not depend on the arrival of deltas.
+func (l *liveness) noteContact(contactTime clock.Instant, machine region.MachineID, awaitsCommit bool) {
 	seen := &l.machines[machine]
 	seen.contactTime = max(seen.contactTime, contactTime)
 	silence := contactTime.Sub(seen.since)
@@ -111,14 +109,25 @@ func (l *liveness) noteHeard(machine region.MachineID, viewIndex region.LedgerIn
 func (l *liveness) observe(now clock.Instant, changes *ledger.Changes) {
 	if changes.TermStarted {
 		l.confirmations.clear()
+		// The leader of so long a term has had the time to suspend the silent ones among its unheard machines.
+		hasCheckedUnheard := now.Sub(l.termStartTime) > 2*l.timeout
 		l.minViewIndex, l.sampledIndex, l.sampleTime = l.state.Index(), l.state.Index(), now
 		l.termStartTime, l.awaitedCount, l.nextSweep = now, 0, now
 		for id := range l.machines {
-			l.machines[id].isAwaited, l.machines[id].isConfirming, l.machines[id].withdrawal = false, false, withdrawal{}
+			seen := &l.machines[id]
+			seen.isAwaited, seen.isConfirming, seen.isDemoting, seen.withdrawal = false, false, false, withdrawal{}
+			if hasCheckedUnheard && l.state.GetMachine(region.MachineID(id)).Status == ledger.StatusUnheard {
+				seen.since, seen.silenceEnd = now, 0
+			}
 		}
 	}
 	for _, machine := range changes.Statuses {
 		seen := &l.machines[machine]
+		wasDemoting := seen.isDemoting
+		seen.isDemoting = false
+		if wasDemoting && l.state.GetMachine(machine).Status == ledger.StatusUnheard {
+			continue // its timeout still runs from its last heartbeat
+		}
 		if seen.since, seen.silenceEnd = now, 0; seen.isConfirming {
 			seen.since, seen.isConfirming = seen.contactTime, false
 			l.expiryTime = min(l.expiryTime, seen.since.Add(l.timeout))
@@ -209,7 +218,12 @@ func (l *liveness) sweepMachines(now clock.Instant, batch *ledger.Batch) clock.I
 			batch.Suspensions = append(batch.Suspensions, id)
 		case machine.Status.IsConfirmed():
 			l.hasDeferred = l.hasDeferred || now >= expiryTime
-			allHeardIndex = min(allHeardIndex, seen.heardIndex)
+			// No gate counts an unheard machine, so the watermark need not wait for one that lags.
+			if seen.heardIndex >= l.minViewIndex || now >= expiryTime {
+				allHeardIndex = min(allHeardIndex, seen.heardIndex)
+			} else if machine.Status == ledger.StatusHeard {
+				batch.Demotions, seen.isDemoting = append(batch.Demotions, id), true
+			}
 			if machine.BootIndex > l.state.Watermark() && (oldestWaitingBoot == 0 || machine.BootIndex < oldestWaitingBoot) {
 				oldestWaitingBoot = machine.BootIndex
 			}

@@ -76,18 +76,37 @@ func TestTimeoutAfterAConfirmationRunsFromTheHeartbeat(t *testing.T) {
 }
 
 // P5
-func TestFeedBacklogExcusesAnOldViewAndNoSilence(t *testing.T) {
+func TestDemotionAndFailoverKeepAMachineThatCannotReceiveUntilItIsSilent(t *testing.T) {
 	l := newTestLeader(t)
 	stuck := l.buildHeartbeat(m1)
-	for second := range 40 {
-		if second < 30 {
-			l.NoteFeedBacklog(l.now)
-			l.expectStatus(m1, ledger.StatusHeard)
-		}
-		l.ReceiveHeartbeat(l.now, stuck)
-		if l.advanceTime(time.Second); second == 3 {
-			l.expectStatus(m2, ledger.StatusSuspended)
+	l.bootMachine(m2, "second")
+	sendHeartbeats := func(count int) {
+		for range count {
+			l.ReceiveHeartbeat(l.now, stuck)
+			l.advanceTime(time.Second, m2)
 		}
 	}
+	sendHeartbeats(30)
+	l.liveness.machines[m1].since = 0 // as on a follower, which gets no heartbeat
+	l.startTerm(ledger.TermStartWarm)
+	sendHeartbeats(30)
+	l.advanceTime(2900*time.Millisecond, m2)
+	l.expectStatus(m1, ledger.StatusUnheard)
+	l.advanceTime(100*time.Millisecond, m2)
 	l.expectStatus(m1, ledger.StatusSuspended)
+}
+
+// P5
+func TestDemotionDoesNotRestartTheTimeout(t *testing.T) {
+	for heartbeatCount := range 14 {
+		l := newTestLeader(t)
+		stuck := l.buildHeartbeat(m1)
+		l.bootMachine(m2, "second")
+		for range heartbeatCount {
+			l.advanceTime(time.Second, m2)
+			l.ReceiveHeartbeat(l.now, stuck)
+		}
+		l.advanceTime(DefaultMachineTimeout, m2)
+		l.expectStatus(m1, ledger.StatusSuspended)
+	}
 }
