@@ -20,7 +20,7 @@ func (c ListenConfig) serveLedgerNodes(ctx context.Context, logger *slog.Logger,
 		c.Listener, err = transport.Listen(ctx, c.Network, c.Endpoint, logger)
 	}
 	if err == nil {
-		link := transport.Config{Credentials: c.Credentials, CheckPeer: pki.AllowRoles(pki.RoleLedger)}
+		link := transport.Config{Credentials: c.Credentials, CheckPeer: pki.AllowRoles(pki.RoleLedger), HasPriority: true}
 		server := transport.NewGRPCServer(link, grpc.WaitForHandlers(true))
 		server.RegisterService(service, handler)
 		defer server.Stop()

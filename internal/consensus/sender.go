@@ -70,7 +70,7 @@ func (s *senders) send(ctx context.Context, output Output) {
 		if queue == nil {
 			queue = make(chan Message, sendQueueLengths[key.class])
 			s.raftQueues[key] = queue
-			s.startSender(key.endpoint, pki.ExpectNode(key.peer), func(connection *grpc.ClientConn) {
+			s.startSender(key.endpoint, pki.ExpectNode(key.peer), key.class, func(connection *grpc.ClientConn) {
 				for ctx.Err() == nil {
 					err := streamMessages(ctx, lumenpb.NewRaftServiceClient(connection), queue)
 					s.node.config.Logger.Debug("raft stream ended", "peer", key.peer, "error", err)
@@ -90,7 +90,7 @@ func (s *senders) sendWitnessRequest(ctx context.Context, request WitnessRequest
 	if queue == nil {
 		queue = make(chan WitnessRequest, 1)
 		s.witnessQueues[request.Machine] = queue
-		s.startSender(request.Endpoint, pki.ExpectMachine(request.Machine), func(connection *grpc.ClientConn) {
+		s.startSender(request.Endpoint, pki.ExpectMachine(request.Machine), controlTraffic, func(connection *grpc.ClientConn) {
 			for {
 				select {
 				case <-ctx.Done():
@@ -119,10 +119,10 @@ func (s *senders) callWitness(ctx context.Context, client lumenpb.WitnessService
 	s.node.submitInput(ctx, func() { s.node.core.StepWitnessReply(clock.Now(), decodeWitnessReply(request, reply)) })
 }
 
-func (s *senders) startSender(endpoint netip.AddrPort, checkPeer pki.PeerCheck, run func(*grpc.ClientConn)) {
+func (s *senders) startSender(endpoint netip.AddrPort, checkPeer pki.PeerCheck, class trafficClass, run func(*grpc.ClientConn)) {
 	config := s.node.config
 	s.node.workers.Go(func() {
-		link := transport.Config{Credentials: config.Credentials, CheckPeer: checkPeer, Network: config.Network}
+		link := transport.Config{Credentials: config.Credentials, CheckPeer: checkPeer, Network: config.Network, HasPriority: class != snapshotTraffic}
 		connection := mustSucceed(transport.NewGRPCClient(endpoint, link, grpc.WithIdleTimeout(idleConnectionTimeout)))
 		defer connection.Close()
 		run(connection)

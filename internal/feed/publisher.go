@@ -55,6 +55,7 @@ type Subscriber struct {
 	hasDiverged bool
 	probe       protocol.Probe
 	interest    readyset.Interest
+	viewSource  protocol.ViewSource
 	// answeredProbe keeps the copies of one request from multiplying the replies.
 	answeredProbe protocol.Probe
 
@@ -227,6 +228,7 @@ func (p *Publisher) Receive(now clock.Instant, subscriber *Subscriber, request *
 	}
 	subscriber.probe, subscriber.interest, subscriber.hasDiverged = request.Probe, request.Interest, request.HasDiverged
 	subscriber.interest.FollowedOffset, subscriber.interest.Followed = 0, known
+	subscriber.viewSource = request.ViewSource
 	p.enqueue(subscriber)
 	return nil
 }
@@ -304,7 +306,7 @@ func (p *Publisher) buildUpdate(now clock.Instant, subscriber *Subscriber) *prot
 		return update
 	}
 	if interest.FollowsAll {
-		update.SharedDelta = p.buildCompleteDelta(interest)
+		update.SharedDelta = p.buildCompleteDelta(interest, subscriber.viewSource == protocol.ViewFromAnyNode)
 		update.Delta = update.SharedDelta.Delta
 	} else {
 		update.Delta = p.source.View().BuildDelta(interest)
@@ -329,17 +331,17 @@ func (p *Publisher) buildUpdate(now clock.Instant, subscriber *Subscriber) *prot
 	return update
 }
 
-func (p *Publisher) buildCompleteDelta(interest readyset.Interest) *protocol.SharedDelta {
+func (p *Publisher) buildCompleteDelta(interest readyset.Interest, isPacked bool) *protocol.SharedDelta {
 	view := p.source.View()
 	const maxSharedDeltas = 64
 	if len(p.completeDeltas) == maxSharedDeltas || len(p.completeDeltas) > 0 && p.completeDeltas[0].Index != view.Index() {
 		p.completeDeltas = nil
 	}
 	for _, delta := range p.completeDeltas {
-		if delta.FromIndex == interest.Index && delta.HeldCount == interest.HeldCount {
+		if delta.FromIndex == interest.Index && delta.HeldCount == interest.HeldCount && delta.IsPacked == isPacked {
 			return delta
 		}
 	}
-	p.completeDeltas = append(p.completeDeltas, &protocol.SharedDelta{Delta: view.BuildDelta(interest)})
+	p.completeDeltas = append(p.completeDeltas, &protocol.SharedDelta{Delta: view.BuildDelta(interest), IsPacked: isPacked})
 	return p.completeDeltas[len(p.completeDeltas)-1]
 }

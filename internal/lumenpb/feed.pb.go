@@ -95,6 +95,7 @@ type FeedRequest struct {
 	// One per report, without the trailing zeros.
 	StagedVersions []uint32 `protobuf:"varint,22,rep,packed,name=staged_versions,json=stagedVersions,proto3" json:"staged_versions,omitempty"`
 	HasDiverged    bool     `protobuf:"varint,60,opt,name=has_diverged,json=hasDiverged,proto3" json:"has_diverged,omitempty"`
+	ViewSource     uint32   `protobuf:"varint,160,opt,name=view_source,json=viewSource,proto3" json:"view_source,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -246,6 +247,13 @@ func (x *FeedRequest) GetHasDiverged() bool {
 		return x.HasDiverged
 	}
 	return false
+}
+
+func (x *FeedRequest) GetViewSource() uint32 {
+	if x != nil {
+		return x.ViewSource
+	}
+	return 0
 }
 
 // The part of a FeedRequest that outlives its replacement by a newer one.
@@ -511,8 +519,10 @@ type FeedUpdate struct {
 	Acknowledgements []uint64    `protobuf:"varint,15,rep,packed,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
 	BurstPhaseNs     uint32      `protobuf:"varint,16,opt,name=burst_phase_ns,json=burstPhaseNs,proto3" json:"burst_phase_ns,omitempty"`
 	Plans            *PlanStatus `protobuf:"bytes,20,opt,name=plans,proto3" json:"plans,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Replaces delta: a zstd frame of a Delta whose positions and changes are differences.
+	PackedDelta   []byte `protobuf:"bytes,160,opt,name=packed_delta,json=packedDelta,proto3" json:"packed_delta,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedUpdate) Reset() {
@@ -646,6 +656,13 @@ func (x *FeedUpdate) GetBurstPhaseNs() uint32 {
 func (x *FeedUpdate) GetPlans() *PlanStatus {
 	if x != nil {
 		return x.Plans
+	}
+	return nil
+}
+
+func (x *FeedUpdate) GetPackedDelta() []byte {
+	if x != nil {
+		return x.PackedDelta
 	}
 	return nil
 }
@@ -915,7 +932,7 @@ var File_lumen_v1_feed_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x13lumen/v1/feed.proto\x12\blumen.v1\x1a\x15lumen/v1/ledger.proto\x1a\x13lumen/v1/plan.proto\"\x93\x05\n" +
+	"\x13lumen/v1/feed.proto\x12\blumen.v1\x1a\x15lumen/v1/ledger.proto\x1a\x13lumen/v1/plan.proto\"\xb5\x05\n" +
 	"\vFeedRequest\x12\x1f\n" +
 	"\vprobe_nonce\x18\x01 \x01(\x06R\n" +
 	"probeNonce\x12&\n" +
@@ -939,7 +956,9 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\x04plan\x18\x14 \x01(\v2\x16.lumen.v1.PlanRevisionR\x04plan\x123\n" +
 	"\tnext_plan\x18\x15 \x01(\v2\x16.lumen.v1.PlanRevisionR\bnextPlan\x12'\n" +
 	"\x0fstaged_versions\x18\x16 \x03(\rR\x0estagedVersions\x12!\n" +
-	"\fhas_diverged\x18< \x01(\bR\vhasDiverged\"4\n" +
+	"\fhas_diverged\x18< \x01(\bR\vhasDiverged\x12 \n" +
+	"\vview_source\x18\xa0\x01 \x01(\rR\n" +
+	"viewSource\"4\n" +
 	"\x11FeedRequestHeader\x12\x1f\n" +
 	"\vneeds_reply\x18\x04 \x01(\bR\n" +
 	"needsReply\"\x97\x01\n" +
@@ -966,7 +985,7 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\x04plan\x18\v \x01(\v2\x16.lumen.v1.PlanRevisionR\x04plan\x12\"\n" +
 	"\freplacements\x18\f \x03(\rR\freplacements\x12 \n" +
 	"\vmin_readies\x18\x8c\x01 \x03(\rR\n" +
-	"minReadies\"\x92\t\n" +
+	"minReadies\"\xb6\t\n" +
 	"\n" +
 	"FeedUpdate\x12%\n" +
 	"\x05delta\x18\x01 \x01(\v2\x0f.lumen.v1.DeltaR\x05delta\x12\x1d\n" +
@@ -989,7 +1008,8 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\fcommit_index\x18\x0e \x01(\x04R\vcommitIndex\x12*\n" +
 	"\x10acknowledgements\x18\x0f \x03(\x04R\x10acknowledgements\x12$\n" +
 	"\x0eburst_phase_ns\x18\x10 \x01(\rR\fburstPhaseNs\x12*\n" +
-	"\x05plans\x18\x14 \x01(\v2\x14.lumen.v1.PlanStatusR\x05plans\x1a\xc0\x04\n" +
+	"\x05plans\x18\x14 \x01(\v2\x14.lumen.v1.PlanStatusR\x05plans\x12\"\n" +
+	"\fpacked_delta\x18\xa0\x01 \x01(\fR\vpackedDelta\x1a\xc0\x04\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\rR\amachine\x12\"\n" +

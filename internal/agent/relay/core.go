@@ -19,9 +19,9 @@ import (
 
 const (
 	heartbeatInterval = 250 * time.Millisecond
-	// These bound the leader's message rate, whatever agents send: with full groups, to 32,000 a second.
+	// These bound the leader's message rate, whatever agents send: with full groups, to 8,000 a second.
 	minNewsInterval        = 10 * time.Millisecond
-	newsIntervalPerMachine = 250 * time.Nanosecond
+	newsIntervalPerMachine = time.Microsecond
 	// retentionTime is how long the last message of a silent machine is worth forwarding, and how
 	// long a relay that nobody uses stays subscribed.
 	retentionTime = 10 * time.Second

@@ -88,6 +88,7 @@ func (s *sender) runConnection(ctx context.Context, upstream *Upstream, first *p
 	if err != nil {
 		return err
 	}
+	connection.SetPriority(true)
 	s.hasHeardLeader.Store(false)
 	s.isConnected.Store(true)
 	defer s.isConnected.Store(false)

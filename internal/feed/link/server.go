@@ -74,7 +74,12 @@ func (s *Server) serveConnection(ctx context.Context, connection *transport.Fram
 	outgoing := newMailbox[*protocol.Update]()
 	go func() {
 		defer cancel()
-		_ = outgoing.forward(ctx, func(update *protocol.Update) error { return connection.Send(update.Encode()) })
+		_ = outgoing.forward(ctx, func(update *protocol.Update) error {
+			if !update.IsPartial {
+				connection.SetPriority(update.SharedDelta == nil)
+			}
+			return connection.Send(update.Encode())
+		})
 	}()
 	machine, err := getMachine(identity, len(s.Receiver.Publisher().Plan().Machines))
 	source := &peer{

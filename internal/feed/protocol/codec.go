@@ -21,6 +21,7 @@ func (r *Request) Encode() *lumenpb.FeedRequest {
 		ProbeSendTime:  int64(r.Probe.SendTime),
 		IsFromRelay:    r.IsFromRelay,
 		HasDiverged:    r.HasDiverged,
+		ViewSource:     uint32(r.ViewSource),
 		ViewIndex:      uint64(r.Interest.Index),
 		HeldCount:      uint32(r.Interest.HeldCount),
 		FollowsAll:     r.Interest.FollowsAll,
@@ -58,7 +59,7 @@ func DecodeRequest(message *lumenpb.FeedRequest, compiled *plan.Plan) (*Request,
 	}
 	request := &Request{
 		Probe:       Probe{region.Nonce(message.ProbeNonce), clock.Instant(message.ProbeSendTime)},
-		IsFromRelay: message.IsFromRelay, HasDiverged: message.HasDiverged,
+		IsFromRelay: message.IsFromRelay, HasDiverged: message.HasDiverged, ViewSource: ViewSource(message.ViewSource),
 		Interest: readyset.Interest{
 			Index: region.LedgerIndex(message.ViewIndex), HeldCount: int(message.HeldCount), FollowsAll: message.FollowsAll,
 			FollowedOffset: int(message.FollowedOffset), Followed: column.Convert[region.ServiceID](message.Followed),
@@ -124,6 +125,11 @@ func DecodeUpdate(message *lumenpb.FeedUpdate) (*Update, error) {
 		HasProof:         message.HasProof && message.ProofAgeNs >= 0,
 		ProofAge:         time.Duration(message.ProofAgeNs),
 		BurstPhase:       time.Duration(message.BurstPhaseNs),
+	}
+	if len(message.PackedDelta) > 0 {
+		if update.Delta, err = unpackDelta(message.PackedDelta); err != nil {
+			return nil, err
+		}
 	}
 	for _, encoded := range message.Assignments {
 		if len(encoded.GrantInstances) != len(encoded.GrantGenerations) || len(encoded.StopInstances) != len(encoded.StopGenerations) ||

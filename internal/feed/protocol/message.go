@@ -33,13 +33,25 @@ type Probe struct {
 	SendTime clock.Instant // on the sender's clock; nobody else interprets it
 }
 
+// ViewSource says under which condition the recipient of a request serves the sender's view.
+type ViewSource uint8
+
+// The numeric values are part of the wire format.
+const (
+	// ViewFromLeader is served by a relay or the leader. A follower replies that it is unavailable.
+	ViewFromLeader ViewSource = iota
+	// ViewFromAnyNode is served in packed deltas.
+	ViewFromAnyNode
+)
+
 // Request is a subscriber's message to its upstream.
 type Request struct {
 	Probe Probe
 	// IsFromRelay says that the sender speaks for its whole relay group.
 	IsFromRelay bool
 	// Interest also acknowledges all updates up to its index.
-	Interest readyset.Interest
+	Interest   readyset.Interest
+	ViewSource ViewSource
 	// NeedsReply asks for an Update even if nothing has changed.
 	NeedsReply bool
 	// HasDiverged says that the sender's view holds entries that the ledger has lost.

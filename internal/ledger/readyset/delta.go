@@ -2,6 +2,7 @@ package readyset
 
 import (
 	"fmt"
+	"iter"
 	"math/bits"
 
 	"lumen.example/lumen.git/internal/base/column"
@@ -37,6 +38,21 @@ const (
 	flagReplacements
 	flagMinReady
 )
+
+// SplitChanges yields the part of changes, which is Changes or a copy, that belongs to each row. It ends at a malformed row.
+func (d *Delta) SplitChanges(changes []uint32) iter.Seq[[]uint32] {
+	return func(yield func([]uint32) bool) {
+		for row, length := range d.Lengths[:min(len(d.Lengths), len(d.Flags))] {
+			if d.Flags[row]&flagWhole != 0 {
+				continue
+			}
+			if int(length) > len(changes) || !yield(changes[:length]) {
+				return
+			}
+			changes = changes[length:]
+		}
+	}
+}
 
 // Apply advances the view by delta. It ignores a delta that is old or that assumes what the view
 // lacks, and changes nothing if delta does not fit the plan.

@@ -50,6 +50,7 @@ type FrameConnection struct {
 	raw, secured net.Conn
 	config       Config
 	header       [frameHeaderBytes]byte
+	hasPriority  bool
 }
 
 // DialFrames opens a TCP connection to a server that has Config.ServeFrames. Call Handshake next.
@@ -170,6 +171,9 @@ type frameDispatcher struct {
 }
 
 func (d frameDispatcher) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	if d.config.HasPriority {
+		setPriority(raw, true)
+	}
 	secured, info, err := d.TransportCredentials.ServerHandshake(EnableRawIO(raw))
 	if tlsInfo, _ := info.(credentials.TLSInfo); err != nil || tlsInfo.State.NegotiatedProtocol != frameProtocol {
 		return secured, info, err

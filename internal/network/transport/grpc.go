@@ -53,6 +53,8 @@ type Config struct {
 	MaxMessageBytes int
 	// Network is what a client dials through. A server uses the listener that it is given.
 	Network Network
+	// HasPriority marks the packets of a gRPC link as Raft traffic. Frames have SetPriority.
+	HasPriority bool
 	// ServeFrames, if set, lets a gRPC server accept DialFrames too. It runs in a goroutine of its own,
 	// and must close connection, which the server's Stop does not.
 	ServeFrames func(connection *FrameConnection, peer pki.Identity)
@@ -93,7 +95,11 @@ func NewGRPCClient(address netip.AddrPort, config Config, options ...grpc.DialOp
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
 			ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 			defer cancel()
-			return SelectNetwork(config.Network).Dial(ctx, address)
+			connection, err := SelectNetwork(config.Network).Dial(ctx, address)
+			if err == nil && config.HasPriority {
+				setPriority(connection, true)
+			}
+			return connection, err
 		}),
 		grpc.WithNoProxy(),
 		grpc.WithTransportCredentials(revocableTLS{credentials.NewTLS(tlsConfig), config}),
