@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	heartbeatInterval = 250 * time.Millisecond
+	heartbeatInterval = time.Second
 	// These bound the leader's message rate, whatever agents send: with full groups, to 8,000 a second.
 	minNewsInterval        = 10 * time.Millisecond
 	newsIntervalPerMachine = time.Microsecond
@@ -212,7 +212,7 @@ func (c *Core) Flush(now clock.Instant) Output {
 	}
 	request, route := c.BuildRequest(now)
 	if request != nil {
-		request.IsFromRelay = true
+		request.IsFromRelay, request.ViewSource = true, protocol.ViewFromAnyNode
 		c.addMemberStates(now, request)
 	}
 	return Output{Request: request, Route: route, Deadline: c.GetDeadline()}
