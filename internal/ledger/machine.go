@@ -68,7 +68,7 @@ func (s *State) IsMachineGrantable(id region.MachineID) bool {
 	return s.machines[id].Owner == OwnerLumen && s.isHeardSinceBoot(id)
 }
 
-// isHeardSinceBoot also requires that of every other heard machine, because a reboot may be the
+// isHeardSinceBoot also requires that of every other confirmed machine, because a reboot may be the
 // first sign of a wider outage.
 func (s *State) isHeardSinceBoot(id region.MachineID) bool {
 	machine := &s.machines[id]

@@ -150,7 +150,7 @@ func (s *State) Term() region.Term { return s.term }
 // TermIndex returns the index of that leader's first batch.
 func (s *State) TermIndex() region.LedgerIndex { return s.termIndex }
 
-// Watermark returns an index that every machine with StatusHeard has been heard after.
+// Watermark returns an index that every confirmed machine has been heard after.
 func (s *State) Watermark() region.LedgerIndex { return s.watermark }
 
 // Generation returns the generation of new grants.

@@ -53,6 +53,7 @@ type liveness struct {
 	// A machine is demoted unless its view has reached minViewIndex, which is at least one timeout old.
 	// One that can send and not receive would else hold the watermark back, and collect grants.
 	minViewIndex, sampledIndex region.LedgerIndex
+	agedIndex                  region.LedgerIndex // equals minViewIndex, but is 0 in the first timeout of a term
 	sampleTime                 clock.Instant
 	peakLag                    time.Duration // since sampleTime
 
@@ -112,7 +113,7 @@ func (l *liveness) observe(now clock.Instant, changes *ledger.Changes) {
 		// The leader of so long a term has had the time to suspend the silent ones among its unheard machines.
 		hasCheckedUnheard := now.Sub(l.termStartTime) > 2*l.timeout
 		l.minViewIndex, l.sampledIndex, l.sampleTime = l.state.Index(), l.state.Index(), now
-		l.termStartTime, l.awaitedCount, l.nextSweep = now, 0, now
+		l.termStartTime, l.awaitedCount, l.nextSweep, l.agedIndex = now, 0, now, 0
 		for id := range l.machines {
 			seen := &l.machines[id]
 			seen.isAwaited, seen.isConfirming, seen.isDemoting, seen.withdrawal = false, false, false, withdrawal{}
@@ -181,6 +182,7 @@ func (l *liveness) fillBatch(now clock.Instant, batch *ledger.Batch) {
 		// The lag delays an index on its way to a machine, and again on its way back.
 		if now.Sub(l.sampleTime) >= l.timeout+l.peakLag+min(l.peakLag, l.timeout) {
 			l.minViewIndex, l.sampledIndex, l.sampleTime, l.peakLag = l.sampledIndex, l.state.Index(), now, l.lag
+			l.agedIndex = l.minViewIndex
 		}
 		l.lastSweep = now
 		l.nextSweep = max(l.sweepMachines(now, batch), now.Add(minSweepInterval))
@@ -218,11 +220,13 @@ func (l *liveness) sweepMachines(now clock.Instant, batch *ledger.Batch) clock.I
 			batch.Suspensions = append(batch.Suspensions, id)
 		case machine.Status.IsConfirmed():
 			l.hasDeferred = l.hasDeferred || now >= expiryTime
-			// No gate counts an unheard machine, so the watermark need not wait for one that lags.
-			if seen.heardIndex >= l.minViewIndex || now >= expiryTime {
-				allHeardIndex = min(allHeardIndex, seen.heardIndex)
-			} else if machine.Status == ledger.StatusHeard {
-				batch.Demotions, seen.isDemoting = append(batch.Demotions, id), true
+			heardIndex := seen.heardIndex
+			if heardIndex < l.minViewIndex && now < expiryTime {
+				// Its last heartbeat is later than agedIndex. Only its time shows that, so no gate may count the machine.
+				heardIndex, seen.isDemoting = max(heardIndex, l.agedIndex), machine.Status == ledger.StatusHeard
+			}
+			if allHeardIndex = min(allHeardIndex, heardIndex); seen.isDemoting {
+				batch.Demotions = append(batch.Demotions, id)
 			}
 			if machine.BootIndex > l.state.Watermark() && (oldestWaitingBoot == 0 || machine.BootIndex < oldestWaitingBoot) {
 				oldestWaitingBoot = machine.BootIndex
