@@ -92,7 +92,8 @@ func (s *Subscriber) Machine() region.MachineID { return s.machine }
 type Publisher struct {
 	plan        atomic.Pointer[plan.Plan]
 	planStatus  protocol.PlanStatus
-	source      Source // nil on a node that does not lead
+	source      Source
+	isFollower  bool
 	subscribers []*Subscriber
 	byMachine   map[region.MachineID][]*Subscriber
 	relayCount  int
@@ -105,7 +106,7 @@ type Publisher struct {
 	completeDeltas []*protocol.SharedDelta
 }
 
-// NewPublisher returns a publisher without a source.
+// NewPublisher returns a publisher whose SetSource must precede its first Flush.
 func NewPublisher(compiled *plan.Plan) *Publisher {
 	p := &Publisher{byMachine: map[region.MachineID][]*Subscriber{}}
 	p.plan.Store(compiled)
@@ -158,12 +159,16 @@ func (p *Publisher) FindDivergedMachine() (machine region.MachineID, found bool)
 	return 0, false
 }
 
-// SetSource starts publishing source, or with nil tells all subscribers to look elsewhere.
-func (p *Publisher) SetSource(source Source) {
-	if p.source != source {
-		p.source, p.completeDeltas = source, nil
+// SetSource starts publishing source. A follower serves only the views of relays, and tells all others to look elsewhere.
+func (p *Publisher) SetSource(source Source, isFollower bool) {
+	if p.source != source || p.isFollower != isFollower {
+		p.source, p.isFollower, p.completeDeltas = source, isFollower, nil
 		p.replyToAll()
 	}
+}
+
+func (p *Publisher) servesView(subscriber *Subscriber) bool {
+	return subscriber.viewSource == protocol.ViewFromAnyNode || subscriber.viewSource == protocol.ViewFromLeader && !p.isFollower
 }
 
 func (p *Publisher) replyToAll() {
@@ -228,7 +233,9 @@ func (p *Publisher) Receive(now clock.Instant, subscriber *Subscriber, request *
 	}
 	subscriber.probe, subscriber.interest, subscriber.hasDiverged = request.Probe, request.Interest, request.HasDiverged
 	subscriber.interest.FollowedOffset, subscriber.interest.Followed = 0, known
-	subscriber.viewSource = request.ViewSource
+	if request.ViewSource != subscriber.viewSource {
+		subscriber.viewSource, subscriber.needsReply, subscriber.sentIndex, subscriber.awaitedIndex = request.ViewSource, true, 0, 0
+	}
 	p.enqueue(subscriber)
 	return nil
 }
@@ -243,19 +250,17 @@ func (p *Publisher) enqueue(subscriber *Subscriber) {
 // Flush sends the updates that are due. now must have been read after the last request arrived, or
 // a proof would seem newer than it is.
 func (p *Publisher) Flush(now clock.Instant) {
-	if p.source != nil {
-		age, isFresh := p.source.View().GetAge(now)
-		isRecent := isFresh && age < renewalAge
-		if isRecent && !p.isRecent || p.source.TermIndex() > p.termIndex {
-			p.replyToAll()
-		}
-		p.isRecent, p.termIndex = isRecent, p.source.TermIndex()
+	age, isFresh := p.source.View().GetAge(now)
+	isRecent := isFresh && age < renewalAge
+	if isRecent && !p.isRecent || p.source.TermIndex() > p.termIndex {
+		p.replyToAll()
 	}
+	p.isRecent, p.termIndex = isRecent, p.source.TermIndex()
 	for _, subscriber := range p.queue {
 		if subscriber.isQueued = false; p.isDue(now, subscriber) {
 			subscriber.needsReply = false
 			subscriber.send(p.buildUpdate(now, subscriber))
-		} else if len(subscriber.unsentAcknowledgements) > 0 && p.source != nil && subscriber.machines != nil {
+		} else if len(subscriber.unsentAcknowledgements) > 0 && !p.isFollower && subscriber.machines != nil {
 			subscriber.send(&protocol.Update{
 				IsPartial: true, Acknowledgements: subscriber.unsentAcknowledgements, CommitIndex: p.source.CommitIndex(), Probe: subscriber.probe,
 			})
@@ -267,12 +272,15 @@ func (p *Publisher) Flush(now clock.Instant) {
 }
 
 func (p *Publisher) isDue(now clock.Instant, subscriber *Subscriber) bool {
-	if interest, _ := subscriber.interest.ConvertToPlan(p.Plan().Revision); p.source != nil && interest.Index == 0 && now < subscriber.resendTime {
+	if !p.servesView(subscriber) {
+		return subscriber.machines != nil && subscriber.needsReply
+	}
+	if interest, _ := subscriber.interest.ConvertToPlan(p.Plan().Revision); interest.Index == 0 && now < subscriber.resendTime {
 		return false
 	}
 	isBehind, isInFlight := subscriber.interest.Index < subscriber.assignmentIndex, subscriber.interest.Index < subscriber.awaitedIndex
-	needsReply := subscriber.needsReply && (p.source == nil || !subscriber.isDeltaInTransit(p.Plan().Revision))
-	return subscriber.machines != nil && (needsReply || p.source != nil && isBehind && !isInFlight)
+	needsReply := subscriber.needsReply && !subscriber.isDeltaInTransit(p.Plan().Revision)
+	return subscriber.machines != nil && (needsReply || isBehind && !isInFlight)
 }
 
 // isDeltaInTransit reports whether a relay's latest request has probably crossed the last delta. A reply
@@ -291,13 +299,21 @@ func (s *Subscriber) noteDelta(now clock.Instant, delta *readyset.Delta) {
 }
 
 func (p *Publisher) buildUpdate(now clock.Instant, subscriber *Subscriber) *protocol.Update {
-	if p.source == nil {
+	if p.isFollower && subscriber.viewSource == protocol.ViewFromLeader {
 		return &protocol.Update{IsUnavailable: true}
 	}
-	update := &protocol.Update{Plans: p.planStatus, TermIndex: p.termIndex, Probe: subscriber.probe, BurstPhase: p.convertBurstPhase(subscriber)}
-	update.ProofAge, update.HasProof = p.source.View().GetAge(now)
-	update.LeaderSilence, update.HasLeader = p.source.GetLeaderSilence(now)
-	update.CommitIndex = p.source.CommitIndex()
+	update := &protocol.Update{
+		IsFromFollower: p.isFollower, TermIndex: p.termIndex, CommitIndex: p.source.CommitIndex(), Probe: subscriber.probe, BurstPhase: p.convertBurstPhase(subscriber),
+	}
+	if !p.isFollower {
+		update.ProofAge, update.HasProof = p.source.View().GetAge(now)
+		update.LeaderSilence, update.HasLeader = p.source.GetLeaderSilence(now)
+	}
+	if !p.servesView(subscriber) {
+		update.OmitsView, update.Delta.Index, update.Acknowledgements = true, p.source.View().Index(), subscriber.unsentAcknowledgements
+		return update
+	}
+	update.Plans = p.planStatus
 	interest, holdsPlan := subscriber.interest.ConvertToPlan(p.Plan().Revision)
 	if !holdsPlan {
 		// FromIndex keeps a subscriber that has got the plan meanwhile from taking this for a complete delta.

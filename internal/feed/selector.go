@@ -49,6 +49,9 @@ type Route struct {
 	Send, Keep UpstreamSet
 	// IsFallback says that the ledger nodes are included only because no relay replies.
 	IsFallback bool
+	// If IsSplit is set, only these parts of Send get the machines' states, must reply, and serve the view.
+	IsSplit               bool
+	Reports, Probed, View UpstreamSet
 }
 
 // Topology counts the upstreams of one subscriber.

@@ -25,6 +25,8 @@ type SubscriptionConfig struct {
 	NewsInterval time.Duration
 	// ReportInterval is the least time between requests that only new reports cause.
 	ReportInterval time.Duration
+	// DeltaInterval is the least time between a relay's probes of the follower that serves its view.
+	DeltaInterval time.Duration
 }
 
 // Subscription keeps one view current.
@@ -32,15 +34,17 @@ type Subscription struct {
 	config   SubscriptionConfig
 	selector selector
 	plans    planTracker
+	backoff  backoff
+	// views is nil unless the subscriber is a relay, and the ledger has followers.
+	views       *viewStream
+	isViewStuck bool // the view could not use the latest delta
 	// knownCounts has, by upstream, the number of the view's followed services that it knows of.
 	knownCounts []int
 
-	hasNews, hasReport             bool
-	lastProbeTime, lastRequestTime clock.Instant
-	deliveredTime                  clock.Instant // when the latest request that a partial update echoes was sent
-	awaitedTime                    clock.Instant // when the request whose echo is awaited was sent, or clock.Never
-	burstPhase                     time.Duration // of the current upstream
-	roundTrip                      time.Duration // of the latest echo from the current upstream
+	hasNews, hasReport bool
+	lastProbeTime      clock.Instant
+	deliveredTime      clock.Instant // when the latest request that a partial update echoes was sent
+	burstPhase         time.Duration // of the current upstream
 	// termIndex is that of the latest update that advanced the view, at advanceTime, or 0.
 	advanceTime    clock.Instant
 	termIndex      region.LedgerIndex
@@ -55,69 +59,101 @@ func NewSubscription(now clock.Instant, config SubscriptionConfig) *Subscription
 		config:        config,
 		selector:      newSelector(now, config.Topology, len(config.View.Plan().Machines), random),
 		knownCounts:   make([]int, config.RelayCount+config.NodeCount),
-		awaitedTime:   clock.Never,
+		backoff:       newBackoff(),
 		lastProbeTime: now.Add(-config.HeartbeatInterval),
 	}
 	s.selector.surveysNodes = !config.IsAgent && config.RelayCount == 0
+	if s.selector.surveysNodes && config.NodeCount > 1 {
+		s.views = &viewStream{
+			backoff: newBackoff(), interval: config.DeltaInterval, preferred: random.IntN(config.NodeCount),
+			nodes: make([]position, config.NodeCount), follower: noUpstream,
+		}
+	}
 	return s
 }
 
 // Receive applies an update, and reports whether it advanced the view. Only then are the update's
 // assignments newer than those that the caller holds.
 func (s *Subscription) Receive(now clock.Instant, from UpstreamIndex, update *protocol.Update) (advanced bool, err error) {
-	view := s.config.View
-	if s.hasDiverged || update.IsUnavailable || update.Delta.Index != 0 && update.Delta.Index.Epoch() != s.config.Epoch {
+	previousUpstream := s.selector.current
+	switch {
+	case s.hasDiverged || update.IsUnavailable || update.Delta.Index != 0 && update.Delta.Index.Epoch() != s.config.Epoch:
 		s.knownCounts[from] = 0
-		s.selector.noteUnavailable(from)
-		return false, nil
-	}
-	if update.Probe.Nonce != s.config.Nonce || update.Probe.SendTime > now {
-		return false, nil
-	}
-	if update.Probe.SendTime >= s.awaitedTime {
-		s.awaitedTime = clock.Never
-	}
-	if from == s.selector.current {
-		s.roundTrip = now.Sub(update.Probe.SendTime)
-	}
-	if update.IsPartial {
-		if from == s.selector.current {
+		if s.selector.noteUnavailable(from); s.views != nil {
+			s.views.nodes[from] = position{}
+		}
+	case update.Probe.Nonce != s.config.Nonce || update.Probe.SendTime > now:
+	case update.IsPartial:
+		if s.backoff.noteEcho(now, update.Probe.SendTime); from == s.selector.current {
 			s.deliveredTime = max(s.deliveredTime, update.Probe.SendTime)
 		}
-		return false, nil
-	}
-	if s.contradictsView(update) {
+	case s.contradictsView(update):
 		s.hasDiverged = true
+	default:
+		if advanced, err = s.applyDelta(now, from, update); err != nil {
+			return false, err
+		}
+		s.noteReply(now, from, update)
+	}
+	if s.selector.current != previousUpstream {
+		s.backoff.roundTrip, s.hasNews = 0, s.hasNews || s.selector.current != noUpstream
+	}
+	if s.views != nil && s.views.chooseFollower(s.selector.current, s.selector.slack) && s.views.follower == noUpstream {
+		s.hasNews = true
+	}
+	return advanced, nil
+}
+
+func (s *Subscription) applyDelta(now clock.Instant, from UpstreamIndex, update *protocol.Update) (advanced bool, err error) {
+	if update.OmitsView {
 		return false, nil
 	}
-	previousIndex, previousPlan, previousUpstream := view.Index(), view.Plan(), s.selector.current
+	view := s.config.View
+	previousIndex, previousPlan := view.Index(), view.Plan()
 	if err := view.Apply(&update.Delta); err != nil {
 		return false, err
 	}
 	if s.notePlanStatus(update); view.Plan() != previousPlan {
 		s.holdNeededPlan()
 	}
-	// An update that the view could not use shows neither freshness nor a working upstream.
-	isApplied := view.Index() >= update.Delta.Index
+	s.isViewStuck, s.knownCounts[from] = view.Index() < update.Delta.Index, update.Delta.FollowCount
 	// The probe's send time, unlike the update's arrival, is not moved by a pause or a buffer. An upstream
 	// that is behind the view has not checked what the view holds.
 	if update.HasProof && view.Index() == update.Delta.Index {
 		view.RecordProof(update.Probe.SendTime.Add(-update.ProofAge))
 	}
-	s.knownCounts[from] = update.Delta.FollowCount
-	s.selector.noteReply(now, from, update.Probe.SendTime.Add(-update.LeaderSilence), update.HasLeader && isApplied)
+	if view.Index() == previousIndex {
+		return false, nil
+	}
+	s.termIndex, s.advanceTime = update.TermIndex, now
+	switch {
+	case !update.NeedsAcknowledgement(!s.config.IsAgent):
+	case s.views != nil && s.views.follower != noUpstream:
+		s.views.needsAcknowledgement = true
+	default:
+		s.hasNews = true
+	}
+	return true, nil
+}
+
+// noteReply takes what an update says about its sender.
+func (s *Subscription) noteReply(now clock.Instant, from UpstreamIndex, update *protocol.Update) {
+	if s.views != nil {
+		s.views.notePosition(from, update)
+		if s.views.recordProofs(s.config.View, s.termIndex); !update.OmitsView {
+			s.views.noteEcho(now, update.Probe.SendTime)
+		}
+	}
+	if update.IsFromFollower {
+		s.selector.noteUnavailable(from)
+		return
+	}
+	s.backoff.noteEcho(now, update.Probe.SendTime)
+	// An update that the view could not use shows no working upstream.
+	s.selector.noteReply(now, from, update.Probe.SendTime.Add(-update.LeaderSilence), update.HasLeader && (update.OmitsView || !s.isViewStuck))
 	if from == s.selector.current {
 		s.burstPhase = update.BurstPhase
 	}
-
-	if s.selector.current != previousUpstream {
-		s.roundTrip = 0
-	}
-	if advanced = view.Index() > previousIndex; advanced {
-		s.termIndex, s.advanceTime = update.TermIndex, now
-	}
-	s.hasNews = s.hasNews || advanced && update.NeedsAcknowledgement(!s.config.IsAgent) || s.selector.current != previousUpstream
-	return advanced, nil
 }
 
 // contradictsView reports whether the ledger has lost entries that the view holds, so that its indexes mean other
@@ -136,9 +172,19 @@ func (s *Subscription) contradictsView(update *protocol.Update) bool {
 	}
 }
 
-// GetLeaderSilence returns an upper bound on the time since the upstream heard a leader, if it has.
+// GetLeaderSilence returns an upper bound on the time since the upstream heard a leader, if it has. A view that
+// stays behind the leader counts as silence too, so that a relay's agents look for a better one. If its deltas are
+// merely late that begins later, since a search adds to the traffic.
 func (s *Subscription) GetLeaderSilence(now clock.Instant) (silence time.Duration, hasLeader bool) {
-	return now.Sub(s.selector.leaderTime), s.selector.hasHeardLeader
+	silence, hasLeader = now.Sub(s.selector.leaderTime), s.selector.hasHeardLeader
+	if s.views == nil {
+		return silence, hasLeader
+	}
+	viewSilence := now.Sub(s.views.currentTime)
+	if !s.isViewStuck {
+		viewSilence -= leaderTimeout + s.views.getSlack(s.selector.slack)
+	}
+	return max(silence, viewSilence), hasLeader && s.views.hasBeenCurrent
 }
 
 // UsesRelay is false while the subscriber has a stream of its own to a ledger node.
@@ -163,18 +209,15 @@ func (s *Subscription) BuildRequest(now clock.Instant) (*protocol.Request, Route
 	if now < s.GetDeadline() {
 		return nil, Route{}
 	}
-	isProbe := now >= s.getProbeTime()
-	if isProbe || s.hasReport {
-		s.awaitedTime = min(s.awaitedTime, now)
+	var route Route
+	isDue, isProbe := now >= s.getReportDeadline(), now >= s.getProbeTime()
+	if isDue {
+		route = s.routeReports(now, isProbe)
 	}
-	if s.hasReport {
-		s.hasReport, s.nextReportTime = false, now.Add(s.config.ReportInterval)
+	if s.views != nil {
+		s.views.splitRoute(now, &route, s.selector.current, isProbe, now >= s.selector.getSearchTime())
 	}
-	if s.hasNews, s.lastRequestTime = false, now; isProbe {
-		s.selector.noteHeartbeat(now.Sub(s.getHeartbeatTime()))
-		s.lastProbeTime = now
-	}
-	route, knownCount := s.selector.chooseRoute(now, isProbe), math.MaxInt
+	knownCount := math.MaxInt
 	for index, count := range s.knownCounts {
 		if !route.Keep.Contains(UpstreamIndex(index)) {
 			s.knownCounts[index] = 0
@@ -184,6 +227,18 @@ func (s *Subscription) BuildRequest(now clock.Instant) (*protocol.Request, Route
 	}
 	probe := protocol.Probe{Nonce: s.config.Nonce, SendTime: now}
 	return &protocol.Request{Probe: probe, Interest: s.config.View.GetInterest(knownCount), NeedsReply: isProbe, HasDiverged: s.hasDiverged}, route
+}
+
+func (s *Subscription) routeReports(now clock.Instant, isProbe bool) Route {
+	if isProbe {
+		s.selector.noteHeartbeat(now.Sub(s.getHeartbeatTime()))
+		s.lastProbeTime = now
+	}
+	if s.backoff.noteRequest(now, isProbe || s.hasReport); s.hasReport {
+		s.nextReportTime = now.Add(s.config.ReportInterval)
+	}
+	s.hasNews, s.hasReport = false, false
+	return s.selector.chooseRoute(now, isProbe)
 }
 
 func (s *Subscription) getProbeTime() clock.Instant {
@@ -196,18 +251,18 @@ func (s *Subscription) getCongestionInterval() time.Duration {
 	if s.config.RelayCount > 0 || s.selector.current == noUpstream {
 		return 0
 	}
-	return min(max(s.roundTrip, s.getEchoDelay())-s.config.HeartbeatInterval, replyTimeout)
+	return min(s.backoff.getLateness()-s.config.HeartbeatInterval, replyTimeout)
 }
 
-// getEchoDelay returns how long an echo had been missing at the last request.
-func (s *Subscription) getEchoDelay() time.Duration {
-	return s.lastRequestTime.Sub(min(s.awaitedTime, s.lastRequestTime))
-}
-
-// GetDeadline returns when the next request is due. While a reply is late the interval doubles, up to
-// that of the heartbeats: each request repeats all that is unacknowledged, and would make the reply later.
+// GetDeadline returns when the next request is due.
 func (s *Subscription) GetDeadline() clock.Instant {
-	deadline, newsTime := s.getProbeTime(), s.lastRequestTime.Add(max(s.config.NewsInterval, s.getEchoDelay(), s.getCongestionInterval()))
+	return min(s.getReportDeadline(), s.views.getDeadline())
+}
+
+// getReportDeadline doubles the interval while a reply is late, up to that of the heartbeats: each request
+// repeats all that is unacknowledged, and would make the reply later.
+func (s *Subscription) getReportDeadline() clock.Instant {
+	deadline, newsTime := s.getProbeTime(), s.backoff.requestTime.Add(max(s.config.NewsInterval, s.backoff.getEchoDelay(), s.getCongestionInterval()))
 	if s.hasNews {
 		deadline = min(deadline, newsTime)
 	}

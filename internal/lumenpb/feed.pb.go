@@ -520,9 +520,11 @@ type FeedUpdate struct {
 	BurstPhaseNs     uint32      `protobuf:"varint,16,opt,name=burst_phase_ns,json=burstPhaseNs,proto3" json:"burst_phase_ns,omitempty"`
 	Plans            *PlanStatus `protobuf:"bytes,20,opt,name=plans,proto3" json:"plans,omitempty"`
 	// Replaces delta: a zstd frame of a Delta whose positions and changes are differences.
-	PackedDelta   []byte `protobuf:"bytes,160,opt,name=packed_delta,json=packedDelta,proto3" json:"packed_delta,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PackedDelta    []byte `protobuf:"bytes,160,opt,name=packed_delta,json=packedDelta,proto3" json:"packed_delta,omitempty"`
+	OmitsView      bool   `protobuf:"varint,161,opt,name=omits_view,json=omitsView,proto3" json:"omits_view,omitempty"`
+	IsFromFollower bool   `protobuf:"varint,162,opt,name=is_from_follower,json=isFromFollower,proto3" json:"is_from_follower,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FeedUpdate) Reset() {
@@ -665,6 +667,20 @@ func (x *FeedUpdate) GetPackedDelta() []byte {
 		return x.PackedDelta
 	}
 	return nil
+}
+
+func (x *FeedUpdate) GetOmitsView() bool {
+	if x != nil {
+		return x.OmitsView
+	}
+	return false
+}
+
+func (x *FeedUpdate) GetIsFromFollower() bool {
+	if x != nil {
+		return x.IsFromFollower
+	}
+	return false
 }
 
 type FetchRequest struct {
@@ -985,7 +1001,8 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\x04plan\x18\v \x01(\v2\x16.lumen.v1.PlanRevisionR\x04plan\x12\"\n" +
 	"\freplacements\x18\f \x03(\rR\freplacements\x12 \n" +
 	"\vmin_readies\x18\x8c\x01 \x03(\rR\n" +
-	"minReadies\"\xb6\t\n" +
+	"minReadies\"\x81\n" +
+	"\n" +
 	"\n" +
 	"FeedUpdate\x12%\n" +
 	"\x05delta\x18\x01 \x01(\v2\x0f.lumen.v1.DeltaR\x05delta\x12\x1d\n" +
@@ -1009,7 +1026,10 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\x10acknowledgements\x18\x0f \x03(\x04R\x10acknowledgements\x12$\n" +
 	"\x0eburst_phase_ns\x18\x10 \x01(\rR\fburstPhaseNs\x12*\n" +
 	"\x05plans\x18\x14 \x01(\v2\x14.lumen.v1.PlanStatusR\x05plans\x12\"\n" +
-	"\fpacked_delta\x18\xa0\x01 \x01(\fR\vpackedDelta\x1a\xc0\x04\n" +
+	"\fpacked_delta\x18\xa0\x01 \x01(\fR\vpackedDelta\x12\x1e\n" +
+	"\n" +
+	"omits_view\x18\xa1\x01 \x01(\bR\tomitsView\x12)\n" +
+	"\x10is_from_follower\x18\xa2\x01 \x01(\bR\x0eisFromFollower\x1a\xc0\x04\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\rR\amachine\x12\"\n" +

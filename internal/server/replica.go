@@ -52,6 +52,7 @@ type Replica struct {
 	requestDelay  time.Duration // the publisher's median, as of the last read
 	nextReadTime  clock.Instant
 	nextReachTime clock.Instant
+	nextViewTime  clock.Instant
 	needsSnapshot bool // so that no boot replays an activation, which takes as long as restoring a snapshot
 	counts        appliedCounts
 	timeOrigin    clock.Instant // ledger time 0 on this node's clock
@@ -76,7 +77,7 @@ func (r *Replica) replaceState(now clock.Instant, state *ledger.State) {
 	r.followLedgerTime(now, true)
 	r.config.Recording.NoteSnapshot()
 	r.timeline = inspect.NewTimeline(now, state, r.config.Coordinator.Scheduler.Speed)
-	r.publisher.SetSource(nil)
+	r.publisher.SetSource(r.source, true)
 	r.publishPlanStatus()
 }
 
@@ -116,7 +117,7 @@ func (r *Replica) applyEntry(now clock.Instant, entry consensus.Committed) error
 	if changes.TermStarted {
 		r.source.quorumTime = now
 	}
-	r.source.observe(changes, r.coordinator.CanVouch(now))
+	r.source.observe(changes, r.coordinator.CanVouch(now) || !r.coordinator.IsLeading())
 	r.publishPlanStatus()
 	r.counts.addEntry(batch, changes)
 	r.recordEntry(now, entry, changes)
@@ -125,11 +126,11 @@ func (r *Replica) applyEntry(now clock.Instant, entry consensus.Committed) error
 		r.needsSnapshot = true
 		r.recordActivation(now, batch.PlanActivation)
 	}
+	for _, machine := range changes.Assignments {
+		r.publisher.NoteAssignment(machine)
+	}
 	if r.coordinator.IsLeading() {
-		r.publisher.SetSource(r.source)
-		for _, machine := range changes.Assignments {
-			r.publisher.NoteAssignment(machine)
-		}
+		r.publisher.SetSource(r.source, false)
 		for _, machine := range changes.Reports {
 			acknowledgement, _ := r.source.GetAcknowledgement(machine, 0)
 			r.publisher.NoteAcknowledgement(acknowledgement)
@@ -151,7 +152,7 @@ func (r *Replica) restoreSnapshot(now clock.Instant, snapshot consensus.Restored
 
 func (r *Replica) changeLeader(now clock.Instant, change consensus.LeaderChanged) {
 	r.term, r.lag, r.requestDelay = change.Term, lagMeter{}, 0
-	r.publisher.SetSource(nil)
+	r.publisher.SetSource(r.source, true)
 	if change.Leader != r.config.Node {
 		r.coordinator.BecomeFollower()
 		return
@@ -180,9 +181,23 @@ func (r *Replica) ReceiveRequest(now clock.Instant, subscriber *feed.Subscriber,
 	return nil
 }
 
+// advanceFollowerView publishes a follower's entries as often as reads publish the leader's, and returns when that is next due.
+func (r *Replica) advanceFollowerView(now clock.Instant) clock.Instant {
+	if r.coordinator.IsLeading() || r.source.view.Index() == r.source.CommitIndex() {
+		return clock.Never
+	}
+	if now < r.nextViewTime {
+		return r.nextViewTime
+	}
+	r.nextViewTime = now.Add(readInterval)
+	r.source.advanceView(nil)
+	return clock.Never
+}
+
 // Flush proposes, reads, saves and publishes what is due. Call it after each input, and at the
 // instant that it returns.
 func (r *Replica) Flush(now clock.Instant) clock.Instant {
+	viewDeadline := r.advanceFollowerView(now)
 	r.publisher.Flush(now)
 	if now >= r.nextReachTime {
 		r.nextReachTime = now.Add(reachInterval)
@@ -200,7 +215,7 @@ func (r *Replica) Flush(now clock.Instant) clock.Instant {
 		r.config.Log.SaveSnapshot(state.Index(), state.CaptureSnapshot().Encode)
 	}
 	if !r.coordinator.IsLeading() {
-		return clock.Never
+		return viewDeadline
 	}
 	if now >= r.nextReadTime {
 		r.nextReadTime, r.requestDelay = now.Add(readInterval), r.publisher.ComputeMedianDelay(now)

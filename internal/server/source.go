@@ -14,8 +14,8 @@ import (
 	"lumen.example/lumen.git/internal/manifest"
 )
 
-// ledgerSource is the feed.Source of a ledger node. Followers keep it too, so that a new leader
-// sends deltas and not the whole ready set.
+// ledgerSource is the feed.Source of a ledger node. Followers keep it too, and serve the
+// views of relays from it.
 type ledgerSource struct {
 	view                *readyset.View
 	state               *ledger.State

@@ -18,10 +18,12 @@ import (
 )
 
 const (
-	heartbeatInterval = time.Second
+	heartbeatInterval = 250 * time.Millisecond
 	// These bound the leader's message rate, whatever agents send: with full groups, to 8,000 a second.
 	minNewsInterval        = 10 * time.Millisecond
 	newsIntervalPerMachine = time.Microsecond
+	// deltaIntervalPerMachine makes deltas coarser, and so cheaper for each change, above 50,000 machines.
+	deltaIntervalPerMachine = 5 * time.Microsecond
 	// retentionTime is how long the last message of a silent machine is worth forwarding, and how
 	// long a relay that nobody uses stays subscribed.
 	retentionTime = 10 * time.Second
@@ -77,15 +79,17 @@ type Core struct {
 // NewCore returns an idle relay. It subscribes to the ledger while agents use it.
 func NewCore(now clock.Instant, config CoreConfig) *Core {
 	group, view := config.Plan.GetRelayGroup(config.Machine), readyset.NewSourceView(config.Plan)
+	machineCount := time.Duration(len(config.Plan.Machines))
 	c := &Core{
 		Subscription: feed.NewSubscription(now, feed.SubscriptionConfig{
 			Topology: feed.Topology{NodeCount: config.NodeCount}, View: view, Nonce: config.Nonce, Epoch: config.Epoch,
-			HeartbeatInterval: heartbeatInterval, NewsInterval: max(minNewsInterval, newsIntervalPerMachine*time.Duration(len(config.Plan.Machines))),
+			HeartbeatInterval: heartbeatInterval, NewsInterval: max(minNewsInterval, newsIntervalPerMachine*machineCount),
+			DeltaInterval: min(max(heartbeatInterval, deltaIntervalPerMachine*machineCount), time.Second),
 		}),
 		group: group, members: make([]member, len(group.Machines)), view: view, publisher: feed.NewPublisher(config.Plan), idleTime: now,
 		epoch: config.Epoch,
 	}
-	c.publisher.SetSource(c)
+	c.publisher.SetSource(c, false)
 	c.publisher.AlignHeartbeats(uint64(config.Nonce))
 	return c
 }
@@ -212,7 +216,9 @@ func (c *Core) Flush(now clock.Instant) Output {
 	}
 	request, route := c.BuildRequest(now)
 	if request != nil {
-		request.IsFromRelay, request.ViewSource = true, protocol.ViewFromAnyNode
+		request.IsFromRelay = true
+	}
+	if request != nil && (!route.IsSplit || route.Reports != 0) {
 		c.addMemberStates(now, request)
 	}
 	return Output{Request: request, Route: route, Deadline: c.GetDeadline()}

@@ -86,7 +86,7 @@ func (c *Client) Send(ctx context.Context, route feed.Route, request *protocol.R
 			hasSlowRelay = hasSlowRelay || isRelay
 			continue
 		}
-		current.outgoing.put(request, mergeRequests)
+		current.outgoing.put(route.AdaptRequest(feed.UpstreamIndex(i), request), mergeRequests)
 		if isRelay && (isConnected || !current.hasFailed.Load()) {
 			hasSlowRelay, isAttemptPending = true, isAttemptPending || !current.hasHeardLeader.Load()
 		}

@@ -132,7 +132,7 @@ func (s *sender) receiveUpdates(ctx context.Context, connection *transport.Frame
 		if err != nil {
 			return err
 		}
-		s.isFollower.Store(update.IsUnavailable)
+		s.isFollower.Store(update.IsUnavailable || update.IsFromFollower)
 		if s.hasUpdate.Store(true); update.HasLeader {
 			s.hasHeardLeader.Store(true)
 			s.client.hasHeardLeader.Store(true)

@@ -29,10 +29,13 @@ func (a *Assignment) GetAcknowledgement() Acknowledgement {
 
 // MergeUpdates returns one update that replaces two consecutive ones of a stream. It modifies neither.
 func MergeUpdates(older, newer *Update) *Update {
-	if !newer.IsPartial {
+	if !newer.IsPartial && !newer.OmitsView {
 		return newer
 	}
 	merged := *older
+	if newer.OmitsView {
+		merged = *newer
+	}
 	merged.CommitIndex, merged.Acknowledgements = newer.CommitIndex, slices.Concat(newer.Acknowledgements, older.Acknowledgements)
 	slices.SortFunc(merged.Acknowledgements, func(a, b Acknowledgement) int {
 		return cmp.Or(cmp.Compare(a.Machine, b.Machine), cmp.Compare(b.Registration, a.Registration), cmp.Compare(b.Sequence, a.Sequence))

@@ -84,6 +84,8 @@ func (u *Update) Encode() *lumenpb.FeedUpdate {
 	message := &lumenpb.FeedUpdate{
 		IsUnavailable:    u.IsUnavailable,
 		IsPartial:        u.IsPartial,
+		OmitsView:        u.OmitsView,
+		IsFromFollower:   u.IsFromFollower,
 		Acknowledgements: encodeAcknowledgements(u.Acknowledgements),
 		CommitIndex:      uint64(u.CommitIndex),
 		Plans:            u.Plans.encode(),
@@ -114,6 +116,8 @@ func DecodeUpdate(message *lumenpb.FeedUpdate) (*Update, error) {
 	update := &Update{
 		IsUnavailable:    message.IsUnavailable,
 		IsPartial:        message.IsPartial,
+		OmitsView:        message.OmitsView,
+		IsFromFollower:   message.IsFromFollower,
 		Acknowledgements: acknowledgements,
 		CommitIndex:      region.LedgerIndex(message.CommitIndex),
 		Delta:            decodeDelta(message.Delta),

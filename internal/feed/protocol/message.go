@@ -42,6 +42,8 @@ const (
 	ViewFromLeader ViewSource = iota
 	// ViewFromAnyNode is served in packed deltas.
 	ViewFromAnyNode
+	// ViewFromElsewhere asks only for acknowledgements, and for updates with OmitsView.
+	ViewFromElsewhere
 )
 
 // Request is a subscriber's message to its upstream.
@@ -97,8 +99,12 @@ type Assignment struct {
 type Update struct {
 	// IsUnavailable says that the sender does not lead. No other field is then set.
 	IsUnavailable bool
-	// IsPartial says that only Acknowledgements, CommitIndex and Probe are set. The next other update repeats them.
+	// IsPartial says that only Acknowledgements, CommitIndex and Probe are set. The next update of the view repeats them.
 	IsPartial bool
+	// OmitsView says that Delta has only its Index, and that there are no assignments and no Plans.
+	OmitsView bool
+	// IsFromFollower says that the sender is a ledger node that does not lead. It takes no report and proves nothing.
+	IsFromFollower bool
 	// Acknowledgements, and the sequence numbers in Assignments, were committed at or before CommitIndex.
 	Acknowledgements []Acknowledgement
 	CommitIndex      region.LedgerIndex

@@ -66,12 +66,13 @@ func (s *simulation) sendRequest(client *process, role *subscriberRole, route fe
 	if request == nil {
 		return
 	}
-	encoded, sendTime := copyThroughBytes(request.Encode()), s.now
+	sendTime := s.now
 	for i, recipient := range role.upstreams {
 		index := feed.UpstreamIndex(i)
 		if !route.Send.Contains(index) {
 			continue
 		}
+		encoded := copyThroughBytes(route.AdaptRequest(index, request).Encode())
 		receiveUpdate := func(now clock.Instant, update *protocol.Update) {
 			// A reply to an earlier agent of the machine reaches the present one, if that has the same upstreams.
 			if m := client.host.machine; !s.settings.hasPlanChanges || role == m.agentRole || role == m.relayRole {
