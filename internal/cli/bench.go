@@ -71,6 +71,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&config.Directory, "dir", "", "`directory` in which to keep the cluster and its log (default: a temporary one)")
 	flags.BoolVar(&config.HasUndeclaredLookups, "undeclared-lookups", false, "do not declare the services that instances look up, so that agents must ask their relays")
 	flags.BoolVar(&config.HasEmbeddedAgents, "embedded-agents", false, "run each agent's logic inside its relay, without a connection between them")
+	flags.StringVar((*string)(&config.Kill), "kill", "", "stop this `target` in the middle of the load: leader, relay or machine")
 	flags.BoolVar(&config.IsProfiled, "profile", false, "write a CPU profile of each process to --dir")
 	flags.IntVar(&config.HostCount, "hosts", 0, "number of other hosts that run the machines; needs --listen")
 	flags.StringSliceVar(&nodeHosts, "node-hosts", nil, "`addresses` of further hosts that join, and run one ledger node each")

@@ -52,6 +52,9 @@ type Config struct {
 	Endpoint  netip.AddrPort
 	// NodeHosts, if set, has one address per ledger node. The host that joins from it runs that node.
 	NodeHosts []netip.Addr
+	Kill      KillTarget
+	// KilledMachine is set by Run.
+	KilledMachine region.MachineID
 	// IsProfiled writes each process's CPU profile of the load to Directory.
 	IsProfiled bool
 }
@@ -72,6 +75,10 @@ func (c Config) checkRanges() error {
 		return fmt.Errorf("hosts is %d, expected 1 to %d with --listen and 0 without", c.HostCount, maxHostCount)
 	case len(c.NodeHosts) > 0 && c.HostCount == 0:
 		return errors.New("--node-hosts needs --hosts")
+	case !slices.Contains([]KillTarget{"", KillLeader, KillRelay, KillMachine}, c.Kill):
+		return fmt.Errorf("--kill is %q, expected leader, relay or machine", c.Kill)
+	case c.Kill == KillRelay && c.HasEmbeddedAgents:
+		return errors.New("--embedded-agents excludes --kill relay")
 	case c.IsProfiled && c.Directory == "":
 		return errors.New("--profile needs --dir")
 	}
@@ -109,6 +116,11 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	instanceCount := float64(len(compiled.Instances))
 	config.Rate = cmp.Or(config.Rate, instanceCount/config.Duration.Seconds())
 	config.Duration = min(config.Duration, time.Duration(instanceCount/config.Rate*float64(time.Second)))
+	if config.countKilledMachines() > 0 {
+		if config.KilledMachine, err = chooseKilledMachine(compiled, config); err != nil {
+			return Result{}, err
+		}
+	}
 	if config.Directory == "" {
 		if config.Directory, err = os.MkdirTemp("", directoryPattern); err != nil {
 			return Result{}, err
@@ -125,6 +137,11 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	defer cancel(nil)
 	watchdog := time.AfterFunc(setupTimeout, func() { cancel(fmt.Errorf("timeout after %v", setupTimeout)) })
 	setupTime := clock.Now()
+	if config.needsOwnWitnesses() {
+		if err := c.startWitnesses(ctx, cancel); err != nil {
+			return Result{}, err
+		}
+	}
 	if err := c.startProcesses(ctx, compiled); err != nil {
 		return Result{}, fmt.Errorf("wait for all grants: %w; --dir keeps %s", cmp.Or(context.Cause(ctx), err), localcluster.LogFile)
 	}
@@ -134,23 +151,34 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	if err != nil {
 		return Result{}, fmt.Errorf("measure the load: %w; --dir keeps %s", cmp.Or(context.Cause(ctx), err), localcluster.LogFile)
 	}
-	result.SetupSeconds = setupSeconds
+	result.SetupSeconds, result.Kill = setupSeconds, config.Kill
+	if config.countKilledMachines() > 0 {
+		result.KilledInstances = len(compiled.Machines[config.KilledMachine].Instances)
+	}
 	return result, nil
 }
 
 func (c *cluster) measureLoad(ctx context.Context) (Result, error) {
-	before, err := c.readLeader(ctx, 0)
+	before, err := c.readLeader(ctx, 0, 0)
 	if err != nil {
 		return Result{}, err
 	}
-	nodes, relays, agents, err := c.collectSamples(clock.Now().Add(settleTime))
+	nodes, relays, agents, err := c.collectSamples(loadStart{clock.Now().Add(settleTime), before.Name})
 	if err != nil {
 		return Result{}, fmt.Errorf("read the samples of a worker: %w", err)
 	}
 	total := sumSamples([]samples{relays, agents})
-	after, err := c.readLeader(ctx, total.AcknowledgedIndex)
+	after, err := c.readLeader(ctx, total.AcknowledgedIndex, c.config.countKilledMachines())
 	leader := nodes[after.position]
+	var followerSent float64
+	for position, node := range nodes {
+		if position != after.position {
+			followerSent = max(followerSent, node.Traffic.Sent)
+		}
+	}
 	return Result{
+		LeaderSent: leader.Traffic.Sent, LeaderReceived: leader.Traffic.Received, FollowerSent: followerSent,
+		Visibility: computePercentiles(total.Visibilities), DeadListingSeconds: total.DeadListing.Seconds(), RegrantSeconds: total.Regrant.Seconds(),
 		OfferedRate: c.config.Rate, AcknowledgedRate: float64(len(total.Acknowledgements)) / max(total.LastAcknowledgement, 1).Seconds(),
 		Offered: total.OfferedCount, Acknowledged: len(total.Acknowledgements), ReadyInLedger: after.readyCount,
 		Acknowledgement: computePercentiles(total.Acknowledgements), Lookups: total.Lookups, Resolution: computePercentiles(total.Resolutions),
@@ -168,21 +196,21 @@ type leaderStatus struct {
 
 // countsAllRecords reports whether a ready count includes every record up to acknowledgedIndex. A
 // status may be cached, and its count omits the records of suspended machines.
-func countsAllRecords(progress *client.Progress, acknowledgedIndex region.LedgerIndex) bool {
-	return progress != nil && progress.LedgerIndex >= uint64(acknowledgedIndex) && progress.Machines.Confirmed == progress.Machines.Total
+func countsAllRecords(progress *client.Progress, acknowledgedIndex region.LedgerIndex, deadCount int) bool {
+	return progress != nil && progress.LedgerIndex >= uint64(acknowledgedIndex) && progress.Machines.Confirmed == progress.Machines.Total-deadCount
 }
 
-func (c *cluster) readLeader(ctx context.Context, acknowledgedIndex region.LedgerIndex) (leader leaderStatus, err error) {
+func (c *cluster) readLeader(ctx context.Context, acknowledgedIndex region.LedgerIndex, deadCount int) (leader leaderStatus, err error) {
 	operator, err := client.NewOperator(c.layout.GetOperatorConfigPath())
 	if err != nil {
 		return leader, err
 	}
 	defer operator.Close()
-	ctx, cancel := context.WithTimeoutCause(ctx, leaderTimeout, fmt.Errorf("no leader had confirmed all machines within %v", leaderTimeout))
+	ctx, cancel := context.WithTimeoutCause(ctx, leaderTimeout, fmt.Errorf("no leader had confirmed exactly the live machines within %v", leaderTimeout))
 	defer cancel()
 	err = waitUntil(ctx, func() bool {
 		status, err := operator.GetStatus(ctx)
-		if err != nil || !countsAllRecords(status.Progress, acknowledgedIndex) {
+		if err != nil || !countsAllRecords(status.Progress, acknowledgedIndex, deadCount) {
 			return false
 		}
 		position := slices.IndexFunc(status.Nodes, func(node client.NodeStatus) bool { return node.Name == status.Leader })

@@ -14,7 +14,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/cluster/datadir"
@@ -143,9 +142,9 @@ func (c *cluster) addProcess(socket io.ReadWriter, group *[]*process) *process {
 }
 
 // collectSamples starts the load, and returns after its end.
-func (c *cluster) collectSamples(startTime clock.Instant) (nodes []samples, relays, agents samples, err error) {
+func (c *cluster) collectSamples(start loadStart) (nodes []samples, relays, agents samples, err error) {
 	for _, worker := range c.processes {
-		err = cmp.Or(err, worker.encoder.Encode(startTime.Add(worker.clockOffset)))
+		err = cmp.Or(err, worker.encoder.Encode(loadStart{start.Time.Add(worker.clockOffset), start.Leader}))
 	}
 	readSamples := func(worker *process) (collected samples) {
 		if err == nil {

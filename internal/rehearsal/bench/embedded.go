@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -35,8 +36,9 @@ type embeddedGroup struct {
 	subscribers []*feed.Subscriber
 	deadlines   []clock.Instant // 0 after an input
 
-	now clock.Instant
-	err error
+	hasKilled atomic.Bool // Config.KilledMachine is in the group, and has stopped
+	now       clock.Instant
+	err       error
 }
 
 // prepareEmbeddedGroup returns the function that runs the group of a relay candidate.
@@ -57,6 +59,9 @@ func (w *worker) prepareEmbeddedGroup(candidate region.MachineID) (run func(cont
 	instanceCount := 0
 	for position, id := range g.machines {
 		m := w.addMachine(id)
+		if w.config.isKilled(id) {
+			w.kill = func() { g.hasKilled.Store(true) }
+		}
 		m.reportState, instanceCount = func(state region.InstanceState) { g.states <- state }, instanceCount+len(m.offsets)
 		core := agent.NewCore(g.now, agent.CoreConfig{Plan: w.plan, Machine: id, BootID: bootID, Nonce: nonce, Recorder: m.recordEvent})
 		core.SetUpstreams(g.now, feed.Topology{RelayCount: 1}, 0)
@@ -140,7 +145,7 @@ func (g *embeddedGroup) flushAgents() {
 		for _, grant := range output.Launches {
 			g.worker.machines[g.machines[position]].Launch(grant)
 		}
-		if output.Request != nil {
+		if output.Request != nil && (!g.hasKilled.Load() || g.machines[position] != g.worker.config.KilledMachine) {
 			g.err = errors.Join(g.err, g.relay.ReceiveRequest(g.now, g.subscribers[position], output.Request))
 		}
 	}

@@ -214,11 +214,11 @@ func (c *cluster) forwardSamples(parent *process) error {
 		}
 		message = clock.Now()
 	}
-	var startTime clock.Instant
-	if err := parent.exchangeMessages(message, &startTime); err != nil {
+	var start loadStart
+	if err := parent.exchangeMessages(message, &start); err != nil {
 		return err
 	}
-	nodes, relays, agents, err := c.collectSamples(startTime)
+	nodes, relays, agents, err := c.collectSamples(start)
 	if err != nil {
 		return err
 	} else if len(nodes) > 0 {

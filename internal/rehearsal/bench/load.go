@@ -21,9 +21,9 @@ const (
 )
 
 type scheduledReport struct {
-	offset  time.Duration
-	machine *machine
-	grant   region.Grant
+	offset   time.Duration
+	machine  *machine
+	instance region.InstanceID
 }
 
 // listReports returns the worker's part of the schedule, in order. All its instances must be granted.
@@ -31,7 +31,7 @@ func (w *worker) listReports() (reports []scheduledReport) {
 	for id, m := range w.machines {
 		for _, instance := range w.plan.Machines[id].Instances {
 			if offset := w.offsets[instance]; offset < w.duration {
-				reports = append(reports, scheduledReport{offset, m, m.getGrant(instance)})
+				reports = append(reports, scheduledReport{offset, m, instance})
 			}
 		}
 	}
@@ -65,9 +65,9 @@ func (w *worker) offerLoad(ctx context.Context, reports []scheduledReport) {
 			time.Sleep(max(report.offset, offset+minSleep) - w.getOffset())
 			offset = w.getOffset()
 		}
-		report.machine.reportState(region.InstanceState{Grant: report.grant, Phase: region.PhaseRunning})
+		report.machine.reportState(region.InstanceState{Grant: report.machine.getGrant(report.instance), Phase: region.PhaseRunning})
 		if w.config.LookupCount > 0 {
-			lookups.Go(func() { w.lookUpDependencies(ctx, report.grant.Instance, position) })
+			lookups.Go(func() { w.lookUpDependencies(ctx, report.instance, position) })
 		}
 	}
 	defer time.AfterFunc(drainTimeout, cancel).Stop()
@@ -79,6 +79,7 @@ func (w *worker) lookUpDependencies(ctx context.Context, instance region.Instanc
 	placement := w.plan.Instances[instance]
 	m, targets := w.machines[placement.Machine], w.dependencies[placement.Service]
 	var counts LookupCounts
+	var visibility, deadListing time.Duration
 	lookupCount := len(targets) * w.config.CopyCount
 	sent := w.getOffset()
 	for i := range lookupCount {
@@ -91,6 +92,7 @@ func (w *worker) lookUpDependencies(ctx context.Context, instance region.Instanc
 		received := w.getOffset()
 		if err == nil {
 			err = w.checkAnswer(target, answer, sent, received)
+			visibility, deadListing = max(visibility, w.getOmissionTime(target, answer, sent)), max(deadListing, w.getDeadListingTime(target, answer, sent))
 		}
 		counts.countLookup(answer.Age, err)
 		sent = received
@@ -98,5 +100,6 @@ func (w *worker) lookUpDependencies(ctx context.Context, instance region.Instanc
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.samples.Lookups.addCounts(counts)
+	w.samples.Visibilities, w.samples.DeadListing = append(w.samples.Visibilities, visibility), max(w.samples.DeadListing, deadListing)
 	w.samples.Resolutions = append(w.samples.Resolutions, sent-w.offsets[instance])
 }

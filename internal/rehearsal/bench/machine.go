@@ -67,13 +67,17 @@ func (m *machine) connectDiscovery(id region.MachineID) *discovery.Store {
 func (w *worker) prepareAgent(id region.MachineID) (run func(context.Context) error, err error) {
 	m, declared := w.addMachine(id), &w.plan.Machines[id]
 	store, network := m.connectDiscovery(id), localcluster.MachineNetwork{Source: declared.Address}
-	return func(ctx context.Context) error {
+	run = func(ctx context.Context) error {
 		return agent.Run(ctx, agent.Config{
 			Directory: w.layout.GetMachineDirectory(declared.Name), BootID: bootID, DiscoveryAddress: declared.Address,
 			OpenRunner: m.openRunner, Recorder: m.recordEvent, Logger: w.logger, Network: network,
 			Plans: w.plans, Store: store, DuplicateCount: w.config.CopyCount - 1,
 		})
-	}, nil
+	}
+	if w.config.isKilled(id) {
+		run = w.makeKillable(run)
+	}
+	return run, nil
 }
 
 func (m *machine) openRunner(config supervisor.Config) (supervisor.Runner, []region.InstanceState, error) {
@@ -87,6 +91,8 @@ func (m *machine) Launch(grant region.Grant) {
 	defer m.mutex.Unlock()
 	if _, isKnown := m.grants[grant.Instance]; !isKnown {
 		m.worker.pendingCount.Add(-1)
+	} else {
+		m.worker.noteRegrant()
 	}
 	m.grants[grant.Instance] = grant
 }

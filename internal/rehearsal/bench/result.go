@@ -31,6 +31,18 @@ type Result struct {
 	Elections     uint64      `json:"elections"`
 	LeaderCores   float64     `json:"leader_cores"`
 	Suspensions   int         `json:"suspensions"`
+	// Visibility is, for each instance, how long the oldest record that one of its answers lacked had been due.
+	Visibility Percentiles `json:"visibility"`
+	// These are in Mbit/s, on the node's network interface. FollowerSent is that of the busiest follower.
+	LeaderSent     float64 `json:"leader_sent_mbit"`
+	LeaderReceived float64 `json:"leader_received_mbit"`
+	FollowerSent   float64 `json:"follower_sent_mbit"`
+	// These count from the kill: until the last answer that listed the dead machine, and the last launch of a returned grant.
+	Kill               KillTarget `json:"kill,omitempty"`
+	DeadListingSeconds float64    `json:"dead_listing_seconds,omitempty"`
+	RegrantSeconds     float64    `json:"regrant_seconds,omitempty"`
+	// KilledInstances are those of the dead machine, whose suspension is not in Suspensions.
+	KilledInstances int `json:"killed_instances,omitempty"`
 	// LeaderMebibytes is the peak resident memory, and SetupSeconds the time from the first process to the last grant.
 	LeaderMebibytes int     `json:"leader_mebibytes"`
 	SetupSeconds    float64 `json:"setup_seconds"`
@@ -40,9 +52,10 @@ type Result struct {
 	AgentCores float64 `json:"agent_cores"`
 }
 
-// IsCorrect reports whether every record and answer passed its check, without an election or a suspension.
+// IsCorrect reports whether every record and answer passed its check, without an election or a suspension that no kill caused.
 func (r Result) IsCorrect() bool {
-	return r.Acknowledged == r.Offered && r.ReadyInLedger == r.Offered && r.Lookups.ExampleError == "" && r.Elections == 0 && r.Suspensions == 0
+	return r.Acknowledged == r.Offered && r.ReadyInLedger == r.Offered-r.KilledInstances && r.Lookups.ExampleError == "" &&
+		(r.Elections == 0 || r.Kill == KillLeader) && r.Suspensions == 0
 }
 
 func (r Result) String() string {
@@ -52,6 +65,15 @@ func (r Result) String() string {
 		text += fmt.Sprintf("lookups  %d (%d over sockets): %d wrong, %d stale, %d failed, oldest %d ms\n         all of one instance: %v\n",
 			counts.Total, counts.OverSockets, counts.Wrong, counts.Stale, counts.Failed, counts.MaxAgeMilliseconds, r.Resolution)
 	}
+	if r.Lookups.Total > 0 {
+		text += fmt.Sprintf("         oldest missing record: %v\n", r.Visibility)
+	}
+	if r.Kill == KillLeader {
+		text += fmt.Sprintf("kill     grants resumed within %.2f s\n", r.RegrantSeconds)
+	} else if r.Kill != "" {
+		text += fmt.Sprintf("kill     the machine was listed for %.2f s\n", r.DeadListingSeconds)
+	}
+	text += fmt.Sprintf("Mbit/s   leader %.1f out and %.1f in, busiest follower %.1f out\n", r.LeaderSent, r.LeaderReceived, r.FollowerSent)
 	if r.Lookups.ExampleError != "" {
 		text += "example  " + r.Lookups.ExampleError + "\n"
 	}
@@ -61,13 +83,14 @@ func (r Result) String() string {
 
 // Percentiles summarizes latencies in milliseconds.
 type Percentiles struct {
-	P50 float64 `json:"p50_ms"`
-	P99 float64 `json:"p99_ms"`
-	Max float64 `json:"max_ms"`
+	P50  float64 `json:"p50_ms"`
+	P99  float64 `json:"p99_ms"`
+	P999 float64 `json:"p999_ms"`
+	Max  float64 `json:"max_ms"`
 }
 
 func (p Percentiles) String() string {
-	return fmt.Sprintf("p50 %.1f ms, p99 %.1f ms, max %.1f ms", p.P50, p.P99, p.Max)
+	return fmt.Sprintf("p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms", p.P50, p.P99, p.P999, p.Max)
 }
 
 func computePercentiles(latencies []time.Duration) Percentiles {
@@ -75,8 +98,8 @@ func computePercentiles(latencies []time.Duration) Percentiles {
 		return Percentiles{}
 	}
 	slices.Sort(latencies)
-	getPercentile := func(percent int) float64 { return latencies[(len(latencies)*percent-1)/100].Seconds() * 1000 }
-	return Percentiles{P50: getPercentile(50), P99: getPercentile(99), Max: getPercentile(100)}
+	getPercentile := func(permille int) float64 { return latencies[(len(latencies)*permille-1)/1000].Seconds() * 1000 }
+	return Percentiles{P50: getPercentile(500), P99: getPercentile(990), P999: getPercentile(999), Max: getPercentile(1000)}
 }
 
 // LookupCounts counts lookups by outcome. A failed one had no answer.
@@ -118,14 +141,16 @@ func (c *LookupCounts) addCounts(other LookupCounts) {
 
 // samples are the measurements of one or more workers.
 type samples struct {
-	OfferedCount                  int
-	Acknowledgements, Resolutions []time.Duration
-	LastAcknowledgement           time.Duration
-	AcknowledgedIndex             region.LedgerIndex
-	Lookups                       LookupCounts
-	Cores                         float64
+	OfferedCount                                int
+	Acknowledgements, Resolutions, Visibilities []time.Duration
+	DeadListing, Regrant                        time.Duration
+	LastAcknowledgement                         time.Duration
+	AcknowledgedIndex                           region.LedgerIndex
+	Lookups                                     LookupCounts
+	Cores                                       float64
 	// These are not summed.
 	PeakMebibytes, SuspensionCount int
+	Traffic                        traffic
 }
 
 func sumSamples(parts []samples) (sum samples) {
@@ -133,6 +158,8 @@ func sumSamples(parts []samples) (sum samples) {
 		sum.OfferedCount += part.OfferedCount
 		sum.Acknowledgements = append(sum.Acknowledgements, part.Acknowledgements...)
 		sum.Resolutions = append(sum.Resolutions, part.Resolutions...)
+		sum.Visibilities = append(sum.Visibilities, part.Visibilities...)
+		sum.DeadListing, sum.Regrant = max(sum.DeadListing, part.DeadListing), max(sum.Regrant, part.Regrant)
 		sum.LastAcknowledgement = max(sum.LastAcknowledgement, part.LastAcknowledgement)
 		sum.AcknowledgedIndex = max(sum.AcknowledgedIndex, part.AcknowledgedIndex)
 		sum.Lookups.addCounts(part.Lookups)

@@ -22,18 +22,28 @@ type schedule struct {
 	offsets        []time.Duration      // by instance: when it becomes ready
 	serviceOffsets [][]time.Duration    // by service: the sorted offsets below duration
 	dependencies   [][]region.ServiceID // by service: what each of its instances looks up
+	// killedInstances holds, by service, those of the machine that stops at killOffset. They report first.
+	killedInstances map[region.ServiceID][]region.InstanceID
+	killOffset      time.Duration
 }
 
 func newSchedule(compiled *plan.Plan, config Config) *schedule {
 	s := &schedule{
 		plan: compiled, duration: config.Duration, offsets: make([]time.Duration, len(compiled.Instances)),
-		serviceOffsets: make([][]time.Duration, len(compiled.Services)),
+		serviceOffsets:  make([][]time.Duration, len(compiled.Services)),
+		killedInstances: map[region.ServiceID][]region.InstanceID{}, killOffset: config.getKillOffset(),
 	}
 	random := rand.New(rand.NewPCG(config.Region.Seed, 1))
 	for position, instance := range random.Perm(len(compiled.Instances)) {
 		offset := time.Duration(float64(position) / config.Rate * float64(time.Second))
+		service := compiled.Instances[instance].Service
+		if config.isKilled(compiled.Instances[instance].Machine) {
+			s.killedInstances[service] = append(s.killedInstances[service], region.InstanceID(instance))
+			s.serviceOffsets[service] = slices.Insert(s.serviceOffsets[service], 0, 0)
+			continue
+		}
 		s.offsets[instance] = offset
-		if service := compiled.Instances[instance].Service; offset < s.duration {
+		if offset < s.duration {
 			s.serviceOffsets[service] = append(s.serviceOffsets[service], offset)
 		}
 	}
@@ -44,6 +54,27 @@ func newSchedule(compiled *plan.Plan, config Config) *schedule {
 func (s *schedule) countReady(service region.ServiceID, offset time.Duration) int {
 	count, _ := slices.BinarySearch(s.serviceOffsets[service], offset+1)
 	return count
+}
+
+// getOmissionTime returns how long before sent the first record was scheduled that the answer's count lacks, or 0.
+// After a kill it is a lower bound, since the count may or may not include the dead instances.
+func (s *schedule) getOmissionTime(service region.ServiceID, answer discovery.Answer, sent time.Duration) time.Duration {
+	offsets, count := s.serviceOffsets[service], answer.ReadyCount
+	if sent > s.killOffset {
+		count += len(s.killedInstances[service])
+	}
+	if count >= len(offsets) {
+		return 0
+	}
+	return max(0, sent-offsets[count])
+}
+
+// getDeadListingTime returns how long before sent an instance died that the answer lists, or 0.
+func (s *schedule) getDeadListingTime(service region.ServiceID, answer discovery.Answer, sent time.Duration) time.Duration {
+	if !slices.ContainsFunc(s.killedInstances[service], func(id region.InstanceID) bool { return slices.Contains(answer.Instances, id) }) {
+		return 0
+	}
+	return max(0, sent-s.killOffset)
 }
 
 // hasRepeats needs one pass for the usual answer, an ascending list that has been rotated.
@@ -81,8 +112,11 @@ func (s *schedule) checkAnswer(service region.ServiceID, answer discovery.Answer
 			return fmt.Errorf("%w: %s is unready or of another service", errWrong, s.plan.FormatInstance(instance))
 		}
 	}
-	if count := answer.ReadyCount; count < len(offsets) && offsets[count] <= sent-maxStaleness || answer.Age >= maxStaleness {
-		return fmt.Errorf("%w: ready_count is %d at age %v, expected at least %d", errStale, count, answer.Age, s.countReady(service, sent-maxStaleness))
+	if listingTime := s.getDeadListingTime(service, answer, sent); listingTime > maxDeadListingTime {
+		return fmt.Errorf("%w: it lists a machine that died %v ago", errWrong, listingTime)
+	}
+	if s.getOmissionTime(service, answer, sent) >= maxStaleness || answer.Age >= maxStaleness {
+		return fmt.Errorf("%w: ready_count is %d at age %v, expected at least %d", errStale, answer.ReadyCount, answer.Age, s.countReady(service, sent-maxStaleness))
 	}
 	return nil
 }

@@ -47,6 +47,25 @@ func TestCheckAnswerDetectsViolations(t *testing.T) {
 	}
 }
 
+// P5
+func TestCheckAnswerBoundsTheListingOfADeadMachine(t *testing.T) {
+	load := newSchedule(&plan.Plan{
+		Machines:  []plan.Machine{{Instances: []region.InstanceID{0}}},
+		Services:  []plan.Service{{Name: "db", Instances: []region.InstanceID{0}}},
+		Instances: make([]plan.Instance, 1),
+	}, Config{Rate: 1, Duration: 20 * time.Second, Kill: KillMachine})
+	listing := discovery.Answer{ReadyCount: 1, Instances: []region.InstanceID{0}}
+	for _, test := range []struct {
+		offset   time.Duration
+		answer   discovery.Answer
+		expected error
+	}{{9 * time.Second, discovery.Answer{}, errStale}, {14 * time.Second, discovery.Answer{}, nil}, {19 * time.Second, listing, nil}, {20 * time.Second, listing, errWrong}} {
+		if actual := load.checkAnswer(0, test.answer, test.offset, test.offset); !errors.Is(actual, test.expected) {
+			t.Errorf("checkAnswer(%+v) at %v = %v, expected %v", test.answer, test.offset, actual, test.expected)
+		}
+	}
+}
+
 // P3: a count that omits records would look like their loss.
 func TestReadyCountNeedsTheAcknowledgedIndexAndAllMachines(t *testing.T) {
 	for _, test := range []struct {
@@ -55,7 +74,7 @@ func TestReadyCountNeedsTheAcknowledgedIndexAndAllMachines(t *testing.T) {
 		expected       bool
 	}{{9, 2, true}, {8, 2, false}, {9, 1, false}} {
 		progress := client.Progress{LedgerIndex: test.ledgerIndex, Machines: client.MachineCounts{Total: 2, Confirmed: test.confirmedCount}}
-		if actual := countsAllRecords(&progress, 9); actual != test.expected {
+		if actual := countsAllRecords(&progress, 9, 0); actual != test.expected {
 			t.Errorf("countsAllRecords(%+v, 9) = %t, expected %t", test, actual, test.expected)
 		}
 	}
@@ -66,7 +85,7 @@ func TestComputePercentilesUsesNearestRank(t *testing.T) {
 	for i := range 200 {
 		latencies = append(latencies, time.Duration(200-i)*time.Millisecond)
 	}
-	if actual, expected := computePercentiles(latencies).String(), "p50 100.0 ms, p99 198.0 ms, max 200.0 ms"; actual != expected {
+	if actual, expected := computePercentiles(latencies).String(), "p50 100.0 ms, p99 198.0 ms, p99.9 200.0 ms, max 200.0 ms"; actual != expected {
 		t.Errorf("computePercentiles(1 to 200 ms) = %s, expected %s", actual, expected)
 	}
 }

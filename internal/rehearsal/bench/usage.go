@@ -14,8 +14,7 @@ import (
 
 // measureUsage waits for the end of the load, and returns this process's CPU time during it and its
 // peak memory. It writes a CPU profile unless profilePath is empty.
-func measureUsage(startTime clock.Instant, duration time.Duration, profilePath string) (cores float64, peakMebibytes int, err error) {
-	time.Sleep(startTime.Sub(clock.Now()))
+func measureUsage(duration time.Duration, profilePath string) (cores float64, peakMebibytes int, err error) {
 	if profilePath != "" {
 		profile, err := os.Create(profilePath)
 		if err != nil {

@@ -6,8 +6,10 @@ import (
 	"encoding/gob"
 	"io"
 	"log/slog"
+	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,6 +42,9 @@ type worker struct {
 	plans     *agent.SharedPlans
 	logger    *slog.Logger
 	machines  map[region.MachineID]*machine
+	node      string
+	address   netip.Addr // of the node
+	kill      func()     // stops the worker's node, or Config.KilledMachine; nil if it runs neither
 	// pendingCount counts the missing grants during setup, and then the missing acknowledgements.
 	pendingCount atomic.Int64
 	origin       time.Time // startTime on the clock of package time
@@ -61,7 +66,11 @@ func RunWorker(ctx context.Context, socket io.ReadWriter, logger *slog.Logger) e
 	defer abort(nil)
 	name := config.Node
 	if name != "" {
-		go func() { abort(w.runNode(ctx, config.Node)) }()
+		run, err := w.prepareNode(name)
+		if err != nil {
+			return err
+		}
+		go func() { abort(run(ctx)) }()
 	} else {
 		if err := w.startAgents(ctx, abort, config.Machines); err != nil {
 			return err
@@ -74,11 +83,11 @@ func RunWorker(ctx context.Context, socket io.ReadWriter, logger *slog.Logger) e
 			return err
 		}
 	}
-	var startTime clock.Instant
-	if err := decoder.Decode(&startTime); err != nil {
+	var start loadStart
+	if err := decoder.Decode(&start); err != nil {
 		return err
 	}
-	collected, err := w.measureLoad(ctx, name, startTime, reports)
+	collected, err := w.measureLoad(ctx, name, start, reports)
 	if err := cmp.Or(context.Cause(ctx), err); err != nil {
 		return err
 	}
@@ -89,17 +98,34 @@ func RunWorker(ctx context.Context, socket io.ReadWriter, logger *slog.Logger) e
 	return context.Cause(ctx)
 }
 
-func (w *worker) runNode(ctx context.Context, name string) error {
+func (w *worker) prepareNode(name string) (run func(context.Context) error, err error) {
+	directory, err := datadir.Open(w.layout.GetNodeDirectory(name))
+	if err != nil {
+		return nil, err
+	}
+	nodes := directory.Config.Nodes
+	w.node, w.address = name, nodes[slices.IndexFunc(nodes, func(node datadir.Node) bool { return node.Name == name })].RaftEndpoint.Addr()
 	countSuspension := func(event history.Event) {
-		if event.Kind == history.MachineSuspended {
+		if event.Kind == history.MachineSuspended && !w.config.isKilled(event.Machine) {
 			w.mutex.Lock()
 			defer w.mutex.Unlock()
 			w.samples.SuspensionCount++
 		}
 	}
-	return server.Run(ctx, server.Config{
-		Directory: w.layout.GetNodeDirectory(name), Coordinator: coordinator.NewConfig(), Recorder: countSuspension, Logger: w.logger,
-	})
+	return w.makeKillable(func(ctx context.Context) error {
+		return server.Run(ctx, server.Config{
+			Directory: directory.Path, Coordinator: coordinator.NewConfig(), Recorder: countSuspension, Logger: w.logger,
+			Network: witnessNetwork{config: w.config, witnesses: directory.Config.Witnesses},
+		})
+	}), nil
+}
+
+func (w *worker) noteRegrant() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.startTime != 0 {
+		w.samples.Regrant = clock.Now().Sub(w.startTime) - w.config.getKillOffset()
+	}
 }
 
 func getPlanPath(layout datadir.Layout) string {
@@ -133,23 +159,29 @@ func (w *worker) startAgents(ctx context.Context, abort context.CancelCauseFunc,
 
 func (w *worker) hasNothingPending() bool { return w.pendingCount.Load() == 0 }
 
-func (w *worker) measureLoad(ctx context.Context, name string, startTime clock.Instant, reports []scheduledReport) (samples, error) {
+func (w *worker) measureLoad(ctx context.Context, name string, start loadStart, reports []scheduledReport) (samples, error) {
 	w.mutex.Lock()
-	w.startTime, w.samples = startTime, samples{OfferedCount: len(reports), Acknowledgements: make([]time.Duration, 0, len(reports))}
+	w.startTime, w.samples = start.Time, samples{OfferedCount: len(reports), Acknowledgements: make([]time.Duration, 0, len(reports))}
 	w.mutex.Unlock()
 	var load sync.WaitGroup
 	load.Go(func() { w.offerLoad(ctx, reports) })
+	go w.playFault(start.Leader, reports)
 	profilePath := ""
 	if w.config.IsProfiled {
 		profilePath = filepath.Join(w.layout.Root, name+".pprof")
 	}
-	cores, peakMebibytes, err := measureUsage(startTime, w.config.Duration, profilePath)
+	time.Sleep(start.Time.Sub(clock.Now()))
+	before, beforeErr := readTraffic(w.address)
+	cores, peakMebibytes, err := measureUsage(w.config.Duration, profilePath)
+	after, afterErr := readTraffic(w.address)
 	load.Wait()
 
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.samples.Cores, w.samples.PeakMebibytes = cores, peakMebibytes
-	return w.samples, err
+	seconds := w.config.Duration.Seconds()
+	w.samples.Traffic = traffic{(after.Sent - before.Sent) / seconds, (after.Received - before.Received) / seconds}
+	return w.samples, cmp.Or(err, beforeErr, afterErr)
 }
 
 func waitUntil(ctx context.Context, condition func() bool) error {
