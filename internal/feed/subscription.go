@@ -251,7 +251,7 @@ func (s *Subscription) getCongestionInterval() time.Duration {
 	if s.config.RelayCount > 0 || s.selector.current == noUpstream {
 		return 0
 	}
-	return min(s.backoff.getLateness()-s.config.HeartbeatInterval, replyTimeout)
+	return min(s.backoff.getLateness(), replyTimeout)
 }
 
 // GetDeadline returns when the next request is due.

@@ -110,7 +110,7 @@ func (v *viewStream) getProbeTime() clock.Instant {
 	if v.needsProbe {
 		return v.requestTime
 	}
-	return v.probeTime.Add(max(v.interval, min(replySlackFactor*v.getLateness(), replyTimeout)))
+	return v.probeTime.Add(max(v.interval, min(replySlackFactor*v.getLateness(), leaderTimeout)))
 }
 
 func (v *viewStream) getDeadline() clock.Instant {

@@ -53,6 +53,7 @@ type member struct {
 	heartbeat       protocol.Heartbeat
 	heartbeatTime   clock.Instant
 	registration    *ledger.Registration
+	repetition      repetition
 
 	acknowledgement      protocol.Acknowledgement
 	acknowledgementIndex region.LedgerIndex // an upper bound on its commit
@@ -72,6 +73,9 @@ type Core struct {
 	termIndex   region.LedgerIndex
 	commitIndex region.LedgerIndex
 	epoch       region.Epoch
+
+	recipient   recipient
+	commitDelay time.Duration // from the sending of the latest acknowledged report
 
 	idleTime clock.Instant
 }
@@ -177,7 +181,7 @@ func (c *Core) ReceiveUpdate(now clock.Instant, from feed.UpstreamIndex, update 
 	if update.CommitIndex.Epoch() == c.epoch {
 		c.commitIndex = max(c.commitIndex, update.CommitIndex)
 		for _, acknowledgement := range update.Acknowledgements {
-			c.forwardAcknowledgement(acknowledgement)
+			c.forwardAcknowledgement(now, acknowledgement)
 		}
 	}
 	if !advanced {
@@ -193,17 +197,18 @@ func (c *Core) ReceiveUpdate(now clock.Instant, from feed.UpstreamIndex, update 
 		if state.registration != nil && state.registration.Previous < assignment.Registration {
 			state.registration = nil
 		}
-		c.forwardAcknowledgement(assignment.GetAcknowledgement())
+		c.forwardAcknowledgement(now, assignment.GetAcknowledgement())
 		c.publisher.NoteAssignment(assignment.Machine)
 	}
 	return nil
 }
 
-func (c *Core) forwardAcknowledgement(acknowledgement protocol.Acknowledgement) {
+func (c *Core) forwardAcknowledgement(now clock.Instant, acknowledgement protocol.Acknowledgement) {
 	state := c.findMember(acknowledgement.Machine)
 	if state != nil && !state.acknowledgement.Covers(acknowledgement.Registration, acknowledgement.Sequence) {
 		state.acknowledgement, state.acknowledgementIndex = acknowledgement, c.CommitIndex()
 		c.publisher.NoteAcknowledgement(acknowledgement)
+		c.noteCommit(now, state)
 	}
 }
 
@@ -219,12 +224,13 @@ func (c *Core) Flush(now clock.Instant) Output {
 		request.IsFromRelay = true
 	}
 	if request != nil && (!route.IsSplit || route.Reports != 0) {
+		c.followRecipient(route)
 		c.addMemberStates(now, request)
 	}
 	return Output{Request: request, Route: route, Deadline: c.GetDeadline()}
 }
 
-// addMemberStates adds all that the leader may lack, so that the request replaces earlier ones.
+// addMemberStates adds all that the leader may lack, other than held reports, so that the request replaces earlier ones.
 func (c *Core) addMemberStates(now clock.Instant, request *protocol.Request) {
 	// A leader has echoed a request that was sent this long ago, with all that had arrived by then.
 	deliveryAge, hasLeader := c.GetDeliveryAge(now)
@@ -237,9 +243,13 @@ func (c *Core) addMemberStates(now clock.Instant, request *protocol.Request) {
 		heartbeat.Age += holdTime
 		switch {
 		case heartbeat.Registration == 0 || holdTime > retentionTime:
-		case state.hasUncommittedReport():
+		case state.hasUncommittedReport() && !c.isReportHeld(now, state):
+			state.repetition.noteSending(now)
 			request.Heartbeats = append(request.Heartbeats, heartbeat)
-		case holdTime <= deliveryAge || !hasLeader:
+		case holdTime > deliveryAge && hasLeader:
+		case state.hasUncommittedReport():
+			request.Heartbeats = append(request.Heartbeats, omitReport(heartbeat))
+		default:
 			heartbeat.Instances = nil
 			request.Heartbeats = append(request.Heartbeats, heartbeat)
 		}

@@ -1,0 +1,70 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/feed"
+	"lumen.example/lumen.git/internal/feed/protocol"
+)
+
+// maxHoldTime bounds the delay of a report that was lost without a change of leader.
+const maxHoldTime = 8 * time.Second
+
+// repetition says when a machine's uncommitted reports were sent. The zero value means that none was.
+type repetition struct {
+	firstTime, lastTime clock.Instant
+	isAwaited           bool
+}
+
+// recipient identifies the leader that has the reports in transit.
+type recipient struct {
+	upstreams feed.UpstreamSet
+	termIndex region.LedgerIndex
+}
+
+// followRecipient forgets what an earlier leader has got.
+func (c *Core) followRecipient(route feed.Route) {
+	if current := (recipient{route.Reports, c.termIndex}); c.recipient != current {
+		c.recipient = current
+		for i := range c.members {
+			c.members[i].repetition = repetition{}
+		}
+	}
+}
+
+// isReportHeld reports whether a machine's report waits for the acknowledgement of its previous one. Each report repeats
+// all that is uncommitted, so while commits are slow the repetitions alone would fill the link that Raft needs. Nothing
+// waits while they are fast. Nor does a report that may end a ready record: the leader must stop vouching for that (P5).
+func (c *Core) isReportHeld(now clock.Instant, state *member) bool {
+	sent := state.repetition
+	holdTime := min(2*(max(c.commitDelay, sent.lastTime.Sub(sent.firstTime))-heartbeatInterval), maxHoldTime)
+	return sent.isAwaited && now.Sub(sent.lastTime) < holdTime &&
+		!slices.ContainsFunc(state.heartbeat.Instances, func(item region.InstanceState) bool { return !item.Phase.IsReady() })
+}
+
+func (r *repetition) noteSending(now clock.Instant) {
+	if r.lastTime = now; !r.isAwaited {
+		r.firstTime, r.isAwaited = now, true
+	}
+}
+
+// noteCommit takes an acknowledgement that is new.
+func (c *Core) noteCommit(now clock.Instant, state *member) {
+	if !state.repetition.isAwaited {
+		return
+	}
+	wasHeld := c.isReportHeld(now, state)
+	c.commitDelay, state.repetition = now.Sub(state.repetition.firstTime), repetition{}
+	if wasHeld && state.hasUncommittedReport() {
+		c.NoteReport()
+	}
+}
+
+// omitReport returns a heartbeat that shows only that the machine lives. Without a view index it confirms nothing.
+func omitReport(heartbeat protocol.Heartbeat) protocol.Heartbeat {
+	heartbeat.Sequence, heartbeat.Instances, heartbeat.IsAtGate, heartbeat.ViewIndex = 0, nil, false, 0
+	return heartbeat
+}
