@@ -105,6 +105,9 @@ func (r *Replica) applyEntry(now clock.Instant, entry consensus.Committed) error
 	if err != nil {
 		return fmt.Errorf("decode ledger entry %d: %w", entry.Index, err)
 	}
+	if batch.PlanActivation != nil {
+		r.source.advanceView(nil) // the deferred changes are those of the present plan
+	}
 	r.config.Recording.PrepareEntry(r.coordinator.State(), batch)
 	changes := r.coordinator.State().Apply(entry.Index, entry.Term, batch)
 	runObservers(changes,

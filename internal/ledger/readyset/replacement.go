@@ -42,7 +42,9 @@ func (v *View) mirrorReplacements(set *Set, service region.ServiceID) {
 // MirrorReplacements follows Mirror, and takes the replacements whose records or machines have changed.
 func (v *View) MirrorReplacements(set *Set, ids []region.InstanceID) {
 	for _, id := range ids {
-		v.mirrorReplacements(set, v.plan.GetServiceID(id))
+		service := v.plan.GetServiceID(id)
+		v.mirrorReplacements(set, service)
+		v.services[service].replacementIndex, v.changeIndexes[service] = v.index, v.index // also if the list has changed back
 	}
 }
 

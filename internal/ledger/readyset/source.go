@@ -45,7 +45,7 @@ func NewMirror(set *Set, ledgerIndex region.LedgerIndex) *View {
 	v.index = ledgerIndex
 	copier := mirror{set: set, view: v}
 	for id := range set.recorded.EachSet() {
-		copier.addInstance(region.InstanceID(id))
+		copier.addInstance(region.InstanceID(id), false)
 	}
 	copier.flushChanges()
 	v.logs = make([]changeLog, len(v.services))
@@ -58,7 +58,8 @@ func NewMirror(set *Set, ledgerIndex region.LedgerIndex) *View {
 	return v
 }
 
-// Mirror takes the records and confirmations that the entry at ledgerIndex changed in set.
+// Mirror takes the records and confirmations that the entries up to ledgerIndex changed in set. It logs each of
+// instances even if it has changed back, because a subscriber may have got an index in between from another source.
 func (v *View) Mirror(set *Set, ledgerIndex region.LedgerIndex, instances []region.InstanceID, machines []region.MachineID) {
 	v.index = ledgerIndex
 	copier := mirror{set: set, view: v}
@@ -67,13 +68,13 @@ func (v *View) Mirror(set *Set, ledgerIndex region.LedgerIndex, instances []regi
 	for chunk := range slices.Chunk(instances, instancesPerPrefetch) {
 		column.Prefetch(v.plan.Instances, chunk)
 		for _, id := range chunk {
-			copier.addInstance(id)
+			copier.addInstance(id, true)
 		}
 	}
 	for _, machine := range machines {
 		for _, id := range v.plan.Machines[machine].Instances {
 			if set.IsRecorded(id) {
-				copier.addInstance(id)
+				copier.addInstance(id, false)
 			}
 		}
 	}
@@ -88,14 +89,14 @@ type mirror struct {
 	changes []uint32
 }
 
-func (m *mirror) addInstance(id region.InstanceID) {
+func (m *mirror) addInstance(id region.InstanceID, logsAlways bool) {
 	placement := m.view.plan.Instances[id]
 	if placement.Service != m.service {
 		m.flushChanges()
 		m.service = placement.Service
 	}
 	state, isReady, hasRecords := &m.view.services[m.service], m.set.IsReady(id), m.set.CountRecorded(m.service) > 0
-	if state.IsReady(placement.Index) == isReady && state.HasRecords == hasRecords {
+	if !logsAlways && state.IsReady(placement.Index) == isReady && state.HasRecords == hasRecords {
 		return
 	}
 	change := uint32(placement.Index) << 1
