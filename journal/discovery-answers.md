@@ -35,3 +35,20 @@ now get SERVFAIL until an instance is ready; from then on the absent family gets
 
 A new view starts from a whole bitmap, so it cannot see that a service lost its last record just before. A caller with an older index
 would wait while holding dead instances. The store therefore answers at once for any index below the view's first.
+
+## Stock software
+
+HAProxy changed its servers' addresses 416 times in 30 s with 48 healthy backends, because each DNS answer was a new random subset of at most 32. It could not
+use SRV records at all: it takes a name for that of SRV records only if it begins with `_`.
+
+| option, compared on paper | result |
+| --- | --- |
+| A subset that is stable in both HTTP and DNS | A program that asks for `limit=1` on each request would stop spreading its load, which the first release promised. HTTP stays random. |
+| Rendezvous hashing, which also changes little when an instance comes or goes | It visits every instance in each lookup, and a service can have 400,000. |
+| Equal distances from a start that depends only on the machine | Chosen. It was the existing rule without its random part. The subset shifts when the ready count changes. |
+| UDP replies above 1,232 bytes, since loopback does not fragment | Not needed: HAProxy 2.4 and Unbound can ask over TCP. |
+
+Over TCP a proxy sends all its queries on one connection. The library answers those in turn, so one service without a ready instance delayed the rest by 1 s
+each. The server now reads on while a query waits. With HAProxy 2.6 and Prometheus 2.42, all 50 of 50 instances are found and none changes in 20 samples.
+
+A first version shuffled SRV records too, and so separated them from the order of their additional records. SRV clients choose by weight, so they are left in order.

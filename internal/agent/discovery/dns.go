@@ -13,13 +13,18 @@ const (
 	dnsWait = time.Second
 	// maxUDPBytes avoids IP fragmentation.
 	maxUDPBytes = 1232
+	// maxTCPInstances is the number of A records that a message of 64 KiB can hold.
+	maxTCPInstances = 4096
 )
 
 var filtersByType = map[uint16]Filter{dns.TypeA: FilterIPv4, dns.TypeAAAA: FilterIPv6, dns.TypeSRV: FilterHasPort}
 
-// buildDNSReply returns the reply in wire format, after waiting up to dnsWait for an answer.
-func (r resolver) buildDNSReply(ctx context.Context, request *dns.Msg, overTCP bool) []byte {
-	packet, _ := encodeReply(nil, request, overTCP, func(query Query) lookupResult {
+// zoneAuthority is the SOA record. Its minimum of 0 keeps forwarders from caching a denial (RFC 2308).
+var zoneAuthority = &dns.SOA{Hdr: buildRecordHeader(zoneName, dns.TypeSOA), Ns: zoneName, Mbox: zoneName, Serial: 1, Refresh: 3600, Retry: 600, Expire: 86400}
+
+// awaitUDPReply returns the reply in wire format, after waiting up to dnsWait for an answer.
+func (r resolver) awaitUDPReply(ctx context.Context, request *dns.Msg) []byte {
+	packet, _ := encodeReply(nil, request, false, func(query Query) lookupResult {
 		result, _ := r.awaitResult(ctx, query, dnsWait, hasDNSAnswer)
 		return result
 	})
@@ -51,6 +56,7 @@ func (b *replyBuilder) answerRequest(request *dns.Msg, overTCP bool, lookUp func
 		b.SetEdns0(maxUDPBytes, options.Do())
 	}
 	b.freeBytes, b.Compress = maxBytes-b.Len(), true
+	b.isOverTCP = overTCP
 	switch {
 	case request.Opcode != dns.OpcodeQuery:
 		b.Rcode = dns.RcodeNotImplemented
@@ -61,6 +67,9 @@ func (b *replyBuilder) answerRequest(request *dns.Msg, overTCP bool, lookUp func
 	default:
 		b.Rcode = b.answerQuestion(request.Question[0], lookUp)
 		// Go's resolver takes an empty reply without this flag for a lame referral.
+		if len(b.Answer) == 0 && !b.Truncated && (b.Rcode == dns.RcodeSuccess || b.Rcode == dns.RcodeNameError) {
+			b.Ns = []dns.RR{zoneAuthority}
+		}
 		b.Authoritative = b.Rcode != dns.RcodeRefused
 	}
 }
@@ -72,13 +81,21 @@ func (b *replyBuilder) answerQuestion(question dns.Question, lookUp func(Query) 
 		return dns.RcodeRefused
 	}
 	// Any other question looks up the empty name, which is Undeclared once the view is fresh.
-	var query Query
-	if service, isService := strings.CutSuffix(name, serviceSuffix); isService {
-		if filter, hasRecords := filtersByType[question.Qtype]; hasRecords {
-			query = Query{Service: service, Limit: DefaultLimit, Filter: filter}
-		}
+	query := Query{Limit: DefaultLimit, isStable: true}
+	if b.isOverTCP {
+		query.Limit = maxTCPInstances
+	}
+	service, isService := strings.CutSuffix(name, serviceSuffix)
+	if filter, hasRecords := filtersByType[question.Qtype]; isService && hasRecords {
+		query.Service, query.Filter = service, filter
 	}
 	result := lookUp(query)
+	if result.outcome == Undeclared && query.Filter == FilterHasPort { // a declared name of that form comes first
+		if aliased, isSRVName := parseSRVName(service); isSRVName {
+			query.Service = aliased
+			result = lookUp(query)
+		}
+	}
 	switch {
 	case !hasDNSAnswer(result):
 		return dns.RcodeServerFailure
@@ -89,6 +106,8 @@ func (b *replyBuilder) answerQuestion(question dns.Question, lookUp func(Query) 
 		}
 		if machine != nil && question.Qtype == getRecordType(machine.Address) {
 			b.addAddressRecord(machine.Address)
+		} else if name == zoneName && question.Qtype == dns.TypeSOA {
+			b.Answer = append(b.Answer, zoneAuthority)
 		}
 	case question.Qtype == dns.TypeSRV:
 		b.addServiceRecords(result)

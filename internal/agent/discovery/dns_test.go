@@ -59,6 +59,16 @@ func TestDNSAnswers(t *testing.T) {
 		{"dual.service.lumen.", dns.TypeAAAA, dns.RcodeSuccess, []string{"::1"}},
 		{"worker.service.lumen.", dns.TypeA, dns.RcodeSuccess, []string{"127.1.0.1"}},
 		{"m1.machine.lumen.", dns.TypeA, dns.RcodeSuccess, []string{"127.1.0.1"}},
+		{"_db._tcp.service.lumen.", dns.TypeSRV, dns.RcodeSuccess, []string{"0 1 5432 m1.machine.lumen.", "0 1 5432 m2.machine.lumen."}},
+		{"_postgres._tcp.db.orders.service.lumen.", dns.TypeSRV, dns.RcodeSuccess, []string{"0 1 5433 m1.machine.lumen."}},
+		{"_db.orders._udp.service.lumen.", dns.TypeSRV, dns.RcodeSuccess, []string{"0 1 5433 m1.machine.lumen."}},
+		{"lumen.", dns.TypeSOA, dns.RcodeSuccess, []string{"lumen. lumen. 1 3600 600 86400 0"}},
+		{"_db._tcp.service.lumen.", dns.TypeA, dns.RcodeSuccess, nil},
+		{"_tcp.service.lumen.", dns.TypeA, dns.RcodeSuccess, nil},
+		{"orders._udp.service.lumen.", dns.TypeA, dns.RcodeSuccess, nil},
+		{"_tcp.db.service.lumen.", dns.TypeSRV, dns.RcodeSuccess, nil},
+		{"_other._tcp.service.lumen.", dns.TypeSRV, dns.RcodeNameError, nil},
+		{"_down._tcp.service.lumen.", dns.TypeSRV, dns.RcodeServerFailure, nil},
 		// Types that the name never has.
 		{"db.service.lumen.", dns.TypeAAAA, dns.RcodeSuccess, nil},
 		{"db.service.lumen.", dns.TypeTXT, dns.RcodeSuccess, nil},
@@ -101,7 +111,7 @@ func TestDNSWaitsOnlyForRecordsThatCanExist(t *testing.T) {
 		}{{"db", dns.TypeAAAA, 0}, {"down", dns.TypeTXT, 0}, {"down", dns.TypeA, readyAfter}} {
 			start, request := time.Now(), new(dns.Msg).SetQuestion(test.service+serviceSuffix, test.recordType)
 			reply := new(dns.Msg)
-			if err := reply.Unpack(newResolver(Config{Store: store}).buildDNSReply(t.Context(), request, false)); err != nil {
+			if err := reply.Unpack(newResolver(Config{Store: store}).awaitUDPReply(t.Context(), request)); err != nil {
 				t.Fatal(err)
 			}
 			if actual := time.Since(start); actual != test.expectedWait || reply.Rcode != dns.RcodeSuccess {

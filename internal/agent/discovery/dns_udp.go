@@ -62,7 +62,7 @@ func (r resolver) answerBatches(ctx context.Context, socket *net.UDPConn) error 
 			}
 			packet, code := encodeReply(replies[replyCount].Buffers[0], request, false, r.lookUpNow)
 			if code == dns.RcodeServerFailure {
-				go func(peer net.Addr) { _, _ = socket.WriteTo(r.buildDNSReply(ctx, request, false), peer) }(query.Addr)
+				go func(peer net.Addr) { _, _ = socket.WriteTo(r.awaitUDPReply(ctx, request), peer) }(query.Addr)
 				continue
 			}
 			replies[replyCount].Addr, replies[replyCount].Buffers[0] = query.Addr, packet

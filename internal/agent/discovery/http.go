@@ -22,8 +22,9 @@ const (
 	// maxWait replaces any longer wait.
 	maxWait = 10 * time.Minute
 
-	lookupPath   = "/v1/services/"
-	staleMessage = "the agent has no fresh view of the ledger"
+	lookupPath     = "/v1/services/"
+	prometheusPath = "/v1/prometheus/"
+	staleMessage   = "the agent has no fresh view of the ledger"
 )
 
 // newHTTPHandler returns a handler whose waits end with ctx.
@@ -32,12 +33,15 @@ func newHTTPHandler(ctx context.Context, resolver resolver) fasthttp.RequestHand
 		exchange.Response.Header.SetProtocol(exchange.Request.Header.Protocol()) // Minimal clients compare the whole status line.
 		path := string(exchange.Path())
 		service, isLookup := strings.CutPrefix(path, lookupPath)
+		scraped, isForPrometheus := strings.CutPrefix(path, prometheusPath)
 		switch {
 		case !exchange.IsGet() && !exchange.IsHead():
 			exchange.Response.Header.Set("Allow", "GET, HEAD")
 			writeError(exchange, http.StatusMethodNotAllowed, "the method must be GET or HEAD")
 		case isLookup && service != "":
-			resolver.serveLookup(ctx, exchange, service)
+			resolver.serveLookup(ctx, exchange, Query{Service: service, Limit: DefaultLimit}, lookupFormat)
+		case isForPrometheus && scraped != "":
+			resolver.serveLookup(ctx, exchange, Query{Service: scraped, isStable: true}, prometheusFormat)
 		case path == "/-/healthy":
 			exchange.SetBodyString("healthy\n")
 		case path != "/-/ready":
@@ -52,8 +56,8 @@ func newHTTPHandler(ctx context.Context, resolver resolver) fasthttp.RequestHand
 
 func hasHTTPAnswer(result lookupResult) bool { return !result.outcome.RequiresWait() }
 
-func (r resolver) serveLookup(ctx context.Context, exchange *fasthttp.RequestCtx, service string) {
-	query, wait, err := parseLookupRequest(service, string(exchange.URI().QueryString()))
+func (r resolver) serveLookup(ctx context.Context, exchange *fasthttp.RequestCtx, defaults Query, format answerFormat) {
+	query, wait, err := parseLookupRequest(defaults, string(exchange.URI().QueryString()))
 	if err != nil {
 		writeError(exchange, http.StatusBadRequest, err.Error())
 		return
@@ -83,10 +87,10 @@ func (r resolver) serveLookup(ctx context.Context, exchange *fasthttp.RequestCtx
 			connection.limitSendBuffer()
 		}
 		setJSONHeaders(exchange)
-		exchange.SetBodyStream(newAnswerStream(result, func() { r.streaming.Release(1) }))
+		exchange.SetBodyStream(newAnswerStream(result, format, func() { r.streaming.Release(1) }))
 	default:
 		setJSONHeaders(exchange)
-		exchange.Response.SwapBody(appendAnswerJSON(exchange.Response.SwapBody(nil), &result))
+		exchange.Response.SwapBody(appendAnswerJSON(exchange.Response.SwapBody(nil), &result, format))
 	}
 }
 
@@ -122,8 +126,8 @@ func (r resolver) awaitStreamTurn(ctx context.Context) bool {
 	return r.streaming.Acquire(ctx, 1) == nil
 }
 
-func parseLookupRequest(service, queryString string) (query Query, wait time.Duration, err error) {
-	query, wait = Query{Service: service, Limit: DefaultLimit}, defaultWait
+func parseLookupRequest(defaults Query, queryString string) (query Query, wait time.Duration, err error) {
+	query, wait = defaults, defaultWait
 	if queryString == "" {
 		return query, wait, nil
 	}

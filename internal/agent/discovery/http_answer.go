@@ -1,7 +1,9 @@
 package discovery
 
 import (
+	"fmt"
 	"io"
+	"net/netip"
 	"strconv"
 	"sync"
 	"time"
@@ -21,9 +23,38 @@ const (
 	streamStallDelay = 10 * time.Millisecond
 	// streamSocketBytes bounds the kernel's buffer for a client that does not read.
 	streamSocketBytes = 128 << 10
-
-	answerSuffix = "]}\n"
 )
+
+// answerFormat encodes an answer in pieces, so that a large one can be streamed.
+type answerFormat struct {
+	appendPrefix   func(body []byte, result *lookupResult) []byte
+	appendInstance func(body []byte, result *lookupResult, id region.InstanceID) []byte
+	suffix         string
+}
+
+var (
+	lookupFormat = answerFormat{appendAnswerPrefix, appendInstance, "]}\n"}
+	// prometheusFormat is that of Prometheus' http_sd_configs.
+	prometheusFormat = answerFormat{func(body []byte, _ *lookupResult) []byte { return append(body, '[') }, appendTargetGroup, "]\n"}
+)
+
+func (f answerFormat) appendElement(body []byte, result *lookupResult, id region.InstanceID, isFirst bool) []byte {
+	if !isFirst {
+		body = append(body, ',')
+	}
+	return f.appendInstance(body, result, id)
+}
+
+func appendTargetGroup(body []byte, result *lookupResult, id region.InstanceID) []byte {
+	placement := result.GetPlacement(result.plan, id)
+	machine := &result.plan.Machines[placement.Machine]
+	target := machine.Address.String()
+	if placement.Port != 0 {
+		target = netip.AddrPortFrom(machine.Address, placement.Port).String()
+	}
+	return fmt.Appendf(body, `{"targets":[%q],"labels":{"__meta_lumen_service":%q,"__meta_lumen_index":"%d","__meta_lumen_machine":%q}}`,
+		target, result.plan.Services[result.Service].Name, result.plan.GetInstanceIndex(result.Service, id), machine.Name)
+}
 
 // appendAnswerPrefix encodes without reflection or allocation. Nothing needs escaping: the manifest
 // admits only DNS names, and addresses without a zone.
@@ -35,10 +66,7 @@ func appendAnswerPrefix(body []byte, result *lookupResult) []byte {
 	return append(body, `,"instances":[`...)
 }
 
-func appendInstance(body []byte, result *lookupResult, id region.InstanceID, isFirst bool) []byte {
-	if !isFirst {
-		body = append(body, ',')
-	}
+func appendInstance(body []byte, result *lookupResult, id region.InstanceID) []byte {
 	placement := result.GetPlacement(result.plan, id)
 	machine := &result.plan.Machines[placement.Machine]
 	body = strconv.AppendUint(append(body, `{"index":`...), uint64(result.plan.GetInstanceIndex(result.Service, id)), 10)
@@ -48,17 +76,18 @@ func appendInstance(body []byte, result *lookupResult, id region.InstanceID, isF
 	return append(body, '}')
 }
 
-func appendAnswerJSON(body []byte, result *lookupResult) []byte {
-	body = appendAnswerPrefix(body, result)
+func appendAnswerJSON(body []byte, result *lookupResult, format answerFormat) []byte {
+	body = format.appendPrefix(body, result)
 	for i, id := range result.Instances {
-		body = appendInstance(body, result, id, i == 0)
+		body = format.appendElement(body, result, id, i == 0)
 	}
-	return append(body, answerSuffix...)
+	return append(body, format.suffix...)
 }
 
 // answerStream encodes a large answer as its client reads it. It holds one bit for each instance of the service.
 type answerStream struct {
 	result    lookupResult
+	format    answerFormat
 	remaining subsetIterator
 	pending   []byte // encoded and not yet read
 
@@ -67,8 +96,8 @@ type answerStream struct {
 }
 
 // newAnswerStream also returns the stream's length. It calls release once: at Close, or when the client stalls.
-func newAnswerStream(result lookupResult, release func()) (_ *answerStream, length int) {
-	s := &answerStream{result: result, remaining: *result.streamed, pending: appendAnswerPrefix(nil, &result), release: sync.OnceFunc(release)}
+func newAnswerStream(result lookupResult, format answerFormat, release func()) (_ *answerStream, length int) {
+	s := &answerStream{result: result, format: format, remaining: *result.streamed, pending: format.appendPrefix(nil, &result), release: sync.OnceFunc(release)}
 	length = len(s.pending)
 	var scratch []byte
 	for counter := s.remaining; !counter.isDone(); {
@@ -81,9 +110,9 @@ func newAnswerStream(result lookupResult, release func()) (_ *answerStream, leng
 
 func (s *answerStream) appendNextInstance(body []byte, iterator *subsetIterator) []byte {
 	isFirst := iterator.position == 0
-	body = appendInstance(body, &s.result, iterator.takeInstance(), isFirst)
+	body = s.format.appendElement(body, &s.result, iterator.takeInstance(), isFirst)
 	if iterator.isDone() {
-		body = append(body, answerSuffix...)
+		body = append(body, s.format.suffix...)
 	}
 	return body
 }

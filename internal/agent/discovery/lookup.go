@@ -29,6 +29,7 @@ type Query struct {
 	// Cache changes no answer. Without it each lookup with a Filter scans the service's instances.
 	Cache *Cache
 
+	isStable  bool // the caller compares answers, so each of this machine has the same subset
 	canStream bool // a large answer may have streamed in place of Instances
 }
 

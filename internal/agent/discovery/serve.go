@@ -70,8 +70,7 @@ func Serve(ctx context.Context, config Config) error {
 		if err != nil {
 			return err
 		}
-		server := &dns.Server{Listener: newEvictingListener(serving, listener, maxDNSConnections), MaxTCPQueries: -1}
-		return serveDNS(serving, server, dnsResolver, logger)
+		return serveTCP(serving, newEvictingListener(serving, listener, maxDNSConnections), dnsResolver)
 	})
 	if err := group.Wait(); ctx.Err() == nil {
 		return fmt.Errorf("serve discovery on %s: %w", address, err)
@@ -81,7 +80,7 @@ func Serve(ctx context.Context, config Config) error {
 
 func serveDNS(ctx context.Context, server *dns.Server, resolver resolver, logger *slog.Logger) error {
 	server.Handler = dns.HandlerFunc(func(writer dns.ResponseWriter, request *dns.Msg) {
-		if _, err := writer.Write(resolver.buildDNSReply(ctx, request, server.Listener != nil)); err != nil {
+		if _, err := writer.Write(resolver.awaitUDPReply(ctx, request)); err != nil {
 			logger.Debug("DNS reply not sent", "error", err)
 		}
 	})

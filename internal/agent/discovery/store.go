@@ -130,8 +130,10 @@ func newResolver(config Config) resolver {
 }
 
 func (r resolver) lookUpNow(query Query) lookupResult {
-	// A counter would resonate with callers that alternate between names.
-	query.Machine, query.Rotation = r.machine, rand.Uint32()
+	query.Machine = r.machine
+	if !query.isStable {
+		query.Rotation = rand.Uint32() // a counter would resonate with callers that alternate between names
+	}
 	return r.store.lookUpNow(query)
 }
 

@@ -38,7 +38,7 @@ func newZone(compiled *plan.Plan) *zone {
 // findName reports whether a lowercase name exists, and returns its machine or nil.
 func (z *zone) findName(name string) (machine *plan.Machine, exists bool) {
 	if service, isService := strings.CutSuffix(name, serviceSuffix); isService {
-		_, exists = z.plan.FindService(service)
+		exists = z.hasServiceName(service)
 	} else if strings.HasSuffix(name, machineSuffix) {
 		targets, sorted := z.getTargets(), z.getSortedMachines()
 		compareTarget := func(id region.MachineID, name string) int { return strings.Compare(targets[id], name) }
@@ -47,6 +47,15 @@ func (z *zone) findName(name string) (machine *plan.Machine, exists bool) {
 		}
 	}
 	return nil, exists || z.getAncestors()[name]
+}
+
+// hasServiceName reports whether a name, without serviceSuffix, is that of a service or derives from one.
+func (z *zone) hasServiceName(name string) bool {
+	isDeclared := func(service string, isWellFormed bool) bool {
+		_, isFound := z.plan.FindService(service)
+		return isWellFormed && isFound
+	}
+	return isDeclared(name, true) || isDeclared(parseSRVName(name)) || isDeclared(parseSRVParent(name))
 }
 
 func (z *zone) listTargets() []string {
@@ -75,6 +84,9 @@ func (z *zone) collectAncestors() map[string]bool {
 	}
 	for i := range z.plan.Services {
 		addAncestors(z.plan.Services[i].Name + serviceSuffix)
+		for _, protocol := range srvProtocols {
+			addAncestors("_" + z.plan.Services[i].Name + "." + protocol + serviceSuffix)
+		}
 	}
 	for i := range z.plan.Machines {
 		addAncestors(z.plan.Machines[i].Name + machineSuffix)
