@@ -40,9 +40,11 @@ type CompiledManifest struct {
 // Move gives one instance, or all of a machine or a domain, another placement.
 type Move struct {
 	Instance string `json:"instance"` // SERVICE/INDEX, a machine or a domain
-	// Machine is the destination. For a machine or a domain it may also be a domain, or empty for any live machine.
+	// Machine is the destination. If it is a domain, or empty, Lumen chooses among the live machines.
 	Machine string `json:"machine"`
 	Port    uint16 `json:"port,omitempty"` // 0 keeps the instance's port
+	// OnlyNeeded limits the move of a machine or a domain to the instances that min_ready lacks on the other live machines.
+	OnlyNeeded bool `json:"only_needed,omitempty"`
 }
 
 // PlanChangeResult says what a plan change did, or would do.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -53,7 +54,15 @@ func newLogsCommand() *cobra.Command {
 	})
 }
 
+var darkCauses = []client.CauseKind{client.CauseDarkMachine, client.CauseDarkDomain}
+
 func chooseLogInstance(service string, explanation *client.Explanation) string {
+	// A replacement has more to show than an original on a dark machine.
+	for _, note := range explanation.Notes {
+		if note.Kind == client.CauseReplacement && len(explanation.Chain) > 0 && slices.Contains(darkCauses, explanation.Chain[len(explanation.Chain)-1].Kind) {
+			return note.Subject.Name
+		}
+	}
 	for _, cause := range explanation.Chain {
 		if strings.HasPrefix(cause.Instance, service+"/") {
 			return cause.Instance

@@ -95,16 +95,17 @@ func (o *planChangeOptions) commitPlanChange(
 
 func newMoveCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "move SERVICE/INDEX MACHINE | move MACHINE|DOMAIN [DESTINATION]",
+		Use:   "move SERVICE/INDEX|MACHINE|DOMAIN [DESTINATION]",
 		Short: "Move one instance, or all of a machine or a domain, as when that is dark",
 		Long: "Move one instance, or all of a machine or a domain, as when that is dark.\n" +
 			"An instance must have no open grant: run lumen fence for a silent machine, or lumen stop on a live one. Its data is not copied.\n" +
-			"For a machine or a domain, Lumen chooses live machines of the same pool, within DESTINATION (a machine or a domain) if that is\n" +
-			"given, and names the instances that stay.\n" +
+			"DESTINATION is a machine or a domain. Within it, or else in the region, Lumen chooses live machines of the same pool, and\n" +
+			"names the instances that stay.\n" +
 			"A later lumen apply keeps the move for as long as the manifest names the old machine.",
 		Args: cobra.RangeArgs(1, 2),
 	}
 	options, move := addPlanChangeFlags(command), client.Move{}
+	command.Flags().BoolVar(&move.OnlyNeeded, "needed", false, "move only the instances that min_ready lacks on the other live machines")
 	command.Flags().Uint16Var(&move.Port, "port", 0, "its `port` on the new machine (default: the present one)")
 	return connectLeaderWithin(command, planChangeTimeout, func(ctx context.Context, operator *client.Operator, arguments []string) error {
 		if move.Instance, options.change.Move = arguments[0], &move; len(arguments) > 1 {

@@ -39,10 +39,13 @@ type RecordedEntry struct {
 	BootIndexes     []uint64 `protobuf:"varint,10,rep,packed,name=boot_indexes,json=bootIndexes,proto3" json:"boot_indexes,omitempty"`
 	Registrations   []uint64 `protobuf:"varint,11,rep,packed,name=registrations,proto3" json:"registrations,omitempty"`
 	// By domain; empty if none changed.
-	BudgetMilliwatts []int64                `protobuf:"varint,12,rep,packed,name=budget_milliwatts,json=budgetMilliwatts,proto3" json:"budget_milliwatts,omitempty"`
-	Events           []*RecordedEntry_Event `protobuf:"bytes,13,rep,name=events,proto3" json:"events,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	BudgetMilliwatts []int64                      `protobuf:"varint,12,rep,packed,name=budget_milliwatts,json=budgetMilliwatts,proto3" json:"budget_milliwatts,omitempty"`
+	Events           []*RecordedEntry_Event       `protobuf:"bytes,13,rep,name=events,proto3" json:"events,omitempty"`
+	Replacements     []*RecordedEntry_Replacement `protobuf:"bytes,140,rep,name=replacements,proto3" json:"replacements,omitempty"`
+	// The values that an operator has lowered, or that are restored.
+	MinReadies    []*RecordedEntry_MinReady `protobuf:"bytes,141,rep,name=min_readies,json=minReadies,proto3" json:"min_readies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecordedEntry) Reset() {
@@ -162,6 +165,20 @@ func (x *RecordedEntry) GetBudgetMilliwatts() []int64 {
 func (x *RecordedEntry) GetEvents() []*RecordedEntry_Event {
 	if x != nil {
 		return x.Events
+	}
+	return nil
+}
+
+func (x *RecordedEntry) GetReplacements() []*RecordedEntry_Replacement {
+	if x != nil {
+		return x.Replacements
+	}
+	return nil
+}
+
+func (x *RecordedEntry) GetMinReadies() []*RecordedEntry_MinReady {
+	if x != nil {
+		return x.MinReadies
 	}
 	return nil
 }
@@ -345,11 +362,132 @@ func (x *RecordedEntry_Event) GetEffect() string {
 	return ""
 }
 
+// One that has ended has the phase idle.
+type RecordedEntry_Replacement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Machine       uint32                 `protobuf:"varint,2,opt,name=machine,proto3" json:"machine,omitempty"`
+	Generation    uint32                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	Phase         uint32                 `protobuf:"varint,4,opt,name=phase,proto3" json:"phase,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordedEntry_Replacement) Reset() {
+	*x = RecordedEntry_Replacement{}
+	mi := &file_lumen_v1_recording_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordedEntry_Replacement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordedEntry_Replacement) ProtoMessage() {}
+
+func (x *RecordedEntry_Replacement) ProtoReflect() protoreflect.Message {
+	mi := &file_lumen_v1_recording_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordedEntry_Replacement.ProtoReflect.Descriptor instead.
+func (*RecordedEntry_Replacement) Descriptor() ([]byte, []int) {
+	return file_lumen_v1_recording_proto_rawDescGZIP(), []int{0, 2}
+}
+
+func (x *RecordedEntry_Replacement) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RecordedEntry_Replacement) GetMachine() uint32 {
+	if x != nil {
+		return x.Machine
+	}
+	return 0
+}
+
+func (x *RecordedEntry_Replacement) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *RecordedEntry_Replacement) GetPhase() uint32 {
+	if x != nil {
+		return x.Phase
+	}
+	return 0
+}
+
+type RecordedEntry_MinReady struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
+	Count         uint32                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordedEntry_MinReady) Reset() {
+	*x = RecordedEntry_MinReady{}
+	mi := &file_lumen_v1_recording_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordedEntry_MinReady) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordedEntry_MinReady) ProtoMessage() {}
+
+func (x *RecordedEntry_MinReady) ProtoReflect() protoreflect.Message {
+	mi := &file_lumen_v1_recording_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordedEntry_MinReady.ProtoReflect.Descriptor instead.
+func (*RecordedEntry_MinReady) Descriptor() ([]byte, []int) {
+	return file_lumen_v1_recording_proto_rawDescGZIP(), []int{0, 3}
+}
+
+func (x *RecordedEntry_MinReady) GetService() uint32 {
+	if x != nil {
+		return x.Service
+	}
+	return 0
+}
+
+func (x *RecordedEntry_MinReady) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 var File_lumen_v1_recording_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_recording_proto_rawDesc = "" +
 	"\n" +
-	"\x18lumen/v1/recording.proto\x12\blumen.v1\"\xf9\x06\n" +
+	"\x18lumen/v1/recording.proto\x12\blumen.v1\"\xb2\t\n" +
 	"\rRecordedEntry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12B\n" +
@@ -367,7 +505,10 @@ const file_lumen_v1_recording_proto_rawDesc = "" +
 	" \x03(\x04R\vbootIndexes\x12$\n" +
 	"\rregistrations\x18\v \x03(\x04R\rregistrations\x12+\n" +
 	"\x11budget_milliwatts\x18\f \x03(\x03R\x10budgetMilliwatts\x125\n" +
-	"\x06events\x18\r \x03(\v2\x1d.lumen.v1.RecordedEntry.EventR\x06events\x1a\xd9\x01\n" +
+	"\x06events\x18\r \x03(\v2\x1d.lumen.v1.RecordedEntry.EventR\x06events\x12H\n" +
+	"\freplacements\x18\x8c\x01 \x03(\v2#.lumen.v1.RecordedEntry.ReplacementR\freplacements\x12B\n" +
+	"\vmin_readies\x18\x8d\x01 \x03(\v2 .lumen.v1.RecordedEntry.MinReadyR\n" +
+	"minReadies\x1a\xd9\x01\n" +
 	"\n" +
 	"Checkpoint\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
@@ -383,7 +524,17 @@ const file_lumen_v1_recording_proto_rawDesc = "" +
 	"\x06target\x18\x04 \x01(\tR\x06target\x12\x14\n" +
 	"\x05actor\x18\x05 \x01(\tR\x05actor\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12\x16\n" +
-	"\x06effect\x18\a \x01(\tR\x06effectB*Z(lumen.example/lumen.git/internal/lumenpbb\x06proto3"
+	"\x06effect\x18\a \x01(\tR\x06effect\x1am\n" +
+	"\vReplacement\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
+	"\amachine\x18\x02 \x01(\rR\amachine\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\rR\n" +
+	"generation\x12\x14\n" +
+	"\x05phase\x18\x04 \x01(\rR\x05phase\x1a:\n" +
+	"\bMinReady\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\rR\aservice\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\rR\x05countB*Z(lumen.example/lumen.git/internal/lumenpbb\x06proto3"
 
 var (
 	file_lumen_v1_recording_proto_rawDescOnce sync.Once
@@ -397,20 +548,24 @@ func file_lumen_v1_recording_proto_rawDescGZIP() []byte {
 	return file_lumen_v1_recording_proto_rawDescData
 }
 
-var file_lumen_v1_recording_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_lumen_v1_recording_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_lumen_v1_recording_proto_goTypes = []any{
-	(*RecordedEntry)(nil),            // 0: lumen.v1.RecordedEntry
-	(*RecordedEntry_Checkpoint)(nil), // 1: lumen.v1.RecordedEntry.Checkpoint
-	(*RecordedEntry_Event)(nil),      // 2: lumen.v1.RecordedEntry.Event
+	(*RecordedEntry)(nil),             // 0: lumen.v1.RecordedEntry
+	(*RecordedEntry_Checkpoint)(nil),  // 1: lumen.v1.RecordedEntry.Checkpoint
+	(*RecordedEntry_Event)(nil),       // 2: lumen.v1.RecordedEntry.Event
+	(*RecordedEntry_Replacement)(nil), // 3: lumen.v1.RecordedEntry.Replacement
+	(*RecordedEntry_MinReady)(nil),    // 4: lumen.v1.RecordedEntry.MinReady
 }
 var file_lumen_v1_recording_proto_depIdxs = []int32{
 	1, // 0: lumen.v1.RecordedEntry.checkpoint:type_name -> lumen.v1.RecordedEntry.Checkpoint
 	2, // 1: lumen.v1.RecordedEntry.events:type_name -> lumen.v1.RecordedEntry.Event
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 2: lumen.v1.RecordedEntry.replacements:type_name -> lumen.v1.RecordedEntry.Replacement
+	4, // 3: lumen.v1.RecordedEntry.min_readies:type_name -> lumen.v1.RecordedEntry.MinReady
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_lumen_v1_recording_proto_init() }
@@ -424,7 +579,7 @@ func file_lumen_v1_recording_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lumen_v1_recording_proto_rawDesc), len(file_lumen_v1_recording_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"slices"
 
 	"lumen.example/lumen.git/internal/base/region"
@@ -31,6 +32,8 @@ type dependencyState struct {
 	instances     region.InstanceTable[servingState]
 	services      []servingState
 	servingCounts []int // by service
+	// loweredMinReadies holds what an operator has stated that a service's dependents need. That stays true.
+	loweredMinReadies map[region.ServiceID]int
 }
 
 // followDependencies extends the state to the present plan, whose edges may differ.
@@ -39,8 +42,8 @@ func (t *instanceTracker) followDependencies() {
 	state.instances.Extend(len(t.plan.Instances))
 	state.services = append(state.services, make([]servingState, len(t.plan.Services)-len(state.services))...)
 	state.servingCounts = append(state.servingCounts, make([]int, len(t.plan.Services)-len(state.servingCounts))...)
-	for id, service := range t.plan.Services {
-		state.services[id].update(state.servingCounts[id] >= service.MinReady)
+	for id := range region.ServiceID(len(t.plan.Services)) {
+		state.services[id].update(t.isServiceServing(id))
 	}
 	for id := range region.ServiceID(len(t.plan.Services)) {
 		t.storeServiceBlock(id)
@@ -50,6 +53,24 @@ func (t *instanceTracker) followDependencies() {
 			t.storeInstanceBlock(id)
 		}
 	}
+}
+
+func (t *instanceTracker) isServiceServing(id region.ServiceID) bool {
+	count, lowered := t.dependencies.servingCounts[id], t.dependencies.loweredMinReadies[id]
+	return count >= t.plan.Services[id].MinReady || lowered > 0 && count >= lowered
+}
+
+// lowerMinReady lets the fakes that wait for a service go on with count instances of it.
+func (t *instanceTracker) lowerMinReady(id region.ServiceID, count int) {
+	state := &t.dependencies
+	if t.table == nil || count >= cmp.Or(state.loweredMinReadies[id], t.plan.Services[id].MinReady) {
+		return
+	}
+	if state.loweredMinReadies == nil {
+		state.loweredMinReadies = map[region.ServiceID]int{}
+	}
+	state.loweredMinReadies[id] = count
+	t.followDependencies()
 }
 
 func (t *instanceTracker) setServing(id region.InstanceID, isServing bool) {
@@ -67,7 +88,7 @@ func (t *instanceTracker) setServing(id region.InstanceID, isServing bool) {
 	} else {
 		state.servingCounts[placement.Service]--
 	}
-	if service := &t.plan.Services[placement.Service]; state.services[placement.Service].update(state.servingCounts[placement.Service] >= service.MinReady) {
+	if service := &t.plan.Services[placement.Service]; state.services[placement.Service].update(t.isServiceServing(placement.Service)) {
 		for _, edge := range service.Dependents {
 			t.storeServiceBlock(t.plan.Edges[edge].From)
 		}

@@ -145,6 +145,8 @@ func (m *monitor) handleMessage(header *ipc.Header, payload []byte) {
 		} else if event.Kind == history.PlanActivated {
 			m.receivePlanPart(event)
 			return
+		} else if event.Kind == history.ControlApplied && event.Detail == history.DetailMinReady {
+			m.instances.lowerMinReady(event.Service, int(event.Digest))
 		}
 		m.observeEvent(event)
 	case ipc.KindPhase:

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lumen.example/lumen.git/internal/base/column"
+	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/server/recording"
@@ -43,9 +44,14 @@ func BuildFromRecording(collection *recording.Collection, recoveryIndex uint64) 
 	audit := newLedgerAudit(recoveryIndex)
 	auditor.Go(func() { recording.Merge(segments, endIndex, audit.checkStep) })
 	var lastPlan *plan.Plan
+	lowestMinReadies := map[region.ServiceID]int{}
 	lastIndex, problems := recording.Merge(segments, endIndex, func(step recording.Step) {
 		if step.Checkpoint != nil {
 			lastPlan, r.header = step.Plan, buildHeader(step)
+		}
+		for _, changed := range step.MinReadies {
+			id, count := region.ServiceID(changed.Service), int(changed.Count)
+			lowestMinReadies[id] = min(count, cmp.Or(lowestMinReadies[id], count))
 		}
 	})
 	wrapProblems := func(err error) error {
@@ -58,6 +64,7 @@ func BuildFromRecording(collection *recording.Collection, recoveryIndex uint64) 
 		r.duration = 0
 	}
 	latest := newProjection(lastPlan)
+	latest.lowerMinReadies(lowestMinReadies)
 	r.manifest, r.replayEvents = latest.manifest, func(observe func(*history.Event)) error {
 		events := newTranslator(latest, recoveryIndex, observe)
 		events.omitsLedgerOutages = true

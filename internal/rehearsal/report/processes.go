@@ -165,6 +165,12 @@ func (t *processTable) deriveScenario() *scenario.Scenario {
 				starts[index].Failures = scenario.Always
 			}
 		}
+		// A scenario has no rows for replacements, which take the durations of their service's rows.
+		for _, id := range t.layout.ListReplacements(region.ServiceID(service)) {
+			if original := t.layout.GetOriginal(id); t.instances[id].duration != scenario.Never && !t.instances[original].wasReady {
+				starts[original-first].Duration = t.instances[id].duration
+			}
+		}
 	}
 	return derived
 }

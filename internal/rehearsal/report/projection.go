@@ -18,7 +18,7 @@ type projection struct {
 }
 
 func newProjection(compiled *plan.Plan) *projection {
-	declared := &manifest.Manifest{Region: compiled.Region, Orchestrator: manifest.Orchestrator{Nodes: make([]manifest.Node, 1)}}
+	declared := &manifest.Manifest{Region: compiled.Region, Orchestrator: manifest.Orchestrator{Nodes: make([]manifest.Node, 1), ReplaceAfter: compiled.ReplaceAfter}}
 	p := &projection{plan: compiled, manifest: declared}
 	for _, domain := range compiled.Domains {
 		declared.Domains = append(declared.Domains, manifest.Domain{Name: domain.Name, Parent: domain.Parent, Budget: domain.Budget})
@@ -51,6 +51,16 @@ func (p *projection) projectPlacement(id region.InstanceID) manifest.Instance {
 	placement := p.plan.GetPlacement(id)
 	placement.Machine = p.machineIDs[placement.Machine]
 	return placement
+}
+
+// lowerMinReadies takes the plan's IDs. The measures then count what ran on the operator's decision as startable.
+func (p *projection) lowerMinReadies(counts map[region.ServiceID]int) {
+	for id, count := range counts {
+		if p.plan.Services[id].Admission != plan.Removed {
+			service := &p.manifest.Services[p.serviceIDs[id]]
+			service.MinReady = min(service.MinReady, count)
+		}
+	}
 }
 
 // removeSoftEdges keeps the checker from judging waivers, whose timers may have begun before the record.

@@ -52,7 +52,24 @@ func listEndedStalls(path *planning.CriticalPath, actions []Action) []EndedStall
 
 // composeSummary says which promise was broken, why the recovery took as long as it did, and what is still down.
 func (r *Report) composeSummary() []string {
-	return slices.Concat([]string{}, r.describeViolations(), r.describeDuration(), r.describeRemainder())
+	return slices.Concat([]string{}, r.describeViolations(), r.describeDuration(), r.describeLowering(), r.describeRemainder())
+}
+
+func (r *Report) describeLowering() []string {
+	var targets []string
+	for _, action := range r.Actions {
+		if action.Action == "set_min_ready" && !slices.Contains(targets, action.Target) {
+			targets = append(targets, action.Target)
+		}
+	}
+	if len(targets) == 0 {
+		return nil
+	}
+	basis := "the declared values"
+	if r.Recovery != 0 {
+		basis = "the lowest values"
+	}
+	return []string{fmt.Sprintf("An operator lowered min_ready for %s, such as %s. The measures use %s.", terminal.FormatQuantity(len(targets), "service"), targets[0], basis)}
 }
 
 func (r *Report) describeViolations() (sentences []string) {

@@ -1,6 +1,8 @@
 package report
 
 import (
+	"slices"
+
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
@@ -25,7 +27,8 @@ type translator struct {
 	omitsLedgerOutages bool
 
 	entry     *recording.Entry
-	instances []mirroredInstance
+	instances region.InstanceTable[mirroredInstance]
+	hosts     replacementHosts
 	machines  []mirroredMachine
 	budgets   []region.Milliwatts
 }
@@ -51,11 +54,14 @@ type mirroredMachine struct {
 
 // newTranslator takes the projection of a plan that has all IDs of the entries.
 func newTranslator(p *projection, recoveryIndex uint64, observe func(*history.Event)) *translator {
-	return &translator{
+	t := &translator{
 		projection: p, recoveryIndex: recoveryIndex, observe: observe,
-		instances: make([]mirroredInstance, len(p.plan.Instances)), machines: make([]mirroredMachine, len(p.plan.Machines)),
-		budgets: column.Map(p.plan.Domains, func(domain plan.Domain) region.Milliwatts { return domain.Budget }),
+		hosts:    replacementHosts{map[region.InstanceID]region.MachineID{}, map[region.MachineID][]region.InstanceID{}},
+		machines: make([]mirroredMachine, len(p.plan.Machines)),
+		budgets:  column.Map(p.plan.Domains, func(domain plan.Domain) region.Milliwatts { return domain.Budget }),
 	}
+	t.instances.Extend(len(p.plan.Instances))
+	return t
 }
 
 // translateEntry emits the entry's grants last, as the ledger applies them.
@@ -73,11 +79,10 @@ func (t *translator) translateEntry(entry *recording.Entry) {
 	}
 	column.Prefetch(t.plan.Instances, ids)
 	for i, id := range ids {
-		instance, generation, phase := &t.instances[id], region.Generation(entry.Generations[i]), region.Phase(entry.Phases[i])
-		if generation != instance.generation || phase != instance.phase {
-			instance.generation, instance.phase, instance.isNewGrant = generation, phase, phase == region.PhaseStarting && entry.Checkpoint == nil
-		}
+		t.updateRecord(id, region.Generation(entry.Generations[i]), region.Phase(entry.Phases[i]))
 	}
+	ids = append(ids, t.updateReplacements(entry)...)
+	t.emitMinReadies(entry)
 	for i, id := range entry.Machines {
 		if !t.plan.Machines[id].IsRemoved {
 			t.updateMachine(region.MachineID(id), entry.BootIndexes[i], entry.Registrations[i], ledger.MachineStatus(entry.MachineStatuses[i]))
@@ -90,6 +95,12 @@ func (t *translator) translateEntry(entry *recording.Entry) {
 	}
 }
 
+func (t *translator) updateRecord(id region.InstanceID, generation region.Generation, phase region.Phase) {
+	if instance := t.instances.Get(id); generation != instance.generation || phase != instance.phase {
+		instance.generation, instance.phase, instance.isNewGrant = generation, phase, phase == region.PhaseStarting && t.entry.Checkpoint == nil
+	}
+}
+
 func (t *translator) emitEvent(event history.Event) {
 	t.event = event
 	t.event.Time = clock.Instant(t.entry.Time)
@@ -97,7 +108,7 @@ func (t *translator) emitEvent(event history.Event) {
 }
 
 func (t *translator) updateMachine(id region.MachineID, bootIndex, registration uint64, status ledger.MachineStatus) {
-	machine, instances := &t.machines[id], t.plan.Machines[id].Instances
+	machine, instances := &t.machines[id], append(slices.Clip(t.plan.Machines[id].Instances), t.hosts.byMachine[id]...)
 	emit := func(kind history.Kind, detail string) {
 		t.emitEvent(history.Event{Kind: kind, Machine: t.machineIDs[id], Detail: detail})
 	}
@@ -127,23 +138,23 @@ func (t *translator) updateMachine(id region.MachineID, bootIndex, registration 
 }
 
 func (t *translator) emitProcessEvent(id region.InstanceID, kind history.Kind, detail string) {
-	placement := t.plan.Instances[id]
+	placement := t.getPlacement(id)
 	t.emitEvent(history.Event{
 		Kind: kind, Machine: t.machineIDs[placement.Machine], Service: t.serviceIDs[placement.Service], Index: placement.Index,
-		Generation: t.instances[id].shown.generation, Detail: detail,
+		Generation: t.instances.Get(id).shown.generation, Detail: detail,
 	})
 }
 
 func (t *translator) endProcess(id region.InstanceID) {
-	if t.instances[id].shown.isLive {
+	if t.instances.Get(id).shown.isLive {
 		t.emitProcessEvent(id, history.ProcessExit, "")
 	}
-	t.instances[id].shown = shownProcess{}
+	t.instances.Get(id).shown = shownProcess{}
 }
 
 // showInstance emits the events that take the shown process to the instance's record.
 func (t *translator) showInstance(id region.InstanceID, includesGrants bool) {
-	instance, placement := &t.instances[id], t.plan.Instances[id]
+	instance, placement := t.instances.Get(id), t.getPlacement(id)
 	machine := &t.machines[placement.Machine]
 	if placement.IsRemoved || !machine.isShown {
 		instance.isNewGrant = false
@@ -161,7 +172,7 @@ func (t *translator) showInstance(id region.InstanceID, includesGrants bool) {
 			}
 		}
 		instance.isNewGrant = false
-		instance.shown = shownProcess{generation: instance.generation, exists: true, isLive: true, isStarting: true, isSurging: t.plan.GetService(id).Warmup > 0}
+		instance.shown = shownProcess{generation: instance.generation, exists: true, isLive: true, isStarting: true, isSurging: t.plan.GetService(id.Original()).Warmup > 0}
 		t.emitProcessEvent(id, history.ProcessStart, detail)
 	}
 	if instance.shown.isLive && instance.phase != region.PhaseStarting {
@@ -171,7 +182,7 @@ func (t *translator) showInstance(id region.InstanceID, includesGrants bool) {
 
 // advanceProcess takes a live process that has been ready.
 func (t *translator) advanceProcess(id region.InstanceID, isReady bool) {
-	phase, shown := t.instances[id].phase, &t.instances[id].shown
+	phase, shown := t.instances.Get(id).phase, &t.instances.Get(id).shown
 	if shown.isStarting || isReady && !shown.isReady {
 		shown.isStarting, shown.isReady = false, true
 		t.emitProcessEvent(id, history.ProcessReady, "")

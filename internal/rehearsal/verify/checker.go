@@ -93,6 +93,8 @@ func (c *Checker) checkEvent(event *history.Event) error {
 		c.observePreparation(event)
 	case event.Kind <= history.UnexpectedExit:
 		c.observeEnvironment(event)
+	case c.protocol == nil && event.Kind == history.ControlApplied && event.Detail == history.DetailMinReady:
+		c.applyMinReady(event)
 	case c.protocol != nil && event.Kind == history.PlanActivated:
 		return c.activatePlan(event)
 	case c.protocol != nil:

@@ -179,7 +179,7 @@ func (d *Diagnosis) describeOutage(found *blocker, name string) (string, []clien
 	if found.kind == darkDomain {
 		summary = formatText("all %d machines of domain %s have been silent for %s", d.byDomain[found.subject].machines.Total, name, silence)
 	}
-	if !found.isOverdue {
+	if !found.isOverdue && !d.isSuperseded(found) {
 		return summary + ", and may still be booting", nil
 	}
 	if found.kind == darkMachine && d.isFenced(found) {

@@ -162,15 +162,13 @@ func (d *Diagnosis) describeDecision(found *decision) client.Decision {
 	return described
 }
 
-// newMoveRemedy moves one needed instance alone, and otherwise all of the outage. It begins with the fence that the move requires.
+// newMoveRemedy moves only what is needed, since the data of the others may yet return. It begins with the fence that the move requires.
 func (d *Diagnosis) newMoveRemedy(outage obstacle, needed []region.InstanceID) client.Remedy {
 	subject := getOutageTarget(outage)
-	name, arguments := subject.GetName(d.plan), []string{"move", subject.Format(d.plan)}
+	name, arguments := subject.GetName(d.plan), []string{"move", subject.Format(d.plan), "--needed"}
 	moved := subject.ListInstances(d.plan)
 	if len(needed) == 1 {
-		if destination, exists := d.findDestination(needed[0], nil); exists {
-			arguments, moved = []string{"move", d.plan.FormatInstance(needed[0]), d.plan.Machines[destination].Name}, slices.Values(needed)
-		}
+		arguments, moved = []string{"move", d.plan.FormatInstance(needed[0])}, slices.Values(needed)
 	}
 	remedy := newRemedy("if "+name+" cannot be powered on; local data stays behind", name+" is dark", arguments...)
 	for id := range moved {

@@ -47,6 +47,17 @@ func (d *Diagnosis) findPlacementFailure(original region.InstanceID) placementFa
 }
 
 func (d *Diagnosis) describeUnplacedReplacement(found *blocker, name string) (string, []client.Remedy) {
+	summary, remedies := d.describePlacementFailure(found, name)
+	for _, id := range d.state.ListServiceReplacements(region.ServiceID(found.subject)) {
+		if held := d.plan.FormatInstance(id); d.classifyReplacement(id) == replacementHeld {
+			return summary + "; a stop order holds its replacement " + held,
+				slices.Insert(remedies, 0, newRemedy("when the reason for the stop is gone", "the stop is over", "start", held))
+		}
+	}
+	return summary, remedies
+}
+
+func (d *Diagnosis) describePlacementFailure(found *blocker, name string) (string, []client.Remedy) {
 	waiting := d.services[found.subject].replacement
 	placement := d.plan.Instances[waiting.instance]
 	machines, reason := "live machine", "place replacements of "+name

@@ -96,7 +96,7 @@ func TestDecisionsAreRankedAndCountEachFreedServiceOnce(t *testing.T) {
 		command                  string
 		waitingCount, freedCount int
 	}
-	expected := []row{{"lumen min-ready store 1 ", 3, 2}, {"lumen fence machine/m4 --reason 'm4 is powered off' && lumen move small/0 m", 2, 2}}
+	expected := []row{{"lumen min-ready store 1 ", 3, 2}, {"lumen fence machine/m4 --reason 'm4 is powered off' && lumen move small/0 --", 2, 2}}
 	if len(progress.Decisions) != len(expected) {
 		t.Fatalf("decisions %+v, expected %v", progress.Decisions, expected)
 	}

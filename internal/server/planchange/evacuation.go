@@ -2,12 +2,10 @@ package planchange
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
-	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/base/terminal"
 	"lumen.example/lumen.git/internal/ledger"
@@ -26,7 +24,7 @@ const (
 	staysUnplaced = "no machine of their pool has their port free and their local dependencies, or each has an instance of the service already"
 )
 
-// evacuation chooses a machine for each instance of a machine or a domain.
+// evacuation chooses a machine for each instance of a target.
 type evacuation struct {
 	state *ledger.State
 	plan  *plan.Plan
@@ -51,19 +49,12 @@ type searchKey struct {
 	allowsSibling bool
 }
 
-func (b *builder) moveAll(move *client.Move, source target.Target) error {
+func (b *builder) moveAll(source, destination target.Target, isOnlyNeeded bool) error {
 	active := b.Active.Plan
-	destination, err := target.Parse(active, cmp.Or(move.Machine, target.Region.String()), target.Machine, target.Domain, target.Region)
-	if err != nil {
-		return err
-	}
-	if move.Port != 0 {
-		return errors.New("a port can be given only for the move of one instance")
-	}
 	e := newEvacuation(b.State, source, destination)
-	placements, stayed := e.placeInstances(source)
+	placements, stayed := e.placeInstances(source, isOnlyNeeded)
 	if len(placements) == 0 {
-		return Refuse("%s", strings.Join(slices.Insert(stayed, 0, "no instance of "+source.Format(active)+" can be moved"), "; "))
+		return Refuse("%s", strings.Join(slices.Insert(stayed, 0, "no instance of "+source.Format(active)+" is to be moved"), "; "))
 	}
 	b.event.Action, b.event.Target, b.launches = ActionMove, source.Format(active), b.Active.Launches
 	b.event.Detail = terminal.FormatQuantity(len(placements), "instance") + " to " + destination.Format(active)
@@ -109,7 +100,7 @@ func (e *evacuation) takePower(machine region.MachineID, service *plan.Service) 
 }
 
 // placeInstances goes by priority. It returns a sentence for each cause for which instances stay.
-func (e *evacuation) placeInstances(source target.Target) (placements []plan.Placement, stayed []string) {
+func (e *evacuation) placeInstances(source target.Target, isOnlyNeeded bool) (placements []plan.Placement, stayed []string) {
 	ids := slices.DeleteFunc(slices.Collect(source.ListInstances(e.plan)), func(id region.InstanceID) bool { return e.plan.Instances[id].IsRemoved })
 	slices.SortFunc(ids, func(a, b region.InstanceID) int {
 		return cmp.Or(cmp.Compare(e.plan.GetService(a).EffectivePriority, e.plan.GetService(b).EffectivePriority), cmp.Compare(a, b))
@@ -121,6 +112,9 @@ func (e *evacuation) placeInstances(source target.Target) (placements []plan.Pla
 	isOpen := func(id region.InstanceID) bool { return e.state.GetInstance(id).Phase.IsOpen() }
 	for _, id := range ids {
 		moved, cause := e.plan.Instances[id], staysUnplaced
+		if isOnlyNeeded && missingCounts[moved.Service] <= 0 {
+			continue
+		}
 		if isLocal[moved.Service] {
 			cause = staysLocal
 		} else if slices.ContainsFunc(e.state.ListReplacementsOf(id), isOpen) {
@@ -150,7 +144,7 @@ func (e *evacuation) countMissing(source target.Target, ids []region.InstanceID)
 		}
 		missingCount := e.state.GetMinReady(service) - e.state.CountWorkingReplacements(service)
 		for _, sibling := range e.plan.Services[service].Instances {
-			if placement := e.plan.Instances[sibling]; e.state.ReadySet().IsConfirmed(placement.Machine) && !source.HasMachine(e.plan, placement.Machine) {
+			if placement := e.plan.Instances[sibling]; e.state.ReadySet().IsConfirmed(placement.Machine) && !source.HasMachine(e.plan, placement.Machine) && sibling != id {
 				missingCount--
 			}
 		}
@@ -197,7 +191,7 @@ func (e *evacuation) canHost(machine region.MachineID, id region.InstanceID, all
 		placement := &e.plan.Instances[other]
 		return !allowsSibling && placement.Service == moved.Service || moved.Port != 0 && placement.Port == moved.Port
 	}
-	if !allowsSibling && len(e.plan.ListLocalInstances(machine, moved.Service)) > 0 || slices.ContainsFunc(e.added[machine], conflicts) {
+	if machine == moved.Machine || !allowsSibling && len(e.plan.ListLocalInstances(machine, moved.Service)) > 0 || slices.ContainsFunc(e.added[machine], conflicts) {
 		return false
 	}
 	_, lacksDependency := e.plan.FindMissingLocalDependency(moved, machine)

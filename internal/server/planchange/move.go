@@ -18,22 +18,26 @@ func (b *builder) applyMove(move *client.Move) error {
 		return err
 	case source.IsReplacement():
 		return fmt.Errorf("%s is a replacement, which no plan declares; after lumen stop %[1]s, Lumen creates another elsewhere", source.GetName(b.State.Plan()))
-	case source.Kind != target.Instance:
-		return b.moveAll(move, source)
-	case move.Machine == "":
-		return errors.New("the move of one instance needs a machine")
+	}
+	// A machine may have the name of a domain or of the region.
+	destination, err := target.Parse(b.Active.Plan, move.Machine, target.Machine)
+	if err != nil {
+		destination, err = target.Parse(b.Active.Plan, cmp.Or(move.Machine, target.Region.String()), target.Machine, target.Domain, target.Region)
+	}
+	switch {
+	case err != nil:
+		return err
+	case source.Kind == target.Instance && destination.Kind == target.Machine && !move.OnlyNeeded:
+		return b.moveInstance(move, region.InstanceID(source.ID), region.MachineID(destination.ID))
+	case move.Port != 0:
+		return errors.New("a port can be given only for the move of one instance to a named machine")
 	default:
-		return b.moveInstance(move, region.InstanceID(source.ID))
+		return b.moveAll(source, destination, move.OnlyNeeded)
 	}
 }
 
-func (b *builder) moveInstance(move *client.Move, id region.InstanceID) error {
+func (b *builder) moveInstance(move *client.Move, id region.InstanceID, machineID region.MachineID) error {
 	active := b.Active.Plan
-	machineTarget, err := target.Parse(active, move.Machine, target.Machine)
-	if err != nil {
-		return err
-	}
-	machineID := region.MachineID(machineTarget.ID)
 	name, placement, machine := active.FormatInstance(id), active.Instances[id], &active.Machines[machineID]
 	port := cmp.Or(move.Port, placement.Port)
 	switch {

@@ -8,8 +8,8 @@ import (
 	"lumen.example/lumen.git/internal/lumenpb"
 )
 
-// formatVersion is the version of the segments and of the timeline file.
-const formatVersion = 1
+// These are the versions of the segments and of the timeline file that this build writes.
+const segmentVersion, timelineVersion = 2, 1
 
 // Entry is what one ledger entry changed, or a checkpoint of the whole state. All nodes record the same changes.
 type Entry = lumenpb.RecordedEntry
@@ -42,6 +42,8 @@ func describeChanges(state *ledger.State, batch *ledger.Batch, changes *ledger.C
 	if changes.BudgetChanged {
 		b.addBudgets()
 	}
+	b.addReplacements(changes.Replacements)
+	b.addMinReadies(changes.MinReadies)
 	b.addEvents(changes.Events)
 	return b.Entry
 }
@@ -56,6 +58,8 @@ func describeState(state *ledger.State) *Entry {
 		b.addMachine(id)
 	}
 	b.addBudgets()
+	b.addReplacements(state.ListReplacements())
+	b.addMinReadies(state.ListLoweredServices())
 	b.addEvents(state.Events())
 	return b.Entry
 }
@@ -64,6 +68,21 @@ func (b *entryBuilder) addInstance(id region.InstanceID) {
 	record := b.state.GetInstance(id)
 	b.InstanceSteps, b.previousInstance = append(b.InstanceSteps, int32(id-b.previousInstance)), id
 	b.Generations, b.Phases = append(b.Generations, uint32(record.Generation)), append(b.Phases, byte(record.Phase))
+}
+
+func (b *entryBuilder) addReplacements(ids []region.InstanceID) {
+	for _, id := range ids {
+		record := b.state.GetInstance(id)
+		b.Replacements = append(b.Replacements, &lumenpb.RecordedEntry_Replacement{
+			Id: uint32(id), Machine: uint32(b.state.GetPlacement(id).Machine), Generation: uint32(record.Generation), Phase: uint32(record.Phase),
+		})
+	}
+}
+
+func (b *entryBuilder) addMinReadies(services []region.ServiceID) {
+	for _, id := range services {
+		b.MinReadies = append(b.MinReadies, &lumenpb.RecordedEntry_MinReady{Service: uint32(id), Count: uint32(b.state.GetMinReady(id))})
+	}
 }
 
 func (b *entryBuilder) addMachine(id region.MachineID) {

@@ -14,6 +14,7 @@ import (
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/diskformat"
+	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/plan"
 )
 
@@ -96,8 +97,8 @@ func (m *merger) mergeEntry(entry *Entry) (err error) {
 	step, checkpoint := Step{Entry: entry, Plan: m.plan}, entry.Checkpoint
 	hasOtherPlan := checkpoint != nil && (m.plan == nil || !bytes.Equal(checkpoint.Plan, m.encodedPlan))
 	switch {
-	case checkpoint != nil && checkpoint.FormatVersion != formatVersion:
-		return diskformat.CheckVersion(checkpoint.FormatVersion, formatVersion)
+	case checkpoint != nil && diskformat.CheckVersion(checkpoint.FormatVersion, segmentVersion) != nil:
+		return diskformat.CheckVersion(checkpoint.FormatVersion, segmentVersion)
 	case entry.Index < m.lastIndex, entry.Index == m.lastIndex && !hasOtherPlan:
 		return nil
 	case checkpoint == nil && (m.plan == nil || entry.Index != m.lastIndex+1):
@@ -126,6 +127,12 @@ func checkColumns(entry *Entry, compiled *plan.Plan) error {
 	for _, step := range entry.InstanceSteps {
 		id += step
 		isValid = isValid && id >= 0 && int(id) < len(compiled.Instances)
+	}
+	for _, recorded := range entry.Replacements {
+		isValid = isValid && compiled.IsValidReplacement(plan.Replacement{ID: region.InstanceID(recorded.Id), Machine: region.MachineID(recorded.Machine)})
+	}
+	for _, changed := range entry.MinReadies {
+		isValid = isValid && int(changed.Service) < len(compiled.Services)
 	}
 	if !isValid {
 		return errors.New("the entry does not fit its plan")

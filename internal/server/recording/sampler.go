@@ -70,7 +70,7 @@ func (s *sampler) advance(state *ledger.State, ledgerTime time.Duration) *stored
 		return nil
 	}
 	s.nextSaveTime = clock.Now().Add(saveInterval)
-	return &storedTimeline{formatVersion, s.Recovery, s.LastIndex, s.Series.Clone(), s.Milestones}
+	return &storedTimeline{timelineVersion, s.Recovery, s.LastIndex, s.Series.Clone(), s.Milestones}
 }
 
 func (s *sampler) followRecovery(state *ledger.State) {
@@ -177,5 +177,5 @@ func decodeTimeline(encoded []byte) (stored storedTimeline, err error) {
 	if err == nil && (stored.Series == nil || !stored.Series.IsValid()) {
 		err = errors.New("the series is inconsistent")
 	}
-	return stored, cmp.Or(diskformat.CheckVersion(stored.Version, formatVersion), err)
+	return stored, cmp.Or(diskformat.CheckVersion(stored.Version, timelineVersion), err)
 }

@@ -118,7 +118,7 @@ func (w *segmentWriter) openSegment(state *ledger.State, beginsRecovery bool) (e
 	}
 	checkpoint := describeState(state)
 	checkpoint.Checkpoint = &lumenpb.RecordedEntry_Checkpoint{
-		FormatVersion: formatVersion, Plan: w.EncodedPlan, Speed: float64(w.Speed),
+		FormatVersion: segmentVersion, Plan: w.EncodedPlan, Speed: float64(w.Speed),
 		RecoveryTime: int64(state.RecoveryStart().Time), BeginsRecovery: beginsRecovery, HasFormerCharges: state.HasLowerCharges(),
 	}
 	writeErr := w.writeEntry(checkpoint)

@@ -1,11 +1,13 @@
 package casetest
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/rehearsal/drill/child"
 	"lumen.example/lumen.git/internal/rehearsal/drill/drilltest"
 )
 
@@ -32,20 +34,56 @@ func TestDecisionsOfStatusEndTheRecovery(t *testing.T) {
 	decisions := waitForProgress(cluster, func(progress *client.Progress) bool {
 		return progress.DecisionCount == 2 && progress.Services.Ready == 2
 	}).Decisions
-	expectSubstrings(t, runControl(t, cluster, 1, "status"), "DECISION", "lumen min-ready store 1", "lumen move machine/m4")
+	expectSubstrings(t, runControl(t, cluster, 1, "status"), "DECISION", "lumen min-ready store 1", "lumen move machine/m4 --needed")
 	runControl(t, cluster, 2, "min-ready store 3 --reason test", "outside 1 to the declared 2")
 
 	expectSubstrings(t, runDecision(t, cluster, decisions[0]), "min_ready 1, was 2")
 	waitForProgress(cluster, func(progress *client.Progress) bool { return progress.Services.Ready == 2+decisions[0].FreedServices })
-	expectSubstrings(t, runDecision(t, cluster, decisions[1]), "queue/0 on m3:7001", "other services need them on their own machine: disk/3")
+	expectSubstrings(t, runDecision(t, cluster, decisions[1]), "queue/0 on m3:7001", "moves +2")
 	waitForProgress(cluster, func(progress *client.Progress) bool { return progress.State == client.StateServing })
-	runControl(t, cluster, 0, "events", "set_min_ready service/store", "move machine/m4", "3 instances to region")
+	expectSubstrings(t, runReport(t, cluster), "(10 startable, 12 declared)", "lowered min_ready")
+	runControl(t, cluster, 2, "move machine/m2 --reason test", "has an open grant")
+	runControl(t, cluster, 0, "move machine/m4 pd-1 --reason test", "store/1 on m3", "other services need them on their own machine: disk/3")
+	runControl(t, cluster, 0, "events", "set_min_ready service/store", "move machine/m4", "2 instances to region", "1 instance to domain/pd-1")
 
-	restorePower := cutRegionPower(cluster)
-	restorePower()
+	cutRegionPower(cluster)()
 	cluster.WaitForEvent("web/0", history.ProcessReady, 2)
 	progress := waitForProgress(cluster, func(progress *client.Progress) bool { return progress.State == client.StateServing })
 	if len(progress.Holds) > 0 {
 		t.Errorf("holds %+v after the next power cut, expected the declared min_ready", progress.Holds)
 	}
+}
+
+// runReport requires that the report from the nodes' recordings has no unserved service and no broken promise.
+func runReport(t *testing.T, cluster *drilltest.Cluster) string {
+	t.Helper()
+	return runControl(t, cluster, 0, "report --output "+filepath.Join(t.TempDir(), "report.html"))
+}
+
+func TestOperatorSeesAndControlsAReplacement(t *testing.T) {
+	t.Parallel()
+	cluster, _, _ := startWithDeadMachine(t, child.RealServices)
+	progress := waitForProgress(cluster, func(progress *client.Progress) bool { return progress.State == client.StateServing })
+	if progress.Instances.Ready != 1 || progress.Instances.Total != 2 || progress.Replacements != (client.ReplacementCounts{Total: 1, Ready: 1}) {
+		t.Errorf("instances %+v and replacements %+v, expected 1 of 2 and one ready replacement", progress.Instances, progress.Replacements)
+	}
+	runControl(t, cluster, 0, "status", "SERVING", "Replacements:  1 of 1 ready")
+	runControl(t, cluster, 0, "explain auth/1", "on m1, it replaces auth/0 and is ready")
+	runControl(t, cluster, 0, "logs auth/1")
+	runControl(t, cluster, 0, "logs auth", "showing auth/1")
+	runControl(t, cluster, 0, "events", "replace region, by lumen", "creates auth/1 on m1, for auth/0")
+	runControl(t, cluster, 2, "stop auth/2 --dry-run", `"auth/2" names no`)
+	runControl(t, cluster, 2, "move auth/1 m2 --dry-run", "is a replacement")
+	runControl(t, cluster, 2, "move machine/m4 --dry-run", "their replacements serve")
+	expectSubstrings(t, runReport(t, cluster), "replacements_ready      1")
+
+	runControl(t, cluster, 0, "stop auth/1 --reason test", "holds 1 instance", "this leaves 1 service (auth) below min_ready")
+	waitForProgress(cluster, func(progress *client.Progress) bool {
+		return progress.Replacements.Held == 1 && progress.Replacements.UnplacedServices == 1
+	})
+	runControl(t, cluster, 1, "explain auth", "no replacement of the lost auth/0 on m4 can be placed", "lumen start auth/1")
+	runControl(t, cluster, 0, "start auth/1 --reason test", "releases 1 held instance")
+	waitForProgress(cluster, func(progress *client.Progress) bool { return progress.Replacements.Ready == 1 })
+	runControl(t, cluster, 0, "handover --reason test")
+	runControl(t, cluster, 0, "plans", "Replacement: auth/1 on m1, for auth/0.")
 }
