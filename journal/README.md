@@ -31,6 +31,7 @@ One entry for each key design decision: the problem, the options with their numb
 ## Scheduling
 
 - [Instances that are in no plan](replacement.md)
+- [What only a person can decide](decisions.md)
 - [Stateless scheduling passes](scheduler-passes.md)
 - [The order of starts](start-order.md)
 - [One soft_timeout clock for each target](soft-timeout.md)

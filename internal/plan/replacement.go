@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"lumen.example/lumen.git/internal/base/region"
 )
@@ -63,4 +64,9 @@ func (p *Plan) FindMissingLocalDependency(placement Instance, machine region.Mac
 		}
 	}
 	return 0, false
+}
+
+// CanQueryPower reports whether the fence agent can read the power of a machine, or of a domain above it.
+func (p *Plan) CanQueryPower(machine region.MachineID) bool {
+	return p.Machines[machine].IsQueryable || slices.ContainsFunc(p.GetDomainPath(machine), func(id region.DomainID) bool { return p.Domains[id].IsQueryable })
 }

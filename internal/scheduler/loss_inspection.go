@@ -48,7 +48,12 @@ func (l *Losses) GetTimeToLoss(machine region.MachineID) time.Duration {
 	if l.IsLost(machine) {
 		return 0
 	}
-	return l.speed.ToScenario(max(0, l.startTimes[machine]-l.expiredTime))
+	return max(0, -l.GetSilenceExcess(machine))
+}
+
+// GetSilenceExcess returns the scenario time by which the silence of a machine exceeds replace_after. It may be negative.
+func (l *Losses) GetSilenceExcess(machine region.MachineID) time.Duration {
+	return l.speed.ToScenario(l.expiredTime - l.startTimes[machine])
 }
 
 // IsUnplaced reports whether a service lacks replacements, and the latest round of placement created none for it.

@@ -50,7 +50,7 @@ type lostInstances struct {
 }
 
 // lossModel finds the services that cannot reach min_ready without given machines. It follows hard
-// edges, counts the replacements that need no fence, and ignores budgets.
+// edges, counts the replacements that need no operator, and ignores budgets.
 type lossModel struct {
 	compiled         *plan.Plan
 	classes          []instanceClass
@@ -215,10 +215,11 @@ func (m *lossModel) evaluateService(id region.ServiceID) {
 		}
 		class.lostInstances = class.lostInstances[:0]
 	}
-	if service.Replace == manifest.ReplaceAlways {
+	if service.Replace != manifest.ReplaceNever {
 		for bit := range (unserved &^ blocked &^ baselineMask).iterateBits() {
 			lost, neededCount := lostByBit[bit], missingCounts[bit]-spareCount
-			if neededCount <= lost.count && m.spare.takeSlots(id, lost.machine, bit, int(neededCount)) {
+			isPermitted := neededCount <= lost.count && (service.Replace == manifest.ReplaceAlways || m.compiled.CanQueryPower(lost.machine))
+			if isPermitted && m.spare.takeSlots(id, lost.machine, bit, int(neededCount)) {
 				unserved &^= 1 << bit
 			}
 		}

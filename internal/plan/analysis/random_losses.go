@@ -114,13 +114,13 @@ func computeMean(trials []Loss) float64 {
 	return float64(sum) / float64(len(trials))
 }
 
-// rankAdvice computes each risk, because the trials are too few: they miss a third of the services with one instance.
-// They only show which services with replace: always find no machine.
+// rankAdvice computes each risk, because the trials are too few: they miss a quarter of the services with one instance.
+// They only show which replacements find no machine.
 func (m *lossModel) rankAdvice(declared *manifest.Manifest, lostRatio float64, everUnserved []bool) []Advice {
 	candidates := []Advice{}
 	for _, id := range m.compiled.Order {
 		service := &m.compiled.Services[id]
-		if m.unserved[id]&baselineMask != 0 || service.Replace == manifest.ReplaceAlways && !everUnserved[id] {
+		if m.unserved[id]&baselineMask != 0 || isReplacedUnattended(m.compiled, service) && !everUnserved[id] {
 			continue
 		}
 		if risk := computeRisk(m.compiled, service, lostRatio); risk >= minRisk {
@@ -139,6 +139,11 @@ func (m *lossModel) rankAdvice(declared *manifest.Manifest, lostRatio float64, e
 		candidates[index].Declaration = adviseDeclaration(m.compiled, &m.compiled.Services[candidates[index].id])
 	}
 	return candidates
+}
+
+func isReplacedUnattended(compiled *plan.Plan, service *plan.Service) bool {
+	needsOperator := func(id region.InstanceID) bool { return !compiled.CanQueryPower(compiled.Instances[id].Machine) }
+	return service.Replace == manifest.ReplaceAlways || service.Replace == manifest.ReplaceAfterFence && !slices.ContainsFunc(service.Instances, needsOperator)
 }
 
 // computeRisk takes the machines to fail independently, and to hold equal shares of the service's instances.
@@ -166,10 +171,10 @@ func adviseDeclaration(compiled *plan.Plan, service *plan.Service) string {
 		return "add members on other machines, and keep min_ready at their quorum"
 	case slices.ContainsFunc(service.Dependents, isLocal):
 		return redundancy
-	case service.Replace == manifest.ReplaceAlways:
+	case isReplacedUnattended(compiled, service):
 		return "its replacements find no machine: raise spare_slots in its pool where its port is free, or " + redundancy
 	case service.Replace == manifest.ReplaceAfterFence:
-		return "it waits for a fence: declare fence_command, or " + redundancy
+		return "it waits for a fence: declare fence_command and the fence_options of its machines, or " + redundancy
 	default:
 		return "declare replace: always if it is stateless; otherwise " + redundancy
 	}

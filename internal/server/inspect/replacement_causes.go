@@ -98,6 +98,10 @@ func (d *Diagnosis) listPlacementPowerRemedies(original region.InstanceID) (reme
 func (d *Diagnosis) describeDueReplacement(found *blocker, name string) (string, []client.Remedy) {
 	waiting := d.services[found.subject].replacement
 	machine := d.plan.Instances[waiting.instance].Machine
+	if d.plan.Services[found.subject].Replace == manifest.ReplaceAfterFence && !d.state.GetMachine(machine).IsFenced {
+		return formatText("%s is replaced once fence_command finds its machine off, in %s at the earliest (replace_after %v)",
+			d.locateInstance(waiting.instance), formatSeconds(waiting.delaySeconds), d.plan.ReplaceAfter), []client.Remedy{d.newFenceRemedy(d.machines[machine].outage)}
+	}
 	if waiting.delaySeconds == 0 {
 		return d.locateInstance(waiting.instance) + " is lost, and its replacement is being placed", nil
 	}

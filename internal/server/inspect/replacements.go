@@ -136,7 +136,14 @@ func (d *Diagnosis) divideSupply(id region.ServiceID) (supply replacementSupply)
 func (d *Diagnosis) isReplacementExpected(id region.InstanceID, outage obstacle) bool {
 	machine, losses := d.plan.Instances[id].Machine, &d.capture.losses
 	if d.plan.GetService(id).Replace == manifest.ReplaceAfterFence {
-		return d.state.MayReplace(id)
+		if d.state.GetMachine(machine).IsFenced {
+			return d.state.MayReplace(id)
+		}
+		// The reading of a domain is off only if all of it is dark.
+		isQueryable := d.plan.Machines[machine].IsQueryable || outage.kind == darkDomain && d.plan.CanQueryPower(machine)
+		if !isQueryable || losses.GetSilenceExcess(machine).Seconds() >= stallSeconds {
+			return false
+		}
 	}
 	return losses.IsLost(machine) || losses.IsClockRunning && (outage.isOverdue || !d.areMachinesBooting)
 }

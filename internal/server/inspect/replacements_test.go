@@ -110,3 +110,13 @@ func TestDecisionsAreRankedAndCountEachFreedServiceOnce(t *testing.T) {
 	lost.controls = []ledger.Control{{Action: ledger.ActionSetMinReady, Target: target.Target{Kind: target.Service, ID: 1}, MinReady: 1}}
 	expectInOrder(t, lost.formatStatusAt(t, 310*time.Second), "Hold:", "store from 2 to 1", "lumen min-ready store 2", "DECISION", "lumen move small/0", "api is starting")
 }
+
+func TestFenceCommandIsAwaitedBeforeAnOperator(t *testing.T) {
+	lost := situation{orchestrator: "  fence_command: [fence_test]\n", boot: "m4,never", services: "\n- {name: cron, replace: after_fence, machines: [m4]}"}
+	due := lost.diagnoseAt(t, 5*time.Minute)
+	expectInOrder(t, formatExplanation(t, due, "cron"), "Root cause: cron/0 on m4 is replaced once fence_command finds its machine off, in 5m")
+	if progress := due.GetProgress(); progress.DecisionCount > 0 || progress.State != client.StateRecovering {
+		t.Errorf("the state is %s with the decisions %+v, expected recovering without one", progress.State, progress.Decisions)
+	}
+	expectInOrder(t, lost.formatStatusAt(t, 12*time.Minute), "SERVING", "Replacements:", "1 of 1 ready")
+}

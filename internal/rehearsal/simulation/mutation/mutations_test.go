@@ -190,8 +190,8 @@ var mutations = []mutation{
 	},
 	{
 		planPromise, "move_of_open_grant", "ledger/plan_activation.go",
-		"mayRun := s.mayHaveProcess(id) || ",
-		"mayRun := ",
+		"return s.mayHaveProcess(id) || ",
+		"return ",
 		"ledger.TestActivationRefusesToMoveAnInstanceThatMayRun",
 	},
 	{
