@@ -79,8 +79,8 @@ func getCached(cache map[region.ServiceID]bool, id region.ServiceID, compute fun
 
 // IsBlocked reports whether an instance is starting, and has lost a hard dependency or its quorum.
 func (c *BlockageCache) IsBlocked(id region.InstanceID) bool {
-	s, placement := c.state, c.state.plan.Instances[id]
-	if s.instances[id].Phase != region.PhaseStarting || placement.IsRemoved {
+	s, placement := c.state, c.state.GetPlacement(id)
+	if s.GetInstance(id).Phase != region.PhaseStarting || placement.IsRemoved {
 		return false
 	}
 	return getCached(c.hasLostQuorum, placement.Service, s.HasLostQuorum) ||
@@ -105,8 +105,8 @@ func (c *BlockageCache) IsEdgeLost(edge plan.Edge, machine region.MachineID) boo
 // awaitsOnlyCapacity reports whether an instance lacks power or a start limit, and nothing else. A group
 // member may lack them only beside the other members.
 func (s *State) awaitsOnlyCapacity(id region.InstanceID) bool {
-	service := s.plan.Instances[id].Service
-	if s.CheckGate(service).Reason != ReasonNone {
+	service := s.plan.GetServiceID(id)
+	if id.IsReplacement() && !s.HasReplacement(id) || s.CheckGate(service).Reason != ReasonNone {
 		return false
 	}
 	reason := s.CheckStart(id).Reason
@@ -129,7 +129,7 @@ func (s *State) applyPreemptions(preemptions []Preemption) {
 		}
 		firstIndex := len(s.changes.Preempted)
 		for _, victim := range preemption.Victims {
-			instance, machine := s.instances[victim.Instance], s.plan.Instances[victim.Instance].Machine
+			instance, machine := s.GetInstance(victim.Instance), s.GetPlacement(victim.Instance).Machine
 			if instance.Generation == victim.Generation && !instance.IsStopping() && !instance.IsPreempting() &&
 				(preemption.AllowsRepeat || !instance.WasPreempted()) && s.IsMachineGrantable(machine) && blockages.IsBlocked(victim.Instance) {
 				s.setHold(victim.Instance, instance.Hold|HoldPreempting|HoldPreempted)
@@ -156,8 +156,8 @@ func (s *State) ListPreemptions(machine region.MachineID) (victims []region.Gran
 	if s.preemptingCount == 0 {
 		return nil
 	}
-	for _, id := range s.plan.ListHostedInstances(machine) {
-		if instance := s.instances[id]; instance.IsPreempting() {
+	for _, id := range s.ListHosted(machine) {
+		if instance := s.GetInstance(id); instance.IsPreempting() {
 			victims = append(victims, region.Grant{Instance: id, Generation: instance.Generation})
 		}
 	}
@@ -178,7 +178,8 @@ func decodePreemptions(compiled *plan.Plan, messages []*lumenpb.Preemption) (pre
 		if len(message.VictimInstances) != len(message.VictimGenerations) {
 			return nil, errColumnLength
 		}
-		if int(message.Beneficiary) >= len(compiled.Instances) || !column.AreBelow(message.VictimInstances, len(compiled.Instances)) {
+		isOutside := func(id uint32) bool { return int(region.InstanceID(id).Original()) >= len(compiled.Instances) }
+		if isOutside(message.Beneficiary) || slices.ContainsFunc(message.VictimInstances, isOutside) {
 			return nil, errOutsidePlan
 		}
 		preemption := Preemption{Beneficiary: region.InstanceID(message.Beneficiary), AllowsRepeat: message.AllowsRepeat}

@@ -104,9 +104,20 @@ func (s *State) mayRunElsewhere(original region.InstanceID) bool {
 
 // CanHost reports whether a new replacement of original may be placed on a machine.
 func (s *State) CanHost(machine region.MachineID, original region.InstanceID) bool {
+	return s.canHostBeside(machine, original, s.ListHostedReplacements(machine))
+}
+
+// CanTakeSlot reports whether CanHost would hold for the machine of a replacement, were that retired.
+func (s *State) CanTakeSlot(holder, original region.InstanceID) bool {
+	machine := s.replacements[holder].machine
+	others := slices.DeleteFunc(slices.Clone(s.ListHostedReplacements(machine)), func(id region.InstanceID) bool { return id == holder })
+	return s.canHostBeside(machine, original, others)
+}
+
+func (s *State) canHostBeside(machine region.MachineID, original region.InstanceID, hosted []region.InstanceID) bool {
 	isSibling := func(id region.InstanceID) bool { return id.Original() == original }
-	return !s.IsMachineStopped(machine) && s.HasFreeSlot(machine) && s.IsMachineGrantable(machine) && !slices.ContainsFunc(s.ListHostedReplacements(machine), isSibling) &&
-		s.isSuitable(machine, original)
+	return !s.IsMachineStopped(machine) && s.countUsedSlots(hosted) < s.plan.Machines[machine].SpareSlots && s.IsMachineGrantable(machine) &&
+		!slices.ContainsFunc(hosted, isSibling) && s.isSuitable(machine, original, hosted)
 }
 
 // IsMachineStopped reports whether stop orders hold all the instances that a machine declares.
@@ -118,17 +129,20 @@ func (s *State) IsMachineStopped(machine region.MachineID) bool {
 // HasFreeSlot does not count a replacement that keeps failing, between its attempts, so that a service which is
 // broken everywhere takes no slot from one that works.
 func (s *State) HasFreeSlot(machine region.MachineID) bool {
-	usedCount := 0
-	for _, id := range s.ListHostedReplacements(machine) {
+	return s.countUsedSlots(s.ListHostedReplacements(machine)) < s.plan.Machines[machine].SpareSlots
+}
+
+func (s *State) countUsedSlots(hosted []region.InstanceID) (usedCount int) {
+	for _, id := range hosted {
 		if record := s.replacements[id]; record.Phase.IsOpen() || record.Phase == region.PhaseIdle && !record.IsFailing() {
 			usedCount++
 		}
 	}
-	return usedCount < s.plan.Machines[machine].SpareSlots
+	return usedCount
 }
 
 // isSuitable checks the pool, the port and the machine-scope dependencies for a replacement of original.
-func (s *State) isSuitable(host region.MachineID, original region.InstanceID) bool {
+func (s *State) isSuitable(host region.MachineID, original region.InstanceID, hosted []region.InstanceID) bool {
 	placement, machine := s.plan.Instances[original], &s.plan.Machines[host]
 	if host == placement.Machine || machine.IsRemoved || machine.Pool != s.plan.Machines[placement.Machine].Pool {
 		return false
@@ -139,23 +153,35 @@ func (s *State) isSuitable(host region.MachineID, original region.InstanceID) bo
 			return false
 		}
 	}
-	return !s.IsPortTaken(host, original)
+	return !s.isPortTakenBeside(host, original, hosted)
 }
 
 // IsPortTaken reports whether the port of original belongs to something else on host.
 func (s *State) IsPortTaken(host region.MachineID, original region.InstanceID) bool {
+	return s.isPortTakenBeside(host, original, s.ListHostedReplacements(host))
+}
+
+func (s *State) isPortTakenBeside(host region.MachineID, original region.InstanceID, hosted []region.InstanceID) bool {
 	port := s.plan.Instances[original].Port
 	isRival := func(id region.InstanceID) bool {
 		return id.Original() != original && s.plan.Instances[id.Original()].Port == port
 	}
-	return port != 0 &&
-		(port == plan.RelayPort || slices.ContainsFunc(s.plan.Machines[host].Instances, isRival) || slices.ContainsFunc(s.ListHostedReplacements(host), isRival))
+	return port != 0 && (port == plan.RelayPort || slices.ContainsFunc(s.plan.Machines[host].Instances, isRival) || slices.ContainsFunc(hosted, isRival))
 }
 
 // IsAdmissible reports whether an idle replacement may yet be granted where it is. Otherwise it should be retired.
 func (s *State) IsAdmissible(id region.InstanceID) bool {
+	host := s.replacements[id].machine
+	return s.MayReplace(id.Original()) && s.isSuitable(host, id.Original(), s.ListHostedReplacements(host)) && s.hasSlot(id)
+}
+
+// hasSlot takes an idle replacement. A plan change or a reset of failures can leave a machine more of them than slots.
+func (s *State) hasSlot(id region.InstanceID) bool {
 	record := s.replacements[id]
-	return s.MayReplace(id.Original()) && s.isSuitable(record.machine, id.Original()) && (!record.IsFailing() || s.HasFreeSlot(record.machine))
+	rivals := slices.DeleteFunc(slices.Clone(s.ListHostedReplacements(record.machine)), func(other region.InstanceID) bool {
+		return !record.IsFailing() && !s.hasOpenGrant(other)
+	})
+	return s.countUsedSlots(rivals) < s.plan.Machines[record.machine].SpareSlots
 }
 
 // ListControlledReplacements returns the replacements that an ActionStop, ActionStart or ActionRetry applies to: those

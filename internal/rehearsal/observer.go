@@ -152,6 +152,11 @@ func (o *Observer) ListUnobstructed(holds measure.PermanentHolds) []region.Insta
 	return o.tracker.ListUnobstructed(holds)
 }
 
+// ListDueReplacements returns the services of which a replacement can still become ready beside holds.
+func (o *Observer) ListDueReplacements(holds measure.PermanentHolds) []region.ServiceID {
+	return o.tracker.ListDueReplacements(holds)
+}
+
 // GetStallDeadline returns the time at which to end a run that is still incomplete. Progress moves it.
 // Its cost is linear in machines and services.
 func (o *Observer) GetStallDeadline() clock.Instant { return o.tracker.GetStallDeadline() }

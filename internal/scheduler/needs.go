@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/plan"
@@ -50,6 +51,7 @@ type blockedStart struct {
 // needGraph is what the blocked starts wait for at one moment.
 type needGraph struct {
 	*Scheduler
+	now       clock.Instant
 	blockages *ledger.BlockageCache
 	starts    []*blockedStart
 	needs     []*need // in the order of their discovery
@@ -59,8 +61,8 @@ type needGraph struct {
 	scannedCount int
 }
 
-func (s *Scheduler) buildNeedGraph(blockages *ledger.BlockageCache, blocked []region.InstanceID) *needGraph {
-	g := &needGraph{Scheduler: s, blockages: blockages, byKey: map[needKey]*need{}}
+func (s *Scheduler) buildNeedGraph(now clock.Instant, blockages *ledger.BlockageCache, blocked []region.InstanceID) *needGraph {
+	g := &needGraph{Scheduler: s, now: now, blockages: blockages, byKey: map[needKey]*need{}}
 	for _, id := range blocked {
 		start := &blockedStart{instance: id}
 		g.starts = append(g.starts, start)
@@ -85,13 +87,13 @@ func (g *needGraph) getNeed(service region.ServiceID, scope needScope) *need {
 
 // listAwaitedNeeds returns the hard dependencies that an instance lacks, and its quorum if it is starting without one.
 func (g *needGraph) listAwaitedNeeds(id region.InstanceID) (awaited []*need) {
-	placement := g.plan.Instances[id]
+	placement := g.state.GetPlacement(id)
 	for _, edgeID := range g.plan.Services[placement.Service].Dependencies {
 		if edge := g.plan.Edges[edgeID]; g.blockages.IsEdgeLost(edge, placement.Machine) {
 			awaited = append(awaited, g.getNeed(edge.To, getScope(edge, placement.Machine)))
 		}
 	}
-	if g.instances[id].phase == region.PhaseStarting && g.state.CountMissingMembers(placement.Service) > 0 {
+	if g.state.GetInstance(id).Phase == region.PhaseStarting && g.state.CountMissingMembers(placement.Service) > 0 {
 		awaited = append(awaited, g.getNeed(placement.Service, minReadyScope))
 	}
 	return awaited
@@ -163,7 +165,12 @@ func (g *needGraph) expandNeed(n *need) {
 	if n.isGroup {
 		n.missingCount = missingMemberCount
 	}
+	var replacements []region.InstanceID
+	if n.scope == minReadyScope {
+		replacements = g.addReplacements(n)
+	}
 	g.addCandidates(n, idle)
+	n.candidates = append(replacements, n.candidates...)
 	n.isUnderway = n.isUnderway || n.timelyCount >= g.computeConcurrency(n)
 }
 
@@ -215,7 +222,7 @@ func (s *Scheduler) awaitsLedger(id region.InstanceID) bool {
 // lacksOnlyCapacity takes an idle instance. It ignores a backoff, which ends by itself.
 func (s *Scheduler) lacksOnlyCapacity(id region.InstanceID) bool {
 	reason := s.state.CheckStart(id).Reason
-	return s.services[s.plan.Instances[id].Service].isGateOpen && (reason == ledger.ReasonNone || reason.IsCapacity())
+	return s.services[s.plan.GetServiceID(id)].isGateOpen && (reason == ledger.ReasonNone || reason.IsCapacity())
 }
 
 // addPrecedingNeeds adds the services whose reservations may keep an instance waiting.

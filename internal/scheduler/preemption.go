@@ -30,7 +30,8 @@ type preemption struct {
 	orderTimes map[region.Grant]clock.Instant
 	// suspectMachines may have a start that has lost a dependency with machine scope.
 	suspectMachines *bitset.BitSet
-	admissions      []admission // of the last search
+	admissions      []admission  // of the last search
+	blockedPower    blockedPower // likewise
 	isOutdated      bool
 	nextTime        clock.Instant
 }
@@ -67,11 +68,12 @@ func (s *Scheduler) listDuePreemptions(now clock.Instant) []ledger.Preemption {
 	blockages := s.state.NewBlockageCache()
 	blocked, stepCount := s.listBlockedStarts(blockages)
 	// While starts are blocked, time alone can permit a preemption.
-	p.isOutdated, p.admissions = len(blocked) > 0, nil
+	p.isOutdated, p.admissions, p.blockedPower = len(blocked) > 0, nil, blockedPower{}
 	s.updateOrderTimes(now, blocked)
 	var preemptions []ledger.Preemption
 	if len(blocked) > 0 {
-		selected := s.buildNeedGraph(blockages, blocked).selectVictims(now)
+		selected := s.buildNeedGraph(now, blockages, blocked).selectVictims()
+		p.blockedPower = selected.sumBlockedPower()
 		p.admissions, preemptions, stepCount = selected.admissions, selected.preemptions, stepCount+selected.stepCount
 		s.needsPass = s.needsPass || len(p.admissions) > 0
 	}
@@ -103,8 +105,9 @@ func (s *Scheduler) listBlockedStarts(blockages *ledger.BlockageCache) (blocked 
 		}
 		s.preemption.suspectMachines.SetTo(index, hasStarts)
 	}
+	blocked = append(blocked, s.listBlockedReplacements(blockages)...)
 	slices.Sort(blocked)
-	return slices.Compact(blocked), stepCount + len(s.plan.Order)
+	return slices.Compact(blocked), stepCount + len(s.plan.Order) + len(s.replacer.tracked)
 }
 
 func (s *Scheduler) updateOrderTimes(now clock.Instant, blocked []region.InstanceID) {
@@ -125,14 +128,14 @@ func (s *Scheduler) updateOrderTimes(now clock.Instant, blocked []region.Instanc
 // isExiting reports whether a blocked start has a stop order, and has not ignored it for its stop_timeout.
 func (s *Scheduler) isExiting(now clock.Instant, id region.InstanceID) bool {
 	orderTime, hasOrder := s.preemption.orderTimes[region.Grant{Instance: id, Generation: s.state.GetInstance(id).Generation}]
-	return hasOrder && now.Sub(orderTime) <= s.speed.ToClock(s.plan.GetService(id).StopTimeout)+blockageInterval
+	return hasOrder && now.Sub(orderTime) <= s.speed.ToClock(s.plan.GetService(id.Original()).StopTimeout)+blockageInterval
 }
 
 // mayPreempt takes a blocked start.
 func (s *Scheduler) mayPreempt(now clock.Instant, id region.InstanceID) bool {
 	record := s.state.GetInstance(id)
-	hasHadItsTime := now.Sub(s.preemption.startTimes[id]) >= s.speed.ToClock(s.plan.GetService(id).StartEstimate+repeatMargin)
-	return !record.IsPreempting() && !record.IsStopping() && s.state.IsMachineGrantable(s.plan.Instances[id].Machine) &&
+	hasHadItsTime := now.Sub(s.getStartTime(id)) >= s.speed.ToClock(s.plan.GetService(id.Original()).StartEstimate+repeatMargin)
+	return !record.IsPreempting() && !record.IsStopping() && s.state.IsMachineGrantable(s.state.GetPlacement(id).Machine) &&
 		(!record.WasPreempted() || hasHadItsTime)
 }
 

@@ -207,7 +207,7 @@ func (s *Scheduler) tryReplacement(now clock.Instant, id region.InstanceID) {
 	case ledger.ReasonNotAdmitted:
 		r.commands.Retirements = append(r.commands.Retirements, id)
 	case ledger.ReasonBudget:
-		if s.getReturningHeadroom(now, rejection.Domain) >= s.plan.GetService(id.Original()).StartWatts {
+		if s.getAttainableHeadroom(now, s.plan.GetServiceID(id), rejection.Domain) >= s.plan.GetService(id.Original()).StartWatts {
 			s.candidates.closeDomain(rejection.Domain) // or smaller starts would take each watt as it returns
 		} else {
 			r.commands.Retirements = append(r.commands.Retirements, id) // it may fit elsewhere

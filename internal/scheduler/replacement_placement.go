@@ -26,7 +26,7 @@ type placementRound struct {
 	spare map[string][][]region.MachineID
 }
 
-// placeReplacements creates what the short services lack, in the order of their priority.
+// placeReplacements creates what the short services lack, in the order of their priority, and then open gates first.
 func (s *Scheduler) placeReplacements(now clock.Instant) {
 	r := &s.replacer
 	var services []region.ServiceID
@@ -34,8 +34,11 @@ func (s *Scheduler) placeReplacements(now clock.Instant) {
 		services = append(services, region.ServiceID(service))
 	}
 	round := placementRound{s.newPowerRoom(now), s.listSpareMachines()}
-	for _, service := range sortByPriority(s.plan, services) {
-		current, delay := r.needs[service], max(minRoundInterval, s.speed.ToClock(maxPlacementDelay))
+	slices.SortStableFunc(services, func(a, b region.ServiceID) int {
+		return cmp.Or(s.plan.Services[a].EffectivePriority-s.plan.Services[b].EffectivePriority, int(countChange(s.services[a].isGateOpen, s.services[b].isGateOpen)))
+	})
+	for _, service := range services {
+		current, delay := r.needs[service], getMaxPlacementDelay(s.speed)
 		placedCount := s.placeService(now, &round, service, current.missingCount)
 		if placedCount == 0 {
 			delay = min(delay, max(minRoundInterval, 2*current.retryDelay))
@@ -87,8 +90,8 @@ func (s *Scheduler) placeService(now clock.Instant, round *placementRound, id re
 		if isFound {
 			placedCount++
 			s.replacer.commands.Creations = append(s.replacer.commands.Creations, plan.Replacement{ID: replacementID, Machine: machine})
-		} else {
-			failedCount++
+		} else if failedCount++; failedCount == 1 && s.services[id].isGateOpen {
+			s.vacateSlot(now, round, original)
 		}
 		if placedCount == missingCount || failedCount == maxFailedSearches {
 			break
@@ -124,7 +127,7 @@ func (s *Scheduler) findHost(round *placementRound, original region.InstanceID) 
 	for _, priority := range slices.Compact([]int{priorityCount - 1, service.EffectivePriority}) {
 		for range byDomain {
 			domain := r.nextDomain % region.DomainID(len(byDomain))
-			if r.nextDomain = domain + 1; len(byDomain[domain]) == 0 || !round.room.fits(domain, priority, service.StartWatts) {
+			if r.nextDomain = domain + 1; len(byDomain[domain]) == 0 || !round.room.fits(domain, priority, s.plan.GetServiceID(original), 0) {
 				continue
 			}
 			index := s.findBestMachine(byDomain[domain], original)
@@ -138,6 +141,33 @@ func (s *Scheduler) findHost(round *placementRound, original region.InstanceID) 
 		}
 	}
 	return 0, false
+}
+
+// vacateSlot retires a replacement that waits for its gate where one of original could start. It may be waiting
+// for that very service. A higher priority keeps its slot.
+func (s *Scheduler) vacateSlot(now clock.Instant, round *placementRound, original region.InstanceID) {
+	r, id := &s.replacer, s.plan.GetServiceID(original)
+	priority := s.plan.Services[id].EffectivePriority
+	for index := range r.waiting.EachSet() {
+		service, current := &s.plan.Services[index], r.needs[region.ServiceID(index)]
+		if s.services[index].isGateOpen || service.EffectivePriority < priority {
+			continue
+		}
+		for _, holder := range current.pending {
+			domain := s.plan.Machines[s.state.GetPlacement(holder).Machine].Domain
+			if s.state.CanTakeSlot(holder, original) && !slices.Contains(r.commands.Retirements, holder) && round.room.fits(domain, priority, id, service.GetSteadyWatts()) {
+				r.commands.Retirements = append(r.commands.Retirements, holder)
+				current.retryTime = now.Add(getMaxPlacementDelay(s.speed) + 2*minRoundInterval) // after the next round of the beneficiary
+				r.needs[region.ServiceID(index)] = current
+				r.timers.Push(current.retryTime, region.ServiceID(index))
+				return
+			}
+		}
+	}
+}
+
+func getMaxPlacementDelay(speed clock.Speed) time.Duration {
+	return max(minRoundInterval, speed.ToClock(maxPlacementDelay))
 }
 
 // findBestMachine returns an index into machines, or -1. It avoids a machine on which a start fails or hangs, since the cause may be the machine.

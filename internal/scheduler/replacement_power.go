@@ -34,6 +34,11 @@ func (s *Scheduler) getReturningHeadroom(now clock.Instant, domain region.Domain
 	return s.shares.getHeadroom(domain) - region.Milliwatts(s.shares.stuck[domain]) + s.replacer.surges[domain]
 }
 
+// getAttainableHeadroom adds what preemptions would free for a replacement of service.
+func (s *Scheduler) getAttainableHeadroom(now clock.Instant, service region.ServiceID, domain region.DomainID) region.Milliwatts {
+	return s.getReturningHeadroom(now, domain) + s.preemption.blockedPower.getWatts(service, domain)
+}
+
 // sumTimelySurges returns, by domain, the power that replacements are about to give back.
 func (s *Scheduler) sumTimelySurges(now clock.Instant) []region.Milliwatts {
 	surges := make([]region.Milliwatts, len(s.plan.Domains))
@@ -68,16 +73,25 @@ func (s *Scheduler) newPowerRoom(now clock.Instant) *powerRoom {
 	return room
 }
 
-func (r *powerRoom) fits(leaf region.DomainID, priority int, watts region.Milliwatts) bool {
-	for _, domain := range r.scheduler.plan.Domains[leaf].Path {
-		needed := r.taken[domain] + watts
+// fits reports whether a replacement of service takes nothing from priority or a higher one, once freedWatts have returned.
+// One whose gate is open starts at once, so only its steady draw must fit beside the unfinished instances.
+func (r *powerRoom) fits(leaf region.DomainID, priority int, id region.ServiceID, freedWatts region.Milliwatts) bool {
+	s, service := r.scheduler, &r.scheduler.plan.Services[id]
+	for _, domain := range s.plan.Domains[leaf].Path {
+		needed := r.taken[domain] + service.StartWatts - freedWatts
 		if needed <= r.slack[domain] {
 			continue
 		}
-		if r.byPriority == nil {
-			r.byPriority = r.scheduler.computeRoomByPriority(r.now)
+		if needed > s.getAttainableHeadroom(r.now, id, domain) {
+			return false
 		}
-		if needed > r.byPriority[domain][priority] {
+		if r.byPriority == nil {
+			r.byPriority = s.computeRoomByPriority(r.now)
+		}
+		if s.services[id].isGateOpen {
+			needed -= getSurgeWatts(service)
+		}
+		if needed > r.byPriority[domain][priority]+s.preemption.blockedPower.getWatts(id, domain) {
 			return false
 		}
 	}
@@ -90,32 +104,30 @@ func (r *powerRoom) take(leaf region.DomainID, watts region.Milliwatts) {
 	}
 }
 
-// unmetDemand is what the unfinished instances of one priority still need in one domain.
+// unmetDemand is what the instances without a grant of one priority still need in one domain.
 type unmetDemand struct{ steady, maxSurge region.Milliwatts }
 
 func (s *Scheduler) sumUnmetDemands() [][priorityCount]unmetDemand {
 	demands := make([][priorityCount]unmetDemand, len(s.plan.Domains))
-	add := func(service *plan.Service, machine region.MachineID, phase region.Phase, surge region.Milliwatts) {
+	add := func(service *plan.Service, machine region.MachineID, surge region.Milliwatts) {
 		for _, domain := range s.plan.GetDomainPath(machine) {
 			demand := &demands[domain][service.EffectivePriority]
-			if demand.maxSurge = max(demand.maxSurge, surge); !phase.IsOpen() { // an open grant is charged already
-				demand.steady += service.GetSteadyWatts()
-			}
+			demand.steady, demand.maxSurge = demand.steady+service.GetSteadyWatts(), max(demand.maxSurge, surge)
 		}
 	}
 	for _, id := range s.plan.Order {
 		service := &s.plan.Services[id]
 		for _, instance := range service.Instances {
 			tracked, machine := &s.instances[instance], s.plan.Instances[instance].Machine
-			if tracked.getStage() != stageFinished && !s.silence.isLost(machine) && !s.IsLeftOut(instance) {
-				add(service, machine, tracked.phase, getSurgeWatts(service)*region.Milliwatts(getGroupSize(service)))
+			if tracked.phase == region.PhaseIdle && !s.silence.isLost(machine) && !s.IsLeftOut(instance) && !s.isAbandoned(instance) {
+				add(service, machine, getSurgeWatts(service)*region.Milliwatts(getGroupSize(service)))
 			}
 		}
 	}
 	for _, current := range s.replacer.needs {
 		for _, id := range current.pending {
 			service := s.plan.GetService(id.Original())
-			add(service, s.state.GetPlacement(id).Machine, region.PhaseIdle, getSurgeWatts(service))
+			add(service, s.state.GetPlacement(id).Machine, getSurgeWatts(service))
 		}
 	}
 	for id := range demands {

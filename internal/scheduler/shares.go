@@ -70,7 +70,7 @@ var startingCondition = condition{phase: region.PhaseStarting, isConfirmed: true
 
 func (s *shares) listClaims(id region.InstanceID, counted condition) iter.Seq[claim] {
 	return func(yield func(claim) bool) {
-		placement, service := s.plan.Instances[id], s.plan.GetService(id)
+		placement, service := s.state.GetPlacement(id), s.plan.GetService(id.Original())
 		for _, domain := range s.plan.GetDomainPath(placement.Machine) {
 			if !yield(claim{domainResource, resourceID(domain), int64(getSurgeWatts(service)), int64(s.getHeadroom(domain))}) {
 				return

@@ -24,7 +24,7 @@ func (v *selection) tryCandidate(t *trial, id region.InstanceID, allowsVictims b
 	v.stepCount += len(claims)
 	for _, needed := range claims {
 		for allowsVictims && isLacking(needed) {
-			victim := v.findVictim(needed.resource, v.getShortfall(t, needed), v.plan.Instances[id].Service)
+			victim := v.findVictim(needed.resource, v.getShortfall(t, needed), v.plan.GetServiceID(id))
 			if victim == nil {
 				break
 			}
@@ -56,7 +56,7 @@ func (v *selection) findVictim(resource resourceID, shortfall int64, beneficiary
 	var bestScore int64
 	for _, held := range v.holders[resource] {
 		v.stepCount++
-		if held.isVictim || held.isRecovering || held.amount == 0 || v.plan.Instances[held.instance].Service == beneficiary {
+		if held.isVictim || held.isRecovering || held.amount == 0 || v.plan.GetServiceID(held.instance) == beneficiary {
 			continue
 		}
 		score := min(held.amount, shortfall)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
 )
@@ -15,7 +14,6 @@ const maxSelectionSteps = 2_000_000
 // selection decides which needs fit without a preemption, and selects the victims for the others.
 type selection struct {
 	*needGraph
-	now       clock.Instant
 	stepLimit int
 	// adjustments, added to shares.stuck, give what stays held once all starts that can finish have done so.
 	adjustments   map[resourceID]int64
@@ -34,11 +32,12 @@ type holder struct {
 // admission is instances that a pass grants ahead of all ranks, all or none.
 type admission []region.InstanceID
 
-func (g *needGraph) selectVictims(now clock.Instant) *selection {
-	v := &selection{needGraph: g, now: now, stepLimit: g.stepCount + maxSelectionSteps, adjustments: map[resourceID]int64{}, holders: map[resourceID][]holder{}}
+func (g *needGraph) selectVictims() *selection {
+	v := &selection{needGraph: g, stepLimit: g.stepCount + maxSelectionSteps, adjustments: map[resourceID]int64{}, holders: map[resourceID][]holder{}}
 	slices.SortFunc(g.starts, func(a, b *blockedStart) int {
-		return cmp.Or(cmp.Compare(g.preemption.startTimes[b.instance], g.preemption.startTimes[a.instance]), cmp.Compare(b.instance, a.instance))
+		return cmp.Or(cmp.Compare(g.getStartTime(b.instance), g.getStartTime(a.instance)), cmp.Compare(b.instance, a.instance))
 	})
+	v.adjustForReplacements()
 	for _, start := range g.starts {
 		v.addBlockedStart(start)
 	}
@@ -69,7 +68,7 @@ func (v *selection) listFullClaims(id region.InstanceID) []claim {
 	claims := slices.Collect(v.shares.listClaims(id, startingCondition))
 	for index := range claims {
 		if claims[index].kind == domainResource {
-			claims[index].amount = int64(v.plan.GetService(id).StartWatts)
+			claims[index].amount = int64(v.plan.GetService(id.Original()).StartWatts)
 		}
 	}
 	slices.SortStableFunc(claims, func(a, b claim) int { return cmp.Compare(b.kind, a.kind) })
@@ -78,7 +77,7 @@ func (v *selection) listFullClaims(id region.InstanceID) []claim {
 
 func (v *selection) addBlockedStart(start *blockedStart) {
 	id := start.instance
-	if !v.instances[id].isOverdue {
+	if !v.getCondition(v.now, id).isOverdue {
 		v.adjustSurge(id, +1)
 	}
 	start.isVictim = v.isExiting(v.now, id)
@@ -146,7 +145,7 @@ func (v *selection) admitIfFitting(n *need) {
 		v.admit(n, t)
 		// A crash loop that fits must not keep a healthy sibling from getting room.
 		n.candidates = slices.DeleteFunc(n.candidates, func(id region.InstanceID) bool {
-			return n.isProgressing || v.instances[id].isFailing || !n.isGroup && slices.Contains(t.admitted, id)
+			return n.isProgressing || v.getCondition(v.now, id).isFailing || !n.isGroup && slices.Contains(t.admitted, id)
 		})
 		n.isAdmitted = true
 	}
@@ -156,11 +155,11 @@ func (v *selection) admitIfFitting(n *need) {
 func (v *selection) admit(n *need, t *trial) {
 	if n.isGroup {
 		v.admissions = append(v.admissions, t.admitted)
-	} else if n.timelyCount == 0 {
+	} else if n.timelyCount == 0 && !t.admitted[0].IsReplacement() { // replacements go first anyway
 		v.admissions = append(v.admissions, t.admitted[:1])
 	}
 	v.admittedCount++
-	if !slices.ContainsFunc(t.admitted, func(id region.InstanceID) bool { return v.instances[id].isFailing }) {
+	if !slices.ContainsFunc(t.admitted, func(id region.InstanceID) bool { return v.getCondition(v.now, id).isFailing }) {
 		v.markProgressing(n)
 	}
 }
@@ -222,8 +221,8 @@ func (v *selection) exceedsServiceLimits(n *need) bool {
 func (v *selection) releaseMembers(n *need, needsOverdue bool) {
 	var victims []*blockedStart
 	for _, start := range n.waiters {
-		if v.plan.Instances[start.instance].Service == n.service && !start.isVictim && !start.isRecovering &&
-			(!needsOverdue || v.instances[start.instance].isOverdue) && v.mayPreempt(v.now, start.instance) {
+		if v.plan.GetServiceID(start.instance) == n.service && !start.isVictim && !start.isRecovering &&
+			(!needsOverdue || v.getCondition(v.now, start.instance).isOverdue) && v.mayPreempt(v.now, start.instance) {
 			start.isVictim, victims = true, append(victims, start)
 		}
 	}

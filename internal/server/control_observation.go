@@ -19,7 +19,7 @@ func (r *Replica) recordControls(now clock.Instant, changes *ledger.Changes) {
 		r.config.Recorder.Record(history.Event{Time: now, Kind: history.OperatorEvent, Node: r.config.Node, LedgerIndex: event.Index, Detail: string(encoded)})
 	}
 	for _, victim := range changes.Preempted {
-		placement := state.Plan().Instances[victim.Instance]
+		placement := state.GetPlacement(victim.Instance)
 		r.config.Recorder.Record(history.Event{
 			Time: now, Kind: history.ControlApplied, Node: r.config.Node, LedgerIndex: state.Index(), Detail: history.PreemptionDetail,
 			Machine: placement.Machine, Service: placement.Service, Index: state.Plan().GetOrdinal(victim.Instance), Generation: victim.Generation,

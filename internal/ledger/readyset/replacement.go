@@ -87,3 +87,8 @@ func (v *View) hasValidReplacements(delta *Delta) bool {
 	}
 	return true
 }
+
+// ListReadyReplacements returns those of a service that count. The caller must not modify them.
+func (s *Set) ListReadyReplacements(service region.ServiceID) []plan.Replacement {
+	return s.replacements[service]
+}

@@ -8,8 +8,10 @@ import (
 
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
+	"lumen.example/lumen.git/internal/rehearsal/verify/topology"
 )
 
 // stallTimeout is how long work waits beyond every estimate before it is a stall.
@@ -19,7 +21,7 @@ type obstacleKind uint8
 
 const (
 	obstacleNone      obstacleKind = iota
-	obstacleAbandoned              // its machine is lost or its attempts are used up, so it does not wait
+	obstacleAbandoned              // its machine is lost, its attempts are used up or it runs elsewhere, so it does not wait
 	obstacleLedger
 	obstacleDependency
 	obstacleBudget
@@ -68,13 +70,17 @@ func (t *Tracker) areDeclaredInstancesComplete() bool {
 
 // PermanentHolds lists instances whose capacity only an operator can release, which their events do not show.
 type PermanentHolds struct {
-	Starting []region.InstanceID // they hold what a hung start holds
-	Charged  []region.InstanceID // they hold run_watts without a process
+	Starting     []region.InstanceID    // they hold what a hung start holds
+	Charged      []region.InstanceID    // they hold run_watts without a process
+	Replacements []topology.Replacement // as Starting
 }
 
 func (t *Tracker) addHolds(holds PermanentHolds, change int) {
 	for _, id := range holds.Starting {
 		t.addHungStart(id, change)
+	}
+	for _, row := range holds.Replacements {
+		t.addHungStart(t.locateInstance(&history.Event{Service: row.Service, Index: row.Ordinal, Machine: row.Machine}), change)
 	}
 	for _, id := range holds.Charged {
 		steady := getPowerDemand(&t.layout.Services[t.layout.ServiceOf[id]]).steady
@@ -219,7 +225,7 @@ func (t *Tracker) isGateOpen(service region.ServiceID) bool {
 func (t *Tracker) findLaunchObstacle(id region.InstanceID, shared obstacle) obstacle {
 	serviceID, machine := t.layout.ServiceOf[id], t.layout.MachineOf[id]
 	service := &t.layout.Services[serviceID]
-	if t.isLost(machine) || exceedsAttempts(service, int(t.instances[id].failureCount)) {
+	if t.isLost(machine) || exceedsAttempts(service, int(t.instances[id].failureCount)) || t.runsElsewhere(id) {
 		return obstacle{kind: obstacleAbandoned}
 	}
 	if shared.kind != obstacleNone {

@@ -160,3 +160,23 @@ func (t *Tracker) carryReplacements(next *Tracker, service region.ServiceID, for
 		}
 	}
 }
+
+// runsElsewhere reports whether a live replacement keeps an instance from starting.
+func (t *Tracker) runsElsewhere(id region.InstanceID) bool {
+	service := t.layout.ServiceOf[id]
+	return t.layout.Services[service].Replace != manifest.ReplaceAlways && slices.ContainsFunc(t.layout.ListReplacements(service), func(other region.InstanceID) bool {
+		return t.instances[other].live && t.layout.GetOriginal(other) == id
+	})
+}
+
+// ListDueReplacements returns the services below min_ready of which a replacement can become ready beside holds.
+func (t *Tracker) ListDueReplacements(holds PermanentHolds) (services []region.ServiceID) {
+	t.addHolds(holds, +1)
+	defer t.addHolds(holds, -1)
+	for _, id := range t.layout.Order {
+		if _, isDue := t.findDueReplacement(id); isDue {
+			services = append(services, id)
+		}
+	}
+	return services
+}

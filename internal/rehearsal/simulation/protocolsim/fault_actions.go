@@ -132,9 +132,9 @@ func (s *simulation) cutSubtreePower(domain region.DomainID, duration time.Durat
 
 // crashInstance ends one ready process of target, if it has any.
 func (s *simulation) crashInstance(target *host, _ time.Duration) {
-	for _, id := range drawPermutation(s.random, s.plans.getLatest().ListHostedInstances(target.machine.id)) {
+	for _, id := range drawPermutation(s.random, s.emulator.ListHosted(target.machine.id)) {
 		if s.emulator.Crash(s.now, id) {
-			s.faults.crashedInstances.Set(uint(id))
+			s.faults.crashedInstances.Set(uint(id.Original()))
 			return
 		}
 	}
@@ -142,9 +142,9 @@ func (s *simulation) crashInstance(target *host, _ time.Duration) {
 
 // hangInstance freezes one ready process of target, if it has any, and often for longer than its probes tolerate.
 func (s *simulation) hangInstance(target *host, duration time.Duration) {
-	for _, id := range drawPermutation(s.random, s.plans.getLatest().ListHostedInstances(target.machine.id)) {
+	for _, id := range drawPermutation(s.random, s.emulator.ListHosted(target.machine.id)) {
 		if grant := s.emulator.GetState(id).Grant; s.emulator.Hang(s.now, id) {
-			s.faults.crashedInstances.Set(uint(id)) // its unready_timeout may end it
+			s.faults.crashedInstances.Set(uint(id.Original())) // its unready_timeout may end it
 			s.scheduleFaultStep(duration+drawOne(s.random, 0, 30*time.Second), func() { s.emulator.Resume(s.now, grant) })
 			return
 		}

@@ -89,6 +89,9 @@ func (s *simulation) runFaults() {
 		chosen := drawPermutation(s.random, operatorFaultKinds)[:s.random.drawInt(1, 4)]
 		s.faults.enabledKinds = append(s.faults.enabledKinds, chosen...)
 	}
+	if s.settings.hasReplacements {
+		s.faults.enabledKinds = append(s.faults.enabledKinds, drawPermutation(s.random, replacementFaultKinds)[:s.random.drawInt(1, 2)]...)
+	}
 	for _, domain := range s.plan.Domains {
 		s.faults.budgets = append(s.faults.budgets, domain.Budget)
 	}

@@ -72,10 +72,11 @@ func (s *simulation) checkLedger(n *node) {
 			s.checkStopOrder(s.invariants.entries[position-1].state, entry.state)
 			s.checkGrantedPreparations(s.invariants.entries[position-1].state, entry.state)
 			s.checkDowntimeHolds(position, entry.state)
+			s.countReplacements(s.invariants.entries[position-1].state, entry.state)
 			s.checkOpenedGates(s.invariants.entries[position-1].state, entry.state)
 		}
 		s.invariants.entries = slices.Insert(s.invariants.entries, position, entry)
-		for id := range region.InstanceID(len(actual.Plan().Instances)) {
+		for _, id := range s.listEmulatedInstances() {
 			s.checkOpenGrant(id)
 			s.checkOpenPreparation(id)
 		}
@@ -100,6 +101,11 @@ func (s *simulation) hasEqualCounters(actual, expected *ledger.State) bool {
 			return false
 		}
 	}
+	for _, id := range actual.ListReplacements() {
+		if actual.CheckStart(id) != expected.CheckStart(id) {
+			return false
+		}
+	}
 	return actual.ReadySet().Equal(expected.ReadySet())
 }
 
@@ -111,7 +117,7 @@ func (s *simulation) hasEqualRecords(actual *readyset.View, expected *readyset.S
 		state, _ := actual.GetService(placement.Service)
 		if state != nil && (actual.IsReady(region.InstanceID(index)) != expected.IsReady(region.InstanceID(index)) ||
 			state.HasRecords != (expected.CountRecorded(placement.Service) > 0) ||
-			int(state.ReadyCount) != expected.CountReady(placement.Service)) {
+			state.CountReady() != expected.CountReady(placement.Service) || !slices.Equal(state.Replacements, expected.ListReadyReplacements(placement.Service))) {
 			return false
 		}
 	}
@@ -125,7 +131,8 @@ func (s *simulation) checkOpenGrant(id region.InstanceID) {
 		return
 	}
 	record := latest.state.GetInstance(id)
-	if !record.Phase.IsOpen() || record.Generation != actual.Generation || actual.Phase.DrawsStartWatts() && !record.Phase.DrawsStartWatts() {
+	if !record.Phase.IsOpen() || record.Generation != actual.Generation || latest.state.GetPlacement(id).Machine != s.emulator.GetPlacement(id).Machine ||
+		actual.Phase.DrawsStartWatts() && !record.Phase.DrawsStartWatts() {
 		s.reportFailure("uncharged process: %s is %s in generation %d, but the ledger at index %d holds %+v",
 			s.plans.getLatest().FormatInstance(id), actual.Phase, actual.Generation, latest.index, record)
 	}

@@ -7,6 +7,7 @@ import (
 
 // launchProcess models the supervisor: it records its intent, and checks the gate again if that took long.
 func (s *simulation) launchProcess(m *machine, grant region.Grant) {
+	s.emulator.PlaceReplacement(grant.Instance, m.id)
 	startProcess := func() {
 		m.isRecorded[grant.Instance] = s.isDiskWritable(m.host)
 		s.emulator.Launch(s.now, grant)

@@ -42,14 +42,15 @@ type machine struct {
 // agentMemory belongs to the machine's latest agent process.
 type agentMemory struct {
 	agentPlans
-	core                 *agent.Core
-	relay                *relay.Core            // nil unless the machine is a candidate
-	streams              []stream               // to the relay
-	agentRole, relayRole *subscriberRole        // replaced when the relay group changes
-	states               []region.InstanceState // from the supervisor
-	witness              *consensus.WitnessCore // nil while it is stopped
-	pendingLaunches      map[region.Grant]bool  // they wait for the disk
-	observed             []region.InstanceID
+	core                   *agent.Core
+	relay                  *relay.Core            // nil unless the machine is a candidate
+	streams                []stream               // to the relay
+	agentRole, relayRole   *subscriberRole        // replaced when the relay group changes
+	states                 []region.InstanceState // from the supervisor
+	witness                *consensus.WitnessCore // nil while it is stopped
+	pendingLaunches        map[region.Grant]bool  // they wait for the disk
+	observed               []region.InstanceID
+	isFetchingReplacements bool
 }
 
 func (s *simulation) addMachines() {
@@ -80,7 +81,7 @@ func (s *simulation) switchMachinePower(m *machine) {
 		s.recordEvent(history.Event{Kind: history.MachineBoot, Machine: m.id})
 		return
 	}
-	for _, instance := range s.plans.getLatest().ListHostedInstances(m.id) {
+	for _, instance := range s.emulator.ListHosted(m.id) {
 		s.emulator.Kill(s.now, instance)
 	}
 	clear(m.isRecorded)
@@ -146,7 +147,7 @@ func (s *simulation) startRelay(m *machine) {
 // adoptInstances returns a new agent's inventory. Without a record it finds only live processes, and
 // learns their readiness from a later probe.
 func (s *simulation) adoptInstances(m *machine) (inventory []region.InstanceState) {
-	for _, id := range s.plans.getLatest().ListHostedInstances(m.id) {
+	for _, id := range s.emulator.ListHosted(m.id) {
 		inventory = append(inventory, s.adoptPreparation(m, id)...)
 		state := s.emulator.GetState(id)
 		switch {
@@ -170,7 +171,7 @@ func (s *simulation) adoptInstances(m *machine) (inventory []region.InstanceStat
 
 // reportState queues a phase change for the instance's agent, if there is one.
 func (s *simulation) reportState(state region.InstanceState) {
-	if m := s.machines[s.plans.getLatest().Instances[state.Instance.Original()].Machine]; m.process != nil {
+	if m := s.machines[s.emulator.GetPlacement(state.Instance).Machine]; m.process != nil {
 		m.states = append(m.states, state)
 		s.requestFlush(m.process)
 	}
@@ -189,6 +190,7 @@ func (s *simulation) flushAgent(m *machine, now clock.Instant) clock.Instant {
 	}
 	m.states = m.states[:0]
 	s.followPlans(m, now)
+	s.fetchReplacements(m)
 	output := m.core.Flush(now)
 	s.followHandover(m, &output)
 	for _, grant := range output.Stops {
@@ -231,7 +233,7 @@ func (s *simulation) lookUpService(m *machine, now clock.Instant) {
 		s.result.Counts["answered lookup"]++
 		lookup = history.Lookup{
 			SendTime: s.now, Answered: true, LedgerIndex: answer.LedgerIndex, Age: answer.Age, ReadyCount: answer.ReadyCount,
-			Instances: column.Map(answer.Instances, func(id region.InstanceID) region.InstanceIndex { return compiled.GetInstance(id).Index }),
+			Instances: column.Map(answer.Instances, func(id region.InstanceID) region.InstanceIndex { return compiled.LocateInstance(id, 0).Index }),
 		}
 	}
 	s.recordEvent(history.Event{Kind: history.LookupCompleted, Machine: m.id, Service: service, Lookup: &lookup})

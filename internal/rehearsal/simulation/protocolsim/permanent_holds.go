@@ -9,29 +9,39 @@ import (
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/rehearsal/measure"
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
+	"lumen.example/lumen.git/internal/rehearsal/verify/topology"
 )
 
-// listUnobstructed returns the instances that are not ready and can become so. A process that waits for a
-// hard dependency holds its capacity for good only if nothing that it waits for could start in its absence.
+// listUnobstructed returns the instances that are not ready and can become so.
 func (s *simulation) listUnobstructed() []region.InstanceID {
+	return slices.DeleteFunc(s.observer.ListUnobstructed(s.listLastingHolds()), s.emulator.AwaitsDependency)
+}
+
+// listLastingHolds adds to listPermanentHolds the processes that wait for a hard dependency, unless some of what they wait
+// for could start in their absence.
+func (s *simulation) listLastingHolds() measure.PermanentHolds {
 	holds, isAwaited := s.listPermanentHolds(), make([]bool, len(s.plan.Services))
 	var waiters []region.InstanceID
-	for id := range region.InstanceID(len(s.plan.Instances)) {
-		if s.emulator.AwaitsDependency(id) {
+	for _, id := range s.listEmulatedInstances() {
+		if int(id.Original()) < len(s.plan.Instances) && s.emulator.AwaitsDependency(id) {
 			waiters = append(waiters, id)
-			s.markHardDependencies(s.plan.Instances[id].Service, isAwaited)
+			s.markHardDependencies(s.plan.GetServiceID(id), isAwaited)
 		}
 	}
 	unobstructed := slices.DeleteFunc(s.observer.ListUnobstructed(holds), s.emulator.AwaitsDependency)
 	if len(waiters) == 0 || slices.ContainsFunc(unobstructed, func(id region.InstanceID) bool { return isAwaited[s.plan.Instances[id].Service] }) {
-		return unobstructed
+		return holds
 	}
 	for _, id := range waiters {
-		if s.plan.GetService(id).StartTimeout == 0 && !slices.Contains(holds.Starting, id) {
+		switch {
+		case s.plan.GetService(id.Original()).StartTimeout > 0 || slices.Contains(holds.Starting, id):
+		case id.IsReplacement():
+			holds.Replacements = append(holds.Replacements, topology.Replacement{Service: s.plan.GetServiceID(id), Ordinal: s.plan.GetOrdinal(id), Machine: s.emulator.GetPlacement(id).Machine})
+		default:
 			holds.Starting = append(holds.Starting, id)
 		}
 	}
-	return slices.DeleteFunc(s.observer.ListUnobstructed(holds), s.emulator.AwaitsDependency)
+	return holds
 }
 
 func (s *simulation) markHardDependencies(service region.ServiceID, isMarked []bool) {

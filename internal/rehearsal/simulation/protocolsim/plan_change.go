@@ -108,6 +108,9 @@ func (s *simulation) drawChangedManifest() *manifest.Manifest {
 	for id := range changed.Services {
 		changeService(random, &changed, id)
 	}
+	if s.settings.hasReplacements {
+		changeReplacements(random, &changed)
+	}
 	changed.Orchestrator.DependsOn = nil
 	return &changed
 }
@@ -161,8 +164,8 @@ func (s *simulation) undoPlanChanges() string {
 		}
 		return "the plan is not rolled back"
 	}
-	for i, placement := range latest.Instances {
-		if id := region.InstanceID(i); placement.IsRemoved && s.emulator.GetState(id).Phase.IsOpen() {
+	for _, id := range s.listEmulatedInstances() {
+		if s.emulator.GetPlacement(id).IsRemoved && s.emulator.GetState(id).Phase.IsOpen() {
 			return "the removed instance " + latest.FormatInstance(id) + " is not stopped"
 		}
 	}

@@ -19,7 +19,7 @@ type agentPlans struct {
 
 // loadPlan returns the plan that a new agent starts with. One that finds instances of a later plan fetches that.
 func (s *simulation) loadPlan(m *machine, inventory []region.InstanceState) *plan.Plan {
-	if slices.ContainsFunc(inventory, func(state region.InstanceState) bool { return !m.storedPlan.IsPlacedOn(state.Instance, m.id) }) {
+	if slices.ContainsFunc(inventory, func(state region.InstanceState) bool { return !m.storedPlan.CanRunOn(state.Instance, m.id) }) {
 		m.storedPlan = s.plans.getLatest()
 	}
 	return m.storedPlan
@@ -37,11 +37,7 @@ func (s *simulation) followPlans(m *machine, now clock.Instant) {
 	}
 	if revision, isNeeded := m.core.GetNeededPlan(); isNeeded && revision != m.needed {
 		m.needed = revision
-		maxDelay := 100 * time.Millisecond
-		if s.isInFaultPhase() && s.random.drawChance(0.05) {
-			maxDelay = 20 * time.Second
-		}
-		s.scheduleInput(m.process, s.random.drawDuration(maxDelay), func(now clock.Instant) {
+		s.scheduleInput(m.process, s.drawFetchDelay(), func(now clock.Instant) {
 			if m.needed == revision && revision.IsNewerThan(m.viewPlan.Revision) {
 				m.offerPlans(now, m.viewPlan, requireValue(plan.DecodeForMachine(s.plans.encoded[revision], m.id)))
 			}
@@ -54,6 +50,13 @@ func (s *simulation) followPlans(m *machine, now clock.Instant) {
 			s.connectAgent(m)
 		})
 	}
+}
+
+func (s *simulation) drawFetchDelay() time.Duration {
+	if s.isInFaultPhase() && s.random.drawChance(0.05) {
+		return s.random.drawDuration(20 * time.Second)
+	}
+	return s.random.drawDuration(100 * time.Millisecond)
 }
 
 func (m *machine) offerPlans(now clock.Instant, plans ...*plan.Plan) {

@@ -11,6 +11,7 @@ import (
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
 )
 
@@ -70,7 +71,7 @@ func (s *simulation) findUnconvergedPart() string {
 			s.acknowledgeBudget(domain, budget, latest.index)
 		}
 	}
-	return s.findUnstartedInstance()
+	return cmp.Or(s.findUnstartedInstance(), s.findDueReplacement())
 }
 
 // awaitsRepeatOfLostCompletion reports whether a oneshot finished, its agent's directory was erased before
@@ -200,6 +201,12 @@ func (s *simulation) describeRegion() string {
 		if id := region.InstanceID(index); state != nil && !state.GetInstance(id).Phase.IsReady() {
 			fmt.Fprintf(&text, "  %s: process %s, record %+v, gate %s, start %s\n", s.plan.FormatInstance(id),
 				s.emulator.GetState(id).Phase, state.GetInstance(id), state.CheckGate(placement.Service).Reason, state.CheckStart(id).Reason)
+		}
+	}
+	if state != nil {
+		for _, id := range state.ListReplacements() {
+			fmt.Fprintf(&text, "  %s: record %+v, start %s\n", state.Plan().FormatReplacement(plan.Replacement{ID: id, Machine: state.GetPlacement(id).Machine}),
+				state.GetInstance(id), state.CheckStart(id).Reason)
 		}
 	}
 	return text.String()

@@ -16,6 +16,7 @@ type settings struct {
 	hasOperator             bool // operatorFaultKinds occur too
 	hasPlanChanges          bool
 	restartsAfterPlanChange bool
+	hasReplacements         bool // replacementFaultKinds occur too
 
 	faultPhase, meanFaultGap time.Duration
 	// aimRate is the probability of a fault at each notable protocol step.

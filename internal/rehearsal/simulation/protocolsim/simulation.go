@@ -93,8 +93,14 @@ func newSimulation(seed uint64, trace io.Writer) *simulation {
 	}
 	s.settings = drawSettings(s.random)
 	s.settings.hasOperator, s.settings.hasPlanChanges = seed >= FirstOperatorSeed, seed >= FirstPlanChangeSeed
+	if s.settings.hasReplacements = seed >= FirstReplacementSeed; s.settings.hasReplacements {
+		s.settings.hasOperator, s.settings.hasPlanChanges = seed%3 > 0, seed%3 == 2
+	}
 	s.manifest = drawManifest(s.random, s.settings.nodeCount)
 	s.scenario = drawScenario(s.random, s.manifest, !s.settings.hasDeadMinority)
+	if s.settings.hasReplacements {
+		s.declareReplacements()
+	}
 	if seed%FirstOperatorSeed >= PreparationSeedOffset {
 		addPreparations(s.random, s.manifest, s.scenario)
 	}

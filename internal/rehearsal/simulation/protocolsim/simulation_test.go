@@ -55,6 +55,8 @@ func TestSeedsWithControlsAndHandover(t *testing.T) { checkSeeds(t, FirstOperato
 
 func TestSeedsWithPlanChanges(t *testing.T) { checkSeeds(t, FirstPlanChangeSeed) }
 
+func TestSeedsWithReplacements(t *testing.T) { checkSeeds(t, FirstReplacementSeed) }
+
 func TestSeedsWithPreparations(t *testing.T) {
 	for _, first := range []uint64{0, FirstOperatorSeed, FirstPlanChangeSeed} {
 		checkSeedCount(t, first+PreparationSeedOffset, *seedCount/3)
@@ -96,7 +98,9 @@ func requireCoverage(t *testing.T, first uint64, counts map[string]int) {
 	for _, kind := range faultKinds {
 		expected = append(expected, kind.name)
 	}
-	if first >= FirstPlanChangeSeed {
+	if first >= FirstReplacementSeed {
+		expected = append(expected, "ready replacement with always", "ready replacement with after_fence", "apply", "open gate")
+	} else if first >= FirstPlanChangeSeed {
 		expected = append(expected, "apply", "move", "rollback", "failed plan change", "plan switch", "skipped plan version", "new relay group", "stop",
 			"agent restart after a plan change")
 	} else if first >= FirstOperatorSeed {
