@@ -141,19 +141,22 @@ func (s *State) countUsedSlots(hosted []region.InstanceID) (usedCount int) {
 	return usedCount
 }
 
-// isSuitable checks the pool, the port and the machine-scope dependencies for a replacement of original.
+// isSuitable checks the pool, the port and the hard machine-scope dependencies for a replacement of original.
 func (s *State) isSuitable(host region.MachineID, original region.InstanceID, hosted []region.InstanceID) bool {
 	placement, machine := s.plan.Instances[original], &s.plan.Machines[host]
 	if host == placement.Machine || machine.IsRemoved || machine.Pool != s.plan.Machines[placement.Machine].Pool {
 		return false
 	}
-	for _, edge := range s.localEdges[placement.Service] {
-		dependency := s.plan.Edges[edge].To
-		if len(s.plan.ListLocalInstances(host, dependency)) == 0 && len(s.plan.ListLocalInstances(placement.Machine, dependency)) > 0 {
-			return false
-		}
-	}
-	return !s.isPortTakenBeside(host, original, hosted)
+	return !s.LacksLocalDependency(host, original, false) && !s.isPortTakenBeside(host, original, hosted)
+}
+
+// LacksLocalDependency reports whether original has a dependency with machine scope beside it that host does not declare.
+func (s *State) LacksLocalDependency(host region.MachineID, original region.InstanceID, includesSoft bool) bool {
+	placement := s.plan.Instances[original]
+	return slices.ContainsFunc(s.localEdges[placement.Service], func(id plan.EdgeID) bool {
+		edge := s.plan.Edges[id]
+		return (includesSoft || !edge.Soft) && len(s.plan.ListLocalInstances(host, edge.To)) == 0 && len(s.plan.ListLocalInstances(placement.Machine, edge.To)) > 0
+	})
 }
 
 // IsPortTaken reports whether the port of original belongs to something else on host.

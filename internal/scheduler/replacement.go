@@ -206,6 +206,10 @@ func (s *Scheduler) tryReplacement(now clock.Instant, id region.InstanceID) {
 		s.retries.hasAwaitingReplacement = true
 	case ledger.ReasonNotAdmitted:
 		r.commands.Retirements = append(r.commands.Retirements, id)
+	case ledger.ReasonLocalDependency, ledger.ReasonMachineLimit:
+		if s.isHostBlocked(now, s.state.GetPlacement(id).Machine, s.plan.GetServiceID(id)) {
+			r.commands.Retirements = append(r.commands.Retirements, id)
+		}
 	case ledger.ReasonBudget:
 		if s.getAttainableHeadroom(now, s.plan.GetServiceID(id), rejection.Domain) >= s.plan.GetService(id.Original()).StartWatts {
 			s.candidates.closeDomain(rejection.Domain) // or smaller starts would take each watt as it returns

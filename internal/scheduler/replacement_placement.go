@@ -130,7 +130,7 @@ func (s *Scheduler) findHost(round *placementRound, original region.InstanceID) 
 			if r.nextDomain = domain + 1; len(byDomain[domain]) == 0 || !round.room.fits(domain, priority, s.plan.GetServiceID(original), 0) {
 				continue
 			}
-			index := s.findBestMachine(byDomain[domain], original)
+			index := s.findBestMachine(round.room.now, byDomain[domain], original)
 			if index < 0 {
 				continue
 			}
@@ -154,8 +154,9 @@ func (s *Scheduler) vacateSlot(now clock.Instant, round *placementRound, origina
 			continue
 		}
 		for _, holder := range current.pending {
-			domain := s.plan.Machines[s.state.GetPlacement(holder).Machine].Domain
-			if s.state.CanTakeSlot(holder, original) && !slices.Contains(r.commands.Retirements, holder) && round.room.fits(domain, priority, id, service.GetSteadyWatts()) {
+			host := s.state.GetPlacement(holder).Machine
+			if s.state.CanTakeSlot(holder, original) && !s.isHostBlocked(now, host, id) &&
+				!slices.Contains(r.commands.Retirements, holder) && round.room.fits(s.plan.Machines[host].Domain, priority, id, service.GetSteadyWatts()) {
 				r.commands.Retirements = append(r.commands.Retirements, holder)
 				current.retryTime = now.Add(getMaxPlacementDelay(s.speed) + 2*minRoundInterval) // after the next round of the beneficiary
 				r.needs[region.ServiceID(index)] = current
@@ -170,18 +171,42 @@ func getMaxPlacementDelay(speed clock.Speed) time.Duration {
 	return max(minRoundInterval, speed.ToClock(maxPlacementDelay))
 }
 
-// findBestMachine returns an index into machines, or -1. It avoids a machine on which a start fails or hangs, since the cause may be the machine.
-func (s *Scheduler) findBestMachine(machines []region.MachineID, original region.InstanceID) int {
-	isTroubled := func(id region.InstanceID) bool { return s.instances[id].isOverdue || s.instances[id].isFailing }
+// findBestMachine returns an index into machines, or -1. It avoids a machine on which a start fails or hangs, since the
+// cause may be the machine, and one that lacks a soft dependency.
+func (s *Scheduler) findBestMachine(now clock.Instant, machines []region.MachineID, original region.InstanceID) int {
 	fallback := -1
 	for index, machine := range machines {
 		switch {
-		case !s.state.CanHost(machine, original):
-		case !slices.ContainsFunc(s.plan.Machines[machine].Instances, isTroubled):
+		case !s.state.CanHost(machine, original) || s.isHostBlocked(now, machine, s.plan.GetServiceID(original)):
+		case !slices.ContainsFunc(s.plan.Machines[machine].Instances, s.isTroubled) && !s.state.LacksLocalDependency(machine, original, true):
 			return index
 		case fallback < 0:
 			fallback = index
 		}
 	}
 	return fallback
+}
+
+func (s *Scheduler) isTroubled(id region.InstanceID) bool {
+	return s.instances[id].isOverdue || s.instances[id].isFailing
+}
+
+// isHostBlocked reports whether a replacement of service might wait on a machine for good: behind hung starts, or
+// for a hard dependency there that does not come.
+func (s *Scheduler) isHostBlocked(now clock.Instant, host region.MachineID, service region.ServiceID) bool {
+	isMissing := func(id region.InstanceID) bool {
+		return !s.instances[id].phase.IsReady() && (s.isTroubled(id) || s.IsLeftOut(id) || s.isAbandoned(id) || s.state.GetInstance(id).IsHeld())
+	}
+	for _, id := range s.plan.Services[service].Dependencies {
+		if edge := s.plan.Edges[id]; edge.MachineScope && !edge.Soft && slices.ContainsFunc(s.plan.ListLocalInstances(host, edge.To), isMissing) {
+			return true
+		}
+	}
+	if !s.state.IsMachineSaturated(host) {
+		return false
+	}
+	return !slices.ContainsFunc(s.state.ListHosted(host), func(id region.InstanceID) bool {
+		current := s.getCondition(now, id)
+		return current.phase == region.PhaseStarting && !current.isOverdue
+	})
 }
