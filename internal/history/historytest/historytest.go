@@ -116,8 +116,8 @@ func setName(t testing.TB, event *history.Event, declared *manifest.Manifest, ar
 	}
 	if id := slices.IndexFunc(declared.Services, func(service manifest.Service) bool { return service.Name == name }); id >= 0 {
 		if event.Service = region.ServiceID(id); isInstance {
-			event.Index = region.InstanceIndex(parseNumber(t, index))
-			event.Machine = declared.Services[id].Instances[event.Index].Machine
+			original, number := history.SplitIndex(region.InstanceIndex(parseNumber(t, index)), len(declared.Services[id].Instances))
+			event.Index, event.Machine = region.NewReplacementOrdinal(original, number), declared.Services[id].Instances[original].Machine
 		}
 	} else if id := slices.IndexFunc(declared.Machines, func(machine manifest.Machine) bool { return machine.Name == name }); id >= 0 {
 		event.Machine = region.MachineID(id)

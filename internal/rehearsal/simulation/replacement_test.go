@@ -111,3 +111,47 @@ func TestReplacementOnALostHostIsReplacedInTurn(t *testing.T) {
 	run := runTraced(t, files.loadConfig(t))
 	run.expectTimes("ready auth/2", 900+600+30+3)
 }
+
+// onlySpare leaves m1 as the only machine with a slot.
+var onlySpare = strings.NewReplacer("{name: m2,", "{name: m2, spare_slots: 0,", "{name: m3,", "{name: m3, spare_slots: 0,", "{name: m4,", "{name: m4, spare_slots: 0,")
+
+func TestReplacementThatWaitsForItsGateGivesUpItsSlot(t *testing.T) {
+	run := runTraced(t, inputs{boot: "m5,never", durations: "slow,0,700,0\nauth,0,never,0", manifest: onlySpare.Replace(fiveMachines) + `
+  - {name: slow, machines: [m2]}
+  - {name: auth, replace: always, depends_on: [slow], machines: [m3]}
+  - {name: web, replace: always, depends_on: [auth], machines: [m5]}`}.loadConfig(t))
+	if len(run.times["ready auth/1"]) != 1 {
+		t.Errorf("expected auth/1 to take the slot of web/1:\n%s", formatResult(run.Result))
+	}
+}
+
+func TestReplacementLeavesAHostWhoseLocalDependencyHangs(t *testing.T) {
+	for _, hung := range []string{"0", "1"} {
+		runTraced(t, inputs{boot: "m5,never", durations: "slow,0,700,0\ndisk," + hung + ",never,0", manifest: fiveMachines + `
+  - {name: slow, machines: [m2]}
+  - {name: disk, min_ready: 1, depends_on: [slow], machines: [m1, m2, m5]}
+  - {name: auth, replace: always, depends_on: [{service: disk, scope: machine}], machines: [m5]}`}.loadConfig(t)).expectServing(1)
+	}
+}
+
+func TestSoftLocalDependencyRulesNoHostOut(t *testing.T) {
+	run := runTraced(t, inputs{boot: "m5,never", manifest: fiveMachines + `
+  - {name: logs, min_ready: 1, machines: [m5]}
+  - {name: auth, replace: always, depends_on: [{service: logs, kind: soft, scope: machine}], machines: [m5]}`}.loadConfig(t))
+	run.expectTimes("start auth/1", 600)
+}
+
+func TestBlockedReplacementIsPreemptedForItsDependency(t *testing.T) {
+	run := runTraced(t, inputs{boot: "m5,never", faults: "{at: 610s, action: kill_instance, service: db}", manifest: fiveMachines + `
+  - {name: db, start_watts: 600, machines: [m2]}
+  - {name: auth, replace: always, start_watts: 600, depends_on: [db], machines: [m5]}`}.loadConfig(t))
+	run.expectServing(1)
+	run.expectTimes("exit auth/1", 610)
+}
+
+// db/0 becomes ready, and then ends so often that it is lost. The start of web holds the power of its replacement.
+func TestBlockedStartIsPreemptedForAReplacement(t *testing.T) {
+	runTraced(t, inputs{durations: "web,0,600,0", faults: "{at: 40s, action: kill_instance, service: db}", manifest: fiveMachines + `
+  - {name: db, replace: always, max_attempts: 1, start_watts: 600, machines: [m2]}
+  - {name: web, start_watts: 600, depends_on: [db], machines: [m5]}`}.loadConfig(t)).expectServing(1)
+}

@@ -45,7 +45,7 @@ func TestUnplacedReplacementNamesItsCause(t *testing.T) {
 - {name: first, priority: 0, replace: always, min_ready: 3, machines: [m4, m4, m4]}` + statelessAPI,
 		"has its 300 W left": `
 - {name: api, replace: always, start_watts: 300, run_watts: 20, machines: [m2]}
-- {name: load, priority: 0, start_watts: 800, run_watts: 800, machines: [m1]}`,
+- {name: load, priority: 0, start_watts: 970, run_watts: 970, machines: [m1]}`,
 		"needs with scope: machine": `
 - {name: disk, machines: [m4]}
 - {name: api, replace: always, depends_on: [{service: disk, scope: machine}], machines: [m4]}`,

@@ -24,18 +24,24 @@ var (
 // internalDirectory is the base of every path in the mutations.
 const internalDirectory = "../../.."
 
-// These mark the mutations that only a seed with an operator, or with plan changes, can reach.
+// These mark the mutations that only a seed with an operator, with plan changes or with replacements can reach.
 const (
-	operatorPromise = "operator"
-	planPromise     = "plan"
+	operatorPromise    = "operator"
+	planPromise        = "plan"
+	replacementPromise = "replacement"
 )
 
 // regression marks a bug that the product once had. An explicit case pins it, because the seeds that reach it change.
 const regression = "regression"
 
+// secondGuard marks a check of the ledger that a correct leader never relies on, so that no seed can reach it.
+const secondGuard = "second_guard"
+
 const simulationPackage = "rehearsal/simulation/protocolsim"
 
-var seedTests = map[string]string{operatorPromise: "TestSeedsWithControlsAndHandover", planPromise: "TestSeedsWithPlanChanges"}
+var seedTests = map[string]string{
+	operatorPromise: "TestSeedsWithControlsAndHandover", planPromise: "TestSeedsWithPlanChanges", replacementPromise: "TestSeedsWithReplacements",
+}
 
 // mutation is a one-line bug.
 type mutation struct {
@@ -70,7 +76,7 @@ func TestMutations(t *testing.T) {
 				}
 			}
 			expectFailure(t, overlayPath, directory, testName)
-			if *seedCount > 0 && m.promise != regression {
+			if *seedCount > 0 && m.promise != regression && m.promise != secondGuard {
 				seedTest := cmp.Or(seedTests[m.promise], "TestSeeds")
 				output := expectFailure(t, overlayPath, simulationPackage, seedTest, "-max-failures=1", "-seed-count="+strconv.Itoa(*seedCount))
 				checkFailedSeed(t, strings.Fields(seedFailure.FindString(output)))

@@ -1,0 +1,114 @@
+package mutation
+
+var replacementMutations = []mutation{
+	{
+		replacementPromise, "declared_port", "ledger/replacement_commands.go",
+		" || slices.ContainsFunc(s.plan.Machines[host].Instances, isRival)",
+		"",
+		"scheduler.TestLedgerRefusesReplacementsThatBreakARule",
+	},
+	{
+		replacementPromise, "slots", "ledger/replacement_commands.go",
+		"record.Phase.IsOpen() || record.Phase == region.PhaseIdle && !record.IsFailing() {",
+		"record.IsFailing() {",
+		"scheduler.TestLedgerRefusesReplacementsThatBreakARule",
+	},
+	{
+		replacementPromise, "local_dependency", "ledger/replacement_commands.go",
+		"return !s.LacksLocalDependency(host, original, false) && ",
+		"return ",
+		"scheduler.TestLedgerRefusesReplacementsThatBreakARule",
+	},
+	{
+		replacementPromise, "never_twice", "ledger/grant.go",
+		"> 0 && s.mayRunElsewhere(id.Original())",
+		"< 0 && s.mayRunElsewhere(id.Original())",
+		"scheduler.TestAfterFenceServiceNeverHasTwoOpenGrants",
+	},
+	{
+		replacementPromise, "charge", "ledger/replacement.go",
+		"record.charge.getWatts(record.Phase)*region.Milliwatts(sign)",
+		"0",
+		"scheduler.TestLedgerRefusesReplacementsThatBreakARule",
+	},
+	{
+		replacementPromise, "generation_of_creation", "ledger/replacement_commands.go",
+		"s.addReplacement(added, s.generation)",
+		"s.addReplacement(added, 0)",
+		"scheduler.TestLedgerRefusesReplacementsThatBreakARule",
+	},
+	{
+		replacementPromise, "suspended_replacement", "ledger/readyset/replacement.go",
+		"counts.recorded += sign; !isConfirmed {",
+		"counts.recorded += sign; !isConfirmed && false {",
+		"rehearsal/simulation.TestReplacementOnALostHostIsReplacedInTurn",
+	},
+	{
+		replacementPromise, "overdue_is_lost", "scheduler/loss.go",
+		" || isExhausted || isOverdue)",
+		" || isExhausted)",
+		"rehearsal/simulation.TestInstanceThatHangsOrFailsOnOneMachineIsReplaced",
+	},
+	{
+		secondGuard, "pool", "ledger/replacement_commands.go",
+		" || machine.Pool != s.plan.Machines[placement.Machine].Pool",
+		"",
+		"scheduler.TestLedgerRefusesReplacementsThatBreakARule",
+	},
+	{
+		secondGuard, "fence_before_replacement", "ledger/replacement_commands.go",
+		"return s.machines[placement.Machine].IsFenced && !s.mayRunElsewhere(original)",
+		"return !s.mayRunElsewhere(original)",
+		"scheduler.TestLedgerRefusesReplacementsThatBreakARule",
+	},
+	{
+		secondGuard, "ready_original", "ledger/replacement_commands.go",
+		" && !s.ready.IsReady(original)",
+		"",
+		"scheduler.TestLedgerRefusesReplacementsThatBreakARule",
+	},
+	{
+		secondGuard, "gate_of_replacement", "ledger/replacement_commands.go",
+		" && s.CheckGate(s.plan.GetServiceID(id)).Reason == ReasonNone",
+		"",
+		"scheduler.TestLedgerRefusesReplacementsThatBreakARule",
+	},
+	{
+		regression, "majority_for_silence", "scheduler/silence.go",
+		"return 2*c.confirmedCount > c.declaredCount",
+		"return true",
+		"scheduler.TestReplaceAfterRunsOnlyWhileAMajorityIsConfirmed",
+	},
+	{
+		regression, "spreading_failure", "scheduler/replacement_placement.go",
+		"mayWorkElsewhere && failureCount <= maxFailureReplacements",
+		"mayWorkElsewhere",
+		"scheduler.TestBrokenServiceIsReplacedAtMostTwice",
+	},
+	{
+		regression, "slot_behind_a_gate", "scheduler/replacement_placement.go",
+		"s.vacateSlot(now, round, original)",
+		"",
+		"rehearsal/simulation.TestReplacementThatWaitsForItsGateGivesUpItsSlot",
+	},
+	{
+		regression, "blocked_host", "scheduler/replacement.go",
+		"if s.isHostBlocked(now, ",
+		"if false && s.isHostBlocked(now, ",
+		"rehearsal/simulation.TestReplacementLeavesAHostWhoseLocalDependencyHangs",
+	},
+	{
+		regression, "replacement_as_victim", "scheduler/preemption.go",
+		"blocked = append(blocked, s.listBlockedReplacements(blockages)...)",
+		"",
+		"rehearsal/simulation.TestBlockedReplacementIsPreemptedForItsDependency",
+	},
+	{
+		regression, "replacement_as_beneficiary", "scheduler/needs.go",
+		"append(replacements, n.candidates...)",
+		"append(replacements[:0], n.candidates...)",
+		"rehearsal/simulation.TestBlockedStartIsPreemptedForAReplacement",
+	},
+}
+
+func init() { mutations = append(mutations, replacementMutations...) }

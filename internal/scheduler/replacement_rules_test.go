@@ -1,0 +1,66 @@
+package scheduler
+
+import (
+	"testing"
+	"time"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/testsupport/regiontest"
+)
+
+// P1 to P3: the ledger drops what a wrong leader proposes.
+func TestLedgerRefusesReplacementsThatBreakARule(t *testing.T) {
+	type proposal struct {
+		original string
+		machine  region.MachineID
+	}
+	for name, test := range map[string]struct {
+		proposals          []proposal
+		createdCount, open int
+	}{
+		"valid":                  {[]proposal{{"web/0", 1}}, 1, 1},
+		"replace: never":         {[]proposal{{"db/0", 1}}, 0, 0},
+		"no fence":               {[]proposal{{"cron/0", 1}}, 0, 0},
+		"another pool":           {[]proposal{{"web/0", 4}}, 0, 0},
+		"declared port":          {[]proposal{{"web/0", 2}}, 0, 0},
+		"no slot":                {[]proposal{{"web/0", 1}, {"gated/0", 1}}, 1, 1},
+		"no local dependency":    {[]proposal{{"local/0", 1}}, 0, 0},
+		"closed gate":            {[]proposal{{"gated/0", 1}}, 1, 0},
+		"budget":                 {[]proposal{{"web/0", 1}, {"large/0", 3}}, 2, 1},
+		"original that is ready": {[]proposal{{"rival/0", 1}}, 0, 0},
+	} {
+		l := newTestLeader(t, PolicyDefault, fiveMachines+`services:
+  - {name: web, replace: always, port: 80, start_watts: 300, machines: [m1]}
+  - {name: large, replace: always, start_watts: 300, machines: [m1]}
+  - {name: db, machines: [m1]}
+  - {name: cron, replace: after_fence, machines: [m1]}
+  - {name: rival, replace: always, port: 80, machines: [m3]}
+  - {name: gated, replace: always, depends_on: [db], machines: [m1]}
+  - {name: local, replace: always, depends_on: [{service: db, scope: machine}], machines: [m1]}`)
+		l.advanceTime(time.Second)
+		l.reportStarts("rival", region.PhaseRunning)
+		var commands ledger.ReplacementCommands
+		for _, proposed := range test.proposals {
+			id := region.NewReplacementID(regiontest.FindInstance(l.plan, proposed.original), 1)
+			commands.Creations, commands.Grants = append(commands.Creations, plan.Replacement{ID: id, Machine: proposed.machine}), append(commands.Grants, id)
+		}
+		countOpen := func(batch ledger.Batch) (count int) {
+			batch.Wave.Generation = max(batch.Generation, l.state.Generation())
+			l.state.Apply(l.state.Index()+1, l.state.Term(), &batch)
+			for _, id := range l.state.ListReplacements() {
+				count += int(countChange(false, l.state.GetInstance(id).Phase.IsOpen()))
+			}
+			return count
+		}
+		if count := countOpen(ledger.Batch{Replacements: commands}); count > 0 {
+			t.Errorf("%s: %d grants in the generation of the creation, in which an earlier holder of the ID may have had one", name, count)
+		}
+		countOpen(ledger.Batch{Generation: l.state.Generation() + 1})
+		open := countOpen(ledger.Batch{Replacements: ledger.ReplacementCommands{Grants: commands.Grants}})
+		if createdCount := len(l.state.ListReplacements()); createdCount != test.createdCount || open != test.open {
+			t.Errorf("%s: %d created and %d granted, expected %d and %d", name, createdCount, open, test.createdCount, test.open)
+		}
+	}
+}
