@@ -36,6 +36,8 @@ type replacer struct {
 type trackedReplacement struct {
 	record                  ledger.Instance
 	overdueTime, backoffEnd clock.Instant
+	// hadOpenGate means that it may have been placed where its surge does not fit beside that of its dependencies.
+	hadOpenGate bool
 }
 
 func (t trackedReplacement) isOverdue(now clock.Instant) bool {
@@ -65,13 +67,20 @@ func (s *Scheduler) observeAllReplacements(now clock.Instant) {
 	}
 }
 
+// observeGate takes a gate that has opened or closed.
+func (r *replacer) observeGate(service region.ServiceID) {
+	if _, hasNeed := r.needs[service]; hasNeed {
+		r.outdated.Set(uint(service))
+	}
+}
+
 // observeReplacement catches up with the ledger's record of a replacement.
 func (s *Scheduler) observeReplacement(now clock.Instant, id region.InstanceID) {
 	r, service := &s.replacer, s.plan.GetServiceID(id)
 	r.outdated.Set(uint(service))
 	record, exists := s.state.GetInstance(id), s.state.HasReplacement(id)
 	tracked, wasTracked := r.tracked[id]
-	if exists != wasTracked || tracked.record.Phase.DrawsStartWatts() && !record.Phase.DrawsStartWatts() {
+	if exists != wasTracked || tracked.record.Phase.IsOpen() != record.Phase.IsOpen() {
 		s.requestRebuild(now) // computeReplacementReserves has changed
 	}
 	if tracked.record.Phase.IsOpen() && !record.Phase.IsOpen() {
@@ -142,6 +151,10 @@ func (s *Scheduler) judgeNeed(now clock.Instant, serviceID region.ServiceID) {
 	current := replacementNeed{missingCount: service.MinReady - len(service.Instances) + int(r.lostCounts[serviceID]), retryTime: r.needs[serviceID].retryTime, retryDelay: r.needs[serviceID].retryDelay}
 	var idle, failing, unneeded []region.InstanceID
 	for _, id := range ids {
+		if tracked := r.tracked[id]; s.services[serviceID].isGateOpen {
+			tracked.hadOpenGate = true
+			r.tracked[id] = tracked
+		}
 		switch phase, cause := r.tracked[id].record.Phase, s.judgeReplacementLoss(now, id); {
 		case phase != region.PhaseIdle:
 			if cause == notLost && !s.plan.Instances[id.Original()].IsRemoved {
@@ -152,6 +165,8 @@ func (s *Scheduler) judgeNeed(now clock.Instant, serviceID region.ServiceID) {
 			unneeded = append(unneeded, id)
 		case cause == lostByFailure:
 			failing = append(failing, id)
+		case r.tracked[id].hadOpenGate && !s.services[serviceID].isGateOpen && !s.state.IsPaused():
+			unneeded = append(unneeded, id) // the next placement leaves room for what it now waits for
 		default:
 			idle = append(idle, id)
 		}

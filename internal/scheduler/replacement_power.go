@@ -9,18 +9,25 @@ import (
 	"lumen.example/lumen.git/internal/plan"
 )
 
-// computeReplacementReserves returns, by domain, the power that is kept from the declared instances. A replacement
-// that is not ready keeps all its start_watts, so that it fits whenever its gate opens.
+// computeReplacementReserves returns, by domain, the power that is kept from the declared instances: the steady draw of
+// the replacements, and the largest surge of those that have yet to start, so that each fits whenever its gate opens.
+// One that keeps failing has power only during its attempts.
 func computeReplacementReserves(state *ledger.State) []region.Milliwatts {
 	compiled := state.Plan()
-	reserves := make([]region.Milliwatts, len(compiled.Domains))
+	reserves, surges := make([]region.Milliwatts, len(compiled.Domains)), make([]region.Milliwatts, len(compiled.Domains))
 	for _, id := range state.ListReplacements() {
-		watts, machine := state.GetInstanceDraw(id), state.GetPlacement(id).Machine
-		if state.GetInstance(id).Phase == region.PhaseIdle && state.ReadySet().IsConfirmed(machine) {
-			watts = compiled.GetService(id.Original()).StartWatts
+		record, service, machine := state.GetInstance(id), compiled.GetService(id.Original()), state.GetPlacement(id).Machine
+		steady, surge := state.GetInstanceDraw(id), region.Milliwatts(0)
+		switch {
+		case !state.ReadySet().IsConfirmed(machine):
+		case record.Phase.DrawsStartWatts():
+			steady = min(steady, service.GetSteadyWatts())
+		case record.Phase == region.PhaseIdle && !record.IsFailing() && state.CheckRecord(id) != ledger.ReasonMaxAttempts:
+			steady, surge = service.GetSteadyWatts(), getSurgeWatts(service)
 		}
 		for _, domain := range compiled.GetDomainPath(machine) {
-			reserves[domain] += watts
+			reserves[domain] += steady + max(0, surge-surges[domain])
+			surges[domain] = max(surges[domain], surge)
 		}
 	}
 	return reserves

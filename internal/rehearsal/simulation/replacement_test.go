@@ -151,7 +151,10 @@ func TestBlockedReplacementIsPreemptedForItsDependency(t *testing.T) {
 
 // db/0 becomes ready, and then ends so often that it is lost. The start of web holds the power of its replacement.
 func TestBlockedStartIsPreemptedForAReplacement(t *testing.T) {
-	runTraced(t, inputs{durations: "web,0,600,0", faults: "{at: 40s, action: kill_instance, service: db}", manifest: fiveMachines + `
+	run := runTraced(t, inputs{durations: "web,0,600,0", faults: "{at: 40s, action: kill_instance, service: db}", manifest: fiveMachines + `
   - {name: db, replace: always, max_attempts: 1, start_watts: 600, machines: [m2]}
-  - {name: web, start_watts: 600, depends_on: [db], machines: [m5]}`}.loadConfig(t)).expectServing(1)
+  - {name: web, start_watts: 600, depends_on: [db], machines: [m5]}`}.loadConfig(t))
+	if run.ServicesUnserved > 0 || run.ReplacementsReady != 1 {
+		t.Errorf("expected both services and one replacement:\n%s", formatResult(run.Result))
+	}
 }
