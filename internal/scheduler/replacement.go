@@ -91,6 +91,9 @@ func (s *Scheduler) observeReplacement(now clock.Instant, id region.InstanceID) 
 		delete(r.tracked, id)
 		return
 	}
+	if tracked.record.Phase == region.PhaseStarting && record.Phase != region.PhaseStarting {
+		s.unparkMachine(s.state.GetPlacement(id).Machine) // it has freed one of max_starts
+	}
 	if record.Phase == region.PhaseStarting && record.Generation != tracked.record.Generation {
 		tracked.overdueTime = now.Add(s.getOverdueDelay(service))
 		r.timers.Push(tracked.overdueTime, service)

@@ -39,9 +39,16 @@ func (t *Tracker) findDueReplacement(id region.ServiceID) (found region.Instance
 	if !t.replacements.isReplaceable(t.layout, id) || t.findServiceObstacle(id).kind != obstacleNone {
 		return 0, false
 	}
+	var unreplaced []region.InstanceID
 	for original, end := t.layout.GetInstanceRange(id); original < end; original++ {
-		if !isReplaced[original] && t.willBeLost(original) && t.hasHost(original) {
-			return original, true
+		if t.willBeLost(original) && !isReplaced[original] {
+			unreplaced = append(unreplaced, original)
+		}
+	}
+	// An instance that merely waits is not lost, and still counts.
+	if len(service.Instances)-len(unreplaced) < service.MinReady {
+		if index := slices.IndexFunc(unreplaced, t.hasHost); index >= 0 {
+			return unreplaced[index], true
 		}
 	}
 	return 0, false
@@ -49,6 +56,16 @@ func (t *Tracker) findDueReplacement(id region.ServiceID) (found region.Instance
 
 func (t *Tracker) isDead(machine region.MachineID) bool {
 	return t.actual.Boot[machine] == never || t.isLost(machine)
+}
+
+func (t *Tracker) hasLiveMajority() bool {
+	missingCount := len(t.machines)/2 + 1
+	for machine := region.MachineID(0); int(machine) < len(t.machines) && missingCount > 0; machine++ {
+		if !t.isDead(machine) {
+			missingCount--
+		}
+	}
+	return missingCount == 0
 }
 
 // willBeLost reports whether time alone makes an instance one that may be replaced.
@@ -59,13 +76,7 @@ func (t *Tracker) willBeLost(id region.InstanceID) bool {
 		return false
 	}
 	if t.isDead(t.layout.MachineOf[id]) {
-		aliveCount := 0
-		for machine := range region.MachineID(len(t.machines)) {
-			if !t.isDead(machine) {
-				aliveCount++
-			}
-		}
-		return 2*aliveCount > len(t.machines)
+		return t.hasLiveMajority()
 	}
 	service := &t.layout.Services[serviceID]
 	mayWorkElsewhere := t.services[serviceID].readyCount > 0 || len(service.Instances) == 1

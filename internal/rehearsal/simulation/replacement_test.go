@@ -158,3 +158,10 @@ func TestBlockedStartIsPreemptedForAReplacement(t *testing.T) {
 		t.Errorf("expected both services and one replacement:\n%s", formatResult(run.Result))
 	}
 }
+
+func TestReadyReplacementFreesItsMachineForTheNextStart(t *testing.T) {
+	runToRecovery(t, inputs{boot: "m5,900", durations: "slow,0,610,0", manifest: strings.Replace(onlySpare.Replace(fiveMachines), "{name: m1,", "{name: m1, max_starts: 1,", 1) + `
+  - {name: auth, replace: always, machines: [m5]}
+  - {name: slow, machines: [m2]}
+  - {name: web, depends_on: [slow], machines: [m1]}`}).expectTimes("start web/0", 630)
+}

@@ -27,8 +27,8 @@ var replacementMutations = []mutation{
 	},
 	{
 		replacementPromise, "charge", "ledger/replacement.go",
-		"record.charge.getWatts(record.Phase)*region.Milliwatts(sign)",
-		"0",
+		"record.charge.domain, s.GetInstanceDraw(id)*region.Milliwatts(sign)",
+		"record.charge.domain, 0",
 		"scheduler.TestLedgerRefusesReplacementsThatBreakARule",
 	},
 	{
@@ -48,6 +48,12 @@ var replacementMutations = []mutation{
 		" || isExhausted || isOverdue)",
 		" || isExhausted)",
 		"rehearsal/simulation.TestInstanceThatHangsOrFailsOnOneMachineIsReplaced",
+	},
+	{
+		replacementPromise, "freed_start_limit", "scheduler/replacement.go",
+		"s.unparkMachine(s.state.GetPlacement(id).Machine)",
+		"",
+		"rehearsal/simulation.TestReadyReplacementFreesItsMachineForTheNextStart",
 	},
 	{
 		secondGuard, "pool", "ledger/replacement_commands.go",

@@ -151,7 +151,9 @@ func (s *simulation) lostGroupBudget(id region.InstanceID) bool {
 // findUnstartedInstance returns "" once every instance that can start is ready. A scheduler may protect others
 // from a service that hangs. So those come first, and then the hangs end and that service must finish too.
 func (s *simulation) findUnstartedInstance() string {
-	unstarted := slices.DeleteFunc(s.listUnobstructed(), func(id region.InstanceID) bool { return s.timesOutWithoutQuorum(id) || s.lostGroupBudget(id) })
+	unstarted := slices.DeleteFunc(s.listUnobstructed(), func(id region.InstanceID) bool {
+		return s.timesOutWithoutQuorum(id) || s.lostGroupBudget(id) || s.awaitsReplacementOfEarlierPlan(id)
+	})
 	if len(unstarted) == 0 {
 		return ""
 	}

@@ -164,3 +164,15 @@ func (s *simulation) listEmulatedInstances() (ids []region.InstanceID) {
 	}
 	return ids
 }
+
+// awaitsReplacementOfEarlierPlan reports whether a plan change has left a running replacement in the way of an instance:
+// on its port, or as its second process. Only an operator may stop that.
+func (s *simulation) awaitsReplacementOfEarlierPlan(id region.InstanceID) bool {
+	placement := s.plan.Instances[id]
+	return len(s.plans.versions) > 1 && slices.ContainsFunc(s.listEmulatedInstances(), func(other region.InstanceID) bool {
+		rival := s.emulator.GetPlacement(other)
+		hasPort := placement.Port != 0 && rival.Port == placement.Port && rival.Machine == placement.Machine
+		return other.IsReplacement() && s.emulator.GetState(other).Phase.IsOpen() &&
+			(hasPort || other.Original() == id && s.plan.GetService(id).Replace != manifest.ReplaceAlways)
+	})
+}
