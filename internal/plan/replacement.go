@@ -70,3 +70,8 @@ func (p *Plan) FindMissingLocalDependency(placement Instance, machine region.Mac
 func (p *Plan) CanQueryPower(machine region.MachineID) bool {
 	return p.Machines[machine].IsQueryable || slices.ContainsFunc(p.GetDomainPath(machine), func(id region.DomainID) bool { return p.Domains[id].IsQueryable })
 }
+
+// IsNeededLocally reports whether some service needs this one with machine scope, so that its instances belong to their machines.
+func (p *Plan) IsNeededLocally(service region.ServiceID) bool {
+	return slices.ContainsFunc(p.Services[service].Dependents, func(id EdgeID) bool { return p.Edges[id].MachineScope })
+}

@@ -81,7 +81,7 @@ func buildSequence(state *ledger.State, present *outlook, capacities map[region.
 
 // tryStep appends a step if its service then has min_ready, or if others need it on their machines.
 func (b *sequenceBuilder) tryStep(next step, isLate bool) bool {
-	isNeededLocally := hasLocalDependents(b.plan, next.service)
+	isNeededLocally := b.plan.IsNeededLocally(next.service)
 	if isLate && !isNeededLocally {
 		return false
 	}

@@ -18,11 +18,7 @@ const (
 
 // isIndivisible reports whether others may need any instance of a service, whatever its min_ready.
 func isIndivisible(compiled *plan.Plan, id region.ServiceID) bool {
-	return compiled.Services[id].StartTogether != manifest.TogetherNone || hasLocalDependents(compiled, id)
-}
-
-func hasLocalDependents(compiled *plan.Plan, id region.ServiceID) bool {
-	return slices.ContainsFunc(compiled.Services[id].Dependents, func(edge plan.EdgeID) bool { return compiled.Edges[edge].MachineScope })
+	return compiled.Services[id].StartTogether != manifest.TogetherNone || compiled.IsNeededLocally(id)
 }
 
 func computeQuota(compiled *plan.Plan, id region.ServiceID) int {

@@ -136,7 +136,7 @@ func (m *lossModel) rankAdvice(declared *manifest.Manifest, lostRatio float64, e
 	})
 	candidates = candidates[:min(len(candidates), maxRankedLosses)]
 	for index := range candidates {
-		candidates[index].Declaration = adviseDeclaration(m.compiled, &m.compiled.Services[candidates[index].id])
+		candidates[index].Declaration = adviseDeclaration(m.compiled, candidates[index].id)
 	}
 	return candidates
 }
@@ -160,16 +160,16 @@ func computeRisk(compiled *plan.Plan, service *plan.Service, lostRatio float64) 
 	return distuv.Binomial{N: float64(machineCount), P: lostRatio}.Survival(float64(spareMachines))
 }
 
-func adviseDeclaration(compiled *plan.Plan, service *plan.Service) string {
+func adviseDeclaration(compiled *plan.Plan, id region.ServiceID) string {
+	service := &compiled.Services[id]
 	redundancy := fmt.Sprintf("lower min_ready %d of %d, or add instances", service.MinReady, len(service.Instances))
 	if service.MinReady == 1 {
 		redundancy = "add an instance on another machine"
 	}
-	isLocal := func(id plan.EdgeID) bool { return compiled.Edges[id].MachineScope }
 	switch {
 	case service.StartTogether != manifest.TogetherNone:
 		return "add members on other machines, and keep min_ready at their quorum"
-	case slices.ContainsFunc(service.Dependents, isLocal):
+	case compiled.IsNeededLocally(id):
 		return redundancy
 	case isReplacedUnattended(compiled, service):
 		return "its replacements find no machine: raise spare_slots in its pool where its port is free, or " + redundancy

@@ -35,8 +35,9 @@ type decision struct {
 
 // decisionSet collects the decisions of all services, in the order of their dependencies.
 type decisionSet struct {
-	list  []*decision
-	byKey map[decisionKey]*decision
+	list        []*decision
+	byKey       map[decisionKey]*decision
+	undecidable []region.ServiceID
 }
 
 func (s *decisionSet) addService(key decisionKey, service region.ServiceID) *decision {
@@ -91,7 +92,7 @@ func (d *Diagnosis) collectDecisions() (decisions []*decision, stalled []region.
 			d.addDecisions(&set, id)
 		}
 	}
-	return set.list, stalled
+	return set.list, append(stalled, set.undecidable...)
 }
 
 // addDecisions prefers what loses nothing: a fence that permits a replacement, then a lower min_ready, and only then a move without the data.
@@ -119,6 +120,9 @@ func (d *Diagnosis) addDecisions(set *decisionSet, id region.ServiceID) {
 		kind, dead = client.DecisionFence, unfenced
 	} else if liveCount > brokenCount && service.StartTogether == manifest.TogetherNone {
 		set.addService(decisionKey{client.DecisionMinReady, target.Target{Kind: target.Service, ID: uint32(id)}}, id).minReady = liveCount - brokenCount
+		return
+	} else if d.plan.IsNeededLocally(id) { // no move takes it from its machine
+		set.undecidable = append(set.undecidable, id)
 		return
 	}
 	for _, instance := range dead[:min(len(dead), missingCount)] {

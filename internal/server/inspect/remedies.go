@@ -99,6 +99,9 @@ func (d *Diagnosis) listOutageRemedies(found *blocker, needed []region.InstanceI
 		}
 		destination, exists := d.findDestination(id, chosen)
 		if !exists || len(chosen) == maxRemedies {
+			if d.plan.IsNeededLocally(d.plan.Instances[id].Service) {
+				return []client.Remedy{replan}
+			}
 			return []client.Remedy{d.newMoveRemedy(found.obstacle, needed), replan}
 		}
 		chosen, needsFence = append(chosen, destination), needsFence || d.state.GetInstance(id).Phase.IsOpen()

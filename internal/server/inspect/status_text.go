@@ -11,7 +11,12 @@ import (
 )
 
 // These keep the status of any region on one screen.
-const maxBlockerRows, maxDecisionRows, maxDomainRows, maxAlarmRows, maxRemedyRows = 5, 5, 5, 3, 2
+const maxTableRows, maxDecisionRows, maxAlarmRows, maxRemedyRows = 5, 4, 3, 2
+
+// countTableRows returns the number of blockers and of domains to print. The decisions take the place of some.
+func countTableRows(progress *client.Progress) int {
+	return max(3, maxTableRows-len(progress.Decisions))
+}
 
 // WriteStatus prints a status for a terminal.
 func WriteStatus(output io.Writer, status *client.Status) error {
@@ -68,7 +73,7 @@ func writeProgress(text textWriter, regionName string, progress *client.Progress
 	}
 	text.writeLine("Machines:\t%s", formatMachineCounts(progress.Machines))
 	for _, hold := range progress.Holds {
-		if slices.ContainsFunc(progress.Blockers[:min(len(progress.Blockers), maxBlockerRows)], func(row client.Blocker) bool { return row.Summary == hold.Summary }) {
+		if slices.ContainsFunc(progress.Blockers[:min(len(progress.Blockers), countTableRows(progress))], func(row client.Blocker) bool { return row.Summary == hold.Summary }) {
 			continue
 		}
 		text.writeLine("Hold:\t%s", hold.Summary)
@@ -81,7 +86,7 @@ func writeProgress(text textWriter, regionName string, progress *client.Progress
 	for _, row := range progress.Priorities {
 		text.writeLine("%d\t%d of %d\t%d of %d", row.Priority, row.Services.Ready, row.Services.Total, row.Instances.Ready, row.Instances.Total)
 	}
-	writeDomains(text, progress.Domains)
+	writeDomains(text, progress.Domains, countTableRows(progress))
 }
 
 func formatHeadline(progress *client.Progress) string {
@@ -159,8 +164,11 @@ func writeBlockers(text textWriter, progress *client.Progress) {
 		return
 	}
 	text.writeLine("\nWAITING\tSERVICES\tBLOCKER")
-	for index, row := range progress.Blockers[:min(len(progress.Blockers), maxBlockerRows)] {
+	for index, row := range progress.Blockers[:min(len(progress.Blockers), countTableRows(progress))] {
 		text.writeLine("%d\t%d\t%s%s", row.WaitingInstances, row.WaitingServices, formatStallMark(row.IsStall), row.Summary)
+		if index > 0 && row.WaitingServices == 0 && len(progress.Decisions) > 0 {
+			continue // the commands that free services come first
+		}
 		if index == 0 || len(row.Remedies) <= maxRemedyRows {
 			text.writeRemedies("\t\t", row.Remedies)
 			continue
@@ -168,17 +176,17 @@ func writeBlockers(text textWriter, progress *client.Progress) {
 		text.writeRemedies("\t\t", row.Remedies[:maxRemedyRows])
 		text.writeLine("\t\tand %d more: see lumen explain %s", len(row.Remedies)-maxRemedyRows, row.Subject.Target)
 	}
-	text.writeOmittedCount(progress.BlockerCount - maxBlockerRows)
+	text.writeOmittedCount(progress.BlockerCount - countTableRows(progress))
 }
 
-func writeDomains(text textWriter, domains []client.DomainPower) {
+func writeDomains(text textWriter, domains []client.DomainPower, rowCount int) {
 	fullestFirst := slices.SortedStableFunc(slices.Values(domains), func(a, b client.DomainPower) int {
 		return cmp.Compare(b.DrawWatts/b.BudgetWatts, a.DrawWatts/a.BudgetWatts)
 	})
 	text.writeLine("\nDOMAIN\tPARENT\tDRAW\tBUDGET\tSTARTING\tSTRANDED")
-	for _, domain := range fullestFirst[:min(len(domains), maxDomainRows)] {
+	for _, domain := range fullestFirst[:min(len(domains), rowCount)] {
 		text.writeLine("%s\t%s\t%.1f W\t%.1f W\t%.1f W\t%.1f W",
 			domain.Name, cmp.Or(domain.Parent, "-"), domain.DrawWatts, domain.BudgetWatts, domain.StartingWatts, domain.StrandedWatts)
 	}
-	text.writeOmittedCount(len(domains) - maxDomainRows)
+	text.writeOmittedCount(len(domains) - rowCount)
 }

@@ -15,7 +15,7 @@ import (
 )
 
 // maxPreferenceTries bounds the search for a machine with power to spare, after one without has been found.
-const maxPreferenceTries = 200
+const maxPreferenceTries = 50
 
 // These say why an instance stays on its machine.
 const (
@@ -75,8 +75,9 @@ func newEvacuation(state *ledger.State, source, destination target.Target) *evac
 	}
 	for id, placement := range compiled.Instances {
 		record := state.GetInstance(region.InstanceID(id))
-		if !placement.IsRemoved && record.Phase == region.PhaseIdle && !record.IsHeld() && state.ReadySet().IsConfirmed(placement.Machine) {
-			e.takePower(placement.Machine, &compiled.Services[placement.Service])
+		willRun := record.Phase == region.PhaseIdle && !record.IsHeld() && !placement.IsRemoved || record.Phase.DrawsStartWatts()
+		if willRun && state.ReadySet().IsConfirmed(placement.Machine) {
+			e.takePower(placement.Machine, compiled.Services[placement.Service].GetSteadyWatts()-state.GetInstanceDraw(region.InstanceID(id)))
 		}
 	}
 	machines := slices.DeleteFunc(slices.Collect(destination.ListMachines(compiled)), func(id region.MachineID) bool {
@@ -93,9 +94,9 @@ func newEvacuation(state *ledger.State, source, destination target.Target) *evac
 	return e
 }
 
-func (e *evacuation) takePower(machine region.MachineID, service *plan.Service) {
+func (e *evacuation) takePower(machine region.MachineID, watts region.Milliwatts) {
 	for _, domain := range e.plan.GetDomainPath(machine) {
-		e.spareWatts[domain] -= service.GetSteadyWatts()
+		e.spareWatts[domain] -= watts
 	}
 }
 
@@ -105,17 +106,14 @@ func (e *evacuation) placeInstances(source target.Target, isOnlyNeeded bool) (pl
 	slices.SortFunc(ids, func(a, b region.InstanceID) int {
 		return cmp.Or(cmp.Compare(e.plan.GetService(a).EffectivePriority, e.plan.GetService(b).EffectivePriority), cmp.Compare(a, b))
 	})
-	missingCounts, isLocal, names := e.countMissing(source, ids), make([]bool, len(e.plan.Services)), map[string][]string{}
-	for _, edge := range e.plan.Edges {
-		isLocal[edge.To] = isLocal[edge.To] || edge.MachineScope
-	}
+	missingCounts, names := e.countMissing(source, ids), map[string][]string{}
 	isOpen := func(id region.InstanceID) bool { return e.state.GetInstance(id).Phase.IsOpen() }
 	for _, id := range ids {
 		moved, cause := e.plan.Instances[id], staysUnplaced
 		if isOnlyNeeded && missingCounts[moved.Service] <= 0 {
 			continue
 		}
-		if isLocal[moved.Service] {
+		if e.plan.IsNeededLocally(moved.Service) {
 			cause = staysLocal
 		} else if slices.ContainsFunc(e.state.ListReplacementsOf(id), isOpen) {
 			cause = staysReplaced
@@ -163,7 +161,7 @@ func (e *evacuation) chooseMachine(id region.InstanceID, isNeeded bool) (machine
 			e.unpoweredCount++
 		}
 		e.added[machine] = append(e.added[machine], id)
-		e.takePower(machine, e.plan.GetService(id))
+		e.takePower(machine, e.plan.GetService(id).GetSteadyWatts())
 	}
 	return machine, isFound
 }
@@ -174,7 +172,7 @@ func (e *evacuation) findMachine(id region.InstanceID, allowsSibling bool) (foun
 	rotation := e.pools[key.pool]
 	for try := 0; rotation != nil && !e.isHopeless[key] && try < len(rotation.machines) && (!isFound || try < maxPreferenceTries); try++ {
 		machine := rotation.machines[rotation.next]
-		if rotation.next = (rotation.next + 1) % len(rotation.machines); !e.canHost(machine, id, allowsSibling) {
+		if rotation.next = (rotation.next + 1) % len(rotation.machines); isFound && !e.hasPower(machine, id) || !e.canHost(machine, id, allowsSibling) {
 			continue
 		}
 		if found, isFound = machine, true; e.hasPower(machine, id) {
