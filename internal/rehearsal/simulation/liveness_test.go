@@ -133,21 +133,25 @@ func (r *livenessRun) describeInstances(instances []region.InstanceID) string {
 	fmt.Fprintf(&text, "not ready at %v, with the last event at %v:\n", r.now.Sub(0), r.lastEventTime.Sub(0))
 	for _, id := range instances {
 		fmt.Fprintf(&text, "  %s: record %+v, gate %s, start %s\n", r.plan.FormatInstance(id), state.GetInstance(id),
-			state.CheckGate(r.plan.Instances[id].Service).Reason, state.CheckStart(id).Reason)
+			state.CheckGate(r.plan.GetServiceID(id)).Reason, state.CheckStart(id).Reason)
 	}
 	return text.String()
 }
 
 // TestLiveness requires that every instance that becomes ready without faults also does so after passing
 // faults. With -artifacts it keeps the inputs of each failure for lumen simulate.
-func TestLiveness(t *testing.T) { searchLiveness(t, *firstRegion, *regionCount) }
+func TestLiveness(t *testing.T) { searchLiveness(t, checkLiveness, *firstRegion, *regionCount) }
 
 // TestLivenessWithPreparations requires the same of a region that has gained preparations.
 func TestLivenessWithPreparations(t *testing.T) {
-	searchLiveness(t, firstPreparedRegion+*firstRegion, *regionCount/3)
+	searchLiveness(t, checkLiveness, firstPreparedRegion+*firstRegion, *regionCount/3)
 }
 
-func searchLiveness(t *testing.T, first, count uint64) {
+func TestLivenessWithADeadMachine(t *testing.T) {
+	searchLiveness(t, checkLivenessWithDeadMachine, *firstRegion, *regionCount/3)
+}
+
+func searchLiveness(t *testing.T, checkRegion func(seed uint64) livenessResult, first, count uint64) {
 	t.Parallel()
 	const maxReportCount = 20
 	var workers errgroup.Group
@@ -155,7 +159,7 @@ func searchLiveness(t *testing.T, first, count uint64) {
 	results := make(chan livenessResult)
 	go func() {
 		for offset := range count {
-			workers.Go(func() error { results <- checkLiveness(first + offset); return nil })
+			workers.Go(func() error { results <- checkRegion(first + offset); return nil })
 		}
 		_ = workers.Wait() // no worker returns an error
 		close(results)
