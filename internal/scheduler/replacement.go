@@ -36,8 +36,8 @@ type replacer struct {
 type trackedReplacement struct {
 	record                  ledger.Instance
 	overdueTime, backoffEnd clock.Instant
-	// hadOpenGate means that it may have been placed where its surge does not fit beside that of its dependencies.
-	hadOpenGate bool
+	// mayLackRoom means that it was placed after its hard dependencies or under another budget, and so may not fit beside its dependencies.
+	mayLackRoom bool
 }
 
 func (t trackedReplacement) isOverdue(now clock.Instant) bool {
@@ -67,7 +67,7 @@ func (s *Scheduler) observeAllReplacements(now clock.Instant) {
 	}
 }
 
-// observeGate takes a gate that has opened or closed.
+// observeGate takes a change of what a gate rests on.
 func (r *replacer) observeGate(service region.ServiceID) {
 	if _, hasNeed := r.needs[service]; hasNeed {
 		r.outdated.Set(uint(service))
@@ -80,11 +80,11 @@ func (s *Scheduler) observeReplacement(now clock.Instant, id region.InstanceID) 
 	r.outdated.Set(uint(service))
 	record, exists := s.state.GetInstance(id), s.state.HasReplacement(id)
 	tracked, wasTracked := r.tracked[id]
-	if exists != wasTracked || tracked.record.Phase.IsOpen() != record.Phase.IsOpen() {
+	if exists != wasTracked || tracked.record.Phase.DrawsStartWatts() || record.Phase.IsOpen() != tracked.record.Phase.IsOpen() {
 		s.requestRebuild(now) // computeReplacementReserves has changed
 	}
 	if tracked.record.Phase.IsOpen() && !record.Phase.IsOpen() {
-		s.unparkMachine(s.plan.Instances[id.Original()].Machine) // an original that must not run twice may start now
+		s.unparkOriginals(id)
 	}
 	s.observeStability(now, id, record, exists && record.Phase.IsReady() && s.state.ReadySet().IsConfirmed(s.state.GetPlacement(id).Machine))
 	if !exists {
@@ -106,6 +106,17 @@ func (s *Scheduler) observeReplacement(now clock.Instant, id region.InstanceID) 
 	r.tracked[id] = tracked
 }
 
+// unparkOriginals wakes what a replacement has kept from running twice. One whose original is removed may stand for any instance.
+func (s *Scheduler) unparkOriginals(id region.InstanceID) {
+	originals := []region.InstanceID{id.Original()}
+	if s.plan.Instances[id.Original()].IsRemoved {
+		originals = s.plan.GetService(id.Original()).Instances
+	}
+	for _, original := range originals {
+		s.unparkMachine(s.plan.Instances[original].Machine)
+	}
+}
+
 func (s *Scheduler) observeReplacements(now clock.Instant, changes *ledger.Changes) {
 	for _, id := range changes.Replacements {
 		s.observeReplacement(now, id)
@@ -114,6 +125,13 @@ func (s *Scheduler) observeReplacements(now clock.Instant, changes *ledger.Chang
 	for _, service := range changes.Services {
 		if _, hasNeed := s.replacer.needs[service]; hasNeed {
 			s.replacer.outdated.Set(uint(service))
+		}
+	}
+	if changes.BudgetChanged && !slices.Equal(listBudgets(s.state), s.budgets) {
+		for id, tracked := range s.replacer.tracked {
+			tracked.mayLackRoom = true
+			s.replacer.tracked[id] = tracked
+			s.replacer.outdated.Set(uint(s.plan.GetServiceID(id)))
 		}
 	}
 	if changes.TermStarted || changes.ModeChanged { // the commands of an earlier leader may have been lost in flight
@@ -153,9 +171,10 @@ func (s *Scheduler) judgeNeed(now clock.Instant, serviceID region.ServiceID) {
 	r, service, ids := &s.replacer, &s.plan.Services[serviceID], s.state.ListServiceReplacements(serviceID)
 	current := replacementNeed{missingCount: service.MinReady - len(service.Instances) + int(r.lostCounts[serviceID]), retryTime: r.needs[serviceID].retryTime, retryDelay: r.needs[serviceID].retryDelay}
 	var idle, failing, unneeded []region.InstanceID
+	isEligible := len(ids) > 0 && s.hasHardDependencies(serviceID)
 	for _, id := range ids {
-		if tracked := r.tracked[id]; s.services[serviceID].isGateOpen {
-			tracked.hadOpenGate = true
+		if tracked := r.tracked[id]; isEligible {
+			tracked.mayLackRoom = true
 			r.tracked[id] = tracked
 		}
 		switch phase, cause := r.tracked[id].record.Phase, s.judgeReplacementLoss(now, id); {
@@ -168,7 +187,7 @@ func (s *Scheduler) judgeNeed(now clock.Instant, serviceID region.ServiceID) {
 			unneeded = append(unneeded, id)
 		case cause == lostByFailure:
 			failing = append(failing, id)
-		case r.tracked[id].hadOpenGate && !s.services[serviceID].isGateOpen && !s.state.IsPaused():
+		case r.tracked[id].mayLackRoom && !isEligible:
 			unneeded = append(unneeded, id) // the next placement leaves room for what it now waits for
 		default:
 			idle = append(idle, id)
@@ -191,6 +210,14 @@ func (s *Scheduler) judgeNeed(now clock.Instant, serviceID region.ServiceID) {
 	if r.needs[serviceID] = current; current.missingCount <= 0 && len(ids) == 0 {
 		delete(r.needs, serviceID)
 	}
+}
+
+// hasHardDependencies reports whether those with region scope are ready.
+func (s *Scheduler) hasHardDependencies(service region.ServiceID) bool {
+	return !slices.ContainsFunc(s.plan.Services[service].Dependencies, func(id plan.EdgeID) bool {
+		edge := s.plan.Edges[id]
+		return !edge.Soft && !edge.MachineScope && !s.state.ReadySet().IsServiceReady(edge.To)
+	})
 }
 
 // isStillPossible reports whether an idle replacement may yet be granted where it is.

@@ -9,12 +9,12 @@ import (
 	"lumen.example/lumen.git/internal/plan"
 )
 
-// computeReplacementReserves returns, by domain, the power that is kept from the declared instances: the steady draw of
-// the replacements, and the largest surge of those that have yet to start, so that each fits whenever its gate opens.
+// computeReplacementReserves returns, by domain, the steady draw of the replacements, which is kept from the declared
+// instances, and the largest surge of those that have yet to start, which other starts may borrow.
 // One that keeps failing has power only during its attempts.
-func computeReplacementReserves(state *ledger.State) []region.Milliwatts {
+func computeReplacementReserves(state *ledger.State) (reserves, surges []region.Milliwatts) {
 	compiled := state.Plan()
-	reserves, surges := make([]region.Milliwatts, len(compiled.Domains)), make([]region.Milliwatts, len(compiled.Domains))
+	reserves, surges = make([]region.Milliwatts, len(compiled.Domains)), make([]region.Milliwatts, len(compiled.Domains))
 	for _, id := range state.ListReplacements() {
 		record, service, machine := state.GetInstance(id), compiled.GetService(id.Original()), state.GetPlacement(id).Machine
 		steady, surge := state.GetInstanceDraw(id), region.Milliwatts(0)
@@ -26,11 +26,10 @@ func computeReplacementReserves(state *ledger.State) []region.Milliwatts {
 			steady, surge = service.GetSteadyWatts(), getSurgeWatts(service)
 		}
 		for _, domain := range compiled.GetDomainPath(machine) {
-			reserves[domain] += steady + max(0, surge-surges[domain])
-			surges[domain] = max(surges[domain], surge)
+			reserves[domain], surges[domain] = reserves[domain]+steady, max(surges[domain], surge)
 		}
 	}
-	return reserves
+	return reserves, surges
 }
 
 // getReturningHeadroom returns what a domain has free once the starts that are on time have finished.
@@ -73,7 +72,8 @@ type powerRoom struct {
 }
 
 func (s *Scheduler) newPowerRoom(now clock.Instant) *powerRoom {
-	room := &powerRoom{scheduler: s, now: now, slack: computeReplacementReserves(s.state), taken: make([]region.Milliwatts, len(s.plan.Domains))}
+	reserves, _ := computeReplacementReserves(s.state)
+	room := &powerRoom{scheduler: s, now: now, slack: reserves, taken: make([]region.Milliwatts, len(s.plan.Domains))}
 	for id := range region.DomainID(len(room.slack)) {
 		room.slack[id] = min(getCapacity(s.state, id)-s.reservations.demands[id]-room.slack[id], s.getReturningHeadroom(now, id))
 	}
@@ -81,9 +81,10 @@ func (s *Scheduler) newPowerRoom(now clock.Instant) *powerRoom {
 }
 
 // fits reports whether a replacement of service takes nothing from priority or a higher one, once freedWatts have returned.
-// One whose gate is open starts at once, so only its steady draw must fit beside the unfinished instances.
+// One that has its hard dependencies waits for no other start, so only its steady draw must fit beside the unfinished instances.
 func (r *powerRoom) fits(leaf region.DomainID, priority int, id region.ServiceID, freedWatts region.Milliwatts) bool {
 	s, service := r.scheduler, &r.scheduler.plan.Services[id]
+	isEligible := s.hasHardDependencies(id)
 	for _, domain := range s.plan.Domains[leaf].Path {
 		needed := r.taken[domain] + service.StartWatts - freedWatts
 		if needed <= r.slack[domain] {
@@ -92,11 +93,14 @@ func (r *powerRoom) fits(leaf region.DomainID, priority int, id region.ServiceID
 		if needed > s.getAttainableHeadroom(r.now, id, domain) {
 			return false
 		}
+		if isEligible {
+			needed -= getSurgeWatts(service)
+		}
+		if needed <= max(0, r.slack[domain]) {
+			continue
+		}
 		if r.byPriority == nil {
 			r.byPriority = s.computeRoomByPriority(r.now)
-		}
-		if s.services[id].isGateOpen {
-			needed -= getSurgeWatts(service)
 		}
 		if needed > r.byPriority[domain][priority]+s.preemption.blockedPower.getWatts(id, domain) {
 			return false
@@ -116,25 +120,31 @@ type unmetDemand struct{ steady, maxSurge region.Milliwatts }
 
 func (s *Scheduler) sumUnmetDemands() [][priorityCount]unmetDemand {
 	demands := make([][priorityCount]unmetDemand, len(s.plan.Domains))
-	add := func(service *plan.Service, machine region.MachineID, surge region.Milliwatts) {
+	memberCounts := map[region.DomainID]int{} // of the present group
+	add := func(service *plan.Service, machine region.MachineID) {
 		for _, domain := range s.plan.GetDomainPath(machine) {
-			demand := &demands[domain][service.EffectivePriority]
+			demand, surge := &demands[domain][service.EffectivePriority], getSurgeWatts(service)
+			if groupSize := getGroupSize(service); groupSize > 1 {
+				memberCounts[domain]++
+				surge *= region.Milliwatts(min(groupSize, memberCounts[domain]))
+			}
 			demand.steady, demand.maxSurge = demand.steady+service.GetSteadyWatts(), max(demand.maxSurge, surge)
 		}
 	}
 	for _, id := range s.plan.Order {
 		service := &s.plan.Services[id]
+		clear(memberCounts)
 		for _, instance := range service.Instances {
 			tracked, machine := &s.instances[instance], s.plan.Instances[instance].Machine
 			if tracked.phase == region.PhaseIdle && !s.silence.isLost(machine) && !s.IsLeftOut(instance) && !s.isAbandoned(instance) {
-				add(service, machine, getSurgeWatts(service)*region.Milliwatts(getGroupSize(service)))
+				add(service, machine)
 			}
 		}
 	}
 	for _, current := range s.replacer.needs {
 		for _, id := range current.pending {
 			service := s.plan.GetService(id.Original())
-			add(service, s.state.GetPlacement(id).Machine, getSurgeWatts(service))
+			add(service, s.state.GetPlacement(id).Machine)
 		}
 	}
 	for id := range demands {

@@ -58,6 +58,13 @@ func (g *needGraph) addReplacements(n *need) (candidates []region.InstanceID) {
 			n.addChildren(g.listAwaitedNeeds(id)...)
 		}
 	}
+	if g.replacer.needs[n.service].missingCount > 0 { // one that has yet to be placed waits for the same gate
+		for _, id := range g.plan.Services[n.service].Dependencies {
+			if edge := g.plan.Edges[id]; !edge.MachineScope && g.blockages.IsEdgeLost(edge, 0) {
+				n.addChildren(g.getNeed(edge.To, minReadyScope))
+			}
+		}
+	}
 	return candidates
 }
 

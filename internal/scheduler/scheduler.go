@@ -212,9 +212,7 @@ func (s *Scheduler) updateGate(service region.ServiceID) {
 			s.rebuildTime = min(s.rebuildTime, s.nextRebuildTime) // its instances may be left out only for their gate
 		}
 	}
-	if isOpen != s.services[service].isGateOpen {
-		s.replacer.observeGate(service)
-	}
+	s.replacer.observeGate(service)
 	s.services[service].isGateOpen = isOpen
 	s.refreshEligibility(service)
 }

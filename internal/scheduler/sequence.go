@@ -99,9 +99,10 @@ func computeDemands(compiled *plan.Plan) []region.Milliwatts {
 func findSequence(state *ledger.State, demands []region.Milliwatts, yielded yield) *sequence {
 	compiled := state.Plan()
 	capacities := map[region.DomainID]region.Milliwatts{}
-	reserves, strandedSurges := computeReplacementReserves(state), sumStrandedSurges(state, yielded.machines)
+	reserves, replacementSurges := computeReplacementReserves(state)
+	strandedSurges := sumStrandedSurges(state, yielded.machines)
 	for id, demand := range demands {
-		if capacity := getCapacity(state, region.DomainID(id)) - reserves[id]; capacity-strandedSurges[id] < demand {
+		if capacity := getCapacity(state, region.DomainID(id)) - reserves[id]; capacity-strandedSurges[id]-replacementSurges[id] < demand {
 			capacities[region.DomainID(id)] = capacity
 		}
 	}

@@ -47,8 +47,10 @@ func buildSequence(state *ledger.State, present *outlook, capacities map[region.
 		includedCounts: make([]int, len(compiled.Services)),
 		counts:         make([]selectionCount, len(compiled.Domains)),
 	}
+	_, replacementSurges := computeReplacementReserves(state)
 	for id, capacity := range capacities {
 		b.domains[id] = &tightDomain{spare: capacity, isUnfinished: &bitset.BitSet{}, guard: priorityGuard{refusedPriority: priorityCount}}
+		b.domains[id].late.surge = replacementSurges[id] // like a late instance, a replacement has no unit
 	}
 
 	// A service that cannot reach min_ready gets only the power that the others leave.

@@ -1,6 +1,7 @@
 package protocolsim
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -126,20 +127,20 @@ func (s *simulation) findDueReplacement() string {
 		hasPrecedence := func(id region.InstanceID) bool {
 			return state.GetInstance(id).Phase == region.PhaseIdle && state.Plan().GetService(id.Original()).EffectivePriority < s.plan.Services[service].EffectivePriority
 		}
-		if !state.ReadySet().IsServiceReady(service) && !slices.ContainsFunc(state.ListReplacements(), hasPrecedence) && !s.isPowerReserved(state, service) {
+		if !state.ReadySet().IsServiceReady(service) && !slices.ContainsFunc(state.ListReplacements(), hasPrecedence) && !s.isPowerReserved(state, service, s.plan.Services[service].EffectivePriority) {
 			return "a replacement of " + s.plan.Services[service].Name + " can start and is not ready"
 		}
 	}
 	return ""
 }
 
-// isPowerReserved reports whether, in some domain, the steady draw of a replacement would take what the declared
-// instances of its priority or a higher one need to start.
-func (s *simulation) isPowerReserved(state *ledger.State, id region.ServiceID) bool {
+// isPowerReserved reports whether, in some domain, the steady draw of one more process of a service would take what
+// the declared instances of priority or a higher one need to start, apart from those omitted.
+func (s *simulation) isPowerReserved(state *ledger.State, id region.ServiceID, priority int, omitted ...region.InstanceID) bool {
 	steady, surges := make([]region.Milliwatts, len(s.plan.Domains)), make([]region.Milliwatts, len(s.plan.Domains))
 	for index, placement := range s.plan.Instances {
 		service, phase := &s.plan.Services[placement.Service], state.GetInstance(region.InstanceID(index)).Phase
-		if phase.IsReady() || s.scenario.Boot[placement.Machine] == scenario.Never || service.EffectivePriority > s.plan.Services[id].EffectivePriority {
+		if phase.IsReady() || slices.Contains(omitted, region.InstanceID(index)) || s.scenario.Boot[placement.Machine] == scenario.Never || service.EffectivePriority > priority {
 			continue
 		}
 		surge := (service.StartWatts - service.GetSteadyWatts()) * region.Milliwatts(max(1, countIf(service.StartTogether != manifest.TogetherNone)*len(service.Instances)))
@@ -175,4 +176,12 @@ func (s *simulation) awaitsReplacementOfEarlierPlan(id region.InstanceID) bool {
 		return other.IsReplacement() && s.emulator.GetState(other).Phase.IsOpen() &&
 			(hasPort || other.Original() == id && s.plan.GetService(id).Replace != manifest.ReplaceAlways)
 	})
+}
+
+// lacksPowerOfReplacements reports whether the steady draw of replacements has made the budgets, which hold the declared
+// instances in every order, too short for an instance beside the others that wait.
+func (s *simulation) lacksPowerOfReplacements(id region.InstanceID) bool {
+	state := s.invariants.getLatestEntry().state
+	drawsPower := func(replacement region.InstanceID) bool { return state.GetInstanceDraw(replacement) > 0 }
+	return slices.ContainsFunc(state.ListReplacements(), drawsPower) && s.isPowerReserved(state, s.plan.Instances[id].Service, math.MaxInt, id)
 }
