@@ -59,6 +59,23 @@ func (s *State) CheckTakeovers(next *plan.Plan, stopsRemoved bool) error {
 				name, next.Machines[next.Instances[origin].Machine].Name)
 		}
 	}
+	if stopsRemoved {
+		return nil
+	}
+	return s.checkOrphanedReplacements(next)
+}
+
+// checkOrphanedReplacements fails if next removes the original of a running replacement, which would then leave
+// discovery and still keep its service from starting (mayRunElsewhere).
+func (s *State) checkOrphanedReplacements(next *plan.Plan) error {
+	for _, id := range s.ListReplacements() {
+		original, service := id.Original(), next.GetService(id.Original())
+		isOrphaned := next.Instances[original].IsRemoved && !s.plan.Instances[original].IsRemoved
+		if isOrphaned && service.Replace != manifest.ReplaceAlways && len(service.Instances) > 0 && s.hasOpenGrant(id) && !s.GetInstance(id).IsStopping() {
+			return fmt.Errorf("%s loses its placement while its replacement may run on %s, and no instance of %s would start beside that; pass --stop-removed, or run lumen stop %[3]s first",
+				s.plan.FormatInstance(original), s.plan.Machines[s.GetPlacement(id).Machine].Name, service.Name)
+		}
+	}
 	return nil
 }
 

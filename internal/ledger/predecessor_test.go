@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
 
@@ -39,6 +40,23 @@ func TestD2OnlyInstanceWaitsForFenceOfItsSilentMachine(t *testing.T) {
 	l.expectWave("db/0", ReasonHeld)
 	l.submitControl(ActionFence, "m1")
 	l.expectWave("db/0")
+}
+
+func TestNewPlacementOfAReplacedInstanceNeedsTheStopOfItsReplacement(t *testing.T) {
+	const moved = "{name: db, replace: after_fence, machines: [m2]}"
+	l := newRunningLedger(t, regiontest.TwoMachines+"services: [{name: db, replace: after_fence, machines: [m1]}]")
+	l.applyBatch(Batch{Suspensions: []region.MachineID{m1}})
+	l.submitControl(ActionFence, "m1")
+	l.raiseGeneration()
+	id := region.NewReplacementID(0, 1)
+	l.applyBatch(Batch{Replacements: ReplacementCommands{Creations: []plan.Replacement{{ID: id, Machine: m2}}}})
+	l.raiseGeneration()
+	l.applyBatch(Batch{Replacements: ReplacementCommands{Grants: []region.InstanceID{id}}, Wave: Wave{Generation: l.generation}})
+	l.changeServices(moved, false, "its replacement may run on m2")
+	l.changeServices(moved, true, "")
+	if !l.GetInstance(id).IsStopping() {
+		t.Errorf("the replacement is %+v, expected a stop order", l.GetInstance(id))
+	}
 }
 
 func TestD2ServiceThatIsDeclaredAgainWaitsForItsOldProcess(t *testing.T) {
