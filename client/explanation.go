@@ -50,6 +50,7 @@ const (
 	CausePredecessor    CauseKind = "predecessor"
 	CauseGate           CauseKind = "gate"
 	CauseMinReady       CauseKind = "min_ready" // an operator has lowered it
+	CauseStayOff        CauseKind = "stay_off"
 
 	CauseReplacement         CauseKind = "replacement" // one exists
 	CauseReplacementDue      CauseKind = "replacement_due"

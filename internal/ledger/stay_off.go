@@ -50,7 +50,7 @@ type SwitchOnNeed struct {
 	Domain    region.DomainID
 }
 
-// ComputeSwitchOnNeed returns the need of the machines in a target that stay off.
+// ComputeSwitchOnNeed returns the need of the machines in a target that stay off. It visits every machine.
 func (s *State) ComputeSwitchOnNeed(machines target.Target) (need SwitchOnNeed) {
 	added := make([]region.Milliwatts, len(s.plan.Domains))
 	for id := range machines.ListMachines(s.plan) {

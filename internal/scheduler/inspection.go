@@ -13,13 +13,14 @@ type Reservations struct {
 	Demands  []region.Milliwatts
 	included *bitset.BitSet
 	outlook  *outlook
+	domains  []*tightDomain // only their late reserves are constant
 }
 
 // CaptureReservations takes constant time.
 func (s *Scheduler) CaptureReservations() Reservations {
 	captured := Reservations{Demands: s.reservations.demands}
 	if s.reservations.isBinding() {
-		captured.included, captured.outlook = s.reservations.included, s.reservations.outlook
+		captured.included, captured.outlook, captured.domains = s.reservations.included, s.reservations.outlook, s.reservations.domains
 	}
 	return captured
 }
@@ -27,6 +28,14 @@ func (s *Scheduler) CaptureReservations() Reservations {
 // IsLeftOut is Scheduler.IsLeftOut at the time of the capture, without the instances that wait for a lost machine.
 func (r Reservations) IsLeftOut(id region.InstanceID) bool {
 	return r.included != nil && !r.included.Test(uint(id)) && (r.outlook == nil || !r.outlook.isExcused.Test(uint(id)))
+}
+
+// GetLateReserve returns the power that a domain keeps for the min_ready of services that wait for lost machines.
+func (r Reservations) GetLateReserve(domain region.DomainID) region.Milliwatts {
+	if r.domains == nil || r.domains[domain] == nil {
+		return 0
+	}
+	return r.domains[domain].late.steady + r.domains[domain].late.surge
 }
 
 // SplitStartWatts returns the part of start_watts that an instance gives back, and the part that it keeps.

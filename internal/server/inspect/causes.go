@@ -119,6 +119,7 @@ func (d *Diagnosis) describeReservation(found *blocker, name string) (string, []
 	summary := formatText("the scheduler reserves the rest of the budget of %s for starts that would not fit later", name)
 	if count := d.byDomain[domain].OnSilentMachines; count > 0 {
 		summary += ", such as those of " + terminal.FormatQuantity(count, "instance") + " on silent machines"
+		summary += formatText(", until they have been silent for replace_after %v", d.plan.ReplaceAfter)
 	}
 	return summary, []client.Remedy{d.newBudgetRemedy(domain, found.instance)}
 }
@@ -136,9 +137,10 @@ func (d *Diagnosis) describeBudget(found *blocker, name string) (string, []clien
 
 func (d *Diagnosis) describeShortage(found *blocker, name string) (string, []client.Remedy) {
 	domain := region.DomainID(found.subject)
-	return formatText("the budget of %s is too low: it is %v W, and all its instances need %v W",
-			name, d.state.GetBudget(domain).Watts(), d.getSufficientBudget(domain).Watts()),
-		[]client.Remedy{d.newBudgetRemedy(domain, found.instance)}
+	lostPower, remedies := d.describeLostPower(domain)
+	return formatText("the budget of %s is too low: it is %v W, and all its instances need %v W%s",
+			name, d.state.GetBudget(domain).Watts(), d.getSufficientBudget(domain).Watts(), lostPower),
+		append(remedies, d.newBudgetRemedy(domain, found.instance))
 }
 
 func (d *Diagnosis) describeStrandedPower(found *blocker, name string) (string, []client.Remedy) {

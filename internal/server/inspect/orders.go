@@ -22,6 +22,7 @@ func (d *Diagnosis) listHolds() []client.Cause {
 	}
 	holds = append(holds, d.listDowntimeHolds()...)
 	holds = append(holds, d.listMinReadyHolds(d.state.ListLoweredServices()...)...)
+	holds = append(holds, d.listStayOffHolds()...)
 	// Without a normal scheduler nothing waits at a gate, and only a handover shows that there is one.
 	hasScheduler := d.attributeOrder(ledger.ActionHandover) != ""
 	var reasons []string
@@ -130,15 +131,21 @@ func (d *Diagnosis) describeClosedGate(found *blocker, _ string) (string, []clie
 		[]client.Remedy{{Command: "lumen gate AGENT_DIRECTORY", Condition: "on " + machine + ", after checking that its normal scheduler is not running"}}
 }
 
-// listFenceAlarms returns the false fences of this recovery whose machines have not rebooted since.
+var alarmTexts = map[string]string{
+	ledger.FalseFenceAlarm:   "was fenced, and returned without a reboot",
+	ledger.FalseFeedAlarm:    "has kept its power through an outage of its shared feed",
+	ledger.FalseStayOffAlarm: "was attested to stay off, and has returned",
+}
+
+// listFenceAlarms returns the alarms of this recovery about machines that have not rebooted since.
 func (d *Diagnosis) listFenceAlarms() []string {
 	alarms := []string{}
 	for _, event := range slices.Backward(d.state.Events()) {
-		if event.Action != ledger.FalseFenceAlarm || event.Index < d.state.RecoveryStart().Index || len(alarms) == maxListedRows {
+		if !event.IsAlarm() || event.Index < d.state.RecoveryStart().Index || len(alarms) == maxListedRows {
 			continue
 		}
-		if machine, err := target.Parse(d.plan, event.Target, target.Machine); err == nil && d.state.GetMachine(region.MachineID(machine.ID)).BootIndex < event.Index {
-			alarms = append(alarms, formatText("%s was fenced, and returned without a reboot; %s", event.Target, event.Detail))
+		if machine, err := target.Parse(d.plan, event.Target, target.Machine); err == nil && d.state.GetMachine(region.MachineID(machine.ID)).BootIndex <= event.Index {
+			alarms = append(alarms, formatText("%s %s; %s", event.Target, alarmTexts[event.Action], event.Detail))
 		}
 	}
 	return alarms

@@ -95,7 +95,7 @@ func (d *Diagnosis) describeDomains(progress *client.Progress) {
 		id, sum := region.DomainID(index), &d.byDomain[index]
 		power := client.DomainPower{
 			Name: domain.Name, DrawWatts: d.state.GetDraw(id).Watts(), BudgetWatts: d.state.GetBudget(id).Watts(),
-			IdleWatts: domain.IdleWatts.Watts(), StartingWatts: sum.startingWatts.Watts(), StrandedWatts: sum.strandedWatts.Watts(),
+			IdleWatts: d.state.GetIdleDraw(id).Watts(), StartingWatts: sum.startingWatts.Watts(), StrandedWatts: sum.strandedWatts.Watts(),
 			Machines: sum.machines, Instances: sum.InstanceCounts,
 		}
 		if domain.Parent != region.NoDomain {

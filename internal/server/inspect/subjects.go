@@ -134,9 +134,7 @@ func (d *Diagnosis) summarizeSubject(subject target.Target) string {
 		if sum.machines.Confirmed == 0 {
 			state = "silent for " + formatSeconds(d.getSilence(region.MachineID(subject.ID)))
 		}
-		if d.state.GetMachine(region.MachineID(subject.ID)).IsFenced {
-			state += ", fenced"
-		}
+		state += describePowerEvidence(d.state.GetMachine(region.MachineID(subject.ID)))
 		return formatText("%s, in domain %s; %s", state, d.plan.Domains[d.plan.Machines[subject.ID].Domain].Name, instances)
 	case target.Domain:
 		id := region.DomainID(subject.ID)
