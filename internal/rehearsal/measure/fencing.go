@@ -25,6 +25,14 @@ func canBeFenced(layout *topology.Topology, machine region.MachineID, isOff func
 	return isOff(machine) && (layout.Fencing.CanQuery("machine", layout.Machines[machine].Name) || slices.ContainsFunc(layout.Ancestors[machine], isDark))
 }
 
+// runsElsewhere reports whether an instance must not run twice, and a replacement of it has taken its place.
+func (t *Tracker) runsElsewhere(id region.InstanceID) bool {
+	service := t.layout.ServiceOf[id]
+	return t.layout.Services[service].Replace == manifest.ReplaceAfterFence && slices.ContainsFunc(t.layout.ListReplacements(service), func(other region.InstanceID) bool {
+		return other != id && t.layout.GetOriginal(other) == id && t.instances[other].live
+	})
+}
+
 // sumFullDraws returns, by domain, the draw of all its instances with one of them starting.
 func sumFullDraws(layout *topology.Topology) []region.Milliwatts {
 	draws, surges := slices.Clone(layout.IdleDraw), make([]region.Milliwatts, len(layout.Domains))

@@ -74,6 +74,9 @@ func (t *Tracker) explainObstacle(id region.InstanceID, found obstacle) obstacle
 		return obstacle{kind: obstaclePreparation}
 	}
 	if t.instances[id].live {
+		if shared := t.findServiceObstacle(t.layout.ServiceOf[id]); shared.kind == obstacleDependency { // lost after its launch
+			return shared
+		}
 		if service.StartTogether != manifest.TogetherNone && t.isUnserved(t.layout.ServiceOf[id]) {
 			found.kind = obstacleQuorum
 		}

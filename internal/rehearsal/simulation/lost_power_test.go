@@ -1,9 +1,13 @@
 package simulation
 
 import (
+	"flag"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
+
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 // The kinds of evidence, as the lines that follow the ledger nodes and the last fields of the site.
@@ -124,6 +128,60 @@ func TestFenceAgentLetsAnAfterFenceServiceMove(t *testing.T) {
 	if starts := run.times["start lock/1"]; run.ServicesUnserved != 0 || len(starts) != 1 || starts[0] < 600 || starts[0] > 606 {
 		t.Errorf("lock/1 started at %v, expected just after replace_after:\n%s", starts, formatResult(run.Result))
 	}
+	if run = runTraced(t, inputs{manifest: manifest, boot: "m3,1200", faults: "{at: 30m, action: kill_leader}"}.loadConfig(t)); len(run.Stalls)+len(run.times["start lock/0"]) > 0 {
+		t.Errorf("expected neither a start nor a stall of lock/0 on its late machine:\n%s", formatResult(run.Result))
+	}
 	run = runToRecovery(t, inputs{manifest: manifest, faults: "{at: 1m, action: isolate, machine: m3, for: 30m}"})
 	run.expectReadyCounts(map[string]int{"lock": 1})
+}
+
+var lostPowerSeedCount = flag.Uint64("lost-power-seeds", 200, "number of regions of TestRandomShortageHasNoUnexplainedStall")
+
+// drawShortRegion returns a region whose last machine is dead or late, and the site's lowered budget.
+func drawShortRegion(seed uint64) (files inputs, budgetWatts int) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	rackCount, services, steadyWatts := 3+random.IntN(3), "", 0
+	for id := range 2 + random.IntN(7) {
+		var machines, dependencies []string
+		for range 1 + random.IntN(6) {
+			machines = append(machines, fmt.Sprint("m", 1+random.IntN(rackCount)))
+		}
+		for _, dependency := range random.Perm(id)[:min(id, random.IntN(3))] {
+			dependencies = append(dependencies, fmt.Sprint("s", dependency))
+		}
+		runWatts, kind := random.IntN(12), []string{"", "", "", ", replace: always", ", start_together: true"}[random.IntN(5)]
+		services += fmt.Sprintf("- {name: s%d, priority: %d, run_watts: %d, start_watts: %d, min_ready: %d, machines: [%s], depends_on: [%s]%s}\n",
+			id, random.IntN(5), runWatts, runWatts+random.IntN(10), 1+random.IntN(len(machines)), strings.Join(machines, ", "), strings.Join(dependencies, ", "), kind)
+		steadyWatts += runWatts * len(machines)
+	}
+	budgetWatts = 10 + steadyWatts*(50+random.IntN(60))/100
+	files = inputs{manifest: formatRacks([]string{"", "shared_feed", "fence_command"}[random.IntN(3)], rackCount, 1000) + services, faults: formatBudgetFault(budgetWatts)}
+	switch random.IntN(4) {
+	case 0:
+		files.faults += fmt.Sprintf(", {at: %ds, action: power_cut, machine: m%d}", 6+random.IntN(90), rackCount)
+	case 1:
+		files.boot = fmt.Sprintf("m%d,1200", rackCount)
+	default:
+		files.boot = fmt.Sprintf("m%d,never", rackCount)
+	}
+	return files, budgetWatts
+}
+
+func TestRandomShortageHasNoUnexplainedStall(t *testing.T) {
+	t.Parallel()
+	for seed := range *lostPowerSeedCount {
+		files, budgetWatts := drawShortRegion(seed)
+		config := files.loadConfig(t)
+		final, result := runToFinalRegion(t, config, region.Milliwatts(budgetWatts)*region.Watt)
+		if text := formatResult(result); strings.Contains(text, "no progress") {
+			t.Errorf("a stall has no cause")
+		}
+		// Power that is stranded, or was granted before a machine died or returned, is not the scheduler's to share out.
+		if hasEvidence := config.Plan.Domains[0].HasSharedFeed || config.Plan.Machines[0].IsQueryable; hasEvidence && strings.HasSuffix(files.boot, "never") {
+			final.expectPriorityOrder(t, final.summarize())
+		}
+		if t.Failed() {
+			t.Fatalf("seed %d: %s\n%s\n%s\n%s", seed, files.manifest, files.boot, files.faults, formatResult(result))
+		}
+	}
 }

@@ -79,7 +79,7 @@ func (t *Topology) Succeed(event *history.Event) (*Topology, error) {
 	}
 	declared := &manifest.Manifest{
 		Region: t.Region, Orchestrator: manifest.Orchestrator{Nodes: t.Orchestrator.Nodes, ReplaceAfter: t.Orchestrator.ReplaceAfter, DependsOn: declaration.OrchestratorDependencies},
-		Domains: declaration.Domains, Machines: declaration.Machines, Services: declaration.Services,
+		Domains: declaration.Domains, Machines: declaration.Machines, Services: declaration.Services, Fencing: t.Fencing,
 	}
 	isDeclared := make([][]bool, len(declared.Services))
 	for id := range declared.Services {
