@@ -1,6 +1,8 @@
 package scheduler
 
 import (
+	"slices"
+
 	"github.com/bits-and-blooms/bitset"
 
 	"lumen.example/lumen.git/internal/base/region"
@@ -156,6 +158,9 @@ func (b *sequenceBuilder) selectInstances(next step) {
 	}
 
 	groupSize := getGroupSize(service)
+	if groupSize > 1 && b.exceedsStartLimits(next.service) { // its surge would be kept from later steps for good
+		groupSize = 1
+	}
 	if b.includedCounts[next.service] > 0 {
 		groupSize = 0
 	}
@@ -181,6 +186,14 @@ func (b *sequenceBuilder) selectInstances(next step) {
 		}
 		b.trySelect(instance, false)
 	}
+}
+
+// exceedsStartLimits reports whether a service-level start limit admits fewer members than a group lacks.
+func (b *sequenceBuilder) exceedsStartLimits(id region.ServiceID) bool {
+	isExceeded := func(limit int) bool { return limit > 0 && b.state.CountMissingMembers(id) > limit }
+	return isExceeded(b.plan.Services[id].MaxStarts) || slices.ContainsFunc(b.state.ListProtectedDependencies(id), func(dependency region.ServiceID) bool {
+		return isExceeded(b.plan.Services[dependency].MaxDependentStarts)
+	})
 }
 
 func (b *sequenceBuilder) includesLocalDependencies(instance region.InstanceID, edges []plan.Edge) bool {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"lumen.example/lumen.git/internal/base/region"
-	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/rehearsal/verify/topology"
 )
 
@@ -25,14 +24,6 @@ func canBeFenced(layout *topology.Topology, machine region.MachineID, isOff func
 	return isOff(machine) && (layout.Fencing.CanQuery("machine", layout.Machines[machine].Name) || slices.ContainsFunc(layout.Ancestors[machine], isDark))
 }
 
-// runsElsewhere reports whether an instance must not run twice, and a replacement of it has taken its place.
-func (t *Tracker) runsElsewhere(id region.InstanceID) bool {
-	service := t.layout.ServiceOf[id]
-	return t.layout.Services[service].Replace == manifest.ReplaceAfterFence && slices.ContainsFunc(t.layout.ListReplacements(service), func(other region.InstanceID) bool {
-		return other != id && t.layout.GetOriginal(other) == id && t.instances[other].live
-	})
-}
-
 // sumFullDraws returns, by domain, the draw of all its instances with one of them starting.
 func sumFullDraws(layout *topology.Topology) []region.Milliwatts {
 	draws, surges := slices.Clone(layout.IdleDraw), make([]region.Milliwatts, len(layout.Domains))
@@ -40,11 +31,7 @@ func sumFullDraws(layout *topology.Topology) []region.Milliwatts {
 		var steady, surge region.Milliwatts
 		for _, id := range hosted {
 			service := &layout.Services[layout.ServiceOf[id]]
-			power, memberCount := getPowerDemand(service), 1
-			if service.StartTogether != manifest.TogetherNone {
-				memberCount = len(service.Instances)
-			}
-			steady, surge = steady+region.Milliwatts(power.steady), max(surge, region.Milliwatts(power.surge-power.steady)*region.Milliwatts(memberCount))
+			steady, surge = steady+region.Milliwatts(getPowerDemand(service).steady), max(surge, getGroupSurge(service))
 		}
 		for _, domain := range layout.Ancestors[machine] {
 			draws[domain], surges[domain] = draws[domain]+steady, max(surges[domain], surge)
@@ -56,11 +43,12 @@ func sumFullDraws(layout *topology.Topology) []region.Milliwatts {
 	return draws
 }
 
-// noteStrandedStarts precedes the end of a machine's processes by a power cut. The ledger keeps charging their start_watts.
+// noteStrandedStarts precedes the end of a machine's processes by a power cut. The ledger keeps charging the start_watts
+// of its starts, and of those that it grants before it notices.
 func (t *Tracker) noteStrandedStarts(machine region.MachineID) {
 	t.machines[machine].strandedSurge = 0
 	for _, id := range t.layout.Hosted[machine] {
-		if service := &t.layout.Services[t.layout.ServiceOf[id]]; t.instances[id].starting || t.instances[id].live && service.Warmup > 0 {
+		if service := &t.layout.Services[t.layout.ServiceOf[id]]; !t.instances[id].ready || service.Warmup > 0 {
 			t.machines[machine].strandedSurge += service.StartWatts - region.Milliwatts(getPowerDemand(service).steady)
 		}
 	}

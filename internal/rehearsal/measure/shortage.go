@@ -23,44 +23,60 @@ type domainClaims struct {
 	// darkWatts are the run_watts of the instances on machines without power. The ledger keeps them from
 	// before the outage, since nothing proves that such a machine is off, or the scheduler reserves them.
 	darkWatts    region.Milliwatts
-	darkSurge    region.Milliwatts // the headroom that the largest of their starts needs in addition
+	darkSurge    region.Milliwatts // the headroom that the largest of their starts, or of those behind them, needs in addition
 	darkMachines []region.MachineID
+	// blockedWatts are the run_watts of the instances on other machines that cannot start, for which the scheduler may reserve too.
+	blockedWatts region.Milliwatts
 	// pendingWatts are the run_watts of the startable instances that wait on other machines.
 	pendingWatts region.Milliwatts
 }
 
 func (t *Tracker) sumClaims() []domainClaims {
 	claims := make([]domainClaims, len(t.layout.Domains))
+	hasDarkMachine, isBlocked := t.progress.MachinesBooted < len(t.machines), make([]bool, len(t.services))
+	for _, id := range t.layout.Order {
+		isBlocked[id] = t.findServiceObstacle(id).kind == obstacleDependency
+	}
 	for machine, hosted := range t.layout.Hosted {
 		isDark := !t.machines[machine].powered
-		var watts region.Milliwatts
+		var own domainClaims
 		for _, id := range hosted {
-			if isDark && !t.layout.Excluded[t.layout.ServiceOf[id]] || t.isPending(id) {
-				watts += region.Milliwatts(getPowerDemand(&t.layout.Services[t.layout.ServiceOf[id]]).steady)
+			service := &t.layout.Services[t.layout.ServiceOf[id]]
+			steady := region.Milliwatts(getPowerDemand(service).steady)
+			switch state := t.instances[id]; {
+			case t.layout.Excluded[t.layout.ServiceOf[id]] || state.ready:
+			case isDark:
+				own.darkWatts, own.darkSurge = own.darkWatts+steady, max(own.darkSurge, getGroupSurge(service))
+				if service.Replace != manifest.ReplaceNever && isBlocked[t.layout.ServiceOf[id]] { // for a replacement that waits
+					own.blockedWatts += service.StartWatts
+				}
+			case t.isPending(id):
+				if own.pendingWatts += steady; hasDarkMachine && isBlocked[t.layout.ServiceOf[id]] {
+					own.blockedWatts, own.darkSurge = own.blockedWatts+steady, max(own.darkSurge, getGroupSurge(service))
+				}
+			case hasDarkMachine && !state.live && !t.layout.IsReplacement(id):
+				own.blockedWatts, own.darkSurge = own.blockedWatts+steady, max(own.darkSurge, getGroupSurge(service))
 			}
 		}
 		for _, domain := range t.layout.Ancestors[machine] {
-			if claim := &claims[domain]; !isDark {
-				claim.pendingWatts += watts
-			} else if len(hosted) > 0 {
-				claim.darkWatts += watts
+			claim := &claims[domain]
+			claim.pendingWatts, claim.blockedWatts = claim.pendingWatts+own.pendingWatts, claim.blockedWatts+own.blockedWatts
+			if claim.darkSurge = max(claim.darkSurge, own.darkSurge); isDark && len(hosted) > 0 {
+				claim.darkWatts += own.darkWatts + t.machines[machine].strandedSurge
 				claim.darkMachines = append(claim.darkMachines, region.MachineID(machine))
-				claim.darkSurge = max(claim.darkSurge, t.findLargestSurge(hosted))
 			}
 		}
 	}
 	return claims
 }
 
-// findLargestSurge returns the most that one of instances draws above its steady draw.
-func (t *Tracker) findLargestSurge(instances []region.InstanceID) (largest region.Milliwatts) {
-	for _, id := range instances {
-		if service := t.layout.ServiceOf[id]; !t.layout.Excluded[service] {
-			power := getPowerDemand(&t.layout.Services[service])
-			largest = max(largest, region.Milliwatts(power.surge-power.steady))
-		}
+// getGroupSurge returns the most that a start of a service, or of its start_together group, draws above its steady draw.
+func getGroupSurge(service *manifest.Service) region.Milliwatts {
+	power, memberCount := getPowerDemand(service), 1
+	if service.StartTogether != manifest.TogetherNone {
+		memberCount = len(service.Instances)
 	}
-	return largest
+	return region.Milliwatts(power.surge-power.steady) * region.Milliwatts(memberCount)
 }
 
 // explainObstacle returns found, or if that is no obstacle, the claim on a budget that keeps the instance
@@ -88,7 +104,7 @@ func (t *Tracker) explainObstacle(id region.InstanceID, found obstacle) obstacle
 	for _, domain := range path {
 		claim := &t.claims[domain]
 		needed := max(t.sumStartWatts(id, domain), service.RunWatts+claim.darkSurge)
-		if len(claim.darkMachines) > 0 && t.steadyDraw[domain]+claim.darkWatts+needed > t.budgets[domain] {
+		if held := claim.darkWatts + claim.blockedWatts; (len(claim.darkMachines) > 0 || held+claim.darkSurge > 0) && t.steadyDraw[domain]+held+needed > t.budgets[domain] {
 			return obstacle{obstacleDarkMachines, int(domain)}
 		}
 	}
@@ -120,11 +136,18 @@ func (t *Tracker) describeClaims(found obstacle) string {
 	if found.kind == obstacleShortage {
 		return fmt.Sprintf("left out of %s: the waiting instances need run_watts %s more", state, claim.pendingWatts)
 	}
+	if len(claim.darkMachines) == 0 {
+		return fmt.Sprintf("in %s, up to %s watts are reserved for services that wait for dark machines", state, claim.blockedWatts+claim.darkSurge)
+	}
 	machines := "dark machine " + t.layout.Machines[claim.darkMachines[0]].Name
 	if len(claim.darkMachines) > 1 {
 		machines += fmt.Sprintf(" and %d more", len(claim.darkMachines)-1)
 	}
-	return fmt.Sprintf("in %s, up to %s watts are still held from before the outage by, or reserved for, %s", state, claim.darkWatts+claim.darkSurge, machines)
+	if claim.blockedWatts > 0 {
+		machines += " and the services behind that"
+	}
+	return fmt.Sprintf("in %s, up to %s watts are still held from before the outage by, or reserved for, %s",
+		state, claim.darkWatts+claim.blockedWatts+claim.darkSurge, machines)
 }
 
 // listLeftOut names the instances that wait for power, or for a hard dependency that does, by priority.

@@ -47,7 +47,7 @@ type machineState struct {
 	powered   bool
 	hungCount int
 	lossTime  time.Duration // of its first permanent fault
-	// strandedSurge is what its starts drew above their steady draw at its last power cut.
+	// strandedSurge is the most that its last power cut can have left charged above the steady draw.
 	strandedSurge region.Milliwatts
 }
 

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -24,11 +25,12 @@ var (
 // internalDirectory is the base of every path in the mutations.
 const internalDirectory = "../../.."
 
-// These mark the mutations that only a seed with an operator, with plan changes or with replacements can reach.
+// These mark the mutations that only a seed with an operator, with plan changes, with replacements or with evidence about power can reach.
 const (
 	operatorPromise    = "operator"
 	planPromise        = "plan"
 	replacementPromise = "replacement"
+	powerPromise       = "power"
 )
 
 // regression marks a bug that the product once had. An explicit case pins it, because the seeds that reach it change.
@@ -37,10 +39,14 @@ const regression = "regression"
 // secondGuard marks a check of the ledger that a correct leader never relies on, so that no seed can reach it.
 const secondGuard = "second_guard"
 
+// explicitCase marks a rule that no seed needs: their declarations and attestations are true, and their budgets hold every instance.
+const explicitCase = "case"
+
 const simulationPackage = "rehearsal/simulation/protocolsim"
 
 var seedTests = map[string]string{
 	operatorPromise: "TestSeedsWithControlsAndHandover", planPromise: "TestSeedsWithPlanChanges", replacementPromise: "TestSeedsWithReplacements",
+	powerPromise: "TestSeedsWithPowerEvidence",
 }
 
 // mutation is a one-line bug.
@@ -76,7 +82,7 @@ func TestMutations(t *testing.T) {
 				}
 			}
 			expectFailure(t, overlayPath, directory, testName)
-			if *seedCount > 0 && m.promise != regression && m.promise != secondGuard {
+			if *seedCount > 0 && !slices.Contains([]string{regression, secondGuard, explicitCase}, m.promise) {
 				seedTest := cmp.Or(seedTests[m.promise], "TestSeeds")
 				output := expectFailure(t, overlayPath, simulationPackage, seedTest, "-max-failures=1", "-seed-count="+strconv.Itoa(*seedCount))
 				checkFailedSeed(t, strings.Fields(seedFailure.FindString(output)))

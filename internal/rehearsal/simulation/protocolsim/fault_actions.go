@@ -99,6 +99,7 @@ func (s *simulation) bufferMessages(target *host, duration time.Duration) {
 }
 
 func (s *simulation) cutHostPower(target *host, duration time.Duration) {
+	s.spreadPowerCut(target, duration)
 	restorePower := func() {
 		target.powerCutCount--
 		s.reconcileHost(target)

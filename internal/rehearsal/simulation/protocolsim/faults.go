@@ -92,6 +92,9 @@ func (s *simulation) runFaults() {
 	if s.settings.hasReplacements {
 		s.faults.enabledKinds = append(s.faults.enabledKinds, drawPermutation(s.random, replacementFaultKinds)[:s.random.drawInt(1, 2)]...)
 	}
+	if s.settings.hasPowerEvidence {
+		s.faults.enabledKinds = append(s.faults.enabledKinds, drawPermutation(s.random, powerEvidenceFaultKinds)[:s.random.drawInt(1, 2)]...)
+	}
 	for _, domain := range s.plan.Domains {
 		s.faults.budgets = append(s.faults.budgets, domain.Budget)
 	}

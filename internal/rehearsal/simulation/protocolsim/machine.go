@@ -30,6 +30,7 @@ type machine struct {
 	id           region.MachineID
 	bootID       region.BootID
 	witnessState consensus.WitnessState
+	isKeptOff    bool // by keepMachineOff
 	// isRecorded holds the instances whose last launch in this boot is in the agent's directory.
 	isRecorded map[region.InstanceID]bool
 	// formerPlan is the one that a power cut may leave on the disk, because an activation is not synced.

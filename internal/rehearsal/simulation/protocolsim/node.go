@@ -105,6 +105,7 @@ func (s *simulation) startNode(n *node) {
 func (s *simulation) flushNode(n *node, now clock.Instant) clock.Instant {
 	for {
 		deadline := n.replica.Flush(now)
+		s.beginFenceQueries(n)
 		output, err := n.core.Flush(now)
 		if errors.Is(err, errInterruptedWrite) || errors.Is(err, errUnwritableDisk) {
 			s.killProcess(n.host, s.drawFaultDuration())

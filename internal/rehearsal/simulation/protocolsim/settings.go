@@ -14,6 +14,7 @@ type settings struct {
 	snapshotEntryCount      int
 	hasDirectStreams        bool // no agent uses a relay
 	hasOperator             bool // operatorFaultKinds occur too
+	hasPowerEvidence        bool
 	hasPlanChanges          bool
 	restartsAfterPlanChange bool
 	hasReplacements         bool // replacementFaultKinds occur too

@@ -56,6 +56,7 @@ type simulation struct {
 	nodes    []*node
 	machines []*machine
 	faults   faultState
+	feed     feedState
 
 	observer   *rehearsal.Observer
 	invariants invariantState
@@ -100,6 +101,9 @@ func newSimulation(seed uint64, trace io.Writer) *simulation {
 	s.scenario = drawScenario(s.random, s.manifest, !s.settings.hasDeadMinority)
 	if s.settings.hasReplacements {
 		s.declareReplacements()
+	}
+	if s.settings.hasPowerEvidence = seed >= FirstPowerEvidenceSeed; s.settings.hasPowerEvidence {
+		s.declarePowerEvidence()
 	}
 	if seed%FirstOperatorSeed >= PreparationSeedOffset {
 		addPreparations(s.random, s.manifest, s.scenario)

@@ -63,6 +63,8 @@ func TestSeedsWithPreparations(t *testing.T) {
 	}
 }
 
+func TestSeedsWithPowerEvidence(t *testing.T) { checkSeeds(t, FirstPowerEvidenceSeed) }
+
 func checkSeeds(t *testing.T, first uint64) { checkSeedCount(t, first, *seedCount) }
 
 func checkSeedCount(t *testing.T, first, count uint64) {
@@ -98,7 +100,9 @@ func requireCoverage(t *testing.T, first uint64, counts map[string]int) {
 	for _, kind := range faultKinds {
 		expected = append(expected, kind.name)
 	}
-	if first >= FirstReplacementSeed {
+	if first >= FirstPowerEvidenceSeed {
+		expected = append(expected, "automatic fence", "unpowered machine", "control stay_off", "control allow_on", "ready replacement with after_fence")
+	} else if first >= FirstReplacementSeed {
 		expected = append(expected, "ready replacement with always", "ready replacement with after_fence", "apply", "open gate")
 	} else if first >= FirstPlanChangeSeed {
 		expected = append(expected, "apply", "move", "rollback", "failed plan change", "plan switch", "skipped plan version", "new relay group", "stop",
