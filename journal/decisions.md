@@ -34,6 +34,9 @@ so the simulation does reach starts that only the control permits.
 
 An instance whose replacement runs stays. A move removes its row, the replacement of a removed row leaves discovery, and the service would be down until the moved instance was ready.
 
+The first version judged power by the present draw. In mid-recovery that is at the budget, so it warned of every instance, and searched 200 machines for each: a hall took 55 s on a loaded machine. It now uses the steady draw.
+Preparing the change for a full-size region takes 0.7 s for a leaf domain (5,729 instances) and 1.3 s for a hall (230,994), in one real run on a 32-core machine.
+
 ## `lumen check`
 
 The model of the single points of failure evaluates 63 losses in one pass, so the random trials reuse it. The advice does not come from the trials: 126 of them miss a service with one instance with a probability of 28%,

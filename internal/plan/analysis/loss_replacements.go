@@ -3,6 +3,7 @@ package analysis
 import (
 	"slices"
 
+	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/plan"
 )
@@ -13,6 +14,7 @@ type spareCapacity struct {
 	compiled *plan.Plan
 	pools    []*pool    // by machine
 	lost     []lossMask // by machine
+	ports    [][]uint16 // by machine; unlike the rows of its instances, they are adjacent in memory
 	hosts    map[hostKey]*hostSearch
 	losses   []Loss
 }
@@ -37,6 +39,10 @@ type hostSearch struct {
 
 func newSpareCapacity(compiled *plan.Plan) *spareCapacity {
 	c := &spareCapacity{compiled: compiled, lost: make([]lossMask, len(compiled.Machines)), hosts: map[hostKey]*hostSearch{}}
+	c.ports = column.Map(compiled.Machines, func(machine plan.Machine) []uint16 { return make([]uint16, 0, len(machine.Instances)) })
+	for _, instance := range compiled.Instances {
+		c.ports[instance.Machine] = append(c.ports[instance.Machine], instance.Port)
+	}
 	byName := map[string]*pool{}
 	for id := range region.MachineID(len(compiled.Machines)) {
 		machine := &compiled.Machines[id]
@@ -99,8 +105,7 @@ func (c *spareCapacity) takeSlots(service region.ServiceID, lostMachine region.M
 }
 
 func (c *spareCapacity) isSuitable(host region.MachineID, original plan.Instance) bool {
-	hasPort := func(id region.InstanceID) bool { return c.compiled.Instances[id].Port == original.Port }
-	if original.Port != 0 && slices.ContainsFunc(c.compiled.Machines[host].Instances, hasPort) {
+	if original.Port != 0 && slices.Contains(c.ports[host], original.Port) {
 		return false
 	}
 	_, lacksDependency := c.compiled.FindMissingLocalDependency(original, host)
