@@ -41,12 +41,17 @@ func (s *Scheduler) IsFenceNeeded(machine region.MachineID) bool {
 	return draw > 0 && (s.idleCount > 0 || len(s.replacer.needs) > 0) && slices.ContainsFunc(s.plan.GetDomainPath(machine), s.isPowerShort)
 }
 
-// lacksInstances reports whether a service cannot reach min_ready without a lost machine.
+// lacksInstances reports whether a service with replace: after_fence cannot reach min_ready without a lost machine.
 func (s *Scheduler) lacksInstances(service region.ServiceID) bool {
 	if s.state.ReadySet().IsServiceReady(service) {
 		return false
 	}
 	count := s.state.CountWorkingReplacements(service)
+	for _, id := range s.state.ListServiceReplacements(service) {
+		if !s.silence.isLost(s.plan.Instances[id.Original()].Machine) { // it displaces its original
+			count--
+		}
+	}
 	for _, id := range s.plan.Services[service].Instances {
 		if !s.silence.isLost(s.plan.Instances[id].Machine) && !s.instances[id].isFailing && !s.instances[id].isOverdue {
 			count++

@@ -10,6 +10,7 @@ import (
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
 )
 
@@ -179,7 +180,7 @@ func (s *Scheduler) judgeNeed(now clock.Instant, serviceID region.ServiceID) {
 		}
 		switch phase, cause := r.tracked[id].record.Phase, s.judgeReplacementLoss(now, id); {
 		case phase != region.PhaseIdle:
-			if cause == notLost && !s.plan.Instances[id.Original()].IsRemoved {
+			if cause == notLost && !s.plan.Instances[id.Original()].IsRemoved && !s.displacesOriginal(id) {
 				current.missingCount--
 			}
 		case !s.state.CanRetire(id):
@@ -218,6 +219,11 @@ func (s *Scheduler) hasHardDependencies(service region.ServiceID) bool {
 		edge := s.plan.Edges[id]
 		return !edge.Soft && !edge.MachineScope && !s.state.ReadySet().IsServiceReady(edge.To)
 	})
+}
+
+// displacesOriginal reports whether a replacement keeps an original from starting that is no longer lost, so the two count once.
+func (s *Scheduler) displacesOriginal(id region.InstanceID) bool {
+	return s.plan.GetService(id.Original()).Replace == manifest.ReplaceAfterFence && s.instances[id.Original()].loss == notLost
 }
 
 // isStillPossible reports whether an idle replacement may yet be granted where it is.

@@ -35,12 +35,6 @@ func (r *Replica) recordControls(now clock.Instant, changes *ledger.Changes) {
 			Machine: placement.Machine, Service: placement.Service, Index: state.Plan().GetOrdinal(id),
 		})
 	}
-	for _, id := range changes.MinReadies {
-		r.config.Recorder.Record(history.Event{
-			Time: now, Kind: history.ControlApplied, Node: r.config.Node, LedgerIndex: state.Index(), Detail: history.DetailMinReady,
-			Service: id, Digest: uint64(state.GetMinReady(id)),
-		})
-	}
 	for _, machine := range changes.StayOffs {
 		detail := history.DetailAllowOn
 		if state.GetMachine(machine).StaysOff {
@@ -72,6 +66,13 @@ func (r *Replica) recordControls(now clock.Instant, changes *ledger.Changes) {
 			continue
 		}
 		r.config.Recorder.Record(event)
+	}
+	// These are the values after the entry, so they follow a handover in it.
+	for _, id := range changes.MinReadies {
+		r.config.Recorder.Record(history.Event{
+			Time: now, Kind: history.ControlApplied, Node: r.config.Node, LedgerIndex: state.Index(), Detail: history.DetailMinReady,
+			Service: id, Digest: uint64(state.GetMinReady(id)),
+		})
 	}
 }
 

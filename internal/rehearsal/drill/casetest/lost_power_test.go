@@ -175,33 +175,32 @@ func TestShortSupplyGoesToTheLiveMachinesUnattended(t *testing.T) {
 - {name: low, priority: 3, machines: [m1, m2, m3, m4], start_watts: 10, run_watts: 10, start_estimate: 5s}`)
 	region = strings.Replace(region, "{name: m4,", "{name: m4, idle_watts: 30,", 1)
 	runVariants(t, map[string]*strings.Replacer{
-		"shared_feed":   strings.NewReplacer("domains:", "  replace_after: 2m\ndomains:", "{name: site,", "{name: site, shared_feed: true,"),
-		"fence_command": strings.NewReplacer("domains:", "  replace_after: 2m\n  fence_command: fence_unused\ndomains:"),
+		"shared_feed":   strings.NewReplacer("domains:", "  replace_after: 5m\ndomains:", "{name: site,", "{name: site, shared_feed: true,"),
+		"fence_command": strings.NewReplacer("domains:", "  replace_after: 5m\n  fence_command: fence_unused\ndomains:"),
 	}, func(t *testing.T, addEvidence *strings.Replacer) {
-		config := loadConfig(t, addEvidence.Replace(region), "m4,never", "")
-		config.EmptyLedger = false
-		config.Scenario.Faults = []scenario.Fault{{Action: scenario.SetBudget, Target: scenario.TargetDomain, Budget: 120_000, For: scenario.Never}}
-		for id := range config.Scenario.Boot[:3] { // the budget is lowered before any machine is back
-			config.Scenario.Boot[id] = config.Manifest.Orchestrator.ReplaceAfter / 2
-		}
-		cluster := drilltest.Start(t, config)
-		cluster.WaitForEvent("top/0", history.ProcessReady, 1)
+		cluster := drilltest.Start(t, loadConfig(t, addEvidence.Replace(region), "", ""))
+		waitForReadyCount(cluster, 12)
+		runControl(t, cluster, 0, "budget set site 120 --reason test")
+		restorePower := cutRegionPower(cluster)
+		cluster.BeginMachineFault(scenario.PowerCut, "m4")
+		restorePower()
+		cluster.WaitForEvent("top/0", history.ProcessReady, 2)
 		waitForReadyCount(cluster, 6)
 		runControl(t, cluster, 0, "events", "by lumen")
 		runControl(t, cluster, 1, "explain low", "the budget of site is too low", "lumen stay-off machine/m4")
-		if starts := cluster.ListEvents(history.ProcessStart); slices.ContainsFunc(starts, func(start history.Event) bool { return start.Service == cluster.FindService("low") }) {
-			t.Errorf("starts = %+v, expected none of low", starts)
+		for index := range 3 {
+			expectEventCount(t, cluster, fmt.Sprint("low/", index), history.ProcessStart, 1)
 		}
 
 		runControl(t, cluster, 2, "stay-off m1 --reason test", "m1 is not silent")
 		runControl(t, cluster, 0, "stay-off m4 --reason test", "30 W of idle_watts", "needs 30 W of headroom")
 		waitForReadyCount(cluster, 9)
-		runControl(t, cluster, 1, "status", "switching on needs 30 W of headroom, and site lacks 30 W")
+		runControl(t, cluster, 0, "status", "switching on needs 30 W of headroom, and site lacks 30 W")
 		runControl(t, cluster, 2, "allow-on m4 --reason test", "domain site lacks 30 W")
 		runControl(t, cluster, 0, "budget set site 150 --reason test")
 		runControl(t, cluster, 0, "allow-on m4 --reason test", "charges 30 W")
-		if result := cluster.Finish(); result.Violations > 0 {
-			t.Errorf("%d violations, expected none", result.Violations)
+		if violations := cluster.GetProgress().Violations; violations > 0 {
+			t.Errorf("%d violations, expected none", violations)
 		}
 	})
 }
