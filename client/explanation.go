@@ -52,6 +52,9 @@ const (
 	CauseMinReady       CauseKind = "min_ready" // an operator has lowered it
 	CauseStayOff        CauseKind = "stay_off"
 
+	CausePreparation     CauseKind = "preparation"
+	CauseSlowPreparation CauseKind = "slow_preparation"
+
 	CauseReplacement         CauseKind = "replacement" // one exists
 	CauseReplacementDue      CauseKind = "replacement_due"
 	CauseReplacementUnplaced CauseKind = "replacement_unplaced"

@@ -140,7 +140,7 @@ type MachineCounts struct {
 	Unregistered int `json:"unregistered"`
 }
 
-// InstanceCounts divides Total by state. Slow is a part of Starting, and Held, the instances
+// InstanceCounts divides Total by state. Slow is a part of Starting, Preparing a part of Waiting, and Held, the instances
 // under a stop order, overlaps all states. Removed, the open grants that a plan change has left behind, is outside Total.
 type InstanceCounts struct {
 	Total            int `json:"total"`
@@ -149,6 +149,7 @@ type InstanceCounts struct {
 	Slow             int `json:"slow"`
 	Unready          int `json:"unready"`
 	Waiting          int `json:"waiting"`
+	Preparing        int `json:"preparing"`
 	LeftOut          int `json:"left_out"`
 	OnSilentMachines int `json:"on_silent_machines"`
 	Held             int `json:"held"`

@@ -50,6 +50,7 @@ func listCandidates(compiled *plan.Plan, steps []*pathStep, wasBinding []bool) [
 			addCandidate(newEdgeCandidate(compiled, service, target), (step.startTime-step.eligibleTime)/time.Duration(len(step.waivedTargets)))
 		}
 	}
+	candidates = append(candidates, listPreparationCandidates(compiled, steps)...)
 	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.pathTime, a.pathTime) })
 	kindCounts, ranks := map[string]int{}, map[string]int{}
 	for _, ranked := range candidates {
@@ -126,11 +127,10 @@ func newDurationCandidate(compiled *plan.Plan, service region.ServiceID) candida
 		Change: Change{Kind: "duration", Targets: []string{name}, Description: "halve the start time of " + name},
 		applyTo: func(declared *manifest.Manifest, played *scenario.Scenario) {
 			declared.Services[service].StartEstimate /= 2
+			declared.Services[service].Prepare.Estimate /= 2
 			played.Starts[service] = slices.Clone(played.Starts[service])
 			for index := range played.Starts[service] {
-				if start := &played.Starts[service][index]; start.Duration != scenario.Never {
-					start.Duration /= 2
-				}
+				played.Starts[service][index].Scale(0.5)
 			}
 		},
 	}

@@ -63,6 +63,9 @@ func (l *eventLog) recordEvent(event history.Event) {
 	case history.ProcessStart, history.ProcessReady, history.ProcessWarm, history.ProcessExit:
 		id := l.locateInstance(&event)
 		l.recordPhase(entry, id, l.getNextPhase(id, event.Kind))
+	case history.PreparationStart, history.PreparationExit:
+		entry.subject = uint32(l.locateInstance(&event))
+		l.entries = append(l.entries, entry)
 	case history.MachinePowerOff:
 		for _, id := range slices.Concat(l.plan.Machines[event.Machine].Instances, l.hosted[event.Machine]) {
 			if l.getPlacement(id).Machine == event.Machine {

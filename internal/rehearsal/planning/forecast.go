@@ -78,13 +78,11 @@ func resampleScenario(original *scenario.Scenario, sigma float64, random *rand.R
 	resampled.Starts = nil
 	for _, starts := range original.Starts {
 		starts = resampleValues(starts, random, func(start scenario.Start) bool {
-			return start.Duration == scenario.Never || start.Failures == scenario.Always
+			return start.Duration == scenario.Never || start.Failures == scenario.Always || start.PrepareDuration == scenario.Never
 		})
 		factor := math.Exp(sigma * max(-maxDeviations, min(maxDeviations, random.NormFloat64())))
-		for index, start := range starts {
-			if start.Duration != scenario.Never {
-				starts[index].Duration = time.Duration(float64(start.Duration) * factor)
-			}
+		for index := range starts {
+			starts[index].Scale(factor)
 		}
 		resampled.Starts = append(resampled.Starts, starts)
 	}

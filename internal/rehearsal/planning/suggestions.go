@@ -14,7 +14,7 @@ import (
 
 // Change is one edit of the inputs, with the outcome of a run that has only that edit.
 type Change struct {
-	Kind        string   `json:"kind"`              // budget, start_limit, edge or duration
+	Kind        string   `json:"kind"`              // budget, start_limit, edge, duration or prepare
 	Targets     []string `json:"targets,omitempty"` // domains or services; of an edge, the dependent first
 	Description string   `json:"description"`
 

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/manifest"
@@ -17,9 +19,10 @@ const bindingUtilization = 0.75
 
 // capacityReplay follows the use of every budget and start limit through an eventLog.
 type capacityReplay struct {
-	log    *eventLog
-	plan   *plan.Plan
-	phases region.InstanceTable[region.Phase]
+	log         *eventLog
+	plan        *plan.Plan
+	phases      region.InstanceTable[region.Phase]
+	isPreparing bitset.BitSet
 
 	// By domain. steadyDraw includes what dark machines hold in the ledger.
 	budgets, steadyDraw, surgeDraw []region.Milliwatts
@@ -51,7 +54,8 @@ func (l *eventLog) attributeTimes(steps []*pathStep) (wasBinding []bool) {
 		softDeadline := r.findSoftDeadline(service, step.eligibleTime)
 		for now := step.eligibleTime; now < step.readyTime; advanceTo(now) {
 			next, spentOn := entries[0].time, r.findConstraint(step.instance)
-			if isBackoff := now >= step.startTime && spentOn.kind == causeOther; isBackoff || *r.phases.Get(step.instance) == region.PhaseStarting {
+			if isBackoff := now >= step.startTime && spentOn.kind == causeOther; isBackoff || *r.phases.Get(step.instance) == region.PhaseStarting ||
+				r.isPreparing.Test(uint(step.instance)) {
 				spentOn = starting
 			} else if now < softDeadline && len(listUnreadySoftTargets(l.plan, service, r.isOpen)) > 0 {
 				next, spentOn = min(next, softDeadline), cause{kind: causeDependencies}
@@ -114,6 +118,8 @@ func (r *capacityReplay) applyEntry(entry logEntry) {
 		r.setBootTime(region.MachineID(entry.subject), entry.time)
 	case history.MachinePowerOff:
 		r.setBootTime(region.MachineID(entry.subject), scenario.Never)
+	case history.PreparationStart, history.PreparationExit:
+		r.applyPreparation(entry)
 	case history.BudgetCommitted:
 		change := &r.log.budgetChanges[entry.subject]
 		r.budgets[change.Domain] = change.Budget
@@ -159,11 +165,15 @@ func (r *capacityReplay) addUsage(placement plan.Instance, phase region.Phase, s
 		}
 	}
 	if phase == region.PhaseStarting {
-		r.machineStarts[placement.Machine] += sign
-		r.serviceStarts[placement.Service] += sign
-		for _, limiter := range r.limiters[placement.Service] {
-			r.dependentStarts[limiter] += sign
-		}
+		r.addStart(placement, sign)
+	}
+}
+
+func (r *capacityReplay) addStart(placement plan.Instance, sign int) {
+	r.machineStarts[placement.Machine] += sign
+	r.serviceStarts[placement.Service] += sign
+	for _, limiter := range r.limiters[placement.Service] {
+		r.dependentStarts[limiter] += sign
 	}
 }
 

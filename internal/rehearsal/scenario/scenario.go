@@ -39,6 +39,15 @@ func (s Start) GetPreparedDuration() time.Duration {
 	return max(0, s.Duration-s.PrepareDuration)
 }
 
+// Scale multiplies the finite durations by factor.
+func (s *Start) Scale(factor float64) {
+	for _, duration := range []*time.Duration{&s.Duration, &s.PrepareDuration} {
+		if *duration != Never {
+			*duration = time.Duration(float64(*duration) * factor)
+		}
+	}
+}
+
 // newDefaultStart returns the behavior of an instance of which a scenario says nothing.
 func newDefaultStart(policy *manifest.Policy) Start {
 	return Start{Duration: policy.StartEstimate, PrepareDuration: policy.Prepare.Estimate}

@@ -195,7 +195,7 @@ func describeFence(state *ledger.State, command *ledger.Control) (effect Effect)
 		machineCount++
 		for _, id := range state.ListHosted(machine) {
 			incrementIf(&grantCount, state.GetInstance(id).Phase.IsOpen())
-			watts += state.GetInstanceDraw(id)
+			watts += state.GetInstanceDraw(id) + state.GetPreparationDraw(id)
 		}
 	}
 	return Effect{

@@ -69,7 +69,7 @@ func checkRemovedMachines(state *ledger.State) client.Check {
 
 func sumDraw(state *ledger.State, machine region.MachineID) (watts region.Milliwatts) {
 	for _, id := range state.ListHosted(machine) {
-		watts += state.GetInstanceDraw(id)
+		watts += state.GetInstanceDraw(id) + state.GetPreparationDraw(id)
 	}
 	return watts
 }

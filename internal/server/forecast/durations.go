@@ -7,6 +7,8 @@ import (
 	"sort"
 
 	"gonum.org/v1/gonum/stat"
+
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 const (
@@ -54,7 +56,7 @@ func (o ObservedStarts) getMeanSeconds() float64 {
 func learnDurations(input Input) durations {
 	var serviceRatios, instanceRatios []float64
 	for id, observed := range input.Starts {
-		if estimate := input.State.Plan().Services[id].StartEstimate.Seconds(); observed.Count > 0 && estimate > 0 {
+		if estimate := estimateStartSeconds(input.State, region.ServiceID(id)); observed.Count > 0 && estimate > 0 {
 			serviceRatios = append(serviceRatios, observed.getMeanSeconds()/estimate)
 		}
 	}

@@ -70,7 +70,7 @@ func newModel(input Input) *model {
 
 func (m *model) addInstances(id region.ServiceID, pending [3][]region.InstanceID) [3][]region.InstanceID {
 	state, service, modeled := m.input.State, &m.plan.Services[id], &m.services[id]
-	modeled.startSeconds = max(service.StartEstimate.Seconds(), minStartSeconds) * m.meanServiceRatio
+	modeled.startSeconds = max(estimateStartSeconds(state, id), minStartSeconds) * m.meanServiceRatio
 	if observed := m.input.Starts[id]; observed.Count > 0 {
 		modeled.startSeconds = observed.getMeanSeconds()
 	} else if state.HasRecordedDuration(id) {

@@ -22,6 +22,7 @@ type causeRule struct {
 var causeRules = [obstacleKindCount]causeRule{
 	nextWave:            {client.CauseReservation, target.Region, (*Diagnosis).describeNextWave},
 	unheard:             {client.CauseUnheard, target.Region, describeAs("grants wait until the leader has heard every confirmed machine again")},
+	preparing:           {client.CausePreparation, target.Service, (*Diagnosis).describePreparing},
 	starting:            {client.CauseStarting, target.Service, (*Diagnosis).describeStarting},
 	machineLimits:       {client.CauseStartLimit, target.Region, describeAs("starts queue for the max_starts of their machines")},
 	machineLimit:        {client.CauseStartLimit, target.Machine, (*Diagnosis).describeLimit},
@@ -37,6 +38,7 @@ var causeRules = [obstacleKindCount]causeRule{
 	failingReplacement:  {client.CauseReplacementFailing, target.Service, (*Diagnosis).describeFailingReplacement},
 	darkMachine:         {client.CauseDarkMachine, target.Machine, (*Diagnosis).describeOutage},
 	darkDomain:          {client.CauseDarkDomain, target.Domain, (*Diagnosis).describeOutage},
+	slowPreparation:     {client.CauseSlowPreparation, target.Service, (*Diagnosis).describeSlowPreparation},
 	slowStart:           {client.CauseSlowStart, target.Service, (*Diagnosis).describeSlowStart},
 	failingProbe:        {client.CauseFailingProbe, target.Service, (*Diagnosis).describeFailingProbe},
 	strandedPower:       {client.CauseStrandedPower, target.Domain, (*Diagnosis).describeStrandedPower},
@@ -100,7 +102,7 @@ func (d *Diagnosis) describeLimit(found *blocker, name string) (string, []client
 	default:
 		sum, summary = &d.byDependency[found.subject], formatText("max_dependent_starts %d of %s", d.plan.Services[found.subject].MaxDependentStarts, name)
 	}
-	summary += " is held by " + terminal.FormatQuantity(sum.Starting, "start")
+	summary += " is held by " + terminal.FormatQuantity(sum.Starting, "start") + formatPart(sum.Preparing, "being prepared")
 	if !found.isOverdue {
 		return summary, nil
 	}

@@ -44,6 +44,7 @@ func (t *tally) add(other *tally) {
 	t.Slow += other.Slow
 	t.Unready += other.Unready
 	t.Waiting += other.Waiting
+	t.Preparing += other.Preparing
 	t.LeftOut += other.LeftOut
 	t.Held += other.Held
 	t.Removed += other.Removed
@@ -118,9 +119,9 @@ func (d *Diagnosis) countInstance(id region.InstanceID, sums ...*tally) {
 	isConfirmed := d.state.ReadySet().IsConfirmed(placement.Machine)
 	var strandedWatts, startingWatts region.Milliwatts
 	if !isConfirmed {
-		strandedWatts = d.state.GetInstanceDraw(id)
-	} else if record.Phase.DrawsStartWatts() {
-		startingWatts = d.state.GetInstanceDraw(id)
+		strandedWatts = d.getCharge(id)
+	} else if record.Phase.DrawsStartWatts() || d.state.IsPreparing(id) {
+		startingWatts = d.getCharge(id)
 	}
 	for _, sum := range sums {
 		sum.strandedWatts += strandedWatts
@@ -148,6 +149,8 @@ func (d *Diagnosis) countInstance(id region.InstanceID, sums ...*tally) {
 			}
 		case record.Phase.IsOpen():
 			sum.Unready++
+		case d.state.IsPreparing(id):
+			sum.Waiting, sum.Preparing = sum.Waiting+1, sum.Preparing+1
 		case d.capture.reservations.IsLeftOut(id) && d.plan.GetService(id).Admission == plan.Admitted:
 			sum.LeftOut++
 		default:
@@ -180,11 +183,13 @@ func (d *Diagnosis) getAge(id region.InstanceID) float64 {
 	return d.capture.now.getSecondsSince(d.capture.instances[id])
 }
 
-// getSlack returns the seconds until the start or warmup of an instance should end.
+// getSlack returns the seconds until the preparation, start or warmup of an instance should end.
 func (d *Diagnosis) getSlack(id region.InstanceID) float64 {
 	switch phase := d.state.GetInstance(id).Phase; {
 	case phase == region.PhaseStarting:
 		return d.plan.GetService(id.Original()).StartEstimate.Seconds() - d.getAge(id)
+	case d.state.IsPreparing(id):
+		return d.plan.GetService(id).Prepare.Estimate.Seconds() - d.getAge(id)
 	case phase.DrawsStartWatts():
 		return d.plan.GetService(id.Original()).Warmup.Seconds() - d.getAge(id)
 	default:

@@ -31,7 +31,7 @@ func formatPart(count int, label string) string {
 func formatInstanceCounts(counts client.InstanceCounts) string {
 	return strings.Join([]string{
 		formatText("%d of %d ready", counts.Ready, counts.Total), formatPart(counts.Starting, "starting"), formatPart(counts.Slow, "of them slow"),
-		formatPart(counts.Waiting, "waiting"), formatPart(counts.Unready, "failing probes"),
+		formatPart(counts.Waiting-counts.Preparing, "waiting"), formatPart(counts.Preparing, "being prepared"), formatPart(counts.Unready, "failing probes"),
 		formatPart(counts.LeftOut, "left out for lack of power"), formatPart(counts.OnSilentMachines, "on silent machines"),
 		formatPart(counts.Held, "of all these under a stop order"), formatPart(counts.Removed, "removed from the plan and not stopped"),
 	}, "")

@@ -11,7 +11,7 @@ import (
 )
 
 // maxHolders bounds Cause.Holders.
-const maxHolders = 12
+const maxHolders = 3 * int(holderStateCount)
 
 // holderState orders holders by how much an operator can gain from them.
 type holderState uint8
@@ -20,11 +20,12 @@ const (
 	holderSilent holderState = iota
 	holderSlow
 	holderStarting
+	holderPreparing
 	holderRunning
 	holderStateCount
 )
 
-var holderStateNames = [holderStateCount]string{"silent", "slow", "starting", "running"}
+var holderStateNames = [holderStateCount]string{"silent", "slow", "starting", "preparing", "running"}
 
 // holding sums the grants of one silent machine, or of one service in one state.
 type holding struct {
@@ -36,11 +37,13 @@ type holding struct {
 
 // listHolders returns nil for an obstacle that is no budget or start limit.
 func (d *Diagnosis) listHolders(found obstacle) []client.Holder {
-	isStarting := func(id region.InstanceID) bool { return d.state.GetInstance(id).Phase == region.PhaseStarting }
+	isStarting := func(id region.InstanceID) bool {
+		return d.state.GetInstance(id).Phase == region.PhaseStarting || d.state.IsPreparing(id)
+	}
 	switch found.kind {
 	case budget, shortage, strandedPower, reservation:
 		return d.sumHoldings(target.Target{Kind: target.Domain, ID: found.subject}, func(id region.InstanceID) bool {
-			return d.state.GetInstance(id).Phase.IsOpen() || !d.machines[d.state.GetPlacement(id).Machine].isOrdinary && d.state.GetInstanceDraw(id) > 0
+			return d.state.GetInstance(id).Phase.IsOpen() || d.state.IsPreparing(id) || !d.machines[d.state.GetPlacement(id).Machine].isOrdinary && d.state.GetInstanceDraw(id) > 0
 		})
 	case machineLimit:
 		return d.sumHoldings(target.Target{Kind: target.Machine, ID: found.subject}, isStarting)
@@ -67,7 +70,7 @@ func (d *Diagnosis) sumHoldings(scope target.Target, holds func(region.InstanceI
 		if state != holderSilent {
 			sum = &holdings[machineCount+int(holderStateCount)*int(placement.Service)+int(state)]
 		}
-		*sum = holding{state, id, sum.count + 1, sum.watts + d.state.GetInstanceDraw(id)}
+		*sum = holding{state, id, sum.count + 1, sum.watts + d.getCharge(id)}
 	}
 	for _, id := range d.state.ListReplacements() {
 		placement := d.state.GetPlacement(id)
@@ -92,6 +95,8 @@ func (d *Diagnosis) getHolderState(id region.InstanceID) holderState {
 	switch {
 	case !d.state.ReadySet().IsConfirmed(d.state.GetPlacement(id).Machine):
 		return holderSilent
+	case d.state.IsPreparing(id):
+		return holderPreparing
 	case d.isSlow(id):
 		return holderSlow
 	case d.state.GetInstance(id).Phase.DrawsStartWatts():

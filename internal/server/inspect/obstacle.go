@@ -17,6 +17,7 @@ const (
 	noObstacle          obstacleKind = iota
 	nextWave                         // none
 	unheard                          // none
+	preparing                        // service
 	starting                         // service
 	replacing                        // service
 	machineLimits                    // none: those of all machines that are making progress
@@ -30,6 +31,7 @@ const (
 	replaced                         // service
 	darkMachine                      // machine
 	darkDomain                       // domain
+	slowPreparation                  // service
 	slowStart                        // service
 	failingProbe                     // service
 	unplacedReplacement              // service
@@ -114,6 +116,8 @@ func (d *Diagnosis) findOwnObstacle(id region.InstanceID) obstacle {
 		return obstacle{crashLoop, true, service}
 	case record.IsFailing():
 		return obstacle{crashLoop, d.getAge(id) >= d.plan.GetService(id).StartEstimate.Seconds()+stallSeconds, service}
+	case d.state.IsPreparing(id):
+		return d.findPreparationObstacle(id)
 	case d.isSlow(id):
 		return obstacle{slowStart, true, service}
 	case record.Phase == region.PhaseStarting:
@@ -166,7 +170,7 @@ func (d *Diagnosis) findCapacityObstacle(id region.InstanceID) obstacle {
 	case ledger.ReasonHandedOver:
 		return obstacle{closedGate, d.hasStopped(&d.byMachine[placement.Machine]), 0}
 	case ledger.ReasonMachineLimit:
-		if sum := &d.byMachine[placement.Machine]; d.hasStopped(sum) && (sum.Starting > 0 || d.hasStopped(&d.region)) {
+		if sum := &d.byMachine[placement.Machine]; d.hasStopped(sum) && (sum.Starting+sum.Preparing > 0 || d.hasStopped(&d.region)) {
 			return obstacle{machineLimit, true, uint32(placement.Machine)}
 		}
 		return obstacle{kind: machineLimits}

@@ -133,7 +133,7 @@ func (d *Diagnosis) listUnserved() []client.UnservedService {
 func (d *Diagnosis) CountServingInstances() int {
 	startableCount := d.region.Total
 	for _, found := range d.blockers {
-		if found.isOverdue && (found.isBreakage() && found.kind != slowStart || found.kind == cycle) || d.isSuperseded(&found) {
+		if found.isOverdue && (found.isBreakage() && found.kind != slowStart && found.kind != slowPreparation || found.kind == cycle) || d.isSuperseded(&found) {
 			startableCount -= found.instanceCount
 		}
 	}

@@ -104,6 +104,9 @@ func (t *Timeline) Observe(instant clock.Instant, state *ledger.State, changes *
 			t.instances[id] = now
 		}
 	}
+	for _, id := range changes.Preparations {
+		t.instances[id] = now
+	}
 	for _, id := range changes.Replacements {
 		switch record := state.GetInstance(id); {
 		case !state.HasReplacement(id):
