@@ -8,6 +8,7 @@ import argparse
 import concurrent.futures
 import itertools
 import json
+import pathlib
 import statistics
 import subprocess
 import tempfile
@@ -17,11 +18,14 @@ PROFILES = ["mixed", "site-power", "steady-draw", "leaf-power", "machine-limits"
 SHARES = ["0.1", "0.25", "0.5"]
 
 
-def simulate_region(arguments, profile, seed, lumen, policy, share):
+def simulate_region(arguments, profile, seed, lumen, policy, share, keeps_timeouts=True):
     """Returns the measures of one run, which must have no violation. They are None if `lumen` cannot read the region."""
     with tempfile.TemporaryDirectory() as directory:
         subprocess.run([arguments.lumen, "generate", "--output", directory, "--profile", profile, "--seed", seed, "--scale", arguments.scale,
                         "--hard-cycles", "0", "--prepared-share", share], check=True, capture_output=True)
+        if not keeps_timeouts:
+            manifest = pathlib.Path(directory, "region.yaml")
+            manifest.write_text(manifest.read_text().replace(", timeout: 1h}", "}"))
         command = [lumen, "simulate", f"{directory}/region.yaml", "--scenario", f"{directory}/scenario.yaml", "--policy", policy, "--json"]
         measures = json.loads(subprocess.run(command, capture_output=True, text=True).stdout)
     if measures.get("violations"):
@@ -41,6 +45,7 @@ def main():
     variants = {
         "eager": (arguments.lumen, "eager", "0"), "reference": (arguments.reference, "default", "0"), "default": (arguments.lumen, "default", "0"),
         **{f"default_{share}": (arguments.lumen, "default", share) for share in SHARES}, "eager_0.5": (arguments.lumen, "eager", "0.5"),
+        "untimed_0.5": (arguments.lumen, "default", "0.5", False),
     }
     print("profile", "seed", *variants, "tight_bound", "tight_bound_0.5", sep=",")
     rows = []

@@ -12,7 +12,7 @@ import (
 )
 
 // agentCauses are those of which the instance's agent knows more than the ledger.
-var agentCauses = []CauseKind{CauseStarting, CauseSlowStart, CauseCrashLoop, CauseFailingProbe, CauseReplacement, CauseReplacementFailing}
+var agentCauses = []CauseKind{CauseStarting, CauseSlowStart, CauseSlowPreparation, CauseCrashLoop, CauseFailingProbe, CauseReplacement, CauseReplacementFailing}
 
 // GetStatus returns the state of every ledger node, and the progress as the leader knows it. Without a
 // leader it returns what the most advanced node last knew. An unreachable node is no error.

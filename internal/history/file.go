@@ -17,7 +17,7 @@ import (
 const Magic = "LUMENHST"
 
 // Version is the version of the file format.
-const Version = 1
+const Version = 2
 
 const (
 	bufferBytes = 64 << 10
@@ -128,8 +128,8 @@ func NewReader(input io.Reader) (*Reader, error) {
 	switch header := prefix.Header; {
 	case string(prefix.Magic[:]) != Magic:
 		return nil, fmt.Errorf("%w: the file does not begin with %q", ErrCorrupt, Magic)
-	case prefix.Version != Version:
-		return nil, fmt.Errorf("history version %d is not supported; expected %d", prefix.Version, Version)
+	case prefix.Version < 1 || prefix.Version > Version:
+		return nil, fmt.Errorf("history version %d is not supported; expected at most %d", prefix.Version, Version)
 	case !(header.Speed > 0) || math.IsInf(float64(header.Speed), 0) || header.Detail > DetailProtocol:
 		return nil, fmt.Errorf("%w: the header has speed %v and detail %d", ErrCorrupt, header.Speed, header.Detail)
 	}

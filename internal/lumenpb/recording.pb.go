@@ -43,9 +43,12 @@ type RecordedEntry struct {
 	Events           []*RecordedEntry_Event       `protobuf:"bytes,13,rep,name=events,proto3" json:"events,omitempty"`
 	Replacements     []*RecordedEntry_Replacement `protobuf:"bytes,140,rep,name=replacements,proto3" json:"replacements,omitempty"`
 	// The values that an operator has lowered, or that are restored.
-	MinReadies    []*RecordedEntry_MinReady `protobuf:"bytes,141,rep,name=min_readies,json=minReadies,proto3" json:"min_readies,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MinReadies []*RecordedEntry_MinReady `protobuf:"bytes,141,rep,name=min_readies,json=minReadies,proto3" json:"min_readies,omitempty"`
+	// The generation is 0 unless the preparation is open. A checkpoint lists none.
+	PreparedInstances      []uint32 `protobuf:"varint,180,rep,packed,name=prepared_instances,json=preparedInstances,proto3" json:"prepared_instances,omitempty"`
+	PreparationGenerations []uint32 `protobuf:"varint,181,rep,packed,name=preparation_generations,json=preparationGenerations,proto3" json:"preparation_generations,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *RecordedEntry) Reset() {
@@ -179,6 +182,20 @@ func (x *RecordedEntry) GetReplacements() []*RecordedEntry_Replacement {
 func (x *RecordedEntry) GetMinReadies() []*RecordedEntry_MinReady {
 	if x != nil {
 		return x.MinReadies
+	}
+	return nil
+}
+
+func (x *RecordedEntry) GetPreparedInstances() []uint32 {
+	if x != nil {
+		return x.PreparedInstances
+	}
+	return nil
+}
+
+func (x *RecordedEntry) GetPreparationGenerations() []uint32 {
+	if x != nil {
+		return x.PreparationGenerations
 	}
 	return nil
 }
@@ -487,7 +504,8 @@ var File_lumen_v1_recording_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_recording_proto_rawDesc = "" +
 	"\n" +
-	"\x18lumen/v1/recording.proto\x12\blumen.v1\"\xb2\t\n" +
+	"\x18lumen/v1/recording.proto\x12\blumen.v1\"\x9c\n" +
+	"\n" +
 	"\rRecordedEntry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12B\n" +
@@ -508,7 +526,9 @@ const file_lumen_v1_recording_proto_rawDesc = "" +
 	"\x06events\x18\r \x03(\v2\x1d.lumen.v1.RecordedEntry.EventR\x06events\x12H\n" +
 	"\freplacements\x18\x8c\x01 \x03(\v2#.lumen.v1.RecordedEntry.ReplacementR\freplacements\x12B\n" +
 	"\vmin_readies\x18\x8d\x01 \x03(\v2 .lumen.v1.RecordedEntry.MinReadyR\n" +
-	"minReadies\x1a\xd9\x01\n" +
+	"minReadies\x12.\n" +
+	"\x12prepared_instances\x18\xb4\x01 \x03(\rR\x11preparedInstances\x128\n" +
+	"\x17preparation_generations\x18\xb5\x01 \x03(\rR\x16preparationGenerations\x1a\xd9\x01\n" +
 	"\n" +
 	"Checkpoint\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +

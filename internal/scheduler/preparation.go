@@ -19,8 +19,8 @@ type preparer struct {
 
 	open         map[region.InstanceID]openPreparation
 	overdueTimes clock.Queue[region.InstanceID]
-	// unprovenWatts is, by domain, what open preparations with isUnproven hold.
-	unprovenWatts []region.Milliwatts
+	// untimedWatts is, by domain, what the open preparations without a timeout hold.
+	untimedWatts []region.Milliwatts
 	// groupSizes has, by start limit, the most members of one group that must start at once under it.
 	groupSizes map[resourceID]int64
 
@@ -34,7 +34,6 @@ type preparedService struct {
 	quota               int32
 	takenCount          int32 // of the instances with isTaken
 	overdueCount        int32
-	isProven            bool // this scheduler has seen one of its preparations exit
 }
 
 type preparedInstance struct {
@@ -47,7 +46,7 @@ type openPreparation struct {
 	watts                  region.Milliwatts
 	overdueTime            clock.Instant
 	isConfirmed, isOverdue bool
-	isUnproven             bool // nothing showed at its grant that it will exit
+	isUntimed              bool
 }
 
 func newPreparer(s *Scheduler) *preparer {
@@ -55,13 +54,13 @@ func newPreparer(s *Scheduler) *preparer {
 		return nil
 	}
 	p := &preparer{
-		candidates:    newCandidates(s.plan),
-		services:      make([]preparedService, len(s.plan.Services)),
-		instances:     make([]preparedInstance, len(s.plan.Instances)),
-		machines:      make([]parkedPreparations, len(s.plan.Machines)),
-		open:          map[region.InstanceID]openPreparation{},
-		unprovenWatts: make([]region.Milliwatts, len(s.plan.Domains)),
-		groupSizes:    computeGroupSizes(s),
+		candidates:   newCandidates(s.plan),
+		services:     make([]preparedService, len(s.plan.Services)),
+		instances:    make([]preparedInstance, len(s.plan.Instances)),
+		machines:     make([]parkedPreparations, len(s.plan.Machines)),
+		open:         map[region.InstanceID]openPreparation{},
+		untimedWatts: make([]region.Milliwatts, len(s.plan.Domains)),
+		groupSizes:   computeGroupSizes(s),
 	}
 	p.rankTasks(s.plan)
 	return p
@@ -86,17 +85,15 @@ func (s *Scheduler) observePreparation(now clock.Instant, id region.InstanceID) 
 	if p == nil {
 		return
 	}
-	placement, state := s.plan.Instances[id], s.state.GetPreparation(id)
-	service := &p.services[placement.Service]
+	placement := s.plan.Instances[id]
 	tracked, wasOpen := p.open[id]
 	if wasOpen {
 		s.countPreparation(id, tracked, -1)
 		delete(p.open, id)
-		service.isProven = service.isProven || state == ledger.PreparationSucceeded || state == ledger.PreparationFailed
 	}
-	if state == ledger.PreparationOpen {
+	if s.state.IsPreparing(id) {
 		if !wasOpen {
-			tracked = openPreparation{isUnproven: s.mayHang(placement.Service), overdueTime: now.Add(s.getPreparationOverdueDelay(placement.Service))}
+			tracked = openPreparation{isUntimed: s.mayHang(placement.Service), overdueTime: now.Add(s.getPreparationOverdueDelay(placement.Service))}
 			p.overdueTimes.Push(tracked.overdueTime, id)
 		}
 		tracked.watts, tracked.isConfirmed, tracked.isOverdue = s.state.GetPreparationDraw(id), s.instances[id].isConfirmed, now >= tracked.overdueTime
@@ -114,8 +111,8 @@ func (s *Scheduler) getPreparationOverdueDelay(service region.ServiceID) time.Du
 func (s *Scheduler) countPreparation(id region.InstanceID, counted openPreparation, sign int64) {
 	placement, watts := s.plan.Instances[id], counted.watts*region.Milliwatts(sign)
 	for _, domain := range s.plan.GetDomainPath(placement.Machine) {
-		if s.shares.surge[domain] += watts; counted.isUnproven {
-			s.preparer.unprovenWatts[domain] += watts
+		if s.shares.surge[domain] += watts; counted.isUntimed {
+			s.preparer.untimedWatts[domain] += watts
 		}
 	}
 	if counted.isOverdue && counted.isConfirmed {

@@ -12,9 +12,9 @@ import (
 // about to become eligible (journal/preparation.md).
 const keptDivisor = 10
 
-// mayHang reports whether nothing shows that a service's preparations exit.
+// mayHang reports whether nothing ends a preparation of the service that hangs.
 func (s *Scheduler) mayHang(service region.ServiceID) bool {
-	return s.plan.Services[service].Prepare.Timeout == 0 && !s.preparer.services[service].isProven
+	return s.plan.Services[service].Prepare.Timeout == 0
 }
 
 type powerVerdict uint8
@@ -27,20 +27,17 @@ const (
 
 // judgePreparationPower says whether a domain can spare the watts of one more preparation of a service.
 //
-// A domain's surplus is what it can lose for good while every order of starts still fits. Preparations that may hang take
-// at most half of that. A domain without a surplus takes only those that a timeout ends.
+// Those without a timeout take only the domain's surplus: what it can lose for good while every order of starts still fits.
 func (s *Scheduler) judgePreparationPower(service region.ServiceID, domain region.DomainID) powerVerdict {
-	prepare, budget, headroom := &s.plan.Services[service].Prepare, s.state.GetBudget(domain), s.shares.getHeadroom(domain)
+	watts, budget, headroom := s.plan.Services[service].Prepare.Watts, s.state.GetBudget(domain), s.shares.getHeadroom(domain)
 	surplus := budget - s.state.GetIdleDraw(domain) - s.reservations.demands[domain]
-	needed, stuck := prepare.Watts+headroom/keptDivisor, region.Milliwatts(s.shares.stuck[domain])
+	needed := watts + headroom/keptDivisor
 	switch {
-	case stuck+needed > headroom:
-		return powerRefused
-	case prepare.Timeout == 0 && stuck+prepare.Watts > surplus:
+	case region.Milliwatts(s.shares.stuck[domain])+needed > headroom:
 		return powerRefused
 	case s.state.GetDraw(domain)+needed > budget:
 		return powerBusy
-	case s.mayHang(service) && s.preparer.unprovenWatts[domain] > 0 && 2*(s.preparer.unprovenWatts[domain]+prepare.Watts) > surplus:
+	case s.mayHang(service) && watts > 0 && s.preparer.untimedWatts[domain]+watts > surplus:
 		return powerRefused
 	default:
 		return powerSpare
@@ -54,7 +51,7 @@ func (s *Scheduler) countSpareUnits(service region.ServiceID, resource resourceI
 		return math.MaxInt64
 	}
 	keptCount := max(1, int64(limit)/keptDivisor)
-	if s.plan.Services[service].Prepare.Timeout == 0 {
+	if s.mayHang(service) {
 		keptCount = max(keptCount, s.preparer.groupSizes[resource])
 	} else if limit == 1 {
 		keptCount = 0

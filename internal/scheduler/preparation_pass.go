@@ -21,7 +21,7 @@ type preparationPass struct {
 	*Scheduler
 	stepCount     int
 	disabledCells []cellID
-	unproven      []region.InstanceID // the chosen ones that are counted in unprovenWatts
+	untimed       []region.InstanceID // the chosen ones that are counted in untimedWatts
 }
 
 // parkedPreparations wait for a change on their machine.
@@ -61,8 +61,8 @@ func (s *Scheduler) choosePreparations(now clock.Instant) {
 	}
 	p.throttle.missedPass = pass.stepCount >= maxPreparationSteps
 	s.wave.trial.RollBack(chargedCount)
-	for _, id := range pass.unproven {
-		pass.addUnprovenWatts(id, -1)
+	for _, id := range pass.untimed {
+		pass.addUntimedWatts(id, -1)
 	}
 	for _, id := range pass.disabledCells {
 		p.candidates.enableCell(id)
@@ -80,7 +80,7 @@ func (s *preparationPass) chooseTask(ranked preparationTask) {
 	p, id := s.preparer, ranked.service
 	// A member that is being prepared cannot join its group.
 	isGroupDue := s.plan.Services[id].StartTogether != manifest.TogetherNone && (s.services[id].isGateOpen || s.services[id].startingCount > 0)
-	if isGroupDue || p.services[id].overdueCount > 0 && s.plan.Services[id].Prepare.Timeout == 0 || s.state.IsPaused() || s.state.IsStandby() {
+	if isGroupDue || p.services[id].overdueCount > 0 && s.mayHang(id) || s.state.IsPaused() || s.state.IsStandby() {
 		return
 	}
 	for !(ranked.isQuota && p.services[id].hasQuota()) && s.stepCount < maxPreparationSteps && s.canSpareServiceLimits(id) {
@@ -132,14 +132,14 @@ func (s *preparationPass) tryPower(id region.InstanceID) {
 	p.candidates.remove(id)
 	p.setTaken(id, placement.Service, true)
 	if s.mayHang(placement.Service) {
-		s.unproven = append(s.unproven, id)
-		s.addUnprovenWatts(id, +1)
+		s.untimed = append(s.untimed, id)
+		s.addUntimedWatts(id, +1)
 	}
 }
 
-func (s *preparationPass) addUnprovenWatts(id region.InstanceID, sign region.Milliwatts) {
+func (s *preparationPass) addUntimedWatts(id region.InstanceID, sign region.Milliwatts) {
 	for _, domain := range s.plan.GetDomainPath(s.plan.Instances[id].Machine) {
-		s.preparer.unprovenWatts[domain] += sign * s.plan.GetService(id).Prepare.Watts
+		s.preparer.untimedWatts[domain] += sign * s.plan.GetService(id).Prepare.Watts
 	}
 }
 

@@ -56,6 +56,7 @@ func LoadRegion(t testing.TB, services, faults string) (*manifest.Manifest, *sce
 var kinds = map[string]history.Kind{
 	"start": history.ProcessStart, "ready": history.ProcessReady, "unready": history.ProcessUnready,
 	"warm": history.ProcessWarm, "exit": history.ProcessExit, "boot": history.MachineBoot, "power_off": history.MachinePowerOff,
+	"prepare": history.PreparationStart, "prepared": history.PreparationExit,
 	"agent_fault": history.AgentFaultBegin, "agent_return": history.AgentFaultEnd,
 	"node_fault": history.NodeFaultBegin, "node_return": history.NodeFaultEnd,
 	"request_budget": history.BudgetRequested, "commit_budget": history.BudgetCommitted,

@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"strings"
 	"testing"
 	"time"
 
@@ -72,6 +73,21 @@ func TestCriticalPathAndBestChange(t *testing.T) {
 				t.Errorf("best change %q saves %v s, expected %q and %v s", best.Description, *best.SavedSeconds, test.expectedChange, test.expectedSaving)
 			}
 		})
+	}
+}
+
+func TestSuggestionsNameTheServicesThatGainFromAPrepare(t *testing.T) {
+	declared, played := historytest.LoadRegion(t, `{name: dns, machines: [m1], start_estimate: 100s}, {name: other, machines: [m1], depends_on: [dns]},
+		{name: db, machines: [m2], start_estimate: 80s, depends_on: [dns]}, {name: app, machines: [m2], start_estimate: 20s, depends_on: [db]}`, "")
+	_, analyses := runOrFail(t, simulation.NewConfig(declared, played), Options{SuggestionRuns: 20})
+	actual := map[string]float64{}
+	for _, change := range analyses.Suggestions {
+		if change.Kind == "prepare" {
+			actual[strings.Join(change.Targets, " ")] = *change.SavedSeconds
+		}
+	}
+	if diff := cmp.Diff(map[string]float64{"db app": 50, "db": 40, "app": 10}, actual, cmpopts.EquateApprox(0, 1)); diff != "" {
+		t.Errorf("saved_seconds by the targets of a prepare (-expected +actual):\n%s", diff)
 	}
 }
 

@@ -93,22 +93,34 @@ func (c *collector) observeEvent(event *history.Event) {
 	from, to := c.processes.observeEvent(event)
 	if from != to {
 		policy := &c.layout.Services[event.Service].Policy
-		for _, domain := range c.layout.Ancestors[event.Machine] {
-			c.setPower(domain, timeline.Power{Draw: c.power[domain].Draw + getDraw(policy, to) - getDraw(policy, from), Budget: c.power[domain].Budget})
-		}
+		c.addDraw(event.Machine, getDraw(policy, to)-getDraw(policy, from))
 	}
 	if from == region.PhaseStarting && to == region.PhaseIdle {
 		if id := c.processes.locateInstance(event); c.processes.instances[id].failureCount == brokenFailureCount {
 			c.incidents.addIncident(now, fmt.Sprintf("%d failed attempts", brokenFailureCount), c.processes.layout.FormatInstance(id))
 		}
 	}
-	if from != to || c.observeEnvironment(event) {
+	isPreparation := c.processes.observePreparation(event)
+	if isPreparation {
+		watts := c.layout.Services[event.Service].Prepare.Watts
+		if event.Kind == history.PreparationExit {
+			watts = -watts
+		}
+		c.addDraw(event.Machine, watts)
+	}
+	if from != to || isPreparation || c.observeEnvironment(event) {
 		inScenarioTime := *event
 		inScenarioTime.Time = clock.Instant(now)
 		c.path.RecordEvent(inScenarioTime)
 	}
 	if c.kind == KindLedger && event.Kind == history.ProcessReady {
 		c.updateEndTime(now)
+	}
+}
+
+func (c *collector) addDraw(machine region.MachineID, change region.Milliwatts) {
+	for _, domain := range c.layout.Ancestors[machine] {
+		c.setPower(domain, timeline.Power{Draw: c.power[domain].Draw + change, Budget: c.power[domain].Budget})
 	}
 }
 

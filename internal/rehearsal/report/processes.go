@@ -32,6 +32,9 @@ type Service struct {
 	// These are over the latest successful start of each instance.
 	MedianSeconds  *float64 `json:"median_seconds"`
 	SlowestSeconds *float64 `json:"slowest_seconds"`
+	// PreparedCount counts the instances whose prepare command has run, whatever its result.
+	PreparedCount        int      `json:"prepared_count,omitzero"`
+	MedianPrepareSeconds *float64 `json:"median_prepare_seconds,omitzero"`
 }
 
 type instanceRow struct {
@@ -49,17 +52,18 @@ type serviceRow struct {
 
 // processTable follows what each process did, in scenario time.
 type processTable struct {
-	layout    *topology.Topology
-	header    history.Header
-	now       time.Duration
-	instances []instanceRow
-	services  []serviceRow
-	bootTimes []time.Duration // the first of each machine
+	layout       *topology.Topology
+	header       history.Header
+	now          time.Duration
+	instances    []instanceRow
+	services     []serviceRow
+	preparations map[region.InstanceID]preparationRow
+	bootTimes    []time.Duration // the first of each machine
 }
 
 func newProcessTable(layout *topology.Topology, header history.Header) *processTable {
 	return &processTable{
-		layout: layout.Fork(), header: header,
+		layout: layout.Fork(), header: header, preparations: map[region.InstanceID]preparationRow{},
 		instances: slices.Repeat([]instanceRow{{duration: scenario.Never}}, len(layout.ServiceOf)),
 		services:  slices.Repeat([]serviceRow{{firstStart: scenario.Never, readyTime: scenario.Never}}, len(layout.Services)),
 		bootTimes: slices.Repeat([]time.Duration{scenario.Never}, len(layout.Machines)),
@@ -164,6 +168,9 @@ func (t *processTable) deriveScenario() *scenario.Scenario {
 			case instance.failureCount >= brokenFailureCount:
 				starts[index].Failures = scenario.Always
 			}
+			if starts[index].PrepareDuration = t.preparations[first+region.InstanceID(index)].duration; instance.wasReady {
+				starts[index].Duration += starts[index].PrepareDuration
+			}
 		}
 		// A scenario has no rows for replacements, which take the durations of their service's rows.
 		for _, id := range t.layout.ListReplacements(region.ServiceID(service)) {
@@ -184,12 +191,18 @@ func (t *processTable) listServices() []Service {
 			FirstStartSeconds: convertOptionalTime(row.firstStart), ReadySeconds: convertOptionalTime(row.readyTime),
 			EstimateSeconds: measure.ToSeconds(declared.StartEstimate),
 		}
-		var durations []time.Duration
+		var durations, preparations []time.Duration
 		first, end := t.layout.GetInstanceRange(region.ServiceID(id))
-		for _, instance := range t.instances[first:end] {
+		for index, instance := range t.instances[first:end] {
+			if row := t.preparations[first+region.InstanceID(index)]; row.hasEnded {
+				preparations = append(preparations, row.duration)
+			}
 			if services[id].FailedAttempts += int(instance.failureCount); instance.duration != scenario.Never {
 				durations = append(durations, instance.duration)
 			}
+		}
+		if slices.Sort(preparations); len(preparations) > 0 {
+			services[id].PreparedCount, services[id].MedianPrepareSeconds = len(preparations), convertOptionalTime(preparations[len(preparations)/2])
 		}
 		if slices.Sort(durations); len(durations) > 0 {
 			services[id].MedianSeconds, services[id].SlowestSeconds = convertOptionalTime(durations[len(durations)/2]), convertOptionalTime(durations[len(durations)-1])

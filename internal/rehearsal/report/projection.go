@@ -75,5 +75,6 @@ func (p *projection) removeSoftEdges() {
 func (p *projection) removeWatts() {
 	for id := range p.manifest.Services {
 		p.manifest.Services[id].StartWatts, p.manifest.Services[id].RunWatts = 0, 0
+		p.manifest.Services[id].Prepare.Watts = 0
 	}
 }

@@ -63,6 +63,8 @@ func (r simulatedRun) convertToLog(t testing.TB) *testLog {
 		}
 		if event.Kind == history.MachineBoot {
 			log.bootMachine(batch.Time-log.Time(), event.Machine)
+		} else if event.Kind.IsPreparation() {
+			log.addPreparationEvent(&batch, event)
 		} else if event.Kind <= history.ProcessExit {
 			log.addProcessEvent(&batch, event)
 		}
@@ -94,9 +96,20 @@ func (l *testLog) addProcessEvent(batch *ledger.Batch, event *history.Event) {
 	batch.Reports = append(batch.Reports, l.newReport(id, phase, len(batch.Reports)+1))
 }
 
+func (l *testLog) addPreparationEvent(batch *ledger.Batch, event *history.Event) {
+	id := l.Plan().Services[event.Service].Instances[event.Index]
+	if event.Kind == history.PreparationStart {
+		batch.Preparations = append(batch.Preparations, id)
+		return
+	}
+	report := l.newReport(id, region.PhaseCompleted, len(batch.Reports)+1)
+	report.Instances[0].Grant = l.GetPreparationGrant(id)
+	batch.Reports = append(batch.Reports, report)
+}
+
 func TestReportOfAHistoryAgreesWithItsSimulation(t *testing.T) {
 	for seed := range uint64(4) {
-		run := simulateRegion(t, workload.Options{Seed: seed, Machines: 40, Instances: 1200, HardCycles: 1, Faults: 2 * int(seed)})
+		run := simulateRegion(t, workload.Options{Seed: seed, Machines: 40, Instances: 1200, HardCycles: 1, Faults: 2 * int(seed), PreparedShare: float64(seed%2) / 2})
 		report, err := BuildFromHistory(run.Manifest, run.Scenario, run.historyPath)
 		requireNoError(t, err)
 		if difference := cmp.Diff(run.result.Measures, report.Measures) + cmp.Diff(run.path, report.CriticalPath); difference != "" {
@@ -114,7 +127,12 @@ func TestReportOfAHistoryAgreesWithItsSimulation(t *testing.T) {
 }
 
 func TestReportOfARecordingAgreesWithThatOfTheHistory(t *testing.T) {
-	run := simulateRegion(t, workload.Options{Seed: 1, Machines: 40, Instances: 1200, HardCycles: 1})
+	compareRecordingWithHistory(t, 0)
+	compareRecordingWithHistory(t, 0.5)
+}
+
+func compareRecordingWithHistory(t *testing.T, preparedShare float64) {
+	run := simulateRegion(t, workload.Options{Seed: 1, Machines: 40, Instances: 1200, HardCycles: 1, PreparedShare: preparedShare})
 	expected, err := BuildFromHistory(run.Manifest, nil, run.historyPath)
 	requireNoError(t, err)
 	actual := run.convertToLog(t).buildReport(t)
@@ -122,6 +140,9 @@ func TestReportOfARecordingAgreesWithThatOfTheHistory(t *testing.T) {
 	if difference := cmp.Diff(expected.Services, actual.Services, isClose) + cmp.Diff(expected.ServingSeconds, actual.ServingSeconds, isClose); difference != "" ||
 		actual.Verdict.Violations > 0 || actual.InstancesReady == 0 {
 		t.Errorf("%s\n%s", actual.FormatSummary(), difference)
+	}
+	if isPrepared := slices.ContainsFunc(actual.Services, func(service Service) bool { return service.PreparedCount > 0 }); isPrepared != (preparedShare > 0) {
+		t.Errorf("with the prepared share %v, the report shows preparations: %v", preparedShare, isPrepared)
 	}
 }
 

@@ -34,10 +34,11 @@ type translator struct {
 }
 
 type mirroredInstance struct {
-	generation region.Generation
-	phase      region.Phase
-	isNewGrant bool // the present entry opened it, and its start is not yet shown
-	shown      shownProcess
+	generation            region.Generation
+	phase                 region.Phase
+	isNewGrant            bool // the present entry opened it, and its start is not yet shown
+	shown                 shownProcess
+	preparationGeneration region.Generation // of the preparation that is shown live, or 0
 }
 
 // shownProcess is what the events so far say of an instance. The zero value is no process.
@@ -83,6 +84,7 @@ func (t *translator) translateEntry(entry *recording.Entry) {
 	}
 	ids = append(ids, t.updateReplacements(entry)...)
 	t.emitMinReadies(entry)
+	t.showPreparations(false)
 	for i, id := range entry.Machines {
 		if !t.plan.Machines[id].IsRemoved {
 			t.updateMachine(region.MachineID(id), entry.BootIndexes[i], entry.Registrations[i], ledger.MachineStatus(entry.MachineStatuses[i]))
@@ -93,6 +95,7 @@ func (t *translator) translateEntry(entry *recording.Entry) {
 			t.showInstance(id, includesGrants)
 		}
 	}
+	t.showPreparations(true)
 }
 
 func (t *translator) updateRecord(id region.InstanceID, generation region.Generation, phase region.Phase) {
@@ -138,10 +141,14 @@ func (t *translator) updateMachine(id region.MachineID, bootIndex, registration 
 }
 
 func (t *translator) emitProcessEvent(id region.InstanceID, kind history.Kind, detail string) {
+	t.emitInstanceEvent(id, kind, t.instances.Get(id).shown.generation, detail)
+}
+
+func (t *translator) emitInstanceEvent(id region.InstanceID, kind history.Kind, generation region.Generation, detail string) {
 	placement := t.getPlacement(id)
 	t.emitEvent(history.Event{
 		Kind: kind, Machine: t.machineIDs[placement.Machine], Service: t.serviceIDs[placement.Service], Index: placement.Index,
-		Generation: t.instances.Get(id).shown.generation, Detail: detail,
+		Generation: generation, Detail: detail,
 	})
 }
 

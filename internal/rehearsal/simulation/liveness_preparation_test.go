@@ -14,7 +14,7 @@ import (
 const firstPreparedRegion = 1 << 40
 
 // addPreparations gives most services a prepare, after the run that showed what can start without one. Some hang
-// until their timeout. Those of the last service, on which nothing depends, may all hang for good; the result omits it then.
+// until their timeout. Those of the last service, on which nothing depends, may hang for good; the result omits it then.
 func (g regionGenerator) addPreparations(config *Config, kind tightness, expected []region.InstanceID) []region.InstanceID {
 	for id := range g.declared.Services {
 		service := &g.declared.Services[id]
@@ -28,7 +28,7 @@ func (g regionGenerator) addPreparations(config *Config, kind tightness, expecte
 		hangsForGood := id == len(g.declared.Services)-1 && service.Prepare.Timeout == 0 && kind == anyRestart
 		for index := range service.Instances {
 			start := &config.Scenario.Starts[id][index]
-			if start.PrepareDuration = g.drawSeconds(40); hangsForGood || service.Prepare.Timeout > 0 && g.IntN(10) == 0 {
+			if start.PrepareDuration = g.drawSeconds(40); hangsForGood && g.IntN(4) > 0 || service.Prepare.Timeout > 0 && g.IntN(10) == 0 {
 				start.PrepareDuration = scenario.Never
 			}
 		}

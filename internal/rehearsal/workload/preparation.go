@@ -15,7 +15,7 @@ func (g *generator) addPreparations(actual *scenario.Scenario, share float64) {
 	}
 	for id := 0; id < len(g.declared.Services) && share > 0; id++ {
 		service := &g.declared.Services[id]
-		service.Prepare = manifest.Preparation{IsDeclared: true, Estimate: takeShare(service.StartEstimate), Watts: service.StartWatts}
+		service.Prepare = manifest.Preparation{IsDeclared: true, Estimate: takeShare(service.StartEstimate), Watts: service.StartWatts, Timeout: time.Hour}
 		for index := range actual.Starts[id] {
 			start := &actual.Starts[id][index]
 			if start.PrepareDuration = service.Prepare.Estimate; start.Duration != scenario.Never {

@@ -76,7 +76,11 @@ func (s situation) diagnoseAt(t *testing.T, elapsed time.Duration) (diagnosis *D
 	t.Helper()
 	directory := t.TempDir()
 	inputtest.WriteFile(t, directory, "boot.csv", "machine,boot_seconds\n"+s.boot)
-	inputtest.WriteFile(t, directory, "durations.csv", "service,index,seconds,failures\n"+s.durations)
+	header := "service,index,seconds,failures"
+	if strings.Contains(s.services, "prepare:") {
+		header += ",prepare_seconds"
+	}
+	inputtest.WriteFile(t, directory, "durations.csv", header+"\n"+s.durations)
 	declared, err := manifest.Load(inputtest.WriteFile(t, directory, "region.yaml", regiontest.Header+s.orchestrator+fourMachines+"services:"+s.services))
 	if err != nil {
 		t.Fatal(err)

@@ -61,7 +61,7 @@ func (d *Diagnosis) listPreparationNotes(subject target.Target) []client.Cause {
 func (d *Diagnosis) explainRefusedPreparation(id region.InstanceID) string {
 	prepare := d.plan.GetService(id).Prepare
 	for _, domain := range d.getDomainPath(d.plan.Instances[id].Machine) {
-		if prepare.Timeout == 0 && d.getSufficientBudget(domain)+prepare.Watts > d.state.GetBudget(domain) {
+		if prepare.Timeout == 0 && prepare.Watts > 0 && d.getSufficientBudget(domain)+prepare.Watts > d.state.GetBudget(domain) {
 			return formatText("; it needs a timeout to run in %s, where a hung one could keep starts from fitting", d.plan.Domains[domain].Name)
 		}
 	}

@@ -33,6 +33,10 @@ func describeChanges(state *ledger.State, batch *ledger.Batch, changes *ledger.C
 	for _, id := range changes.Instances {
 		b.addInstance(id)
 	}
+	for _, id := range changes.Preparations {
+		b.PreparedInstances = append(b.PreparedInstances, uint32(id))
+		b.PreparationGenerations = append(b.PreparationGenerations, uint32(state.GetPreparationGrant(id).Generation))
+	}
 	for i := range batch.Registrations {
 		b.addMachine(batch.Registrations[i].Machine)
 	}

@@ -122,6 +122,7 @@ func (m *merger) mergeEntry(entry *Entry) (err error) {
 func checkColumns(entry *Entry, compiled *plan.Plan) error {
 	isValid := column.HaveLength(len(entry.InstanceSteps), len(entry.Generations), len(entry.Phases)) &&
 		column.HaveLength(len(entry.Machines), len(entry.MachineStatuses), len(entry.BootIndexes), len(entry.Registrations)) &&
+		len(entry.PreparedInstances) == len(entry.PreparationGenerations) && column.AreBelow(entry.PreparedInstances, len(compiled.Instances)) &&
 		column.AreBelow(entry.Machines, len(compiled.Machines)) && (entry.Checkpoint == nil || entry.Checkpoint.Speed > 0)
 	var id int32
 	for _, step := range entry.InstanceSteps {

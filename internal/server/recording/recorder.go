@@ -105,7 +105,7 @@ func (r *Recorder) RecordEntry(state *ledger.State, batch *ledger.Batch, changes
 }
 
 func countRecords(entry *Entry) int64 {
-	return int64(len(entry.Phases) + 2*len(entry.Machines) + len(entry.BudgetMilliwatts))
+	return int64(len(entry.Phases) + len(entry.PreparedInstances) + 2*len(entry.Machines) + len(entry.BudgetMilliwatts))
 }
 
 func (r *Recorder) beginSegment(state *ledger.State, beginsRecovery bool) {

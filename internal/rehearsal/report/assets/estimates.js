@@ -49,6 +49,9 @@ function showServices(services) {
       ['Service', (service) => service.name],
       ['Priority', (service) => service.priority, 'number'],
       createDurationColumn('Estimate', 'estimate_seconds'), createDurationColumn('Median', 'median_seconds'), createDurationColumn('Slowest', 'slowest_seconds'),
+      ...services.some((service) => service.prepared_count) ? [
+        ['Prepared', (service) => formatCount(service.prepared_count ?? 0), 'number'], createDurationColumn('Median preparation', 'median_prepare_seconds'),
+      ] : [],
       ['Failed attempts', (service) => formatCount(service.failed_attempts), 'number'],
       ['Instances ready', (service) => `${formatCount(service.ready_count)} of ${formatCount(service.instance_count)}`, 'number'],
       createDurationColumn('Ready at', 'ready_seconds'),

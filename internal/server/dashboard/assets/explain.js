@@ -75,7 +75,7 @@ function createInstanceDetail() {
 
 // findInstanceToInspect returns the instance whose agent knows more than the ledger, if there is one.
 function findInstanceToInspect({ subject, chain, others }) {
-  const cause = [...(chain ?? []).slice(-1), ...(others ?? [])].find(({ kind }) => ['starting', 'slow_start', 'crash_loop', 'failing_probe'].includes(kind));
+  const cause = [...(chain ?? []).slice(-1), ...(others ?? [])].find(({ kind }) => ['starting', 'slow_start', 'slow_preparation', 'crash_loop', 'failing_probe'].includes(kind));
   return cause?.instance ?? (subject.kind === 'instance' ? subject.name : null);
 }
 

@@ -89,9 +89,10 @@ function describeCounts(counts, keys) {
 }
 
 // describeInstances lists the disjoint states first, and then the counts that overlap them or lie outside the total.
-function describeInstances({ total, ready, slow, held, removed, ...states }) {
+function describeInstances({ total, ready, slow, preparing, held, removed, ...states }) {
   return [
     describeCounts(states, Object.keys(states)), slow > 0 && `${formatCount(slow)} of the starts are slow`,
+    preparing > 0 && `${formatCount(preparing)} of the waiting are being prepared`,
     held > 0 && `a stop order covers ${formatCount(held)} of the ${formatCount(total)}`, removed > 0 && `${formatCount(removed)} removed ones still run`,
   ].filter(Boolean).join('; ');
 }

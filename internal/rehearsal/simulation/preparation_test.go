@@ -1,0 +1,91 @@
+package simulation
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"lumen.example/lumen.git/internal/rehearsal/scenario"
+	"lumen.example/lumen.git/internal/rehearsal/workload"
+)
+
+func formatPreparedChain(prepare string) string {
+	return twoMachines + `services:
+- {name: disk, type: oneshot, machines: [m1], start_estimate: 10s}
+- {name: auth, machines: [m2], start_estimate: 100s}
+- {name: db, machines: [m1], start_estimate: 60s, depends_on: [auth, {service: disk, scope: machine}], prepare: ` + prepare + `}`
+}
+
+func TestPreparationOverlapsTheWaitForDependencies(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		prepare, faults                  string
+		prepareSeconds                   time.Duration
+		prepareTimes, preparedTimes      []float64
+		startTime, readyTime, boundValue float64
+	}{
+		"in time":   {"{estimate: 40s}", "", 40, []float64{10}, []float64{50}, 100, 120, 120},
+		"late":      {"{estimate: 40s}", "", 150, []float64{10}, []float64{160}, 160, 160, 160},
+		"timed out": {"{estimate: 40s, timeout: 20s}", "", 40, []float64{10}, []float64{30}, 100, 160, 160},
+		"power cut": {"{estimate: 40s}", "{at: 20s, action: power_cut, machine: m1, for: 10s}", 40, []float64{10, 40}, []float64{20, 80}, 100, 120, 120},
+	} {
+		t.Run(name, func(t *testing.T) {
+			config := inputs{manifest: formatPreparedChain(test.prepare), faults: test.faults}.loadConfig(t)
+			config.Scenario.Starts[2][0].PrepareDuration = test.prepareSeconds * time.Second
+			run := runTraced(t, config)
+			run.expectTimes("prepare db/0", test.prepareTimes...)
+			run.expectTimes("prepared db/0", test.preparedTimes...)
+			run.expectTimes("start db/0", test.startTime)
+			run.expectTimes("ready db/0", test.readyTime)
+			if *run.BoundSeconds != test.boundValue {
+				t.Errorf("bound_seconds = %v, expected %v", *run.BoundSeconds, test.boundValue)
+			}
+		})
+	}
+}
+
+// Each case has room for the start of auth only if the preparations of db have left it.
+func TestHungPreparationsLeaveRoomForOtherStarts(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ budgetWatts, maxStarts int }{"budget": {75, 0}, "tight budget": {50, 0}, "max_starts": {1000, 3}, "one start": {1000, 1}} {
+		t.Run(name, func(t *testing.T) {
+			config := inputs{manifest: fmt.Sprintf(`
+domains: [{name: site, budget_watts: %d}]
+machines: [{name: m1, address: 127.1.0.1, domain: site, max_starts: %d}]
+services:
+- {name: dns, machines: [m1]}
+- {name: auth, machines: [m1], depends_on: [dns], start_watts: 50}
+- {name: db, machines: %s, depends_on: [auth], start_watts: 10, min_ready: 1, prepare: {}}`, test.budgetWatts, test.maxStarts, repeatMachines("m1", 8))}.loadConfig(t)
+			for index := range config.Scenario.Starts[2] {
+				config.Scenario.Starts[2][index].PrepareDuration = scenario.Never
+			}
+			run := runTraced(t, config)
+			run.expectTimes("start auth/0", 30)
+			if hasHung := len(run.times["prepare db/0"]) > 0; run.ServicesUnserved > 0 || hasHung != strings.Contains(formatResult(run.Result), "prepare command has not exited") {
+				t.Errorf("expected every service, and a stall exactly if db/0 was prepared:\n%s", formatResult(run.Result))
+			}
+		})
+	}
+}
+
+func TestPreparationShortensGeneratedRegionsAndKeepsTheBounds(t *testing.T) {
+	t.Parallel()
+	for _, profile := range []string{"long-chain", "late-dependency"} {
+		var seconds []float64
+		for _, share := range []float64{0, 0.5} {
+			declared, played, err := workload.Generate(workload.Options{Seed: 3, Profile: profile, Machines: 200, Instances: 4000, PreparedShare: share})
+			if err != nil {
+				t.Fatal(err)
+			}
+			result, err := Run(t.Context(), NewConfig(declared, played))
+			if err != nil || result.HasFindings() || *result.SettledSeconds < *result.TightBoundSeconds {
+				t.Fatalf("%s with share %v: error %v\n%s", profile, share, err, formatResult(result))
+			}
+			seconds = append(seconds, *result.SettledSeconds)
+		}
+		if seconds[1] >= seconds[0] {
+			t.Errorf("%s: settled_seconds without and with preparations = %v, expected a gain", profile, seconds)
+		}
+	}
+}
