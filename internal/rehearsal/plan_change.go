@@ -87,6 +87,13 @@ func (o *Observer) followPlan(now clock.Instant) {
 		return carried
 	})
 	o.indexes = indexes
+	for id := region.InstanceID(next.CountRows()); int(id) < len(next.ServiceOf); id++ {
+		var carried measure.CarriedInstance
+		carried.IsLive, carried.IsStarting, carried.IsReady = o.checker.GetProcessState(id)
+		if index := o.getIndex(next.ServiceOf[id], next.GetOrdinal(id)); index != removedIndex {
+			o.tracker.CarryReplacement(topology.Replacement{Service: next.ServiceOf[id], Ordinal: index, Machine: next.MachineOf[id]}, carried)
+		}
+	}
 }
 
 func (o *Observer) getIndex(service region.ServiceID, ordinal region.InstanceIndex) region.InstanceIndex {

@@ -36,7 +36,6 @@ func (t *Tracker) Succeed(
 			carried, id := carry(service, index), layout.GetInstanceID(service, index)
 			if carried.WasDeclared {
 				state = t.instances[t.layout.GetInstanceID(service, carried.FormerIndex)]
-				t.carryReplacements(next, service, carried.FormerIndex, index)
 			}
 			state.live, state.starting, state.ready = carried.IsLive, carried.IsStarting, carried.IsReady
 			next.setState(id, service, layout.MachineOf[id], state)

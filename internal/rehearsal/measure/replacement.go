@@ -8,6 +8,7 @@ import (
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/rehearsal/verify/topology"
 )
 
 // locateInstance returns the ID of the instance of an event, and adds the rows of a new replacement.
@@ -162,14 +163,10 @@ func (t *Tracker) countReadyReplacements() (count int) {
 	return count
 }
 
-// carryReplacements gives next the replacements of one instance, whose index a plan change has taken from formerIndex to index.
-func (t *Tracker) carryReplacements(next *Tracker, service region.ServiceID, formerIndex, index region.InstanceIndex) {
-	for _, id := range t.layout.ListReplacements(service) {
-		if original, number := region.SplitOrdinal(t.layout.GetOrdinal(id)); original == formerIndex {
-			event := history.Event{Service: service, Index: region.NewReplacementOrdinal(index, number), Machine: t.layout.MachineOf[id]}
-			next.setState(next.locateInstance(&event), service, event.Machine, t.instances[id])
-		}
-	}
+// CarryReplacement follows Succeed, for each replacement whose original the new manifest declares.
+func (t *Tracker) CarryReplacement(row topology.Replacement, carried CarriedInstance) {
+	state := instanceState{live: carried.IsLive, starting: carried.IsStarting, ready: carried.IsReady}
+	t.setState(t.locateInstance(&history.Event{Service: row.Service, Index: row.Ordinal, Machine: row.Machine}), row.Service, row.Machine, state)
 }
 
 // runsElsewhere reports whether a live replacement keeps an instance from starting.

@@ -140,7 +140,8 @@ func (s *simulation) isPowerReserved(state *ledger.State, id region.ServiceID, p
 	steady, surges := make([]region.Milliwatts, len(s.plan.Domains)), make([]region.Milliwatts, len(s.plan.Domains))
 	for index, placement := range s.plan.Instances {
 		service, phase := &s.plan.Services[placement.Service], state.GetInstance(region.InstanceID(index)).Phase
-		if phase.IsReady() || slices.Contains(omitted, region.InstanceID(index)) || s.scenario.Boot[placement.Machine] == scenario.Never || service.EffectivePriority > priority {
+		hasYielded := s.scenario.Boot[placement.Machine] == scenario.Never && service.EffectivePriority == priority // a higher one may only be late
+		if phase.IsReady() || slices.Contains(omitted, region.InstanceID(index)) || hasYielded || service.EffectivePriority > priority {
 			continue
 		}
 		surge := (service.StartWatts - service.GetSteadyWatts()) * region.Milliwatts(max(1, countIf(service.StartTogether != manifest.TogetherNone)*len(service.Instances)))
