@@ -20,7 +20,7 @@ These were compared on paper, from the measured costs of the existing code. Only
 
 ## Choice
 
-A replacement's ID is its original's ID below a number from 1 to 63, in the six bits that the limit of 20M instances leaves free. Service, port and
+A replacement's ID is its original's ID below a number from 1 to 62, in the six bits that the limit of 20M instances leaves free. Service, port and
 index follow from the ID and any plan. An agent that finds only the marker of a process knows what it is, and a lost ledger gets it back from an inventory.
 
 - The ledger keeps them in a map beside the flat arrays. `GetInstance`, `GetPlacement` and `setInstance` take either kind of ID, so reports, registrations,
@@ -37,6 +37,28 @@ index follow from the ID and any plan. An agent that finds only the marker of a 
 
 ## Power
 
-A replacement that is not ready keeps its whole `start_watts` outside the reservation sequence, so it fits whenever its gate opens. It is placed where the
-budget holds that beside every instance, or else beside the unfinished instances of its own and higher priorities. The second test visits every instance,
-so it runs only when the first fails, and at most once a second.
+The steady draw of a replacement is taken from the capacity of the reservation sequence. The largest surge of those that wait is a floor under
+the spare power, which other starts may borrow. A replacement is placed where the budget holds its `start_watts` beside every instance, or else beside the
+unstarted instances of its own and higher priorities. The second test visits every instance, so it runs only when the first fails, and at most once a second.
+Once its hard dependencies are ready, only its steady draw must fit beside those.
+
+## What the searches found
+
+The first version passed its scheduler tests, and on real processes every test passed at the first run. The protocol simulation and a liveness search with a dead
+machine then found these stalls. The last two rows came from reading the code.
+
+| fault | fix |
+| --- | --- |
+| A replacement that became ready freed one of its machine's `max_starts`, and nothing woke the instances behind it. | It wakes them. |
+| A waiting replacement reserved its whole `start_watts` on top of all others. That left out its own dependency when this had to restart. | The surge is shared. A replacement that was placed after its dependencies is placed again if it loses them. |
+| Placement required the replacement's surge beside the largest other one, also that of its own dependents, and counted a group's surge in every domain. | Only the steady draw, once the hard dependencies are ready. Members count where they are. |
+| A soft dependency with machine scope ruled hosts out, and a service without a replacement never began its `soft_timeout`. | Only hard edges rule out, and only they make placement wait for room. |
+| A replacement stayed on a host whose disk or start limit hung. | It is retired, and such a host is skipped. |
+| A waiting replacement held the only slot that its dependency needed. | It gives the slot up. |
+| Preemption knew replacements neither as victims nor as beneficiaries. | They are in the graph of needs, and placement counts the power of blocked starts for the service that they wait for. |
+
+A wrong guess on the way: rebuilding the reservations only when a grant opens or closes. A start on a briefly silent machine then kept its `start_watts` reserved for good, in 7 of 30,000 regions.
+The search went from 16 stalls in 1,500 regions to none in 25,000.
+
+The untimed first start of a drill runs a million times faster, so every start there is overdue at once. It creates no replacements.
+
