@@ -15,7 +15,6 @@ import (
 	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/ledger/readyset"
-	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
 )
 
@@ -39,6 +38,8 @@ type CoreConfig struct {
 	FollowAllServices bool
 	// HasPassedGate means that the machine's gate has opened in this boot.
 	HasPassedGate bool
+	// AssumesCallers stands for a lumen wait that always waits for each declared gated instance.
+	AssumesCallers bool
 	// Speed scales the durations of the manifest. 0 means 1.
 	Speed clock.Speed
 }
@@ -53,12 +54,13 @@ type Output struct {
 	Observed           []region.InstanceID
 	HasObservedChanged bool
 
-	Stops       []region.Grant
-	Preemptions []region.Grant
-	Launches    []region.Grant
-	Request     *protocol.Request // nil if none is due
-	Route       feed.Route
-	Deadline    clock.Instant // when Flush must be called again, even without new input
+	Stops         []region.Grant
+	Preemptions   []region.Grant
+	Launches      []region.Grant // Core.GetCaller has the caller of each gated one
+	RepeatedCalls []RepeatedCall
+	Request       *protocol.Request // nil if none is due
+	Route         feed.Route
+	Deadline      clock.Instant // when Flush must be called again, even without new input
 }
 
 // localGrant is the newest grant of one instance that this machine knows.
@@ -90,6 +92,7 @@ type Core struct {
 	isUnchecked   bool
 
 	loadedReplacements ReplacementSet
+	callers            callerTable
 }
 
 // NewCore returns an agent that has not registered. Call SetUpstreams next.
@@ -100,9 +103,10 @@ func NewCore(now clock.Instant, config CoreConfig) *Core {
 		view = readyset.NewCompleteView(config.Plan)
 	}
 	c := &Core{
-		config: config,
-		view:   view,
-		grants: map[region.InstanceID]localGrant{},
+		config:  config,
+		view:    view,
+		grants:  map[region.InstanceID]localGrant{},
+		callers: callerTable{ids: map[region.InstanceID]string{}},
 	}
 	c.followViewPlan()
 	for _, state := range config.Inventory {
@@ -176,6 +180,7 @@ func (c *Core) acceptAcknowledgements(now clock.Instant, update *protocol.Update
 		if acknowledgement.Machine != c.config.Machine || acknowledgement.Registration != c.registration {
 			return
 		}
+		c.callers.acknowledge(acknowledgement.Sequence)
 		unreportedCount := len(c.unreported)
 		c.unreported = slices.DeleteFunc(c.unreported, func(id region.InstanceID) bool { return c.grants[id].sequence <= acknowledgement.Sequence })
 		if len(c.unreported) < unreportedCount {
@@ -262,7 +267,9 @@ func (c *Core) Flush(now clock.Instant) Output {
 	// These return the grants that must no longer be launched.
 	output.Stops, output.Preemptions = c.takeStops(now), c.takePreemptions(now)
 	output.Observed, output.HasObservedChanged = c.updateObserved(now)
+	output.RepeatedCalls = c.bindCallers()
 	output.Launches = c.takeLaunches(now)
+	c.reportCallers()
 	c.advanceUnreadyTimers(now)
 	if output.Request, output.Route = c.subscription.BuildRequest(now); output.Request != nil {
 		c.addMachineState(output.Request)
@@ -277,7 +284,8 @@ func (c *Core) takeExternalGrants() (grants []region.Grant) {
 	for _, grant := range c.assignment.Grants {
 		local := c.grants[grant.Instance]
 		if c.isOwn(grant) && grant.Generation > local.Generation && !grant.Instance.IsPreparation() &&
-			c.config.Plan.Services[c.config.Plan.GetServiceID(grant.Instance)].Type == manifest.TypeExternal {
+			c.getService(grant.Instance).Type.HasOtherSupervisor() {
+			delete(c.callers.ids, grant.Instance)
 			local.InstanceState = region.InstanceState{Grant: grant, Phase: region.PhaseAdopted}
 			c.grants[grant.Instance] = local
 			grants = append(grants, grant)
@@ -296,12 +304,13 @@ func (c *Core) takeLaunches(now clock.Instant) (launches []region.Grant) {
 		local := c.grants[grant.Instance]
 		switch {
 		case !c.isOwn(grant) || grant.Generation <= local.Generation || local.Phase.IsOpen() || c.isPreparing(grant.Instance):
-		case c.isLatePreparation(grant.Instance):
+		case c.isLatePreparation(grant.Instance) || c.lacksCaller(grant.Instance):
 			c.ReportState(now, region.InstanceState{Grant: grant, Phase: region.PhaseReturned})
 		case c.isOfActivePlan(grant) && !c.canLaunch(grant.Instance):
 		case c.isOfActivePlan(grant) && c.view.AreHardDependenciesReady(grant.Instance, c.config.Machine):
 			local.InstanceState = region.InstanceState{Grant: grant, Phase: region.PhaseStarting}
 			c.grants[grant.Instance] = local
+			c.handleCaller(grant)
 			launches = append(launches, grant)
 		case !c.isOfActivePlan(grant) || c.holdsDependencies(grant.Instance):
 			c.ReportState(now, region.InstanceState{Grant: grant, Phase: region.PhaseReturned})
@@ -316,7 +325,7 @@ func (c *Core) addMachineState(request *protocol.Request) {
 	case c.registration != 0:
 		report := ledger.Report{
 			Machine: c.config.Machine, Registration: c.registration, Sequence: c.sequence, Instances: c.appendRestartRequests(c.listStates(c.unreported)),
-			IsAtGate: c.isAtGate,
+			IsAtGate: c.isAtGate, Callers: c.callers.getUnacknowledged(),
 		}
 		request.Heartbeats = append(request.Heartbeats, protocol.Heartbeat{Report: report, ViewIndex: c.getVouchedIndex(), StagedVersion: c.getStagedVersion()})
 	case c.assignment != nil:

@@ -57,7 +57,10 @@ func WaitAtGate(ctx context.Context, directory string, bootID region.BootID, onW
 }
 
 // gateFiles is what the agent knows of the markers. It accesses them in the background, one at a time.
-type gateFiles struct{ isBusy, hasWaiter, isOpen atomic.Bool }
+type gateFiles struct {
+	isBusy, hasWaiter, isOpen atomic.Bool
+	opened                    chan struct{} // closed once isOpen is set
+}
 
 func (g *gateFiles) startAccess(access func()) {
 	if g.isBusy.CompareAndSwap(false, true) {
@@ -90,6 +93,8 @@ func (p *process) openGate() {
 		p.Logger.Error("cannot open the gate", "error", err)
 		return
 	}
-	p.gate.isOpen.Store(true)
+	if !p.gate.isOpen.Swap(true) {
+		close(p.gate.opened)
+	}
 	p.Logger.Info("gate open; the normal scheduler owns this machine until its next boot")
 }

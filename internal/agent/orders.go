@@ -75,15 +75,17 @@ func (c *Core) updateObserved(now clock.Instant) (instances []region.InstanceID,
 	}
 	if c.GetOwner() != ledger.OwnerLumen {
 		for _, grant := range c.assignment.Grants {
-			c.returnUnlaunched(now, grant)
+			if !c.isOwnedByLumen(grant.Instance) {
+				c.returnUnlaunched(now, grant)
+			}
 		}
 		instances = slices.DeleteFunc(slices.Clone(c.config.Plan.Machines[c.config.Machine].Instances),
 			func(id region.InstanceID) bool {
-				return c.grants[id].Phase.IsOpen() || c.grants[id].Phase == region.PhaseCompleted
+				return c.grants[id].Phase.IsOpen() || c.grants[id].Phase == region.PhaseCompleted || c.isOwnedByLumen(id)
 			})
 	}
 	for _, id := range c.observed {
-		if local := c.grants[id]; local.Phase.IsObservation() && (c.GetOwner() == ledger.OwnerLumen || c.config.Plan.GetInstance(id).IsRemoved) {
+		if local := c.grants[id]; local.Phase.IsObservation() && (c.isOwnedByLumen(id) || c.config.Plan.GetInstance(id).IsRemoved) {
 			// The ledger has dropped it too.
 			local.Phase = region.PhaseIdle
 			c.grants[id] = local

@@ -54,6 +54,8 @@ type Config struct {
 	FollowAllServices bool
 	// IsAlwaysAtGate stands for a lumen gate that runs in every boot. A drill has no normal scheduler to run one.
 	IsAlwaysAtGate bool
+	// WaitDirectory has the socket of lumen wait. Without it, each declared gated instance is taken to have a caller, as in a drill.
+	WaitDirectory string
 	// Plans, if set, replaces the plans in Directory.
 	Plans *SharedPlans
 	// Speed is that of a drill. 0 means 1.
@@ -83,6 +85,7 @@ type process struct {
 	hasStates link.Signal
 
 	gate    gateFiles
+	calls   *callDriver
 	pauses  pauseWatch
 	witness witnessHost
 
@@ -108,6 +111,7 @@ func openProcess(config Config) (*process, error) {
 	}
 	return &process{
 		Config:      config,
+		gate:        gateFiles{opened: make(chan struct{})},
 		directory:   directory,
 		machine:     machine,
 		identity:    FormatIdentity(directory.Config.Fingerprint, machine),
@@ -214,11 +218,13 @@ func (p *process) superviseAtAddress(ctx context.Context, files *datadir.PlanFil
 	core := NewCore(clock.Now(), CoreConfig{
 		Plan: compiled, Machine: p.machine, BootID: p.BootID, Nonce: drawNonce(), Inventory: inventory, Recorder: p.Recorder,
 		Speed: p.Speed, FollowAllServices: p.FollowAllServices, HasPassedGate: gateOpen.isSet(p.Directory, p.BootID),
+		AssumesCallers: p.WaitDirectory == "",
 	})
 	p.pauses = pauseWatch{}
 	p.address = compiled.Machines[p.machine].Address
 	addressCtx, cancel := watchAddress(ctx, p.address, false, addressCheckInterval)
 	defer cancel()
+	p.calls = p.startCallDriver(addressCtx, core, runner)
 	for err == nil {
 		err = p.driveCore(addressCtx, core, runner, p.getLedgerNodes())
 	}
@@ -312,8 +318,9 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 			runner.Observe(output.Observed)
 		}
 		for _, grant := range output.Launches {
-			runner.Launch(grant)
+			p.calls.launchGrant(runner, grant)
 		}
+		p.calls.repeatCalls(output.RepeatedCalls)
 		if output.HasRegistered {
 			output.Deadline = now // a recheck may be due
 		}
@@ -334,6 +341,8 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 			}
 		case service := <-p.store.FollowRequests():
 			p.store.Follow(service, core.FollowService)
+		case event := <-p.calls.events:
+			p.calls.handleEvent(event)
 		case inspect := <-p.inspections:
 			inspect(core, runner)
 		case fetched := <-p.plans.fetched:

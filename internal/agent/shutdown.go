@@ -7,12 +7,11 @@ import (
 
 	"lumen.example/lumen.git/internal/agent/supervisor"
 	"lumen.example/lumen.git/internal/base/region"
-	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
 )
 
 // StopInstances ends the processes that a machine's agent has launched, dependents first, and returns once
-// they have exited. The agent must not be running. It needs no ledger, and leaves external instances to their supervisor.
+// they have exited. The agent must not be running. It needs no ledger, and leaves external and gated instances to their supervisor.
 func StopInstances(ctx context.Context, config Config) error {
 	p, err := openProcess(config)
 	if err != nil {
@@ -36,7 +35,7 @@ func StopInstances(ctx context.Context, config Config) error {
 	defer runner.Close()
 	for running := map[region.InstanceID]region.Grant{}; ; states = p.takeStates() {
 		for _, state := range states {
-			if delete(running, state.Instance); state.Phase.IsOpen() && runnerConfig.Specs[state.Instance].Type != manifest.TypeExternal {
+			if delete(running, state.Instance); state.Phase.IsOpen() && !runnerConfig.Specs[state.Instance].Type.HasOtherSupervisor() {
 				running[state.Instance] = state.Grant
 			}
 		}

@@ -12,6 +12,7 @@ import (
 
 	"lumen.example/lumen.git/internal/agent"
 	"lumen.example/lumen.git/internal/agent/supervisor"
+	"lumen.example/lumen.git/internal/agent/wait"
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/rehearsal/drill"
 )
@@ -58,6 +59,8 @@ func newAgentCommand() *cobra.Command {
 	}
 	command.Flags().TextVar(&config.DiscoveryAddress, "discovery-address", netip.MustParseAddr("127.0.0.1"),
 		"IP `address` for discovery over HTTP (port 7480) and DNS (port 7453), which has no authentication")
+	command.Flags().StringVar(&config.WaitDirectory, "wait-directory", wait.DefaultDirectory,
+		"`directory` for the socket of lumen wait; used if it exists, and created if the plan has a gated service")
 	logging = addLogFlags(command)
 	addRecordFlag(command, &recordDirectory)
 	return command

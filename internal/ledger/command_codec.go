@@ -111,6 +111,9 @@ func EncodeReports[Row any](rows []Row, getReport func(*Row) *Report) *lumenpb.R
 		if report.IsAtGate {
 			message.AtGatePositions = append(message.AtGatePositions, uint32(i))
 		}
+		if report.Callers != nil {
+			message.Callers = append(message.Callers, report.Callers.encode(i))
+		}
 		message.Machines[i], message.Registrations[i] = uint32(report.Machine), uint64(report.Registration)
 		message.Sequences[i], message.InstanceCounts[i] = uint64(report.Sequence), uint32(len(report.Instances))
 		appendInstanceStates(message.Instances, report.Instances)
@@ -150,6 +153,13 @@ func DecodeReports(message *lumenpb.Reports, machineCount int) ([]Report, error)
 	}
 	for _, position := range message.AtGatePositions {
 		reports[position].IsAtGate = true
+	}
+	for _, encoded := range message.Callers {
+		callers, err := decodeCallers(encoded, count)
+		if err != nil {
+			return nil, fmt.Errorf("decode the callers of a report: %w", err)
+		}
+		reports[encoded.Position].Callers = callers
 	}
 	return reports, nil
 }

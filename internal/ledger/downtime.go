@@ -55,7 +55,7 @@ func (s *State) CanProbe(id region.InstanceID) bool {
 // isDown is false for an instance that Lumen cannot probe, because the normal scheduler may be running it unseen.
 func (s *State) isDown(id region.InstanceID) bool {
 	placement, service, phase := s.plan.Instances[id], s.plan.GetService(id), s.instances[id].Phase
-	isUp := phase.IsReady() || phase == region.PhaseStarting && service.Type != manifest.TypeExternal
+	isUp := phase.IsReady() || phase == region.PhaseStarting && !service.Type.HasOtherSupervisor()
 	return s.CanProbe(id) && !placement.IsRemoved && (!isUp || !s.machines[placement.Machine].Status.IsConfirmed())
 }
 

@@ -42,7 +42,7 @@ func (s *State) reviewDowntimes(holdDelay time.Duration) {
 	isOutage, isInDrain, dependencies := !s.isStandby || s.isHalfSilent(), s.findDrains(due), s.newDependencyDowntimes()
 	for _, id := range due {
 		switch recorded := records.downtimes[id]; {
-		case !recorded.isPending() || s.plan.GetService(id).Replace == manifest.ReplaceAlways:
+		case !recorded.isPending() || s.plan.GetService(id).Replace == manifest.ReplaceAlways || s.IsGated(id):
 		case isOutage && (!s.isProbed(id) || recorded.getStart()+holdDelay <= records.lastReviewTime):
 		case isInDrain[recorded.getStart()]:
 			s.setDowntimeHold(id, false)

@@ -34,6 +34,7 @@ func (s *State) fenceMachine(id region.MachineID) {
 	s.setUnpowered(id, false)
 	s.releaseWorstCase(id)
 	s.suspendMachine(id)
+	s.setCallers(id, Callers{})
 	for _, instance := range s.ListHosted(id) {
 		record := s.GetInstance(instance)
 		s.setInstance(instance, Instance{Generation: record.Generation, Hold: record.Hold & HoldGrants})
@@ -55,7 +56,7 @@ func (s *State) liftFence(id region.MachineID) {
 	s.setFenced(id, false)
 	s.refuteStayOff(id)
 	for _, instance := range s.ListHosted(id) {
-		if s.machines[id].Owner == OwnerLumen {
+		if s.IsOwnedByLumen(id, instance) {
 			s.orderStop(instance)
 		}
 	}

@@ -36,12 +36,13 @@ const (
 	ReasonPortHeld               // a removed instance or a replacement of Rejection.Service still runs on its port
 	ReasonReplaced               // it must not run twice, and a replacement of it may be running
 	ReasonPreparing              // its preparation has yet to exit
+	ReasonNoCaller               // it is gated, and no lumen wait waits for it
 )
 
 var reasonNames = [...]string{
 	"none", "not_admitted", "dependency", "not_idle", "generation", "max_attempts", "machine", "local_dependency",
 	"machine_limit", "service_limit", "dependent_limit", "budget", "incomplete_group", "paused", "held", "handed_over", "port_held",
-	"replaced", "preparing",
+	"replaced", "preparing", "no_caller",
 }
 
 func (r Reason) String() string { return reasonNames[r] }
@@ -98,6 +99,8 @@ func (s *State) CheckRecord(id region.InstanceID) Reason {
 		return ReasonHeld
 	case instance.Failures > 0 && isSaturated(int32(instance.Failures), s.plan.GetService(id.Original()).MaxAttempts):
 		return ReasonMaxAttempts
+	case s.LacksCaller(id):
+		return ReasonNoCaller
 	case instance.Generation >= s.generation:
 		return ReasonGeneration
 	default:
@@ -128,7 +131,7 @@ func (s *State) checkPlacement(id region.InstanceID) Rejection {
 	if !s.isHeardSinceBoot(placement.Machine) {
 		return Rejection{Reason: ReasonMachine}
 	}
-	if s.machines[placement.Machine].Owner != OwnerLumen {
+	if !s.IsOwnedByLumen(placement.Machine, id) {
 		return Rejection{Reason: ReasonHandedOver}
 	}
 	for _, edgeID := range s.localEdges[placement.Service] {
@@ -137,7 +140,7 @@ func (s *State) checkPlacement(id region.InstanceID) Rejection {
 			return Rejection{Reason: ReasonLocalDependency, Service: edge.To}
 		}
 	}
-	if holder, isHeld := s.findPortHolder(placement); isHeld {
+	if holder, isHeld := s.findPortHolder(placement); isHeld && !s.IsGated(id) { // its supervisor assigns the ports
 		return Rejection{Reason: ReasonPortHeld, Service: holder}
 	}
 	if s.IsMachineSaturated(placement.Machine) {

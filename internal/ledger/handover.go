@@ -152,7 +152,7 @@ func (s *State) applyObservation(machine region.MachineID, item region.InstanceS
 		return
 	}
 	instance := s.instances[item.Instance]
-	if s.machines[machine].Owner == OwnerLumen || instance.Phase == region.PhaseCompleted || s.plan.Instances[item.Instance].IsRemoved ||
+	if s.IsOwnedByLumen(machine, item.Instance) || instance.Phase == region.PhaseCompleted || s.plan.Instances[item.Instance].IsRemoved ||
 		instance.Phase.IsOpen() && instance.Generation != item.Generation {
 		return
 	}
@@ -170,13 +170,13 @@ func (s *State) countUndecided(id region.MachineID, sign int) {
 }
 
 // mayRunWithoutGrant reports whether another scheduler may be running an instance of the machine.
-func (m *Machine) mayRunWithoutGrant(instance Instance) bool {
-	return m.Owner != OwnerLumen && !m.IsFenced && !instance.Phase.IsOpen()
+func (s *State) mayRunWithoutGrant(machine region.MachineID, id region.InstanceID) bool {
+	return !s.IsOwnedByLumen(machine, id) && !s.machines[machine].IsFenced && !s.instances[id].Phase.IsOpen()
 }
 
 // chargeDeclared is the part of account that depends on the machine's owner.
 func (s *State) chargeDeclared(machine region.MachineID, id region.InstanceID, sign int32) {
-	if s.machines[machine].mayRunWithoutGrant(s.instances[id]) && !s.machines[machine].IsUnpowered && !s.plan.Instances[id].IsRemoved {
+	if s.mayRunWithoutGrant(machine, id) && !s.machines[machine].IsUnpowered && !s.plan.Instances[id].IsRemoved {
 		s.usage.charge(machine, s.plan.GetService(id).GetSteadyWatts()*region.Milliwatts(sign))
 	}
 }

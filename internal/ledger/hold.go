@@ -66,7 +66,7 @@ func (s *State) listControlledInstances(control *Control) iter.Seq[region.Instan
 	return func(yield func(region.InstanceID) bool) {
 		for _, part := range targets {
 			for id := range part.ListInstances(s.plan) {
-				isOwn := s.machines[s.plan.Instances[id].Machine].Owner == OwnerLumen || control.IncludesHandedOver && s.hasOpenGrant(id)
+				isOwn := s.IsOwnedByLumen(s.plan.Instances[id].Machine, id) || control.IncludesHandedOver && s.hasOpenGrant(id)
 				if isOwn && !yield(id) {
 					return
 				}

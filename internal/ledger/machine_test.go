@@ -77,7 +77,7 @@ func TestDelayedMessagesChangeNothing(t *testing.T) {
 	oldSequence := l.buildReport("db/0", region.PhaseRunning)
 	oldGeneration := l.buildReport("db/0", region.PhaseRunning)
 	oldGeneration.Instances[0].Generation--
-	otherMachine := Report{m2, l.machines[m2].Registration, 1, oldSequence.Instances, false}
+	otherMachine := Report{Machine: m2, Registration: l.machines[m2].Registration, Sequence: 1, Instances: oldSequence.Instances}
 	expected := l.machines[m1].Registration
 	l.applyBatch(Batch{
 		Registrations: []Registration{oldRegistration, current},

@@ -55,7 +55,7 @@ func (s *State) hasOpenGrant(id region.InstanceID) bool { return s.GetInstance(i
 // MayRun reports whether an instance of the plan may have a process, so that it cannot be moved.
 func (s *State) MayRun(id region.InstanceID) bool {
 	machine := &s.machines[s.plan.Instances[id].Machine]
-	return s.mayHaveProcess(id) || machine.IsUnaccounted || machine.mayRunWithoutGrant(s.instances[id])
+	return s.mayHaveProcess(id) || machine.IsUnaccounted || s.mayRunWithoutGrant(s.plan.Instances[id].Machine, id)
 }
 
 // checkVacated fails unless an instance certainly has no process (P3).
@@ -69,7 +69,7 @@ func (s *State) checkVacated(id region.InstanceID) error {
 		return fmt.Errorf("%s may still run on %s, which is silent; make sure that the machine is powered off, and run lumen fence %[2]s first", name, machineName)
 	case s.IsPreparing(id):
 		return fmt.Errorf("%s is being prepared on %s; run lumen stop %[1]s first, and wait for the exit of its prepare command", name, machineName)
-	case machine.Owner != OwnerLumen:
+	case !s.IsOwnedByLumen(machineID, id):
 		return fmt.Errorf("%s may run on %s under the region's normal scheduler; move it there, and apply the new placement", name, machineName)
 	default:
 		return fmt.Errorf("%s has an open grant on %s; run lumen stop %[1]s first, and wait for its exit", name, machineName)

@@ -36,12 +36,12 @@ func (s *State) carryInstances(next *plan.Plan) []Instance {
 	}
 	isDomainHeld := s.findHeldDomains(next, isRelocated)
 	for i, placement := range next.Instances {
-		if instances[i].IsHeldAfterDowntime() && next.Services[placement.Service].Replace == manifest.ReplaceAlways {
+		if instances[i].IsHeldAfterDowntime() && (next.Services[placement.Service].Replace == manifest.ReplaceAlways || next.Services[placement.Service].Type == manifest.TypeGated) {
 			instances[i].Hold &^= HoldDowntime
 		}
 		switch record := &instances[i]; {
 		case placement.IsRemoved:
-			if record.Phase == region.PhaseObserved { // nothing probes it any longer
+			if record.Hold &^= HoldCaller; record.Phase == region.PhaseObserved { // nothing probes it any longer
 				record.Phase = region.PhaseIdle
 			}
 		case i >= len(s.instances) || s.plan.Instances[i].IsRemoved:

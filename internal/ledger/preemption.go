@@ -131,7 +131,7 @@ func (s *State) applyPreemptions(preemptions []Preemption) {
 		for _, victim := range preemption.Victims {
 			instance, machine := s.GetInstance(victim.Instance), s.GetPlacement(victim.Instance).Machine
 			if instance.Generation == victim.Generation && !instance.IsStopping() && !instance.IsPreempting() &&
-				(preemption.AllowsRepeat || !instance.WasPreempted()) && s.IsMachineGrantable(machine) && blockages.IsBlocked(victim.Instance) {
+				(preemption.AllowsRepeat || !instance.WasPreempted()) && s.IsInstanceGrantable(victim.Instance) && blockages.IsBlocked(victim.Instance) {
 				s.setHold(victim.Instance, instance.Hold|HoldPreempting|HoldPreempted)
 				s.changes.Assignments = append(s.changes.Assignments, machine)
 				s.changes.Preempted = append(s.changes.Preempted, victim)

@@ -53,7 +53,7 @@ func drawBatch(t *rapid.T, s *State) *Batch {
 		case isDrawn(5):
 			batch.Absences = append(batch.Absences, id)
 		default:
-			batch.Reports = append(batch.Reports, Report{id, machine.Registration, machine.Sequence + 1, states, isDrawn(2)})
+			batch.Reports = append(batch.Reports, Report{id, machine.Registration, machine.Sequence + 1, states, isDrawn(2), nil})
 			batch.Confirmations = append(batch.Confirmations, Confirmation{id, s.index})
 		}
 	}

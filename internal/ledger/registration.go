@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"lumen.example/lumen.git/internal/base/region"
-	"lumen.example/lumen.git/internal/manifest"
 )
 
 // Registration binds one agent process to the index of the entry that carries it. It is a
@@ -52,6 +51,7 @@ func (s *State) applyRegistration(registration *Registration) {
 			inventory[item.Instance] = item
 		}
 	}
+	s.setCallers(registration.Machine, Callers{})
 	s.registerReplacements(registration, rebooted)
 	for _, id := range s.ListHosted(registration.Machine) {
 		if rebooted {
@@ -78,7 +78,7 @@ func (s *State) rebindInstance(id region.InstanceID, found region.InstanceState)
 	case found.Phase.IsOpen() || found.Phase == region.PhaseCompleted:
 		// The process exists, whatever the ledger recorded, so it must be charged.
 		s.setInstance(id, advanceInstance(Instance{Generation: found.Generation, Phase: region.PhaseStarting, Hold: instance.Hold}, found.Phase))
-	case instance.Phase.IsOpen() && s.plan.GetService(id.Original()).Type != manifest.TypeExternal:
+	case instance.Phase.IsOpen() && !s.plan.GetService(id.Original()).Type.HasOtherSupervisor():
 		s.setInstance(id, advanceInstance(instance, region.PhaseReturned))
 	}
 }

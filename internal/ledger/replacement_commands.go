@@ -76,6 +76,8 @@ func (s *State) CanRetire(id region.InstanceID) bool {
 func (s *State) MayReplace(original region.InstanceID) bool {
 	placement, service := s.plan.Instances[original], s.plan.GetService(original)
 	switch {
+	case service.Type == manifest.TypeGated:
+		return s.mayAddCaller(original)
 	case s.isStandby || placement.IsRemoved || service.Admission != plan.Admitted || s.instances[original].Hold&(HoldGrants|lastingHolds) != 0:
 		return false
 	case s.unaccountedCount > 0: // such a machine may run a replacement of the lost ledger, under any ID
@@ -104,6 +106,9 @@ func (s *State) mayRunElsewhere(original region.InstanceID) bool {
 
 // CanHost reports whether a new replacement of original may be placed on a machine.
 func (s *State) CanHost(machine region.MachineID, original region.InstanceID) bool {
+	if s.IsGated(original) {
+		return s.canHostCaller(machine, original)
+	}
 	return s.canHostBeside(machine, original, s.ListHostedReplacements(machine))
 }
 
@@ -175,7 +180,7 @@ func (s *State) isPortTakenBeside(host region.MachineID, original region.Instanc
 // IsAdmissible reports whether an idle replacement may yet be granted where it is. Otherwise it should be retired.
 func (s *State) IsAdmissible(id region.InstanceID) bool {
 	host := s.replacements[id].machine
-	return s.MayReplace(id.Original()) && s.isSuitable(host, id.Original(), s.ListHostedReplacements(host)) && s.hasSlot(id)
+	return s.MayReplace(id.Original()) && (s.IsGated(id) || s.isSuitable(host, id.Original(), s.ListHostedReplacements(host))) && s.hasSlot(id)
 }
 
 // hasSlot takes an idle replacement. A plan change or a reset of failures can leave a machine more of them than slots.
@@ -207,7 +212,7 @@ func (s *State) ListControlledReplacements(control *Control) (ids []region.Insta
 		}
 	}
 	return slices.DeleteFunc(ids, func(id region.InstanceID) bool {
-		return s.machines[s.replacements[id].machine].Owner != OwnerLumen && !control.IncludesHandedOver
+		return !s.IsOwnedByLumen(s.replacements[id].machine, id) && !control.IncludesHandedOver
 	})
 }
 

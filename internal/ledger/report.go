@@ -13,7 +13,8 @@ type Report struct {
 	Registration region.LedgerIndex
 	Sequence     region.Sequence
 	Instances    []region.InstanceState
-	IsAtGate     bool // as in Machine
+	IsAtGate     bool     // as in Machine
+	Callers      *Callers // nil if they have not changed
 }
 
 // AcceptsReport reports whether a report is from the current registration and has not been applied.
@@ -46,6 +47,9 @@ func (s *State) acceptReport(report *Report, reported *reportedStates) {
 	if report.IsAtGate {
 		s.machines[report.Machine].IsAtGate = true
 		s.claimMachineAtGate(report.Machine)
+	}
+	if report.Callers != nil {
+		s.setCallers(report.Machine, *report.Callers)
 	}
 	for _, item := range report.Instances {
 		if int(item.Instance) < len(s.instances) {

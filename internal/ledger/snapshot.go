@@ -22,7 +22,7 @@ func (s *State) CaptureSnapshot() *Snapshot {
 	copied := s.records
 	copied.instances, copied.machines = slices.Clone(s.instances), slices.Clone(s.machines)
 	copied.budgets, copied.waivers = slices.Clone(s.budgets), slices.Clone(s.waivers)
-	copied.durations = slices.Clone(s.durations)
+	copied.durations, copied.unplannedCallers = slices.Clone(s.durations), maps.Clone(s.unplannedCallers)
 	copied.replacements, copied.preparations = maps.Clone(s.replacements), s.preparations.clone()
 	copied.downtime.downtimes = slices.Clone(s.downtime.downtimes)
 	return &Snapshot{copied}
@@ -52,6 +52,7 @@ func (s *Snapshot) Encode() []byte {
 		Machines:            column.Map(s.machines, encodeMachine),
 		BudgetMilliwatts:    column.Convert[int64](s.budgets),
 		WaiverCauses:        column.Convert[byte](s.waivers),
+		UnplannedCallers:    s.encodeUnplannedCallers(),
 		Plans:               s.plans.encode(),
 		Durations:           encodeDurations(s.ListDurations()),
 		Chronology:          s.chronology.encode(),
@@ -107,6 +108,10 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
+	unplannedCallers, err := decodeUnplannedCallers(compiled, message.UnplannedCallers)
+	if err != nil {
+		return nil, err
+	}
 	instances := make([]Instance, len(compiled.Instances))
 	for id := range instances {
 		instances[id] = Instance{
@@ -117,6 +122,8 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 		}
 	}
 	return deriveState(compiled, records{
+		unplannedCallers: unplannedCallers,
+
 		index:        region.LedgerIndex(message.Index),
 		term:         region.Term(message.Term),
 		termIndex:    region.LedgerIndex(message.TermIndex),

@@ -58,6 +58,8 @@ type records struct {
 	downtime   downtimeRecords
 	takeovers  []region.InstanceID // those with HoldPredecessor; never modified, so copies may share it
 
+	unplannedCallers map[region.MachineID][]UnplannedCaller
+
 	replacements map[region.InstanceID]replacement
 	preparations preparationRecords
 	lowered      map[region.ServiceID]loweredMinReady // never modified, so copies may share it
@@ -173,11 +175,13 @@ func (s *State) GetMachine(id region.MachineID) *Machine { return &s.machines[id
 // setInstance replaces the record of an instance and updates all that is derived from it.
 func (s *State) setInstance(id region.InstanceID, updated Instance) {
 	if id.IsReplacement() {
+		updated.Hold = updated.Hold&^HoldCaller | s.replacements[id].Hold&HoldCaller
 		s.setReplacement(id, updated)
 		return
 	}
 	previous := s.instances[id]
-	updated.Hold = updated.Hold&^lastingHolds | previous.Hold&lastingHolds
+	const keptHolds = lastingHolds | HoldCaller
+	updated.Hold = updated.Hold&^keptHolds | previous.Hold&keptHolds
 	if previous == updated {
 		return
 	}

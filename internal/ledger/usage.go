@@ -103,7 +103,7 @@ func (s *State) GetInstanceDraw(id region.InstanceID) region.Milliwatts {
 		record := s.replacements[id]
 		return record.charge.getWatts(record.Phase)
 	}
-	if s.machines[s.plan.Instances[id].Machine].mayRunWithoutGrant(s.instances[id]) && !s.plan.Instances[id].IsRemoved {
+	if s.mayRunWithoutGrant(s.plan.Instances[id].Machine, id) && !s.plan.Instances[id].IsRemoved {
 		return s.plan.GetService(id).GetSteadyWatts()
 	}
 	watts, _ := s.getGrantCharge(id)

@@ -176,7 +176,8 @@ type Reports struct {
 	InstanceCounts []uint32        `protobuf:"varint,4,rep,packed,name=instance_counts,json=instanceCounts,proto3" json:"instance_counts,omitempty"`
 	Instances      *InstanceStates `protobuf:"bytes,5,opt,name=instances,proto3" json:"instances,omitempty"`
 	// The positions of the reports whose machine waits at the gate.
-	AtGatePositions []uint32 `protobuf:"varint,6,rep,packed,name=at_gate_positions,json=atGatePositions,proto3" json:"at_gate_positions,omitempty"`
+	AtGatePositions []uint32   `protobuf:"varint,6,rep,packed,name=at_gate_positions,json=atGatePositions,proto3" json:"at_gate_positions,omitempty"`
+	Callers         []*Callers `protobuf:"bytes,200,rep,name=callers,proto3" json:"callers,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -253,6 +254,84 @@ func (x *Reports) GetAtGatePositions() []uint32 {
 	return nil
 }
 
+func (x *Reports) GetCallers() []*Callers {
+	if x != nil {
+		return x.Callers
+	}
+	return nil
+}
+
+// All the calls of lumen wait that wait on one machine.
+type Callers struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of its report, or in a snapshot the machine.
+	Position  uint32   `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Instances []uint32 `protobuf:"fixed32,2,rep,packed,name=instances,proto3" json:"instances,omitempty"`
+	// Columns of equal length.
+	UnplannedServices []string `protobuf:"bytes,3,rep,name=unplanned_services,json=unplannedServices,proto3" json:"unplanned_services,omitempty"`
+	UnplannedIds      []string `protobuf:"bytes,4,rep,name=unplanned_ids,json=unplannedIds,proto3" json:"unplanned_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Callers) Reset() {
+	*x = Callers{}
+	mi := &file_lumen_v1_ledger_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Callers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Callers) ProtoMessage() {}
+
+func (x *Callers) ProtoReflect() protoreflect.Message {
+	mi := &file_lumen_v1_ledger_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Callers.ProtoReflect.Descriptor instead.
+func (*Callers) Descriptor() ([]byte, []int) {
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Callers) GetPosition() uint32 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Callers) GetInstances() []uint32 {
+	if x != nil {
+		return x.Instances
+	}
+	return nil
+}
+
+func (x *Callers) GetUnplannedServices() []string {
+	if x != nil {
+		return x.UnplannedServices
+	}
+	return nil
+}
+
+func (x *Callers) GetUnplannedIds() []string {
+	if x != nil {
+		return x.UnplannedIds
+	}
+	return nil
+}
+
 // The data of one ledger entry. This is a disk format.
 type LedgerBatch struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -290,7 +369,7 @@ type LedgerBatch struct {
 
 func (x *LedgerBatch) Reset() {
 	*x = LedgerBatch{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[3]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -302,7 +381,7 @@ func (x *LedgerBatch) String() string {
 func (*LedgerBatch) ProtoMessage() {}
 
 func (x *LedgerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[3]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -315,7 +394,7 @@ func (x *LedgerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerBatch.ProtoReflect.Descriptor instead.
 func (*LedgerBatch) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{3}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LedgerBatch) GetFormatVersion() uint32 {
@@ -524,7 +603,7 @@ type PowerEvidence struct {
 
 func (x *PowerEvidence) Reset() {
 	*x = PowerEvidence{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[4]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +615,7 @@ func (x *PowerEvidence) String() string {
 func (*PowerEvidence) ProtoMessage() {}
 
 func (x *PowerEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[4]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +628,7 @@ func (x *PowerEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PowerEvidence.ProtoReflect.Descriptor instead.
 func (*PowerEvidence) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PowerEvidence) GetOffReadings() []*PowerEvidence_OffReading {
@@ -579,7 +658,7 @@ type MachineContact struct {
 
 func (x *MachineContact) Reset() {
 	*x = MachineContact{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[5]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +670,7 @@ func (x *MachineContact) String() string {
 func (*MachineContact) ProtoMessage() {}
 
 func (x *MachineContact) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[5]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +683,7 @@ func (x *MachineContact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineContact.ProtoReflect.Descriptor instead.
 func (*MachineContact) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MachineContact) GetBootIndex() uint64 {
@@ -648,7 +727,7 @@ type Preemption struct {
 
 func (x *Preemption) Reset() {
 	*x = Preemption{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[6]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +739,7 @@ func (x *Preemption) String() string {
 func (*Preemption) ProtoMessage() {}
 
 func (x *Preemption) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[6]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +752,7 @@ func (x *Preemption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preemption.ProtoReflect.Descriptor instead.
 func (*Preemption) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Preemption) GetBeneficiary() uint32 {
@@ -717,7 +796,7 @@ type ReplacementCommands struct {
 
 func (x *ReplacementCommands) Reset() {
 	*x = ReplacementCommands{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[7]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +808,7 @@ func (x *ReplacementCommands) String() string {
 func (*ReplacementCommands) ProtoMessage() {}
 
 func (x *ReplacementCommands) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[7]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +821,7 @@ func (x *ReplacementCommands) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacementCommands.ProtoReflect.Descriptor instead.
 func (*ReplacementCommands) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReplacementCommands) GetRetirements() []uint32 {
@@ -791,7 +870,7 @@ type ReplacementRecord struct {
 
 func (x *ReplacementRecord) Reset() {
 	*x = ReplacementRecord{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[8]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +882,7 @@ func (x *ReplacementRecord) String() string {
 func (*ReplacementRecord) ProtoMessage() {}
 
 func (x *ReplacementRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[8]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +895,7 @@ func (x *ReplacementRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacementRecord.ProtoReflect.Descriptor instead.
 func (*ReplacementRecord) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReplacementRecord) GetId() uint32 {
@@ -896,7 +975,7 @@ type PreparationRecords struct {
 
 func (x *PreparationRecords) Reset() {
 	*x = PreparationRecords{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[9]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +987,7 @@ func (x *PreparationRecords) String() string {
 func (*PreparationRecords) ProtoMessage() {}
 
 func (x *PreparationRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[9]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1000,7 @@ func (x *PreparationRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparationRecords.ProtoReflect.Descriptor instead.
 func (*PreparationRecords) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PreparationRecords) GetStates() []byte {
@@ -964,7 +1043,7 @@ type StartDurations struct {
 
 func (x *StartDurations) Reset() {
 	*x = StartDurations{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[10]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1055,7 @@ func (x *StartDurations) String() string {
 func (*StartDurations) ProtoMessage() {}
 
 func (x *StartDurations) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[10]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1068,7 @@ func (x *StartDurations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDurations.ProtoReflect.Descriptor instead.
 func (*StartDurations) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StartDurations) GetServices() []uint32 {
@@ -1027,7 +1106,7 @@ type LedgerChronology struct {
 
 func (x *LedgerChronology) Reset() {
 	*x = LedgerChronology{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[11]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1118,7 @@ func (x *LedgerChronology) String() string {
 func (*LedgerChronology) ProtoMessage() {}
 
 func (x *LedgerChronology) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[11]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1131,7 @@ func (x *LedgerChronology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerChronology.ProtoReflect.Descriptor instead.
 func (*LedgerChronology) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LedgerChronology) GetTime() int64 {
@@ -1115,6 +1194,7 @@ type LedgerSnapshot struct {
 	LastReviewTime      int64                     `protobuf:"varint,104,opt,name=last_review_time,json=lastReviewTime,proto3" json:"last_review_time,omitempty"`
 	Takeovers           []uint32                  `protobuf:"varint,103,rep,packed,name=takeovers,proto3" json:"takeovers,omitempty"`
 	Chronology          *LedgerChronology         `protobuf:"bytes,30,opt,name=chronology,proto3" json:"chronology,omitempty"`
+	UnplannedCallers    []*Callers                `protobuf:"bytes,200,rep,name=unplanned_callers,json=unplannedCallers,proto3" json:"unplanned_callers,omitempty"`
 	Durations           *StartDurations           `protobuf:"bytes,50,opt,name=durations,proto3" json:"durations,omitempty"`
 	Trust               *Trust                    `protobuf:"bytes,35,opt,name=trust,proto3" json:"trust,omitempty"`
 	Plans               *PlanRecords              `protobuf:"bytes,40,opt,name=plans,proto3" json:"plans,omitempty"`
@@ -1127,7 +1207,7 @@ type LedgerSnapshot struct {
 
 func (x *LedgerSnapshot) Reset() {
 	*x = LedgerSnapshot{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[12]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1219,7 @@ func (x *LedgerSnapshot) String() string {
 func (*LedgerSnapshot) ProtoMessage() {}
 
 func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[12]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1232,7 @@ func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LedgerSnapshot) GetFormatVersion() uint32 {
@@ -1309,6 +1389,13 @@ func (x *LedgerSnapshot) GetChronology() *LedgerChronology {
 	return nil
 }
 
+func (x *LedgerSnapshot) GetUnplannedCallers() []*Callers {
+	if x != nil {
+		return x.UnplannedCallers
+	}
+	return nil
+}
+
 func (x *LedgerSnapshot) GetDurations() *StartDurations {
 	if x != nil {
 		return x.Durations
@@ -1362,7 +1449,7 @@ type PowerEvidence_OffReading struct {
 
 func (x *PowerEvidence_OffReading) Reset() {
 	*x = PowerEvidence_OffReading{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[13]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1461,7 @@ func (x *PowerEvidence_OffReading) String() string {
 func (*PowerEvidence_OffReading) ProtoMessage() {}
 
 func (x *PowerEvidence_OffReading) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[13]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1474,7 @@ func (x *PowerEvidence_OffReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PowerEvidence_OffReading.ProtoReflect.Descriptor instead.
 func (*PowerEvidence_OffReading) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{4, 0}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *PowerEvidence_OffReading) GetTargetKind() uint32 {
@@ -1435,7 +1522,7 @@ type LedgerSnapshot_Machine struct {
 
 func (x *LedgerSnapshot_Machine) Reset() {
 	*x = LedgerSnapshot_Machine{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[14]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1534,7 @@ func (x *LedgerSnapshot_Machine) String() string {
 func (*LedgerSnapshot_Machine) ProtoMessage() {}
 
 func (x *LedgerSnapshot_Machine) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[14]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1547,7 @@ func (x *LedgerSnapshot_Machine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot_Machine.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot_Machine) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{12, 0}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *LedgerSnapshot_Machine) GetStatus() uint32 {
@@ -1590,14 +1677,20 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\aboot_id\x18\x03 \x01(\tR\x06bootId\x12\x14\n" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x126\n" +
 	"\tinventory\x18\x05 \x01(\v2\x18.lumen.v1.InstanceStatesR\tinventory\x12&\n" +
-	"\x0fhas_passed_gate\x18\x06 \x01(\bR\rhasPassedGate\"\xf6\x01\n" +
+	"\x0fhas_passed_gate\x18\x06 \x01(\bR\rhasPassedGate\"\xa4\x02\n" +
 	"\aReports\x12\x1a\n" +
 	"\bmachines\x18\x01 \x03(\rR\bmachines\x12$\n" +
 	"\rregistrations\x18\x02 \x03(\x04R\rregistrations\x12\x1c\n" +
 	"\tsequences\x18\x03 \x03(\x04R\tsequences\x12'\n" +
 	"\x0finstance_counts\x18\x04 \x03(\rR\x0einstanceCounts\x126\n" +
 	"\tinstances\x18\x05 \x01(\v2\x18.lumen.v1.InstanceStatesR\tinstances\x12*\n" +
-	"\x11at_gate_positions\x18\x06 \x03(\rR\x0fatGatePositions\"\xce\t\n" +
+	"\x11at_gate_positions\x18\x06 \x03(\rR\x0fatGatePositions\x12,\n" +
+	"\acallers\x18\xc8\x01 \x03(\v2\x11.lumen.v1.CallersR\acallers\"\x97\x01\n" +
+	"\aCallers\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\rR\bposition\x12\x1c\n" +
+	"\tinstances\x18\x02 \x03(\aR\tinstances\x12-\n" +
+	"\x12unplanned_services\x18\x03 \x03(\tR\x11unplannedServices\x12#\n" +
+	"\runplanned_ids\x18\x04 \x03(\tR\funplannedIds\"\xce\t\n" +
 	"\vLedgerBatch\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1689,7 +1782,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\voutage_time\x18\x03 \x01(\x03R\n" +
 	"outageTime\x12%\n" +
 	"\x0erecovery_index\x18\x04 \x01(\x04R\rrecoveryIndex\x12#\n" +
-	"\rrecovery_time\x18\x05 \x01(\x03R\frecoveryTime\"\xdd\r\n" +
+	"\rrecovery_time\x18\x05 \x01(\x03R\frecoveryTime\"\x9e\x0e\n" +
 	"\x0eLedgerSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -1721,7 +1814,8 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\ttakeovers\x18g \x03(\rR\ttakeovers\x12:\n" +
 	"\n" +
 	"chronology\x18\x1e \x01(\v2\x1a.lumen.v1.LedgerChronologyR\n" +
-	"chronology\x126\n" +
+	"chronology\x12?\n" +
+	"\x11unplanned_callers\x18\xc8\x01 \x03(\v2\x11.lumen.v1.CallersR\x10unplannedCallers\x126\n" +
 	"\tdurations\x182 \x01(\v2\x18.lumen.v1.StartDurationsR\tdurations\x12%\n" +
 	"\x05trust\x18# \x01(\v2\x0f.lumen.v1.TrustR\x05trust\x12+\n" +
 	"\x05plans\x18( \x01(\v2\x15.lumen.v1.PlanRecordsR\x05plans\x12?\n" +
@@ -1761,62 +1855,65 @@ func file_lumen_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_lumen_v1_ledger_proto_rawDescData
 }
 
-var file_lumen_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_lumen_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_lumen_v1_ledger_proto_goTypes = []any{
 	(*InstanceStates)(nil),           // 0: lumen.v1.InstanceStates
 	(*Registration)(nil),             // 1: lumen.v1.Registration
 	(*Reports)(nil),                  // 2: lumen.v1.Reports
-	(*LedgerBatch)(nil),              // 3: lumen.v1.LedgerBatch
-	(*PowerEvidence)(nil),            // 4: lumen.v1.PowerEvidence
-	(*MachineContact)(nil),           // 5: lumen.v1.MachineContact
-	(*Preemption)(nil),               // 6: lumen.v1.Preemption
-	(*ReplacementCommands)(nil),      // 7: lumen.v1.ReplacementCommands
-	(*ReplacementRecord)(nil),        // 8: lumen.v1.ReplacementRecord
-	(*PreparationRecords)(nil),       // 9: lumen.v1.PreparationRecords
-	(*StartDurations)(nil),           // 10: lumen.v1.StartDurations
-	(*LedgerChronology)(nil),         // 11: lumen.v1.LedgerChronology
-	(*LedgerSnapshot)(nil),           // 12: lumen.v1.LedgerSnapshot
-	(*PowerEvidence_OffReading)(nil), // 13: lumen.v1.PowerEvidence.OffReading
-	(*LedgerSnapshot_Machine)(nil),   // 14: lumen.v1.LedgerSnapshot.Machine
-	(*Control)(nil),                  // 15: lumen.v1.Control
-	(*TrustChange)(nil),              // 16: lumen.v1.TrustChange
-	(*PlanChunk)(nil),                // 17: lumen.v1.PlanChunk
-	(*PlanActivation)(nil),           // 18: lumen.v1.PlanActivation
-	(*LedgerEvent)(nil),              // 19: lumen.v1.LedgerEvent
-	(*Trust)(nil),                    // 20: lumen.v1.Trust
-	(*PlanRecords)(nil),              // 21: lumen.v1.PlanRecords
-	(*LoweredMinReady)(nil),          // 22: lumen.v1.LoweredMinReady
+	(*Callers)(nil),                  // 3: lumen.v1.Callers
+	(*LedgerBatch)(nil),              // 4: lumen.v1.LedgerBatch
+	(*PowerEvidence)(nil),            // 5: lumen.v1.PowerEvidence
+	(*MachineContact)(nil),           // 6: lumen.v1.MachineContact
+	(*Preemption)(nil),               // 7: lumen.v1.Preemption
+	(*ReplacementCommands)(nil),      // 8: lumen.v1.ReplacementCommands
+	(*ReplacementRecord)(nil),        // 9: lumen.v1.ReplacementRecord
+	(*PreparationRecords)(nil),       // 10: lumen.v1.PreparationRecords
+	(*StartDurations)(nil),           // 11: lumen.v1.StartDurations
+	(*LedgerChronology)(nil),         // 12: lumen.v1.LedgerChronology
+	(*LedgerSnapshot)(nil),           // 13: lumen.v1.LedgerSnapshot
+	(*PowerEvidence_OffReading)(nil), // 14: lumen.v1.PowerEvidence.OffReading
+	(*LedgerSnapshot_Machine)(nil),   // 15: lumen.v1.LedgerSnapshot.Machine
+	(*Control)(nil),                  // 16: lumen.v1.Control
+	(*TrustChange)(nil),              // 17: lumen.v1.TrustChange
+	(*PlanChunk)(nil),                // 18: lumen.v1.PlanChunk
+	(*PlanActivation)(nil),           // 19: lumen.v1.PlanActivation
+	(*LedgerEvent)(nil),              // 20: lumen.v1.LedgerEvent
+	(*Trust)(nil),                    // 21: lumen.v1.Trust
+	(*PlanRecords)(nil),              // 22: lumen.v1.PlanRecords
+	(*LoweredMinReady)(nil),          // 23: lumen.v1.LoweredMinReady
 }
 var file_lumen_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: lumen.v1.Registration.inventory:type_name -> lumen.v1.InstanceStates
 	0,  // 1: lumen.v1.Reports.instances:type_name -> lumen.v1.InstanceStates
-	1,  // 2: lumen.v1.LedgerBatch.registrations:type_name -> lumen.v1.Registration
-	2,  // 3: lumen.v1.LedgerBatch.reports:type_name -> lumen.v1.Reports
-	15, // 4: lumen.v1.LedgerBatch.controls:type_name -> lumen.v1.Control
-	10, // 5: lumen.v1.LedgerBatch.durations:type_name -> lumen.v1.StartDurations
-	16, // 6: lumen.v1.LedgerBatch.trust_changes:type_name -> lumen.v1.TrustChange
-	17, // 7: lumen.v1.LedgerBatch.plan_chunk:type_name -> lumen.v1.PlanChunk
-	18, // 8: lumen.v1.LedgerBatch.plan_activation:type_name -> lumen.v1.PlanActivation
-	7,  // 9: lumen.v1.LedgerBatch.replacements:type_name -> lumen.v1.ReplacementCommands
-	6,  // 10: lumen.v1.LedgerBatch.preemptions:type_name -> lumen.v1.Preemption
-	4,  // 11: lumen.v1.LedgerBatch.power_evidence:type_name -> lumen.v1.PowerEvidence
-	13, // 12: lumen.v1.PowerEvidence.off_readings:type_name -> lumen.v1.PowerEvidence.OffReading
-	14, // 13: lumen.v1.LedgerSnapshot.machines:type_name -> lumen.v1.LedgerSnapshot.Machine
-	19, // 14: lumen.v1.LedgerSnapshot.events:type_name -> lumen.v1.LedgerEvent
-	11, // 15: lumen.v1.LedgerSnapshot.chronology:type_name -> lumen.v1.LedgerChronology
-	10, // 16: lumen.v1.LedgerSnapshot.durations:type_name -> lumen.v1.StartDurations
-	20, // 17: lumen.v1.LedgerSnapshot.trust:type_name -> lumen.v1.Trust
-	21, // 18: lumen.v1.LedgerSnapshot.plans:type_name -> lumen.v1.PlanRecords
-	8,  // 19: lumen.v1.LedgerSnapshot.replacements:type_name -> lumen.v1.ReplacementRecord
-	9,  // 20: lumen.v1.LedgerSnapshot.preparations:type_name -> lumen.v1.PreparationRecords
-	22, // 21: lumen.v1.LedgerSnapshot.lowered_min_readies:type_name -> lumen.v1.LoweredMinReady
-	5,  // 22: lumen.v1.LedgerSnapshot.Machine.present_boot:type_name -> lumen.v1.MachineContact
-	5,  // 23: lumen.v1.LedgerSnapshot.Machine.previous_boot:type_name -> lumen.v1.MachineContact
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	3,  // 2: lumen.v1.Reports.callers:type_name -> lumen.v1.Callers
+	1,  // 3: lumen.v1.LedgerBatch.registrations:type_name -> lumen.v1.Registration
+	2,  // 4: lumen.v1.LedgerBatch.reports:type_name -> lumen.v1.Reports
+	16, // 5: lumen.v1.LedgerBatch.controls:type_name -> lumen.v1.Control
+	11, // 6: lumen.v1.LedgerBatch.durations:type_name -> lumen.v1.StartDurations
+	17, // 7: lumen.v1.LedgerBatch.trust_changes:type_name -> lumen.v1.TrustChange
+	18, // 8: lumen.v1.LedgerBatch.plan_chunk:type_name -> lumen.v1.PlanChunk
+	19, // 9: lumen.v1.LedgerBatch.plan_activation:type_name -> lumen.v1.PlanActivation
+	8,  // 10: lumen.v1.LedgerBatch.replacements:type_name -> lumen.v1.ReplacementCommands
+	7,  // 11: lumen.v1.LedgerBatch.preemptions:type_name -> lumen.v1.Preemption
+	5,  // 12: lumen.v1.LedgerBatch.power_evidence:type_name -> lumen.v1.PowerEvidence
+	14, // 13: lumen.v1.PowerEvidence.off_readings:type_name -> lumen.v1.PowerEvidence.OffReading
+	15, // 14: lumen.v1.LedgerSnapshot.machines:type_name -> lumen.v1.LedgerSnapshot.Machine
+	20, // 15: lumen.v1.LedgerSnapshot.events:type_name -> lumen.v1.LedgerEvent
+	12, // 16: lumen.v1.LedgerSnapshot.chronology:type_name -> lumen.v1.LedgerChronology
+	3,  // 17: lumen.v1.LedgerSnapshot.unplanned_callers:type_name -> lumen.v1.Callers
+	11, // 18: lumen.v1.LedgerSnapshot.durations:type_name -> lumen.v1.StartDurations
+	21, // 19: lumen.v1.LedgerSnapshot.trust:type_name -> lumen.v1.Trust
+	22, // 20: lumen.v1.LedgerSnapshot.plans:type_name -> lumen.v1.PlanRecords
+	9,  // 21: lumen.v1.LedgerSnapshot.replacements:type_name -> lumen.v1.ReplacementRecord
+	10, // 22: lumen.v1.LedgerSnapshot.preparations:type_name -> lumen.v1.PreparationRecords
+	23, // 23: lumen.v1.LedgerSnapshot.lowered_min_readies:type_name -> lumen.v1.LoweredMinReady
+	6,  // 24: lumen.v1.LedgerSnapshot.Machine.present_boot:type_name -> lumen.v1.MachineContact
+	6,  // 25: lumen.v1.LedgerSnapshot.Machine.previous_boot:type_name -> lumen.v1.MachineContact
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_lumen_v1_ledger_proto_init() }
@@ -1833,7 +1930,7 @@ func file_lumen_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lumen_v1_ledger_proto_rawDesc), len(file_lumen_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -75,6 +75,9 @@ func (m *Manifest) formatService(service *Service) string {
 	fields.add("command", formatList(service.Launch.Command, input.FormatString))
 	fields.add("stop_command", formatList(service.Launch.StopCommand, input.FormatString))
 	fields.add("prepare", formatPreparation(service))
+	if service.Supervisor != "" {
+		fields.add("supervisor", input.FormatString(service.Supervisor))
+	}
 	fields.add("env", formatEnvironment(service.Launch.Env))
 	if user := service.Launch.User; user != "" {
 		fields.add("user", input.FormatString(user))

@@ -85,7 +85,9 @@ type Service struct {
 	Launch    Launch
 	DependsOn []Dependency
 	Instances []Instance // indexed by region.InstanceIndex; may be empty
-	Position  Position
+	// Supervisor names the service that starts a gated one, if the manifest declares that too.
+	Supervisor string `json:",omitempty"`
+	Position   Position
 }
 
 // Policy holds the fields of a service that every node may know. A zero limit or StartTimeout
@@ -161,6 +163,7 @@ const (
 	TypeDaemon ServiceType = iota
 	TypeOneshot
 	TypeExternal
+	TypeGated
 )
 
 // StartTogether says whether a service's instances are granted as a group.

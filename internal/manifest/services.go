@@ -10,12 +10,12 @@ import (
 var serviceKeys = []string{
 	"name", "depends_on", "min_ready", "priority", "start_watts", "run_watts", "warmup", "start_estimate",
 	"start_timeout", "stop_timeout", "unready_timeout", "max_attempts", "soft_timeout", "max_starts", "max_dependent_starts",
-	"start_together", "replace", "type", "command", "stop_command", "env", "user", "working_directory", "port", "probe", "prepare", "machines",
+	"start_together", "replace", "type", "command", "stop_command", "env", "user", "working_directory", "port", "probe", "prepare", "supervisor", "machines",
 }
 
 // The spellings of enumerated fields, indexed by value. The first is the default.
 var (
-	serviceTypeNames     = []string{TypeDaemon: "daemon", TypeOneshot: "oneshot", TypeExternal: "external"}
+	serviceTypeNames     = []string{TypeDaemon: "daemon", TypeOneshot: "oneshot", TypeExternal: "external", TypeGated: "gated"}
 	startTogetherNames   = []string{TogetherNone: "false", TogetherQuorum: "true", TogetherAll: "all"}
 	replacePolicyNames   = []string{ReplaceNever: "never", ReplaceAlways: "always", ReplaceAfterFence: "after_fence"}
 	dependencyKindNames  = []string{"hard", "soft"}
@@ -68,6 +68,7 @@ func (l *loader) completeService(service *Service, record input.Record, dependen
 		minReady.Reportf("min_ready %d exceeds the instance count %d of service %.80q", service.MinReady, instanceCount, service.Name)
 	}
 	checkProbe(record.Get("probe"), service)
+	checkGated(service, record, dependencyNames)
 	readPreparation(service, record.Get("prepare"))
 	l.checkCommandSizes(service, record)
 }

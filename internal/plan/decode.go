@@ -276,7 +276,7 @@ func (p *Plan) decodeServices(message *lumenpb.EncodedPlan) error {
 
 func isServiceInRange(row *lumenpb.PlanService) bool {
 	const maxPriority = 4
-	return row.Admission <= uint32(Removed) && row.Type <= uint32(manifest.TypeExternal) &&
+	return row.Admission <= uint32(Removed) && row.Type <= uint32(manifest.TypeGated) &&
 		row.StartTogether <= uint32(manifest.TogetherAll) && row.Replace <= uint32(manifest.ReplaceAfterFence) &&
 		row.MinReady >= 1 && row.Priority <= maxPriority &&
 		row.StartMilliwatts >= row.RunMilliwatts &&

@@ -79,7 +79,7 @@ func (s *Scheduler) unparkInstance(id region.InstanceID) {
 
 func (s *Scheduler) unparkMachine(machine region.MachineID) {
 	s.preparer.freeMachine(machine)
-	if !s.parking.hasParked[machine] || s.state.IsMachineSaturated(machine) || !s.state.IsMachineGrantable(machine) {
+	if !s.parking.hasParked[machine] || s.state.IsMachineSaturated(machine) || !s.state.MayGrantCallers(machine) {
 		return
 	}
 	parked := &s.parking.machines[machine]

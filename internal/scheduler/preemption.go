@@ -135,7 +135,7 @@ func (s *Scheduler) isExiting(now clock.Instant, id region.InstanceID) bool {
 func (s *Scheduler) mayPreempt(now clock.Instant, id region.InstanceID) bool {
 	record := s.state.GetInstance(id)
 	hasHadItsTime := now.Sub(s.getStartTime(id)) >= s.speed.ToClock(s.plan.GetService(id.Original()).StartEstimate+repeatMargin)
-	return !record.IsPreempting() && !record.IsStopping() && s.state.IsMachineGrantable(s.state.GetPlacement(id).Machine) &&
+	return !record.IsPreempting() && !record.IsStopping() && s.state.IsInstanceGrantable(id) &&
 		(!record.WasPreempted() || hasHadItsTime)
 }
 

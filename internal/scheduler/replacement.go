@@ -119,6 +119,7 @@ func (s *Scheduler) unparkOriginals(id region.InstanceID) {
 }
 
 func (s *Scheduler) observeReplacements(now clock.Instant, changes *ledger.Changes) {
+	s.callerRounds.observe(changes)
 	for _, id := range changes.Replacements {
 		s.observeReplacement(now, id)
 	}
@@ -165,11 +166,16 @@ func (s *Scheduler) decideReplacements(now clock.Instant) {
 	if now >= r.nextRoundTime && r.short.Any() && len(r.commands.Retirements) == 0 {
 		s.placeReplacements(now)
 	}
+	s.addCallers(now)
 }
 
 // judgeNeed keeps the fewest replacements that bring a service to min_ready, and retires the other idle ones.
 func (s *Scheduler) judgeNeed(now clock.Instant, serviceID region.ServiceID) {
 	r, service, ids := &s.replacer, &s.plan.Services[serviceID], s.state.ListServiceReplacements(serviceID)
+	if service.Type == manifest.TypeGated {
+		s.judgeCallerNeed(serviceID)
+		return
+	}
 	current := replacementNeed{missingCount: service.MinReady - len(service.Instances) + int(r.lostCounts[serviceID]), retryTime: r.needs[serviceID].retryTime, retryDelay: r.needs[serviceID].retryDelay}
 	var idle, failing, unneeded []region.InstanceID
 	isEligible := len(ids) > 0 && s.hasHardDependencies(serviceID)

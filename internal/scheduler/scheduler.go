@@ -47,6 +47,7 @@ type Scheduler struct {
 	silence      Silence
 	yield        yield
 	replacer     replacer
+	callerRounds callerRounds
 	preparer     *preparer
 
 	instances    []trackedInstance
@@ -256,7 +257,7 @@ func (s *Scheduler) FillBatch(now clock.Instant, batch *ledger.Batch) {
 func (s *Scheduler) GetDeadline() clock.Instant {
 	return min(s.getPassDeadline(), s.overdueTimes.GetDeadline(), s.retries.backoffs.GetDeadline(), s.retries.resets.getDeadline(),
 		s.retries.getGenerationDeadline(), s.softEdges.getDeadline(), s.rebuildTime, s.getPreemptionDeadline(),
-		s.silence.getDeadline(), s.yield.time, s.replacer.getDeadline(), s.preparer.getOverdueDeadline())
+		s.silence.getDeadline(), s.yield.time, s.replacer.getDeadline(), s.callerRounds.nextTime, s.preparer.getOverdueDeadline())
 }
 
 func (s *Scheduler) getPassDeadline() clock.Instant {

@@ -11,7 +11,6 @@ import (
 	"lumen.example/lumen.git/internal/feed/protocol"
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/ledger/readyset"
-	"lumen.example/lumen.git/internal/manifest"
 )
 
 // ledgerSource is the feed.Source of a ledger node. Followers keep it too, and serve the
@@ -114,7 +113,7 @@ func (s *ledgerSource) GetAssignment(id region.MachineID, fromIndex region.Ledge
 	assignment.Grants = slices.Grow(assignment.Grants, s.state.CountMachineStarts(id))
 	for position, instance := range hosted {
 		record := &records[position]
-		needsAdoption := machine.Sequence == 0 && record.Phase.IsOpen() && s.state.Plan().GetService(instance.Original()).Type == manifest.TypeExternal
+		needsAdoption := machine.Sequence == 0 && record.Phase.IsOpen() && s.state.Plan().GetService(instance.Original()).Type.HasOtherSupervisor()
 		grant := region.Grant{Instance: instance, Generation: record.Generation}
 		if s.state.IsPreparing(instance) {
 			assignment.Grants = append(assignment.Grants, s.state.GetPreparationGrant(instance))

@@ -250,7 +250,7 @@ func (c *Core) addMemberStates(now clock.Instant, request *protocol.Request) {
 		case state.hasUncommittedReport():
 			request.Heartbeats = append(request.Heartbeats, omitReport(heartbeat))
 		default:
-			heartbeat.Instances = nil
+			heartbeat.Instances, heartbeat.Callers = nil, nil
 			request.Heartbeats = append(request.Heartbeats, heartbeat)
 		}
 	}

@@ -65,6 +65,6 @@ func (c *Core) noteCommit(now clock.Instant, state *member) {
 
 // omitReport returns a heartbeat that shows only that the machine lives. Without a view index it confirms nothing.
 func omitReport(heartbeat protocol.Heartbeat) protocol.Heartbeat {
-	heartbeat.Sequence, heartbeat.Instances, heartbeat.IsAtGate, heartbeat.ViewIndex = 0, nil, false, 0
+	heartbeat.Sequence, heartbeat.Instances, heartbeat.Callers, heartbeat.IsAtGate, heartbeat.ViewIndex = 0, nil, nil, false, 0
 	return heartbeat
 }

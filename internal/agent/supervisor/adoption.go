@@ -110,7 +110,7 @@ func (a *attempt) adopt(pids []int, hasSavedSpec bool) (err error) {
 			return err
 		}
 		if stat.PID != 0 {
-			r.PID, r.StartTicks = stat.PID, stat.Starttime
+			r.PID, r.StartTicks, a.gated.isTracked = stat.PID, stat.Starttime, a.spec.Type == manifest.TypeGated
 			r.StartedAt = clock.Instant(time.Duration(stat.Starttime+1) * tickDuration)
 		}
 	}
@@ -162,7 +162,7 @@ func (a *attempt) canSupervise() bool {
 // isRecordedProcess detects a reused PID. It does not require the marker, which a process can reset.
 func (a *attempt) isRecordedProcess(pid int) (bool, error) {
 	stat, err := readStat(pid)
-	if err != nil || stat.Starttime != a.record.StartTicks || stat.Session != pid {
+	if err != nil || stat.Starttime != a.record.StartTicks || stat.Session != pid && !a.gated.isTracked {
 		return false, err
 	}
 	m, err := readMarker(pid)

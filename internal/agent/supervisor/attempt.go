@@ -53,6 +53,8 @@ type attempt struct {
 	isLaunching         atomic.Bool
 	notification        atomic.Pointer[notifyState]
 
+	gated gatedState
+
 	// Only the attempt's goroutine uses these.
 	record record
 	tree   processTree
@@ -92,14 +94,16 @@ func (s *Supervisor) restoreAttempt(state savedState) *attempt {
 		stopRequested:       newLatch(),
 		preemptionRequested: newLatch(),
 		finished:            newLatch(),
+		gated:               newGatedState(r, spec),
 		record:              r,
 		tree:                processTree{marker: s.buildMarker(r.getGrant())},
 	}
 }
 
-func (s *Spec) isExternal() bool { return s.Type == manifest.TypeExternal }
+func (s *Spec) isExternal() bool { return s.Type.HasOtherSupervisor() }
 
-func (a *attempt) isExternal() bool { return a.spec.isExternal() }
+// isExternal is true for a gated instance too, unless its process is tracked.
+func (a *attempt) isExternal() bool { return a.spec.isExternal() && !a.gated.isTracked }
 
 // canStop is false if nothing could show that the instance has ended.
 func (a *attempt) canStop() bool { return !a.isExternal() || len(a.spec.StopCommand) > 0 }
@@ -111,7 +115,7 @@ func (a *attempt) supervise(ctx context.Context) {
 		a.record.KillAt = cmp.Or(a.record.KillAt, clock.Now().Add(a.spec.StopTimeout))
 		a.saveRecord()
 	}
-	if ctx.Err() != nil || a.stop(ctx) != nil {
+	if ctx.Err() != nil || a.closeEndedGrant() || a.stop(ctx) != nil {
 		return
 	}
 	hasSucceeded := a.collectSuccess()
@@ -162,6 +166,15 @@ func (a *attempt) monitor(ctx context.Context) (mustStop bool) {
 			if !a.isExternal() || a.hasExternalStartFailed() {
 				return a.isExternal()
 			}
+		case <-a.gated.exited.done:
+			a.gated.finalPhase = region.PhaseExited
+			return false
+		case call := <-a.gated.repeats:
+			probes.stop()
+			if a.handleRepeatedCall(call); a.gated.finalPhase != region.PhaseIdle {
+				return false
+			}
+			probes = a.startProbing(ctx, nil)
 		case <-warmupEnded:
 			a.setReadiness(a.record.Phase.IsReady())
 		case <-stopAnnounced:

@@ -39,11 +39,14 @@ func (a *attempt) buildLumenVariables() map[string]string {
 		"LUMEN_SERVICE":        a.spec.ServiceName,
 		"LUMEN_INDEX":          fmt.Sprint(a.spec.Index),
 		"LUMEN_MACHINE":        config.MachineName,
-		"LUMEN_ADDRESS":        config.Address.String(),
-		"LUMEN_PORT":           fmt.Sprint(a.spec.Port),
+		"LUMEN_ADDRESS":        a.getEndpoint().Addr().String(),
+		"LUMEN_PORT":           fmt.Sprint(a.getEndpoint().Port()),
 		"LUMEN_GENERATION":     fmt.Sprint(a.grant.Generation),
 		"LUMEN_DATA_DIRECTORY": a.paths.dataDirectory,
 		"LUMEN_DISCOVERY_URL":  config.DiscoveryURL,
+	}
+	if a.spec.Type == manifest.TypeGated {
+		variables["LUMEN_CALLER_ID"] = a.gated.callerID
 	}
 	if a.spec.Peers != "" {
 		variables["LUMEN_PEERS"] = a.spec.Peers

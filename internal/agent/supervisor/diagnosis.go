@@ -14,6 +14,7 @@ import (
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/agent/probe"
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
 )
 
 // Inspector tells an operator about the instances of a Runner. Its methods are safe for concurrent use.
@@ -59,7 +60,9 @@ func (a *attempt) noteExit(description string) {
 // describeExit says how the released main process ended.
 func (a *attempt) describeExit(hasSucceeded bool) string {
 	description := "exit status 0"
-	if !hasSucceeded {
+	if a.spec.Type == manifest.TypeGated {
+		description = "an exit whose status only its own supervisor knows"
+	} else if !hasSucceeded {
 		description = cmp.Or(a.tree.exitError, errUnknownStatus).Error()
 	}
 	if a.record.KillAt != 0 {

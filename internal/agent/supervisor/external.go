@@ -16,11 +16,11 @@ func (s *Supervisor) AdoptExternal(grants []region.Grant) {
 	for _, grant := range grants {
 		switch {
 		case !s.canAccept(grant):
-		case s.attempts[grant.Instance] != nil && s.attempts[grant.Instance].isHeld || s.getSpecs()[grant.Instance].Type != manifest.TypeExternal:
+		case s.attempts[grant.Instance] != nil && s.attempts[grant.Instance].isHeld || !s.getSpecs()[grant.Instance].Type.HasOtherSupervisor():
 			s.config.Report(region.InstanceState{Grant: grant, Phase: region.PhaseReturned})
 		default:
 			a := s.newAttempt(s.newAdoptedRecord(grant))
-			if a.canStop() { // if it was never launched, only a stop leads to the next grant
+			if a.canStop() && a.spec.Type != manifest.TypeGated { // if it was never launched, only a stop or a call leads to the next grant
 				a.record.TimeoutAt = clock.Now().Add(cmp.Or(a.spec.StartTimeout, a.spec.StartEstimate))
 			}
 			a.queueRecord()

@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/netip"
@@ -16,7 +17,7 @@ import (
 type foreignListeners [8]probe.SocketInode
 
 func (a *attempt) getEndpoint() netip.AddrPort {
-	return netip.AddrPortFrom(a.supervisor.config.Address, a.spec.Port)
+	return netip.AddrPortFrom(cmp.Or(a.record.Caller.Address, a.supervisor.config.Address), cmp.Or(a.record.Caller.Port, a.spec.Port))
 }
 
 // findForeignListeners must run before the launch. It exempts an external instance, whose supervisor may

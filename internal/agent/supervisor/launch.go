@@ -62,7 +62,7 @@ func (a *attempt) tryLaunch() (isLaunched bool) {
 	case a.supervisor.ctx.Err() != nil:
 		a.record.Phase = region.PhaseReturned
 		a.saveRecord()
-	case errors.Is(err, errGateClosed) || errors.Is(err, errStopOrdered):
+	case errors.Is(err, errGateClosed) || errors.Is(err, errStopOrdered) || errors.Is(err, errCallerGone):
 		a.setPhase(region.PhaseReturned)
 	default:
 		a.logger.Warn("cannot launch an instance", "error", err)
@@ -80,6 +80,9 @@ func (a *attempt) launch(ctx context.Context) error {
 	a.noteLaunchWait(holderName)
 	if err := a.supervisor.holder.waitUntilConnected(ctx); err != nil {
 		return err
+	}
+	if a.gated.caller != nil {
+		return a.releaseCaller(ctx)
 	}
 	if a.isExternal() && len(a.spec.Command) == 0 {
 		if err := errors.Join(a.saveIntent(ctx), a.checkGate()); err != nil {

@@ -28,7 +28,9 @@ func (s *Supervisor) Observe(instances []region.InstanceID) {
 	for _, id := range instances {
 		if s.observations[id] == nil && s.ctx.Err() == nil {
 			ctx, cancel := context.WithCancel(s.ctx)
-			a := s.newAttempt(s.newRecord(region.Grant{Instance: id}, region.PhaseIdle))
+			r := s.newRecord(region.Grant{Instance: id}, region.PhaseIdle)
+			r.Caller = s.observedCallers[id]
+			a := s.newAttempt(r)
 			s.observations[id] = &observation{a, cancel}
 			s.goroutines.Go(func() {
 				defer a.withdrawn.set()

@@ -40,6 +40,7 @@ type record struct {
 	HasSucceeded bool   `json:"has_succeeded,omitempty"` // its command has exited with status 0
 
 	ForeignListeners foreignListeners `json:"foreign_listeners,omitzero"`
+	Caller           CallerRecord     `json:"caller,omitzero"`
 }
 
 func (r record) getGrant() region.Grant {

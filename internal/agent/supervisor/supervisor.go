@@ -32,6 +32,9 @@ type Supervisor struct {
 	observations map[region.InstanceID]*observation
 	hasAdopted   bool // AdoptExternal has been called
 
+	observedCallers    map[region.InstanceID]CallerRecord // under mutex
+	hasObservedCallers chan struct{}                      // they are to be saved
+
 	diagnosisMutex sync.Mutex
 	diagnoses      map[region.InstanceID]Diagnosis
 
@@ -80,6 +83,8 @@ func Open(config Config) (Runner, []region.InstanceState, error) {
 		}
 		s.runAttempt(a, a.canSupervise)
 	}
+	s.observedCallers, s.hasObservedCallers = s.loadObservedCallers(), make(chan struct{}, 1)
+	go s.writeObservedCallers()
 	s.startWriters(session)
 	s.goroutines.Go(s.rotateLogs)
 	return s, inventory, nil
@@ -88,13 +93,16 @@ func Open(config Config) (Runner, []region.InstanceState, error) {
 // Launch implements Runner. It ignores a grant at or below the instance's newest generation. If an
 // older attempt still runs, that is stopped and reported first.
 func (s *Supervisor) Launch(grant region.Grant) {
+	s.launchAttempt(s.newAttempt(s.newRecord(grant, region.PhaseStarting)))
+}
+
+func (s *Supervisor) launchAttempt(a *attempt) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.canAccept(grant) {
+	if !s.canAccept(a.grant) {
 		return
 	}
-	previous := s.attempts[grant.Instance]
-	a := s.newAttempt(s.newRecord(grant, region.PhaseStarting))
+	previous := s.attempts[a.grant.Instance]
 	a.isLaunching.Store(true)
 	s.runAttempt(a, func() bool {
 		if previous != nil {

@@ -114,7 +114,7 @@ func (a *attempt) hasSavedSuccess() bool {
 // collectSuccess releases the exited main process and reports whether its status was 0.
 func (a *attempt) collectSuccess() bool {
 	hasSucceeded := a.tree.release()
-	if !a.tree.isChild && !a.record.HasSucceeded && !a.record.WasReady && a.spec.Type != manifest.TypeDaemon {
+	if !a.tree.isChild && !a.record.HasSucceeded && !a.record.WasReady && a.spec.Type != manifest.TypeDaemon && a.spec.Type != manifest.TypeGated {
 		select {
 		case <-a.succeeded.done:
 		case <-time.After(successTimeout):

@@ -34,7 +34,7 @@ func (c PortConflict) String() string {
 type PortConflicts []PortConflict
 
 // FindPortConflicts compares each instance with an earlier one on its machine and port, if possible one
-// that is probed through it. It ignores oneshot services, which have no probe.
+// that is probed through it. It ignores oneshot services, which have no probe, and gated ones, which may have addresses of their own.
 func FindPortConflicts(declared *manifest.Manifest, compiled *plan.Plan) PortConflicts {
 	conflicts := PortConflicts{}
 	isReported := map[[2]region.ServiceID]bool{}
@@ -44,7 +44,7 @@ func FindPortConflicts(declared *manifest.Manifest, compiled *plan.Plan) PortCon
 		for _, id := range machine.Instances {
 			instance := compiled.Instances[id]
 			service := &declared.Services[instance.Service]
-			if instance.Port == 0 || service.Type == manifest.TypeOneshot {
+			if instance.Port == 0 || service.Type == manifest.TypeOneshot || service.Type == manifest.TypeGated {
 				continue
 			}
 			owner, isOwned := owners[instance.Port]

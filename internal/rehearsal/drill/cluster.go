@@ -96,7 +96,7 @@ func (c *cluster) close() (err error) {
 func (c *cluster) checkCommands() error {
 	for id, service := range c.declared.Services {
 		isLaunched := c.plan.Services[id].Admission == plan.Admitted && len(service.Instances) > 0
-		if isLaunched && len(service.Launch.Command) == 0 && service.Type != manifest.TypeExternal {
+		if isLaunched && len(service.Launch.Command) == 0 && !service.Type.HasOtherSupervisor() {
 			return fmt.Errorf("%v: service %q has no command, which --services real needs", service.Position, service.Name)
 		}
 	}

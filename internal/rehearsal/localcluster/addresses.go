@@ -93,7 +93,7 @@ func listEndpoints(declared *manifest.Manifest, options AddressOptions) []endpoi
 		addPorts("ledger node "+node.Name, node.Address, node.Port, node.Port+1, node.Port+2)
 	}
 	for _, service := range declared.Services {
-		if options.ReservesInstancePorts && service.Type != manifest.TypeExternal {
+		if options.ReservesInstancePorts && !service.Type.HasOtherSupervisor() {
 			for _, instance := range service.Instances {
 				addPorts("service "+service.Name, declared.Machines[instance.Machine].Address, instance.Port)
 			}

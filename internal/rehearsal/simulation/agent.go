@@ -28,10 +28,11 @@ func (s *simulator) receiveUpdate(message *update) {
 	}
 	if agent.Registration == 0 {
 		agent.Registration = message.Registration
+		s.reportCallers(agent)
 		s.sendHeartbeat(message.Machine)
 	}
 	if message.Sequence == agent.Sequence {
-		agent.Instances = nil
+		agent.Instances, agent.Callers = nil, nil
 	}
 	if message.isFresh {
 		agent.handledIndex = message.index
@@ -42,6 +43,14 @@ func (s *simulator) receiveUpdate(message *update) {
 		for _, grant := range message.Stops {
 			s.stopHungProcess(grant)
 		}
+	}
+}
+
+// reportCallers models supervisors that ask for each gated instance from the boot on, and again after each exit.
+func (s *simulator) reportCallers(agent *agent) {
+	if gated := s.plan.ListGatedInstances(agent.Machine); len(gated) > 0 {
+		agent.Callers = &ledger.Callers{Instances: gated}
+		agent.Sequence++
 	}
 }
 

@@ -74,7 +74,7 @@ func (s *simulator) publishChanges(changes *ledger.Changes) {
 	for _, id := range changes.Reports { // nothing waits for an acknowledgement, so it has no latency
 		if machine, record := &s.machines[id], state.GetMachine(id); machine.isConnected &&
 			machine.agent.Registration == record.Registration && machine.agent.Sequence == record.Sequence {
-			machine.agent.Instances = nil
+			machine.agent.Instances, machine.agent.Callers = nil, nil
 		}
 	}
 	for _, id := range changes.Assignments {

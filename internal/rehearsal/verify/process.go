@@ -75,7 +75,7 @@ func (c *Checker) observeProcess(event *history.Event) {
 		switch service.Type {
 		case manifest.TypeDaemon:
 			c.withdrawReadiness(id, 0)
-		case manifest.TypeExternal:
+		case manifest.TypeExternal, manifest.TypeGated:
 			c.withdrawReadiness(id, c.computeProbeDelay(service))
 		}
 	}

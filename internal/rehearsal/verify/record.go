@@ -6,7 +6,6 @@ import (
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/history"
-	"lumen.example/lumen.git/internal/manifest"
 )
 
 // indexRange is a half-open range of ledger indexes.
@@ -82,7 +81,7 @@ func (c *Checker) addRecord(id region.InstanceID, event *history.Event) {
 		possible:   indexRange{c.protocol.log.getHighestIndex() + 1, endOfLog},
 		certain:    indexRange{endOfLog, endOfLog},
 		generation: event.Generation, nonce: event.Nonce, bootTime: c.machines[event.Machine].bootTime,
-		outlivesAgent: !event.Phase.IsOpen() || c.layout.Services[event.Service].Type == manifest.TypeExternal,
+		outlivesAgent: !event.Phase.IsOpen() || c.layout.Services[event.Service].Type.HasOtherSupervisor(),
 	}
 	if event.Phase.IsReady() && event.Nonce == c.protocol.agents[event.Machine].nonce {
 		record.readySequence = event.Sequence

@@ -60,7 +60,7 @@ func (l *link) adaptSpec(compiled *plan.Plan, machine region.MachineID, instance
 		command.Name, command.Instance, command.Dependencies = command.Name+"(prepare)", instance.PreparationID(), nil
 		spec.PrepareCommand = command.BuildArguments(l.settings.Executable)
 	}
-	if spec.Type == manifest.TypeExternal {
+	if spec.Type.HasOtherSupervisor() {
 		spec.Type = manifest.TypeDaemon // a drill has no other supervisor
 	}
 }
@@ -88,7 +88,7 @@ func (l *link) recordVanishedProcesses(config supervisor.Config, inventory []reg
 	for _, instance := range l.listHosted(config) {
 		state, spec := l.table.GetState(instance), config.Specs[instance]
 		isAdopted := func(found region.InstanceState) bool { return found.Grant == state.Grant && found.Phase.IsOpen() }
-		if state.Phase.IsOpen() && spec.Type != manifest.TypeExternal && !slices.ContainsFunc(inventory, isAdopted) {
+		if state.Phase.IsOpen() && !spec.Type.HasOtherSupervisor() && !slices.ContainsFunc(inventory, isAdopted) {
 			state.Phase = region.PhaseExited
 			l.pipe.Send(ipc.Header{Kind: kind, State: state}, nil)
 		}

@@ -1,0 +1,242 @@
+package agent
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
+)
+
+// Caller is one waiting lumen wait. Its address identifies it.
+type Caller struct {
+	Service, ID string
+	Port        uint16 // if set, the instance with this port is preferred
+
+	instance region.InstanceID
+	isBound  bool
+	// handledGeneration is that of the newest grant of instance for which an output has named the caller.
+	handledGeneration region.Generation
+}
+
+// RepeatedCall is a call with the ID of an open grant. The runner releases the caller under that grant, or closes the grant.
+type RepeatedCall struct {
+	Grant  region.Grant
+	Caller *Caller
+	// MayJoin is false once the ledger has ordered the end of the grant.
+	MayJoin bool
+}
+
+// callerTable assigns the callers to the machine's gated instances.
+type callerTable struct {
+	waiting []*Caller                    // in order of arrival
+	ids     map[region.InstanceID]string // of the caller that each instance had last
+
+	reported ledger.Callers
+	// reportedUnder is the registration and the plan of reported. The ledger may drop callers when either changes.
+	reportedUnder struct {
+		registration region.LedgerIndex
+		revision     plan.Revision
+	}
+	unacknowledged region.Sequence // that of reported, or 0
+}
+
+// AddCaller takes a call, which waits until RemoveCaller.
+func (c *Core) AddCaller(caller *Caller) { c.callers.waiting = append(c.callers.waiting, caller) }
+
+// RemoveCaller follows the release of a caller, or the end of its process.
+func (c *Core) RemoveCaller(caller *Caller) {
+	c.callers.waiting = slices.DeleteFunc(c.callers.waiting, func(other *Caller) bool { return other == caller })
+}
+
+// GetCaller returns the caller that waits for an instance, or nil.
+func (c *Core) GetCaller(id region.InstanceID) *Caller {
+	for _, caller := range c.callers.waiting {
+		if caller.isBound && caller.instance == id {
+			return caller
+		}
+	}
+	return nil
+}
+
+// FindCallerGrant returns the open grant that was released to a caller with the same service and ID.
+func (c *Core) FindCallerGrant(caller *Caller) (region.Grant, bool) {
+	for id, callerID := range c.callers.ids {
+		if local := c.grants[id]; callerID == caller.ID && local.Phase.IsOpen() && strings.EqualFold(c.getService(id).Name, caller.Service) {
+			return local.Grant, true
+		}
+	}
+	return region.Grant{}, false
+}
+
+func (c *Core) getService(id region.InstanceID) *plan.Service {
+	return &c.config.Plan.Services[c.config.Plan.GetServiceID(id)]
+}
+
+func (c *Core) isGated(id region.InstanceID) bool { return c.getService(id).Type == manifest.TypeGated }
+
+// isOwnedByLumen is as in ledger.State.
+func (c *Core) isOwnedByLumen(id region.InstanceID) bool {
+	owner := c.GetOwner()
+	return owner == ledger.OwnerLumen || owner == ledger.OwnerUndecided && c.isOwn(region.Grant{Instance: id}) && c.isGated(id)
+}
+
+// lacksCaller reports whether a grant must be returned, because its caller has gone.
+func (c *Core) lacksCaller(id region.InstanceID) bool {
+	return !id.IsPreparation() && c.isGated(id) && !c.config.AssumesCallers && c.GetCaller(id) == nil
+}
+
+// handleCaller records that an output gives a grant to the caller of its instance, if there is one.
+func (c *Core) handleCaller(grant region.Grant) {
+	if caller := c.GetCaller(grant.Instance); caller != nil {
+		caller.handledGeneration, c.callers.ids[grant.Instance] = grant.Generation, caller.ID
+	}
+}
+
+// listCallableInstances returns the gated instances of a service here, the declared ones first.
+func (c *Core) listCallableInstances(serviceName string) []region.InstanceID {
+	compiled := c.config.Plan
+	service, isDeclared := compiled.FindService(serviceName)
+	if !isDeclared || compiled.Services[service].Type != manifest.TypeGated {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Concat(compiled.Machines[c.config.Machine].Instances, c.assignment.Replacements), func(id region.InstanceID) bool {
+		return !c.isOwn(region.Grant{Instance: id}) || compiled.GetServiceID(id) != service
+	})
+}
+
+// bindCallers gives each caller an instance, as far as there are any, and returns the new calls for open grants.
+func (c *Core) bindCallers() (repeats []RepeatedCall) {
+	if c.registration == 0 || c.GetOwner() == ledger.OwnerScheduler {
+		return nil
+	}
+	callable := map[string][]region.InstanceID{}
+	for index, caller := range c.callers.waiting {
+		if _, isListed := callable[caller.Service]; !isListed {
+			callable[caller.Service] = c.listCallableInstances(caller.Service)
+		}
+		caller.isBound = caller.isBound && (c.grants[caller.instance].Phase.IsOpen() || slices.Contains(callable[caller.Service], caller.instance))
+		if !caller.isBound && !c.isDuplicate(index) {
+			caller.instance, caller.isBound = c.chooseInstance(caller, callable[caller.Service])
+			caller.handledGeneration = 0
+		}
+		if local := c.grants[caller.instance]; caller.isBound && local.Phase.IsOpen() && caller.handledGeneration != local.Generation {
+			c.handleCaller(local.Grant)
+			repeats = append(repeats, RepeatedCall{local.Grant, caller, local.stoppedGeneration != local.Generation && local.preemptedGeneration != local.Generation})
+		}
+	}
+	return repeats
+}
+
+// isDuplicate reports whether an earlier caller that still waits has the same service and ID.
+func (c *Core) isDuplicate(index int) bool {
+	caller := c.callers.waiting[index]
+	return slices.ContainsFunc(c.callers.waiting[:index], func(other *Caller) bool {
+		return other.ID == caller.ID && strings.EqualFold(other.Service, caller.Service)
+	})
+}
+
+// chooseInstance prefers the caller's own open grant, then a free instance. An open grant whose caller ID has been
+// lost with the agent's records comes last: without it, that caller could never start again in this boot.
+func (c *Core) chooseInstance(caller *Caller, callable []region.InstanceID) (region.InstanceID, bool) {
+	if grant, isOpen := c.FindCallerGrant(caller); isOpen {
+		return grant.Instance, c.GetCaller(grant.Instance) == nil
+	}
+	candidates := slices.DeleteFunc(slices.Clone(callable), func(id region.InstanceID) bool {
+		return c.GetCaller(id) != nil || c.grants[id].Phase.IsOpen() && c.callers.ids[id] != ""
+	})
+	if len(candidates) == 0 {
+		return 0, false
+	}
+	computeCost := func(id region.InstanceID) (cost int) {
+		hasOtherPort := caller.Port != 0 && c.config.Plan.GetInstance(id.Original()).Port != caller.Port
+		for _, isWorse := range []bool{c.grants[id].Phase.IsOpen(), hasOtherPort, c.callers.ids[id] != caller.ID, c.callers.ids[id] != ""} {
+			if cost *= 2; isWorse {
+				cost++
+			}
+		}
+		return cost
+	}
+	return slices.MinFunc(candidates, func(a, b region.InstanceID) int { return cmp.Compare(computeCost(a), computeCost(b)) }), true
+}
+
+// listCallers returns what the ledger must know. Nothing waits behind an open gate.
+func (c *Core) listCallers() (callers ledger.Callers) {
+	if c.GetOwner() == ledger.OwnerScheduler {
+		return callers
+	}
+	if c.config.AssumesCallers {
+		callers.Instances = c.config.Plan.ListGatedInstances(c.config.Machine)
+	}
+	for index, caller := range c.callers.waiting {
+		if caller.isBound {
+			callers.Instances = append(callers.Instances, caller.instance)
+		} else if len(callers.Unplanned) < ledger.MaxUnplannedCallers && !c.isDuplicate(index) {
+			unplanned := ledger.UnplannedCaller{Service: caller.Service, ID: caller.ID}
+			if service, isDeclared := c.config.Plan.FindService(caller.Service); isDeclared {
+				unplanned.Service = c.config.Plan.Services[service].Name
+			}
+			callers.Unplanned = append(callers.Unplanned, unplanned)
+		}
+	}
+	return callers
+}
+
+// reportCallers has the next reports carry the callers, if the ledger may hold others.
+func (c *Core) reportCallers() {
+	table, under := &c.callers, &c.callers.reportedUnder
+	isSameLedger := under.registration == c.registration && under.revision == c.config.Plan.Revision
+	if c.registration == 0 || isSameLedger && c.config.AssumesCallers && c.GetOwner() != ledger.OwnerScheduler {
+		return
+	}
+	under.registration, under.revision = c.registration, c.config.Plan.Revision
+	callers := c.listCallers()
+	isSame := slices.Equal(callers.Instances, table.reported.Instances) && slices.Equal(callers.Unplanned, table.reported.Unplanned)
+	if isSame && (isSameLedger || len(callers.Instances)+len(callers.Unplanned) == 0) {
+		return
+	}
+	c.sequence++
+	table.reported, table.unacknowledged = callers, c.sequence
+	c.subscription.NoteReport()
+}
+
+func (t *callerTable) acknowledge(sequence region.Sequence) {
+	if sequence >= t.unacknowledged {
+		t.unacknowledged = 0
+	}
+}
+
+// getUnacknowledged returns Report.Callers.
+func (t *callerTable) getUnacknowledged() *ledger.Callers {
+	if t.unacknowledged == 0 {
+		return nil
+	}
+	return new(t.reported)
+}
+
+// AdoptCaller takes the caller ID that an earlier agent has recorded for an instance.
+func (c *Core) AdoptCaller(id region.InstanceID, callerID string) { c.callers.ids[id] = callerID }
+
+// AssignPassedCaller returns the declared instance that a caller stands for, which has passed the open gate. Its probe
+// then finds a process with an address of its own. Of several instances it takes the caller's last, or else one that is down.
+func (c *Core) AssignPassedCaller(caller *Caller) (region.InstanceID, bool) {
+	if c.assignment == nil {
+		return 0, false
+	}
+	declared := slices.DeleteFunc(c.listCallableInstances(caller.Service), region.InstanceID.IsReplacement)
+	for _, isMatch := range []func(region.InstanceID) bool{
+		func(id region.InstanceID) bool { return c.callers.ids[id] == caller.ID },
+		func(id region.InstanceID) bool { return c.callers.ids[id] == "" && !c.grants[id].Phase.IsOpen() },
+		func(id region.InstanceID) bool { return !c.grants[id].Phase.IsReady() },
+		func(region.InstanceID) bool { return true }, // a rolling update starts the successor first
+	} {
+		if index := slices.IndexFunc(declared, isMatch); index >= 0 {
+			c.callers.ids[declared[index]] = caller.ID
+			return declared[index], true
+		}
+	}
+	return 0, false
+}

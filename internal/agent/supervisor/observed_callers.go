@@ -1,0 +1,82 @@
+package supervisor
+
+import (
+	"encoding/json"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/google/renameio/v2"
+
+	"lumen.example/lumen.git/internal/base/region"
+)
+
+// observedCallers are the latest callers that have passed the open gate. Losing their file costs only their probes.
+type observedCallers struct {
+	BootID  region.BootID                      `json:"boot_id"`
+	Callers map[region.InstanceID]CallerRecord `json:"callers"`
+}
+
+func (s *Supervisor) getObservedCallersPath() string {
+	return filepath.Join(s.config.Directory, stateDirectoryName, "callers.json")
+}
+
+func (s *Supervisor) loadObservedCallers() map[region.InstanceID]CallerRecord {
+	var saved observedCallers
+	content, _ := os.ReadFile(s.getObservedCallersPath())
+	if json.Unmarshal(content, &saved) != nil || saved.BootID != s.config.BootID || saved.Callers == nil {
+		return map[region.InstanceID]CallerRecord{}
+	}
+	return saved.Callers
+}
+
+// writeObservedCallers runs until the supervisor closes. Nothing waits for its disk.
+func (s *Supervisor) writeObservedCallers() {
+	for {
+		select {
+		case <-s.hasObservedCallers:
+		case <-s.ctx.Done():
+			return
+		}
+		s.mutex.Lock()
+		content, _ := json.Marshal(observedCallers{s.config.BootID, s.observedCallers}) // plain data
+		s.mutex.Unlock()
+		if err := renameio.WriteFile(s.getObservedCallersPath(), content, fileMode); err != nil {
+			s.config.Logger.Warn("cannot save the addresses of callers", "error", err)
+		}
+	}
+}
+
+// SetObservedCaller implements GatedRunner. It ends an untracked attempt of the instance, which would probe the former address.
+func (s *Supervisor) SetObservedCaller(instance region.InstanceID, caller CallerRecord) {
+	s.mutex.Lock()
+	s.observedCallers[instance] = caller
+	if a := s.attempts[instance]; a != nil && !a.gated.isTracked {
+		a.gated.exited.set()
+	}
+	observed := slices.Collect(maps.Keys(s.observations))
+	s.mutex.Unlock()
+	select {
+	case s.hasObservedCallers <- struct{}{}:
+	default:
+	}
+	s.Observe(slices.DeleteFunc(slices.Clone(observed), func(id region.InstanceID) bool { return id == instance }))
+	s.Observe(observed)
+}
+
+// ListCallerIDs implements GatedRunner.
+func (s *Supervisor) ListCallerIDs() map[region.InstanceID]string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	ids := map[region.InstanceID]string{}
+	for instance, a := range s.attempts {
+		if a.gated.callerID != "" {
+			ids[instance] = a.gated.callerID
+		}
+	}
+	for instance, caller := range s.observedCallers {
+		ids[instance] = caller.ID
+	}
+	return ids
+}

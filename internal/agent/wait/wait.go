@@ -1,0 +1,132 @@
+// Package wait is the local protocol of lumen wait. An agent serves a directory with a Unix socket and a
+// marker of its open gate. A caller sends one Request, and keeps the connection until the agent releases it.
+package wait
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/google/renameio/v2"
+	"golang.org/x/sys/unix"
+
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+)
+
+// DefaultDirectory is where an agent and its callers meet.
+const DefaultDirectory = "/run/lumen"
+
+const (
+	socketName     = "wait.sock"
+	gateMarkerName = "gate-open"
+	pollInterval   = 100 * time.Millisecond
+	// releaseMessage is all that an agent ever sends.
+	releaseMessage = 'G'
+)
+
+// Request is a JSON object.
+type Request struct {
+	Service string `json:"service"`
+	ID      string `json:"id"`
+	// Address and Port, if set, replace those of the plan in the instance's probe.
+	Address netip.Addr `json:"address,omitzero"`
+	Port    uint16     `json:"port,omitempty"`
+	// HasCommand means that the calling process becomes the instance.
+	HasCommand bool `json:"has_command,omitempty"`
+	// HasExited makes the request a notice that nothing of the caller's last start runs. It gets no reply.
+	HasExited bool `json:"has_exited,omitempty"`
+}
+
+// Validate checks the names, which reach the ledger and operators' terminals.
+func (r Request) Validate() error {
+	for _, field := range [][2]string{{"service", r.Service}, {"ID", r.ID}} {
+		if text := field[1]; text == "" || len(text) > ledger.MaxCallerNameLength || !utf8.ValidString(text) || strings.ContainsFunc(text, unicode.IsControl) {
+			return fmt.Errorf("invalid %s %.80q; expected 1 to %d bytes of UTF-8 without control characters", field[0], text, ledger.MaxCallerNameLength)
+		}
+	}
+	return nil
+}
+
+// MarkGateOpen lets every caller pass for the rest of the boot, with or without an agent.
+func MarkGateOpen(directory string, bootID region.BootID) error {
+	return renameio.Symlink(string(bootID), filepath.Join(directory, gateMarkerName))
+}
+
+// isGateOpen accepts any marker on a tmpfs, which cannot be from an earlier boot: a sandbox may have a boot ID of its own.
+func isGateOpen(directory string, bootID region.BootID) bool {
+	marked, err := os.Readlink(filepath.Join(directory, gateMarkerName))
+	var fileSystem unix.Statfs_t
+	return err == nil && (marked == string(bootID) || unix.Statfs(directory, &fileSystem) == nil && fileSystem.Type == unix.TMPFS_MAGIC)
+}
+
+// AwaitRelease returns nil once the start is granted or the machine's gate is open. It outlasts absent and restarted
+// agents, because a supervisor backs off after a failure. onStatus receives each new reason for the wait.
+func AwaitRelease(ctx context.Context, directory string, bootID region.BootID, request Request, onStatus func(string)) error {
+	lastStatus := ""
+	noteStatus := func(status string) {
+		if status != lastStatus {
+			lastStatus = status
+			onStatus(status)
+		}
+	}
+	for !isGateOpen(directory, bootID) {
+		connection, err := sendRequest(directory, request)
+		if err != nil {
+			noteStatus(fmt.Sprintf("waiting for the agent: %v", err))
+		} else {
+			noteStatus(fmt.Sprintf("waiting for a grant, or for lumen handover; lumen explain %s says why", request.Service))
+			isReleased := readRelease(connection, func() bool { return ctx.Err() == nil && !isGateOpen(directory, bootID) })
+			if connection.Close(); isReleased {
+				return nil
+			}
+		}
+		if !isGateOpen(directory, bootID) && !clock.Sleep(ctx, pollInterval) {
+			return fmt.Errorf("the start is not granted: %w", context.Cause(ctx))
+		}
+	}
+	_ = SendNotice(directory, request) // it only tells the agent where to probe
+	return nil
+}
+
+// SendNotice sends a request, and does not wait for the agent to read it.
+func SendNotice(directory string, request Request) error {
+	connection, err := sendRequest(directory, request)
+	if err != nil {
+		return err
+	}
+	return connection.Close()
+}
+
+// sendRequest does not block: a full backlog is an error, and a request fits the socket's buffer.
+func sendRequest(directory string, request Request) (net.Conn, error) {
+	connection, err := net.Dial("unix", filepath.Join(directory, socketName))
+	if err != nil {
+		return nil, err
+	}
+	if err := json.NewEncoder(connection).Encode(request); err != nil {
+		connection.Close()
+		return nil, err
+	}
+	return connection, nil
+}
+
+func readRelease(connection net.Conn, mayContinue func() bool) bool {
+	for message := make([]byte, 1); mayContinue(); {
+		_ = connection.SetReadDeadline(time.Now().Add(pollInterval)) // the read reports a closed connection
+		if _, err := connection.Read(message); !errors.Is(err, os.ErrDeadlineExceeded) {
+			return err == nil && message[0] == releaseMessage
+		}
+	}
+	return false
+}

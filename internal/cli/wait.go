@@ -1,0 +1,72 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"os/exec"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"lumen.example/lumen.git/internal/agent/wait"
+	"lumen.example/lumen.git/internal/base/clock"
+)
+
+func init() { registerCommand(newWaitCommand) }
+
+func newWaitCommand() *cobra.Command {
+	var request wait.Request
+	var directory string
+	command := &cobra.Command{
+		Use:   "wait SERVICE --id ID [-- COMMAND...]",
+		Short: "Wait until an instance of a gated service may start",
+		Long: "Wait until an instance of a gated service may start on this machine. Its own supervisor runs this before each start.\n" +
+			"It exits with status 0, or executes COMMAND, once the start is granted. In standby it does so at once.\n" +
+			"It has no timeout, and outlasts restarts of the agent.",
+		Args: func(command *cobra.Command, arguments []string) error {
+			if dashIndex := command.ArgsLenAtDash(); dashIndex < 0 && len(arguments) == 1 || dashIndex == 1 && len(arguments) > 1 && !request.HasExited {
+				return nil
+			}
+			return errors.New("expected one SERVICE, and optionally -- and a command, which --exited excludes")
+		},
+		RunE: func(command *cobra.Command, arguments []string) error {
+			request.Service, request.HasCommand = arguments[0], len(arguments) > 1
+			if err := request.Validate(); err != nil {
+				return err
+			}
+			if !request.HasExited {
+				return runWait(command, directory, request, arguments[1:])
+			}
+			if err := wait.SendNotice(directory, request); err != nil { // a failure would fail the caller's unit
+				command.PrintErrf("the agent was not told of the exit, so the grant stays open until the next call: %v\n", err)
+			}
+			return nil
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&request.ID, "id", "", "`name` of the pod, unit or task, which is the same for each of its starts")
+	flags.TextVar(&request.Address, "address", netip.Addr{}, "IP `address` at which to probe the instance, if that is not the machine's")
+	flags.Uint16Var(&request.Port, "port", 0, "`port` at which to probe the instance, if that may differ from the plan's")
+	flags.BoolVar(&request.HasExited, "exited", false, "do not wait; tell the agent that the last start under this ID has ended, which closes its grant")
+	flags.StringVar(&directory, "wait-directory", wait.DefaultDirectory, "`directory` with the agent's socket")
+	_ = command.MarkFlagRequired("id") // the flag exists
+	return command
+}
+
+func runWait(command *cobra.Command, directory string, request wait.Request, arguments []string) error {
+	bootID, _ := clock.ReadBootID() // a sandbox may hide it, and a directory on a tmpfs needs none
+	ctx, cancel := cancelOnTermination(command)
+	err := wait.AwaitRelease(ctx, directory, bootID, request, func(status string) { command.PrintErrln(status) })
+	cancel()
+	if err != nil || len(arguments) == 0 {
+		return err
+	}
+	// The executable may be on a file system that a dependency provides, so it is located only now.
+	path, err := exec.LookPath(arguments[0])
+	if err != nil {
+		return err
+	}
+	return fmt.Errorf("execute %s: %w", path, syscall.Exec(path, arguments, os.Environ()))
+}

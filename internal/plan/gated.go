@@ -1,0 +1,16 @@
+package plan
+
+import (
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
+)
+
+// ListGatedInstances returns the declared instances of a machine that another supervisor starts, after lumen wait.
+func (p *Plan) ListGatedInstances(machine region.MachineID) (ids []region.InstanceID) {
+	for _, id := range p.Machines[machine].Instances {
+		if p.Services[p.GetServiceID(id)].Type == manifest.TypeGated {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
