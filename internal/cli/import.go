@@ -105,6 +105,7 @@ func (f *importFlags) newSystemdCommand() *cobra.Command {
 		}),
 	}
 	command.Flags().StringArrayVar(&options.Units, "unit", nil, "import the units that match this `pattern`, and what they pull in (default: all); repeatable")
+	command.Flags().BoolVar(&options.IsExternal, "external", false, "have Lumen start the units with systemctl, instead of gating the starts of systemd")
 	command.Flags().StringArrayVar(&options.Instances, "instance", nil, "create the instance with this `name` of each selected template; repeatable")
 	return command
 }

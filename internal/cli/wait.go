@@ -12,6 +12,7 @@ import (
 
 	"lumen.example/lumen.git/internal/agent/wait"
 	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/manifest/importer"
 )
 
 func init() { registerCommand(newWaitCommand) }
@@ -36,6 +37,7 @@ func newWaitCommand() *cobra.Command {
 			if err := request.Validate(); err != nil {
 				return err
 			}
+			request.Service = importer.ConvertName(request.Service) // as an import has named it
 			if !request.HasExited {
 				return runWait(command, directory, request, arguments[1:])
 			}

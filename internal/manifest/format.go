@@ -129,6 +129,7 @@ func formatProbe(probe Probe) string {
 	case ProbeRunning:
 		fields.add(key, input.FormatDuration(probe.Running))
 	}
+	fields.addInteger("port", int(probe.Port), 0)
 	// Zero timing is invalid in a file, so the zero Probe is written as the default.
 	defaults := NewProbe(probe.Kind)
 	fields.addDuration("timeout", cmp.Or(probe.Timeout, defaults.Timeout), defaults.Timeout)

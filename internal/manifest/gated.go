@@ -10,13 +10,12 @@ import (
 // HasOtherSupervisor reports whether an instance can run without a process that its agent could find.
 func (t ServiceType) HasOtherSupervisor() bool { return t == TypeExternal || t == TypeGated }
 
-// checkGated refuses the keys that need a process of Lumen's. It needs the service's DependsOn.
-func checkGated(service *Service, record input.Record, names *input.NameIndex) {
-	supervisor := record.Get("supervisor")
+// readGated reads supervisor, and refuses the keys that need a process of Lumen's. It needs the service's DependsOn.
+func (l *loader) readGated(service *Service, record input.Record, names *input.NameIndex) {
+	if value := record.Get("supervisor"); value.IsSet() {
+		l.readSupervisor(service, value, names)
+	}
 	if service.Type != TypeGated {
-		if supervisor.IsSet() {
-			supervisor.Reportf("service %.80q has a supervisor, which only type: gated can have", service.Name)
-		}
 		return
 	}
 	if len(service.Launch.Command) > 0 {
@@ -25,13 +24,36 @@ func checkGated(service *Service, record input.Record, names *input.NameIndex) {
 	if service.Launch.Probe.Kind == ProbeNotify {
 		record.Get("probe").Reportf("gated service %.80q cannot have a notify probe: its notifications go to its own supervisor", service.Name)
 	}
-	if !supervisor.IsSet() {
+}
+
+// readSupervisor requires a hard edge. Without it, the supervisor would not inherit the priority, and a cycle through it would go unnoticed.
+func (l *loader) readSupervisor(service *Service, value input.Value, names *input.NameIndex) {
+	id, isKnown := names.Resolve(value)
+	if !isKnown {
 		return
 	}
-	// Without the edge, the supervisor would not inherit the priority, and a cycle through it would go unnoticed.
-	id, isKnown := names.Resolve(supervisor)
-	service.Supervisor = supervisor.ParseText()
-	if isKnown && !slices.ContainsFunc(service.DependsOn, func(edge Dependency) bool { return !edge.Soft && edge.Service == region.ServiceID(id) }) {
-		supervisor.Reportf("gated service %.80q needs a hard dependency on its supervisor %.80q; add it to depends_on", service.Name, service.Supervisor)
+	if id >= len(l.manifest.Services) || !service.Type.HasOtherSupervisor() {
+		value.Reportf("service %.80q cannot have supervisor %.80q; expected a gated or external service that names another service", service.Name, value.ParseText())
+		return
+	}
+	supervisor := &l.manifest.Services[id]
+	if supervisor == service && l.isImport {
+		return
+	}
+	service.Supervisor = supervisor.Name
+	switch {
+	case slices.ContainsFunc(service.DependsOn, func(edge Dependency) bool { return !edge.Soft && edge.Service == region.ServiceID(id) }):
+	case l.isImport:
+		service.DependsOn = append(service.DependsOn, Dependency{region.ServiceID(id), false, isOnEachOfSeveralMachines(supervisor, service), value.Position()})
+	default:
+		value.Reportf("service %.80q needs a hard dependency on its supervisor %.80q; add it to depends_on", service.Name, supervisor.Name)
+	}
+}
+
+// adaptToCommand makes a daemon of an imported workload to which the base file gives a command and no type.
+// Its probe was that of a pod.
+func adaptToCommand(service *Service, record input.Record) {
+	if service.Type.HasOtherSupervisor() && record.Get("command").IsSet() && !record.Get("type").IsSet() {
+		service.Type, service.Launch.Probe = TypeDaemon, NewProbe(ProbeDefault)
 	}
 }

@@ -11,7 +11,7 @@ import (
 
 var (
 	probeKinds   = []string{string(ProbeTCP), string(ProbeHTTP), string(ProbeGRPC), string(ProbeExec), string(ProbeNotify), string(ProbeRunning)}
-	probeKeys    = slices.Concat(probeKinds, []string{"timeout", "interval", "failure_threshold"})
+	probeKeys    = slices.Concat(probeKinds, []string{"port", "timeout", "interval", "failure_threshold"})
 	booleanNames = []string{"false", "true"}
 )
 
@@ -81,7 +81,7 @@ func parseProbe(value input.Value) Probe {
 	case ProbeHTTP:
 		probe.Target = argument.ParseText()
 		// The path is not quoted: its query may contain a token.
-		if _, err := url.ParseRequestURI(probe.Target); err != nil || probe.Target[0] != '/' {
+		if !IsValidProbePath(probe.Target) {
 			argument.Reportf(`invalid http probe; expected a URL path that begins with "/", such as /ready`)
 		}
 	case ProbeGRPC:
@@ -93,10 +93,19 @@ func parseProbe(value input.Value) Probe {
 	case ProbeRunning:
 		probe.Running = argument.ParseDuration(0)
 	}
+	if probe.Port = parsePort(record.Get("port"), 0); probe.Port != 0 && !slices.Contains([]ProbeKind{ProbeTCP, ProbeHTTP, ProbeGRPC}, probe.Kind) {
+		record.Get("port").Reportf("probe has a port, which needs tcp, http or grpc")
+	}
 	probe.Timeout = parsePositiveDuration(record.Get("timeout"), probe.Timeout)
 	probe.Interval = parsePositiveDuration(record.Get("interval"), probe.Interval)
 	probe.FailureThreshold = record.Get("failure_threshold").ParseInteger(1, input.MaxCount, probe.FailureThreshold)
 	return probe
+}
+
+// IsValidProbePath reports whether path can be the Target of an HTTP probe.
+func IsValidProbePath(path string) bool {
+	_, err := url.ParseRequestURI(path)
+	return err == nil && path[0] == '/'
 }
 
 func selectProbeKind(record input.Record) ProbeKind {
@@ -133,7 +142,7 @@ func parsePositiveDuration(value input.Value, fallback time.Duration) time.Durat
 func checkProbe(value input.Value, service *Service) {
 	switch kind := service.Launch.Probe.Kind; kind {
 	case ProbeTCP, ProbeHTTP, ProbeGRPC:
-		if index := slices.IndexFunc(service.Instances, func(instance Instance) bool { return instance.Port == 0 }); index >= 0 {
+		if index := slices.IndexFunc(service.Instances, func(instance Instance) bool { return instance.Port == 0 }); index >= 0 && service.Launch.Probe.Port == 0 {
 			value.Reportf("%s probe needs a port, and instance %d of service %.80q has none; set port on the service or in instances_file",
 				kind, index, service.Name)
 		}

@@ -20,6 +20,8 @@ type loader struct {
 	machineNames  *input.NameIndex
 	serviceNames  *input.NameIndex
 	instanceCount int
+	// isImport makes supervisor add its edge, since service_defaults cannot have depends_on.
+	isImport bool
 }
 
 func newLoader() loader {

@@ -85,7 +85,7 @@ type Service struct {
 	Launch    Launch
 	DependsOn []Dependency
 	Instances []Instance // indexed by region.InstanceIndex; may be empty
-	// Supervisor names the service that starts a gated one, if the manifest declares that too.
+	// Supervisor names the service that starts a gated or external one, if the manifest declares that too.
 	Supervisor string `json:",omitempty"`
 	Position   Position
 }
@@ -207,6 +207,7 @@ type Probe struct {
 	Target           string        `json:"target,omitempty"`  // the HTTP path or gRPC service
 	Command          []string      `json:"command,omitempty"` // for ProbeExec
 	Running          time.Duration `json:"running_ns,omitempty"`
+	Port             uint16        `json:"port,omitempty"` // if set, it replaces the instance's
 	Timeout          time.Duration `json:"timeout_ns"`
 	Interval         time.Duration `json:"interval_ns"`
 	FailureThreshold int           `json:"failure_threshold"`

@@ -20,9 +20,13 @@ type mergedService struct {
 // mergeServices returns the names that a dependency can have: each service, then the orchestrator.
 func (m *merger) mergeServices() *input.NameIndex {
 	services := m.matchServices()
+	m.isImport = true
 	dependencyNames, entries := input.NewNameIndex("service"), make([]input.Record, len(services))
 	for id, merged := range services {
 		service := &m.manifest.Services[id]
+		if !m.imported.IsPerHost {
+			adaptToCommand(service, merged.record)
+		}
 		service.Policy, service.Launch = parsePolicy(merged.record, service.Policy), overrideLaunch(service.Launch, merged.record)
 		dependencyNames.Add(service.Name)
 		entries[id] = merged.entry

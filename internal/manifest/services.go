@@ -22,7 +22,8 @@ var (
 	dependencyScopeNames = []string{"region", "machine"}
 )
 
-const lowestPriority = 4
+// LowestPriority is the highest number that priority can have.
+const LowestPriority = 4
 
 // readServices returns the names that a dependency can have: each service, then the orchestrator.
 func (l *loader) readServices(document input.Record) *input.NameIndex {
@@ -68,7 +69,7 @@ func (l *loader) completeService(service *Service, record input.Record, dependen
 		minReady.Reportf("min_ready %d exceeds the instance count %d of service %.80q", service.MinReady, instanceCount, service.Name)
 	}
 	checkProbe(record.Get("probe"), service)
-	checkGated(service, record, dependencyNames)
+	l.readGated(service, record, dependencyNames)
 	readPreparation(service, record.Get("prepare"))
 	l.checkCommandSizes(service, record)
 }
@@ -76,13 +77,13 @@ func (l *loader) completeService(service *Service, record input.Record, dependen
 // parsePolicy leaves MinReady, which depends on the instance count, to the caller.
 func parsePolicy(record input.Record, defaults Policy) Policy {
 	runWatts := record.Get("run_watts").ParseWatts(defaults.RunWatts)
-	startWatts := record.Get("start_watts").ParseWatts(getDefaultStartWatts(runWatts))
+	startWatts := record.Get("start_watts").ParseWatts(max(defaults.StartWatts, getDefaultStartWatts(runWatts)))
 	if startWatts < runWatts {
 		record.Get("start_watts").Reportf("start_watts %s is below run_watts %s", startWatts, runWatts)
 	}
 	return Policy{
 		Type:               ServiceType(record.Get("type").ParseChoice(serviceTypeNames, int(defaults.Type))),
-		Priority:           record.Get("priority").ParseInteger(0, lowestPriority, defaults.Priority),
+		Priority:           record.Get("priority").ParseInteger(0, LowestPriority, defaults.Priority),
 		StartWatts:         startWatts,
 		RunWatts:           runWatts,
 		Warmup:             record.Get("warmup").ParseDuration(defaults.Warmup),

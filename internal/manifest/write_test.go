@@ -76,7 +76,7 @@ func drawService(t *rapid.T, machineCount int) (service Service) {
 	service.Policy = Policy{
 		Type:     ServiceType(rapid.IntRange(0, int(lastType)).Draw(t, "type")),
 		MinReady: rapid.IntRange(1, max(1, len(service.Instances))).Draw(t, "min_ready"),
-		Priority: rapid.IntRange(0, lowestPriority).Draw(t, "priority"), StartWatts: startWatts, RunWatts: drawWatts(t, startWatts),
+		Priority: rapid.IntRange(0, LowestPriority).Draw(t, "priority"), StartWatts: startWatts, RunWatts: drawWatts(t, startWatts),
 		Warmup: inputtest.DrawDuration(t, 0), StartEstimate: inputtest.DrawDuration(t, 0), StartTimeout: inputtest.DrawDuration(t, 0),
 		StopTimeout: inputtest.DrawDuration(t, 0), SoftTimeout: inputtest.DrawDuration(t, 0),
 		MaxAttempts: limitGenerator.Draw(t, "max_attempts"), MaxStarts: limitGenerator.Draw(t, "max_starts"),

@@ -56,6 +56,10 @@ func (a *attempt) observe(ctx context.Context) {
 			return
 		}
 	}
+	if a.spec.Type == manifest.TypeGated && settings.Port != 0 && settings.Port != a.spec.Port && a.record.Caller.ID == "" {
+		report(region.PhaseUnobserved) // at the machine's address, the port may be another program's
+		return
+	}
 	for failureCount := 0; ; {
 		if a.probeOnce(ctx) == nil {
 			failureCount = 0

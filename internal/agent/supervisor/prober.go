@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/netip"
 	"time"
 
 	"lumen.example/lumen.git/internal/agent/probe"
@@ -152,7 +153,7 @@ func (a *attempt) probeOnce(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, settings.Timeout)
 	defer cancel()
-	address := a.getEndpoint()
+	address := netip.AddrPortFrom(a.getEndpoint().Addr(), cmp.Or(settings.Port, a.getEndpoint().Port()))
 	switch settings.Kind {
 	case manifest.ProbeTCP:
 		return probe.CheckTCP(ctx, address)

@@ -107,7 +107,7 @@ func TestPublishedBackstageEdgesAreImportedThroughAPIs(t *testing.T) {
 
 func TestPublishedSystemdEdgesAreImportedOrListed(t *testing.T) {
 	directory, declared := readExpectedEdges(t, "systemd/openbmc")
-	imported, err := systemd.Import(systemd.Options{Paths: []string{directory}, Instances: []string{"0"}})
+	imported, err := systemd.Import(systemd.Options{Paths: []string{directory}, Instances: []string{"0"}, IsExternal: true})
 	edges := checkImport(t, imported, err)
 	accounted := maps.Clone(edges)
 	for _, note := range imported.Notes {

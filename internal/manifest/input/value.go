@@ -140,3 +140,8 @@ func (v Value) ParseSecret() string {
 	}
 	return v.node.Value
 }
+
+// NewTextValue returns a scalar that another tool's file has at position. Empty text is not set.
+func NewTextValue(position Position, field, text string, errors *ErrorList) Value {
+	return Value{source: &source{path: position.File, errors: errors}, field: field, text: text, line: position.Line}
+}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/netip"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -38,16 +39,22 @@ type reader struct {
 	isRemote  map[claimName]bool  // for each saved PersistentVolume
 }
 
-// Import returns a service for each workload.
+// Import returns a gated service for each workload.
 func Import(options Options) (*manifest.Import, error) {
 	imported := &manifest.Import{}
 	workloads, err := readCluster(imported, options)
+	isImported := map[string]bool{}
 	for _, found := range workloads {
-		service := imported.AddService(found.serviceName, found.position)
-		service.Placements, service.Replace = found.listPlacements(), found.replace
+		isImported[found.serviceName] = true
 	}
-	imported.AddNotef(input.Position{File: options.Files[0]}, "pods declare no dependencies and no commands; add them in the base file")
-	return imported, err
+	var annotationErrors input.ErrorList
+	for _, found := range workloads {
+		addGatedService(imported, found, isImported, &annotationErrors)
+	}
+	if !slices.ContainsFunc(imported.Services, func(service *manifest.ImportedService) bool { return len(service.DependsOn) > 0 }) {
+		imported.AddNotef(input.Position{File: options.Files[0]}, "pods declare no dependencies; add them in the base file, or as the annotation lumen.example/depends-on")
+	}
+	return imported, cmp.Or(err, annotationErrors.Err())
 }
 
 func readCluster(imported *manifest.Import, options Options) ([]*workload, error) {

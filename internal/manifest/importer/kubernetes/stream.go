@@ -28,17 +28,13 @@ type object struct {
 	Metadata struct {
 		Name, Namespace, DeletionTimestamp string
 		Labels                             map[string]string
+		Annotations                        annotations
 		OwnerReferences                    []ownerReference
 	}
 	Spec struct {
-		NodeName    string
-		HostNetwork bool
-		Containers  []struct {
-			Ports []struct {
-				HostPort, ContainerPort uint16
-				HostIP, Protocol        string
-			}
-		}
+		NodeName     string
+		HostNetwork  bool
+		Containers   []container
 		NodeSelector struct {
 			Hostname string `json:"kubernetes.io/hostname"`
 		}

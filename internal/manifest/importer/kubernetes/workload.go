@@ -17,6 +17,8 @@ const (
 	defaultNamespace = "default"
 	statefulSetKind  = "StatefulSet"
 	replicaSetKind   = "ReplicaSet"
+	// annotatedKind is that of the pods that name their service.
+	annotatedKind = "Annotated"
 )
 
 // workloadKey identifies a controller. Its kind is empty for the pods that --service-label names.
@@ -28,6 +30,10 @@ type workload struct {
 	// serviceName is unique among the workloads.
 	serviceName string
 	labels      map[string]string // of its first pod
+	annotations annotations       // the same
+	probe       manifest.Probe    // the same
+	probeLoss   string            // as in translateProbe
+	isStatic    bool
 	pods        []placedPod
 	// replace is the strictest policy of its pods, apart from their claims.
 	replace  manifest.ReplacePolicy
@@ -70,6 +76,8 @@ func (r *reader) addPod(pod *object, position input.Position) {
 	labels, controller := pod.Metadata.Labels, findController(pod)
 	key := workloadKey{namespace: cmp.Or(pod.Metadata.Namespace, defaultNamespace), name: labels[r.options.ServiceLabel]}
 	switch {
+	case pod.Metadata.Annotations.Service != "": // the name is complete
+		key = workloadKey{namespace: key.namespace, name: pod.Metadata.Annotations.Service, kind: annotatedKind}
 	case key.name != "":
 	case controller.Name == "" || controller.Kind == "Node": // a static pod is named after its node
 		key.kind, key.name = "Pod", strings.TrimSuffix(pod.Metadata.Name, "-"+pod.Spec.NodeName)
@@ -80,6 +88,8 @@ func (r *reader) addPod(pod *object, position input.Position) {
 	found := r.workloads[key]
 	if found == nil {
 		found = &workload{workloadKey: key, labels: labels, replace: manifest.ReplaceAlways, position: position}
+		found.annotations, found.isStatic = pod.Metadata.Annotations, controller.Kind == "Node"
+		found.probe, found.probeLoss = translateProbe(pod.Spec.Containers)
 		r.workloads[key] = found
 	}
 	placed := placedPod{Placement: manifest.Placement{Machine: unique.Make(pod.Spec.NodeName).Value(), Port: selectPort(pod)}}
@@ -110,15 +120,18 @@ func selectPort(pod *object) uint16 {
 // completeWorkloads names the workloads and orders their pods. The order of the input affects neither.
 func (r *reader) completeWorkloads() []*workload {
 	// A StatefulSet keeps a contested name, since data may be stored under it.
-	ranks := map[string]int{statefulSetKind: -1}
+	ranks := map[string]int{annotatedKind: -2, statefulSetKind: -1}
 	workloads := slices.SortedFunc(maps.Values(r.workloads), func(a, b *workload) int {
 		return cmp.Or(ranks[a.kind]-ranks[b.kind], strings.Compare(a.kind, b.kind), strings.Compare(a.name, b.name), strings.Compare(a.namespace, b.namespace))
 	})
 	isTaken := map[string]bool{}
 	for _, found := range workloads {
-		if found.serviceName = found.qualifyName(found.name); isTaken[found.serviceName] {
+		if found.serviceName = found.qualifyName(found.name); found.kind == annotatedKind {
+			found.serviceName = found.name
+		}
+		if isTaken[found.serviceName] {
 			found.serviceName = found.qualifyName(found.name + "_" + strings.ToLower(found.kind)) // Kubernetes allows no "_" in a name
-			r.imported.AddNotef(found.position, "the workload of this pod is named %s, because another has its name", found.serviceName)
+			r.imported.AddNotef(found.position, "the workload of this pod is named %s, because another has its name; its pods need that name as the annotation lumen.example/service", found.serviceName)
 		}
 		isTaken[found.serviceName] = true
 		slices.SortFunc(found.pods, func(a, b placedPod) int {

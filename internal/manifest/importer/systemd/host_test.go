@@ -72,7 +72,13 @@ func (h *host) importUnits(base string, units ...string) (map[string]manifest.Se
 // importManifest also returns the notes. It merges base unless that is empty.
 func (h *host) importManifest(base string, units ...string) (*manifest.Manifest, string) {
 	h.t.Helper()
-	imported, err := systemd.Import(systemd.Options{Paths: []string{filepath.Join(h.directory, "etc")}, Units: units})
+	return h.importWithOptions(base, systemd.Options{Units: units, IsExternal: true})
+}
+
+func (h *host) importWithOptions(base string, options systemd.Options) (*manifest.Manifest, string) {
+	h.t.Helper()
+	options.Paths = []string{filepath.Join(h.directory, "etc")}
+	imported, err := systemd.Import(options)
 	h.checkError(err)
 	if base != "" {
 		h.writeFiles(map[string]string{"../base.yaml": base})
@@ -138,6 +144,17 @@ func (h *host) bootSystemd() {
 		return string(name) == "systemd\n"
 	})
 	h.waitUntil("the socket of systemd", func() bool { return h.buildCommand("systemctl", "show-environment").Run() == nil })
+}
+
+// cutPower returns once every process of the boot has ended.
+func (h *host) cutPower() {
+	h.t.Helper()
+	h.checkError(syscall.Kill(h.pid, syscall.SIGKILL))
+	h.waitUntil("the end of systemd", func() bool {
+		_, err := os.Stat("/proc/" + strconv.Itoa(h.pid) + "/ns/mnt")
+		state, _ := os.ReadFile("/proc/" + strconv.Itoa(h.pid) + "/status")
+		return err != nil && strings.Contains(string(state), "zombie")
+	})
 }
 
 func (h *host) buildEnterCommand() []string {

@@ -45,19 +45,21 @@ func (t *translator) translateUnit(loaded *loadedUnit) *manifest.ImportedService
 		service.Launch.Command, service.StartEstimate = []string{"true"}, time.Second
 		return service
 	}
-	if restart, position := loaded.getSetting("Service", "Restart"); restart != "" && restart != "no" {
+	if restart, position := loaded.getSetting("Service", "Restart"); restart != "" && restart != "no" && t.isExternal {
 		t.AddNotef(position, "with Restart=%s, systemd restarts %s without a grant; set Restart=no in a drop-in", restart, name)
 	}
-	if _, position := loaded.getSetting("Unit", "RefuseManualStart"); loaded.getBoolean("Unit", "RefuseManualStart", false) {
+	if _, position := loaded.getSetting("Unit", "RefuseManualStart"); loaded.getBoolean("Unit", "RefuseManualStart", false) && t.isExternal {
 		t.AddNotef(position, "systemctl cannot start %s; omit it in the base file", name)
 	}
 	kind, position := loaded.getSetting("Service", "Type")
 	if kind != "" && !slices.Contains(serviceTypes, kind) {
 		t.AddNotef(position, "ignored, as by systemd: Type=%s is not one of %s", kind, strings.Join(serviceTypes, ", "))
 	}
-	if kind != "oneshot" || loaded.getBoolean("Service", "RemainAfterExit", false) {
-		service.Type = manifest.TypeExternal
-		service.UnreadyTimeout, service.Launch.Probe = importer.DeadTimeout, manifest.NewProbe(manifest.ProbeExec)
+	if loaded.staysActive() {
+		if service.Type = manifest.TypeGated; t.isExternal {
+			service.Type, service.UnreadyTimeout = manifest.TypeExternal, importer.DeadTimeout
+		}
+		service.Launch.Probe = manifest.NewProbe(manifest.ProbeExec)
 		service.Launch.Probe.Command, service.Launch.Probe.Timeout = []string{"systemctl", "is-active", "--", name}, probeTimeout
 	}
 	for _, key := range []string{"TimeoutSec", "TimeoutStopSec"} {
@@ -81,6 +83,10 @@ func (t *translator) addCommands(kept []*manifest.ImportedService, units map[*ma
 		}
 	}
 	planner := t.newCommandPlanner(hasGrant)
+	if !t.isExternal {
+		planner.completeGatedServices(kept, units)
+		return
+	}
 	planner.noteAutomaticStarts(isKept)
 	planner.noteActivations()
 	for _, service := range kept {
@@ -108,7 +114,7 @@ func (t *translator) noteUntranslatedDirectives(loaded *loadedUnit) {
 		case len(found.words) == 0:
 		case slices.Contains(untranslatedDirectives, found.name):
 			t.AddNotef(found.position, "%s=%s is not translated", found.name, strings.Join(found.words, " "))
-		case found.name == "Upholds":
+		case found.name == "Upholds" && t.isExternal:
 			t.AddNotef(found.position, "with Upholds=, systemd starts %s without a grant; use Wants=", strings.Join(found.words, " "))
 		case strings.HasPrefix(found.name, "Condition") || strings.HasPrefix(found.name, "Assert"):
 			t.AddNotef(found.position, "%s= is not translated; where it fails, the unit does not become active", found.name)

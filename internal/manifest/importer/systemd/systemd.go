@@ -27,15 +27,18 @@ type Options struct {
 	Units []string
 	// Instances are created of every template, if Units is empty.
 	Instances []string
+	// IsExternal has Lumen start the units with systemctl. Otherwise they are gated, and systemd starts them.
+	IsExternal bool
 }
 
 type translator struct {
 	manifest.Import
 	*searchPath
-	errors input.ErrorList
-	files  map[string][]directive
-	units  map[unitName]*loadedUnit
-	queue  []*loadedUnit // the values of units, in the order of their selection
+	isExternal bool
+	errors     input.ErrorList
+	files      map[string][]directive
+	units      map[unitName]*loadedUnit
+	queue      []*loadedUnit // the values of units, in the order of their selection
 	// inspected has the units that are read without being imported.
 	inspected map[unitName]*loadedUnit
 	// startsTogether has the pairs that only one systemd transaction can start.
@@ -84,7 +87,7 @@ func Import(options Options) (*manifest.Import, error) {
 		}
 	}
 	t := &translator{
-		Import: manifest.Import{IsPerHost: true}, files: map[string][]directive{},
+		Import: manifest.Import{IsPerHost: true}, isExternal: options.IsExternal, files: map[string][]directive{},
 		units: map[unitName]*loadedUnit{}, inspected: map[unitName]*loadedUnit{}, startsTogether: map[unitPair]bool{},
 	}
 	t.searchPath = indexDirectories(directories, &t.errors)
@@ -100,7 +103,9 @@ func Import(options Options) (*manifest.Import, error) {
 		services[loaded.name], units[service] = service, loaded
 	}
 	t.translateRelations(services)
-	t.noteDisabledUnits()
+	if t.noteDisabledUnits(); !t.isExternal {
+		t.leaveToSystemd(units)
+	}
 	t.Complete = func(kept []*manifest.ImportedService) { t.addCommands(kept, units) }
 	return &t.Import, t.errors.Err()
 }

@@ -65,7 +65,7 @@ func TestCase11bDropInAddsHardEdge(t *testing.T) {
 		"lib/app.service":           "[Service]\nExecStart=/usr/bin/app",
 		"lib/db.service":            "[Service]\nExecStart=/usr/bin/db",
 		"etc/app.service.d/db.conf": "[Unit]\nRequires=db.service\nAfter=db.service\nConflicts=backup.service\nRequiresMountsFor=/data\nBindsTo=absent.service",
-	}, "systemd", "etc", "lib")
+	}, "systemd", "--external", "etc", "lib")
 	expectSubstrings(t, manifest, "name: app\n    type: external\n    depends_on: [db]")
 	expectSubstrings(t, notes, "db.conf:4: Conflicts=", "db.conf:5: RequiresMountsFor=", "db.conf:6: app -> absent")
 	expectStartAfterReady(t, cluster, "app/0", "db/0", 1)

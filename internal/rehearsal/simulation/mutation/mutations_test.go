@@ -166,7 +166,7 @@ var mutations = []mutation{
 	},
 	{
 		operatorPromise, "hold_ends_with_boot", "ledger/state.go",
-		" | previous.Hold&lastingHolds",
+		" | previous.Hold&keptHolds",
 		" | previous.Hold&HoldPredecessor",
 		"ledger.TestD1HoldLastsUntilStartNamesIt",
 	},
@@ -184,7 +184,7 @@ var mutations = []mutation{
 	},
 	{
 		operatorPromise, "charge_of_foreign_instances", "ledger/handover.go",
-		"return m.Owner != OwnerLumen &&",
+		"return !s.IsOwnedByLumen(machine, id) &&",
 		"return false &&",
 		"ledger.TestHandoverNeedsServingRegionAndEndsGrants",
 	},

@@ -1,0 +1,92 @@
+# Makes each new pod wait for Lumen, in the namespaces with the label lumen.example/gated=true.
+# Kubernetes 1.34 needs --feature-gates=MutatingAdmissionPolicy=true and
+# --runtime-config=admissionregistration.k8s.io/v1beta1=true on the API server.
+apiVersion: admissionregistration.k8s.io/v1beta1
+kind: MutatingAdmissionPolicy
+metadata:
+  name: lumen-wait
+spec:
+  failurePolicy: Fail
+  reinvocationPolicy: Never
+  matchConstraints:
+    resourceRules:
+      - {apiGroups: [""], apiVersions: [v1], operations: [CREATE], resources: [pods]}
+  matchConditions:
+    - name: has-no-wait-yet
+      expression: "!object.spec.?initContainers.orValue([]).exists(c, c.name == 'lumen-wait')"
+    # lumen import leaves out the pods of jobs, and the kubelet starts a static pod whatever its mirror says.
+    - name: is-no-job-or-mirror
+      expression: "!object.metadata.?ownerReferences.orValue([]).exists(o, o.kind in ['Job', 'Node'])"
+  variables:
+    # The next four name the service as lumen import kubernetes does.
+    - name: owners
+      expression: "object.metadata.?ownerReferences.orValue([]).filter(o, o.?controller.orValue(false))"
+    - name: hashSuffix
+      expression: >-
+        '-' + object.metadata.?labels['pod-template-hash'].or(object.metadata.?labels['rollouts-pod-template-hash']).orValue('')
+    - name: workload
+      expression: >-
+        size(variables.owners) == 0 ? '$(LUMEN_POD)' :
+        variables.owners[0].name.endsWith(variables.hashSuffix) ?
+        variables.owners[0].name.substring(0, size(variables.owners[0].name) - size(variables.hashSuffix)) : variables.owners[0].name
+    - name: service
+      expression: >-
+        object.metadata.?annotations['lumen.example/service'].orValue(
+        variables.workload + (request.namespace == 'default' ? '' : '.' + request.namespace))
+    - name: lateNodeTaints
+      expression: "['node.kubernetes.io/not-ready', 'node.kubernetes.io/unreachable']"
+  mutations:
+    - patchType: JSONPatch
+      jsonPatch:
+        expression: >-
+          ['initContainers', 'volumes', 'tolerations'].filter(list,
+            list == 'initContainers' && !has(object.spec.initContainers) ||
+            list == 'volumes' && !has(object.spec.volumes) ||
+            list == 'tolerations' && !has(object.spec.tolerations)
+          ).map(list, JSONPatch{op: 'add', path: '/spec/' + list, value: []})
+    # The container runs the node's static binary in the pod's own image, so a recovery pulls no further image.
+    # Group 0 may use the agent's socket.
+    - patchType: JSONPatch
+      jsonPatch:
+        expression: >-
+          [
+            JSONPatch{op: 'add', path: '/spec/volumes/-', value: Object.spec.volumes{
+              name: 'lumen-binary', hostPath: Object.spec.volumes.hostPath{path: '/usr/bin/lumen', type: 'File'}}},
+            JSONPatch{op: 'add', path: '/spec/volumes/-', value: Object.spec.volumes{
+              name: 'lumen-socket', hostPath: Object.spec.volumes.hostPath{path: '/run/lumen', type: 'Directory'}}},
+            JSONPatch{op: 'add', path: '/spec/initContainers/0', value: Object.spec.initContainers{
+              name: 'lumen-wait',
+              image: object.spec.containers[0].image,
+              imagePullPolicy: 'IfNotPresent',
+              command: ['/.lumen/lumen', 'wait', '--wait-directory=/.lumen/run', '--id=$(LUMEN_POD)', '--address=$(LUMEN_POD_IP)', variables.service],
+              env: [
+                Object.spec.initContainers.env{name: 'LUMEN_POD', valueFrom: Object.spec.initContainers.env.valueFrom{
+                  fieldRef: Object.spec.initContainers.env.valueFrom.fieldRef{fieldPath: 'metadata.name'}}},
+                Object.spec.initContainers.env{name: 'LUMEN_POD_IP', valueFrom: Object.spec.initContainers.env.valueFrom{
+                  fieldRef: Object.spec.initContainers.env.valueFrom.fieldRef{fieldPath: 'status.podIP'}}}],
+              securityContext: Object.spec.initContainers.securityContext{
+                runAsUser: 65534, runAsGroup: 0, runAsNonRoot: true, allowPrivilegeEscalation: false, readOnlyRootFilesystem: true,
+                capabilities: Object.spec.initContainers.securityContext.capabilities{drop: ['ALL']}},
+              volumeMounts: [
+                Object.spec.initContainers.volumeMounts{name: 'lumen-binary', mountPath: '/.lumen/lumen', readOnly: true},
+                Object.spec.initContainers.volumeMounts{name: 'lumen-socket', mountPath: '/.lumen/run', readOnly: true}]}}
+          ]
+    # A node that boots late must keep its pods. The earliest tolerationSeconds would win, so the default ones are replaced.
+    - patchType: JSONPatch
+      jsonPatch:
+        expression: >-
+          object.spec.tolerations.transformList(index, toleration,
+            toleration.?key.orValue('') in variables.lateNodeTaints && has(toleration.tolerationSeconds),
+            JSONPatch{op: 'remove', path: '/spec/tolerations/' + string(index) + '/tolerationSeconds'}) +
+          variables.lateNodeTaints.filter(key, !object.spec.tolerations.exists(toleration, toleration.?key.orValue('') == key)).map(key,
+            JSONPatch{op: 'add', path: '/spec/tolerations/-', value: Object.spec.tolerations{key: key, operator: 'Exists', effect: 'NoExecute'}})
+---
+apiVersion: admissionregistration.k8s.io/v1beta1
+kind: MutatingAdmissionPolicyBinding
+metadata:
+  name: lumen-wait
+spec:
+  policyName: lumen-wait
+  matchResources:
+    namespaceSelector:
+      matchLabels: {lumen.example/gated: "true"}

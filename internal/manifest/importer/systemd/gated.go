@@ -1,0 +1,74 @@
+package systemd
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"lumen.example/lumen.git/internal/manifest"
+)
+
+const waitDropIn = "/usr/share/lumen/lumen-wait.conf"
+
+// staysActive reports whether a unit is a service that systemctl is-active can probe.
+func (u *loadedUnit) staysActive() bool {
+	kind, _ := u.getSetting("Service", "Type")
+	return u.name.getType() != ".target" && (kind != "oneshot" || u.getBoolean("Service", "RemainAfterExit", false))
+}
+
+func (u *loadedUnit) callsWait() bool {
+	return slices.ContainsFunc(u.directives, func(found directive) bool {
+		return strings.HasPrefix(found.name, "Exec") && strings.Contains(strings.Join(found.words, " "), "lumen wait ")
+	})
+}
+
+// leaveToSystemd removes the units that cannot be gated. systemd keeps their order, and their dependents
+// inherit their dependencies.
+func (t *translator) leaveToSystemd(units map[*manifest.ImportedService]*loadedUnit) {
+	removed := map[string]*manifest.ImportedService{}
+	for _, service := range t.Services {
+		if service.Type == manifest.TypeGated {
+			continue
+		}
+		if removed[service.Name] = service; units[service].name.getType() != ".target" {
+			t.AddNotef(service.Position, "%s is left to systemd, and its power is not counted; RemainAfterExit=yes makes it a gated service", units[service].name)
+		}
+	}
+	t.Services = slices.DeleteFunc(t.Services, func(service *manifest.ImportedService) bool { return removed[service.Name] != nil })
+	for _, service := range t.Services {
+		service.DependsOn = resolveDependencies(service, removed)
+	}
+}
+
+// resolveDependencies follows the edges of a service through the removed ones. The result is hard if some path is.
+func resolveDependencies(service *manifest.ImportedService, removed map[string]*manifest.ImportedService) (resolved []manifest.ImportedDependency) {
+	reached := map[string]manifest.ImportedDependency{}
+	for queue := slices.Clone(service.DependsOn); len(queue) > 0; queue = queue[1:] {
+		edge := queue[0]
+		if earlier, isReached := reached[edge.Service]; isReached && (edge.Soft || !earlier.Soft) {
+			continue
+		}
+		if reached[edge.Service] = edge; removed[edge.Service] != nil {
+			for _, next := range removed[edge.Service].DependsOn {
+				queue = append(queue, manifest.ImportedDependency{Service: next.Service, Soft: edge.Soft || next.Soft, Position: edge.Position})
+			}
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(reached)) {
+		if removed[name] == nil {
+			resolved = append(resolved, reached[name])
+		}
+	}
+	return resolved
+}
+
+// completeGatedServices is addCommands for units that systemd starts.
+func (p *commandPlanner) completeGatedServices(kept []*manifest.ImportedService, units map[*manifest.ImportedService]*loadedUnit) {
+	for _, service := range kept {
+		loaded := units[service]
+		service.Launch.StopCommand = p.buildStopCommand(loaded.name)
+		if directory := "/etc/systemd/system/" + string(loaded.name) + ".d"; !loaded.callsWait() {
+			p.AddNotef(loaded.position, "%s does not wait for a grant yet; link the drop-in: mkdir -p '%s' && ln -sf %s '%[2]s/'", loaded.name, directory, waitDropIn)
+		}
+	}
+}
