@@ -42,6 +42,9 @@ Preparing the change for a full-size region takes 0.7 s for a leaf domain (5,729
 The model of the single points of failure evaluates 63 losses in one pass, so the random trials reuse it. The advice does not come from the trials: 126 of them miss a service with one instance with a probability of 28%,
 and nearly always miss a quorum of three. It uses the binomial risk instead.
 
+The search for a host without the port first read the rows of its instances, which are scattered in memory. A table of ports by machine took a full-size `check` of that profile from 3.5 to 3.6 s to 3.1 to 3.4 s
+(real, 3 alternating runs each, `taskset -c 0,1`, AMD EPYC).
+
 `TestLossModelMatchesSimulation` gives `simulate` the same losses, with starts that all succeed. With `-machines 4000`:
 
 | seed | 40 machines at random: `check`, `simulate` | one leaf domain: `check`, `simulate` |
