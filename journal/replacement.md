@@ -58,7 +58,7 @@ machine then found these stalls. The last two rows came from reading the code.
 | Preemption knew replacements neither as victims nor as beneficiaries. | They are in the graph of needs, and placement counts the power of blocked starts for the service that they wait for. |
 
 A wrong guess on the way: rebuilding the reservations only when a grant opens or closes. A start on a briefly silent machine then kept its `start_watts` reserved for good, in 7 of 30,000 regions.
-The search went from 16 stalls in 1,500 regions to none in 25,000.
+The search went from 17 stalls in 2,000 regions to none in 25,000 (simulated).
 
 The untimed first start of a drill runs a million times faster, so every start there is overdue at once. It creates no replacements.
 

@@ -83,6 +83,8 @@ func checkLivenessWithDeadMachine(seed uint64) livenessResult {
 		}
 		if verdict, err := run.observer.Finish(run.now); err != nil || verdict.Violations > 0 {
 			result.failure = fmt.Sprintf("error %v\n%s", err, verdict.FormatViolations())
+		} else if settled, bound := verdict.SettledSeconds, verdict.TightBoundSeconds; settled != nil && bound != nil && *settled < *bound {
+			result.failure = fmt.Sprintf("settled_seconds %v is below tight_bound_seconds %v", *settled, *bound)
 		} else if len(missing) > 0 {
 			run.lastEventTime = clock.Instant(result.duration)
 			result.failure = run.describeInstances(append(missing, run.cluster.primary.State().ListReplacements()...))

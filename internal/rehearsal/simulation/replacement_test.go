@@ -1,13 +1,19 @@
 package simulation
 
 import (
+	"flag"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"lumen.example/lumen.git/internal/rehearsal/scenario"
 	"lumen.example/lumen.git/internal/rehearsal/verify"
+	"lumen.example/lumen.git/internal/rehearsal/workload"
 )
+
+var lateHallScale = flag.Float64("late-hall-scale", 0.01, "the scale of the region of TestGeneratedRegionRecoversFullyWithALateHall")
 
 const fiveMachines = `
 domains:
@@ -164,4 +170,28 @@ func TestReadyReplacementFreesItsMachineForTheNextStart(t *testing.T) {
   - {name: auth, replace: always, machines: [m5]}
   - {name: slow, machines: [m2]}
   - {name: web, depends_on: [slow], machines: [m1]}`}).expectTimes("start web/0", 630)
+}
+
+// The hall boots after 20 minutes, and again 20 minutes after a second power cut.
+func TestGeneratedRegionRecoversFullyWithALateHall(t *testing.T) {
+	t.Parallel()
+	declared, played, err := workload.Generate(workload.Options{Seed: 1, Profile: workload.LostMachinesProfile, Scale: *lateHallScale, LeafDomains: 160})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for id, machine := range declared.Machines {
+		if declared.Domains[declared.Domains[machine.Domain].Parent].Name == "hall-1" {
+			played.Boot[id] = 20 * time.Minute
+		} else if played.Boot[id] == scenario.Never {
+			played.Boot[id] = 4 * time.Minute
+		}
+	}
+	for _, faults := range [][]scenario.Fault{nil, {{At: 25 * time.Minute, For: time.Minute, Action: scenario.PowerCut}}} {
+		played.Faults = faults
+		result, err := Run(t.Context(), NewConfig(declared, played))
+		if err != nil || result.HasFindings() || result.InstancesReady != result.InstancesStartable || result.ReplacementsReady == 0 {
+			t.Errorf("with %d faults: error %v, expected replacements and a full recovery", len(faults), err)
+		}
+		t.Log(formatResult(result))
+	}
 }
