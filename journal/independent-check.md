@@ -137,3 +137,59 @@ Commit `39b205f`, after the last change to product code, on new seeds: **0 viola
 
 Not covered: lost unsynced writes, full disks, wall-clock steps, `http`, `grpc` and `notify` probes from outside, rate limits, log rotation, old ledger nodes that return after `recover`,
 and more than one host. At full size the instances are emulated, the record is the drill's own, and only `lumen verify` checks soft edges and groups.
+
+## Fourth check: hangs, combinations of faults and replacements
+
+A fourth model, which wrote none of the code, listed the promises again and wrote a new checker from the docs alone. It read product code only after that checker ran.
+
+### Method
+
+- A cluster has 3 ledger nodes and 8 machines. Each host has its own network, PID and mount namespaces, boot ID and ext4 file system on a loop device. A power cut drops the link,
+  kills the namespace and discards unsynced writes. A disk can be frozen, slow (frozen for 0.8 s at a time), full, or read-only after an error.
+- 30 instances of 10 services are a C program that waits for its real dependencies, and logs its start, readiness, hang, SIGTERM and exit. The site's budget is all `run_watts`,
+  the largest surge and two replacements. Every agent gets HTTP and DNS lookups, and an operator writes a unique value every second.
+- 13 scenarios: a seeded mix of overlapping faults; agents' disks; the state holder; the leader's disk and links; a dependency that dies under a tight budget; plan changes with restarts;
+  standby and holds; four of replacements; combinations; and the removal of witnesses. Each states what must recover while its fault still lasts.
+
+| promise | rules |
+| --- | --- |
+| P1 | `min_ready` dependencies were ready, and not dead beyond the bound. A local `oneshot` had finished in this boot. |
+| P2 | Both levels of budgets and all three start limits hold at each start, with the watts and `warmup` of each process's own launch. |
+| P3 | One process for each placement, and one in the region for a single instance. Generations rise. A `oneshot` runs once a boot. Each acknowledged write is recorded once. |
+| P4 | A refused service never starts. |
+| P5 | Only instances that were ready. A dead one leaves within 9 s and a hung one within 12 s, plus 6 s beside a fault of a ledger node. No answer is 5 s behind another, falsely empty, or given without a majority. |
+| P6 | No daemon exits by itself, except a ledger node that cannot write. No healthy instance gets SIGTERM. |
+| Controls, holds | Nothing starts that is stopped, paused, held or in standby. |
+| Replacements | None for `never`, none for `after_fence` before a fence, and unique indexes. |
+
+A forged record fails each of the 25 rules. The first release fails all five scenarios that it was given: a dead instance stays listed on a frozen disk, a frozen or cut-off leader stops
+the region, a dependency never gets its power back, a retired instance starts, and a single instance runs twice. At first it passed the frozen disk, because the crash preceded the freeze; the check now waits for the freeze.
+
+### Findings
+
+| | reproduction | result, before the fix | test |
+| --- | --- | --- | --- |
+| 22 | Stop the state holder, or kill it with `READY=1` unread. | The instance stayed starting for good. The agent now shares the notify socket, and replaces a holder that is silent for 10 s. | `TestReadyMessageOutlivesAStoppedHolder` |
+| 23 | Restart the agent beside a stopped holder. | The same, because the new agent killed the holder. It now resumes it first. | The same |
+| 24 | Apply a new placement of an `after_fence` instance while its replacement runs. | The replacement left discovery, and the new instance waited for its end: a healthy service went down until an operator acted. The change now needs `--stop-removed`. | `TestNewPlacementOfAReplacedInstance...` |
+| 25 | Remove a dead machine from a region of three. | It stayed a witness for good, since no spare was left and the number was fixed. The number now follows the plan. With spares it had been replaced within seconds. | `TestE7RemovedDeadMachine...`, `TestWitnessCountChanges...` |
+| 26 | From the docs: SIGSTOP a daemon with a `notify` or `running` probe. | Without an `unready_timeout` it stayed in answers. The check of its state is now always on. | `TestStoppedNotifyDaemon...` |
+| 27 | Kill an agent while a write of it waits for a frozen disk. | Unchanged, and documented: the kernel keeps the process and its sockets, so the machine is silent until the disk answers. The check no longer expects a restart there. | |
+
+The checker had three faults of its own: `nsenter` stopped itself with a paused daemon, one move exceeded a rack's budget, and a power cut restored a deleted filler file.
+
+### The final record
+
+Commit `4cb3071`, real, with 14 clusters at once on a loaded 32-core machine for 214 s: **0 violations** in 246 faults, 1,081 starts and 236,319 lookups. The rules of P1 were evaluated 1,358 times,
+P2 3,944, P3 3,659 and P5 2,299,142. All runs of this check together, without the first release, had 1,318 faults and 1.25M lookups.
+
+Not covered: `external` and `gated` services, `prepare`, fence agents, `shared_feed`, limited bandwidth, and what the earlier checks did with wiped disks, watches and certificates.
+
+### Review of changed tests
+
+Two had become weaker, and are repaired. `TestHistoryWithAPlanChange` had dropped `serving_seconds`, because its own history broke P2. The simulation's `checkRecovery` accepted a missing
+`serving_seconds` or `priority0_seconds`. Three checks are more lenient than they could be:
+
+- The liveness search exempts a region if it cannot recover beside the starts that were blocked. In 2 of 6,000 regions with one order and kills (14873 and 17594), an order existed without those starts.
+- The protocol simulation exempts a member that times out without its quorum after 3 attempts, not 10. The first 2,500 seeds also pass with 10.
+- Without protocol events, `lumen verify` counts every exit of a daemon as a possible failed attempt, which can excuse a waived soft edge.
