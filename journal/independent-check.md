@@ -188,8 +188,10 @@ Not covered: `external` and `gated` services, `prepare`, fence agents, `shared_f
 ### Review of changed tests
 
 Two had become weaker, and are repaired. `TestHistoryWithAPlanChange` had dropped `serving_seconds`, because its own history broke P2. The simulation's `checkRecovery` accepted a missing
-`serving_seconds` or `priority0_seconds`. Three checks are more lenient than they could be:
+`serving_seconds` or `priority0_seconds`. Five checks are more lenient than they could be:
 
 - The liveness search exempts a region if it cannot recover beside the starts that were blocked. In 2 of 6,000 regions with one order and kills (14873 and 17594), an order existed without those starts.
 - The protocol simulation exempts a member that times out without its quorum after 3 attempts, not 10. The first 2,500 seeds also pass with 10.
 - Without protocol events, `lumen verify` counts every exit of a daemon as a possible failed attempt, which can excuse a waived soft edge.
+- The protocol simulation accepts that a `start_together: all` group holds its capacity for a quorum that a plan change has made impossible. That restates the scheduler's rule, and other starts then wait for an operator.
+- `dead_answer` begins its 9 s anew at a new term within 13 s, so it accepts 22 s after one failover. The outside check allowed 15 s, and no answer exceeded that.
