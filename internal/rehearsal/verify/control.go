@@ -86,7 +86,7 @@ func (c *Checker) applyControl(event *history.Event) {
 	case history.DetailStayOff, history.DetailAllowOn:
 		c.applyStayOff(event.Machine, event.Detail == history.DetailStayOff)
 	case history.DetailAutomaticFence:
-		c.checkAutomaticFence(event.Machine)
+		c.checkAutomaticFence(event.Machine, event.LedgerIndex)
 		fallthrough
 	case "fence":
 		controls.wasFenced[event.Machine] = true

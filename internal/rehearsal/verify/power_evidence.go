@@ -9,7 +9,10 @@ import (
 
 // checkAutomaticFence requires that no process has outlived the reading of the fence agent. A machine may have booted
 // since, but the ledger refuses the fence once it has registered, so it has no grant.
-func (c *Checker) checkAutomaticFence(machine region.MachineID) {
+func (c *Checker) checkAutomaticFence(machine region.MachineID, ledgerIndex region.LedgerIndex) {
+	if ledgerIndex < c.protocol.log.getHighestIndex() { // a restarted node replays it
+		return
+	}
 	if index := slices.IndexFunc(c.layout.Hosted[machine], func(id region.InstanceID) bool { return c.instances[id].live }); index >= 0 {
 		c.reportViolation(ruleAutomaticFence, "Lumen has fenced %s, where %s is live", c.layout.Machines[machine].Name, c.layout.FormatInstance(c.layout.Hosted[machine][index]))
 	}
