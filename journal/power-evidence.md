@@ -28,8 +28,8 @@ The rule is "most machines fell silent together and rebooted, so the others lost
 | Every machine that fell silent within the same 15 s | Wrong on paper. After a cut of one second, a fast machine reboots, gets grants and is partitioned, all before the slowest is suspended. |
 | Every boot that registered before the majority was last *heard* | Chosen. The watermark already gives that index, and no boot above it has a grant. It also covers a machine that was dead before the cut. |
 
-Each machine keeps two small records, for its present boot and its last confirmed one, so the ledger checks the evidence itself, and a failover loses none. Only "together" rests on time.
-One case is missed, on the safe side: a second cut when fewer than half have been confirmed after the first splits the majority between two outages.
+Each machine keeps three small records, for its present boot and its last two confirmed ones, so the ledger checks the evidence itself, and a failover loses none. Only "together" rests on time.
+The first version kept one earlier boot. A second cut while the region booted then split the majority between two outages, and freed nothing. A third one still can, which errs on the safe side.
 
 Freeing the power by closing the grants would have been less code, but a closed grant permits a `move` or a replacement. The machine has a flag instead, and is charged nothing while it is set.
 

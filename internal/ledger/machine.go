@@ -54,7 +54,10 @@ type Machine struct {
 	Nonce           region.Nonce
 	BootID          region.BootID
 
-	presentBoot, previousBoot contact // the latter is the last one that was confirmed
+	presentBoot contact
+	// previousBoots are the last that were confirmed, newest first, and no two ended within outageWindow. A second cut while
+	// the region boots would otherwise divide the evidence between two outages.
+	previousBoots [2]contact
 }
 
 // Confirmation says that a machine was heard after the entry at HeardIndex.

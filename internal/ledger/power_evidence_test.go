@@ -72,7 +72,7 @@ func (l testLedger) expectLastEvent(expected string) {
 
 var siteOutage = PowerEvidence{FeedOutages: []region.DomainID{0}}
 
-// P2: each case but the first lacks one part of the evidence.
+// P2: each case that stays at 30 W lacks one part of the evidence.
 func TestSharedFeedNeedsAllOfItsEvidence(t *testing.T) {
 	cutSite := func(l testLedger) { l.suspendMachines(time.Minute, m1, m2, m3, m4, m5) }
 	for name, test := range map[string]struct {
@@ -85,6 +85,17 @@ func TestSharedFeedNeedsAllOfItsEvidence(t *testing.T) {
 			cutSite(l)
 			l.rebootMachines(m2, m3, m4)
 		}, 10},
+		"a second cut came when a minority was back": {func(l testLedger) {
+			cutSite(l)
+			l.rebootMachines(m2, m3)
+			l.suspendMachines(time.Minute, m2, m3)
+			l.rebootMachines(m2, m3, m4)
+		}, 10},
+		"a minority has rebooted twice": {func(l testLedger) {
+			cutSite(l)
+			l.rebootMachines(m2, m3)
+			l.rebootMachines(m2, m3)
+		}, 30},
 		"a minority has rebooted": {func(l testLedger) { cutSite(l); l.rebootMachines(m2, m3) }, 30},
 		"they rebooted one after another": {func(l testLedger) {
 			l.suspendMachines(0, m1, m5)

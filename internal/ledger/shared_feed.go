@@ -41,8 +41,8 @@ type feedOutage struct {
 	end Moment
 }
 
-// hasSurvived reports whether a boot from before the outage was heard after it.
-func (c contact) hasSurvived(outage feedOutage) bool {
+// isSurvivedBy reports whether a boot from before the outage was heard after it.
+func (outage feedOutage) isSurvivedBy(c contact) bool {
 	return c.bootIndex != 0 && c.bootIndex <= outage.heardIndex && (c.heardIndex >= outage.end.Index || c.end.Time > outage.end.Time+outageWindow)
 }
 
@@ -61,17 +61,23 @@ func (s *State) noteSilence(machine *Machine) {
 }
 
 func (m *Machine) noteNewBoot() {
-	if m.presentBoot.bootIndex != 0 {
-		m.previousBoot, m.presentBoot = m.presentBoot, contact{}
+	if m.presentBoot.bootIndex == 0 {
+		return
 	}
+	if m.presentBoot.end.Time-m.previousBoots[0].end.Time > outageWindow {
+		m.previousBoots[1] = m.previousBoots[0]
+	}
+	m.previousBoots[0], m.presentBoot = m.presentBoot, contact{}
 }
 
 // findFeedOutage returns the latest outage of over half of machines.
 func (s *State) findFeedOutage(machines []region.MachineID) (feedOutage, bool) {
 	var returned []contact
 	for _, id := range machines {
-		if previous := s.machines[id].previousBoot; previous.bootIndex != 0 {
-			returned = append(returned, previous)
+		for _, previous := range s.machines[id].previousBoots {
+			if previous.bootIndex != 0 {
+				returned = append(returned, previous)
+			}
 		}
 	}
 	slices.SortFunc(returned, func(a, b contact) int {
@@ -104,7 +110,7 @@ func (s *State) ListUnpoweredMachines(domain region.DomainID) (unpowered []regio
 		machine := &s.machines[id]
 		isInOldBoot := machine.BootIndex != 0 && machine.BootIndex <= outage.heardIndex && !machine.IsFenced
 		isHeard := machine.Status.IsConfirmed() || machine.Registration > outage.end.Index
-		if isInOldBoot && isHeard || machine.presentBoot.hasSurvived(outage) || machine.previousBoot.hasSurvived(outage) {
+		if isInOldBoot && isHeard || outage.isSurvivedBy(machine.presentBoot) || slices.ContainsFunc(machine.previousBoots[:], outage.isSurvivedBy) {
 			return nil
 		}
 		if isInOldBoot && !machine.IsUnpowered {

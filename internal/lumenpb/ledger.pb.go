@@ -1516,6 +1516,7 @@ type LedgerSnapshot_Machine struct {
 	IsUnpowered     bool                   `protobuf:"varint,152,opt,name=is_unpowered,json=isUnpowered,proto3" json:"is_unpowered,omitempty"`
 	PresentBoot     *MachineContact        `protobuf:"bytes,153,opt,name=present_boot,json=presentBoot,proto3" json:"present_boot,omitempty"`
 	PreviousBoot    *MachineContact        `protobuf:"bytes,154,opt,name=previous_boot,json=previousBoot,proto3" json:"previous_boot,omitempty"`
+	EarlierBoot     *MachineContact        `protobuf:"bytes,155,opt,name=earlier_boot,json=earlierBoot,proto3" json:"earlier_boot,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1662,6 +1663,13 @@ func (x *LedgerSnapshot_Machine) GetPreviousBoot() *MachineContact {
 	return nil
 }
 
+func (x *LedgerSnapshot_Machine) GetEarlierBoot() *MachineContact {
+	if x != nil {
+		return x.EarlierBoot
+	}
+	return nil
+}
+
 var File_lumen_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_ledger_proto_rawDesc = "" +
@@ -1782,7 +1790,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\voutage_time\x18\x03 \x01(\x03R\n" +
 	"outageTime\x12%\n" +
 	"\x0erecovery_index\x18\x04 \x01(\x04R\rrecoveryIndex\x12#\n" +
-	"\rrecovery_time\x18\x05 \x01(\x03R\frecoveryTime\"\x9e\x0e\n" +
+	"\rrecovery_time\x18\x05 \x01(\x03R\frecoveryTime\"\xdc\x0e\n" +
 	"\x0eLedgerSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -1821,7 +1829,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x05plans\x18( \x01(\v2\x15.lumen.v1.PlanRecordsR\x05plans\x12?\n" +
 	"\freplacements\x183 \x03(\v2\x1b.lumen.v1.ReplacementRecordR\freplacements\x12A\n" +
 	"\fpreparations\x18\xb4\x01 \x01(\v2\x1c.lumen.v1.PreparationRecordsR\fpreparations\x12J\n" +
-	"\x13lowered_min_readies\x18\x8c\x01 \x03(\v2\x19.lumen.v1.LoweredMinReadyR\x11loweredMinReadies\x1a\xb3\x04\n" +
+	"\x13lowered_min_readies\x18\x8c\x01 \x03(\v2\x19.lumen.v1.LoweredMinReadyR\x11loweredMinReadies\x1a\xf1\x04\n" +
 	"\aMachine\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12\x1d\n" +
@@ -1841,7 +1849,8 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\tstays_off\x18\x97\x01 \x01(\bR\bstaysOff\x12\"\n" +
 	"\fis_unpowered\x18\x98\x01 \x01(\bR\visUnpowered\x12<\n" +
 	"\fpresent_boot\x18\x99\x01 \x01(\v2\x18.lumen.v1.MachineContactR\vpresentBoot\x12>\n" +
-	"\rprevious_boot\x18\x9a\x01 \x01(\v2\x18.lumen.v1.MachineContactR\fpreviousBootB*Z(lumen.example/lumen.git/internal/lumenpbb\x06proto3"
+	"\rprevious_boot\x18\x9a\x01 \x01(\v2\x18.lumen.v1.MachineContactR\fpreviousBoot\x12<\n" +
+	"\fearlier_boot\x18\x9b\x01 \x01(\v2\x18.lumen.v1.MachineContactR\vearlierBootB*Z(lumen.example/lumen.git/internal/lumenpbb\x06proto3"
 
 var (
 	file_lumen_v1_ledger_proto_rawDescOnce sync.Once
@@ -1909,11 +1918,12 @@ var file_lumen_v1_ledger_proto_depIdxs = []int32{
 	23, // 23: lumen.v1.LedgerSnapshot.lowered_min_readies:type_name -> lumen.v1.LoweredMinReady
 	6,  // 24: lumen.v1.LedgerSnapshot.Machine.present_boot:type_name -> lumen.v1.MachineContact
 	6,  // 25: lumen.v1.LedgerSnapshot.Machine.previous_boot:type_name -> lumen.v1.MachineContact
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	6,  // 26: lumen.v1.LedgerSnapshot.Machine.earlier_boot:type_name -> lumen.v1.MachineContact
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_lumen_v1_ledger_proto_init() }

@@ -11,6 +11,8 @@ func TestControls(t *testing.T) {
 		{"grant of a held instance", "5 control hold db/0 node=1 index=104; 5 apply node=1 index=105; 6 exit+report db/0 exited sequence=9; 7 grant+start db/0 generation=2 index=105", "held_grant"},
 		{"grant after the hold", "5 control hold db/0 node=1 index=104; 5 apply+control release db/0 node=1 index=105; 6 exit+report db/0 exited sequence=9; 7 grant+start db/0 generation=2 index=105", ""},
 		{"fenced record", "5 power_off m1; 9 apply+suspend+control fence node=1 m1 index=104; 10 lookup db index=104", ""},
+		{"automatic fence of a machine that is off", "5 power_off m1; 9 apply+suspend+control automatic_fence node=1 m1 index=104", ""},
+		{"automatic fence of a machine that runs", "9 apply+suspend+control automatic_fence node=1 m1 index=104", "automatic_fence"},
 		{"fence of another machine", "5 power_off m1; 9 apply+suspend node=1 m1 index=104; 9 control fence m2 index=104; 10 lookup db index=104", "empty_answer"},
 	})
 	const services = `{name: log, machines: [m1], start_watts: 95}, {name: app, machines: [m2], depends_on: [{service: log, kind: soft}]}`

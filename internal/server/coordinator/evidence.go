@@ -65,9 +65,10 @@ func (c *Coordinator) fillEvidence(now clock.Instant, batch *ledger.Batch) {
 	if len(e.answered) > 0 || isFirstQueryDue && e.runningCount == 0 {
 		e.searchEndTime = now.Add(searchTimeout)
 	}
-	if e.answered = nil; now < e.searchEndTime && (isFirstQueryDue || e.runningCount > 0) {
+	if now < e.searchEndTime && (isFirstQueryDue || e.runningCount+len(e.answered) > 0) {
 		c.scheduler.PostponeYield(now)
 	}
+	e.answered = nil
 	if lostCount := c.scheduler.CountLostMachines(); !e.isFeedJudged || lostCount != e.judgedLostCount {
 		e.isFeedJudged, e.judgedLostCount, batch.PowerEvidence.FeedOutages = true, lostCount, c.listFeedOutages()
 	}
