@@ -64,3 +64,15 @@ func TestLedgerRefusesReplacementsThatBreakARule(t *testing.T) {
 		}
 	}
 }
+
+// P1, P5
+func TestReplacementOnASuspendedMachineDoesNotCount(t *testing.T) {
+	l := newTestLeader(t, PolicyDefault, fiveMachines+`services: [{name: web, replace: always, machines: [m1]}]`)
+	l.suspendMachines(0)
+	l.advanceTime(11 * time.Minute)
+	l.reportReplacements(region.PhaseRunning)
+	wasReady := l.state.ReadySet().IsServiceReady(0)
+	if l.suspendMachines(1); !wasReady || l.state.ReadySet().IsServiceReady(0) {
+		t.Errorf("IsServiceReady = %v and then %v, expected true only before the suspension of m2", wasReady, l.state.ReadySet().IsServiceReady(0))
+	}
+}

@@ -41,7 +41,7 @@ var replacementMutations = []mutation{
 		replacementPromise, "suspended_replacement", "ledger/readyset/replacement.go",
 		"counts.recorded += sign; !isConfirmed {",
 		"counts.recorded += sign; !isConfirmed && false {",
-		"rehearsal/simulation.TestReplacementOnALostHostIsReplacedInTurn",
+		"scheduler.TestReplacementOnASuspendedMachineDoesNotCount",
 	},
 	{
 		replacementPromise, "overdue_is_lost", "scheduler/loss.go",
