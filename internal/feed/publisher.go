@@ -35,6 +35,8 @@ type Source interface {
 	View() *readyset.View
 	// TermIndex returns the index that the leader must hear every machine after.
 	TermIndex() region.LedgerIndex
+	// GetPollIndex returns the value of Update.PollIndex.
+	GetPollIndex(now clock.Instant) region.LedgerIndex
 	// GetLeaderSilence returns the time since the last word from a leader, if there was one.
 	GetLeaderSilence(now clock.Instant) (silence time.Duration, hasLeader bool)
 	// GetAssignment returns false if the assignment has not changed after fromIndex.
@@ -100,6 +102,7 @@ type Publisher struct {
 	queue       []*Subscriber // those that may be due for an update
 
 	termIndex  region.LedgerIndex
+	pollIndex  region.LedgerIndex
 	isRecent   bool
 	burstPhase time.Duration // 0 unless heartbeats are aligned
 	// completeDeltas are shared by the subscribers that follow all services from the same index.
@@ -256,6 +259,7 @@ func (p *Publisher) Flush(now clock.Instant) {
 		p.replyToAll()
 	}
 	p.isRecent, p.termIndex = isRecent, p.source.TermIndex()
+	p.pollSubscribers(now)
 	for _, subscriber := range p.queue {
 		if subscriber.isQueued = false; p.isDue(now, subscriber) {
 			subscriber.needsReply = false
@@ -269,6 +273,15 @@ func (p *Publisher) Flush(now clock.Instant) {
 	}
 	clear(p.queue)
 	p.queue = p.queue[:0]
+}
+
+// pollSubscribers pushes a new PollIndex to all subscribers.
+func (p *Publisher) pollSubscribers(now clock.Instant) {
+	previous := p.pollIndex
+	p.pollIndex = p.source.GetPollIndex(now)
+	if p.pollIndex > previous {
+		p.replyToAll()
+	}
 }
 
 func (p *Publisher) isDue(now clock.Instant, subscriber *Subscriber) bool {
@@ -313,7 +326,7 @@ func (p *Publisher) buildUpdate(now clock.Instant, subscriber *Subscriber) *prot
 		update.OmitsView, update.Delta.Index, update.Acknowledgements = true, p.source.View().Index(), subscriber.unsentAcknowledgements
 		return update
 	}
-	update.Plans = p.planStatus
+	update.Plans, update.PollIndex = p.planStatus, p.pollIndex
 	interest, holdsPlan := subscriber.interest.ConvertToPlan(p.Plan().Revision)
 	if !holdsPlan {
 		// FromIndex keeps a subscriber that has got the plan meanwhile from taking this for a complete delta.

@@ -48,6 +48,7 @@ type Subscription struct {
 	// termIndex is that of the latest update that advanced the view, at advanceTime, or 0.
 	advanceTime    clock.Instant
 	termIndex      region.LedgerIndex
+	requestedIndex region.LedgerIndex // of the view at the last request
 	hasDiverged    bool
 	nextReportTime clock.Instant
 }
@@ -121,6 +122,9 @@ func (s *Subscription) applyDelta(now clock.Instant, from UpstreamIndex, update 
 	// that is behind the view has not checked what the view holds.
 	if update.HasProof && view.Index() == update.Delta.Index {
 		view.RecordProof(update.Probe.SendTime.Add(-update.ProofAge))
+	}
+	if s.config.IsAgent && s.requestedIndex < update.PollIndex && update.PollIndex <= view.Index() {
+		s.hasNews = true // also if an earlier update has brought the view there
 	}
 	if view.Index() == previousIndex {
 		return false, nil
@@ -237,7 +241,7 @@ func (s *Subscription) routeReports(now clock.Instant, isProbe bool) Route {
 	if s.backoff.noteRequest(now, isProbe || s.hasReport); s.hasReport {
 		s.nextReportTime = now.Add(s.config.ReportInterval)
 	}
-	s.hasNews, s.hasReport = false, false
+	s.hasNews, s.hasReport, s.requestedIndex = false, false, s.config.View.Index()
 	return s.selector.chooseRoute(now, isProbe)
 }
 

@@ -505,6 +505,7 @@ type FeedUpdate struct {
 	state           protoimpl.MessageState   `protogen:"open.v1"`
 	Delta           *Delta                   `protobuf:"bytes,1,opt,name=delta,proto3" json:"delta,omitempty"`
 	TermIndex       uint64                   `protobuf:"varint,2,opt,name=term_index,json=termIndex,proto3" json:"term_index,omitempty"`
+	PollIndex       uint64                   `protobuf:"varint,190,opt,name=poll_index,json=pollIndex,proto3" json:"poll_index,omitempty"`
 	HasLeader       bool                     `protobuf:"varint,3,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
 	LeaderSilenceNs int64                    `protobuf:"varint,4,opt,name=leader_silence_ns,json=leaderSilenceNs,proto3" json:"leader_silence_ns,omitempty"`
 	Assignments     []*FeedUpdate_Assignment `protobuf:"bytes,5,rep,name=assignments,proto3" json:"assignments,omitempty"`
@@ -567,6 +568,13 @@ func (x *FeedUpdate) GetDelta() *Delta {
 func (x *FeedUpdate) GetTermIndex() uint64 {
 	if x != nil {
 		return x.TermIndex
+	}
+	return 0
+}
+
+func (x *FeedUpdate) GetPollIndex() uint64 {
+	if x != nil {
+		return x.PollIndex
 	}
 	return 0
 }
@@ -1001,13 +1009,15 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\x04plan\x18\v \x01(\v2\x16.lumen.v1.PlanRevisionR\x04plan\x12\"\n" +
 	"\freplacements\x18\f \x03(\rR\freplacements\x12 \n" +
 	"\vmin_readies\x18\x8c\x01 \x03(\rR\n" +
-	"minReadies\"\x81\n" +
+	"minReadies\"\xa1\n" +
 	"\n" +
 	"\n" +
 	"FeedUpdate\x12%\n" +
 	"\x05delta\x18\x01 \x01(\v2\x0f.lumen.v1.DeltaR\x05delta\x12\x1d\n" +
 	"\n" +
-	"term_index\x18\x02 \x01(\x04R\ttermIndex\x12\x1d\n" +
+	"term_index\x18\x02 \x01(\x04R\ttermIndex\x12\x1e\n" +
+	"\n" +
+	"poll_index\x18\xbe\x01 \x01(\x04R\tpollIndex\x12\x1d\n" +
 	"\n" +
 	"has_leader\x18\x03 \x01(\bR\thasLeader\x12*\n" +
 	"\x11leader_silence_ns\x18\x04 \x01(\x03R\x0fleaderSilenceNs\x12A\n" +

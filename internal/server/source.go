@@ -16,6 +16,7 @@ import (
 // ledgerSource is the feed.Source of a ledger node. Followers keep it too, and serve the
 // views of relays from it.
 type ledgerSource struct {
+	polling
 	view                *readyset.View
 	state               *ledger.State
 	baseIndex           region.LedgerIndex   // changes up to here are not known one by one
@@ -55,6 +56,7 @@ func (s *ledgerSource) observe(changes *ledger.Changes, mayDefer bool) {
 			s.view.MirrorMinReady(s.state.ReadySet(), id)
 		}
 	}
+	s.noteBoots(changes.Assignments)
 	for _, machine := range changes.Assignments {
 		s.assignmentIndexes[machine] = s.state.Index()
 	}

@@ -71,6 +71,7 @@ type Core struct {
 	view        *readyset.View
 	publisher   *feed.Publisher
 	termIndex   region.LedgerIndex
+	pollIndex   region.LedgerIndex
 	commitIndex region.LedgerIndex
 	epoch       region.Epoch
 
@@ -106,6 +107,9 @@ func (c *Core) View() *readyset.View { return c.view }
 
 // TermIndex implements feed.Source.
 func (c *Core) TermIndex() region.LedgerIndex { return c.termIndex }
+
+// GetPollIndex implements feed.Source.
+func (c *Core) GetPollIndex(clock.Instant) region.LedgerIndex { return c.pollIndex }
 
 // GetAssignment implements feed.Source.
 func (c *Core) GetAssignment(machine region.MachineID, fromIndex region.LedgerIndex) (protocol.Assignment, bool) {
@@ -165,7 +169,7 @@ func (c *Core) mergeHeartbeat(now clock.Instant, state *member, heartbeat *proto
 		return
 	}
 	state.heartbeat, state.heartbeatTime = *heartbeat, now
-	isAwaited := !state.assignment.IsConfirmed || held.ViewIndex < c.termIndex
+	isAwaited := !state.assignment.IsConfirmed || held.ViewIndex < max(c.termIndex, c.pollIndex)
 	if reportOrder > 0 {
 		c.NoteReport()
 	} else if isAwaited && heartbeat.ViewIndex > held.ViewIndex {
@@ -183,6 +187,9 @@ func (c *Core) ReceiveUpdate(now clock.Instant, from feed.UpstreamIndex, update 
 		for _, acknowledgement := range update.Acknowledgements {
 			c.forwardAcknowledgement(now, acknowledgement)
 		}
+	}
+	if update.PollIndex <= c.view.Index() && update.PollIndex.Epoch() == c.epoch {
+		c.pollIndex = max(c.pollIndex, update.PollIndex)
 	}
 	if !advanced {
 		return err

@@ -118,6 +118,8 @@ type Update struct {
 	Assignments []Assignment
 	// TermIndex is the index of the leader's first batch. No grant rests on a machine until its view has reached it.
 	TermIndex region.LedgerIndex
+	// PollIndex asks for a heartbeat as soon as the view has reached it. A rebooted machine waits for those.
+	PollIndex region.LedgerIndex
 	// Probe echoes the latest Request.
 	Probe Probe
 	// If HasProof is set, Delta.Index covers every entry that was committed ProofAge before
