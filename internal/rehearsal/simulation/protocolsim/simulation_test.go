@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -69,6 +70,11 @@ func checkSeeds(t *testing.T, first uint64) { checkSeedCount(t, first, *seedCoun
 
 func checkSeedCount(t *testing.T, first, count uint64) {
 	results, counts := runSeeds(first, count), map[string]int{}
+	// About one seed in 20 adopts a preparation, and each change of timing draws them anew.
+	hasAdopted := func(result Result) bool { return result.Counts["adopted preparation"] > 0 || result.Failure != nil }
+	if first%FirstOperatorSeed >= PreparationSeedOffset && count >= quickSeedCount/3 && !slices.ContainsFunc(results, hasAdopted) {
+		results = append(results, runSeeds(first+count, 2*count)...)
+	}
 	var totalDuration, longestRecovery time.Duration
 	for offset, result := range results {
 		if seed := first + uint64(offset); result.Failure != nil {
