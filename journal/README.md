@@ -36,6 +36,7 @@ One entry for each key design decision: the problem, the options with their numb
 - [What only a person can decide](decisions.md)
 - [Stateless scheduling passes](scheduler-passes.md)
 - [The order of starts](start-order.md)
+- [Preparing starts while their dependencies start](preparation.md)
 - [One soft_timeout clock for each target](soft-timeout.md)
 - [Starts that hold what their dependency needs](blocked-starts.md)
 - [A lower bound with power and start limits](tight-bound.md)
