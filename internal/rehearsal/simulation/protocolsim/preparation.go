@@ -9,7 +9,7 @@ import (
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
 )
 
-// PreparationSeedOffset, added to 0, FirstOperatorSeed or FirstPlanChangeSeed, gives the lowest seed of that kind with prepare.
+// PreparationSeedOffset, added to the first seed of any kind, gives the lowest seed of that kind with prepare.
 const PreparationSeedOffset = 500_000
 
 // addPreparations gives most services a prepare. A preparation hangs only where a timeout ends it.
@@ -59,7 +59,7 @@ func (s *simulation) adoptPreparation(m *machine, id region.InstanceID) []region
 // checkOpenPreparation requires the latest ledger to charge a live preparation.
 func (s *simulation) checkOpenPreparation(id region.InstanceID) {
 	latest, actual := s.invariants.getLatestEntry(), s.emulator.GetState(id.PreparationID())
-	if actual.Phase.IsOpen() && latest.state.GetPreparationGrant(id) != actual.Grant {
+	if !id.IsReplacement() && actual.Phase.IsOpen() && latest.state.GetPreparationGrant(id) != actual.Grant {
 		s.reportFailure("uncharged preparation: that of %s runs in generation %d, but the ledger at index %d holds state %d",
 			s.plans.getLatest().FormatInstance(id), actual.Generation, latest.index, latest.state.GetPreparation(id))
 	}

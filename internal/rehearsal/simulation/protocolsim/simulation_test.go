@@ -59,8 +59,8 @@ func TestSeedsWithPlanChanges(t *testing.T) { checkSeeds(t, FirstPlanChangeSeed)
 func TestSeedsWithReplacements(t *testing.T) { checkSeeds(t, FirstReplacementSeed) }
 
 func TestSeedsWithPreparations(t *testing.T) {
-	for _, first := range []uint64{0, FirstOperatorSeed, FirstPlanChangeSeed} {
-		checkSeedCount(t, first+PreparationSeedOffset, *seedCount/3)
+	for _, first := range []uint64{0, FirstOperatorSeed, FirstPlanChangeSeed, FirstPowerEvidenceSeed} {
+		checkSeedCount(t, first+PreparationSeedOffset, *seedCount/4)
 	}
 }
 
@@ -88,7 +88,7 @@ func checkSeedCount(t *testing.T, first, count uint64) {
 	}
 	t.Logf("counts: %v", counts)
 	t.Logf("%d seeds, %v simulated, longest recovery %v", len(results), totalDuration.Round(time.Second), longestRecovery)
-	if first%FirstOperatorSeed >= PreparationSeedOffset && len(results) >= quickSeedCount/3 && counts["adopted preparation"] == 0 {
+	if first%FirstOperatorSeed >= PreparationSeedOffset && len(results) >= quickSeedCount/4 && counts["adopted preparation"] == 0 {
 		t.Errorf("no seed from %d adopted a running preparation", first)
 	}
 	if len(results) >= quickSeedCount {
