@@ -52,9 +52,9 @@ func TestHungPreparationsLeaveRoomForOtherStarts(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			config := inputs{manifest: fmt.Sprintf(`
 domains: [{name: site, budget_watts: %d}]
-machines: [{name: m1, address: 127.1.0.1, domain: site, max_starts: %d}]
+machines: [{name: m1, address: 127.1.0.1, domain: site, max_starts: %d}, {name: m2, address: 127.1.0.2, domain: site}]
 services:
-- {name: dns, machines: [m1]}
+- {name: dns, machines: [m2]}
 - {name: auth, machines: [m1], depends_on: [dns], start_watts: 50}
 - {name: db, machines: %s, depends_on: [auth], start_watts: 10, min_ready: 1, prepare: {}}`, test.budgetWatts, test.maxStarts, repeatMachines("m1", 8))}.loadConfig(t)
 			for index := range config.Scenario.Starts[2] {

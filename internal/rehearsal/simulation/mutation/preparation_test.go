@@ -28,7 +28,7 @@ var preparationMutations = []mutation{
 		"if id != id.Original() {", "if id.IsReplacement() {", "rehearsal/drill/casetest.TestPreparationIsAdoptedAndPrecedesTheStart",
 	},
 	{
-		preparePromise, "start_waits_for_preparation", "ledger/grant.go",
+		explicitCase, "start_waits_for_preparation", "ledger/grant.go",
 		"case s.IsPreparing(id):", "case s.IsPreparing(id) && false:", preparationOrderTest,
 	},
 	{
@@ -61,7 +61,7 @@ var preparationMutations = []mutation{
 	},
 	{
 		secondGuard, "agent_returns_late_preparation", "agent/core.go",
-		"case c.isLatePreparation(grant.Instance):", "case false:", preparationAgentTest,
+		"c.isLatePreparation(grant.Instance)", "false", preparationAgentTest,
 	},
 	{
 		explicitCase, "surplus_for_hung_preparations", "scheduler/preparation_limits.go",
