@@ -34,6 +34,9 @@ var (
 func packDelta(delta *readyset.Delta) []byte {
 	message := encodeDelta(delta)
 	message.Positions, message.Changes = slices.Clone(delta.Positions), slices.Clone(delta.Changes)
+	if delta.FromIndex != 0 {
+		message.ChangeAges = make([]uint64, len(delta.ChangeAges)) // Index is an upper bound too, and compresses to nothing
+	}
 	for row := len(message.Positions) - 1; row > 0; row-- {
 		message.Positions[row] -= message.Positions[row-1]
 	}
@@ -48,7 +51,7 @@ func packDelta(delta *readyset.Delta) []byte {
 	return getCompressor().EncodeAll(encoded, nil)
 }
 
-// unpackDelta reverses packDelta. The view checks the result.
+// unpackDelta returns a delta with the same effect as the packed one. The view checks the result.
 func unpackDelta(packed []byte) (readyset.Delta, error) {
 	var message lumenpb.Delta
 	encoded, err := getDecompressor().DecodeAll(packed, nil)

@@ -18,7 +18,7 @@ type changeLog struct {
 
 // append keeps only as many changes as are smaller on the wire than the service's whole bitmap.
 func (l *changeLog) append(changes []uint32, index region.LedgerIndex, wordCount int) {
-	const changesPerWord = 2
+	const changesPerWord = 6 // a packed change takes about one byte
 	limit := changesPerWord * (wordCount - 1)
 	if len(changes) > limit {
 		*l = changeLog{baseIndex: index}

@@ -84,6 +84,9 @@ func (w *worker) lookUpDependencies(ctx context.Context, instance region.Instanc
 	sent := w.getOffset()
 	for i := range lookupCount {
 		target, lookUp := targets[i/w.config.CopyCount], m.lookUpInProcess
+		if w.mayLoseAllRecords(target, sent) {
+			continue
+		}
 		if (position*lookupCount+i)%socketInterval == 0 {
 			lookUp = m.lookUpOverSocket
 			counts.OverSockets++

@@ -33,12 +33,15 @@ func newSchedule(compiled *plan.Plan, config Config) *schedule {
 		serviceOffsets:  make([][]time.Duration, len(compiled.Services)),
 		killedInstances: map[region.ServiceID][]region.InstanceID{}, killOffset: config.getKillOffset(),
 	}
+	isSurvivor := findSurvivors(compiled, config)
 	random := rand.New(rand.NewPCG(config.Region.Seed, 1))
 	for position, instance := range random.Perm(len(compiled.Instances)) {
 		offset := time.Duration(float64(position) / config.Rate * float64(time.Second))
 		service := compiled.Instances[instance].Service
-		if config.isKilled(compiled.Instances[instance].Machine) {
-			s.killedInstances[service] = append(s.killedInstances[service], region.InstanceID(instance))
+		if isKilled := config.isKilled(compiled.Instances[instance].Machine); isKilled || isSurvivor[region.InstanceID(instance)] {
+			if isKilled {
+				s.killedInstances[service] = append(s.killedInstances[service], region.InstanceID(instance))
+			}
 			s.serviceOffsets[service] = slices.Insert(s.serviceOffsets[service], 0, 0)
 			continue
 		}
@@ -51,9 +54,30 @@ func newSchedule(compiled *plan.Plan, config Config) *schedule {
 	return s
 }
 
+// findSurvivors returns one other instance of each service of the killed machine. It reports first too, so that the service keeps an answer.
+func findSurvivors(compiled *plan.Plan, config Config) map[region.InstanceID]bool {
+	survivors := map[region.InstanceID]bool{}
+	if config.countKilledMachines() == 0 {
+		return survivors
+	}
+	for _, killed := range compiled.Machines[config.KilledMachine].Instances {
+		siblings := compiled.GetService(killed).Instances
+		if index := slices.IndexFunc(siblings, func(id region.InstanceID) bool { return !config.isKilled(compiled.Instances[id].Machine) }); index >= 0 {
+			survivors[siblings[index]] = true
+		}
+	}
+	return survivors
+}
+
 func (s *schedule) countReady(service region.ServiceID, offset time.Duration) int {
 	count, _ := slices.BinarySearch(s.serviceOffsets[service], offset+1)
 	return count
+}
+
+// mayLoseAllRecords reports whether an answer after the kill may have only the dead machine's records. That lookup must wait.
+func (s *schedule) mayLoseAllRecords(service region.ServiceID, sent time.Duration) bool {
+	killedCount := len(s.killedInstances[service])
+	return killedCount > 0 && sent > s.killOffset && s.countReady(service, sent-maxStaleness) <= killedCount
 }
 
 // getOmissionTime returns how long before sent the first record was scheduled that the answer's count lacks, or 0.
