@@ -89,12 +89,13 @@ func (s *State) applyTermStart(term region.Term, start TermStart) {
 	s.term, s.termIndex = term, s.index
 	s.changes.TermStarted = true
 	s.plans.discardStaged() // its leader is gone
+	if start != TermStartCold {
+		s.forgetHearing()
+		return
+	}
 	for id := range s.machines {
-		switch status := s.machines[id].Status; {
-		case status.IsConfirmed() && start == TermStartCold:
+		if s.machines[id].Status.IsConfirmed() {
 			s.suspendMachine(region.MachineID(id))
-		case status == StatusHeard:
-			s.setMachineStatus(region.MachineID(id), StatusUnheard)
 		}
 	}
 }
@@ -150,7 +151,11 @@ func (s *State) updateMachine(id region.MachineID, update func(*Machine)) {
 }
 
 func (s *State) setMachineStatus(id region.MachineID, status MachineStatus) {
-	s.updateMachine(id, func(machine *Machine) { machine.Status = status })
+	if status == StatusHeard && s.machines[id].Status == StatusUnheard {
+		s.hearMachine(id)
+	} else {
+		s.updateMachine(id, func(machine *Machine) { machine.Status = status })
+	}
 	s.changes.Statuses = append(s.changes.Statuses, id)
 	if status == StatusHeard {
 		s.changes.Grantable = append(s.changes.Grantable, id)

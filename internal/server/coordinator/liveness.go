@@ -19,6 +19,8 @@ const (
 	// A sweep that no timeout is due for, as for the watermark, waits longer in a large region.
 	pollIntervalPerMachine = 5 * time.Microsecond
 	maxPollInterval        = 200 * time.Millisecond
+	// statesPerHearing is the weight against maxBatchStates of a confirmation that changes no answer.
+	statesPerHearing = 2
 	// maxBatchSuspensions lets the leader read heartbeats between the entries of a mass suspension.
 	maxBatchSuspensions = maxBatchStates / statesPerMachine
 )
@@ -193,6 +195,9 @@ func (l *liveness) fillBatch(now clock.Instant, batch *ledger.Batch) {
 	l.confirmations.drain(func(confirmation *ledger.Confirmation) int {
 		if seen := &l.machines[confirmation.Machine]; now.Sub(seen.contactTime) < l.timeout && l.state.AcceptsConfirmation(*confirmation) {
 			batch.Confirmations, seen.isConfirming = append(batch.Confirmations, *confirmation), true
+		}
+		if l.state.ReadySet().IsConfirmed(confirmation.Machine) {
+			return statesPerHearing
 		}
 		return statesPerMachine
 	})
