@@ -3,7 +3,6 @@ package agent
 import (
 	"context"
 	"slices"
-	"time"
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/agent/relay"
@@ -26,13 +25,6 @@ func (p *process) listRelays(compiled *plan.Plan) []link.Upstream {
 			Credentials: p.directory.Credentials, CheckPeer: pki.ExpectMachine(candidate), Network: p.Network,
 		}}
 	})
-}
-
-// computeDialDelay keeps the handshakes of a large region from sustaining the overload that caused
-// them (journal/full-size-drill.md).
-func computeDialDelay(machineCount int) time.Duration {
-	const delayPerMachine, maxDelay = 250 * time.Microsecond, 10 * time.Second
-	return min(time.Duration(machineCount)*delayPerMachine, maxDelay).Truncate(time.Second) // a postponed dial waits for a whole heartbeat
 }
 
 // startRelay runs a relay if the machine is a candidate. stop returns once it has ended.

@@ -282,8 +282,8 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 	relays := p.listRelays(routes.plan)
 	topology := feed.Topology{RelayCount: len(relays), NodeCount: len(nodes.upstreams)}
 	p.store.Update(func() { core.SetUpstreams(clock.Now(), topology, nodes.epoch) })
-	client := link.NewClient(append(relays, nodes.upstreams...), p.Logger)
-	client.DuplicateCount, client.DialDelay = p.DuplicateCount, computeDialDelay(len(core.View().Plan().Machines))
+	client := link.NewClient(append(relays, nodes.upstreams...), feed.ComputeDialDelay(len(core.View().Plan().Machines)), p.Logger)
+	client.DuplicateCount = p.DuplicateCount
 	alarm := link.Alarm{Signal: link.NewSignal()}
 	for {
 		p.pauses.checkForPause(clock.Now(), core, runner)

@@ -58,7 +58,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error {
 		return transport.Serve(ctx, config.Network, endpoint, config.Logger, server.Serve, server.Stop)
 	})
-	client := link.NewClient(config.Nodes, config.Logger)
+	client := link.NewClient(config.Nodes, 0, config.Logger)
 	client.DuplicateCount = config.DuplicateCount
 	group.Go(func() error { return p.driveCore(ctx, client, &config) })
 	return group.Wait()

@@ -3,8 +3,8 @@ package link
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"net/netip"
-	"sync/atomic"
 	"time"
 
 	"lumen.example/lumen.git/internal/base/clock"
@@ -36,21 +36,28 @@ type Delivery struct {
 type Client struct {
 	// DuplicateCount is the number of extra copies of each request, for load tests.
 	DuplicateCount int
-	// DialDelay is the longest that a dial waits after a node's refusals, or for a new relay that has
-	// neither failed nor heard a leader. A fallback waits twice as long for relays that are merely slow.
-	DialDelay time.Duration
 
 	upstreams  []Upstream
 	senders    []*sender // by upstream; nil if it is not in use
 	deliveries chan Delivery
 	logger     *slog.Logger
-
-	hasHeardLeader atomic.Bool
+	dials      *feed.DialPolicy
 }
 
-// NewClient returns a client without streams.
-func NewClient(upstreams []Upstream, logger *slog.Logger) *Client {
-	return &Client{upstreams: upstreams, senders: make([]*sender, len(upstreams)), deliveries: make(chan Delivery), logger: logger}
+// NewClient returns a client without streams. dialDelay is that of its feed.DialPolicy.
+func NewClient(upstreams []Upstream, dialDelay time.Duration, logger *slog.Logger) *Client {
+	var topology feed.Topology
+	for _, upstream := range upstreams {
+		if upstream.IsRelay {
+			topology.RelayCount++
+		} else {
+			topology.NodeCount++
+		}
+	}
+	return &Client{
+		upstreams: upstreams, senders: make([]*sender, len(upstreams)), deliveries: make(chan Delivery), logger: logger,
+		dials: feed.NewDialPolicy(topology, dialDelay, rand.Uint64()),
+	}
 }
 
 // Deliveries returns the channel of incoming updates.
@@ -59,38 +66,27 @@ func (c *Client) Deliveries() <-chan Delivery { return c.deliveries }
 // Send queues a request without blocking. The streams that it opens end with ctx at the latest.
 // An empty route closes every connection.
 func (c *Client) Send(ctx context.Context, route feed.Route, request *protocol.Request) {
-	now, isAttemptPending, hasSlowRelay := clock.Now(), false, false
+	now := clock.Now()
 	c.endStreams(now, route.Keep)
-	for i, current := range c.senders {
-		if !route.Send.Contains(feed.UpstreamIndex(i)) {
+	recipients := c.dials.ChooseRecipients(now, route, c.getConnection)
+	for index := range feed.UpstreamIndex(len(c.senders)) {
+		if !recipients.Contains(index) {
 			continue
 		}
-		if current == nil {
-			current = c.startSender(ctx, feed.UpstreamIndex(i))
-			c.senders[i] = current
+		if c.senders[index] == nil {
+			c.senders[index] = c.startSender(ctx, index)
 		}
-		if !current.isInUse {
-			current.isInUse, current.changeTime = true, now
-		}
-		isRelay, isConnected, age := c.upstreams[i].IsRelay, current.isConnected.Load(), now.Sub(current.changeTime)
-		var delay time.Duration
-		switch {
-		case isRelay && isAttemptPending:
-			delay = c.DialDelay
-		case isRelay && !c.hasHeardLeader.Load(): // a better candidate may be about to listen
-			delay = (c.DialDelay * time.Duration(i) / 5).Truncate(time.Second)
-		case !isRelay && route.IsFallback && hasSlowRelay:
-			delay = 2 * c.DialDelay
-		}
-		if age < delay && !isConnected {
-			hasSlowRelay = hasSlowRelay || isRelay
-			continue
-		}
-		current.outgoing.put(route.AdaptRequest(feed.UpstreamIndex(i), request), mergeRequests)
-		if isRelay && (isConnected || !current.hasFailed.Load()) {
-			hasSlowRelay, isAttemptPending = true, isAttemptPending || !current.hasHeardLeader.Load()
-		}
+		c.senders[index].isInUse = true
+		c.senders[index].outgoing.put(route.AdaptRequest(index, request), mergeRequests)
 	}
+}
+
+func (c *Client) getConnection(index feed.UpstreamIndex) feed.Connection {
+	s := c.senders[index]
+	if s == nil {
+		return feed.Connection{}
+	}
+	return feed.Connection{HasFailed: s.hasFailed.Load(), IsConnected: s.isConnected.Load(), HasUpdate: s.hasUpdate.Load(), HasHeardLeader: s.hasHeardLeader.Load()}
 }
 
 // endStreams ends the streams outside kept. A subscriber of one ledger node keeps its connections to
@@ -104,10 +100,10 @@ func (c *Client) endStreams(now clock.Instant, kept feed.UpstreamSet) {
 		switch {
 		case current == nil || kept.Contains(feed.UpstreamIndex(i)):
 		case current.isInUse && kept != 0:
-			current.isInUse, current.changeTime = false, now
+			current.isInUse, current.idleTime = false, now
 			current.outgoing.put(nil, mergeRequests)
 		case usesNode && !c.upstreams[i].IsRelay:
-		case kept == 0 || now.Sub(current.changeTime) >= idleTimeout:
+		case kept == 0 || now.Sub(current.idleTime) >= idleTimeout:
 			current.cancel()
 			c.senders[i] = nil
 		}

@@ -63,7 +63,7 @@ func startUpstreams(t *testing.T) (*Client, []*testUpstream) {
 			Config: transport.Config{Credentials: credentials, CheckPeer: pki.ExpectMachine(0), Network: upstream},
 		})
 	}
-	return NewClient(upstreams, slog.New(slog.DiscardHandler)), servers
+	return NewClient(upstreams, 0, slog.New(slog.DiscardHandler)), servers
 }
 
 func sendProbe(t *testing.T, client *Client, upstreams feed.UpstreamSet) {
@@ -86,25 +86,6 @@ func TestRepeatedSearchReusesConnections(t *testing.T) {
 	}
 }
 
-func TestSlowRelayPostponesLaterDials(t *testing.T) {
-	client, servers := startUpstreams(t)
-	client.DialDelay = time.Hour
-	sendProbe(t, client, 0b0001)
-	<-servers[0].subscribers
-	sendProbe(t, client, 0b1111)
-	<-servers[0].subscribers
-	for index := 1; index < len(servers); index++ {
-		if len(client.senders[index].outgoing) > 0 || servers[index].dialCount.Load() > 0 {
-			t.Errorf("upstream %d was dialed during the first relay's attempt", index)
-		}
-		client.senders[index].changeTime = clock.Now().Add(-2 * client.DialDelay)
-	}
-	sendProbe(t, client, 0b1111)
-	for _, server := range servers {
-		<-server.subscribers
-	}
-}
-
 func TestSubscriberOfOneNodeKeepsConnectionsToTheOthers(t *testing.T) {
 	client, _ := startUpstreams(t)
 	sendProbe(t, client, 0b1111)
@@ -115,30 +96,4 @@ func TestSubscriberOfOneNodeKeepsConnectionsToTheOthers(t *testing.T) {
 			t.Errorf("after the idle timeout, upstream %d has a sender = %v, expected %v", index, actual, expected)
 		}
 	}
-}
-
-func TestBestRelayHasAHeadStartOnlyAtBoot(t *testing.T) {
-	client, servers := startUpstreams(t)
-	client.DialDelay = time.Hour
-	config := client.upstreams[0].Config
-	config.ServeFrames = func(connection *transport.FrameConnection, _ pki.Identity) {
-		context.AfterFunc(t.Context(), connection.Close)
-		_ = connection.Send((&protocol.Update{HasLeader: true}).Encode())
-	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	server := transport.NewGRPCServer(config)
-	go func() { _ = server.Serve(listener) }()
-	defer server.Stop()
-	client.upstreams[0].Endpoint = listener.Addr().(*net.TCPAddr).AddrPort()
-
-	if sendProbe(t, client, 0b10); len(client.senders[1].outgoing) > 0 || servers[1].dialCount.Load() > 0 {
-		t.Fatal("the second relay was dialed at boot without a delay")
-	}
-	sendProbe(t, client, 0b01)
-	<-client.Deliveries()
-	sendProbe(t, client, 0b11)
-	testsupport.WaitUntil(t, time.Minute, func() bool { return servers[1].dialCount.Load() > 0 })
 }

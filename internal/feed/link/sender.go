@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -15,13 +14,9 @@ import (
 	"lumen.example/lumen.git/internal/network/transport"
 )
 
-const (
-	// silenceTimeout ends a stream without replies. It is long because a new connection does not help
-	// with a slow peer, and the kernel ends the connection to a dead one much sooner.
-	silenceTimeout = 30 * time.Second
-	// minDialBackoff doubles with each connection to a ledger node that brings no update.
-	minDialBackoff = time.Second
-)
+// silenceTimeout ends a stream without replies. It is long because a new connection does not help
+// with a slow peer, and the kernel ends the connection to a dead one much sooner.
+const silenceTimeout = 30 * time.Second
 
 var errSilent = errors.New("no reply for " + silenceTimeout.String())
 
@@ -33,8 +28,8 @@ type sender struct {
 	cancel   context.CancelFunc
 
 	// Only Client.Send uses these.
-	isInUse    bool
-	changeTime clock.Instant // of isInUse
+	isInUse  bool
+	idleTime clock.Instant // when isInUse became false
 
 	hasFailed  atomic.Bool
 	isFollower atomic.Bool // its latest update said that it does not lead
@@ -52,20 +47,15 @@ func (c *Client) startSender(ctx context.Context, index feed.UpstreamIndex) *sen
 // run dials whenever a request waits and there is no connection, so the subscription's probes set
 // the rate of retries.
 func (s *sender) run(ctx context.Context, upstream *Upstream) {
-	var backoff time.Duration
-	var dialTime clock.Instant
 	_ = s.outgoing.forward(ctx, func(first *protocol.Request) error {
-		if first == nil || s.hasFailed.Load() && !first.NeedsReply || clock.Now() < dialTime {
+		if first == nil || s.hasFailed.Load() && !first.NeedsReply {
 			return nil
 		}
+		s.hasUpdate.Store(false)
 		err := s.runConnection(ctx, upstream, first)
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if backoff = min(max(2*backoff, minDialBackoff), s.client.DialDelay); s.hasUpdate.Swap(false) || upstream.IsRelay {
-			backoff = 0
-		}
-		dialTime = clock.Now().Add(rand.N(backoff + 1))
 		if !s.hasFailed.Swap(true) {
 			s.client.logger.Warn("upstream unreachable", "upstream", upstream.Name, "error", err)
 		}
@@ -135,7 +125,6 @@ func (s *sender) receiveUpdates(ctx context.Context, connection *transport.Frame
 		s.isFollower.Store(update.IsUnavailable || update.IsFromFollower)
 		if s.hasUpdate.Store(true); update.HasLeader {
 			s.hasHeardLeader.Store(true)
-			s.client.hasHeardLeader.Store(true)
 		}
 		if err := s.deliver(ctx, update); err != nil {
 			return err

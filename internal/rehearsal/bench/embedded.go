@@ -52,7 +52,7 @@ func (w *worker) prepareEmbeddedGroup(candidate region.MachineID) (run func(cont
 		return nil, err
 	}
 	nodes := link.ListNodes(membership, directory.Credentials, localcluster.MachineNetwork{Source: w.plan.Machines[candidate].Address})
-	g := &embeddedGroup{worker: w, client: link.NewClient(nodes, w.logger), machines: w.plan.GetRelayGroup(candidate).Machines, now: clock.Now()}
+	g := &embeddedGroup{worker: w, client: link.NewClient(nodes, 0, w.logger), machines: w.plan.GetRelayGroup(candidate).Machines, now: clock.Now()}
 	g.client.DuplicateCount = w.config.CopyCount - 1
 	const nonce = 1
 	g.relay = relay.NewCore(g.now, relay.CoreConfig{Plan: w.plan, Machine: candidate, Nonce: nonce, NodeCount: len(nodes)})

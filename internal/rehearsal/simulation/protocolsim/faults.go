@@ -39,6 +39,8 @@ var faultKinds = []faultKind{
 	{"split network", targetNode, (*simulation).splitNetwork},
 	{"buffer messages to node", targetNode, (*simulation).bufferMessages},
 	{"buffer messages to machine", targetMachine, (*simulation).bufferMessages},
+	{"saturate link of node", targetNode, (*simulation).saturateLink},
+	{"saturate link of machine", targetMachine, (*simulation).saturateLink},
 	{"interrupt write", targetNode, (*simulation).interruptWrite},
 	{"hang disk of node", targetNode, (*simulation).hangDisk},
 	{"hang disk of machine", targetMachine, (*simulation).hangDisk},

@@ -29,8 +29,9 @@ type host struct {
 
 	health diskHealth
 
-	blockCounts map[*host]int // by recipient: the active partitions
-	heldUntil   clock.Instant // incoming messages wait in a buffer until then
+	blockCounts     map[*host]int // by recipient: the active partitions
+	heldUntil       clock.Instant // incoming messages wait in a buffer until then
+	egress, ingress linkQueue
 }
 
 func (s *simulation) addHost(name string, domain region.DomainID) *host {

@@ -123,9 +123,9 @@ func (s *simulation) connectAgent(m *machine) {
 		candidates = nil
 	}
 	m.core.SetUpstreams(s.readClock(m.host), feed.Topology{RelayCount: len(candidates), NodeCount: len(s.nodes)}, 0)
-	m.agentRole = &subscriberRole{s.listUpstreams(candidates), func(now clock.Instant, from feed.UpstreamIndex, update *protocol.Update) {
+	m.agentRole = s.newSubscriberRole(candidates, s.settings.dialDelay, func(now clock.Instant, from feed.UpstreamIndex, update *protocol.Update) {
 		s.receiveUpdate(m, now, from, update)
-	}}
+	})
 	if slices.Contains(candidates, m.id) {
 		s.startRelay(m)
 		m.offerPlans(s.readClock(m.host), m.offeredPlans...)
@@ -136,13 +136,13 @@ func (s *simulation) startRelay(m *machine) {
 	m.relay = relay.NewCore(s.readClock(m.host), relay.CoreConfig{
 		Plan: m.routePlan, Machine: m.id, Nonce: region.Nonce(s.random.Uint64() | 1), NodeCount: len(s.nodes),
 	})
-	m.relayRole = &subscriberRole{s.listUpstreams(nil), func(now clock.Instant, from feed.UpstreamIndex, update *protocol.Update) {
+	m.relayRole = s.newSubscriberRole(nil, 0, func(now clock.Instant, from feed.UpstreamIndex, update *protocol.Update) {
 		s.checkExit(m.host, m.relay.ReceiveUpdate(now, from, update))
 		s.checkView(m, m.relay.View(), now)
 		if slices.ContainsFunc(update.Assignments, func(assignment protocol.Assignment) bool { return len(assignment.Grants) > 0 }) {
 			s.noteStep(m.process, "relayed grant")
 		}
-	}}
+	})
 }
 
 // adoptInstances returns a new agent's inventory. Without a record it finds only live processes, and

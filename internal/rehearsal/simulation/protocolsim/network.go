@@ -13,7 +13,7 @@ const maxLongDelay = 20 * time.Second
 // sendMessage adds an effect to sender. receive then runs any number of times, on whichever process
 // the recipient has at each arrival. If the recipient is booted without a process, refused runs on
 // sender instead, unless it is nil.
-func (s *simulation) sendMessage(sender *process, recipient *host, receive, refused input) {
+func (s *simulation) sendMessage(sender *process, recipient *host, byteCount int, receive, refused input) {
 	isBlocked := func() bool { return sender.host.blockCounts[recipient] > 0 }
 	deliver := func() {
 		switch {
@@ -28,7 +28,12 @@ func (s *simulation) sendMessage(sender *process, recipient *host, receive, refu
 		if isBlocked() || s.drawNetworkFault("lost message", s.settings.lossRate) {
 			return
 		}
-		delay := s.random.drawDuration(s.settings.maxLatency) + max(0, recipient.heldUntil.Sub(s.now))
+		egressDelay, isDroppedAtSender := s.passLink(&sender.host.egress, byteCount)
+		ingressDelay, isDroppedAtRecipient := s.passLink(&recipient.ingress, byteCount)
+		if isDroppedAtSender || isDroppedAtRecipient {
+			return
+		}
+		delay := max(egressDelay, ingressDelay) + s.random.drawDuration(s.settings.maxLatency) + max(0, recipient.heldUntil.Sub(s.now))
 		if s.drawNetworkFault("delayed message", s.settings.longDelayRate) {
 			delay += s.drawLongDelay()
 		}

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"lumen.example/lumen.git/internal/feed"
 )
 
 // settings are one seed's choices. Each feature is off in many seeds (swarm testing), because one
@@ -18,6 +20,9 @@ type settings struct {
 	hasPlanChanges          bool
 	restartsAfterPlanChange bool
 	hasReplacements         bool // replacementFaultKinds occur too
+
+	// dialDelay is that of a region of up to full size, so that the dial policy acts although the region is small.
+	dialDelay time.Duration
 
 	faultPhase, meanFaultGap time.Duration
 	// aimRate is the probability of a fault at each notable protocol step.
@@ -35,6 +40,7 @@ func drawSettings(random randomSource) settings {
 		snapshotEntryCount:      4 << random.IntN(7),
 		hasDirectStreams:        random.drawChance(0.15),
 		restartsAfterPlanChange: random.drawChance(0.4),
+		dialDelay:               feed.ComputeDialDelay(drawOne(random, 0, 0, 4_000, 40_000)),
 		faultPhase:              20*time.Second + random.drawDuration(40*time.Second),
 		meanFaultGap:            drawOne(random, time.Second, 3*time.Second, 8*time.Second),
 		aimRate:                 drawOne(random, 0, 0.03, 0.15),

@@ -2,6 +2,7 @@ package protocolsim
 
 import (
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -17,7 +18,7 @@ import (
 
 func (s *simulation) sendRaftMessage(sender *node, message consensus.Message) {
 	recipient, sendTime := s.nodes[message.GetRecipient()-1], s.now
-	s.sendMessage(sender.process, recipient.host, func(now clock.Instant) {
+	s.sendMessage(sender.process, recipient.host, proto.Size(message.Raft), func(now clock.Instant) {
 		s.noteRaftDelivery(sendTime)
 		recipient.core.Step(now, requireValue(message.RoundTrip()))
 	}, nil)
@@ -26,12 +27,12 @@ func (s *simulation) sendRaftMessage(sender *node, message consensus.Message) {
 // sendWitnessRequest models a call: only the process that made it can get the reply.
 func (s *simulation) sendWitnessRequest(sender *node, request consensus.WitnessRequest) {
 	caller, witness := sender.process, s.machines[request.Machine]
-	s.sendMessage(caller, witness.host, func(now clock.Instant) {
+	s.sendMessage(caller, witness.host, witnessMessageBytes, func(now clock.Instant) {
 		reply, isAnswered := s.answerWitnessRequest(witness, now, request.RoundTrip())
 		if !isAnswered {
 			return
 		}
-		s.sendMessage(witness.process, sender.host, func(now clock.Instant) {
+		s.sendMessage(witness.process, sender.host, witnessMessageBytes, func(now clock.Instant) {
 			if caller.isRunning() {
 				sender.core.StepWitnessReply(now, reply.RoundTrip(request))
 			}
@@ -49,6 +50,31 @@ type upstream struct {
 type subscriberRole struct {
 	upstreams     []upstream
 	receiveUpdate func(now clock.Instant, from feed.UpstreamIndex, update *protocol.Update)
+	dials         *feed.DialPolicy
+	connections   []feed.Connection // by upstream
+}
+
+func (s *simulation) newSubscriberRole(candidates []region.MachineID, dialDelay time.Duration, receiveUpdate func(clock.Instant, feed.UpstreamIndex, *protocol.Update)) *subscriberRole {
+	upstreams, topology := s.listUpstreams(candidates), feed.Topology{RelayCount: len(candidates), NodeCount: len(s.nodes)}
+	return &subscriberRole{upstreams, receiveUpdate, feed.NewDialPolicy(topology, dialDelay, s.random.Uint64()), make([]feed.Connection, len(upstreams))}
+}
+
+// chooseRecipients applies the dial policy. A connection lasts from a request until its peer is found gone or cut off.
+func (s *simulation) chooseRecipients(client *process, role *subscriberRole, route feed.Route) feed.UpstreamSet {
+	recipients := role.dials.ChooseRecipients(s.readClock(client.host), route, func(index feed.UpstreamIndex) feed.Connection { return role.connections[index] })
+	if recipients != route.Send {
+		s.result.Counts["postponed dial"]++
+	}
+	for index, peer := range role.upstreams {
+		switch connection := &role.connections[index]; {
+		case !recipients.Contains(feed.UpstreamIndex(index)):
+		case peer.host.process == nil || client.host.blockCounts[peer.host]+peer.host.blockCounts[client.host] > 0:
+			*connection = feed.Connection{HasFailed: true}
+		case !connection.IsConnected:
+			*connection = feed.Connection{HasFailed: connection.HasFailed, IsConnected: true}
+		}
+	}
+	return recipients
 }
 
 func (s *simulation) listUpstreams(candidates []region.MachineID) (upstreams []upstream) {
@@ -66,14 +92,16 @@ func (s *simulation) sendRequest(client *process, role *subscriberRole, route fe
 	if request == nil {
 		return
 	}
-	sendTime := s.now
+	sendTime, recipients := s.now, s.chooseRecipients(client, role, route)
 	for i, recipient := range role.upstreams {
 		index := feed.UpstreamIndex(i)
-		if !route.Send.Contains(index) {
+		if !recipients.Contains(index) {
 			continue
 		}
 		encoded := copyThroughBytes(route.AdaptRequest(index, request).Encode())
 		receiveUpdate := func(now clock.Instant, update *protocol.Update) {
+			connection := &role.connections[index]
+			connection.HasUpdate, connection.HasHeardLeader = connection.IsConnected, connection.HasHeardLeader || update.HasLeader
 			// A reply to an earlier agent of the machine reaches the present one, if that has the same upstreams.
 			if m := client.host.machine; !s.settings.hasPlanChanges || role == m.agentRole || role == m.relayRole {
 				role.receiveUpdate(now, index, update)
@@ -81,11 +109,11 @@ func (s *simulation) sendRequest(client *process, role *subscriberRole, route fe
 		}
 		sendUpdate := func(update *protocol.Update) {
 			encoded := copyThroughBytes(update.Encode())
-			s.sendMessage(recipient.host.process, client.host, func(now clock.Instant) {
+			s.sendMessage(recipient.host.process, client.host, proto.Size(encoded), func(now clock.Instant) {
 				receiveUpdate(now, requireValue(protocol.DecodeUpdate(encoded)))
 			}, nil)
 		}
-		s.sendMessage(client, recipient.host, func(now clock.Instant) {
+		s.sendMessage(client, recipient.host, proto.Size(encoded), func(now clock.Instant) {
 			if m := recipient.host.machine; m != nil && m.relay == nil {
 				sendUpdate(&protocol.Update{IsUnavailable: true})
 				return

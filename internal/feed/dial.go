@@ -1,0 +1,96 @@
+package feed
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"lumen.example/lumen.git/internal/base/clock"
+)
+
+// ComputeDialDelay returns the delay of an agent's DialPolicy. It keeps the handshakes of a large region from
+// sustaining the overload that caused them (journal/full-size-drill.md).
+func ComputeDialDelay(machineCount int) time.Duration {
+	const maxDelay = 10 * time.Second
+	return min(time.Duration(machineCount)*bootDelayPerMachine, maxDelay).Truncate(time.Second) // a postponed dial waits for a whole heartbeat
+}
+
+// Connection is what a driver knows of its connections to one upstream.
+type Connection struct {
+	HasFailed bool // any of them has
+	// These describe the latest one.
+	IsConnected, HasUpdate, HasHeardLeader bool
+}
+
+// DialPolicy postpones the dials of a route, because a handshake costs as much as hundreds of requests.
+type DialPolicy struct {
+	// delay is the longest that a dial waits after a node's refusals, or for a new relay that has
+	// neither failed nor heard a leader. A fallback waits twice as long for relays that are merely slow.
+	delay          time.Duration
+	relayCount     int
+	random         *rand.Rand
+	dials          []dial // by upstream
+	hasHeardLeader bool
+}
+
+type dial struct {
+	isInUse    bool
+	useTime    clock.Instant // since which routes have kept the upstream
+	redialTime clock.Instant
+	backoff    time.Duration
+}
+
+// NewDialPolicy returns a policy that postpones nothing if delay is 0.
+func NewDialPolicy(topology Topology, delay time.Duration, seed uint64) *DialPolicy {
+	return &DialPolicy{
+		delay: delay, relayCount: topology.RelayCount, random: rand.New(rand.NewPCG(seed, 0)), dials: make([]dial, topology.RelayCount+topology.NodeCount),
+	}
+}
+
+// ChooseRecipients returns the part of route.Send that gets the request now. Call it for every route.
+func (p *DialPolicy) ChooseRecipients(now clock.Instant, route Route, getConnection func(UpstreamIndex) Connection) (recipients UpstreamSet) {
+	for index := range UpstreamIndex(len(p.dials)) {
+		p.hasHeardLeader = p.hasHeardLeader || getConnection(index).HasHeardLeader
+	}
+	isAttemptPending, hasSlowRelay := false, false
+	for index := range UpstreamIndex(len(p.dials)) {
+		current := &p.dials[index]
+		if current.isInUse = current.isInUse && route.Keep.Contains(index); !route.Send.Contains(index) {
+			continue
+		}
+		if !current.isInUse {
+			current.isInUse, current.useTime = true, now
+		}
+		isRelay, connection := int(index) < p.relayCount, getConnection(index)
+		var delay time.Duration
+		switch {
+		case isRelay && isAttemptPending:
+			delay = p.delay
+		case isRelay && !p.hasHeardLeader: // a better candidate may be about to listen
+			delay = (p.delay * time.Duration(index) / 5).Truncate(time.Second)
+		case !isRelay && route.IsFallback && hasSlowRelay:
+			delay = 2 * p.delay
+		}
+		if !connection.IsConnected && (now.Sub(current.useTime) < delay || now < current.redialTime) {
+			hasSlowRelay = hasSlowRelay || isRelay
+			continue
+		}
+		recipients |= 1 << index
+		if !isRelay {
+			p.updateRedialTime(now, current, connection)
+		} else if connection.IsConnected || !connection.HasFailed {
+			hasSlowRelay, isAttemptPending = true, isAttemptPending || !connection.HasHeardLeader
+		}
+	}
+	return recipients
+}
+
+// updateRedialTime doubles the backoff with each dial of a ledger node that brings no update.
+func (p *DialPolicy) updateRedialTime(now clock.Instant, current *dial, connection Connection) {
+	switch {
+	case connection.HasUpdate:
+		current.backoff = 0
+	case !connection.IsConnected:
+		current.backoff = min(max(2*current.backoff, replyTimeout), p.delay)
+		current.redialTime = now.Add(time.Duration(p.random.Int64N(int64(current.backoff) + 1)))
+	}
+}

@@ -1,0 +1,59 @@
+package feed
+
+import (
+	"testing"
+	"time"
+
+	"lumen.example/lumen.git/internal/base/clock"
+)
+
+// dialTest is a policy for two relays and two nodes.
+type dialTest struct {
+	*DialPolicy
+	t           *testing.T
+	connections [4]Connection
+}
+
+func newDialTest(t *testing.T) *dialTest {
+	return &dialTest{DialPolicy: NewDialPolicy(Topology{RelayCount: 2, NodeCount: 2}, 10*time.Second, 1), t: t}
+}
+
+func (d *dialTest) chooseAt(offset time.Duration, upstreams UpstreamSet) UpstreamSet {
+	route := Route{Send: upstreams, Keep: upstreams, IsFallback: true}
+	return d.ChooseRecipients(clock.Instant(offset), route, func(index UpstreamIndex) Connection { return d.connections[index] })
+}
+
+func (d *dialTest) expectRecipients(offset time.Duration, upstreams, expected UpstreamSet) {
+	d.t.Helper()
+	if actual := d.chooseAt(offset, upstreams); actual != expected {
+		d.t.Errorf("recipients of %04b at %v = %04b, expected %04b", upstreams, offset, actual, expected)
+	}
+}
+
+func TestSlowRelayPostponesLaterDials(t *testing.T) {
+	d := newDialTest(t)
+	d.connections[0].IsConnected = true
+	d.expectRecipients(0, 0b1111, 0b0001)
+	d.expectRecipients(10*time.Second, 0b1111, 0b0011)
+	d.expectRecipients(20*time.Second, 0b1111, 0b1111)
+}
+
+func TestBestRelayHasAHeadStartOnlyAtBoot(t *testing.T) {
+	d := newDialTest(t)
+	d.expectRecipients(0, 0b10, 0)
+	d.expectRecipients(0, 0b01, 0b01)
+	d.connections[0] = Connection{IsConnected: true, HasUpdate: true, HasHeardLeader: true}
+	d.expectRecipients(0, 0b11, 0b11)
+}
+
+func TestNodeThatRefusesIsDialedLessOften(t *testing.T) {
+	d, dialCount := newDialTest(t), 0
+	for second := range time.Duration(1000) {
+		if d.chooseAt(second*time.Second, 0b100) != 0 {
+			dialCount++
+		}
+	}
+	if dialCount < 100 || dialCount > 250 {
+		t.Errorf("dials in 1,000 s = %d, expected one in 4 to 10 s", dialCount)
+	}
+}
