@@ -14,7 +14,7 @@ import (
 	"lumen.example/lumen.git/internal/plan"
 )
 
-// hostPath is the only route that other agents may call.
+// hostPath is the only route at which other agents may read.
 const hostPath = "/v1/host"
 
 const maxReportedLaunchProblems = 8
@@ -49,6 +49,9 @@ func (p *process) handleSurvey(request *http.Request) (any, *client.Error) {
 	if len(targets) > agentclient.MaxSurveyTargets {
 		return nil, httpapi.NewError(http.StatusBadRequest, "the survey has %d targets, above the limit of %d", len(targets), agentclient.MaxSurveyTargets)
 	}
-	peers := agentclient.Client{Port: p.directory.Config.AnnouncementPort, Credentials: p.directory.Credentials, Network: p.Network}
-	return peers.SurveyAgents(request.Context(), targets), nil
+	return p.newPeerClient().SurveyAgents(request.Context(), targets), nil
+}
+
+func (p *process) newPeerClient() agentclient.Client {
+	return agentclient.Client{Port: p.directory.Config.AnnouncementPort, Credentials: p.directory.Credentials, Network: p.Network}
 }

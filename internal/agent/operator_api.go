@@ -8,6 +8,7 @@ import (
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/agent/supervisor"
+	"lumen.example/lumen.git/internal/cluster/membership"
 	"lumen.example/lumen.git/internal/network/httpapi"
 	"lumen.example/lumen.git/internal/network/metrics"
 	"lumen.example/lumen.git/internal/network/pki"
@@ -33,7 +34,7 @@ func (p *process) serveOperators(ctx context.Context) error {
 
 func listCallerRoles(request *http.Request) []pki.Role {
 	roles := append(httpapi.ListUserRoles(request), pki.RoleLedger)
-	if request.URL.Path == hostPath {
+	if request.URL.Path == hostPath || request.URL.Path == membership.AnnouncementPath {
 		return append(roles, pki.RoleAgent)
 	}
 	return roles
@@ -45,6 +46,7 @@ func (p *process) routeRequest(writer http.ResponseWriter, request *http.Request
 	mux := http.NewServeMux()
 	p.members.RegisterHandlers(mux)
 	p.trust.RegisterAnnouncementHandler(mux)
+	membership.Forwarder{Members: p.members, Trust: p.trust, Peers: p.newPeerClient()}.RegisterHandlers(mux)
 	p.trust.RegisterCertificateHandlers(mux)
 	p.registerInstanceHandlers(mux)
 	p.registerHostHandlers(mux)

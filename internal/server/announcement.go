@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"lumen.example/lumen.git/client"
@@ -39,7 +38,7 @@ func (p *process) announceMembership(ctx context.Context) error {
 			}
 		})
 		p.announcer.Plan = p.getPlan()
-		if err := p.announcer.Announce(ctx, membership, slices.Concat(silent, uninformed)); err != nil {
+		if err := p.announcer.Announce(ctx, membership, silent, uninformed); err != nil {
 			return err
 		}
 	}

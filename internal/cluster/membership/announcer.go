@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"sync"
 
 	"lumen.example/lumen.git/client"
@@ -26,8 +27,9 @@ func (a *Announcer) IsInformed(machine region.MachineID, membership client.Membe
 	return a.isInformed[machine] && !membership.IsNewerThan(a.announced)
 }
 
-// Announce calls each of machines once. Calls of Announce must not overlap.
-func (a *Announcer) Announce(ctx context.Context, membership client.Membership, machines []region.MachineID) error {
+// Announce has membership forwarded to the confirmed machines, and then calls once each of the others, and each
+// silent one. Calls of Announce must not overlap.
+func (a *Announcer) Announce(ctx context.Context, membership client.Membership, silent, confirmed []region.MachineID) error {
 	body, err := json.Marshal(membership)
 	if err != nil {
 		return err
@@ -37,10 +39,20 @@ func (a *Announcer) Announce(ctx context.Context, membership client.Membership, 
 		a.announced, a.isInformed = membership, map[region.MachineID]bool{}
 	}
 	a.mutex.Unlock()
-	a.callMachines(ctx, machines, http.MethodPut, body, func(machine region.MachineID, _ client.Membership) {
-		a.mutex.Lock()
-		defer a.mutex.Unlock()
-		a.isInformed[machine] = true
-	})
+	informed, err := forwardAnnouncement(ctx, a.newAgentClient(), a.Plan, announcement{Membership: &membership}, confirmed)
+	if err != nil {
+		return err
+	}
+	for _, machine := range informed {
+		a.noteInformed(machine)
+	}
+	remaining := slices.DeleteFunc(slices.Clone(confirmed), func(machine region.MachineID) bool { return a.IsInformed(machine, membership) })
+	a.callMachines(ctx, slices.Concat(silent, remaining), http.MethodPut, body, func(machine region.MachineID, _ client.Membership) { a.noteInformed(machine) })
 	return nil
+}
+
+func (a *Announcer) noteInformed(machine region.MachineID) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.isInformed[machine] = true
 }

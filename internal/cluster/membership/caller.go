@@ -57,8 +57,11 @@ func paceCalls(ctx context.Context, machines []region.MachineID, call func(regio
 	calls.Wait()
 }
 
+func (c Caller) newAgentClient() agentclient.Client {
+	return agentclient.Client{Port: c.Port, Credentials: c.Credentials, Network: c.Network}
+}
+
 func (c Caller) callMachine(ctx context.Context, machine region.MachineID, method string, body []byte) (stored client.Membership, err error) {
-	agents := agentclient.Client{Port: c.Port, Credentials: c.Credentials, Network: c.Network}
-	err = agents.Call(ctx, agentclient.Locate(c.Plan, machine), method, resourcePath, body, &stored)
+	err = c.newAgentClient().Call(ctx, agentclient.Locate(c.Plan, machine), method, resourcePath, body, &stored)
 	return stored, err
 }

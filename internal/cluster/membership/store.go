@@ -91,12 +91,19 @@ func (s *Store) handlePut(request *http.Request) (any, *client.Error) {
 	if failure := httpapi.DecodeBody(request, &announced); failure != nil {
 		return nil, failure
 	}
+	if failure := s.acceptMembership(announced); failure != nil {
+		return nil, failure
+	}
+	return s.handleGet(request)
+}
+
+func (s *Store) acceptMembership(announced client.Membership) *client.Error {
 	if err := datadir.CheckMembership(announced); err != nil {
-		return nil, httpapi.NewError(http.StatusBadRequest, "%v", err)
+		return httpapi.NewError(http.StatusBadRequest, "%v", err)
 	}
 	if err := s.adopt(announced); err != nil {
 		s.logger.Error("membership not stored", "error", err)
-		return nil, httpapi.NewError(http.StatusInternalServerError, "%v", err)
+		return httpapi.NewError(http.StatusInternalServerError, "%v", err)
 	}
-	return s.handleGet(request)
+	return nil
 }

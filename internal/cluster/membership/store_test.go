@@ -62,7 +62,7 @@ func TestStoreAcceptsOnlyNewerMembershipFromUnremovedNode(t *testing.T) {
 			return client.Member{ID: id, AgentEndpoint: block.GetEndpoint(2, 7401)}
 		})}
 		previous, _ := store.Get()
-		if err := (&Announcer{Caller: buildCaller(step.sender)}).Announce(t.Context(), announced, machines); err != nil {
+		if err := (&Announcer{Caller: buildCaller(step.sender)}).Announce(t.Context(), announced, nil, machines); err != nil {
 			t.Fatal(err)
 		}
 		if actual, err := directory.ReadMembership(); err != nil || previous.IsNewerThan(actual) || actual.IsNewerThan(previous) != step.expectsChange {

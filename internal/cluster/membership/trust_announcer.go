@@ -46,12 +46,25 @@ func (a *TrustAnnouncer) ListUninformed(audience TrustAudience) (machines []regi
 	return machines
 }
 
-// Announce calls some of the uninformed machines, and returns how many acknowledged. Relay candidates come
-// first, because they admit other agents. The order is otherwise random, so that failing calls starve no other.
+// Announce has the trust forwarded, calls some of the machines that are still uninformed, and returns how many acknowledged. Relay
+// candidates come first, because they admit other agents. The order is otherwise random, so that failing calls starve no other.
 func (a *TrustAnnouncer) Announce(ctx context.Context, agents agentclient.Client, audience TrustAudience) (acknowledgedCount int, err error) {
+	acknowledge := func(machine region.MachineID) {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		if a.acknowledgements == nil {
+			a.acknowledgements = map[region.MachineID]acknowledgement{}
+		}
+		a.acknowledgements[machine] = acknowledgement{audience.Trust.Index, audience.Registrations[machine]}
+		acknowledgedCount++
+	}
+	informed, err := forwardAnnouncement(ctx, agents, audience.Plan, announcement{Trust: &audience.Trust}, a.ListUninformed(audience))
+	for _, machine := range informed {
+		acknowledge(machine)
+	}
 	machines := a.ListUninformed(audience)
-	if len(machines) == 0 {
-		return 0, nil
+	if err != nil || len(machines) == 0 {
+		return acknowledgedCount, err
 	}
 	body, err := json.Marshal(audience.Trust)
 	if err != nil {
@@ -66,16 +79,9 @@ func (a *TrustAnnouncer) Announce(ctx context.Context, agents agentclient.Client
 		}
 	}
 	paceCalls(ctx, slices.Concat(candidates, others)[:min(len(machines), maxCallsPerRound)], func(machine region.MachineID) {
-		if agents.Call(ctx, agentclient.Locate(audience.Plan, machine), http.MethodPut, "/v1/trust", body, &client.Receipt{}) != nil {
-			return
+		if agents.Call(ctx, agentclient.Locate(audience.Plan, machine), http.MethodPut, "/v1/trust", body, &client.Receipt{}) == nil {
+			acknowledge(machine)
 		}
-		a.mutex.Lock()
-		defer a.mutex.Unlock()
-		if a.acknowledgements == nil {
-			a.acknowledgements = map[region.MachineID]acknowledgement{}
-		}
-		a.acknowledgements[machine] = acknowledgement{audience.Trust.Index, audience.Registrations[machine]}
-		acknowledgedCount++
 	})
 	return acknowledgedCount, nil
 }

@@ -60,11 +60,15 @@ func (s *TrustStore) handleAnnouncement(request *http.Request) (any, *client.Err
 	if failure := httpapi.DecodeBody(request, &trust); failure != nil {
 		return nil, failure
 	}
+	return client.Receipt{LedgerIndex: uint64(trust.Index)}, s.acceptTrust(trust)
+}
+
+func (s *TrustStore) acceptTrust(trust pki.Trust) *client.Error {
 	if err := s.Adopt(trust); err != nil {
 		s.logger.Error("trust not stored", "error", err)
-		return nil, httpapi.NewError(http.StatusInternalServerError, "%v", err)
+		return httpapi.NewError(http.StatusInternalServerError, "%v", err)
 	}
-	return client.Receipt{LedgerIndex: uint64(trust.Index)}, nil
+	return nil
 }
 
 // RegisterCertificateHandlers adds the routes that show and replace the host's own certificate.

@@ -68,10 +68,17 @@ func (r *Roots) verifyKeyPair(pair KeyPair) (*ownCertificate, error) {
 	if err != nil {
 		return nil, fmt.Errorf("parse %s and %s: %w", CertificateFile, KeyFile, err)
 	}
-	options := x509.VerifyOptions{Roots: r.pool, CurrentTime: verificationTime, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
-	if _, err := certificate.Leaf.Verify(options); err != nil {
+	self, err := r.verifyLeaf(certificate.Leaf)
+	if err != nil {
 		return nil, fmt.Errorf("verify %s against %s: %w", CertificateFile, CAFile, err)
 	}
-	self, err := parsePeer(certificate.Leaf)
-	return &ownCertificate{certificate, self}, err
+	return &ownCertificate{certificate, self}, nil
+}
+
+func (r *Roots) verifyLeaf(certificate *x509.Certificate) (Peer, error) {
+	options := x509.VerifyOptions{Roots: r.pool, CurrentTime: verificationTime, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	if _, err := certificate.Verify(options); err != nil {
+		return Peer{}, err
+	}
+	return parsePeer(certificate)
 }
