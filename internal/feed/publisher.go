@@ -58,6 +58,7 @@ type Subscriber struct {
 	probe       protocol.Probe
 	interest    readyset.Interest
 	viewSource  protocol.ViewSource
+	lossTime    clock.Instant // as in protocol.Update
 	// answeredProbe keeps the copies of one request from multiplying the replies.
 	answeredProbe protocol.Probe
 
@@ -221,9 +222,12 @@ func (p *Publisher) Receive(now clock.Instant, subscriber *Subscriber, request *
 	}
 	known := subscriber.interest.Followed
 	if request.Probe.Nonce != subscriber.probe.Nonce {
-		known, subscriber.needsReply, subscriber.sentIndex = nil, true, 0
+		known, subscriber.needsReply, subscriber.sentIndex, subscriber.lossTime = nil, true, 0, 0
 	} else if request.Probe.SendTime < subscriber.probe.SendTime {
 		return nil
+	}
+	if request.PreviousSendTime > subscriber.probe.SendTime {
+		subscriber.lossTime = request.PreviousSendTime
 	}
 	if overlap := len(known) - request.Interest.FollowedOffset; overlap >= 0 && overlap < len(request.Interest.Followed) {
 		known, subscriber.needsReply = append(known, request.Interest.Followed[overlap:]...), true
@@ -267,6 +271,7 @@ func (p *Publisher) Flush(now clock.Instant) {
 		} else if len(subscriber.unsentAcknowledgements) > 0 && !p.isFollower && subscriber.machines != nil {
 			subscriber.send(&protocol.Update{
 				IsPartial: true, Acknowledgements: subscriber.unsentAcknowledgements, CommitIndex: p.source.CommitIndex(), Probe: subscriber.probe,
+				LossTime: subscriber.lossTime,
 			})
 		}
 		subscriber.unsentAcknowledgements = nil
@@ -317,6 +322,7 @@ func (p *Publisher) buildUpdate(now clock.Instant, subscriber *Subscriber) *prot
 	}
 	update := &protocol.Update{
 		IsFromFollower: p.isFollower, TermIndex: p.termIndex, CommitIndex: p.source.CommitIndex(), Probe: subscriber.probe, BurstPhase: p.convertBurstPhase(subscriber),
+		LossTime: subscriber.lossTime,
 	}
 	if !p.isFollower {
 		update.ProofAge, update.HasProof = p.source.View().GetAge(now)

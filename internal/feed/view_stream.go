@@ -164,7 +164,7 @@ func (r Route) AdaptRequest(index UpstreamIndex, request *protocol.Request) *pro
 		adapted.ViewSource = protocol.ViewFromAnyNode
 	}
 	if !r.Reports.Contains(index) {
-		adapted.Heartbeats, adapted.Registrations = nil, nil
+		adapted.Heartbeats, adapted.Registrations, adapted.PreviousSendTime = nil, nil, 0
 	}
 	return &adapted
 }

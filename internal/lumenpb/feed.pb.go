@@ -93,11 +93,12 @@ type FeedRequest struct {
 	Plan           *PlanRevision `protobuf:"bytes,20,opt,name=plan,proto3" json:"plan,omitempty"`
 	NextPlan       *PlanRevision `protobuf:"bytes,21,opt,name=next_plan,json=nextPlan,proto3" json:"next_plan,omitempty"`
 	// One per report, without the trailing zeros.
-	StagedVersions []uint32 `protobuf:"varint,22,rep,packed,name=staged_versions,json=stagedVersions,proto3" json:"staged_versions,omitempty"`
-	HasDiverged    bool     `protobuf:"varint,60,opt,name=has_diverged,json=hasDiverged,proto3" json:"has_diverged,omitempty"`
-	ViewSource     uint32   `protobuf:"varint,160,opt,name=view_source,json=viewSource,proto3" json:"view_source,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	StagedVersions   []uint32 `protobuf:"varint,22,rep,packed,name=staged_versions,json=stagedVersions,proto3" json:"staged_versions,omitempty"`
+	HasDiverged      bool     `protobuf:"varint,60,opt,name=has_diverged,json=hasDiverged,proto3" json:"has_diverged,omitempty"`
+	ViewSource       uint32   `protobuf:"varint,160,opt,name=view_source,json=viewSource,proto3" json:"view_source,omitempty"`
+	PreviousSendTime int64    `protobuf:"varint,161,opt,name=previous_send_time,json=previousSendTime,proto3" json:"previous_send_time,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FeedRequest) Reset() {
@@ -252,6 +253,13 @@ func (x *FeedRequest) GetHasDiverged() bool {
 func (x *FeedRequest) GetViewSource() uint32 {
 	if x != nil {
 		return x.ViewSource
+	}
+	return 0
+}
+
+func (x *FeedRequest) GetPreviousSendTime() int64 {
+	if x != nil {
+		return x.PreviousSendTime
 	}
 	return 0
 }
@@ -524,6 +532,7 @@ type FeedUpdate struct {
 	PackedDelta    []byte `protobuf:"bytes,160,opt,name=packed_delta,json=packedDelta,proto3" json:"packed_delta,omitempty"`
 	OmitsView      bool   `protobuf:"varint,161,opt,name=omits_view,json=omitsView,proto3" json:"omits_view,omitempty"`
 	IsFromFollower bool   `protobuf:"varint,162,opt,name=is_from_follower,json=isFromFollower,proto3" json:"is_from_follower,omitempty"`
+	LossTime       int64  `protobuf:"varint,163,opt,name=loss_time,json=lossTime,proto3" json:"loss_time,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -689,6 +698,13 @@ func (x *FeedUpdate) GetIsFromFollower() bool {
 		return x.IsFromFollower
 	}
 	return false
+}
+
+func (x *FeedUpdate) GetLossTime() int64 {
+	if x != nil {
+		return x.LossTime
+	}
+	return 0
 }
 
 type FetchRequest struct {
@@ -956,7 +972,7 @@ var File_lumen_v1_feed_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x13lumen/v1/feed.proto\x12\blumen.v1\x1a\x15lumen/v1/ledger.proto\x1a\x13lumen/v1/plan.proto\"\xb5\x05\n" +
+	"\x13lumen/v1/feed.proto\x12\blumen.v1\x1a\x15lumen/v1/ledger.proto\x1a\x13lumen/v1/plan.proto\"\xe4\x05\n" +
 	"\vFeedRequest\x12\x1f\n" +
 	"\vprobe_nonce\x18\x01 \x01(\x06R\n" +
 	"probeNonce\x12&\n" +
@@ -982,7 +998,8 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\x0fstaged_versions\x18\x16 \x03(\rR\x0estagedVersions\x12!\n" +
 	"\fhas_diverged\x18< \x01(\bR\vhasDiverged\x12 \n" +
 	"\vview_source\x18\xa0\x01 \x01(\rR\n" +
-	"viewSource\"4\n" +
+	"viewSource\x12-\n" +
+	"\x12previous_send_time\x18\xa1\x01 \x01(\x03R\x10previousSendTime\"4\n" +
 	"\x11FeedRequestHeader\x12\x1f\n" +
 	"\vneeds_reply\x18\x04 \x01(\bR\n" +
 	"needsReply\"\x97\x01\n" +
@@ -1009,7 +1026,7 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\x04plan\x18\v \x01(\v2\x16.lumen.v1.PlanRevisionR\x04plan\x12\"\n" +
 	"\freplacements\x18\f \x03(\rR\freplacements\x12 \n" +
 	"\vmin_readies\x18\x8c\x01 \x03(\rR\n" +
-	"minReadies\"\xa1\n" +
+	"minReadies\"\xbf\n" +
 	"\n" +
 	"\n" +
 	"FeedUpdate\x12%\n" +
@@ -1039,7 +1056,8 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\fpacked_delta\x18\xa0\x01 \x01(\fR\vpackedDelta\x12\x1e\n" +
 	"\n" +
 	"omits_view\x18\xa1\x01 \x01(\bR\tomitsView\x12)\n" +
-	"\x10is_from_follower\x18\xa2\x01 \x01(\bR\x0eisFromFollower\x1a\xc0\x04\n" +
+	"\x10is_from_follower\x18\xa2\x01 \x01(\bR\x0eisFromFollower\x12\x1c\n" +
+	"\tloss_time\x18\xa3\x01 \x01(\x03R\blossTime\x1a\xc0\x04\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\rR\amachine\x12\"\n" +

@@ -77,6 +77,8 @@ type Core struct {
 
 	recipient   recipient
 	commitDelay time.Duration // from the sending of the latest acknowledged report
+	// reportTime is the send time of the latest request with machines' states, and lossTime the latest of an Update.
+	reportTime, lossTime clock.Instant
 
 	idleTime clock.Instant
 }
@@ -191,6 +193,9 @@ func (c *Core) ReceiveUpdate(now clock.Instant, from feed.UpstreamIndex, update 
 	if update.PollIndex <= c.view.Index() && update.PollIndex.Epoch() == c.epoch {
 		c.pollIndex = max(c.pollIndex, update.PollIndex)
 	}
+	if update.HasLeader || update.IsPartial {
+		c.noteLoss(min(update.LossTime, now))
+	}
 	if !advanced {
 		return err
 	}
@@ -233,6 +238,7 @@ func (c *Core) Flush(now clock.Instant) Output {
 	if request != nil && (!route.IsSplit || route.Reports != 0) {
 		c.followRecipient(route)
 		c.addMemberStates(now, request)
+		request.PreviousSendTime, c.reportTime = c.reportTime, now
 	}
 	return Output{Request: request, Route: route, Deadline: c.GetDeadline()}
 }

@@ -10,7 +10,7 @@ import (
 	"lumen.example/lumen.git/internal/feed/protocol"
 )
 
-// maxHoldTime bounds the delay of a report that was lost without a change of leader.
+// maxHoldTime bounds the delay of a report whose loss no leader has told of.
 const maxHoldTime = 8 * time.Second
 
 // repetition says when a machine's uncommitted reports were sent. The zero value means that none was.
@@ -31,6 +31,20 @@ func (c *Core) followRecipient(route feed.Route) {
 		c.recipient = current
 		for i := range c.members {
 			c.members[i].repetition = repetition{}
+		}
+	}
+}
+
+// noteLoss ends the holds that may wait for a request which a queue has replaced, or a connection has lost.
+func (c *Core) noteLoss(lossTime clock.Instant) {
+	if lossTime <= c.lossTime {
+		return
+	}
+	c.lossTime = lossTime
+	for i := range c.members {
+		if sent := &c.members[i].repetition; sent.isAwaited && sent.lastTime <= lossTime {
+			*sent = repetition{}
+			c.NoteReport()
 		}
 	}
 }

@@ -36,6 +36,7 @@ func MergeUpdates(older, newer *Update) *Update {
 	if newer.OmitsView {
 		merged = *newer
 	}
+	merged.LossTime = newer.LossTime
 	merged.CommitIndex, merged.Acknowledgements = newer.CommitIndex, slices.Concat(newer.Acknowledgements, older.Acknowledgements)
 	slices.SortFunc(merged.Acknowledgements, func(a, b Acknowledgement) int {
 		return cmp.Or(cmp.Compare(a.Machine, b.Machine), cmp.Compare(b.Registration, a.Registration), cmp.Compare(b.Sequence, a.Sequence))

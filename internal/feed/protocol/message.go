@@ -54,6 +54,8 @@ type Request struct {
 	// Interest also acknowledges all updates up to its index.
 	Interest   readyset.Interest
 	ViewSource ViewSource
+	// PreviousSendTime, unless it is 0, is that of an earlier request whose reports this one may not repeat.
+	PreviousSendTime clock.Instant
 	// NeedsReply asks for an Update even if nothing has changed.
 	NeedsReply bool
 	// HasDiverged says that the sender's view holds entries that the ledger has lost.
@@ -99,7 +101,7 @@ type Assignment struct {
 type Update struct {
 	// IsUnavailable says that the sender does not lead. No other field is then set.
 	IsUnavailable bool
-	// IsPartial says that only Acknowledgements, CommitIndex and Probe are set. The next update of the view repeats them.
+	// IsPartial says that only Acknowledgements, CommitIndex, Probe and LossTime are set. The next update of the view repeats them.
 	IsPartial bool
 	// OmitsView says that Delta has only its Index, and that there are no assignments and no Plans.
 	OmitsView bool
@@ -122,6 +124,8 @@ type Update struct {
 	PollIndex region.LedgerIndex
 	// Probe echoes the latest Request.
 	Probe Probe
+	// LossTime is the latest PreviousSendTime that named a request which the sender has not handled.
+	LossTime clock.Instant
 	// If HasProof is set, Delta.Index covers every entry that was committed ProofAge before
 	// Probe.SendTime.
 	HasProof bool

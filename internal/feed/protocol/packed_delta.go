@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -41,14 +40,26 @@ func packDelta(delta *readyset.Delta) []byte {
 		message.Positions[row] -= message.Positions[row-1]
 	}
 	for changes := range delta.SplitChanges(message.Changes) {
-		// The changes of one instance keep their order.
-		slices.SortStableFunc(changes, func(a, b uint32) int { return cmp.Compare(a>>1, b>>1) })
+		sortChanges(changes)
 		for i := len(changes) - 1; i > 0; i-- {
 			changes[i] -= changes[i-1] &^ 1
 		}
 	}
 	encoded, _ := proto.Marshal(message) // fails only for strings, and a delta has none
 	return getCompressor().EncodeAll(encoded, nil)
+}
+
+// sortChanges orders changes by instance index. Those of one instance keep their order, but a stable sort is several times slower.
+func sortChanges(changes []uint32) {
+	var buffer [64]uint64
+	keys := buffer[:0]
+	for order, change := range changes {
+		keys = append(keys, uint64(change>>1)<<32|uint64(order)<<1|uint64(change&1))
+	}
+	slices.Sort(keys)
+	for i, key := range keys {
+		changes[i] = uint32(key>>32)<<1 | uint32(key&1)
+	}
 }
 
 // unpackDelta returns a delta with the same effect as the packed one. The view checks the result.
