@@ -92,7 +92,7 @@ func (s *Scheduler) listBlockedStarts(blockages *ledger.BlockageCache) (blocked 
 		stepCount += len(instances)
 	}
 	for _, id := range s.plan.Order {
-		if service := &s.services[id]; service.startingCount > 0 && (!service.isGateOpen || s.state.CountMissingMembers(id) > 0) {
+		if service := &s.services[id]; service.startingCount > 0 && (!service.isGateOpen && s.lacksHardDependency(id) || s.state.CountMissingMembers(id) > 0) {
 			collect(s.plan.Services[id].Instances)
 		}
 	}
@@ -108,6 +108,13 @@ func (s *Scheduler) listBlockedStarts(blockages *ledger.BlockageCache) (blocked 
 	blocked = append(blocked, s.listBlockedReplacements(blockages)...)
 	slices.Sort(blocked)
 	return slices.Compact(blocked), stepCount + len(s.plan.Order) + len(s.replacer.tracked)
+}
+
+// lacksHardDependency is false for a gate that only unheard machines have closed, as a failover does to every gate.
+func (s *Scheduler) lacksHardDependency(id region.ServiceID) bool {
+	return slices.ContainsFunc(s.plan.Services[id].Dependencies, func(edge plan.EdgeID) bool {
+		return !s.plan.Edges[edge].Soft && !s.state.ReadySet().IsServiceReady(s.plan.Edges[edge].To)
+	})
 }
 
 func (s *Scheduler) updateOrderTimes(now clock.Instant, blocked []region.InstanceID) {

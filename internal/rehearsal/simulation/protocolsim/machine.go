@@ -207,6 +207,7 @@ func (s *simulation) flushAgent(m *machine, now clock.Instant) clock.Instant {
 	for _, grant := range output.Launches {
 		s.noteStep(m.process, "launch")
 		s.checkLaunchView(m)
+		s.interruptLaunch(m, grant)
 		m.process.addEffect(func() { s.launchProcess(m, grant) })
 	}
 	s.sendRequest(m.process, m.agentRole, output.Route, output.Request)
