@@ -53,6 +53,7 @@ machine then found these stalls. The last two rows came from reading the code.
 | A waiting replacement reserved its whole `start_watts` on top of all others. That left out its own dependency when this had to restart. | The surge is shared. A replacement that was placed after its dependencies is placed again if it loses them. |
 | Placement required the replacement's surge beside the largest other one, also that of its own dependents, and counted a group's surge in every domain. | Only the steady draw, once the hard dependencies are ready. Members count where they are. |
 | A soft dependency with machine scope ruled hosts out, and a service without a replacement never began its `soft_timeout`. | Only hard edges rule out, and only they make placement wait for room. |
+| After a plan change, a ready replacement made its service look complete, so a soft edge to it with machine scope was never waived. | Only declared instances count there. |
 | A replacement stayed on a host whose disk or start limit hung. | It is retired, and such a host is skipped. |
 | A waiting replacement held the only slot that its dependency needed. | It gives the slot up. |
 | Preemption knew replacements neither as victims nor as beneficiaries. | They are in the graph of needs, and placement counts the power of blocked starts for the service that they wait for. |

@@ -73,7 +73,7 @@ func (s *State) settleServices() {
 		current := condition{
 			ready:      s.ready.IsServiceReady(id),
 			heardReady: int(service.HeardReady) >= s.GetMinReady(id),
-			allReady:   s.ready.CountReady(id) == len(declared.Instances),
+			allReady:   s.ready.CountReady(id)-len(s.ready.ListReadyReplacements(id)) == len(declared.Instances),
 			failed:     s.IsServiceFailed(id),
 		}
 		if current != service.settled {

@@ -41,13 +41,18 @@ func (t *Tracker) findDueReplacement(id region.ServiceID) (found region.Instance
 		return 0, false
 	}
 	var unreplaced []region.InstanceID
+	expectedCount := 0 // an instance that merely waits is not lost
 	for original, end := t.layout.GetInstanceRange(id); original < end; original++ {
-		if t.willBeLost(original) && !isReplaced[original] {
+		if isReplaced[original] {
+			expectedCount++
+		}
+		if !t.willBeLost(original) {
+			expectedCount++
+		} else if !isReplaced[original] {
 			unreplaced = append(unreplaced, original)
 		}
 	}
-	// An instance that merely waits is not lost, and still counts.
-	if len(service.Instances)-len(unreplaced) < service.MinReady {
+	if expectedCount < service.MinReady {
 		if index := slices.IndexFunc(unreplaced, t.hasHost); index >= 0 {
 			return unreplaced[index], true
 		}
@@ -177,12 +182,12 @@ func (t *Tracker) runsElsewhere(id region.InstanceID) bool {
 	})
 }
 
-// ListDueReplacements returns the services below min_ready of which a replacement can become ready beside holds.
+// ListDueReplacements returns the services that can reach min_ready, and of which a replacement can become ready beside holds.
 func (t *Tracker) ListDueReplacements(holds PermanentHolds) (services []region.ServiceID) {
 	t.addHolds(holds, +1)
 	defer t.addHolds(holds, -1)
 	for _, id := range t.layout.Order {
-		if _, isDue := t.findDueReplacement(id); isDue {
+		if _, isDue := t.findDueReplacement(id); isDue && t.analysis.Reachable[id] {
 			services = append(services, id)
 		}
 	}
