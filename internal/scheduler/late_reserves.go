@@ -53,7 +53,7 @@ func (b *sequenceBuilder) reserveLateNeed(id region.ServiceID) {
 	for _, instance := range reserved {
 		for _, domain := range b.plan.GetDomainPath(b.plan.Instances[instance].Machine) {
 			if tight := b.domains[domain]; tight != nil {
-				tight.late.surge = max(tight.late.surge, b.getLateSurge(instance))
+				tight.late.surge = max(tight.late.surge, b.getLateSurge(instance, domain))
 			}
 		}
 	}
@@ -76,7 +76,7 @@ func (b *sequenceBuilder) tryReserve(owner region.ServiceID, id region.InstanceI
 	}
 	for _, domain := range b.plan.GetDomainPath(machine) {
 		selected := b.counts[domain].getAddedCount() * b.plan.Services[owner].GetSteadyWatts()
-		if tight := b.domains[domain]; tight != nil && selected+tight.late.steady+b.getLateSteady(id)+max(tight.late.surge, b.getLateSurge(id)) > tight.spare {
+		if tight := b.domains[domain]; tight != nil && selected+tight.late.steady+b.getLateSteady(id)+max(tight.late.surge, b.getLateSurge(id, domain)) > tight.spare {
 			return false
 		}
 	}
@@ -105,7 +105,16 @@ func (b *sequenceBuilder) getLateSteady(id region.InstanceID) region.Milliwatts 
 	return steady
 }
 
-func (b *sequenceBuilder) getLateSurge(id region.InstanceID) region.Milliwatts {
-	service := b.plan.GetService(id)
-	return getSurgeWatts(service) * region.Milliwatts(min(getGroupSize(service), service.MinReady))
+// getLateSurge returns the surge in a domain of an instance, or of the quorum that it starts with.
+func (b *sequenceBuilder) getLateSurge(id region.InstanceID, domain region.DomainID) region.Milliwatts {
+	service, memberCount := b.plan.GetService(id), 0
+	if service.StartTogether == manifest.TogetherNone {
+		return getSurgeWatts(service)
+	}
+	for _, member := range service.Instances {
+		if slices.Contains(b.plan.GetDomainPath(b.plan.Instances[member].Machine), domain) {
+			memberCount++
+		}
+	}
+	return getSurgeWatts(service) * region.Milliwatts(min(memberCount, service.MinReady))
 }

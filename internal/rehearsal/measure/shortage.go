@@ -35,7 +35,8 @@ func (t *Tracker) sumClaims() []domainClaims {
 	claims := make([]domainClaims, len(t.layout.Domains))
 	hasDarkMachine, isBlocked := t.progress.MachinesBooted < len(t.machines), make([]bool, len(t.services))
 	for _, id := range t.layout.Order {
-		isBlocked[id] = t.findServiceObstacle(id).kind == obstacleDependency
+		shared := t.findServiceObstacle(id)
+		isBlocked[id] = shared.kind == obstacleDependency || !t.canFormGroup(id, shared)
 	}
 	for machine, hosted := range t.layout.Hosted {
 		isDark := !t.machines[machine].powered
@@ -101,9 +102,10 @@ func (t *Tracker) explainObstacle(id region.InstanceID, found obstacle) obstacle
 	if index := slices.IndexFunc(path, t.isOversubscribed); index >= 0 {
 		return obstacle{obstacleShortage, int(path[index])}
 	}
+	missingCount := max(1, service.MinReady-t.services[t.layout.ServiceOf[id]].readyCount) // it gets all of min_ready, or only leftovers
 	for _, domain := range path {
 		claim := &t.claims[domain]
-		needed := max(t.sumStartWatts(id, domain), service.RunWatts+claim.darkSurge)
+		needed := max(t.sumStartWatts(id, domain), region.Milliwatts(missingCount)*service.RunWatts+claim.darkSurge)
 		if held := claim.darkWatts + claim.blockedWatts; (len(claim.darkMachines) > 0 || held+claim.darkSurge > 0) && t.steadyDraw[domain]+held+needed > t.budgets[domain] {
 			return obstacle{obstacleDarkMachines, int(domain)}
 		}

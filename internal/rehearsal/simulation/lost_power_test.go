@@ -170,18 +170,21 @@ func drawShortRegion(seed uint64) (files inputs, budgetWatts int) {
 func TestRandomShortageHasNoUnexplainedStall(t *testing.T) {
 	t.Parallel()
 	for seed := range *lostPowerSeedCount {
-		files, budgetWatts := drawShortRegion(seed)
-		config := files.loadConfig(t)
-		final, result := runToFinalRegion(t, config, region.Milliwatts(budgetWatts)*region.Watt)
-		if text := formatResult(result); strings.Contains(text, "no progress") {
-			t.Errorf("a stall has no cause")
-		}
-		// Power that is stranded, or was granted before a machine died or returned, is not the scheduler's to share out.
-		if hasEvidence := config.Plan.Domains[0].HasSharedFeed || config.Plan.Machines[0].IsQueryable; hasEvidence && strings.HasSuffix(files.boot, "never") {
-			final.expectPriorityOrder(t, final.summarize())
-		}
-		if t.Failed() {
-			t.Fatalf("seed %d: %s\n%s\n%s\n%s", seed, files.manifest, files.boot, files.faults, formatResult(result))
-		}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			files, budgetWatts := drawShortRegion(seed)
+			config := files.loadConfig(t)
+			final, result := runToFinalRegion(t, config, region.Milliwatts(budgetWatts)*region.Watt)
+			if text := formatResult(result); strings.Contains(text, "no progress") {
+				t.Errorf("a stall has no cause")
+			}
+			// Power that is stranded, or was granted before a machine died or returned, is not the scheduler's to share out.
+			if hasEvidence := config.Plan.Domains[0].HasSharedFeed || config.Plan.Machines[0].IsQueryable; hasEvidence && strings.HasSuffix(files.boot, "never") {
+				final.expectPriorityOrder(t, final.summarize())
+			}
+			if t.Failed() {
+				t.Logf("%s\n%s\n%s\n%s", files.manifest, files.boot, files.faults, formatResult(result))
+			}
+		})
 	}
 }

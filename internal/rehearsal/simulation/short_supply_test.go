@@ -61,16 +61,23 @@ func lowerMinReadyToLiveCounts(config Config) Config {
 	return NewConfig(config.Manifest, config.Scenario)
 }
 
-// tightenSiteBudget leaves 2% above the steady draw, and at least room for the largest start or group.
-func tightenSiteBudget(config Config) Config {
-	steady, largestStart := config.Plan.Domains[0].IdleWatts, region.Milliwatts(0)
+// findLargestStart returns the highest start_watts of an instance, or of a whole group.
+func findLargestStart(config Config) (largest region.Milliwatts) {
 	for _, service := range config.Plan.Services {
-		steady += service.RunWatts * region.Milliwatts(len(service.Instances))
-		if largestStart = max(largestStart, service.StartWatts); service.StartTogether != manifest.TogetherNone {
-			largestStart = max(largestStart, service.StartWatts*region.Milliwatts(len(service.Instances)))
+		if largest = max(largest, service.StartWatts); service.StartTogether != manifest.TogetherNone {
+			largest = max(largest, service.StartWatts*region.Milliwatts(len(service.Instances)))
 		}
 	}
-	config.Manifest.Domains[0].Budget = steady + max(steady/50, largestStart)
+	return largest
+}
+
+// tightenSiteBudget leaves 2% above the steady draw, and at least room for the largest start or group.
+func tightenSiteBudget(config Config) Config {
+	steady := config.Plan.Domains[0].IdleWatts
+	for _, service := range config.Plan.Services {
+		steady += service.RunWatts * region.Milliwatts(len(service.Instances))
+	}
+	config.Manifest.Domains[0].Budget = steady + max(steady/50, findLargestStart(config))
 	return NewConfig(config.Manifest, config.Scenario)
 }
 
@@ -186,10 +193,7 @@ func TestShortSupplyGoesToTheLiveMachinesInPriorityOrder(t *testing.T) {
 
 // expectPriorityOrder requires that no waiting instance, or missing part of min_ready, fits the site even in place of all lower priorities.
 func (f *finalRegion) expectPriorityOrder(t *testing.T, summary supplySummary) {
-	var maxStartWatts region.Milliwatts
-	for _, service := range f.config.Plan.Services {
-		maxStartWatts = max(maxStartWatts, service.StartWatts)
-	}
+	maxStartWatts := findLargestStart(f.config)
 	reportedCount := 0
 	for _, id := range f.config.Plan.Order {
 		service, waiting := &f.config.Plan.Services[id], f.listWaiting(id)
@@ -198,7 +202,7 @@ func (f *finalRegion) expectPriorityOrder(t *testing.T, summary supplySummary) {
 		for _, watts := range f.draws[0][service.EffectivePriority+1:] {
 			available += watts
 		}
-		// One more start_watts is the headroom of a late start.
+		// The largest start is the headroom that a late service may need.
 		needed := region.Milliwatts(missingCount)*service.GetSteadyWatts() + service.StartWatts + maxStartWatts
 		if len(waiting) >= missingCount && needed <= available && reportedCount < 5 {
 			reportedCount++
