@@ -30,11 +30,13 @@ func (s *Scheduler) respectsPriorities(id region.InstanceID) bool {
 		}
 		var total, higher, higherSurge region.Milliwatts
 		for priority, pending := range guard.pending {
-			if total += pending; priority < service.EffectivePriority && pending > 0 {
+			if total += pending; priority < service.EffectivePriority {
 				higher, higherSurge = higher+pending, max(higherSurge, guard.maxSurge[priority])
 			}
 		}
-		if hasUnplannedCharges := headroom-total < domain.spare; hasUnplannedCharges && higher > 0 && higher+higherSurge+service.GetSteadyWatts() > headroom {
+		// The last starts of the sequence also wait for the surge of an instance on a silent machine.
+		isSequenceCut := headroom-total < domain.spare || guard.unconfirmedCount > 0
+		if isSequenceCut && higher > 0 && higher+higherSurge+service.GetSteadyWatts() > min(headroom, total+domain.spare) {
 			return false
 		}
 	}

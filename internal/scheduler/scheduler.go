@@ -166,6 +166,7 @@ func (s *Scheduler) Observe(now clock.Instant, changes *ledger.Changes) {
 	s.observeGates(changes)
 	s.observeLosses(changes)
 	s.observeRecovery(now)
+	s.observeCompletion(now)
 	s.reservations.isOutdated = true
 	s.observeCapacity(now, changes)
 	if changes.GenerationRaised {

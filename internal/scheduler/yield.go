@@ -19,6 +19,7 @@ type yield struct {
 	time     clock.Instant // at which the other lost machines join them
 	// hasOccurred says that the sequence has differed from that of a full region in this recovery, so what runs must be kept in it.
 	hasOccurred bool
+	hasStarts   bool // the sequence has had unfinished instances since it was last complete
 }
 
 func newYield(state *ledger.State) yield {
@@ -57,6 +58,16 @@ func (s *Scheduler) expireYield(now clock.Instant) {
 	if y := &s.yield; now >= y.time {
 		y.machines, y.time, y.hasOccurred = s.silence.lost.Clone(), clock.Never, true
 		s.requestRebuild(now)
+	}
+}
+
+// observeCompletion has a short sequence rebuilt once it is complete. It judged a group by its peak, so more may fit now.
+func (s *Scheduler) observeCompletion(now clock.Instant) {
+	if y, r := &s.yield, s.reservations; y.hasOccurred && r.isBinding() && r.isShort {
+		if y.hasStarts && r.unfinishedCount == 0 {
+			s.requestRebuild(now)
+		}
+		y.hasStarts = r.unfinishedCount > 0
 	}
 }
 

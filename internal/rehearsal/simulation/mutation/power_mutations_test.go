@@ -81,14 +81,14 @@ var powerMutations = []mutation{
 	},
 	{
 		explicitCase, "priority_beside_silent_charges", "scheduler/priority_guard.go",
-		"hasUnplannedCharges && higher > 0",
-		"hasUnplannedCharges && higher < 0",
+		"isSequenceCut && higher > 0",
+		"isSequenceCut && higher < 0",
 		"rehearsal/simulation.TestPrioritiesHoldAmongLiveMachinesWithoutEvidence",
 	},
 	{
 		explicitCase, "leftovers_wait_for_yield", "scheduler/priority_guard.go",
-		"guard.unconfirmedCount > 0",
-		"guard.unconfirmedCount < 0",
+		"guard.refusedPriority && guard.unconfirmedCount > 0",
+		"guard.refusedPriority && guard.unconfirmedCount < 0",
 		"rehearsal/simulation.TestLeftoverPowerWaitsForWhatADarkMachineYields",
 	},
 }
