@@ -6,6 +6,7 @@ import (
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
@@ -75,4 +76,17 @@ func TestReplacementOnASuspendedMachineDoesNotCount(t *testing.T) {
 	if l.suspendMachines(1); !wasReady || l.state.ReadySet().IsServiceReady(0) {
 		t.Errorf("IsServiceReady = %v and then %v, expected true only before the suspension of m2", wasReady, l.state.ReadySet().IsServiceReady(0))
 	}
+}
+
+// P4. Only a plan change can leave a replacement to a service that is needed with machine scope.
+func TestReplacementDoesNotHideAMissingLocalDependency(t *testing.T) {
+	l := newTestLeader(t, PolicyDefault, fiveMachines+`services:
+  - {name: logs, machines: [m1]}
+  - {name: web, depends_on: [{service: logs, kind: soft, scope: machine}], soft_timeout: 10m, machines: [m1]}`)
+	l.plan.Services[0].Replace = manifest.ReplaceAlways
+	l.advanceTime(3 * time.Minute)
+	l.expectReplacements("logs/1 m2 starting")
+	l.reportReplacements(region.PhaseRunning)
+	l.advanceTime(10 * time.Minute)
+	l.expectStarting(startCounts{"logs": 1, "web": 1})
 }

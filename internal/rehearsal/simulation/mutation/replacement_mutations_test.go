@@ -98,6 +98,12 @@ var replacementMutations = []mutation{
 		"rehearsal/simulation.TestReplacementThatWaitsForItsGateGivesUpItsSlot",
 	},
 	{
+		regression, "replacement_in_all_ready", "ledger/service.go",
+		"-len(s.ready.ListReadyReplacements(id))",
+		"",
+		"scheduler.TestReplacementDoesNotHideAMissingLocalDependency",
+	},
+	{
 		regression, "blocked_host", "scheduler/replacement.go",
 		"if s.isHostBlocked(now, ",
 		"if false && s.isHostBlocked(now, ",
