@@ -36,6 +36,8 @@ type CoreConfig struct {
 	Inventory         []region.InstanceState
 	Recorder          history.Recorder
 	FollowAllServices bool
+	// RecordsPreparations adds the grants and reports of prepare commands, under the ordinal of their ID. Only a merge of records reads them.
+	RecordsPreparations bool
 	// HasPassedGate means that the machine's gate has opened in this boot.
 	HasPassedGate bool
 	// AssumesCallers stands for a lumen wait that always waits for each declared gated instance.
@@ -355,7 +357,7 @@ func (c *Core) recordEvent(now clock.Instant, event history.Event) {
 }
 
 func (c *Core) recordGrantEvent(now clock.Instant, grant region.Grant, event history.Event) {
-	if compiled := c.config.Plan; c.config.Recorder != nil && !grant.Instance.IsPreparation() {
+	if compiled := c.config.Plan; c.config.Recorder != nil && (c.config.RecordsPreparations || !grant.Instance.IsPreparation()) {
 		event.Service, event.Index, event.Generation = compiled.GetServiceID(grant.Instance), compiled.GetOrdinal(grant.Instance), grant.Generation
 		c.recordEvent(now, event)
 	}

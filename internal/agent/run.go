@@ -218,7 +218,7 @@ func (p *process) superviseAtAddress(ctx context.Context, files *datadir.PlanFil
 	core := NewCore(clock.Now(), CoreConfig{
 		Plan: compiled, Machine: p.machine, BootID: p.BootID, Nonce: drawNonce(), Inventory: inventory, Recorder: p.Recorder,
 		Speed: p.Speed, FollowAllServices: p.FollowAllServices, HasPassedGate: gateOpen.isSet(p.Directory, p.BootID),
-		AssumesCallers: p.WaitDirectory == "",
+		AssumesCallers: p.WaitDirectory == "", RecordsPreparations: p.RecordsStarts,
 	})
 	p.pauses = pauseWatch{}
 	p.address = compiled.Machines[p.machine].Address
@@ -247,12 +247,10 @@ func (p *process) isGateClosed(grant region.Grant) (isClosed bool) {
 
 func (p *process) recordStart(grant region.Grant) {
 	if p.RecordsStarts {
-		instance := p.plans.active.Load().Plan.LocateInstance(grant.Instance, p.machine)
-		kind := history.ProcessStart
-		if grant.Instance.IsPreparation() {
-			kind = history.PreparationStart
-		}
-		p.Recorder(history.Event{Kind: kind, Machine: p.machine, Service: instance.Service, Index: instance.Index, Generation: grant.Generation})
+		compiled := p.plans.active.Load().Plan
+		p.Recorder(history.Event{
+			Kind: history.ProcessStart, Machine: p.machine, Service: compiled.GetServiceID(grant.Instance), Index: compiled.GetOrdinal(grant.Instance), Generation: grant.Generation,
+		})
 	}
 }
 

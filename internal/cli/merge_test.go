@@ -25,7 +25,9 @@ import (
 // The budget admits one start at a time, so an event out of its causal order breaks P1 or P2.
 const recordedServices = `
 - {name: db, machines: [m1, m2], start_watts: 10, start_estimate: 1s, command: [sleep, "600"], probe: {running: 100ms}}
-- {name: app, machines: [m1, m2], start_watts: 10, start_estimate: 1s, command: [sleep, "600"], probe: {running: 100ms}, depends_on: [db]}`
+- {name: app, machines: [m1, m2], start_watts: 10, start_estimate: 1s, command: [sleep, "600"], probe: {running: 100ms}, depends_on: [db]}
+- {name: slow, machines: [m2], start_watts: 0, start_estimate: 1h, command: [sleep, "600"], probe: {running: 1h}}
+- {name: prepared, machines: [m2], start_watts: 1, start_estimate: 1s, command: [sleep, "600"], depends_on: [slow], prepare: {command: ["true"], timeout: 1m}}`
 
 // recordedCluster runs lumen server and lumen agent with --record.
 type recordedCluster struct {
@@ -128,6 +130,10 @@ func TestRecordsOfDifferentClocksMergeIntoOneHistory(t *testing.T) {
 		_, events := readRecord(filepath.Join(c.directory, "records/machine-0-2.record"))
 		return slices.ContainsFunc(events, func(event history.Event) bool { return event.Lookup != nil && event.Lookup.ReadyCount == 2 })
 	})
+	testsupport.WaitUntil(t, drilltest.Timeout, func() bool {
+		_, events := readRecord(filepath.Join(c.directory, "records/machine-1-1.record"))
+		return slices.ContainsFunc(events, func(event history.Event) bool { return event.Kind == history.ReportSent && !event.Phase.IsOpen() })
+	})
 
 	for _, kill := range kills {
 		kill()
@@ -135,6 +141,19 @@ func TestRecordsOfDifferentClocksMergeIntoOneHistory(t *testing.T) {
 	c.skewClocks()
 	c.expectOutput("merge region.yaml records --output run.history", 0, "merged 6 records")
 	c.expectOutput("verify region.yaml run.history", 0, "0 (")
+
+	merged, err := os.Open(filepath.Join(c.directory, "run.history"))
+	c.failOnError(err)
+	defer merged.Close()
+	reader, err := history.NewReader(merged)
+	c.failOnError(err)
+	counts := map[history.Kind]int{}
+	for event, err := reader.Read(); err == nil; event, err = reader.Read() {
+		counts[event.Kind]++
+	}
+	if starts, exits := counts[history.PreparationStart], counts[history.PreparationExit]; starts != 1 || exits != 1 {
+		t.Errorf("the history has %d starts and %d exits of preparations, expected 1 of each", starts, exits)
+	}
 
 	reversed := strings.NewReplacer(", depends_on: [db]", "", "{name: db,", "{name: db, depends_on: [app],").Replace(declared)
 	c.failOnError(os.WriteFile(filepath.Join(c.directory, "reversed.yaml"), []byte(reversed), 0o600))

@@ -103,7 +103,7 @@ type ordinalTable struct {
 // index in the plan of lumen init, and no plan change alters it, so a history names instances by it.
 // The ordinal of a replacement is that of its original below its number, as in its ID.
 func (p *Plan) GetOrdinal(id region.InstanceID) region.InstanceIndex {
-	if id.IsReplacement() {
+	if id != id.Original() {
 		return region.NewReplacementOrdinal(p.GetOrdinal(id.Original()), id.ReplacementNumber())
 	}
 	table := p.ordinals

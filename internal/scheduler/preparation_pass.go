@@ -83,7 +83,7 @@ func (s *preparationPass) chooseTask(ranked preparationTask) {
 	if isGroupDue || p.services[id].overdueCount > 0 && s.mayHang(id) || s.state.IsPaused() || s.state.IsStandby() {
 		return
 	}
-	for !(ranked.isQuota && p.services[id].hasQuota()) && s.stepCount < maxPreparationSteps && s.canSpareServiceLimits(id) {
+	for (!ranked.isQuota || !p.services[id].hasQuota()) && s.stepCount < maxPreparationSteps && s.canSpareServiceLimits(id) {
 		instance, found := p.candidates.findNext(id)
 		if !found {
 			return

@@ -51,6 +51,7 @@ func MergeRecords(declared *manifest.Manifest, directories []string, output io.W
 		}},
 		previous: map[region.MachineID]*processRecord{}, successors: map[*processRecord]*processRecord{}, remainingCounts: map[*processRecord]int{},
 	}
+	merger.instances.preparations = map[region.InstanceID]*liveAttempt{}
 	merger.instances.live.Extend(len(compiled.Instances))
 	for index, record := range records {
 		if merger.remainingCounts[record] = len(record.events); index > 0 && record.compareOwner(records[index-1]) == 0 {
@@ -101,7 +102,7 @@ func (m *recordMerger) recordAgentEvent(event history.Event) {
 		}
 		m.instances.applyPhase(event.Time, region.InstanceState{Grant: grant, Phase: cmp.Or(event.Phase, region.PhaseStarting)}, 0)
 	}
-	if event.Kind != history.ProcessStart {
+	if _, number := region.SplitOrdinal(event.Index); event.Kind != history.ProcessStart && number <= region.MaxReplacementNumber {
 		m.instances.record(event)
 	}
 }

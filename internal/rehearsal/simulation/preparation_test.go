@@ -21,7 +21,7 @@ func TestPreparationOverlapsTheWaitForDependencies(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
 		prepare, faults                  string
-		prepareSeconds                   time.Duration
+		prepareSeconds                   int
 		prepareTimes, preparedTimes      []float64
 		startTime, readyTime, boundValue float64
 	}{
@@ -32,7 +32,7 @@ func TestPreparationOverlapsTheWaitForDependencies(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			config := inputs{manifest: formatPreparedChain(test.prepare), faults: test.faults}.loadConfig(t)
-			config.Scenario.Starts[2][0].PrepareDuration = test.prepareSeconds * time.Second
+			config.Scenario.Starts[2][0].PrepareDuration = time.Duration(test.prepareSeconds) * time.Second
 			run := runTraced(t, config)
 			run.expectTimes("prepare db/0", test.prepareTimes...)
 			run.expectTimes("prepared db/0", test.preparedTimes...)
