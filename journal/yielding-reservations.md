@@ -24,6 +24,10 @@ A charged instance reserves only its surge, since its reboot returns the rest. T
   refused a higher priority, or if the charges of silent machines leave too little for one.
 - *Each fence may simply trigger a rebuild.* On paper, a rebuild before the last fence skips a large service that does not fit yet, and gives its watts to lower priorities. The yield waits while readings of off keep arriving, and 30 s at most without one.
 - *A quarter of the machines and a quarter of the budget cancel out.* They do not test priorities at all. In the generated region everything that can start then fits, so the order was checked at 60% too.
+- *Only lost machines leave reservations behind.* A sweep found an instance that had used its `max_attempts` and kept its watts beside those of its replacement. It now has none until its next attempt.
+
+20,000 small random shortages (`-run RandomShortage -lost-power-seeds 20000`) found one more inversion, in the last starts of a sequence, which wait for the surge of a silent machine's instance.
+They also found one instance that fitted only after its group had started, so a complete short sequence is rebuilt once.
 
 ## Figures
 

@@ -22,6 +22,7 @@ type sequence struct {
 	ranks       [][roundCount]uint // by service
 	rounds      []round            // by included instance
 	included    *bitset.BitSet     // by instance
+	exhausted   bitset.BitSet      // by instance: it is left out because it has used its max_attempts, and has a replacement
 	splitGroups *bitset.BitSet     // by service
 	domains     []*tightDomain     // nil where every order fits
 	losses      [priorityCount]loss

@@ -169,6 +169,8 @@ func (b *sequenceBuilder) selectInstances(next step) {
 		switch {
 		case b.included.Test(uint(instance)) || b.outlook.hasPower(instance):
 		case b.outlook.hasYielded(b.plan.Instances[instance].Machine) || !b.includesLocalDependencies(instance, localEdges):
+		case service.MaxAttempts > 0 && b.state.CheckRecord(instance) == ledger.ReasonMaxAttempts && len(b.state.ListReplacementsOf(instance)) > 0:
+			b.exhausted.Set(uint(instance))
 		case b.groupCount < min(groupSize, limit) && b.trySelect(instance, true):
 			b.groupCount++
 		default:

@@ -165,6 +165,9 @@ func (s *Scheduler) refreshCandidate(id region.InstanceID) {
 		tracked.awaitsGeneration = true
 		s.retries.awaitingGeneration = append(s.retries.awaitingGeneration, id)
 	}
+	if r := s.reservations; r.isBinding() && reason != ledger.ReasonMaxAttempts && r.exhausted.Test(uint(id)) { // after a retry or a reboot
+		s.rebuildTime = min(s.rebuildTime, s.nextRebuildTime)
+	}
 	if reason != ledger.ReasonNone || tracked.isProposed || tracked.isParked || tracked.backoffGeneration != 0 || s.IsLeftOut(id) {
 		s.removeCandidate(id)
 		return

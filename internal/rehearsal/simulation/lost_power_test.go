@@ -188,3 +188,17 @@ func TestRandomShortageHasNoUnexplainedStall(t *testing.T) {
 		})
 	}
 }
+
+// The 10 W of web/1 go to its replacement, so they must not stay reserved too.
+func TestReplacedInstanceWithoutAttemptsKeepsNoReservation(t *testing.T) {
+	files := inputs{durations: "web,0,30,0\nweb,1,30,1", manifest: formatRacks("", 3, 41) + `
+- {name: web, priority: 0, start_watts: 11, run_watts: 10, min_ready: 2, max_attempts: 1, replace: always, machines: [m1, m2]}
+- {name: app, start_watts: 10, run_watts: 10, depends_on: [web], machines: [m1, m2]}`}
+	runTraced(t, files.loadConfig(t)).expectReadyCounts(map[string]int{"web": 2, "app": 2})
+
+	// A reboot gives web/1 another attempt, and with it a reservation.
+	files.faults = "{at: 10m, action: power_cut, for: 1m}"
+	if run := runTraced(t, files.loadConfig(t)); len(run.times["ready web/1"]) != 1 {
+		t.Errorf("expected web/1 to be ready after the power cut:\n%s", formatResult(run.Result))
+	}
+}
