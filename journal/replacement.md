@@ -84,3 +84,12 @@ program's own count from the inputs: services without `replace` that dead machin
 
 The mean is 0.7% from that without a dead machine, and single regions range from -3.3% to +7.2%. The comparison flatters replacement a little, since the services
 that stay down need no start.
+
+Protocol seeds 10,000,000 to 10,019,999 ran at commit `cabf73e` (simulated), and 9 failed. With the fixes of the next commits applied to that tree, 5 of those pass. These remain:
+
+| seed | failure | reading of its trace |
+| --- | --- | --- |
+| 10,001,174 | `dead_answer`, by 74 ms | A declared instance exits while each commit takes over 5 s on slow disks. Its service has no replacement. |
+| 10,011,375 | An instance beyond `min_ready` never starts | It fits exactly, but not beside the 1 W reserved for a crash loop of a higher priority, whose replacement draws another. |
+| 10,013,068 | A group member never becomes ready | Its quorum has dead members and one that always fails. No replacement exists in the run. |
+| 10,016,972 | A replacement is expected | After a plan change the original waits for its port, and so is not lost. The measures do not model held ports. |
