@@ -52,6 +52,9 @@ const (
 	CauseMinReady       CauseKind = "min_ready" // an operator has lowered it
 	CauseStayOff        CauseKind = "stay_off"
 
+	CauseNoCaller        CauseKind = "no_caller"
+	CauseUnplannedCaller CauseKind = "unplanned_caller"
+
 	CausePreparation     CauseKind = "preparation"
 	CauseSlowPreparation CauseKind = "slow_preparation"
 

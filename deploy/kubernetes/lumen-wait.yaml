@@ -36,19 +36,13 @@ spec:
     - name: lateNodeTaints
       expression: "['node.kubernetes.io/not-ready', 'node.kubernetes.io/unreachable']"
   mutations:
-    - patchType: JSONPatch
-      jsonPatch:
-        expression: >-
-          ['initContainers', 'volumes', 'tolerations'].filter(list,
-            list == 'initContainers' && !has(object.spec.initContainers) ||
-            list == 'volumes' && !has(object.spec.volumes) ||
-            list == 'tolerations' && !has(object.spec.tolerations)
-          ).map(list, JSONPatch{op: 'add', path: '/spec/' + list, value: []})
     # The container runs the node's static binary in the pod's own image, so a recovery pulls no further image.
     # Group 0 may use the agent's socket.
     - patchType: JSONPatch
       jsonPatch:
         expression: >-
+          (has(object.spec.initContainers) ? [] : [JSONPatch{op: 'add', path: '/spec/initContainers', value: []}]) +
+          (has(object.spec.volumes) ? [] : [JSONPatch{op: 'add', path: '/spec/volumes', value: []}]) +
           [
             JSONPatch{op: 'add', path: '/spec/volumes/-', value: Object.spec.volumes{
               name: 'lumen-binary', hostPath: Object.spec.volumes.hostPath{path: '/usr/bin/lumen', type: 'File'}}},
@@ -75,10 +69,11 @@ spec:
     - patchType: JSONPatch
       jsonPatch:
         expression: >-
-          object.spec.tolerations.transformList(index, toleration,
+          (has(object.spec.tolerations) ? [] : [JSONPatch{op: 'add', path: '/spec/tolerations', value: []}]) +
+          object.spec.?tolerations.orValue([]).transformList(index, toleration,
             toleration.?key.orValue('') in variables.lateNodeTaints && has(toleration.tolerationSeconds),
             JSONPatch{op: 'remove', path: '/spec/tolerations/' + string(index) + '/tolerationSeconds'}) +
-          variables.lateNodeTaints.filter(key, !object.spec.tolerations.exists(toleration, toleration.?key.orValue('') == key)).map(key,
+          variables.lateNodeTaints.filter(key, !object.spec.?tolerations.orValue([]).exists(toleration, toleration.?key.orValue('') == key)).map(key,
             JSONPatch{op: 'add', path: '/spec/tolerations/-', value: Object.spec.tolerations{key: key, operator: 'Exists', effect: 'NoExecute'}})
 ---
 apiVersion: admissionregistration.k8s.io/v1beta1

@@ -118,7 +118,15 @@ func (s *State) CountSurplusCallers(machine region.MachineID, service region.Ser
 // canHostCaller is CanHost for a gated service, whose own scheduler has chosen the machine.
 func (s *State) canHostCaller(machine region.MachineID, original region.InstanceID) bool {
 	return s.CountSurplusCallers(machine, s.plan.Instances[original].Service) > 0 && s.HasFreeSlot(machine) &&
-		s.MayGrantCallers(machine) && !s.IsMachineStopped(machine)
+		s.MayGrantCallers(machine) && !s.IsMachineStopped(machine) && s.isPortFreeForCaller(machine, original)
+}
+
+// isPortFreeForCaller keeps an added instance from the port of one that Lumen starts. Among gated ones, their supervisor assigns the ports.
+func (s *State) isPortFreeForCaller(machine region.MachineID, original region.InstanceID) bool {
+	port := s.plan.Instances[original].Port
+	return port == 0 || !slices.ContainsFunc(slices.Concat(s.plan.Machines[machine].Instances, s.ListHostedReplacements(machine)), func(id region.InstanceID) bool {
+		return s.plan.Instances[id.Original()].Port == port && !s.IsGated(id)
+	})
 }
 
 func (c *Callers) encode(position int) *lumenpb.Callers {

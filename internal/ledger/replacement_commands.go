@@ -180,7 +180,10 @@ func (s *State) isPortTakenBeside(host region.MachineID, original region.Instanc
 // IsAdmissible reports whether an idle replacement may yet be granted where it is. Otherwise it should be retired.
 func (s *State) IsAdmissible(id region.InstanceID) bool {
 	host := s.replacements[id].machine
-	return s.MayReplace(id.Original()) && (s.IsGated(id) || s.isSuitable(host, id.Original(), s.ListHostedReplacements(host))) && s.hasSlot(id)
+	if s.IsGated(id) {
+		return s.mayAddCaller(id.Original()) && s.isPortFreeForCaller(host, id.Original()) && s.hasSlot(id)
+	}
+	return s.MayReplace(id.Original()) && s.isSuitable(host, id.Original(), s.ListHostedReplacements(host)) && s.hasSlot(id)
 }
 
 // hasSlot takes an idle replacement. A plan change or a reset of failures can leave a machine more of them than slots.

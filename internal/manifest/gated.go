@@ -57,3 +57,11 @@ func adaptToCommand(service *Service, record input.Record) {
 		service.Type, service.Launch.Probe = TypeDaemon, NewProbe(ProbeDefault)
 	}
 }
+
+// GetLossPolicy returns what Lumen does about a lost instance. Only its own scheduler replaces a gated one.
+func (p *Policy) GetLossPolicy() ReplacePolicy {
+	if p.Type == TypeGated {
+		return ReplaceNever
+	}
+	return p.Replace
+}

@@ -33,7 +33,7 @@ func (s *Scheduler) IsFenceNeeded(machine region.MachineID) bool {
 		placement := s.state.GetPlacement(id)
 		// A removed instance that may still run delays the one that takes over from it.
 		if placement.IsRemoved && s.state.GetInstance(id).Phase.IsOpen() ||
-			s.plan.Services[placement.Service].Replace == manifest.ReplaceAfterFence && s.lacksInstances(placement.Service) {
+			s.plan.Services[placement.Service].GetLossPolicy() == manifest.ReplaceAfterFence && s.lacksInstances(placement.Service) {
 			return true
 		}
 		draw += s.state.GetInstanceDraw(id) + s.state.GetPreparationDraw(id)

@@ -21,7 +21,7 @@ func (s *Scheduler) judgeLoss(service region.ServiceID, machine region.MachineID
 	declared := &s.plan.Services[service]
 	isExhausted := declared.MaxAttempts > 0 && int(record.Failures) >= declared.MaxAttempts && !record.Phase.IsOpen()
 	switch {
-	case declared.Replace == manifest.ReplaceNever || declared.Type == manifest.TypeGated || record.IsHeld():
+	case declared.GetLossPolicy() == manifest.ReplaceNever || record.IsHeld():
 		return notLost
 	case s.state.GetMachine(machine).IsFenced:
 		return lostWithMachine

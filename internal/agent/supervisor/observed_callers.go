@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"cmp"
 	"encoding/json"
 	"maps"
 	"os"
@@ -11,6 +12,9 @@ import (
 
 	"lumen.example/lumen.git/internal/base/region"
 )
+
+// unknownCallerID is that of a live process whose record is lost. No caller can have it, so none waits for that process.
+const unknownCallerID = "\x00"
 
 // observedCallers are the latest callers that have passed the open gate. Losing their file costs only their probes.
 type observedCallers struct {
@@ -71,8 +75,8 @@ func (s *Supervisor) ListCallerIDs() map[region.InstanceID]string {
 	defer s.mutex.Unlock()
 	ids := map[region.InstanceID]string{}
 	for instance, a := range s.attempts {
-		if a.gated.callerID != "" {
-			ids[instance] = a.gated.callerID
+		if a.gated.callerID != "" || a.gated.isTracked {
+			ids[instance] = cmp.Or(a.gated.callerID, unknownCallerID)
 		}
 	}
 	for instance, caller := range s.observedCallers {

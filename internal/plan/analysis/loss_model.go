@@ -215,10 +215,10 @@ func (m *lossModel) evaluateService(id region.ServiceID) {
 		}
 		class.lostInstances = class.lostInstances[:0]
 	}
-	if service.Replace != manifest.ReplaceNever {
+	if service.GetLossPolicy() != manifest.ReplaceNever {
 		for bit := range (unserved &^ blocked &^ baselineMask).iterateBits() {
 			lost, neededCount := lostByBit[bit], missingCounts[bit]-spareCount
-			isPermitted := neededCount <= lost.count && (service.Replace == manifest.ReplaceAlways || m.compiled.CanQueryPower(lost.machine))
+			isPermitted := neededCount <= lost.count && (service.GetLossPolicy() == manifest.ReplaceAlways || m.compiled.CanQueryPower(lost.machine))
 			if isPermitted && m.spare.takeSlots(id, lost.machine, bit, int(neededCount)) {
 				unserved &^= 1 << bit
 			}

@@ -143,7 +143,7 @@ func (m *lossModel) rankAdvice(declared *manifest.Manifest, lostRatio float64, e
 
 func isReplacedUnattended(compiled *plan.Plan, service *plan.Service) bool {
 	needsOperator := func(id region.InstanceID) bool { return !compiled.CanQueryPower(compiled.Instances[id].Machine) }
-	return service.Replace == manifest.ReplaceAlways || service.Replace == manifest.ReplaceAfterFence && !slices.ContainsFunc(service.Instances, needsOperator)
+	return service.GetLossPolicy() == manifest.ReplaceAlways || service.GetLossPolicy() == manifest.ReplaceAfterFence && !slices.ContainsFunc(service.Instances, needsOperator)
 }
 
 // computeRisk takes the machines to fail independently, and to hold equal shares of the service's instances.
@@ -169,11 +169,11 @@ func adviseDeclaration(compiled *plan.Plan, id region.ServiceID) string {
 	switch {
 	case service.StartTogether != manifest.TogetherNone:
 		return "add members on other machines, and keep min_ready at their quorum"
-	case compiled.IsNeededLocally(id):
+	case compiled.IsNeededLocally(id) || service.Type == manifest.TypeGated:
 		return redundancy
 	case isReplacedUnattended(compiled, service):
 		return "its replacements find no machine: raise spare_slots in its pool where its port is free, or " + redundancy
-	case service.Replace == manifest.ReplaceAfterFence:
+	case service.GetLossPolicy() == manifest.ReplaceAfterFence:
 		return "it waits for a fence: declare fence_command and the fence_options of its machines, or " + redundancy
 	default:
 		return "declare replace: always if it is stateless; otherwise " + redundancy

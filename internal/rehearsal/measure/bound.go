@@ -91,7 +91,7 @@ func (s *idealSchedule) computeLaunchTimes(id region.ServiceID) (gate time.Durat
 	for index, instance := range service.Instances {
 		launches[index] = s.actual.Boot[instance.Machine]
 	}
-	if gate = slices.Min(launches); service.Replace == manifest.ReplaceAlways {
+	if gate = slices.Min(launches); service.GetLossPolicy() == manifest.ReplaceAlways {
 		gate = min(gate, s.replacements.silenceEnd)
 	}
 	waitForEdge := func(edge manifest.Dependency, deadline time.Duration) {

@@ -24,7 +24,7 @@ func (t *Tracker) locateInstance(event *history.Event) region.InstanceID {
 // It finds none for a service that has min_ready, or cannot be granted.
 func (t *Tracker) findDueReplacement(id region.ServiceID) (found region.InstanceID, isDue bool) {
 	service := &t.layout.Services[id]
-	if service.Replace == manifest.ReplaceNever || t.isGateOpen(id) {
+	if service.GetLossPolicy() == manifest.ReplaceNever || t.isGateOpen(id) {
 		return 0, false
 	}
 	isReplaced := map[region.InstanceID]bool{}
@@ -78,7 +78,7 @@ func (t *Tracker) hasLiveMajority() bool {
 func (t *Tracker) willBeLost(id region.InstanceID) bool {
 	serviceID, state := t.layout.ServiceOf[id], t.instances[id]
 	isOff := func(machine region.MachineID) bool { return t.isDead(machine) && !t.machines[machine].powered }
-	if t.layout.Services[serviceID].Replace == manifest.ReplaceAfterFence && !canBeFenced(t.layout, t.layout.MachineOf[id], isOff) {
+	if t.layout.Services[serviceID].GetLossPolicy() == manifest.ReplaceAfterFence && !canBeFenced(t.layout, t.layout.MachineOf[id], isOff) {
 		return false
 	}
 	if t.isDead(t.layout.MachineOf[id]) {
@@ -146,9 +146,9 @@ func (t *Tracker) findReplacementStall(service region.ServiceID) (Stall, bool) {
 // describeMissingReplacement continues the cause of an instance that is not ready.
 func (t *Tracker) describeMissingReplacement(id region.InstanceID) string {
 	switch service := t.layout.ServiceOf[id]; {
-	case t.layout.Services[service].Replace == manifest.ReplaceAfterFence && t.isDead(t.layout.MachineOf[id]) && !t.willBeLost(id):
+	case t.layout.Services[service].GetLossPolicy() == manifest.ReplaceAfterFence && t.isDead(t.layout.MachineOf[id]) && !t.willBeLost(id):
 		return "; it is replaced only after a fence"
-	case t.layout.Services[service].Replace == manifest.ReplaceNever || !t.willBeLost(id):
+	case t.layout.Services[service].GetLossPolicy() == manifest.ReplaceNever || !t.willBeLost(id):
 		return ""
 	case !t.replacements.isReplaceable(t.layout, service):
 		return "; a replacement does not become ready either"

@@ -40,7 +40,7 @@ func (s *idealSchedule) prepareReplacements() {
 		}
 	}
 	for _, id := range s.layout.Order {
-		if service := &s.layout.Services[id]; service.Replace != manifest.ReplaceNever {
+		if service := &s.layout.Services[id]; service.GetLossPolicy() != manifest.ReplaceNever {
 			s.replacements.starts[id] = s.actual.GetReplacementStart(id, service.StartEstimate)
 		}
 	}
@@ -71,7 +71,7 @@ func (s *idealSchedule) canRestoreMinReady(id region.ServiceID, startableCount i
 	for original, end := s.layout.GetInstanceRange(id); original < end; original++ {
 		switch machine := s.layout.MachineOf[original]; {
 		case s.Startable[original]:
-		case service.Replace == manifest.ReplaceAfterFence && !canBeFenced(s.layout, machine, func(id region.MachineID) bool { return s.actual.Boot[id] == never }):
+		case service.GetLossPolicy() == manifest.ReplaceAfterFence && !canBeFenced(s.layout, machine, func(id region.MachineID) bool { return s.actual.Boot[id] == never }):
 		case s.actual.Boot[machine] != never:
 			if s.hasLocalDependencies(id, machine) && isLostByFailure(service, getStart(s.layout, s.actual, original)) {
 				failing = append(failing, original)
@@ -130,7 +130,7 @@ func (s *idealSchedule) listReplacementTimes(id region.ServiceID, gate time.Dura
 		if start.Failures > 0 || !canSucceed(service, start) {
 			lossTime = min(lossTime, addTimes(launch, getAttemptDuration(service, start)))
 		}
-		if service.Replace == manifest.ReplaceAfterFence {
+		if service.GetLossPolicy() == manifest.ReplaceAfterFence {
 			lossTime = never
 		}
 		if s.actual.Boot[machine] >= s.replacements.silenceEnd || s.replacements.hasFault[machine] {

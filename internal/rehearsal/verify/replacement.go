@@ -65,12 +65,12 @@ func (c *Checker) checkReplacement(id region.InstanceID) {
 
 func (c *Checker) findReplacementDefect(id region.InstanceID) string {
 	original, host, policy := c.layout.GetOriginal(id), c.layout.MachineOf[id], c.layout.Services[c.layout.ServiceOf[id]].Replace
-	liveCount := 0
+	liveCount, isGated := 0, c.layout.Services[c.layout.ServiceOf[id]].Type == manifest.TypeGated
 	for _, other := range c.layout.Hosted[host] {
 		if !c.layout.IsReplacement(other) || !c.instances[other].live || !c.layout.IsDeclared(other) {
 			continue
 		}
-		if liveCount++; other != id && c.layout.GetPort(id) != 0 && c.layout.GetPort(other) == c.layout.GetPort(id) {
+		if liveCount++; other != id && !isGated && c.layout.Services[c.layout.ServiceOf[other]].Type != manifest.TypeGated && c.layout.GetPort(id) != 0 && c.layout.GetPort(other) == c.layout.GetPort(id) {
 			return fmt.Sprintf("%s has port %d", c.layout.FormatInstance(other), c.layout.GetPort(id))
 		}
 	}
@@ -79,6 +79,10 @@ func (c *Checker) findReplacementDefect(id region.InstanceID) string {
 		return "its service has replace: never"
 	case liveCount > slotCount && (c.usesLatestVersion() || slotCount == 0): // a later version may have added slots, and filled them
 		return fmt.Sprintf("that makes %d replacements on a machine with spare_slots %d", liveCount, slotCount)
+	case isGated && policy != manifest.ReplaceAlways:
+		return "its service is gated, and lacks replace: always"
+	case isGated: // its own scheduler has placed it, for no particular original
+		return ""
 	case !c.layout.IsSuitableHost(host, original):
 		return "its machine is the same, is in another pool, declares its port, or lacks a dependency with scope: machine"
 	case c.protocol == nil:

@@ -22,6 +22,7 @@ type causeRule struct {
 var causeRules = [obstacleKindCount]causeRule{
 	nextWave:            {client.CauseReservation, target.Region, (*Diagnosis).describeNextWave},
 	unheard:             {client.CauseUnheard, target.Region, describeAs("grants wait until the leader has heard every confirmed machine again")},
+	noCaller:            {client.CauseNoCaller, target.Service, (*Diagnosis).describeMissingCaller},
 	preparing:           {client.CausePreparation, target.Service, (*Diagnosis).describePreparing},
 	starting:            {client.CauseStarting, target.Service, (*Diagnosis).describeStarting},
 	machineLimits:       {client.CauseStartLimit, target.Region, describeAs("starts queue for the max_starts of their machines")},

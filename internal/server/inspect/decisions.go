@@ -116,7 +116,7 @@ func (d *Diagnosis) addDecisions(set *decisionSet, id region.ServiceID) {
 		return
 	}
 	kind := client.DecisionMove
-	if unfenced := d.listUnfenced(dead); service.Replace == manifest.ReplaceAfterFence && d.services[id].replacement == nil && len(unfenced) > 0 {
+	if unfenced := d.listUnfenced(dead); service.GetLossPolicy() == manifest.ReplaceAfterFence && d.services[id].replacement == nil && len(unfenced) > 0 {
 		kind, dead = client.DecisionFence, unfenced
 	} else if liveCount > brokenCount && service.StartTogether == manifest.TogetherNone {
 		set.addService(decisionKey{client.DecisionMinReady, target.Target{Kind: target.Service, ID: uint32(id)}}, id).minReady = liveCount - brokenCount

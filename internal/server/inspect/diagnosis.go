@@ -141,7 +141,7 @@ func (d *Diagnosis) diagnoseService(id region.ServiceID) {
 	}
 	d.diagnoseGate(id)
 	// A plan change may have made it replace: never while its replacement runs.
-	result.mustNotRunTwice = service.Replace == manifest.ReplaceAfterFence || len(d.state.ListServiceReplacements(id)) > 0
+	result.mustNotRunTwice = service.GetLossPolicy() == manifest.ReplaceAfterFence || len(d.state.ListServiceReplacements(id)) > 0
 	var found []blockerIndex
 	for _, instance := range service.Instances {
 		if d.state.ReadySet().IsReady(instance) {
@@ -172,7 +172,7 @@ func (d *Diagnosis) diagnoseService(id region.ServiceID) {
 			return d.instanceBlockers[instance] == result.blocker
 		})]
 		d.attachGroupMembers(id)
-		if service.Replace != manifest.ReplaceNever {
+		if service.GetLossPolicy() != manifest.ReplaceNever {
 			d.diagnoseReplacements(id)
 		}
 		d.blockers[result.blocker].serviceCount++

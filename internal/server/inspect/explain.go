@@ -29,7 +29,7 @@ func (d *Diagnosis) Explain(name string) (*client.Explanation, error) {
 	}
 	explanation := &client.Explanation{
 		Subject: d.describeSubject(subject.Kind, subject.ID), Summary: d.summarizeSubject(subject),
-		Instances: d.getTally(subject).InstanceCounts, Chain: []client.Cause{}, Notes: slices.Concat(d.listReplacementNotes(subject), d.listPreparationNotes(subject), d.listNotes(subject)),
+		Instances: d.getTally(subject).InstanceCounts, Chain: []client.Cause{}, Notes: slices.Concat(d.listReplacementNotes(subject), d.listPreparationNotes(subject), d.listCallerNotes(subject), d.listNotes(subject)),
 	}
 	causes := d.groupInstances(subject)
 	var root *blocker

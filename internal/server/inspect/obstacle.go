@@ -17,6 +17,7 @@ const (
 	noObstacle          obstacleKind = iota
 	nextWave                         // none
 	unheard                          // none
+	noCaller                         // service
 	preparing                        // service
 	starting                         // service
 	replacing                        // service
@@ -149,6 +150,9 @@ func (d *Diagnosis) findCapacityObstacle(id region.InstanceID) obstacle {
 	placement := &d.plan.Instances[id]
 	if d.state.IsPaused() {
 		return obstacle{kind: paused}
+	}
+	if d.state.LacksCaller(id) {
+		return d.findCallerObstacle(id)
 	}
 	if d.capture.reservations.IsLeftOut(id) {
 		if domain, isTight := d.findTightDomain(placement.Machine); isTight {

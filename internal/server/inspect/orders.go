@@ -23,6 +23,7 @@ func (d *Diagnosis) listHolds() []client.Cause {
 	holds = append(holds, d.listDowntimeHolds()...)
 	holds = append(holds, d.listMinReadyHolds(d.state.ListLoweredServices()...)...)
 	holds = append(holds, d.listStayOffHolds()...)
+	holds = append(holds, d.listUnplannedCallers(target.Target{Kind: target.Region})...)
 	// Without a normal scheduler nothing waits at a gate, and only a handover shows that there is one.
 	hasScheduler := d.attributeOrder(ledger.ActionHandover) != ""
 	var reasons []string
@@ -69,7 +70,7 @@ func (d *Diagnosis) describeGateWait(id region.MachineID) string {
 	case d.state.IsStandby():
 		return "after a reboot, until the other machines have been heard or a wider outage is found"
 	default:
-		return "until lumen handover, and nothing starts there until lumen gate runs"
+		return "until lumen handover, and nothing starts there until lumen gate runs, apart from gated services"
 	}
 }
 

@@ -39,12 +39,18 @@ func (d *Diagnosis) newLogsRemedy(id region.InstanceID) client.Remedy {
 
 func (d *Diagnosis) listRestartRemedies(id region.InstanceID, condition string) []client.Remedy {
 	name := d.plan.FormatInstance(id)
+	if d.state.IsGated(id) {
+		return []client.Remedy{d.newExitRemedy(id)}
+	}
 	return []client.Remedy{newRemedy(condition, name+" is not ready", "retry", name, "--force"), d.newLogsRemedy(id)}
 }
 
 func (d *Diagnosis) listSlowHolderRemedies(sum *tally) []client.Remedy {
 	if sum.Slow == 0 {
 		return nil
+	}
+	if d.state.IsGated(sum.slowInstance) {
+		return []client.Remedy{d.newExitRemedy(sum.slowInstance)}
 	}
 	name := d.plan.FormatInstance(sum.slowInstance)
 	return []client.Remedy{
@@ -93,7 +99,7 @@ func (d *Diagnosis) listOutageRemedies(found *blocker, needed []region.InstanceI
 	needsFence := len(needed) == 0 && !d.isFenced(found)
 	var chosen []region.MachineID
 	for _, id := range needed {
-		if d.plan.GetService(id).Replace == manifest.ReplaceAfterFence && !d.isFenced(found) {
+		if d.plan.GetService(id).GetLossPolicy() == manifest.ReplaceAfterFence && !d.isFenced(found) {
 			needsFence = true // and its replacement follows
 			continue
 		}

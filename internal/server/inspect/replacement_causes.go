@@ -98,7 +98,7 @@ func (d *Diagnosis) listPlacementPowerRemedies(original region.InstanceID) (reme
 func (d *Diagnosis) describeDueReplacement(found *blocker, name string) (string, []client.Remedy) {
 	waiting := d.services[found.subject].replacement
 	machine := d.plan.Instances[waiting.instance].Machine
-	if d.plan.Services[found.subject].Replace == manifest.ReplaceAfterFence && !d.state.GetMachine(machine).IsFenced {
+	if d.plan.Services[found.subject].GetLossPolicy() == manifest.ReplaceAfterFence && !d.state.GetMachine(machine).IsFenced {
 		return formatText("%s is replaced once fence_command finds its machine off, in %s at the earliest (replace_after %v)",
 			d.locateInstance(waiting.instance), formatSeconds(waiting.delaySeconds), d.plan.ReplaceAfter), []client.Remedy{d.newFenceRemedy(d.machines[machine].outage)}
 	}
@@ -191,7 +191,9 @@ func (d *Diagnosis) listReplacementNotes(subject target.Target) []client.Cause {
 }
 
 func (d *Diagnosis) listLossNotes(subject target.Target, machine region.MachineID) []client.Cause {
-	isStateless := func(id region.InstanceID) bool { return d.plan.GetService(id).Replace == manifest.ReplaceAlways }
+	isStateless := func(id region.InstanceID) bool {
+		return d.plan.GetService(id).GetLossPolicy() == manifest.ReplaceAlways
+	}
 	losses := &d.capture.losses
 	if d.state.ReadySet().IsConfirmed(machine) || d.state.IsStandby() || !slices.ContainsFunc(slices.Collect(d.scanInstances(subject)), isStateless) {
 		return nil

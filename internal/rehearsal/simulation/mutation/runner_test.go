@@ -25,13 +25,14 @@ var (
 // internalDirectory is the base of every path in the mutations.
 const internalDirectory = "../../.."
 
-// These mark the mutations that only a seed with an operator, with plan changes, with replacements, with preparations or with evidence about power can reach.
+// These mark the mutations that only a seed with an operator, with plan changes, with replacements, with preparations, with gated services or with evidence about power can reach.
 const (
 	operatorPromise    = "operator"
 	planPromise        = "plan"
 	replacementPromise = "replacement"
 	powerPromise       = "power"
 	preparePromise     = "prepare"
+	gatedPromise       = "gated"
 )
 
 // regression marks a bug that the product once had. An explicit case pins it, because the seeds that reach it change.
@@ -47,7 +48,7 @@ const simulationPackage = "rehearsal/simulation/protocolsim"
 
 var seedTests = map[string]string{
 	operatorPromise: "TestSeedsWithControlsAndHandover", planPromise: "TestSeedsWithPlanChanges", replacementPromise: "TestSeedsWithReplacements",
-	powerPromise: "TestSeedsWithPowerEvidence", preparePromise: "TestSeedsWithPreparations",
+	powerPromise: "TestSeedsWithPowerEvidence", preparePromise: "TestSeedsWithPreparations", gatedPromise: "TestSeedsWithGatedServices",
 }
 
 // mutation is a one-line bug.

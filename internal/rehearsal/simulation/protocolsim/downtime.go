@@ -73,7 +73,7 @@ func isSeenDown(state *ledger.State, id region.InstanceID) bool {
 
 func hasNoExemption(state *ledger.State, id region.InstanceID) bool {
 	compiled, service := state.Plan(), state.Plan().GetService(id)
-	return service.Replace != manifest.ReplaceAlways &&
+	return service.Replace != manifest.ReplaceAlways && service.Type != manifest.TypeGated &&
 		!hasControlAfter(state, 0, ledger.ActionStart) &&
 		!slices.ContainsFunc(service.Dependencies, func(edge plan.EdgeID) bool { return !compiled.Edges[edge].Soft })
 }

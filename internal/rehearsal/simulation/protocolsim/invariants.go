@@ -25,12 +25,13 @@ type appliedEntry struct {
 type invariantState struct {
 	entries       []appliedEntry // in index order
 	powerOffTimes map[region.BootID]clock.Instant
+	callers       callerHistory
 	// outageTime is the last time at which no ledger node ran, or 0. The next leader must doubt every machine.
 	outageTime clock.Instant
 }
 
 func newInvariantState() invariantState {
-	return invariantState{powerOffTimes: map[region.BootID]clock.Instant{}}
+	return invariantState{powerOffTimes: map[region.BootID]clock.Instant{}, callers: callerHistory{}}
 }
 
 func (v *invariantState) getLatestEntry() appliedEntry {
@@ -73,6 +74,7 @@ func (s *simulation) checkLedger(n *node) {
 			s.checkGrantedPreparations(s.invariants.entries[position-1].state, entry.state)
 			s.checkDowntimeHolds(position, entry.state)
 			s.checkPowerEvidence(s.invariants.entries[position-1].state, entry.state)
+			s.checkGatedGrants(s.invariants.entries[position-1].state, entry.state)
 			s.countReplacements(s.invariants.entries[position-1].state, entry.state)
 			s.checkOpenedGates(s.invariants.entries[position-1].state, entry.state)
 		}

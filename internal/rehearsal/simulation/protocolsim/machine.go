@@ -38,6 +38,7 @@ type machine struct {
 
 	agentMemory
 	normalScheduler
+	otherSupervisor
 }
 
 // agentMemory belongs to the machine's latest agent process.
@@ -80,6 +81,7 @@ func (s *simulation) switchMachinePower(m *machine) {
 	if m.isBooted {
 		m.bootID = region.BootID(strconv.FormatUint(s.random.Uint64(), 36))
 		s.recordEvent(history.Event{Kind: history.MachineBoot, Machine: m.id})
+		s.startOtherSupervisor(m)
 		return
 	}
 	for _, instance := range s.emulator.ListHosted(m.id) {
@@ -108,6 +110,7 @@ func (s *simulation) startAgent(m *machine) {
 	m.agentMemory = agentMemory{core: agent.NewCore(s.readClock(m.host), config), agentPlans: agentPlans{viewPlan: config.Plan, offeredPlans: []*plan.Plan{config.Plan}}}
 	m.pendingLaunches = map[region.Grant]bool{}
 	s.connectAgent(m)
+	s.adoptCallers(m, config.Nonce)
 	m.process.flush = func(now clock.Instant) clock.Instant { return s.flushAgent(m, now) }
 	s.repeatInput(m.process, maxLookupInterval, func(now clock.Instant) { s.lookUpService(m, now) })
 	if s.settings.hasOperator {
@@ -194,6 +197,7 @@ func (s *simulation) flushAgent(m *machine, now clock.Instant) clock.Instant {
 	s.fetchReplacements(m)
 	output := m.core.Flush(now)
 	s.followHandover(m, &output)
+	s.followCallers(m, &output)
 	for _, grant := range output.Stops {
 		s.stopProcess(m, grant)
 	}

@@ -19,6 +19,7 @@ type settings struct {
 	hasPowerEvidence        bool
 	hasPlanChanges          bool
 	restartsAfterPlanChange bool
+	hasGatedServices        bool
 	hasReplacements         bool // replacementFaultKinds occur too
 
 	// dialDelay is that of a region of up to full size, so that the dial policy acts although the region is small.

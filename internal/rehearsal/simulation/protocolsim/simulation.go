@@ -102,8 +102,11 @@ func newSimulation(seed uint64, trace io.Writer) *simulation {
 	if s.settings.hasReplacements {
 		s.declareReplacements()
 	}
-	if s.settings.hasPowerEvidence = seed >= FirstPowerEvidenceSeed; s.settings.hasPowerEvidence {
+	if s.settings.hasPowerEvidence = seed >= FirstPowerEvidenceSeed && seed < FirstGatedSeed; s.settings.hasPowerEvidence {
 		s.declarePowerEvidence()
+	}
+	if s.settings.hasGatedServices = seed >= FirstGatedSeed; s.settings.hasGatedServices {
+		s.declareGatedServices()
 	}
 	if seed%FirstOperatorSeed >= PreparationSeedOffset {
 		addPreparations(s.random, s.manifest, s.scenario)

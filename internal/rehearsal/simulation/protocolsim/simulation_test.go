@@ -66,6 +66,8 @@ func TestSeedsWithPreparations(t *testing.T) {
 
 func TestSeedsWithPowerEvidence(t *testing.T) { checkSeeds(t, FirstPowerEvidenceSeed) }
 
+func TestSeedsWithGatedServices(t *testing.T) { checkSeeds(t, FirstGatedSeed) }
+
 func checkSeeds(t *testing.T, first uint64) { checkSeedCount(t, first, *seedCount) }
 
 func checkSeedCount(t *testing.T, first, count uint64) {
@@ -106,7 +108,10 @@ func requireCoverage(t *testing.T, first uint64, counts map[string]int) {
 	for _, kind := range faultKinds {
 		expected = append(expected, kind.name)
 	}
-	if first >= FirstPowerEvidenceSeed {
+	if first >= FirstGatedSeed {
+		expected = append(expected, "released caller", "added caller", "released caller without lumen gate", "withdrawn call", "joined grant",
+			"grant closed by a call", "gated grant without a record")
+	} else if first >= FirstPowerEvidenceSeed {
 		expected = append(expected, "automatic fence", "unpowered machine", "control stay_off", "control allow_on", "ready replacement with after_fence")
 	} else if first >= FirstReplacementSeed {
 		expected = append(expected, "ready replacement with always", "ready replacement with after_fence", "apply", "open gate")

@@ -1,0 +1,81 @@
+package agent
+
+import (
+	"slices"
+	"testing"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/testsupport/regiontest"
+)
+
+// newGatedAgent has app as a gated service with two instances, and has registered.
+func newGatedAgent(t *testing.T) *testAgent {
+	compiled := regiontest.CompilePlan(t, regiontest.TwoMachines+
+		`services: [{name: db, machines: [m1]}, {name: app, type: gated, machines: [m2, m2], depends_on: [db]}]`)
+	a := &testAgent{t: t, Core: NewCore(0, CoreConfig{Plan: compiled, Machine: 1, BootID: "boot", Nonce: testNonce})}
+	a.SetUpstreams(0, testTopology, 0)
+	update := a.buildUpdate(0)
+	update.Assignments[0].Grants = nil
+	a.expectLaunches(update)
+	return a
+}
+
+func (a *testAgent) addCaller(id string) *Caller {
+	caller := &Caller{Service: "App", ID: id}
+	a.AddCaller(caller)
+	return caller
+}
+
+func TestGrantWithoutACallerIsReturned(t *testing.T) {
+	a := newGatedAgent(t)
+	caller := a.addCaller("a")
+	a.Flush(a.now)
+	a.RemoveCaller(caller)
+	a.expectLaunches(a.buildUpdate(1))
+	if actual := a.grants[app].InstanceState; actual != buildState(1, region.PhaseReturned) {
+		t.Fatalf("state = %v, expected a returned grant", actual)
+	}
+	a.addCaller("a")
+	a.expectLaunches(a.buildUpdate(2), 2)
+}
+
+// P3: one pod or unit never holds two grants.
+func TestRepeatedCallIsMatchedWithItsGrant(t *testing.T) {
+	a := newGatedAgent(t)
+	first := a.addCaller("a")
+	a.expectLaunches(a.buildUpdate(1), 1)
+	a.RemoveCaller(first)
+	repeated := a.addCaller("a")
+	for _, id := range []string{"a", "b", "c"} {
+		a.addCaller(id)
+	}
+	expected := []RepeatedCall{{region.Grant{Instance: app, Generation: 1}, repeated, true}}
+	if actual := slices.Concat(a.Flush(a.now).RepeatedCalls, a.Flush(a.now).RepeatedCalls); !slices.Equal(actual, expected) {
+		t.Fatalf("repeated calls = %v, expected %v", actual, expected)
+	}
+	callers := a.callers.getUnacknowledged()
+	if !slices.Equal(callers.Instances, []region.InstanceID{app, app + 1}) || !slices.Equal(callers.Unplanned, []ledger.UnplannedCaller{{Service: "app", ID: "c"}}) {
+		t.Fatalf("reported callers = %v, expected both instances, and c as unplanned", callers)
+	}
+
+	update := a.buildUpdate(1)
+	update.Assignments[0].Stops = update.Assignments[0].Grants
+	a.RemoveCaller(repeated)
+	if actual := a.expectLaunches(update).RepeatedCalls; len(actual) != 1 || actual[0].MayJoin {
+		t.Fatalf("repeated calls after a stop order = %v, expected one that may not join", actual)
+	}
+}
+
+// P2: the start of a second pod must not be charged to the grant of the first.
+func TestCallerIsNotMatchedWithTheGrantOfAnother(t *testing.T) {
+	a := newGatedAgent(t)
+	first := a.addCaller("a")
+	a.expectLaunches(a.buildUpdate(1), 1)
+	a.RemoveCaller(first)
+	a.addCaller("b")
+	a.addCaller("c")
+	if actual := a.Flush(a.now).RepeatedCalls; actual != nil {
+		t.Fatalf("repeated calls = %v, expected none", actual)
+	}
+}

@@ -1,0 +1,68 @@
+package wait
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func requireSuccess(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func startCaller(t *testing.T, directory string) <-chan error {
+	result := make(chan error, 1)
+	go func() {
+		result <- AwaitRelease(t.Context(), directory, "boot-2", Request{Service: "db", ID: "db-0"}, func(string) {})
+	}()
+	return result
+}
+
+func TestCallerOutlastsAgentsUntilItIsReleased(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	result := startCaller(t, directory)
+	for _, releases := range []bool{false, true} {
+		server, err := Listen(directory)
+		requireSuccess(t, err)
+		call, err := server.Accept()
+		requireSuccess(t, err)
+		socket, err := os.Stat(filepath.Join(directory, socketName))
+		requireSuccess(t, err)
+		if _, err := Listen(directory); err == nil || socket.Mode().Perm() != socketMode || call.PID != os.Getpid() || call.ID != "db-0" || len(result) > 0 {
+			t.Fatalf("second Listen: %v; socket mode %v; call %+v; results %d", err, socket.Mode(), call, len(result))
+		}
+		if server.Close(); releases {
+			requireSuccess(t, call.Release())
+		}
+		ended, cancel := context.WithCancel(t.Context())
+		cancel()
+		call.AwaitEnd(ended)
+	}
+	requireSuccess(t, <-result)
+}
+
+func TestOnlyTheGateOfThisBootPassesWithoutAnAgent(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	var fileSystem unix.Statfs_t
+	if requireSuccess(t, unix.Statfs(directory, &fileSystem)); fileSystem.Type == unix.TMPFS_MAGIC {
+		t.Skip("no marker on a tmpfs is from an earlier boot")
+	}
+	requireSuccess(t, MarkGateOpen(directory, "boot-1"))
+	result := startCaller(t, directory)
+	select {
+	case <-result:
+		t.Fatal("the caller passed the gate of an earlier boot")
+	case <-time.After(3 * pollInterval):
+	}
+	requireSuccess(t, MarkGateOpen(directory, "boot-2"))
+	requireSuccess(t, <-result)
+}

@@ -1,0 +1,70 @@
+package scheduler
+
+import (
+	"testing"
+	"time"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/testsupport/regiontest"
+)
+
+func (l *testLeader) reportCallers(machine region.MachineID, callers ledger.Callers) {
+	record := l.state.GetMachine(machine)
+	l.applyBatch(ledger.Batch{Reports: []ledger.Report{{Machine: machine, Registration: record.Registration, Sequence: record.Sequence + 1, Callers: &callers}}})
+}
+
+// expectAdded runs passes for 5 s, and returns the replacements.
+func (l *testLeader) expectAdded(expectedCount int) []region.InstanceID {
+	l.t.Helper()
+	l.advanceTime(5 * time.Second)
+	actual := l.state.ListReplacements()
+	if len(actual) != expectedCount {
+		l.t.Fatalf("replacements = %v, expected %d", actual, expectedCount)
+	}
+	return actual
+}
+
+var webCaller = ledger.Callers{Unplanned: []ledger.UnplannedCaller{{Service: "web", ID: "web-x"}}}
+
+func TestUnplannedCallerGetsAnInstanceWhileItNeedsOne(t *testing.T) {
+	l := newTestLeader(t, 0, regiontest.TwoMachines+`services: [{name: web, type: gated, replace: always, machines: [m1]}]`)
+	l.reportCallers(1, webCaller)
+	added := l.expectAdded(1)
+	if phase := l.state.GetInstance(added[0]).Phase; phase != region.PhaseIdle {
+		t.Fatalf("the added instance is %s before its caller is bound to it", phase)
+	}
+	l.reportCallers(1, ledger.Callers{Instances: added})
+	l.advanceTime(5 * time.Second)
+	if phase := l.state.GetInstance(added[0]).Phase; phase != region.PhaseStarting {
+		t.Fatalf("the added instance is %s, expected starting", phase)
+	}
+	l.reportCallers(1, ledger.Callers{})
+	l.expectAdded(1)
+	l.reportInstance(added[0], region.PhaseExitedAfterReady)
+	l.expectAdded(0)
+}
+
+func TestUnplannedCallerTakesNoPowerOfADeclaredInstance(t *testing.T) {
+	l := newTestLeader(t, 0, regiontest.TwoMachines+`services:
+- {name: db, type: gated, priority: 0, start_watts: 900, run_watts: 100, machines: [m1]}
+- {name: web, type: gated, replace: always, start_watts: 200, run_watts: 200, machines: [m1]}`)
+	l.reportCallers(1, webCaller)
+	l.expectAdded(0)
+	l.reportCallers(0, ledger.Callers{Instances: []region.InstanceID{0}})
+	l.expectStarting(startCounts{"db": 1})
+	l.reportStarts("db", region.PhaseRunning)
+	l.expectAdded(1)
+}
+
+func TestLostGatedInstanceIsNotReplaced(t *testing.T) {
+	l := newTestLeader(t, 0, regiontest.TwoMachines+`services: [{name: web, type: gated, replace: always, machines: [m1]}]`)
+	l.reportCallers(0, ledger.Callers{Instances: []region.InstanceID{0}})
+	for range 4 {
+		l.advanceTime(time.Minute)
+		l.reportStarts("web", region.PhaseExited)
+	}
+	if l.expectAdded(0); l.instances[0].loss != notLost {
+		t.Fatal("a gated instance counts as lost")
+	}
+}
