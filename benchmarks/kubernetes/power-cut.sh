@@ -1,0 +1,199 @@
+#!/bin/bash
+# Cuts the power of two real Kubernetes clusters, one with Lumen and one without, and times their recoveries in turn.
+# Each has a control plane machine and 3 nodes, and runs application.py. It prints CSV, and fails if Lumen breaks
+# the order or the budget, or if a pod is evicted.
+#
+# Needs root, Go, Python, openssl, etcd, the programs of Kubernetes 1.34, containerd, runc and the CNI plugins.
+# Usage: [CNI_DIRECTORY=/usr/lib/cni] [MODES="lumen plain"] power-cut.sh [RUN_COUNT]
+set -euo pipefail
+repository=$(realpath "$(dirname "$0")/../..")
+export here=$repository/benchmarks/kubernetes repository run_count=${1:-3} modes=${MODES:-lumen plain} start_limit=10
+source "$repository/benchmarks/isolation.sh"
+
+# write_image NAME writes an archive whose one layer has the workload program.
+write_image() {
+  local directory=$work/image
+  mkdir -p "$directory"
+  CGO_ENABLED=0 go build -C "$repository" -o "$directory/workload" ./benchmarks/kubernetes/workload
+  tar -C "$directory" -cf "$directory/layer.tar" workload
+  echo '{"os": "linux", "architecture": "'"$(go env GOARCH)"'", "config": {"Entrypoint": ["/workload"]},
+    "rootfs": {"type": "layers", "diff_ids": ["sha256:'"$(sha256sum <"$directory/layer.tar" | cut -d' ' -f1)"'"]}}' >"$directory/config.json"
+  echo '[{"Config": "config.json", "RepoTags": ["'"$1"'"], "Layers": ["layer.tar"]}]' >"$directory/manifest.json"
+  tar -C "$directory" -cf "$work/image.tar" manifest.json config.json layer.tar
+}
+
+write_kubernetes_files() {
+  local token
+  token=$(openssl rand -hex 16)
+  openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=api -addext subjectAltName=IP:10.200.0.10 -keyout "$work/api.key" -out "$work/api.crt" 2>/dev/null
+  echo "$token,admin,admin,system:masters" >"$work/tokens.csv"
+  cat >"$work/kubeconfig" <<END
+{apiVersion: v1, kind: Config, current-context: test, contexts: [{name: test, context: {cluster: test, user: admin, namespace: shop}}],
+ clusters: [{name: test, cluster: {server: "https://10.200.0.10:6443", certificate-authority: $work/api.crt}}], users: [{name: admin, user: {token: "$token"}}]}
+END
+  sed -i '1i ---' "$work/kubeconfig"
+  cat >"$work/containerd.toml" <<END
+version = 2
+disabled_plugins = ["io.containerd.internal.v1.opt", "io.containerd.snapshotter.v1.aufs"]
+[plugins."io.containerd.grpc.v1.cri"]
+sandbox_image = "localhost/workload:1"
+restrict_oom_score_adj = true
+disable_apparmor = true
+cni = {bin_dir = "${CNI_DIRECTORY:-/usr/lib/cni}", conf_dir = "/run/cni"}
+END
+  cat >"$work/kubelet.yaml" <<END
+apiVersion: kubelet.config.k8s.io/v1beta1
+kind: KubeletConfiguration
+containerRuntimeEndpoint: unix:///run/containerd/containerd.sock
+authentication: {webhook: {enabled: false}}
+authorization: {mode: AlwaysAllow}
+healthzBindAddress: 0.0.0.0
+cgroupDriver: cgroupfs
+cgroupsPerQOS: false
+enforceNodeAllocatable: []
+oomScoreAdj: 0
+makeIPTablesUtilChains: false
+protectKernelDefaults: true
+failSwapOn: false
+resolvConf: ""
+volumePluginDir: /var/lib/volume-plugins
+# The host's disk may be full of other things.
+evictionHard: {nodefs.available: 0%, imagefs.available: 0%}
+imageGCHighThresholdPercent: 100
+END
+}
+
+# write_base_file declares what Lumen starts itself. With the default watts, the budget is a limit on concurrent starts.
+write_base_file() {
+  declare_component() {
+    echo "  - {name: $1, command: [$here/component.sh, $work, '\${LUMEN_ADDRESS}', $1], env: {PATH: '$PATH', HOME: /run, TMPDIR: /run}, start_estimate: 3s, $2}"
+  }
+  cat <<END
+version: 1
+region: kubernetes
+orchestrator: {nodes: [{name: ledger1, address: 10.200.0.1}, {name: ledger2, address: 10.200.0.2}, {name: ledger3, address: 10.200.0.3}]}
+domains: [{name: site, budget_watts: $start_limit}]
+machines:
+  - {name: control, address: 10.200.0.10, domain: site}
+$(for number in 1 2 3; do echo "  - {name: node$number, address: 10.200.0.$number, domain: site}"; done)
+services:
+END
+  declare_component etcd "machines: [control], port: 2379, probe: {http: /health}"
+  declare_component apiserver "machines: [control], depends_on: [etcd], probe: {exec: [kubectl, --kubeconfig, $work/kubeconfig, get, --raw, /readyz]}"
+  declare_component controller-manager "machines: [control], depends_on: [apiserver], port: 10257"
+  declare_component scheduler "machines: [control], depends_on: [apiserver], port: 10259"
+  declare_component containerd "machines: [node1, node2, node3], probe: {exec: [ctr, version]}"
+  declare_component kubelet "machines: [node1, node2, node3], depends_on: [apiserver, {service: containerd, scope: machine}], port: 10248, probe: {http: /healthz}"
+}
+
+# boot_machine MODE is the first process of a machine.
+boot_machine() {
+  local components=(etcd apiserver controller-manager scheduler) number component
+  if [[ $machine != control ]]; then
+    components=(containerd kubelet)
+    mkdir /run/{cni,shared}
+    mount --bind "$work/shared" /run/shared
+    echo '{"cniVersion": "0.4.0", "name": "pods", "type": "bridge", "isDefaultGateway": true,
+      "ipam": {"type": "host-local", "subnet": "10.244.'"${machine#node}"'.0/24"}}' >/run/cni/pods.conf
+    for number in 1 2 3; do [[ $machine == "node$number" ]] || ip route add "10.244.$number.0/24" via "10.200.0.$number"; done
+    if [[ ! -d /var/lib/containerd ]]; then wait_until 120 ctr -n k8s.io images import "$work/image.tar" & fi
+  fi
+  if [[ $1 == plain ]]; then
+    for component in "${components[@]}"; do run_forever "$here/component.sh" "$work" "$address" "$component" & done
+  else
+    mkdir /run/lumen
+    if [[ $machine != control ]]; then run_forever lumen server "$work/cluster/nodes/ledger${machine#node}" & fi
+    run_forever lumen agent "$work/cluster/machines/$machine" &
+    lumen gate "$work/cluster/machines/$machine" & # the evidence that nothing else starts what Lumen does
+  fi
+  wait
+}
+
+power_on_cluster() {
+  rm -rf "$work/shared"
+  mkdir "$work/shared"
+  for number in 1 2 3; do power_on "node$number" "$number" "$work/$1/node$number" "boot_machine $1"; done
+  power_on control 10 "$work/$1/control" "boot_machine $1"
+}
+
+run_lumen() { lumen "$@" --config "$work/cluster/operator.yaml"; }
+
+list_pods() { kubectl get pods -o custom-columns=:metadata.uid,:spec.nodeName,:metadata.deletionTimestamp --no-headers | sort; }
+
+hand_over() { wait_until 120 run_lumen handover --reason "the region serves"; }
+
+# install_application MODE leaves a cluster that was running normally when its power was cut.
+install_application() {
+  if [[ $1 == lumen ]]; then
+    write_base_file >"$work/base.yaml"
+    lumen init "$work/base.yaml" --output "$work/cluster" >/dev/null
+  fi
+  power_on_cluster "$1"
+  wait_until 180 kubectl wait --for condition=Ready node/node{1,2,3}
+  kubectl create namespace shop >/dev/null
+  wait_until 60 kubectl get serviceaccount default
+  if [[ $1 == lumen ]]; then
+    hand_over
+    kubectl apply -f "$repository/deploy/kubernetes/lumen-wait.yaml" >/dev/null
+    kubectl label namespace shop lumen.example/gated=true >/dev/null
+    wait_until 60 bash -c 'kubectl run test --image localhost/workload:1 --dry-run=server -o json | grep lumen-wait'
+  fi
+  for level in 0 1 2 3 4 5; do
+    "$here/application.py" level $level | kubectl apply -f - >/dev/null
+    wait_until 180 kubectl rollout status --watch --timeout 30s deployment,statefulset
+  done
+  list_pods >"$work/$1/pods"
+  if [[ $1 == lumen ]]; then
+    kubectl get nodes,pods --all-namespaces -o json >"$work/pods.json"
+    if grep -q tolerationSeconds "$work/pods.json"; then echo "a pod would be evicted from a late node" >&2 && return 1; fi
+    echo "service_defaults: {supervisor: kubelet}" >>"$work/base.yaml"
+    lumen import kubernetes "$work/pods.json" --base "$work/base.yaml" >"$work/region.yaml"
+    run_lumen apply "$work/region.yaml" --reason "the application" >/dev/null
+    sleep 5 # for the agents to store the plan
+  fi
+  cut_power
+}
+
+# check_standby_start requires that a pod starts while the whole ledger is frozen, and prints how long its init container ran.
+check_standby_start() {
+  local servers
+  servers=$(pgrep -f '^lumen server') # only this PID namespace is listed
+  kill -STOP $servers
+  sleep 6
+  kubectl run standby --image localhost/workload:1 >/dev/null
+  kubectl wait --for condition=Ready pod/standby --timeout 30s >/dev/null
+  kubectl get pod standby -o jsonpath='# standby, no ledger: lumen-wait ran from {.status.initContainerStatuses[0].state.terminated.startedAt} to {.status.initContainerStatuses[0].state.terminated.finishedAt}{"\n"}'
+  kubectl delete pod standby --grace-period 1 >/dev/null
+  kill -CONT $servers
+}
+
+time_recovery() {
+  local start_time=$EPOCHREALTIME figures restart_count peak_count early_count
+  power_on_cluster "$1"
+  wait_until 1200 "$here/application.py" measure "$work/shared/events" "$start_time"
+  figures=$("$here/application.py" measure "$work/shared/events" "$start_time")
+  echo "$1,$2,$figures"
+  list_pods | diff "$work/$1/pods" - >&2
+  if [[ $1 == lumen ]]; then
+    IFS=, read -r _ _ restart_count peak_count early_count <<<"$figures"
+    ((restart_count == 0 && peak_count <= start_limit && early_count == 0))
+    hand_over
+    if (($2 == run_count)); then check_standby_start; fi
+  fi
+  wait_until 120 kubectl wait --for condition=Ready pods --all
+  cut_power
+}
+
+compare_recoveries() {
+  export KUBECONFIG=$work/kubeconfig HOME=$work
+  for mode in $modes; do install_application "$mode"; done
+  echo mode,run,serving_seconds,all_ready_seconds,restarts,peak_starts,early_starts
+  for run in $(seq "$run_count"); do
+    for mode in $modes; do time_recovery "$mode" "$run"; done
+  done
+}
+
+prepare_work
+write_image localhost/workload:1
+write_kubernetes_files
+run_isolated compare_recoveries
