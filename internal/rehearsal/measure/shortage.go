@@ -33,11 +33,7 @@ type domainClaims struct {
 
 func (t *Tracker) sumClaims() []domainClaims {
 	claims := make([]domainClaims, len(t.layout.Domains))
-	hasDarkMachine, isBlocked := t.progress.MachinesBooted < len(t.machines), make([]bool, len(t.services))
-	for _, id := range t.layout.Order {
-		shared := t.findServiceObstacle(id)
-		isBlocked[id] = shared.kind == obstacleDependency || !t.canFormGroup(id, shared)
-	}
+	hasDarkMachine, isBlocked := t.progress.MachinesBooted < len(t.machines), t.findBlockedByDarkMachines()
 	for machine, hosted := range t.layout.Hosted {
 		isDark := !t.machines[machine].powered
 		var own domainClaims
@@ -52,7 +48,7 @@ func (t *Tracker) sumClaims() []domainClaims {
 					own.blockedWatts += service.StartWatts
 				}
 			case t.isPending(id):
-				if own.pendingWatts += steady; hasDarkMachine && isBlocked[t.layout.ServiceOf[id]] {
+				if own.pendingWatts += steady; isBlocked[t.layout.ServiceOf[id]] {
 					own.blockedWatts, own.darkSurge = own.blockedWatts+steady, max(own.darkSurge, getGroupSurge(service))
 				}
 			case hasDarkMachine && !state.live && !t.layout.IsReplacement(id):
@@ -69,6 +65,25 @@ func (t *Tracker) sumClaims() []domainClaims {
 		}
 	}
 	return claims
+}
+
+// findBlockedByDarkMachines returns, by service, whether a dark machine keeps its quorum or a hard dependency below min_ready.
+func (t *Tracker) findBlockedByDarkMachines() []bool {
+	isBlocked, isLate := make([]bool, len(t.services)), make([]bool, len(t.services))
+	for _, id := range t.layout.Order {
+		service, poweredCount := &t.layout.Services[id], 0
+		for _, instance := range service.Instances {
+			if t.machines[instance.Machine].powered {
+				poweredCount++
+			}
+		}
+		isBlocked[id] = poweredCount < service.MinReady && service.StartTogether != manifest.TogetherNone
+		for _, edge := range t.layout.Hard[id] {
+			isBlocked[id] = isBlocked[id] || !edge.MachineScope && isLate[edge.Service]
+		}
+		isLate[id] = (isBlocked[id] || poweredCount < service.MinReady) && !t.isGateOpen(id)
+	}
+	return isBlocked
 }
 
 // getGroupSurge returns the most that a start of a service, or of its start_together group, draws above its steady draw.
