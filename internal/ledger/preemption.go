@@ -22,6 +22,9 @@ type Preemption struct {
 	// AllowsRepeat permits victims that have already been preempted in this boot. Only the leader has a
 	// clock, so it is taken on trust that their present start has had its time.
 	AllowsRepeat bool
+	// IsAnticipated means that Beneficiary may fit now, but that no order of the remaining starts fits once the
+	// victims run. Only the leader searches those orders, so the ledger requires only that Beneficiary is idle.
+	IsAnticipated bool
 }
 
 // IsPreempting reports whether the instance's agent has been told to end its open grant unless that has become ready.
@@ -113,6 +116,10 @@ func (s *State) awaitsOnlyCapacity(id region.InstanceID) bool {
 	return reason.IsCapacity() || reason == ReasonNone && s.CountMissingMembers(service) > 0
 }
 
+func (s *State) isAnticipatedFor(preemption Preemption) bool {
+	return preemption.IsAnticipated && !preemption.Beneficiary.IsReplacement() && s.GetInstance(preemption.Beneficiary).Phase == region.PhaseIdle
+}
+
 // IsCapacity reports whether the reason is a budget or a start limit.
 func (r Reason) IsCapacity() bool {
 	return r == ReasonMachineLimit || r == ReasonServiceLimit || r == ReasonDependentLimit || r == ReasonBudget
@@ -124,7 +131,7 @@ func (s *State) applyPreemptions(preemptions []Preemption) {
 	}
 	blockages := s.NewBlockageCache()
 	for _, preemption := range preemptions {
-		if !s.awaitsOnlyCapacity(preemption.Beneficiary) {
+		if !s.awaitsOnlyCapacity(preemption.Beneficiary) && !s.isAnticipatedFor(preemption) {
 			continue
 		}
 		firstIndex := len(s.changes.Preempted)
@@ -170,6 +177,7 @@ func encodePreemption(preemption Preemption) *lumenpb.Preemption {
 		VictimInstances:   column.Map(preemption.Victims, func(victim region.Grant) uint32 { return uint32(victim.Instance) }),
 		VictimGenerations: column.Map(preemption.Victims, func(victim region.Grant) uint32 { return uint32(victim.Generation) }),
 		AllowsRepeat:      preemption.AllowsRepeat,
+		IsAnticipated:     preemption.IsAnticipated,
 	}
 }
 
@@ -182,7 +190,7 @@ func decodePreemptions(compiled *plan.Plan, messages []*lumenpb.Preemption) (pre
 		if isOutside(message.Beneficiary) || slices.ContainsFunc(message.VictimInstances, isOutside) {
 			return nil, errOutsidePlan
 		}
-		preemption := Preemption{Beneficiary: region.InstanceID(message.Beneficiary), AllowsRepeat: message.AllowsRepeat}
+		preemption := Preemption{Beneficiary: region.InstanceID(message.Beneficiary), AllowsRepeat: message.AllowsRepeat, IsAnticipated: message.IsAnticipated}
 		for i, instance := range message.VictimInstances {
 			preemption.Victims = append(preemption.Victims, region.Grant{Instance: region.InstanceID(instance), Generation: region.Generation(message.VictimGenerations[i])})
 		}

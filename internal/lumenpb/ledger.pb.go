@@ -721,6 +721,7 @@ type Preemption struct {
 	VictimInstances   []uint32               `protobuf:"varint,2,rep,packed,name=victim_instances,json=victimInstances,proto3" json:"victim_instances,omitempty"`
 	VictimGenerations []uint32               `protobuf:"varint,3,rep,packed,name=victim_generations,json=victimGenerations,proto3" json:"victim_generations,omitempty"`
 	AllowsRepeat      bool                   `protobuf:"varint,4,opt,name=allows_repeat,json=allowsRepeat,proto3" json:"allows_repeat,omitempty"`
+	IsAnticipated     bool                   `protobuf:"varint,220,opt,name=is_anticipated,json=isAnticipated,proto3" json:"is_anticipated,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -779,6 +780,13 @@ func (x *Preemption) GetVictimGenerations() []uint32 {
 func (x *Preemption) GetAllowsRepeat() bool {
 	if x != nil {
 		return x.AllowsRepeat
+	}
+	return false
+}
+
+func (x *Preemption) GetIsAnticipated() bool {
+	if x != nil {
+		return x.IsAnticipated
 	}
 	return false
 }
@@ -1748,13 +1756,14 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\vheard_index\x18\x02 \x01(\x04R\n" +
 	"heardIndex\x12\x1b\n" +
 	"\tend_index\x18\x03 \x01(\x04R\bendIndex\x12\x19\n" +
-	"\bend_time\x18\x04 \x01(\x03R\aendTime\"\xad\x01\n" +
+	"\bend_time\x18\x04 \x01(\x03R\aendTime\"\xd5\x01\n" +
 	"\n" +
 	"Preemption\x12 \n" +
 	"\vbeneficiary\x18\x01 \x01(\rR\vbeneficiary\x12)\n" +
 	"\x10victim_instances\x18\x02 \x03(\rR\x0fvictimInstances\x12-\n" +
 	"\x12victim_generations\x18\x03 \x03(\rR\x11victimGenerations\x12#\n" +
-	"\rallows_repeat\x18\x04 \x01(\bR\fallowsRepeat\"\x9b\x01\n" +
+	"\rallows_repeat\x18\x04 \x01(\bR\fallowsRepeat\x12&\n" +
+	"\x0eis_anticipated\x18\xdc\x01 \x01(\bR\risAnticipated\"\x9b\x01\n" +
 	"\x13ReplacementCommands\x12 \n" +
 	"\vretirements\x18\x01 \x03(\aR\vretirements\x12\x1f\n" +
 	"\vcreated_ids\x18\x02 \x03(\aR\n" +

@@ -168,7 +168,7 @@ func (s *Scheduler) continueGroups() {
 		}
 		switch {
 		case len(s.wave.held) > start.heldCount || s.awaitsLocalDependency(service):
-		case isWhole && s.hasEnoughMembers(service):
+		case isWhole && s.hasEnoughMembers(service) && s.hasTimelyMember(service):
 			s.holdRemainingMembers(service)
 		default:
 			s.holdFailedMembers(service)
@@ -216,6 +216,12 @@ func (s *Scheduler) isAbandoned(id region.InstanceID) bool {
 func (s *Scheduler) hasEnoughMembers(id region.ServiceID) bool {
 	service := &s.plan.Services[id]
 	return len(slices.DeleteFunc(slices.Clone(service.Instances), s.isAbandoned)) >= service.MinReady
+}
+
+// hasTimelyMember reports whether a member is starting and not overdue. Overdue members may never finish,
+// so a hold that lasted as long as they start could keep other services from starting for good.
+func (s *Scheduler) hasTimelyMember(id region.ServiceID) bool {
+	return slices.ContainsFunc(s.plan.Services[id].Instances, func(member region.InstanceID) bool { return s.instances[member].isTimely() })
 }
 
 func (s *Scheduler) fitsRemainingMembers(service region.ServiceID) bool {

@@ -1,10 +1,13 @@
 package scheduler
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/plan/target"
 )
 
 // The member stands for one that an earlier plan started. m1 admits one of the two that the quorum still needs.
@@ -17,12 +20,7 @@ machines:
 services:
   - {name: group, priority: 0, min_ready: 3, start_together: all, start_watts: 10, machines: [m2, m1, m1]}
   - {name: unrelated, start_watts: 20, machines: [m2]}`)
-	l.applyBatch(ledger.Batch{Generation: l.state.Generation() + 1})
-	l.applyBatch(ledger.Batch{Registrations: []ledger.Registration{{
-		Machine: 1, Previous: l.state.GetMachine(1).Registration, BootID: l.state.GetMachine(1).BootID, Nonce: 2,
-		Inventory: []region.InstanceState{{Grant: region.Grant{Generation: l.state.Generation()}, Phase: region.PhaseStarting}},
-	}}})
-	l.applyBatch(ledger.Batch{Confirmations: []ledger.Confirmation{{Machine: 1, HeardIndex: l.state.Index()}}})
+	l.adoptStarts(1, 0)
 	l.expectStarting(startCounts{"group": 1, "unrelated": 1})
 }
 
@@ -39,4 +37,46 @@ func TestGroupBehindAClosedGateHoldsNoCapacity(t *testing.T) {
 	l.applyBatch(ledger.Batch{Suspensions: []region.MachineID{2}})
 	l.bootMachine(0)
 	l.expectStarting(startCounts{"group": 1, "unrelated": 1})
+}
+
+// adoptStarts registers machine with a starting process of each instance, as an earlier plan may have left them.
+func (l *testLeader) adoptStarts(machine region.MachineID, instances ...region.InstanceID) {
+	l.applyBatch(ledger.Batch{Generation: l.state.Generation() + 1})
+	previous := l.state.GetMachine(machine)
+	registration := ledger.Registration{Machine: machine, Previous: previous.Registration, BootID: previous.BootID, Nonce: previous.Nonce + 1}
+	for _, id := range instances {
+		registration.Inventory = append(registration.Inventory, region.InstanceState{Grant: region.Grant{Instance: id, Generation: l.state.Generation()}, Phase: region.PhaseStarting})
+	}
+	l.applyBatch(ledger.Batch{Registrations: []ledger.Registration{registration}})
+	l.applyBatch(ledger.Batch{Confirmations: []ledger.Confirmation{{Machine: machine, HeardIndex: l.state.Index()}}})
+}
+
+// An operator has stopped the members that the quorum needs. unrelated needs the power of the missing
+// members in one case, and that of the waiting member too in the other.
+func TestGroupThatCannotFormLetsOthersStart(t *testing.T) {
+	for startWatts, expectedStopCount := range map[int]int{20: 0, 30: 1} {
+		l := newTestLeader(t, PolicyDefault, fmt.Sprintf(`
+domains: [{name: site, budget_watts: 35}]
+machines:
+  - {name: m1, address: 127.1.0.1, domain: site}
+  - {name: m2, address: 127.1.0.2, domain: site}
+services:
+  - {name: group, priority: 0, min_ready: 2, start_together: all, start_watts: 10, machines: [m1, m2, m2]}
+  - {name: unrelated, start_watts: %d, machines: [m1]}`, startWatts))
+		l.adoptStarts(0, 0)
+		l.applyBatch(ledger.Batch{Controls: []ledger.Control{{Action: ledger.ActionStop, Target: target.Target{Kind: target.Instance, ID: 1}}, {Action: ledger.ActionStop, Target: target.Target{Kind: target.Instance, ID: 2}}}})
+		l.expectStarting(startCounts{"group": 1})
+		l.advanceTime(3 * time.Minute)
+		stops := l.state.ListPreemptions(0)
+		if len(stops) != expectedStopCount {
+			t.Fatalf("start_watts %d: preemptions %v, expected %d", startWatts, stops, expectedStopCount)
+		}
+		for _, grant := range stops {
+			l.reportInstance(grant.Instance, region.PhaseExited)
+		}
+		l.advanceTime(3 * time.Second)
+		if phase := l.state.GetInstance(3).Phase; phase != region.PhaseStarting {
+			t.Errorf("start_watts %d: unrelated/0 is %s, expected starting", startWatts, phase)
+		}
+	}
 }

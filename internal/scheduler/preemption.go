@@ -70,8 +70,8 @@ func (s *Scheduler) listDuePreemptions(now clock.Instant) []ledger.Preemption {
 	// While starts are blocked, time alone can permit a preemption.
 	p.isOutdated, p.admissions, p.blockedPower = len(blocked) > 0, nil, blockedPower{}
 	s.updateOrderTimes(now, blocked)
-	var preemptions []ledger.Preemption
-	if len(blocked) > 0 {
+	preemptions := s.listAnticipatedPreemptions(now)
+	if len(blocked) > 0 && len(preemptions) == 0 {
 		selected := s.buildNeedGraph(now, blockages, blocked).selectVictims()
 		p.blockedPower = selected.sumBlockedPower()
 		p.admissions, preemptions, stepCount = selected.admissions, selected.preemptions, stepCount+selected.stepCount

@@ -34,6 +34,8 @@ type reordering struct {
 	requirements [][]requirement
 	quorumCounts map[region.ServiceID]int // of a group: what its finished members lack of min_ready
 	retriable    startSet                 // the starts that are expected to end, and may then need another attempt
+	blocked      startSet
+	obstructing  startSet // blocked starts beside whose steady draw no order fits; they count as not started
 	isFinishable map[startSet]bool
 	stepCount    int
 }
@@ -51,7 +53,7 @@ func (s *Scheduler) updateReordering() {
 	}
 	r.isOutdated, r.reordering = false, nil
 	if r.isBinding() && r.unfinishedCount <= maxReorderedCount && !r.fitsInSequence() {
-		if found := s.newReordering(); found.canFinish(s.getStarted(found)) {
+		if found := s.newReordering(); found.canFinish(s.getStarted(found)) || s.markObstructingStarts(found) {
 			r.reordering = found
 		}
 	}
@@ -99,7 +101,9 @@ func (s *Scheduler) newReordering() *reordering {
 		if s.instances[id].phase.IsOpen() {
 			o.addDraw(o.headrooms, id, s.plan.GetService(id).GetSteadyWatts())
 		}
-		if s.instances[id].getStage() == stageStarting && !s.instances[id].isOverdue && !blockages.IsBlocked(id) {
+		if blockages.IsBlocked(id) {
+			o.blocked |= bit
+		} else if s.instances[id].getStage() == stageStarting && !s.instances[id].isOverdue {
 			o.retriable |= bit
 		}
 	}
@@ -148,7 +152,7 @@ func (s *Scheduler) getStarted(o *reordering) (started startSet) {
 			started |= 1 << index
 		}
 	}
-	return started
+	return started &^ o.obstructing
 }
 
 // permitsReordered is respectsReservations under a reordering.

@@ -143,7 +143,14 @@ func findSequence(state *ledger.State, demands []region.Milliwatts, yielded yiel
 		builders.Go(func() { sequences[index] = buildSequence(state, present, capacities, steps) })
 	}
 	builders.Wait()
-	return slices.MinFunc(slices.Insert(sequences, 0, first), compareLosses)
+	best := slices.MinFunc(slices.Insert(sequences, 0, first), compareLosses)
+	if best.losses == [priorityCount]loss{} {
+		return best
+	}
+	if order := findCompleteOrder(compiled, capacities, insertDependencies(compiled, services, true)); order != nil {
+		return slices.MinFunc([]*sequence{best, buildSequence(state, present, capacities, listWholeSteps(order))}, compareLosses)
+	}
+	return best
 }
 
 // FindFeasibleInstances returns the instances that run at the end of a recovery in which nothing fails.

@@ -60,6 +60,7 @@ func (g *needGraph) selectVictims() *selection {
 			v.preemptFor(n)
 		}
 	}
+	v.preemptStrandedStarts()
 	return v
 }
 

@@ -8,14 +8,15 @@ import (
 
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
-	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
-	"lumen.example/lumen.git/internal/rehearsal/verify/topology"
 )
 
 // stallTimeout is how long work waits beyond every estimate before it is a stall.
 const stallTimeout = 2 * time.Minute
+
+// overdueReactionDelay lets the scheduler act on a start that becomes overdue just as stallTimeout passes.
+const overdueReactionDelay = 10 * time.Second
 
 type obstacleKind uint8
 
@@ -70,18 +71,10 @@ func (t *Tracker) areDeclaredInstancesComplete() bool {
 
 // PermanentHolds lists instances whose capacity only an operator can release, which their events do not show.
 type PermanentHolds struct {
-	Starting     []region.InstanceID    // they hold what a hung start holds
-	Charged      []region.InstanceID    // they hold run_watts without a process
-	Replacements []topology.Replacement // as Starting
+	Charged []region.InstanceID // they hold run_watts without a process
 }
 
 func (t *Tracker) addHolds(holds PermanentHolds, change int) {
-	for _, id := range holds.Starting {
-		t.addHungStart(id, change)
-	}
-	for _, row := range holds.Replacements {
-		t.addHungStart(t.locateInstance(&history.Event{Service: row.Service, Index: row.Ordinal, Machine: row.Machine}), change)
-	}
 	for _, id := range holds.Charged {
 		steady := getPowerDemand(&t.layout.Services[t.layout.ServiceOf[id]]).steady
 		t.addSteadyDraw(t.layout.MachineOf[id], region.Milliwatts(change)*region.Milliwatts(steady))
@@ -127,6 +120,9 @@ func (t *Tracker) GetStallDeadline() clock.Instant {
 			slices.ContainsFunc(service.DependsOn, func(edge manifest.Dependency) bool { return edge.Soft }) {
 			softTimeout = service.SoftTimeout
 		}
+	}
+	if t.progress.InstancesStarting > 0 {
+		deadline = addTimes(deadline, overdueReactionDelay)
 	}
 	deadline = addTimes(deadline, addTimes(addTimes(softTimeout, max(t.getLossDelay(), t.getReleaseDelay())), stallTimeout))
 	if float64(deadline)/float64(t.speed) >= float64(never/2) {

@@ -71,6 +71,15 @@ func TestHungInstanceRestartsAfterUnreadyTimeout(t *testing.T) {
 	run.expectTimes("exit db/0", 50+15+300+10)
 }
 
+// replace: always implies an unready_timeout, so the hung instance restarts on its own machine.
+func TestHungInstanceOfAReplaceableServiceRestarts(t *testing.T) {
+	run := runToRecovery(t, inputs{
+		manifest: twoMachines + "services: [{name: db, machines: [m1], replace: always, stop_timeout: 10s}]",
+		faults:   "{at: 50s, action: hang_instance, service: db}",
+	})
+	run.expectTimes("exit db/0", 50+15+60+10)
+}
+
 // P1: the agent of app is paused when its grant commits, and db is gone when it resumes.
 func TestAgentReturnsGrantWhoseGateHasClosed(t *testing.T) {
 	run := runToRecovery(t, inputs{

@@ -27,7 +27,7 @@ func newInstanceSet(instances []region.InstanceID) (set instanceSet) {
 type survivors struct{ present, ready instanceSet }
 
 // canRecover reports whether goal can be reached beside the survivors. A start that lacks a dependency or its
-// quorum holds its power until it gets those, so the goal must be reachable both with it and without it.
+// quorum may be preempted. Keeping it admits no further order: where its start_watts fit throughout, its restart fits too.
 func (s survivors) canRecover(compiled *plan.Plan, goal instanceSet) bool {
 	unblocked := s.present
 	for index, placement := range compiled.Instances {
@@ -37,7 +37,7 @@ func (s survivors) canRecover(compiled *plan.Plan, goal instanceSet) bool {
 			unblocked &^= 1 << id
 		}
 	}
-	return canReach(compiled, s.present, goal, map[instanceSet]bool{}) && canReach(compiled, unblocked, goal, map[instanceSet]bool{})
+	return canReach(compiled, unblocked, goal, map[instanceSet]bool{})
 }
 
 // canReach reports whether any order of starts adds the instances of goal to those that are running. If none does,

@@ -20,6 +20,12 @@ domains: [{name: site, budget_watts: 95}]` + threeMachines + `services:
   - {name: group, start_together: all, min_ready: 1, start_watts: 30, run_watts: 15, machines: [m1, m2, m3]}
   - {name: last, start_watts: 20, run_watts: 15, machines: [m1, m2]}`,
 			faults: "{at: 200s, action: kill_instance, service: group}"},
+		// app would become ready beside 2 instances of db, and the third would then never fit.
+		"ahead of a blocked start that would lock one out": {manifest: `
+domains: [{name: site, budget_watts: 60}]` + threeMachines + `services:
+  - {name: db, min_ready: 2, start_watts: 20, run_watts: 15, machines: [m1, m1, m2]}
+  - {name: app, depends_on: [db], start_watts: 15, run_watts: 15, start_estimate: 5m, machines: [m3]}`,
+			faults: "{at: 200s, action: kill_instance, service: db}"},
 		// The ledger takes the two faults for one outage, although m1 keeps running.
 		"while a machine that survived an outage is silent": {manifest: `
 domains: [{name: site, budget_watts: 37}]` + threeMachines + `services:
@@ -41,4 +47,25 @@ domains: [{name: site, budget_watts: 1000}]` + strings.Replace(threeMachines, "d
 	if times := run.times["start db/1"]; len(times) == 0 || times[0] > 200 {
 		t.Errorf("db/1 starts at %v s, expected before the fourth attempt of broken/0 has ended", times)
 	}
+}
+
+// large has the largest surge and the highest priority, so base would go first. medium fits rack only ahead of base.
+func TestRegionWithOneOrderOfServicesStartsWhole(t *testing.T) {
+	runToRecovery(t, inputs{manifest: `
+domains: [{name: site, budget_watts: 1000}, {name: rack, parent: site, budget_watts: 45}]
+machines: [{name: m1, address: 127.1.0.1, domain: site}, {name: m2, address: 127.1.0.2, domain: rack}]
+services:
+  - {name: base, start_watts: 10, run_watts: 10, machines: [m2]}
+  - {name: large, priority: 0, depends_on: [base], start_watts: 100, run_watts: 5, machines: [m1]}
+  - {name: medium, start_watts: 40, run_watts: 20, machines: [m2]}`})
+}
+
+// db cannot return, and app, which waits for it, holds the power that other needs.
+func TestStartBehindALostDependencyYieldsToAnotherService(t *testing.T) {
+	run := runTraced(t, inputs{manifest: `
+domains: [{name: site, budget_watts: 100}]` + threeMachines + `services:
+  - {name: db, max_attempts: 1, start_watts: 10, machines: [m1]}
+  - {name: app, depends_on: [db], start_watts: 80, machines: [m2]}
+  - {name: other, start_watts: 80, machines: [m3]}`, boot: "m3,60", faults: "{at: 40s, action: kill_instance, service: db}"}.loadConfig(t))
+	run.expectTimes("start other/0", 4+30+30+120) // the first wave waits 4 s for m3; then app becomes overdue
 }

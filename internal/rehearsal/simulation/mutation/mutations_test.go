@@ -249,6 +249,42 @@ var mutations = []mutation{
 		"scheduler.TestGroupAboveMachineLimitsHoldsNoCapacity",
 	},
 	{
+		regression, "hold_for_overdue_members", "scheduler/group.go",
+		" && s.hasTimelyMember(service)",
+		"",
+		"scheduler.TestGroupThatCannotFormLetsOthersStart",
+	},
+	{
+		regression, "stranded_start", "scheduler/victims.go",
+		"v.preemptStrandedStarts()",
+		"",
+		"rehearsal/simulation.TestStartBehindALostDependencyYieldsToAnotherService",
+	},
+	{
+		regression, "obstructing_start", "scheduler/reordering.go",
+		" || s.markObstructingStarts(found)",
+		"",
+		"rehearsal/simulation.TestLostInstancesRestartBesideLaterOnes",
+	},
+	{
+		regression, "heuristic_order_only", "scheduler/sequence.go",
+		"; order != nil {",
+		"; false {",
+		"rehearsal/simulation.TestRegionWithOneOrderOfServicesStartsWhole",
+	},
+	{
+		explicitCase, "min_ready_outlasts_recovery", "ledger/batch.go",
+		"s.restoreMinReadies(s.RecoveryStart().Index)",
+		"",
+		"ledger.TestLoweredMinReadyEndsWithItsRecovery",
+	},
+	{
+		explicitCase, "min_ready_of_zero", "ledger/min_ready.go",
+		"control.MinReady < 1 || ",
+		"",
+		"ledger.TestMinReadyIsRefusedOutsideItsRangeAndForAQuorum",
+	},
+	{
 		regression, "soft_timeout_before_activation", "scheduler/plan_change.go",
 		"s.softEdges.stopTimers()",
 		"",

@@ -96,7 +96,7 @@ func (s *simulation) awaitsRepeatOfLostCompletion(id region.InstanceID) bool {
 // timesOutWithoutQuorum reports whether a group member is retried again and again, and stopped by its
 // start_timeout because its quorum exists only during the shorter attempts of a member that always fails.
 func (s *simulation) timesOutWithoutQuorum(id region.InstanceID) bool {
-	const minAttemptCount = 3
+	const minAttemptCount = 10
 	service, workingCount := s.plan.GetService(id), 0
 	starts := s.scenario.Starts[s.plan.Instances[id].Service]
 	// Members on one machine may take turns in its start limit.

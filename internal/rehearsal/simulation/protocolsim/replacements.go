@@ -122,7 +122,7 @@ func (s *simulation) countReplacements(previous, state *ledger.State) {
 // findDueReplacement returns "" unless a service is below min_ready, and a replacement of it could become ready.
 func (s *simulation) findDueReplacement() string {
 	state := s.invariants.getLatestEntry().state
-	for _, service := range s.observer.ListDueReplacements(s.listLastingHolds()) {
+	for _, service := range s.observer.ListDueReplacements(s.listPermanentHolds()) {
 		// What a higher priority has reserved for its own replacement is not free.
 		hasPrecedence := func(id region.InstanceID) bool {
 			return state.GetInstance(id).Phase == region.PhaseIdle && state.Plan().GetService(id.Original()).EffectivePriority < s.plan.Services[service].EffectivePriority

@@ -1,0 +1,49 @@
+package scheduler
+
+import (
+	"slices"
+
+	"lumen.example/lumen.git/internal/base/region"
+)
+
+// preemptStrandedStarts makes room for services that no blocked start waits for. A start is stranded if it is
+// blocked and overdue, and nothing that it waits for is progressing. It may then hold its capacity for good.
+// This ends a selection, and visits every idle instance, so it waits until nothing is starting on time.
+func (v *selection) preemptStrandedStarts() {
+	isStranded := func(start *blockedStart) bool {
+		return !start.isVictim && !start.isRecovering && v.getCondition(v.now, start.instance).isOverdue
+	}
+	if v.timelyCount > 0 || len(v.preemptions) > 0 || !slices.ContainsFunc(v.starts, isStranded) {
+		return
+	}
+	for resource, holders := range v.holders {
+		v.holders[resource] = slices.DeleteFunc(holders, func(held holder) bool { return !isStranded(held.blockedStart) })
+	}
+	v.stepLimit = v.stepCount + maxSelectionSteps
+	for _, service := range v.plan.Order {
+		if tracked := &v.services[service]; tracked.idleCount > 0 && tracked.isGateOpen {
+			v.preemptForService(service)
+		}
+	}
+}
+
+// preemptForService makes room for one instance of a service, or for its quorum, unless one fits already.
+func (v *selection) preemptForService(service region.ServiceID) {
+	n := &need{needKey: needKey{service, sequenceScope}}
+	if v.state.CountMissingMembers(service) > 0 {
+		n.scope = minReadyScope
+	}
+	v.expandNeed(n)
+	if n.isUnderway || n.hungCount >= conclusiveHangCount {
+		return
+	}
+	if n.isGroup {
+		v.commitTrial(v.findGroupTrial(n, true))
+		return
+	}
+	// A crash loop that fits must not keep a healthy sibling from getting room.
+	n.candidates = slices.DeleteFunc(n.candidates, func(id region.InstanceID) bool {
+		return v.instances[id].isFailing && v.findTrial([]region.InstanceID{id}, 1, false) != nil
+	})
+	v.commitTrial(v.findTrial(n.candidates, 1, true))
+}
