@@ -14,6 +14,11 @@ import (
 // renewalResolution merges the renewals of the many machines that one fault hits.
 const renewalResolution = 50 * time.Millisecond
 
+// failoverReach is the longest time from a death to a term that still takes the machine for confirmed. The suspension
+// is due after machineTimeout and commits within slowestSync, unless its leader is lost first. A successor
+// suspends every machine unless it heard that leader within machineTimeout. With detectionDelay, that gives 22 s.
+const failoverReach = machineTimeout + slowestSync + machineTimeout
+
 // renewal is a moment at which a leader may have begun machine_timeout anew for a machine that was already dead.
 type renewal struct {
 	time clock.Instant
@@ -36,7 +41,7 @@ func (c *Checker) noteLateMessages() { c.addRenewal(machineTimeout) }
 func (c *Checker) noteTerm(event *history.Event) {
 	if event.Sequence > c.detection.term {
 		c.detection.term = event.Sequence
-		c.addRenewal(2*machineTimeout + recoveryDelay)
+		c.addRenewal(failoverReach)
 	}
 }
 

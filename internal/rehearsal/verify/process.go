@@ -12,6 +12,9 @@ import (
 // failedAttemptCount failed attempts make an instance count toward a failed service.
 const failedAttemptCount = 3
 
+// stableReadiness is the scenario time after first readiness within which an exit is a failed attempt.
+const stableReadiness = time.Minute
+
 type instanceState struct {
 	generation, highestGeneration  region.Generation // of its latest process, and of any
 	readyGeneration                region.Generation // of its latest process that became ready
@@ -25,6 +28,7 @@ type instanceState struct {
 	readyEnd                       clock.Instant // when its agent could first know that it is no longer ready
 	powerLoss                      clock.Instant // the first since it was last ready, or clock.Never
 	startTime                      clock.Instant // of its latest process
+	firstReadyTime                 clock.Instant // of its latest process that became ready
 	earliestGrant                  clock.Instant // of its live process, or else of its next
 }
 
@@ -58,6 +62,9 @@ func (c *Checker) observeProcess(event *history.Event) {
 	}
 	switch service := c.getPolicy(id); event.Kind {
 	case history.ProcessReady:
+		if instance.starting {
+			instance.firstReadyTime = c.now
+		}
 		c.setStarting(id, false)
 		c.addReadiness(id)
 		if service.Warmup == 0 {
@@ -68,7 +75,7 @@ func (c *Checker) observeProcess(event *history.Event) {
 	case history.ProcessUnready:
 		c.withdrawReadiness(id, c.computeProbeDelay(service))
 	case history.ProcessExit:
-		if (instance.starting || service.Type != manifest.TypeOneshot) && c.protocol == nil { // an exit soon after readiness may count too
+		if c.protocol == nil && (instance.starting || service.Type != manifest.TypeOneshot && c.mayBeEarlyExit(id)) {
 			c.countAttempt(id)
 		}
 		c.endProcess(id)
@@ -124,6 +131,16 @@ func (c *Checker) endProcess(id region.InstanceID) {
 		c.addDraw(id, -c.getPolicy(id).RunWatts)
 		instance.live, instance.earliestGrant = false, c.now
 	}
+}
+
+// mayBeEarlyExit reports whether the agent may have first seen the exiting process ready less than stableReadiness
+// ago. It sees readiness one probe later than the process, or after a fault of its own has ended.
+func (c *Checker) mayBeEarlyExit(id region.InstanceID) bool {
+	instance, probe := &c.instances[id], c.getPolicy(id).Launch.Probe
+	probeDelay := probe.Interval + probe.Timeout
+	delay := max(probeDelay, c.header.Speed.ToClock(probeDelay)) + recordingDelay
+	window := interval{c.now.Add(-c.header.Speed.ToClock(stableReadiness) - delay), c.now}
+	return instance.firstReadyTime >= c.machines[c.layout.MachineOf[id]].faults.extendWindow(window, delay, recoveryDelay)
 }
 
 // countAttempt counts an attempt that may have failed. Counts never reset, so they bound the ledger's.
