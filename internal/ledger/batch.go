@@ -89,6 +89,8 @@ type Changes struct {
 	TermStarted      bool
 	BudgetChanged    bool
 	GenerationRaised bool
+	// ReplacementGrantCount is the number of ReplacementCommands.Grants that took effect.
+	ReplacementGrantCount int
 	// UnplannedCallersChanged is set if those of any machine have.
 	UnplannedCallersChanged bool
 	// PlanChanged outdates all that is derived from the plan. The lists above then omit what the activation changed.

@@ -46,6 +46,7 @@ func (s *State) applyReplacementCommands(commands ReplacementCommands, generatio
 	for _, id := range commands.Grants {
 		if s.HasReplacement(id) && generation == s.generation && s.CheckGate(s.plan.GetServiceID(id)).Reason == ReasonNone && s.CheckStart(id).Reason == ReasonNone {
 			s.openGrant(id)
+			s.changes.ReplacementGrantCount++
 		}
 	}
 }

@@ -13,8 +13,8 @@ import (
 type appliedCounts struct{ grants, rejectedGrants, reportedStates, registrations, suspensions uint64 }
 
 func (c *appliedCounts) addEntry(batch *ledger.Batch, changes *ledger.Changes) {
-	c.grants += uint64(len(batch.Wave.Instances) - len(changes.Rejected))
-	c.rejectedGrants += uint64(len(changes.Rejected))
+	c.grants += uint64(len(batch.Wave.Instances) - len(changes.Rejected) + changes.ReplacementGrantCount)
+	c.rejectedGrants += uint64(len(changes.Rejected) + len(batch.Replacements.Grants) - changes.ReplacementGrantCount)
 	c.registrations += uint64(len(batch.Registrations))
 	c.suspensions += uint64(len(batch.Suspensions))
 	for i := range batch.Reports {

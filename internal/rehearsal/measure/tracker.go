@@ -34,11 +34,15 @@ type instanceState struct {
 	live, starting, ready   bool
 	isPreparing             bool
 	isStopped               bool // by an order, so that its exit is no failed attempt
+	// Both are of its latest process.
+	startTime, firstReadyTime time.Duration
 }
 
 type serviceState struct {
 	readyCount   int
 	pendingCount int // startable instances that are not ready
+	// When an instance last stopped being ready, and when that last took the service below min_ready; else 0.
+	lossTime, outageTime time.Duration
 	// Starts that never end hold these shares of max_starts and max_dependent_starts for good.
 	hungCount, hungDependentCount int
 }
@@ -225,17 +229,18 @@ func (t *Tracker) observeProcess(event *history.Event) {
 	var delay time.Duration
 	switch event.Kind {
 	case history.ProcessStart:
-		next.live, next.starting, next.ready, next.isStopped = true, true, false, false
+		next.live, next.starting, next.ready, next.isStopped, next.startTime = true, true, false, false, t.now
 		delay = max(service.StartEstimate, getAttemptDuration(service, t.getStart(id)))
 	case history.ProcessReady:
+		if next.starting {
+			next.firstReadyTime = t.now
+		}
 		next.starting, next.ready = false, next.ready || next.live
 		delay = service.Warmup
 	case history.ProcessUnready:
 		next.ready = false
 	case history.ProcessExit:
-		if next.starting && !next.isStopped {
-			next.failureCount++
-		}
+		next.failureCount = t.countFailuresAfterExit(id)
 		next.exitCount++
 		next.live, next.starting, next.ready = false, false, next.ready && service.Type == manifest.TypeOneshot
 	}
@@ -266,6 +271,9 @@ func (t *Tracker) setState(id region.InstanceID, serviceID region.ServiceID, mac
 	}
 	if !t.layout.IsReplacement(id) {
 		t.progress.InstancesReady += readyChange
+		if !t.analysis.Startable[id] { // as after lumen min-ready
+			t.progress.InstancesStartable += readyChange
+		}
 	}
 	if t.analysis.Startable[id] {
 		t.pendingInstances -= readyChange
@@ -275,6 +283,12 @@ func (t *Tracker) setState(id region.InstanceID, serviceID region.ServiceID, mac
 	counts.readyCount += readyChange
 	serviceChange := setFlag(&wasReady, counts.readyCount >= service.MinReady)
 	t.progress.ServicesReady += serviceChange
+	if readyChange < 0 {
+		counts.lossTime = t.now
+	}
+	if serviceChange < 0 {
+		counts.outageTime = t.now
+	}
 	t.visitServiceSets(serviceID, func(set *serviceSet) { set.readyCount += serviceChange })
 	t.updateConditions()
 }

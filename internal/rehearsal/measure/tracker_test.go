@@ -25,6 +25,11 @@ func TestTrackerCompletionAndMeasures(t *testing.T) {
 		{"isolated dependency", chain, `{at: 5s, action: isolate, machine: m1}`, "4 start+ready db/0; 5 agent_fault m1 isolate", `hard dependency db is not ready`},
 		{"lost majority", chain, `{at: 5s, action: kill_majority}`, "5 node_fault node=1 kill_majority; 5 node_fault node=2 kill_majority", `"serving_seconds":null`},
 		{"max_attempts", `{name: db, machines: [m1], max_attempts: 1}`, "", "1 start+exit db/0", `max_attempts 1`},
+		{"early exit", `{name: db, machines: [m1], max_attempts: 2}`, "", "1 start+ready+exit db/0; 2 start+exit db/0", `max_attempts 2`},
+		{"exit after stable readiness", `{name: db, machines: [m1], max_attempts: 2}`, "",
+			"1 start+exit db/0; 2 start+ready db/0; 62 exit db/0; 63 start+exit db/0; 64 start+ready db/0", `"complete_seconds":64`},
+		{"early exit after the loss of a dependency", `{name: db, machines: [m1]}, {name: app, machines: [m2], depends_on: [db], max_attempts: 1}`, "",
+			served + "3 exit db/0; 4 exit app/0; 5 start+ready db/0; 6 start+ready app/0", `"complete_seconds":6`},
 		{"hung start holds a limit", `{name: hung, machines: [m3]}, {name: web, machines: [m3]}`, "", "1 start hung/0",
 			`"first_instance":"web/0","cause":"hung/0 hangs and holds max_starts of machine m3"`},
 		{"steady draw fills the budget", `{name: db, machines: [m2, m2], start_watts: 60, run_watts: 50}`, "", "1 start+ready db/0",
@@ -83,5 +88,18 @@ func TestCrashLoopStopsMovingStallDeadline(t *testing.T) {
 	}
 	if actual, expected := tracker.GetStallDeadline(), historytest.ToInstant(4+30+120); actual != expected {
 		t.Errorf("GetStallDeadline() = %d, expected %d", actual, expected)
+	}
+}
+
+// app starts behind a lowered min_ready, which the analysis does not know.
+func TestProgressCountsAReadyInstanceAsStartable(t *testing.T) {
+	declared, played := historytest.LoadRegion(t, `{name: db, machines: [m1, m2], min_ready: 2}, {name: app, machines: [m1], depends_on: [db]}`, "")
+	played.Boot[1] = scenario.Never
+	tracker := NewTracker(topology.New(declared), played, 0, 1)
+	for _, event := range historytest.ParseEvents(t, declared, "1 start+ready db/0; 2 start+ready app/0") {
+		tracker.Observe(&event)
+	}
+	if progress := tracker.GetProgress(); progress.InstancesReady != 2 || progress.InstancesStartable != 2 {
+		t.Errorf("progress has %d/%d ready, expected 2/2", progress.InstancesReady, progress.InstancesStartable)
 	}
 }

@@ -2,12 +2,14 @@ package inspect
 
 import (
 	"encoding/json"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest/input/inputtest"
 	"lumen.example/lumen.git/internal/rehearsal/simulation"
 	"lumen.example/lumen.git/internal/rehearsal/workload"
@@ -41,10 +43,10 @@ func checkDiagnosis(t *testing.T, d *Diagnosis) {
 	// Concurrent callers, for the race detector.
 	var group sync.WaitGroup
 	blockerCount := len(d.blockers)
-	for id, service := range d.plan.Services {
+	for _, service := range d.plan.Services {
 		group.Go(func() {
 			explanation, err := d.Explain("service/" + service.Name)
-			isWaiting := d.byService[id].Ready < len(service.Instances)
+			isWaiting := slices.ContainsFunc(service.Instances, func(id region.InstanceID) bool { return !d.state.ReadySet().IsReady(id) })
 			if err != nil || isWaiting != (len(explanation.Chain) > 0) {
 				t.Errorf("Explain(%s) = %+v, %v; expected a chain if and only if an instance waits", service.Name, explanation, err)
 			} else if last := len(explanation.Chain) - 1; isWaiting && (explanation.Chain[last].Kind == client.CauseDependency || explanation.Chain[last].Summary == "") {

@@ -1,0 +1,32 @@
+package measure
+
+import (
+	"slices"
+	"time"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
+)
+
+// stableReadiness is how long a daemon must be ready before its attempt has succeeded.
+const stableReadiness = time.Minute
+
+// countFailuresAfterExit returns the failed attempts in a row of an instance whose process exits now (docs/instances.md).
+func (t *Tracker) countFailuresAfterExit(id region.InstanceID) int32 {
+	state, service := &t.instances[id], t.layout.ServiceOf[id]
+	wasLost := func(edge manifest.Dependency) bool {
+		dependency := &t.services[edge.Service]
+		return dependency.outageTime > state.startTime || edge.MachineScope && dependency.lossTime > state.startTime
+	}
+	switch {
+	case !state.live || state.isStopped:
+		return state.failureCount
+	case state.starting:
+		return state.failureCount + 1
+	case t.layout.Services[service].Type == manifest.TypeOneshot || t.now-state.firstReadyTime >= stableReadiness ||
+		slices.ContainsFunc(t.layout.Hard[service], wasLost):
+		return 0
+	default:
+		return state.failureCount + 1
+	}
+}
