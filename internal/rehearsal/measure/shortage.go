@@ -47,6 +47,8 @@ func (t *Tracker) sumClaims() []domainClaims {
 				if service.Replace != manifest.ReplaceNever && isBlocked[t.layout.ServiceOf[id]] { // for a replacement that waits
 					own.blockedWatts += service.StartWatts
 				}
+			case hasDarkMachine && state.starting && t.isPending(id): // its dependency died after its launch, and a mere silence stops nothing
+				own.blockedWatts += service.StartWatts
 			case t.isPending(id):
 				if own.pendingWatts += steady; isBlocked[t.layout.ServiceOf[id]] {
 					own.blockedWatts, own.darkSurge = own.blockedWatts+steady, max(own.darkSurge, getGroupSurge(service))
