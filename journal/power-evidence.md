@@ -40,3 +40,13 @@ Rules that matter only when a declaration is false have explicit cases instead.
 
 Its first 800 seeds found no false release, and three faults elsewhere: a group that a start limit keeps from forming had its surge reserved for good; an `after_fence` replacement and the
 original that it displaces counted twice toward `min_ready`; and the history recorded a lowered `min_ready` before a handover of the same entry.
+
+Seeds 20,000,000 to 20,019,999 then ran in three parts, at three successive commits. None had a false release, an exceeded budget or a second process. Seven failed for other reasons:
+
+| seeds | failure | state |
+| --- | --- | --- |
+| 20,007,990 | A replaced instance without attempts kept its reservation. | Fixed, with an explicit case |
+| 20,004,774, 20,008,439, 20,017,823 | A replacement waits on its host for a dependency with `scope: machine`. | Open |
+| 20,002,119 | An instance that waits behind a hung start is not lost, so its service gets too few replacements. | Open |
+| 20,012,968 | The members of a group keep failing, and one counts as able to start. | Not diagnosed |
+| 20,018,496 | P5: after a pause of 15 s, the leader vouches for a machine that has lost power meanwhile. | Open |
