@@ -4,7 +4,8 @@
 # the order or the budget, or if a pod is evicted.
 #
 # Needs root, Go, Python, openssl, etcd, the programs of Kubernetes 1.34, containerd, runc and the CNI plugins.
-# Usage: [CNI_DIRECTORY=/usr/lib/cni] [MODES="lumen plain"] power-cut.sh [RUN_COUNT]
+# Usage: [CNI_DIRECTORY=/usr/lib/cni] [MODES="lumen plain"] [LATE_SECONDS=0] power-cut.sh [RUN_COUNT]
+# LATE_SECONDS delays one node. With 400, Kubernetes evicts its pods unless they have the tolerations of the policy.
 set -euo pipefail
 repository=$(realpath "$(dirname "$0")/../..")
 export here=$repository/benchmarks/kubernetes repository run_count=${1:-3} modes=${MODES:-lumen plain} start_limit=10
@@ -109,11 +110,15 @@ boot_machine() {
   wait
 }
 
+# power_on_cluster MODE [SECONDS] powers node3 on that much later.
 power_on_cluster() {
   rm -rf "$work/shared"
   mkdir "$work/shared"
-  for number in 1 2 3; do power_on "node$number" "$number" "$work/$1/node$number" "boot_machine $1"; done
   power_on control 10 "$work/$1/control" "boot_machine $1"
+  for number in 1 2 3; do
+    if ((number == 3)); then sleep "${2:-0}"; fi
+    power_on "node$number" "$number" "$work/$1/node$number" "boot_machine $1"
+  done
 }
 
 run_lumen() { lumen "$@" --config "$work/cluster/operator.yaml"; }
@@ -169,7 +174,7 @@ check_standby_start() {
 
 time_recovery() {
   local start_time=$EPOCHREALTIME figures restart_count peak_count early_count
-  power_on_cluster "$1"
+  power_on_cluster "$1" "${LATE_SECONDS:-0}"
   wait_until 1200 "$here/application.py" measure "$work/shared/events" "$start_time"
   figures=$("$here/application.py" measure "$work/shared/events" "$start_time")
   echo "$1,$2,$figures"

@@ -5,15 +5,12 @@ import (
 	"errors"
 	"io/fs"
 	"os"
-	"slices"
 	"time"
 
 	"lumen.example/lumen.git/internal/agent/supervisor"
 	"lumen.example/lumen.git/internal/agent/wait"
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
-	"lumen.example/lumen.git/internal/manifest"
-	"lumen.example/lumen.git/internal/plan"
 )
 
 const waitRetryInterval = time.Second
@@ -57,7 +54,7 @@ func (p *process) startCallDriver(ctx context.Context, core *Core, runner superv
 
 // serveCalls creates the directory only for a plan with a gated service, so that other agents may share a host.
 func (p *process) serveCalls(ctx context.Context, events chan<- callEvent) error {
-	if slices.ContainsFunc(p.plans.active.Load().Plan.Services, func(service plan.Service) bool { return service.Type == manifest.TypeGated }) {
+	if p.plans.active.Load().Plan.HasGatedService() {
 		if err := os.MkdirAll(p.WaitDirectory, 0o755); err != nil {
 			return err
 		}

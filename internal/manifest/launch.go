@@ -142,7 +142,8 @@ func parsePositiveDuration(value input.Value, fallback time.Duration) time.Durat
 func checkProbe(value input.Value, service *Service) {
 	switch kind := service.Launch.Probe.Kind; kind {
 	case ProbeTCP, ProbeHTTP, ProbeGRPC:
-		if index := slices.IndexFunc(service.Instances, func(instance Instance) bool { return instance.Port == 0 }); index >= 0 && service.Launch.Probe.Port == 0 {
+		hasOtherPort := service.Launch.Probe.Port != 0 || service.Type == TypeGated // lumen wait may give one
+		if index := slices.IndexFunc(service.Instances, func(instance Instance) bool { return instance.Port == 0 }); index >= 0 && !hasOtherPort {
 			value.Reportf("%s probe needs a port, and instance %d of service %.80q has none; set port on the service or in instances_file",
 				kind, index, service.Name)
 		}

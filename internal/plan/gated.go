@@ -14,3 +14,13 @@ func (p *Plan) ListGatedInstances(machine region.MachineID) (ids []region.Instan
 	}
 	return ids
 }
+
+// HasGatedService reports whether some machine may have callers.
+func (p *Plan) HasGatedService() bool {
+	for id := range p.Services {
+		if p.Services[id].Type == manifest.TypeGated {
+			return true
+		}
+	}
+	return false
+}

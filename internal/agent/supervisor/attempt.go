@@ -72,7 +72,7 @@ func (s *Supervisor) restoreAttempt(state savedState) *attempt {
 	} else if !hasSpec { // an adopted process is still watched for its exit
 		spec = Spec{Policy: manifest.NewPolicy(), Launch: manifest.Launch{Probe: manifest.NewProbe(manifest.ProbeNotify)}}
 	}
-	spec.Probe = resolveProbe(spec.Probe, spec.Port)
+	spec.Probe = resolveProbe(spec.Probe, cmp.Or(r.Caller.Port, spec.Port))
 	name := fmt.Sprintf("%s/%d", spec.ServiceName, spec.Index)
 	if r.Instance.IsPreparation() {
 		name += " (prepare)"

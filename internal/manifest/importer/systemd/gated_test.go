@@ -31,6 +31,7 @@ orchestrator: {nodes: [{name: ledger, address: 127.0.0.2}]}
 domains: [{name: site, budget_watts: 13}]
 machines: [{name: host, address: 127.0.0.1, domain: site}]
 service_defaults: {start_watts: 10, run_watts: 1, start_estimate: 1s}
+services: [{name: batch, type: gated, replace: always, machines: [host], probe: {running: 10ms}}]
 `
 	// slowStart logs both ends of a start, which lasts while the file hold-NAME exists.
 	slowStart = "[Service]\nRestart=always\nRestartSec=10ms\nExecStart=/bin/sleep infinity\n" +
@@ -142,9 +143,19 @@ func TestGatedUnitsStartInOrderWithinTheBudget(t *testing.T) {
 	h.waitUntil("the restart of mailer", func() bool { return slices.Contains(h.readStarts(), "-mailer") })
 	h.checkSerialStarts("cache", "mailer")
 
+	// Of three wrapped commands, one has the declared instance, one takes the spare slot, and one waits until the handover.
+	for _, id := range []string{"a", "b", "c"} {
+		h.runCommand("systemd-run", "--unit", "batch-"+id, h.directory+"/lumen", "wait", "batch", "--id", id, "--", "sh", "-c", "touch /run/ran-"+id+"; exec sleep infinity")
+		if id != "c" {
+			h.waitUntil("the start of "+id, func() bool { return h.buildCommand("test", "-e", "/run/ran-"+id).Run() == nil })
+		}
+	}
+	h.waitForLumen("c waits on host to start batch", "explain", "batch")
+	h.runCommand("test", "!", "-e", "/run/ran-c")
+
 	// In standby a start needs neither the ledger nor the agent.
 	h.waitForLumen("", "handover", "--reason", "test")
-	h.waitUntil("the open gate", func() bool { return h.buildCommand("test", "-L", "/run/lumen/gate-open").Run() == nil })
+	h.waitUntil("the start of c", func() bool { return h.buildCommand("test", "-e", "/run/ran-c").Run() == nil })
 	h.runCommand("systemctl", "stop", "ledger", "lumen-agent")
 	h.runCommand("systemctl", "restart", "cache")
 	h.checkSerialStarts("cache")

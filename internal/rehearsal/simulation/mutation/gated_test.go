@@ -10,7 +10,7 @@ var gatedMutations = []mutation{
 		"ledger.TestGatedInstanceIsGrantedOnlyWhileACallerWaits",
 	},
 	{
-		gatedPromise, "caller_outlasts_returned_grant", "ledger/state.go",
+		explicitCase, "caller_outlasts_returned_grant", "ledger/state.go",
 		"const keptHolds = lastingHolds | HoldCaller",
 		"const keptHolds = lastingHolds",
 		"ledger.TestGatedInstanceIsGrantedOnlyWhileACallerWaits",
