@@ -76,3 +76,21 @@ therefore allowed once the new start has had its `start_estimate` and a minute, 
 | `simulation`: `TestB3` | 2 of 3 ready | The same |
 | `TestLostInstancesRestartBesideLaterOnes` | | All three fail |
 | `TestLiveness`, 12,000 regions | 32 stall, with `kill_instance` left out | 395 stall |
+
+## Exemptions that hid stalls
+
+A review of the two searches found that their exemptions accepted recoveries that a better scheduler could finish. All figures are simulated.
+
+| exemption | what it hid | fix |
+| --- | --- | --- |
+| What `start_together: all` holds for a quorum that cannot form (seed 2010304 at `41e80f7`) | Others never started. | The hold lasts only while a member is on time. |
+| What such a member holds itself, and a start whose dependency cannot return | The same. Preemption served only what the blocked start waited for. | Once it is overdue and nothing is on time, it yields to any instance that cannot fit. |
+| Regions that cannot recover beside their blocked starts (14873, 17594) | Each restart of the dependency fitted. At `min_ready` the blocked start became ready, and locked out the last instance. | The search for another order also tries without blocked starts, and preempts a minimal set at once. |
+| Instances that are left out without faults, 162 of 150,000 regions | An exhaustive search finds an order for **all 162**. | A sixth candidate sequence, built from its end. None is left out. |
+
+The third needed a new field in the ledger's command: the instance that will be locked out still fits when the stop is due, so the ledger cannot see the shortage.
+
+The first plan for the fourth was a search over orders, bounded to 64 services. It is unnecessary. The last service must fit beside all others, and removing it only adds headroom, so any
+service that can be last may be. That is exact for orders of whole services at any size, and runs only if the five heuristics lose something. Orders that interleave two services are still not searched.
+
+A rehearsal declared a stall at the very moment at which a start becomes overdue, and so ended before the scheduler acted. It now waits 10 s more while an instance is starting.

@@ -188,7 +188,8 @@ Not covered: `external` and `gated` services, `prepare`, fence agents, `shared_f
 ### Review of changed tests
 
 Two had become weaker, and are repaired. `TestHistoryWithAPlanChange` had dropped `serving_seconds`, because its own history broke P2. The simulation's `checkRecovery` accepted a missing
-`serving_seconds` or `priority0_seconds`. Five checks are more lenient than they could be:
+`serving_seconds` or `priority0_seconds`. Five checks were more lenient than they could be. The first four are [now strict](blocked-starts.md#exemptions-that-hid-stalls), and the 22 s
+of the last are the [true bound](../docs/guarantees.md#how-long-a-failure-stays-in-answers):
 
 - The liveness search exempts a region if it cannot recover beside the starts that were blocked. In 2 of 6,000 regions with one order and kills (14873 and 17594), an order existed without those starts.
 - The protocol simulation exempts a member that times out without its quorum after 3 attempts, not 10. The first 2,500 seeds also pass with 10.

@@ -36,6 +36,19 @@ An `exec` probe forks in the same way. A machine with 52 instances pays about 0.
 Wrong guess: that the cost came from the descriptors of 1,000 concurrent launches. Admitting 4 at a time left it at 11.4 ms. The profile shows about 2 ms in `fork`, and much in the
 allocator's first writes to pages, which suggests copy-on-write faults. The limit stayed, because it bounds the descriptors.
 
+On an idle 32-core AMD EPYC virtual machine, three alternating runs, agent CPU time for a launch in ms:
+
+| instances | `GOMAXPROCS` | `vfork` (`927113b`) | `fork` (`24bfd94`) |
+| ---: | ---: | --- | --- |
+| 52 | 1 | 0.6, 0.4, 0.5 | 1.8, 2.0, 2.3 |
+| 52 | 4 | 0.6, 0.8, 0.8 | 13.7, 13.7, 13.8 |
+| 1,000 | 1 | 0.6, 0.6, 0.6 | 3.7, 3.7, 4.1 |
+| 1,000 | 4 | 0.9, 0.9, 0.9 | 16.5, 16.9, 17.0 |
+
+So load was not the cause, and most of the cost needs several running threads. That suggests TLB shootdowns after each copy-on-write fault, which were not measured.
+One launch at a time took 6.3 to 7.5 ms instead of 7.8 to 11.3 ms on the loaded machine, but launched a quarter more slowly, and would let each blocked launch delay all others by 100 ms.
+One processor would make lookups wait for launches. Both were rejected; only the `clone` with shared memory would remove the cost.
+
 Go restores the original soft `RLIMIT_NOFILE` in its own children, and has no call that returns it. A `syscall.Exec` that fails restores it too, so the agent reads it that way once.
 
 ## After a pause
