@@ -59,8 +59,7 @@ Two smaller gains:
 - Encoding one delta again for each relay took 10% of the leader's CPU time in the storm, and 27% at 5 times. It is now encoded once.
 - Suspending and confirming 40,000 machines with 2.1M open grants (`BenchmarkMassSuspension` in `server`) fell from 6.9 to 2.6 s of CPU time with prefetching; one run each, on a loaded 2-core machine.
 
-**Open.** A full link stalls some streams and not the median, so their machines are suspended, and nothing gives Raft priority on it. Passing at 5 times needs about 10 Gbit/s,
-or less traffic from the leader: followers could serve the deltas, or relays could follow only what their agents do. Neither was built.
+A full link still stalled some streams and not the median, so their machines were suspended. [That needed another design](ready-set-distribution.md), which also removed the backlog rule.
 
 ## An idle relay
 
