@@ -36,11 +36,14 @@ type preemption struct {
 	nextTime        clock.Instant
 }
 
-func newPreemption(compiled *plan.Plan) preemption {
-	return preemption{
-		startTimes:      make([]clock.Instant, len(compiled.Instances)),
-		suspectMachines: bitset.New(uint(len(compiled.Machines))).SetAll(),
+// newPreemption suspects only the machines with starts. A follower clears no suspicion, and must not search them all when it takes office.
+func newPreemption(state *ledger.State) preemption {
+	compiled := state.Plan()
+	p := preemption{startTimes: make([]clock.Instant, len(compiled.Instances)), suspectMachines: bitset.New(uint(len(compiled.Machines)))}
+	for id := range region.MachineID(len(compiled.Machines)) {
+		p.suspectMachines.SetTo(uint(id), state.CountMachineStarts(id) > 0)
 	}
+	return p
 }
 
 func (s *Scheduler) getPreemptionDeadline() clock.Instant {

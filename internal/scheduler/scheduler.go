@@ -91,7 +91,7 @@ func New(now clock.Instant, state *ledger.State, config Config) *Scheduler {
 		replacer:   newReplacer(state),
 		yield:      newYield(state),
 		needsPass:  true,
-		preemption: newPreemption(compiled),
+		preemption: newPreemption(state),
 		pacing:     newPacing(compiled, config.Speed),
 
 		samples:       make([]durationSample, len(compiled.Services)),
