@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// HeartbeatInterval is also the length of a tick.
+	// HeartbeatInterval is also the length of a tick, unless round trips are long.
 	HeartbeatInterval = 50 * time.Millisecond
 	// An election timeout is drawn between electionTicks and twice that.
 	electionTicks      = 10
@@ -89,10 +89,11 @@ type Core struct {
 	cluster ClusterID
 	damage  string
 
-	now      clock.Instant
-	nextTick clock.Instant
-	output   Output
-	failure  error
+	now       clock.Instant
+	nextTick  clock.Instant
+	roundTrip time.Duration // smoothed
+	output    Output
+	failure   error
 
 	raftStatus  raft.BasicStatus
 	election    election
@@ -163,7 +164,7 @@ func (c *Core) Flush(now clock.Instant) (Output, error) {
 	isTick := now >= c.nextTick
 	if isTick && c.failure == nil {
 		// Ticks that a pause has skipped are not made up, so that waiting messages are read first.
-		c.nextTick = now.Add(HeartbeatInterval)
+		c.nextTick = now.Add(c.getTickInterval())
 		if c.leadership != nil {
 			c.tickLeader()
 		} else {

@@ -156,6 +156,7 @@ func (c *Core) advanceQuorums() {
 	if round := c.tallyRounds().getWide(); round > leadership.wideRound {
 		leadership.wideRound, leadership.ticksSinceWideRound = round, 0
 		c.recordContact(round)
+		c.noteRoundTrip(c.now.Sub(round))
 	}
 	c.releaseReads()
 }

@@ -27,6 +27,10 @@ type simulation struct {
 	// A host is a node or a witness. blocked[from][to] drops messages in that direction.
 	blocked                                [maxHosts][maxHosts]bool
 	lossRate, duplicateRate, longDelayRate float64
+	// On a full link each message waits queueDelay, and at stallRate a retransmission holds up its connection.
+	queueDelay time.Duration
+	stallRate  float64
+	stallEnds  map[[2]int]clock.Instant
 }
 
 const (
@@ -234,6 +238,17 @@ func (s *simulation) transmit(fromHost, toHost int, deliver func()) {
 	delay := s.drawDuration(2 * time.Millisecond)
 	if s.random.Float64() < s.longDelayRate {
 		delay = s.drawDuration(2 * time.Second)
+	}
+	if connection := [2]int{fromHost, toHost}; s.queueDelay > 0 {
+		const retransmissionDelay = 400 * time.Millisecond
+		if s.stallEnds == nil {
+			s.stallEnds = map[[2]int]clock.Instant{}
+		}
+		for sendTime := s.now; s.random.Float64() < s.stallRate; {
+			sendTime = sendTime.Add(retransmissionDelay)
+			s.stallEnds[connection] = max(s.stallEnds[connection], sendTime)
+		}
+		delay += s.queueDelay + max(0, s.stallEnds[connection].Sub(s.now))
 	}
 	s.scheduleAfter(delay, deliver)
 	if s.random.Float64() < s.duplicateRate {

@@ -93,6 +93,9 @@ func (c *Core) stepLeaderMessage(message Message) {
 	c.election.idleTicks = 0
 	// The message may have waited in a buffer through a pause. Its sender ran after this process sent Stamp.
 	if message.Stamp.Nonce == c.delivery.processNonce {
+		if message.Stamp.Time > c.lastContact.time {
+			c.noteRoundTrip(c.now.Sub(message.Stamp.Time))
+		}
 		c.recordContact(message.Stamp.Time)
 	}
 	if message.getTerm() > c.leaderRound.term || message.Round > c.leaderRound.time {

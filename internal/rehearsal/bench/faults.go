@@ -110,9 +110,9 @@ func (w *worker) makeKillable(run func(context.Context) error) func(context.Cont
 	}
 }
 
-// needsOwnWitnesses reports whether a quorum without the leader needs witnesses that no reachable agent hosts.
+// needsOwnWitnesses reports whether a run with a fault would lack witnesses, because no reachable agent hosts them.
 func (c Config) needsOwnWitnesses() bool {
-	return c.Kill == KillLeader && (c.HostCount > 0 || c.HasEmbeddedAgents)
+	return c.Kill != "" && (c.HostCount > 0 || c.HasEmbeddedAgents)
 }
 
 func (c Config) getWitnessEndpoint(witnesses []consensus.Witness, index int) netip.AddrPort {
