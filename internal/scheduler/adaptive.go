@@ -60,6 +60,10 @@ type adaptiveRanker struct {
 	services   []region.ServiceID // in the order that breaks ties
 	tasks      []scoredTask
 
+	lastChoice  []task // of the rollouts; nil if that was the order of the rules
+	searchCount uint64
+	phases      phases
+
 	// The time of the last ranking, and Scheduler.idleCount then.
 	lastTime      clock.Instant
 	lastIdleCount int
@@ -68,6 +72,7 @@ type adaptiveRanker struct {
 func newAdaptiveRanker(s *Scheduler) *adaptiveRanker {
 	r := &adaptiveRanker{
 		scheduler:  s,
+		phases:     phases{deadline: clock.Never},
 		forecast:   newForecast(s.plan),
 		services:   sortByPriority(s.plan, sortByRemainingPath(s.plan)),
 		priorities: make([]tier, len(s.plan.Services)),
@@ -85,7 +90,7 @@ func newAdaptiveRanker(s *Scheduler) *adaptiveRanker {
 }
 
 func (*adaptiveRanker) observeOpenGate(region.ServiceID) {}
-func (*adaptiveRanker) getDeadline() clock.Instant       { return clock.Never }
+func (r *adaptiveRanker) getDeadline() clock.Instant     { return r.phases.deadline }
 
 // isRankingDue renews the forecast sooner while machines return, and later while little starts.
 func (r *adaptiveRanker) isRankingDue(now clock.Instant) bool {
@@ -99,9 +104,13 @@ func (r *adaptiveRanker) isRankingDue(now clock.Instant) bool {
 }
 
 func (r *adaptiveRanker) rankTasks(now clock.Instant) (tasks []task, hasChanged bool) {
-	if !r.isRankingDue(now) {
-		return nil, false
+	if r.isRankingDue(now) {
+		r.phases.setOrder(r.improveOrder(now, r.rankByRules(now)))
 	}
+	return r.phases.listOpenTasks(now, r.scheduler)
+}
+
+func (r *adaptiveRanker) rankByRules(now clock.Instant) []task {
 	r.lastTime, r.lastIdleCount = now, r.scheduler.idleCount
 	r.forecast.update(r.scheduler)
 	r.tasks = r.tasks[:0]
@@ -109,7 +118,7 @@ func (r *adaptiveRanker) rankTasks(now clock.Instant) (tasks []task, hasChanged 
 		r.appendTasks(id)
 	}
 	sorted := sortByScore(r.tasks, func(scored scoredTask) score { return scored.score })
-	return column.Map(sorted, func(scored scoredTask) task { return scored.task }), true
+	return column.Map(sorted, func(scored scoredTask) task { return scored.task })
 }
 
 // isBulk reports whether a service's quota is neither small nor needed for priority 0.
@@ -131,6 +140,9 @@ func (r *adaptiveRanker) appendTasks(id region.ServiceID) {
 	predicted, quota := &r.forecast.services[id], r.scheduler.services[id].quota
 	appendTask := func(added task, scored score) {
 		added.service, added.allowsBackfill = id, r.isBulk(id)
+		if added.activeLimit == 0 && r.forecast.isWorthWithholding(id, scored.tier) {
+			added.phase = 1
+		}
 		r.tasks = append(r.tasks, scoredTask{added, scored})
 	}
 	urgent := score{r.priorities[id], predicted.pathSeconds}

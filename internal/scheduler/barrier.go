@@ -23,14 +23,8 @@ type barrierRanker struct {
 }
 
 func newBarrierRanker(s *Scheduler) *barrierRanker {
-	depths, layerCount := make([]int, len(s.plan.Services)), 0
-	for _, id := range s.plan.Order {
-		for _, edge := range s.plan.Services[id].Dependencies {
-			depths[id] = max(depths[id], depths[s.plan.Edges[edge].To]+1)
-		}
-		layerCount = max(layerCount, depths[id]+1)
-	}
-	layers := make([][]region.ServiceID, layerCount)
+	depths := computeDepths(s.plan)
+	layers := make([][]region.ServiceID, slices.Max(append(depths, -1))+1)
 	for _, id := range sortByRemainingPath(s.plan) {
 		layers[depths[id]] = append(layers[depths[id]], id)
 	}

@@ -19,11 +19,15 @@ type forecast struct {
 
 	capacity     float64 // of the bottleneck, less the steady draw so far
 	total        demand  // of the pending instances
+	steadyPrice  float64 // the seconds that a milliwatt of steady draw, taken now, adds to all pending starts
+	totalSeconds float64 // the drain time of the whole recovery
+	mayWithhold  bool
 	drainSeconds float64 // until the bottleneck has passed the quotas and the bulk
 }
 
 type serviceForecast struct {
 	pathSeconds  float64 // of the longest chain of starts that begins with this service
+	gateSeconds  float64 // until its dependencies are ready
 	startSeconds float64 // of one instance
 	readySeconds float64 // from its next start to min_ready
 	wholeSeconds float64 // of all pending instances
@@ -71,12 +75,15 @@ func (f *forecast) update(s *Scheduler) {
 	for _, id := range f.plan.Order {
 		f.updateDemand(s, id, bias)
 	}
+	f.updateGateTimes(s)
 	f.pending = sortByScore(f.pending, func(id region.ServiceID) score { return score{value: f.services[id].single.getYield()} })
 	for _, id := range slices.Backward(f.plan.Order) {
 		f.updateChains(s, id)
 	}
+	f.totalSeconds = bias * s.bottleneck.drainSeconds
 	f.selectLastStarts(s)
 	f.updateDrainSeconds(s.bottleneck.kind)
+	f.updateWithholding(s)
 }
 
 func (f *forecast) updateDemand(s *Scheduler, id region.ServiceID, bias float64) {
@@ -105,6 +112,16 @@ func (f *forecast) updateDemand(s *Scheduler, id region.ServiceID, bias float64)
 	predicted.quotaCount = pooledRatio * countMissing(tracked.quota)
 	predicted.isSmall = predicted.quotaCount*predicted.single.work <= maxSmallSeconds*f.capacity
 	predicted.readySeconds, predicted.wholeSeconds = getSeconds(countMissing(int32(s.state.GetMinReady(id)))), getSeconds(float64(tracked.idleCount))
+}
+
+func (f *forecast) updateGateTimes(s *Scheduler) {
+	for _, id := range f.plan.Order {
+		if predicted := &f.services[id]; !s.state.ReadySet().IsServiceReady(id) {
+			for _, dependent := range f.dependents[id] {
+				f.services[dependent].gateSeconds = max(f.services[dependent].gateSeconds, predicted.gateSeconds+predicted.readySeconds)
+			}
+		}
+	}
 }
 
 // updateChains needs the forecasts of the service's dependents.

@@ -9,6 +9,7 @@ import (
 
 // journal/start-order.md has the measurements behind these values.
 const (
+
 	// surplusRatio is the fraction of all instances that starts last. Serving needs all but 1%, and the
 	// difference is left to stragglers.
 	surplusRatio = 0.009
@@ -16,12 +17,17 @@ const (
 	finalRatio = 0.9
 	// tailFactor times the mean duration is when all but the stragglers of a service are ready.
 	tailFactor = 2.5
+	// The surplus has no start longer than maxSurplusRatio of the whole drain time. The slowest of its thousands of
+	// instances takes several times the mean, and decides complete_seconds.
+	maxSurplusRatio = 1.0 / 15
+	// completeWeight is what a second of complete_seconds counts against one of serving_seconds.
+	completeWeight = 0.15
 )
 
 // selectLastStarts takes the surplus and the final starts out of the bulk.
 func (f *forecast) selectLastStarts(s *Scheduler) {
 	headroom := f.updateCosts()
-	headroom += f.selectSurplus(s)
+	headroom += f.selectSurplus(s, headroom)
 	if s.bottleneck.kind == domainResource {
 		f.selectFinalStarts(headroom)
 	}
@@ -40,6 +46,7 @@ func (f *forecast) updateCosts() float64 {
 		predicted.costSeconds = predicted.single.work/after + predicted.single.steady*steadyPrice
 		steadyPrice += predicted.single.work * predicted.pendingCount / (before * after)
 	}
+	f.steadyPrice = steadyPrice
 	return headrooms[len(f.pending)]
 }
 
@@ -49,15 +56,22 @@ func (f *forecast) sortBulk(getValue func(region.ServiceID) float64) []region.Se
 	return sortByScore(services, func(id region.ServiceID) score { return score{value: getValue(id)} })
 }
 
-// selectSurplus selects the costliest instances that serving does not need, and returns their steady draw.
-func (f *forecast) selectSurplus(s *Scheduler) (steady float64) {
+// selectSurplus selects the costliest instances that serving does not need, less what they take longer in the last
+// headroom. It returns their steady draw.
+func (f *forecast) selectSurplus(s *Scheduler, headroom float64) (steady float64) {
 	var confirmedCount int32
 	for _, id := range f.plan.Order {
 		confirmedCount += s.softEdges.waits[id].confirmedCount
 	}
 	remainingCount := math.Floor(surplusRatio * float64(confirmedCount))
-	for _, id := range f.sortBulk(func(id region.ServiceID) float64 { return f.services[id].costSeconds }) {
+	for _, id := range f.sortBulk(func(id region.ServiceID) float64 {
+		cost := f.services[id].costSeconds
+		return cost - completeWeight*(f.services[id].single.work/headroom-cost)
+	}) {
 		predicted := &f.services[id]
+		if predicted.startSeconds > maxSurplusRatio*f.totalSeconds {
+			continue
+		}
 		predicted.surplusCount = min(remainingCount, math.Floor(predicted.countBulk()))
 		remainingCount -= predicted.surplusCount
 		steady += predicted.surplusCount * predicted.single.steady

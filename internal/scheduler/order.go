@@ -32,3 +32,14 @@ func sortByPriority(compiled *plan.Plan, services []region.ServiceID) []region.S
 	})
 	return services
 }
+
+// computeDepths returns, by service, the number of edges in its longest chain of dependencies.
+func computeDepths(compiled *plan.Plan) []int {
+	depths := make([]int, len(compiled.Services))
+	for _, id := range compiled.Order {
+		for _, edge := range compiled.Services[id].Dependencies {
+			depths[id] = max(depths[id], depths[compiled.Edges[edge].To]+1)
+		}
+	}
+	return depths
+}

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/bits-and-blooms/bitset"
@@ -16,8 +17,19 @@ type parking struct {
 	machines  []parkedInstances
 	freed     []region.MachineID // those with isFreed
 	// unjudged has the services that had neither a ready nor an overdue instance when their share of a machine parked one.
-	unjudged bitset.BitSet
+	unjudged     bitset.BitSet
+	lastRejected rejectedPlacement
 }
+
+// rejectedPlacement is why the instances of one service could not start on one machine, in one pass.
+type rejectedPlacement struct {
+	localService
+	passCount uint64
+	rejection ledger.Rejection
+}
+
+// maxScanLength is how many of a machine's queued instances compete for a free start. A longer queue is kept sorted.
+const maxScanLength = 512
 
 type parkedInstances struct {
 	// queued lack only the machine's max_starts. A free start resumes the best of them alone, since
@@ -25,6 +37,9 @@ type parkedInstances struct {
 	queued  []queuedInstance
 	others  []region.InstanceID
 	isFreed bool // the next pass must look at queued
+	// A queue above maxScanLength was last sorted under sortedRanking, and has gained addedCount instances since.
+	sortedRanking uint32
+	addedCount    int32
 }
 
 type queuedInstance struct {
@@ -37,6 +52,7 @@ func (s *Scheduler) parkInstance(id region.InstanceID, reason ledger.Reason) {
 	parked := &s.parking.machines[placement.Machine]
 	if reason == ledger.ReasonMachineLimit && s.instances[id].failures == 0 && s.plan.Services[placement.Service].StartTogether == manifest.TogetherNone {
 		parked.queued = append(parked.queued, queuedInstance{id, placement.Service})
+		parked.addedCount++
 	} else {
 		parked.others = append(parked.others, id)
 	}
@@ -98,12 +114,7 @@ func (s *Scheduler) resumeBestQueued() {
 	for _, machine := range s.parking.freed {
 		parked := &s.parking.machines[machine]
 		for range min(len(parked.queued), s.plan.Machines[machine].MaxStarts-s.state.CountMachineStarts(machine)) {
-			bestIndex, bestRank := 0, uint32(unranked)
-			for index, queued := range parked.queued {
-				if rank := s.getNextRank(queued.service); rank < bestRank {
-					bestIndex, bestRank = index, rank
-				}
-			}
+			bestIndex := s.findBestQueued(parked)
 			s.unparkInstance(parked.queued[bestIndex].instance)
 			parked.queued = slices.Delete(parked.queued, bestIndex, bestIndex+1)
 		}
@@ -123,4 +134,32 @@ func (s *Scheduler) resumeRemainingQueued() {
 		}
 	}
 	s.parking.freed = s.parking.freed[:0]
+}
+
+func (s *Scheduler) findBestQueued(parked *parkedInstances) int {
+	first := max(0, len(parked.queued)-maxScanLength)
+	if first > 0 && (parked.sortedRanking != s.wave.rankingCount || parked.addedCount > maxScanLength/2) {
+		slices.SortStableFunc(parked.queued, func(a, b queuedInstance) int { return cmp.Compare(s.getNextRank(b.service), s.getNextRank(a.service)) })
+		parked.sortedRanking, parked.addedCount = s.wave.rankingCount, 0
+	}
+	bestIndex, bestRank := first, uint32(unranked)
+	for index := first; index < len(parked.queued); index++ {
+		if rank := s.getNextRank(parked.queued[index].service); rank < bestRank {
+			bestIndex, bestRank = index, rank
+		}
+	}
+	return bestIndex
+}
+
+// checkCandidate is CheckStart, except that it repeats the rejection of the candidate's last sibling on its machine. A check
+// visits all local instances of each dependency with scope: machine.
+func (s *Scheduler) checkCandidate(id region.InstanceID) ledger.Rejection {
+	placement, last := s.plan.Instances[id], &s.parking.lastRejected
+	local := localService{placement.Service, placement.Machine}
+	if last.localService == local && last.passCount == s.wave.passCount && (last.rejection.Reason == ledger.ReasonLocalDependency ||
+		last.rejection.Reason == ledger.ReasonMachineLimit && s.state.IsMachineSaturated(placement.Machine)) {
+		return last.rejection
+	}
+	*last = rejectedPlacement{local, s.wave.passCount, s.state.CheckStart(id)}
+	return last.rejection
 }

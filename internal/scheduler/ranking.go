@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"math"
+	"slices"
 
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
@@ -27,6 +28,9 @@ func (s *Scheduler) updateRanking(now clock.Instant) {
 	tasks, hasChanged := s.ranker.rankTasks(now)
 	if !hasChanged {
 		return
+	}
+	if !slices.EqualFunc(s.tasks, tasks, func(a, b task) bool { return a.service == b.service }) {
+		s.wave.rankingCount++
 	}
 	s.tasks = tasks
 	s.eligible.ClearAll()

@@ -57,6 +57,7 @@ type Scheduler struct {
 	groups       []region.ServiceID // the services with start_together
 	overdueTimes overdueTimers
 	idleCount    int // instances on confirmed machines
+	warmingCount int // ready instances that are going to return power
 	timelyCount  int // starts in the region that are expected to finish
 
 	samples    []durationSample // by service
@@ -266,5 +267,6 @@ func (s *Scheduler) getPassDeadline() clock.Instant {
 		return s.pacing.getNextPassTime()
 	}
 	return max(s.pacing.getNextPassTime(),
-		min(s.wave.deferrals.getDeadline(), s.wave.shareExceptions.getDeadline(), s.retries.throttle.getDeadline(), s.ranker.getDeadline(), s.preparer.getPassDeadline()))
+		min(s.wave.deferrals.getDeadline(), s.wave.shareExceptions.getDeadline(), s.wave.soleUsers.getDeadline(),
+			s.retries.throttle.getDeadline(), s.ranker.getDeadline(), s.preparer.getPassDeadline()))
 }

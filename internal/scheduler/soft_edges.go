@@ -18,6 +18,7 @@ type softWait struct {
 	replacements    []region.InstanceID // idle ones that min_ready needs
 	// isWaiting means that, of the dependencies with service scope, only soft ones are missing.
 	isWaiting bool
+	mayBeDue  bool // it is outdated by a change that may make a waiver due
 	// deadline is clock.Never until, while waiting, one instance lacks no hard dependency.
 	deadline clock.Instant
 	// checkTime is when the clock of a target may next end the wait before deadline.
@@ -64,6 +65,13 @@ func newSoftEdges(state *ledger.State, speed clock.Speed) *softEdges {
 }
 
 func (e *softEdges) markOutdated(service region.ServiceID) {
+	e.waits[service].mayBeDue = true
+	e.markRelieved(service)
+}
+
+// markRelieved is markOutdated for a change that makes no waiver due. A check of all edges after each
+// soft dependency that becomes ready would cost the square of their number.
+func (e *softEdges) markRelieved(service region.ServiceID) {
 	if !e.isOutdated[service] {
 		e.isOutdated[service] = true
 		e.outdated = append(e.outdated, service)
@@ -100,8 +108,12 @@ func (e *softEdges) setPendingReplacements(service region.ServiceID, ids []regio
 func (e *softEdges) observe(now clock.Instant, changes *ledger.Changes) {
 	e.clocks.observe(e.state, changes)
 	for _, target := range changes.Services {
-		for _, edge := range e.plan.Services[target].Dependents {
-			e.markOutdated(e.plan.Edges[edge].From)
+		for _, id := range e.plan.Services[target].Dependents {
+			if edge := e.plan.Edges[id]; edge.Soft && !edge.MachineScope && e.state.ReadySet().IsServiceReady(target) {
+				e.markRelieved(edge.From)
+			} else {
+				e.markOutdated(edge.From)
+			}
 		}
 	}
 	for _, edge := range changes.Waivers {
@@ -114,7 +126,7 @@ func (e *softEdges) observe(now clock.Instant, changes *ledger.Changes) {
 		}
 	}
 	for _, id := range changes.Records {
-		if placement := e.plan.Instances[id]; e.hasLocalDependent[placement.Service] {
+		if placement := e.plan.Instances[id]; e.hasLocalDependent[placement.Service] && e.mayStartTimer(placement) {
 			for _, neighbor := range e.plan.Machines[placement.Machine].Instances {
 				e.observeInstance(now, neighbor)
 			}
@@ -123,6 +135,15 @@ func (e *softEdges) observe(now clock.Instant, changes *ledger.Changes) {
 			}
 		}
 	}
+}
+
+// mayStartTimer spares a machine with many instances the visit of each, if no dependent of placement lacks its deadline.
+func (e *softEdges) mayStartTimer(placement plan.Instance) bool {
+	dependents := e.plan.Services[placement.Service].Dependents
+	return len(dependents) > len(e.plan.Machines[placement.Machine].Instances) || slices.ContainsFunc(dependents, func(edge plan.EdgeID) bool {
+		wait := &e.waits[e.plan.Edges[edge].From]
+		return wait.isWaiting && wait.deadline == clock.Never
+	})
 }
 
 // observeInstance starts its service's soft_timeout if only soft dependencies hold an instance back.
@@ -155,9 +176,10 @@ func (e *softEdges) updateTimers(now clock.Instant) {
 	for _, service := range e.outdated {
 		e.isOutdated[service] = false
 		wait, isWaiting := &e.waits[service], e.isWaiting(service)
-		if isWaiting {
+		if isWaiting && (wait.mayBeDue || !wait.isWaiting) {
 			e.markUnchecked(service)
 		}
+		wait.mayBeDue = false
 		if isWaiting != wait.isWaiting {
 			wait.isWaiting, wait.deadline = isWaiting, clock.Never
 			e.observeInstances(now, wait, e.plan.Services[service].Instances)

@@ -33,10 +33,19 @@ services:
 	})
 }
 
-func TestServiceWithThreeHungStartsKeepsToItsShare(t *testing.T) {
-	l := newTestLeader(t, PolicyDefault, formatOneMachine(4)+` [{name: hung, machines: `+repeatMachine(8)+`}]`)
-	l.advanceTime(3 * overdueTime)
-	l.expectStarting(startCounts{"hung": 3})
+func TestHungServiceKeepsToItsShareOnlyIfAnUnrelatedOneHasYetToStart(t *testing.T) {
+	for dependency, expectedCount := range map[string]int{"dark": 3, "hung": 4} {
+		l := newTestLeader(t, PolicyDefault, `
+domains: [{name: site, budget_watts: 4}, {name: other, budget_watts: 4}]
+machines: [{name: m1, address: 127.1.0.1, domain: site}, {name: m2, address: 127.1.0.2, domain: other}]
+services:
+  - {name: hung, machines: `+repeatMachine(8)+`}
+  - {name: dark, machines: [m2]}
+  - {name: later, depends_on: [`+dependency+`], machines: [m1]}`)
+		l.applyBatch(ledger.Batch{Suspensions: []region.MachineID{1}})
+		l.advanceTime(3 * overdueTime)
+		l.expectStarting(startCounts{"hung": expectedCount})
+	}
 }
 
 func TestFenceReleasesTheReservationOfItsMachineUntilItReturns(t *testing.T) {

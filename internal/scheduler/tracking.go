@@ -151,6 +151,9 @@ func (s *Scheduler) countCondition(id region.InstanceID, counted condition, sign
 	if counted.isOverdue && counted.isConfirmed {
 		service.overdueCount += sign
 	}
+	if counted.getStage() == stageFinished {
+		s.warmingCount += int(sign)
+	}
 	if counted.isTimely() {
 		s.timelyCount += int(sign)
 		service.timelyCount += sign

@@ -27,8 +27,10 @@ type wave struct {
 	stepCount       int
 	parkedCount     int
 	passCount       uint64
+	rankingCount    uint32
 	deferrals       deferrals
 	shareExceptions shareExceptions
+	soleUsers       soleUsers
 }
 
 func (w *wave) exceedsStepLimit() bool {
@@ -43,6 +45,7 @@ type checkpoint struct{ chosenCount, heldCount int }
 func (s *Scheduler) chooseWave(now clock.Instant) []region.InstanceID {
 	s.wave.instances, s.wave.pendingHolds, s.wave.stepCount, s.wave.parkedCount = nil, nil, 0, 0
 	s.wave.passCount++
+	s.updateSoleUsers(now)
 	s.updateRanking(now)
 	s.candidates.openAllDomains()
 	s.chooseReplacements(now)
@@ -128,7 +131,7 @@ func (s *Scheduler) chooseInstances(ranked task) {
 
 // tryInstance chooses an instance, or hides it from findNext.
 func (s *Scheduler) tryInstance(id region.InstanceID) {
-	rejection := s.state.CheckStart(id)
+	rejection := s.checkCandidate(id)
 	if rejection.Reason == ledger.ReasonMachineLimit && s.hasHoldOn(s.plan.Instances[id].Machine) {
 		// A hold ends without an entry for its machine, so nothing would unpark the instance.
 		s.deferInstance(id)

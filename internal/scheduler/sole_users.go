@@ -1,0 +1,89 @@
+package scheduler
+
+import (
+	"slices"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+)
+
+// The values of soleUsers.byResource that are no service.
+const (
+	noUser       = ^region.ServiceID(0)
+	severalUsers = noUser - 1
+)
+
+// soleUsers finds the budgets and max_dependent_starts of which a service need leave no share, because every other
+// service that has yet to start there waits for it by hard edges.
+type soleUsers struct {
+	throttle
+	byResource []region.ServiceID // of domains and dependencies
+}
+
+// isSoleUser judges a machine by its domain.
+func (s *Scheduler) isSoleUser(service region.ServiceID, resource resourceID) bool {
+	users := s.wave.soleUsers.byResource
+	if machine := int(resource) - len(users); machine >= 0 {
+		resource = resourceID(s.plan.Machines[machine].Domain)
+	}
+	return users[resource] == service
+}
+
+// updateSoleUsers precedes a pass.
+func (s *Scheduler) updateSoleUsers(now clock.Instant) {
+	sole := &s.wave.soleUsers
+	if !sole.takeTurn(now, len(s.candidates.cells)+4*len(s.plan.Edges)) && sole.byResource != nil {
+		return
+	}
+	users := slices.Repeat([]region.ServiceID{noUser}, len(s.plan.Domains)+len(s.plan.Services))
+	dependents, sharedDomainCount := map[region.ServiceID]*bitset.BitSet{}, 0
+	addUser := func(resource int, id region.ServiceID) {
+		switch first := users[resource]; first {
+		case noUser:
+			users[resource] = id
+		case id, severalUsers:
+		default:
+			if dependents[first] == nil {
+				dependents[first] = s.markHardDependents(first)
+			}
+			if !dependents[first].Test(uint(id)) {
+				users[resource] = severalUsers
+				sharedDomainCount += int(countChange(false, resource < len(s.plan.Domains)))
+			}
+		}
+	}
+	for _, id := range s.plan.Order {
+		// A dead machine must not count for ever against a service that is ready without it.
+		if s.services[id].idleCount+s.services[id].startingCount == 0 && s.state.ReadySet().IsServiceReady(id) {
+			continue
+		}
+		for _, used := range s.candidates.cells[s.candidates.services[id].firstCell:s.candidates.services[id].endCell] {
+			if sharedDomainCount == len(s.plan.Domains) {
+				break
+			}
+			for _, domain := range s.plan.Domains[used.domain].Path {
+				addUser(int(domain), id)
+			}
+		}
+		for _, dependency := range s.state.ListProtectedDependencies(id) {
+			addUser(len(s.plan.Domains)+int(dependency), id)
+		}
+	}
+	sole.byResource = users
+}
+
+// markHardDependents returns the services that cannot start before root is ready.
+func (s *Scheduler) markHardDependents(root region.ServiceID) *bitset.BitSet {
+	isMarked := &bitset.BitSet{}
+	for queue := []region.ServiceID{root}; len(queue) > 0; queue = queue[1:] {
+		for _, edgeID := range s.plan.Services[queue[0]].Dependents {
+			if edge := s.plan.Edges[edgeID]; !edge.Soft && !edge.MachineScope && !isMarked.Test(uint(edge.From)) && !s.state.ReadySet().IsServiceReady(edge.To) {
+				isMarked.Set(uint(edge.From))
+				queue = append(queue, edge.From)
+			}
+		}
+	}
+	return isMarked
+}
