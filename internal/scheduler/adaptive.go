@@ -140,9 +140,6 @@ func (r *adaptiveRanker) appendTasks(id region.ServiceID) {
 	predicted, quota := &r.forecast.services[id], r.scheduler.services[id].quota
 	appendTask := func(added task, scored score) {
 		added.service, added.allowsBackfill = id, r.isBulk(id)
-		if added.activeLimit == 0 && r.forecast.isWorthWithholding(id, scored.tier) {
-			added.phase = 1
-		}
 		r.tasks = append(r.tasks, scoredTask{added, scored})
 	}
 	urgent := score{r.priorities[id], predicted.pathSeconds}

@@ -19,9 +19,7 @@ type forecast struct {
 
 	capacity     float64 // of the bottleneck, less the steady draw so far
 	total        demand  // of the pending instances
-	steadyPrice  float64 // the seconds that a milliwatt of steady draw, taken now, adds to all pending starts
 	totalSeconds float64 // the drain time of the whole recovery
-	mayWithhold  bool
 	drainSeconds float64 // until the bottleneck has passed the quotas and the bulk
 }
 
@@ -83,7 +81,6 @@ func (f *forecast) update(s *Scheduler) {
 	f.totalSeconds = bias * s.bottleneck.drainSeconds
 	f.selectLastStarts(s)
 	f.updateDrainSeconds(s.bottleneck.kind)
-	f.updateWithholding(s)
 }
 
 func (f *forecast) updateDemand(s *Scheduler, id region.ServiceID, bias float64) {

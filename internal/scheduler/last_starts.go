@@ -46,7 +46,6 @@ func (f *forecast) updateCosts() float64 {
 		predicted.costSeconds = predicted.single.work/after + predicted.single.steady*steadyPrice
 		steadyPrice += predicted.single.work * predicted.pendingCount / (before * after)
 	}
-	f.steadyPrice = steadyPrice
 	return headrooms[len(f.pending)]
 }
 
