@@ -18,6 +18,7 @@ const unknownCallerID = "\x00"
 
 // observedCallers are the latest callers that have passed the open gate. Losing their file costs only their probes.
 type observedCallers struct {
+	Version int                                `json:"version"`
 	BootID  region.BootID                      `json:"boot_id"`
 	Callers map[region.InstanceID]CallerRecord `json:"callers"`
 }
@@ -29,7 +30,7 @@ func (s *Supervisor) getObservedCallersPath() string {
 func (s *Supervisor) loadObservedCallers() map[region.InstanceID]CallerRecord {
 	var saved observedCallers
 	content, _ := os.ReadFile(s.getObservedCallersPath())
-	if json.Unmarshal(content, &saved) != nil || saved.BootID != s.config.BootID || saved.Callers == nil {
+	if json.Unmarshal(content, &saved) != nil || saved.Version != recordVersion || saved.BootID != s.config.BootID || saved.Callers == nil {
 		return map[region.InstanceID]CallerRecord{}
 	}
 	return saved.Callers
@@ -44,7 +45,7 @@ func (s *Supervisor) writeObservedCallers() {
 			return
 		}
 		s.mutex.Lock()
-		content, _ := json.Marshal(observedCallers{s.config.BootID, s.observedCallers}) // plain data
+		content, _ := json.Marshal(observedCallers{recordVersion, s.config.BootID, s.observedCallers}) // plain data
 		s.mutex.Unlock()
 		if err := renameio.WriteFile(s.getObservedCallersPath(), content, fileMode); err != nil {
 			s.config.Logger.Warn("cannot save the addresses of callers", "error", err)
