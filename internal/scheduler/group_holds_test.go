@@ -80,3 +80,17 @@ services:
 		}
 	}
 }
+
+func TestHungMemberKeepsOnlyItsOwnSurgeReserved(t *testing.T) {
+	l := newTestLeader(t, 0, `
+domains: [{name: site, budget_watts: 40}]
+machines: [{name: m1, address: 127.1.0.1, domain: site}]
+services:
+- {name: group, start_together: all, min_ready: 4, start_watts: 10, run_watts: 2, machines: `+repeatMachine(4)+`}
+- {name: other, start_watts: 6, run_watts: 3, machines: [m1]}`)
+	l.expectStarting(startCounts{"group": 4})
+	for id := range region.InstanceID(3) {
+		l.reportInstance(id, region.PhaseRunning)
+	}
+	l.expectStarting(startCounts{"group": 1, "other": 1})
+}

@@ -68,7 +68,7 @@ func (r *reservations) fitsInSequence() bool {
 		available := domain.spare
 		for _, index := range slices.Backward(slices.Collect(domain.isUnfinished.EachSet())) {
 			next := &domain.units[index]
-			if next.unfinishedCount > next.silentCount && next.surge > available {
+			if next.unfinishedCount > next.silentCount && next.getRemainingSurge() > available {
 				return false
 			}
 			available += next.steady * region.Milliwatts(next.pendingCount-next.silentCount)

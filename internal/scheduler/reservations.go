@@ -85,9 +85,15 @@ func (b *unitBlock) add(steady region.Milliwatts, pendingCount, unconfirmedCount
 type unit struct {
 	rank                          uint
 	steady, surge                 region.Milliwatts // of one instance; of one instance or group
+	memberSurge                   region.Milliwatts // of one instance
 	pendingCount, unfinishedCount int32
 	unconfirmedCount              int32 // of the pending ones
 	silentCount                   int32 // of the unconfirmed ones
+}
+
+// getRemainingSurge leaves out the members that are ready, or one that hangs would keep the surge of its whole group reserved.
+func (u *unit) getRemainingSurge() region.Milliwatts {
+	return min(u.surge, u.memberSurge*region.Milliwatts(u.unfinishedCount))
 }
 
 // newReservations returns reservations in which every instance has stageUnconfirmed.
@@ -261,7 +267,7 @@ func (r *reservations) permits(d *tightDomain, request steadyRequest) bool {
 		}
 		// A unit that no longer fits, such as a restart in a full domain, gains nothing from a refusal.
 		earlier := &d.units[index]
-		slack := d.spare + later.pending - earlier.surge
+		slack := d.spare + later.pending - earlier.getRemainingSurge()
 		if earlier.rank < rank && slack >= 0 {
 			confirmedSlack := slack - later.unconfirmed
 			if slack-later.silent < steady || earlier.pendingCount > 0 && slack-uncertain < steady ||

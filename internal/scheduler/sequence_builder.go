@@ -250,6 +250,7 @@ func (b *sequenceBuilder) appendSelection(next step) {
 			rank:             b.rankCount,
 			steady:           service.GetSteadyWatts(),
 			surge:            getSurgeWatts(service) * max(1, count.concurrent),
+			memberSurge:      getSurgeWatts(service),
 			pendingCount:     int32(count.total),
 			unfinishedCount:  int32(count.total),
 			unconfirmedCount: int32(count.total),
