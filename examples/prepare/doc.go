@@ -1,0 +1,2 @@
+// Package prepare holds only the test that runs the recipes of docs/prepare.md on real PostgreSQL.
+package prepare
