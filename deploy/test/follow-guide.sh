@@ -60,6 +60,7 @@ link set lo up"
 done
 
 cp "$package_directory"/lumen_1.0.[01]_amd64.deb "host-$operator/root/"
+sed -n '/^```yaml$/,/^```$/{/^```/!p}' "$test_directory/../../docs/describe.md" >"host-$operator/root/region.yaml"
 {
   cat "$test_directory/guide-checks.sh"
   sed -n '/^```sh$/,/^```$/{/^```/!p}; s/^<!-- test: \(.*\) -->$/\1/p' "$test_directory/../../docs/deployment.md"
