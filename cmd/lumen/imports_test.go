@@ -33,12 +33,18 @@ func findViolation(importer, imported string, isDirect bool) string {
 	return ""
 }
 
-func TestImportRules(t *testing.T) {
-	output, err := exec.CommandContext(t.Context(), "go", "list", "-f", `{{.ImportPath}};{{join .Imports " "}};{{join .Deps " "}}`, "lumen.example/lumen.git/...").Output()
+// runGo returns the standard output of the go command, which must not be empty.
+func runGo(t *testing.T, arguments ...string) string {
+	output, err := exec.CommandContext(t.Context(), "go", arguments...).Output()
 	if err != nil || len(output) == 0 {
-		t.Fatalf("go list printed %d bytes: %v", len(output), err)
+		t.Fatalf("go %s printed %d bytes: %v", arguments[0], len(output), err)
 	}
-	for line := range strings.Lines(string(output)) {
+	return strings.TrimSpace(string(output))
+}
+
+func TestImportRules(t *testing.T) {
+	output := runGo(t, "list", "-f", `{{.ImportPath}};{{join .Imports " "}};{{join .Deps " "}}`, "lumen.example/lumen.git/...")
+	for line := range strings.Lines(output) {
 		fields := strings.Split(line, ";")
 		for imported := range strings.FieldsSeq(fields[2]) {
 			if reason := findViolation(fields[0], imported, slices.Contains(strings.Fields(fields[1]), imported)); reason != "" {
