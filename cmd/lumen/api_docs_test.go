@@ -37,6 +37,10 @@ func readFiles(t *testing.T, patterns ...string) (text string) {
 
 func TestAPIReferenceListsExactlyTheRegisteredRoutes(t *testing.T) {
 	source := readFiles(t, "internal/server/*.go", "internal/agent/*.go", "internal/cluster/membership/*.go", "internal/network/metrics/*.go")
+	// A route that is registered as "PUT "+somePath gets the value of that constant.
+	for _, constant := range regexp.MustCompile(`(\w+Path) += "(/[^"]*")`).FindAllStringSubmatch(source, -1) {
+		source = strings.ReplaceAll(source, `"+`+constant[1]+",", constant[2]+",")
+	}
 	expected := listRoutes(`\.Handle(?:Func)?\("([^"]+)"`, source)
 	actual := listRoutes("`((?:GET|POST|PUT|DELETE) /[^`?]*)", readFiles(t, "docs/api.md"))
 	if difference := cmp.Diff(expected, actual); difference != "" || len(expected) == 0 {
