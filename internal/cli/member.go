@@ -99,7 +99,7 @@ func newMemberAddCommand() *cobra.Command {
 }
 
 func newMemberRemoveCommand() *cobra.Command {
-	command := &cobra.Command{Use: "remove NAME", Short: "Remove a ledger node and lock it out for good", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "remove NAME", Short: "Remove a ledger node and lock it out permanently", Args: cobra.ExactArgs(1)}
 	return connectLeader(command, func(ctx context.Context, operator *client.Operator, arguments []string) error {
 		list, err := repair.RemoveMember(ctx, operator, arguments[0])
 		if err != nil {

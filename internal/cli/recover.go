@@ -16,8 +16,8 @@ func init() { registerCommand(newRecoverCommand) }
 func newRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "recover NAME=ADDRESS[:PORT]...",
-		Short: "Replace a ledger whose quorum is lost for good",
-		Long: "Replace a ledger whose quorum is lost for good by 1, 3, 5 or 7 new nodes, and lock out the old ones.\n" +
+		Short: "Replace a ledger whose quorum is permanently lost",
+		Long: "Replace a ledger whose quorum is permanently lost with 1, 3, 5 or 7 new nodes, and lock out the old ones.\n" +
 			"It shows what may be lost and asks first. It never changes the old data, and restarts no instance.",
 		Args: cobra.MinimumNArgs(1),
 	}

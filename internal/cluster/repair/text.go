@@ -71,7 +71,7 @@ What may be lost:
   Budget changes after index %d, or in damaged data. Such a budget RISES to the value above or the manifest's.
   Stop orders, fences, events, counts of failed attempts, and waivers of soft dependencies.
 Grants and ready records are rebuilt from the agents. Running instances keep running.
-Locked out for good: %s, and every earlier node.
+Locked out permanently: %s, and every earlier node.
 `, r.lastIndex, joinNames(r.Operator.GetMembership().Members))
 	return text.String()
 }
