@@ -32,3 +32,8 @@ The one full-size `serving_seconds` (2,093) and the comparison of `--direct-stre
 - **`lumen simulate`.** The third run missed its 60 s with 65 s of steal.
 - **The flat region** [fell to 77,700 and 22,300 instances/s](write-path.md#the-flat-region-under-steal) under steal, in slightly earlier builds.
 - **Commands in the full drill.** The drill was ended 97 s into `certificate revoke`, so it lacks that command and the later ones. No cluster with 200,000 agents was run.
+
+## Small drills
+
+On a 2-core machine, one run each, before the first release and with 0 violations: the built-in region took 23 s, with `serving_seconds` 18.8. 100 machines with 3,000 fakes at `--speed 10` took 276 s,
+with `serving_seconds` 1,997 against 1,868 simulated. A fake took about 1 MiB and 5 ms of CPU time to start, and an agent 7 threads and 7 MiB.

@@ -4,7 +4,7 @@
 
 **Why not plain energetic reasoning.** A constant weight in one window lets `run_watts` count only after each start's latest position, so it misses the shrinking headroom. The 1% slack
 is also 21,000 instances at full size, more than a whole leaf or machine, so no single one of those gives a bound. Hence prices that vary in time, over groups of domains, and one rank over all machines.
-docs/measures.md has the argument.
+[The argument](#the-argument) is below.
 
 **Finding prices.** Any prices are valid, so the search is a heuristic on a sample of 1,000 starts. Bounds in seconds; the last two columns use earlier, lighter versions of those profiles at scale 0.05.
 
@@ -38,3 +38,24 @@ Soft edges on cycles never count, since a policy may choose which to break.
 | `unreliable` | 1,238 | 1,238 | 2,254 | 2,254 | 806 |
 
 At full size both bounds together took 0.3 to 2.2 s of real time on one core of a shared 2-core machine. A run computes them in the background.
+
+## The argument
+
+[The calculation of `bound_seconds`](../docs/measures.md#the-bound) gives each instance a *release*: the earliest launch of its successful attempt. Along hard edges, each service also
+gets a *tail*: the least time from its first reaching `min_ready` to the end. `tight_bound_seconds` is the largest of `bound_seconds` and two more bounds.
+
+**Queues.** A limit of *m* starts can be imitated by one preemptive server of *m* times the speed. On such a server, shortest remaining time first has
+finished the most starts at every instant, which bounds the *k*-th ready time under that limit for each *k*. Machines partition the instances, so the 99th
+percentile of these times over all machines is a bound. The same holds for services.
+
+**Prices.** A *pool* is one `max_dependent_starts`, or the summed headroom of disjoint domains: a whole level of the hierarchy, its most loaded half, its
+most loaded quarter, and so on. To show that no schedule is serving at time *T*:
+
+1. Give each moment before *T* a price of at least 0, with a total of 1. A schedule within the pool's capacity costs at most that capacity.
+2. An instance pays for `start_watts` until its warmup ends and for `run_watts` from then until *T*. It pays at least the cost of its cheapest launch between its release and *T*.
+3. In each service, `min_ready` instances must also be ready a tail before *T*. Those to which this adds least are chosen, after all that are outside the pool.
+4. Any other instance may pay a fixed price instead of starting. That price is refunded for 1% of the startable instances, less those that cannot be ready by *T*.
+5. If the sum exceeds the capacity, *T* is too early, and so is every earlier time.
+
+The argument holds for any prices; a constant price in one window is classical energetic reasoning. Multiplicative weights find good prices on a sample, and the sum is then taken
+over all instances. `priority0_bound_seconds` uses the same argument for `min_ready` of the priority 0 services and their hard dependencies alone.

@@ -13,7 +13,7 @@ import (
 // maxProvenPools limits the pools per goal whose estimate is checked against all instances.
 const maxProvenPools = 2
 
-// Bounds are lower bounds in scenario seconds. docs/measures.md has their arguments. The last two are
+// Bounds are lower bounds in scenario seconds. journal/tight-bound.md has their arguments. The last two are
 // nil if the budgets cannot hold the steady draw that their measure requires.
 type Bounds struct {
 	BoundSeconds          *float64 `json:"bound_seconds"`
