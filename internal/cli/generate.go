@@ -41,7 +41,7 @@ func newGenerateCommand() *cobra.Command {
 	flags.IntVar(&options.Edges, "edges", 0, "approximate number of dependencies (default: from the services)")
 	flags.IntVar(&options.LeafDomains, "leaf-domains", 0, "number of leaf power domains (default: from the machines)")
 	flags.IntVar(&options.HardCycles, "hard-cycles", 3, "number of hard dependency cycles, whose services are refused")
-	flags.IntVar(&options.Faults, "faults", 0, "number of temporary faults in the scenario; 12 include every action (default: from --profile)")
+	flags.IntVar(&options.Faults, "faults", 0, "number of temporary faults in the scenario; 12 include a region-wide power cut (default: from --profile)")
 	flags.BoolVar(&options.UniformPriorities, "uniform-priorities", false, "give every service priority 2")
 	flags.Float64Var(&options.PreparedShare, "prepared-share", 0, "assumed part of each start, from 0 to 1, that a prepare command does")
 	cobra.CheckErr(command.MarkFlagRequired("output"))
