@@ -73,6 +73,7 @@ One entry for each key design decision: the problem, the options with their numb
 - [Revoking and rotating certificates](certificate-rotation.md)
 - [The systemd units](systemd-units.md)
 - [A trial by a new operator](operator-trial.md)
+- [Organizing the manual](manual.md)
 - [Timing every command](command-timing.md)
 
 ## Rehearsing and checking

@@ -1,0 +1,26 @@
+# Organizing the manual
+
+**Problem.** The manual was 38 pages without an index, one for each feature. No page said what to read first, and terms such as "view" and "confirmed" were used everywhere and defined in passing.
+The Debian package held only `docs/*.md`, so every link to an example, the journal or the screenshot was dead there.
+
+| question | options | choice |
+| --- | --- | --- |
+| Structure | Directories by task; or flat pages under an index | An index. Error messages, the systemd units and tests name pages by path, and the first release documented `/usr/share/doc/lumen/deployment.md`. |
+| The five pages to deploy from | Name five existing pages; or write short ones | Three new pages. The manifest reference, `check` and `drill` came to over 5,000 words before the first host was touched. |
+| Dead links in the package | Remove the links; or ship their targets | Ship them, under 1 MB. `deploy/install-docs.sh` adjusts the links, and a test follows each one in its output. |
+| The package diagram | Arrows; or layers | Layers, which a test can compare with `go list`. `agent` and `cluster` import each other's subpackages, so they share a layer. |
+
+The three task pages and the glossary add more words than the removed tables of flags saved, so the manual is easier to enter but not shorter.
+
+## Fetching the module
+
+The project has no public host. A module path that ends in `.git` makes the go command call git directly, without first asking a web server, and git's `insteadOf` maps it to any URL.
+The test runs the documented commands against a local repository, with the host's module cache as the proxy for dependencies. `go install -n` resolves every package and compiles none.
+It took 11 s of CPU time (real, one run on a 2-core machine), with a module cache that held only what the tests of `cmd/lumen` need.
+
+## What the comparison with the code found
+
+- The changelog did not say that `lumen import systemd` and `kubernetes` now write gated services, which is an upgrade step.
+- The table of causes lacked `no_caller`, `unplanned_caller` and `stay_off`, and the page on reports gave the wrong version of the recording.
+- The test of the API reference failed, because it could not read two routes that are registered through constants. It now resolves those.
+- "12 faults include every action" had stopped being true when the disk and instance faults were added.
