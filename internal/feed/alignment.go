@@ -12,7 +12,15 @@ const burstInterval = 250 * time.Millisecond
 
 // AlignHeartbeats asks the subscribers to send their heartbeats in bursts. seed sets the phase of those.
 func (p *Publisher) AlignHeartbeats(seed uint64) {
-	p.burstPhase = 1 + time.Duration(seed%uint64(burstInterval))
+	p.burstPhase = drawBurstPhase(seed)
+}
+
+// drawBurstPhase never returns 0.
+func drawBurstPhase(seed uint64) time.Duration { return 1 + time.Duration(seed%uint64(burstInterval)) }
+
+func roundToBurst(instant clock.Instant, phase time.Duration) clock.Instant {
+	origin := clock.Instant(phase)
+	return origin.Add(instant.Sub(origin).Round(burstInterval))
 }
 
 // convertBurstPhase returns the phase of the bursts on the subscriber's clock, or 0 if there are none.
@@ -29,6 +37,5 @@ func (s *Subscription) getHeartbeatTime() clock.Instant {
 	if s.burstPhase == 0 {
 		return due
 	}
-	origin := clock.Instant(s.burstPhase)
-	return origin.Add(due.Sub(origin).Round(burstInterval))
+	return roundToBurst(due, s.burstPhase)
 }

@@ -6,32 +6,52 @@ import (
 	"lumen.example/lumen.git/internal/base/clock"
 )
 
-// backoff spaces the requests of one stream by the lateness of their echoes, so that a full link or a late
-// upstream gets fewer of them.
-type backoff struct {
-	requestTime clock.Instant // of the latest request
-	awaitedTime clock.Instant // of the oldest request whose echo is missing, or clock.Never
+// Backoff is the one rule by which requests, reports, deltas and dials are repeated: the next attempt waits for as long as
+// the reply has already been missing. So a full link or a late peer gets fewer of them. The zero value awaits nothing.
+type Backoff struct {
+	attemptTime clock.Instant // of the latest attempt
+	awaitedTime clock.Instant // of the oldest attempt whose reply is missing, if isAwaited
+	isAwaited   bool
 	roundTrip   time.Duration // of the latest awaited echo
 }
 
-func newBackoff() backoff { return backoff{awaitedTime: clock.Never} }
-
-func (b *backoff) noteRequest(now clock.Instant, awaitsEcho bool) {
-	if b.requestTime = now; awaitsEcho {
-		b.awaitedTime = min(b.awaitedTime, now)
+// NoteAttempt takes a message or a dial.
+func (b *Backoff) NoteAttempt(now clock.Instant, awaitsReply bool) {
+	b.attemptTime = now
+	if awaitsReply && !b.isAwaited {
+		b.awaitedTime, b.isAwaited = now, true
 	}
 }
 
-func (b *backoff) noteEcho(now, sendTime clock.Instant) {
-	if sendTime >= b.awaitedTime {
-		b.awaitedTime, b.roundTrip = clock.Never, now.Sub(sendTime)
+// EndWait takes a reply, or the news that none will come, and returns how long it had been missing.
+func (b *Backoff) EndWait(now clock.Instant) time.Duration {
+	if !b.isAwaited {
+		return 0
+	}
+	b.isAwaited = false
+	return now.Sub(b.awaitedTime)
+}
+
+// noteEcho takes a reply that names the time of its request.
+func (b *Backoff) noteEcho(now, sendTime clock.Instant) {
+	if b.isAwaited && sendTime >= b.awaitedTime {
+		b.isAwaited, b.roundTrip = false, now.Sub(sendTime)
 	}
 }
 
-// getEchoDelay returns how long an echo had been missing at the latest request. As an interval it doubles with each request.
-func (b *backoff) getEchoDelay() time.Duration {
-	return b.requestTime.Sub(min(b.awaitedTime, b.requestTime))
+// IsAwaited reports whether a reply is missing.
+func (b *Backoff) IsAwaited() bool { return b.isAwaited }
+
+// AttemptTime returns that of the latest attempt.
+func (b *Backoff) AttemptTime() clock.Instant { return b.attemptTime }
+
+// GetDelay returns how long a reply had been missing at the latest attempt. As an interval it doubles with each attempt.
+func (b *Backoff) GetDelay() time.Duration {
+	if !b.isAwaited {
+		return 0
+	}
+	return b.attemptTime.Sub(b.awaitedTime)
 }
 
 // getLateness returns a lower bound on the present round trip.
-func (b *backoff) getLateness() time.Duration { return max(b.roundTrip, b.getEchoDelay()) }
+func (b *Backoff) getLateness() time.Duration { return max(b.roundTrip, b.GetDelay()) }

@@ -36,7 +36,7 @@ type dial struct {
 	isInUse    bool
 	useTime    clock.Instant // since which routes have kept the upstream
 	redialTime clock.Instant
-	backoff    time.Duration
+	backoff    Backoff
 }
 
 // NewDialPolicy returns a policy that postpones nothing if delay is 0.
@@ -58,7 +58,7 @@ func (p *DialPolicy) ChooseRecipients(now clock.Instant, route Route, getConnect
 			continue
 		}
 		if !current.isInUse {
-			current.isInUse, current.useTime = true, now
+			current.isInUse, current.useTime, current.backoff = true, now, Backoff{}
 		}
 		isRelay, connection := int(index) < p.relayCount, getConnection(index)
 		var delay time.Duration
@@ -88,9 +88,10 @@ func (p *DialPolicy) ChooseRecipients(now clock.Instant, route Route, getConnect
 func (p *DialPolicy) updateRedialTime(now clock.Instant, current *dial, connection Connection) {
 	switch {
 	case connection.HasUpdate:
-		current.backoff = 0
+		current.backoff.EndWait(now)
 	case !connection.IsConnected:
-		current.backoff = min(max(2*current.backoff, replyTimeout), p.delay)
-		current.redialTime = now.Add(time.Duration(p.random.Int64N(int64(current.backoff) + 1)))
+		current.backoff.NoteAttempt(now, true)
+		limit := min(replyTimeout+2*current.backoff.GetDelay(), p.delay) // the mean draw is half of it
+		current.redialTime = now.Add(time.Duration(p.random.Int64N(int64(limit) + 1)))
 	}
 }

@@ -24,6 +24,7 @@ const (
 	renewalAge = 2 * time.Second
 	// A delta counts as lost if a relay's request from minResendTimeout later still lacks it. The timeout doubles with each loss.
 	minResendTimeout = 500 * time.Millisecond
+	maxResendTimeout = 4 * time.Second
 )
 
 // ErrOverloaded refuses a stream beyond maxAgentStreams.
@@ -66,10 +67,9 @@ type Subscriber struct {
 	awaitedIndex         region.LedgerIndex // of the latest update that asked for an acknowledgement
 	needsReply, isQueued bool
 	resendTime           clock.Instant // before which the whole ready set is not sent again
-	// sentIndex is that of the latest delta, which left at sentTime. resendCount counts its unacknowledged predecessors.
-	sentIndex   region.LedgerIndex
-	sentTime    clock.Instant
-	resendCount int
+	// sentIndex is that of the latest delta, which is the latest attempt of backoff.
+	sentIndex region.LedgerIndex
+	backoff   Backoff
 
 	unsentAcknowledgements []protocol.Acknowledgement
 
@@ -304,16 +304,16 @@ func (p *Publisher) isDue(now clock.Instant, subscriber *Subscriber) bool {
 // isDeltaInTransit reports whether a relay's latest request has probably crossed the last delta. A reply
 // would repeat that delta and its assignments, and so make a late relay later.
 func (s *Subscriber) isDeltaInTransit(active plan.Revision) bool {
-	const maxResendDoublings = 3
-	lossTime := s.sentTime.Add(minResendTimeout << min(s.resendCount, maxResendDoublings))
+	lossTime := s.backoff.attemptTime.Add(min(minResendTimeout+s.backoff.GetDelay(), maxResendTimeout))
 	return s.isRelay && s.interest.Plan == active && s.interest.Index < s.sentIndex && s.arrivalTime.Add(-s.delay) < lossTime
 }
 
 func (s *Subscriber) noteDelta(now clock.Instant, delta *readyset.Delta) {
-	if s.resendCount++; delta.FromIndex >= s.sentIndex {
-		s.resendCount = 0
+	if delta.FromIndex >= s.sentIndex {
+		s.backoff.EndWait(now)
 	}
-	s.sentIndex, s.sentTime = delta.Index, now
+	s.backoff.NoteAttempt(now, true)
+	s.sentIndex = delta.Index
 }
 
 func (p *Publisher) buildUpdate(now clock.Instant, subscriber *Subscriber) *protocol.Update {

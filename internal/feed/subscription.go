@@ -34,7 +34,7 @@ type Subscription struct {
 	config   SubscriptionConfig
 	selector selector
 	plans    planTracker
-	backoff  backoff
+	backoff  Backoff
 	// views is nil unless the subscriber is a relay, and the ledger has followers.
 	views       *viewStream
 	isViewStuck bool // the view could not use the latest delta
@@ -60,13 +60,12 @@ func NewSubscription(now clock.Instant, config SubscriptionConfig) *Subscription
 		config:        config,
 		selector:      newSelector(now, config.Topology, len(config.View.Plan().Machines), random),
 		knownCounts:   make([]int, config.RelayCount+config.NodeCount),
-		backoff:       newBackoff(),
 		lastProbeTime: now.Add(-config.HeartbeatInterval),
 	}
 	s.selector.surveysNodes = !config.IsAgent && config.RelayCount == 0
 	if s.selector.surveysNodes && config.NodeCount > 1 {
 		s.views = &viewStream{
-			backoff: newBackoff(), interval: config.DeltaInterval, preferred: random.IntN(config.NodeCount),
+			interval: config.DeltaInterval, burstPhase: drawBurstPhase(uint64(config.Nonce)), preferred: random.IntN(config.NodeCount),
 			nodes: make([]position, config.NodeCount), follower: noUpstream,
 		}
 	}
@@ -80,12 +79,14 @@ func (s *Subscription) Receive(now clock.Instant, from UpstreamIndex, update *pr
 	switch {
 	case s.hasDiverged || update.IsUnavailable || update.Delta.Index != 0 && update.Delta.Index.Epoch() != s.config.Epoch:
 		s.knownCounts[from] = 0
-		if s.selector.noteUnavailable(from); s.views != nil {
+		s.selector.noteUnavailable(from)
+		if s.views != nil {
 			s.views.nodes[from] = position{}
 		}
 	case update.Probe.Nonce != s.config.Nonce || update.Probe.SendTime > now:
 	case update.IsPartial:
-		if s.backoff.noteEcho(now, update.Probe.SendTime); from == s.selector.current {
+		s.backoff.noteEcho(now, update.Probe.SendTime)
+		if from == s.selector.current {
 			s.deliveredTime = max(s.deliveredTime, update.Probe.SendTime)
 		}
 	case s.contradictsView(update):
@@ -114,7 +115,8 @@ func (s *Subscription) applyDelta(now clock.Instant, from UpstreamIndex, update 
 	if err := view.Apply(&update.Delta); err != nil {
 		return false, err
 	}
-	if s.notePlanStatus(update); view.Plan() != previousPlan {
+	s.notePlanStatus(update)
+	if view.Plan() != previousPlan {
 		s.holdNeededPlan()
 	}
 	s.isViewStuck, s.knownCounts[from] = view.Index() < update.Delta.Index, update.Delta.FollowCount
@@ -144,8 +146,9 @@ func (s *Subscription) applyDelta(now clock.Instant, from UpstreamIndex, update 
 func (s *Subscription) noteReply(now clock.Instant, from UpstreamIndex, update *protocol.Update) {
 	if s.views != nil {
 		s.views.notePosition(from, update)
-		if s.views.recordProofs(s.config.View, s.termIndex); !update.OmitsView {
-			s.views.noteEcho(now, update.Probe.SendTime)
+		s.views.recordProofs(s.config.View, s.termIndex)
+		if !update.OmitsView {
+			s.views.backoff.noteEcho(now, update.Probe.SendTime)
 		}
 	}
 	if update.IsFromFollower {
@@ -238,7 +241,8 @@ func (s *Subscription) routeReports(now clock.Instant, isProbe bool) Route {
 		s.selector.noteHeartbeat(now.Sub(s.getHeartbeatTime()))
 		s.lastProbeTime = now
 	}
-	if s.backoff.noteRequest(now, isProbe || s.hasReport); s.hasReport {
+	s.backoff.NoteAttempt(now, isProbe || s.hasReport)
+	if s.hasReport {
 		s.nextReportTime = now.Add(s.config.ReportInterval)
 	}
 	s.hasNews, s.hasReport, s.requestedIndex = false, false, s.config.View.Index()
@@ -266,7 +270,7 @@ func (s *Subscription) GetDeadline() clock.Instant {
 // getReportDeadline doubles the interval while a reply is late, up to that of the heartbeats: each request
 // repeats all that is unacknowledged, and would make the reply later.
 func (s *Subscription) getReportDeadline() clock.Instant {
-	deadline, newsTime := s.getProbeTime(), s.backoff.requestTime.Add(max(s.config.NewsInterval, s.backoff.getEchoDelay(), s.getCongestionInterval()))
+	deadline, newsTime := s.getProbeTime(), s.backoff.attemptTime.Add(max(s.config.NewsInterval, s.backoff.GetDelay(), s.getCongestionInterval()))
 	if s.hasNews {
 		deadline = min(deadline, newsTime)
 	}

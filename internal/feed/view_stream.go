@@ -29,8 +29,9 @@ type position struct {
 // carries only Raft, reports and acknowledgements, and no heartbeat shares a connection with bulk data. Only the leader
 // proves freshness: it names an index, and the proof counts once the view has reached that (journal/ready-set-distribution.md).
 type viewStream struct {
-	backoff
-	interval time.Duration // the least between two probes
+	backoff    Backoff
+	burstPhase time.Duration // of the heartbeats of the relay's agents
+	interval   time.Duration // the least between two probes
 	// preferred is the first node to consider. It spreads the relays over the followers.
 	preferred int
 	nodes     []position    // by node: its latest reply, or the zero value
@@ -86,7 +87,7 @@ func (v *viewStream) isUsable(node position, timeout time.Duration) bool {
 
 // getSlack adds the lateness of deltas to the slack of the report stream.
 func (v *viewStream) getSlack(slack time.Duration) time.Duration {
-	return min(slack+replySlackFactor*v.roundTrip, maxSlack)
+	return min(slack+replySlackFactor*v.backoff.roundTrip, maxSlack)
 }
 
 // chooseFollower takes the first usable node other than leader, and reports whether that is a change.
@@ -101,16 +102,18 @@ func (v *viewStream) chooseFollower(leader UpstreamIndex, slack time.Duration) (
 	if chosen == v.follower {
 		return false
 	}
-	v.follower, v.needsProbe, v.awaitedTime = chosen, true, clock.Never
+	v.follower, v.needsProbe, v.backoff.isAwaited = chosen, true, false
 	return true
 }
 
 // getProbeTime keeps a delta in transit for only a fraction of the time while round trips are long. Bulk data thus yields.
+// The probe leaves just before a burst of heartbeats, so that its delta does not wait in the relay.
 func (v *viewStream) getProbeTime() clock.Instant {
 	if v.needsProbe {
-		return v.requestTime
+		return v.backoff.attemptTime
 	}
-	return v.probeTime.Add(max(v.interval, min(replySlackFactor*v.getLateness(), leaderTimeout)))
+	due := v.probeTime.Add(max(v.interval, min(replySlackFactor*v.backoff.getLateness(), leaderTimeout)))
+	return roundToBurst(due, v.burstPhase-burstInterval/10)
 }
 
 func (v *viewStream) getDeadline() clock.Instant {
@@ -118,7 +121,7 @@ func (v *viewStream) getDeadline() clock.Instant {
 	case v == nil || v.follower == noUpstream:
 		return clock.Never
 	case v.needsAcknowledgement:
-		return v.requestTime
+		return v.backoff.attemptTime
 	default:
 		return v.getProbeTime()
 	}
@@ -150,7 +153,7 @@ func (v *viewStream) splitRoute(now clock.Instant, route *Route, leader Upstream
 		route.Probed, v.probeTime = route.Probed|route.View, now
 	}
 	route.Send, v.needsProbe, v.needsAcknowledgement = route.Send|route.View, false, false
-	v.noteRequest(now, isViewProbe)
+	v.backoff.NoteAttempt(now, isViewProbe)
 }
 
 // AdaptRequest returns the form of request that goes to one upstream of the route.

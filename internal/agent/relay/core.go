@@ -53,7 +53,7 @@ type member struct {
 	heartbeat       protocol.Heartbeat
 	heartbeatTime   clock.Instant
 	registration    *ledger.Registration
-	repetition      repetition
+	repetition      feed.Backoff // of its uncommitted reports
 
 	acknowledgement      protocol.Acknowledgement
 	acknowledgementIndex region.LedgerIndex // an upper bound on its commit
@@ -257,7 +257,7 @@ func (c *Core) addMemberStates(now clock.Instant, request *protocol.Request) {
 		switch {
 		case heartbeat.Registration == 0 || holdTime > retentionTime:
 		case state.hasUncommittedReport() && !c.isReportHeld(now, state):
-			state.repetition.noteSending(now)
+			state.repetition.NoteAttempt(now, true)
 			request.Heartbeats = append(request.Heartbeats, heartbeat)
 		case holdTime > deliveryAge && hasLeader:
 		case state.hasUncommittedReport():

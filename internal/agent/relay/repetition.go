@@ -13,12 +13,6 @@ import (
 // maxHoldTime bounds the delay of a report whose loss no leader has told of.
 const maxHoldTime = 8 * time.Second
 
-// repetition says when a machine's uncommitted reports were sent. The zero value means that none was.
-type repetition struct {
-	firstTime, lastTime clock.Instant
-	isAwaited           bool
-}
-
 // recipient identifies the leader that has the reports in transit.
 type recipient struct {
 	upstreams feed.UpstreamSet
@@ -30,7 +24,7 @@ func (c *Core) followRecipient(route feed.Route) {
 	if current := (recipient{route.Reports, c.termIndex}); c.recipient != current {
 		c.recipient = current
 		for i := range c.members {
-			c.members[i].repetition = repetition{}
+			c.members[i].repetition = feed.Backoff{}
 		}
 	}
 }
@@ -42,8 +36,8 @@ func (c *Core) noteLoss(lossTime clock.Instant) {
 	}
 	c.lossTime = lossTime
 	for i := range c.members {
-		if sent := &c.members[i].repetition; sent.isAwaited && sent.lastTime <= lossTime {
-			*sent = repetition{}
+		if sent := &c.members[i].repetition; sent.IsAwaited() && sent.AttemptTime() <= lossTime {
+			*sent = feed.Backoff{}
 			c.NoteReport()
 		}
 	}
@@ -54,24 +48,18 @@ func (c *Core) noteLoss(lossTime clock.Instant) {
 // waits while they are fast. Nor does a report that may end a ready record: the leader must stop vouching for that (P5).
 func (c *Core) isReportHeld(now clock.Instant, state *member) bool {
 	sent := state.repetition
-	holdTime := min(2*(max(c.commitDelay, sent.lastTime.Sub(sent.firstTime))-heartbeatInterval), maxHoldTime)
-	return sent.isAwaited && now.Sub(sent.lastTime) < holdTime &&
+	holdTime := min(2*(max(c.commitDelay, sent.GetDelay())-heartbeatInterval), maxHoldTime)
+	return sent.IsAwaited() && now.Sub(sent.AttemptTime()) < holdTime &&
 		!slices.ContainsFunc(state.heartbeat.Instances, func(item region.InstanceState) bool { return !item.Phase.IsReady() })
-}
-
-func (r *repetition) noteSending(now clock.Instant) {
-	if r.lastTime = now; !r.isAwaited {
-		r.firstTime, r.isAwaited = now, true
-	}
 }
 
 // noteCommit takes an acknowledgement that is new.
 func (c *Core) noteCommit(now clock.Instant, state *member) {
-	if !state.repetition.isAwaited {
+	if !state.repetition.IsAwaited() {
 		return
 	}
 	wasHeld := c.isReportHeld(now, state)
-	c.commitDelay, state.repetition = now.Sub(state.repetition.firstTime), repetition{}
+	c.commitDelay = state.repetition.EndWait(now)
 	if wasHeld && state.hasUncommittedReport() {
 		c.NoteReport()
 	}
