@@ -41,13 +41,22 @@ func (c *Core) resetElectionTimer() {
 	c.election.idleTicks, c.election.timeoutTicks = 0, electionTicks+c.random.IntN(electionTicks)
 }
 
+// NoteDisconnection takes the end of a stream from peer. If that is the leader, its process has probably ended, so the election
+// timeout is shortened. A leader that lives has reconnectionTicks to send its next heartbeat. The random part stays, against split votes.
+func (c *Core) NoteDisconnection(peer region.NodeID) {
+	const reconnectionTicks = 3
+	if region.NodeID(c.raftStatus.Lead) == peer {
+		c.election.idleTicks = max(c.election.idleTicks, electionTicks-reconnectionTicks)
+	}
+}
+
 func (c *Core) tickElection() {
 	c.sendNotices()
 	c.announcePresence()
 	c.election.idleTicks++
 	if c.election.idleTicks == c.election.timeoutTicks-1 {
 		// With whole ticks, two nodes that booted together would split one election in ten.
-		c.nextTick = c.nextTick.Add(time.Duration(c.random.Int64N(int64(HeartbeatInterval))))
+		c.nextTick = c.nextTick.Add(time.Duration(c.random.Int64N(int64(c.getTickInterval()))))
 	}
 	if c.election.idleTicks == electionTicks {
 		_ = c.raft.ForgetLeader() // a follower that remembers a leader ignores vote requests

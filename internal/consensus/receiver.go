@@ -51,6 +51,7 @@ func (r raftReceiver) Deliver(stream lumenpb.RaftService_DeliverServer) error {
 		return err
 	}
 	peerID, _ := peer.NodeID()
+	defer trySend(r.node.inputs, func() { r.node.core.NoteDisconnection(peerID) })
 	for {
 		message, err := readMessage(stream.Recv)
 		if err != nil {

@@ -3,8 +3,8 @@ package consensus
 import "time"
 
 const (
-	// maxTickInterval keeps a failover, at 10 to 20 ticks, below the machine timeout, beyond which a new leader suspends every machine.
-	maxTickInterval = 3 * HeartbeatInterval
+	// maxTickInterval keeps most failovers on a full link below the machine timeout, beyond which a new leader suspends every machine.
+	maxTickInterval = 2 * HeartbeatInterval
 	// maxRoundTripSample keeps one pause or partition from lengthening the ticks.
 	maxRoundTripSample = 10 * HeartbeatInterval
 )
