@@ -68,6 +68,7 @@ func newBenchCommand() *cobra.Command {
 	flags.DurationVar(&config.Duration, "duration", 10*time.Second, "longest time for which load is offered")
 	flags.IntVar(&config.LookupCount, "lookups", 8, "services that each instance looks up")
 	flags.IntVar(&config.CopyCount, "copies", 10, "times that each lookup and each upstream request is sent")
+	flags.IntVar(&config.DependentCount, "dependents", 0, "services to add with one hard dependency each, to time their launches")
 	flags.StringVar(&config.Directory, "dir", "", "`directory` in which to keep the cluster and its log (default: a temporary one)")
 	flags.BoolVar(&config.HasUndeclaredLookups, "undeclared-lookups", false, "do not declare the services that instances look up, so that agents must ask their relays")
 	flags.BoolVar(&config.HasEmbeddedAgents, "embedded-agents", false, "run each agent's logic inside its relay, without a connection between them")

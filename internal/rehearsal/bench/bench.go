@@ -43,6 +43,8 @@ type Config struct {
 	CopyCount   int    // how often each lookup, and each request on each upstream hop, is sent
 	Directory   string // receives the cluster and is kept; "" means a temporary one
 	Executable  string // the lumen binary
+	// DependentCount is the number of added services whose launches are timed.
+	DependentCount int
 	// HasUndeclaredLookups leaves the dependencies out of the plan, so that a machine's first lookup of each asks its relay.
 	HasUndeclaredLookups bool
 	// HasEmbeddedAgents runs each agent's logic inside its relay, without a connection between them.
@@ -69,6 +71,8 @@ func (c Config) checkRanges() error {
 		return fmt.Errorf("lookups %d is outside the range 0 to %d", c.LookupCount, maxMultiplier)
 	case c.CopyCount < 1 || c.CopyCount > maxMultiplier:
 		return fmt.Errorf("copies %d is outside the range 1 to %d", c.CopyCount, maxMultiplier)
+	case c.DependentCount < 0:
+		return fmt.Errorf("dependents %d is negative", c.DependentCount)
 	case c.HasEmbeddedAgents && c.HasUndeclaredLookups:
 		return errors.New("--embedded-agents excludes --undeclared-lookups")
 	case c.HostCount < 0 || c.HostCount > maxHostCount || c.HostCount > 0 != c.Endpoint.IsValid():
@@ -113,7 +117,7 @@ func Run(ctx context.Context, config Config) (Result, error) {
 		}
 	}
 	compiled := plan.Compile(declared)
-	instanceCount := float64(len(compiled.Instances))
+	instanceCount := float64(len(compiled.Instances) - config.DependentCount)
 	config.Rate = cmp.Or(config.Rate, instanceCount/config.Duration.Seconds())
 	config.Duration = min(config.Duration, time.Duration(instanceCount/config.Rate*float64(time.Second)))
 	if config.countKilledMachines() > 0 {
@@ -179,6 +183,7 @@ func (c *cluster) measureLoad(ctx context.Context) (Result, error) {
 	return Result{
 		LeaderSent: leader.Traffic.Sent, LeaderReceived: leader.Traffic.Received, FollowerSent: followerSent,
 		Visibility: computePercentiles(total.Visibilities), DeadListingSeconds: total.DeadListing.Seconds(), RegrantSeconds: total.Regrant.Seconds(),
+		Launch: computePercentiles(total.Launches), MissingLaunches: total.CertainLaunchCount - len(total.Launches), EarlyLaunches: total.EarlyLaunchCount,
 		OfferedRate: c.config.Rate, AcknowledgedRate: float64(len(total.Acknowledgements)) / max(total.LastAcknowledgement, 1).Seconds(),
 		Offered: total.OfferedCount, Acknowledged: len(total.Acknowledgements), ReadyInLedger: after.readyCount,
 		Acknowledgement: computePercentiles(total.Acknowledgements), Lookups: total.Lookups, Resolution: computePercentiles(total.Resolutions),

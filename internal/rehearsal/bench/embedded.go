@@ -82,7 +82,7 @@ func (g *embeddedGroup) prepareLookups(id region.MachineID, core *agent.Core) (u
 	if w.config.LookupCount == 0 {
 		return func(mutate func()) { mutate() }
 	}
-	for _, instance := range w.plan.Machines[id].Instances {
+	for _, instance := range w.listReporting(id) {
 		for _, target := range w.dependencies[w.plan.Instances[instance].Service] {
 			core.FollowService(target)
 		}

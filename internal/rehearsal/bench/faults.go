@@ -57,18 +57,22 @@ func (c Config) isKilled(machine region.MachineID) bool {
 
 // chooseKilledMachine prefers a host of the most popular service whose answers list all its instances, so that lookups see its death.
 func chooseKilledMachine(compiled *plan.Plan, config Config) (region.MachineID, error) {
-	targets, _ := drawLookupTargets(config, len(compiled.Services))
+	targets, _ := drawLookupTargets(config, len(compiled.Services)-config.DependentCount)
 	lookupCounts := make([]int, len(compiled.Services))
 	for service, looked := range targets {
 		for _, target := range looked {
 			lookupCounts[target] += len(compiled.Services[service].Instances)
 		}
 	}
+	hasDependent := map[region.MachineID]bool{}
+	for _, placement := range compiled.Instances[len(compiled.Instances)-config.DependentCount:] {
+		hasDependent[placement.Machine] = true
+	}
 	chosen, chosenCount := region.MachineID(0), -1
 	for _, placement := range compiled.Instances {
 		rank, count := slices.Index(compiled.GetRelayGroup(placement.Machine).Candidates, placement.Machine), lookupCounts[placement.Service]
 		isEligible := config.Kill == KillRelay && rank == 0 || config.Kill == KillMachine && rank < 0
-		if isEligible && count > chosenCount && len(compiled.Services[placement.Service].Instances) <= discovery.DefaultLimit {
+		if isEligible && count > chosenCount && !hasDependent[placement.Machine] && len(compiled.Services[placement.Service].Instances) <= discovery.DefaultLimit {
 			chosen, chosenCount = placement.Machine, count
 		}
 	}

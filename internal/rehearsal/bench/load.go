@@ -29,7 +29,7 @@ type scheduledReport struct {
 // listReports returns the worker's part of the schedule, in order. All its instances must be granted.
 func (w *worker) listReports() (reports []scheduledReport) {
 	for id, m := range w.machines {
-		for _, instance := range w.plan.Machines[id].Instances {
+		for _, instance := range w.listReporting(id) {
 			if offset := w.offsets[instance]; offset < w.duration {
 				reports = append(reports, scheduledReport{offset, m, instance})
 			}
@@ -54,7 +54,6 @@ func convertInstant(instant clock.Instant) time.Time {
 
 // offerLoad is an open loop: no report or instance waits for an earlier one.
 func (w *worker) offerLoad(ctx context.Context, reports []scheduledReport) {
-	w.pendingCount.Store(int64(len(reports)))
 	w.origin = convertInstant(w.startTime)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -16,6 +16,7 @@ import (
 	"lumen.example/lumen.git/internal/agent"
 	"lumen.example/lumen.git/internal/agent/discovery"
 	"lumen.example/lumen.git/internal/agent/supervisor"
+	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/rehearsal/localcluster"
@@ -42,7 +43,7 @@ const bootID = "bench"
 
 func (w *worker) addMachine(id region.MachineID) *machine {
 	m := &machine{worker: w, grants: map[region.InstanceID]region.Grant{}}
-	for _, instance := range w.plan.Machines[id].Instances {
+	for _, instance := range w.listReporting(id) {
 		m.offsets = append(m.offsets, w.offsets[instance])
 	}
 	slices.Sort(m.offsets)
@@ -89,10 +90,13 @@ func (m *machine) openRunner(config supervisor.Config) (supervisor.Runner, []reg
 func (m *machine) Launch(grant region.Grant) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if _, isKnown := m.grants[grant.Instance]; !isKnown {
-		m.worker.pendingCount.Add(-1)
-	} else {
+	switch _, isKnown := m.grants[grant.Instance]; {
+	case isKnown:
 		m.worker.noteRegrant()
+	case m.worker.isDependent(grant.Instance):
+		m.worker.noteLaunch(clock.Now(), grant.Instance)
+	default:
+		m.worker.pendingCount.Add(-1)
 	}
 	m.grants[grant.Instance] = grant
 }

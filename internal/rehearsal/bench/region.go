@@ -44,7 +44,7 @@ func generateRegion(config Config) (*manifest.Manifest, error) {
 			service.DependsOn = append(service.DependsOn, manifest.Dependency{Service: target, Soft: true})
 		}
 	}
-	return declared, nil
+	return declared, addDependents(declared, config)
 }
 
 // drawLookupTargets returns, by service, what each of its instances looks up, and how many of those,

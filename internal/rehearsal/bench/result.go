@@ -33,6 +33,10 @@ type Result struct {
 	Suspensions   int         `json:"suspensions"`
 	// Visibility is, for each instance, how long the oldest record that one of its answers lacked had been due.
 	Visibility Percentiles `json:"visibility"`
+	// Launch is the time from the scheduled record that opens a dependent's gate to its launch.
+	Launch          Percentiles `json:"launch"`
+	MissingLaunches int         `json:"missing_launches"`
+	EarlyLaunches   int         `json:"early_launches"`
 	// These are in Mbit/s, on the node's network interface. FollowerSent is that of the busiest follower.
 	LeaderSent     float64 `json:"leader_sent_mbit"`
 	LeaderReceived float64 `json:"leader_received_mbit"`
@@ -55,7 +59,7 @@ type Result struct {
 // IsCorrect reports whether every record and answer passed its check, without an election or a suspension that no kill caused.
 func (r Result) IsCorrect() bool {
 	return r.Acknowledged == r.Offered && r.ReadyInLedger == r.Offered-r.KilledInstances && r.Lookups.ExampleError == "" &&
-		(r.Elections == 0 || r.Kill == KillLeader) && r.Suspensions == 0
+		(r.Elections == 0 || r.Kill == KillLeader) && r.Suspensions == 0 && r.MissingLaunches == 0 && r.EarlyLaunches == 0
 }
 
 func (r Result) String() string {
@@ -64,9 +68,10 @@ func (r Result) String() string {
 	if counts := r.Lookups; counts.Total > 0 {
 		text += fmt.Sprintf("lookups  %d (%d over sockets): %d wrong, %d stale, %d failed, oldest %d ms\n         all of one instance: %v\n",
 			counts.Total, counts.OverSockets, counts.Wrong, counts.Stale, counts.Failed, counts.MaxAgeMilliseconds, r.Resolution)
-	}
-	if r.Lookups.Total > 0 {
 		text += fmt.Sprintf("         oldest missing record: %v\n", r.Visibility)
+	}
+	if r.Launch.Max > 0 || r.MissingLaunches != 0 || r.EarlyLaunches > 0 {
+		text += fmt.Sprintf("launch   %v; %d missing, %d early\n", r.Launch, r.MissingLaunches, r.EarlyLaunches)
 	}
 	if r.Kill == KillLeader {
 		text += fmt.Sprintf("kill     grants resumed within %.2f s\n", r.RegrantSeconds)
@@ -141,13 +146,13 @@ func (c *LookupCounts) addCounts(other LookupCounts) {
 
 // samples are the measurements of one or more workers.
 type samples struct {
-	OfferedCount                                int
-	Acknowledgements, Resolutions, Visibilities []time.Duration
-	DeadListing, Regrant                        time.Duration
-	LastAcknowledgement                         time.Duration
-	AcknowledgedIndex                           region.LedgerIndex
-	Lookups                                     LookupCounts
-	Cores                                       float64
+	OfferedCount, CertainLaunchCount, EarlyLaunchCount    int
+	Acknowledgements, Resolutions, Visibilities, Launches []time.Duration
+	DeadListing, Regrant                                  time.Duration
+	LastAcknowledgement                                   time.Duration
+	AcknowledgedIndex                                     region.LedgerIndex
+	Lookups                                               LookupCounts
+	Cores                                                 float64
 	// These are not summed.
 	PeakMebibytes, SuspensionCount int
 	Traffic                        traffic
@@ -163,6 +168,9 @@ func sumSamples(parts []samples) (sum samples) {
 		sum.LastAcknowledgement = max(sum.LastAcknowledgement, part.LastAcknowledgement)
 		sum.AcknowledgedIndex = max(sum.AcknowledgedIndex, part.AcknowledgedIndex)
 		sum.Lookups.addCounts(part.Lookups)
+		sum.Launches = append(sum.Launches, part.Launches...)
+		sum.CertainLaunchCount += part.CertainLaunchCount
+		sum.EarlyLaunchCount += part.EarlyLaunchCount
 		sum.Cores += part.Cores
 	}
 	return sum

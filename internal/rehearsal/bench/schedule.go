@@ -19,7 +19,7 @@ const maxStaleness = 5 * time.Second
 type schedule struct {
 	plan           *plan.Plan
 	duration       time.Duration        // an instance with a later offset never reports
-	offsets        []time.Duration      // by instance: when it becomes ready
+	offsets        []time.Duration      // by instance, without the dependents: when it becomes ready
 	serviceOffsets [][]time.Duration    // by service: the sorted offsets below duration
 	dependencies   [][]region.ServiceID // by service: what each of its instances looks up
 	// killedInstances holds, by service, those of the machine that stops at killOffset. They report first.
@@ -29,13 +29,13 @@ type schedule struct {
 
 func newSchedule(compiled *plan.Plan, config Config) *schedule {
 	s := &schedule{
-		plan: compiled, duration: config.Duration, offsets: make([]time.Duration, len(compiled.Instances)),
+		plan: compiled, duration: config.Duration, offsets: make([]time.Duration, len(compiled.Instances)-config.DependentCount),
 		serviceOffsets:  make([][]time.Duration, len(compiled.Services)),
 		killedInstances: map[region.ServiceID][]region.InstanceID{}, killOffset: config.getKillOffset(),
 	}
 	isSurvivor := findSurvivors(compiled, config)
 	random := rand.New(rand.NewPCG(config.Region.Seed, 1))
-	for position, instance := range random.Perm(len(compiled.Instances)) {
+	for position, instance := range random.Perm(len(s.offsets)) {
 		offset := time.Duration(float64(position) / config.Rate * float64(time.Second))
 		service := compiled.Instances[instance].Service
 		if isKilled := config.isKilled(compiled.Instances[instance].Machine); isKilled || isSurvivor[region.InstanceID(instance)] {
@@ -50,7 +50,7 @@ func newSchedule(compiled *plan.Plan, config Config) *schedule {
 			s.serviceOffsets[service] = append(s.serviceOffsets[service], offset)
 		}
 	}
-	s.dependencies, _ = drawLookupTargets(config, len(compiled.Services))
+	s.dependencies, _ = drawLookupTargets(config, len(compiled.Services)-config.DependentCount)
 	return s
 }
 
@@ -132,7 +132,7 @@ func (s *schedule) checkAnswer(service region.ServiceID, answer discovery.Answer
 	// Compile gives the instances of a service consecutive IDs.
 	declared, latestOffset := s.plan.Services[service].Instances, min(received, s.duration-1)
 	for _, instance := range answer.Instances {
-		if s.offsets[instance] > latestOffset || int(instance-declared[0]) >= len(declared) {
+		if int(instance-declared[0]) >= len(declared) || s.offsets[instance] > latestOffset {
 			return fmt.Errorf("%w: %s is unready or of another service", errWrong, s.plan.FormatInstance(instance))
 		}
 	}

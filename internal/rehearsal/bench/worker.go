@@ -45,7 +45,7 @@ type worker struct {
 	node      string
 	address   netip.Addr // of the node
 	kill      func()     // stops the worker's node, or Config.KilledMachine; nil if it runs neither
-	// pendingCount counts the missing grants during setup, and then the missing acknowledgements.
+	// pendingCount counts the missing grants during setup, and then the missing acknowledgements and launches.
 	pendingCount atomic.Int64
 	origin       time.Time // startTime on the clock of package time
 
@@ -161,7 +161,11 @@ func (w *worker) hasNothingPending() bool { return w.pendingCount.Load() == 0 }
 
 func (w *worker) measureLoad(ctx context.Context, name string, start loadStart, reports []scheduledReport) (samples, error) {
 	w.mutex.Lock()
-	w.startTime, w.samples = start.Time, samples{OfferedCount: len(reports), Acknowledgements: make([]time.Duration, 0, len(reports))}
+	w.startTime, w.samples = start.Time, samples{
+		OfferedCount: len(reports), Acknowledgements: make([]time.Duration, 0, len(reports)),
+		CertainLaunchCount: w.countCertainLaunches(), EarlyLaunchCount: w.samples.EarlyLaunchCount,
+	}
+	w.pendingCount.Store(int64(len(reports) + w.samples.CertainLaunchCount))
 	w.mutex.Unlock()
 	var load sync.WaitGroup
 	load.Go(func() { w.offerLoad(ctx, reports) })
