@@ -1,0 +1,48 @@
+"""A private network namespace, and flows that fill its links. Needs root, ip and tc."""
+import ctypes
+import os
+import socket
+import subprocess
+import sys
+import threading
+
+BLOCK_BYTES = 1 << 16
+CLONE_NEWNET = 0x40000000
+
+
+def run_command(command):
+    return subprocess.run(command.split(), check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def enter_namespace():
+    if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET) != 0:
+        sys.exit(f"unshare(CLONE_NEWNET): {os.strerror(ctypes.get_errno())}")
+    run_command("ip link set lo up")
+
+
+def send_blocks(connection, stop_event):
+    with connection:
+        while not stop_event.is_set():
+            connection.sendall(bytes(BLOCK_BYTES))
+
+
+def discard_blocks(connection):
+    with connection:
+        while connection.recv(BLOCK_BYTES, socket.MSG_WAITALL):
+            pass
+
+
+def start_flows(address_pairs):
+    """Starts a TCP flow for each source and destination. They take all the bandwidth that they can get, as image pulls do, until the returned event is set."""
+    stop_event, threads = threading.Event(), []
+    for source, destination in address_pairs:
+        with socket.create_server((destination, 0)) as listener:
+            sender = socket.socket()
+            sender.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
+            sender.bind((source, 0))
+            sender.connect(listener.getsockname())
+            threads.append(threading.Thread(target=send_blocks, args=(sender, stop_event), daemon=True))
+            threads.append(threading.Thread(target=discard_blocks, args=(listener.accept()[0],), daemon=True))
+    for thread in threads:
+        thread.start()
+    return stop_event

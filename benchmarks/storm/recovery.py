@@ -1,0 +1,160 @@
+#!/usr/bin/env python3
+"""Runs an inline drill of a generated region while other traffic fills the leader's link, and then those of all active relays.
+
+A machine loses power in the middle of each phase. Each direction of a link is one FIFO queue of 50 ms, which ignores
+the priority of packets. Prints one JSON object. Needs root, ip, ss and tc.
+"""
+import argparse
+import collections
+import csv
+import http.client
+import json
+import re
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from links import enter_namespace, run_command, start_flows
+
+# In seconds of the clock after time 0 of the scenario.
+PHASE_STARTS, PHASE_SECONDS, DEATH_OFFSET = {"leader": 45, "relays": 90}, 40, 20
+DISCOVERY_PORT, OBSERVER_COUNT, MAX_LISTING_SECONDS = 7480, 16, 9
+PEER_ADDRESS, PACKET_BYTES, QUEUE_SECONDS = "127.0.0.2", 1500, 0.05
+# A relay has a connection from each agent of its group.
+MIN_RELAY_CONNECTIONS = 16
+PROGRESS_LINE = re.compile(r" *([\d.]+) s .*services \d+/\d+")
+
+parser = argparse.ArgumentParser(description=__doc__, epilog="Other flags go to lumen drill.")
+parser.add_argument("lumen")
+parser.add_argument("region_directory", type=Path)
+parser.add_argument("--speed", type=float, default=12)
+parser.add_argument("--mbit", type=int, default=20, help="rate of each full link")
+parser.add_argument("--flows", type=int, default=8, help="competing flows in each direction of each")
+arguments, drill_flags = parser.parse_known_args()
+
+
+def read_rows(name):
+    with open(arguments.region_directory / name) as file:
+        return list(csv.DictReader(file))
+
+
+addresses = {row["name"]: row["address"] for row in read_rows("machines.csv")}
+boot_order = sorted(read_rows("boot.csv"), key=lambda row: float(row["boot_seconds"].replace("never", "inf")))
+victims = {phase: row["machine"] for phase, row in zip(PHASE_STARTS, boot_order)}
+observers = [row["machine"] for row in boot_order[len(victims):][:OBSERVER_COUNT]]
+hosted_services = collections.defaultdict(list)
+for placement in read_rows("instances.csv"):
+    hosted_services[placement["machine"]].append(placement["service"])
+
+
+def look_up_machines(machine, service):
+    """Returns the machines that an agent lists, or None if it has no answer yet."""
+    connection = http.client.HTTPConnection(addresses[machine], DISCOVERY_PORT, timeout=10)
+    try:
+        connection.request("GET", f"/v1/services/{service}?limit=0&wait=0s")
+        response = connection.getresponse()
+        return {instance["machine"] for instance in json.load(response)["instances"]} if response.status == 200 else None
+    finally:
+        connection.close()
+
+
+def watch_death(victim, end_time):
+    """Polls the observers for the victim's smallest ready service, and the victim itself for the time of its death."""
+    answers = {service: look_up_machines(victim, service) or () for service in hosted_services[victim]}
+    service = min((name for name, listed in answers.items() if victim in listed and len(listed) > 1), key=lambda name: len(answers[name]))
+
+    def poll_machine(machine):
+        samples = []
+        while (send_time := time.monotonic()) < end_time:
+            try:
+                samples.append((send_time, look_up_machines(machine, service)))
+            except OSError:
+                if machine == victim:
+                    break
+                samples.append((send_time, None))
+            time.sleep(0.1)
+        return samples
+
+    with ThreadPoolExecutor(1 + OBSERVER_COUNT) as pool:
+        own_samples, *observed = pool.map(poll_machine, [victim, *observers])
+    death_time, samples = own_samples[-1][0], sum(observed, [])
+    return {
+        "dead_listing_seconds": round(max(sent for sent, listed in samples if listed and victim in listed) - death_time, 2),
+        "lookup_count": len(samples), "waiting_lookup_count": sum(listed is None for _, listed in samples),
+    }
+
+
+def find_leader(directory):
+    leader = json.loads(subprocess.run([arguments.lumen, "status", "--json", "--config", directory / "operator.yaml"], stdout=subprocess.PIPE, check=False).stdout)["leader"]
+    return re.findall(rf"name: {leader}\s+endpoint: ([\d.]+)", (directory / "operator.yaml").read_text())
+
+
+def find_relays():
+    counts = collections.Counter(line.split()[2] for line in run_command("ss -Htn state established").splitlines())
+    return sorted({endpoint.split(":")[0] for endpoint, count in counts.items() if count >= MIN_RELAY_CONNECTIONS} & set(addresses.values()))
+
+
+def limit_links(link_addresses):
+    """Lookups stay within a host, so they bypass the links."""
+    commands = ["qdisc add dev lo root handle 1: htb"]
+    commands += [f"filter add dev lo parent 1: protocol ip prio 1 u32 match ip {port} {DISCOVERY_PORT} 0xffff flowid 1:0" for port in ("sport", "dport")]
+    for number, match in enumerate((f"{direction} {address}" for address in link_addresses for direction in ("src", "dst")), 1):
+        commands += [
+            f"class add dev lo parent 1: classid 1:{number:x} htb rate {arguments.mbit}mbit quantum {2 * PACKET_BYTES}",
+            f"qdisc add dev lo parent 1:{number:x} pfifo limit {round(arguments.mbit * 1e6 / 8 * QUEUE_SECONDS / PACKET_BYTES)}",
+            f"filter add dev lo parent 1: protocol ip prio 2 u32 match ip {match} flowid 1:{number:x}",
+        ]
+    subprocess.run(["tc", "-batch", "-"], input="\n".join(commands) + "\n", text=True, check=True)
+
+
+def run_phase(phase, directory, origin):
+    start_time = origin + PHASE_STARTS[phase]
+    time.sleep(max(0, start_time - time.monotonic()))
+    link_addresses = find_leader(directory) if phase == "leader" else find_relays()
+    limit_links(link_addresses)
+    stop_event = start_flows([pair for address in link_addresses for pair in ((address, PEER_ADDRESS), (PEER_ADDRESS, address))] * arguments.flows)
+    figures = watch_death(victims[phase], start_time + PHASE_SECONDS)
+    queues = [queue for queue in json.loads(run_command("tc -s -j qdisc show dev lo")) if queue["kind"] == "pfifo"]
+    stop_event.set()
+    run_command("tc qdisc delete dev lo root")
+    byte_count, packet_count, drop_count = (sum(queue[key] for queue in queues) for key in ("bytes", "packets", "drops"))
+    return figures | {
+        "link_count": len(link_addresses), "mean_mbit": round(byte_count * 8e-6 / len(queues) / PHASE_SECONDS, 1),
+        "loss_percent": round(100 * drop_count / (packet_count + drop_count), 1),
+    }
+
+
+def run_drill(directory, scenario_path):
+    command = [arguments.lumen, "drill", arguments.region_directory / "region.yaml", "--scenario", scenario_path, "--speed", str(arguments.speed)]
+    drill = subprocess.Popen([*command, "--services", "inline", "--json", "--dir", directory, *drill_flags], stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+    try:
+        progress = next(filter(None, map(PROGRESS_LINE.match, drill.stderr)))
+        origin = time.monotonic() - float(progress[1]) / arguments.speed
+        threading.Thread(target=sys.stderr.writelines, args=(drill.stderr,), daemon=True).start()
+        phases = {phase: run_phase(phase, directory, origin) for phase in PHASE_STARTS}
+        return phases, json.load(drill.stdout)
+    finally:
+        drill.terminate()
+        drill.wait()
+
+
+def main():
+    enter_namespace()
+    run_command(f"ip link set lo mtu {PACKET_BYTES} gso_max_segs 1")
+    faults = [{"at": f"{(start + DEATH_OFFSET) * arguments.speed}s", "action": "power_cut", "machine": victims[phase], "for": f"{PHASE_SECONDS * arguments.speed}s"}
+              for phase, start in PHASE_STARTS.items()]
+    with tempfile.TemporaryDirectory() as directory, tempfile.NamedTemporaryFile("w", dir=arguments.region_directory, suffix=".yaml") as scenario:
+        print((arguments.region_directory / "scenario.yaml").read_text(), f"faults: {json.dumps(faults)}", sep="\n", file=scenario, flush=True)
+        phases, result = run_drill(Path(directory), scenario.name)
+    figures = {key: result[key] for key in ("violations", "serving_seconds")}
+    figures |= {key: result["control_plane"][key] for key in ("healthy_suspension_count", "election_count", "acknowledgement", "commit_to_launch")}
+    print(json.dumps(figures | phases))
+    is_listed_too_long = any(phase["dead_listing_seconds"] > MAX_LISTING_SECONDS for phase in phases.values())
+    sys.exit(figures["violations"] > 0 or figures["healthy_suspension_count"] > 0 or figures["election_count"] > 1 or is_listed_too_long)
+
+
+main()
