@@ -1,0 +1,97 @@
+"""Full links, and faults of the relays and of the followers that serve their views."""
+
+import contextlib
+import time
+
+import region
+from scenarios import steps
+from testbed import faults, network
+
+_RELAY_PORT = 7430
+_LEDGER_PORT = 7401
+
+
+def _find_relays(cluster):
+    """Returns the active relays, once all other machines send their heartbeats to those and not to a ledger node."""
+    def list_relays():
+        upstreams = network.measure_received_bytes(cluster.boots, _RELAY_PORT)
+        relays = {max(sources, key=sources.get) for sources in upstreams.values() if sources}
+        direct_machines = {host for host, sources in network.measure_received_bytes(cluster.boots, _LEDGER_PORT).items() if sources}
+        return sorted(relays) if relays == direct_machines else []
+    relays = steps.wait_until(cluster, "all machines use relays", list_relays)
+    cluster.record.write_event("relays", machines=relays)
+    return relays
+
+
+def _find_view_server(cluster, relay):
+    """Returns the follower from which `relay` takes its view. It sends far more than the other, which only answers probes."""
+    def find_busy_follower():
+        byte_counts = network.measure_received_bytes({relay: cluster.boots[relay]}, _LEDGER_PORT)[relay]
+        idle_follower, busy_follower = sorted(steps.list_followers(cluster), key=byte_counts.__getitem__)
+        cluster.record.write_event("relay_traffic", relay=relay, byte_counts=byte_counts)
+        return busy_follower if byte_counts[busy_follower] > 2 * byte_counts[idle_follower] else None
+    return steps.wait_until(cluster, f"a follower serves the view of {relay}", find_busy_follower)
+
+
+@contextlib.contextmanager
+def _expect_no_election(cluster, description):
+    term = cluster.operator.find_leader()["term"]
+    yield
+    steps.expect_condition(cluster, f"no election {description}", cluster.operator.find_leader()["term"] == term)
+
+
+def _recover_beside_full_links(cluster, random_source, hosts, relays):
+    with _expect_no_election(cluster, f"with full links of {hosts}"), faults.inject_on_hosts(cluster, faults.fill_link, hosts):
+        time.sleep(steps.OBSERVATION_SECONDS)
+        for machine in random_source.sample(region.exclude_hosts(region.MACHINES, relays), 2):
+            with faults.cut_power(cluster, machine):
+                faults.crash_processes(cluster, random_source.sample(cluster.list_processes("web"), 3))
+                time.sleep(steps.OBSERVATION_SECONDS)
+            steps.expect_recovery(cluster, f"with full links of {hosts}")
+
+
+def run_full_leader_link(cluster, random_source):
+    """Machines die and return while other traffic fills the leader's link."""
+    steps.start_region(cluster)
+    _recover_beside_full_links(cluster, random_source, [steps.find_leader(cluster)], _find_relays(cluster))
+
+
+def run_full_relay_links(cluster, random_source):
+    """Machines die and return while other traffic fills the relays' links. Then the relays receive no bulk data at all."""
+    steps.start_region(cluster)
+    relays = _find_relays(cluster)
+    _recover_beside_full_links(cluster, random_source, relays, relays)
+    with _expect_no_election(cluster, "with starved relays"), faults.inject_on_hosts(cluster, faults.starve_link, _find_relays(cluster)):
+        faults.crash_processes(cluster, random_source.sample(cluster.list_processes("web"), 2))
+        time.sleep(2 * steps.OBSERVATION_SECONDS)
+    steps.expect_recovery(cluster, "after the relays were starved")
+
+
+def run_view_servers(cluster, random_source):
+    """The follower that serves a relay's view fails in each way. No lookup may fail."""
+    steps.start_region(cluster)
+    relays = _find_relays(cluster)
+    for fault, *arguments in ((faults.pause_daemon,), (faults.isolate_host,), (faults.isolate_host, region.NODES), (faults.kill_daemon,),
+                              (faults.freeze_disk,), (faults.cut_power,)):
+        follower = _find_view_server(cluster, random_source.choice(relays))
+        with steps.require_answers(cluster):
+            with fault(cluster, follower, *arguments):
+                faults.crash_processes(cluster, random_source.sample(cluster.list_processes("web"), 2))
+                time.sleep(steps.OBSERVATION_SECONDS)
+                steps.expect_recovery(cluster, f"during {fault.__name__} of a follower")
+            time.sleep(5)
+
+
+def run_relay_faults(cluster, random_source):
+    """An active relay fails in each way. The other machines stay in answers, and none of their lookups may fail."""
+    # No service may depend on one machine, or its lookups would rightly wait.
+    for service in ("locker", "primary"):
+        del cluster.region.services[service]
+    steps.start_region(cluster)
+    for fault, *arguments in ((faults.pause_daemon,), (faults.isolate_host,), (faults.isolate_host, region.NODES), (faults.kill_daemon,),
+                              (faults.cut_power,)):
+        relay = random_source.choice(_find_relays(cluster))
+        with steps.require_answers(cluster, region.exclude_hosts(region.MACHINES, [relay])):
+            with fault(cluster, relay, *arguments):
+                time.sleep(steps.OBSERVATION_SECONDS)
+            steps.expect_recovery(cluster, f"after {fault.__name__} of a relay")

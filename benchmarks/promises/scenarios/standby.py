@@ -1,0 +1,70 @@
+"""The handover to a normal scheduler, and outages in standby."""
+
+import time
+
+import region
+from scenarios import steps
+from testbed import faults
+
+# An instance is held once it has failed its probes for over a minute.
+_HOLD_SECONDS = 75
+# The supervisor's restart delay and the launch of two processes, without any wait for Lumen.
+_IMMEDIATE_START_SECONDS = 3
+
+
+def _wait_for_gates(cluster):
+    boot_ids = {boot.boot_id for host, boot in cluster.boots.items() if host in region.MACHINES}
+    steps.wait_until(cluster, "all gates open", lambda: boot_ids <= {gate["boot_id"] for gate in cluster.read_history().events["gate_open"]})
+
+
+def _hand_over_region(cluster, *flags):
+    steps.record_owner(cluster, "scheduler")
+    cluster.operator.run_control("handover", *flags)
+    _wait_for_gates(cluster)
+
+
+def _enter_standby(cluster):
+    cluster.has_scheduler = True
+    steps.start_region(cluster)
+    _hand_over_region(cluster)
+
+
+def run_holds(cluster, _):
+    """An instance that the normal scheduler has retired is not started by two recoveries, until an operator names it."""
+    _enter_standby(cluster)
+    cluster.retired_instances.add(("primary", cluster.region.services["primary"].machines[0]))
+    faults.crash_processes(cluster, cluster.list_processes("primary"))
+    with steps.prohibit_starts(cluster, ["primary"], "held"):
+        time.sleep(_HOLD_SECONDS)
+        for description in ("from standby", "after a second power cut"):
+            steps.cycle_region_power(cluster)
+            steps.expect_recovery(cluster, description)
+    cluster.retired_instances.clear()
+    cluster.operator.run_control("start", "primary")
+    steps.expect_recovery(cluster, "of the held instance")
+    _hand_over_region(cluster)
+
+
+def _expect_immediate_restarts(cluster, description):
+    processes = cluster.list_processes("pod") + cluster.list_processes("task")
+    faults.crash_processes(cluster, processes)
+    steps.wait_until(cluster, f"gated instances restart at once {description}",
+                     lambda: all(cluster.list_processes(old.service, old.machine) not in ([], [old]) for old in processes), _IMMEDIATE_START_SECONDS)
+
+
+def run_standby_without_ledger(cluster, _):
+    """In standby, gated instances start at once while the ledger is down, and while their agents are dead or paused too."""
+    _enter_standby(cluster)
+    machines = cluster.region.services["pod"].machines + cluster.region.services["task"].machines
+    with faults.inject_on_hosts(cluster, faults.cut_power, region.NODES):
+        _expect_immediate_restarts(cluster, "without a ledger")
+        time.sleep(steps.OBSERVATION_SECONDS)
+        for fault in (faults.freeze_disk, faults.pause_daemon, faults.kill_daemon):
+            with faults.inject_on_hosts(cluster, fault, machines):
+                _expect_immediate_restarts(cluster, f"without a ledger and with {fault.__name__}")
+        time.sleep(3)
+        _expect_immediate_restarts(cluster, "beside agents that cannot register")
+    steps.expect_recovery(cluster, "of the ledger in standby")
+    steps.cycle_region_power(cluster)
+    steps.expect_recovery(cluster, "from standby")
+    _hand_over_region(cluster)
