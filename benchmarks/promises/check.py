@@ -7,10 +7,12 @@ It needs root. The exit status is 1 if a rule was violated, or a run did not fin
 import argparse
 import collections
 import concurrent.futures
+import itertools
 import os
 import pathlib
 import subprocess
 import sys
+import time
 
 import history
 import record
@@ -18,7 +20,9 @@ import rules
 import scenarios
 
 RUN_TIMEOUT_SECONDS = 900
-COUNTED_EVENTS = ("fault", "power_off", "plan_active", "start", "write", "lookup")
+# A boot takes several times the CPU time of a running cluster, so the first runs begin one after another.
+LAUNCH_INTERVAL_SECONDS = 3
+COUNTED_EVENTS = ("fault", "power_off", "plan_active", "start", "write", "lookup", "host_stall")
 
 
 def record_run(arguments, directory, scenario, seed):
@@ -32,10 +36,11 @@ def record_run(arguments, directory, scenario, seed):
             print(error, file=log_file)
 
 
-def check_run(arguments, scenario, seed):
+def check_run(arguments, run_index, scenario, seed):
     """Prints a run's verdict. Returns whether it passed, its counts of events, and the result of each rule."""
     directory = arguments.output_directory / f"{scenario}-{seed}"
     if not directory.exists():
+        time.sleep(LAUNCH_INTERVAL_SECONDS * run_index if run_index < arguments.parallel else 0)
         record_run(arguments, directory, scenario, seed)
     run_history = history.History(record.read_record(directory))
     is_finished = bool(run_history.events["finished"])
@@ -43,6 +48,8 @@ def check_run(arguments, scenario, seed):
     problems = [f"  {name} ({result['violation_count']} violations): {example}" for name, result in results.items() for example in result["examples"]]
     if not is_finished:
         problems.append(f"  the run did not finish: see {directory / 'harness.log'}")
+    if problems and run_history.events["host_stall"]:
+        problems.append(f"  the host stalled {len(run_history.events['host_stall'])} times; --parallel may be too high")
     print("\n".join([f"{'FAIL' if problems else 'ok  '} {directory.name}", *problems]), flush=True)
     return not problems, {kind: len(run_history.events[kind]) for kind in COUNTED_EVENTS}, results
 
@@ -74,7 +81,8 @@ def main():
     if os.geteuid() != 0:
         parser.error("namespaces and loop devices need root")
     with concurrent.futures.ProcessPoolExecutor(arguments.parallel) as executor:
-        tasks = [executor.submit(check_run, arguments, scenario, seed) for scenario in arguments.scenarios for seed in arguments.seeds]
+        tasks = [executor.submit(check_run, arguments, run_index, scenario, seed)
+                 for run_index, (scenario, seed) in enumerate(itertools.product(arguments.scenarios, arguments.seeds))]
     runs = [task.result() for task in tasks]
     print_totals(runs)
     sys.exit(0 if all(has_passed for has_passed, _, _ in runs) else 1)

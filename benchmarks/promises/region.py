@@ -140,6 +140,10 @@ class Region:
         """Declares `services`, in place of those with the same names."""
         self.services.update((service.name, service) for service in services)
 
+    def list_servers(self):
+        """Returns the services that discovery lists after a recovery."""
+        return [service for service in list(self.services.values()) if service.port and not service.is_refused]
+
     def compute_budget(self, domain, dark_machines=()):
         """Returns the least budget of `domain` that admits any restart: all steady draw, the largest surge, and `spare_watts`."""
         machines = list_machines(domain)

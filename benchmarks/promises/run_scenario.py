@@ -6,12 +6,25 @@ import os
 import pathlib
 import random
 import threading
+import time
 import traceback
 
 import region
 import scenarios
 from scenarios import steps
 from testbed import cluster, commands
+
+STALL_SECONDS = 0.5
+
+
+def record_stalls(writer):
+    """Records each sleep that ends STALL_SECONDS late. On such a host, probes and the rules with a deadline can fail without a defect."""
+    while True:
+        wake_time = time.monotonic() + 0.1
+        time.sleep(0.1)
+        delay_seconds = time.monotonic() - wake_time
+        if delay_seconds > STALL_SECONDS:
+            writer.write_event("host_stall", seconds=delay_seconds)
 
 
 def abort_run(failure):
@@ -30,6 +43,7 @@ def main():
     arguments = parser.parse_args()
     threading.excepthook = abort_run
     tested_cluster = cluster.Cluster(arguments.lumen.resolve(), arguments.output_directory.resolve(), region.Region(arguments.basic))
+    threading.Thread(target=record_stalls, args=(tested_cluster.record,), daemon=True).start()
     random_source = random.Random(f"{arguments.scenario} {arguments.seed}")
     for run_phase in (lambda: scenarios.SCENARIOS[arguments.scenario](tested_cluster, random_source), tested_cluster.finish_record):
         try:

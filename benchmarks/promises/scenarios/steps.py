@@ -42,8 +42,8 @@ def list_serving_machines(cluster, service):
 
 def _list_missing_instances(cluster, machines, excluded_services):
     missing = []
-    for service in cluster.region.services.values():
-        if service.is_refused or not service.port or service.name in excluded_services:
+    for service in cluster.region.list_servers():
+        if service.name in excluded_services:
             continue
         available = list_serving_machines(cluster, service.name)
         for client in machines:

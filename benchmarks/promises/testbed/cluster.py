@@ -67,11 +67,10 @@ class Cluster:
     def cut_power(self, hosts):
         """Cuts the power of those of `hosts` that have it."""
         boots = {host: self.boots.pop(host) for host in hosts if host in self.boots}
-        cut_time = record.read_clock()
         network.disable_links(boots)
         for host, ended_boot in boots.items():
             ended_boot.cut_power()
-            self.record.write_event("power_off", host=host, boot_id=ended_boot.boot_id, link_down_time=cut_time)
+            self.record.write_event("power_off", host=host, boot_id=ended_boot.boot_id)
         network.delete_links(boots)
         for ended_boot in boots.values():
             ended_boot.release_resources()

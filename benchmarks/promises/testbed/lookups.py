@@ -27,8 +27,8 @@ class LookupClient:
     def _send_lookups(self):
         for round_index in itertools.count(1):
             protocol = "http" if round_index % _DNS_PERIOD else "dns"
-            for service in [service.name for service in list(self._cluster.region.services.values()) if service.port]:
-                self._record_lookup(protocol, service)
+            for service in self._cluster.region.list_servers():
+                self._record_lookup(protocol, service.name)
                 self._boot.ended.wait(_PAUSE_SECONDS)
 
     def _record_lookup(self, protocol, service):

@@ -68,7 +68,7 @@ def _run_scheduler(cluster, boot):
     while not boot.ended.wait(_RESTART_SECONDS):
         running = {process.service for process in cluster.list_processes(machine=boot.host)}
         running.update(name for name, child in children.items() if child.poll() is None)
-        for service in list(cluster.region.services.values()):
-            is_declared = service.type == "daemon" and boot.host in service.machines and not service.is_refused
+        for service in cluster.region.list_servers():
+            is_declared = service.type == "daemon" and boot.host in service.machines
             if is_declared and service.name not in running and (service.name, boot.host) not in cluster.retired_instances:
                 children[service.name] = _start_instance(cluster, boot, service, "scheduled")
