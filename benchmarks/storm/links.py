@@ -32,17 +32,23 @@ def discard_blocks(connection):
             pass
 
 
-def start_flows(address_pairs):
-    """Starts a TCP flow for each source and destination. They take all the bandwidth that they can get, as image pulls do, until the returned event is set."""
-    stop_event, threads = threading.Event(), []
+def connect_flows(address_pairs):
+    """Returns the sending and the receiving socket of a TCP flow for each source and destination."""
+    flows = []
     for source, destination in address_pairs:
         with socket.create_server((destination, 0)) as listener:
             sender = socket.socket()
             sender.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
             sender.bind((source, 0))
             sender.connect(listener.getsockname())
-            threads.append(threading.Thread(target=send_blocks, args=(sender, stop_event), daemon=True))
-            threads.append(threading.Thread(target=discard_blocks, args=(listener.accept()[0],), daemon=True))
-    for thread in threads:
-        thread.start()
+            flows.append((sender, listener.accept()[0]))
+    return flows
+
+
+def start_flows(flows):
+    """Lets the flows take all the bandwidth that they can get, as image pulls do, until the returned event is set."""
+    stop_event = threading.Event()
+    for sender, receiver in flows:
+        threading.Thread(target=send_blocks, args=(sender, stop_event), daemon=True).start()
+        threading.Thread(target=discard_blocks, args=(receiver,), daemon=True).start()
     return stop_event

@@ -18,11 +18,11 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from links import enter_namespace, run_command, start_flows
+from links import connect_flows, enter_namespace, run_command, start_flows
 
 # In seconds of the clock after time 0 of the scenario.
-PHASE_STARTS, PHASE_SECONDS, DEATH_OFFSET = {"leader": 45, "relays": 90}, 40, 20
-DISCOVERY_PORT, OBSERVER_COUNT, MAX_LISTING_SECONDS = 7480, 16, 9
+PHASE_STARTS, PHASE_SECONDS, DEATH_OFFSET, PREPARATION_SECONDS = {"leader": 45, "relays": 90}, 40, 20, 3
+DISCOVERY_PORT, OBSERVER_COUNT, MAX_LISTING_SECONDS = 7480, 8, 9
 PEER_ADDRESS, PACKET_BYTES, QUEUE_SECONDS = "127.0.0.2", 1500, 0.05
 # A relay has a connection from each agent of its group.
 MIN_RELAY_CONNECTIONS = 16
@@ -46,9 +46,10 @@ addresses = {row["name"]: row["address"] for row in read_rows("machines.csv")}
 boot_order = sorted(read_rows("boot.csv"), key=lambda row: float(row["boot_seconds"].replace("never", "inf")))
 victims = {phase: row["machine"] for phase, row in zip(PHASE_STARTS, boot_order)}
 observers = [row["machine"] for row in boot_order[len(victims):][:OBSERVER_COUNT]]
-hosted_services = collections.defaultdict(list)
+hosted_services, instance_counts = collections.defaultdict(list), collections.Counter()
 for placement in read_rows("instances.csv"):
     hosted_services[placement["machine"]].append(placement["service"])
+    instance_counts[placement["service"]] += 1
 
 
 def look_up_machines(machine, service):
@@ -62,10 +63,16 @@ def look_up_machines(machine, service):
         connection.close()
 
 
-def watch_death(victim, end_time):
-    """Polls the observers for the victim's smallest ready service, and the victim itself for the time of its death."""
-    answers = {service: look_up_machines(victim, service) or () for service in hosted_services[victim]}
-    service = min((name for name, listed in answers.items() if victim in listed and len(listed) > 1), key=lambda name: len(answers[name]))
+def choose_service(victim):
+    """Returns the smallest service that lists the victim and another machine."""
+    for service in sorted(hosted_services[victim], key=instance_counts.get):
+        if (look_up_machines(victim, service) or set()) > {victim}:
+            return service
+    sys.exit(f"machine {victim} has no ready instance yet; raise --speed")
+
+
+def watch_death(victim, service, end_time):
+    """Polls the observers for the service, and the victim itself for the time of its death."""
 
     def poll_machine(machine):
         samples = []
@@ -76,7 +83,7 @@ def watch_death(victim, end_time):
                 if machine == victim:
                     break
                 samples.append((send_time, None))
-            time.sleep(0.1)
+            time.sleep(0.2)
         return samples
 
     with ThreadPoolExecutor(1 + OBSERVER_COUNT) as pool:
@@ -113,11 +120,14 @@ def limit_links(link_addresses):
 
 def run_phase(phase, directory, origin):
     start_time = origin + PHASE_STARTS[phase]
-    time.sleep(max(0, start_time - time.monotonic()))
+    time.sleep(max(0, start_time - PREPARATION_SECONDS - time.monotonic()))
+    service = choose_service(victims[phase])
     link_addresses = find_leader(directory) if phase == "leader" else find_relays()
+    flows = connect_flows([pair for address in link_addresses for pair in ((address, PEER_ADDRESS), (PEER_ADDRESS, address))] * arguments.flows)
+    time.sleep(max(0, start_time - time.monotonic()))
     limit_links(link_addresses)
-    stop_event = start_flows([pair for address in link_addresses for pair in ((address, PEER_ADDRESS), (PEER_ADDRESS, address))] * arguments.flows)
-    figures = watch_death(victims[phase], start_time + PHASE_SECONDS)
+    stop_event = start_flows(flows)
+    figures = watch_death(victims[phase], service, start_time + PHASE_SECONDS)
     queues = [queue for queue in json.loads(run_command("tc -s -j qdisc show dev lo")) if queue["kind"] == "pfifo"]
     stop_event.set()
     run_command("tc qdisc delete dev lo root")

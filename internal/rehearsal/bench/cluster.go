@@ -27,6 +27,8 @@ const WorkerCommand = "bench-worker"
 const (
 	// maxAgentsPerWorker keeps a worker below about 15,000 descriptors.
 	maxAgentsPerWorker = 1250
+	// maxEmbeddedGroupsPerWorker does the same for embedded agents with discovery sockets.
+	maxEmbeddedGroupsPerWorker = 20
 	// maxStartingAgents keeps the setup from overloading the host (journal/bench.md).
 	maxStartingAgents = 5000
 	// On a saturated host the agents would otherwise starve the relays and nodes, which have their own hosts in a real region.
@@ -96,6 +98,9 @@ func (c *cluster) startWorkers(ctx context.Context, group *[]*process, machines 
 		workerCount = max(1, workerCount/2) // for the relays, and as many for the agents
 	}
 	machinesPerWorker := min(maxAgentsPerWorker, max(0, len(machines)-1)/workerCount+1)
+	if c.config.HasEmbeddedAgents && c.config.LookupCount > 0 {
+		machinesPerWorker = min(machinesPerWorker, maxEmbeddedGroupsPerWorker)
+	}
 	var starting errgroup.Group
 	starting.SetLimit(maxStartingAgents / machinesPerWorker)
 	for chunk := range slices.Chunk(machines, machinesPerWorker) {
