@@ -17,7 +17,7 @@ import (
 // serveLedgerNodes runs a gRPC service that only ledger nodes may call, until ctx ends.
 func (c ListenConfig) serveLedgerNodes(ctx context.Context, logger *slog.Logger, service *grpc.ServiceDesc, handler any) (err error) {
 	if c.Listener == nil {
-		c.Listener, err = transport.Listen(ctx, c.Network, c.Endpoint, logger)
+		c.Listener, err = transport.Listen(transport.WithPriority(ctx), c.Network, c.Endpoint, logger)
 	}
 	if err == nil {
 		link := transport.Config{Credentials: c.Credentials, CheckPeer: pki.AllowRoles(pki.RoleLedger), HasPriority: true}

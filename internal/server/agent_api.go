@@ -17,5 +17,5 @@ func (p *process) serveAgents(ctx context.Context) error {
 	network := transport.PriorityNetwork{
 		Network: transport.SelectNetwork(p.Network), HasPriority: func(address netip.Addr) bool { return p.plans.Load().isCandidate[address] },
 	}
-	return transport.Serve(ctx, network, p.self.AgentEndpoint, p.Logger, server.Serve, server.Stop)
+	return transport.Serve(transport.WithPriority(ctx), network, p.self.AgentEndpoint, p.Logger, server.Serve, server.Stop)
 }

@@ -56,7 +56,7 @@ func Run(ctx context.Context, config Config) error {
 	server := p.streams.NewGRPCServer(ctx, config.Credentials)
 	link.RegisterFiles(server, config.ServePlan, maxPlanTransfers)
 	group.Go(func() error {
-		return transport.Serve(ctx, config.Network, endpoint, config.Logger, server.Serve, server.Stop)
+		return transport.Serve(transport.WithPriority(ctx), config.Network, endpoint, config.Logger, server.Serve, server.Stop)
 	})
 	client := link.NewClient(config.Nodes, 0, config.Logger)
 	client.DuplicateCount = config.DuplicateCount

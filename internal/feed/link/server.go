@@ -75,8 +75,9 @@ func (s *Server) serveConnection(ctx context.Context, connection *transport.Fram
 	go func() {
 		defer cancel()
 		_ = outgoing.forward(ctx, func(update *protocol.Update) error {
+			// The leader serves a view only as the last resort, on the connection of the heartbeats. That keeps its priority.
 			if !update.IsPartial {
-				connection.SetPriority(update.SharedDelta == nil)
+				connection.SetPriority(update.SharedDelta == nil || !update.IsFromFollower)
 			}
 			return connection.Send(update.Encode())
 		})

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -55,11 +54,12 @@ type FrameConnection struct {
 
 // DialFrames opens a TCP connection to a server that has Config.ServeFrames. Call Handshake next.
 func DialFrames(ctx context.Context, address netip.AddrPort, config Config) (*FrameConnection, error) {
-	raw, err := cmp.Or[Network](config.Network, HostNetwork{UserTimeout: frameUserTimeout}).Dial(ctx, address)
+	ctx = context.WithValue(ctx, socketOptionsKey{}, socketOptions{hasPriority: true, userTimeout: frameUserTimeout})
+	raw, err := SelectNetwork(config.Network).Dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	return &FrameConnection{raw: raw, secured: raw, config: config}, nil
+	return &FrameConnection{raw: raw, secured: raw, config: config, hasPriority: true}, nil
 }
 
 // Handshake authenticates both ends of a dialed connection. It must not overlap another call.
@@ -171,17 +171,18 @@ type frameDispatcher struct {
 }
 
 func (d frameDispatcher) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	if d.config.HasPriority {
+	if d.config.HasPriority || d.config.ServeFrames != nil {
 		setPriority(raw, true)
 	}
 	secured, info, err := d.TransportCredentials.ServerHandshake(EnableRawIO(raw))
 	if tlsInfo, _ := info.(credentials.TLSInfo); err != nil || tlsInfo.State.NegotiatedProtocol != frameProtocol {
+		setPriority(raw, d.config.HasPriority)
 		return secured, info, err
 	}
 	var peer pki.Peer
 	if peer, err = getVerifiedPeer(info); err != nil {
 		return nil, nil, err
 	}
-	go d.config.ServeFrames(&FrameConnection{raw: raw, secured: secured, config: d.config}, peer.Identity)
+	go d.config.ServeFrames(&FrameConnection{raw: raw, secured: secured, config: d.config, hasPriority: true}, peer.Identity)
 	return nil, nil, credentials.ErrConnDispatched
 }

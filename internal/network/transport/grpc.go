@@ -95,11 +95,10 @@ func NewGRPCClient(address netip.AddrPort, config Config, options ...grpc.DialOp
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
 			ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 			defer cancel()
-			connection, err := SelectNetwork(config.Network).Dial(ctx, address)
-			if err == nil && config.HasPriority {
-				setPriority(connection, true)
+			if config.HasPriority {
+				ctx = WithPriority(ctx)
 			}
-			return connection, err
+			return SelectNetwork(config.Network).Dial(ctx, address)
 		}),
 		grpc.WithNoProxy(),
 		grpc.WithTransportCredentials(revocableTLS{credentials.NewTLS(tlsConfig), config}),

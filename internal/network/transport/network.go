@@ -8,11 +8,10 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"syscall"
 	"time"
 
 	"lumen.example/lumen.git/internal/base/clock"
-
-	"golang.org/x/sys/unix"
 )
 
 // Network opens TCP connections. A drill substitutes one that injects partitions. Every function of
@@ -25,21 +24,20 @@ type Network interface {
 }
 
 // HostNetwork is the kernel's network stack.
-type HostNetwork struct {
-	// UserTimeout, if set, is the TCP_USER_TIMEOUT of each dial and its connection.
-	UserTimeout time.Duration
-}
+type HostNetwork struct{}
 
 // Dial implements Network.
-func (n HostNetwork) Dial(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
-	return DialTCP(ctx, netip.Addr{}, address, func(descriptor int) error {
-		return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(n.UserTimeout.Milliseconds()))
-	})
+func (HostNetwork) Dial(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
+	return DialTCP(ctx, netip.Addr{}, address)
 }
 
 // Listen implements Network.
 func (HostNetwork) Listen(ctx context.Context, address netip.AddrPort) (net.Listener, error) {
-	return new(net.ListenConfig).Listen(ctx, "tcp", address.String())
+	config := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(descriptor uintptr) { applySocketOptions(ctx, int(descriptor)) })
+	}}
+	config.SetMultipathTCP(false) // such a socket does not pass all options on to its connections
+	return config.Listen(ctx, "tcp", address.String())
 }
 
 // SelectNetwork returns network, or HostNetwork if it is nil.

@@ -1,8 +1,10 @@
 package transport
 
 import (
+	"context"
 	"net"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,31 +17,59 @@ const (
 	interactivePriority = 6
 )
 
-// setPriority marks the packets of a connection as liveness or Raft traffic, or as bulk data. A marked connection
+// socketOptions travel in a context, so that they reach the socket through any Network, and before its first packet.
+type socketOptions struct {
+	hasPriority bool
+	userTimeout time.Duration // TCP_USER_TIMEOUT; 0 is the kernel's default
+}
+
+type socketOptionsKey struct{}
+
+// WithPriority returns a context whose dials and listeners are marked as liveness or Raft traffic. A link that has
+// capacity only for marked packets then also admits new connections.
+func WithPriority(ctx context.Context) context.Context {
+	return context.WithValue(ctx, socketOptionsKey{}, socketOptions{hasPriority: true})
+}
+
+// applySocketOptions ignores errors: a connection works without these options.
+func applySocketOptions(ctx context.Context, descriptor int) {
+	options, _ := ctx.Value(socketOptionsKey{}).(socketOptions)
+	if options.hasPriority {
+		setSocketPriority(descriptor, true)
+	}
+	if options.userTimeout > 0 {
+		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(options.userTimeout.Milliseconds()))
+	}
+}
+
+// setSocketPriority marks the packets of a socket as liveness or Raft traffic, or as bulk data. A marked connection
 // also retransmits without exponential backoff while it has few packets in flight, so that consecutive losses on a
-// full link do not become seconds of silence. Errors are ignored: the connection works without these options.
-func setPriority(connection net.Conn, hasPriority bool) {
-	source, isSocket := connection.(syscall.Conn)
-	if !isSocket {
-		return
-	}
-	socket, err := source.SyscallConn()
-	if err != nil {
-		return
-	}
+// full link do not become seconds of silence.
+func setSocketPriority(descriptor int, hasPriority bool) {
 	var tos, priority, linearTimeouts int
 	if hasPriority {
 		tos, priority, linearTimeouts = signalingTOS, interactivePriority, 1
 	}
-	_ = socket.Control(func(descriptor uintptr) {
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_TOS, tos)
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IPV6, unix.IPV6_TCLASS, tos)
-		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_PRIORITY, priority) // after IP_TOS, which overwrites it
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, linearTimeouts)
-	})
+	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_IP, unix.IP_TOS, tos)
+	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_IPV6, unix.IPV6_TCLASS, tos)
+	_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_PRIORITY, priority) // after IP_TOS, which overwrites it
+	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, linearTimeouts)
 }
 
-// SetPriority says whether the next messages are liveness traffic or bulk data. Only the sending goroutine may call it.
+// setPriority is setSocketPriority for an open connection. A wrapper needs a NetConn method, as tls.Conn has.
+func setPriority(connection net.Conn, hasPriority bool) {
+	switch connection := connection.(type) {
+	case interface{ NetConn() net.Conn }:
+		setPriority(connection.NetConn(), hasPriority)
+	case syscall.Conn:
+		socket, err := connection.SyscallConn()
+		if err == nil {
+			_ = socket.Control(func(descriptor uintptr) { setSocketPriority(int(descriptor), hasPriority) })
+		}
+	}
+}
+
+// SetPriority says whether the next messages are liveness traffic or bulk data. A new connection has priority. Only the sending goroutine may call it.
 func (c *FrameConnection) SetPriority(hasPriority bool) {
 	if c.hasPriority != hasPriority {
 		c.hasPriority = hasPriority

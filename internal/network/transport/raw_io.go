@@ -41,6 +41,9 @@ func EnableRawIO(connection net.Conn) net.Conn {
 	return c
 }
 
+// NetConn returns the wrapped connection.
+func (c *rawIOConnection) NetConn() net.Conn { return c.Conn }
+
 func (c *socketCall) bindSystemCall(number uintptr) {
 	c.try = func(descriptor uintptr) bool {
 		c.byteCount, _, c.errno = unix.RawSyscall6(number, descriptor, uintptr(unsafe.Pointer(&c.buffer[0])), uintptr(len(c.buffer)), unix.MSG_NOSIGNAL, 0, 0)

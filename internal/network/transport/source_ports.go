@@ -85,15 +85,12 @@ func readEphemeralPorts() (first, last uint, excluded *bitset.BitSet) {
 	return first, last, excluded
 }
 
-// DialTCP connects to address from a port that is not reserved. source is optional. configure, if set,
-// gets the socket before it connects.
-func DialTCP(ctx context.Context, source netip.Addr, address netip.AddrPort, configure func(descriptor int) error) (net.Conn, error) {
+// DialTCP connects to address from a port that is not reserved. source is optional.
+func DialTCP(ctx context.Context, source netip.Addr, address netip.AddrPort) (net.Conn, error) {
 	dialer := net.Dialer{Control: func(network, _ string, socket syscall.RawConn) (err error) {
 		controlErr := socket.Control(func(descriptor uintptr) {
 			err = sourcePorts.bindSocket(int(descriptor), network == "tcp6", source)
-			if err == nil && configure != nil {
-				err = configure(int(descriptor))
-			}
+			applySocketOptions(ctx, int(descriptor))
 		})
 		return cmp.Or(controlErr, err)
 	}}

@@ -20,5 +20,5 @@ func (n MachineNetwork) Dial(ctx context.Context, address netip.AddrPort) (net.C
 	if !address.Addr().IsLoopback() {
 		n.Source = netip.Addr{}
 	}
-	return transport.DialTCP(ctx, n.Source, address, nil)
+	return transport.DialTCP(ctx, n.Source, address)
 }

@@ -125,7 +125,7 @@ func (l *link) runNode(ctx context.Context, node region.NodeID) error {
 	settings.Scheduler.IsUntimed = l.settings.IsUntimed
 	return server.Run(ctx, server.Config{
 		Directory: l.settings.NodeDirectories[node-1], Coordinator: settings,
-		Network:  partitionedNetwork{isIsolated: &l.table.IsNodeIsolated[node-1], findCutCount: l.findMachineLink(node)},
+		Network:  partitionedNetwork{isIsolated: &l.table.IsNodeIsolated[node-1], source: l.settings.NodeAddresses[node-1], findCutCount: l.findMachineLink(node)},
 		Recorder: splitPlans(NewRecorder(l.pipe)), Logger: l.logger, AdaptManifest: l.adaptManifest, ReadPower: l.readPower,
 	})
 }

@@ -26,7 +26,7 @@ const partitionPollInterval = 10 * time.Millisecond
 type partitionedNetwork struct {
 	isIsolated *atomic.Bool
 	pipe       ipc.Pipe // flushed before each write
-	// source gives a machine its own range of ephemeral ports. It is optional.
+	// source gives a host its own range of ephemeral ports, and lets a packet filter recognize it. It is optional.
 	source netip.Addr
 	// findCutCount returns the counter of the link to a dialed address, or nil. It is optional.
 	findCutCount func(netip.Addr) *atomic.Int32
@@ -115,6 +115,9 @@ type partitionedConnection struct {
 	heldData  bytes.Buffer
 	heldError error
 }
+
+// NetConn lets package transport set the priority of the socket.
+func (c *partitionedConnection) NetConn() net.Conn { return c.Conn }
 
 func (c *partitionedConnection) awaitHealing(deadline *atomic.Pointer[time.Time]) error {
 	return c.network.awaitHealing(func() error {
