@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"maps"
+
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/plan"
 )
@@ -26,8 +28,19 @@ func (c *Core) followViewPlan() {
 	for _, instance := range compiled.Machines[c.config.Machine].Instances {
 		c.followDependencies(instance)
 	}
+	c.forgetReclaimed(compiled)
 	c.config.Plan = compiled
 	c.followReplacements()
+}
+
+// forgetReclaimed drops the closed grants and the observations whose IDs next gives to other instances. An open grant
+// is already that of the new instance, and the agent had restarted with an outdated plan.
+func (c *Core) forgetReclaimed(next *plan.Plan) {
+	isReclaimed := func(id region.InstanceID) bool {
+		return !c.grants[id].Phase.IsOpen() && !next.HasSameInstance(c.config.Plan, id)
+	}
+	maps.DeleteFunc(c.callers.ids, func(id region.InstanceID, _ string) bool { return isReclaimed(id) })
+	maps.DeleteFunc(c.grants, func(id region.InstanceID, _ localGrant) bool { return isReclaimed(id) })
 }
 
 // holdsDependencies is false for one round trip after a plan has added a dependency.

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"lumen.example/lumen.git/internal/base/clock"
@@ -59,7 +60,15 @@ func (p *process) readFiles() (*datadir.PlanFiles, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", datadir.AppliedPlanFile, err)
 	}
+	p.discardEncodedPlan(&files)
 	return &files, nil
+}
+
+// discardEncodedPlan frees what only a relay needs once the plan is stored. It precedes any sharing of files.
+func (p *process) discardEncodedPlan(files *datadir.PlanFiles) {
+	if p.Plans == nil && !slices.Contains(files.Plan.GetRelayGroup(p.machine).Candidates, p.machine) {
+		files.EncodedPlan = nil
+	}
 }
 
 func (p *process) readInitialFiles() (_ *datadir.PlanFiles, err error) {
@@ -80,6 +89,9 @@ func (p *process) decodePlan(encoded []byte) (files datadir.PlanFiles, err error
 		files.Plan, err = plan.Decode(encoded)
 	} else {
 		files.Plan, err = plan.DecodeForMachine(encoded, p.machine)
+	}
+	if err == nil && p.Plans == nil && p.Recorder == nil {
+		files.Plan.DiscardOrdinals()
 	}
 	if err == nil && int(p.machine) >= len(files.Plan.Machines) {
 		err = fmt.Errorf("plan version %d lacks machine %d", files.Plan.Revision.Version(), p.machine)

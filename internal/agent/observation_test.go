@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -49,5 +50,26 @@ func TestObservationIsReportedAgainAfterRemovalAndRollback(t *testing.T) {
 		if actual := a.listStates(a.unreported); !slices.Equal(actual, []region.InstanceState{observed}) {
 			t.Errorf("with skipsRemoval %t, unreported states = %v, expected %v", skipsRemoval, actual, observed)
 		}
+	}
+}
+
+// P5: the agent skips the versions in which the ID was elsewhere.
+func TestReusedIDInheritsNoState(t *testing.T) {
+	a := newTestAgent(t)
+	next, completed := a.view.Plan(), buildState(1, region.PhaseCompleted)
+	a.ReportState(a.now, completed)
+	machine := next.GetInstance(completed.Instance).Machine
+	for step := 0; step == 0 || next.GetInstance(completed.Instance).Machine != machine || next.HasSameInstance(a.view.Plan(), completed.Instance); step++ {
+		successor := plan.NewSuccessor(next, 1)
+		successor.ReclaimRows(2, func(id region.InstanceID) bool { return id == completed.Instance })
+		successor.Declare(regiontest.CompilePlan(t, regiontest.TwoMachines+fmt.Sprintf("services: [{name: s%d, machines: [m%d]}]", step, step%2+1)), true)
+		var err error
+		if next, err = successor.Build(); err != nil || step > 10 {
+			t.Fatalf("after %d changes the ID has not returned to its machine; error: %v", step, err)
+		}
+	}
+	a.view.ReplacePlan(next)
+	if a.followViewPlan(); len(a.listStates(a.listHosted())) > 0 {
+		t.Errorf("inventory = %v, expected none", a.listStates(a.listHosted()))
 	}
 }

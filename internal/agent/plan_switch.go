@@ -95,6 +95,7 @@ func (p *process) activateNextPlan(runner supervisor.Runner) {
 			p.Logger.Warn("plan not stored", "error", err)
 		}
 	})
+	p.replacements.forgetReclaimed(p.plans.active.Load().Plan, files.Plan)
 	p.setActiveFiles(files)
 	runner.SetSpecs(p.replacements.addSpecs(p.plans.nextSpecs))
 	p.plans.discardNext()
@@ -125,6 +126,9 @@ func (p *process) startFetch(ctx context.Context, revision plan.Revision) {
 				p.Logger.Warn("plan not stored", "error", err)
 			}
 		})
+		if !slices.Contains(active.Plan.GetRelayGroup(p.machine).Candidates, p.machine) {
+			p.discardEncodedPlan(files)
+		}
 		fetched <- fetchedPlan{files, p.buildSpecs(files)}
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"lumen.example/lumen.git/internal/cluster/datadir"
 	"lumen.example/lumen.git/internal/feed/link"
 	"lumen.example/lumen.git/internal/lumenpb"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // replacementLoader holds the specs of the machine's replacements. Their launch fields come straight from a
@@ -33,6 +34,11 @@ func (l *replacementLoader) close() {
 func (l *replacementLoader) addSpecs(specs map[region.InstanceID]supervisor.Spec) map[region.InstanceID]supervisor.Spec {
 	maps.Copy(specs, l.specs)
 	return specs
+}
+
+// forgetReclaimed drops the specs of the replacements whose originals have lost their IDs.
+func (l *replacementLoader) forgetReclaimed(former, next *plan.Plan) {
+	maps.DeleteFunc(l.specs, func(id region.InstanceID, _ supervisor.Spec) bool { return !next.HasSameInstance(former, id) })
 }
 
 // followReplacements must be called between each input of the core and its Flush.

@@ -196,6 +196,7 @@ func (p *process) buildRunnerConfig(files *datadir.PlanFiles) supervisor.Config 
 		Address:        compiled.Machines[p.machine].Address,
 		DiscoveryURL:   "http://" + netip.AddrPortFrom(p.DiscoveryAddress, discovery.DefaultHTTPPort).String(),
 		Specs:          p.replacements.addSpecs(p.buildSpecs(files)),
+		BaseGeneration: compiled.BaseGeneration,
 		Report:         p.queueState,
 		IsGateClosed:   p.isGateClosed,
 		RecordStart:    p.recordStart,

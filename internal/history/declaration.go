@@ -26,6 +26,9 @@ type Declaration struct {
 	Moves    []Move
 }
 
+// ReclaimedInstance stands for a removed instance that the plan has forgotten. An earlier version has its placement.
+var ReclaimedInstance = manifest.Instance{Machine: ^region.MachineID(0)}
+
 // Move says that the instance with the ordinal Destination stands in for that with Origin.
 type Move struct {
 	Service             region.ServiceID

@@ -42,7 +42,7 @@ func (s *State) CheckSuccessor(next *plan.Plan) error {
 			return fmt.Errorf("removed machine %s got a grant during the change; repeat the command", machine.Name)
 		}
 	}
-	return nil
+	return s.checkReusedRows(next)
 }
 
 // IsMachineIdle reports whether a machine certainly has no open grant.

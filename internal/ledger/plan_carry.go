@@ -11,12 +11,13 @@ import (
 
 // carryRecords returns the records as they are under next, a successor of the active plan.
 func (s *State) carryRecords(next *plan.Plan) records {
-	carried := s.records
-	carried.instances, carried.budgets, carried.waivers = s.carryInstances(next), s.CarryBudgets(next), s.carryWaivers(next)
+	carried, reused := s.records, plan.ListReusedRows(s.plan, next)
+	carried.instances, carried.budgets, carried.waivers = s.carryInstances(next, reused), s.CarryBudgets(next), s.carryWaivers(next)
 	if downtimes := s.downtime.downtimes; downtimes != nil {
 		carried.downtime.downtimes, carried.downtime.reviewTime = slices.Concat(downtimes, make([]downtime, len(next.Instances)-len(downtimes))), 0
 	}
 	carried.preparations = s.preparations.copyForPlan(next)
+	resetReusedRows(&carried, reused)
 	var added Machine
 	if s.isStandby {
 		added.Owner = OwnerScheduler
@@ -27,9 +28,8 @@ func (s *State) carryRecords(next *plan.Plan) records {
 	return carried
 }
 
-func (s *State) carryInstances(next *plan.Plan) []Instance {
-	instances := make([]Instance, len(next.Instances))
-	copy(instances, s.instances)
+func (s *State) carryInstances(next *plan.Plan, reused []region.InstanceID) []Instance {
+	instances := s.copyInstances(len(next.Instances), reused)
 	isRelocated := map[region.InstanceID]bool{}
 	for _, relocation := range plan.ListRelocations(s.plan, next) {
 		isRelocated[relocation.Origin], isRelocated[relocation.Destination] = true, true

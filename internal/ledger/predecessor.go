@@ -22,7 +22,7 @@ func (s *State) FindPredecessor(compiled *plan.Plan, id region.InstanceID) (pred
 		candidates = compiled.ListHostedInstances(placement.Machine)[len(compiled.Machines[placement.Machine].Instances):]
 	}
 	for _, removed := range candidates {
-		mayRun := s.mayHaveProcess(removed) || s.machines[compiled.Instances[removed].Machine].IsUnaccounted
+		mayRun := int(removed) < len(s.instances) && s.mayHaveProcess(removed) || s.machines[compiled.Instances[removed].Machine].IsUnaccounted
 		if mayRun && (declaredCount == 1 || compiled.GetDirectoryOwner(removed) == compiled.GetDirectoryOwner(id)) {
 			return removed, true
 		}

@@ -43,8 +43,11 @@ type EncodedPlan struct {
 	ReplaceAfterNs   int64                  `protobuf:"varint,15,opt,name=replace_after_ns,json=replaceAfterNs,proto3" json:"replace_after_ns,omitempty"`
 	// The manifest has `break_cycles: fastest`.
 	BreaksFastest bool `protobuf:"varint,190,opt,name=breaks_fastest,json=breaksFastest,proto3" json:"breaks_fastest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// One value per instance, as in PlanInstances.machine_deltas. Empty until a row has been reused.
+	OrdinalDeltas  []byte `protobuf:"bytes,210,opt,name=ordinal_deltas,json=ordinalDeltas,proto3" json:"ordinal_deltas,omitempty"`
+	BaseGeneration uint32 `protobuf:"varint,214,opt,name=base_generation,json=baseGeneration,proto3" json:"base_generation,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *EncodedPlan) Reset() {
@@ -201,6 +204,20 @@ func (x *EncodedPlan) GetBreaksFastest() bool {
 		return x.BreaksFastest
 	}
 	return false
+}
+
+func (x *EncodedPlan) GetOrdinalDeltas() []byte {
+	if x != nil {
+		return x.OrdinalDeltas
+	}
+	return nil
+}
+
+func (x *EncodedPlan) GetBaseGeneration() uint32 {
+	if x != nil {
+		return x.BaseGeneration
+	}
+	return 0
 }
 
 type PlanRevision struct {
@@ -534,6 +551,7 @@ type PlanService struct {
 	LaunchChangeCount  uint32                 `protobuf:"varint,31,opt,name=launch_change_count,json=launchChangeCount,proto3" json:"launch_change_count,omitempty"`
 	HasExecProbe       bool                   `protobuf:"varint,100,opt,name=has_exec_probe,json=hasExecProbe,proto3" json:"has_exec_probe,omitempty"`
 	Prepare            *PlanPreparation       `protobuf:"bytes,180,opt,name=prepare,proto3" json:"prepare,omitempty"`
+	ReclaimedCount     uint32                 `protobuf:"varint,211,opt,name=reclaimed_count,json=reclaimedCount,proto3" json:"reclaimed_count,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -715,6 +733,13 @@ func (x *PlanService) GetPrepare() *PlanPreparation {
 	return nil
 }
 
+func (x *PlanService) GetReclaimedCount() uint32 {
+	if x != nil {
+		return x.ReclaimedCount
+	}
+	return 0
+}
+
 type PlanPreparation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	EstimateNs    int64                  `protobuf:"varint,1,opt,name=estimate_ns,json=estimateNs,proto3" json:"estimate_ns,omitempty"`
@@ -786,8 +811,11 @@ type PlanInstances struct {
 	// repeated fields they would raise an agent's peak memory by 8 bytes per instance.
 	MachineDeltas []byte `protobuf:"bytes,4,opt,name=machine_deltas,json=machineDeltas,proto3" json:"machine_deltas,omitempty"`
 	PortDeltas    []byte `protobuf:"bytes,5,opt,name=port_deltas,json=portDeltas,proto3" json:"port_deltas,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// These two replace the runs when those are short. Positions ascend by service, then by index.
+	ServiceRowCounts []uint32 `protobuf:"varint,212,rep,packed,name=service_row_counts,json=serviceRowCounts,proto3" json:"service_row_counts,omitempty"`
+	PositionDeltas   []byte   `protobuf:"bytes,213,opt,name=position_deltas,json=positionDeltas,proto3" json:"position_deltas,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PlanInstances) Reset() {
@@ -851,6 +879,20 @@ func (x *PlanInstances) GetMachineDeltas() []byte {
 func (x *PlanInstances) GetPortDeltas() []byte {
 	if x != nil {
 		return x.PortDeltas
+	}
+	return nil
+}
+
+func (x *PlanInstances) GetServiceRowCounts() []uint32 {
+	if x != nil {
+		return x.ServiceRowCounts
+	}
+	return nil
+}
+
+func (x *PlanInstances) GetPositionDeltas() []byte {
+	if x != nil {
+		return x.PositionDeltas
 	}
 	return nil
 }
@@ -928,7 +970,7 @@ var File_lumen_v1_plan_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\n" +
-	"\x13lumen/v1/plan.proto\x12\blumen.v1\"\xe6\x06\n" +
+	"\x13lumen/v1/plan.proto\x12\blumen.v1\"\xb8\a\n" +
 	"\vEncodedPlan\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12.\n" +
 	"\adomains\x18\x02 \x03(\v2\x14.lumen.v1.PlanDomainR\adomains\x122\n" +
@@ -948,7 +990,9 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\x0fdirectory_heirs\x18d \x03(\rR\x0edirectoryHeirs\x12)\n" +
 	"\x10directory_owners\x18e \x03(\rR\x0fdirectoryOwners\x12(\n" +
 	"\x10replace_after_ns\x18\x0f \x01(\x03R\x0ereplaceAfterNs\x12&\n" +
-	"\x0ebreaks_fastest\x18\xbe\x01 \x01(\bR\rbreaksFastest\"G\n" +
+	"\x0ebreaks_fastest\x18\xbe\x01 \x01(\bR\rbreaksFastest\x12&\n" +
+	"\x0eordinal_deltas\x18\xd2\x01 \x01(\fR\rordinalDeltas\x12(\n" +
+	"\x0fbase_generation\x18\xd6\x01 \x01(\rR\x0ebaseGeneration\"G\n" +
 	"\fPlanRevision\x12!\n" +
 	"\fchange_count\x18\x01 \x01(\rR\vchangeCount\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"M\n" +
@@ -976,7 +1020,7 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\tqueryable\x18\x96\x01 \x03(\rR\tqueryable\x12+\n" +
 	"\x05pools\x18\b \x01(\v2\x15.lumen.v1.PlanStringsR\x05pools\x12\x1f\n" +
 	"\vspare_slots\x18\t \x03(\rR\n" +
-	"spareSlots\"\xa1\x06\n" +
+	"spareSlots\"\xcb\x06\n" +
 	"\vPlanService\x12\x1c\n" +
 	"\tadmission\x18\x01 \x01(\rR\tadmission\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x1b\n" +
@@ -1000,7 +1044,8 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\rremoved_count\x18\x1e \x01(\rR\fremovedCount\x12.\n" +
 	"\x13launch_change_count\x18\x1f \x01(\rR\x11launchChangeCount\x12$\n" +
 	"\x0ehas_exec_probe\x18d \x01(\bR\fhasExecProbe\x124\n" +
-	"\aprepare\x18\xb4\x01 \x01(\v2\x19.lumen.v1.PlanPreparationR\aprepare\"q\n" +
+	"\aprepare\x18\xb4\x01 \x01(\v2\x19.lumen.v1.PlanPreparationR\aprepare\x12(\n" +
+	"\x0freclaimed_count\x18\xd3\x01 \x01(\rR\x0ereclaimedCount\"q\n" +
 	"\x0fPlanPreparation\x12\x1f\n" +
 	"\vestimate_ns\x18\x01 \x01(\x03R\n" +
 	"estimateNs\x12\x1e\n" +
@@ -1008,7 +1053,7 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"milliwatts\x18\x02 \x01(\x03R\n" +
 	"milliwatts\x12\x1d\n" +
 	"\n" +
-	"timeout_ns\x18\x03 \x01(\x03R\ttimeoutNs\"\xc7\x01\n" +
+	"timeout_ns\x18\x03 \x01(\x03R\ttimeoutNs\"\xa0\x02\n" +
 	"\rPlanInstances\x12!\n" +
 	"\frun_services\x18\x01 \x03(\rR\vrunServices\x12*\n" +
 	"\x11run_first_indexes\x18\x02 \x03(\rR\x0frunFirstIndexes\x12\x1f\n" +
@@ -1016,7 +1061,9 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"runLengths\x12%\n" +
 	"\x0emachine_deltas\x18\x04 \x01(\fR\rmachineDeltas\x12\x1f\n" +
 	"\vport_deltas\x18\x05 \x01(\fR\n" +
-	"portDeltas\"u\n" +
+	"portDeltas\x12-\n" +
+	"\x12service_row_counts\x18\xd4\x01 \x03(\rR\x10serviceRowCounts\x12(\n" +
+	"\x0fposition_deltas\x18\xd5\x01 \x01(\fR\x0epositionDeltas\"u\n" +
 	"\tPlanEdges\x12\x1f\n" +
 	"\vfrom_deltas\x18\x01 \x03(\x11R\n" +
 	"fromDeltas\x12\x0e\n" +

@@ -8,11 +8,11 @@ import (
 	"lumen.example/lumen.git/internal/manifest"
 )
 
-// compactInstances holds the instances in 2 to 4 bytes each, where the exported tables take 24. Positions
+// compactInstances holds the instances in 2 to 9 bytes each, where the exported tables take 24. Positions
 // ascend by service, then by index. In a plan from Compile they equal the IDs.
 type compactInstances struct {
 	firstPositions  []region.InstanceID // by service, and then the instance count
-	positions, ids  permutation         // from ID to position, and back
+	positions, ids  *permutation        // from ID to position, and back
 	machines, ports column.Packed
 }
 

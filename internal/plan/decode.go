@@ -20,7 +20,7 @@ import (
 	"lumen.example/lumen.git/internal/manifest"
 )
 
-// maxBodyBytes bounds the decompressed message. An instance takes 2 to 7 bytes of it.
+// maxBodyBytes bounds the decompressed message. An instance takes 2 to 14 bytes of it.
 const maxBodyBytes = 512 << 20
 
 // largeBodyBytes is the size from which the garbage of decoding is worth extra collections.
@@ -101,7 +101,7 @@ func decodeBody(body []byte, preferCompact bool) (*Plan, error) {
 	if err := proto.Unmarshal(body, &message); err != nil {
 		return nil, err
 	}
-	p := &Plan{Region: message.GetRegion(), Revision: DecodeRevision(message.GetRevision())}
+	p := &Plan{Region: message.GetRegion(), Revision: DecodeRevision(message.GetRevision()), BaseGeneration: region.Generation(message.GetBaseGeneration())}
 	p.ReplaceAfter = cmp.Or(max(0, time.Duration(message.GetReplaceAfterNs())), manifest.DefaultReplaceAfter)
 	if message.GetBreaksFastest() {
 		p.BreakCycles = manifest.BreakFastest
@@ -121,7 +121,7 @@ func decodeBody(body []byte, preferCompact bool) (*Plan, error) {
 	}
 	// Each table refers only to those before it.
 	for _, decodeTable := range []func(*lumenpb.EncodedPlan) error{
-		p.decodeDomains, p.decodeMachines, p.decodeServices, decodeInstances, p.decodeEdgeLists, p.decodeMoves, p.decodeDirectoryOwners,
+		p.decodeDomains, p.decodeMachines, p.decodeServices, decodeInstances, p.decodeEdgeLists, p.decodeMoves, p.decodeDirectoryOwners, p.decodeOrdinals,
 	} {
 		collectGarbage()
 		if err := decodeTable(&message); err != nil {
@@ -269,7 +269,7 @@ func (p *Plan) decodeServices(message *lumenpb.EncodedPlan) error {
 			Prepare:            decodePreparation(row.Prepare),
 		}}
 		p.Services[id].RemovedCount, p.Services[id].LaunchChangeCount = row.RemovedCount, row.LaunchChangeCount
-		p.Services[id].HasExecProbe = row.HasExecProbe
+		p.Services[id].HasExecProbe, p.Services[id].ReclaimedCount = row.HasExecProbe, row.ReclaimedCount
 	}
 	return nil
 }
@@ -287,7 +287,7 @@ func isServiceInRange(row *lumenpb.PlanService) bool {
 
 func (p *Plan) decodeInstances(columns *lumenpb.PlanInstances, table *compactInstances, preferCompact bool) error {
 	instanceCount := 0
-	for _, length := range columns.GetRunLengths() {
+	for _, length := range slices.Concat(columns.GetRunLengths(), columns.GetServiceRowCounts()) {
 		instanceCount += int(length)
 	}
 	if err := errors.Join(
@@ -305,6 +305,9 @@ func (p *Plan) decodeInstances(columns *lumenpb.PlanInstances, table *compactIns
 		if machine, port := table.machines.Get(id), table.ports.Get(id); int(machine) >= len(p.Machines) || port > math.MaxUint16 {
 			return fmt.Errorf("instance %d: machine %d or port %d is out of range", id, machine, port)
 		}
+	}
+	if len(columns.ServiceRowCounts) > 0 {
+		return p.decodePositions(columns, table, preferCompact)
 	}
 	if preferCompact {
 		p.compact = table

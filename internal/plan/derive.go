@@ -16,7 +16,7 @@ import (
 // an error if the stored fields contradict each other.
 func (p *Plan) deriveFields() error {
 	p.hostedInstances, p.serviceInstances = map[region.MachineID][]region.InstanceID{}, map[region.ServiceID][]region.InstanceID{}
-	if p.Revision.ChangeCount > 0 {
+	if p.Revision.ChangeCount > 0 && p.ordinals == nil {
 		p.ordinals = &ordinalTable{}
 	}
 	for _, derive := range []func() error{p.indexNames, p.deriveDomains, p.indexInstances, p.indexEdges, p.assignRelayGroups} {

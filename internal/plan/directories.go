@@ -54,6 +54,9 @@ func (s *Successor) assignDirectories() {
 	p.directoryOwners = maps.Clone(active.directoryOwners)
 	hasInherited := map[region.InstanceID]bool{}
 	for _, change := range ListPortChanges(active, p) {
+		if p.GetService(change.Destination).Type == manifest.TypeGated { // its supervisor has the data, and an owner's row is never reclaimed
+			continue
+		}
 		p.setDirectoryOwner(change.Destination, active.GetDirectoryOwner(change.Origin))
 		hasInherited[change.Destination] = true
 	}

@@ -43,13 +43,14 @@ func (p *Plan) buildMessage() *lumenpb.EncodedPlan {
 		Region:         p.Region,
 		Machines:       encodeMachines(p.Machines),
 		ServiceNames:   encodeStrings(p.Services, func(service *Service) string { return service.Name }),
-		Instances:      encodeInstances(p.Instances),
+		Instances:      p.encodeInstances(),
 		Edges:          encodeEdges(p.Edges),
 		BrokenEdges:    encodeEdges(p.BrokenEdges),
 		WaivedEdges:    encodeEdges(p.WaivedEdges),
 		RefusalEdges:   encodeEdges(p.RefusalEdges),
 		UnusedEdges:    encodeEdges(p.UnusedEdges),
 		Revision:       p.Revision.Encode(),
+		BaseGeneration: uint32(p.BaseGeneration),
 		ReplaceAfterNs: int64(p.ReplaceAfter),
 	}
 	for _, move := range p.Moves {
@@ -57,6 +58,7 @@ func (p *Plan) buildMessage() *lumenpb.EncodedPlan {
 		message.MoveDestinations = append(message.MoveDestinations, uint32(move.Destination))
 	}
 	p.encodeDirectoryOwners(message)
+	p.encodeOrdinals(message)
 	for _, domain := range p.Domains {
 		message.Domains = append(message.Domains, &lumenpb.PlanDomain{
 			Name: domain.Name, Parent: int32(domain.Parent), BudgetMilliwatts: int64(domain.Budget), IsRemoved: domain.IsRemoved,
@@ -125,15 +127,16 @@ func encodeService(service *Service) *lumenpb.PlanService {
 		Replace:            uint32(service.Replace),
 		Prepare:            encodePreparation(service.Prepare),
 		RemovedCount:       service.RemovedCount,
+		ReclaimedCount:     service.ReclaimedCount,
 		LaunchChangeCount:  service.LaunchChangeCount,
 		HasExecProbe:       service.HasExecProbe,
 	}
 }
 
-func encodeInstances(instances []Instance) *lumenpb.PlanInstances {
+func (p *Plan) encodeInstances() *lumenpb.PlanInstances {
 	columns := &lumenpb.PlanInstances{}
 	var previous Instance
-	for id, instance := range instances {
+	for id, instance := range p.Instances {
 		if id == 0 || instance.Service != previous.Service || instance.Index != previous.Index+1 {
 			columns.RunServices = append(columns.RunServices, uint32(instance.Service))
 			columns.RunFirstIndexes = append(columns.RunFirstIndexes, uint32(instance.Index))
@@ -143,6 +146,9 @@ func encodeInstances(instances []Instance) *lumenpb.PlanInstances {
 		columns.MachineDeltas = binary.AppendVarint(columns.MachineDeltas, int64(instance.Machine)-int64(previous.Machine))
 		columns.PortDeltas = binary.AppendVarint(columns.PortDeltas, int64(instance.Port)-int64(previous.Port))
 		previous = instance
+	}
+	if runCount := len(columns.RunLengths) - len(p.Services); runCount*minRowsPerRun > len(p.Instances) {
+		p.encodePositions(columns)
 	}
 	return columns
 }

@@ -57,29 +57,34 @@ func (s *Successor) matchInstances(declared *Plan, ids idMapping, keepsMoves boo
 	for _, move := range s.active.Moves {
 		preferences[move.Origin], preferences[move.Destination] = preferMoveOrigin, preferMoveDestination
 	}
+	getPreference := func(id region.InstanceID) preference {
+		rank, isMoved := preferences[id]
+		if !isMoved && s.active.Instances[id].IsRemoved {
+			return preferRemoved
+		}
+		return rank
+	}
 	for i, service := range ids.services {
 		keys := make([]placementKey, len(declared.Services[i].Instances))
 		for index, id := range declared.Services[i].Instances {
 			keys[index] = newPlacementKey(ids.machines[declared.Instances[id].Machine], declared.Instances[id].Port)
 		}
-		matched := matchPlacements(keys, s.listKnownInstances(service, preferences))
-		for index, key := range keys {
+		s.next.Services[service].Instances = matchPlacements(keys, s.listKnownInstances(service, getPreference))
+	}
+	allocator := s.newRowAllocator()
+	for i, service := range ids.services {
+		matched := s.next.Services[service].Instances
+		for index, id := range declared.Services[i].Instances {
 			if matched[index] == noInstance {
-				matched[index] = s.appendInstance(service, region.MachineID(key>>16), uint16(key))
+				matched[index] = allocator.allocateRow(service, ids.machines[declared.Instances[id].Machine], declared.Instances[id].Port)
 			}
 		}
-		s.next.Services[service].Instances = matched
 	}
 	s.next.Moves = slices.DeleteFunc(s.next.Moves, func(move Move) bool { return !keepsMoves || !s.repeatMove(move) })
 }
 
-func (s *Successor) appendInstance(service region.ServiceID, machine region.MachineID, port uint16) region.InstanceID {
-	s.next.Instances = append(s.next.Instances, Instance{Service: service, Machine: machine, Port: port})
-	return region.InstanceID(len(s.next.Instances) - 1)
-}
-
-// listKnownInstances returns every instance that a service has had, sorted by all fields.
-func (s *Successor) listKnownInstances(service region.ServiceID, preferences map[region.InstanceID]preference) []sortKey {
+// listKnownInstances returns the rows of a service, sorted by all fields.
+func (s *Successor) listKnownInstances(service region.ServiceID, getPreference func(region.InstanceID) preference) []sortKey {
 	if int(service) >= len(s.active.Services) {
 		return nil
 	}
@@ -87,11 +92,7 @@ func (s *Successor) listKnownInstances(service region.ServiceID, preferences map
 	known := make([]sortKey, len(ids))
 	for i, id := range ids {
 		instance := s.active.Instances[id]
-		rank, isMoved := preferences[id]
-		if !isMoved && instance.IsRemoved {
-			rank = preferRemoved
-		}
-		known[i] = newSortKey(newPlacementKey(instance.Machine, instance.Port), rank, id)
+		known[i] = newSortKey(newPlacementKey(instance.Machine, instance.Port), getPreference(id), id)
 	}
 	slices.Sort(known)
 	return known

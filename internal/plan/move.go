@@ -36,13 +36,13 @@ func (s *Successor) MoveAll(placements []Placement) {
 		}
 		return movesAgain
 	})
-	isCloned := map[region.ServiceID]bool{}
+	allocator, isCloned := s.newRowAllocator(), map[region.ServiceID]bool{}
 	for _, placement := range placements {
 		moved, origin := s.active.Instances[placement.ID], origins[placement.ID]
 		destination := origin
 		if p.Instances[origin].Machine != placement.Machine || p.Instances[origin].Port != placement.Port {
 			// A removed instance at that placement may still run, as something other than this one.
-			destination = s.appendInstance(moved.Service, placement.Machine, placement.Port)
+			destination = allocator.allocateRow(moved.Service, placement.Machine, placement.Port)
 			p.Moves = append(p.Moves, Move{origin, destination})
 		}
 		service := &p.Services[moved.Service]
@@ -71,7 +71,7 @@ func ListRelocations(active, next *Plan) (relocations []Move) {
 	isListed := map[region.InstanceID]bool{}
 	for _, move := range slices.Concat(active.Moves, next.Moves) {
 		from, to := locateInActive(move.Origin), locateInNext(move.Origin)
-		if from != to && !active.Instances[from].IsRemoved && next.Instances[from].IsRemoved && !next.Instances[to].IsRemoved && !isListed[from] {
+		if from != to && active.IsDeclared(from) && next.Instances[from].IsRemoved && !next.Instances[to].IsRemoved && !isListed[from] {
 			relocations, isListed[from] = append(relocations, Move{from, to}), true
 		}
 	}

@@ -6,24 +6,34 @@ import (
 	"slices"
 	"sort"
 
+	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/lumenpb"
 )
 
-// permutation maps runs of consecutive values to others. It is sorted by from; nil is the identity.
-type permutation []permutedRun
+// A run takes 16 bytes on an agent, and a row of two packed columns about 4.
+const minRowsPerRun = 8
+
+// permutation maps values to others, by runs of consecutive ones or one by one. nil is the identity.
+type permutation struct {
+	runs   []permutedRun // sorted by from; nil if values holds the mapping
+	values column.Packed
+}
 
 type permutedRun struct{ from, to region.InstanceID }
 
-func (p permutation) apply(value region.InstanceID) region.InstanceID {
+func (p *permutation) apply(value region.InstanceID) region.InstanceID {
 	if p == nil {
 		return value
 	}
-	return p.searchRuns(value)
+	return p.findValue(value)
 }
 
-func (p permutation) searchRuns(value region.InstanceID) region.InstanceID {
-	run := p[sort.Search(len(p), func(i int) bool { return p[i].from > value })-1]
+func (p *permutation) findValue(value region.InstanceID) region.InstanceID {
+	if p.runs == nil {
+		return region.InstanceID(p.values.Get(int(value)))
+	}
+	run := p.runs[sort.Search(len(p.runs), func(i int) bool { return p.runs[i].from > value })-1]
 	return run.to + value - run.from
 }
 
@@ -33,14 +43,11 @@ func (c *compactInstances) indexRuns(columns *lumenpb.PlanInstances, services []
 	for run, service := range columns.GetRunServices() {
 		c.firstPositions[service+1] += region.InstanceID(columns.RunLengths[run])
 	}
-	for id := range services {
-		if count := c.firstPositions[id+1]; services[id].RemovedCount > uint32(count) {
-			return fmt.Errorf("service %q has %d removed instances among %d", services[id].Name, services[id].RemovedCount, count)
-		}
-		c.firstPositions[id+1] += c.firstPositions[id]
+	if err := c.sumRowCounts(services); err != nil {
+		return err
 	}
 	var id region.InstanceID
-	var positions, ids permutation
+	var positions, ids []permutedRun
 	for run, service := range columns.GetRunServices() {
 		first, length := columns.RunFirstIndexes[run], columns.RunLengths[run]
 		if count := c.firstPositions[service+1] - c.firstPositions[service]; length == 0 || int(first)+int(length) > int(count) {
@@ -62,6 +69,59 @@ func (c *compactInstances) indexRuns(columns *lumenpb.PlanInstances, services []
 		i, _ := slices.BinarySearchFunc(positions, run.to, func(run permutedRun, id region.InstanceID) int { return cmp.Compare(run.from, id) })
 		end += region.InstanceID(columns.RunLengths[i])
 	}
-	c.positions, c.ids = slices.Clone(positions), slices.Clone(ids)
+	c.positions, c.ids = &permutation{runs: slices.Clone(positions)}, &permutation{runs: slices.Clone(ids)}
+	return nil
+}
+
+// sumRowCounts turns the row count of each service, at firstPositions[service+1], into the end of its positions.
+func (c *compactInstances) sumRowCounts(services []Service) error {
+	for id := range services {
+		if count := c.firstPositions[id+1]; services[id].RemovedCount > uint32(count) {
+			return fmt.Errorf("service %q has %d removed instances among %d", services[id].Name, services[id].RemovedCount, count)
+		}
+		c.firstPositions[id+1] += c.firstPositions[id]
+	}
+	return nil
+}
+
+// encodePositions replaces the runs.
+func (p *Plan) encodePositions(columns *lumenpb.PlanInstances) {
+	columns.RunServices, columns.RunFirstIndexes, columns.RunLengths = nil, nil, nil
+	firstPositions := make([]uint32, len(p.Services)+1)
+	for service := range p.Services {
+		count := uint32(len(p.ListServiceInstances(region.ServiceID(service))))
+		columns.ServiceRowCounts, firstPositions[service+1] = append(columns.ServiceRowCounts, count), firstPositions[service]+count
+	}
+	columns.PositionDeltas = column.EncodeDeltas(len(p.Instances), func(id int) uint32 {
+		return firstPositions[p.Instances[id].Service] + uint32(p.Instances[id].Index)
+	})
+}
+
+func (p *Plan) decodePositions(columns *lumenpb.PlanInstances, table *compactInstances, preferCompact bool) error {
+	positions := column.PackDeltas(columns.PositionDeltas)
+	columns.PositionDeltas = nil
+	ids, isPermutation := positions.Invert()
+	if !isPermutation || positions.Len() != table.ports.Len() || len(columns.ServiceRowCounts) != len(p.Services) || len(columns.RunLengths) > 0 {
+		return fmt.Errorf("%d positions are no permutation of the %d instances of %d services", positions.Len(), table.ports.Len(), len(p.Services))
+	}
+	table.firstPositions = make([]region.InstanceID, len(p.Services)+1)
+	for service, count := range columns.ServiceRowCounts {
+		table.firstPositions[service+1] = region.InstanceID(count)
+	}
+	if err := table.sumRowCounts(p.Services); err != nil {
+		return err
+	}
+	if preferCompact {
+		table.positions, table.ids, p.compact = &permutation{values: positions}, &permutation{values: ids}, table
+		return nil
+	}
+	p.Instances = make([]Instance, ids.Len())
+	for service, count := range columns.ServiceRowCounts {
+		for index := range region.InstanceIndex(count) {
+			id := region.InstanceID(ids.Get(int(table.firstPositions[service]) + int(index)))
+			placement := table.getPlacement(id)
+			p.Instances[id] = Instance{Service: region.ServiceID(service), Machine: placement.Machine, Index: index, Port: placement.Port}
+		}
+	}
 	return nil
 }

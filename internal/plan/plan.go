@@ -12,8 +12,8 @@ import (
 )
 
 // Plan is a compiled manifest without its manifest.Launch fields. Slices are indexed by their ID
-// type. Compile keeps the manifest's IDs, and a Successor those of its predecessor, removed rows
-// included. A Plan is immutable and safe for concurrent use.
+// type. Compile keeps the manifest's IDs, and a Successor those of the rows that its predecessor
+// declares. A Plan is immutable and safe for concurrent use.
 type Plan struct {
 	Region    string
 	Revision  Revision
@@ -44,6 +44,9 @@ type Plan struct {
 	directoryOwners map[region.InstanceID]region.InstanceID
 	// ReplaceAfter is how long a machine is silent before its instances are lost.
 	ReplaceAfter time.Duration
+	// BaseGeneration is above the generation of every grant of a reclaimed instance, and below that of every grant
+	// under this plan or a later one.
+	BaseGeneration region.Generation
 
 	compact        *compactInstances           // nil unless it replaces the instance tables
 	hasSortedIDs   bool                        // instance IDs ascend by service, then by index, as they do until a plan change
@@ -91,6 +94,7 @@ type Service struct {
 	Dependencies      []EdgeID            // the edges from this service
 	Dependents        []EdgeID            // the edges to this service
 	RemovedCount      uint32              // of removed instances, whose indexes follow the declared ones
+	ReclaimedCount    uint32              // of former instances whose rows have passed to others
 	LaunchChangeCount uint32              // of plan changes that altered its manifest.Launch
 	HasExecProbe      bool                // so it can be probed without a port or a process of Lumen's; false in format version 1
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"lumen.example/lumen.git/internal/base/region"
@@ -39,12 +38,13 @@ func (p *Plan) IsRevoked(machine region.MachineID) bool {
 	return int(machine) < len(p.Machines) && p.Machines[machine].IsRevoked
 }
 
-// CheckDescent fails if the plan gives another meaning to an instance ID that earlier has on machine.
-// Only a recovery from an outdated plan can cause that.
+// CheckDescent fails if the plan gives another meaning to an ID that earlier has on machine, other than by
+// reclaiming a row. Only a recovery from an outdated plan can cause that.
 func (p *Plan) CheckDescent(earlier *Plan, machine region.MachineID) error {
 	for _, id := range earlier.ListHostedInstances(machine) {
-		former := earlier.GetInstance(id)
-		if !p.IsPlacedOn(id, machine) || !strings.EqualFold(p.Services[p.GetInstance(id).Service].Name, earlier.Services[former.Service].Name) {
+		service := earlier.GetServiceID(id)
+		hasService := int(service) < len(p.Services) && strings.EqualFold(p.Services[service].Name, earlier.Services[service].Name)
+		if !hasService || !p.HasSameInstance(earlier, id) && p.Services[service].ReclaimedCount <= earlier.Services[service].ReclaimedCount {
 			return fmt.Errorf("plan %s does not descend from plan %s: it lacks %s", p.Revision, earlier.Revision, earlier.FormatInstance(id))
 		}
 	}
@@ -91,33 +91,4 @@ func (p *Plan) setMachineInstances(machine region.MachineID, declared, removed [
 	if len(removed) > 0 {
 		p.hostedInstances[machine] = append(declared, removed...)
 	}
-}
-
-// ordinalTable is built on first use, because only rehearsals need it.
-type ordinalTable struct {
-	once     sync.Once
-	ordinals []region.InstanceIndex
-}
-
-// GetOrdinal returns the number of instances of the same service that have a lower ID. It equals the
-// index in the plan of lumen init, and no plan change alters it, so a history names instances by it.
-// The ordinal of a replacement is that of its original below its number, as in its ID.
-func (p *Plan) GetOrdinal(id region.InstanceID) region.InstanceIndex {
-	if id != id.Original() {
-		return region.NewReplacementOrdinal(p.GetOrdinal(id.Original()), id.ReplacementNumber())
-	}
-	table := p.ordinals
-	if table == nil {
-		return p.GetInstance(id).Index
-	}
-	table.once.Do(func() {
-		counts := make([]region.InstanceIndex, len(p.Services))
-		table.ordinals = make([]region.InstanceIndex, p.CountInstances())
-		for i := range table.ordinals {
-			service := p.GetInstance(region.InstanceID(i)).Service
-			table.ordinals[i] = counts[service]
-			counts[service]++
-		}
-	})
-	return table.ordinals[id]
 }

@@ -6,10 +6,10 @@ import (
 	"lumen.example/lumen.git/internal/manifest"
 )
 
-// RowLimitAdvice says how to drop the removed rows.
-const RowLimitAdvice = `replace the cluster by one from lumen init, as "Dropping removed rows" in docs/apply.md describes`
+// RowLimitAdvice says how to stay below the limits.
+const RowLimitAdvice = "give new machines, services and domains the names of removed ones, whose rows they then take"
 
-// CountRemovedInstances returns the number of instance rows that earlier plans have left.
+// CountRemovedInstances returns the number of instance rows that no declared instance has.
 func (p *Plan) CountRemovedInstances() (count int) {
 	for id := range p.Services {
 		count += int(p.Services[id].RemovedCount)

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
@@ -65,11 +66,32 @@ func readHeapBytes() float64 {
 	return float64(statistics.HeapAlloc)
 }
 
-// BenchmarkRepeatedChanges moves 1% of the full region's placements again and again, and logs the sizes of the plan.
+// changeRegion moves 5% of the instances, and replaces 40 machines and 20 services by ones with new names.
+func changeRegion(declared *plan.Plan, random *rand.Rand) {
+	for range len(declared.Instances) / 20 {
+		declared.Instances[random.IntN(len(declared.Instances))].Machine = region.MachineID(random.IntN(len(declared.Machines)))
+	}
+	for range 40 {
+		declared.Machines[random.IntN(len(declared.Machines))].Name = fmt.Sprintf("m-%x", random.Uint64()>>24)
+	}
+	for range 20 {
+		declared.Services[random.IntN(len(declared.Services))].Name = fmt.Sprintf("s-%x", random.Uint64()>>24)
+	}
+}
+
+// BenchmarkRepeatedChanges changes the full region once for each day of a year, and prints the sizes of the plan.
 func BenchmarkRepeatedChanges(b *testing.B) {
+	b.Run("gated", func(b *testing.B) { repeatChanges(b, manifest.TypeGated) })
+	b.Run("daemon", func(b *testing.B) { repeatChanges(b, manifest.TypeDaemon) })
+}
+
+func repeatChanges(b *testing.B, serviceType manifest.ServiceType) {
 	declared, _, err := workload.Generate(workload.Options{})
 	if err != nil {
 		b.Fatal(err)
+	}
+	for id := range declared.Services {
+		declared.Services[id].Type = serviceType
 	}
 	measureMebibytes := func(decode func() (*plan.Plan, error)) float64 {
 		startBytes := readHeapBytes()
@@ -81,20 +103,29 @@ func BenchmarkRepeatedChanges(b *testing.B) {
 		defer runtime.KeepAlive(decode)
 		return (readHeapBytes() - startBytes) / (1 << 20)
 	}
-	active, random := plan.Compile(declared), rand.New(rand.NewPCG(1, 1))
-	moved := plan.Compile(declared)
-	for _, changeCount := range []uint32{0, 1, 10, 30, 100} {
+	active, changed, random := plan.Compile(declared), plan.Compile(declared), rand.New(rand.NewPCG(1, 1))
+	var buildTime time.Duration
+	for _, changeCount := range []uint32{0, 1, 7, 30, 100, 200, 365} {
 		for active.Revision.ChangeCount < changeCount {
-			for range len(moved.Instances) / 100 {
-				moved.Instances[random.IntN(len(moved.Instances))].Machine = region.MachineID(random.IntN(len(moved.Machines)))
-			}
-			if active, err = declarePlan(active, moved); err != nil {
+			changeRegion(changed, random)
+			startTime, successor := time.Now(), plan.NewSuccessor(active, 1)
+			successor.ReclaimRows(1, func(region.InstanceID) bool { return true })
+			successor.Declare(changed, true)
+			if active, err = successor.Build(); err != nil {
 				b.Fatal(err)
 			}
+			buildTime = time.Since(startTime)
 		}
 		encoded := active.Encode()
-		b.Logf("%d changes: %d rows, %d bytes encoded, %.0f MiB on a node, %.0f MiB on an agent", changeCount, len(active.Instances), len(encoded),
+		decodeForAgent := func() (*plan.Plan, error) {
+			decoded, err := plan.DecodeForMachine(encoded, 0)
+			if err == nil {
+				decoded.DiscardOrdinals()
+			}
+			return decoded, err
+		}
+		fmt.Printf("%d changes: %d rows, %d bytes encoded, %.0f MiB on a node, %.0f MiB on an agent, built in %.1f s\n", changeCount, len(active.Instances), len(encoded),
 			measureMebibytes(func() (*plan.Plan, error) { return plan.Decode(encoded) }),
-			measureMebibytes(func() (*plan.Plan, error) { return plan.DecodeForMachine(encoded, 0) }))
+			measureMebibytes(decodeForAgent), buildTime.Seconds())
 	}
 }

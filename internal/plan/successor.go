@@ -9,11 +9,14 @@ import (
 	"lumen.example/lumen.git/internal/manifest"
 )
 
-// Successor builds the plan that follows an active one. IDs are append-only: what the next plan does
-// not declare keeps its row, marked as removed, and gets its ID back if it is declared again.
+// Successor builds the plan that follows an active one. What the next plan does not declare keeps its
+// row, marked as removed, and gets its ID back if it is declared again, unless ReclaimRows has passed that on.
 type Successor struct {
 	active *Plan
 	next   *Plan // only its stored fields and each Service.Instances are valid
+
+	isUnused  func(region.InstanceID) bool // nil unless rows are reclaimed
+	addedRows []region.InstanceID
 }
 
 // NewSuccessor returns a successor that equals active, which must come from Compile or Decode.
@@ -21,14 +24,14 @@ func NewSuccessor(active *Plan, nonce uint64) *Successor {
 	next := &Plan{
 		Region: active.Region, Revision: Revision{active.Revision.ChangeCount + 1, nonce},
 		Domains: slices.Clone(active.Domains), Machines: slices.Clone(active.Machines), Services: slices.Clone(active.Services),
-		Moves: slices.Clone(active.Moves), ReplaceAfter: active.ReplaceAfter,
+		Moves: slices.Clone(active.Moves), ReplaceAfter: active.ReplaceAfter, BaseGeneration: active.BaseGeneration,
 	}
 	const spareRowDivisor = 16 // so that an ordinary change does not copy the table again
 	next.Instances = append(make([]Instance, 0, len(active.Instances)+len(active.Instances)/spareRowDivisor), active.Instances...)
 	for i, list := range next.listEdgeLists() {
 		*list = *active.listEdgeLists()[i]
 	}
-	return &Successor{active, next}
+	return &Successor{active: active, next: next}
 }
 
 // Declare replaces all declarations by those of a compiled manifest, and returns the new ID of each of
@@ -43,14 +46,6 @@ func (s *Successor) Declare(declared *Plan, keepsMoves bool) []region.ServiceID 
 	s.replaceDeclarations(declared, ids)
 	s.matchInstances(declared, ids, keepsMoves)
 	return ids.services
-}
-
-// Restore replaces all declarations by those of a predecessor of the active plan.
-func (s *Successor) Restore(earlier *Plan) {
-	s.replaceDeclarations(earlier, idMapping{
-		listIDs[region.DomainID](len(earlier.Domains)), listIDs[region.MachineID](len(earlier.Machines)), listIDs[region.ServiceID](len(earlier.Services)),
-	})
-	s.next.Moves = earlier.Moves
 }
 
 // NoteLaunchChange records that a service has other manifest.Launch fields than in the active plan.
@@ -88,6 +83,7 @@ func (s *Successor) Build() (*Plan, error) {
 	for id := range p.Domains {
 		p.Domains[id].Path, p.Domains[id].IdleWatts = nil, 0
 	}
+	s.assignOrdinals()
 	if err := p.deriveFields(); err != nil {
 		return nil, err
 	}
@@ -158,7 +154,7 @@ func (s *Successor) replaceDeclarations(source *Plan, ids idMapping) {
 	}
 	for i, service := range source.Services {
 		if row := &p.Services[ids.services[i]]; service.Admission != Removed {
-			service.LaunchChangeCount = row.LaunchChangeCount
+			service.LaunchChangeCount, service.ReclaimedCount = row.LaunchChangeCount, row.ReclaimedCount
 			*row = service
 		}
 	}

@@ -26,13 +26,13 @@ func DescribePlan(compiled *plan.Plan) (string, error) {
 	}
 	for id, service := range compiled.Services {
 		d.Services = append(d.Services, manifest.Service{Name: service.Name, Policy: service.Policy})
+		d.Services[id].Instances = slices.Repeat([]manifest.Instance{history.ReclaimedInstance}, compiled.CountOrdinals(region.ServiceID(id)))
 		for _, instance := range service.Instances {
 			d.Ordinals[id] = append(d.Ordinals[id], compiled.GetOrdinal(instance))
 		}
 	}
-	for _, instance := range compiled.Instances {
-		service := &d.Services[instance.Service]
-		service.Instances = append(service.Instances, manifest.Instance{Machine: instance.Machine, Port: instance.Port})
+	for id, instance := range compiled.Instances {
+		d.Services[instance.Service].Instances[compiled.GetOrdinal(region.InstanceID(id))] = manifest.Instance{Machine: instance.Machine, Port: instance.Port}
 	}
 	for _, edge := range compiled.ListDeclaredEdges() {
 		dependencies := &d.OrchestratorDependencies

@@ -68,6 +68,7 @@ func (s *Supervisor) restoreAttempts(marked map[marker][]int, greeting holderGre
 		}
 	}
 
+	s.deleteReclaimedStates(states)
 	var attempts []*attempt
 	notifications := map[region.InstanceID]notifyState{}
 	for _, notification := range greeting.Notifications {

@@ -42,11 +42,12 @@ type holderRequest struct {
 
 // A heldEntry is the state of an instance. The holder does not decode it, so a later agent may add fields.
 type heldEntry struct {
-	Instance region.InstanceID `json:"instance"`
-	IsOpen   bool              `json:"is_open"`
-	PID      int               `json:"pid"` // 0 if the instance needs no process
-	Record   json.RawMessage   `json:"record"`
-	Settings json.RawMessage   `json:"settings,omitempty"` // absent if unchanged
+	Instance  region.InstanceID `json:"instance"`
+	IsOpen    bool              `json:"is_open"`
+	PID       int               `json:"pid"` // 0 if the instance needs no process
+	Record    json.RawMessage   `json:"record"`
+	Settings  json.RawMessage   `json:"settings,omitempty"`   // absent if unchanged
+	IsDeleted bool              `json:"is_deleted,omitempty"` // the holder drops its entry
 }
 
 // A holderGreeting is the holder's first line on a connection. Each later one is a notifyState.
@@ -135,7 +136,9 @@ func (h *stateHolder) serveAgent(connection *net.UnixConn) {
 			if entry.Settings == nil {
 				entry.Settings = h.entries[entry.Instance].Settings
 			}
-			h.entries[entry.Instance] = *entry
+			if h.entries[entry.Instance] = *entry; entry.IsDeleted {
+				delete(h.entries, entry.Instance)
+			}
 		} else if len(reader.descriptors) > 0 {
 			if request.IsNotifySocket {
 				h.startReceiver(reader.descriptors[0])

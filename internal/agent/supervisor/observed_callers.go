@@ -53,6 +53,13 @@ func (s *Supervisor) writeObservedCallers() {
 	}
 }
 
+func (s *Supervisor) saveObservedCallers() {
+	select {
+	case s.hasObservedCallers <- struct{}{}:
+	default:
+	}
+}
+
 // SetObservedCaller implements GatedRunner. It ends an untracked attempt of the instance, which would probe the former address.
 func (s *Supervisor) SetObservedCaller(instance region.InstanceID, caller CallerRecord) {
 	s.mutex.Lock()
@@ -62,10 +69,7 @@ func (s *Supervisor) SetObservedCaller(instance region.InstanceID, caller Caller
 	}
 	observed := slices.Collect(maps.Keys(s.observations))
 	s.mutex.Unlock()
-	select {
-	case s.hasObservedCallers <- struct{}{}:
-	default:
-	}
+	s.saveObservedCallers()
 	s.Observe(slices.DeleteFunc(slices.Clone(observed), func(id region.InstanceID) bool { return id == instance }))
 	s.Observe(observed)
 }

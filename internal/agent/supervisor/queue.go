@@ -29,6 +29,15 @@ func (q *latestQueue[Value]) put(instance region.InstanceID, value Value) <-chan
 	return q.addWaiter()
 }
 
+// putLast is put for a value that ends the instance, and that a later drain therefore does not repeat.
+func (q *latestQueue[Value]) putLast(instance region.InstanceID, value Value) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	delete(q.latest, instance)
+	q.pending[instance] = value
+	q.addWaiter()
+}
+
 // flush returns a channel that is closed once all earlier values are written.
 func (q *latestQueue[Value]) flush() <-chan struct{} {
 	q.mutex.Lock()

@@ -146,8 +146,7 @@ func (s *Supervisor) loadRecords() (map[region.InstanceID]record, error) {
 		} else if err != nil {
 			s.config.Logger.Warn("discarding a damaged state file", "path", path, "error", errors.Join(err, os.Remove(path)))
 		} else if r.BootID != s.config.BootID {
-			paths := s.buildPaths(r.Instance)
-			_, _, _ = os.Remove(paths.success), os.Remove(paths.getSettings()), os.Remove(path)
+			s.buildPaths(r.Instance).removeStateFiles()
 		} else if r.Identity == s.identity {
 			records[r.Instance] = r
 		}

@@ -48,6 +48,8 @@ type Config struct {
 	// RecordStart, if set, is called between the first of those calls and the execve.
 	RecordStart func(region.Grant)
 	Logger      *slog.Logger
+	// BaseGeneration is that of the plan of Specs. A closed grant below it without a spec is of a reclaimed instance.
+	BaseGeneration region.Generation
 }
 
 // Runner runs instances. It owns their probes and their warmup, start and stop timers.

@@ -25,6 +25,8 @@ type savedState struct {
 	spec   *Spec // nil if unknown
 	// isHeld means that the state holder had this generation. A state file may be arbitrarily old.
 	isHeld bool
+	// isDeleted asks the writers to drop their copies.
+	isDeleted bool
 }
 
 // grantSettings are the settings with which a grant was launched. They judge its process, whatever plan follows.
@@ -38,6 +40,9 @@ type grantSettings struct {
 // takeSettings returns the encoded settings, or nil if none are needed or written has their generation.
 func (s savedState) takeSettings(written map[region.InstanceID]region.Generation) []byte {
 	r := s.record
+	if s.isDeleted {
+		delete(written, r.Instance)
+	}
 	if s.spec == nil || !r.Phase.IsOpen() || written[r.Instance] == r.Generation {
 		return nil
 	}
@@ -57,7 +62,7 @@ func decodeSettings(encoded []byte, r record) *Spec {
 
 func (s savedState) buildEntry(settings []byte) *heldEntry {
 	encoded, _ := json.Marshal(s.record) // plain data
-	entry := &heldEntry{Instance: s.record.Instance, IsOpen: s.record.Phase.IsOpen(), PID: s.record.PID, Record: encoded, Settings: settings}
+	entry := &heldEntry{Instance: s.record.Instance, IsOpen: s.record.Phase.IsOpen(), PID: s.record.PID, Record: encoded, Settings: settings, IsDeleted: s.isDeleted}
 	if s.spec != nil && s.spec.isExternal() {
 		entry.PID = 0
 	}
@@ -108,7 +113,9 @@ func (s *Supervisor) writeStateFiles(ctx context.Context) {
 		if settings := state.takeSettings(settingsOf); settings != nil {
 			err = writeChecksummedLine(paths.getSettings(), settings)
 		}
-		if err == nil {
+		if state.isDeleted {
+			paths.removeStateFiles()
+		} else if err == nil {
 			err = writeRecord(paths.record, state.record)
 		}
 		if err != nil {

@@ -25,10 +25,13 @@ func (s *Supervisor) SetSpecs(specs map[region.InstanceID]Spec) {
 	former := s.getSpecs()
 	s.storeSpecs(specs)
 	s.mutex.Lock()
+	s.forgetReclaimed(former)
 	s.saveIdleExternals()
 	observed := slices.Collect(maps.Keys(s.observations))
 	s.mutex.Unlock()
 	// An observed instance has no next attempt, so its new probe applies at once.
-	s.Observe(slices.DeleteFunc(slices.Clone(observed), func(id region.InstanceID) bool { return !reflect.DeepEqual(former[id].Probe, specs[id].Probe) }))
+	s.Observe(slices.DeleteFunc(slices.Clone(observed), func(id region.InstanceID) bool {
+		return !former[id].isSameInstance(specs[id]) || !reflect.DeepEqual(former[id].Probe, specs[id].Probe)
+	}))
 	s.Observe(observed)
 }

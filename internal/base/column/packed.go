@@ -2,8 +2,11 @@ package column
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"slices"
+
+	"github.com/bits-and-blooms/bitset"
 )
 
 const packedBlockLength = 128
@@ -25,22 +28,66 @@ type packedBlock struct {
 // a malformed varint.
 func PackDeltas(deltas []byte) Packed {
 	var p Packed
-	byteCount := 0
-	visitBlocks(deltas, func(values []uint32) {
-		minimum := slices.Min(values)
-		width := bits.Len32(slices.Max(values) - minimum)
-		p.blocks = append(p.blocks, packedBlock{uint32(byteCount), minimum, uint8(width)})
-		byteCount += width * packedBlockLength / 8
-	})
-	p.data = make([]byte, byteCount+8) // Every access is 8 bytes wide.
+	var bounds []blockBounds
+	visitBlocks(deltas, func(values []uint32) { bounds = append(bounds, blockBounds{slices.Min(values), slices.Max(values)}) })
+	p.allocateBlocks(bounds)
 	visitBlocks(deltas, func(values []uint32) {
 		for _, value := range values {
-			block, word, shift := p.locateValue(uint(p.length))
-			binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|uint64(value-block.minimum)<<shift)
+			p.setValue(uint(p.length), value)
 			p.length++
 		}
 	})
 	return p
+}
+
+// EncodeDeltas returns the argument of PackDeltas. It calls getValue once for each index, in ascending order.
+func EncodeDeltas(length int, getValue func(index int) uint32) []byte {
+	deltas := make([]byte, 0, length)
+	var previous uint32
+	for index := range length {
+		value := getValue(index)
+		deltas, previous = binary.AppendVarint(deltas, int64(int32(value-previous))), value
+	}
+	return deltas
+}
+
+// Invert returns the index of each value, if the values are a permutation of the indexes.
+func (p *Packed) Invert() (inverse Packed, isPermutation bool) {
+	bounds := slices.Repeat([]blockBounds{{minimum: math.MaxUint32}}, len(p.blocks))
+	seen := bitset.New(uint(p.length))
+	for index := range uint32(p.length) {
+		value := uint(p.Get(int(index)))
+		if value >= uint(p.length) || seen.Test(value) {
+			return Packed{}, false
+		}
+		seen.Set(value)
+		block := &bounds[value/packedBlockLength]
+		*block = blockBounds{min(block.minimum, index), index}
+	}
+	inverse.allocateBlocks(bounds)
+	for ; inverse.length < p.length; inverse.length++ {
+		inverse.setValue(uint(p.Get(inverse.length)), uint32(inverse.length))
+	}
+	return inverse, true
+}
+
+type blockBounds struct{ minimum, maximum uint32 }
+
+func (p *Packed) allocateBlocks(bounds []blockBounds) {
+	byteCount := 0
+	p.blocks = make([]packedBlock, len(bounds))
+	for i, block := range bounds {
+		width := bits.Len32(block.maximum - block.minimum)
+		p.blocks[i] = packedBlock{uint32(byteCount), block.minimum, uint8(width)}
+		byteCount += width * packedBlockLength / 8
+	}
+	p.data = make([]byte, byteCount+8) // Every access is 8 bytes wide.
+}
+
+// setValue may be called once for each index.
+func (p *Packed) setValue(index uint, value uint32) {
+	block, word, shift := p.locateValue(index)
+	binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|uint64(value-block.minimum)<<shift)
 }
 
 func visitBlocks(deltas []byte, visit func(values []uint32)) {

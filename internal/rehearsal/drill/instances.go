@@ -56,9 +56,17 @@ func newInstanceTracker(compiled *plan.Plan, config Config, table *ipc.Table, re
 	return t
 }
 
-// followPlan extends the table to a plan whose IDs extend those of the present one.
+// followPlan writes the rows that a later plan adds or reuses.
 func (t *instanceTracker) followPlan(next *plan.Plan) {
-	for id := region.InstanceID(len(t.live.Declared)); int(id) < len(next.Instances); id++ {
+	for id := range region.InstanceID(len(next.Instances)) {
+		if next.HasSameInstance(t.plan, id) {
+			continue
+		}
+		for _, attempt := range []region.InstanceID{id, id.PreparationID()} {
+			if int(id) < t.plan.CountInstances() && t.table.GetState(attempt).Generation < next.BaseGeneration { // it is the former instance's
+				t.table.SetState(region.InstanceState{Grant: region.Grant{Instance: attempt}}, 0)
+			}
+		}
 		start, entry := t.config.Scenario.GetStart(next.Instances[id].Service, next.GetOrdinal(id), next.GetService(id).StartEstimate), t.table.GetInstance(id)
 		entry.RemainingFailures.Store(start.Failures)
 		entry.StartDuration = t.convertDuration(start.Duration)

@@ -3,6 +3,7 @@
 package emulation
 
 import (
+	"slices"
 	"time"
 
 	"lumen.example/lumen.git/internal/base/clock"
@@ -114,6 +115,9 @@ func (e *Emulator) releaseQuorum(now clock.Instant, service region.ServiceID) {
 
 // SetPlan continues under a successor of the plan. It must not change the type or warmup of a running service.
 func (e *Emulator) SetPlan(now clock.Instant, next *plan.Plan) {
+	for _, id := range plan.ListReusedRows(e.config.Plan, next) {
+		e.forgetInstance(now, id)
+	}
 	e.config.Plan = next
 	e.processes.Extend(len(next.Instances))
 	e.memberCounts = append(e.memberCounts, make([]int, len(next.Services)-len(e.memberCounts))...)
@@ -129,6 +133,15 @@ func (e *Emulator) SetPlan(now clock.Instant, next *plan.Plan) {
 		if count >= next.Services[id].MinReady {
 			e.releaseQuorum(now, region.ServiceID(id))
 		}
+	}
+}
+
+// forgetInstance prepares an ID for another instance. The launch counts stay, so that no old timer applies.
+func (e *Emulator) forgetInstance(now clock.Instant, id region.InstanceID) {
+	e.Kill(now, id)
+	*e.processes.Get(id) = process{launchCount: e.processes.Get(id).launchCount}
+	for machine, replacements := range e.hosted {
+		e.hosted[machine] = slices.DeleteFunc(replacements, func(replacement region.InstanceID) bool { return replacement.Original() == id })
 	}
 }
 

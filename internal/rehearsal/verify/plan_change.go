@@ -212,7 +212,7 @@ func (c *Checker) convertToOrdinals(service region.ServiceID, lookup *history.Lo
 		return &converted
 	}
 	for i, index := range lookup.Instances {
-		switch original, number := history.SplitIndex(index, len(version.Services[service].Instances)); {
+		switch original, number := history.SplitIndex(index, version.CountPlanRows(service)); {
 		case int(original) >= version.CountDeclared(service):
 		case version.Ordinals == nil:
 			converted.Instances[i] = region.NewReplacementOrdinal(original, number)

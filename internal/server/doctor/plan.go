@@ -49,10 +49,10 @@ func CheckPlanRows(compiled *plan.Plan) client.Check {
 	const maxRatio = 0.8
 	summary := "the plan holds no removed instance"
 	if count := compiled.CountRemovedInstances(); count > 0 {
-		summary = fmt.Sprintf("%d of the plan's %d instance rows are removed", count, compiled.CountInstances())
+		summary = fmt.Sprintf("%d of the plan's %d instance rows are removed, and are reused once idle", count, compiled.CountInstances())
 	}
 	return rule{
-		"plan_rows", summary, "with its removed rows the plan is near a limit, past which it cannot grow", "To drop them, " + plan.RowLimitAdvice + ".",
+		"plan_rows", summary, "with its removed rows the plan is near a limit, past which it cannot grow", "To stay below it, " + plan.RowLimitAdvice + ".",
 	}.buildCheck(compiled.ListTablesAbove(maxRatio))
 }
 

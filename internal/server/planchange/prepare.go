@@ -60,6 +60,7 @@ func Prepare(base Base, request *client.PlanChange, nonce uint64) (*Change, erro
 		return nil, Refuse("the active plan is version %d, expected version %d; see lumen plans, and review the diff again", baseVersion, request.BaseVersion)
 	}
 	b := &builder{Base: base, successor: plan.NewSuccessor(active, nonce), event: ledger.Event{Target: target.Region.String()}}
+	b.successor.ReclaimRows(base.State.Generation(), base.State.BuildUnusedFilter())
 	next, err := b.buildPlan(request)
 	if err != nil {
 		return nil, err

@@ -14,15 +14,12 @@ import (
 	"lumen.example/lumen.git/internal/plan/analysis"
 )
 
-// Removed instances are worth a warning above this count, and above one in warnedRowDivisor rows.
-const minWarnedRowCount, warnedRowDivisor = 500_000, 5
-
 // listRunningRemoved returns the instances that compiled, which is the plan of state or its successor,
 // has removed and that have an open grant.
 func listRunningRemoved(state *ledger.State, compiled *plan.Plan) (running []region.InstanceID) {
 	for service := range region.ServiceID(len(compiled.Services)) {
 		for _, id := range compiled.ListServiceInstances(service)[compiled.CountServiceInstances(service):] {
-			if state.GetInstance(id).Phase.IsOpen() {
+			if int(id) < state.Plan().CountInstances() && state.GetInstance(id).Phase.IsOpen() { // a rollback may add the origin of a move
 				running = append(running, id)
 			}
 		}
@@ -81,9 +78,6 @@ func (b *builder) listWarnings(next *plan.Plan, request *client.PlanChange) (war
 	warn("lumen budget set stays in force", kept)
 	warn("the new budget replaces that of lumen budget set", replaced)
 	warn("keep all ledger nodes up until running agents have replaced the witnesses", b.listLostWitnesses(next))
-	if count := next.CountRemovedInstances(); request.Move == nil && count > max(minWarnedRowCount, len(next.Instances)/warnedRowDivisor) {
-		warnings = append(warnings, fmt.Sprintf("the rows of %d removed instances take memory on every node and agent; when convenient, %s", count, plan.RowLimitAdvice))
-	}
 	return warnings
 }
 

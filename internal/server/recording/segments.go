@@ -45,14 +45,22 @@ func ListSegments(directory string) ([]client.RecordingSegment, error) {
 // A small region would otherwise gather thousands of files before it reaches Config.MaxBytes.
 const maxRecoveries, maxSegments = 16, 256
 
+// A recovery lasts until the next one, and each plan change begins a segment. The first segments hold what a report
+// is about, and the last ones the present.
+const firstSegmentCount, lastSegmentCount = 16, 8
+
 func removeOldSegments(directory string, maxBytes int64, keptName string) error {
 	segments, err := ListSegments(directory)
 	var totalBytes int64
-	recoveries := map[uint64]bool{}
+	keptCount, laterCounts := 0, map[uint64]int{} // by recovery
 	for index, segment := range slices.Backward(segments) {
-		totalBytes += segment.Bytes
-		recoveries[segment.Recovery] = true
-		if (totalBytes > maxBytes || len(recoveries) > maxRecoveries || len(segments)-index > maxSegments) && segment.Name != keptName {
+		laterCounts[segment.Recovery]++
+		isAmongFirst := index < firstSegmentCount || segments[index-firstSegmentCount].Recovery != segment.Recovery
+		isInMiddle := !isAmongFirst && laterCounts[segment.Recovery] > lastSegmentCount
+		if !isInMiddle {
+			totalBytes, keptCount = totalBytes+segment.Bytes, keptCount+1
+		}
+		if (isInMiddle || totalBytes > maxBytes || len(laterCounts) > maxRecoveries || keptCount > maxSegments) && segment.Name != keptName {
 			err = errors.Join(err, os.Remove(filepath.Join(directory, segment.Name)))
 		}
 	}

@@ -11,7 +11,7 @@ func TestOldestSegmentsAreRemovedAtEachLimit(t *testing.T) {
 		segmentsPerRecovery uint64
 		maxBytes            int64
 		expectedCount       int
-	}{"bytes": {1, 5, 5}, "recoveries": {2, 1000, 2 * maxRecoveries}, "segments": {1000, 1000, maxSegments}} {
+	}{"bytes": {1, 5, 5}, "recoveries": {2, 1000, 2 * maxRecoveries}, "segments": {20, 1000, maxSegments}} {
 		directory := t.TempDir()
 		for index := range uint64(300) {
 			inputtest.WriteFile(t, directory, formatSegmentName(index/test.segmentsPerRecovery, index), "x")
@@ -20,5 +20,18 @@ func TestOldestSegmentsAreRemovedAtEachLimit(t *testing.T) {
 		if actual, _ := ListSegments(directory); len(actual) != test.expectedCount || int(actual[0].FirstIndex) != 300-test.expectedCount {
 			t.Errorf("limit of %s: segments = %v, expected the newest %d", name, actual, test.expectedCount)
 		}
+	}
+}
+
+func TestLongRecoveryKeepsItsFirstAndLastSegments(t *testing.T) {
+	directory := t.TempDir()
+	inputtest.WriteFile(t, directory, formatSegmentName(0, 0), "x")
+	for index := range uint64(300) {
+		inputtest.WriteFile(t, directory, formatSegmentName(1, index+1), "x")
+		inputtest.CheckErrors(t, removeOldSegments(directory, 1000, ""))
+	}
+	actual, _ := ListSegments(directory)
+	if len(actual) != 1+firstSegmentCount+lastSegmentCount || actual[firstSegmentCount].FirstIndex != firstSegmentCount || actual[firstSegmentCount+1].FirstIndex != 301-lastSegmentCount {
+		t.Errorf("segments = %v, expected the earlier recovery, the first %d and the last %d", actual, firstSegmentCount, lastSegmentCount)
 	}
 }

@@ -35,6 +35,9 @@ const (
 	gatedPromise       = "gated"
 )
 
+// reclaimPromise marks those that need a seed that reuses IDs.
+const reclaimPromise = "reclaim"
+
 // regression marks a bug that the product once had. An explicit case pins it, because the seeds that reach it change.
 const regression = "regression"
 
@@ -47,6 +50,7 @@ const explicitCase = "case"
 const simulationPackage = "rehearsal/simulation/protocolsim"
 
 var seedTests = map[string]string{
+	reclaimPromise:  "TestSeedsWithReusedIDs",
 	operatorPromise: "TestSeedsWithControlsAndHandover", planPromise: "TestSeedsWithPlanChanges", replacementPromise: "TestSeedsWithReplacements",
 	powerPromise: "TestSeedsWithPowerEvidence", preparePromise: "TestSeedsWithPreparations", gatedPromise: "TestSeedsWithGatedServices",
 }

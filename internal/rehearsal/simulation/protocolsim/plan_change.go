@@ -41,6 +41,7 @@ func (s *simulation) requestPlanChange(n *node) {
 		return
 	}
 	successor := plan.NewSuccessor(active, s.random.Uint64())
+	s.reclaimRows(successor, n.getState())
 	name := s.drawPlanChange(successor, active)
 	successor.RevokeMachines(n.getState().IsMachineIdle)
 	next := requireValue(successor.Build())
@@ -111,6 +112,9 @@ func (s *simulation) drawChangedManifest() *manifest.Manifest {
 	if s.settings.hasReplacements {
 		changeReplacements(random, &changed)
 	}
+	if s.settings.reclaimsRows {
+		s.addTransientInstances(&changed)
+	}
 	changed.Orchestrator.DependsOn = nil
 	return &changed
 }
@@ -144,6 +148,7 @@ func (s *simulation) recordNodeEvent(event history.Event) {
 
 func (s *simulation) followActivation(event history.Event) {
 	activated := requireValue(plan.Decode([]byte(event.Detail)))
+	s.checkReusedRows(s.plans.getLatest(), activated)
 	s.plans.versions, s.plans.activeIndex = append(s.plans.versions, activated), event.LedgerIndex
 	s.writeTrace("plan %s from generation %d: %+v", activated.Revision, event.Generation, *activated)
 	event.Detail = requireValue(rehearsal.DescribePlan(activated))

@@ -20,6 +20,7 @@ type settings struct {
 	hasPlanChanges          bool
 	restartsAfterPlanChange bool
 	hasGatedServices        bool
+	reclaimsRows            bool
 	hasReplacements         bool // replacementFaultKinds occur too
 
 	// dialDelay is that of a region of up to full size, so that the dial policy acts although the region is small.

@@ -97,6 +97,7 @@ func newSimulation(seed uint64, trace io.Writer) *simulation {
 	if s.settings.hasReplacements = seed >= FirstReplacementSeed; s.settings.hasReplacements {
 		s.settings.hasOperator, s.settings.hasPlanChanges = seed%3 > 0, seed%3 == 2
 	}
+	s.settings.reclaimsRows = seed%PreparationSeedOffset >= ReclaimSeedOffset
 	s.manifest = drawManifest(s.random, s.settings.nodeCount)
 	s.scenario = drawScenario(s.random, s.manifest, !s.settings.hasDeadMinority)
 	if s.settings.hasReplacements {

@@ -68,6 +68,20 @@ func TestSeedsWithPowerEvidence(t *testing.T) { checkSeeds(t, FirstPowerEvidence
 
 func TestSeedsWithGatedServices(t *testing.T) { checkSeeds(t, FirstGatedSeed) }
 
+func TestSeedsWithReusedIDs(t *testing.T) {
+	reusedCount := 0
+	for _, first := range []uint64{FirstPlanChangeSeed, FirstPlanChangeSeed + PreparationSeedOffset, FirstReplacementSeed} {
+		for offset, result := range runSeeds(first+ReclaimSeedOffset, *seedCount/4) {
+			if reusedCount += result.Counts["reused instance ID"]; result.Failure != nil {
+				t.Errorf("seed %d failed: %v", first+ReclaimSeedOffset+uint64(offset), result.Failure)
+			}
+		}
+	}
+	if t.Logf("%d IDs were reused", reusedCount); reusedCount == 0 {
+		t.Error("expected at least 1")
+	}
+}
+
 func checkSeeds(t *testing.T, first uint64) { checkSeedCount(t, first, *seedCount) }
 
 func checkSeedCount(t *testing.T, first, count uint64) {

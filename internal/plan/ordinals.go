@@ -1,0 +1,96 @@
+package plan
+
+import (
+	"fmt"
+	"sync"
+
+	"lumen.example/lumen.git/internal/base/column"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/lumenpb"
+	"lumen.example/lumen.git/internal/manifest"
+)
+
+// ordinalTable is stored once a row has been reused. Until then the ordinals follow the order of the IDs, and
+// it is built on first use, because only histories need it.
+type ordinalTable struct {
+	once     sync.Once
+	ordinals column.Packed
+	isStored bool
+}
+
+// GetOrdinal returns the number of instances that the service had before this one was added. It equals the
+// index in the plan of lumen init. Unlike an ID it is not reused, so a history names instances by it.
+// The ordinal of a replacement is that of its original below its number, as in its ID.
+func (p *Plan) GetOrdinal(id region.InstanceID) region.InstanceIndex {
+	if id != id.Original() {
+		return region.NewReplacementOrdinal(p.GetOrdinal(id.Original()), id.ReplacementNumber())
+	}
+	table := p.ordinals
+	if table == nil {
+		return p.GetInstance(id).Index
+	}
+	table.once.Do(func() {
+		if table.isStored {
+			return
+		}
+		counts := make([]uint32, len(p.Services))
+		table.ordinals = column.PackDeltas(column.EncodeDeltas(p.CountInstances(), func(row int) uint32 {
+			service := p.GetServiceID(region.InstanceID(row))
+			counts[service]++
+			return counts[service] - 1
+		}))
+	})
+	return region.InstanceIndex(table.ordinals.Get(int(id)))
+}
+
+// DiscardOrdinals frees their memory. It must precede every other use of a decoded plan, and GetOrdinal must not follow.
+func (p *Plan) DiscardOrdinals() { p.ordinals = nil }
+
+// CountOrdinals returns the number of instances that a service has had.
+func (p *Plan) CountOrdinals(service region.ServiceID) int {
+	return p.CountServiceInstances(service) + int(p.Services[service].RemovedCount) + int(p.Services[service].ReclaimedCount)
+}
+
+// assignOrdinals numbers the added instances of each service in the order of their allocation.
+func (s *Successor) assignOrdinals() {
+	active, p := s.active, s.next
+	if len(p.Instances) == len(active.Instances)+len(s.addedRows) && !active.hasStoredOrdinals() {
+		return
+	}
+	counts, added := make([]int, len(p.Services)), make(map[region.InstanceID]uint32, len(s.addedRows))
+	for service := range active.Services {
+		counts[service] = active.CountOrdinals(region.ServiceID(service))
+	}
+	for _, id := range s.addedRows {
+		service := p.Instances[id].Service
+		added[id] = uint32(counts[service] % manifest.MaxInstances) // no history is long enough to meet a repeat
+		counts[service]++
+	}
+	p.ordinals = &ordinalTable{isStored: true, ordinals: column.PackDeltas(column.EncodeDeltas(len(p.Instances), func(row int) uint32 {
+		if id := region.InstanceID(row); !active.IsDeclared(id) {
+			if ordinal, isAdded := added[id]; isAdded {
+				return ordinal
+			}
+		}
+		return uint32(active.GetOrdinal(region.InstanceID(row)))
+	}))}
+}
+
+func (p *Plan) hasStoredOrdinals() bool { return p.ordinals != nil && p.ordinals.isStored }
+
+func (p *Plan) encodeOrdinals(message *lumenpb.EncodedPlan) {
+	if p.hasStoredOrdinals() {
+		message.OrdinalDeltas = column.EncodeDeltas(len(p.Instances), p.ordinals.ordinals.Get)
+	}
+}
+
+func (p *Plan) decodeOrdinals(message *lumenpb.EncodedPlan) error {
+	if len(message.OrdinalDeltas) == 0 {
+		return nil
+	}
+	p.ordinals = &ordinalTable{isStored: true, ordinals: column.PackDeltas(message.OrdinalDeltas)}
+	if message.OrdinalDeltas = nil; p.ordinals.ordinals.Len() != p.CountInstances() {
+		return fmt.Errorf("%d instances have %d ordinals", p.CountInstances(), p.ordinals.ordinals.Len())
+	}
+	return nil
+}

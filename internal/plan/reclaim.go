@@ -1,0 +1,150 @@
+package plan
+
+import (
+	"slices"
+
+	"lumen.example/lumen.git/internal/base/region"
+)
+
+// A service keeps up to one free row for every spareRowRatio declared ones. Its IDs then stay close
+// together, which keeps an agent's columns narrow.
+const spareRowRatio = 4
+
+// ReclaimRows lets added instances take the rows of removed ones for which isUnused is true. It must precede
+// the change. generation is the ledger's, which checks the same condition when it activates the plan.
+func (s *Successor) ReclaimRows(generation region.Generation, isUnused func(region.InstanceID) bool) {
+	s.next.BaseGeneration, s.isUnused = generation, isUnused
+}
+
+// ListReusedRows returns the rows of active that next, its successor, gives to other instances.
+func ListReusedRows(active, next *Plan) (ids []region.InstanceID) {
+	for service := range region.ServiceID(len(active.Services)) {
+		for _, id := range active.listRemovedInstances(service) {
+			if active.Instances[id].Machine != next.Instances[id].Machine {
+				ids = append(ids, id)
+			}
+		}
+	}
+	return ids
+}
+
+// HasSameInstance reports whether both plans give one service, machine and port to an ID, or to the
+// original of a replacement or a preparation.
+func (p *Plan) HasSameInstance(other *Plan, id region.InstanceID) bool {
+	id = id.Original()
+	return int(id) < min(p.CountInstances(), other.CountInstances()) &&
+		p.GetPlacement(id) == other.GetPlacement(id) && p.GetServiceID(id) == other.GetServiceID(id)
+}
+
+func (p *Plan) listRemovedInstances(service region.ServiceID) []region.InstanceID {
+	return p.ListServiceInstances(service)[len(p.Services[service].Instances):]
+}
+
+// findLastDuplicate returns the highest ID with the service, machine and port of placement for which isCounted
+// is true, or -1. The data directories of such rows are numbered in the order of their IDs.
+func (p *Plan) findLastDuplicate(placement Instance, isCounted func(region.InstanceID) bool) int {
+	last := -1
+	if int(placement.Machine) >= len(p.Machines) || int(placement.Service) >= len(p.Services) {
+		return last
+	}
+	removed := p.ListHostedInstances(placement.Machine)[len(p.Machines[placement.Machine].Instances):]
+	for _, ids := range [][]region.InstanceID{p.ListLocalInstances(placement.Machine, placement.Service), removed} {
+		for _, id := range ids {
+			if row := p.Instances[id]; row.Service == placement.Service && row.Port == placement.Port && isCounted(id) {
+				last = max(last, int(id))
+			}
+		}
+	}
+	return last
+}
+
+// rowAllocator gives rows to the instances that a successor adds.
+type rowAllocator struct {
+	*Successor
+	spareRows  [][]region.InstanceID          // by service of the next plan; ascending
+	sharedRows []region.InstanceID            // ascending
+	lastIDs    map[Instance]region.InstanceID // by service, machine and port
+}
+
+// newRowAllocator needs each Service.Instances of the next plan, with noInstance for the added ones, and its Moves.
+func (s *Successor) newRowAllocator() *rowAllocator {
+	a := &rowAllocator{Successor: s, spareRows: make([][]region.InstanceID, len(s.next.Services)), lastIDs: map[Instance]region.InstanceID{}}
+	if s.isUnused == nil {
+		return a
+	}
+	isFree := s.markFreeRows()
+	isKept := func(id region.InstanceID) bool { return !isFree[id] }
+	for service := range region.ServiceID(len(s.active.Services)) {
+		var free []region.InstanceID
+		for _, id := range s.active.listRemovedInstances(service) {
+			if isFree[id] && s.active.findLastDuplicate(s.active.Instances[id], isKept) < int(id) {
+				free = append(free, id)
+			}
+		}
+		slices.Sort(free)
+		spareCount := min(len(free), (len(s.next.Services[service].Instances)+spareRowRatio-1)/spareRowRatio)
+		a.spareRows[service], a.sharedRows = free[:spareCount], append(a.sharedRows, free[spareCount:]...)
+	}
+	slices.Sort(a.sharedRows)
+	return a
+}
+
+// markFreeRows returns, by ID, whether a row is removed and neither the ledger nor one of the two plans refers to it.
+func (s *Successor) markFreeRows() []bool {
+	isFree := make([]bool, len(s.active.Instances))
+	for service := range region.ServiceID(len(s.active.Services)) {
+		for _, id := range s.active.listRemovedInstances(service) {
+			isFree[id] = s.isUnused(id)
+		}
+	}
+	keepRows := func(ids ...region.InstanceID) {
+		for _, id := range ids {
+			if id != noInstance {
+				isFree[id] = false
+			}
+		}
+	}
+	for service := range s.next.Services {
+		keepRows(s.next.Services[service].Instances...)
+	}
+	for _, move := range slices.Concat(s.active.Moves, s.next.Moves) {
+		keepRows(move.Origin, move.Destination)
+	}
+	for heir, owner := range s.active.directoryOwners {
+		keepRows(heir, owner)
+	}
+	return isFree
+}
+
+// allocateRow returns an ID above those of all duplicates, so that no data directory changes its name.
+func (a *rowAllocator) allocateRow(service region.ServiceID, machine region.MachineID, port uint16) region.InstanceID {
+	p, row := a.next, Instance{Service: service, Machine: machine, Port: port}
+	minID := region.InstanceID(a.active.findLastDuplicate(row, func(region.InstanceID) bool { return true }) + 1)
+	if lastID, exists := a.lastIDs[row]; exists {
+		minID = lastID + 1
+	}
+	id, isReused := a.takeRow(&a.spareRows[service], minID, machine)
+	if !isReused {
+		id, isReused = a.takeRow(&a.sharedRows, minID, machine)
+	}
+	if isReused {
+		p.GetService(id).ReclaimedCount++
+		p.Instances[id] = row
+	} else {
+		id, p.Instances = region.InstanceID(len(p.Instances)), append(p.Instances, row)
+	}
+	a.addedRows, a.lastIDs[row] = append(a.addedRows, id), id
+	return id
+}
+
+// takeRow skips the rows of machine. The ledger then drops a late report of the former instance, as one from another machine.
+func (a *rowAllocator) takeRow(rows *[]region.InstanceID, minID region.InstanceID, machine region.MachineID) (id region.InstanceID, exists bool) {
+	for i, _ := slices.BinarySearch(*rows, minID); i < len(*rows); i++ {
+		if id = (*rows)[i]; a.active.Instances[id].Machine != machine {
+			copy((*rows)[1:], (*rows)[:i])
+			*rows = (*rows)[1:]
+			return id, true
+		}
+	}
+	return 0, false
+}

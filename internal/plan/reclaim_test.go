@@ -1,0 +1,128 @@
+package plan_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+	"pgregory.net/rapid"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/testsupport/regiontest"
+)
+
+// nameDirectories names the data directory of each row as an agent does.
+func nameDirectories(p *plan.Plan) []string {
+	own, counts := make([]string, len(p.Instances)), map[string]int{}
+	for id := range own {
+		placement := formatPlacement(p, region.InstanceID(id))
+		own[id] = fmt.Sprint(placement, " ", counts[placement])
+		counts[placement]++
+	}
+	names := make([]string, len(own))
+	for id := range names {
+		names[id] = own[p.GetDirectoryOwner(region.InstanceID(id))]
+	}
+	return names
+}
+
+func checkReclaimedRows(t *rapid.T, active, next *plan.Plan, isUnused []bool) {
+	reused, former, present := plan.ListReusedRows(active, next), nameDirectories(active), nameDirectories(next)
+	for i, row := range active.Instances {
+		id := region.InstanceID(i)
+		isFree := row.IsRemoved && isUnused[id]
+		switch isSame := next.HasSameInstance(active, id); {
+		case isSame == slices.Contains(reused, id) || !isSame && !isFree:
+			t.Fatalf("row %d (free: %t) passes from %s to %s; the reused rows are %v", id, isFree, former[id], present[id], reused)
+		case isSame && next.GetOrdinal(id) != active.GetOrdinal(id):
+			t.Fatalf("row %d has the ordinal %d, expected %d", id, next.GetOrdinal(id), active.GetOrdinal(id))
+		case !isFree && row.IsRemoved == next.Instances[id].IsRemoved && former[id] != present[id]:
+			t.Fatalf("row %d has the directory %s, expected %s", id, present[id], former[id])
+		}
+	}
+	isTaken := map[string]bool{}
+	for i, row := range next.Instances {
+		id := region.InstanceID(i)
+		ordinal := int(next.GetOrdinal(id))
+		isOld := int(row.Service) < len(active.Services) && ordinal < active.CountOrdinals(row.Service)
+		name := fmt.Sprint(row.Service, "/", ordinal)
+		if isOld != next.HasSameInstance(active, id) || ordinal >= next.CountOrdinals(row.Service) || isTaken[name] || !row.IsRemoved && isTaken[present[id]] {
+			t.Fatalf("row %d repeats the ordinal %d or the directory %s", id, ordinal, present[id])
+		}
+		isTaken[name], isTaken[present[id]] = true, isTaken[present[id]] || !row.IsRemoved
+	}
+	for machine := range region.MachineID(len(active.Machines)) {
+		if err := next.CheckDescent(active, machine); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func describeMoves(p *plan.Plan) (lines []string) {
+	for _, move := range p.Moves {
+		lines = append(lines, formatPlacement(p, move.Origin)+" to "+formatPlacement(p, move.Destination))
+	}
+	return lines
+}
+
+func TestReclaimingKeepsDeclarationsDirectoriesAndOrdinals(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		versions := []*plan.Plan{drawPlan(t)}
+		for range 8 {
+			active, expected := versions[len(versions)-1], drawPlan(t)
+			isUnused := rapid.SliceOfN(rapid.SampledFrom([]bool{true, true, false}), len(active.Instances), len(active.Instances)).Draw(t, "unused")
+			encodedActive := active.Encode()
+			next := buildSuccessor(t, active, func(successor *plan.Successor) {
+				successor.ReclaimRows(1, func(id region.InstanceID) bool { return isUnused[id] })
+				machine := rapid.IntRange(0, len(active.Machines)-1).Draw(t, "machine")
+				switch hosted, kind := active.Machines[machine].Instances, rapid.IntRange(0, 3).Draw(t, "kind"); {
+				case kind == 3:
+					expected = rapid.SampledFrom(versions).Draw(t, "version")
+					successor.Restore(expected)
+				case kind == 2 && len(hosted) > 0:
+					expected = nil
+					successor.Move(hosted[0], region.MachineID(machine), 1-active.Instances[hosted[0]].Port)
+				default:
+					successor.Declare(expected, false)
+				}
+			})
+			if expected != nil {
+				describe := func(p *plan.Plan) []string { return append(describeDeclarations(p), describeMoves(p)...) }
+				if difference := cmp.Diff(describe(expected), describe(next)); difference != "" {
+					t.Fatalf("declarations (-expected +actual):\n%s", difference)
+				}
+			}
+			if !slices.Equal(encodedActive, active.Encode()) {
+				t.Fatal("the successor modified the active plan")
+			}
+			plan.ListRelocations(active, next) // must accept the rows that a rollback adds
+			checkReclaimedRows(t, active, next, isUnused)
+			checkCompactForm(t, next)
+			versions = append(versions, next)
+		}
+	})
+}
+
+func TestRowCountStopsGrowing(t *testing.T) {
+	const machineCount = 40
+	machines := "domains: [{name: site, budget_watts: 1}]\nmachines:\n"
+	for id := range machineCount {
+		machines += fmt.Sprintf("  - {name: m%d, address: 127.1.0.%d, domain: site}\n", id, id+1)
+	}
+	compile := func(step int) *plan.Plan {
+		first, second := step%machineCount, (step+machineCount/2)%machineCount
+		return regiontest.CompilePlan(t, machines+fmt.Sprintf("services: [{name: kept, machines: [m%d, m%[1]d]}, {name: s%d, machines: [m%d]}]", first, step, second))
+	}
+	active := compile(0)
+	for step := 1; step < 100; step++ {
+		active = buildSuccessor(t, active, func(successor *plan.Successor) {
+			successor.ReclaimRows(1, func(region.InstanceID) bool { return true })
+			successor.Declare(compile(step), true)
+		})
+	}
+	if actual := len(active.Instances); actual > 8 {
+		t.Errorf("3 instances take %d rows after 99 changes, expected at most 8", actual)
+	}
+}

@@ -1,0 +1,31 @@
+package mutation
+
+const (
+	directoryTest = "plan.TestReclaimingKeepsDeclarationsDirectoriesAndOrdinals"
+	unusedIDTest  = "ledger.TestIDIsNotReusedWhileAProcessMayCarryIt"
+)
+
+var reclaimMutations = []mutation{
+	{reclaimPromise, "id_of_open_grant", "ledger/plan_reclaim.go", "!s.mayHaveProcess(id) && ", "", unusedIDTest},
+	{reclaimPromise, "record_of_reused_id", "ledger/plan_reclaim.go", "instances[id] = Instance{Generation: instances[id].Generation}", "_ = id", "ledger.TestReusedIDInheritsNoRecord"},
+	{explicitCase, "id_of_replaced_original", "ledger/plan_reclaim.go", "!hasReplacement[id] && ", "", unusedIDTest},
+	{explicitCase, "id_on_fenced_machine", "ledger/plan_reclaim.go", "!isFenced && ", "(isFenced || true) && ", unusedIDTest},
+	{explicitCase, "id_beside_unaccounted_machine", "ledger/plan_reclaim.go", " && s.unaccountedCount == 0", "", unusedIDTest},
+	{secondGuard, "reuse_at_activation", "ledger/plan_activation.go", "return s.checkReusedRows(next)", "return nil", unusedIDTest},
+	{explicitCase, "id_on_same_machine", "plan/reclaim.go", "a.active.Instances[id].Machine != machine {", "true {", directoryTest},
+	{explicitCase, "id_below_duplicate", "plan/reclaim.go", "slices.BinarySearch(*rows, minID)", "slices.BinarySearch(*rows, 0)", directoryTest},
+	{explicitCase, "row_below_duplicate", "plan/reclaim.go", "isKept) < int(id)", "isKept) < 1<<30", directoryTest},
+	{explicitCase, "row_of_inherited_directory", "plan/reclaim.go", "keepRows(heir, owner)", "_, _ = heir, owner", directoryTest},
+	{explicitCase, "row_of_move", "plan/reclaim.go", "keepRows(move.Origin, move.Destination)", "_ = move", directoryTest},
+	{explicitCase, "grant_of_former_instance", "agent/core_plans.go", "c.forgetReclaimed(compiled)", "", "agent.TestReusedIDInheritsNoState"},
+	{
+		explicitCase, "saved_state_at_plan_change", "agent/supervisor/specs.go", "s.forgetReclaimed(former)", "",
+		"agent/supervisor.TestPlanChangeDeletesTheStateOfAReclaimedInstance",
+	},
+	{
+		explicitCase, "saved_state_at_start", "agent/supervisor/adoption.go", "s.deleteReclaimedStates(states)", "",
+		"agent/supervisor.TestOpenDeletesTheStateOfAReclaimedInstance",
+	},
+}
+
+func init() { mutations = append(mutations, reclaimMutations...) }

@@ -1,0 +1,49 @@
+package protocolsim
+
+import (
+	"slices"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
+)
+
+// ReclaimSeedOffset is where plan changes begin to reuse IDs, in each half of a range of seeds.
+const ReclaimSeedOffset = PreparationSeedOffset / 2
+
+// reclaimRows keeps the rows of the first plan, by whose IDs the recovery is judged.
+func (s *simulation) reclaimRows(successor *plan.Successor, state *ledger.State) {
+	if s.settings.reclaimsRows {
+		isUnused := state.BuildUnusedFilter()
+		successor.ReclaimRows(state.Generation(), func(id region.InstanceID) bool { return int(id) >= len(s.plan.Instances) && isUnused(id) })
+	}
+}
+
+// addTransientInstances adds instances that the next manifest most likely removes.
+func (s *simulation) addTransientInstances(changed *manifest.Manifest) {
+	for id := range changed.Services {
+		if service := &changed.Services[id]; s.random.drawChance(0.6) {
+			service.Instances = append(slices.Clip(service.Instances), manifest.Instance{Machine: region.MachineID(s.random.IntN(len(changed.Machines)))})
+		}
+	}
+}
+
+// checkReusedRows requires that no process carries an ID that next gives to another instance, and drops the saved states with that ID.
+func (s *simulation) checkReusedRows(active, next *plan.Plan) {
+	for _, id := range plan.ListReusedRows(active, next) {
+		s.result.Counts["reused instance ID"]++
+		for _, m := range s.machines {
+			for _, hosted := range s.emulator.ListHosted(m.id) {
+				if hosted.Original() != id {
+					continue
+				}
+				if s.emulator.GetState(hosted).Phase.IsOpen() || s.emulator.GetState(id.PreparationID()).Phase.IsOpen() {
+					s.reportFailure("plan %s reuses the ID of %s, which runs on %s", next.Revision, active.FormatInstance(hosted), m.name)
+				}
+				delete(m.isRecorded, hosted)
+				delete(m.isRecorded, id.PreparationID())
+			}
+		}
+	}
+}
