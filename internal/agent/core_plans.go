@@ -2,6 +2,7 @@ package agent
 
 import (
 	"maps"
+	"slices"
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/plan"
@@ -41,6 +42,21 @@ func (c *Core) forgetReclaimed(next *plan.Plan) {
 	}
 	maps.DeleteFunc(c.callers.ids, func(id region.InstanceID, _ string) bool { return isReclaimed(id) })
 	maps.DeleteFunc(c.grants, func(id region.InstanceID, _ localGrant) bool { return isReclaimed(id) })
+}
+
+// takeReclaimedGrants returns, once, the open grants whose IDs have passed to other machines. Only a false fence of a
+// removed machine leaves one. The ledger stops all else that such a machine runs, and cannot name these.
+func (c *Core) takeReclaimedGrants() (grants []region.Grant) {
+	if c.assignment == nil || !c.assignment.IsFenced {
+		return nil
+	}
+	for _, id := range slices.Sorted(maps.Keys(c.grants)) {
+		if local := c.grants[id]; local.Phase.IsOpen() && !c.isOwn(local.Grant) && local.stoppedGeneration != local.Generation {
+			local.stoppedGeneration = local.Generation
+			c.grants[id], grants = local, append(grants, local.Grant)
+		}
+	}
+	return grants
 }
 
 // holdsDependencies is false for one round trip after a plan has added a dependency.

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"runtime/debug"
-	"slices"
 	"time"
 
 	"lumen.example/lumen.git/internal/base/clock"
@@ -60,15 +59,7 @@ func (p *process) readFiles() (*datadir.PlanFiles, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", datadir.AppliedPlanFile, err)
 	}
-	p.discardEncodedPlan(&files)
 	return &files, nil
-}
-
-// discardEncodedPlan frees what only a relay needs once the plan is stored. It precedes any sharing of files.
-func (p *process) discardEncodedPlan(files *datadir.PlanFiles) {
-	if p.Plans == nil && !slices.Contains(files.Plan.GetRelayGroup(p.machine).Candidates, p.machine) {
-		files.EncodedPlan = nil
-	}
 }
 
 func (p *process) readInitialFiles() (_ *datadir.PlanFiles, err error) {
@@ -78,6 +69,9 @@ func (p *process) readInitialFiles() (_ *datadir.PlanFiles, err error) {
 			_, launchErr := p.directory.ReadLaunches(nil)
 			return nil, errors.Join(err, launchErr)
 		}
+	}
+	if err := p.checkMachineRow(files.Plan); err != nil {
+		return nil, err
 	}
 	files.Launches, err = p.directory.ReadLaunches(files.Plan)
 	return &files, err
@@ -93,10 +87,18 @@ func (p *process) decodePlan(encoded []byte) (files datadir.PlanFiles, err error
 	if err == nil && p.Plans == nil && p.Recorder == nil {
 		files.Plan.DiscardOrdinals()
 	}
-	if err == nil && int(p.machine) >= len(files.Plan.Machines) {
-		err = fmt.Errorf("plan version %d lacks machine %d", files.Plan.Revision.Version(), p.machine)
+	if err == nil {
+		err = p.checkMachineRow(files.Plan)
 	}
 	return files, err
+}
+
+// checkMachineRow fails for a plan in which the ID of the agent's certificate is another machine's.
+func (p *process) checkMachineRow(compiled *plan.Plan) error {
+	if name := p.directory.Config.Identity.Name; !compiled.HasMachine(p.machine, name) {
+		return fmt.Errorf("plan version %d lacks machine %s with ID %d", compiled.Revision.Version(), name, p.machine)
+	}
+	return nil
 }
 
 // replaceFiles fetches and stores the active plan of some ledger node that has reached minVersion.

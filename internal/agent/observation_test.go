@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/feed/protocol"
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/testsupport/regiontest"
@@ -71,5 +72,27 @@ func TestReusedIDInheritsNoState(t *testing.T) {
 	a.view.ReplacePlan(next)
 	if a.followViewPlan(); len(a.listStates(a.listHosted())) > 0 {
 		t.Errorf("inventory = %v, expected none", a.listStates(a.listHosted()))
+	}
+}
+
+// P3: a machine was falsely fenced, removed and declared again.
+func TestFencedAgentStopsAGrantWhoseIDWasReused(t *testing.T) {
+	a := newTestAgent(t)
+	next, running := a.view.Plan(), buildState(1, region.PhaseRunning)
+	a.ReportState(a.now, running)
+	for _, services := range []string{"", fmt.Sprintf("{name: new, machines: [m%d]}", 2-a.config.Machine)} {
+		successor := plan.NewSuccessor(next, 1)
+		successor.ReclaimRows(2, func(id region.InstanceID) bool { return id == running.Instance })
+		successor.Declare(regiontest.CompilePlan(t, regiontest.TwoMachines+"services: ["+services+"]"), true)
+		var err error
+		if next, err = successor.Build(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	a.view.ReplacePlan(next)
+	a.followViewPlan()
+	a.registration, a.Core.assignment = 0, &protocol.Assignment{IsFenced: true}
+	if actual := a.takeStops(a.now); !slices.Equal(actual, []region.Grant{running.Grant}) || len(a.takeStops(a.now)) > 0 {
+		t.Errorf("stops = %v, expected %v, once", actual, running.Grant)
 	}
 }

@@ -13,7 +13,7 @@ import (
 // and names one grant of this registration, so it needs no fresh view and cannot reach a later boot.
 func (c *Core) takeStops(now clock.Instant) (stops []region.Grant) {
 	if c.registration == 0 {
-		return nil
+		return c.takeReclaimedGrants()
 	}
 	for _, grant := range c.assignment.Stops {
 		if local := c.grants[grant.Instance]; local.Grant == grant && local.Phase.IsOpen() && local.stoppedGeneration != grant.Generation {

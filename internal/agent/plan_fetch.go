@@ -54,8 +54,10 @@ func (p *process) fetchSuccessor(ctx context.Context, active *datadir.PlanFiles,
 		}
 	}
 	// The rest is unchanged, or belongs to removed instances, which may still need their probe or stop_command.
-	for service, launch := range active.Launches {
-		if _, isFetched := files.Launches[service]; !isFetched {
+	for _, id := range files.Plan.ListHostedInstances(p.machine) {
+		service := files.Plan.GetServiceID(id)
+		_, isFetched := files.Launches[service]
+		if launch, isKnown := active.Launches[service]; isKnown && !isFetched && active.Plan.HasService(service, files.Plan.Services[service].Name) {
 			files.Launches[service] = launch
 		}
 	}

@@ -59,7 +59,7 @@ func (s *planSwitch) close() {
 
 func (p *process) setActiveFiles(files *datadir.PlanFiles) {
 	p.plans.active.Store(files)
-	p.directory.Credentials.RevokeMachines(files.Plan.IsRevoked)
+	p.directory.Credentials.RevokeMachines(files.Plan.RefusesAgent)
 	transport.ReservePorts(files.Plan.ListHostedPorts(p.machine))
 }
 
@@ -126,9 +126,6 @@ func (p *process) startFetch(ctx context.Context, revision plan.Revision) {
 				p.Logger.Warn("plan not stored", "error", err)
 			}
 		})
-		if !slices.Contains(active.Plan.GetRelayGroup(p.machine).Candidates, p.machine) {
-			p.discardEncodedPlan(files)
-		}
 		fetched <- fetchedPlan{files, p.buildSpecs(files)}
 	})
 }

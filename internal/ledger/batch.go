@@ -95,6 +95,7 @@ type Changes struct {
 	UnplannedCallersChanged bool
 	// PlanChanged outdates all that is derived from the plan. The lists above then omit what the activation changed.
 	PlanChanged bool
+	Reused      plan.ReusedRows
 	PlanRefusal error // why a PlanActivation had no effect
 }
 

@@ -97,6 +97,7 @@ func (s *State) applyActivation(activation *PlanActivation) {
 	s.plans.appendVersion(PlanVersion{staged.Revision, s.generation, s.events[len(s.events)-1], staged.Encoded})
 	s.plans.active = staged
 	changes := s.changes
+	changes.Reused = plan.ListReusedRows(s.plan, next)
 	carried := s.carryRecords(next)
 	if activation.HoldsTakeovers {
 		s.holdTakeovers(next, &carried)

@@ -12,24 +12,24 @@ import (
 // carryRecords returns the records as they are under next, a successor of the active plan.
 func (s *State) carryRecords(next *plan.Plan) records {
 	carried, reused := s.records, plan.ListReusedRows(s.plan, next)
-	carried.instances, carried.budgets, carried.waivers = s.carryInstances(next, reused), s.CarryBudgets(next), s.carryWaivers(next)
+	carried.instances, carried.budgets, carried.waivers = s.carryInstances(next, reused.Instances), s.CarryBudgets(next), s.carryWaivers(next)
 	if downtimes := s.downtime.downtimes; downtimes != nil {
 		carried.downtime.downtimes, carried.downtime.reviewTime = slices.Concat(downtimes, make([]downtime, len(next.Instances)-len(downtimes))), 0
 	}
 	carried.preparations = s.preparations.copyForPlan(next)
-	resetReusedRows(&carried, reused)
 	var added Machine
 	if s.isStandby {
 		added.Owner = OwnerScheduler
 	}
-	carried.machines = append(slices.Clip(s.machines), slices.Repeat([]Machine{added}, len(next.Machines)-len(s.machines))...)
+	carried.machines = slices.Concat(s.machines, slices.Repeat([]Machine{added}, len(next.Machines)-len(s.machines)))
+	resetReusedRows(&carried, reused, added)
 	carried.plans.formerWatts, carried.plans.formerDomains = s.carryWatts(next), s.carryDomains(next)
 	carried.lowered = s.carryMinReadies(next)
 	return carried
 }
 
 func (s *State) carryInstances(next *plan.Plan, reused []region.InstanceID) []Instance {
-	instances := s.copyInstances(len(next.Instances), reused)
+	instances := s.copyInstances(next, reused)
 	isRelocated := map[region.InstanceID]bool{}
 	for _, relocation := range plan.ListRelocations(s.plan, next) {
 		isRelocated[relocation.Origin], isRelocated[relocation.Destination] = true, true

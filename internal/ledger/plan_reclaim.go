@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/plan"
@@ -15,36 +17,56 @@ func (s *State) BuildUnusedFilter() func(region.InstanceID) bool {
 		hasReplacement[id.Original()] = true
 	}
 	return func(id region.InstanceID) bool {
-		// A false fence closes the grants of processes that still run. An unaccounted machine may run any replacement.
-		isFenced := s.machines[s.plan.Instances[id].Machine].IsFenced
+		// A false fence closes the grants of processes that still run, and only a revoked machine cannot report them.
+		// An unaccounted machine may run any replacement.
+		machine := s.plan.Instances[id].Machine
+		isFenced := s.machines[machine].IsFenced && !s.plan.IsRevoked(machine)
 		return !s.mayHaveProcess(id) && !hasReplacement[id] && !isFenced && s.unaccountedCount == 0
 	}
 }
 
+// IsMachineUnused reports whether no replacement refers to a revoked machine, so that the next plan may give its ID to another.
+func (s *State) IsMachineUnused(id region.MachineID) bool {
+	return len(s.ListHostedReplacements(id)) == 0 && !s.machines[id].Status.IsConfirmed()
+}
+
 func (s *State) checkReusedRows(next *plan.Plan) error {
-	isUnused := s.BuildUnusedFilter()
-	for _, id := range plan.ListReusedRows(s.plan, next) {
+	reused, isUnused := plan.ListReusedRows(s.plan, next), s.BuildUnusedFilter()
+	for _, id := range reused.Instances {
 		if !isUnused(id) {
 			return fmt.Errorf("the change reuses the ID of the removed instance %s, which may now run; repeat the command", s.plan.FormatInstance(id))
+		}
+	}
+	for _, id := range reused.Machines {
+		if !s.IsMachineUnused(id) {
+			return fmt.Errorf("the change reuses the ID of the removed machine %s, which is still in use; repeat the command", s.plan.Machines[id].Name)
 		}
 	}
 	return nil
 }
 
-// copyInstances returns a record for each row of the next plan. A reused row keeps only its generation, which must
-// not fall: an agent may still hold a closed grant with that ID.
-func (s *State) copyInstances(rowCount int, reused []region.InstanceID) []Instance {
-	instances := make([]Instance, rowCount)
+// copyInstances returns a record for each row of next. A reused row gets a generation above those of its former
+// instance, whose closed grants an agent may still hold.
+func (s *State) copyInstances(next *plan.Plan, reused []region.InstanceID) []Instance {
+	instances := make([]Instance, len(next.Instances))
 	copy(instances, s.instances)
 	for _, id := range reused {
-		instances[id] = Instance{Generation: instances[id].Generation}
+		instances[id] = Instance{}
+		if s.instances[id].Generation != 0 {
+			instances[id].Generation = next.BaseGeneration
+		}
 	}
 	return instances
 }
 
-// resetReusedRows clears the other tables that are indexed by instance.
-func resetReusedRows(carried *records, reused []region.InstanceID) {
-	for _, id := range reused {
+// mayBeOfFormerInstance reports whether an item of an inventory may precede a reuse of its ID. A registration can be that old.
+func (s *State) mayBeOfFormerInstance(found region.InstanceState) bool {
+	return found.Generation < min(s.plan.BaseGeneration, s.GetInstance(found.Instance).Generation)
+}
+
+// resetReusedRows clears the other tables that are indexed by instance, machine or service.
+func resetReusedRows(carried *records, reused plan.ReusedRows, added Machine) {
+	for _, id := range reused.Instances {
 		if carried.downtime.downtimes != nil {
 			carried.downtime.downtimes[id] = 0
 		}
@@ -52,4 +74,21 @@ func resetReusedRows(carried *records, reused []region.InstanceID) {
 			carried.preparations.states[id] = PreparationPending
 		}
 	}
+	carried.unplannedCallers, carried.durations = maps.Clone(carried.unplannedCallers), slices.Clone(carried.durations)
+	for _, id := range reused.Machines {
+		carried.machines[id] = added
+		delete(carried.unplannedCallers, id)
+	}
+	for _, id := range reused.Services {
+		if int(id) < len(carried.durations) {
+			carried.durations[id] = StartDuration{}
+		}
+	}
+}
+
+// MayUseFormerIDs reports whether an agent whose view is at viewIndex lacks two or more plans. One of its instance IDs
+// may then have passed to another machine and back, and a probe result or a caller carries no generation that would show it.
+func (s *State) MayUseFormerIDs(viewIndex region.LedgerIndex) bool {
+	versions := s.plans.versions
+	return len(versions) >= 2 && viewIndex < versions[len(versions)-2].Event.Index
 }

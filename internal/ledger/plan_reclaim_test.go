@@ -40,15 +40,53 @@ func TestIDIsNotReusedWhileAProcessMayCarryIt(t *testing.T) {
 	}
 }
 
+// applyWithReuse changes the plan as a leader does.
+func (l testLedger) applyWithReuse(body string) {
+	l.t.Helper()
+	l.expectActivation(l.stagePlan(func(successor *plan.Successor) {
+		successor.ReclaimRows(l.generation, l.BuildUnusedFilter())
+		successor.ReclaimMachines(l.IsMachineUnused)
+		successor.Declare(regiontest.CompilePlan(l.t, body), true)
+		successor.RevokeMachines(l.IsMachineIdle)
+	}), "")
+}
+
+// P5: the ID passes to m2 and back, while m1 still holds the completion of its first holder.
 func TestReusedIDInheritsNoRecord(t *testing.T) {
 	l := newRunningLedger(t, regiontest.TwoMachines+"services: [{name: old, type: oneshot, machines: [m1]}]")
 	l.expectWave("old/0")
 	l.reportPhase("old/0", region.PhaseCompleted)
-	generation := l.GetInstance(0).Generation
-	l.applyServices("")
-	l.expectActivation(l.stageReuse(), "")
-	if actual := l.GetInstance(0); actual != (Instance{Generation: generation}) || l.plan.FormatInstance(0) != "new/0" {
-		t.Fatalf("row 0 is %s with the record %+v, expected new/0 with only the generation %d", l.plan.FormatInstance(0), actual, generation)
+	completion := l.buildState("old/0", region.PhaseCompleted)
+	for _, machine := range []string{"m2", "m1"} {
+		l.applyWithReuse(regiontest.TwoMachines + "services: []")
+		l.applyWithReuse(regiontest.TwoMachines + "services: [{name: new, type: oneshot, machines: [" + machine + "]}]")
+		l.expectPhase("new/0", region.PhaseIdle)
 	}
+	if len(l.instances) != 1 {
+		t.Fatalf("the plan has %d rows, expected 1", len(l.instances))
+	}
+	l.registerAgent(m1, "first", completion)
+	l.expectPhase("new/0", region.PhaseIdle)
+	l.expectWave("new/0")
+}
+
+func TestReusedMachineAndServiceInheritNoRecord(t *testing.T) {
+	const first = `
+domains: [{name: site, budget_watts: 100}]
+machines: [{name: m1, address: 127.1.0.1, domain: site}`
+	l := newRunningLedger(t, first+", {name: dead, address: 127.1.0.2, domain: site}]\nservices: [{name: old, machines: [dead]}, {name: kept}]")
+	l.durations = l.durations.addRecords([]StartDuration{{Estimate: l.plan.Services[0].StartEstimate, Mean: 1}})
+	l.fenceMachine(m2)
+	l.applyWithReuse(first + "]\nservices: [{name: kept}]")
+	l.applyWithReuse(first + "]\nservices: [{name: kept, machines: [m1]}]")
+	l.applyWithReuse(first + ", {name: added, address: 127.1.0.2, domain: site}]\nservices: [{name: kept, machines: [m1]}, {name: new, machines: [added]}]")
+	if !l.plan.HasMachine(m2, "added") || !l.plan.HasService(0, "new") {
+		t.Fatalf("the rows hold %s and %s, expected added and new", l.plan.Machines[m2].Name, l.plan.Services[0].Name)
+	}
+	if l.machines[m2] != (Machine{}) || l.HasRecordedDuration(0) {
+		t.Errorf("the machine has the record %+v and the service the duration %v, expected neither", l.machines[m2], l.GetExpectedDuration(0))
+	}
+	l.registerAgent(m2, "first")
+	l.hearAllMachines()
 	l.expectWave("new/0")
 }

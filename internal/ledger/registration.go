@@ -75,7 +75,7 @@ func (s *State) rebindInstance(id region.InstanceID, found region.InstanceState)
 		s.applyObservation(s.GetPlacement(id).Machine, found)
 	case instance.Phase.IsOpen() && instance.Generation == found.Generation:
 		s.applyPhase(id, instance, found.Phase)
-	case found.Phase.IsOpen() || found.Phase == region.PhaseCompleted:
+	case found.Phase.IsOpen() || found.Phase == region.PhaseCompleted && !s.mayBeOfFormerInstance(found):
 		// The process exists, whatever the ledger recorded, so it must be charged.
 		s.setInstance(id, advanceInstance(Instance{Generation: found.Generation, Phase: region.PhaseStarting, Hold: instance.Hold}, found.Phase))
 	case instance.Phase.IsOpen() && !s.plan.GetService(id.Original()).Type.HasOtherSupervisor():

@@ -43,11 +43,14 @@ type EncodedPlan struct {
 	ReplaceAfterNs   int64                  `protobuf:"varint,15,opt,name=replace_after_ns,json=replaceAfterNs,proto3" json:"replace_after_ns,omitempty"`
 	// The manifest has `break_cycles: fastest`.
 	BreaksFastest bool `protobuf:"varint,190,opt,name=breaks_fastest,json=breaksFastest,proto3" json:"breaks_fastest,omitempty"`
-	// One value per instance, as in PlanInstances.machine_deltas. Empty until a row has been reused.
+	// One value per instance, as in PlanInstances.machine_deltas. Empty until a row has been reused, and beside packed_columns.
 	OrdinalDeltas  []byte `protobuf:"bytes,210,opt,name=ordinal_deltas,json=ordinalDeltas,proto3" json:"ordinal_deltas,omitempty"`
 	BaseGeneration uint32 `protobuf:"varint,214,opt,name=base_generation,json=baseGeneration,proto3" json:"base_generation,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The machines, ports, positions and any ordinals of the instances, each a column.Packed. Positions ascend by service,
+	// then by index. A plan file holds this field uncompressed, before the others.
+	PackedColumns []byte `protobuf:"bytes,250,opt,name=packed_columns,json=packedColumns,proto3" json:"packed_columns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EncodedPlan) Reset() {
@@ -218,6 +221,13 @@ func (x *EncodedPlan) GetBaseGeneration() uint32 {
 		return x.BaseGeneration
 	}
 	return 0
+}
+
+func (x *EncodedPlan) GetPackedColumns() []byte {
+	if x != nil {
+		return x.PackedColumns
+	}
+	return nil
 }
 
 type PlanRevision struct {
@@ -811,9 +821,8 @@ type PlanInstances struct {
 	// repeated fields they would raise an agent's peak memory by 8 bytes per instance.
 	MachineDeltas []byte `protobuf:"bytes,4,opt,name=machine_deltas,json=machineDeltas,proto3" json:"machine_deltas,omitempty"`
 	PortDeltas    []byte `protobuf:"bytes,5,opt,name=port_deltas,json=portDeltas,proto3" json:"port_deltas,omitempty"`
-	// These two replace the runs when those are short. Positions ascend by service, then by index.
+	// When the runs are short, this and EncodedPlan.packed_columns replace the fields above.
 	ServiceRowCounts []uint32 `protobuf:"varint,212,rep,packed,name=service_row_counts,json=serviceRowCounts,proto3" json:"service_row_counts,omitempty"`
-	PositionDeltas   []byte   `protobuf:"bytes,213,opt,name=position_deltas,json=positionDeltas,proto3" json:"position_deltas,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -886,13 +895,6 @@ func (x *PlanInstances) GetPortDeltas() []byte {
 func (x *PlanInstances) GetServiceRowCounts() []uint32 {
 	if x != nil {
 		return x.ServiceRowCounts
-	}
-	return nil
-}
-
-func (x *PlanInstances) GetPositionDeltas() []byte {
-	if x != nil {
-		return x.PositionDeltas
 	}
 	return nil
 }
@@ -970,7 +972,7 @@ var File_lumen_v1_plan_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\n" +
-	"\x13lumen/v1/plan.proto\x12\blumen.v1\"\xb8\a\n" +
+	"\x13lumen/v1/plan.proto\x12\blumen.v1\"\xe0\a\n" +
 	"\vEncodedPlan\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12.\n" +
 	"\adomains\x18\x02 \x03(\v2\x14.lumen.v1.PlanDomainR\adomains\x122\n" +
@@ -992,7 +994,8 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\x10replace_after_ns\x18\x0f \x01(\x03R\x0ereplaceAfterNs\x12&\n" +
 	"\x0ebreaks_fastest\x18\xbe\x01 \x01(\bR\rbreaksFastest\x12&\n" +
 	"\x0eordinal_deltas\x18\xd2\x01 \x01(\fR\rordinalDeltas\x12(\n" +
-	"\x0fbase_generation\x18\xd6\x01 \x01(\rR\x0ebaseGeneration\"G\n" +
+	"\x0fbase_generation\x18\xd6\x01 \x01(\rR\x0ebaseGeneration\x12&\n" +
+	"\x0epacked_columns\x18\xfa\x01 \x01(\fR\rpackedColumns\"G\n" +
 	"\fPlanRevision\x12!\n" +
 	"\fchange_count\x18\x01 \x01(\rR\vchangeCount\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"M\n" +
@@ -1053,7 +1056,7 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"milliwatts\x18\x02 \x01(\x03R\n" +
 	"milliwatts\x12\x1d\n" +
 	"\n" +
-	"timeout_ns\x18\x03 \x01(\x03R\ttimeoutNs\"\xa0\x02\n" +
+	"timeout_ns\x18\x03 \x01(\x03R\ttimeoutNs\"\xf6\x01\n" +
 	"\rPlanInstances\x12!\n" +
 	"\frun_services\x18\x01 \x03(\rR\vrunServices\x12*\n" +
 	"\x11run_first_indexes\x18\x02 \x03(\rR\x0frunFirstIndexes\x12\x1f\n" +
@@ -1062,8 +1065,7 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\x0emachine_deltas\x18\x04 \x01(\fR\rmachineDeltas\x12\x1f\n" +
 	"\vport_deltas\x18\x05 \x01(\fR\n" +
 	"portDeltas\x12-\n" +
-	"\x12service_row_counts\x18\xd4\x01 \x03(\rR\x10serviceRowCounts\x12(\n" +
-	"\x0fposition_deltas\x18\xd5\x01 \x01(\fR\x0epositionDeltas\"u\n" +
+	"\x12service_row_counts\x18\xd4\x01 \x03(\rR\x10serviceRowCounts\"u\n" +
 	"\tPlanEdges\x12\x1f\n" +
 	"\vfrom_deltas\x18\x01 \x03(\x11R\n" +
 	"fromDeltas\x12\x0e\n" +

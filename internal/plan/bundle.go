@@ -11,7 +11,7 @@ import (
 
 const bundleFormatVersion = 1
 
-// MaxBundleBytes bounds an encoded Bundle. That of 2.1 million instances takes under 3 MB.
+// MaxBundleBytes bounds an encoded Bundle. That of 2.1 million instances takes under 3 MB at first, and under 25 MB after many changes.
 const MaxBundleBytes = 96 << 20
 
 // Bundle is an encoded plan with encoded launch fields, so that the two are replaced together. It may

@@ -32,6 +32,7 @@ func Decode(encoded []byte) (*Plan, error) { return decodePlan(encoded, false) }
 // DecodeForMachine is Decode for an agent, in less than half the memory. Plan.Instances,
 // Service.Instances and the other machines' Machine.Instances may be nil: use GetInstance and the
 // methods beside it. Edges holds only those from the services that machine has or may replace, and Service.Dependents is nil.
+// The plan may alias encoded.
 func DecodeForMachine(encoded []byte, machine region.MachineID) (*Plan, error) {
 	p, err := decodePlan(encoded, true)
 	if err != nil || p.compact == nil || int(machine) >= len(p.Machines) {
@@ -74,31 +75,35 @@ func (p *Plan) keepLocalEdges(machine region.MachineID) {
 }
 
 func decodePlan(encoded []byte, preferCompact bool) (*Plan, error) {
-	body, err := decompressBody(encoded)
+	body, columns, err := decompressBody(encoded)
 	if err != nil {
 		return nil, fmt.Errorf("decode plan: %w", err)
 	}
-	p, err := decodeBody(body, preferCompact)
+	p, err := decodeBody(body, columns, preferCompact)
 	if err != nil {
 		return nil, fmt.Errorf("decode plan: %w", err)
 	}
 	return p, nil
 }
 
-func decompressBody(encoded []byte) ([]byte, error) {
+func decompressBody(encoded []byte) (body, columns []byte, err error) {
 	rest, found := bytes.CutPrefix(encoded, []byte(formatMagic))
 	if !found || len(rest) < 2 {
-		return nil, fmt.Errorf("%d bytes do not begin with %q, a version and a body", len(encoded), formatMagic)
+		return nil, nil, fmt.Errorf("%d bytes do not begin with %q, a version and a body", len(encoded), formatMagic)
 	}
 	if err := diskformat.CheckVersion(rest[0], formatVersion); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return diskformat.DecompressFrame(rest[1:], maxBodyBytes)
+	columns, rest, err = cutColumnsFrame(rest[1:])
+	if err == nil {
+		body, err = diskformat.DecompressFrame(rest, maxBodyBytes)
+	}
+	return body, columns, err
 }
 
-func decodeBody(body []byte, preferCompact bool) (*Plan, error) {
-	var message lumenpb.EncodedPlan
-	if err := proto.Unmarshal(body, &message); err != nil {
+func decodeBody(body, storedColumns []byte, preferCompact bool) (*Plan, error) {
+	message := lumenpb.EncodedPlan{Instances: &lumenpb.PlanInstances{}, PackedColumns: storedColumns}
+	if err := (proto.UnmarshalOptions{Merge: true}).Unmarshal(body, &message); err != nil {
 		return nil, err
 	}
 	p := &Plan{Region: message.GetRegion(), Revision: DecodeRevision(message.GetRevision()), BaseGeneration: region.Generation(message.GetBaseGeneration())}
@@ -112,16 +117,18 @@ func decodeBody(body []byte, preferCompact bool) (*Plan, error) {
 		collectGarbage = runtime.GC
 	}
 	collectGarbage()
-	columns := cmp.Or(message.Instances, &lumenpb.PlanInstances{})
-	table := &compactInstances{machines: column.PackDeltas(columns.MachineDeltas), ports: column.PackDeltas(columns.PortDeltas)}
-	columns.MachineDeltas, columns.PortDeltas = nil, nil
+	columns, err := takeColumns(&message)
+	if err != nil {
+		return nil, err
+	}
 	decodeInstances := func(message *lumenpb.EncodedPlan) error {
 		message.Machines, message.Services = nil, nil
-		return p.decodeInstances(columns, table, preferCompact)
+		return p.decodeInstances(message.Instances, columns, preferCompact)
 	}
+	decodeOrdinals := func(*lumenpb.EncodedPlan) error { return p.setOrdinals(columns.ordinals) }
 	// Each table refers only to those before it.
 	for _, decodeTable := range []func(*lumenpb.EncodedPlan) error{
-		p.decodeDomains, p.decodeMachines, p.decodeServices, decodeInstances, p.decodeEdgeLists, p.decodeMoves, p.decodeDirectoryOwners, p.decodeOrdinals,
+		p.decodeDomains, p.decodeMachines, p.decodeServices, decodeInstances, p.decodeEdgeLists, p.decodeMoves, p.decodeDirectoryOwners, decodeOrdinals,
 	} {
 		collectGarbage()
 		if err := decodeTable(&message); err != nil {
@@ -285,8 +292,8 @@ func isServiceInRange(row *lumenpb.PlanService) bool {
 			row.Prepare.GetEstimateNs(), row.Prepare.GetMilliwatts(), row.Prepare.GetTimeoutNs()) >= 0
 }
 
-func (p *Plan) decodeInstances(columns *lumenpb.PlanInstances, table *compactInstances, preferCompact bool) error {
-	instanceCount := 0
+func (p *Plan) decodeInstances(columns *lumenpb.PlanInstances, packed packedColumns, preferCompact bool) error {
+	table, instanceCount := &compactInstances{machines: packed.machines, ports: packed.ports}, 0
 	for _, length := range slices.Concat(columns.GetRunLengths(), columns.GetServiceRowCounts()) {
 		instanceCount += int(length)
 	}
@@ -306,8 +313,10 @@ func (p *Plan) decodeInstances(columns *lumenpb.PlanInstances, table *compactIns
 			return fmt.Errorf("instance %d: machine %d or port %d is out of range", id, machine, port)
 		}
 	}
-	if len(columns.ServiceRowCounts) > 0 {
-		return p.decodePositions(columns, table, preferCompact)
+	if len(columns.ServiceRowCounts) > 0 && len(columns.RunLengths) > 0 {
+		return errors.New("the instances have both runs and row counts")
+	} else if len(columns.ServiceRowCounts) > 0 {
+		return p.decodePositions(columns.ServiceRowCounts, packed.positions, table, preferCompact)
 	}
 	if preferCompact {
 		p.compact = table

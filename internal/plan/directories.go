@@ -52,9 +52,12 @@ func (p *Plan) IsDeclared(id region.InstanceID) bool {
 func (s *Successor) assignDirectories() {
 	active, p := s.active, s.next
 	p.directoryOwners = maps.Clone(active.directoryOwners)
+	for _, id := range s.addedRows {
+		delete(p.directoryOwners, id)
+	}
 	hasInherited := map[region.InstanceID]bool{}
 	for _, change := range ListPortChanges(active, p) {
-		if p.GetService(change.Destination).Type == manifest.TypeGated { // its supervisor has the data, and an owner's row is never reclaimed
+		if p.GetService(change.Destination).Type == manifest.TypeGated { // its supervisor has the data, and an owner would keep its row
 			continue
 		}
 		p.setDirectoryOwner(change.Destination, active.GetDirectoryOwner(change.Origin))

@@ -13,8 +13,8 @@ import (
 	"lumen.example/lumen.git/internal/manifest"
 )
 
-// An encoded plan is formatMagic, one byte of formatVersion, and a checksummed zstd frame that
-// holds a lumenpb.EncodedPlan.
+// An encoded plan is formatMagic, one byte of formatVersion, the frame of any packed columns, and a checksummed
+// zstd frame that holds the rest of a lumenpb.EncodedPlan.
 const (
 	formatMagic        = "LUMENPLAN"
 	formatVersion byte = 2
@@ -22,19 +22,22 @@ const (
 
 // Encode returns the plan in its disk and wire format.
 func (p *Plan) Encode() []byte {
-	body, err := proto.Marshal(p.buildMessage())
+	message := p.buildMessage()
+	columns := message.PackedColumns
+	message.PackedColumns = nil
+	body, err := proto.Marshal(message)
 	if err != nil {
 		panic(fmt.Sprintf("encode the plan of region %q: %v", p.Region, err))
 	}
-	return compressBody(body)
+	return compressBody(body, columns)
 }
 
-func compressBody(body []byte) []byte {
+func compressBody(body, columns []byte) []byte {
 	compressor, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithLowerEncoderMem(true), zstd.WithWindowSize(1<<20))
 	if err != nil {
 		panic(fmt.Sprintf("create a zstd encoder: %v", err))
 	}
-	return compressor.EncodeAll(body, append([]byte(formatMagic), formatVersion))
+	return compressor.EncodeAll(body, appendColumnsFrame(append([]byte(formatMagic), formatVersion), columns))
 }
 
 func (p *Plan) buildMessage() *lumenpb.EncodedPlan {
@@ -43,7 +46,6 @@ func (p *Plan) buildMessage() *lumenpb.EncodedPlan {
 		Region:         p.Region,
 		Machines:       encodeMachines(p.Machines),
 		ServiceNames:   encodeStrings(p.Services, func(service *Service) string { return service.Name }),
-		Instances:      p.encodeInstances(),
 		Edges:          encodeEdges(p.Edges),
 		BrokenEdges:    encodeEdges(p.BrokenEdges),
 		WaivedEdges:    encodeEdges(p.WaivedEdges),
@@ -58,7 +60,12 @@ func (p *Plan) buildMessage() *lumenpb.EncodedPlan {
 		message.MoveDestinations = append(message.MoveDestinations, uint32(move.Destination))
 	}
 	p.encodeDirectoryOwners(message)
-	p.encodeOrdinals(message)
+	if p.hasShortRuns() {
+		p.encodePackedColumns(message)
+	} else {
+		message.Instances = p.encodeInstances()
+		p.encodeOrdinals(message)
+	}
 	for _, domain := range p.Domains {
 		message.Domains = append(message.Domains, &lumenpb.PlanDomain{
 			Name: domain.Name, Parent: int32(domain.Parent), BudgetMilliwatts: int64(domain.Budget), IsRemoved: domain.IsRemoved,
@@ -137,7 +144,7 @@ func (p *Plan) encodeInstances() *lumenpb.PlanInstances {
 	columns := &lumenpb.PlanInstances{}
 	var previous Instance
 	for id, instance := range p.Instances {
-		if id == 0 || instance.Service != previous.Service || instance.Index != previous.Index+1 {
+		if p.beginsRun(id) {
 			columns.RunServices = append(columns.RunServices, uint32(instance.Service))
 			columns.RunFirstIndexes = append(columns.RunFirstIndexes, uint32(instance.Index))
 			columns.RunLengths = append(columns.RunLengths, 0)
@@ -146,9 +153,6 @@ func (p *Plan) encodeInstances() *lumenpb.PlanInstances {
 		columns.MachineDeltas = binary.AppendVarint(columns.MachineDeltas, int64(instance.Machine)-int64(previous.Machine))
 		columns.PortDeltas = binary.AppendVarint(columns.PortDeltas, int64(instance.Port)-int64(previous.Port))
 		previous = instance
-	}
-	if runCount := len(columns.RunLengths) - len(p.Services); runCount*minRowsPerRun > len(p.Instances) {
-		p.encodePositions(columns)
 	}
 	return columns
 }

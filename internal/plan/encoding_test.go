@@ -124,15 +124,33 @@ func TestDecodeRestoresEncodedPlan(t *testing.T) {
 }
 
 func TestEncodeOmitsLaunchFields(t *testing.T) {
-	body, err := decompressBody(compileSample().Encode())
+	body, _, err := decompressBody(compileSample().Encode())
 	if err != nil || !bytes.Contains(body, []byte("sample")) || bytes.Contains(body, []byte(secret)) {
 		t.Fatalf("body = %q, %v; expected the region name and no launch field", body, err)
 	}
 }
 
+// compileScatteredSample returns a plan that is stored with packed columns.
+func compileScatteredSample() *Plan {
+	p := compileSample()
+	slices.Reverse(p.Instances)
+	return p
+}
+
 func TestDecodeDetectsTruncationAndBitFlips(t *testing.T) {
-	expected := compileSample()
-	encoded := expected.Encode()
+	checkDamageIsDetected(t, compileSample().Encode())
+	scattered := compileScatteredSample().Encode()
+	if !bytes.Contains(scattered, []byte(columnsMagic)) {
+		t.Fatal("the scattered plan has no packed columns")
+	}
+	checkDamageIsDetected(t, scattered)
+}
+
+func checkDamageIsDetected(t *testing.T, encoded []byte) {
+	expected, err := Decode(encoded)
+	if err != nil {
+		t.Fatal(err)
+	}
 	for offset := range encoded {
 		if _, err := Decode(encoded[:offset]); err == nil {
 			t.Errorf("Decode accepted the first %d of %d bytes", offset, len(encoded))
@@ -171,7 +189,7 @@ func TestDecodeRejectsInconsistentMessage(t *testing.T) {
 	} {
 		corrupted := compileSample().buildMessage()
 		corrupt(corrupted)
-		if _, err := Decode(compressBody(marshalBody(t, corrupted))); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := Decode(compressBody(marshalBody(t, corrupted), nil)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("Decode() error = %v, expected one that contains %q", err, expected)
 		}
 	}
@@ -182,7 +200,8 @@ func TestDecodeRejectsInconsistentMessage(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	f.Add(compileSample().Encode())
 	f.Add(marshalBody(f, compileSample().buildMessage()))
-	decodeFullBody := func(body []byte) (*Plan, error) { return decodeBody(body, false) }
+	f.Add(marshalBody(f, compileScatteredSample().buildMessage()))
+	decodeFullBody := func(body []byte) (*Plan, error) { return decodeBody(body, nil, false) }
 	f.Fuzz(func(t *testing.T, input []byte) {
 		for _, decode := range []func([]byte) (*Plan, error){Decode, decodeFullBody} {
 			expected, err := decode(input)

@@ -54,7 +54,9 @@ const noInstance = ^region.InstanceID(0)
 // matchInstances gives each placement of declared the ID that it had before, or a new one.
 func (s *Successor) matchInstances(declared *Plan, ids idMapping, keepsMoves bool) {
 	preferences := map[region.InstanceID]preference{}
+	hasMoves := map[region.ServiceID]bool{}
 	for _, move := range s.active.Moves {
+		hasMoves[s.active.Instances[move.Origin].Service] = true
 		preferences[move.Origin], preferences[move.Destination] = preferMoveOrigin, preferMoveDestination
 	}
 	getPreference := func(id region.InstanceID) preference {
@@ -69,7 +71,11 @@ func (s *Successor) matchInstances(declared *Plan, ids idMapping, keepsMoves boo
 		for index, id := range declared.Services[i].Instances {
 			keys[index] = newPlacementKey(ids.machines[declared.Instances[id].Machine], declared.Instances[id].Port)
 		}
-		s.next.Services[service].Instances = matchPlacements(keys, s.listKnownInstances(service, getPreference))
+		if !hasMoves[service] && s.hasPlacements(service, keys) {
+			s.next.Services[service].Instances = s.active.Services[service].Instances
+		} else {
+			s.next.Services[service].Instances = matchPlacements(keys, s.listKnownInstances(service, getPreference))
+		}
 	}
 	allocator := s.newRowAllocator()
 	for i, service := range ids.services {
@@ -81,6 +87,13 @@ func (s *Successor) matchInstances(declared *Plan, ids idMapping, keepsMoves boo
 		}
 	}
 	s.next.Moves = slices.DeleteFunc(s.next.Moves, func(move Move) bool { return !keepsMoves || !s.repeatMove(move) })
+}
+
+// hasPlacements reports whether the active plan declares exactly keys for a service, in their order.
+func (s *Successor) hasPlacements(service region.ServiceID, keys []placementKey) bool {
+	return int(service) < len(s.active.Services) && slices.EqualFunc(s.active.Services[service].Instances, keys, func(id region.InstanceID, key placementKey) bool {
+		return newPlacementKey(s.active.Instances[id].Machine, s.active.Instances[id].Port) == key
+	})
 }
 
 // listKnownInstances returns the rows of a service, sorted by all fields.

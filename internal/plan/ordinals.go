@@ -84,13 +84,17 @@ func (p *Plan) encodeOrdinals(message *lumenpb.EncodedPlan) {
 	}
 }
 
-func (p *Plan) decodeOrdinals(message *lumenpb.EncodedPlan) error {
-	if len(message.OrdinalDeltas) == 0 {
+// setOrdinals takes an empty column for ordinals that are not stored.
+func (p *Plan) setOrdinals(ordinals column.Packed) error {
+	if ordinals.Len() == 0 {
 		return nil
 	}
-	p.ordinals = &ordinalTable{isStored: true, ordinals: column.PackDeltas(message.OrdinalDeltas)}
-	if message.OrdinalDeltas = nil; p.ordinals.ordinals.Len() != p.CountInstances() {
-		return fmt.Errorf("%d instances have %d ordinals", p.CountInstances(), p.ordinals.ordinals.Len())
+	if ordinals.Len() != p.CountInstances() {
+		return fmt.Errorf("%d instances have %d ordinals", p.CountInstances(), ordinals.Len())
 	}
+	if p.compact == nil { // only DecodeForMachine may alias its input
+		ordinals = ordinals.Clone()
+	}
+	p.ordinals = &ordinalTable{isStored: true, ordinals: ordinals}
 	return nil
 }

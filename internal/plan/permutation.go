@@ -11,9 +11,6 @@ import (
 	"lumen.example/lumen.git/internal/lumenpb"
 )
 
-// A run takes 16 bytes on an agent, and a row of two packed columns about 4.
-const minRowsPerRun = 8
-
 // permutation maps values to others, by runs of consecutive ones or one by one. nil is the identity.
 type permutation struct {
 	runs   []permutedRun // sorted by from; nil if values holds the mapping
@@ -80,48 +77,6 @@ func (c *compactInstances) sumRowCounts(services []Service) error {
 			return fmt.Errorf("service %q has %d removed instances among %d", services[id].Name, services[id].RemovedCount, count)
 		}
 		c.firstPositions[id+1] += c.firstPositions[id]
-	}
-	return nil
-}
-
-// encodePositions replaces the runs.
-func (p *Plan) encodePositions(columns *lumenpb.PlanInstances) {
-	columns.RunServices, columns.RunFirstIndexes, columns.RunLengths = nil, nil, nil
-	firstPositions := make([]uint32, len(p.Services)+1)
-	for service := range p.Services {
-		count := uint32(len(p.ListServiceInstances(region.ServiceID(service))))
-		columns.ServiceRowCounts, firstPositions[service+1] = append(columns.ServiceRowCounts, count), firstPositions[service]+count
-	}
-	columns.PositionDeltas = column.EncodeDeltas(len(p.Instances), func(id int) uint32 {
-		return firstPositions[p.Instances[id].Service] + uint32(p.Instances[id].Index)
-	})
-}
-
-func (p *Plan) decodePositions(columns *lumenpb.PlanInstances, table *compactInstances, preferCompact bool) error {
-	positions := column.PackDeltas(columns.PositionDeltas)
-	columns.PositionDeltas = nil
-	ids, isPermutation := positions.Invert()
-	if !isPermutation || positions.Len() != table.ports.Len() || len(columns.ServiceRowCounts) != len(p.Services) || len(columns.RunLengths) > 0 {
-		return fmt.Errorf("%d positions are no permutation of the %d instances of %d services", positions.Len(), table.ports.Len(), len(p.Services))
-	}
-	table.firstPositions = make([]region.InstanceID, len(p.Services)+1)
-	for service, count := range columns.ServiceRowCounts {
-		table.firstPositions[service+1] = region.InstanceID(count)
-	}
-	if err := table.sumRowCounts(p.Services); err != nil {
-		return err
-	}
-	if preferCompact {
-		table.positions, table.ids, p.compact = &permutation{values: positions}, &permutation{values: ids}, table
-		return nil
-	}
-	p.Instances = make([]Instance, ids.Len())
-	for service, count := range columns.ServiceRowCounts {
-		for index := range region.InstanceIndex(count) {
-			id := region.InstanceID(ids.Get(int(table.firstPositions[service]) + int(index)))
-			placement := table.getPlacement(id)
-			p.Instances[id] = Instance{Service: region.ServiceID(service), Machine: placement.Machine, Index: index, Port: placement.Port}
-		}
 	}
 	return nil
 }

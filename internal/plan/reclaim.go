@@ -10,30 +10,50 @@ import (
 // together, which keeps an agent's columns narrow.
 const spareRowRatio = 4
 
-// ReclaimRows lets added instances take the rows of removed ones for which isUnused is true. It must precede
-// the change. generation is the ledger's, which checks the same condition when it activates the plan.
+// ReclaimRows lets added instances take the rows of removed ones for which isUnused is true, and added services
+// those of removed ones without instance rows. It must precede the change. generation is the ledger's, which
+// checks the same condition when it activates the plan.
 func (s *Successor) ReclaimRows(generation region.Generation, isUnused func(region.InstanceID) bool) {
 	s.next.BaseGeneration, s.isUnused = generation, isUnused
 }
 
-// ListReusedRows returns the rows of active that next, its successor, gives to other instances.
-func ListReusedRows(active, next *Plan) (ids []region.InstanceID) {
+// ReusedRows holds the IDs whose meaning differs between two consecutive plans.
+type ReusedRows struct {
+	Instances []region.InstanceID
+	Machines  []region.MachineID
+	Services  []region.ServiceID
+}
+
+// ListReusedRows returns the rows of active that next, its successor, gives to others.
+func ListReusedRows(active, next *Plan) (reused ReusedRows) {
 	for service := range region.ServiceID(len(active.Services)) {
+		if !next.HasService(service, active.Services[service].Name) {
+			reused.Services = append(reused.Services, service)
+		}
 		for _, id := range active.listRemovedInstances(service) {
 			if active.Instances[id].Machine != next.Instances[id].Machine {
-				ids = append(ids, id)
+				reused.Instances = append(reused.Instances, id)
 			}
 		}
 	}
-	return ids
+	for machine := range region.MachineID(len(active.Machines)) {
+		if !next.HasMachine(machine, active.Machines[machine].Name) {
+			reused.Machines = append(reused.Machines, machine)
+		}
+	}
+	return reused
 }
 
 // HasSameInstance reports whether both plans give one service, machine and port to an ID, or to the
 // original of a replacement or a preparation.
 func (p *Plan) HasSameInstance(other *Plan, id region.InstanceID) bool {
 	id = id.Original()
-	return int(id) < min(p.CountInstances(), other.CountInstances()) &&
-		p.GetPlacement(id) == other.GetPlacement(id) && p.GetServiceID(id) == other.GetServiceID(id)
+	if int(id) >= min(p.CountInstances(), other.CountInstances()) {
+		return false
+	}
+	placement, service := p.GetPlacement(id), p.GetServiceID(id)
+	return placement == other.GetPlacement(id) && service == other.GetServiceID(id) &&
+		other.HasMachine(placement.Machine, p.Machines[placement.Machine].Name) && other.HasService(service, p.Services[service].Name)
 }
 
 func (p *Plan) listRemovedInstances(service region.ServiceID) []region.InstanceID {
@@ -111,7 +131,9 @@ func (s *Successor) markFreeRows() []bool {
 		keepRows(move.Origin, move.Destination)
 	}
 	for heir, owner := range s.active.directoryOwners {
-		keepRows(heir, owner)
+		if heir != owner { // the directory keeps its name for as long as the heir has a row
+			keepRows(owner)
+		}
 	}
 	return isFree
 }

@@ -29,7 +29,7 @@ func nameDirectories(p *plan.Plan) []string {
 }
 
 func checkReclaimedRows(t *rapid.T, active, next *plan.Plan, isUnused []bool) {
-	reused, former, present := plan.ListReusedRows(active, next), nameDirectories(active), nameDirectories(next)
+	reused, former, present := plan.ListReusedRows(active, next).Instances, nameDirectories(active), nameDirectories(next)
 	for i, row := range active.Instances {
 		id := region.InstanceID(i)
 		isFree := row.IsRemoved && isUnused[id]
@@ -60,6 +60,8 @@ func checkReclaimedRows(t *rapid.T, active, next *plan.Plan, isUnused []bool) {
 	}
 }
 
+func isAnyMachine(region.MachineID) bool { return true }
+
 func describeMoves(p *plan.Plan) (lines []string) {
 	for _, move := range p.Moves {
 		lines = append(lines, formatPlacement(p, move.Origin)+" to "+formatPlacement(p, move.Destination))
@@ -70,12 +72,14 @@ func describeMoves(p *plan.Plan) (lines []string) {
 func TestReclaimingKeepsDeclarationsDirectoriesAndOrdinals(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		versions := []*plan.Plan{drawPlan(t)}
-		for range 8 {
+		for range 10 {
 			active, expected := versions[len(versions)-1], drawPlan(t)
 			isUnused := rapid.SliceOfN(rapid.SampledFrom([]bool{true, true, false}), len(active.Instances), len(active.Instances)).Draw(t, "unused")
 			encodedActive := active.Encode()
 			next := buildSuccessor(t, active, func(successor *plan.Successor) {
 				successor.ReclaimRows(1, func(id region.InstanceID) bool { return isUnused[id] })
+				successor.ReclaimMachines(isAnyMachine)
+				defer successor.RevokeMachines(isAnyMachine)
 				machine := rapid.IntRange(0, len(active.Machines)-1).Draw(t, "machine")
 				switch hosted, kind := active.Machines[machine].Instances, rapid.IntRange(0, 3).Draw(t, "kind"); {
 				case kind == 3:
@@ -105,24 +109,37 @@ func TestReclaimingKeepsDeclarationsDirectoriesAndOrdinals(t *testing.T) {
 	})
 }
 
-func TestRowCountStopsGrowing(t *testing.T) {
-	const machineCount = 40
-	machines := "domains: [{name: site, budget_watts: 1}]\nmachines:\n"
-	for id := range machineCount {
-		machines += fmt.Sprintf("  - {name: m%d, address: 127.1.0.%d, domain: site}\n", id, id+1)
-	}
+// Each step replaces a machine and a service, and changes a port, which passes on a data directory.
+func TestRowCountsStopGrowing(t *testing.T) {
 	compile := func(step int) *plan.Plan {
-		first, second := step%machineCount, (step+machineCount/2)%machineCount
-		return regiontest.CompilePlan(t, machines+fmt.Sprintf("services: [{name: kept, machines: [m%d, m%[1]d]}, {name: s%d, machines: [m%d]}]", first, step, second))
+		return regiontest.CompilePlan(t, fmt.Sprintf(`
+domains: [{name: site, budget_watts: 1}]
+machines: [{name: a%d, address: 127.1.0.1, domain: site}, {name: b%d, address: 127.1.0.2, domain: site}]
+services: [{name: kept, machines: [a%[1]d, a%[1]d]}, {name: s%[1]d, machines: [b%[2]d]}, {name: db, port: %d, machines: [b%[2]d]}]`, step, step/3, 1000+step))
 	}
-	active := compile(0)
-	for step := 1; step < 100; step++ {
+	first := compile(0)
+	active := first
+	changePlan := func(change func(*plan.Successor)) {
 		active = buildSuccessor(t, active, func(successor *plan.Successor) {
 			successor.ReclaimRows(1, func(region.InstanceID) bool { return true })
-			successor.Declare(compile(step), true)
+			successor.ReclaimMachines(isAnyMachine)
+			change(successor)
+			successor.RevokeMachines(isAnyMachine)
 		})
 	}
-	if actual := len(active.Instances); actual > 8 {
-		t.Errorf("3 instances take %d rows after 99 changes, expected at most 8", actual)
+	for step := 1; step < 200; step++ {
+		changePlan(func(successor *plan.Successor) { successor.Declare(compile(step), true) })
+	}
+	if len(active.Instances) > 14 || len(active.Machines) > 10 || len(active.Services) > 10 {
+		t.Errorf("the plan has %d instances, %d machines and %d services, expected at most 14, 10 and 10", len(active.Instances), len(active.Machines), len(active.Services))
+	}
+	for id, machine := range active.Machines {
+		if id := region.MachineID(id); active.RefusesAgent(id, machine.Name) != machine.IsRemoved || !active.RefusesAgent(id, "a0") {
+			t.Errorf("ID %d admits the wrong agents; its row is %+v", id, machine)
+		}
+	}
+	changePlan(func(successor *plan.Successor) { successor.Restore(first) })
+	if difference := cmp.Diff(describeDeclarations(first), describeDeclarations(active)); difference != "" {
+		t.Errorf("declarations after a rollback (-expected +actual):\n%s", difference)
 	}
 }

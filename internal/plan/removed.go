@@ -33,7 +33,7 @@ func (p *Plan) FindServiceRow(name string) (region.ServiceID, bool) {
 	return id, found
 }
 
-// IsRevoked reports whether the agent of a machine, which the plan need not have, is refused.
+// IsRevoked reports whether a machine, which the plan need not have, is revoked.
 func (p *Plan) IsRevoked(machine region.MachineID) bool {
 	return int(machine) < len(p.Machines) && p.Machines[machine].IsRevoked
 }
@@ -43,8 +43,8 @@ func (p *Plan) IsRevoked(machine region.MachineID) bool {
 func (p *Plan) CheckDescent(earlier *Plan, machine region.MachineID) error {
 	for _, id := range earlier.ListHostedInstances(machine) {
 		service := earlier.GetServiceID(id)
-		hasService := int(service) < len(p.Services) && strings.EqualFold(p.Services[service].Name, earlier.Services[service].Name)
-		if !hasService || !p.HasSameInstance(earlier, id) && p.Services[service].ReclaimedCount <= earlier.Services[service].ReclaimedCount {
+		mayBeReclaimed := int(service) < len(p.Services) && p.Services[service].ReclaimedCount > earlier.Services[service].ReclaimedCount
+		if !mayBeReclaimed && !p.HasSameInstance(earlier, id) {
 			return fmt.Errorf("plan %s does not descend from plan %s: it lacks %s", p.Revision, earlier.Revision, earlier.FormatInstance(id))
 		}
 	}

@@ -3,21 +3,20 @@ package plan
 import (
 	"slices"
 
+	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
 )
 
-// Restore replaces all declarations by those of a predecessor of the active plan. An instance whose row has
-// been reclaimed since gets another.
+// Restore replaces all declarations by those of a predecessor of the active plan. What has lost its row
+// since then gets another.
 func (s *Successor) Restore(earlier *Plan) {
-	s.replaceDeclarations(earlier, idMapping{
-		listIDs[region.DomainID](len(earlier.Domains)), listIDs[region.MachineID](len(earlier.Machines)), listIDs[region.ServiceID](len(earlier.Services)),
-	})
-	ids := s.matchEarlierRows(earlier)
+	mapping := s.matchNames(earlier)
+	s.replaceDeclarations(earlier, mapping)
+	ids := s.matchEarlierRows(earlier, mapping)
 	convertIDs := func() {
-		for service := range earlier.Services {
-			s.next.Services[service].Instances = slices.Clone(earlier.Services[service].Instances)
-			for index, id := range earlier.Services[service].Instances {
-				s.next.Services[service].Instances[index] = ids[id]
+		for i := range earlier.Services {
+			if service := &earlier.Services[i]; service.Admission != Removed {
+				s.next.Services[mapping.services[i]].Instances = column.Map(service.Instances, func(id region.InstanceID) region.InstanceID { return ids[id] })
 			}
 		}
 		s.next.Moves = nil
@@ -32,7 +31,7 @@ func (s *Successor) Restore(earlier *Plan) {
 	}
 	for id, row := range earlier.Instances {
 		if ids[id] == noInstance && (!row.IsRemoved || isOrigin[region.InstanceID(id)]) {
-			ids[id] = allocator.allocateRow(row.Service, row.Machine, row.Port)
+			ids[id] = allocator.allocateRow(mapping.services[row.Service], mapping.machines[row.Machine], row.Port)
 		}
 	}
 	convertIDs()
@@ -40,15 +39,19 @@ func (s *Successor) Restore(earlier *Plan) {
 
 // matchEarlierRows returns, by ID of earlier, the active row with the same data directory, or noInstance:
 // the duplicates of a placement are paired in the order of their IDs.
-func (s *Successor) matchEarlierRows(earlier *Plan) []region.InstanceID {
-	ids := make([]region.InstanceID, len(earlier.Instances))
+func (s *Successor) matchEarlierRows(earlier *Plan, mapping idMapping) []region.InstanceID {
+	ids := slices.Repeat([]region.InstanceID{noInstance}, len(earlier.Instances))
 	for service := range region.ServiceID(len(earlier.Services)) {
-		rows := slices.Sorted(slices.Values(earlier.ListServiceInstances(service)))
+		if earlier.Services[service].Admission == Removed {
+			continue
+		}
+		rows := slices.DeleteFunc(slices.Sorted(slices.Values(earlier.ListServiceInstances(service))),
+			func(id region.InstanceID) bool { return earlier.Machines[earlier.Instances[id].Machine].IsRemoved })
 		keys := make([]placementKey, len(rows))
 		for i, id := range rows {
-			keys[i] = newPlacementKey(earlier.Instances[id].Machine, earlier.Instances[id].Port)
+			keys[i] = newPlacementKey(mapping.machines[earlier.Instances[id].Machine], earlier.Instances[id].Port)
 		}
-		known := s.listKnownInstances(service, func(region.InstanceID) preference { return preferDeclared })
+		known := s.listKnownInstances(mapping.services[service], func(region.InstanceID) preference { return preferDeclared })
 		for i, id := range matchPlacements(keys, known) {
 			ids[rows[i]] = id
 		}

@@ -110,7 +110,9 @@ func repeatChanges(b *testing.B, serviceType manifest.ServiceType) {
 			changeRegion(changed, random)
 			startTime, successor := time.Now(), plan.NewSuccessor(active, 1)
 			successor.ReclaimRows(1, func(region.InstanceID) bool { return true })
+			successor.ReclaimMachines(isAnyMachine)
 			successor.Declare(changed, true)
+			successor.RevokeMachines(isAnyMachine)
 			if active, err = successor.Build(); err != nil {
 				b.Fatal(err)
 			}
@@ -124,7 +126,8 @@ func repeatChanges(b *testing.B, serviceType manifest.ServiceType) {
 			}
 			return decoded, err
 		}
-		fmt.Printf("%d changes: %d rows, %d bytes encoded, %.0f MiB on a node, %.0f MiB on an agent, built in %.1f s\n", changeCount, len(active.Instances), len(encoded),
+		fmt.Printf("%d changes: %d instances, %d machines, %d services, %d bytes encoded, %.0f MiB on a node, %.0f MiB on an agent, built in %.1f s\n", changeCount, len(active.Instances),
+			len(active.Machines), len(active.Services), len(encoded),
 			measureMebibytes(func() (*plan.Plan, error) { return plan.Decode(encoded) }),
 			measureMebibytes(decodeForAgent), buildTime.Seconds())
 	}

@@ -3,20 +3,19 @@ package plan
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"lumen.example/lumen.git/internal/base/region"
-	"lumen.example/lumen.git/internal/manifest"
 )
 
 // Successor builds the plan that follows an active one. What the next plan does not declare keeps its
-// row, marked as removed, and gets its ID back if it is declared again, unless ReclaimRows has passed that on.
+// row, marked as removed, and gets its ID back if it is declared again, unless another has taken the row.
 type Successor struct {
 	active *Plan
 	next   *Plan // only its stored fields and each Service.Instances are valid
 
-	isUnused  func(region.InstanceID) bool // nil unless rows are reclaimed
-	addedRows []region.InstanceID
+	isUnused        func(region.InstanceID) bool // nil unless rows are reclaimed
+	isMachineUnused func(region.MachineID) bool  // likewise
+	addedRows       []region.InstanceID
 }
 
 // NewSuccessor returns a successor that equals active, which must come from Compile or Decode.
@@ -38,11 +37,7 @@ func NewSuccessor(active *Plan, nonce uint64) *Successor {
 // its services. Domains, machines and services are matched by name. With keepsMoves, a placement that
 // has been moved stays at its destination.
 func (s *Successor) Declare(declared *Plan, keepsMoves bool) []region.ServiceID {
-	ids := idMapping{
-		domains:  matchNames[region.DomainID](&s.next.Domains, declared.Domains, func(domain *Domain) string { return domain.Name }),
-		machines: matchNames[region.MachineID](&s.next.Machines, declared.Machines, func(machine *Machine) string { return machine.Name }),
-		services: matchNames[region.ServiceID](&s.next.Services, declared.Services, func(service *Service) string { return service.Name }),
-	}
+	ids := s.matchNames(declared)
 	s.replaceDeclarations(declared, ids)
 	s.matchInstances(declared, ids, keepsMoves)
 	return ids.services
@@ -89,49 +84,6 @@ func (s *Successor) Build() (*Plan, error) {
 	}
 	s.assignDirectories()
 	return p, nil
-}
-
-// idMapping holds, by the IDs of another plan, those of the successor.
-type idMapping struct {
-	domains  []region.DomainID
-	machines []region.MachineID
-	services []region.ServiceID
-}
-
-func (m idMapping) convertEndpoint(id region.ServiceID) region.ServiceID {
-	if id == manifest.OrchestratorID {
-		return id
-	}
-	return m.services[id]
-}
-
-type rowID interface {
-	region.DomainID | region.MachineID | region.ServiceID
-}
-
-func listIDs[ID rowID](count int) []ID {
-	ids := make([]ID, count)
-	for i := range ids {
-		ids[i] = ID(i)
-	}
-	return ids
-}
-
-// matchNames returns the ID in rows of each of declared, and appends those that rows lacks.
-func matchNames[ID rowID, Row any](rows *[]Row, declared []Row, getName func(*Row) string) []ID {
-	idsByName := make(map[string]ID, len(*rows))
-	for id := range *rows {
-		idsByName[strings.ToLower(getName(&(*rows)[id]))] = ID(id)
-	}
-	ids := make([]ID, len(declared))
-	for i := range declared {
-		id, isKnown := idsByName[strings.ToLower(getName(&declared[i]))]
-		if !isKnown {
-			id, *rows = ID(len(*rows)), append(*rows, declared[i])
-		}
-		ids[i] = id
-	}
-	return ids
 }
 
 // replaceDeclarations leaves in each Service.Instances the IDs of source.

@@ -41,6 +41,9 @@ func (c *Silence) followPlan(now clock.Instant, state *ledger.State, speed clock
 		if int(id) == len(c.startTimes) {
 			c.startTimes = append(c.startTimes, c.elapsed)
 			c.queue = append(c.queue, silentMachine{id, c.elapsed})
+		} else if c.removed.Test(uint(id)) && !compiled.Machines[id].IsRemoved && state.GetMachine(id).Registration == 0 { // a new machine has the row
+			c.lost.Clear(uint(id))
+			c.startTimes[id], c.queue = c.elapsed, append(c.queue, silentMachine{id, c.elapsed})
 		}
 		c.removed.SetTo(uint(id), compiled.Machines[id].IsRemoved)
 		if !compiled.Machines[id].IsRemoved {

@@ -93,7 +93,7 @@ func (p *process) publishPlans(ctx context.Context) error {
 		case <-p.hasPlanChanged:
 		}
 		current := p.plans.Load()
-		p.directory.Credentials.RevokeMachines(current.plan.IsRevoked)
+		p.directory.Credentials.RevokeMachines(current.plan.RefusesAgent)
 		p.reserveLocalPorts(current.plan)
 		if stored := current.active.stored; stored != nil && stored.Revision.IsNewerThan(newest) {
 			_, bundle, _ := stored.Decode() // it has succeeded before the activation

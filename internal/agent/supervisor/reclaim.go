@@ -3,13 +3,14 @@ package supervisor
 import (
 	"maps"
 	"os"
+	"strings"
 
 	"lumen.example/lumen.git/internal/base/region"
 )
 
 // isSameInstance compares what names a data directory. A plan may reuse the ID of a removed instance for another.
 func (s Spec) isSameInstance(other Spec) bool {
-	return s.Service == other.Service && s.Port == other.Port
+	return strings.EqualFold(s.ServiceName, other.ServiceName) && s.Port == other.Port
 }
 
 // forgetReclaimed drops what is known of each ended instance whose ID no longer means what it did in former.

@@ -11,6 +11,9 @@ import (
 
 const packedBlockLength = 128
 
+// paddingBytes follow the last block, because every access is 8 bytes wide.
+const paddingBytes = 8
+
 // Packed is an immutable column. Each block of values is stored as offsets from its minimum, in as
 // many bits as its largest offset needs.
 type Packed struct {
@@ -27,11 +30,29 @@ type packedBlock struct {
 // PackDeltas returns the running sums, modulo 2^32, of a sequence of binary.AppendVarint. It stops at
 // a malformed varint.
 func PackDeltas(deltas []byte) Packed {
+	return packBlocks(func(visit func([]uint32)) { visitBlocks(deltas, visit) })
+}
+
+// Pack returns the values of getValue, which it calls twice for each index.
+func Pack(length int, getValue func(index int) uint32) Packed {
+	return packBlocks(func(visit func([]uint32)) {
+		var buffer [packedBlockLength]uint32
+		for first := 0; first < length; first += packedBlockLength {
+			values := buffer[:min(packedBlockLength, length-first)]
+			for i := range values {
+				values[i] = getValue(first + i)
+			}
+			visit(values)
+		}
+	})
+}
+
+func packBlocks(visitAll func(visit func(values []uint32))) Packed {
 	var p Packed
 	var bounds []blockBounds
-	visitBlocks(deltas, func(values []uint32) { bounds = append(bounds, blockBounds{slices.Min(values), slices.Max(values)}) })
+	visitAll(func(values []uint32) { bounds = append(bounds, blockBounds{slices.Min(values), slices.Max(values)}) })
 	p.allocateBlocks(bounds)
-	visitBlocks(deltas, func(values []uint32) {
+	visitAll(func(values []uint32) {
 		for _, value := range values {
 			p.setValue(uint(p.length), value)
 			p.length++
@@ -81,7 +102,7 @@ func (p *Packed) allocateBlocks(bounds []blockBounds) {
 		p.blocks[i] = packedBlock{uint32(byteCount), block.minimum, uint8(width)}
 		byteCount += width * packedBlockLength / 8
 	}
-	p.data = make([]byte, byteCount+8) // Every access is 8 bytes wide.
+	p.data = make([]byte, byteCount+paddingBytes)
 }
 
 // setValue may be called once for each index.
@@ -110,6 +131,9 @@ func (p *Packed) locateValue(index uint) (block packedBlock, word []byte, shift 
 	firstBit := index % packedBlockLength * uint(block.width)
 	return block, p.data[uint(block.firstByte)+firstBit/8:], firstBit % 8
 }
+
+// Clone returns a column with its own data.
+func (p *Packed) Clone() Packed { return Packed{p.blocks, slices.Clone(p.data), p.length} }
 
 // Len returns the number of values.
 func (p *Packed) Len() int { return p.length }

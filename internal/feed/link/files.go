@@ -70,16 +70,16 @@ func FetchFile(ctx context.Context, upstream Upstream, request *lumenpb.FetchReq
 	if err != nil {
 		return nil, err
 	}
-	var data []byte
-	for len(data) <= plan.MaxBundleBytes {
+	var chunks [][]byte
+	for byteCount := 0; byteCount <= plan.MaxBundleBytes; {
 		chunk, err := stream.Recv()
 		if errors.Is(err, io.EOF) {
-			return data, nil
+			return slices.Concat(chunks...), nil
 		} else if err != nil {
 			return nil, err
 		}
 		watchdog.Reset(fileChunkTimeout)
-		data = append(data, chunk.Data...)
+		chunks, byteCount = append(chunks, chunk.Data), byteCount+max(len(chunk.Data), fileChunkBytes)
 	}
 	return nil, fmt.Errorf("the file from %s exceeds %d bytes", upstream.Name, plan.MaxBundleBytes)
 }

@@ -26,7 +26,7 @@ type Credentials struct {
 	mutex            sync.Mutex
 	issuedBefore     map[Identity]region.LedgerIndex
 	isNodeRemoved    func(region.NodeID) bool
-	isMachineRemoved func(region.MachineID) bool
+	isMachineRemoved func(id region.MachineID, name string) bool
 	watchers         map[*watcher]struct{}
 }
 

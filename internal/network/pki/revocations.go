@@ -46,7 +46,7 @@ func (c *Credentials) RevokeNodes(isRemoved func(region.NodeID) bool) {
 }
 
 // RevokeMachines is RevokeNodes for agents. isRemoved also gets IDs that the caller's plan lacks.
-func (c *Credentials) RevokeMachines(isRemoved func(region.MachineID) bool) {
+func (c *Credentials) RevokeMachines(isRemoved func(id region.MachineID, name string) bool) {
 	c.changeRules(func() { c.isMachineRemoved = isRemoved })
 }
 
@@ -73,7 +73,7 @@ func (c *Credentials) checkRules(peer Peer) error {
 	switch {
 	case peer.IssueIndex < c.issuedBefore[peer.Identity]:
 		return fmt.Errorf("the certificate of %s is revoked", peer.Identity)
-	case isNode && c.isNodeRemoved != nil && c.isNodeRemoved(node), isMachine && c.isMachineRemoved != nil && c.isMachineRemoved(machine):
+	case isNode && c.isNodeRemoved != nil && c.isNodeRemoved(node), isMachine && c.isMachineRemoved != nil && c.isMachineRemoved(machine, peer.Name):
 		return fmt.Errorf("the certificate of %s is revoked by its removal", peer.Identity)
 	case !slices.Contains(c.roots.Load().names, peer.Authority):
 		return fmt.Errorf("the certificate of %s is revoked with its CA %q", peer.Identity, peer.Authority)

@@ -29,7 +29,7 @@ type dependency struct {
 	isLocal bool
 }
 
-func (t *dependencyTracker) followPlan(next *plan.Plan) {
+func (t *dependencyTracker) followPlan(next *plan.Plan, reused []region.ServiceID) {
 	t.waiters = map[dependency][]region.InstanceID{}
 	for id := range next.Services {
 		var hardEdges []plan.Edge
@@ -38,8 +38,12 @@ func (t *dependencyTracker) followPlan(next *plan.Plan) {
 				hardEdges = append(hardEdges, edge)
 			}
 		}
+		added := serviceDependencies{hardEdges: hardEdges, minReady: next.Services[id].MinReady}
 		if id == len(t.services) {
-			t.services = append(t.services, serviceDependencies{hardEdges: hardEdges, minReady: next.Services[id].MinReady})
+			t.services = append(t.services, added)
+			continue
+		} else if slices.Contains(reused, region.ServiceID(id)) {
+			t.services[id] = added
 			continue
 		}
 		known := &t.services[id]

@@ -81,7 +81,7 @@ func New(config Config) *Emulator {
 		memberCounts:      make([]int, len(config.Plan.Services)),
 	}
 	e.processes.Extend(len(config.Plan.Instances))
-	e.dependencies.followPlan(config.Plan)
+	e.dependencies.followPlan(config.Plan, nil)
 	return e
 }
 
@@ -115,13 +115,14 @@ func (e *Emulator) releaseQuorum(now clock.Instant, service region.ServiceID) {
 
 // SetPlan continues under a successor of the plan. It must not change the type or warmup of a running service.
 func (e *Emulator) SetPlan(now clock.Instant, next *plan.Plan) {
-	for _, id := range plan.ListReusedRows(e.config.Plan, next) {
+	reused := plan.ListReusedRows(e.config.Plan, next)
+	for _, id := range reused.Instances {
 		e.forgetInstance(now, id)
 	}
 	e.config.Plan = next
 	e.processes.Extend(len(next.Instances))
 	e.memberCounts = append(e.memberCounts, make([]int, len(next.Services)-len(e.memberCounts))...)
-	e.dependencies.followPlan(next)
+	e.dependencies.followPlan(next, reused.Services)
 	for machine := range region.MachineID(len(next.Machines)) {
 		for _, id := range e.ListHosted(machine) {
 			if e.processes.Get(id).awaitsDependency {

@@ -51,13 +51,17 @@ func NewChecker(layout *topology.Topology, header history.Header) *Checker {
 	return c
 }
 
+func (c *Checker) newServiceState() serviceState {
+	return serviceState{
+		firstReady: clock.Never, firstBoot: clock.Never, readyEnd: distantPast, lastLoss: distantPast, softTimerReset: c.header.Origin, softDeadlineBound: clock.Never,
+		softClockBegin: clock.Never,
+	}
+}
+
 // extendTables adds the services, machines and domains that are new in the layout.
 func (c *Checker) extendTables() {
 	for range c.layout.Services[len(c.services):] {
-		c.services = append(c.services, serviceState{
-			firstReady: clock.Never, firstBoot: clock.Never, readyEnd: distantPast, lastLoss: distantPast, softTimerReset: c.header.Origin, softDeadlineBound: clock.Never,
-			softClockBegin: clock.Never,
-		})
+		c.services = append(c.services, c.newServiceState())
 	}
 	for range c.layout.Machines[len(c.machines):] {
 		c.machines = append(c.machines, machineState{bootTime: distantPast, rebootTime: distantPast, powerOffTime: distantPast})

@@ -3,6 +3,7 @@ package verify
 import (
 	"math"
 	"slices"
+	"strings"
 
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
@@ -46,6 +47,9 @@ func (c *Checker) activatePlan(event *history.Event) error {
 	for id := range region.ServiceID(len(previous.Services)) {
 		if previous.Services[id].MinReady != next.Services[id].MinReady {
 			c.endMinReady(id)
+		}
+		if !strings.EqualFold(previous.Services[id].Name, next.Services[id].Name) { // another service has the ID
+			c.services[id] = c.newServiceState()
 		}
 	}
 	c.recountInstances()

@@ -124,6 +124,9 @@ func (c *Coordinator) ReceiveHeartbeat(now clock.Instant, heartbeat *protocol.He
 	}
 	c.planChange.noteHeartbeat(now, heartbeat)
 	if c.state.AcceptsReport(&heartbeat.Report) {
+		if c.state.MayUseFormerIDs(heartbeat.ViewIndex) { // it counts as silent until it has the plan
+			return
+		}
 		c.liveness.noteReport(&heartbeat.Report)
 		c.inbox.addHeartbeat(heartbeat)
 	} else {
@@ -232,6 +235,7 @@ func (c *Coordinator) Apply(now clock.Instant, index region.LedgerIndex, term re
 func (c *Coordinator) ObserveEntry(now clock.Instant, batch *ledger.Batch, changes *ledger.Changes) {
 	if changes.PlanChanged {
 		c.followPlan(now)
+		c.forgetReusedRows(now, changes.Reused)
 	} else {
 		c.scheduler.Observe(now, changes)
 	}

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"lumen.example/lumen.git/internal/base/clock"
@@ -9,6 +10,7 @@ import (
 	"lumen.example/lumen.git/internal/feed/protocol"
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/plan/target"
 	"lumen.example/lumen.git/internal/scheduler"
 )
 
@@ -162,6 +164,19 @@ func (c *Coordinator) followPlan(now clock.Instant) {
 	c.inbox.registrations.grow(machineCount)
 	c.inbox.heartbeats.grow(machineCount)
 	c.inbox.repeatCounts = make([]int32, machineCount)
+}
+
+// forgetReusedRows also drops the queued commands for the former holders of the IDs.
+func (c *Coordinator) forgetReusedRows(now clock.Instant, reused plan.ReusedRows) {
+	for _, id := range reused.Machines {
+		c.liveness.machines[id] = machineLiveness{since: now}
+	}
+	c.controls = slices.DeleteFunc(c.controls, func(control ledger.Control) bool {
+		kind, id := control.Target.Kind, control.Target.ID
+		return kind == target.Instance && slices.Contains(reused.Instances, region.InstanceID(id).Original()) ||
+			kind == target.Machine && slices.Contains(reused.Machines, region.MachineID(id)) ||
+			kind == target.Service && slices.Contains(reused.Services, region.ServiceID(id))
+	})
 }
 
 func (q *machineQueue[T]) grow(machineCount int) {

@@ -7,6 +7,7 @@ import (
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/feed/protocol"
 	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
 
@@ -23,6 +24,27 @@ func TestDistributionWaitsThroughTheFetchWindow(t *testing.T) {
 	for _, elapsed := range []time.Duration{window, window + distributionIdleTimeout} {
 		if change.fillBatch(clock.Instant(elapsed), &ledger.Batch{}, state); isDistributed != (elapsed > window) {
 			t.Errorf("after %v with a machine that lacks the plan, isDistributed = %t", elapsed, isDistributed)
+		}
+	}
+}
+
+// P5: the ID in such a report may have passed to another instance of the machine.
+func TestReportUnderAnOutdatedPlanIsIgnored(t *testing.T) {
+	l := newTestLeader(t)
+	heartbeat := l.buildHeartbeat(m1)
+	for _, isAccepted := range []bool{true, false} {
+		next, err := plan.NewSuccessor(l.state.Plan(), 1).Build()
+		if err != nil {
+			t.Fatal(err)
+		}
+		bundle := plan.Bundle{Revision: next.Revision, Plan: next.Encode()}.Encode()
+		l.Apply(l.now, l.state.Index()+1, 1, &ledger.Batch{PlanChunk: &ledger.PlanChunk{Revision: next.Revision, Size: len(bundle), Data: bundle}})
+		l.Apply(l.now, l.state.Index()+1, 1, &ledger.Batch{PlanActivation: &ledger.PlanActivation{Revision: next.Revision}})
+		heartbeat.Sequence++
+		l.ReceiveHeartbeat(l.now, heartbeat)
+		l.advanceTime(time.Second, m2)
+		if actual := l.state.GetMachine(m1).Sequence == heartbeat.Sequence; actual != isAccepted {
+			t.Errorf("under plan version %d a report from version 1 is accepted: %t, expected %t", l.state.Plan().Revision.Version(), actual, isAccepted)
 		}
 	}
 }

@@ -73,7 +73,7 @@ func (t *Timeline) getTick(now clock.Instant) tick {
 	return tick(t.speed.ToScenario(now.Sub(t.origin)) / (time.Second / ticksPerSecond))
 }
 
-// extendToPlan relies on IDs being append-only.
+// extendToPlan relies on no table of the plan ever shrinking.
 func (t *Timeline) extendToPlan(now tick, state *ledger.State) {
 	compiled := state.Plan()
 	for len(t.instances) < len(compiled.Instances) {
@@ -85,10 +85,27 @@ func (t *Timeline) extendToPlan(now tick, state *ledger.State) {
 	t.services = append(t.services, make([]forecast.ObservedStarts, len(compiled.Services)-len(t.services))...)
 }
 
+func (t *Timeline) resetReusedRows(now tick, changes *ledger.Changes) {
+	for _, id := range changes.Reused.Instances {
+		t.instances[id] = now
+		t.isStarting.Clear(uint(id))
+	}
+	for _, id := range changes.Reused.Machines {
+		t.machines[id] = machineTimes{silenceTime: now}
+	}
+	for _, id := range changes.Reused.Services {
+		t.services[id] = forecast.ObservedStarts{}
+	}
+	if len(changes.Reused.Services) > 0 {
+		t.sampleCount, t.startSamples = 0, t.startSamples[:0]
+	}
+}
+
 // Observe takes the changes of one applied entry.
 func (t *Timeline) Observe(instant clock.Instant, state *ledger.State, changes *ledger.Changes) {
 	now := t.getTick(instant)
 	t.extendToPlan(now, state)
+	t.resetReusedRows(now, changes)
 	t.discardOldStarts(instant, state)
 	if changes.TermStarted || changes.BudgetChanged || changes.ModeChanged || len(changes.MinReadies) > 0 {
 		t.resumeTime = now

@@ -61,6 +61,7 @@ func Prepare(base Base, request *client.PlanChange, nonce uint64) (*Change, erro
 	}
 	b := &builder{Base: base, successor: plan.NewSuccessor(active, nonce), event: ledger.Event{Target: target.Region.String()}}
 	b.successor.ReclaimRows(base.State.Generation(), base.State.BuildUnusedFilter())
+	b.successor.ReclaimMachines(base.State.IsMachineUnused)
 	next, err := b.buildPlan(request)
 	if err != nil {
 		return nil, err

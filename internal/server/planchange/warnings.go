@@ -38,7 +38,7 @@ func listServices(compiled *plan.Plan, admissions ...plan.Admission) (names []st
 
 func listNewAddresses(active, next *plan.Plan) (names []string) {
 	for id := range next.Machines {
-		if id >= len(active.Machines) || active.Machines[id].Address != next.Machines[id].Address {
+		if !active.HasMachine(region.MachineID(id), next.Machines[id].Name) || active.Machines[id].Address != next.Machines[id].Address {
 			names = append(names, next.Machines[id].Name)
 		}
 	}
@@ -77,6 +77,9 @@ func (b *builder) listWarnings(next *plan.Plan, request *client.PlanChange) (war
 	kept, replaced := b.listBudgetOverrides(next)
 	warn("lumen budget set stays in force", kept)
 	warn("the new budget replaces that of lumen budget set", replaced)
+	if request.RollbackVersion != 0 {
+		warn("run lumen provision for the machines that need a new directory", listNewAddresses(b.Active.Plan, next))
+	}
 	warn("keep all ledger nodes up until running agents have replaced the witnesses", b.listLostWitnesses(next))
 	return warnings
 }

@@ -49,18 +49,39 @@ const maxRecoveries, maxSegments = 16, 256
 // is about, and the last ones the present.
 const firstSegmentCount, lastSegmentCount = 16, 8
 
-func removeOldSegments(directory string, maxBytes int64, keptName string) error {
-	segments, err := ListSegments(directory)
-	var totalBytes int64
-	keptCount, laterCounts := 0, map[uint64]int{} // by recovery
+// rankSegments orders segments by their value, and separates those in the middle of a recovery. The newest come first,
+// except that the beginning of the latest recovery precedes what follows it: a few large plans would otherwise displace it.
+func rankSegments(segments []client.RecordingSegment) (ranked, middle []client.RecordingSegment) {
+	laterCounts := map[uint64]int{} // by recovery
 	for index, segment := range slices.Backward(segments) {
 		laterCounts[segment.Recovery]++
 		isAmongFirst := index < firstSegmentCount || segments[index-firstSegmentCount].Recovery != segment.Recovery
-		isInMiddle := !isAmongFirst && laterCounts[segment.Recovery] > lastSegmentCount
-		if !isInMiddle {
-			totalBytes, keptCount = totalBytes+segment.Bytes, keptCount+1
+		switch {
+		case isAmongFirst && len(laterCounts) == 1:
+			ranked = slices.Insert(ranked, min(1, len(ranked)), segment)
+		case isAmongFirst || laterCounts[segment.Recovery] <= lastSegmentCount:
+			ranked = append(ranked, segment)
+		default:
+			middle = append(middle, segment)
 		}
-		if (isInMiddle || totalBytes > maxBytes || len(laterCounts) > maxRecoveries || keptCount > maxSegments) && segment.Name != keptName {
+	}
+	return ranked, middle
+}
+
+func removeOldSegments(directory string, maxBytes int64, keptName string) error {
+	segments, err := ListSegments(directory)
+	ranked, removed := rankSegments(segments)
+	var totalBytes int64
+	recoveries := map[uint64]bool{}
+	for index, segment := range ranked {
+		totalBytes += segment.Bytes
+		recoveries[segment.Recovery] = true
+		if totalBytes > maxBytes || len(recoveries) > maxRecoveries || index >= maxSegments {
+			removed = append(removed, segment)
+		}
+	}
+	for _, segment := range removed {
+		if segment.Name != keptName {
 			err = errors.Join(err, os.Remove(filepath.Join(directory, segment.Name)))
 		}
 	}

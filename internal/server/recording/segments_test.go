@@ -35,3 +35,14 @@ func TestLongRecoveryKeepsItsFirstAndLastSegments(t *testing.T) {
 		t.Errorf("segments = %v, expected the earlier recovery, the first %d and the last %d", actual, firstSegmentCount, lastSegmentCount)
 	}
 }
+
+func TestLargePlansDoNotDisplaceTheBeginningOfTheLatestRecovery(t *testing.T) {
+	directory := t.TempDir()
+	for index := range uint64(30) {
+		inputtest.WriteFile(t, directory, formatSegmentName(1, index), "x")
+		inputtest.CheckErrors(t, removeOldSegments(directory, 3, ""))
+	}
+	if actual, _ := ListSegments(directory); len(actual) != 3 || actual[1].FirstIndex != 1 || actual[2].FirstIndex != 29 {
+		t.Errorf("segments = %v, expected the first 2 and the last", actual)
+	}
+}

@@ -7,7 +7,7 @@ const (
 
 var reclaimMutations = []mutation{
 	{reclaimPromise, "id_of_open_grant", "ledger/plan_reclaim.go", "!s.mayHaveProcess(id) && ", "", unusedIDTest},
-	{reclaimPromise, "record_of_reused_id", "ledger/plan_reclaim.go", "instances[id] = Instance{Generation: instances[id].Generation}", "_ = id", "ledger.TestReusedIDInheritsNoRecord"},
+	{reclaimPromise, "record_of_reused_id", "ledger/plan_reclaim.go", "instances[id] = Instance{}", "_ = id", "ledger.TestReusedIDInheritsNoRecord"},
 	{explicitCase, "id_of_replaced_original", "ledger/plan_reclaim.go", "!hasReplacement[id] && ", "", unusedIDTest},
 	{explicitCase, "id_on_fenced_machine", "ledger/plan_reclaim.go", "!isFenced && ", "(isFenced || true) && ", unusedIDTest},
 	{explicitCase, "id_beside_unaccounted_machine", "ledger/plan_reclaim.go", " && s.unaccountedCount == 0", "", unusedIDTest},
@@ -15,8 +15,14 @@ var reclaimMutations = []mutation{
 	{explicitCase, "id_on_same_machine", "plan/reclaim.go", "a.active.Instances[id].Machine != machine {", "true {", directoryTest},
 	{explicitCase, "id_below_duplicate", "plan/reclaim.go", "slices.BinarySearch(*rows, minID)", "slices.BinarySearch(*rows, 0)", directoryTest},
 	{explicitCase, "row_below_duplicate", "plan/reclaim.go", "isKept) < int(id)", "isKept) < 1<<30", directoryTest},
-	{explicitCase, "row_of_inherited_directory", "plan/reclaim.go", "keepRows(heir, owner)", "_, _ = heir, owner", directoryTest},
+	{explicitCase, "row_of_inherited_directory", "plan/reclaim.go", "keepRows(owner)", "", directoryTest},
 	{explicitCase, "row_of_move", "plan/reclaim.go", "keepRows(move.Origin, move.Destination)", "_ = move", directoryTest},
+	{explicitCase, "completion_of_former_instance", "ledger/registration.go", " && !s.mayBeOfFormerInstance(found)", "", "ledger.TestReusedIDInheritsNoRecord"},
+	{explicitCase, "record_of_reused_machine", "ledger/plan_reclaim.go", "carried.machines[id] = added", "", "ledger.TestReusedMachineAndServiceInheritNoRecord"},
+	{
+		explicitCase, "report_under_outdated_plan", "server/coordinator/coordinator.go", "c.state.MayUseFormerIDs(heartbeat.ViewIndex)", "false",
+		"server/coordinator.TestReportUnderAnOutdatedPlanIsIgnored",
+	},
 	{explicitCase, "grant_of_former_instance", "agent/core_plans.go", "c.forgetReclaimed(compiled)", "", "agent.TestReusedIDInheritsNoState"},
 	{
 		explicitCase, "saved_state_at_plan_change", "agent/supervisor/specs.go", "s.forgetReclaimed(former)", "",

@@ -17,6 +17,7 @@ func (s *simulation) reclaimRows(successor *plan.Successor, state *ledger.State)
 	if s.settings.reclaimsRows {
 		isUnused := state.BuildUnusedFilter()
 		successor.ReclaimRows(state.Generation(), func(id region.InstanceID) bool { return int(id) >= len(s.plan.Instances) && isUnused(id) })
+		successor.ReclaimMachines(func(id region.MachineID) bool { return int(id) >= len(s.plan.Machines) && state.IsMachineUnused(id) })
 	}
 }
 
@@ -31,7 +32,14 @@ func (s *simulation) addTransientInstances(changed *manifest.Manifest) {
 
 // checkReusedRows requires that no process carries an ID that next gives to another instance, and drops the saved states with that ID.
 func (s *simulation) checkReusedRows(active, next *plan.Plan) {
-	for _, id := range plan.ListReusedRows(active, next) {
+	reused := plan.ListReusedRows(active, next)
+	for range reused.Machines {
+		s.result.Counts["reused machine ID"]++
+	}
+	for range reused.Services {
+		s.result.Counts["reused service ID"]++
+	}
+	for _, id := range reused.Instances {
 		s.result.Counts["reused instance ID"]++
 		for _, m := range s.machines {
 			for _, hosted := range s.emulator.ListHosted(m.id) {

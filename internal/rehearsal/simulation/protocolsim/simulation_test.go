@@ -69,16 +69,22 @@ func TestSeedsWithPowerEvidence(t *testing.T) { checkSeeds(t, FirstPowerEvidence
 func TestSeedsWithGatedServices(t *testing.T) { checkSeeds(t, FirstGatedSeed) }
 
 func TestSeedsWithReusedIDs(t *testing.T) {
-	reusedCount := 0
-	for _, first := range []uint64{FirstPlanChangeSeed, FirstPlanChangeSeed + PreparationSeedOffset, FirstReplacementSeed} {
+	counts := map[string]int{"reused instance ID": 0, "reused machine ID": 0, "reused service ID": 0}
+	for _, first := range []uint64{FirstPlanChangeSeed, FirstPlanChangeSeed + PreparationSeedOffset, FirstReplacementSeed, FirstGatedSeed} {
 		for offset, result := range runSeeds(first+ReclaimSeedOffset, *seedCount/4) {
-			if reusedCount += result.Counts["reused instance ID"]; result.Failure != nil {
+			for name := range counts {
+				counts[name] += result.Counts[name]
+			}
+			if result.Failure != nil {
 				t.Errorf("seed %d failed: %v", first+ReclaimSeedOffset+uint64(offset), result.Failure)
 			}
 		}
 	}
-	if t.Logf("%d IDs were reused", reusedCount); reusedCount == 0 {
-		t.Error("expected at least 1")
+	for name, count := range counts {
+		t.Logf("%s: %d", name, count)
+		if count == 0 {
+			t.Error("expected at least 1")
+		}
 	}
 }
 

@@ -1,0 +1,108 @@
+package plan
+
+import (
+	"strings"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
+)
+
+// idMapping holds, by the IDs of another plan, those of the successor. It has no valid ID for a removed row.
+type idMapping struct {
+	domains  []region.DomainID
+	machines []region.MachineID
+	services []region.ServiceID
+}
+
+func (m idMapping) convertEndpoint(id region.ServiceID) region.ServiceID {
+	if id == manifest.OrchestratorID {
+		return id
+	}
+	return m.services[id]
+}
+
+type rowID interface {
+	region.DomainID | region.MachineID | region.ServiceID
+}
+
+func listIDs[ID rowID](count int) []ID {
+	ids := make([]ID, count)
+	for i := range ids {
+		ids[i] = ID(i)
+	}
+	return ids
+}
+
+// ReclaimMachines lets added machines take the rows of revoked ones for which isUnused is true. It must precede the change.
+func (s *Successor) ReclaimMachines(isUnused func(region.MachineID) bool) {
+	s.isMachineUnused = isUnused
+}
+
+// matchNames finds or adds a row for each domain, machine and service that source declares. A machine or service
+// gives up its row only after all its instances have, so no instance changes its meaning with it.
+func (s *Successor) matchNames(source *Plan) idMapping {
+	active := s.active
+	return idMapping{
+		domains: matchRows(&s.next.Domains, source.Domains,
+			func(domain *Domain) (string, bool) { return domain.Name, domain.IsRemoved },
+			func(region.DomainID) bool { return false }),
+		machines: matchRows(&s.next.Machines, source.Machines,
+			func(machine *Machine) (string, bool) { return machine.Name, machine.IsRemoved },
+			func(id region.MachineID) bool {
+				return s.isMachineUnused != nil && active.IsRevoked(id) && len(active.ListHostedInstances(id)) == 0 && s.isMachineUnused(id)
+			}),
+		services: matchRows(&s.next.Services, source.Services,
+			func(service *Service) (string, bool) { return service.Name, service.Admission == Removed },
+			func(id region.ServiceID) bool {
+				return s.isUnused != nil && active.Services[id].Admission == Removed && active.Services[id].RemovedCount == 0
+			}),
+	}
+}
+
+// matchRows returns the ID in rows of each declared row of source. One with a new name takes a free row, or is appended.
+func matchRows[ID rowID, Row any](
+	rows *[]Row, source []Row, describe func(*Row) (name string, isRemoved bool), isFree func(ID) bool,
+) []ID {
+	idsByName := make(map[string]ID, len(*rows))
+	for id := range *rows {
+		name, _ := describe(&(*rows)[id])
+		idsByName[strings.ToLower(name)] = ID(id)
+	}
+	ids, isMatched := make([]ID, len(source)), make([]bool, len(*rows))
+	var unmatched []int
+	for i := range source {
+		name, isRemoved := describe(&source[i])
+		switch id, isKnown := idsByName[strings.ToLower(name)]; {
+		case isRemoved:
+		case isKnown:
+			ids[i], isMatched[id] = id, true
+		default:
+			unmatched = append(unmatched, i)
+		}
+	}
+	for id := range isMatched {
+		if len(unmatched) > 0 && !isMatched[id] && isFree(ID(id)) {
+			ids[unmatched[0]], unmatched = ID(id), unmatched[1:]
+		}
+	}
+	for _, i := range unmatched {
+		ids[i], *rows = ID(len(*rows)), append(*rows, *new(Row))
+	}
+	return ids
+}
+
+// HasMachine reports whether the plan gives an ID to the machine with that name, which it need not declare.
+func (p *Plan) HasMachine(id region.MachineID, name string) bool {
+	return int(id) < len(p.Machines) && strings.EqualFold(p.Machines[id].Name, name)
+}
+
+// HasService is HasMachine for a service.
+func (p *Plan) HasService(id region.ServiceID, name string) bool {
+	return int(id) < len(p.Services) && strings.EqualFold(p.Services[id].Name, name)
+}
+
+// RefusesAgent reports whether the machine with that ID and name is revoked, or another has taken its row.
+// An ID beyond the plan's may be that of a later plan, and is accepted.
+func (p *Plan) RefusesAgent(id region.MachineID, name string) bool {
+	return int(id) < len(p.Machines) && (p.IsRevoked(id) || !p.HasMachine(id, name))
+}
