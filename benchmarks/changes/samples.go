@@ -1,0 +1,50 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/prometheus/procfs"
+)
+
+// Each value is the maximum over the hosts of a role. A peak is that since the start of the process.
+const sampleHeader = "node_resident_mib,node_peak_mib,node_disk_mib,agent_resident_mib,agent_peak_mib,agent_disk_mib"
+
+func (c *cluster) takeSample() (string, error) {
+	nodes, nodesErr := sampleHosts(c.nodes)
+	agents, agentsErr := sampleHosts(c.agents)
+	return nodes + "," + agents, errors.Join(nodesErr, agentsErr)
+}
+
+func sampleHosts(hosts []host) (string, error) {
+	var residentBytes, peakBytes, diskBytes uint64
+	for _, h := range hosts {
+		process, err := procfs.NewProc(h.command.Process.Pid)
+		if err != nil {
+			return "", err
+		}
+		status, err := process.NewStatus()
+		if err != nil {
+			return "", err
+		}
+		if status.VmRSS == 0 {
+			return "", fmt.Errorf("the process has exited; see %s", h.logPath)
+		}
+		residentBytes, peakBytes, diskBytes = max(residentBytes, status.VmRSS), max(peakBytes, status.VmHWM), max(diskBytes, sumFileSizes(h.directory))
+	}
+	const mebibyte = 1 << 20
+	return fmt.Sprintf("%.1f,%.1f,%.1f", float64(residentBytes)/mebibyte, float64(peakBytes)/mebibyte, float64(diskBytes)/mebibyte), nil
+}
+
+// sumFileSizes skips the files that are deleted meanwhile.
+func sumFileSizes(directory string) (byteCount uint64) {
+	_ = filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil && info.Mode().IsRegular() {
+			byteCount += uint64(info.Size())
+		}
+		return nil
+	})
+	return byteCount
+}
