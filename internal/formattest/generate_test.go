@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/cluster/datadir"
+	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/manifest/input/inputtest"
 	"lumen.example/lumen.git/internal/plan"
 )
@@ -41,12 +43,26 @@ func TestGenerateFixture(t *testing.T) {
 	postChange("v1/certificates", `"action": "`+string(client.ActionRevoke)+`", "holder": "user/former"`)
 	callLeader[any](c, "POST", "v1/members", `{"name": "ledger-4", "raft_endpoint": "127.0.0.14:7400"}`)
 
+	applyServices := func(added ...manifest.Service) {
+		changed := *declared
+		changed.Services = slices.Concat(declared.Services, added)
+		bundle, err := datadir.NewPlanFiles(plan.Compile(&changed), datadir.CollectLaunches(&changed)).BuildBundle()
+		encoded, encodingErr := json.Marshal(client.CompiledManifest{Plan: bundle.Plan, Launches: bundle.Launches})
+		requireNoError(t, errors.Join(err, encodingErr))
+		postChange("v1/plans", `"manifest": `+string(encoded))
+	}
+	// pod/0 takes the row of former/0, and the scattered additions give the plan packed columns.
+	former, pod := declared.Services[2], declared.Services[2]
+	former.Name, former.Instances = "former", []manifest.Instance{{Machine: 1}}
+	pod.Name, pod.Type, pod.Launch.Command = "pod", manifest.TypeGated, nil
+	applyServices(former)
+	applyServices()
+	for _, service := range []*manifest.Service{&declared.Services[0], &declared.Services[3]} {
+		service.Instances = append(slices.Clip(service.Instances), manifest.Instance{Machine: 1})
+	}
 	// A snapshot follows the activation, so the later changes are only in the log.
 	declared.Domains[0].Budget = 90 * region.Watt
-	bundle, err := datadir.NewPlanFiles(plan.Compile(declared), datadir.CollectLaunches(declared)).BuildBundle()
-	encoded, encodingErr := json.Marshal(client.CompiledManifest{Plan: bundle.Plan, Launches: bundle.Launches})
-	requireNoError(t, errors.Join(err, encodingErr))
-	postChange("v1/plans", `"manifest": `+string(encoded))
+	applyServices(pod)
 	time.Sleep(6 * time.Second) // the interval at which the timeline is saved
 	postChange("v1/controls", fmt.Sprintf(`"action": "fence", "target": "m2", "observed_index": %d`, c.waitForReadyCount(2).LedgerIndex))
 	postChange("v1/controls", `"action": "pause", "target": "region"`)
