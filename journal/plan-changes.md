@@ -77,6 +77,8 @@ Open:
 
 ## Removed rows
 
-Each change that moves 1% adds 21,000 rows, and at first 1 MiB on every agent ([figures](../docs/apply.md#dropping-removed-rows)). Reusing the ID of a removed row within its service would bound the rows, and was not built.
+This was the decision of the first release. Rows are now [reclaimed](reclaimed-rows.md).
+
+Each change that moves 1% adds 21,000 rows, and at first 1 MiB on every agent. Reusing the ID of a removed row within its service would bound the rows, and was not built.
 An ID would no longer name one placement, on which rollback, the agent's stored records, the numbering of data directories and the checker all rely. It would also bound neither renamed services nor the agent's tables from ID to index,
 which grow with every break in the order. A lower limit than the manifest's was rejected too: it would refuse a repair during an outage in order to save memory.
