@@ -12,11 +12,16 @@ import (
 var traceKinds = []Kind{ProcessStart, ProcessReady, ProcessWarm, ProcessExit, PreparationStart, PreparationExit}
 
 // ReadTrace calls visit with each row of a trace CSV and its line, as an event of a run whose origin
-// is 0. It stops at the first invalid row or error of visit, and returns that with its position.
-func ReadTrace(path string, declared *manifest.Manifest, speed clock.Speed, visit func(event Event, line int) error) error {
+// is 0. It stops when visit returns false, or with an error at the first invalid row.
+func ReadTrace(path string, declared *manifest.Manifest, speed clock.Speed, visit func(event Event, line int) bool) error {
 	services, machines := input.NewNameIndex("service"), input.NewNameIndex("machine")
+	replaceableCounts := make([]int, len(declared.Services)) // denser than the rows of the services
 	for id := range declared.Services {
-		services.Add(declared.Services[id].Name)
+		service := &declared.Services[id]
+		services.Add(service.Name)
+		if service.Replace != manifest.ReplaceNever {
+			replaceableCounts[id] = len(service.Instances)
+		}
 	}
 	for _, machine := range declared.Machines {
 		machines.Add(machine.Name)
@@ -27,7 +32,8 @@ func ReadTrace(path string, declared *manifest.Manifest, speed clock.Speed, visi
 	}
 	var defects input.ErrorList
 	var previous time.Duration
-	input.ReadTable(path, &defects, input.Columns{Required: traceColumns}, func(row input.Record) bool {
+	columns := input.Columns{Required: traceColumns}.WithNames(map[string]*input.NameIndex{"service": services, "machine": machines})
+	input.ReadTable(path, &defects, columns, func(row input.Record) bool {
 		elapsed := row.Require("seconds").ParseSeconds(previous)
 		if elapsed < previous {
 			row.Get("seconds").Reportf("seconds %v is below the previous row's %v; a trace must be in time order", elapsed.Seconds(), previous.Seconds())
@@ -41,15 +47,13 @@ func ReadTrace(path string, declared *manifest.Manifest, speed clock.Speed, visi
 			Index:      region.InstanceIndex(row.Require("index").ParseInteger(0, input.MaxCount, 0)),
 			Generation: region.Generation(row.Require("generation").ParseInteger(1, input.MaxCount, 1)),
 		}
-		if len(defects.Errors) == 0 {
-			if service := &declared.Services[event.Service]; service.Replace != manifest.ReplaceNever {
-				event.Index = region.NewReplacementOrdinal(SplitIndex(event.Index, len(service.Instances)))
-			}
-			if err := visit(event, row.Position().Line); err != nil {
-				defects.Addf(row.Position(), "%v", err)
-			}
+		if len(defects.Errors) > 0 {
+			return false
 		}
-		return len(defects.Errors) == 0
+		if count := replaceableCounts[event.Service]; count > 0 {
+			event.Index = region.NewReplacementOrdinal(SplitIndex(event.Index, count))
+		}
+		return visit(event, row.Position().Line)
 	})
 	return defects.Err()
 }

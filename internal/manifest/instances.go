@@ -22,7 +22,8 @@ func (l *loader) readInstances(records []input.Record, file input.Value) bool {
 			}
 		}
 	}
-	return file.ReadTable(instanceColumns, func(row input.Record) bool {
+	columns := instanceColumns.WithNames(map[string]*input.NameIndex{"machine": l.machineNames})
+	return file.ReadTable(columns, func(row input.Record) bool {
 		port := parsePort(row.Get("port"), 0)
 		id, ok := l.serviceNames.Resolve(row.Get("service"))
 		if !ok {

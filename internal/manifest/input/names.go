@@ -2,6 +2,7 @@ package input
 
 import (
 	"math"
+	"runtime"
 	"strings"
 
 	"github.com/agnivade/levenshtein"
@@ -107,6 +108,16 @@ func (n *NameIndex) Find(name string) (int, bool) {
 		index, found = n.indexes[strings.ToLower(name)]
 	}
 	return index, found
+}
+
+// prefetchColumn loads the entries of the cells at columnIndex into the CPU cache, as column.Prefetch does for a slice.
+func (n *NameIndex) prefetchColumn(rows []parsedRow, columnIndex int) {
+	for i := range rows {
+		if cells := rows[i].cells; columnIndex < len(cells) {
+			index := n.indexes[cells[columnIndex]]
+			runtime.KeepAlive(&index)
+		}
+	}
 }
 
 // Resolve returns the index of the name in value, or reports that it is missing or unknown.

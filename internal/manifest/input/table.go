@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 	"strings"
+
+	"lumen.example/lumen.git/internal/base/parallel"
 )
 
 // maxRowBytes bounds the memory for the cells of a row, which is 40 times its size if they are empty.
@@ -19,6 +22,15 @@ type Columns struct {
 	Optional []string
 	// Rare are optional too, and a file may have extra columns without having them.
 	Rare []string
+
+	nameIndexes map[string]*NameIndex // by column
+}
+
+// WithNames says, by column, in which index the caller resolves the cells. It changes no result: ReadTable looks up
+// the names of many rows at once, since a large index outgrows the CPU cache (journal/command-timing.md).
+func (c Columns) WithNames(indexes map[string]*NameIndex) Columns {
+	c.nameIndexes = indexes
+	return c
 }
 
 // ListNames returns the required columns, then the optional ones.
@@ -53,7 +65,7 @@ func ReadTable(path string, errors *ErrorList, columns Columns, visit func(row R
 		return false
 	}
 	file.delimiter = header.delimiter
-	return file.readRows(text[header.endOffset:], header, visit)
+	return file.readRows(text[header.endOffset:], header, columns, visit)
 }
 
 var errRowTooLarge = fmt.Errorf("row exceeds the limit of %d MiB, or lacks a closing quote", maxRowBytes>>20)
@@ -85,46 +97,79 @@ func (r rowReader) Read() ([]string, error) {
 	return cells, err
 }
 
-func (s *source) readRows(text []byte, header tableHeader, visit func(row Record) bool) bool {
-	reader := newCSVReader(text, header.delimiter)
+// parsedRow is the cells of one row, or its syntax error.
+type parsedRow struct {
+	cells []string
+	line  int
+	err   error
+}
+
+var errSeveralRows = errors.New(`a quote opens a cell that includes the next rows; remove the quote, or write it as """"`)
+
+// parseRows takes the text after header. It ends after errRowTooLarge, and continues after other errors.
+func parseRows(text []byte, header tableHeader) iter.Seq[parsedRow] {
+	return func(yield func(parsedRow) bool) {
+		reader := newCSVReader(text, header.delimiter)
+		reader.ReuseRecord = false
+		for {
+			row, exists := reader.parseRow(text, header)
+			if !exists || !yield(row) || errors.Is(row.err, errRowTooLarge) {
+				return
+			}
+		}
+	}
+}
+
+func (r rowReader) parseRow(text []byte, header tableHeader) (row parsedRow, exists bool) {
+	rowOffset := r.InputOffset()
+	cells, err := r.Read()
+	rowText := text[rowOffset:r.InputOffset()]
+	switch parseError, isSyntaxError := errors.AsType[*csv.ParseError](err); {
+	case err == nil:
+		line, _ := r.FieldPos(0)
+		row = parsedRow{cells: cells, line: header.line + line}
+	case errors.Is(err, errRowTooLarge):
+		row = parsedRow{line: header.line + 1 + countLineBreaks(text[:rowOffset]), err: err}
+	case isSyntaxError:
+		row.line = header.line + parseError.StartLine
+		if errors.Is(err, csv.ErrBareQuote) {
+			row.cells = splitWithLiteralQuotes(rowText, header.delimiter)
+		}
+		if row.cells == nil {
+			row.err = fmt.Errorf("invalid CSV: %w", parseError.Err)
+		}
+	default:
+		return row, false // reading from memory fails only with io.EOF
+	}
+	if row.err == nil && header.hasSeveralRows(rowText) {
+		row.err = errSeveralRows
+	}
+	return row, true
+}
+
+func (s *source) readRows(text []byte, header tableHeader, columns Columns, visit func(row Record) bool) bool {
 	row := Record{source: s, values: make([]Value, len(header.names))}
 	for index, name := range header.names {
 		row.values[index] = Value{source: s, field: name}
 	}
 	isComplete := true
-	for {
-		rowOffset := reader.InputOffset()
-		cells, err := reader.Read()
-		rowText, line := text[rowOffset:reader.InputOffset()], 0
-		if err == nil {
-			line, _ = reader.FieldPos(0)
-		} else if parseError, ok := errors.AsType[*csv.ParseError](err); ok && errors.Is(err, csv.ErrBareQuote) {
-			line = parseError.StartLine
-			if literalCells := splitWithLiteralQuotes(rowText, header.delimiter); literalCells != nil {
-				cells, err = literalCells, nil
+	for batch := range parallel.ReadAhead(parseRows(text, header)) {
+		for index, name := range header.names {
+			if names := columns.nameIndexes[name]; names != nil {
+				names.prefetchColumn(batch, index)
 			}
 		}
-		if errors.Is(err, errRowTooLarge) {
-			s.reportf(header.line+1+countLineBreaks(text[:rowOffset]), "%v", err)
-			return false
-		} else if err != nil {
-			parseError, ok := errors.AsType[*csv.ParseError](err)
-			if !ok {
-				return isComplete // reading from memory fails only with io.EOF
+		for _, parsed := range batch {
+			row.line = parsed.line
+			if parsed.err != nil {
+				s.reportf(row.line, "%v", parsed.err)
+				isComplete = false
+			} else if row.fillCells(parsed.cells) && !visit(row) {
+				return false
 			}
-			s.reportf(header.line+parseError.StartLine, "invalid CSV: %v", parseError.Err)
-			isComplete = false
-			continue
-		}
-		if row.line = header.line + line; header.hasSeveralRows(rowText) {
-			s.reportf(row.line, "a quote opens a cell that includes the next rows; remove the quote, or write it as \"\"\"\"")
-			isComplete = false
-			continue
-		}
-		if row.fillCells(cells) && !visit(row) {
-			return false
 		}
 	}
+	return isComplete
 }
 
 // fillCells replaces the values of the row, and reports whether any is set.

@@ -9,8 +9,10 @@ import (
 	"os"
 
 	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/parallel"
 	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/manifest/input"
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
 	"lumen.example/lumen.git/internal/rehearsal/verify/topology"
 )
@@ -50,22 +52,41 @@ func checkHistory(layout *topology.Topology, input io.Reader, speed clock.Speed)
 		return Report{}, fmt.Errorf("speed %v differs from the recorded speed %v", speed, reader.Header.Speed)
 	}
 	checker := NewChecker(layout, reader.Header)
-	for {
-		event, err := reader.Read()
-		switch {
-		case errors.Is(err, io.EOF):
-			return checker.Finish(), nil
-		case errors.Is(err, io.ErrUnexpectedEOF):
-			err = fmt.Errorf("the history is truncated after event %d", checker.eventNumber)
-		case err != nil:
-			err = fmt.Errorf("after event %d: %w", checker.eventNumber, err)
-		default:
-			err = checker.Observe(&event)
-		}
-		if err != nil {
-			return checker.Finish(), err
+	var readError error
+	readEvents := func(yield func(history.Event) bool) {
+		for {
+			var event history.Event
+			event, readError = reader.Read()
+			if readError != nil || !yield(event) {
+				return
+			}
 		}
 	}
+	var prefetcher prefetcher
+	for batch := range parallel.ReadAhead(readEvents) {
+		for i := range batch {
+			prefetcher.addEvent(checker, &batch[i])
+		}
+		prefetcher.loadRows(checker)
+		for i := range batch {
+			if err := checker.Observe(&batch[i]); err != nil {
+				return checker.Finish(), err
+			}
+		}
+	}
+	switch {
+	case errors.Is(readError, io.EOF):
+		return checker.Finish(), nil
+	case errors.Is(readError, io.ErrUnexpectedEOF):
+		return checker.Finish(), fmt.Errorf("the history is truncated after event %d", checker.eventNumber)
+	default:
+		return checker.Finish(), fmt.Errorf("after event %d: %w", checker.eventNumber, readError)
+	}
+}
+
+type traceRow struct {
+	event history.Event
+	line  int
 }
 
 func checkTrace(layout *topology.Topology, path string, options FileOptions) (Report, error) {
@@ -75,14 +96,30 @@ func checkTrace(layout *topology.Topology, path string, options FileOptions) (Re
 	speed := cmp.Or(options.Speed, 1)
 	checker := NewChecker(layout, history.Header{Speed: speed})
 	environment := deriveEnvironment(layout.Manifest, options.Scenario, speed)
-	err := history.ReadTrace(path, layout.Manifest, speed, func(event history.Event, line int) error {
-		for ; len(environment) > 0 && environment[0].Time <= event.Time; environment = environment[1:] {
-			checker.now = environment[0].Time
-			checker.checkDueGroups()
-			checker.observeEnvironment(&environment[0])
+	var readError error
+	readRows := func(yield func(traceRow) bool) {
+		readError = history.ReadTrace(path, layout.Manifest, speed, func(event history.Event, line int) bool { return yield(traceRow{event, line}) })
+	}
+	var prefetcher prefetcher
+	for batch := range parallel.ReadAhead(readRows) {
+		for i := range batch {
+			prefetcher.addEvent(checker, &batch[i].event)
 		}
-		checker.eventNumber = line
-		return checker.checkEvent(&event)
-	})
-	return checker.Finish(), err
+		prefetcher.loadRows(checker)
+		for i := range batch {
+			row := &batch[i]
+			for ; len(environment) > 0 && environment[0].Time <= row.event.Time; environment = environment[1:] {
+				checker.now = environment[0].Time
+				checker.checkDueGroups()
+				checker.observeEnvironment(&environment[0])
+			}
+			checker.eventNumber = row.line
+			if err := checker.checkEvent(&row.event); err != nil {
+				var defects input.ErrorList
+				defects.Addf(input.Position{File: path, Line: row.line}, "%v", err)
+				return checker.Finish(), defects.Err()
+			}
+		}
+	}
+	return checker.Finish(), readError
 }

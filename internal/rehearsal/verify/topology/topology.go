@@ -8,6 +8,7 @@ import (
 	"hash/fnv"
 	"slices"
 	"strings"
+	"sync"
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
@@ -36,12 +37,14 @@ type Topology struct {
 func New(declared *manifest.Manifest) *Topology {
 	t := &Topology{
 		Manifest:  declared,
-		Graph:     newGraph(declared),
 		Hosted:    make([][]region.InstanceID, len(declared.Machines)),
 		Ancestors: make([][]region.DomainID, len(declared.Machines)),
 		IdleDraw:  make([]region.Milliwatts, len(declared.Domains)),
 		firstID:   make([]region.InstanceID, len(declared.Services)+1),
 	}
+	var graphBuilder sync.WaitGroup
+	graphBuilder.Go(func() { t.Graph = newGraph(declared) })
+	defer graphBuilder.Wait()
 	for id := range declared.Services {
 		t.firstID[id+1] = t.firstID[id] + region.InstanceID(len(declared.Services[id].Instances))
 	}
