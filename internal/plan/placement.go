@@ -28,6 +28,9 @@ func (p *Plan) IsPlacedOn(instance region.InstanceID, machine region.MachineID) 
 	return int(instance) < p.CountInstances() && p.GetPlacement(instance).Machine == machine
 }
 
+// GetDomain returns the Domain of a machine, without a cache miss in its row.
+func (p *Plan) GetDomain(machine region.MachineID) region.DomainID { return p.machineDomains[machine] }
+
 // GetDomainPath returns the domains that a start on machine is charged to, from its own to the root.
 func (p *Plan) GetDomainPath(machine region.MachineID) []region.DomainID {
 	return p.Domains[p.machineDomains[machine]].Path

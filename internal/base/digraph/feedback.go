@@ -91,7 +91,9 @@ func restoreCandidates(g *Graph, kept []Arc, candidates []ArcIndex) (feedback []
 		for bit, index := range batch {
 			reachedBy[g.Arcs[index].To].setBit(bit)
 		}
-		propagateMasks(New(g.CountVertices(), kept), reachedBy)
+		keptGraph := New(g.CountVertices(), kept)
+		order, _ := keptGraph.SortTopologically()
+		propagateMasks(keptGraph, order, reachedBy)
 		for bit, index := range batch {
 			predecessors := &reachedBy[g.Arcs[index].From]
 			if predecessors.hasBit(bit) {
@@ -115,28 +117,36 @@ func restoreCandidates(g *Graph, kept []Arc, candidates []ArcIndex) (feedback []
 // One traversal decides all arcs to batchSize vertices, so a dense graph takes no quadratic time.
 func splitCandidates(g, kept *Graph, candidates []ArcIndex) (closing, others []ArcIndex) {
 	reachedBy := make([]batchMask, g.CountVertices())
-	others = slices.Clone(candidates)
-	for first := 0; first < len(reachedBy); first += batchSize {
+	order, _ := kept.SortTopologically()
+	// Arc i of this graph is candidate i, reversed.
+	byTarget := New(g.CountVertices(), g.selectArcs(candidates)).Reverse()
+	// Targets that are adjacent in order share a batch, so that its traversal skips all vertices before them.
+	targets := slices.DeleteFunc(slices.Clone(order), func(vertex Vertex) bool { return len(byTarget.ListOutgoing(vertex)) == 0 })
+	closesCycle := make([]bool, len(candidates))
+	for batch := range slices.Chunk(targets, batchSize) {
 		clear(reachedBy)
-		for bit := range min(batchSize, len(reachedBy)-first) {
-			reachedBy[first+bit].setBit(bit)
+		for bit, target := range batch {
+			reachedBy[target].setBit(bit)
 		}
-		propagateMasks(kept, reachedBy)
-		others = slices.DeleteFunc(others, func(index ArcIndex) bool {
-			bit := int(g.Arcs[index].To) - first
-			closesCycle := 0 <= bit && bit < batchSize && reachedBy[g.Arcs[index].From].hasBit(bit)
-			if closesCycle {
-				closing = append(closing, index)
+		propagateMasks(kept, order[slices.Index(order, batch[0]):], reachedBy)
+		for bit, target := range batch {
+			for _, position := range byTarget.ListOutgoing(target) {
+				closesCycle[position] = reachedBy[byTarget.Arcs[position].To].hasBit(bit)
 			}
-			return closesCycle
-		})
+		}
+	}
+	for position, index := range candidates {
+		if closesCycle[position] {
+			closing = append(closing, index)
+		} else {
+			others = append(others, index)
+		}
 	}
 	return closing, others
 }
 
-// propagateMasks adds the mask of each vertex of an acyclic graph to all that it reaches.
-func propagateMasks(g *Graph, masks []batchMask) {
-	order, _ := g.SortTopologically()
+// propagateMasks adds the mask of each vertex of order, which is topological, to all that it reaches.
+func propagateMasks(g *Graph, order []Vertex, masks []batchMask) {
 	for _, vertex := range order {
 		if mask := &masks[vertex]; *mask != (batchMask{}) {
 			for _, successor := range g.ListSuccessors(vertex) {

@@ -128,7 +128,7 @@ func sumSteadyLoads(compiled *plan.Plan) []steadyLoad {
 	subtrees := slices.Clone(direct)
 	for _, instance := range compiled.Instances {
 		if service := &compiled.Services[instance.Service]; !instance.IsRemoved && service.Admission == plan.Admitted && service.Type != manifest.TypeOneshot {
-			direct[compiled.Machines[instance.Machine].Domain].addLoad(steadyLoad{service.RunWatts, service.StartWatts - service.RunWatts})
+			direct[compiled.GetDomain(instance.Machine)].addLoad(steadyLoad{service.RunWatts, service.StartWatts - service.RunWatts})
 		}
 	}
 	for id, load := range direct {

@@ -38,10 +38,13 @@ func (l Loss) String() string {
 
 func (m *lossModel) findSinglePoints() SinglePoints {
 	compiled := m.compiled
-	machines, domains := make([]Loss, len(compiled.Machines)), make([]Loss, len(compiled.Domains))
+	var machines []Loss
+	domains, isCritical := make([]Loss, len(compiled.Domains)), m.markCriticalMachines()
 	isParent := make([]bool, len(domains))
 	for id, machine := range compiled.Machines {
-		machines[id] = Loss{Name: machine.Name, machines: []region.MachineID{region.MachineID(id)}}
+		if isCritical[id] {
+			machines = append(machines, Loss{Name: machine.Name, machines: []region.MachineID{region.MachineID(id)}})
+		}
 		for level, ancestor := range compiled.Domains[machine.Domain].Path {
 			domains[ancestor].machines = append(domains[ancestor].machines, region.MachineID(id))
 			isParent[ancestor] = isParent[ancestor] || level > 0
@@ -50,7 +53,7 @@ func (m *lossModel) findSinglePoints() SinglePoints {
 	var leaves, parents []Loss
 	for id, loss := range domains {
 		switch loss.Name = compiled.Domains[id].Name; {
-		case len(loss.machines) == 0 || len(loss.machines) == len(machines):
+		case len(loss.machines) == 0 || len(loss.machines) == len(compiled.Machines):
 		case isParent[id]:
 			parents = append(parents, loss)
 		default:
@@ -58,6 +61,34 @@ func (m *lossModel) findSinglePoints() SinglePoints {
 		}
 	}
 	return SinglePoints{m.rankLosses(machines), m.rankLosses(leaves), m.rankLosses(parents)}
+}
+
+// markCriticalMachines marks the machines with more instances of a service than it can spare. The loss of any other
+// leaves every service at min_ready and so closes no gate, which saves the evaluation of most machines.
+func (m *lossModel) markCriticalMachines() []bool {
+	compiled := m.compiled
+	isCritical, localCounts := make([]bool, len(compiled.Machines)), make([]int32, len(compiled.Machines))
+	m.evaluateLosses(nil)
+	for _, id := range compiled.Order {
+		service := &compiled.Services[id]
+		spareCount := len(service.Instances) - service.MinReady
+		for _, class := range m.serviceClasses[id] {
+			if m.classes[class].blocked&baselineMask != 0 {
+				spareCount -= m.classes[class].size
+			}
+		}
+		for _, instance := range service.Instances {
+			localCounts[compiled.Instances[instance].Machine]++
+		}
+		for _, instance := range service.Instances {
+			machine := compiled.Instances[instance].Machine
+			if int(localCounts[machine]) > spareCount {
+				isCritical[machine] = true
+			}
+			localCounts[machine] = 0
+		}
+	}
+	return isCritical
 }
 
 // countUnserved sets the ServicesUnserved of each loss. visit, if not nil, gets each unserved service of each batch.

@@ -5,6 +5,9 @@ import (
 	"io"
 	"slices"
 
+	"github.com/bits-and-blooms/bitset"
+
+	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
@@ -39,7 +42,11 @@ func FindPortConflicts(declared *manifest.Manifest, compiled *plan.Plan) PortCon
 	conflicts := PortConflicts{}
 	isReported := map[[2]region.ServiceID]bool{}
 	owners := map[uint16]region.ServiceID{}
+	var usedPorts bitset.BitSet
 	for _, machine := range compiled.Machines {
+		if !hasRepeatedPort(compiled, machine.Instances, &usedPorts) {
+			continue
+		}
 		clear(owners)
 		for _, id := range machine.Instances {
 			instance := compiled.Instances[id]
@@ -63,6 +70,20 @@ func FindPortConflicts(declared *manifest.Manifest, compiled *plan.Plan) PortCon
 		}
 	}
 	return conflicts
+}
+
+// hasRepeatedPort reads no service's row, each of which is a cache miss. usedPorts is empty before and after.
+func hasRepeatedPort(compiled *plan.Plan, instances []region.InstanceID, usedPorts *bitset.BitSet) (isRepeated bool) {
+	column.Prefetch(compiled.Instances, instances)
+	for _, id := range instances {
+		port := uint(compiled.Instances[id].Port)
+		isRepeated = isRepeated || port != 0 && usedPorts.Test(port)
+		usedPorts.Set(port)
+	}
+	for _, id := range instances {
+		usedPorts.Clear(uint(compiled.Instances[id].Port))
+	}
+	return isRepeated
 }
 
 func isProbedThroughPort(service *manifest.Service) bool {
