@@ -5,6 +5,7 @@
   simulate  simulate, and the commands that read its records
   drill     the cluster commands on a drill with all agents: reads and apply at its peak, the others near its end
   nodes     the cluster commands on real ledger nodes and --agents agent processes; the other machines stay dark
+  status    of the previous part, only status, explain and the routes that need a diagnosis
 
 A route that changes something is timed through its command.
 """
@@ -106,7 +107,8 @@ def start_hosts(processes):
         start_agent(name, address)
     for (_, address, _), service in itertools.product(machines, services[::len(services) // 200 + 1]):
         send_request(f"{address}:7480", f"/v1/services/{service}")
-    timer.time_command("merge", manifest_seconds, f"{MANIFEST} {' '.join(map(str, pathlib.Path('records').iterdir()))} --output merged")
+    if options.part == "nodes":
+        timer.time_command("merge", manifest_seconds, f"{MANIFEST} {' '.join(map(str, pathlib.Path('records').iterdir()))} --output merged")
 
 
 def time_plan_changes():
@@ -121,23 +123,33 @@ def run_status():
     return usage, failure or ("" if json.load(open("stdout")).get("progress") else "no current data")
 
 
-def time_reads():
+def find_leader():
+    status, cluster = wait_for_progress(bool), json.load(open(f"cluster/machines/{machines[0][0]}/cluster.json"))
+    return next(node["operator_endpoint"] for node in cluster["nodes"] if node["name"] == status["leader"])
+
+
+def time_diagnoses():
+    """Each call waits until the leader has dropped its cached diagnosis."""
     machine, _, domain = machines[0]
-    instance = f"{services[0]}/{local_index}"
-    diagnosis = {"target": "1 s at full size", "delay_seconds": DIAGNOSIS_CACHE_SECONDS}
-    timer.time_action("status", scan_seconds, run_status, repeats=3, **diagnosis)
-    for kind, target in (("region", "region"), ("domain", f"domain/{domain}"), ("machine", f"machine/{machine}"), ("service", services[-1]), ("instance", instance)):
-        timer.time_command(f"explain ({kind})", scan_seconds, target, **diagnosis)
+    uncached = {"target": "1 s", "delay_seconds": DIAGNOSIS_CACHE_SECONDS}
+    timer.time_action("status", scan_seconds, run_status, repeats=3, **uncached)
+    for kind, target in (
+            ("region", "region"), ("domain", f"domain/{domain}"), ("site", "domain/site"), ("machine", f"machine/{machine}"),
+            ("service", services[-1]), ("instance", f"{services[0]}/{local_index}")):
+        timer.time_command(f"explain ({kind})", scan_seconds, target, **uncached)
+    leader = find_leader()
+    for path in ("/v1/status", "/v1/explain?target=region", "/v1/critical-path", "/metrics"):
+        timer.time_request(f"GET {path}", scan_seconds, leader, path, CREDENTIALS, **uncached)
+
+
+def time_reads():
+    machine, instance = machines[0][0], f"{services[0]}/{local_index}"
+    time_diagnoses()
     for name in ("events", "member list", "certificate list", "plans"):
         timer.time_command(name, HANDSHAKE_SECONDS, repeats=3)
 
-    status, cluster = wait_for_progress(bool), json.load(open(f"cluster/machines/{machine}/cluster.json"))
-    leader = next(node["operator_endpoint"] for node in cluster["nodes"] if node["name"] == status["leader"])
+    leader = find_leader()
     timer.time_request("GET /", HANDSHAKE_SECONDS, leader, "/", CREDENTIALS, target="dashboard in 2 s")
-    for path in ("/v1/status", "/v1/explain?target=region"):
-        timer.time_request(f"GET {path}", scan_seconds, leader, path, CREDENTIALS, **diagnosis)
-    for path in ("/v1/critical-path", "/metrics"):
-        timer.time_request(f"GET {path}", scan_seconds, leader, path, CREDENTIALS)
     for path in ("/-/healthy", "/-/ready", *(f"/v1/{route}" for route in (
             "host", "host/certificate", "search?q=end", "cycles", "timeline", "recording", "events", "certificates", "certificates/hosts", "plans", "members"))):
         timer.time_request(f"GET {path}", HANDSHAKE_SECONDS, leader, path, CREDENTIALS)
@@ -186,6 +198,12 @@ def time_changes():
     timer.time_command("certificate rotate-ca finish", 2 * survey_seconds, f"--config rotated/operator.yaml --ca new-ca --force {REASON}")
 
 
+def time_status_commands():
+    with contextlib.ExitStack() as processes:
+        start_hosts(processes)
+        time_diagnoses()
+
+
 def time_cluster_commands():
     subprocess.run([BENCHMARKS / "operator/move_placements.py", "region", "moved"], check=True)
     with contextlib.ExitStack() as processes:
@@ -204,7 +222,8 @@ def time_cluster_commands():
 
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
 parser.add_argument("lumen", type=os.path.abspath)
-parts = {"offline": time_offline_commands, "simulate": time_simulation_commands, "drill": time_cluster_commands, "nodes": time_cluster_commands}
+parts = {"offline": time_offline_commands, "simulate": time_simulation_commands, "drill": time_cluster_commands, "nodes": time_cluster_commands,
+         "status": time_status_commands}
 parser.add_argument("part", choices=parts)
 parser.add_argument("--scale", type=float, default=0.005, help="relative to the full region (default: %(default)s)")
 parser.add_argument("--seed", type=int, default=401)

@@ -111,6 +111,12 @@ func (l testLedger) expectPhase(name string, expected region.Phase) {
 
 func (l testLedger) expectDraw(domain region.DomainID, expectedWatts region.Milliwatts) {
 	l.t.Helper()
+	reader := l.NewDrawReader()
+	for id := range region.InstanceID(len(l.instances)) {
+		if actual, expected := reader.GetInstanceDraw(id), l.GetInstanceDraw(id); actual != expected {
+			l.t.Fatalf("the DrawReader gives instance %d %v W, expected %v", id, actual, expected)
+		}
+	}
 	if actual := l.GetDraw(domain); actual != expectedWatts*region.Watt {
 		l.t.Fatalf("GetDraw(%d) = %v W, expected %d W", domain, actual, int(expectedWatts))
 	}

@@ -8,6 +8,7 @@ package forecast
 import (
 	"math"
 
+	"lumen.example/lumen.git/internal/base/parallel"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/plan"
@@ -67,8 +68,14 @@ type Step struct {
 // Predict visits every instance once.
 func Predict(input Input) *Prediction {
 	m := newModel(input)
-	prediction := m.samplePaths()
-	prediction.DrainSeconds, prediction.Bottleneck = m.queues.findDrainSeconds(m.spareCount, m.removeSurplus())
+	var prediction *Prediction
+	var drainSeconds float64
+	var bottleneck string
+	parallel.Run(
+		func() { prediction = m.samplePaths() },
+		func() { drainSeconds, bottleneck = m.queues.findDrainSeconds(m.spareCount, m.removeSurplus()) },
+	)
+	prediction.DrainSeconds, prediction.Bottleneck = drainSeconds, bottleneck
 	if prediction.PathSeconds >= prediction.DrainSeconds {
 		prediction.Bottleneck = "the dependencies"
 	}

@@ -3,7 +3,9 @@ package forecast
 import (
 	"math"
 
+	"lumen.example/lumen.git/internal/base/parallel"
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/plan"
 )
 
@@ -16,6 +18,7 @@ type model struct {
 	input       Input
 	plan        *plan.Plan
 	services    []serviceModel
+	draws       *ledger.DrawReader
 	queues      *queues
 	bootSeconds float64
 	// spareCount is the number of instances that serving does not wait for.
@@ -31,6 +34,7 @@ type serviceModel struct {
 	idleCount       int     // those of them that wait on confirmed machines
 	removedCount    int     // those of them that are surplus
 	representatives []representative
+	edges           []plan.Edge // those in force, copied once for all trials
 
 	// These are the results of Input.GetReplacements. missingCount omits the replacements.
 	replacementCount int
@@ -53,22 +57,50 @@ func newModel(input Input) *model {
 	}
 	m := &model{
 		durations: learnDurations(input), input: input, plan: compiled, services: make([]serviceModel, len(compiled.Services)),
-		queues: newQueues(input.State),
+		draws: input.State.NewDrawReader(),
 	}
 	if !input.bootsAtOnce {
 		m.bootSeconds = predictBootSeconds(input.BootAges, darkCount)
 	}
-	var pending [3][]region.InstanceID // starting, idle and dark, so that each keeps its share of the representatives
-	for _, id := range compiled.Order {
-		pending = m.addInstances(id, [3][]region.InstanceID{pending[0][:0], pending[1][:0], pending[2][:0]})
-		pending[0] = append(append(pending[0], pending[1]...), pending[2]...)
-		modeled := &m.services[id]
-		modeled.pendingCount, modeled.idleCount, modeled.representatives = len(pending[0]), len(pending[1]), m.chooseRepresentatives(pending[0])
+	shards := parallel.Map(compiled.SplitServices(), m.modelShard)
+	m.queues = shards[0]
+	for _, other := range shards[1:] {
+		m.queues.add(other)
 	}
+	m.spareCount = (1 - ServingRatio) * float64(m.queues.startableCount)
 	return m
 }
 
-func (m *model) addInstances(id region.ServiceID, pending [3][]region.InstanceID) [3][]region.InstanceID {
+// modelShard fills the models of services, and returns the queues of their instances alone.
+func (m *model) modelShard(services []region.ServiceID) *queues {
+	q := newQueues(m.input.State)
+	var pending [3][]region.InstanceID // starting, idle and dark, so that each keeps its share of the representatives
+	for _, id := range services {
+		if m.plan.Services[id].Admission != plan.Admitted {
+			continue
+		}
+		pending = m.addInstances(q, id, [3][]region.InstanceID{pending[0][:0], pending[1][:0], pending[2][:0]})
+		pending[0] = append(append(pending[0], pending[1]...), pending[2]...)
+		modeled := &m.services[id]
+		modeled.pendingCount, modeled.idleCount, modeled.representatives = len(pending[0]), len(pending[1]), m.chooseRepresentatives(pending[0])
+		if modeled.pendingCount+modeled.replacementCount > 0 {
+			modeled.edges = m.listEdgesInForce(id)
+		}
+	}
+	return q
+}
+
+func (m *model) listEdgesInForce(id region.ServiceID) []plan.Edge {
+	edges := make([]plan.Edge, 0, len(m.plan.Services[id].Dependencies))
+	for _, edgeID := range m.plan.Services[id].Dependencies {
+		if m.input.State.GetWaiver(edgeID) == ledger.NotWaived {
+			edges = append(edges, m.plan.Edges[edgeID])
+		}
+	}
+	return edges
+}
+
+func (m *model) addInstances(q *queues, id region.ServiceID, pending [3][]region.InstanceID) [3][]region.InstanceID {
 	state, service, modeled := m.input.State, &m.plan.Services[id], &m.services[id]
 	modeled.startSeconds = max(estimateStartSeconds(state, id), minStartSeconds) * m.meanServiceRatio
 	if observed := m.input.Starts[id]; observed.Count > 0 {
@@ -78,29 +110,32 @@ func (m *model) addInstances(id region.ServiceID, pending [3][]region.InstanceID
 	}
 	modeled.replacementCount, modeled.replacementDelay = m.input.GetReplacements(id)
 	modeled.missingCount = state.GetMinReady(id) - state.ReadySet().CountReady(id) - modeled.replacementCount
-	modeled.start = m.queues.newStart(id, modeled.startSeconds)
+	modeled.start = q.newStart(id, modeled.startSeconds)
 	start := &modeled.start
-	for _, instance := range service.Instances {
+	for instance := range ledger.PrefetchMachines(state, service.Instances, q.machines) {
 		machine, phase := m.plan.Instances[instance].Machine, state.GetInstance(instance).Phase
 		switch isDark := !state.ReadySet().IsConfirmed(machine); {
 		case !isDark && phase.IsReady():
-			start.addReady(machine, phase, m.input.GetAge(instance))
+			q.addSteadyDraw(machine, start.steady)
+			if phase.DrawsStartWatts() {
+				q.addWarmup(start, machine, m.input.GetAge(instance))
+			}
 		case m.input.IsExcluded(instance) || isDark && math.IsInf(m.bootSeconds, 1):
-			m.queues.addSteadyDraw(machine, state.GetInstanceDraw(instance))
+			q.addSteadyDraw(machine, m.draws.GetInstanceDraw(instance))
 			continue
 		case isDark:
-			start.addPending(machine, 0)
+			q.addPending(start, machine, 0)
 			pending[2] = append(pending[2], instance)
 		case phase == region.PhaseIdle:
-			start.addPending(machine, 0)
+			q.addPending(start, machine, 0)
 			pending[1] = append(pending[1], instance)
 		default:
 			age := m.input.GetAge(instance)
-			start.addPending(machine, age)
+			q.addPending(start, machine, age)
 			modeled.longestAge = max(modeled.longestAge, age)
 			pending[0] = append(pending[0], instance)
 		}
-		m.spareCount += 1 - ServingRatio
+		q.startableCount++
 	}
 	return pending
 }

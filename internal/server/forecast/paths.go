@@ -5,8 +5,9 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"sync"
 
+	"lumen.example/lumen.git/internal/base/column"
+	"lumen.example/lumen.git/internal/base/parallel"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/plan"
@@ -43,16 +44,12 @@ type finish struct {
 
 // samplePaths returns the median trial.
 func (m *model) samplePaths() *Prediction {
-	predictions, priority0 := make([]*Prediction, trialCount), make([]float64, trialCount)
-	var trials sync.WaitGroup
+	trials := make([]*trial, trialCount)
 	for seed := range uint64(trialCount) {
-		trials.Go(func() {
-			t := trial{model: m, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), times: make([]serviceTimes, len(m.services)), softClocks: map[region.ServiceID]float64{}}
-			predictions[seed] = t.predictPath()
-			priority0[seed] = predictions[seed].Priority0Seconds
-		})
+		trials[seed] = &trial{model: m, seed: seed}
 	}
-	trials.Wait()
+	predictions := parallel.Map(trials, (*trial).predictPath)
+	priority0 := column.Map(predictions, func(prediction *Prediction) float64 { return prediction.Priority0Seconds })
 	slices.SortFunc(predictions, func(a, b *Prediction) int { return cmp.Compare(a.PathSeconds, b.PathSeconds) })
 	slices.Sort(priority0)
 	median := predictions[trialCount/2]
@@ -61,6 +58,7 @@ func (m *model) samplePaths() *Prediction {
 }
 
 func (t *trial) predictPath() *Prediction {
+	t.random, t.times, t.softClocks = rand.New(rand.NewPCG(t.seed, 0)), make([]serviceTimes, len(t.services)), map[region.ServiceID]float64{}
 	prediction := &Prediction{}
 	for _, id := range t.plan.Order {
 		t.sampleService(id)
@@ -100,11 +98,7 @@ func (t *trial) findGate(id region.ServiceID) (gate, afterBoot float64, predeces
 	var soft float64
 	var softPredecessor region.ServiceID
 	var missing []region.ServiceID
-	for _, edgeID := range t.plan.Services[id].Dependencies {
-		edge := &t.plan.Edges[edgeID]
-		if t.input.State.GetWaiver(edgeID) != ledger.NotWaived {
-			continue
-		}
+	for _, edge := range t.services[id].edges {
 		ready := t.times[edge.To].ready
 		if edge.MachineScope {
 			ready, afterBoot = t.times[edge.To].local, max(afterBoot, t.times[edge.To].afterBoot)

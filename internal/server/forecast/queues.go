@@ -37,35 +37,51 @@ type domainLoad struct {
 	steadyDraw region.Milliwatts
 }
 
+func (l *domainLoad) add(other *domainLoad) {
+	l.steadyDraw += other.steadyDraw
+	addLoads(l.classes[:], other.classes[:])
+}
+
+func addLoads(sums, others []load) {
+	for index, other := range others {
+		sums[index].add(other)
+	}
+}
+
 // queues sums the remaining work by budget and by start limit.
 type queues struct {
 	state        *ledger.State
 	plan         *plan.Plan
-	domainOf     []region.DomainID // by machine; denser than the plan's table
-	domains      []domainLoad      // without their subdomains
+	domains      []domainLoad // without their subdomains
 	machines     []load
 	dependencies []load // by service with max_dependent_starts
+	// startableCount counts the instances that are ready or will be.
+	startableCount int
 }
 
 func newQueues(state *ledger.State) *queues {
 	compiled := state.Plan()
-	q := &queues{
+	return &queues{
 		state: state, plan: compiled, domains: make([]domainLoad, len(compiled.Domains)),
 		machines: make([]load, len(compiled.Machines)), dependencies: make([]load, len(compiled.Services)),
 	}
-	for id := range compiled.Machines {
-		q.domainOf = append(q.domainOf, compiled.Machines[id].Domain)
+}
+
+func (q *queues) add(other *queues) {
+	q.startableCount += other.startableCount
+	for id := range other.domains {
+		q.domains[id].add(&other.domains[id])
 	}
-	return q
+	addLoads(q.machines, other.machines)
+	addLoads(q.dependencies, other.dependencies)
 }
 
 func (q *queues) addSteadyDraw(machine region.MachineID, watts region.Milliwatts) {
-	q.domains[q.domainOf[machine]].steadyDraw += watts
+	q.domains[q.plan.GetDomain(machine)].steadyDraw += watts
 }
 
 // start is what one instance of a service needs.
 type start struct {
-	*queues
 	seconds, warmupSeconds float64
 	surge, steady          region.Milliwatts
 	yieldClass             int
@@ -73,17 +89,16 @@ type start struct {
 }
 
 func (q *queues) newStart(id region.ServiceID, seconds float64) start {
-	s := start{queues: q, seconds: seconds, warmupSeconds: q.plan.Services[id].Warmup.Seconds(), limiters: q.state.ListProtectedDependencies(id)}
+	s := start{seconds: seconds, warmupSeconds: q.plan.Services[id].Warmup.Seconds(), limiters: q.state.ListProtectedDependencies(id)}
 	s.surge, s.steady = scheduler.SplitStartWatts(&q.plan.Services[id])
 	yield := float64(s.surge) * (seconds + s.warmupSeconds) / float64(s.steady+1)
 	s.yieldClass = min(int(classesPerOctave*math.Log2(1+yield)), yieldClassCount-1)
 	return s
 }
 
-func (s *start) addReady(machine region.MachineID, phase region.Phase, age float64) {
-	s.addSteadyDraw(machine, s.steady)
-	if phase.DrawsStartWatts() && age < s.warmupSeconds {
-		s.domains[s.domainOf[machine]].classes[yieldClassCount-1].work += float64(s.surge) * (s.warmupSeconds - age)
+func (q *queues) addWarmup(s *start, machine region.MachineID, age float64) {
+	if age < s.warmupSeconds {
+		q.domains[q.plan.GetDomain(machine)].classes[yieldClassCount-1].work += float64(s.surge) * (s.warmupSeconds - age)
 	}
 }
 
@@ -91,17 +106,17 @@ func (s *start) getPowerLoad(seconds float64) load {
 	return load{1, float64(s.surge) * (seconds + s.warmupSeconds), float64(s.steady)}
 }
 
-func (s *start) removeFromBudget(machine region.MachineID) {
+func (q *queues) removeFromBudget(s *start, machine region.MachineID) {
 	single := s.getPowerLoad(s.seconds)
-	s.domains[s.domainOf[machine]].classes[s.yieldClass].add(load{-1, -single.work, -single.steady})
+	q.domains[q.plan.GetDomain(machine)].classes[s.yieldClass].add(load{-1, -single.work, -single.steady})
 }
 
-func (s *start) addPending(machine region.MachineID, age float64) {
+func (q *queues) addPending(s *start, machine region.MachineID, age float64) {
 	seconds := max(s.seconds-age, minRemainingRatio*s.seconds)
-	s.domains[s.domainOf[machine]].classes[s.yieldClass].add(s.getPowerLoad(seconds))
-	s.machines[machine].add(load{count: 1, work: seconds})
+	q.domains[q.plan.GetDomain(machine)].classes[s.yieldClass].add(s.getPowerLoad(seconds))
+	q.machines[machine].add(load{count: 1, work: seconds})
 	for _, limiter := range s.limiters {
-		s.dependencies[limiter].add(load{count: 1, work: seconds})
+		q.dependencies[limiter].add(load{count: 1, work: seconds})
 	}
 }
 
@@ -161,10 +176,7 @@ func (q *queues) drainDomains() (drains []domainDrain) {
 	totals := make([]domainLoad, len(q.domains))
 	for id := range q.domains {
 		for _, ancestor := range q.plan.Domains[id].Path {
-			totals[ancestor].steadyDraw += q.domains[id].steadyDraw
-			for class, waiting := range &q.domains[id].classes {
-				totals[ancestor].classes[class].add(waiting)
-			}
+			totals[ancestor].add(&q.domains[id])
 		}
 	}
 	for id := range region.DomainID(len(totals)) {

@@ -55,9 +55,9 @@ func (m *model) removeCostliestStarts(services []region.ServiceID, count int, is
 				break
 			}
 			machine := m.plan.Instances[instance].Machine
-			if isCongested[m.queues.domainOf[machine]] && state.GetInstance(instance).Phase == region.PhaseIdle &&
+			if isCongested[m.plan.GetDomain(machine)] && state.GetInstance(instance).Phase == region.PhaseIdle &&
 				state.ReadySet().IsConfirmed(machine) && !isRemoved.Test(uint(instance)) && !m.input.IsExcluded(instance) {
-				modeled.start.removeFromBudget(machine)
+				m.queues.removeFromBudget(&modeled.start, machine)
 				isRemoved.Set(uint(instance))
 				modeled.removedCount, count = modeled.removedCount+1, count-1
 			}

@@ -12,7 +12,7 @@ import (
 // findCallerObstacle takes a gated instance whose dependencies are ready. Its supervisor may still be starting.
 func (d *Diagnosis) findCallerObstacle(id region.InstanceID) obstacle {
 	placement := d.plan.Instances[id]
-	return obstacle{noCaller, d.hasStopped(&d.byMachine[placement.Machine]), uint32(placement.Service)}
+	return obstacle{noCaller, d.hasMachineStopped(placement.Machine), uint32(placement.Service)}
 }
 
 func (d *Diagnosis) describeMissingCaller(found *blocker, name string) (string, []client.Remedy) {

@@ -97,7 +97,7 @@ func (d *Diagnosis) describeLimit(found *blocker, name string) (string, []client
 	var summary string
 	switch found.kind {
 	case machineLimit:
-		sum, summary = &d.byMachine[found.subject], formatText("max_starts %d of machine %s", d.plan.Machines[found.subject].MaxStarts, name)
+		sum, summary = d.countHosted(region.MachineID(found.subject)), formatText("max_starts %d of machine %s", d.plan.Machines[found.subject].MaxStarts, name)
 	case serviceLimit:
 		sum, summary = &d.byService[found.subject], formatText("max_starts %d of %s", d.plan.Services[found.subject].MaxStarts, name)
 	default:

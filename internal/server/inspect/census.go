@@ -3,10 +3,11 @@ package inspect
 import (
 	"math"
 	"slices"
-	"sync"
 
 	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/parallel"
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/plan"
 )
 
@@ -35,7 +36,7 @@ func newTallies(count int) []tally { return slices.Repeat([]tally{{slack: math.I
 
 func (t *tally) add(other *tally) {
 	t.slowInstance = max(t.slowInstance, other.slowInstance)
-	if other.maxStrandedWatts > t.maxStrandedWatts {
+	if other.maxStrandedWatts > t.maxStrandedWatts || other.maxStrandedWatts == t.maxStrandedWatts && other.strandedMachine < t.strandedMachine {
 		t.strandedMachine, t.maxStrandedWatts = other.strandedMachine, other.maxStrandedWatts
 	}
 	t.Total += other.Total
@@ -58,10 +59,25 @@ func (t *tally) add(other *tally) {
 	t.slack = max(t.slack, other.slack)
 }
 
+// machineLoad is what the diagnosis needs of the instances of every machine. It has a tenth of the size of a tally.
+type machineLoad struct {
+	strandedWatts region.Milliwatts
+	startingCount int32
+	// isProgressing means that the boot or some instance is not stallSeconds beyond its estimate.
+	isPreparing, isProgressing bool
+}
+
+func (l *machineLoad) add(other machineLoad) {
+	l.strandedWatts += other.strandedWatts
+	l.startingCount += other.startingCount
+	l.isPreparing, l.isProgressing = l.isPreparing || other.isPreparing, l.isProgressing || other.isProgressing
+}
+
 // census holds the tallies of one capture.
 type census struct {
-	region                         tally
-	byMachine, byDomain, byService []tally
+	region              tally
+	byDomain, byService []tally
+	byMachine           []machineLoad
 	// byDependency sums the dependents of each service with max_dependent_starts.
 	byDependency []tally
 	// bootSeconds is the estimate of a boot.
@@ -71,16 +87,25 @@ type census struct {
 
 func (d *Diagnosis) takeCensus() {
 	compiled := d.plan
-	d.region = newTallies(1)[0]
-	d.byMachine, d.byDomain = newTallies(len(compiled.Machines)), newTallies(len(compiled.Domains))
+	d.region, d.byDomain = newTallies(1)[0], newTallies(len(compiled.Domains))
 	d.byService, d.byDependency = newTallies(len(compiled.Services)), newTallies(len(compiled.Services))
-	d.countInstances()
-	d.countReplacementLoads()
+	shards := parallel.Map(d.shards, d.countShard)
+	counts := shards[0]
+	for _, other := range shards[1:] {
+		counts.add(other)
+	}
+	for _, id := range d.state.ListReplacements() {
+		placement := d.state.GetPlacement(id)
+		d.countReplacement(id, &counts.byMachine[placement.Machine], &counts.byDomain[compiled.GetDomain(placement.Machine)], &d.byService[placement.Service])
+	}
+	d.byMachine = counts.byMachine
 	for id := range region.MachineID(len(compiled.Machines)) {
-		d.countMachine(id)
-		d.region.add(&d.byMachine[id])
-		for _, domain := range compiled.GetDomainPath(id) {
-			d.byDomain[domain].add(&d.byMachine[id])
+		d.countMachine(id, &d.byMachine[id], &counts.byDomain[compiled.GetDomain(id)])
+	}
+	for id := range counts.byDomain {
+		d.region.add(&counts.byDomain[id])
+		for _, ancestor := range compiled.Domains[id].Path {
+			d.byDomain[ancestor].add(&counts.byDomain[id])
 		}
 	}
 	for _, id := range compiled.Order {
@@ -88,33 +113,49 @@ func (d *Diagnosis) takeCensus() {
 			d.byDependency[dependency].add(&d.byService[id])
 		}
 	}
-	d.bootSeconds, d.areMachinesBooting = d.estimateBootSeconds(), d.isBootRecent()
 }
 
-// countInstances gives each worker a range of machines, whose tallies then fit its CPU cache.
-func (d *Diagnosis) countInstances() {
-	const machinesPerWorker = 5000
-	var workers sync.WaitGroup
-	var serviceMutex sync.Mutex
-	for first := region.MachineID(0); int(first) < len(d.plan.Machines); first += machinesPerWorker {
-		workers.Go(func() {
-			byService := newTallies(len(d.byService))
-			for id, placement := range d.plan.Instances {
-				if placement.Machine-first < machinesPerWorker {
-					d.countInstance(region.InstanceID(id), &d.byMachine[placement.Machine], &byService[placement.Service])
-				}
-			}
-			serviceMutex.Lock()
-			defer serviceMutex.Unlock()
-			for id := range byService {
-				d.byService[id].add(&byService[id])
-			}
-		})
+// shardCounts holds the part of the instances that one worker has counted.
+type shardCounts struct {
+	byMachine []machineLoad
+	byDomain  []tally // without their subdomains
+}
+
+func (c shardCounts) add(other shardCounts) {
+	for id, load := range other.byMachine {
+		c.byMachine[id].add(load)
 	}
-	workers.Wait()
+	for id := range other.byDomain {
+		c.byDomain[id].add(&other.byDomain[id])
+	}
 }
 
-func (d *Diagnosis) countInstance(id region.InstanceID, sums ...*tally) {
+// countShard also fills byService, in rows that no other shard has.
+func (d *Diagnosis) countShard(services []region.ServiceID) shardCounts {
+	counts := shardCounts{make([]machineLoad, len(d.plan.Machines)), newTallies(len(d.plan.Domains))}
+	for _, service := range services {
+		for id := range ledger.PrefetchMachines(d.state, d.plan.ListServiceInstances(service), counts.byMachine) {
+			machine := d.plan.Instances[id].Machine
+			d.countInstance(id, &counts.byMachine[machine], &counts.byDomain[d.plan.GetDomain(machine)], &d.byService[service])
+		}
+	}
+	return counts
+}
+
+// countHosted returns the tally of one machine.
+func (d *Diagnosis) countHosted(machine region.MachineID) *tally {
+	sum, load := &newTallies(1)[0], &machineLoad{}
+	for _, id := range d.plan.ListHostedInstances(machine) {
+		d.countInstance(id, load, sum)
+	}
+	for _, id := range d.state.ListHostedReplacements(machine) {
+		d.countReplacement(id, load, sum)
+	}
+	d.countMachine(machine, load, sum)
+	return sum
+}
+
+func (d *Diagnosis) countInstance(id region.InstanceID, load *machineLoad, sums ...*tally) {
 	placement, record, slack := &d.plan.Instances[id], d.state.GetInstance(id), d.getSlack(id)
 	isConfirmed := d.state.ReadySet().IsConfirmed(placement.Machine)
 	var strandedWatts, startingWatts region.Milliwatts
@@ -123,6 +164,14 @@ func (d *Diagnosis) countInstance(id region.InstanceID, sums ...*tally) {
 	} else if record.Phase.DrawsStartWatts() || d.state.IsPreparing(id) {
 		startingWatts = d.getCharge(id)
 	}
+	isStarting := isConfirmed && !placement.IsRemoved && record.Phase == region.PhaseStarting
+	if isStarting {
+		load.startingCount++
+	}
+	load.add(machineLoad{
+		strandedWatts: strandedWatts, isProgressing: isConfirmed && slack > -stallSeconds,
+		isPreparing: isConfirmed && !placement.IsRemoved && d.state.IsPreparing(id),
+	})
 	for _, sum := range sums {
 		sum.strandedWatts += strandedWatts
 		sum.startingWatts += startingWatts
@@ -135,7 +184,8 @@ func (d *Diagnosis) countInstance(id region.InstanceID, sums ...*tally) {
 			}
 			continue
 		}
-		if sum.Total++; record.IsHeld() {
+		sum.Total++
+		if record.IsHeld() {
 			sum.Held++
 		}
 		switch {
@@ -143,8 +193,9 @@ func (d *Diagnosis) countInstance(id region.InstanceID, sums ...*tally) {
 			sum.OnSilentMachines++
 		case record.Phase.IsReady():
 			sum.Ready++
-		case record.Phase == region.PhaseStarting:
-			if sum.Starting++; d.isSlow(id) {
+		case isStarting:
+			sum.Starting++
+			if d.isSlow(id) {
 				sum.Slow, sum.slowInstance = sum.Slow+1, id
 			}
 		case record.Phase.IsOpen():
@@ -159,20 +210,22 @@ func (d *Diagnosis) countInstance(id region.InstanceID, sums ...*tally) {
 	}
 }
 
-func (d *Diagnosis) countMachine(id region.MachineID) {
-	sum := &d.byMachine[id]
-	sum.machines.Total, sum.strandedMachine, sum.maxStrandedWatts = 1, id, sum.strandedWatts
+// countMachine adds a machine itself to total, once load has its instances.
+func (d *Diagnosis) countMachine(id region.MachineID, load *machineLoad, total *tally) {
+	sum := tally{slack: math.Inf(-1), machines: client.MachineCounts{Total: 1}, strandedMachine: id, maxStrandedWatts: load.strandedWatts}
 	switch machine := d.state.GetMachine(id); {
 	case d.plan.Machines[id].IsRemoved:
 		sum.machines.Total = 0
 	case machine.Status.IsConfirmed():
 		sum.machines.Confirmed = 1
-		sum.slack = max(sum.slack, -d.capture.now.getSecondsSince(d.capture.machines[id].bootTime))
+		sum.slack = -d.capture.now.getSecondsSince(d.capture.machines[id].bootTime)
+		load.add(machineLoad{isProgressing: sum.slack > -stallSeconds})
 	case machine.Registration == 0:
 		sum.machines.Unregistered = 1
 	default:
 		sum.machines.Suspended = 1
 	}
+	total.add(&sum)
 }
 
 // getAge returns the seconds since the last progress of an instance.
@@ -204,7 +257,16 @@ func (d *Diagnosis) isSlow(id region.InstanceID) bool {
 
 // hasStopped reports whether nothing in sum has progressed for stallSeconds beyond its estimate.
 func (d *Diagnosis) hasStopped(sum *tally) bool {
-	return sum.slack <= -stallSeconds && d.capture.now.getSecondsSince(d.capture.resumeTime) >= stallSeconds
+	return sum.slack <= -stallSeconds && !d.hasResumedRecently()
+}
+
+// hasMachineStopped is hasStopped for the instances of one machine.
+func (d *Diagnosis) hasMachineStopped(id region.MachineID) bool {
+	return !d.machines[id].isProgressing && !d.hasResumedRecently()
+}
+
+func (d *Diagnosis) hasResumedRecently() bool {
+	return d.capture.now.getSecondsSince(d.capture.resumeTime) < stallSeconds
 }
 
 // getSilence returns the seconds for which a machine that is not confirmed has been silent.
@@ -216,7 +278,7 @@ func (d *Diagnosis) getSilence(id region.MachineID) float64 {
 func (d *Diagnosis) estimateBootSeconds() float64 {
 	var durations []float32
 	for id, seen := range d.capture.machines {
-		if seen.bootSeconds > 0 && d.byMachine[id].machines.Confirmed > 0 {
+		if seen.bootSeconds > 0 && d.machines[id].isConfirmed {
 			durations = append(durations, seen.bootSeconds)
 		}
 	}

@@ -38,6 +38,7 @@ type decisionSet struct {
 	list        []*decision
 	byKey       map[decisionKey]*decision
 	undecidable []region.ServiceID
+	deadBuffer  []region.InstanceID // of addDecisions
 }
 
 func (s *decisionSet) addService(key decisionKey, service region.ServiceID) *decision {
@@ -98,25 +99,26 @@ func (d *Diagnosis) collectDecisions() (decisions []*decision, stalled []region.
 // addDecisions prefers what loses nothing: a fence that permits a replacement, then a lower min_ready, and only then a move without the data.
 func (d *Diagnosis) addDecisions(set *decisionSet, id region.ServiceID) {
 	service := &d.plan.Services[id]
-	var dead []region.InstanceID
-	brokenCount := 0
-	for _, instance := range service.Instances {
-		if d.state.ReadySet().IsReady(instance) {
-			continue
-		}
-		if own := d.findOwnObstacle(instance); own.isOverdue && own.isOutage() {
+	dead, brokenCount := set.deadBuffer[:0], 0
+	for instance, check := range d.scanChecks(id) {
+		if own := check.getOwnObstacle(); own.isOverdue && own.isOutage() {
 			dead = append(dead, instance)
 		} else if own.isOverdue {
 			brokenCount++
 		}
 	}
+	set.deadBuffer = dead
 	liveCount := len(service.Instances) - len(dead) + d.state.CountWorkingReplacements(id)
 	missingCount := d.state.GetMinReady(id) - liveCount
 	if missingCount <= 0 {
 		return
 	}
 	kind := client.DecisionMove
-	if unfenced := d.listUnfenced(dead); service.GetLossPolicy() == manifest.ReplaceAfterFence && d.services[id].replacement == nil && len(unfenced) > 0 {
+	var unfenced []region.InstanceID
+	if service.GetLossPolicy() == manifest.ReplaceAfterFence && d.services[id].replacement == nil {
+		unfenced = d.listUnfenced(dead)
+	}
+	if len(unfenced) > 0 {
 		kind, dead = client.DecisionFence, unfenced
 	} else if liveCount > brokenCount && service.StartTogether == manifest.TogetherNone {
 		set.addService(decisionKey{client.DecisionMinReady, target.Target{Kind: target.Service, ID: uint32(id)}}, id).minReady = liveCount - brokenCount

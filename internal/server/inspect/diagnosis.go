@@ -1,11 +1,12 @@
 package inspect
 
 import (
-	"cmp"
+	"math"
 	"slices"
 	"sync"
 
 	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/parallel"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/manifest"
@@ -20,14 +21,19 @@ type Diagnosis struct {
 	state   *ledger.State
 	plan    *plan.Plan
 	cycles  *cycleIndex
+	draws   *ledger.DrawReader
+	shards  [][]region.ServiceID // one for each worker of a pass over all instances
 	census
 	machines []machineSummary
 
 	blockers []blocker // the first stands for no obstacle
 	// blockerIndexes is indexed by severity, then by subject.
 	blockerIndexes   [2 * obstacleKindCount][]blockerIndex
+	blockerCounts    []blockerCount // parallel to blockers
+	instanceChecks   []instanceCheck
 	instanceBlockers []blockerIndex
 	services         []serviceWait
+	foundBuffer      []blockerIndex // of diagnoseService
 
 	getPrediction   func() *forecast.Prediction
 	getProgress     func() *client.Progress
@@ -45,7 +51,14 @@ type blocker struct {
 	serviceCount, instanceCount int
 	isStall                     bool
 	similarCount                int // of the blockers that mergeSimilarBlockers has added
-	uncountedInstanceCount      int // of the service that is being diagnosed
+}
+
+// blockerCount is the part of a blocker that each waiting instance updates. While machines boot, each is a
+// blocker, and their whole rows would outgrow the CPU cache.
+type blockerCount struct {
+	// current counts the instances of the service that is being diagnosed, and total those of the earlier ones.
+	current, total int32
+	repairCost     uint8
 }
 
 // wait is a blocker, and the edge through which it is reached if it is a dependency's.
@@ -61,7 +74,9 @@ type serviceWait struct {
 	blocker  blockerIndex
 	instance region.InstanceID
 
-	gate           wait
+	gate wait
+	// closedEdges are in force, have region scope, and lead to a service below min_ready.
+	closedEdges    []plan.Edge
 	localEdges     []*plan.Edge
 	groupRejection ledger.Rejection
 
@@ -74,16 +89,24 @@ type serviceWait struct {
 
 // Diagnose consumes a filled capture.
 func Diagnose(capture *Capture) *Diagnosis {
+	return diagnoseInShards(capture, capture.ledger.Plan().SplitServices())
+}
+
+func diagnoseInShards(capture *Capture, shards [][]region.ServiceID) *Diagnosis {
 	state := capture.ledger
 	compiled := state.Plan()
 	d := &Diagnosis{
-		capture: capture, state: state, plan: compiled, cycles: newCycleIndex(compiled), blockers: make([]blocker, 1),
-		instanceBlockers: make([]blockerIndex, len(compiled.Instances)), services: make([]serviceWait, len(compiled.Services)),
+		capture: capture, state: state, plan: compiled, draws: state.NewDrawReader(), shards: shards,
+		blockers: make([]blocker, 1), blockerCounts: make([]blockerCount, 1),
 	}
 	d.getPrediction, d.getProgress = sync.OnceValue(d.predictRecovery), sync.OnceValue(d.summarizeProgress)
 	d.getDestinations, d.getCycles = sync.OnceValue(d.sortDestinations), sync.OnceValue(d.findCycles)
-	d.takeCensus()
-	d.summarizeMachines()
+	parallel.Run(d.takeCensus, d.summarizeMachines, func() {
+		d.cycles, d.services = newCycleIndex(compiled), make([]serviceWait, len(compiled.Services))
+		d.instanceChecks, d.instanceBlockers = make([]instanceCheck, len(compiled.Instances)), make([]blockerIndex, len(compiled.Instances))
+	})
+	d.completeMachines()
+	d.checkInstances()
 	for id := range region.ServiceID(len(compiled.Services)) {
 		if admission := compiled.Services[id].Admission; admission == plan.Refused || admission == plan.Blocked {
 			d.diagnoseRefusal(id)
@@ -91,6 +114,9 @@ func Diagnose(capture *Capture) *Diagnosis {
 	}
 	for _, id := range compiled.Order {
 		d.diagnoseService(id)
+	}
+	for index, count := range d.blockerCounts {
+		d.blockers[index].instanceCount += int(count.total)
 	}
 	d.markStalls()
 	return d
@@ -112,6 +138,7 @@ func (d *Diagnosis) internBlocker(found obstacle, instance region.InstanceID) bl
 	if *index == 0 {
 		*index = blockerIndex(len(d.blockers))
 		d.blockers = append(d.blockers, blocker{obstacle: found, instance: instance})
+		d.blockerCounts = append(d.blockerCounts, blockerCount{repairCost: uint8(found.getRepairCost())})
 	}
 	return *index
 }
@@ -136,36 +163,30 @@ func (d *Diagnosis) diagnoseService(id region.ServiceID) {
 		d.blockers[result.blocker].serviceCount++
 		return
 	}
-	if d.byService[id].Ready == len(service.Instances) {
+	if d.isComplete(id) {
 		return
 	}
-	d.diagnoseGate(id)
-	// A plan change may have made it replace: never while its replacement runs.
-	result.mustNotRunTwice = service.GetLossPolicy() == manifest.ReplaceAfterFence || len(d.state.ListServiceReplacements(id)) > 0
-	var found []blockerIndex
-	for _, instance := range service.Instances {
-		if d.state.ReadySet().IsReady(instance) {
-			continue
+	for index := range result.closedEdges {
+		edge := &result.closedEdges[index]
+		result.gate = d.chooseWorse(result.gate, wait{blocker: d.services[edge.To].blocker, edge: edge}, service.Instances[0])
+	}
+	found := d.foundBuffer[:0]
+	var previous instanceCheck
+	var index blockerIndex
+	for instance, check := range d.scanChecks(id) {
+		if check != previous || check.flags&mayWaitLocally != 0 {
+			previous, index = check, d.findWait(instance, result).blocker
 		}
-		index := d.findWait(instance).blocker
 		d.instanceBlockers[instance] = index
-		if d.blockers[index].uncountedInstanceCount++; d.blockers[index].uncountedInstanceCount == 1 {
+		if d.blockerCounts[index].current == 0 {
 			found = append(found, index)
 		}
+		d.blockerCounts[index].current++
 	}
-
-	// min_ready is reached through the instances whose obstacles are the cheapest to remove.
-	slices.SortStableFunc(found, func(a, b blockerIndex) int {
-		return cmp.Compare(d.blockers[a].getRepairCost(), d.blockers[b].getRepairCost())
-	})
-	missingCount := d.state.GetMinReady(id) - d.state.ReadySet().CountReady(id)
+	result.blocker, d.foundBuffer = d.chooseServiceBlocker(found, d.countMissing(id)), found
 	for _, index := range found {
-		counted := &d.blockers[index]
-		if missingCount > 0 {
-			result.blocker = index
-		}
-		missingCount -= counted.uncountedInstanceCount
-		counted.instanceCount, counted.uncountedInstanceCount = counted.instanceCount+counted.uncountedInstanceCount, 0
+		count := &d.blockerCounts[index]
+		count.total, count.current = count.total+count.current, 0
 	}
 	if result.blocker != 0 {
 		result.instance = service.Instances[slices.IndexFunc(service.Instances, func(instance region.InstanceID) bool {
@@ -177,6 +198,29 @@ func (d *Diagnosis) diagnoseService(id region.ServiceID) {
 		}
 		d.blockers[result.blocker].serviceCount++
 	}
+}
+
+// countMissing returns how many more ready instances the min_ready of a service needs.
+func (d *Diagnosis) countMissing(id region.ServiceID) int {
+	return d.state.GetMinReady(id) - d.state.ReadySet().CountReady(id)
+}
+
+// chooseServiceBlocker returns the last of found that missingCount instances need, by repair cost and then by position:
+// min_ready is reached through the instances whose obstacles are the cheapest to remove.
+func (d *Diagnosis) chooseServiceBlocker(found []blockerIndex, missingCount int) (chosen blockerIndex) {
+	// There are few distinct costs, and sorting found would take longer than a pass for each.
+	for cost := uint8(0); missingCount > 0 && cost != math.MaxUint8; {
+		nextCost := uint8(math.MaxUint8)
+		for _, index := range found {
+			if count := &d.blockerCounts[index]; count.repairCost > cost {
+				nextCost = min(nextCost, count.repairCost)
+			} else if count.repairCost == cost && missingCount > 0 {
+				chosen, missingCount = index, missingCount-int(count.current)
+			}
+		}
+		cost = nextCost
+	}
+	return chosen
 }
 
 // attachGroupMembers moves the members that could start, were it not for the others, to the group's blocker.
@@ -193,43 +237,26 @@ func (d *Diagnosis) attachGroupMembers(id region.ServiceID) {
 	}
 }
 
-func (d *Diagnosis) diagnoseGate(id region.ServiceID) {
-	service, result := &d.plan.Services[id], &d.services[id]
-	for _, edgeID := range service.Dependencies {
-		switch edge := &d.plan.Edges[edgeID]; {
-		case !d.isEdgeInForce(edgeID):
-		case edge.MachineScope:
-			result.localEdges = append(result.localEdges, edge)
-		default:
-			result.gate = d.chooseWorse(result.gate, wait{blocker: d.services[edge.To].blocker, edge: edge}, service.Instances[0])
-		}
-	}
-	if result.gate.blocker == 0 {
-		result.groupRejection = d.checkGroup(id)
-	}
-}
-
-// findWait returns the most serious obstacle of an admitted instance that is not ready.
-func (d *Diagnosis) findWait(id region.InstanceID) wait {
-	placement := &d.plan.Instances[id]
-	service, isConfirmed := &d.services[placement.Service], d.state.ReadySet().IsConfirmed(placement.Machine)
-	worst := wait{blocker: d.internBlocker(d.findOwnObstacle(id), id)}
-	if isConfirmed && d.state.GetInstance(id).Phase.IsOpen() || d.blockers[worst.blocker].isOrder() {
+// findWait returns the most serious obstacle of an instance of service, which must be admitted and not ready.
+func (d *Diagnosis) findWait(id region.InstanceID, service *serviceWait) wait {
+	check := d.instanceChecks[id]
+	own := check.getOwnObstacle()
+	worst := wait{blocker: d.internBlocker(own, id)}
+	if check.flags&ignoresDependencies != 0 {
 		return worst
 	}
-	if d.blockers[service.gate.blocker].getSeverity() > d.blockers[worst.blocker].getSeverity() {
+	if d.blockers[service.gate.blocker].getSeverity() > own.getSeverity() {
 		worst = service.gate
 	}
-	for _, edge := range service.localEdges {
-		if !isConfirmed || !d.machines[placement.Machine].lacksLocalDependency {
-			break
-		}
-		for _, local := range d.plan.ListLocalInstances(placement.Machine, edge.To) {
-			worst = d.chooseWorse(worst, wait{d.instanceBlockers[local], edge, local}, id)
+	if check.flags&mayWaitLocally != 0 {
+		for _, edge := range service.localEdges {
+			for _, local := range d.plan.ListLocalInstances(d.plan.Instances[id].Machine, edge.To) {
+				worst = d.chooseWorse(worst, wait{d.instanceBlockers[local], edge, local}, id)
+			}
 		}
 	}
-	if worst.blocker == 0 {
-		return wait{blocker: d.internBlocker(d.findCapacityObstacle(id), id)}
+	if worst.blocker == 0 { // so no edge is closed, and the check is about capacity
+		return wait{blocker: d.internBlocker(check.getObstacle(), id)}
 	}
 	return worst
 }

@@ -112,7 +112,7 @@ func (d *Diagnosis) traceInstance(id region.InstanceID) (edges []plan.Edge, root
 		if d.plan.Services[service].Admission != plan.Admitted {
 			return d.traceService(service)
 		}
-		switch found := d.findWait(id); {
+		switch found := d.findWait(id, &d.services[service]); {
 		case found.blocker != d.instanceBlockers[id]: // it waits for another member of its group
 			id = d.services[service].instance
 		case found.edge == nil:

@@ -29,7 +29,9 @@ func TestEveryWaitHasOneRootCause(t *testing.T) {
 			options := workload.Options{Profile: profile, Machines: 40, Seed: uint64(seed), HardCycles: 1, Faults: 4}
 			if _, err := runGenerated(t, options, func(leader *observedLeader) bool {
 				if leader.elapsed%(200*time.Second) == 0 {
-					checkDiagnosis(t, leader.diagnoseLedger())
+					diagnosis := leader.diagnoseLedger()
+					checkDiagnosis(t, diagnosis)
+					checkShardsAgree(t, diagnosis)
 				}
 				return !t.Failed() && leader.elapsed < time.Hour
 			}); err != nil {
@@ -67,30 +69,57 @@ func checkDiagnosis(t *testing.T, d *Diagnosis) {
 	}
 }
 
-// BenchmarkSteps measures each step of an answer while all machines are dark, and near the peak of a recovery.
+// checkShardsAgree compares the diagnosis of a region that is too small to be split with one by several workers.
+func checkShardsAgree(t *testing.T, whole *Diagnosis) {
+	split := diagnoseInShards(whole.capture, slices.Collect(slices.Chunk(whole.shards[0], 3)))
+	encodeAnswers := func(d *Diagnosis) string {
+		explanation, err := d.Explain("domain/" + d.plan.Domains[0].Name)
+		encoded, encodingError := json.Marshal([]any{d.GetProgress(), explanation})
+		if err != nil || encodingError != nil {
+			t.Fatal(err, encodingError)
+		}
+		return string(encoded)
+	}
+	if actual, expected := encodeAnswers(split), encodeAnswers(whole); actual != expected {
+		t.Errorf("the answers from %d shards are\n%s\nexpected\n%s", len(split.shards), actual, expected)
+	}
+}
+
+// BenchmarkSteps measures each step of an answer while all machines are dark, while they boot, near the peak of a recovery,
+// and at its end, which with lost machines is a stall. Compare -scale 1 and -scale 5 for the growth.
 func BenchmarkSteps(b *testing.B) {
-	if _, err := runGenerated(b, workload.Options{Seed: 101, Scale: *benchmarkScale}, func(leader *observedLeader) bool {
-		if leader.elapsed != time.Minute && leader.elapsed != 15*time.Minute {
-			return true
-		}
-		capture := NewCapture(len(leader.State().Plan().Instances))
-		d := leader.diagnoseLedger()
-		for _, step := range []struct {
-			name string
-			run  func()
-		}{
-			{"capture_under_lock", func() { leader.fillCapture(capture) }},
-			{"diagnose", func() { Diagnose(capture) }},
-			{"forecast", func() { d.predictRecovery() }},
-			{"summarize", func() { d.summarizeProgress() }},
-			{"explain_site", func() { _, _ = d.Explain("domain/site") }},
-			{"search", func() { d.Search("a") }},
-			{"cycles", func() { d.findCycles() }},
-		} {
-			b.Run(leader.elapsed.String()+"/"+step.name, func(b *testing.B) { inputtest.MeasureCPUTime(b, step.run) })
-		}
-		return leader.elapsed == time.Minute
-	}); err != nil {
-		b.Fatal(err)
+	moments := []time.Duration{time.Minute, 4 * time.Minute, 15 * time.Minute, 50 * time.Minute}
+	for _, profile := range []string{"mixed", workload.LostMachinesProfile} {
+		b.Run(profile, func(b *testing.B) {
+			_, err := runGenerated(b, workload.Options{Profile: profile, Seed: 101, Scale: *benchmarkScale}, func(leader *observedLeader) bool {
+				if slices.Contains(moments, leader.elapsed) {
+					measureSteps(b, leader)
+				}
+				return leader.elapsed < slices.Max(moments)
+			})
+			if err != nil {
+				b.Fatal(err)
+			}
+		})
+	}
+}
+
+func measureSteps(b *testing.B, leader *observedLeader) {
+	capture := leader.fillCapture(NewCapture(0))
+	d := Diagnose(capture)
+	for _, step := range []struct {
+		name string
+		run  func()
+	}{
+		{"whole_status", func() { leader.diagnoseLedger().GetProgress() }},
+		{"capture_under_lock", func() { leader.fillCapture(capture) }},
+		{"diagnose", func() { Diagnose(capture) }},
+		{"forecast", func() { d.predictRecovery() }},
+		{"summarize", func() { d.summarizeProgress() }},
+		{"explain_site", func() { _, _ = d.Explain("domain/site") }},
+		{"search", func() { d.Search("a") }},
+		{"cycles", func() { d.findCycles() }},
+	} {
+		b.Run(formatText("%v_%s/%s", leader.elapsed, d.GetProgress().State, step.name), func(b *testing.B) { inputtest.MeasureCPUTime(b, step.run) })
 	}
 }

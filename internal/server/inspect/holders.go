@@ -2,10 +2,12 @@ package inspect
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/column"
+	"lumen.example/lumen.git/internal/base/parallel"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/plan/target"
 )
@@ -43,7 +45,7 @@ func (d *Diagnosis) listHolders(found obstacle) []client.Holder {
 	switch found.kind {
 	case budget, shortage, strandedPower, reservation:
 		return d.sumHoldings(target.Target{Kind: target.Domain, ID: found.subject}, func(id region.InstanceID) bool {
-			return d.state.GetInstance(id).Phase.IsOpen() || d.state.IsPreparing(id) || !d.machines[d.state.GetPlacement(id).Machine].isOrdinary && d.state.GetInstanceDraw(id) > 0
+			return d.state.GetInstance(id).Phase.IsOpen() || d.state.IsPreparing(id) || d.draws.GetInstanceDraw(id) > 0
 		})
 	case machineLimit:
 		return d.sumHoldings(target.Target{Kind: target.Machine, ID: found.subject}, isStarting)
@@ -58,27 +60,44 @@ func (d *Diagnosis) listHolders(found obstacle) []client.Holder {
 	}
 }
 
-func (d *Diagnosis) sumHoldings(scope target.Target, holds func(region.InstanceID) bool) []client.Holder {
+func (h *holding) add(other holding) {
+	*h = holding{other.state, max(h.instance, other.instance), h.count + other.count, h.watts + other.watts}
+}
+
+// sumDeclaredHoldings returns a row for each state of each service and for each machine. Most are empty.
+func (d *Diagnosis) sumDeclaredHoldings(scope target.Target, holds func(region.InstanceID) bool) []holding {
 	machineCount := len(d.plan.Machines)
 	holdings := make([]holding, machineCount+int(holderStateCount)*len(d.plan.Services))
-	for id := range d.scanInstances(scope) {
-		if !holds(id) {
-			continue
+	for _, byMachine := range parallel.Map(d.splitInstances(scope), func(instances iter.Seq[region.InstanceID]) []holding {
+		byMachine := make([]holding, machineCount)
+		for id := range instances {
+			if !holds(id) {
+				continue
+			}
+			placement, state := &d.plan.Instances[id], d.getHolderState(id)
+			sum := &byMachine[placement.Machine]
+			if state != holderSilent {
+				sum = &holdings[machineCount+int(holderStateCount)*int(placement.Service)+int(state)]
+			}
+			sum.add(holding{state, id, 1, d.getCharge(id)})
 		}
-		placement, state := &d.plan.Instances[id], d.getHolderState(id)
-		sum := &holdings[placement.Machine]
-		if state != holderSilent {
-			sum = &holdings[machineCount+int(holderStateCount)*int(placement.Service)+int(state)]
+		return byMachine
+	}) {
+		for id, sum := range byMachine {
+			holdings[id].add(sum)
 		}
-		*sum = holding{state, id, sum.count + 1, sum.watts + d.getCharge(id)}
 	}
+	return holdings
+}
+
+func (d *Diagnosis) sumHoldings(scope target.Target, holds func(region.InstanceID) bool) []client.Holder {
+	holdings := slices.DeleteFunc(d.sumDeclaredHoldings(scope, holds), func(sum holding) bool { return sum.count == 0 })
 	for _, id := range d.state.ListReplacements() {
 		placement := d.state.GetPlacement(id)
 		if scope.Contains(d.plan, placement) && holds(id) {
 			holdings = append(holdings, holding{d.getHolderState(id), id, 1, d.state.GetInstanceDraw(id)})
 		}
 	}
-	holdings = slices.DeleteFunc(holdings, func(sum holding) bool { return sum.count == 0 })
 	slices.SortFunc(holdings, func(a, b holding) int {
 		return cmp.Or(cmp.Compare(a.state, b.state), cmp.Compare(b.watts, a.watts), cmp.Compare(a.instance, b.instance))
 	})

@@ -8,29 +8,31 @@ import (
 // machineSummary has what the diagnosis of an instance needs of its machine. A service's instances are
 // scattered over the machines, and unlike the plan's and the ledger's tables this one fits the CPU cache.
 type machineSummary struct {
-	domain                  region.DomainID
-	outage                  obstacle // if it is silent
-	isHandedOver, isCrowded bool
+	domain region.DomainID
+	outage obstacle // if it is silent
+	// isConfirmed is false for a removed machine, although its agent may still be heard.
+	isConfirmed, isProgressing bool
+	isHandedOver, isCrowded    bool
 	// lacksLocalDependency means that the target of some edge with machine scope is not ready there.
 	lacksLocalDependency bool
 	// isOrdinary means that only its max_starts can reject a start.
 	isOrdinary, isSaturated bool
 }
 
-// summarizeMachines needs the census.
+// summarizeMachines sets what needs no census.
 func (d *Diagnosis) summarizeMachines() {
 	d.machines = make([]machineSummary, len(d.plan.Machines))
 	for id := range region.MachineID(len(d.machines)) {
-		machine := &d.plan.Machines[id]
+		machine, record := &d.plan.Machines[id], d.state.GetMachine(id)
 		d.machines[id] = machineSummary{
 			domain:       machine.Domain,
-			isHandedOver: d.state.GetMachine(id).Owner == ledger.OwnerScheduler,
-			isCrowded:    isCrowded(int64(d.byMachine[id].Starting), 1, int64(machine.MaxStarts)),
+			isConfirmed:  record.Status.IsConfirmed() && !machine.IsRemoved,
+			isHandedOver: record.Owner == ledger.OwnerScheduler,
 			isOrdinary:   d.state.IsMachineGrantable(id) && len(d.plan.ListHostedInstances(id)) == len(machine.Instances),
 			isSaturated:  d.state.IsMachineSaturated(id),
 		}
-		d.machines[id].outage = d.findOutage(id)
 	}
+	d.bootSeconds, d.areMachinesBooting = d.estimateBootSeconds(), d.isBootRecent()
 	isVisited := make([]bool, len(d.plan.Services))
 	for _, edge := range d.plan.Edges {
 		if !edge.MachineScope || isVisited[edge.To] {
@@ -42,6 +44,15 @@ func (d *Diagnosis) summarizeMachines() {
 				d.machines[d.plan.Instances[id].Machine].lacksLocalDependency = true
 			}
 		}
+	}
+}
+
+// completeMachines follows summarizeMachines and the census.
+func (d *Diagnosis) completeMachines() {
+	for id := range region.MachineID(len(d.machines)) {
+		machine, load := &d.machines[id], &d.byMachine[id]
+		machine.isCrowded = load.startingCount > 0 && isCrowded(int64(load.startingCount), 1, int64(d.plan.Machines[id].MaxStarts))
+		machine.isProgressing, machine.outage = load.isProgressing, d.findOutage(id)
 	}
 }
 

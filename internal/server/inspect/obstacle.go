@@ -112,7 +112,7 @@ func (d *Diagnosis) findOwnObstacle(id region.InstanceID) obstacle {
 		return d.machines[placement.Machine].outage
 	case d.machines[placement.Machine].isHandedOver:
 		// Outside standby, nothing says that the normal scheduler works.
-		return obstacle{handedOver, d.hasStopped(&d.byMachine[placement.Machine]), 0}
+		return obstacle{handedOver, d.hasMachineStopped(placement.Machine), 0}
 	case record.Failures > 0 && d.state.CheckRecord(id) == ledger.ReasonMaxAttempts:
 		return obstacle{crashLoop, true, service}
 	case record.IsFailing():
@@ -168,13 +168,13 @@ func (d *Diagnosis) findCapacityObstacle(id region.InstanceID) obstacle {
 	}
 	switch rejection.Reason {
 	case ledger.ReasonMachine:
-		return obstacle{unheard, d.hasStopped(&d.byMachine[placement.Machine]), 0}
+		return obstacle{unheard, d.hasMachineStopped(placement.Machine), 0}
 	case ledger.ReasonPortHeld:
-		return obstacle{heldPort, d.hasStopped(&d.byMachine[placement.Machine]), uint32(rejection.Service)}
+		return obstacle{heldPort, d.hasMachineStopped(placement.Machine), uint32(rejection.Service)}
 	case ledger.ReasonHandedOver:
-		return obstacle{closedGate, d.hasStopped(&d.byMachine[placement.Machine]), 0}
+		return obstacle{closedGate, d.hasMachineStopped(placement.Machine), 0}
 	case ledger.ReasonMachineLimit:
-		if sum := &d.byMachine[placement.Machine]; d.hasStopped(sum) && (sum.Starting+sum.Preparing > 0 || d.hasStopped(&d.region)) {
+		if load := &d.byMachine[placement.Machine]; d.hasMachineStopped(placement.Machine) && (load.startingCount > 0 || load.isPreparing || d.hasStopped(&d.region)) {
 			return obstacle{machineLimit, true, uint32(placement.Machine)}
 		}
 		return obstacle{kind: machineLimits}

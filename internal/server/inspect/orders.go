@@ -63,7 +63,7 @@ func (d *Diagnosis) listMinReadyHolds(services ...region.ServiceID) []client.Cau
 // describeGateWait returns "" for a machine that is silent, or whose gate is open.
 func (d *Diagnosis) describeGateWait(id region.MachineID) string {
 	switch machine := d.state.GetMachine(id); {
-	case d.byMachine[id].machines.Confirmed == 0 || machine.Owner == ledger.OwnerScheduler:
+	case !d.machines[id].isConfirmed || machine.Owner == ledger.OwnerScheduler:
 		return ""
 	case machine.Owner == ledger.OwnerLumen:
 		return "until lumen handover; only the normal scheduler waits for it"

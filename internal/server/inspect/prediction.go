@@ -10,11 +10,12 @@ import (
 )
 
 func (d *Diagnosis) buildForecastInput() forecast.Input {
+	keys := column.Map(d.blockers, func(found blocker) obstacle { return found.obstacle }) // they fit the CPU cache
 	input := forecast.Input{
 		State: d.state, Starts: d.capture.services, StartSamples: d.capture.startSamples, GetAge: d.getAge,
 		// A slow start or a late machine may still finish, and the forecast judges when.
 		IsExcluded: func(id region.InstanceID) bool {
-			found := &d.blockers[d.instanceBlockers[id]]
+			found := keys[d.instanceBlockers[id]]
 			return found.kind >= failingProbe && (found.isOverdue || found.kind == crashLoop || found.isOrder()) || found.kind == replaced ||
 				found.isOutage() && d.services[d.plan.Instances[id].Service].replacement != nil
 		},
@@ -31,7 +32,7 @@ func (d *Diagnosis) buildForecastInput() forecast.Input {
 
 func (d *Diagnosis) listBootAges() (ages []float64) {
 	for id, seen := range d.capture.machines {
-		if seen.bootSeconds > 0 && d.byMachine[id].machines.Confirmed > 0 {
+		if seen.bootSeconds > 0 && d.machines[id].isConfirmed {
 			ages = append(ages, d.capture.now.getSecondsSince(seen.bootTime))
 		}
 	}

@@ -9,7 +9,7 @@ import (
 
 // getCharge returns all the power that is charged for an instance and its preparation.
 func (d *Diagnosis) getCharge(id region.InstanceID) region.Milliwatts {
-	return d.state.GetInstanceDraw(id) + d.state.GetPreparationDraw(id)
+	return d.draws.GetInstanceDraw(id) + d.state.GetPreparationDraw(id)
 }
 
 // findPreparationObstacle takes an instance whose preparation is open.

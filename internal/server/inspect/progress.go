@@ -6,6 +6,7 @@ import (
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/column"
+	"lumen.example/lumen.git/internal/base/parallel"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/server/forecast"
@@ -31,11 +32,8 @@ func (d *Diagnosis) summarizeProgress() *client.Progress {
 		ReadyPerSecond: d.computeReadyRate(),
 		Machines:       d.region.machines,
 		Instances:      d.region.InstanceCounts,
-		Blockers:       append([]client.Blocker{}, column.Map(ranked[:min(len(ranked), maxListedRows)], d.describeBlocker)...),
 		BlockerCount:   len(ranked),
-		Unserved:       d.listUnserved(),
 		Alarms:         d.listFenceAlarms(),
-		Holds:          d.listHolds(),
 		Replacements:   d.countReplacements(),
 	}
 	for _, found := range ranked {
@@ -45,12 +43,19 @@ func (d *Diagnosis) summarizeProgress() *client.Progress {
 	}
 	d.countServices(progress)
 	progress.ServicesUnserved = progress.Services.Total - progress.Services.Ready
-	d.describeDomains(progress)
-	d.describeDecisions(progress)
 	d.judgeState(progress)
-	if progress.State == client.StateRecovering || progress.State == client.StateStalled {
-		d.describeOutlook(progress)
-	}
+	parallel.Run(func() {
+		progress.Blockers = append([]client.Blocker{}, column.Map(ranked[:min(len(ranked), maxListedRows)], d.describeBlocker)...)
+	}, func() {
+		progress.Unserved, progress.Holds = d.listUnserved(), d.listHolds()
+		d.describeDomains(progress)
+	}, func() {
+		d.describeDecisions(progress)
+	}, func() {
+		if progress.State == client.StateRecovering || progress.State == client.StateStalled {
+			d.describeOutlook(progress)
+		}
+	})
 	return progress
 }
 

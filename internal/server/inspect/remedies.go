@@ -125,12 +125,13 @@ func (d *Diagnosis) listOutageRemedies(found *blocker, needed []region.InstanceI
 
 // sortDestinations returns the machines that take grants, those with the fewest instances first.
 func (d *Diagnosis) sortDestinations() (machines []region.MachineID) {
+	counts := make([]int32, len(d.plan.Machines))
 	for id := range region.MachineID(len(d.plan.Machines)) {
 		if d.state.IsMachineGrantable(id) {
-			machines = append(machines, id)
+			machines, counts[id] = append(machines, id), int32(len(d.plan.Machines[id].Instances))
 		}
 	}
-	slices.SortStableFunc(machines, func(a, b region.MachineID) int { return cmp.Compare(d.byMachine[a].Total, d.byMachine[b].Total) })
+	slices.SortFunc(machines, func(a, b region.MachineID) int { return cmp.Or(cmp.Compare(counts[a], counts[b]), cmp.Compare(a, b)) })
 	return machines
 }
 

@@ -58,19 +58,20 @@ func (d *Diagnosis) classifyReplacement(id region.InstanceID) replacementState {
 	}
 }
 
-// countReplacementLoads adds the power and the progress of the replacements to the tallies, whose counts are of declared instances only.
-func (d *Diagnosis) countReplacementLoads() {
-	for _, id := range d.state.ListReplacements() {
-		placement, watts := d.state.GetPlacement(id), d.state.GetInstanceDraw(id)
-		for _, sum := range []*tally{&d.byMachine[placement.Machine], &d.byService[placement.Service]} {
-			if !d.state.ReadySet().IsConfirmed(placement.Machine) {
-				sum.strandedWatts += watts
-				continue
-			}
-			if sum.slack = max(sum.slack, d.getSlack(id)); d.state.GetInstance(id).Phase.DrawsStartWatts() {
-				sum.startingWatts += watts
-			}
+// countReplacement adds the power and the progress of a replacement to load and sums, whose counts are of declared instances only.
+func (d *Diagnosis) countReplacement(id region.InstanceID, load *machineLoad, sums ...*tally) {
+	own := newTallies(1)[0]
+	if !d.state.ReadySet().IsConfirmed(d.state.GetPlacement(id).Machine) {
+		own.strandedWatts = d.state.GetInstanceDraw(id)
+	} else {
+		own.slack = d.getSlack(id)
+		if d.state.GetInstance(id).Phase.DrawsStartWatts() {
+			own.startingWatts = d.state.GetInstanceDraw(id)
 		}
+	}
+	load.add(machineLoad{strandedWatts: own.strandedWatts, isProgressing: own.slack > -stallSeconds})
+	for _, sum := range sums {
+		sum.add(&own)
 	}
 }
 
@@ -102,7 +103,8 @@ type replacementSupply struct {
 	hasSilent        bool
 }
 
-func (d *Diagnosis) divideSupply(id region.ServiceID) (supply replacementSupply) {
+// divideSupply ends once missingCount instances are viable, since no replacement is needed then.
+func (d *Diagnosis) divideSupply(id region.ServiceID, missingCount int) (supply replacementSupply) {
 	isCovered := map[region.InstanceID]bool{}
 	for _, replacement := range d.state.ListServiceReplacements(id) {
 		switch state := d.classifyReplacement(replacement); {
@@ -116,13 +118,14 @@ func (d *Diagnosis) divideSupply(id region.ServiceID) (supply replacementSupply)
 			isCovered[replacement.Original()] = true
 		}
 	}
-	for _, instance := range d.plan.Services[id].Instances {
-		if d.state.ReadySet().IsReady(instance) {
-			continue
+	for instance, check := range d.scanChecks(id) {
+		if len(supply.viable) >= missingCount {
+			break
 		}
-		switch own := d.findOwnObstacle(instance); {
+		switch own := check.getOwnObstacle(); {
 		case own.isOutage():
-			if supply.hasSilent = true; !isCovered[instance] && d.isReplacementExpected(instance, own) {
+			supply.hasSilent = true
+			if check.flags&expectsReplacement != 0 && !isCovered[instance] {
 				supply.due = append(supply.due, instance)
 			}
 		case own.kind != crashLoop && own.kind != slowStart && (own.kind != replaced || own.isOverdue):
@@ -162,8 +165,8 @@ func (d *Diagnosis) getSecondsToReplacement(id region.InstanceID) float64 {
 // diagnoseReplacements follows the diagnosis of the declared instances of a service below min_ready. It changes the
 // service's blocker if those do not suffice, and a replacement exists, is due or has been tried.
 func (d *Diagnosis) diagnoseReplacements(id region.ServiceID) {
-	result, supply := &d.services[id], d.divideSupply(id)
 	missingCount := d.state.GetMinReady(id) - d.state.ReadySet().CountReady(id)
+	result, supply := &d.services[id], d.divideSupply(id, missingCount)
 	if len(supply.viable) >= missingCount {
 		return
 	}

@@ -8,6 +8,7 @@ import (
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/plan/target"
 )
@@ -77,10 +78,7 @@ func (d *Diagnosis) scanInstances(subject target.Target) iter.Seq[region.Instanc
 	case target.Machine:
 		return slices.Values(d.plan.ListHostedInstances(region.MachineID(subject.ID)))
 	}
-	isMember := make([]bool, len(d.plan.Machines))
-	for machine := range subject.ListMachines(d.plan) {
-		isMember[machine] = true
-	}
+	isMember := d.markMachines(subject)
 	return func(yield func(region.InstanceID) bool) {
 		for id, placement := range d.plan.Instances {
 			if isMember[placement.Machine] && !yield(region.InstanceID(id)) {
@@ -90,17 +88,44 @@ func (d *Diagnosis) scanInstances(subject target.Target) iter.Seq[region.Instanc
 	}
 }
 
+func (d *Diagnosis) markMachines(subject target.Target) []bool {
+	isMember := make([]bool, len(d.plan.Machines))
+	for machine := range subject.ListMachines(d.plan) {
+		isMember[machine] = true
+	}
+	return isMember
+}
+
+// splitInstances divides scanInstances among workers, so that no two have instances of one service.
+func (d *Diagnosis) splitInstances(subject target.Target) []iter.Seq[region.InstanceID] {
+	if subject.Kind != target.Domain && subject.Kind != target.Region {
+		return []iter.Seq[region.InstanceID]{d.scanInstances(subject)}
+	}
+	isMember := d.markMachines(subject)
+	return column.Map(d.shards, func(services []region.ServiceID) iter.Seq[region.InstanceID] {
+		return func(yield func(region.InstanceID) bool) {
+			for _, service := range services {
+				for id := range ledger.PrefetchMachines(d.state, d.plan.ListServiceInstances(service), isMember) {
+					if isMember[d.plan.Instances[id].Machine] && !yield(id) {
+						return
+					}
+				}
+			}
+		}
+	})
+}
+
 func (d *Diagnosis) getTally(subject target.Target) *tally {
 	switch subject.Kind {
 	case target.Domain:
 		return &d.byDomain[subject.ID]
 	case target.Machine:
-		return &d.byMachine[subject.ID]
+		return d.countHosted(region.MachineID(subject.ID))
 	case target.Service:
 		return &d.byService[subject.ID]
 	case target.Instance:
 		sum := &tally{}
-		d.countInstance(region.InstanceID(subject.ID), sum)
+		d.countInstance(region.InstanceID(subject.ID), &machineLoad{}, sum)
 		return sum
 	default:
 		return &d.region
