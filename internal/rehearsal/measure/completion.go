@@ -121,7 +121,7 @@ func (t *Tracker) GetStallDeadline() clock.Instant {
 			softTimeout = service.SoftTimeout
 		}
 	}
-	if t.progress.InstancesStarting > 0 {
+	if t.expectedStartCount > 0 {
 		deadline = addTimes(deadline, overdueReactionDelay)
 	}
 	deadline = addTimes(deadline, addTimes(addTimes(softTimeout, max(t.getLossDelay(), t.getReleaseDelay())), stallTimeout))

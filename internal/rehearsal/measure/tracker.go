@@ -34,6 +34,7 @@ type instanceState struct {
 	live, starting, ready   bool
 	isPreparing             bool
 	isStopped               bool // by an order, so that its exit is no failed attempt
+	isExpectedStart         bool // it is starting, and that start counted as progress
 	// Both are of its latest process.
 	startTime, firstReadyTime time.Duration
 }
@@ -84,6 +85,8 @@ type Tracker struct {
 	serving, settled, priority0, complete                  condition
 	// expectedProgress is the latest time of any progress so far, or of one that is due.
 	expectedProgress time.Duration
+	// expectedStartCount omits the starts of a crash loop, which would move the stall deadline back and forth.
+	expectedStartCount int
 	// maxFailureCount is the most failed attempts of any startable instance. A crash loop counts as
 	// progress until shortly after that many, since each attempt may hold capacity that others wait for.
 	maxFailureCount int
@@ -251,6 +254,7 @@ func (t *Tracker) observeProcess(event *history.Event) {
 	if isProgress {
 		t.expectProgress(delay)
 	}
+	next.isExpectedStart = isProgress
 	t.setState(id, event.Service, event.Machine, next)
 }
 
@@ -258,6 +262,8 @@ func (t *Tracker) observeProcess(event *history.Event) {
 func (t *Tracker) setState(id region.InstanceID, serviceID region.ServiceID, machine region.MachineID, next instanceState) {
 	state, service, counts := &t.instances[id], &t.layout.Services[serviceID], &t.services[serviceID]
 	startingChange, readyChange := setFlag(&state.starting, next.starting), setFlag(&state.ready, next.ready)
+	next.isExpectedStart = next.isExpectedStart && next.starting
+	t.expectedStartCount += setFlag(&state.isExpectedStart, next.isExpectedStart)
 	*state = next
 	t.progress.InstancesStarting += startingChange
 	if startingChange != 0 && service.StartTimeout == 0 && !t.analysis.Startable[id] && t.getStart(id).Duration == never {

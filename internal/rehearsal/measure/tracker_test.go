@@ -82,7 +82,7 @@ func TestIdleRunStallsAtItsDeadline(t *testing.T) {
 func TestCrashLoopStopsMovingStallDeadline(t *testing.T) {
 	declared, played := historytest.LoadRegion(t, `{name: db, machines: [m1]}`, "")
 	tracker := NewTracker(topology.New(declared), played, 0, 1)
-	const events = "1 start+exit db/0; 2 start+ready+exit db/0; 3 start+exit db/0; 4 start+exit db/0; 100 start+ready+exit db/0"
+	const events = "1 start+exit db/0; 2 start+ready+exit db/0; 3 start+exit db/0; 4 start+exit db/0; 100 start+ready+exit db/0; 101 start db/0"
 	for _, event := range historytest.ParseEvents(t, declared, events) {
 		tracker.Observe(&event)
 	}
