@@ -61,6 +61,10 @@ func TestPostgresKeepsItsRows(t *testing.T) {
 		t.Fatalf("the replay ended before the power cut:\n%s", log)
 	}
 	createFile("cut")
+	// A real power cut leaves no zombie, which PostgreSQL would take for the live owner of its lock file.
+	// Single-user mode writes its PID negated.
+	pid, _, _ := strings.Cut(strings.TrimPrefix(readFile(directory, "cluster", "postmaster.pid"), "-"), "\n")
+	cluster.WaitUntil(func() bool { return readFile("/proc", pid, "stat") == "" })
 	restorePower()
 	cluster.WaitForEvent("postgres/0", history.PreparationExit, 2)
 	cluster.WaitForEvent("assets/0", history.PreparationExit, 1)

@@ -22,10 +22,11 @@ func TestB1DependencyRestartsAlthoughItsDependentsHoldItsPower(t *testing.T) {
 	for index := range 24 {
 		services += fmt.Sprintf(`
 - {name: app%d, depends_on: [db], start_watts: 20, max_attempts: 1, machines: [m2], probe: {exec: [test, -e, connected]},
-   command: [sh, -c, "until [ $(wc -l <SHARED/db) -gt 1 ]; do sleep 0.5; done; : >connected; exec sleep 600"]}`, index)
+   command: [sh, -c, "echo $$ >>SHARED/apps; until [ $(wc -l <SHARED/db) -gt 1 ]; do sleep 0.5; done; : >connected; exec sleep 600"]}`, index)
 	}
 	cluster, shared := startRealServices(t, drilltest.FormatRegion(3, 2, 300, services))
-	cluster.WaitUntil(func() bool { cluster.GetProgress(); return len(cluster.ListEvents(history.ProcessStart)) == 1+15 })
+	// A start is recorded before its execve. Until that, the loss of db returns the grant without a stop.
+	cluster.WaitUntil(func() bool { return len(readPIDs(shared, "apps")) == 15 })
 	requireNoError(t, syscall.Kill(readPIDs(shared, "db")[0], syscall.SIGKILL))
 	waitForReadyCount(cluster, 25)
 	cluster.ExpectRecovery()
