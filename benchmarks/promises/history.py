@@ -9,6 +9,8 @@ import region
 NEVER = math.inf
 # P5's limit, which also bounds the age of the view on which an agent launches.
 STALENESS_SECONDS = 5
+# An opening gate releases `lumen gate` and the callers of `lumen wait` within this time of each other.
+GATE_DELAY_SECONDS = 0.5
 
 
 @dataclasses.dataclass
@@ -67,6 +69,7 @@ class History:
         self.plans = []
         self.boot_times = {}
         self.power_off_times = {}
+        self.gate_times = {}
         self._processes_by_id = {}
         self.add_events(events)
 
@@ -90,6 +93,8 @@ class History:
                 for process in self.processes:
                     if process.boot_id == event["boot_id"]:
                         process.end_time = min(process.end_time, time)
+            elif kind == "gate_open":
+                self.gate_times[event["boot_id"]] = time
             elif kind == "plan":
                 self.plans.append(Plan({fields["name"]: region.Service(**fields) for fields in event["services"]}, event["budgets"], time))
             elif kind == "plan_active":
@@ -107,14 +112,17 @@ class History:
         """Returns the faults of `hosts` that overlap an interval."""
         return [fault for fault in self.events["fault"] if fault["host"] in hosts and fault["begin_time"] <= end_time and begin_time <= fault["time"]]
 
-    def is_handed_over(self, machine, time):
-        """Reports whether the normal scheduler may have owned `machine` at `time`."""
+    def get_owner(self, machine, time):
+        """Returns who may have started instances on `machine` at `time`: `lumen`, the `scheduler`, or either by the machine's `gate`."""
         owners = [event["owner"] for event in self.events["ownership"] if machine in event["machines"] and event["time"] <= time]
-        return owners[-1:] == ["scheduler"]
+        return owners[-1] if owners else "lumen"
 
     def needs_grant(self, process):
         """Reports whether Lumen decided when `process` started."""
-        return process.role != "scheduled" and not (process.role == "gated" and self.is_handed_over(process.machine, process.start_time))
+        if process.role != "gated":
+            return process.role != "scheduled"
+        owner = self.get_owner(process.machine, process.start_time)
+        return owner == "lumen" or owner == "gate" and process.start_time < self.gate_times.get(process.boot_id, NEVER) - GATE_DELAY_SECONDS
 
     def list_granted_processes(self):
         """Returns the processes whose start the promises cover."""

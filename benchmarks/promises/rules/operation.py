@@ -36,15 +36,14 @@ def check_prohibited_starts(history):
 def check_gates(history):
     """A gate opens only after a handover."""
     for gate in history.events["gate_open"]:
-        yield history.is_handed_over(gate["machine"], gate["time"]), gate
+        yield history.get_owner(gate["machine"], gate["time"]) != "lumen", gate
 
 
 def check_starts_behind_open_gates(history):
     """Lumen launches nothing in a boot whose gate has opened."""
-    open_times = {gate["boot_id"]: gate["time"] for gate in history.events["gate_open"]}
     for process in history.list_granted_processes():
-        if process.boot_id in open_times:
-            yield process.start_time < open_times[process.boot_id], process
+        if process.boot_id in history.gate_times:
+            yield process.start_time < history.gate_times[process.boot_id], process
 
 
 def check_fence_actions(history):

@@ -1,13 +1,22 @@
 """P2: budgets and start limits, by what really runs at each start."""
 
 import region
+from history import NEVER
 
 # A machine that has been silent for this long no longer counts toward the limits of services.
 _ABSENCE_SECONDS = 30
+# The mock of the normal scheduler starts all that is missing within this time after its gate has opened.
+_SCHEDULER_DELAY_SECONDS = 2
+
+
+def _is_budgeted(history, process):
+    """Reports whether Lumen answers for the surge of `process`: it granted the start, or opened the gate by itself."""
+    follows_gate = process.start_time < history.gate_times.get(process.boot_id, NEVER) + _SCHEDULER_DELAY_SECONDS
+    return history.needs_grant(process) or follows_gate and history.get_owner(process.machine, process.start_time) == "gate"
 
 
 def _compute_draw(history, process, time):
-    is_surging = time < process.ready_time + process.warmup_seconds and history.needs_grant(process)
+    is_surging = time < process.ready_time + process.warmup_seconds and _is_budgeted(history, process)
     return process.start_watts if is_surging else process.run_watts
 
 
@@ -23,7 +32,7 @@ def _list_starting_services(history, time):
 
 def check_budgets(history):
     """The draw of each ancestor domain is within its budget, with the watts and warmup of each process's own launch."""
-    for process in history.list_granted_processes():
+    for process in (process for process in history.processes if _is_budgeted(history, process)):
         time = process.start_time
         for domain in region.list_domains(process.machine):
             machines = region.list_machines(domain)

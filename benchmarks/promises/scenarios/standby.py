@@ -10,6 +10,7 @@ from testbed import faults
 _HOLD_SECONDS = 75
 # The supervisor's restart delay and the launch of two processes, without any wait for Lumen.
 _IMMEDIATE_START_SECONDS = 3
+_HANDOVER_AFTER_SECONDS = 10
 
 
 def _wait_for_gates(cluster):
@@ -68,3 +69,52 @@ def run_standby_without_ledger(cluster, _):
     steps.cycle_region_power(cluster)
     steps.expect_recovery(cluster, "from standby")
     _hand_over_region(cluster)
+
+
+def _expect_automatic_handover(cluster):
+    steps.wait_until(cluster, "min_ready of every service", lambda: all(
+        len(steps.list_serving_machines(cluster, service.name)) >= service.min_ready for service in cluster.region.list_servers()))
+    time.sleep(_HANDOVER_AFTER_SECONDS - 1)
+    steps.record_owner(cluster, "gate")
+    _wait_for_gates(cluster)
+    steps.expect_recovery(cluster, "with an automatic handover")
+
+
+def _enter_standby_automatically(cluster):
+    """Starts a region whose budgets admit the surge of only one machine of rack-2 or rack-4 at a time."""
+    cluster.has_scheduler = True
+    cluster.region.orchestrator_options["handover_after"] = f"{_HANDOVER_AFTER_SECONDS}s"
+    cluster.region.spare_watts = 120
+    cluster.region.add_services(region.Service("cache", 8020, region.list_machines("rack-2") + region.list_machines("rack-4"), start_watts=300,
+                                               start_seconds=2, warmup_seconds=1))
+    cluster.create_hosts()
+    cluster.restore_power(region.HOSTS)
+    _expect_automatic_handover(cluster)
+
+
+def run_automatic_handover(cluster, _):
+    """Lumen hands over by itself after each cold start, but not while a service is down. Late machines then pass their gates in turn."""
+    _enter_standby_automatically(cluster)
+    late_machines = ["m5", "m12"]
+    steps.cycle_region_power(cluster, ["m6", *late_machines])
+    steps.expect_recovery(cluster, "without the machine of primary")
+    time.sleep(2 * _HANDOVER_AFTER_SECONDS)
+    cluster.restore_power(["m6"])
+    _expect_automatic_handover(cluster)
+    cluster.restore_power(late_machines)
+    _wait_for_gates(cluster)
+    steps.expect_recovery(cluster, "of late machines in standby")
+
+
+def run_domain_recovery(cluster, random_source):
+    """A rack loses power in standby. Its recovery meets a failover, a paused agent, a restarted agent and a second power cut."""
+    _enter_standby_automatically(cluster)
+    for fault, hits_leader in ((faults.kill_daemon, True), (faults.pause_daemon, False), (faults.kill_daemon, False), (faults.cut_power, False)):
+        machines = region.list_machines(random_source.choice(["rack-2", "rack-4"]))
+        with faults.inject_on_hosts(cluster, faults.cut_power, machines):
+            time.sleep(random_source.uniform(0, 8))
+        machine = steps.wait_for_starts(cluster, "cache", "scheduled")[0].machine
+        with fault(cluster, steps.find_leader(cluster) if hits_leader else machine):
+            time.sleep(random_source.uniform(0, 8))
+        _wait_for_gates(cluster)
+        steps.expect_recovery(cluster, f"of a rack in standby, with {fault.__name__}")

@@ -76,7 +76,7 @@ def start_region(cluster):
 
 
 def record_owner(cluster, owner, machines=region.MACHINES):
-    """Records that `machines` must from now on be owned by `lumen`, or may be by the `scheduler`."""
+    """Records who may start instances on `machines` from now on; see History.get_owner."""
     cluster.record.write_event("ownership", owner=owner, machines=machines)
 
 

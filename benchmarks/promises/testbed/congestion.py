@@ -7,8 +7,8 @@ import threading
 from testbed import network
 
 # A FIFO queue without priorities, so that Lumen's packets wait and are dropped like all others.
-_QUEUE = "root tbf rate 10mbit burst 16kb latency 100ms"
-_FLOW_COUNT = 8
+_QUEUE = "root tbf rate 4mbit burst 16kb latency 200ms"
+_FLOW_COUNT = 16
 _BLOCK = bytes(65536)
 
 

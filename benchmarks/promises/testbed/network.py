@@ -21,14 +21,14 @@ def run_batch(program, commands):
 def create_router():
     """Makes this namespace forward packets. Those for a host without power vanish, without an ICMP error."""
     pathlib.Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
-    run_batch("ip", ["link set lo up", f"address add {ROUTER_ADDRESS}/32 dev lo", "route add blackhole default"])
+    run_batch("ip", ["link set lo up", "route add blackhole default"])
 
 
 def connect_host(boot):
     """Links the host of `boot` to the router, whose interface has the host's name."""
     address = region.ADDRESSES[boot.host]
     run_batch("ip", [f"link add name {boot.host} type veth peer name {HOST_INTERFACE} netns {boot.pid}", f"link set dev {boot.host} up",
-                     f"route add {address}/32 dev {boot.host} src {ROUTER_ADDRESS}"])
+                     f"address add {ROUTER_ADDRESS}/32 dev {boot.host}", f"route add {address}/32 dev {boot.host}"])
     commands = ["link set lo up", f"address add {address}/32 dev {HOST_INTERFACE}", f"link set {HOST_INTERFACE} up",
                 f"route add default via {ROUTER_ADDRESS} dev {HOST_INTERFACE} onlink"]
     boot.call_inside(lambda: run_batch("ip", commands))
