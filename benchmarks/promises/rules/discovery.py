@@ -10,6 +10,8 @@ from rules import bounds
 
 # The time that a machine gets to be confirmed again after its fault has ended.
 _RECONNECT_SECONDS = 15
+# A leader that is cut off from the machines suspends them before it hands over; see docs/consensus.md.
+_TRANSFER_SECONDS = 9
 # None is a lookup without a reply.
 _DOCUMENTED_STATUSES = {"http": (None, 200, 503), "dns": (None, 0, 2)}
 _UNKNOWN_NAME_STATUSES = {"http": 404, "dns": 3}
@@ -54,6 +56,14 @@ def _match_healthy_processes(history):
                 yield process, answer
 
 
+def _may_be_suspended(history, machine, answer):
+    """Reports whether a fault may have kept the leader from hearing `machine`."""
+    own_faults = history.list_faults([machine], answer["send_time"] - _RECONNECT_SECONDS, answer["time"])
+    node_faults = history.list_faults(region.NODES, answer["send_time"], answer["time"])
+    return (any(fault["name"] not in _HARMLESS_FAULTS for fault in own_faults)
+            or any(fault["name"] == "isolate_from_machines" and answer["send_time"] < fault["begin_time"] + _TRANSFER_SECONDS for fault in node_faults))
+
+
 def check_only_ready_instances(history):
     """An answer lists only instances that have been ready, with their ports."""
     for answer, machine, expiry_times in _match_entries(history):
@@ -68,14 +78,11 @@ def check_failed_instances(history):
 
 
 def check_healthy_instances(history):
-    """A healthy instance stays in all answers, whatever happens to other hosts, and to its own machine's disk and bandwidth."""
+    """A healthy instance stays in all answers, also beside faults of other hosts, and of its own machine's disk and bandwidth."""
     for process, answer in _match_healthy_processes(history):
-        if process.machine in answer["machines"]:
-            yield True, process, answer
-            continue
-        faults = history.list_faults([process.machine], answer["send_time"] - _RECONNECT_SECONDS, answer["time"])
-        if all(fault["name"] in _HARMLESS_FAULTS for fault in faults):
-            yield False, process, answer
+        is_listed = process.machine in answer["machines"]
+        if is_listed or not _may_be_suspended(history, process.machine, answer):
+            yield is_listed, process, answer
 
 
 def check_empty_answers(history):

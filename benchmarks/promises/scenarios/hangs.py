@@ -44,14 +44,6 @@ def run_agent_disks(cluster, random_source):
         steps.expect_recovery(cluster, f"after {fault.__name__}")
 
 
-def _isolate_from_machines(cluster, host):
-    return faults.isolate_host(cluster, host, region.MACHINES)
-
-
-def _isolate_from_nodes(cluster, host):
-    return faults.isolate_host(cluster, host, region.NODES)
-
-
 def _inject_leader_faults(cluster, random_source, leader_faults):
     steps.start_region(cluster)
     for fault in leader_faults:
@@ -69,4 +61,5 @@ def run_leader_disks(cluster, random_source):
 
 def run_leader_partitions(cluster, random_source):
     """Instances restart while the leader is paused, or cut off from the machines, the other nodes or all input."""
-    _inject_leader_faults(cluster, random_source, (_isolate_from_machines, _isolate_from_nodes, faults.drop_inbound_packets, faults.pause_daemon))
+    _inject_leader_faults(cluster, random_source,
+                          (faults.isolate_from_machines, faults.isolate_from_nodes, faults.drop_inbound_packets, faults.pause_daemon))

@@ -9,6 +9,7 @@ from testbed import faults, network
 
 _RELAY_PORT = 7430
 _LEDGER_PORT = 7401
+_UPSTREAM_FAULTS = (faults.pause_daemon, faults.isolate_host, faults.isolate_from_nodes, faults.kill_daemon, faults.freeze_disk, faults.cut_power)
 
 
 def _find_relays(cluster):
@@ -57,25 +58,31 @@ def run_full_leader_link(cluster, random_source):
 
 
 def run_full_relay_links(cluster, random_source):
-    """Machines die and return while other traffic fills the relays' links. Then the relays receive no bulk data at all."""
+    """Machines die and return while other traffic fills the relays' links."""
     steps.start_region(cluster)
     relays = _find_relays(cluster)
     _recover_beside_full_links(cluster, random_source, relays, relays)
-    with _expect_no_election(cluster, "with starved relays"), faults.inject_on_hosts(cluster, faults.starve_link, _find_relays(cluster)):
-        faults.crash_processes(cluster, random_source.sample(cluster.list_processes("web"), 2))
-        time.sleep(2 * steps.OBSERVATION_SECONDS)
-    steps.expect_recovery(cluster, "after the relays were starved")
+
+
+def run_starved_links(cluster, random_source):
+    """A switch delivers only priority packets to a machine, and then to the relays. Their instances stay in the answers of others."""
+    steps.start_region(cluster)
+    relays = _find_relays(cluster)
+    for machines in ([random_source.choice(region.exclude_hosts(region.MACHINES, relays))], relays):
+        with _expect_no_election(cluster, f"with starved links of {machines}"), faults.inject_on_hosts(cluster, faults.starve_link, machines):
+            faults.crash_processes(cluster, random_source.sample(cluster.list_processes("web"), 2))
+            time.sleep(2 * steps.OBSERVATION_SECONDS)
+        steps.expect_recovery(cluster, f"after starved links of {machines}")
 
 
 def run_view_servers(cluster, random_source):
     """The follower that serves a relay's view fails in each way. No lookup may fail."""
     steps.start_region(cluster)
     relays = _find_relays(cluster)
-    for fault, *arguments in ((faults.pause_daemon,), (faults.isolate_host,), (faults.isolate_host, region.NODES), (faults.kill_daemon,),
-                              (faults.freeze_disk,), (faults.cut_power,)):
+    for fault in _UPSTREAM_FAULTS:
         follower = _find_view_server(cluster, random_source.choice(relays))
         with steps.require_answers(cluster):
-            with fault(cluster, follower, *arguments):
+            with fault(cluster, follower):
                 faults.crash_processes(cluster, random_source.sample(cluster.list_processes("web"), 2))
                 time.sleep(steps.OBSERVATION_SECONDS)
                 steps.expect_recovery(cluster, f"during {fault.__name__} of a follower")
@@ -88,10 +95,9 @@ def run_relay_faults(cluster, random_source):
     for service in ("locker", "primary"):
         del cluster.region.services[service]
     steps.start_region(cluster)
-    for fault, *arguments in ((faults.pause_daemon,), (faults.isolate_host,), (faults.isolate_host, region.NODES), (faults.kill_daemon,),
-                              (faults.cut_power,)):
+    for fault in _UPSTREAM_FAULTS:
         relay = random_source.choice(_find_relays(cluster))
         with steps.require_answers(cluster, region.exclude_hosts(region.MACHINES, [relay])):
-            with fault(cluster, relay, *arguments):
+            with fault(cluster, relay):
                 time.sleep(steps.OBSERVATION_SECONDS)
             steps.expect_recovery(cluster, f"after {fault.__name__} of a relay")

@@ -19,10 +19,10 @@ def _record_fault(inject_fault):
 
     @contextlib.contextmanager
     @functools.wraps(inject_fault)
-    def inject_recorded_fault(cluster, host, *arguments):
+    def inject_recorded_fault(cluster, host):
         times = {"begin_time": record.read_clock()}
         try:
-            with inject_fault(cluster, host, *arguments):
+            with inject_fault(cluster, host):
                 times["injected_time"] = record.read_clock()
                 try:
                     yield
@@ -77,10 +77,26 @@ def _drop_packets(paths):
         network.change_blackholes("delete", paths)
 
 
+def _list_paths(host, peers):
+    return [path for peer in peers if peer != host for path in ((host, peer), (peer, host))]
+
+
 @_record_fault
-def isolate_host(cluster, host, peers=region.HOSTS):
-    """Drops all packets between the host and `peers`."""
-    yield from _drop_packets([path for peer in peers if peer != host for path in ((host, peer), (peer, host))])
+def isolate_host(cluster, host):
+    """Drops all packets between the host and the others."""
+    yield from _drop_packets(_list_paths(host, region.HOSTS))
+
+
+@_record_fault
+def isolate_from_nodes(cluster, host):
+    """Drops all packets between the host and the ledger nodes."""
+    yield from _drop_packets(_list_paths(host, region.NODES))
+
+
+@_record_fault
+def isolate_from_machines(cluster, host):
+    """Drops all packets between the host and the machines."""
+    yield from _drop_packets(_list_paths(host, region.MACHINES))
 
 
 @_record_fault
