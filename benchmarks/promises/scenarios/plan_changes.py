@@ -1,10 +1,14 @@
 """Plan changes that meet restarts, hangs and machines that miss them."""
 
+import itertools
+import re
 import time
 
 import region
-from scenarios import steps
+from scenarios import standby, steps
 from testbed import faults
+
+_ABSENT_MACHINES = ["m3", "m5", "m7", "m12"]
 
 
 def run_plan_changes(cluster, random_source):
@@ -37,21 +41,40 @@ def _replace_jobs(cluster, random_source, version, required_machines=()):
                                 region.Service("worker", 8020, machines[:4], start_watts=2, run_watts=1, start_seconds=0.1))
 
 
+def _prepare_absences(cluster, random_source):
+    """Declares the first jobs, and returns a context in which each of _ABSENT_MACHINES is silent for another cause."""
+    for version in (0, 1):
+        _replace_jobs(cluster, random_source, version, _ABSENT_MACHINES)
+    causes = random_source.sample([faults.pause_daemon, faults.isolate_host, faults.kill_daemon, faults.cut_power], len(_ABSENT_MACHINES))
+    return faults.inject_on_hosts(cluster, lambda _, machine: causes.pop()(cluster, machine), _ABSENT_MACHINES)
+
+
+def _apply_until_rows_are_reused(cluster, random_source):
+    """Applies 40 changes, which remove at least 240 instances. Returns the services that now hold some of their rows."""
+    for version in range(2, 42):
+        _replace_jobs(cluster, random_source, version)
+        cluster.operator.apply_plan(cluster.region, "--stop-removed")
+        time.sleep(0.5)
+        faults.crash_processes(cluster, [process for process in cluster.list_processes(f"job-{version - 2}")
+                                         if process.role == "scheduled" and process.machine not in _ABSENT_MACHINES])
+    steps.expect_recovery(cluster, "after 40 plan changes", excluded_machines=_ABSENT_MACHINES)
+    summary = next(check["summary"] for check in cluster.operator.read_json("doctor")["checks"] if check["name"] == "plan_rows")
+    steps.expect_condition(cluster, f"rows are reused: {summary}", all(int(row_count) < 240 for row_count in re.findall(r"\d+", summary)))
+    return ["job-40", "job-41"]
+
+
 def run_reclaimed_ids(cluster, random_source):
-    """Four machines miss 40 plan changes that remove their instances. What they then report must not count for the new holders of those IDs."""
-    absences = dict(zip(("m3", "m5", "m7", "m12"), random_source.sample([faults.pause_daemon, faults.isolate_host, faults.kill_daemon, faults.cut_power], 4)))
-    _replace_jobs(cluster, random_source, 0, absences)
-    _replace_jobs(cluster, random_source, 1, absences)
+    """Machines miss the changes that remove their running and their stopped instances. Nothing of those may pass to the new holders of the IDs."""
+    absences = _prepare_absences(cluster, random_source)
     steps.start_region(cluster)
-    with faults.inject_on_hosts(cluster, lambda _, machine: absences[machine](cluster, machine), absences):
-        for version in range(2, 42):
-            _replace_jobs(cluster, random_source, version)
-            cluster.operator.apply_plan(cluster.region, "--stop-removed")
-            time.sleep(1)
-        steps.expect_recovery(cluster, "after 40 plan changes", excluded_machines=absences)
-        # With the new holders down and paused, a report that is taken for theirs shows in answers.
+    with steps.record_interval(cluster, "stop", services=["job-1"]):
+        cluster.operator.run_control("stop", "job-1")
+        time.sleep(2)
+    with absences:
+        new_holders = _apply_until_rows_are_reused(cluster, random_source)
+        # While the new holders are down, a report that is taken for theirs shows in answers.
         cluster.operator.run_control("pause")
-        faults.crash_processes(cluster, cluster.list_processes("job-40") + cluster.list_processes("job-41"))
+        faults.crash_processes(cluster, [process for process in cluster.list_processes() if process.service in new_holders])
     time.sleep(steps.OBSERVATION_SECONDS)
     cluster.operator.run_control("resume")
     steps.expect_recovery(cluster, "of the late machines")
@@ -59,3 +82,18 @@ def run_reclaimed_ids(cluster, random_source):
                      lambda: all(process.service in cluster.region.services for process in cluster.list_processes()))
     steps.cycle_region_power(cluster)
     steps.expect_recovery(cluster, "with the last plan")
+
+
+def run_reclaimed_ids_in_standby(cluster, random_source):
+    """The same for instances of the normal scheduler. They have no grant, so their IDs are reused while they still pass their probes."""
+    absences = _prepare_absences(cluster, random_source)
+    standby.enter_standby(cluster)
+    faults.crash_processes(cluster, cluster.list_processes("job-0") + cluster.list_processes("job-1"))
+    steps.expect_recovery(cluster, "by the normal scheduler")
+    with absences:
+        new_holders = _apply_until_rows_are_reused(cluster, random_source)
+        cluster.retired_instances.update(itertools.product(new_holders, region.MACHINES))
+        faults.crash_processes(cluster, [process for process in cluster.list_processes() if process.service in new_holders])
+    time.sleep(steps.OBSERVATION_SECONDS)
+    cluster.retired_instances.clear()
+    steps.expect_recovery(cluster, "of the late machines")

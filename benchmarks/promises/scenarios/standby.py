@@ -24,7 +24,8 @@ def _hand_over_region(cluster, *flags):
     _wait_for_gates(cluster)
 
 
-def _enter_standby(cluster):
+def enter_standby(cluster):
+    """Starts the region, and hands it over."""
     cluster.has_scheduler = True
     steps.start_region(cluster)
     _hand_over_region(cluster)
@@ -32,7 +33,7 @@ def _enter_standby(cluster):
 
 def run_holds(cluster, _):
     """An instance that the normal scheduler has retired is not started by two recoveries, until an operator names it."""
-    _enter_standby(cluster)
+    enter_standby(cluster)
     cluster.retired_instances.add(("primary", cluster.region.services["primary"].machines[0]))
     faults.crash_processes(cluster, cluster.list_processes("primary"))
     with steps.prohibit_starts(cluster, ["primary"], "held"):
@@ -55,7 +56,7 @@ def _expect_immediate_restarts(cluster, description):
 
 def run_standby_without_ledger(cluster, _):
     """In standby, gated instances start at once while the ledger is down, and while their agents are dead or paused too."""
-    _enter_standby(cluster)
+    enter_standby(cluster)
     machines = cluster.region.services["pod"].machines + cluster.region.services["task"].machines
     with faults.inject_on_hosts(cluster, faults.cut_power, region.NODES):
         _expect_immediate_restarts(cluster, "without a ledger")
