@@ -11,11 +11,13 @@ _HOLD_SECONDS = 75
 # The supervisor's restart delay and the launch of two processes, without any wait for Lumen.
 _IMMEDIATE_START_SECONDS = 3
 _HANDOVER_AFTER_SECONDS = 10
+# An instance that no probe sees ready is charged for 2 minutes after its gate has opened, and other gates may wait for those watts.
+_GATE_TIMEOUT_SECONDS = 120 + steps.RECOVERY_TIMEOUT_SECONDS
 
 
 def _wait_for_gates(cluster):
     boot_ids = {boot.boot_id for host, boot in cluster.boots.items() if host in region.MACHINES}
-    steps.wait_until(cluster, "all gates open", lambda: boot_ids <= {gate["boot_id"] for gate in cluster.read_history().events["gate_open"]})
+    steps.wait_until(cluster, "all gates open", lambda: boot_ids <= set(cluster.read_history().gate_times), _GATE_TIMEOUT_SECONDS)
 
 
 def _hand_over_region(cluster, *flags):
@@ -81,11 +83,11 @@ def _expect_automatic_handover(cluster):
     steps.expect_recovery(cluster, "with an automatic handover")
 
 
-def _enter_standby_automatically(cluster):
-    """Starts a region whose budgets admit the surge of only one machine of rack-2 or rack-4 at a time."""
+def _enter_standby_automatically(cluster, spare_watts=120):
+    """Starts a region whose budgets, by default, admit the surge of only one machine of rack-2 or rack-4 at a time."""
     cluster.has_scheduler = True
     cluster.region.orchestrator_options["handover_after"] = f"{_HANDOVER_AFTER_SECONDS}s"
-    cluster.region.spare_watts = 120
+    cluster.region.spare_watts = spare_watts
     cluster.region.add_services(region.Service("cache", 8020, region.list_machines("rack-2") + region.list_machines("rack-4"), start_watts=300,
                                                start_seconds=2, warmup_seconds=1))
     cluster.create_hosts()
@@ -119,3 +121,14 @@ def run_domain_recovery(cluster, random_source):
             time.sleep(random_source.uniform(0, 8))
         _wait_for_gates(cluster)
         steps.expect_recovery(cluster, f"of a rack in standby, with {fault.__name__}")
+
+
+def run_closed_gate(cluster, _):
+    """A rack reboots in standby, and the surge of none of its machines fits. After over a minute, `lumen arm` starts their instances in turn."""
+    _enter_standby_automatically(cluster, spare_watts=0)
+    machines = region.list_machines("rack-2")
+    with faults.inject_on_hosts(cluster, faults.cut_power, machines):
+        steps.record_owner(cluster, "lumen", machines)
+    time.sleep(_HOLD_SECONDS)
+    cluster.operator.run_control("arm")
+    steps.expect_recovery(cluster, "of a rack behind closed gates")
