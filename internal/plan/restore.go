@@ -7,9 +7,9 @@ import (
 	"lumen.example/lumen.git/internal/base/region"
 )
 
-// Restore replaces all declarations by those of a predecessor of the active plan. What has lost its row
-// since then gets another.
-func (s *Successor) Restore(earlier *Plan) {
+// Restore replaces all declarations by those of a predecessor of the active plan, and returns the new ID of each
+// service that it declares. What has lost its row since then gets another.
+func (s *Successor) Restore(earlier *Plan) []region.ServiceID {
 	mapping := s.matchNames(earlier)
 	s.replaceDeclarations(earlier, mapping)
 	ids := s.matchEarlierRows(earlier, mapping)
@@ -35,6 +35,7 @@ func (s *Successor) Restore(earlier *Plan) {
 		}
 	}
 	convertIDs()
+	return mapping.services
 }
 
 // matchEarlierRows returns, by ID of earlier, the active row with the same data directory, or noInstance:

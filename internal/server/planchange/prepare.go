@@ -156,14 +156,22 @@ func (b *builder) declareManifest(request *client.PlanChange) error {
 		}
 	}
 	useRecordedDurations(b.State, declared.Plan)
-	b.event.Action, b.launches = ActionApply, datadir.Launches{}
-	for declaredID, id := range b.successor.Declare(declared.Plan, !request.RevertMoves) {
-		b.launches[id] = declared.Launches[region.ServiceID(declaredID)]
-	}
-	if launch, isDeclared := declared.Launches[manifest.OrchestratorID]; isDeclared {
-		b.launches[manifest.OrchestratorID] = launch
-	}
+	b.event.Action, b.launches = ActionApply, convertLaunches(declared, b.successor.Declare(declared.Plan, !request.RevertMoves))
 	return nil
+}
+
+// convertLaunches returns the launch fields of what source declares, under the service IDs of the successor.
+func convertLaunches(source *datadir.PlanFiles, ids []region.ServiceID) datadir.Launches {
+	launches := make(datadir.Launches, len(ids))
+	for sourceID, id := range ids {
+		if source.Plan.Services[sourceID].Admission != plan.Removed {
+			launches[id] = source.Launches[region.ServiceID(sourceID)]
+		}
+	}
+	if launch, isDeclared := source.Launches[manifest.OrchestratorID]; isDeclared {
+		launches[manifest.OrchestratorID] = launch
+	}
+	return launches
 }
 
 func (b *builder) restoreVersion(version plan.Version) error {
@@ -178,7 +186,7 @@ func (b *builder) restoreVersion(version plan.Version) error {
 			return err
 		}
 	}
-	b.event.Action, b.event.Target, b.launches = ActionRollback, fmt.Sprint("version ", version), earlier.Launches
-	b.successor.Restore(earlier.Plan)
+	b.event.Action, b.event.Target = ActionRollback, fmt.Sprint("version ", version)
+	b.launches = convertLaunches(earlier, b.successor.Restore(earlier.Plan))
 	return nil
 }
