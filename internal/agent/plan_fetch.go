@@ -71,10 +71,16 @@ func (p *process) selectPlanSources(active *plan.Plan) func() []link.Upstream {
 	}
 	return func() []link.Upstream {
 		if time.Since(startTime) < relayFetchTimeout && p.usesRelay.Load() {
-			return shuffleUpstreams(relays)
+			return orderRelays(relays, int(p.plans.upstream.Load()))
 		}
 		return slices.Concat(p.listNodesInRandomOrder(), relays)
 	}
+}
+
+// orderRelays begins with the relay in use, if that is one of them. Any other may be dead, and would delay the change by a timeout.
+func orderRelays(relays []link.Upstream, usedIndex int) []link.Upstream {
+	first := max(0, usedIndex) % len(relays)
+	return slices.Concat(relays[first:], relays[:first])
 }
 
 func (p *process) fetchPlan(ctx context.Context, source link.Upstream, revision plan.Revision) (files datadir.PlanFiles, err error) {

@@ -27,6 +27,7 @@ type planSwitch struct {
 	nextSpecs    map[region.InstanceID]supervisor.Spec
 	// incomplete is the plan of the fetch in progress. The relay serves it while the machine waits for its own launch fields.
 	incomplete atomic.Pointer[datadir.PlanFiles]
+	upstream   atomic.Int32 // the feed.UpstreamIndex in use
 
 	needed      plan.Revision // of next, or of the fetch in progress
 	cancelFetch context.CancelFunc
@@ -66,6 +67,7 @@ func (p *process) setActiveFiles(files *datadir.PlanFiles) {
 // followPlans must be called between each input of the core and its Flush.
 func (p *process) followPlans(ctx context.Context, core *Core, runner supervisor.Runner) {
 	s := &p.plans
+	s.upstream.Store(int32(core.subscription.GetUpstream()))
 	if core.View().Plan() != s.active.Load().Plan {
 		p.activateNextPlan(runner)
 		p.offerPlans(core)

@@ -111,5 +111,8 @@ func (s *Subscription) holdNeededPlan() {
 	}
 }
 
+// GetUpstream returns the upstream in use, which is the best source of a plan. It is negative if there is none.
+func (s *Subscription) GetUpstream() UpstreamIndex { return s.selector.current }
+
 // InheritPlans continues with what an earlier subscription of the same view knew of plans.
 func (s *Subscription) InheritPlans(earlier *Subscription) { s.plans = earlier.plans }
