@@ -21,7 +21,7 @@ import (
 
 const (
 	// currentFixture has the formats that this build writes. Its keys protect nothing.
-	currentFixture = "testdata/cluster-1"
+	currentFixture = "testdata/cluster-2"
 	// contentFile is what the build that wrote a fixture found in it.
 	contentFile = "content.txt"
 )

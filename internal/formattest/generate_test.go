@@ -19,7 +19,7 @@ import (
 	"lumen.example/lumen.git/internal/plan"
 )
 
-var generatedDirectory = flag.String("generate", "", "write a new fixture to this `directory`, such as testdata/cluster-2")
+var generatedDirectory = flag.String("generate", "", "write a new fixture to this `directory`, such as testdata/cluster-3")
 
 // Add a fixture when a format changes. Never replace one that a released build has written.
 func TestGenerateFixture(t *testing.T) {

@@ -94,6 +94,7 @@ func TestFileOfLaterBuildIsRefusedAndKept(t *testing.T) {
 			host: machineDirectory, pattern: "instances/state/*.record", edit: replaceBy(fmt.Appendf(nil, "%08x %s\n", crc32.ChecksumIEEE(document), document)),
 		},
 		"snapshot file": {host: nodeDirectory, pattern: "raft/store/snapshot-*", edit: raiseHeader},
+		"watermark":     {host: nodeDirectory, pattern: "raft/store/watermark", edit: raiseHeader},
 		"snapshot": {host: nodeDirectory, pattern: "raft/store/snapshot-*", edit: func(t *testing.T, path string) {
 			requireNoError(t, storage.WriteChecksummedFile(vfs.Default, path, encodeLaterVersion(&lumenpb.LedgerSnapshot{})))
 		}},
