@@ -17,7 +17,10 @@ import (
 	"lumen.example/lumen.git/internal/plan"
 )
 
-const logTimeout, logPollInterval = 2 * time.Minute, 10 * time.Millisecond
+const (
+	logTimeout, logPollInterval       = 2 * time.Minute, 10 * time.Millisecond
+	handoverTimeout, maxHandoverCount = 10 * time.Second, 6
+)
 
 // host is the process of a ledger node or an agent.
 type host struct {
@@ -57,11 +60,6 @@ func (c *cluster) startHosts(ctx context.Context, declared *manifest.Manifest) (
 		}
 	}
 	configPath := filepath.Join(*outputDirectory, "operator.yaml")
-	handover := exec.CommandContext(ctx, *binaryPath, "handover", "--force", "--reason", "benchmark")
-	handover.Env = append(os.Environ(), "LUMEN_CONFIG="+configPath)
-	if output, err := handover.CombinedOutput(); err != nil {
-		return fmt.Errorf("lumen handover: %w: %s", err, output)
-	}
 	for _, machine := range declared.Machines[:agentCount] {
 		waitDirectory := filepath.Join(*outputDirectory, "wait-"+machine.Name)
 		if err := startHost(&c.agents, "agent", "machines/"+machine.Name, "--discovery-address", machine.Address.String(), "--wait-directory", waitDirectory); err != nil {
@@ -71,6 +69,23 @@ func (c *cluster) startHosts(ctx context.Context, declared *manifest.Manifest) (
 	c.operator, err = client.NewOperator(configPath)
 	if err != nil {
 		return err
+	}
+	// With most machines silent, the first registration of an agent ends standby again.
+	for range maxHandoverCount {
+		if err = c.handOver(ctx, configPath); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+func (c *cluster) handOver(ctx context.Context, configPath string) error {
+	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
+	defer cancel()
+	handover := exec.CommandContext(ctx, *binaryPath, "handover", "--force", "--reason", "benchmark")
+	handover.Env = append(os.Environ(), "LUMEN_CONFIG="+configPath)
+	if output, err := handover.CombinedOutput(); err != nil {
+		return fmt.Errorf("lumen handover: %w: %s", err, output)
 	}
 	return c.waitForAgents(ctx, "gate open")
 }
