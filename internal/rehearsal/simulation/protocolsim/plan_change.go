@@ -113,7 +113,7 @@ func (s *simulation) drawChangedManifest() *manifest.Manifest {
 		changeReplacements(random, &changed)
 	}
 	if s.settings.reclaimsRows {
-		s.addTransientInstances(&changed)
+		s.addTransientRows(&changed)
 	}
 	changed.Orchestrator.DependsOn = nil
 	return &changed

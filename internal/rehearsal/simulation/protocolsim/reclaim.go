@@ -1,6 +1,8 @@
 package protocolsim
 
 import (
+	"fmt"
+	"net/netip"
 	"slices"
 
 	"lumen.example/lumen.git/internal/base/region"
@@ -21,13 +23,18 @@ func (s *simulation) reclaimRows(successor *plan.Successor, state *ledger.State)
 	}
 }
 
-// addTransientInstances adds instances that the next manifest most likely removes.
-func (s *simulation) addTransientInstances(changed *manifest.Manifest) {
+// addTransientRows adds what the next manifest most likely removes. The machine never boots.
+func (s *simulation) addTransientRows(changed *manifest.Manifest) {
+	name := fmt.Sprint("transient", len(s.plans.encoded))
+	service := drawService(s.random, len(changed.Machines))
+	service.Name, service.Instances, service.MinReady = name, nil, 1
+	changed.Services = append(changed.Services, service)
 	for id := range changed.Services {
 		if service := &changed.Services[id]; s.random.drawChance(0.6) {
 			service.Instances = append(slices.Clip(service.Instances), manifest.Instance{Machine: region.MachineID(s.random.IntN(len(changed.Machines)))})
 		}
 	}
+	changed.Machines = append(changed.Machines, manifest.Machine{Name: name, Address: netip.IPv6Loopback()})
 }
 
 // checkReusedRows requires that no process carries an ID that next gives to another instance, and drops the saved states with that ID.
