@@ -2,7 +2,6 @@ package input
 
 import (
 	"math"
-	"runtime"
 	"strings"
 
 	"github.com/agnivade/levenshtein"
@@ -67,7 +66,7 @@ type NameIndex struct {
 	IsIncomplete bool
 
 	kind           string
-	indexes        map[string]int
+	indexes        nameTable
 	names          []string
 	positions      []Position
 	totalLength    int
@@ -77,12 +76,12 @@ type NameIndex struct {
 
 // NewNameIndex returns an empty index. Messages call its objects kind, such as "machine".
 func NewNameIndex(kind string) *NameIndex {
-	return &NameIndex{kind: kind, indexes: map[string]int{}, unknownCounts: map[string]int{}}
+	return &NameIndex{kind: kind, indexes: newNameTable(), unknownCounts: map[string]int{}}
 }
 
 // Add assigns the next index to a name that is known to be valid and unique.
 func (n *NameIndex) Add(name string) {
-	n.indexes[strings.ToLower(name)] = len(n.names)
+	n.indexes.setIndex(strings.ToLower(name), len(n.names))
 	n.names = append(n.names, name)
 	n.positions = append(n.positions, Position{})
 	n.totalLength += len(name)
@@ -93,7 +92,7 @@ func (n *NameIndex) Add(name string) {
 func (n *NameIndex) Declare(value Value) string {
 	// A copy releases the row that contains the name, and keeps the map's keys close in memory.
 	name := strings.Clone(value.Require().ParseName())
-	if previous, found := n.indexes[strings.ToLower(name)]; found && name != "" {
+	if previous, found := n.indexes.getIndex(strings.ToLower(name)); found && name != "" {
 		value.Reportf("duplicate %s name %.80q; %.80q is declared at %s", n.kind, name, n.names[previous], n.positions[previous])
 	}
 	n.Add(name)
@@ -103,21 +102,11 @@ func (n *NameIndex) Declare(value Value) string {
 
 // Find returns the index of name.
 func (n *NameIndex) Find(name string) (int, bool) {
-	index, found := n.indexes[name]
+	index, found := n.indexes.getIndex(name)
 	if !found {
-		index, found = n.indexes[strings.ToLower(name)]
+		index, found = n.indexes.getIndex(strings.ToLower(name))
 	}
 	return index, found
-}
-
-// prefetchColumn loads the entries of the cells at columnIndex into the CPU cache, as column.Prefetch does for a slice.
-func (n *NameIndex) prefetchColumn(rows []parsedRow, columnIndex int) {
-	for i := range rows {
-		if cells := rows[i].cells; columnIndex < len(cells) {
-			index := n.indexes[cells[columnIndex]]
-			runtime.KeepAlive(&index)
-		}
-	}
 }
 
 // Resolve returns the index of the name in value, or reports that it is missing or unknown.

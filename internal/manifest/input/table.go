@@ -26,7 +26,7 @@ type Columns struct {
 	nameIndexes map[string]*NameIndex // by column
 }
 
-// WithNames says, by column, in which index the caller resolves the cells. It changes no result: ReadTable looks up
+// WithNames says, by column, in which index the caller resolves the cells. It changes no result: ReadTable prefetches
 // the names of many rows at once, since a large index outgrows the CPU cache (journal/command-timing.md).
 func (c Columns) WithNames(indexes map[string]*NameIndex) Columns {
 	c.nameIndexes = indexes
@@ -108,11 +108,17 @@ var errSeveralRows = errors.New(`a quote opens a cell that includes the next row
 
 // parseRows takes the text after header. It ends after errRowTooLarge, and continues after other errors.
 func parseRows(text []byte, header tableHeader) iter.Seq[parsedRow] {
+	const cellsPerAllocation = 1024
 	return func(yield func(parsedRow) bool) {
 		reader := newCSVReader(text, header.delimiter)
-		reader.ReuseRecord = false
+		var storage []string // one allocation holds the cells of many rows
 		for {
 			row, exists := reader.parseRow(text, header)
+			if len(row.cells) > len(storage) {
+				storage = make([]string, len(row.cells)+cellsPerAllocation)
+			}
+			cellCount := copy(storage, row.cells) // the reader reuses its slice
+			row.cells, storage = storage[:cellCount], storage[cellCount:]
 			if !exists || !yield(row) || errors.Is(row.err, errRowTooLarge) {
 				return
 			}
@@ -156,7 +162,7 @@ func (s *source) readRows(text []byte, header tableHeader, columns Columns, visi
 	for batch := range parallel.ReadAhead(parseRows(text, header)) {
 		for index, name := range header.names {
 			if names := columns.nameIndexes[name]; names != nil {
-				names.prefetchColumn(batch, index)
+				names.indexes.prefetchColumn(batch, index)
 			}
 		}
 		for _, parsed := range batch {

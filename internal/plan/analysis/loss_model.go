@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
@@ -156,6 +157,7 @@ func (m *lossModel) evaluateLosses(losses []Loss) {
 	m.spare.beginBatch(losses)
 	for bit := range int32(len(losses)) {
 		for _, machine := range losses[bit].machines {
+			column.Prefetch(m.classes, m.machineClasses[machine])
 			for _, id := range m.machineClasses[machine] {
 				class := &m.classes[id]
 				if last := len(class.lostInstances) - 1; last >= 0 && class.lostInstances[last].bit == bit {

@@ -1,6 +1,7 @@
 package analysis
 
 import (
+	"fmt"
 	"testing"
 
 	"lumen.example/lumen.git/internal/manifest"
@@ -29,11 +30,15 @@ func TestGeneratedRegionFailsOnlyWithHardCycles(t *testing.T) {
 	}
 }
 
-func BenchmarkAnalyzeFullRegion(b *testing.B) {
-	declared, compiled := generateRegion(b, workload.Options{HardCycles: 10})
-	inputtest.MeasureCPUTime(b, func() {
-		AnalyzeManifest(declared, compiled)
-	})
+// BenchmarkCheck shows how lumen check, less the reading of files, grows from the full region to 5 times that.
+func BenchmarkCheck(b *testing.B) {
+	for _, scale := range []float64{1, 5} {
+		b.Run(fmt.Sprint("scale_", scale), func(b *testing.B) {
+			declared, compiled := generateRegion(b, workload.Options{Profile: workload.LostMachinesProfile, Scale: scale, HardCycles: 10})
+			b.Run("compile", func(b *testing.B) { inputtest.MeasureCPUTime(b, func() { plan.Compile(declared) }) })
+			b.Run("analyze", func(b *testing.B) { inputtest.MeasureCPUTime(b, func() { AnalyzeManifest(declared, compiled) }) })
+		})
+	}
 }
 
 // BenchmarkOracleForOneMachine is the cost per machine of the alternative in journal/single-points.md.

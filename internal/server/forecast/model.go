@@ -36,6 +36,11 @@ type serviceModel struct {
 	representatives []representative
 	edges           []plan.Edge // those in force, copied once for all trials
 
+	// These are copied from other tables, so that a trial reads one row for each service.
+	priority, maxStarts, instanceCount int
+	softTimeoutSeconds                 float64
+	isEstimated                        bool // no start has been observed or recorded
+
 	// These are the results of Input.GetReplacements. missingCount omits the replacements.
 	replacementCount int
 	replacementDelay float64
@@ -107,7 +112,11 @@ func (m *model) addInstances(q *queues, id region.ServiceID, pending [3][]region
 		modeled.startSeconds = observed.getMeanSeconds()
 	} else if state.HasRecordedDuration(id) {
 		modeled.startSeconds = state.GetExpectedDuration(id).Seconds()
+	} else {
+		modeled.isEstimated = true
 	}
+	modeled.priority, modeled.maxStarts, modeled.instanceCount = service.Priority, service.MaxStarts, len(service.Instances)
+	modeled.softTimeoutSeconds = service.SoftTimeout.Seconds()
 	modeled.replacementCount, modeled.replacementDelay = m.input.GetReplacements(id)
 	modeled.missingCount = state.GetMinReady(id) - state.ReadySet().CountReady(id) - modeled.replacementCount
 	modeled.start = q.newStart(id, modeled.startSeconds)

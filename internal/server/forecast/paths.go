@@ -2,8 +2,10 @@ package forecast
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 
 	"lumen.example/lumen.git/internal/base/column"
@@ -60,7 +62,7 @@ func (m *model) samplePaths() *Prediction {
 func (t *trial) predictPath() *Prediction {
 	t.random, t.times, t.softClocks = rand.New(rand.NewPCG(t.seed, 0)), make([]serviceTimes, len(t.services)), map[region.ServiceID]float64{}
 	prediction := &Prediction{}
-	for _, id := range t.plan.Order {
+	for id := range t.prefetchServices() {
 		t.sampleService(id)
 		t.sampleReplacements(id)
 		ready := t.times[id].ready
@@ -70,7 +72,7 @@ func (t *trial) predictPath() *Prediction {
 		if ready > t.last.seconds {
 			t.last = finish{seconds: ready, service: id}
 		}
-		if t.plan.Services[id].Priority == 0 {
+		if t.services[id].priority == 0 {
 			prediction.Priority0Seconds = max(prediction.Priority0Seconds, ready)
 		}
 	}
@@ -79,7 +81,8 @@ func (t *trial) predictPath() *Prediction {
 	slices.SortFunc(later, func(a, b finish) int { return cmp.Compare(b.seconds, a.seconds) })
 	spareCount := t.spareCount
 	for _, other := range later {
-		if spareCount -= other.count; spareCount < 0 {
+		spareCount -= other.count
+		if spareCount < 0 {
 			last = other
 			break
 		}
@@ -90,6 +93,29 @@ func (t *trial) predictPath() *Prediction {
 	}
 	slices.Reverse(prediction.Path)
 	return prediction
+}
+
+// prefetchServices yields Plan.Order, in which the rows of the services are scattered, after loading them into the CPU cache.
+func (t *trial) prefetchServices() iter.Seq[region.ServiceID] {
+	const servicesPerPrefetch = 64
+	return func(yield func(region.ServiceID) bool) {
+		for services := range slices.Chunk(t.plan.Order, servicesPerPrefetch) {
+			column.Prefetch(t.services, services)
+			column.Prefetch(t.times, services)
+			var loaded uint32
+			for _, id := range services {
+				if modeled := &t.services[id]; len(modeled.edges) > 0 && len(modeled.representatives) > 0 {
+					loaded |= uint32(modeled.edges[0].To) | uint32(modeled.representatives[0].machine)
+				}
+			}
+			runtime.KeepAlive(loaded)
+			for _, id := range services {
+				if !yield(id) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // findGate returns when the dependencies of a service are ready or waived, and the time that those
@@ -112,11 +138,11 @@ func (t *trial) findGate(id region.ServiceID) (gate, afterBoot float64, predeces
 		}
 	}
 	for _, target := range missing {
-		if shared := t.joinSoftClock(target, gate) + t.plan.Services[id].SoftTimeout.Seconds(); shared > soft {
+		if shared := t.joinSoftClock(target, gate) + t.services[id].softTimeoutSeconds; shared > soft {
 			soft, softPredecessor = shared, predecessor
 		}
 	}
-	if timeout := gate + t.plan.Services[id].SoftTimeout.Seconds(); soft > timeout {
+	if timeout := gate + t.services[id].softTimeoutSeconds; soft > timeout {
 		gate = timeout
 	} else if soft > gate {
 		gate, predecessor = soft, softPredecessor
@@ -137,8 +163,9 @@ func (t *trial) joinSoftClock(target region.ServiceID, begin float64) float64 {
 }
 
 func (t *trial) sampleService(id region.ServiceID) {
-	service, modeled, times := &t.plan.Services[id], &t.services[id], &t.times[id]
-	if *times = (serviceTimes{}); modeled.missingCount > 0 {
+	modeled, times := &t.services[id], &t.times[id]
+	*times = serviceTimes{}
+	if modeled.missingCount > 0 {
 		times.ready, times.local = math.Inf(1), math.Inf(1)
 	}
 	if modeled.pendingCount == 0 {
@@ -149,7 +176,7 @@ func (t *trial) sampleService(id region.ServiceID) {
 		return
 	}
 	mean := modeled.startSeconds
-	if t.input.Starts[id].Count == 0 && !t.input.State.HasRecordedDuration(id) {
+	if modeled.isEstimated {
 		estimate := mean / t.meanServiceRatio
 		mean = estimate * t.serviceRatios.drawAbove(t.random, modeled.longestAge/estimate)
 	}
@@ -158,8 +185,8 @@ func (t *trial) sampleService(id region.ServiceID) {
 	readyTimes, weight := buffer[:len(modeled.representatives)], float64(modeled.pendingCount)/float64(len(modeled.representatives))
 	for index, instance := range modeled.representatives {
 		begin := gate
-		if service.MaxStarts > 0 {
-			begin += mean * math.Floor((float64(index)+0.5)*weight/float64(service.MaxStarts))
+		if modeled.maxStarts > 0 {
+			begin += mean * math.Floor((float64(index)+0.5)*weight/float64(modeled.maxStarts))
 		}
 		if instance.isStarting {
 			begin = -instance.age
@@ -172,7 +199,7 @@ func (t *trial) sampleService(id region.ServiceID) {
 		}
 	}
 	slices.Sort(readyTimes)
-	times.local, times.afterBoot, times.predecessor = getReadyTime(readyTimes, float64(modeled.pendingCount-len(service.Instances)/2)/weight), afterBoot+mean, predecessor
+	times.local, times.afterBoot, times.predecessor = getReadyTime(readyTimes, float64(modeled.pendingCount-modeled.instanceCount/2)/weight), afterBoot+mean, predecessor
 	if modeled.missingCount <= modeled.pendingCount {
 		times.ready = getReadyTime(readyTimes, float64(modeled.missingCount)/weight)
 	}

@@ -127,10 +127,26 @@ func (d *Diagnosis) addDecisions(set *decisionSet, id region.ServiceID) {
 		set.undecidable = append(set.undecidable, id)
 		return
 	}
+	bySubject := map[uint64]*decision{}
 	for _, instance := range dead[:min(len(dead), missingCount)] {
-		found := set.addService(decisionKey{kind, getOutageTarget(d.machines[d.state.GetPlacement(instance).Machine].outage)}, id)
+		// A dark domain has millions of instances, and this key hashes several times as fast as a decisionKey.
+		subject := getOutageTarget(d.getOutage(instance))
+		key := uint64(subject.Kind)<<32 | uint64(subject.ID)
+		found := bySubject[key]
+		if found == nil {
+			found = set.addService(decisionKey{kind, subject}, id)
+			bySubject[key] = found
+		}
 		found.instances = append(found.instances, instance)
 	}
+}
+
+// getOutage takes an instance of a decision. The check of a declared one is closer in memory than its machine.
+func (d *Diagnosis) getOutage(id region.InstanceID) obstacle {
+	if id.IsReplacement() {
+		return d.machines[d.state.GetPlacement(id).Machine].outage
+	}
+	return d.instanceChecks[id].getOwnObstacle()
 }
 
 // listUnfenced returns, for each of dead that has one, the instance or replacement on a silent machine whose fence permits the next replacement.
@@ -157,7 +173,7 @@ func (d *Diagnosis) describeDecision(found *decision) client.Decision {
 		return described
 	}
 	needed := d.plan.FormatInstance(found.instances[0]) + formatPart(len(found.instances)-1, "more")
-	outage := d.machines[d.state.GetPlacement(found.instances[0]).Machine].outage
+	outage := d.getOutage(found.instances[0])
 	if found.kind == client.DecisionFence {
 		described.Summary = formatText("%s %s is dark, and what must not run twice is replaced only after a fence: %s", described.Subject.Kind, name, needed)
 		described.Remedy = d.newFenceRemedy(outage)

@@ -33,7 +33,7 @@ type Diagnosis struct {
 	instanceChecks   []instanceCheck
 	instanceBlockers []blockerIndex
 	services         []serviceWait
-	foundBuffer      []blockerIndex // of diagnoseService
+	foundBuffer      []blockerIndex // of diagnoseInstances
 
 	getPrediction   func() *forecast.Prediction
 	getProgress     func() *client.Progress
@@ -78,7 +78,9 @@ type serviceWait struct {
 	// closedEdges are in force, have region scope, and lead to a service below min_ready.
 	closedEdges    []plan.Edge
 	localEdges     []*plan.Edge
+	localWaits     []localWait // in the order of the instances
 	groupRejection ledger.Rejection
+	missingCount   int // as from countMissing
 
 	// replacement is nil unless min_ready rests on replacements.
 	replacement *replacementWait
@@ -170,20 +172,8 @@ func (d *Diagnosis) diagnoseService(id region.ServiceID) {
 		edge := &result.closedEdges[index]
 		result.gate = d.chooseWorse(result.gate, wait{blocker: d.services[edge.To].blocker, edge: edge}, service.Instances[0])
 	}
-	found := d.foundBuffer[:0]
-	var previous instanceCheck
-	var index blockerIndex
-	for instance, check := range d.scanChecks(id) {
-		if check != previous || check.flags&mayWaitLocally != 0 {
-			previous, index = check, d.findWait(instance, result).blocker
-		}
-		d.instanceBlockers[instance] = index
-		if d.blockerCounts[index].current == 0 {
-			found = append(found, index)
-		}
-		d.blockerCounts[index].current++
-	}
-	result.blocker, d.foundBuffer = d.chooseServiceBlocker(found, d.countMissing(id)), found
+	found := d.diagnoseInstances(id)
+	result.blocker = d.chooseServiceBlocker(found, result.missingCount)
 	for _, index := range found {
 		count := &d.blockerCounts[index]
 		count.total, count.current = count.total+count.current, 0
@@ -198,6 +188,40 @@ func (d *Diagnosis) diagnoseService(id region.ServiceID) {
 		}
 		d.blockers[result.blocker].serviceCount++
 	}
+}
+
+// diagnoseInstances sets the instanceBlockers of a service and their current counts. It returns each of them once, in
+// a slice that the next call overwrites.
+func (d *Diagnosis) diagnoseInstances(id region.ServiceID) []blockerIndex {
+	service := &d.services[id]
+	localWaits := d.resolveLocalWaits(service.localWaits)
+	var previous instanceCheck // most instances repeat it, and so its blocker
+	var previousBlocker blockerIndex
+	for instance, check := range d.scanChecks(id) {
+		localCount := 0
+		for localCount < len(localWaits) && localWaits[localCount].instance == instance {
+			localCount++
+		}
+		if localCount > 0 {
+			d.instanceBlockers[instance], localWaits = d.findWait(instance, service, localWaits[:localCount]).blocker, localWaits[localCount:]
+			continue
+		}
+		if check != previous {
+			previous, previousBlocker = check, d.findWait(instance, service, nil).blocker
+		}
+		d.instanceBlockers[instance] = previousBlocker
+	}
+	found := d.foundBuffer[:0]
+	for _, instance := range d.plan.Services[id].Instances {
+		if index := d.instanceBlockers[instance]; index != 0 {
+			if d.blockerCounts[index].current == 0 {
+				found = append(found, index)
+			}
+			d.blockerCounts[index].current++
+		}
+	}
+	service.localWaits, d.foundBuffer = nil, found
+	return found
 }
 
 // countMissing returns how many more ready instances the min_ready of a service needs.
@@ -238,7 +262,7 @@ func (d *Diagnosis) attachGroupMembers(id region.ServiceID) {
 }
 
 // findWait returns the most serious obstacle of an instance of service, which must be admitted and not ready.
-func (d *Diagnosis) findWait(id region.InstanceID, service *serviceWait) wait {
+func (d *Diagnosis) findWait(id region.InstanceID, service *serviceWait, localWaits []localWait) wait {
 	check := d.instanceChecks[id]
 	own := check.getOwnObstacle()
 	worst := wait{blocker: d.internBlocker(own, id)}
@@ -248,12 +272,8 @@ func (d *Diagnosis) findWait(id region.InstanceID, service *serviceWait) wait {
 	if d.blockers[service.gate.blocker].getSeverity() > own.getSeverity() {
 		worst = service.gate
 	}
-	if check.flags&mayWaitLocally != 0 {
-		for _, edge := range service.localEdges {
-			for _, local := range d.plan.ListLocalInstances(d.plan.Instances[id].Machine, edge.To) {
-				worst = d.chooseWorse(worst, wait{d.instanceBlockers[local], edge, local}, id)
-			}
-		}
+	for _, local := range localWaits {
+		worst = d.chooseWorse(worst, wait{local.blocker, service.localEdges[local.edgeIndex], local.dependency}, id)
 	}
 	if worst.blocker == 0 { // so no edge is closed, and the check is about capacity
 		return wait{blocker: d.internBlocker(check.getObstacle(), id)}

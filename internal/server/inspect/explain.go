@@ -5,6 +5,7 @@ import (
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/column"
+	"lumen.example/lumen.git/internal/base/parallel"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/plan"
@@ -29,9 +30,12 @@ func (d *Diagnosis) Explain(name string) (*client.Explanation, error) {
 	}
 	explanation := &client.Explanation{
 		Subject: d.describeSubject(subject.Kind, subject.ID), Summary: d.summarizeSubject(subject),
-		Instances: d.getTally(subject).InstanceCounts, Chain: []client.Cause{}, Notes: slices.Concat(d.listReplacementNotes(subject), d.listPreparationNotes(subject), d.listCallerNotes(subject), d.listNotes(subject)),
+		Instances: d.getTally(subject).InstanceCounts, Chain: []client.Cause{},
 	}
-	causes := d.groupInstances(subject)
+	var causes []subjectBlocker
+	parallel.Run(func() { causes = d.groupInstances(subject) }, func() {
+		explanation.Notes = slices.Concat(d.listReplacementNotes(subject), d.listPreparationNotes(subject), d.listCallerNotes(subject), d.listNotes(subject))
+	})
 	var root *blocker
 	var edges []plan.Edge
 	switch {
@@ -112,7 +116,8 @@ func (d *Diagnosis) traceInstance(id region.InstanceID) (edges []plan.Edge, root
 		if d.plan.Services[service].Admission != plan.Admitted {
 			return d.traceService(service)
 		}
-		switch found := d.findWait(id, &d.services[service]); {
+		localWaits := d.resolveLocalWaits(d.appendLocalWaits(nil, id, &d.services[service]))
+		switch found := d.findWait(id, &d.services[service], localWaits); {
 		case found.blocker != d.instanceBlockers[id]: // it waits for another member of its group
 			id = d.services[service].instance
 		case found.edge == nil:

@@ -9,6 +9,7 @@ import (
 	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/parallel"
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/plan/target"
 )
 
@@ -68,21 +69,24 @@ func (h *holding) add(other holding) {
 func (d *Diagnosis) sumDeclaredHoldings(scope target.Target, holds func(region.InstanceID) bool) []holding {
 	machineCount := len(d.plan.Machines)
 	holdings := make([]holding, machineCount+int(holderStateCount)*len(d.plan.Services))
-	for _, byMachine := range parallel.Map(d.splitInstances(scope), func(instances iter.Seq[region.InstanceID]) []holding {
+	sumShard := func(lists iter.Seq[[]region.InstanceID]) []holding {
 		byMachine := make([]holding, machineCount)
-		for id := range instances {
-			if !holds(id) {
-				continue
+		for instances := range lists {
+			for id := range ledger.PrefetchMachines(d.state, instances, byMachine) {
+				if !holds(id) {
+					continue
+				}
+				placement, state := &d.plan.Instances[id], d.getHolderState(id)
+				sum := &byMachine[placement.Machine]
+				if state != holderSilent {
+					sum = &holdings[machineCount+int(holderStateCount)*int(placement.Service)+int(state)]
+				}
+				sum.add(holding{state, id, 1, d.getCharge(id)})
 			}
-			placement, state := &d.plan.Instances[id], d.getHolderState(id)
-			sum := &byMachine[placement.Machine]
-			if state != holderSilent {
-				sum = &holdings[machineCount+int(holderStateCount)*int(placement.Service)+int(state)]
-			}
-			sum.add(holding{state, id, 1, d.getCharge(id)})
 		}
 		return byMachine
-	}) {
+	}
+	for _, byMachine := range parallel.Map(d.splitInstances(scope), sumShard) {
 		for id, sum := range byMachine {
 			holdings[id].add(sum)
 		}

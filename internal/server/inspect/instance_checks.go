@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"iter"
+	"runtime"
 	"slices"
 
 	"lumen.example/lumen.git/internal/base/column"
@@ -12,8 +13,12 @@ import (
 	"lumen.example/lumen.git/internal/plan"
 )
 
-// checksPerPrefetch keeps the prefetched rows within the first-level cache.
-const checksPerPrefetch = 1024
+const (
+	// checksPerPrefetch keeps the prefetched rows within the first-level cache.
+	checksPerPrefetch = 512
+	// maxCachedBlockers is the number of blockers whose entries in blockerIndexes stay in a core's cache.
+	maxCachedBlockers = 30_000
+)
 
 type checkFlags uint8
 
@@ -24,8 +29,7 @@ const (
 	isAboutCapacity
 	// ignoresDependencies means that the instance runs already, or is under an order.
 	ignoresDependencies
-	// mayWaitLocally means that it has edges with machine scope, and that its machine lacks the target of some such edge.
-	mayWaitLocally
+	// expectsReplacement is the result of isReplacementExpected.
 	expectsReplacement
 )
 
@@ -89,6 +93,7 @@ func (d *Diagnosis) checkService(id region.ServiceID) {
 	}
 	// A plan change may have made it replace: never while its replacement runs.
 	result.mustNotRunTwice = service.GetLossPolicy() == manifest.ReplaceAfterFence || len(d.state.ListServiceReplacements(id)) > 0
+	result.missingCount = d.countMissing(id)
 	isReplaceable := service.GetLossPolicy() != manifest.ReplaceNever
 	for instance := range ledger.PrefetchMachines(d.state, service.Instances, d.machines) {
 		if !d.state.ReadySet().IsReady(instance) {
@@ -103,8 +108,8 @@ func (d *Diagnosis) checkInstance(id region.InstanceID, service *serviceWait, is
 	switch {
 	case isConfirmed && d.state.GetInstance(id).Phase.IsOpen() || found.isOrder():
 		flags |= ignoresDependencies
-	case isConfirmed && len(service.localEdges) > 0 && d.machines[machine].lacksLocalDependency:
-		flags |= mayWaitLocally
+	case isConfirmed && len(service.localEdges) > 0:
+		service.localWaits = d.appendLocalWaits(service.localWaits, id, service)
 	case isReplaceable && found.isOutage() && d.isReplacementExpected(id, found):
 		flags |= expectsReplacement
 	}
@@ -114,11 +119,57 @@ func (d *Diagnosis) checkInstance(id region.InstanceID, service *serviceWait, is
 	return instanceCheck{found.kind, found.isOverdue, flags, found.subject}
 }
 
+// localWait says that an edge with machine scope makes instance wait for dependency, which is not ready.
+type localWait struct {
+	instance, dependency region.InstanceID
+	edgeIndex            int32        // in serviceWait.localEdges
+	blocker              blockerIndex // of dependency, after resolveLocalWaits
+}
+
+func (d *Diagnosis) appendLocalWaits(waits []localWait, id region.InstanceID, service *serviceWait) []localWait {
+	machine := d.plan.Instances[id].Machine
+	if !d.state.ReadySet().IsConfirmed(machine) || !d.machines[machine].lacksLocalDependency {
+		return waits
+	}
+	for index, edge := range service.localEdges {
+		for _, dependency := range d.plan.ListLocalInstances(machine, edge.To) {
+			if !d.state.ReadySet().IsRecorded(dependency) {
+				waits = append(waits, localWait{instance: id, dependency: dependency, edgeIndex: int32(index)})
+			}
+		}
+	}
+	return waits
+}
+
+// resolveLocalWaits needs the diagnoses of the dependencies. In a loop of its own, its cache misses overlap.
+func (d *Diagnosis) resolveLocalWaits(waits []localWait) []localWait {
+	for index := range waits {
+		waits[index].blocker = d.instanceBlockers[waits[index].dependency]
+	}
+	return waits
+}
+
+// prefetchChecks also loads the entries in blockerIndexes while those are many, as when each dark machine has one.
+func (d *Diagnosis) prefetchChecks(instances []region.InstanceID) {
+	column.Prefetch(d.instanceChecks, instances)
+	if len(d.blockers) <= maxCachedBlockers {
+		return
+	}
+	var loaded blockerIndex
+	for _, id := range instances {
+		check := d.instanceChecks[id]
+		if indexes := d.blockerIndexes[check.getObstacle().getSeverity()]; int(check.subject) < len(indexes) {
+			loaded |= indexes[check.subject]
+		}
+	}
+	runtime.KeepAlive(loaded)
+}
+
 // scanChecks yields the instances of an admitted service that are not ready.
 func (d *Diagnosis) scanChecks(id region.ServiceID) iter.Seq2[region.InstanceID, instanceCheck] {
 	return func(yield func(region.InstanceID, instanceCheck) bool) {
 		for chunk := range slices.Chunk(d.plan.Services[id].Instances, checksPerPrefetch) {
-			column.Prefetch(d.instanceChecks, chunk)
+			d.prefetchChecks(chunk)
 			for _, instance := range chunk {
 				if check := d.instanceChecks[instance]; check.flags != 0 && !yield(instance, check) {
 					return

@@ -8,7 +8,6 @@ import (
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
-	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/plan/target"
 )
@@ -96,19 +95,22 @@ func (d *Diagnosis) markMachines(subject target.Target) []bool {
 	return isMember
 }
 
-// splitInstances divides scanInstances among workers, so that no two have instances of one service.
-func (d *Diagnosis) splitInstances(subject target.Target) []iter.Seq[region.InstanceID] {
+// splitInstances divides scanInstances among workers, so that no two have instances of one service. Each worker gets
+// lists that are valid until its next.
+func (d *Diagnosis) splitInstances(subject target.Target) []iter.Seq[[]region.InstanceID] {
 	if subject.Kind != target.Domain && subject.Kind != target.Region {
-		return []iter.Seq[region.InstanceID]{d.scanInstances(subject)}
+		return []iter.Seq[[]region.InstanceID]{slices.Chunk(slices.Collect(d.scanInstances(subject)), checksPerPrefetch)}
 	}
 	isMember := d.markMachines(subject)
-	return column.Map(d.shards, func(services []region.ServiceID) iter.Seq[region.InstanceID] {
-		return func(yield func(region.InstanceID) bool) {
+	return column.Map(d.shards, func(services []region.ServiceID) iter.Seq[[]region.InstanceID] {
+		return func(yield func([]region.InstanceID) bool) {
+			var members []region.InstanceID
 			for _, service := range services {
-				for id := range ledger.PrefetchMachines(d.state, d.plan.ListServiceInstances(service), isMember) {
-					if isMember[d.plan.Instances[id].Machine] && !yield(id) {
-						return
-					}
+				members = slices.DeleteFunc(append(members[:0], d.plan.ListServiceInstances(service)...), func(id region.InstanceID) bool {
+					return !isMember[d.plan.Instances[id].Machine]
+				})
+				if !yield(members) {
+					return
 				}
 			}
 		}
