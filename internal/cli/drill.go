@@ -127,6 +127,7 @@ func (f *drillFlags) runDrill(command *cobra.Command, config drill.Config) (err 
 
 	ctx, cancel := cancelOnTermination(command)
 	defer cancel()
+	config.Manifest.Orchestrator.HandoverAfter = 0 // a drill has no normal scheduler
 	running, err := drill.Start(ctx, config)
 	if errors.Is(err, drill.ErrFirstStartViolation) {
 		progress.printMessage(err.Error())

@@ -98,6 +98,9 @@ const DetailHold, DetailRelease = "hold", "release"
 // These Details of ControlApplied add Machine: the fence agent has read it as off; its idle_watts are no longer charged, or are again.
 const DetailAutomaticFence, DetailStayOff, DetailAllowOn = "automatic_fence", "stay_off", "allow_on"
 
+// DetailOpenGate is the Detail of a ControlApplied that adds Machine: Lumen has opened its gate within the budgets.
+const DetailOpenGate = "open_gate"
+
 // DetailMinReady is the Detail of a ControlApplied that adds Service and, as Digest, the min_ready that now holds for it.
 const DetailMinReady = "min_ready"
 

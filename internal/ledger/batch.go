@@ -37,6 +37,7 @@ type Batch struct {
 	TrustChanges  []TrustChange
 	// ArmsAfterOutage ends standby if State.IsOutageSuspected still holds.
 	ArmsAfterOutage bool
+	Gates           GateCommands
 	// HoldDelay, if not 0, reviews the downtimes in standby and holds the instances that have been down for so long.
 	HoldDelay      time.Duration
 	Generation     region.Generation // raises the generation to this value
@@ -57,7 +58,7 @@ type Batch struct {
 func (b *Batch) IsEmpty() bool {
 	commandCount := b.Replacements.count() + len(b.Registrations) + len(b.Reports) + len(b.Suspensions) + len(b.Absences) + len(b.Demotions) + len(b.FailureResets) +
 		len(b.Confirmations) + len(b.Controls) + len(b.TrustChanges) + len(b.Durations) + len(b.Waivers) + len(b.Wave.Instances) + len(b.Preemptions) +
-		len(b.Preparations) + b.PowerEvidence.count()
+		len(b.Preparations) + b.PowerEvidence.count() + b.Gates.count()
 	return commandCount == 0 && b.TermStart == TermContinued && b.Watermark == 0 && b.Generation == 0 && !b.ArmsAfterOutage && b.HoldDelay == 0 &&
 		b.PlanChunk == nil && b.PlanActivation == nil
 }
@@ -84,6 +85,7 @@ type Changes struct {
 	StayOffs         []region.MachineID  // its StaysOff changed
 	DowntimeHolds    []region.InstanceID // its HoldDowntime began or ended
 	Controls         []Control           // those that took effect
+	OpenedGates      []OpenedGate        // by GateCommands only
 	Events           []Event
 	ModeChanged      bool // a pause or standby began or ended
 	TermStarted      bool
@@ -172,6 +174,7 @@ func (s *State) applyDecisions(batch *Batch) {
 		s.applyAutomaticArm()
 	}
 	s.settleOwners()
+	s.applyGateCommands(batch.Gates)
 	s.followDowntimes(batch.HoldDelay)
 	s.releaseTakeovers()
 	s.advanceStops()

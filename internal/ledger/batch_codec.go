@@ -49,6 +49,7 @@ func (b *Batch) Encode() []byte {
 		Preemptions:       column.Map(b.Preemptions, encodePreemption),
 		Replacements:      b.Replacements.encode(),
 		PowerEvidence:     b.PowerEvidence.encode(),
+		Gates:             b.Gates.encode(),
 		PlanChunk:         b.PlanChunk.encode(),
 		PlanActivation:    b.PlanActivation.encode(),
 	}
@@ -85,7 +86,8 @@ func DecodeBatch(compiled *plan.Plan, data []byte) (*Batch, error) {
 	preemptions, preemptionErr := decodePreemptions(compiled, message.Preemptions)
 	replacements, replacementErr := decodeReplacementCommands(compiled, message.Replacements)
 	evidence, evidenceErr := decodePowerEvidence(compiled, message.PowerEvidence)
-	if err := errors.Join(evidenceErr, replacementErr, registrationErr, reportErr, preemptionErr, durationErr); err != nil {
+	gates, gateErr := decodeGateCommands(compiled, message.Gates)
+	if err := errors.Join(gateErr, evidenceErr, replacementErr, registrationErr, reportErr, preemptionErr, durationErr); err != nil {
 		return nil, err
 	}
 	batch := &Batch{
@@ -101,6 +103,7 @@ func DecodeBatch(compiled *plan.Plan, data []byte) (*Batch, error) {
 		Durations:     durations,
 		Replacements:  replacements,
 		PowerEvidence: evidence,
+		Gates:         gates,
 		Preemptions:   preemptions,
 		Preparations:  column.Convert[region.InstanceID](message.Preparations),
 		FailureResets: column.Convert[region.InstanceID](message.FailureResets),

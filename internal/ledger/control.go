@@ -94,6 +94,8 @@ type Control struct {
 	// IncludesHandedOver extends ActionStop and ActionStart to the processes that Lumen started on machines
 	// that it has handed over. Such an ActionStop also ends standby.
 	IncludesHandedOver bool
+	// IsAutomatic makes ActionHandover need CheckAutomaticHandover, and leave the gates to GateCommands.
+	IsAutomatic bool
 }
 
 // NewBudgetControl returns an unattributed control that sets the budget of a domain.

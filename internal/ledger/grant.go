@@ -64,7 +64,7 @@ func (s *State) checkMode(service *plan.Service) Rejection {
 	switch {
 	case service.Admission != plan.Admitted:
 		return Rejection{Reason: ReasonNotAdmitted}
-	case s.isStandby:
+	case s.IsLeftToScheduler(service):
 		return Rejection{Reason: ReasonHandedOver}
 	case s.isPaused:
 		return Rejection{Reason: ReasonPaused}

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 
+	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/plan/target"
 )
 
@@ -35,6 +37,9 @@ func (s *State) setStandby(isStandby bool) {
 
 // checkHandover guards the budgets: the normal scheduler starts all that is missing at once.
 func (s *State) checkHandover(control *Control) error {
+	if control.IsAutomatic {
+		return s.CheckAutomaticHandover()
+	}
 	if s.isPaused {
 		return errors.New("the region is paused, which would also hold the next recovery; run lumen resume first")
 	}
@@ -57,8 +62,10 @@ func (s *State) applyHandover(control *Control) {
 	if !s.isStandby {
 		s.downtime = downtimeRecords{}
 	}
-	for id := range s.machines {
-		s.setOwner(region.MachineID(id), OwnerScheduler)
+	if !control.IsAutomatic {
+		for id := range s.machines {
+			s.setOwner(region.MachineID(id), OwnerScheduler)
+		}
 	}
 	s.restoreMinReadies(s.index + 1)
 	s.setStandby(true)
@@ -78,27 +85,49 @@ func (s *State) suspectsOutage() bool { return s.isStandby && s.undecidedCount >
 
 // isHalfSilent reports whether half of the machines are silent or newly rebooted.
 func (s *State) isHalfSilent() bool {
-	affectedCount, declaredCount := 0, len(s.machines)
+	var counts outageCounts
 	for id := range s.machines {
-		if machine := &s.machines[id]; s.plan.Machines[id].IsRemoved {
-			declaredCount--
-		} else if machine.Owner == OwnerUndecided || !machine.Status.IsConfirmed() {
-			affectedCount++
-		}
+		counts.add(&s.plan.Machines[id], &s.machines[id])
 	}
-	// One reboot is half of a region of two machines, and still no outage.
-	return 2*affectedCount >= declaredCount && affectedCount >= min(2, declaredCount)
+	return counts.isOutage()
+}
+
+// FindDomainOutages is isHalfSilent for each domain, over the machines that name it as theirs.
+func (s *State) FindDomainOutages() []bool {
+	counts := make([]outageCounts, len(s.plan.Domains))
+	for id := range s.machines {
+		counts[s.plan.Machines[id].Domain].add(&s.plan.Machines[id], &s.machines[id])
+	}
+	return column.Map(counts, outageCounts.isOutage)
+}
+
+type outageCounts struct{ affected, declared int }
+
+func (c *outageCounts) add(declared *plan.Machine, machine *Machine) {
+	if declared.IsRemoved {
+		return
+	}
+	c.declared++
+	if machine.Owner == OwnerUndecided || !machine.Status.IsConfirmed() {
+		c.affected++
+	}
+}
+
+// isOutage needs two machines: one reboot is half of two, and still no outage.
+func (c outageCounts) isOutage() bool {
+	return 2*c.affected >= c.declared && c.affected >= min(2, c.declared)
 }
 
 // settleOwners decides the owner of each rebooted machine, as far as that is possible. In standby
 // its gate opens only once the other machines have been heard since the reboot.
 func (s *State) settleOwners() {
 	s.isOutageSuspected = s.suspectsOutage()
-	if s.undecidedCount == 0 || s.isOutageSuspected || !s.isStandby && !s.changes.ModeChanged {
+	opensAtOnce := s.isStandby && !s.HasAutomaticHandover()
+	if s.undecidedCount == 0 || s.isOutageSuspected || !opensAtOnce && !s.changes.ModeChanged {
 		return
 	}
 	for i := range s.machines {
-		if id := region.MachineID(i); s.isStandby && s.machines[id].Owner == OwnerUndecided && s.isHeardSinceBoot(id) {
+		if id := region.MachineID(i); opensAtOnce && s.machines[id].Owner == OwnerUndecided && s.isHeardSinceBoot(id) {
 			s.setOwner(id, OwnerScheduler)
 		} else {
 			s.claimMachineAtGate(id)

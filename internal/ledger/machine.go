@@ -43,6 +43,8 @@ type Machine struct {
 	// IsAtGate means that the normal scheduler waits behind lumen gate in this boot. Only a machine
 	// with OwnerUndecided reports it.
 	IsAtGate bool
+	// GateSurge is charged for the starts that the normal scheduler may be making since GateCommands opened the gate.
+	GateSurge region.Milliwatts
 	// Registration is the index of the entry that registered the current agent, or of a later fence; 0 if
 	// there is neither.
 	Registration region.LedgerIndex

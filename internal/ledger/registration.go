@@ -39,6 +39,7 @@ func (s *State) applyRegistration(registration *Registration) {
 		machine.noteNewBoot()
 		machine.BootID, machine.BootIndex = registration.BootID, s.index
 		s.setUnpowered(registration.Machine, false)
+		s.setGateSurge(registration.Machine, 0)
 	} else {
 		s.refuteFeedOutage(registration.Machine)
 	}

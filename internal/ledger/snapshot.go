@@ -167,6 +167,8 @@ func encodeMachine(machine Machine) *lumenpb.LedgerSnapshot_Machine {
 		Sequence:        uint64(machine.Sequence),
 		Nonce:           uint64(machine.Nonce),
 		BootId:          string(machine.BootID),
+
+		GateSurgeMilliwatts: int64(machine.GateSurge),
 	}
 }
 
@@ -182,6 +184,7 @@ func decodeMachine(message *lumenpb.LedgerSnapshot_Machine) Machine {
 		previousBoots:   [2]contact{decodeContact(message.PreviousBoot), decodeContact(message.EarlierBoot)},
 		Owner:           Owner(message.Owner),
 		IsAtGate:        message.IsAtGate,
+		GateSurge:       region.Milliwatts(message.GateSurgeMilliwatts),
 		Registration:    region.LedgerIndex(message.Registration),
 		BootIndex:       region.LedgerIndex(message.BootIndex),
 		SuspensionIndex: region.LedgerIndex(message.SuspensionIndex),

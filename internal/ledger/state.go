@@ -28,6 +28,7 @@ type State struct {
 	stoppingCounts    []int32 // by machine
 	preemptingCount   int     // of the instances with HoldPreempting
 	undecidedCount    int     // of the machines with OwnerUndecided
+	gateSurgeCount    int     // of the machines with a GateSurge
 	isOutageSuspected bool
 	downtimeHoldCount int // of the declared instances with HoldDowntime
 
@@ -131,6 +132,7 @@ func (s *State) deriveInstance(id region.InstanceID) {
 
 // accountMachine is account for the counters that do not depend on the records of the machine's instances.
 func (s *State) accountMachine(id region.MachineID, sign int) {
+	s.accountGateSurge(id, sign)
 	if s.machines[id].StaysOff {
 		s.usage.freeIdleWatts(id, sign)
 	}

@@ -103,6 +103,7 @@ type Control struct {
 	IsForced           bool                   `protobuf:"varint,10,opt,name=is_forced,json=isForced,proto3" json:"is_forced,omitempty"`
 	IncludesHandedOver bool                   `protobuf:"varint,100,opt,name=includes_handed_over,json=includesHandedOver,proto3" json:"includes_handed_over,omitempty"`
 	MinReady           uint32                 `protobuf:"varint,140,opt,name=min_ready,json=minReady,proto3" json:"min_ready,omitempty"`
+	IsAutomatic        bool                   `protobuf:"varint,260,opt,name=is_automatic,json=isAutomatic,proto3" json:"is_automatic,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -219,6 +220,13 @@ func (x *Control) GetMinReady() uint32 {
 		return x.MinReady
 	}
 	return 0
+}
+
+func (x *Control) GetIsAutomatic() bool {
+	if x != nil {
+		return x.IsAutomatic
+	}
+	return false
 }
 
 type LoweredMinReady struct {
@@ -375,7 +383,7 @@ const file_lumen_v1_control_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x17\n" +
-	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\"\xbc\x03\n" +
+	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\"\xe0\x03\n" +
 	"\aControl\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\rR\x06action\x12\x1f\n" +
 	"\vtarget_kind\x18\x02 \x01(\rR\n" +
@@ -392,7 +400,8 @@ const file_lumen_v1_control_proto_rawDesc = "" +
 	"\tis_forced\x18\n" +
 	" \x01(\bR\bisForced\x120\n" +
 	"\x14includes_handed_over\x18d \x01(\bR\x12includesHandedOver\x12\x1c\n" +
-	"\tmin_ready\x18\x8c\x01 \x01(\rR\bminReady\"W\n" +
+	"\tmin_ready\x18\x8c\x01 \x01(\rR\bminReady\x12\"\n" +
+	"\fis_automatic\x18\x84\x02 \x01(\bR\visAutomatic\"W\n" +
 	"\x0fLoweredMinReady\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x14\n" +

@@ -363,6 +363,7 @@ type LedgerBatch struct {
 	Preemptions       []*Preemption          `protobuf:"bytes,90,rep,name=preemptions,proto3" json:"preemptions,omitempty"`
 	Preparations      []uint32               `protobuf:"varint,180,rep,packed,name=preparations,proto3" json:"preparations,omitempty"`
 	PowerEvidence     *PowerEvidence         `protobuf:"bytes,150,opt,name=power_evidence,json=powerEvidence,proto3" json:"power_evidence,omitempty"`
+	Gates             *GateCommands          `protobuf:"bytes,260,opt,name=gates,proto3" json:"gates,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -593,6 +594,73 @@ func (x *LedgerBatch) GetPowerEvidence() *PowerEvidence {
 	return nil
 }
 
+func (x *LedgerBatch) GetGates() *GateCommands {
+	if x != nil {
+		return x.Gates
+	}
+	return nil
+}
+
+type GateCommands struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	SurgeMachines   []uint32               `protobuf:"varint,1,rep,packed,name=surge_machines,json=surgeMachines,proto3" json:"surge_machines,omitempty"`
+	SurgeMilliwatts []int64                `protobuf:"varint,2,rep,packed,name=surge_milliwatts,json=surgeMilliwatts,proto3" json:"surge_milliwatts,omitempty"`
+	Openings        []uint32               `protobuf:"varint,3,rep,packed,name=openings,proto3" json:"openings,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *GateCommands) Reset() {
+	*x = GateCommands{}
+	mi := &file_lumen_v1_ledger_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GateCommands) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GateCommands) ProtoMessage() {}
+
+func (x *GateCommands) ProtoReflect() protoreflect.Message {
+	mi := &file_lumen_v1_ledger_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GateCommands.ProtoReflect.Descriptor instead.
+func (*GateCommands) Descriptor() ([]byte, []int) {
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *GateCommands) GetSurgeMachines() []uint32 {
+	if x != nil {
+		return x.SurgeMachines
+	}
+	return nil
+}
+
+func (x *GateCommands) GetSurgeMilliwatts() []int64 {
+	if x != nil {
+		return x.SurgeMilliwatts
+	}
+	return nil
+}
+
+func (x *GateCommands) GetOpenings() []uint32 {
+	if x != nil {
+		return x.Openings
+	}
+	return nil
+}
+
 type PowerEvidence struct {
 	state         protoimpl.MessageState      `protogen:"open.v1"`
 	OffReadings   []*PowerEvidence_OffReading `protobuf:"bytes,1,rep,name=off_readings,json=offReadings,proto3" json:"off_readings,omitempty"`
@@ -603,7 +671,7 @@ type PowerEvidence struct {
 
 func (x *PowerEvidence) Reset() {
 	*x = PowerEvidence{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[5]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +683,7 @@ func (x *PowerEvidence) String() string {
 func (*PowerEvidence) ProtoMessage() {}
 
 func (x *PowerEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[5]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +696,7 @@ func (x *PowerEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PowerEvidence.ProtoReflect.Descriptor instead.
 func (*PowerEvidence) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PowerEvidence) GetOffReadings() []*PowerEvidence_OffReading {
@@ -658,7 +726,7 @@ type MachineContact struct {
 
 func (x *MachineContact) Reset() {
 	*x = MachineContact{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[6]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +738,7 @@ func (x *MachineContact) String() string {
 func (*MachineContact) ProtoMessage() {}
 
 func (x *MachineContact) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[6]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +751,7 @@ func (x *MachineContact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineContact.ProtoReflect.Descriptor instead.
 func (*MachineContact) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MachineContact) GetBootIndex() uint64 {
@@ -728,7 +796,7 @@ type Preemption struct {
 
 func (x *Preemption) Reset() {
 	*x = Preemption{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[7]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +808,7 @@ func (x *Preemption) String() string {
 func (*Preemption) ProtoMessage() {}
 
 func (x *Preemption) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[7]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +821,7 @@ func (x *Preemption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preemption.ProtoReflect.Descriptor instead.
 func (*Preemption) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Preemption) GetBeneficiary() uint32 {
@@ -804,7 +872,7 @@ type ReplacementCommands struct {
 
 func (x *ReplacementCommands) Reset() {
 	*x = ReplacementCommands{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[8]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +884,7 @@ func (x *ReplacementCommands) String() string {
 func (*ReplacementCommands) ProtoMessage() {}
 
 func (x *ReplacementCommands) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[8]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +897,7 @@ func (x *ReplacementCommands) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacementCommands.ProtoReflect.Descriptor instead.
 func (*ReplacementCommands) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReplacementCommands) GetRetirements() []uint32 {
@@ -878,7 +946,7 @@ type ReplacementRecord struct {
 
 func (x *ReplacementRecord) Reset() {
 	*x = ReplacementRecord{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[9]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +958,7 @@ func (x *ReplacementRecord) String() string {
 func (*ReplacementRecord) ProtoMessage() {}
 
 func (x *ReplacementRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[9]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +971,7 @@ func (x *ReplacementRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacementRecord.ProtoReflect.Descriptor instead.
 func (*ReplacementRecord) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplacementRecord) GetId() uint32 {
@@ -983,7 +1051,7 @@ type PreparationRecords struct {
 
 func (x *PreparationRecords) Reset() {
 	*x = PreparationRecords{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[10]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1063,7 @@ func (x *PreparationRecords) String() string {
 func (*PreparationRecords) ProtoMessage() {}
 
 func (x *PreparationRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[10]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1076,7 @@ func (x *PreparationRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparationRecords.ProtoReflect.Descriptor instead.
 func (*PreparationRecords) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PreparationRecords) GetStates() []byte {
@@ -1051,7 +1119,7 @@ type StartDurations struct {
 
 func (x *StartDurations) Reset() {
 	*x = StartDurations{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[11]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1131,7 @@ func (x *StartDurations) String() string {
 func (*StartDurations) ProtoMessage() {}
 
 func (x *StartDurations) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[11]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1144,7 @@ func (x *StartDurations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDurations.ProtoReflect.Descriptor instead.
 func (*StartDurations) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StartDurations) GetServices() []uint32 {
@@ -1114,7 +1182,7 @@ type LedgerChronology struct {
 
 func (x *LedgerChronology) Reset() {
 	*x = LedgerChronology{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[12]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1194,7 @@ func (x *LedgerChronology) String() string {
 func (*LedgerChronology) ProtoMessage() {}
 
 func (x *LedgerChronology) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[12]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1207,7 @@ func (x *LedgerChronology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerChronology.ProtoReflect.Descriptor instead.
 func (*LedgerChronology) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LedgerChronology) GetTime() int64 {
@@ -1215,7 +1283,7 @@ type LedgerSnapshot struct {
 
 func (x *LedgerSnapshot) Reset() {
 	*x = LedgerSnapshot{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[13]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1295,7 @@ func (x *LedgerSnapshot) String() string {
 func (*LedgerSnapshot) ProtoMessage() {}
 
 func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[13]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1308,7 @@ func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LedgerSnapshot) GetFormatVersion() uint32 {
@@ -1457,7 +1525,7 @@ type PowerEvidence_OffReading struct {
 
 func (x *PowerEvidence_OffReading) Reset() {
 	*x = PowerEvidence_OffReading{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[14]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1537,7 @@ func (x *PowerEvidence_OffReading) String() string {
 func (*PowerEvidence_OffReading) ProtoMessage() {}
 
 func (x *PowerEvidence_OffReading) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[14]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1550,7 @@ func (x *PowerEvidence_OffReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PowerEvidence_OffReading.ProtoReflect.Descriptor instead.
 func (*PowerEvidence_OffReading) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{5, 0}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *PowerEvidence_OffReading) GetTargetKind() uint32 {
@@ -1507,31 +1575,32 @@ func (x *PowerEvidence_OffReading) GetObservedIndex() uint64 {
 }
 
 type LedgerSnapshot_Machine struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Status          uint32                 `protobuf:"varint,1,opt,name=status,proto3" json:"status,omitempty"`
-	Registration    uint64                 `protobuf:"varint,2,opt,name=registration,proto3" json:"registration,omitempty"`
-	BootIndex       uint64                 `protobuf:"varint,3,opt,name=boot_index,json=bootIndex,proto3" json:"boot_index,omitempty"`
-	SuspensionIndex uint64                 `protobuf:"varint,4,opt,name=suspension_index,json=suspensionIndex,proto3" json:"suspension_index,omitempty"`
-	Sequence        uint64                 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Nonce           uint64                 `protobuf:"fixed64,6,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	BootId          string                 `protobuf:"bytes,7,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
-	IsUnaccounted   bool                   `protobuf:"varint,8,opt,name=is_unaccounted,json=isUnaccounted,proto3" json:"is_unaccounted,omitempty"`
-	IsFenced        bool                   `protobuf:"varint,9,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
-	Owner           uint32                 `protobuf:"varint,10,opt,name=owner,proto3" json:"owner,omitempty"`
-	IsAtGate        bool                   `protobuf:"varint,11,opt,name=is_at_gate,json=isAtGate,proto3" json:"is_at_gate,omitempty"`
-	MayBeLate       bool                   `protobuf:"varint,150,opt,name=may_be_late,json=mayBeLate,proto3" json:"may_be_late,omitempty"`
-	StaysOff        bool                   `protobuf:"varint,151,opt,name=stays_off,json=staysOff,proto3" json:"stays_off,omitempty"`
-	IsUnpowered     bool                   `protobuf:"varint,152,opt,name=is_unpowered,json=isUnpowered,proto3" json:"is_unpowered,omitempty"`
-	PresentBoot     *MachineContact        `protobuf:"bytes,153,opt,name=present_boot,json=presentBoot,proto3" json:"present_boot,omitempty"`
-	PreviousBoot    *MachineContact        `protobuf:"bytes,154,opt,name=previous_boot,json=previousBoot,proto3" json:"previous_boot,omitempty"`
-	EarlierBoot     *MachineContact        `protobuf:"bytes,155,opt,name=earlier_boot,json=earlierBoot,proto3" json:"earlier_boot,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Status              uint32                 `protobuf:"varint,1,opt,name=status,proto3" json:"status,omitempty"`
+	Registration        uint64                 `protobuf:"varint,2,opt,name=registration,proto3" json:"registration,omitempty"`
+	BootIndex           uint64                 `protobuf:"varint,3,opt,name=boot_index,json=bootIndex,proto3" json:"boot_index,omitempty"`
+	SuspensionIndex     uint64                 `protobuf:"varint,4,opt,name=suspension_index,json=suspensionIndex,proto3" json:"suspension_index,omitempty"`
+	Sequence            uint64                 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Nonce               uint64                 `protobuf:"fixed64,6,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	BootId              string                 `protobuf:"bytes,7,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	IsUnaccounted       bool                   `protobuf:"varint,8,opt,name=is_unaccounted,json=isUnaccounted,proto3" json:"is_unaccounted,omitempty"`
+	IsFenced            bool                   `protobuf:"varint,9,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
+	Owner               uint32                 `protobuf:"varint,10,opt,name=owner,proto3" json:"owner,omitempty"`
+	IsAtGate            bool                   `protobuf:"varint,11,opt,name=is_at_gate,json=isAtGate,proto3" json:"is_at_gate,omitempty"`
+	MayBeLate           bool                   `protobuf:"varint,150,opt,name=may_be_late,json=mayBeLate,proto3" json:"may_be_late,omitempty"`
+	StaysOff            bool                   `protobuf:"varint,151,opt,name=stays_off,json=staysOff,proto3" json:"stays_off,omitempty"`
+	IsUnpowered         bool                   `protobuf:"varint,152,opt,name=is_unpowered,json=isUnpowered,proto3" json:"is_unpowered,omitempty"`
+	PresentBoot         *MachineContact        `protobuf:"bytes,153,opt,name=present_boot,json=presentBoot,proto3" json:"present_boot,omitempty"`
+	PreviousBoot        *MachineContact        `protobuf:"bytes,154,opt,name=previous_boot,json=previousBoot,proto3" json:"previous_boot,omitempty"`
+	EarlierBoot         *MachineContact        `protobuf:"bytes,155,opt,name=earlier_boot,json=earlierBoot,proto3" json:"earlier_boot,omitempty"`
+	GateSurgeMilliwatts int64                  `protobuf:"varint,260,opt,name=gate_surge_milliwatts,json=gateSurgeMilliwatts,proto3" json:"gate_surge_milliwatts,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *LedgerSnapshot_Machine) Reset() {
 	*x = LedgerSnapshot_Machine{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[15]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1612,7 @@ func (x *LedgerSnapshot_Machine) String() string {
 func (*LedgerSnapshot_Machine) ProtoMessage() {}
 
 func (x *LedgerSnapshot_Machine) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[15]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1625,7 @@ func (x *LedgerSnapshot_Machine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot_Machine.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot_Machine) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{13, 0}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *LedgerSnapshot_Machine) GetStatus() uint32 {
@@ -1678,6 +1747,13 @@ func (x *LedgerSnapshot_Machine) GetEarlierBoot() *MachineContact {
 	return nil
 }
 
+func (x *LedgerSnapshot_Machine) GetGateSurgeMilliwatts() int64 {
+	if x != nil {
+		return x.GateSurgeMilliwatts
+	}
+	return 0
+}
+
 var File_lumen_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_ledger_proto_rawDesc = "" +
@@ -1706,7 +1782,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\rR\bposition\x12\x1c\n" +
 	"\tinstances\x18\x02 \x03(\aR\tinstances\x12-\n" +
 	"\x12unplanned_services\x18\x03 \x03(\tR\x11unplannedServices\x12#\n" +
-	"\runplanned_ids\x18\x04 \x03(\tR\funplannedIds\"\xce\t\n" +
+	"\runplanned_ids\x18\x04 \x03(\tR\funplannedIds\"\xfd\t\n" +
 	"\vLedgerBatch\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1740,7 +1816,12 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\freplacements\x183 \x01(\v2\x1d.lumen.v1.ReplacementCommandsR\freplacements\x126\n" +
 	"\vpreemptions\x18Z \x03(\v2\x14.lumen.v1.PreemptionR\vpreemptions\x12#\n" +
 	"\fpreparations\x18\xb4\x01 \x03(\rR\fpreparations\x12?\n" +
-	"\x0epower_evidence\x18\x96\x01 \x01(\v2\x17.lumen.v1.PowerEvidenceR\rpowerEvidence\"\xec\x01\n" +
+	"\x0epower_evidence\x18\x96\x01 \x01(\v2\x17.lumen.v1.PowerEvidenceR\rpowerEvidence\x12-\n" +
+	"\x05gates\x18\x84\x02 \x01(\v2\x16.lumen.v1.GateCommandsR\x05gates\"|\n" +
+	"\fGateCommands\x12%\n" +
+	"\x0esurge_machines\x18\x01 \x03(\rR\rsurgeMachines\x12)\n" +
+	"\x10surge_milliwatts\x18\x02 \x03(\x03R\x0fsurgeMilliwatts\x12\x1a\n" +
+	"\bopenings\x18\x03 \x03(\rR\bopenings\"\xec\x01\n" +
 	"\rPowerEvidence\x12E\n" +
 	"\foff_readings\x18\x01 \x03(\v2\".lumen.v1.PowerEvidence.OffReadingR\voffReadings\x12!\n" +
 	"\ffeed_outages\x18\x02 \x03(\rR\vfeedOutages\x1aq\n" +
@@ -1799,7 +1880,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\voutage_time\x18\x03 \x01(\x03R\n" +
 	"outageTime\x12%\n" +
 	"\x0erecovery_index\x18\x04 \x01(\x04R\rrecoveryIndex\x12#\n" +
-	"\rrecovery_time\x18\x05 \x01(\x03R\frecoveryTime\"\xdc\x0e\n" +
+	"\rrecovery_time\x18\x05 \x01(\x03R\frecoveryTime\"\x91\x0f\n" +
 	"\x0eLedgerSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -1838,7 +1919,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x05plans\x18( \x01(\v2\x15.lumen.v1.PlanRecordsR\x05plans\x12?\n" +
 	"\freplacements\x183 \x03(\v2\x1b.lumen.v1.ReplacementRecordR\freplacements\x12A\n" +
 	"\fpreparations\x18\xb4\x01 \x01(\v2\x1c.lumen.v1.PreparationRecordsR\fpreparations\x12J\n" +
-	"\x13lowered_min_readies\x18\x8c\x01 \x03(\v2\x19.lumen.v1.LoweredMinReadyR\x11loweredMinReadies\x1a\xf1\x04\n" +
+	"\x13lowered_min_readies\x18\x8c\x01 \x03(\v2\x19.lumen.v1.LoweredMinReadyR\x11loweredMinReadies\x1a\xa6\x05\n" +
 	"\aMachine\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12\x1d\n" +
@@ -1859,7 +1940,8 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\fis_unpowered\x18\x98\x01 \x01(\bR\visUnpowered\x12<\n" +
 	"\fpresent_boot\x18\x99\x01 \x01(\v2\x18.lumen.v1.MachineContactR\vpresentBoot\x12>\n" +
 	"\rprevious_boot\x18\x9a\x01 \x01(\v2\x18.lumen.v1.MachineContactR\fpreviousBoot\x12<\n" +
-	"\fearlier_boot\x18\x9b\x01 \x01(\v2\x18.lumen.v1.MachineContactR\vearlierBootB*Z(lumen.example/lumen.git/internal/lumenpbb\x06proto3"
+	"\fearlier_boot\x18\x9b\x01 \x01(\v2\x18.lumen.v1.MachineContactR\vearlierBoot\x123\n" +
+	"\x15gate_surge_milliwatts\x18\x84\x02 \x01(\x03R\x13gateSurgeMilliwattsB*Z(lumen.example/lumen.git/internal/lumenpbb\x06proto3"
 
 var (
 	file_lumen_v1_ledger_proto_rawDescOnce sync.Once
@@ -1873,32 +1955,33 @@ func file_lumen_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_lumen_v1_ledger_proto_rawDescData
 }
 
-var file_lumen_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_lumen_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_lumen_v1_ledger_proto_goTypes = []any{
 	(*InstanceStates)(nil),           // 0: lumen.v1.InstanceStates
 	(*Registration)(nil),             // 1: lumen.v1.Registration
 	(*Reports)(nil),                  // 2: lumen.v1.Reports
 	(*Callers)(nil),                  // 3: lumen.v1.Callers
 	(*LedgerBatch)(nil),              // 4: lumen.v1.LedgerBatch
-	(*PowerEvidence)(nil),            // 5: lumen.v1.PowerEvidence
-	(*MachineContact)(nil),           // 6: lumen.v1.MachineContact
-	(*Preemption)(nil),               // 7: lumen.v1.Preemption
-	(*ReplacementCommands)(nil),      // 8: lumen.v1.ReplacementCommands
-	(*ReplacementRecord)(nil),        // 9: lumen.v1.ReplacementRecord
-	(*PreparationRecords)(nil),       // 10: lumen.v1.PreparationRecords
-	(*StartDurations)(nil),           // 11: lumen.v1.StartDurations
-	(*LedgerChronology)(nil),         // 12: lumen.v1.LedgerChronology
-	(*LedgerSnapshot)(nil),           // 13: lumen.v1.LedgerSnapshot
-	(*PowerEvidence_OffReading)(nil), // 14: lumen.v1.PowerEvidence.OffReading
-	(*LedgerSnapshot_Machine)(nil),   // 15: lumen.v1.LedgerSnapshot.Machine
-	(*Control)(nil),                  // 16: lumen.v1.Control
-	(*TrustChange)(nil),              // 17: lumen.v1.TrustChange
-	(*PlanChunk)(nil),                // 18: lumen.v1.PlanChunk
-	(*PlanActivation)(nil),           // 19: lumen.v1.PlanActivation
-	(*LedgerEvent)(nil),              // 20: lumen.v1.LedgerEvent
-	(*Trust)(nil),                    // 21: lumen.v1.Trust
-	(*PlanRecords)(nil),              // 22: lumen.v1.PlanRecords
-	(*LoweredMinReady)(nil),          // 23: lumen.v1.LoweredMinReady
+	(*GateCommands)(nil),             // 5: lumen.v1.GateCommands
+	(*PowerEvidence)(nil),            // 6: lumen.v1.PowerEvidence
+	(*MachineContact)(nil),           // 7: lumen.v1.MachineContact
+	(*Preemption)(nil),               // 8: lumen.v1.Preemption
+	(*ReplacementCommands)(nil),      // 9: lumen.v1.ReplacementCommands
+	(*ReplacementRecord)(nil),        // 10: lumen.v1.ReplacementRecord
+	(*PreparationRecords)(nil),       // 11: lumen.v1.PreparationRecords
+	(*StartDurations)(nil),           // 12: lumen.v1.StartDurations
+	(*LedgerChronology)(nil),         // 13: lumen.v1.LedgerChronology
+	(*LedgerSnapshot)(nil),           // 14: lumen.v1.LedgerSnapshot
+	(*PowerEvidence_OffReading)(nil), // 15: lumen.v1.PowerEvidence.OffReading
+	(*LedgerSnapshot_Machine)(nil),   // 16: lumen.v1.LedgerSnapshot.Machine
+	(*Control)(nil),                  // 17: lumen.v1.Control
+	(*TrustChange)(nil),              // 18: lumen.v1.TrustChange
+	(*PlanChunk)(nil),                // 19: lumen.v1.PlanChunk
+	(*PlanActivation)(nil),           // 20: lumen.v1.PlanActivation
+	(*LedgerEvent)(nil),              // 21: lumen.v1.LedgerEvent
+	(*Trust)(nil),                    // 22: lumen.v1.Trust
+	(*PlanRecords)(nil),              // 23: lumen.v1.PlanRecords
+	(*LoweredMinReady)(nil),          // 24: lumen.v1.LoweredMinReady
 }
 var file_lumen_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: lumen.v1.Registration.inventory:type_name -> lumen.v1.InstanceStates
@@ -1906,33 +1989,34 @@ var file_lumen_v1_ledger_proto_depIdxs = []int32{
 	3,  // 2: lumen.v1.Reports.callers:type_name -> lumen.v1.Callers
 	1,  // 3: lumen.v1.LedgerBatch.registrations:type_name -> lumen.v1.Registration
 	2,  // 4: lumen.v1.LedgerBatch.reports:type_name -> lumen.v1.Reports
-	16, // 5: lumen.v1.LedgerBatch.controls:type_name -> lumen.v1.Control
-	11, // 6: lumen.v1.LedgerBatch.durations:type_name -> lumen.v1.StartDurations
-	17, // 7: lumen.v1.LedgerBatch.trust_changes:type_name -> lumen.v1.TrustChange
-	18, // 8: lumen.v1.LedgerBatch.plan_chunk:type_name -> lumen.v1.PlanChunk
-	19, // 9: lumen.v1.LedgerBatch.plan_activation:type_name -> lumen.v1.PlanActivation
-	8,  // 10: lumen.v1.LedgerBatch.replacements:type_name -> lumen.v1.ReplacementCommands
-	7,  // 11: lumen.v1.LedgerBatch.preemptions:type_name -> lumen.v1.Preemption
-	5,  // 12: lumen.v1.LedgerBatch.power_evidence:type_name -> lumen.v1.PowerEvidence
-	14, // 13: lumen.v1.PowerEvidence.off_readings:type_name -> lumen.v1.PowerEvidence.OffReading
-	15, // 14: lumen.v1.LedgerSnapshot.machines:type_name -> lumen.v1.LedgerSnapshot.Machine
-	20, // 15: lumen.v1.LedgerSnapshot.events:type_name -> lumen.v1.LedgerEvent
-	12, // 16: lumen.v1.LedgerSnapshot.chronology:type_name -> lumen.v1.LedgerChronology
-	3,  // 17: lumen.v1.LedgerSnapshot.unplanned_callers:type_name -> lumen.v1.Callers
-	11, // 18: lumen.v1.LedgerSnapshot.durations:type_name -> lumen.v1.StartDurations
-	21, // 19: lumen.v1.LedgerSnapshot.trust:type_name -> lumen.v1.Trust
-	22, // 20: lumen.v1.LedgerSnapshot.plans:type_name -> lumen.v1.PlanRecords
-	9,  // 21: lumen.v1.LedgerSnapshot.replacements:type_name -> lumen.v1.ReplacementRecord
-	10, // 22: lumen.v1.LedgerSnapshot.preparations:type_name -> lumen.v1.PreparationRecords
-	23, // 23: lumen.v1.LedgerSnapshot.lowered_min_readies:type_name -> lumen.v1.LoweredMinReady
-	6,  // 24: lumen.v1.LedgerSnapshot.Machine.present_boot:type_name -> lumen.v1.MachineContact
-	6,  // 25: lumen.v1.LedgerSnapshot.Machine.previous_boot:type_name -> lumen.v1.MachineContact
-	6,  // 26: lumen.v1.LedgerSnapshot.Machine.earlier_boot:type_name -> lumen.v1.MachineContact
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	17, // 5: lumen.v1.LedgerBatch.controls:type_name -> lumen.v1.Control
+	12, // 6: lumen.v1.LedgerBatch.durations:type_name -> lumen.v1.StartDurations
+	18, // 7: lumen.v1.LedgerBatch.trust_changes:type_name -> lumen.v1.TrustChange
+	19, // 8: lumen.v1.LedgerBatch.plan_chunk:type_name -> lumen.v1.PlanChunk
+	20, // 9: lumen.v1.LedgerBatch.plan_activation:type_name -> lumen.v1.PlanActivation
+	9,  // 10: lumen.v1.LedgerBatch.replacements:type_name -> lumen.v1.ReplacementCommands
+	8,  // 11: lumen.v1.LedgerBatch.preemptions:type_name -> lumen.v1.Preemption
+	6,  // 12: lumen.v1.LedgerBatch.power_evidence:type_name -> lumen.v1.PowerEvidence
+	5,  // 13: lumen.v1.LedgerBatch.gates:type_name -> lumen.v1.GateCommands
+	15, // 14: lumen.v1.PowerEvidence.off_readings:type_name -> lumen.v1.PowerEvidence.OffReading
+	16, // 15: lumen.v1.LedgerSnapshot.machines:type_name -> lumen.v1.LedgerSnapshot.Machine
+	21, // 16: lumen.v1.LedgerSnapshot.events:type_name -> lumen.v1.LedgerEvent
+	13, // 17: lumen.v1.LedgerSnapshot.chronology:type_name -> lumen.v1.LedgerChronology
+	3,  // 18: lumen.v1.LedgerSnapshot.unplanned_callers:type_name -> lumen.v1.Callers
+	12, // 19: lumen.v1.LedgerSnapshot.durations:type_name -> lumen.v1.StartDurations
+	22, // 20: lumen.v1.LedgerSnapshot.trust:type_name -> lumen.v1.Trust
+	23, // 21: lumen.v1.LedgerSnapshot.plans:type_name -> lumen.v1.PlanRecords
+	10, // 22: lumen.v1.LedgerSnapshot.replacements:type_name -> lumen.v1.ReplacementRecord
+	11, // 23: lumen.v1.LedgerSnapshot.preparations:type_name -> lumen.v1.PreparationRecords
+	24, // 24: lumen.v1.LedgerSnapshot.lowered_min_readies:type_name -> lumen.v1.LoweredMinReady
+	7,  // 25: lumen.v1.LedgerSnapshot.Machine.present_boot:type_name -> lumen.v1.MachineContact
+	7,  // 26: lumen.v1.LedgerSnapshot.Machine.previous_boot:type_name -> lumen.v1.MachineContact
+	7,  // 27: lumen.v1.LedgerSnapshot.Machine.earlier_boot:type_name -> lumen.v1.MachineContact
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_lumen_v1_ledger_proto_init() }
@@ -1949,7 +2033,7 @@ func file_lumen_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lumen_v1_ledger_proto_rawDesc), len(file_lumen_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

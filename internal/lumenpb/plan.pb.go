@@ -48,9 +48,10 @@ type EncodedPlan struct {
 	BaseGeneration uint32 `protobuf:"varint,214,opt,name=base_generation,json=baseGeneration,proto3" json:"base_generation,omitempty"`
 	// The machines, ports, positions and any ordinals of the instances, each a column.Packed. Positions ascend by service,
 	// then by index. A plan file holds this field uncompressed, before the others.
-	PackedColumns []byte `protobuf:"bytes,250,opt,name=packed_columns,json=packedColumns,proto3" json:"packed_columns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PackedColumns   []byte `protobuf:"bytes,250,opt,name=packed_columns,json=packedColumns,proto3" json:"packed_columns,omitempty"`
+	HandoverAfterNs int64  `protobuf:"varint,260,opt,name=handover_after_ns,json=handoverAfterNs,proto3" json:"handover_after_ns,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *EncodedPlan) Reset() {
@@ -228,6 +229,13 @@ func (x *EncodedPlan) GetPackedColumns() []byte {
 		return x.PackedColumns
 	}
 	return nil
+}
+
+func (x *EncodedPlan) GetHandoverAfterNs() int64 {
+	if x != nil {
+		return x.HandoverAfterNs
+	}
+	return 0
 }
 
 type PlanRevision struct {
@@ -972,7 +980,7 @@ var File_lumen_v1_plan_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\n" +
-	"\x13lumen/v1/plan.proto\x12\blumen.v1\"\xe0\a\n" +
+	"\x13lumen/v1/plan.proto\x12\blumen.v1\"\x8d\b\n" +
 	"\vEncodedPlan\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12.\n" +
 	"\adomains\x18\x02 \x03(\v2\x14.lumen.v1.PlanDomainR\adomains\x122\n" +
@@ -995,7 +1003,8 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\x0ebreaks_fastest\x18\xbe\x01 \x01(\bR\rbreaksFastest\x12&\n" +
 	"\x0eordinal_deltas\x18\xd2\x01 \x01(\fR\rordinalDeltas\x12(\n" +
 	"\x0fbase_generation\x18\xd6\x01 \x01(\rR\x0ebaseGeneration\x12&\n" +
-	"\x0epacked_columns\x18\xfa\x01 \x01(\fR\rpackedColumns\"G\n" +
+	"\x0epacked_columns\x18\xfa\x01 \x01(\fR\rpackedColumns\x12+\n" +
+	"\x11handover_after_ns\x18\x84\x02 \x01(\x03R\x0fhandoverAfterNs\"G\n" +
 	"\fPlanRevision\x12!\n" +
 	"\fchange_count\x18\x01 \x01(\rR\vchangeCount\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"M\n" +

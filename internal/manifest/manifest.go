@@ -39,6 +39,10 @@ type Orchestrator struct {
 	BreakCycles CycleBreaking `json:",omitzero"`
 	// ReplaceAfter is how long a machine is silent before its instances are lost. 0 means DefaultReplaceAfter.
 	ReplaceAfter time.Duration
+	// HandoverAfter is how long the region serves before it hands itself over. It also makes gates open only within the budgets.
+	// 0 leaves the handover to an operator: nothing restarts an instance in standby unless the region has a normal
+	// scheduler. Set it wherever one exists (journal/automatic-handover.md).
+	HandoverAfter time.Duration `json:",omitzero"`
 }
 
 // DefaultReplaceAfter outlasts the boot of nearly every machine that returns at all.

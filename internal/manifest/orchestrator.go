@@ -13,7 +13,7 @@ func (l *loader) readOrchestrator(value input.Value, dependencyNames *input.Name
 	if !value.IsSet() {
 		return
 	}
-	if record, ok := value.ParseRecord("nodes", "depends_on", "break_cycles", "replace_after", "fence_command"); ok {
+	if record, ok := value.ParseRecord("nodes", "depends_on", "break_cycles", "replace_after", "handover_after", "fence_command"); ok {
 		l.manifest.Orchestrator = Orchestrator{
 			Nodes:     l.readNodes(record.Get("nodes")),
 			DependsOn: l.readDependencies(record.Get("depends_on"), dependencyNames),
@@ -22,6 +22,9 @@ func (l *loader) readOrchestrator(value input.Value, dependencyNames *input.Name
 		l.readFenceCommand(record)
 		if replaceAfter := record.Get("replace_after"); replaceAfter.IsSet() {
 			l.manifest.Orchestrator.ReplaceAfter = parsePositiveDuration(replaceAfter, DefaultReplaceAfter)
+		}
+		if handoverAfter := record.Get("handover_after"); handoverAfter.IsSet() {
+			l.manifest.Orchestrator.HandoverAfter = parsePositiveDuration(handoverAfter, 0)
 		}
 	}
 }

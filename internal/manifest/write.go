@@ -58,6 +58,9 @@ func (m *Manifest) writeHeader(writer *bufio.Writer) {
 	if m.Orchestrator.BreakCycles != BreakMinimal {
 		fmt.Fprintf(writer, "  break_cycles: %s\n", cycleBreakingNames[m.Orchestrator.BreakCycles])
 	}
+	if m.Orchestrator.HandoverAfter != 0 {
+		fmt.Fprintf(writer, "  handover_after: %s\n", input.FormatDuration(m.Orchestrator.HandoverAfter))
+	}
 	if m.Orchestrator.ReplaceAfter != 0 {
 		fmt.Fprintf(writer, "  replace_after: %s\n", input.FormatDuration(m.Orchestrator.ReplaceAfter))
 	}

@@ -20,10 +20,10 @@ func CompileWithDurations(declared *manifest.Manifest, durations []time.Duration
 	p := &Plan{
 		BreakCycles:  declared.Orchestrator.BreakCycles,
 		Region:       declared.Region,
-		ReplaceAfter: cmp.Or(declared.Orchestrator.ReplaceAfter, manifest.DefaultReplaceAfter),
-		Domains:      make([]Domain, len(declared.Domains)),
-		Machines:     make([]Machine, len(declared.Machines)),
-		Services:     make([]Service, len(declared.Services)),
+		ReplaceAfter: cmp.Or(declared.Orchestrator.ReplaceAfter, manifest.DefaultReplaceAfter), HandoverAfter: declared.Orchestrator.HandoverAfter,
+		Domains:  make([]Domain, len(declared.Domains)),
+		Machines: make([]Machine, len(declared.Machines)),
+		Services: make([]Service, len(declared.Services)),
 	}
 	for id, domain := range declared.Domains {
 		p.Domains[id] = Domain{Name: domain.Name, Parent: domain.Parent, Budget: domain.Budget, HasSharedFeed: domain.HasSharedFeed}

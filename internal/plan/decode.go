@@ -108,6 +108,7 @@ func decodeBody(body, storedColumns []byte, preferCompact bool) (*Plan, error) {
 	}
 	p := &Plan{Region: message.GetRegion(), Revision: DecodeRevision(message.GetRevision()), BaseGeneration: region.Generation(message.GetBaseGeneration())}
 	p.ReplaceAfter = cmp.Or(max(0, time.Duration(message.GetReplaceAfterNs())), manifest.DefaultReplaceAfter)
+	p.HandoverAfter = max(0, time.Duration(message.GetHandoverAfterNs()))
 	if message.GetBreaksFastest() {
 		p.BreakCycles = manifest.BreakFastest
 	}

@@ -53,7 +53,7 @@ func (p *Plan) buildMessage() *lumenpb.EncodedPlan {
 		UnusedEdges:    encodeEdges(p.UnusedEdges),
 		Revision:       p.Revision.Encode(),
 		BaseGeneration: uint32(p.BaseGeneration),
-		ReplaceAfterNs: int64(p.ReplaceAfter),
+		ReplaceAfterNs: int64(p.ReplaceAfter), HandoverAfterNs: int64(p.HandoverAfter),
 	}
 	for _, move := range p.Moves {
 		message.MoveOrigins = append(message.MoveOrigins, uint32(move.Origin))

@@ -47,6 +47,8 @@ type Plan struct {
 	// BaseGeneration is above the generation of every grant of a reclaimed instance, and below that of every grant
 	// under this plan or a later one.
 	BaseGeneration region.Generation
+	// HandoverAfter is as in manifest.Orchestrator.
+	HandoverAfter time.Duration
 
 	compact        *compactInstances           // nil unless it replaces the instance tables
 	hasSortedIDs   bool                        // instance IDs ascend by service, then by index, as they do until a plan change

@@ -24,6 +24,7 @@ func NewSuccessor(active *Plan, nonce uint64) *Successor {
 		Region: active.Region, Revision: Revision{active.Revision.ChangeCount + 1, nonce},
 		Domains: slices.Clone(active.Domains), Machines: slices.Clone(active.Machines), Services: slices.Clone(active.Services),
 		Moves: slices.Clone(active.Moves), ReplaceAfter: active.ReplaceAfter, BaseGeneration: active.BaseGeneration,
+		HandoverAfter: active.HandoverAfter,
 	}
 	const spareRowDivisor = 16 // so that an ordinary change does not copy the table again
 	next.Instances = append(make([]Instance, 0, len(active.Instances)+len(active.Instances)/spareRowDivisor), active.Instances...)
@@ -90,7 +91,7 @@ func (s *Successor) Build() (*Plan, error) {
 func (s *Successor) replaceDeclarations(source *Plan, ids idMapping) {
 	p := s.next
 	p.removeAllRows()
-	p.ReplaceAfter = source.ReplaceAfter
+	p.ReplaceAfter, p.HandoverAfter = source.ReplaceAfter, source.HandoverAfter
 	for i, domain := range source.Domains {
 		if domain.Parent != region.NoDomain {
 			domain.Parent = ids.domains[domain.Parent]

@@ -96,7 +96,7 @@ func (s *Scheduler) observeReplacement(now clock.Instant, id region.InstanceID) 
 		s.unparkMachine(s.state.GetPlacement(id).Machine) // it has freed one of max_starts
 	}
 	if record.Phase == region.PhaseStarting && record.Generation != tracked.record.Generation {
-		tracked.overdueTime = now.Add(s.getOverdueDelay(service))
+		tracked.overdueTime = now.Add(s.GetOverdueDelay(service))
 		r.timers.Push(tracked.overdueTime, service)
 	}
 	if record.Failures > tracked.record.Failures {

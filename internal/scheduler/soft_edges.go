@@ -199,7 +199,7 @@ func (e *softEdges) stopTimers() {
 }
 
 func (e *softEdges) isWaiting(service region.ServiceID) bool {
-	if e.state.IsPaused() || e.state.IsStandby() { // no soft dependency has a chance to start
+	if e.state.IsPaused() || e.state.IsLeftToScheduler(&e.plan.Services[service]) { // no soft dependency has a chance to start
 		return false
 	}
 	ready, dependencies := e.state.ReadySet(), e.plan.Services[service].Dependencies

@@ -67,6 +67,11 @@ func (r *Replica) recordControls(now clock.Instant, changes *ledger.Changes) {
 		}
 		r.config.Recorder.Record(event)
 	}
+	for _, opened := range changes.OpenedGates {
+		r.config.Recorder.Record(history.Event{
+			Time: now, Kind: history.ControlApplied, Node: r.config.Node, LedgerIndex: state.Index(), Detail: history.DetailOpenGate, Machine: opened.Machine,
+		})
+	}
 	// These are the values after the entry, so they follow a handover in it.
 	for _, id := range changes.MinReadies {
 		r.config.Recorder.Record(history.Event{

@@ -118,6 +118,7 @@ func Run(ctx context.Context, config Config) (Result, error) {
 }
 
 func newSimulator(config Config) *simulator {
+	config.Coordinator.HasNoNormalScheduler = true
 	// The ledger and the observer each take seconds to build at full size.
 	initialLeader := make(chan *coordinator.Coordinator, 1)
 	go func() { initialLeader <- coordinator.New(0, buildInitialLedger(&config), config.Coordinator) }()

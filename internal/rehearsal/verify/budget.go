@@ -49,6 +49,10 @@ func (d *domainState) findHighestBudget(moment clock.Instant) region.Milliwatts 
 	return highest
 }
 
+func (c *Checker) getDraw(domain region.DomainID) region.Milliwatts {
+	return c.draws[max(0, slices.Index(c.layout.Versions, c.layout))][domain]
+}
+
 func (c *Checker) addDraw(id region.InstanceID, change region.Milliwatts) {
 	c.addVersionDraw(c.getVersion(id), id, change)
 }
@@ -77,7 +81,7 @@ func (c *Checker) endSurge(id region.InstanceID) {
 // had charged at the domain's latest grant, which is no older than the grant of this start.
 func (c *Checker) checkBudgets(id region.InstanceID) {
 	for _, domainID := range c.layout.Ancestors[c.layout.MachineOf[id]] {
-		domain, draw := &c.domains[domainID], c.draws[max(0, slices.Index(c.layout.Versions, c.layout))][domainID]
+		domain, draw := &c.domains[domainID], c.getDraw(domainID)
 		if budget := domain.findHighestBudget(c.instances[id].earliestGrant); draw > budget && draw-c.sumAttestedIdleWatts(domainID, c.instances[id].earliestGrant) > budget {
 			c.reportViolation(ruleBudget, "the start of %s raises the draw of domain %s to %s watts, above budget_watts %s",
 				c.layout.FormatInstance(id), c.layout.Domains[domainID].Name, draw, budget)

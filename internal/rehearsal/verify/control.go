@@ -24,6 +24,7 @@ type controlState struct {
 	stayOffEnds map[region.MachineID]clock.Instant
 	// unreadyTimes holds grants of services with an unready_timeout, which Lumen may stop without an operator.
 	unreadyTimes map[grantKey]clock.Instant
+	gateOpenings gateOpenings
 }
 
 // instanceKey identifies an instance across plan versions, which renumber the checker's instance IDs.
@@ -81,6 +82,8 @@ func (c *Checker) applyControl(event *history.Event) {
 		for id := range region.ServiceID(len(c.services)) {
 			c.endMinReady(id)
 		}
+	case history.DetailOpenGate:
+		c.checkGateOpening(event)
 	case "waive":
 		controls.waived[waivedEdge{event.Service, region.ServiceID(event.Digest)}] = true
 	case history.DetailStayOff, history.DetailAllowOn:

@@ -13,7 +13,8 @@ type machineState struct {
 	known                              bool
 	bootTime, rebootTime, powerOffTime clock.Instant // the latest of each
 	startingCount                      int
-	faultCount, pauseCount             int // in progress
+	faultCount, pauseCount             int                // in progress
+	gateOpeningIndex                   region.LedgerIndex // of its latest history.DetailOpenGate
 	faults, pauses, suspensions        timeline
 }
 

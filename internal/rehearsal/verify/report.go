@@ -18,6 +18,7 @@ var (
 	ruleReadyRecord    = rule{"P1", "ready_record"}
 	ruleFalseReport    = rule{"P1", "false_ready_report"}
 	ruleBudget         = rule{"P2", "budget"}
+	ruleGateBudget     = rule{"P2", "gate_budget"}
 	ruleBreaker        = rule{"P2", "breaker_trip"}
 	ruleAutomaticFence = rule{"P2", "automatic_fence"}
 	ruleStartLimit     = rule{"P2", "start_limit"}

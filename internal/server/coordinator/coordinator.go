@@ -24,6 +24,8 @@ type Config struct {
 	MachineTimeout time.Duration
 	HoldDelay      time.Duration // as in ledger.Batch
 	Scheduler      scheduler.Config
+	// HasNoNormalScheduler makes a simulation ignore handover_after.
+	HasNoNormalScheduler bool
 }
 
 // NewConfig returns the production defaults.
@@ -40,6 +42,8 @@ type Coordinator struct {
 	inbox      *inbox
 	planChange *planChange // nil unless this leader has one in progress
 	evidence   evidence
+	handover   handover
+	surges     map[region.MachineID]*gateSurge
 	config     Config
 	entryTime  clock.Instant // when the last entry was applied
 
@@ -58,6 +62,7 @@ func New(now clock.Instant, state *ledger.State, config Config) *Coordinator {
 		state:     state,
 		config:    config,
 		evidence:  evidence{queryTimes: map[target.Target]clock.Instant{}},
+		surges:    map[region.MachineID]*gateSurge{},
 		scheduler: scheduler.New(now, state, config.Scheduler),
 		liveness:  newLiveness(now, state, config.MachineTimeout),
 		inbox:     newInbox(len(state.Plan().Machines)),
@@ -76,6 +81,7 @@ func (c *Coordinator) Scheduler() *scheduler.Scheduler { return c.scheduler }
 func (c *Coordinator) BecomeLeader(start ledger.TermStart) {
 	c.BecomeFollower()
 	c.isLeader, c.termStart = true, start
+	c.handover = newHandover()
 }
 
 // BecomeFollower discards all that was not committed. Agents repeat it to the next leader.
@@ -196,6 +202,7 @@ func (c *Coordinator) ProposeBatch(now clock.Instant) *ledger.Batch {
 		}
 		c.fillEvidence(now, &batch)
 		batch.Controls, c.controls = c.controls, nil
+		c.fillHandover(now, &batch)
 		batch.TrustChanges, c.trustChanges = c.trustChanges, nil
 		batch.ArmsAfterOutage = now >= c.getArmTime()
 		if now >= c.getReviewTime() {
@@ -221,7 +228,8 @@ func (c *Coordinator) GetDeadline() clock.Instant {
 	if c.liveness.hasDeferred {
 		return c.liveness.getDeadline()
 	}
-	return min(c.liveness.getDeadline(), c.scheduler.GetDeadline(), c.getArmTime(), c.getReviewTime(), c.planChange.getDeadline(), c.getEvidenceDeadline())
+	return min(c.liveness.getDeadline(), c.scheduler.GetDeadline(), c.getArmTime(), c.getReviewTime(), c.planChange.getDeadline(), c.getEvidenceDeadline(),
+		c.getHandoverDeadline())
 }
 
 // Apply applies a committed entry. The result is valid until the next call.
@@ -243,6 +251,7 @@ func (c *Coordinator) ObserveEntry(now clock.Instant, batch *ledger.Batch, chang
 		c.endPlanChange(changes.PlanRefusal)
 	}
 	c.liveness.observe(now, changes)
+	c.observeOpenedGates(changes)
 	c.entryTime = now
 	c.evidence.isFeedJudged = c.evidence.isFeedJudged && len(changes.Confirmations) == 0 && !changes.PlanChanged
 

@@ -12,7 +12,8 @@ import (
 
 // CheckState checks what the ledger has recorded about the region.
 func CheckState(state *ledger.State) []client.Check {
-	return []client.Check{CheckPause(state.IsPaused()), checkDowntimeHolds(state), checkPlacement(state), checkRemovedMachines(state)}
+	checks := []client.Check{CheckPause(state.IsPaused()), checkDowntimeHolds(state), checkPlacement(state), checkRemovedMachines(state)}
+	return append(checks, checkGates(state)...)
 }
 
 func checkDowntimeHolds(state *ledger.State) client.Check {

@@ -102,7 +102,7 @@ func (d *Diagnosis) findOwnObstacle(id region.InstanceID) obstacle {
 	switch {
 	case record.IsHeldAfterDowntime():
 		return obstacle{downtimeHold, !d.state.IsStandby(), service}
-	case d.state.IsStandby():
+	case d.isLeftToScheduler(id):
 		return obstacle{kind: handedOver}
 	case record.IsHeld():
 		return obstacle{kind: stopOrder}

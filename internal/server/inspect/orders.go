@@ -20,6 +20,7 @@ func (d *Diagnosis) listHolds() []client.Cause {
 			holds = append(holds, d.describeBlocker(&blocker{obstacle: obstacle{kind: obstacleKind(kind)}}).Cause)
 		}
 	}
+	holds = append(holds, d.listHandoverHolds()...)
 	holds = append(holds, d.listDowntimeHolds()...)
 	holds = append(holds, d.listMinReadyHolds(d.state.ListLoweredServices()...)...)
 	holds = append(holds, d.listStayOffHolds()...)
@@ -60,17 +61,24 @@ func (d *Diagnosis) listMinReadyHolds(services ...region.ServiceID) []client.Cau
 	return []client.Cause{hold}
 }
 
+const (
+	rebootWaitText  = "after a reboot, until the other machines have been heard or a wider outage is found"
+	missingGateText = ", and nothing starts there until lumen gate runs, apart from gated services"
+)
+
 // describeGateWait returns "" for a machine that is silent, or whose gate is open.
 func (d *Diagnosis) describeGateWait(id region.MachineID) string {
 	switch machine := d.state.GetMachine(id); {
 	case !d.machines[id].isConfirmed || machine.Owner == ledger.OwnerScheduler:
 		return ""
+	case d.state.HasAutomaticHandover():
+		return d.describeAutomaticGateWait(id)
 	case machine.Owner == ledger.OwnerLumen:
 		return "until lumen handover; only the normal scheduler waits for it"
 	case d.state.IsStandby():
-		return "after a reboot, until the other machines have been heard or a wider outage is found"
+		return rebootWaitText
 	default:
-		return "until lumen handover, and nothing starts there until lumen gate runs, apart from gated services"
+		return "until lumen handover" + missingGateText
 	}
 }
 

@@ -47,7 +47,7 @@ type row struct {
 }
 
 func describeOrchestrator(compiled *plan.Plan, _ int) row {
-	return row{manifest.OrchestratorName, true, []field{{"replace_after", compiled.ReplaceAfter}}}
+	return row{manifest.OrchestratorName, true, []field{{"replace_after", compiled.ReplaceAfter}, {"handover_after", compiled.HandoverAfter}}}
 }
 
 func describeDomain(compiled *plan.Plan, id int) row {

@@ -25,7 +25,7 @@ var (
 // internalDirectory is the base of every path in the mutations.
 const internalDirectory = "../../.."
 
-// These mark the mutations that only a seed with an operator, with plan changes, with replacements, with preparations, with gated services or with evidence about power can reach.
+// These mark the mutations that only a seed with an operator, with plan changes, with replacements, with preparations, with gated services, with handover_after or with evidence about power can reach.
 const (
 	operatorPromise    = "operator"
 	planPromise        = "plan"
@@ -33,6 +33,7 @@ const (
 	powerPromise       = "power"
 	preparePromise     = "prepare"
 	gatedPromise       = "gated"
+	handoverPromise    = "handover"
 )
 
 // reclaimPromise marks those that need a seed that reuses IDs.
@@ -53,6 +54,7 @@ var seedTests = map[string]string{
 	reclaimPromise:  "TestSeedsWithReusedIDs",
 	operatorPromise: "TestSeedsWithControlsAndHandover", planPromise: "TestSeedsWithPlanChanges", replacementPromise: "TestSeedsWithReplacements",
 	powerPromise: "TestSeedsWithPowerEvidence", preparePromise: "TestSeedsWithPreparations", gatedPromise: "TestSeedsWithGatedServices",
+	handoverPromise: "TestSeedsWithAutomaticHandover",
 }
 
 // mutation is a one-line bug.

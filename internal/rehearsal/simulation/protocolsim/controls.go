@@ -163,5 +163,8 @@ func (s *simulation) undoControls() string {
 			return "crashes used the max_attempts of " + state.Plan().FormatInstance(id)
 		}
 	}
+	if s.settings.hasAutomaticHandover {
+		return ""
+	}
 	return s.undoHandover(state)
 }

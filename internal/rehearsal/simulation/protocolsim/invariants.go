@@ -73,6 +73,7 @@ func (s *simulation) checkLedger(n *node) {
 			s.checkStopOrder(s.invariants.entries[position-1].state, entry.state)
 			s.checkGrantedPreparations(s.invariants.entries[position-1].state, entry.state)
 			s.checkDowntimeHolds(position, entry.state)
+			s.checkAutomaticHandover(position, entry.state)
 			s.checkPowerEvidence(s.invariants.entries[position-1].state, entry.state)
 			s.checkGatedGrants(s.invariants.entries[position-1].state, entry.state)
 			s.countReplacements(s.invariants.entries[position-1].state, entry.state)

@@ -19,6 +19,7 @@ type settings struct {
 	hasPowerEvidence        bool
 	hasPlanChanges          bool
 	restartsAfterPlanChange bool
+	hasAutomaticHandover    bool
 	hasGatedServices        bool
 	reclaimsRows            bool
 	hasReplacements         bool // replacementFaultKinds occur too

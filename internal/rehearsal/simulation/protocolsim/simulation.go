@@ -78,7 +78,11 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	s.buildRegion()
 	s.traceInputs()
 	s.runFaults()
-	s.awaitRecovery()
+	if s.settings.hasAutomaticHandover {
+		s.awaitAutomaticHandover()
+	} else {
+		s.awaitRecovery()
+	}
 	if verdict, err := s.observer.Finish(s.now); err != nil {
 		s.reportFailure("invalid history: %v", err)
 	} else if verdict.Violations > 0 {
@@ -103,11 +107,15 @@ func newSimulation(seed uint64, trace io.Writer) *simulation {
 	if s.settings.hasReplacements {
 		s.declareReplacements()
 	}
-	if s.settings.hasPowerEvidence = seed >= FirstPowerEvidenceSeed && seed < FirstGatedSeed; s.settings.hasPowerEvidence {
+	s.settings.hasAutomaticHandover = isAutomaticHandoverSeed(seed)
+	if s.settings.hasPowerEvidence = seed >= FirstPowerEvidenceSeed && seed < FirstAutomaticHandoverSeed; s.settings.hasPowerEvidence {
 		s.declarePowerEvidence()
 	}
 	if s.settings.hasGatedServices = seed >= FirstGatedSeed; s.settings.hasGatedServices {
 		s.declareGatedServices()
+	}
+	if s.settings.hasAutomaticHandover {
+		s.declareAutomaticHandover()
 	}
 	if seed%FirstOperatorSeed >= PreparationSeedOffset {
 		addPreparations(s.random, s.manifest, s.scenario)

@@ -66,6 +66,10 @@ func TestSeedsWithPreparations(t *testing.T) {
 
 func TestSeedsWithPowerEvidence(t *testing.T) { checkSeeds(t, FirstPowerEvidenceSeed) }
 
+func TestSeedsWithAutomaticHandover(t *testing.T) {
+	checkSeedCount(t, FirstAutomaticHandoverSeed, *seedCount/3)
+}
+
 func TestSeedsWithGatedServices(t *testing.T) { checkSeeds(t, FirstGatedSeed) }
 
 func TestSeedsWithReusedIDs(t *testing.T) {
@@ -113,6 +117,11 @@ func checkSeedCount(t *testing.T, first, count uint64) {
 	if first%FirstOperatorSeed >= PreparationSeedOffset && len(results) >= quickSeedCount/4 && counts["adopted preparation"] == 0 {
 		t.Errorf("no seed from %d adopted a running preparation", first)
 	}
+	for _, name := range []string{"automatic handover", "grant in standby", "gate opened after a reboot", "lowered gate surge"} {
+		if isAutomaticHandoverSeed(first) && len(results) >= quickSeedCount/3 && counts[name] == 0 {
+			t.Errorf("no seed from %d reached %q", first, name)
+		}
+	}
 	if len(results) >= quickSeedCount {
 		requireCoverage(t, first, counts)
 	}
@@ -131,6 +140,8 @@ func requireCoverage(t *testing.T, first uint64, counts map[string]int) {
 	if first >= FirstGatedSeed {
 		expected = append(expected, "released caller", "added caller", "released caller without lumen gate", "withdrawn call", "joined grant",
 			"grant closed by a call", "gated grant without a record")
+	} else if first >= FirstAutomaticHandoverSeed {
+		expected = append(expected, "downtime hold", "released caller")
 	} else if first >= FirstPowerEvidenceSeed {
 		expected = append(expected, "automatic fence", "unpowered machine", "control stay_off", "control allow_on", "ready replacement with after_fence")
 	} else if first >= FirstReplacementSeed {

@@ -1,0 +1,46 @@
+package doctor
+
+import (
+	"fmt"
+
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+)
+
+// checkGates finds the machines whose gate could never open after a reboot in standby. Gated instances do not
+// count, because grants start them in turn. There is no such check without handover_after.
+func checkGates(state *ledger.State) []client.Check {
+	if !state.HasAutomaticHandover() {
+		return nil
+	}
+	compiled := state.Plan()
+	steadyDraws, surges := make([]region.Milliwatts, len(compiled.Domains)), make([]region.Milliwatts, len(compiled.Machines))
+	for machine := range region.MachineID(len(compiled.Machines)) {
+		var steady region.Milliwatts
+		for _, id := range compiled.Machines[machine].Instances {
+			service := compiled.GetService(id)
+			steady += service.GetSteadyWatts()
+			if !state.IsGated(id) {
+				surges[machine] += service.StartWatts - service.GetSteadyWatts()
+			}
+		}
+		for _, domain := range compiled.GetDomainPath(machine) {
+			steadyDraws[domain] += steady
+		}
+	}
+	var findings []string
+	for machine, surge := range surges {
+		for _, domain := range compiled.GetDomainPath(region.MachineID(machine)) {
+			if headroom := max(0, state.GetBudget(domain)-compiled.Domains[domain].IdleWatts-steadyDraws[domain]); surge > headroom {
+				findings = append(findings, fmt.Sprintf("%s needs %v W, and domain %s has %v W above its steady draw",
+					compiled.Machines[machine].Name, surge, compiled.Domains[domain].Name, headroom))
+				break
+			}
+		}
+	}
+	return []client.Check{rule{
+		"gates", "every gate can open within the budgets", "after a reboot in standby, these gates would wait for an operator",
+		"Declare their services as gated, or correct start_watts or budget_watts, and run lumen apply.",
+	}.buildCheck(findings)}
+}
