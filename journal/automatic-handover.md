@@ -1,0 +1,44 @@
+# Opening gates within the budgets
+
+## Problem
+
+The handover waited for a person, and then opened every gate in one entry. The normal scheduler then started all that was missing. A rack that rebooted in standby
+started all its instances with no budget, which is the surge that Lumen exists to prevent.
+
+## Recovering one domain
+
+Only the chosen option was built. The others failed on paper.
+
+| option | flaw |
+| --- | --- |
+| Arm the whole region when a domain loses power, and hand over again | An armed ledger begins no downtime, so an instance retired meanwhile is not held. A rack that was off for a minute is all held, so the region may never serve and its gates never open. |
+| Stay in standby, and let Lumen own the rebooted machines | A rack with over 5% of the instances counts as a drain, and is not held. Lumen would start a primary that the living scheduler has failed over. |
+| Only open gates in turn | One machine is the smallest step, and dependencies are ignored. A budget of 10 starts never admits a machine with 52 pods. |
+| **Open gates in turn, and grant gated instances behind closed ones** | Chosen. A caller proves that nothing retired is started, so the holds need no change. |
+
+A rebooted machine already took grants for gated instances in an armed region. So agents and their protocol did not change, and the same opening serves the handover.
+
+## Ending the charge of an open gate
+
+| option | flaw |
+| --- | --- |
+| Only on evidence, as for a grant | A retired or moved instance never gives any. Its surge would stay charged, and later gates would never open. |
+| One timer for each machine | The slowest of 52 instances sets it, and a tight rack admits only a few machines at once. |
+| **For each instance: its probe and warmup, or else the time at which a start is overdue** | Chosen. It is the only charge that a timer ends, so the manual excludes a slower start from P2. |
+
+The ledger stores one sum for each machine, and the leader only lowers it. Every node keeps the list of starts in memory. One that restored a snapshot lacks it, and
+keeps the whole sum for the longest timeout of the plan.
+
+A gate that does not fit stays closed. Opening it alone, once nothing else starts, would end every wait, but by exceeding a breaker's rating.
+
+## When to hand over
+
+`lumen handover` requires that no start is in progress. With 2.1M instances, one restart a month each is 0.8 starts a second, so that would never hold. A share of ready
+instances fails too, since a plan that is a day old has 5% that nothing calls for. The timer therefore restarts while the ready count still grows by 0.1%.
+
+Entering standby first and opening gates afterwards lets the holds begin with the first open gate. Its price is that nothing restarts a daemon behind a gate that is still closed.
+So the handover does not begin unless every gate can open.
+
+## Wrong guesses
+
+- The rule `gate_budget` first counted an opening twice when a restarted node replayed its log: 5 of the first 173 seeds failed. It now takes each opening once.
