@@ -41,4 +41,9 @@ So the handover does not begin unless every gate can open.
 
 ## Wrong guesses
 
-- The rule `gate_budget` first counted an opening twice when a restarted node replayed its log: 5 of the first 173 seeds failed. It now takes each opening once.
+- The rule `gate_budget` first counted an opening twice when a restarted node replayed its log. It also took ended replacements for declared instances.
+- A machine with only gated services never runs `lumen gate`, so it still counted as newly rebooted after its recovery. The region handed itself over and armed itself in the
+  next entry, for ever (9 of the first 1,680 seeds, such as 25000318). Every Kubernetes region would have done so after its second outage. Only a boot after the handover counts now.
+- In seed 25001597 a heartbeat arrived seconds after its machine had lost power. The leader took that machine for one that sends and cannot receive, and let the watermark pass it.
+  Had half of the region been in that state, a gate would have opened in an outage, with or without `handover_after`. A gate now also needs over half of the machines to be heard.
+  The simulation's check forbade any such machine, which no leader can tell from a live one. It now forbids that one is heard, and that they complete a half.

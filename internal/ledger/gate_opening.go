@@ -93,7 +93,7 @@ func (s *State) CheckGateOpening(machine region.MachineID) Rejection {
 	switch {
 	case !s.isStandby || !s.HasAutomaticHandover() || s.machines[machine].Owner == OwnerScheduler:
 		return Rejection{Reason: ReasonHandedOver}
-	case s.isOutageSuspected || !s.isHeardSinceBoot(machine):
+	case s.isOutagePossible || !s.isHeardSinceBoot(machine):
 		return Rejection{Reason: ReasonMachine}
 	case s.isPaused:
 		return Rejection{Reason: ReasonPaused}

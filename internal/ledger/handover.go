@@ -6,7 +6,6 @@ import (
 
 	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
-	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/plan/target"
 )
 
@@ -62,7 +61,9 @@ func (s *State) applyHandover(control *Control) {
 	if !s.isStandby {
 		s.downtime = downtimeRecords{}
 	}
-	if !control.IsAutomatic {
+	if control.IsAutomatic {
+		s.automaticHandoverIndex = s.index
+	} else {
 		for id := range s.machines {
 			s.setOwner(region.MachineID(id), OwnerScheduler)
 		}
@@ -81,35 +82,61 @@ func (s *State) applyAutomaticArm() {
 	}
 }
 
-func (s *State) suspectsOutage() bool { return s.isStandby && s.undecidedCount > 0 && s.isHalfSilent() }
+func (s *State) suspectsOutage() bool { return s.hasRebootAndHalfBelow(StatusUnheard) }
+
+// judgeOutage updates what is derived from the statuses of all machines. An unheard machine is confirmed only by the arrival
+// times of its heartbeats, which may have been delayed. That is enough to stay in standby, and too little to open a gate.
+func (s *State) judgeOutage() {
+	s.isOutageSuspected = s.suspectsOutage()
+	s.isOutagePossible = s.isOutageSuspected || !s.isVersion1Entry && s.hasRebootAndHalfBelow(StatusHeard)
+}
+
+func (s *State) hasRebootAndHalfBelow(liveStatus MachineStatus) bool {
+	if !s.isStandby || s.undecidedCount == 0 {
+		return false
+	}
+	counts := s.countAffectedMachines(liveStatus)
+	return counts.rebooted > 0 && counts.isOutage()
+}
+
+// IsNewlyRebooted reports whether a machine has rebooted since the last handover, and its gate is still closed.
+func (s *State) IsNewlyRebooted(id region.MachineID) bool {
+	return s.machines[id].Owner == OwnerUndecided && s.machines[id].BootIndex > s.automaticHandoverIndex
+}
 
 // isHalfSilent reports whether half of the machines are silent or newly rebooted.
-func (s *State) isHalfSilent() bool {
-	var counts outageCounts
-	for id := range s.machines {
-		counts.add(&s.plan.Machines[id], &s.machines[id])
+func (s *State) isHalfSilent() bool { return s.countAffectedMachines(StatusUnheard).isOutage() }
+
+func (s *State) countAffectedMachines(liveStatus MachineStatus) (counts outageCounts) {
+	for id := range region.MachineID(len(s.machines)) {
+		s.countMachine(&counts, id, liveStatus)
 	}
-	return counts.isOutage()
+	return counts
 }
 
 // FindDomainOutages is isHalfSilent for each domain, over the machines that name it as theirs.
 func (s *State) FindDomainOutages() []bool {
 	counts := make([]outageCounts, len(s.plan.Domains))
-	for id := range s.machines {
-		counts[s.plan.Machines[id].Domain].add(&s.plan.Machines[id], &s.machines[id])
+	for id := range region.MachineID(len(s.machines)) {
+		s.countMachine(&counts[s.plan.Machines[id].Domain], id, StatusUnheard)
 	}
 	return column.Map(counts, outageCounts.isOutage)
 }
 
-type outageCounts struct{ affected, declared int }
+// outageCounts counts machines. An affected one is newly rebooted, or below the status that counts as live.
+type outageCounts struct{ rebooted, affected, declared int }
 
-func (c *outageCounts) add(declared *plan.Machine, machine *Machine) {
-	if declared.IsRemoved {
+func (s *State) countMachine(counts *outageCounts, id region.MachineID, liveStatus MachineStatus) {
+	isRebooted := s.IsNewlyRebooted(id)
+	if isRebooted {
+		counts.rebooted++
+	}
+	if s.plan.Machines[id].IsRemoved {
 		return
 	}
-	c.declared++
-	if machine.Owner == OwnerUndecided || !machine.Status.IsConfirmed() {
-		c.affected++
+	counts.declared++
+	if isRebooted || s.machines[id].Status < liveStatus {
+		counts.affected++
 	}
 }
 
@@ -121,9 +148,9 @@ func (c outageCounts) isOutage() bool {
 // settleOwners decides the owner of each rebooted machine, as far as that is possible. In standby
 // its gate opens only once the other machines have been heard since the reboot.
 func (s *State) settleOwners() {
-	s.isOutageSuspected = s.suspectsOutage()
+	s.judgeOutage()
 	opensAtOnce := s.isStandby && !s.HasAutomaticHandover()
-	if s.undecidedCount == 0 || s.isOutageSuspected || !opensAtOnce && !s.changes.ModeChanged {
+	if s.undecidedCount == 0 || s.isOutagePossible || !opensAtOnce && !s.changes.ModeChanged {
 		return
 	}
 	for i := range s.machines {

@@ -56,7 +56,7 @@ func (p *Successor) takeState(current records) *State {
 	}
 	s.deriveReplacements(+1)
 	s.settleServices()
-	s.isOutageSuspected = s.suspectsOutage()
+	s.judgeOutage()
 	return s
 }
 

@@ -60,6 +60,8 @@ func (s *Snapshot) Encode() []byte {
 		LoweredMinReadies:   s.encodeMinReadies(),
 		Preparations:        s.encodePreparations(),
 		Trust:               encodeTrust(s.trust),
+
+		AutomaticHandoverIndex: uint64(s.automaticHandoverIndex),
 	})
 }
 
@@ -122,7 +124,8 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 		}
 	}
 	return deriveState(compiled, records{
-		unplannedCallers: unplannedCallers,
+		unplannedCallers:       unplannedCallers,
+		automaticHandoverIndex: region.LedgerIndex(message.AutomaticHandoverIndex),
 
 		index:        region.LedgerIndex(message.Index),
 		term:         region.Term(message.Term),

@@ -30,7 +30,8 @@ type State struct {
 	undecidedCount    int     // of the machines with OwnerUndecided
 	gateSurgeCount    int     // of the machines with a GateSurge
 	isOutageSuspected bool
-	downtimeHoldCount int // of the declared instances with HoldDowntime
+	isOutagePossible  bool // see judgeOutage
+	downtimeHoldCount int  // of the declared instances with HoldDowntime
 
 	replacementIndex replacementIndex
 	unaccountedCount int // of the machines with IsUnaccounted
@@ -58,6 +59,8 @@ type records struct {
 	plans      planRecords
 	downtime   downtimeRecords
 	takeovers  []region.InstanceID // those with HoldPredecessor; never modified, so copies may share it
+
+	automaticHandoverIndex region.LedgerIndex // of the latest
 
 	unplannedCallers map[region.MachineID][]UnplannedCaller
 
@@ -116,7 +119,7 @@ func deriveState(compiled *plan.Plan, stored records) *State {
 		s.deriveMinReady(id)
 	}
 	s.settleServices()
-	s.isOutageSuspected = s.suspectsOutage()
+	s.judgeOutage()
 	return s
 }
 

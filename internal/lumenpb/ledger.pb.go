@@ -1247,38 +1247,39 @@ func (x *LedgerChronology) GetRecoveryTime() int64 {
 
 // The whole ledger, as columns indexed by the plan's IDs. This is a disk format.
 type LedgerSnapshot struct {
-	state               protoimpl.MessageState    `protogen:"open.v1"`
-	FormatVersion       uint32                    `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	Index               uint64                    `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	Term                uint64                    `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	TermIndex           uint64                    `protobuf:"varint,4,opt,name=term_index,json=termIndex,proto3" json:"term_index,omitempty"`
-	Watermark           uint64                    `protobuf:"varint,5,opt,name=watermark,proto3" json:"watermark,omitempty"`
-	Generation          uint32                    `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
-	InstanceGenerations []uint32                  `protobuf:"varint,7,rep,packed,name=instance_generations,json=instanceGenerations,proto3" json:"instance_generations,omitempty"`
-	InstanceFailures    []uint32                  `protobuf:"varint,8,rep,packed,name=instance_failures,json=instanceFailures,proto3" json:"instance_failures,omitempty"`
-	InstancePhases      []byte                    `protobuf:"bytes,9,opt,name=instance_phases,json=instancePhases,proto3" json:"instance_phases,omitempty"`
-	Machines            []*LedgerSnapshot_Machine `protobuf:"bytes,10,rep,name=machines,proto3" json:"machines,omitempty"`
-	BudgetMilliwatts    []int64                   `protobuf:"varint,11,rep,packed,name=budget_milliwatts,json=budgetMilliwatts,proto3" json:"budget_milliwatts,omitempty"`
-	WaiverCauses        []byte                    `protobuf:"bytes,12,opt,name=waiver_causes,json=waiverCauses,proto3" json:"waiver_causes,omitempty"`
-	InstanceHolds       []byte                    `protobuf:"bytes,13,opt,name=instance_holds,json=instanceHolds,proto3" json:"instance_holds,omitempty"`
-	Events              []*LedgerEvent            `protobuf:"bytes,14,rep,name=events,proto3" json:"events,omitempty"`
-	IsPaused            bool                      `protobuf:"varint,15,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
-	IsStandby           bool                      `protobuf:"varint,16,opt,name=is_standby,json=isStandby,proto3" json:"is_standby,omitempty"`
-	Downtimes           []uint32                  `protobuf:"varint,100,rep,packed,name=downtimes,proto3" json:"downtimes,omitempty"`
-	HoldDelay           int64                     `protobuf:"varint,101,opt,name=hold_delay,json=holdDelay,proto3" json:"hold_delay,omitempty"`
-	ReviewTime          int64                     `protobuf:"varint,102,opt,name=review_time,json=reviewTime,proto3" json:"review_time,omitempty"`
-	LastReviewTime      int64                     `protobuf:"varint,104,opt,name=last_review_time,json=lastReviewTime,proto3" json:"last_review_time,omitempty"`
-	Takeovers           []uint32                  `protobuf:"varint,103,rep,packed,name=takeovers,proto3" json:"takeovers,omitempty"`
-	Chronology          *LedgerChronology         `protobuf:"bytes,30,opt,name=chronology,proto3" json:"chronology,omitempty"`
-	UnplannedCallers    []*Callers                `protobuf:"bytes,200,rep,name=unplanned_callers,json=unplannedCallers,proto3" json:"unplanned_callers,omitempty"`
-	Durations           *StartDurations           `protobuf:"bytes,50,opt,name=durations,proto3" json:"durations,omitempty"`
-	Trust               *Trust                    `protobuf:"bytes,35,opt,name=trust,proto3" json:"trust,omitempty"`
-	Plans               *PlanRecords              `protobuf:"bytes,40,opt,name=plans,proto3" json:"plans,omitempty"`
-	Replacements        []*ReplacementRecord      `protobuf:"bytes,51,rep,name=replacements,proto3" json:"replacements,omitempty"`
-	Preparations        *PreparationRecords       `protobuf:"bytes,180,opt,name=preparations,proto3" json:"preparations,omitempty"`
-	LoweredMinReadies   []*LoweredMinReady        `protobuf:"bytes,140,rep,name=lowered_min_readies,json=loweredMinReadies,proto3" json:"lowered_min_readies,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	state                  protoimpl.MessageState    `protogen:"open.v1"`
+	FormatVersion          uint32                    `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	Index                  uint64                    `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Term                   uint64                    `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	TermIndex              uint64                    `protobuf:"varint,4,opt,name=term_index,json=termIndex,proto3" json:"term_index,omitempty"`
+	Watermark              uint64                    `protobuf:"varint,5,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	Generation             uint32                    `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
+	InstanceGenerations    []uint32                  `protobuf:"varint,7,rep,packed,name=instance_generations,json=instanceGenerations,proto3" json:"instance_generations,omitempty"`
+	InstanceFailures       []uint32                  `protobuf:"varint,8,rep,packed,name=instance_failures,json=instanceFailures,proto3" json:"instance_failures,omitempty"`
+	InstancePhases         []byte                    `protobuf:"bytes,9,opt,name=instance_phases,json=instancePhases,proto3" json:"instance_phases,omitempty"`
+	Machines               []*LedgerSnapshot_Machine `protobuf:"bytes,10,rep,name=machines,proto3" json:"machines,omitempty"`
+	BudgetMilliwatts       []int64                   `protobuf:"varint,11,rep,packed,name=budget_milliwatts,json=budgetMilliwatts,proto3" json:"budget_milliwatts,omitempty"`
+	WaiverCauses           []byte                    `protobuf:"bytes,12,opt,name=waiver_causes,json=waiverCauses,proto3" json:"waiver_causes,omitempty"`
+	InstanceHolds          []byte                    `protobuf:"bytes,13,opt,name=instance_holds,json=instanceHolds,proto3" json:"instance_holds,omitempty"`
+	Events                 []*LedgerEvent            `protobuf:"bytes,14,rep,name=events,proto3" json:"events,omitempty"`
+	IsPaused               bool                      `protobuf:"varint,15,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
+	IsStandby              bool                      `protobuf:"varint,16,opt,name=is_standby,json=isStandby,proto3" json:"is_standby,omitempty"`
+	AutomaticHandoverIndex uint64                    `protobuf:"varint,260,opt,name=automatic_handover_index,json=automaticHandoverIndex,proto3" json:"automatic_handover_index,omitempty"`
+	Downtimes              []uint32                  `protobuf:"varint,100,rep,packed,name=downtimes,proto3" json:"downtimes,omitempty"`
+	HoldDelay              int64                     `protobuf:"varint,101,opt,name=hold_delay,json=holdDelay,proto3" json:"hold_delay,omitempty"`
+	ReviewTime             int64                     `protobuf:"varint,102,opt,name=review_time,json=reviewTime,proto3" json:"review_time,omitempty"`
+	LastReviewTime         int64                     `protobuf:"varint,104,opt,name=last_review_time,json=lastReviewTime,proto3" json:"last_review_time,omitempty"`
+	Takeovers              []uint32                  `protobuf:"varint,103,rep,packed,name=takeovers,proto3" json:"takeovers,omitempty"`
+	Chronology             *LedgerChronology         `protobuf:"bytes,30,opt,name=chronology,proto3" json:"chronology,omitempty"`
+	UnplannedCallers       []*Callers                `protobuf:"bytes,200,rep,name=unplanned_callers,json=unplannedCallers,proto3" json:"unplanned_callers,omitempty"`
+	Durations              *StartDurations           `protobuf:"bytes,50,opt,name=durations,proto3" json:"durations,omitempty"`
+	Trust                  *Trust                    `protobuf:"bytes,35,opt,name=trust,proto3" json:"trust,omitempty"`
+	Plans                  *PlanRecords              `protobuf:"bytes,40,opt,name=plans,proto3" json:"plans,omitempty"`
+	Replacements           []*ReplacementRecord      `protobuf:"bytes,51,rep,name=replacements,proto3" json:"replacements,omitempty"`
+	Preparations           *PreparationRecords       `protobuf:"bytes,180,opt,name=preparations,proto3" json:"preparations,omitempty"`
+	LoweredMinReadies      []*LoweredMinReady        `protobuf:"bytes,140,rep,name=lowered_min_readies,json=loweredMinReadies,proto3" json:"lowered_min_readies,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *LedgerSnapshot) Reset() {
@@ -1421,6 +1422,13 @@ func (x *LedgerSnapshot) GetIsStandby() bool {
 		return x.IsStandby
 	}
 	return false
+}
+
+func (x *LedgerSnapshot) GetAutomaticHandoverIndex() uint64 {
+	if x != nil {
+		return x.AutomaticHandoverIndex
+	}
+	return 0
 }
 
 func (x *LedgerSnapshot) GetDowntimes() []uint32 {
@@ -1880,7 +1888,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\voutage_time\x18\x03 \x01(\x03R\n" +
 	"outageTime\x12%\n" +
 	"\x0erecovery_index\x18\x04 \x01(\x04R\rrecoveryIndex\x12#\n" +
-	"\rrecovery_time\x18\x05 \x01(\x03R\frecoveryTime\"\x91\x0f\n" +
+	"\rrecovery_time\x18\x05 \x01(\x03R\frecoveryTime\"\xcc\x0f\n" +
 	"\x0eLedgerSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -1902,7 +1910,8 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x06events\x18\x0e \x03(\v2\x15.lumen.v1.LedgerEventR\x06events\x12\x1b\n" +
 	"\tis_paused\x18\x0f \x01(\bR\bisPaused\x12\x1d\n" +
 	"\n" +
-	"is_standby\x18\x10 \x01(\bR\tisStandby\x12\x1c\n" +
+	"is_standby\x18\x10 \x01(\bR\tisStandby\x129\n" +
+	"\x18automatic_handover_index\x18\x84\x02 \x01(\x04R\x16automaticHandoverIndex\x12\x1c\n" +
 	"\tdowntimes\x18d \x03(\rR\tdowntimes\x12\x1d\n" +
 	"\n" +
 	"hold_delay\x18e \x01(\x03R\tholdDelay\x12\x1f\n" +

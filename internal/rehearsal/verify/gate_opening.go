@@ -56,7 +56,7 @@ func (c *Checker) addPendingStarts(id region.MachineID) (watts region.Milliwatts
 		instance, service := &c.instances[hosted], &c.layout.Services[c.layout.ServiceOf[hosted]]
 		timeout := time.Duration((1-maxClockDrift)*float64(c.header.Speed.ToClock(service.StartEstimate+overdueMargin))) - recordingDelay
 		hasRun := instance.live || instance.ready || instance.readyEnd > machine.bootTime
-		if c.layout.IsDeclared(hosted) && !hasRun && machine.powerOffTime < openTime && c.now.Sub(openTime) < timeout {
+		if c.layout.IsDeclared(hosted) && !c.layout.IsReplacement(hosted) && !hasRun && machine.powerOffTime < openTime && c.now.Sub(openTime) < timeout {
 			watts += service.StartWatts
 		}
 	}

@@ -75,7 +75,8 @@ func (c *Coordinator) advanceForeignStarts(machine region.MachineID, surge *gate
 	for i := range surge.starts {
 		start := &surge.starts[i]
 		start.remainingTime -= gateReviewInterval
-		isProbed := start.IsDeclared && slices.Contains(compiled.Machines[machine].Instances, start.Instance) // the plan may have changed
+		isProbed := start.IsDeclared && slices.Contains(compiled.Machines[machine].Instances, start.Instance) &&
+			compiled.GetServiceID(start.Instance) == start.Service // the plan may have changed
 		if !start.wasReady && isProbed && c.state.GetInstance(start.Instance).Phase.IsReady() {
 			start.wasReady, start.remainingTime = true, c.config.Scheduler.Speed.ToClock(compiled.GetService(start.Instance).Warmup)
 		}

@@ -106,13 +106,13 @@ func (c *Coordinator) listDueOpenings(now clock.Instant) (openings []region.Mach
 		if reason != ledger.ReasonNone && reason != ledger.ReasonBudget {
 			continue
 		}
-		if machine.Owner == ledger.OwnerUndecided && h.reboots[id].index != machine.BootIndex {
+		if c.state.IsNewlyRebooted(id) && h.reboots[id].index != machine.BootIndex {
 			if hasOutage == nil {
 				hasOutage = c.state.FindDomainOutages()
 			}
 			h.reboots[id] = reboot{machine.BootIndex, now, hasOutage[c.state.Plan().Machines[id].Domain]}
 		}
-		isRecovering := machine.Owner == ledger.OwnerUndecided && h.reboots[id].isInDomainOutage && c.advanceDomainRecovery(now, id)
+		isRecovering := c.state.IsNewlyRebooted(id) && h.reboots[id].isInDomainOutage && c.advanceDomainRecovery(now, id)
 		if reason == ledger.ReasonNone && !isRecovering {
 			openings = append(openings, id)
 		}

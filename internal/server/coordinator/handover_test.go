@@ -233,3 +233,32 @@ func TestNoGateOpensWhileTheRegionMayHaveLostPower(t *testing.T) {
 	l.advanceTime(10*time.Second, m1)
 	l.expectRack(0, "armed m2 4 W")
 }
+
+// The leader cannot tell the heartbeats of m3 and m4 from delayed ones of machines without power.
+func TestNoGateOpensWhileHalfOfTheMachinesAreUnheard(t *testing.T) {
+	for _, handoverAfter := range []time.Duration{0, time.Second} {
+		l := newHandoverLeader(t, `{name: a, machines: [m3]}`)
+		l.state.Plan().HandoverAfter = handoverAfter
+		l.submitControl(ledger.Control{Action: ledger.ActionHandover, IsForced: true})
+		first, second := l.buildHeartbeat(2), l.buildHeartbeat(3)
+		l.bootMachine(m1, "second")
+		for range 20 {
+			l.ReceiveHeartbeat(l.now, first)
+			l.ReceiveHeartbeat(l.now, second)
+			l.advanceTime(time.Second, m1, m2, 4)
+		}
+		l.expectRack(0, "standby m2 0 W")
+		l.expectRack(time.Second, "standby m1 m2 0 W")
+	}
+}
+
+// No lumen gate runs, so no machine becomes Lumen's.
+func TestRecoveredMachinesDoNotArmTheRegionAgain(t *testing.T) {
+	l := newHandoverLeader(t, `{name: a, type: gated, machines: [m1]}`)
+	l.submitControl(ledger.Control{Action: ledger.ActionHandover, IsForced: true})
+	l.bootMachines("second", allMachines...)
+	l.sendCaller("a/0")
+	l.expectRack(5*time.Second, "armed 1 W")
+	l.sendPhase("a/0", region.PhaseRunning)
+	l.expectRack(time.Minute, "standby m1 m2 0 W")
+}

@@ -53,8 +53,8 @@ var handoverMutations = []mutation{
 	},
 	{
 		handoverPromise, "handover_opens_all_gates", "ledger/handover.go",
-		"if !control.IsAutomatic {",
-		"if true {",
+		"} else {\n\t\tfor id",
+		"\t\tfor id",
 		"server/coordinator.TestHandoverWaitsUntilEveryGateFitsAndOpensThemInTurn",
 	},
 	{
@@ -101,9 +101,21 @@ var handoverMutations = []mutation{
 	},
 	{
 		handoverPromise, "gate_in_suspected_outage", "ledger/gate_opening.go",
-		"s.isOutageSuspected || ",
+		"s.isOutagePossible || ",
 		"",
 		"server/coordinator.TestNoGateOpensWhileTheRegionMayHaveLostPower",
+	},
+	{
+		handoverPromise, "recovered_machines_arm_again", "ledger/handover.go",
+		" && s.machines[id].BootIndex > s.automaticHandoverIndex",
+		"",
+		"server/coordinator.TestRecoveredMachinesDoNotArmTheRegionAgain",
+	},
+	{
+		regression, "gate_rests_on_unheard_machines", "ledger/handover.go",
+		"s.hasRebootAndHalfBelow(StatusHeard)",
+		"false",
+		"server/coordinator.TestNoGateOpensWhileHalfOfTheMachinesAreUnheard",
 	},
 	{
 		explicitCase, "handover_during_start", "server/coordinator/handover.go",

@@ -83,13 +83,7 @@ func (s *simulation) checkAutomaticOpening(earlier []appliedEntry, state *ledger
 		return state.GetInstance(id).Phase.IsReady() || previous.GetInstance(id).Phase.IsReady()
 	})
 	s.result.Counts["gate opened after a reboot"] += countIf(previous.GetMachine(m.id).Owner == ledger.OwnerUndecided)
-	affectedCount := 0
-	for _, other := range s.machines {
-		affectedCount += countIf(!state.ReadySet().IsConfirmed(other.id) || previous.GetMachine(other.id).Owner == ledger.OwnerUndecided)
-	}
 	switch {
-	case previous.GetMachine(m.id).Owner == ledger.OwnerUndecided && 2*affectedCount >= len(s.machines):
-		s.reportFailure("missed outage: the gate of %s opens at index %d, while half of the machines are silent or rebooted", m.name, state.Index())
 	case state.IsPaused():
 		s.reportFailure("gate in a pause: that of %s opens at index %d", m.name, state.Index())
 	case len(missing) > 0 && record.GateSurge == 0:

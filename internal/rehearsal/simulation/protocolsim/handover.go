@@ -140,7 +140,8 @@ func (s *simulation) checkGateAfterOutage(m *machine) {
 }
 
 // checkOpenedGates requires that, in standby, the gate of a rebooted machine stays closed while the ledger
-// has kept confirming a machine that lost power before that reboot was registered.
+// has kept hearing a machine that lost power before that reboot was registered. Delayed heartbeats can keep such a
+// machine confirmed and unheard. It must then count as silent.
 func (s *simulation) checkOpenedGates(previous, state *ledger.State) {
 	for _, m := range s.machines {
 		before, after := previous.GetMachine(m.id), state.GetMachine(m.id)
@@ -148,16 +149,25 @@ func (s *simulation) checkOpenedGates(previous, state *ledger.State) {
 		if after.Owner != ledger.OwnerScheduler || wasOpen || hasHandoverAfter(state, previous.Index()) {
 			continue
 		}
-		registrationTime, registered := s.now, state
+		registrationTime, registered, affectedCount := s.now, state, 0
 		if position, found := s.invariants.findEntry(after.BootIndex); found {
 			registrationTime, registered = s.invariants.entries[position].time, s.invariants.entries[position].state
 		}
 		for _, other := range s.machines {
 			record := state.GetMachine(other.id)
 			end, hasEnded := s.invariants.powerOffTimes[record.BootID]
-			if hasEnded && end < registrationTime && registered.GetMachine(other.id).Status.IsConfirmed() && record.SuspensionIndex < after.BootIndex {
+			if hasEnded && end < registrationTime && registered.GetMachine(other.id).Status.IsConfirmed() && record.SuspensionIndex < after.BootIndex &&
+				(record.Status != ledger.StatusUnheard || state.Watermark() < after.BootIndex) {
 				s.reportFailure("early gate: that of %s opens at index %d, while %s is confirmed and lost power before that boot", m.name, state.Index(), other.name)
 			}
+			affectedCount += countIf(record.Status != ledger.StatusHeard || isNewlyRebooted(previous, other.id))
+		}
+		if state.Index() == previous.Index()+1 && isNewlyRebooted(previous, m.id) && 2*affectedCount >= len(s.machines) {
+			s.reportFailure("missed outage: the gate of %s opens at index %d, while half of the machines are unheard or rebooted", m.name, state.Index())
 		}
 	}
+}
+
+func isNewlyRebooted(state *ledger.State, id region.MachineID) bool {
+	return state.GetMachine(id).Owner == ledger.OwnerUndecided && !hasHandoverAfter(state, state.GetMachine(id).BootIndex-1)
 }
