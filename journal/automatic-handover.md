@@ -47,3 +47,4 @@ So the handover does not begin unless every gate can open.
 - In seed 25001597 a heartbeat arrived seconds after its machine had lost power. The leader took that machine for one that sends and cannot receive, and let the watermark pass it.
   Had half of the region been in that state, a gate would have opened in an outage, with or without `handover_after`. A gate now also needs over half of the machines to be heard.
   The simulation's check forbade any such machine, which no leader can tell from a live one. It now forbids that one is heard, and that they complete a half.
+- A gate could first open beside a running preparation, whose instance the normal scheduler would then start at once.

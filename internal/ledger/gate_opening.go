@@ -97,6 +97,8 @@ func (s *State) CheckGateOpening(machine region.MachineID) Rejection {
 		return Rejection{Reason: ReasonMachine}
 	case s.isPaused:
 		return Rejection{Reason: ReasonPaused}
+	case slices.ContainsFunc(s.plan.Machines[machine].Instances, s.IsPreparing): // the normal scheduler would not wait for its exit (P3)
+		return Rejection{Reason: ReasonPreparing}
 	}
 	demand := s.computeGateDemand(machine)
 	for _, domain := range s.plan.GetDomainPath(machine) {

@@ -94,6 +94,9 @@ func (s *State) CheckPreparation(id region.InstanceID) Rejection {
 	if rejection := s.checkMode(service); rejection.Reason != ReasonNone {
 		return rejection
 	}
+	if s.isStandby {
+		return Rejection{Reason: ReasonHandedOver}
+	}
 	if !service.Prepare.IsDeclared || s.GetPreparation(id) != PreparationPending {
 		return Rejection{Reason: ReasonNotIdle}
 	}

@@ -262,3 +262,19 @@ func TestRecoveredMachinesDoNotArmTheRegionAgain(t *testing.T) {
 	l.sendPhase("a/0", region.PhaseRunning)
 	l.expectRack(time.Minute, "standby m1 m2 0 W")
 }
+
+// P3
+func TestGateStaysClosedBesideAPreparation(t *testing.T) {
+	l := newHandoverLeader(t, `{name: disk, min_ready: 1, machines: [m1, m2]},
+  {name: a, min_ready: 1, depends_on: [{service: disk, scope: machine}], prepare: {command: [check], estimate: 1s}, machines: [m1, m2]}`)
+	l.sendPhase("disk/0", region.PhaseRunning)
+	l.expectRack(time.Second, "armed 2 W")
+	l.sendPhase("a/0", region.PhaseRunning)
+	l.submitControl(ledger.Control{Action: ledger.ActionPause})
+	l.sendPhase("disk/1", region.PhaseRunning)
+	l.Apply(l.now, l.state.Index()+1, 1, &ledger.Batch{
+		Controls: []ledger.Control{{Action: ledger.ActionResume}}, Wave: ledger.Wave{Generation: l.state.Generation()},
+		Preparations: []region.InstanceID{regiontest.FindInstance(l.state.Plan(), "a/1")},
+	})
+	l.expectRack(time.Minute, "standby m1 1 W")
+}

@@ -51,8 +51,11 @@ func (d *Diagnosis) describeAutomaticGateWait(id region.MachineID) string {
 		return rebootWaitText
 	case rejection.Reason == ledger.ReasonPaused:
 		return "until lumen resume"
+	case rejection.Reason == ledger.ReasonPreparing:
+		return "until the prepare commands there have exited"
 	case rejection.Reason == ledger.ReasonBudget:
-		return formatText("until domain %s has the power for all that would start at once; after lumen arm Lumen starts it in turn, and lumen handover ignores the budget",
+		return formatText("until domain %s has the power for all that would start at once; after lumen arm, and lumen start of what is held, "+
+			"Lumen starts it in turn; lumen handover ignores the budget",
 			d.plan.Domains[rejection.Domain].Name)
 	default:
 		return "while Lumen grants the gated instances there"

@@ -112,6 +112,12 @@ var handoverMutations = []mutation{
 		"server/coordinator.TestRecoveredMachinesDoNotArmTheRegionAgain",
 	},
 	{
+		handoverPromise, "gate_beside_preparation", "ledger/gate_opening.go",
+		"s.IsPreparing):",
+		"s.IsPreparing) && false:",
+		"server/coordinator.TestGateStaysClosedBesideAPreparation",
+	},
+	{
 		regression, "gate_rests_on_unheard_machines", "ledger/handover.go",
 		"s.hasRebootAndHalfBelow(StatusHeard)",
 		"false",

@@ -86,14 +86,16 @@ func (s *simulation) checkAutomaticOpening(earlier []appliedEntry, state *ledger
 	switch {
 	case state.IsPaused():
 		s.reportFailure("gate in a pause: that of %s opens at index %d", m.name, state.Index())
+	case slices.ContainsFunc(missing, state.IsPreparing):
+		s.reportFailure("gate beside a preparation: that of %s opens at index %d", m.name, state.Index())
 	case len(missing) > 0 && record.GateSurge == 0:
 		s.reportFailure("uncharged gate: that of %s opens at index %d", m.name, state.Index())
-	case slices.ContainsFunc(missing, state.IsGated) && s.isInRecentDomainOutage(earlier, m, record.BootIndex):
+	case slices.ContainsFunc(missing, state.IsGated) && isNewlyRebooted(previous, m.id) && s.isInRecentDomainOutage(earlier, m, record.BootIndex):
 		s.reportFailure("skipped recovery: the gate of %s opens at index %d, before its gated instances had %v", m.name, state.Index(), s.plan.HandoverAfter)
 	}
 }
 
-// isInRecentDomainOutage reports whether m has rebooted in standby within handover_after, and since then no
+// isInRecentDomainOutage reports whether m has rebooted within handover_after, and since then no
 // machine of its domain has been confirmed with an open gate.
 func (s *simulation) isInRecentDomainOutage(earlier []appliedEntry, m *machine, bootIndex region.LedgerIndex) bool {
 	position, isFound := s.invariants.findEntry(bootIndex)

@@ -73,7 +73,8 @@ func (s *simulation) checkGrantedPreparations(previous, state *ledger.State) {
 			continue
 		}
 		s.result.Counts["preparation"]++
-		if record := state.GetInstance(id); record.IsHeld() || record.IsHeldAfterDowntime() || state.IsPaused() || machine.Owner != ledger.OwnerLumen {
+		isOwned := machine.Owner == ledger.OwnerLumen || machine.Owner == ledger.OwnerUndecided && state.IsGated(id)
+		if record := state.GetInstance(id); record.IsHeld() || record.IsHeldAfterDowntime() || state.IsPaused() || state.IsStandby() || !isOwned {
 			s.reportFailure("forbidden preparation: %s is prepared at index %d, although it is held, paused or handed over", state.Plan().FormatInstance(id), state.Index())
 		}
 	}

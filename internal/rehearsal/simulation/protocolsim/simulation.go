@@ -117,7 +117,7 @@ func newSimulation(seed uint64, trace io.Writer) *simulation {
 	if s.settings.hasAutomaticHandover {
 		s.declareAutomaticHandover()
 	}
-	if seed%FirstOperatorSeed >= PreparationSeedOffset {
+	if seed%FirstOperatorSeed >= PreparationSeedOffset || s.settings.hasAutomaticHandover && seed%2 == 1 {
 		addPreparations(s.random, s.manifest, s.scenario)
 	}
 	return s
