@@ -3,7 +3,6 @@ package casetest
 import (
 	"strings"
 	"testing"
-	"time"
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/history"
@@ -13,11 +12,13 @@ import (
 
 // startHandedOverRegion returns 5 machines that have handed themselves over. Only m2 and m4 are in pd-2, and one start fits at a time.
 func startHandedOverRegion(t *testing.T) *drilltest.Cluster {
-	config := loadConfig(t, drilltest.FormatRegion(3, 5, 1, `
+	if testing.Short() {
+		t.Skip("runs real processes")
+	}
+	manifest := drilltest.FormatRegion(3, 5, 1, `
 - {name: db, type: gated, start_estimate: 4s, machines: [m4]}
-- {name: web, type: gated, start_estimate: 4s, depends_on: [db], machines: [m2, m4]}`), "", "")
-	config.Manifest.Orchestrator.HandoverAfter = 80 * time.Second
-	cluster := drilltest.Start(t, config)
+- {name: web, type: gated, start_estimate: 4s, depends_on: [db], machines: [m2, m4]}`)
+	cluster := drilltest.Start(t, loadConfig(t, strings.Replace(manifest, "orchestrator:", "orchestrator:\n  handover_after: 80s", 1), "", ""))
 	waitForOpenGate(cluster, "m2", 1)
 	waitForOpenGate(cluster, "m4", 1)
 	return cluster
