@@ -39,6 +39,12 @@ instances fails too, since a plan that is a day old has 5% that nothing calls fo
 Entering standby first and opening gates afterwards lets the holds begin with the first open gate. Its price is that nothing restarts a daemon behind a gate that is still closed.
 So the handover does not begin unless every gate can open.
 
+## Results
+
+Simulated, on an 8-core virtual machine: `go test ./internal/rehearsal/simulation/protocolsim -run 'TestSeeds$' -first-seed 25000000 -seed-count 5000`. All seeds pass, in
+148 simulated hours with 3,081 automatic handovers, 4,724 grants in standby and 3,178 gates opened after a reboot. Each of 23 deliberate bugs fails its explicit test.
+The 19 that are meant for the simulation also fail within its first 666 seeds. The time of a handover at full size has not been measured.
+
 ## Wrong guesses
 
 - The rule `gate_budget` first counted an opening twice when a restarted node replayed its log. It also took ended replacements for declared instances.
