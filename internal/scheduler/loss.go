@@ -13,7 +13,8 @@ type lossCause uint8
 const (
 	notLost lossCause = iota
 	lostWithMachine
-	lostByFailure // it keeps failing, or is overdue
+	lostByBlockage // it waits behind a fault of its machine, which says nothing about its service
+	lostByFailure  // it keeps failing, or is overdue
 )
 
 // judgeLoss applies the replace policy of a service to one of its instances or replacements.
@@ -43,6 +44,9 @@ func (s *Scheduler) refreshLoss(id region.InstanceID) {
 		return
 	}
 	cause := s.judgeLoss(placement.Service, placement.Machine, s.state.GetInstance(id), tracked.isOverdue)
+	if cause == notLost && tracked.isBlocked && tracked.isIdle() && s.plan.GetService(id).GetLossPolicy() == manifest.ReplaceAlways && !s.state.GetInstance(id).IsHeld() {
+		cause = lostByBlockage
+	}
 	if cause != tracked.loss {
 		s.replacer.lostCounts[placement.Service] += countChange(tracked.loss != notLost, cause != notLost)
 		s.replacer.outdated.Set(uint(placement.Service))

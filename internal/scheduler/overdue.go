@@ -47,6 +47,7 @@ func (s *Scheduler) expireOverdueTimers(now clock.Instant) {
 				current.isOverdue = true
 				s.setCondition(grant.Instance, current)
 				s.refreshLoss(grant.Instance)
+				s.replacer.blockages.observeMachine(s.plan.Instances[grant.Instance].Machine, true)
 				s.unparkMachine(s.plan.Instances[grant.Instance].Machine)
 				s.needsPass, s.reservations.isOutdated = true, true
 			}

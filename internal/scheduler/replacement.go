@@ -20,6 +20,8 @@ type replacer struct {
 	tracked    map[region.InstanceID]trackedReplacement
 	timers     clock.Queue[region.ServiceID] // when a service becomes outdated by time alone
 
+	blockages blockages
+
 	// These three are by service.
 	outdated bitset.BitSet // its need must be judged again
 	short    bitset.BitSet // it lacks replacements, and the next round of placement tries it
@@ -35,6 +37,7 @@ type replacer struct {
 
 // trackedReplacement holds the timers of the latest attempt.
 type trackedReplacement struct {
+	machine                 region.MachineID
 	record                  ledger.Instance
 	overdueTime, backoffEnd clock.Instant
 	// mayLackRoom means that it was placed after its hard dependencies or under another budget, and so may not fit beside its dependencies.
@@ -88,10 +91,15 @@ func (s *Scheduler) observeReplacement(now clock.Instant, id region.InstanceID) 
 		s.unparkOriginals(id)
 	}
 	s.observeStability(now, id, record, exists && record.Phase.IsReady() && s.state.ReadySet().IsConfirmed(s.state.GetPlacement(id).Machine))
+	if wasTracked {
+		r.blockages.observeMachine(tracked.machine, true)
+	}
 	if !exists {
 		delete(r.tracked, id)
 		return
 	}
+	tracked.machine = s.state.GetPlacement(id).Machine
+	r.blockages.observeMachine(tracked.machine, true)
 	if tracked.record.Phase == region.PhaseStarting && record.Phase != region.PhaseStarting {
 		s.unparkMachine(s.state.GetPlacement(id).Machine) // it has freed one of max_starts
 	}
@@ -156,8 +164,13 @@ func (s *Scheduler) decideReplacements(now clock.Instant) {
 	r := &s.replacer
 	r.commands, r.surges = ledger.ReplacementCommands{}, nil
 	for r.timers.GetDeadline() <= now {
-		r.outdated.Set(uint(r.timers.Pop()))
+		service := r.timers.Pop()
+		r.outdated.Set(uint(service))
+		for _, id := range s.state.ListServiceReplacements(service) {
+			r.blockages.observeMachine(r.tracked[id].machine, true) // it may have become overdue
+		}
 	}
+	s.refreshBlockages(now)
 	for service := range r.outdated.EachSet() {
 		s.judgeNeed(now, region.ServiceID(service))
 	}
@@ -277,7 +290,7 @@ func (s *Scheduler) tryReplacement(now clock.Instant, id region.InstanceID) {
 }
 
 func (r *replacer) getDeadline() clock.Instant {
-	if r.outdated.Any() {
+	if r.outdated.Any() || r.blockages.outdated.Any() {
 		return 0
 	}
 	if r.short.Any() {

@@ -195,12 +195,10 @@ func (s *Scheduler) isTroubled(id region.InstanceID) bool {
 // for a hard dependency there that does not come.
 func (s *Scheduler) isHostBlocked(now clock.Instant, host region.MachineID, service region.ServiceID) bool {
 	isMissing := func(id region.InstanceID) bool {
-		return !s.instances[id].phase.IsReady() && (s.isTroubled(id) || s.IsLeftOut(id) || s.isAbandoned(id) || s.state.GetInstance(id).IsHeld())
+		return !s.instances[id].phase.IsReady() && (s.isTroubled(id) || s.instances[id].isBlocked || s.IsLeftOut(id) || s.isAbandoned(id) || s.state.GetInstance(id).IsHeld())
 	}
-	for _, id := range s.plan.Services[service].Dependencies {
-		if edge := s.plan.Edges[id]; edge.MachineScope && !edge.Soft && slices.ContainsFunc(s.plan.ListLocalInstances(host, edge.To), isMissing) {
-			return true
-		}
+	if s.hasLocalDependency(host, service, isMissing) {
+		return true
 	}
 	if !s.state.IsMachineSaturated(host) {
 		return false

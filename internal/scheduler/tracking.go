@@ -37,6 +37,7 @@ type trackedInstance struct {
 	isQueued          bool // in that queue, available or not
 	isUrgent          bool // in its service's urgentRetries
 	isParked          bool
+	isBlocked         bool // see judgeBlockage
 	awaitsGeneration  bool
 	hasOverdueTimer   bool
 	isSampled         bool // in the unfinished starts of its service's sample
@@ -86,6 +87,7 @@ func (s *Scheduler) observeInstance(now clock.Instant, id region.InstanceID) {
 	s.refreshCandidate(id)
 	s.observePreparation(now, id)
 	s.refreshLoss(id)
+	s.replacer.blockages.observeMachine(s.plan.Instances[id].Machine, s.isStuck(id))
 	s.softEdges.observeInstance(now, id)
 }
 

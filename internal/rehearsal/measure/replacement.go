@@ -84,10 +84,30 @@ func (t *Tracker) willBeLost(id region.InstanceID) bool {
 	if t.isDead(t.layout.MachineOf[id]) {
 		return t.hasLiveMajority()
 	}
+	if !state.live && !state.ready && t.layout.Services[serviceID].GetLossPolicy() == manifest.ReplaceAlways && t.isBlockedOnMachine(id) {
+		return true
+	}
 	service := &t.layout.Services[serviceID]
 	mayWorkElsewhere := t.services[serviceID].readyCount > 0 || len(service.Instances) == 1
 	isGivenUp := exceedsAttempts(service, int(state.failureCount))
 	return mayWorkElsewhere && !state.ready && (isGivenUp || isLostByFailure(service, t.getStart(id)) && (state.live || t.findLaunchObstacle(id, obstacle{}).kind == obstacleNone))
+}
+
+// isBlockedOnMachine reports whether an instance waits for good behind its machine's hung starts, or for a hard
+// dependency there that never becomes ready.
+func (t *Tracker) isBlockedOnMachine(id region.InstanceID) bool {
+	machine := t.layout.MachineOf[id]
+	if isLimitFull(t.layout.Machines[machine].MaxStarts, t.machines[machine].hungCount) {
+		return true
+	}
+	isStuck := func(local region.InstanceID) bool {
+		service, state := &t.layout.Services[t.layout.ServiceOf[local]], t.instances[local]
+		return !state.ready && (isLostByFailure(service, t.getStart(local)) && (state.live || t.findLaunchObstacle(local, t.findServiceObstacle(t.layout.ServiceOf[local])).kind == obstacleNone) ||
+			exceedsAttempts(service, int(state.failureCount)) || !state.live && t.isBlockedOnMachine(local))
+	}
+	return slices.ContainsFunc(t.layout.Hard[t.layout.ServiceOf[id]], func(edge manifest.Dependency) bool {
+		return edge.MachineScope && slices.ContainsFunc(t.layout.ListLocalInstances(edge.Service, machine), isStuck)
+	})
 }
 
 // hasHost reports whether a replacement of original could start somewhere, once the starts that end have ended.

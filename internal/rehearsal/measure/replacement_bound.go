@@ -20,6 +20,8 @@ type idealReplacements struct {
 	// silenceEnd is the earliest time at which a machine is lost by its silence.
 	silenceEnd time.Duration
 	hasFault   []bool // by machine
+	// stuckTimes has, by machine, a time before which no start on it is overdue or has failed.
+	stuckTimes []time.Duration
 	starts     map[region.ServiceID]scenario.Start
 	counts     []int // by service: its replacements that can become ready
 }
@@ -44,6 +46,36 @@ func (s *idealSchedule) prepareReplacements() {
 			s.replacements.starts[id] = s.actual.GetReplacementStart(id, service.StartEstimate)
 		}
 	}
+	if len(s.replacements.starts) > 0 {
+		s.replacements.stuckTimes = s.computeStuckTimes()
+	}
+}
+
+func (s *idealSchedule) computeStuckTimes() []time.Duration {
+	times := slices.Repeat([]time.Duration{never}, len(s.actual.Boot))
+	for _, id := range s.layout.Order {
+		service := &s.layout.Services[id]
+		for index, instance := range service.Instances {
+			if start := s.actual.Starts[id][index]; len(s.actual.Faults) > 0 || start.Duration >= service.StartEstimate+overdueMargin ||
+				start.Failures >= failedAttemptCount || isLostByFailure(service, start) {
+				times[instance.Machine] = min(times[instance.Machine], addTimes(s.actual.Boot[instance.Machine], getStuckDelay(service, start)))
+			}
+		}
+	}
+	return times
+}
+
+// getStuckDelay returns the least time from a launch until it is overdue or has failed.
+func getStuckDelay(service *manifest.Service, start scenario.Start) time.Duration {
+	if start.Failures > 0 || !canSucceed(service, start) {
+		return min(service.StartEstimate+overdueMargin, getAttemptDuration(service, start))
+	}
+	return service.StartEstimate + overdueMargin
+}
+
+// mayWaitOnMachine reports whether an instance of a service can be blocked by another start on its machine.
+func mayWaitOnMachine(layout *topology.Topology, id region.ServiceID, machine region.MachineID) bool {
+	return layout.Machines[machine].MaxStarts > 0 || slices.ContainsFunc(layout.Hard[id], func(edge manifest.Dependency) bool { return edge.MachineScope })
 }
 
 // isReplaceable reports whether a replacement of a service needs no operator, and becomes ready.
@@ -72,8 +104,12 @@ func (s *idealSchedule) canRestoreMinReady(id region.ServiceID, startableCount i
 		switch machine := s.layout.MachineOf[original]; {
 		case s.Startable[original]:
 		case service.GetLossPolicy() == manifest.ReplaceAfterFence && !canBeFenced(s.layout, machine, func(id region.MachineID) bool { return s.actual.Boot[id] == never }):
+		case s.actual.Boot[machine] != never && !s.hasLocalDependencies(id, machine):
+			if service.GetLossPolicy() == manifest.ReplaceAlways {
+				tryReplacement(original)
+			}
 		case s.actual.Boot[machine] != never:
-			if s.hasLocalDependencies(id, machine) && isLostByFailure(service, getStart(s.layout, s.actual, original)) {
+			if isLostByFailure(service, getStart(s.layout, s.actual, original)) {
 				failing = append(failing, original)
 			}
 		case s.replacements.silenceEnd != never:
@@ -126,9 +162,9 @@ func (s *idealSchedule) listReplacementTimes(id region.ServiceID, gate time.Dura
 	service := &s.layout.Services[id]
 	for index, launch := range launches {
 		machine, start := service.Instances[index].Machine, s.actual.Starts[id][index]
-		lossTime := addTimes(launch, service.StartEstimate+overdueMargin)
-		if start.Failures > 0 || !canSucceed(service, start) {
-			lossTime = min(lossTime, addTimes(launch, getAttemptDuration(service, start)))
+		lossTime := addTimes(launch, getStuckDelay(service, start))
+		if mayWaitOnMachine(s.layout, id, machine) {
+			lossTime = min(lossTime, s.replacements.stuckTimes[machine])
 		}
 		if service.GetLossPolicy() == manifest.ReplaceAfterFence {
 			lossTime = never

@@ -109,7 +109,7 @@ func (s *simulation) timesOutWithoutQuorum(id region.InstanceID) bool {
 		member := service.Instances[index]
 		if machine := s.plan.Instances[member].Machine; s.emulator.GetState(member).Phase.IsReady() {
 			workingCount++
-		} else if start.Failures != scenario.Always || start.Duration > starts[s.plan.Instances[id].Index].Duration {
+		} else if s.scenario.Boot[machine] != scenario.Never && (start.Failures != scenario.Always || start.Duration > starts[s.plan.Instances[id].Index].Duration) {
 			startCounts[machine]++
 			limit := s.plan.Machines[machine].MaxStarts
 			workingCount += countIf(limit == 0 || startCounts[machine] <= limit)

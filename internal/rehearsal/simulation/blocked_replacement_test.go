@@ -1,0 +1,44 @@
+package simulation
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestInstanceBehindAFaultOfItsMachineIsReplaced(t *testing.T) {
+	const disks = `
+  - {name: controller, min_ready: 1, machines: [m1, m5]}
+  - {name: disk, min_ready: 1, max_attempts: 2, depends_on: [{service: controller, scope: machine}], machines: [m1, m5]}
+  - {name: auth, replace: always, min_ready: 1, depends_on: [{service: disk, scope: machine}], machines: [m5, m5]}
+  - {name: web, depends_on: [auth], machines: [m2]}`
+	for name, files := range map[string]inputs{
+		"hung disk":                {manifest: fiveMachines + disks, durations: "disk,1,never,0"},
+		"disk without attempts":    {manifest: fiveMachines + disks, durations: "disk,1,5,always"},
+		"disk behind a hung start": {manifest: fiveMachines + disks, durations: "controller,1,never,0"},
+		"failing controller":       {manifest: fiveMachines + disks, durations: "controller,1,5,always"},
+		"hung start holds max_starts": {
+			durations: "hung,0,never,0\nslow,0,60,0", manifest: strings.Replace(fiveMachines, "{name: m5,", "{name: m5, max_starts: 1,", 1) + `
+  - {name: hung, min_ready: 1, machines: [m5, m4]}
+  - {name: slow, machines: [m1]}
+  - {name: auth, replace: always, depends_on: [slow], machines: [m5]}`,
+		},
+	} {
+		t.Run(name, func(t *testing.T) { runTraced(t, files.loadConfig(t)).expectServing(1) })
+	}
+}
+
+func TestInstanceBehindATimelyDiskIsNotReplaced(t *testing.T) {
+	runTraced(t, inputs{durations: "disk,1,140,0", manifest: fiveMachines + `
+  - {name: disk, min_ready: 1, machines: [m1, m5]}
+  - {name: auth, replace: always, depends_on: [{service: disk, scope: machine}], machines: [m5]}`}.loadConfig(t)).expectServing(0)
+}
+
+func TestReplacementLeavesAHostWhoseDiskWaitsBehindAHungStart(t *testing.T) {
+	for _, hung := range []string{"0", "1"} {
+		runTraced(t, inputs{boot: "m5,never", durations: "slow,0,700,0\ncontroller," + hung + ",never,0", manifest: fiveMachines + `
+  - {name: slow, machines: [m2]}
+  - {name: controller, min_ready: 1, depends_on: [slow], machines: [m1, m2, m5]}
+  - {name: disk, min_ready: 1, depends_on: [{service: controller, scope: machine}], machines: [m1, m2, m5]}
+  - {name: auth, replace: always, depends_on: [{service: disk, scope: machine}], machines: [m5]}`}.loadConfig(t)).expectServing(1)
+	}
+}

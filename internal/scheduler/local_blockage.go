@@ -1,0 +1,94 @@
+package scheduler
+
+import (
+	"slices"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/plan"
+)
+
+// blockages selects the machines on which an idle instance may be blocked. Both sets are by machine.
+type blockages struct {
+	watched  bitset.BitSet // it has an instance that is stuck or blocked
+	outdated bitset.BitSet // it is watched, and has changed since refreshBlockages
+}
+
+// observeMachine takes a change of an instance or a replacement on a machine.
+func (b *blockages) observeMachine(machine region.MachineID, mayBlock bool) {
+	if mayBlock || b.watched.Test(uint(machine)) {
+		b.watched.Set(uint(machine))
+		b.outdated.Set(uint(machine))
+	}
+}
+
+// isStuck reports whether a declared instance is overdue, keeps failing, or has used its max_attempts.
+func (s *Scheduler) isStuck(id region.InstanceID) bool {
+	return s.isTroubled(id) || s.instances[id].failures > 0 && s.state.CheckRecord(id) == ledger.ReasonMaxAttempts
+}
+
+// refreshBlockages judges the instances of the outdated machines.
+func (s *Scheduler) refreshBlockages(now clock.Instant) {
+	b := &s.replacer.blockages
+	for index := range b.outdated.EachSet() {
+		machine := region.MachineID(index)
+		declared, isExhausted := s.plan.Machines[machine].Instances, s.hasOnlyOverdueStarts(now, machine)
+		mayBlock := isExhausted || slices.ContainsFunc(declared, s.isStuck) || slices.ContainsFunc(declared, s.isPortHeld)
+		for _, id := range declared {
+			if isBlocked := mayBlock && s.judgeBlockage(id, isExhausted); isBlocked != s.instances[id].isBlocked {
+				s.instances[id].isBlocked = isBlocked
+				s.refreshLoss(id)
+			}
+		}
+		b.watched.SetTo(index, mayBlock)
+	}
+	b.outdated.ClearAll()
+}
+
+// hasOnlyOverdueStarts reports whether overdue starts hold all of a machine's max_starts.
+func (s *Scheduler) hasOnlyOverdueStarts(now clock.Instant, machine region.MachineID) bool {
+	if !s.state.IsMachineSaturated(machine) {
+		return false
+	}
+	overdueCount := 0
+	for _, id := range s.state.ListHosted(machine) {
+		if s.getCondition(now, id).isOverdue {
+			overdueCount++
+		}
+	}
+	return overdueCount >= s.plan.Machines[machine].MaxStarts
+}
+
+// judgeBlockage reports whether an idle instance may wait for good for something on its machine: for a start, if
+// isExhausted, for the port of a running replacement, or for a hard dependency that is stuck or blocked in turn.
+func (s *Scheduler) judgeBlockage(id region.InstanceID, isExhausted bool) bool {
+	placement, service := s.plan.Instances[id], s.plan.GetService(id)
+	if s.instances[id].phase != region.PhaseIdle || service.Admission != plan.Admitted { // which also excludes cycles
+		return false
+	}
+	if isExhausted || s.isPortHeld(id) {
+		return true
+	}
+	return s.hasLocalDependency(placement.Machine, placement.Service, func(local region.InstanceID) bool {
+		return s.isStuck(local) || s.judgeBlockage(local, isExhausted)
+	})
+}
+
+// isPortHeld reports whether a plan change has declared an instance on the machine and port of a running replacement.
+func (s *Scheduler) isPortHeld(id region.InstanceID) bool {
+	placement := s.plan.Instances[id]
+	return placement.Port != 0 && slices.ContainsFunc(s.state.ListHostedReplacements(placement.Machine), func(other region.InstanceID) bool {
+		return s.plan.Instances[other.Original()].Port == placement.Port && s.state.GetInstance(other).Phase.IsOpen()
+	})
+}
+
+// hasLocalDependency reports whether a hard dependency of service with machine scope has an instance on machine that matches.
+func (s *Scheduler) hasLocalDependency(machine region.MachineID, service region.ServiceID, matches func(region.InstanceID) bool) bool {
+	return slices.ContainsFunc(s.plan.Services[service].Dependencies, func(id plan.EdgeID) bool {
+		edge := s.plan.Edges[id]
+		return edge.MachineScope && !edge.Soft && slices.ContainsFunc(s.plan.ListLocalInstances(machine, edge.To), matches)
+	})
+}
