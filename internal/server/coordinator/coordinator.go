@@ -138,7 +138,7 @@ func (c *Coordinator) ReceiveHeartbeat(now clock.Instant, heartbeat *protocol.He
 	} else {
 		c.liveness.noteHeard(heartbeat.Machine, heartbeat.ViewIndex)
 	}
-	c.liveness.noteContact(now.Add(-heartbeat.Age), heartbeat.Machine, c.isInFlight)
+	c.liveness.noteContact(now, now.Add(-heartbeat.Age), heartbeat.Machine, c.isInFlight)
 }
 
 func (c *Coordinator) isRegistered(heartbeat *protocol.Heartbeat) bool {
@@ -250,7 +250,7 @@ func (c *Coordinator) ObserveEntry(now clock.Instant, batch *ledger.Batch, chang
 	if batch.PlanActivation != nil {
 		c.endPlanChange(changes.PlanRefusal)
 	}
-	c.liveness.observe(now, changes)
+	c.liveness.observe(now, batch, changes)
 	c.observeOpenedGates(changes)
 	c.entryTime = now
 	c.evidence.isFeedJudged = c.evidence.isFeedJudged && len(changes.Confirmations) == 0 && !changes.PlanChanged

@@ -30,12 +30,18 @@ type machineLiveness struct {
 	// since is the last contact with a confirmed machine, or the suspension of any other.
 	since       clock.Instant
 	contactTime clock.Instant // also while it is suspended
-	// silenceBegin is the last contact before a silence of over one timeout, which ended at silenceEnd.
+	arrivalTime clock.Instant // of its latest heartbeat
+	// silenceBegin is the last contact before a silence of over one timeout, which a heartbeat that arrived at silenceEnd ended.
 	silenceBegin, silenceEnd clock.Instant
 	heardIndex               region.LedgerIndex
 	withdrawal               withdrawal
 	isConfirming, isDemoting bool // in the batch in flight
 	isAwaited                bool // suspended by this term's cold start, and not confirmed since
+}
+
+// isDraining reports whether every heartbeat since the last silence may have come from a buffer.
+func (m *machineLiveness) isDraining() bool {
+	return m.silenceEnd != 0 && m.since.Sub(m.silenceEnd) < bufferDrainTime
 }
 
 // liveness proposes confirmations, suspensions and the watermark.
@@ -49,6 +55,8 @@ type liveness struct {
 	// expiryTime is a lower bound on the timeout of every confirmed machine.
 	expiryTime clock.Instant
 	lag        time.Duration
+	// drainEnd follows a lag above the timeout. A heartbeat that arrives before it confirms no machine.
+	drainEnd clock.Instant
 	// hasDeferred says that the last sweep left a machine confirmed past its timeout. No wave may rest on it.
 	hasDeferred bool
 
@@ -83,18 +91,25 @@ func newLiveness(now clock.Instant, state *ledger.State, timeout time.Duration) 
 func (l *liveness) setLag(lag time.Duration) { l.lag, l.peakLag = lag, max(l.peakLag, lag) }
 
 // noteContact takes any heartbeat, however old its view: liveness must not depend on the arrival of deltas.
-func (l *liveness) noteContact(contactTime clock.Instant, machine region.MachineID, awaitsCommit bool) {
+// contactTime is too late if the heartbeat was among the first of its stream, whose delay is unknown.
+func (l *liveness) noteContact(now, contactTime clock.Instant, machine region.MachineID, awaitsCommit bool) {
 	seen := &l.machines[machine]
-	seen.contactTime = max(seen.contactTime, contactTime)
+	arrivalGap := now.Sub(max(seen.arrivalTime, seen.since))
+	seen.contactTime, seen.arrivalTime = max(seen.contactTime, contactTime), now
 	silence := contactTime.Sub(seen.since)
-	// A slow commit delays the suspension that is due. A late heartbeat, which may be older than it seems, must not cancel it.
-	if !l.state.ReadySet().IsConfirmed(machine) || awaitsCommit && silence > l.timeout+l.peakLag {
+	if !l.state.ReadySet().IsConfirmed(machine) {
 		return
 	}
-	if silence > l.timeout {
-		seen.silenceBegin, seen.silenceEnd = seen.since, contactTime
+	if max(silence, arrivalGap) > l.timeout {
+		if !seen.isDraining() {
+			seen.silenceBegin = seen.since
+		}
+		seen.silenceEnd = now
 	}
-	seen.since = max(seen.since, contactTime)
+	// A slow commit delays the suspension that is due. A late heartbeat, which may be older than it seems, must not cancel it.
+	if !awaitsCommit || silence <= l.timeout+l.peakLag {
+		seen.since = max(seen.since, contactTime)
+	}
 }
 
 // noteHeard takes the view index of a heartbeat whose report has been applied.
@@ -109,7 +124,7 @@ func (l *liveness) noteHeard(machine region.MachineID, viewIndex region.LedgerIn
 
 // observe runs on followers too. A machine that stays unheard through several short terms keeps
 // its first timeout, so repeated failovers cannot keep a dead machine in answers.
-func (l *liveness) observe(now clock.Instant, changes *ledger.Changes) {
+func (l *liveness) observe(now clock.Instant, batch *ledger.Batch, changes *ledger.Changes) {
 	if changes.TermStarted {
 		l.confirmations.clear()
 		// The leader of so long a term has had the time to suspend the silent ones among its unheard machines.
@@ -145,6 +160,9 @@ func (l *liveness) observe(now clock.Instant, changes *ledger.Changes) {
 		}
 		l.nextSweep = min(l.nextSweep, l.getPollTime())
 	}
+	for _, confirmation := range batch.Confirmations { // the ledger may have refused it
+		l.machines[confirmation.Machine].isConfirming = false
+	}
 }
 
 // getProofLimit returns the latest time for which a confirmed machine may be vouched for. The time that a slow
@@ -154,7 +172,10 @@ func (l *liveness) getProofLimit(id region.MachineID) clock.Instant {
 	if seen.withdrawal.isPending(l.state.GetMachine(id)) {
 		return seen.withdrawal.proofLimit
 	}
-	if seen.silenceEnd != 0 && seen.since.Sub(seen.silenceEnd) < bufferDrainTime {
+	if !l.state.ReadySet().IsConfirmed(id) {
+		return seen.contactTime.Add(l.timeout)
+	}
+	if seen.isDraining() {
 		return seen.silenceBegin.Add(l.timeout)
 	}
 	if seen.since == l.termStartTime && seen.contactTime < l.termStartTime {
@@ -163,11 +184,12 @@ func (l *liveness) getProofLimit(id region.MachineID) clock.Instant {
 	return seen.since.Add(l.timeout)
 }
 
-// renewExpiryTime keeps views fresh while a slow commit delays the next sweep.
+// renewExpiryTime keeps views fresh while a slow commit delays the next sweep. It includes the machines that the
+// batch in flight confirms, because a view keeps its proof when it receives that entry.
 func (l *liveness) renewExpiryTime(now clock.Instant) {
 	l.expiryTime = now.Add(l.timeout)
 	for id := range l.machines {
-		if l.state.GetMachine(region.MachineID(id)).Status.IsConfirmed() {
+		if l.state.GetMachine(region.MachineID(id)).Status.IsConfirmed() || l.machines[id].isConfirming {
 			l.expiryTime = min(l.expiryTime, l.getProofLimit(region.MachineID(id)))
 		}
 	}
@@ -180,6 +202,9 @@ func (l *liveness) isAwaitingMachines(now clock.Instant) bool {
 func (l *liveness) getDeadline() clock.Instant { return l.nextSweep }
 
 func (l *liveness) fillBatch(now clock.Instant, batch *ledger.Batch) {
+	if l.lag > l.timeout {
+		l.drainEnd = now.Add(bufferDrainTime)
+	}
 	if now >= l.nextSweep {
 		// The lag delays an index on its way to a machine, and again on its way back.
 		if now.Sub(l.sampleTime) >= l.timeout+l.peakLag+min(l.peakLag, l.timeout) {
@@ -193,8 +218,11 @@ func (l *liveness) fillBatch(now clock.Instant, batch *ledger.Batch) {
 		}
 	}
 	l.confirmations.drain(func(confirmation *ledger.Confirmation) int {
-		if seen := &l.machines[confirmation.Machine]; now.Sub(seen.contactTime) < l.timeout && l.state.AcceptsConfirmation(*confirmation) {
+		seen := &l.machines[confirmation.Machine]
+		if now.Sub(seen.contactTime) < l.timeout && seen.arrivalTime >= l.drainEnd && l.state.AcceptsConfirmation(*confirmation) {
 			batch.Confirmations, seen.isConfirming = append(batch.Confirmations, *confirmation), true
+			proofLimit := l.getProofLimit(confirmation.Machine)
+			l.expiryTime, l.nextSweep = min(l.expiryTime, proofLimit), min(l.nextSweep, max(proofLimit, l.getPollTime()))
 		}
 		if l.state.ReadySet().IsConfirmed(confirmation.Machine) {
 			return statesPerHearing

@@ -27,7 +27,7 @@ func (l *liveness) noteReport(report *ledger.Report) {
 		switch item.Phase {
 		case region.PhaseStarting, region.PhaseReturned:
 			return false
-		case region.PhaseExited, region.PhaseUnobserved:
+		case region.PhaseExited:
 			return l.state.ReadySet().IsRecorded(item.Instance)
 		default:
 			return !item.Phase.IsReady()

@@ -51,3 +51,58 @@ func TestLateHeartbeatOfADeadMachineRenewsNoProof(t *testing.T) {
 		}
 	}
 }
+
+// P5: m1 has died during the pause. Its heartbeats wait on new streams, so their ages lack that delay.
+func TestBufferedHeartbeatsOfSeveralAgesRenewNoProof(t *testing.T) {
+	const pause = 10 * time.Second
+	for _, ages := range [][]time.Duration{{2 * time.Second, 0}, {7 * time.Second, 3500 * time.Millisecond, 0}, {5 * time.Second, 0}} {
+		l := newTestLeader(t)
+		pauseTime := l.now
+		l.now = l.now.Add(pause)
+		for _, age := range ages {
+			buffered := l.buildHeartbeat(m1)
+			buffered.Age = age
+			l.ReceiveHeartbeat(l.now, buffered)
+		}
+		l.SetLag(pause)
+		l.advanceTime(3*time.Second, m2)
+		if actual := l.LimitProofTime(l.now).Sub(pauseTime); actual > DefaultMachineTimeout {
+			t.Errorf("ages %v: the proof is of %v after the pause began, expected at most %v", ages, actual, DefaultMachineTimeout)
+		}
+	}
+}
+
+// P5
+func TestHeartbeatBufferedThroughAPauseConfirmsNoMachine(t *testing.T) {
+	l := newTestLeader(t)
+	l.advanceTime(10*time.Second, m2)
+	l.SetLag(30 * time.Second)
+	l.ReceiveHeartbeat(l.now, l.buildHeartbeat(m1))
+	l.commitProposals()
+	l.SetLag(0)
+	l.advanceTime(time.Second, m2)
+	l.expectStatus(m1, ledger.StatusSuspended)
+	l.advanceTime(time.Second, m1, m2)
+	l.expectStatus(m1, ledger.StatusHeard)
+}
+
+// P5: m1 dies while its confirmation waits for the disk. A view would keep the proof when it receives that entry.
+func TestUncommittedConfirmationLimitsProofs(t *testing.T) {
+	for isAlive, expected := range map[bool]time.Duration{false: DefaultMachineTimeout, true: 10 * time.Second} {
+		l := newTestLeader(t)
+		l.advanceTime(10*time.Second, m2)
+		proposalTime := l.now
+		l.ReceiveHeartbeat(l.now, l.buildHeartbeat(m1))
+		l.ProposeBatch(l.now)
+		for range 10 {
+			l.now = l.now.Add(time.Second)
+			l.ReceiveHeartbeat(l.now, l.buildHeartbeat(m2))
+			if isAlive {
+				l.ReceiveHeartbeat(l.now, l.buildHeartbeat(m1))
+			}
+		}
+		if actual := l.LimitProofTime(l.now).Sub(proposalTime); actual != expected {
+			t.Errorf("isAlive %v: the proof is of %v after the proposal, expected %v", isAlive, actual, expected)
+		}
+	}
+}

@@ -219,8 +219,26 @@ var mutations = []mutation{
 		"server/coordinator.TestUncommittedExitLimitsProofs",
 	},
 	{
+		regression, "drain_from_arrival", "server/coordinator/liveness.go",
+		"seen.silenceEnd = now\n",
+		"seen.silenceEnd = contactTime\n",
+		"server/coordinator.TestBufferedHeartbeatsOfSeveralAgesRenewNoProof",
+	},
+	{
+		regression, "buffered_confirmation", "server/coordinator/liveness.go",
+		" && seen.arrivalTime >= l.drainEnd",
+		"",
+		"server/coordinator.TestHeartbeatBufferedThroughAPauseConfirmsNoMachine",
+	},
+	{
+		regression, "uncommitted_confirmation", "server/coordinator/liveness.go",
+		" || l.machines[id].isConfirming",
+		"",
+		"server/coordinator.TestUncommittedConfirmationLimitsProofs",
+	},
+	{
 		regression, "late_heartbeat", "server/coordinator/liveness.go",
-		"if silence > l.timeout {",
+		"if max(silence, arrivalGap) > l.timeout {",
 		"if false {",
 		"server/coordinator.TestLateHeartbeatOfADeadMachineRenewsNoProof",
 	},
