@@ -77,6 +77,36 @@ func (s *Scheduler) judgeBlockage(id region.InstanceID, isExhausted bool) bool {
 	})
 }
 
+// tryLeaveHost returns true if a replacement with an open gate has waited overdueMargin for a hard dependency on its host,
+// which it might not have to wait for elsewhere. That dependency may itself wait for something that never comes.
+func (s *Scheduler) tryLeaveHost(now clock.Instant, id region.InstanceID) bool {
+	r, placement := &s.replacer, s.state.GetPlacement(id)
+	if !s.awaitsOnMachine(placement.Machine, placement.Service) {
+		return false
+	}
+	tracked := r.tracked[id]
+	if now < tracked.localWaitEnd {
+		return false
+	}
+	hasWaited := tracked.localWaitEnd != 0
+	tracked.localWaitEnd = now.Add(s.speed.ToClock(overdueMargin))
+	r.tracked[id] = tracked
+	r.timers.Push(tracked.localWaitEnd, placement.Service)
+	isReadyNowhere := func(local region.InstanceID) bool {
+		return s.state.ReadySet().CountReady(s.plan.GetServiceID(local)) == 0
+	}
+	if !hasWaited || s.hasLocalDependency(s.plan.Instances[id.Original()].Machine, placement.Service, isReadyNowhere) {
+		return false
+	}
+	r.hasLeftHost.Set(uint(placement.Service))
+	return true
+}
+
+// awaitsOnMachine reports whether a hard dependency of service with machine scope is not ready on machine.
+func (s *Scheduler) awaitsOnMachine(machine region.MachineID, service region.ServiceID) bool {
+	return s.hasLocalDependency(machine, service, func(id region.InstanceID) bool { return !s.instances[id].phase.IsReady() })
+}
+
 // isPortHeld reports whether a plan change has declared an instance on the machine and port of a running replacement.
 func (s *Scheduler) isPortHeld(id region.InstanceID) bool {
 	placement := s.plan.Instances[id]

@@ -22,11 +22,12 @@ type replacer struct {
 
 	blockages blockages
 
-	// These three are by service.
-	outdated bitset.BitSet // its need must be judged again
-	short    bitset.BitSet // it lacks replacements, and the next round of placement tries it
-	waiting  bitset.BitSet // it has replacements to grant
-	needs    map[region.ServiceID]replacementNeed
+	// These are by service.
+	hasLeftHost bitset.BitSet // after tryLeaveHost, its placements first try the hosts whose dependencies are ready
+	outdated    bitset.BitSet // its need must be judged again
+	short       bitset.BitSet // it lacks replacements, and the next round of placement tries it
+	waiting     bitset.BitSet // it has replacements to grant
+	needs       map[region.ServiceID]replacementNeed
 
 	nextRoundTime clock.Instant
 	nextDomain    region.DomainID     // where the rotation of placements continues
@@ -40,6 +41,7 @@ type trackedReplacement struct {
 	machine                 region.MachineID
 	record                  ledger.Instance
 	overdueTime, backoffEnd clock.Instant
+	localWaitEnd            clock.Instant // 0 until only a dependency on its host keeps it from starting
 	// mayLackRoom means that it was placed after its hard dependencies or under another budget, and so may not fit beside its dependencies.
 	mayLackRoom bool
 }
@@ -104,7 +106,7 @@ func (s *Scheduler) observeReplacement(now clock.Instant, id region.InstanceID) 
 		s.unparkMachine(s.state.GetPlacement(id).Machine) // it has freed one of max_starts
 	}
 	if record.Phase == region.PhaseStarting && record.Generation != tracked.record.Generation {
-		tracked.overdueTime = now.Add(s.GetOverdueDelay(service))
+		tracked.overdueTime, tracked.localWaitEnd = now.Add(s.GetOverdueDelay(service)), 0
 		r.timers.Push(tracked.overdueTime, service)
 	}
 	if record.Failures > tracked.record.Failures {
@@ -277,7 +279,7 @@ func (s *Scheduler) tryReplacement(now clock.Instant, id region.InstanceID) {
 	case ledger.ReasonNotAdmitted:
 		r.commands.Retirements = append(r.commands.Retirements, id)
 	case ledger.ReasonLocalDependency, ledger.ReasonMachineLimit:
-		if s.isHostBlocked(now, s.state.GetPlacement(id).Machine, s.plan.GetServiceID(id)) {
+		if s.isHostBlocked(now, s.state.GetPlacement(id).Machine, s.plan.GetServiceID(id)) || s.tryLeaveHost(now, id) {
 			r.commands.Retirements = append(r.commands.Retirements, id)
 		}
 	case ledger.ReasonBudget:

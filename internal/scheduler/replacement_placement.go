@@ -87,6 +87,10 @@ func (s *Scheduler) placeService(now clock.Instant, round *placementRound, id re
 			continue
 		}
 		machine, isFound := s.findHost(round, original)
+		if !isFound && s.replacer.hasLeftHost.Test(uint(id)) {
+			s.replacer.hasLeftHost.Clear(uint(id))
+			machine, isFound = s.findHost(round, original)
+		}
 		if isFound {
 			placedCount++
 			s.replacer.commands.Creations = append(s.replacer.commands.Creations, plan.Replacement{ID: replacementID, Machine: machine})
@@ -174,10 +178,11 @@ func getMaxPlacementDelay(speed clock.Speed) time.Duration {
 // findBestMachine returns an index into machines, or -1. It avoids a machine on which a start fails or hangs, since the
 // cause may be the machine, and one that lacks a soft dependency.
 func (s *Scheduler) findBestMachine(now clock.Instant, machines []region.MachineID, original region.InstanceID) int {
-	fallback := -1
+	fallback, service := -1, s.plan.GetServiceID(original)
 	for index, machine := range machines {
 		switch {
-		case !s.state.CanHost(machine, original) || s.isHostBlocked(now, machine, s.plan.GetServiceID(original)):
+		case !s.state.CanHost(machine, original) || s.isHostBlocked(now, machine, service):
+		case s.replacer.hasLeftHost.Test(uint(service)) && s.awaitsOnMachine(machine, service):
 		case !slices.ContainsFunc(s.plan.Machines[machine].Instances, s.isTroubled) && !s.state.LacksLocalDependency(machine, original, true):
 			return index
 		case fallback < 0:

@@ -7,6 +7,7 @@ import (
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
 )
 
@@ -18,6 +19,7 @@ type sequenceBuilder struct {
 	rankCount      uint
 	isAwaited      []bool        // by late service: its min_ready is included or reserved
 	isReserved     bitset.BitSet // by instance: it has a share of the late reserves
+	hasReplaced    bitset.BitSet // by service: it has instances for replacedRound
 	includedCounts []int         // by service
 
 	// The selection for the present step.
@@ -74,6 +76,9 @@ func buildSequence(state *ledger.State, present *outlook, capacities map[region.
 			}
 			late = late[:0]
 		}
+	}
+	for service := range b.hasReplaced.EachSet() {
+		partial = append(partial, step{region.ServiceID(service), replacedRound})
 	}
 	for _, next := range partial {
 		b.selectInstances(next)
@@ -171,6 +176,8 @@ func (b *sequenceBuilder) selectInstances(next step) {
 		case b.outlook.hasYielded(b.plan.Instances[instance].Machine) || !b.includesLocalDependencies(instance, localEdges):
 		case service.MaxAttempts > 0 && b.state.CheckRecord(instance) == ledger.ReasonMaxAttempts && len(b.state.ListReplacementsOf(instance)) > 0:
 			b.exhausted.Set(uint(instance))
+		case next.round != replacedRound && service.Replace == manifest.ReplaceAlways && b.isReplacedAfterFailures(instance):
+			b.hasReplaced.Set(uint(next.service))
 		case b.groupCount < min(groupSize, limit) && b.trySelect(instance, true):
 			b.groupCount++
 		default:
@@ -188,6 +195,13 @@ func (b *sequenceBuilder) selectInstances(next step) {
 		}
 		b.trySelect(instance, false)
 	}
+}
+
+func (b *sequenceBuilder) isReplacedAfterFailures(id region.InstanceID) bool {
+	record := b.state.GetInstance(id)
+	return record.IsFailing() && !record.Phase.IsReady() && slices.ContainsFunc(b.state.ListReplacementsOf(id), func(replacement region.InstanceID) bool {
+		return b.state.GetInstance(replacement).Phase.IsReady()
+	})
 }
 
 // exceedsStartLimits reports whether a service-level start limit admits fewer members than a group lacks.

@@ -32,6 +32,7 @@ const (
 	minReadyRound round = iota
 	quotaRound
 	wholeRound
+	replacedRound // the instances that keep failing and have a ready replacement; it follows all other steps
 	roundCount
 )
 
@@ -44,7 +45,7 @@ type step struct {
 // computeInstanceLimit includes the instances of earlier rounds.
 func (s step) computeInstanceLimit(compiled *plan.Plan) int {
 	switch service := &compiled.Services[s.service]; {
-	case s.round == wholeRound || isIndivisible(compiled, s.service):
+	case s.round >= wholeRound || isIndivisible(compiled, s.service):
 		return len(service.Instances)
 	case s.round == quotaRound:
 		return min(len(service.Instances), int(quotaFactor*float64(service.MinReady))+quotaExtraCount)
@@ -59,9 +60,9 @@ func listWholeSteps(services []region.ServiceID) []step {
 
 // listRoundSteps finishes each round for all services of a priority before it begins the next round.
 func listRoundSteps(compiled *plan.Plan, services []region.ServiceID) []step {
-	steps := make([]step, 0, int(roundCount)*len(services))
+	steps := make([]step, 0, int(replacedRound)*len(services))
 	for priority := range priorityCount {
-		for current := range roundCount {
+		for current := range replacedRound {
 			for _, id := range services {
 				if compiled.Services[id].EffectivePriority == priority {
 					steps = append(steps, step{id, current})

@@ -16,14 +16,20 @@ func TestInstanceBehindAFaultOfItsMachineIsReplaced(t *testing.T) {
 		"disk without attempts":    {manifest: fiveMachines + disks, durations: "disk,1,5,always"},
 		"disk behind a hung start": {manifest: fiveMachines + disks, durations: "controller,1,never,0"},
 		"failing controller":       {manifest: fiveMachines + disks, durations: "controller,1,5,always"},
-		"hung start holds max_starts": {
-			durations: "hung,0,never,0\nslow,0,60,0", manifest: strings.Replace(fiveMachines, "{name: m5,", "{name: m5, max_starts: 1,", 1) + `
+	} {
+		t.Run(name, func(t *testing.T) { runTraced(t, files.loadConfig(t)).expectServing(1) })
+	}
+}
+
+func TestInstanceBehindAHungStartThatHoldsMaxStartsIsReplaced(t *testing.T) {
+	run := runTraced(t, inputs{
+		durations: "hung,0,never,0\nslow,0,60,0", manifest: strings.Replace(fiveMachines, "{name: m5,", "{name: m5, max_starts: 1,", 1) + `
   - {name: hung, min_ready: 1, machines: [m5, m4]}
   - {name: slow, machines: [m1]}
   - {name: auth, replace: always, depends_on: [slow], machines: [m5]}`,
-		},
-	} {
-		t.Run(name, func(t *testing.T) { runTraced(t, files.loadConfig(t)).expectServing(1) })
+	}.loadConfig(t))
+	if run.ServicesUnserved != 0 || run.ReplacementsReady != 1 {
+		t.Errorf("expected all services and 1 replacement:\n%s", formatResult(run.Result))
 	}
 }
 
@@ -40,5 +46,16 @@ func TestReplacementLeavesAHostWhoseDiskWaitsBehindAHungStart(t *testing.T) {
   - {name: controller, min_ready: 1, depends_on: [slow], machines: [m1, m2, m5]}
   - {name: disk, min_ready: 1, depends_on: [{service: controller, scope: machine}], machines: [m1, m2, m5]}
   - {name: auth, replace: always, depends_on: [{service: disk, scope: machine}], machines: [m5]}`}.loadConfig(t)).expectServing(1)
+	}
+}
+
+// Nothing fails on m1 to m3, but their disks wait for a service on the dead machine. Only m4 has no disk to wait for, like m5.
+func TestReplacementLeavesAHostWhoseDiskWaitsForALostService(t *testing.T) {
+	run := runTraced(t, inputs{boot: "m5,never", manifest: strings.ReplaceAll(fiveMachines, "domain: hall-b", "domain: hall-a") + `
+  - {name: keys, machines: [m5]}
+  - {name: disk, depends_on: [keys], machines: [m1, m2, m3]}
+  - {name: auth, replace: always, depends_on: [{service: disk, scope: machine}], machines: [m5]}`}.loadConfig(t))
+	if run.ReplacementsReady != 1 {
+		t.Errorf("expected 1 ready replacement:\n%s", formatResult(run.Result))
 	}
 }

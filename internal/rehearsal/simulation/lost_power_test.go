@@ -202,3 +202,11 @@ func TestReplacedInstanceWithoutAttemptsKeepsNoReservation(t *testing.T) {
 		t.Errorf("expected web/1 to be ready after the power cut:\n%s", formatResult(run.Result))
 	}
 }
+
+// app/1 fits exactly, unless the 1 W of the failing web/0 precedes it. web/0 still fits after it.
+func TestReplacedInstanceThatKeepsFailingIsReservedLast(t *testing.T) {
+	files := inputs{durations: "web,0,2,always\nweb,1,2,0", manifest: formatRacks("", 3, 13) + `
+- {name: web, priority: 0, start_watts: 5, run_watts: 1, min_ready: 2, replace: always, machines: [m1, m2]}
+- {name: app, start_watts: 10, run_watts: 1, min_ready: 1, depends_on: [web], machines: [m1, m2]}`}
+	runTraced(t, files.loadConfig(t)).expectReadyCounts(map[string]int{"web": 2, "app": 2})
+}

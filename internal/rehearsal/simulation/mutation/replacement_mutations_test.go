@@ -2,6 +2,24 @@ package mutation
 
 var replacementMutations = []mutation{
 	{
+		regression, "blocked_original", "scheduler/loss.go",
+		"cause = lostByBlockage",
+		"cause = notLost",
+		"rehearsal/simulation.TestInstanceBehindAFaultOfItsMachineIsReplaced",
+	},
+	{
+		regression, "endless_wait_on_host", "scheduler/replacement.go",
+		" || s.tryLeaveHost(now, id)",
+		"",
+		"rehearsal/simulation.TestReplacementLeavesAHostWhoseDiskWaitsForALostService",
+	},
+	{
+		regression, "reservation_of_replaced_crash_loop", "scheduler/sequence_builder.go",
+		"return record.IsFailing() &&",
+		"return false &&",
+		"rehearsal/simulation.TestReplacedInstanceThatKeepsFailingIsReservedLast",
+	},
+	{
 		replacementPromise, "declared_port", "ledger/replacement_commands.go",
 		" || slices.ContainsFunc(s.plan.Machines[host].Instances, isRival)",
 		"",
