@@ -22,7 +22,7 @@ func (t *Tracker) locateInstance(event *history.Event) region.InstanceID {
 
 // findDueReplacement returns a replacement that is starting, or an instance that is lost or will be, and has a host.
 // It finds none for a service that has min_ready, or cannot be granted.
-func (t *Tracker) findDueReplacement(id region.ServiceID) (found region.InstanceID, isDue bool) {
+func (t *Tracker) findDueReplacement(id region.ServiceID, isReserved HostFilter) (found region.InstanceID, isDue bool) {
 	service := &t.layout.Services[id]
 	if service.GetLossPolicy() == manifest.ReplaceNever || t.isGateOpen(id) {
 		return 0, false
@@ -53,7 +53,7 @@ func (t *Tracker) findDueReplacement(id region.ServiceID) (found region.Instance
 		}
 	}
 	if expectedCount < service.MinReady {
-		if index := slices.IndexFunc(unreplaced, t.hasHost); index >= 0 {
+		if index := slices.IndexFunc(unreplaced, func(original region.InstanceID) bool { return t.hasHost(original, isReserved) }); index >= 0 {
 			return unreplaced[index], true
 		}
 	}
@@ -110,11 +110,15 @@ func (t *Tracker) isBlockedOnMachine(id region.InstanceID) bool {
 	})
 }
 
+// HostFilter reports whether the power that a replacement of service needs on host is kept for others. It may be nil.
+type HostFilter func(service region.ServiceID, host region.MachineID) bool
+
 // hasHost reports whether a replacement of original could start somewhere, once the starts that end have ended.
-func (t *Tracker) hasHost(original region.InstanceID) bool {
+func (t *Tracker) hasHost(original region.InstanceID, isReserved HostFilter) bool {
 	serviceID, port := t.layout.ServiceOf[original], t.layout.GetPort(original)
 	for host := range region.MachineID(len(t.machines)) {
-		if t.isDead(host) || !t.layout.IsSuitableHost(host, original) || t.findMachineObstacle(serviceID, host).kind != obstacleNone {
+		if t.isDead(host) || !t.layout.IsSuitableHost(host, original) || t.findMachineObstacle(serviceID, host).kind != obstacleNone ||
+			isReserved != nil && isReserved(serviceID, host) {
 			continue
 		}
 		others := slices.DeleteFunc(slices.Clone(t.layout.Hosted[host]), func(id region.InstanceID) bool {
@@ -131,7 +135,7 @@ func (t *Tracker) hasHost(original region.InstanceID) bool {
 func (t *Tracker) hasDueReplacement() bool {
 	for offset := range t.services {
 		id := region.ServiceID((int(t.replacedService) + offset) % len(t.services))
-		if _, isDue := t.findDueReplacement(id); isDue {
+		if _, isDue := t.findDueReplacement(id, nil); isDue {
 			t.replacedService = id
 			return true
 		}
@@ -151,7 +155,7 @@ func (t *Tracker) getLossDelay() (delay time.Duration) {
 
 // findReplacementStall returns the stall of a service whose replacement is still due at the end of the run.
 func (t *Tracker) findReplacementStall(service region.ServiceID) (Stall, bool) {
-	id, isDue := t.findDueReplacement(service)
+	id, isDue := t.findDueReplacement(service, nil)
 	if !isDue {
 		return Stall{}, false
 	}
@@ -172,7 +176,7 @@ func (t *Tracker) describeMissingReplacement(id region.InstanceID) string {
 		return ""
 	case !t.replacements.isReplaceable(t.layout, service):
 		return "; a replacement does not become ready either"
-	case !t.hasHost(id):
+	case !t.hasHost(id, nil):
 		return "; no machine of its pool has a spare slot, its port, its local dependencies and the power for a replacement"
 	default:
 		return ""
@@ -207,7 +211,7 @@ func (t *Tracker) ListDueReplacements(holds PermanentHolds) (services []region.S
 	t.addHolds(holds, +1)
 	defer t.addHolds(holds, -1)
 	for _, id := range t.layout.Order {
-		if _, isDue := t.findDueReplacement(id); isDue && t.analysis.Reachable[id] {
+		if _, isDue := t.findDueReplacement(id, holds.IsReserved); isDue && t.analysis.Reachable[id] {
 			services = append(services, id)
 		}
 	}

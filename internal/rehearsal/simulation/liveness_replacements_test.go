@@ -58,11 +58,10 @@ func checkLivenessWithDeadMachine(seed uint64) livenessResult {
 	if machineCount := len(g.declared.Machines); machineCount > 2 {
 		played.Boot[g.IntN(machineCount)] = scenario.Never
 	}
-	for id, service := range g.declared.Services { // the start limits admit a group only with its first members
-		if slices.ContainsFunc(service.Instances, func(member manifest.Instance) bool { return played.Boot[member.Machine] == scenario.Never }) {
-			g.declared.Services[id].StartTogether = manifest.TogetherNone
-		}
+	for _, service := range g.declared.Services { // the start limits admit a group with its first members, so the dead ones go last
+		slices.SortStableFunc(service.Instances, func(a, b manifest.Instance) int { return cmp.Compare(played.Boot[a.Machine], played.Boot[b.Machine]) })
 	}
+	g.setStartLimits()
 	g.declareReplacements()
 	config := NewConfig(g.declared, played)
 	config.Seed, config.EmptyLedger = seed, g.IntN(4) == 0

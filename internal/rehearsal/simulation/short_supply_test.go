@@ -150,8 +150,14 @@ func (f *finalRegion) listWaiting(id region.ServiceID) (waiting []region.Instanc
 // supplySummary is by effective priority.
 type supplySummary struct {
 	waitingCounts [5]int
-	// neededWatts is the most that can be kept for the min_ready of services that wait for a dark machine.
-	neededWatts region.Milliwatts
+	// These are the most that can be kept for the min_ready of services that wait for a dark machine.
+	lateWatts, lateSurges [5]region.Milliwatts
+}
+
+// computeSurge returns what one start of a service, or of its group, draws above run_watts.
+func (f *finalRegion) computeSurge(id region.ServiceID) region.Milliwatts {
+	service := &f.config.Manifest.Services[id]
+	return (service.StartWatts - getSteadyWatts(service)) * region.Milliwatts(countConcurrentStarts(service))
 }
 
 func (f *finalRegion) summarize() (summary supplySummary) {
@@ -159,7 +165,8 @@ func (f *finalRegion) summarize() (summary supplySummary) {
 		service, waitingCount := &f.config.Plan.Services[id], len(f.listWaiting(id))
 		summary.waitingCounts[service.EffectivePriority] += waitingCount
 		if missingCount := service.MinReady - f.readyCounts[id]; missingCount > waitingCount {
-			summary.neededWatts += region.Milliwatts(missingCount) * service.GetSteadyWatts()
+			summary.lateWatts[service.EffectivePriority] += region.Milliwatts(missingCount) * service.GetSteadyWatts()
+			summary.lateSurges[service.EffectivePriority] = max(summary.lateSurges[service.EffectivePriority], f.computeSurge(id))
 		}
 	}
 	return summary
@@ -181,7 +188,7 @@ func TestShortSupplyGoesToTheLiveMachinesInPriorityOrder(t *testing.T) {
 				final, result := runToFinalRegion(t, config, budget)
 				summary := final.summarize()
 				t.Logf("%d of %d startable instances ready, %d services unserved; by priority, waiting %v and run_watts %v; %v of %v W free, at most %v W for late services",
-					result.InstancesReady, result.InstancesStartable, result.ServicesUnserved, summary.waitingCounts, final.draws[0], final.free[0], budget, summary.neededWatts)
+					result.InstancesReady, result.InstancesStartable, result.ServicesUnserved, summary.waitingCounts, final.draws[0], final.free[0], budget, summary.lateWatts)
 				final.expectPriorityOrder(t, summary)
 				if text := formatResult(result); strings.Contains(text, "no progress") {
 					t.Errorf("a stall has no cause:\n%s", text)
@@ -193,17 +200,22 @@ func TestShortSupplyGoesToTheLiveMachinesInPriorityOrder(t *testing.T) {
 
 // expectPriorityOrder requires that no waiting instance, or missing part of min_ready, fits the site even in place of all lower priorities.
 func (f *finalRegion) expectPriorityOrder(t *testing.T, summary supplySummary) {
-	maxStartWatts := findLargestStart(f.config)
 	reportedCount := 0
 	for _, id := range f.config.Plan.Order {
 		service, waiting := &f.config.Plan.Services[id], f.listWaiting(id)
 		missingCount := max(1, service.MinReady-f.readyCounts[id])
-		available := f.free[0] - summary.neededWatts
+		available := f.free[0]
 		for _, watts := range f.draws[0][service.EffectivePriority+1:] {
 			available += watts
 		}
-		// The largest start is the headroom that a late service may need.
-		needed := region.Milliwatts(missingCount)*service.GetSteadyWatts() + service.StartWatts + maxStartWatts
+		// What a late service needs yields only to the min_ready of its own priority or a higher one.
+		surge := f.computeSurge(id)
+		for priority, watts := range summary.lateWatts {
+			if priority < service.EffectivePriority || f.readyCounts[id] >= service.MinReady {
+				available, surge = available-watts, max(surge, summary.lateSurges[priority])
+			}
+		}
+		needed := region.Milliwatts(missingCount)*service.GetSteadyWatts() + surge
 		if len(waiting) >= missingCount && needed <= available && reportedCount < 5 {
 			reportedCount++
 			t.Errorf("%s (priority %d) waits for %v W, and %v W are free or run lower priorities", f.config.Plan.FormatInstance(waiting[0]), service.EffectivePriority, needed, available)

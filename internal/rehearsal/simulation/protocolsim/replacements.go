@@ -1,7 +1,6 @@
 package protocolsim
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -121,42 +120,46 @@ func (s *simulation) countReplacements(previous, state *ledger.State) {
 
 // findDueReplacement returns "" unless a service is below min_ready, and a replacement of it could become ready.
 func (s *simulation) findDueReplacement() string {
-	state := s.invariants.getLatestEntry().state
-	for _, service := range s.observer.ListDueReplacements(s.listPermanentHolds()) {
-		// What a higher priority has reserved for its own replacement is not free.
-		hasPrecedence := func(id region.InstanceID) bool {
-			return state.GetInstance(id).Phase == region.PhaseIdle && state.Plan().GetService(id.Original()).EffectivePriority < s.plan.Services[service].EffectivePriority
-		}
-		if !state.ReadySet().IsServiceReady(service) && !slices.ContainsFunc(state.ListReplacements(), hasPrecedence) && !s.isPowerReserved(state, service, s.plan.Services[service].EffectivePriority) {
+	state, holds := s.invariants.getLatestEntry().state, s.listPermanentHolds()
+	// A replacement takes nothing from a declared instance of its priority or a higher one, or from a higher priority's replacement.
+	holds.IsReserved = func(id region.ServiceID, host region.MachineID) bool {
+		priority := s.plan.Services[id].EffectivePriority
+		return s.mayLockOut(state, id, host, func(other region.InstanceID) bool {
+			otherPriority := state.Plan().GetService(other.Original()).EffectivePriority
+			hasYielded := other.IsReplacement() || s.scenario.Boot[s.plan.Instances[other].Machine] == scenario.Never // a higher one may only be late
+			return otherPriority < priority || otherPriority == priority && !hasYielded
+		})
+	}
+	for _, service := range s.observer.ListDueReplacements(holds) {
+		if !state.ReadySet().IsServiceReady(service) {
 			return "a replacement of " + s.plan.Services[service].Name + " can start and is not ready"
 		}
 	}
 	return ""
 }
 
-// isPowerReserved reports whether, in some domain, the steady draw of one more process of a service would take what
-// the declared instances of priority or a higher one need to start, apart from those omitted.
-func (s *simulation) isPowerReserved(state *ledger.State, id region.ServiceID, priority int, omitted ...region.InstanceID) bool {
-	steady, surges := make([]region.Milliwatts, len(s.plan.Domains)), make([]region.Milliwatts, len(s.plan.Domains))
-	for index, placement := range s.plan.Instances {
-		service, phase := &s.plan.Services[placement.Service], state.GetInstance(region.InstanceID(index)).Phase
-		hasYielded := s.scenario.Boot[placement.Machine] == scenario.Never && service.EffectivePriority == priority // a higher one may only be late
-		if phase.IsReady() || slices.Contains(omitted, region.InstanceID(index)) || hasYielded || service.EffectivePriority > priority {
+// mayLockOut reports whether the steady draw of one more process of a service on machine would leave a domain above
+// it too little for the protected instances and replacements that have yet to start.
+func (s *simulation) mayLockOut(state *ledger.State, id region.ServiceID, machine region.MachineID, isProtected func(region.InstanceID) bool) bool {
+	steady, surges := map[region.DomainID]region.Milliwatts{}, map[region.DomainID]region.Milliwatts{}
+	others := state.ListReplacements()
+	for _, service := range s.plan.Order {
+		others = slices.Concat(others, s.plan.Services[service].Instances)
+	}
+	for _, other := range others {
+		if state.GetInstance(other).Phase != region.PhaseIdle || !isProtected(other) {
 			continue
 		}
-		surge := (service.StartWatts - service.GetSteadyWatts()) * region.Milliwatts(max(1, countIf(service.StartTogether != manifest.TogetherNone)*len(service.Instances)))
-		for _, domain := range s.plan.GetDomainPath(placement.Machine) {
-			if !phase.IsOpen() {
-				steady[domain], surges[domain] = steady[domain]+service.GetSteadyWatts(), max(surges[domain], surge)
-			}
+		service := state.Plan().GetService(other.Original())
+		surge := (service.StartWatts - service.GetSteadyWatts()) * region.Milliwatts(max(1, countIf(service.StartTogether != manifest.TogetherNone)*service.MinReady))
+		for _, domain := range state.Plan().GetDomainPath(state.GetPlacement(other).Machine) {
+			steady[domain], surges[domain] = steady[domain]+service.GetSteadyWatts(), max(surges[domain], surge)
 		}
 	}
-	for domain := range region.DomainID(len(steady)) {
-		if reserved := steady[domain] + surges[domain]; reserved > 0 && state.GetDraw(domain)+reserved+s.plan.Services[id].GetSteadyWatts() > state.GetBudget(domain) {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(s.plan.GetDomainPath(machine), func(domain region.DomainID) bool {
+		reserved := steady[domain] + surges[domain]
+		return reserved > 0 && state.GetDraw(domain)+reserved+s.plan.Services[id].GetSteadyWatts() > state.GetBudget(domain)
+	})
 }
 
 // listEmulatedInstances returns the rows of the latest plan, and every replacement that has been launched.
@@ -184,5 +187,6 @@ func (s *simulation) awaitsReplacementOfEarlierPlan(id region.InstanceID) bool {
 func (s *simulation) lacksPowerOfReplacements(id region.InstanceID) bool {
 	state := s.invariants.getLatestEntry().state
 	drawsPower := func(replacement region.InstanceID) bool { return state.GetInstanceDraw(replacement) > 0 }
-	return slices.ContainsFunc(state.ListReplacements(), drawsPower) && s.isPowerReserved(state, s.plan.Instances[id].Service, math.MaxInt, id)
+	return slices.ContainsFunc(state.ListReplacements(), drawsPower) &&
+		s.mayLockOut(state, s.plan.Instances[id].Service, s.plan.Instances[id].Machine, func(other region.InstanceID) bool { return other != id })
 }
