@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"slices"
+	"time"
 
 	"github.com/bits-and-blooms/bitset"
 
@@ -10,6 +11,9 @@ import (
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/plan"
 )
+
+// localWaitTimeout is how long a replacement waits for a dependency on its host before it tries another.
+const localWaitTimeout = time.Minute
 
 // blockages selects the machines on which an idle instance may be blocked. Both sets are by machine.
 type blockages struct {
@@ -77,7 +81,7 @@ func (s *Scheduler) judgeBlockage(id region.InstanceID, isExhausted bool) bool {
 	})
 }
 
-// tryLeaveHost returns true if a replacement with an open gate has waited overdueMargin for a hard dependency on its host,
+// tryLeaveHost returns true if a replacement with an open gate has waited localWaitTimeout for a hard dependency on its host,
 // which it might not have to wait for elsewhere. That dependency may itself wait for something that never comes.
 func (s *Scheduler) tryLeaveHost(now clock.Instant, id region.InstanceID) bool {
 	r, placement := &s.replacer, s.state.GetPlacement(id)
@@ -89,7 +93,7 @@ func (s *Scheduler) tryLeaveHost(now clock.Instant, id region.InstanceID) bool {
 		return false
 	}
 	hasWaited := tracked.localWaitEnd != 0
-	tracked.localWaitEnd = now.Add(s.speed.ToClock(overdueMargin))
+	tracked.localWaitEnd = now.Add(s.speed.ToClock(localWaitTimeout))
 	r.tracked[id] = tracked
 	r.timers.Push(tracked.localWaitEnd, placement.Service)
 	isReadyNowhere := func(local region.InstanceID) bool {
