@@ -22,6 +22,8 @@ type election struct {
 	// noticeDeadline is until when some campaign is known to wait for a disk.
 	noticeDeadline   clock.Instant
 	nextPresenceTime clock.Instant
+	// A recent rejection of a pre-vote counts until rejectionEnd. No campaign begins before backoffEnd.
+	rejectionEnd, backoffEnd clock.Instant
 }
 
 // campaign holds votes back from the library until they form a wide quorum.
@@ -50,6 +52,14 @@ func (c *Core) NoteDisconnection(peer region.NodeID) {
 	}
 }
 
+// noteWitnessAhead leaves the next elections to the voter that has rejected this log, and so may have the missing entries.
+// Each new term would cost that voter a sync, during which it cannot campaign.
+func (c *Core) noteWitnessAhead() {
+	if e := &c.election; e.campaign != nil && c.now < e.rejectionEnd {
+		e.backoffEnd = e.campaign.startTime.Add(hungSyncDuration)
+	}
+}
+
 func (c *Core) tickElection() {
 	c.sendNotices()
 	c.announcePresence()
@@ -64,7 +74,8 @@ func (c *Core) tickElection() {
 	configuration := c.log.getApplied()
 	self, isMember := configuration.findMember(c.id)
 	// Waiting for the disk lets the node with the fastest one win, and keeps one that hangs out of elections.
-	if isMember && !self.IsLearner && !c.writer.isSyncPending() && (c.election.idleTicks >= c.election.timeoutTicks || configuration.countVoters() == 1) {
+	isDue := c.election.idleTicks >= c.election.timeoutTicks && c.now >= c.election.backoffEnd
+	if isMember && !self.IsLearner && !c.writer.isSyncPending() && (isDue || configuration.countVoters() == 1) {
 		c.resetElectionTimer()
 		_ = c.raft.Campaign()
 	}

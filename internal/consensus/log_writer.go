@@ -113,7 +113,7 @@ func (c *Core) finishLogWrite(err error) {
 	written := c.writer.active
 	c.writer.active = writeGroup{}
 	c.writer.finishWrite(c.now, written.needsSync)
-	if written.needsSync && c.raftStatus.Lead == 0 {
+	if written.needsSync && c.raftStatus.Lead == 0 && c.raftStatus.GetVote() != 0 {
 		c.resetElectionTimer() // a vote leaves only now
 	}
 	for _, action := range written.actions {

@@ -50,6 +50,9 @@ func (c *Core) Step(now clock.Instant, message Message) {
 		if message.getTerm() == c.getTerm() {
 			c.stepRaft(message.Raft)
 		}
+	case kind == raftpb.MsgPreVoteResp && message.Raft.GetReject():
+		c.election.rejectionEnd = now.Add(hungSyncDuration)
+		c.stepRaft(message.Raft)
 	case kind == raftpb.MsgPreVote || raft.IsResponseMsg(kind):
 		c.stepRaft(message.Raft)
 	}
@@ -90,7 +93,7 @@ func (c *Core) stepLeaderMessage(message Message) {
 		return // the leader retries; a rejection would make it send another snapshot
 	}
 	c.stepRaft(message.Raft)
-	c.election.idleTicks = 0
+	c.election.idleTicks, c.election.backoffEnd = 0, 0
 	// The message may have waited in a buffer through a pause. Its sender ran after this process sent Stamp.
 	if message.Stamp.Nonce == c.delivery.processNonce {
 		if message.Stamp.Time > c.lastContact.time {

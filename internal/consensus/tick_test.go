@@ -78,3 +78,25 @@ func TestLeaderThatReconnectsStaysInOffice(t *testing.T) {
 		t.Errorf("%d new leaders after 50 closed streams, expected none", len(s.checker.ledTerms)-termCount)
 	}
 }
+
+// Two nodes with old logs elect each other, and the witnesses refuse both.
+func TestOnlyNodeWithTheWholeLogIsElectedAlthoughItIsSlow(t *testing.T) {
+	for _, syncDuration := range []time.Duration{0, maxTestedSyncDuration} {
+		s := startSimulation(t, 1, 3, 3, 0)
+		holder := s.findLeader()
+		lagging, rolledBack := s.nodes[holder.id%3], s.nodes[(holder.id+1)%3]
+		s.crashNode(lagging)
+		backup := rolledBack.disk.Clone()
+		s.runFor(3 * time.Second)
+		s.crashNode(holder)
+		s.crashNode(rolledBack)
+		rolledBack.disk, rolledBack.forgottenTerm, holder.syncDuration = backup, rolledBack.highestTerm, syncDuration
+		for _, node := range s.nodes {
+			s.startNode(node)
+		}
+		holder.core.roundTrip = maxRoundTripSample
+		if !s.runUntil(time.Minute, func() bool { return s.findLeader() == holder }) {
+			t.Errorf("syncDuration %v: node %d does not lead:%s", syncDuration, holder.id, s.describeNodes())
+		}
+	}
+}

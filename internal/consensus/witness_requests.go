@@ -79,6 +79,9 @@ func (c *Core) StepWitnessReply(now clock.Instant, reply WitnessReply) {
 	if reply.State.Cluster == c.cluster && reply.State.Term > c.getTerm() {
 		c.raiseTerm(reply.State.Term)
 	}
+	if reply.State.Cluster == c.cluster && c.log.getLastPosition().IsBefore(reply.State.Position) {
+		c.noteWitnessAhead()
+	}
 	if !reply.IsAccepted && !reply.IsPending || request.Term != c.getTerm() {
 		return
 	}
