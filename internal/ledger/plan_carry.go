@@ -16,7 +16,7 @@ func (s *State) carryRecords(next *plan.Plan) records {
 	if downtimes := s.downtime.downtimes; downtimes != nil {
 		carried.downtime.downtimes, carried.downtime.reviewTime = slices.Concat(downtimes, make([]downtime, len(next.Instances)-len(downtimes))), 0
 	}
-	carried.preparations = s.preparations.copyForPlan(next)
+	carried.preparations = s.carryPreparations(next)
 	var added Machine
 	if s.isStandby {
 		added.Owner = OwnerScheduler

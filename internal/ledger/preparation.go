@@ -46,6 +46,23 @@ func (r preparationRecords) copyForPlan(compiled *plan.Plan) preparationRecords 
 	return copied
 }
 
+// carryPreparations skips a prepare that next adds, until the next boot, for each instance that has had a grant.
+// No record says whether that was in this boot.
+func (s *State) carryPreparations(next *plan.Plan) preparationRecords {
+	carried := s.preparations.copyForPlan(next)
+	for service := range region.ServiceID(len(s.plan.Services)) {
+		if s.plan.Services[service].Prepare.IsDeclared || !next.Services[service].Prepare.IsDeclared {
+			continue
+		}
+		for _, id := range s.plan.ListServiceInstances(service) {
+			if carried.states[id] == PreparationPending && s.instances[id].Generation != 0 {
+				carried.states[id] = PreparationSkipped
+			}
+		}
+	}
+	return carried
+}
+
 func (r preparationRecords) clone() preparationRecords {
 	copied := preparationRecords{slices.Clone(r.states), make(map[region.InstanceID]openPreparation, len(r.open))}
 	maps.Copy(copied.open, r.open)

@@ -155,3 +155,15 @@ func TestOpenPreparationKeepsItsChargeAndItsMachineThroughPlanChanges(t *testing
 	l.reportPreparation("db/0", region.PhaseCompleted)
 	l.expectDraw(0, 0)
 }
+
+// P3
+func TestAddedPrepareSkipsAnInstanceThatHasStarted(t *testing.T) {
+	l := newPreparableLedger(t)
+	l.expectActivation(l.stageManifest(strings.Replace(preparedRegion, "prepare: {watts: 30}, ", "", 1)), "")
+	l.startInstance("auth/0")
+	l.startInstance("db/0")
+	l.reportPhase("db/0", region.PhaseExitedAfterReady)
+	l.expectActivation(l.stageManifest(preparedRegion), "")
+	l.expectPreparation("db/0", ReasonNotIdle)
+	l.expectPreparation("db/3", ReasonNone)
+}
