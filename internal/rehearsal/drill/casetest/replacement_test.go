@@ -141,7 +141,7 @@ func TestReplacementSurvivesLeaderKillPlanChangeAndHandover(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "region.yaml")
 	grown := strings.NewReplacer("SHARED", shared, "machines: [m4]", "min_ready: 2, machines: [m4, m3]").Replace(formatPooledRegion(replacedServices))
 	requireNoError(t, os.WriteFile(path, []byte(grown), 0o600))
-	runControl(t, cluster, 0, "apply --reason test "+path)
+	runControl(t, cluster, 0, "apply --reason test "+path, "keep a LUMEN_INDEX that another instance may get: auth/1")
 	waitForIndexes(cluster, "auth", 1, 2)
 
 	runControl(t, cluster, 0, "handover --reason serving")
