@@ -30,10 +30,10 @@ type preparer struct {
 }
 
 type preparedService struct {
-	quotaRank, bulkRank uint32
-	quota               int32
-	takenCount          int32 // of the instances with isTaken
-	overdueCount        int32
+	quotaRank, bulkRank       uint32
+	quota                     int32
+	takenCount                int32 // of the instances with isTaken
+	overdueCount, timelyCount int32 // of the open preparations on confirmed machines
 }
 
 type preparedInstance struct {
@@ -119,6 +119,7 @@ func (s *Scheduler) countPreparation(id region.InstanceID, counted openPreparati
 		s.preparer.services[placement.Service].overdueCount += int32(sign)
 	}
 	if counted.isConfirmed && !counted.isOverdue {
+		s.preparer.services[placement.Service].timelyCount += int32(sign)
 		return
 	}
 	for held := range s.shares.listClaims(id, condition{phase: region.PhaseStarting, isConfirmed: counted.isConfirmed}) {

@@ -60,9 +60,13 @@ type progressSearch struct {
 func (p *progressSearch) hasTimelyStart(id region.ServiceID) bool {
 	if !p.isVisited.Test(uint(id)) {
 		p.isVisited.Set(uint(id))
-		p.isOnTime.SetTo(uint(id), p.scheduler.services[id].timelyCount > 0 || p.hasTimelyReplacement(id) || p.waitsForTimelyStart(id))
+		p.isOnTime.SetTo(uint(id), p.scheduler.services[id].timelyCount > 0 || p.hasTimelyPreparation(id) || p.hasTimelyReplacement(id) || p.waitsForTimelyStart(id))
 	}
 	return p.isOnTime.Test(uint(id))
+}
+
+func (p *progressSearch) hasTimelyPreparation(service region.ServiceID) bool {
+	return p.scheduler.preparer != nil && p.scheduler.preparer.services[service].timelyCount > 0
 }
 
 func (p *progressSearch) hasTimelyReplacement(service region.ServiceID) bool {

@@ -89,3 +89,14 @@ func TestPreparationShortensGeneratedRegionsAndKeepsTheBounds(t *testing.T) {
 		}
 	}
 }
+
+// P4: early has used up its soft_timeout on cache, whose quorum waits only for a preparation that is on time.
+func TestSoftTargetThatIsBeingPreparedSharesNoTimeout(t *testing.T) {
+	run := runToRecovery(t, inputs{manifest: `
+domains: [{name: site, budget_watts: 1000}]` + threeMachines + `services:
+  - {name: base, machines: [m1]}
+  - {name: cache, start_together: true, depends_on: [base], start_estimate: 6m, prepare: {estimate: 5m, timeout: 10m}, machines: [m2, m3]}
+  - {name: early, soft_timeout: 10s, start_estimate: 1s, depends_on: [{service: cache, kind: soft}], machines: [m1]}
+  - {name: late, soft_timeout: 10s, depends_on: [base, {service: cache, kind: soft}], machines: [m1]}`})
+	run.expectTimes("start late/0", 40)
+}

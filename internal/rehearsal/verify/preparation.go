@@ -38,6 +38,7 @@ func (c *Checker) observePreparation(event *history.Event) {
 	if c.protocol == nil {
 		instance.earliestGrant = max(instance.earliestGrant, c.estimateEarliestGrant(machine, decision))
 	}
+	instance.startTime = c.now
 	c.addPreparationDraw(id, +1)
 	c.setStarting(id, true)
 

@@ -95,9 +95,12 @@ func (c *Checker) hasTimelyStartSince(service region.ServiceID, moment clock.Ins
 	if c.protocol != nil {
 		return false
 	}
-	onTime := c.header.Speed.ToClock(c.layout.Services[service].StartEstimate + overdueMargin)
 	for id, end := c.layout.GetInstanceRange(service); id < end; id++ {
-		instance := &c.instances[id]
+		instance, estimate := &c.instances[id], c.layout.Services[service].StartEstimate
+		if instance.preparation.isLive {
+			estimate = c.layout.Services[service].Prepare.Estimate
+		}
+		onTime := c.header.Speed.ToClock(estimate + overdueMargin)
 		if instance.starting && instance.failureCount == 0 && instance.startTime <= moment && c.now < instance.earliestGrant.Add(onTime) &&
 			!c.machines[c.layout.MachineOf[id]].faults.reaches(instance.earliestGrant) && !c.ledger.disturbances.reaches(instance.startTime) {
 			return true

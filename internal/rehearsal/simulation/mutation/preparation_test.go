@@ -12,6 +12,18 @@ const (
 
 var preparationMutations = []mutation{
 	{
+		regression, "shared_timeout_during_preparation", "scheduler/soft_clocks.go",
+		" || p.hasTimelyPreparation(id)",
+		"",
+		"rehearsal/simulation.TestSoftTargetThatIsBeingPreparedSharesNoTimeout",
+	},
+	{
+		regression, "prepare_added_after_start", "ledger/plan_carry.go",
+		"s.carryPreparations(next)",
+		"s.preparations.copyForPlan(next)",
+		"ledger.TestAddedPrepareSkipsAnInstanceThatHasStarted",
+	},
+	{
 		preparePromise, "charge_of_preparation", "ledger/preparation.go",
 		"s.GetPreparationDraw(id)*region.Milliwatts(sign)", "0", preparationChecksTest,
 	},
