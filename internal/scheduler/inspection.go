@@ -35,7 +35,7 @@ func (r Reservations) GetLateReserve(domain region.DomainID) region.Milliwatts {
 	if r.domains == nil || r.domains[domain] == nil {
 		return 0
 	}
-	return r.domains[domain].late.steady + r.domains[domain].late.surge
+	return r.domains[domain].late.steady + r.domains[domain].late.getSurge(priorityCount-1)
 }
 
 // SplitStartWatts returns the part of start_watts that an instance gives back, and the part that it keeps.

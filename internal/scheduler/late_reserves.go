@@ -10,8 +10,15 @@ import (
 // lateReserve is the power that a tight domain keeps for the min_ready of late services, because a lost machine may return.
 // It has no unit: it only leaves out later steps, so no included instance ever waits for a lost machine. Their surges may borrow it.
 type lateReserve struct {
-	steady, surge region.Milliwatts
-	byPriority    [priorityCount]region.Milliwatts // of steady
+	steady, surge     region.Milliwatts
+	byPriority        [priorityCount]region.Milliwatts // of steady
+	surgeByPriority   [priorityCount]region.Milliwatts
+	replacementSurges [priorityCount]region.Milliwatts // like a late instance, a replacement has no unit
+}
+
+// getSurge returns the surge that the steady draw of priority must leave free.
+func (l *lateReserve) getSurge(priority int) region.Milliwatts {
+	return max(l.surge, l.replacementSurges[priority])
 }
 
 // reserveLateNeed gives a late service min_ready, or nothing. It appends the instances that can start now, and
@@ -53,7 +60,9 @@ func (b *sequenceBuilder) reserveLateNeed(id region.ServiceID) {
 	for _, instance := range reserved {
 		for _, domain := range b.plan.GetDomainPath(b.plan.Instances[instance].Machine) {
 			if tight := b.domains[domain]; tight != nil {
-				tight.late.surge = max(tight.late.surge, b.getLateSurge(instance, domain))
+				surge := &tight.late.surgeByPriority[service.EffectivePriority]
+				*surge = max(*surge, b.getLateSurge(instance, domain))
+				tight.late.surge = max(tight.late.surge, *surge)
 			}
 		}
 	}
@@ -76,7 +85,7 @@ func (b *sequenceBuilder) tryReserve(owner region.ServiceID, id region.InstanceI
 	}
 	for _, domain := range b.plan.GetDomainPath(machine) {
 		selected := b.counts[domain].getAddedCount() * b.plan.Services[owner].GetSteadyWatts()
-		if tight := b.domains[domain]; tight != nil && selected+tight.late.steady+b.getLateSteady(id)+max(tight.late.surge, b.getLateSurge(id, domain)) > tight.spare {
+		if tight := b.domains[domain]; tight != nil && selected+tight.late.steady+b.getLateSteady(id)+max(tight.late.getSurge(b.plan.Services[owner].EffectivePriority), b.getLateSurge(id, domain)) > tight.spare {
 			return false
 		}
 	}

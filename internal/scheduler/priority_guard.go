@@ -1,6 +1,9 @@
 package scheduler
 
-import "lumen.example/lumen.git/internal/base/region"
+import (
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/plan"
+)
 
 // priorityGuard holds what a tight domain needs to keep priorities while machines are silent.
 type priorityGuard struct {
@@ -16,7 +19,7 @@ type priorityGuard struct {
 // what it reserves for them may yet go to a higher priority that it has refused.
 func (s *Scheduler) respectsPriorities(id region.InstanceID) bool {
 	service := s.plan.GetService(id)
-	if !s.reservations.isShort || service.GetSteadyWatts() == 0 || !s.hasUndecidedMachine() {
+	if !s.isPriorityGuarded(service) {
 		return true
 	}
 	for _, domainID := range s.plan.GetDomainPath(s.plan.Instances[id].Machine) {
@@ -25,7 +28,7 @@ func (s *Scheduler) respectsPriorities(id region.InstanceID) bool {
 			continue
 		}
 		guard, headroom := &domain.guard, s.shares.getHeadroom(domainID)
-		if service.EffectivePriority > guard.refusedPriority && guard.unconfirmedCount > 0 {
+		if domain.mayGoToHigherPriority(service) {
 			return false
 		}
 		var total, higher, higherSurge region.Milliwatts
@@ -41,4 +44,13 @@ func (s *Scheduler) respectsPriorities(id region.InstanceID) bool {
 		}
 	}
 	return true
+}
+
+func (s *Scheduler) isPriorityGuarded(service *plan.Service) bool {
+	return s.reservations.isBinding() && s.reservations.isShort && service.GetSteadyWatts() > 0 && s.hasUndecidedMachine()
+}
+
+// mayGoToHigherPriority accepts a nil domain, which is not tight.
+func (d *tightDomain) mayGoToHigherPriority(service *plan.Service) bool {
+	return d != nil && service.EffectivePriority > d.guard.refusedPriority && d.guard.unconfirmedCount > 0
 }

@@ -35,7 +35,9 @@ type reordering struct {
 	quorumCounts map[region.ServiceID]int // of a group: what its finished members lack of min_ready
 	retriable    startSet                 // the starts that are expected to end, and may then need another attempt
 	blocked      startSet
-	obstructing  startSet // blocked starts beside whose steady draw no order fits; they count as not started
+	obstructing  startSet            // blocked starts beside whose steady draw no order fits; they count as not started
+	lockedOut    startSet            // they fit in no order, or depend on such instances
+	silentStarts []region.InstanceID // blocked, and counted as not started
 	isFinishable map[startSet]bool
 	stepCount    int
 }
@@ -45,22 +47,8 @@ type requirement struct {
 	count     int
 }
 
-// updateReordering must precede a pass and a search for blocked starts.
-func (s *Scheduler) updateReordering() {
-	r := s.reservations
-	if !r.isOutdated {
-		return
-	}
-	r.isOutdated, r.reordering = false, nil
-	if r.isBinding() && r.unfinishedCount <= maxReorderedCount && !r.fitsInSequence() {
-		if found := s.newReordering(); found.canFinish(s.getStarted(found)) || s.markObstructingStarts(found) {
-			r.reordering = found
-		}
-	}
-}
-
-// fitsInSequence reports whether each unfinished unit fits at its rank.
-func (r *reservations) fitsInSequence() bool {
+// fitsInSequence reports whether each unfinished unit fits at its rank, if countSurvivors of its pending instances still run.
+func (r *reservations) fitsInSequence(countSurvivors func(*unit) int32) bool {
 	for _, domain := range r.domains {
 		if domain == nil {
 			continue
@@ -68,24 +56,25 @@ func (r *reservations) fitsInSequence() bool {
 		available := domain.spare
 		for _, index := range slices.Backward(slices.Collect(domain.isUnfinished.EachSet())) {
 			next := &domain.units[index]
-			if next.unfinishedCount > next.silentCount && next.getRemainingSurge() > available {
+			if next.unfinishedCount > countSurvivors(next) && next.getRemainingSurge() > available {
 				return false
 			}
-			available += next.steady * region.Milliwatts(next.pendingCount-next.silentCount)
+			available += next.steady * region.Milliwatts(next.pendingCount-countSurvivors(next))
 		}
 	}
 	return true
 }
 
-func (s *Scheduler) newReordering() *reordering {
-	r, blockages := s.reservations, s.state.NewBlockageCache()
+// newReordering takes the instances for which isSurvivor holds to run for good.
+func (s *Scheduler) newReordering(isSurvivor func(region.InstanceID) bool) *reordering {
+	r, blockages, reserved := s.reservations, s.state.NewBlockageCache(), sumWaitingReplacements(s.state)
 	o := &reordering{
 		plan: s.plan, members: map[region.ServiceID]startSet{}, headrooms: map[region.DomainID]region.Milliwatts{},
 		quorumCounts: map[region.ServiceID]int{}, isFinishable: map[startSet]bool{},
 	}
 	for index := range r.isUnfinished.EachSet() {
 		id, bit := region.InstanceID(index), startSet(1)<<len(o.instances)
-		if r.isSilent.Test(index) || s.isAbandoned(id) {
+		if isSurvivor(id) || s.isAbandoned(id) {
 			continue
 		}
 		service := s.plan.Instances[id].Service
@@ -95,7 +84,7 @@ func (s *Scheduler) newReordering() *reordering {
 		o.instances, o.members[service] = append(o.instances, id), o.members[service]|bit
 		for _, domain := range s.plan.GetDomainPath(s.plan.Instances[id].Machine) {
 			if _, isKnown := o.headrooms[domain]; !isKnown && r.domains[domain] != nil {
-				o.headrooms[domain] = s.shares.getHeadroom(domain)
+				o.headrooms[domain] = s.shares.getHeadroom(domain) - reserved[domain]
 			}
 		}
 		if s.instances[id].phase.IsOpen() {
@@ -161,6 +150,9 @@ func (s *Scheduler) permitsReordered(o *reordering, id region.InstanceID) bool {
 	if !isUnfinished {
 		return true
 	}
+	if o.unblocksSilentStart(s.plan.Instances[id].Service) {
+		return false
+	}
 	started, added := s.getStarted(o), startSet(1)<<index
 	for other, otherID := range o.instances {
 		bit, isPeer := startSet(1)<<other, s.plan.Instances[otherID].Service == s.plan.Instances[id].Service && o.quorumCounts[s.plan.Instances[id].Service] > 0
@@ -201,22 +193,38 @@ func (o *reordering) searchOrders(started startSet) bool {
 	}
 	var eligible startSet
 	for index := range o.instances {
-		isUnmet := func(needed requirement) bool { return (needed.instances & started).count() < needed.count }
 		switch bit := startSet(1) << index; {
-		case started&bit != 0:
+		case (started|o.lockedOut)&bit != 0:
 		case !o.fitsTogether(headrooms, bit): // headrooms only shrink
 			return false
-		case !slices.ContainsFunc(o.requirements[index], isUnmet):
+		case o.hasRequirements(index, started):
 			eligible |= bit
 		}
 	}
 	for _, service := range o.services {
-		startCount := max(1, o.quorumCounts[service]-(o.members[service]&started).count())
-		if o.searchStarts(headrooms, started, 0, o.members[service]&eligible, startCount) {
+		present, room := o.members[service]&started, headrooms
+		missingCount := o.quorumCounts[service] - present.count()
+		if missingCount > 0 && present != 0 {
+			room = o.subtractSurges(headrooms, present) // they wait for their quorum
+		}
+		if o.searchStarts(room, started, 0, o.members[service]&eligible, max(1, missingCount)) {
 			return true
 		}
 	}
-	return started.count() == len(o.instances)
+	return (started | o.lockedOut).count() == len(o.instances)
+}
+
+func (o *reordering) subtractSurges(headrooms map[region.DomainID]region.Milliwatts, starts startSet) map[region.DomainID]region.Milliwatts {
+	remaining := maps.Clone(headrooms)
+	for ; starts != 0; starts &= starts - 1 {
+		id := o.instances[bits.TrailingZeros64(uint64(starts))]
+		o.addDraw(remaining, id, -getSurgeWatts(o.plan.GetService(id)))
+	}
+	return remaining
+}
+
+func (o *reordering) hasRequirements(index int, started startSet) bool {
+	return !slices.ContainsFunc(o.requirements[index], func(needed requirement) bool { return (needed.instances & started).count() < needed.count })
 }
 
 // searchStarts tries each way of adding startCount of candidates to chosen.

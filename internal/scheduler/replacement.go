@@ -209,7 +209,7 @@ func (s *Scheduler) judgeNeed(now clock.Instant, serviceID region.ServiceID) {
 			unneeded = append(unneeded, id)
 		case cause == lostByFailure:
 			failing = append(failing, id)
-		case r.tracked[id].mayLackRoom && !isEligible:
+		case r.tracked[id].mayLackRoom && !isEligible, s.displacesDependency(serviceID):
 			unneeded = append(unneeded, id) // the next placement leaves room for what it now waits for
 		default:
 			idle = append(idle, id)

@@ -11,25 +11,57 @@ import (
 
 // computeReplacementReserves returns, by domain, the steady draw of the replacements, which is kept from the declared
 // instances, and the largest surge of those that have yet to start, which other starts may borrow.
-// One that keeps failing has power only during its attempts.
-func computeReplacementReserves(state *ledger.State) (reserves, surges []region.Milliwatts) {
+// One that keeps failing has power only during its attempts. The surge is by the priority that must leave it free:
+// one whose gate is open is about to start, and was placed without room for its surge beside the higher ones.
+func computeReplacementReserves(state *ledger.State) (reserves []region.Milliwatts, surges [][priorityCount]region.Milliwatts) {
 	compiled := state.Plan()
-	reserves, surges = make([]region.Milliwatts, len(compiled.Domains)), make([]region.Milliwatts, len(compiled.Domains))
+	reserves, surges = make([]region.Milliwatts, len(compiled.Domains)), make([][priorityCount]region.Milliwatts, len(compiled.Domains))
 	for _, id := range state.ListReplacements() {
 		record, service, machine := state.GetInstance(id), compiled.GetService(id.Original()), state.GetPlacement(id).Machine
-		steady, surge := state.GetInstanceDraw(id), region.Milliwatts(0)
+		steady, surge, firstPriority := state.GetInstanceDraw(id), region.Milliwatts(0), 0
 		switch {
 		case !state.ReadySet().IsConfirmed(machine):
 		case record.Phase.DrawsStartWatts():
 			steady = min(steady, service.GetSteadyWatts())
-		case record.Phase == region.PhaseIdle && !record.IsFailing() && state.CheckRecord(id) != ledger.ReasonMaxAttempts:
+		case isReplacementReserved(state, id):
 			steady, surge = service.GetSteadyWatts(), getSurgeWatts(service)
+			if state.CheckGate(compiled.GetServiceID(id)).Reason == ledger.ReasonNone {
+				firstPriority = service.EffectivePriority
+			}
 		}
 		for _, domain := range compiled.GetDomainPath(machine) {
-			reserves[domain], surges[domain] = reserves[domain]+steady, max(surges[domain], surge)
+			reserves[domain] += steady
+			for priority := firstPriority; priority < priorityCount; priority++ {
+				surges[domain][priority] = max(surges[domain][priority], surge)
+			}
 		}
 	}
 	return reserves, surges
+}
+
+func isReplacementReserved(state *ledger.State, id region.InstanceID) bool {
+	record := state.GetInstance(id)
+	return record.Phase == region.PhaseIdle && !record.IsFailing() && state.CheckRecord(id) != ledger.ReasonMaxAttempts &&
+		state.ReadySet().IsConfirmed(state.GetPlacement(id).Machine)
+}
+
+// sumWaitingReplacements returns, by domain, the part of computeReplacementReserves that is not drawn yet.
+func sumWaitingReplacements(state *ledger.State) []region.Milliwatts {
+	compiled := state.Plan()
+	watts := make([]region.Milliwatts, len(compiled.Domains))
+	for _, id := range state.ListReplacements() {
+		if isReplacementReserved(state, id) {
+			for _, domain := range compiled.GetDomainPath(state.GetPlacement(id).Machine) {
+				watts[domain] += compiled.GetService(id.Original()).GetSteadyWatts()
+			}
+		}
+	}
+	return watts
+}
+
+// displacesDependency reports whether a waiting replacement of a service would hold power while a hard dependency is left out.
+func (s *Scheduler) displacesDependency(id region.ServiceID) bool {
+	return s.reservations.isBinding() && s.reservations.lacksDependency.Test(uint(id)) && !s.hasHardDependencies(id)
 }
 
 // getReturningHeadroom returns what a domain has free once the starts that are on time have finished.
@@ -84,8 +116,14 @@ func (s *Scheduler) newPowerRoom(now clock.Instant) *powerRoom {
 // One that has its hard dependencies waits for no other start, so only its steady draw must fit beside the unfinished instances.
 func (r *powerRoom) fits(leaf region.DomainID, priority int, id region.ServiceID, freedWatts region.Milliwatts) bool {
 	s, service := r.scheduler, &r.scheduler.plan.Services[id]
+	if s.displacesDependency(id) {
+		return false
+	}
 	isEligible := s.hasHardDependencies(id)
 	for _, domain := range s.plan.Domains[leaf].Path {
+		if s.isPriorityGuarded(service) && s.reservations.domains[domain].mayGoToHigherPriority(service) {
+			return false
+		}
 		needed := r.taken[domain] + service.StartWatts - freedWatts
 		if needed <= r.slack[domain] {
 			continue
@@ -150,8 +188,10 @@ func (s *Scheduler) sumUnmetDemands() [][priorityCount]unmetDemand {
 	for id := range demands {
 		if s.reservations.isBinding() && s.reservations.domains[id] != nil {
 			// What a late service needs for min_ready yields to a replacement of its own priority, and to none below.
-			for priority, watts := range s.reservations.domains[id].late.byPriority[:priorityCount-1] {
-				demands[id][priority+1].steady += watts
+			late := &s.reservations.domains[id].late
+			for priority := range priorityCount - 1 {
+				demand := &demands[id][priority+1]
+				demand.steady, demand.maxSurge = demand.steady+late.byPriority[priority], max(demand.maxSurge, late.surgeByPriority[priority])
 			}
 		}
 	}

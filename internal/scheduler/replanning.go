@@ -47,11 +47,13 @@ func (s *Scheduler) rebuildDueReservations(now clock.Instant) {
 	}
 	previous := s.reservations
 	s.reservations, s.rebuildTime, s.needsPass = previous.rebuild(s.yield), clock.Never, true
+	s.placeAfterYield(now)
 	if !previous.isBinding() && !s.reservations.isBinding() {
 		return
 	}
 	s.nextRebuildTime = now.Add(rebuildIntervalPerInstance * time.Duration(len(s.instances)))
 	for service := range s.plan.Services {
+		s.replacer.observeGate(region.ServiceID(service))
 		for _, id := range s.plan.Services[service].Instances {
 			s.reservations.move(id, stageUnconfirmed, s.instances[id].getStage())
 			s.reservations.refreshSilence(id)

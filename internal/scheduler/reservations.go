@@ -52,6 +52,7 @@ type reservations struct {
 	isUnfinished    *bitset.BitSet // by included instance
 	unfinishedCount int
 	reordering      *reordering // nil while the sequence is in force
+	survivorOrder   *reordering // must also permit each start, in case an outage was a partition for the machines that have not returned
 	isOutdated      bool        // the reordering is
 }
 
@@ -109,7 +110,7 @@ func newReservations(state *ledger.State, yielded yield) *reservations {
 func (r *reservations) rebuild(yielded yield) *reservations {
 	rebuilt := *r
 	rebuilt.sequence, rebuilt.isSilent = findSequence(r.state, r.demands, yielded), &bitset.BitSet{}
-	rebuilt.reordering, rebuilt.isOutdated = nil, true
+	rebuilt.reordering, rebuilt.survivorOrder, rebuilt.isOutdated = nil, nil, true
 	if rebuilt.isBinding() {
 		rebuilt.isUnfinished, rebuilt.unfinishedCount = rebuilt.included.Clone(), int(rebuilt.included.Count())
 	}
@@ -210,7 +211,7 @@ func (s *Scheduler) respectsReservations(id region.InstanceID) bool {
 	if !r.isBinding() {
 		return true
 	}
-	if !s.respectsPriorities(id) {
+	if !s.respectsPriorities(id) || r.survivorOrder != nil && !s.permitsReordered(r.survivorOrder, id) {
 		return false
 	}
 	if r.reordering != nil {

@@ -237,6 +237,9 @@ func (s *Scheduler) FillBatch(now clock.Instant, batch *ledger.Batch) {
 	s.expireTimers(now)
 	s.decideReplacements(now)
 	defer func() { batch.Replacements = s.replacer.commands }()
+	if s.endYieldPlacement(now) {
+		return
+	}
 	s.softEdges.updateTimers(now)
 	batch.FailureResets = s.retries.resets.listDue()
 	batch.Waivers = s.softEdges.listDueWaivers(now, &progressSearch{scheduler: s, now: now})

@@ -19,15 +19,16 @@ const priorityCount = 5
 // sequence is an order of steps in which each included instance, or group, fits its budgets
 // beside the steady draw of all before it.
 type sequence struct {
-	ranks       [][roundCount]uint // by service
-	rounds      []round            // by included instance
-	included    *bitset.BitSet     // by instance
-	exhausted   bitset.BitSet      // by instance: it is left out because it has used its max_attempts, and has a replacement
-	splitGroups *bitset.BitSet     // by service
-	domains     []*tightDomain     // nil where every order fits
-	losses      [priorityCount]loss
-	isShort     bool     // a budget has left an instance out
-	outlook     *outlook // nil unless machines have yielded
+	ranks           [][roundCount]uint // by service
+	rounds          []round            // by included instance
+	included        *bitset.BitSet     // by instance
+	exhausted       bitset.BitSet      // by instance: it is left out because it has used its max_attempts, and has a replacement
+	lacksDependency bitset.BitSet      // by service: the budgets leave a direct or indirect hard dependency below min_ready
+	splitGroups     *bitset.BitSet     // by service
+	domains         []*tightDomain     // nil where every order fits
+	losses          [priorityCount]loss
+	isShort         bool     // a budget has left an instance out
+	outlook         *outlook // nil unless machines have yielded
 }
 
 func (s *sequence) getRank(id region.InstanceID, service region.ServiceID) uint {
@@ -103,7 +104,7 @@ func findSequence(state *ledger.State, demands []region.Milliwatts, yielded yiel
 	reserves, replacementSurges := computeReplacementReserves(state)
 	strandedSurges := sumStrandedSurges(state, yielded.machines)
 	for id, demand := range demands {
-		if capacity := getCapacity(state, region.DomainID(id)) - reserves[id]; capacity-strandedSurges[id]-replacementSurges[id] < demand {
+		if capacity := getCapacity(state, region.DomainID(id)) - reserves[id]; capacity-strandedSurges[id]-replacementSurges[id][priorityCount-1] < demand {
 			capacities[region.DomainID(id)] = capacity
 		}
 	}

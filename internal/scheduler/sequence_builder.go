@@ -17,10 +17,11 @@ type sequenceBuilder struct {
 	state          *ledger.State
 	plan           *plan.Plan
 	rankCount      uint
-	isAwaited      []bool        // by late service: its min_ready is included or reserved
-	isReserved     bitset.BitSet // by instance: it has a share of the late reserves
-	hasReplaced    bitset.BitSet // by service: it has instances for replacedRound
-	includedCounts []int         // by service
+	isAwaited      []bool              // by late service: its min_ready is included or reserved
+	isReserved     bitset.BitSet       // by instance: it has a share of the late reserves
+	borrowable     []region.Milliwatts // by domain: what a surge may use beyond spare; nil before finalRound
+	pendingSurges  []region.Milliwatts // by domain: the largest of the units that do not run yet
+	includedCounts []int               // by service
 
 	// The selection for the present step.
 	selected       []region.InstanceID
@@ -47,6 +48,7 @@ func buildSequence(state *ledger.State, present *outlook, capacities map[region.
 		},
 		state:          state,
 		plan:           compiled,
+		pendingSurges:  make([]region.Milliwatts, len(compiled.Domains)),
 		isAwaited:      make([]bool, len(compiled.Services)),
 		includedCounts: make([]int, len(compiled.Services)),
 		counts:         make([]selectionCount, len(compiled.Domains)),
@@ -54,7 +56,7 @@ func buildSequence(state *ledger.State, present *outlook, capacities map[region.
 	_, replacementSurges := computeReplacementReserves(state)
 	for id, capacity := range capacities {
 		b.domains[id] = &tightDomain{spare: capacity, isUnfinished: &bitset.BitSet{}, guard: priorityGuard{refusedPriority: priorityCount}}
-		b.domains[id].late.surge = replacementSurges[id] // like a late instance, a replacement has no unit
+		b.domains[id].late.replacementSurges = replacementSurges[id]
 	}
 
 	// A service that cannot reach min_ready gets only the power that the others leave.
@@ -77,15 +79,27 @@ func buildSequence(state *ledger.State, present *outlook, capacities map[region.
 			late = late[:0]
 		}
 	}
-	for service := range b.hasReplaced.EachSet() {
-		partial = append(partial, step{region.ServiceID(service), replacedRound})
-	}
 	for _, next := range partial {
 		b.selectInstances(next)
 		b.appendSelection(next)
 	}
 	b.countLosses()
+	b.appendFinalRound()
 	return b.sequence
+}
+
+// appendFinalRound lets surges borrow the steady draw of the replacements that wait, which they may do for good.
+func (b *sequenceBuilder) appendFinalRound() {
+	if len(b.state.ListReplacements()) == 0 {
+		return
+	}
+	b.borrowable = sumWaitingReplacements(b.state)
+	for _, id := range sortByPriority(b.plan, slices.Clone(b.plan.Order)) {
+		if service := &b.plan.Services[id]; b.includedCounts[id] < len(service.Instances) && (b.includedCounts[id] == 0 || getGroupSize(service) == 1) {
+			b.selectInstances(step{id, finalRound})
+			b.appendSelection(step{id, finalRound})
+		}
+	}
 }
 
 // tryStep appends a step if its service then has min_ready, or if others need it on their machines.
@@ -103,7 +117,12 @@ func (b *sequenceBuilder) tryStep(next step, isLate bool) bool {
 }
 
 func (b *sequenceBuilder) countLosses() {
+	isLeftOut := func(id plan.EdgeID) bool {
+		edge := b.plan.Edges[id]
+		return b.isShort && !edge.Soft && !edge.MachineScope && !b.canBeReady(edge.To) && (!b.outlook.isServiceLate(edge.To) || b.lacksDependency.Test(uint(edge.To)))
+	}
 	for _, id := range b.plan.Order {
+		b.lacksDependency.SetTo(uint(id), slices.ContainsFunc(b.plan.Services[id].Dependencies, isLeftOut))
 		lost := &b.losses[b.plan.Services[id].EffectivePriority]
 		if lost.instanceCount += len(b.plan.Services[id].Instances) - b.includedCounts[id]; b.outlook != nil {
 			lost.instanceCount -= b.outlook.excusedCounts[id]
@@ -176,8 +195,7 @@ func (b *sequenceBuilder) selectInstances(next step) {
 		case b.outlook.hasYielded(b.plan.Instances[instance].Machine) || !b.includesLocalDependencies(instance, localEdges):
 		case service.MaxAttempts > 0 && b.state.CheckRecord(instance) == ledger.ReasonMaxAttempts && len(b.state.ListReplacementsOf(instance)) > 0:
 			b.exhausted.Set(uint(instance))
-		case next.round != replacedRound && service.Replace == manifest.ReplaceAlways && b.isReplacedAfterFailures(instance):
-			b.hasReplaced.Set(uint(next.service))
+		case next.round != finalRound && service.Replace == manifest.ReplaceAlways && b.isReplacedAfterFailures(instance):
 		case b.groupCount < min(groupSize, limit) && b.trySelect(instance, true):
 			b.groupCount++
 		default:
@@ -237,8 +255,7 @@ func (b *sequenceBuilder) trySelect(id region.InstanceID, withGroup bool) bool {
 	}
 	for _, domain := range path {
 		tight, count := b.domains[domain], increment(b.counts[domain])
-		if tight != nil && !isRunning &&
-			count.getAddedCount()*service.GetSteadyWatts()+max(count.concurrent*getSurgeWatts(service), tight.late.steady+tight.late.surge) > tight.spare {
+		if tight != nil && !isRunning && count.getAddedCount()*service.GetSteadyWatts()+b.computeNeededRoom(domain, service, count) > tight.spare {
 			b.isShort, tight.guard.refusedPriority = b.isShort || !withGroup, min(tight.guard.refusedPriority, service.EffectivePriority)
 			return false
 		}
@@ -251,6 +268,15 @@ func (b *sequenceBuilder) trySelect(id region.InstanceID, withGroup bool) bool {
 	}
 	b.selected = append(b.selected, id)
 	return true
+}
+
+// computeNeededRoom returns what a tight domain must have left after the steady draw of a selection.
+func (b *sequenceBuilder) computeNeededRoom(domain region.DomainID, service *plan.Service, count selectionCount) region.Milliwatts {
+	surge, late := count.concurrent*getSurgeWatts(service), &b.domains[domain].late
+	if b.borrowable != nil { // a borrower starts ahead of the earlier steps, so it leaves room for their surges
+		surge = min(surge, max(surge-b.borrowable[domain], b.pendingSurges[domain]))
+	}
+	return max(surge, late.steady+late.getSurge(service.EffectivePriority))
 }
 
 func (b *sequenceBuilder) appendSelection(next step) {
@@ -279,6 +305,9 @@ func (b *sequenceBuilder) appendSelection(next step) {
 		domain.guard.unconfirmedCount += added.unconfirmedCount
 		domain.guard.maxSurge[service.EffectivePriority] = max(domain.guard.maxSurge[service.EffectivePriority], added.surge)
 		domain.maxSurge = max(domain.maxSurge, added.surge)
+		if count.getAddedCount() > 0 {
+			b.pendingSurges[domainID] = max(b.pendingSurges[domainID], added.surge)
+		}
 	}
 	for _, instance := range b.selected {
 		b.included.Set(uint(instance))

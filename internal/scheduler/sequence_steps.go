@@ -32,7 +32,8 @@ const (
 	minReadyRound round = iota
 	quotaRound
 	wholeRound
-	replacedRound // the instances that keep failing and have a ready replacement; it follows all other steps
+	// finalRound follows all other steps. It has the instances that keep failing and have a ready replacement, and those that borrow.
+	finalRound
 	roundCount
 )
 
@@ -60,9 +61,9 @@ func listWholeSteps(services []region.ServiceID) []step {
 
 // listRoundSteps finishes each round for all services of a priority before it begins the next round.
 func listRoundSteps(compiled *plan.Plan, services []region.ServiceID) []step {
-	steps := make([]step, 0, int(replacedRound)*len(services))
+	steps := make([]step, 0, int(finalRound)*len(services))
 	for priority := range priorityCount {
-		for current := range replacedRound {
+		for current := range finalRound {
 			for _, id := range services {
 				if compiled.Services[id].EffectivePriority == priority {
 					steps = append(steps, step{id, current})

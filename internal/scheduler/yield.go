@@ -18,8 +18,9 @@ type yield struct {
 	machines *bitset.BitSet
 	time     clock.Instant // at which the other lost machines join them
 	// hasOccurred says that the sequence has differed from that of a full region in this recovery, so what runs must be kept in it.
-	hasOccurred bool
-	hasStarts   bool // the sequence has had unfinished instances since it was last complete
+	hasOccurred      bool
+	isNew, isPlacing bool // the sequence has yet to follow the last yield; it has just done so
+	hasStarts        bool // the sequence has had unfinished instances since it was last complete
 }
 
 func newYield(state *ledger.State) yield {
@@ -57,8 +58,34 @@ func (s *Scheduler) PostponeYield(now clock.Instant) {
 func (s *Scheduler) expireYield(now clock.Instant) {
 	if y := &s.yield; now >= y.time {
 		y.machines, y.time, y.hasOccurred = s.silence.lost.Clone(), clock.Never, true
+		y.isNew = true
 		s.requestRebuild(now)
 	}
+}
+
+// placeAfterYield has the missing replacements tried at once under the first sequence after a yield.
+func (s *Scheduler) placeAfterYield(now clock.Instant) {
+	y, r := &s.yield, &s.replacer
+	y.isNew, y.isPlacing = false, (y.isNew || y.isPlacing) && s.reservations.isBinding()
+	if !y.isPlacing {
+		return
+	}
+	r.nextRoundTime = now
+	for service, need := range r.needs {
+		need.retryTime = now
+		r.needs[service] = need
+	}
+}
+
+// endYieldPlacement returns true if the wave must wait for the replacements of this batch. Until they exist, their
+// dependents count as late, and the sequence gives the power of those to lower priorities.
+func (s *Scheduler) endYieldPlacement(now clock.Instant) bool {
+	postponesWave := s.yield.isPlacing && len(s.replacer.commands.Creations) > 0
+	s.yield.isPlacing = false
+	if postponesWave {
+		s.nextRebuildTime = now
+	}
+	return postponesWave
 }
 
 // observeCompletion has a short sequence rebuilt once it is complete. It judged a group by its peak, so more may fit now.

@@ -163,7 +163,7 @@ func (s *idealSchedule) listReplacementTimes(id region.ServiceID, gate time.Dura
 	for index, launch := range launches {
 		machine, start := service.Instances[index].Machine, s.actual.Starts[id][index]
 		lossTime := addTimes(launch, getStuckDelay(service, start))
-		if mayWaitOnMachine(s.layout, id, machine) {
+		if s.replacements.stuckTimes != nil && mayWaitOnMachine(s.layout, id, machine) {
 			lossTime = min(lossTime, s.replacements.stuckTimes[machine])
 		}
 		if service.GetLossPolicy() == manifest.ReplaceAfterFence {

@@ -67,7 +67,7 @@ func runUntilReady(config Config, expected []region.InstanceID) (run *livenessRu
 			}
 		}
 		if wasReady&^ready != 0 {
-			run.survivors = survivors{present, ready}
+			run.survivors = survivors{present, ready | present&run.getReadyProcesses()}
 		}
 		wasReady = ready
 	}
@@ -80,6 +80,16 @@ func runUntilReady(config Config, expected []region.InstanceID) (run *livenessRu
 			return run, missing
 		}
 	}
+}
+
+// getReadyProcesses includes those whose machine is cut off, and so has not reported them.
+func (r *livenessRun) getReadyProcesses() (ready instanceSet) {
+	for id := range r.launchTimes {
+		if r.emulator.GetState(id).Phase.IsReady() {
+			ready |= 1 << id
+		}
+	}
+	return ready
 }
 
 // livenessResult is the outcome of one seed.

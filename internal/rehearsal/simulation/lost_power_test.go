@@ -210,3 +210,35 @@ func TestReplacedInstanceThatKeepsFailingIsReservedLast(t *testing.T) {
 - {name: app, start_watts: 10, run_watts: 1, min_ready: 1, depends_on: [web], machines: [m1, m2]}`}
 	runTraced(t, files.loadConfig(t)).expectReadyCounts(map[string]int{"web": 2, "app": 2})
 }
+
+// The searches found these.
+func TestReplacementTakesNoPowerThatADeclaredInstanceCouldUse(t *testing.T) {
+	for name, test := range map[string]struct {
+		evidenceKind, services string
+		budgetWatts            int
+		expected               map[string]int
+	}{
+		"from its own dependency": {"shared_feed", `
+- {name: db, priority: 3, run_watts: 11, start_watts: 13, min_ready: 4, machines: [m3, m1, m2, m4, m3, m1]}
+- {name: web, run_watts: 7, start_watts: 14, min_ready: 2, machines: [m4, m1], depends_on: [db], replace: always}`, 56, map[string]int{"db": 4}},
+		"from a higher priority that fits once the dead machine yields": {"fence_command", `
+- {name: db, priority: 1, run_watts: 9, start_watts: 17, min_ready: 1, machines: [m1, m4]}
+- {name: logs, priority: 4, run_watts: 2, start_watts: 10, min_ready: 2, machines: [m2, m4], replace: always}
+- {name: app, run_watts: 11, start_watts: 15, machines: [m1], depends_on: [db]}`, 27, map[string]int{"db": 1, "app": 1}},
+		"from a dependent, by coming after the yield": {"fence_command", `
+- {name: base, priority: 3, run_watts: 4, start_watts: 12, min_ready: 3, machines: [m1, m4, m1], replace: always}
+- {name: db, priority: 0, run_watts: 7, start_watts: 7, min_ready: 2, machines: [m2, m4, m3, m2, m1], depends_on: [base]}
+- {name: app, run_watts: 3, start_watts: 8, min_ready: 1, machines: [m2, m4, m4], depends_on: [db]}
+- {name: batch, priority: 4, run_watts: 4, start_watts: 5, min_ready: 4, machines: [m3, m2, m2, m1], start_together: true}`, 56, map[string]int{"app": 1}},
+		"for a surge, while it waits for a dead dependency": {"fence_command", `
+- {name: db, priority: 0, machines: [m4]}
+- {name: web, priority: 0, run_watts: 2, start_watts: 4, machines: [m4], depends_on: [db], replace: always}
+- {name: slow, start_estimate: 15m, machines: [m1]}
+- {name: app, run_watts: 1, start_watts: 9, machines: [m1], depends_on: [slow]}`, 10, map[string]int{"slow": 1, "app": 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			files := inputs{manifest: formatRacks(test.evidenceKind, 4, 1000) + test.services, boot: "m4,never", faults: formatBudgetFault(test.budgetWatts)}
+			runTraced(t, files.loadConfig(t)).expectReadyCounts(test.expected)
+		})
+	}
+}

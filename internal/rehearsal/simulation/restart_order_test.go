@@ -33,8 +33,40 @@ domains: [{name: site, budget_watts: 37}]` + threeMachines + `services:
   - {name: large, depends_on: [base], priority: 0, start_watts: 20, run_watts: 5, machines: [m2]}
   - {name: small, start_watts: 5, run_watts: 5, machines: [m1, m1, m1, m2]}`,
 			boot: "m3,never", faults: "{at: 200s, action: isolate, machine: m1, for: 200s}, {at: 220s, action: power_cut, machine: m2, for: 5s}"},
+		// The same mistake. large fits beside the survivor only ahead of base/1.
+		"in the order that also fits beside a survivor": {manifest: `
+domains: [{name: site, budget_watts: 100}]` + threeMachines + `services:
+  - {name: base, min_ready: 1, start_watts: 20, run_watts: 15, machines: [m2, m2]}
+  - {name: large, depends_on: [base], start_watts: 70, run_watts: 1, machines: [m2]}
+  - {name: last, depends_on: [large], start_watts: 10, run_watts: 10, machines: [m1]}`,
+			boot: "m3,never", faults: "{at: 200s, action: isolate, machine: m1, for: 200s}, {at: 200s, action: power_cut, machine: m2, for: 20s}"},
+		"ahead of such a blocked start on a silent machine": {manifest: `
+domains: [{name: site, budget_watts: 60}]` + threeMachines + `services:
+  - {name: db, min_ready: 2, start_watts: 20, run_watts: 15, machines: [m1, m1, m2]}
+  - {name: app, depends_on: [db], start_watts: 15, run_watts: 15, start_estimate: 5m, machines: [m3]}`,
+			faults: "{at: 190s, action: isolate, machine: m3, for: 150s}, {at: 200s, action: kill_instance, service: db}"},
+		// large/1 keeps its 75 W until large/0 is back, so small/1 must not become ready.
+		"beside the surge of a member that waits for it": {manifest: `
+domains: [{name: site, budget_watts: 150}]` + threeMachines + `services:
+  - {name: large, start_together: true, start_watts: 75, run_watts: 15, start_estimate: 5m, machines: [m1, m2]}
+  - {name: small, start_together: true, start_watts: 16, run_watts: 1, start_estimate: 5m, machines: [m1, m3]}`,
+			durations: "large,0,10,0", faults: "{at: 100s, action: power_cut, machine: m1, for: 10s}"},
 	} {
 		t.Run(name, func(t *testing.T) { runToRecovery(t, files) })
+	}
+}
+
+// large no longer fits rack beside last. It still fits site, where other would take its room.
+func TestInstanceThatFitsInNoOrderKeepsNoReservation(t *testing.T) {
+	run := runTraced(t, inputs{manifest: `
+domains: [{name: site, budget_watts: 95}, {name: rack, parent: site, budget_watts: 90}]
+machines: [{name: m1, address: 127.1.0.1, domain: site}, {name: m2, address: 127.1.0.2, domain: rack}]
+services:
+  - {name: large, start_watts: 90, machines: [m2]}
+  - {name: last, depends_on: [large], start_watts: 3, run_watts: 3, machines: [m2]}
+  - {name: other, start_watts: 20, run_watts: 15, machines: [m1]}`, boot: "m1,300", faults: "{at: 200s, action: kill_instance, service: large}"}.loadConfig(t))
+	if len(run.times["ready other/0"]) != 1 {
+		t.Errorf("expected other/0 to be ready:\n%s", formatResult(run.Result))
 	}
 }
 

@@ -210,6 +210,9 @@ func (f *finalRegion) expectPriorityOrder(t *testing.T, summary supplySummary) {
 		}
 		// What a late service needs yields only to the min_ready of its own priority or a higher one.
 		surge := f.computeSurge(id)
+		if f.readyCounts[id] >= service.MinReady { // lower priorities may have started while the surge of a replacement was kept
+			surge = findLargestStart(f.config)
+		}
 		for priority, watts := range summary.lateWatts {
 			if priority < service.EffectivePriority || f.readyCounts[id] >= service.MinReady {
 				available, surge = available-watts, max(surge, summary.lateSurges[priority])

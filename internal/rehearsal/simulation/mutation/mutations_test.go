@@ -279,9 +279,39 @@ var mutations = []mutation{
 		"rehearsal/simulation.TestStartBehindALostDependencyYieldsToAnotherService",
 	},
 	{
-		regression, "obstructing_start", "scheduler/reordering.go",
-		" || s.markObstructingStarts(found)",
+		regression, "obstructing_start", "scheduler/reordering_choice.go",
+		" || s.markObstructingStarts(o)",
 		"",
+		"rehearsal/simulation.TestLostInstancesRestartBesideLaterOnes",
+	},
+	{
+		regression, "order_beside_survivor", "scheduler/reordering_choice.go",
+		"r.survivorOrder = found",
+		"r.survivorOrder = nil",
+		"rehearsal/simulation.TestLostInstancesRestartBesideLaterOnes",
+	},
+	{
+		regression, "obstructing_silent_start", "scheduler/reordering_choice.go",
+		"len(found.silentStarts) > 0 &&",
+		"false &&",
+		"rehearsal/simulation.TestLostInstancesRestartBesideLaterOnes",
+	},
+	{
+		regression, "reservation_of_locked_out_instance", "scheduler/reordering_choice.go",
+		"return o.lockedOut != 0",
+		"return false",
+		"rehearsal/simulation.TestInstanceThatFitsInNoOrderKeepsNoReservation",
+	},
+	{
+		regression, "campaigns_behind_witnesses", "consensus/election.go",
+		" && c.now >= c.election.backoffEnd",
+		"",
+		"consensus.TestOnlyNodeWithTheWholeLogIsElectedAlthoughItIsSlow",
+	},
+	{
+		regression, "surge_of_waiting_member", "scheduler/reordering.go",
+		"missingCount > 0 && present != 0",
+		"false",
 		"rehearsal/simulation.TestLostInstancesRestartBesideLaterOnes",
 	},
 	{

@@ -87,8 +87,8 @@ var powerMutations = []mutation{
 	},
 	{
 		explicitCase, "leftovers_wait_for_yield", "scheduler/priority_guard.go",
-		"guard.refusedPriority && guard.unconfirmedCount > 0",
-		"guard.refusedPriority && guard.unconfirmedCount < 0",
+		"refusedPriority && d.guard.unconfirmedCount > 0",
+		"refusedPriority && d.guard.unconfirmedCount < 0",
 		"rehearsal/simulation.TestLeftoverPowerWaitsForWhatADarkMachineYields",
 	},
 }

@@ -2,6 +2,36 @@ package mutation
 
 var replacementMutations = []mutation{
 	{
+		regression, "placement_after_yield", "scheduler/yield.go",
+		"y.isNew = true",
+		"y.isNew = false",
+		"rehearsal/simulation.TestReplacementTakesNoPowerThatADeclaredInstanceCouldUse",
+	},
+	{
+		regression, "surge_displaces_higher_priority", "scheduler/replacement_power.go",
+		"firstPriority = service.EffectivePriority",
+		"firstPriority = 0",
+		"rehearsal/simulation.TestReplacementTakesNoPowerThatADeclaredInstanceCouldUse",
+	},
+	{
+		regression, "replacement_displaces_dependency", "scheduler/sequence_builder.go",
+		"return b.isShort && !edge.Soft",
+		"return false && !edge.Soft",
+		"rehearsal/simulation.TestReplacementTakesNoPowerThatADeclaredInstanceCouldUse",
+	},
+	{
+		regression, "replacement_before_yield", "scheduler/replacement_power.go",
+		"if s.isPriorityGuarded(service) &&",
+		"if false &&",
+		"rehearsal/simulation.TestReplacementTakesNoPowerThatADeclaredInstanceCouldUse",
+	},
+	{
+		regression, "surge_beside_waiting_replacement", "scheduler/sequence_builder.go",
+		"-b.borrowable[domain]",
+		"",
+		"rehearsal/simulation.TestReplacementTakesNoPowerThatADeclaredInstanceCouldUse",
+	},
+	{
 		regression, "blocked_original", "scheduler/loss.go",
 		"cause = lostByBlockage",
 		"cause = notLost",

@@ -124,7 +124,12 @@ func (s *simulation) findDueReplacement() string {
 	// A replacement takes nothing from a declared instance of its priority or a higher one, or from a higher priority's replacement.
 	holds.IsReserved = func(id region.ServiceID, host region.MachineID) bool {
 		priority := s.plan.Services[id].EffectivePriority
-		return s.mayLockOut(state, id, host, func(other region.InstanceID) bool {
+		keepsSlot := func(other region.InstanceID) bool {
+			port := state.GetPlacement(other).Port
+			hasPort := port != 0 && slices.ContainsFunc(s.manifest.Services[id].Instances, func(row manifest.Instance) bool { return row.Port == port })
+			return state.GetInstance(other).Phase == region.PhaseIdle && state.Plan().GetService(other.Original()).EffectivePriority < priority && (hasPort || !state.HasFreeSlot(host))
+		}
+		return slices.ContainsFunc(state.ListHostedReplacements(host), keepsSlot) || s.mayLockOut(state, id, host, func(other region.InstanceID) bool {
 			otherPriority := state.Plan().GetService(other.Original()).EffectivePriority
 			hasYielded := other.IsReplacement() || s.scenario.Boot[s.plan.Instances[other].Machine] == scenario.Never // a higher one may only be late
 			return otherPriority < priority || otherPriority == priority && !hasYielded
@@ -147,13 +152,15 @@ func (s *simulation) mayLockOut(state *ledger.State, id region.ServiceID, machin
 		others = slices.Concat(others, s.plan.Services[service].Instances)
 	}
 	for _, other := range others {
-		if state.GetInstance(other).Phase != region.PhaseIdle || !isProtected(other) {
+		service, phase := state.Plan().GetService(other.Original()), state.GetInstance(other).Phase
+		surge := (service.StartWatts - service.GetSteadyWatts()) * region.Milliwatts(max(1, countIf(service.StartTogether != manifest.TogetherNone)*service.MinReady))
+		if phase.IsOpen() && !other.IsReplacement() { // an earlier plan may have granted it with lower run_watts
+			surge = 0
+		} else if phase != region.PhaseIdle || !isProtected(other) {
 			continue
 		}
-		service := state.Plan().GetService(other.Original())
-		surge := (service.StartWatts - service.GetSteadyWatts()) * region.Milliwatts(max(1, countIf(service.StartTogether != manifest.TogetherNone)*service.MinReady))
 		for _, domain := range state.Plan().GetDomainPath(state.GetPlacement(other).Machine) {
-			steady[domain], surges[domain] = steady[domain]+service.GetSteadyWatts(), max(surges[domain], surge)
+			steady[domain], surges[domain] = steady[domain]+max(0, service.GetSteadyWatts()-state.GetInstanceDraw(other)), max(surges[domain], surge)
 		}
 	}
 	return slices.ContainsFunc(s.plan.GetDomainPath(machine), func(domain region.DomainID) bool {

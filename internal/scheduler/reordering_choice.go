@@ -1,0 +1,91 @@
+package scheduler
+
+import (
+	"math/bits"
+	"slices"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/plan"
+)
+
+// updateReordering must precede a pass and a search for blocked starts.
+func (s *Scheduler) updateReordering() {
+	r := s.reservations
+	if !r.isOutdated {
+		return
+	}
+	r.isOutdated, r.reordering, r.survivorOrder = false, nil, nil
+	if !r.isBinding() || r.unfinishedCount > maxReorderedCount {
+		return
+	}
+	if !r.fitsInSequence(func(u *unit) int32 { return u.silentCount }) {
+		r.reordering = s.findReordering()
+	}
+	maySurvive := func(id region.InstanceID) bool {
+		return s.instances[id].phase != region.PhaseIdle && !s.instances[id].isConfirmed
+	}
+	isPresumedLost := func(index uint) bool { return maySurvive(region.InstanceID(index)) && !r.isSilent.Test(index) }
+	if slices.ContainsFunc(slices.Collect(r.isUnfinished.EachSet()), isPresumedLost) && !r.fitsInSequence(func(u *unit) int32 { return u.unconfirmedCount }) {
+		if found := s.newReordering(maySurvive); found.canFinish(s.getStarted(found)) {
+			r.survivorOrder = found
+		}
+	}
+}
+
+// findReordering returns nil if the sequence must stay in force for lack of a better order.
+func (s *Scheduler) findReordering() *reordering {
+	isSilent := func(id region.InstanceID) bool { return s.reservations.isSilent.Test(uint(id)) }
+	fitsAll := func(o *reordering) bool { return o.canFinish(s.getStarted(o)) || s.markObstructingStarts(o) }
+	found := s.newReordering(isSilent)
+	if fitsAll(found) {
+		return found
+	}
+	if s.reservations.isSilent.None() && !slices.ContainsFunc(found.instances, func(id region.InstanceID) bool { return !s.instances[id].isConfirmed }) {
+		if found.omitLockedOut() && found.canFinish(s.getStarted(found)) {
+			return found
+		}
+		return nil
+	}
+	// A blocked start on a silent machine can be preempted once that returns, if it is still blocked then.
+	blockages := s.state.NewBlockageCache()
+	found = s.newReordering(func(id region.InstanceID) bool { return isSilent(id) && !blockages.IsBlocked(id) })
+	found.silentStarts = slices.DeleteFunc(slices.Clone(found.instances), func(id region.InstanceID) bool { return !isSilent(id) })
+	if len(found.silentStarts) > 0 && fitsAll(found) {
+		return found
+	}
+	return nil
+}
+
+// unblocksSilentStart reports whether one of silentStarts has a hard dependency on service.
+func (o *reordering) unblocksSilentStart(service region.ServiceID) bool {
+	isAwaited := func(id plan.EdgeID) bool { return o.plan.Edges[id].To == service && !o.plan.Edges[id].Soft }
+	return slices.ContainsFunc(o.silentStarts, func(id region.InstanceID) bool {
+		return slices.ContainsFunc(o.plan.GetService(id).Dependencies, isAwaited)
+	})
+}
+
+// omitLockedOut sets lockedOut, and reports whether it has any instance. Their reservations would hold up others for good.
+func (o *reordering) omitLockedOut() bool {
+	var startable startSet
+	for previous := ^startable; startable != previous; {
+		previous = startable
+		for _, service := range o.services {
+			var eligible, concurrent startSet
+			for rest := o.members[service]; rest != 0; rest &= rest - 1 {
+				bit := rest & -rest
+				if !o.hasRequirements(bits.TrailingZeros64(uint64(bit)), startable) || !o.fitsTogether(o.headrooms, bit) {
+					continue
+				}
+				eligible |= bit
+				if o.fitsTogether(o.headrooms, concurrent|bit) {
+					concurrent |= bit
+				}
+			}
+			if concurrent.count() >= o.quorumCounts[service] {
+				startable |= eligible
+			}
+		}
+	}
+	o.lockedOut, o.isFinishable, o.stepCount = (1<<len(o.instances)-1)&^startable, map[startSet]bool{}, 0
+	return o.lockedOut != 0
+}
