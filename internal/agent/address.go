@@ -77,11 +77,12 @@ func (p *process) superviseMachine(ctx context.Context) error {
 	files, err := p.loadFiles(ctx)
 	for err == nil {
 		err = p.superviseAtAddress(ctx, files)
-		if errors.Is(err, errAddressLost) {
-			p.Logger.Warn("registration ended", "error", err)
-			p.takeStates() // the next inventory replaces them
-			files, err = p.plans.active.Load(), nil
+		if !errors.Is(err, errAddressLost) {
+			break // a path to the next iteration would keep the first plan in memory
 		}
+		p.Logger.Warn("registration ended", "error", err)
+		p.takeStates() // the next inventory replaces them
+		files, err = p.plans.active.Load(), nil
 	}
 	return err
 }
