@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
@@ -51,6 +52,9 @@ func (k sortKey) getNumber() region.InstanceID { return region.InstanceID(k & (1
 // noInstance marks a row that no known instance matches.
 const noInstance = ^region.InstanceID(0)
 
+// matcherCount goroutines share the services. More would compete with the leader's grants.
+const matcherCount = 4
+
 // matchInstances gives each placement of declared the ID that it had before, or a new one.
 func (s *Successor) matchInstances(declared *Plan, ids idMapping, keepsMoves bool) {
 	preferences := map[region.InstanceID]preference{}
@@ -66,7 +70,7 @@ func (s *Successor) matchInstances(declared *Plan, ids idMapping, keepsMoves boo
 		}
 		return rank
 	}
-	for i, service := range ids.services {
+	matchService := func(i int, service region.ServiceID) {
 		keys := make([]placementKey, len(declared.Services[i].Instances))
 		for index, id := range declared.Services[i].Instances {
 			keys[index] = newPlacementKey(ids.machines[declared.Instances[id].Machine], declared.Instances[id].Port)
@@ -77,6 +81,15 @@ func (s *Successor) matchInstances(declared *Plan, ids idMapping, keepsMoves boo
 			s.next.Services[service].Instances = matchPlacements(keys, s.listKnownInstances(service, getPreference))
 		}
 	}
+	var matchers sync.WaitGroup
+	for first := range matcherCount {
+		matchers.Go(func() {
+			for i := first; i < len(ids.services); i += matcherCount {
+				matchService(i, ids.services[i])
+			}
+		})
+	}
+	matchers.Wait()
 	allocator := s.newRowAllocator()
 	for i, service := range ids.services {
 		matched := s.next.Services[service].Instances
