@@ -9,8 +9,11 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/rehearsal/workload"
@@ -22,8 +25,8 @@ const (
 	// Each of the three series of small changes has smallChangeCount, which move smallMoveCount instances each.
 	smallChangeCount, smallMoveCount = 3, 100
 	firstWeekChangeCount             = 7
-	// settlingTime lets the agents release the former plan.
-	settlingTime = 1500 * time.Millisecond
+	// settlingTime lets the hosts release the former plan before each week's sample.
+	settlingTime = 3 * time.Second
 )
 
 var (
@@ -58,38 +61,71 @@ func runBenchmark() error {
 		return err
 	}
 	fmt.Println("kind,number,seconds," + sampleHeader)
+	group, ctx := errgroup.WithContext(ctx)
+	changes := make(chan change)
+	group.Go(func() error { return compileChanges(ctx, changing, changes) })
+	group.Go(func() error {
+		for next := range changes {
+			if err := measureChange(ctx, c, next); err != nil {
+				return fmt.Errorf("%s change %d: %w", next.kind, next.number, err)
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+type change struct {
+	kind     string
+	number   int
+	manifest *client.CompiledManifest
+}
+
+// compileChanges prepares each manifest while the cluster applies the previous one.
+func compileChanges(ctx context.Context, changing *changingRegion, changes chan<- change) (err error) {
+	defer close(changes)
+	sendChange := func(kind string, number int) error {
+		compiled, err := changing.compileManifest()
+		if err != nil {
+			return err
+		}
+		select {
+		case changes <- change{kind, number, compiled}:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 	for number := 0; number <= *changeCount && err == nil; number++ {
 		if number > 0 {
 			changing.moveInstances(changing.instanceCount / 20)
 			changing.replaceRows(number)
-			err = measureChange(ctx, c, changing, "large", number)
+			err = sendChange("large", number)
 		}
 		hasSmallChanges := number == 0 || number == firstWeekChangeCount || number == *changeCount
 		for i := 0; hasSmallChanges && i < smallChangeCount && err == nil; i++ {
 			changing.moveInstances(smallMoveCount)
-			err = measureChange(ctx, c, changing, "small", number)
+			err = sendChange("small", number)
 		}
 	}
 	return err
 }
 
-// measureChange times the request, with a manifest that is already compiled, until the last agent has switched.
-func measureChange(ctx context.Context, c *cluster, changing *changingRegion, kind string, number int) error {
-	compiled, err := changing.compileManifest()
+// measureChange times the request until the last agent has switched.
+func measureChange(ctx context.Context, c *cluster, next change) error {
+	startTime := time.Now()
+	result, err := c.operator.ChangePlan(ctx, client.PlanChange{Manifest: next.manifest, Reason: "benchmark", AllowRemoval: true})
 	if err != nil {
 		return err
 	}
-	startTime := time.Now()
-	result, err := c.operator.ChangePlan(ctx, client.PlanChange{Manifest: compiled, Reason: "benchmark", AllowRemoval: true})
-	if err == nil {
-		err = c.waitForAgents(ctx, fmt.Sprintf("msg=\"plan changed\" plan_version=%d\n", result.Version))
+	if err := c.waitForAgents(ctx, fmt.Sprintf("msg=\"plan changed\" plan_version=%d\n", result.Version)); err != nil {
+		return err
 	}
-	if err != nil {
-		return fmt.Errorf("%s change %d: %w", kind, number, err)
+	seconds, sample := time.Since(startTime).Seconds(), strings.Repeat(",", strings.Count(sampleHeader, ","))
+	if next.number%firstWeekChangeCount == 0 || next.number == *changeCount {
+		time.Sleep(settlingTime)
+		sample, err = c.takeSample()
 	}
-	seconds := time.Since(startTime).Seconds()
-	time.Sleep(settlingTime)
-	sample, err := c.takeSample()
-	fmt.Printf("%s,%d,%.2f,%s\n", kind, number, seconds, sample)
+	fmt.Printf("%s,%d,%.2f,%s\n", next.kind, next.number, seconds, sample)
 	return err
 }

@@ -10,12 +10,13 @@ import (
 )
 
 // Each value is the maximum over the hosts of a role. A peak is that since the start of the process.
-const sampleHeader = "node_resident_mib,node_peak_mib,node_disk_mib,agent_resident_mib,agent_peak_mib,agent_disk_mib"
+const sampleHeader = "node_resident_mib,node_peak_mib,node_disk_mib,relay_resident_mib,relay_peak_mib,relay_disk_mib,agent_resident_mib,agent_peak_mib,agent_disk_mib"
 
 func (c *cluster) takeSample() (string, error) {
 	nodes, nodesErr := sampleHosts(c.nodes)
-	agents, agentsErr := sampleHosts(c.agents)
-	return nodes + "," + agents, errors.Join(nodesErr, agentsErr)
+	relay, relayErr := sampleHosts(c.agents[:1])
+	agents, agentsErr := sampleHosts(c.agents[1:])
+	return nodes + "," + relay + "," + agents, errors.Join(nodesErr, relayErr, agentsErr)
 }
 
 func sampleHosts(hosts []host) (string, error) {
