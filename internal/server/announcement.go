@@ -38,7 +38,9 @@ func (p *process) announceMembership(ctx context.Context) error {
 			}
 		})
 		p.announcer.Plan = p.getPlan()
-		if err := p.announcer.Announce(ctx, membership, silent, uninformed); err != nil {
+		err := p.announcer.Announce(ctx, membership, silent, uninformed)
+		p.announcer.Plan = nil // or it would stay in memory after a plan change
+		if err != nil {
 			return err
 		}
 	}

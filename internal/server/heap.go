@@ -15,3 +15,11 @@ func limitHeapGrowth() {
 		debug.SetGCPercent(gcPercent)
 	}
 }
+
+// releaseFormerPlan follows an activation, whose garbage an idle node would hold for minutes.
+func (p *process) releaseFormerPlan() {
+	p.diagnoses.mutex.Lock()
+	p.diagnoses.latest = datedDiagnosis{}
+	p.diagnoses.mutex.Unlock()
+	debug.FreeOSMemory()
+}

@@ -118,13 +118,13 @@ func TestLeaderThatStallsInEveryTurnStillSuspendsADeadMachine(t *testing.T) {
 
 func TestLateRelayDoesNotMultiplyDeltas(t *testing.T) {
 	r, deltaCount := newTestReplica(t), 0
-	relay := feed.NewSubscriber(r.config.Plan.GetRelayGroup(0).Candidates[0], func(*protocol.Update) { deltaCount++ })
+	relay := feed.NewSubscriber(r.config.ReloadPlan().GetRelayGroup(0).Candidates[0], func(*protocol.Update) { deltaCount++ })
 	sendProbes := func(count int, index region.LedgerIndex) {
 		for deltaCount = 0; count > 0; count-- {
 			r.now = r.now.Add(250 * time.Millisecond)
 			request := &protocol.Request{
 				Probe: protocol.Probe{Nonce: 1, SendTime: r.now}, IsFromRelay: true, NeedsReply: true,
-				Interest: readyset.Interest{Plan: r.config.Plan.Revision, Index: index, HeldCount: 1, FollowsAll: true},
+				Interest: readyset.Interest{Plan: r.config.ReloadPlan().Revision, Index: index, HeldCount: 1, FollowsAll: true},
 			}
 			if err := r.ReceiveRequest(r.now, relay, request); err != nil {
 				t.Fatal(err)

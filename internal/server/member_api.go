@@ -94,7 +94,7 @@ func (p *process) handleGetNodeFiles(request *http.Request) (any, *client.Error)
 	if err != nil {
 		return nil, &client.Error{StatusCode: http.StatusForbidden, Message: err.Error()}
 	}
-	files, err := p.directory.Config.EncodeNodeFiles(p.initialFiles.EncodedPlan, p.initialFiles.Launches)
+	files, err := p.directory.Config.EncodeNodeFiles(p.initial.files.EncodedPlan, p.initial.files.Launches)
 	if err == nil {
 		files.Revocations, err = datadir.EncodeRevocations(0, p.directory.Credentials.ListRevocations())
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/http"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -143,7 +144,7 @@ func (p *process) preparePlanChange(request *client.PlanChange, requestID ledger
 	if err != nil {
 		return nil, err
 	}
-	base := planchange.Base{State: state, Initial: p.initialFiles, Active: active, Cluster: p.getCluster(), AdaptManifest: p.AdaptManifest}
+	base := planchange.Base{State: state, LoadInitial: p.initial.loadFiles, Active: active, Cluster: p.getCluster(), AdaptManifest: p.AdaptManifest}
 	change, err := planchange.Prepare(base, request, rand.Uint64())
 	if err == nil && change.Next != nil {
 		err = checkWitnessLoss(p.node.GetStatus(), change.Next)
@@ -172,6 +173,7 @@ func (p *process) commitPlanChange(change *planchange.Change) error {
 		})
 	})
 	p.Logger.Info("plan staged", "plan_version", change.Result.Version, "bundle_bytes", len(bundle))
+	go debug.FreeOSMemory() // so that the garbage of the preparation does not add to the peak of the activation
 	for {
 		p.needsFlush.Raise()
 		select {

@@ -38,7 +38,7 @@ func (p *process) getPlan() *plan.Plan { return p.plans.Load().plan }
 func (p *process) wrapStoredPlan(stored *ledger.StoredPlan, previous *planState) storedFiles {
 	switch stored {
 	case nil:
-		return storedFiles{load: func() (*datadir.PlanFiles, error) { return p.initialFiles, nil }}
+		return storedFiles{load: func() (*datadir.PlanFiles, error) { return p.initial.loadFiles(), nil }}
 	case previous.active.stored:
 		return previous.active
 	case previous.staged.stored:
@@ -101,6 +101,7 @@ func (p *process) publishPlans(ctx context.Context) error {
 			if err := p.directory.WriteActivePlan(bundle); err != nil {
 				p.Logger.Warn("the copy of the plan for lumen recover was not stored", "plan_version", newest.Version(), "error", err)
 			}
+			go p.releaseFormerPlan()
 		}
 	}
 }

@@ -36,6 +36,8 @@ type ReplicaConfig struct {
 	RecordsReports bool                // adds history.ReportApplied events
 	Recording      *recording.Recorder // optional
 	Logger         *slog.Logger
+	// ReloadPlan, if set, returns Plan again, which the replica then does not keep.
+	ReloadPlan func() *plan.Plan
 }
 
 // Replica is the application of one consensus node. It does no I/O, and is not safe for
@@ -63,6 +65,10 @@ type Replica struct {
 func NewReplica(now clock.Instant, config ReplicaConfig) *Replica {
 	r := &Replica{config: config, publisher: feed.NewPublisher(config.Plan)}
 	r.replaceState(now, ledger.NewState(config.Plan))
+	r.config.Plan = nil
+	if config.ReloadPlan == nil {
+		r.config.ReloadPlan = func() *plan.Plan { return config.Plan }
+	}
 	return r
 }
 
@@ -145,7 +151,7 @@ func (r *Replica) applyEntry(now clock.Instant, entry consensus.Committed) error
 }
 
 func (r *Replica) restoreSnapshot(now clock.Instant, snapshot consensus.Restored) error {
-	state, err := ledger.RestoreState(r.config.Plan, snapshot.Data)
+	state, err := ledger.RestoreState(r.config.ReloadPlan(), snapshot.Data)
 	if err != nil {
 		return fmt.Errorf("decode ledger snapshot at index %d: %w", snapshot.Index, err)
 	}

@@ -51,7 +51,7 @@ func (r *testReplica) deliverEvent(event consensus.Event) {
 func (r *testReplica) takeOffice(change consensus.LeaderChanged) ledger.TermStart {
 	change.Leader = 1
 	r.deliverEvent(change)
-	batch, err := ledger.DecodeBatch(r.config.Plan, r.proposal)
+	batch, err := ledger.DecodeBatch(r.config.ReloadPlan(), r.proposal)
 	if err != nil {
 		r.t.Fatal(err)
 	}

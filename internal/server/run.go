@@ -53,7 +53,7 @@ type process struct {
 	trust          *membership.TrustStore
 	trustAnnouncer membership.TrustAnnouncer
 
-	initialFiles   *datadir.PlanFiles
+	initial        initialPlan
 	plans          atomic.Pointer[planState]
 	hasPlanChanged link.Signal
 	planChanges    planChanges
@@ -104,12 +104,14 @@ func openProcess(config Config) (p *process, err error) {
 		return nil, fmt.Errorf("open %s: %s is not listed; copy %s from a machine", config.Directory, p.directory.Config.Identity, datadir.MembersFile)
 	}
 	p.self, p.trust = self, membership.OpenTrustStore(p.directory, config.Logger)
-	if p.initialFiles, err = p.directory.ReadInitialFiles(); err != nil {
+	initialFiles, err := p.directory.ReadInitialFiles()
+	if err != nil {
 		return nil, err
 	}
+	p.initial = newInitialPlan(*initialFiles)
 
 	p.announcer = &membership.Announcer{Caller: membership.Caller{
-		Plan: p.initialFiles.Plan, Port: p.directory.Config.AnnouncementPort, Credentials: p.directory.Credentials, Network: config.Network,
+		Port: p.directory.Config.AnnouncementPort, Credentials: p.directory.Credentials, Network: config.Network,
 	}}
 	config.Consensus.Logger = config.Logger
 	p.node, err = consensus.Open(consensus.Config{Options: config.Consensus, ListenConfig: consensus.ListenConfig{
@@ -120,11 +122,11 @@ func openProcess(config Config) (p *process, err error) {
 	}
 	p.recording = recording.NewRecorder(recording.Config{
 		Directory: p.getRecordingDirectory(), MaxBytes: recording.DefaultMaxBytes, Speed: config.Coordinator.Scheduler.Speed, Logger: config.Logger,
-		Plan: p.initialFiles.Plan, EncodedPlan: p.initialFiles.EncodedPlan,
+		InitialPlan: initialFiles.EncodedPlan,
 	})
 	p.replica = NewReplica(clock.Now(), ReplicaConfig{
-		Node: id, Plan: p.initialFiles.Plan, Log: p.node, Coordinator: config.Coordinator, Recorder: config.Recorder, Recording: p.recording, Logger: config.Logger,
-		RecordsReports: config.RecordsReports,
+		Node: id, Plan: initialFiles.Plan, Log: p.node, Coordinator: config.Coordinator, Recorder: config.Recorder, Recording: p.recording, Logger: config.Logger,
+		RecordsReports: config.RecordsReports, ReloadPlan: p.initial.loadPlan,
 	})
 	p.replica.restoredTime = p.restoreTime()
 	p.streams = &link.Server{Receiver: p.replica, NeedsFlush: p.needsFlush}

@@ -66,7 +66,7 @@ func TestVerdictNamesTheBrokenPromise(t *testing.T) {
 		"P4": strings.Replace(lenient, "name: app,", "name: app, depends_on: [app],", 1),
 	} {
 		log, config := newTestLog(regiontest.CompilePlan(t, lenient)).recoverChain(), newNodeConfig(t)
-		config.Plan, config.EncodedPlan = log.Plan(), regiontest.CompilePlan(t, strict).Encode()
+		config.InitialPlan = regiontest.CompilePlan(t, strict).Encode()
 		recordBatches(t, config, log.Plan(), log.batches, 0, 1)
 		report := buildFromDirectories(t, 0, config.Directory)
 		if !strings.HasPrefix(report.FormatSummary(), promise+" (") || report.ServingSeconds != nil {

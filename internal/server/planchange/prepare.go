@@ -36,9 +36,10 @@ func Refuse(format string, arguments ...any) error { return Refusal{fmt.Errorf(f
 
 // Base is what a change starts from.
 type Base struct {
-	State           *ledger.State
-	Initial, Active *datadir.PlanFiles
-	Cluster         *datadir.Cluster
+	State       *ledger.State
+	Active      *datadir.PlanFiles
+	LoadInitial func() *datadir.PlanFiles
+	Cluster     *datadir.Cluster
 	// AdaptManifest, if set, may alter or reject the compiled manifest of a request.
 	AdaptManifest func(active, declared *plan.Plan) error
 }
@@ -175,8 +176,11 @@ func convertLaunches(source *datadir.PlanFiles, ids []region.ServiceID) datadir.
 }
 
 func (b *builder) restoreVersion(version plan.Version) error {
-	earlier, versions := b.Initial, b.State.ListPlanVersions()
-	if version != earlier.Plan.Revision.Version() {
+	var earlier *datadir.PlanFiles
+	if version == (plan.Revision{}).Version() {
+		earlier = b.LoadInitial()
+	} else {
+		versions := b.State.ListPlanVersions()
 		i := slices.IndexFunc(versions, func(stored ledger.PlanVersion) bool { return stored.Revision.Version() == version })
 		if i < 0 || versions[i].Bundle == nil {
 			return fmt.Errorf("plan version %d is not retained; lumen plans lists those that are", version)

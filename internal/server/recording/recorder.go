@@ -27,9 +27,8 @@ type Config struct {
 	MaxBytes  int64
 	Speed     clock.Speed
 	Logger    *slog.Logger
-	// Plan and EncodedPlan are optional. They save encoding that plan again.
-	Plan        *plan.Plan
-	EncodedPlan []byte
+	// InitialPlan is the optional encoding of the plan of lumen init. It saves encoding that again.
+	InitialPlan []byte
 }
 
 // queueItem has one of its pointers set.

@@ -106,9 +106,6 @@ func (w *segmentWriter) flushFile() (size int64, err error) {
 // openSegment replaces a file of the same name, which the replay of the log is about to repeat.
 func (w *segmentWriter) openSegment(state *ledger.State, beginsRecovery bool) (err error) {
 	w.closeSegment()
-	if state.Plan() != w.Plan {
-		w.Plan, w.EncodedPlan = state.Plan(), state.Plan().Encode()
-	}
 	if err := os.MkdirAll(w.Directory, 0o700); err != nil {
 		return err
 	}
@@ -118,7 +115,7 @@ func (w *segmentWriter) openSegment(state *ledger.State, beginsRecovery bool) (e
 	}
 	checkpoint := describeState(state)
 	checkpoint.Checkpoint = &lumenpb.RecordedEntry_Checkpoint{
-		FormatVersion: segmentVersion, Plan: w.EncodedPlan, Speed: float64(w.Speed),
+		FormatVersion: segmentVersion, Plan: w.encodePlan(state), Speed: float64(w.Speed),
 		RecoveryTime: int64(state.RecoveryStart().Time), BeginsRecovery: beginsRecovery, HasFormerCharges: state.HasLowerCharges(),
 	}
 	writeErr := w.writeEntry(checkpoint)
@@ -126,6 +123,17 @@ func (w *segmentWriter) openSegment(state *ledger.State, beginsRecovery bool) (e
 	growth := w.MaxBytes / segmentsPerLimit
 	w.endSize = size + growth
 	return errors.Join(writeErr, flushErr, removeOldSegments(w.Directory, w.MaxBytes-growth, name))
+}
+
+func (w *segmentWriter) encodePlan(state *ledger.State) []byte {
+	if applied := state.AppliedPlan(); applied != nil {
+		_, bundle, _ := applied.Decode() // it has succeeded before the activation
+		return bundle.Plan
+	}
+	if w.InitialPlan == nil {
+		w.InitialPlan = state.Plan().Encode()
+	}
+	return w.InitialPlan
 }
 
 func (w *segmentWriter) writeEntry(entry *Entry) (err error) {
