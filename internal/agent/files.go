@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
+	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -37,6 +38,7 @@ func (p *process) loadFiles(ctx context.Context) (*datadir.PlanFiles, error) {
 // releaseMemory follows a decoding, whose garbage an idle agent would hold for minutes.
 func (p *process) releaseMemory() {
 	if p.Plans == nil {
+		runtime.GC() // the pooled buffers of a transfer survive one collection
 		debug.FreeOSMemory()
 		_ = UnmapStartupPages() // also those of the code that fetches and decodes
 	}

@@ -9,10 +9,13 @@ import (
 // pointers, so a collection is cheap (journal/write-path.md).
 const gcPercent = 25
 
+// planChangeGCPercent applies while the leader holds two plans, two states and two schedulers.
+const planChangeGCPercent = 10
+
 // limitHeapGrowth affects the whole process. GOGC overrides it.
-func limitHeapGrowth() {
+func limitHeapGrowth(percent int) {
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
+		debug.SetGCPercent(percent)
 	}
 }
 

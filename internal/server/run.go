@@ -67,7 +67,7 @@ type process struct {
 
 // Run runs a ledger node until ctx ends, and then returns nil.
 func Run(ctx context.Context, config Config) error {
-	limitHeapGrowth()
+	limitHeapGrowth(gcPercent)
 	p, err := openProcess(config)
 	if err != nil {
 		return err
