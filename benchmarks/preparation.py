@@ -14,12 +14,12 @@ import subprocess
 import tempfile
 
 PROFILES = ["mixed", "site-power", "steady-draw", "leaf-power", "machine-limits", "service-limits", "dependent-limits", "deep-graph",
-            "unreliable", "power-shortage", "lost-machines", "long-chain", "soft-cycles", "disk-domains", "late-dependency"]
+            "unreliable", "lost-machines", "long-chain", "soft-cycles", "disk-domains", "late-dependency"]
 SHARES = ["0.1", "0.25", "0.5"]
 
 
 def simulate_region(arguments, profile, seed, lumen, policy, share, keeps_timeouts=True):
-    """Returns the measures of one run, which must have no violation. They are None if `lumen` cannot read the region."""
+    """Returns the measures of one run, which must have no violation. They have no times if `lumen` cannot read the region."""
     with tempfile.TemporaryDirectory() as directory:
         subprocess.run([arguments.lumen, "generate", "--output", directory, "--profile", profile, "--seed", seed, "--scale", arguments.scale,
                         "--hard-cycles", "0", "--prepared-share", share], check=True, capture_output=True)
@@ -41,13 +41,15 @@ def main():
     parser.add_argument("--seeds", nargs="+", default=["901"])
     parser.add_argument("--profiles", nargs="+", default=PROFILES)
     parser.add_argument("--jobs", type=int, default=1, help="concurrent simulations, of up to 4 GiB each")
+    parser.add_argument("--omit", nargs="+", default=[], help="columns to leave out, other than eager and default_0.5")
     arguments = parser.parse_args()
     variants = {
         "eager": (arguments.lumen, "eager", "0"), "reference": (arguments.reference, "default", "0"), "default": (arguments.lumen, "default", "0"),
         **{f"default_{share}": (arguments.lumen, "default", share) for share in SHARES}, "eager_0.5": (arguments.lumen, "eager", "0.5"),
         "untimed_0.5": (arguments.lumen, "default", "0.5", False),
     }
-    print("profile", "seed", *variants, "tight_bound", "tight_bound_0.5", sep=",")
+    variants = {name: variant for name, variant in variants.items() if name not in arguments.omit}
+    print("profile", "seed", *variants, "tight_bound_0.5", sep=",")
     rows = []
     with concurrent.futures.ThreadPoolExecutor(arguments.jobs) as executor:
         futures = {region: {name: executor.submit(simulate_region, arguments, *region, *variant) for name, variant in variants.items()}
@@ -55,8 +57,8 @@ def main():
         for region, runs in futures.items():
             results = {name: run.result() for name, run in runs.items()}
             rows.append([result.get("settled_seconds", result.get("serving_seconds")) for result in results.values()])
-            bounds = [results[name]["tight_bound_seconds"] for name in ["default", "default_0.5"]]
-            print(*region, *(round(value) if value else "" for value in rows[-1] + bounds), sep=",", flush=True)
+            bound = results["default_0.5"]["tight_bound_seconds"]
+            print(*region, *(round(value) if value else "" for value in [*rows[-1], bound]), sep=",", flush=True)
     rows = [row for row in rows if all(row)]
     print("speedup", len(rows), *(f"{statistics.geometric_mean(row[0] / row[index] for row in rows):.3f}" for index in range(len(variants))), sep=",")
 
