@@ -64,6 +64,7 @@ func (s *Scheduler) choosePreparations(now clock.Instant) {
 	for _, id := range pass.untimed {
 		pass.addUntimedWatts(id, -1)
 	}
+	p.visitedCount += len(pass.disabledCells) * tasksPerThrottleItem // the next pass tries them again
 	for _, id := range pass.disabledCells {
 		p.candidates.enableCell(id)
 	}
