@@ -49,6 +49,7 @@ type member struct {
 
 // serviceLoad is the part of one service that is in a pool.
 type serviceLoad struct {
+	service region.ServiceID
 	demand
 	members []member
 	// requiredCount of the members must have been ready tail before the goal.
@@ -63,7 +64,7 @@ func (p *pool) visitLoads(target *goal, visit func(*serviceLoad)) {
 		if p.isLimited != nil && !p.isLimited[id] || target.tails[id] == notRequired && !target.needsInstances {
 			continue
 		}
-		load = serviceLoad{demand: demand{surge: 1}, members: load.members[:0], tail: max(0, target.tails[id])}
+		load = serviceLoad{service: id, demand: demand{surge: 1}, members: load.members[:0], tail: max(0, target.tails[id])}
 		if p.isLimited == nil {
 			load.demand = getPowerDemand(&p.layout.Services[id])
 		}

@@ -117,6 +117,9 @@ func tightenBound(target *goal, pools []*pool) *float64 {
 			bound = max(bound, search.proveBound())
 		}
 	}
+	if len(searches) > 0 {
+		bound = max(bound, searches[0].provePrecedenceBound(bound))
+	}
 	return new(ToSeconds(bound))
 }
 
