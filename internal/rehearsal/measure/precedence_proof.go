@@ -8,12 +8,12 @@ import (
 	"gonum.org/v1/gonum/floats"
 
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/base/tuning"
 )
 
 // journal/tight-bound.md has the measurements behind these values.
 const (
-	maxPrecedenceCells = 128
-	splitRoundCount    = 12
+	maxPrecedenceCells = 255
 	splitLearningRate  = 2.0
 )
 
@@ -63,8 +63,11 @@ func (s *priceSearch) provePrecedenceBound(guess time.Duration) time.Duration {
 		p.grid.deadline = deadline
 		p.priceServices(spans, omissionPrice)
 		var total float64
-		for round := range splitRoundCount {
+		for round := range int(tuning.GetValue("PRECEDENCE", 0)) {
 			total = max(total, p.sumCosts())
+			if tuning.GetValue("DEBUG", 0) > 0 && deadline == guess && round&(round+1) == 0 {
+				println(round, s.pool.computeLoadRatio(s.target, &p.grid, omissionPrice), (total-omissionPrice*float64(p.target.countOmissions(deadline)))/p.capacity)
+			}
 			p.improveShares(splitLearningRate / math.Sqrt(float64(1+round)))
 		}
 		return (total - omissionPrice*float64(p.target.countOmissions(deadline))) / p.capacity

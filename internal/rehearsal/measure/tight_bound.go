@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/base/tuning"
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
 	"lumen.example/lumen.git/internal/rehearsal/verify/topology"
 )
@@ -60,6 +61,9 @@ func (s *idealSchedule) computeBounds() Bounds {
 	slices.Sort(serving.lateTimes)
 	priority0 := s.newGoal(spans, func(id region.ServiceID) bool { return s.layout.Services[id].Priority == 0 })
 	pools := s.listPools(exposure)
+	if tuning.GetValue("NOPOOLS", 0) > 0 {
+		pools = nil
+	}
 	return Bounds{new(ToSeconds(s.Bound)), tightenBound(serving, pools), tightenBound(priority0, pools)}
 }
 
@@ -117,7 +121,7 @@ func tightenBound(target *goal, pools []*pool) *float64 {
 			bound = max(bound, search.proveBound())
 		}
 	}
-	if len(searches) > 0 {
+	if len(searches) > 0 && tuning.GetValue("PRECEDENCE", 0) > 0 {
 		bound = max(bound, searches[0].provePrecedenceBound(bound))
 	}
 	return new(ToSeconds(bound))
