@@ -16,14 +16,19 @@ const (
 	quietIntervalFactor = 8
 
 	// A task has slack while the bottleneck's drain time exceeds slackFactor times its path.
+	slackFactor = 1.5
 	// untriedFactor lengthens the chain behind a quota that may be postponed, since no start of it can be timed meanwhile.
+	untriedFactor = 2
 	// Starts that take the bottleneck at most maxSmallSeconds in all are not worth postponing.
+	maxSmallSeconds = 0.15
 	// earlySampleCount instances of a postponed quota start early, to correct its expected duration.
 	earlySampleCount = 16
 	// A quota below minPostponedCount instances always keeps the rank of its priority.
+	minPostponedCount = 32
 	// minSteadyRatio is the fraction of the headroom that run_watts must take for yield to matter.
 	minSteadyRatio = 0.1
 	// pathWeight raises the yield of a postponed quota by the length of the chain that waits for it.
+	pathWeight = 4
 )
 
 // tier is the most significant part of a score. Lower tiers are the priorities of quotas.
@@ -126,7 +131,7 @@ func (r *adaptiveRanker) isBulk(id region.ServiceID) bool {
 func (r *adaptiveRanker) isPostponed(id region.ServiceID) bool {
 	isOrderSensitive := r.scheduler.bottleneck.kind == machineResource || r.forecast.total.steady > minSteadyRatio*r.forecast.capacity
 	predicted := &r.forecast.services[id]
-	hasSlack := slackFactor*(predicted.wholeSeconds+untriedFactor*(predicted.pathSeconds-predicted.wholeSeconds))+slackSeconds+gateWeight*predicted.gateSeconds < r.forecast.drainSeconds
+	hasSlack := slackFactor*(predicted.wholeSeconds+untriedFactor*(predicted.pathSeconds-predicted.wholeSeconds)) < r.forecast.drainSeconds
 	return isOrderSensitive && r.scheduler.services[id].quota >= minPostponedCount && hasSlack && r.isBulk(id)
 }
 
@@ -135,22 +140,7 @@ func (r *adaptiveRanker) appendTasks(id region.ServiceID) {
 	predicted, quota := &r.forecast.services[id], r.scheduler.services[id].quota
 	appendTask := func(added task, scored score) {
 		added.service, added.allowsBackfill = id, r.isBulk(id)
-		f := &r.forecast
-		if added.activeLimit > 0 && predicted.isLean {
-			added.keptPooledCount = int32(predicted.pendingCount - predicted.quotaCount)
-		}
-		if f.isWorthWithholding(id, scored.tier) && (added.activeLimit == 0 || withholdsQuotas && !predicted.isNeeded) ||
-			holdsSurplus && scored.tier == surplusTier && f.hasGatedWork && f.drainSeconds < 0.2*f.totalSeconds {
-			added.keptPooledCount = math.MaxInt32
-		}
-		added.isFill = preparesAhead > 0 && scored.tier >= fillTier && f.total.steady > minSteadyRatio*f.capacity && f.drainSeconds > preparesAhead*f.longestPath
 		r.tasks = append(r.tasks, scoredTask{added, scored})
-	}
-	if p := r.scheduler.preparer; p != nil {
-		p.services[id].isSurplus = skipsSurplus && predicted.surplusCount > predicted.countBulk() && r.forecast.drainSeconds > 0.5*r.forecast.longestPath
-	}
-	if wideFactor > 0 && predicted.pathSeconds+predicted.gateSeconds > wideFactor*max(r.forecast.longestPath, r.forecast.drainSeconds) && predicted.pendingCount*predicted.single.work < wideSeconds*r.forecast.capacity {
-		quota = math.MaxInt32
 	}
 	urgent := score{r.priorities[id], predicted.pathSeconds}
 	if r.scheduler.reservations.isServingImpossible() {
@@ -160,7 +150,7 @@ func (r *adaptiveRanker) appendTasks(id region.ServiceID) {
 		return
 	}
 	if r.isPostponed(id) {
-		if count := min(earlySampleCount, sampleSeconds*r.forecast.capacity/predicted.single.work); count >= 1 {
+		if count := min(earlySampleCount, maxSmallSeconds*r.forecast.capacity/predicted.single.work); count >= 1 {
 			appendTask(task{activeLimit: int32(count)}, urgent)
 		}
 		appendTask(task{activeLimit: quota}, r.scoreBulk(predicted, true))
@@ -176,11 +166,7 @@ func (r *adaptiveRanker) appendTasks(id region.ServiceID) {
 		appendTask(task{keptCount: int32(predicted.surplusCount)}, score{finalTier, predicted.startSeconds})
 	}
 	if predicted.surplusCount > 0 || predicted.finalCount > 0 {
-		if surplusOrder > 0 && r.forecast.drainSeconds < surplusOrder {
-			appendTask(task{}, score{surplusTier, predicted.startSeconds})
-		} else {
-			appendTask(task{}, score{surplusTier, -predicted.costSeconds})
-		}
+		appendTask(task{}, score{surplusTier, -predicted.costSeconds})
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 const (
 	// congestionRatio is the fraction of the longest drain time from which a resource is congested too.
+	congestionRatio = 0.8
 	// minHeadroomRatio keeps the drain time finite where the steady draw exceeds the capacity.
 	minHeadroomRatio = 0.02
 	// machineQuantile selects the machine that represents max_starts; serving does not wait for the slowest.
@@ -56,7 +57,6 @@ type bottleneck struct {
 	drainSeconds float64
 	startLimit   float64           // the sum of the limits, unless the resources are budgets
 	domains      []region.DomainID // disjoint
-	domainMask   []uint64
 	// One of these says which instances use the pool.
 	byMachine, byService []bool
 }
@@ -95,12 +95,6 @@ func findBottleneck(state *ledger.State) bottleneck {
 	for _, other := range []bottleneck{findDependencyBottleneck(state), findMachineBottleneck(state.Plan())} {
 		if other.drainSeconds > found.drainSeconds {
 			found = other
-		}
-	}
-	found.domainMask = make([]uint64, (len(state.Plan().Domains)+63)/64)
-	for id := range state.Plan().Domains {
-		if slices.ContainsFunc(state.Plan().Domains[id].Path, func(d region.DomainID) bool { return slices.Contains(found.domains, d) }) {
-			found.domainMask[id/64] |= 1 << (id % 64)
 		}
 	}
 	return found

@@ -205,20 +205,7 @@ func (c *candidates) findOpenDomain(mask []uint64, start region.DomainID) (regio
 // findNext returns a candidate of service in an open domain. Successive calls rotate over the
 // domains, so that a shared budget or limit is spread over them.
 func (c *candidates) findNext(service region.ServiceID) (region.InstanceID, bool) {
-	return c.findNextIn(service, c.getMask(service))
-}
-
-// findNextOutside is findNext for the domains that are not in the mask excluded.
-func (c *candidates) findNextOutside(service region.ServiceID, excluded []uint64) (region.InstanceID, bool) {
-	mask := make([]uint64, 0, 32)
-	for i, word := range c.getMask(service) {
-		mask = append(mask, word&^excluded[i])
-	}
-	return c.findNextIn(service, mask)
-}
-
-func (c *candidates) findNextIn(service region.ServiceID, mask []uint64) (region.InstanceID, bool) {
-	bounds := &c.services[service]
+	bounds, mask := &c.services[service], c.getMask(service)
 	domain, found := c.findOpenDomain(mask, bounds.nextDomain)
 	if !found {
 		if domain, found = c.findOpenDomain(mask, 0); !found {

@@ -17,13 +17,10 @@ type forecast struct {
 	services   []serviceForecast
 	pending    []region.ServiceID // the services with a pendingCount, by descending yield
 
-	steadyPrice, withheldYield float64
-	mayWithhold, hasGatedWork  bool
-	longestPath                float64
-	capacity                   float64 // of the bottleneck, less the steady draw so far
-	total                      demand  // of the pending instances
-	totalSeconds               float64 // the drain time of the whole recovery
-	drainSeconds               float64 // until the bottleneck has passed the quotas and the bulk
+	capacity     float64 // of the bottleneck, less the steady draw so far
+	total        demand  // of the pending instances
+	totalSeconds float64 // the drain time of the whole recovery
+	drainSeconds float64 // until the bottleneck has passed the quotas and the bulk
 }
 
 type serviceForecast struct {
@@ -33,14 +30,13 @@ type serviceForecast struct {
 	readySeconds float64 // from its next start to min_ready
 	wholeSeconds float64 // of all pending instances
 
-	single           demand  // of one instance
-	pendingCount     float64 // the instances that wait for the bottleneck, of which all but the next three are the bulk
-	quotaCount       float64
-	finalCount       float64
-	isLean, isNeeded bool
-	surplusCount     float64
-	costSeconds      float64 // what one instance adds to the drain time
-	isSmall          bool    // the quota takes the bottleneck at most maxSmallSeconds
+	single       demand  // of one instance
+	pendingCount float64 // the instances that wait for the bottleneck, of which all but the next three are the bulk
+	quotaCount   float64
+	finalCount   float64
+	surplusCount float64
+	costSeconds  float64 // what one instance adds to the drain time
+	isSmall      bool    // the quota takes the bottleneck at most maxSmallSeconds
 
 	// chain is the demand, with the highest yield, of either the service or its quota and a chain of dependents.
 	chain      demand
@@ -85,7 +81,6 @@ func (f *forecast) update(s *Scheduler) {
 	f.totalSeconds = bias * s.bottleneck.drainSeconds
 	f.selectLastStarts(s)
 	f.updateDrainSeconds(s.bottleneck.kind)
-	f.updateWithholding(s)
 }
 
 func (f *forecast) updateDemand(s *Scheduler, id region.ServiceID, bias float64) {
@@ -94,8 +89,7 @@ func (f *forecast) updateDemand(s *Scheduler, id region.ServiceID, bias float64)
 	if !s.state.HasRecordedDuration(id) {
 		expected = time.Duration(bias * float64(expected))
 	}
-	isLean := s.bottleneck.kind == domainResource && !s.keptStarts.isCritical[id] && avoidSlack*predicted.pathSeconds+predicted.gateSeconds < f.drainSeconds
-	*predicted = serviceForecast{isLean: isLean && avoidsPool, startSeconds: s.predictDuration(id, expected).Seconds(), pendingCount: float64(tracked.pooledIdleCount)}
+	*predicted = serviceForecast{startSeconds: s.predictDuration(id, expected).Seconds(), pendingCount: float64(tracked.pooledIdleCount)}
 	predicted.single = computeStartDemand(s.bottleneck.kind, service, predicted.startSeconds)
 	if f.total.add(predicted.single, predicted.pendingCount); predicted.pendingCount > 0 {
 		f.pending = append(f.pending, id)
@@ -113,13 +107,6 @@ func (f *forecast) updateDemand(s *Scheduler, id region.ServiceID, bias float64)
 		return roundCount*predicted.startSeconds + pooledRatio*count*predicted.single.work/f.capacity
 	}
 	predicted.quotaCount = pooledRatio * countMissing(tracked.quota)
-	if predicted.isLean {
-		quota := tracked.quota
-		if leanFactor > 0 && !isIndivisible(f.plan, id) {
-			quota = min(quota, int32(leanFactor*float64(s.state.GetMinReady(id))))
-		}
-		predicted.quotaCount = max(0, countMissing(quota)-float64(tracked.idleCount-tracked.pooledIdleCount))
-	}
 	predicted.isSmall = predicted.quotaCount*predicted.single.work <= maxSmallSeconds*f.capacity
 	predicted.readySeconds, predicted.wholeSeconds = getSeconds(countMissing(int32(s.state.GetMinReady(id)))), getSeconds(float64(tracked.idleCount))
 }

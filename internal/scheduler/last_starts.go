@@ -12,13 +12,16 @@ const (
 
 	// surplusRatio is the fraction of all instances that starts last. Serving needs all but 1%, and the
 	// difference is left to stragglers.
+	surplusRatio = 0.009
 	// finalRatio is the fraction of the last headroom that the final starts fill. Above 1 they would need a second round.
 	finalRatio = 0.9
 	// tailFactor times the mean duration is when all but the stragglers of a service are ready.
 	tailFactor = 2.5
 	// The surplus has no start longer than maxSurplusRatio of the whole drain time. The slowest of its thousands of
 	// instances takes several times the mean, and decides complete_seconds.
+	maxSurplusRatio = 1.0 / 15
 	// completeWeight is what a second of complete_seconds counts against one of serving_seconds.
+	completeWeight = 0.15
 )
 
 // selectLastStarts takes the surplus and the final starts out of the bulk.
@@ -43,7 +46,6 @@ func (f *forecast) updateCosts() float64 {
 		predicted.costSeconds = predicted.single.work/after + predicted.single.steady*steadyPrice
 		steadyPrice += predicted.single.work * predicted.pendingCount / (before * after)
 	}
-	f.steadyPrice = steadyPrice
 	return headrooms[len(f.pending)]
 }
 
@@ -70,9 +72,6 @@ func (f *forecast) selectSurplus(s *Scheduler, headroom float64) (steady float64
 			continue
 		}
 		predicted.surplusCount = min(remainingCount, math.Floor(predicted.countBulk()))
-		if surplusDelay > 0 && predicted.single.work/headroom-predicted.costSeconds > surplusDelay*f.totalSeconds/(surplusRatio*float64(confirmedCount)) {
-			predicted.surplusCount = 0
-		}
 		remainingCount -= predicted.surplusCount
 		steady += predicted.surplusCount * predicted.single.steady
 	}

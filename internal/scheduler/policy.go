@@ -44,9 +44,6 @@ type task struct {
 	// A limit of 0 is none. The last task of a service has neither.
 	activeLimit int32 // only until the service has this many active instances
 	keptCount   int32 // only while more of its instances than this are idle
-	// keptPooledCount limits the task to the domains outside the bottleneck, once only this many of its instances are idle inside.
-	keptPooledCount int32
-	isFill          bool
 	// allowsBackfill lets the groups that directly follow a blocked group use the capacity that it waits for.
 	allowsBackfill bool
 	// phase is rollout.Task.Phase. Only the ranker reads it.

@@ -24,13 +24,9 @@ type preparer struct {
 	// groupSizes has, by start limit, the most members of one group that must start at once under it.
 	groupSizes map[resourceID]int64
 
-	isAhead          bool
-	aheadMask        []uint64
-	aheadClosedCount int
-	busy             []region.DomainID
-	throttle         throttle
-	visitedCount     int                 // of the tasks in the last pass
-	proposed         []region.InstanceID // by the last pass
+	throttle     throttle
+	visitedCount int                 // of the tasks in the last pass
+	proposed     []region.InstanceID // by the last pass
 }
 
 type preparedService struct {
@@ -38,7 +34,6 @@ type preparedService struct {
 	quota                     int32
 	takenCount                int32 // of the instances with isTaken
 	overdueCount, timelyCount int32 // of the open preparations on confirmed machines
-	isSurplus                 bool
 }
 
 type preparedInstance struct {

@@ -10,6 +10,7 @@ import (
 
 // keptDivisor selects the part of each headroom and start limit that preparations leave to the starts that are
 // about to become eligible (journal/preparation.md).
+const keptDivisor = 10
 
 // mayHang reports whether nothing ends a preparation of the service that hangs.
 func (s *Scheduler) mayHang(service region.ServiceID) bool {
@@ -30,10 +31,7 @@ const (
 func (s *Scheduler) judgePreparationPower(service region.ServiceID, domain region.DomainID) powerVerdict {
 	watts, budget, headroom := s.plan.Services[service].Prepare.Watts, s.state.GetBudget(domain), s.shares.getHeadroom(domain)
 	surplus := budget - s.state.GetIdleDraw(domain) - s.reservations.demands[domain]
-	needed := watts + headroom/region.Milliwatts(keptDivisor)
-	if s.preparer.isAhead && s.bottleneck.domainMask[domain/64]>>(domain%64)&1 != 0 {
-		needed = watts
-	}
+	needed := watts + headroom/keptDivisor
 	switch {
 	case region.Milliwatts(s.shares.stuck[domain])+needed > headroom:
 		return powerRefused
@@ -55,7 +53,7 @@ func (s *Scheduler) countSpareUnits(service region.ServiceID, resource resourceI
 	keptCount := max(1, int64(limit)/keptDivisor)
 	if s.mayHang(service) {
 		keptCount = max(keptCount, s.preparer.groupSizes[resource])
-	} else if limit == 1 || preparesOnAll {
+	} else if limit == 1 {
 		keptCount = 0
 	}
 	return int64(limit-usedCount) - keptCount

@@ -42,16 +42,10 @@ func (s *Scheduler) choosePreparations(now clock.Instant) {
 		s.refreshPreparationCandidate(id)
 	}
 	p.proposed, p.throttle.missedPass = nil, false
-	defer func() { p.isAhead = false }()
-	if p.isAhead {
-		copy(s.candidates.openMask, p.aheadMask)
-		s.candidates.closedCount = p.aheadClosedCount
-	}
 	if s.isPassOver() || !p.throttle.takeTurn(now, p.visitedCount/tasksPerThrottleItem) {
 		return
 	}
 	s.applyPendingHolds()
-	p.busy = slices.DeleteFunc(p.busy, func(domain region.DomainID) bool { return s.candidates.openMask[domain/64]>>(domain%64)&1 != 0 })
 	s.resumeParkedPreparations()
 	copy(p.candidates.openMask, s.candidates.openMask)
 	p.candidates.closedCount, p.visitedCount = s.candidates.closedCount, 0
@@ -60,7 +54,7 @@ func (s *Scheduler) choosePreparations(now clock.Instant) {
 		if p.candidates.areAllDomainsClosed() || pass.stepCount >= maxPreparationSteps {
 			break
 		}
-		if p.candidates.services[ranked.service].candidateCount > 0 && (ranked.isQuota || !p.services[ranked.service].isSurplus) {
+		if p.candidates.services[ranked.service].candidateCount > 0 {
 			p.visitedCount++
 			pass.chooseTask(ranked)
 		}
@@ -73,17 +67,6 @@ func (s *Scheduler) choosePreparations(now clock.Instant) {
 	p.visitedCount += len(pass.disabledCells) * tasksPerThrottleItem // the next pass tries them again
 	for _, id := range pass.disabledCells {
 		p.candidates.enableCell(id)
-	}
-}
-
-func (s *Scheduler) yieldToPreparations() {
-	p := s.preparer
-	if p == nil || p.isAhead {
-		return
-	}
-	p.isAhead, p.aheadMask, p.aheadClosedCount = true, append(p.aheadMask[:0], s.candidates.openMask...), s.candidates.closedCount
-	for _, domain := range p.busy {
-		s.candidates.closeDomain(domain)
 	}
 }
 
@@ -137,9 +120,6 @@ func (s *preparationPass) tryPower(id region.InstanceID) {
 		case powerBusy:
 			// Smaller preparations of lower ranks would otherwise take each watt as it returns.
 			p.candidates.closeDomain(domain)
-			if s.bottleneck.domainMask[domain/64]>>(domain%64)&1 != 0 {
-				p.busy = append(p.busy, domain)
-			}
 			return
 		case powerRefused:
 			cell := p.candidates.locations[id].cell

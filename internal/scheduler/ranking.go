@@ -75,6 +75,5 @@ func (s *Scheduler) hasCandidates(id region.ServiceID) bool {
 // isSatisfied reports whether a task has reached its limit.
 func (s *Scheduler) isSatisfied(ranked task) bool {
 	service := &s.services[ranked.service]
-	return ranked.keptPooledCount > 0 && service.idleCount == service.pooledIdleCount && service.idleCount <= ranked.keptPooledCount && len(service.urgentRetries) == 0 ||
-		ranked.activeLimit > 0 && service.activeCount >= ranked.activeLimit || ranked.keptCount > 0 && service.idleCount <= ranked.keptCount
+	return ranked.activeLimit > 0 && service.activeCount >= ranked.activeLimit || ranked.keptCount > 0 && service.idleCount <= ranked.keptCount
 }

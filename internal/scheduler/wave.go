@@ -88,9 +88,6 @@ func (s *Scheduler) chooseBlock(block int) bool {
 			s.eligible.Clear(rank)
 			continue
 		}
-		if ranked.isFill {
-			s.yieldToPreparations()
-		}
 		if s.candidates.hasOpenDomain(ranked.service) {
 			s.chooseTask(ranked)
 		}
@@ -124,19 +121,12 @@ func (s *Scheduler) chooseTask(ranked task) {
 // chooseInstances chooses single instances of a task until no more is admissible.
 func (s *Scheduler) chooseInstances(ranked task) {
 	for !s.isSatisfied(ranked) && s.state.CheckStartLimits(ranked.service).Reason == ledger.ReasonNone {
-		id, found := s.findNextCandidate(ranked)
+		id, found := s.candidates.findNext(ranked.service)
 		if !found || !s.takeStep() {
 			return
 		}
 		s.tryInstance(id)
 	}
-}
-
-func (s *Scheduler) findNextCandidate(ranked task) (region.InstanceID, bool) {
-	if ranked.keptPooledCount > 0 && s.services[ranked.service].pooledIdleCount <= ranked.keptPooledCount {
-		return s.candidates.findNextOutside(ranked.service, s.bottleneck.domainMask)
-	}
-	return s.candidates.findNext(ranked.service)
 }
 
 // tryInstance chooses an instance, or hides it from findNext.

@@ -49,7 +49,6 @@ type member struct {
 
 // serviceLoad is the part of one service that is in a pool.
 type serviceLoad struct {
-	service region.ServiceID
 	demand
 	members []member
 	// requiredCount of the members must have been ready tail before the goal.
@@ -64,7 +63,7 @@ func (p *pool) visitLoads(target *goal, visit func(*serviceLoad)) {
 		if p.isLimited != nil && !p.isLimited[id] || target.tails[id] == notRequired && !target.needsInstances {
 			continue
 		}
-		load = serviceLoad{service: id, demand: demand{surge: 1}, members: load.members[:0], tail: max(0, target.tails[id])}
+		load = serviceLoad{demand: demand{surge: 1}, members: load.members[:0], tail: max(0, target.tails[id])}
 		if p.isLimited == nil {
 			load.demand = getPowerDemand(&p.layout.Services[id])
 		}

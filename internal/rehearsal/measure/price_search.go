@@ -8,19 +8,17 @@ import (
 	"time"
 
 	"gonum.org/v1/gonum/floats"
-
-	"lumen.example/lumen.git/internal/base/tuning"
 )
 
 // The effort grows with the region, between these limits. journal/tight-bound.md has their effect.
 const (
-	minSampleSize                    = 48
+	minSampleSize, maxSampleSize     = 48, 1000
+	maxCellCount                     = 256
+	roundCount                       = 12
 	minStepsPerRound, passesPerRound = 1000, 10
 	// initialLearningRate is the growth of a price's logarithm in the first round, in a cell at full load.
 	initialLearningRate, learningRateDecay = 60, 0.75
 )
-
-var maxSampleSize, maxCellCount, roundCount = int(tuning.GetValue("BSAMPLE", 1000)), int(tuning.GetValue("BCELLS", 256)), int(tuning.GetValue("BROUNDS", 12))
 
 // sampledStart stands for weight similar members of a pool.
 type sampledStart struct {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"lumen.example/lumen.git/internal/base/region"
-	"lumen.example/lumen.git/internal/base/tuning"
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
 	"lumen.example/lumen.git/internal/rehearsal/verify/topology"
 )
@@ -61,9 +60,6 @@ func (s *idealSchedule) computeBounds() Bounds {
 	slices.Sort(serving.lateTimes)
 	priority0 := s.newGoal(spans, func(id region.ServiceID) bool { return s.layout.Services[id].Priority == 0 })
 	pools := s.listPools(exposure)
-	if tuning.GetValue("NOPOOLS", 0) > 0 {
-		pools = nil
-	}
 	return Bounds{new(ToSeconds(s.Bound)), tightenBound(serving, pools), tightenBound(priority0, pools)}
 }
 
@@ -120,9 +116,6 @@ func tightenBound(target *goal, pools []*pool) *float64 {
 		if search.estimate > bound {
 			bound = max(bound, search.proveBound())
 		}
-	}
-	if len(searches) > 0 && tuning.GetValue("PRECEDENCE", 0) > 0 {
-		bound = max(bound, searches[0].provePrecedenceBound(bound))
 	}
 	return new(ToSeconds(bound))
 }
