@@ -126,10 +126,20 @@ func (r *adaptiveRanker) isBulk(id region.ServiceID) bool {
 	return r.priorities[id] > 0 && !r.forecast.services[id].isSmall
 }
 
+func (r *adaptiveRanker) isHeadroomShrinking() bool {
+	return r.forecast.total.steady > minSteadyRatio*r.forecast.capacity
+}
+
+// prefersPreparations excludes a region with rollouts, which do not model preparations, and a shortage, in which starts go by priority.
+func (r *adaptiveRanker) prefersPreparations() bool {
+	s := r.scheduler
+	return s.preparer != nil && len(s.instances) > maxRolloutInstances && !s.reservations.isServingImpossible() && r.isHeadroomShrinking()
+}
+
 // isPostponed reports whether a quota competes in fillTier. That gains time only where the order of
 // starts changes how many have passed the bottleneck at the end.
 func (r *adaptiveRanker) isPostponed(id region.ServiceID) bool {
-	isOrderSensitive := r.scheduler.bottleneck.kind == machineResource || r.forecast.total.steady > minSteadyRatio*r.forecast.capacity
+	isOrderSensitive := r.scheduler.bottleneck.kind == machineResource || r.isHeadroomShrinking()
 	predicted := &r.forecast.services[id]
 	hasSlack := slackFactor*(predicted.wholeSeconds+untriedFactor*(predicted.pathSeconds-predicted.wholeSeconds)) < r.forecast.drainSeconds
 	return isOrderSensitive && r.scheduler.services[id].quota >= minPostponedCount && hasSlack && r.isBulk(id)
@@ -140,6 +150,7 @@ func (r *adaptiveRanker) appendTasks(id region.ServiceID) {
 	predicted, quota := &r.forecast.services[id], r.scheduler.services[id].quota
 	appendTask := func(added task, scored score) {
 		added.service, added.allowsBackfill = id, r.isBulk(id)
+		added.followsPreparations = scored.tier >= fillTier && r.prefersPreparations()
 		r.tasks = append(r.tasks, scoredTask{added, scored})
 	}
 	urgent := score{r.priorities[id], predicted.pathSeconds}

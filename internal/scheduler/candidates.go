@@ -37,11 +37,12 @@ type serviceCells struct {
 // candidates indexes the instances that a pass should try. A pass skips a service whose domains
 // are all full with a few word operations, however many instances wait there.
 type candidates struct {
-	instances   []region.InstanceID // by slot
-	locations   []location          // by instance
-	isCandidate *bitset.BitSet      // by slot
-	cells       []cell
-	services    []serviceCells
+	instances    []region.InstanceID // by slot
+	locations    []location          // by instance
+	isCandidate  *bitset.BitSet      // by slot
+	cells        []cell
+	services     []serviceCells
+	domainCounts []int32 // of the candidates, by the domain of their machine
 
 	// Domain masks have one bit per domain, in maskLength words.
 	maskLength   int
@@ -63,6 +64,7 @@ func newCandidates(compiled *plan.Plan) *candidates {
 		locations:    make([]location, len(compiled.Instances)),
 		isCandidate:  bitset.New(uint(len(compiled.Instances))),
 		services:     make([]serviceCells, len(compiled.Services)),
+		domainCounts: make([]int32, len(compiled.Domains)),
 		maskLength:   maskLength,
 		serviceMasks: make([]uint64, maskLength*len(compiled.Services)),
 		openMask:     make([]uint64, maskLength),
@@ -134,6 +136,7 @@ func (c *candidates) add(id region.InstanceID) {
 	c.isCandidate.Set(uint(at.slot))
 	owner := &c.cells[at.cell]
 	owner.candidateCount++
+	c.domainCounts[owner.domain]++
 	owner.searchStart = min(owner.searchStart, at.slot)
 	c.services[owner.service].candidateCount++
 	c.enableCell(at.cell)
@@ -147,6 +150,7 @@ func (c *candidates) remove(id region.InstanceID) {
 	c.isCandidate.Clear(uint(at.slot))
 	owner := &c.cells[at.cell]
 	c.services[owner.service].candidateCount--
+	c.domainCounts[owner.domain]--
 	if owner.candidateCount--; owner.candidateCount == 0 {
 		c.disableCell(at.cell)
 	}
@@ -178,9 +182,27 @@ func (c *candidates) openAllDomains() {
 // closeDomain hides a domain's subtree from findNext for the rest of the pass.
 func (c *candidates) closeDomain(root region.DomainID) {
 	for _, domain := range c.subtrees[root] {
-		c.closedCount += int(c.openMask[domain/64] >> (domain % 64) & 1)
-		c.openMask[domain/64] &^= 1 << (domain % 64)
+		c.closeSingleDomain(domain)
 	}
+}
+
+func (c *candidates) closeSingleDomain(domain region.DomainID) {
+	c.closedCount += int(c.openMask[domain/64] >> (domain % 64) & 1)
+	c.openMask[domain/64] &^= 1 << (domain % 64)
+}
+
+// closeEmptyDomains makes areAllDomainsClosed true as soon as no candidate is in an open domain.
+func (c *candidates) closeEmptyDomains() {
+	for domain, count := range c.domainCounts {
+		if count == 0 {
+			c.closeSingleDomain(region.DomainID(domain))
+		}
+	}
+}
+
+func (c *candidates) copyOpenDomains(source *candidates) {
+	copy(c.openMask, source.openMask)
+	c.closedCount = source.closedCount
 }
 
 func (c *candidates) areAllDomainsClosed() bool { return c.closedCount == len(c.subtrees) }
@@ -227,6 +249,9 @@ func (c *candidates) getDomain(id region.InstanceID) region.DomainID {
 
 // isInOpenDomain reports whether the present pass may still grant in the domain of an instance.
 func (c *candidates) isInOpenDomain(id region.InstanceID) bool {
-	domain := c.getDomain(id)
+	return c.isDomainOpen(c.getDomain(id))
+}
+
+func (c *candidates) isDomainOpen(domain region.DomainID) bool {
 	return c.openMask[domain/64]&(1<<(domain%64)) != 0
 }

@@ -46,6 +46,8 @@ type task struct {
 	keptCount   int32 // only while more of its instances than this are idle
 	// allowsBackfill lets the groups that directly follow a blocked group use the capacity that it waits for.
 	allowsBackfill bool
+	// followsPreparations gives preparations the power of the bottleneck before this task and all later ones.
+	followsPreparations bool
 	// phase is rollout.Task.Phase. Only the ranker reads it.
 	phase int32
 }

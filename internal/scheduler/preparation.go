@@ -19,11 +19,12 @@ type preparer struct {
 
 	open         map[region.InstanceID]openPreparation
 	overdueTimes clock.Queue[region.InstanceID]
-	// untimedWatts is, by domain, what the open preparations without a timeout hold.
-	untimedWatts []region.Milliwatts
+	// heldWatts is, by domain, what the open preparations hold. untimedWatts is the part of those without a timeout.
+	heldWatts, untimedWatts []region.Milliwatts
 	// groupSizes has, by start limit, the most members of one group that must start at once under it.
 	groupSizes map[resourceID]int64
 
+	precedence   precedence
 	throttle     throttle
 	visitedCount int                 // of the tasks in the last pass
 	proposed     []region.InstanceID // by the last pass
@@ -34,6 +35,8 @@ type preparedService struct {
 	quota                     int32
 	takenCount                int32 // of the instances with isTaken
 	overdueCount, timelyCount int32 // of the open preparations on confirmed machines
+	// overdueBalance is the number of its preparations that have become overdue, less those that have ended on time.
+	overdueBalance int32
 }
 
 type preparedInstance struct {
@@ -59,6 +62,7 @@ func newPreparer(s *Scheduler) *preparer {
 		instances:    make([]preparedInstance, len(s.plan.Instances)),
 		machines:     make([]parkedPreparations, len(s.plan.Machines)),
 		open:         map[region.InstanceID]openPreparation{},
+		heldWatts:    make([]region.Milliwatts, len(s.plan.Domains)),
 		untimedWatts: make([]region.Milliwatts, len(s.plan.Domains)),
 		groupSizes:   computeGroupSizes(s),
 	}
@@ -91,6 +95,13 @@ func (s *Scheduler) observePreparation(now clock.Instant, id region.InstanceID) 
 		s.countPreparation(id, tracked, -1)
 		delete(p.open, id)
 	}
+	switch {
+	case !wasOpen || tracked.isOverdue:
+	case now >= tracked.overdueTime:
+		p.services[placement.Service].overdueBalance++
+	case !s.state.IsPreparing(id):
+		p.services[placement.Service].overdueBalance--
+	}
 	if s.state.IsPreparing(id) {
 		if !wasOpen {
 			tracked = openPreparation{isUntimed: s.mayHang(placement.Service), overdueTime: now.Add(s.getPreparationOverdueDelay(placement.Service))}
@@ -111,9 +122,8 @@ func (s *Scheduler) getPreparationOverdueDelay(service region.ServiceID) time.Du
 func (s *Scheduler) countPreparation(id region.InstanceID, counted openPreparation, sign int64) {
 	placement, watts := s.plan.Instances[id], counted.watts*region.Milliwatts(sign)
 	for _, domain := range s.plan.GetDomainPath(placement.Machine) {
-		if s.shares.surge[domain] += watts; counted.isUntimed {
-			s.preparer.untimedWatts[domain] += watts
-		}
+		s.shares.surge[domain] += watts
+		s.preparer.addWatts(domain, watts, counted.isUntimed)
 	}
 	if counted.isOverdue && counted.isConfirmed {
 		s.preparer.services[placement.Service].overdueCount += int32(sign)
@@ -128,6 +138,13 @@ func (s *Scheduler) countPreparation(id region.InstanceID, counted openPreparati
 		}
 		s.shares.stuck[held.resource] += sign * held.amount
 		s.shares.suspect[held.resource] += sign * held.amount
+	}
+}
+
+func (p *preparer) addWatts(domain region.DomainID, watts region.Milliwatts, isUntimed bool) {
+	p.heldWatts[domain] += watts
+	if isUntimed {
+		p.untimedWatts[domain] += watts
 	}
 }
 
@@ -148,6 +165,9 @@ func (s *Scheduler) refreshPreparationCandidate(id region.InstanceID) {
 func (p *preparer) setTaken(id region.InstanceID, service region.ServiceID, isTaken bool) {
 	p.services[service].takenCount += countChange(p.instances[id].isTaken, isTaken)
 	p.instances[id].isTaken = isTaken
+	if p.services[service].takenCount == 0 { // a new recovery
+		p.services[service].overdueBalance = 0
+	}
 }
 
 func (s *Scheduler) expirePreparationTimers(now clock.Instant) {

@@ -22,23 +22,27 @@ type powerVerdict uint8
 const (
 	powerSpare   powerVerdict = iota
 	powerBusy                 // it will be spare once the starts and preparations that are on time have finished
+	powerAwaited              // like powerBusy, and the tasks with followsPreparations wait for it
 	powerRefused              // for this service only
 )
 
-// judgePreparationPower says whether a domain can spare the watts of one more preparation of a service.
+// judgePreparationPower says whether a domain can spare the watts of the preparation of an instance.
 //
 // Those without a timeout take only the domain's surplus: what it can lose for good while every order of starts still fits.
-func (s *Scheduler) judgePreparationPower(service region.ServiceID, domain region.DomainID) powerVerdict {
+func (s *Scheduler) judgePreparationPower(id region.InstanceID, domain region.DomainID) powerVerdict {
+	service, hasPrecedence := s.plan.Instances[id].Service, s.hasPrecedence(id)
 	watts, budget, headroom := s.plan.Services[service].Prepare.Watts, s.state.GetBudget(domain), s.shares.getHeadroom(domain)
 	surplus := budget - s.state.GetIdleDraw(domain) - s.reservations.demands[domain]
 	needed := watts + headroom/keptDivisor
 	switch {
 	case region.Milliwatts(s.shares.stuck[domain])+needed > headroom:
 		return powerRefused
-	case s.state.GetDraw(domain)+needed > budget:
+	case s.preparer.heldWatts[domain]+needed > headroom, !hasPrecedence && s.state.GetDraw(domain)+needed > budget:
 		return powerBusy
 	case s.mayHang(service) && watts > 0 && s.preparer.untimedWatts[domain]+watts > surplus:
 		return powerRefused
+	case s.state.GetDraw(domain)+watts > budget:
+		return powerAwaited
 	default:
 		return powerSpare
 	}

@@ -21,7 +21,6 @@ type preparationPass struct {
 	*Scheduler
 	stepCount     int
 	disabledCells []cellID
-	untimed       []region.InstanceID // the chosen ones that are counted in untimedWatts
 }
 
 // parkedPreparations wait for a change on their machine.
@@ -32,7 +31,7 @@ type parkedPreparations struct {
 }
 
 // choosePreparations ends a pass, and leaves its choice in preparer.proposed. It sees the starts and holds of
-// that pass as charged, and uses no domain in which a start waits for power.
+// that pass as charged, and uses no domain in which a start waits for power, unless that follows preparations.
 func (s *Scheduler) choosePreparations(now clock.Instant) {
 	p := s.preparer
 	if p == nil {
@@ -42,28 +41,35 @@ func (s *Scheduler) choosePreparations(now clock.Instant) {
 		s.refreshPreparationCandidate(id)
 	}
 	p.proposed, p.throttle.missedPass = nil, false
-	if s.isPassOver() || !p.throttle.takeTurn(now, p.visitedCount/tasksPerThrottleItem) {
+	defer func() { p.precedence.isReached = false }()
+	if !p.precedence.isReached {
+		p.candidates.copyOpenDomains(s.candidates)
+	}
+	if p.candidates.areAllDomainsClosed() || s.wave.exceedsStepLimit() || !p.throttle.takeTurn(now, p.visitedCount/tasksPerThrottleItem) {
 		return
 	}
 	s.applyPendingHolds()
 	s.resumeParkedPreparations()
-	copy(p.candidates.openMask, s.candidates.openMask)
-	p.candidates.closedCount, p.visitedCount = s.candidates.closedCount, 0
+	earlierDomains := p.precedence.awaitedDomains
+	p.releaseAwaitedDomains()
+	p.candidates.closeEmptyDomains()
+	p.visitedCount = 0
 	pass, chargedCount := preparationPass{Scheduler: s}, s.wave.trial.Len()
 	for _, ranked := range p.tasks {
 		if p.candidates.areAllDomainsClosed() || pass.stepCount >= maxPreparationSteps {
 			break
 		}
-		if p.candidates.services[ranked.service].candidateCount > 0 {
+		if p.candidates.services[ranked.service].candidateCount > 0 && !(ranked.isQuota && p.services[ranked.service].hasQuota()) {
 			p.visitedCount++
 			pass.chooseTask(ranked)
 		}
 	}
 	p.throttle.missedPass = pass.stepCount >= maxPreparationSteps
 	s.wave.trial.RollBack(chargedCount)
-	for _, id := range pass.untimed {
-		pass.addUntimedWatts(id, -1)
+	for _, id := range p.proposed {
+		pass.addChosenWatts(id, -1)
 	}
+	s.needsPass = s.needsPass || p.precedence.hasReleasedDomain(earlierDomains)
 	p.visitedCount += len(pass.disabledCells) * tasksPerThrottleItem // the next pass tries them again
 	for _, id := range pass.disabledCells {
 		p.candidates.enableCell(id)
@@ -79,6 +85,9 @@ func (p *preparer) listProposed() []region.InstanceID {
 
 func (s *preparationPass) chooseTask(ranked preparationTask) {
 	p, id := s.preparer, ranked.service
+	if !p.candidates.hasOpenDomain(id) {
+		return
+	}
 	// A member that is being prepared cannot join its group.
 	isGroupDue := s.plan.Services[id].StartTogether != manifest.TogetherNone && (s.services[id].isGateOpen || s.services[id].startingCount > 0)
 	if isGroupDue || p.services[id].overdueCount > 0 && s.mayHang(id) || s.state.IsPaused() || s.state.IsStandby() {
@@ -116,7 +125,10 @@ func (s *preparationPass) tryInstance(id region.InstanceID) {
 func (s *preparationPass) tryPower(id region.InstanceID) {
 	p, placement := s.preparer, s.plan.Instances[id]
 	for _, domain := range s.plan.GetDomainPath(placement.Machine) {
-		switch s.judgePreparationPower(placement.Service, domain) {
+		switch s.judgePreparationPower(id, domain) {
+		case powerAwaited:
+			p.precedence.awaitedDomains = append(p.precedence.awaitedDomains, domain)
+			fallthrough
 		case powerBusy:
 			// Smaller preparations of lower ranks would otherwise take each watt as it returns.
 			p.candidates.closeDomain(domain)
@@ -132,15 +144,12 @@ func (s *preparationPass) tryPower(id region.InstanceID) {
 	p.proposed = append(p.proposed, id)
 	p.candidates.remove(id)
 	p.setTaken(id, placement.Service, true)
-	if s.mayHang(placement.Service) {
-		s.untimed = append(s.untimed, id)
-		s.addUntimedWatts(id, +1)
-	}
+	s.addChosenWatts(id, +1)
 }
 
-func (s *preparationPass) addUntimedWatts(id region.InstanceID, sign region.Milliwatts) {
+func (s *preparationPass) addChosenWatts(id region.InstanceID, sign region.Milliwatts) {
 	for _, domain := range s.plan.GetDomainPath(s.plan.Instances[id].Machine) {
-		s.preparer.untimedWatts[domain] += sign * s.plan.GetService(id).Prepare.Watts
+		s.preparer.addWatts(domain, sign*s.plan.GetService(id).Prepare.Watts, s.mayHang(s.plan.Instances[id].Service))
 	}
 }
 

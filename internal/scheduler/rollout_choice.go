@@ -53,7 +53,7 @@ func (r *adaptiveRanker) improveOrder(now clock.Instant, byRules []task) []task 
 		return byRules
 	}
 	r.lastChoice = column.Map(better, func(ranked rollout.Task) task {
-		return task{region.ServiceID(ranked.Service), int32(ranked.ActiveLimit), int32(ranked.KeptCount), ranked.AllowsBackfill, int32(ranked.Phase)}
+		return task{region.ServiceID(ranked.Service), int32(ranked.ActiveLimit), int32(ranked.KeptCount), ranked.AllowsBackfill, false, int32(ranked.Phase)}
 	})
 	// A service without an idle instance may lose one.
 	for _, ranked := range byRules {

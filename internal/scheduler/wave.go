@@ -88,6 +88,9 @@ func (s *Scheduler) chooseBlock(block int) bool {
 			s.eligible.Clear(rank)
 			continue
 		}
+		if ranked.followsPreparations {
+			s.applyPrecedence()
+		}
 		if s.candidates.hasOpenDomain(ranked.service) {
 			s.chooseTask(ranked)
 		}
