@@ -45,6 +45,9 @@ func (s *Scheduler) rebuildDueReservations(now clock.Instant) {
 	if now < s.rebuildTime {
 		return
 	}
+	if s.yield.strandedSurges == nil {
+		s.yield.strandedSurges = sumStrandedSurges(s.state, s.yield.machines)
+	}
 	previous := s.reservations
 	s.reservations, s.rebuildTime, s.needsPass = previous.rebuild(s.yield), clock.Never, true
 	s.placeAfterYield(now)

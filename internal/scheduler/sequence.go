@@ -102,9 +102,8 @@ func findSequence(state *ledger.State, demands []region.Milliwatts, yielded yiel
 	compiled := state.Plan()
 	capacities := map[region.DomainID]region.Milliwatts{}
 	reserves, replacementSurges := computeReplacementReserves(state)
-	strandedSurges := sumStrandedSurges(state, yielded.machines)
 	for id, demand := range demands {
-		if capacity := getCapacity(state, region.DomainID(id)) - reserves[id]; capacity-strandedSurges[id]-replacementSurges[id][priorityCount-1] < demand {
+		if capacity := getCapacity(state, region.DomainID(id)) - reserves[id]; capacity-yielded.strandedSurges[id]-replacementSurges[id][priorityCount-1] < demand {
 			capacities[region.DomainID(id)] = capacity
 		}
 	}

@@ -22,6 +22,8 @@ type sequenceBuilder struct {
 	borrowable     []region.Milliwatts // by domain: what a surge may use beyond spare; nil before finalRound
 	pendingSurges  []region.Milliwatts // by domain: the largest of the units that do not run yet
 	includedCounts []int               // by service
+	// incompleteMachines caches findIncompleteMachines.
+	incompleteMachines map[region.ServiceID]*bitset.BitSet
 
 	// The selection for the present step.
 	selected       []region.InstanceID
@@ -52,6 +54,8 @@ func buildSequence(state *ledger.State, present *outlook, capacities map[region.
 		isAwaited:      make([]bool, len(compiled.Services)),
 		includedCounts: make([]int, len(compiled.Services)),
 		counts:         make([]selectionCount, len(compiled.Domains)),
+
+		incompleteMachines: map[region.ServiceID]*bitset.BitSet{},
 	}
 	_, replacementSurges := computeReplacementReserves(state)
 	for id, capacity := range capacities {
@@ -170,12 +174,12 @@ func (b *sequenceBuilder) selectRunning(next step) {
 func (b *sequenceBuilder) selectInstances(next step) {
 	service, limit := &b.plan.Services[next.service], next.computeInstanceLimit(b.plan)-b.includedCounts[next.service]
 	b.selectRunning(next)
-	var localEdges []plan.Edge
+	var lacksDependency bitset.BitSet // by machine
 	for _, edgeID := range service.Dependencies {
 		switch edge := b.plan.Edges[edgeID]; {
 		case edge.Soft, edge.MachineScope && b.includedCounts[edge.To] == len(b.plan.Services[edge.To].Instances):
 		case edge.MachineScope:
-			localEdges = append(localEdges, edge)
+			lacksDependency.InPlaceUnion(b.findIncompleteMachines(edge.To))
 		case !b.canBeReady(edge.To):
 			return
 		}
@@ -192,7 +196,7 @@ func (b *sequenceBuilder) selectInstances(next step) {
 	for _, instance := range service.Instances {
 		switch {
 		case b.included.Test(uint(instance)) || b.outlook.hasPower(instance):
-		case b.outlook.hasYielded(b.plan.Instances[instance].Machine) || !b.includesLocalDependencies(instance, localEdges):
+		case b.outlook.hasYielded(b.plan.Instances[instance].Machine) || lacksDependency.Test(uint(b.plan.Instances[instance].Machine)):
 		case service.MaxAttempts > 0 && b.state.CheckRecord(instance) == ledger.ReasonMaxAttempts && len(b.state.ListReplacementsOf(instance)) > 0:
 			b.exhausted.Set(uint(instance))
 		case next.round != finalRound && service.Replace == manifest.ReplaceAlways && b.isReplacedAfterFailures(instance):
@@ -230,15 +234,20 @@ func (b *sequenceBuilder) exceedsStartLimits(id region.ServiceID) bool {
 	})
 }
 
-func (b *sequenceBuilder) includesLocalDependencies(instance region.InstanceID, edges []plan.Edge) bool {
-	for _, edge := range edges {
-		for _, dependency := range b.plan.ListLocalInstances(b.plan.Instances[instance].Machine, edge.To) {
-			if !b.included.Test(uint(dependency)) {
-				return false
-			}
+// findIncompleteMachines returns the machines with an instance of service that is not included.
+func (b *sequenceBuilder) findIncompleteMachines(service region.ServiceID) *bitset.BitSet {
+	machines := b.incompleteMachines[service]
+	if machines != nil {
+		return machines
+	}
+	machines = &bitset.BitSet{}
+	for _, id := range b.plan.Services[service].Instances {
+		if !b.included.Test(uint(id)) {
+			machines.Set(uint(b.plan.Instances[id].Machine))
 		}
 	}
-	return true
+	b.incompleteMachines[service] = machines
+	return machines
 }
 
 // trySelect selects an instance if it fits, either starting with the group or after it.
@@ -317,6 +326,7 @@ func (b *sequenceBuilder) appendSelection(next step) {
 		b.splitGroups.SetTo(uint(next.service), b.groupCount < getGroupSize(service))
 	}
 	b.includedCounts[next.service] += len(b.selected)
+	delete(b.incompleteMachines, next.service)
 	b.ranks[next.service][next.round] = b.rankCount
 	b.rankCount++
 }

@@ -88,6 +88,9 @@ func (s *Scheduler) observeInstance(now clock.Instant, id region.InstanceID) {
 	s.observePreparation(now, id)
 	s.refreshLoss(id)
 	s.replacer.blockages.observeMachine(s.plan.Instances[id].Machine, s.isStuck(id))
+	if s.yield.machines.Test(uint(s.plan.Instances[id].Machine)) {
+		s.yield.strandedSurges = nil
+	}
 	s.softEdges.observeInstance(now, id)
 }
 

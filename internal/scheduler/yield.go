@@ -17,6 +17,8 @@ const yieldDelay = 1500 * time.Millisecond
 type yield struct {
 	machines *bitset.BitSet
 	time     clock.Instant // at which the other lost machines join them
+	// strandedSurges caches sumStrandedSurges, which each replacement would otherwise repeat. It is nil while outdated.
+	strandedSurges []region.Milliwatts
 	// hasOccurred says that the sequence has differed from that of a full region in this recovery, so what runs must be kept in it.
 	hasOccurred      bool
 	isNew, isPlacing bool // the sequence has yet to follow the last yield; it has just done so
@@ -28,7 +30,7 @@ func newYield(state *ledger.State) yield {
 	for id := range region.MachineID(len(state.Plan().Machines)) {
 		y.machines.SetTo(uint(id), state.GetMachine(id).IsFenced)
 	}
-	y.hasOccurred = y.machines.Any()
+	y.hasOccurred, y.strandedSurges = y.machines.Any(), sumStrandedSurges(state, y.machines)
 	return y
 }
 
@@ -38,9 +40,10 @@ func (s *Scheduler) observeYield(now clock.Instant, id region.MachineID) {
 	switch {
 	case machine.IsFenced && !machine.MayBeLate:
 		y.machines.Set(uint(id))
-		y.hasOccurred, s.rebuildTime = true, now
+		y.hasOccurred, y.strandedSurges, s.rebuildTime = true, nil, now
 	case y.machines.Test(uint(id)):
 		y.machines.SetTo(uint(id), s.silence.isLost(id))
+		y.strandedSurges = nil
 		s.requestRebuild(now)
 	case s.silence.isLost(id):
 		y.time = min(y.time, now.Add(yieldDelay))
@@ -57,7 +60,7 @@ func (s *Scheduler) PostponeYield(now clock.Instant) {
 
 func (s *Scheduler) expireYield(now clock.Instant) {
 	if y := &s.yield; now >= y.time {
-		y.machines, y.time, y.hasOccurred = s.silence.lost.Clone(), clock.Never, true
+		y.machines, y.strandedSurges, y.time, y.hasOccurred = s.silence.lost.Clone(), nil, clock.Never, true
 		y.isNew = true
 		s.requestRebuild(now)
 	}
