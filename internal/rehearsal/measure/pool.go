@@ -30,21 +30,28 @@ type pool struct {
 
 // demand is what one instance takes of a pool: surge until it is ready and warmup has passed, then steady.
 type demand struct {
-	surge, steady float64
-	warmup        time.Duration
+	surge, steady    float64
+	warmup           time.Duration
+	preparationSurge float64 // the least that the part of the start which can be prepared takes, in either command
 }
 
+// startLimitDemand is the demand under a max_dependent_starts.
+var startLimitDemand = demand{surge: 1, preparationSurge: 1}
+
 func getPowerDemand(service *manifest.Service) demand {
-	if service.Type == manifest.TypeOneshot {
-		return demand{surge: float64(service.StartWatts)}
+	power := demand{surge: float64(service.StartWatts), preparationSurge: float64(min(service.StartWatts, service.Prepare.Watts))}
+	if service.Type != manifest.TypeOneshot {
+		power.steady, power.warmup = float64(service.RunWatts), service.Warmup
 	}
-	return demand{float64(service.StartWatts), float64(service.RunWatts), service.Warmup}
+	return power
 }
 
 // member is the successful attempt of a startable instance in a pool.
 type member struct {
 	ready, duration time.Duration // ready is the earliest possible
 	losesPower      bool
+	// The part of the start that can be prepared is not in duration, and may run at any time after boot.
+	boot, preparationDuration time.Duration
 }
 
 // serviceLoad is the part of one service that is in a pool.
@@ -63,7 +70,7 @@ func (p *pool) visitLoads(target *goal, visit func(*serviceLoad)) {
 		if p.isLimited != nil && !p.isLimited[id] || target.tails[id] == notRequired && !target.needsInstances {
 			continue
 		}
-		load = serviceLoad{demand: demand{surge: 1}, members: load.members[:0], tail: max(0, target.tails[id])}
+		load = serviceLoad{demand: startLimitDemand, members: load.members[:0], tail: max(0, target.tails[id])}
 		if p.isLimited == nil {
 			load.demand = getPowerDemand(&p.layout.Services[id])
 		}
@@ -71,7 +78,10 @@ func (p *pool) visitLoads(target *goal, visit func(*serviceLoad)) {
 		outsideCount, starts := p.replacements.counts[id], p.actual.Starts[id]
 		for instance := first; instance < end; instance++ {
 			if machine := p.layout.MachineOf[instance]; p.hasMachine[machine] && p.Startable[instance] {
-				load.members = append(load.members, member{p.instanceReady[instance], starts[instance-first].Duration, p.exposure.losesPower[machine]})
+				load.members = append(load.members, member{
+					p.instanceReady[instance], starts[instance-first].Duration, p.exposure.losesPower[machine],
+					p.actual.Boot[machine], p.getPreparableDuration(instance),
+				})
 			} else if p.instanceReady[instance] != never {
 				outsideCount++
 			}
@@ -175,12 +185,12 @@ func (s *idealSchedule) sumDemands() (domains, limiters []totalDemand) {
 		if !s.Startable[id] {
 			continue
 		}
-		power, duration := getPowerDemand(&s.layout.Services[service]), s.getDuration(region.InstanceID(id))
+		power, duration := getPowerDemand(&s.layout.Services[service]), s.getDuration(region.InstanceID(id))+s.getPreparableDuration(region.InstanceID(id))
 		for _, domain := range s.layout.Ancestors[s.layout.MachineOf[id]] {
 			domains[domain].addInstance(power, duration)
 		}
 		for _, limiter := range s.layout.Limiters[service] {
-			limiters[limiter].addInstance(demand{surge: 1}, duration)
+			limiters[limiter].addInstance(startLimitDemand, duration)
 		}
 	}
 	return domains, limiters

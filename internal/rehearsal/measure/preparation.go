@@ -23,7 +23,6 @@ func getPreparationDuration(service *manifest.Service, start scenario.Start) tim
 }
 
 // subtractPreparations leaves, of each start that can be prepared, only the part that follows its preparation.
-// The bounds of capacity so omit the work of preparations, which keeps them valid.
 func (s *idealSchedule) subtractPreparations() {
 	s.unprepared = s.actual
 	s.actual = new(*s.actual)
@@ -41,6 +40,30 @@ func (s *idealSchedule) subtractPreparations() {
 		}
 		s.actual.Starts[id] = starts
 	}
+}
+
+// getPreparableDuration returns the part of a startable instance's start that subtractPreparations has removed.
+// It ends before the release of the remaining part.
+func (s *idealSchedule) getPreparableDuration(id region.InstanceID) time.Duration {
+	if !s.layout.Services[s.layout.ServiceOf[id]].Prepare.IsDeclared {
+		return 0
+	}
+	remaining := s.getDuration(id)
+	return min(getStart(s.layout, s.unprepared, id).Duration, s.instanceReady[id]-s.actual.Boot[s.layout.MachineOf[id]]) - remaining
+}
+
+// These describe the preparable part as a start of its own, which has no steady draw.
+func (d demand) getPreparation() demand { return demand{surge: d.preparationSurge} }
+func (m member) getPreparation() member {
+	return member{ready: m.boot + m.preparationDuration, duration: m.preparationDuration}
+}
+
+// getRelease returns the earliest beginning of any part of the attempt.
+func (m member) getRelease() time.Duration {
+	if m.preparationDuration > 0 {
+		return m.boot
+	}
+	return m.ready - m.duration
 }
 
 // delayForPreparation returns when the part of a start that subtractPreparations has left can begin: after the

@@ -102,26 +102,30 @@ func (p *pool) computeLoadRatio(target *goal, grid *priceGrid, omissionPrice flo
 	if count := target.countOmissions(grid.deadline); count > 0 {
 		total = -omissionPrice * float64(count)
 	}
-	optional, required := costTable{grid: grid}, costTable{grid: grid}
+	optional, required, preparations := costTable{grid: grid}, costTable{grid: grid}, costTable{grid: grid}
 	var surcharges []float64 // of being among the first min_ready
 	p.visitLoads(target, func(load *serviceLoad) {
 		optional.reset(load.demand, 0)
 		required.reset(load.demand, load.tail)
+		preparations.reset(load.getPreparation(), 0)
 		surcharges = surcharges[:0]
 		missingCount := load.requiredCount
 		for _, attempt := range load.members {
 			if attempt.ready > grid.deadline {
 				continue
 			}
-			var cost float64
+			var cost, preparationCost float64
+			if attempt.preparationDuration > 0 {
+				preparationCost = preparations.getLeastCost(attempt.getPreparation())
+			}
 			if target.needsInstances {
-				cost = min(omissionPrice, optional.getLeastCost(attempt))
+				cost = min(omissionPrice, preparationCost+optional.getLeastCost(attempt))
 			}
 			total += cost
 			if missingCount == 0 || attempt.ready > grid.deadline-load.tail {
 				continue
 			}
-			if surcharge := required.getLeastCost(attempt) - cost; surcharge > 0 && !attempt.losesPower {
+			if surcharge := preparationCost + required.getLeastCost(attempt) - cost; surcharge > 0 && !attempt.losesPower {
 				surcharges = append(surcharges, surcharge)
 			} else {
 				missingCount--

@@ -13,7 +13,7 @@ import (
 // The effort grows with the region, between these limits. journal/tight-bound.md has their effect.
 const (
 	minSampleSize, maxSampleSize     = 48, 1000
-	maxCellCount                     = 256
+	maxCellCount                     = 768
 	roundCount                       = 12
 	minStepsPerRound, passesPerRound = 1000, 10
 	// initialLearningRate is the growth of a price's logarithm in the first round, in a cell at full load.
@@ -24,10 +24,11 @@ const (
 type sampledStart struct {
 	demand
 	member
-	weight     float64
-	isRequired bool
-	tail       time.Duration
-	cost       float64 // of its cheapest placement
+	weight      float64
+	isRequired  bool
+	tail        time.Duration
+	preparation *sampledStart // nil if no part can be prepared
+	cost        float64       // of its cheapest placement, and that of its preparation
 }
 
 // priceSearch looks for prices under which a pool misses a late deadline. It is a heuristic on a sample
@@ -60,8 +61,8 @@ func (s *priceSearch) drawSample(size int) {
 	s.grid.origin = never
 	s.pool.visitLoads(s.target, func(load *serviceLoad) {
 		for _, attempt := range load.members {
-			total.addInstance(load.demand, attempt.duration)
-			s.grid.origin = min(s.grid.origin, attempt.ready-attempt.duration)
+			total.addInstance(load.demand, attempt.duration+attempt.preparationDuration)
+			s.grid.origin = min(s.grid.origin, attempt.getRelease())
 		}
 	})
 	steadyFactor := total.energy / max(1, total.steady)
@@ -69,7 +70,7 @@ func (s *priceSearch) drawSample(size int) {
 	position := 0.5
 	s.pool.visitLoads(s.target, func(load *serviceLoad) {
 		for index, attempt := range load.members {
-			probability := min(1, (load.surge*(float64(attempt.duration)+float64(load.warmup))+steadyFactor*load.steady)/interval)
+			probability := min(1, (load.surge*(float64(attempt.duration+attempt.preparationDuration)+float64(load.warmup))+steadyFactor*load.steady)/interval)
 			if position += probability; position < 1 {
 				continue
 			}
@@ -77,6 +78,9 @@ func (s *priceSearch) drawSample(size int) {
 			start := &sampledStart{demand: load.demand, member: attempt, weight: 1 / probability}
 			if start.isRequired = load.isAmongEarliest(index); start.isRequired {
 				start.tail = load.tail
+			}
+			if attempt.preparationDuration > 0 {
+				start.preparation = &sampledStart{demand: load.getPreparation(), member: attempt.getPreparation(), weight: start.weight, isRequired: true}
 			}
 			if start.isRequired || s.target.needsInstances {
 				s.sample = append(s.sample, start)
@@ -160,8 +164,11 @@ func (s *priceSearch) chargeStart(start *sampledStart, growth float64) {
 	}
 	length := int(s.grid.getLength(start.demand, start.duration) + s.random.Float64())
 	first, cost := s.findPlacement(start, length)
-	if !start.isRequired && cost > s.omissionPrice {
+	if !start.isRequired && cost+s.computeLeastCost(start.preparation) > s.omissionPrice {
 		return
+	}
+	if start.preparation != nil && start.preparation.surge > 0 {
+		s.chargeStart(start.preparation, growth)
 	}
 	end, exponent := min(first+length, len(s.prices)), min(1, growth*start.weight*start.surge)
 	floats.Scale(math.Exp(exponent), s.prices[first:end])
@@ -191,16 +198,24 @@ func (s *priceSearch) findPlacement(start *sampledStart, length int) (first int,
 	return first, leastCost
 }
 
+// computeLeastCost returns 0 for a nil start.
+func (s *priceSearch) computeLeastCost(start *sampledStart) float64 {
+	if start == nil {
+		return 0
+	}
+	return interpolateCost(s.grid.getLength(start.demand, start.duration), func(length int) float64 {
+		_, cost := s.findPlacement(start, length)
+		return cost
+	})
+}
+
 // estimateLoadRatio estimates computeLoadRatio from the sample. It sets the grid's deadline, and the
 // omission price to the cost of the cheapest start that is worth omitting.
 func (s *priceSearch) estimateLoadRatio(deadline time.Duration) float64 {
 	s.grid.deadline = deadline
 	for _, start := range s.sample {
 		if start.cost = 0; start.ready <= deadline {
-			start.cost = interpolateCost(s.grid.getLength(start.demand, start.duration), func(length int) float64 {
-				_, cost := s.findPlacement(start, length)
-				return cost
-			})
+			start.cost = s.computeLeastCost(start) + s.computeLeastCost(start.preparation)
 		}
 	}
 	slices.SortFunc(s.sample, func(a, b *sampledStart) int { return cmp.Compare(b.cost, a.cost) })

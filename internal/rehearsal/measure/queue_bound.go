@@ -17,12 +17,18 @@ type queuedStart struct {
 
 // computeQueueBound bounds serving_seconds by the start limits of all machines, and then by those of
 // all services. Either kind partitions the instances, so its limits share one 1% slack.
-func (s *idealSchedule) computeQueueBound(exposure faultExposure) time.Duration {
+// With includesPreparations, a start that can be prepared counts whole, from the boot of its machine.
+func (s *idealSchedule) computeQueueBound(exposure faultExposure, includesPreparations bool) time.Duration {
 	var starts []queuedStart
 	addStart := func(id region.InstanceID) {
-		if duration := s.getDuration(id); s.Startable[id] {
-			starts = append(starts, queuedStart{id, s.instanceReady[id] - duration, duration})
+		if !s.Startable[id] {
+			return
 		}
+		attempt := member{ready: s.instanceReady[id], duration: s.getDuration(id)}
+		if includesPreparations {
+			attempt.boot, attempt.preparationDuration = s.actual.Boot[s.layout.MachineOf[id]], s.getPreparableDuration(id)
+		}
+		starts = append(starts, queuedStart{id, attempt.getRelease(), attempt.duration + attempt.preparationDuration})
 	}
 	readyTimes := slices.Clone(s.instanceReady)
 	for machine, hosted := range s.layout.Hosted {

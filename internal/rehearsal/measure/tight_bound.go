@@ -51,7 +51,10 @@ func (s *idealSchedule) computeBounds() Bounds {
 	spans, exposure := s.computeSpans(), s.findFaultExposure()
 	serving := s.newGoal(spans, func(region.ServiceID) bool { return true })
 	serving.needsInstances, serving.slackCount = true, s.countSlack()
-	serving.bound = s.computeQueueBound(exposure)
+	serving.bound = s.computeQueueBound(exposure, false)
+	if slices.ContainsFunc(s.layout.Order, func(id region.ServiceID) bool { return s.layout.Services[id].Prepare.IsDeclared }) {
+		serving.bound = max(serving.bound, s.computeQueueBound(exposure, true))
+	}
 	for id, ready := range s.instanceReady {
 		if ready > serving.bound && s.Startable[id] {
 			serving.lateTimes = append(serving.lateTimes, ready)

@@ -34,6 +34,11 @@ func TestTightBoundsAreCloseToKnownOptima(t *testing.T) {
 		{"service limit", `{name: a, max_starts: 2, machines: ` + repeatMachine("m2", 10) + `}`, "", 150, 0, 1},
 		{"dependent limit", `{name: a, machines: [m1], max_dependent_starts: 1}, {name: b, machines: [m1, m2], depends_on: [a]}, {name: c, machines: [m1, m2], depends_on: [a]}`, "", 150, 0, 0.97},
 		{"tail", `{name: a, min_ready: 100%, start_watts: 100, machines: ` + repeatMachine("m2", 10) + `}, {name: b, start_estimate: 300s, machines: [m1], depends_on: [a]}`, "", 600, 0, 0.9},
+		{"prepared budget", `{name: a, start_watts: 50, prepare: {}, machines: ` + repeatMachine("m2", 20) + `}`, "", 300, 0, 0.97},
+		// 4 rounds of 5 preparations, and 10 rounds of 2 starts.
+		{"light preparation", `{name: a, start_watts: 50, prepare: {watts: 20}, machines: ` + repeatMachine("m2", 20) + `}`, "", 14 * 15, 0, 0.97},
+		{"heavy preparation", `{name: a, start_watts: 50, prepare: {watts: 100}, machines: ` + repeatMachine("m2", 20) + `}`, "", 300, 0, 0.97},
+		{"prepared machine limit", `{name: a, machines: [m3, m3], prepare: {}}, {name: b, machines: [m3]}`, "", 90, 0, 1},
 		{"shortage", `{name: a, start_watts: 60, run_watts: 60, machines: [m2, m2]}`, "", 0, 0, 1},
 	} {
 		t.Run(test.name, func(t *testing.T) {
