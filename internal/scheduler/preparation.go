@@ -122,8 +122,7 @@ func (s *Scheduler) getPreparationOverdueDelay(service region.ServiceID) time.Du
 func (s *Scheduler) countPreparation(id region.InstanceID, counted openPreparation, sign int64) {
 	placement, watts := s.plan.Instances[id], counted.watts*region.Milliwatts(sign)
 	for _, domain := range s.plan.GetDomainPath(placement.Machine) {
-		s.shares.surge[domain] += watts
-		s.preparer.addWatts(domain, watts, counted.isUntimed)
+		s.addPreparationWatts(domain, watts, counted.isUntimed)
 	}
 	if counted.isOverdue && counted.isConfirmed {
 		s.preparer.services[placement.Service].overdueCount += int32(sign)
@@ -141,10 +140,11 @@ func (s *Scheduler) countPreparation(id region.InstanceID, counted openPreparati
 	}
 }
 
-func (p *preparer) addWatts(domain region.DomainID, watts region.Milliwatts, isUntimed bool) {
-	p.heldWatts[domain] += watts
+func (s *Scheduler) addPreparationWatts(domain region.DomainID, watts region.Milliwatts, isUntimed bool) {
+	s.shares.surge[domain] += watts
+	s.preparer.heldWatts[domain] += watts
 	if isUntimed {
-		p.untimedWatts[domain] += watts
+		s.preparer.untimedWatts[domain] += watts
 	}
 }
 

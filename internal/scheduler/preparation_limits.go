@@ -23,6 +23,7 @@ const (
 	powerSpare   powerVerdict = iota
 	powerBusy                 // it will be spare once the starts and preparations that are on time have finished
 	powerAwaited              // like powerBusy, and the tasks with followsPreparations wait for it
+	powerCapped               // they wait for it once preparations are below their share again
 	powerRefused              // for this service only
 )
 
@@ -37,15 +38,23 @@ func (s *Scheduler) judgePreparationPower(id region.InstanceID, domain region.Do
 	switch {
 	case region.Milliwatts(s.shares.stuck[domain])+needed > headroom:
 		return powerRefused
-	case s.preparer.heldWatts[domain]+needed > headroom, !hasPrecedence && s.state.GetDraw(domain)+needed > budget:
+	case !hasPrecedence && s.state.GetDraw(domain)+needed > budget:
 		return powerBusy
 	case s.mayHang(service) && watts > 0 && s.preparer.untimedWatts[domain]+watts > surplus:
 		return powerRefused
+	case s.exceedsPreparationShare(powerRequest{domain, watts}):
+		return powerCapped
 	case s.state.GetDraw(domain)+watts > budget:
 		return powerAwaited
 	default:
 		return powerSpare
 	}
+}
+
+// exceedsPreparationShare reports whether preparations alone would hold the kept part of the headroom.
+func (s *Scheduler) exceedsPreparationShare(request powerRequest) bool {
+	headroom := s.shares.getHeadroom(request.domain)
+	return s.preparer.heldWatts[request.domain]+request.watts+headroom/keptDivisor > headroom
 }
 
 // countSpareUnits returns how many more preparations of a service a start limit admits. They leave at least one

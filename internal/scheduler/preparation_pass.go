@@ -41,7 +41,7 @@ func (s *Scheduler) choosePreparations(now clock.Instant) {
 		s.refreshPreparationCandidate(id)
 	}
 	p.proposed, p.throttle.missedPass = nil, false
-	defer func() { p.precedence.isReached = false }()
+	defer p.precedence.endPass()
 	if !p.precedence.isReached {
 		p.candidates.copyOpenDomains(s.candidates)
 	}
@@ -50,8 +50,7 @@ func (s *Scheduler) choosePreparations(now clock.Instant) {
 	}
 	s.applyPendingHolds()
 	s.resumeParkedPreparations()
-	earlierDomains := p.precedence.awaitedDomains
-	p.releaseAwaitedDomains()
+	p.removeOpenRequests()
 	p.candidates.closeEmptyDomains()
 	p.visitedCount = 0
 	pass, chargedCount := preparationPass{Scheduler: s}, s.wave.trial.Len()
@@ -69,7 +68,7 @@ func (s *Scheduler) choosePreparations(now clock.Instant) {
 	for _, id := range p.proposed {
 		pass.addChosenWatts(id, -1)
 	}
-	s.needsPass = s.needsPass || p.precedence.hasReleasedDomain(earlierDomains)
+	s.needsPass = s.needsPass || p.precedence.withheld.Any()
 	p.visitedCount += len(pass.disabledCells) * tasksPerThrottleItem // the next pass tries them again
 	for _, id := range pass.disabledCells {
 		p.candidates.enableCell(id)
@@ -127,7 +126,10 @@ func (s *preparationPass) tryPower(id region.InstanceID) {
 	for _, domain := range s.plan.GetDomainPath(placement.Machine) {
 		switch s.judgePreparationPower(id, domain) {
 		case powerAwaited:
-			p.precedence.awaitedDomains = append(p.precedence.awaitedDomains, domain)
+			p.precedence.withheld.Clear(uint(domain))
+			fallthrough
+		case powerCapped:
+			p.precedence.requests = append(p.precedence.requests, powerRequest{domain, s.plan.GetService(id).Prepare.Watts})
 			fallthrough
 		case powerBusy:
 			// Smaller preparations of lower ranks would otherwise take each watt as it returns.
@@ -149,7 +151,7 @@ func (s *preparationPass) tryPower(id region.InstanceID) {
 
 func (s *preparationPass) addChosenWatts(id region.InstanceID, sign region.Milliwatts) {
 	for _, domain := range s.plan.GetDomainPath(s.plan.Instances[id].Machine) {
-		s.preparer.addWatts(domain, sign*s.plan.GetService(id).Prepare.Watts, s.mayHang(s.plan.Instances[id].Service))
+		s.addPreparationWatts(domain, sign*s.plan.GetService(id).Prepare.Watts, s.mayHang(s.plan.Instances[id].Service))
 	}
 }
 

@@ -3,6 +3,8 @@ package scheduler
 import (
 	"slices"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"lumen.example/lumen.git/internal/base/region"
 )
 
@@ -10,35 +12,41 @@ import (
 // steady draw, so it is cheapest before run_watts have shrunk the headroom (journal/preparation.md).
 type precedence struct {
 	isReached bool // the present pass has come to such a task
-	// awaitedDomains are those in which a preparation waits for power.
-	awaitedDomains []region.DomainID
+	requests  []powerRequest
+	// withheld has the domains that the present pass has closed for a request, unless that still lacks power.
+	withheld bitset.BitSet
 }
 
-// applyPrecedence closes the awaited domains to the remaining starts of the pass.
+// powerRequest is the next preparation with precedence in a domain.
+type powerRequest struct {
+	domain region.DomainID
+	watts  region.Milliwatts
+}
+
+// applyPrecedence closes the domains with a request to the remaining starts of the pass.
 func (s *Scheduler) applyPrecedence() {
-	p := s.preparer
-	if p.precedence.isReached {
+	p := &s.preparer.precedence
+	if p.isReached {
 		return
 	}
-	p.precedence.isReached = true
-	p.candidates.copyOpenDomains(s.candidates)
-	for _, domain := range p.precedence.awaitedDomains {
-		s.candidates.closeDomain(domain)
+	p.isReached = true
+	s.preparer.candidates.copyOpenDomains(s.candidates)
+	for _, request := range p.requests {
+		if s.candidates.isDomainOpen(request.domain) && !s.exceedsPreparationShare(request) {
+			s.candidates.closeDomain(request.domain)
+			p.withheld.Set(uint(request.domain))
+		}
 	}
 }
 
-// releaseAwaitedDomains forgets those that preparations are about to try again.
-func (p *preparer) releaseAwaitedDomains() {
-	p.precedence.awaitedDomains = slices.DeleteFunc(slices.Clone(p.precedence.awaitedDomains), p.candidates.isDomainOpen)
+// removeOpenRequests removes those that the present pass is about to try again.
+func (p *preparer) removeOpenRequests() {
+	p.precedence.requests = slices.DeleteFunc(p.precedence.requests, func(request powerRequest) bool { return p.candidates.isDomainOpen(request.domain) })
 }
 
-// hasReleasedDomain reports whether one of the earlier awaited domains is no longer so.
-func (p *precedence) hasReleasedDomain(earlier []region.DomainID) bool {
-	slices.Sort(p.awaitedDomains)
-	return slices.ContainsFunc(earlier, func(domain region.DomainID) bool {
-		_, found := slices.BinarySearch(p.awaitedDomains, domain)
-		return !found
-	})
+func (p *precedence) endPass() {
+	p.isReached = false
+	p.withheld.ClearAll()
 }
 
 // hasPrecedence excludes a preparation that draws more than the start, and one of a service whose preparations are mostly overdue.

@@ -45,7 +45,7 @@ func TestPreparationOverlapsTheWaitForDependencies(t *testing.T) {
 	}
 }
 
-// 4,000 starts shrink a headroom of 44 kW to 4 kW. That takes 22 rounds of 100 s, or 10 rounds of preparations and then 22 of 10 s.
+// 4,000 starts shrink a headroom of 44 kW to 4 kW. That takes 22 rounds of 100 s, or 10 rounds of preparations and then 22 of starts, of 50 s each.
 func TestPreparationsPrecedeStartsThatShrinkTheHeadroom(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
@@ -53,7 +53,7 @@ func TestPreparationsPrecedeStartsThatShrinkTheHeadroom(t *testing.T) {
 		hangs                  bool
 		minSeconds, maxSeconds float64
 	}{
-		"equal watts": {"watts: 100", false, 1100, 1450},
+		"equal watts": {"watts: 100", false, 1500, 1850},
 		"more watts":  {"watts: 400", false, 2100, 2600},
 		// Only one round of preparations waits for the timeout.
 		"hung": {"watts: 100", true, 3600, 3600 + 2600},
@@ -61,7 +61,7 @@ func TestPreparationsPrecedeStartsThatShrinkTheHeadroom(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			files := formatOneDomain(44_000, `
   - {name: web, min_ready: 1, start_watts: 100, run_watts: 10, start_estimate: 100s, machines: `+repeatMachines("m1, m2", 2000)+`,
-     prepare: {estimate: 90s, timeout: 1h, `+test.prepare+`}}`)
+     prepare: {estimate: 50s, timeout: 1h, `+test.prepare+`}}`)
 			config := files.loadConfig(t)
 			for index := 0; test.hangs && index < len(config.Scenario.Starts[0]); index++ {
 				config.Scenario.Starts[0][index].PrepareDuration = scenario.Never
