@@ -55,10 +55,7 @@ func newIdealSchedule(layout *topology.Topology, actual *scenario.Scenario) *ide
 	s := &idealSchedule{
 		Analysis: Analysis{Startable: make([]bool, len(layout.ServiceOf)), Reachable: make([]bool, len(layout.Services))},
 		layout:   layout, actual: actual,
-		firstReboot:   slices.Repeat([]time.Duration{never}, len(layout.Machines)),
-		instanceReady: make([]time.Duration, len(layout.ServiceOf)),
-		serviceReady:  make([]time.Duration, len(layout.Services)),
-		serviceFailed: make([]time.Duration, len(layout.Services)),
+		firstReboot: slices.Repeat([]time.Duration{never}, len(layout.Machines)),
 	}
 	for _, fault := range actual.Faults {
 		if fault.Action == scenario.PowerCut {
@@ -72,14 +69,22 @@ func newIdealSchedule(layout *topology.Topology, actual *scenario.Scenario) *ide
 		s.markStartable(service)
 	}
 	s.subtractPreparations()
+	s.computeEarliestTimes()
+	return s
+}
+
+// computeEarliestTimes sets the times and raises Bound. It writes to no slice that a copy of s shares.
+func (s *idealSchedule) computeEarliestTimes() {
+	serviceCount := len(s.layout.Services)
+	s.instanceReady, s.replacements.counts = make([]time.Duration, len(s.layout.ServiceOf)), make([]int, serviceCount)
+	s.serviceReady, s.serviceFailed = make([]time.Duration, serviceCount), make([]time.Duration, serviceCount)
 	s.scheduleServices()
-	for _, service := range layout.Order {
+	for _, service := range s.layout.Order {
 		if s.Reachable[service] {
 			s.Bound = max(s.Bound, s.serviceReady[service])
 		}
 	}
 	s.Bound = s.raiseToServingRank(s.Bound, s.instanceReady)
-	return s
 }
 
 // raiseToServingRank returns the time at which 99% of the startable instances are ready according to

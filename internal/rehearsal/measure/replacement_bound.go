@@ -34,7 +34,7 @@ func (s *idealSchedule) prepareReplacements() {
 	majorityTime := selectSmallest(slices.Clone(s.actual.Boot), len(s.actual.Boot)/2+1)
 	s.replacements = idealReplacements{
 		silenceEnd: addTimes(majorityTime, getReplaceAfter(s.layout)), hasFault: make([]bool, len(s.actual.Boot)),
-		starts: map[region.ServiceID]scenario.Start{}, counts: make([]int, len(s.layout.Services)),
+		starts: map[region.ServiceID]scenario.Start{},
 	}
 	for _, fault := range s.actual.Faults {
 		for _, machine := range fault.ListMachines(s.layout.Manifest) {

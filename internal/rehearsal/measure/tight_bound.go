@@ -48,6 +48,16 @@ func (g *goal) countOmissions(deadline time.Duration) int {
 }
 
 func (s *idealSchedule) computeBounds() Bounds {
+	extended := *s
+	extended.layout = s.layout.AddUnbreakableEdges()
+	if extended.layout != s.layout {
+		extended.computeEarliestTimes()
+	}
+	serving, priority0 := extended.computeTightBounds()
+	return Bounds{new(ToSeconds(s.Bound)), serving, priority0}
+}
+
+func (s *idealSchedule) computeTightBounds() (servingSeconds, priority0Seconds *float64) {
 	spans, exposure := s.computeSpans(), s.findFaultExposure()
 	serving := s.newGoal(spans, func(region.ServiceID) bool { return true })
 	serving.needsInstances, serving.slackCount = true, s.countSlack()
@@ -63,7 +73,7 @@ func (s *idealSchedule) computeBounds() Bounds {
 	slices.Sort(serving.lateTimes)
 	priority0 := s.newGoal(spans, func(id region.ServiceID) bool { return s.layout.Services[id].Priority == 0 })
 	pools := s.listPools(exposure)
-	return Bounds{new(ToSeconds(s.Bound)), tightenBound(serving, pools), tightenBound(priority0, pools)}
+	return tightenBound(serving, pools), tightenBound(priority0, pools)
 }
 
 // computeSpans returns, by reachable service, the least time from its first launch to min_ready.

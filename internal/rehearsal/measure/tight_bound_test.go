@@ -39,6 +39,10 @@ func TestTightBoundsAreCloseToKnownOptima(t *testing.T) {
 		{"light preparation", `{name: a, start_watts: 50, prepare: {watts: 20}, machines: ` + repeatMachine("m2", 20) + `}`, "", 14 * 15, 0, 0.97},
 		{"heavy preparation", `{name: a, start_watts: 50, prepare: {watts: 100}, machines: ` + repeatMachine("m2", 20) + `}`, "", 300, 0, 0.97},
 		{"prepared machine limit", `{name: a, machines: [m3, m3], prepare: {}}, {name: b, machines: [m3]}`, "", 90, 0, 1},
+		{"unbreakable edge", `{name: a, machines: [m1], depends_on: [{service: c, kind: soft}]}, {name: b, machines: [m1], depends_on: [a]},
+			{name: c, machines: [m1], depends_on: [a, {service: b, kind: soft}]}`, "", 90, 0, 1},
+		{"breakable edge", `{name: a, machines: [m1], depends_on: [{service: c, kind: soft}], soft_timeout: 1s}, {name: b, machines: [m1], depends_on: [a]},
+			{name: c, machines: [m1], depends_on: [{service: b, kind: soft}]}`, "", 61, 0, 0.97},
 		{"shortage", `{name: a, start_watts: 60, run_watts: 60, machines: [m2, m2]}`, "", 0, 0, 1},
 	} {
 		t.Run(test.name, func(t *testing.T) {
