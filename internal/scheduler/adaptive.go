@@ -177,8 +177,16 @@ func (r *adaptiveRanker) appendTasks(id region.ServiceID) {
 		appendTask(task{keptCount: int32(predicted.surplusCount)}, score{finalTier, predicted.startSeconds})
 	}
 	if predicted.surplusCount > 0 || predicted.finalCount > 0 {
-		appendTask(task{}, score{surplusTier, -predicted.costSeconds})
+		appendTask(task{}, r.scoreSurplus(predicted))
 	}
+}
+
+// scoreSurplus prefers cheap starts, which make up for stragglers, until nothing else is left. Long ones then decide complete_seconds.
+func (r *adaptiveRanker) scoreSurplus(predicted *serviceForecast) score {
+	if r.forecast.drainSeconds < 1 {
+		return score{surplusTier, predicted.startSeconds}
+	}
+	return score{surplusTier, -predicted.costSeconds}
 }
 
 func (r *adaptiveRanker) scoreBulk(predicted *serviceForecast, isQuota bool) score {

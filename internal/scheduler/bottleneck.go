@@ -11,7 +11,7 @@ import (
 
 const (
 	// congestionRatio is the fraction of the longest drain time from which a resource is congested too.
-	congestionRatio = 0.8
+	congestionRatio = 0.6
 	// minHeadroomRatio keeps the drain time finite where the steady draw exceeds the capacity.
 	minHeadroomRatio = 0.02
 	// machineQuantile selects the machine that represents max_starts; serving does not wait for the slowest.

@@ -9,7 +9,6 @@ import (
 
 // journal/start-order.md has the measurements behind these values.
 const (
-
 	// surplusRatio is the fraction of all instances that starts last. Serving needs all but 1%, and the
 	// difference is left to stragglers.
 	surplusRatio = 0.009
@@ -19,9 +18,9 @@ const (
 	tailFactor = 2.5
 	// The surplus has no start longer than maxSurplusRatio of the whole drain time. The slowest of its thousands of
 	// instances takes several times the mean, and decides complete_seconds.
-	maxSurplusRatio = 1.0 / 15
+	maxSurplusRatio = 1.0 / 25
 	// completeWeight is what a second of complete_seconds counts against one of serving_seconds.
-	completeWeight = 0.15
+	completeWeight = 0.25
 )
 
 // selectLastStarts takes the surplus and the final starts out of the bulk.
