@@ -193,9 +193,11 @@ func (r *adaptiveRanker) scoreBulk(predicted *serviceForecast, isQuota bool) sco
 	switch {
 	case slackFactor*predicted.wholeSeconds > r.forecast.drainSeconds:
 		return score{longTier, predicted.wholeSeconds}
+	case r.scheduler.bottleneck.kind == machineResource && stragglerFactor*predicted.startSeconds > r.forecast.drainSeconds+lateRatio*r.forecast.totalSeconds:
+		return score{longTier, predicted.wholeSeconds}
 	case r.scheduler.bottleneck.kind == machineResource:
 		// Shortest first leaves the fewest instances on the most loaded machines.
-		return score{fillTier, -predicted.startSeconds}
+		return score{fillTier, machineOrder * predicted.startSeconds}
 	case r.scheduler.bottleneck.kind == dependencyResource:
 		return score{fillTier, predicted.wholeSeconds}
 	case isQuota:

@@ -26,7 +26,9 @@ const (
 // selectLastStarts takes the surplus and the final starts out of the bulk.
 func (f *forecast) selectLastStarts(s *Scheduler) {
 	headroom := f.updateCosts()
-	headroom += f.selectSurplus(s, headroom)
+	if machineSurplus {
+		headroom += f.selectSurplus(s, headroom)
+	}
 	if s.bottleneck.kind == domainResource {
 		f.selectFinalStarts(headroom)
 	}
