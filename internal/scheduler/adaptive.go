@@ -168,11 +168,7 @@ func (r *adaptiveRanker) appendTasks(id region.ServiceID) {
 	} else {
 		appendTask(task{activeLimit: quota}, urgent)
 	}
-	keptCount := predicted.finalCount + predicted.surplusCount
-	if r.scheduler.bottleneck.kind == machineResource { // the machines outside the pool have queues too
-		keptCount *= float64(r.scheduler.services[id].idleCount) / max(1, predicted.pendingCount)
-	}
-	appendTask(task{keptCount: int32(keptCount)}, r.scoreBulk(predicted, false))
+	appendTask(task{keptCount: int32(predicted.finalCount + predicted.surplusCount)}, r.scoreBulk(predicted, false))
 	if predicted.finalCount > 0 {
 		appendTask(task{keptCount: int32(predicted.surplusCount)}, score{finalTier, predicted.startSeconds})
 	}
@@ -193,11 +189,9 @@ func (r *adaptiveRanker) scoreBulk(predicted *serviceForecast, isQuota bool) sco
 	switch {
 	case slackFactor*predicted.wholeSeconds > r.forecast.drainSeconds:
 		return score{longTier, predicted.wholeSeconds}
-	case r.scheduler.bottleneck.kind == machineResource && stragglerFactor*predicted.startSeconds > r.forecast.drainSeconds+lateRatio*r.forecast.totalSeconds:
-		return score{longTier, predicted.wholeSeconds}
 	case r.scheduler.bottleneck.kind == machineResource:
 		// Shortest first leaves the fewest instances on the most loaded machines.
-		return score{fillTier, machineOrder * predicted.startSeconds}
+		return score{fillTier, -predicted.startSeconds}
 	case r.scheduler.bottleneck.kind == dependencyResource:
 		return score{fillTier, predicted.wholeSeconds}
 	case isQuota:

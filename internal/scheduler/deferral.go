@@ -33,6 +33,9 @@ func (t *throttle) getDeadline() clock.Instant {
 	return t.nextTime
 }
 
+// instanceWeight is the cost of restoring and trying a deferred instance, in tries of a cell.
+const instanceWeight = 5
+
 // deferrals holds what a pass rejected without closing its domain.
 type deferrals struct {
 	throttle
@@ -57,7 +60,7 @@ func (s *Scheduler) deferInstance(id region.InstanceID) {
 
 func (s *Scheduler) restoreDeferrals(now clock.Instant) {
 	deferred := &s.wave.deferrals
-	if !deferred.takeTurn(now, len(deferred.cells)+len(deferred.instances)) {
+	if !deferred.takeTurn(now, len(deferred.cells)+instanceWeight*len(deferred.instances)) {
 		return
 	}
 	for _, id := range deferred.cells {

@@ -80,7 +80,7 @@ func (f *forecast) update(s *Scheduler) {
 	}
 	f.totalSeconds = bias * s.bottleneck.drainSeconds
 	f.selectLastStarts(s)
-	f.updateDrainSeconds(s.bottleneck.kind)
+	f.updateDrainSeconds()
 }
 
 func (f *forecast) updateDemand(s *Scheduler, id region.ServiceID, bias float64) {
@@ -139,7 +139,7 @@ func (f *forecast) updateChains(s *Scheduler, id region.ServiceID) {
 }
 
 // updateDrainSeconds passes the quotas and the bulks through the bottleneck by descending yield.
-func (f *forecast) updateDrainSeconds(kind resourceKind) {
+func (f *forecast) updateDrainSeconds() {
 	type part struct {
 		demand
 		yield float64
@@ -150,9 +150,6 @@ func (f *forecast) updateDrainSeconds(kind resourceKind) {
 		quotaYield, bulkCount := predicted.chainYield, predicted.countBulk()
 		if predicted.isSmall {
 			quotaYield = predicted.single.getYield()
-		}
-		if kind == machineResource { // each machine has a surplus of its own size, or none
-			bulkCount += predicted.surplusCount
 		}
 		if predicted.quotaCount > 0 {
 			parts = append(parts, part{predicted.single.scale(predicted.quotaCount), quotaYield})

@@ -23,12 +23,13 @@ const (
 	completeWeight = 0.25
 )
 
-// selectLastStarts takes the surplus and the final starts out of the bulk.
+// selectLastStarts takes the surplus and the final starts out of the bulk. Machines need neither, since each leaves its longest starts to the end.
 func (f *forecast) selectLastStarts(s *Scheduler) {
-	headroom := f.updateCosts()
-	if machineSurplus {
-		headroom += f.selectSurplus(s, headroom)
+	if s.bottleneck.kind == machineResource {
+		return
 	}
+	headroom := f.updateCosts()
+	headroom += f.selectSurplus(s, headroom)
 	if s.bottleneck.kind == domainResource {
 		f.selectFinalStarts(headroom)
 	}

@@ -27,14 +27,6 @@ func (s *preparedService) getRank() uint32 {
 func (p *preparer) rankTasks(compiled *plan.Plan) {
 	services := slices.DeleteFunc(sortByRemainingPath(compiled), func(id region.ServiceID) bool { return !compiled.Services[id].Prepare.IsDeclared })
 	p.tasks = make([]preparationTask, 2*len(services))
-	if preparesShortest > 0 {
-		services = sortByScore(services, func(id region.ServiceID) score {
-			if len(compiled.Services[id].Instances) < int(preparesShortest) {
-				return score{}
-			}
-			return score{1, -compiled.Services[id].StartEstimate.Seconds()}
-		})
-	}
 	for index, id := range services {
 		p.services[id] = preparedService{quota: int32(computeQuota(compiled, id)), quotaRank: uint32(index), bulkRank: uint32(len(services) + index)}
 		p.tasks[index], p.tasks[len(services)+index] = preparationTask{id, true}, preparationTask{id, false}
