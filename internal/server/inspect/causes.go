@@ -175,7 +175,7 @@ func (d *Diagnosis) isDelayedAbnormally(edge plan.Edge) bool {
 	if !edge.MachineScope {
 		return d.blockers[d.services[edge.To].blocker].isAbnormal()
 	}
-	return slices.ContainsFunc(d.plan.Services[edge.To].Instances, func(id region.InstanceID) bool { return d.blockers[d.instanceBlockers[id]].isAbnormal() })
+	return slices.ContainsFunc(d.plan.Services[edge.To].Instances, func(id region.InstanceID) bool { return d.blockers[d.getInstanceBlocker(id)].isAbnormal() })
 }
 
 func (d *Diagnosis) describeOutage(found *blocker, name string) (string, []client.Remedy) {

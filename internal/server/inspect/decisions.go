@@ -38,7 +38,6 @@ type decisionSet struct {
 	list        []*decision
 	byKey       map[decisionKey]*decision
 	undecidable []region.ServiceID
-	deadBuffer  []region.InstanceID // of addDecisions
 }
 
 func (s *decisionSet) addService(key decisionKey, service region.ServiceID) *decision {
@@ -96,24 +95,19 @@ func (d *Diagnosis) collectDecisions() (decisions []*decision, stalled []region.
 	return set.list, append(stalled, set.undecidable...)
 }
 
+func isDead(check instanceCheck) bool { return check.isOverdue && check.getOwnObstacle().isOutage() }
+
 // addDecisions prefers what loses nothing: a fence that permits a replacement, then a lower min_ready, and only then a move without the data.
 func (d *Diagnosis) addDecisions(set *decisionSet, id region.ServiceID) {
 	service := &d.plan.Services[id]
-	dead, brokenCount := set.deadBuffer[:0], 0
-	for instance, check := range d.scanChecks(id) {
-		if own := check.getOwnObstacle(); own.isOverdue && own.isOutage() {
-			dead = append(dead, instance)
-		} else if own.isOverdue {
-			brokenCount++
-		}
-	}
-	set.deadBuffer = dead
-	liveCount := len(service.Instances) - len(dead) + d.state.CountWorkingReplacements(id)
+	deadCount := d.services[id].countInstances(isDead)
+	liveCount := len(service.Instances) - deadCount + d.state.CountWorkingReplacements(id)
 	missingCount := d.state.GetMinReady(id) - liveCount
 	if missingCount <= 0 {
 		return
 	}
-	kind := client.DecisionMove
+	brokenCount := d.services[id].countInstances(func(check instanceCheck) bool { return check.getOwnObstacle().isOverdue }) - deadCount
+	kind, dead := client.DecisionMove, d.listInstances(id, isDead)
 	var unfenced []region.InstanceID
 	if service.GetLossPolicy() == manifest.ReplaceAfterFence && d.services[id].replacement == nil {
 		unfenced = d.listUnfenced(dead)
@@ -130,7 +124,7 @@ func (d *Diagnosis) addDecisions(set *decisionSet, id region.ServiceID) {
 	bySubject := map[uint64]*decision{}
 	for _, instance := range dead[:min(len(dead), missingCount)] {
 		// A dark domain has millions of instances, and this key hashes several times as fast as a decisionKey.
-		subject := getOutageTarget(d.getOutage(instance))
+		subject := getOutageTarget(d.getOutage(id, instance))
 		key := uint64(subject.Kind)<<32 | uint64(subject.ID)
 		found := bySubject[key]
 		if found == nil {
@@ -141,12 +135,12 @@ func (d *Diagnosis) addDecisions(set *decisionSet, id region.ServiceID) {
 	}
 }
 
-// getOutage takes an instance of a decision. The check of a declared one is closer in memory than its machine.
-func (d *Diagnosis) getOutage(id region.InstanceID) obstacle {
+// getOutage takes an instance of a decision. The group of a declared one is closer in memory than its machine.
+func (d *Diagnosis) getOutage(service region.ServiceID, id region.InstanceID) obstacle {
 	if id.IsReplacement() {
 		return d.machines[d.state.GetPlacement(id).Machine].outage
 	}
-	return d.instanceChecks[id].getOwnObstacle()
+	return d.services[service].getGroup(d.groupNumbers[id]).getOwnObstacle()
 }
 
 // listUnfenced returns, for each of dead that has one, the instance or replacement on a silent machine whose fence permits the next replacement.
@@ -173,7 +167,7 @@ func (d *Diagnosis) describeDecision(found *decision) client.Decision {
 		return described
 	}
 	needed := d.plan.FormatInstance(found.instances[0]) + formatPart(len(found.instances)-1, "more")
-	outage := d.getOutage(found.instances[0])
+	outage := d.getOutage(found.services[0], found.instances[0])
 	if found.kind == client.DecisionFence {
 		described.Summary = formatText("%s %s is dark, and what must not run twice is replaced only after a fence: %s", described.Subject.Kind, name, needed)
 		described.Remedy = d.newFenceRemedy(outage)

@@ -28,12 +28,11 @@ type Diagnosis struct {
 
 	blockers []blocker // the first stands for no obstacle
 	// blockerIndexes is indexed by severity, then by subject.
-	blockerIndexes   [2 * obstacleKindCount][]blockerIndex
-	blockerCounts    []blockerCount // parallel to blockers
-	instanceChecks   []instanceCheck
-	instanceBlockers []blockerIndex
-	services         []serviceWait
-	foundBuffer      []blockerIndex // of diagnoseInstances
+	blockerIndexes [2 * obstacleKindCount][]blockerIndex
+	blockerCounts  []blockerCount // parallel to blockers
+	groupNumbers   []groupNumber  // by instance
+	services       []serviceWait
+	foundBuffer    []blockerIndex // of diagnoseGroups
 
 	getPrediction   func() *forecast.Prediction
 	getProgress     func() *client.Progress
@@ -79,6 +78,7 @@ type serviceWait struct {
 	closedEdges    []plan.Edge
 	localEdges     []*plan.Edge
 	localWaits     []localWait // in the order of the instances
+	groups         []instanceGroup
 	groupRejection ledger.Rejection
 	missingCount   int // as from countMissing
 
@@ -105,7 +105,7 @@ func diagnoseInShards(capture *Capture, shards [][]region.ServiceID) *Diagnosis 
 	d.getDestinations, d.getCycles = sync.OnceValue(d.sortDestinations), sync.OnceValue(d.findCycles)
 	parallel.Run(d.takeCensus, d.summarizeMachines, func() {
 		d.cycles, d.services = newCycleIndex(compiled), make([]serviceWait, len(compiled.Services))
-		d.instanceChecks, d.instanceBlockers = make([]instanceCheck, len(compiled.Instances)), make([]blockerIndex, len(compiled.Instances))
+		d.groupNumbers = make([]groupNumber, len(compiled.Instances))
 	})
 	d.completeMachines()
 	d.checkInstances()
@@ -149,11 +149,11 @@ func (d *Diagnosis) diagnoseRefusal(id region.ServiceID) {
 	index := d.internBlocker(obstacle{cycle, true, uint32(d.cycles.findRepresentative(id))}, 0)
 	for _, instance := range d.plan.Services[id].Instances {
 		if !d.state.ReadySet().IsReady(instance) {
-			d.instanceBlockers[instance] = index
+			d.groupNumbers[instance] = 1
 			d.blockers[index].instanceCount++
 		}
 	}
-	d.services[id].blocker = index
+	d.services[id].blocker, d.services[id].groups = index, []instanceGroup{{blocker: index}}
 	d.blockers[index].serviceCount++
 }
 
@@ -172,16 +172,14 @@ func (d *Diagnosis) diagnoseService(id region.ServiceID) {
 		edge := &result.closedEdges[index]
 		result.gate = d.chooseWorse(result.gate, wait{blocker: d.services[edge.To].blocker, edge: edge}, service.Instances[0])
 	}
-	found := d.diagnoseInstances(id)
+	found := d.diagnoseGroups(result)
 	result.blocker = d.chooseServiceBlocker(found, result.missingCount)
 	for _, index := range found {
 		count := &d.blockerCounts[index]
 		count.total, count.current = count.total+count.current, 0
 	}
 	if result.blocker != 0 {
-		result.instance = service.Instances[slices.IndexFunc(service.Instances, func(instance region.InstanceID) bool {
-			return d.instanceBlockers[instance] == result.blocker
-		})]
+		result.instance = result.groups[slices.IndexFunc(result.groups, func(group instanceGroup) bool { return group.blocker == result.blocker })].first
 		d.attachGroupMembers(id)
 		if service.GetLossPolicy() != manifest.ReplaceNever {
 			d.diagnoseReplacements(id)
@@ -190,34 +188,25 @@ func (d *Diagnosis) diagnoseService(id region.ServiceID) {
 	}
 }
 
-// diagnoseInstances sets the instanceBlockers of a service and their current counts. It returns each of them once, in
-// a slice that the next call overwrites.
-func (d *Diagnosis) diagnoseInstances(id region.ServiceID) []blockerIndex {
-	service := &d.services[id]
-	localWaits := d.resolveLocalWaits(service.localWaits)
-	var previous instanceCheck // most instances repeat it, and so its blocker
-	var previousBlocker blockerIndex
-	for instance, check := range d.scanChecks(id) {
-		localCount := 0
-		for localCount < len(localWaits) && localWaits[localCount].instance == instance {
-			localCount++
-		}
-		if localCount > 0 {
-			d.instanceBlockers[instance], localWaits = d.findWait(instance, service, localWaits[:localCount]).blocker, localWaits[localCount:]
-			continue
-		}
-		if check != previous {
-			previous, previousBlocker = check, d.findWait(instance, service, nil).blocker
-		}
-		d.instanceBlockers[instance] = previousBlocker
-	}
-	found := d.foundBuffer[:0]
-	for _, instance := range d.plan.Services[id].Instances {
-		if index := d.instanceBlockers[instance]; index != 0 {
-			if d.blockerCounts[index].current == 0 {
-				found = append(found, index)
+// diagnoseGroups sets the blockers of a service's groups, and their current counts. It returns each of those
+// blockers once, in a slice that the next call overwrites.
+func (d *Diagnosis) diagnoseGroups(service *serviceWait) []blockerIndex {
+	localWaits, found := d.resolveLocalWaits(service.localWaits), d.foundBuffer[:0]
+	for groups := range slices.Chunk(service.groups, rowsPerPrefetch) {
+		d.prefetchBlockerIndexes(groups)
+		for i := range groups {
+			group, localCount := &groups[i], 0
+			for localCount < len(localWaits) && localWaits[localCount].instance == group.first {
+				localCount++
 			}
-			d.blockerCounts[index].current++
+			group.blocker, localWaits = d.findWait(group.first, group.instanceCheck, service, localWaits[:localCount]).blocker, localWaits[localCount:]
+		}
+		for i := range groups {
+			count := &d.blockerCounts[groups[i].blocker]
+			if count.current == 0 {
+				found = append(found, groups[i].blocker)
+			}
+			count.current += groups[i].count
 		}
 	}
 	service.localWaits, d.foundBuffer = nil, found
@@ -247,23 +236,23 @@ func (d *Diagnosis) chooseServiceBlocker(found []blockerIndex, missingCount int)
 	return chosen
 }
 
-// attachGroupMembers moves the members that could start, were it not for the others, to the group's blocker.
+// attachGroupMembers moves the members that could start, were it not for the others, to the blocker of their start_together service.
 func (d *Diagnosis) attachGroupMembers(id region.ServiceID) {
 	if d.state.CountMissingMembers(id) == 0 {
 		return
 	}
-	for _, instance := range d.plan.Services[id].Instances {
-		if own := &d.blockers[d.instanceBlockers[instance]]; own.kind == nextWave {
-			own.instanceCount--
-			d.instanceBlockers[instance] = d.services[id].blocker
-			d.blockers[d.services[id].blocker].instanceCount++
+	service := &d.services[id]
+	for i := range service.groups {
+		if members := &service.groups[i]; d.blockers[members.blocker].kind == nextWave {
+			d.blockers[members.blocker].instanceCount -= int(members.count)
+			members.blocker = service.blocker
+			d.blockers[members.blocker].instanceCount += int(members.count)
 		}
 	}
 }
 
 // findWait returns the most serious obstacle of an instance of service, which must be admitted and not ready.
-func (d *Diagnosis) findWait(id region.InstanceID, service *serviceWait, localWaits []localWait) wait {
-	check := d.instanceChecks[id]
+func (d *Diagnosis) findWait(id region.InstanceID, check instanceCheck, service *serviceWait, localWaits []localWait) wait {
 	own := check.getOwnObstacle()
 	worst := wait{blocker: d.internBlocker(own, id)}
 	if check.flags&ignoresDependencies != 0 {

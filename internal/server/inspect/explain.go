@@ -33,7 +33,7 @@ func (d *Diagnosis) Explain(name string) (*client.Explanation, error) {
 		Instances: d.getTally(subject).InstanceCounts, Chain: []client.Cause{},
 	}
 	var causes []subjectBlocker
-	parallel.Run(func() { causes = d.groupInstances(subject) }, func() {
+	parallel.Run(func() { causes = d.listSubjectBlockers(subject) }, func() {
 		explanation.Notes = slices.Concat(d.listReplacementNotes(subject), d.listPreparationNotes(subject), d.listCallerNotes(subject), d.listNotes(subject))
 	})
 	var root *blocker
@@ -69,10 +69,10 @@ type subjectBlocker struct {
 	waitingInstance region.InstanceID
 }
 
-func (d *Diagnosis) groupInstances(subject target.Target) (causes []subjectBlocker) {
+func (d *Diagnosis) listSubjectBlockers(subject target.Target) (causes []subjectBlocker) {
 	positions := make([]int, len(d.blockers)) // 1 plus the index in causes
 	for id := range d.scanInstances(subject) {
-		index := d.instanceBlockers[id]
+		index := d.getInstanceBlocker(id)
 		if index == 0 {
 			continue
 		}
@@ -116,9 +116,10 @@ func (d *Diagnosis) traceInstance(id region.InstanceID) (edges []plan.Edge, root
 		if d.plan.Services[service].Admission != plan.Admitted {
 			return d.traceService(service)
 		}
-		localWaits := d.resolveLocalWaits(d.appendLocalWaits(nil, id, &d.services[service]))
-		switch found := d.findWait(id, &d.services[service], localWaits); {
-		case found.blocker != d.instanceBlockers[id]: // it waits for another member of its group
+		result := &d.services[service]
+		localWaits := d.resolveLocalWaits(d.appendLocalWaits(nil, id, result))
+		switch found := d.findWait(id, result.getGroup(d.groupNumbers[id]).instanceCheck, result, localWaits); {
+		case found.blocker != d.getInstanceBlocker(id): // it waits for another member of its group
 			id = d.services[service].instance
 		case found.edge == nil:
 			root = new(d.blockers[found.blocker])

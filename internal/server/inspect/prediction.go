@@ -15,7 +15,7 @@ func (d *Diagnosis) buildForecastInput() forecast.Input {
 		State: d.state, Starts: d.capture.services, StartSamples: d.capture.startSamples, GetAge: d.getAge,
 		// A slow start or a late machine may still finish, and the forecast judges when.
 		IsExcluded: func(id region.InstanceID) bool {
-			found := keys[d.instanceBlockers[id]]
+			found := keys[d.getInstanceBlocker(id)]
 			return found.kind >= failingProbe && (found.isOverdue || found.kind == crashLoop || found.isOrder()) || found.kind == replaced ||
 				found.isOutage() && d.services[d.plan.Instances[id].Service].replacement != nil
 		},

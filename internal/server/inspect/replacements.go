@@ -103,8 +103,14 @@ type replacementSupply struct {
 	hasSilent        bool
 }
 
-// divideSupply ends once missingCount instances are viable, since no replacement is needed then.
-func (d *Diagnosis) divideSupply(id region.ServiceID, missingCount int) (supply replacementSupply) {
+func isViable(check instanceCheck) bool {
+	own := check.getOwnObstacle()
+	return !own.isOutage() && own.kind != crashLoop && own.kind != slowStart && (own.kind != replaced || own.isOverdue)
+}
+
+func isToBeReplaced(check instanceCheck) bool { return check.flags&expectsReplacement != 0 }
+
+func (d *Diagnosis) divideSupply(id region.ServiceID) (supply replacementSupply) {
 	isCovered := map[region.InstanceID]bool{}
 	for _, replacement := range d.state.ListServiceReplacements(id) {
 		switch state := d.classifyReplacement(replacement); {
@@ -118,20 +124,9 @@ func (d *Diagnosis) divideSupply(id region.ServiceID, missingCount int) (supply 
 			isCovered[replacement.Original()] = true
 		}
 	}
-	for instance, check := range d.scanChecks(id) {
-		if len(supply.viable) >= missingCount {
-			break
-		}
-		switch own := check.getOwnObstacle(); {
-		case own.isOutage():
-			supply.hasSilent = true
-			if check.flags&expectsReplacement != 0 && !isCovered[instance] {
-				supply.due = append(supply.due, instance)
-			}
-		case own.kind != crashLoop && own.kind != slowStart && (own.kind != replaced || own.isOverdue):
-			supply.viable = append(supply.viable, instance)
-		}
-	}
+	supply.viable = d.listInstances(id, isViable)
+	supply.due = slices.DeleteFunc(d.listInstances(id, isToBeReplaced), func(instance region.InstanceID) bool { return isCovered[instance] })
+	supply.hasSilent = d.services[id].countInstances(func(check instanceCheck) bool { return check.getOwnObstacle().isOutage() }) > 0
 	return supply
 }
 
@@ -165,11 +160,12 @@ func (d *Diagnosis) getSecondsToReplacement(id region.InstanceID) float64 {
 // diagnoseReplacements follows the diagnosis of the declared instances of a service below min_ready. It changes the
 // service's blocker if those do not suffice, and a replacement exists, is due or has been tried.
 func (d *Diagnosis) diagnoseReplacements(id region.ServiceID) {
-	missingCount := d.state.GetMinReady(id) - d.state.ReadySet().CountReady(id)
-	result, supply := &d.services[id], d.divideSupply(id, missingCount)
-	if len(supply.viable) >= missingCount {
+	result := &d.services[id]
+	missingCount := result.missingCount
+	if result.countInstances(isViable) >= missingCount || result.countInstances(isToBeReplaced)+len(d.state.ListServiceReplacements(id)) == 0 {
 		return
 	}
+	supply := d.divideSupply(id)
 	found := d.findReplacementWait(id, &supply, missingCount-len(supply.viable))
 	if found == nil {
 		return
@@ -183,11 +179,11 @@ func (d *Diagnosis) diagnoseReplacements(id region.ServiceID) {
 		result.blocker = result.gate.blocker
 	}
 	slices.SortStableFunc(supply.viable, func(a, b region.InstanceID) int {
-		return cmp.Compare(d.blockers[d.instanceBlockers[a]].getSeverity(), d.blockers[d.instanceBlockers[b]].getSeverity())
+		return cmp.Compare(d.blockers[d.getInstanceBlocker(a)].getSeverity(), d.blockers[d.getInstanceBlocker(b)].getSeverity())
 	})
 	if neededCount := min(len(supply.viable), missingCount-len(supply.working)); neededCount > 0 {
-		if last := supply.viable[neededCount-1]; isWorse(d.instanceBlockers[last]) {
-			result.blocker, result.instance, result.isBehindReplacement = d.instanceBlockers[last], last, false
+		if last := supply.viable[neededCount-1]; isWorse(d.getInstanceBlocker(last)) {
+			result.blocker, result.instance, result.isBehindReplacement = d.getInstanceBlocker(last), last, false
 		}
 	}
 }

@@ -99,7 +99,7 @@ func (d *Diagnosis) markMachines(subject target.Target) []bool {
 // lists that are valid until its next.
 func (d *Diagnosis) splitInstances(subject target.Target) []iter.Seq[[]region.InstanceID] {
 	if subject.Kind != target.Domain && subject.Kind != target.Region {
-		return []iter.Seq[[]region.InstanceID]{slices.Chunk(slices.Collect(d.scanInstances(subject)), checksPerPrefetch)}
+		return []iter.Seq[[]region.InstanceID]{slices.Chunk(slices.Collect(d.scanInstances(subject)), rowsPerPrefetch)}
 	}
 	isMember := d.markMachines(subject)
 	return column.Map(d.shards, func(services []region.ServiceID) iter.Seq[[]region.InstanceID] {

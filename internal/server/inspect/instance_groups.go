@@ -1,11 +1,9 @@
 package inspect
 
 import (
-	"iter"
 	"runtime"
 	"slices"
 
-	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/parallel"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
@@ -14,27 +12,26 @@ import (
 )
 
 const (
-	// checksPerPrefetch keeps the prefetched rows within the first-level cache.
-	checksPerPrefetch = 512
-	// maxCachedBlockers is the number of blockers whose entries in blockerIndexes stay in a core's cache.
-	maxCachedBlockers = 30_000
+	// rowsPerPrefetch keeps the prefetched rows within the first-level cache.
+	rowsPerPrefetch = 512
+	// groupCacheSize is above the number of leaf domains of the largest region, each of which may be an obstacle.
+	groupCacheSize = 4096
 )
 
 type checkFlags uint8
 
 const (
-	// isNotReady is set in every check but the zero one of a ready instance.
-	isNotReady checkFlags = 1 << iota
 	// isAboutCapacity means that the instance has no obstacle of its own, and that the check holds its findCapacityObstacle.
-	isAboutCapacity
+	isAboutCapacity checkFlags = 1 << iota
 	// ignoresDependencies means that the instance runs already, or is under an order.
 	ignoresDependencies
 	// expectsReplacement is the result of isReplacementExpected.
 	expectsReplacement
+	// hasLocalWaits means that serviceWait.localWaits has the instance, which then shares its group with no other.
+	hasLocalWaits
 )
 
-// instanceCheck is the part of an instance's diagnosis that needs no other service's. Workers compute it in parallel, so
-// the one pass that must follow the order of dependencies reads 8 adjacent bytes for each instance.
+// instanceCheck is the part of an instance's diagnosis that needs no other service's.
 type instanceCheck struct {
 	// These are the fields of an obstacle, whose padding holds the flags.
 	kind      obstacleKind
@@ -53,11 +50,49 @@ func (c instanceCheck) getOwnObstacle() obstacle {
 	return c.getObstacle()
 }
 
+// instanceGroup stands for instances of one service that are not ready and have the same check, and so the same blocker.
+// Workers form the groups in parallel. The one pass that must follow the order of dependencies then visits no instance.
+type instanceGroup struct {
+	instanceCheck
+	first   region.InstanceID
+	count   int32
+	blocker blockerIndex
+}
+
+// groupNumber is 1 plus an index into serviceWait.groups, or 0 for an instance that is ready or removed.
+type groupNumber uint32
+
+// groupBuilder collects the groups of one service at a time, in the order of their first instances.
+type groupBuilder struct {
+	groups []instanceGroup
+	// recentIndexes is a cache, by a hash of the check. A collision only makes two groups of one.
+	recentIndexes [groupCacheSize]uint32
+}
+
+func (b *groupBuilder) addInstance(id region.InstanceID, check instanceCheck) groupNumber {
+	index := &b.recentIndexes[(check.subject+uint32(check.getObstacle().getSeverity())*1021+uint32(check.flags)*251)%groupCacheSize]
+	if int(*index) >= len(b.groups) || b.groups[*index].instanceCheck != check || check.flags&hasLocalWaits != 0 {
+		*index, b.groups = uint32(len(b.groups)), append(b.groups, instanceGroup{instanceCheck: check, first: id})
+	}
+	b.groups[*index].count++
+	return groupNumber(*index + 1)
+}
+
+func (s *serviceWait) getGroup(number groupNumber) *instanceGroup { return &s.groups[number-1] }
+
+// getInstanceBlocker returns 0 for an instance that is ready or removed.
+func (d *Diagnosis) getInstanceBlocker(id region.InstanceID) blockerIndex {
+	if d.groupNumbers[id] == 0 {
+		return 0
+	}
+	return d.services[d.plan.Instances[id].Service].getGroup(d.groupNumbers[id]).blocker
+}
+
 func (d *Diagnosis) isComplete(id region.ServiceID) bool {
 	return d.byService[id].Ready == len(d.plan.Services[id].Instances)
 }
 
-// checkInstances fills instanceChecks for the admitted services.
+// checkInstances forms the groups of the admitted services.
 func (d *Diagnosis) checkInstances() {
 	// checkGroup modifies the state, so it cannot run beside the workers.
 	for id := range region.ServiceID(len(d.services)) {
@@ -66,9 +101,10 @@ func (d *Diagnosis) checkInstances() {
 		}
 	}
 	parallel.Map(d.shards, func(services []region.ServiceID) struct{} {
+		var builder groupBuilder
 		for _, id := range services {
 			if d.plan.Services[id].Admission == plan.Admitted && !d.isComplete(id) {
-				d.checkService(id)
+				d.checkService(id, &builder)
 			}
 		}
 		return struct{}{}
@@ -80,7 +116,7 @@ func (d *Diagnosis) hasBlocker(id region.ServiceID) bool {
 	return d.countMissing(id) > 0 && !d.isComplete(id) || len(d.plan.Services[id].Instances) == 0
 }
 
-func (d *Diagnosis) checkService(id region.ServiceID) {
+func (d *Diagnosis) checkService(id region.ServiceID, builder *groupBuilder) {
 	service, result := &d.plan.Services[id], &d.services[id]
 	for _, edgeID := range service.Dependencies {
 		switch edge := &d.plan.Edges[edgeID]; {
@@ -97,19 +133,22 @@ func (d *Diagnosis) checkService(id region.ServiceID) {
 	isReplaceable := service.GetLossPolicy() != manifest.ReplaceNever
 	for instance := range ledger.PrefetchMachines(d.state, service.Instances, d.machines) {
 		if !d.state.ReadySet().IsReady(instance) {
-			d.instanceChecks[instance] = d.checkInstance(instance, result, isReplaceable)
+			d.groupNumbers[instance] = builder.addInstance(instance, d.checkInstance(instance, result, isReplaceable))
 		}
 	}
+	result.groups, builder.groups = slices.Clone(builder.groups), builder.groups[:0]
 }
 
 func (d *Diagnosis) checkInstance(id region.InstanceID, service *serviceWait, isReplaceable bool) instanceCheck {
 	machine := d.plan.Instances[id].Machine
-	found, flags, isConfirmed := d.findOwnObstacle(id), isNotReady, d.state.ReadySet().IsConfirmed(machine)
+	found, flags, isConfirmed := d.findOwnObstacle(id), checkFlags(0), d.state.ReadySet().IsConfirmed(machine)
 	switch {
 	case isConfirmed && d.state.GetInstance(id).Phase.IsOpen() || found.isOrder():
 		flags |= ignoresDependencies
 	case isConfirmed && len(service.localEdges) > 0:
-		service.localWaits = d.appendLocalWaits(service.localWaits, id, service)
+		if waits := d.appendLocalWaits(service.localWaits, id, service); len(waits) > len(service.localWaits) {
+			service.localWaits, flags = waits, flags|hasLocalWaits
+		}
 	case isReplaceable && found.isOutage() && d.isReplacementExpected(id, found):
 		flags |= expectsReplacement
 	}
@@ -144,37 +183,44 @@ func (d *Diagnosis) appendLocalWaits(waits []localWait, id region.InstanceID, se
 // resolveLocalWaits needs the diagnoses of the dependencies. In a loop of its own, its cache misses overlap.
 func (d *Diagnosis) resolveLocalWaits(waits []localWait) []localWait {
 	for index := range waits {
-		waits[index].blocker = d.instanceBlockers[waits[index].dependency]
+		waits[index].blocker = d.getInstanceBlocker(waits[index].dependency)
 	}
 	return waits
 }
 
-// prefetchChecks also loads the entries in blockerIndexes while those are many, as when each dark machine has one.
-func (d *Diagnosis) prefetchChecks(instances []region.InstanceID) {
-	column.Prefetch(d.instanceChecks, instances)
-	if len(d.blockers) <= maxCachedBlockers {
-		return
-	}
+// prefetchBlockerIndexes matters while machines boot: each dark one is then a blocker, and has a group in many services.
+func (d *Diagnosis) prefetchBlockerIndexes(groups []instanceGroup) {
 	var loaded blockerIndex
-	for _, id := range instances {
-		check := d.instanceChecks[id]
-		if indexes := d.blockerIndexes[check.getObstacle().getSeverity()]; int(check.subject) < len(indexes) {
-			loaded |= indexes[check.subject]
+	for i := range groups {
+		if indexes := d.blockerIndexes[groups[i].getObstacle().getSeverity()]; int(groups[i].subject) < len(indexes) {
+			loaded |= indexes[groups[i].subject]
 		}
 	}
 	runtime.KeepAlive(loaded)
 }
 
-// scanChecks yields the instances of an admitted service that are not ready.
-func (d *Diagnosis) scanChecks(id region.ServiceID) iter.Seq2[region.InstanceID, instanceCheck] {
-	return func(yield func(region.InstanceID, instanceCheck) bool) {
-		for chunk := range slices.Chunk(d.plan.Services[id].Instances, checksPerPrefetch) {
-			d.prefetchChecks(chunk)
-			for _, instance := range chunk {
-				if check := d.instanceChecks[instance]; check.flags != 0 && !yield(instance, check) {
-					return
-				}
-			}
+// countInstances returns how many instances of the service are not ready, and have a check that matches.
+func (s *serviceWait) countInstances(matches func(instanceCheck) bool) (count int) {
+	for i := range s.groups {
+		if matches(s.groups[i].instanceCheck) {
+			count += int(s.groups[i].count)
 		}
 	}
+	return count
+}
+
+// listInstances returns the instances that serviceWait.countInstances counts.
+func (d *Diagnosis) listInstances(id region.ServiceID, matches func(instanceCheck) bool) []region.InstanceID {
+	service := &d.services[id]
+	count := service.countInstances(matches)
+	listed := make([]region.InstanceID, 0, count)
+	for _, instance := range d.plan.Services[id].Instances {
+		if len(listed) == count {
+			break
+		}
+		if number := d.groupNumbers[instance]; number != 0 && matches(service.getGroup(number).instanceCheck) {
+			listed = append(listed, instance)
+		}
+	}
+	return listed
 }
