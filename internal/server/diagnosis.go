@@ -59,7 +59,7 @@ func (p *process) getDiagnosis() datedDiagnosis {
 	capture, raft := inspect.NewCapture(instanceCount), p.node.GetStatus()
 	p.withReplica(func(now clock.Instant, replica *Replica) {
 		state := replica.Coordinator().State()
-		capture.Fill(now, replica.GetLedgerTime(now), state, replica.Coordinator().Scheduler(), replica.timeline)
+		capture.Fill(now, replica.GetLedgerTime(now), state, replica.Coordinator().Scheduler(), replica.tracker)
 		*latest = datedDiagnosis{captureTime: now, wasProven: replica.hasRecentProof(now)}
 		if latest.wasProven {
 			latest.contactTime = now

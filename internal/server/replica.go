@@ -47,7 +47,7 @@ type Replica struct {
 	coordinator *coordinator.Coordinator
 	source      *ledgerSource
 	publisher   *feed.Publisher
-	timeline    *inspect.Timeline
+	tracker     *inspect.ProgressTracker
 
 	term          region.Term
 	lag           lagMeter
@@ -82,7 +82,7 @@ func (r *Replica) replaceState(now clock.Instant, state *ledger.State) {
 	r.coordinator, r.source = coordinator.New(now, state, r.config.Coordinator), newLedgerSource(state)
 	r.followLedgerTime(now, true)
 	r.config.Recording.NoteSnapshot()
-	r.timeline = inspect.NewTimeline(now, state, r.config.Coordinator.Scheduler.Speed)
+	r.tracker = inspect.NewProgressTracker(now, state, r.config.Coordinator.Scheduler.Speed)
 	r.publisher.SetSource(r.source, true)
 	r.publishPlanStatus()
 }
@@ -120,7 +120,7 @@ func (r *Replica) applyEntry(now clock.Instant, entry consensus.Committed) error
 		func() { r.coordinator.ObserveEntry(now, batch, changes) },
 		func() {
 			r.config.Recording.RecordEntry(r.coordinator.State(), batch, changes)
-			r.timeline.Observe(now, r.coordinator.State(), changes)
+			r.tracker.Observe(now, r.coordinator.State(), changes)
 		})
 	r.followLedgerTime(now, changes.TermStarted)
 	if changes.TermStarted {

@@ -47,10 +47,10 @@ func simulateAnswers(b *testing.B) (answers map[string]any) {
 	}
 	config, recorder := simulation.NewConfig(declared, played), recording.NewRecorder(recording.Config{Directory: b.TempDir()})
 	var leader *coordinator.Coordinator
-	var observed *inspect.Timeline
+	var observed *inspect.ProgressTracker
 	config.ObserveEntry = func(now clock.Instant, current *coordinator.Coordinator, changes *ledger.Changes) {
 		if leader = current; observed == nil {
-			observed = inspect.NewTimeline(0, leader.State(), 1)
+			observed = inspect.NewProgressTracker(0, leader.State(), 1)
 		}
 		observed.Observe(now, leader.State(), changes)
 		recorder.RecordEntry(leader.State(), &ledger.Batch{}, changes)

@@ -9,10 +9,10 @@ import (
 	"lumen.example/lumen.git/internal/plan/target"
 )
 
-// findCallerObstacle takes a gated instance whose dependencies are ready. Its supervisor may still be starting.
-func (d *Diagnosis) findCallerObstacle(id region.InstanceID) obstacle {
+// findCallerBlocker takes a gated instance whose dependencies are ready. Its supervisor may still be starting.
+func (d *Diagnosis) findCallerBlocker(id region.InstanceID) blockerKey {
 	placement := d.plan.Instances[id]
-	return obstacle{noCaller, d.hasMachineStopped(placement.Machine), uint32(placement.Service)}
+	return blockerKey{noCaller, d.hasMachineStopped(placement.Machine), uint32(placement.Service)}
 }
 
 func (d *Diagnosis) describeMissingCaller(found *blocker, name string) (string, []client.Remedy) {
@@ -20,11 +20,11 @@ func (d *Diagnosis) describeMissingCaller(found *blocker, name string) (string, 
 	if !found.isOverdue {
 		return summary, nil
 	}
-	return summary + "; look at its pod, unit or task", []client.Remedy{newApplyRemedy("importing the placement again, if it has moved or was retired", "update the placement of "+name)}
+	return summary + "; look at its pod, unit or task", []client.Remedy{newApplySuggestion("importing the placement again, if it has moved or was retired", "update the placement of "+name)}
 }
 
-// newExitRemedy is how a start ends that Lumen may be unable to stop.
-func (d *Diagnosis) newExitRemedy(id region.InstanceID) client.Remedy {
+// newExitSuggestion is how a start ends that Lumen may be unable to stop.
+func (d *Diagnosis) newExitSuggestion(id region.InstanceID) client.Remedy {
 	return client.Remedy{
 		Command:   "lumen wait " + d.plan.GetService(id.Original()).Name + " --id ID --exited",
 		Condition: "on " + d.plan.Machines[d.state.GetPlacement(id).Machine].Name + ", with the name of its pod or unit, once that has ended there",
@@ -69,7 +69,7 @@ func (d *Diagnosis) describeUnplannedCaller(machine region.MachineID, caller led
 	return client.Cause{
 		Kind: client.CauseUnplannedCaller, Subject: d.describeSubject(target.Machine, uint32(machine)),
 		Summary:  formatText("%s waits on %s to start %s; %s", terminal.EscapeLine(caller.ID), d.plan.Machines[machine].Name, terminal.EscapeLine(caller.Service), reason),
-		Remedies: []client.Remedy{newApplyRemedy("importing the placement again; it also starts at the handover", "add a waiting caller")},
+		Remedies: []client.Remedy{newApplySuggestion("importing the placement again; it also starts at the handover", "add a waiting caller")},
 	}
 }
 

@@ -34,13 +34,13 @@ func NewCapture(instanceCount int) *Capture {
 	return c
 }
 
-// Fill copies a ledger whose present time is ledgerTime, with its scheduler and timeline.
-func (c *Capture) Fill(now clock.Instant, ledgerTime time.Duration, state *ledger.State, planner *scheduler.Scheduler, timeline *Timeline) {
-	c.now, c.elapsed = timeline.getTick(now), timeline.speed.ToScenario(ledgerTime-state.FindPresentStart().Time)
+// Fill copies a ledger whose present time is ledgerTime, with its scheduler and tracker.
+func (c *Capture) Fill(now clock.Instant, ledgerTime time.Duration, state *ledger.State, planner *scheduler.Scheduler, tracker *ProgressTracker) {
+	c.now, c.elapsed = tracker.getTick(now), tracker.speed.ToScenario(ledgerTime-state.FindPresentStart().Time)
 	c.ledger, c.reservations = state.Clone(c.buffer), planner.CaptureReservations()
 	c.losses = planner.CaptureLosses(now)
-	instances := append(c.instances[:0], timeline.instances...)
-	c.times = timeline.times
+	instances := append(c.instances[:0], tracker.instances...)
+	c.times = tracker.times
 	c.instances, c.machines = instances, slices.Clone(c.machines)
 	c.replacements = maps.Clone(c.replacements)
 	c.services, c.startSamples = slices.Clone(c.services), slices.Clone(c.startSamples)

@@ -12,14 +12,14 @@ import (
 	"lumen.example/lumen.git/internal/plan/target"
 )
 
-// causeRule turns one kind of obstacle into a client.Cause.
+// causeRule turns one kind of blocker into a client.Cause.
 type causeRule struct {
 	kind     client.CauseKind
 	subject  target.Kind
-	describe func(d *Diagnosis, found *blocker, name string) (summary string, remedies []client.Remedy)
+	describe func(d *Diagnosis, found *blocker, name string) (summary string, suggestions []client.Remedy)
 }
 
-var causeRules = [obstacleKindCount]causeRule{
+var causeRules = [blockerKindCount]causeRule{
 	nextWave:            {client.CauseReservation, target.Region, (*Diagnosis).describeNextWave},
 	unheard:             {client.CauseUnheard, target.Region, describeAs("grants wait until the leader has heard every confirmed machine again")},
 	noCaller:            {client.CauseNoCaller, target.Service, (*Diagnosis).describeMissingCaller},
@@ -82,7 +82,7 @@ func (d *Diagnosis) describeNextWave(found *blocker, _ string) (string, []client
 		return "starts queue behind others that rank higher", nil
 	}
 	return "the scheduler holds the remaining capacity for a start_together group, or back from slow services" + d.nameSlowHolder(&d.region),
-		d.listSlowHolderRemedies(&d.region)
+		d.listSlowHolderSuggestions(&d.region)
 }
 
 func (d *Diagnosis) describeStarting(found *blocker, name string) (string, []client.Remedy) {
@@ -107,7 +107,7 @@ func (d *Diagnosis) describeLimit(found *blocker, name string) (string, []client
 	if !found.isOverdue {
 		return summary, nil
 	}
-	return summary + d.nameSlowHolder(sum), append(d.listSlowHolderRemedies(sum), newApplyRemedy("raising the limit", "raise a start limit of "+name))
+	return summary + d.nameSlowHolder(sum), append(d.listSlowHolderSuggestions(sum), newApplySuggestion("raising the limit", "raise a start limit of "+name))
 }
 
 func (d *Diagnosis) nameSlowHolder(sum *tally) string {
@@ -124,7 +124,7 @@ func (d *Diagnosis) describeReservation(found *blocker, name string) (string, []
 		summary += ", such as those of " + terminal.FormatQuantity(count, "instance") + " on silent machines"
 		summary += formatText(", until they have been silent for replace_after %v", d.plan.ReplaceAfter)
 	}
-	return summary, []client.Remedy{d.newBudgetRemedy(domain, found.instance)}
+	return summary, []client.Remedy{d.newBudgetSuggestion(domain, found.instance)}
 }
 
 func (d *Diagnosis) describeBudget(found *blocker, name string) (string, []client.Remedy) {
@@ -135,15 +135,15 @@ func (d *Diagnosis) describeBudget(found *blocker, name string) (string, []clien
 	if !found.isOverdue {
 		return summary, nil
 	}
-	return summary + d.nameSlowHolder(sum), append(d.listSlowHolderRemedies(sum), d.newBudgetRemedy(domain, found.instance))
+	return summary + d.nameSlowHolder(sum), append(d.listSlowHolderSuggestions(sum), d.newBudgetSuggestion(domain, found.instance))
 }
 
 func (d *Diagnosis) describeShortage(found *blocker, name string) (string, []client.Remedy) {
 	domain := region.DomainID(found.subject)
-	lostPower, remedies := d.describeLostPower(domain)
+	lostPower, suggestions := d.describeLostPower(domain)
 	return formatText("the budget of %s is too low: it is %v W, and all its instances need %v W%s",
 			name, d.state.GetBudget(domain).Watts(), d.getSufficientBudget(domain).Watts(), lostPower),
-		append(remedies, d.newBudgetRemedy(domain, found.instance))
+		append(suggestions, d.newBudgetSuggestion(domain, found.instance))
 }
 
 func (d *Diagnosis) describeStrandedPower(found *blocker, name string) (string, []client.Remedy) {
@@ -152,23 +152,23 @@ func (d *Diagnosis) describeStrandedPower(found *blocker, name string) (string, 
 	return formatText("silent machines hold %v W of the %v W budget of %s, and %s needs %v W; %s holds %v W",
 			sum.strandedWatts.Watts(), d.state.GetBudget(domain).Watts(), name, d.plan.FormatInstance(found.instance),
 			d.plan.GetService(found.instance).StartWatts.Watts(), d.plan.Machines[sum.strandedMachine].Name, sum.maxStrandedWatts.Watts()),
-		[]client.Remedy{d.newFenceRemedy(d.findOutage(sum.strandedMachine)), d.newBudgetRemedy(domain, found.instance)}
+		[]client.Remedy{d.newFenceSuggestion(d.findOutage(sum.strandedMachine)), d.newBudgetSuggestion(domain, found.instance)}
 }
 
-func (d *Diagnosis) describeSoftDependency(found *blocker, name string) (summary string, remedies []client.Remedy) {
+func (d *Diagnosis) describeSoftDependency(found *blocker, name string) (summary string, suggestions []client.Remedy) {
 	service := &d.plan.Services[found.subject]
 	for _, id := range service.Dependencies {
 		edge := d.plan.Edges[id]
-		if !edge.Soft || !d.isEdgeInForce(id) || !d.isDelayedAbnormally(edge) || len(remedies) == maxRemedies {
+		if !edge.Soft || !d.isEdgeInForce(id) || !d.isDelayedAbnormally(edge) || len(suggestions) == maxSuggestions {
 			continue
 		}
 		dependency := d.plan.Services[edge.To].Name
-		if remedies == nil {
+		if suggestions == nil {
 			summary = formatText("%s waits up to soft_timeout %v for %s, which is held up", name, service.SoftTimeout, dependency)
 		}
-		remedies = append(remedies, newWaiveRemedy(name, dependency))
+		suggestions = append(suggestions, newWaiveSuggestion(name, dependency))
 	}
-	return summary, remedies
+	return summary, suggestions
 }
 
 func (d *Diagnosis) isDelayedAbnormally(edge plan.Edge) bool {
@@ -190,12 +190,12 @@ func (d *Diagnosis) describeOutage(found *blocker, name string) (string, []clien
 	if found.kind == darkMachine && d.isFenced(found) {
 		summary += ", and is fenced"
 	}
-	needed := d.listNeededInstances(found.obstacle)
+	needed := d.listNeededInstances(found.blockerKey)
 	if len(needed) > 0 {
 		service := d.plan.Instances[needed[0]].Service
 		summary += formatText("; that keeps %s below min_ready %d", d.plan.Services[service].Name, d.state.GetMinReady(service))
 	}
-	return summary, d.listOutageRemedies(found, needed)
+	return summary, d.listOutageSuggestions(found, needed)
 }
 
 func (d *Diagnosis) describeSlowStart(found *blocker, _ string) (string, []client.Remedy) {
@@ -210,12 +210,12 @@ func (d *Diagnosis) describeSlowStart(found *blocker, _ string) (string, []clien
 			summary += "; it may need " + d.plan.FormatInstance(service.Instances[index]) + ", which is not running"
 		}
 	}
-	return summary, d.listRestartRemedies(found.instance, "if it hangs; a slow start may be replaying a log")
+	return summary, d.listRestartSuggestions(found.instance, "if it hangs; a slow start may be replaying a log")
 }
 
 func (d *Diagnosis) describeFailingProbe(found *blocker, _ string) (string, []client.Remedy) {
 	return formatText("%s runs, but its probes fail (for %s)", d.locateInstance(found.instance), formatSeconds(d.getAge(found.instance))),
-		d.listRestartRemedies(found.instance, "to restart it")
+		d.listRestartSuggestions(found.instance, "to restart it")
 }
 
 func (d *Diagnosis) describeCrashLoop(found *blocker, name string) (string, []client.Remedy) {
@@ -225,23 +225,23 @@ func (d *Diagnosis) describeCrashLoop(found *blocker, name string) (string, []cl
 	}
 	failures := terminal.FormatQuantity(int(d.state.GetInstance(found.instance).Failures), "attempt")
 	return formatText("%s has failed %s in a row, %s", d.locateInstance(found.instance), failures, outlook), []client.Remedy{
-		newRemedy("after fixing the cause of the failures", "the cause is fixed", "retry", "service/"+name), d.newLogsRemedy(found.instance),
+		newSuggestion("after fixing the cause of the failures", "the cause is fixed", "retry", "service/"+name), d.newLogsSuggestion(found.instance),
 	}
 }
 
 func (d *Diagnosis) describeHeldPort(found *blocker, name string) (string, []client.Remedy) {
 	return "a removed instance of " + name + " still runs on the port of " + d.locateInstance(found.instance),
-		[]client.Remedy{newRemedy("to stop all removed instances", "free the port", "apply", "MANIFEST", "--stop-removed")}
+		[]client.Remedy{newSuggestion("to stop all removed instances", "free the port", "apply", "MANIFEST", "--stop-removed")}
 }
 
 func (*Diagnosis) describeNoInstances(_ *blocker, name string) (string, []client.Remedy) {
-	return name + " has no declared instance", []client.Remedy{newApplyRemedy("placing an instance of "+name, "place "+name)}
+	return name + " has no declared instance", []client.Remedy{newApplySuggestion("placing an instance of "+name, "place "+name)}
 }
 
 func (d *Diagnosis) describeRefusal(found *blocker, name string) (string, []client.Remedy) {
-	remedy := newApplyRemedy("making an edge of the cycle soft", "resolve the cycle of "+name)
-	remedy.Condition += "; lumen check lists those that suffice"
-	return "a cycle of hard dependencies is refused: " + d.cycles.formatCycle(d.cycles.findRefusedCycle(region.ServiceID(found.subject))), []client.Remedy{remedy}
+	suggestion := newApplySuggestion("making an edge of the cycle soft", "resolve the cycle of "+name)
+	suggestion.Condition += "; lumen check lists those that suffice"
+	return "a cycle of hard dependencies is refused: " + d.cycles.formatCycle(d.cycles.findRefusedCycle(region.ServiceID(found.subject))), []client.Remedy{suggestion}
 }
 
 func (d *Diagnosis) locateInstance(id region.InstanceID) string {

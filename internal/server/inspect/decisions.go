@@ -95,7 +95,7 @@ func (d *Diagnosis) collectDecisions() (decisions []*decision, stalled []region.
 	return set.list, append(stalled, set.undecidable...)
 }
 
-func isDead(check instanceCheck) bool { return check.isOverdue && check.getOwnObstacle().isOutage() }
+func isDead(check instanceCheck) bool { return check.isOverdue && check.getOwnKey().isOutage() }
 
 // addDecisions prefers what loses nothing: a fence that permits a replacement, then a lower min_ready, and only then a move without the data.
 func (d *Diagnosis) addDecisions(set *decisionSet, id region.ServiceID) {
@@ -106,7 +106,7 @@ func (d *Diagnosis) addDecisions(set *decisionSet, id region.ServiceID) {
 	if missingCount <= 0 {
 		return
 	}
-	brokenCount := d.services[id].countInstances(func(check instanceCheck) bool { return check.getOwnObstacle().isOverdue }) - deadCount
+	brokenCount := d.services[id].countInstances(func(check instanceCheck) bool { return check.getOwnKey().isOverdue }) - deadCount
 	kind, dead := client.DecisionMove, d.listInstances(id, isDead)
 	var unfenced []region.InstanceID
 	if service.GetLossPolicy() == manifest.ReplaceAfterFence && d.services[id].replacement == nil {
@@ -136,11 +136,11 @@ func (d *Diagnosis) addDecisions(set *decisionSet, id region.ServiceID) {
 }
 
 // getOutage takes an instance of a decision. The group of a declared one is closer in memory than its machine.
-func (d *Diagnosis) getOutage(service region.ServiceID, id region.InstanceID) obstacle {
+func (d *Diagnosis) getOutage(service region.ServiceID, id region.InstanceID) blockerKey {
 	if id.IsReplacement() {
 		return d.machines[d.state.GetPlacement(id).Machine].outage
 	}
-	return d.services[service].getGroup(d.groupNumbers[id]).getOwnObstacle()
+	return d.services[service].getGroup(d.groupNumbers[id]).getOwnKey()
 }
 
 // listUnfenced returns, for each of dead that has one, the instance or replacement on a silent machine whose fence permits the next replacement.
@@ -162,7 +162,7 @@ func (d *Diagnosis) describeDecision(found *decision) client.Decision {
 		id := found.services[0]
 		described.Summary = formatText("%s has min_ready %d, and only %d of its %d instances can start",
 			name, d.state.GetMinReady(id), found.minReady, len(d.plan.Services[id].Instances))
-		described.Remedy = newRemedy("if "+terminal.FormatQuantity(found.minReady, "instance")+" of "+name+" can serve its dependents",
+		described.Remedy = newSuggestion("if "+terminal.FormatQuantity(found.minReady, "instance")+" of "+name+" can serve its dependents",
 			"its other machines are lost", "min-ready", name, strconv.Itoa(found.minReady))
 		return described
 	}
@@ -170,29 +170,29 @@ func (d *Diagnosis) describeDecision(found *decision) client.Decision {
 	outage := d.getOutage(found.services[0], found.instances[0])
 	if found.kind == client.DecisionFence {
 		described.Summary = formatText("%s %s is dark, and what must not run twice is replaced only after a fence: %s", described.Subject.Kind, name, needed)
-		described.Remedy = d.newFenceRemedy(outage)
+		described.Remedy = d.newFenceSuggestion(outage)
 		return described
 	}
 	described.Summary = formatText("%s %s is dark, and min_ready needs instances that are on it: %s", described.Subject.Kind, name, needed)
-	described.Remedy = d.newMoveRemedy(outage, found.instances)
+	described.Remedy = d.newMoveSuggestion(outage, found.instances)
 	return described
 }
 
-// newMoveRemedy moves only what is needed, since the data of the others may yet return. It begins with the fence that the move requires.
-func (d *Diagnosis) newMoveRemedy(outage obstacle, needed []region.InstanceID) client.Remedy {
+// newMoveSuggestion moves only what is needed, since the data of the others may yet return. It begins with the fence that the move requires.
+func (d *Diagnosis) newMoveSuggestion(outage blockerKey, needed []region.InstanceID) client.Remedy {
 	subject := getOutageTarget(outage)
 	name, arguments := subject.GetName(d.plan), []string{"move", subject.Format(d.plan), "--needed"}
 	moved := subject.ListInstances(d.plan)
 	if len(needed) == 1 {
 		arguments, moved = []string{"move", d.plan.FormatInstance(needed[0])}, slices.Values(needed)
 	}
-	remedy := newRemedy("if "+name+" cannot be powered on; local data stays behind", name+" is dark", arguments...)
+	suggestion := newSuggestion("if "+name+" cannot be powered on; local data stays behind", name+" is dark", arguments...)
 	for id := range moved {
 		if d.state.MayRun(id) {
-			remedy.Command = d.newFenceRemedy(outage).Command + " && " + remedy.Command
-			remedy.Condition = "only after checking that " + name + " is powered off, and if it cannot be powered on; local data stays behind"
+			suggestion.Command = d.newFenceSuggestion(outage).Command + " && " + suggestion.Command
+			suggestion.Condition = "only after checking that " + name + " is powered off, and if it cannot be powered on; local data stays behind"
 			break
 		}
 	}
-	return remedy
+	return suggestion
 }

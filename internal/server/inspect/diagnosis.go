@@ -23,12 +23,12 @@ type Diagnosis struct {
 	cycles  *cycleIndex
 	draws   *ledger.DrawReader
 	shards  [][]region.ServiceID // one for each worker of a pass over all instances
-	census
+	regionSummary
 	machines []machineSummary
 
-	blockers []blocker // the first stands for no obstacle
+	blockers []blocker // the first stands for no blocker
 	// blockerIndexes is indexed by severity, then by subject.
-	blockerIndexes [2 * obstacleKindCount][]blockerIndex
+	blockerIndexes [2 * blockerKindCount][]blockerIndex
 	blockerCounts  []blockerCount // parallel to blockers
 	groupNumbers   []groupNumber  // by instance
 	services       []serviceWait
@@ -42,10 +42,10 @@ type Diagnosis struct {
 
 type blockerIndex int32
 
-// blocker is an obstacle with the work that waits behind it.
+// blocker is a root cause with the work that waits behind it.
 type blocker struct {
-	obstacle
-	// instance is one that the obstacle delays directly, unless the kind is cycle or noInstances.
+	blockerKey
+	// instance is one that the blocker delays directly, unless the kind is cycle or noInstances.
 	instance                    region.InstanceID
 	serviceCount, instanceCount int
 	isStall                     bool
@@ -103,7 +103,7 @@ func diagnoseInShards(capture *Capture, shards [][]region.ServiceID) *Diagnosis 
 	}
 	d.getPrediction, d.getProgress = sync.OnceValue(d.predictRecovery), sync.OnceValue(d.summarizeProgress)
 	d.getDestinations, d.getCycles = sync.OnceValue(d.sortDestinations), sync.OnceValue(d.findCycles)
-	parallel.Run(d.takeCensus, d.summarizeMachines, func() {
+	parallel.Run(d.summarizeRegion, d.summarizeMachines, func() {
 		d.cycles, d.services = newCycleIndex(compiled), make([]serviceWait, len(compiled.Services))
 		d.groupNumbers = make([]groupNumber, len(compiled.Instances))
 	})
@@ -127,9 +127,9 @@ func diagnoseInShards(capture *Capture, shards [][]region.ServiceID) *Diagnosis 
 // State returns the ledger that was diagnosed. The caller must not modify it.
 func (d *Diagnosis) State() *ledger.State { return d.state }
 
-// internBlocker modifies the Diagnosis only the first time that it sees an obstacle, which is within Diagnose.
-func (d *Diagnosis) internBlocker(found obstacle, instance region.InstanceID) blockerIndex {
-	if found.kind == noObstacle {
+// internBlocker modifies the Diagnosis only the first time that it sees a blocker, which is within Diagnose.
+func (d *Diagnosis) internBlocker(found blockerKey, instance region.InstanceID) blockerIndex {
+	if found.kind == noBlocker {
 		return 0
 	}
 	indexes := &d.blockerIndexes[found.getSeverity()]
@@ -139,14 +139,14 @@ func (d *Diagnosis) internBlocker(found obstacle, instance region.InstanceID) bl
 	index := &(*indexes)[found.subject]
 	if *index == 0 {
 		*index = blockerIndex(len(d.blockers))
-		d.blockers = append(d.blockers, blocker{obstacle: found, instance: instance})
+		d.blockers = append(d.blockers, blocker{blockerKey: found, instance: instance})
 		d.blockerCounts = append(d.blockerCounts, blockerCount{repairCost: uint8(found.getRepairCost())})
 	}
 	return *index
 }
 
 func (d *Diagnosis) diagnoseRefusal(id region.ServiceID) {
-	index := d.internBlocker(obstacle{cycle, true, uint32(d.cycles.findRepresentative(id))}, 0)
+	index := d.internBlocker(blockerKey{cycle, true, uint32(d.cycles.findRepresentative(id))}, 0)
 	for _, instance := range d.plan.Services[id].Instances {
 		if !d.state.ReadySet().IsReady(instance) {
 			d.groupNumbers[instance] = 1
@@ -161,7 +161,7 @@ func (d *Diagnosis) diagnoseRefusal(id region.ServiceID) {
 func (d *Diagnosis) diagnoseService(id region.ServiceID) {
 	service, result := &d.plan.Services[id], &d.services[id]
 	if len(service.Instances) == 0 {
-		result.blocker = d.internBlocker(obstacle{noInstances, true, uint32(id)}, 0)
+		result.blocker = d.internBlocker(blockerKey{noInstances, true, uint32(id)}, 0)
 		d.blockers[result.blocker].serviceCount++
 		return
 	}
@@ -219,7 +219,7 @@ func (d *Diagnosis) countMissing(id region.ServiceID) int {
 }
 
 // chooseServiceBlocker returns the last of found that missingCount instances need, by repair cost and then by position:
-// min_ready is reached through the instances whose obstacles are the cheapest to remove.
+// min_ready is reached through the instances whose blockers are the cheapest to remove.
 func (d *Diagnosis) chooseServiceBlocker(found []blockerIndex, missingCount int) (chosen blockerIndex) {
 	// There are few distinct costs, and sorting found would take longer than a pass for each.
 	for cost := uint8(0); missingCount > 0 && cost != math.MaxUint8; {
@@ -251,9 +251,9 @@ func (d *Diagnosis) attachGroupMembers(id region.ServiceID) {
 	}
 }
 
-// findWait returns the most serious obstacle of an instance of service, which must be admitted and not ready.
+// findWait returns the most serious blocker of an instance of service, which must be admitted and not ready.
 func (d *Diagnosis) findWait(id region.InstanceID, check instanceCheck, service *serviceWait, localWaits []localWait) wait {
-	own := check.getOwnObstacle()
+	own := check.getOwnKey()
 	worst := wait{blocker: d.internBlocker(own, id)}
 	if check.flags&ignoresDependencies != 0 {
 		return worst
@@ -265,16 +265,16 @@ func (d *Diagnosis) findWait(id region.InstanceID, check instanceCheck, service 
 		worst = d.chooseWorse(worst, wait{local.blocker, service.localEdges[local.edgeIndex], local.dependency}, id)
 	}
 	if worst.blocker == 0 { // so no edge is closed, and the check is about capacity
-		return wait{blocker: d.internBlocker(check.getObstacle(), id)}
+		return wait{blocker: d.internBlocker(check.getKey(), id)}
 	}
 	return worst
 }
 
 // chooseWorse returns the more serious of two waits of instance. other must have an edge. A soft edge
-// passes on no abnormal obstacle, because soft_timeout ends that wait.
+// passes on no abnormal blocker, because soft_timeout ends that wait.
 func (d *Diagnosis) chooseWorse(current, other wait, instance region.InstanceID) wait {
 	if other.edge.Soft && d.blockers[other.blocker].isAbnormal() {
-		other.blocker = d.internBlocker(obstacle{softDependency, false, uint32(other.edge.From)}, instance)
+		other.blocker = d.internBlocker(blockerKey{softDependency, false, uint32(other.edge.From)}, instance)
 	}
 	if d.blockers[other.blocker].getSeverity() > d.blockers[current.blocker].getSeverity() {
 		return other

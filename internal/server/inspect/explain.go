@@ -49,14 +49,14 @@ func (d *Diagnosis) Explain(name string) (*client.Explanation, error) {
 	explanation.Chain = column.Map(edges[:min(len(edges), maxChainLength)], d.describeEdge)
 	described := d.describeBlocker(root).Cause
 	if described.Subject != explanation.Subject || subject.Kind != target.Domain { // else its note has them
-		described.Holders = d.listHolders(root.obstacle)
+		described.Holders = d.listHolders(root.blockerKey)
 	}
 	explanation.Chain, explanation.IsStall = append(explanation.Chain, described), root.isStall
 	if root.kind == cycle { // it was described from the nearest service on the cycle
 		root.subject = uint32(d.cycles.representatives[region.ServiceID(root.subject)])
 	}
 	for _, other := range causes {
-		if other.obstacle != root.obstacle && len(explanation.Others) < maxOtherCauses {
+		if other.blockerKey != root.blockerKey && len(explanation.Others) < maxOtherCauses {
 			explanation.Others = append(explanation.Others, d.describeBlocker(&other.blocker))
 		}
 	}
@@ -144,7 +144,7 @@ func (d *Diagnosis) describeEdge(edge plan.Edge) client.Cause {
 		cause.Summary = formatText("%s needs %s on its own machine", from.Name, to.Name)
 	}
 	if edge.Soft {
-		cause.Kind, cause.Remedies = client.CauseSoftDependency, []client.Remedy{newWaiveRemedy(from.Name, to.Name)}
+		cause.Kind, cause.Remedies = client.CauseSoftDependency, []client.Remedy{newWaiveSuggestion(from.Name, to.Name)}
 		cause.Summary += formatText("; the edge is soft, with soft_timeout %v", from.SoftTimeout)
 	}
 	return cause
@@ -159,7 +159,7 @@ func (d *Diagnosis) listNotes(subject target.Target) []client.Cause {
 	case target.Domain:
 		sum, described := &d.byDomain[subject.ID], d.describeSubject(subject.Kind, subject.ID)
 		return []client.Cause{{
-			Kind: client.CauseBudget, Subject: described, Holders: d.listHolders(obstacle{kind: budget, subject: subject.ID}),
+			Kind: client.CauseBudget, Subject: described, Holders: d.listHolders(blockerKey{kind: budget, subject: subject.ID}),
 			Summary: formatText("%s is charged %v W for idle machines, %v W for starts and warmups, and %v W for instances on silent machines",
 				described.Name, d.state.GetIdleDraw(region.DomainID(subject.ID)).Watts(), sum.startingWatts.Watts(), sum.strandedWatts.Watts()),
 		}}
@@ -174,7 +174,7 @@ func (d *Diagnosis) listMachineNotes(id region.MachineID) []client.Cause {
 	subject := d.describeSubject(target.Machine, uint32(id))
 	if watts := d.byMachine[id].strandedWatts; watts > 0 {
 		return []client.Cause{{
-			Kind: client.CauseStrandedPower, Subject: subject, Remedies: []client.Remedy{d.newFenceRemedy(obstacle{kind: darkMachine, subject: uint32(id)})},
+			Kind: client.CauseStrandedPower, Subject: subject, Remedies: []client.Remedy{d.newFenceSuggestion(blockerKey{kind: darkMachine, subject: uint32(id)})},
 			Summary: formatText("%s stays charged %v W, because a silent machine may still run its instances", subject.Name, watts.Watts()),
 		}}
 	}

@@ -40,7 +40,7 @@ func writeCause(text textWriter, prefix string, cause client.Cause) {
 	for _, holder := range cause.Holders {
 		text.writeLine("    held by %s\t%s\t%s\t%v W", holder.Subject.Target, holder.State, terminal.FormatQuantity(holder.InstanceCount, "instance"), holder.Watts)
 	}
-	text.writeRemedies("    ", cause.Remedies)
+	text.writeSuggestions("    ", cause.Remedies)
 }
 
 func writeDetail(text textWriter, explanation *client.Explanation) {

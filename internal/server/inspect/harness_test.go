@@ -21,12 +21,12 @@ import (
 // observedLeader follows the leader of a simulation as a ledger node follows its own ledger.
 type observedLeader struct {
 	*coordinator.Coordinator
-	timeline *Timeline
-	elapsed  time.Duration
+	tracker *ProgressTracker
+	elapsed time.Duration
 }
 
 func (l *observedLeader) fillCapture(capture *Capture) *Capture {
-	capture.Fill(clock.Instant(l.elapsed), l.elapsed, l.State(), l.Scheduler(), l.timeline)
+	capture.Fill(clock.Instant(l.elapsed), l.elapsed, l.State(), l.Scheduler(), l.tracker)
 	return capture
 }
 
@@ -38,13 +38,13 @@ func runObserved(ctx context.Context, config simulation.Config, visit func(*obse
 	defer cancel()
 	var leader observedLeader
 	config.ObserveEntry = func(now clock.Instant, current *coordinator.Coordinator, changes *ledger.Changes) {
-		if leader.Coordinator = current; leader.timeline == nil {
-			leader.timeline = NewTimeline(0, current.State(), 1)
+		if leader.Coordinator = current; leader.tracker == nil {
+			leader.tracker = NewProgressTracker(0, current.State(), 1)
 		}
-		leader.timeline.Observe(now, current.State(), changes)
+		leader.tracker.Observe(now, current.State(), changes)
 	}
 	config.ReportProgress = func(elapsed time.Duration, _ rehearsal.Progress) {
-		if leader.elapsed = elapsed; leader.timeline != nil && !visit(&leader) {
+		if leader.elapsed = elapsed; leader.tracker != nil && !visit(&leader) {
 			cancel()
 		}
 	}

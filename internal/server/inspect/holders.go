@@ -38,8 +38,8 @@ type holding struct {
 	watts    region.Milliwatts
 }
 
-// listHolders returns nil for an obstacle that is no budget or start limit.
-func (d *Diagnosis) listHolders(found obstacle) []client.Holder {
+// listHolders returns nil for a blocker that is no budget or start limit.
+func (d *Diagnosis) listHolders(found blockerKey) []client.Holder {
 	isStarting := func(id region.InstanceID) bool {
 		return d.state.GetInstance(id).Phase == region.PhaseStarting || d.state.IsPreparing(id)
 	}

@@ -20,27 +20,27 @@ func (d *Diagnosis) listDowntimeHolds() (holds []client.Cause) {
 			return append(holds, client.Cause{Kind: client.CauseDowntime, Subject: d.describeSubject(target.Region, 0),
 				Summary: formatText("%d more instances went down in standby and are held; see lumen doctor", len(held)-i)})
 		}
-		holds = append(holds, d.describeBlocker(&blocker{obstacle: obstacle{kind: downtimeHold, subject: uint32(service)}}).Cause)
+		holds = append(holds, d.describeBlocker(&blocker{blockerKey: blockerKey{kind: downtimeHold, subject: uint32(service)}}).Cause)
 	}
 	return holds
 }
 
-func (d *Diagnosis) describeDowntimeHold(found *blocker, name string) (summary string, remedies []client.Remedy) {
+func (d *Diagnosis) describeDowntimeHold(found *blocker, name string) (summary string, suggestions []client.Remedy) {
 	var locations []string
 	heldCount := 0
 	for _, id := range d.plan.Services[found.subject].Instances {
 		if !d.state.GetInstance(id).IsHeldAfterDowntime() {
 			continue
 		}
-		if heldCount++; heldCount <= maxRemedies {
+		if heldCount++; heldCount <= maxSuggestions {
 			instance := d.plan.FormatInstance(id)
 			locations = append(locations, d.locateInstance(id))
-			remedies = append(remedies, newRemedy("only if nothing has taken over its role", instance+" was not retired", "start", instance))
+			suggestions = append(suggestions, newSuggestion("only if nothing has taken over its role", instance+" was not retired", "start", instance))
 		}
 	}
 	summary = strings.Join(locations, ", ") + formatPart(heldCount-len(locations), "more") +
 		" went down in standby, and may have been retired or failed over, so no recovery starts it"
-	return summary, append(remedies, newApplyRemedy("removing what was retired", "retire instances of "+name))
+	return summary, append(suggestions, newApplySuggestion("removing what was retired", "retire instances of "+name))
 }
 
 func (d *Diagnosis) describePredecessor(found *blocker, _ string) (string, []client.Remedy) {
@@ -48,13 +48,13 @@ func (d *Diagnosis) describePredecessor(found *blocker, _ string) (string, []cli
 	machine := d.plan.Instances[predecessor].Machine
 	summary := formatText("%s starts once the removed %s has ended", d.plan.FormatInstance(found.instance), d.locateInstance(predecessor))
 	if !d.state.ReadySet().IsConfirmed(machine) {
-		return summary + ", and that machine is silent", []client.Remedy{d.newFenceRemedy(obstacle{kind: darkMachine, subject: uint32(machine)})}
+		return summary + ", and that machine is silent", []client.Remedy{d.newFenceSuggestion(blockerKey{kind: darkMachine, subject: uint32(machine)})}
 	}
-	return summary, []client.Remedy{d.newLogsRemedy(predecessor)}
+	return summary, []client.Remedy{d.newLogsSuggestion(predecessor)}
 }
 
-// findPredecessorObstacle takes an instance that awaits its predecessor.
-func (d *Diagnosis) findPredecessorObstacle(id region.InstanceID) obstacle {
+// findPredecessorBlocker takes an instance that awaits its predecessor.
+func (d *Diagnosis) findPredecessorBlocker(id region.InstanceID) blockerKey {
 	isOverdue := d.getAge(id) >= d.plan.GetService(id).StopTimeout.Seconds()+stallSeconds
-	return obstacle{predecessorRuns, isOverdue, uint32(d.plan.Instances[id].Service)}
+	return blockerKey{predecessorRuns, isOverdue, uint32(d.plan.Instances[id].Service)}
 }

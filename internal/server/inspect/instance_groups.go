@@ -14,14 +14,14 @@ import (
 const (
 	// rowsPerPrefetch keeps the prefetched rows within the first-level cache.
 	rowsPerPrefetch = 512
-	// groupCacheSize is above the number of leaf domains of the largest region, each of which may be an obstacle.
+	// groupCacheSize is above the number of leaf domains of the largest region, each of which may be a blocker.
 	groupCacheSize = 4096
 )
 
 type checkFlags uint8
 
 const (
-	// isAboutCapacity means that the instance has no obstacle of its own, and that the check holds its findCapacityObstacle.
+	// isAboutCapacity means that the instance has no blocker of its own, and that the check holds its findCapacityBlocker.
 	isAboutCapacity checkFlags = 1 << iota
 	// ignoresDependencies means that the instance runs already, or is under an order.
 	ignoresDependencies
@@ -33,21 +33,21 @@ const (
 
 // instanceCheck is the part of an instance's diagnosis that needs no other service's.
 type instanceCheck struct {
-	// These are the fields of an obstacle, whose padding holds the flags.
-	kind      obstacleKind
+	// These are the fields of a blockerKey, whose padding holds the flags.
+	kind      blockerKind
 	isOverdue bool
 	flags     checkFlags
 	subject   uint32
 }
 
-func (c instanceCheck) getObstacle() obstacle { return obstacle{c.kind, c.isOverdue, c.subject} }
+func (c instanceCheck) getKey() blockerKey { return blockerKey{c.kind, c.isOverdue, c.subject} }
 
-// getOwnObstacle returns the result of findOwnObstacle.
-func (c instanceCheck) getOwnObstacle() obstacle {
+// getOwnKey returns the result of findOwnBlocker.
+func (c instanceCheck) getOwnKey() blockerKey {
 	if c.flags&isAboutCapacity != 0 {
-		return obstacle{}
+		return blockerKey{}
 	}
-	return c.getObstacle()
+	return c.getKey()
 }
 
 // instanceGroup stands for instances of one service that are not ready and have the same check, and so the same blocker.
@@ -70,7 +70,7 @@ type groupBuilder struct {
 }
 
 func (b *groupBuilder) addInstance(id region.InstanceID, check instanceCheck) groupNumber {
-	index := &b.recentIndexes[(check.subject+uint32(check.getObstacle().getSeverity())*1021+uint32(check.flags)*251)%groupCacheSize]
+	index := &b.recentIndexes[(check.subject+uint32(check.getKey().getSeverity())*1021+uint32(check.flags)*251)%groupCacheSize]
 	if int(*index) >= len(b.groups) || b.groups[*index].instanceCheck != check || check.flags&hasLocalWaits != 0 {
 		*index, b.groups = uint32(len(b.groups)), append(b.groups, instanceGroup{instanceCheck: check, first: id})
 	}
@@ -141,7 +141,7 @@ func (d *Diagnosis) checkService(id region.ServiceID, builder *groupBuilder) {
 
 func (d *Diagnosis) checkInstance(id region.InstanceID, service *serviceWait, isReplaceable bool) instanceCheck {
 	machine := d.plan.Instances[id].Machine
-	found, flags, isConfirmed := d.findOwnObstacle(id), checkFlags(0), d.state.ReadySet().IsConfirmed(machine)
+	found, flags, isConfirmed := d.findOwnBlocker(id), checkFlags(0), d.state.ReadySet().IsConfirmed(machine)
 	switch {
 	case isConfirmed && d.state.GetInstance(id).Phase.IsOpen() || found.isOrder():
 		flags |= ignoresDependencies
@@ -152,8 +152,8 @@ func (d *Diagnosis) checkInstance(id region.InstanceID, service *serviceWait, is
 	case isReplaceable && found.isOutage() && d.isReplacementExpected(id, found):
 		flags |= expectsReplacement
 	}
-	if found.kind == noObstacle && len(service.closedEdges) == 0 {
-		found, flags = d.findCapacityObstacle(id), flags|isAboutCapacity
+	if found.kind == noBlocker && len(service.closedEdges) == 0 {
+		found, flags = d.findCapacityBlocker(id), flags|isAboutCapacity
 	}
 	return instanceCheck{found.kind, found.isOverdue, flags, found.subject}
 }
@@ -192,7 +192,7 @@ func (d *Diagnosis) resolveLocalWaits(waits []localWait) []localWait {
 func (d *Diagnosis) prefetchBlockerIndexes(groups []instanceGroup) {
 	var loaded blockerIndex
 	for i := range groups {
-		if indexes := d.blockerIndexes[groups[i].getObstacle().getSeverity()]; int(groups[i].subject) < len(indexes) {
+		if indexes := d.blockerIndexes[groups[i].getKey().getSeverity()]; int(groups[i].subject) < len(indexes) {
 			loaded |= indexes[groups[i].subject]
 		}
 	}

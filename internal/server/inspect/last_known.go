@@ -17,7 +17,7 @@ func ReduceToLastKnown(progress client.Progress) *client.Progress {
 	progress.Blockers, progress.BlockerCount, progress.StallCount = []client.Blocker{}, 0, 0
 	progress.Decisions, progress.DecisionCount = []client.Decision{}, 0
 	progress.Replacements.DueServices, progress.Replacements.DueSeconds, progress.Replacements.UnplacedServices = 0, 0, 0
-	progress.Holds, progress.Instances.Slow = removeRemedies(progress.Holds), 0
+	progress.Holds, progress.Instances.Slow = removeSuggestions(progress.Holds), 0
 	progress.Unserved = append([]client.UnservedService{}, column.Map(progress.Unserved, func(service client.UnservedService) client.UnservedService {
 		service.Reason = "unknown without a leader"
 		return service
@@ -30,13 +30,13 @@ func ReduceExplanation(explanation *client.Explanation) {
 	counts := formatInstanceCounts(explanation.Instances)
 	explanation.Instances.Slow = 0
 	explanation.Summary = "as last known, " + strings.Replace(explanation.Summary, counts, formatInstanceCounts(explanation.Instances), 1)
-	explanation.Notes = slices.DeleteFunc(removeRemedies(explanation.Notes), func(note client.Cause) bool {
+	explanation.Notes = slices.DeleteFunc(removeSuggestions(explanation.Notes), func(note client.Cause) bool {
 		return note.Kind == client.CauseReplacementDue || note.Kind == client.CauseReplacement // both state times
 	})
 	explanation.IsStall, explanation.Chain, explanation.Others = false, []client.Cause{}, nil
 }
 
-func removeRemedies(causes []client.Cause) []client.Cause {
+func removeSuggestions(causes []client.Cause) []client.Cause {
 	return append([]client.Cause{}, column.Map(causes, func(cause client.Cause) client.Cause {
 		cause.Remedies = nil
 		return cause

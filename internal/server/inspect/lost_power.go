@@ -37,17 +37,17 @@ func (d *Diagnosis) listStayOffHolds() []client.Cause {
 	}
 	isListed := map[target.Target]bool{}
 	for id := range region.MachineID(len(d.plan.Machines)) {
-		if outage := getOutageTarget(d.machines[id].outage); d.state.GetMachine(id).StaysOff && !isListed[outage] && len(isListed) < maxRemedies {
+		if outage := getOutageTarget(d.machines[id].outage); d.state.GetMachine(id).StaysOff && !isListed[outage] && len(isListed) < maxSuggestions {
 			isListed[outage], hold.Subject = true, d.describeSubject(outage.Kind, outage.ID)
-			hold.Remedies = append(hold.Remedies, newRemedy("before switching "+hold.Subject.Name+" on", "it is about to be switched on", "allow-on", hold.Subject.Target))
+			hold.Remedies = append(hold.Remedies, newSuggestion("before switching "+hold.Subject.Name+" on", "it is about to be switched on", "allow-on", hold.Subject.Target))
 		}
 	}
 	return []client.Cause{hold}
 }
 
 // describeLostPower continues the summary of a domain whose budget is short, with what its silent machines take of it.
-// The remedy is for the machine or domain whose attestation frees the most.
-func (d *Diagnosis) describeLostPower(domain region.DomainID) (summary string, remedies []client.Remedy) {
+// The suggestion is for the machine or domain whose attestation frees the most.
+func (d *Diagnosis) describeLostPower(domain region.DomainID) (summary string, suggestions []client.Remedy) {
 	var idleWatts region.Milliwatts
 	var largest target.Target
 	wattsByOutage := map[target.Target]region.Milliwatts{}
@@ -62,11 +62,11 @@ func (d *Diagnosis) describeLostPower(domain region.DomainID) (summary string, r
 	if stranded := d.byDomain[domain].strandedWatts; idleWatts+stranded > 0 && wattsByOutage[largest] > 0 {
 		subject := d.describeSubject(largest.Kind, largest.ID)
 		summary = formatText("; silent machines are charged %v W for instances and %v W idle", stranded.Watts(), idleWatts.Watts())
-		remedies = []client.Remedy{newRemedy(formatText("only after making sure that %s is off and cannot power on; it frees %v W", subject.Name, wattsByOutage[largest].Watts()),
+		suggestions = []client.Remedy{newSuggestion(formatText("only after making sure that %s is off and cannot power on; it frees %v W", subject.Name, wattsByOutage[largest].Watts()),
 			subject.Name+" stays off", "stay-off", subject.Target)}
 	}
 	if reserve := d.capture.reservations.GetLateReserve(domain); reserve > 0 {
 		summary += formatText("; %v W are kept for the min_ready of services that wait for lost machines, until an operator fences those", reserve.Watts())
 	}
-	return summary, remedies
+	return summary, suggestions
 }

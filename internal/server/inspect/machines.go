@@ -9,7 +9,7 @@ import (
 // scattered over the machines, and unlike the plan's and the ledger's tables this one fits the CPU cache.
 type machineSummary struct {
 	domain region.DomainID
-	outage obstacle // if it is silent
+	outage blockerKey // if it is silent
 	// isConfirmed is false for a removed machine, although its agent may still be heard.
 	isConfirmed, isProgressing bool
 	isHandedOver, isCrowded    bool
@@ -19,7 +19,7 @@ type machineSummary struct {
 	isOrdinary, isSaturated bool
 }
 
-// summarizeMachines sets what needs no census.
+// summarizeMachines sets what needs no regionSummary.
 func (d *Diagnosis) summarizeMachines() {
 	d.machines = make([]machineSummary, len(d.plan.Machines))
 	for id := range region.MachineID(len(d.machines)) {
@@ -47,7 +47,7 @@ func (d *Diagnosis) summarizeMachines() {
 	}
 }
 
-// completeMachines follows summarizeMachines and the census.
+// completeMachines follows summarizeMachines and the regionSummary.
 func (d *Diagnosis) completeMachines() {
 	for id := range region.MachineID(len(d.machines)) {
 		machine, load := &d.machines[id], &d.byMachine[id]

@@ -17,7 +17,7 @@ func (d *Diagnosis) listHolds() []client.Cause {
 	holds := []client.Cause{}
 	for kind, isInForce := range [...]bool{paused: d.state.IsPaused(), stopOrder: d.region.Held > 0, handedOver: d.state.IsStandby()} {
 		if isInForce {
-			holds = append(holds, d.describeBlocker(&blocker{obstacle: obstacle{kind: obstacleKind(kind)}}).Cause)
+			holds = append(holds, d.describeBlocker(&blocker{blockerKey: blockerKey{kind: blockerKind(kind)}}).Cause)
 		}
 	}
 	holds = append(holds, d.listHandoverHolds()...)
@@ -52,10 +52,10 @@ func (d *Diagnosis) listMinReadyHolds(services ...region.ServiceID) []client.Cau
 	}
 	hold := client.Cause{Kind: client.CauseMinReady, Subject: d.describeSubject(target.Service, uint32(services[0]))}
 	var parts []string
-	for _, id := range services[:min(len(services), maxRemedies)] {
+	for _, id := range services[:min(len(services), maxSuggestions)] {
 		service := &d.plan.Services[id]
 		parts = append(parts, formatText("%s from %d to %d", service.Name, service.MinReady, d.state.GetMinReady(id)))
-		hold.Remedies = append(hold.Remedies, newRemedy("to restore it sooner", "the declared value applies again", "min-ready", service.Name, strconv.Itoa(service.MinReady)))
+		hold.Remedies = append(hold.Remedies, newSuggestion("to restore it sooner", "the declared value applies again", "min-ready", service.Name, strconv.Itoa(service.MinReady)))
 	}
 	hold.Summary = "min_ready is lowered for this recovery: " + strings.Join(parts, ", ") + formatPart(len(services)-len(parts), "more")
 	return []client.Cause{hold}
@@ -94,20 +94,20 @@ func (d *Diagnosis) attributeOrder(action ledger.Action) string {
 
 func (d *Diagnosis) describePause(*blocker, string) (string, []client.Remedy) {
 	return "all grants are paused, also after a power cut" + d.attributeOrder(ledger.ActionPause),
-		[]client.Remedy{newRemedy("when the reason for the pause is gone", "the pause is over", "resume")}
+		[]client.Remedy{newSuggestion("when the reason for the pause is gone", "the pause is over", "resume")}
 }
 
-func (d *Diagnosis) describeStopOrders(*blocker, string) (summary string, remedies []client.Remedy) {
+func (d *Diagnosis) describeStopOrders(*blocker, string) (summary string, suggestions []client.Remedy) {
 	summary = "stop orders hold " + terminal.FormatQuantity(d.region.Held, "instance") + formatPart(d.state.CountPendingStops(), "of them still running") +
 		d.attributeOrder(ledger.ActionStop)
 	stopped := d.listStoppedTargets()
 	for _, name := range stopped {
-		remedies = append(remedies, newRemedy("when the reason for the stop is gone", "the stop is over", "start", name))
+		suggestions = append(suggestions, newSuggestion("when the reason for the stop is gone", "the stop is over", "start", name))
 	}
 	if d.state.CountPendingStops() > 0 {
-		remedies = append(remedies, newRemedy("to stop the rest without waiting for their dependents", "a stop hangs", "stop", stopped[0], "--force"))
+		suggestions = append(suggestions, newSuggestion("to stop the rest without waiting for their dependents", "a stop hangs", "stop", stopped[0], "--force"))
 	}
-	return summary, remedies
+	return summary, suggestions
 }
 
 // listStoppedTargets returns the targets of the newest stop orders that no start has named since, or else the region.
@@ -115,7 +115,7 @@ func (d *Diagnosis) listStoppedTargets() (stopped []string) {
 	isSettled := map[string]bool{}
 	for _, event := range slices.Backward(d.state.Events()) {
 		isStop := event.Action == ledger.ActionStop.String()
-		if isStop && !isSettled[event.Target] && !isSettled[target.Region.String()] && len(stopped) < maxRemedies {
+		if isStop && !isSettled[event.Target] && !isSettled[target.Region.String()] && len(stopped) < maxSuggestions {
 			stopped = append(stopped, event.Target)
 		}
 		isSettled[event.Target] = isSettled[event.Target] || isStop || event.Action == ledger.ActionStart.String()
@@ -129,7 +129,7 @@ func (d *Diagnosis) listStoppedTargets() (stopped []string) {
 func (d *Diagnosis) describeHandover(found *blocker, _ string) (string, []client.Remedy) {
 	if d.state.IsStandby() {
 		return "in standby the region's normal scheduler owns the instances" + d.attributeOrder(ledger.ActionHandover),
-			[]client.Remedy{newRemedy("to begin a recovery by hand", "begin a recovery", "arm")}
+			[]client.Remedy{newSuggestion("to begin a recovery by hand", "begin a recovery", "arm")}
 	}
 	return "Lumen starts nothing on a machine that has not rebooted since the handover: the normal scheduler owns " + d.locateInstance(found.instance), nil
 }

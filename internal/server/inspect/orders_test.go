@@ -40,7 +40,7 @@ func (l scriptedLedger) registerMachine(machine region.MachineID, bootID region.
 // expectStatus checks the status an hour after the last entry.
 func (l scriptedLedger) expectStatus(t *testing.T, expected ...string) {
 	t.Helper()
-	leader := observedLeader{coordinator.New(0, l.State, coordinator.NewConfig()), NewTimeline(0, l.State, 1), time.Hour}
+	leader := observedLeader{coordinator.New(0, l.State, coordinator.NewConfig()), NewProgressTracker(0, l.State, 1), time.Hour}
 	expectInOrder(t, formatStatus(t, &client.Status{Progress: leader.diagnoseLedger().GetProgress()}), expected...)
 }
 

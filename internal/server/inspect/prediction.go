@@ -10,7 +10,7 @@ import (
 )
 
 func (d *Diagnosis) buildForecastInput() forecast.Input {
-	keys := column.Map(d.blockers, func(found blocker) obstacle { return found.obstacle }) // they fit the CPU cache
+	keys := column.Map(d.blockers, func(found blocker) blockerKey { return found.blockerKey }) // they fit the CPU cache
 	input := forecast.Input{
 		State: d.state, Starts: d.capture.services, StartSamples: d.capture.startSamples, GetAge: d.getAge,
 		// A slow start or a late machine may still finish, and the forecast judges when.

@@ -12,13 +12,13 @@ func (d *Diagnosis) getCharge(id region.InstanceID) region.Milliwatts {
 	return d.draws.GetInstanceDraw(id) + d.state.GetPreparationDraw(id)
 }
 
-// findPreparationObstacle takes an instance whose preparation is open.
-func (d *Diagnosis) findPreparationObstacle(id region.InstanceID) obstacle {
+// findPreparationBlocker takes an instance whose preparation is open.
+func (d *Diagnosis) findPreparationBlocker(id region.InstanceID) blockerKey {
 	service := uint32(d.plan.Instances[id].Service)
 	if d.getSlack(id) <= -stallSeconds {
-		return obstacle{slowPreparation, true, service}
+		return blockerKey{slowPreparation, true, service}
 	}
-	return obstacle{preparing, false, service}
+	return blockerKey{preparing, false, service}
 }
 
 func (d *Diagnosis) describePreparing(found *blocker, name string) (string, []client.Remedy) {
@@ -32,7 +32,7 @@ func (d *Diagnosis) describeSlowPreparation(found *blocker, _ string) (string, [
 		outlook = formatText("its timeout is %v", prepare.Timeout)
 	}
 	return formatText("the prepare command of %s is slow: running for %s, with estimate %v; %s; the instance then starts without it",
-		d.locateInstance(found.instance), formatSeconds(d.getAge(found.instance)), prepare.Estimate, outlook), []client.Remedy{d.newLogsRemedy(found.instance)}
+		d.locateInstance(found.instance), formatSeconds(d.getAge(found.instance)), prepare.Estimate, outlook), []client.Remedy{d.newLogsSuggestion(found.instance)}
 }
 
 // listPreparationNotes says what has become of the preparations of a service or an instance in this boot.

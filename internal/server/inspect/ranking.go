@@ -34,31 +34,31 @@ func compareBlockers(a, b *blocker) int {
 	}
 }
 
-// blockerKey identifies a row of the ranking across diagnoses.
-type blockerKey struct {
-	obstacle
+// rankingKey identifies a row of the ranking across diagnoses.
+type rankingKey struct {
+	blockerKey
 	isStall bool
 }
 
 // getFaultClass is the key that the faults of one kind share if they keep no service below min_ready.
-func (b *blocker) getFaultClass() blockerKey {
-	key := blockerKey{b.obstacle, b.isStall}
+func (b *blocker) getFaultClass() rankingKey {
+	key := rankingKey{b.blockerKey, b.isStall}
 	if b.isBreakage() && b.serviceCount == 0 {
 		key.subject = math.MaxUint32
 	}
 	return key
 }
 
-func (b *blocker) getKey() blockerKey {
+func (b *blocker) getKey() rankingKey {
 	if b.similarCount > 0 {
 		return b.getFaultClass()
 	}
-	return blockerKey{b.obstacle, b.isStall}
+	return rankingKey{b.blockerKey, b.isStall}
 }
 
 // mergeSimilarBlockers replaces each large fault class by a copy of its first blocker, with the work of all.
 func mergeSimilarBlockers(ranked []*blocker) (merged []*blocker) {
-	classSizes, representatives := map[blockerKey]int{}, map[blockerKey]*blocker{}
+	classSizes, representatives := map[rankingKey]int{}, map[rankingKey]*blocker{}
 	for _, found := range ranked {
 		classSizes[found.getFaultClass()]++
 	}

@@ -47,14 +47,14 @@ func (d *Diagnosis) findPlacementFailure(original region.InstanceID) placementFa
 }
 
 func (d *Diagnosis) describeUnplacedReplacement(found *blocker, name string) (string, []client.Remedy) {
-	summary, remedies := d.describePlacementFailure(found, name)
+	summary, suggestions := d.describePlacementFailure(found, name)
 	for _, id := range d.state.ListServiceReplacements(region.ServiceID(found.subject)) {
 		if held := d.plan.FormatInstance(id); d.classifyReplacement(id) == replacementHeld {
 			return summary + "; a stop order holds its replacement " + held,
-				slices.Insert(remedies, 0, newRemedy("when the reason for the stop is gone", "the stop is over", "start", held))
+				slices.Insert(suggestions, 0, newSuggestion("when the reason for the stop is gone", "the stop is over", "start", held))
 		}
 	}
-	return summary, remedies
+	return summary, suggestions
 }
 
 func (d *Diagnosis) describePlacementFailure(found *blocker, name string) (string, []client.Remedy) {
@@ -68,29 +68,29 @@ func (d *Diagnosis) describePlacementFailure(found *blocker, name string) (strin
 	switch waiting.getPlacementFailure() {
 	case lacksInventory:
 		return summary + "since lumen recover, a machine that has not registered may run one",
-			[]client.Remedy{d.newFenceRemedy(d.machines[placement.Machine].outage)}
+			[]client.Remedy{d.newFenceSuggestion(d.machines[placement.Machine].outage)}
 	case lacksPool:
-		return summary + "no other machine of its pool takes grants", []client.Remedy{newApplyRemedy("adding a live machine to its pool", reason)}
+		return summary + "no other machine of its pool takes grants", []client.Remedy{newApplySuggestion("adding a live machine to its pool", reason)}
 	case lacksSlot:
-		return summary + "no " + machines + " has a free slot", []client.Remedy{newApplyRemedy("raising spare_slots", reason)}
+		return summary + "no " + machines + " has a free slot", []client.Remedy{newApplySuggestion("raising spare_slots", reason)}
 	case lacksPort:
 		return summary + "each " + machines + " with a free slot uses its port " + strconv.Itoa(int(placement.Port)),
-			[]client.Remedy{newApplyRemedy("raising spare_slots of a machine on which the port is free, or lowering min_ready", reason)}
+			[]client.Remedy{newApplySuggestion("raising spare_slots of a machine on which the port is free, or lowering min_ready", reason)}
 	case lacksLocalDependency:
 		return summary + "no " + machines + " with a free slot has the services that it needs with scope: machine",
-			[]client.Remedy{newApplyRemedy("placing those services on a machine with a free slot", reason)}
+			[]client.Remedy{newApplySuggestion("placing those services on a machine with a free slot", reason)}
 	default:
 		return summary + formatText("no budget above a %s has its %v W left beside the instances of its own and higher priorities", machines, d.plan.Services[found.subject].StartWatts.Watts()),
-			d.listPlacementPowerRemedies(waiting.instance)
+			d.listPlacementPowerSuggestions(waiting.instance)
 	}
 }
 
-func (d *Diagnosis) listPlacementPowerRemedies(original region.InstanceID) (remedies []client.Remedy) {
+func (d *Diagnosis) listPlacementPowerSuggestions(original region.InstanceID) (suggestions []client.Remedy) {
 	if d.region.strandedWatts > 0 {
-		remedies = append(remedies, d.newFenceRemedy(d.machines[d.region.strandedMachine].outage))
+		suggestions = append(suggestions, d.newFenceSuggestion(d.machines[d.region.strandedMachine].outage))
 	}
 	path := d.getDomainPath(d.plan.Instances[original].Machine)
-	return append(remedies, client.Remedy{
+	return append(suggestions, client.Remedy{
 		Command: "lumen explain domain/" + d.plan.Domains[path[len(path)-1]].Name, Condition: "to see what holds the power",
 	})
 }
@@ -100,7 +100,7 @@ func (d *Diagnosis) describeDueReplacement(found *blocker, name string) (string,
 	machine := d.plan.Instances[waiting.instance].Machine
 	if d.plan.Services[found.subject].GetLossPolicy() == manifest.ReplaceAfterFence && !d.state.GetMachine(machine).IsFenced {
 		return formatText("%s is replaced once fence_command finds its machine off, in %s at the earliest (replace_after %v)",
-			d.locateInstance(waiting.instance), formatSeconds(waiting.delaySeconds), d.plan.ReplaceAfter), []client.Remedy{d.newFenceRemedy(d.machines[machine].outage)}
+			d.locateInstance(waiting.instance), formatSeconds(waiting.delaySeconds), d.plan.ReplaceAfter), []client.Remedy{d.newFenceSuggestion(d.machines[machine].outage)}
 	}
 	if waiting.delaySeconds == 0 {
 		return d.locateInstance(waiting.instance) + " is lost, and its replacement is being placed", nil
@@ -110,7 +110,7 @@ func (d *Diagnosis) describeDueReplacement(found *blocker, name string) (string,
 	if d.capture.losses.IsLost(machine) {
 		return formatText("a replacement of %s is on a silent machine, and the next is due in %s", name, formatSeconds(waiting.delaySeconds)), nil
 	}
-	fence := d.newFenceRemedy(d.machines[machine].outage)
+	fence := d.newFenceSuggestion(d.machines[machine].outage)
 	fence.Condition = "to replace it now, " + fence.Condition
 	return summary, []client.Remedy{fence}
 }
@@ -122,10 +122,10 @@ func (d *Diagnosis) describeReplacing(found *blocker, _ string) (string, []clien
 func (d *Diagnosis) describeFailingReplacement(found *blocker, name string) (string, []client.Remedy) {
 	id := d.services[found.subject].replacement.instance
 	if d.state.GetInstance(id).Phase.IsOpen() && !d.state.GetInstance(id).IsFailing() {
-		return d.describeReplacement(id), d.listRestartRemedies(id, "if it hangs")
+		return d.describeReplacement(id), d.listRestartSuggestions(id, "if it hangs")
 	}
 	return d.describeReplacement(id), []client.Remedy{
-		d.newLogsRemedy(id), newRemedy("after fixing the cause of the failures", "the cause is fixed", "retry", "service/"+name),
+		d.newLogsSuggestion(id), newSuggestion("after fixing the cause of the failures", "the cause is fixed", "retry", "service/"+name),
 	}
 }
 
@@ -137,9 +137,9 @@ func (d *Diagnosis) describeReplaced(found *blocker, _ string) (string, []client
 	}
 	summary += "for the end of its replacement " + d.locateInstance(replacement)
 	if machine := d.state.GetPlacement(replacement).Machine; !d.state.ReadySet().IsConfirmed(machine) {
-		return summary + ", and that machine is silent", []client.Remedy{d.newFenceRemedy(d.machines[machine].outage)}
+		return summary + ", and that machine is silent", []client.Remedy{d.newFenceSuggestion(d.machines[machine].outage)}
 	}
-	return summary, []client.Remedy{newRemedy("to return it to its own machine, with a short interruption", "its machine is back", "stop", d.plan.FormatInstance(replacement))}
+	return summary, []client.Remedy{newSuggestion("to return it to its own machine, with a short interruption", "its machine is back", "stop", d.plan.FormatInstance(replacement))}
 }
 
 // describeReplacement returns a sentence about an existing replacement.
@@ -222,7 +222,7 @@ func (d *Diagnosis) explainReplacement(id region.InstanceID) *client.Explanation
 	case state == replacementStarting || state == replacementFailing:
 		explanation.Chain = []client.Cause{{
 			Kind: client.CauseReplacement, Subject: explanation.Subject, Summary: d.describeReplacement(id), Instance: explanation.Subject.Name,
-			Remedies: []client.Remedy{d.newLogsRemedy(id)},
+			Remedies: []client.Remedy{d.newLogsSuggestion(id)},
 		}}
 	}
 	return explanation

@@ -26,8 +26,8 @@ const (
 
 // replacementWait describes a service whose min_ready rests on replacements.
 type replacementWait struct {
-	obstacle
-	// instance is the replacement that the obstacle concerns or, if that does not exist yet, its original.
+	blockerKey
+	// instance is the replacement that the blocker concerns or, if that does not exist yet, its original.
 	instance region.InstanceID
 	// count replacements are expected to become ready. The last begins its start in delaySeconds, which is negative if it has.
 	count        int
@@ -104,7 +104,7 @@ type replacementSupply struct {
 }
 
 func isViable(check instanceCheck) bool {
-	own := check.getOwnObstacle()
+	own := check.getOwnKey()
 	return !own.isOutage() && own.kind != crashLoop && own.kind != slowStart && (own.kind != replaced || own.isOverdue)
 }
 
@@ -126,12 +126,12 @@ func (d *Diagnosis) divideSupply(id region.ServiceID) (supply replacementSupply)
 	}
 	supply.viable = d.listInstances(id, isViable)
 	supply.due = slices.DeleteFunc(d.listInstances(id, isToBeReplaced), func(instance region.InstanceID) bool { return isCovered[instance] })
-	supply.hasSilent = d.services[id].countInstances(func(check instanceCheck) bool { return check.getOwnObstacle().isOutage() }) > 0
+	supply.hasSilent = d.services[id].countInstances(func(check instanceCheck) bool { return check.getOwnKey().isOutage() }) > 0
 	return supply
 }
 
 // isReplacementExpected takes an instance on a silent machine. While machines still boot, its own is expected instead.
-func (d *Diagnosis) isReplacementExpected(id region.InstanceID, outage obstacle) bool {
+func (d *Diagnosis) isReplacementExpected(id region.InstanceID, outage blockerKey) bool {
 	machine, losses := d.plan.Instances[id].Machine, &d.capture.losses
 	if d.plan.GetService(id).Replace == manifest.ReplaceAfterFence {
 		if d.state.GetMachine(machine).IsFenced {
@@ -171,7 +171,7 @@ func (d *Diagnosis) diagnoseReplacements(id region.ServiceID) {
 		return
 	}
 	result.replacement, result.isBehindReplacement = found, true
-	result.blocker = d.internBlocker(found.obstacle, found.instance.Original())
+	result.blocker = d.internBlocker(found.blockerKey, found.instance.Original())
 	isWorse := func(other blockerIndex) bool {
 		return d.blockers[other].getSeverity() > d.blockers[result.blocker].getSeverity()
 	}
@@ -193,11 +193,11 @@ func (d *Diagnosis) findReplacementWait(id region.ServiceID, supply *replacement
 	dueCount := neededCount - len(supply.working)
 	if dueCount <= 0 {
 		last := slices.MaxFunc(supply.working, func(a, b region.InstanceID) int { return cmp.Compare(d.getStartDelay(a), d.getStartDelay(b)) })
-		return &replacementWait{obstacle: d.findReplacementObstacle(last), instance: last, count: neededCount, delaySeconds: d.getStartDelay(last)}
+		return &replacementWait{blockerKey: d.findReplacementBlocker(last), instance: last, count: neededCount, delaySeconds: d.getStartDelay(last)}
 	}
 	isUnplaced := d.capture.losses.IsUnplaced(id)
 	if len(supply.failing) > 0 && supply.hasSilent && (isUnplaced || len(supply.due) < dueCount) {
-		return &replacementWait{obstacle: obstacle{failingReplacement, true, uint32(id)}, instance: supply.failing[0]}
+		return &replacementWait{blockerKey: blockerKey{failingReplacement, true, uint32(id)}, instance: supply.failing[0]}
 	}
 	if len(supply.due) < dueCount {
 		return nil
@@ -207,10 +207,10 @@ func (d *Diagnosis) findReplacementWait(id region.ServiceID, supply *replacement
 	})
 	last := supply.due[dueCount-1]
 	if delay := d.getSecondsToReplacement(last); delay > 0 || !isUnplaced {
-		return &replacementWait{obstacle: obstacle{replacementDue, false, uint32(id)}, instance: last, count: neededCount, delaySeconds: delay}
+		return &replacementWait{blockerKey: blockerKey{replacementDue, false, uint32(id)}, instance: last, count: neededCount, delaySeconds: delay}
 	}
 	return &replacementWait{
-		obstacle: obstacle{unplacedReplacement, true, uint32(id)}, instance: last,
+		blockerKey: blockerKey{unplacedReplacement, true, uint32(id)}, instance: last,
 		getPlacementFailure: sync.OnceValue(func() placementFailure { return d.findPlacementFailure(last) }),
 	}
 }
@@ -223,18 +223,18 @@ func (d *Diagnosis) getStartDelay(id region.InstanceID) float64 {
 	return -max(d.getAge(id), 1.0/ticksPerSecond)
 }
 
-// findReplacementObstacle takes a replacement that is starting or waiting, and ignores its dependencies.
-func (d *Diagnosis) findReplacementObstacle(id region.InstanceID) obstacle {
+// findReplacementBlocker takes a replacement that is starting or waiting, and ignores its dependencies.
+func (d *Diagnosis) findReplacementBlocker(id region.InstanceID) blockerKey {
 	service := d.plan.GetServiceID(id)
 	switch rejection := d.state.CheckStart(id); {
 	case rejection.Reason == ledger.ReasonNotIdle || d.services[service].gate.blocker != 0:
-		return obstacle{replacing, false, uint32(service)}
+		return blockerKey{replacing, false, uint32(service)}
 	case d.state.IsPaused():
-		return obstacle{kind: paused}
+		return blockerKey{kind: paused}
 	case rejection.Reason == ledger.ReasonBudget:
-		return d.findPowerObstacle(rejection.Domain, d.plan.Services[service].StartWatts)
+		return d.findPowerBlocker(rejection.Domain, d.plan.Services[service].StartWatts)
 	default:
-		return obstacle{replacing, d.hasStopped(&d.region), uint32(service)}
+		return blockerKey{replacing, d.hasStopped(&d.region), uint32(service)}
 	}
 }
 
@@ -248,9 +248,9 @@ func (d *Diagnosis) findRunningReplacement(id region.InstanceID) (replacement re
 	return 0, false
 }
 
-// findReplacedObstacle takes an instance with ledger.ReasonReplaced. Its wait is harmless while its replacement is on a live machine.
-func (d *Diagnosis) findReplacedObstacle(id region.InstanceID) obstacle {
-	found := obstacle{kind: replaced, subject: uint32(d.plan.Instances[id].Service)}
+// findReplacedBlocker takes an instance with ledger.ReasonReplaced. Its wait is harmless while its replacement is on a live machine.
+func (d *Diagnosis) findReplacedBlocker(id region.InstanceID) blockerKey {
+	found := blockerKey{kind: replaced, subject: uint32(d.plan.Instances[id].Service)}
 	if replacement, exists := d.findRunningReplacement(id); !exists {
 		found.isOverdue = d.hasStopped(&d.region)
 	} else if d.classifyReplacement(replacement) == replacementSilent {

@@ -6,11 +6,11 @@ import "log/slog"
 const maxLoggedStalls = 20
 
 // StallLog logs each stall once. The zero value has logged none.
-type StallLog struct{ isLogged map[blockerKey]bool }
+type StallLog struct{ isLogged map[rankingKey]bool }
 
 // Update logs the stalls that are new in a diagnosis, and the end of the last one.
 func (l *StallLog) Update(logger *slog.Logger, d *Diagnosis) {
-	isLogged, lineCount := map[blockerKey]bool{}, 0
+	isLogged, lineCount := map[rankingKey]bool{}, 0
 	for _, found := range d.rankBlockers() {
 		if !found.isStall {
 			break

@@ -11,7 +11,7 @@ import (
 )
 
 // These keep the status of any region on one screen.
-const maxTableRows, maxDecisionRows, maxAlarmRows, maxRemedyRows = 5, 4, 3, 2
+const maxTableRows, maxDecisionRows, maxAlarmRows, maxSuggestionRows = 5, 4, 3, 2
 
 // countTableRows returns the number of blockers and of domains to print. The decisions take the place of some.
 func countTableRows(progress *client.Progress) int {
@@ -77,7 +77,7 @@ func writeProgress(text textWriter, regionName string, progress *client.Progress
 			continue
 		}
 		text.writeLine("Hold:\t%s", hold.Summary)
-		text.writeRemedies("\t", hold.Remedies[:min(len(hold.Remedies), 1)])
+		text.writeSuggestions("\t", hold.Remedies[:min(len(hold.Remedies), 1)])
 	}
 	writeDecisions(text, progress)
 	writeBlockers(text, progress)
@@ -154,7 +154,7 @@ func writeDecisions(text textWriter, progress *client.Progress) {
 	text.writeLine("\nSERVICES\tFREES\tDECISION (FREES counts on the decisions above it)")
 	for _, row := range progress.Decisions[:min(len(progress.Decisions), maxDecisionRows)] {
 		text.writeLine("%d\t%d\t%s", row.WaitingServices, row.FreedServices, row.Summary)
-		text.writeRemedies("\t\t", []client.Remedy{row.Remedy})
+		text.writeSuggestions("\t\t", []client.Remedy{row.Remedy})
 	}
 	text.writeOmittedCount(progress.DecisionCount - maxDecisionRows)
 }
@@ -169,12 +169,12 @@ func writeBlockers(text textWriter, progress *client.Progress) {
 		if index > 0 && row.WaitingServices == 0 && len(progress.Decisions) > 0 {
 			continue // the commands that free services come first
 		}
-		if index == 0 || len(row.Remedies) <= maxRemedyRows {
-			text.writeRemedies("\t\t", row.Remedies)
+		if index == 0 || len(row.Remedies) <= maxSuggestionRows {
+			text.writeSuggestions("\t\t", row.Remedies)
 			continue
 		}
-		text.writeRemedies("\t\t", row.Remedies[:maxRemedyRows])
-		text.writeLine("\t\tand %d more: see lumen explain %s", len(row.Remedies)-maxRemedyRows, row.Subject.Target)
+		text.writeSuggestions("\t\t", row.Remedies[:maxSuggestionRows])
+		text.writeLine("\t\tand %d more: see lumen explain %s", len(row.Remedies)-maxSuggestionRows, row.Subject.Target)
 	}
 	text.writeOmittedCount(progress.BlockerCount - countTableRows(progress))
 }

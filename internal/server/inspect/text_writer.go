@@ -21,10 +21,10 @@ func (w textWriter) writeLine(format string, arguments ...any) {
 	fmt.Fprintln(w, strings.TrimRight(terminal.Escape(formatText(format, arguments...)), " "))
 }
 
-// writeRemedies prints lines that can be pasted into a shell.
-func (w textWriter) writeRemedies(indent string, remedies []client.Remedy) {
-	for _, remedy := range remedies {
-		w.writeLine("%s$ %s  # %s", indent, remedy.Command, remedy.Condition)
+// writeSuggestions prints lines that can be pasted into a shell.
+func (w textWriter) writeSuggestions(indent string, suggestions []client.Remedy) {
+	for _, suggestion := range suggestions {
+		w.writeLine("%s$ %s  # %s", indent, suggestion.Command, suggestion.Condition)
 	}
 }
 

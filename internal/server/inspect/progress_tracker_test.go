@@ -13,16 +13,16 @@ import (
 	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
 
-func TestTimelineDoesNotTimeReplayedStarts(t *testing.T) {
+func TestProgressTrackerDoesNotTimeReplayedStarts(t *testing.T) {
 	declared, err := manifest.Load(inputtest.WriteFile(t, t.TempDir(), "region.yaml", regiontest.Header+fourMachines+"services: [{name: db, machines: [m1]}]"))
 	if err != nil {
 		t.Fatal(err)
 	}
-	var live, replayed *Timeline
+	var live, replayed *ProgressTracker
 	config := simulation.NewConfig(declared, scenario.NewDefault(declared))
 	config.ObserveEntry = func(now clock.Instant, leader *coordinator.Coordinator, changes *ledger.Changes) {
 		if live == nil {
-			live, replayed = NewTimeline(0, leader.State(), 1), NewTimeline(0, leader.State(), 1)
+			live, replayed = NewProgressTracker(0, leader.State(), 1), NewProgressTracker(0, leader.State(), 1)
 		}
 		live.Observe(now, leader.State(), changes)
 		replayed.Observe(0, leader.State(), changes)

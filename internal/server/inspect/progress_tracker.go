@@ -19,7 +19,7 @@ const (
 	replayThreshold = time.Second
 )
 
-// tick is scenario time since a Timeline's origin. It has 32 bits to keep a capture short, and
+// tick is scenario time since a ProgressTracker's origin. It has 32 bits to keep a capture short, and
 // differences of up to 13 years are exact.
 type tick uint32
 
@@ -33,7 +33,7 @@ type machineTimes struct {
 	bootSeconds float32 // from silenceTime to bootTime, as of that boot
 }
 
-// times is the part of a Timeline that a capture copies.
+// times is the part of a ProgressTracker that a capture copies.
 type times struct {
 	// instances has the last progress of each instance. The attempts of a crash loop are none.
 	instances    []tick
@@ -47,10 +47,10 @@ type times struct {
 	resumeTime   tick // of the last new leader, budget or mode, after which everything may move again
 }
 
-// Timeline dates the changes of a ledger on one node's clock. All that precedes the node's start is
-// dated to that start, so a restart delays the report of a stall and never invents one. A Timeline is
+// ProgressTracker dates the changes of a ledger on one node's clock. All that precedes the node's start is
+// dated to that start, so a restart delays the report of a stall and never invents one. A ProgressTracker is
 // not safe for concurrent use.
-type Timeline struct {
+type ProgressTracker struct {
 	times
 	origin      clock.Instant
 	speed       clock.Speed
@@ -61,20 +61,20 @@ type Timeline struct {
 	recoveryIndex region.LedgerIndex
 }
 
-// NewTimeline returns the timeline of state. Every later change of state must be passed to Observe.
-func NewTimeline(now clock.Instant, state *ledger.State, speed clock.Speed) *Timeline {
-	t := &Timeline{origin: now, speed: speed, ledgerOrigin: state.Time(), recoveryIndex: state.RecoveryStart().Index}
+// NewProgressTracker returns the tracker of state. Every later change of state must be passed to Observe.
+func NewProgressTracker(now clock.Instant, state *ledger.State, speed clock.Speed) *ProgressTracker {
+	t := &ProgressTracker{origin: now, speed: speed, ledgerOrigin: state.Time(), recoveryIndex: state.RecoveryStart().Index}
 	t.replacements = map[region.InstanceID]tick{}
 	t.extendToPlan(0, state)
 	return t
 }
 
-func (t *Timeline) getTick(now clock.Instant) tick {
+func (t *ProgressTracker) getTick(now clock.Instant) tick {
 	return tick(t.speed.ToScenario(now.Sub(t.origin)) / (time.Second / ticksPerSecond))
 }
 
 // extendToPlan relies on no table of the plan ever shrinking.
-func (t *Timeline) extendToPlan(now tick, state *ledger.State) {
+func (t *ProgressTracker) extendToPlan(now tick, state *ledger.State) {
 	compiled := state.Plan()
 	for len(t.instances) < len(compiled.Instances) {
 		t.instances = append(t.instances, now)
@@ -85,7 +85,7 @@ func (t *Timeline) extendToPlan(now tick, state *ledger.State) {
 	t.services = append(t.services, make([]forecast.ObservedStarts, len(compiled.Services)-len(t.services))...)
 }
 
-func (t *Timeline) resetReusedRows(now tick, changes *ledger.Changes) {
+func (t *ProgressTracker) resetReusedRows(now tick, changes *ledger.Changes) {
 	for _, id := range changes.Reused.Instances {
 		t.instances[id] = now
 		t.isStarting.Clear(uint(id))
@@ -102,7 +102,7 @@ func (t *Timeline) resetReusedRows(now tick, changes *ledger.Changes) {
 }
 
 // Observe takes the changes of one applied entry.
-func (t *Timeline) Observe(instant clock.Instant, state *ledger.State, changes *ledger.Changes) {
+func (t *ProgressTracker) Observe(instant clock.Instant, state *ledger.State, changes *ledger.Changes) {
 	now := t.getTick(instant)
 	t.extendToPlan(now, state)
 	t.resetReusedRows(now, changes)
@@ -147,7 +147,7 @@ func (t *Timeline) Observe(instant clock.Instant, state *ledger.State, changes *
 
 // discardOldStarts keeps two kinds of start from the forecast: replayed ones, which take no time on
 // this node's clock, and those of an earlier recovery, whose durations the ledger has recorded.
-func (t *Timeline) discardOldStarts(now clock.Instant, state *ledger.State) {
+func (t *ProgressTracker) discardOldStarts(now clock.Instant, state *ledger.State) {
 	if ledgerOrigin := state.Time() - now.Sub(t.origin); ledgerOrigin >= t.ledgerOrigin+replayThreshold {
 		t.ledgerOrigin = ledgerOrigin
 		t.isStarting.ClearAll()
@@ -178,7 +178,7 @@ func (t *times) countRecentStarts(now tick) (count uint32) {
 	return count
 }
 
-func (t *Timeline) observeStart(service region.ServiceID, seconds float64) {
+func (t *ProgressTracker) observeStart(service region.ServiceID, seconds float64) {
 	t.services[service].Count++
 	t.services[service].TotalSeconds += seconds
 	sample := forecast.StartSample{Service: service, Seconds: float32(seconds)}

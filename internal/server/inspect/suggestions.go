@@ -14,67 +14,67 @@ import (
 )
 
 const (
-	// maxRemedies bounds the commands of one kind for one cause.
-	maxRemedies = 5
+	// maxSuggestions bounds the commands of one kind for one cause.
+	maxSuggestions = 5
 	// maxDestinationTries bounds the search for the machine that a suggested move goes to.
 	maxDestinationTries = 1000
 )
 
-// newRemedy needs no escaping, because names are DNS labels.
-func newRemedy(condition, reason string, arguments ...string) client.Remedy {
+// newSuggestion needs no escaping, because names are DNS labels.
+func newSuggestion(condition, reason string, arguments ...string) client.Remedy {
 	return client.Remedy{Command: fmt.Sprintf("lumen %s --reason '%s'", strings.Join(arguments, " "), reason), Condition: condition}
 }
 
-func newApplyRemedy(edit, reason string) client.Remedy {
-	return newRemedy("after "+edit+" in MANIFEST", reason, "apply", "MANIFEST")
+func newApplySuggestion(edit, reason string) client.Remedy {
+	return newSuggestion("after "+edit+" in MANIFEST", reason, "apply", "MANIFEST")
 }
 
-func newWaiveRemedy(dependent, dependency string) client.Remedy {
-	return newRemedy("if "+dependent+" can start without "+dependency, dependency+" is not ready", "waive", dependent, dependency)
+func newWaiveSuggestion(dependent, dependency string) client.Remedy {
+	return newSuggestion("if "+dependent+" can start without "+dependency, dependency+" is not ready", "waive", dependent, dependency)
 }
 
-func (d *Diagnosis) newLogsRemedy(id region.InstanceID) client.Remedy {
+func (d *Diagnosis) newLogsSuggestion(id region.InstanceID) client.Remedy {
 	return client.Remedy{Command: "lumen logs " + d.plan.FormatInstance(id), Condition: "to read its output"}
 }
 
-func (d *Diagnosis) listRestartRemedies(id region.InstanceID, condition string) []client.Remedy {
+func (d *Diagnosis) listRestartSuggestions(id region.InstanceID, condition string) []client.Remedy {
 	name := d.plan.FormatInstance(id)
 	if d.state.IsGated(id) {
-		return []client.Remedy{d.newExitRemedy(id)}
+		return []client.Remedy{d.newExitSuggestion(id)}
 	}
-	return []client.Remedy{newRemedy(condition, name+" is not ready", "retry", name, "--force"), d.newLogsRemedy(id)}
+	return []client.Remedy{newSuggestion(condition, name+" is not ready", "retry", name, "--force"), d.newLogsSuggestion(id)}
 }
 
-func (d *Diagnosis) listSlowHolderRemedies(sum *tally) []client.Remedy {
+func (d *Diagnosis) listSlowHolderSuggestions(sum *tally) []client.Remedy {
 	if sum.Slow == 0 {
 		return nil
 	}
 	if d.state.IsGated(sum.slowInstance) {
-		return []client.Remedy{d.newExitRemedy(sum.slowInstance)}
+		return []client.Remedy{d.newExitSuggestion(sum.slowInstance)}
 	}
 	name := d.plan.FormatInstance(sum.slowInstance)
 	return []client.Remedy{
-		newRemedy("if it hangs; lumen start lets it try again later", name+" delays other starts", "stop", name), d.newLogsRemedy(sum.slowInstance),
+		newSuggestion("if it hangs; lumen start lets it try again later", name+" delays other starts", "stop", name), d.newLogsSuggestion(sum.slowInstance),
 	}
 }
 
-// newBudgetRemedy suggests a budget that holds every instance of the domain, and the delayed one
+// newBudgetSuggestion suggests a budget that holds every instance of the domain, and the delayed one
 // beside the present draw.
-func (d *Diagnosis) newBudgetRemedy(domain region.DomainID, delayed region.InstanceID) client.Remedy {
+func (d *Diagnosis) newBudgetSuggestion(domain region.DomainID, delayed region.InstanceID) client.Remedy {
 	groupSize := max(1, d.state.CountMissingMembers(d.plan.Instances[delayed].Service))
 	needed := max(d.getSufficientBudget(domain), d.state.GetDraw(domain)+region.Milliwatts(groupSize)*d.plan.GetService(delayed).StartWatts)
 	name, watts := d.plan.Domains[domain].Name, strconv.FormatFloat(math.Ceil(needed.Watts()), 'f', 0, 64)
-	return newRemedy("only if the supply of "+name+" really carries that", "the supply allows it", "budget", "set", name, watts)
+	return newSuggestion("only if the supply of "+name+" really carries that", "the supply allows it", "budget", "set", name, watts)
 }
 
-func (d *Diagnosis) newFenceRemedy(outage obstacle) client.Remedy {
+func (d *Diagnosis) newFenceSuggestion(outage blockerKey) client.Remedy {
 	subject := d.describeSubject(getOutageTarget(outage).Kind, outage.subject)
-	return newRemedy("only after checking that "+subject.Name+" is powered off", subject.Name+" is powered off", "fence", subject.Target)
+	return newSuggestion("only after checking that "+subject.Name+" is powered off", subject.Name+" is powered off", "fence", subject.Target)
 }
 
 // listNeededInstances returns the instances of an outage without which their services stay below
-// min_ready, and at most maxRemedies+1.
-func (d *Diagnosis) listNeededInstances(outage obstacle) (needed []region.InstanceID) {
+// min_ready, and at most maxSuggestions+1.
+func (d *Diagnosis) listNeededInstances(outage blockerKey) (needed []region.InstanceID) {
 	neededCounts := map[region.ServiceID]int{}
 	for id := range getOutageTarget(outage).ListInstances(d.plan) {
 		service := d.plan.Instances[id].Service
@@ -83,18 +83,18 @@ func (d *Diagnosis) listNeededInstances(outage obstacle) (needed []region.Instan
 			continue
 		}
 		neededCounts[service]++
-		if needed = append(needed, id); len(needed) > maxRemedies {
+		if needed = append(needed, id); len(needed) > maxSuggestions {
 			break
 		}
 	}
 	return needed
 }
 
-// listOutageRemedies moves the needed instances. An open grant must be fenced first, or the instance
+// listOutageSuggestions moves the needed instances. An open grant must be fenced first, or the instance
 // could run twice. If none is needed, a fence alone ends the stall.
-func (d *Diagnosis) listOutageRemedies(found *blocker, needed []region.InstanceID) (remedies []client.Remedy) {
-	name := getOutageTarget(found.obstacle).GetName(d.plan)
-	replan := newApplyRemedy("placing its instances elsewhere and removing its machines", name+" is dark")
+func (d *Diagnosis) listOutageSuggestions(found *blocker, needed []region.InstanceID) (suggestions []client.Remedy) {
+	name := getOutageTarget(found.blockerKey).GetName(d.plan)
+	replan := newApplySuggestion("placing its instances elsewhere and removing its machines", name+" is dark")
 	replan.Condition = "if " + name + " cannot be powered on, " + replan.Condition
 	needsFence := len(needed) == 0 && !d.isFenced(found)
 	var chosen []region.MachineID
@@ -104,23 +104,23 @@ func (d *Diagnosis) listOutageRemedies(found *blocker, needed []region.InstanceI
 			continue
 		}
 		destination, exists := d.findDestination(id, chosen)
-		if !exists || len(chosen) == maxRemedies {
+		if !exists || len(chosen) == maxSuggestions {
 			if d.plan.IsNeededLocally(d.plan.Instances[id].Service) {
 				return []client.Remedy{replan}
 			}
-			return []client.Remedy{d.newMoveRemedy(found.obstacle, needed), replan}
+			return []client.Remedy{d.newMoveSuggestion(found.blockerKey, needed), replan}
 		}
 		chosen, needsFence = append(chosen, destination), needsFence || d.state.GetInstance(id).Phase.IsOpen()
-		remedies = append(remedies, newRemedy("if "+name+" cannot be powered on; the instance's local data stays behind", name+" is dark",
+		suggestions = append(suggestions, newSuggestion("if "+name+" cannot be powered on; the instance's local data stays behind", name+" is dark",
 			"move", d.plan.FormatInstance(id), d.plan.Machines[destination].Name))
 	}
 	if len(needed) == 0 {
-		remedies = append(remedies, replan)
+		suggestions = append(suggestions, replan)
 	}
 	if needsFence {
-		remedies = slices.Insert(remedies, 0, d.newFenceRemedy(found.obstacle))
+		suggestions = slices.Insert(suggestions, 0, d.newFenceSuggestion(found.blockerKey))
 	}
-	return remedies
+	return suggestions
 }
 
 // sortDestinations returns the machines that take grants, those with the fewest instances first.

@@ -73,8 +73,8 @@ func (l *machineLoad) add(other machineLoad) {
 	l.isPreparing, l.isProgressing = l.isPreparing || other.isPreparing, l.isProgressing || other.isProgressing
 }
 
-// census holds the tallies of one capture.
-type census struct {
+// regionSummary holds the tallies of one capture.
+type regionSummary struct {
 	region              tally
 	byDomain, byService []tally
 	byMachine           []machineLoad
@@ -85,7 +85,7 @@ type census struct {
 	areMachinesBooting bool
 }
 
-func (d *Diagnosis) takeCensus() {
+func (d *Diagnosis) summarizeRegion() {
 	compiled := d.plan
 	d.region, d.byDomain = newTallies(1)[0], newTallies(len(compiled.Domains))
 	d.byService, d.byDependency = newTallies(len(compiled.Services)), newTallies(len(compiled.Services))

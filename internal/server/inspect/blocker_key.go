@@ -9,154 +9,154 @@ import (
 	"lumen.example/lumen.git/internal/plan/target"
 )
 
-// obstacleKind says what keeps an instance from being ready. Later kinds are more serious.
-type obstacleKind uint8
+// blockerKind says what keeps an instance from being ready. Later kinds are more serious.
+type blockerKind uint8
 
-// The comments give the type of obstacle.subject.
+// The comments give the type of blockerKey.subject.
 const (
-	noObstacle          obstacleKind = iota
-	nextWave                         // none
-	unheard                          // none
-	noCaller                         // service
-	preparing                        // service
-	starting                         // service
-	replacing                        // service
-	machineLimits                    // none: those of all machines that are making progress
-	machineLimit                     // machine
-	serviceLimit                     // service
-	dependentLimit                   // service
-	reservation                      // domain
-	budget                           // domain
-	softDependency                   // service: the dependent
-	replacementDue                   // service
-	replaced                         // service
-	darkMachine                      // machine
-	darkDomain                       // domain
-	slowPreparation                  // service
-	slowStart                        // service
-	failingProbe                     // service
-	unplacedReplacement              // service
-	strandedPower                    // domain
-	shortage                         // domain
-	failingReplacement               // service
-	crashLoop                        // service
-	heldPort                         // service: that of the removed instance
-	predecessorRuns                  // service
-	downtimeHold                     // service
-	noInstances                      // service
-	cycle                            // service: one of those on the cycle
-	closedGate                       // none: the machines whose lumen gate does not run
-	paused                           // none, as for all below
+	noBlocker           blockerKind = iota
+	nextWave                        // none
+	unheard                         // none
+	noCaller                        // service
+	preparing                       // service
+	starting                        // service
+	replacing                       // service
+	machineLimits                   // none: those of all machines that are making progress
+	machineLimit                    // machine
+	serviceLimit                    // service
+	dependentLimit                  // service
+	reservation                     // domain
+	budget                          // domain
+	softDependency                  // service: the dependent
+	replacementDue                  // service
+	replaced                        // service
+	darkMachine                     // machine
+	darkDomain                      // domain
+	slowPreparation                 // service
+	slowStart                       // service
+	failingProbe                    // service
+	unplacedReplacement             // service
+	strandedPower                   // domain
+	shortage                        // domain
+	failingReplacement              // service
+	crashLoop                       // service
+	heldPort                        // service: that of the removed instance
+	predecessorRuns                 // service
+	downtimeHold                    // service
+	noInstances                     // service
+	cycle                           // service: one of those on the cycle
+	closedGate                      // none: the machines whose lumen gate does not run
+	paused                          // none, as for all below
 	stopOrder
 	handedOver
-	obstacleKindCount
+	blockerKindCount
 )
 
-// obstacle identifies a root cause.
-type obstacle struct {
-	kind obstacleKind
+// blockerKey identifies a root cause.
+type blockerKey struct {
+	kind blockerKind
 	// isOverdue means no progress for stallSeconds beyond the estimate, or that none is possible.
 	isOverdue bool
 	subject   uint32
 }
 
-func (o obstacle) getSeverity() int {
+func (o blockerKey) getSeverity() int {
 	if o.isOverdue {
-		return int(obstacleKindCount + o.kind)
+		return int(blockerKindCount + o.kind)
 	}
 	return int(o.kind)
 }
 
 // getRepairCost is the severity, except that a dead machine ranks last: it is the cause of a service's
 // wait only if the instances on live machines are too few.
-func (o obstacle) getRepairCost() int {
+func (o blockerKey) getRepairCost() int {
 	if o.isOverdue && o.isOutage() {
-		return 2 * int(obstacleKindCount)
+		return 2 * int(blockerKindCount)
 	}
 	return o.getSeverity()
 }
 
-func (o obstacle) isOutage() bool { return o.kind == darkMachine || o.kind == darkDomain }
+func (o blockerKey) isOutage() bool { return o.kind == darkMachine || o.kind == darkDomain }
 
-// isAbnormal reports whether the obstacle is more than a queue.
-func (o obstacle) isAbnormal() bool { return o.getSeverity() >= int(softDependency) }
+// isAbnormal reports whether the blocker is more than a queue.
+func (o blockerKey) isAbnormal() bool { return o.getSeverity() >= int(softDependency) }
 
-// isAboutReplacement reports whether serviceWait.replacement describes the obstacle.
-func (o obstacle) isAboutReplacement() bool {
+// isAboutReplacement reports whether serviceWait.replacement describes the blocker.
+func (o blockerKey) isAboutReplacement() bool {
 	return o.kind == replacing || o.kind == replacementDue || o.kind == unplacedReplacement || o.kind == failingReplacement
 }
 
-// isOrder reports whether an operator has chosen the obstacle.
-func (o obstacle) isOrder() bool { return o.kind >= paused }
+// isOrder reports whether an operator has chosen the blocker.
+func (o blockerKey) isOrder() bool { return o.kind >= paused }
 
-// isBreakage reports whether the obstacle is a fault of a machine or a program.
-func (o obstacle) isBreakage() bool {
+// isBreakage reports whether the blocker is a fault of a machine or a program.
+func (o blockerKey) isBreakage() bool {
 	return o.kind >= replaced && o.kind <= failingProbe || o.kind == failingReplacement || o.kind == crashLoop || o.kind == downtimeHold || o.kind == handedOver
 }
 
-// findOwnObstacle returns what keeps an instance that is not ready from becoming so, whatever its
+// findOwnBlocker returns what keeps an instance that is not ready from becoming so, whatever its
 // dependencies and the free capacity.
-func (d *Diagnosis) findOwnObstacle(id region.InstanceID) obstacle {
+func (d *Diagnosis) findOwnBlocker(id region.InstanceID) blockerKey {
 	placement, record := &d.plan.Instances[id], d.state.GetInstance(id)
 	service := uint32(placement.Service)
 	switch {
 	case record.IsHeldAfterDowntime():
-		return obstacle{downtimeHold, !d.state.IsStandby(), service}
+		return blockerKey{downtimeHold, !d.state.IsStandby(), service}
 	case d.isLeftToScheduler(id):
-		return obstacle{kind: handedOver}
+		return blockerKey{kind: handedOver}
 	case record.IsHeld():
-		return obstacle{kind: stopOrder}
+		return blockerKey{kind: stopOrder}
 	case record.AwaitsPredecessor():
-		return d.findPredecessorObstacle(id)
+		return d.findPredecessorBlocker(id)
 	case !d.state.ReadySet().IsConfirmed(placement.Machine):
 		return d.machines[placement.Machine].outage
 	case d.machines[placement.Machine].isHandedOver:
 		// Outside standby, nothing says that the normal scheduler works.
-		return obstacle{handedOver, d.hasMachineStopped(placement.Machine), 0}
+		return blockerKey{handedOver, d.hasMachineStopped(placement.Machine), 0}
 	case record.Failures > 0 && d.state.CheckRecord(id) == ledger.ReasonMaxAttempts:
-		return obstacle{crashLoop, true, service}
+		return blockerKey{crashLoop, true, service}
 	case record.IsFailing():
-		return obstacle{crashLoop, d.getAge(id) >= d.plan.GetService(id).StartEstimate.Seconds()+stallSeconds, service}
+		return blockerKey{crashLoop, d.getAge(id) >= d.plan.GetService(id).StartEstimate.Seconds()+stallSeconds, service}
 	case d.state.IsPreparing(id):
-		return d.findPreparationObstacle(id)
+		return d.findPreparationBlocker(id)
 	case d.isSlow(id):
-		return obstacle{slowStart, true, service}
+		return blockerKey{slowStart, true, service}
 	case record.Phase == region.PhaseStarting:
-		return obstacle{starting, false, service}
+		return blockerKey{starting, false, service}
 	case record.Phase.IsOpen():
-		return obstacle{failingProbe, d.getAge(id) >= stallSeconds, service}
+		return blockerKey{failingProbe, d.getAge(id) >= stallSeconds, service}
 	case d.services[service].mustNotRunTwice && d.state.CheckStart(id).Reason == ledger.ReasonReplaced:
-		return d.findReplacedObstacle(id)
+		return d.findReplacedBlocker(id)
 	default:
-		return obstacle{}
+		return blockerKey{}
 	}
 }
 
 // findOutage returns the largest domain around a silent machine in which all of several machines are
 // silent, or else the machine.
-func (d *Diagnosis) findOutage(machine region.MachineID) obstacle {
+func (d *Diagnosis) findOutage(machine region.MachineID) blockerKey {
 	isOverdue := d.getSilence(machine) >= d.bootSeconds+stallSeconds
-	found, machineCount := obstacle{darkMachine, isOverdue, uint32(machine)}, 1
+	found, machineCount := blockerKey{darkMachine, isOverdue, uint32(machine)}, 1
 	for _, domain := range d.getDomainPath(machine) {
 		if counts := &d.byDomain[domain].machines; counts.Confirmed == 0 && counts.Total > machineCount {
-			found, machineCount = obstacle{darkDomain, isOverdue, uint32(domain)}, counts.Total
+			found, machineCount = blockerKey{darkDomain, isOverdue, uint32(domain)}, counts.Total
 		}
 	}
 	return found
 }
 
-// findCapacityObstacle takes an idle instance on a confirmed machine whose dependencies are ready.
-func (d *Diagnosis) findCapacityObstacle(id region.InstanceID) obstacle {
+// findCapacityBlocker takes an idle instance on a confirmed machine whose dependencies are ready.
+func (d *Diagnosis) findCapacityBlocker(id region.InstanceID) blockerKey {
 	placement := &d.plan.Instances[id]
 	if d.state.IsPaused() {
-		return obstacle{kind: paused}
+		return blockerKey{kind: paused}
 	}
 	if d.state.LacksCaller(id) {
-		return d.findCallerObstacle(id)
+		return d.findCallerBlocker(id)
 	}
 	if d.capture.reservations.IsLeftOut(id) {
 		if domain, isTight := d.findTightDomain(placement.Machine); isTight {
-			return obstacle{shortage, true, uint32(domain)}
+			return blockerKey{shortage, true, uint32(domain)}
 		}
 	}
 	rejection := d.checkStart(id)
@@ -168,32 +168,32 @@ func (d *Diagnosis) findCapacityObstacle(id region.InstanceID) obstacle {
 	}
 	switch rejection.Reason {
 	case ledger.ReasonMachine:
-		return obstacle{unheard, d.hasMachineStopped(placement.Machine), 0}
+		return blockerKey{unheard, d.hasMachineStopped(placement.Machine), 0}
 	case ledger.ReasonPortHeld:
-		return obstacle{heldPort, d.hasMachineStopped(placement.Machine), uint32(rejection.Service)}
+		return blockerKey{heldPort, d.hasMachineStopped(placement.Machine), uint32(rejection.Service)}
 	case ledger.ReasonHandedOver:
-		return obstacle{closedGate, d.hasMachineStopped(placement.Machine), 0}
+		return blockerKey{closedGate, d.hasMachineStopped(placement.Machine), 0}
 	case ledger.ReasonMachineLimit:
 		if load := &d.byMachine[placement.Machine]; d.hasMachineStopped(placement.Machine) && (load.startingCount > 0 || load.isPreparing || d.hasStopped(&d.region)) {
-			return obstacle{machineLimit, true, uint32(placement.Machine)}
+			return blockerKey{machineLimit, true, uint32(placement.Machine)}
 		}
-		return obstacle{kind: machineLimits}
+		return blockerKey{kind: machineLimits}
 	case ledger.ReasonServiceLimit:
-		return obstacle{serviceLimit, d.hasStopped(&d.byService[rejection.Service]), uint32(rejection.Service)}
+		return blockerKey{serviceLimit, d.hasStopped(&d.byService[rejection.Service]), uint32(rejection.Service)}
 	case ledger.ReasonDependentLimit:
-		return obstacle{dependentLimit, d.hasStopped(&d.byDependency[rejection.Service]), uint32(rejection.Service)}
+		return blockerKey{dependentLimit, d.hasStopped(&d.byDependency[rejection.Service]), uint32(rejection.Service)}
 	case ledger.ReasonBudget:
-		return d.findPowerObstacle(rejection.Domain, d.plan.GetService(id).StartWatts)
+		return d.findPowerBlocker(rejection.Domain, d.plan.GetService(id).StartWatts)
 	}
 	if domain, isTight := d.findTightDomain(placement.Machine); isTight {
-		return obstacle{reservation, d.hasStopped(&d.region), uint32(domain)}
+		return blockerKey{reservation, d.hasStopped(&d.region), uint32(domain)}
 	}
-	return obstacle{nextWave, d.hasStopped(&d.region), 0}
+	return blockerKey{nextWave, d.hasStopped(&d.region), 0}
 }
 
-func (d *Diagnosis) findPowerObstacle(domain region.DomainID, startWatts region.Milliwatts) obstacle {
+func (d *Diagnosis) findPowerBlocker(domain region.DomainID, startWatts region.Milliwatts) blockerKey {
 	sum := &d.byDomain[domain]
-	found := obstacle{budget, d.hasStopped(sum), uint32(domain)}
+	found := blockerKey{budget, d.hasStopped(sum), uint32(domain)}
 	if sum.slack <= 0 && sum.strandedWatts > sum.startingWatts && d.state.GetDraw(domain)-sum.strandedWatts+startWatts <= d.state.GetBudget(domain) {
 		found.kind = strandedPower
 		// Without a start or warmup that will end, only the silent machine can free power.
@@ -271,7 +271,7 @@ func (d *Diagnosis) isEdgeInForce(id plan.EdgeID) bool {
 }
 
 // getOutageTarget takes a result of findOutage.
-func getOutageTarget(outage obstacle) target.Target {
+func getOutageTarget(outage blockerKey) target.Target {
 	if outage.kind == darkDomain {
 		return target.Target{Kind: target.Domain, ID: outage.subject}
 	}
