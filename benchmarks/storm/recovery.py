@@ -26,7 +26,10 @@ DISCOVERY_PORT, OBSERVER_COUNT, MAX_LISTING_SECONDS = 7480, 8, 9
 PEER_ADDRESS, PACKET_BYTES, QUEUE_SECONDS = "127.0.0.2", 1500, 0.05
 # A relay has a connection from each agent of its group.
 MIN_RELAY_CONNECTIONS = 16
-PROGRESS_LINE = re.compile(r" *([\d.]+) s .*services \d+/\d+")
+PROGRESS_LINE = re.compile(r" *([\d.]+) s .*services (\d+)/(\d+), instances (\d+)/(\d+)")
+PARTIAL_RESULT_PREFIX = "partial result: "
+# The drill ends at this share of ready instances, which is beyond that of serving_seconds.
+SERVING_RATIO = 0.995
 
 parser = argparse.ArgumentParser(description=__doc__, epilog="Other flags go to lumen drill.")
 parser.add_argument("lumen")
@@ -106,14 +109,16 @@ def find_relays():
 
 
 def limit_links(link_addresses):
-    """Lookups stay within a host, so they bypass the links."""
-    commands = ["qdisc add dev lo root handle 1: htb"]
-    commands += [f"filter add dev lo parent 1: protocol ip prio 1 u32 match ip {port} {DISCOVERY_PORT} 0xffff flowid 1:0" for port in ("sport", "dport")]
+    """Queues packets on their arrival, so that, as with a switch, no sender learns of a full queue. Lookups stay within a host, and bypass the links."""
+    run_command("ip link add switch up type ifb")
+    commands = ["qdisc add dev lo ingress", "qdisc add dev switch root handle 1: htb"]
+    commands += [f"filter add dev lo ingress protocol ip prio 1 u32 match ip {port} {DISCOVERY_PORT} 0xffff flowid 1:1" for port in ("sport", "dport")]
     for number, match in enumerate((f"{direction} {address}" for address in link_addresses for direction in ("src", "dst")), 1):
         commands += [
-            f"class add dev lo parent 1: classid 1:{number:x} htb rate {arguments.mbit}mbit quantum {2 * PACKET_BYTES}",
-            f"qdisc add dev lo parent 1:{number:x} pfifo limit {round(arguments.mbit * 1e6 / 8 * QUEUE_SECONDS / PACKET_BYTES)}",
-            f"filter add dev lo parent 1: protocol ip prio 2 u32 match ip {match} flowid 1:{number:x}",
+            f"class add dev switch parent 1: classid 1:{number:x} htb rate {arguments.mbit}mbit quantum {2 * PACKET_BYTES}",
+            f"qdisc add dev switch parent 1:{number:x} pfifo limit {round(arguments.mbit * 1e6 / 8 * QUEUE_SECONDS / PACKET_BYTES)}",
+            f"filter add dev switch parent 1: protocol ip prio 2 u32 match ip {match} flowid 1:{number:x}",
+            f"filter add dev lo ingress protocol ip prio 2 u32 match ip {match} action mirred egress redirect dev switch",
         ]
     subprocess.run(["tc", "-batch", "-"], input="\n".join(commands) + "\n", text=True, check=True)
 
@@ -128,9 +133,10 @@ def run_phase(phase, directory, origin):
     limit_links(link_addresses)
     stop_event = start_flows(flows)
     figures = watch_death(victims[phase], service, start_time + PHASE_SECONDS)
-    queues = [queue for queue in json.loads(run_command("tc -s -j qdisc show dev lo")) if queue["kind"] == "pfifo"]
+    queues = [queue for queue in json.loads(run_command("tc -s -j qdisc show dev switch")) if queue["kind"] == "pfifo"]
     stop_event.set()
-    run_command("tc qdisc delete dev lo root")
+    run_command("tc qdisc delete dev lo ingress")
+    run_command("ip link delete switch")
     byte_count, packet_count, drop_count = (sum(queue[key] for queue in queues) for key in ("bytes", "packets", "drops"))
     return figures | {
         "link_count": len(link_addresses), "mean_mbit": round(byte_count * 8e-6 / len(queues) / PHASE_SECONDS, 1),
@@ -141,12 +147,29 @@ def run_phase(phase, directory, origin):
 def run_drill(directory, scenario_path):
     command = [arguments.lumen, "drill", arguments.region_directory / "region.yaml", "--scenario", scenario_path, "--speed", str(arguments.speed)]
     drill = subprocess.Popen([*command, "--services", "inline", "--json", "--dir", directory, *drill_flags], stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+    has_served, partial_results = threading.Event(), []
+
+    def read_progress():
+        for line in drill.stderr:
+            match = PROGRESS_LINE.match(line)
+            if match and match[2] == match[3] and int(match[4]) >= SERVING_RATIO * int(match[5]):
+                has_served.set()
+            if line.startswith(PARTIAL_RESULT_PREFIX):
+                partial_results.append(line.removeprefix(PARTIAL_RESULT_PREFIX))
+            else:
+                sys.stderr.write(line)
+        has_served.set()
+
     try:
         progress = next(filter(None, map(PROGRESS_LINE.match, drill.stderr)))
         origin = time.monotonic() - float(progress[1]) / arguments.speed
-        threading.Thread(target=sys.stderr.writelines, args=(drill.stderr,), daemon=True).start()
+        reader = threading.Thread(target=read_progress, daemon=True)
+        reader.start()
         phases = {phase: run_phase(phase, directory, origin) for phase in PHASE_STARTS}
-        return phases, json.load(drill.stdout)
+        has_served.wait()
+        drill.terminate()
+        reader.join()
+        return phases, json.loads(partial_results[0]) if partial_results else json.load(drill.stdout)
     finally:
         drill.terminate()
         drill.wait()

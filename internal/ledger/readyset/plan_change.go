@@ -85,14 +85,12 @@ func (s *ServiceState) resize(instanceCount int) {
 
 // truncate drops the changes of the instance indexes from instanceCount on.
 func (l *changeLog) truncate(instanceCount int) {
-	keptCount := 0
-	for i, change := range l.changes {
-		if int(change>>1) < instanceCount {
-			l.changes[keptCount], l.indexes[keptCount] = change, l.indexes[i]
-			keptCount++
-		}
+	kept, remaining := l.changes[:0], l.changes
+	for i, batch := range l.batches {
+		changes := slices.DeleteFunc(remaining[:batch.changeCount], func(change uint32) bool { return int(change>>1) >= instanceCount })
+		kept, remaining, l.batches[i].changeCount = append(kept, changes...), remaining[batch.changeCount:], len(changes)
 	}
-	l.changes, l.indexes = l.changes[:keptCount], l.indexes[:keptCount]
+	l.changes = kept
 }
 
 // applyUnderNextPlan takes a delta of another plan, which must be complete unless that plan directly follows the

@@ -2,7 +2,6 @@ package readyset
 
 import (
 	"slices"
-	"sort"
 
 	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
@@ -13,7 +12,13 @@ import (
 type changeLog struct {
 	baseIndex region.LedgerIndex // the log holds every change after this index
 	changes   []uint32
-	indexes   []region.LedgerIndex // by change: an upper bound
+	batches   []changeBatch // divides changes, oldest first
+}
+
+// changeBatch is the changes of one append. index is an upper bound on theirs.
+type changeBatch struct {
+	index       region.LedgerIndex
+	changeCount int
 }
 
 // append keeps only as many changes as are smaller on the wire than the service's whole bitmap.
@@ -24,13 +29,23 @@ func (l *changeLog) append(changes []uint32, index region.LedgerIndex, wordCount
 		*l = changeLog{baseIndex: index}
 		return
 	}
-	l.changes = append(l.changes, changes...)
-	for range changes {
-		l.indexes = append(l.indexes, index)
+	if len(changes) == 0 {
+		return
 	}
-	if excess := len(l.changes) - limit; excess > 0 {
-		*l = changeLog{baseIndex: l.indexes[excess-1], changes: l.changes[excess:], indexes: l.indexes[excess:]}
+	for len(l.changes)+len(changes) > limit {
+		oldest := l.batches[0]
+		*l = changeLog{baseIndex: oldest.index, changes: l.changes[oldest.changeCount:], batches: l.batches[1:]}
 	}
+	l.changes, l.batches = append(l.changes, changes...), append(l.batches, changeBatch{index, len(changes)})
+}
+
+// listChangesAfter needs an index of at least baseIndex.
+func (l *changeLog) listChangesAfter(index region.LedgerIndex) []uint32 {
+	start := len(l.changes)
+	for i := len(l.batches) - 1; i >= 0 && l.batches[i].index > index; i-- {
+		start -= l.batches[i].changeCount
+	}
+	return l.changes[start:]
 }
 
 // NewSourceView returns a complete view that can build deltas for others.
@@ -158,8 +173,8 @@ func (v *View) appendRow(delta *Delta, rows *deltaRows, position int, service re
 	} else if fromIndex == 0 || fromIndex < log.baseIndex {
 		flags, rows.words = flagWhole, append(rows.words, state.Words)
 	} else {
-		start := sort.Search(len(log.indexes), func(i int) bool { return log.indexes[i] > fromIndex })
-		length, rows.changes = len(log.changes)-start, append(rows.changes, log.changes[start:])
+		changes := log.listChangesAfter(fromIndex)
+		length, rows.changes = len(changes), append(rows.changes, changes)
 	}
 	if state.HasRecords {
 		flags |= flagHasRecords
