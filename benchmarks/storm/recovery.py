@@ -35,8 +35,8 @@ parser = argparse.ArgumentParser(description=__doc__, epilog="Other flags go to 
 parser.add_argument("lumen")
 parser.add_argument("region_directory", type=Path)
 parser.add_argument("--speed", type=float, default=12)
-parser.add_argument("--mbit", type=int, default=20, help="rate of each full link")
-parser.add_argument("--flows", type=int, default=8, help="competing flows in each direction of each")
+parser.add_argument("--mbit", type=int, default=10, help="rate of each full link")
+parser.add_argument("--flows", type=int, default=4, help="competing flows in each direction of each")
 arguments, drill_flags = parser.parse_known_args()
 
 
@@ -98,9 +98,18 @@ def watch_death(victim, service, end_time):
     }
 
 
+def read_node_addresses(directory):
+    return dict(re.findall(r"name: (\S+)\s+endpoint: ([\d.]+)", (directory / "operator.yaml").read_text()))
+
+
+def measure_sent_megabytes(address):
+    """Counts the payload of the connections that are still open, without the competing flows."""
+    return round(sum(map(int, re.findall(r"bytes_sent:(\d+)", run_command(f"ss -Htni state established src {address} and not dst {PEER_ADDRESS}")))) / 1e6, 1)
+
+
 def find_leader(directory):
     leader = json.loads(subprocess.run([arguments.lumen, "status", "--json", "--config", directory / "operator.yaml"], stdout=subprocess.PIPE, check=False).stdout)["leader"]
-    return re.findall(rf"name: {leader}\s+endpoint: ([\d.]+)", (directory / "operator.yaml").read_text())
+    return read_node_addresses(directory)[leader]
 
 
 def find_relays():
@@ -127,7 +136,7 @@ def run_phase(phase, directory, origin):
     start_time = origin + PHASE_STARTS[phase]
     time.sleep(max(0, start_time - PREPARATION_SECONDS - time.monotonic()))
     service = choose_service(victims[phase])
-    link_addresses = find_leader(directory) if phase == "leader" else find_relays()
+    link_addresses = [find_leader(directory)] if phase == "leader" else find_relays()
     flows = connect_flows([pair for address in link_addresses for pair in ((address, PEER_ADDRESS), (PEER_ADDRESS, address))] * arguments.flows)
     time.sleep(max(0, start_time - time.monotonic()))
     limit_links(link_addresses)
@@ -167,9 +176,11 @@ def run_drill(directory, scenario_path):
         reader.start()
         phases = {phase: run_phase(phase, directory, origin) for phase in PHASE_STARTS}
         has_served.wait()
+        sent = {address: measure_sent_megabytes(address) for address in read_node_addresses(directory).values()}
+        traffic = {"leader_sent_mb": sent.pop(find_leader(directory)), "follower_sent_mb": max(sent.values())}
         drill.terminate()
         reader.join()
-        return phases, json.loads(partial_results[0]) if partial_results else json.load(drill.stdout)
+        return phases, traffic, json.loads(partial_results[0]) if partial_results else json.load(drill.stdout)
     finally:
         drill.terminate()
         drill.wait()
@@ -182,10 +193,10 @@ def main():
               for phase, start in PHASE_STARTS.items()]
     with tempfile.TemporaryDirectory() as directory, tempfile.NamedTemporaryFile("w", dir=arguments.region_directory, suffix=".yaml") as scenario:
         print((arguments.region_directory / "scenario.yaml").read_text(), f"faults: {json.dumps(faults)}", sep="\n", file=scenario, flush=True)
-        phases, result = run_drill(Path(directory), scenario.name)
+        phases, traffic, result = run_drill(Path(directory), scenario.name)
     figures = {key: result[key] for key in ("violations", "serving_seconds")}
     figures |= {key: result["control_plane"][key] for key in ("healthy_suspension_count", "election_count", "acknowledgement", "commit_to_launch")}
-    print(json.dumps(figures | phases))
+    print(json.dumps(figures | traffic | phases))
     is_listed_too_long = any(phase["dead_listing_seconds"] > MAX_LISTING_SECONDS for phase in phases.values())
     sys.exit(figures["violations"] > 0 or figures["healthy_suspension_count"] > 0 or figures["election_count"] > 1 or is_listed_too_long)
 
