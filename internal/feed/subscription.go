@@ -65,7 +65,7 @@ func NewSubscription(now clock.Instant, config SubscriptionConfig) *Subscription
 	s.selector.surveysNodes = !config.IsAgent && config.RelayCount == 0
 	if s.selector.surveysNodes && config.NodeCount > 1 {
 		s.views = &viewStream{
-			interval: config.DeltaInterval, burstPhase: drawBurstPhase(uint64(config.Nonce)), preferred: random.IntN(config.NodeCount),
+			interval: config.DeltaInterval, burstPhase: drawBurstPhase(uint64(config.Nonce)), order: random.Perm(config.NodeCount),
 			nodes: make([]position, config.NodeCount), follower: noUpstream,
 		}
 	}

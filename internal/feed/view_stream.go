@@ -32,11 +32,11 @@ type viewStream struct {
 	backoff    Backoff
 	burstPhase time.Duration // of the heartbeats of the relay's agents
 	interval   time.Duration // the least between two probes
-	// preferred is the first node to consider. It spreads the relays over the followers.
-	preferred int
-	nodes     []position    // by node: its latest reply, or the zero value
-	leader    []position    // the leader's latest replies, oldest first
-	follower  UpstreamIndex // that serves the view, or noUpstream if the leader must
+	// order is a random order of the nodes. It spreads the relays evenly over whichever are usable.
+	order    []int
+	nodes    []position    // by node: its latest reply, or the zero value
+	leader   []position    // the leader's latest replies, oldest first
+	follower UpstreamIndex // that serves the view, or noUpstream if the leader must
 
 	probeTime                        clock.Instant // of the latest probe of follower
 	needsProbe, needsAcknowledgement bool
@@ -93,8 +93,9 @@ func (v *viewStream) getSlack(slack time.Duration) time.Duration {
 // chooseFollower takes the first usable node other than leader, and reports whether that is a change.
 func (v *viewStream) chooseFollower(leader UpstreamIndex, slack time.Duration) (hasChanged bool) {
 	timeout, chosen := followerTimeout+v.getSlack(slack), noUpstream
-	for offset := range v.nodes {
-		if node := UpstreamIndex((v.preferred + offset) % len(v.nodes)); node != leader && v.isUsable(v.nodes[node], timeout) {
+	for _, index := range v.order {
+		node := UpstreamIndex(index)
+		if node != leader && v.isUsable(v.nodes[node], timeout) {
 			chosen = node
 			break
 		}

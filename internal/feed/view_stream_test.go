@@ -26,7 +26,7 @@ func newTestLedger(t *testing.T) *testLedger {
 	l := &testLedger{t: t, Subscription: NewSubscription(0, SubscriptionConfig{
 		Topology: Topology{NodeCount: 3}, View: view, Nonce: 1, HeartbeatInterval: 250 * time.Millisecond, DeltaInterval: 250 * time.Millisecond,
 	})}
-	l.views.preferred = 0
+	l.views.order = []int{0, 1, 2}
 	l.advanceTime(time.Second)
 	return l
 }
@@ -85,5 +85,17 @@ func TestProofCountsOnlyOnceTheViewHasReachedItsIndex(t *testing.T) {
 		if nextCommitTime := clock.Instant(time.Duration(l.config.View.Index()) * 100 * time.Millisecond); age < l.now.Sub(nextCommitTime) {
 			t.Fatalf("the view at index %d claims age %v at %v", l.config.View.Index(), age, l.now.Sub(0))
 		}
+	}
+}
+
+func TestRelaysSpreadEvenlyOverTheFollowers(t *testing.T) {
+	view, relayCounts := newTestLedger(t).config.View, [3]int{}
+	for nonce := range region.Nonce(300) {
+		l := &testLedger{t: t, Subscription: NewSubscription(0, SubscriptionConfig{Topology: Topology{NodeCount: 3}, View: view, Nonce: 1 + nonce, HeartbeatInterval: time.Second})}
+		l.advanceTime(50 * time.Millisecond)
+		relayCounts[l.views.follower]++
+	}
+	if min(relayCounts[1], relayCounts[2]) < 130 {
+		t.Errorf("relays by node = %v, expected about 150 on each follower", relayCounts)
 	}
 }
