@@ -182,7 +182,7 @@ func (c *cluster) measureLoad(ctx context.Context) (Result, error) {
 	}
 	return Result{
 		LeaderSent: leader.Traffic.Sent, LeaderReceived: leader.Traffic.Received, FollowerSent: followerSent,
-		Visibility: computePercentiles(total.Visibilities), DeadListingSeconds: total.DeadListing.Seconds(), RegrantSeconds: total.Regrant.Seconds(),
+		Visibility: computePercentiles(total.Visibilities), DeadListingSeconds: total.DeadListing.Seconds(), Regrant: computePercentiles(total.Regrants),
 		Launch: computePercentiles(total.Launches), MissingLaunches: total.CertainLaunchCount - len(total.Launches), EarlyLaunches: total.EarlyLaunchCount,
 		OfferedRate: c.config.Rate, AcknowledgedRate: float64(len(total.Acknowledgements)) / max(total.LastAcknowledgement, 1).Seconds(),
 		Offered: total.OfferedCount, Acknowledged: len(total.Acknowledgements), ReadyInLedger: after.readyCount,

@@ -41,10 +41,10 @@ type Result struct {
 	LeaderSent     float64 `json:"leader_sent_mbit"`
 	LeaderReceived float64 `json:"leader_received_mbit"`
 	FollowerSent   float64 `json:"follower_sent_mbit"`
-	// These count from the kill: until the last answer that listed the dead machine, and the last launch of a returned grant.
-	Kill               KillTarget `json:"kill,omitempty"`
-	DeadListingSeconds float64    `json:"dead_listing_seconds,omitempty"`
-	RegrantSeconds     float64    `json:"regrant_seconds,omitempty"`
+	// These count from the kill: until the last answer that listed the dead machine, and the launches of the grants that were returned just after it.
+	Kill               KillTarget  `json:"kill,omitempty"`
+	DeadListingSeconds float64     `json:"dead_listing_seconds,omitempty"`
+	Regrant            Percentiles `json:"regrant,omitzero"`
 	// KilledInstances are those of the dead machine, whose suspension is not in Suspensions.
 	KilledInstances int `json:"killed_instances,omitempty"`
 	// LeaderMebibytes is the peak resident memory, and SetupSeconds the time from the first process to the last grant.
@@ -74,7 +74,7 @@ func (r Result) String() string {
 		text += fmt.Sprintf("launch   %v; %d missing, %d early\n", r.Launch, r.MissingLaunches, r.EarlyLaunches)
 	}
 	if r.Kill == KillLeader {
-		text += fmt.Sprintf("kill     grants resumed within %.2f s\n", r.RegrantSeconds)
+		text += fmt.Sprintf("kill     returned grants were launched after: min %.1f ms, %v\n", r.Regrant.Min, r.Regrant)
 	} else if r.Kill != "" {
 		text += fmt.Sprintf("kill     the machine was listed for %.2f s\n", r.DeadListingSeconds)
 	}
@@ -88,6 +88,7 @@ func (r Result) String() string {
 
 // Percentiles summarizes latencies in milliseconds.
 type Percentiles struct {
+	Min  float64 `json:"min_ms"`
 	P50  float64 `json:"p50_ms"`
 	P99  float64 `json:"p99_ms"`
 	P999 float64 `json:"p999_ms"`
@@ -104,7 +105,7 @@ func computePercentiles(latencies []time.Duration) Percentiles {
 	}
 	slices.Sort(latencies)
 	getPercentile := func(permille int) float64 { return latencies[(len(latencies)*permille-1)/1000].Seconds() * 1000 }
-	return Percentiles{P50: getPercentile(500), P99: getPercentile(990), P999: getPercentile(999), Max: getPercentile(1000)}
+	return Percentiles{Min: latencies[0].Seconds() * 1000, P50: getPercentile(500), P99: getPercentile(990), P999: getPercentile(999), Max: getPercentile(1000)}
 }
 
 // LookupCounts counts lookups by outcome. A failed one had no answer.
@@ -146,13 +147,13 @@ func (c *LookupCounts) addCounts(other LookupCounts) {
 
 // samples are the measurements of one or more workers.
 type samples struct {
-	OfferedCount, CertainLaunchCount, EarlyLaunchCount    int
-	Acknowledgements, Resolutions, Visibilities, Launches []time.Duration
-	DeadListing, Regrant                                  time.Duration
-	LastAcknowledgement                                   time.Duration
-	AcknowledgedIndex                                     region.LedgerIndex
-	Lookups                                               LookupCounts
-	Cores                                                 float64
+	OfferedCount, CertainLaunchCount, EarlyLaunchCount              int
+	Acknowledgements, Resolutions, Visibilities, Launches, Regrants []time.Duration
+	DeadListing                                                     time.Duration
+	LastAcknowledgement                                             time.Duration
+	AcknowledgedIndex                                               region.LedgerIndex
+	Lookups                                                         LookupCounts
+	Cores                                                           float64
 	// These are not summed.
 	PeakMebibytes, SuspensionCount int
 	Traffic                        traffic
@@ -164,7 +165,7 @@ func sumSamples(parts []samples) (sum samples) {
 		sum.Acknowledgements = append(sum.Acknowledgements, part.Acknowledgements...)
 		sum.Resolutions = append(sum.Resolutions, part.Resolutions...)
 		sum.Visibilities = append(sum.Visibilities, part.Visibilities...)
-		sum.DeadListing, sum.Regrant = max(sum.DeadListing, part.DeadListing), max(sum.Regrant, part.Regrant)
+		sum.DeadListing, sum.Regrants = max(sum.DeadListing, part.DeadListing), append(sum.Regrants, part.Regrants...)
 		sum.LastAcknowledgement = max(sum.LastAcknowledgement, part.LastAcknowledgement)
 		sum.AcknowledgedIndex = max(sum.AcknowledgedIndex, part.AcknowledgedIndex)
 		sum.Lookups.addCounts(part.Lookups)

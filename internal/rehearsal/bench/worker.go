@@ -124,7 +124,7 @@ func (w *worker) noteRegrant() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.startTime != 0 {
-		w.samples.Regrant = clock.Now().Sub(w.startTime) - w.config.getKillOffset()
+		w.samples.Regrants = append(w.samples.Regrants, clock.Now().Sub(w.startTime)-w.config.getKillOffset())
 	}
 }
 
