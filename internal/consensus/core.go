@@ -32,7 +32,8 @@ const (
 	maxUncommittedBytes = 2 * MaxEntryBytes
 
 	defaultSnapshotEntryCount = 10_000
-	defaultSnapshotLogBytes   = 4 << 20
+	// DefaultSnapshotLogBytes is the default of Options.SnapshotLogBytes.
+	DefaultSnapshotLogBytes = 4 << 20
 )
 
 // Options are the settings that a Core and a Node share. Zero values select the defaults.
@@ -46,7 +47,7 @@ type Options struct {
 
 func (o Options) applyDefaults() Options {
 	o.SnapshotEntryCount = cmp.Or(o.SnapshotEntryCount, defaultSnapshotEntryCount)
-	o.SnapshotLogBytes = cmp.Or(o.SnapshotLogBytes, defaultSnapshotLogBytes)
+	o.SnapshotLogBytes = cmp.Or(o.SnapshotLogBytes, DefaultSnapshotLogBytes)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	return o
 }

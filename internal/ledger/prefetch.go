@@ -19,6 +19,11 @@ func PrefetchInstances[Row any](s *State, ids []region.InstanceID, rows []Row) i
 			column.Prefetch(s.instances, chunk)
 			column.Prefetch(s.plan.Instances, chunk)
 			column.Prefetch(rows, chunk)
+			var machines [instancesPerPrefetch]region.MachineID
+			for i, id := range chunk {
+				machines[i] = s.plan.Instances[id].Machine
+			}
+			s.plan.PrefetchDomains(machines[:len(chunk)])
 			for _, id := range chunk {
 				if !yield(id) {
 					return
@@ -38,4 +43,5 @@ func (s *State) prefetchReported(items []reportedState) {
 	column.Prefetch(s.instances, instances[:len(items)])
 	column.Prefetch(s.plan.Instances, instances[:len(items)])
 	column.Prefetch(s.machines, machines[:len(items)])
+	s.plan.PrefetchDomains(machines[:len(items)])
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 
+	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
 )
 
@@ -34,4 +35,9 @@ func (p *Plan) GetDomain(machine region.MachineID) region.DomainID { return p.ma
 // GetDomainPath returns the domains that a start on machine is charged to, from its own to the root.
 func (p *Plan) GetDomainPath(machine region.MachineID) []region.DomainID {
 	return p.Domains[p.machineDomains[machine]].Path
+}
+
+// PrefetchDomains prepares GetDomain and GetDomainPath for machines.
+func (p *Plan) PrefetchDomains(machines []region.MachineID) {
+	column.Prefetch(p.machineDomains, machines)
 }

@@ -8,6 +8,7 @@ import (
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/server/coordinator"
 	"lumen.example/lumen.git/internal/server/inspect"
 )
 
@@ -88,11 +89,16 @@ func (r *Replica) hasRecentProof(now clock.Instant) bool {
 // logStalls reports stalls in the leader's log, whether or not anyone asks for the status.
 func (p *process) logStalls(ctx context.Context) error {
 	var log inspect.StallLog
+	unprovenTime := clock.Now()
 	for interval := minStallCheckInterval; ; {
 		if !clock.Sleep(ctx, interval) {
 			return ctx.Err()
 		}
-		if _, isProven := p.getNodeStatus(); isProven {
+		// A new leader needs its cores to hear all machines again.
+		switch _, isProven := p.getNodeStatus(); {
+		case !isProven:
+			unprovenTime = clock.Now()
+		case clock.Now().Sub(unprovenTime) >= coordinator.DefaultMachineTimeout:
 			interval = p.checkForStalls(&log)
 		}
 	}

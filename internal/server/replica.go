@@ -116,17 +116,19 @@ func (r *Replica) applyEntry(now clock.Instant, entry consensus.Committed) error
 	}
 	r.config.Recording.PrepareEntry(r.coordinator.State(), batch)
 	changes := r.coordinator.State().Apply(entry.Index, entry.Term, batch)
+	// An entry that changes either condition starts a term or confirms a machine, and so is not deferred.
+	mayDefer := r.coordinator.CanVouch(now) || !r.coordinator.IsLeading()
 	runObservers(changes,
 		func() { r.coordinator.ObserveEntry(now, batch, changes) },
 		func() {
 			r.config.Recording.RecordEntry(r.coordinator.State(), batch, changes)
 			r.tracker.Observe(now, r.coordinator.State(), changes)
-		})
+		},
+		func() { r.source.observe(changes, mayDefer) })
 	r.followLedgerTime(now, changes.TermStarted)
 	if changes.TermStarted {
 		r.source.quorumTime = now
 	}
-	r.source.observe(changes, r.coordinator.CanVouch(now) || !r.coordinator.IsLeading())
 	r.publishPlanStatus()
 	r.counts.addEntry(batch, changes)
 	r.recordEntry(now, entry, changes)

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -24,6 +25,9 @@ import (
 	"lumen.example/lumen.git/internal/server/fenceagent"
 	"lumen.example/lumen.git/internal/server/recording"
 )
+
+// snapshotLogBytesPerInstance spaces the snapshots by their size. At a fixed interval their cost would grow with the square of the region.
+const snapshotLogBytesPerInstance = 2
 
 // Config describes one ledger node process. Consensus, Network and Recorder are optional.
 type Config struct {
@@ -114,6 +118,8 @@ func openProcess(config Config) (p *process, err error) {
 		Port: p.directory.Config.AnnouncementPort, Credentials: p.directory.Credentials, Network: config.Network,
 	}}
 	config.Consensus.Logger = config.Logger
+	config.Consensus.SnapshotLogBytes = cmp.Or(config.Consensus.SnapshotLogBytes,
+		max(consensus.DefaultSnapshotLogBytes, snapshotLogBytesPerInstance*len(initialFiles.Plan.Instances)))
 	p.node, err = consensus.Open(consensus.Config{Options: config.Consensus, ListenConfig: consensus.ListenConfig{
 		Directory: p.directory.GetRaftDirectory(), Credentials: p.directory.Credentials, Endpoint: self.RaftEndpoint, Network: config.Network,
 	}})

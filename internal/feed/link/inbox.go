@@ -1,13 +1,21 @@
 package link
 
 import (
+	"runtime"
+	"slices"
 	"sync"
 
+	"lumen.example/lumen.git/internal/base/parallel"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/feed"
 	"lumen.example/lumen.git/internal/feed/protocol"
+	"lumen.example/lumen.git/internal/lumenpb"
 	"lumen.example/lumen.git/internal/network/transport"
+	"lumen.example/lumen.git/internal/plan"
 )
+
+// maxSerialRequests is the size of a relay group.
+const maxSerialRequests = 128
 
 // peer is the server's end of one connection.
 type peer struct {
@@ -28,6 +36,38 @@ type arrival struct {
 	endsStream bool            // ahead of request, which then begins the next stream
 	request    transport.Frame // the newest, if any
 	needsReply bool            // request, or one that it replaced, asked for a reply
+
+	// These are the result of decodeRequests.
+	decoded *protocol.Request
+	err     error
+}
+
+// decodeRequests uses all cores for more requests than a relay gets: decoding is over half of their cost to the event loop.
+func decodeRequests(arrivals []arrival, compiled *plan.Plan) {
+	decodePart := func(part []arrival) (none struct{}) {
+		for i := range part {
+			part[i].decodeRequest(compiled)
+		}
+		return none
+	}
+	if len(arrivals) <= maxSerialRequests {
+		decodePart(arrivals)
+		return
+	}
+	parallel.Map(slices.Collect(slices.Chunk(arrivals, len(arrivals)/runtime.GOMAXPROCS(0)+1)), decodePart)
+}
+
+func (a *arrival) decodeRequest(compiled *plan.Plan) {
+	if a.request == (transport.Frame{}) {
+		return
+	}
+	defer a.request.Release()
+	var message lumenpb.FeedRequest
+	a.err = a.request.Decode(&message)
+	if a.err == nil {
+		message.NeedsReply = a.needsReply
+		a.decoded, a.err = protocol.DecodeRequest(&message, compiled)
+	}
 }
 
 // inbox holds one undecoded request per connection. A request replaces all earlier ones, so the event

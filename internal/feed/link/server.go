@@ -117,10 +117,12 @@ func readArrival(connection *transport.FrameConnection) (arrival, error) {
 // HandleRequests passes the newest request of each stream to Receiver, and removes the streams that
 // have ended. Only the receiver's event loop may call it.
 func (s *Server) HandleRequests() {
-	if s.handled = s.inbox.takeArrivals(s.handled); len(s.handled) == 0 {
+	s.handled = s.inbox.takeArrivals(s.handled)
+	if len(s.handled) == 0 {
 		return
 	}
 	now := clock.Now()
+	decodeRequests(s.handled, s.Receiver.Publisher().Plan())
 	for _, arrived := range s.handled {
 		source := arrived.peer
 		if arrived.endsStream && source.subscriber != nil {
@@ -133,23 +135,16 @@ func (s *Server) HandleRequests() {
 				source.refuse(err)
 			}
 		}
-		arrived.request.Release()
 	}
 }
 
 func (s *Server) handleRequest(now clock.Instant, arrived arrival) error {
-	var message lumenpb.FeedRequest
-	if err := arrived.request.Decode(&message); err != nil {
-		return err
-	}
-	message.NeedsReply = arrived.needsReply
-	request, err := protocol.DecodeRequest(&message, s.Receiver.Publisher().Plan())
-	if err != nil {
-		return err
+	if arrived.err != nil {
+		return arrived.err
 	}
 	source := arrived.peer
 	if source.subscriber == nil {
 		source.subscriber = feed.NewSubscriber(source.machine, source.send)
 	}
-	return s.Receiver.ReceiveRequest(now, source.subscriber, request)
+	return s.Receiver.ReceiveRequest(now, source.subscriber, arrived.decoded)
 }

@@ -19,8 +19,6 @@ const (
 	// A sweep that no timeout is due for, as for the watermark, waits longer in a large region.
 	pollIntervalPerMachine = 5 * time.Microsecond
 	maxPollInterval        = 200 * time.Millisecond
-	// statesPerHearing is the weight against maxBatchStates of a confirmation that changes no answer.
-	statesPerHearing = 2
 	// maxBatchSuspensions lets the leader read heartbeats between the entries of a mass suspension.
 	maxBatchSuspensions = maxBatchStates / statesPerMachine
 )
@@ -225,7 +223,7 @@ func (l *liveness) fillBatch(now clock.Instant, batch *ledger.Batch) {
 			l.expiryTime, l.nextSweep = min(l.expiryTime, proofLimit), min(l.nextSweep, max(proofLimit, l.getPollTime()))
 		}
 		if l.state.ReadySet().IsConfirmed(confirmation.Machine) {
-			return statesPerHearing
+			return 1 // it changes no answer
 		}
 		return statesPerMachine
 	})
