@@ -172,6 +172,9 @@ func (c *Core) mergeHeartbeat(now clock.Instant, state *member, heartbeat *proto
 	}
 	state.heartbeat, state.heartbeatTime = *heartbeat, now
 	isAwaited := !state.assignment.IsConfirmed || held.ViewIndex < max(c.termIndex, c.pollIndex)
+	if held.ViewIndex < c.termIndex && heartbeat.ViewIndex >= c.termIndex {
+		state.repetition.EndWait(now) // a new leader hears the machine only together with its report
+	}
 	if reportOrder > 0 {
 		c.NoteReport()
 	} else if isAwaited && heartbeat.ViewIndex > held.ViewIndex {

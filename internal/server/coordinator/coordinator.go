@@ -141,6 +141,13 @@ func (c *Coordinator) ReceiveHeartbeat(now clock.Instant, heartbeat *protocol.He
 	c.liveness.noteContact(now, now.Add(-heartbeat.Age), heartbeat.Machine, c.isInFlight)
 }
 
+// noteApplied takes a heartbeat whose report the ledger has applied.
+func (c *Coordinator) noteApplied(heartbeat *protocol.Heartbeat) {
+	if c.isRegistered(heartbeat) {
+		c.liveness.noteHeard(heartbeat.Machine, heartbeat.ViewIndex)
+	}
+}
+
 func (c *Coordinator) isRegistered(heartbeat *protocol.Heartbeat) bool {
 	return heartbeat.Registration != 0 && heartbeat.Registration == c.state.GetMachine(heartbeat.Machine).Registration &&
 		heartbeat.ViewIndex <= c.state.Index()
@@ -194,7 +201,7 @@ func (c *Coordinator) ProposeBatch(now clock.Instant) *ledger.Batch {
 	}
 	batch := ledger.Batch{TermStart: c.termStart}
 	if c.termStart == ledger.TermContinued {
-		c.inbox.fillBatch(&batch, c.state)
+		c.inbox.fillBatch(&batch, c.state, c.noteApplied)
 		c.liveness.fillBatch(now, &batch)
 		// Agents would return the grants of a wave that precedes the activation.
 		if c.planChange.fillBatch(now, &batch, c.state); batch.PlanActivation == nil && !c.liveness.hasDeferred {
@@ -260,9 +267,7 @@ func (c *Coordinator) ObserveEntry(now clock.Instant, batch *ledger.Batch, chang
 		c.isInFlight, c.termStart = false, ledger.TermContinued
 		runCallbacks(&c.inFlightCallbacks, c.state.Index())
 		for i := range c.inbox.proposed {
-			if heartbeat := &c.inbox.proposed[i]; c.isRegistered(heartbeat) {
-				c.liveness.noteHeard(heartbeat.Machine, heartbeat.ViewIndex)
-			}
+			c.noteApplied(&c.inbox.proposed[i])
 		}
 	}
 }

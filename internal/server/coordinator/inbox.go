@@ -78,7 +78,8 @@ func (i *inbox) addHeartbeat(heartbeat *protocol.Heartbeat) {
 	}
 }
 
-func (i *inbox) fillBatch(batch *ledger.Batch, state *ledger.State) {
+// fillBatch passes to noteApplied each heartbeat whose report has been applied since it was queued.
+func (i *inbox) fillBatch(batch *ledger.Batch, state *ledger.State, noteApplied func(*protocol.Heartbeat)) {
 	// A retry may have been queued while its original was in flight.
 	i.registrations.drain(func(registration *ledger.Registration) int {
 		if state.AcceptsRegistration(registration) {
@@ -96,6 +97,8 @@ func (i *inbox) fillBatch(batch *ledger.Batch, state *ledger.State) {
 			i.proposedStates = append(i.proposedStates, heartbeat.Instances...)
 			heartbeat.Instances = i.proposedStates[len(i.proposedStates)-len(heartbeat.Instances):]
 			i.proposed = append(i.proposed, *heartbeat)
+		} else {
+			noteApplied(heartbeat)
 		}
 		return 1 + len(report.Instances)
 	})

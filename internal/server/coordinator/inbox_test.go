@@ -44,3 +44,18 @@ func TestBatchOmitsOnlyTheStatesThatTheLastBatchApplied(t *testing.T) {
 		})
 	}
 }
+
+func TestHeartbeatThatArrivesWhileItsReportIsInFlightConfirmsTheMachine(t *testing.T) {
+	l := newTestLeader(t)
+	heartbeat := l.buildHeartbeat(m1)
+	heartbeat.Sequence = 1
+	l.startTerm(ledger.TermStartWarm)
+	l.ReceiveHeartbeat(l.now, heartbeat)
+	inFlight := l.ProposeBatch(l.now)
+	heartbeat.ViewIndex = l.state.Index()
+	l.ReceiveHeartbeat(l.now, heartbeat)
+	l.Apply(l.now, l.state.Index()+1, 1, inFlight)
+	l.expectStatus(m1, ledger.StatusUnheard)
+	l.commitProposals()
+	l.expectStatus(m1, ledger.StatusHeard)
+}
