@@ -36,11 +36,12 @@ func (q *machineQueue[T]) enqueue(machine region.MachineID) *T {
 	return &q.values[machine]
 }
 
-// drain passes values to consume, which returns their weight, up to maxBatchStates.
+// drain passes values to consume, which returns their weight, up to maxBatchStates. A region of more machines than that
+// gets one for each, or the waits for commits would keep its leader from catching up after a failover.
 func (q *machineQueue[T]) drain(consume func(*T) int) {
 	var zero T
 	count := 0
-	for weight := 0; count < len(q.order) && weight < maxBatchStates; count++ {
+	for weight := 0; count < len(q.order) && weight < max(maxBatchStates, len(q.values)); count++ {
 		machine := q.order[count]
 		weight += consume(&q.values[machine])
 		q.values[machine], q.isQueued[machine] = zero, false
