@@ -124,11 +124,16 @@ def run_domain_recovery(cluster, random_source):
 
 
 def run_closed_gate(cluster, _):
-    """A rack reboots in standby, and the surge of none of its machines fits. After over a minute, `lumen arm` starts their instances in turn."""
-    _enter_standby_automatically(cluster, spare_watts=0)
-    machines = region.list_machines("rack-2")
-    with faults.inject_on_hosts(cluster, faults.cut_power, machines):
-        steps.record_owner(cluster, "lumen", machines)
-    time.sleep(_HOLD_SECONDS)
-    cluster.operator.run_control("arm")
-    steps.expect_recovery(cluster, "of a rack behind closed gates")
+    """A machine reboots in standby, and its surge does not fit. Its instances are held, and start in turn after `arm` and `start`."""
+    _enter_standby_automatically(cluster, spare_watts=25)
+    machine = cluster.region.services["primary"].machines[0]
+    services = [service.name for service in cluster.region.list_servers() if machine in service.machines]
+    with faults.cut_power(cluster, machine):
+        steps.record_owner(cluster, "lumen", [machine])
+    with steps.prohibit_starts(cluster, services, "held"):
+        time.sleep(_HOLD_SECONDS)
+        cluster.operator.run_control("arm")
+        time.sleep(_HANDOVER_AFTER_SECONDS / 2)
+    for service in services:
+        cluster.operator.run_control("start", service)
+    steps.expect_recovery(cluster, "behind a closed gate")
