@@ -66,6 +66,7 @@ def _apply_until_rows_are_reused(cluster, random_source):
 def run_reclaimed_ids(cluster, random_source):
     """Machines miss the changes that remove their running and their stopped instances. Nothing of those may pass to the new holders of the IDs."""
     absences = _prepare_absences(cluster, random_source)
+    first_services = dict(cluster.region.services)
     steps.start_region(cluster)
     with steps.record_interval(cluster, "stop", services=["job-1"]):
         cluster.operator.run_control("stop", "job-1")
@@ -78,6 +79,11 @@ def run_reclaimed_ids(cluster, random_source):
     time.sleep(steps.OBSERVATION_SECONDS)
     cluster.operator.run_control("resume")
     steps.expect_recovery(cluster, "of the late machines")
+    cluster.region.services = first_services
+    cluster.operator.roll_back_plan(cluster.region, 1, "--stop-removed")
+    # An instance whose row was not reused keeps its hold.
+    cluster.operator.run_control("start", "job-1")
+    steps.expect_recovery(cluster, "after a rollback")
     steps.wait_until(cluster, "the end of the removed instances",
                      lambda: all(process.service in cluster.region.services for process in cluster.list_processes()))
     steps.cycle_region_power(cluster)

@@ -75,8 +75,15 @@ class Operator:
 
     def apply_plan(self, declarations, *flags):
         """Runs `lumen apply` for the Region `declarations`."""
+        self._change_plan(declarations, "apply", str(self._manifest_path), *flags)
+
+    def roll_back_plan(self, declarations, version, *flags):
+        """Runs `lumen rollback` to a `version` that had the Region `declarations`."""
+        self._change_plan(declarations, "rollback", str(version), *flags)
+
+    def _change_plan(self, declarations, *arguments):
         self._write_manifest(declarations)
-        self.run_control("apply", str(self._manifest_path), "--allow-refused", "--allow-removal", *flags)
+        self.run_control(*arguments, "--allow-refused", "--allow-removal")
         self._record.write_event("plan_active")
 
     def send_writes(self, stopped):
