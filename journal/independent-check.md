@@ -2,7 +2,7 @@
 
 The project's tests and `lumen verify` share their authors' assumptions. So a model that wrote none of the code listed the promises
 in the docs, and checked the built binary from outside. It read neither `verify`, `ledger`, `scheduler` nor `agent` before its own checker
-worked. It then wrote the fixes below. The check itself is not in the repository.
+worked. It then wrote the fixes below. Only [the fifth check](#fifth-check-a-committed-harness) is in the repository.
 
 ## Method
 
@@ -196,3 +196,56 @@ of the last are the [true bound](../docs/guarantees.md#how-long-a-failure-stays-
 - Without protocol events, `lumen verify` counts every exit of a daemon as a possible failed attempt, which can excuse a waived soft edge.
 - The protocol simulation accepts that a `start_together: all` group holds its capacity for a quorum that a plan change has made impossible. That restates the scheduler's rule, and other starts then wait for an operator.
 - `dead_answer` begins its 9 s anew at a new term within 13 s, so it accepts 22 s after one failover. The outside check allowed 15 s, and no answer exceeded that.
+
+## Fifth check: a committed harness
+
+The fourth harness was never committed, and was lost. A fifth model, which wrote none of the product, listed the promises from the design and the docs and wrote
+`benchmarks/promises`. It read product code, other than the API's JSON types, only after that harness ran. [Testing](../docs/testing.md#independent-check) describes the method.
+
+| promise | rules |
+| --- | --- |
+| P1 | `min_ready` dependencies were ready, not dead beyond the bound, and not without power since before this boot. A local `oneshot` precedes a start and a preparation. |
+| P2 | Three levels of budgets and all start limits hold at each start and preparation, also of gated and external instances. Budgets hold behind a gate that Lumen opens by itself. |
+| P3 | One process for a placement, and one in the region for a single instance. Generations rise. A `oneshot` and a preparation run once a boot. Each acknowledged write has one event, at its index. |
+| P4 | A refused service never starts. Only the soft edge on a cycle is broken. |
+| P5 | Only instances that were ready. A dead one leaves within 9 s and a hung one within 11 s, plus 6 s beside a ledger node's fault other than a full link. A healthy one stays. No answer is older than `age_ms`, falsely empty, given without a majority, or different from another at its index. |
+| P6 | No process exits by itself, except a ledger node that cannot write. No healthy instance gets SIGTERM. |
+| Others | Nothing starts that is stopped, paused, held or undeclared. Gates open only after a handover. The fence agent is asked only for the status. Each scenario recovers unattended. |
+
+Of the 27 scenarios, these cover what no outside check had:
+
+| subject | scenario |
+| --- | --- |
+| Network | 16 TCP flows each way fill a FIFO link of 4 Mbit/s, of the leader or the relay; a switch delivers only CS5. The relay, or the follower that serves its view, is paused, cut off, killed, frozen or switched off, and no lookup elsewhere may fail. The kernel's byte counts show which hosts those are. |
+| Starts | Preparations that are adopted, crash, time out or lose power. Gated and external instances across faults of their agents, and in standby without a ledger. |
+| Lost power | A rack that is cut off and then dark on a short supply, with a fence agent and with `shared_feed`. Agents that fail, hang, or deliver an `OFF` from before the machine's boot. |
+| Reused IDs | Four silent machines miss 40 plan changes, while supervised and in standby; a rollback follows. `lumen doctor` must show that rows were reused. |
+| Standby | The automatic handover; a rack that reboots in standby across a failover or a second cut; a gate that never fits. |
+
+### The check can fail
+
+- `forge.py` adds one violation to a real record for each of the 32 rules, and each rule finds its own.
+- The first release, `c7effc4`, fails 6 of the 8 scenarios that it was given (`--basic`). A dead instance stays listed on a frozen disk, a frozen leader and a cut-off leader each stop the region, a dependency never gets
+  its power back, a retired instance starts, and a starved machine leaves answers. It passes the power cuts, **and the leader's full link**: 12 machines send too little to show its defect there.
+
+### Findings
+
+| | reproduction | result, before the fix | outcome |
+| --- | --- | --- | --- |
+| 28 | Deliver only CS5 packets to a relay's machine, as a switch with the recommended priority does when it is full. | Its healthy instances left all answers. Handshakes were not marked, and a view from the leader cleared the mark of the heartbeats' connection. | Fixed in `927e00d`. |
+| 29 | Apply a plan while a relay candidate that is not in use is silent. | Every change took 3.7 s, because agents asked that candidate for the plan. | Fixed in `9b58496`. |
+| 30 | Cut the leader off from all machines, but not from the followers. | It suspends them after 3 to 4 s and hands over after 5 to 6 s. Followers serve those suspensions, so for up to 2.5 s answers lack healthy instances. | **Not changed**, and now documented. |
+
+Finding 30 breaks no promise, since those machines are silent to the leader. The rule for healthy instances was stricter than the docs, and was changed after it failed: it excuses the first 9 s of exactly that fault.
+Neither fix that was considered is free, and neither was built. Postponing the suspensions lengthens the time for which a dead machine can stay listed across that failover.
+Transferring sooner risks elections on full links, where answers were up to 3.6 s old in these runs.
+
+One suspected finding was wrong. Instances behind a gate that Lumen keeps closed are held after a minute, although Lumen itself kept them down. That is right, because the normal scheduler may have failed them over.
+
+The harness had faults of its own, each corrected after a failed run:
+
+- Its router ignored ARP on hosts with `arp_ignore=1`, which looked like an agent that needs 22 s to fetch a plan.
+- 22 clusters at once saturated 8 cores, so `start_timeout` and the machine timeout expired. A cluster needs about 0.4 cores, and more while it boots.
+- It required DNS answers for a refused service, and gave a gate 90 s where the documented charge of an unready instance lasts 2 minutes.
+
+Not covered: more than one relay group, 5 ledger nodes, reused machine IDs, callers that the plan lacks, `lumen sync`, real Kubernetes, Nomad or systemd, and what the first three checks did with wiped disks, watches and certificates.
