@@ -186,7 +186,8 @@ func (m *lossModel) evaluateService(id region.ServiceID) {
 	for index, classID := range m.serviceClasses[id] {
 		class := &m.classes[classID]
 		previous := class.blocked
-		if class.blocked = gateClosed; index > 0 {
+		class.blocked = gateClosed
+		if index > 0 {
 			class.blocked = m.classes[class.parent].blocked | m.classes[class.localDependency].blocked
 		}
 		changed = changed || class.blocked != previous
@@ -199,7 +200,8 @@ func (m *lossModel) evaluateService(id region.ServiceID) {
 	unserved, spareCount := blocked, int32(len(service.Instances)-service.MinReady)
 	var missingCounts [lossBatchSize + 1]int32
 	addMissing := func(bit int, count int32) {
-		if missingCounts[bit] += count; missingCounts[bit] > spareCount {
+		missingCounts[bit] += count
+		if missingCounts[bit] > spareCount {
 			unserved |= 1 << bit
 		}
 	}

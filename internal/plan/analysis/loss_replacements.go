@@ -50,7 +50,8 @@ func newSpareCapacity(compiled *plan.Plan) *spareCapacity {
 			byName[machine.Pool] = &pool{}
 		}
 		own := byName[machine.Pool]
-		if c.pools = append(c.pools, own); machine.SpareSlots > 0 {
+		c.pools = append(c.pools, own)
+		if machine.SpareSlots > 0 {
 			own.machines, own.slotCount = append(own.machines, id), own.slotCount+machine.SpareSlots
 		}
 	}

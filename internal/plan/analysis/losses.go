@@ -101,7 +101,8 @@ func (m *lossModel) countUnserved(losses []Loss, visit func(id region.ServiceID,
 		serviceCounts := map[lossMask]int{} // the dependents of one service mostly share its mask
 		for id := range region.ServiceID(len(m.unserved)) {
 			if causes := m.getCauses(id); causes != 0 {
-				if serviceCounts[causes]++; visit != nil {
+				serviceCounts[causes]++
+				if visit != nil {
 					visit(id, causes)
 				}
 			}

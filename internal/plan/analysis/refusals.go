@@ -181,13 +181,15 @@ func (b *refusalBuilder) addCycle(component *CycleComponent, path []Edge) {
 		names[index] = edge.From
 	}
 	b.Cycles = append(b.Cycles, names)
-	if component.CycleCount++; component.CycleCount <= maxPathsPerComponent {
+	component.CycleCount++
+	if component.CycleCount <= maxPathsPerComponent {
 		component.Paths = append(component.Paths, path)
 	}
 }
 
 func (b *refusalBuilder) addComponent(component CycleComponent, members []digraph.Vertex) {
-	if b.ComponentCount++; b.ComponentCount > maxComponents {
+	b.ComponentCount++
+	if b.ComponentCount > maxComponents {
 		return
 	}
 	for _, vertex := range members {

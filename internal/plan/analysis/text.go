@@ -29,7 +29,8 @@ type NameList struct {
 func newNameList() NameList { return NameList{Names: []string{}} }
 
 func (l *NameList) addName(name string) {
-	if l.Count++; l.Count <= maxListedNames {
+	l.Count++
+	if l.Count <= maxListedNames {
 		l.Names = append(l.Names, name)
 	}
 }

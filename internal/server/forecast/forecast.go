@@ -65,9 +65,9 @@ type Step struct {
 	StartSeconds, ReadySeconds float64
 }
 
-// Predict visits every instance once.
+// Predict visits every instance once. Several goroutines call the functions of input at a time.
 func Predict(input Input) *Prediction {
-	m := newModel(input)
+	m := newModel(input, input.State.Plan().SplitServices())
 	var prediction *Prediction
 	var drainSeconds float64
 	var bottleneck string
@@ -86,9 +86,13 @@ func Predict(input Input) *Prediction {
 
 // PredictColdStart predicts a whole recovery from the start estimates, if every machine boots at once.
 func PredictColdStart(compiled *plan.Plan) *Prediction {
-	return Predict(Input{
+	return Predict(newColdStartInput(compiled))
+}
+
+func newColdStartInput(compiled *plan.Plan) Input {
+	return Input{
 		State: ledger.NewState(compiled), Starts: make([]ObservedStarts, len(compiled.Services)), bootsAtOnce: true,
 		GetAge: func(region.InstanceID) float64 { return 0 }, IsExcluded: func(region.InstanceID) bool { return false },
 		GetReplacements: func(region.ServiceID) (int, float64) { return 0, 0 },
-	})
+	}
 }

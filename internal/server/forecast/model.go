@@ -53,7 +53,7 @@ type representative struct {
 	age                float64
 }
 
-func newModel(input Input) *model {
+func newModel(input Input, serviceShards [][]region.ServiceID) *model {
 	compiled, darkCount := input.State.Plan(), 0
 	for id := range compiled.Machines {
 		if !input.State.ReadySet().IsConfirmed(region.MachineID(id)) && !compiled.Machines[id].IsRemoved {
@@ -67,7 +67,7 @@ func newModel(input Input) *model {
 	if !input.bootsAtOnce {
 		m.bootSeconds = predictBootSeconds(input.BootAges, darkCount)
 	}
-	shards := parallel.Map(compiled.SplitServices(), m.modelShard)
+	shards := parallel.Map(serviceShards, m.modelShard)
 	m.queues = shards[0]
 	for _, other := range shards[1:] {
 		m.queues.add(other)

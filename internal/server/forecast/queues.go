@@ -202,7 +202,8 @@ func (q *queues) mergeByDepth(drains []domainDrain) (levels []domainDrain) {
 			levels = append(levels, domainDrain{})
 		}
 		level := &levels[depth-1]
-		if level.segments = append(level.segments, drain.segments...); drain.end > level.end {
+		level.segments = append(level.segments, drain.segments...)
+		if drain.end > level.end {
 			level.domain, level.end = drain.domain, drain.end
 		}
 	}

@@ -42,7 +42,8 @@ func (d *Diagnosis) listUnplannedCallers(subject target.Target) (causes []client
 			if subject.Kind == target.Service && caller.Service != d.plan.Services[subject.ID].Name {
 				continue
 			}
-			if counts[caller.Service]++; counts[caller.Service] == 1 && len(causes) < maxListedRows {
+			counts[caller.Service]++
+			if counts[caller.Service] == 1 && len(causes) < maxListedRows {
 				indexes[caller.Service], causes = len(causes), append(causes, d.describeUnplannedCaller(machine, caller))
 			}
 		}

@@ -154,7 +154,8 @@ func (d *Diagnosis) findCycles() client.Cycles {
 		if found.kind != cycle {
 			continue
 		}
-		if result.CycleCount++; result.CycleCount <= maxListedCycles {
+		result.CycleCount++
+		if result.CycleCount <= maxListedCycles {
 			result.Cycles = append(result.Cycles, d.cycles.describeCycle(d.cycles.findRefusedCycle(region.ServiceID(found.subject))))
 		}
 	}

@@ -32,7 +32,8 @@ func (d *Diagnosis) describeDowntimeHold(found *blocker, name string) (summary s
 		if !d.state.GetInstance(id).IsHeldAfterDowntime() {
 			continue
 		}
-		if heldCount++; heldCount <= maxSuggestions {
+		heldCount++
+		if heldCount <= maxSuggestions {
 			instance := d.plan.FormatInstance(id)
 			locations = append(locations, d.locateInstance(id))
 			suggestions = append(suggestions, newSuggestion("only if nothing has taken over its role", instance+" was not retired", "start", instance))

@@ -54,7 +54,8 @@ func (d *Diagnosis) describeLostPower(domain region.DomainID) (summary string, s
 	for id := range (target.Target{Kind: target.Domain, ID: uint32(domain)}).ListMachines(d.plan) {
 		if machine, outage := d.state.GetMachine(id), d.machines[id].outage; !machine.Status.IsConfirmed() && !machine.StaysOff && (outage.isOverdue || machine.IsFenced || machine.IsUnpowered) {
 			subject, watts := getOutageTarget(outage), d.plan.Machines[id].IdleWatts
-			if idleWatts, wattsByOutage[subject] = idleWatts+watts, wattsByOutage[subject]+watts+d.byMachine[id].strandedWatts; wattsByOutage[subject] > wattsByOutage[largest] {
+			idleWatts, wattsByOutage[subject] = idleWatts+watts, wattsByOutage[subject]+watts+d.byMachine[id].strandedWatts
+			if wattsByOutage[subject] > wattsByOutage[largest] {
 				largest = subject
 			}
 		}

@@ -31,7 +31,8 @@ func (d *Diagnosis) listHolds() []client.Cause {
 	machines := map[string][]region.MachineID{}
 	for id := range region.MachineID(len(d.plan.Machines)) {
 		if reason := d.describeGateWait(id); reason != "" && (hasScheduler || d.state.GetMachine(id).Owner != ledger.OwnerLumen) {
-			if machines[reason] = append(machines[reason], id); len(machines[reason]) == 1 {
+			machines[reason] = append(machines[reason], id)
+			if len(machines[reason]) == 1 {
 				reasons = append(reasons, reason)
 			}
 		}

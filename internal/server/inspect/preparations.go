@@ -47,7 +47,8 @@ func (d *Diagnosis) listPreparationNotes(subject target.Target) []client.Cause {
 			return nil
 		}
 		state := d.state.GetPreparation(id)
-		if counts[state]++; reason == "" && (state == ledger.PreparationPending || state == ledger.PreparationSkipped) {
+		counts[state]++
+		if reason == "" && (state == ledger.PreparationPending || state == ledger.PreparationSkipped) {
 			reason = d.explainRefusedPreparation(id)
 		}
 	}

@@ -16,7 +16,8 @@ func (l *StallLog) Update(logger *slog.Logger, d *Diagnosis) {
 			break
 		}
 		if !l.isLogged[found.getKey()] {
-			if lineCount++; lineCount > maxLoggedStalls {
+			lineCount++
+			if lineCount > maxLoggedStalls {
 				continue
 			}
 			described := d.describeBlocker(found)

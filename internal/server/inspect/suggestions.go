@@ -83,7 +83,8 @@ func (d *Diagnosis) listNeededInstances(outage blockerKey) (needed []region.Inst
 			continue
 		}
 		neededCounts[service]++
-		if needed = append(needed, id); len(needed) > maxSuggestions {
+		needed = append(needed, id)
+		if len(needed) > maxSuggestions {
 			break
 		}
 	}
