@@ -9,8 +9,8 @@ import (
 	"lumen.example/lumen.git/internal/history"
 )
 
-// timeline is the events of one ledger node or machine, through all its processes.
-type timeline struct {
+// eventSequence is the events of one ledger node or machine, through all its processes.
+type eventSequence struct {
 	records []*processRecord // none is empty; the first has the next event
 	next    int
 }
@@ -32,10 +32,10 @@ type causalOrder struct {
 	offsets map[region.BootID]time.Duration
 
 	now                     clock.Instant
-	runnable                clock.Queue[*timeline]
+	runnable                clock.Queue[*eventSequence]
 	unsentCounts            map[reportKey]int
-	awaitingReport          map[reportKey][]*timeline
-	awaitingEntry           clock.Queue[*timeline] // its deadlines are ledger indexes
+	awaitingReport          map[reportKey][]*eventSequence
+	awaitingEntry           clock.Queue[*eventSequence] // its deadlines are ledger indexes
 	appliedIndex, lastIndex region.LedgerIndex
 }
 
@@ -56,7 +56,7 @@ func visitInCausalOrder(records []*processRecord, visit func(*processRecord, his
 }
 
 func (o *causalOrder) visitEvents(records []*processRecord, visit func(*processRecord, history.Event)) error {
-	timelines := o.buildTimelines(records)
+	sequences := o.buildSequences(records)
 	for o.runnable.GetDeadline() != clock.Never {
 		current := o.runnable.Pop()
 		record := current.records[0]
@@ -65,7 +65,7 @@ func (o *causalOrder) visitEvents(records []*processRecord, visit func(*processR
 			continue
 		}
 		if due := event.Time.Add(o.offsets[record.BootID]); due > max(o.now, o.runnable.GetDeadline()) { // its offset has risen
-			o.queueTimeline(current)
+			o.queueSequence(current)
 			continue
 		}
 		o.convertTimes(record.BootID, &event)
@@ -74,9 +74,9 @@ func (o *causalOrder) visitEvents(records []*processRecord, visit func(*processR
 		if current.next++; current.next == len(record.events) {
 			current.records, current.next = current.records[1:], 0
 		}
-		o.queueTimeline(current)
+		o.queueSequence(current)
 	}
-	for _, stuck := range timelines {
+	for _, stuck := range sequences {
 		if len(stuck.records) > 0 {
 			return fmt.Errorf("%s: event %d waits for a cause that the other records place after it", stuck.records[0].path, stuck.next+1)
 		}
@@ -84,13 +84,13 @@ func (o *causalOrder) visitEvents(records []*processRecord, visit func(*processR
 	return nil
 }
 
-func (o *causalOrder) buildTimelines(records []*processRecord) (timelines []*timeline) {
-	o.unsentCounts, o.awaitingReport = map[reportKey]int{}, map[reportKey][]*timeline{}
+func (o *causalOrder) buildSequences(records []*processRecord) (sequences []*eventSequence) {
+	o.unsentCounts, o.awaitingReport = map[reportKey]int{}, map[reportKey][]*eventSequence{}
 	for index, record := range records {
 		if index == 0 || record.compareOwner(records[index-1]) != 0 {
-			timelines = append(timelines, &timeline{})
+			sequences = append(sequences, &eventSequence{})
 		}
-		last := timelines[len(timelines)-1]
+		last := sequences[len(sequences)-1]
 		last.records = append(last.records, record)
 		for i := range record.events {
 			if key, isSend := getReportKey(&record.events[i]); isSend {
@@ -100,26 +100,26 @@ func (o *causalOrder) buildTimelines(records []*processRecord) (timelines []*tim
 			}
 		}
 	}
-	for _, added := range timelines {
-		o.queueTimeline(added)
+	for _, added := range sequences {
+		o.queueSequence(added)
 	}
-	return timelines
+	return sequences
 }
 
-func (o *causalOrder) queueTimeline(t *timeline) {
-	if len(t.records) > 0 {
-		o.runnable.Push(t.records[0].events[t.next].Time.Add(o.offsets[t.records[0].BootID]), t)
+func (o *causalOrder) queueSequence(sequence *eventSequence) {
+	if len(sequence.records) > 0 {
+		o.runnable.Push(sequence.records[0].events[sequence.next].Time.Add(o.offsets[sequence.records[0].BootID]), sequence)
 	}
 }
 
-// awaitCause reports whether the timeline's next event must wait for an event of another.
-func (o *causalOrder) awaitCause(t *timeline, event *history.Event) bool {
+// awaitCause reports whether the sequence's next event must wait for an event of another.
+func (o *causalOrder) awaitCause(sequence *eventSequence, event *history.Event) bool {
 	key, _ := getReportKey(event)
 	switch citedIndex := min(getCitedIndex(event), o.lastIndex); {
 	case event.Kind == history.ReportApplied && o.unsentCounts[key] > 0:
-		o.awaitingReport[key] = append(o.awaitingReport[key], t)
-	case t.records[0].Node == 0 && citedIndex > o.appliedIndex:
-		o.awaitingEntry.Push(clock.Instant(citedIndex), t)
+		o.awaitingReport[key] = append(o.awaitingReport[key], sequence)
+	case sequence.records[0].Node == 0 && citedIndex > o.appliedIndex:
+		o.awaitingEntry.Push(clock.Instant(citedIndex), sequence)
 	default:
 		return false
 	}
@@ -146,13 +146,13 @@ func (o *causalOrder) wakeEffects(event *history.Event) {
 	if key, isSend := getReportKey(event); isSend {
 		o.unsentCounts[key]--
 		for _, waiting := range o.awaitingReport[key] {
-			o.queueTimeline(waiting)
+			o.queueSequence(waiting)
 		}
 		delete(o.awaitingReport, key)
 	} else if event.Kind == history.EntryApplied {
 		o.appliedIndex = max(o.appliedIndex, event.LedgerIndex)
 		for o.awaitingEntry.GetDeadline() <= min(clock.Instant(o.appliedIndex), clock.Never-1) {
-			o.queueTimeline(o.awaitingEntry.Pop())
+			o.queueSequence(o.awaitingEntry.Pop())
 		}
 	}
 }

@@ -15,7 +15,7 @@ type machineState struct {
 	startingCount                      int
 	faultCount, pauseCount             int                // in progress
 	gateOpeningIndex                   region.LedgerIndex // of its latest history.DetailOpenGate
-	faults, pauses, suspensions        timeline
+	faults, pauses, suspensions        intervalList
 }
 
 func (m *machineState) isAvailable() bool { return m.powered && m.faultCount == 0 }
@@ -29,7 +29,7 @@ type nodeState struct {
 type ledgerHealth struct {
 	nodes               map[region.NodeID]nodeState
 	unavailableMachines int
-	disturbances        timeline      // when the leader may have changed or the ledger may have waited
+	disturbances        intervalList  // when the leader may have changed or the ledger may have waited
 	majorityLoss        clock.Instant // since when a majority is certainly down, or clock.Never
 }
 

@@ -37,26 +37,28 @@ const distantPast clock.Instant = math.MinInt64 / 2
 // interval is a closed span of time. Its end is clock.Never while it lasts.
 type interval struct{ begin, end clock.Instant }
 
-// timeline lists, in order, the intervals in which a condition held.
-type timeline []interval
+// intervalList lists, in order, the intervals in which a condition held.
+type intervalList []interval
 
-func (t timeline) isActive() bool { return t.reaches(clock.Never) }
+func (l intervalList) isActive() bool { return l.reaches(clock.Never) }
 
 // reaches reports whether the condition has held at or after moment.
-func (t timeline) reaches(moment clock.Instant) bool { return len(t) > 0 && t[len(t)-1].end >= moment }
+func (l intervalList) reaches(moment clock.Instant) bool {
+	return len(l) > 0 && l[len(l)-1].end >= moment
+}
 
-func (t *timeline) setActive(active bool, now clock.Instant) {
-	if active && !t.isActive() {
-		*t = append(*t, interval{now, clock.Never})
-	} else if !active && t.isActive() {
-		(*t)[len(*t)-1].end = now
+func (l *intervalList) setActive(active bool, now clock.Instant) {
+	if active && !l.isActive() {
+		*l = append(*l, interval{now, clock.Never})
+	} else if !active && l.isActive() {
+		(*l)[len(*l)-1].end = now
 	}
 }
 
 // extendWindow returns the new beginning of window: each interval that overlaps it, counting tail after
 // the interval's end, moves it to lead before the interval's beginning.
-func (t timeline) extendWindow(window interval, lead, tail time.Duration) clock.Instant {
-	for _, active := range slices.Backward(t) {
+func (l intervalList) extendWindow(window interval, lead, tail time.Duration) clock.Instant {
+	for _, active := range slices.Backward(l) {
 		if active.end < window.begin.Add(-tail) {
 			break
 		}
