@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"lumen.example/lumen.git/internal/base/column"
-	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/server/recording"
@@ -44,14 +43,14 @@ func BuildFromRecording(collection *recording.Collection, recoveryIndex uint64) 
 	audit := newLedgerAudit(recoveryIndex)
 	auditor.Go(func() { recording.Merge(segments, endIndex, audit.checkStep) })
 	var lastPlan *plan.Plan
-	lowestMinReadies := map[region.ServiceID]int{}
+	lowestMinReadies := map[string]int{} // by name, because a later plan may reuse a service's ID
 	lastIndex, problems := recording.Merge(segments, endIndex, func(step recording.Step) {
 		if step.Checkpoint != nil {
 			lastPlan, r.header = step.Plan, buildHeader(step)
 		}
 		for _, changed := range step.MinReadies {
-			id, count := region.ServiceID(changed.Service), int(changed.Count)
-			lowestMinReadies[id] = min(count, cmp.Or(lowestMinReadies[id], count))
+			name, count := step.Plan.Services[changed.Service].Name, int(changed.Count)
+			lowestMinReadies[name] = min(count, cmp.Or(lowestMinReadies[name], count))
 		}
 	})
 	wrapProblems := func(err error) error {
@@ -68,7 +67,7 @@ func BuildFromRecording(collection *recording.Collection, recoveryIndex uint64) 
 	r.manifest, r.replayEvents = latest.manifest, func(observe func(*history.Event)) error {
 		events := newTranslator(latest, recoveryIndex, observe)
 		events.omitsLedgerOutages = true
-		recording.Merge(segments, endIndex, func(step recording.Step) { events.translateEntry(step.Entry) })
+		recording.Merge(segments, endIndex, events.translateEntry)
 		return nil
 	}
 	r.listActions = func() []Action {

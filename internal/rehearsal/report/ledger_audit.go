@@ -48,7 +48,7 @@ func (a *ledgerAudit) checkStep(step recording.Step) {
 	if step.Plan != a.plan || step.FollowsGap {
 		a.beginPeriod(step)
 	}
-	a.events.translateEntry(step.Entry)
+	a.events.translateEntry(step)
 	for _, event := range step.Events {
 		if event.Index > a.lastIndex {
 			a.actions = append(a.actions, Action{measure.ToSeconds(a.convertTime(event.Time)), event.Action, event.Target, event.Actor, event.Reason, event.Effect})

@@ -13,6 +13,7 @@ import (
 
 func (l *testLog) activatePlan(t *testing.T, body string) {
 	successor := plan.NewSuccessor(l.Plan(), 1)
+	successor.ReclaimRows(l.Generation(), l.BuildUnusedFilter())
 	successor.Declare(regiontest.CompilePlan(t, body), false)
 	next, err := successor.Build()
 	requireNoError(t, err)
@@ -48,5 +49,19 @@ func TestGrantsAreCheckedAfterTheRemovalOfAMachine(t *testing.T) {
 	log.grantInstances(0, regiontest.FindInstance(log.Plan(), "cache/0"))
 	if report := log.buildReport(t); report.Verdict.Violations > 0 {
 		t.Error(report.FormatSummary())
+	}
+}
+
+func TestStartOfAFormerInstanceDoesNotCountForTheHolderOfItsID(t *testing.T) {
+	log := newTestLog(regiontest.CompilePlan(t, chainRegion)).recoverChain()
+	log.reportPhase(time.Second, 1, region.PhaseExited)
+	withoutApp, _, _ := strings.Cut(chainRegion, "- {name: app")
+	log.activatePlan(t, withoutApp)
+	log.activatePlan(t, withoutApp+"- {name: new, machines: [m1]}")
+	if actual := log.Plan().FormatInstance(1); actual != "new/0" {
+		t.Fatalf("ID 1 is %s, expected new/0", actual)
+	}
+	if report := log.buildReport(t); report.ServicesUnserved != 1 {
+		t.Errorf("%d services are unserved, expected new:\n%s", report.ServicesUnserved, report.FormatSummary())
 	}
 }

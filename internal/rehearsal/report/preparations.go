@@ -38,6 +38,7 @@ func (t *translator) showPreparations(isOpen bool) {
 		placement := t.plan.Instances[id]
 		machine := &t.machines[placement.Machine]
 		switch {
+		case !t.isInstanceKept(id):
 		case !isOpen && generation == 0:
 			t.endPreparation(id)
 		// The inventory of a registration can also open one.

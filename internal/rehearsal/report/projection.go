@@ -53,10 +53,10 @@ func (p *projection) projectPlacement(id region.InstanceID) manifest.Instance {
 	return placement
 }
 
-// lowerMinReadies takes the plan's IDs. The measures then count what ran on the operator's decision as startable.
-func (p *projection) lowerMinReadies(counts map[region.ServiceID]int) {
-	for id, count := range counts {
-		if p.plan.Services[id].Admission != plan.Removed {
+// lowerMinReadies takes the names of services. The measures then count what ran on the operator's decision as startable.
+func (p *projection) lowerMinReadies(counts map[string]int) {
+	for name, count := range counts {
+		if id, isDeclared := p.plan.FindService(name); isDeclared {
 			service := &p.manifest.Services[p.serviceIDs[id]]
 			service.MinReady = min(service.MinReady, count)
 		}

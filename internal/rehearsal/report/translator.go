@@ -27,6 +27,7 @@ type translator struct {
 	omitsLedgerOutages bool
 
 	entry     *recording.Entry
+	entryPlan *plan.Plan
 	instances region.InstanceTable[mirroredInstance]
 	hosts     replacementHosts
 	machines  []mirroredMachine
@@ -66,8 +67,9 @@ func newTranslator(p *projection, recoveryIndex uint64, observe func(*history.Ev
 }
 
 // translateEntry emits the entry's grants last, as the ledger applies them.
-func (t *translator) translateEntry(entry *recording.Entry) {
-	t.entry = entry
+func (t *translator) translateEntry(step recording.Step) {
+	entry := step.Entry
+	t.entry, t.entryPlan = entry, step.Plan
 	for id, budget := range entry.BudgetMilliwatts[:min(len(entry.BudgetMilliwatts), len(t.budgets))] {
 		if budget := region.Milliwatts(budget); budget != t.budgets[id] {
 			t.budgets[id] = budget
@@ -80,13 +82,15 @@ func (t *translator) translateEntry(entry *recording.Entry) {
 	}
 	column.Prefetch(t.plan.Instances, ids)
 	for i, id := range ids {
-		t.updateRecord(id, region.Generation(entry.Generations[i]), region.Phase(entry.Phases[i]))
+		if t.isInstanceKept(id) {
+			t.updateRecord(id, region.Generation(entry.Generations[i]), region.Phase(entry.Phases[i]))
+		}
 	}
 	ids = append(ids, t.updateReplacements(entry)...)
 	t.emitMinReadies(entry)
 	t.showPreparations(false)
 	for i, id := range entry.Machines {
-		if !t.plan.Machines[id].IsRemoved {
+		if !t.plan.Machines[id].IsRemoved && t.isMachineKept(region.MachineID(id)) {
 			t.updateMachine(region.MachineID(id), entry.BootIndexes[i], entry.Registrations[i], ledger.MachineStatus(entry.MachineStatuses[i]))
 		}
 	}
@@ -96,6 +100,15 @@ func (t *translator) translateEntry(entry *recording.Entry) {
 		}
 	}
 	t.showPreparations(true)
+}
+
+// isInstanceKept is false for an ID of the entry that the projected plan gives to another instance.
+func (t *translator) isInstanceKept(id region.InstanceID) bool {
+	return t.entryPlan.Revision == t.plan.Revision || t.plan.HasSameInstance(t.entryPlan, id)
+}
+
+func (t *translator) isMachineKept(id region.MachineID) bool {
+	return t.plan.HasMachine(id, t.entryPlan.Machines[id].Name)
 }
 
 func (t *translator) updateRecord(id region.InstanceID, generation region.Generation, phase region.Phase) {

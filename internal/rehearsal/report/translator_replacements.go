@@ -35,7 +35,7 @@ func (t *translator) updateReplacements(entry *recording.Entry) (ids []region.In
 	for _, recorded := range entry.Replacements {
 		id, machine, phase := region.InstanceID(recorded.Id), region.MachineID(recorded.Machine), region.Phase(recorded.Phase)
 		former, isKnown := t.hosts.machines[id]
-		if phase == region.PhaseIdle && !isKnown {
+		if phase == region.PhaseIdle && !isKnown || !t.isInstanceKept(id) || phase != region.PhaseIdle && !t.isMachineKept(machine) {
 			continue
 		}
 		if phase != region.PhaseIdle && (!isKnown || former != machine) {
@@ -51,7 +51,7 @@ func (t *translator) updateReplacements(entry *recording.Entry) (ids []region.In
 
 func (t *translator) emitMinReadies(entry *recording.Entry) {
 	for _, changed := range entry.MinReadies {
-		if t.plan.Services[changed.Service].Admission != plan.Removed {
+		if id := region.ServiceID(changed.Service); t.plan.Services[id].Admission != plan.Removed && t.plan.HasService(id, t.entryPlan.Services[id].Name) {
 			t.emitEvent(history.Event{Kind: history.ControlApplied, Detail: history.DetailMinReady, Service: t.serviceIDs[changed.Service], Digest: uint64(changed.Count)})
 		}
 	}
