@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
 
+	"lumen.example/lumen.git/internal/cluster/datadir"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/testsupport"
 )
@@ -32,6 +34,9 @@ func (r *testRegion) waitForJob(number, machine, runCount int) {
 
 // P3, P5: the agent of m3 sleeps while the ID of its completed oneshot passes to other machines, and finally back to m3.
 func TestIDsAreReusedWhileAnAgentIsDown(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs real processes")
+	}
 	r := startRegion(t)
 	const jobID, jobCount = 3 * machineCount, 7
 	r.applyJob(0, 3)
@@ -70,4 +75,36 @@ func TestIDsAreReusedWhileAnAgentIsDown(t *testing.T) {
 	r.expectSuccess("rollback 2 --reason test")
 	r.waitForJob(0, 3, 2) // under another ID, with its own data
 	r.expectOriginalProcesses(1, 2, 3)
+}
+
+// m5 takes the ID of m4, which returns later with its old certificate.
+func TestMachineIDPassesToANewMachine(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs real processes")
+	}
+	r := startRegion(t)
+	t.Cleanup(func() { r.cutMachinePower(5) })
+	applyMachine := func(machine int, placements string) {
+		r.writeFile("next.yaml", strings.NewReplacer(
+			"domain: site}]", fmt.Sprintf("domain: site}, {name: m%d, address: %s, domain: site}]", machine, r.block.GetAddress(100+machine)), "m2, m3]", placements,
+		).Replace(r.readFile("region.yaml")))
+		r.expectSuccess("apply next.yaml --reason test", formatMachineDirectory(machine))
+	}
+	applyMachine(4, "m2, m3]")
+	r.expectSuccess("apply region.yaml --reason test", "- m4")
+	applyMachine(5, "m2, m3, m5]")
+	directory, err := datadir.Open(r.getPath(formatMachineDirectory(5)))
+	r.requireNoError(err)
+	if actual := directory.Config.Identity.ID; actual != machineCount {
+		t.Fatalf("m5 has ID %d, expected %d, which was that of m4", actual, machineCount)
+	}
+
+	r.startAgents(4)
+	refusal := regexp.MustCompile(`upstream=ledger-. .*bad certificate`)
+	testsupport.WaitUntil(t, testTimeout, func() bool { return refusal.MatchString(r.readFile("log")) })
+	r.killDaemon(formatMachineDirectory(4)) // one host admits one agent for each ID
+	r.startAgents(5)
+	r.waitUntilServed(1, 2, 3, 5)
+	r.expectOriginalProcesses(1, 2, 3, 5)
+	r.expectSuccess("rollback 2 --reason test", "+ m4", "run lumen provision")
 }

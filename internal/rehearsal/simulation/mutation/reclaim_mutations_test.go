@@ -23,6 +23,11 @@ var reclaimMutations = []mutation{
 		explicitCase, "report_under_outdated_plan", "server/coordinator/coordinator.go", "c.state.MayUseFormerIDs(heartbeat.ViewIndex)", "false",
 		"server/coordinator.TestReportUnderAnOutdatedPlanIsIgnored",
 	},
+	{
+		explicitCase, "recorded_start_of_former_instance", "rehearsal/report/translator.go", "if t.isInstanceKept(id) {", "if true {",
+		"rehearsal/report.TestStartOfAFormerInstanceDoesNotCountForTheHolderOfItsID",
+	},
+	{explicitCase, "certificate_of_former_machine", "plan/names.go", " || !p.HasMachine(id, name)", "", "plan.TestRowCountsStopGrowing"},
 	{explicitCase, "grant_of_former_instance", "agent/core_plans.go", "c.forgetReclaimed(compiled)", "", "agent.TestReusedIDInheritsNoState"},
 	{
 		explicitCase, "saved_state_at_plan_change", "agent/supervisor/specs.go", "s.forgetReclaimed(former)", "",
