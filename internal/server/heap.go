@@ -3,19 +3,17 @@ package server
 import (
 	"os"
 	"runtime/debug"
+	"time"
 )
 
 // gcPercent replaces Go's 100, which would double a node's memory. Most of its heap is tables without
 // pointers, so a collection is cheap (journal/write-path.md).
 const gcPercent = 25
 
-// planChangeGCPercent applies while the leader holds two plans, two states and two schedulers.
-const planChangeGCPercent = 10
-
 // limitHeapGrowth affects the whole process. GOGC overrides it.
-func limitHeapGrowth(percent int) {
+func limitHeapGrowth() {
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(percent)
+		debug.SetGCPercent(gcPercent)
 	}
 }
 
@@ -25,4 +23,6 @@ func (p *process) releaseFormerPlan() {
 	p.diagnoses.latest = datedDiagnosis{}
 	p.diagnoses.mutex.Unlock()
 	debug.FreeOSMemory()
+	const writingTime = 2 * time.Second // of the snapshot and the recording's checkpoint
+	time.AfterFunc(writingTime, debug.FreeOSMemory)
 }

@@ -99,9 +99,7 @@ func (p *process) startPlanChange(request *client.PlanChange, attribution ledger
 		call := &planChangeCall{requestID: attribution.RequestID, done: make(chan struct{})}
 		changes.latest = call
 		go func() {
-			limitHeapGrowth(planChangeGCPercent)
 			call.result, call.failure = p.changePlan(request, attribution)
-			limitHeapGrowth(gcPercent)
 			changes.mutex.Lock()
 			defer changes.mutex.Unlock()
 			changes.latest = nil

@@ -71,7 +71,7 @@ type process struct {
 
 // Run runs a ledger node until ctx ends, and then returns nil.
 func Run(ctx context.Context, config Config) error {
-	limitHeapGrowth(gcPercent)
+	limitHeapGrowth()
 	p, err := openProcess(config)
 	if err != nil {
 		return err
