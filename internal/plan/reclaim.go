@@ -78,17 +78,20 @@ func (p *Plan) findLastDuplicate(placement Instance, isCounted func(region.Insta
 	return last
 }
 
+// freeRows holds two ascending lists. orphans are the rows of removed machines and services, which are free only after them.
+type freeRows struct{ orphans, others []region.InstanceID }
+
 // rowAllocator gives rows to the instances that a successor adds.
 type rowAllocator struct {
 	*Successor
-	spareRows  [][]region.InstanceID          // by service of the next plan; ascending
-	sharedRows []region.InstanceID            // ascending
+	spareRows  []freeRows // by service of the next plan
+	sharedRows freeRows
 	lastIDs    map[Instance]region.InstanceID // by service, machine and port
 }
 
 // newRowAllocator needs each Service.Instances of the next plan, with noInstance for the added ones, and its Moves.
 func (s *Successor) newRowAllocator() *rowAllocator {
-	a := &rowAllocator{Successor: s, spareRows: make([][]region.InstanceID, len(s.next.Services)), lastIDs: map[Instance]region.InstanceID{}}
+	a := &rowAllocator{Successor: s, spareRows: make([]freeRows, len(s.next.Services)), lastIDs: map[Instance]region.InstanceID{}}
 	if s.isUnused == nil {
 		return a
 	}
@@ -102,11 +105,33 @@ func (s *Successor) newRowAllocator() *rowAllocator {
 			}
 		}
 		slices.Sort(free)
-		spareCount := min(len(free), (len(s.next.Services[service].Instances)+spareRowRatio-1)/spareRowRatio)
-		a.spareRows[service], a.sharedRows = free[:spareCount], append(a.sharedRows, free[spareCount:]...)
+		a.distributeRows(service, free)
 	}
-	slices.Sort(a.sharedRows)
+	slices.Sort(a.sharedRows.orphans)
+	slices.Sort(a.sharedRows.others)
 	return a
+}
+
+// distributeRows leaves a service only as many orphans as it takes at once.
+func (a *rowAllocator) distributeRows(service region.ServiceID, free []region.InstanceID) {
+	declared, spare, addedCount := a.next.Services[service].Instances, &a.spareRows[service], 0
+	for _, id := range declared {
+		if id == noInstance {
+			addedCount++
+		}
+	}
+	for _, id := range free {
+		switch isOrphan := a.next.Services[service].Admission == Removed || a.next.Machines[a.active.Instances[id].Machine].IsRemoved; {
+		case isOrphan && len(spare.orphans) < addedCount:
+			spare.orphans = append(spare.orphans, id)
+		case isOrphan:
+			a.sharedRows.orphans = append(a.sharedRows.orphans, id)
+		case len(spare.others)*spareRowRatio < len(declared):
+			spare.others = append(spare.others, id)
+		default:
+			a.sharedRows.others = append(a.sharedRows.others, id)
+		}
+	}
 }
 
 // markFreeRows returns, by ID, whether a row is removed and neither the ledger nor one of the two plans refers to it.
@@ -145,9 +170,12 @@ func (a *rowAllocator) allocateRow(service region.ServiceID, machine region.Mach
 	if lastID, exists := a.lastIDs[row]; exists {
 		minID = lastID + 1
 	}
-	id, isReused := a.takeRow(&a.spareRows[service], minID, machine)
-	if !isReused {
-		id, isReused = a.takeRow(&a.sharedRows, minID, machine)
+	var id region.InstanceID
+	var isReused bool
+	for _, rows := range []*[]region.InstanceID{&a.spareRows[service].orphans, &a.spareRows[service].others, &a.sharedRows.orphans, &a.sharedRows.others} {
+		if !isReused {
+			id, isReused = a.takeRow(rows, minID, machine)
+		}
 	}
 	if isReused {
 		p.GetService(id).ReclaimedCount++

@@ -1,6 +1,7 @@
 package plan_test
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -120,7 +121,7 @@ func repeatChanges(b *testing.B, serviceType manifest.ServiceType) {
 		}
 		encoded := active.Encode()
 		decodeForAgent := func() (*plan.Plan, error) {
-			decoded, err := plan.DecodeForMachine(encoded, 0)
+			decoded, err := plan.DecodeForMachine(bytes.Clone(encoded), 0)
 			if err == nil {
 				decoded.DiscardOrdinals()
 			}
