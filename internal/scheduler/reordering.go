@@ -108,14 +108,22 @@ func (s *Scheduler) newReordering(isSurvivor func(region.InstanceID) bool) *reor
 }
 
 func (s *Scheduler) listRequirements(o *reordering, id region.InstanceID) (requirements []requirement) {
-	for _, edgeID := range s.plan.GetService(id).Dependencies {
-		switch edge := s.plan.Edges[edgeID]; {
-		case edge.Soft:
-		case edge.MachineScope:
-			local := s.plan.ListLocalInstances(s.plan.Instances[id].Machine, edge.To)
-			requirements = append(requirements, s.findRequirement(o, local, len(local)))
-		case !s.state.ReadySet().IsServiceReady(edge.To):
-			requirements = append(requirements, s.findRequirement(o, s.plan.Services[edge.To].Instances, s.state.GetMinReady(edge.To)))
+	// A dependency that counts on a waiting replacement passes that replacement's requirements on.
+	services := []region.ServiceID{s.plan.Instances[id].Service}
+	for index := 0; index < len(services); index++ {
+		for _, edgeID := range s.plan.Services[services[index]].Dependencies {
+			switch edge := s.plan.Edges[edgeID]; {
+			case edge.Soft, edge.MachineScope && index > 0:
+			case edge.MachineScope:
+				local := s.plan.ListLocalInstances(s.plan.Instances[id].Machine, edge.To)
+				requirements = append(requirements, s.findRequirement(o, local, len(local)))
+			case !s.state.ReadySet().IsServiceReady(edge.To):
+				count := s.state.GetMinReady(edge.To) - s.state.CountWorkingReplacements(edge.To)
+				requirements = append(requirements, s.findRequirement(o, s.plan.Services[edge.To].Instances, count))
+				if countWaitingReplacements(s.state, edge.To) > 0 && !slices.Contains(services, edge.To) {
+					services = append(services, edge.To)
+				}
+			}
 		}
 	}
 	return requirements
@@ -127,7 +135,7 @@ func (s *Scheduler) findRequirement(o *reordering, instances []region.InstanceID
 	for _, id := range instances {
 		if index, isUnfinished := slices.BinarySearch(o.instances, id); isUnfinished {
 			found.instances |= 1 << index
-		} else if s.instances[id].phase != region.PhaseIdle {
+		} else if s.instances[id].phase != region.PhaseIdle && !s.isAbandoned(id) {
 			found.count--
 		}
 	}

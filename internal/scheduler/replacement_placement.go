@@ -75,7 +75,7 @@ func (s *Scheduler) placeService(now clock.Instant, round *placementRound, id re
 	slices.SortStableFunc(lost, func(a, b region.InstanceID) int { return cmp.Compare(s.instances[a].loss, s.instances[b].loss) })
 	// maxFailedSearches bounds the cost of a large service that fits nowhere. The next round tries others.
 	const maxFailedSearches = 8
-	failedCount, offset := 0, int(s.state.Index())
+	failedCount, offset, mayVacate := 0, int(s.state.Index()), s.services[id].isGateOpen
 	for i := range lost {
 		if failedCount > 0 {
 			other := i + offset%(len(lost)-i)
@@ -94,8 +94,9 @@ func (s *Scheduler) placeService(now clock.Instant, round *placementRound, id re
 		if isFound {
 			placedCount++
 			s.replacer.commands.Creations = append(s.replacer.commands.Creations, plan.Replacement{ID: replacementID, Machine: machine})
-		} else if failedCount++; failedCount == 1 && s.services[id].isGateOpen {
-			s.vacateSlot(now, round, original)
+		} else {
+			failedCount++
+			mayVacate = mayVacate && !s.vacateSlot(now, round, original)
 		}
 		if placedCount == missingCount || failedCount == maxFailedSearches {
 			break
@@ -148,8 +149,8 @@ func (s *Scheduler) findHost(round *placementRound, original region.InstanceID) 
 }
 
 // vacateSlot retires a replacement that waits for its gate where one of original could start. It may be waiting
-// for that very service. A higher priority keeps its slot.
-func (s *Scheduler) vacateSlot(now clock.Instant, round *placementRound, original region.InstanceID) {
+// for that very service. A higher priority keeps its slot. It returns false if there is none.
+func (s *Scheduler) vacateSlot(now clock.Instant, round *placementRound, original region.InstanceID) bool {
 	r, id := &s.replacer, s.plan.GetServiceID(original)
 	priority := s.plan.Services[id].EffectivePriority
 	for index := range r.waiting.EachSet() {
@@ -165,10 +166,11 @@ func (s *Scheduler) vacateSlot(now clock.Instant, round *placementRound, origina
 				current.retryTime = now.Add(getMaxPlacementDelay(s.speed) + 2*minRoundInterval) // after the next round of the beneficiary
 				r.needs[region.ServiceID(index)] = current
 				r.timers.Push(current.retryTime, region.ServiceID(index))
-				return
+				return true
 			}
 		}
 	}
+	return false
 }
 
 func getMaxPlacementDelay(speed clock.Speed) time.Duration {

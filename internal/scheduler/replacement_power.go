@@ -45,6 +45,15 @@ func isReplacementReserved(state *ledger.State, id region.InstanceID) bool {
 		state.ReadySet().IsConfirmed(state.GetPlacement(id).Machine)
 }
 
+func countWaitingReplacements(state *ledger.State, service region.ServiceID) (count int) {
+	for _, id := range state.ListServiceReplacements(service) {
+		if isReplacementReserved(state, id) {
+			count++
+		}
+	}
+	return count
+}
+
 // sumWaitingReplacements returns, by domain, the part of computeReplacementReserves that is not drawn yet.
 func sumWaitingReplacements(state *ledger.State) []region.Milliwatts {
 	compiled := state.Plan()

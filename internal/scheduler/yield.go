@@ -150,7 +150,11 @@ func newOutlook(state *ledger.State, isLost *bitset.BitSet) *outlook {
 				o.held[domain] += watts
 			}
 		}
-		o.isLate[id] = o.excusedCounts[id] > 0 && len(service.Instances)-o.excusedCounts[id]+state.CountWorkingReplacements(id) < state.GetMinReady(id)
+		replacementCount := state.CountWorkingReplacements(id)
+		if isBlocked {
+			replacementCount -= countWaitingReplacements(state, id)
+		}
+		o.isLate[id] = o.excusedCounts[id] > 0 && len(service.Instances)-o.excusedCounts[id]+replacementCount < state.GetMinReady(id)
 	}
 	return o
 }

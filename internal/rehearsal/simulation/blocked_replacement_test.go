@@ -59,3 +59,12 @@ func TestReplacementLeavesAHostWhoseDiskWaitsForALostService(t *testing.T) {
 		t.Errorf("expected 1 ready replacement:\n%s", formatResult(run.Result))
 	}
 }
+
+// web's replacement takes the only slot. auth/0 cannot use it, because m1 has its port.
+func TestSlotIsVacatedForAnyLostInstance(t *testing.T) {
+	runTraced(t, inputs{faults: "{at: 20m, action: power_cut, machine: m4}", boot: "m5,never", manifest: strings.NewReplacer(
+		"{name: m2,", "{name: m2, spare_slots: 0,", "{name: m3,", "{name: m3, spare_slots: 0,", "{name: m4,", "{name: m4, spare_slots: 0,").Replace(fiveMachines) + `
+  - {name: slow, port: 80, start_estimate: 30m, machines: [m1]}
+  - {name: auth, replace: always, min_ready: 1, depends_on: [slow], machines: ["m4:80", "m4:81"]}
+  - {name: web, replace: always, depends_on: [auth], machines: [m5]}`}.loadConfig(t)).expectReadyCounts(map[string]int{"auth": 1})
+}

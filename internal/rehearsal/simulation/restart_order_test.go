@@ -64,9 +64,10 @@ machines: [{name: m1, address: 127.1.0.1, domain: site}, {name: m2, address: 127
 services:
   - {name: large, start_watts: 90, machines: [m2]}
   - {name: last, depends_on: [large], start_watts: 3, run_watts: 3, machines: [m2]}
-  - {name: other, start_watts: 20, run_watts: 15, machines: [m1]}`, boot: "m1,300", faults: "{at: 200s, action: kill_instance, service: large}"}.loadConfig(t))
-	if len(run.times["ready other/0"]) != 1 {
-		t.Errorf("expected other/0 to be ready:\n%s", formatResult(run.Result))
+  - {name: other, start_watts: 20, run_watts: 15, machines: [m1]}`,
+		faults: "{at: 200s, action: kill_instance, service: large}, {at: 210s, action: kill_instance, service: other}"}.loadConfig(t))
+	if len(run.times["ready other/0"]) != 2 {
+		t.Errorf("expected other/0 to be ready again:\n%s", formatResult(run.Result))
 	}
 }
 

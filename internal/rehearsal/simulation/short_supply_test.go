@@ -210,8 +210,13 @@ func (f *finalRegion) expectPriorityOrder(t *testing.T, summary supplySummary) {
 		}
 		// What a late service needs yields only to the min_ready of its own priority or a higher one.
 		surge := f.computeSurge(id)
-		if f.readyCounts[id] >= service.MinReady { // lower priorities may have started while the surge of a replacement was kept
-			surge = findLargestStart(f.config)
+		for other, higher := range f.config.Plan.Services { // the surge of a replacement is kept until it has started
+			if higher.Replace != manifest.ReplaceNever && higher.EffectivePriority < service.EffectivePriority {
+				surge = max(surge, f.computeSurge(region.ServiceID(other)))
+			}
+		}
+		if f.readyCounts[id] >= service.MinReady { // where all would fit, lower priorities start before the dark machines yield
+			surge = service.StartWatts + findLargestStart(f.config)
 		}
 		for priority, watts := range summary.lateWatts {
 			if priority < service.EffectivePriority || f.readyCounts[id] >= service.MinReady {

@@ -239,7 +239,7 @@ var mutations = []mutation{
 	{
 		regression, "late_heartbeat", "server/coordinator/liveness.go",
 		"if max(silence, arrivalGap) > l.timeout {",
-		"if false {",
+		"if max(silence, arrivalGap) > time.Hour {",
 		"server/coordinator.TestLateHeartbeatOfADeadMachineRenewsNoProof",
 	},
 	{

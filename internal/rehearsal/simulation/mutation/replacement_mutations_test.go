@@ -2,6 +2,24 @@ package mutation
 
 var replacementMutations = []mutation{
 	{
+		regression, "late_despite_replacement", "scheduler/yield.go",
+		"replacementCount -= countWaitingReplacements(state, id)",
+		"",
+		"rehearsal/simulation.TestReplacementTakesNoPowerThatADeclaredInstanceCouldUse",
+	},
+	{
+		regression, "order_counts_dead_instance", "scheduler/reordering.go",
+		" && !s.isAbandoned(id)",
+		"",
+		"rehearsal/simulation.TestReplacementTakesNoPowerThatADeclaredInstanceCouldUse",
+	},
+	{
+		regression, "vacate_for_first_original_only", "scheduler/replacement_placement.go",
+		"!s.vacateSlot(now, round, original)",
+		"!s.vacateSlot(now, round, original) && false",
+		"rehearsal/simulation.TestSlotIsVacatedForAnyLostInstance",
+	},
+	{
 		regression, "placement_after_yield", "scheduler/yield.go",
 		"y.isNew = true",
 		"y.isNew = false",
