@@ -130,3 +130,18 @@ func TestA1LeaderWithoutConfirmedReadsReportsItsSilence(t *testing.T) {
 		t.Errorf("silence after a read = %v, expected 0", silence)
 	}
 }
+
+// P5: the old leader kept its quorum's contact while a hung disk held up its batch, and with it every suspension.
+func TestFirstBatchSuspendsAllMachinesAfterALeaderThatCouldNotCommit(t *testing.T) {
+	for delay, expected := range map[time.Duration]ledger.TermStart{5 * time.Second: ledger.TermStartWarm, 30 * time.Second: ledger.TermStartCold} {
+		r := newTestReplica(t)
+		r.coordinator.QueueControl(ledger.NewBudgetControl(0, region.Watt))
+		r.Flush(r.now)
+		r.now = r.now.Add(delay)
+		r.deliverEvent(consensus.LeaderChanged{Term: 3})
+		r.deliverEvent(consensus.Committed{Index: r.coordinator.State().Index() + 1, Term: 2, Data: r.proposal})
+		if actual := r.takeOffice(consensus.LeaderChanged{Term: 4, ContactTerm: 2, ContactTime: r.now}); actual != expected {
+			t.Errorf("commit delay %v: TermStart = %d, expected %d", delay, actual, expected)
+		}
+	}
+}
