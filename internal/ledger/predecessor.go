@@ -81,7 +81,14 @@ func (s *State) checkOrphanedReplacements(next *plan.Plan) error {
 
 // holdTakeovers adds to the records under next the holds of the instances that take over from others.
 func (s *State) holdTakeovers(next *plan.Plan, carried *records) {
-	carried.takeovers = slices.Clone(s.takeovers)
+	carried.takeovers = nil
+	for _, id := range s.takeovers { // next may declare the predecessor again, and no later entry need follow
+		if _, exists := s.FindPredecessor(next, id); exists {
+			carried.takeovers = append(carried.takeovers, id)
+		} else {
+			carried.instances[id].Hold &^= HoldPredecessor
+		}
+	}
 	for _, takeover := range s.listTakeovers(next) {
 		origin, record := takeover.Origin, &carried.instances[takeover.Destination]
 		// Another port does not undo a retirement. Another machine is the operator's decision.

@@ -92,3 +92,13 @@ func TestD1HoldOutlastsChangeOfPortAndRollback(t *testing.T) {
 	l.changeServices("{name: db, machines: [m1], port: 1, replace: always}", false, "")
 	l.expectHolds("")
 }
+
+func TestPlanThatDeclaresThePredecessorAgainEndsTheHold(t *testing.T) {
+	l := newRunningLedger(t, regiontest.TwoMachines+"services: [{name: db, machines: [m1]}]")
+	l.startInstance("db/0")
+	l.changeServices("{name: db, machines: [m2]}", true, "")
+	l.changeServices("{name: db, machines: [m2, m1]}", false, "")
+	if record := l.getRecord("db/0"); record.AwaitsPredecessor() {
+		t.Errorf("record of db/0 = %+v, expected no HoldPredecessor", record)
+	}
+}
