@@ -17,6 +17,7 @@ func (s *Scheduler) AdoptState(now clock.Instant, state *ledger.State, missed *l
 		if !s.plan.Instances[id].IsRemoved {
 			s.instances[id].hasOverdueTimer = false // it may be that of an earlier grant
 			s.observeInstance(now, id)
+			s.preemption.suspectMachines.Set(uint(s.plan.Instances[id].Machine)) // the plan may give its start a dependency that is missing
 			changes.Records = append(changes.Records, id)
 		}
 	}

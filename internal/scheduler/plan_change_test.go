@@ -43,3 +43,19 @@ func TestSoftTimeoutOfAPreparedSchedulerCountsFromAdoption(t *testing.T) {
 	l.advanceTime(6 * time.Second)
 	l.expectStarting(startCounts{"base": 1, "client": 1})
 }
+
+// The record of disk is idle before and after, so only the start of app shows that its machine needs a search.
+func TestPreparedSchedulerFindsABlockedStartThatItMissed(t *testing.T) {
+	l := newTestLeader(t, PolicyDefault, regiontest.TwoMachines+`services:
+- {name: disk, machines: [m1]}
+- {name: app, depends_on: [{service: disk, scope: machine}], machines: [m1]}`)
+	prepared, expected := New(l.now, l.state, Config{Speed: 1}), []region.InstanceID{1}
+	l.expectStarting(startCounts{"disk": 1})
+	l.reportStarts("disk", region.PhaseRunning)
+	l.expectStarting(startCounts{"app": 1})
+	l.reportInstance(0, region.PhaseExitedAfterReady)
+	prepared.AdoptState(l.now, l.state, &ledger.Changes{Instances: expected})
+	if actual, _ := prepared.listBlockedStarts(l.state.NewBlockageCache()); !slices.Equal(actual, expected) {
+		t.Errorf("blocked starts = %v, expected %v", actual, expected)
+	}
+}

@@ -148,19 +148,20 @@ func (s *Scheduler) findHost(round *placementRound, original region.InstanceID) 
 	return 0, false
 }
 
-// vacateSlot retires a replacement that waits for its gate where one of original could start. It may be waiting
+// vacateSlot retires a replacement that waits for a dependency where one of original could start. It may be waiting
 // for that very service. A higher priority keeps its slot. It returns false if there is none.
 func (s *Scheduler) vacateSlot(now clock.Instant, round *placementRound, original region.InstanceID) bool {
 	r, id := &s.replacer, s.plan.GetServiceID(original)
 	priority := s.plan.Services[id].EffectivePriority
 	for index := range r.waiting.EachSet() {
 		service, current := &s.plan.Services[index], r.needs[region.ServiceID(index)]
-		if s.services[index].isGateOpen || service.EffectivePriority < priority {
+		if service.EffectivePriority < priority {
 			continue
 		}
 		for _, holder := range current.pending {
 			host := s.state.GetPlacement(holder).Machine
-			if s.state.CanTakeSlot(holder, original) && !s.isHostBlocked(now, host, id) &&
+			isWaiting := !s.services[index].isGateOpen || s.awaitsOnMachine(host, region.ServiceID(index)) && !s.awaitsOnMachine(host, id)
+			if isWaiting && s.state.CanTakeSlot(holder, original) && !s.isHostBlocked(now, host, id) &&
 				!slices.Contains(r.commands.Retirements, holder) && round.room.fits(s.plan.Machines[host].Domain, priority, id, service.GetSteadyWatts()) {
 				r.commands.Retirements = append(r.commands.Retirements, holder)
 				current.retryTime = now.Add(getMaxPlacementDelay(s.speed) + 2*minRoundInterval) // after the next round of the beneficiary

@@ -60,11 +60,23 @@ func TestReplacementLeavesAHostWhoseDiskWaitsForALostService(t *testing.T) {
 	}
 }
 
+// oneSlot leaves m1 as the only host for the instances of m5.
+var oneSlot = strings.NewReplacer("m2,", "m2, spare_slots: 0,", "m3,", "m3, spare_slots: 0,", "m4,", "m4, spare_slots: 0,").Replace(fiveMachines)
+
 // web's replacement takes the only slot. auth/0 cannot use it, because m1 has its port.
 func TestSlotIsVacatedForAnyLostInstance(t *testing.T) {
-	runTraced(t, inputs{faults: "{at: 20m, action: power_cut, machine: m4}", boot: "m5,never", manifest: strings.NewReplacer(
-		"{name: m2,", "{name: m2, spare_slots: 0,", "{name: m3,", "{name: m3, spare_slots: 0,", "{name: m4,", "{name: m4, spare_slots: 0,").Replace(fiveMachines) + `
+	config := inputs{faults: "{at: 20m, action: power_cut, machine: m4}", boot: "m5,never", manifest: oneSlot + `
   - {name: slow, port: 80, start_estimate: 30m, machines: [m1]}
-  - {name: auth, replace: always, min_ready: 1, depends_on: [slow], machines: ["m4:80", "m4:81"]}
-  - {name: web, replace: always, depends_on: [auth], machines: [m5]}`}.loadConfig(t)).expectReadyCounts(map[string]int{"auth": 1})
+  - {name: auth, replace: always, min_ready: 1, depends_on: [slow], machines: [m4, m4]}
+  - {name: web, replace: always, depends_on: [auth], machines: [m5]}`}.loadConfig(t)
+	config.Manifest.Services[1].Instances[0].Port = 80
+	runTraced(t, NewConfig(config.Manifest, config.Scenario)).expectReadyCounts(map[string]int{"auth": 1})
+}
+
+// web's replacement takes the only slot, and waits there for a disk that waits for auth.
+func TestSlotIsVacatedByAReplacementThatWaitsOnItsHost(t *testing.T) {
+	runTraced(t, inputs{faults: "{at: 20m, action: power_cut, machine: m4}", boot: "m5,never", manifest: oneSlot + `
+  - {name: auth, replace: always, start_estimate: 25m, machines: [m4]}
+  - {name: disk, min_ready: 1, depends_on: [auth], machines: [m1, m5]}
+  - {name: web, replace: always, depends_on: [{service: disk, scope: machine}], machines: [m5]}`}.loadConfig(t)).expectReadyCounts(map[string]int{"auth": 1})
 }

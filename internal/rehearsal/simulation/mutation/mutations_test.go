@@ -315,6 +315,24 @@ var mutations = []mutation{
 		"rehearsal/simulation.TestLostInstancesRestartBesideLaterOnes",
 	},
 	{
+		regression, "warm_start_after_stuck_batch", "server/replica.go",
+		"r.lateBatchTime = now",
+		"r.lateBatchTime = 0",
+		"server.TestFirstBatchSuspendsAllMachinesAfterALeaderThatCouldNotCommit",
+	},
+	{
+		regression, "hold_outlasts_predecessor", "ledger/predecessor.go",
+		"carried.instances[id].Hold &^= HoldPredecessor",
+		"",
+		"ledger.TestPlanThatDeclaresThePredecessorAgainEndsTheHold",
+	},
+	{
+		regression, "missed_blocked_start", "scheduler/plan_change.go",
+		"suspectMachines.Set(",
+		"suspectMachines.Test(",
+		"scheduler.TestPreparedSchedulerFindsABlockedStartThatItMissed",
+	},
+	{
 		regression, "heuristic_order_only", "scheduler/sequence.go",
 		"; order != nil {",
 		"; false {",

@@ -2,6 +2,12 @@ package mutation
 
 var replacementMutations = []mutation{
 	{
+		regression, "vacate_only_behind_gate", "scheduler/replacement_placement.go",
+		" && !s.awaitsOnMachine(host, id)",
+		" && false",
+		"rehearsal/simulation.TestSlotIsVacatedByAReplacementThatWaitsOnItsHost",
+	},
+	{
 		regression, "late_despite_replacement", "scheduler/yield.go",
 		"replacementCount -= countWaitingReplacements(state, id)",
 		"",
