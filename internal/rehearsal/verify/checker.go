@@ -14,6 +14,8 @@ import (
 
 // Checker checks a stream of events. It is not safe for concurrent use.
 type Checker struct {
+	gateChangeTime clock.Instant // of the last plan change or change of a min_ready; 0 without one
+
 	layout      *topology.Topology
 	header      history.Header
 	now         clock.Instant

@@ -13,6 +13,7 @@ type minReadyPeriod struct {
 }
 
 func (c *Checker) applyMinReady(event *history.Event) {
+	c.gateChangeTime = c.now
 	service := &c.services[event.Service]
 	c.endMinReady(event.Service)
 	if count := int(event.Digest); count < c.layout.Services[event.Service].MinReady {

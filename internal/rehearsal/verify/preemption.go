@@ -3,6 +3,7 @@ package verify
 import (
 	"slices"
 
+	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/manifest"
 )
@@ -13,9 +14,13 @@ func (c *Checker) checkPreemption(event *history.Event) {
 	name := c.layout.FormatInstance(id)
 	hasLostInstance := func(edge manifest.Dependency) bool {
 		dependency, declared := &c.services[edge.Service], &c.layout.Services[edge.Service]
-		// A plan change can add an edge to a service that has never been ready.
-		return dependency.lastLoss != distantPast || dependency.readyCount < declared.MinReady ||
-			edge.MachineScope && dependency.readyCount < len(declared.Instances)
+		// A plan change or a restored min_ready can close a gate without a loss. The ledger then lacks what is not yet reported.
+		readyCount := dependency.readyCount
+		if c.gateChangeTime != 0 && c.gateChangeTime >= c.instances[id].earliestGrant {
+			readyCount = min(readyCount, c.countCertainRecords(edge.Service, c.protocol.log.findIndexAppliedBy(c.gateChangeTime)))
+		}
+		return dependency.lastLoss != distantPast || readyCount < declared.MinReady ||
+			edge.MachineScope && readyCount < len(declared.Instances)
 	}
 	switch {
 	case !c.protocol.controls.preempted[identifyGrant(event)]:
@@ -25,4 +30,13 @@ func (c *Checker) checkPreemption(event *history.Event) {
 	case c.layout.Services[event.Service].StartTogether == manifest.TogetherNone && !slices.ContainsFunc(c.layout.Hard[event.Service], hasLostInstance):
 		c.reportViolation(rulePreemption, "%s is preempted, although it is in no group and no hard dependency has lost an instance", name)
 	}
+}
+
+func (c *Checker) countCertainRecords(service region.ServiceID, index region.LedgerIndex) (count int) {
+	for id := range c.layout.ListInstances(service) {
+		if c.protocol.mustHaveRecord(id, index) {
+			count++
+		}
+	}
+	return count
 }

@@ -96,7 +96,7 @@ func (s *simulation) awaitsRepeatOfLostCompletion(id region.InstanceID) bool {
 // timesOutWithoutQuorum reports whether a group member is retried again and again, and stopped by its
 // start_timeout because its quorum exists only during the shorter attempts of a member that always fails.
 func (s *simulation) timesOutWithoutQuorum(id region.InstanceID) bool {
-	const minAttemptCount = 10
+	const minAttemptCount = 8 // a backoff of 1 min and the start_timeout permit no more whole attempts in recoveryTimeout
 	service, workingCount := s.plan.GetService(id), 0
 	starts := s.scenario.Starts[s.plan.Instances[id].Service]
 	// Members on one machine may take turns in its start limit.
@@ -107,6 +107,9 @@ func (s *simulation) timesOutWithoutQuorum(id region.InstanceID) bool {
 	startCounts := map[region.MachineID]int{}
 	for index, start := range starts {
 		member := service.Instances[index]
+		if state.GetPreparation(member) == ledger.PreparationSucceeded {
+			start.Duration -= start.PrepareDuration
+		}
 		if machine := s.plan.Instances[member].Machine; s.emulator.GetState(member).Phase.IsReady() {
 			workingCount++
 		} else if s.scenario.Boot[machine] != scenario.Never && (start.Failures != scenario.Always || start.Duration > starts[s.plan.Instances[id].Index].Duration) {
