@@ -79,6 +79,10 @@ func (s *simulation) chooseRecipients(client *process, role *subscriberRole, rou
 
 func (s *simulation) listUpstreams(candidates []region.MachineID) (upstreams []upstream) {
 	for _, id := range candidates {
+		if int(id) >= len(s.machines) { // a plan change has added it, and it never boots
+			upstreams = append(upstreams, upstream{host: &host{}})
+			continue
+		}
 		m := s.machines[id]
 		upstreams = append(upstreams, upstream{m.host, func() (link.Receiver, *[]stream) { return m.relay, &m.streams }})
 	}
