@@ -88,18 +88,22 @@ func checkShardsAgree(t *testing.T, whole *Diagnosis) {
 // BenchmarkSteps measures each step of an answer while all machines are dark, while they boot, near the peak of a recovery,
 // and at its end, which with lost machines is a stall. Compare -scale 1 and -scale 5 for the growth.
 func BenchmarkSteps(b *testing.B) {
-	moments := []time.Duration{time.Minute, 4 * time.Minute, 15 * time.Minute, 50 * time.Minute}
+	moments := []time.Duration{time.Minute, 4 * time.Minute, 15 * time.Minute}
 	for _, profile := range []string{"mixed", workload.LostMachinesProfile} {
 		b.Run(profile, func(b *testing.B) {
+			var last *observedLeader
 			_, err := runGenerated(b, workload.Options{Profile: profile, Seed: 101, Scale: *benchmarkScale}, func(leader *observedLeader) bool {
 				if slices.Contains(moments, leader.elapsed) {
 					measureSteps(b, leader)
 				}
-				return leader.elapsed < slices.Max(moments)
+				last = leader
+				return leader.elapsed < 2*time.Hour
 			})
 			if err != nil {
 				b.Fatal(err)
 			}
+			last.elapsed += 2 * stallSeconds * time.Second // so that what still waits is overdue
+			measureSteps(b, last)
 		})
 	}
 }
