@@ -85,7 +85,7 @@ program's own count from the inputs: services without `replace` that dead machin
 The mean is 0.7% from that without a dead machine, and single regions range from -3.3% to +7.2%. The comparison flatters replacement a little, since the services
 that stay down need no start.
 
-Protocol seeds 10,000,000 to 10,019,999 ran at commit `cabf73e` (simulated), and 9 failed. With the fixes of the next commits applied to that tree, 5 of those pass. These remain:
+Protocol seeds 10,000,000 to 10,019,999 ran at commit `cabf73e` (simulated), and 9 failed. With the fixes of the next commits applied to that tree, 5 of those pass. These remained, and [were fixed later](seed-sweeps.md):
 
 | seed | failure | reading of its trace |
 | --- | --- | --- |
