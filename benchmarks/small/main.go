@@ -72,7 +72,7 @@ func comparePolicies(seed uint64, sigma float64) (ratio float64, err error) {
 		config.Coordinator.Scheduler.Policy = policy
 		result, err := simulation.Run(context.Background(), config)
 		if err != nil || result.HasFindings() || result.ServingSeconds == nil {
-			return 0, fmt.Errorf("seed %d under policy %v did not recover: %+v, error %v", seed, policy, result.Measures, err)
+			return 0, fmt.Errorf("seed %d under policy %v did not recover: %+v, error %w", seed, policy, result.Measures, err)
 		}
 		seconds = append(seconds, *result.ServingSeconds)
 	}

@@ -91,7 +91,7 @@ func TestFencedAgentStopsAGrantWhoseIDWasReused(t *testing.T) {
 	}
 	a.view.ReplacePlan(next)
 	a.followViewPlan()
-	a.registration, a.Core.assignment = 0, &protocol.Assignment{IsFenced: true}
+	a.registration, a.assignment = 0, &protocol.Assignment{IsFenced: true}
 	if actual := a.takeStops(a.now); !slices.Equal(actual, []region.Grant{running.Grant}) || len(a.takeStops(a.now)) > 0 {
 		t.Errorf("stops = %v, expected %v, once", actual, running.Grant)
 	}

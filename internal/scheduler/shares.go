@@ -187,7 +187,7 @@ func (s *Scheduler) findExceededShare(id region.InstanceID) resourceKind {
 		return noResource
 	}
 	for needed := range s.shares.listClaims(id, startingCondition) {
-		if s.shares.isExceeded(s.plan.Instances[id], needed, isUnproven) && !(isUnproven && s.isSoleUser(service, needed.resource)) {
+		if s.shares.isExceeded(s.plan.Instances[id], needed, isUnproven) && (!isUnproven || !s.isSoleUser(service, needed.resource)) {
 			return needed.kind
 		}
 	}

@@ -28,7 +28,13 @@ func wrapFrames(connection *FrameConnection) messageStream {
 	}
 }
 
-func wrapGRPC(stream grpc.Stream) messageStream { //nolint:staticcheck // both ends of a call satisfy it
+// grpcStream is either end of a call.
+type grpcStream interface {
+	SendMsg(message any) error
+	RecvMsg(message any) error
+}
+
+func wrapGRPC(stream grpcStream) messageStream {
 	return messageStream{
 		func(message *lumenpb.FeedRequest) error { return stream.SendMsg(message) },
 		func(message *lumenpb.FeedRequest) error { return stream.RecvMsg(message) },
