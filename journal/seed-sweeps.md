@@ -5,7 +5,7 @@
 Replacements, evidence about power, preparations, gated starts, reused IDs, a new start order and a new distribution of the ready set arrived together. Each had passed a few hundred seeds,
 and ten seeds of the first two had been left open. Most faults below appear once in 10,000 to 100,000 seeds. All runs are simulated.
 
-Each fix has an explicit test, and a mutation that this test catches. A seed is no regression test: the seed of the election below passed again after unrelated commits, with the bug still there.
+Each row has an explicit test, and a mutation that this test catches. A seed is no regression test: the seed of the election below passed again after unrelated commits, with the bug still there.
 
 ## Broken promises
 

@@ -230,10 +230,11 @@ func TestReplacementTakesNoPowerThatADeclaredInstanceCouldUse(t *testing.T) {
 - {name: db, priority: 0, run_watts: 7, start_watts: 7, min_ready: 2, machines: [m2, m4, m3, m2, m1], depends_on: [base]}
 - {name: app, run_watts: 3, start_watts: 8, min_ready: 1, machines: [m2, m4, m4], depends_on: [db]}
 - {name: batch, priority: 4, run_watts: 4, start_watts: 5, min_ready: 4, machines: [m3, m2, m2, m1], start_together: true}`, 56, map[string]int{"app": 1}},
-		"from a higher priority, before the yield": {"fence_command", `
-- {name: base, priority: 4, run_watts: 4, start_watts: 7, min_ready: 2, machines: [m1, m3, m2, m4]}
+		"from a higher priority, before the yield": {"shared_feed", `
+- {name: base, priority: 4, run_watts: 4, start_watts: 7, min_ready: 2, machines: [m1, m3, m2, m4], replace: always}
 - {name: locks, priority: 0, run_watts: 2, start_watts: 9, min_ready: 4, machines: [m4, m4, m4, m1], depends_on: [base], start_together: true}
-- {name: db, run_watts: 9, start_watts: 15, min_ready: 1, machines: [m3, m2]}
+- {name: db, run_watts: 9, start_watts: 15, min_ready: 1, machines: [m3, m2], replace: always}
+- {name: batch, priority: 3, run_watts: 3, start_watts: 5, min_ready: 3, machines: [m4, m4, m4]}
 - {name: logs, priority: 4, run_watts: 7, start_watts: 9, min_ready: 2, machines: [m3, m4], depends_on: [db, base], replace: always}
 - {name: web, priority: 1, run_watts: 9, start_watts: 10, min_ready: 2, machines: [m1, m4, m1, m2], depends_on: [db, locks]}
 - {name: app, priority: 1, run_watts: 7, start_watts: 8, machines: [m3]}`, 65, map[string]int{"app": 1, "logs": 0}},
@@ -245,6 +246,7 @@ func TestReplacementTakesNoPowerThatADeclaredInstanceCouldUse(t *testing.T) {
 		"in an order that counts on the dead machine": {"shared_feed", `
 - {name: db, priority: 0, run_watts: 9, start_watts: 12, min_ready: 3, machines: [m4, m1, m4, m1, m1]}
 - {name: auth, run_watts: 9, start_watts: 11, min_ready: 3, machines: [m1, m4, m2], depends_on: [db], replace: always}
+- {name: locks, priority: 3, run_watts: 2, start_watts: 2, machines: [m4], depends_on: [auth, db], start_together: true}
 - {name: app, priority: 0, run_watts: 6, start_watts: 14, min_ready: 4, machines: [m2, m1, m2, m2], depends_on: [auth, db]}`, 67, map[string]int{"db": 3, "auth": 3}},
 		"for a surge, while it waits for a dead dependency": {"fence_command", `
 - {name: db, priority: 0, machines: [m4]}

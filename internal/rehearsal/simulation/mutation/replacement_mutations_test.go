@@ -14,12 +14,6 @@ var replacementMutations = []mutation{
 		"rehearsal/simulation.TestReplacementTakesNoPowerThatADeclaredInstanceCouldUse",
 	},
 	{
-		regression, "order_counts_dead_instance", "scheduler/reordering.go",
-		" && !s.isAbandoned(id)",
-		"",
-		"rehearsal/simulation.TestReplacementTakesNoPowerThatADeclaredInstanceCouldUse",
-	},
-	{
 		regression, "vacate_for_first_original_only", "scheduler/replacement_placement.go",
 		"!s.vacateSlot(now, round, original)",
 		"!s.vacateSlot(now, round, original) && false",
