@@ -225,6 +225,7 @@ Of the 27 scenarios, these cover what no outside check had:
 ### The check can fail
 
 - `forge.py` adds one violation to a real record for each of the 32 rules, and each rule finds its own.
+- A binary that reuses the IDs of open grants, and accepts reports under an outdated plan, runs an instance twice in `reclaimed_ids`.
 - The first release, `c7effc4`, fails 6 of the 8 scenarios that it was given (`--basic`). A dead instance stays listed on a frozen disk, a frozen leader and a cut-off leader each stop the region, a dependency never gets
   its power back, a retired instance starts, and a starved machine leaves answers. It passes the power cuts, **and the leader's full link**: 12 machines send too little to show its defect there.
 
