@@ -48,5 +48,5 @@ Seeds 20,000,000 to 20,019,999 then ran in three parts, at three successive comm
 | 20,007,990 | A replaced instance without attempts kept its reservation. | Fixed, with an explicit case |
 | 20,004,774, 20,008,439, 20,017,823 | A replacement waits on its host for a dependency with `scope: machine`. | [Fixed](seed-sweeps.md), with explicit cases |
 | 20,002,119 | An instance that waits behind a hung start is not lost, so its service gets too few replacements. | Fixed, with explicit cases |
-| 20,012,968 | The members of a group keep failing, and one counts as able to start. | Not reproduced. Three other seeds with this failure were [errors of the check](seed-sweeps.md#the-checks-themselves). |
+| 20,012,968 | The members of a group keep failing, and one counts as able to start. | Not reproduced. Four other seeds with this failure were [errors of the check](seed-sweeps.md#the-checks-themselves). |
 | 20,018,496 | P5: after a pause of 32 s, the leader vouches for a machine that has lost power meanwhile. | Fixed, with explicit cases |

@@ -54,7 +54,7 @@ These were wrong, and now accept more:
 
 - The liveness search took an instance that had become ready behind a partition for one that could be preempted.
 - The checker called a preemption unfounded if a plan change or a restored `min_ready` closed a gate while ready instances were still unreported.
-- A group whose quorum cannot form had to show 10 attempts, where backoff and `start_timeout` permit 8 or 9. Its dead members counted, and preparations did not shorten its attempts.
+- A group whose quorum cannot form had to show 10 attempts, where backoff and `start_timeout` permit 8 or 9. Members that cannot start counted, and preparations did not shorten its attempts.
 - A scheduler without `lumen gate` started instances on an unregistered machine whose watts a shared feed had freed. The ledger cannot know that, so it is now a stated assumption.
 
 ## The index of a replacement

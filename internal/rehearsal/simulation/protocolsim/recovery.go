@@ -107,12 +107,16 @@ func (s *simulation) timesOutWithoutQuorum(id region.InstanceID) bool {
 	startCounts := map[region.MachineID]int{}
 	for index, start := range starts {
 		member := service.Instances[index]
+		if attemptCount >= minAttemptCount && start.Failures != scenario.Always && state.GetInstance(member).Phase == region.PhaseIdle &&
+			!slices.Contains(s.listUnobstructed(), member) {
+			continue // its machine is dead, or a hung start holds its capacity
+		}
 		if state.GetPreparation(member) == ledger.PreparationSucceeded {
 			start.Duration -= start.PrepareDuration
 		}
 		if machine := s.plan.Instances[member].Machine; s.emulator.GetState(member).Phase.IsReady() {
 			workingCount++
-		} else if s.scenario.Boot[machine] != scenario.Never && (start.Failures != scenario.Always || start.Duration > starts[s.plan.Instances[id].Index].Duration) {
+		} else if start.Failures != scenario.Always || start.Duration > starts[s.plan.Instances[id].Index].Duration {
 			startCounts[machine]++
 			limit := s.plan.Machines[machine].MaxStarts
 			workingCount += countIf(limit == 0 || startCounts[machine] <= limit)
