@@ -60,9 +60,10 @@ type adaptiveRanker struct {
 	services   []region.ServiceID // in the order that breaks ties
 	tasks      []scoredTask
 
-	lastChoice  []task // of the rollouts; nil if that was the order of the rules
-	searchCount uint64
-	phases      phases
+	lastChoice           []task // of the rollouts; nil if that was the order of the rules
+	searchCount          uint64
+	lastUnconfirmedCount int // of instances, in the last rollouts
+	phases               phases
 
 	// The time of the last ranking, and Scheduler.idleCount then.
 	lastTime      clock.Instant
@@ -95,7 +96,7 @@ func (r *adaptiveRanker) getDeadline() clock.Instant     { return r.phases.deadl
 // isRankingDue renews the forecast sooner while machines return, and later while little starts.
 func (r *adaptiveRanker) isRankingDue(now clock.Instant) bool {
 	interval := r.scheduler.speed.ToClock(rankingInterval)
-	if change := r.scheduler.idleCount - r.lastIdleCount; change > r.lastIdleCount {
+	if change := r.scheduler.idleCount - r.lastIdleCount; change > r.lastIdleCount || r.areRolloutsOutdated() {
 		interval = 0
 	} else if max(change, -change) < len(r.services)/10 {
 		interval *= quietIntervalFactor

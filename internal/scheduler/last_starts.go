@@ -60,10 +60,7 @@ func (f *forecast) sortBulk(getValue func(region.ServiceID) float64) []region.Se
 // selectSurplus selects the costliest instances that serving does not need, less what they take longer in the last
 // headroom. It returns their steady draw.
 func (f *forecast) selectSurplus(s *Scheduler, headroom float64) (steady float64) {
-	var confirmedCount int32
-	for _, id := range f.plan.Order {
-		confirmedCount += s.softEdges.waits[id].confirmedCount
-	}
+	confirmedCount, _ := s.countConfirmedInstances()
 	remainingCount := math.Floor(surplusRatio * float64(confirmedCount))
 	for _, id := range f.sortBulk(func(id region.ServiceID) float64 {
 		cost := f.services[id].costSeconds

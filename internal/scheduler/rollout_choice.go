@@ -21,9 +21,11 @@ const (
 // starts as a fluid at one bottleneck, which a small region is not.
 func (r *adaptiveRanker) improveOrder(now clock.Instant, byRules []task) []task {
 	s := r.scheduler
+	r.lastUnconfirmedCount = 0
 	if len(s.instances) > maxRolloutInstances || s.idleCount == 0 || s.reservations.isBinding() && s.reservations.isShort {
 		return byRules
 	}
+	_, r.lastUnconfirmedCount = s.countConfirmedInstances()
 	model := s.buildModel(now, &r.forecast)
 	isPending := make([]bool, len(s.services))
 	for _, job := range model.Jobs {
@@ -62,6 +64,15 @@ func (r *adaptiveRanker) improveOrder(now clock.Instant, byRules []task) []task 
 		}
 	}
 	return r.lastChoice
+}
+
+// areRolloutsOutdated reports whether half of the instances for which the last rollouts assumed a boot delay are confirmed.
+func (r *adaptiveRanker) areRolloutsOutdated() bool {
+	if r.lastUnconfirmedCount == 0 {
+		return false
+	}
+	_, unconfirmedCount := r.scheduler.countConfirmedInstances()
+	return 2*unconfirmedCount <= r.lastUnconfirmedCount
 }
 
 // listAlternatives returns the last choice, and simple orders that resemble the reference policies.

@@ -94,6 +94,15 @@ func (s *Scheduler) observeInstance(now clock.Instant, id region.InstanceID) {
 	s.softEdges.observeInstance(now, id)
 }
 
+// countConfirmedInstances counts the admitted instances on confirmed machines, and on all others.
+func (s *Scheduler) countConfirmedInstances() (confirmedCount, unconfirmedCount int) {
+	for _, id := range s.plan.Order {
+		count := int(s.softEdges.waits[id].confirmedCount)
+		confirmedCount, unconfirmedCount = confirmedCount+count, unconfirmedCount+len(s.plan.Services[id].Instances)-count
+	}
+	return confirmedCount, unconfirmedCount
+}
+
 func (s *Scheduler) withdrawProposal(id region.InstanceID) {
 	s.instances[id].isProposed = false
 	s.refreshCondition(id)

@@ -67,7 +67,11 @@ func TestWithheldStartDoesNotWaitForADependencyThatIsNeverReady(t *testing.T) {
 
 func TestDefaultOrderIsNeverFarBehindInSmallRandomRegions(t *testing.T) {
 	t.Parallel()
+	seeds := []uint64{200522} // two of its machines are confirmed just after the first rollouts
 	for seed := range uint64(60) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		config := NewConfig(workload.GenerateSmall(seed, 0))
 		actual := *runTraced(t, config).ServingSeconds
 		for _, policy := range []scheduler.Policy{scheduler.PolicyEager, scheduler.PolicyCriticalPath, scheduler.PolicyBarrier} {
