@@ -39,6 +39,8 @@ One entry for each key design decision: the problem, the options with their numb
 - [What only a person can decide](decisions.md)
 - [Stateless scheduling passes](scheduler-passes.md)
 - [The order of starts](start-order.md)
+- [Checking the order of a small region by rollouts](rollouts.md)
+- [The first grants after a reboot](first-grants.md)
 - [Preparing starts while their dependencies start](preparation.md)
 - [One soft_timeout clock for each target](soft-timeout.md)
 - [Starts that hold what their dependency needs](blocked-starts.md)

@@ -30,8 +30,31 @@ Simulated: 13 profiles of `lumen generate --scale 0.04 --seed 701`, an assumed s
 | Preparations ahead of starts beyond `min_ready`, keeping 1/4 | 0.985 |
 | Preparations do not count toward `max_dependent_starts` | 1.040, nearly all from `dependent-limits` (2,791 s to 1,679 s) |
 
-The guess that the order matters was wrong. Where a budget binds, a preparation moves work and removes none, so only capacity that was idle counts. Where the chain binds, every order has prepared the chain in time.
+The guess that the order among preparations matters was wrong. Where a budget binds, a preparation moves work and removes none. Where the chain binds, every order has prepared the chain in time.
 The last row was not adopted, because a preparation is to pass every check of a start but the wait for its dependencies.
+
+## Preparations ahead of starts
+
+The table above suggested that preparations should never pass a start. That was wrong too: its variant kept a quarter of each budget from them. A preparation has no steady draw, so it is cheapest before `run_watts` have shrunk the headroom.
+
+Mean simulated seconds at scale 0.1, seeds 1 and 2, with an assumed share of 0.5. The switches are in commit 6534f94.
+
+| design | mixed | site | steady | leaf | long-chain | disk-domains | late-dependency |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Only what the starts have left | 1,704 | 2,916 | 2,459 | 3,158 | 2,004 | 1,973 | 2,512 |
+| A: ahead of every start that has slack, and none of the last 0.9% | 1,636 | 2,727 | 2,053 | 2,826 | 1,991 | 1,836 | 2,138 |
+| A, only while the budget needs longer than the longest chain | 1,702 | 2,720 | 2,047 | 2,768 | 1,992 | 1,811 | 2,125 |
+| B: A, only while it needs half as long | 1,644 | 2,720 | 2,046 | 2,762 | 1,991 | 1,824 | 2,123 |
+| B, also for the last 0.9% | 1,644 | 2,724 | 2,054 | 2,799 | 1,981 | 1,802 | 2,113 |
+| B + starts leave power idle | 1,644 | 2,720 | 2,048 | 2,889 | 2,004 | 2,132 | 2,093 |
+
+Going ahead gains 9% in the geometric mean. The conditions gain too little, so the scheduler has none of them. Three limits were added for safety:
+
+- Preparations still hold at most nine tenths of a headroom, and starts use the rest.
+- One that draws more than its start does not go ahead.
+- Nor does one of a service whose preparations are mostly overdue. Each round of them would otherwise hold the budget for a whole `timeout`.
+
+Under machines' `max_starts` nothing gains: 2,557 s without preparation, 2,551 s with it, and 2,548 s with the shortest first (seeds 1 to 8, commit b1a047a). A preparation needs the same slots.
 
 ## Preparations that hang
 

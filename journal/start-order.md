@@ -116,7 +116,7 @@ start, and up to 1 s more for 15 or so machines to register. A rebooted machine 
 reports it with a heartbeat, once a second. The difference is 57 s at `--speed 40` and 17 s at `--speed 8`.
 
 `--direct-streams` and `--follow-all-services` gave 474 and 473 s. Ten times the heartbeats gave 455 to 459 s, so they explain only a third with certainty; the rest was not isolated.
-Nothing was changed, since a real recovery pays about 2 s.
+The first release left it at that, since a real recovery pays about 2 s. [A poll](first-grants.md) has since removed the wait.
 
 ## Shortages
 
@@ -136,3 +136,61 @@ priority 1 as headroom for a start on a dark machine, so that priority 1 had to 
 The rule for the second reason came last, and was not measured alone. Dark machines keep thousands of reservations open, and walking them took 45% of a full-size run's CPU time; summing them by block was not enough.
 Remembering the last refused request took seed 301 from 186 s to 72 s, and changed no count of seeds 501 and 502.
 At full size, seeds 201 and 202 now leave 4,021 and 3,590 services unserved instead of about 7,000, and no instance of priority 1.
+
+## Round 6: the distance that remains
+
+**Problem.** The aim was to remove 40% of the first release's distance to the tight bound, also in four new profiles. [It was missed](../docs/performance.md#start-order).
+
+Mean simulated seconds at scale 0.1, seeds 1 to 3, with uniform priorities. The switches and `benchmarks/tuning` are in commit 6534f94.
+The runs used several 8-core virtual machines only to run many independent simulations at once.
+
+| variant | mixed | site | steady | leaf | long-chain | disk-domains | late-dependency | geometric mean | kept |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | --- |
+| The tight bound | 1,720 | 2,916 | 2,241 | 2,616 | 2,870 | 1,633 | 2,391 | 2,289 | |
+| `eager` | 2,870 | 3,866 | 3,944 | 5,603 | 4,073 | 2,811 | 3,713 | 3,750 | |
+| Before this round | 2,079 | 3,199 | 2,699 | 3,290 | 3,248 | 2,069 | 3,165 | 2,772 | |
+| The bottleneck has all domains from 0.6 of the slowest, not 0.8 | 2,079 | 3,199 | 2,699 | 3,142 | 3,248 | 2,069 | 3,165 | 2,753 | yes |
+| From 0.4 | 2,079 | 3,199 | 2,699 | 3,142 | 3,248 | 2,113 | 3,165 | 2,762 | no |
+| E: a quota with slack starts outside the bottleneck's domains | 2,083 | 3,198 | 2,702 | 3,341 | 3,250 | 2,142 | 3,165 | 2,793 | no |
+| E + a margin of 3% in such a quota | 2,104 | 3,207 | 2,713 | 3,322 | 3,245 | 2,144 | 3,169 | 2,797 | no |
+| Small quotas are postponed too | 2,089 | 3,193 | 2,697 | 3,287 | 3,245 | 2,066 | 3,163 | 2,771 | no |
+| Power stays idle where a steady draw costs more than its later start | 2,079 | 3,198 | 2,695 | 3,602 | 3,262 | 2,096 | 3,107 | 2,807 | no |
+| The same from 1.3 times the cost, and for quotas too | 2,079 | 3,194 | 2,686 | 3,519 | 3,249 | 2,086 | 3,043 | 2,784 | no |
+| A service on the critical path starts all its instances at once | 2,087 | 3,197 | 2,699 | 3,291 | 3,256 | 2,074 | 3,173 | 2,776 | no |
+| The last 0.9% waits while any gate is closed | 2,079 | 3,199 | 2,699 | 3,290 | 3,248 | 2,071 | 3,165 | 2,772 | no |
+| A slack factor of 2.2 | 2,096 | 3,216 | 2,741 | 3,304 | 3,258 | 2,092 | 3,178 | 2,792 | no |
+| A slack factor of 1.2, and chains count 1.3 times | 2,067 | 3,196 | 2,691 | 3,288 | 3,228 | 2,059 | 3,156 | 2,762 | no: 1% worse in `machine-limits` |
+
+Two guesses about the distance were wrong.
+
+- **The bound's knowledge of each duration.** With equal durations within each service, the distance is still 19% instead of 21%.
+- **The dependencies.** With no edge at all it is 22%, and [a bound that prices the edges](tight-bound.md#tightening) gained 0.4%.
+
+With neither, four profiles were 17.2% above the bound (seeds 1 and 2). An empty ledger, which charges no dark machine, took that to 15.1%. Postponing small quotas took it to 14.0%, and ignoring `complete_seconds` to 13.4%.
+Half of the rest was `leaf-power`, then still with too few domains in its bottleneck. In every timeline that was printed, the budgets were full from the first wait until serving.
+So no single cause remains. The bound also pools the headroom of separate domains, and lets the very last starts end exactly at the deadline; how much of the distance any order could remove is not known.
+
+## Round 7: `complete_seconds`
+
+**Problem.** Serving needs only 99% of the instances, and the order used that. At full size, the last instance was ready 21% later than under `critical-path` in `leaf-power` and `dependent-limits` (seed 1).
+
+Mean simulated seconds at full size, seeds 1 to 6. Every variant starts the longest of the last 0.9% first once nothing else is left; at scale 0.3 that alone took `leaf-power` from 5,580 to 5,319 s, and cost 3 s of serving.
+The switches for machines are in commit b1a047a.
+
+| profile | variant | serving | complete | kept |
+| --- | --- | ---: | ---: | --- |
+| `leaf-power` | `critical-path` | 5,086 | 5,475 | |
+| | In choosing the last 0.9%, a second of completion counts 0.15 | 3,008 | 5,670 | no |
+| | 0.2, which was still 12% behind with one seed | 3,039 | 5,493 | no |
+| | 0.25 | 3,122 | 5,086 | yes |
+| `dependent-limits` | `critical-path` | 3,065 | 3,769 | |
+| | The last 0.9% has no start above 1/15 of the bottleneck's time | 2,890 | 4,198 | no |
+| | 1/25 | 2,919 | 3,814 | yes |
+| | 1/40 | 2,950 | 3,670 | no |
+| `machine-limits` | `critical-path` | 3,257 | 4,461 | |
+| | Shortest first, with a last 0.9% | 2,605 | 5,006 | no |
+| | Without it | 2,587 | 4,950 | yes |
+| | + a start goes early if 12 times its duration would be late | 2,659 | 4,744 | no |
+| | Longest first | 2,828 | 4,373 | no |
+
+So this round costs 3.8% of serving in `leaf-power` and 1% in `dependent-limits`, about what round 6 gained.

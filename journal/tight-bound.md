@@ -21,7 +21,7 @@ On large regions two different searches and more steps agree within 1%, so the r
 **Against exact optima.** On 619 feasible random regions of 5 or 6 instances, the bound averaged 89% of the optimum and exceeded `bound_seconds` in 445. It exceeded no optimum.
 
 **What it misses.** It takes one pool at a time, and a dependent's release does not move when its dependency waits for a shared capacity. On `mixed`, `unreliable` and `service-limits` it equals `bound_seconds`.
-Soft edges on cycles never count, since a policy may choose which to break.
+Soft edges on cycles did not count at first, since a plan may choose which to break.
 
 **Results** with seed 1, from `go test ./internal/measure -run '^$' -bench TightBounds -benchtime 1x`:
 
@@ -39,10 +39,32 @@ Soft edges on cycles never count, since a policy may choose which to break.
 
 At full size both bounds together took 0.3 to 2.2 s of real time on one core of a shared 2-core machine. A run computes them in the background.
 
+## Tightening
+
+The gain of the bound, in the geometric mean of 7 profiles at scale 0.1 with seeds 1 to 3, or for soft edges of 12 profiles at full size with seeds 1 and 2. The switches are in commit 6534f94.
+
+| change | gain | kept |
+| --- | ---: | --- |
+| 768 prices instead of 256 | 0.4% | yes |
+| A sample of 6,000 starts; 30 rounds instead of 12 | 0.1%; 0.0% | no |
+| A service's starts follow its dependencies' `min_ready`, wherever the prices put that (commit b9d1ee7) | 0.0% | no |
+| The same with 255 cells and 64 rounds | 0.4% | no: 270 lines |
+| Soft edges that no minimal set breaks | 0.5% | yes |
+| All soft edges that the plan keeps | 1.6% | no: it would hide a poor choice of edges |
+
+Pricing the hard edges was expected to gain most. It raised the cost of a schedule by under 1%, even after 128 rounds.
+
+With preparations the bound at first left their work out, and was far too low: 1,977 s for `site-power` with an assumed half of each start prepared (seeds 1 to 3). With that work it is 2,429 and 2,439 s for seeds 1 and 2.
+
 ## The argument
 
 [The calculation of `bound_seconds`](../docs/measures.md#the-bound) gives each instance a *release*: the earliest launch of its successful attempt. Along hard edges, each service also
 gets a *tail*: the least time from its first reaching `min_ready` to the end. `tight_bound_seconds` is the largest of `bound_seconds` and two more bounds.
+
+**More soft edges.** An edge that closes a cycle with hard edges alone is broken in every plan. A minimal set breaks no edge that lies on no cycle without those, so under `break_cycles: minimal` the releases count it too.
+
+**Preparations.** The part of a start that can be prepared runs at some time after the boot, in one command or the other. It is priced as a start of its own, at the lesser of the two draws, with no steady draw.
+The queues are computed a second time with whole starts that are released at the boot.
 
 **Queues.** A limit of *m* starts can be imitated by one preemptive server of *m* times the speed. On such a server, shortest remaining time first has
 finished the most starts at every instant, which bounds the *k*-th ready time under that limit for each *k*. Machines partition the instances, so the 99th

@@ -1,0 +1,22 @@
+# The first grants after a reboot
+
+**Problem.** In real drills of 1,000 machines at `--speed 20`, the first release was up to 2.9% slower than `baseline`, and its priority 0 was 6% slower. The simulation showed no such loss, so the order was not the cause.
+
+**Cause.** A rebooted machine gets no grant until all others have been heard since it registered. In `baseline` an agent answered every new ledger index at once. The release saved those messages: an idle agent learned
+the index from one heartbeat's reply, and reported it with the next heartbeat. [The histories](start-order.md#priority-0-in-a-real-drill) show 1 to 2 s from each registration to the first start, which `--speed` multiplies.
+
+| option | result |
+| --- | --- |
+| Answer every index, as `baseline` does | Each entry costs a message from every machine. Not built again. |
+| Ten times the heartbeats | It removed a third of the delay in a drill of 100 machines, and costs ten times the idle load. |
+| **Ask all machines for a heartbeat after a reboot** | Chosen, in commit 1909c79. It costs nothing while no machine boots. |
+
+Polls are limited to 10,000 machines a second. From 5,000 machines on, a poll would be no quicker than the heartbeats, so such a region still pays 1 to 2 s of a recovery of over 30 minutes.
+
+**Result.** Real, one run each of `benchmarks/region/compare-versions.sh` with seed 1101, on an 8-core virtual machine. The last column also has [the rollouts' commit](rollouts.md), so the poll was not measured alone.
+[performance.md](../docs/performance.md#real-drills-of-1000-machines) has alternating runs on another seed.
+
+| | `baseline` | c7effc4 | with the poll |
+| --- | ---: | ---: | ---: |
+| `priority0_seconds` | 718 | 741 | 704 |
+| `serving_seconds` | 2,051 | 1,647 | 1,619 |
