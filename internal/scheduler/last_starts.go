@@ -16,11 +16,16 @@ const (
 	finalRatio = 0.9
 	// tailFactor times the mean duration is when all but the stragglers of a service are ready.
 	tailFactor = 2.5
-	// The surplus has no start longer than maxSurplusRatio of the whole drain time. The slowest of its thousands of
-	// instances takes several times the mean, and decides complete_seconds.
-	maxSurplusRatio = 1.0 / 25
-	// completeWeight is what a second of complete_seconds counts against one of serving_seconds.
-	completeWeight = 0.25
+	// maxTailRatio is the fraction of the whole drain time that the surplus should take in the last headroom.
+	maxTailRatio = 0.3
+)
+
+var (
+	// The surplus has no start longer than this fraction of the whole drain time. The slowest of its thousands of instances
+	// takes several times the mean, and decides complete_seconds. Under a budget, the order has gained time for that.
+	maxSurplusRatios = map[resourceKind]float64{domainResource: 1.0 / 15, dependencyResource: 1.0 / 25}
+	// completeWeights are what a second of complete_seconds may count against one of serving_seconds.
+	completeWeights = []float64{0, 0.15, 0.25, 0.5}
 )
 
 // selectLastStarts takes the surplus and the final starts out of the bulk. Machines need neither, since each leaves its longest starts to the end.
@@ -57,24 +62,37 @@ func (f *forecast) sortBulk(getValue func(region.ServiceID) float64) []region.Se
 	return sortByScore(services, func(id region.ServiceID) score { return score{value: getValue(id)} })
 }
 
-// selectSurplus selects the costliest instances that serving does not need, less what they take longer in the last
-// headroom. It returns their steady draw.
+// selectSurplus selects the costliest instances that serving does not need, and returns their steady draw. It cares for
+// complete_seconds only as much as is needed to finish them within maxTailRatio.
 func (f *forecast) selectSurplus(s *Scheduler, headroom float64) (steady float64) {
 	confirmedCount, _ := s.countConfirmedInstances()
-	remainingCount := math.Floor(surplusRatio * float64(confirmedCount))
-	for _, id := range f.sortBulk(func(id region.ServiceID) float64 {
-		cost := f.services[id].costSeconds
-		return cost - completeWeight*(f.services[id].single.work/headroom-cost)
-	}) {
-		predicted := &f.services[id]
-		if predicted.startSeconds > maxSurplusRatio*f.totalSeconds {
-			continue
+	maxSeconds := maxSurplusRatios[s.bottleneck.kind] * f.totalSeconds
+	var surplus demand
+	for _, weight := range completeWeights {
+		surplus = f.assignSurplus(math.Floor(surplusRatio*float64(confirmedCount)), maxSeconds, func(id region.ServiceID) float64 {
+			cost := f.services[id].costSeconds
+			return cost - weight*(f.services[id].single.work/headroom-cost)
+		})
+		if surplus.computeDrainSeconds(headroom+surplus.steady) <= maxTailRatio*f.totalSeconds {
+			break
 		}
-		predicted.surplusCount = min(remainingCount, math.Floor(predicted.countBulk()))
-		remainingCount -= predicted.surplusCount
-		steady += predicted.surplusCount * predicted.single.steady
 	}
-	return steady
+	return surplus.steady
+}
+
+// assignSurplus replaces the surplus by up to count starts of at most maxSeconds, by descending value.
+func (f *forecast) assignSurplus(count, maxSeconds float64, getValue func(region.ServiceID) float64) (surplus demand) {
+	for _, id := range f.pending {
+		f.services[id].surplusCount = 0
+	}
+	for _, id := range f.sortBulk(getValue) {
+		if predicted := &f.services[id]; predicted.startSeconds <= maxSeconds {
+			predicted.surplusCount = min(count, math.Floor(predicted.countBulk()))
+			count -= predicted.surplusCount
+			surplus.add(predicted.single, predicted.surplusCount)
+		}
+	}
+	return surplus
 }
 
 // selectFinalStarts fills headroom once, with the starts that gain most from being last. Serving waits
