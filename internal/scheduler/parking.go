@@ -80,11 +80,15 @@ func (s *Scheduler) isJudged(id region.ServiceID) bool {
 func (s *Scheduler) resumeJudgedServices() {
 	for service := range s.parking.unjudged.EachSet() {
 		if s.isJudged(region.ServiceID(service)) {
-			s.parking.unjudged.Clear(service)
-			for _, id := range s.plan.Services[service].Instances {
-				s.unparkMachine(s.plan.Instances[id].Machine)
-			}
+			s.resumeUnjudged(region.ServiceID(service))
 		}
+	}
+}
+
+func (s *Scheduler) resumeUnjudged(service region.ServiceID) {
+	s.parking.unjudged.Clear(uint(service))
+	for _, id := range s.plan.Services[service].Instances {
+		s.unparkMachine(s.plan.Instances[id].Machine)
 	}
 }
 

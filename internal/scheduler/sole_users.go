@@ -71,7 +71,17 @@ func (s *Scheduler) updateSoleUsers(now clock.Instant) {
 			addUser(len(s.plan.Domains)+int(dependency), id)
 		}
 	}
+	s.resumeNewSoleUsers(sole.byResource, users)
 	sole.byResource = users
+}
+
+// resumeNewSoleUsers unparks the instances that waited for a share which they no longer need to leave.
+func (s *Scheduler) resumeNewSoleUsers(previous, users []region.ServiceID) {
+	for resource, former := range previous {
+		if user := users[resource]; user != former && s.parking.unjudged.Test(uint(user)) {
+			s.resumeUnjudged(user)
+		}
+	}
 }
 
 // markHardDependents returns the services that cannot start before root is ready.

@@ -67,7 +67,10 @@ func TestWithheldStartDoesNotWaitForADependencyThatIsNeverReady(t *testing.T) {
 
 func TestDefaultOrderIsNeverFarBehindInSmallRandomRegions(t *testing.T) {
 	t.Parallel()
-	seeds := []uint64{200522} // two of its machines are confirmed just after the first rollouts
+	seeds := []uint64{
+		200522, // two machines are confirmed just after the first rollouts
+		300953, // a service becomes the sole user of a machine through a start on another
+	}
 	for seed := range uint64(60) {
 		seeds = append(seeds, seed)
 	}
