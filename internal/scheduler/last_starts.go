@@ -25,7 +25,7 @@ var (
 	// takes several times the mean, and decides complete_seconds. Under a budget, the order has gained time for that.
 	maxSurplusRatios = map[resourceKind]float64{domainResource: 1.0 / 15, dependencyResource: 1.0 / 25}
 	// completeWeights are what a second of complete_seconds may count against one of serving_seconds.
-	completeWeights = []float64{0, 0.15, 0.25, 0.5}
+	completeWeights = []float64{0.08, 0.15, 0.25, 0.5}
 )
 
 // selectLastStarts takes the surplus and the final starts out of the bulk. Machines need neither, since each leaves its longest starts to the end.

@@ -8,6 +8,10 @@ import (
 	"lumen.example/lumen.git/internal/base/region"
 )
 
+// marginDivisor selects the part of a headroom by which preparations must be below their share before starts wait for them.
+// In a large domain one ends between any two passes, so without a margin starts would never get the rest.
+const marginDivisor = 50
+
 // precedence lets preparations take the bottleneck's power ahead of the tasks with followsPreparations. A preparation has no
 // steady draw, so it is cheapest before run_watts have shrunk the headroom (journal/preparation.md).
 type precedence struct {
@@ -32,6 +36,7 @@ func (s *Scheduler) applyPrecedence() {
 	p.isReached = true
 	s.preparer.candidates.copyOpenDomains(s.candidates)
 	for _, request := range p.requests {
+		request.watts += s.shares.getHeadroom(request.domain) / marginDivisor
 		if s.candidates.isDomainOpen(request.domain) && !s.exceedsPreparationShare(request) {
 			s.candidates.closeDomain(request.domain)
 			p.withheld.Set(uint(request.domain))
