@@ -50,7 +50,7 @@ def create_parser(description):
     parser.add_argument("lumen", help="path of the binary")
     parser.add_argument("reference", help="path of the first release's binary")
     parser.add_argument("--scale", default="1")
-    parser.add_argument("--seeds", nargs="+", default=["1401", "1402"])
+    parser.add_argument("--seeds", nargs="+", default=["1501", "1502"])
     parser.add_argument("--profiles", nargs="+", default=PROFILES)
     parser.add_argument("--jobs", type=int, default=1, help="concurrent simulations, of up to 4 GiB each")
     return parser
