@@ -39,4 +39,4 @@ The leader did not recover from that overload. [Its causes](overload.md) were no
 
 **The next questions for many hosts**, which 32 cores cannot answer because the agents alone need about 60: does the storm pass with each ledger node on a host of its own,
 does the leader now recover in the layout above, and what limits the ledger at 5 times the region once the relays have enough CPU time?
-It passes in both layouts, and at 5 times the limit is the leader's network ([figures](../docs/performance.md#the-storm)).
+It passes in both layouts, and at 5 times the limit is the leader's network: one run had 24,756 suspensions and 22 new terms, at 350 to 690 MB/s. [That needed another design](ready-set-distribution.md).
