@@ -59,21 +59,21 @@ func TestD5AgentActsOnlyWithItsAddress(t *testing.T) {
 		testsupport.WaitUntil(t, testTimeout, func() bool { return r.readFile("churn.address-m3") == address+"\n" })
 	}
 
-	applyAddress("10.77.0.3")
+	applyAddress("192.0.2.3")
 	waitUntilListed(2)
 	r.waitUntilLogged("this host lacks the machine's address", 1)
-	changeInterface(t, "address add 10.77.0.3/32 dev lo")
-	waitUntilUsed("10.77.0.3")
+	changeInterface(t, "address add 192.0.2.3/32 dev lo")
+	waitUntilUsed("192.0.2.3")
 
-	changeInterface(t, "address del 10.77.0.3/32 dev lo")
+	changeInterface(t, "address del 192.0.2.3/32 dev lo")
 	waitUntilListed(2)
 	r.cutMachinePower(3)
-	changeInterface(t, "address add 10.77.0.4/32 dev lo")
+	changeInterface(t, "address add 192.0.2.4/32 dev lo")
 	r.startAgents(3)
 	r.waitUntilLogged("this host lacks the machine's address", 3)
 	waitUntilListed(2)
-	applyAddress("10.77.0.4")
-	waitUntilUsed("10.77.0.4")
+	applyAddress("192.0.2.4")
+	waitUntilUsed("192.0.2.4")
 }
 
 // deploy/test/boot-machine.sh shows that systemd runs this before it unmounts file systems.
