@@ -236,10 +236,14 @@ Of the 27 scenarios, these cover what no outside check had:
 | 28 | Deliver only CS5 packets to a relay's machine, as a switch with the recommended priority does when it is full. | Its healthy instances left all answers. Handshakes were not marked, and a view from the leader cleared the mark of the heartbeats' connection. | Fixed in `927e00d`. |
 | 29 | Apply a plan while a relay candidate that is not in use is silent. | Every change took 3.7 s, because agents asked that candidate for the plan. | Fixed in `9b58496`. |
 | 30 | Cut the leader off from all machines, but not from the followers. | It suspends them after 3 to 4 s and hands over after 5 to 6 s. Followers serve those suspensions, so for up to 2.5 s answers lack healthy instances. | **Not changed**, and now documented. |
+| 31 | Fill a machine's link, and then silence its relay (`mix`, seed 21, at `5ab4270`). | It was heard again after about 4.4 s, so it was suspended for about 0.4 s, and 2 answers lacked it. Each fault alone passes. | **Not changed**, and now documented. |
 
 Finding 30 breaks no promise, since those machines are silent to the leader. The rule for healthy instances was stricter than the docs, and was changed after it failed: it excuses the first 9 s of exactly that fault.
 Neither fix that was considered is free, and neither was built. Postponing the suspensions lengthens the time for which a dead machine can stay listed across that failover.
 Transferring sooner risks elections on full links, where answers were up to 3.6 s old in these runs.
+
+Finding 31 breaks none either. The likely cause is the connection to the next candidate, whose handshakes cross a queue of 200 ms each way. An idle connection to a second candidate should avoid that, and was not tried.
+The rule does not excuse it, so a mix that draws this combination can fail.
 
 One suspected finding was wrong. Instances behind a gate that Lumen keeps closed are held after a minute, although Lumen itself kept them down. That is right, because the normal scheduler may have failed them over.
 
