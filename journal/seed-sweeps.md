@@ -34,6 +34,7 @@ A wrong guess: the second row looked like an exit report that overtakes its read
 | An outage was a partition for one machine, and the order of restarts fitted only if that had lost power. | A start must also fit an order beside the possible survivors, if there is one. |
 | A blocked start on a silent machine was unblocked before it could be preempted. | Its dependency waits for that machine, if no other order fits. |
 | An instance that fitted in no order still kept its reservation in the other domains. | The search omits it. |
+| A group held a machine's only start for a member whose port a replacement had. | Such a member does not count toward a hold. |
 | A plan declared a predecessor again, and no later entry ended the hold of its successor. | The activation does. |
 | A scheduler that was prepared for a plan change missed a blocked start that began meanwhile. | It searches the machines of the missed instances. |
 

@@ -58,6 +58,7 @@ func (s *Scheduler) chooseMembers(service region.ServiceID, count int) (blocked 
 		switch reason := s.state.CheckStart(id).Reason; {
 		case reason == ledger.ReasonMachine || reason == ledger.ReasonLocalDependency:
 			s.parkInstance(id, reason)
+		case reason == ledger.ReasonPortHeld: // only an operator ends that, so a hold for this member could last for good
 		case reason == ledger.ReasonServiceLimit || !s.candidates.isInOpenDomain(id) || !s.respectsReservations(id):
 		case reason != ledger.ReasonNone:
 			blocked = append(blocked, id)

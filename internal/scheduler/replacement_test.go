@@ -3,6 +3,7 @@ package scheduler
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -176,4 +177,17 @@ func TestStopOrderCoversReplacements(t *testing.T) {
 	l.expectReplacements("web/1 m2 idle")
 	l.applyControl(ledger.ActionStart, target.Service, 0)
 	l.expectReplacements("web/1 m2 starting")
+}
+
+func TestGroupHoldsNothingForAMemberWhosePortIsHeld(t *testing.T) {
+	l := newTestLeader(t, PolicyDefault, strings.Replace(fiveMachines, "m3,", "m3, max_starts: 1,", 1)+`services:
+  - {name: web, replace: always, port: 80, machines: [m1]}
+  - {name: group, priority: 0, start_together: true, min_ready: 2, depends_on: [web], machines: [m2, m3]}
+  - {name: other, priority: 4, depends_on: [web], machines: [m3]}`)
+	l.suspendMachines(0)
+	l.advanceTime(10 * time.Minute)
+	l.expectReplacements("web/1 m2 starting")
+	l.plan.Instances[1].Port = 80 // as a plan change can
+	l.reportReplacements(region.PhaseRunning)
+	l.expectStarting(startCounts{"other": 1})
 }

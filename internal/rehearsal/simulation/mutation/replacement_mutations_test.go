@@ -2,6 +2,12 @@ package mutation
 
 var replacementMutations = []mutation{
 	{
+		regression, "hold_for_member_without_port", "scheduler/group.go",
+		"case reason == ledger.ReasonPortHeld:",
+		"case false:",
+		"scheduler.TestGroupHoldsNothingForAMemberWhosePortIsHeld",
+	},
+	{
 		regression, "vacate_only_behind_gate", "scheduler/replacement_placement.go",
 		" && !s.awaitsOnMachine(host, id)",
 		" && false",
