@@ -21,11 +21,11 @@ func (c *Checker) GetProcessState(id region.InstanceID) (isLive, isStarting, isR
 }
 
 func (c *Checker) activatePlan(event *history.Event) error {
-	c.gateChangeTime = c.now
 	previous := c.layout
 	if event.LedgerIndex <= previous.LedgerIndex {
 		return nil // another node's record, or a replay
 	}
+	c.gateChangeTime = c.now
 	next, err := previous.Succeed(event)
 	if err != nil {
 		return err

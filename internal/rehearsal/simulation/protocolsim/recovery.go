@@ -98,11 +98,16 @@ func (s *simulation) awaitsRepeatOfLostCompletion(id region.InstanceID) bool {
 func (s *simulation) timesOutWithoutQuorum(id region.InstanceID) bool {
 	const minAttemptCount = 8 // a backoff of 1 min and the start_timeout permit no more whole attempts in recoveryTimeout
 	service, workingCount := s.plan.GetService(id), 0
-	starts := s.scenario.Starts[s.plan.Instances[id].Service]
+	starts := slices.Clone(s.scenario.Starts[s.plan.Instances[id].Service])
 	// Members on one machine may take turns in its start limit.
 	state, attemptCount := s.invariants.getLatestEntry().state, 0
 	for _, member := range s.plan.ListLocalInstances(s.plan.Instances[id].Machine, s.plan.Instances[id].Service) {
 		attemptCount += countIf(starts[s.plan.Instances[member].Index].Failures != scenario.Always) * int(state.GetInstance(member).Failures)
+	}
+	for index, member := range service.Instances {
+		if state.GetPreparation(member) == ledger.PreparationSucceeded {
+			starts[index].Duration = max(0, starts[index].Duration-starts[index].PrepareDuration)
+		}
 	}
 	startCounts := map[region.MachineID]int{}
 	for index, start := range starts {
@@ -110,9 +115,6 @@ func (s *simulation) timesOutWithoutQuorum(id region.InstanceID) bool {
 		if attemptCount >= minAttemptCount && start.Failures != scenario.Always && state.GetInstance(member).Phase == region.PhaseIdle &&
 			!slices.Contains(s.listUnobstructed(), member) {
 			continue // its machine is dead, or a hung start holds its capacity
-		}
-		if state.GetPreparation(member) == ledger.PreparationSucceeded {
-			start.Duration -= start.PrepareDuration
 		}
 		if machine := s.plan.Instances[member].Machine; s.emulator.GetState(member).Phase.IsReady() {
 			workingCount++
