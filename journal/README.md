@@ -79,6 +79,7 @@ One entry for each key design decision: the problem, the options with their numb
 - [A trial by a new operator](operator-trial.md)
 - [Organizing the manual](manual.md)
 - [Timing every command](command-timing.md)
+- [The cost of a diagnosis at 5 times the region](diagnosis-cost.md)
 
 ## Rehearsing and checking
 

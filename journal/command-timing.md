@@ -18,8 +18,30 @@ with 9 s more system time. At half size, `simulate` took 22.1 s instead of 23.2,
 
 Left as they are:
 
-- `check` at 5 times spends 7.5 of 30 s looking up names, in a map that outgrows the cache, and 6.4 s on single points of failure, whose batches each visit every service.
 - `import kubernetes` reads 33 MB/s. The JSON decoder has 42% of that time, and interning machine names 21%.
 - `doctor` takes 6.3 s in the drill and 0.2 to 0.4 s with 16 agents. The difference is 40,000 handshakes on one host, which a real region spreads over its relay groups. Its code did not change.
 - A revocation reaches 500 agents a second. Delegates, as in [the survey](doctor-survey.md), would need announcements that an agent can verify without the leader's connection.
 - `stop region` takes 7 s at 5 times, with every instance idle. It was not profiled.
+
+## Growth of `check` and `verify`
+
+Both took about 10 times as long at 5 times the size. These are CPU seconds from single profiles of `mixed` at that size, on an 8-core virtual machine whose speed varied by half from one minute to the next.
+The first profiles shared it with simulations, so they overstate the gains. [The alternated runs](../docs/performance.md#commands-at-5-times-the-size) are the fair comparison.
+
+| cause | change | before | after |
+| --- | --- | ---: | ---: |
+| Finding the forced soft edges sorted and traversed the whole graph for every 512 services. It took 0.06 s at full size. | Sort once, and batch only the targets of candidates. | 2.6 | 0.1 |
+| Single points of failure evaluated every machine. | Evaluate only those with more instances of a service than it can spare. | 3.6 | 0.9 to 1.6 |
+| Each machine name was two cache misses in a Go map. | First try: look up 512 names in a short loop, so that the misses overlap (`041746c`). | 5.0 | 4.9 |
+| | A table with linear probing, whose slots and names can be prefetched. CSV parsing runs on another core. | 9.0 for all placements | 3.3 to 4.3 |
+| The checker missed the cache in about 8 tables for each event. | Decode on another core, and prefetch for 512 events. | 25 | 14, with the prefetch |
+| Counting the services behind each cause visited every edge for every 64 causes, and the port check read a service's row for each instance. | Visit only the services that wait, and only the machines that repeat a port. | 3.5 for ports | not measured apart |
+
+The guess that lookups in a Go map would overlap was wrong: the loop gained nothing. The JSON reports of `mixed` and `lost-machines` at both sizes were identical before and after.
+
+By the medians, 5 times the size now takes 6.5 times as long for `check` (8.2 in the first release, which had no loss report), 5.7 for a history (5.7) and 4.9 for a trace (5.7).
+So on this host `verify` had not grown as fast as the first table suggested, whose columns came from different hosts.
+The cost is memory: peaks rose by 30 to 50% at 5 times. Other changes lie between the two builds, and the cause was not isolated. A history also takes about as much CPU time as before at that size, and a fifth more at full size, so one core gains nothing.
+
+Two terms still grow faster than the region. Restoring soft edges traverses the graph for every 512 candidates: 0.08 s at full size, and 1.0 to 1.5 s at 5 times.
+With `lost-machines`, many machines are critical, and their ranking takes 3.6 s at 5 times.
