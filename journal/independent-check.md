@@ -237,6 +237,7 @@ Of the 27 scenarios, these cover what no outside check had:
 | 29 | Apply a plan while a relay candidate that is not in use is silent. | Every change took 3.7 s, because agents asked that candidate for the plan. | Fixed in `9b58496`. |
 | 30 | Cut the leader off from all machines, but not from the followers. | It suspends them after 3 to 4 s and hands over after 5 to 6 s. Followers serve those suspensions, so for up to 2.5 s answers lack healthy instances. | **Not changed**, and now documented. |
 | 31 | Fill a machine's link, and then silence its relay (`mix`, seed 21, at `5ab4270`). | It was heard again after about 4.4 s, so it was suspended for about 0.4 s, and 2 answers lacked it. Each fault alone passes. | **Not changed**, and now documented. |
+| 32 | Fill the leader's link (`full_leader_link`, seed 31, in the final record). | A follower timed out 1 s later, and another node led after 2.4 s. No healthy instance left answers. Probably the first losses came before Raft's ticks had grown. | **Not changed.** |
 
 Finding 30 breaks no promise, since those machines are silent to the leader. The rule for healthy instances was stricter than the docs, and was changed after it failed: it excuses the first 9 s of exactly that fault.
 Neither fix that was considered is free, and neither was built. Postponing the suspensions lengthens the time for which a dead machine can stay listed across that failover.
@@ -253,4 +254,29 @@ The harness had faults of its own, each corrected after a failed run:
 - 22 clusters at once saturated 8 cores, so `start_timeout` and the machine timeout expired. A cluster needs about 0.4 cores, and more while it boots.
 - It required DNS answers for a refused service, and gave a gate 90 s where the documented charge of an unready instance lasts 2 minutes.
 
+### The final record
+
+Commit `2a62b0c`, real: `benchmarks/promises/check.py ./lumen OUTPUT --parallel 10 --seeds N`, with the new seeds 31 and 32, each on its own 8-core virtual machine (AMD EPYC), in 366 and 378 s.
+
+**No rule of P1 to P6 was violated. 53 of 54 runs passed**; the other is finding 32. The runs had 412 faults, 697 power cuts of hosts, 190 plan changes, 6,767 starts, 4,430 acknowledged writes and 1,026,712 lookups.
+The rules of P1 and P4 were evaluated 15,886 times, P2 27,284, P3 23,395, P5 12,658,879 and the others 10,315.
+
+To see how common finding 32 is, its scenario then ran with seeds 41 to 60. None had an election, which makes it 1 in 22.
+
 Not covered: more than one relay group, 5 ledger nodes, reused machine IDs, callers that the plan lacks, `lumen sync`, real Kubernetes, Nomad or systemd, and what the first three checks did with wiped disks, watches and certificates.
+
+### Review of changed checks
+
+The review covered `verify`, the protocol simulation's checks of a recovery, and `faulttest`, from `4cb3071` to `2a62b0c`. `faulttest` is unchanged. These accept more than before, each for a reason that holds:
+
+| commit | what is now accepted | reason |
+| --- | --- | --- |
+| `c53a790` | With evidence about power, a scheduler without a gate no longer starts anything before its machine has registered. That removes a workload. | An assumption that the guarantees now state |
+| `c53a790` | A preemption after a plan change or a restored `min_ready`, while a dependency's report was not acknowledged | The ledger cannot know more. |
+| `2933173`, `e87556a` | A member times out without its quorum, if another is dead or obstructed. That now takes 8 attempts; it took 3, and in between 10. | No quorum is possible. |
+| `f4d6800` | A gate opens beside an unheard machine that has lost power, unless half of the machines are unheard or rebooted. | No leader can tell it from a live one. |
+| `3b3816a` | An automatic fence is not judged again when a node replays it. | The first node to apply it records it before any later entry. |
+
+Two edits of `c53a790` were more lenient than their reasons, and `cee855d` narrowed them: a replayed activation renewed the excuse for preemptions, and a preparation was subtracted on only one side of a comparison.
+Two new checks could be stricter. `gate_budget` forgets the open gates at each plan change. A gated instance's exit gets a probe's delay, even where `lumen wait` executed the command.
+The two tests of `476bdf3` only wait for their preconditions, and are as strict as before.
