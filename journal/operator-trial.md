@@ -40,3 +40,29 @@ Repeated with these changes, `status` alone gave the cause and the repair of all
 - One stopped service makes the region `STOPPED`. Removed instances that still run appear in `lumen plans`, not in `status`.
 - With `--json`, a refusal is text on standard error. `logs` takes no service name.
 - A drill prints `serving_seconds` and `stalls 0` for a region that `status` calls `STALLED`: its measures omit what cannot start.
+
+## A second trial: deploying from the manual
+
+Can a new operator deploy a region from the manual? The reader was again a language model, with the README and `docs/`, and without the Go source.
+
+It deployed the example of `docs/describe.md` on three hosts. Each was a set of network, mount and PID namespaces on one machine. A power cut killed all of a host's
+processes, and each boot had a new boot ID. Unsynced writes were not lost. There was no systemd, so the reader ran the units' `ExecStart` commands directly.
+The package, the units, the SSH steps and the upgrade were not tried.
+
+| step | result |
+| --- | --- |
+| First start, with BusyBox missing and then only on the agent's `PATH` | `store` failed to launch. `explain` and `doctor` gave the cause. The region served once BusyBox was on the default `PATH`. |
+| Power cut of all hosts | `SERVING` about 3 s after the boot, unattended, with 0 violations in `lumen report`. |
+| Power cut, after which the machine of `store` stayed off | `STALLED` after 2 minutes. The suggested `fence` and `move` cleared it, and `store` ran without its data. |
+| That machine returned | `stop` and `move` returned `store` to its data. |
+
+The manual now has the commands for a host without systemd, the default `PATH` among the host's requirements, and the steps to move an instance with data away and back.
+The runbook says that a dead machine is no stall at first, and sends a crash loop to `explain` before `logs`.
+
+These faults of the product remain:
+
+- After a failed launch, `status` suggests `lumen logs`, which prints no output. The error says to check "PATH in env" even if `env` sets none, and does not give the default.
+- The critical path shows an instance's own start under `dependencies`, even if it has no dependency.
+- `lumen plans` describes a move without a destination as "1 instance to region".
+- `lumen report` said that `store/0` "was stalled for 2m12s", although `status` called only the last seconds of that wait a stall.
+- A recovery of 0.449 s is printed as "took 0s".
