@@ -33,3 +33,45 @@ Every change appended rows. With 5% of the instances moved each night, an agent 
 
 The last four were missing from the first version, and came from a review of each message type, not from a failing seed. That version relied on "never the same machine", but an ID can go to another machine and back.
 It also kept for good the rows of a fenced machine, which is how most machines leave, and both rows of each port change.
+
+Two more faults came with the reuse of service IDs or outlasted that review. A rollback kept the commands under the earlier version's service IDs, which only a test with real processes showed.
+And a report credited the start of a former instance to the new holder of its ID.
+
+## Rows over a year
+
+`go test ./internal/plan -run '^$' -bench RepeatedChanges -benchtime 1x`, at `69f6949`. Each change moves 5% of the instances and replaces 40 machines and 20 services.
+
+| changes | instance rows | machine rows | service rows | file, MB | on an agent, MiB |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| 0 | 2,100,000 | 40,000 | 18,000 | 1.3 | 17 |
+| 7 | 2,237,431 | 40,080 | 18,040 | 14.2 | 31 |
+| 100 | 2,284,704 | 40,707 | 18,878 | 16.2 | 33 |
+| 200 | 2,291,337 | 40,871 | 19,003 | 16.8 | 33 |
+| 365 | 2,294,529 | 41,050 | 19,094 | 17.5 | 34 |
+| 365, daemons instead of gated services | 2,336,450 | 42,021 | 18,998 | 18.4 | 36 |
+
+The guess was that removed machines and services lingered because their instance rows were taken last. Taking those first reduced the surplus machines after 30 changes (daemons: 499 to 170), and did nothing for the services (901 to 874 after 100).
+With daemons the machine rows still rise by about 5 a change at the end of the year. The cause was not found; inherited data directories are a candidate.
+
+## Memory
+
+A fragmented plan is stored in the packed form that an agent uses, uncompressed, so that the file which a relay serves and its tables are the same bytes. The first version compressed differences instead; the two were not measured against each other.
+The figures below are resident memory after a few changes, from `benchmarks/changes`; one run each, on a shared host.
+
+| change | gain |
+| --- | --- |
+| A variable of the agent's outer loop kept its first plan alive. | An agent: 72 to 54 MiB |
+| A node decodes the plan of `lumen init` only on demand, drops its cached diagnosis, and returns memory after an activation. | A node: about 1,050 to 720 MiB |
+| It returns memory again after the snapshot. | 720 to 480 MiB |
+| An agent collects twice, because pooled buffers survive one collection. | A relay: 68 to 60 MiB |
+| The leader collects at 10% growth during a change (`e73d30b`). | None: a peak of 1,067 against 1,074 MiB. Removed. |
+
+## Simulation
+
+At `69f6949`, 8,000 seeds of `TestSeedsWithReusedIDs` reused 22,134 instance, 4,260 machine and 5,633 service IDs without a violation. Seed 2,251,598 failed the recovery check:
+it demanded a group member whose quorum a hung start kept from its power. `e87556a` corrects the check for such members. Reusing the ID of an open grant, or keeping the old record, fails within the first 3 seeds.
+
+## Not built
+
+A change still sends, decodes and derives the whole plan, whatever its size. Reaching 2 s, or a peak under 64 MiB on an agent, needs a plan sent as a difference, tables that two versions share,
+a scheduler that follows a change, and a push in place of the two heartbeats by which an agent learns of it.
