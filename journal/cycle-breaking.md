@@ -122,3 +122,4 @@ Simulated percent above the tight bound, at `--scale 0.05`, seeds 1 to 4:
 
 A better minimal set was expected to gain much in `soft-cycles`, and gains nothing. The late edges there point down the layers. To break one in a minimal set, a path of upward edges must be kept, which costs more.
 `fastest` broke only 7 to 17 edges beyond the 386 to 395 of the minimal set. It is no default, because the operator asked for those orderings and no cycle forbids them.
+At full size it took `soft-cycles` from 1,394 s to 1,236 s with seed 1502, and changed nothing with seed 1501.

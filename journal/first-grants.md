@@ -20,3 +20,21 @@ Polls are limited to 10,000 machines a second. From 5,000 machines on, a poll wo
 | --- | ---: | ---: | ---: |
 | `priority0_seconds` | 718 | 741 | 704 |
 | `serving_seconds` | 2,051 | 1,647 | 1,619 |
+
+That one run was too favourable. Three alternating runs with seed 1401, at about commit c2ecf8d:
+
+| | `baseline` | c7effc4 | with the poll |
+| --- | --- | --- | --- |
+| `priority0_seconds` | 940, 863, 837 | 872, 860, 860 | 851, 873, 844 |
+| `serving_seconds` | 2,223, 2,088, 2,041 | 1,787, 1,778, 1,774 | 1,774, 1,799, 1,769 |
+
+**What remains.** With seed 1501, priority 0 is still 2.5% behind `baseline`, although both simulate to 839 s. One trace of each shows where. These are real seconds from a machine's boot to its first start:
+
+| | `baseline` | with the poll |
+| --- | ---: | ---: |
+| A machine that boots late and alone, median | 0.31 | 0.28 |
+| While most machines boot, median | 0.38 | 1.45 |
+| The same, 90th percentile | 0.92 | 2.19 |
+
+The chain to priority 0 loses nothing after its first service. So the poll works for one machine, but not while 1,000 agent processes start within about 10 s on 8 cores.
+A grant waits for the slowest of all machines to answer, which `baseline` did too. Why that is now slower in the burst was not isolated.

@@ -50,11 +50,14 @@ Mean simulated seconds at scale 0.1, seeds 1 and 2, with an assumed share of 0.5
 
 Going ahead gains 9% in the geometric mean. The conditions gain too little, so the scheduler has none of them. Three limits were added for safety:
 
-- Preparations still hold at most nine tenths of a headroom, and starts use the rest.
+- Preparations still hold at most nine tenths of a headroom, and starts use the rest. They wait only while preparations are a fiftieth of it below that, since in a large domain one ends between any two passes. That margin was not measured alone.
 - One that draws more than its start does not go ahead.
 - Nor does one of a service whose preparations are mostly overdue. Each round of them would otherwise hold the budget for a whole `timeout`.
 
 Under machines' `max_starts` nothing gains: 2,557 s without preparation, 2,551 s with it, and 2,548 s with the shortest first (seeds 1 to 8, commit b1a047a). A preparation needs the same slots.
+
+[The aim was missed](../docs/performance.md#preparation), and the [bound that counts the work of preparations](tight-bound.md#tightening) shows that no order reaches it in these profiles.
+The default is still 22% above that bound. In `site-power` at full size, half of each start gains no more than a quarter; the cause was not found.
 
 ## Preparations that hang
 

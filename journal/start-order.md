@@ -182,7 +182,7 @@ The switches for machines are in commit b1a047a.
 | `leaf-power` | `critical-path` | 5,086 | 5,475 | |
 | | In choosing the last 0.9%, a second of completion counts 0.15 | 3,008 | 5,670 | no |
 | | 0.2, which was still 12% behind with one seed | 3,039 | 5,493 | no |
-| | 0.25 | 3,122 | 5,086 | yes |
+| | 0.25 | 3,122 | 5,086 | at first |
 | `dependent-limits` | `critical-path` | 3,065 | 3,769 | |
 | | The last 0.9% has no start above 1/15 of the bottleneck's time | 2,890 | 4,198 | no |
 | | 1/25 | 2,919 | 3,814 | yes |
@@ -193,4 +193,8 @@ The switches for machines are in commit b1a047a.
 | | + a start goes early if 12 times its duration would be late | 2,659 | 4,744 | no |
 | | Longest first | 2,828 | 4,373 | no |
 
-So this round costs 3.8% of serving in `leaf-power` and 1% in `dependent-limits`, about what round 6 gained.
+Applying 0.25 and 1/25 everywhere was a mistake, which seeds 1401 and 1402 showed: `steady-draw` served 4% later than in the first release, and completed 12% and 20% *ahead* of every reference policy.
+So budgets keep 1/15, and the weight is now the least with which the last 0.9% takes at most 0.3 of the bottleneck's time. With seeds 1 to 4, 0.4 served 2% sooner in `leaf-power` but completed up to 18% behind.
+A least weight of 0 left one `site-power` 15% behind, so it is 0.08.
+
+On seeds 1501 and 1502, rounds 6 and 7 together serve 0.5% later than the first release. `complete_seconds` went from 3.6% behind the best reference policy to 0.4% ahead, in the geometric mean.
