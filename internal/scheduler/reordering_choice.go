@@ -18,14 +18,16 @@ func (s *Scheduler) updateReordering() {
 	if !r.isBinding() || r.unfinishedCount > maxReorderedCount {
 		return
 	}
-	if !r.fitsInSequence(func(u *unit) int32 { return u.silentCount }) {
+	fitsSequence := r.fitsInSequence(func(u *unit) int32 { return u.silentCount })
+	if !fitsSequence {
 		r.reordering = s.findReordering()
 	}
 	maySurvive := func(id region.InstanceID) bool {
 		return s.instances[id].phase != region.PhaseIdle && !s.instances[id].isConfirmed
 	}
 	isPresumedLost := func(index uint) bool { return maySurvive(region.InstanceID(index)) && !r.isSilent.Test(index) }
-	if slices.ContainsFunc(slices.Collect(r.isUnfinished.EachSet()), isPresumedLost) && !r.fitsInSequence(func(u *unit) int32 { return u.unconfirmedCount }) {
+	if slices.ContainsFunc(slices.Collect(r.isUnfinished.EachSet()), isPresumedLost) &&
+		(!fitsSequence || !r.fitsInSequence(func(u *unit) int32 { return u.unconfirmedCount })) {
 		if found := s.newReordering(maySurvive); found.canFinish(s.getStarted(found)) {
 			r.survivorOrder = found
 		}
