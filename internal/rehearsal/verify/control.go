@@ -18,7 +18,7 @@ type controlState struct {
 	stopIndex region.LedgerIndex
 	waived    map[waivedEdge]bool
 	holds     map[instanceKey]holdPeriod
-	preempted map[grantKey]bool
+	preempted map[grantKey]region.LedgerIndex
 	wasFenced map[region.MachineID]bool
 	// stayOffEnds has, for each machine that was attested to stay off, when that ended, or clock.Never.
 	stayOffEnds map[region.MachineID]clock.Instant
@@ -75,7 +75,7 @@ func (c *Checker) applyControl(event *history.Event) {
 	case "set_budget":
 		c.domains[event.Domain].commitBudget(event.Budget, c.now)
 	case history.PreemptionDetail:
-		controls.preempted[identifyGrant(event)] = true
+		controls.preempted[identifyGrant(event)] = event.LedgerIndex
 	case history.DetailMinReady:
 		c.applyMinReady(event)
 	case "handover":

@@ -8,12 +8,17 @@ import (
 	"lumen.example/lumen.git/internal/manifest"
 )
 
-// checkPreemption judges a stop that no operator has ordered.
+// checkPreemption judges a stop that no operator has ordered, by the plan version of its record.
 func (c *Checker) checkPreemption(event *history.Event) {
 	id := c.locateInstance(event)
 	name := c.layout.FormatInstance(id)
+	recordIndex, isRecorded := c.protocol.controls.preempted[identifyGrant(event)]
+	version := c.layout
+	if decided := c.layout.FindActiveVersion(recordIndex); isRecorded && int(event.Service) < len(decided.Services) {
+		version = decided
+	}
 	hasLostInstance := func(edge manifest.Dependency) bool {
-		dependency, declared := &c.services[edge.Service], &c.layout.Services[edge.Service]
+		dependency, declared := &c.services[edge.Service], &version.Services[edge.Service]
 		// A plan change or a restored min_ready can close a gate without a loss. The ledger then lacks what is not yet reported.
 		readyCount := dependency.readyCount
 		if c.gateChangeTime != 0 && c.gateChangeTime >= c.instances[id].earliestGrant {
@@ -23,11 +28,11 @@ func (c *Checker) checkPreemption(event *history.Event) {
 			edge.MachineScope && readyCount < len(declared.Instances)
 	}
 	switch {
-	case !c.protocol.controls.preempted[identifyGrant(event)]:
+	case !isRecorded:
 		c.reportViolation(rulePreemption, "%s is preempted in generation %d, for which the ledger has no such record", name, event.Generation)
 	case slices.ContainsFunc(c.protocol.records[id], func(record readyRecord) bool { return record.generation == event.Generation }):
 		c.reportViolation(rulePreemption, "%s is preempted in generation %d, in which its agent has reported it ready", name, event.Generation)
-	case c.layout.Services[event.Service].StartTogether == manifest.TogetherNone && !slices.ContainsFunc(c.layout.Hard[event.Service], hasLostInstance):
+	case version.Services[event.Service].StartTogether == manifest.TogetherNone && !slices.ContainsFunc(version.Hard[event.Service], hasLostInstance):
 		c.reportViolation(rulePreemption, "%s is preempted, although it is in no group and no hard dependency has lost an instance", name)
 	}
 }

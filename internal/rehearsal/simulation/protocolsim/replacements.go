@@ -197,3 +197,9 @@ func (s *simulation) lacksPowerOfReplacements(id region.InstanceID) bool {
 	return slices.ContainsFunc(state.ListReplacements(), drawsPower) &&
 		s.mayLockOut(state, s.plan.Instances[id].Service, s.plan.Instances[id].Machine, func(other region.InstanceID) bool { return other != id })
 }
+
+// lacksQuorumBesideReplacements reports whether awaitsReplacementOfEarlierPlan leaves an instance's group below min_ready.
+func (s *simulation) lacksQuorumBesideReplacements(id region.InstanceID) bool {
+	service := s.plan.GetService(id)
+	return service.StartTogether != manifest.TogetherNone && len(slices.DeleteFunc(slices.Clone(service.Instances), s.awaitsReplacementOfEarlierPlan)) < service.MinReady
+}
