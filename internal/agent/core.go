@@ -306,7 +306,7 @@ func (c *Core) takeLaunches(now clock.Instant) (launches []region.Grant) {
 		local := c.grants[grant.Instance]
 		switch {
 		case !c.isOwn(grant) || grant.Generation <= local.Generation || local.Phase.IsOpen() || c.isPreparing(grant.Instance):
-		case c.isLatePreparation(grant.Instance) || c.lacksCaller(grant.Instance):
+		case slices.Contains(c.assignment.Held, grant.Instance), c.isLatePreparation(grant.Instance) || c.lacksCaller(grant.Instance):
 			c.ReportState(now, region.InstanceState{Grant: grant, Phase: region.PhaseReturned})
 		case c.isOfActivePlan(grant) && !c.canLaunch(grant.Instance):
 		case c.isOfActivePlan(grant) && c.view.AreHardDependenciesReady(grant.Instance, c.config.Machine):

@@ -177,3 +177,14 @@ func TestExitThatReplacesAReadyReportIsNoFailedAttempt(t *testing.T) {
 		t.Errorf("reported states = %v, expected %v", actual, expected)
 	}
 }
+
+// P3: after an automatic handover, a machine that returns is still Lumen's.
+func TestGrantOfAHeldInstanceIsReturned(t *testing.T) {
+	a := newTestAgent(t)
+	update := a.buildUpdate(1)
+	update.Assignments[0].Held = []region.InstanceID{app}
+	expected := []region.InstanceState{buildState(1, region.PhaseReturned)}
+	if actual := a.expectLaunches(update).Request.Heartbeats[0].Instances; !slices.Equal(actual, expected) {
+		t.Errorf("reported states = %v, expected %v", actual, expected)
+	}
+}

@@ -181,5 +181,8 @@ func (s *State) setDowntimeHold(id region.InstanceID, isHeld bool) {
 	if instance := s.instances[id]; instance.IsHeldAfterDowntime() != isHeld {
 		s.setHold(id, instance.Hold^HoldDowntime)
 		s.changes.DowntimeHolds = append(s.changes.DowntimeHolds, id)
+		if instance.Phase == region.PhaseStarting { // its agent may not have launched it yet
+			s.changes.Assignments = append(s.changes.Assignments, s.plan.Instances[id].Machine)
+		}
 	}
 }

@@ -829,6 +829,7 @@ type FeedUpdate_Assignment struct {
 	Replacements         []uint32               `protobuf:"fixed32,13,rep,packed,name=replacements,proto3" json:"replacements,omitempty"`
 	PreemptedInstances   []uint32               `protobuf:"varint,90,rep,packed,name=preempted_instances,json=preemptedInstances,proto3" json:"preempted_instances,omitempty"`
 	PreemptedGenerations []uint32               `protobuf:"varint,91,rep,packed,name=preempted_generations,json=preemptedGenerations,proto3" json:"preempted_generations,omitempty"`
+	HeldInstances        []uint32               `protobuf:"varint,230,rep,packed,name=held_instances,json=heldInstances,proto3" json:"held_instances,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -968,6 +969,13 @@ func (x *FeedUpdate_Assignment) GetPreemptedGenerations() []uint32 {
 	return nil
 }
 
+func (x *FeedUpdate_Assignment) GetHeldInstances() []uint32 {
+	if x != nil {
+		return x.HeldInstances
+	}
+	return nil
+}
+
 var File_lumen_v1_feed_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_feed_proto_rawDesc = "" +
@@ -1026,7 +1034,7 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\x04plan\x18\v \x01(\v2\x16.lumen.v1.PlanRevisionR\x04plan\x12\"\n" +
 	"\freplacements\x18\f \x03(\rR\freplacements\x12 \n" +
 	"\vmin_readies\x18\x8c\x01 \x03(\rR\n" +
-	"minReadies\"\xbf\n" +
+	"minReadies\"\xe7\n" +
 	"\n" +
 	"\n" +
 	"FeedUpdate\x12%\n" +
@@ -1057,7 +1065,7 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"omits_view\x18\xa1\x01 \x01(\bR\tomitsView\x12)\n" +
 	"\x10is_from_follower\x18\xa2\x01 \x01(\bR\x0eisFromFollower\x12\x1c\n" +
-	"\tloss_time\x18\xa3\x01 \x01(\x03R\blossTime\x1a\xc0\x04\n" +
+	"\tloss_time\x18\xa3\x01 \x01(\x03R\blossTime\x1a\xe8\x04\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\rR\amachine\x12\"\n" +
@@ -1075,7 +1083,8 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\tis_fenced\x18\f \x01(\bR\bisFenced\x12\"\n" +
 	"\freplacements\x18\r \x03(\aR\freplacements\x12/\n" +
 	"\x13preempted_instances\x18Z \x03(\rR\x12preemptedInstances\x123\n" +
-	"\x15preempted_generations\x18[ \x03(\rR\x14preemptedGenerations\"\xda\x01\n" +
+	"\x15preempted_generations\x18[ \x03(\rR\x14preemptedGenerations\x12&\n" +
+	"\x0eheld_instances\x18\xe6\x01 \x03(\rR\rheldInstances\"\xda\x01\n" +
 	"\fFetchRequest\x12/\n" +
 	"\x04file\x18\x01 \x01(\x0e2\x1b.lumen.v1.FetchRequest.FileR\x04file\x122\n" +
 	"\brevision\x18\x02 \x01(\v2\x16.lumen.v1.PlanRevisionR\brevision\x12+\n" +

@@ -120,6 +120,9 @@ func (s *ledgerSource) GetAssignment(id region.MachineID, fromIndex region.Ledge
 		if s.state.IsPreparing(instance) {
 			assignment.Grants = append(assignment.Grants, s.state.GetPreparationGrant(instance))
 		}
+		if record.Phase == region.PhaseStarting && record.IsHeldAfterDowntime() {
+			assignment.Held = append(assignment.Held, instance)
+		}
 		if record.Phase == region.PhaseStarting || needsAdoption {
 			assignment.Grants = append(assignment.Grants, grant)
 		} else if record.Phase == region.PhaseCompleted && machine.Sequence == 0 {

@@ -189,6 +189,7 @@ func encodeAssignment(assignment Assignment) *lumenpb.FeedUpdate_Assignment {
 		StopInstances:    column.Map(assignment.Stops, getInstanceColumn),
 		StopGenerations:  column.Map(assignment.Stops, getGenerationColumn),
 		Replacements:     column.Convert[uint32](assignment.Replacements),
+		HeldInstances:    column.Convert[uint32](assignment.Held),
 		Owner:            uint32(assignment.Owner),
 		IsFenced:         assignment.IsFenced,
 
@@ -212,6 +213,7 @@ func decodeAssignment(message *lumenpb.FeedUpdate_Assignment) Assignment {
 		Stops:        decodeGrants(message.StopInstances, message.StopGenerations),
 		Preemptions:  decodeGrants(message.PreemptedInstances, message.PreemptedGenerations),
 		Replacements: column.Convert[region.InstanceID](message.Replacements),
+		Held:         column.Convert[region.InstanceID](message.HeldInstances),
 		Owner:        ledger.Owner(message.Owner),
 		IsFenced:     message.IsFenced,
 	}

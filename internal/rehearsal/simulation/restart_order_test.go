@@ -51,13 +51,13 @@ domains: [{name: site, budget_watts: 150}]` + threeMachines + `services:
   - {name: large, start_together: true, start_watts: 75, run_watts: 15, start_estimate: 5m, machines: [m1, m2]}
   - {name: small, start_together: true, start_watts: 16, run_watts: 1, start_estimate: 5m, machines: [m1, m3]}`,
 			durations: "large,0,10,0", faults: "{at: 100s, action: power_cut, machine: m1, for: 10s}"},
-		// job/2 fails while m1 and m2 are cut off. It fits only ahead of last, although job as a whole no longer does.
+		// job/2 is in its backoff when m1 and m2 are cut off. It fits only ahead of last, although job as a whole no longer does.
 		"while the rest of its service is silent": {manifest: `
 domains: [{name: site, budget_watts: 60}]` + threeMachines + `services:
   - {name: job, type: oneshot, start_together: true, min_ready: 2, start_watts: 30, machines: [m1, m1, m2]}
-  - {name: app, depends_on: [job], start_watts: 15, run_watts: 15, machines: [m1, m3]}
-  - {name: last, start_watts: 20, run_watts: 5, machines: [m3]}`,
-			durations: "job,2,40,4", faults: "{at: 100s, action: isolate, machine: m1, for: 100s}, {at: 153s, action: isolate, machine: m2, for: 40s}"},
+  - {name: app, depends_on: [job], min_ready: 1, start_watts: 15, run_watts: 15, machines: [m1, m3]}
+  - {name: last, depends_on: [app], start_watts: 20, run_watts: 5, machines: [m3]}`,
+			durations: "job,2,40,4", faults: "{at: 199s, action: isolate, machine: m1, for: 60s}, {at: 199s, action: isolate, machine: m2, for: 60s}"},
 	} {
 		t.Run(name, func(t *testing.T) { runToRecovery(t, files) })
 	}

@@ -333,6 +333,18 @@ var mutations = []mutation{
 		"scheduler.TestPreparedSchedulerFindsABlockedStartThatItMissed",
 	},
 	{
+		regression, "launch_of_held_grant", "agent/core.go",
+		"slices.Contains(c.assignment.Held, grant.Instance), ",
+		"",
+		"agent.TestGrantOfAHeldInstanceIsReturned",
+	},
+	{
+		regression, "survivors_of_silent_service", "scheduler/reordering_choice.go",
+		"(!fitsSequence || ",
+		"(",
+		"rehearsal/simulation.TestLostInstancesRestartBesideLaterOnes",
+	},
+	{
 		regression, "heuristic_order_only", "scheduler/sequence.go",
 		"; order != nil {",
 		"; false {",
