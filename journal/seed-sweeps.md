@@ -64,10 +64,10 @@ Every change of timing draws the seeds anew, so each sweep has found something. 
 
 | seed | failure | cause | state |
 | --- | --- | --- | --- |
-| 25,007,622 | P3 `held_grant` | A machine was cut off with a grant that it had not received. The region handed over by itself, and the instance became held. On its return the machine was still Lumen's, and launched the grant. An assignment does not carry holds. | Open |
-| Region 59,767 | One instance is locked out | The search for an order beside survivors was skipped, because all instances of the service at risk were silent. | Open |
-| 30,002,963 | P6 `preemption` | An error of the checker. It judges by the plan at the stop, which had removed the edge since the decision. | Open |
-| 20,002,670 | A group member never starts | An error of the check. A replacement from an earlier plan has the port of the other member, so the quorum cannot form. | Open |
+| 25,007,622 | P3 `held_grant` | A machine was cut off with a grant that it had not received. The region handed over by itself, and the instance became held. On its return the machine was still Lumen's, and launched the grant. An assignment does not carry holds. | Fixed |
+| Region 59,767 | One instance is locked out | The search for an order beside survivors was skipped, because all instances of the service at risk were silent. | Fixed |
+| 30,002,963 | P6 `preemption` | An error of the checker. It judges by the plan at the stop, which had removed the edge since the decision. | Fixed |
+| 20,002,670 | A group member never starts | An error of the check. A replacement from an earlier plan has the port of the other member, so the quorum cannot form. | Fixed |
 
 ## The index of a replacement
 
