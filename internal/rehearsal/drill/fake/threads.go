@@ -41,7 +41,7 @@ func endOtherThreads() {
 	}{handler: entry, flags: useSignalStack | hasRestorer, restorer: entry}
 	_, _, _ = syscall.RawSyscall6(syscall.SYS_RT_SIGPROCMASK, blockSignals, uintptr(unsafe.Pointer(&mask)), 0, signalSetBytes, 0, 0)
 	_, _, _ = syscall.RawSyscall6(syscall.SYS_RT_SIGACTION, exitSignal, uintptr(unsafe.Pointer(&action)), 0, signalSetBytes, 0, 0)
-	for count := countEntries(tasks); count > 1; count = countEntries(tasks) {
+	for count := countThreads(tasks); count > 1; count = countThreads(tasks) {
 		for range count - 1 {
 			_, _, _ = syscall.RawSyscall(syscall.SYS_KILL, uintptr(syscall.Getpid()), exitSignal, 0)
 		}
@@ -50,13 +50,13 @@ func endOtherThreads() {
 	}
 }
 
-func countEntries(directory int) int {
-	var entries [1024]byte
-	_, _, _ = syscall.RawSyscall(syscall.SYS_LSEEK, uintptr(directory), 0, 0)
-	size, _, errno := syscall.RawSyscall(syscall.SYS_GETDENTS64, uintptr(directory), uintptr(unsafe.Pointer(&entries)), uintptr(len(entries)))
+// countThreads uses the link count of /proc/self/task, because a listing can end early while threads exit.
+func countThreads(tasks int) int {
+	var status syscall.Stat_t
+	_, _, errno := syscall.RawSyscall(syscall.SYS_FSTAT, uintptr(tasks), uintptr(unsafe.Pointer(&status)), 0)
 	if errno != 0 {
-		exitOnError("list /proc/self/task", errno)
+		exitOnError("fstat /proc/self/task", errno)
 	}
-	_, count, _ := syscall.ParseDirent(entries[:size], -1, nil)
-	return count
+	const emptyDirectoryLinkCount = 2
+	return int(status.Nlink) - emptyDirectoryLinkCount
 }
