@@ -58,7 +58,7 @@ func (s *Scheduler) choosePreparations(now clock.Instant) {
 		if p.candidates.areAllDomainsClosed() || pass.stepCount >= maxPreparationSteps {
 			break
 		}
-		if p.candidates.services[ranked.service].candidateCount > 0 && !(ranked.isQuota && p.services[ranked.service].hasQuota()) {
+		if p.candidates.services[ranked.service].candidateCount > 0 && (!ranked.isQuota || !p.services[ranked.service].hasQuota()) {
 			p.visitedCount++
 			pass.chooseTask(ranked)
 		}
