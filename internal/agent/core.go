@@ -153,7 +153,7 @@ func (c *Core) SetUpstreams(now clock.Instant, topology feed.Topology, epoch reg
 // FollowService adds a service that a client has asked for to the view.
 func (c *Core) FollowService(service region.ServiceID) {
 	if c.view.Follow(service) {
-		c.subscription.NoteNews()
+		c.subscription.MarkDirty()
 	}
 }
 
@@ -329,7 +329,7 @@ func (c *Core) addMachineState(request *protocol.Request) {
 			Machine: c.config.Machine, Registration: c.registration, Sequence: c.sequence, Instances: c.appendRestartRequests(c.listStates(c.unreported)),
 			IsAtGate: c.isAtGate, Callers: c.callers.getUnacknowledged(),
 		}
-		request.Heartbeats = append(request.Heartbeats, protocol.Heartbeat{Report: report, ViewIndex: c.getVouchedIndex(), StagedVersion: c.getStagedVersion()})
+		request.Heartbeats = append(request.Heartbeats, protocol.Heartbeat{Report: report, ViewIndex: c.getAttestedIndex(), StagedVersion: c.getStagedVersion()})
 	case c.assignment != nil:
 		request.Registrations = append(request.Registrations, ledger.Registration{
 			Machine:       c.config.Machine,

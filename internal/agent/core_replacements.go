@@ -63,7 +63,7 @@ func (c *Core) followReplacements() {
 	}
 	for _, id := range c.assignment.Replacements {
 		if c.config.Plan.CanRunOn(id, c.config.Machine) && c.followDependencies(id) {
-			c.subscription.NoteNews()
+			c.subscription.MarkDirty()
 		}
 	}
 }

@@ -51,7 +51,7 @@ func (c *Core) NoteGateWaiter() {
 	if !c.isAtGate {
 		c.isAtGate = true
 		c.sequence++
-		c.subscription.NoteNews()
+		c.subscription.MarkDirty()
 	}
 }
 

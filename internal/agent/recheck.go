@@ -37,13 +37,13 @@ func (w *pauseWatch) checkForPause(now clock.Instant, core *Core, runner supervi
 // SetUnchecked says whether the reported states may be outdated. While they are, no heartbeat ends a suspension.
 func (c *Core) SetUnchecked(isUnchecked bool) {
 	if c.isUnchecked && !isUnchecked {
-		c.subscription.NoteNews()
+		c.subscription.MarkDirty()
 	}
 	c.isUnchecked = isUnchecked
 }
 
-// getVouchedIndex returns the ledger index as of which a heartbeat vouches for the reported states.
-func (c *Core) getVouchedIndex() region.LedgerIndex {
+// getAttestedIndex returns the ledger index as of which a heartbeat attests the reported states.
+func (c *Core) getAttestedIndex() region.LedgerIndex {
 	if c.isUnchecked && !c.IsConfirmed() {
 		return 0
 	}

@@ -35,7 +35,7 @@ func TestReportsBackOffUntilARequestIsEchoed(t *testing.T) {
 
 func TestRelaySendsOneRequestASecondWhileEchoesAreLate(t *testing.T) {
 	s := NewSubscription(0, SubscriptionConfig{
-		Topology: Topology{NodeCount: 1}, View: readyset.NewView(&plan.Plan{}), Nonce: 1, HeartbeatInterval: 250 * time.Millisecond, NewsInterval: 10 * time.Millisecond,
+		Topology: Topology{NodeCount: 1}, View: readyset.NewView(&plan.Plan{}), Nonce: 1, HeartbeatInterval: 250 * time.Millisecond, DirtyInterval: 10 * time.Millisecond,
 	})
 	var now clock.Instant
 	var inTransit []protocol.Probe

@@ -107,7 +107,7 @@ func (s *Subscription) holdNeededPlan() {
 	}
 	if view := s.config.View; view.NextPlan() != next {
 		view.HoldPlan(next)
-		s.NoteNews()
+		s.MarkDirty()
 	}
 }
 

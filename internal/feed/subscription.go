@@ -21,8 +21,8 @@ type SubscriptionConfig struct {
 	// Epoch is that of the only ledger whose updates count.
 	Epoch             region.Epoch
 	HeartbeatInterval time.Duration
-	// NewsInterval is the least time between requests that carry news.
-	NewsInterval time.Duration
+	// DirtyInterval is the least time between requests that carry a changed state.
+	DirtyInterval time.Duration
 	// ReportInterval is the least time between requests that only new reports cause.
 	ReportInterval time.Duration
 	// DeltaInterval is the least time between a relay's probes of the follower that serves its view.
@@ -41,7 +41,7 @@ type Subscription struct {
 	// knownCounts has, by upstream, the number of the view's followed services that it knows of.
 	knownCounts []int
 
-	hasNews, hasReport bool
+	isDirty, hasReport bool
 	lastProbeTime      clock.Instant
 	deliveredTime      clock.Instant // when the latest request that a partial update echoes was sent
 	burstPhase         time.Duration // of the current upstream
@@ -98,10 +98,10 @@ func (s *Subscription) Receive(now clock.Instant, from UpstreamIndex, update *pr
 		s.noteReply(now, from, update)
 	}
 	if s.selector.current != previousUpstream {
-		s.backoff.roundTrip, s.hasNews = 0, s.hasNews || s.selector.current != noUpstream
+		s.backoff.roundTrip, s.isDirty = 0, s.isDirty || s.selector.current != noUpstream
 	}
 	if s.views != nil && s.views.chooseFollower(s.selector.current, s.selector.slack) && s.views.follower == noUpstream {
-		s.hasNews = true
+		s.isDirty = true
 	}
 	return advanced, nil
 }
@@ -126,7 +126,7 @@ func (s *Subscription) applyDelta(now clock.Instant, from UpstreamIndex, update 
 		view.RecordProof(update.Probe.SendTime.Add(-update.ProofAge))
 	}
 	if s.config.IsAgent && s.requestedIndex < update.PollIndex && update.PollIndex <= view.Index() {
-		s.hasNews = true // also if an earlier update has brought the view there
+		s.isDirty = true // also if an earlier update has brought the view there
 	}
 	if view.Index() == previousIndex {
 		return false, nil
@@ -137,7 +137,7 @@ func (s *Subscription) applyDelta(now clock.Instant, from UpstreamIndex, update 
 	case s.views != nil && s.views.follower != noUpstream:
 		s.views.needsAcknowledgement = true
 	default:
-		s.hasNews = true
+		s.isDirty = true
 	}
 	return true, nil
 }
@@ -202,8 +202,8 @@ func (s *Subscription) GetDeliveryAge(now clock.Instant) (age time.Duration, has
 	return now.Sub(max(s.selector.leaderTime, s.deliveredTime)), s.selector.hasHeardLeader
 }
 
-// NoteNews makes a request due without waiting for the next heartbeat.
-func (s *Subscription) NoteNews() { s.hasNews = true }
+// MarkDirty makes a request due without waiting for the next heartbeat.
+func (s *Subscription) MarkDirty() { s.isDirty = true }
 
 // NoteReport makes a request due as soon as ReportInterval allows.
 func (s *Subscription) NoteReport() { s.hasReport = true }
@@ -245,7 +245,7 @@ func (s *Subscription) routeReports(now clock.Instant, isProbe bool) Route {
 	if s.hasReport {
 		s.nextReportTime = now.Add(s.config.ReportInterval)
 	}
-	s.hasNews, s.hasReport, s.requestedIndex = false, false, s.config.View.Index()
+	s.isDirty, s.hasReport, s.requestedIndex = false, false, s.config.View.Index()
 	return s.selector.chooseRoute(now, isProbe)
 }
 
@@ -270,12 +270,12 @@ func (s *Subscription) GetDeadline() clock.Instant {
 // getReportDeadline doubles the interval while a reply is late, up to that of the heartbeats: each request
 // repeats all that is unacknowledged, and would make the reply later.
 func (s *Subscription) getReportDeadline() clock.Instant {
-	deadline, newsTime := s.getProbeTime(), s.backoff.attemptTime.Add(max(s.config.NewsInterval, s.backoff.GetDelay(), s.getCongestionInterval()))
-	if s.hasNews {
-		deadline = min(deadline, newsTime)
+	deadline, dirtySendTime := s.getProbeTime(), s.backoff.attemptTime.Add(max(s.config.DirtyInterval, s.backoff.GetDelay(), s.getCongestionInterval()))
+	if s.isDirty {
+		deadline = min(deadline, dirtySendTime)
 	}
 	if s.hasReport {
-		deadline = min(deadline, max(newsTime, s.nextReportTime))
+		deadline = min(deadline, max(dirtySendTime, s.nextReportTime))
 	}
 	return deadline
 }

@@ -41,7 +41,7 @@ type OpenedGate struct {
 	Starts  []ForeignStart
 }
 
-// gateDemand is what the opening of one gate adds to the draw: steady for good, and surge until its starts end.
+// gateDemand is what the opening of one gate adds to the draw: steady permanently, and surge until its starts end.
 type gateDemand struct {
 	starts        []ForeignStart
 	steady, surge region.Milliwatts

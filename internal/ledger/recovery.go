@@ -14,7 +14,7 @@ func NewRecoverySnapshot(compiled *plan.Plan, epoch region.Epoch, budgets []regi
 	initial := NewState(compiled).records
 	initial.index, initial.generation, initial.budgets = epoch.GetBaseIndex(), epoch.GetBaseGeneration(), budgets
 	for id := range initial.machines {
-		// The first leader suspends an unheard machine, and awaits it before it vouches for any view.
+		// The first leader suspends an unheard machine, and awaits it before it proves any view fresh.
 		if !compiled.Machines[id].IsRevoked { // A revoked one has no grant, and cannot register.
 			initial.machines[id] = Machine{Status: StatusUnheard, IsUnaccounted: true}
 		}

@@ -58,7 +58,7 @@ func (s *Scheduler) chooseMembers(service region.ServiceID, count int) (blocked 
 		switch reason := s.state.CheckStart(id).Reason; {
 		case reason == ledger.ReasonMachine || reason == ledger.ReasonLocalDependency:
 			s.parkInstance(id, reason)
-		case reason == ledger.ReasonPortHeld: // only an operator ends that, so a hold for this member could last for good
+		case reason == ledger.ReasonPortHeld: // only an operator ends that, so a hold for this member could last indefinitely
 		case reason == ledger.ReasonServiceLimit || !s.candidates.isInOpenDomain(id) || !s.respectsReservations(id):
 		case reason != ledger.ReasonNone:
 			blocked = append(blocked, id)
@@ -178,7 +178,7 @@ func (s *Scheduler) continueGroups() {
 }
 
 // holdFailedMembers keeps the capacity of the members that a quorum has lost through their backoff.
-// A start that took it and hung would leave the other members waiting for good. The hold ends
+// A start that took it and hung would leave the other members waiting indefinitely. The hold ends
 // when the backoff reaches its maximum, so that a crash loop stalls nothing unrelated.
 func (s *Scheduler) holdFailedMembers(service region.ServiceID) {
 	missingCount := s.state.CountMissingMembers(service)
@@ -220,7 +220,7 @@ func (s *Scheduler) hasEnoughMembers(id region.ServiceID) bool {
 }
 
 // hasTimelyMember reports whether a member is starting and not overdue. Overdue members may never finish,
-// so a hold that lasted as long as they start could keep other services from starting for good.
+// so a hold that lasted as long as they start could keep other services from starting permanently.
 func (s *Scheduler) hasTimelyMember(id region.ServiceID) bool {
 	return slices.ContainsFunc(s.plan.Services[id].Instances, func(member region.InstanceID) bool { return s.instances[member].isTimely() })
 }

@@ -66,7 +66,7 @@ func (s *Scheduler) hasOnlyOverdueStarts(now clock.Instant, machine region.Machi
 	return overdueCount >= s.plan.Machines[machine].MaxStarts
 }
 
-// judgeBlockage reports whether an idle instance may wait for good for something on its machine: for a start, if
+// judgeBlockage reports whether an idle instance may wait indefinitely for something on its machine: for a start, if
 // isExhausted, for the port of a running replacement, or for a hard dependency that is stuck or blocked in turn.
 func (s *Scheduler) judgeBlockage(id region.InstanceID, isExhausted bool) bool {
 	placement, service := s.plan.Instances[id], s.plan.GetService(id)

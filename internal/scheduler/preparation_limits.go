@@ -29,7 +29,7 @@ const (
 
 // judgePreparationPower says whether a domain can spare the watts of the preparation of an instance.
 //
-// Those without a timeout take only the domain's surplus: what it can lose for good while every order of starts still fits.
+// Those without a timeout take only the domain's surplus: what it can lose permanently while every order of starts still fits.
 func (s *Scheduler) judgePreparationPower(id region.InstanceID, domain region.DomainID) powerVerdict {
 	service, hasPrecedence := s.plan.Instances[id].Service, s.hasPrecedence(id)
 	watts, budget, headroom := s.plan.Services[service].Prepare.Watts, s.state.GetBudget(domain), s.shares.getHeadroom(domain)

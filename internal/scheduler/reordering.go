@@ -65,7 +65,7 @@ func (r *reservations) fitsInSequence(countSurvivors func(*unit) int32) bool {
 	return true
 }
 
-// newReordering takes the instances for which isSurvivor holds to run for good.
+// newReordering takes the instances for which isSurvivor holds to run indefinitely.
 func (s *Scheduler) newReordering(isSurvivor func(region.InstanceID) bool) *reordering {
 	r, blockages, reserved := s.reservations, s.state.NewBlockageCache(), sumWaitingReplacements(s.state)
 	o := &reordering{

@@ -66,7 +66,7 @@ func (o *reordering) unblocksSilentStart(service region.ServiceID) bool {
 	})
 }
 
-// omitLockedOut sets lockedOut, and reports whether it has any instance. Their reservations would hold up others for good.
+// omitLockedOut sets lockedOut, and reports whether it has any instance. Their reservations would hold up others permanently.
 func (o *reordering) omitLockedOut() bool {
 	var startable startSet
 	for previous := ^startable; startable != previous; {

@@ -199,7 +199,7 @@ func (s *Scheduler) isTroubled(id region.InstanceID) bool {
 	return s.instances[id].isOverdue || s.instances[id].isFailing
 }
 
-// isHostBlocked reports whether a replacement of service might wait on a machine for good: behind hung starts, or
+// isHostBlocked reports whether a replacement of service might wait on a machine permanently: behind hung starts, or
 // for a hard dependency there that does not come.
 func (s *Scheduler) isHostBlocked(now clock.Instant, host region.MachineID, service region.ServiceID) bool {
 	isMissing := func(id region.InstanceID) bool {

@@ -68,7 +68,7 @@ type tightDomain struct {
 	lastRefused  steadyRequest // since the last change of a stage; zero if there is none
 }
 
-// steadyRequest asks to draw steady for good, beside stuck, the surge of starts that may never finish.
+// steadyRequest asks to draw steady permanently, beside stuck, the surge of starts that may never finish.
 type steadyRequest struct {
 	rank          uint
 	steady, stuck region.Milliwatts

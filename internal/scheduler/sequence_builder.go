@@ -92,7 +92,7 @@ func buildSequence(state *ledger.State, present *outlook, capacities map[region.
 	return b.sequence
 }
 
-// appendFinalRound lets surges borrow the steady draw of the replacements that wait, which they may do for good.
+// appendFinalRound lets surges borrow the steady draw of the replacements that wait, which they may do indefinitely.
 func (b *sequenceBuilder) appendFinalRound() {
 	if len(b.state.ListReplacements()) == 0 {
 		return
@@ -186,7 +186,7 @@ func (b *sequenceBuilder) selectInstances(next step) {
 	}
 
 	groupSize := getGroupSize(service)
-	if groupSize > 1 && b.exceedsStartLimits(next.service) { // its surge would be kept from later steps for good
+	if groupSize > 1 && b.exceedsStartLimits(next.service) { // its surge would be kept from later steps permanently
 		groupSize = 1
 	}
 	if b.includedCounts[next.service] > 0 {

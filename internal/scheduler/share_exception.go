@@ -22,7 +22,7 @@ func (s *Scheduler) mayExceedShare(id region.ServiceID) bool {
 
 // chooseBeyondShare chooses one instance that only its service's share keeps waiting, if no other
 // service has a use for what the share leaves. Under a limit of 2, one hung start would otherwise
-// stall its service for good.
+// stall its service permanently.
 func (s *Scheduler) chooseBeyondShare(now clock.Instant) {
 	exceptions := &s.wave.shareExceptions
 	if len(exceptions.instances) == 0 || s.timelyCount > 0 {

@@ -7,7 +7,7 @@ import (
 )
 
 // preemptStrandedStarts makes room for services that no blocked start waits for. A start is stranded if it is
-// blocked and overdue, and nothing that it waits for is progressing. It may then hold its capacity for good.
+// blocked and overdue, and nothing that it waits for is progressing. It may then hold its capacity permanently.
 // This ends a selection, and visits every idle instance, so it waits until nothing is starting on time.
 func (v *selection) preemptStrandedStarts() {
 	isStranded := func(start *blockedStart) bool {

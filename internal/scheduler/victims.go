@@ -218,7 +218,7 @@ func (v *selection) exceedsServiceLimits(n *need) bool {
 }
 
 // releaseMembers stops the members of a quorum that cannot fit, which would otherwise keep their capacity
-// from other services for good. If that may yet change, needsOverdue gives it the time to.
+// from other services permanently. If that may yet change, needsOverdue gives it the time to.
 func (v *selection) releaseMembers(n *need, needsOverdue bool) {
 	var victims []*blockedStart
 	for _, start := range n.waiters {

@@ -99,7 +99,7 @@ func (r *Replica) HandleEvent(now clock.Instant, event consensus.Event) error {
 		r.changeLeader(now, event)
 	case consensus.ReadConfirmed:
 		r.source.quorumTime = max(r.source.quorumTime, clock.Instant(event.ID))
-		if r.coordinator.CanVouch(now) {
+		if r.coordinator.CanProveFreshness(now) {
 			r.source.advanceView(nil)
 			r.source.view.RecordProof(r.coordinator.LimitProofTime(clock.Instant(event.ID)))
 		}
@@ -119,7 +119,7 @@ func (r *Replica) applyEntry(now clock.Instant, entry consensus.Committed) error
 	r.config.Recording.PrepareEntry(r.coordinator.State(), batch)
 	changes := r.coordinator.State().Apply(entry.Index, entry.Term, batch)
 	// An entry that changes either condition starts a term or confirms a machine, and so is not deferred.
-	mayDefer := r.coordinator.CanVouch(now) || !r.coordinator.IsLeading()
+	mayDefer := r.coordinator.CanProveFreshness(now) || !r.coordinator.IsLeading()
 	runObservers(changes,
 		func() { r.coordinator.ObserveEntry(now, batch, changes) },
 		func() {

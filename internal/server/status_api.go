@@ -72,7 +72,7 @@ func (p *process) getNodeStatus() (status *client.Status, isProven bool) {
 		status.Region, isProven = replica.Coordinator().State().Plan().Region, replica.hasRecentProof(now)
 		if replica.Coordinator().IsLeading() {
 			self.Role, status.Leader = client.RoleLeader, self.Name
-			if !replica.Coordinator().CanVouch(now) {
+			if !replica.Coordinator().CanProveFreshness(now) {
 				self.Problem = "waiting to hear which machines still run"
 			}
 			if machine, found := replica.Publisher().FindDivergedMachine(); found {

@@ -20,8 +20,8 @@ import (
 const (
 	heartbeatInterval = 250 * time.Millisecond
 	// These bound the leader's message rate, whatever agents send: with full groups, to 8,000 a second.
-	minNewsInterval        = 10 * time.Millisecond
-	newsIntervalPerMachine = time.Microsecond
+	minDirtyInterval        = 10 * time.Millisecond
+	dirtyIntervalPerMachine = time.Microsecond
 	// deltaIntervalPerMachine makes deltas coarser, and so cheaper for each change, above 50,000 machines.
 	deltaIntervalPerMachine = 5 * time.Microsecond
 	// retentionTime is how long the last message of a silent machine is worth forwarding, and how
@@ -90,7 +90,7 @@ func NewCore(now clock.Instant, config CoreConfig) *Core {
 	c := &Core{
 		Subscription: feed.NewSubscription(now, feed.SubscriptionConfig{
 			Topology: feed.Topology{NodeCount: config.NodeCount}, View: view, Nonce: config.Nonce, Epoch: config.Epoch,
-			HeartbeatInterval: heartbeatInterval, NewsInterval: max(minNewsInterval, newsIntervalPerMachine*machineCount),
+			HeartbeatInterval: heartbeatInterval, DirtyInterval: max(minDirtyInterval, dirtyIntervalPerMachine*machineCount),
 			DeltaInterval: min(max(heartbeatInterval, deltaIntervalPerMachine*machineCount), time.Second),
 		}),
 		group: group, members: make([]member, len(group.Machines)), view: view, publisher: feed.NewPublisher(config.Plan), idleTime: now,
@@ -159,7 +159,7 @@ func (c *Core) mergeRegistration(state *member, registration *ledger.Registratio
 		return
 	}
 	if held := state.registration; held == nil || held.Nonce != registration.Nonce || held.Previous != registration.Previous {
-		c.NoteNews()
+		c.MarkDirty()
 	}
 	state.registration = registration
 }
@@ -178,7 +178,7 @@ func (c *Core) mergeHeartbeat(now clock.Instant, state *member, heartbeat *proto
 	if reportOrder > 0 {
 		c.NoteReport()
 	} else if isAwaited && heartbeat.ViewIndex > held.ViewIndex {
-		c.NoteNews()
+		c.MarkDirty()
 	}
 }
 

@@ -45,7 +45,7 @@ func (c *Core) noteLoss(lossTime clock.Instant) {
 
 // isReportHeld reports whether a machine's report waits for the acknowledgement of its previous one. Each report repeats
 // all that is uncommitted, so while commits are slow the repetitions alone would fill the link that Raft needs. Nothing
-// waits while they are fast. Nor does a report that may end a ready record: the leader must stop vouching for that (P5).
+// waits while they are fast. Nor does a report that may end a ready record: the leader must stop proving that record fresh (P5).
 func (c *Core) isReportHeld(now clock.Instant, state *member) bool {
 	sent := state.repetition
 	holdTime := min(2*(max(c.commitDelay, sent.GetDelay())-heartbeatInterval), maxHoldTime)

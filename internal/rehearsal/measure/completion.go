@@ -18,34 +18,34 @@ const stallTimeout = 2 * time.Minute
 // overdueReactionDelay lets the scheduler act on a start that becomes overdue just as stallTimeout passes.
 const overdueReactionDelay = 10 * time.Second
 
-type obstacleKind uint8
+type blockerKind uint8
 
 const (
-	obstacleNone      obstacleKind = iota
-	obstacleAbandoned              // its machine is lost, its attempts are used up or it runs elsewhere, so it does not wait
-	obstacleLedger
-	obstacleDependency
-	obstacleBudget
-	obstacleMachineLimit
-	obstacleServiceLimit
-	obstacleDependentLimit
-	obstacleGroup
-	// These come from explainObstacle only.
-	obstacleDarkMachines
-	obstacleShortage
-	obstacleQuorum
-	obstaclePreparation
+	blockerNone      blockerKind = iota
+	blockerAbandoned             // its machine is lost, its attempts are used up or it runs elsewhere, so it does not wait
+	blockerLedger
+	blockerDependency
+	blockerBudget
+	blockerMachineLimit
+	blockerServiceLimit
+	blockerDependentLimit
+	blockerGroup
+	// These come from explainBlocker only.
+	blockerDarkMachines
+	blockerShortage
+	blockerQuorum
+	blockerPreparation
 )
 
-// obstacle is what keeps an instance from becoming ready until something else does or a fault occurs.
-type obstacle struct {
-	kind    obstacleKind
+// blocker is what keeps an instance from becoming ready until something else does or a fault occurs.
+type blocker struct {
+	kind    blockerKind
 	subject int // the ID of the service, domain or machine
 }
 
 // IsComplete reports whether every startable instance is ready or can no longer become so, and no replacement is due,
 // unless a fault that has not been played changes that. If any instance can become ready, then one of them has
-// no obstacle now, so the search needs no fixed point. It resumes at the last such instance.
+// no blocker now, so the search needs no fixed point. It resumes at the last such instance.
 func (t *Tracker) IsComplete() bool {
 	return t.areDeclaredInstancesComplete() && !t.hasDueReplacement()
 }
@@ -59,8 +59,8 @@ func (t *Tracker) areDeclaredInstancesComplete() bool {
 		return false
 	}
 	for offset := range t.services {
-		for id, found := range t.listObstacles(region.ServiceID((int(resumed) + offset) % len(t.services))) {
-			if found.kind == obstacleNone {
+		for id, found := range t.listBlockers(region.ServiceID((int(resumed) + offset) % len(t.services))) {
+			if found.kind == blockerNone {
 				t.candidate = id
 				return false
 			}
@@ -87,8 +87,8 @@ func (t *Tracker) ListUnobstructed(holds PermanentHolds) (instances []region.Ins
 	t.addHolds(holds, +1)
 	defer t.addHolds(holds, -1)
 	for service := range region.ServiceID(len(t.services)) {
-		for id, found := range t.listObstacles(service) {
-			if found.kind == obstacleNone {
+		for id, found := range t.listBlockers(service) {
+			if found.kind == blockerNone {
 				instances = append(instances, id)
 			}
 		}
@@ -142,13 +142,13 @@ func (t *Tracker) isLost(id region.MachineID) bool {
 	return t.hasPassed(lossTime) || lossTime <= t.actual.Boot[id]
 }
 
-// listObstacles yields each pending instance of a service with its obstacle.
-func (t *Tracker) listObstacles(service region.ServiceID) iter.Seq2[region.InstanceID, obstacle] {
-	return func(yield func(region.InstanceID, obstacle) bool) {
+// listBlockers yields each pending instance of a service with its blocker.
+func (t *Tracker) listBlockers(service region.ServiceID) iter.Seq2[region.InstanceID, blocker] {
+	return func(yield func(region.InstanceID, blocker) bool) {
 		if t.services[service].pendingCount == 0 {
 			return
 		}
-		shared := t.findServiceObstacle(service)
+		shared := t.findServiceBlocker(service)
 		groupFits := t.canFormGroup(service, shared)
 		first, end := t.layout.GetInstanceRange(service)
 		id := first
@@ -157,12 +157,12 @@ func (t *Tracker) listObstacles(service region.ServiceID) iter.Seq2[region.Insta
 		}
 		for range end - first {
 			if t.isPending(id) {
-				var found obstacle
+				var found blocker
 				if !t.instances[id].live {
-					found = t.findLaunchObstacle(id, shared)
+					found = t.findLaunchBlocker(id, shared)
 				}
-				if found.kind == obstacleNone && !groupFits {
-					found = obstacle{obstacleGroup, int(service)}
+				if found.kind == blockerNone && !groupFits {
+					found = blocker{blockerGroup, int(service)}
 				}
 				if !yield(id, found) {
 					return
@@ -175,30 +175,30 @@ func (t *Tracker) listObstacles(service region.ServiceID) iter.Seq2[region.Insta
 	}
 }
 
-// findServiceObstacle returns what prevents every new grant of a service.
-func (t *Tracker) findServiceObstacle(id region.ServiceID) obstacle {
+// findServiceBlocker returns what prevents every new grant of a service.
+func (t *Tracker) findServiceBlocker(id region.ServiceID) blocker {
 	if 2*len(t.lostNodes) > len(t.layout.Orchestrator.Nodes) {
-		return obstacle{kind: obstacleLedger}
+		return blocker{kind: blockerLedger}
 	}
 	for _, edge := range t.layout.Hard[id] {
 		if !edge.MachineScope && !t.isGateOpen(edge.Service) {
-			return obstacle{obstacleDependency, int(edge.Service)}
+			return blocker{blockerDependency, int(edge.Service)}
 		}
 	}
-	return t.findLimitObstacle(id, 0)
+	return t.findLimitBlocker(id, 0)
 }
 
-// findLimitObstacle returns a service-level start limit that hung starts and addedCount others fill.
-func (t *Tracker) findLimitObstacle(id region.ServiceID, addedCount int) obstacle {
+// findLimitBlocker returns a service-level start limit that hung starts and addedCount others fill.
+func (t *Tracker) findLimitBlocker(id region.ServiceID, addedCount int) blocker {
 	if isLimitFull(t.layout.Services[id].MaxStarts, t.services[id].hungCount+addedCount) {
-		return obstacle{obstacleServiceLimit, int(id)}
+		return blocker{blockerServiceLimit, int(id)}
 	}
 	for _, limiter := range t.layout.Limiters[id] {
 		if isLimitFull(t.layout.Services[limiter].MaxDependentStarts, t.services[limiter].hungDependentCount+addedCount) {
-			return obstacle{obstacleDependentLimit, int(limiter)}
+			return blocker{blockerDependentLimit, int(limiter)}
 		}
 	}
-	return obstacle{}
+	return blocker{}
 }
 
 func isLimitFull(limit, count int) bool { return limit > 0 && count >= limit }
@@ -218,62 +218,62 @@ func (t *Tracker) isGateOpen(service region.ServiceID) bool {
 	return surplus >= 0
 }
 
-// findLaunchObstacle returns the obstacle of an instance with no process, given that of its service.
-func (t *Tracker) findLaunchObstacle(id region.InstanceID, shared obstacle) obstacle {
+// findLaunchBlocker returns the blocker of an instance with no process, given that of its service.
+func (t *Tracker) findLaunchBlocker(id region.InstanceID, shared blocker) blocker {
 	serviceID, machine := t.layout.ServiceOf[id], t.layout.MachineOf[id]
 	service := &t.layout.Services[serviceID]
 	if t.isLost(machine) || exceedsAttempts(service, int(t.instances[id].failureCount)) || t.runsElsewhere(id) {
-		return obstacle{kind: obstacleAbandoned}
+		return blocker{kind: blockerAbandoned}
 	}
-	if shared.kind != obstacleNone {
+	if shared.kind != blockerNone {
 		return shared
 	}
-	return t.findMachineObstacle(serviceID, machine)
+	return t.findMachineBlocker(serviceID, machine)
 }
 
-// findMachineObstacle returns what prevents a start of a service on one machine.
-func (t *Tracker) findMachineObstacle(serviceID region.ServiceID, machine region.MachineID) obstacle {
+// findMachineBlocker returns what prevents a start of a service on one machine.
+func (t *Tracker) findMachineBlocker(serviceID region.ServiceID, machine region.MachineID) blocker {
 	service := &t.layout.Services[serviceID]
 	for _, edge := range t.layout.Hard[serviceID] {
 		if edge.MachineScope && !t.isLocallyReady(edge.Service, machine) {
-			return obstacle{obstacleDependency, int(edge.Service)}
+			return blocker{blockerDependency, int(edge.Service)}
 		}
 	}
 	if isLimitFull(t.layout.Machines[machine].MaxStarts, t.machines[machine].hungCount) {
-		return obstacle{obstacleMachineLimit, int(machine)}
+		return blocker{blockerMachineLimit, int(machine)}
 	}
 	for _, domain := range t.layout.Ancestors[machine] {
 		if t.steadyDraw[domain]+service.StartWatts > t.budgets[domain] {
-			return obstacle{obstacleBudget, int(domain)}
+			return blocker{blockerBudget, int(domain)}
 		}
 	}
-	return obstacle{}
+	return blocker{}
 }
 
-func (t *Tracker) describeObstacle(found obstacle) string {
+func (t *Tracker) describeBlocker(found blocker) string {
 	switch found.kind {
-	case obstacleLedger:
+	case blockerLedger:
 		return "a majority of the ledger nodes is permanently lost"
-	case obstacleDependency:
+	case blockerDependency:
 		return fmt.Sprintf("hard dependency %s is not ready", t.layout.Services[found.subject].Name)
-	case obstacleBudget:
+	case blockerBudget:
 		return fmt.Sprintf("start_watts does not fit domain %s, whose steady draw is %s of budget_watts %s",
 			t.layout.Domains[found.subject].Name, t.steadyDraw[found.subject], t.budgets[found.subject])
-	case obstacleMachineLimit:
+	case blockerMachineLimit:
 		hosted := t.layout.Hosted[found.subject]
 		holder := hosted[slices.IndexFunc(hosted, func(id region.InstanceID) bool { return t.instances[id].starting })]
 		return fmt.Sprintf("%s hangs and holds max_starts of machine %s", t.layout.FormatInstance(holder), t.layout.Machines[found.subject].Name)
-	case obstacleServiceLimit:
+	case blockerServiceLimit:
 		return "hung starts hold max_starts of " + t.layout.Services[found.subject].Name
-	case obstacleDependentLimit:
+	case blockerDependentLimit:
 		return "hung starts hold max_dependent_starts of " + t.layout.Services[found.subject].Name
-	case obstacleGroup:
+	case blockerGroup:
 		return t.describeGroup(region.ServiceID(found.subject))
-	case obstacleDarkMachines, obstacleShortage:
+	case blockerDarkMachines, blockerShortage:
 		return t.describeClaims(found)
-	case obstaclePreparation:
+	case blockerPreparation:
 		return "its prepare command has not exited, and has no timeout"
-	case obstacleQuorum:
+	case blockerQuorum:
 		return "start_together: its process runs, and its quorum has not formed"
 	default:
 		return "no progress, although its hard dependencies are ready and start_watts fits the budgets"

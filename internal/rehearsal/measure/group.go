@@ -15,11 +15,11 @@ type groupTrial struct {
 	addedStarts           map[region.MachineID]int
 	// excluded is the first member that cannot join, and cause is why.
 	excluded region.InstanceID
-	cause    obstacle
+	cause    blocker
 }
 
 // canFormGroup reports whether min_ready members of a start_together service can run at once.
-func (t *Tracker) canFormGroup(id region.ServiceID, shared obstacle) bool {
+func (t *Tracker) canFormGroup(id region.ServiceID, shared blocker) bool {
 	if t.layout.Services[id].StartTogether == manifest.TogetherNone {
 		return true
 	}
@@ -28,7 +28,7 @@ func (t *Tracker) canFormGroup(id region.ServiceID, shared obstacle) bool {
 }
 
 // tryGroup chooses greedily, which is optimal because members draw the same power and the limits nest.
-func (t *Tracker) tryGroup(service region.ServiceID, shared obstacle) groupTrial {
+func (t *Tracker) tryGroup(service region.ServiceID, shared blocker) groupTrial {
 	trial := groupTrial{addedDraw: map[region.DomainID]region.Milliwatts{}, addedStarts: map[region.MachineID]int{}}
 	for id, end := t.layout.GetInstanceRange(service); id < end; id++ {
 		// A member that waits for the quorum keeps its machine's slot. One that hangs is in hungCount.
@@ -39,40 +39,40 @@ func (t *Tracker) tryGroup(service region.ServiceID, shared obstacle) groupTrial
 	for id, end := t.layout.GetInstanceRange(service); id < end; id++ {
 		if t.instances[id].live {
 			trial.liveCount++
-		} else if found := t.findMemberObstacle(id, shared, &trial); found.kind == obstacleNone {
+		} else if found := t.findMemberBlocker(id, shared, &trial); found.kind == blockerNone {
 			trial.addedCount++
 			trial.addedStarts[t.layout.MachineOf[id]]++
 			for _, domain := range t.layout.Ancestors[t.layout.MachineOf[id]] {
 				trial.addedDraw[domain] += t.layout.Services[service].StartWatts
 			}
-		} else if trial.cause.kind == obstacleNone {
+		} else if trial.cause.kind == blockerNone {
 			trial.excluded, trial.cause = id, found
 		}
 	}
 	return trial
 }
 
-// findMemberObstacle returns what keeps a member from starting beside those that trial has added.
-func (t *Tracker) findMemberObstacle(id region.InstanceID, shared obstacle, trial *groupTrial) obstacle {
-	if found := t.findLaunchObstacle(id, shared); found.kind != obstacleNone {
+// findMemberBlocker returns what keeps a member from starting beside those that trial has added.
+func (t *Tracker) findMemberBlocker(id region.InstanceID, shared blocker, trial *groupTrial) blocker {
+	if found := t.findLaunchBlocker(id, shared); found.kind != blockerNone {
 		return found
 	}
 	serviceID, machine := t.layout.ServiceOf[id], t.layout.MachineOf[id]
 	service := &t.layout.Services[serviceID]
 	if isLimitFull(t.layout.Machines[machine].MaxStarts, t.machines[machine].hungCount+trial.addedStarts[machine]) {
-		return obstacle{obstacleMachineLimit, int(machine)}
+		return blocker{blockerMachineLimit, int(machine)}
 	}
 	for _, domain := range t.layout.Ancestors[machine] {
 		if t.steadyDraw[domain]+trial.addedDraw[domain]+service.StartWatts > t.budgets[domain] {
-			return obstacle{obstacleBudget, int(domain)}
+			return blocker{blockerBudget, int(domain)}
 		}
 	}
-	return t.findLimitObstacle(serviceID, trial.addedCount)
+	return t.findLimitBlocker(serviceID, trial.addedCount)
 }
 
 // describeGroup names the member and the capacity that a group which cannot form lacks.
 func (t *Tracker) describeGroup(id region.ServiceID) string {
-	service, trial := &t.layout.Services[id], t.tryGroup(id, t.findServiceObstacle(id))
+	service, trial := &t.layout.Services[id], t.tryGroup(id, t.findServiceBlocker(id))
 	describeLimit := func(key string, limit int, owner string, hungCount int) string {
 		if hungCount > 0 {
 			owner += fmt.Sprintf(", of which hung starts hold %d", hungCount)
@@ -81,20 +81,20 @@ func (t *Tracker) describeGroup(id region.ServiceID) string {
 	}
 	var cause string
 	switch subject := trial.cause.subject; trial.cause.kind {
-	case obstacleAbandoned:
+	case blockerAbandoned:
 		cause = "its machine has a permanent fault, or it has used max_attempts"
-	case obstacleMachineLimit:
+	case blockerMachineLimit:
 		cause = describeLimit("max_starts", t.layout.Machines[subject].MaxStarts, "machine "+t.layout.Machines[subject].Name, t.machines[subject].hungCount)
-	case obstacleServiceLimit:
+	case blockerServiceLimit:
 		cause = describeLimit("max_starts", service.MaxStarts, service.Name, t.services[id].hungCount)
-	case obstacleDependentLimit:
+	case blockerDependentLimit:
 		limiter := &t.layout.Services[subject]
 		cause = describeLimit("max_dependent_starts", limiter.MaxDependentStarts, limiter.Name, t.services[subject].hungDependentCount)
-	case obstacleBudget:
+	case blockerBudget:
 		cause = fmt.Sprintf("the members need start_watts %s in domain %s, whose steady draw is %s of budget_watts %s",
 			trial.addedDraw[region.DomainID(subject)]+service.StartWatts, t.layout.Domains[subject].Name, t.steadyDraw[subject], t.budgets[subject])
 	default:
-		cause = t.describeObstacle(trial.cause)
+		cause = t.describeBlocker(trial.cause)
 	}
 	return fmt.Sprintf("start_together needs %d members at once, and only %d can run; %s cannot: %s",
 		service.MinReady, trial.liveCount+trial.addedCount, t.layout.FormatInstance(trial.excluded), cause)

@@ -87,13 +87,13 @@ func (t *Tracker) listStalls() []Stall {
 	for _, service := range t.layout.Order {
 		stall := Stall{Service: t.layout.Services[service].Name}
 		hasCause := false
-		for id, found := range t.listObstacles(service) {
-			if found.kind == obstacleAbandoned {
+		for id, found := range t.listBlockers(service) {
+			if found.kind == blockerAbandoned {
 				continue
 			}
 			if stall.InstanceCount++; stall.InstanceCount == 1 {
-				stall.FirstInstance, stall.Cause = t.layout.FormatInstance(id), t.describeObstacle(t.explainObstacle(id, found))
-				hasCause = found.kind != obstacleNone
+				stall.FirstInstance, stall.Cause = t.layout.FormatInstance(id), t.describeBlocker(t.explainBlocker(id, found))
+				hasCause = found.kind != blockerNone
 			}
 			if !hasCause { // running members may wait for one that has no power
 				if cause := cmp.Or(t.describeFullMachine(id), t.describePowerShortage(id, draws, waitingMembers)); cause != "" {
@@ -178,7 +178,7 @@ func (t *Tracker) describeRootCause(serviceID region.ServiceID) string {
 
 func (t *Tracker) describeUnreadyInstance(id region.InstanceID) string {
 	serviceID, machine, start := t.layout.ServiceOf[id], t.layout.MachineOf[id], t.getStart(id)
-	service, shared := &t.layout.Services[serviceID], t.findServiceObstacle(serviceID)
+	service, shared := &t.layout.Services[serviceID], t.findServiceBlocker(serviceID)
 	switch {
 	case t.actual.Boot[machine] == never:
 		return fmt.Sprintf("machine %s never boots", t.layout.Machines[machine].Name)
@@ -197,6 +197,6 @@ func (t *Tracker) describeUnreadyInstance(id region.InstanceID) string {
 	case t.instances[id].live:
 		return "its process runs and is not ready"
 	default:
-		return t.describeObstacle(t.explainObstacle(id, t.findLaunchObstacle(id, shared)))
+		return t.describeBlocker(t.explainBlocker(id, t.findLaunchBlocker(id, shared)))
 	}
 }

@@ -30,14 +30,14 @@ func (t *Tracker) findDueReplacement(id region.ServiceID, isReserved HostFilter)
 	isReplaced := map[region.InstanceID]bool{}
 	for _, replacement := range t.layout.ListReplacements(id) {
 		if state := t.instances[replacement]; !t.isLost(t.layout.MachineOf[replacement]) {
-			if state.starting && canSucceed(service, t.getStart(replacement)) && t.findServiceObstacle(id).kind != obstacleDependency {
+			if state.starting && canSucceed(service, t.getStart(replacement)) && t.findServiceBlocker(id).kind != blockerDependency {
 				return replacement, true
 			}
 			original := t.layout.GetOriginal(replacement)
 			isReplaced[original] = isReplaced[original] || state.live || state.ready
 		}
 	}
-	if !t.replacements.isReplaceable(t.layout, id) || t.findServiceObstacle(id).kind != obstacleNone {
+	if !t.replacements.isReplaceable(t.layout, id) || t.findServiceBlocker(id).kind != blockerNone {
 		return 0, false
 	}
 	var unreplaced []region.InstanceID
@@ -90,10 +90,10 @@ func (t *Tracker) willBeLost(id region.InstanceID) bool {
 	service := &t.layout.Services[serviceID]
 	mayWorkElsewhere := t.services[serviceID].readyCount > 0 || len(service.Instances) == 1
 	isGivenUp := exceedsAttempts(service, int(state.failureCount))
-	return mayWorkElsewhere && !state.ready && (isGivenUp || isLostByFailure(service, t.getStart(id)) && (state.live || t.findLaunchObstacle(id, obstacle{}).kind == obstacleNone))
+	return mayWorkElsewhere && !state.ready && (isGivenUp || isLostByFailure(service, t.getStart(id)) && (state.live || t.findLaunchBlocker(id, blocker{}).kind == blockerNone))
 }
 
-// isBlockedOnMachine reports whether an instance waits for good behind its machine's hung starts, or for a hard
+// isBlockedOnMachine reports whether an instance waits indefinitely behind its machine's hung starts, or for a hard
 // dependency there that never becomes ready.
 func (t *Tracker) isBlockedOnMachine(id region.InstanceID) bool {
 	machine := t.layout.MachineOf[id]
@@ -102,7 +102,7 @@ func (t *Tracker) isBlockedOnMachine(id region.InstanceID) bool {
 	}
 	isStuck := func(local region.InstanceID) bool {
 		service, state := &t.layout.Services[t.layout.ServiceOf[local]], t.instances[local]
-		return !state.ready && (isLostByFailure(service, t.getStart(local)) && (state.live || t.findLaunchObstacle(local, t.findServiceObstacle(t.layout.ServiceOf[local])).kind == obstacleNone) ||
+		return !state.ready && (isLostByFailure(service, t.getStart(local)) && (state.live || t.findLaunchBlocker(local, t.findServiceBlocker(t.layout.ServiceOf[local])).kind == blockerNone) ||
 			exceedsAttempts(service, int(state.failureCount)) || !state.live && t.isBlockedOnMachine(local))
 	}
 	return slices.ContainsFunc(t.layout.Hard[t.layout.ServiceOf[id]], func(edge manifest.Dependency) bool {
@@ -117,7 +117,7 @@ type HostFilter func(service region.ServiceID, host region.MachineID) bool
 func (t *Tracker) hasHost(original region.InstanceID, isReserved HostFilter) bool {
 	serviceID, port := t.layout.ServiceOf[original], t.layout.GetPort(original)
 	for host := range region.MachineID(len(t.machines)) {
-		if t.isDead(host) || !t.layout.IsSuitableHost(host, original) || t.findMachineObstacle(serviceID, host).kind != obstacleNone ||
+		if t.isDead(host) || !t.layout.IsSuitableHost(host, original) || t.findMachineBlocker(serviceID, host).kind != blockerNone ||
 			isReserved != nil && isReserved(serviceID, host) {
 			continue
 		}

@@ -97,34 +97,34 @@ func getGroupSurge(service *manifest.Service) region.Milliwatts {
 	return region.Milliwatts(power.surge-power.steady) * region.Milliwatts(memberCount)
 }
 
-// explainObstacle returns found, or if that is no obstacle, the claim on a budget that keeps the instance
+// explainBlocker returns found, or if that is no blocker, the claim on a budget that keeps the instance
 // waiting. Claims depend on the ledger's state, so they explain a stall but never end a run.
-func (t *Tracker) explainObstacle(id region.InstanceID, found obstacle) obstacle {
-	if found.kind != obstacleNone || t.claims == nil {
+func (t *Tracker) explainBlocker(id region.InstanceID, found blocker) blocker {
+	if found.kind != blockerNone || t.claims == nil {
 		return found
 	}
 	service, path := &t.layout.Services[t.layout.ServiceOf[id]], t.layout.Ancestors[t.layout.MachineOf[id]]
 	if t.instances[id].isPreparing {
-		return obstacle{kind: obstaclePreparation}
+		return blocker{kind: blockerPreparation}
 	}
 	if t.instances[id].live {
-		if shared := t.findServiceObstacle(t.layout.ServiceOf[id]); shared.kind == obstacleDependency { // lost after its launch
+		if shared := t.findServiceBlocker(t.layout.ServiceOf[id]); shared.kind == blockerDependency { // lost after its launch
 			return shared
 		}
 		if service.StartTogether != manifest.TogetherNone && t.isUnserved(t.layout.ServiceOf[id]) {
-			found.kind = obstacleQuorum
+			found.kind = blockerQuorum
 		}
 		return found
 	}
 	if index := slices.IndexFunc(path, t.isOversubscribed); index >= 0 {
-		return obstacle{obstacleShortage, int(path[index])}
+		return blocker{blockerShortage, int(path[index])}
 	}
 	missingCount := max(1, service.MinReady-t.services[t.layout.ServiceOf[id]].readyCount) // it gets all of min_ready, or only leftovers
 	for _, domain := range path {
 		claim := &t.claims[domain]
 		needed := max(t.sumStartWatts(id, domain), region.Milliwatts(missingCount)*service.RunWatts+claim.darkSurge)
 		if held := claim.darkWatts + claim.blockedWatts; (len(claim.darkMachines) > 0 || held+claim.darkSurge > 0) && t.steadyDraw[domain]+held+needed > t.budgets[domain] {
-			return obstacle{obstacleDarkMachines, int(domain)}
+			return blocker{blockerDarkMachines, int(domain)}
 		}
 	}
 	return found
@@ -149,10 +149,10 @@ func (t *Tracker) sumStartWatts(id region.InstanceID, domain region.DomainID) re
 	return service.StartWatts * region.Milliwatts(max(1, memberCount))
 }
 
-func (t *Tracker) describeClaims(found obstacle) string {
+func (t *Tracker) describeClaims(found blocker) string {
 	domain, claim := found.subject, &t.claims[found.subject]
 	state := fmt.Sprintf("domain %s, whose steady draw is %s of budget_watts %s", t.layout.Domains[domain].Name, t.steadyDraw[domain], t.budgets[domain])
-	if found.kind == obstacleShortage {
+	if found.kind == blockerShortage {
 		return fmt.Sprintf("left out of %s: the waiting instances need run_watts %s more", state, claim.pendingWatts)
 	}
 	if len(claim.darkMachines) == 0 {
@@ -175,8 +175,8 @@ func (t *Tracker) listLeftOut() []LeftOut {
 	shortDomains := map[region.ServiceID]region.DomainID{} // one for each service with left-out instances
 	for _, serviceID := range t.layout.Order {
 		counts := map[region.DomainID]int{}
-		for id, found := range t.listObstacles(serviceID) {
-			if domain, isShort := t.findShortDomain(id, t.explainObstacle(id, found), shortDomains); isShort {
+		for id, found := range t.listBlockers(serviceID) {
+			if domain, isShort := t.findShortDomain(id, t.explainBlocker(id, found), shortDomains); isShort {
 				counts[domain]++
 				shortDomains[serviceID] = domain
 			}
@@ -190,15 +190,15 @@ func (t *Tracker) listLeftOut() []LeftOut {
 	return result
 }
 
-// findShortDomain returns the domain whose budget is behind the obstacle of an instance, if one is.
-func (t *Tracker) findShortDomain(id region.InstanceID, found obstacle, shortDomains map[region.ServiceID]region.DomainID) (region.DomainID, bool) {
+// findShortDomain returns the domain whose budget is behind the blocker of an instance, if one is.
+func (t *Tracker) findShortDomain(id region.InstanceID, found blocker, shortDomains map[region.ServiceID]region.DomainID) (region.DomainID, bool) {
 	switch found.kind {
-	case obstacleBudget, obstacleDarkMachines, obstacleShortage:
+	case blockerBudget, blockerDarkMachines, blockerShortage:
 		return region.DomainID(found.subject), true
-	case obstacleDependency:
+	case blockerDependency:
 		domain, isShort := shortDomains[region.ServiceID(found.subject)]
 		return domain, isShort
-	case obstacleGroup:
+	case blockerGroup:
 		for _, domain := range t.layout.Ancestors[t.layout.MachineOf[id]] {
 			if t.steadyDraw[domain]+t.sumStartWatts(id, domain) > t.budgets[domain] {
 				return domain, true

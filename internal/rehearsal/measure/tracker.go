@@ -44,7 +44,7 @@ type serviceState struct {
 	pendingCount int // startable instances that are not ready
 	// When an instance last stopped being ready, and when that last took the service below min_ready; else 0.
 	lossTime, outageTime time.Duration
-	// Starts that never end hold these shares of max_starts and max_dependent_starts for good.
+	// Starts that never end hold these shares of max_starts and max_dependent_starts permanently.
 	hungCount, hungDependentCount int
 }
 
@@ -75,7 +75,7 @@ type Tracker struct {
 	steadyDraw []region.Milliwatts
 	fullDraws  []region.Milliwatts // the result of sumFullDraws
 	lostNodes  map[region.NodeID]bool
-	// silencedMachines lose their agent for good while their instances keep running.
+	// silencedMachines lose their agent permanently while their instances keep running.
 	silencedMachines []region.MachineID
 
 	progress         Progress

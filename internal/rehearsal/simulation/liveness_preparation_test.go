@@ -14,7 +14,7 @@ import (
 const firstPreparedRegion = 1 << 40
 
 // addPreparations gives most services a prepare, after the run that showed what can start without one. Some hang
-// until their timeout. Those of the last service, on which nothing depends, may hang for good; the result omits it then.
+// until their timeout. Those of the last service, on which nothing depends, may hang indefinitely; the result omits it then.
 func (g regionGenerator) addPreparations(config *Config, kind tightness, expected []region.InstanceID) []region.InstanceID {
 	for id := range g.declared.Services {
 		service := &g.declared.Services[id]
@@ -25,14 +25,14 @@ func (g regionGenerator) addPreparations(config *Config, kind tightness, expecte
 			IsDeclared: true, Estimate: service.StartEstimate / 2, Timeout: chooseOneOf(g, 0, 30*time.Second, 3*time.Minute),
 			Watts: chooseOneOf(g, 0, region.Watt, service.StartWatts/2, service.StartWatts),
 		}
-		hangsForGood := id == len(g.declared.Services)-1 && service.Prepare.Timeout == 0 && kind == anyRestart
+		hangsPermanently := id == len(g.declared.Services)-1 && service.Prepare.Timeout == 0 && kind == anyRestart
 		for index := range service.Instances {
 			start := &config.Scenario.Starts[id][index]
-			if start.PrepareDuration = g.drawSeconds(40); hangsForGood && g.IntN(4) > 0 || service.Prepare.Timeout > 0 && g.IntN(10) == 0 {
+			if start.PrepareDuration = g.drawSeconds(40); hangsPermanently && g.IntN(4) > 0 || service.Prepare.Timeout > 0 && g.IntN(10) == 0 {
 				start.PrepareDuration = scenario.Never
 			}
 		}
-		if hangsForGood {
+		if hangsPermanently {
 			expected = slices.DeleteFunc(expected, func(instance region.InstanceID) bool { return int(config.Plan.Instances[instance].Service) == id })
 		}
 	}

@@ -102,7 +102,7 @@ func (s *simulator) sendUpdate(id region.MachineID) {
 	message := &update{
 		Assignment: protocol.Assignment{Machine: id, Registration: record.Registration, Nonce: record.Nonce, Sequence: record.Sequence},
 		index:      state.Index(),
-		isFresh:    leader.CanVouch(s.now),
+		isFresh:    leader.CanProveFreshness(s.now),
 	}
 	message.Preemptions, message.Stops = state.ListPreemptions(id), state.ListStops(id)
 	for _, grant := range machine.stream.grants {

@@ -97,9 +97,9 @@ func (c *Coordinator) BecomeFollower() {
 // IsLeading reports whether this node leads and has applied its first batch.
 func (c *Coordinator) IsLeading() bool { return c.isLeader && c.termStart == ledger.TermContinued }
 
-// CanVouch reports whether the leader may prove views fresh. After a cold start it waits for the
+// CanProveFreshness reports whether the leader may prove views fresh. After a cold start it waits for the
 // machines that it suspended, so that no answer lists only the first few of them.
-func (c *Coordinator) CanVouch(now clock.Instant) bool {
+func (c *Coordinator) CanProveFreshness(now clock.Instant) bool {
 	return c.IsLeading() && !c.liveness.isAwaitingMachines(now)
 }
 

@@ -127,18 +127,18 @@ func TestMachineThatSendsAndCannotReceiveIsDemotedUntilItReceives(t *testing.T) 
 }
 
 // P5
-func TestColdLeaderVouchesOnceAllAreHeardOrTheTimeoutHasPassed(t *testing.T) {
+func TestColdLeaderProvesFreshnessOnceAllAreHeardOrTheTimeoutHasPassed(t *testing.T) {
 	l := newTestLeader(t)
 	l.startTerm(ledger.TermStartCold)
-	if l.advanceTime(100*time.Millisecond, m1, m2); !l.CanVouch(l.now) {
-		t.Error("the leader does not vouch although all machines are confirmed")
+	if l.advanceTime(100*time.Millisecond, m1, m2); !l.CanProveFreshness(l.now) {
+		t.Error("the leader proves no freshness although all machines are confirmed")
 	}
 	l.startTerm(ledger.TermStartCold)
-	if l.advanceTime(3900*time.Millisecond, m2); l.CanVouch(l.now) {
-		t.Error("the leader vouches while m1 may still report")
+	if l.advanceTime(3900*time.Millisecond, m2); l.CanProveFreshness(l.now) {
+		t.Error("the leader proves freshness while m1 may still report")
 	}
-	if l.advanceTime(100*time.Millisecond, m2); !l.CanVouch(l.now) {
-		t.Error("the leader does not vouch after the machine timeout")
+	if l.advanceTime(100*time.Millisecond, m2); !l.CanProveFreshness(l.now) {
+		t.Error("the leader proves no freshness after the machine timeout")
 	}
 }
 

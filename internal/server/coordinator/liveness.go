@@ -163,7 +163,7 @@ func (l *liveness) observe(now clock.Instant, batch *ledger.Batch, changes *ledg
 	}
 }
 
-// getProofLimit returns the latest time for which a confirmed machine may be vouched for. The time that a slow
+// getProofLimit returns the latest time for which a confirmed machine may be covered by a proof. The time that a slow
 // disk took to commit the term's first batch delays the machine's suspension, but is no evidence that it lives.
 func (l *liveness) getProofLimit(id region.MachineID) clock.Instant {
 	seen := &l.machines[id]

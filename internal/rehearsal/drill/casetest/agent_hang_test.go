@@ -111,7 +111,7 @@ func TestA3FrozenDiskDelaysNoExitReport(t *testing.T) {
 }
 
 // P1, P5. Only a probe can show the death of the external instance.
-func TestA4ResumedAgentVouchesForNoDeadInstance(t *testing.T) {
+func TestA4ResumedAgentConfirmsNoDeadInstance(t *testing.T) {
 	runVariants(t, map[string]scenario.Action{"paused": scenario.PauseAgent, "restarted": scenario.KillAgent}, func(t *testing.T, action scenario.Action) {
 		const daemonCount = 50
 		cluster, shared := startRealServices(t, formatRegion(`
