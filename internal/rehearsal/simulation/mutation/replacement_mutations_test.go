@@ -166,7 +166,7 @@ var replacementMutations = []mutation{
 	{
 		regression, "slot_behind_a_gate", "scheduler/replacement_placement.go",
 		"s.vacateSlot(now, round, original)",
-		"",
+		"false",
 		"rehearsal/simulation.TestReplacementThatWaitsForItsGateGivesUpItsSlot",
 	},
 	{
@@ -177,8 +177,8 @@ var replacementMutations = []mutation{
 	},
 	{
 		regression, "blocked_host", "scheduler/replacement.go",
-		"if s.isHostBlocked(now, ",
-		"if false && s.isHostBlocked(now, ",
+		"case ledger.ReasonLocalDependency, ledger.ReasonMachineLimit:",
+		"case ledger.ReasonMachineLimit:",
 		"rehearsal/simulation.TestReplacementLeavesAHostWhoseLocalDependencyHangs",
 	},
 	{
