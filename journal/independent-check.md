@@ -280,3 +280,12 @@ The review covered `verify`, the protocol simulation's checks of a recovery, and
 Two edits of `c53a790` were more lenient than their reasons, and `cee855d` narrowed them: a replayed activation renewed the excuse for preemptions, and a preparation was subtracted on only one side of a comparison.
 Two new checks could be stricter. `gate_budget` forgets the open gates at each plan change. A gated instance's exit gets a probe's delay, even where `lumen wait` executed the command.
 The two tests of `476bdf3` only wait for their preconditions, and are as strict as before.
+
+A second model then read the checks that had changed after a failure, this harness's included. It found the changes to the simulations justified, and left these points open:
+
+- Finding 30 is a bug, although P5 holds: answers lack healthy instances. Its 9 s excuse also covers every machine, and must go with the fix.
+- The gates' timeout of 210 s also applies to manual handovers, which need only 90 s.
+- `closed_gate` cut the power of a rack with no spare watts, and now cuts that of one machine with 25 W to spare. The rack's case is missing.
+- Refused services are no longer looked up at all. Only the rule of availability needs to omit them.
+- The protocol simulation accepts a group without a quorum after a plan change has put a member on the port of a running replacement. That stall needs an operator.
+- `mayLockOut` lets open grants of any priority excuse a missing replacement.
