@@ -82,3 +82,19 @@ it read the interrupted drill's error object instead of its partial result. Only
 [The comparison](../docs/performance.md#the-full-size-drill) at 4,000 machines gives relays 2.5 times the throughput at a seventh of the
 leader's CPU time. The direct runs were paced by the admission of 500 connections a second, which also keeps their acknowledgements short. Following
 all services made no difference beyond noise in a burst of 4 s. In a long recovery, following all services triples the bytes and adds 250 KB to each agent, so agents follow only what is asked for.
+
+## The cost of the untidy recovery
+
+With the fixes for hangs, replacements and views from followers, [a full-size drill](../docs/performance.md#the-full-size-drill) serves 1.8% later in the median and takes 60% more CPU time.
+The simulation is unchanged, so the delay is probably that of the saturated host. The followers' 125 s more each explain a ninth of the added time, and the leader saves 260 s.
+
+| guess | check | result |
+| --- | --- | --- |
+| The poll after reboots | It is off from 5,000 machines. | Wrong |
+| More messages for each agent | 10,000 machines on 8 cores, with `--empty-ledger --speed 12`: 26 to 27 s for each 1,000 agents in both builds | Not at that size |
+| The new streams | The storm's 40,000 agents and their load take 18 to 21 cores, against 26 to 28. | Unlikely |
+
+In the second check an embedded agent held 160 KB more, which was not traced. The untimed first start is also about 2 minutes longer, and that check skipped it. The next step is a profile at full size that includes it.
+
+In the drill with dead machines and preparations the host's load reached 76. The leader once transferred its office to a follower that reached 39,875 machines against its 39,377.
+Fewer than 39,875 had booted in that recovery, so the follower's count needs an explanation too.

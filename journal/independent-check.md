@@ -261,6 +261,8 @@ Commit `2a62b0c`, real: `benchmarks/promises/check.py ./lumen OUTPUT --parallel 
 **No rule of P1 to P6 was violated. 53 of 54 runs passed**; the other is finding 32. The runs had 412 faults, 697 power cuts of hosts, 190 plan changes, 6,767 starts, 4,430 acknowledged writes and 1,026,712 lookups.
 The rules of P1 and P4 were evaluated 15,886 times, P2 27,284, P3 23,395, P5 12,658,879 and the others 10,315.
 
+After the fixes of the last sweep, seed 41 ran at commit `a6c9206` on a 32-core machine. All 27 runs passed, with 209 faults, 3,359 starts and 585,335 lookups.
+
 To see how common finding 32 is, its scenario then ran with seeds 41 to 60. None had an election, which makes it 1 in 22.
 
 Not covered: more than one relay group, 5 ledger nodes, reused machine IDs, callers that the plan lacks, `lumen sync`, real Kubernetes, Nomad or systemd, and what the first three checks did with wiped disks, watches and certificates.
