@@ -56,7 +56,8 @@ func (a *attempt) buildLumenVariables() map[string]string {
 
 // buildCommand expands ${LUMEN_*} in arguments, working_directory and the values of env, creates the
 // data directory and locates the executable. It passes each path to notePath before it accesses it.
-func (a *attempt) buildCommand(arguments []string, notePath func(field, path string)) (command, error) {
+// An abandoned call outlives its caller, so it must not read a.record, and takes the LUMEN_* variables instead.
+func (a *attempt) buildCommand(arguments []string, variables map[string]string, notePath func(field, path string)) (command, error) {
 	if len(arguments) == 0 {
 		return command{}, errors.New("the instance has no command on this machine")
 	}
@@ -67,7 +68,6 @@ func (a *attempt) buildCommand(arguments []string, notePath func(field, path str
 	if err != nil {
 		return command{}, err
 	}
-	variables := a.buildLumenVariables()
 	var replacements []string
 	for name, value := range variables {
 		replacements = append(replacements, "${"+name+"}", value)
@@ -104,8 +104,9 @@ func (a *attempt) buildCommand(arguments []string, notePath func(field, path str
 
 // awaitAuxiliaryCommand is buildCommand for a caller that must return when ctx ends.
 func (a *attempt) awaitAuxiliaryCommand(ctx context.Context, arguments []string) (command, error) {
+	variables := a.buildLumenVariables()
 	result, err := a.getBuildSlot(arguments).awaitCommand(ctx, launchHooks{}, func(notePath func(field, path string)) (command, error) {
-		return a.buildCommand(arguments, notePath)
+		return a.buildCommand(arguments, variables, notePath)
 	})
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = errors.New("the file system of its working_directory or executable does not respond")

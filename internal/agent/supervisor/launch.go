@@ -97,7 +97,10 @@ func (a *attempt) launch(ctx context.Context) error {
 			a.noteLaunchWait(field + " " + path)
 		}
 	}
-	mainCommand, err := a.getBuildSlot(a.spec.Command).awaitCommand(ctx, launchHooks{notePath: notePath}, a.buildMainCommand)
+	variables := a.buildLumenVariables()
+	mainCommand, err := a.getBuildSlot(a.spec.Command).awaitCommand(ctx, launchHooks{notePath: notePath}, func(notePath func(field, path string)) (command, error) {
+		return a.buildMainCommand(variables, notePath)
+	})
 	if err != nil {
 		return err
 	}
@@ -129,12 +132,12 @@ func (a *attempt) launch(ctx context.Context) error {
 	return nil
 }
 
-func (a *attempt) buildMainCommand(notePath func(field, path string)) (command, error) {
+func (a *attempt) buildMainCommand(variables map[string]string, notePath func(field, path string)) (command, error) {
 	notePath("data directory", a.paths.dataDirectory)
 	if err := a.prepareDataDirectory(); err != nil {
 		return command{}, err
 	}
-	mainCommand, err := a.buildCommand(a.spec.Command, notePath)
+	mainCommand, err := a.buildCommand(a.spec.Command, variables, notePath)
 	if err == nil && a.spec.Type != manifest.TypeDaemon {
 		notePath("state file", a.paths.success)
 		mainCommand = a.wrapCommand(mainCommand)
