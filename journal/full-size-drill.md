@@ -96,5 +96,4 @@ The simulation is unchanged, so the delay is probably that of the saturated host
 
 In the second check an embedded agent held 160 KB more, which was not traced. The untimed first start is also about 2 minutes longer, and that check skipped it. The next step is a profile at full size that includes it.
 
-In the drill with dead machines and preparations the host's load reached 76. The leader once transferred its office to a follower that reached 39,875 machines against its 39,377.
-Fewer than 39,875 had booted in that recovery, so the follower's count needs an explanation too.
+In the drill with dead machines and preparations the host's load reached 76. The leader once transferred its office to a follower that reached 39,875 machines against its 39,377. Both counts include the dead machines of a reached relay group.

@@ -65,24 +65,24 @@ The untimed first start of a drill runs a million times faster, so every start t
 
 ## Results
 
-Ten full-size `lost-machines` regions, simulated on a 32-core machine at commit `45fe2ea` with `go run ./benchmarks/lostmachines -seed N`. "Need state" is that
+Ten full-size `lost-machines` regions, simulated on a 32-core machine at commit `a6c9206` with `go run ./benchmarks/lostmachines -seed N`. "Need state" is that
 program's own count from the inputs: services without `replace` that dead machines leave short, and those behind them. It compares the names, too. No run has a violation.
 
 | seed | unserved | need state | replacements | `settled_seconds` | no dead machine | `replace: never`: unserved | its `settled_seconds` |
 | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
-| 1 | 642 | 642 | 851 | 3,611 | 3,534 | 2,641 | 3,536 |
-| 2 | 335 | 335 | 4,800 | 2,749 | 2,711 | 2,750 | 3,209 |
-| 3 | 324 | 324 | 7,203 | 2,519 | 2,524 | 612 | 2,522 |
-| 4 | 680 | 680 | 652 | 2,119 | 2,192 | 5,499 | 2,155 |
-| 5 | 311 | 311 | 1,344 | 2,440 | 2,430 | 695 | 2,209 |
-| 6 | 263 | 263 | 4,209 | 2,334 | 2,313 | 549 | 2,467 |
-| 7 | 747 | 747 | 2,122 | 2,449 | 2,433 | 1,057 | 2,686 |
-| 8 | 124 | 124 | 2,894 | 2,467 | 2,476 | 9,260 | 2,133 |
-| 9 | 672 | 672 | 936 | 2,156 | 2,012 | 998 | 2,241 |
-| 10 | 632 | 632 | 1,431 | 2,418 | 2,454 | 1,013 | 2,438 |
-| mean | 473 | 473 | 2,644 | 2,526 | 2,508 | 2,507 | 2,560 |
+| 1 | 642 | 642 | 830 | 3,610 | 3,534 | 2,641 | 3,536 |
+| 2 | 335 | 335 | 4,798 | 2,760 | 2,688 | 2,750 | 3,203 |
+| 3 | 324 | 324 | 7,737 | 2,518 | 2,518 | 612 | 2,521 |
+| 4 | 680 | 680 | 648 | 2,116 | 2,284 | 5,499 | 2,155 |
+| 5 | 311 | 311 | 1,314 | 2,421 | 2,431 | 695 | 2,215 |
+| 6 | 263 | 263 | 4,374 | 2,350 | 2,303 | 549 | 2,476 |
+| 7 | 747 | 747 | 2,132 | 2,431 | 2,443 | 1,057 | 2,671 |
+| 8 | 124 | 124 | 3,026 | 2,472 | 2,468 | 9,260 | 2,132 |
+| 9 | 672 | 672 | 930 | 2,156 | 2,034 | 998 | 2,237 |
+| 10 | 632 | 632 | 1,423 | 2,466 | 2,453 | 1,013 | 2,427 |
+| mean | 473 | 473 | 2,721 | 2,530 | 2,516 | 2,507 | 2,557 |
 
-The mean is 0.7% from that without a dead machine, and single regions range from -3.3% to +7.2%. The comparison flatters replacement a little, since the services
+The mean is 0.6% from that without a dead machine, and single regions range from -7.4% to +6.0%. The comparison flatters replacement a little, since the services
 that stay down need no start.
 
 Protocol seeds 10,000,000 to 10,019,999 ran at commit `cabf73e` (simulated), and 9 failed. With the fixes of the next commits applied to that tree, 5 of those pass. These remained, and [were fixed later](seed-sweeps.md):

@@ -74,3 +74,5 @@ Every change of timing draws the seeds anew, so each sweep has found something. 
 After a plan change a running replacement can have the same `LUMEN_INDEX` as a new instance, as a renumbered declared instance can. Its name in discovery and in the ledger stays unique.
 An index of 20,000,000 plus the original's ordinal would never collide. That was built and dropped: agents discard ordinals to stay within their memory, and operators would have to type such names.
 `lumen apply` warns instead.
+
+With those fixes, at commit `a6c9206`, the first 10,000 seeds with replacements and the first 10,000 with evidence about power pass.
