@@ -10,12 +10,12 @@ import (
 
 const maxFileTransfers = 64
 
-func (p *process) serveAgents(ctx context.Context) error {
-	server := p.streams.NewGRPCServer(ctx, p.directory.Credentials)
-	link.RegisterFiles(server, p.serveFile, maxFileTransfers)
+func (d *replicaDriver) serveAgents(ctx context.Context) error {
+	server := d.streams.NewGRPCServer(ctx, d.directory.Credentials)
+	link.RegisterFiles(server, d.publisher.serveFile, maxFileTransfers)
 	// Agents that lack a relay must not crowd out the relays that they wait for.
 	network := transport.PriorityNetwork{
-		Network: transport.SelectNetwork(p.Network), HasPriority: func(address netip.Addr) bool { return p.plans.Load().isCandidate[address] },
+		Network: transport.SelectNetwork(d.Network), HasPriority: func(address netip.Addr) bool { return d.plans.Load().isCandidate[address] },
 	}
-	return transport.Serve(transport.WithPriority(ctx), network, p.self.AgentEndpoint, p.Logger, server.Serve, server.Stop)
+	return transport.Serve(transport.WithPriority(ctx), network, d.self.AgentEndpoint, d.Logger, server.Serve, server.Stop)
 }

@@ -17,12 +17,15 @@ import (
 	"lumen.example/lumen.git/internal/server/coordinator"
 )
 
-func (p *process) registerControlHandlers(mux *http.ServeMux) {
-	mux.Handle("POST /v1/controls", operatorHandler(p.handleControl))
-	mux.Handle("GET /v1/events", operatorHandler(p.handleListEvents))
+// controlService commits operators' controls and lists the recorded events.
+type controlService struct{ *process }
+
+func (s *controlService) registerHandlers(mux *http.ServeMux) {
+	mux.Handle("POST /v1/controls", operatorHandler(s.handleControl))
+	mux.Handle("GET /v1/events", operatorHandler(s.handleListEvents))
 }
 
-func (p *process) handleControl(request *http.Request) (any, *client.Error) {
+func (s *controlService) handleControl(request *http.Request) (any, *client.Error) {
 	var body client.Control
 	var attribution ledger.Attribution
 	decoder := json.NewDecoder(request.Body)
@@ -38,7 +41,7 @@ func (p *process) handleControl(request *http.Request) (any, *client.Error) {
 	var result *client.ControlResult
 	var command *ledger.Control
 	failure := errNotLeader
-	p.withReplica(func(now clock.Instant, replica *Replica) {
+	s.withReplica(func(now clock.Instant, replica *Replica) {
 		if replica.hasRecentProof(now) {
 			result, command, failure = prepareControl(replica.Coordinator().State(), &body, attribution)
 		}
@@ -46,10 +49,10 @@ func (p *process) handleControl(request *http.Request) (any, *client.Error) {
 	if command == nil {
 		return result, failure
 	}
-	_, commitFailure := p.commitCommand(request, func(leader *coordinator.Coordinator) { leader.QueueControl(*command) })
+	_, commitFailure := s.commitCommand(request, func(leader *coordinator.Coordinator) { leader.QueueControl(*command) })
 	var event ledger.Event
 	var isApplied bool
-	p.withReplica(func(_ clock.Instant, replica *Replica) {
+	s.withReplica(func(_ clock.Instant, replica *Replica) {
 		event, isApplied = replica.Coordinator().State().FindEvent(attribution.RequestID)
 	})
 	if commitFailure != nil || !isApplied {
@@ -84,7 +87,7 @@ func prepareControl(state *ledger.State, request *client.Control, attribution le
 	return result, &command, nil
 }
 
-func (p *process) handleListEvents(request *http.Request) (any, *client.Error) {
+func (s *controlService) handleListEvents(request *http.Request) (any, *client.Error) {
 	text := request.URL.Query().Get("after")
 	afterIndex, err := strconv.ParseUint("0"+text, 10, 64)
 	if err != nil {
@@ -97,7 +100,7 @@ func (p *process) handleListEvents(request *http.Request) (any, *client.Error) {
 	}
 	list := client.EventList{Events: []client.Event{}}
 	var events []ledger.Event
-	p.withReplica(func(now clock.Instant, replica *Replica) {
+	s.withReplica(func(now clock.Instant, replica *Replica) {
 		events, list.IsCurrent = replica.Coordinator().State().Events(), replica.hasRecentProof(now)
 	})
 	for _, event := range events[max(0, len(events)-limit):] {

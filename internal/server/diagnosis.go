@@ -40,13 +40,19 @@ type diagnosisCache struct {
 	latest datedDiagnosis
 }
 
+func (c *diagnosisCache) clear() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.latest = datedDiagnosis{}
+}
+
 // getDiagnosis returns a recent diagnosis, which shows every operator's action that preceded the call.
-func (p *process) getDiagnosis() datedDiagnosis {
+func (s *statusService) getDiagnosis() datedDiagnosis {
 	requestTime := clock.Now()
-	p.diagnoses.mutex.Lock()
-	defer p.diagnoses.mutex.Unlock()
-	latest, isReusable, instanceCount := &p.diagnoses.latest, false, 0
-	p.withReplica(func(now clock.Instant, replica *Replica) {
+	s.diagnoses.mutex.Lock()
+	defer s.diagnoses.mutex.Unlock()
+	latest, isReusable, instanceCount := &s.diagnoses.latest, false, 0
+	s.withReplica(func(now clock.Instant, replica *Replica) {
 		state := replica.Coordinator().State()
 		events := state.Events()
 		instanceCount = len(state.Plan().Instances)
@@ -57,8 +63,8 @@ func (p *process) getDiagnosis() datedDiagnosis {
 	if isReusable {
 		return *latest
 	}
-	capture, raft := inspect.NewCapture(instanceCount), p.node.GetStatus()
-	p.withReplica(func(now clock.Instant, replica *Replica) {
+	capture, raft := inspect.NewCapture(instanceCount), s.node.GetStatus()
+	s.withReplica(func(now clock.Instant, replica *Replica) {
 		state := replica.Coordinator().State()
 		capture.Fill(now, replica.GetLedgerTime(now), state, replica.Coordinator().Scheduler(), replica.tracker)
 		*latest = datedDiagnosis{captureTime: now, wasProven: replica.hasRecentProof(now)}
@@ -73,8 +79,8 @@ func (p *process) getDiagnosis() datedDiagnosis {
 	return *latest
 }
 
-func (p *process) describeSource(diagnosis datedDiagnosis) client.Source {
-	source := client.Source{Node: p.self.Name, LedgerIndex: uint64(diagnosis.State().Index()), IsCurrent: diagnosis.wasProven}
+func (s *statusService) describeSource(diagnosis datedDiagnosis) client.Source {
+	source := client.Source{Node: s.self.Name, LedgerIndex: uint64(diagnosis.State().Index()), IsCurrent: diagnosis.wasProven}
 	if diagnosis.contactTime != 0 {
 		source.AgeSeconds = new(clock.Now().Sub(diagnosis.contactTime).Seconds())
 	}
@@ -87,7 +93,7 @@ func (r *Replica) hasRecentProof(now clock.Instant) bool {
 }
 
 // logStalls reports stalls in the leader's log, whether or not anyone asks for the status.
-func (p *process) logStalls(ctx context.Context) error {
+func (s *statusService) logStalls(ctx context.Context) error {
 	var log inspect.StallLog
 	unprovenTime := clock.Now()
 	for interval := minStallCheckInterval; ; {
@@ -95,25 +101,25 @@ func (p *process) logStalls(ctx context.Context) error {
 			return ctx.Err()
 		}
 		// A new leader needs its cores to hear all machines again.
-		switch _, isProven := p.getNodeStatus(); {
+		switch _, isProven := s.getNodeStatus(); {
 		case !isProven:
 			unprovenTime = clock.Now()
 		case clock.Now().Sub(unprovenTime) >= coordinator.DefaultMachineTimeout:
-			interval = p.checkForStalls(&log)
+			interval = s.checkForStalls(&log)
 		}
 	}
 }
 
 // checkForStalls returns the time until the next check. As in an HTTP handler, a panic does not end the
 // process: a diagnosis changes no ledger state, and would else end each new leader in turn.
-func (p *process) checkForStalls(log *inspect.StallLog) (interval time.Duration) {
+func (s *statusService) checkForStalls(log *inspect.StallLog) (interval time.Duration) {
 	defer func() {
 		if failure := recover(); failure != nil {
-			p.Logger.Error("stall check failed", "panic", failure, "stack", string(debug.Stack()))
+			s.Logger.Error("stall check failed", "panic", failure, "stack", string(debug.Stack()))
 			interval = maxStallCheckInterval
 		}
 	}()
-	diagnosis := p.getDiagnosis()
-	log.Update(p.Logger, diagnosis.Diagnosis)
+	diagnosis := s.getDiagnosis()
+	log.Update(s.Logger, diagnosis.Diagnosis)
 	return min(max(stallCheckFactor*diagnosis.cost, minStallCheckInterval), maxStallCheckInterval)
 }

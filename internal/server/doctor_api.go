@@ -9,21 +9,22 @@ import (
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
-	"lumen.example/lumen.git/internal/network/metrics"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/server/doctor"
 	"lumen.example/lumen.git/internal/server/forecast"
 )
 
-func (p *process) registerMonitoringHandlers(mux *http.ServeMux) {
-	mux.Handle("GET /v1/doctor", operatorHandler(p.handleDoctor))
-	mux.Handle("GET /v1/host", operatorHandler(p.handleGetHost))
-	metrics.RegisterHandlers(mux, p.collectMetrics, p.checkReadiness)
+// doctorService runs the checks of lumen doctor.
+type doctorService struct{ *process }
+
+func (s *doctorService) registerHandlers(mux *http.ServeMux) {
+	mux.Handle("GET /v1/doctor", operatorHandler(s.handleDoctor))
+	mux.Handle("GET /v1/host", operatorHandler(s.handleGetHost))
 }
 
-func (p *process) handleGetHost(*http.Request) (any, *client.Error) {
-	report := p.directory.ReportHost()
-	p.withReplica(func(_ clock.Instant, replica *Replica) {
+func (s *doctorService) handleGetHost(*http.Request) (any, *client.Error) {
+	report := s.directory.ReportHost()
+	s.withReplica(func(_ clock.Instant, replica *Replica) {
 		report.PlanRevision = replica.Coordinator().State().Plan().Revision.String()
 	})
 	return report, nil
@@ -36,8 +37,8 @@ type doctorInput struct {
 	confirmed, silent []region.MachineID
 }
 
-func (p *process) captureDoctorInput() *doctorInput {
-	state, _, isCurrent := p.copyLedger()
+func (s *doctorService) captureDoctorInput() *doctorInput {
+	state, _, isCurrent := s.copyLedger()
 	if !isCurrent {
 		return nil
 	}
@@ -58,25 +59,25 @@ func (p *process) captureDoctorInput() *doctorInput {
 	return input
 }
 
-func (p *process) handleDoctor(request *http.Request) (any, *client.Error) {
-	input := p.captureDoctorInput()
+func (s *doctorService) handleDoctor(request *http.Request) (any, *client.Error) {
+	input := s.captureDoctorInput()
 	if input == nil {
 		return nil, errNotLeader
 	}
 	predicted := make(chan *forecast.Prediction, 1)
 	go func() { predicted <- forecast.PredictColdStart(&input.plan) }()
 	powerChecks := make(chan []client.Check, 1)
-	go func() { powerChecks <- p.surveyPower(request.Context(), &input.plan, input.confirmed) }()
+	go func() { powerChecks <- s.surveyPower(request.Context(), &input.plan, input.confirmed) }()
 	// A call to a silent machine would only add its timeout.
-	reports := p.newAgentClient().SurveyRegion(request.Context(), &input.plan, input.confirmed)
+	reports := s.newAgentClient().SurveyRegion(request.Context(), &input.plan, input.confirmed)
 	for _, id := range input.silent {
 		reports = append(reports, client.HostReport{Name: input.plan.Machines[id].Name, Error: "the ledger does not hear its agent"})
 	}
-	current, _ := p.getMembership()
+	current, _ := s.getMembership()
 	prediction := <-predicted
 	return client.CheckList{Checks: slices.Concat([]client.Check{
-		doctor.CheckNodeDomains(&input.plan, current.Members, p.directory.Config.Nodes),
-		doctor.CheckWitnesses(p.node.GetStatus(), p.findWitnessDomains()),
+		doctor.CheckNodeDomains(&input.plan, current.Members, s.directory.Config.Nodes),
+		doctor.CheckWitnesses(s.node.GetStatus(), s.findWitnessDomains()),
 		doctor.CheckAdmissions(&input.plan),
 		doctor.CheckFeasibility(&input.plan),
 		doctor.CheckPlanRows(&input.plan),

@@ -37,23 +37,23 @@ func (p *process) readPower(ctx context.Context, revision plan.Revision, queried
 }
 
 // beginFenceQueries is called under the replica's lock. Nothing waits for a query (P6).
-func (p *process) beginFenceQueries(ctx context.Context) {
-	asker := p.replica.Coordinator() // a snapshot may replace it meanwhile
+func (d *replicaDriver) beginFenceQueries(ctx context.Context) {
+	asker := d.replica.Coordinator() // a snapshot may replace it meanwhile
 	for _, query := range asker.TakeFenceQueries() {
 		name := query.Target.Format(asker.State().Plan())
 		go func() {
-			isOff, err := p.readPower(ctx, query.Revision, query.Target)
+			isOff, err := d.readPower(ctx, query.Revision, query.Target)
 			if err != nil {
-				p.Logger.Warn("the power state of a lost machine or domain is unknown", "target", name, "error", err)
+				d.Logger.Warn("the power state of a lost machine or domain is unknown", "target", name, "error", err)
 			}
-			p.withReplica(func(now clock.Instant, _ *Replica) { asker.ReceiveFenceAnswer(now, query, isOff) })
-			p.needsFlush.Raise()
+			d.withReplica(func(now clock.Instant, _ *Replica) { asker.ReceiveFenceAnswer(now, query, isOff) })
+			d.needsFlush.Raise()
 		}()
 	}
 }
 
 // surveyPower asks the fence agent about what is certainly on. In a large region each call covers another random part.
-func (p *process) surveyPower(ctx context.Context, compiled *plan.Plan, confirmed []region.MachineID) []client.Check {
+func (s *doctorService) surveyPower(ctx context.Context, compiled *plan.Plan, confirmed []region.MachineID) []client.Check {
 	var domains, machines []target.Target
 	isListed := make([]bool, len(compiled.Domains))
 	for _, id := range confirmed {
@@ -80,7 +80,7 @@ func (p *process) surveyPower(ctx context.Context, compiled *plan.Plan, confirme
 		reading, queried := &readings[count], targets[count]
 		group.Go(func() error {
 			reading.Name = queried.Format(compiled)
-			reading.IsOff, reading.Err = p.readPower(ctx, compiled.Revision, queried)
+			reading.IsOff, reading.Err = s.readPower(ctx, compiled.Revision, queried)
 			return nil
 		})
 	}

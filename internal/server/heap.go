@@ -18,10 +18,8 @@ func limitHeapGrowth() {
 }
 
 // releaseFormerPlan follows an activation, whose garbage an idle node would hold for minutes.
-func (p *process) releaseFormerPlan() {
-	p.diagnoses.mutex.Lock()
-	p.diagnoses.latest = datedDiagnosis{}
-	p.diagnoses.mutex.Unlock()
+func releaseFormerPlan(diagnoses *diagnosisCache) {
+	diagnoses.clear()
 	debug.FreeOSMemory()
 	const writingTime = 2 * time.Second // of the snapshot and the recording's checkpoint
 	time.AfterFunc(writingTime, debug.FreeOSMemory)

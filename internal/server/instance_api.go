@@ -15,20 +15,19 @@ import (
 	"lumen.example/lumen.git/internal/plan/target"
 )
 
-func (p *process) registerInstanceHandlers(mux *http.ServeMux) {
+// instanceProxy forwards a request about one instance to the agent of its machine.
+type instanceProxy struct{ *process }
+
+func (p *instanceProxy) registerHandlers(mux *http.ServeMux) {
 	mux.Handle("GET /v1/instances/{service}/{index}", operatorHandler(p.handleGetInstance))
 	mux.Handle("GET /v1/instances/{service}/{index}/logs", operatorHandler(p.handleReadLog))
 }
 
-func (p *process) newAgentClient() agentclient.Client {
-	return agentclient.Client{Port: p.directory.Config.AnnouncementPort, Credentials: p.directory.Credentials, Network: p.Network}
-}
-
-func (p *process) handleGetInstance(request *http.Request) (any, *client.Error) {
+func (p *instanceProxy) handleGetInstance(request *http.Request) (any, *client.Error) {
 	return p.proxyInstanceRequest(request, "", &client.InstanceDetail{})
 }
 
-func (p *process) handleReadLog(request *http.Request) (any, *client.Error) {
+func (p *instanceProxy) handleReadLog(request *http.Request) (any, *client.Error) {
 	query, failure := httpapi.ParseLogQuery(request)
 	if failure != nil {
 		return nil, failure
@@ -36,7 +35,7 @@ func (p *process) handleReadLog(request *http.Request) (any, *client.Error) {
 	return p.proxyInstanceRequest(request, "/logs?"+query.Encode(), &client.LogChunk{})
 }
 
-func (p *process) proxyInstanceRequest(request *http.Request, suffix string, reply any) (any, *client.Error) {
+func (p *instanceProxy) proxyInstanceRequest(request *http.Request, suffix string, reply any) (any, *client.Error) {
 	var compiled *plan.Plan
 	var instance target.Target
 	var machine region.MachineID
@@ -56,7 +55,7 @@ func (p *process) proxyInstanceRequest(request *http.Request, suffix string, rep
 	return reply, nil
 }
 
-func (p *process) callInstance(ctx context.Context, compiled *plan.Plan, machine region.MachineID, instance region.InstanceID, suffix string, reply any) error {
+func (p *instanceProxy) callInstance(ctx context.Context, compiled *plan.Plan, machine region.MachineID, instance region.InstanceID, suffix string, reply any) error {
 	err := p.newAgentClient().Call(ctx, agentclient.Locate(compiled, machine), http.MethodGet, fmt.Sprintf("/v1/instances/%d%s", instance, suffix), nil, reply)
 	if _, isRefusal := errors.AsType[*client.Error](err); isRefusal {
 		return fmt.Errorf("machine %s: %w", compiled.Machines[machine].Name, err)

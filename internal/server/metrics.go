@@ -23,23 +23,23 @@ func (c *appliedCounts) addEntry(batch *ledger.Batch, changes *ledger.Changes) {
 }
 
 // checkReadiness returns nil while this node has a log and a leader.
-func (p *process) checkReadiness() error {
-	if reason := p.node.GetStatus().WaitReason; reason != "" {
+func (s *statusService) checkReadiness() error {
+	if reason := s.node.GetStatus().WaitReason; reason != "" {
 		return errors.New(reason)
 	}
 	return nil
 }
 
-func (p *process) collectMetrics(scrape *metrics.Scrape) {
-	status := p.getStatus()
+func (s *statusService) collectMetrics(scrape *metrics.Scrape) {
+	status := s.getStatus()
 	self := status.Nodes[0]
-	scrape.AddCondition("lumen_ledger_ready", "Whether this node has a log and a leader.", p.checkReadiness() == nil)
+	scrape.AddCondition("lumen_ledger_ready", "Whether this node has a log and a leader.", s.checkReadiness() == nil)
 	scrape.AddCondition("lumen_ledger_leader", "Whether this node leads.", self.Role == client.RoleLeader)
 	scrape.AddGauge("lumen_ledger_term", "The Raft term.", float64(self.Term))
 	scrape.AddGauge("lumen_ledger_commit_index", "The highest committed ledger index.", float64(self.CommitIndex))
 
 	var counts appliedCounts
-	p.withReplica(func(_ clock.Instant, replica *Replica) { counts = replica.counts })
+	s.withReplica(func(_ clock.Instant, replica *Replica) { counts = replica.counts })
 	scrape.AddCounter("lumen_ledger_grants_total", "Grants applied.", counts.grants)
 	scrape.AddCounter("lumen_ledger_rejected_grants_total", "Proposed grants that failed the ledger's checks.", counts.rejectedGrants)
 	scrape.AddCounter("lumen_ledger_reported_states_total", "Instance states in applied reports.", counts.reportedStates)

@@ -25,15 +25,16 @@ import (
 // maxPlanRequestBytes holds the largest bundle in base64.
 const maxPlanRequestBytes = plan.MaxBundleBytes/3*4 + httpapi.MaxRequestBytes
 
-func (p *process) registerPlanHandlers(mux *http.ServeMux) {
+func (p *planChanger) registerHandlers(mux *http.ServeMux) {
 	mux.Handle("GET /v1/plans", operatorHandler(p.handleListPlans))
 	mux.Handle("POST /v1/plans", operatorHandler(p.handleChangePlan).WithBodyLimit(maxPlanRequestBytes))
 }
 
-// planChanges admits one change at a time.
-type planChanges struct {
-	mutex  sync.Mutex
-	latest *planChangeCall
+// planChanger serves lumen apply and lumen plans, and admits one change at a time.
+type planChanger struct {
+	*process
+	latestMutex sync.Mutex
+	latest      *planChangeCall
 	// preparationMutex bounds the memory and CPU time that dry runs take from the leader.
 	preparationMutex sync.Mutex
 }
@@ -46,24 +47,14 @@ type planChangeCall struct {
 	failure   *client.Error
 }
 
-func (p *process) handleListPlans(*http.Request) (any, *client.Error) {
+func (p *planChanger) handleListPlans(*http.Request) (any, *client.Error) {
 	state, _, isCurrent := p.copyLedger()
 	history := planchange.DescribeHistory(state)
 	history.IsCurrent = isCurrent
 	return history, nil
 }
 
-// copyLedger returns a state that the caller may read without the lock, and its plans.
-func (p *process) copyLedger() (copied *ledger.State, plans *planState, isCurrent bool) {
-	buffer := make([]ledger.Instance, len(p.getPlan().Instances))
-	clear(buffer) // takes the page faults
-	p.withReplica(func(now clock.Instant, replica *Replica) {
-		copied, plans, isCurrent = replica.Coordinator().State().Clone(buffer), p.plans.Load(), replica.hasRecentProof(now)
-	})
-	return copied, plans, isCurrent
-}
-
-func (p *process) handleChangePlan(request *http.Request) (any, *client.Error) {
+func (p *planChanger) handleChangePlan(request *http.Request) (any, *client.Error) {
 	var body client.PlanChange
 	decoder := json.NewDecoder(request.Body)
 	decoder.DisallowUnknownFields() // a misspelled dry_run must not take effect
@@ -91,25 +82,24 @@ func (p *process) handleChangePlan(request *http.Request) (any, *client.Error) {
 }
 
 // startPlanChange returns the change in progress, and starts one if there is none.
-func (p *process) startPlanChange(request *client.PlanChange, attribution ledger.Attribution) *planChangeCall {
-	changes := &p.planChanges
-	changes.mutex.Lock()
-	defer changes.mutex.Unlock()
-	if changes.latest == nil {
+func (p *planChanger) startPlanChange(request *client.PlanChange, attribution ledger.Attribution) *planChangeCall {
+	p.latestMutex.Lock()
+	defer p.latestMutex.Unlock()
+	if p.latest == nil {
 		call := &planChangeCall{requestID: attribution.RequestID, done: make(chan struct{})}
-		changes.latest = call
+		p.latest = call
 		go func() {
 			call.result, call.failure = p.changePlan(request, attribution)
-			changes.mutex.Lock()
-			defer changes.mutex.Unlock()
-			changes.latest = nil
+			p.latestMutex.Lock()
+			defer p.latestMutex.Unlock()
+			p.latest = nil
 			close(call.done)
 		}()
 	}
-	return changes.latest
+	return p.latest
 }
 
-func (p *process) changePlan(request *client.PlanChange, attribution ledger.Attribution) (*client.PlanChangeResult, *client.Error) {
+func (p *planChanger) changePlan(request *client.PlanChange, attribution ledger.Attribution) (*client.PlanChangeResult, *client.Error) {
 	change, err := p.preparePlanChange(request, attribution.RequestID)
 	if err == nil && change.Next != nil && !request.DryRun {
 		change.Activation.Event.Attribution = attribution
@@ -127,9 +117,9 @@ func (p *process) changePlan(request *client.PlanChange, attribution ledger.Attr
 	}
 }
 
-func (p *process) preparePlanChange(request *client.PlanChange, requestID ledger.RequestID) (*planchange.Change, error) {
-	p.planChanges.preparationMutex.Lock()
-	defer p.planChanges.preparationMutex.Unlock()
+func (p *planChanger) preparePlanChange(request *client.PlanChange, requestID ledger.RequestID) (*planchange.Change, error) {
+	p.preparationMutex.Lock()
+	defer p.preparationMutex.Unlock()
 	state, plans, isCurrent := p.copyLedger()
 	if !isCurrent {
 		return nil, coordinator.ErrNotLeading
@@ -152,7 +142,7 @@ func (p *process) preparePlanChange(request *client.PlanChange, requestID ledger
 	return change, err
 }
 
-func (p *process) commitPlanChange(change *planchange.Change) error {
+func (p *planChanger) commitPlanChange(change *planchange.Change) error {
 	bundle, err := change.EncodeBundle()
 	if err != nil {
 		return err
@@ -188,7 +178,7 @@ func (p *process) commitPlanChange(change *planchange.Change) error {
 	}
 }
 
-func (p *process) activatePlan(revision plan.Revision) {
+func (p *planChanger) activatePlan(revision plan.Revision) {
 	p.Logger.Info("plan distributed", "plan_version", revision.Version())
 	copied, _, _ := p.copyLedger()
 	successor := coordinator.PrepareSuccessor(clock.Now(), copied, p.Coordinator)

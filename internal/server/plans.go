@@ -11,7 +11,6 @@ import (
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/cluster/datadir"
-	"lumen.example/lumen.git/internal/consensus"
 	"lumen.example/lumen.git/internal/feed/link"
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/lumenpb"
@@ -32,10 +31,14 @@ type storedFiles struct {
 	load   func() (*datadir.PlanFiles, error)
 }
 
-// getPlan returns the plan as of the node's last applied entry.
-func (p *process) getPlan() *plan.Plan { return p.plans.Load().plan }
+// planPublisher makes the ledger's plans available without the replica's lock: to this node, to agents, and on disk.
+type planPublisher struct {
+	*process
+	hasPlanChanged link.Signal
+	diagnoses      *diagnosisCache // would keep a former plan in memory
+}
 
-func (p *process) wrapStoredPlan(stored *ledger.StoredPlan, previous *planState) storedFiles {
+func (p *planPublisher) wrapStoredPlan(stored *ledger.StoredPlan, previous *planState) storedFiles {
 	switch stored {
 	case nil:
 		return storedFiles{load: func() (*datadir.PlanFiles, error) { return p.initial.loadFiles(), nil }}
@@ -55,17 +58,7 @@ func (p *process) wrapStoredPlan(stored *ledger.StoredPlan, previous *planState)
 	return storedFiles{stored, load}
 }
 
-// handleEvent is called under the replica's lock.
-func (p *process) handleEvent(now clock.Instant, event consensus.Event) error {
-	previous, err := p.getPlan().Revision, p.replica.HandleEvent(now, event)
-	state := p.replica.Coordinator().State()
-	if p.followPlans(state); state.Plan().Revision != previous {
-		p.Logger.Info("plan activated", "plan_version", state.Plan().Revision.Version(), "duration_ms", clock.Now().Sub(now).Milliseconds(), "ledger_index", state.Index())
-	}
-	return err
-}
-
-func (p *process) followPlans(state *ledger.State) {
+func (p *planPublisher) followPlans(state *ledger.State) {
 	previous := p.plans.Load()
 	if previous != nil && previous.active.stored == state.AppliedPlan() && previous.staged.stored == state.StagedPlan() {
 		return
@@ -83,7 +76,7 @@ func (p *process) followPlans(state *ledger.State) {
 }
 
 // publishPlans revokes the removed machines of each active plan, and stores a copy of it for lumen recover.
-func (p *process) publishPlans(ctx context.Context) error {
+func (p *planPublisher) publishPlans(ctx context.Context) error {
 	// A node that replays its log, or has lost it, must not replace a newer copy.
 	written, _ := p.directory.ReadAppliedPlan()
 	for newest := written.Revision; ; {
@@ -101,13 +94,13 @@ func (p *process) publishPlans(ctx context.Context) error {
 			if err := p.directory.WriteActivePlan(bundle); err != nil {
 				p.Logger.Warn("the copy of the plan for lumen recover was not stored", "plan_version", newest.Version(), "error", err)
 			}
-			go p.releaseFormerPlan()
+			go releaseFormerPlan(p.diagnoses)
 		}
 	}
 }
 
 // serveFile is the node's link.FileSource. Any node may answer: a revision names one plan.
-func (p *process) serveFile(ctx context.Context, request *lumenpb.FetchRequest) ([]byte, error) {
+func (p *planPublisher) serveFile(ctx context.Context, request *lumenpb.FetchRequest) ([]byte, error) {
 	current, revision := p.plans.Load(), plan.DecodeRevision(request.Revision)
 	machine, err := link.GetCallingMachine(ctx, len(current.plan.Machines))
 	if err != nil {
@@ -139,7 +132,7 @@ func (p *process) serveFile(ctx context.Context, request *lumenpb.FetchRequest) 
 }
 
 // reserveLocalPorts keeps this node's connections off the ports of the machines that share its host.
-func (p *process) reserveLocalPorts(compiled *plan.Plan) {
+func (p *planPublisher) reserveLocalPorts(compiled *plan.Plan) {
 	isLocal := map[netip.Addr]bool{p.self.AgentEndpoint.Addr(): true}
 	addresses, _ := net.InterfaceAddrs() // Without them, the node's own address still counts.
 	for _, address := range addresses {

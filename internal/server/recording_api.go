@@ -15,18 +15,17 @@ import (
 	"lumen.example/lumen.git/internal/server/timeline"
 )
 
-func (p *process) registerRecordingHandlers(mux *http.ServeMux) {
+// recordingService serves the dashboard, its timeline and the recording's segments.
+type recordingService struct{ *process }
+
+func (s *recordingService) registerHandlers(mux *http.ServeMux) {
 	mux.HandleFunc("GET /{$}", dashboard.ServePage)
-	mux.Handle("GET /v1/timeline", httpapi.Handler(p.handleGetTimeline))
-	mux.Handle("GET /v1/recording", httpapi.Handler(p.handleListSegments))
-	mux.HandleFunc("GET /v1/recording/{name}", p.serveSegment)
+	mux.Handle("GET /v1/timeline", httpapi.Handler(s.handleGetTimeline))
+	mux.Handle("GET /v1/recording", httpapi.Handler(s.handleListSegments))
+	mux.HandleFunc("GET /v1/recording/{name}", s.serveSegment)
 }
 
-func (p *process) getRecordingDirectory() string {
-	return filepath.Join(p.Directory, recording.DirectoryName)
-}
-
-func (p *process) handleGetTimeline(request *http.Request) (any, *client.Error) {
+func (s *recordingService) handleGetTimeline(request *http.Request) (any, *client.Error) {
 	query := request.URL.Query()
 	sampleCount, err := strconv.Atoi(cmp.Or(query.Get("samples"), strconv.Itoa(timeline.MaxSamples)))
 	if err != nil || sampleCount < 1 {
@@ -38,24 +37,24 @@ func (p *process) handleGetTimeline(request *http.Request) (any, *client.Error) 
 	}
 	var series *timeline.Series
 	var compiled *plan.Plan
-	p.withReplica(func(now clock.Instant, replica *Replica) {
+	s.withReplica(func(now clock.Instant, replica *Replica) {
 		state := replica.Coordinator().State()
-		series, compiled = p.recording.CopyTimeline(state, replica.GetLedgerTime(now)), state.Plan()
+		series, compiled = s.recording.CopyTimeline(state, replica.GetLedgerTime(now)), state.Plan()
 	})
 	selection := timeline.Selection{SampleCount: sampleCount, Domain: query.Get("domain"), OmitsPower: !hasPower}
-	return series.Export(compiled, p.Coordinator.Scheduler.Speed, selection), nil
+	return series.Export(compiled, s.Coordinator.Scheduler.Speed, selection), nil
 }
 
-func (p *process) handleListSegments(request *http.Request) (any, *client.Error) {
+func (s *recordingService) handleListSegments(request *http.Request) (any, *client.Error) {
 	var index client.RecordingIndex
-	p.withReplica(func(now clock.Instant, replica *Replica) {
+	s.withReplica(func(now clock.Instant, replica *Replica) {
 		state := replica.Coordinator().State()
 		index.Recovery, index.LedgerIndex = uint64(state.RecoveryStart().Index), uint64(state.Index())
-		index.ElapsedSeconds = (replica.GetLedgerTime(now) - state.RecoveryStart().Time).Seconds() * float64(p.Coordinator.Scheduler.Speed)
+		index.ElapsedSeconds = (replica.GetLedgerTime(now) - state.RecoveryStart().Time).Seconds() * float64(s.Coordinator.Scheduler.Speed)
 	})
-	err := p.recording.Flush(request.Context())
+	err := s.recording.Flush(request.Context())
 	if err == nil {
-		index.Segments, err = recording.ListSegments(p.getRecordingDirectory())
+		index.Segments, err = recording.ListSegments(s.getRecordingDirectory())
 	}
 	if err != nil {
 		return nil, httpapi.NewError(http.StatusInternalServerError, "list the recording: %v", err)
@@ -63,10 +62,10 @@ func (p *process) handleListSegments(request *http.Request) (any, *client.Error)
 	return index, nil
 }
 
-func (p *process) serveSegment(writer http.ResponseWriter, request *http.Request) {
+func (s *recordingService) serveSegment(writer http.ResponseWriter, request *http.Request) {
 	if segment, isValid := recording.ParseSegmentName(request.PathValue("name")); isValid {
 		writer.Header().Set("Content-Type", "application/octet-stream")
-		http.ServeFile(writer, request, filepath.Join(p.getRecordingDirectory(), segment.Name))
+		http.ServeFile(writer, request, filepath.Join(s.getRecordingDirectory(), segment.Name))
 	} else {
 		http.NotFound(writer, request)
 	}

@@ -5,13 +5,9 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"sync"
-	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/hugepage"
 	"lumen.example/lumen.git/internal/cluster/datadir"
@@ -45,30 +41,6 @@ type Config struct {
 	ReadPower fenceagent.Reader
 }
 
-// process is the state of Run.
-type process struct {
-	Config
-	directory *datadir.Directory
-	self      client.Member
-	announcer *membership.Announcer
-	node      *consensus.Node
-	recording *recording.Recorder
-
-	trust          *membership.TrustStore
-	trustAnnouncer membership.TrustAnnouncer
-
-	initial        initialPlan
-	plans          atomic.Pointer[planState]
-	hasPlanChanged link.Signal
-	planChanges    planChanges
-
-	mutex      sync.Mutex
-	replica    *Replica
-	streams    *link.Server
-	diagnoses  diagnosisCache
-	needsFlush link.Signal
-}
-
 // Run runs a ledger node until ctx ends, and then returns nil.
 func Run(ctx context.Context, config Config) error {
 	limitHeapGrowth()
@@ -78,10 +50,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	p.Logger.Info("ledger node started", "node", p.self.Name, "instance_count", len(p.getPlan().Instances))
 	group, groupCtx := errgroup.WithContext(ctx)
-	for _, run := range []func(context.Context) error{
-		p.node.Run, p.recording.Run, p.driveReplica, hugepage.AdviseHeap, p.serveAgents, p.serveOperators, p.announceMembership, p.publishPlans, p.logStalls, p.saveTime,
-		p.followTrust, p.announceTrust, p.maintainWitnesses,
-	} {
+	for _, run := range p.buildJobs() {
 		group.Go(func() error { return run(groupCtx) })
 	}
 	if err := group.Wait(); ctx.Err() == nil {
@@ -91,7 +60,7 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func openProcess(config Config) (p *process, err error) {
-	p = &process{Config: config, needsFlush: link.NewSignal(), hasPlanChanged: link.NewSignal()}
+	p = &process{Config: config, needsFlush: link.NewSignal()}
 	if p.directory, err = datadir.Open(config.Directory); err != nil {
 		return nil, err
 	}
@@ -107,16 +76,13 @@ func openProcess(config Config) (p *process, err error) {
 	if !isListed {
 		return nil, fmt.Errorf("open %s: %s is not listed; copy %s from a machine", config.Directory, p.directory.Config.Identity, datadir.MembersFile)
 	}
-	p.self, p.trust = self, membership.OpenTrustStore(p.directory, config.Logger)
+	p.self = self
 	initialFiles, err := p.directory.ReadInitialFiles()
 	if err != nil {
 		return nil, err
 	}
 	p.initial = newInitialPlan(*initialFiles)
 
-	p.announcer = &membership.Announcer{Caller: membership.Caller{
-		Port: p.directory.Config.AnnouncementPort, Credentials: p.directory.Credentials, Network: config.Network,
-	}}
 	config.Consensus.Logger = config.Logger
 	config.Consensus.SnapshotLogBytes = cmp.Or(config.Consensus.SnapshotLogBytes,
 		max(consensus.DefaultSnapshotLogBytes, snapshotLogBytesPerInstance*len(initialFiles.Plan.Instances)))
@@ -134,44 +100,25 @@ func openProcess(config Config) (p *process, err error) {
 		Node: id, Plan: initialFiles.Plan, Log: p.node, Coordinator: config.Coordinator, Recorder: config.Recorder, Recording: p.recording, Logger: config.Logger,
 		RecordsReports: config.RecordsReports, ReloadPlan: p.initial.loadPlan,
 	})
-	p.replica.restoredTime = p.restoreTime()
-	p.streams = &link.Server{Receiver: p.replica, NeedsFlush: p.needsFlush}
-	p.followPlans(p.replica.Coordinator().State())
 	return p, nil
 }
 
-// withReplica calls use under the lock, with a time that is read after all earlier inputs.
-func (p *process) withReplica(use func(now clock.Instant, replica *Replica)) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	use(clock.Now(), p.replica)
-}
-
-// driveReplica takes all waiting inputs before each flush, so that a slow turn leaves no backlog.
-func (p *process) driveReplica(ctx context.Context) (err error) {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	handleEvent := func(event consensus.Event) {
-		p.withReplica(func(now clock.Instant, _ *Replica) { err = p.handleEvent(now, event) })
+// buildJobs connects the node's jobs, and returns the functions that run them until their context ends.
+func (p *process) buildJobs() []func(context.Context) error {
+	status, witnesses, times := &statusService{process: p}, &witnessMaintainer{p}, &timeStore{p}
+	trust := &trustService{process: p, trust: membership.OpenTrustStore(p.directory, p.Logger)}
+	members := &memberService{process: p, announcer: &membership.Announcer{Caller: membership.Caller{
+		Port: p.directory.Config.AnnouncementPort, Credentials: p.directory.Credentials, Network: p.Network,
+	}}}
+	publisher := &planPublisher{process: p, hasPlanChanged: link.NewSignal(), diagnoses: &status.diagnoses}
+	driver := &replicaDriver{process: p, publisher: publisher, streams: &link.Server{Receiver: p.replica, NeedsFlush: p.needsFlush}}
+	p.replica.restoredTime = times.restoreTime()
+	publisher.followPlans(p.replica.Coordinator().State())
+	serveOperators := func(ctx context.Context) error {
+		return p.serveOperators(ctx, status, members, trust, &planChanger{process: p}, &controlService{p}, &recordingService{p}, &instanceProxy{p}, &doctorService{p})
 	}
-	for events := p.node.Events(); err == nil; {
-		select {
-		case event := <-events:
-			handleEvent(event)
-		case <-p.needsFlush:
-		case <-timer.C:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		for count := len(events); count > 0 && err == nil; count-- {
-			handleEvent(<-events)
-		}
-		p.mutex.Lock()
-		p.streams.HandleRequests()
-		now := clock.Now()
-		timer.Reset(p.replica.Flush(now).Sub(now))
-		p.beginFenceQueries(ctx)
-		p.mutex.Unlock()
+	return []func(context.Context) error{
+		p.node.Run, p.recording.Run, driver.driveReplica, hugepage.AdviseHeap, driver.serveAgents, serveOperators, members.announceMembership,
+		publisher.publishPlans, status.logStalls, times.saveTime, trust.followTrust, trust.announceTrust, witnesses.maintainWitnesses,
 	}
-	return err
 }

@@ -47,14 +47,17 @@ func (t restoredTime) limitOrigin(origin clock.Instant, state *ledger.State) clo
 	return min(origin, t.origin)
 }
 
-func (p *process) getSavedTimePath() string {
-	return filepath.Join(p.getRecordingDirectory(), savedTimeFile)
+// timeStore keeps the ledger time across a restart of this node.
+type timeStore struct{ *process }
+
+func (s *timeStore) getSavedTimePath() string {
+	return filepath.Join(s.getRecordingDirectory(), savedTimeFile)
 }
 
 // restoreTime ignores a file that is missing, damaged or of another version. Within one boot, the time of the downtime counts too.
-func (p *process) restoreTime() restoredTime {
+func (s *timeStore) restoreTime() restoredTime {
 	var saved savedTime
-	content, _ := os.ReadFile(p.getSavedTimePath())
+	content, _ := os.ReadFile(s.getSavedTimePath())
 	if json.Unmarshal(content, &saved) != nil || diskformat.CheckVersion(saved.Version, savedTimeVersion) != nil {
 		return restoredTime{}
 	}
@@ -65,12 +68,12 @@ func (p *process) restoreTime() restoredTime {
 }
 
 // saveTime does not sync, and the ledger never waits for it.
-func (p *process) saveTime(ctx context.Context) error {
+func (s *timeStore) saveTime(ctx context.Context) error {
 	bootID, _ := clock.ReadBootID() // without one, restoreTime assumes a reboot
 	var previous savedTime
 	for clock.Sleep(ctx, saveTimeInterval) {
 		saved, isDue := savedTime{Version: savedTimeVersion, BootID: bootID}, false
-		p.withReplica(func(now clock.Instant, replica *Replica) {
+		s.withReplica(func(now clock.Instant, replica *Replica) {
 			recovery := replica.Coordinator().State().RecoveryStart()
 			saved.Instant, saved.LedgerTime, saved.RecoveryIndex = now, replica.GetLedgerTime(now), recovery.Index
 			isReplaying := recovery.Index < replica.restoredTime.recoveryIndex
@@ -80,8 +83,8 @@ func (p *process) saveTime(ctx context.Context) error {
 			continue
 		}
 		previous = saved
-		if err := saved.write(p.getSavedTimePath()); err != nil {
-			p.Logger.Debug("ledger time not saved", "error", err) // the recorder warns of this directory
+		if err := saved.write(s.getSavedTimePath()); err != nil {
+			s.Logger.Debug("ledger time not saved", "error", err) // the recorder warns of this directory
 		}
 	}
 	return ctx.Err()

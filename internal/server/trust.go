@@ -28,28 +28,35 @@ func repeatStep(ctx context.Context, step func() (time.Duration, error)) error {
 	}
 }
 
-func (p *process) getTrust() (trust pki.Trust) {
-	p.withReplica(func(_ clock.Instant, replica *Replica) { trust = replica.Coordinator().State().Trust() })
+// trustService changes the trusted CAs and the revocations, stores them, and announces them to the agents.
+type trustService struct {
+	*process
+	trust          *membership.TrustStore
+	trustAnnouncer membership.TrustAnnouncer
+}
+
+func (s *trustService) getTrust() (trust pki.Trust) {
+	s.withReplica(func(_ clock.Instant, replica *Replica) { trust = replica.Coordinator().State().Trust() })
 	return trust
 }
 
 // followTrust applies the ledger's trust to this node, off the replica's lock because it syncs files.
-func (p *process) followTrust(ctx context.Context) error {
+func (s *trustService) followTrust(ctx context.Context) error {
 	var failedIndex region.LedgerIndex
 	return repeatStep(ctx, func() (time.Duration, error) {
-		trust := p.getTrust()
-		if err := p.trust.Adopt(trust); err != nil && failedIndex != trust.Index {
+		trust := s.getTrust()
+		if err := s.trust.Adopt(trust); err != nil && failedIndex != trust.Index {
 			failedIndex = trust.Index
-			p.Logger.Error("trust not stored; retrying", "ledger_index", trust.Index, "error", err)
+			s.Logger.Error("trust not stored; retrying", "ledger_index", trust.Index, "error", err)
 		}
 		return trustPollInterval, nil
 	})
 }
 
 // announceTrust tells the agents while this node leads.
-func (p *process) announceTrust(ctx context.Context) error {
+func (s *trustService) announceTrust(ctx context.Context) error {
 	return repeatStep(ctx, func() (time.Duration, error) {
-		acknowledgedCount, err := p.trustAnnouncer.Announce(ctx, p.newAgentClient(), p.getTrustAudience())
+		acknowledgedCount, err := s.trustAnnouncer.Announce(ctx, s.newAgentClient(), s.getTrustAudience())
 		if acknowledgedCount > 0 {
 			return trustPollInterval, err
 		}
@@ -58,8 +65,8 @@ func (p *process) announceTrust(ctx context.Context) error {
 }
 
 // getTrustAudience lists no agent unless this node leads and the trust has ever changed.
-func (p *process) getTrustAudience() (audience membership.TrustAudience) {
-	p.withReplica(func(_ clock.Instant, replica *Replica) {
+func (s *trustService) getTrustAudience() (audience membership.TrustAudience) {
+	s.withReplica(func(_ clock.Instant, replica *Replica) {
 		state := replica.Coordinator().State()
 		audience = membership.TrustAudience{Trust: state.Trust(), Plan: state.Plan()}
 		if !replica.Coordinator().IsLeading() || audience.Trust.Index == 0 {

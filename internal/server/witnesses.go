@@ -16,50 +16,41 @@ import (
 
 const witnessCheckInterval = 2 * time.Second
 
-// getCluster returns the description of lumen init, with the present witness candidates.
-func (p *process) getCluster() *datadir.Cluster {
-	cluster := p.directory.Config.Cluster
-	cluster.Witnesses = p.node.GetStatus().Configuration.WitnessCandidates
-	return &cluster
-}
-
-func (p *process) findWitnessDomains() consensus.WitnessDomains {
-	membership, _ := p.getMembership()
-	return p.getCluster().FindWitnessDomains(p.getPlan(), membership.Members)
-}
+// witnessMaintainer keeps the witness candidates in step with the plan.
+type witnessMaintainer struct{ *process }
 
 // maintainWitnesses replaces, while this node leads, the candidates whose machines have left the plan.
 // Otherwise years of hardware changes would leave a ledger that needs all its nodes.
-func (p *process) maintainWitnesses(ctx context.Context) error {
+func (m *witnessMaintainer) maintainWitnesses(ctx context.Context) error {
 	for {
-		p.node.SetWitnessDomains(p.findWitnessDomains()) // on followers too, so that a new leader keeps the choice
+		m.node.SetWitnessDomains(m.findWitnessDomains()) // on followers too, so that a new leader keeps the choice
 		if !clock.Sleep(ctx, witnessCheckInterval) {
 			return ctx.Err()
 		}
-		if _, isProven := p.getNodeStatus(); !isProven {
+		if _, isProven := m.getNodeStatus(); !isProven {
 			continue
 		}
-		candidates, err := p.getCluster().RenewWitnesses(p.getPlan())
+		candidates, err := m.getCluster().RenewWitnesses(m.getPlan())
 		if err == nil {
-			p.node.SetWitnessCount(datadir.CountActiveWitnesses(candidates))
-			err = p.node.SetWitnessCandidates(ctx, candidates)
+			m.node.SetWitnessCount(datadir.CountActiveWitnesses(candidates))
+			err = m.node.SetWitnessCandidates(ctx, candidates)
 		}
 		if err == nil {
-			p.appointWitnesses(ctx, candidates)
+			m.appointWitnesses(ctx, candidates)
 		} else if ctx.Err() == nil {
-			p.Logger.Warn("witness candidates not updated", "error", err)
+			m.Logger.Warn("witness candidates not updated", "error", err)
 		}
 	}
 }
 
 // appointWitnesses tells the candidates that cluster.json does not name to listen. It does so in every round,
 // because a machine may get a new directory at any time. One that does not answer is never put in force.
-func (p *process) appointWitnesses(ctx context.Context, candidates []consensus.Witness) {
+func (m *witnessMaintainer) appointWitnesses(ctx context.Context, candidates []consensus.Witness) {
 	var calls sync.WaitGroup
 	for _, candidate := range candidates {
-		if initial, _ := p.directory.Config.FindWitness(candidate.Machine); initial.Endpoint != candidate.Endpoint {
+		if initial, _ := m.directory.Config.FindWitness(candidate.Machine); initial.Endpoint != candidate.Endpoint {
 			calls.Go(func() {
-				_ = p.newAgentClient().Call(ctx, agentclient.Locate(p.getPlan(), candidate.Machine),
+				_ = m.newAgentClient().Call(ctx, agentclient.Locate(m.getPlan(), candidate.Machine),
 					http.MethodPut, "/v1/witness", fmt.Appendf(nil, `{"endpoint": %q}`, candidate.Endpoint), &struct{}{})
 			})
 		}
