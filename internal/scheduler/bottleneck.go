@@ -69,7 +69,7 @@ func (b *bottleneck) includes(placement plan.Instance) bool {
 }
 
 // getBottleneckCapacity returns the start limit, or the headroom above the steady draw.
-func (s *Scheduler) getBottleneckCapacity() float64 {
+func (s *trackedState) getBottleneckCapacity() float64 {
 	capacity := s.bottleneck.startLimit
 	for _, domain := range s.bottleneck.domains {
 		capacity += float64(max(0, s.shares.getHeadroom(domain)))
@@ -77,7 +77,7 @@ func (s *Scheduler) getBottleneckCapacity() float64 {
 	return capacity
 }
 
-func (s *Scheduler) updateBottleneck() {
+func (s *trackedState) updateBottleneck() {
 	s.bottleneck = findBottleneck(s.state)
 	for service := range s.services {
 		s.services[service].pooledIdleCount = 0
@@ -153,7 +153,8 @@ func findMachineBottleneck(compiled *plan.Plan) bottleneck {
 	found.drainSeconds = slices.Sorted(slices.Values(drainSeconds))[int(machineQuantile*float64(len(drainSeconds)))]
 	isPooled := make([]bool, len(compiled.Machines))
 	for id, seconds := range drainSeconds {
-		if isPooled[id] = seconds >= found.drainSeconds; isPooled[id] {
+		isPooled[id] = seconds >= found.drainSeconds
+		if isPooled[id] {
 			found.startLimit += float64(compiled.Machines[id].MaxStarts)
 		}
 	}

@@ -31,7 +31,8 @@ func (s *Scheduler) addCallers(now clock.Instant) {
 		return
 	}
 	machines := s.listMachinesByCalledService()
-	if s.callerRounds = (callerRounds{now, clock.Never}); len(machines) == 0 {
+	s.callerRounds = callerRounds{now, clock.Never}
+	if len(machines) == 0 {
 		return
 	}
 	s.callerRounds.nextTime = now.Add(callerRetryInterval)
@@ -55,7 +56,7 @@ func (s *Scheduler) addCallers(now clock.Instant) {
 }
 
 // listMachinesByCalledService returns the machines with unplanned callers, for each service that may gain an instance.
-func (s *Scheduler) listMachinesByCalledService() map[region.ServiceID][]region.MachineID {
+func (s *trackedState) listMachinesByCalledService() map[region.ServiceID][]region.MachineID {
 	machines := map[region.ServiceID][]region.MachineID{}
 	for _, machine := range s.state.ListMachinesWithUnplannedCallers() {
 		for _, caller := range s.state.GetUnplannedCallers(machine) {
@@ -72,12 +73,13 @@ func (s *Scheduler) listMachinesByCalledService() map[region.ServiceID][]region.
 }
 
 // newFreeIDSource returns a function that yields each unused replacement ID of a service once.
-func (s *Scheduler) newFreeIDSource(service region.ServiceID) func() (region.InstanceID, bool) {
+func (s *trackedState) newFreeIDSource(service region.ServiceID) func() (region.InstanceID, bool) {
 	originals, position := s.plan.Services[service].Instances, 0
 	return func() (region.InstanceID, bool) {
 		for position < len(originals)*region.MaxReplacementNumber {
 			id := region.NewReplacementID(originals[position%len(originals)], 1+position/len(originals))
-			if position++; !s.state.HasReplacement(id) {
+			position++
+			if !s.state.HasReplacement(id) {
 				return id, s.state.MayReplace(id.Original())
 			}
 		}
@@ -103,7 +105,8 @@ func (s *Scheduler) judgeCallerNeed(service region.ServiceID) {
 	r.waiting.SetTo(uint(service), len(pending) > 0)
 	s.softEdges.setPendingReplacements(service, pending)
 	s.needsPass = s.needsPass || len(pending) > 0
-	if r.needs[service] = (replacementNeed{pending: pending}); len(s.state.ListServiceReplacements(service)) == 0 {
+	r.needs[service] = (replacementNeed{pending: pending})
+	if len(s.state.ListServiceReplacements(service)) == 0 {
 		delete(r.needs, service)
 	}
 }

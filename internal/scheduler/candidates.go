@@ -101,7 +101,8 @@ func listSortedKeys(compiled *plan.Plan) [][]uint64 {
 			machineCounts[compiled.Instances[id].Machine] = 0
 		}
 		keys := allKeys[start:]
-		if keysByService[service] = keys; len(keys) < minConcurrentSortLength {
+		keysByService[service] = keys
+		if len(keys) < minConcurrentSortLength {
 			slices.Sort(keys)
 		} else {
 			sorts.Go(func() { slices.Sort(keys) })
@@ -151,7 +152,8 @@ func (c *candidates) remove(id region.InstanceID) {
 	owner := &c.cells[at.cell]
 	c.services[owner.service].candidateCount--
 	c.domainCounts[owner.domain]--
-	if owner.candidateCount--; owner.candidateCount == 0 {
+	owner.candidateCount--
+	if owner.candidateCount == 0 {
 		c.disableCell(at.cell)
 	}
 }
@@ -230,7 +232,8 @@ func (c *candidates) findNext(service region.ServiceID) (region.InstanceID, bool
 	bounds, mask := &c.services[service], c.getMask(service)
 	domain, found := c.findOpenDomain(mask, bounds.nextDomain)
 	if !found {
-		if domain, found = c.findOpenDomain(mask, 0); !found {
+		domain, found = c.findOpenDomain(mask, 0)
+		if !found {
 			return 0, false
 		}
 	}

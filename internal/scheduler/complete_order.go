@@ -36,7 +36,8 @@ func findCompleteOrder(compiled *plan.Plan, capacities map[region.DomainID]regio
 	}
 	for _, id := range preferred {
 		shares[id] = listDomainShares(compiled, id, capacities)
-		if fits := addService(id, +1); !fits {
+		fits := addService(id, +1)
+		if !fits {
 			return nil
 		}
 	}

@@ -20,7 +20,8 @@ type throttle struct {
 // takeTurn reports whether the present pass should try a list of itemCount items.
 func (t *throttle) takeTurn(now clock.Instant, itemCount int) bool {
 	t.nextTime = t.lastTime.Add(throttleDelay * time.Duration(itemCount))
-	if t.missedPass = now < t.nextTime; !t.missedPass {
+	t.missedPass = now < t.nextTime
+	if !t.missedPass {
 		t.lastTime = now
 	}
 	return !t.missedPass
@@ -60,7 +61,8 @@ func (s *Scheduler) deferInstance(id region.InstanceID) {
 
 func (s *Scheduler) restoreDeferrals(now clock.Instant) {
 	deferred := &s.wave.deferrals
-	if !deferred.takeTurn(now, len(deferred.cells)+instanceWeight*len(deferred.instances)) {
+	isDue := deferred.takeTurn(now, len(deferred.cells)+instanceWeight*len(deferred.instances))
+	if !isDue {
 		return
 	}
 	for _, id := range deferred.cells {

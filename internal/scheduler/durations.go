@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
 )
@@ -17,6 +19,13 @@ const (
 	// recordingTolerance is the relative error of an expected duration that is not worth a ledger record.
 	recordingTolerance = 0.1
 )
+
+// durationSampler replaces start estimates by the durations that it observes.
+type durationSampler struct {
+	*trackedState
+	samples    []durationSample // by service
+	unrecorded bitset.BitSet    // by service: its sample has changed since the last pass
+}
 
 // durationSample times starts of one service from grant to ready record. It uses ledger time, which is
 // also right on a node that replays its log.
@@ -33,7 +42,7 @@ type sampledStart struct {
 }
 
 // beginSample times a new grant, unless the sample of its service is full.
-func (s *Scheduler) beginSample(id region.InstanceID) {
+func (s *durationSampler) beginSample(id region.InstanceID) {
 	service := s.plan.Instances[id].Service
 	sample := &s.samples[service]
 	count := sample.finishedCount + len(sample.unfinished)
@@ -48,7 +57,7 @@ func (s *Scheduler) beginSample(id region.InstanceID) {
 }
 
 // endSample counts a sampled start that is ready, and discards any other.
-func (s *Scheduler) endSample(id region.InstanceID, isReady bool) {
+func (s *durationSampler) endSample(id region.InstanceID, isReady bool) {
 	service := s.plan.Instances[id].Service
 	sample := &s.samples[service]
 	index := slices.IndexFunc(sample.unfinished, func(start sampledStart) bool { return start.instance == id })
@@ -66,7 +75,7 @@ func (d *durationSample) restart() { d.finishedTotal, d.finishedCount = 0, 0 }
 
 // predictDuration returns the scenario time that one start of a service is expected to take, given
 // what was expected before its sample.
-func (s *Scheduler) predictDuration(id region.ServiceID, expected time.Duration) time.Duration {
+func (s *durationSampler) predictDuration(id region.ServiceID, expected time.Duration) time.Duration {
 	sample := &s.samples[id]
 	count := sample.finishedCount + len(sample.unfinished)
 	if count == 0 {
@@ -87,7 +96,7 @@ func (s *Scheduler) predictDuration(id region.ServiceID, expected time.Duration)
 
 // computeEstimateBias returns the mean ratio of the sampled durations to their start_estimate. Estimates that
 // are all too short, as the defaults may be, would otherwise rank every untried service too low.
-func (s *Scheduler) computeEstimateBias() float64 {
+func (s *durationSampler) computeEstimateBias() float64 {
 	const priorCount, maxRatio = 10, 10
 	total, count := float64(priorCount), float64(priorCount)
 	for id := range region.ServiceID(len(s.samples)) {
@@ -101,7 +110,7 @@ func (s *Scheduler) computeEstimateBias() float64 {
 
 // listNewDurations returns the results of cold samples that are nearly complete, where the ledger
 // expects something else. A restart beside running instances may find warm caches, and is not recorded.
-func (s *Scheduler) listNewDurations() (durations []ledger.StartDuration) {
+func (s *durationSampler) listNewDurations() (durations []ledger.StartDuration) {
 	if s.isUntimed {
 		return nil
 	}

@@ -91,7 +91,8 @@ func (s *Scheduler) expireResetTimers(now clock.Instant) {
 		}
 	}
 	for resets.earlyExits.GetDeadline() <= now {
-		switch exit := resets.earlyExits.Pop(); {
+		exit := resets.earlyExits.Pop()
+		switch {
 		case s.state.GetInstance(exit.Instance).Failures == 0:
 		case s.hasLostDependency(exit.Grant):
 			resets.due[exit.Instance] = struct{}{}
@@ -102,7 +103,7 @@ func (s *Scheduler) expireResetTimers(now clock.Instant) {
 }
 
 // hasLostDependency reports whether a hard dependency has been unready since the generation of grant began.
-func (s *Scheduler) hasLostDependency(grant region.Grant) bool {
+func (s *trackedState) hasLostDependency(grant region.Grant) bool {
 	placement := s.state.GetPlacement(grant.Instance)
 	wasLost := func(id region.InstanceID) bool { return s.instances[id].lossGeneration >= grant.Generation }
 	return !s.state.ReadySet().IsGateOpen(placement) ||

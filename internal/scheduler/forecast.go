@@ -91,7 +91,8 @@ func (f *forecast) updateDemand(s *Scheduler, id region.ServiceID, bias float64)
 	}
 	*predicted = serviceForecast{startSeconds: s.predictDuration(id, expected).Seconds(), pendingCount: float64(tracked.pooledIdleCount)}
 	predicted.single = computeStartDemand(s.bottleneck.kind, service, predicted.startSeconds)
-	if f.total.add(predicted.single, predicted.pendingCount); predicted.pendingCount > 0 {
+	f.total.add(predicted.single, predicted.pendingCount)
+	if predicted.pendingCount > 0 {
 		f.pending = append(f.pending, id)
 	}
 
@@ -132,7 +133,8 @@ func (f *forecast) updateChains(s *Scheduler, id region.ServiceID) {
 	for _, dependent := range f.dependents[id] {
 		predicted.pathSeconds = max(predicted.pathSeconds, predicted.readySeconds+f.services[dependent].pathSeconds)
 		chain := f.services[dependent].chain
-		if chain.add(predicted.single, predicted.quotaCount); chain.getYield() > predicted.chainYield {
+		chain.add(predicted.single, predicted.quotaCount)
+		if chain.getYield() > predicted.chainYield {
 			predicted.chain, predicted.chainYield = chain, chain.getYield()
 		}
 	}

@@ -64,7 +64,8 @@ func (s *Scheduler) chooseMembers(service region.ServiceID, count int) (blocked 
 			blocked = append(blocked, id)
 		default:
 			s.chooseInstance(id)
-			if count--; count == 0 {
+			count--
+			if count == 0 {
 				return blocked
 			}
 		}
@@ -101,7 +102,7 @@ func (s *Scheduler) applyPendingHolds() {
 
 // isWholeGroup reports whether capacity is held for all members. A group with start_together: all
 // that can never fit whole starts as a quorum, since that may be enough.
-func (s *Scheduler) isWholeGroup(id region.ServiceID) bool {
+func (s *reservationState) isWholeGroup(id region.ServiceID) bool {
 	service := &s.plan.Services[id]
 	return service.StartTogether == manifest.TogetherAll && !s.reservations.isSplit(id) && !s.hasLostRoom(id) &&
 		!s.services[id].exceedsMachineLimits && !s.isAboveServiceLimits(id, len(service.Instances))
@@ -109,7 +110,7 @@ func (s *Scheduler) isWholeGroup(id region.ServiceID) bool {
 
 // hasLostRoom reports whether the remaining members can no longer start at once beside what has begun to run
 // since their turn in the sequence. That follows only a loss of members.
-func (s *Scheduler) hasLostRoom(id region.ServiceID) bool {
+func (s *reservationState) hasLostRoom(id region.ServiceID) bool {
 	r, service := s.reservations, &s.plan.Services[id]
 	if !r.isBinding() {
 		return false
@@ -131,7 +132,7 @@ func (s *Scheduler) hasLostRoom(id region.ServiceID) bool {
 }
 
 // isAboveServiceLimits reports whether a service can never have startCount instances starting at once.
-func (s *Scheduler) isAboveServiceLimits(id region.ServiceID, startCount int) bool {
+func (s *trackedState) isAboveServiceLimits(id region.ServiceID, startCount int) bool {
 	isExceeded := func(limit int) bool { return limit > 0 && limit < startCount }
 	return isExceeded(s.plan.Services[id].MaxStarts) || slices.ContainsFunc(s.state.ListProtectedDependencies(id), func(dependency region.ServiceID) bool {
 		return isExceeded(s.plan.Services[dependency].MaxDependentStarts)
@@ -140,7 +141,7 @@ func (s *Scheduler) isAboveServiceLimits(id region.ServiceID, startCount int) bo
 
 // exceedsMachineLimits reports whether the machines' max_starts admit fewer than min_ready members at
 // once. Such a group can have a starting member from an earlier plan, and its holds would never end.
-func (s *Scheduler) exceedsMachineLimits(id region.ServiceID) bool {
+func (s *trackedState) exceedsMachineLimits(id region.ServiceID) bool {
 	service, startCounts, admittedCount := &s.plan.Services[id], map[region.MachineID]int{}, 0
 	for _, member := range service.Instances {
 		machine := s.plan.Instances[member].Machine
@@ -193,7 +194,7 @@ func (s *Scheduler) holdFailedMembers(service region.ServiceID) {
 }
 
 // awaitsLocalDependency reports whether some member waits for an edge with machine scope.
-func (s *Scheduler) awaitsLocalDependency(service region.ServiceID) bool {
+func (s *trackedState) awaitsLocalDependency(service region.ServiceID) bool {
 	return slices.ContainsFunc(s.plan.Services[service].Instances, func(id region.InstanceID) bool {
 		return s.state.CheckStart(id).Reason == ledger.ReasonLocalDependency
 	})
@@ -201,7 +202,7 @@ func (s *Scheduler) awaitsLocalDependency(service region.ServiceID) bool {
 
 // listRemainingMembers returns the members that may yet need capacity, which includes those that
 // were running on a machine that has fallen silent.
-func (s *Scheduler) listRemainingMembers(service region.ServiceID) []region.InstanceID {
+func (s *reservationState) listRemainingMembers(service region.ServiceID) []region.InstanceID {
 	return slices.DeleteFunc(slices.Clone(s.plan.Services[service].Instances), func(id region.InstanceID) bool {
 		tracked := &s.instances[id]
 		return !tracked.getStage().isPending() || tracked.phase.DrawsStartWatts() || s.isAbandoned(id)
@@ -209,19 +210,19 @@ func (s *Scheduler) listRemainingMembers(service region.ServiceID) []region.Inst
 }
 
 // isAbandoned reports whether an instance has used its max_attempts or is on a machine whose reservations have yielded.
-func (s *Scheduler) isAbandoned(id region.InstanceID) bool {
+func (s *reservationState) isAbandoned(id region.InstanceID) bool {
 	return s.state.CheckRecord(id) == ledger.ReasonMaxAttempts || s.yield.machines.Test(uint(s.plan.Instances[id].Machine))
 }
 
 // hasEnoughMembers reports whether at least min_ready members are not abandoned.
-func (s *Scheduler) hasEnoughMembers(id region.ServiceID) bool {
+func (s *reservationState) hasEnoughMembers(id region.ServiceID) bool {
 	service := &s.plan.Services[id]
 	return len(slices.DeleteFunc(slices.Clone(service.Instances), s.isAbandoned)) >= service.MinReady
 }
 
 // hasTimelyMember reports whether a member is starting and not overdue. Overdue members may never finish,
 // so a hold that lasted as long as they start could keep other services from starting permanently.
-func (s *Scheduler) hasTimelyMember(id region.ServiceID) bool {
+func (s *trackedState) hasTimelyMember(id region.ServiceID) bool {
 	return slices.ContainsFunc(s.plan.Services[id].Instances, func(member region.InstanceID) bool { return s.instances[member].isTimely() })
 }
 

@@ -17,7 +17,7 @@ type Reservations struct {
 }
 
 // CaptureReservations takes constant time.
-func (s *Scheduler) CaptureReservations() Reservations {
+func (s *reservationState) CaptureReservations() Reservations {
 	captured := Reservations{Demands: s.reservations.demands}
 	if s.reservations.isBinding() {
 		captured.included, captured.outlook, captured.domains = s.reservations.included, s.reservations.outlook, s.reservations.domains

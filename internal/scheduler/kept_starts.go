@@ -52,7 +52,7 @@ func (s *shares) hasStuckStart(machine region.MachineID) bool {
 
 // starvesNeighbor reports whether a crash loop would take its machine's last start from an instance that waits
 // for a service-level limit. Beside a second crash loop in that limit, the two might never be free at once.
-func (s *Scheduler) starvesNeighbor(id region.InstanceID) bool {
+func (s *reservationState) starvesNeighbor(id region.InstanceID) bool {
 	machine := s.plan.Instances[id].Machine
 	if !s.instances[id].isFailing || s.state.CountMachineStarts(machine) != s.plan.Machines[machine].MaxStarts-1 {
 		return false

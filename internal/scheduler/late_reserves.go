@@ -28,7 +28,8 @@ func (b *sequenceBuilder) reserveLateNeed(id region.ServiceID) {
 	mayNeedLive := service.StartTogether != manifest.TogetherNone
 	for _, edgeID := range service.Dependencies {
 		if edge := b.plan.Edges[edgeID]; !edge.Soft && !edge.MachineScope && !b.canBeReady(edge.To) {
-			if mayNeedLive = true; !b.isAwaited[edge.To] {
+			mayNeedLive = true
+			if !b.isAwaited[edge.To] {
 				return
 			}
 		}
@@ -46,7 +47,9 @@ func (b *sequenceBuilder) reserveLateNeed(id region.ServiceID) {
 			machine := b.plan.Instances[instance].Machine
 			// Without mayNeedLive the selection has all that is live and fits, and otherwise only what runs.
 			isCandidate := b.outlook.hasYielded(machine) == isLost && (isLost || mayNeedLive) && !b.outlook.hasPower(instance) && !b.included.Test(uint(instance))
-			if record := b.state.GetMachine(machine); missingCount > 0 && isCandidate && (!record.IsFenced || record.MayBeLate) && b.tryReserve(id, instance, &reserved) {
+			record := b.state.GetMachine(machine)
+			isReserved := missingCount > 0 && isCandidate && (!record.IsFenced || record.MayBeLate) && b.tryReserve(id, instance, &reserved)
+			if isReserved {
 				missingCount--
 			}
 		}
@@ -66,7 +69,8 @@ func (b *sequenceBuilder) reserveLateNeed(id region.ServiceID) {
 			}
 		}
 	}
-	if b.isAwaited[id] = true; len(b.selected) > 0 {
+	b.isAwaited[id] = true
+	if len(b.selected) > 0 {
 		b.appendSelection(next)
 	}
 }

@@ -30,7 +30,7 @@ func (b *blockages) observeMachine(machine region.MachineID, mayBlock bool) {
 }
 
 // isStuck reports whether a declared instance is overdue, keeps failing, or has used its max_attempts.
-func (s *Scheduler) isStuck(id region.InstanceID) bool {
+func (s *trackedState) isStuck(id region.InstanceID) bool {
 	return s.isTroubled(id) || s.instances[id].failures > 0 && s.state.CheckRecord(id) == ledger.ReasonMaxAttempts
 }
 
@@ -68,7 +68,7 @@ func (s *Scheduler) hasOnlyOverdueStarts(now clock.Instant, machine region.Machi
 
 // judgeBlockage reports whether an idle instance may wait indefinitely for something on its machine: for a start, if
 // isExhausted, for the port of a running replacement, or for a hard dependency that is stuck or blocked in turn.
-func (s *Scheduler) judgeBlockage(id region.InstanceID, isExhausted bool) bool {
+func (s *trackedState) judgeBlockage(id region.InstanceID, isExhausted bool) bool {
 	placement, service := s.plan.Instances[id], s.plan.GetService(id)
 	if s.instances[id].phase != region.PhaseIdle || service.Admission != plan.Admitted { // which also excludes cycles
 		return false
@@ -107,12 +107,12 @@ func (s *Scheduler) tryLeaveHost(now clock.Instant, id region.InstanceID) bool {
 }
 
 // awaitsOnMachine reports whether a hard dependency of service with machine scope is not ready on machine.
-func (s *Scheduler) awaitsOnMachine(machine region.MachineID, service region.ServiceID) bool {
+func (s *trackedState) awaitsOnMachine(machine region.MachineID, service region.ServiceID) bool {
 	return s.hasLocalDependency(machine, service, func(id region.InstanceID) bool { return !s.instances[id].phase.IsReady() })
 }
 
 // isPortHeld reports whether a plan change has declared an instance on the machine and port of a running replacement.
-func (s *Scheduler) isPortHeld(id region.InstanceID) bool {
+func (s *trackedState) isPortHeld(id region.InstanceID) bool {
 	placement := s.plan.Instances[id]
 	return placement.Port != 0 && slices.ContainsFunc(s.state.ListHostedReplacements(placement.Machine), func(other region.InstanceID) bool {
 		return s.plan.Instances[other.Original()].Port == placement.Port && s.state.GetInstance(other).Phase.IsOpen()
@@ -120,7 +120,7 @@ func (s *Scheduler) isPortHeld(id region.InstanceID) bool {
 }
 
 // hasLocalDependency reports whether a hard dependency of service with machine scope has an instance on machine that matches.
-func (s *Scheduler) hasLocalDependency(machine region.MachineID, service region.ServiceID, matches func(region.InstanceID) bool) bool {
+func (s *trackedState) hasLocalDependency(machine region.MachineID, service region.ServiceID, matches func(region.InstanceID) bool) bool {
 	return slices.ContainsFunc(s.plan.Services[service].Dependencies, func(id plan.EdgeID) bool {
 		edge := s.plan.Edges[id]
 		return edge.MachineScope && !edge.Soft && slices.ContainsFunc(s.plan.ListLocalInstances(machine, edge.To), matches)

@@ -18,7 +18,7 @@ const (
 )
 
 // judgeLoss applies the replace policy of a service to one of its instances or replacements.
-func (s *Scheduler) judgeLoss(service region.ServiceID, machine region.MachineID, record ledger.Instance, isOverdue bool) lossCause {
+func (s *reservationState) judgeLoss(service region.ServiceID, machine region.MachineID, record ledger.Instance, isOverdue bool) lossCause {
 	declared := &s.plan.Services[service]
 	isExhausted := declared.MaxAttempts > 0 && int(record.Failures) >= declared.MaxAttempts && !record.Phase.IsOpen()
 	switch {
@@ -57,7 +57,8 @@ func (s *Scheduler) refreshLoss(id region.InstanceID) {
 // observeSilence takes the machines whose confirmation or fence an entry has changed.
 func (s *Scheduler) observeSilence(now clock.Instant, changes *ledger.Changes) {
 	for _, machine := range changes.Confirmations {
-		if s.silence.observeMachine(now, s.state, machine) {
+		hasLossChanged := s.silence.observeMachine(now, s.state, machine)
+		if hasLossChanged {
 			s.observeMachineLoss(now, machine)
 		}
 	}
@@ -88,10 +89,12 @@ func (s *Scheduler) observeMachineLoss(now clock.Instant, machine region.Machine
 }
 
 // IsMachineLost reports whether a machine is fenced, or has been silent for replace_after.
-func (s *Scheduler) IsMachineLost(machine region.MachineID) bool { return s.silence.isLost(machine) }
+func (s *reservationState) IsMachineLost(machine region.MachineID) bool {
+	return s.silence.isLost(machine)
+}
 
 // GetSilence returns the argument of InheritSilence. The scheduler must not be used afterwards.
-func (s *Scheduler) GetSilence() Silence { return s.silence }
+func (s *reservationState) GetSilence() Silence { return s.silence }
 
 // InheritSilence continues the clocks of the scheduler of the previous plan, or each plan change would postpone every replacement.
 func (s *Scheduler) InheritSilence(now clock.Instant, earlier Silence) {

@@ -214,13 +214,13 @@ func (g *needGraph) addCandidates(n *need, idle []region.InstanceID) {
 
 // awaitsLedger reports whether an idle instance on a confirmed machine can only be judged after the next
 // generation or watermark, which takes seconds at most. A crash loop is there too often to count.
-func (s *Scheduler) awaitsLedger(id region.InstanceID) bool {
+func (s *trackedState) awaitsLedger(id region.InstanceID) bool {
 	reason := s.state.CheckStart(id).Reason
 	return (reason == ledger.ReasonGeneration || reason == ledger.ReasonMachine) && !s.instances[id].isFailing
 }
 
 // lacksOnlyCapacity takes an idle instance. It ignores a backoff, which ends by itself.
-func (s *Scheduler) lacksOnlyCapacity(id region.InstanceID) bool {
+func (s *trackedState) lacksOnlyCapacity(id region.InstanceID) bool {
 	reason := s.state.CheckStart(id).Reason
 	return s.services[s.plan.GetServiceID(id)].isGateOpen && (reason == ledger.ReasonNone || reason.IsCapacity())
 }

@@ -18,19 +18,19 @@ type overdueTimers struct {
 }
 
 // CountTimelyStarts returns the number of starts and warmups that are expected to finish.
-func (s *Scheduler) CountTimelyStarts() int { return s.timelyCount + s.warmingCount }
+func (s *trackedState) CountTimelyStarts() int { return s.timelyCount + s.warmingCount }
 
 // IsStartTimely reports whether a declared instance is in a start or a warmup that is expected to finish.
-func (s *Scheduler) IsStartTimely(id region.InstanceID) bool {
+func (s *trackedState) IsStartTimely(id region.InstanceID) bool {
 	return s.instances[id].isTimely() || s.instances[id].phase == region.PhaseWarming
 }
 
 // GetOverdueDelay returns the clock time after which a start of a service may be hung.
-func (s *Scheduler) GetOverdueDelay(service region.ServiceID) time.Duration {
+func (s *trackedState) GetOverdueDelay(service region.ServiceID) time.Duration {
 	return s.speed.ToClock(s.plan.Services[service].StartEstimate + overdueMargin)
 }
 
-func (s *Scheduler) startOverdueTimer(now clock.Instant, grant region.Grant) {
+func (s *trackedState) startOverdueTimer(now clock.Instant, grant region.Grant) {
 	timers := &s.overdueTimes
 	if deadline := now.Add(s.GetOverdueDelay(s.plan.Instances[grant.Instance].Service)); deadline != timers.lastDeadline {
 		timers.last, timers.lastDeadline = new([]region.Grant), deadline

@@ -72,7 +72,7 @@ func (s *Scheduler) awaitMachineShare(id region.InstanceID) {
 	s.parkInstance(id, ledger.ReasonNone)
 }
 
-func (s *Scheduler) isJudged(id region.ServiceID) bool {
+func (s *trackedState) isJudged(id region.ServiceID) bool {
 	return s.services[id].overdueCount > 0 || s.state.ReadySet().CountReady(id) > 0
 }
 
@@ -107,7 +107,8 @@ func (s *Scheduler) unparkMachine(machine region.MachineID) {
 		s.unparkInstance(id)
 	}
 	parked.others = parked.others[:0]
-	if s.parking.hasParked[machine] = len(parked.queued) > 0; len(parked.queued) > 0 && !parked.isFreed {
+	s.parking.hasParked[machine] = len(parked.queued) > 0
+	if len(parked.queued) > 0 && !parked.isFreed {
 		parked.isFreed = true
 		s.parking.freed = append(s.parking.freed, machine)
 	}
@@ -129,7 +130,8 @@ func (s *Scheduler) resumeBestQueued() {
 func (s *Scheduler) resumeRemainingQueued() {
 	for _, machine := range s.parking.freed {
 		parked := &s.parking.machines[machine]
-		if parked.isFreed = false; !s.state.IsMachineSaturated(machine) || s.hasHoldOn(machine) {
+		parked.isFreed = false
+		if !s.state.IsMachineSaturated(machine) || s.hasHoldOn(machine) {
 			for _, queued := range parked.queued {
 				s.unparkInstance(queued.instance)
 				s.needsPass = true
@@ -140,11 +142,11 @@ func (s *Scheduler) resumeRemainingQueued() {
 	s.parking.freed = s.parking.freed[:0]
 }
 
-func (s *Scheduler) findBestQueued(parked *parkedInstances) int {
+func (s *rankedStarts) findBestQueued(parked *parkedInstances) int {
 	first := max(0, len(parked.queued)-maxScanLength)
-	if first > 0 && (parked.sortedRanking != s.wave.rankingCount || parked.addedCount > maxScanLength/2) {
+	if first > 0 && (parked.sortedRanking != s.rankingCount || parked.addedCount > maxScanLength/2) {
 		slices.SortStableFunc(parked.queued, func(a, b queuedInstance) int { return cmp.Compare(s.getNextRank(b.service), s.getNextRank(a.service)) })
-		parked.sortedRanking, parked.addedCount = s.wave.rankingCount, 0
+		parked.sortedRanking, parked.addedCount = s.rankingCount, 0
 	}
 	bestIndex, bestRank := first, uint32(unranked)
 	for index := first; index < len(parked.queued); index++ {

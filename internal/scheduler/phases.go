@@ -62,7 +62,8 @@ func (p *phases) checkProgress(now clock.Instant, s *Scheduler) {
 		p.progressTime = now
 	}
 	p.idleCount, p.timelyCount = s.idleCount, s.timelyCount
-	if p.deadline = p.progressTime.Add(s.speed.ToClock(phaseTimeout)); now >= p.deadline {
+	p.deadline = p.progressTime.Add(s.speed.ToClock(phaseTimeout))
+	if now >= p.deadline {
 		var longest time.Duration
 		for id := range s.services {
 			if s.services[id].timelyCount > 0 {

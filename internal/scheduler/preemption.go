@@ -114,7 +114,7 @@ func (s *Scheduler) listBlockedStarts(blockages *ledger.BlockageCache) (blocked 
 }
 
 // lacksHardDependency is false for a gate that only unheard machines have closed, as a failover does to every gate.
-func (s *Scheduler) lacksHardDependency(id region.ServiceID) bool {
+func (s *trackedState) lacksHardDependency(id region.ServiceID) bool {
 	return slices.ContainsFunc(s.plan.Services[id].Dependencies, func(edge plan.EdgeID) bool {
 		return !s.plan.Edges[edge].Soft && !s.state.ReadySet().IsServiceReady(s.plan.Edges[edge].To)
 	})

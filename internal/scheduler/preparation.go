@@ -114,7 +114,7 @@ func (s *Scheduler) observePreparation(now clock.Instant, id region.InstanceID) 
 	s.refreshPreparationCandidate(id)
 }
 
-func (s *Scheduler) getPreparationOverdueDelay(service region.ServiceID) time.Duration {
+func (s *trackedState) getPreparationOverdueDelay(service region.ServiceID) time.Duration {
 	return s.speed.ToClock(s.plan.Services[service].Prepare.Estimate + overdueMargin)
 }
 
@@ -172,7 +172,8 @@ func (p *preparer) setTaken(id region.InstanceID, service region.ServiceID, isTa
 
 func (s *Scheduler) expirePreparationTimers(now clock.Instant) {
 	for p := s.preparer; p != nil && p.overdueTimes.GetDeadline() <= now; {
-		if id := p.overdueTimes.Pop(); s.state.IsPreparing(id) {
+		id := p.overdueTimes.Pop()
+		if s.state.IsPreparing(id) {
 			s.observePreparation(now, id)
 			s.unparkMachine(s.plan.Instances[id].Machine)
 			s.needsPass, s.reservations.isOutdated = true, true

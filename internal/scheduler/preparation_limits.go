@@ -13,7 +13,7 @@ import (
 const keptDivisor = 10
 
 // mayHang reports whether nothing ends a preparation of the service that hangs.
-func (s *Scheduler) mayHang(service region.ServiceID) bool {
+func (s *trackedState) mayHang(service region.ServiceID) bool {
 	return s.plan.Services[service].Prepare.Timeout == 0
 }
 
@@ -79,7 +79,7 @@ func (s *Scheduler) countSpareStarts(placement plan.Instance) int64 {
 }
 
 // getOwnLimitResource names the max_starts of a service, which no claim does. It follows the machines.
-func (s *Scheduler) getOwnLimitResource(service region.ServiceID) resourceID {
+func (s *trackedState) getOwnLimitResource(service region.ServiceID) resourceID {
 	return resourceID(len(s.shares.stuck)) + resourceID(service)
 }
 

@@ -45,7 +45,11 @@ func (s *Scheduler) choosePreparations(now clock.Instant) {
 	if !p.precedence.isReached {
 		p.candidates.copyOpenDomains(s.candidates)
 	}
-	if p.candidates.areAllDomainsClosed() || s.wave.exceedsStepLimit() || !p.throttle.takeTurn(now, p.visitedCount/tasksPerThrottleItem) {
+	if p.candidates.areAllDomainsClosed() || s.wave.exceedsStepLimit() {
+		return
+	}
+	isDue := p.throttle.takeTurn(now, p.visitedCount/tasksPerThrottleItem)
+	if !isDue {
 		return
 	}
 	s.applyPendingHolds()
@@ -178,7 +182,8 @@ func (s *Scheduler) resumeParkedPreparations() {
 	}
 	for _, machine := range p.freed {
 		parked := &p.machines[machine]
-		if parked.isFreed = false; s.state.IsMachineSaturated(machine) {
+		parked.isFreed = false
+		if s.state.IsMachineSaturated(machine) {
 			continue
 		}
 		for _, id := range parked.others {
@@ -191,7 +196,8 @@ func (s *Scheduler) resumeParkedPreparations() {
 			if isPending && resumedCount >= s.countSpareStarts(s.plan.Instances[best.instance]) {
 				break
 			}
-			if resume(best.instance); isPending {
+			resume(best.instance)
+			if isPending {
 				resumedCount++
 			}
 			parked.queued = slices.DeleteFunc(parked.queued, func(other queuedInstance) bool { return other == best })

@@ -17,7 +17,7 @@ type priorityGuard struct {
 // respectsPriorities reports whether an instance takes nothing that a higher priority on a live machine could use.
 // A short sequence cannot tell while machines are silent. They are still charged for instances that it leaves out, and
 // what it reserves for them may yet go to a higher priority that it has refused.
-func (s *Scheduler) respectsPriorities(id region.InstanceID) bool {
+func (s *reservationState) respectsPriorities(id region.InstanceID) bool {
 	service := s.plan.GetService(id)
 	if !s.isPriorityGuarded(service) {
 		return true
@@ -33,7 +33,8 @@ func (s *Scheduler) respectsPriorities(id region.InstanceID) bool {
 		}
 		var total, higher, higherSurge region.Milliwatts
 		for priority, pending := range guard.pending {
-			if total += pending; priority < service.EffectivePriority {
+			total += pending
+			if priority < service.EffectivePriority {
 				higher, higherSurge = higher+pending, max(higherSurge, guard.maxSurge[priority])
 			}
 		}
@@ -46,7 +47,7 @@ func (s *Scheduler) respectsPriorities(id region.InstanceID) bool {
 	return true
 }
 
-func (s *Scheduler) isPriorityGuarded(service *plan.Service) bool {
+func (s *reservationState) isPriorityGuarded(service *plan.Service) bool {
 	return s.reservations.isBinding() && s.reservations.isShort && service.GetSteadyWatts() > 0 && s.hasUndecidedMachine()
 }
 

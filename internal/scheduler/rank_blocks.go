@@ -10,7 +10,7 @@ import (
 	"lumen.example/lumen.git/internal/manifest"
 )
 
-// blockSize is the number of ranks in one word of Scheduler.eligible.
+// blockSize is the number of ranks in one word of rankedStarts.eligible.
 const blockSize = 64
 
 // rankBlock summarizes what the eligible tasks among blockSize consecutive ranks wait for. In a congested
@@ -28,7 +28,7 @@ type limitedService struct {
 }
 
 // listEligibleRanks yields the ranks of a block that are eligible now.
-func (s *Scheduler) listEligibleRanks(block int) iter.Seq[uint] {
+func (s *rankedStarts) listEligibleRanks(block int) iter.Seq[uint] {
 	return func(yield func(uint) bool) {
 		for word := s.eligible.Words()[block]; word != 0 && yield(uint(block*blockSize+bits.TrailingZeros64(word))); {
 			word &= word - 1
@@ -37,7 +37,7 @@ func (s *Scheduler) listEligibleRanks(block int) iter.Seq[uint] {
 }
 
 // canSkipBlock reports whether no task of a block can get a start in the present pass.
-func (s *Scheduler) canSkipBlock(index int) bool {
+func (s *rankedStarts) canSkipBlock(index int) bool {
 	block := &s.blocks[index]
 	if !block.isCurrent {
 		return false
@@ -48,7 +48,7 @@ func (s *Scheduler) canSkipBlock(index int) bool {
 	})
 }
 
-func (s *Scheduler) summarizeBlock(index int) {
+func (s *rankedStarts) summarizeBlock(index int) {
 	block := &s.blocks[index]
 	block.isCurrent, block.limited = true, block.limited[:0]
 	block.domainMask = append(block.domainMask[:0], make([]uint64, s.candidates.maskLength)...)

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 )
@@ -15,7 +17,18 @@ const (
 	maxServiceTasks = 5
 )
 
-// taskRanks holds the indexes of one service's tasks in Scheduler.tasks, in ascending order.
+// rankedStarts holds the instances that wait to start, and the order in which a pass visits them.
+type rankedStarts struct {
+	*trackedState
+	ranker       ranker
+	tasks        []task        // by rank
+	rankingCount uint32        // of the changes of that order
+	eligible     bitset.BitSet // by rank: the gate is open, and there may be candidates
+	blocks       []rankBlock
+	candidates   *candidates
+}
+
+// taskRanks holds the indexes of one service's tasks in rankedStarts.tasks, in ascending order.
 type taskRanks struct {
 	ranks [maxServiceTasks]uint32
 	count uint32
@@ -24,13 +37,13 @@ type taskRanks struct {
 func (t *taskRanks) list() []uint32 { return t.ranks[:t.count] }
 
 // updateRanking adopts the policy's present order.
-func (s *Scheduler) updateRanking(now clock.Instant) {
+func (s *rankedStarts) updateRanking(now clock.Instant) {
 	tasks, hasChanged := s.ranker.rankTasks(now)
 	if !hasChanged {
 		return
 	}
 	if !slices.EqualFunc(s.tasks, tasks, func(a, b task) bool { return a.service == b.service }) {
-		s.wave.rankingCount++
+		s.rankingCount++
 	}
 	s.tasks = tasks
 	s.eligible.ClearAll()
@@ -49,7 +62,7 @@ func (s *Scheduler) updateRanking(now clock.Instant) {
 }
 
 // refreshEligibility makes passes visit the tasks of a service if its gate is open.
-func (s *Scheduler) refreshEligibility(id region.ServiceID) {
+func (s *rankedStarts) refreshEligibility(id region.ServiceID) {
 	service := &s.services[id]
 	for _, rank := range service.ranks.list() {
 		s.eligible.SetTo(uint(rank), service.isGateOpen)
@@ -58,7 +71,7 @@ func (s *Scheduler) refreshEligibility(id region.ServiceID) {
 }
 
 // getNextRank returns the rank of a service's next start.
-func (s *Scheduler) getNextRank(id region.ServiceID) uint32 {
+func (s *rankedStarts) getNextRank(id region.ServiceID) uint32 {
 	service := &s.services[id]
 	for _, rank := range service.ranks.list() {
 		if service.isGateOpen && !s.isSatisfied(s.tasks[rank]) {
@@ -68,12 +81,12 @@ func (s *Scheduler) getNextRank(id region.ServiceID) uint32 {
 	return unranked
 }
 
-func (s *Scheduler) hasCandidates(id region.ServiceID) bool {
+func (s *rankedStarts) hasCandidates(id region.ServiceID) bool {
 	return s.candidates.services[id].candidateCount > 0 || len(s.services[id].urgentRetries) > 0
 }
 
 // isSatisfied reports whether a task has reached its limit.
-func (s *Scheduler) isSatisfied(ranked task) bool {
+func (s *trackedState) isSatisfied(ranked task) bool {
 	service := &s.services[ranked.service]
 	return ranked.activeLimit > 0 && service.activeCount >= ranked.activeLimit || ranked.keptCount > 0 && service.idleCount <= ranked.keptCount
 }

@@ -66,7 +66,7 @@ func (r *reservations) fitsInSequence(countSurvivors func(*unit) int32) bool {
 }
 
 // newReordering takes the instances for which isSurvivor holds to run indefinitely.
-func (s *Scheduler) newReordering(isSurvivor func(region.InstanceID) bool) *reordering {
+func (s *reservationState) newReordering(isSurvivor func(region.InstanceID) bool) *reordering {
 	r, blockages, reserved := s.reservations, s.state.NewBlockageCache(), sumWaitingReplacements(s.state)
 	o := &reordering{
 		plan: s.plan, members: map[region.ServiceID]startSet{}, headrooms: map[region.DomainID]region.Milliwatts{},
@@ -107,7 +107,7 @@ func (s *Scheduler) newReordering(isSurvivor func(region.InstanceID) bool) *reor
 	return o
 }
 
-func (s *Scheduler) listRequirements(o *reordering, id region.InstanceID) (requirements []requirement) {
+func (s *reservationState) listRequirements(o *reordering, id region.InstanceID) (requirements []requirement) {
 	// A dependency that counts on a waiting replacement passes that replacement's requirements on.
 	services := []region.ServiceID{s.plan.Instances[id].Service}
 	for index := 0; index < len(services); index++ {
@@ -130,7 +130,7 @@ func (s *Scheduler) listRequirements(o *reordering, id region.InstanceID) (requi
 }
 
 // findRequirement returns what the finished ones of instances lack of count.
-func (s *Scheduler) findRequirement(o *reordering, instances []region.InstanceID, count int) requirement {
+func (s *reservationState) findRequirement(o *reordering, instances []region.InstanceID, count int) requirement {
 	found := requirement{count: count}
 	for _, id := range instances {
 		if index, isUnfinished := slices.BinarySearch(o.instances, id); isUnfinished {
@@ -143,7 +143,7 @@ func (s *Scheduler) findRequirement(o *reordering, instances []region.InstanceID
 }
 
 // getStarted includes the instances that the present pass has chosen.
-func (s *Scheduler) getStarted(o *reordering) (started startSet) {
+func (s *trackedState) getStarted(o *reordering) (started startSet) {
 	for index, id := range o.instances {
 		if !s.instances[id].getStage().isPending() {
 			started |= 1 << index
@@ -153,7 +153,7 @@ func (s *Scheduler) getStarted(o *reordering) (started startSet) {
 }
 
 // permitsReordered is respectsReservations under a reordering.
-func (s *Scheduler) permitsReordered(o *reordering, id region.InstanceID) bool {
+func (s *trackedState) permitsReordered(o *reordering, id region.InstanceID) bool {
 	index, isUnfinished := slices.BinarySearch(o.instances, id)
 	if !isUnfinished {
 		return true
@@ -256,7 +256,8 @@ func (o *reordering) fitsTogether(headrooms map[region.DomainID]region.Milliwatt
 		id := o.instances[bits.TrailingZeros64(uint64(starts))]
 		machine := o.plan.Instances[id].Machine
 		startCounts[machine]++
-		if limit := o.plan.Machines[machine].MaxStarts; !o.addDraw(remaining, id, -o.plan.GetService(id).StartWatts) || limit > 0 && startCounts[machine] > limit {
+		fitsHeadrooms := o.addDraw(remaining, id, -o.plan.GetService(id).StartWatts)
+		if limit := o.plan.Machines[machine].MaxStarts; !fitsHeadrooms || limit > 0 && startCounts[machine] > limit {
 			return false
 		}
 	}

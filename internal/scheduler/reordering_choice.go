@@ -9,7 +9,7 @@ import (
 )
 
 // updateReordering must precede a pass and a search for blocked starts.
-func (s *Scheduler) updateReordering() {
+func (s *reservationState) updateReordering() {
 	r := s.reservations
 	if !r.isOutdated {
 		return
@@ -35,7 +35,7 @@ func (s *Scheduler) updateReordering() {
 }
 
 // findReordering returns nil if the sequence must stay in force for lack of a better order.
-func (s *Scheduler) findReordering() *reordering {
+func (s *reservationState) findReordering() *reordering {
 	isSilent := func(id region.InstanceID) bool { return s.reservations.isSilent.Test(uint(id)) }
 	fitsAll := func(o *reordering) bool { return o.canFinish(s.getStarted(o)) || s.markObstructingStarts(o) }
 	found := s.newReordering(isSilent)
@@ -43,7 +43,8 @@ func (s *Scheduler) findReordering() *reordering {
 		return found
 	}
 	if s.reservations.isSilent.None() && !slices.ContainsFunc(found.instances, func(id region.InstanceID) bool { return !s.instances[id].isConfirmed }) {
-		if found.omitLockedOut() && found.canFinish(s.getStarted(found)) {
+		hasLockedOut := found.omitLockedOut()
+		if hasLockedOut && found.canFinish(s.getStarted(found)) {
 			return found
 		}
 		return nil

@@ -229,13 +229,14 @@ func (s *Scheduler) judgeNeed(now clock.Instant, serviceID region.ServiceID) {
 	r.waiting.SetTo(uint(serviceID), len(current.pending) > 0)
 	s.softEdges.setPendingReplacements(serviceID, current.pending)
 	s.needsPass = s.needsPass || len(current.pending) > 0
-	if r.needs[serviceID] = current; current.missingCount <= 0 && len(ids) == 0 {
+	r.needs[serviceID] = current
+	if current.missingCount <= 0 && len(ids) == 0 {
 		delete(r.needs, serviceID)
 	}
 }
 
 // hasHardDependencies reports whether those with region scope are ready.
-func (s *Scheduler) hasHardDependencies(service region.ServiceID) bool {
+func (s *trackedState) hasHardDependencies(service region.ServiceID) bool {
 	return !slices.ContainsFunc(s.plan.Services[service].Dependencies, func(id plan.EdgeID) bool {
 		edge := s.plan.Edges[id]
 		return !edge.Soft && !edge.MachineScope && !s.state.ReadySet().IsServiceReady(edge.To)
@@ -243,12 +244,12 @@ func (s *Scheduler) hasHardDependencies(service region.ServiceID) bool {
 }
 
 // displacesOriginal reports whether a replacement keeps an original from starting that is no longer lost, so the two count once.
-func (s *Scheduler) displacesOriginal(id region.InstanceID) bool {
+func (s *trackedState) displacesOriginal(id region.InstanceID) bool {
 	return s.plan.GetService(id.Original()).Replace == manifest.ReplaceAfterFence && s.instances[id.Original()].loss == notLost
 }
 
 // isStillPossible reports whether an idle replacement may yet be granted where it is.
-func (s *Scheduler) isStillPossible(id region.InstanceID) bool {
+func (s *trackedState) isStillPossible(id region.InstanceID) bool {
 	// A machine that is merely unheard after a failover keeps its replacement.
 	return s.state.ReadySet().IsConfirmed(s.state.GetPlacement(id).Machine) && s.state.IsAdmissible(id) && s.instances[id.Original()].loss != notLost
 }
@@ -279,7 +280,8 @@ func (s *Scheduler) tryReplacement(now clock.Instant, id region.InstanceID) {
 	case ledger.ReasonNotAdmitted:
 		r.commands.Retirements = append(r.commands.Retirements, id)
 	case ledger.ReasonLocalDependency, ledger.ReasonMachineLimit:
-		if s.isHostBlocked(now, s.state.GetPlacement(id).Machine, s.plan.GetServiceID(id)) || s.tryLeaveHost(now, id) {
+		leavesHost := s.isHostBlocked(now, s.state.GetPlacement(id).Machine, s.plan.GetServiceID(id)) || s.tryLeaveHost(now, id)
+		if leavesHost {
 			r.commands.Retirements = append(r.commands.Retirements, id)
 		}
 	case ledger.ReasonBudget:

@@ -53,7 +53,7 @@ func (s *Scheduler) placeReplacements(now clock.Instant) {
 	r.nextRoundTime = now.Add(minRoundInterval)
 }
 
-func (s *Scheduler) listSpareMachines() map[string][][]region.MachineID {
+func (s *trackedState) listSpareMachines() map[string][][]region.MachineID {
 	spare := map[string][][]region.MachineID{}
 	for id := range region.MachineID(len(s.plan.Machines)) {
 		machine := &s.plan.Machines[id]
@@ -132,7 +132,8 @@ func (s *Scheduler) findHost(round *placementRound, original region.InstanceID) 
 	for _, priority := range slices.Compact([]int{priorityCount - 1, service.EffectivePriority}) {
 		for range byDomain {
 			domain := r.nextDomain % region.DomainID(len(byDomain))
-			if r.nextDomain = domain + 1; len(byDomain[domain]) == 0 || !round.room.fits(domain, priority, s.plan.GetServiceID(original), 0) {
+			r.nextDomain = domain + 1
+			if len(byDomain[domain]) == 0 || !round.room.fits(domain, priority, s.plan.GetServiceID(original), 0) {
 				continue
 			}
 			index := s.findBestMachine(round.room.now, byDomain[domain], original)
@@ -195,7 +196,7 @@ func (s *Scheduler) findBestMachine(now clock.Instant, machines []region.Machine
 	return fallback
 }
 
-func (s *Scheduler) isTroubled(id region.InstanceID) bool {
+func (s *trackedState) isTroubled(id region.InstanceID) bool {
 	return s.instances[id].isOverdue || s.instances[id].isFailing
 }
 

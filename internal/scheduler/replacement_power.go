@@ -69,7 +69,7 @@ func sumWaitingReplacements(state *ledger.State) []region.Milliwatts {
 }
 
 // displacesDependency reports whether a waiting replacement of a service would hold power while a hard dependency is left out.
-func (s *Scheduler) displacesDependency(id region.ServiceID) bool {
+func (s *reservationState) displacesDependency(id region.ServiceID) bool {
 	return s.reservations.isBinding() && s.reservations.lacksDependency.Test(uint(id)) && !s.hasHardDependencies(id)
 }
 

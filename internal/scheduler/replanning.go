@@ -13,8 +13,20 @@ import (
 // instance, and a dark domain returns one machine at a time.
 const rebuildIntervalPerInstance = 10 * time.Microsecond
 
+// reservationState keeps the reservations current with the budgets and the lost machines.
+type reservationState struct {
+	*trackedState
+	reservations *reservations
+	silence      Silence
+	yield        yield
+
+	budgets         []region.Milliwatts // those that the reservations and the bottleneck rest on
+	rebuildTime     clock.Instant       // of the reservations
+	nextRebuildTime clock.Instant       // the earliest that requestRebuild allows
+}
+
 // requestRebuild has the reservations rebuilt at once, unless that has just been done.
-func (s *Scheduler) requestRebuild(now clock.Instant) {
+func (s *reservationState) requestRebuild(now clock.Instant) {
 	s.rebuildTime = min(s.rebuildTime, max(now, s.nextRebuildTime))
 }
 
@@ -28,7 +40,7 @@ func listBudgets(state *ledger.State) []region.Milliwatts {
 }
 
 // observeCapacity renews what depends on the budgets and on min_ready.
-func (s *Scheduler) observeCapacity(now clock.Instant, changes *ledger.Changes) {
+func (s *reservationState) observeCapacity(now clock.Instant, changes *ledger.Changes) {
 	if len(changes.MinReadies) > 0 {
 		s.rebuildTime = now
 	}

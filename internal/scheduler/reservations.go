@@ -137,7 +137,7 @@ func (r *reservations) isSplit(service region.ServiceID) bool {
 }
 
 // IsLeftOut reports whether the budgets cannot hold an instance beside those that precede it.
-func (s *Scheduler) IsLeftOut(id region.InstanceID) bool {
+func (s *reservationState) IsLeftOut(id region.InstanceID) bool {
 	return s.reservations.isBinding() && !s.reservations.included.Test(uint(id))
 }
 
@@ -206,7 +206,7 @@ func countChange(before, after bool) int32 {
 }
 
 // respectsReservations reports whether the steady draw of an instance leaves room for all that precedes it.
-func (s *Scheduler) respectsReservations(id region.InstanceID) bool {
+func (s *reservationState) respectsReservations(id region.InstanceID) bool {
 	r := s.reservations
 	if !r.isBinding() {
 		return true

@@ -109,7 +109,8 @@ func (s *Scheduler) chooseUrgentRetries(ranked task) {
 
 // chooseQueuedRetries visits the whole queue, so a long one is tried as rarely as deferrals are.
 func (s *Scheduler) chooseQueuedRetries(now clock.Instant) {
-	if !s.retries.throttle.takeTurn(now, len(s.retries.queue)) {
+	isDue := s.retries.throttle.takeTurn(now, len(s.retries.queue))
+	if !isDue {
 		return
 	}
 	s.chooseRetries(s.retries.queue)
@@ -126,9 +127,13 @@ func (s *Scheduler) chooseRetries(instances []region.InstanceID) {
 		if !s.candidates.isInOpenDomain(id) || !s.instances[id].isAvailable {
 			continue
 		}
-		switch service := s.plan.Instances[id].Service; {
-		case !s.services[service].isGateOpen || s.state.CheckStartLimits(service).Reason != ledger.ReasonNone:
-		case !s.takeStep():
+		service := s.plan.Instances[id].Service
+		if !s.services[service].isGateOpen || s.state.CheckStartLimits(service).Reason != ledger.ReasonNone {
+			continue
+		}
+		s.countStep()
+		switch {
+		case s.wave.exceedsStepLimit():
 			return
 		case s.state.CountMissingMembers(service) > 0:
 			s.chooseGroup(task{service: service})

@@ -76,7 +76,8 @@ func (b *modelBuilder) addJobs(id region.ServiceID) {
 			index, groupIndex, missingCount, job.IsGroup = len(b.model.Jobs), len(b.model.Jobs), missingCount-1, true
 			b.model.Jobs = append(b.model.Jobs, job)
 		default:
-			if index = len(b.model.Jobs); job.State == rollout.Idle {
+			index = len(b.model.Jobs)
+			if job.State == rollout.Idle {
 				idleJobs[machine] = index
 			}
 			b.model.Jobs = append(b.model.Jobs, job)

@@ -15,7 +15,6 @@ import (
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/manifest"
-	"lumen.example/lumen.git/internal/plan"
 )
 
 // Config holds the scheduler's settings.
@@ -27,47 +26,25 @@ type Config struct {
 	IsUntimed bool
 }
 
-// Scheduler is not safe for concurrent use.
+// Scheduler combines its parts into passes. The embedded parts share one trackedState, and use neither
+// each other nor the Scheduler. It is not safe for concurrent use.
 type Scheduler struct {
-	state *ledger.State
-	plan  *plan.Plan
-	speed clock.Speed
+	*trackedState
+	rankedStarts
+	reservationState
+	durationSampler
 
-	ranker       ranker
-	bottleneck   bottleneck
-	tasks        []task         // by rank
-	eligible     *bitset.BitSet // by rank: the gate is open, and there may be candidates
-	blocks       []rankBlock
-	candidates   *candidates
-	shares       *shares
-	reservations *reservations
 	softEdges    *softEdges
 	retries      retries
 	preemption   preemption
-	silence      Silence
-	yield        yield
 	replacer     replacer
 	callerRounds callerRounds
 	preparer     *preparer
 
-	instances    []trackedInstance
-	services     []trackedService
-	parking      parking
-	keptStarts   keptStarts
-	groups       []region.ServiceID // the services with start_together
-	overdueTimes overdueTimers
-	idleCount    int // instances on confirmed machines
-	warmingCount int // ready instances that are going to return power
-	timelyCount  int // starts in the region that are expected to finish
-
-	samples    []durationSample // by service
-	unrecorded *bitset.BitSet   // by service: its sample has changed since the last pass
-	isUntimed  bool
-
-	budgets         []region.Milliwatts // those that the reservations and the bottleneck rest on
-	rebuildTime     clock.Instant       // of the reservations
-	nextRebuildTime clock.Instant       // the earliest that requestRebuild allows
-	outdatedGates   *bitset.BitSet      // by service; empty between entries
+	parking       parking
+	keptStarts    keptStarts
+	groups        []region.ServiceID // the services with start_together
+	outdatedGates bitset.BitSet      // by service; empty between entries
 
 	wave      wave
 	needsPass bool
@@ -76,31 +53,20 @@ type Scheduler struct {
 
 // New returns a scheduler for state. Every later change of state must be passed to Observe.
 func New(now clock.Instant, state *ledger.State, config Config) *Scheduler {
-	compiled := state.Plan()
-	instances := make([]trackedInstance, len(compiled.Instances))
+	compiled, tracked := state.Plan(), newTrackedState(state, config)
 	s := &Scheduler{
-		state:      state,
-		plan:       compiled,
-		speed:      config.Speed,
-		eligible:   bitset.New(uint(len(compiled.Services))),
-		shares:     newShares(state, instances),
-		instances:  instances,
-		services:   make([]trackedService, len(compiled.Services)),
+		trackedState:     tracked,
+		rankedStarts:     rankedStarts{trackedState: tracked},
+		reservationState: reservationState{trackedState: tracked, yield: newYield(state), budgets: listBudgets(state), rebuildTime: clock.Never},
+		durationSampler:  durationSampler{trackedState: tracked, samples: make([]durationSample, len(compiled.Services))},
+
 		parking:    parking{hasParked: make([]bool, len(compiled.Machines)), machines: make([]parkedInstances, len(compiled.Machines))},
 		wave:       wave{trial: state.NewTrial()},
 		retries:    retries{resets: newFailureResets()},
 		replacer:   newReplacer(state),
-		yield:      newYield(state),
 		needsPass:  true,
 		preemption: newPreemption(state),
 		pacing:     newPacing(compiled, config.Speed),
-
-		samples:       make([]durationSample, len(compiled.Services)),
-		unrecorded:    bitset.New(uint(len(compiled.Services))),
-		isUntimed:     config.IsUntimed,
-		budgets:       listBudgets(state),
-		rebuildTime:   clock.Never,
-		outdatedGates: bitset.New(uint(len(compiled.Services))),
 	}
 	// These three visit every instance, and only read the state.
 	var builders sync.WaitGroup
@@ -237,7 +203,8 @@ func (s *Scheduler) FillBatch(now clock.Instant, batch *ledger.Batch) {
 	s.expireTimers(now)
 	s.decideReplacements(now)
 	defer func() { batch.Replacements = s.replacer.commands }()
-	if s.endYieldPlacement(now) {
+	postponesWave := s.endYieldPlacement(now)
+	if postponesWave {
 		return
 	}
 	s.softEdges.updateTimers(now)

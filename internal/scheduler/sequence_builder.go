@@ -69,7 +69,8 @@ func buildSequence(state *ledger.State, present *outlook, capacities map[region.
 	isJudged := make([]bool, len(compiled.Services))
 	for index, next := range steps {
 		isLate := present.isServiceLate(next.service)
-		if !b.tryStep(next, isLate) && next.round == wholeRound {
+		isAppended := b.tryStep(next, isLate)
+		if !isAppended && next.round == wholeRound {
 			partial = append(partial, next)
 		}
 		if isLate && !isJudged[next.service] {
@@ -128,7 +129,8 @@ func (b *sequenceBuilder) countLosses() {
 	for _, id := range b.plan.Order {
 		b.lacksDependency.SetTo(uint(id), slices.ContainsFunc(b.plan.Services[id].Dependencies, isLeftOut))
 		lost := &b.losses[b.plan.Services[id].EffectivePriority]
-		if lost.instanceCount += len(b.plan.Services[id].Instances) - b.includedCounts[id]; b.outlook != nil {
+		lost.instanceCount += len(b.plan.Services[id].Instances) - b.includedCounts[id]
+		if b.outlook != nil {
 			lost.instanceCount -= b.outlook.excusedCounts[id]
 		}
 		switch {
@@ -255,7 +257,8 @@ func (b *sequenceBuilder) trySelect(id region.InstanceID, withGroup bool) bool {
 	service, path := b.plan.GetService(id), b.plan.GetDomainPath(b.plan.Instances[id].Machine)
 	isRunning := b.outlook.hasPower(id)
 	increment := func(count selectionCount) selectionCount {
-		if count.total++; isRunning {
+		count.total++
+		if isRunning {
 			count.running++
 		} else if withGroup || count.concurrent == 0 {
 			count.concurrent++

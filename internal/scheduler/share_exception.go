@@ -15,7 +15,7 @@ import (
 const conclusiveHangCount = 3
 
 // mayExceedShare reports whether a service has no ready instance, and too few overdue ones to judge it by.
-func (s *Scheduler) mayExceedShare(id region.ServiceID) bool {
+func (s *trackedState) mayExceedShare(id region.ServiceID) bool {
 	overdueCount := s.services[id].overdueCount
 	return s.timelyCount == 0 && overdueCount > 0 && overdueCount < conclusiveHangCount && s.state.ReadySet().CountReady(id) == 0
 }
@@ -29,7 +29,8 @@ func (s *Scheduler) chooseBeyondShare(now clock.Instant) {
 		exceptions.missedPass = false
 		return
 	}
-	if !exceptions.takeTurn(now, len(s.instances)) {
+	isDue := exceptions.takeTurn(now, len(s.instances))
+	if !isDue {
 		return
 	}
 	isNeeded := s.findNeededResources()
@@ -55,7 +56,7 @@ type shareExceptions struct {
 
 // findNeededResources returns the resources that instances have yet to start in, booted or not. It
 // omits the services that have only overdue starts, and those behind them by hard edges.
-func (s *Scheduler) findNeededResources() *bitset.BitSet {
+func (s *reservationState) findNeededResources() *bitset.BitSet {
 	isNeeded, isBehindHang := bitset.New(uint(len(s.shares.stuck))), make([]bool, len(s.services))
 	for _, id := range s.plan.Order {
 		service := &s.plan.Services[id]

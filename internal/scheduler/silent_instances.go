@@ -38,7 +38,7 @@ func (r *reservations) refreshSilence(id region.InstanceID) {
 }
 
 // observeRecovery follows the first reboot after an outage, which shows that the silent machines have lost power.
-func (s *Scheduler) observeRecovery(now clock.Instant) {
+func (s *reservationState) observeRecovery(now clock.Instant) {
 	if r, index := s.reservations, s.state.RecoveryStart().Index; index != r.recoveryIndex {
 		r.recoveryIndex = index
 		if s.yield.hasOccurred { // what ran has lost its power

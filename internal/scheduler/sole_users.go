@@ -34,7 +34,8 @@ func (s *Scheduler) isSoleUser(service region.ServiceID, resource resourceID) bo
 // updateSoleUsers precedes a pass.
 func (s *Scheduler) updateSoleUsers(now clock.Instant) {
 	sole := &s.wave.soleUsers
-	if !sole.takeTurn(now, len(s.candidates.cells)+4*len(s.plan.Edges)) && sole.byResource != nil {
+	isDue := sole.takeTurn(now, len(s.candidates.cells)+4*len(s.plan.Edges))
+	if !isDue && sole.byResource != nil {
 		return
 	}
 	users := slices.Repeat([]region.ServiceID{noUser}, len(s.plan.Domains)+len(s.plan.Services))
@@ -85,7 +86,7 @@ func (s *Scheduler) resumeNewSoleUsers(previous, users []region.ServiceID) {
 }
 
 // markHardDependents returns the services that cannot start before root is ready.
-func (s *Scheduler) markHardDependents(root region.ServiceID) *bitset.BitSet {
+func (s *trackedState) markHardDependents(root region.ServiceID) *bitset.BitSet {
 	isMarked := &bitset.BitSet{}
 	for queue := []region.ServiceID{root}; len(queue) > 0; queue = queue[1:] {
 		for _, edgeID := range s.plan.Services[queue[0]].Dependents {

@@ -4,7 +4,34 @@ import (
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/plan"
 )
+
+// trackedState is the ledger's state with the totals that the scheduler derives from it. It decides nothing.
+type trackedState struct {
+	state     *ledger.State
+	plan      *plan.Plan
+	speed     clock.Speed
+	isUntimed bool
+
+	instances    []trackedInstance
+	services     []trackedService
+	shares       *shares
+	bottleneck   bottleneck
+	overdueTimes overdueTimers
+	idleCount    int // instances on confirmed machines
+	warmingCount int // ready instances that are going to return power
+	timelyCount  int // starts in the region that are expected to finish
+}
+
+func newTrackedState(state *ledger.State, config Config) *trackedState {
+	compiled := state.Plan()
+	instances := make([]trackedInstance, len(compiled.Instances))
+	return &trackedState{
+		state: state, plan: compiled, speed: config.Speed, isUntimed: config.IsUntimed,
+		instances: instances, services: make([]trackedService, len(compiled.Services)), shares: newShares(state, instances),
+	}
+}
 
 // condition is the state under which an instance is counted in the scheduler's totals.
 type condition struct {
@@ -145,7 +172,8 @@ func (s *Scheduler) setCondition(id region.InstanceID, current condition) {
 		}
 	}
 	change := countChange(previous.isActive(), current.isActive())
-	if s.services[service].activeCount += change; change < 0 {
+	s.services[service].activeCount += change
+	if change < 0 {
 		s.refreshEligibility(service)
 		if s.services[service].activeCount == 0 {
 			s.samples[service].restart()
@@ -153,7 +181,7 @@ func (s *Scheduler) setCondition(id region.InstanceID, current condition) {
 	}
 }
 
-func (s *Scheduler) countCondition(id region.InstanceID, counted condition, sign int32) {
+func (s *trackedState) countCondition(id region.InstanceID, counted condition, sign int32) {
 	if !counted.phase.DrawsStartWatts() || counted.isUnpowered {
 		return
 	}
@@ -189,7 +217,8 @@ func (s *Scheduler) refreshCandidate(id region.InstanceID) {
 		s.removeCandidate(id)
 		return
 	}
-	if tracked.isAvailable = true; tracked.failures > 0 {
+	tracked.isAvailable = true
+	if tracked.failures > 0 {
 		s.queueRetry(id)
 	} else {
 		s.candidates.add(id)
@@ -197,7 +226,7 @@ func (s *Scheduler) refreshCandidate(id region.InstanceID) {
 	s.refreshEligibility(s.plan.Instances[id].Service)
 }
 
-func (s *Scheduler) removeCandidate(id region.InstanceID) {
+func (s *rankedStarts) removeCandidate(id region.InstanceID) {
 	if s.instances[id].isAvailable {
 		s.instances[id].isAvailable = false
 		s.candidates.remove(id)

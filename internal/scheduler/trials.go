@@ -81,13 +81,15 @@ func (v *selection) fillTrial(candidates []region.InstanceID, count int, allowsV
 			if len(t.admitted) == count || v.stepCount >= v.stepLimit {
 				break
 			}
-			if fits := v.tryCandidate(t, id, usesVictims); !fits {
+			fits := v.tryCandidate(t, id, usesVictims)
+			if !fits {
 				refused = append(refused, id)
 			}
 		}
 		return refused
 	}
-	if refused := tryCandidates(candidates, false); allowsVictims {
+	refused := tryCandidates(candidates, false)
+	if allowsVictims {
 		tryCandidates(refused, true)
 	}
 	return t
@@ -108,7 +110,8 @@ func (v *selection) findTrial(candidates []region.InstanceID, count int, allowsV
 // findGroupTrial tries all members of a whole group, and a quorum only if those can never fit.
 func (v *selection) findGroupTrial(n *need, allowsVictims bool) *trial {
 	if v.isWholeGroup(n.service) && len(n.candidates) > n.missingCount {
-		if t := v.findTrial(n.candidates, len(n.candidates), allowsVictims); t != nil || !allowsVictims {
+		t := v.findTrial(n.candidates, len(n.candidates), allowsVictims)
+		if t != nil || !allowsVictims {
 			return t
 		}
 	}

@@ -182,7 +182,8 @@ func (v *selection) preemptFor(n *need) {
 			v.commitTrial(v.fillTrial(n.candidates, count, true))
 		}
 		for index, servedCount := 0, 0; index < len(n.candidates) && servedCount < n.missingCount; index++ {
-			if t := v.findTrial(n.candidates[index:index+1], 1, true); t != nil {
+			t := v.findTrial(n.candidates[index:index+1], 1, true)
+			if t != nil {
 				v.commitTrial(t)
 				last, servedCount = t, servedCount+1
 			}

@@ -27,7 +27,6 @@ type wave struct {
 	stepCount       int
 	parkedCount     int
 	passCount       uint64
-	rankingCount    uint32
 	deferrals       deferrals
 	shareExceptions shareExceptions
 	soleUsers       soleUsers
@@ -57,7 +56,11 @@ func (s *Scheduler) chooseWave(now clock.Instant) []region.InstanceID {
 
 	blockedCount := 0
 	for block, word := range s.eligible.Words() {
-		if word != 0 && !s.isPassOver() && (s.canSkipBlock(block) || !s.chooseBlock(block)) {
+		if word == 0 || s.isPassOver() {
+			continue
+		}
+		hasChosen := !s.canSkipBlock(block) && s.chooseBlock(block)
+		if !hasChosen {
 			blockedCount += bits.OnesCount64(word)
 		}
 	}
@@ -94,7 +97,8 @@ func (s *Scheduler) chooseBlock(block int) bool {
 		if s.candidates.hasOpenDomain(ranked.service) {
 			s.chooseTask(ranked)
 		}
-		if s.chooseUrgentRetries(ranked); s.isPassOver() {
+		s.chooseUrgentRetries(ranked)
+		if s.isPassOver() {
 			return true
 		}
 	}
@@ -105,18 +109,20 @@ func (s *Scheduler) chooseBlock(block int) bool {
 	return false
 }
 
-// takeStep reports whether the pass may try one more instance.
-func (s *Scheduler) takeStep() bool {
+// countStep precedes the try of an instance, which must be skipped if the pass then exceeds its step limit.
+func (s *Scheduler) countStep() {
 	s.wave.stepCount++
 	s.needsPass = s.needsPass || s.wave.exceedsStepLimit()
-	return !s.wave.exceedsStepLimit()
 }
 
 func (s *Scheduler) chooseTask(ranked task) {
 	if s.state.CountMissingMembers(ranked.service) == 0 {
 		s.applyPendingHolds()
 		s.chooseInstances(ranked)
-	} else if s.takeStep() {
+		return
+	}
+	s.countStep()
+	if !s.wave.exceedsStepLimit() {
 		s.chooseGroup(ranked)
 	}
 }
@@ -125,7 +131,11 @@ func (s *Scheduler) chooseTask(ranked task) {
 func (s *Scheduler) chooseInstances(ranked task) {
 	for !s.isSatisfied(ranked) && s.state.CheckStartLimits(ranked.service).Reason == ledger.ReasonNone {
 		id, found := s.candidates.findNext(ranked.service)
-		if !found || !s.takeStep() {
+		if !found {
+			return
+		}
+		s.countStep()
+		if s.wave.exceedsStepLimit() {
 			return
 		}
 		s.tryInstance(id)

@@ -35,7 +35,7 @@ func newYield(state *ledger.State) yield {
 }
 
 // observeYield follows a change of a machine's loss, fence or charge.
-func (s *Scheduler) observeYield(now clock.Instant, id region.MachineID) {
+func (s *reservationState) observeYield(now clock.Instant, id region.MachineID) {
 	y, machine := &s.yield, s.state.GetMachine(id)
 	switch {
 	case machine.IsFenced && !machine.MayBeLate:
@@ -52,13 +52,13 @@ func (s *Scheduler) observeYield(now clock.Instant, id region.MachineID) {
 
 // PostponeYield says that fences are about to free power. Shared out before them, what is left would go to
 // lower priorities, past services that need more of it.
-func (s *Scheduler) PostponeYield(now clock.Instant) {
+func (s *reservationState) PostponeYield(now clock.Instant) {
 	if s.yield.time != clock.Never {
 		s.yield.time = now.Add(yieldDelay)
 	}
 }
 
-func (s *Scheduler) expireYield(now clock.Instant) {
+func (s *reservationState) expireYield(now clock.Instant) {
 	if y := &s.yield; now >= y.time {
 		y.machines, y.strandedSurges, y.time, y.hasOccurred = s.silence.lost.Clone(), nil, clock.Never, true
 		y.isNew = true
@@ -92,7 +92,7 @@ func (s *Scheduler) endYieldPlacement(now clock.Instant) bool {
 }
 
 // observeCompletion has a short sequence rebuilt once it is complete. It judged a group by its peak, so more may fit now.
-func (s *Scheduler) observeCompletion(now clock.Instant) {
+func (s *reservationState) observeCompletion(now clock.Instant) {
 	if y, r := &s.yield, s.reservations; y.hasOccurred && r.isBinding() && r.isShort {
 		if y.hasStarts && r.unfinishedCount == 0 {
 			s.requestRebuild(now)
@@ -102,7 +102,7 @@ func (s *Scheduler) observeCompletion(now clock.Instant) {
 }
 
 // hasUndecidedMachine reports whether some silent machine may yet return, or yield.
-func (s *Scheduler) hasUndecidedMachine() bool {
+func (s *reservationState) hasUndecidedMachine() bool {
 	return s.yield.time != clock.Never || s.silence.getSilentCount() > 0
 }
 

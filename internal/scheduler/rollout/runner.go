@@ -159,7 +159,8 @@ func (r *runner) handleEvent(due event) {
 		return
 	}
 	r.events.Push(clock.Instant(r.now+r.Services[job.Service].Warmup), event{job: due.job, count: due.count, kind: warmEvent})
-	if state.unreadyCount -= int(due.count); state.unreadyCount == 0 {
+	state.unreadyCount -= int(due.count)
+	if state.unreadyCount == 0 {
 		for _, dependent := range job.Dependents {
 			r.jobs[dependent].waitCount--
 		}
@@ -174,10 +175,12 @@ func (r *runner) countReady(id, instanceCount int) {
 	}
 	r.unreadyCount, r.outcome.Complete = r.unreadyCount-instanceCount, r.now
 	wasReady := state.readyCount >= service.MinReady
-	if state.readyCount += instanceCount; wasReady || state.readyCount < service.MinReady {
+	state.readyCount += instanceCount
+	if wasReady || state.readyCount < service.MinReady {
 		return
 	}
-	if r.outcome.Serving = r.now; service.IsCritical {
+	r.outcome.Serving = r.now
+	if service.IsCritical {
 		r.outcome.Critical = r.now
 	}
 	for _, dependent := range service.Dependents {
@@ -196,7 +199,8 @@ func (r *runner) runPass(order []Task) {
 			}
 		}
 		previous := phase
-		if phase = r.findPhase(order); phase == previous {
+		phase = r.findPhase(order)
+		if phase == previous {
 			return
 		}
 	}
@@ -211,7 +215,8 @@ func (r *runner) findPhase(order []Task) int {
 	phase := math.MaxInt
 	for _, task := range order {
 		if task.Phase < phase && r.isUnfinished(task) {
-			if phase = task.Phase; phase == 0 {
+			phase = task.Phase
+			if phase == 0 {
 				break
 			}
 		}
@@ -229,7 +234,8 @@ func (r *runner) runTask(task Task) {
 		if task.ActiveLimit > 0 {
 			instanceCount = min(instanceCount, task.ActiveLimit-state.activeCount)
 		}
-		if r.stepCount++; instanceCount <= 0 {
+		r.stepCount++
+		if instanceCount <= 0 {
 			return
 		}
 		if r.jobs[index].idleCount > 0 && r.jobs[index].waitCount == 0 {
