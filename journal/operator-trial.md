@@ -59,10 +59,6 @@ The package, the units, the SSH steps and the upgrade were not tried.
 The manual now has the commands for a host without systemd, the default `PATH` among the host's requirements, and the steps to move an instance with data away and back.
 The runbook says that a dead machine is no stall at first, and sends a crash loop to `explain` before `logs`.
 
-These faults of the product remain:
-
-- After a failed launch, `status` suggests `lumen logs`, which prints no output. The error says to check "PATH in env" even if `env` sets none, and does not give the default.
-- The critical path shows an instance's own start under `dependencies`, even if it has no dependency.
-- `lumen plans` describes a move without a destination as "1 instance to region".
-- `lumen report` said that `store/0` "was stalled for 2m12s", although `status` called only the last seconds of that wait a stall.
-- A recovery of 0.449 s is printed as "took 0s".
+Four texts of the product misled, and were changed: the error for a missing executable lacked the default `PATH`, a move without a destination read "1 instance to region",
+the report called a whole wait a stall, and a recovery of 0.449 s "took 0s". Two remain. After a failed launch, `status` still suggests `lumen logs`, which has no output then.
+The critical path counts the start of each step but the last under `dependencies`, which is a released JSON field.

@@ -156,7 +156,7 @@ func (a *attempt) monitor(ctx context.Context) (mustStop bool) {
 		case <-ctx.Done():
 			return false
 		case <-a.stopRequested.done:
-			a.logger.Info("stopping an instance on the ledger's order")
+			a.logger.Info("stopping an instance on request")
 			return true
 		case <-a.getPreemptionRequest():
 			a.acceptPreemption()

@@ -130,7 +130,7 @@ func findExecutable(name, searchPath, workingDirectory string, notePath func(fie
 			return path, nil
 		}
 	}
-	return "", errors.New("the command's first argument names no executable file; check it and PATH in env")
+	return "", errors.New("the command's first argument names no executable file; check it and PATH, which is " + defaultSearchPath + " unless env sets it")
 }
 
 // runAuxiliary runs an exec probe or a stop_command until it exits or ctx ends, and then kills

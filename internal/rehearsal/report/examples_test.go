@@ -133,7 +133,7 @@ func TestE6ReportNamesTheWaitForAnOperator(t *testing.T) {
 			}
 			requireNoError(t, err)
 			waitForProgress(cluster, isServing)
-			expectPageText(t, reportCluster(t, cluster), "waiting for an operator", "was stalled for", "ran "+string(control.Action))
+			expectPageText(t, reportCluster(t, cluster), "waiting for an operator", "was stalled until", "ran "+string(control.Action))
 		})
 	}
 }

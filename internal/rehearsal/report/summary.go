@@ -92,7 +92,7 @@ func (r *Report) describeDuration() (sentences []string) {
 	last := steps[len(steps)-1]
 	sentences = append(sentences, fmt.Sprintf("The chain of starts that ended with %s took %s%s.", last.Instance, formatSeconds(last.ReadySeconds), describeSplit(r.CriticalPath.Total, last.ReadySeconds)))
 	for _, stall := range r.EndedStalls[:min(len(r.EndedStalls), maxSummaryItems)] {
-		sentences = append(sentences, fmt.Sprintf("%s was stalled for %s, until %s ran %s %s.",
+		sentences = append(sentences, fmt.Sprintf("%s waited for %s in all, and was stalled until %s ran %s %s.",
 			stall.Instance, formatSeconds(stall.WaitedSeconds), stall.Action.Actor, stall.Action.Action, stall.Action.Target))
 	}
 	getWait := func(step planning.Step) float64 { return step.Power + step.StartLimits }

@@ -102,7 +102,7 @@ func formatHeadline(progress *client.Progress) string {
 	}
 	switch {
 	case progress.State == client.StateServing && progress.ServingSeconds != nil:
-		return formatText("%s. The recovery took %s.", headline, formatSeconds(*progress.ServingSeconds))
+		return formatText("%s. The recovery took %s.", headline, formatSeconds(max(1, *progress.ServingSeconds))) // never 0s
 	case progress.State != client.StateRecovering && progress.State != client.StateStalled:
 		return headline
 	case progress.ReadyPerSecond > 0 && progress.State == client.StateRecovering:

@@ -57,7 +57,10 @@ func (b *builder) moveAll(source, destination target.Target, isOnlyNeeded bool) 
 		return Refuse("%s", strings.Join(slices.Insert(stayed, 0, "no instance of "+source.Format(active)+" is to be moved"), "; "))
 	}
 	b.event.Action, b.event.Target, b.launches = ActionMove, source.Format(active), b.Active.Launches
-	b.event.Detail = terminal.FormatQuantity(len(placements), "instance") + " to " + destination.Format(active)
+	b.event.Detail = terminal.FormatQuantity(len(placements), "instance")
+	if destination.Kind != target.Region {
+		b.event.Detail += " to " + destination.Format(active)
+	}
 	if b.moveWarnings = stayed; e.unpoweredCount > 0 {
 		b.moveWarnings = append(stayed, "no budget has room for "+terminal.FormatQuantity(e.unpoweredCount, "moved instance")+"; priorities decide what starts")
 	}

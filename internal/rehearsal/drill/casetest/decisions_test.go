@@ -44,7 +44,7 @@ func TestDecisionsOfStatusEndTheRecovery(t *testing.T) {
 	expectSubstrings(t, runReport(t, cluster), "(10 startable, 12 declared)", "lowered min_ready")
 	runControl(t, cluster, 2, "move machine/m2 --reason test", "has an open grant")
 	runControl(t, cluster, 0, "move machine/m4 pd-1 --reason test", "store/1 on m3", "other services need them on their own machine: disk/3")
-	runControl(t, cluster, 0, "events", "set_min_ready service/store", "move machine/m4", "2 instances to region", "1 instance to domain/pd-1")
+	runControl(t, cluster, 0, "events", "set_min_ready service/store", "move machine/m4", ": 2 instances", "1 instance to domain/pd-1")
 
 	cutRegionPower(cluster)()
 	cluster.WaitForEvent("web/0", history.ProcessReady, 2)
