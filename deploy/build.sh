@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Builds a static binary and a Debian package for each architecture. It needs Go and dpkg-deb.
+# Builds the static executables and a Debian package for each architecture. It needs Go and dpkg-deb.
 set -euo pipefail
 if (($# < 2)) || ! dpkg --validate-version "$1"; then
   echo "usage: $0 VERSION OUTPUT_DIRECTORY [amd64] [arm64]" >&2
@@ -16,12 +16,14 @@ staging=$(mktemp -d)
 trap 'rm -rf "$staging"' EXIT
 
 for architecture in "${architectures[@]}"; do
-  binary=$output_directory/lumen_${version}_linux_$architecture
-  CGO_ENABLED=0 GOOS=linux GOARCH=$architecture \
-    go build -trimpath -ldflags "-s -w -X lumen.example/lumen.git/internal/base/version.release=$version" -o "$binary" ./cmd/lumen
-
   root=$staging/$architecture
-  install -D "$binary" "$root/usr/bin/lumen"
+  for program in lumen lumend; do
+    binary=$output_directory/${program}_${version}_linux_$architecture
+    CGO_ENABLED=0 GOOS=linux GOARCH=$architecture \
+      go build -trimpath -ldflags "-s -w -X lumen.example/lumen.git/internal/base/version.release=$version" -o "$binary" "./cmd/$program"
+    install -D "$binary" "$root/usr/bin/$program"
+  done
+
   install -D -m 644 -t "$root/lib/systemd/system" deploy/systemd/*.service
   install -D -m 644 -t "$root/lib/systemd/system/mount.d" deploy/systemd/lumen-mount.conf
   install -D -m 644 -t "$root/usr/share/lumen" deploy/systemd/lumen-{gate,wait}.conf deploy/kubernetes/lumen-wait.yaml deploy/nomad/example.nomad.hcl deploy/prometheus/alerts.yaml

@@ -2,6 +2,7 @@
 """Upgrades a cluster of real processes one by one, and checks that no instance restarts and that every lookup lists all instances.
 
 Usage: rolling.py OLD_LUMEN NEW_LUMEN
+NEW_LUMEN may be lumend.
 """
 import json
 import os

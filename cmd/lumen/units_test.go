@@ -27,7 +27,7 @@ func TestSystemdAcceptsUnitsThatLeaveInstancesRunning(t *testing.T) {
 				t.Errorf("%s lacks %s", name, setting)
 			}
 		}
-		if err := os.WriteFile(path, []byte(strings.ReplaceAll(unit, "/usr/bin/lumen", "/bin/true")), 0o644); err != nil {
+		if err := os.WriteFile(path, []byte(strings.ReplaceAll(unit, "/usr/bin/lumend", "/bin/true")), 0o644); err != nil {
 			t.Fatal(err)
 		}
 		arguments = append(arguments, path)

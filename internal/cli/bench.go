@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lumen.example/lumen.git/internal/cli/cmdline"
 	"lumen.example/lumen.git/internal/rehearsal/bench"
 )
 
@@ -30,7 +31,7 @@ func newBenchCommand() *cobra.Command {
 		Example: "  lumen bench --machines 40000 --duration 60s\n  lumen bench --machines 10000 --rate 100000 --lookups 0 --copies 1",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			ctx, cancel := cancelOnTermination(command)
+			ctx, cancel := cmdline.CancelOnTermination(command)
 			defer cancel()
 			if config.Executable, err = os.Executable(); err != nil {
 				return err

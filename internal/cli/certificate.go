@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/cli/cmdline"
 	"lumen.example/lumen.git/internal/cluster/datadir"
 	"lumen.example/lumen.git/internal/cluster/rotation"
 	"lumen.example/lumen.git/internal/network/pki"
@@ -90,7 +91,7 @@ func newCertificateIssueCommand() *cobra.Command {
 	reason := command.Flags().String("reason", "", "`text` that lumen events shows beside your name (required without --offline)")
 	isOffline := command.Flags().Bool("offline", false, "issue to a user whose name was never revoked, without a leader and without an event")
 	command.MarkFlagsOneRequired("reason", "offline")
-	completeFlagValues(command, "role", string(pki.RoleReadOnly), string(pki.RoleOperator))
+	cmdline.CompleteFlagValues(command, "role", string(pki.RoleReadOnly), string(pki.RoleOperator))
 	return connectLeader(command, func(ctx context.Context, operator *client.Operator, arguments []string) error {
 		identity, err := pki.ParseHolder(arguments[0])
 		if err = errors.Join(err, datadir.CheckAbsent(*outputDirectory)); err != nil {

@@ -9,6 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/cli/cmdline"
+	"lumen.example/lumen.git/internal/cli/daemon"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/plan/analysis"
@@ -65,7 +67,7 @@ func newDrillCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.scenarioPath, "scenario", "", "scenario `file` (default: machines boot at 0 s and starts take their start_estimate)")
-	addPolicyFlag(command, &options.policy)
+	daemon.AddPolicyFlag(command, &options.policy)
 	flags.Float64Var(&options.speed, "speed", 1, "scenario seconds per second; protocol timeouts are not scaled")
 	flags.StringVar(&options.services, "services", string(child.FakeServices),
 		"`mode` of the instances: fake (one light process each), inline (emulated in the agent) or real (the manifest's commands)")
@@ -125,7 +127,7 @@ func (f *drillFlags) runDrill(command *cobra.Command, config drill.Config) (err 
 	config.Trace, config.History = records.trace, records.history
 	config.ReportProgress, config.ReportAction = progress.updateLine, progress.printMessage
 
-	ctx, cancel := cancelOnTermination(command)
+	ctx, cancel := cmdline.CancelOnTermination(command)
 	defer cancel()
 	config.Manifest.Orchestrator.HandoverAfter = 0 // a drill has no normal scheduler
 	running, err := drill.Start(ctx, config)

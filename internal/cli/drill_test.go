@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"lumen.example/lumen.git/internal/cli/cmdline"
 	"lumen.example/lumen.git/internal/rehearsal/drill/drilltest"
 	"lumen.example/lumen.git/internal/rehearsal/drill/fake"
 	"lumen.example/lumen.git/internal/server/webpage/browsertest"
@@ -73,7 +74,7 @@ func TestDrillLeavesNothingBehind(t *testing.T) {
 		services           string
 		signal             syscall.Signal
 		expectedExitStatus int
-	}{{"fake", syscall.SIGKILL, -1}, {"real", syscall.SIGKILL, -1}, {"real", syscall.SIGINT, exitSuccess}} {
+	}{{"fake", syscall.SIGKILL, -1}, {"real", syscall.SIGKILL, -1}, {"real", syscall.SIGINT, cmdline.ExitSuccess}} {
 		t.Run(fmt.Sprintf("%s %v", test.services, test.signal), func(t *testing.T) {
 			t.Parallel()
 			temporaryDirectory := t.TempDir()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lumen.example/lumen.git/internal/cli/cmdline"
 	"lumen.example/lumen.git/internal/cluster/datadir"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
@@ -42,7 +43,7 @@ func runInit(command *cobra.Command, manifestPath, outputDirectory string, allow
 		fmt.Fprintln(command.ErrOrStderr(), "\nNo cluster was created. Resolve the cycles, or pass --allow-refused to run without these services.")
 		return errFindings
 	}
-	ctx, cancel := cancelOnTermination(command)
+	ctx, cancel := cmdline.CancelOnTermination(command)
 	defer cancel()
 	layout, err := datadir.CreateContext(ctx, outputDirectory, declared, compiled)
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/terminal"
+	"lumen.example/lumen.git/internal/cli/cmdline"
 )
 
 const logPollInterval = 500 * time.Millisecond
@@ -31,7 +32,7 @@ func newLogsCommand() *cobra.Command {
 	tailLines := command.Flags().Uint32P("tail", "n", 100, "print the last `N` lines")
 	follows := command.Flags().BoolP("follow", "f", false, "keep printing new output until interrupted")
 	return connectOperator(command, func(operator *client.Operator, arguments []string) error {
-		ctx, cancel := cancelOnTermination(command)
+		ctx, cancel := cmdline.CancelOnTermination(command)
 		defer cancel()
 		instance := arguments[0]
 		if service := instance; !strings.Contains(instance, "/") {

@@ -12,10 +12,6 @@ import (
 
 func init() { registerCommand(newMergeCommand) }
 
-func addRecordFlag(command *cobra.Command, recordDirectory *string) {
-	command.Flags().StringVar(recordDirectory, "record", "", "for a drill across hosts: sync every event to a new file in this `directory`, for lumen merge")
-}
-
 func newMergeCommand() *cobra.Command {
 	var historyPath string
 	var asJSON bool

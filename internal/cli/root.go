@@ -1,30 +1,18 @@
-// Package cli implements the commands of the lumen binary, one per file.
+// Package cli implements the commands of the lumen executable, one per file. Those that lumend has too are in package daemon.
 package cli
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"os"
-	"os/signal"
-	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"lumen.example/lumen.git/internal/cli/cmdline"
+	"lumen.example/lumen.git/internal/cli/daemon"
 )
 
-// Exit statuses.
-const (
-	exitSuccess  = 0
-	exitFindings = 1
-	exitInvalid  = 2
-)
-
-// errFindings ends a command with exitFindings. The command has already printed the findings.
+// errFindings ends a command with cmdline.ExitFindings. The command has already printed the findings.
 var errFindings = errors.New("the command reported findings")
-
-// errLogged ends a command with exitInvalid. The command has already logged the cause.
-var errLogged = errors.New("the command logged its error")
 
 // commandConstructors is filled by the init function of each command's file.
 var commandConstructors []func() *cobra.Command
@@ -34,38 +22,13 @@ func registerCommand(constructor func() *cobra.Command) {
 }
 
 func newRootCommand() *cobra.Command {
-	root := &cobra.Command{
-		Use:           "lumen",
-		Short:         "Bring a region back from total power loss, in dependency order and within power budgets",
-		SilenceUsage:  true,
-		SilenceErrors: true,
-	}
+	commands := daemon.NewCommands()
 	for _, constructor := range commandConstructors {
-		root.AddCommand(constructor())
+		commands = append(commands, constructor())
 	}
+	root := cmdline.NewRoot("lumen", "Bring a region back from total power loss, in dependency order and within power budgets", commands)
 	addNameCompletion(root)
-	addUsageToErrors(root)
 	return root
-}
-
-// addUsageToErrors makes command and its subcommands show their usage when they reject their arguments.
-func addUsageToErrors(command *cobra.Command) {
-	usage := "\nusage: " + command.UseLine()
-	if command.HasSubCommands() {
-		usage = ""
-	}
-	for _, subcommand := range command.Commands() {
-		addUsageToErrors(subcommand)
-		usage += "\nusage: " + subcommand.UseLine()
-	}
-	if validateArguments := command.Args; validateArguments != nil {
-		command.Args = func(_ *cobra.Command, arguments []string) error {
-			if err := validateArguments(command, arguments); err != nil {
-				return fmt.Errorf("%w%s", err, usage)
-			}
-			return nil
-		}
-	}
 }
 
 // newCommandGroup returns a parent of subcommands. Unlike Cobra's default, it rejects an unknown one.
@@ -75,29 +38,19 @@ func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra
 	return group
 }
 
-// Run executes one command line and returns its exit status.
+// Run executes one command line of lumen and returns its exit status.
 func Run(arguments []string) int {
 	root := newRootCommand()
 	root.SetArgs(arguments)
-	switch command, err := root.ExecuteC(); {
-	case err == nil:
-		return exitSuccess
-	case errors.Is(err, errFindings):
-		return exitFindings
-	case errors.Is(err, errLogged):
-		return exitInvalid
-	default:
-		fmt.Fprintln(os.Stderr, err)
-		if asJSON, _ := command.Flags().GetBool("json"); asJSON && command.Annotations[printedAnnotation] == "" {
-			_ = printJSON(command, map[string]string{"error": err.Error()})
-		}
-		return exitInvalid
+	command, err := root.ExecuteC()
+	if errors.Is(err, errFindings) {
+		return cmdline.ExitFindings
 	}
-}
-
-// cancelOnTermination returns a context that SIGINT or SIGTERM cancels.
-func cancelOnTermination(command *cobra.Command) (context.Context, context.CancelFunc) {
-	return signal.NotifyContext(command.Context(), syscall.SIGINT, syscall.SIGTERM)
+	asJSON, _ := command.Flags().GetBool("json")
+	if err != nil && asJSON && command.Annotations[printedAnnotation] == "" {
+		_ = printJSON(command, map[string]string{"error": err.Error()})
+	}
+	return cmdline.ReportError(err)
 }
 
 // printedAnnotation marks a command that has written its JSON object.

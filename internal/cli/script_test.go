@@ -9,10 +9,16 @@ import (
 	"testing"
 
 	"github.com/rogpeppe/go-internal/testscript"
+
+	"lumen.example/lumen.git/internal/cli/cmdline"
+	"lumen.example/lumen.git/internal/cli/daemon"
 )
 
 func TestMain(m *testing.M) {
-	testscript.Main(m, map[string]func(){"lumen": func() { os.Exit(Run(os.Args[1:])) }})
+	testscript.Main(m, map[string]func(){
+		"lumen":  func() { os.Exit(Run(os.Args[1:])) },
+		"lumend": func() { os.Exit(daemon.Run(os.Args[1:])) },
+	})
 }
 
 // TestScripts runs each file of testdata/script, with lumen as a real process. $EXAMPLES is the
@@ -38,7 +44,7 @@ func expectExit(script *testscript.TestScript, negated bool, arguments []string)
 	if negated || len(arguments) < 2 {
 		script.Fatalf("usage: expect-exit STATUS PROGRAM ARGUMENT...")
 	}
-	actual := exitSuccess
+	actual := cmdline.ExitSuccess
 	err := script.Exec(arguments[1], arguments[2:]...)
 	if exitError, exited := errors.AsType[*exec.ExitError](err); exited {
 		actual = exitError.ExitCode()

@@ -8,6 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"lumen.example/lumen.git/internal/base/hugepage"
+	"lumen.example/lumen.git/internal/cli/cmdline"
+	"lumen.example/lumen.git/internal/cli/daemon"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan/analysis"
 	"lumen.example/lumen.git/internal/rehearsal"
@@ -73,7 +75,7 @@ func newSimulateCommand() *cobra.Command {
 	flags.StringVar(&options.tracePath, "trace", "", "write the CSV trace to this `file`")
 	flags.StringVar(&options.historyPath, "history", "", "write the history for lumen verify to this `file`")
 	flags.StringVar(&options.reportPath, "report", "", "write the HTML report to this `file`")
-	addPolicyFlag(command, &options.policy)
+	daemon.AddPolicyFlag(command, &options.policy)
 	flags.Uint64Var(&options.seed, "seed", 1, "seed of the latencies, elections and fault targets")
 	flags.DurationVar(&options.timeLimit, "time-limit", simulation.DefaultTimeLimit, "fail after this much simulated time")
 	flags.BoolVar(&options.emptyLedger, "empty-ledger", false, "start from a new ledger instead of that of a running region whose power was cut")
@@ -123,7 +125,7 @@ func (f *simulateFlags) runSimulation(command *cobra.Command, config simulation.
 	f.planning.ReportRun = func(analysis string, finishedCount, totalCount int) {
 		fmt.Fprintf(command.ErrOrStderr(), "%s: %d of %d runs\n", analysis, finishedCount, totalCount)
 	}
-	ctx, cancel := cancelOnTermination(command)
+	ctx, cancel := cmdline.CancelOnTermination(command)
 	defer cancel()
 	go hugepage.AdviseHeap(ctx) //nolint:errcheck // it returns nil
 	if result, analyses, err = planning.Run(ctx, config, f.planning); err == nil {

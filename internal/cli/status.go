@@ -12,6 +12,7 @@ import (
 	"golang.org/x/term"
 
 	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/cli/cmdline"
 	"lumen.example/lumen.git/internal/server/inspect"
 )
 
@@ -54,7 +55,7 @@ func watchStatus(command *cobra.Command, operator *client.Operator, interval tim
 	if interval < minInterval {
 		return fmt.Errorf("--interval %v is below the minimum of %v", interval, minInterval)
 	}
-	ctx, cancel := cancelOnTermination(command)
+	ctx, cancel := cmdline.CancelOnTermination(command)
 	defer cancel()
 	for ticks := time.Tick(interval); ; {
 		if err := printStatusFrame(ctx, command, operator, asJSON); err != nil && ctx.Err() == nil {

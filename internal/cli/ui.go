@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/cli/cmdline"
 	"lumen.example/lumen.git/internal/server/dashboard"
 )
 
@@ -24,7 +25,7 @@ func newUICommand() *cobra.Command {
 	port := command.Flags().Uint16("port", 0, "local `port` (default: a free one)")
 	printsOnly := command.Flags().Bool("no-browser", false, "only print the address")
 	return connectOperator(command, func(operator *client.Operator, _ []string) error {
-		ctx, cancel := cancelOnTermination(command)
+		ctx, cancel := cmdline.CancelOnTermination(command)
 		defer cancel()
 		proxy, err := dashboard.StartProxy(operator, *port)
 		if err != nil {

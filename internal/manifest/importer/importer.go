@@ -5,9 +5,6 @@ package importer
 import (
 	"cmp"
 	"errors"
-	"fmt"
-	"hash/crc32"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -25,8 +22,8 @@ func BuildManifest(imported *manifest.Import, basePath string) (*manifest.Manife
 	renameServices(imported)
 	for index := range imported.Machines {
 		machine := &imported.Machines[index]
-		if machine.Name = ConvertName(machine.Name); machine.Domain != "" {
-			machine.Domain = ConvertName(machine.Domain)
+		if machine.Name = input.ConvertName(machine.Name); machine.Domain != "" {
+			machine.Domain = input.ConvertName(machine.Domain)
 		}
 	}
 	return manifest.Merge(imported, basePath)
@@ -51,9 +48,9 @@ func renameServices(imported *manifest.Import) {
 	}
 	newNames := map[string]string{}
 	for _, service := range imported.Services {
-		name := ConvertName(service.Name)
+		name := input.ConvertName(service.Name)
 		if owner, isTaken := owners[strings.ToLower(name)]; isTaken && owner != service.Name {
-			name = addChecksum(name, service.Name)
+			name = input.AddChecksum(name, service.Name)
 		}
 		if owners[strings.ToLower(name)], newNames[service.Name] = service.Name, name; name != strings.ReplaceAll(service.Name, "@", "_") {
 			imported.AddNotef(service.Position, "%q is named %s", service.Name, name)
@@ -66,27 +63,7 @@ func renameServices(imported *manifest.Import) {
 		}
 		slices.SortFunc(service.DependsOn, func(a, b manifest.ImportedDependency) int { return strings.Compare(a.Service, b.Service) })
 		for index := range service.Placements {
-			service.Placements[index].Machine = ConvertName(service.Placements[index].Machine)
+			service.Placements[index].Machine = input.ConvertName(service.Placements[index].Machine)
 		}
 	}
-}
-
-var invalidPartPattern = regexp.MustCompile(`[^A-Za-z0-9_.-]|^[.-]|\.$|\.\.+`)
-
-// ConvertName returns a valid name unchanged. In any other it replaces invalid characters by "_", and
-// shortens it if it must.
-func ConvertName(original string) string {
-	if input.IsValidName(original) {
-		return original
-	}
-	name := invalidPartPattern.ReplaceAllString(original, "_")
-	if !input.IsValidName(name) {
-		return addChecksum(name, original)
-	}
-	return name
-}
-
-// addChecksum returns one label of at most 63 characters.
-func addChecksum(name, original string) string {
-	return fmt.Sprintf("%.54s_%08x", strings.ReplaceAll(name, ".", "_"), crc32.ChecksumIEEE([]byte(original)))
 }

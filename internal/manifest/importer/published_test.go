@@ -9,11 +9,13 @@ import (
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
+
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/manifest/importer"
 	"lumen.example/lumen.git/internal/manifest/importer/backstage"
 	"lumen.example/lumen.git/internal/manifest/importer/compose"
 	"lumen.example/lumen.git/internal/manifest/importer/systemd"
+	"lumen.example/lumen.git/internal/manifest/input"
 	"lumen.example/lumen.git/internal/plan/analysis"
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
 	"lumen.example/lumen.git/internal/rehearsal/simulation"
@@ -118,7 +120,7 @@ func TestPublishedSystemdEdgesAreImportedOrListed(t *testing.T) {
 	for row, origin := range declared {
 		edge := [2]string{strings.TrimSuffix(row[0], ".service"), strings.TrimSuffix(row[1], ".service")}
 		isImported := func(name string) bool {
-			return slices.ContainsFunc(imported.Services, func(service *manifest.ImportedService) bool { return service.Name == importer.ConvertName(name) })
+			return slices.ContainsFunc(imported.Services, func(service *manifest.ImportedService) bool { return service.Name == input.ConvertName(name) })
 		}
 		expected := []string{" listed"}
 		switch isOrdered := strings.Contains(origin, "After") || strings.Contains(origin, "Before"); {

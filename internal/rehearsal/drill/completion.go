@@ -83,7 +83,7 @@ func hasCaughtUp(status *client.Status, nodeCount, readyCount int) bool {
 
 func (d *Drill) finish() (result rehearsal.Result, err error) {
 	d.execute(func() {
-		d.lookups.stopLoad()
+		d.lookups.StopLoad()
 		d.runTick()
 		d.monitor.flush()
 		d.isFinished = true

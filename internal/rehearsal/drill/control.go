@@ -3,11 +3,13 @@ package drill
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/cluster/datadir"
+	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/rehearsal"
 	"lumen.example/lumen.git/internal/rehearsal/drill/child"
@@ -92,4 +94,9 @@ func (d *Drill) BuildNodeCommand(node region.NodeID) []string {
 	arguments := d.cluster.buildArguments(child.NodeRole, int(node))
 	arguments[0] = d.cluster.executable
 	return arguments
+}
+
+// LookUp is hostrecord.LookupClient.LookUp, with the result recorded for the checker of this drill.
+func (d *Drill) LookUp(ctx context.Context, machine region.MachineID, service region.ServiceID, wait time.Duration) (_ *history.Lookup, statusCode int) {
+	return d.lookups.LookUp(ctx, machine, service, wait)
 }

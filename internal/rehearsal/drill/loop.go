@@ -11,6 +11,7 @@ import (
 
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/cluster/hostrecord"
 	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/rehearsal/drill/child"
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
@@ -27,7 +28,7 @@ type Drill struct {
 	origin      clock.Instant
 	monitor     *monitor
 	recordEvent history.Recorder
-	lookups     *lookupClient
+	lookups     *hostrecord.LookupClient
 
 	ctx        context.Context // ends at powerOff, or with the error that keeps the drill from continuing
 	cancel     context.CancelCauseFunc
@@ -58,8 +59,9 @@ func powerOn(cluster *cluster, config Config, isUntimed bool) (*Drill, error) {
 	d.recordEvent = child.NewRecorder(d.monitor.pipe)
 	d.ctx, d.cancel = context.WithCancelCause(context.Background())
 	d.createHosts()
-	if d.lookups = newLookupClient(cluster.plan, d.recordEvent); !isUntimed {
-		d.lookups.startLoad()
+	d.lookups = hostrecord.NewLookupClient(cluster.plan, d.recordEvent)
+	if !isUntimed {
+		d.lookups.StartLoad()
 	}
 	go d.runLoop()
 	d.execute(func() {
@@ -82,7 +84,7 @@ func (d *Drill) powerOff() (err error) {
 	d.execute(func() {
 		d.cancel(errClosed)
 		d.isFinished = true
-		d.lookups.stopLoad()
+		d.lookups.StopLoad()
 		err = d.killHosts(slices.Concat(d.nodes, d.listSharedHosts(), d.machines))
 		for _, process := range d.sharedProcesses {
 			close(process.commands)

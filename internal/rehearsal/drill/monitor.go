@@ -12,6 +12,7 @@ import (
 
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/cluster/hostrecord"
 	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/rehearsal"
 	"lumen.example/lumen.git/internal/rehearsal/drill/ipc"
@@ -163,7 +164,7 @@ func (m *monitor) handleMessage(header *ipc.Header, payload []byte) {
 	case ipc.KindLookup:
 		m.observeEvent(history.Event{
 			Time: now, Kind: history.LookupCompleted, Machine: m.instances.getPlacement(header.State.Instance).Machine,
-			Service: header.Service, Lookup: parseAnswer(clock.Instant(header.SendTime), payload),
+			Service: header.Service, Lookup: hostrecord.ParseAnswer(clock.Instant(header.SendTime), payload),
 		})
 	}
 }

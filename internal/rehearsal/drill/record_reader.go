@@ -14,13 +14,14 @@ import (
 	"strings"
 
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/cluster/hostrecord"
 	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/plan"
 )
 
-// processRecord is the content of one recordFile.
+// processRecord is the content of one file of package hostrecord.
 type processRecord struct {
-	recordHeader
+	hostrecord.Header
 	path   string
 	events []history.Event
 }
@@ -33,7 +34,7 @@ func (r *processRecord) compareOwner(other *processRecord) int {
 func readRecords(directories []string, compiled *plan.Plan) (records []*processRecord, err error) {
 	for _, directory := range directories {
 		err := filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
-			if err != nil || entry.IsDir() || !strings.HasSuffix(path, recordSuffix) {
+			if err != nil || entry.IsDir() || !strings.HasSuffix(path, hostrecord.Suffix) {
 				return err
 			}
 			records = append(records, &processRecord{path: path})
@@ -47,7 +48,7 @@ func readRecords(directories []string, compiled *plan.Plan) (records []*processR
 		}
 	}
 	if len(records) == 0 {
-		return nil, fmt.Errorf("no %s file in %s", recordSuffix, strings.Join(directories, ", "))
+		return nil, fmt.Errorf("no %s file in %s", hostrecord.Suffix, strings.Join(directories, ", "))
 	}
 	slices.SortFunc(records, func(a, b *processRecord) int { return cmp.Or(a.compareOwner(b), a.Run-b.Run) })
 	for index, record := range records {
@@ -92,11 +93,11 @@ func (r *processRecord) readEvents(compiled *plan.Plan) error {
 	defer file.Close()
 	input := bufio.NewReader(file)
 	line, _ := input.ReadSlice('\n')
-	if err := json.Unmarshal(line, &r.recordHeader); err != nil {
+	if err := json.Unmarshal(line, &r.Header); err != nil {
 		return fmt.Errorf("decode the header: %w", err)
 	}
-	if r.Version != recordVersion {
-		return fmt.Errorf("record version %d is not supported; expected %d", r.Version, recordVersion)
+	if r.Version != hostrecord.Version {
+		return fmt.Errorf("record version %d is not supported; expected %d", r.Version, hostrecord.Version)
 	}
 	for decoder := history.NewDecoder(input); ; {
 		event, err := decoder.Read()

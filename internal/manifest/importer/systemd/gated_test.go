@@ -11,8 +11,8 @@ import (
 
 	"lumen.example/lumen.git/internal/cli"
 	"lumen.example/lumen.git/internal/manifest"
-	"lumen.example/lumen.git/internal/manifest/importer"
 	"lumen.example/lumen.git/internal/manifest/importer/systemd"
+	"lumen.example/lumen.git/internal/manifest/input"
 	"lumen.example/lumen.git/internal/manifest/input/inputtest"
 )
 
@@ -49,7 +49,7 @@ func newGatedHost(t *testing.T, units map[string]string) *host {
 	if err != nil {
 		t.Fatal(err)
 	}
-	localize := strings.NewReplacer("/usr/bin/lumen", "@ROOT@/lumen", "/var/lib/lumen/agent", "@ROOT@/cluster/machines/host", "Wants=lumen-shutdown.service", "")
+	localize := strings.NewReplacer("/usr/bin/lumend", "@ROOT@/lumen", "/var/lib/lumen/agent", "@ROOT@/cluster/machines/host", "Wants=lumen-shutdown.service", "")
 	h := newHost(t, map[string]string{
 		"../lumen":                                    "-> " + executable,
 		"boot-id.service":                             "[Service]\nType=oneshot\nRemainAfterExit=yes\nExecStart=/bin/sh -c 'cat /proc/sys/kernel/random/uuid >/run/boot_id && mount --bind /run/boot_id /proc/sys/kernel/random/boot_id'\n",
@@ -182,7 +182,7 @@ func TestGatedImportLeavesTargetsAndOneshotsToSystemd(t *testing.T) {
 		}
 	}
 	inputtest.CheckEqual(t, []string{"cache true", "db_main true", "web true", "web -> cache, soft true", "web -> db_main, soft false"}, actual)
-	inputtest.CheckEqual(t, "db_main", importer.ConvertName("db@main")) // what lumen wait makes of the drop-in's %N
+	inputtest.CheckEqual(t, "db_main", input.ConvertName("db@main")) // what lumen wait makes of the drop-in's %N
 	for _, expected := range []string{"migrate.service is left to systemd", "ln -sf /usr/share/lumen/lumen-wait.conf '/etc/systemd/system/db@main.service.d/'"} {
 		if !strings.Contains(notes, expected) || strings.Contains(notes, "Restart=") {
 			t.Errorf("expected a note with %q, and none on Restart=:\n%s", expected, notes)

@@ -1,4 +1,4 @@
-package drill
+package hostrecord
 
 import (
 	"bytes"
@@ -33,8 +33,8 @@ const (
 	maxRecordedInstances = 512
 )
 
-// lookupClient sends and records discovery requests.
-type lookupClient struct {
+// LookupClient sends and records discovery requests.
+type LookupClient struct {
 	plan       *plan.Plan
 	record     history.Recorder
 	address    netip.Addr // if valid, it replaces that of each machine
@@ -43,12 +43,13 @@ type lookupClient struct {
 	goroutines sync.WaitGroup
 }
 
-func newLookupClient(compiled *plan.Plan, record history.Recorder) *lookupClient {
-	return &lookupClient{plan: compiled, record: record, http: &http.Client{Transport: &http.Transport{MaxIdleConns: 128}}, cancelLoad: func() {}}
+// NewLookupClient returns a client for the agents of compiled, which passes each result to record.
+func NewLookupClient(compiled *plan.Plan, record history.Recorder) *LookupClient {
+	return &LookupClient{plan: compiled, record: record, http: &http.Client{Transport: &http.Transport{MaxIdleConns: 128}}, cancelLoad: func() {}}
 }
 
-// startLoad starts the clients that ask random agents.
-func (c *lookupClient) startLoad() {
+// StartLoad starts the clients that ask random agents.
+func (c *LookupClient) StartLoad() {
 	var ctx context.Context
 	ctx, c.cancelLoad = context.WithCancel(context.Background())
 	for seed := range uint64(clientCount) {
@@ -58,7 +59,7 @@ func (c *lookupClient) startLoad() {
 
 // sendLoad asks the agents of a range of machines, until ctx ends, for names with a Zipf distribution,
 // in which the services with the most dependents rank first.
-func (c *lookupClient) sendLoad(ctx context.Context, seed uint64, interval time.Duration, firstMachine region.MachineID, machineCount int) {
+func (c *LookupClient) sendLoad(ctx context.Context, seed uint64, interval time.Duration, firstMachine region.MachineID, machineCount int) {
 	if len(c.plan.Services) == 0 || machineCount == 0 {
 		return
 	}
@@ -73,24 +74,21 @@ func (c *lookupClient) sendLoad(ctx context.Context, seed uint64, interval time.
 	ranks := rand.NewZipf(random, zipfExponent, 1, uint64(len(ranking)-1))
 	for clock.Sleep(ctx, interval) {
 		requestCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), clientTimeout) // the end of the run is no failure
-		c.lookUp(requestCtx, firstMachine+region.MachineID(random.IntN(machineCount)), ranking[ranks.Uint64()], clientWait)
+		c.LookUp(requestCtx, firstMachine+region.MachineID(random.IntN(machineCount)), ranking[ranks.Uint64()], clientWait)
 		cancel()
 	}
 }
 
-func (c *lookupClient) stopLoad() {
+// StopLoad ends the clients of StartLoad, if there are any, and waits for their last results.
+func (c *LookupClient) StopLoad() {
 	c.cancelLoad()
 	c.goroutines.Wait()
 	c.http.CloseIdleConnections()
 }
 
 // LookUp asks the agent of machine for up to 512 ready instances of service, lets it wait for a
-// fresh view, and records the result for the checker. statusCode is 0 if no response came.
-func (d *Drill) LookUp(ctx context.Context, machine region.MachineID, service region.ServiceID, wait time.Duration) (_ *history.Lookup, statusCode int) {
-	return d.lookups.lookUp(ctx, machine, service, wait)
-}
-
-func (c *lookupClient) lookUp(ctx context.Context, machine region.MachineID, service region.ServiceID, wait time.Duration) (*history.Lookup, int) {
+// fresh view, and records the result for the checker. The status code is 0 if no response came.
+func (c *LookupClient) LookUp(ctx context.Context, machine region.MachineID, service region.ServiceID, wait time.Duration) (*history.Lookup, int) {
 	sendTime := clock.Now()
 	statusCode, body, err := c.sendRequest(ctx, fmt.Sprintf("http://%s:%d/v1/services/%s?limit=%d&wait=%dms",
 		cmp.Or(c.address, c.plan.Machines[machine].Address), discovery.DefaultHTTPPort, c.plan.Services[service].Name, maxRecordedInstances, wait.Milliseconds()))
@@ -98,12 +96,12 @@ func (c *lookupClient) lookUp(ctx context.Context, machine region.MachineID, ser
 	if err != nil || statusCode != http.StatusOK { // a failure is a result: agents are often down
 		event.Detail, body = classifyFailure(body, err), nil
 	}
-	event.Lookup = parseAnswer(sendTime, body)
+	event.Lookup = ParseAnswer(sendTime, body)
 	c.record(event)
 	return event.Lookup, statusCode
 }
 
-func (c *lookupClient) sendRequest(ctx context.Context, url string) (statusCode int, body []byte, err error) {
+func (c *LookupClient) sendRequest(ctx context.Context, url string) (statusCode int, body []byte, err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return 0, nil, err
@@ -133,8 +131,8 @@ func classifyFailure(body []byte, err error) string {
 	}
 }
 
-// parseAnswer takes an empty or truncated body as no answer.
-func parseAnswer(sendTime clock.Instant, body []byte) *history.Lookup {
+// ParseAnswer decodes the response to a lookup. It takes an empty or truncated body as no answer.
+func ParseAnswer(sendTime clock.Instant, body []byte) *history.Lookup {
 	var answer struct {
 		LedgerIndex     region.LedgerIndex `json:"ledger_index"`
 		AgeMilliseconds int64              `json:"age_ms"`

@@ -1,13 +1,12 @@
-package cli
+package daemon
 
 import (
 	"github.com/spf13/cobra"
 
 	"lumen.example/lumen.git/internal/agent"
 	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/cli/cmdline"
 )
-
-func init() { registerCommand(newGateCommand) }
 
 func newGateCommand() *cobra.Command {
 	return &cobra.Command{
@@ -22,7 +21,7 @@ func newGateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			ctx, cancel := cancelOnTermination(command)
+			ctx, cancel := cmdline.CancelOnTermination(command)
 			defer cancel()
 			return agent.WaitAtGate(ctx, arguments[0], bootID, func() {
 				command.PrintErrln("waiting until the agent finds the region in standby, or until lumen handover; lumen status says why")

@@ -1,4 +1,4 @@
-package cli
+package daemon
 
 import (
 	"errors"
@@ -12,10 +12,9 @@ import (
 
 	"lumen.example/lumen.git/internal/agent/wait"
 	"lumen.example/lumen.git/internal/base/clock"
-	"lumen.example/lumen.git/internal/manifest/importer"
+	"lumen.example/lumen.git/internal/cli/cmdline"
+	"lumen.example/lumen.git/internal/manifest/input"
 )
-
-func init() { registerCommand(newWaitCommand) }
 
 func newWaitCommand() *cobra.Command {
 	var request wait.Request
@@ -37,7 +36,7 @@ func newWaitCommand() *cobra.Command {
 			if err := request.Validate(); err != nil {
 				return err
 			}
-			request.Service = importer.ConvertName(request.Service) // as an import has named it
+			request.Service = input.ConvertName(request.Service) // as an import has named it
 			if !request.HasExited {
 				return runWait(command, directory, request, arguments[1:])
 			}
@@ -59,7 +58,7 @@ func newWaitCommand() *cobra.Command {
 
 func runWait(command *cobra.Command, directory string, request wait.Request, arguments []string) error {
 	bootID, _ := clock.ReadBootID() // a sandbox may hide it, and a directory on a tmpfs needs none
-	ctx, cancel := cancelOnTermination(command)
+	ctx, cancel := cmdline.CancelOnTermination(command)
 	err := wait.AwaitRelease(ctx, directory, bootID, request, func(status string) { command.PrintErrln(status) })
 	cancel()
 	if err != nil || len(arguments) == 0 {

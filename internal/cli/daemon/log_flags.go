@@ -1,4 +1,4 @@
-package cli
+package daemon
 
 import (
 	"fmt"
@@ -6,6 +6,8 @@ import (
 	"log/slog"
 
 	"github.com/spf13/cobra"
+
+	"lumen.example/lumen.git/internal/cli/cmdline"
 )
 
 // logFlags are the logging flags of a ledger node or an agent.
@@ -18,13 +20,9 @@ func addLogFlags(command *cobra.Command) *logFlags {
 	flags := &logFlags{}
 	command.Flags().StringVar(&flags.format, "log-format", "text", "`format` of the log on standard error: text (key=value) or json")
 	command.Flags().TextVar(&flags.level, "log-level", slog.LevelInfo, "lowest `level` that is logged: debug, info, warn or error")
-	completeFlagValues(command, "log-format", "text", "json")
-	completeFlagValues(command, "log-level", "debug", "info", "warn", "error")
+	cmdline.CompleteFlagValues(command, "log-format", "text", "json")
+	cmdline.CompleteFlagValues(command, "log-level", "debug", "info", "warn", "error")
 	return flags
-}
-
-func completeFlagValues(command *cobra.Command, name string, values ...string) {
-	cobra.CheckErr(command.RegisterFlagCompletionFunc(name, cobra.FixedCompletions(values, cobra.ShellCompDirectiveNoFileComp)))
 }
 
 func (f *logFlags) checkFormat() error {

@@ -1,4 +1,4 @@
-package cli
+package daemon
 
 import (
 	"context"
@@ -14,7 +14,7 @@ import (
 	"lumen.example/lumen.git/internal/agent/supervisor"
 	"lumen.example/lumen.git/internal/agent/wait"
 	"lumen.example/lumen.git/internal/base/clock"
-	"lumen.example/lumen.git/internal/rehearsal/drill"
+	"lumen.example/lumen.git/internal/cluster/hostrecord"
 )
 
 // agentGCPercent replaces Go's 100, which would double an agent's memory. Most of its heap is the
@@ -23,8 +23,6 @@ const agentGCPercent = 10
 
 // maxAgentProcessors bounds the collector's threads and the allocator's caches, which grow with the processors.
 const maxAgentProcessors = 4
-
-func init() { registerCommand(newAgentCommand) }
 
 func newAgentCommand() *cobra.Command {
 	config := agent.Config{OpenRunner: supervisor.Open}
@@ -51,7 +49,7 @@ func newAgentCommand() *cobra.Command {
 					logger.Debug("startup pages stay mapped", "error", err)
 				}
 				if recordDirectory != "" {
-					return drill.RunRecordedAgent(ctx, config, recordDirectory)
+					return hostrecord.RunAgent(ctx, config, recordDirectory)
 				}
 				return agent.Run(ctx, config)
 			})

@@ -1,4 +1,4 @@
-package cli
+package daemon
 
 import (
 	"fmt"
@@ -8,8 +8,6 @@ import (
 
 	"lumen.example/lumen.git/internal/base/version"
 )
-
-func init() { registerCommand(newVersionCommand) }
 
 func newVersionCommand() *cobra.Command {
 	return &cobra.Command{

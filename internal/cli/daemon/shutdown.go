@@ -1,4 +1,4 @@
-package cli
+package daemon
 
 import (
 	"context"
@@ -11,8 +11,6 @@ import (
 	"lumen.example/lumen.git/internal/agent/supervisor"
 	"lumen.example/lumen.git/internal/base/clock"
 )
-
-func init() { registerCommand(newShutdownCommand) }
 
 func newShutdownCommand() *cobra.Command {
 	var logging *logFlags

@@ -1,4 +1,4 @@
-package cli
+package daemon
 
 import (
 	"context"
@@ -9,15 +9,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"lumen.example/lumen.git/internal/base/clock"
-	"lumen.example/lumen.git/internal/rehearsal/drill"
+	"lumen.example/lumen.git/internal/cluster/hostrecord"
 	"lumen.example/lumen.git/internal/server"
 	"lumen.example/lumen.git/internal/server/coordinator"
 )
 
 // minMachineTimeout leaves room for one late agent heartbeat.
 const minMachineTimeout = 2 * time.Second
-
-func init() { registerCommand(newServerCommand) }
 
 func newServerCommand() *cobra.Command {
 	config := server.Config{Coordinator: coordinator.NewConfig()}
@@ -40,13 +38,13 @@ func newServerCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				return drill.RunRecordedServer(ctx, config, bootID, recordDirectory)
+				return hostrecord.RunServer(ctx, config, bootID, recordDirectory)
 			})
 		},
 	}
 	command.Flags().DurationVar(&config.Coordinator.MachineTimeout, "machine-timeout", coordinator.DefaultMachineTimeout,
 		"silence after which a machine's ready records stop counting; use the same value on every ledger node")
-	addPolicyFlag(command, &config.Coordinator.Scheduler.Policy)
+	AddPolicyFlag(command, &config.Coordinator.Scheduler.Policy)
 	logging = addLogFlags(command)
 	addRecordFlag(command, &recordDirectory)
 	return command

@@ -1,4 +1,6 @@
-package drill
+// Package hostrecord records the events of one ledger node or agent in a file (--record), for lumen merge.
+// It is the only part of a rehearsal that lumend links, and it knows no scenario.
+package hostrecord
 
 import (
 	"context"
@@ -26,14 +28,16 @@ import (
 )
 
 const (
-	recordVersion = 1
-	recordSuffix  = ".record"
+	// Version is that of the record format.
+	Version = 1
+	// Suffix ends the name of a record file.
+	Suffix = ".record"
 	// recordedLookupInterval also bounds how much earlier than its process a record ends.
 	recordedLookupInterval = 200 * time.Millisecond
 )
 
-// recordHeader is the first line, in JSON, of the record of one process. Encoded events follow it.
-type recordHeader struct {
+// Header is the first line, in JSON, of the record of one process. Encoded events follow it.
+type Header struct {
 	Version int              `json:"version"`
 	Cluster pki.Fingerprint  `json:"cluster"`
 	Node    region.NodeID    `json:"node"` // 0 for an agent
@@ -44,7 +48,7 @@ type recordHeader struct {
 
 // recordFile receives the events of one lumen server or lumen agent.
 type recordFile struct {
-	header recordHeader
+	header Header
 	logger *slog.Logger
 
 	mutex  sync.Mutex
@@ -61,7 +65,7 @@ func createRecord(recordDirectory, dataDirectory string, bootID region.BootID, l
 	if err := os.MkdirAll(recordDirectory, 0o700); err != nil {
 		return nil, err
 	}
-	r := &recordFile{header: recordHeader{Version: recordVersion, Cluster: credentials.Fingerprint(), BootID: bootID}, logger: logger}
+	r := &recordFile{header: Header{Version: Version, Cluster: credentials.Fingerprint(), BootID: bootID}, logger: logger}
 	var name string
 	if node, isNode := credentials.Identity().NodeID(); isNode {
 		r.header.Node, name = node, fmt.Sprint("node-", node)
@@ -72,7 +76,7 @@ func createRecord(recordDirectory, dataDirectory string, bootID region.BootID, l
 	for err = fs.ErrExist; errors.Is(err, fs.ErrExist); {
 		r.header.Run++
 		// An event that a power cut loses, after its effect has left the host, would look like a broken promise.
-		path := filepath.Join(recordDirectory, fmt.Sprintf("%s-%d%s", name, r.header.Run, recordSuffix))
+		path := filepath.Join(recordDirectory, fmt.Sprintf("%s-%d%s", name, r.header.Run, Suffix))
 		r.file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL|unix.O_DSYNC, 0o600)
 	}
 	if err != nil {
@@ -101,8 +105,8 @@ func (r *recordFile) recordEvent(event history.Event) {
 	r.buffer = r.buffer[:0]
 }
 
-// RunRecordedServer is server.Run with a new record in recordDirectory, for MergeRecords.
-func RunRecordedServer(ctx context.Context, config server.Config, bootID region.BootID, recordDirectory string) error {
+// RunServer is server.Run with a new record in recordDirectory.
+func RunServer(ctx context.Context, config server.Config, bootID region.BootID, recordDirectory string) error {
 	record, err := createRecord(recordDirectory, config.Directory, bootID, config.Logger)
 	if err != nil {
 		return err
@@ -112,8 +116,8 @@ func RunRecordedServer(ctx context.Context, config server.Config, bootID region.
 	return server.Run(ctx, config)
 }
 
-// RunRecordedAgent is agent.Run with a new record in recordDirectory, and a client that looks up services.
-func RunRecordedAgent(ctx context.Context, config agent.Config, recordDirectory string) error {
+// RunAgent is agent.Run with a new record in recordDirectory, and a client that looks up services.
+func RunAgent(ctx context.Context, config agent.Config, recordDirectory string) error {
 	record, err := createRecord(recordDirectory, config.Directory, config.BootID, config.Logger)
 	if err != nil {
 		return err
@@ -135,7 +139,7 @@ func RunRecordedAgent(ctx context.Context, config agent.Config, recordDirectory 
 			})
 		}
 		if compiled != nil {
-			lookups := newLookupClient(compiled, record.recordEvent)
+			lookups := NewLookupClient(compiled, record.recordEvent)
 			lookups.address = config.DiscoveryAddress
 			lookups.sendLoad(ctx, uint64(record.header.Machine), recordedLookupInterval, record.header.Machine, 1)
 		}

@@ -1,4 +1,4 @@
-package cli
+package daemon
 
 import (
 	"context"
@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lumen.example/lumen.git/internal/base/logqueue"
+	"lumen.example/lumen.git/internal/cli/cmdline"
 )
 
 // logFlushTimeout is the longest that a blocked log delays the exit.
@@ -24,14 +25,14 @@ func runDaemon(command *cobra.Command, logging *logFlags, run func(context.Conte
 	// Shutdown signals meant for the services are discarded (P6), and so is the loss of the log's
 	// reader. signal.Ignore would be inherited by the instances.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP, syscall.SIGPWR, syscall.SIGPIPE)
-	ctx, cancel := cancelOnTermination(command)
+	ctx, cancel := cmdline.CancelOnTermination(command)
 	defer cancel()
 	output := logqueue.NewWriter(command.ErrOrStderr(), logging.newLogger(command.ErrOrStderr()))
 	defer output.Stop(logFlushTimeout)
 	logger := logging.newLogger(output)
 	if err := run(ctx, logger); err != nil {
 		logger.Error("exiting", "error", err)
-		return errLogged
+		return cmdline.ErrLogged
 	}
 	return nil
 }

@@ -1,4 +1,4 @@
-package cli
+package daemon
 
 import (
 	"context"
@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"lumen.example/lumen.git/internal/cli/cmdline"
 )
 
 func TestDaemonRunsAndExitsWhileItsLogIsBlocked(t *testing.T) {
@@ -26,8 +28,8 @@ func TestDaemonRunsAndExitsWhileItsLogIsBlocked(t *testing.T) {
 	}()
 	select {
 	case err := <-result:
-		if !errors.Is(err, errLogged) {
-			t.Fatalf("runDaemon returned %v, expected errLogged", err)
+		if !errors.Is(err, cmdline.ErrLogged) {
+			t.Fatalf("runDaemon returned %v, expected cmdline.ErrLogged", err)
 		}
 	case <-time.After(time.Minute):
 		t.Fatal("runDaemon is blocked by its log")
