@@ -40,6 +40,7 @@ func (m gateMarker) set(directory string, bootID region.BootID) error {
 // It calls onWait first, unless that is already so.
 func WaitAtGate(ctx context.Context, directory string, bootID region.BootID, onWait func()) error {
 	if gateOpen.isSet(directory, bootID) {
+		_ = gateWaiting.set(directory, bootID) // without it the ledger only keeps more watts charged after a power loss
 		return nil
 	}
 	if _, err := datadir.Open(directory); err != nil {
@@ -74,17 +75,18 @@ func (g *gateFiles) startAccess(access func()) {
 // synchronizeGate passes a waiter to core, and an open gate to the waiter. A failure is retried at a later call.
 func (p *process) synchronizeGate(core *Core) {
 	switch owner := core.GetOwner(); {
-	case owner == ledger.OwnerUndecided && (p.IsAlwaysAtGate || p.gate.hasWaiter.Load()):
+	case owner == ledger.OwnerLumen:
+	case owner == ledger.OwnerScheduler && !p.gate.isOpen.Load():
+		p.gate.startAccess(p.openGate)
+	case p.IsAlwaysAtGate || p.gate.hasWaiter.Load():
 		core.NoteGateWaiter()
-	case owner == ledger.OwnerUndecided:
+	default:
 		p.gate.startAccess(func() {
 			if gateWaiting.isSet(p.Directory, p.BootID) {
 				p.gate.hasWaiter.Store(true)
 				p.hasStates.Raise()
 			}
 		})
-	case owner == ledger.OwnerScheduler && !p.gate.isOpen.Load():
-		p.gate.startAccess(p.openGate)
 	}
 }
 

@@ -46,7 +46,7 @@ func (c *Core) GetOwner() ledger.Owner {
 	}
 }
 
-// NoteGateWaiter says that the machine's normal scheduler waits behind lumen gate in this boot.
+// NoteGateWaiter says that the machine's normal scheduler has reached lumen gate in this boot.
 func (c *Core) NoteGateWaiter() {
 	if !c.isAtGate {
 		c.isAtGate = true

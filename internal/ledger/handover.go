@@ -227,12 +227,36 @@ func (s *State) countUndecided(id region.MachineID, sign int) {
 
 // mayRunWithoutGrant reports whether another scheduler may be running an instance of the machine.
 func (s *State) mayRunWithoutGrant(machine region.MachineID, id region.InstanceID) bool {
-	return !s.IsOwnedByLumen(machine, id) && !s.machines[machine].IsFenced && !s.instances[id].Phase.IsOpen()
+	return !s.IsOwnedByLumen(machine, id) && !s.IsInstanceFenced(id) && !s.instances[id].Phase.IsOpen()
+}
+
+// MayLackGate reports whether the normal scheduler has had the machine, and is not known to wait at lumen gate there.
+func (m *Machine) MayLackGate() bool { return m.Owner != OwnerLumen && !m.IsAtGate }
+
+// mayStartAtBoot reports whether the normal scheduler may start a declared instance as soon as its machine has power,
+// before the agent registers. Evidence that the machine was off says nothing about such an instance (P2, P3).
+func (s *State) mayStartAtBoot(id region.InstanceID) bool {
+	return s.machines[s.plan.Instances[id].Machine].MayLackGate() && !s.IsGated(id)
+}
+
+// IsInstanceFenced reports whether the fence of its machine shows that a declared instance has no process.
+// Only an operator can attest that for one with mayStartAtBoot.
+func (s *State) IsInstanceFenced(id region.InstanceID) bool {
+	machine := &s.machines[s.plan.Instances[id].Machine]
+	return machine.IsFenced && (!machine.MayBeLate || !s.mayStartAtBoot(id))
+}
+
+// isChargedAsDeclared reports whether an instance of the machine is charged its run_watts in place of a grant's watts.
+func (s *State) isChargedAsDeclared(machine region.MachineID, id region.InstanceID) bool {
+	if s.machines[machine].IsUnpowered {
+		return s.mayStartAtBoot(id) && !s.plan.Instances[id].IsRemoved
+	}
+	return s.mayRunWithoutGrant(machine, id) && !s.plan.Instances[id].IsRemoved
 }
 
 // chargeDeclared is the part of account that depends on the machine's owner.
 func (s *State) chargeDeclared(machine region.MachineID, id region.InstanceID, sign int32) {
-	if s.mayRunWithoutGrant(machine, id) && !s.machines[machine].IsUnpowered && !s.plan.Instances[id].IsRemoved {
+	if s.isChargedAsDeclared(machine, id) {
 		s.usage.charge(machine, s.plan.GetService(id).GetSteadyWatts()*region.Milliwatts(sign))
 	}
 }

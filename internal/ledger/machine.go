@@ -40,8 +40,8 @@ type Machine struct {
 	// IsUnpowered means that a shared feed shows it to have lost power. Its grants stay open, and are not charged.
 	IsUnpowered bool
 	Owner       Owner
-	// IsAtGate means that the normal scheduler waits behind lumen gate in this boot. Only a machine
-	// with OwnerUndecided reports it.
+	// IsAtGate means that the normal scheduler has reached lumen gate in this boot, and so will in the next.
+	// A machine with OwnerLumen does not report it.
 	IsAtGate bool
 	// GateSurge is charged for the starts that the normal scheduler may be making since GateCommands opened the gate.
 	GateSurge region.Milliwatts

@@ -49,7 +49,7 @@ func (s *State) applyOffReadings(readings []OffReading) {
 		for id := range reading.Target.ListMachines(s.plan) {
 			if !s.machines[id].IsFenced {
 				s.fenceMachine(id)
-				s.machines[id].MayBeLate = true
+				s.updateMachine(id, func(machine *Machine) { machine.MayBeLate = true })
 			}
 		}
 		s.changes.Controls, names = append(s.changes.Controls, control), append(names, reading.Target.Format(s.plan))

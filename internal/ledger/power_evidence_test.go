@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"reflect"
 	"strings"
 	"testing"
@@ -196,6 +197,36 @@ func TestOffReadingMustFollowTheLastContact(t *testing.T) {
 	}
 	if l.submitControl(ActionFence, "m1"); l.machines[m1].MayBeLate {
 		t.Fatal("m1 may be late after an operator's fence")
+	}
+}
+
+// P2, P3: a normal scheduler without lumen gate starts db/0 at the next boot of m1, before the ledger learns of that boot.
+func TestEvidenceFreesOnlyWhatWaitsForLumenAfterABoot(t *testing.T) {
+	for name, test := range map[string]struct {
+		serviceType   string
+		isAtGate      bool
+		expectedWatts region.Milliwatts
+	}{"no gate": {"daemon", false, 30}, "lumen gate": {"daemon", true, 10}, "gated service": {"gated", false, 10}} {
+		for _, hasFenceAgent := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, fence agent %t", name, hasFenceAgent), func(t *testing.T) {
+				l := newRunningLedger(t, strings.NewReplacer("name: db,", "name: db, type: "+test.serviceType+",", "run_watts: 95", "run_watts: 0").Replace(fedRegion))
+				l.applyBatch(Batch{Controls: []Control{{Action: ActionHandover, IsForced: true}}})
+				l.applyBatch(Batch{Reports: []Report{{Machine: m1, Registration: l.machines[m1].Registration, Sequence: 1, IsAtGate: test.isAtGate}}})
+				l.applyBatch(Batch{TermStart: TermStartCold})
+				l.rebootMachines(m2, m3, m4)
+				l.applyBatch(Batch{ArmsAfterOutage: true})
+				evidence := siteOutage
+				if hasFenceAgent {
+					evidence = PowerEvidence{OffReadings: []OffReading{{target.Target{Kind: target.Machine}, l.index}}}
+				}
+				l.expectDrawAfter(evidence, test.expectedWatts)
+				if actual, expected := l.MayReplace(0), hasFenceAgent && test.isAtGate; actual != expected {
+					t.Errorf("MayReplace(db/0) = %t, expected %t", actual, expected)
+				}
+				l.submitControl(ActionFence, "m1")
+				l.expectDrawAfter(PowerEvidence{}, 10)
+			})
+		}
 	}
 }
 

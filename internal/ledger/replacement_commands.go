@@ -84,7 +84,7 @@ func (s *State) MayReplace(original region.InstanceID) bool {
 	case s.unaccountedCount > 0: // such a machine may run a replacement of the lost ledger, under any ID
 		return false
 	case service.Replace == manifest.ReplaceAfterFence:
-		return s.machines[placement.Machine].IsFenced && !s.mayRunElsewhere(original)
+		return s.IsInstanceFenced(original) && !s.mayRunElsewhere(original)
 	default:
 		return service.Replace == manifest.ReplaceAlways && !s.ready.IsReady(original)
 	}

@@ -96,15 +96,16 @@ func getGrantWatts(service *plan.Service, phase region.Phase) region.Milliwatts 
 
 // GetInstanceDraw returns the power that is charged for an instance.
 func (s *State) GetInstanceDraw(id region.InstanceID) region.Milliwatts {
-	if s.machines[s.GetPlacement(id).Machine].IsUnpowered {
+	machine := s.GetPlacement(id).Machine
+	if !id.IsReplacement() && s.isChargedAsDeclared(machine, id) {
+		return s.plan.GetService(id).GetSteadyWatts()
+	}
+	if s.machines[machine].IsUnpowered {
 		return 0
 	}
 	if id.IsReplacement() {
 		record := s.replacements[id]
 		return record.charge.getWatts(record.Phase)
-	}
-	if s.mayRunWithoutGrant(s.plan.Instances[id].Machine, id) && !s.plan.Instances[id].IsRemoved {
-		return s.plan.GetService(id).GetSteadyWatts()
 	}
 	watts, _ := s.getGrantCharge(id)
 	return watts

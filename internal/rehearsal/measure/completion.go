@@ -71,7 +71,7 @@ func (t *Tracker) areDeclaredInstancesComplete() bool {
 
 // PermanentHolds lists instances whose capacity only an operator can release, which their events do not show.
 type PermanentHolds struct {
-	Charged    []region.InstanceID // they hold run_watts without a process
+	Charged    []region.InstanceID // they hold run_watts without a process, and may get one without a grant
 	IsReserved HostFilter
 }
 

@@ -22,7 +22,7 @@ func (t *Tracker) locateInstance(event *history.Event) region.InstanceID {
 
 // findDueReplacement returns a replacement that is starting, or an instance that is lost or will be, and has a host.
 // It finds none for a service that has min_ready, or cannot be granted.
-func (t *Tracker) findDueReplacement(id region.ServiceID, isReserved HostFilter) (found region.InstanceID, isDue bool) {
+func (t *Tracker) findDueReplacement(id region.ServiceID, holds PermanentHolds) (found region.InstanceID, isDue bool) {
 	service := &t.layout.Services[id]
 	if service.GetLossPolicy() == manifest.ReplaceNever || t.isGateOpen(id) {
 		return 0, false
@@ -46,14 +46,14 @@ func (t *Tracker) findDueReplacement(id region.ServiceID, isReserved HostFilter)
 		if isReplaced[original] {
 			expectedCount++
 		}
-		if !t.willBeLost(original) {
+		if !t.willBeLost(original) || service.Replace == manifest.ReplaceAfterFence && slices.Contains(holds.Charged, original) {
 			expectedCount++
 		} else if !isReplaced[original] {
 			unreplaced = append(unreplaced, original)
 		}
 	}
 	if expectedCount < service.MinReady {
-		if index := slices.IndexFunc(unreplaced, func(original region.InstanceID) bool { return t.hasHost(original, isReserved) }); index >= 0 {
+		if index := slices.IndexFunc(unreplaced, func(original region.InstanceID) bool { return t.hasHost(original, holds.IsReserved) }); index >= 0 {
 			return unreplaced[index], true
 		}
 	}
@@ -135,7 +135,7 @@ func (t *Tracker) hasHost(original region.InstanceID, isReserved HostFilter) boo
 func (t *Tracker) hasDueReplacement() bool {
 	for offset := range t.services {
 		id := region.ServiceID((int(t.replacedService) + offset) % len(t.services))
-		if _, isDue := t.findDueReplacement(id, nil); isDue {
+		if _, isDue := t.findDueReplacement(id, PermanentHolds{}); isDue {
 			t.replacedService = id
 			return true
 		}
@@ -155,7 +155,7 @@ func (t *Tracker) getLossDelay() (delay time.Duration) {
 
 // findReplacementStall returns the stall of a service whose replacement is still due at the end of the run.
 func (t *Tracker) findReplacementStall(service region.ServiceID) (Stall, bool) {
-	id, isDue := t.findDueReplacement(service, nil)
+	id, isDue := t.findDueReplacement(service, PermanentHolds{})
 	if !isDue {
 		return Stall{}, false
 	}
@@ -211,7 +211,7 @@ func (t *Tracker) ListDueReplacements(holds PermanentHolds) (services []region.S
 	t.addHolds(holds, +1)
 	defer t.addHolds(holds, -1)
 	for _, id := range t.layout.Order {
-		if _, isDue := t.findDueReplacement(id, holds.IsReserved); isDue && t.analysis.Reachable[id] {
+		if _, isDue := t.findDueReplacement(id, holds); isDue && t.analysis.Reachable[id] {
 			services = append(services, id)
 		}
 	}

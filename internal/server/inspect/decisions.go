@@ -146,7 +146,7 @@ func (d *Diagnosis) getOutage(service region.ServiceID, id region.InstanceID) bl
 // listUnfenced returns, for each of dead that has one, the instance or replacement on a silent machine whose fence permits the next replacement.
 func (d *Diagnosis) listUnfenced(dead []region.InstanceID) (unfenced []region.InstanceID) {
 	for _, id := range dead {
-		if !d.state.GetMachine(d.plan.Instances[id].Machine).IsFenced {
+		if !d.state.IsInstanceFenced(id) {
 			unfenced = append(unfenced, id)
 		} else if replacement, exists := d.findRunningReplacement(id); exists && d.classifyReplacement(replacement) == replacementSilent {
 			unfenced = append(unfenced, replacement)

@@ -10,15 +10,19 @@ import (
 
 // describePowerEvidence continues the state of a silent machine.
 func describePowerEvidence(machine *ledger.Machine) string {
+	var ungated string
+	if machine.MayLackGate() {
+		ungated = ", but not known to run lumen gate"
+	}
 	switch {
 	case machine.StaysOff:
 		return ", attested to stay off"
 	case machine.MayBeLate:
-		return ", fenced by the fence agent"
+		return ", fenced by the fence agent" + ungated
 	case machine.IsFenced:
 		return ", fenced"
 	case machine.IsUnpowered:
-		return ", without power by its shared feed"
+		return ", without power by its shared feed" + ungated
 	default:
 		return ""
 	}

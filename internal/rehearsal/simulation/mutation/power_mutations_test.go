@@ -2,6 +2,24 @@ package mutation
 
 var powerMutations = []mutation{
 	{
+		regression, "feed_frees_ungated_machine", "ledger/handover.go",
+		"return s.mayStartAtBoot(id) &&",
+		"return false &&",
+		"ledger.TestEvidenceFreesOnlyWhatWaitsForLumenAfterABoot",
+	},
+	{
+		regression, "reading_frees_ungated_machine", "ledger/handover.go",
+		" && (!machine.MayBeLate || !s.mayStartAtBoot(id))",
+		"",
+		"ledger.TestEvidenceFreesOnlyWhatWaitsForLumenAfterABoot",
+	},
+	{
+		regression, "open_gate_is_not_reported", "agent/gate.go",
+		"_ = gateWaiting.set(directory, bootID)",
+		"",
+		"agent.TestGateThatIsAlreadyOpenIsReported",
+	},
+	{
 		powerPromise, "reading_after_last_contact", "ledger/power_evidence.go",
 		"ObservedIndex: reading.ObservedIndex,",
 		"ObservedIndex: s.index,",

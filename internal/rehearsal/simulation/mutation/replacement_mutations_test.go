@@ -135,7 +135,7 @@ var replacementMutations = []mutation{
 	},
 	{
 		secondGuard, "fence_before_replacement", "ledger/replacement_commands.go",
-		"return s.machines[placement.Machine].IsFenced && !s.mayRunElsewhere(original)",
+		"return s.IsInstanceFenced(original) && !s.mayRunElsewhere(original)",
 		"return !s.mayRunElsewhere(original)",
 		"scheduler.TestLedgerRefusesReplacementsThatBreakARule",
 	},

@@ -51,7 +51,6 @@ func (s *simulation) stepNormalScheduler(m *machine) {
 		if s.random.drawChance(0.1) {
 			s.endForeignProcess(m, id)
 		}
-	case s.settings.hasPowerEvidence && state.GetMachine(m.id).BootID != m.bootID: // an assumption of docs/guarantees.md
 	case service.Type == manifest.TypeGated && !m.isGateOpen: // it waits in lumen wait
 	case service.Type != manifest.TypeOneshot && service.Admission == plan.Admitted && !s.emulator.GetState(id).Phase.IsOpen() &&
 		!slices.ContainsFunc(s.plan.GetDomainPath(m.id), isOverBudget):

@@ -20,7 +20,9 @@ func (s *simulation) listPermanentHolds() (holds measure.PermanentHolds) {
 	state := s.invariants.getLatestEntry().state
 	for index, placement := range s.plan.Instances {
 		id, machine := region.InstanceID(index), state.GetMachine(placement.Machine)
-		if s.scenario.Boot[placement.Machine] == scenario.Never && machine.Owner == ledger.OwnerScheduler && !machine.IsFenced {
+		// No lumen gate has ever run on a dead machine, so a fence agent frees only its gated instances.
+		isFreed := machine.IsFenced && (!machine.MayBeLate || state.IsGated(id))
+		if s.scenario.Boot[placement.Machine] == scenario.Never && machine.Owner == ledger.OwnerScheduler && !isFreed {
 			holds.Charged = append(holds.Charged, id)
 		}
 	}
