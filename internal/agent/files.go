@@ -86,9 +86,6 @@ func (p *process) decodePlan(encoded []byte) (files datadir.PlanFiles, err error
 	} else {
 		files.Plan, err = plan.DecodeForMachine(encoded, p.machine)
 	}
-	if err == nil && p.Plans == nil && p.Recorder == nil {
-		files.Plan.DiscardOrdinals()
-	}
 	if err == nil {
 		err = p.checkMachineRow(files.Plan)
 	}

@@ -1,12 +1,15 @@
 package history
 
-import "lumen.example/lumen.git/internal/base/region"
+import (
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
+)
 
-// SplitIndex takes an index of a trace or an answer. It returns the index of the original and the number of the
-// replacement, which is 0 for a declared instance. The service has rowCount instances, with those that were removed.
-func SplitIndex(index region.InstanceIndex, rowCount int) (original region.InstanceIndex, number int) {
-	if rowCount == 0 || int(index)/rowCount > region.MaxReplacementNumber {
-		return index, 0
+// SplitIndex is manifest.SplitIndex for a trace. In that of another tool, the replacements may directly follow the
+// declaredCount instances of their service.
+func SplitIndex(index region.InstanceIndex, declaredCount int) (original region.InstanceIndex, number int) {
+	if index >= manifest.MaxInstances || declaredCount == 0 || int(index)/declaredCount > region.MaxReplacementNumber {
+		return manifest.SplitIndex(index)
 	}
-	return index % region.InstanceIndex(rowCount), int(index) / rowCount
+	return index % region.InstanceIndex(declaredCount), int(index) / declaredCount
 }

@@ -25,15 +25,13 @@ type TraceWriter struct {
 	origin   clock.Instant
 	speed    clock.Speed
 	row      []byte
-	// indexes has the index of each replacement, which a plan change does not alter in a trace.
-	indexes map[replacementName]region.InstanceIndex
 }
 
 // NewTraceWriter returns a buffered writer. Close reports the first error of any write.
 func NewTraceWriter(output io.Writer, declared *manifest.Manifest, origin clock.Instant, speed clock.Speed) *TraceWriter {
 	buffered := bufio.NewWriterSize(output, bufferBytes)
 	_, _ = buffered.WriteString(strings.Join(traceColumns, ",") + "\n")
-	return &TraceWriter{output: buffered, declared: declared, origin: origin, speed: speed, indexes: map[replacementName]region.InstanceIndex{}}
+	return &TraceWriter{output: buffered, declared: declared, origin: origin, speed: speed}
 }
 
 // SetManifest replaces the manifest by one that extends it.
@@ -49,29 +47,11 @@ func (w *TraceWriter) Write(event Event) {
 	row = append(row, '.', byte('0'+milliseconds/100%10), byte('0'+milliseconds/10%10), byte('0'+milliseconds%10))
 	row = append(append(row, ','), traceEventNames[event.Kind]...)
 	row = append(append(row, ','), w.declared.Services[event.Service].Name...)
-	row = strconv.AppendUint(append(row, ','), uint64(w.getIndex(&event)), 10)
+	row = strconv.AppendUint(append(row, ','), uint64(manifest.JoinIndex(region.SplitOrdinal(event.Index))), 10)
 	row = append(append(row, ','), w.declared.Machines[event.Machine].Name...)
 	row = strconv.AppendUint(append(row, ','), uint64(event.Generation), 10)
 	w.row = append(row, '\n')
 	_, _ = w.output.Write(w.row) // bufio.Writer keeps the error for Flush
-}
-
-type replacementName struct {
-	service region.ServiceID
-	ordinal region.InstanceIndex
-}
-
-// getIndex reverses SplitIndex.
-func (w *TraceWriter) getIndex(event *Event) region.InstanceIndex {
-	original, number := region.SplitOrdinal(event.Index)
-	if number == 0 {
-		return original
-	}
-	name := replacementName{event.Service, event.Index}
-	if event.Kind == ProcessStart {
-		w.indexes[name] = original + region.InstanceIndex(number*len(w.declared.Services[event.Service].Instances))
-	}
-	return w.indexes[name]
 }
 
 // Close flushes the rows. It does not close the underlying writer.

@@ -11,7 +11,7 @@ import (
 )
 
 // ordinalTable is stored once a row has been reused. Until then the ordinals follow the order of the IDs, and
-// it is built on first use, because only histories need it.
+// it is built on first use, because only histories and replacements need it.
 type ordinalTable struct {
 	once     sync.Once
 	ordinals column.Packed
@@ -42,9 +42,6 @@ func (p *Plan) GetOrdinal(id region.InstanceID) region.InstanceIndex {
 	})
 	return region.InstanceIndex(table.ordinals.Get(int(id)))
 }
-
-// DiscardOrdinals frees their memory. It must precede every other use of a decoded plan, and GetOrdinal must not follow.
-func (p *Plan) DiscardOrdinals() { p.ordinals = nil }
 
 // CountOrdinals returns the number of instances that a service has had.
 func (p *Plan) CountOrdinals(service region.ServiceID) int {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
 )
 
 // Replacement names an instance that the ledger has created for a lost one. Its ID alone is not unique
@@ -33,13 +34,12 @@ func (p *Plan) CanRunOn(id region.InstanceID, machine region.MachineID) bool {
 	return p.IsPlacedOn(id, machine) || p.IsValidReplacement(Replacement{id, machine})
 }
 
-// LocateInstance is GetInstance for an ID that may also be that of a replacement on machine. A replacement has
-// the port of its original, and an index after all rows of its service.
+// LocateInstance is GetInstance for an ID that may also be that of a replacement on machine. A replacement has the port
+// of its original. Its index is above that of any declared instance, and no plan change alters it or gives it to another.
 func (p *Plan) LocateInstance(id region.InstanceID, machine region.MachineID) Instance {
 	instance := p.GetInstance(id.Original())
 	if id.IsReplacement() {
-		rowCount := p.CountServiceInstances(instance.Service) + int(p.Services[instance.Service].RemovedCount)
-		instance.Machine, instance.Index = machine, instance.Index+region.InstanceIndex(rowCount*id.ReplacementNumber())
+		instance.Machine, instance.Index = machine, manifest.JoinIndex(p.GetOrdinal(id.Original()), id.ReplacementNumber())
 	}
 	return instance
 }

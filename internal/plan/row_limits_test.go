@@ -120,13 +120,7 @@ func repeatChanges(b *testing.B, serviceType manifest.ServiceType) {
 			buildTime = time.Since(startTime)
 		}
 		encoded := active.Encode()
-		decodeForAgent := func() (*plan.Plan, error) {
-			decoded, err := plan.DecodeForMachine(bytes.Clone(encoded), 0)
-			if err == nil {
-				decoded.DiscardOrdinals()
-			}
-			return decoded, err
-		}
+		decodeForAgent := func() (*plan.Plan, error) { return plan.DecodeForMachine(bytes.Clone(encoded), 0) }
 		fmt.Printf("%d changes: %d instances, %d machines, %d services, %d bytes encoded, %.0f MiB on a node, %.0f MiB on an agent, built in %.1f s\n", changeCount, len(active.Instances),
 			len(active.Machines), len(active.Services), len(encoded),
 			measureMebibytes(func() (*plan.Plan, error) { return plan.Decode(encoded) }),

@@ -85,7 +85,7 @@ func TestReplacementDoesNotHideAMissingLocalDependency(t *testing.T) {
   - {name: web, depends_on: [{service: logs, kind: soft, scope: machine}], soft_timeout: 10m, machines: [m1]}`)
 	l.plan.Services[0].Replace = manifest.ReplaceAlways
 	l.advanceTime(3 * time.Minute)
-	l.expectReplacements("logs/1 m2 starting")
+	l.expectReplacements("logs/20000000 m2 starting")
 	l.reportReplacements(region.PhaseRunning)
 	l.advanceTime(10 * time.Minute)
 	l.expectStarting(startCounts{"logs": 1, "web": 1})

@@ -68,16 +68,16 @@ func TestFewestReplacementsAreCreatedBeforeTheGateOpens(t *testing.T) {
 	l.advanceTime(9 * time.Minute)
 	l.expectReplacements()
 	l.advanceTime(time.Minute)
-	l.expectReplacements("web/2 m4 idle") // m2 and m3 have the port, and m5 is of another pool
+	l.expectReplacements("web/20000000 m4 idle") // m2 and m3 have the port, and m5 is of another pool
 	l.reportStarts("db", region.PhaseRunning)
-	l.expectReplacements("web/2 m4 starting")
+	l.expectReplacements("web/20000000 m4 starting")
 	l.reportStarts("web", region.PhaseRunning)
 	l.expectStarting(startCounts{})
 	l.reportReplacements(region.PhaseRunning)
 	l.expectStarting(startCounts{"app": 1})
 
 	l.bootMachine(0)
-	l.expectReplacements("web/2 m4 running")
+	l.expectReplacements("web/20000000 m4 running")
 	l.reportStarts("web", region.PhaseRunning)
 	l.reportStarts("spare", region.PhaseRunning)
 	l.reportReplacements(region.PhaseExitedAfterReady)
@@ -92,10 +92,10 @@ func TestReplaceAfterRunsOnlyWhileAMajorityIsConfirmed(t *testing.T) {
 	l.advanceTime(9 * time.Minute)
 	l.expectReplacements()
 	l.advanceTime(time.Minute)
-	l.expectReplacements("web/1 m2 starting")
+	l.expectReplacements("web/20000000 m2 starting")
 	l.bootMachine(1)
 	l.advanceTime(time.Second)
-	l.expectReplacements("web/1 m2 starting")
+	l.expectReplacements("web/20000000 m2 starting")
 }
 
 // P3
@@ -106,19 +106,19 @@ func TestAfterFenceServiceNeverHasTwoOpenGrants(t *testing.T) {
 	l.advanceTime(time.Hour)
 	l.expectReplacements()
 	l.applyControl(ledger.ActionFence, target.Machine, 0)
-	l.expectReplacements("cron/1 m2 starting")
+	l.expectReplacements("cron/20000000 m2 starting")
 
 	l.suspendMachines(1)
 	l.advanceTime(time.Hour)
-	l.expectReplacements("cron/1 m2 starting")
+	l.expectReplacements("cron/20000000 m2 starting")
 	l.applyControl(ledger.ActionFence, target.Machine, 1)
-	l.expectReplacements("cron/1 m2 idle", "cron/2 m3 starting")
+	l.expectReplacements("cron/20000000 m2 idle", "cron/40000000 m3 starting")
 
 	l.bootMachine(0)
 	l.expectStarting(startCounts{})
 	l.reportReplacements(region.PhaseExited)
 	l.expectStarting(startCounts{"cron": 1})
-	l.expectReplacements("cron/1 m2 idle")
+	l.expectReplacements("cron/20000000 m2 idle")
 }
 
 func TestBrokenServiceIsReplacedAtMostTwice(t *testing.T) {
@@ -126,7 +126,7 @@ func TestBrokenServiceIsReplacedAtMostTwice(t *testing.T) {
   - {name: single, replace: always, machines: [m1]}
   - {name: pair, replace: always, machines: [m1, m2]}`)
 	l.advanceTime(time.Hour)
-	l.expectReplacements("single/1 m3 starting", "single/2 m4 starting")
+	l.expectReplacements("single/20000000 m3 starting", "single/40000000 m4 starting")
 }
 
 func TestFailingInstanceIsReplacedBesideAReadySibling(t *testing.T) {
@@ -137,12 +137,12 @@ func TestFailingInstanceIsReplacedBesideAReadySibling(t *testing.T) {
 		l.expectReplacements()
 		l.reportStarts("web", region.PhaseExited)
 	}
-	l.expectReplacements("web/3 m1 starting")
+	l.expectReplacements("web/20000000 m1 starting")
 }
 
 // P2
 func TestReplacementTakesOnlyThePowerOfLowerPriorities(t *testing.T) {
-	for priority, expected := range map[int][]string{1: nil, 3: {"web/1 m2 starting"}} {
+	for priority, expected := range map[int][]string{1: nil, 3: {"web/20000000 m2 starting"}} {
 		l := newTestLeader(t, PolicyDefault, fiveMachines+fmt.Sprintf(`services:
   - {name: web, priority: 1, replace: always, start_watts: 300, run_watts: 300, machines: [m1]}
   - {name: slow, priority: 1, machines: [m3]}
@@ -160,7 +160,7 @@ func TestReplacementAloneWaitsOutASoftDependency(t *testing.T) {
   - {name: web, replace: always, depends_on: [{service: metrics, kind: soft}], machines: [m1]}`)
 	l.suspendMachines(0)
 	l.advanceTime(11 * time.Minute) // the clock of metrics has run since web/0 began to wait
-	l.expectReplacements("web/1 m2 starting")
+	l.expectReplacements("web/20000000 m2 starting")
 }
 
 func TestStopOrderCoversReplacements(t *testing.T) {
@@ -174,9 +174,9 @@ func TestStopOrderCoversReplacements(t *testing.T) {
 	}
 	l.reportReplacements(region.PhaseExitedAfterReady)
 	l.advanceTime(time.Minute)
-	l.expectReplacements("web/1 m2 idle")
+	l.expectReplacements("web/20000000 m2 idle")
 	l.applyControl(ledger.ActionStart, target.Service, 0)
-	l.expectReplacements("web/1 m2 starting")
+	l.expectReplacements("web/20000000 m2 starting")
 }
 
 func TestGroupHoldsNothingForAMemberWhosePortIsHeld(t *testing.T) {
@@ -186,7 +186,7 @@ func TestGroupHoldsNothingForAMemberWhosePortIsHeld(t *testing.T) {
   - {name: other, priority: 4, depends_on: [web], machines: [m3]}`)
 	l.suspendMachines(0)
 	l.advanceTime(10 * time.Minute)
-	l.expectReplacements("web/1 m2 starting")
+	l.expectReplacements("web/20000000 m2 starting")
 	l.plan.Instances[1].Port = 80 // as a plan change can
 	l.reportReplacements(region.PhaseRunning)
 	l.expectStarting(startCounts{"other": 1})

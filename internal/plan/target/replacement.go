@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
 )
 
@@ -34,15 +35,17 @@ func parseReplacement(compiled *plan.Plan, text string) (id region.InstanceID, i
 	}
 	serviceName, indexText, _ := strings.Cut(text, "/")
 	service, isFound := compiled.FindServiceRow(serviceName)
-	index, err := strconv.Atoi(indexText)
-	if !isFound || err != nil {
+	index, err := strconv.ParseUint(indexText, 10, 32)
+	ordinal, number := manifest.SplitIndex(region.InstanceIndex(index))
+	if !isFound || err != nil || number == 0 {
 		return 0, false
 	}
-	rowCount := len(compiled.ListServiceInstances(service))
-	if index < rowCount || index >= rowCount*(region.MaxReplacementNumber+1) {
-		return 0, false
+	for _, original := range compiled.ListServiceInstances(service) {
+		if compiled.GetOrdinal(original) == ordinal {
+			return region.NewReplacementID(original, number), true
+		}
 	}
-	return region.NewReplacementID(compiled.GetInstanceID(service, region.InstanceIndex(index%rowCount)), index/rowCount), true
+	return 0, false
 }
 
 // IsReplacement reports whether the target is a replacement, which covers no instance of the plan.

@@ -125,8 +125,8 @@ func TestLateHallAndSecondPowerCutEndInAFullRecoveryUnderTightBudgets(t *testing
 func TestFenceAgentLetsAnAfterFenceServiceMove(t *testing.T) {
 	manifest := formatRacks("fence_command", 3, 100) + "- {name: lock, replace: after_fence, machines: [m3]}"
 	run := runTraced(t, inputs{manifest: manifest, boot: "m3,never"}.loadConfig(t))
-	if starts := run.times["start lock/1"]; run.ServicesUnserved != 0 || len(starts) != 1 || starts[0] < 600 || starts[0] > 606 {
-		t.Errorf("lock/1 started at %v, expected just after replace_after:\n%s", starts, formatResult(run.Result))
+	if starts := run.times["start lock/20000000"]; run.ServicesUnserved != 0 || len(starts) != 1 || starts[0] < 600 || starts[0] > 606 {
+		t.Errorf("lock/20000000 started at %v, expected just after replace_after:\n%s", starts, formatResult(run.Result))
 	}
 	if run = runTraced(t, inputs{manifest: manifest, boot: "m3,1200", faults: "{at: 30m, action: kill_leader}"}.loadConfig(t)); len(run.Stalls)+len(run.times["start lock/0"]) > 0 {
 		t.Errorf("expected neither a start nor a stall of lock/0 on its late machine:\n%s", formatResult(run.Result))

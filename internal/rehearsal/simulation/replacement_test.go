@@ -43,7 +43,7 @@ func TestDeadMachineIsReplacedAfterReplaceAfter(t *testing.T) {
 	config := inputs{manifest: authAndWeb, boot: "m5,never\nm1,20\nm2,40\nm3,60", durations: "auth,0,50,0"}.loadConfig(t)
 	run := runTraced(t, config)
 	run.expectServing(1)
-	run.expectTimes("start auth/1", 640) // a majority is up after 40 s
+	run.expectTimes("start auth/20000000", 640) // a majority is up after 40 s
 	run.expectTimes("start web/0", 690)
 	if *run.BoundSeconds != 720 || run.InstancesReady != 1 || run.InstancesStartable != 1 {
 		t.Errorf("expected bound_seconds 720 and one declared instance:\n%s", formatResult(run.Result))
@@ -66,7 +66,7 @@ func TestInstanceThatHangsOrFailsOnOneMachineIsReplaced(t *testing.T) {
 	for durations, startTime := range map[string]float64{"auth,0,never,0": 150, "auth,0,30,always": 93} {
 		run := runTraced(t, inputs{manifest: authAndWeb, durations: durations}.loadConfig(t))
 		run.expectServing(1)
-		if times := run.times["start auth/1"]; len(times) != 1 || times[0] < startTime || times[0] > startTime+6 {
+		if times := run.times["start auth/20000000"]; len(times) != 1 || times[0] < startTime || times[0] > startTime+6 {
 			t.Errorf("%s: the replacement started at %v, expected just after %v", durations, times, startTime)
 		}
 	}
@@ -101,7 +101,7 @@ func TestLateHallIsNotHarmedByReplacements(t *testing.T) {
 	// A replacement ends with its boot, and after a second cut the hall is late again.
 	run = runToRecovery(t, inputs{manifest: authAndWeb, boot: late, faults: "{at: 30m, action: power_cut, for: 1m}"})
 	run.expectServing(1)
-	run.expectTimes("start auth/1", 600, 2460)
+	run.expectTimes("start auth/20000000", 600, 2460)
 	run.expectTimes("start auth/0", 1200, 3060)
 }
 
@@ -115,7 +115,7 @@ func TestReplacementOnALostHostIsReplacedInTurn(t *testing.T) {
 	}
 	files.manifest, files.faults = strings.Replace(authAndWeb, "[m1]", "[m1, m2, m3]", 1), "{at: 15m, action: power_cut, machine: "+host+"}"
 	run := runTraced(t, files.loadConfig(t))
-	run.expectTimes("ready auth/2", 900+600+30+3)
+	run.expectTimes("ready auth/40000000", 900+600+30+3)
 }
 
 // onlySpare leaves m1 as the only machine with a slot.
@@ -126,8 +126,8 @@ func TestReplacementThatWaitsForItsGateGivesUpItsSlot(t *testing.T) {
   - {name: slow, machines: [m2]}
   - {name: auth, replace: always, depends_on: [slow], machines: [m3]}
   - {name: web, replace: always, depends_on: [auth], machines: [m5]}`}.loadConfig(t))
-	if len(run.times["ready auth/1"]) != 1 {
-		t.Errorf("expected auth/1 to take the slot of web/1:\n%s", formatResult(run.Result))
+	if len(run.times["ready auth/20000000"]) != 1 {
+		t.Errorf("expected auth/20000000 to take the slot of web/20000000:\n%s", formatResult(run.Result))
 	}
 }
 
@@ -144,7 +144,7 @@ func TestSoftLocalDependencyRulesNoHostOut(t *testing.T) {
 	run := runTraced(t, inputs{boot: "m5,never", manifest: fiveMachines + `
   - {name: logs, min_ready: 1, machines: [m5]}
   - {name: auth, replace: always, depends_on: [{service: logs, kind: soft, scope: machine}], machines: [m5]}`}.loadConfig(t))
-	run.expectTimes("start auth/1", 600)
+	run.expectTimes("start auth/20000000", 600)
 }
 
 func TestBlockedReplacementIsPreemptedForItsDependency(t *testing.T) {
@@ -152,7 +152,7 @@ func TestBlockedReplacementIsPreemptedForItsDependency(t *testing.T) {
   - {name: db, start_watts: 600, machines: [m2]}
   - {name: auth, replace: always, start_watts: 600, depends_on: [db], machines: [m5]}`}.loadConfig(t))
 	run.expectServing(1)
-	run.expectTimes("exit auth/1", 610)
+	run.expectTimes("exit auth/20000000", 610)
 }
 
 // db/0 becomes ready, and then ends so often that it is lost. The start of web holds the power of its replacement.

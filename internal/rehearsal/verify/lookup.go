@@ -52,8 +52,7 @@ func (c *Checker) compareWithLedger(serviceID region.ServiceID, lookup *history.
 	listed := slices.Compact(slices.Sorted(slices.Values(lookup.Instances)))
 	for _, instance := range listed {
 		if !slices.ContainsFunc(c.listNamedInstances(serviceID, instance), mayCount) {
-			original, number := region.SplitOrdinal(instance)
-			return ruleUnreadyAnswer, fmt.Sprintf("lists %s/%d, which has no ready record that counts", service.Name, int(original)+number*len(service.Instances))
+			return ruleUnreadyAnswer, fmt.Sprintf("lists %s/%d, which has no ready record that counts", service.Name, manifest.JoinIndex(region.SplitOrdinal(instance)))
 		}
 	}
 	if len(listed) < len(lookup.Instances) {

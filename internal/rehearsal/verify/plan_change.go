@@ -217,12 +217,14 @@ func (c *Checker) convertToOrdinals(service region.ServiceID, lookup *history.Lo
 		return &converted
 	}
 	for i, index := range lookup.Instances {
-		switch original, number := history.SplitIndex(index, version.CountPlanRows(service)); {
-		case int(original) >= version.CountDeclared(service):
+		switch ordinal, number := manifest.SplitIndex(index); {
+		case number > 0:
+			converted.Instances[i] = region.NewReplacementOrdinal(ordinal, number)
+		case int(index) >= version.CountDeclared(service):
 		case version.Ordinals == nil:
-			converted.Instances[i] = region.NewReplacementOrdinal(original, number)
+			converted.Instances[i] = index
 		default:
-			converted.Instances[i] = region.NewReplacementOrdinal(version.Ordinals[service][original], number)
+			converted.Instances[i] = version.Ordinals[service][index]
 		}
 	}
 	return &converted

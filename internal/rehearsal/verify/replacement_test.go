@@ -63,11 +63,11 @@ func TestReplacementGrantsAndAnswers(t *testing.T) {
 		{"after a fence", "3 control fence m1 node=1 index=102; 3 grant+start cron/1 m2 index=102", ""},
 		{"of a ready original", `2 grant+start+ready+report web/0 running sequence=1 index=102; 3 apply node=1 index=103; 3 acknowledge m1 sequence=1 index=103
 			4 power_off+boot m2; 5 register+accept m2 nonce=2 index=103; 6 grant+start web/1 m2 nonce=2 index=103`, "replacement"},
-		{"listed", replaced + "5 lookup web index=103 lists=1", ""},
+		{"listed", replaced + "5 lookup web index=103 lists=20000000", ""},
 		{"omitted", replaced + "5 lookup web index=103", "empty_answer"},
-		{"listed twice", replaced + "5 lookup web index=103 lists=1 lists=1 ready_count=1", "unready_answer"},
-		{"another index", replaced + "5 lookup web index=103 lists=2", "unready_answer"},
-		{"listed while starting", "2 grant+start web/1 m2 index=102; 5 lookup web index=102 lists=1", "unready_answer"},
-		{"listed while suspended", replaced + "5 apply+suspend node=1 m2 index=104; 6 lookup web index=104 lists=1", "unready_answer"},
+		{"listed twice", replaced + "5 lookup web index=103 lists=20000000 lists=20000000 ready_count=1", "unready_answer"},
+		{"another index", replaced + "5 lookup web index=103 lists=40000000", "unready_answer"},
+		{"listed while starting", "2 grant+start web/1 m2 index=102; 5 lookup web index=102 lists=20000000", "unready_answer"},
+		{"listed while suspended", replaced + "5 apply+suspend node=1 m2 index=104; 6 lookup web index=104 lists=20000000", "unready_answer"},
 	})
 }

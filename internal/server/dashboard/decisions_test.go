@@ -32,13 +32,13 @@ func TestDashboardShowsDecisionsAndReplacements(t *testing.T) {
 	page.WaitForText("#decisions li:last-child", "lumen move mail/0")
 	page.WaitForText("#summary", "Replacements: 1\u00a0ready.")
 	page.WaitForText("#decisions li:first-child", "holds 2 services, frees 2")
-	page.WaitForText("#events", "creates auth/1")
+	page.WaitForText("#events", "creates auth/20000000")
 	page.SaveScreenshot("decisions")
 
 	submitControl(t, cluster, client.Control{Action: client.ActionSetMinReady, Target: "store", MinReady: 1})
 	page.WaitForText("#notices", "min_ready is lowered for this recovery: store from 2 to 1")
 	page.WaitForText("#decisions li:first-child", "lumen move mail/0")
-	page.WaitUntil(`location.hash = '#explain=auth/1'`)
+	page.WaitUntil(`location.hash = '#explain=auth/20000000'`)
 	page.WaitForText("#panel", "it replaces auth/0 and is ready")
 	page.SaveScreenshot("replacement")
 }

@@ -27,15 +27,15 @@ func TestReplacementIsFollowedFromDueToReady(t *testing.T) {
 	}
 
 	starting := lost.diagnoseAt(t, 11*time.Minute)
-	expectInOrder(t, formatExplanation(t, starting, "front"), "Root cause: api/1 on m", "which replaces api/0, has been starting for")
-	expectInOrder(t, formatExplanation(t, starting, "api/1"), "instance api/1: on m", "it replaces api/0", "lumen logs api/1")
+	expectInOrder(t, formatExplanation(t, starting, "front"), "Root cause: api/20000000 on m", "which replaces api/0, has been starting for")
+	expectInOrder(t, formatExplanation(t, starting, "api/20000000"), "instance api/20000000: on m", "it replaces api/0", "lumen logs api/20000000")
 
 	ready := lost.diagnoseAt(t, 15*time.Minute)
 	text := formatStatus(t, &client.Status{Progress: ready.GetProgress()})
 	if expectInOrder(t, text, "SERVING", "Instances:", "1 of 2 ready", "Replacements:", "1 of 1 ready"); strings.Contains(text, "below min_ready") {
 		t.Errorf("expected no service below min_ready in:\n%s", text)
 	}
-	expectInOrder(t, formatExplanation(t, ready, "api"), "ready; instances: 0 of 1 ready", "replacements: 1 ready", "Note: api/1 on m")
+	expectInOrder(t, formatExplanation(t, ready, "api"), "ready; instances: 0 of 1 ready", "replacements: 1 ready", "Note: api/20000000 on m")
 }
 
 func TestUnplacedReplacementNamesItsCause(t *testing.T) {
@@ -75,7 +75,7 @@ func TestOriginalWaitsForItsReplacement(t *testing.T) {
 		t.Errorf("decisions %+v, expected only the fence", decisions)
 	}
 	returned := late.diagnoseAt(t, 30*time.Minute)
-	expectInOrder(t, formatExplanation(t, returned, "cron/0"), "Root cause: cron/0 on m4 must not run twice", "its replacement cron/1", "lumen stop cron/1")
+	expectInOrder(t, formatExplanation(t, returned, "cron/0"), "Root cause: cron/0 on m4 must not run twice", "its replacement cron/20000000", "lumen stop cron/20000000")
 	if progress := returned.GetProgress(); progress.State != client.StateServing || progress.StallCount > 0 {
 		t.Errorf("the state is %s with %d stalls, expected serving without one", progress.State, progress.StallCount)
 	}

@@ -72,7 +72,6 @@ func (b *builder) listWarnings(next *plan.Plan, request *client.PlanChange) (war
 	}
 	warn("new launch settings apply from the next start; nothing is restarted", b.listOutdatedServices(next))
 	warn("instances that run keep the old address until their next start, while discovery gives the new one, on", b.listReaddressedMachines(next))
-	warn("until their next start, these replacements keep a LUMEN_INDEX that another instance may get", b.listRenumberedReplacements(next))
 	warn("added instances wait for machines that are silent", b.listSilentDestinations(next))
 	warn("Lumen itself listens on the port of", b.listPortCollisions(next))
 	kept, replaced := b.listBudgetOverrides(next)
@@ -90,15 +89,6 @@ func (b *builder) listOutdatedServices(next *plan.Plan) (names []string) {
 	for id := range b.Active.Plan.Services {
 		if service := &b.Active.Plan.Services[id]; service.LaunchChangeCount != next.Services[id].LaunchChangeCount && slices.ContainsFunc(service.Instances, isOpen) {
 			names = append(names, service.Name)
-		}
-	}
-	return names
-}
-
-func (b *builder) listRenumberedReplacements(next *plan.Plan) (names []string) {
-	for _, id := range b.State.ListReplacements() {
-		if placement := b.State.GetPlacement(id); b.State.GetInstance(id).Phase.IsOpen() && next.LocateInstance(id, placement.Machine).Index != placement.Index {
-			names = append(names, b.Active.Plan.FormatInstance(id))
 		}
 	}
 	return names

@@ -68,22 +68,22 @@ func TestOperatorSeesAndControlsAReplacement(t *testing.T) {
 		t.Errorf("instances %+v and replacements %+v, expected 1 of 2 and one ready replacement", progress.Instances, progress.Replacements)
 	}
 	runControl(t, cluster, 0, "status", "SERVING", "Replacements:  1 of 1 ready")
-	runControl(t, cluster, 0, "explain auth/1", "on m1, it replaces auth/0 and is ready")
-	runControl(t, cluster, 0, "logs auth/1")
-	runControl(t, cluster, 0, "logs auth", "showing auth/1")
-	runControl(t, cluster, 0, "events", "replace region, by lumen", "creates auth/1 on m1, for auth/0")
-	runControl(t, cluster, 2, "stop auth/2 --dry-run", `"auth/2" names no`)
-	runControl(t, cluster, 2, "move auth/1 m2 --dry-run", "is a replacement")
+	runControl(t, cluster, 0, "explain auth/20000000", "on m1, it replaces auth/0 and is ready")
+	runControl(t, cluster, 0, "logs auth/20000000")
+	runControl(t, cluster, 0, "logs auth", "showing auth/20000000")
+	runControl(t, cluster, 0, "events", "replace region, by lumen", "creates auth/20000000 on m1, for auth/0")
+	runControl(t, cluster, 2, "stop auth/40000000 --dry-run", `"auth/40000000" names no`)
+	runControl(t, cluster, 2, "move auth/20000000 m2 --dry-run", "is a replacement")
 	runControl(t, cluster, 2, "move machine/m4 --dry-run", "their replacements serve")
 	expectSubstrings(t, runReport(t, cluster), "replacements_ready      1")
 
-	runControl(t, cluster, 0, "stop auth/1 --reason test", "holds 1 instance", "this leaves 1 service (auth) below min_ready")
+	runControl(t, cluster, 0, "stop auth/20000000 --reason test", "holds 1 instance", "this leaves 1 service (auth) below min_ready")
 	waitForProgress(cluster, func(progress *client.Progress) bool {
 		return progress.Replacements.Held == 1 && progress.Replacements.UnplacedServices == 1
 	})
-	runControl(t, cluster, 1, "explain auth", "no replacement of the lost auth/0 on m4 can be placed", "lumen start auth/1")
-	runControl(t, cluster, 0, "start auth/1 --reason test", "releases 1 held instance")
+	runControl(t, cluster, 1, "explain auth", "no replacement of the lost auth/0 on m4 can be placed", "lumen start auth/20000000")
+	runControl(t, cluster, 0, "start auth/20000000 --reason test", "releases 1 held instance")
 	waitForProgress(cluster, func(progress *client.Progress) bool { return progress.Replacements.Ready == 1 })
 	runControl(t, cluster, 0, "handover --reason test")
-	runControl(t, cluster, 0, "plans", "Replacement: auth/1 on m1, for auth/0.")
+	runControl(t, cluster, 0, "plans", "Replacement: auth/20000000 on m1, for auth/0.")
 }

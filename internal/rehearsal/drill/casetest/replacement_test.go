@@ -74,10 +74,10 @@ func expectReplacementStarts(t *testing.T, cluster *drilltest.Cluster, expected 
 func TestReplacementOfADeadMachineIsFoundAndItsCommandReachesOnlyItsHost(t *testing.T) {
 	t.Parallel()
 	cluster, shared, endOutage := startWithDeadMachine(t, child.RealServices)
-	if starts := readText(shared, "starts"); starts != "1 m1 8080 token-of-auth\n" {
-		t.Errorf("starts of auth = %q, expected one with index 1 on m1", starts)
+	if starts := readText(shared, "starts"); starts != "20000000 m1 8080 token-of-auth\n" {
+		t.Errorf("starts of auth = %q, expected one with index 20000000 on m1", starts)
 	}
-	waitForIndexes(cluster, "auth", 1)
+	waitForIndexes(cluster, "auth", 20000000)
 	machines := cluster.GetPlan().Machines
 	for recordType, expected := range map[uint16]string{dns.TypeA: machines[0].Address.String(), dns.TypeSRV: " 8080 "} {
 		reply, err := dns.Exchange(new(dns.Msg).SetQuestion("auth.service.lumen.", recordType), netip.AddrPortFrom(machines[2].Address, discovery.DefaultDNSPort).String())
@@ -96,7 +96,7 @@ func TestReplacementOfADeadMachineIsFoundAndItsCommandReachesOnlyItsHost(t *test
 
 	// The late original runs beside it, and after that an exit of the replacement is its end.
 	endOutage()
-	waitForIndexes(cluster, "auth", 0, 1)
+	waitForIndexes(cluster, "auth", 0, 20000000)
 	requireNoError(t, syscall.Kill(readPIDs(shared, "pids")[0], syscall.SIGKILL))
 	waitForIndexes(cluster, "auth", 0)
 	cluster.ExpectRecovery()
@@ -117,7 +117,7 @@ func TestRestartedAgentAdoptsItsReplacement(t *testing.T) {
 		endFault := cluster.BeginMachineFault(scenario.KillAgent, "m1")
 		damageState(t, cluster, test.damage)
 		endAgentFault(cluster, endFault)
-		waitForIndexes(cluster, "auth", 1)
+		waitForIndexes(cluster, "auth", 20000000)
 		expectReplacementStarts(t, cluster, 1)
 		if test.services == child.RealServices {
 			requireNoError(t, syscall.Kill(readPIDs(shared, "pids")[0], syscall.SIGKILL))
@@ -125,7 +125,7 @@ func TestRestartedAgentAdoptsItsReplacement(t *testing.T) {
 			cluster.BeginMachineFault(scenario.PowerCut, "m1")()
 		}
 		cluster.WaitUntil(func() bool { return len(listReplacementEvents(cluster, history.ProcessReady)) == 2 })
-		waitForIndexes(cluster, "auth", 1)
+		waitForIndexes(cluster, "auth", 20000000)
 		if verdict := cluster.GetVerdict(); verdict.Violations > 0 {
 			t.Error(verdict.FormatViolations())
 		}
@@ -141,8 +141,9 @@ func TestReplacementSurvivesLeaderKillPlanChangeAndHandover(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "region.yaml")
 	grown := strings.NewReplacer("SHARED", shared, "machines: [m4]", "min_ready: 2, machines: [m4, m3]").Replace(formatPooledRegion(replacedServices))
 	requireNoError(t, os.WriteFile(path, []byte(grown), 0o600))
-	runControl(t, cluster, 0, "apply --reason test "+path, "keep a LUMEN_INDEX that another instance may get: auth/1")
-	waitForIndexes(cluster, "auth", 1, 2)
+	runControl(t, cluster, 0, "apply --reason test "+path)
+	waitForIndexes(cluster, "auth", 1, 20000000)
+	cluster.WaitUntil(func() bool { return readText(shared, "starts") == "20000000 m1 8080 token-of-auth\n1 m3 8080 token-of-auth\n" })
 
 	runControl(t, cluster, 0, "handover --reason serving")
 	waitForOpenGate(cluster, "m1", 1)

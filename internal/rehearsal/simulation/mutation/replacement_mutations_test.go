@@ -2,6 +2,12 @@ package mutation
 
 var replacementMutations = []mutation{
 	{
+		regression, "index_follows_original", "plan/replacement.go",
+		"p.GetOrdinal(id.Original())",
+		"instance.Index",
+		"plan.TestReplacementKeepsItsIndexThroughPlanChanges",
+	},
+	{
 		regression, "hold_for_member_without_port", "scheduler/group.go",
 		"case reason == ledger.ReasonPortHeld:",
 		"case false:",

@@ -110,9 +110,7 @@ func (t *Topology) ListLocalInstances(service region.ServiceID, machine region.M
 
 // FormatInstance returns the name SERVICE/INDEX.
 func (t *Topology) FormatInstance(id region.InstanceID) string {
-	service := &t.Services[t.ServiceOf[id]]
-	original, number := region.SplitOrdinal(t.GetOrdinal(id))
-	return fmt.Sprintf("%s/%d", service.Name, int(original)+number*len(service.Instances))
+	return fmt.Sprintf("%s/%d", t.Services[t.ServiceOf[id]].Name, manifest.JoinIndex(region.SplitOrdinal(t.GetOrdinal(id))))
 }
 
 // ComputePlacementDigest hashes what gives the IDs of an event their meaning. It omits policy, so

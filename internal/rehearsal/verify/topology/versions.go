@@ -17,7 +17,6 @@ type Activation struct {
 	Ordinals        [][]region.InstanceIndex
 	Moves           []history.Move
 	isDeclared      [][]bool // by service and ordinal
-	reclaimedCounts []int    // by service
 }
 
 // IsDeclared reports whether this version declares an instance, or the original of a replacement.
@@ -36,14 +35,6 @@ func (t *Topology) CountDeclared(service region.ServiceID) int {
 		return len(t.Services[service].Instances)
 	}
 	return len(t.Ordinals[service])
-}
-
-// CountPlanRows returns the number of instances of a service that this version's plan holds, declared or removed.
-func (t *Topology) CountPlanRows(service region.ServiceID) int {
-	if t.reclaimedCounts == nil {
-		return len(t.Services[service].Instances)
-	}
-	return len(t.Services[service].Instances) - t.reclaimedCounts[service]
 }
 
 // FindGrantVersion returns the version under which the grants of a generation were given.
@@ -79,10 +70,9 @@ func (t *Topology) findVersion(hasBegun func(*Topology) bool) *Topology {
 
 // Succeed returns the version that a PlanActivated event declares. t must be the latest version of a Fork.
 func (t *Topology) Succeed(event *history.Event) (*Topology, error) {
-	var reclaimedCounts []int
 	declaration, err := history.DecodeDeclaration(event.Detail)
 	if err == nil {
-		reclaimedCounts = t.restoreReclaimed(declaration)
+		t.restoreReclaimed(declaration)
 		err = t.checkDeclaration(declaration)
 	}
 	if err != nil {
@@ -107,7 +97,7 @@ func (t *Topology) Succeed(event *history.Event) (*Topology, error) {
 	for _, row := range t.replacements.rows {
 		next.LocateInstance(row.Service, row.Ordinal, row.Machine)
 	}
-	next.Activation = Activation{event.LedgerIndex, event.Generation, declaration.Ordinals, declaration.Moves, isDeclared, reclaimedCounts}
+	next.Activation = Activation{event.LedgerIndex, event.Generation, declaration.Ordinals, declaration.Moves, isDeclared}
 
 	for id, isExcluded := range next.Excluded {
 		if isExcluded { // it may still have starts, and has no edges in force
@@ -128,23 +118,20 @@ func (t *Topology) Succeed(event *history.Event) (*Topology, error) {
 	return next, nil
 }
 
-// restoreReclaimed puts back the placements that the plan has forgotten, and counts them. One that was added and reclaimed before the
+// restoreReclaimed puts back the placements that the plan has forgotten. One that was added and reclaimed before the
 // history began has no events, and gets the zero placement.
-func (t *Topology) restoreReclaimed(d *history.Declaration) (counts []int) {
-	counts = make([]int, len(d.Services))
+func (t *Topology) restoreReclaimed(d *history.Declaration) {
 	for id := range d.Services {
 		instances := d.Services[id].Instances
 		for ordinal, instance := range instances {
 			if instance != history.ReclaimedInstance {
 				continue
 			}
-			counts[id]++
 			if instances[ordinal] = (manifest.Instance{}); id < len(t.Services) && ordinal < len(t.Services[id].Instances) {
 				instances[ordinal] = t.Services[id].Instances[ordinal]
 			}
 		}
 	}
-	return counts
 }
 
 var errDeclaration = errors.New("an ID is out of range, or a list does not extend that of the previous version")
