@@ -91,6 +91,9 @@ func (k Kind) IsPreparation() bool { return k == PreparationStart || k == Prepar
 // PreemptionDetail is the Detail of the ControlApplied and the StopReceived of a preemption. Both name the instance.
 const PreemptionDetail = "preempt"
 
+// DetailEviction marks the ControlApplied event of a replacement that is stopped because it conflicts with a later plan.
+const DetailEviction = "evict"
+
 // These Details of ControlApplied add Machine, Service and Index: the instance went down in standby
 // and is held, or is no longer.
 const DetailHold, DetailRelease = "hold", "release"

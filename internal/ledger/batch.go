@@ -79,6 +79,7 @@ type Changes struct {
 	Waivers          []plan.EdgeID
 	Rejected         []RejectedGrant
 	Preempted        []region.Grant      // the victims of the preemptions that took effect
+	Evicted          []region.Grant      // of the replacements that were told to stop for a declared instance
 	EarlyExits       []region.Grant      // it closed with PhaseExitedEarly
 	Fences           []region.MachineID  // it was fenced, or its fence was lifted
 	Unpowered        []region.MachineID  // its IsUnpowered changed

@@ -20,16 +20,18 @@ const ReplaceEvent = "replace"
 // The ledger checks all that safety rests on. When an instance is lost, and how many replacements its service
 // needs, is the leader's judgment.
 type ReplacementCommands struct {
+	Evictions   []region.InstanceID // each needs CanEvict
 	Retirements []region.InstanceID // each needs CanRetire
 	Creations   []plan.Replacement
 	Grants      []region.InstanceID // in the generation of the wave, and ahead of it
 }
 
 func (c *ReplacementCommands) count() int {
-	return len(c.Retirements) + len(c.Creations) + len(c.Grants)
+	return len(c.Evictions) + len(c.Retirements) + len(c.Creations) + len(c.Grants)
 }
 
 func (s *State) applyReplacementCommands(commands ReplacementCommands, generation region.Generation) {
+	s.applyEvictions(commands.Evictions)
 	for _, id := range commands.Retirements {
 		if s.CanRetire(id) {
 			s.removeReplacement(id)
@@ -235,6 +237,7 @@ func (c *ReplacementCommands) encode() *lumenpb.ReplacementCommands {
 		return nil
 	}
 	return &lumenpb.ReplacementCommands{
+		Evictions:       column.Convert[uint32](c.Evictions),
 		Retirements:     column.Convert[uint32](c.Retirements),
 		CreatedIds:      column.Map(c.Creations, func(r plan.Replacement) uint32 { return uint32(r.ID) }),
 		CreatedMachines: column.Map(c.Creations, func(r plan.Replacement) uint32 { return uint32(r.Machine) }),
@@ -242,9 +245,10 @@ func (c *ReplacementCommands) encode() *lumenpb.ReplacementCommands {
 	}
 }
 
-// decodeReplacementCommands need not check the IDs of retirements and grants, which Apply looks up.
+// decodeReplacementCommands checks only the IDs of creations, because Apply looks up the others.
 func decodeReplacementCommands(compiled *plan.Plan, message *lumenpb.ReplacementCommands) (ReplacementCommands, error) {
 	commands := ReplacementCommands{
+		Evictions:   column.Convert[region.InstanceID](message.GetEvictions()),
 		Retirements: column.Convert[region.InstanceID](message.GetRetirements()), Grants: column.Convert[region.InstanceID](message.GetGrants()),
 	}
 	if len(message.GetCreatedIds()) != len(message.GetCreatedMachines()) {

@@ -866,6 +866,7 @@ type ReplacementCommands struct {
 	CreatedIds      []uint32 `protobuf:"fixed32,2,rep,packed,name=created_ids,json=createdIds,proto3" json:"created_ids,omitempty"`
 	CreatedMachines []uint32 `protobuf:"varint,3,rep,packed,name=created_machines,json=createdMachines,proto3" json:"created_machines,omitempty"`
 	Grants          []uint32 `protobuf:"fixed32,4,rep,packed,name=grants,proto3" json:"grants,omitempty"`
+	Evictions       []uint32 `protobuf:"fixed32,300,rep,packed,name=evictions,proto3" json:"evictions,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -924,6 +925,13 @@ func (x *ReplacementCommands) GetCreatedMachines() []uint32 {
 func (x *ReplacementCommands) GetGrants() []uint32 {
 	if x != nil {
 		return x.Grants
+	}
+	return nil
+}
+
+func (x *ReplacementCommands) GetEvictions() []uint32 {
+	if x != nil {
+		return x.Evictions
 	}
 	return nil
 }
@@ -1852,13 +1860,14 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x10victim_instances\x18\x02 \x03(\rR\x0fvictimInstances\x12-\n" +
 	"\x12victim_generations\x18\x03 \x03(\rR\x11victimGenerations\x12#\n" +
 	"\rallows_repeat\x18\x04 \x01(\bR\fallowsRepeat\x12&\n" +
-	"\x0eis_anticipated\x18\xdc\x01 \x01(\bR\risAnticipated\"\x9b\x01\n" +
+	"\x0eis_anticipated\x18\xdc\x01 \x01(\bR\risAnticipated\"\xba\x01\n" +
 	"\x13ReplacementCommands\x12 \n" +
 	"\vretirements\x18\x01 \x03(\aR\vretirements\x12\x1f\n" +
 	"\vcreated_ids\x18\x02 \x03(\aR\n" +
 	"createdIds\x12)\n" +
 	"\x10created_machines\x18\x03 \x03(\rR\x0fcreatedMachines\x12\x16\n" +
-	"\x06grants\x18\x04 \x03(\aR\x06grants\"\x8d\x02\n" +
+	"\x06grants\x18\x04 \x03(\aR\x06grants\x12\x1d\n" +
+	"\tevictions\x18\xac\x02 \x03(\aR\tevictions\"\x8d\x02\n" +
 	"\x11ReplacementRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\aR\x02id\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\rR\amachine\x12\x1e\n" +

@@ -58,7 +58,7 @@ func (s *Scheduler) chooseMembers(service region.ServiceID, count int) (blocked 
 		switch reason := s.state.CheckStart(id).Reason; {
 		case reason == ledger.ReasonMachine || reason == ledger.ReasonLocalDependency:
 			s.parkInstance(id, reason)
-		case reason == ledger.ReasonPortHeld: // only an operator ends that, so a hold for this member could last indefinitely
+		case reason == ledger.ReasonPortHeld: // only an operator stops a removed instance, so a hold for this member could last indefinitely
 		case reason == ledger.ReasonServiceLimit || !s.candidates.isInOpenDomain(id) || !s.respectsReservations(id):
 		case reason != ledger.ReasonNone:
 			blocked = append(blocked, id)

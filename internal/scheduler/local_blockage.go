@@ -40,7 +40,7 @@ func (s *Scheduler) refreshBlockages(now clock.Instant) {
 	for index := range b.outdated.EachSet() {
 		machine := region.MachineID(index)
 		declared, isExhausted := s.plan.Machines[machine].Instances, s.hasOnlyOverdueStarts(now, machine)
-		mayBlock := isExhausted || slices.ContainsFunc(declared, s.isStuck) || slices.ContainsFunc(declared, s.isPortHeld)
+		mayBlock := isExhausted || slices.ContainsFunc(declared, s.isStuck)
 		for _, id := range declared {
 			if isBlocked := mayBlock && s.judgeBlockage(id, isExhausted); isBlocked != s.instances[id].isBlocked {
 				s.instances[id].isBlocked = isBlocked
@@ -67,13 +67,13 @@ func (s *Scheduler) hasOnlyOverdueStarts(now clock.Instant, machine region.Machi
 }
 
 // judgeBlockage reports whether an idle instance may wait indefinitely for something on its machine: for a start, if
-// isExhausted, for the port of a running replacement, or for a hard dependency that is stuck or blocked in turn.
+// isExhausted, or for a hard dependency that is stuck or blocked in turn.
 func (s *trackedState) judgeBlockage(id region.InstanceID, isExhausted bool) bool {
 	placement, service := s.plan.Instances[id], s.plan.GetService(id)
 	if s.instances[id].phase != region.PhaseIdle || service.Admission != plan.Admitted { // which also excludes cycles
 		return false
 	}
-	if isExhausted || s.isPortHeld(id) {
+	if isExhausted {
 		return true
 	}
 	return s.hasLocalDependency(placement.Machine, placement.Service, func(local region.InstanceID) bool {
@@ -109,14 +109,6 @@ func (s *Scheduler) tryLeaveHost(now clock.Instant, id region.InstanceID) bool {
 // awaitsOnMachine reports whether a hard dependency of service with machine scope is not ready on machine.
 func (s *trackedState) awaitsOnMachine(machine region.MachineID, service region.ServiceID) bool {
 	return s.hasLocalDependency(machine, service, func(id region.InstanceID) bool { return !s.instances[id].phase.IsReady() })
-}
-
-// isPortHeld reports whether a plan change has declared an instance on the machine and port of a running replacement.
-func (s *trackedState) isPortHeld(id region.InstanceID) bool {
-	placement := s.plan.Instances[id]
-	return placement.Port != 0 && slices.ContainsFunc(s.state.ListHostedReplacements(placement.Machine), func(other region.InstanceID) bool {
-		return s.plan.Instances[other.Original()].Port == placement.Port && s.state.GetInstance(other).Phase.IsOpen()
-	})
 }
 
 // hasLocalDependency reports whether a hard dependency of service with machine scope has an instance on machine that matches.

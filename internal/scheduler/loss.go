@@ -41,6 +41,9 @@ func (s *reservationState) judgeLoss(service region.ServiceID, machine region.Ma
 func (s *Scheduler) refreshLoss(id region.InstanceID) {
 	placement, tracked := s.plan.Instances[id], &s.instances[id]
 	if s.plan.Services[placement.Service].Replace == manifest.ReplaceNever {
+		if tracked.isIdle() {
+			s.replacer.observeGate(placement.Service) // a replacement from an earlier plan may conflict with it
+		}
 		return
 	}
 	cause := s.judgeLoss(placement.Service, placement.Machine, s.state.GetInstance(id), tracked.isOverdue)

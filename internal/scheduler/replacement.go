@@ -42,6 +42,7 @@ type trackedReplacement struct {
 	record                  ledger.Instance
 	overdueTime, backoffEnd clock.Instant
 	localWaitEnd            clock.Instant // 0 until only a dependency on its host keeps it from starting
+	evictionTime            clock.Instant // 0 until it conflicts with the plan
 	// mayLackRoom means that it was placed after its hard dependencies or under another budget, and so may not fit beside its dependencies.
 	mayLackRoom bool
 }
@@ -158,6 +159,9 @@ func (s *Scheduler) judgeReplacementLoss(now clock.Instant, id region.InstanceID
 	if tracked.record.IsHeld() { // unless its original is held too, the operator has stopped its machine
 		return lostWithMachine
 	}
+	if _, hasConflict := s.state.FindConflict(s.plan, id); hasConflict {
+		return lostByBlockage
+	}
 	return s.judgeLoss(s.plan.GetServiceID(id), s.state.GetPlacement(id).Machine, tracked.record, tracked.isOverdue(now))
 }
 
@@ -187,6 +191,7 @@ func (s *Scheduler) decideReplacements(now clock.Instant) {
 // judgeNeed keeps the fewest replacements that bring a service to min_ready, and retires the other idle ones.
 func (s *Scheduler) judgeNeed(now clock.Instant, serviceID region.ServiceID) {
 	r, service, ids := &s.replacer, &s.plan.Services[serviceID], s.state.ListServiceReplacements(serviceID)
+	s.evictReplacements(now, serviceID)
 	if service.Type == manifest.TypeGated {
 		s.judgeCallerNeed(serviceID)
 		return

@@ -18,13 +18,17 @@ func (r *Replica) recordControls(now clock.Instant, changes *ledger.Changes) {
 		encoded, _ := json.Marshal(control.ConvertEvent(event)) // only a wall clock past the year 9999 has no encoding
 		r.config.Recorder.Record(history.Event{Time: now, Kind: history.OperatorEvent, Node: r.config.Node, LedgerIndex: event.Index, Detail: string(encoded)})
 	}
-	for _, victim := range changes.Preempted {
-		placement := state.GetPlacement(victim.Instance)
-		r.config.Recorder.Record(history.Event{
-			Time: now, Kind: history.ControlApplied, Node: r.config.Node, LedgerIndex: state.Index(), Detail: history.PreemptionDetail,
-			Machine: placement.Machine, Service: placement.Service, Index: state.Plan().GetOrdinal(victim.Instance), Generation: victim.Generation,
-		})
+	recordStops := func(victims []region.Grant, detail string) {
+		for _, victim := range victims {
+			placement := state.GetPlacement(victim.Instance)
+			r.config.Recorder.Record(history.Event{
+				Time: now, Kind: history.ControlApplied, Node: r.config.Node, LedgerIndex: state.Index(), Detail: detail,
+				Machine: placement.Machine, Service: placement.Service, Index: state.Plan().GetOrdinal(victim.Instance), Generation: victim.Generation,
+			})
+		}
 	}
+	recordStops(changes.Preempted, history.PreemptionDetail)
+	recordStops(changes.Evicted, history.DetailEviction)
 	for _, id := range changes.DowntimeHolds {
 		placement, detail := state.Plan().Instances[id], history.DetailRelease
 		if state.GetInstance(id).IsHeldAfterDowntime() {

@@ -19,6 +19,7 @@ type controlState struct {
 	waived    map[waivedEdge]bool
 	holds     map[instanceKey]holdPeriod
 	preempted map[grantKey]region.LedgerIndex
+	evicted   map[grantKey]bool
 	wasFenced map[region.MachineID]bool
 	// stayOffEnds has, for each machine that was attested to stay off, when that ended, or clock.Never.
 	stayOffEnds map[region.MachineID]clock.Instant
@@ -52,7 +53,7 @@ func (c *Checker) validateControl(event *history.Event) error {
 	if isHoldEvent(event) {
 		return c.validateInstance(event)
 	}
-	if event.Detail == history.PreemptionDetail {
+	if event.Detail == history.PreemptionDetail || event.Detail == history.DetailEviction {
 		return c.validateInstance(event)
 	}
 	if event.Detail == history.DetailMinReady {
@@ -76,6 +77,9 @@ func (c *Checker) applyControl(event *history.Event) {
 		c.domains[event.Domain].commitBudget(event.Budget, c.now)
 	case history.PreemptionDetail:
 		controls.preempted[identifyGrant(event)] = event.LedgerIndex
+	case history.DetailEviction:
+		controls.evicted[identifyGrant(event)] = true
+		c.checkEviction(event)
 	case history.DetailMinReady:
 		c.applyMinReady(event)
 	case "handover":
@@ -114,7 +118,7 @@ func (c *Checker) checkStop(event *history.Event) {
 	}
 	controls := &c.protocol.controls
 	isOrdered := controls.stopIndex != 0 && controls.stopTime >= c.machines[event.Machine].bootTime
-	if !isOrdered && !c.hasUnreadyTimeoutPassed(event) {
+	if !isOrdered && !controls.evicted[identifyGrant(event)] && !c.hasUnreadyTimeoutPassed(event) {
 		c.reportViolation(ruleStopOrder, "%s is stopped, but no operator has ordered a stop since %s booted",
 			c.layout.FormatInstance(c.locateInstance(event)), c.layout.Machines[event.Machine].Name)
 	}

@@ -43,7 +43,8 @@ func newProtocolState(layout *topology.Topology) *protocolState {
 	}
 	return &protocolState{
 		controls: controlState{
-			waived: map[waivedEdge]bool{}, holds: map[instanceKey]holdPeriod{}, preempted: map[grantKey]region.LedgerIndex{}, wasFenced: map[region.MachineID]bool{},
+			waived: map[waivedEdge]bool{}, holds: map[instanceKey]holdPeriod{}, preempted: map[grantKey]region.LedgerIndex{},
+			evicted: map[grantKey]bool{}, wasFenced: map[region.MachineID]bool{},
 			stayOffEnds: map[region.MachineID]clock.Instant{},
 		},
 		agents:  make([]agentState, len(layout.Machines)),

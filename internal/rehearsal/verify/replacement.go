@@ -97,6 +97,18 @@ func (c *Checker) findReplacementDefect(id region.InstanceID) string {
 	}
 }
 
+// checkEviction requires that the plan of the record declares the replacement's port on its machine, or no longer permits a replacement.
+func (c *Checker) checkEviction(event *history.Event) {
+	id, version := c.locateInstance(event), c.layout.FindActiveVersion(event.LedgerIndex)
+	hasPort := func(other region.InstanceID) bool {
+		return !c.layout.IsReplacement(other) && version.IsDeclared(other) && c.layout.GetPort(id) != 0 && c.layout.GetPort(other) == c.layout.GetPort(id)
+	}
+	hasConflict := slices.ContainsFunc(c.layout.Hosted[event.Machine], hasPort) || version.IsDeclared(id) && version.Services[event.Service].Replace == manifest.ReplaceNever
+	if !c.layout.IsReplacement(id) || !hasConflict {
+		c.reportViolation(ruleStopOrder, "%s is evicted, but is no replacement that conflicts with the plan", c.describePlacement(id))
+	}
+}
+
 // hasCountedThroughout reports whether one ready record of an instance certainly counted at every index from first to last.
 func (c *Checker) hasCountedThroughout(id region.InstanceID, first, last region.LedgerIndex) bool {
 	isCovering := func(record readyRecord) bool { return record.certain.first <= first && last < record.certain.end }

@@ -64,6 +64,7 @@ func TestReplacementGrantsAndAnswers(t *testing.T) {
 		{"of a ready original", `2 grant+start+ready+report web/0 running sequence=1 index=102; 3 apply node=1 index=103; 3 acknowledge m1 sequence=1 index=103
 			4 power_off+boot m2; 5 register+accept m2 nonce=2 index=103; 6 grant+start web/1 m2 nonce=2 index=103`, "replacement"},
 		{"listed", replaced + "5 lookup web index=103 lists=20000000", ""},
+		{"evicted without a conflict", replaced + "5 control web/1 m2 evict node=1 index=104", "stop_order"},
 		{"omitted", replaced + "5 lookup web index=103", "empty_answer"},
 		{"listed twice", replaced + "5 lookup web index=103 lists=20000000 lists=20000000 ready_count=1", "unready_answer"},
 		{"another index", replaced + "5 lookup web index=103 lists=40000000", "unready_answer"},

@@ -230,7 +230,7 @@ func (d *Diagnosis) describeCrashLoop(found *blocker, name string) (string, []cl
 }
 
 func (d *Diagnosis) describeHeldPort(found *blocker, name string) (string, []client.Remedy) {
-	return "a removed instance of " + name + " still runs on the port of " + d.locateInstance(found.instance),
+	return "a removed instance or a replacement of " + name + " still runs on the port of " + d.locateInstance(found.instance),
 		[]client.Remedy{newSuggestion("to stop all removed instances", "free the port", "apply", "MANIFEST", "--stop-removed")}
 }
 

@@ -72,6 +72,7 @@ func (b *builder) listWarnings(next *plan.Plan, request *client.PlanChange) (war
 	}
 	warn("new launch settings apply from the next start; nothing is restarted", b.listOutdatedServices(next))
 	warn("instances that run keep the old address until their next start, while discovery gives the new one, on", b.listReaddressedMachines(next))
+	warn("Lumen will stop these replacements, because declared instances cannot start beside them", b.listConflictingReplacements(next))
 	warn("added instances wait for machines that are silent", b.listSilentDestinations(next))
 	warn("Lumen itself listens on the port of", b.listPortCollisions(next))
 	kept, replaced := b.listBudgetOverrides(next)
@@ -89,6 +90,15 @@ func (b *builder) listOutdatedServices(next *plan.Plan) (names []string) {
 	for id := range b.Active.Plan.Services {
 		if service := &b.Active.Plan.Services[id]; service.LaunchChangeCount != next.Services[id].LaunchChangeCount && slices.ContainsFunc(service.Instances, isOpen) {
 			names = append(names, service.Name)
+		}
+	}
+	return names
+}
+
+func (b *builder) listConflictingReplacements(next *plan.Plan) (names []string) {
+	for _, id := range b.State.ListReplacements() {
+		if _, hasConflict := b.State.FindConflict(next, id); hasConflict && !b.State.IsStandby() {
+			names = append(names, next.FormatInstance(id))
 		}
 	}
 	return names

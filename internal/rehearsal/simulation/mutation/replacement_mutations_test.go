@@ -2,6 +2,24 @@ package mutation
 
 var replacementMutations = []mutation{
 	{
+		regression, "replacement_keeps_declared_port", "scheduler/replacement.go",
+		"s.evictReplacements(now, serviceID)",
+		"",
+		"scheduler.TestReplacementOnADeclaredPortStopsOnceItsSuccessorIsReady",
+	},
+	{
+		explicitCase, "eviction_before_successor", "scheduler/eviction.go",
+		"surplusCount <= 0 &&",
+		"surplusCount < 0 &&",
+		"scheduler.TestReplacementOnADeclaredPortStopsOnceItsSuccessorIsReady",
+	},
+	{
+		secondGuard, "eviction_in_pause", "ledger/eviction.go",
+		" && !s.isPaused",
+		"",
+		"scheduler.TestLedgerRefusesAnEvictionWithoutAConflictOrOutsideARecovery",
+	},
+	{
 		regression, "index_follows_original", "plan/replacement.go",
 		"p.GetOrdinal(id.Original())",
 		"instance.Index",

@@ -161,8 +161,7 @@ func (s *simulation) lostGroupBudget(id region.InstanceID) bool {
 // from a service that hangs. So those come first, and then the hangs end and that service must finish too.
 func (s *simulation) findUnstartedInstance() string {
 	unstarted := slices.DeleteFunc(s.listUnobstructed(), func(id region.InstanceID) bool {
-		return s.timesOutWithoutQuorum(id) || s.lostGroupBudget(id) || s.awaitsReplacementOfEarlierPlan(id) || s.lacksQuorumBesideReplacements(id) ||
-			s.lacksPowerOfReplacements(id)
+		return s.timesOutWithoutQuorum(id) || s.lostGroupBudget(id) || s.lacksPowerOfReplacements(id)
 	})
 	if len(unstarted) == 0 {
 		return ""

@@ -177,18 +177,6 @@ func (s *simulation) listEmulatedInstances() (ids []region.InstanceID) {
 	return ids
 }
 
-// awaitsReplacementOfEarlierPlan reports whether a plan change has left a running replacement in the way of an instance:
-// on its port, or as its second process. Only an operator may stop that.
-func (s *simulation) awaitsReplacementOfEarlierPlan(id region.InstanceID) bool {
-	placement := s.plan.Instances[id]
-	return len(s.plans.versions) > 1 && slices.ContainsFunc(s.listEmulatedInstances(), func(other region.InstanceID) bool {
-		rival := s.emulator.GetPlacement(other)
-		hasPort := placement.Port != 0 && rival.Port == placement.Port && rival.Machine == placement.Machine
-		return other.IsReplacement() && s.emulator.GetState(other).Phase.IsOpen() &&
-			(hasPort || other.Original() == id && s.plan.GetService(id).Replace != manifest.ReplaceAlways)
-	})
-}
-
 // lacksPowerOfReplacements reports whether the steady draw of replacements has made the budgets, which hold the declared
 // instances in every order, too short for an instance beside the others that wait.
 func (s *simulation) lacksPowerOfReplacements(id region.InstanceID) bool {
@@ -196,10 +184,4 @@ func (s *simulation) lacksPowerOfReplacements(id region.InstanceID) bool {
 	drawsPower := func(replacement region.InstanceID) bool { return state.GetInstanceDraw(replacement) > 0 }
 	return slices.ContainsFunc(state.ListReplacements(), drawsPower) &&
 		s.mayLockOut(state, s.plan.Instances[id].Service, s.plan.Instances[id].Machine, func(other region.InstanceID) bool { return other != id })
-}
-
-// lacksQuorumBesideReplacements reports whether awaitsReplacementOfEarlierPlan leaves an instance's group below min_ready.
-func (s *simulation) lacksQuorumBesideReplacements(id region.InstanceID) bool {
-	service := s.plan.GetService(id)
-	return service.StartTogether != manifest.TogetherNone && len(slices.DeleteFunc(slices.Clone(service.Instances), s.awaitsReplacementOfEarlierPlan)) < service.MinReady
 }
