@@ -42,23 +42,36 @@ func TestCheckerJudgesEventsByTheirPlanVersion(t *testing.T) {
 		{"live instance moved", func(s *plan.Successor) { s.Move(0, 1, 0) }, "", "duplicate"},
 		{"old grant launched after a move", func(s *plan.Successor) { s.Move(1, 0, 0) }, "6 grant+start app/0 index=103", "duplicate"},
 	} {
-		declared, _ := historytest.LoadRegion(t, database+", "+app, "")
-		observer := NewObserver(Config{Manifest: declared, Detail: history.DetailProtocol})
-		observeAll := func(text string) {
-			for _, event := range historytest.ParseEvents(t, observer.checker.Layout().Manifest, text) {
-				observer.Observe(event)
-			}
+		expectRulesAcrossChange(t, test.name, database+", "+app, prefix, test.change, test.events, test.expected)
+	}
+}
+
+// P2
+func TestOpenGateCountsAfterAPlanChange(t *testing.T) {
+	expectRulesAcrossChange(t, "second gate", "{name: web, machines: [m2, m3], start_watts: 60, run_watts: 10}, {name: idle, machines: [m1]}",
+		"1 boot+register+accept m2 index=1; 1 boot+register+accept m3 index=1; 2 control open_gate m2 index=2",
+		func(successor *plan.Successor) { successor.Move(2, 1, 0) }, "6 control open_gate m3 index=105", "gate_budget")
+}
+
+// expectRulesAcrossChange activates the changed plan at 5 s, between prefix and events, and compares the violated rules.
+func expectRulesAcrossChange(t *testing.T, name, services, prefix string, change func(*plan.Successor), events, expected string) {
+	t.Helper()
+	declared, _ := historytest.LoadRegion(t, services, "")
+	observer := NewObserver(Config{Manifest: declared, Detail: history.DetailProtocol})
+	observeAll := func(text string) {
+		for _, event := range historytest.ParseEvents(t, observer.checker.Layout().Manifest, text) {
+			observer.Observe(event)
 		}
-		successor := plan.NewSuccessor(plan.Compile(declared), 1)
-		test.change(successor)
-		next, _ := successor.Build()
-		detail, _ := DescribePlan(next)
-		observeAll(prefix)
-		observer.Observe(history.Event{Time: historytest.ToInstant(5), Kind: history.PlanActivated, LedgerIndex: 104, Generation: 2, Detail: detail})
-		observeAll(test.events)
-		result, err := observer.Finish(historytest.ToInstant(10))
-		if actual := strings.Join(slices.Sorted(maps.Keys(result.ViolationsByRule)), " "); err != nil || actual != test.expected {
-			t.Errorf("%s: error %v and %s, expected the rules %q", test.name, err, result.FormatViolations(), test.expected)
-		}
+	}
+	successor := plan.NewSuccessor(plan.Compile(declared), 1)
+	change(successor)
+	next, _ := successor.Build()
+	detail, _ := DescribePlan(next)
+	observeAll(prefix)
+	observer.Observe(history.Event{Time: historytest.ToInstant(5), Kind: history.PlanActivated, LedgerIndex: 104, Generation: 2, Detail: detail})
+	observeAll(events)
+	result, err := observer.Finish(historytest.ToInstant(10))
+	if actual := strings.Join(slices.Sorted(maps.Keys(result.ViolationsByRule)), " "); err != nil || actual != expected {
+		t.Errorf("%s: error %v and %s, expected the rules %q", name, err, result.FormatViolations(), expected)
 	}
 }

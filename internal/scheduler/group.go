@@ -51,7 +51,7 @@ func (s *Scheduler) chooseGroup(ranked task) {
 
 // chooseMembers chooses up to count members, and returns those that lack only capacity.
 func (s *Scheduler) chooseMembers(service region.ServiceID, count int) (blocked []region.InstanceID) {
-	for _, id := range s.plan.Services[service].Instances {
+	for _, id := range s.sortByFailures(s.plan.Services[service].Instances) {
 		if !s.instances[id].isAvailable {
 			continue
 		}

@@ -204,9 +204,7 @@ func (g *needGraph) addCandidates(n *need, idle []region.InstanceID) {
 			defer g.withdrawProposal(id)
 		}
 	}
-	slices.SortStableFunc(n.candidates, func(a, b region.InstanceID) int {
-		return int(countChange(g.instances[b].isFailing, g.instances[a].isFailing)) // crash loops last
-	})
+	n.candidates = g.sortByFailures(n.candidates)
 	if len(refused) > 0 && g.scannedCount < maxSelectionSteps && (n.isGroup || len(n.candidates) < n.missingCount) {
 		g.addPrecedingNeeds(n, refused[0])
 	}

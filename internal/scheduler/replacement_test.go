@@ -137,7 +137,7 @@ func TestFailingInstanceIsReplacedBesideAReadySibling(t *testing.T) {
 		l.expectReplacements()
 		l.reportStarts("web", region.PhaseExited)
 	}
-	l.expectReplacements("web/20000000 m1 starting")
+	l.expectReplacements("web/20000001 m1 starting")
 }
 
 // P2
@@ -190,4 +190,23 @@ func TestGroupHoldsNothingForAMemberWhosePortIsHeld(t *testing.T) {
 	l.plan.Instances[1].Port = 80 // as a plan change can
 	l.reportReplacements(region.PhaseRunning)
 	l.expectStarting(startCounts{"other": 1})
+}
+
+// small leaves room for app only if app precedes db/1, which the ready record of the lost db/0 seems to permit.
+func TestSearchForAnotherOrderCountsNoInstanceOfALostMachine(t *testing.T) {
+	l := newTestLeader(t, PolicyDefault, fiveMachines+`services:
+  - {name: db, min_ready: 1, start_watts: 300, run_watts: 300, machines: [m1, m2]}
+  - {name: app, depends_on: [db], start_watts: 350, machines: [m3]}
+  - {name: small, start_watts: 100, run_watts: 100, machines: [m4]}`)
+	l.applyControl(ledger.ActionPause, target.Region, 0)
+	l.adoptStarts(0, 0)
+	l.reportInstance(0, region.PhaseRunning)
+	l.suspendMachines(0)
+	l.advanceTime(11 * time.Minute)
+	order := l.newReordering(func(region.InstanceID) bool { return false })
+	for name, expected := range map[string]bool{"db/1": true, "small/0": false} {
+		if actual := l.permitsReordered(order, regiontest.FindInstance(l.plan, name)); actual != expected {
+			t.Errorf("permitsReordered(%s) = %t, expected %t", name, actual, expected)
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -39,6 +40,16 @@ func (r *retries) getGenerationDeadline() clock.Instant {
 func computeBackoff(failureCount uint16) time.Duration {
 	const maxDoublings = 6
 	return min(initialBackoff<<min(failureCount-1, maxDoublings), maxBackoff)
+}
+
+// sortByFailures returns instances with the fewest failed attempts first. The retries of a quorum so reach
+// every member, of which it may need a particular one.
+func (s *Scheduler) sortByFailures(instances []region.InstanceID) []region.InstanceID {
+	compare := func(a, b region.InstanceID) int { return cmp.Compare(s.instances[a].failures, s.instances[b].failures) }
+	if slices.IsSortedFunc(instances, compare) {
+		return instances
+	}
+	return slices.SortedStableFunc(slices.Values(instances), compare)
 }
 
 func (s *Scheduler) observeFailures(now clock.Instant, id region.InstanceID, record ledger.Instance) {

@@ -80,3 +80,15 @@ func TestSlotIsVacatedByAReplacementThatWaitsOnItsHost(t *testing.T) {
   - {name: disk, min_ready: 1, depends_on: [auth], machines: [m1, m5]}
   - {name: web, replace: always, depends_on: [{service: disk, scope: machine}], machines: [m5]}`}.loadConfig(t)).expectReadyCounts(map[string]int{"auth": 1})
 }
+
+// The start of hung begins after the replacement is placed, and before its gate opens.
+func TestReplacementLeavesAHostWhoseOnlyStartHangs(t *testing.T) {
+	for _, hung := range []string{"0", "1"} {
+		runTraced(t, inputs{boot: "m5,never", durations: "early,0,650,0\nslow,0,700,0\nhung," + hung + ",never,0", manifest: strings.NewReplacer(
+			"m1,", "m1, max_starts: 1,", "m2,", "m2, max_starts: 1,", "m3,", "m3, spare_slots: 0,", "m4,", "m4, spare_slots: 0,").Replace(fiveMachines) + `
+  - {name: early, machines: [m3]}
+  - {name: slow, machines: [m3]}
+  - {name: hung, min_ready: 1, depends_on: [early], machines: [m1, m2]}
+  - {name: auth, replace: always, depends_on: [slow], machines: [m5]}`}.loadConfig(t)).expectServing(1)
+	}
+}

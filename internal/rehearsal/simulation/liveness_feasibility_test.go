@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"iter"
 	"math/bits"
 	"slices"
 	"testing"
@@ -13,6 +14,8 @@ import (
 
 // instanceSet has one bit for each instance of a small region.
 type instanceSet uint64
+
+const maxSetSize = 64
 
 func (s instanceSet) has(id region.InstanceID) bool { return s>>id&1 != 0 }
 
@@ -50,20 +53,36 @@ func canReach(compiled *plan.Plan, running, goal instanceSet, isVisited map[inst
 		return false
 	}
 	isVisited[running] = true
-	for id := range compiled.Services {
-		service := &compiled.Services[id]
-		members, startCount := newInstanceSet(service.Instances), 1
-		if service.StartTogether != manifest.TogetherNone {
-			startCount = max(1, service.MinReady-bits.OnesCount64(uint64(members&running)))
-		}
-		idle := members & goal &^ running
-		for starts := idle; starts != 0; starts = (starts - 1) & idle { // every subset
-			if bits.OnesCount64(uint64(starts)) == startCount && canStart(compiled, running, starts) && canReach(compiled, running|starts, goal, isVisited) {
-				return true
-			}
+	for starts := range listPossibleStarts(compiled, running, goal) {
+		if canReach(compiled, running|starts, goal, isVisited) {
+			return true
 		}
 	}
 	return false
+}
+
+// listPossibleStarts yields each instance or quorum of goal that can start beside running.
+func listPossibleStarts(compiled *plan.Plan, running, goal instanceSet) iter.Seq[instanceSet] {
+	return func(yield func(instanceSet) bool) {
+		for id := range compiled.Services {
+			service := &compiled.Services[id]
+			members, startCount := newInstanceSet(service.Instances), 1
+			if service.StartTogether != manifest.TogetherNone {
+				startCount = max(1, service.MinReady-bits.OnesCount64(uint64(members&running)))
+			}
+			idle := members & goal &^ running
+			for starts := idle; starts != 0; starts = (starts - 1) & idle { // every subset
+				if bits.OnesCount64(uint64(starts)) == startCount && canStart(compiled, running, starts) && !yield(starts) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// lacksPower reports whether no order could reach goal after the last kill, and the run has started all that still fits.
+func (r *livenessRun) lacksPower(goal instanceSet) bool {
+	return !r.survivors.canRecover(r.plan, goal) && len(slices.Collect(listPossibleStarts(r.plan, r.getReadyProcesses(), goal))) == 0
 }
 
 // canStart omits the service-level start limits, which admit every generated group.

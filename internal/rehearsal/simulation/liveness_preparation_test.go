@@ -10,9 +10,6 @@ import (
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
 )
 
-// firstPreparedRegion is the lowest seed of the liveness search with preparations.
-const firstPreparedRegion = 1 << 40
-
 // addPreparations gives most services a prepare, after the run that showed what can start without one. Some hang
 // until their timeout. Those of the last service, on which nothing depends, may hang indefinitely; the result omits it then.
 func (g regionGenerator) addPreparations(config *Config, kind tightness, expected []region.InstanceID) []region.InstanceID {
@@ -38,4 +35,13 @@ func (g regionGenerator) addPreparations(config *Config, kind tightness, expecte
 	}
 	config.Plan = plan.Compile(g.declared)
 	return expected
+}
+
+// padRegion makes the scheduler order a region like a large one. The added service needs itself, so it is refused and never starts.
+func (g regionGenerator) padRegion(config *Config) {
+	const paddingCount = 3000
+	padding := manifest.Service{Name: "padding", Policy: manifest.NewPolicy(), Instances: make([]manifest.Instance, paddingCount)}
+	padding.MinReady, padding.DependsOn = 1, []manifest.Dependency{{Service: region.ServiceID(len(g.declared.Services))}}
+	g.declared.Services = append(g.declared.Services, padding)
+	config.Plan, config.Scenario.Starts = plan.Compile(g.declared), append(config.Scenario.Starts, make([]scenario.Start, paddingCount))
 }

@@ -138,26 +138,39 @@ func getSteadyWatts(service *manifest.Service) region.Milliwatts {
 	return service.RunWatts
 }
 
-// setBudgets starts the services in the order of their IDs, which is random apart from the edges.
 func (g regionGenerator) setBudgets(kind tightness) {
 	for id := range region.DomainID(len(g.declared.Domains)) {
-		var steady, peak, maxSurge region.Milliwatts
-		for _, service := range g.declared.Services {
-			count := 0
-			for _, instance := range service.Instances {
-				if slices.Contains(listDomains(g.declared, instance.Machine), id) {
-					count++
-				}
-			}
-			surge := (service.StartWatts - getSteadyWatts(&service)) * region.Milliwatts(min(count, countConcurrentStarts(&service)))
-			steady += getSteadyWatts(&service) * region.Milliwatts(count)
-			peak, maxSurge = max(peak, steady+surge), max(maxSurge, surge)
-		}
-		if kind == anyRestart {
-			peak = steady + maxSurge
-		}
-		g.declared.Domains[id].Budget = max(region.Watt, peak) + chooseOneOf[region.Milliwatts](g, 0, 0, 0, 4, 20)*region.Watt
+		g.declared.Domains[id].Budget = g.computeLeastBudget(id, kind) + chooseOneOf[region.Milliwatts](g, 0, 0, 0, 4, 20)*region.Watt
 	}
+}
+
+// computeLeastBudget starts the services in the order of their IDs, which is random apart from the edges.
+func (g regionGenerator) computeLeastBudget(id region.DomainID, kind tightness) region.Milliwatts {
+	var steady, peak, maxSurge region.Milliwatts
+	for _, service := range g.declared.Services {
+		count := 0
+		for _, instance := range service.Instances {
+			if slices.Contains(listDomains(g.declared, instance.Machine), id) {
+				count++
+			}
+		}
+		surge := (service.StartWatts - getSteadyWatts(&service)) * region.Milliwatts(min(count, countConcurrentStarts(&service)))
+		steady += getSteadyWatts(&service) * region.Milliwatts(count)
+		peak, maxSurge = max(peak, steady+surge), max(maxSurge, surge)
+	}
+	if kind == anyRestart {
+		peak = steady + maxSurge
+	}
+	return max(region.Watt, peak)
+}
+
+// generateBudgetRises returns the faults that give every domain the budget of anyRestart.
+func (g regionGenerator) generateBudgetRises(at time.Duration) (faults []scenario.Fault) {
+	for id := range region.DomainID(len(g.declared.Domains)) {
+		budget := max(g.declared.Domains[id].Budget, g.computeLeastBudget(id, anyRestart))
+		faults = append(faults, scenario.Fault{At: at, For: scenario.Never, Action: scenario.SetBudget, Target: scenario.TargetDomain, Domain: id, Budget: budget})
+	}
+	return faults
 }
 
 // generateScenario returns one without faults, in which every machine boots and every start succeeds in the end.

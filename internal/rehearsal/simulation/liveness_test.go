@@ -28,6 +28,14 @@ var (
 	regionCount = flag.Uint64("region-count", 1500, "the number of seeds of TestLiveness")
 )
 
+// Each variant of checkLiveness has its own range of seeds.
+const (
+	regionRangeSize     = 1 << 40
+	firstPreparedRegion = iota * regionRangeSize
+	firstPaddedRegion
+	firstNeededMemberRegion
+)
+
 // quietTimeout is how long no process may start, become ready or exit before a run has ended.
 // It exceeds soft_timeout and every timer of the scheduler. maxRecoveryTime ends a livelock.
 const quietTimeout, maxRecoveryTime = 8 * time.Minute, time.Hour
@@ -42,7 +50,8 @@ type livenessRun struct {
 }
 
 // runUntilReady runs until the faults have ended and every expected instance is ready, and returns those that are not.
-func runUntilReady(config Config, expected []region.InstanceID) (run *livenessRun, missing []region.InstanceID) {
+// It calls each of steps once a simulated second.
+func runUntilReady(config Config, expected []region.InstanceID, steps ...func(*livenessRun)) (run *livenessRun, missing []region.InstanceID) {
 	run = &livenessRun{launchTimes: map[region.InstanceID]clock.Instant{}}
 	config.Recorder = func(event history.Event) {
 		if run.lastEventTime = event.Time; event.Kind == history.ProcessStart {
@@ -57,7 +66,7 @@ func runUntilReady(config Config, expected []region.InstanceID) (run *livenessRu
 			}
 		}
 		var present, ready instanceSet
-		for id := range region.InstanceID(len(config.Plan.Instances)) {
+		for id := range region.InstanceID(min(len(config.Plan.Instances), maxSetSize)) {
 			record := applier.State().GetInstance(id)
 			if wasPreempted[id] = record.WasPreempted(); record.Phase != region.PhaseIdle {
 				present |= 1 << id
@@ -74,6 +83,9 @@ func runUntilReady(config Config, expected []region.InstanceID) (run *livenessRu
 	run.simulator = newSimulator(config)
 	for {
 		run.advanceClock(run.now.Add(time.Second))
+		for _, step := range steps {
+			step(run)
+		}
 		missing = slices.DeleteFunc(slices.Clone(expected), func(id region.InstanceID) bool { return run.emulator.GetState(id).Phase.IsReady() })
 		if run.faults.scheduledCount+len(run.faults.waiting) == 0 &&
 			(len(missing) == 0 || run.now.Sub(run.lastEventTime) > quietTimeout || run.now.Sub(0) > maxRecoveryTime) {
@@ -96,8 +108,8 @@ func (r *livenessRun) getReadyProcesses() (ready instanceSet) {
 type livenessResult struct {
 	config                       Config
 	kind                         tightness
-	failure                      string // empty if the region has recovered, or cannot
-	isComplete, isImpossible     bool   // without the faults; with them
+	failure                      string // empty if the region has recovered
+	isComplete, isImpossible     bool   // without the faults; with them, until the budgets rise
 	duration                     time.Duration
 	preemptionCount, repeatCount int
 }
@@ -113,6 +125,10 @@ func checkLiveness(seed uint64) livenessResult {
 		expected = append(expected, id)
 	}
 	reference, absent := runUntilReady(config, expected)
+	result.config, result.failure = config, reference.describeFailure(nil) // the inputs must not change before its measures have ended
+	if result.failure != "" {
+		return result
+	}
 	expected = slices.DeleteFunc(expected, func(id region.InstanceID) bool { return slices.Contains(absent, id) })
 
 	config.Scenario.Faults = g.generateFaults(result.kind, min(reference.lastEventTime.Sub(0), 5*time.Minute)+10*time.Second)
@@ -121,20 +137,38 @@ func checkLiveness(seed uint64) livenessResult {
 			g.aimFaults(config.Plan.Instances[aimed].Service, reference.launchTimes[aimed].Sub(0))...)
 	}
 	slices.SortStableFunc(config.Scenario.Faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
-	if seed >= firstPreparedRegion {
+	var steps []func(*livenessRun)
+	switch seed - seed%regionRangeSize {
+	case firstPreparedRegion:
 		expected = g.addPreparations(&config, result.kind, expected)
+	case firstPaddedRegion:
+		expected = g.addPreparations(&config, result.kind, expected)
+		g.padRegion(&config)
+	case firstNeededMemberRegion:
+		steps = g.addNeededMembers(&config, result.kind)
 	}
-	run, missing := runUntilReady(config, expected)
+	run, missing := runUntilReady(config, expected, steps...)
+	result.isImpossible = len(missing) > 0 && result.kind == oneOrderWithKills && run.lacksPower(newInstanceSet(expected))
+	if result.isImpossible {
+		config.Scenario.Faults = append(config.Scenario.Faults, g.generateBudgetRises(run.now.Sub(0))...)
+		run, missing = runUntilReady(config, expected, steps...)
+	}
 	result.config, result.isComplete, result.duration = config, len(absent) == 0, run.lastEventTime.Sub(0)
 	result.preemptionCount, result.repeatCount = run.preemptionCount, run.repeatCount
-	result.isImpossible = len(missing) > 0 && result.kind == oneOrderWithKills && !run.survivors.canRecover(config.Plan, newInstanceSet(expected))
-	switch verdict, err := run.observer.Finish(run.now); {
-	case err != nil || verdict.Violations > 0:
-		result.failure = fmt.Sprintf("error %v\n%s", err, verdict.FormatViolations())
-	case len(missing) > 0 && !result.isImpossible:
-		result.failure = run.describeInstances(missing)
-	}
+	result.failure = run.describeFailure(missing)
 	return result
+}
+
+// describeFailure ends the run, and returns "" if it has no violation and missing is empty.
+func (r *livenessRun) describeFailure(missing []region.InstanceID) string {
+	switch verdict, err := r.observer.Finish(r.now); {
+	case err != nil || verdict.Violations > 0:
+		return fmt.Sprintf("error %v\n%s", err, verdict.FormatViolations())
+	case len(missing) > 0:
+		return r.describeInstances(missing)
+	default:
+		return ""
+	}
 }
 
 func (r *livenessRun) describeInstances(instances []region.InstanceID) string {
@@ -155,6 +189,16 @@ func TestLiveness(t *testing.T) { searchLiveness(t, checkLiveness, *firstRegion,
 // TestLivenessWithPreparations requires the same of a region that has gained preparations.
 func TestLivenessWithPreparations(t *testing.T) {
 	searchLiveness(t, checkLiveness, firstPreparedRegion+*firstRegion, *regionCount/3)
+}
+
+// TestLivenessWithPreparationsInALargeRegion covers the order in which preparations go ahead of starts.
+func TestLivenessWithPreparationsInALargeRegion(t *testing.T) {
+	searchLiveness(t, checkLiveness, firstPaddedRegion+*firstRegion, *regionCount/30)
+}
+
+// TestLivenessWithNeededMembers requires it of a region whose groups each need one particular member.
+func TestLivenessWithNeededMembers(t *testing.T) {
+	searchLiveness(t, checkLiveness, firstNeededMemberRegion+*firstRegion, *regionCount/10)
 }
 
 func TestLivenessWithADeadMachine(t *testing.T) {
@@ -220,5 +264,5 @@ func reportStall(t *testing.T, result livenessResult) {
 	if _, scenarioErr := scenario.Write(directory, config.Manifest, config.Scenario); manifestErr != nil || scenarioErr != nil {
 		t.Errorf("write the inputs: %v, %v", manifestErr, scenarioErr)
 	}
-	t.Errorf("-first-region %d (%v, --empty-ledger=%v): %s", config.Seed%firstPreparedRegion, result.kind, config.EmptyLedger, result.failure)
+	t.Errorf("-first-region %d (%v, --empty-ledger=%v): %s", config.Seed%regionRangeSize, result.kind, config.EmptyLedger, result.failure)
 }

@@ -10,11 +10,15 @@ import (
 
 // gateOpenings has the gates that Lumen opened by itself, while the normal scheduler may still be starting their instances.
 type gateOpenings struct {
-	planGeneration region.Generation
-	times          map[region.MachineID]clock.Instant
+	byMachine map[region.MachineID]gateOpening
 	// pendingDraw has, by domain, the start_watts of those instances as of the entry at index.
 	pendingDraw []region.Milliwatts
 	index       region.LedgerIndex
+}
+
+type gateOpening struct {
+	time           clock.Instant
+	planGeneration region.Generation // selects the plan version whose instances the gate has released
 }
 
 // checkGateOpening requires that the budgets hold if the normal scheduler starts, at once, all that this gate and earlier ones have released.
@@ -26,16 +30,16 @@ func (c *Checker) checkGateOpening(event *history.Event) {
 	if isReplayed || !c.protocol.agents[event.Machine].accepted { // the entry may concern an earlier boot
 		return
 	}
-	if openings.times == nil || openings.planGeneration != c.layout.FirstGeneration {
-		*openings = gateOpenings{planGeneration: c.layout.FirstGeneration, times: map[region.MachineID]clock.Instant{}}
+	if openings.byMachine == nil {
+		openings.byMachine = map[region.MachineID]gateOpening{}
 	}
 	if openings.pendingDraw == nil || openings.index != event.LedgerIndex {
 		openings.index, openings.pendingDraw = event.LedgerIndex, make([]region.Milliwatts, len(c.domains))
-		for opened := range openings.times {
+		for opened := range openings.byMachine {
 			c.addPendingStarts(opened)
 		}
 	}
-	openings.times[event.Machine] = c.now
+	openings.byMachine[event.Machine] = gateOpening{c.now, c.layout.FirstGeneration}
 	addedWatts := c.addPendingStarts(event.Machine)
 	for _, domain := range c.layout.Ancestors[event.Machine] {
 		draw, budget := c.getDraw(domain)+openings.pendingDraw[domain], c.domains[domain].findHighestBudget(c.now)
@@ -51,17 +55,20 @@ func (c *Checker) checkGateOpening(event *history.Event) {
 // It forgets a machine that has none.
 func (c *Checker) addPendingStarts(id region.MachineID) (watts region.Milliwatts) {
 	openings, machine := &c.protocol.controls.gateOpenings, &c.machines[id]
-	openTime := openings.times[id]
+	openTime, version := openings.byMachine[id].time, c.layout.FindGrantVersion(openings.byMachine[id].planGeneration)
 	for _, hosted := range c.layout.Hosted[id] {
-		instance, service := &c.instances[hosted], &c.layout.Services[c.layout.ServiceOf[hosted]]
+		if !version.IsDeclared(hosted) || !c.layout.IsDeclared(hosted) || c.layout.IsReplacement(hosted) {
+			continue
+		}
+		instance, service := &c.instances[hosted], &version.Services[c.layout.ServiceOf[hosted]]
 		timeout := time.Duration((1-maxClockDrift)*float64(c.header.Speed.ToClock(service.StartEstimate+overdueMargin))) - recordingDelay
 		hasRun := instance.live || instance.ready || instance.readyEnd > machine.bootTime
-		if c.layout.IsDeclared(hosted) && !c.layout.IsReplacement(hosted) && !hasRun && machine.powerOffTime < openTime && c.now.Sub(openTime) < timeout {
+		if !hasRun && machine.powerOffTime < openTime && c.now.Sub(openTime) < timeout {
 			watts += service.StartWatts
 		}
 	}
 	if watts == 0 {
-		delete(openings.times, id)
+		delete(openings.byMachine, id)
 	}
 	c.layout.AddDraw(openings.pendingDraw, c.layout.Machines[id].Domain, watts)
 	return watts

@@ -6,9 +6,11 @@ import (
 	"testing"
 
 	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/rehearsal/drill/child"
 	"lumen.example/lumen.git/internal/rehearsal/drill/drilltest"
+	"lumen.example/lumen.git/internal/rehearsal/scenario"
 )
 
 // runDecision runs the command line of a decision as a shell would, with a reason of one word.
@@ -51,6 +53,39 @@ func TestDecisionsOfStatusEndTheRecovery(t *testing.T) {
 	progress := waitForProgress(cluster, func(progress *client.Progress) bool { return progress.State == client.StateServing })
 	if len(progress.Holds) > 0 {
 		t.Errorf("holds %+v after the next power cut, expected the declared min_ready", progress.Holds)
+	}
+}
+
+// P3: pd-2 has m2 and m4. Each start of a real process appends a line to the file of its instance.
+func TestMoveOfADarkDomainRestartsEachInstanceOnceElsewhere(t *testing.T) {
+	t.Parallel()
+	shared := t.TempDir()
+	launch := `start_estimate: 1s, probe: {running: 10ms}, command: [sh, -c, "echo $LUMEN_MACHINE >>` + shared + `/$LUMEN_SERVICE$LUMEN_INDEX; exec sleep 600"]`
+	config := loadConfig(t, drilltest.FormatRegion(3, 5, 1000, strings.ReplaceAll(`
+- {name: store, min_ready: 2, port: 7001, machines: [m2, m4], LAUNCH}
+- {name: rival, port: 7001, machines: [m1], LAUNCH}
+- {name: api, depends_on: [store], machines: [m4], LAUNCH}`, "LAUNCH", launch)), "", "")
+	config.Services, config.Speed = child.RealServices, 1
+	cluster := drilltest.Start(t, config)
+	waitForReadyCount(cluster, 4)
+	runControl(t, cluster, 2, "move pd-2 --reason test", "has an open grant")
+	endOutage := cluster.BeginFault(scenario.PowerCut, nil, []region.MachineID{cluster.FindMachine("m2"), cluster.FindMachine("m4")})
+	waitForProgress(cluster, func(progress *client.Progress) bool { return progress.Machines.Confirmed == 3 })
+	runControl(t, cluster, 2, "move pd-2 --reason test", "lumen fence")
+	runControl(t, cluster, 0, "fence pd-2 --reason test")
+	runControl(t, cluster, 0, "move pd-2 --reason test", "moves +3")
+	waitForIndexes(cluster, "api", 0)
+	waitForIndexes(cluster, "store", 0, 1)
+
+	endOutage()
+	waitForProgress(cluster, func(progress *client.Progress) bool {
+		return progress.Machines.Confirmed == 5 && progress.State == client.StateServing
+	})
+	if actual := readText(shared, "store0") + readText(shared, "store1"); actual != "m2\nm3\nm4\nm5\n" && actual != "m2\nm5\nm4\nm3\n" {
+		t.Errorf("store started on %q, expected one move of each instance, to m3 and m5", actual)
+	}
+	if starts, verdict := cluster.ListEvents(history.ProcessStart), cluster.GetVerdict(); len(starts) != 7 || verdict.Violations > 0 {
+		t.Errorf("%d starts, expected 7\n%s", len(starts), verdict.FormatViolations())
 	}
 }
 

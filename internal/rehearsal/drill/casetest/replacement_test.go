@@ -143,7 +143,9 @@ func TestReplacementSurvivesLeaderKillPlanChangeAndHandover(t *testing.T) {
 	requireNoError(t, os.WriteFile(path, []byte(grown), 0o600))
 	runControl(t, cluster, 0, "apply --reason test "+path)
 	waitForIndexes(cluster, "auth", 1, 20000000)
-	cluster.WaitUntil(func() bool { return readText(shared, "starts") == "20000000 m1 8080 token-of-auth\n1 m3 8080 token-of-auth\n" })
+	cluster.WaitUntil(func() bool {
+		return readText(shared, "starts") == "20000000 m1 8080 token-of-auth\n1 m3 8080 token-of-auth\n"
+	})
 
 	runControl(t, cluster, 0, "handover --reason serving")
 	waitForOpenGate(cluster, "m1", 1)

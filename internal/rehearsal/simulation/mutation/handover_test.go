@@ -4,6 +4,12 @@ func init() { mutations = append(mutations, handoverMutations...) }
 
 var handoverMutations = []mutation{
 	{
+		regression, "checker_forgets_open_gates", "rehearsal/verify/gate_opening.go",
+		"if !version.IsDeclared(hosted) ||",
+		"if version != c.layout ||",
+		"rehearsal.TestOpenGateCountsAfterAPlanChange",
+	},
+	{
 		handoverPromise, "gate_ignores_budget", "ledger/gate_opening.go",
 		"len(demand.starts) > 0 &&",
 		"false &&",

@@ -3,6 +3,12 @@ package mutation
 // Each mutation is named for the rule that it removes.
 var mutations = []mutation{
 	{
+		regression, "retry_of_the_same_quorum", "scheduler/group.go",
+		"s.sortByFailures(s.plan.Services[service].Instances)",
+		"s.plan.Services[service].Instances",
+		"rehearsal/simulation.TestLivenessWithNeededMembers",
+	},
+	{
 		"P1", "dependency_gate", "ledger/grant.go",
 		"if !edge.MachineScope && !s.services[edge.To]",
 		"if edge.Soft && !edge.MachineScope && !s.services[edge.To]",

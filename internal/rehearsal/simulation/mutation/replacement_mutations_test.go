@@ -2,6 +2,18 @@ package mutation
 
 var replacementMutations = []mutation{
 	{
+		regression, "order_counts_dead_instance", "scheduler/reordering.go",
+		" && !s.isAbandoned(id)",
+		"",
+		"scheduler.TestSearchForAnotherOrderCountsNoInstanceOfALostMachine",
+	},
+	{
+		regression, "host_with_hung_start", "scheduler/replacement.go",
+		"if s.isHostBlocked(now, ",
+		"if false && s.isHostBlocked(now, ",
+		"rehearsal/simulation.TestReplacementLeavesAHostWhoseOnlyStartHangs",
+	},
+	{
 		regression, "replacement_keeps_declared_port", "scheduler/replacement.go",
 		"s.evictReplacements(now, serviceID)",
 		"",

@@ -34,9 +34,7 @@ func (s *simulation) addTransientRows(changed *manifest.Manifest) {
 			service.Instances = append(slices.Clip(service.Instances), manifest.Instance{Machine: region.MachineID(s.random.IntN(len(changed.Machines)))})
 		}
 	}
-	if len(changed.Machines) == len(s.machines) { // or it could be a relay candidate, which must be a simulated machine
-		changed.Machines = append(changed.Machines, manifest.Machine{Name: name, Address: netip.IPv6Loopback()})
-	}
+	changed.Machines = append(changed.Machines, manifest.Machine{Name: name, Address: netip.IPv6Loopback()})
 }
 
 // checkReusedRows requires that no process carries an ID that next gives to another instance, and drops the saved states with that ID.

@@ -154,9 +154,12 @@ func (s *simulation) mayLockOut(state *ledger.State, id region.ServiceID, machin
 	for _, other := range others {
 		service, phase := state.Plan().GetService(other.Original()), state.GetInstance(other).Phase
 		surge := (service.StartWatts - service.GetSteadyWatts()) * region.Milliwatts(max(1, countIf(service.StartTogether != manifest.TogetherNone)*service.MinReady))
-		if phase.IsOpen() && !other.IsReplacement() { // an earlier plan may have granted it with lower run_watts
+		switch {
+		case !isProtected(other):
+			continue
+		case phase.IsOpen() && !other.IsReplacement() && s.emulator.GetState(other).Phase.IsOpen(): // an earlier plan may have granted it with lower run_watts
 			surge = 0
-		} else if phase != region.PhaseIdle || !isProtected(other) {
+		case phase != region.PhaseIdle:
 			continue
 		}
 		for _, domain := range state.Plan().GetDomainPath(state.GetPlacement(other).Machine) {

@@ -1,0 +1,45 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/rehearsal/scenario"
+)
+
+// addNeededMembers makes each group form only while one random member runs, and returns the steps that play this. A group
+// gets a start_timeout, unless it declares start_together: all under budgets that always hold all members.
+func (g regionGenerator) addNeededMembers(config *Config, kind tightness) (steps []func(*livenessRun)) {
+	for id := range g.declared.Services {
+		service, members := &g.declared.Services[id], config.Plan.Services[id].Instances
+		if service.StartTogether == manifest.TogetherNone {
+			continue
+		}
+		if service.StartTogether == manifest.TogetherQuorum || kind == oneOrderWithKills {
+			service.StartTimeout = time.Minute
+		}
+		for index := range members {
+			config.Scenario.Starts[id][index].Duration = scenario.Never
+		}
+		needed := chooseOneOf(g, members...)
+		steps = append(steps, func(run *livenessRun) { run.finishMembers(members, needed) })
+	}
+	config.Plan = plan.Compile(g.declared)
+	return steps
+}
+
+// finishMembers ends the starts that have lasted their start_estimate, if needed runs or the group has formed.
+func (r *livenessRun) finishMembers(members []region.InstanceID, needed region.InstanceID) {
+	isReady := func(id region.InstanceID) bool { return r.emulator.GetState(id).Phase.IsReady() }
+	if !r.emulator.GetState(needed).Phase.IsOpen() && !slices.ContainsFunc(members, isReady) {
+		return
+	}
+	for _, id := range members {
+		if r.emulator.HasHungStart(id) && r.now.Sub(r.launchTimes[id]) >= r.plan.GetService(id).StartEstimate {
+			r.emulator.FinishStart(r.now, id)
+		}
+	}
+}
