@@ -48,9 +48,10 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	jobs := p.buildJobs()
 	p.Logger.Info("ledger node started", "node", p.self.Name, "instance_count", len(p.getPlan().Instances))
 	group, groupCtx := errgroup.WithContext(ctx)
-	for _, run := range p.buildJobs() {
+	for _, run := range jobs {
 		group.Go(func() error { return run(groupCtx) })
 	}
 	if err := group.Wait(); ctx.Err() == nil {
