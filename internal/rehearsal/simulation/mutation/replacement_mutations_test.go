@@ -9,8 +9,8 @@ var replacementMutations = []mutation{
 	},
 	{
 		regression, "host_with_hung_start", "scheduler/replacement.go",
-		"if s.isHostBlocked(now, ",
-		"if false && s.isHostBlocked(now, ",
+		":= s.isHostBlocked(",
+		":= false && s.isHostBlocked(",
 		"rehearsal/simulation.TestReplacementLeavesAHostWhoseOnlyStartHangs",
 	},
 	{
