@@ -37,6 +37,16 @@ func (g regionGenerator) addPreparations(config *Config, kind tightness, expecte
 	return expected
 }
 
+// multiplyInstances adds instances beyond the quotas, which are those that wait for preparations.
+func (g regionGenerator) multiplyInstances(kind tightness) {
+	for id := range g.declared.Services {
+		if service := &g.declared.Services[id]; service.StartTogether == manifest.TogetherNone {
+			service.Instances = slices.Repeat(service.Instances, 5)
+		}
+	}
+	g.setBudgets(kind)
+}
+
 // padRegion makes the scheduler order a region like a large one. The added service needs itself, so it is refused and never starts.
 func (g regionGenerator) padRegion(config *Config) {
 	const paddingCount = 3000

@@ -37,7 +37,7 @@ const (
 )
 
 // quietTimeout is how long no process may start, become ready or exit before a run has ended.
-// It exceeds soft_timeout and every timer of the scheduler. maxRecoveryTime ends a livelock.
+// It exceeds soft_timeout and every timer of the scheduler. maxRecoveryTime, for each 30 instances, ends a livelock.
 const quietTimeout, maxRecoveryTime = 8 * time.Minute, time.Hour
 
 // livenessRun is a run that is judged by its processes alone, not by the ledger or by the measures.
@@ -81,6 +81,7 @@ func runUntilReady(config Config, expected []region.InstanceID, steps ...func(*l
 		wasReady = ready
 	}
 	run.simulator = newSimulator(config)
+	timeLimit := maxRecoveryTime * time.Duration((len(expected)+29)/30)
 	for {
 		run.advanceClock(run.now.Add(time.Second))
 		for _, step := range steps {
@@ -88,7 +89,7 @@ func runUntilReady(config Config, expected []region.InstanceID, steps ...func(*l
 		}
 		missing = slices.DeleteFunc(slices.Clone(expected), func(id region.InstanceID) bool { return run.emulator.GetState(id).Phase.IsReady() })
 		if run.faults.scheduledCount+len(run.faults.waiting) == 0 &&
-			(len(missing) == 0 || run.now.Sub(run.lastEventTime) > quietTimeout || run.now.Sub(0) > maxRecoveryTime) {
+			(len(missing) == 0 || run.now.Sub(run.lastEventTime) > quietTimeout || run.now.Sub(0) > timeLimit) {
 			return run, missing
 		}
 	}
@@ -117,7 +118,12 @@ type livenessResult struct {
 func checkLiveness(seed uint64) livenessResult {
 	g := regionGenerator{rand.New(rand.NewPCG(seed, 1)), &manifest.Manifest{}}
 	result := livenessResult{kind: tightness(seed % uint64(tightnessCount))}
+	variant := seed - seed%regionRangeSize
 	g.generateManifest(result.kind)
+	if variant == firstPaddedRegion {
+		result.kind %= oneOrderWithKills // whose exhaustive search would not end
+		g.multiplyInstances(result.kind)
+	}
 	config := NewConfig(g.declared, g.generateScenario())
 	config.Seed, config.EmptyLedger = seed, g.IntN(4) == 0
 	var expected []region.InstanceID
@@ -138,7 +144,7 @@ func checkLiveness(seed uint64) livenessResult {
 	}
 	slices.SortStableFunc(config.Scenario.Faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
 	var steps []func(*livenessRun)
-	switch seed - seed%regionRangeSize {
+	switch variant {
 	case firstPreparedRegion:
 		expected = g.addPreparations(&config, result.kind, expected)
 	case firstPaddedRegion:

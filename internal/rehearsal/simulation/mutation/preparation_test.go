@@ -12,6 +12,12 @@ const (
 
 var preparationMutations = []mutation{
 	{
+		explicitCase, "endless_precedence", "scheduler/preparation_precedence.go",
+		"return p.candidates.isDomainOpen(request.domain)",
+		"return false",
+		"rehearsal/simulation.TestLivenessWithPreparationsInALargeRegion",
+	},
+	{
 		regression, "shared_timeout_during_preparation", "scheduler/soft_clocks.go",
 		" || p.hasTimelyPreparation(id)",
 		"",
