@@ -289,5 +289,4 @@ A second model then read the checks that had changed after a failure, this harne
 - The gates' timeout of 210 s also applies to manual handovers, which need only 90 s.
 - `closed_gate` cut the power of a rack with no spare watts, and now cuts that of one machine with 25 W to spare. The rack's case is missing.
 - Refused services are no longer looked up at all. Only the rule of availability needs to omit them.
-- The protocol simulation accepts a group without a quorum after a plan change has put a member on the port of a running replacement. That stall needs an operator.
-- `mayLockOut` lets open grants of any priority excuse a missing replacement.
+- The protocol simulation accepted a group without a quorum after a plan change had put a member on the port of a running replacement, and `mayLockOut` let open grants of any priority excuse a missing replacement. Both, and `gate_budget`, [are strict now](strict-checks.md).

@@ -56,7 +56,6 @@ These were wrong, and now accept more:
 - The liveness search took an instance that had become ready behind a partition for one that could be preempted.
 - The checker called a preemption unfounded if a plan change or a restored `min_ready` closed a gate while ready instances were still unreported.
 - A group whose quorum cannot form had to show 10 attempts, where backoff and `start_timeout` permit 8 or 9. Members that cannot start counted, and preparations did not shorten its attempts.
-- A scheduler without `lumen gate` started instances on an unregistered machine whose watts a shared feed had freed. The ledger cannot know that, so it is now a stated assumption.
 
 ## The last sweep
 
@@ -67,12 +66,6 @@ Every change of timing draws the seeds anew, so each sweep has found something. 
 | 25,007,622 | P3 `held_grant` | A machine was cut off with a grant that it had not received. The region handed over by itself, and the instance became held. On its return the machine was still Lumen's, and launched the grant. An assignment does not carry holds. | Fixed |
 | Region 59,767 | One instance is locked out | The search for an order beside survivors was skipped, because all instances of the service at risk were silent. | Fixed |
 | 30,002,963 | P6 `preemption` | An error of the checker. It judges by the plan at the stop, which had removed the edge since the decision. | Fixed |
-| 20,002,670 | A group member never starts | An error of the check. A replacement from an earlier plan has the port of the other member, so the quorum cannot form. | Fixed |
-
-## The index of a replacement
-
-After a plan change a running replacement can have the same `LUMEN_INDEX` as a new instance, as a renumbered declared instance can. Its name in discovery and in the ledger stays unique.
-An index of 20,000,000 plus the original's ordinal would never collide. That was built and dropped: agents discard ordinals to stay within their memory, and operators would have to type such names.
-`lumen apply` warns instead.
+| 20,002,670 | A group member never starts | A replacement from an earlier plan has the port of the other member, so the quorum cannot form. | First excused, [then fixed](strict-checks.md) |
 
 With those fixes, at commit `a6c9206`, the first 10,000 seeds with replacements and the first 10,000 with evidence about power pass.

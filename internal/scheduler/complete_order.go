@@ -49,7 +49,7 @@ func findCompleteOrder(compiled *plan.Plan, capacities map[region.DomainID]regio
 		for _, id := range remaining {
 			service := &compiled.Services[id]
 			exceedsHeadroom := func(share domainShare) bool {
-				return getSurgeWatts(service)*region.Milliwatts(min(share.instanceCount, getGroupSize(service))) > headrooms[share.domain]
+				return getSurgeWatts(service)*region.Milliwatts(min(share.instanceCount, service.GetGroupSize())) > headrooms[share.domain]
 			}
 			if dependentCounts[id] > 0 || slices.ContainsFunc(shares[id], exceedsHeadroom) {
 				refused = append(refused, id)

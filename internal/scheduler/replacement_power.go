@@ -171,7 +171,7 @@ func (s *Scheduler) sumUnmetDemands() [][priorityCount]unmetDemand {
 	add := func(service *plan.Service, machine region.MachineID) {
 		for _, domain := range s.plan.GetDomainPath(machine) {
 			demand, surge := &demands[domain][service.EffectivePriority], getSurgeWatts(service)
-			if groupSize := getGroupSize(service); groupSize > 1 {
+			if groupSize := service.GetGroupSize(); groupSize > 1 {
 				memberCounts[domain]++
 				surge *= region.Milliwatts(min(groupSize, memberCounts[domain]))
 			}

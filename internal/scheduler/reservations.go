@@ -99,7 +99,7 @@ func (u *unit) getRemainingSurge() region.Milliwatts {
 
 // newReservations returns reservations in which every instance has stageUnconfirmed.
 func newReservations(state *ledger.State, yielded yield) *reservations {
-	empty := reservations{state: state, demands: computeDemands(state.Plan())}
+	empty := reservations{state: state, demands: state.Plan().ComputeDemands()}
 	for _, id := range state.Plan().Order {
 		empty.maxStartWatts = max(empty.maxStartWatts, state.Plan().Services[id].StartWatts)
 	}

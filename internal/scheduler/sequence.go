@@ -9,7 +9,6 @@ import (
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
-	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
 )
 
@@ -55,47 +54,6 @@ func getCapacity(state *ledger.State, id region.DomainID) region.Milliwatts {
 	return state.GetBudget(id) - state.GetIdleDraw(id)
 }
 
-// getGroupSize returns the number of instances that must be able to start at once.
-func getGroupSize(service *plan.Service) int {
-	switch service.StartTogether {
-	case manifest.TogetherAll:
-		return len(service.Instances)
-	case manifest.TogetherQuorum:
-		return service.MinReady
-	default:
-		return 1
-	}
-}
-
-// computeDemands returns, by domain, the steady draw of all admitted instances plus the largest surge.
-func computeDemands(compiled *plan.Plan) []region.Milliwatts {
-	type tally struct {
-		service     region.ServiceID
-		memberCount int
-		maxSurge    region.Milliwatts
-	}
-	tallies := make([]tally, len(compiled.Domains))
-	demands := make([]region.Milliwatts, len(compiled.Domains))
-	for _, id := range compiled.Order {
-		service := &compiled.Services[id]
-		for _, instance := range service.Instances {
-			for _, domain := range compiled.GetDomainPath(compiled.Instances[instance].Machine) {
-				counted := &tallies[domain]
-				if counted.service != id {
-					counted.service, counted.memberCount = id, 0
-				}
-				counted.memberCount = min(counted.memberCount+1, getGroupSize(service))
-				counted.maxSurge = max(counted.maxSurge, getSurgeWatts(service)*region.Milliwatts(counted.memberCount))
-				demands[domain] += service.GetSteadyWatts()
-			}
-		}
-	}
-	for domain := range demands {
-		demands[domain] += tallies[domain].maxSurge
-	}
-	return demands
-}
-
 // findSequence returns nil if every order fits. Otherwise it puts large surges first, which fits
 // the most, unless another order has smaller losses.
 func findSequence(state *ledger.State, demands []region.Milliwatts, yielded yield) *sequence {
@@ -120,7 +78,7 @@ func findSequence(state *ledger.State, demands []region.Milliwatts, yielded yiel
 
 	services := sortByPriority(compiled, sortByRemainingPath(compiled))
 	getGroupSurge := func(id region.ServiceID) region.Milliwatts {
-		return getSurgeWatts(&compiled.Services[id]) * region.Milliwatts(getGroupSize(&compiled.Services[id]))
+		return getSurgeWatts(&compiled.Services[id]) * region.Milliwatts(compiled.Services[id].GetGroupSize())
 	}
 	slices.SortStableFunc(services, func(a, b region.ServiceID) int { return cmp.Compare(getGroupSurge(b), getGroupSurge(a)) })
 	first := buildSequence(state, present, capacities, listWholeSteps(insertDependencies(compiled, services, true)))

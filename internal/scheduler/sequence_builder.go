@@ -100,7 +100,7 @@ func (b *sequenceBuilder) appendFinalRound() {
 	}
 	b.borrowable = sumWaitingReplacements(b.state)
 	for _, id := range sortByPriority(b.plan, slices.Clone(b.plan.Order)) {
-		if service := &b.plan.Services[id]; b.includedCounts[id] < len(service.Instances) && (b.includedCounts[id] == 0 || getGroupSize(service) == 1) {
+		if service := &b.plan.Services[id]; b.includedCounts[id] < len(service.Instances) && (b.includedCounts[id] == 0 || service.GetGroupSize() == 1) {
 			b.selectInstances(step{id, finalRound})
 			b.appendSelection(step{id, finalRound})
 		}
@@ -187,7 +187,7 @@ func (b *sequenceBuilder) selectInstances(next step) {
 		}
 	}
 
-	groupSize := getGroupSize(service)
+	groupSize := service.GetGroupSize()
 	if groupSize > 1 && b.exceedsStartLimits(next.service) { // its surge would be kept from later steps permanently
 		groupSize = 1
 	}
@@ -326,7 +326,7 @@ func (b *sequenceBuilder) appendSelection(next step) {
 		b.rounds[instance] = next.round
 	}
 	if b.includedCounts[next.service] == 0 {
-		b.splitGroups.SetTo(uint(next.service), b.groupCount < getGroupSize(service))
+		b.splitGroups.SetTo(uint(next.service), b.groupCount < service.GetGroupSize())
 	}
 	b.includedCounts[next.service] += len(b.selected)
 	delete(b.incompleteMachines, next.service)

@@ -16,10 +16,7 @@ func (c *feasibilityChecker) checkGroup(id region.ServiceID) {
 	if service.StartTogether == manifest.TogetherNone {
 		return
 	}
-	groupSize := service.MinReady
-	if service.StartTogether == manifest.TogetherAll {
-		groupSize = len(service.Instances)
-	}
+	groupSize := service.GetGroupSize()
 	reportLimit := func(format string, arguments ...any) {
 		c.reportService(KindStartTogether, id, "start_together needs %s, but %s",
 			terminal.FormatQuantity(groupSize, "concurrent start"), fmt.Sprintf(format, arguments...))

@@ -16,7 +16,7 @@ import (
 // Verdict summarizes a Report.
 type Verdict string
 
-// Port conflicts, broken edges and single points of failure alone leave the verdict at VerdictPassed.
+// Tight budgets, port conflicts, broken edges and single points of failure alone leave the verdict at VerdictPassed.
 const (
 	VerdictPassed  Verdict = "passed"
 	VerdictFailed  Verdict = "failed"
@@ -35,6 +35,7 @@ type Report struct {
 	DomainCount       int          `json:"domain_count"`
 	Refusals
 	Infeasible    []Infeasibility `json:"infeasible"`
+	TightBudgets  []TightBudget   `json:"tight_budgets"`
 	PortConflicts PortConflicts   `json:"port_conflicts"`
 	BrokenEdges   []Edge          `json:"broken_edges"`
 	WaivedEdges   []Edge          `json:"waived_edges"`
@@ -68,6 +69,7 @@ func AnalyzeManifest(declared *manifest.Manifest, compiled *plan.Plan) Report {
 		DomainCount:   len(compiled.Domains),
 		Refusals:      findRefusals(graph, compiled),
 		Infeasible:    findInfeasibilities(declared, compiled),
+		TightBudgets:  findTightBudgets(compiled),
 		PortConflicts: FindPortConflicts(declared, compiled),
 		BrokenEdges:   locateEdges(graph, compiled, compiled.BrokenEdges),
 		WaivedEdges:   locateEdges(graph, compiled, compiled.WaivedEdges),
@@ -101,6 +103,7 @@ func (r Report) WriteText(output io.Writer) {
 		r.Refusals.WriteText(output)
 	}
 	writeSection(output, fmt.Sprintf("Infeasible in any start order (%d)", len(r.Infeasible)), r.Infeasible, maxTextFindings)
+	writeSection(output, fmt.Sprintf("Domains in which a restart may wait for a higher budget (%d)", len(r.TightBudgets)), r.TightBudgets, maxTextLines)
 	r.PortConflicts.WriteText(output)
 	writeSection(output, fmt.Sprintf("Soft edges broken to avoid a cycle (%d)", len(r.BrokenEdges)), r.BrokenEdges, maxTextLines)
 	writeSection(output, fmt.Sprintf("Soft edges waived because the target is refused or blocked (%d)", len(r.WaivedEdges)), r.WaivedEdges, maxTextLines)

@@ -1,0 +1,76 @@
+# Fixing what weakened checks had excused
+
+## Problem
+
+[The large sweeps](seed-sweeps.md) ended with no failing seed, partly because checks had changed. One workload was removed under a new assumption, one stall was accepted,
+and a collision of indexes got only a warning. Each is now fixed in the product, with an explicit test and a mutation. The options were compared on paper unless they have figures.
+
+## A machine without a gate (seed 20,019,190, P2)
+
+A shared feed freed the watts of a machine. It booted, its normal scheduler started instances before the agent registered, and Lumen's next start exceeded the budget.
+A fence agent has the same gap, and there the original of an `after_fence` service would also run beside its replacement.
+
+| option | result |
+| --- | --- |
+| Assume that every scheduler is behind `lumen gate` | The ledger assumes that nowhere else. |
+| Free nothing after a handover | Every region with a normal scheduler would lose the feature. |
+| **Free only what waits for Lumen after a boot** | Chosen: gated instances, machines that Lumen owned, and machines on which the gate ran in their last boot. |
+
+The ledger did not know the third kind: only a rebooted machine reported its gate, and `lumen gate` left no mark if it was already open. Now both do, and no format changed.
+An operator's fence still frees everything, as in the first release.
+
+## A declared instance on a replacement's port (seed 20,002,670)
+
+| option | result |
+| --- | --- |
+| Refuse the change | A replacement lives until its machine reboots, so one conflict would stop a periodic import for that long. |
+| Stop the replacement at the activation | A routine change takes a service below `min_ready`. |
+| Stop it only once another is ready | With no other host, the stall remains. |
+| **Start another, and stop it when that is ready or overdue** | Chosen. The region ends as a cold start under the new plan would. |
+
+This is the one case, besides `unready_timeout`, in which Lumen stops an instance that has been ready. The plan change causes it, `apply` says so, and the ledger checks the conflict.
+The exemption had hidden a second stall: a plan that sets `replace: never`, and needs the original with `scope: machine`. The rule that replaced the *declared* instance behind such a port is gone.
+
+## The index of a replacement
+
+With `n` declared instances, the first replacement had index `n`, which is what the next declared instance gets.
+
+| option | result |
+| --- | --- |
+| The ledger allocates a free index | A declared index is fixed by the manifest, so growth reaches any small number. |
+| Treat the index like the port | Adding an instance would restart a healthy one, and the ledger sees no start in standby. |
+| 20,000,000 times the number, plus the original's ID | Traces and the checker do not know IDs. |
+| **The same with the original's ordinal** | Chosen. `LUMEN_INDEX`, discovery, commands and traces agree, through any plan change. |
+
+An earlier attempt was dropped because agents discarded ordinals to save memory. But after many changes the ordinals are part of the encoded plan, which an agent holds anyway.
+The price is names such as `auth/20000003`.
+
+## A group that needs one particular member
+
+With `start_together: true` and capacity for only a quorum, each retry took the members with the lowest indexes. It now takes those with the fewest failed attempts.
+`TestLivenessWithNeededMembers` gives each group a random needed member, and fails without that rule.
+
+There is no retry if the members wait forever and have no `start_timeout`. Two designs for that case were rejected:
+
+- *Stop an overdue member, and start another.* Lumen cannot tell that member from one that replays a log, and the manifest's format promises never to stop such a start.
+- *Reserve power for all members.* The reservation would outlast a hung member or dependency, and so stall unrelated services in regions whose manifests are right.
+
+`start_together: all` declares that need, and `lumen check` then verifies the capacity. Without it, the wait is a start that hangs.
+
+## Restarts that do not fit
+
+About 1% of the tight regions lose an instance that fits in no order beside the survivors. Only a stop of a ready instance or an exceeded budget would help, and keeping room
+[costs up to 124%](blocked-starts.md). So the wait stays, but these regions are no longer exempt. The run must have started all that still fits, and must recover fully once the budgets hold any restart.
+`lumen check` now names each domain whose budget does not.
+
+## Checks and mutations
+
+| check | finding |
+| --- | --- |
+| `mayLockOut` | An open grant now excuses a missing replacement only if its process lives, and its priority is the same or higher. |
+| `gate_budget` | An open gate counts across plan changes, with the instances of the version that opened it. |
+| `order_counts_dead_instance` | The rule is needed: a dead instance's ready record made an impossible order look possible. It has a test again. |
+| A dead machine as relay candidate | Restored in the seeds that reuse IDs. |
+| `slot_behind_a_gate` | It restores its bug. |
+| `blocked_host` | It restores only half of its bug. No test left a host whose `max_starts` a hung start holds; `host_with_hung_start` does now. |
+| Preparations above 3,000 instances | The liveness search adds 3,000 refused instances. A mutation showed that this alone covers nothing, because every instance of a small service is in its quota. The services now have 5 times their instances. |
