@@ -104,7 +104,8 @@ func compileChanges(ctx context.Context, changing *changingRegion, changes chan<
 		}
 		hasSmallChanges := number == 0 || number == firstWeekChangeCount || number == *changeCount
 		for i := 0; hasSmallChanges && i < smallChangeCount && err == nil; i++ {
-			changing.moveInstances(smallMoveCount)
+			changing.moveInstances(smallMoveCount - 1)
+			changing.moveInstanceToAgent()
 			err = sendChange("small", number)
 		}
 	}

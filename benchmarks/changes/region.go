@@ -18,7 +18,7 @@ const (
 	firstPort = 10_000
 )
 
-// changingRegion gives the machines of the agents no new service. Each would wait for its turn to fetch
+// changingRegion gives the machines of the agents no new service in a large change. Each would wait for its turn to fetch
 // the commands, within a window that is meant for all machines.
 type changingRegion struct {
 	*manifest.Manifest
@@ -53,14 +53,22 @@ func (r *changingRegion) drawMachine() region.MachineID {
 // moveInstances gives count distinct instances a random machine, and the lowest free port there.
 func (r *changingRegion) moveInstances(count int) {
 	for _, i := range r.random.Perm(len(r.movable))[:min(count, len(r.movable))] {
-		instance := r.movable[i]
-		delete(r.isTaken, *instance)
-		instance.Machine, instance.Port = r.drawMachine(), min(instance.Port, firstPort)
-		for instance.Port != 0 && r.isTaken[*instance] {
-			instance.Port++
-		}
-		r.isTaken[*instance] = true
+		r.moveInstance(r.movable[i], r.drawMachine())
 	}
+}
+
+// moveInstanceToAgent makes one agent decode the whole plan, and fetch a command.
+func (r *changingRegion) moveInstanceToAgent() {
+	r.moveInstance(r.movable[r.random.IntN(len(r.movable))], region.MachineID(r.random.IntN(agentCount)))
+}
+
+func (r *changingRegion) moveInstance(instance *manifest.Instance, machine region.MachineID) {
+	delete(r.isTaken, *instance)
+	instance.Machine, instance.Port = machine, min(instance.Port, firstPort)
+	for instance.Port != 0 && r.isTaken[*instance] {
+		instance.Port++
+	}
+	r.isTaken[*instance] = true
 }
 
 // replaceRows gives new names, so that the plan has to remove and add the rows and all their instances.

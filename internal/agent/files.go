@@ -53,7 +53,7 @@ func (p *process) readFiles() (*datadir.PlanFiles, error) {
 	}
 	files, isShared := p.Plans.find(bundle.Revision)
 	if !isShared {
-		files, err = p.decodePlan(bundle.Plan)
+		files, err = p.decodePlan(bundle.Plan, nil)
 	}
 	if err == nil {
 		err = files.AttachMachineLaunches(bundle.Launches, p.machine)
@@ -79,11 +79,15 @@ func (p *process) readInitialFiles() (_ *datadir.PlanFiles, err error) {
 	return &files, err
 }
 
-// decodePlan returns files without launches.
-func (p *process) decodePlan(encoded []byte) (files datadir.PlanFiles, err error) {
-	if files.EncodedPlan, files.Digest = encoded, plan.ComputeDigest(encoded); p.Plans != nil {
+// decodePlan returns files without launches. Their plan may share tables with that of active, which is optional.
+func (p *process) decodePlan(encoded []byte, active *datadir.PlanFiles) (files datadir.PlanFiles, err error) {
+	files.EncodedPlan, files.Digest = encoded, plan.ComputeDigest(encoded)
+	switch {
+	case p.Plans != nil:
 		files.Plan, err = plan.Decode(encoded)
-	} else {
+	case active != nil:
+		files.Plan, err = active.Plan.DecodeNextForMachine(active.EncodedPlan, encoded, p.machine)
+	default:
 		files.Plan, err = plan.DecodeForMachine(encoded, p.machine)
 	}
 	if err == nil {
@@ -108,7 +112,7 @@ func (p *process) replaceFiles(ctx context.Context, listNodes func() []link.Upst
 		if bundle.Plan, err = link.FetchFile(ctx, node, &lumenpb.FetchRequest{IsForActivePlan: true}); err != nil {
 			return err
 		}
-		if files, err = p.decodePlan(bundle.Plan); err != nil {
+		if files, err = p.decodePlan(bundle.Plan, nil); err != nil {
 			return err
 		}
 		if bundle.Revision = files.Plan.Revision; bundle.Revision.Version() < minVersion {
@@ -121,7 +125,7 @@ func (p *process) replaceFiles(ctx context.Context, listNodes func() []link.Upst
 		return nil, err
 	}
 	p.plans.disk.addAndWait(func() {
-		if err := p.directory.WriteActivePlan(bundle); err != nil {
+		if err := p.plans.store.WriteActivePlan(bundle); err != nil {
 			p.Logger.Warn("fetched file not stored", "error", err)
 		}
 	})

@@ -18,6 +18,9 @@ import (
 // ledger nodes, whose load therefore grows with the groups and not with the machines.
 const relayFetchTimeout = 8 * time.Second
 
+// A relay tells its agents of a plan before it has fetched it, and delays its replies until it has. The timeout is below that of link.FetchFile.
+const planArrivalTimeout, planArrivalPollInterval = time.Second, 10 * time.Millisecond
+
 // fetchSuccessor returns the files of a later plan than active.
 func (p *process) fetchSuccessor(ctx context.Context, active *datadir.PlanFiles, revision plan.Revision) (*datadir.PlanFiles, error) {
 	if err := p.Plans.awaitTurn(ctx); err != nil {
@@ -26,7 +29,7 @@ func (p *process) fetchSuccessor(ctx context.Context, active *datadir.PlanFiles,
 	defer p.releaseMemory()
 	var files datadir.PlanFiles
 	err := p.fetchFromAny(ctx, p.selectPlanSources(active.Plan), func(source link.Upstream) (err error) {
-		fetch := func() (datadir.PlanFiles, error) { return p.fetchPlan(ctx, source, revision) }
+		fetch := func() (datadir.PlanFiles, error) { return p.fetchPlan(ctx, source, active, revision) }
 		if p.Plans != nil {
 			files, err = p.Plans.findOrFetch(ctx, revision, fetch)
 		} else {
@@ -83,15 +86,31 @@ func orderRelays(relays []link.Upstream, usedIndex int) []link.Upstream {
 	return slices.Concat(relays[first:], relays[:first])
 }
 
-func (p *process) fetchPlan(ctx context.Context, source link.Upstream, revision plan.Revision) (files datadir.PlanFiles, err error) {
-	encoded, err := link.FetchFile(ctx, source, &lumenpb.FetchRequest{Revision: revision.Encode()})
+func (p *process) fetchPlan(ctx context.Context, source link.Upstream, active *datadir.PlanFiles, revision plan.Revision) (files datadir.PlanFiles, err error) {
+	encoded, err := p.fetchEncodedPlan(ctx, source, active, revision)
 	if err == nil {
-		files, err = p.decodePlan(encoded)
+		files, err = p.decodePlan(encoded, active)
 	}
 	if err == nil && files.Plan.Revision != revision {
 		err = fmt.Errorf("got plan %s, expected %s", files.Plan.Revision, revision)
 	}
 	return files, err
+}
+
+// fetchEncodedPlan asks for the whole plan only if no difference leads to it from active.
+func (p *process) fetchEncodedPlan(ctx context.Context, source link.Upstream, active *datadir.PlanFiles, revision plan.Revision) ([]byte, error) {
+	if revision.Follows(active.Plan.Revision) && active.EncodedPlan != nil {
+		difference, err := link.FetchFile(ctx, source, &lumenpb.FetchRequest{File: lumenpb.FetchRequest_PLAN_DIFFERENCE, Revision: revision.Encode()})
+		if err != nil {
+			return nil, err
+		}
+		encoded, err := plan.ApplyDifference(active.EncodedPlan, difference)
+		if err == nil {
+			p.plans.difference.Store(&planDifference{revision, difference})
+			return encoded, nil
+		}
+	}
+	return link.FetchFile(ctx, source, &lumenpb.FetchRequest{Revision: revision.Encode()})
 }
 
 func (p *process) needsLaunches(active *datadir.PlanFiles, next *plan.Plan) bool {
@@ -105,26 +124,43 @@ func (p *process) needsLaunches(active *datadir.PlanFiles, next *plan.Plan) bool
 	return false
 }
 
-func (p *process) stagePlan(files *datadir.PlanFiles) error {
+func (p *process) stagePlan(base plan.Revision, files *datadir.PlanFiles) error {
 	bundle, err := files.BuildBundle()
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case p.Plans != nil: // a drill's power cut keeps the page cache
-		bundle.Plan = nil
-		return p.directory.StagePlanWithoutSync(bundle)
-	default:
-		return p.directory.StagePlan(bundle)
 	}
+	if p.Plans != nil {
+		bundle.Plan = nil
+	}
+	return p.plans.store.StagePlan(bundle, base, p.plans.findDifference(bundle.Revision))
 }
 
 // servePlan is the link.FileSource of the machine's relay. Launch fields never pass through a relay.
-func (p *process) servePlan(_ context.Context, request *lumenpb.FetchRequest) ([]byte, error) {
-	revision := plan.DecodeRevision(request.Revision)
-	for _, files := range []*datadir.PlanFiles{p.plans.incomplete.Load(), p.plans.next.Load(), p.plans.active.Load()} {
-		if request.File == lumenpb.FetchRequest_PLAN && files != nil && files.Plan.Revision == revision && files.EncodedPlan != nil {
-			return files.EncodedPlan, nil
+func (p *process) servePlan(ctx context.Context, request *lumenpb.FetchRequest) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, planArrivalTimeout)
+	defer cancel()
+	revision, isDifference := plan.DecodeRevision(request.Revision), request.File == lumenpb.FetchRequest_PLAN_DIFFERENCE
+	for isDifference || request.File == lumenpb.FetchRequest_PLAN {
+		encoded, difference := p.plans.findEncodedPlan(revision), p.plans.findDifference(revision)
+		switch {
+		case isDifference && (encoded != nil || difference != nil):
+			return difference, nil
+		case encoded != nil:
+			return encoded, nil
+		}
+		isWaiting := revision.IsNewerThan(p.plans.active.Load().Plan.Revision) && clock.Sleep(ctx, planArrivalPollInterval)
+		if !isWaiting {
+			break
 		}
 	}
 	return nil, fmt.Errorf("this relay does not serve the file %s of plan %s", request.File, revision)
+}
+
+func (s *planSwitch) findEncodedPlan(revision plan.Revision) []byte {
+	for _, files := range []*datadir.PlanFiles{s.incomplete.Load(), s.next.Load(), s.active.Load()} {
+		if files != nil && files.Plan.Revision == revision {
+			return files.EncodedPlan
+		}
+	}
+	return nil
 }

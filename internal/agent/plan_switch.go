@@ -27,7 +27,8 @@ type planSwitch struct {
 	nextSpecs    map[region.InstanceID]supervisor.Spec
 	// incomplete is the plan of the fetch in progress. The relay serves it while the machine waits for its own launch fields.
 	incomplete atomic.Pointer[datadir.PlanFiles]
-	upstream   atomic.Int32 // the feed.UpstreamIndex in use
+	difference atomic.Pointer[planDifference] // that of incomplete or next, if it came as one
+	upstream   atomic.Int32                   // the feed.UpstreamIndex in use
 
 	needed      plan.Revision // of next, or of the fetch in progress
 	cancelFetch context.CancelFunc
@@ -35,8 +36,21 @@ type planSwitch struct {
 	fetches     sync.WaitGroup
 	fetchMutex  sync.Mutex // keeps a canceled fetch from overwriting the staged file of a later one
 
-	disk   diskQueue
-	staged *datadir.PlanFiles // the content of the staged file, or nil; only operations of disk use it
+	disk  diskQueue
+	store datadir.PlanStore // only operations of disk use it
+}
+
+// planDifference is the bytediff that leads to a plan from the one before.
+type planDifference struct {
+	revision plan.Revision
+	content  []byte
+}
+
+func (s *planSwitch) findDifference(revision plan.Revision) []byte {
+	if difference := s.difference.Load(); difference != nil && difference.revision == revision {
+		return difference.content
+	}
+	return nil
 }
 
 type fetchedPlan struct {
@@ -50,6 +64,7 @@ func (s *planSwitch) discardNext() {
 	}
 	s.needed, s.cancelFetch, s.fetched, s.nextSpecs = plan.Revision{}, nil, nil, nil
 	s.next.Store(nil)
+	s.difference.Store(nil)
 }
 
 func (s *planSwitch) close() {
@@ -88,12 +103,9 @@ func (p *process) followPlans(ctx context.Context, core *Core, runner supervisor
 
 func (p *process) activateNextPlan(runner supervisor.Runner) {
 	files := p.plans.next.Load()
+	revision := files.Plan.Revision
 	p.plans.disk.add(func() {
-		if p.plans.staged != files {
-			return
-		}
-		p.plans.staged = nil
-		if err := p.directory.ActivateStagedPlan(); err != nil {
+		if err := p.plans.store.ActivatePlan(revision); err != nil {
 			p.Logger.Warn("plan not stored", "error", err)
 		}
 	})
@@ -101,7 +113,7 @@ func (p *process) activateNextPlan(runner supervisor.Runner) {
 	p.setActiveFiles(files)
 	runner.SetSpecs(p.replacements.addSpecs(p.plans.nextSpecs))
 	p.plans.discardNext()
-	p.Logger.Info("plan changed", "plan_version", files.Plan.Revision.Version())
+	p.Logger.Info("plan changed", "plan_version", revision.Version())
 	// By then the relay has dropped the old plan too.
 	time.AfterFunc(time.Second, p.releaseMemory)
 }
@@ -122,9 +134,7 @@ func (p *process) startFetch(ctx context.Context, revision plan.Revision) {
 		}
 		// Without the file the agent fetches the plan again after a restart.
 		s.disk.addAndWait(func() {
-			s.staged = files
-			if err := p.stagePlan(files); err != nil {
-				s.staged = nil
+			if err := p.stagePlan(active.Plan.Revision, files); err != nil {
 				p.Logger.Warn("plan not stored", "error", err)
 			}
 		})

@@ -118,6 +118,7 @@ func openProcess(config Config) (*process, error) {
 		store:       cmp.Or(config.Store, discovery.NewStore()),
 		hasStates:   link.NewSignal(),
 		hasPlans:    link.NewSignal(),
+		plans:       planSwitch{store: datadir.PlanStore{Directory: directory, SkipsSync: config.Plans != nil}}, // a drill's power cut keeps the page cache
 		inspections: make(chan inspection),
 		members:     membership.OpenStore(directory, config.Logger),
 		trust:       membership.OpenTrustStore(directory, config.Logger),

@@ -36,18 +36,11 @@ func listRelayedMachines(compiled *plan.Plan, relay region.MachineID) []region.M
 	return []region.MachineID{}
 }
 
-// SetPlanStatus follows SetPlan. It pushes a changed status to the relays. An agent learns of it with its next grant or
-// heartbeat, so that a plan change causes no burst. Only a relay that cannot serve the active plan tells its agents at once.
+// SetPlanStatus follows SetPlan. It pushes a changed status, so that a plan change waits for no heartbeat.
 func (p *Publisher) SetPlanStatus(status protocol.PlanStatus) {
-	if p.planStatus == status {
-		return
-	}
-	p.planStatus = status
-	for _, subscriber := range p.subscribers {
-		if subscriber.isRelay || status.Active != p.Plan().Revision {
-			subscriber.needsReply = true
-			p.enqueue(subscriber)
-		}
+	if p.planStatus != status {
+		p.planStatus = status
+		p.replyToAll()
 	}
 }
 

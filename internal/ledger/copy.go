@@ -15,7 +15,7 @@ func (s *State) Clone(buffer []Instance) *State {
 	clone.usage, clone.ready, clone.services = s.usage.clone(), s.ready.Clone(), slices.Clone(s.services)
 	clone.stops.pendingCounts, clone.stoppingCounts = slices.Clone(s.stops.pendingCounts), slices.Clone(s.stoppingCounts)
 	clone.replacementIndex = replacementIndex{maps.Clone(s.replacementIndex.byMachine), maps.Clone(s.replacementIndex.byService)}
-	clone.touchedServices, clone.changes, clone.successor = nil, Changes{}, nil
+	clone.touchedServices, clone.changes, clone.getSuccessor = nil, Changes{}, nil
 	return &clone
 }
 

@@ -84,7 +84,7 @@ func (s *State) applyActivation(activation *PlanActivation) {
 		return
 	}
 	s.plans.discardStaged()
-	next, _, err := staged.Decode()
+	next, err := staged.Decode()
 	if err == nil {
 		err = s.CheckSuccessor(next)
 	}
@@ -94,7 +94,7 @@ func (s *State) applyActivation(activation *PlanActivation) {
 
 	s.generation++
 	s.recordEvent(activation.Event)
-	s.plans.appendVersion(PlanVersion{staged.Revision, s.generation, s.events[len(s.events)-1], staged.Encoded})
+	s.plans.appendVersion(PlanVersion{staged.Revision, s.generation, s.events[len(s.events)-1], staged.GetEncoded()})
 	s.plans.active = staged
 	changes := s.changes
 	changes.Reused = plan.ListReusedRows(s.plan, next)
@@ -102,11 +102,7 @@ func (s *State) applyActivation(activation *PlanActivation) {
 	if activation.HoldsTakeovers {
 		s.holdTakeovers(next, &carried)
 	}
-	if s.successor != nil && s.successor.State.plan == next {
-		*s = *s.successor.takeState(carried)
-	} else {
-		*s = *deriveState(next, carried)
-	}
+	*s = *s.deriveNextState(next, carried)
 	s.changes = changes
 	s.changes.PlanChanged, s.changes.GenerationRaised, s.changes.Waivers = true, true, nil
 

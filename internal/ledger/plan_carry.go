@@ -86,8 +86,9 @@ func (s *State) findHeldDomains(next *plan.Plan, isRelocated map[region.Instance
 // CarryBudgets returns the budgets under next. One that an operator has set lasts until the manifest's own value changes.
 func (s *State) CarryBudgets(next *plan.Plan) []region.Milliwatts {
 	budgets := make([]region.Milliwatts, len(next.Domains))
-	for id := range budgets {
-		if budgets[id] = next.Domains[id].Budget; id < len(s.budgets) && budgets[id] == s.plan.Domains[id].Budget {
+	for id, domain := range next.Domains {
+		budgets[id] = domain.Budget
+		if s.plan.HasDomain(region.DomainID(id), domain.Name) && domain.Budget == s.plan.Domains[id].Budget {
 			budgets[id] = s.budgets[id]
 		}
 	}

@@ -67,15 +67,17 @@ func decodePlanRecords(message *lumenpb.PlanRecords, initial *plan.Plan) (r plan
 		return PlanVersion{plan.DecodeRevision(v.Revision), region.Generation(v.FirstGeneration), decodeEvent(v.Event), v.Bundle}
 	})
 	r.formerWatts, r.formerDomains = column.Map(message.GetFormerWatts(), decodeFormerCharge), column.Map(message.GetFormerDomains(), decodeFormerCharge)
+	if len(r.versions) > 0 {
+		last := &r.versions[len(r.versions)-1]
+		r.active = NewStoredPlan(last.Revision, last.Bundle)
+	}
 	if staged := decodePlanChunk(message.GetStaged()); staged != nil {
 		r.applyChunk(staged)
 	}
-	if len(r.versions) == 0 {
+	if r.active == nil {
 		return r, initial, nil
 	}
-	last := &r.versions[len(r.versions)-1]
-	r.active = &StoredPlan{Revision: last.Revision, Encoded: last.Bundle}
-	active, _, err = r.active.Decode()
+	active, err = r.active.Decode()
 	if err == nil && slices.ContainsFunc(r.formerDomains, func(charge formerCharge) bool { return uint(charge.domain) >= uint(len(active.Domains)) }) {
 		err = errOutsidePlan
 	}

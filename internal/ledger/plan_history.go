@@ -1,9 +1,7 @@
 package ledger
 
 import (
-	"fmt"
 	"slices"
-	"sync"
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/plan"
@@ -25,35 +23,12 @@ type PlanVersion struct {
 	Bundle          []byte // an encoded plan.Bundle; nil once it is no longer retained
 }
 
-// PlanChunk is a part of an encoded plan.Bundle of Size bytes. One at Offset 0 replaces the staged plan.
+// PlanChunk is a part of an encoded plan.Bundle of Size bytes, which may hold the difference from the active plan.
+// One at Offset 0 replaces the staged plan.
 type PlanChunk struct {
 	Revision     plan.Revision
 	Size, Offset int
 	Data         []byte
-}
-
-// StoredPlan is a complete bundle in the ledger. It is safe for concurrent use.
-type StoredPlan struct {
-	Revision plan.Revision
-	Encoded  []byte
-
-	once   sync.Once
-	bundle plan.Bundle
-	plan   *plan.Plan
-	err    error
-}
-
-// Decode decodes the bundle once. A node calls it ahead of the activation, which then need not wait for it.
-func (p *StoredPlan) Decode() (*plan.Plan, plan.Bundle, error) {
-	p.once.Do(func() {
-		if p.bundle, p.err = plan.DecodeBundle(p.Encoded); p.err == nil {
-			p.plan, p.err = plan.Decode(p.bundle.Plan)
-		}
-		if p.err == nil && p.plan.Revision != p.Revision {
-			p.err = fmt.Errorf("the bundle holds plan %s, expected %s", p.plan.Revision, p.Revision)
-		}
-	})
-	return p.plan, p.bundle, p.err
 }
 
 // planRecords is copied by value into snapshots, so no element of its slices is ever modified.
@@ -92,7 +67,7 @@ func (r *planRecords) applyChunk(chunk *PlanChunk) {
 		return
 	}
 	if received.Data = append(received.Data, chunk.Data...); len(received.Data) == received.Size {
-		r.staged = &StoredPlan{Revision: received.Revision, Encoded: received.Data}
+		r.staged = &StoredPlan{Revision: received.Revision, encoded: received.Data, predecessor: r.active}
 	}
 }
 

@@ -30,6 +30,19 @@ func (s *State) IsMachineUnused(id region.MachineID) bool {
 	return len(s.ListHostedReplacements(id)) == 0 && !s.machines[id].Status.IsConfirmed()
 }
 
+// IsDomainUnused reports whether no grant may still be charged to a domain that has no machine, so that the next plan may
+// give its ID to another. Such a domain gets no new charge, so the activation need not check again.
+func (s *State) IsDomainUnused(id region.DomainID) bool {
+	isCharged := slices.ContainsFunc(s.plans.formerDomains, func(charge formerCharge) bool { return charge.domain == id })
+	for _, replaced := range s.replacements {
+		isCharged = isCharged || replaced.charge.domain == id
+	}
+	for _, preparation := range s.preparations.open {
+		isCharged = isCharged || preparation.domain == id
+	}
+	return !isCharged
+}
+
 func (s *State) checkReusedRows(next *plan.Plan) error {
 	reused, isUnused := plan.ListReusedRows(s.plan, next), s.BuildUnusedFilter()
 	for _, id := range reused.Instances {

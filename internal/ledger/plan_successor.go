@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // Successor is the state under the staged plan, derived ahead of the activation from an earlier copy. The activation
@@ -21,7 +22,7 @@ func (s *State) DeriveSuccessor() *Successor {
 	if earlier.plans.staged == nil {
 		return nil
 	}
-	next, _, err := earlier.plans.staged.Decode()
+	next, err := earlier.plans.staged.Decode()
 	if err != nil {
 		return nil
 	}
@@ -29,8 +30,17 @@ func (s *State) DeriveSuccessor() *Successor {
 	return &Successor{State: deriveState(next, earlier.carryRecords(next))}
 }
 
-// OfferSuccessor replaces the Successor that an activation of its plan will use. It accepts nil.
-func (s *State) OfferSuccessor(successor *Successor) { s.successor = successor }
+// OfferSuccessor replaces the function from which an activation gets the Successor of its plan. It may be nil, or return nil.
+func (s *State) OfferSuccessor(getSuccessor func() *Successor) { s.getSuccessor = getSuccessor }
+
+func (s *State) deriveNextState(next *plan.Plan, carried records) *State {
+	if s.getSuccessor != nil {
+		if successor := s.getSuccessor(); successor != nil && successor.State.plan == next {
+			return successor.takeState(carried)
+		}
+	}
+	return deriveState(next, carried)
+}
 
 // takeState returns what deriveState would return for current.
 func (p *Successor) takeState(current records) *State {

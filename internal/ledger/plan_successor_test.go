@@ -35,7 +35,7 @@ func TestActivationWithASuccessorEqualsOneWithout(t *testing.T) {
 		}
 		applyBatches()
 		successor := state.Clone(nil).DeriveSuccessor()
-		state.OfferSuccessor(successor)
+		state.OfferSuccessor(func() *Successor { return successor })
 		applyBatches()
 
 		expected := deriveState(state.plan, state.CaptureSnapshot().records)

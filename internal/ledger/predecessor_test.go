@@ -13,7 +13,7 @@ import (
 func (l testLedger) changeServices(services string, stopsRemoved bool, expectedText string) {
 	l.t.Helper()
 	activation := l.stageManifest(regiontest.TwoMachines + "services: [" + services + "]")
-	next, _, err := l.StagedPlan().Decode()
+	next, err := l.StagedPlan().Decode()
 	if err == nil {
 		err = l.CheckTakeovers(next, stopsRemoved)
 	}

@@ -25,7 +25,7 @@ func NewRecoverySnapshot(compiled *plan.Plan, epoch region.Epoch, budgets []regi
 // KeepAppliedPlan gives a recovery snapshot the bundle of its plan, which is nil for the plan of lumen init.
 func (s *Snapshot) KeepAppliedPlan(stored *StoredPlan) *Snapshot {
 	if stored != nil {
-		s.plans.appendVersion(PlanVersion{stored.Revision, s.generation, Event{Moment: Moment{Index: s.index}, Action: "recover", Target: target.Region.String()}, stored.Encoded})
+		s.plans.appendVersion(PlanVersion{stored.Revision, s.generation, Event{Moment: Moment{Index: s.index}, Action: "recover", Target: target.Region.String()}, stored.GetEncoded()})
 	}
 	return s
 }

@@ -36,7 +36,7 @@ type State struct {
 	replacementIndex replacementIndex
 	unaccountedCount int // of the machines with IsUnaccounted
 
-	successor *Successor // optional
+	getSuccessor func() *Successor // optional
 }
 
 // records is the part of State that a snapshot stores.

@@ -29,19 +29,23 @@ const (
 	FetchRequest_LAUNCHES FetchRequest_File = 1
 	// The same for the replacements that the ledger has on that machine.
 	FetchRequest_REPLACEMENT_LAUNCHES FetchRequest_File = 2
+	// The bytediff from the preceding plan. It is empty if the source has only PLAN.
+	FetchRequest_PLAN_DIFFERENCE FetchRequest_File = 330
 )
 
 // Enum value maps for FetchRequest_File.
 var (
 	FetchRequest_File_name = map[int32]string{
-		0: "PLAN",
-		1: "LAUNCHES",
-		2: "REPLACEMENT_LAUNCHES",
+		0:   "PLAN",
+		1:   "LAUNCHES",
+		2:   "REPLACEMENT_LAUNCHES",
+		330: "PLAN_DIFFERENCE",
 	}
 	FetchRequest_File_value = map[string]int32{
 		"PLAN":                 0,
 		"LAUNCHES":             1,
 		"REPLACEMENT_LAUNCHES": 2,
+		"PLAN_DIFFERENCE":      330,
 	}
 )
 
@@ -1084,15 +1088,16 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\freplacements\x18\r \x03(\aR\freplacements\x12/\n" +
 	"\x13preempted_instances\x18Z \x03(\rR\x12preemptedInstances\x123\n" +
 	"\x15preempted_generations\x18[ \x03(\rR\x14preemptedGenerations\x12&\n" +
-	"\x0eheld_instances\x18\xe6\x01 \x03(\rR\rheldInstances\"\xda\x01\n" +
+	"\x0eheld_instances\x18\xe6\x01 \x03(\rR\rheldInstances\"\xf0\x01\n" +
 	"\fFetchRequest\x12/\n" +
 	"\x04file\x18\x01 \x01(\x0e2\x1b.lumen.v1.FetchRequest.FileR\x04file\x122\n" +
 	"\brevision\x18\x02 \x01(\v2\x16.lumen.v1.PlanRevisionR\brevision\x12+\n" +
-	"\x12is_for_active_plan\x18\x03 \x01(\bR\x0fisForActivePlan\"8\n" +
+	"\x12is_for_active_plan\x18\x03 \x01(\bR\x0fisForActivePlan\"N\n" +
 	"\x04File\x12\b\n" +
 	"\x04PLAN\x10\x00\x12\f\n" +
 	"\bLAUNCHES\x10\x01\x12\x18\n" +
-	"\x14REPLACEMENT_LAUNCHES\x10\x02\"\x1f\n" +
+	"\x14REPLACEMENT_LAUNCHES\x10\x02\x12\x14\n" +
+	"\x0fPLAN_DIFFERENCE\x10\xca\x02\"\x1f\n" +
 	"\tFileChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data2?\n" +
 	"\x05Files\x126\n" +

@@ -46,8 +46,8 @@ type EncodedPlan struct {
 	// One value per instance, as in PlanInstances.machine_deltas. Empty until a row has been reused, and beside packed_columns.
 	OrdinalDeltas  []byte `protobuf:"bytes,210,opt,name=ordinal_deltas,json=ordinalDeltas,proto3" json:"ordinal_deltas,omitempty"`
 	BaseGeneration uint32 `protobuf:"varint,214,opt,name=base_generation,json=baseGeneration,proto3" json:"base_generation,omitempty"`
-	// The machines, ports, positions and any ordinals of the instances, each a column.Packed. Positions ascend by service,
-	// then by index. A plan file holds this field uncompressed, before the others.
+	// Replaces instances, ordinal_deltas, and the two counts of rows in each of services; see plan.packedColumns.
+	// A plan file holds this field uncompressed, before the others.
 	PackedColumns   []byte `protobuf:"bytes,250,opt,name=packed_columns,json=packedColumns,proto3" json:"packed_columns,omitempty"`
 	HandoverAfterNs int64  `protobuf:"varint,260,opt,name=handover_after_ns,json=handoverAfterNs,proto3" json:"handover_after_ns,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -829,10 +829,8 @@ type PlanInstances struct {
 	// repeated fields they would raise an agent's peak memory by 8 bytes per instance.
 	MachineDeltas []byte `protobuf:"bytes,4,opt,name=machine_deltas,json=machineDeltas,proto3" json:"machine_deltas,omitempty"`
 	PortDeltas    []byte `protobuf:"bytes,5,opt,name=port_deltas,json=portDeltas,proto3" json:"port_deltas,omitempty"`
-	// When the runs are short, this and EncodedPlan.packed_columns replace the fields above.
-	ServiceRowCounts []uint32 `protobuf:"varint,212,rep,packed,name=service_row_counts,json=serviceRowCounts,proto3" json:"service_row_counts,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PlanInstances) Reset() {
@@ -896,13 +894,6 @@ func (x *PlanInstances) GetMachineDeltas() []byte {
 func (x *PlanInstances) GetPortDeltas() []byte {
 	if x != nil {
 		return x.PortDeltas
-	}
-	return nil
-}
-
-func (x *PlanInstances) GetServiceRowCounts() []uint32 {
-	if x != nil {
-		return x.ServiceRowCounts
 	}
 	return nil
 }
@@ -1065,7 +1056,7 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"milliwatts\x18\x02 \x01(\x03R\n" +
 	"milliwatts\x12\x1d\n" +
 	"\n" +
-	"timeout_ns\x18\x03 \x01(\x03R\ttimeoutNs\"\xf6\x01\n" +
+	"timeout_ns\x18\x03 \x01(\x03R\ttimeoutNs\"\xc7\x01\n" +
 	"\rPlanInstances\x12!\n" +
 	"\frun_services\x18\x01 \x03(\rR\vrunServices\x12*\n" +
 	"\x11run_first_indexes\x18\x02 \x03(\rR\x0frunFirstIndexes\x12\x1f\n" +
@@ -1073,8 +1064,7 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"runLengths\x12%\n" +
 	"\x0emachine_deltas\x18\x04 \x01(\fR\rmachineDeltas\x12\x1f\n" +
 	"\vport_deltas\x18\x05 \x01(\fR\n" +
-	"portDeltas\x12-\n" +
-	"\x12service_row_counts\x18\xd4\x01 \x03(\rR\x10serviceRowCounts\"u\n" +
+	"portDeltas\"u\n" +
 	"\tPlanEdges\x12\x1f\n" +
 	"\vfrom_deltas\x18\x01 \x03(\x11R\n" +
 	"fromDeltas\x12\x0e\n" +

@@ -22,13 +22,14 @@ const (
 )
 
 type PlanBundle struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	Revision      *PlanRevision          `protobuf:"bytes,2,opt,name=revision,proto3" json:"revision,omitempty"`
-	Plan          []byte                 `protobuf:"bytes,3,opt,name=plan,proto3" json:"plan,omitempty"`
-	Launches      []byte                 `protobuf:"bytes,4,opt,name=launches,proto3" json:"launches,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion   uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	Revision        *PlanRevision          `protobuf:"bytes,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	Plan            []byte                 `protobuf:"bytes,3,opt,name=plan,proto3" json:"plan,omitempty"`
+	Launches        []byte                 `protobuf:"bytes,4,opt,name=launches,proto3" json:"launches,omitempty"`
+	PlanDifferences [][]byte               `protobuf:"bytes,330,rep,name=plan_differences,json=planDifferences,proto3" json:"plan_differences,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PlanBundle) Reset() {
@@ -85,6 +86,13 @@ func (x *PlanBundle) GetPlan() []byte {
 func (x *PlanBundle) GetLaunches() []byte {
 	if x != nil {
 		return x.Launches
+	}
+	return nil
+}
+
+func (x *PlanBundle) GetPlanDifferences() [][]byte {
+	if x != nil {
+		return x.PlanDifferences
 	}
 	return nil
 }
@@ -441,13 +449,14 @@ var File_lumen_v1_plan_change_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_plan_change_proto_rawDesc = "" +
 	"\n" +
-	"\x1alumen/v1/plan_change.proto\x12\blumen.v1\x1a\x16lumen/v1/control.proto\x1a\x13lumen/v1/plan.proto\"\x97\x01\n" +
+	"\x1alumen/v1/plan_change.proto\x12\blumen.v1\x1a\x16lumen/v1/control.proto\x1a\x13lumen/v1/plan.proto\"\xc3\x01\n" +
 	"\n" +
 	"PlanBundle\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x122\n" +
 	"\brevision\x18\x02 \x01(\v2\x16.lumen.v1.PlanRevisionR\brevision\x12\x12\n" +
 	"\x04plan\x18\x03 \x01(\fR\x04plan\x12\x1a\n" +
-	"\blaunches\x18\x04 \x01(\fR\blaunches\"\x7f\n" +
+	"\blaunches\x18\x04 \x01(\fR\blaunches\x12*\n" +
+	"\x10plan_differences\x18\xca\x02 \x03(\fR\x0fplanDifferences\"\x7f\n" +
 	"\tPlanChunk\x122\n" +
 	"\brevision\x18\x01 \x01(\v2\x16.lumen.v1.PlanRevisionR\brevision\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x16\n" +

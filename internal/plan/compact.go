@@ -14,6 +14,15 @@ type compactInstances struct {
 	firstPositions  []region.InstanceID // by service, and then the instance count
 	positions, ids  *permutation        // from ID to position, and back
 	machines, ports column.Packed
+	// services and indexes replace positions in a plan with packed columns.
+	services, indexes column.Packed
+}
+
+func (c *compactInstances) getPosition(id region.InstanceID) region.InstanceID {
+	if c.services.Len() == 0 {
+		return c.positions.apply(id)
+	}
+	return c.firstPositions[c.services.Get(int(id))] + region.InstanceID(c.indexes.Get(int(id)))
 }
 
 // The methods below work on every plan, including that of DecodeForMachine.
@@ -28,7 +37,7 @@ func (p *Plan) GetInstance(id region.InstanceID) Instance {
 
 func (p *Plan) findCompactInstance(id region.InstanceID) Instance {
 	c := p.compact
-	position := c.positions.apply(id)
+	position := c.getPosition(id)
 	service := region.ServiceID(sort.Search(len(c.firstPositions), func(i int) bool { return c.firstPositions[i] > position }) - 1)
 	index := region.InstanceIndex(position - c.firstPositions[service])
 	placement := c.getPlacement(id)
@@ -66,7 +75,7 @@ func (p *Plan) GetInstanceIndex(service region.ServiceID, id region.InstanceID) 
 	if p.compact == nil {
 		return p.Instances[id].Index
 	}
-	return region.InstanceIndex(p.compact.positions.apply(id) - p.compact.firstPositions[service])
+	return region.InstanceIndex(p.compact.getPosition(id) - p.compact.firstPositions[service])
 }
 
 // CountServiceInstances returns the number of declared instances of service.

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -11,128 +10,57 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"lumen.example/lumen.git/internal/base/column"
-	"lumen.example/lumen.git/internal/base/diskformat"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/lumenpb"
 	"lumen.example/lumen.git/internal/manifest"
 )
 
-// maxBodyBytes bounds the decompressed message. An instance takes 2 to 14 bytes of it.
-const maxBodyBytes = 512 << 20
-
-// largeBodyBytes is the size from which the garbage of decoding is worth extra collections.
-const largeBodyBytes = 1 << 20
+// largePlanBytes is the encoded size from which the garbage of decoding is worth extra collections.
+const largePlanBytes = 256 << 10
 
 // Decode parses and validates the result of Encode. The plan does not alias encoded.
 func Decode(encoded []byte) (*Plan, error) { return decodePlan(encoded, false) }
 
-// DecodeForMachine is Decode for an agent, in less than half the memory. Plan.Instances,
-// Service.Instances and the other machines' Machine.Instances may be nil: use GetInstance and the
-// methods beside it. Edges holds only those from the services that machine has or may replace, and Service.Dependents is nil.
-// The plan may alias encoded.
-func DecodeForMachine(encoded []byte, machine region.MachineID) (*Plan, error) {
-	p, err := decodePlan(encoded, true)
-	if err != nil || p.compact == nil || int(machine) >= len(p.Machines) {
-		return p, err
+func decodePlan(encoded []byte, preferCompact bool) (p *Plan, err error) {
+	// An agent's peak memory is here, so each step reuses what the last one has released.
+	collectGarbage := func() {}
+	if preferCompact && len(encoded) > largePlanBytes {
+		collectGarbage = runtime.GC
 	}
-	var declared, removed []region.InstanceID
-	for id := range region.InstanceID(p.CountInstances()) {
-		switch {
-		case !p.IsPlacedOn(id, machine):
-		case p.GetInstance(id).IsRemoved:
-			removed = append(removed, id)
-		default:
-			declared = append(declared, id)
-		}
-	}
-	slices.SortFunc(declared, func(a, b region.InstanceID) int {
-		return cmp.Compare(p.compact.positions.apply(a), p.compact.positions.apply(b))
-	})
-	p.setMachineInstances(machine, declared, removed)
-	p.keepLocalEdges(machine)
-	return p, nil
-}
-
-func (p *Plan) keepLocalEdges(machine region.MachineID) {
-	isLocal := make([]bool, len(p.Services))
-	for _, id := range p.ListHostedInstances(machine) {
-		isLocal[p.GetInstance(id).Service] = true
-	}
-	var edges []Edge
-	for id := range p.Services {
-		service, kept := &p.Services[id], []EdgeID(nil)
-		if isLocal[id] || service.Replace != manifest.ReplaceNever && p.Machines[machine].SpareSlots > 0 {
-			for _, edge := range service.Dependencies {
-				kept, edges = append(kept, EdgeID(len(edges))), append(edges, p.Edges[edge])
-			}
-		}
-		service.Dependencies, service.Dependents = kept, nil
-	}
-	p.Edges = edges
-}
-
-func decodePlan(encoded []byte, preferCompact bool) (*Plan, error) {
-	body, columns, err := decompressBody(encoded)
-	if err != nil {
-		return nil, fmt.Errorf("decode plan: %w", err)
-	}
-	p, err := decodeBody(body, columns, preferCompact)
-	if err != nil {
-		return nil, fmt.Errorf("decode plan: %w", err)
-	}
-	return p, nil
-}
-
-func decompressBody(encoded []byte) (body, columns []byte, err error) {
-	rest, found := bytes.CutPrefix(encoded, []byte(formatMagic))
-	if !found || len(rest) < 2 {
-		return nil, nil, fmt.Errorf("%d bytes do not begin with %q, a version and a body", len(encoded), formatMagic)
-	}
-	if err := diskformat.CheckVersion(rest[0], formatVersion); err != nil {
-		return nil, nil, err
-	}
-	columns, rest, err = cutColumnsFrame(rest[1:])
+	message, err := decodeMessage(encoded)
 	if err == nil {
-		body, err = diskformat.DecompressFrame(rest, maxBodyBytes)
+		p, err = convertMessage(message, preferCompact, collectGarbage)
 	}
-	return body, columns, err
+	if err != nil {
+		return nil, fmt.Errorf("decode plan: %w", err)
+	}
+	return p, nil
 }
 
-func decodeBody(body, storedColumns []byte, preferCompact bool) (*Plan, error) {
-	message := lumenpb.EncodedPlan{Instances: &lumenpb.PlanInstances{}, PackedColumns: storedColumns}
-	if err := (proto.UnmarshalOptions{Merge: true}).Unmarshal(body, &message); err != nil {
-		return nil, err
-	}
+func convertMessage(message *lumenpb.EncodedPlan, preferCompact bool, collectGarbage func()) (*Plan, error) {
 	p := &Plan{Region: message.GetRegion(), Revision: DecodeRevision(message.GetRevision()), BaseGeneration: region.Generation(message.GetBaseGeneration())}
 	p.ReplaceAfter = cmp.Or(max(0, time.Duration(message.GetReplaceAfterNs())), manifest.DefaultReplaceAfter)
 	p.HandoverAfter = max(0, time.Duration(message.GetHandoverAfterNs()))
 	if message.GetBreaksFastest() {
 		p.BreakCycles = manifest.BreakFastest
 	}
-	// An agent's peak memory is here, so each step reuses what the last one has released.
-	collectGarbage := func() {}
-	if preferCompact && len(body) > largeBodyBytes {
-		collectGarbage = runtime.GC
-	}
 	collectGarbage()
-	columns, err := takeColumns(&message)
+	columns, err := takeColumns(message)
 	if err != nil {
 		return nil, err
 	}
+	collectGarbage()
 	decodeInstances := func(message *lumenpb.EncodedPlan) error {
 		message.Machines, message.Services = nil, nil
-		return p.decodeInstances(message.Instances, columns, preferCompact)
+		collectGarbage()
+		return p.decodeInstances(message, columns, preferCompact)
 	}
-	decodeOrdinals := func(*lumenpb.EncodedPlan) error { return p.setOrdinals(columns.ordinals) }
 	// Each table refers only to those before it.
 	for _, decodeTable := range []func(*lumenpb.EncodedPlan) error{
-		p.decodeDomains, p.decodeMachines, p.decodeServices, decodeInstances, p.decodeEdgeLists, p.decodeMoves, p.decodeDirectoryOwners, decodeOrdinals,
+		p.decodeDomains, p.decodeMachines, p.decodeServices, decodeInstances, p.decodeEdgeLists, p.decodeMoves, p.decodeDirectoryOwners,
 	} {
-		collectGarbage()
-		if err := decodeTable(&message); err != nil {
+		if err := decodeTable(message); err != nil {
 			return nil, err
 		}
 	}
@@ -293,9 +221,30 @@ func isServiceInRange(row *lumenpb.PlanService) bool {
 			row.Prepare.GetEstimateNs(), row.Prepare.GetMilliwatts(), row.Prepare.GetTimeoutNs()) >= 0
 }
 
-func (p *Plan) decodeInstances(columns *lumenpb.PlanInstances, packed packedColumns, preferCompact bool) error {
+func (p *Plan) decodeInstances(message *lumenpb.EncodedPlan, columns *packedColumns, preferCompact bool) error {
+	rowCount := columns.machines.Len()
+	invalidID := min(columns.machines.FindAtLeast(len(p.Machines)), columns.ports.FindAtLeast(math.MaxUint16+1))
+	err := checkColumnLengths("instances", rowCount, columns.ports.Len())
+	switch {
+	case err != nil:
+	case rowCount > manifest.MaxInstances:
+		err = fmt.Errorf("%d instances exceed the limit of %d", rowCount, manifest.MaxInstances)
+	case invalidID < rowCount:
+		err = fmt.Errorf("instance %d: machine %d or port %d is out of range", invalidID, columns.machines.Get(invalidID), columns.ports.Get(invalidID))
+	case len(message.PackedColumns) > 0:
+		err = p.decodePackedInstances(columns, preferCompact)
+	default:
+		err = p.decodeInstanceRuns(message.Instances, columns, preferCompact)
+	}
+	if err != nil {
+		return err
+	}
+	return p.setOrdinals(columns.ordinals)
+}
+
+func (p *Plan) decodeInstanceRuns(columns *lumenpb.PlanInstances, packed *packedColumns, preferCompact bool) error {
 	table, instanceCount := &compactInstances{machines: packed.machines, ports: packed.ports}, 0
-	for _, length := range slices.Concat(columns.GetRunLengths(), columns.GetServiceRowCounts()) {
+	for _, length := range columns.GetRunLengths() {
 		instanceCount += int(length)
 	}
 	if err := errors.Join(
@@ -308,16 +257,6 @@ func (p *Plan) decodeInstances(columns *lumenpb.PlanInstances, packed packedColu
 		if int(service) >= len(p.Services) {
 			return fmt.Errorf("instance run %d: service %d is out of range", run, service)
 		}
-	}
-	for id := range instanceCount {
-		if machine, port := table.machines.Get(id), table.ports.Get(id); int(machine) >= len(p.Machines) || port > math.MaxUint16 {
-			return fmt.Errorf("instance %d: machine %d or port %d is out of range", id, machine, port)
-		}
-	}
-	if len(columns.ServiceRowCounts) > 0 && len(columns.RunLengths) > 0 {
-		return errors.New("the instances have both runs and row counts")
-	} else if len(columns.ServiceRowCounts) > 0 {
-		return p.decodePositions(columns.ServiceRowCounts, packed.positions, table, preferCompact)
 	}
 	if preferCompact {
 		p.compact = table

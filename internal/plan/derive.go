@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"lumen.example/lumen.git/internal/base/digraph"
+	"lumen.example/lumen.git/internal/base/parallel"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
 )
@@ -19,13 +20,9 @@ func (p *Plan) deriveFields() error {
 	if p.Revision.ChangeCount > 0 && p.ordinals == nil {
 		p.ordinals = &ordinalTable{}
 	}
-	for _, derive := range []func() error{p.indexNames, p.deriveDomains, p.indexInstances, p.indexEdges, p.assignRelayGroups} {
-		if err := derive(); err != nil {
-			return err
-		}
-	}
-	p.inheritPriorities()
-	return nil
+	// No step reads a field that another writes.
+	steps := []func() error{p.indexNames, p.deriveDomains, p.indexInstances, p.indexEdges}
+	return cmp.Or(parallel.Map(steps, func(derive func() error) error { return derive() })...)
 }
 
 func (p *Plan) indexNames() error {
@@ -60,6 +57,7 @@ func (p *Plan) deriveDomains() error {
 			}
 		}
 	}
+	p.assignRelayGroups()
 	return nil
 }
 
@@ -151,6 +149,7 @@ func (p *Plan) indexEdges() error {
 			p.Order = append(p.Order, region.ServiceID(id))
 		}
 	}
+	p.inheritPriorities()
 	return nil
 }
 

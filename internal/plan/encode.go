@@ -5,19 +5,11 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/proto"
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/lumenpb"
 	"lumen.example/lumen.git/internal/manifest"
-)
-
-// An encoded plan is formatMagic, one byte of formatVersion, the frame of any packed columns, and a checksummed
-// zstd frame that holds the rest of a lumenpb.EncodedPlan.
-const (
-	formatMagic        = "LUMENPLAN"
-	formatVersion byte = 2
 )
 
 // Encode returns the plan in its disk and wire format.
@@ -30,14 +22,6 @@ func (p *Plan) Encode() []byte {
 		panic(fmt.Sprintf("encode the plan of region %q: %v", p.Region, err))
 	}
 	return compressBody(body, columns)
-}
-
-func compressBody(body, columns []byte) []byte {
-	compressor, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithLowerEncoderMem(true), zstd.WithWindowSize(1<<20))
-	if err != nil {
-		panic(fmt.Sprintf("create a zstd encoder: %v", err))
-	}
-	return compressor.EncodeAll(body, appendColumnsFrame(append([]byte(formatMagic), formatVersion), columns))
 }
 
 func (p *Plan) buildMessage() *lumenpb.EncodedPlan {
@@ -59,8 +43,11 @@ func (p *Plan) buildMessage() *lumenpb.EncodedPlan {
 		message.MoveOrigins = append(message.MoveOrigins, uint32(move.Origin))
 		message.MoveDestinations = append(message.MoveDestinations, uint32(move.Destination))
 	}
+	for id := range p.Services {
+		message.Services = append(message.Services, encodeService(&p.Services[id]))
+	}
 	p.encodeDirectoryOwners(message)
-	if p.hasShortRuns() {
+	if p.needsPackedColumns() {
 		p.encodePackedColumns(message)
 	} else {
 		message.Instances = p.encodeInstances()
@@ -71,9 +58,6 @@ func (p *Plan) buildMessage() *lumenpb.EncodedPlan {
 			Name: domain.Name, Parent: int32(domain.Parent), BudgetMilliwatts: int64(domain.Budget), IsRemoved: domain.IsRemoved,
 			HasSharedFeed: domain.HasSharedFeed, IsQueryable: domain.IsQueryable,
 		})
-	}
-	for id := range p.Services {
-		message.Services = append(message.Services, encodeService(&p.Services[id]))
 	}
 	return message
 }

@@ -124,7 +124,8 @@ func TestDecodeRestoresEncodedPlan(t *testing.T) {
 }
 
 func TestEncodeOmitsLaunchFields(t *testing.T) {
-	body, _, err := decompressBody(compileSample().Encode())
+	message, err := decodeMessage(compileSample().Encode())
+	body := marshalBody(t, message)
 	if err != nil || !bytes.Contains(body, []byte("sample")) || bytes.Contains(body, []byte(secret)) {
 		t.Fatalf("body = %q, %v; expected the region name and no launch field", body, err)
 	}
@@ -201,7 +202,7 @@ func FuzzDecode(f *testing.F) {
 	f.Add(compileSample().Encode())
 	f.Add(marshalBody(f, compileSample().buildMessage()))
 	f.Add(marshalBody(f, compileScatteredSample().buildMessage()))
-	decodeFullBody := func(body []byte) (*Plan, error) { return decodeBody(body, nil, false) }
+	decodeFullBody := func(body []byte) (*Plan, error) { return Decode(compressBody(body, nil)) }
 	f.Fuzz(func(t *testing.T, input []byte) {
 		for _, decode := range []func([]byte) (*Plan, error){Decode, decodeFullBody} {
 			expected, err := decode(input)

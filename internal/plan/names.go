@@ -1,8 +1,10 @@
 package plan
 
 import (
+	"slices"
 	"strings"
 
+	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
 )
@@ -38,14 +40,22 @@ func (s *Successor) ReclaimMachines(isUnused func(region.MachineID) bool) {
 	s.isMachineUnused = isUnused
 }
 
-// matchNames finds or adds a row for each domain, machine and service that source declares. A machine or service
-// gives up its row only after all its instances have, so no instance changes its meaning with it.
+// ReclaimDomains is ReclaimMachines for removed domains.
+func (s *Successor) ReclaimDomains(isUnused func(region.DomainID) bool) { s.isDomainUnused = isUnused }
+
+// matchNames finds or adds a row for each domain, machine and service that source declares. Each gives up
+// its row only after all its instances, machines and child domains have, so none of those changes its meaning with it.
 func (s *Successor) matchNames(source *Plan) idMapping {
-	active := s.active
+	active, hasRows := s.active, map[region.DomainID]bool{}
+	for _, id := range slices.Concat(active.machineDomains, column.Map(active.Domains, func(domain Domain) region.DomainID { return domain.Parent })) {
+		hasRows[id] = true
+	}
 	return idMapping{
 		domains: matchRows(&s.next.Domains, source.Domains,
 			func(domain *Domain) (string, bool) { return domain.Name, domain.IsRemoved },
-			func(region.DomainID) bool { return false }),
+			func(id region.DomainID) bool {
+				return s.isDomainUnused != nil && active.Domains[id].IsRemoved && !hasRows[id] && s.isDomainUnused(id)
+			}),
 		machines: matchRows(&s.next.Machines, source.Machines,
 			func(machine *Machine) (string, bool) { return machine.Name, machine.IsRemoved },
 			func(id region.MachineID) bool {
@@ -99,6 +109,11 @@ func (p *Plan) HasMachine(id region.MachineID, name string) bool {
 // HasService is HasMachine for a service.
 func (p *Plan) HasService(id region.ServiceID, name string) bool {
 	return int(id) < len(p.Services) && strings.EqualFold(p.Services[id].Name, name)
+}
+
+// HasDomain is HasMachine for a domain.
+func (p *Plan) HasDomain(id region.DomainID, name string) bool {
+	return int(id) < len(p.Domains) && strings.EqualFold(p.Domains[id].Name, name)
 }
 
 // RefusesAgent reports whether the machine with that ID and name is revoked, or another has taken its row.

@@ -54,23 +54,21 @@ func (s *Successor) assignOrdinals() {
 	if len(p.Instances) == len(active.Instances)+len(s.addedRows) && !active.hasStoredOrdinals() {
 		return
 	}
-	counts, added := make([]int, len(p.Services)), make(map[region.InstanceID]uint32, len(s.addedRows))
+	counts, ordinals := make([]int, len(p.Services)), make([]uint32, len(p.Instances))
+	runOnShards(len(active.Instances), func(first, end int) {
+		for id := first; id < end; id++ {
+			ordinals[id] = uint32(active.GetOrdinal(region.InstanceID(id)))
+		}
+	})
 	for service := range active.Services {
 		counts[service] = active.CountOrdinals(region.ServiceID(service))
 	}
 	for _, id := range s.addedRows {
 		service := p.Instances[id].Service
-		added[id] = uint32(counts[service] % manifest.MaxInstances) // no history is long enough to meet a repeat
+		ordinals[id] = uint32(counts[service] % manifest.MaxInstances) // no history is long enough to meet a repeat
 		counts[service]++
 	}
-	p.ordinals = &ordinalTable{isStored: true, ordinals: column.PackDeltas(column.EncodeDeltas(len(p.Instances), func(row int) uint32 {
-		if id := region.InstanceID(row); !active.IsDeclared(id) {
-			if ordinal, isAdded := added[id]; isAdded {
-				return ordinal
-			}
-		}
-		return uint32(active.GetOrdinal(region.InstanceID(row)))
-	}))}
+	p.ordinals = &ordinalTable{isStored: true, ordinals: column.Pack(len(ordinals), func(id int) uint32 { return ordinals[id] })}
 }
 
 func (p *Plan) hasStoredOrdinals() bool { return p.ordinals != nil && p.ordinals.isStored }

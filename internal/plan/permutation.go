@@ -2,7 +2,9 @@ package plan
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 
@@ -67,6 +69,29 @@ func (c *compactInstances) indexRuns(columns *lumenpb.PlanInstances, services []
 		end += region.InstanceID(columns.RunLengths[i])
 	}
 	c.positions, c.ids = &permutation{runs: slices.Clone(positions)}, &permutation{runs: slices.Clone(ids)}
+	return nil
+}
+
+// indexColumns is indexRuns for packed columns.
+func (c *compactInstances) indexColumns(services []Service) error {
+	c.firstPositions = make([]region.InstanceID, len(services)+1)
+	for id := range c.services.Len() {
+		c.firstPositions[c.services.Get(id)+1]++
+	}
+	if err := c.sumRowCounts(services); err != nil {
+		return err
+	}
+	ids, isPermutation := column.Invert(c.services.Len(), func(id int) uint32 {
+		service, index := c.services.Get(id), region.InstanceID(c.indexes.Get(id))
+		if index >= c.firstPositions[service+1]-c.firstPositions[service] {
+			return math.MaxUint32
+		}
+		return uint32(c.firstPositions[service] + index)
+	})
+	if !isPermutation {
+		return errors.New("the instance indexes of a service repeat or leave a gap")
+	}
+	c.ids = &permutation{values: ids}
 	return nil
 }
 

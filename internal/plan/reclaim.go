@@ -1,8 +1,11 @@
 package plan
 
 import (
+	"math/bits"
 	"slices"
 
+	"lumen.example/lumen.git/internal/base/column"
+	"lumen.example/lumen.git/internal/base/parallel"
 	"lumen.example/lumen.git/internal/base/region"
 )
 
@@ -22,6 +25,7 @@ type ReusedRows struct {
 	Instances []region.InstanceID
 	Machines  []region.MachineID
 	Services  []region.ServiceID
+	Domains   []region.DomainID
 }
 
 // ListReusedRows returns the rows of active that next, its successor, gives to others.
@@ -39,6 +43,11 @@ func ListReusedRows(active, next *Plan) (reused ReusedRows) {
 	for machine := range region.MachineID(len(active.Machines)) {
 		if !next.HasMachine(machine, active.Machines[machine].Name) {
 			reused.Machines = append(reused.Machines, machine)
+		}
+	}
+	for domain := range region.DomainID(len(active.Domains)) {
+		if !next.HasDomain(domain, active.Domains[domain].Name) {
+			reused.Domains = append(reused.Domains, domain)
 		}
 	}
 	return reused
@@ -81,11 +90,15 @@ func (p *Plan) findLastDuplicate(placement Instance, isCounted func(region.Insta
 // freeRows holds two ascending lists. orphans are the rows of removed machines and services, which are free only after them.
 type freeRows struct{ orphans, others []region.InstanceID }
 
+const sharedListCount = 32
+
 // rowAllocator gives rows to the instances that a successor adds.
 type rowAllocator struct {
 	*Successor
-	spareRows  []freeRows // by service of the next plan
-	sharedRows freeRows
+	spareRows []freeRows // by service of the next plan
+	// sharedRows holds ascending lists, in the order of their use: the orphans by the bit length of countRowsBeside, and then the others.
+	// By ID alone, the last rows of hundreds of machines would wait for good behind those of one large service.
+	sharedRows [sharedListCount][]region.InstanceID
 	lastIDs    map[Instance]region.InstanceID // by service, machine and port
 }
 
@@ -97,18 +110,22 @@ func (s *Successor) newRowAllocator() *rowAllocator {
 	}
 	isFree := s.markFreeRows()
 	isKept := func(id region.InstanceID) bool { return !isFree[id] }
-	for service := range region.ServiceID(len(s.active.Services)) {
-		var free []region.InstanceID
+	listFreeRows := func(service region.ServiceID) (free []region.InstanceID) {
 		for _, id := range s.active.listRemovedInstances(service) {
 			if isFree[id] && s.active.findLastDuplicate(s.active.Instances[id], isKept) < int(id) {
 				free = append(free, id)
 			}
 		}
 		slices.Sort(free)
-		a.distributeRows(service, free)
+		return free
 	}
-	slices.Sort(a.sharedRows.orphans)
-	slices.Sort(a.sharedRows.others)
+	shards := parallel.Map(s.active.SplitServices(), func(services []region.ServiceID) [][]region.InstanceID { return column.Map(services, listFreeRows) })
+	for service, free := range slices.Concat(shards...) {
+		a.distributeRows(region.ServiceID(service), free)
+	}
+	for _, rows := range a.sharedRows {
+		slices.Sort(rows)
+	}
 	return a
 }
 
@@ -125,13 +142,26 @@ func (a *rowAllocator) distributeRows(service region.ServiceID, free []region.In
 		case isOrphan && len(spare.orphans) < addedCount:
 			spare.orphans = append(spare.orphans, id)
 		case isOrphan:
-			a.sharedRows.orphans = append(a.sharedRows.orphans, id)
+			rank := bits.Len(uint(a.countRowsBeside(id)))
+			a.sharedRows[rank] = append(a.sharedRows[rank], id)
 		case len(spare.others)*spareRowRatio < len(declared):
 			spare.others = append(spare.others, id)
 		default:
-			a.sharedRows.others = append(a.sharedRows.others, id)
+			a.sharedRows[sharedListCount-1] = append(a.sharedRows[sharedListCount-1], id)
 		}
 	}
+}
+
+// countRowsBeside returns how many rows must be taken, an orphan among them, to free the row of its machine or its service.
+func (a *rowAllocator) countRowsBeside(orphan region.InstanceID) int {
+	row, count := a.active.Instances[orphan], len(a.active.Instances)
+	if a.next.Machines[row.Machine].IsRemoved {
+		count = len(a.active.ListHostedInstances(row.Machine))
+	}
+	if a.next.Services[row.Service].Admission == Removed {
+		count = min(count, len(a.active.ListServiceInstances(row.Service)))
+	}
+	return count
 }
 
 // markFreeRows returns, by ID, whether a row is removed and neither the ledger nor one of the two plans refers to it.
@@ -170,12 +200,12 @@ func (a *rowAllocator) allocateRow(service region.ServiceID, machine region.Mach
 	if lastID, exists := a.lastIDs[row]; exists {
 		minID = lastID + 1
 	}
-	var id region.InstanceID
-	var isReused bool
-	for _, rows := range []*[]region.InstanceID{&a.spareRows[service].orphans, &a.spareRows[service].others, &a.sharedRows.orphans, &a.sharedRows.others} {
-		if !isReused {
-			id, isReused = a.takeRow(rows, minID, machine)
-		}
+	id, isReused := a.takeRow(&a.spareRows[service].orphans, minID, machine)
+	if !isReused {
+		id, isReused = a.takeRow(&a.spareRows[service].others, minID, machine)
+	}
+	for rank := 0; rank < sharedListCount && !isReused; rank++ {
+		id, isReused = a.takeRow(&a.sharedRows[rank], minID, machine)
 	}
 	if isReused {
 		p.GetService(id).ReclaimedCount++

@@ -37,7 +37,7 @@ func (p *Plan) HasRelayGroupOf(other *Plan, machine region.MachineID) bool {
 		func(a, b region.MachineID) bool { return a == b && p.Machines[a].Address == other.Machines[b].Address })
 }
 
-func (p *Plan) assignRelayGroups() error {
+func (p *Plan) assignRelayGroups() {
 	pools := make([][]region.MachineID, len(p.Domains))
 	for id := range p.Machines {
 		pools[p.Machines[id].Domain] = append(pools[p.Machines[id].Domain], region.MachineID(id))
@@ -48,12 +48,7 @@ func (p *Plan) assignRelayGroups() error {
 	}
 	slices.SortStableFunc(deepestFirst, func(a, b region.DomainID) int { return cmp.Compare(len(p.Domains[b].Path), len(p.Domains[a].Path)) })
 
-	usesRelayPort := make([]bool, len(p.Machines))
-	for id := range region.InstanceID(p.CountInstances()) {
-		if placement := p.GetPlacement(id); placement.Port == RelayPort {
-			usesRelayPort[placement.Machine] = true
-		}
-	}
+	usesRelayPort := p.markRelayPortUsers()
 	p.relayGroups = make([]*RelayGroup, len(p.Machines))
 	for _, domain := range deepestFirst {
 		pool := pools[domain]
@@ -67,7 +62,22 @@ func (p *Plan) assignRelayGroups() error {
 			p.addRelayGroup(pool[i*len(pool)/groupCount:(i+1)*len(pool)/groupCount], usesRelayPort)
 		}
 	}
-	return nil
+}
+
+// markRelayPortUsers returns, by machine, whether an instance there has RelayPort.
+func (p *Plan) markRelayPortUsers() []bool {
+	usesRelayPort := make([]bool, len(p.Machines))
+	if p.compact != nil {
+		for id := range p.compact.ports.FindAll(RelayPort, RelayPort) {
+			usesRelayPort[p.compact.machines.Get(id)] = true
+		}
+	}
+	for id := range p.Instances {
+		if p.Instances[id].Port == RelayPort {
+			usesRelayPort[p.Instances[id].Machine] = true
+		}
+	}
+	return usesRelayPort
 }
 
 // addRelayGroup spaces the candidates evenly, because neighboring machines tend to share a rack.

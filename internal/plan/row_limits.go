@@ -7,7 +7,7 @@ import (
 )
 
 // RowLimitAdvice says how to stay below the limits.
-const RowLimitAdvice = "remove and add in separate changes, so that the added take the rows of the removed, and give new domains the names of removed ones"
+const RowLimitAdvice = "remove and add in separate changes, so that the added take the rows of the removed"
 
 // CountRemovedInstances returns the number of instance rows that no declared instance has.
 func (p *Plan) CountRemovedInstances() (count int) {

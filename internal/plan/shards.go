@@ -1,6 +1,9 @@
 package plan
 
-import "lumen.example/lumen.git/internal/base/region"
+import (
+	"lumen.example/lumen.git/internal/base/parallel"
+	"lumen.example/lumen.git/internal/base/region"
+)
 
 const (
 	// maxShardCount does not follow the cores, so that sums of floats are the same on every host.
@@ -11,7 +14,7 @@ const (
 
 // SplitServices divides all service IDs into ascending shards with similar numbers of instances, one for each worker of a pass.
 func (p *Plan) SplitServices() (shards [][]region.ServiceID) {
-	ids, shardSize := listIDs[region.ServiceID](len(p.Services)), max(minShardSize, len(p.Instances)/maxShardCount+1)
+	ids, shardSize := listIDs[region.ServiceID](len(p.Services)), computeShardSize(len(p.Instances))
 	first, instanceCount := 0, 0
 	for id := range ids {
 		instanceCount += len(p.Services[id].Instances)
@@ -21,3 +24,14 @@ func (p *Plan) SplitServices() (shards [][]region.ServiceID) {
 	}
 	return append(shards, ids[first:])
 }
+
+// runOnShards calls visit in parallel, with ranges that together cover the rows.
+func runOnShards(rowCount int, visit func(first, end int)) {
+	var tasks []func()
+	for first, shardSize := 0, computeShardSize(rowCount); first < rowCount; first += shardSize {
+		tasks = append(tasks, func() { visit(first, min(first+shardSize, rowCount)) })
+	}
+	parallel.Run(tasks...)
+}
+
+func computeShardSize(instanceCount int) int { return max(minShardSize, instanceCount/maxShardCount+1) }

@@ -15,6 +15,7 @@ type Successor struct {
 
 	isUnused        func(region.InstanceID) bool // nil unless rows are reclaimed
 	isMachineUnused func(region.MachineID) bool  // likewise
+	isDomainUnused  func(region.DomainID) bool   // likewise
 	addedRows       []region.InstanceID
 }
 
@@ -63,19 +64,7 @@ func (s *Successor) Build() (*Plan, error) {
 	if tables := p.ListTablesAbove(1); len(tables) > 0 {
 		return nil, fmt.Errorf("with its removed rows the plan would have %s; %s", tables[0], RowLimitAdvice)
 	}
-	isDeclared := make([]bool, len(p.Instances))
-	for service := range p.Services {
-		p.Services[service].RemovedCount = 0
-		for index, id := range p.Services[service].Instances {
-			p.Instances[id].Index, isDeclared[id] = region.InstanceIndex(index), true
-		}
-	}
-	for id := range p.Instances {
-		if service := p.GetService(region.InstanceID(id)); !isDeclared[id] {
-			p.Instances[id].Index = region.InstanceIndex(len(service.Instances) + int(service.RemovedCount))
-			service.RemovedCount++
-		}
-	}
+	p.assignIndexes()
 	for id := range p.Domains {
 		p.Domains[id].Path, p.Domains[id].IdleWatts = nil, 0
 	}
@@ -85,6 +74,44 @@ func (s *Successor) Build() (*Plan, error) {
 	}
 	s.assignDirectories()
 	return p, nil
+}
+
+// assignIndexes sets each Instance.Index and Service.RemovedCount from the lists of declared instances.
+func (p *Plan) assignIndexes() {
+	isDeclared := make([]bool, len(p.Instances))
+	for service := range p.Services {
+		for index, id := range p.Services[service].Instances {
+			p.Instances[id].Index, isDeclared[id] = region.InstanceIndex(index), true
+		}
+	}
+	removed := make([][]region.InstanceID, len(p.Services))
+	for id := range region.InstanceID(len(p.Instances)) {
+		if !isDeclared[id] {
+			removed[p.Instances[id].Service] = append(removed[p.Instances[id].Service], id)
+		}
+	}
+	for service, ids := range removed {
+		p.Services[service].RemovedCount = uint32(len(ids))
+		p.assignRemovedIndexes(ids, len(p.Services[service].Instances))
+	}
+}
+
+// assignRemovedIndexes leaves an instance that was removed before its index where it can, so that few rows change.
+func (p *Plan) assignRemovedIndexes(ids []region.InstanceID, firstIndex int) {
+	isTaken := make([]bool, len(ids))
+	var unnumbered []region.InstanceID
+	for _, id := range ids {
+		if offset := int(p.Instances[id].Index) - firstIndex; p.Instances[id].IsRemoved && offset >= 0 && offset < len(ids) {
+			isTaken[offset] = true
+		} else {
+			unnumbered = append(unnumbered, id)
+		}
+	}
+	for offset := range isTaken {
+		if !isTaken[offset] {
+			p.Instances[unnumbered[0]].Index, unnumbered = region.InstanceIndex(firstIndex+offset), unnumbered[1:]
+		}
+	}
 }
 
 // replaceDeclarations leaves in each Service.Instances the IDs of source.

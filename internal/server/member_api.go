@@ -103,7 +103,7 @@ func (s *memberService) handleGetNodeFiles(request *http.Request) (any, *client.
 		return nil, &client.Error{StatusCode: http.StatusInternalServerError, Message: err.Error()}
 	}
 	if applied := s.plans.Load().active.stored; applied != nil {
-		files.AppliedPlan = applied.Encoded
+		files.AppliedPlan = applied.GetEncoded()
 	}
 	return files, nil
 }

@@ -143,18 +143,14 @@ func (p *planChanger) preparePlanChange(request *client.PlanChange, requestID le
 }
 
 func (p *planChanger) commitPlanChange(change *planchange.Change) error {
-	bundle, err := change.EncodeBundle()
-	if err != nil {
-		return err
-	}
 	current, _ := p.getMembership()
 	fetchWindow := change.Next.ComputeFetchWindow(p.getPlan(), len(current.Members))
-	change.Next, change.Launches = nil, nil // the node decodes its own copy from the log
+	change.Next = nil // the node decodes its own copy from the log
 	isDistributed, outcome := make(chan struct{}, 1), make(chan error, 1)
 	p.withReplica(func(_ clock.Instant, replica *Replica) {
 		state := replica.Coordinator().State()
 		replica.Coordinator().ChangePlan(coordinator.PlanChange{
-			Bundle: bundle, Activation: change.Activation, FetchWindow: fetchWindow,
+			Bundle: change.Bundle, Activation: change.Activation, FetchWindow: fetchWindow,
 			OnDistributed: func() { isDistributed <- struct{}{} },
 			OnFinished: func(err error) {
 				change.Result.LedgerIndex = uint64(state.Index())
@@ -162,7 +158,7 @@ func (p *planChanger) commitPlanChange(change *planchange.Change) error {
 			},
 		})
 	})
-	p.Logger.Info("plan staged", "plan_version", change.Result.Version, "bundle_bytes", len(bundle))
+	p.Logger.Info("plan staged", "plan_version", change.Result.Version, "bundle_bytes", len(change.Bundle))
 	go debug.FreeOSMemory() // so that the garbage of the preparation does not add to the peak of the activation
 	for {
 		p.needsFlush.Raise()
@@ -180,7 +176,10 @@ func (p *planChanger) commitPlanChange(change *planchange.Change) error {
 
 func (p *planChanger) activatePlan(revision plan.Revision) {
 	p.Logger.Info("plan distributed", "plan_version", revision.Version())
-	copied, _, _ := p.copyLedger()
-	successor := coordinator.PrepareSuccessor(clock.Now(), copied, p.Coordinator)
-	p.withReplica(func(_ clock.Instant, replica *Replica) { replica.Coordinator().ActivatePlan(revision, successor) })
+	var buildSuccessor func()
+	p.withReplica(func(now clock.Instant, replica *Replica) {
+		buildSuccessor = replica.Coordinator().PrepareSuccessor(now)
+	})
+	buildSuccessor()
+	p.withReplica(func(_ clock.Instant, replica *Replica) { replica.Coordinator().ActivatePlan(revision) })
 }

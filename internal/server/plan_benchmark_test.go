@@ -1,7 +1,6 @@
 package server
 
 import (
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"runtime"
@@ -80,7 +79,6 @@ func movePlacements(declared *manifest.Manifest, ratio float64) *client.Compiled
 
 // BenchmarkPlanChange moves 1% of the placements of the full region. pause-ms is the time from the
 // commit of the activation to the proposal of the next wave. Grants go on during the other steps.
-// A leader has prepared a successor, and a follower has not.
 func BenchmarkPlanChange(b *testing.B) {
 	declared, _, err := workload.Generate(workload.Options{})
 	active := datadir.NewPlanFiles(plan.Compile(requireValue(declared, err)), datadir.CollectLaunches(declared))
@@ -89,23 +87,20 @@ func BenchmarkPlanChange(b *testing.B) {
 		name    string
 		divisor int
 	}{{"recovering", 2}, {"serving", 1}} {
-		for _, isPrepared := range []bool{false, true} {
-			b.Run(fmt.Sprintf("%s/prepared=%t", stage.name, isPrepared), func(b *testing.B) {
-				for b.Loop() {
-					measurePlanChange(b, newRecoveringReplica(b, active.Plan, len(active.Plan.Order)/stage.divisor), active, request, isPrepared)
-				}
-			})
-		}
+		b.Run(stage.name, func(b *testing.B) {
+			for b.Loop() {
+				measurePlanChange(b, newRecoveringReplica(b, active.Plan, len(active.Plan.Order)/stage.divisor), active, request)
+			}
+		})
 	}
 }
 
-func measurePlanChange(b *testing.B, r *testReplica, active *datadir.PlanFiles, request *client.PlanChange, isPrepared bool) {
+func measurePlanChange(b *testing.B, r *testReplica, active *datadir.PlanFiles, request *client.PlanChange) {
 	reportTime := func(unit string, start time.Time) { b.ReportMetric(float64(time.Since(start).Milliseconds()), unit) }
 	state, start := r.Coordinator().State(), time.Now()
 	change := requireValue(planchange.Prepare(planchange.Base{State: state, Active: active, Cluster: &datadir.Cluster{}}, request, 1))
-	bundle := requireValue(change.EncodeBundle())
 	reportTime("prepare-ms", start)
-	b.ReportMetric(float64(len(bundle)), "bundle-bytes")
+	b.ReportMetric(float64(len(change.Bundle)), "bundle-bytes")
 
 	commitUntil := func(isDone func() bool) {
 		for ; !isDone(); r.now = r.now.Add(time.Second) {
@@ -114,20 +109,18 @@ func measurePlanChange(b *testing.B, r *testReplica, active *datadir.PlanFiles, 
 	}
 	var isDistributed, isActive bool
 	r.Coordinator().ChangePlan(coordinator.PlanChange{
-		Bundle: bundle, Activation: change.Activation,
+		Bundle: change.Bundle, Activation: change.Activation,
 		OnDistributed: func() { isDistributed = true }, OnFinished: func(err error) { isActive = requireValue(true, err) },
 	})
 	commitUntil(func() bool { return isDistributed })
 	start = time.Now()
-	_, _, _ = state.StagedPlan().Decode() // the activation reports any error
+	_, _ = state.StagedPlan().Decode() // the activation reports any error
 	reportTime("decode-ms", start)
 
-	var successor coordinator.Successor
-	if start = time.Now(); isPrepared {
-		successor = coordinator.PrepareSuccessor(r.now, state.Clone(nil), r.config.Coordinator)
-		reportTime("successor-ms", start)
-	}
-	r.Coordinator().ActivatePlan(change.Activation.Revision, successor)
+	start = time.Now()
+	r.Coordinator().PrepareSuccessor(r.now)()
+	reportTime("successor-ms", start)
+	r.Coordinator().ActivatePlan(change.Activation.Revision)
 	getProposal := func() *ledger.Batch { return requireValue(ledger.DecodeBatch(state.Plan(), r.proposal)) }
 	commitUntil(func() bool { return getProposal().PlanActivation != nil })
 

@@ -48,11 +48,7 @@ func (p *planPublisher) wrapStoredPlan(stored *ledger.StoredPlan, previous *plan
 		return previous.staged
 	}
 	load := sync.OnceValues(func() (*datadir.PlanFiles, error) {
-		compiled, bundle, err := stored.Decode()
-		if err != nil {
-			return nil, err
-		}
-		return datadir.AttachLaunches(compiled, bundle)
+		return datadir.LoadPlanFiles(stored.GetBundle(), stored.Decode)
 	})
 	go func() { _, _ = load() }() // so that the activation does not decode under the replica's lock
 	return storedFiles{stored, load}
@@ -89,9 +85,8 @@ func (p *planPublisher) publishPlans(ctx context.Context) error {
 		p.directory.Credentials.RevokeMachines(current.plan.RefusesAgent)
 		p.reserveLocalPorts(current.plan)
 		if stored := current.active.stored; stored != nil && stored.Revision.IsNewerThan(newest) {
-			_, bundle, _ := stored.Decode() // it has succeeded before the activation
 			newest = stored.Revision
-			if err := p.directory.WriteActivePlan(bundle); err != nil {
+			if err := p.directory.WriteActivePlan(stored.GetBundle()); err != nil {
 				p.Logger.Warn("the copy of the plan for lumen recover was not stored", "plan_version", newest.Version(), "error", err)
 			}
 			go releaseFormerPlan(p.diagnoses)
@@ -112,12 +107,19 @@ func (p *planPublisher) serveFile(ctx context.Context, request *lumenpb.FetchReq
 	} else if !request.IsForActivePlan && current.plan.Revision != revision {
 		return nil, fmt.Errorf("plan %s is neither active nor staged on this node", revision)
 	}
+	switch {
+	case request.File == lumenpb.FetchRequest_PLAN && source.stored == nil:
+		return p.initial.files.EncodedPlan, nil
+	case request.File == lumenpb.FetchRequest_PLAN:
+		return source.stored.GetBundle().Plan, nil
+	case request.File == lumenpb.FetchRequest_PLAN_DIFFERENCE && source.stored == nil:
+		return nil, nil
+	case request.File == lumenpb.FetchRequest_PLAN_DIFFERENCE:
+		return source.stored.GetDifference(), nil
+	}
 	files, err := source.load()
 	if err != nil {
 		return nil, err
-	}
-	if request.File == lumenpb.FetchRequest_PLAN {
-		return files.EncodedPlan, nil
 	}
 	if request.File == lumenpb.FetchRequest_REPLACEMENT_LAUNCHES {
 		var replacements []region.InstanceID

@@ -14,7 +14,7 @@ func (r *Replica) recordActivation(now clock.Instant, activation *ledger.PlanAct
 		return
 	}
 	state := r.coordinator.State()
-	_, bundle, _ := state.AppliedPlan().Decode() // it has succeeded before the activation
+	bundle := state.AppliedPlan().GetBundle()
 	r.config.Recorder(history.Event{
 		Time: now, Kind: history.PlanActivated, Node: r.config.Node, LedgerIndex: state.Index(), Generation: state.PlanGeneration(), Detail: string(bundle.Plan),
 	})

@@ -177,7 +177,7 @@ func (c *Core) mergeHeartbeat(now clock.Instant, state *member, heartbeat *proto
 	}
 	if reportOrder > 0 {
 		c.NoteReport()
-	} else if isAwaited && heartbeat.ViewIndex > held.ViewIndex {
+	} else if isAwaited && heartbeat.ViewIndex > held.ViewIndex || heartbeat.StagedVersion > held.StagedVersion {
 		c.MarkDirty()
 	}
 }

@@ -16,18 +16,19 @@ func (s Spec) isSameInstance(other Spec) bool {
 // forgetReclaimed drops what is known of each ended instance whose ID no longer means what it did in former.
 // The caller holds the mutex.
 func (s *Supervisor) forgetReclaimed(former map[region.InstanceID]Spec) {
+	callerCount := len(s.observedCallers)
 	for id, formerSpec := range former {
 		if spec, exists := s.getSpecs()[id]; exists && spec.isSameInstance(formerSpec) {
 			continue
 		}
-		if _, exists := s.observedCallers[id]; exists {
-			delete(s.observedCallers, id)
-			s.saveObservedCallers()
-		}
+		delete(s.observedCallers, id)
 		s.forgetAttempt(id)
 		if !id.IsReplacement() {
 			s.forgetAttempt(id.PreparationID())
 		}
+	}
+	if len(s.observedCallers) < callerCount {
+		s.saveObservedCallers()
 	}
 }
 

@@ -2,6 +2,7 @@ package column
 
 import (
 	"encoding/binary"
+	"iter"
 	"math"
 	"math/bits"
 	"slices"
@@ -72,25 +73,27 @@ func EncodeDeltas(length int, getValue func(index int) uint32) []byte {
 	return deltas
 }
 
-// Invert returns the index of each value, if the values are a permutation of the indexes.
-func (p *Packed) Invert() (inverse Packed, isPermutation bool) {
-	bounds := slices.Repeat([]blockBounds{{minimum: math.MaxUint32}}, len(p.blocks))
-	seen := bitset.New(uint(p.length))
-	for index := range uint32(p.length) {
-		value := uint(p.Get(int(index)))
-		if value >= uint(p.length) || seen.Test(value) {
+// Invert returns the index of each value of getValue, if the values are a permutation of the indexes below length.
+func Invert(length int, getValue func(index int) uint32) (inverse Packed, isPermutation bool) {
+	bounds := slices.Repeat([]blockBounds{{minimum: math.MaxUint32}}, countBlocks(length))
+	seen := bitset.New(uint(length))
+	for index := range length {
+		value := uint(getValue(index))
+		if value >= uint(length) || seen.Test(value) {
 			return Packed{}, false
 		}
 		seen.Set(value)
 		block := &bounds[value/packedBlockLength]
-		*block = blockBounds{min(block.minimum, index), index}
+		*block = blockBounds{min(block.minimum, uint32(index)), uint32(index)}
 	}
 	inverse.allocateBlocks(bounds)
-	for ; inverse.length < p.length; inverse.length++ {
-		inverse.setValue(uint(p.Get(inverse.length)), uint32(inverse.length))
+	for ; inverse.length < length; inverse.length++ {
+		inverse.setValue(uint(getValue(inverse.length)), uint32(inverse.length))
 	}
 	return inverse, true
 }
+
+func countBlocks(length int) int { return (length + packedBlockLength - 1) / packedBlockLength }
 
 type blockBounds struct{ minimum, maximum uint32 }
 
@@ -142,4 +145,28 @@ func (p *Packed) Len() int { return p.length }
 func (p *Packed) Get(index int) uint32 {
 	block, word, shift := p.locateValue(uint(index))
 	return block.minimum + uint32(binary.LittleEndian.Uint64(word)>>shift&(1<<block.width-1))
+}
+
+// FindAll yields the indexes of the values from minimum to maximum, inclusive. It skips the blocks that can have none.
+func (p *Packed) FindAll(minimum, maximum uint32) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for i, block := range p.blocks {
+			if highest := uint64(block.minimum) + 1<<block.width - 1; highest <= math.MaxUint32 && (block.minimum > maximum || highest < uint64(minimum)) {
+				continue
+			}
+			for index := i * packedBlockLength; index < min((i+1)*packedBlockLength, p.length); index++ {
+				if p.Get(index)-minimum <= maximum-minimum && !yield(index) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// FindAtLeast returns the index of the first value that is not below limit, or Len.
+func (p *Packed) FindAtLeast(limit int) int {
+	for index := range p.FindAll(uint32(limit), math.MaxUint32) {
+		return index
+	}
+	return p.length
 }

@@ -1,6 +1,7 @@
 package column
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 )
@@ -10,22 +11,26 @@ const lengthBytes, blockHeaderBytes = 4, 5
 
 var errMalformedPacked = errors.New("a packed column is truncated or has a block wider than 32 bits")
 
-// AppendTo appends the stored form of the column.
-func (p *Packed) AppendTo(buffer []byte) []byte {
-	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(p.length))
-	for _, block := range p.blocks {
-		buffer = append(binary.LittleEndian.AppendUint32(buffer, block.minimum), block.width)
+// JoinPacked returns the stored forms of columns, one after another.
+func JoinPacked(columns []*Packed) []byte {
+	var parts [][]byte
+	for _, p := range columns {
+		header := binary.LittleEndian.AppendUint32(nil, uint32(p.length))
+		for _, block := range p.blocks {
+			header = append(binary.LittleEndian.AppendUint32(header, block.minimum), block.width)
+		}
+		parts = append(parts, header, p.data)
 	}
-	return append(buffer, p.data...)
+	return bytes.Join(parts, nil)
 }
 
-// CutPacked reverses AppendTo. The column aliases stored.
+// CutPacked returns the first column of a result of JoinPacked. The column aliases stored.
 func CutPacked(stored []byte) (p Packed, rest []byte, err error) {
 	if len(stored) < lengthBytes {
 		return Packed{}, nil, errMalformedPacked
 	}
 	p.length, rest = int(binary.LittleEndian.Uint32(stored)), stored[lengthBytes:]
-	blockCount := (p.length + packedBlockLength - 1) / packedBlockLength
+	blockCount := countBlocks(p.length)
 	if len(rest) < blockCount*blockHeaderBytes {
 		return Packed{}, nil, errMalformedPacked
 	}

@@ -15,13 +15,33 @@ const (
 	// AppliedPlanFile overrides PlanFile and LaunchFile on a machine. A ledger node takes its plans from
 	// the log, and keeps this copy only for lumen recover.
 	AppliedPlanFile = "applied-plan.bin"
+	// differencesFile leads from AppliedPlanFile to a later plan. Only a machine has it.
+	differencesFile = "plan-differences.bin"
 	// stagedPlanFile is never read: the activation renames it.
 	stagedPlanFile = "staged-plan.bin"
 )
 
-// ReadAppliedPlan returns the content of AppliedPlanFile.
+// ReadAppliedPlan returns the content of AppliedPlanFile, with the differences that are stored beside it.
 func (d *Directory) ReadAppliedPlan() (plan.Bundle, error) {
-	path := filepath.Join(d.Path, AppliedPlanFile)
+	base, err := d.readBundle(AppliedPlanFile)
+	if err != nil {
+		return base, err
+	}
+	later, err := d.readBundle(differencesFile)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !later.Revision.IsNewerThan(base.Revision) {
+		return base, nil
+	} else if err != nil {
+		return later, err
+	}
+	later, err = later.RestorePlan(base.Plan)
+	if err != nil {
+		return later, fmt.Errorf("%s: %w", filepath.Join(d.Path, differencesFile), err)
+	}
+	return later, nil
+}
+
+func (d *Directory) readBundle(name string) (plan.Bundle, error) {
+	path := filepath.Join(d.Path, name)
 	encoded, err := os.ReadFile(path)
 	if err != nil {
 		return plan.Bundle{}, err
@@ -33,30 +53,26 @@ func (d *Directory) ReadAppliedPlan() (plan.Bundle, error) {
 	return bundle, nil
 }
 
+func (d *Directory) removeFile(name string) error {
+	err := os.Remove(filepath.Join(d.Path, name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
 // WriteActivePlan stores the plan that is active, which may be that of lumen init.
 func (d *Directory) WriteActivePlan(bundle plan.Bundle) error {
-	if bundle.Revision != (plan.Revision{}) {
-		return d.replaceFile(AppliedPlanFile, bundle.Encode())
+	if err := d.removeFile(differencesFile); err != nil {
+		return err
 	}
-	if err := os.Remove(filepath.Join(d.Path, AppliedPlanFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if bundle.Revision != (plan.Revision{}) {
+		return d.replaceFile(AppliedPlanFile, bundle.EncodeParts()...)
+	}
+	if err := d.removeFile(AppliedPlanFile); err != nil {
 		return err
 	}
 	return errors.Join(d.WritePlan(bundle.Plan), d.WriteLaunches(bundle.Launches))
-}
-
-// StagePlan syncs a plan that may become active, so that ActivateStagedPlan need not wait for the disk.
-func (d *Directory) StagePlan(bundle plan.Bundle) error {
-	return d.replaceFile(stagedPlanFile, bundle.Encode())
-}
-
-// StagePlanWithoutSync is StagePlan for a directory that need not survive a power cut.
-func (d *Directory) StagePlanWithoutSync(bundle plan.Bundle) error {
-	return os.WriteFile(filepath.Join(d.Path, stagedPlanFile), bundle.Encode(), fileMode)
-}
-
-// ActivateStagedPlan is not synced. A power cut may undo it, and also ends every instance that needs the plan.
-func (d *Directory) ActivateStagedPlan() error {
-	return os.Rename(filepath.Join(d.Path, stagedPlanFile), filepath.Join(d.Path, AppliedPlanFile))
 }
 
 // ReadInitialFiles returns the content of PlanFile and LaunchFile.

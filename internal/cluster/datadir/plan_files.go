@@ -1,8 +1,10 @@
 package datadir
 
 import (
+	"cmp"
 	"fmt"
 
+	"lumen.example/lumen.git/internal/base/parallel"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
@@ -39,21 +41,23 @@ func NewPlanFiles(compiled *plan.Plan, launches Launches) *PlanFiles {
 
 // DecodePlanFiles decodes a complete plan and the launch fields of all its services.
 func DecodePlanFiles(encodedPlan, encodedLaunches []byte) (*PlanFiles, error) {
-	compiled, err := plan.Decode(encodedPlan)
-	if err != nil {
-		return nil, err
-	}
-	return AttachLaunches(compiled, plan.Bundle{Plan: encodedPlan, Launches: encodedLaunches})
+	return LoadPlanFiles(plan.Bundle{Plan: encodedPlan, Launches: encodedLaunches}, func() (*plan.Plan, error) { return plan.Decode(encodedPlan) })
 }
 
-// AttachLaunches is DecodePlanFiles for a bundle whose plan has been decoded.
-func AttachLaunches(compiled *plan.Plan, bundle plan.Bundle) (*PlanFiles, error) {
-	digest := plan.ComputeDigest(bundle.Plan)
-	launches, err := decodeLaunches(bundle.Launches, digest.String())
-	if err != nil {
+// LoadPlanFiles is DecodePlanFiles for a caller that has its own way to decode the plan.
+func LoadPlanFiles(bundle plan.Bundle, decodePlan func() (*plan.Plan, error)) (*PlanFiles, error) {
+	files := &PlanFiles{EncodedPlan: bundle.Plan}
+	var planErr, launchesErr error
+	parallel.Run(
+		func() { files.Plan, planErr = decodePlan() },
+		func() {
+			files.Digest = plan.ComputeDigest(bundle.Plan)
+			files.Launches, launchesErr = decodeLaunches(bundle.Launches, files.Digest.String())
+		})
+	if err := cmp.Or(planErr, launchesErr); err != nil {
 		return nil, err
 	}
-	return &PlanFiles{compiled, bundle.Plan, digest, launches}, launches.checkCoverage(compiled, nil)
+	return files, files.Launches.checkCoverage(files.Plan, nil)
 }
 
 // AttachMachineLaunches sets Launches, which must cover the services of machine.

@@ -46,7 +46,7 @@ func (d *Directory) checkPlanDigest(digest string) error {
 }
 
 // replaceFile renames a new file into place, so other hard links to the old one are unaffected.
-func (d *Directory) replaceFile(name string, content []byte) error {
+func (d *Directory) replaceFile(name string, parts ...[]byte) error {
 	// renameio.WriteFile would keep the old file's mode, and by default renameio stages in TMPDIR.
 	pending, err := renameio.NewPendingFile(
 		filepath.Join(d.Path, name), renameio.WithTempDir(d.Path), renameio.WithStaticPermissions(fileMode))
@@ -54,12 +54,18 @@ func (d *Directory) replaceFile(name string, content []byte) error {
 		return err
 	}
 	defer func() { _ = pending.Cleanup() }()
-	if _, err := pending.Write(content); err != nil {
-		return err
+	for _, part := range parts {
+		if _, err := pending.Write(part); err != nil {
+			return err
+		}
 	}
 	if err := pending.CloseAtomicallyReplace(); err != nil {
 		return err
 	}
+	return d.syncDirectory()
+}
+
+func (d *Directory) syncDirectory() error {
 	directory, err := os.Open(d.Path)
 	if err != nil {
 		return err

@@ -173,7 +173,7 @@ func (r *Recovery) readLogs() error {
 		r.logs = append(r.logs, logs...)
 		// The copy is of a committed activation, so it goes before an uncommitted one of the same version.
 		if bundle, err := (&datadir.Directory{Path: path}).ReadAppliedPlan(); err == nil {
-			r.adoptPlan(&ledger.StoredPlan{Revision: bundle.Revision, Encoded: bundle.Encode()})
+			r.adoptPlan(ledger.NewStoredPlan(bundle.Revision, bundle.Encode()))
 		} else if errors.Is(err, diskformat.ErrVersion) {
 			return err
 		}
@@ -204,7 +204,7 @@ func (r *Recovery) readLogs() error {
 // adoptPlan ignores a plan that is nil, damaged or not newer.
 func (r *Recovery) adoptPlan(stored *ledger.StoredPlan) {
 	if stored != nil && stored.Revision.IsNewerThan(r.plan.Revision) {
-		if compiled, _, err := stored.Decode(); err == nil {
+		if compiled, err := stored.Decode(); err == nil {
 			r.plan, r.appliedPlan = compiled, stored
 		}
 	}

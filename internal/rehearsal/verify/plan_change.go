@@ -41,7 +41,7 @@ func (c *Checker) activatePlan(event *history.Event) error {
 		p.gates = newGateCaches(next)
 	}
 	for id, domain := range previous.Domains {
-		if budget := next.Domains[id].Budget; budget != domain.Budget {
+		if budget := next.Domains[id].Budget; budget != domain.Budget || !strings.EqualFold(next.Domains[id].Name, domain.Name) {
 			c.domains[id].commitBudget(budget, c.now)
 		}
 	}

@@ -36,16 +36,17 @@ func NewConfig() Config {
 // Coordinator runs on every ledger node, so that a follower can lead without replanning. It is
 // not safe for concurrent use.
 type Coordinator struct {
-	state      *ledger.State
-	scheduler  *scheduler.Scheduler
-	liveness   *liveness
-	inbox      *inbox
-	planChange *planChange // nil unless this leader has one in progress
-	evidence   evidence
-	handover   handover
-	surges     map[region.MachineID]*gateSurge
-	config     Config
-	entryTime  clock.Instant // when the last entry was applied
+	state       *ledger.State
+	scheduler   *scheduler.Scheduler
+	liveness    *liveness
+	inbox       *inbox
+	planChange  *planChange // nil unless this leader has one in progress
+	preparation successorPreparation
+	evidence    evidence
+	handover    handover
+	surges      map[region.MachineID]*gateSurge
+	config      Config
+	entryTime   clock.Instant // when the last entry was applied
 
 	isLeader     bool
 	termStart    ledger.TermStart // the first batch, until it is applied
@@ -254,6 +255,7 @@ func (c *Coordinator) ObserveEntry(now clock.Instant, batch *ledger.Batch, chang
 	} else {
 		c.scheduler.Observe(now, changes)
 	}
+	c.followStagedPlan(now)
 	if batch.PlanActivation != nil {
 		c.endPlanChange(changes.PlanRefusal)
 	}

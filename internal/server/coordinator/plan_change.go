@@ -44,27 +44,10 @@ type PlanChange struct {
 	OnFinished func(error)
 }
 
-// Successor is the ledger state and the scheduler under the staged plan. Without it, as on a follower, the activation
-// builds both, and visits every instance several times (journal/plan-changes.md).
-type Successor struct {
-	ledger    *ledger.Successor
-	scheduler *scheduler.Scheduler
-}
-
-// PrepareSuccessor takes a copy of the leader's ledger, and may run beside the coordinator. The newer the copy, the
-// shorter the activation.
-func PrepareSuccessor(now clock.Instant, copied *ledger.State, config Config) Successor {
-	successor := copied.DeriveSuccessor()
-	if successor == nil {
-		return Successor{}
-	}
-	return Successor{successor, scheduler.New(now, successor.State, config.Scheduler)}
-}
-
 // planChange is the leader's progress in replicating, distributing and activating one plan.
 type planChange struct {
 	PlanChange
-	successor *Successor // nil until ActivatePlan
+	isActivationDue bool
 
 	proposedBytes                   int
 	isHolder                        []bool // by machine
@@ -84,17 +67,15 @@ func (c *Coordinator) ChangePlan(change PlanChange) {
 }
 
 // ActivatePlan has the activation of a distributed plan proposed, unless the change to that revision has ended.
-func (c *Coordinator) ActivatePlan(revision plan.Revision, successor Successor) {
+func (c *Coordinator) ActivatePlan(revision plan.Revision) {
 	if change := c.planChange; change != nil && change.Activation.Revision == revision {
-		change.successor = &successor
-		c.state.OfferSuccessor(successor.ledger)
+		change.isActivationDue = true
 	}
 }
 
 func (c *Coordinator) endPlanChange(err error) {
 	if change := c.planChange; change != nil {
 		c.planChange = nil
-		c.state.OfferSuccessor(nil)
 		change.OnFinished(err)
 	}
 }
@@ -112,7 +93,7 @@ func (p *planChange) fillBatch(now clock.Instant, batch *ledger.Batch, state *le
 		end := min(p.proposedBytes+planChunkBytes, len(p.Bundle))
 		batch.PlanChunk = &ledger.PlanChunk{Revision: p.Activation.Revision, Size: len(p.Bundle), Offset: p.proposedBytes, Data: p.Bundle[p.proposedBytes:end]}
 		p.proposedBytes, p.idleTime, p.endTime = end, now.Add(p.FetchWindow+distributionIdleTimeout), now.Add(distributionTimeout)
-	case p.successor != nil:
+	case p.isActivationDue:
 		batch.PlanActivation = &p.Activation
 	case now >= p.nextPollTime:
 		if p.nextPollTime = now.Add(distributionPollInterval); now >= min(p.idleTime, p.endTime) || p.isDistributed(state) {
@@ -138,17 +119,10 @@ func (p *planChange) getDeadline() clock.Instant {
 	return p.nextPollTime
 }
 
-func (p *planChange) findUsedSuccessor() *Successor {
-	if p == nil || p.successor == nil || p.successor.ledger == nil || p.successor.ledger.Missed == nil {
-		return nil
-	}
-	return p.successor
-}
-
 // followPlan adapts the coordinator to the plan that an entry has activated.
 func (c *Coordinator) followPlan(now clock.Instant) {
 	silence := c.scheduler.GetSilence()
-	if prepared := c.planChange.findUsedSuccessor(); prepared != nil {
+	if prepared := c.preparation.findUsedSuccessor(); prepared != nil {
 		c.scheduler = prepared.scheduler
 		c.scheduler.AdoptState(now, c.state, prepared.ledger.Missed)
 	} else {
@@ -175,6 +149,7 @@ func (c *Coordinator) forgetReusedRows(now clock.Instant, reused plan.ReusedRows
 		kind, id := control.Target.Kind, control.Target.ID
 		return kind == target.Instance && slices.Contains(reused.Instances, region.InstanceID(id).Original()) ||
 			kind == target.Machine && slices.Contains(reused.Machines, region.MachineID(id)) ||
+			kind == target.Domain && slices.Contains(reused.Domains, region.DomainID(id)) ||
 			kind == target.Service && slices.Contains(reused.Services, region.ServiceID(id))
 	})
 }

@@ -173,12 +173,15 @@ func compareEdges(active, next *plan.Plan) (list client.Differences) {
 		return edge
 	}
 	wasBroken, isBroken := markBrokenEdges(active), markBrokenEdges(next)
-	formerEdges := active.ListDeclaredEdges()
+	formerEdges, edges := active.ListDeclaredEdges(), next.ListDeclaredEdges()
+	if slices.Equal(formerEdges, edges) && maps.Equal(wasBroken, isBroken) {
+		return list
+	}
 	unmatched := make(map[plan.Edge]plan.Edge, len(formerEdges))
 	for _, edge := range formerEdges {
 		unmatched[getKey(edge)] = edge
 	}
-	for _, edge := range next.ListDeclaredEdges() {
+	for _, edge := range edges {
 		if former, wasDeclared := unmatched[getKey(edge)]; !wasDeclared {
 			addEdge(client.Added, edge, kindNames[edge.Soft])
 		} else if former != edge {

@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/bytediff"
+	"lumen.example/lumen.git/internal/base/parallel"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/cluster/datadir"
 	"lumen.example/lumen.git/internal/ledger"
@@ -46,9 +48,9 @@ type Base struct {
 
 // Change is a prepared change. Without Next there is nothing to do.
 type Change struct {
-	Result   client.PlanChangeResult
-	Next     *plan.Plan
-	Launches datadir.Launches
+	Result client.PlanChangeResult
+	Next   *plan.Plan
+	Bundle []byte // the encoded plan.Bundle that the ledger stages
 	// Activation lacks only the attribution of its event.
 	Activation ledger.PlanActivation
 }
@@ -63,11 +65,21 @@ func Prepare(base Base, request *client.PlanChange, nonce uint64) (*Change, erro
 	b := &builder{Base: base, successor: plan.NewSuccessor(active, nonce), event: ledger.Event{Target: target.Region.String()}}
 	b.successor.ReclaimRows(base.State.Generation(), base.State.BuildUnusedFilter())
 	b.successor.ReclaimMachines(base.State.IsMachineUnused)
+	b.successor.ReclaimDomains(base.State.IsDomainUnused)
 	next, err := b.buildPlan(request)
 	if err != nil {
 		return nil, err
 	}
-	diff := b.comparePlans(next)
+	var diff *client.PlanDiff
+	var warnings []string
+	var bundle []byte
+	parallel.Run(
+		func() { diff = b.comparePlans(next) },
+		func() { warnings = b.listWarnings(next, request) },
+		func() { bundle, err = b.encodeBundle(next) })
+	if err != nil {
+		return nil, err
+	}
 	stoppedCount := 0
 	if request.StopRemoved {
 		stoppedCount = len(listRunningRemoved(base.State, next))
@@ -75,7 +87,7 @@ func Prepare(base Base, request *client.PlanChange, nonce uint64) (*Change, erro
 	summary, hasEffect := summarizeDiff(diff, stoppedCount)
 	change := &Change{Result: client.PlanChangeResult{
 		DryRun: request.DryRun, BaseVersion: baseVersion, Version: baseVersion, Summary: summary, Diff: diff,
-		Warnings: append(b.listWarnings(next, request), b.moveWarnings...), NeedDirectories: listNewAddresses(active, next),
+		Warnings: append(warnings, b.moveWarnings...), NeedDirectories: listNewAddresses(active, next),
 	}}
 	if hasEffect {
 		if b.event.Detail == "" {
@@ -83,20 +95,22 @@ func Prepare(base Base, request *client.PlanChange, nonce uint64) (*Change, erro
 		}
 		change.Result.Version++
 		b.event.Detail = fmt.Sprintf("plan version %d: %s", change.Result.Version, b.event.Detail)
-		change.Next, change.Launches = next, b.launches
+		change.Next, change.Bundle = next, bundle
 		change.Activation = ledger.PlanActivation{Revision: next.Revision, Event: b.event, StopsRemoved: request.StopRemoved, HoldsTakeovers: true}
 	}
 	return change, nil
 }
 
-// EncodeBundle returns the bytes that the ledger stages.
-func (c *Change) EncodeBundle() ([]byte, error) {
-	bundle, err := datadir.NewPlanFiles(c.Next, c.Launches).BuildBundle()
-	encoded := bundle.Encode()
-	if len(encoded) > plan.MaxBundleBytes {
-		return nil, fmt.Errorf("the compressed plan and launch fields take %d bytes; the limit is %d", len(encoded), plan.MaxBundleBytes)
+// encodeBundle includes only the difference from the active plan, unless that is the plan of lumen init.
+func (b *builder) encodeBundle(next *plan.Plan) ([]byte, error) {
+	bundle, err := datadir.NewPlanFiles(next, b.launches).BuildBundle()
+	if byteCount := len(bundle.Plan) + len(bundle.Launches); byteCount > plan.MaxBundleBytes {
+		return nil, fmt.Errorf("the compressed plan and launch fields take %d bytes; the limit is %d", byteCount, plan.MaxBundleBytes)
 	}
-	return encoded, err
+	if applied := b.State.AppliedPlan(); applied != nil {
+		bundle = bundle.ReplacePlan(bytediff.Compute(applied.GetBundle().Plan, bundle.Plan))
+	}
+	return bundle.Encode(), err
 }
 
 type builder struct {

@@ -7,12 +7,14 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/lumenpb"
 )
@@ -34,6 +36,8 @@ type segmentWriter struct {
 	block   bytes.Buffer // the entries that are not yet in the file
 	// endSize is the size of the file at which the next segment is due, or 0 once that has been requested.
 	endSize int64
+	// isIdle means that the open segment began in standby, and has no start.
+	isIdle bool
 }
 
 // Run writes the recording until ctx ends. A failed write is logged, and leaves a gap.
@@ -68,6 +72,7 @@ func (r *Recorder) writeItem(w *segmentWriter, item queueItem) error {
 	switch {
 	case item.entry != nil:
 		r.queuedRecords.Add(-countRecords(item.entry))
+		w.isIdle = w.isIdle && !slices.Contains(item.entry.Phases, byte(region.PhaseStarting))
 		return w.writeEntry(item.entry)
 	case item.checkpoint != nil:
 		return w.openSegment(item.checkpoint, item.beginsRecovery)
@@ -105,7 +110,12 @@ func (w *segmentWriter) flushFile() (size int64, err error) {
 
 // openSegment replaces a file of the same name, which the replay of the log is about to repeat.
 func (w *segmentWriter) openSegment(state *ledger.State, beginsRecovery bool) (err error) {
+	isIdle := state.IsStandby() && !beginsRecovery
+	if w.isIdle && isIdle {
+		w.removeLargeSegment()
+	}
 	w.closeSegment()
+	w.isIdle = isIdle
 	if err := os.MkdirAll(w.Directory, 0o700); err != nil {
 		return err
 	}
@@ -125,10 +135,18 @@ func (w *segmentWriter) openSegment(state *ledger.State, beginsRecovery bool) (e
 	return errors.Join(writeErr, flushErr, removeOldSegments(w.Directory, w.MaxBytes-growth, name))
 }
 
+// removeLargeSegment removes the open segment if it exceeds its share of Config.MaxBytes. Each holds a plan, so the
+// daily changes of a large region would otherwise displace the earlier recoveries.
+func (w *segmentWriter) removeLargeSegment() {
+	info, err := w.file.Stat() // fails for nil
+	if err == nil && info.Size() > w.MaxBytes/maxSegments {
+		_ = os.Remove(w.file.Name()) // removeOldSegments bounds what remains
+	}
+}
+
 func (w *segmentWriter) encodePlan(state *ledger.State) []byte {
 	if applied := state.AppliedPlan(); applied != nil {
-		_, bundle, _ := applied.Decode() // it has succeeded before the activation
-		return bundle.Plan
+		return applied.GetBundle().Plan
 	}
 	if w.InitialPlan == nil {
 		w.InitialPlan = state.Plan().Encode()

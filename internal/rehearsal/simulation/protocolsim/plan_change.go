@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"lumen.example/lumen.git/internal/base/bytediff"
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/history"
@@ -47,14 +48,18 @@ func (s *simulation) requestPlanChange(n *node) {
 	next := requireValue(successor.Build())
 	s.plans.encoded[next.Revision], s.plans.isFinal[next.Revision] = next.Encode(), !s.isInFaultPhase()
 	stopsRemoved := !s.isInFaultPhase() || s.random.drawChance(0.3)
+	bundle := plan.Bundle{Revision: next.Revision, Plan: s.plans.encoded[next.Revision]}
+	if base, isApplied := s.plans.encoded[active.Revision]; isApplied {
+		bundle = bundle.ReplacePlan(bytediff.Compute(base, bundle.Plan))
+	}
 	// Unlike the operator API this checks nothing, so the ledger's own refusals are exercised.
 	leader.ChangePlan(coordinator.PlanChange{
-		Bundle:     plan.Bundle{Revision: next.Revision, Plan: s.plans.encoded[next.Revision]}.Encode(),
+		Bundle:     bundle.Encode(),
 		Activation: ledger.PlanActivation{Revision: next.Revision, StopsRemoved: stopsRemoved, HoldsTakeovers: true},
 		OnDistributed: func() {
-			successor := coordinator.PrepareSuccessor(s.readClock(n.host), n.getState().Clone(nil), coordinator.NewConfig())
+			leader.PrepareSuccessor(s.readClock(n.host))
 			s.scheduleInput(n.process, time.Duration(next.Revision.Nonce%uint64(maxPreparationTime)), func(clock.Instant) {
-				leader.ActivatePlan(next.Revision, successor)
+				leader.ActivatePlan(next.Revision)
 			})
 		},
 		OnFinished: func(err error) {
