@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"lumen.example/lumen.git/internal/base/bytediff"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/testsupport/regiontest"
@@ -31,7 +32,11 @@ func (l testLedger) stagePlan(change func(*plan.Successor)) PlanActivation {
 	if err != nil {
 		l.t.Fatal(err)
 	}
-	bundle := plan.Bundle{Revision: next.Revision, Plan: next.Encode()}.Encode()
+	staged := plan.Bundle{Revision: next.Revision, Plan: next.Encode()}
+	if applied := l.AppliedPlan(); applied != nil {
+		staged = staged.ReplacePlan(bytediff.Compute(applied.GetBundle().Plan, staged.Plan))
+	}
+	bundle := staged.Encode()
 	l.applyBatch(Batch{PlanChunk: &PlanChunk{next.Revision, len(bundle), 0, bundle[:10]}})
 	l.restart(l.plan)
 	l.applyBatch(Batch{PlanChunk: &PlanChunk{next.Revision, len(bundle), 10, bundle[10:]}})
@@ -167,4 +172,13 @@ func TestNewCommandClearsFailedAttempts(t *testing.T) {
 	l.expectWave("db/0", ReasonMaxAttempts)
 	l.expectActivation(l.stagePlan(func(successor *plan.Successor) { successor.NoteLaunchChange(0) }), "")
 	l.expectWave("db/0")
+}
+
+func TestDifferenceFromAnotherPlanIsRefused(t *testing.T) {
+	l := newRunningLedger(t, regiontest.TwoMachines+"services: []")
+	l.applyServices("")
+	other, revision := make([]byte, 100), plan.Revision{ChangeCount: 2}
+	bundle := plan.Bundle{Revision: revision}.ReplacePlan(bytediff.Compute(other, other)).Encode()
+	l.applyBatch(Batch{PlanChunk: &PlanChunk{revision, len(bundle), 0, bundle}})
+	l.expectActivation(PlanActivation{Revision: revision}, bytediff.ErrMismatch.Error())
 }

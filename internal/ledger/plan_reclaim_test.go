@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"testing"
 
 	"lumen.example/lumen.git/internal/base/region"
@@ -46,6 +47,7 @@ func (l testLedger) applyWithReuse(body string) {
 	l.expectActivation(l.stagePlan(func(successor *plan.Successor) {
 		successor.ReclaimRows(l.generation, l.BuildUnusedFilter())
 		successor.ReclaimMachines(l.IsMachineUnused)
+		successor.ReclaimDomains(l.IsDomainUnused)
 		successor.Declare(regiontest.CompilePlan(l.t, body), true)
 		successor.RevokeMachines(l.IsMachineIdle)
 	}), "")
@@ -89,4 +91,28 @@ machines: [{name: m1, address: 127.1.0.1, domain: site}`
 	l.registerAgent(m2, "first")
 	l.hearAllMachines()
 	l.expectWave("new/0")
+}
+
+// P2
+func TestReusedDomainInheritsNoChargeAndNoBudget(t *testing.T) {
+	formatManifest := func(domain string) string {
+		return fmt.Sprintf(`
+domains: [{name: %s, budget_watts: 100}]
+machines: [{name: m1, address: 127.1.0.1, domain: %[1]s}]
+services: [{name: a, machines: [m1], run_watts: 1}]`, domain)
+	}
+	l := newRunningLedger(t, formatManifest("first"))
+	l.startInstance("a/0")
+	l.budgets[0] *= 2
+	l.applyWithReuse(formatManifest("second"))
+	l.applyWithReuse(formatManifest("third"))
+	if !l.plan.HasDomain(0, "first") {
+		t.Fatalf("%s has taken the row of a domain with an open grant", l.plan.Domains[0].Name)
+	}
+	l.reportPhase("a/0", region.PhaseExited)
+	l.applyWithReuse(formatManifest("third"))
+	l.applyWithReuse(formatManifest("fourth"))
+	if !l.plan.HasDomain(0, "fourth") || l.GetBudget(0) != 100*region.Watt {
+		t.Errorf("the row holds %s with %v watts, expected fourth with 100", l.plan.Domains[0].Name, l.GetBudget(0))
+	}
 }

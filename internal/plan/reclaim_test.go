@@ -109,12 +109,12 @@ func TestReclaimingKeepsDeclarationsDirectoriesAndOrdinals(t *testing.T) {
 	})
 }
 
-// Each step replaces a machine and a service, and changes a port, which passes on a data directory.
+// Each step replaces a domain, a machine and a service, and changes a port, which passes on a data directory.
 func TestRowCountsStopGrowing(t *testing.T) {
 	compile := func(step int) *plan.Plan {
 		return regiontest.CompilePlan(t, fmt.Sprintf(`
-domains: [{name: site, budget_watts: 1}]
-machines: [{name: a%d, address: 127.1.0.1, domain: site}, {name: b%d, address: 127.1.0.2, domain: site}]
+domains: [{name: site, budget_watts: 1}, {name: d%d, parent: site, budget_watts: 1}]
+machines: [{name: a%[1]d, address: 127.1.0.1, domain: d%[1]d}, {name: b%d, address: 127.1.0.2, domain: site}]
 services: [{name: kept, machines: [a%[1]d, a%[1]d]}, {name: s%[1]d, machines: [b%[2]d]}, {name: db, port: %d, machines: [b%[2]d]}]`, step, step/3, 1000+step))
 	}
 	first := compile(0)
@@ -132,6 +132,9 @@ services: [{name: kept, machines: [a%[1]d, a%[1]d]}, {name: s%[1]d, machines: [b
 	}
 	if len(active.Instances) > 14 || len(active.Machines) > 10 || len(active.Services) > 10 {
 		t.Errorf("the plan has %d instances, %d machines and %d services, expected at most 14, 10 and 10", len(active.Instances), len(active.Machines), len(active.Services))
+	}
+	if len(active.Domains) > len(active.Machines)+2 {
+		t.Errorf("the plan has %d domains, expected at most %d", len(active.Domains), len(active.Machines)+2)
 	}
 	for id, machine := range active.Machines {
 		if id := region.MachineID(id); active.RefusesAgent(id, machine.Name) != machine.IsRemoved || !active.RefusesAgent(id, "a0") {
@@ -157,5 +160,19 @@ func TestOriginOfAMoveKeepsItsRow(t *testing.T) {
 	}
 	if actual, expected := describeMoves(active), []string{"a m1 0 to a m2 80"}; !slices.Equal(actual, expected) {
 		t.Errorf("moves = %q, expected %q", actual, expected)
+	}
+}
+
+func TestRemovedMachineLosesItsRowsBeforeALargeRemovedService(t *testing.T) {
+	const oneMachine = "domains: [{name: site, budget_watts: 1000}]\nmachines: [{name: m3, address: 127.1.0.3, domain: site}]\n"
+	active := regiontest.CompilePlan(t, regiontest.TwoMachines+"services: [{name: large, machines: [m1, m1, m1, m1, m2]}]")
+	for _, services := range []string{"services: []", "services: [{name: added, machines: [m3]}]"} {
+		active = buildSuccessor(t, active, func(successor *plan.Successor) {
+			successor.ReclaimRows(1, func(region.InstanceID) bool { return true })
+			successor.Declare(regiontest.CompilePlan(t, oneMachine+services), true)
+		})
+	}
+	if actual := active.ListHostedInstances(1); len(actual) > 0 {
+		t.Errorf("m2 has the rows %v, expected none", actual)
 	}
 }

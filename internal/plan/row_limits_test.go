@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"lumen.example/lumen.git/internal/base/bytediff"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
@@ -56,6 +57,33 @@ func TestCountNewLaunchesCountsAddedAndRestoredInstances(t *testing.T) {
 			t.Errorf("CountNewLaunches for %s = %d, expected %d", step.machines, actual, step.expected)
 		}
 		active = next
+	}
+}
+
+func TestSmallChangeAltersFewBytesOfThePlan(t *testing.T) {
+	declared, _, err := workload.Generate(workload.Options{Scale: 0.01})
+	if err != nil {
+		t.Fatal(err)
+	}
+	active, changed, random := plan.Compile(declared), plan.Compile(declared), rand.New(rand.NewPCG(1, 1))
+	changePlan := func() []byte {
+		successor := plan.NewSuccessor(active, 1)
+		successor.ReclaimRows(1, func(region.InstanceID) bool { return true })
+		successor.Declare(changed, true)
+		active, err = successor.Build()
+		if err != nil {
+			t.Fatal(err)
+		}
+		return active.Encode()
+	}
+	var base []byte
+	for range 3 {
+		changeRegion(changed, random)
+		base = changePlan()
+	}
+	changed.Instances[0].Machine++
+	if actual := len(bytediff.Compute(base, changePlan())); actual*20 > len(base) {
+		t.Errorf("the move of one instance takes %d bytes, expected under 5%% of the plan's %d", actual, len(base))
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/network/httpapi"
 	"lumen.example/lumen.git/internal/network/transport"
+	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/server/control"
 	"lumen.example/lumen.git/internal/server/coordinator"
 )
@@ -40,16 +41,22 @@ func (s *controlService) handleControl(request *http.Request) (any, *client.Erro
 
 	var result *client.ControlResult
 	var command *ledger.Control
+	var revision plan.Revision
 	failure := errNotLeader
 	s.withReplica(func(now clock.Instant, replica *Replica) {
 		if replica.hasRecentProof(now) {
 			result, command, failure = prepareControl(replica.Coordinator().State(), &body, attribution)
+			revision = replica.Coordinator().State().Plan().Revision
 		}
 	})
 	if command == nil {
 		return result, failure
 	}
-	_, commitFailure := s.commitCommand(request, func(leader *coordinator.Coordinator) { leader.QueueControl(*command) })
+	_, commitFailure := s.commitCommand(request, func(leader *coordinator.Coordinator) {
+		if leader.State().Plan().Revision == revision { // another plan may have reused the ID of the target
+			leader.QueueControl(*command)
+		}
+	})
 	var event ledger.Event
 	var isApplied bool
 	s.withReplica(func(_ clock.Instant, replica *Replica) {

@@ -49,6 +49,9 @@ func (d *replicaDriver) driveReplica(ctx context.Context) (err error) {
 func (d *replicaDriver) handleEvent(now clock.Instant, event consensus.Event) error {
 	previous, err := d.getPlan().Revision, d.replica.HandleEvent(now, event)
 	state := d.replica.Coordinator().State()
+	if state.StagedPlan() != d.plans.Load().staged.stored {
+		go d.replica.Coordinator().PrepareSuccessor(now)()
+	}
 	d.publisher.followPlans(state)
 	if state.Plan().Revision != previous {
 		d.Logger.Info("plan activated", "plan_version", state.Plan().Revision.Version(), "duration_ms", clock.Now().Sub(now).Milliseconds(), "ledger_index", state.Index())

@@ -2,6 +2,7 @@ package column
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 	"testing"
 
@@ -24,6 +25,10 @@ func TestPackedReturnsEveryValue(t *testing.T) {
 		}
 		if !slices.Equal(actual, expected) {
 			t.Fatalf("values = %v, expected %v", actual, expected)
+		}
+		limit := rapid.SampledFrom(append(actual, 0, math.MaxUint32)).Draw(t, "limit")
+		if index := slices.IndexFunc(append(expected, limit), func(value uint32) bool { return value >= limit }); packed.FindAtLeast(int(limit)) != index {
+			t.Fatalf("FindAtLeast(%d) = %d, expected %d", limit, packed.FindAtLeast(int(limit)), index)
 		}
 	})
 }

@@ -1,13 +1,16 @@
 package coordinator
 
 import (
+	"reflect"
 	"testing"
 	"time"
 
 	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/feed/protocol"
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/plan/target"
 	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
 
@@ -33,18 +36,52 @@ func TestReportUnderAnOutdatedPlanIsIgnored(t *testing.T) {
 	l := newTestLeader(t)
 	heartbeat := l.buildHeartbeat(m1)
 	for _, isAccepted := range []bool{true, false} {
-		next, err := plan.NewSuccessor(l.state.Plan(), 1).Build()
-		if err != nil {
-			t.Fatal(err)
-		}
-		bundle := plan.Bundle{Revision: next.Revision, Plan: next.Encode()}.Encode()
-		l.Apply(l.now, l.state.Index()+1, 1, &ledger.Batch{PlanChunk: &ledger.PlanChunk{Revision: next.Revision, Size: len(bundle), Data: bundle}})
-		l.Apply(l.now, l.state.Index()+1, 1, &ledger.Batch{PlanActivation: &ledger.PlanActivation{Revision: next.Revision}})
+		l.stagePlan()()
 		heartbeat.Sequence++
 		l.ReceiveHeartbeat(l.now, heartbeat)
 		l.advanceTime(time.Second, m2)
 		if actual := l.state.GetMachine(m1).Sequence == heartbeat.Sequence; actual != isAccepted {
 			t.Errorf("under plan version %d a report from version 1 is accepted: %t, expected %t", l.state.Plan().Revision.Version(), actual, isAccepted)
 		}
+	}
+}
+
+func (l *testLeader) stagePlan() (activatePlan func()) {
+	next, err := plan.NewSuccessor(l.state.Plan(), 1).Build()
+	if err != nil {
+		t.Fatal(err)
+	}
+	bundle := plan.Bundle{Revision: next.Revision, Plan: next.Encode()}.Encode()
+	l.Apply(l.now, l.state.Index()+1, 1, &ledger.Batch{PlanChunk: &ledger.PlanChunk{Revision: next.Revision, Size: len(bundle), Data: bundle}})
+	return func() {
+		l.Apply(l.now, l.state.Index()+1, 1, &ledger.Batch{PlanActivation: &ledger.PlanActivation{Revision: next.Revision}})
+	}
+}
+
+// A control can be queued while the activation is in flight.
+func TestQueuedControlIsDroppedWithTheIDOfItsTarget(t *testing.T) {
+	l := newTestLeader(t)
+	var kept []ledger.Control
+	for id, kind := range []target.Kind{target.Instance, target.Machine, target.Service, target.Domain} {
+		kept = append(kept, ledger.Control{Target: target.Target{Kind: kind, ID: uint32(id + 1)}})
+		l.QueueControl(kept[id])
+		l.QueueControl(ledger.Control{Target: target.Target{Kind: kind, ID: uint32(id)}})
+	}
+	l.QueueControl(ledger.Control{Target: target.Target{Kind: target.Instance, ID: uint32(region.NewReplacementID(0, 1))}})
+	reused := plan.ReusedRows{Instances: []region.InstanceID{0}, Machines: []region.MachineID{1}, Services: []region.ServiceID{2}, Domains: []region.DomainID{3}}
+	l.ObserveEntry(l.now, &ledger.Batch{}, &ledger.Changes{PlanChanged: true, Reused: reused})
+	if actual := l.ProposeBatch(l.now).Controls; !reflect.DeepEqual(actual, kept) {
+		t.Errorf("the next batch has the controls %+v, expected %+v", actual, kept)
+	}
+}
+
+func TestFollowerActivatesWithItsPreparedSuccessor(t *testing.T) {
+	l := newTestLeader(t)
+	l.BecomeFollower()
+	activatePlan := l.stagePlan()
+	expected := l.preparation.getSuccessor().scheduler
+	activatePlan()
+	if l.scheduler != expected || l.preparation.getSuccessor != nil {
+		t.Error("the follower has not taken the prepared scheduler, or still holds the preparation")
 	}
 }

@@ -27,6 +27,11 @@ var reclaimMutations = []mutation{
 		explicitCase, "recorded_start_of_former_instance", "rehearsal/report/translator.go", "if t.isInstanceKept(id) {", "if true {",
 		"rehearsal/report.TestStartOfAFormerInstanceDoesNotCountForTheHolderOfItsID",
 	},
+	{
+		explicitCase, "control_for_former_row", "server/coordinator/coordinator.go", "c.forgetReusedRows(now, changes.Reused)", "",
+		"server/coordinator.TestQueuedControlIsDroppedWithTheIDOfItsTarget",
+	},
+	{explicitCase, "row_of_charged_domain", "ledger/plan_reclaim.go", "return charge.domain == id }", "return false }", "ledger.TestReusedDomainInheritsNoChargeAndNoBudget"},
 	{explicitCase, "certificate_of_former_machine", "plan/names.go", " || !p.HasMachine(id, name)", "", "plan.TestRowCountsStopGrowing"},
 	{explicitCase, "grant_of_former_instance", "agent/core_plans.go", "c.forgetReclaimed(compiled)", "", "agent.TestReusedIDInheritsNoState"},
 	{
