@@ -32,6 +32,9 @@ const (
 	tableMagic   = "\x51\x2a\x4d\x18" // another field, as a zstd frame
 )
 
+// frameMagic begins an ordinary zstd frame.
+const frameMagic = "\x28\xb5\x2f\xfd"
+
 const (
 	// minTableBytes is the size from which a field gets a section.
 	minTableBytes = 4 << 10
@@ -108,6 +111,9 @@ func splitFile(encoded []byte) (columns []byte, frames [][]byte, err error) {
 		var table []byte
 		table, rest, err = cutSection(rest, tableMagic)
 		frames = append(frames, table)
+	}
+	if err == nil && !bytes.HasPrefix(rest, []byte(frameMagic)) { // the decompressor would skip it
+		err = errors.New("a section is unknown or truncated")
 	}
 	return columns, append(frames, rest), err
 }

@@ -123,6 +123,7 @@ services: [{name: kept, machines: [a%[1]d, a%[1]d]}, {name: s%[1]d, machines: [b
 		active = buildSuccessor(t, active, func(successor *plan.Successor) {
 			successor.ReclaimRows(1, func(region.InstanceID) bool { return true })
 			successor.ReclaimMachines(isAnyMachine)
+			successor.ReclaimDomains(func(region.DomainID) bool { return true })
 			change(successor)
 			successor.RevokeMachines(isAnyMachine)
 		})

@@ -49,7 +49,7 @@ func TestReportUnderAnOutdatedPlanIsIgnored(t *testing.T) {
 func (l *testLeader) stagePlan() (activatePlan func()) {
 	next, err := plan.NewSuccessor(l.state.Plan(), 1).Build()
 	if err != nil {
-		t.Fatal(err)
+		l.t.Fatal(err)
 	}
 	bundle := plan.Bundle{Revision: next.Revision, Plan: next.Encode()}.Encode()
 	l.Apply(l.now, l.state.Index()+1, 1, &ledger.Batch{PlanChunk: &ledger.PlanChunk{Revision: next.Revision, Size: len(bundle), Data: bundle}})
