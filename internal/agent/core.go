@@ -18,11 +18,8 @@ import (
 	"lumen.example/lumen.git/internal/plan"
 )
 
-const (
-	heartbeatInterval = time.Second
-	// reportInterval bounds a relay's message rate by the size of its group. The first report after a pause does not wait.
-	reportInterval = 20 * time.Millisecond
-)
+// reportInterval bounds a relay's message rate by the size of its group. The first report after a pause does not wait.
+const reportInterval = 20 * time.Millisecond
 
 // ErrSuperseded means that another agent process has registered for this machine.
 var ErrSuperseded = errors.New("another agent has registered for this machine")
@@ -142,7 +139,7 @@ func (c *Core) SetUpstreams(now clock.Instant, topology feed.Topology, epoch reg
 	}
 	earlier := c.subscription
 	c.subscription = feed.NewSubscription(now, feed.SubscriptionConfig{
-		Topology: topology, View: c.view, Nonce: c.config.Nonce, Epoch: c.epoch, HeartbeatInterval: heartbeatInterval,
+		Topology: topology, View: c.view, Nonce: c.config.Nonce, Epoch: c.epoch, HeartbeatInterval: feed.HeartbeatInterval,
 		ReportInterval: reportInterval, IsAgent: true,
 	})
 	if earlier != nil {

@@ -4,10 +4,11 @@ import (
 	"lumen.example/lumen.git/internal/agent/supervisor"
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/feed"
 )
 
 // maxLoopInterval is the time between two passes of the run loop above which the agent has been paused.
-const maxLoopInterval = 2 * heartbeatInterval
+const maxLoopInterval = 2 * feed.HeartbeatInterval
 
 // pauseWatch keeps an agent that was paused or absent from ending its machine's suspension before it
 // has checked its instances again. Any of them may have died meanwhile.

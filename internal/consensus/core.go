@@ -92,7 +92,7 @@ type Core struct {
 
 	now       clock.Instant
 	nextTick  clock.Instant
-	roundTrip time.Duration // smoothed
+	roundTrip clock.Lateness
 	output    Output
 	failure   error
 

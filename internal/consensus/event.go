@@ -62,4 +62,6 @@ type Log interface {
 	// SetReach takes the number of machines that this node hears, at least once a second. A leader
 	// transfers its office to a node that hears more.
 	SetReach(machineCount int)
+	// GetTransferTime returns when that transfer is due, or 0 unless this node leads and a follower hears more. It is cheap.
+	GetTransferTime() clock.Instant
 }

@@ -39,6 +39,7 @@ type leadership struct {
 	// targetReach is the best reach of a follower at targetReachTime. The leader has been below it since.
 	targetReach     int
 	targetReachTime clock.Instant
+	transferTime    clock.Instant // as in GetTransferTime
 
 	attestations         map[witnessKey]attestation
 	requestedAttestation attestation

@@ -72,6 +72,7 @@ type Node struct {
 	// overflowTerm is the term of a proposal that found requests full.
 	overflowTerm        atomic.Uint64
 	needsSnapshot       atomic.Bool
+	transferTime        atomic.Int64
 	queuedSnapshotCount atomic.Int32
 	nextWaitLog         clock.Instant
 }
@@ -157,6 +158,7 @@ func (n *Node) runLoop(ctx context.Context) error {
 			return fmt.Errorf("ledger node stopped because its storage in %s failed: %w", n.config.Directory, err)
 		}
 		senders.send(ctx, output)
+		n.transferTime.Store(int64(n.core.GetTransferTime()))
 		if output.LogWrite != nil {
 			output.Tasks = append(output.Tasks, output.LogWrite)
 		}

@@ -36,6 +36,9 @@ func (n *Node) SetReach(machineCount int) {
 	trySend(n.requests, func() { n.core.SetReach(machineCount) })
 }
 
+// GetTransferTime implements Log.
+func (n *Node) GetTransferTime() clock.Instant { return clock.Instant(n.transferTime.Load()) }
+
 // SaveSnapshot implements Log.
 func (n *Node) SaveSnapshot(index region.LedgerIndex, encode func() []byte) {
 	n.queuedSnapshotCount.Add(1)

@@ -94,7 +94,7 @@ func TestOnlyNodeWithTheWholeLogIsElectedAlthoughItIsSlow(t *testing.T) {
 		for _, node := range s.nodes {
 			s.startNode(node)
 		}
-		holder.core.roundTrip = maxRoundTripSample
+		holder.core.noteRoundTrip(time.Second)
 		if !s.runUntil(time.Minute, func() bool { return s.findLeader() == holder }) {
 			t.Errorf("syncDuration %v: node %d does not lead:%s", syncDuration, holder.id, s.describeNodes())
 		}

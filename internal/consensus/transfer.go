@@ -14,11 +14,11 @@ const (
 	reachTimeout = 1500 * time.Millisecond
 	// A follower must reach more machines for reachLeadDuration, and the leader must have had
 	// minLeadershipDuration for the machines to find it.
-	reachLeadDuration     = 2 * time.Second
+	reachLeadDuration     = 3 * time.Second
 	minLeadershipDuration = 5 * time.Second
-	// Each transfer within transferRetentionTime doubles reachLeadDuration, up to maxLeadDoublings times.
+	// Each transfer within transferRetentionTime doubles minLeadershipDuration, up to maxLeadDoublings times.
 	transferRetentionTime = 5 * time.Minute
-	maxLeadDoublings      = 4
+	maxLeadDoublings      = 3
 	// A leader's disk is a reason to transfer if a sync takes stalledSyncDuration, and
 	// stalledSyncFactor times as long as the successor's.
 	stalledSyncDuration = time.Second
@@ -44,6 +44,14 @@ type transfer struct {
 // SetReach implements Log.
 func (c *Core) SetReach(machineCount int) {
 	c.reach, c.reachDeadline = machineCount, c.now.Add(reachTimeout)
+}
+
+// GetTransferTime implements Log.
+func (c *Core) GetTransferTime() clock.Instant {
+	if c.leadership == nil {
+		return 0
+	}
+	return c.leadership.transferTime
 }
 
 func (c *Core) getHealth() Health {
@@ -81,13 +89,15 @@ func (c *Core) considerTransfer() {
 	// While machines boot, a follower may always be slightly ahead, so the leader only has to catch up with an
 	// earlier count. An application that has not renewed its reach is busy, which says nothing about its network.
 	if own.Reach >= min(health.Reach, leadership.targetReach) || c.now >= c.reachDeadline {
-		leadership.targetReachTime, leadership.targetReach = c.now, health.Reach
+		leadership.targetReachTime, leadership.targetReach, leadership.transferTime = c.now, health.Reach, 0
+	} else {
+		leadership.transferTime = max(leadership.targetReachTime.Add(reachLeadDuration), leadership.startTime.Add(c.getMinLeadershipDuration()))
 	}
 	var reason string
 	switch {
 	case successor == 0 || !c.isEstablishedLeader() || leadership.isLeaving:
 		return
-	case c.now.Sub(leadership.targetReachTime) >= c.getReachLeadDuration() && c.now.Sub(leadership.startTime) >= minLeadershipDuration:
+	case leadership.transferTime != 0 && c.now >= leadership.transferTime:
 		reason = "the successor reaches more machines"
 	case health.Reach >= own.Reach && own.SyncDuration >= max(stalledSyncDuration, stalledSyncFactor*health.SyncDuration) &&
 		leadership.getFollower(c.id).match.Index < leadership.wideIndex:
@@ -101,9 +111,9 @@ func (c *Core) considerTransfer() {
 		"machine_count", own.Reach, "peer_machine_count", health.Reach, "sync_duration", own.SyncDuration)
 }
 
-// getReachLeadDuration grows with this process's recent transfers, in case it is the office that overloads a node.
-func (c *Core) getReachLeadDuration() time.Duration {
-	duration := reachLeadDuration
+// getMinLeadershipDuration grows with this process's recent transfers, in case it is the office that overloads a node.
+func (c *Core) getMinLeadershipDuration() time.Duration {
+	duration := minLeadershipDuration
 	for _, transferTime := range c.transferTimes {
 		if c.now.Sub(transferTime) < transferRetentionTime {
 			duration *= 2

@@ -6,21 +6,17 @@ import (
 	"lumen.example/lumen.git/internal/base/clock"
 )
 
-// burstInterval separates the instants at which a relay asks heartbeats to arrive. Waking an idle process costs
-// several times as much as a heartbeat (journal/overload.md).
-const burstInterval = 250 * time.Millisecond
-
 // AlignHeartbeats asks the subscribers to send their heartbeats in bursts. seed sets the phase of those.
 func (p *Publisher) AlignHeartbeats(seed uint64) {
 	p.burstPhase = drawBurstPhase(seed)
 }
 
 // drawBurstPhase never returns 0.
-func drawBurstPhase(seed uint64) time.Duration { return 1 + time.Duration(seed%uint64(burstInterval)) }
+func drawBurstPhase(seed uint64) time.Duration { return 1 + time.Duration(seed%uint64(BurstInterval)) }
 
 func roundToBurst(instant clock.Instant, phase time.Duration) clock.Instant {
 	origin := clock.Instant(phase)
-	return origin.Add(instant.Sub(origin).Round(burstInterval))
+	return origin.Add(instant.Sub(origin).Round(BurstInterval))
 }
 
 // convertBurstPhase returns the phase of the bursts on the subscriber's clock, or 0 if there are none.
@@ -28,12 +24,12 @@ func (p *Publisher) convertBurstPhase(subscriber *Subscriber) time.Duration {
 	if p.burstPhase == 0 {
 		return 0
 	}
-	return burstInterval + (p.burstPhase-subscriber.clockOffset)%burstInterval
+	return BurstInterval + (p.burstPhase-subscriber.clockOffset)%BurstInterval
 }
 
 // getHeartbeatTime returns the burst that is nearest to the end of the heartbeat interval.
 func (s *Subscription) getHeartbeatTime() clock.Instant {
-	due := s.lastProbeTime.Add(max(s.config.HeartbeatInterval, s.getCongestionInterval()))
+	due := s.lastProbeTime.Add(s.config.HeartbeatInterval)
 	if s.burstPhase == 0 {
 		return due
 	}

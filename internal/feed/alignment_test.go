@@ -14,7 +14,7 @@ func TestHeartbeatsOfUnrelatedClocksArriveInBursts(t *testing.T) {
 		s := Subscription{config: SubscriptionConfig{HeartbeatInterval: time.Second}, lastProbeTime: clock.Instant(2 * time.Hour)}
 		s.burstPhase = p.convertBurstPhase(&Subscriber{clockOffset: offset})
 		sendTime := s.getHeartbeatTime()
-		phase, interval := sendTime.Add(offset).Sub(0)%burstInterval, sendTime.Sub(s.lastProbeTime)
+		phase, interval := sendTime.Add(offset).Sub(0)%BurstInterval, sendTime.Sub(s.lastProbeTime)
 		if phase != p.burstPhase || interval <= 0 || interval > 1125*time.Millisecond {
 			t.Fatalf("with clock offset %v the heartbeat arrives at phase %v after %v, expected %v within 1.125s", offset, phase, interval, p.burstPhase)
 		}

@@ -12,7 +12,6 @@ type Backoff struct {
 	attemptTime clock.Instant // of the latest attempt
 	awaitedTime clock.Instant // of the oldest attempt whose reply is missing, if isAwaited
 	isAwaited   bool
-	roundTrip   time.Duration // of the latest awaited echo
 }
 
 // NoteAttempt takes a message or a dial.
@@ -32,11 +31,9 @@ func (b *Backoff) EndWait(now clock.Instant) time.Duration {
 	return now.Sub(b.awaitedTime)
 }
 
-// noteEcho takes a reply that names the time of its request.
-func (b *Backoff) noteEcho(now, sendTime clock.Instant) {
-	if b.isAwaited && sendTime >= b.awaitedTime {
-		b.isAwaited, b.roundTrip = false, now.Sub(sendTime)
-	}
+// isEchoAwaited reports whether a reply that names the request of sendTime ends the wait.
+func (b *Backoff) isEchoAwaited(sendTime clock.Instant) bool {
+	return b.isAwaited && sendTime >= b.awaitedTime
 }
 
 // IsAwaited reports whether a reply is missing.
@@ -45,13 +42,14 @@ func (b *Backoff) IsAwaited() bool { return b.isAwaited }
 // AttemptTime returns that of the latest attempt.
 func (b *Backoff) AttemptTime() clock.Instant { return b.attemptTime }
 
-// GetDelay returns how long a reply had been missing at the latest attempt. As an interval it doubles with each attempt.
-func (b *Backoff) GetDelay() time.Duration {
-	if !b.isAwaited {
-		return 0
+// GetInterval returns the wait after the latest attempt: how long a reply had been missing by then, between minInterval and MaxDelay.
+func (b *Backoff) GetInterval(minInterval time.Duration) time.Duration {
+	if b.isAwaited {
+		minInterval = max(minInterval, b.attemptTime.Sub(b.awaitedTime))
 	}
-	return b.attemptTime.Sub(b.awaitedTime)
+	return min(minInterval, MaxDelay)
 }
 
-// getLateness returns a lower bound on the present round trip.
-func (b *Backoff) getLateness() time.Duration { return max(b.roundTrip, b.GetDelay()) }
+func (b *Backoff) getRetryTime(minInterval time.Duration) clock.Instant {
+	return b.attemptTime.Add(b.GetInterval(minInterval))
+}

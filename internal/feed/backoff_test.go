@@ -33,7 +33,7 @@ func TestReportsBackOffUntilARequestIsEchoed(t *testing.T) {
 	}
 }
 
-func TestRelaySendsOneRequestASecondWhileEchoesAreLate(t *testing.T) {
+func TestRelaySendsOnlyHeartbeatsWhileEchoesAreLate(t *testing.T) {
 	s := NewSubscription(0, SubscriptionConfig{
 		Topology: Topology{NodeCount: 1}, View: readyset.NewView(&plan.Plan{}), Nonce: 1, HeartbeatInterval: 250 * time.Millisecond, DirtyInterval: 10 * time.Millisecond,
 	})
@@ -56,7 +56,7 @@ func TestRelaySendsOneRequestASecondWhileEchoesAreLate(t *testing.T) {
 	for _, test := range []struct {
 		roundTrip time.Duration
 		expected  int
-	}{{time.Millisecond, 1000}, {1500 * time.Millisecond, 10}, {time.Millisecond, 1000}} {
+	}{{time.Millisecond, 1000}, {1500 * time.Millisecond, 40}, {time.Millisecond, 1000}} {
 		countRequests(test.roundTrip)
 		if actual := countRequests(test.roundTrip); actual != test.expected {
 			t.Errorf("requests in 10s at a round trip of %v = %d, expected %d", test.roundTrip, actual, test.expected)

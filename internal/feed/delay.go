@@ -20,16 +20,15 @@ func (s *Subscriber) measureDelay(now clock.Instant, probe protocol.Probe) {
 }
 
 // ComputeMedianDelay returns the delay that the latest requests for more than half of the subscribed
-// machines have had. So many are late only if the publisher is. Silent streams do not count.
+// machines have had, if it exceeds BurstInterval. So many are late only if the publisher is. Silent streams do not count.
 func (p *Publisher) ComputeMedianDelay(now clock.Instant) time.Duration {
-	const negligibleDelay = 100 * time.Millisecond
 	var late []*Subscriber
 	machineCount, lateCount := 0, 0
 	for _, subscriber := range p.subscribers {
-		if now.Sub(subscriber.arrivalTime) >= leaderTimeout {
+		if now.Sub(subscriber.arrivalTime) >= silenceTimeout {
 			continue
 		}
-		if machineCount += len(subscriber.machines); subscriber.delay > negligibleDelay {
+		if machineCount += len(subscriber.machines); subscriber.delay > BurstInterval {
 			late = append(late, subscriber)
 		}
 	}

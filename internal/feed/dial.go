@@ -10,8 +10,7 @@ import (
 // ComputeDialDelay returns the delay of an agent's DialPolicy. It keeps the handshakes of a large region from
 // sustaining the overload that caused them (journal/full-size-drill.md).
 func ComputeDialDelay(machineCount int) time.Duration {
-	const maxDelay = 10 * time.Second
-	return min(time.Duration(machineCount)*bootDelayPerMachine, maxDelay).Truncate(time.Second) // a postponed dial waits for a whole heartbeat
+	return min(time.Duration(machineCount)*bootDelayPerMachine, MaxDelay).Truncate(time.Second) // a postponed dial waits for a whole heartbeat
 }
 
 // Connection is what a driver knows of its connections to one upstream.
@@ -23,7 +22,7 @@ type Connection struct {
 
 // DialPolicy postpones the dials of a route, because a handshake costs as much as hundreds of requests.
 type DialPolicy struct {
-	// delay is the longest that a dial waits after a node's refusals, or for a new relay that has
+	// delay is the longest that a dial waits after a node's refusals, or at boot for a relay that has
 	// neither failed nor heard a leader. A fallback waits twice as long for relays that are merely slow.
 	delay          time.Duration
 	relayCount     int
@@ -63,9 +62,10 @@ func (p *DialPolicy) ChooseRecipients(now clock.Instant, route Route, getConnect
 		isRelay, connection := int(index) < p.relayCount, getConnection(index)
 		var delay time.Duration
 		switch {
+		case isRelay && p.hasHeardLeader: // a failover has no time to try the candidates in turn
 		case isRelay && isAttemptPending:
 			delay = p.delay
-		case isRelay && !p.hasHeardLeader: // a better candidate may be about to listen
+		case isRelay: // a better candidate may be about to listen
 			delay = (p.delay * time.Duration(index) / 5).Truncate(time.Second)
 		case !isRelay && route.IsFallback && hasSlowRelay:
 			delay = 2 * p.delay
@@ -91,7 +91,7 @@ func (p *DialPolicy) updateRedialTime(now clock.Instant, current *dial, connecti
 		current.backoff.EndWait(now)
 	case !connection.IsConnected:
 		current.backoff.NoteAttempt(now, true)
-		limit := min(replyTimeout+2*current.backoff.GetDelay(), p.delay) // the mean draw is half of it
+		limit := min(2*current.backoff.GetInterval(HeartbeatInterval), p.delay) // the mean draw is half of it
 		current.redialTime = now.Add(time.Duration(p.random.Int64N(int64(limit) + 1)))
 	}
 }

@@ -16,16 +16,9 @@ import (
 	"lumen.example/lumen.git/internal/plan"
 )
 
-const (
-	// maxAgentStreams bounds the subscribers that are not relays. In a random boot order about a
-	// tenth of a region's machines lack a relay at the worst moment.
-	maxAgentStreams = 8192
-	// A proof that follows one older than renewalAge is pushed, since subscribers may be waiting.
-	renewalAge = 2 * time.Second
-	// A delta counts as lost if a relay's request from minResendTimeout later still lacks it. The timeout doubles with each loss.
-	minResendTimeout = 500 * time.Millisecond
-	maxResendTimeout = 4 * time.Second
-)
+// maxAgentStreams bounds the subscribers that are not relays. In a random boot order about a
+// tenth of a region's machines lack a relay at the worst moment.
+const maxAgentStreams = 8192
 
 // ErrOverloaded refuses a stream beyond maxAgentStreams.
 var ErrOverloaded = errors.New("too many agents are connected without a relay")
@@ -258,7 +251,7 @@ func (p *Publisher) enqueue(subscriber *Subscriber) {
 // a proof would seem newer than it is.
 func (p *Publisher) Flush(now clock.Instant) {
 	age, isFresh := p.source.View().GetAge(now)
-	isRecent := isFresh && age < renewalAge
+	isRecent := isFresh && age < silenceTimeout // a proof that follows an older one is pushed, since subscribers may be waiting
 	if isRecent && !p.isRecent || p.source.TermIndex() > p.termIndex {
 		p.replyToAll()
 	}
@@ -304,7 +297,7 @@ func (p *Publisher) isDue(now clock.Instant, subscriber *Subscriber) bool {
 // isDeltaInTransit reports whether a relay's latest request has probably crossed the last delta. A reply
 // would repeat that delta and its assignments, and so make a late relay later.
 func (s *Subscriber) isDeltaInTransit(active plan.Revision) bool {
-	lossTime := s.backoff.attemptTime.Add(min(minResendTimeout+s.backoff.GetDelay(), maxResendTimeout))
+	lossTime := s.backoff.getRetryTime(HeartbeatInterval)
 	return s.isRelay && s.interest.Plan == active && s.interest.Index < s.sentIndex && s.arrivalTime.Add(-s.delay) < lossTime
 }
 
@@ -356,7 +349,7 @@ func (p *Publisher) buildUpdate(now clock.Instant, subscriber *Subscriber) *prot
 		}
 	}
 	if subscriber.interest.FollowsAll && update.Delta.FollowCount > update.Delta.HeldCount {
-		subscriber.resendTime = now.Add(replyTimeout)
+		subscriber.resendTime = subscriber.backoff.getRetryTime(HeartbeatInterval)
 	}
 	if update.NeedsAcknowledgement(subscriber.isRelay) {
 		subscriber.awaitedIndex = update.Delta.Index

@@ -1,26 +1,17 @@
 package feed
 
 import (
-	"time"
-
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 )
 
-const (
-	// surveyInterval separates a relay's probes of the ledger nodes that it does not use. They show each
-	// node how many machines it would reach as the leader.
-	surveyInterval = time.Second
-	// reachWindow is how long a request shows that its sender is reachable.
-	reachWindow = 3 * surveyInterval
-)
-
-// CountReachedMachines returns the number of machines that the recent requests have spoken for.
+// CountReachedMachines returns the number of machines that the recent requests have spoken for. Relays probe
+// every node, so a follower counts those that it would reach as the leader. A silent stream stops counting before its machines time out.
 func (p *Publisher) CountReachedMachines(now clock.Instant) (count int) {
 	isGroupReached, directMachines := map[region.MachineID]bool{}, map[region.MachineID]bool{} // a group's key is its first machine
 	for _, subscriber := range p.subscribers {
 		switch {
-		case now.Sub(subscriber.arrivalTime) >= reachWindow || len(subscriber.machines) == 0:
+		case now.Sub(subscriber.arrivalTime) >= silenceTimeout || len(subscriber.machines) == 0:
 		case !subscriber.isRelay:
 			directMachines[subscriber.machine] = true
 		case !isGroupReached[subscriber.machines[0]]:

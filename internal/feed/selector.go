@@ -8,26 +8,11 @@ import (
 )
 
 const (
-	// A selector searches after replyTimeout without a reply, or after leaderTimeout without
-	// evidence that its upstream hears a leader.
-	replyTimeout  = time.Second
-	leaderTimeout = 2 * time.Second
-	// upgradeInterval, plus as much again at random, separates the probes of better relays.
-	upgradeInterval = 2 * time.Second
-	// Timeouts grow by a slack, in multiples of the recent lateness of the subscriber's own timers and of
-	// its replies. A search triples the work of whatever is overloaded.
-	timerSlackFactor = 8
-	replySlackFactor = 4
-	maxSlack         = 8 * time.Second
-
-	// An agent whose relays do not reply dials the ledger nodes after a random delay of up to
-	// fallbackDelay. At boot the whole region may be in that state, so there the delay grows by
-	// bootDelayPerMachine: 4,000 dials a second at most.
-	fallbackDelay       = 500 * time.Millisecond
+	// An agent whose relays do not reply dials the ledger nodes within HeartbeatInterval. At boot the whole region
+	// may be in that state, so there the delay grows by bootDelayPerMachine: 4,000 dials a second at most.
 	bootDelayPerMachine = 250 * time.Microsecond
 	// Relays that reply and hear no leader nearly always mean that there is none. An agent then
-	// tries the nodes only for leaderTimeout at a time: 200 dials a second in the region.
-	recheckDelay           = 3 * time.Second
+	// tries the nodes only for silenceTimeout at a time: 200 dials a second in the region.
 	recheckDelayPerMachine = 10 * time.Millisecond
 )
 
@@ -47,6 +32,8 @@ func listUpstreamsBelow(end int) UpstreamSet { return 1<<end - 1 }
 // Route says where a request goes, and which streams stay open. Keep includes Send.
 type Route struct {
 	Send, Keep UpstreamSet
+	// Standby is the part of Send that gets an empty request, which only opens its connection.
+	Standby UpstreamSet
 	// IsFallback says that the ledger nodes are included only because no relay replies.
 	IsFallback bool
 	// If IsSplit is set, only these parts of Send get the machines' states, must reply, and serve the view.
@@ -58,7 +45,8 @@ type Route struct {
 type Topology struct{ RelayCount, NodeCount int }
 
 // selector chooses an upstream. It leaves one only for another that hears a leader, so a change of
-// leader moves no agent.
+// leader moves no agent. It searches after HeartbeatInterval without a reply, or after silenceTimeout without
+// evidence that its upstream hears a leader.
 type selector struct {
 	Topology
 	machineCount int
@@ -68,9 +56,10 @@ type selector struct {
 	leaderTime      clock.Instant // when current last heard a leader
 	unansweredSince clock.Instant // clock.Never if every probe has had a reply
 	relayReplyTime  clock.Instant
-	slack           time.Duration
 	hasHeardLeader  bool
 	wasDirect       bool
+
+	timerLateness, roundTrip clock.Lateness
 
 	// surveysNodes is true for a relay.
 	surveysNodes              bool
@@ -82,7 +71,7 @@ type selector struct {
 func newSelector(now clock.Instant, topology Topology, machineCount int, random *rand.Rand) selector {
 	s := selector{
 		Topology: topology, machineCount: machineCount, random: random,
-		leaderTime: now, unansweredSince: clock.Never, relayReplyTime: now.Add(-leaderTimeout),
+		leaderTime: now, unansweredSince: clock.Never, relayReplyTime: now.Add(-silenceTimeout),
 	}
 	if topology.RelayCount == 0 {
 		s.current, s.wasDirect = noUpstream, true
@@ -95,7 +84,7 @@ func (s *selector) drawDelay(limit time.Duration) time.Duration {
 }
 
 func (s *selector) drawRecheckTime(now clock.Instant) clock.Instant {
-	return now.Add(recheckDelay + s.drawDelay(recheckDelayPerMachine*time.Duration(s.machineCount)))
+	return now.Add(MachineTimeout + s.drawDelay(recheckDelayPerMachine*time.Duration(s.machineCount)))
 }
 
 // noteReply takes a reply whose sender heard a leader at leaderTime, if hasLeader is set.
@@ -104,43 +93,41 @@ func (s *selector) noteReply(now clock.Instant, from UpstreamIndex, leaderTime c
 	if isRelay {
 		s.relayReplyTime = now
 	}
-	if from == s.current && s.unansweredSince != clock.Never {
-		s.raiseSlack(replySlackFactor * now.Sub(s.unansweredSince))
-	}
-	isUsable := hasLeader && now.Sub(leaderTime) < leaderTimeout+s.slack
+	isUsable := hasLeader && now.Sub(leaderTime) < silenceTimeout+s.getSlack()
 	if isUsable && (now >= s.getSearchTime() || isRelay && from < s.current) {
 		s.current, s.wasDirect, s.leaderTime = from, !isRelay, leaderTime
 	}
 	if from != s.current {
 		return
 	}
-	if s.unansweredSince = clock.Never; isUsable {
+	s.unansweredSince = clock.Never
+	if isUsable {
 		s.leaderTime, s.hasHeardLeader, s.isSearching = max(s.leaderTime, leaderTime), true, false
 	}
 }
 
 func (s *selector) noteUnavailable(from UpstreamIndex) {
 	if from == s.current {
-		s.current, s.relayReplyTime = noUpstream, s.relayReplyTime.Add(-leaderTimeout)
+		s.current, s.relayReplyTime = noUpstream, s.relayReplyTime.Add(-silenceTimeout)
 	}
 }
 
-// noteHeartbeat takes how late a heartbeat is.
-func (s *selector) noteHeartbeat(lateness time.Duration) {
-	s.slack = s.slack * 3 / 4
-	s.raiseSlack(timerSlackFactor * lateness)
+// getSlack ignores an agent's round trip: a full link leaves it less time to reach the next relay, not more.
+func (s *selector) getSlack() time.Duration {
+	if s.surveysNodes {
+		return computeSlack(max(s.timerLateness.Peak(), s.roundTrip.Peak()))
+	}
+	return computeSlack(s.timerLateness.Peak())
 }
-
-func (s *selector) raiseSlack(slack time.Duration) { s.slack = min(max(s.slack, slack), maxSlack) }
 
 func (s *selector) getSearchTime() clock.Instant {
 	switch {
 	case s.current == noUpstream:
 		return s.leaderTime
 	case s.unansweredSince == clock.Never:
-		return s.leaderTime.Add(leaderTimeout + s.slack)
+		return s.leaderTime.Add(silenceTimeout + s.getSlack())
 	default:
-		return min(s.leaderTime.Add(leaderTimeout), s.unansweredSince.Add(replyTimeout)).Add(s.slack)
+		return min(s.leaderTime.Add(silenceTimeout), s.unansweredSince.Add(HeartbeatInterval)).Add(s.getSlack())
 	}
 }
 
@@ -165,13 +152,18 @@ func (s *selector) chooseRoute(now clock.Instant, isProbe bool) Route {
 		return s.chooseSearchRoute(now)
 	}
 	route := Route{Send: 1 << s.current, Keep: 1<<s.current | listUpstreamsBelow(min(int(s.current), s.RelayCount))}
+	var standby UpstreamSet
 	if s.surveysNodes {
 		route.Keep = listUpstreamsBelow(s.NodeCount)
+	} else if s.roundTrip.Peak() > BurstInterval+s.getSlack() {
+		// Handshakes on a full link would take the rest of MachineTimeout, so they precede the relay's failure.
+		standby = listUpstreamsBelow(s.RelayCount) &^ route.Keep
 	}
-	if isProbe && now >= s.upgradeTime {
-		route.Send, s.upgradeTime = route.Keep, now.Add(surveyInterval)
+	route.Keep |= standby
+	if isProbe && now >= s.upgradeTime && route.Send != route.Keep {
+		route.Send, route.Standby, s.upgradeTime = route.Keep, standby, now.Add(HeartbeatInterval)
 		if !s.surveysNodes {
-			s.upgradeTime = now.Add(upgradeInterval + s.drawDelay(upgradeInterval))
+			s.upgradeTime = now.Add(silenceTimeout + s.drawDelay(silenceTimeout))
 		}
 	}
 	return route
@@ -179,18 +171,18 @@ func (s *selector) chooseRoute(now clock.Instant, isProbe bool) Route {
 
 func (s *selector) chooseSearchRoute(now clock.Instant) Route {
 	if !s.isSearching {
-		delayLimit := fallbackDelay
+		delayLimit := HeartbeatInterval / 2
 		if !s.hasHeardLeader {
 			delayLimit += bootDelayPerMachine * time.Duration(s.machineCount)
 		}
 		s.isSearching, s.recheckTime = true, s.drawRecheckTime(now)
 		// The other relays get time to answer first.
-		s.fallbackTime = now.Add(fallbackDelay + s.drawDelay(delayLimit))
+		s.fallbackTime = now.Add(HeartbeatInterval/2 + s.drawDelay(delayLimit))
 	}
-	if now.Sub(s.recheckTime) >= leaderTimeout {
+	if now.Sub(s.recheckTime) >= silenceTimeout {
 		s.recheckTime = s.drawRecheckTime(now)
 	}
-	hasNoRelay := now >= s.fallbackTime && now.Sub(s.relayReplyTime) >= leaderTimeout
+	hasNoRelay := now >= s.fallbackTime && now.Sub(s.relayReplyTime) >= silenceTimeout
 	searched, needsNodes := listUpstreamsBelow(s.RelayCount), s.wasDirect || now >= s.recheckTime
 	if needsNodes || hasNoRelay {
 		searched = listUpstreamsBelow(s.RelayCount + s.NodeCount)

@@ -85,7 +85,7 @@ func (s *Subscription) Receive(now clock.Instant, from UpstreamIndex, update *pr
 		}
 	case update.Probe.Nonce != s.config.Nonce || update.Probe.SendTime > now:
 	case update.IsPartial:
-		s.backoff.noteEcho(now, update.Probe.SendTime)
+		s.noteEcho(now, update, &s.backoff, &s.selector.roundTrip)
 		if from == s.selector.current {
 			s.deliveredTime = max(s.deliveredTime, update.Probe.SendTime)
 		}
@@ -98,9 +98,9 @@ func (s *Subscription) Receive(now clock.Instant, from UpstreamIndex, update *pr
 		s.noteReply(now, from, update)
 	}
 	if s.selector.current != previousUpstream {
-		s.backoff.roundTrip, s.isDirty = 0, s.isDirty || s.selector.current != noUpstream
+		s.selector.roundTrip, s.isDirty = clock.Lateness{}, s.isDirty || s.selector.current != noUpstream
 	}
-	if s.views != nil && s.views.chooseFollower(s.selector.current, s.selector.slack) && s.views.follower == noUpstream {
+	if s.views != nil && s.views.chooseFollower(s.selector.current, s.selector.getSlack()) && s.views.follower == noUpstream {
 		s.isDirty = true
 	}
 	return advanced, nil
@@ -148,14 +148,18 @@ func (s *Subscription) noteReply(now clock.Instant, from UpstreamIndex, update *
 		s.views.notePosition(from, update)
 		s.views.recordProofs(s.config.View, s.termIndex)
 		if !update.OmitsView {
-			s.views.backoff.noteEcho(now, update.Probe.SendTime)
+			s.noteEcho(now, update, &s.views.backoff, &s.views.roundTrip)
+		}
+		// On a full link the search for a new leader would begin only after that leader has suspended the group.
+		if current := s.selector.current; current != noUpstream && update.HasLeader && update.TermIndex > s.views.nodes[current].termIndex {
+			s.selector.noteUnavailable(current)
 		}
 	}
 	if update.IsFromFollower {
 		s.selector.noteUnavailable(from)
 		return
 	}
-	s.backoff.noteEcho(now, update.Probe.SendTime)
+	s.noteEcho(now, update, &s.backoff, &s.selector.roundTrip)
 	// An update that the view could not use shows no working upstream.
 	s.selector.noteReply(now, from, update.Probe.SendTime.Add(-update.LeaderSilence), update.HasLeader && (update.OmitsView || !s.isViewStuck))
 	if from == s.selector.current {
@@ -163,15 +167,27 @@ func (s *Subscription) noteReply(now clock.Instant, from UpstreamIndex, update *
 	}
 }
 
+// noteEcho measures the round trip of one stream, if update ends its wait.
+func (s *Subscription) noteEcho(now clock.Instant, update *protocol.Update, backoff *Backoff, roundTrip *clock.Lateness) {
+	if backoff.isEchoAwaited(update.Probe.SendTime) {
+		backoff.EndWait(now)
+		s.noteLateness(now, roundTrip, update.Probe.SendTime)
+	}
+}
+
+// noteLateness keeps a peak for as many heartbeats as an agent sends in one MachineTimeout.
+func (s *Subscription) noteLateness(now clock.Instant, lateness *clock.Lateness, dueTime clock.Instant) {
+	lateness.NoteSample(now, now.Sub(dueTime), MachineTimeout/HeartbeatInterval*s.config.HeartbeatInterval)
+}
+
 // contradictsView reports whether the ledger has lost entries that the view holds, so that its indexes mean other
 // entries. Only a new epoch repairs such a ledger.
 func (s *Subscription) contradictsView(update *protocol.Update) bool {
-	const driftMargin = time.Second
 	switch viewIndex := s.config.View.Index(); {
 	case s.termIndex == 0:
 		return false
-	case update.HasProof && update.Delta.Index < viewIndex && update.Probe.SendTime.Sub(s.advanceTime) > update.ProofAge+driftMargin:
-		return true // the proof covers every entry that the view had by then
+	case update.HasProof && update.Delta.Index < viewIndex && update.Probe.SendTime.Sub(s.advanceTime) > update.ProofAge+HeartbeatInterval:
+		return true // whatever the clocks drift, the proof covers every entry that the view had by then
 	case update.TermIndex < s.termIndex: // a term begins after all that earlier terms have committed
 		return s.termIndex <= update.Delta.Index
 	default:
@@ -189,7 +205,7 @@ func (s *Subscription) GetLeaderSilence(now clock.Instant) (silence time.Duratio
 	}
 	viewSilence := now.Sub(s.views.currentTime)
 	if !s.isViewStuck {
-		viewSilence -= leaderTimeout + s.views.getSlack(s.selector.slack)
+		viewSilence -= silenceTimeout + s.views.getSlack(s.selector.getSlack())
 	}
 	return max(silence, viewSilence), hasLeader && s.views.hasBeenCurrent
 }
@@ -238,7 +254,7 @@ func (s *Subscription) BuildRequest(now clock.Instant) (*protocol.Request, Route
 
 func (s *Subscription) routeReports(now clock.Instant, isProbe bool) Route {
 	if isProbe {
-		s.selector.noteHeartbeat(now.Sub(s.getHeartbeatTime()))
+		s.noteLateness(now, &s.selector.timerLateness, s.getHeartbeatTime())
 		s.lastProbeTime = now
 	}
 	s.backoff.NoteAttempt(now, isProbe || s.hasReport)
@@ -253,13 +269,13 @@ func (s *Subscription) getProbeTime() clock.Instant {
 	return min(s.getHeartbeatTime(), s.selector.getDeadline(s.lastProbeTime))
 }
 
-// getCongestionInterval is the least time between a relay's requests, heartbeats included. It follows
+// getCongestionInterval is the least time between a relay's requests, other than heartbeats. It follows
 // the round trip, so that the relays do not keep a saturated network full with repeated reports.
 func (s *Subscription) getCongestionInterval() time.Duration {
 	if s.config.RelayCount > 0 || s.selector.current == noUpstream {
 		return 0
 	}
-	return min(s.backoff.getLateness(), replyTimeout)
+	return s.selector.roundTrip.Peak()
 }
 
 // GetDeadline returns when the next request is due.
@@ -270,7 +286,7 @@ func (s *Subscription) GetDeadline() clock.Instant {
 // getReportDeadline doubles the interval while a reply is late, up to that of the heartbeats: each request
 // repeats all that is unacknowledged, and would make the reply later.
 func (s *Subscription) getReportDeadline() clock.Instant {
-	deadline, dirtySendTime := s.getProbeTime(), s.backoff.attemptTime.Add(max(s.config.DirtyInterval, s.backoff.GetDelay(), s.getCongestionInterval()))
+	deadline, dirtySendTime := s.getProbeTime(), s.backoff.getRetryTime(max(s.config.DirtyInterval, s.getCongestionInterval()))
 	if s.isDirty {
 		deadline = min(deadline, dirtySendTime)
 	}

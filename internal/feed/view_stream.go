@@ -12,8 +12,8 @@ import (
 
 const (
 	// followerTimeout, plus the slack, is how far a follower may be behind the leader, or silent. It allows for one survey.
-	followerTimeout = surveyInterval + replyTimeout/2
-	// maxPositionCount holds the leader's replies of over followerTimeout plus maxSlack.
+	followerTimeout = 3 * HeartbeatInterval / 2
+	// maxPositionCount holds the leader's replies of over followerTimeout plus MaxDelay.
 	maxPositionCount = 64
 )
 
@@ -30,6 +30,7 @@ type position struct {
 // proves freshness: it names an index, and the proof counts once the view has reached that (journal/ready-set-distribution.md).
 type viewStream struct {
 	backoff    Backoff
+	roundTrip  clock.Lateness
 	burstPhase time.Duration // of the heartbeats of the relay's agents
 	interval   time.Duration // the least between two probes
 	// order is a random order of the nodes. It spreads the relays evenly over whichever are usable.
@@ -85,9 +86,9 @@ func (v *viewStream) isUsable(node position, timeout time.Duration) bool {
 	return node.index != 0 && len(v.leader) > 0 && v.leader[len(v.leader)-1].sendTime.Sub(currentTime) < timeout
 }
 
-// getSlack adds the lateness of deltas to the slack of the report stream.
+// getSlack returns the slack of the report stream, or that of late deltas if it is larger.
 func (v *viewStream) getSlack(slack time.Duration) time.Duration {
-	return min(slack+replySlackFactor*v.backoff.roundTrip, maxSlack)
+	return max(slack, computeSlack(v.roundTrip.Peak()))
 }
 
 // chooseFollower takes the first usable node other than leader, and reports whether that is a change.
@@ -107,14 +108,14 @@ func (v *viewStream) chooseFollower(leader UpstreamIndex, slack time.Duration) (
 	return true
 }
 
-// getProbeTime keeps a delta in transit for only a fraction of the time while round trips are long. Bulk data thus yields.
+// getProbeTime keeps a delta in transit for at most half of the time while round trips are long. Bulk data thus yields.
 // The probe leaves just before a burst of heartbeats, so that its delta does not wait in the relay.
 func (v *viewStream) getProbeTime() clock.Instant {
 	if v.needsProbe {
 		return v.backoff.attemptTime
 	}
-	due := v.probeTime.Add(max(v.interval, min(replySlackFactor*v.backoff.getLateness(), leaderTimeout)))
-	return roundToBurst(due, v.burstPhase-burstInterval/10)
+	due := v.probeTime.Add(max(v.interval, min(v.backoff.GetInterval(2*v.roundTrip.Peak()), silenceTimeout)))
+	return roundToBurst(due, v.burstPhase-BurstInterval/10)
 }
 
 func (v *viewStream) getDeadline() clock.Instant {
@@ -159,6 +160,9 @@ func (v *viewStream) splitRoute(now clock.Instant, route *Route, leader Upstream
 
 // AdaptRequest returns the form of request that goes to one upstream of the route.
 func (r Route) AdaptRequest(index UpstreamIndex, request *protocol.Request) *protocol.Request {
+	if r.Standby.Contains(index) {
+		return &protocol.Request{Probe: request.Probe, Interest: request.Interest, ViewSource: protocol.ViewFromElsewhere, NeedsReply: true}
+	}
 	if !r.IsSplit {
 		return request
 	}

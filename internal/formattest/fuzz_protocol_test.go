@@ -103,6 +103,8 @@ func (l *immediateLog) NeedsSnapshot() bool { return false }
 
 func (l *immediateLog) SetReach(int) {}
 
+func (l *immediateLog) GetTransferTime() clock.Instant { return 0 }
+
 func (l *immediateLog) RequestRead(id consensus.ReadID) {
 	l.events = append(l.events, consensus.ReadConfirmed{ID: id})
 }

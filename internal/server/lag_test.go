@@ -76,8 +76,8 @@ func (l *laggingLeader) expectSuspensions(expected uint64) {
 func TestStalledLeaderSuspendsOnlyTheMachineThatStaysSilent(t *testing.T) {
 	l := newLaggingLeader(t)
 	l.now = l.now.Add(10 * time.Second)
-	l.advanceTime(catchUpTime-readInterval, 0)
-	l.advanceTime(catchUpTime, 0, 0)
+	l.advanceTime(feed.HeartbeatInterval-readInterval, 0)
+	l.advanceTime(feed.HeartbeatInterval, 0, 0)
 	if l.expectSuspensions(1); l.coordinator.State().ReadySet().IsConfirmed(1) {
 		t.Error("the silent machine is confirmed")
 	}

@@ -23,9 +23,6 @@ import (
 // readInterval is how often the leader renews its proof. All probes share these reads.
 const readInterval = 100 * time.Millisecond
 
-// reachInterval is how often a node counts the machines that it hears.
-const reachInterval = 250 * time.Millisecond
-
 // ReplicaConfig describes one ledger node process.
 type ReplicaConfig struct {
 	Node           region.NodeID
@@ -224,11 +221,12 @@ func (r *Replica) Flush(now clock.Instant) clock.Instant {
 	viewDeadline := r.advanceFollowerView(now)
 	r.publisher.Flush(now)
 	if now >= r.nextReachTime {
-		r.nextReachTime = now.Add(reachInterval)
+		r.nextReachTime = now.Add(feed.BurstInterval)
 		r.config.Log.SetReach(r.publisher.CountReachedMachines(now))
 	}
 	if r.coordinator.IsLeading() {
 		r.coordinator.SetLag(r.lag.measureLag(now, r.requestDelay))
+		r.coordinator.SetTransferTime(r.config.Log.GetTransferTime())
 	}
 	if batch := r.coordinator.ProposeBatch(now); batch != nil {
 		batch.Time = r.GetLedgerTime(now)

@@ -28,6 +28,7 @@ func (r *testReplica) Propose(_ region.Term, data []byte)             { r.propos
 func (r *testReplica) RequestRead(id consensus.ReadID)                { r.readID = id }
 func (r *testReplica) SaveSnapshot(region.LedgerIndex, func() []byte) {}
 func (r *testReplica) SetReach(int)                                   {}
+func (r *testReplica) GetTransferTime() clock.Instant                 { return 0 }
 func (r *testReplica) NeedsSnapshot() bool                            { return false }
 
 func newTestReplica(t *testing.T) *testReplica {

@@ -18,15 +18,11 @@ import (
 )
 
 const (
-	heartbeatInterval = 250 * time.Millisecond
 	// These bound the leader's message rate, whatever agents send: with full groups, to 8,000 a second.
 	minDirtyInterval        = 10 * time.Millisecond
 	dirtyIntervalPerMachine = time.Microsecond
 	// deltaIntervalPerMachine makes deltas coarser, and so cheaper for each change, above 50,000 machines.
 	deltaIntervalPerMachine = 5 * time.Microsecond
-	// retentionTime is how long the last message of a silent machine is worth forwarding, and how
-	// long a relay that nobody uses stays subscribed.
-	retentionTime = 10 * time.Second
 )
 
 // CoreConfig describes one relay candidate.
@@ -76,7 +72,7 @@ type Core struct {
 	epoch       region.Epoch
 
 	recipient   recipient
-	commitDelay time.Duration // from the sending of the latest acknowledged report
+	commitDelay clock.Lateness // from the sending of a report to its acknowledgement
 	// reportTime is the send time of the latest request with machines' states, and lossTime the latest of an Update.
 	reportTime, lossTime clock.Instant
 
@@ -90,8 +86,8 @@ func NewCore(now clock.Instant, config CoreConfig) *Core {
 	c := &Core{
 		Subscription: feed.NewSubscription(now, feed.SubscriptionConfig{
 			Topology: feed.Topology{NodeCount: config.NodeCount}, View: view, Nonce: config.Nonce, Epoch: config.Epoch,
-			HeartbeatInterval: heartbeatInterval, DirtyInterval: max(minDirtyInterval, dirtyIntervalPerMachine*machineCount),
-			DeltaInterval: min(max(heartbeatInterval, deltaIntervalPerMachine*machineCount), time.Second),
+			HeartbeatInterval: feed.BurstInterval, DirtyInterval: max(minDirtyInterval, dirtyIntervalPerMachine*machineCount),
+			DeltaInterval: min(max(feed.BurstInterval, deltaIntervalPerMachine*machineCount), feed.HeartbeatInterval),
 		}),
 		group: group, members: make([]member, len(group.Machines)), view: view, publisher: feed.NewPublisher(config.Plan), idleTime: now,
 		epoch: config.Epoch,
@@ -144,7 +140,9 @@ func (c *Core) ReceiveRequest(now clock.Instant, subscriber *feed.Subscriber, re
 	if err := c.publisher.Receive(now, subscriber, request); err != nil {
 		return err
 	}
-	c.idleTime = now.Add(retentionTime)
+	if request.ViewSource != protocol.ViewFromElsewhere { // a standby connection must not double the deltas that the followers send
+		c.idleTime = now.Add(feed.MaxDelay)
+	}
 	for i := range request.Registrations {
 		c.mergeRegistration(state, &request.Registrations[i])
 	}
@@ -258,7 +256,7 @@ func (c *Core) addMemberStates(now clock.Instant, request *protocol.Request) {
 		heartbeat, holdTime := state.heartbeat, now.Sub(state.heartbeatTime)
 		heartbeat.Age += holdTime
 		switch {
-		case heartbeat.Registration == 0 || holdTime > retentionTime:
+		case heartbeat.Registration == 0 || holdTime > feed.MaxDelay:
 		case state.hasUncommittedReport() && !c.isReportHeld(now, state):
 			state.repetition.NoteAttempt(now, true)
 			request.Heartbeats = append(request.Heartbeats, heartbeat)

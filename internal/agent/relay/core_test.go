@@ -39,7 +39,7 @@ func TestRetriesAreMergedAndRepeatedUntilCommitted(t *testing.T) {
 	}
 	var now clock.Instant
 	for committed := range region.Sequence(3) {
-		now = now.Add(heartbeatInterval)
+		now = now.Add(feed.BurstInterval)
 		request := core.Flush(now).Request
 		if actual := request.Heartbeats; len(actual) != 1 || actual[0].Sequence != 2 || len(actual[0].Instances) != 1 || actual[0].Age != now.Sub(0) {
 			t.Fatalf("heartbeats at %v = %+v, expected the report with sequence 2 and that age", now.Sub(0), actual)
@@ -52,10 +52,10 @@ func TestRetriesAreMergedAndRepeatedUntilCommitted(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if actual := core.Flush(now.Add(heartbeatInterval)).Request.Heartbeats; len(actual) != 0 {
+	if actual := core.Flush(now.Add(feed.BurstInterval)).Request.Heartbeats; len(actual) != 0 {
 		t.Errorf("heartbeats of a silent machine after the commit = %+v, expected none", actual)
 	}
-	if output := core.Flush(now.Add(retentionTime)); !output.IsIdle {
+	if output := core.Flush(now.Add(feed.MaxDelay)); !output.IsIdle {
 		t.Errorf("output without agents = %+v, expected the relay to be idle", output)
 	}
 }
@@ -129,5 +129,13 @@ func TestOnlyACandidateSpeaksForItsGroupAndForNoOther(t *testing.T) {
 		if core.ReceiveRequest(0, feed.NewSubscriber(sender, nil), buildRequest(subject, 1)) == nil {
 			t.Errorf("the relay of machine 0 accepted a report for machine %d from machine %d", subject, sender)
 		}
+	}
+}
+
+func TestStandbyConnectionLeavesACandidateIdle(t *testing.T) {
+	core := NewCore(0, CoreConfig{Plan: compileTwoGroups(t), Nonce: 1, NodeCount: 1})
+	err := core.ReceiveRequest(0, feed.NewSubscriber(1, func(*protocol.Update) {}), feed.Route{Standby: 1}.AdaptRequest(0, buildRequest(1, 1)))
+	if output := core.Flush(0); err != nil || !output.IsIdle {
+		t.Errorf("output = %+v with error %v, expected the relay to be idle", output, err)
 	}
 }

@@ -2,16 +2,12 @@ package relay
 
 import (
 	"slices"
-	"time"
 
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/feed"
 	"lumen.example/lumen.git/internal/feed/protocol"
 )
-
-// maxHoldTime bounds the delay of a report whose loss no leader has told of.
-const maxHoldTime = 8 * time.Second
 
 // recipient identifies the leader that has the reports in transit.
 type recipient struct {
@@ -48,8 +44,8 @@ func (c *Core) noteLoss(lossTime clock.Instant) {
 // waits while they are fast. Nor does a report that may end a ready record: the leader must stop proving that record fresh (P5).
 func (c *Core) isReportHeld(now clock.Instant, state *member) bool {
 	sent := state.repetition
-	holdTime := min(2*(max(c.commitDelay, sent.GetDelay())-heartbeatInterval), maxHoldTime)
-	return sent.IsAwaited() && now.Sub(sent.AttemptTime()) < holdTime &&
+	holdTime := sent.GetInterval(2 * c.commitDelay.Peak())
+	return sent.IsAwaited() && holdTime >= 2*feed.BurstInterval && now.Sub(sent.AttemptTime()) < holdTime &&
 		!slices.ContainsFunc(state.heartbeat.Instances, func(item region.InstanceState) bool { return !item.Phase.IsReady() })
 }
 
@@ -59,7 +55,7 @@ func (c *Core) noteCommit(now clock.Instant, state *member) {
 		return
 	}
 	wasHeld := c.isReportHeld(now, state)
-	c.commitDelay = state.repetition.EndWait(now)
+	c.commitDelay.NoteSample(now, state.repetition.EndWait(now), feed.HeartbeatInterval)
 	if wasHeld && state.hasUncommittedReport() {
 		c.NoteReport()
 	}

@@ -16,11 +16,11 @@ func TestSlowCommitHoldsBackOnlyReadyReportsThatArrived(t *testing.T) {
 		phase    region.Phase
 		isLost   bool
 		expected int
-	}{"ready": {region.PhaseRunning, false, 6}, "exit": {region.PhaseExited, false, requestCount}, "lost": {region.PhaseRunning, true, requestCount}} {
+	}{"ready": {region.PhaseRunning, false, 7}, "exit": {region.PhaseExited, false, requestCount}, "lost": {region.PhaseRunning, true, requestCount}} {
 		core, agent := NewCore(0, CoreConfig{Plan: compileTwoGroups(t), Nonce: 1, NodeCount: 1}), feed.NewSubscriber(1, func(*protocol.Update) {})
 		reportCount := 0
 		for step := range time.Duration(requestCount) {
-			now, sent := clock.Instant((1+step)*heartbeatInterval), buildRequest(1, 1)
+			now, sent := clock.Instant((1+step)*feed.BurstInterval), buildRequest(1, 1)
 			sent.Probe.SendTime, sent.Heartbeats[0].Instances[0].Phase = now, test.phase
 			err := core.ReceiveRequest(now, agent, sent)
 			request := core.Flush(now).Request

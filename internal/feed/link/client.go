@@ -13,10 +13,6 @@ import (
 	"lumen.example/lumen.git/internal/network/transport"
 )
 
-// idleTimeout is how long a connection outlives its stream. A subscriber that searches again and
-// again, because replies are late, must not add the handshakes that make them later.
-const idleTimeout = 30 * time.Second
-
 // Upstream is a process that a client may subscribe to.
 type Upstream struct {
 	Name     string
@@ -103,7 +99,7 @@ func (c *Client) endStreams(now clock.Instant, kept feed.UpstreamSet) {
 			current.isInUse, current.idleTime = false, now
 			current.outgoing.put(nil, mergeRequests)
 		case usesNode && !c.upstreams[i].IsRelay:
-		case kept == 0 || now.Sub(current.idleTime) >= idleTimeout:
+		case kept == 0 || now.Sub(current.idleTime) >= feed.IdleTimeout:
 			current.cancel()
 			c.senders[i] = nil
 		}

@@ -14,11 +14,7 @@ import (
 	"lumen.example/lumen.git/internal/network/transport"
 )
 
-// silenceTimeout ends a stream without replies. It is long because a new connection does not help
-// with a slow peer, and the kernel ends the connection to a dead one much sooner.
-const silenceTimeout = 30 * time.Second
-
-var errSilent = errors.New("no reply for " + silenceTimeout.String())
+var errSilent = errors.New("no reply for " + feed.IdleTimeout.String())
 
 // sender keeps the connection to one upstream.
 type sender struct {
@@ -67,7 +63,7 @@ func (s *sender) runConnection(ctx context.Context, upstream *Upstream, first *p
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var isIdle atomic.Bool
-	watchdog := time.AfterFunc(silenceTimeout, func() {
+	watchdog := time.AfterFunc(feed.IdleTimeout, func() {
 		if !isIdle.Load() {
 			cancel(errSilent)
 		}
@@ -86,7 +82,7 @@ func (s *sender) runConnection(ctx context.Context, upstream *Upstream, first *p
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	context.AfterFunc(ctx, connection.Close)
-	go func() { cancel(s.receiveUpdates(ctx, connection, func() { watchdog.Reset(silenceTimeout) })) }()
+	go func() { cancel(s.receiveUpdates(ctx, connection, func() { watchdog.Reset(feed.IdleTimeout) })) }()
 
 	send := func(request *protocol.Request) error {
 		if request == nil {
@@ -94,7 +90,7 @@ func (s *sender) runConnection(ctx context.Context, upstream *Upstream, first *p
 			return connection.EndStream("")
 		}
 		if isIdle.Load() {
-			watchdog.Reset(silenceTimeout)
+			watchdog.Reset(feed.IdleTimeout)
 			isIdle.Store(false)
 		}
 		// A follower ignores the machines' states, and pushes an update when it leads. A search because the

@@ -68,7 +68,7 @@ func (s *Server) serveConnection(ctx context.Context, connection *transport.Fram
 	context.AfterFunc(ctx, connection.Close)
 	endConnection := func(reason error) {
 		defer cancel()
-		defer time.AfterFunc(silenceTimeout, cancel).Stop()
+		defer time.AfterFunc(feed.IdleTimeout, cancel).Stop()
 		_ = connection.EndStream(reason.Error())
 	}
 	outgoing := newMailbox[*protocol.Update]()

@@ -24,15 +24,11 @@ const (
 	// dialTimeout is short because the kernel doubles its SYN interval: a new attempt finds a
 	// host that has just booted sooner than an old one.
 	dialTimeout = 2 * time.Second
-	// handshakeTimeout leaves room for a server that has thousands of handshakes queued.
-	handshakeTimeout  = 10 * time.Second
+	// peerTimeout leaves a handshake room for a server that has thousands queued. It also spaces and bounds the keepalives, which
+	// only free the connections of a dead peer: protocols detect failure with their own heartbeats. gRPC accepts no shorter interval.
+	peerTimeout       = 10 * time.Second
 	minReconnectDelay = 50 * time.Millisecond
 	maxReconnectDelay = 400 * time.Millisecond // with jitter, below the shortest election timeout
-
-	// Keepalive only frees the connections of a dead peer; protocols detect failure with their own
-	// heartbeats. gRPC raises a shorter client interval to 10 s.
-	keepaliveInterval = 10 * time.Second
-	keepaliveTimeout  = 10 * time.Second
 
 	// A static window turns off bandwidth estimation, which adds a ping and its reply to each
 	// message on a quiet connection.
@@ -72,8 +68,8 @@ func NewGRPCServer(config Config, options ...grpc.ServerOption) *grpc.Server {
 	}
 	return grpc.NewServer(append([]grpc.ServerOption{
 		grpc.Creds(frameDispatcher{revocableTLS{credentials.NewTLS(tlsConfig), config}, config}),
-		grpc.ConnectionTimeout(handshakeTimeout),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
+		grpc.ConnectionTimeout(peerTimeout),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: peerTimeout, Timeout: peerTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 		grpc.MaxRecvMsgSize(config.getMessageLimit()),
 		grpc.MaxSendMsgSize(config.getMessageLimit()),
@@ -102,9 +98,9 @@ func NewGRPCClient(address netip.AddrPort, config Config, options ...grpc.DialOp
 		}),
 		grpc.WithNoProxy(),
 		grpc.WithTransportCredentials(revocableTLS{credentials.NewTLS(tlsConfig), config}),
-		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnect, MinConnectTimeout: handshakeTimeout}),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnect, MinConnectTimeout: peerTimeout}),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{
-			Time: keepaliveInterval, Timeout: keepaliveTimeout, PermitWithoutStream: true,
+			Time: peerTimeout, Timeout: peerTimeout, PermitWithoutStream: true,
 		}),
 		grpc.WithIdleTimeout(0),
 		grpc.WithDefaultCallOptions(

@@ -26,7 +26,7 @@ const (
 func NewHTTPServer(handler http.Handler, logger *slog.Logger) *http.Server {
 	return &http.Server{
 		Handler:           handler,
-		ReadHeaderTimeout: handshakeTimeout,
+		ReadHeaderTimeout: peerTimeout,
 		IdleTimeout:       httpIdleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(&sampledHandler{logger.Handler(), rate.Sometimes{First: 10, Interval: time.Second}}, slog.LevelWarn),

@@ -10,6 +10,7 @@ import (
 
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/feed"
 	"lumen.example/lumen.git/internal/feed/protocol"
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/plan/target"
@@ -17,7 +18,7 @@ import (
 )
 
 // DefaultMachineTimeout is the silence after which a machine is suspended.
-const DefaultMachineTimeout = 4 * time.Second
+const DefaultMachineTimeout = feed.MachineTimeout
 
 // Config holds the settings that all ledger nodes should share.
 type Config struct {
@@ -202,6 +203,10 @@ func (c *Coordinator) ProposeBatch(now clock.Instant) *ledger.Batch {
 	}
 	batch := ledger.Batch{TermStart: c.termStart}
 	if c.termStart == ledger.TermContinued {
+		c.liveness.updateTransferWait(now)
+		if c.liveness.awaitsTransfer {
+			return nil
+		}
 		c.inbox.fillBatch(&batch, c.state, c.noteApplied)
 		c.liveness.fillBatch(now, &batch)
 		// Agents would return the grants of a wave that precedes the activation.
@@ -233,7 +238,7 @@ func (c *Coordinator) GetDeadline() clock.Instant {
 	if !c.IsLeading() || c.isInFlight {
 		return clock.Never
 	}
-	if c.liveness.hasDeferred {
+	if c.liveness.hasDeferred || c.liveness.awaitsTransfer {
 		return c.liveness.getDeadline()
 	}
 	return min(c.liveness.getDeadline(), c.scheduler.GetDeadline(), c.getArmTime(), c.getReviewTime(), c.planChange.getDeadline(), c.getEvidenceDeadline(),

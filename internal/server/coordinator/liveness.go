@@ -5,6 +5,7 @@ import (
 
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/feed"
 	"lumen.example/lumen.git/internal/ledger"
 )
 
@@ -13,12 +14,11 @@ const (
 	// and delay no stop.
 	absenceTimeout = 30 * time.Second
 	// bufferDrainTime is how long after a stall of the leader heartbeats may still come from buffers.
-	bufferDrainTime = 500 * time.Millisecond
+	bufferDrainTime = feed.HeartbeatInterval / 2
 	// minSweepInterval bounds the cost of the sweep, which visits every machine.
 	minSweepInterval = 50 * time.Millisecond
 	// A sweep that no timeout is due for, as for the watermark, waits longer in a large region.
 	pollIntervalPerMachine = 5 * time.Microsecond
-	maxPollInterval        = 200 * time.Millisecond
 	// maxBatchSuspensions lets the leader read heartbeats between the entries of a mass suspension.
 	maxBatchSuspensions = maxBatchStates / statesPerMachine
 )
@@ -57,6 +57,9 @@ type liveness struct {
 	drainEnd clock.Instant
 	// hasDeferred says that the last sweep left a machine confirmed past its timeout. No wave may rest on it.
 	hasDeferred bool
+	// transferTime is the argument of SetTransferTime, and awaitsTransfer the result of updateTransferWait.
+	transferTime   clock.Instant
+	awaitsTransfer bool
 
 	// A machine is demoted unless its view has reached minViewIndex, which is at least one timeout old.
 	// One that can send and not receive would else hold the watermark back, and collect grants.
@@ -279,5 +282,5 @@ func (l *liveness) sweepMachines(now clock.Instant, batch *ledger.Batch) clock.I
 }
 
 func (l *liveness) getPollTime() clock.Instant {
-	return l.lastSweep.Add(min(max(pollIntervalPerMachine*time.Duration(len(l.machines)), minSweepInterval), maxPollInterval))
+	return l.lastSweep.Add(min(max(pollIntervalPerMachine*time.Duration(len(l.machines)), minSweepInterval), feed.BurstInterval))
 }

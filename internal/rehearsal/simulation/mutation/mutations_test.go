@@ -214,8 +214,8 @@ var mutations = []mutation{
 	},
 	{
 		"P5", "machine_timeout", "server/coordinator/coordinator.go",
-		"DefaultMachineTimeout = 4 * time.Second",
-		"DefaultMachineTimeout = 5 * 4 * time.Second",
+		"DefaultMachineTimeout = feed.MachineTimeout",
+		"DefaultMachineTimeout = 5 * feed.MachineTimeout",
 		simulationPackage + ".TestSeeds",
 	},
 	{

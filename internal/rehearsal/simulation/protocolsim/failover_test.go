@@ -1,7 +1,6 @@
 package protocolsim
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -22,8 +21,7 @@ func TestGrantsResumeWithinTwoSecondsOfLeaderKillAndViewsStayFresh(t *testing.T)
 		s.settings, s.manifest, s.scenario = settings{nodeCount: 3, maxLatency: 5 * time.Millisecond}, declared, actual
 		s.buildRegion()
 		s.runUntil(s.now.Add(killTime))
-		leader := slices.IndexFunc(s.nodes, func(n *node) bool { return n.replica.Coordinator().IsLeading() })
-		s.killProcess(s.nodes[leader].host, scenario.Never)
+		s.killProcess(s.findLeader().host, scenario.Never)
 
 		startCounts := map[time.Duration]int{}
 		for elapsed := time.Duration(0); elapsed <= readyset.MaxAge+time.Second; elapsed += 50 * time.Millisecond {

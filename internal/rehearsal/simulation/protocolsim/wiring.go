@@ -51,27 +51,38 @@ type subscriberRole struct {
 	upstreams     []upstream
 	receiveUpdate func(now clock.Instant, from feed.UpstreamIndex, update *protocol.Update)
 	dials         *feed.DialPolicy
-	connections   []feed.Connection // by upstream
+	connections   []connection // by upstream
+}
+
+type connection struct {
+	feed.Connection
+	handshakeEnd, keptTime clock.Instant
 }
 
 func (s *simulation) newSubscriberRole(candidates []region.MachineID, dialDelay time.Duration, receiveUpdate func(clock.Instant, feed.UpstreamIndex, *protocol.Update)) *subscriberRole {
 	upstreams, topology := s.listUpstreams(candidates), feed.Topology{RelayCount: len(candidates), NodeCount: len(s.nodes)}
-	return &subscriberRole{upstreams, receiveUpdate, feed.NewDialPolicy(topology, dialDelay, s.random.Uint64()), make([]feed.Connection, len(upstreams))}
+	return &subscriberRole{upstreams, receiveUpdate, feed.NewDialPolicy(topology, dialDelay, s.random.Uint64()), make([]connection, len(upstreams))}
 }
 
-// chooseRecipients applies the dial policy. A connection lasts from a request until its peer is found gone or cut off.
+// chooseRecipients applies the dial policy. A connection lasts from a request until its peer is found gone or cut off, or it has been idle too long.
 func (s *simulation) chooseRecipients(client *process, role *subscriberRole, route feed.Route) feed.UpstreamSet {
-	recipients := role.dials.ChooseRecipients(s.readClock(client.host), route, func(index feed.UpstreamIndex) feed.Connection { return role.connections[index] })
+	recipients := role.dials.ChooseRecipients(s.readClock(client.host), route, func(index feed.UpstreamIndex) feed.Connection { return role.connections[index].Connection })
 	if recipients != route.Send {
 		s.result.Counts["postponed dial"]++
 	}
 	for index, peer := range role.upstreams {
-		switch connection := &role.connections[index]; {
+		connection := &role.connections[index]
+		if route.Keep.Contains(feed.UpstreamIndex(index)) {
+			connection.keptTime = s.now
+		}
+		switch {
 		case !recipients.Contains(feed.UpstreamIndex(index)):
+			connection.IsConnected = connection.IsConnected && s.now.Sub(connection.keptTime) < feed.IdleTimeout
 		case peer.host.process == nil || client.host.blockCounts[peer.host]+peer.host.blockCounts[client.host] > 0:
-			*connection = feed.Connection{HasFailed: true}
+			connection.Connection = feed.Connection{HasFailed: true}
 		case !connection.IsConnected:
-			*connection = feed.Connection{HasFailed: connection.HasFailed, IsConnected: true}
+			connection.Connection = feed.Connection{HasFailed: connection.HasFailed, IsConnected: true}
+			connection.handshakeEnd = s.now.Add(s.computeHandshakeDelay(client.host, peer.host))
 		}
 	}
 	return recipients
@@ -117,7 +128,7 @@ func (s *simulation) sendRequest(client *process, role *subscriberRole, route fe
 				receiveUpdate(now, requireValue(protocol.DecodeUpdate(encoded)))
 			}, nil)
 		}
-		s.sendMessage(client, recipient.host, proto.Size(encoded), func(now clock.Instant) {
+		s.sendAfterHandshake(&role.connections[index], client, recipient.host, proto.Size(encoded), func(now clock.Instant) {
 			if m := recipient.host.machine; m != nil && m.relay == nil {
 				sendUpdate(&protocol.Update{IsUnavailable: true})
 				return
@@ -136,6 +147,15 @@ func (s *simulation) sendRequest(client *process, role *subscriberRole, route fe
 		}, func(now clock.Instant) {
 			receiveUpdate(now, &protocol.Update{IsUnavailable: true})
 		})
+	}
+}
+
+func (s *simulation) sendAfterHandshake(connection *connection, client *process, recipient *host, byteCount int, receive, refused input) {
+	send := func(clock.Instant) { s.sendMessage(client, recipient, byteCount, receive, refused) }
+	if s.now < connection.handshakeEnd {
+		s.scheduleInput(client, connection.handshakeEnd.Sub(s.now), send)
+	} else {
+		send(s.now)
 	}
 }
 

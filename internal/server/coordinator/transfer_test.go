@@ -1,0 +1,43 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"lumen.example/lumen.git/internal/ledger"
+)
+
+// P5
+func TestSuspensionWaitsForATransferAtMostOneTimeout(t *testing.T) {
+	const step = 100 * time.Millisecond
+	for transferDelay, expectedWait := range map[time.Duration]time.Duration{time.Second: DefaultMachineTimeout, DefaultMachineTimeout: 0} {
+		l := newTestLeader(t)
+		expiryTime := l.now.Add(DefaultMachineTimeout)
+		l.SetTransferTime(expiryTime.Add(transferDelay))
+		l.advanceTime(DefaultMachineTimeout+expectedWait-step, m2)
+		l.expectStatus(m1, ledger.StatusHeard)
+		if actual := l.LimitProofTime(l.now); actual > expiryTime {
+			t.Errorf("LimitProofTime(%d) = %d, expected at most %d", l.now, actual, expiryTime)
+		}
+		l.advanceTime(step, m2)
+		l.expectStatus(m1, ledger.StatusSuspended)
+	}
+}
+
+// P5: the commit of such a batch could delay the suspension further.
+func TestLeaderProposesNothingWhileASuspensionWaitsForATransfer(t *testing.T) {
+	l := newTestLeader(t)
+	l.SetTransferTime(l.now.Add(DefaultMachineTimeout + time.Second))
+	l.advanceTime(DefaultMachineTimeout, m2)
+	index := l.state.Index()
+	l.bootMachine(m2, "second")
+	if l.state.Index() != index {
+		t.Errorf("ledger index during the wait = %d, expected %d", l.state.Index(), index)
+	}
+	l.SetTransferTime(0)
+	l.advanceTime(100*time.Millisecond, m2)
+	l.expectStatus(m1, ledger.StatusSuspended)
+	if actual := l.state.GetMachine(m2).BootID; actual != "second" {
+		t.Errorf("boot ID after the wait = %q, expected \"second\"", actual)
+	}
+}
