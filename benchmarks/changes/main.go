@@ -56,7 +56,7 @@ func runBenchmark() error {
 		return err
 	}
 	changing, c := newChangingRegion(declared, *seed), &cluster{}
-	defer c.stopHosts()
+	defer c.daemons.Close()
 	if err := c.startHosts(ctx, declared); err != nil {
 		return err
 	}

@@ -13,16 +13,16 @@ import (
 const sampleHeader = "node_resident_mib,node_peak_mib,node_disk_mib,relay_resident_mib,relay_peak_mib,relay_disk_mib,agent_resident_mib,agent_peak_mib,agent_disk_mib"
 
 func (c *cluster) takeSample() (string, error) {
-	nodes, nodesErr := sampleHosts(c.nodes)
-	relay, relayErr := sampleHosts(c.agents[:1])
-	agents, agentsErr := sampleHosts(c.agents[1:])
+	nodes, nodesErr := c.sampleHosts(c.nodes)
+	relay, relayErr := c.sampleHosts(c.agents[:1])
+	agents, agentsErr := c.sampleHosts(c.agents[1:])
 	return nodes + "," + relay + "," + agents, errors.Join(nodesErr, relayErr, agentsErr)
 }
 
-func sampleHosts(hosts []host) (string, error) {
+func (c *cluster) sampleHosts(directories []string) (string, error) {
 	var residentBytes, peakBytes, diskBytes uint64
-	for _, h := range hosts {
-		process, err := procfs.NewProc(h.command.Process.Pid)
+	for _, directory := range directories {
+		process, err := procfs.NewProc(c.daemons.Processes[directory].PID)
 		if err != nil {
 			return "", err
 		}
@@ -31,9 +31,9 @@ func sampleHosts(hosts []host) (string, error) {
 			return "", err
 		}
 		if status.VmRSS == 0 {
-			return "", fmt.Errorf("the process has exited; see %s", h.logPath)
+			return "", fmt.Errorf("the process has exited; see %s", c.daemons.GetLogPath(directory))
 		}
-		residentBytes, peakBytes, diskBytes = max(residentBytes, status.VmRSS), max(peakBytes, status.VmHWM), max(diskBytes, sumFileSizes(h.directory))
+		residentBytes, peakBytes, diskBytes = max(residentBytes, status.VmRSS), max(peakBytes, status.VmHWM), max(diskBytes, sumFileSizes(directory))
 	}
 	const mebibyte = 1 << 20
 	return fmt.Sprintf("%.1f,%.1f,%.1f", float64(residentBytes)/mebibyte, float64(peakBytes)/mebibyte, float64(diskBytes)/mebibyte), nil

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"net/netip"
 	"path/filepath"
@@ -25,44 +24,7 @@ import (
 	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/ledger/readyset"
 	"lumen.example/lumen.git/internal/network/pki"
-	"lumen.example/lumen.git/internal/network/transport"
-	"lumen.example/lumen.git/internal/plan"
 )
-
-// Config describes one agent process. Network and Recorder are optional.
-type Config struct {
-	Directory        string
-	BootID           region.BootID
-	DiscoveryAddress netip.Addr
-	OpenRunner       supervisor.OpenFunc
-	Network          transport.Network
-	Recorder         history.Recorder
-	Logger           *slog.Logger
-	// RecordsStarts adds history.ProcessStart events, for instances that record nothing themselves.
-	RecordsStarts bool
-	// Store, if set, receives the view, so that the caller can look up without a socket.
-	Store *discovery.Store
-	// DuplicateCount is the number of extra copies of each request of the agent and its relay. It gains
-	// nothing; lumen bench sets it to offer retries (journal/bench.md).
-	DuplicateCount int
-	// DirectStream bypasses the relays. It saves one hop, and is off because the leader's work then
-	// grows with the machines. It suits a region of a few hundred machines (journal/full-size-drill.md).
-	DirectStream bool
-	// FollowAllServices saves the first lookup of a service one round trip to the relay. It is off
-	// because every change then reaches every machine. It suits a machine whose clients ask for
-	// arbitrary names, such as a proxy (journal/full-size-drill.md).
-	FollowAllServices bool
-	// IsAlwaysAtGate stands for a lumen gate that runs in every boot. A drill has no normal scheduler to run one.
-	IsAlwaysAtGate bool
-	// WaitDirectory has the socket of lumen wait. Without it, each declared gated instance is taken to have a caller, as in a drill.
-	WaitDirectory string
-	// Plans, if set, replaces the plans in Directory.
-	Plans *SharedPlans
-	// Speed is that of a drill. 0 means 1.
-	Speed clock.Speed
-	// AdaptSpec, if set, may change what the runner gets for an instance, as a drill does.
-	AdaptSpec func(*plan.Plan, region.InstanceID, *supervisor.Spec)
-}
 
 // FormatIdentity returns the supervisor.Config.Identity of a machine.
 func FormatIdentity(cluster pki.Fingerprint, machine region.MachineID) string {
@@ -72,6 +34,7 @@ func FormatIdentity(cluster pki.Fingerprint, machine region.MachineID) string {
 // process is the state of Run.
 type process struct {
 	Config
+	Rehearsal
 	directory *datadir.Directory
 	machine   region.MachineID
 	identity  string
@@ -97,7 +60,10 @@ type process struct {
 	usesRelay    atomic.Bool // current during a fetch
 }
 
-func openProcess(config Config) (*process, error) {
+func openProcess(config Config, rehearsal Rehearsal) (*process, error) {
+	if rehearsal.OpenRunner == nil {
+		rehearsal.OpenRunner = supervisor.Open
+	}
 	directory, err := datadir.Open(config.Directory)
 	if err != nil {
 		return nil, err
@@ -111,14 +77,15 @@ func openProcess(config Config) (*process, error) {
 	}
 	return &process{
 		Config:      config,
+		Rehearsal:   rehearsal,
 		gate:        gateFiles{opened: make(chan struct{})},
 		directory:   directory,
 		machine:     machine,
 		identity:    FormatIdentity(directory.Config.Fingerprint, machine),
-		store:       cmp.Or(config.Store, discovery.NewStore()),
+		store:       cmp.Or(rehearsal.Store, discovery.NewStore()),
 		hasStates:   link.NewSignal(),
 		hasPlans:    link.NewSignal(),
-		plans:       planSwitch{store: datadir.PlanStore{Directory: directory, SkipsSync: config.Plans != nil}}, // a drill's power cut keeps the page cache
+		plans:       planSwitch{store: datadir.PlanStore{Directory: directory, SkipsSync: rehearsal.Plans != nil}}, // a drill's power cut keeps the page cache
 		inspections: make(chan inspection),
 		members:     membership.OpenStore(directory, config.Logger),
 		trust:       membership.OpenTrustStore(directory, config.Logger),
@@ -126,8 +93,11 @@ func openProcess(config Config) (*process, error) {
 }
 
 // Run runs an agent until ctx ends, and then returns nil. Its instances keep running.
-func Run(ctx context.Context, config Config) error {
-	p, err := openProcess(config)
+func Run(ctx context.Context, config Config) error { return RunRehearsal(ctx, config, Rehearsal{}) }
+
+// RunRehearsal is Run with the changes of rehearsal.
+func RunRehearsal(ctx context.Context, config Config, rehearsal Rehearsal) error {
+	p, err := openProcess(config, rehearsal)
 	if err != nil {
 		return err
 	}

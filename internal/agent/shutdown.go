@@ -13,7 +13,7 @@ import (
 // StopInstances ends the processes that a machine's agent has launched, dependents first, and returns once
 // they have exited. The agent must not be running. It needs no ledger, and leaves external and gated instances to their supervisor.
 func StopInstances(ctx context.Context, config Config) error {
-	p, err := openProcess(config)
+	p, err := openProcess(config, Rehearsal{})
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lumen.example/lumen.git/internal/agent"
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/cli/cmdline"
 	"lumen.example/lumen.git/internal/cli/daemon"
@@ -42,7 +43,7 @@ type drillFlags struct {
 	speed                                float64
 	agentsPerProcess                     int
 	twoAgentThreads                      bool
-	agentOptions                         child.AgentOptions
+	agentOptions                         agent.Options
 	singleThreadedFakes                  bool
 	emptyLedger, keep, asJSON            bool
 }
@@ -79,8 +80,7 @@ func newDrillCommand() *cobra.Command {
 	flags.BoolVar(&options.singleThreadedFakes, "single-threaded-fakes", false, "make each fake take 1 PID instead of about 4, for a region that the PID limit refuses")
 	flags.IntVar(&options.agentsPerProcess, "agents-per-process", 0, "with --services inline, the `number` of agents in one process (default: 1, or 1000 if the host's limits need it)")
 	flags.BoolVar(&options.twoAgentThreads, "two-agent-threads", false, "give each process of several agents two threads: lower latency, unless they saturate the host")
-	flags.BoolVar(&options.agentOptions.DirectStreams, "direct-streams", false, "connect the agents to the ledger nodes without relays")
-	flags.BoolVar(&options.agentOptions.FollowAllServices, "follow-all-services", false, "make each agent follow every service")
+	daemon.AddAgentFlags(command, &options.agentOptions)
 	flags.BoolVar(&options.keep, "keep", false, "leave the cluster up until SIGINT or SIGTERM")
 	flags.BoolVar(&options.asJSON, "json", false, "print one JSON object")
 	return command

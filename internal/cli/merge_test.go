@@ -13,12 +13,10 @@ import (
 	"time"
 
 	"lumen.example/lumen.git/client"
-	"lumen.example/lumen.git/internal/agent"
-	"lumen.example/lumen.git/internal/agent/supervisor"
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/history"
-	"lumen.example/lumen.git/internal/network/pki"
 	"lumen.example/lumen.git/internal/rehearsal/drill/drilltest"
+	"lumen.example/lumen.git/internal/rehearsal/localcluster"
 	"lumen.example/lumen.git/internal/testsupport"
 )
 
@@ -29,7 +27,7 @@ const recordedServices = `
 - {name: slow, machines: [m2], start_watts: 0, start_estimate: 1h, command: [sleep, "600"], probe: {running: 1h}}
 - {name: prepared, machines: [m2], start_watts: 1, start_estimate: 1s, command: [sleep, "600"], depends_on: [slow], prepare: {command: ["true"], timeout: 1m}}`
 
-// recordedCluster runs lumen server and lumen agent with --record.
+// recordedCluster runs lumend server and lumend agent with --record.
 type recordedCluster struct {
 	*testing.T
 	directory string
@@ -53,17 +51,6 @@ func (c recordedCluster) expectOutput(arguments string, expectedStatus int, expe
 	if output, _ := command.CombinedOutput(); command.ProcessState.ExitCode() != expectedStatus || !strings.Contains(string(output), expected) {
 		c.Fatalf("lumen %s: %v, expected status %d and %q in:\n%s", arguments, command.ProcessState, expectedStatus, expected, output)
 	}
-}
-
-func (c recordedCluster) startProcess(arguments string) (kill func()) {
-	command := c.buildCommand(arguments + " --record records")
-	c.failOnError(command.Start())
-	kill = func() {
-		_ = command.Process.Kill()
-		_ = command.Wait()
-	}
-	c.Cleanup(kill)
-	return kill
 }
 
 func readRecord(path string) (header []byte, events []history.Event) {
@@ -103,20 +90,16 @@ func TestRecordsOfDifferentClocksMergeIntoOneHistory(t *testing.T) {
 	declared := strings.NewReplacer("127.0.1.", block+"1", "127.1.0.", block).Replace(drilltest.FormatRegion(3, 2, 10, recordedServices))
 	c.failOnError(os.WriteFile(filepath.Join(c.directory, "region.yaml"), []byte(declared), 0o600))
 	c.expectOutput("init region.yaml --output cluster", 0, "")
-	credentials, err := pki.LoadCredentials(filepath.Join(c.directory, "cluster/machines/m1"))
-	c.failOnError(err)
-	t.Cleanup(func() {
-		c.failOnError(supervisor.KillAll(agent.FormatIdentity(credentials.Fingerprint(), 0), agent.FormatIdentity(credentials.Fingerprint(), 1)))
-	})
-	var kills []func()
+	daemons := localcluster.Daemons{Program: []string{"lumend"}, WorkingDirectory: c.directory}
+	t.Cleanup(func() { c.failOnError(daemons.Close()) })
 	for node := 1; node <= 3; node++ {
-		kills = append(kills, c.startProcess(fmt.Sprint("server cluster/nodes/ledger-", node)))
+		c.failOnError(daemons.Start("server", fmt.Sprint("cluster/nodes/ledger-", node), "--record=records"))
 	}
-	startAgent := func(machine string) (kill func()) {
-		return c.startProcess("agent cluster/machines/m" + machine + " --discovery-address " + block + machine)
+	startAgent := func(machine string) {
+		c.failOnError(daemons.Start("agent", "cluster/machines/m"+machine, "--record=records", "--discovery-address", block+machine))
 	}
-	killAgent := startAgent("1")
-	kills = append(kills, startAgent("2"))
+	startAgent("1")
+	startAgent("2")
 	operator, err := client.NewOperator(filepath.Join(c.directory, "cluster/operator.yaml"))
 	c.failOnError(err)
 	defer operator.Close()
@@ -124,8 +107,8 @@ func TestRecordsOfDifferentClocksMergeIntoOneHistory(t *testing.T) {
 		status, err := operator.GetStatus(t.Context())
 		return err == nil && status.Progress != nil && status.Progress.Instances.Ready == 4
 	})
-	killAgent()
-	kills = append(kills, startAgent("1"))
+	daemons.Kill("cluster/machines/m1")
+	startAgent("1")
 	testsupport.WaitUntil(t, drilltest.Timeout, func() bool {
 		_, events := readRecord(filepath.Join(c.directory, "records/machine-0-2.record"))
 		return slices.ContainsFunc(events, func(event history.Event) bool { return event.Lookup != nil && event.Lookup.ReadyCount == 2 })
@@ -135,9 +118,7 @@ func TestRecordsOfDifferentClocksMergeIntoOneHistory(t *testing.T) {
 		return slices.ContainsFunc(events, func(event history.Event) bool { return event.Kind == history.ReportSent && !event.Phase.IsOpen() })
 	})
 
-	for _, kill := range kills {
-		kill()
-	}
+	daemons.KillAll()
 	c.skewClocks()
 	c.expectOutput("merge region.yaml records --output run.history", 0, "merged 6 records")
 	c.expectOutput("verify region.yaml run.history", 0, "0 (")

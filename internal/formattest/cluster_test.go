@@ -147,9 +147,8 @@ func (c *testCluster) runHost(ctx context.Context, directory string) error {
 		identity = config.Identity
 		return supervisor.Open(config)
 	}
-	return agent.Run(ctx, agent.Config{
-		Directory: path, BootID: bootID, DiscoveryAddress: c.network.GetAddress(21), OpenRunner: openRunner, Network: c.network, Logger: logger,
-	})
+	config := agent.Config{Directory: path, BootID: bootID, DiscoveryAddress: c.network.GetAddress(21), Logger: logger}
+	return agent.RunRehearsal(ctx, config, agent.Rehearsal{OpenRunner: openRunner, Network: c.network})
 }
 
 func (c *testCluster) startHosts(directories ...string) (stopHosts func()) {

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net/netip"
 	"os"
@@ -11,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"lumen.example/lumen.git/internal/agent"
-	"lumen.example/lumen.git/internal/agent/supervisor"
 	"lumen.example/lumen.git/internal/agent/wait"
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/cluster/hostrecord"
@@ -25,7 +25,7 @@ const agentGCPercent = 10
 const maxAgentProcessors = 4
 
 func newAgentCommand() *cobra.Command {
-	config := agent.Config{OpenRunner: supervisor.Open}
+	var config agent.Config
 	var logging *logFlags
 	var recordDirectory string
 	command := &cobra.Command{
@@ -33,6 +33,9 @@ func newAgentCommand() *cobra.Command {
 		Short: "Run a machine's agent from its data directory",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if config.WaitDirectory == "" {
+				return errors.New("--wait-directory is empty, expected a directory")
+			}
 			bootID, err := clock.ReadBootID()
 			if err != nil {
 				return err
@@ -60,6 +63,7 @@ func newAgentCommand() *cobra.Command {
 	command.Flags().StringVar(&config.WaitDirectory, "wait-directory", wait.DefaultDirectory,
 		"`directory` for the socket of lumen wait; used if it exists, and created if the plan has a gated service")
 	logging = addLogFlags(command)
+	AddAgentFlags(command, &config.Options)
 	addRecordFlag(command, &recordDirectory)
 	return command
 }

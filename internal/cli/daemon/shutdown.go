@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"lumen.example/lumen.git/internal/agent"
-	"lumen.example/lumen.git/internal/agent/supervisor"
 	"lumen.example/lumen.git/internal/base/clock"
 )
 
@@ -28,7 +27,7 @@ func newShutdownCommand() *cobra.Command {
 			}
 			return runDaemon(command, logging, func(ctx context.Context, logger *slog.Logger) error {
 				return agent.StopInstances(ctx, agent.Config{
-					Directory: arguments[0], BootID: bootID, DiscoveryAddress: netip.MustParseAddr("127.0.0.1"), OpenRunner: supervisor.Open, Logger: logger,
+					Directory: arguments[0], BootID: bootID, DiscoveryAddress: netip.MustParseAddr("127.0.0.1"), Logger: logger,
 				})
 			})
 		},

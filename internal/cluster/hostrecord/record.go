@@ -123,7 +123,7 @@ func RunAgent(ctx context.Context, config agent.Config, recordDirectory string) 
 		return err
 	}
 	defer record.file.Close()
-	config.Recorder, config.RecordsStarts, config.Store = record.recordEvent, true, discovery.NewStore()
+	rehearsal := agent.Rehearsal{Recorder: record.recordEvent, RecordsStarts: true, Store: discovery.NewStore()}
 
 	var client sync.WaitGroup
 	defer client.Wait()
@@ -132,7 +132,7 @@ func RunAgent(ctx context.Context, config agent.Config, recordDirectory string) 
 	client.Go(func() {
 		var compiled *plan.Plan
 		for compiled == nil && clock.Sleep(ctx, recordedLookupInterval) {
-			config.Store.Read(func(view *readyset.View) {
+			rehearsal.Store.Read(func(view *readyset.View) {
 				if view != nil {
 					compiled = view.Plan()
 				}
@@ -144,5 +144,5 @@ func RunAgent(ctx context.Context, config agent.Config, recordDirectory string) 
 			lookups.sendLoad(ctx, uint64(record.header.Machine), recordedLookupInterval, record.header.Machine, 1)
 		}
 	})
-	return agent.Run(ctx, config)
+	return agent.RunRehearsal(ctx, config, rehearsal)
 }

@@ -14,7 +14,7 @@ func TestGateOpensAtHandoverAndStaysOpenAcrossLossOfLedger(t *testing.T) {
 	r.startDaemon("./cluster/machines/m1", "gate")
 	r.waitUntilLogged("lumen status says why", 1)
 	r.expectSuccess("handover --force --reason test", "standby")
-	r.requireNoError(r.daemons["./cluster/machines/m1"].Wait())
+	r.requireNoError(r.daemons.Processes["./cluster/machines/m1"].Wait())
 	r.waitUntilLogged("gate open", machineCount)
 
 	r.killNodes(oldNodes, 1, 2, 3)

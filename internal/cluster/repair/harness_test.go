@@ -18,6 +18,7 @@ import (
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/cli"
+	"lumen.example/lumen.git/internal/rehearsal/localcluster"
 	"lumen.example/lumen.git/internal/testsupport"
 )
 
@@ -51,13 +52,14 @@ type testRegion struct {
 	t         *testing.T
 	directory string
 	block     testsupport.LoopbackBlock
-	daemons   map[string]*exec.Cmd // by data directory
+	daemons   localcluster.Daemons
 }
 
 // startRegion returns a region in which every instance is ready.
 func startRegion(t *testing.T) *testRegion {
 	t.Parallel()
-	r := &testRegion{t: t, directory: t.TempDir(), block: testsupport.NewLoopbackBlock(t), daemons: map[string]*exec.Cmd{}}
+	r := &testRegion{t: t, directory: t.TempDir(), block: testsupport.NewLoopbackBlock(t)}
+	r.daemons = localcluster.Daemons{Program: []string{"lumen"}, WorkingDirectory: r.directory, SharedLogPath: r.getPath("log")}
 	t.Cleanup(func() {
 		if r.cutPower(); t.Failed() || strings.Contains(r.readFile("log"), "DATA RACE") {
 			t.Errorf("log of the nodes and agents:\n%s", r.readFile("log"))
@@ -123,22 +125,11 @@ func (r *testRegion) expectRefusal(line string, expectedTexts ...string) {
 	r.expectExit(2, line, "", expectedTexts...)
 }
 
-func (r *testRegion) startDaemon(directory, line string) {
-	log, err := os.OpenFile(r.getPath("log"), os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o600)
-	r.requireNoError(err)
-	defer log.Close()
-	command := r.buildCommand(line + " " + directory)
-	command.Stderr = log
-	r.requireNoError(command.Start())
-	r.daemons[directory] = command
+func (r *testRegion) startDaemon(directory, subcommand string, flags ...string) {
+	r.requireNoError(r.daemons.Start(subcommand, directory, flags...))
 }
 
-func (r *testRegion) killDaemon(directory string) {
-	if command := r.daemons[directory]; command != nil {
-		_, _ = command.Process.Kill(), command.Wait()
-		delete(r.daemons, directory)
-	}
-}
+func (r *testRegion) killDaemon(directory string) { r.daemons.Kill(directory) }
 
 func formatNodeDirectory(parent string, node int) string {
 	return fmt.Sprintf("%s/ledger-%d", parent, node)
@@ -168,7 +159,7 @@ func (r *testRegion) killNodes(parent string, nodes ...int) {
 
 func (r *testRegion) startAgents(machines ...int) {
 	for _, machine := range machines {
-		r.startDaemon(formatMachineDirectory(machine), "agent --discovery-address "+r.block.GetAddress(100+machine).String())
+		r.startDaemon(formatMachineDirectory(machine), "agent", "--discovery-address", r.block.GetAddress(100+machine).String())
 	}
 }
 
@@ -188,9 +179,7 @@ func (r *testRegion) isRunning(pid string) bool {
 }
 
 func (r *testRegion) cutPower() {
-	for directory := range r.daemons {
-		r.killDaemon(directory)
-	}
+	r.daemons.KillAll()
 	for machine := range machineCount {
 		r.cutMachinePower(machine + 1)
 	}

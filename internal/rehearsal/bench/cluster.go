@@ -115,27 +115,19 @@ func (c *cluster) startWorkers(ctx context.Context, group *[]*process, machines 
 }
 
 func (c *cluster) startProcess(ctx context.Context, group *[]*process, config workerConfig, niceness int, environment ...string) (*process, error) {
-	socket, input, err := localcluster.CreateSocketPair()
-	if err != nil {
-		return nil, err
-	}
-	defer input.Close()
-	pid, err := localcluster.Command{
+	worker, err := localcluster.Command{
 		Executable: c.config.Executable, Arguments: []string{"lumen", WorkerCommand}, Environment: environment,
-		LogPath: filepath.Join(c.layout.Root, localcluster.LogFile), Input: input, SharesSession: niceness > 0,
+		LogPath: filepath.Join(c.layout.Root, localcluster.LogFile), HasSocket: true, Niceness: niceness,
 	}.Start()
 	if err != nil {
-		socket.Close()
 		return nil, err
 	}
-	_ = syscall.Setpriority(syscall.PRIO_PGRP, pid, niceness) // fails if the niceness is already higher
 	c.reapers.Go(func() {
-		defer socket.Close()
+		defer worker.Socket.Close()
 		<-ctx.Done()
-		_ = syscall.Kill(pid, syscall.SIGKILL)
-		localcluster.ReapProcess(pid, 0)
+		worker.Stop(syscall.SIGKILL)
 	})
-	started := c.addProcess(socket, group)
+	started := c.addProcess(worker.Socket, group)
 	config.Config = c.config
 	return started, started.encoder.Encode(config)
 }

@@ -69,9 +69,9 @@ func (w *worker) prepareAgent(id region.MachineID) (run func(context.Context) er
 	m, declared := w.addMachine(id), &w.plan.Machines[id]
 	store, network := m.connectDiscovery(id), localcluster.MachineNetwork{Source: declared.Address}
 	run = func(ctx context.Context) error {
-		return agent.Run(ctx, agent.Config{
-			Directory: w.layout.GetMachineDirectory(declared.Name), BootID: bootID, DiscoveryAddress: declared.Address,
-			OpenRunner: m.openRunner, Recorder: m.recordEvent, Logger: w.logger, Network: network,
+		config := agent.Config{Directory: w.layout.GetMachineDirectory(declared.Name), BootID: bootID, DiscoveryAddress: declared.Address, Logger: w.logger}
+		return agent.RunRehearsal(ctx, config, agent.Rehearsal{
+			OpenRunner: m.openRunner, Recorder: m.recordEvent, Network: network,
 			Plans: w.plans, Store: store, DuplicateCount: w.config.CopyCount - 1,
 		})
 	}

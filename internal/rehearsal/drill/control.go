@@ -68,13 +68,13 @@ func (d *Drill) BeginFault(action scenario.Action, nodes []region.NodeID, machin
 
 // GetNodePID returns the process ID of a ledger node, or 0 if it is down.
 func (d *Drill) GetNodePID(node region.NodeID) (pid int) {
-	d.execute(func() { pid = d.nodes[node-1].pid })
+	d.execute(func() { pid = d.nodes[node-1].PID })
 	return pid
 }
 
 // GetAgentPID returns the process ID of a machine's agent, or 0 if it is down.
 func (d *Drill) GetAgentPID(machine region.MachineID) (pid int) {
-	d.execute(func() { pid = d.machines[machine].pid })
+	d.execute(func() { pid = d.machines[machine].PID })
 	return pid
 }
 

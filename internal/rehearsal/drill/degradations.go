@@ -43,16 +43,16 @@ func (d *Drill) selectInterceptedHosts() error {
 // forkHostProcess is forkProcess for a process of h alone.
 func (d *Drill) forkHostProcess(h *host, arguments, environment []string) error {
 	if h.interceptor == nil {
-		return d.forkProcess(h, arguments, environment, nil)
+		return d.forkProcess(h, localcluster.Command{Arguments: arguments, Environment: environment})
 	}
-	socket, input, err := localcluster.CreateSocketPair()
+	err := d.forkProcess(h, localcluster.Command{Arguments: arguments, Environment: append(environment, child.InterceptVariable+"=1"), HasSocket: true})
 	if err != nil {
 		return err
 	}
-	defer input.Close()
 	h.interceptor.TakeErrorCount()
+	socket := h.Socket // the next process replaces the field
 	d.goroutines.Go(func() { d.abortOnError(h.interceptor.Serve(d.ctx, socket)) })
-	return d.forkProcess(h, arguments, append(environment, child.InterceptVariable+"=1"), input)
+	return nil
 }
 
 // beginDegradation plays a fault that leaves the processes of hosts running, and returns the function that ends it.

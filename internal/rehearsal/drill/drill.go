@@ -10,6 +10,7 @@ import (
 	"io"
 	"slices"
 
+	"lumen.example/lumen.git/internal/agent"
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/history"
@@ -41,7 +42,7 @@ type Config struct {
 	// AgentsPerProcess above 1 needs inline instances. 0 means 1, or 1,000 for inline instances in a
 	// region that the host's limits would otherwise refuse.
 	AgentsPerProcess int
-	AgentOptions     child.AgentOptions
+	AgentOptions     agent.Options
 	// TwoAgentThreads gives each shared process a second thread in the timed run, which shortens the
 	// tail of launch and lookup latency. It is off because it takes 30% more CPU time; turn it on
 	// unless the agents saturate the host (journal/launch-latency.md).

@@ -25,20 +25,20 @@ const LogFile = localcluster.LogFile
 
 // host is a ledger node or a machine, with the one Lumen process that it runs.
 type host struct {
-	name        string
-	directory   string
-	node        region.NodeID // 0 for a machine
-	machine     region.MachineID
-	isIsolated  *atomic.Bool
-	shared      *sharedProcess  // nil unless the agent shares its process
-	interceptor *intercept.Host // nil unless a fault may affect its system calls
+	localcluster.Process // that of shared while the agent runs in it
+	name                 string
+	directory            string
+	node                 region.NodeID // 0 for a machine
+	machine              region.MachineID
+	isIsolated           *atomic.Bool
+	shared               *sharedProcess  // nil unless the agent shares its process
+	interceptor          *intercept.Host // nil unless a fault may affect its system calls
 
 	// faultCounts counts the active faults, which may overlap.
 	faultCounts         [effectCount]int
 	diskErrorFaultCount int
 	powerCycle          int           // counts power cuts, so that one cancels a boot in progress
 	bootID              region.BootID // of a machine; empty until it has booted
-	pid                 int           // 0 without a process
 	isPaused            bool
 	hasRun              bool
 }
@@ -60,7 +60,7 @@ func (d *Drill) createHosts() {
 
 func (h *host) isNode() bool { return h.node != 0 }
 
-func (h *host) isAvailable() bool { return h.pid != 0 && h.faultCounts == [effectCount]int{} }
+func (h *host) isAvailable() bool { return h.PID != 0 && h.faultCounts == [effectCount]int{} }
 
 func listAvailableHosts(hosts []*host) []*host {
 	return slices.DeleteFunc(slices.Clone(hosts), func(h *host) bool { return !h.isAvailable() })
@@ -95,7 +95,7 @@ func (d *Drill) reconcileHosts(hosts []*host) {
 	}
 	for _, h := range hosts {
 		h.isIsolated.Store(h.faultCounts[isolated] > 0 || h.shared != nil && h.faultCounts[paused] > 0)
-		if h.pid == 0 && mustRun(h) && d.ctx.Err() == nil {
+		if h.PID == 0 && mustRun(h) && d.ctx.Err() == nil {
 			d.abortOnError(d.startProcess(h))
 		}
 		if mustPause := h.faultCounts[paused] > 0; mustPause && !h.isPaused {
@@ -112,7 +112,7 @@ func (d *Drill) startProcess(h *host) error {
 	case h.isNode():
 		return d.forkHostProcess(h, d.cluster.buildArguments(child.NodeRole, int(h.node)), nil)
 	case h.shared != nil:
-		h.pid = h.shared.pid
+		h.PID = h.shared.PID
 		h.shared.sendCommand(child.StartAgent, h)
 		return nil
 	default:
@@ -121,38 +121,35 @@ func (d *Drill) startProcess(h *host) error {
 	}
 }
 
-// forkProcess takes a commandSocket only for a shared or an intercepted process.
-func (d *Drill) forkProcess(h *host, arguments, environment []string, commandSocket *os.File) (err error) {
-	h.pid, err = localcluster.Command{
-		Executable: d.cluster.executable, Arguments: arguments, Environment: environment, LogPath: filepath.Join(h.directory, LogFile),
-		Input: commandSocket, SharesSession: commandSocket != nil && h.interceptor == nil && d.canAgentsSaturateHost(),
-	}.Start()
+// forkProcess completes command with the executable and the log of h.
+func (d *Drill) forkProcess(h *host, command localcluster.Command) (err error) {
+	command.Executable, command.LogPath = d.cluster.executable, filepath.Join(h.directory, LogFile)
+	h.Process, err = command.Start()
 	if err != nil {
 		return fmt.Errorf("start the process of %s: %w", h.name, err)
 	}
 	return nil
 }
 
-// sendSignal cannot hit a reused PID, because pid is reset when the child is reaped.
+// sendSignal emulates signal for an agent that shares its process.
 func (h *host) sendSignal(signal syscall.Signal) {
-	if h.pid == 0 {
+	if h.PID == 0 {
 		return
 	}
-	if h.isPaused = signal == syscall.SIGSTOP; h.shared != nil {
+	h.isPaused = signal == syscall.SIGSTOP
+	if h.shared != nil {
 		h.shared.sendCommand(signalOperations[signal], h)
 	} else {
-		_ = syscall.Kill(h.pid, signal)
+		_ = h.Signal(signal)
 	}
 }
 
-// reapProcess reports whether the host had a process that has now exited.
+// reapProcess reports whether the host had a process of its own that has now exited.
 func (h *host) reapProcess(options int) (status syscall.WaitStatus, hasExited bool) {
-	if h.pid != 0 && h.shared == nil {
-		if status, hasExited = localcluster.ReapProcess(h.pid, options); hasExited {
-			h.pid = 0
-		}
+	if h.shared != nil {
+		return 0, false
 	}
-	return status, hasExited
+	return h.Reap(options)
 }
 
 // killProcesses signals all processes before it waits for any, so that none outlives another for long.
@@ -162,7 +159,7 @@ func killProcesses(hosts []*host) {
 	}
 	for _, h := range hosts {
 		h.reapProcess(0)
-		if h.pid = 0; h.shared != nil && h.shared.hasCancelledAgents {
+		if h.PID = 0; h.shared != nil && h.shared.hasCancelledAgents {
 			h.shared.synchronize()
 		}
 	}

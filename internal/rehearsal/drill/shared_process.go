@@ -2,7 +2,6 @@ package drill
 
 import (
 	"encoding/gob"
-	"os"
 	"slices"
 	"syscall"
 
@@ -21,7 +20,6 @@ const (
 // sharedProcess runs the agents of consecutive machines. Its log is that of the first.
 type sharedProcess struct {
 	host
-	socket   *os.File
 	commands chan child.Command // queued, so that a busy process delays no boot in another
 	// hasCancelledAgents is true if an agent may still be ending.
 	hasCancelledAgents bool
@@ -56,26 +54,17 @@ func (d *Drill) startSharedProcesses() error {
 }
 
 func (d *Drill) startSharedProcess(first *host) (*sharedProcess, error) {
-	socket, input, err := localcluster.CreateSocketPair()
-	if err != nil {
-		return nil, err
-	}
-	defer input.Close()
-	process := &sharedProcess{
-		host:   host{name: "the agents from " + first.name, directory: first.directory, machine: first.machine},
-		socket: socket,
-	}
-	arguments := d.cluster.buildArguments(child.SharedRole, int(first.machine))
+	process := &sharedProcess{host: host{name: "the agents from " + first.name, directory: first.directory, machine: first.machine}}
 	threadLimit := "GOMAXPROCS=1"
 	if d.config.TwoAgentThreads {
 		threadLimit = "GOMAXPROCS=2"
 	}
-	if err := d.forkProcess(&process.host, arguments, []string{threadLimit}, input); err != nil {
-		process.socket.Close()
-		return nil, err
-	}
+	command := localcluster.Command{Arguments: d.cluster.buildArguments(child.SharedRole, int(first.machine)), Environment: []string{threadLimit}, HasSocket: true}
 	if d.canAgentsSaturateHost() {
-		_ = syscall.Setpriority(syscall.PRIO_PGRP, process.pid, sharedNiceness) // fails if the niceness is already higher
+		command.Niceness = sharedNiceness
+	}
+	if err := d.forkProcess(&process.host, command); err != nil {
+		return nil, err
 	}
 	process.commands = make(chan child.Command, min(d.config.AgentsPerProcess, len(d.machines)))
 	go process.forwardCommands()
@@ -84,8 +73,8 @@ func (d *Drill) startSharedProcess(first *host) (*sharedProcess, error) {
 
 // forwardCommands ignores errors, like synchronize: reapHosts reports a process that has ended.
 func (p *sharedProcess) forwardCommands() {
-	defer p.socket.Close()
-	encoder := gob.NewEncoder(p.socket)
+	defer p.Socket.Close()
+	encoder := gob.NewEncoder(p.Socket)
 	for command := range p.commands {
 		_ = encoder.Encode(command)
 	}
@@ -98,7 +87,7 @@ func (p *sharedProcess) sendCommand(operation child.Operation, machine *host) {
 
 func (p *sharedProcess) synchronize() {
 	p.sendCommand(child.Synchronize, &p.host)
-	_, _ = p.socket.Read(make([]byte, 1))
+	_, _ = p.Socket.Read(make([]byte, 1))
 	p.hasCancelledAgents = false
 }
 

@@ -55,7 +55,7 @@ func (d *Drill) GetStatistics() (statistics Statistics) {
 }
 
 func readNodeUsage(node *host) (NodeUsage, error) {
-	process, err := procfs.NewProc(node.pid)
+	process, err := procfs.NewProc(node.PID)
 	if err != nil {
 		return NodeUsage{}, err
 	}

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
 	"strings"
 	"syscall"
@@ -14,12 +13,11 @@ import (
 	"time"
 
 	"lumen.example/lumen.git/client"
-	"lumen.example/lumen.git/internal/agent"
-	"lumen.example/lumen.git/internal/agent/supervisor"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/cluster/datadir"
 	"lumen.example/lumen.git/internal/rehearsal/drill"
 	"lumen.example/lumen.git/internal/rehearsal/drill/drilltest"
+	"lumen.example/lumen.git/internal/rehearsal/localcluster"
 	"lumen.example/lumen.git/internal/testsupport"
 )
 
@@ -62,11 +60,11 @@ type daemonCluster struct {
 	t        *testing.T
 	layout   datadir.Layout
 	operator *client.Operator
-	daemons  map[string]*exec.Cmd // by data directory
+	daemons  localcluster.Daemons
 }
 
 func startDaemons(t *testing.T) *daemonCluster {
-	c := &daemonCluster{t: t, layout: datadir.Layout{Root: t.TempDir()}, daemons: map[string]*exec.Cmd{}}
+	c := &daemonCluster{t: t, layout: datadir.Layout{Root: t.TempDir()}, daemons: localcluster.Daemons{Program: []string{newSelfCommand(t).Path, "lumen"}}}
 	c.runIP("link set lo up")
 	launch := fmt.Sprintf(`port: 8080, probe: {http: /ready}, command: [sh, -c, "echo $$ >>%s/pids; exec %s listen ${LUMEN_ADDRESS}:8080"]`,
 		c.layout.Root, newSelfCommand(t).Path)
@@ -75,9 +73,13 @@ func startDaemons(t *testing.T) *daemonCluster {
 	runOnManifest(t, manifest, 0, "init", "--output", c.layout.Root)
 	directory, err := datadir.Open(c.layout.GetMachineDirectory("m1"))
 	requireNoError(t, err)
-	fingerprint := directory.Config.Fingerprint
 	t.Cleanup(func() {
-		requireNoError(t, supervisor.KillAll(agent.FormatIdentity(fingerprint, 0), agent.FormatIdentity(fingerprint, 1)))
+		requireNoError(t, c.daemons.Close())
+		for path := range c.daemons.Processes {
+			if t.Failed() {
+				t.Log(path, readText(c.daemons.GetLogPath(path)))
+			}
+		}
 	})
 	for _, node := range directory.Config.Nodes {
 		c.startDaemon(c.layout.GetNodeDirectory(node.Name), "server")
@@ -90,17 +92,7 @@ func startDaemons(t *testing.T) *daemonCluster {
 }
 
 func (c *daemonCluster) startDaemon(directory, subcommand string, flags ...string) {
-	log, err := os.Create(filepath.Join(directory, drill.LogFile))
-	requireNoError(c.t, err)
-	defer log.Close()
-	command := newSelfCommand(c.t, append([]string{"lumen", subcommand, directory}, flags...)...)
-	command.Stderr, c.daemons[directory] = log, command
-	requireNoError(c.t, command.Start())
-	c.t.Cleanup(func() {
-		if _ = command.Wait(); c.t.Failed() {
-			c.t.Log(directory, readText(log.Name()))
-		}
-	})
+	requireNoError(c.t, c.daemons.Start(subcommand, directory, flags...))
 }
 
 func (c *daemonCluster) runIP(arguments string) {
@@ -112,7 +104,7 @@ func (c *daemonCluster) runIP(arguments string) {
 func (c *daemonCluster) assignAddresses() {
 	c.runIP("link add lumen0 up type veth peer name lumen1")
 	c.runIP("link set lumen1 up")
-	for host := range len(c.daemons) {
+	for host := range len(c.daemons.Processes) {
 		c.runIP(fmt.Sprintf("address add 192.0.2.%d/32 dev lumen0", host+1))
 	}
 }
@@ -129,8 +121,8 @@ func (c *daemonCluster) waitForRecovery(launchCount int) {
 		}
 		return isRecovered
 	})
-	for directory, daemon := range c.daemons {
-		if !drill.IsProcessAlive(daemon.Process.Pid) {
+	for directory, daemon := range c.daemons.Processes {
+		if !drill.IsProcessAlive(daemon.PID) {
 			c.t.Fatalf("the process of %s has exited", directory)
 		}
 	}
@@ -141,8 +133,8 @@ func TestCase5cDaemonsWaitForTheirAddresses(t *testing.T) {
 	runInNetworkNamespace(t, func() {
 		cluster := startDaemons(t)
 		time.Sleep(30 * time.Second)
-		expectSubstrings(t, readText(cluster.layout.GetNodeDirectory("ledger-1"), drill.LogFile), "192.0.2.1", syscall.EADDRNOTAVAIL.Error())
-		expectSubstrings(t, readText(cluster.layout.GetMachineDirectory("m1"), drill.LogFile), "192.0.2.4", syscall.ENETUNREACH.Error())
+		expectSubstrings(t, readText(cluster.daemons.GetLogPath(cluster.layout.GetNodeDirectory("ledger-1"))), "192.0.2.1", syscall.EADDRNOTAVAIL.Error())
+		expectSubstrings(t, readText(cluster.daemons.GetLogPath(cluster.layout.GetMachineDirectory("m1"))), "192.0.2.4", syscall.ENETUNREACH.Error())
 		cluster.assignAddresses()
 		cluster.waitForRecovery(2)
 	})
@@ -167,8 +159,8 @@ func TestCase7cInstancesOutliveTheStopOfTheAgentsUnit(t *testing.T) {
 			return detail.Generation
 		}
 		expected, directory := waitForGeneration(), cluster.layout.GetMachineDirectory("m1")
-		stopped := cluster.daemons[directory]
-		requireNoError(t, errors.Join(stopped.Process.Signal(syscall.SIGTERM), stopped.Process.Signal(syscall.SIGCONT), stopped.Wait()))
+		stopped := cluster.daemons.Processes[directory]
+		requireNoError(t, errors.Join(stopped.Signal(syscall.SIGTERM), stopped.Signal(syscall.SIGCONT), stopped.Wait()))
 		cluster.startDaemon(directory, "agent")
 		discovery, err := client.NewDiscovery("http://127.0.0.1:7480")
 		requireNoError(t, err)
@@ -200,9 +192,9 @@ func TestShutdownSignalsLeaveLumenRunning(t *testing.T) {
 		cluster := startDaemons(t)
 		cluster.assignAddresses()
 		cluster.waitForRecovery(2)
-		for _, daemon := range cluster.daemons {
-			requireNoError(t, daemon.Process.Signal(syscall.SIGHUP))
-			requireNoError(t, daemon.Process.Signal(syscall.SIGPWR))
+		for _, daemon := range cluster.daemons.Processes {
+			requireNoError(t, daemon.Signal(syscall.SIGHUP))
+			requireNoError(t, daemon.Signal(syscall.SIGPWR))
 		}
 		for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGQUIT, syscall.SIGINT, syscall.SIGHUP, syscall.SIGKILL} {
 			pids := readPIDs(cluster.layout.Root, "pids")

@@ -76,7 +76,8 @@ func Run(arguments []string) error {
 	case role == NodeRole && number >= 1 && number <= len(link.settings.NodeDirectories):
 		return link.runNode(ctx, region.NodeID(number))
 	case role == AgentRole && number < len(link.settings.Machines) && len(arguments) == 4:
-		return agent.Run(ctx, link.buildAgentConfig(region.MachineID(number), region.BootID(arguments[3])))
+		config, rehearsal := link.buildAgentConfig(region.MachineID(number), region.BootID(arguments[3]))
+		return agent.RunRehearsal(ctx, config, rehearsal)
 	case role == SharedRole && number < len(link.settings.Machines):
 		return link.runSharedAgents(ctx, region.MachineID(number))
 	default:
@@ -130,17 +131,16 @@ func (l *link) runNode(ctx context.Context, node region.NodeID) error {
 	})
 }
 
-func (l *link) buildAgentConfig(machine region.MachineID, bootID region.BootID) agent.Config {
-	return agent.Config{
-		Directory: l.settings.Machines[machine].Directory, BootID: bootID, IsAlwaysAtGate: true,
-		DiscoveryAddress: l.settings.Machines[machine].Address, OpenRunner: l.openRunner,
+func (l *link) buildAgentConfig(machine region.MachineID, bootID region.BootID) (agent.Config, agent.Rehearsal) {
+	declared := l.settings.Machines[machine]
+	config := agent.Config{Directory: declared.Directory, BootID: bootID, DiscoveryAddress: declared.Address, Logger: l.logger, Options: l.settings.AgentOptions}
+	return config, agent.Rehearsal{
+		OpenRunner: l.openRunner, Recorder: NewRecorder(l.pipe), Speed: l.settings.Speed, IsAlwaysAtGate: true,
 		AdaptSpec: func(compiled *plan.Plan, id region.InstanceID, spec *supervisor.Spec) {
 			l.adaptSpec(compiled, machine, id, spec)
 		},
 		Network: partitionedNetwork{
-			isIsolated: &l.table.IsMachineIsolated[machine], pipe: l.pipe, source: l.settings.Machines[machine].Address, findCutCount: l.findNodeLink(machine),
+			isIsolated: &l.table.IsMachineIsolated[machine], pipe: l.pipe, source: declared.Address, findCutCount: l.findNodeLink(machine),
 		},
-		Recorder: NewRecorder(l.pipe), Logger: l.logger,
-		Speed: l.settings.Speed, DirectStream: l.settings.DirectStreams, FollowAllServices: l.settings.FollowAllServices,
 	}
 }

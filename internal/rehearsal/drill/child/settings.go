@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"lumen.example/lumen.git/internal/agent"
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/scheduler"
@@ -24,12 +25,9 @@ const (
 	RealServices   ServiceMode = "real"
 )
 
-// AgentOptions selects the alternatives that agent.Config describes.
-type AgentOptions struct{ DirectStreams, FollowAllServices bool }
-
 // Settings is what a drill tells all its ledger nodes and agents.
 type Settings struct {
-	AgentOptions
+	AgentOptions        agent.Options
 	Executable          string
 	Services            ServiceMode
 	SingleThreadedFakes bool

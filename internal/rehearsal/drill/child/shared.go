@@ -102,16 +102,16 @@ func (l *link) bufferMessages() {
 func (l *link) startSharedAgent(ctx context.Context, plans *agent.SharedPlans, name string, command Command) *sharedAgent {
 	started := &sharedAgent{ended: make(chan struct{})}
 	ctx, started.cancel = context.WithCancel(ctx)
-	config := l.buildAgentConfig(command.Machine, command.BootID)
-	config.Plans, config.Logger = plans, l.logger.With("agent", name)
-	record := config.Recorder
-	config.Recorder = func(event history.Event) { // an agent records each grant and report before it acts on it
+	config, rehearsal := l.buildAgentConfig(command.Machine, command.BootID)
+	rehearsal.Plans, config.Logger = plans, l.logger.With("agent", name)
+	record := rehearsal.Recorder
+	rehearsal.Recorder = func(event history.Event) { // an agent records each grant and report before it acts on it
 		_ = waitUntilClear(started.isFrozen.Load, ctx.Err)
 		record(event)
 	}
 	go func() {
 		defer close(started.ended)
-		if err := agent.Run(ctx, config); err != nil {
+		if err := agent.RunRehearsal(ctx, config, rehearsal); err != nil {
 			config.Logger.Error("agent failed", "error", err)
 			os.Exit(2)
 		}
