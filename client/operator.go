@@ -79,7 +79,8 @@ func (o *Operator) GetLedgerStatus(ctx context.Context) (*Status, error) {
 	for {
 		config := o.config.Load()
 		status, err := o.collectStatus(ctx, config)
-		if o.AdoptMembership(status.Membership); err != nil || o.config.Load() == config {
+		o.AdoptMembership(status.Membership)
+		if err != nil || o.config.Load() == config {
 			return status, err
 		}
 	}

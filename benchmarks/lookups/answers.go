@@ -94,7 +94,8 @@ func checkReply(protocol string, expected *service, reply []byte) (err error) {
 			return netip.AddrPortFrom(entry.Node.Address, entry.Service.Port)
 		})
 	}
-	if slices.SortFunc(actual, netip.AddrPort.Compare); err == nil && !slices.Equal(actual, expected.endpoints) {
+	slices.SortFunc(actual, netip.AddrPort.Compare)
+	if err == nil && !slices.Equal(actual, expected.endpoints) {
 		err = fmt.Errorf("service %s has instances %v, expected %v", expected.name, actual, expected.endpoints)
 	}
 	return err

@@ -50,7 +50,8 @@ func (l load) appendReply(replies []byte, socket pollingSocket) ([]byte, error) 
 	for start := len(replies); ; {
 		replies = slices.Grow(replies, readBytes)
 		length, err := socket.Read(replies[len(replies):][:readBytes])
-		if replies = replies[:len(replies)+length]; err != nil || usesUDP(l.protocol) || isResponseComplete(replies[start:]) {
+		replies = replies[:len(replies)+length]
+		if err != nil || usesUDP(l.protocol) || isResponseComplete(replies[start:]) {
 			return replies, err
 		}
 	}
@@ -82,7 +83,8 @@ func (g *generator) sendLookups(l load, rate float64) (err error) {
 		if pause := time.Since(now); pause > time.Millisecond {
 			g.stalled += pause
 		}
-		if now = time.Now(); now.Sub(end) > replyTimeout {
+		now = time.Now()
+		if now.Sub(end) > replyTimeout {
 			return os.ErrDeadlineExceeded
 		}
 		if rate == 0 {

@@ -49,7 +49,8 @@ func main() {
 	flag.StringVar(&l.profilePath, "profile", "", "output `file` for a perf profile of the saturated server")
 	instancesPath := flag.String("instances", "", "CSV file of the expected answers: service,machine,address,port")
 	processID := flag.Int("pid", 0, "process ID of the server, for its CPU time")
-	if flag.Parse(); *servesEcho {
+	flag.Parse()
+	if *servesEcho {
 		log.Fatal(serveEcho(l.endpoint))
 	}
 	var cores unix.CPUSet
@@ -134,7 +135,8 @@ func (l load) checkAllServices() error {
 	defer socket.Close()
 	for _, expected := range l.services {
 		var reply []byte
-		if _, err = socket.Write(expected.request); err == nil {
+		_, err = socket.Write(expected.request)
+		if err == nil {
 			reply, err = l.appendReply(nil, socket)
 		}
 		if err = cmp.Or(err, checkReply(l.protocol, &expected, reply)); err != nil {

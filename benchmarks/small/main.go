@@ -51,7 +51,8 @@ func main() {
 	var logSum float64
 	var over15Count, over50Count int
 	for index, ratio := range ratios {
-		if logSum += math.Log(ratio); ratio > 1.15 {
+		logSum += math.Log(ratio)
+		if ratio > 1.15 {
 			over15Count++
 			log.Printf("seed %d: %.2f", *firstSeed+uint64(index), ratio)
 		}

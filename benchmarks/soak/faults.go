@@ -65,7 +65,8 @@ func (s *soak) drawFault(random *rand.Rand) fault {
 	var machines, killable []region.MachineID
 	for machine := range region.MachineID(len(declared)) {
 		if machine == target || coversDomain && declared[machine].Domain == declared[target].Domain || random.IntN(8) == 0 {
-			if machines = append(machines, machine); slices.Contains(s.killableMachines, machine) {
+			machines = append(machines, machine)
+			if slices.Contains(s.killableMachines, machine) {
 				killable = append(killable, machine)
 			}
 		}
@@ -85,7 +86,8 @@ func (s *soak) drawFault(random *rand.Rand) fault {
 			fault{action: scenario.PowerCut, nodes: s.killableNodes, machines: s.killableMachines})
 	}
 	drawn := drawElement(random, choices)
-	if drawn.duration = drawDuration(random, 2*time.Second); random.IntN(5) == 0 {
+	drawn.duration = drawDuration(random, 2*time.Second)
+	if random.IntN(5) == 0 {
 		drawn.duration = longFaultDuration
 	}
 	return drawn

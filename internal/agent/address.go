@@ -52,7 +52,8 @@ func (p *process) awaitAddress(ctx context.Context, files *datadir.PlanFiles) (*
 			"machine", files.Plan.Machines[p.machine].Name, "address", address, "plan_version", files.Plan.Revision.Version())
 		fetchCtx, cancel := watchAddress(ctx, address, true, addressWaitInterval)
 		later, err := p.replaceFiles(fetchCtx, func() []link.Upstream { return listSources(fetchCtx) }, files.Plan.Revision.Version()+1)
-		if cancel(); err == nil {
+		cancel()
+		if err == nil {
 			files = later
 		}
 	}

@@ -162,7 +162,8 @@ func (c *Core) ReceiveUpdate(now clock.Instant, from feed.UpstreamIndex, update 
 		return err
 	}
 	if former := c.config.Plan; c.view.Plan() != former {
-		if c.followViewPlan(); c.config.Plan.Revision.ChangeCount > former.Revision.ChangeCount+1 {
+		c.followViewPlan()
+		if c.config.Plan.Revision.ChangeCount > former.Revision.ChangeCount+1 {
 			c.repeatObservations(now)
 		}
 	}
@@ -238,7 +239,8 @@ func (c *Core) isOwn(grant region.Grant) bool {
 func (c *Core) ReportState(now clock.Instant, state region.InstanceState) {
 	local := c.grants[state.Instance]
 	if state.Phase.IsObservation() {
-		if state.Generation = local.Generation; !slices.Contains(c.observed, state.Instance) {
+		state.Generation = local.Generation
+		if !slices.Contains(c.observed, state.Instance) {
 			return
 		}
 	}
@@ -270,7 +272,8 @@ func (c *Core) Flush(now clock.Instant) Output {
 	output.Launches = c.takeLaunches(now)
 	c.reportCallers()
 	c.advanceUnreadyTimers(now)
-	if output.Request, output.Route = c.subscription.BuildRequest(now); output.Request != nil {
+	output.Request, output.Route = c.subscription.BuildRequest(now)
+	if output.Request != nil {
 		c.addMachineState(output.Request)
 	}
 	output.Deadline = c.subscription.GetDeadline()

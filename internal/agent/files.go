@@ -115,7 +115,8 @@ func (p *process) replaceFiles(ctx context.Context, listNodes func() []link.Upst
 		if files, err = p.decodePlan(bundle.Plan, nil); err != nil {
 			return err
 		}
-		if bundle.Revision = files.Plan.Revision; bundle.Revision.Version() < minVersion {
+		bundle.Revision = files.Plan.Revision
+		if bundle.Revision.Version() < minVersion {
 			return fmt.Errorf("the node has plan version %d, expected at least %d", bundle.Revision.Version(), minVersion)
 		}
 		bundle.Launches, err = p.fetchLaunches(ctx, node, &files)

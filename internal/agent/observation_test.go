@@ -65,12 +65,14 @@ func TestReusedIDInheritsNoState(t *testing.T) {
 		successor.ReclaimRows(2, func(id region.InstanceID) bool { return id == completed.Instance })
 		successor.Declare(regiontest.CompilePlan(t, regiontest.TwoMachines+fmt.Sprintf("services: [{name: s%d, machines: [m%d]}]", step, step%2+1)), true)
 		var err error
-		if next, err = successor.Build(); err != nil || step > 10 {
+		next, err = successor.Build()
+		if err != nil || step > 10 {
 			t.Fatalf("after %d changes the ID has not returned to its machine; error: %v", step, err)
 		}
 	}
 	a.view.ReplacePlan(next)
-	if a.followViewPlan(); len(a.listStates(a.listHosted())) > 0 {
+	a.followViewPlan()
+	if len(a.listStates(a.listHosted())) > 0 {
 		t.Errorf("inventory = %v, expected none", a.listStates(a.listHosted()))
 	}
 }

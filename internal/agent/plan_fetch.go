@@ -44,7 +44,8 @@ func (p *process) fetchSuccessor(ctx context.Context, active *datadir.PlanFiles,
 		return nil, err
 	}
 	p.plans.incomplete.Store(new(files))
-	if files.Launches = (datadir.Launches{}); p.needsLaunches(active, files.Plan) {
+	files.Launches = (datadir.Launches{})
+	if p.needsLaunches(active, files.Plan) {
 		if p.Plans == nil { // those take turns
 			clock.Sleep(ctx, rand.N(files.Plan.ComputeFetchWindow(active.Plan, len(p.getLedgerNodes().upstreams))+1))
 		}

@@ -74,7 +74,8 @@ func (s *SharedPlans) findOrFetch(ctx context.Context, revision plan.Revision, f
 	if err == nil {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		if s.plans = append(s.plans, files); len(s.plans) > 1+maxSharedPlans {
+		s.plans = append(s.plans, files)
+		if len(s.plans) > 1+maxSharedPlans {
 			s.plans = slices.Delete(s.plans, 1, 2)
 		}
 	}

@@ -35,7 +35,8 @@ func StopInstances(ctx context.Context, config Config) error {
 	defer runner.Close()
 	for running := map[region.InstanceID]region.Grant{}; ; states = p.takeStates() {
 		for _, state := range states {
-			if delete(running, state.Instance); state.Phase.IsOpen() && !runnerConfig.Specs[state.Instance].Type.HasOtherSupervisor() {
+			delete(running, state.Instance)
+			if state.Phase.IsOpen() && !runnerConfig.Specs[state.Instance].Type.HasOtherSupervisor() {
 				running[state.Instance] = state.Grant
 			}
 		}

@@ -27,7 +27,8 @@ type witnessHost struct {
 
 func (p *process) loadWitnessEndpoint() (err error) {
 	p.witness.restart = func() {}
-	if p.witness.endpoint, err = p.directory.ReadWitnessEndpoint(p.machine); err == nil || errors.Is(err, diskformat.ErrVersion) {
+	p.witness.endpoint, err = p.directory.ReadWitnessEndpoint(p.machine)
+	if err == nil || errors.Is(err, diskformat.ErrVersion) {
 		return err
 	}
 	p.Logger.Warn("witness endpoint damaged; waiting for the leader to send it", "error", err)

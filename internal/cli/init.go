@@ -72,7 +72,8 @@ func compileManifest(command *cobra.Command, path string) (declared *manifest.Ma
 	compiled = plan.Compile(declared)
 	conflicts := analysis.FindPortConflicts(declared, compiled)
 	conflicts.WriteText(command.ErrOrStderr())
-	if err = conflicts.CheckProbes(); err == nil {
+	err = conflicts.CheckProbes()
+	if err == nil {
 		refusals = analysis.FindRefusals(declared, compiled)
 		refusals.WriteText(command.ErrOrStderr())
 	}

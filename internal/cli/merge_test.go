@@ -34,7 +34,8 @@ type recordedCluster struct {
 }
 
 func (c recordedCluster) failOnError(err error) {
-	if c.Helper(); err != nil {
+	c.Helper()
+	if err != nil {
 		c.Fatal(err)
 	}
 }
@@ -74,7 +75,8 @@ func (c recordedCluster) skewClocks() {
 				*moment += clock.Instant(index) * (clock.Instant(24*time.Hour) + *moment/8000)
 			}
 			for _, event := range events {
-				if skew(&event.Time); event.Lookup != nil {
+				skew(&event.Time)
+				if event.Lookup != nil {
 					skew(&event.Lookup.SendTime)
 				}
 				content = history.AppendEvent(content, event)

@@ -29,7 +29,8 @@ func connectOperator(command *cobra.Command, run func(operator *client.Operator,
 }
 
 func openOperator(command *cobra.Command) (operator *client.Operator, configPath string, err error) {
-	if configPath = cmp.Or(command.Flag("config").Value.String(), os.Getenv("LUMEN_CONFIG")); configPath == "" {
+	configPath = cmp.Or(command.Flag("config").Value.String(), os.Getenv("LUMEN_CONFIG"))
+	if configPath == "" {
 		return nil, "", errors.New("no cluster given: pass --config or set LUMEN_CONFIG to the operator.yaml that lumen init or lumen drill wrote")
 	}
 	operator, err = client.NewOperator(configPath)

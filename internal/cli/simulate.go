@@ -128,7 +128,8 @@ func (f *simulateFlags) runSimulation(command *cobra.Command, config simulation.
 	ctx, cancel := cmdline.CancelOnTermination(command)
 	defer cancel()
 	go hugepage.AdviseHeap(ctx) //nolint:errcheck // it returns nil
-	if result, analyses, err = planning.Run(ctx, config, f.planning); err == nil {
+	result, analyses, err = planning.Run(ctx, config, f.planning)
+	if err == nil {
 		err = records.writeReport(config.Manifest, config.Scenario)
 	}
 	return result, analyses, err

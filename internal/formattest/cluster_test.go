@@ -105,7 +105,8 @@ func newCluster(t testing.TB) *testCluster {
 	log, err := os.Create(c.logPath)
 	requireNoError(t, err)
 	t.Cleanup(func() {
-		if log.Close(); t.Failed() {
+		log.Close()
+		if t.Failed() {
 			t.Logf("%s", readFile(t, c.logPath))
 		}
 	})
@@ -135,7 +136,8 @@ func (c *testCluster) runHost(ctx context.Context, directory string) error {
 	// All copies of a fixture have one identity, which admits one agent on a host.
 	lock, err := supervisor.AcquireLock("formattest")
 	for ; err != nil; lock, err = supervisor.AcquireLock("formattest") {
-		if clock.Sleep(ctx, 100*time.Millisecond); ctx.Err() != nil {
+		clock.Sleep(ctx, 100*time.Millisecond)
+		if ctx.Err() != nil {
 			return err
 		}
 	}

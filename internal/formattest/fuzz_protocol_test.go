@@ -38,7 +38,8 @@ func readFixtureLog(t testing.TB) (*plan.Plan, consensus.StoredLog) {
 func checkSnapshot(t *testing.T, initial *plan.Plan, state *ledger.State) {
 	expected := state.CaptureSnapshot().Encode()
 	restored, err := ledger.RestoreState(initial, expected)
-	if requireNoError(t, err); !bytes.Equal(restored.CaptureSnapshot().Encode(), expected) {
+	requireNoError(t, err)
+	if !bytes.Equal(restored.CaptureSnapshot().Encode(), expected) {
 		t.Fatal("the restored state has another snapshot")
 	}
 }

@@ -69,7 +69,8 @@ func FuzzHistory(f *testing.F) {
 				break
 			}
 			actual, _, err := history.DecodeEvent(history.AppendEvent(nil, event))
-			if events = append(events, event); err != nil || !reflect.DeepEqual(actual, event) {
+			events = append(events, event)
+			if err != nil || !reflect.DeepEqual(actual, event) {
 				t.Fatalf("an event re-encodes as %+v, %v; expected %+v", actual, err, event)
 			}
 		}

@@ -67,7 +67,8 @@ func NewWriter(output io.Writer, header Header) *Writer {
 
 // Write appends event.
 func (w *Writer) Write(event Event) {
-	if w.buffer = AppendEvent(w.buffer, event); len(w.buffer) >= bufferBytes {
+	w.buffer = AppendEvent(w.buffer, event)
+	if len(w.buffer) >= bufferBytes {
 		w.flushBuffer()
 	}
 }

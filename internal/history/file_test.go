@@ -27,7 +27,8 @@ func decodeFile(data []byte) (header Header, events []Event, err error) {
 	reader, err := NewReader(bytes.NewReader(data))
 	for err == nil {
 		var event Event
-		if event, err = reader.Read(); errors.Is(err, io.EOF) {
+		event, err = reader.Read()
+		if errors.Is(err, io.EOF) {
 			return reader.Header, events, nil
 		}
 		events = append(events, event)

@@ -43,7 +43,8 @@ func TestFencingThatCouldSwitchPowerIsRefusedWithoutItsSecrets(t *testing.T) {
 		{"[/usr/sbin/fence_ipmilan, --password=s3cret]", "", "", "region.yaml:2: fence_command passes flags"},
 	} {
 		_, err := loadFencing(t, test.command, test.domainFields, test.cell)
-		if inputtest.CheckErrors(t, err, test.expected); strings.Contains(err.Error(), "s3cret") {
+		inputtest.CheckErrors(t, err, test.expected)
+		if strings.Contains(err.Error(), "s3cret") {
 			t.Errorf("the error quotes a secret: %v", err)
 		}
 	}

@@ -87,13 +87,15 @@ func parseProbe(value input.Value) Probe {
 	case ProbeGRPC:
 		probe.Target = argument.ParseText()
 	case ProbeExec:
-		if probe.Command = parseCommand(record, string(ProbeExec)); len(probe.Command) == 0 {
+		probe.Command = parseCommand(record, string(ProbeExec))
+		if len(probe.Command) == 0 {
 			argument.Reportf("exec probe has no argument list")
 		}
 	case ProbeRunning:
 		probe.Running = argument.ParseDuration(0)
 	}
-	if probe.Port = parsePort(record.Get("port"), 0); probe.Port != 0 && !slices.Contains([]ProbeKind{ProbeTCP, ProbeHTTP, ProbeGRPC}, probe.Kind) {
+	probe.Port = parsePort(record.Get("port"), 0)
+	if probe.Port != 0 && !slices.Contains([]ProbeKind{ProbeTCP, ProbeHTTP, ProbeGRPC}, probe.Kind) {
 		record.Get("port").Reportf("probe has a port, which needs tcp, http or grpc")
 	}
 	probe.Timeout = parsePositiveDuration(record.Get("timeout"), probe.Timeout)

@@ -52,7 +52,8 @@ func (p *Plan) deriveDomains() error {
 		p.machineDomains[id] = machine.Domain
 		for _, ancestor := range p.Domains[machine.Domain].Path {
 			domain := &p.Domains[ancestor]
-			if domain.IdleWatts += machine.IdleWatts; domain.IdleWatts < 0 {
+			domain.IdleWatts += machine.IdleWatts
+			if domain.IdleWatts < 0 {
 				return fmt.Errorf("the sum of idle_watts in domain %q overflows", domain.Name)
 			}
 		}
@@ -109,7 +110,8 @@ func (p *Plan) indexInstances() error {
 			if int(instance.Service) != serviceID || int(instance.Index) != index {
 				return fmt.Errorf("service %q has no instance with index %d", p.Services[serviceID].Name, index)
 			}
-			if instance.IsRemoved = index >= declaredCount; instance.IsRemoved {
+			instance.IsRemoved = index >= declaredCount
+			if instance.IsRemoved {
 				removedByMachine[instance.Machine] = append(removedByMachine[instance.Machine], id)
 			} else {
 				byMachine[instance.Machine] = append(byMachine[instance.Machine], id)

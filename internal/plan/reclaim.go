@@ -220,7 +220,8 @@ func (a *rowAllocator) allocateRow(service region.ServiceID, machine region.Mach
 // takeRow skips the rows of machine. The ledger then drops a late report of the former instance, as one from another machine.
 func (a *rowAllocator) takeRow(rows *[]region.InstanceID, minID region.InstanceID, machine region.MachineID) (id region.InstanceID, exists bool) {
 	for i, _ := slices.BinarySearch(*rows, minID); i < len(*rows); i++ {
-		if id = (*rows)[i]; a.active.Instances[id].Machine != machine {
+		id = (*rows)[i]
+		if a.active.Instances[id].Machine != machine {
 			copy((*rows)[1:], (*rows)[:i])
 			*rows = (*rows)[1:]
 			return id, true

@@ -62,7 +62,8 @@ func (p *Plan) ComputeFetchWindow(earlier *Plan, nodeCount int) time.Duration {
 // Its cost grows with the services and the removed rows.
 func (p *Plan) CountNewLaunches(earlier *Plan) (count int) {
 	for id := range region.ServiceID(len(p.Services)) {
-		if count += p.CountServiceInstances(id); int(id) >= len(earlier.Services) || earlier.Services[id].LaunchChangeCount != p.Services[id].LaunchChangeCount {
+		count += p.CountServiceInstances(id)
+		if int(id) >= len(earlier.Services) || earlier.Services[id].LaunchChangeCount != p.Services[id].LaunchChangeCount {
 			continue
 		}
 		count -= earlier.CountServiceInstances(id)

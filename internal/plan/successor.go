@@ -128,7 +128,8 @@ func (s *Successor) replaceDeclarations(source *Plan, ids idMapping) {
 		}
 	}
 	for i, machine := range source.Machines {
-		if machine.Domain = ids.domains[machine.Domain]; !machine.IsRemoved {
+		machine.Domain = ids.domains[machine.Domain]
+		if !machine.IsRemoved {
 			p.Machines[ids.machines[i]] = machine
 		}
 	}

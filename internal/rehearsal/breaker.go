@@ -50,7 +50,8 @@ func (b *breakerModel) observeEvent(event *history.Event) (tripped []region.Doma
 	version := b.layout.FindProcessVersion(event)
 	change := b.updateProcesses(event, version)
 	for domain := version.Machines[event.Machine].Domain; domain != region.NoDomain; domain = b.layout.Domains[domain].Parent {
-		if b.draw[domain] += change; b.draw[domain] <= b.rating[domain] {
+		b.draw[domain] += change
+		if b.draw[domain] <= b.rating[domain] {
 			b.tripped[domain] = false
 		} else if change > 0 && !b.tripped[domain] {
 			b.tripped[domain] = true
@@ -66,7 +67,8 @@ func (b *breakerModel) setStaysOff(id region.MachineID, staysOff bool) {
 		return
 	}
 	change := b.layout.Machines[id].IdleWatts
-	if b.staysOff[id] = staysOff; staysOff {
+	b.staysOff[id] = staysOff
+	if staysOff {
 		change = -change
 	}
 	for _, domain := range b.layout.Ancestors[id] {

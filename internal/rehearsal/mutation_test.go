@@ -41,7 +41,8 @@ func generateValidRun(t testing.TB, options workload.Options) (Config, []history
 	}
 	var events []history.Event
 	for id, boot := range played.Boot {
-		if declared.Machines[id].MaxStarts = 0; boot != scenario.Never {
+		declared.Machines[id].MaxStarts = 0
+		if boot != scenario.Never {
 			events = append(events, history.Event{Time: clock.Instant(boot), Kind: history.MachineBoot, Machine: region.MachineID(id)})
 		}
 	}

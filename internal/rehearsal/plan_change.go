@@ -111,7 +111,8 @@ func (o *Observer) getIndex(service region.ServiceID, ordinal region.InstanceInd
 func (o *Observer) trackEvent(event *history.Event) {
 	if o.indexes != nil && (event.Kind <= history.ProcessExit || event.Kind == history.StopReceived || event.Kind.IsPreparation()) {
 		converted := *event
-		if converted.Index = o.getIndex(event.Service, event.Index); converted.Index == removedIndex {
+		converted.Index = o.getIndex(event.Service, event.Index)
+		if converted.Index == removedIndex {
 			return
 		}
 		event = &converted

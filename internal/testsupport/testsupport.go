@@ -41,7 +41,8 @@ func NewLoopbackBlock(t testing.TB) LoopbackBlock {
 		// Example manifests use the low values of X.
 		block := LoopbackBlock{x: byte(128 + rand.IntN(127)), y: byte(rand.IntN(256))}
 		var reservation net.Listener
-		if reservation, err = net.Listen("unix", "@lumen-test-"+block.GetAddress(0).String()); err == nil {
+		reservation, err = net.Listen("unix", "@lumen-test-"+block.GetAddress(0).String())
+		if err == nil {
 			t.Cleanup(func() { reservation.Close() })
 			return block
 		}

@@ -52,7 +52,8 @@ func (r *results) addResult(name string, startTime time.Time, body []byte, isSuc
 		r.byName[name] = &measurement{}
 	}
 	m := r.byName[name]
-	if m.latencies, m.maxBytes = append(m.latencies, latency), max(m.maxBytes, len(body)); !isSuccess {
+	m.latencies, m.maxBytes = append(m.latencies, latency), max(m.maxBytes, len(body))
+	if !isSuccess {
 		m.failureCount++
 	} else if strings.HasPrefix(name, "/v1/") {
 		r.answers[name] = body
@@ -83,7 +84,8 @@ func (v *viewer) fetchPath(path string) (body []byte) {
 	response, err := v.http.Get(v.address + path)
 	if err == nil {
 		defer response.Body.Close()
-		if body, err = io.ReadAll(response.Body); err != nil || response.StatusCode != http.StatusOK {
+		body, err = io.ReadAll(response.Body)
+		if err != nil || response.StatusCode != http.StatusOK {
 			body = nil
 		}
 	}

@@ -49,7 +49,8 @@ func BenchmarkDNSRoundTrip(b *testing.B) {
 				const answerCountOffset = 7
 				b.ReportAllocs()
 				for b.Loop() {
-					if _, err = connection.Write(request); err == nil {
+					_, err = connection.Write(request)
+					if err == nil {
 						_, err = connection.Read(reply)
 					}
 					if err != nil || reply[answerCountOffset] == 0 {

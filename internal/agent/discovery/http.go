@@ -136,7 +136,8 @@ func parseLookupRequest(defaults Query, queryString string) (query Query, wait t
 		return query, 0, fmt.Errorf("parse the query string: %w", err)
 	}
 	if text := parameters.Get("limit"); text != "" {
-		if query.Limit, err = strconv.Atoi(text); err != nil || query.Limit < 0 {
+		query.Limit, err = strconv.Atoi(text)
+		if err != nil || query.Limit < 0 {
 			return query, 0, fmt.Errorf("limit %q is not a non-negative integer", text)
 		}
 	}
@@ -148,7 +149,8 @@ func parseLookupRequest(defaults Query, queryString string) (query Query, wait t
 		query.AfterIndex = region.LedgerIndex(index)
 	}
 	if text := parameters.Get("wait"); text != "" {
-		if wait, err = time.ParseDuration(text); err != nil || wait < 0 {
+		wait, err = time.ParseDuration(text)
+		if err != nil || wait < 0 {
 			return query, 0, fmt.Errorf("wait %q is not a non-negative duration such as 30s", text)
 		}
 	}

@@ -90,7 +90,8 @@ func (c *httpConnection) cancelOnDisconnect(parent context.Context) (ctx context
 		defer close(stopped)
 		var buffer [1]byte
 		length, err := c.Conn.Read(buffer[:]) // A lookup that waits is not evicted.
-		if c.readAhead = append(c.readAhead, buffer[:length]...); err != nil {
+		c.readAhead = append(c.readAhead, buffer[:length]...)
+		if err != nil {
 			cancel()
 		}
 	}()

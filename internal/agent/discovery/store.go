@@ -143,7 +143,8 @@ func (r resolver) lookUpNow(query Query) lookupResult {
 func (r resolver) awaitResult(
 	ctx context.Context, query Query, timeout time.Duration, isFinal func(lookupResult) bool,
 ) (result lookupResult, overloaded bool) {
-	if result = r.lookUpNow(query); result.outcome == Unfollowed && timeout < followTimeout {
+	result = r.lookUpNow(query)
+	if result.outcome == Unfollowed && timeout < followTimeout {
 		startTime := time.Now()
 		result, overloaded = r.awaitResult(ctx, query, followTimeout, func(next lookupResult) bool { return next.outcome != Unfollowed })
 		timeout -= time.Since(startTime)
@@ -163,7 +164,8 @@ func (r resolver) awaitResult(
 		case <-ctx.Done():
 		}
 		ended := ctx.Err() != nil
-		if result = r.lookUpNow(query); isFinal(result) || ended {
+		result = r.lookUpNow(query)
+		if isFinal(result) || ended {
 			return result, false
 		}
 	}

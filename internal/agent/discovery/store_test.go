@@ -19,7 +19,8 @@ func TestFollowWakesNoLookup(t *testing.T) {
 		})
 		synctest.Wait()
 		store.Follow(0, func(region.ServiceID) {})
-		if synctest.Wait(); lookupCount != 1 {
+		synctest.Wait()
+		if lookupCount != 1 {
 			t.Errorf("lookupCount = %d, expected 1", lookupCount)
 		}
 	})

@@ -66,7 +66,8 @@ func TestGrantsArePushedWithoutAcknowledgementsAndRepeatedInAReply(t *testing.T)
 	agent := feed.NewSubscriber(1, func(update *protocol.Update) { assignmentCount += len(update.Assignments) })
 	expectAssignments := func(expected int, err error) {
 		t.Helper()
-		if core.Flush(0); err != nil || assignmentCount != expected {
+		core.Flush(0)
+		if err != nil || assignmentCount != expected {
 			t.Fatalf("assignmentCount = %d with error %v, expected %d", assignmentCount, err, expected)
 		}
 	}
@@ -106,7 +107,8 @@ func TestProofAgesInTheRelay(t *testing.T) {
 	if err != nil || core.ReceiveRequest(now, agent, buildRequest(1, 0)) != nil {
 		t.Fatalf("the relay refused a valid message: %v", err)
 	}
-	if core.Flush(now); !actual.HasProof || actual.ProofAge != 3*time.Second {
+	core.Flush(now)
+	if !actual.HasProof || actual.ProofAge != 3*time.Second {
 		t.Errorf("update = %+v, expected a proof that is 3s old", actual)
 	}
 }

@@ -59,7 +59,8 @@ func lookUpUser(name string) (entry *user.User, err error) {
 	if _, isNumeric := parseID(name); isNumeric {
 		lookUp = user.LookupId
 	}
-	if entry, err = lookUp(name); errors.As(err, new(user.UnknownUserIdError)) {
+	entry, err = lookUp(name)
+	if errors.As(err, new(user.UnknownUserIdError)) {
 		return &user.User{Uid: name, Gid: name}, nil
 	}
 	return entry, err

@@ -34,7 +34,8 @@ func (s *Supervisor) recoverAttempts() (_ []*attempt, session *holderSession, _ 
 	}
 	resumeHolders(marked, s.identity)
 	var greeting holderGreeting
-	if session, err = s.holder.dial(context.Background()); err == nil {
+	session, err = s.holder.dial(context.Background())
+	if err == nil {
 		greeting = session.greeting
 	}
 	attempts, err := s.restoreAttempts(marked, greeting)
@@ -81,7 +82,8 @@ func (s *Supervisor) restoreAttempts(marked map[marker][]int, greeting holderGre
 		}
 		a := s.restoreAttempt(state)
 		a.applyNotification(notifications[instance])
-		if a.isRestoredClosed = !a.record.Phase.IsOpen(); !a.isRestoredClosed {
+		a.isRestoredClosed = !a.record.Phase.IsOpen()
+		if !a.isRestoredClosed {
 			if err := a.adopt(marked[a.tree.marker], state.spec != nil); err != nil {
 				for _, adopted := range attempts {
 					adopted.tree.release()

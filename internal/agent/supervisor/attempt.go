@@ -171,7 +171,8 @@ func (a *attempt) monitor(ctx context.Context) (mustStop bool) {
 			return false
 		case call := <-a.gated.repeats:
 			probes.stop()
-			if a.handleRepeatedCall(call); a.gated.finalPhase != region.PhaseIdle {
+			a.handleRepeatedCall(call)
+			if a.gated.finalPhase != region.PhaseIdle {
 				return false
 			}
 			probes = a.startProbing(ctx, nil)

@@ -156,7 +156,8 @@ func (p *childProgram) cloneAndRun(pidfd *int32) (uintptr, syscall.Errno) {
 	}
 	p.runCalls(p.descriptorCalls)
 	// A child that blocks must not keep the agent's lock, listeners and connections open.
-	if _, _, errno = syscall.RawSyscall6(unix.SYS_CLOSE_RANGE, controlDescriptor+1, uintptr(^uint32(0)), 0, 0, 0, 0); errno != 0 {
+	_, _, errno = syscall.RawSyscall6(unix.SYS_CLOSE_RANGE, controlDescriptor+1, uintptr(^uint32(0)), 0, 0, 0, 0)
+	if errno != 0 {
 		for descriptor := uintptr(controlDescriptor + 1); descriptor < p.descriptorLimit; descriptor++ { // before Linux 5.9
 			_, _, _ = syscall.RawSyscall6(unix.SYS_CLOSE, descriptor, 0, 0, 0, 0, 0)
 		}

@@ -126,12 +126,15 @@ func (s *Supervisor) NoteCallerExit(grant region.Grant) {
 
 // releaseCaller is launch for a gated instance.
 func (a *attempt) releaseCaller(ctx context.Context) (err error) {
-	if a.tree.isChild = false; a.gated.isTracked {
-		if a.tree.main, err = openProcess(a.record.PID, a.isRecordedProcess); a.tree.main == nil {
+	a.tree.isChild = false
+	if a.gated.isTracked {
+		a.tree.main, err = openProcess(a.record.PID, a.isRecordedProcess)
+		if a.tree.main == nil {
 			return cmp.Or(err, errCallerGone)
 		}
 	}
-	if err = a.saveIntent(ctx); err == nil {
+	err = a.saveIntent(ctx)
+	if err == nil {
 		err = a.checkGate()
 	}
 	if err == nil {

@@ -136,7 +136,8 @@ func (h *stateHolder) serveAgent(connection *net.UnixConn) {
 			if entry.Settings == nil {
 				entry.Settings = h.entries[entry.Instance].Settings
 			}
-			if h.entries[entry.Instance] = *entry; entry.IsDeleted {
+			h.entries[entry.Instance] = *entry
+			if entry.IsDeleted {
 				delete(h.entries, entry.Instance)
 			}
 		} else if len(reader.descriptors) > 0 {
@@ -232,7 +233,8 @@ func checkPeerUser(connection *net.UnixConn) error {
 	}
 	var peer *unix.Ucred
 	controlErr := raw.Control(func(socket uintptr) { peer, err = unix.GetsockoptUcred(int(socket), unix.SOL_SOCKET, unix.SO_PEERCRED) })
-	if err = errors.Join(controlErr, err); err == nil && int(peer.Uid) != os.Geteuid() {
+	err = errors.Join(controlErr, err)
+	if err == nil && int(peer.Uid) != os.Geteuid() {
 		return fmt.Errorf("the peer has user ID %d, expected %d", peer.Uid, os.Geteuid())
 	}
 	return err

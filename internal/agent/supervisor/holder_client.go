@@ -75,7 +75,8 @@ func (c *holderClient) dial(ctx context.Context) (*holderSession, error) {
 	defer context.AfterFunc(ctx, func() { connection.Close() })()
 	reader := &descriptorReader{connection: connection}
 	session := &holderSession{connection: connection, decoder: json.NewDecoder(reader)}
-	if err = checkPeerUser(connection); err == nil {
+	err = checkPeerUser(connection)
+	if err == nil {
 		err = session.decoder.Decode(&session.greeting)
 	}
 	for _, descriptor := range reader.descriptors {

@@ -95,7 +95,8 @@ func (w logWindow) findTail(lineCount int) (int64, error) {
 			return 0, err
 		}
 		for i := bytes.LastIndexByte(data, '\n'); i >= 0; i = bytes.LastIndexByte(data[:i], '\n') {
-			if lineCount--; lineCount == 0 {
+			lineCount--
+			if lineCount == 0 {
 				return start + int64(i) + 1, nil
 			}
 		}

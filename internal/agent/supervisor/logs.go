@@ -39,7 +39,8 @@ func (s *Supervisor) rotateLog(path string) error {
 	}
 	// Instances hold the file open with O_APPEND, so it is shortened and not renamed.
 	size := (info.Size() - 1) / maxBlockBytes * maxBlockBytes
-	if err = copyLogTail(path, size); err != nil || removePrefix(path, size) != nil {
+	err = copyLogTail(path, size)
+	if err != nil || removePrefix(path, size) != nil {
 		// Truncation loses what is written during the copy, but works on any file system, also a full one.
 		size = info.Size()
 		err = errors.Join(copyLogTail(path, size), os.Truncate(path, 0))

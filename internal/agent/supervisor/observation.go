@@ -51,7 +51,8 @@ func (a *attempt) observe(ctx context.Context) {
 	}
 	// These two probes need a process that Lumen started, so only the port can show readiness.
 	if settings.Kind == manifest.ProbeNotify || settings.Kind == manifest.ProbeRunning {
-		if settings.Kind = manifest.ProbeTCP; a.spec.Port == 0 {
+		settings.Kind = manifest.ProbeTCP
+		if a.spec.Port == 0 {
 			report(region.PhaseUnobserved)
 			return
 		}
@@ -64,8 +65,11 @@ func (a *attempt) observe(ctx context.Context) {
 		if a.probeOnce(ctx) == nil {
 			failureCount = 0
 			report(region.PhaseObserved)
-		} else if failureCount++; reported == region.PhaseIdle || failureCount >= settings.FailureThreshold {
-			report(region.PhaseUnobserved)
+		} else {
+			failureCount++
+			if reported == region.PhaseIdle || failureCount >= settings.FailureThreshold {
+				report(region.PhaseUnobserved)
+			}
 		}
 		select {
 		case <-time.After(settings.Interval):

@@ -18,7 +18,8 @@ const searchPermissions = 0o011
 // directory to that user, and opens the path to it.
 func (a *attempt) prepareDataDirectory() error {
 	owner, err := a.getAccount()
-	if err = errors.Join(err, os.MkdirAll(a.paths.dataDirectory, directoryMode)); err != nil || owner.credential == nil {
+	err = errors.Join(err, os.MkdirAll(a.paths.dataDirectory, directoryMode))
+	if err != nil || owner.credential == nil {
 		return err
 	}
 	config := &a.supervisor.config

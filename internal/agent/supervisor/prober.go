@@ -120,7 +120,8 @@ func (a *attempt) pollReadiness(ctx context.Context, initial record, timeoutAt c
 			// An instance adopted without a record may be ready, yet is probed as often as a
 			// starting one. Counting one failure per interval preserves its tolerance.
 			nextCountedAt = probedAt.Add(settings.Interval)
-			if failureCount++; failureCount == settings.FailureThreshold {
+			failureCount++
+			if failureCount == settings.FailureThreshold {
 				deliver(verdict{failure: err})
 			}
 		}

@@ -41,7 +41,8 @@ func TestOpenDeletesTheStateOfAReclaimedInstance(t *testing.T) {
 	for name, isHostedAgain := range map[string]bool{"on another machine": false, "on this machine": true} {
 		t.Run(name, func(t *testing.T) {
 			m, specs := completeOneshot(t)
-			if m.settings.Specs = nil; isHostedAgain {
+			m.settings.Specs = nil
+			if isHostedAgain {
 				m.settings.Specs = specs
 			}
 			m.settings.BaseGeneration = firstGrant.Generation // the grant is of a later plan

@@ -94,7 +94,8 @@ func KillAll(identities ...string) error {
 				continue
 			}
 			for _, pid := range pids {
-				if current[pid] = m; previous[pid] != m {
+				current[pid] = m
+				if previous[pid] != m {
 					targets = append(targets, pid)
 				}
 			}

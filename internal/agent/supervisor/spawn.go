@@ -58,7 +58,8 @@ func (t *childTable) start(ctx context.Context, c command, m marker, output *os.
 	}
 	defer control.Close()
 	isPermitted := false
-	if err = markMainProcess(child.pid, m); err == nil {
+	err = markMainProcess(child.pid, m)
+	if err == nil {
 		storeDigest(child.pid, c.settingsDigest)
 		isPermitted, err = followChild(ctx, c, child.pid, control)
 	}
@@ -107,7 +108,8 @@ func (t *childTable) forkChild(c command, output *os.File) (_ *process, control 
 	}()
 	var sources [controlDescriptor + 1]int
 	for target, file := range [len(sources)]*os.File{input, output, output, c.extraFile, childEnd} {
-		if sources[target] = -1; file != nil {
+		sources[target] = -1
+		if file != nil {
 			if sources[target], err = unix.FcntlInt(file.Fd(), unix.F_DUPFD_CLOEXEC, len(sources)); err != nil {
 				return nil, nil, err
 			}

@@ -87,7 +87,8 @@ func AwaitRelease(ctx context.Context, directory string, bootID region.BootID, r
 		} else {
 			noteStatus(fmt.Sprintf("waiting for a grant, or for lumen handover; lumen explain %s says why", request.Service))
 			isReleased := readRelease(connection, func() bool { return ctx.Err() == nil && !isGateOpen(directory, bootID) })
-			if connection.Close(); isReleased {
+			connection.Close()
+			if isReleased {
 				return nil
 			}
 		}

@@ -39,7 +39,8 @@ func TestCallerOutlastsAgentsUntilItIsReleased(t *testing.T) {
 		if _, err := Listen(directory); err == nil || socket.Mode().Perm() != socketMode || call.PID != os.Getpid() || call.ID != "db-0" || len(result) > 0 {
 			t.Fatalf("second Listen: %v; socket mode %v; call %+v; results %d", err, socket.Mode(), call, len(result))
 		}
-		if server.Close(); releases {
+		server.Close()
+		if releases {
 			requireSuccess(t, call.Release())
 		}
 		ended, cancel := context.WithCancel(t.Context())
@@ -53,7 +54,8 @@ func TestOnlyTheGateOfThisBootPassesWithoutAnAgent(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	var fileSystem unix.Statfs_t
-	if requireSuccess(t, unix.Statfs(directory, &fileSystem)); fileSystem.Type == unix.TMPFS_MAGIC {
+	requireSuccess(t, unix.Statfs(directory, &fileSystem))
+	if fileSystem.Type == unix.TMPFS_MAGIC {
 		t.Skip("no marker on a tmpfs is from an earlier boot")
 	}
 	requireSuccess(t, MarkGateOpen(directory, "boot-1"))

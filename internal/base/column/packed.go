@@ -119,7 +119,8 @@ func visitBlocks(deltas []byte, visit func(values []uint32)) {
 	values := make([]uint32, 0, packedBlockLength)
 	for delta, length := binary.Varint(deltas); length > 0; delta, length = binary.Varint(deltas) {
 		sum, deltas = sum+uint32(delta), deltas[length:]
-		if values = append(values, sum); len(values) == packedBlockLength {
+		values = append(values, sum)
+		if len(values) == packedBlockLength {
 			visit(values)
 			values = values[:0]
 		}

@@ -78,7 +78,8 @@ func (g *Graph) FindArcsOnAllCycles(cycle []ArcIndex) []ArcIndex {
 	}
 	var common []ArcIndex
 	for position, index := range cycle[:end] {
-		if first = max(first, targets[g.Arcs[index].From].highest); first <= position {
+		first = max(first, targets[g.Arcs[index].From].highest)
+		if first <= position {
 			common = append(common, index)
 		}
 	}

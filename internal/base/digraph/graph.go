@@ -81,7 +81,8 @@ func (g *Graph) SortTopologically() (order []Vertex, acyclic bool) {
 	}
 	for next := 0; next < len(order); next++ {
 		for _, successor := range g.ListSuccessors(order[next]) {
-			if inDegrees[successor]--; inDegrees[successor] == 0 {
+			inDegrees[successor]--
+			if inDegrees[successor] == 0 {
 				order = append(order, successor)
 			}
 		}

@@ -23,7 +23,8 @@ func appendInitialCluster(authorityPEM, encodedCluster []byte) []byte {
 // cause as damage, with the initial content, or nil if that is lost too.
 func readClusterFile(directory string) (content []byte, damage error) {
 	path := filepath.Join(directory, ClusterFile)
-	if content, damage = os.ReadFile(path); damage == nil {
+	content, damage = os.ReadFile(path)
+	if damage == nil {
 		if json.Valid(content) {
 			return content, nil
 		}

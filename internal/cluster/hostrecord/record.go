@@ -96,10 +96,12 @@ func (r *recordFile) recordEvent(event history.Event) {
 		return
 	}
 	event.Time = clock.Now()
-	if r.buffer = history.AppendEvent(r.buffer, event); event.Kind == history.ReportApplied {
+	r.buffer = history.AppendEvent(r.buffer, event)
+	if event.Kind == history.ReportApplied {
 		return // its EntryApplied follows
 	}
-	if _, r.err = r.file.Write(r.buffer); r.err != nil {
+	_, r.err = r.file.Write(r.buffer)
+	if r.err != nil {
 		r.logger.Error("recording stopped", "error", r.err)
 	}
 	r.buffer = r.buffer[:0]

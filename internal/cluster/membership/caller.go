@@ -28,7 +28,8 @@ type Caller struct {
 // Survey returns the newest membership that any of machines stores, and how many of them answered.
 func (c Caller) Survey(ctx context.Context, machines []region.MachineID) (newest client.Membership, answerCount int) {
 	c.callMachines(ctx, machines, http.MethodGet, nil, func(_ region.MachineID, stored client.Membership) {
-		if answerCount++; stored.IsNewerThan(newest) {
+		answerCount++
+		if stored.IsNewerThan(newest) {
 			newest = stored
 		}
 	})

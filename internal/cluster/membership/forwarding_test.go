@@ -31,7 +31,8 @@ func TestForwardedAnnouncementNeedsTheSignaturesOfANodeAndOfEachRecipient(t *tes
 			Address: address, Cluster: datadir.Cluster{Nodes: []datadir.Node{{ID: 1}}},
 		}}
 		mux := http.NewServeMux()
-		if stores = append(stores, OpenStore(directory, logger)); id != faultyMachine {
+		stores = append(stores, OpenStore(directory, logger))
+		if id != faultyMachine {
 			Forwarder{Members: stores[id], Peers: agentclient.Client{Port: port, Credentials: directory.Credentials}}.RegisterHandlers(mux)
 		} else {
 			mux.Handle("/", httpapi.Handler(func(request *http.Request) (any, *client.Error) {

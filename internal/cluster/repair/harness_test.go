@@ -61,7 +61,8 @@ func startRegion(t *testing.T) *testRegion {
 	r := &testRegion{t: t, directory: t.TempDir(), block: testsupport.NewLoopbackBlock(t)}
 	r.daemons = localcluster.Daemons{Program: []string{"lumen"}, WorkingDirectory: r.directory, SharedLogPath: r.getPath("log")}
 	t.Cleanup(func() {
-		if r.cutPower(); t.Failed() || strings.Contains(r.readFile("log"), "DATA RACE") {
+		r.cutPower()
+		if t.Failed() || strings.Contains(r.readFile("log"), "DATA RACE") {
 			t.Errorf("log of the nodes and agents:\n%s", r.readFile("log"))
 		}
 	})

@@ -123,8 +123,11 @@ func (r *Recovery) readNodeFiles() error {
 			if _, statErr := os.Stat(filepath.Join(path, datadir.RaftDirectory)); statErr != nil {
 				return err
 			}
-		} else if directories = append(directories, directory); r.plan == nil {
-			files, err = r.readPlanAndLaunches(directory)
+		} else {
+			directories = append(directories, directory)
+			if r.plan == nil {
+				files, err = r.readPlanAndLaunches(directory)
+			}
 		}
 		if errors.Is(err, diskformat.ErrVersion) {
 			return err

@@ -116,7 +116,8 @@ func setName(t testing.TB, event *history.Event, declared *manifest.Manifest, ar
 		}
 	}
 	if id := slices.IndexFunc(declared.Services, func(service manifest.Service) bool { return service.Name == name }); id >= 0 {
-		if event.Service = region.ServiceID(id); isInstance {
+		event.Service = region.ServiceID(id)
+		if isInstance {
 			original, number := history.SplitIndex(region.InstanceIndex(parseNumber(t, index)), len(declared.Services[id].Instances))
 			event.Index, event.Machine = region.NewReplacementOrdinal(original, number), declared.Services[id].Instances[original].Machine
 		}
@@ -124,8 +125,10 @@ func setName(t testing.TB, event *history.Event, declared *manifest.Manifest, ar
 		event.Machine = region.MachineID(id)
 	} else if id := slices.IndexFunc(declared.Domains, func(domain manifest.Domain) bool { return domain.Name == name }); id >= 0 {
 		event.Domain = region.DomainID(id)
-	} else if event.Detail = name; isInstance {
+	} else if isInstance {
 		t.Fatalf("unknown instance %q", argument)
+	} else {
+		event.Detail = name
 	}
 }
 
@@ -140,7 +143,8 @@ func setField(t testing.TB, event *history.Event, key string, value float64) {
 	case "sequence":
 		event.Sequence = region.Sequence(value)
 	case "index":
-		if event.LedgerIndex = region.LedgerIndex(value); event.Lookup != nil {
+		event.LedgerIndex = region.LedgerIndex(value)
+		if event.Lookup != nil {
 			event.Lookup.LedgerIndex = event.LedgerIndex
 		}
 	case "digest":

@@ -136,7 +136,8 @@ func TestPublishedSystemdEdgesAreImportedOrListed(t *testing.T) {
 			t.Errorf("%v (%s) is %q, expected one of %q", edge, origin, accounted[edge], expected)
 		}
 	}
-	if t.Logf("%d rows, %d edges", len(declared), len(edges)); len(accounted) != len(declared) {
+	t.Logf("%d rows, %d edges", len(declared), len(edges))
+	if len(accounted) != len(declared) {
 		t.Errorf("%d edges are imported or listed, expected %d", len(accounted), len(declared))
 	}
 }

@@ -68,7 +68,8 @@ func decodeFile(path string) ([]byte, error) {
 	text := bytes.NewBuffer(make([]byte, 0, info.Size()+bytes.MinRead))
 	decoded := transform.NewReader(limited, unicode.BOMOverride(transform.Nop))
 	// The caller refuses a binary file, for which its beginning suffices.
-	if _, err = text.ReadFrom(io.LimitReader(decoded, bytes.MinRead)); err == nil && text.Len() == bytes.MinRead && bytes.IndexByte(text.Bytes(), 0) < 0 {
+	_, err = text.ReadFrom(io.LimitReader(decoded, bytes.MinRead))
+	if err == nil && text.Len() == bytes.MinRead && bytes.IndexByte(text.Bytes(), 0) < 0 {
 		_, err = text.ReadFrom(decoded)
 	}
 	if err != nil {

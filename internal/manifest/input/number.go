@@ -128,7 +128,8 @@ func (v Value) parseNumber(decimalCount int) (number int64, isExact, ok bool) {
 	if v.source.delimiter != 0 {
 		text = strings.Replace(text, ",", ".", 1)
 	}
-	if number, isExact, ok = parseFixedPoint(text, decimalCount); ok && isExact {
+	number, isExact, ok = parseFixedPoint(text, decimalCount)
+	if ok && isExact {
 		return number, true, true
 	}
 	if !floatPattern.MatchString(text) {

@@ -21,7 +21,8 @@ func splitWithLiteralQuotes(row []byte, delimiter rune) []string {
 // hasSeveralRows reports whether two lines of one CSV record each look like a row. Two stray quotes,
 // such as ditto marks, make valid CSV in which one cell contains all the rows between them.
 func (h tableHeader) hasSeveralRows(record []byte) bool {
-	if record = bytes.TrimSpace(record); bytes.IndexByte(record, '\n') < 0 {
+	record = bytes.TrimSpace(record)
+	if bytes.IndexByte(record, '\n') < 0 {
 		return false
 	}
 	rowCount := 0

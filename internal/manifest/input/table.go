@@ -184,7 +184,8 @@ func (r Record) fillCells(cells []string) (hasValue bool) {
 		r.values[index].text, r.values[index].line = "", r.line
 	}
 	for index, cell := range cells {
-		switch cell = strings.TrimSpace(cell); {
+		cell = strings.TrimSpace(cell)
+		switch {
 		case cell == "":
 		case index == 0 && r.values[0].field == "" && strings.Trim(cell, "0123456789") == "": // a data frame's row index
 		case index >= len(r.values) || r.values[index].field == "":

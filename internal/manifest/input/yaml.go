@@ -70,7 +70,8 @@ func (s *source) reportYAMLError(text []byte, err error) {
 func describeWhitespace(text []byte, errorLine int) string {
 	lineNumber := 0
 	for line := range bytes.Lines(text) {
-		switch lineNumber++; {
+		lineNumber++
+		switch {
 		case lineNumber < errorLine-1:
 		case lineNumber > errorLine:
 			return ""

@@ -27,7 +27,8 @@ func TestSurveyDelegatesAndBlamesOnlyTheMissingAgent(t *testing.T) {
 		var leaderHandshakes atomic.Int32
 		for id := range region.MachineID(machineCount) {
 			declared += fmt.Sprintf("- {name: m%d, address: %s, domain: site}\n", id, block.GetAddress(int(id)+1))
-			if machines = append(machines, id); id != missing {
+			machines = append(machines, id)
+			if id != missing {
 				startAgent(t, Client{Port: port, Credentials: authority.IssueMachine(id), Timeout: time.Minute}, block.GetEndpoint(int(id)+1, port), &leaderHandshakes)
 			}
 		}

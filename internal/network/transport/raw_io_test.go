@@ -14,7 +14,8 @@ func TestRawIOKeepsTheContractOfAConnection(t *testing.T) {
 			return nil, nil, nil, err
 		}
 		defer listener.Close()
-		if client, err = net.Dial("tcp", listener.Addr().String()); err == nil {
+		client, err = net.Dial("tcp", listener.Addr().String())
+		if err == nil {
 			server, err = listener.Accept()
 		}
 		return EnableRawIO(client), EnableRawIO(server), func() { client.Close(); server.Close() }, err

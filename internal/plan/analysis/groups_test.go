@@ -20,11 +20,13 @@ func canStartSubset(compiled *plan.Plan, service *plan.Service, subset uint) boo
 		}
 		machineID := compiled.Instances[id].Machine
 		machine := compiled.Machines[machineID]
-		if starts[machineID]++; machine.MaxStarts > 0 && starts[machineID] > machine.MaxStarts {
+		starts[machineID]++
+		if machine.MaxStarts > 0 && starts[machineID] > machine.MaxStarts {
 			return false
 		}
 		for domain := machine.Domain; domain != region.NoDomain; domain = compiled.Domains[domain].Parent {
-			if watts[domain] += service.StartWatts; compiled.Domains[domain].IdleWatts+watts[domain] > compiled.Domains[domain].Budget {
+			watts[domain] += service.StartWatts
+			if compiled.Domains[domain].IdleWatts+watts[domain] > compiled.Domains[domain].Budget {
 				return false
 			}
 		}

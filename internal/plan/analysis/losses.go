@@ -52,7 +52,8 @@ func (m *lossModel) findSinglePoints() SinglePoints {
 	}
 	var leaves, parents []Loss
 	for id, loss := range domains {
-		switch loss.Name = compiled.Domains[id].Name; {
+		loss.Name = compiled.Domains[id].Name
+		switch {
 		case len(loss.machines) == 0 || len(loss.machines) == len(compiled.Machines):
 		case isParent[id]:
 			parents = append(parents, loss)

@@ -38,7 +38,8 @@ func countServedServices(compiled *plan.Plan, isLost func(plan.Machine) bool) (s
 				startedCount++
 			}
 		}
-		if served[serviceID] = startedCount >= service.MinReady; served[serviceID] {
+		served[serviceID] = startedCount >= service.MinReady
+		if served[serviceID] {
 			servedCount++
 		}
 	}
@@ -73,7 +74,8 @@ func TestFindSinglePointsMatchesOracle(t *testing.T) {
 		maps.Copy(expected, expectedDomains)
 		points, actual := newLossModel(compiled).findSinglePoints(), map[string]int{}
 		for _, loss := range slices.Concat(points.Machines, points.LeafDomains, points.ParentDomains) {
-			if actual[loss.Name] = loss.ServicesUnserved; loss.BelowMinReady.Count+loss.Blocked.Count != loss.ServicesUnserved {
+			actual[loss.Name] = loss.ServicesUnserved
+			if loss.BelowMinReady.Count+loss.Blocked.Count != loss.ServicesUnserved {
 				t.Fatalf("the lists of %+v do not sum to ServicesUnserved", loss)
 			}
 		}

@@ -48,7 +48,8 @@ func TestLossModelMatchesSimulation(t *testing.T) {
 			}
 			result, err := simulation.Run(t.Context(), simulation.NewConfig(declared, played))
 			t.Logf("seed %d without %d machines: %d unserved by check, %d by simulate", seed, len(loss.machines), loss.ServicesUnserved, result.ServicesUnserved)
-			if unservedCount += loss.ServicesUnserved; err != nil || result.ServicesUnserved != loss.ServicesUnserved {
+			unservedCount += loss.ServicesUnserved
+			if err != nil || result.ServicesUnserved != loss.ServicesUnserved {
 				t.Errorf("expected equal counts; the error of the simulation is %v", err)
 			}
 		}

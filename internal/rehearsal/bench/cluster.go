@@ -77,7 +77,8 @@ func (c *cluster) divideMachines(compiled *plan.Plan) []machineSet {
 			continue
 		}
 		c.relayCount++
-		if set.Relays = append(set.Relays, id); !c.config.HasEmbeddedAgents {
+		set.Relays = append(set.Relays, id)
+		if !c.config.HasEmbeddedAgents {
 			set.Others = append(set.Others, slices.DeleteFunc(slices.Clone(group.Machines), func(other region.MachineID) bool { return other == id })...)
 		}
 	}

@@ -53,7 +53,9 @@ func (c *cluster) acceptHosts(ctx context.Context) (nodeHosts, machineHosts []ne
 		source := connection.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
 		if index := slices.Index(c.config.NodeHosts, source); index >= 0 && nodeHosts[index] == nil {
 			nodeHosts[index] = connection
-		} else if machineHosts = append(machineHosts, connection); len(machineHosts) > c.config.HostCount {
+		} else if len(machineHosts) < c.config.HostCount {
+			machineHosts = append(machineHosts, connection)
+		} else {
 			return nil, nil, fmt.Errorf("accept host %s: it exceeds --hosts %d and is not in --node-hosts", source, c.config.HostCount)
 		}
 	}

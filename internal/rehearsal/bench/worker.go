@@ -190,7 +190,8 @@ func (w *worker) measureLoad(ctx context.Context, name string, start loadStart, 
 
 func waitUntil(ctx context.Context, condition func() bool) error {
 	for !condition() {
-		if time.Sleep(pollInterval); ctx.Err() != nil {
+		time.Sleep(pollInterval)
+		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
 	}

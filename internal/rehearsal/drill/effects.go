@@ -50,7 +50,8 @@ func (d *Drill) beginFault(hosts []*host, action scenario.Action) {
 			d.recordEvent(history.Event{Kind: history.NodeFaultBegin, Node: h.node, Detail: string(action)})
 			d.abortOnError(d.damageDisk(h, action))
 		case action == scenario.PowerCut:
-			if h.powerCycle++; h.bootID != "" {
+			h.powerCycle++
+			if h.bootID != "" {
 				h.bootID = ""
 				d.recordEvent(history.Event{Kind: history.MachinePowerOff, Machine: h.machine})
 				d.monitor.table.IsMachineBooted[h.machine].Store(false)

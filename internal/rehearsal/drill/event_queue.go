@@ -41,7 +41,8 @@ func startEventQueue(observer *rehearsal.Observer, collector *timing.Collector) 
 	go func() {
 		defer close(q.ended)
 		for batch := range q.batches {
-			if q.observeEvents(batch.events); batch.observed != nil {
+			q.observeEvents(batch.events)
+			if batch.observed != nil {
 				close(batch.observed)
 			}
 		}

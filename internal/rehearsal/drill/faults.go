@@ -52,7 +52,8 @@ func (d *Drill) playFault(fault *scenario.Fault) {
 		}
 		d.playHostFault(fault, d.listHosts(fault.ListUnpoweredNodes(d.config.Manifest), fault.ListMachines(d.config.Manifest)), target)
 	default:
-		if d.faults.awaitingLeader = append(d.faults.awaitingLeader, fault); len(d.faults.awaitingLeader) == 1 {
+		d.faults.awaitingLeader = append(d.faults.awaitingLeader, fault)
+		if len(d.faults.awaitingLeader) == 1 {
 			d.playNextLedgerFault()
 		}
 	}
@@ -140,7 +141,8 @@ func (d *Drill) playBudgetFault(fault *scenario.Fault) {
 
 func (d *Drill) requestBudget(domain region.DomainID) {
 	change := history.Event{Kind: history.BudgetRequested, Domain: domain, Budget: scenario.FindBudget(d.cluster.declared, d.faults.activeBudgets, domain)}
-	if d.faults.budgetChanges = append(d.faults.budgetChanges, change); len(d.faults.budgetChanges) == 1 {
+	d.faults.budgetChanges = append(d.faults.budgetChanges, change)
+	if len(d.faults.budgetChanges) == 1 {
 		d.sendNextBudget()
 	}
 }
@@ -160,7 +162,8 @@ func (d *Drill) sendNextBudget() {
 		change.Kind, change.LedgerIndex = history.BudgetCommitted, region.LedgerIndex(ledgerIndex)
 		d.recordEvent(change)
 		d.execute(func() {
-			if d.faults.budgetChanges = d.faults.budgetChanges[1:]; len(d.faults.budgetChanges) > 0 {
+			d.faults.budgetChanges = d.faults.budgetChanges[1:]
+			if len(d.faults.budgetChanges) > 0 {
 				d.sendNextBudget()
 			}
 		})

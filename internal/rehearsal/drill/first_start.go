@@ -43,7 +43,8 @@ func runFirstStart(ctx context.Context, cluster *cluster, timed Config) error {
 	if result.Violations > 0 {
 		err = fmt.Errorf("%w:\n%s", ErrFirstStartViolation, result.FormatViolations())
 	}
-	if err = errors.Join(err, first.powerOff()); err == nil {
+	err = errors.Join(err, first.powerOff())
+	if err == nil {
 		first.reportAction("%d of %d instances were ready when the power was cut", result.InstancesReady, result.InstancesDeclared)
 	}
 	return err

@@ -159,7 +159,8 @@ func killProcesses(hosts []*host) {
 	}
 	for _, h := range hosts {
 		h.reapProcess(0)
-		if h.PID = 0; h.shared != nil && h.shared.hasCancelledAgents {
+		h.PID = 0
+		if h.shared != nil && h.shared.hasCancelledAgents {
 			h.shared.synchronize()
 		}
 	}

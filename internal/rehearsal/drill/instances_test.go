@@ -43,7 +43,8 @@ func TestQuorumMemberWaitsForMinReadyProcesses(t *testing.T) {
 	peer := fake.Attempt{Pipe: m.pipe, Grant: region.Grant{Instance: 1, Generation: 1}}
 	pollCount := 0
 	member.SleepUntil = func(ipc.Nanoseconds) bool {
-		if pollCount++; pollCount == 5 {
+		pollCount++
+		if pollCount == 5 {
 			peer.RecordPhase(region.PhaseStarting)
 		}
 		m.flush()

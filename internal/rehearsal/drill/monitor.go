@@ -141,7 +141,8 @@ func (m *monitor) handleMessage(header *ipc.Header, payload []byte) {
 		if err != nil {
 			panic(fmt.Sprintf("decode an event of %d bytes from the drill's own pipe: %v", len(payload), err))
 		}
-		if event.Time = now; event.Kind == history.MachinePowerOff {
+		event.Time = now
+		if event.Kind == history.MachinePowerOff {
 			m.instances.cutPower(now, event.Machine)
 		} else if event.Kind == history.PlanActivated {
 			m.receivePlanPart(event)

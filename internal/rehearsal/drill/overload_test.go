@@ -49,7 +49,8 @@ func TestLeaderKillUnderLoadLeavesAgentsOnRelays(t *testing.T) {
 	}
 	cluster.ExpectRecovery()
 	statistics, after := cluster.GetStatistics(), listAgentConnections(t, cluster)
-	if t.Logf("%+v", statistics); statistics.GrantResumption.Count != 1 {
+	t.Logf("%+v", statistics)
+	if statistics.GrantResumption.Count != 1 {
 		t.Errorf("grants resumed %d times, expected once", statistics.GrantResumption.Count)
 	}
 	if !maps.Equal(before.toBestRelay, after.toBestRelay) {

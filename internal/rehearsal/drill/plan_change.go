@@ -50,7 +50,8 @@ func (m *monitor) receivePlanPart(event history.Event) {
 		parts.byNode = map[region.NodeID][]byte{}
 	}
 	encoded := append(parts.byNode[event.Node][:event.Sequence], event.Detail...)
-	if parts.byNode[event.Node] = encoded; uint64(len(encoded)) < event.Digest {
+	parts.byNode[event.Node] = encoded
+	if uint64(len(encoded)) < event.Digest {
 		return
 	}
 	compiled, err := plan.Decode(encoded)

@@ -35,7 +35,8 @@ func startReadAhead(input io.Reader) *readAhead {
 func (r *readAhead) Read(buffer []byte) (int, error) {
 	if len(r.unread) == 0 {
 		var isOpen bool
-		if r.unread, isOpen = <-r.chunks; !isOpen {
+		r.unread, isOpen = <-r.chunks
+		if !isOpen {
 			return 0, io.EOF
 		}
 	}

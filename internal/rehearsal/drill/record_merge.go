@@ -44,7 +44,8 @@ func MergeRecords(declared *manifest.Manifest, directories []string, output io.W
 	var now clock.Instant
 	merger := recordMerger{
 		instances: &instanceTracker{plan: compiled, hosts: map[region.InstanceID]region.MachineID{}, record: func(event history.Event) {
-			if observer.Observe(event); int(event.Machine) < len(compiled.Machines) {
+			observer.Observe(event)
+			if int(event.Machine) < len(compiled.Machines) {
 				collector.Observe(event)
 			}
 			now = event.Time
@@ -54,7 +55,8 @@ func MergeRecords(declared *manifest.Manifest, directories []string, output io.W
 	merger.instances.preparations = map[region.InstanceID]*liveAttempt{}
 	merger.instances.live.Extend(len(compiled.Instances))
 	for index, record := range records {
-		if merger.remainingCounts[record] = len(record.events); index > 0 && record.compareOwner(records[index-1]) == 0 {
+		merger.remainingCounts[record] = len(record.events)
+		if index > 0 && record.compareOwner(records[index-1]) == 0 {
 			merger.successors[records[index-1]] = record
 		}
 	}

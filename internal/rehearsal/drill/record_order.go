@@ -71,7 +71,8 @@ func (o *causalOrder) visitEvents(records []*processRecord, visit func(*processR
 		o.convertTimes(record.BootID, &event)
 		visit(record, event)
 		o.wakeEffects(&event)
-		if current.next++; current.next == len(record.events) {
+		current.next++
+		if current.next == len(record.events) {
 			current.records, current.next = current.records[1:], 0
 		}
 		o.queueSequence(current)
@@ -136,7 +137,8 @@ func getCitedIndex(event *history.Event) region.LedgerIndex {
 func (o *causalOrder) convertTimes(bootID region.BootID, event *history.Event) {
 	offset := max(o.offsets[bootID], o.now.Sub(event.Time))
 	event.Time = event.Time.Add(offset)
-	if o.now, o.offsets[bootID] = event.Time, offset; event.Lookup != nil {
+	o.now, o.offsets[bootID] = event.Time, offset
+	if event.Lookup != nil {
 		event.Lookup = new(*event.Lookup)
 		event.Lookup.SendTime = event.Lookup.SendTime.Add(offset)
 	}

@@ -47,7 +47,8 @@ func (d *Drill) GetStatistics() (statistics Statistics) {
 				statistics.Nodes = append(statistics.Nodes, usage)
 			}
 		}
-		if statistics.ElectionCount = len(electionSeconds); len(electionSeconds) > 0 {
+		statistics.ElectionCount = len(electionSeconds)
+		if len(electionSeconds) > 0 {
 			statistics.FirstLeaderSeconds = slices.Min(electionSeconds)
 		}
 	})

@@ -98,7 +98,8 @@ func (e *Emulator) updateServingCount(now clock.Instant, instance region.Instanc
 		service.servingCount--
 		return
 	}
-	if service.servingCount++; service.servingCount >= service.minReady {
+	service.servingCount++
+	if service.servingCount >= service.minReady {
 		e.retryWaiters(now, dependency{service: placement.Service})
 	}
 	e.retryWaiters(now, dependency{placement.Service, placement.Machine, true})

@@ -196,7 +196,8 @@ func (e *Emulator) finishStart(now clock.Instant, instance region.InstanceID) {
 	process.awaitsQuorum, process.awaitsDependency = false, false
 	switch missing, isMissing := e.findMissingDependency(instance); {
 	case process.failureCount < e.getStart(instance).Failures:
-		if process.failureCount++; e.getStart(instance).Failures != scenario.Always {
+		process.failureCount++
+		if e.getStart(instance).Failures != scenario.Always {
 			e.transientFailureCount++
 		}
 		e.reportPhase(now, instance, region.PhaseExited, history.ProcessExit)

@@ -29,7 +29,8 @@ func (e *Emulator) Hang(now clock.Instant, instance region.InstanceID) bool {
 		return false
 	}
 	wasServing := process.isServing()
-	if process.hangCount++; process.hangCount == 1 {
+	process.hangCount++
+	if process.hangCount == 1 {
 		e.updateServingCount(now, instance, wasServing)
 		e.setPhase(now, instance, process.phase, history.ProcessUnready)
 		e.setTimer(now, instance, probesFailed, computeProbeDelay())
@@ -57,7 +58,8 @@ func (e *Emulator) Resume(now clock.Instant, grant region.Grant) {
 		return
 	}
 	wasServing := process.isServing()
-	if process.hangCount--; process.hangCount == 0 {
+	process.hangCount--
+	if process.hangCount == 0 {
 		e.updateServingCount(now, grant.Instance, wasServing)
 		e.setPhase(now, grant.Instance, process.phase, history.ProcessReady)
 		e.reportProbeResult(now, grant.Instance)

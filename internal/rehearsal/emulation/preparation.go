@@ -48,7 +48,8 @@ func (e *Emulator) expirePreparation(now clock.Instant, expired timer) {
 	if uint32(prepared.launchCount) != expired.launchCount || prepared.phase != region.PhaseStarting {
 		return
 	}
-	if prepared.phase = region.PhaseCompleted; expired.kind == preparationTimedOut {
+	prepared.phase = region.PhaseCompleted
+	if expired.kind == preparationTimedOut {
 		prepared.phase = region.PhaseExited
 	}
 	e.recordPreparation(now, expired.instance, history.PreparationExit)

@@ -168,7 +168,8 @@ func (t *Tracker) listBlockers(service region.ServiceID) iter.Seq2[region.Instan
 					return
 				}
 			}
-			if id++; id == end {
+			id++
+			if id == end {
 				id = first
 			}
 		}

@@ -91,7 +91,8 @@ func (t *Tracker) listStalls() []Stall {
 			if found.kind == blockerAbandoned {
 				continue
 			}
-			if stall.InstanceCount++; stall.InstanceCount == 1 {
+			stall.InstanceCount++
+			if stall.InstanceCount == 1 {
 				stall.FirstInstance, stall.Cause = t.layout.FormatInstance(id), t.describeBlocker(t.explainBlocker(id, found))
 				hasCause = found.kind != blockerNone
 			}

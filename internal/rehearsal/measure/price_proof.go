@@ -150,7 +150,8 @@ func findMissedDeadline(origin, guess time.Duration, computeRatio func(deadline 
 	for range maxSteps {
 		excess := math.Log(max(computeRatio(guess), 0.1))
 		if excess > roundingMargin {
-			if missed = max(missed, guess); excess < 2*targetExcess {
+			missed = max(missed, guess)
+			if excess < 2*targetExcess {
 				break
 			}
 		}

@@ -71,12 +71,14 @@ func (s *priceSearch) drawSample(size int) {
 	s.pool.visitLoads(s.target, func(load *serviceLoad) {
 		for index, attempt := range load.members {
 			probability := min(1, (load.surge*(float64(attempt.duration+attempt.preparationDuration)+float64(load.warmup))+steadyFactor*load.steady)/interval)
-			if position += probability; position < 1 {
+			position += probability
+			if position < 1 {
 				continue
 			}
 			position--
 			start := &sampledStart{demand: load.demand, member: attempt, weight: 1 / probability}
-			if start.isRequired = load.isAmongEarliest(index); start.isRequired {
+			start.isRequired = load.isAmongEarliest(index)
+			if start.isRequired {
 				start.tail = load.tail
 			}
 			if attempt.preparationDuration > 0 {
@@ -113,8 +115,11 @@ func (s *priceSearch) raiseEstimate(floor time.Duration) bool {
 		if ratio > 1 {
 			s.estimate, bestPrices = max(deadline, findMissedDeadline(s.grid.origin, deadline, s.estimateLoadRatio)), s.grid.cumulative
 			step = min(0.5, (ratio-1)/2)
-		} else if step /= 3; s.estimate == floor && ratio < 1-0.4/float64(int(1)<<round) {
-			break // later rounds gain less than is missing
+		} else {
+			step /= 3
+			if s.estimate == floor && ratio < 1-0.4/float64(int(1)<<round) {
+				break // later rounds gain less than is missing
+			}
 		}
 		if ratio < 1.1 {
 			learningRate *= learningRateDecay
@@ -214,7 +219,8 @@ func (s *priceSearch) computeLeastCost(start *sampledStart) float64 {
 func (s *priceSearch) estimateLoadRatio(deadline time.Duration) float64 {
 	s.grid.deadline = deadline
 	for _, start := range s.sample {
-		if start.cost = 0; start.ready <= deadline {
+		start.cost = 0
+		if start.ready <= deadline {
 			start.cost = s.computeLeastCost(start) + s.computeLeastCost(start.preparation)
 		}
 	}

@@ -50,7 +50,8 @@ func (t *Tracker) sumClaims() []domainClaims {
 			case hasDarkMachine && state.starting && t.isPending(id): // its dependency died after its launch, and a mere silence stops nothing
 				own.blockedWatts += service.StartWatts
 			case t.isPending(id):
-				if own.pendingWatts += steady; isBlocked[t.layout.ServiceOf[id]] {
+				own.pendingWatts += steady
+				if isBlocked[t.layout.ServiceOf[id]] {
 					own.blockedWatts, own.darkSurge = own.blockedWatts+steady, max(own.darkSurge, getGroupSurge(service))
 				}
 			case hasDarkMachine && !state.live && !t.layout.IsReplacement(id):
@@ -60,7 +61,8 @@ func (t *Tracker) sumClaims() []domainClaims {
 		for _, domain := range t.layout.Ancestors[machine] {
 			claim := &claims[domain]
 			claim.pendingWatts, claim.blockedWatts = claim.pendingWatts+own.pendingWatts, claim.blockedWatts+own.blockedWatts
-			if claim.darkSurge = max(claim.darkSurge, own.darkSurge); isDark && len(hosted) > 0 {
+			claim.darkSurge = max(claim.darkSurge, own.darkSurge)
+			if isDark && len(hosted) > 0 {
 				claim.darkWatts += own.darkWatts + t.machines[machine].strandedSurge
 				claim.darkMachines = append(claim.darkMachines, region.MachineID(machine))
 			}

@@ -199,7 +199,8 @@ func (r tinyRegion) evaluateState(state tinyState) (readyCounts [maxTinyInstance
 		isValid = isValid && (limit == 0 || *count <= limit)
 	}
 	for id := range region.InstanceID(r.instanceCount) {
-		if successor[id] = state[id]; state[id] == 0 {
+		successor[id] = state[id]
+		if state[id] == 0 {
 			continue
 		}
 		serviceID, machine := r.layout.ServiceOf[id], r.layout.MachineOf[id]

@@ -328,7 +328,8 @@ func setFlag(flag *bool, value bool) int {
 	if *flag == value {
 		return 0
 	}
-	if *flag = value; value {
+	*flag = value
+	if value {
 		return 1
 	}
 	return -1

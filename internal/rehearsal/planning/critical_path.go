@@ -108,7 +108,8 @@ func (l *eventLog) tracePath(end time.Duration) (steps []*pathStep) {
 // rewindTo removes entries up to the last one that matches, and returns it, or the zero entry.
 func (t *pathTracer) rewindTo(matches func(logEntry) bool) logEntry {
 	for index, entry := range slices.Backward(t.remaining) {
-		if t.remaining = t.remaining[:index]; entry.togglesGate {
+		t.remaining = t.remaining[:index]
+		if entry.togglesGate {
 			t.isOpen[t.getPlacement(region.InstanceID(entry.subject)).Service] = entry.from.IsReady()
 		}
 		if matches(entry) {

@@ -123,7 +123,8 @@ func runVariants(ctx context.Context, config simulation.Config, options Options,
 			}
 			progressMutex.Lock()
 			defer progressMutex.Unlock()
-			if finishedCount++; options.ReportRun != nil {
+			finishedCount++
+			if options.ReportRun != nil {
 				options.ReportRun(analysis, finishedCount, count)
 			}
 			return nil

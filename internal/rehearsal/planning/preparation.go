@@ -51,7 +51,8 @@ func newPreparationCandidate(compiled *plan.Plan, services ...region.ServiceID) 
 				service := &declared.Services[id]
 				service.Prepare = manifest.Preparation{IsDeclared: true, Estimate: service.StartEstimate / 2, Watts: service.StartWatts, Timeout: timeout}
 				played.Starts[id] = column.Map(played.Starts[id], func(start scenario.Start) scenario.Start {
-					if start.PrepareDuration = service.Prepare.Estimate; start.Duration != scenario.Never {
+					start.PrepareDuration = service.Prepare.Estimate
+					if start.Duration != scenario.Never {
 						start.PrepareDuration = start.Duration / 2
 					}
 					return start

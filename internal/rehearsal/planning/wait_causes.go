@@ -137,7 +137,8 @@ func (r *capacityReplay) applyEntry(entry logEntry) {
 // setBootTime takes scenario.Never for a dark machine, which holds the run_watts of its instances.
 func (r *capacityReplay) setBootTime(machine region.MachineID, bootTime time.Duration) {
 	wasDark := r.bootTimes[machine] == scenario.Never
-	if r.bootTimes[machine] = bootTime; wasDark == (bootTime == scenario.Never) {
+	r.bootTimes[machine] = bootTime
+	if wasDark == (bootTime == scenario.Never) {
 		return
 	}
 	var change region.Milliwatts

@@ -168,13 +168,15 @@ func (c *collector) setMachine(id region.MachineID, row machineRow) {
 	if c.machines[id].isUp() {
 		c.machinesUp--
 	}
-	if c.machines[id] = row; row.isUp() {
+	c.machines[id] = row
+	if row.isUp() {
 		c.machinesUp++
 	}
 }
 
 func (c *collector) setPower(domain region.DomainID, power timeline.Power) {
-	if c.power[domain] = power; c.seriesIndexes[domain] >= 0 {
+	c.power[domain] = power
+	if c.seriesIndexes[domain] >= 0 {
 		c.series.SetPower(c.seriesIndexes[domain], power)
 	}
 }

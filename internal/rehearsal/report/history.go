@@ -51,7 +51,8 @@ func replayHistory(file *os.File, observe func(*history.Event)) error {
 	reader, err := history.NewReader(file)
 	var event history.Event
 	for err == nil {
-		if event, err = reader.Read(); err == nil {
+		event, err = reader.Read()
+		if err == nil {
 			observe(&event)
 		}
 	}

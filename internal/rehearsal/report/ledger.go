@@ -75,7 +75,8 @@ func BuildFromRecording(collection *recording.Collection, recoveryIndex uint64) 
 		return audit.actions
 	}
 	report, err := r.buildReport()
-	if auditor.Wait(); err != nil || audit.err != nil {
+	auditor.Wait()
+	if err != nil || audit.err != nil {
 		return nil, wrapProblems(cmp.Or(err, audit.err))
 	}
 

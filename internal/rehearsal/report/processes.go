@@ -117,7 +117,8 @@ func (t *processTable) observeProcess(id region.InstanceID, event *history.Event
 		t.setReady(id, false)
 	case history.ProcessReady:
 		if instance.phase == region.PhaseStarting {
-			if instance.phase = region.PhaseRunning; service.Warmup > 0 {
+			instance.phase = region.PhaseRunning
+			if service.Warmup > 0 {
 				instance.phase = region.PhaseWarming
 			}
 			if instance.startTime != scenario.Never {
@@ -146,8 +147,11 @@ func (t *processTable) setReady(id region.InstanceID, isReady bool) {
 	instance.isReady, instance.wasReady = isReady, true
 	if service := &t.services[serviceID]; !isReady {
 		service.readyCount--
-	} else if service.readyCount++; service.readyCount == t.layout.Services[serviceID].MinReady {
-		service.readyTime = t.now
+	} else {
+		service.readyCount++
+		if service.readyCount == t.layout.Services[serviceID].MinReady {
+			service.readyTime = t.now
+		}
 	}
 }
 
@@ -168,7 +172,8 @@ func (t *processTable) deriveScenario() *scenario.Scenario {
 			case instance.failureCount >= brokenFailureCount:
 				starts[index].Failures = scenario.Always
 			}
-			if starts[index].PrepareDuration = t.preparations[first+region.InstanceID(index)].duration; instance.wasReady {
+			starts[index].PrepareDuration = t.preparations[first+region.InstanceID(index)].duration
+			if instance.wasReady {
 				starts[index].Duration += starts[index].PrepareDuration
 			}
 		}
@@ -197,14 +202,17 @@ func (t *processTable) listServices() []Service {
 			if row := t.preparations[first+region.InstanceID(index)]; row.hasEnded {
 				preparations = append(preparations, row.duration)
 			}
-			if services[id].FailedAttempts += int(instance.failureCount); instance.duration != scenario.Never {
+			services[id].FailedAttempts += int(instance.failureCount)
+			if instance.duration != scenario.Never {
 				durations = append(durations, instance.duration)
 			}
 		}
-		if slices.Sort(preparations); len(preparations) > 0 {
+		slices.Sort(preparations)
+		if len(preparations) > 0 {
 			services[id].PreparedCount, services[id].MedianPrepareSeconds = len(preparations), convertOptionalTime(preparations[len(preparations)/2])
 		}
-		if slices.Sort(durations); len(durations) > 0 {
+		slices.Sort(durations)
+		if len(durations) > 0 {
 			services[id].MedianSeconds, services[id].SlowestSeconds = convertOptionalTime(durations[len(durations)/2]), convertOptionalTime(durations[len(durations)-1])
 		}
 	}

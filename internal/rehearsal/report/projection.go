@@ -24,12 +24,14 @@ func newProjection(compiled *plan.Plan) *projection {
 		declared.Domains = append(declared.Domains, manifest.Domain{Name: domain.Name, Parent: domain.Parent, Budget: domain.Budget})
 	}
 	for _, machine := range compiled.Machines {
-		if p.machineIDs = append(p.machineIDs, region.MachineID(len(declared.Machines))); !machine.IsRemoved {
+		p.machineIDs = append(p.machineIDs, region.MachineID(len(declared.Machines)))
+		if !machine.IsRemoved {
 			declared.Machines = append(declared.Machines, machine.Machine)
 		}
 	}
 	for _, service := range compiled.Services {
-		if p.serviceIDs = append(p.serviceIDs, region.ServiceID(len(declared.Services))); service.Admission != plan.Removed {
+		p.serviceIDs = append(p.serviceIDs, region.ServiceID(len(declared.Services)))
+		if service.Admission != plan.Removed {
 			declared.Services = append(declared.Services,
 				manifest.Service{Name: service.Name, Policy: service.Policy, Instances: column.Map(service.Instances, p.projectPlacement)})
 		}

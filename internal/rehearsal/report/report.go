@@ -78,7 +78,8 @@ func (r *Report) getResult() rehearsal.Result {
 
 // SetVerdict replaces the verdict by the result of checking a record of the given kind, and completes the report.
 func (r *Report) SetVerdict(kind Kind, checked verify.Report) {
-	if r.Verdict = newVerdict(kind, checked); checked.Violations > 0 {
+	r.Verdict = newVerdict(kind, checked)
+	if checked.Violations > 0 {
 		r.WithdrawTimes()
 	}
 	slices.SortStableFunc(r.Incidents, func(a, b Incident) int { return cmp.Compare(a.Seconds, b.Seconds) })

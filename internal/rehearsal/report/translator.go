@@ -187,7 +187,8 @@ func (t *translator) showInstance(id region.InstanceID, includesGrants bool) {
 		detail := adoptedDetail
 		// The inventory of a registration can also open a grant.
 		if instance.isNewGrant && machine.registration != t.entry.Index {
-			if detail = ""; !includesGrants {
+			detail = ""
+			if !includesGrants {
 				return
 			}
 		}

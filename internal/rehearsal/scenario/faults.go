@@ -48,7 +48,8 @@ func (l *loader) parseFault(record input.Record) Fault {
 	}
 	if path := record.Get("manifest"); fault.Action == Apply && path.IsSet() {
 		var err error
-		if fault.ManifestPath = path.ParsePath(); fault.ManifestPath != "" {
+		fault.ManifestPath = path.ParsePath()
+		if fault.ManifestPath != "" {
 			fault.Manifest, err = manifest.Load(fault.ManifestPath)
 		}
 		if err != nil {

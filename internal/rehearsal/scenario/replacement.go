@@ -20,11 +20,13 @@ func (s *Scenario) GetReplacementStart(service region.ServiceID, estimate time.D
 		if start.Duration == Never {
 			continue
 		}
-		if finite = append(finite, start.Duration); start.Failures == Always {
+		finite = append(finite, start.Duration)
+		if start.Failures == Always {
 			failingCount++
 		}
 	}
-	if slices.Sort(finite); len(finite) > 0 {
+	slices.Sort(finite)
+	if len(finite) > 0 {
 		result.Duration = (finite[(len(finite)-1)/2] + finite[len(finite)/2]) / 2
 	}
 	switch hungCount := len(starts) - len(finite); {

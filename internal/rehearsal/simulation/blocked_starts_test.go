@@ -117,7 +117,8 @@ domains: [{name: site, budget_watts: 1000}]` + threeMachines + `services:
   - {name: db, min_ready: 40, start_watts: 20, start_estimate: 10s, machines: ` + repeatMachines("m1", 40) + `}
   - {name: app, depends_on: [db], start_watts: 10, start_estimate: 30s, machines: ` + repeatMachines("m2", 300) + `}`,
 		faults: "{at: 60s, action: kill_instance, service: db}"})
-	if run.expectExitCount("app", 10); *run.ServingSeconds > 300 {
+	run.expectExitCount("app", 10)
+	if *run.ServingSeconds > 300 {
 		t.Errorf("serving_seconds = %v, expected at most 300", *run.ServingSeconds)
 	}
 }

@@ -102,7 +102,8 @@ func canStart(compiled *plan.Plan, running, starts instanceSet) bool {
 			}
 		}
 		for _, domain := range compiled.GetDomainPath(placement.Machine) {
-			if draws[domain] += watts; draws[domain] > compiled.Domains[domain].Budget {
+			draws[domain] += watts
+			if draws[domain] > compiled.Domains[domain].Budget {
 				return false
 			}
 		}

@@ -25,7 +25,8 @@ func (g regionGenerator) addPreparations(config *Config, kind tightness, expecte
 		hangsPermanently := id == len(g.declared.Services)-1 && service.Prepare.Timeout == 0 && kind == anyRestart
 		for index := range service.Instances {
 			start := &config.Scenario.Starts[id][index]
-			if start.PrepareDuration = g.drawSeconds(40); hangsPermanently && g.IntN(4) > 0 || service.Prepare.Timeout > 0 && g.IntN(10) == 0 {
+			start.PrepareDuration = g.drawSeconds(40)
+			if hangsPermanently && g.IntN(4) > 0 || service.Prepare.Timeout > 0 && g.IntN(10) == 0 {
 				start.PrepareDuration = scenario.Never
 			}
 		}

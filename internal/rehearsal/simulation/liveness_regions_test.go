@@ -202,7 +202,8 @@ func (g regionGenerator) generateFaults(kind tightness, period time.Duration) (f
 		switch fault.Action {
 		case scenario.KillInstance:
 			fault.For, fault.Target = scenario.Never, chooseOneOf(g, scenario.TargetInstance, scenario.TargetInstance, scenario.TargetService)
-			if fault.Service = region.ServiceID(g.IntN(len(g.declared.Services))); fault.Target == scenario.TargetInstance {
+			fault.Service = region.ServiceID(g.IntN(len(g.declared.Services)))
+			if fault.Target == scenario.TargetInstance {
 				fault.Index = region.InstanceIndex(g.IntN(len(g.declared.Services[fault.Service].Instances)))
 			}
 		case scenario.PowerCut:
@@ -211,7 +212,8 @@ func (g regionGenerator) generateFaults(kind tightness, period time.Duration) (f
 			}
 			fallthrough
 		case scenario.Isolate, scenario.PauseAgent, scenario.KillAgent:
-			if fault.Target = chooseOneOf(g, scenario.TargetMachine, scenario.TargetMachine, scenario.TargetDomain); fault.Target == scenario.TargetMachine {
+			fault.Target = chooseOneOf(g, scenario.TargetMachine, scenario.TargetMachine, scenario.TargetDomain)
+			if fault.Target == scenario.TargetMachine {
 				fault.Machine = region.MachineID(g.IntN(len(g.declared.Machines)))
 			} else {
 				fault.Domain = region.DomainID(g.IntN(len(g.declared.Domains)))

@@ -54,21 +54,24 @@ type livenessRun struct {
 func runUntilReady(config Config, expected []region.InstanceID, steps ...func(*livenessRun)) (run *livenessRun, missing []region.InstanceID) {
 	run = &livenessRun{launchTimes: map[region.InstanceID]clock.Instant{}}
 	config.Recorder = func(event history.Event) {
-		if run.lastEventTime = event.Time; event.Kind == history.ProcessStart {
+		run.lastEventTime = event.Time
+		if event.Kind == history.ProcessStart {
 			run.launchTimes[config.Plan.Services[event.Service].Instances[event.Index]] = event.Time
 		}
 	}
 	wasPreempted, wasReady := map[region.InstanceID]bool{}, instanceSet(0)
 	config.ObserveEntry = func(_ clock.Instant, applier *coordinator.Coordinator, changes *ledger.Changes) {
 		for _, victim := range changes.Preempted {
-			if run.preemptionCount++; wasPreempted[victim.Instance] {
+			run.preemptionCount++
+			if wasPreempted[victim.Instance] {
 				run.repeatCount++
 			}
 		}
 		var present, ready instanceSet
 		for id := range region.InstanceID(min(len(config.Plan.Instances), maxSetSize)) {
 			record := applier.State().GetInstance(id)
-			if wasPreempted[id] = record.WasPreempted(); record.Phase != region.PhaseIdle {
+			wasPreempted[id] = record.WasPreempted()
+			if record.Phase != region.PhaseIdle {
 				present |= 1 << id
 			}
 			if record.Phase.IsReady() {
@@ -227,8 +230,10 @@ func searchLiveness(t *testing.T, checkRegion func(seed uint64) livenessResult, 
 	var totals [tightnessCount]livenessTotals
 	failureCount := 0
 	for result := range results {
-		if totals[result.kind].addResult(result); result.failure != "" {
-			if failureCount++; failureCount <= maxReportCount {
+		totals[result.kind].addResult(result)
+		if result.failure != "" {
+			failureCount++
+			if failureCount <= maxReportCount {
 				reportStall(t, result)
 			}
 		}

@@ -128,7 +128,8 @@ func TestFenceAgentLetsAnAfterFenceServiceMove(t *testing.T) {
 	if starts := run.times["start lock/20000000"]; run.ServicesUnserved != 0 || len(starts) != 1 || starts[0] < 600 || starts[0] > 606 {
 		t.Errorf("lock/20000000 started at %v, expected just after replace_after:\n%s", starts, formatResult(run.Result))
 	}
-	if run = runTraced(t, inputs{manifest: manifest, boot: "m3,1200", faults: "{at: 30m, action: kill_leader}"}.loadConfig(t)); len(run.Stalls)+len(run.times["start lock/0"]) > 0 {
+	run = runTraced(t, inputs{manifest: manifest, boot: "m3,1200", faults: "{at: 30m, action: kill_leader}"}.loadConfig(t))
+	if len(run.Stalls)+len(run.times["start lock/0"]) > 0 {
 		t.Errorf("expected neither a start nor a stall of lock/0 on its late machine:\n%s", formatResult(run.Result))
 	}
 	run = runToRecovery(t, inputs{manifest: manifest, faults: "{at: 1m, action: isolate, machine: m3, for: 30m}"})

@@ -15,7 +15,8 @@ type pipeline[T any] struct {
 }
 
 func (p *pipeline[T]) push(item T) {
-	if p.filling = append(p.filling, item); len(p.filling) == p.chunkSize {
+	p.filling = append(p.filling, item)
+	if len(p.filling) == p.chunkSize {
 		p.consumer.Wait()
 		chunk := p.filling
 		p.filling, p.consuming = p.consuming[:0], chunk

@@ -76,7 +76,8 @@ func (s *simulator) replaceReplicas(wasFollower bool) {
 	} else if s.statistics.Elections > 0 {
 		c.primary = restoreReplica()
 	}
-	if c.follower = nil; s.mayFailOver() {
+	c.follower = nil
+	if s.mayFailOver() {
 		c.follower = newFollower(restoreReplica)
 	}
 }

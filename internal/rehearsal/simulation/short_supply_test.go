@@ -33,7 +33,8 @@ func newDarkQuarterConfig(t *testing.T, seed uint64, evidenceKind string, darkTi
 		if _, isKnown := leafIndexes[machine.Domain]; !isKnown {
 			leafIndexes[machine.Domain] = len(leafIndexes)
 		}
-		if played.Boot[id] = min(played.Boot[id], 5*time.Minute); leafIndexes[machine.Domain]%4 == 3 {
+		played.Boot[id] = min(played.Boot[id], 5*time.Minute)
+		if leafIndexes[machine.Domain]%4 == 3 {
 			played.Boot[id] = darkTime
 		}
 	}
@@ -64,7 +65,8 @@ func lowerMinReadyToLiveCounts(config Config) Config {
 // findLargestStart returns the highest start_watts of an instance, or of a whole group.
 func findLargestStart(config Config) (largest region.Milliwatts) {
 	for _, service := range config.Plan.Services {
-		if largest = max(largest, service.StartWatts); service.StartTogether != manifest.TogetherNone {
+		largest = max(largest, service.StartWatts)
+		if service.StartTogether != manifest.TogetherNone {
 			largest = max(largest, service.StartWatts*region.Milliwatts(len(service.Instances)))
 		}
 	}

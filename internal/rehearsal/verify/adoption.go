@@ -10,7 +10,8 @@ func (c *Checker) Adopt(start *history.Event) error {
 	report, checkCount := c.report, len(c.groupChecks)
 	c.report = Report{ViolationsByRule: map[string]int{}}
 	err := c.Observe(start)
-	if c.report = report; len(c.groupChecks) > checkCount {
+	c.report = report
+	if len(c.groupChecks) > checkCount {
 		c.groupChecks, c.services[start.Service].hasGroupCheck = c.groupChecks[:checkCount], false
 	}
 	return err

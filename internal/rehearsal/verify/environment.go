@@ -72,14 +72,16 @@ func (c *Checker) observeMachine(event *history.Event) {
 		c.powerOffMachine(event.Machine)
 	case history.AgentFaultBegin:
 		c.markSilent(event.Machine)
-		if machine.faultCount++; mayBePause {
+		machine.faultCount++
+		if mayBePause {
 			machine.pauseCount++
 		}
 	case history.AgentFaultEnd:
 		if !action.IsDegradation() {
 			c.postponeUnseenLosses(event.Machine)
 		}
-		if machine.faultCount = max(0, machine.faultCount-1); mayBePause {
+		machine.faultCount = max(0, machine.faultCount-1)
+		if mayBePause {
 			machine.pauseCount = max(0, machine.pauseCount-1)
 		}
 	}

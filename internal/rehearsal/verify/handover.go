@@ -14,7 +14,8 @@ const observedGeneration region.Generation = math.MaxUint32
 // but Lumen's own starts must allow for its draw, and must not duplicate it.
 func (c *Checker) observeForeignProcess(event *history.Event) {
 	id, service := c.locateInstance(event), &c.layout.Services[event.Service]
-	if c.endProcess(id); event.Kind == history.ForeignExit {
+	c.endProcess(id)
+	if event.Kind == history.ForeignExit {
 		c.withdrawReadiness(id, c.computeProbeDelay(service))
 		return
 	}
@@ -27,7 +28,8 @@ func (c *Checker) observeForeignProcess(event *history.Event) {
 func (c *Checker) sendObservation(id region.InstanceID, event *history.Event) {
 	c.withdrawRecords(id, event)
 	observed := *event
-	if observed.Generation = observedGeneration; event.Phase == region.PhaseUnobserved {
+	observed.Generation = observedGeneration
+	if event.Phase == region.PhaseUnobserved {
 		c.withdrawRecords(id, &observed)
 		return
 	}

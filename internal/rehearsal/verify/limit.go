@@ -12,7 +12,8 @@ func (c *Checker) setStarting(id region.InstanceID, starting bool) {
 		return
 	}
 	change := -1
-	if c.instances[id].starting = starting; starting {
+	c.instances[id].starting = starting
+	if starting {
 		change = 1
 	}
 	service := c.layout.ServiceOf[id]
@@ -31,7 +32,8 @@ func (c *Checker) checkStartLimits(id region.InstanceID) {
 		c.reportViolation(ruleStartLimit, format, c.layout.FormatInstance(id), count, "max_starts", machine.MaxStarts, "machine "+machine.Name)
 	}
 	if count := c.services[serviceID].startingCount; service.MaxStarts > 0 && count > service.MaxStarts {
-		if count -= c.countReleasedStarts(func(other region.ServiceID) bool { return other == serviceID }); count > service.MaxStarts {
+		count -= c.countReleasedStarts(func(other region.ServiceID) bool { return other == serviceID })
+		if count > service.MaxStarts {
 			c.reportViolation(ruleStartLimit, format, c.layout.FormatInstance(id), count, "max_starts", service.MaxStarts, "service "+service.Name)
 		}
 	}

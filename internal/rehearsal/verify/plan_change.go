@@ -194,7 +194,8 @@ func (c *Checker) checkStart(id region.InstanceID, decision clock.Instant) {
 	} else if instance.generation < instance.vacatedGeneration {
 		c.reportViolation(ruleDuplicate, "%s started in generation %d after it was moved", c.layout.FormatInstance(id), instance.generation)
 	}
-	if c.checkSiblings(id); c.layout.IsReplacement(id) && c.layout.IsDeclared(id) {
+	c.checkSiblings(id)
+	if c.layout.IsReplacement(id) && c.layout.IsDeclared(id) {
 		c.checkReplacement(id)
 	}
 	c.checkDependencies(id, decision)

@@ -19,7 +19,8 @@ func (c *Checker) checkAutomaticFence(machine region.MachineID, ledgerIndex regi
 }
 
 func (c *Checker) applyStayOff(machine region.MachineID, staysOff bool) {
-	if c.protocol.controls.stayOffEnds[machine] = c.now; staysOff {
+	c.protocol.controls.stayOffEnds[machine] = c.now
+	if staysOff {
 		c.protocol.controls.stayOffEnds[machine] = clock.Never
 	}
 }

@@ -150,7 +150,8 @@ func (c *Checker) countAttempt(id region.InstanceID) {
 		threshold = min(threshold, limit)
 	}
 	if instance := &c.instances[id]; int(instance.failureCount) < threshold && !c.layout.IsReplacement(id) {
-		if instance.failureCount++; int(instance.failureCount) == threshold {
+		instance.failureCount++
+		if int(instance.failureCount) == threshold {
 			c.services[service].failedCount++
 		}
 	}
@@ -164,12 +165,14 @@ func (c *Checker) addReadiness(id region.InstanceID) {
 	service, minReady := &c.services[serviceID], c.layout.Services[serviceID].MinReady
 	instance.ready, instance.powerLoss = true, clock.Never
 	if c.layout.IsDeclared(id) {
-		if service.readyCount++; service.readyCount == minReady {
+		service.readyCount++
+		if service.readyCount == minReady {
 			service.readyBegin = c.now
 		}
 	}
 	if instance.readyEnd == distantPast {
-		if service.everReadyCount++; service.everReadyCount == minReady {
+		service.everReadyCount++
+		if service.everReadyCount == minReady {
 			service.firstReady = min(service.firstReady, c.now)
 		}
 	}

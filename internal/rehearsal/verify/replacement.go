@@ -70,7 +70,8 @@ func (c *Checker) findReplacementDefect(id region.InstanceID) string {
 		if !c.layout.IsReplacement(other) || !c.instances[other].live || !c.layout.IsDeclared(other) {
 			continue
 		}
-		if liveCount++; other != id && !isGated && c.layout.Services[c.layout.ServiceOf[other]].Type != manifest.TypeGated && c.layout.GetPort(id) != 0 && c.layout.GetPort(other) == c.layout.GetPort(id) {
+		liveCount++
+		if other != id && !isGated && c.layout.Services[c.layout.ServiceOf[other]].Type != manifest.TypeGated && c.layout.GetPort(id) != 0 && c.layout.GetPort(other) == c.layout.GetPort(id) {
 			return fmt.Sprintf("%s has port %d", c.layout.FormatInstance(other), c.layout.GetPort(id))
 		}
 	}

@@ -81,7 +81,8 @@ func (c *Checker) reportViolation(broken rule, format string, arguments ...any) 
 
 func (c *Checker) reportViolationAt(moment clock.Instant, eventNumber int, broken rule, format string, arguments ...any) {
 	c.report.Violations++
-	if c.report.ViolationsByRule[broken.name]++; c.report.ViolationsByRule[broken.name] <= maxViolationsPerRule {
+	c.report.ViolationsByRule[broken.name]++
+	if c.report.ViolationsByRule[broken.name] <= maxViolationsPerRule {
 		c.report.FirstViolations = append(c.report.FirstViolations, Violation{
 			Promise: broken.promise, Rule: broken.name, Seconds: c.toSeconds(moment),
 			EventNumber: eventNumber, Message: fmt.Sprintf(format, arguments...),

@@ -104,7 +104,8 @@ func TestSmallRegionsHaveRequestedSizeAndAreFeasible(t *testing.T) {
 		draws := make([]region.Milliwatts, len(declared.Domains))
 		addDraw := func(machine region.MachineID, watts region.Milliwatts) {
 			for id := declared.Machines[machine].Domain; id != region.NoDomain; id = declared.Domains[id].Parent {
-				if draws[id] += watts; draws[id] > declared.Domains[id].Budget {
+				draws[id] += watts
+				if draws[id] > declared.Domains[id].Budget {
 					t.Fatalf("draw %v exceeds the budget of %+v", draws[id], declared.Domains[id])
 				}
 			}

@@ -18,7 +18,8 @@ func (g *generator) addPreparations(actual *scenario.Scenario, share float64) {
 		service.Prepare = manifest.Preparation{IsDeclared: true, Estimate: takeShare(service.StartEstimate), Watts: service.StartWatts, Timeout: time.Hour}
 		for index := range actual.Starts[id] {
 			start := &actual.Starts[id][index]
-			if start.PrepareDuration = service.Prepare.Estimate; start.Duration != scenario.Never {
+			start.PrepareDuration = service.Prepare.Estimate
+			if start.Duration != scenario.Never {
 				start.PrepareDuration = takeShare(start.Duration)
 			}
 		}

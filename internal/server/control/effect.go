@@ -80,7 +80,8 @@ func countInstances(state *ledger.State, command *ledger.Control) instanceCounts
 	counts := instanceCounts{totalByService: make([]int, serviceCount), readyByService: make([]int, serviceCount), heldByService: make([]int, serviceCount)}
 	for id := range state.ListControlled(command) {
 		record, placement := state.GetInstance(id), state.GetPlacement(id)
-		if counts.totalByService[placement.Service]++; counts.totalByService[placement.Service] == 1 {
+		counts.totalByService[placement.Service]++
+		if counts.totalByService[placement.Service] == 1 {
 			counts.services = append(counts.services, placement.Service)
 		}
 		isConfirmed := state.ReadySet().IsConfirmed(placement.Machine)

@@ -56,7 +56,8 @@ func Resolve(state *ledger.State, request *client.Control) (command ledger.Contr
 		}
 		command.Budget = region.Milliwatts(*request.BudgetMilliwatts)
 	case ledger.ActionSetMinReady:
-		if command.MinReady = request.MinReady; request.MinReady < 1 {
+		command.MinReady = request.MinReady
+		if request.MinReady < 1 {
 			return command, fmt.Errorf("set_min_ready needs a min_ready of at least 1, not %d", request.MinReady)
 		}
 	case ledger.ActionWaive:

@@ -103,10 +103,12 @@ func TestRepeatedFailoversDoNotKeepADeadMachineConfirmed(t *testing.T) {
 func TestRebootedMachineWaitsUntilOthersAreHeardOrSuspended(t *testing.T) {
 	l := newTestLeader(t)
 	l.bootMachine(m2, "second")
-	if l.advanceTime(3900*time.Millisecond, m2); l.state.IsMachineGrantable(m2) {
+	l.advanceTime(3900*time.Millisecond, m2)
+	if l.state.IsMachineGrantable(m2) {
 		t.Error("m2 is grantable while m1 is confirmed and has not been heard since m2 booted")
 	}
-	if l.advanceTime(200*time.Millisecond, m2); !l.state.IsMachineGrantable(m2) {
+	l.advanceTime(200*time.Millisecond, m2)
+	if !l.state.IsMachineGrantable(m2) {
 		t.Error("m2 is not grantable after the suspension of m1")
 	}
 }
@@ -119,7 +121,8 @@ func TestMachineThatSendsAndCannotReceiveIsDemotedUntilItReceives(t *testing.T) 
 		l.ReceiveHeartbeat(l.now, stuck)
 		l.advanceTime(time.Second, m2)
 	}
-	if l.expectStatus(m1, ledger.StatusUnheard); !l.state.IsMachineGrantable(m2) {
+	l.expectStatus(m1, ledger.StatusUnheard)
+	if !l.state.IsMachineGrantable(m2) {
 		t.Error("m2 is not grantable")
 	}
 	l.advanceTime(100*time.Millisecond, m1, m2)
@@ -130,14 +133,17 @@ func TestMachineThatSendsAndCannotReceiveIsDemotedUntilItReceives(t *testing.T) 
 func TestColdLeaderProvesFreshnessOnceAllAreHeardOrTheTimeoutHasPassed(t *testing.T) {
 	l := newTestLeader(t)
 	l.startTerm(ledger.TermStartCold)
-	if l.advanceTime(100*time.Millisecond, m1, m2); !l.CanProveFreshness(l.now) {
+	l.advanceTime(100*time.Millisecond, m1, m2)
+	if !l.CanProveFreshness(l.now) {
 		t.Error("the leader proves no freshness although all machines are confirmed")
 	}
 	l.startTerm(ledger.TermStartCold)
-	if l.advanceTime(3900*time.Millisecond, m2); l.CanProveFreshness(l.now) {
+	l.advanceTime(3900*time.Millisecond, m2)
+	if l.CanProveFreshness(l.now) {
 		t.Error("the leader proves freshness while m1 may still report")
 	}
-	if l.advanceTime(100*time.Millisecond, m2); !l.CanProveFreshness(l.now) {
+	l.advanceTime(100*time.Millisecond, m2)
+	if !l.CanProveFreshness(l.now) {
 		t.Error("the leader proves no freshness after the machine timeout")
 	}
 }
@@ -155,7 +161,8 @@ func TestMachineIsConfirmedOnlyAfterItsReportAndRetriesAddNoEntry(t *testing.T) 
 	}
 	l.ReceiveHeartbeat(l.now, heartbeat)
 	l.Apply(l.now, l.state.Index()+1, 1, batch)
-	if batch = l.ProposeBatch(l.now); len(batch.Reports) != 0 || len(batch.Confirmations) != 1 {
+	batch = l.ProposeBatch(l.now)
+	if len(batch.Reports) != 0 || len(batch.Confirmations) != 1 {
 		t.Fatalf("second batch = %+v, expected only the confirmation", batch)
 	}
 }

@@ -49,7 +49,8 @@ func TestFenceAgentIsAskedOnlyAboutWhatHoldsSomethingUp(t *testing.T) {
 	l.expectQueries(58 * time.Second)
 	queries = l.expectQueries(4*time.Second, "domain/dark")
 	l.ReceiveFenceAnswer(l.now, queries[0], true)
-	if l.expectQueries(2 * time.Minute); !l.state.GetMachine(3).IsFenced || !l.state.GetMachine(4).IsFenced || len(l.state.ListReplacements()) != 1 {
+	l.expectQueries(2 * time.Minute)
+	if !l.state.GetMachine(3).IsFenced || !l.state.GetMachine(4).IsFenced || len(l.state.ListReplacements()) != 1 {
 		t.Errorf("events = %+v, expected the fence of both machines and one replacement", l.state.Events())
 	}
 }

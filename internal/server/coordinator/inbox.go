@@ -93,7 +93,8 @@ func (i *inbox) fillBatch(batch *ledger.Batch, state *ledger.State, noteApplied 
 	i.proposed, batch.Reports = i.proposed[:0], slices.Grow(batch.Reports, min(len(i.heartbeats.order), maxBatchStates))
 	i.heartbeats.drain(func(heartbeat *protocol.Heartbeat) int {
 		report := heartbeat.Report
-		if report.Instances = report.Instances[i.repeatCounts[report.Machine]:]; state.AcceptsReport(&report) {
+		report.Instances = report.Instances[i.repeatCounts[report.Machine]:]
+		if state.AcceptsReport(&report) {
 			batch.Reports = append(batch.Reports, report)
 			i.proposedStates = append(i.proposedStates, heartbeat.Instances...)
 			heartbeat.Instances = i.proposedStates[len(i.proposedStates)-len(heartbeat.Instances):]

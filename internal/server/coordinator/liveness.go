@@ -147,7 +147,8 @@ func (l *liveness) observe(now clock.Instant, batch *ledger.Batch, changes *ledg
 		if wasDemoting && l.state.GetMachine(machine).Status == ledger.StatusUnheard {
 			continue // its timeout still runs from its last heartbeat
 		}
-		if seen.since, seen.silenceEnd = now, 0; seen.isConfirming {
+		seen.since, seen.silenceEnd = now, 0
+		if seen.isConfirming {
 			seen.since, seen.isConfirming = seen.contactTime, false
 			l.expiryTime = min(l.expiryTime, seen.since.Add(l.timeout))
 		}
@@ -259,7 +260,8 @@ func (l *liveness) sweepMachines(now clock.Instant, batch *ledger.Batch) clock.I
 				// Its last heartbeat is later than agedIndex. Only its time shows that, so no gate may count the machine.
 				heardIndex, seen.isDemoting = max(heardIndex, l.agedIndex), machine.Status == ledger.StatusHeard
 			}
-			if allHeardIndex = min(allHeardIndex, heardIndex); seen.isDemoting {
+			allHeardIndex = min(allHeardIndex, heardIndex)
+			if seen.isDemoting {
 				batch.Demotions = append(batch.Demotions, id)
 			}
 			if machine.BootIndex > l.state.Watermark() && (oldestWaitingBoot == 0 || machine.BootIndex < oldestWaitingBoot) {

@@ -29,7 +29,8 @@ func TestMassSuspensionIsDividedAndEndsWhenHeartbeatsResume(t *testing.T) {
 	expiryTime := l.now.Add(DefaultMachineTimeout)
 	l.now = expiryTime.Add(time.Second)
 	batch := l.ProposeBatch(l.now)
-	if l.Apply(l.now, l.state.Index()+1, 1, batch); len(batch.Suspensions) != maxBatchSuspensions {
+	l.Apply(l.now, l.state.Index()+1, 1, batch)
+	if len(batch.Suspensions) != maxBatchSuspensions {
 		t.Fatalf("the first batch has %d suspensions, expected %d", len(batch.Suspensions), maxBatchSuspensions)
 	}
 	if actual := l.LimitProofTime(l.now); actual != expiryTime {
@@ -51,7 +52,8 @@ func TestNoWaveRestsOnAMachineWhoseSuspensionIsDeferred(t *testing.T) {
 	returned.Sequence, returned.Instances = 1, []region.InstanceState{{Grant: region.Grant{Instance: 1, Generation: 1}, Phase: region.PhaseReturned}}
 	l.ReceiveHeartbeat(l.now, returned)
 	for _, expected := range []region.Phase{region.PhaseIdle, region.PhaseStarting} {
-		if l.advanceTime(5*time.Second, m2); l.state.GetInstance(1).Phase != expected {
+		l.advanceTime(5*time.Second, m2)
+		if l.state.GetInstance(1).Phase != expected {
 			t.Fatalf("phase at %v = %v, expected %v", l.now.Sub(0), l.state.GetInstance(1).Phase, expected)
 		}
 	}

@@ -96,7 +96,8 @@ func (p *planChange) fillBatch(now clock.Instant, batch *ledger.Batch, state *le
 	case p.isActivationDue:
 		batch.PlanActivation = &p.Activation
 	case now >= p.nextPollTime:
-		if p.nextPollTime = now.Add(distributionPollInterval); now >= min(p.idleTime, p.endTime) || p.isDistributed(state) {
+		p.nextPollTime = now.Add(distributionPollInterval)
+		if now >= min(p.idleTime, p.endTime) || p.isDistributed(state) {
 			p.nextPollTime = clock.Never
 			p.OnDistributed()
 		}

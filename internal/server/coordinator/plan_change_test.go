@@ -25,7 +25,8 @@ func TestDistributionWaitsThroughTheFetchWindow(t *testing.T) {
 	change.fillBatch(0, &ledger.Batch{}, state)
 	change.noteHeartbeat(0, &protocol.Heartbeat{StagedVersion: change.Activation.Revision.Version()})
 	for _, elapsed := range []time.Duration{window, window + distributionIdleTimeout} {
-		if change.fillBatch(clock.Instant(elapsed), &ledger.Batch{}, state); isDistributed != (elapsed > window) {
+		change.fillBatch(clock.Instant(elapsed), &ledger.Batch{}, state)
+		if isDistributed != (elapsed > window) {
 			t.Errorf("after %v with a machine that lacks the plan, isDistributed = %t", elapsed, isDistributed)
 		}
 	}

@@ -25,7 +25,8 @@ func TestUncommittedExitLimitsProofs(t *testing.T) {
 		t.Errorf("the proof is of %v after the exit, expected at most %v", actual, DefaultMachineTimeout)
 	}
 	l.Apply(l.now, l.state.Index()+1, 1, batch)
-	if l.commitProposals(); l.LimitProofTime(l.now) != l.now {
+	l.commitProposals()
+	if l.LimitProofTime(l.now) != l.now {
 		t.Errorf("the proof is %v old after the commit, expected 0s", l.now.Sub(l.LimitProofTime(l.now)))
 	}
 }

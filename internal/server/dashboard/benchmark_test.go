@@ -49,7 +49,8 @@ func simulateAnswers(b *testing.B) (answers map[string]any) {
 	var leader *coordinator.Coordinator
 	var observed *inspect.ProgressTracker
 	config.ObserveEntry = func(now clock.Instant, current *coordinator.Coordinator, changes *ledger.Changes) {
-		if leader = current; observed == nil {
+		leader = current
+		if observed == nil {
 			observed = inspect.NewProgressTracker(0, leader.State(), 1)
 		}
 		observed.Observe(now, leader.State(), changes)
@@ -92,7 +93,8 @@ func openLargeCluster(b *testing.B) (dashboard.Cluster, error) {
 	path := os.Getenv("LUMEN_ANSWERS")
 	encoded, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		if encoded, err = json.Marshal(simulateAnswers(b)); err == nil && path != "" {
+		encoded, err = json.Marshal(simulateAnswers(b))
+		if err == nil && path != "" {
 			err = os.WriteFile(path, encoded, 0o600)
 		}
 	}

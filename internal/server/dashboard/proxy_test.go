@@ -31,7 +31,8 @@ func (c *mockCluster) GetStatus(context.Context) (*client.Status, error) {
 func (c *mockCluster) ReadFromNewestNode(_ context.Context, status *client.Status, path string) ([]byte, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.readCount++; status.Leader != c.leader {
+	c.readCount++
+	if status.Leader != c.leader {
 		return nil, errors.New("connection refused")
 	}
 	return []byte(c.leader + " " + path), nil
@@ -53,7 +54,8 @@ func (r proxyRequest) send(t *testing.T) (statusCode int, header http.Header, bo
 	if err != nil {
 		t.Fatal(err)
 	}
-	if request.Host = r.host; r.origin != "" {
+	request.Host = r.host
+	if r.origin != "" {
 		request.Header.Set("Origin", r.origin)
 	}
 	response, err := http.DefaultClient.Do(request)

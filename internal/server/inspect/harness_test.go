@@ -38,13 +38,15 @@ func runObserved(ctx context.Context, config simulation.Config, visit func(*obse
 	defer cancel()
 	var leader observedLeader
 	config.ObserveEntry = func(now clock.Instant, current *coordinator.Coordinator, changes *ledger.Changes) {
-		if leader.Coordinator = current; leader.tracker == nil {
+		leader.Coordinator = current
+		if leader.tracker == nil {
 			leader.tracker = NewProgressTracker(0, current.State(), 1)
 		}
 		leader.tracker.Observe(now, current.State(), changes)
 	}
 	config.ReportProgress = func(elapsed time.Duration, _ rehearsal.Progress) {
-		if leader.elapsed = elapsed; leader.tracker != nil && !visit(&leader) {
+		leader.elapsed = elapsed
+		if leader.tracker != nil && !visit(&leader) {
 			cancel()
 		}
 	}
@@ -114,7 +116,8 @@ func expectInOrder(t *testing.T, text string, expected ...string) {
 	rest := text
 	var isFound bool
 	for _, part := range expected {
-		if _, rest, isFound = strings.Cut(rest, part); !isFound {
+		_, rest, isFound = strings.Cut(rest, part)
+		if !isFound {
 			t.Errorf("expected %q, in the order %q, in:\n%s", part, expected, text)
 			return
 		}

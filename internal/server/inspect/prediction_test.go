@@ -42,7 +42,8 @@ func measureStatus(t testing.TB, options workload.Options) (run statusRun, err e
 			progress := leader.diagnoseLedger().GetProgress()
 			run.maxLatency = max(run.maxLatency, time.Since(start))
 			predictions = append(predictions, leader.elapsed.Seconds()+cmp.Or(progress.Forecast, &client.Forecast{}).ServingSeconds)
-			if servingMinutes++; progress.State != client.StateServing {
+			servingMinutes++
+			if progress.State != client.StateServing {
 				servingMinutes = 0
 			}
 		}

@@ -32,7 +32,8 @@ func TestReplacementIsFollowedFromDueToReady(t *testing.T) {
 
 	ready := lost.diagnoseAt(t, 15*time.Minute)
 	text := formatStatus(t, &client.Status{Progress: ready.GetProgress()})
-	if expectInOrder(t, text, "SERVING", "Instances:", "1 of 2 ready", "Replacements:", "1 of 1 ready"); strings.Contains(text, "below min_ready") {
+	expectInOrder(t, text, "SERVING", "Instances:", "1 of 2 ready", "Replacements:", "1 of 1 ready")
+	if strings.Contains(text, "below min_ready") {
 		t.Errorf("expected no service below min_ready in:\n%s", text)
 	}
 	expectInOrder(t, formatExplanation(t, ready, "api"), "ready; instances: 0 of 1 ready", "replacements: 1 ready", "Note: api/20000000 on m")

@@ -111,7 +111,8 @@ func (r *Recorder) beginSegment(state *ledger.State, beginsRecovery bool) {
 	if state.RecoveryStart().Index == 0 {
 		return
 	}
-	if r.hasGap.Store(false); !r.enqueue(queueItem{checkpoint: state.Clone(nil), beginsRecovery: beginsRecovery}) {
+	r.hasGap.Store(false)
+	if !r.enqueue(queueItem{checkpoint: state.Clone(nil), beginsRecovery: beginsRecovery}) {
 		r.hasGap.Store(true)
 	}
 }

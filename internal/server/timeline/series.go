@@ -109,7 +109,8 @@ func (s *Series) Skip(elapsed time.Duration) {
 
 // BeginAt is Skip for a new series, whose first sample is then unknown too.
 func (s *Series) BeginAt(elapsed time.Duration) {
-	if s.Skip(elapsed); s.DroppedCount == 0 && len(s.Samples) > 1 {
+	s.Skip(elapsed)
+	if s.DroppedCount == 0 && len(s.Samples) > 1 {
 		s.Samples[0] = Sample{}
 	}
 }

@@ -117,7 +117,8 @@ func (t *translator) readRelations(id entityID, entity input.Value) {
 func (t *translator) addRelation(id entityID, rule relationRule, reference string, position input.Position) {
 	from, to := id, parseReference(reference, rule.defaultKind, id.namespace)
 	if to.kind == "" { // Backstage requires the kind here, and catalogs omit it all the same
-		if to.kind = "component"; t.entities[to] == nil {
+		to.kind = "component"
+		if t.entities[to] == nil {
 			to.kind = "resource"
 		}
 	}

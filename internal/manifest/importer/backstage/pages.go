@@ -23,7 +23,8 @@ func (p *pageSet) addPage(page input.Value) {
 	} else if page.GetField("pageInfo").IsSet() {
 		p.hasLastPage = true
 	}
-	if p.totalCount = max(p.totalCount, page.GetField("totalItems").ParseInteger(0, input.MaxCount, 0)); p.isListed == nil {
+	p.totalCount = max(p.totalCount, page.GetField("totalItems").ParseInteger(0, input.MaxCount, 0))
+	if p.isListed == nil {
 		p.isListed = map[entityID]bool{}
 	}
 	if total := page.GetField("totalItems"); total.IsSet() {

@@ -45,7 +45,8 @@ func Import(ctx context.Context, options Options) (*manifest.Import, error) {
 		t.AddNotef(input.Position{File: path}, "read too, as by docker compose without --file; --no-override leaves it out")
 		t.options.Files = []string{options.Files[0], path}
 	}
-	if t.sources = readSources(t.options.Files, &t.errors); t.errors.Err() != nil {
+	t.sources = readSources(t.options.Files, &t.errors)
+	if t.errors.Err() != nil {
 		return nil, t.errors.Err()
 	}
 	if err := runWithinLimit(computeLoadLimit(t.sources.countServices()), options.Files[0], func() (err error) {

@@ -71,7 +71,8 @@ func (t *translator) translateLaunch(service *manifest.ImportedService, source t
 		service.Type, service.Launch.Command = manifest.TypeOneshot, importer.BuildOneshotCommand(service.Launch.Command, stopCommand)
 	default:
 		service.Type, service.Launch.StopCommand, service.Launch.Probe = manifest.TypeExternal, stopCommand, t.translateProbe(source, own)
-		if service.UnreadyTimeout = importer.DeadTimeout; getHealthTest(source) != nil || t.mustBeHealthy[source.Name] {
+		service.UnreadyTimeout = importer.DeadTimeout
+		if getHealthTest(source) != nil || t.mustBeHealthy[source.Name] {
 			service.UnreadyTimeout = importer.UnhealthyTimeout
 		}
 		if source.HealthCheck != nil {

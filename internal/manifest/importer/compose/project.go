@@ -45,7 +45,8 @@ func (t *translator) loadProject(ctx context.Context) (*types.Project, error) {
 		options.SkipConsistencyCheck, options.SkipResolveEnvironment, options.SkipResolveLabels = true, true, true
 		options.MaxNodeVisits = input.MaxDocumentValues
 		options.Interpolate.Substitute = unset.substituteVariables
-		if options.Profiles = t.options.Profiles; len(options.Profiles) == 0 {
+		options.Profiles = t.options.Profiles
+		if len(options.Profiles) == 0 {
 			options.Profiles = strings.Fields(strings.ReplaceAll(variables[consts.ComposeProfiles], ",", " "))
 		}
 	})

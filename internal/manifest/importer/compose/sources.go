@@ -62,9 +62,13 @@ func (s *sources) readFile(path, directory string) {
 			declared := declaration{Value: service, position: name.Position(), baseFile: path}
 			if extends := service.GetField("extends"); !extends.IsMapping() {
 				declared.baseService = extends.ParseText()
-			} else if declared.baseService = extends.GetField("service").ParseText(); extends.GetField("file").IsSet() {
-				if declared.baseFile = resolvePath(extends.GetField("file"), directory); declared.baseFile != "" {
-					s.readFile(declared.baseFile, filepath.Dir(declared.baseFile))
+			} else {
+				declared.baseService = extends.GetField("service").ParseText()
+				if extends.GetField("file").IsSet() {
+					declared.baseFile = resolvePath(extends.GetField("file"), directory)
+					if declared.baseFile != "" {
+						s.readFile(declared.baseFile, filepath.Dir(declared.baseFile))
+					}
 				}
 			}
 			s.services[path][name.ParseText()] = append(s.services[path][name.ParseText()], declared)

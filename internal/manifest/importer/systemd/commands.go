@@ -68,7 +68,8 @@ func (p *commandPlanner) buildStartCommand(loaded *loadedUnit) []string {
 	}
 	var names []string
 	for _, name := range slices.Sorted(maps.Keys(skipped)) {
-		if names = append(names, string(name)); strings.Contains(string(name), `\`) {
+		names = append(names, string(name))
+		if strings.Contains(string(name), `\`) {
 			names = append(names, `"`+strings.ReplaceAll(string(name), `\`, `\\`)+`"`) // as systemctl show prints it
 		}
 	}

@@ -14,7 +14,8 @@ import (
 func (t *translator) inspectUnit(name unitName) *loadedUnit {
 	if t.units[name] == nil && t.inspected[name] == nil {
 		silent := &translator{searchPath: t.searchPath, files: map[string][]directive{}}
-		if t.inspected[name] = silent.loadUnit(name); t.inspected[name] == nil {
+		t.inspected[name] = silent.loadUnit(name)
+		if t.inspected[name] == nil {
 			t.inspected[name] = &loadedUnit{name: name}
 		}
 	}

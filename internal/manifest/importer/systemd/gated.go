@@ -30,7 +30,8 @@ func (t *translator) leaveToSystemd(units map[*manifest.ImportedService]*loadedU
 		if service.Type == manifest.TypeGated {
 			continue
 		}
-		if removed[service.Name] = service; units[service].name.getType() != ".target" {
+		removed[service.Name] = service
+		if units[service].name.getType() != ".target" {
 			t.AddNotef(service.Position, "%s is left to systemd, and its power is not counted; RemainAfterExit=yes makes it a gated service", units[service].name)
 		}
 	}
@@ -48,7 +49,8 @@ func resolveDependencies(service *manifest.ImportedService, removed map[string]*
 		if earlier, isReached := reached[edge.Service]; isReached && (edge.Soft || !earlier.Soft) {
 			continue
 		}
-		if reached[edge.Service] = edge; removed[edge.Service] != nil {
+		reached[edge.Service] = edge
+		if removed[edge.Service] != nil {
 			for _, next := range removed[edge.Service].DependsOn {
 				queue = append(queue, manifest.ImportedDependency{Service: next.Service, Soft: edge.Soft || next.Soft, Position: edge.Position})
 			}

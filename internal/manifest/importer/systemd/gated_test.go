@@ -105,7 +105,8 @@ func (h *host) checkSerialStarts(expected ...string) (order []string) {
 	h.t.Helper()
 	starts := h.readStarts()
 	for pair := range slices.Chunk(starts, 2) {
-		if order = append(order, pair[0][1:]); len(pair) != 2 || pair[0][0] != '+' || pair[1] != "-"+pair[0][1:] {
+		order = append(order, pair[0][1:])
+		if len(pair) != 2 || pair[0][0] != '+' || pair[1] != "-"+pair[0][1:] {
 			h.t.Fatalf("starts overlap: %v", starts)
 		}
 	}

@@ -56,7 +56,8 @@ func (t *translator) translateUnit(loaded *loadedUnit) *manifest.ImportedService
 		t.AddNotef(position, "ignored, as by systemd: Type=%s is not one of %s", kind, strings.Join(serviceTypes, ", "))
 	}
 	if loaded.staysActive() {
-		if service.Type = manifest.TypeGated; t.isExternal {
+		service.Type = manifest.TypeGated
+		if t.isExternal {
 			service.Type, service.UnreadyTimeout = manifest.TypeExternal, importer.DeadTimeout
 		}
 		service.Launch.Probe = manifest.NewProbe(manifest.ProbeExec)
@@ -78,7 +79,8 @@ func (t *translator) addCommands(kept []*manifest.ImportedService, units map[*ma
 	isKept, hasGrant := map[unitName]bool{}, map[unitName]bool{}
 	for _, service := range kept {
 		name := units[service].name
-		if isKept[name] = true; name.getType() == ".service" {
+		isKept[name] = true
+		if name.getType() == ".service" {
 			hasGrant[name] = true
 		}
 	}
@@ -101,7 +103,8 @@ func (t *translator) addCommands(kept []*manifest.ImportedService, units map[*ma
 }
 
 func parseTimeSpan(text string) (span time.Duration, isFinite bool) {
-	if text = timeSpanUnits.Replace(text); strings.TrimRight(text, "0123456789") != text {
+	text = timeSpanUnits.Replace(text)
+	if strings.TrimRight(text, "0123456789") != text {
 		text += "s"
 	}
 	span, err := time.ParseDuration(text)

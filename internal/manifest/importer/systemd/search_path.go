@@ -150,7 +150,8 @@ func (s *searchPath) resolveAlias(name unitName) unitName {
 		if target == "" {
 			break
 		}
-		if name = target; name.isTemplate() {
+		name = target
+		if name.isTemplate() {
 			name = name.replaceInstance(instance)
 		}
 	}

@@ -79,7 +79,8 @@ func Import(options Options) (*manifest.Import, error) {
 		if err != nil {
 			return nil, err
 		}
-		if given = filepath.Clean(given); !info.IsDir() {
+		given = filepath.Clean(given)
+		if !info.IsDir() {
 			given, options.Units = filepath.Dir(given), append(slices.Clone(options.Units), filepath.Base(given))
 		}
 		if !slices.Contains(directories, given) {
@@ -103,7 +104,8 @@ func Import(options Options) (*manifest.Import, error) {
 		services[loaded.name], units[service] = service, loaded
 	}
 	t.translateRelations(services)
-	if t.noteDisabledUnits(); !t.isExternal {
+	t.noteDisabledUnits()
+	if !t.isExternal {
 		t.leaveToSystemd(units)
 	}
 	t.Complete = func(kept []*manifest.ImportedService) { t.addCommands(kept, units) }

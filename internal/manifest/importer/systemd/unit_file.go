@@ -38,7 +38,8 @@ func joinLines(text string) (lines []logicalLine) {
 			joined.Reset()
 		}
 		// An even number of backslashes escape each other.
-		if isContinued = (len(line)-len(strings.TrimRight(line, `\`)))%2 == 1; isContinued {
+		isContinued = (len(line)-len(strings.TrimRight(line, `\`)))%2 == 1
+		if isContinued {
 			line = line[:len(line)-1] + " "
 		}
 		joined.WriteString(line)
@@ -83,7 +84,8 @@ func (t *translator) readDirectives(path string) []directive {
 }
 
 func wrapLine(line string) string {
-	if line = strings.TrimRight(line, `\ `); len(line) <= maxWordLength {
+	line = strings.TrimRight(line, `\ `)
+	if len(line) <= maxWordLength {
 		return line
 	}
 	name, value, _ := strings.Cut(line, "=")

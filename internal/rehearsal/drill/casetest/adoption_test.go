@@ -212,7 +212,8 @@ func TestCase7bWorkerEndsBeforeGrantCloses(t *testing.T) {
 	}
 	cluster.WaitForEvent("web/0", history.ProcessReady, 2)
 	cluster.ExpectRecovery()
-	if pids = readPIDs(shared, "pids"); len(pids) != 4 || !drill.IsProcessAlive(pids[3]) {
+	pids = readPIDs(shared, "pids")
+	if len(pids) != 4 || !drill.IsProcessAlive(pids[3]) {
 		t.Errorf("parents and workers = %v, expected 2 attempts and a live last worker", pids)
 	}
 }

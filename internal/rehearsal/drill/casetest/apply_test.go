@@ -61,7 +61,8 @@ func TestCase2aApplyRejectsHardCycleAndTheEarlierPlanBoots(t *testing.T) {
 func TestApplyRepairsHardCycleInKeptDrill(t *testing.T) {
 	runVariants(t, map[string]int{"fake": 0, "inline": 1, "shared": 2}, func(t *testing.T, agentsPerProcess int) {
 		config := loadConfig(t, formatRegion(cyclicServices), "", "")
-		if config.AgentsPerProcess = agentsPerProcess; agentsPerProcess > 0 {
+		config.AgentsPerProcess = agentsPerProcess
+		if agentsPerProcess > 0 {
 			config.Services = child.InlineServices
 		}
 		cluster := drilltest.Start(t, config)

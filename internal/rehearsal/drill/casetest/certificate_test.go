@@ -155,7 +155,8 @@ func TestRotationOfEveryKeyAndTheCACausesNoOutage(t *testing.T) {
 
 	time.Sleep(coordinator.DefaultMachineTimeout + time.Second) // a stream that stayed closed would now show
 	expectSubstrings(t, runAsUser(t, user, 0, "status", "--json"), `"state": "serving"`)
-	if cluster.GetProgress(); len(cluster.ListEvents(history.MachineSuspended)) != suspensionCount {
+	cluster.GetProgress()
+	if len(cluster.ListEvents(history.MachineSuspended)) != suspensionCount {
 		t.Errorf("the rotations suspended machines: %+v", cluster.ListEvents(history.MachineSuspended)[suspensionCount:])
 	}
 	expectEventCount(t, cluster, "client/0", history.ProcessStart, 1)

@@ -124,7 +124,8 @@ func testClockSteps(t *testing.T, executable string) {
 	expectDuration := func(name string, expected time.Duration, start, end clock.Instant) {
 		// Both events are recorded some time after the timer's own instants.
 		actual := end.Sub(start)
-		if t.Logf("%s lasted %v", name, actual); actual < expected*8/10 || actual > 2*expected {
+		t.Logf("%s lasted %v", name, actual)
+		if actual < expected*8/10 || actual > 2*expected {
 			t.Errorf("%s lasted %v, expected %v", name, actual, expected)
 		}
 	}

@@ -40,7 +40,8 @@ func runInNetworkNamespace(t *testing.T, test func()) {
 		command.Env = append(command.Env, name+"=http://127.0.0.1:9")
 	}
 	attributes := command.SysProcAttr
-	if attributes.Cloneflags = syscall.CLONE_NEWNET; os.Getuid() != 0 {
+	attributes.Cloneflags = syscall.CLONE_NEWNET
+	if os.Getuid() != 0 {
 		attributes.Cloneflags |= syscall.CLONE_NEWUSER
 		attributes.UidMappings = []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}}
 		attributes.GidMappings = []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}}

@@ -39,7 +39,8 @@ func expectRemovalWithin(t *testing.T, cluster *drilltest.Cluster, service strin
 	for _, event := range cluster.ListEvents(history.LookupCompleted) {
 		if event.Service == cluster.FindService(service) && event.Time < recoveryTime {
 			elapsed := event.Lookup.SendTime.Sub(failureTime)
-			if observedFor = max(observedFor, elapsed); len(event.Lookup.Instances) > 0 {
+			observedFor = max(observedFor, elapsed)
+			if len(event.Lookup.Instances) > 0 {
 				listedFor = max(listedFor, elapsed)
 			}
 		}

@@ -66,7 +66,8 @@ func TestCase5aSlowStartIsFlaggedAndNotStopped(t *testing.T) {
 	waitForReason(cluster, "db", "slow")
 	explanation, err := cluster.GetOperator().Explain(t.Context(), "api")
 	requireNoError(t, err)
-	if cluster.GetProgress(); len(cluster.ListInstanceEvents("db/0", history.ProcessReady)) == 0 && explanation.IsCurrent {
+	cluster.GetProgress()
+	if len(cluster.ListInstanceEvents("db/0", history.ProcessReady)) == 0 && explanation.IsCurrent {
 		expectSubstrings(t, fmt.Sprint(explanation.Chain), string(client.CauseSlowStart), "db/0")
 	}
 	cluster.ExpectRecovery()
@@ -129,7 +130,8 @@ func TestCase8aStartLimitsHoldAcrossFailover(t *testing.T) {
 		if event.Kind == history.ProcessReady {
 			change = -1
 		}
-		if machineCounts[event.Machine] += change; event.Service == cluster.FindService("app") {
+		machineCounts[event.Machine] += change
+		if event.Service == cluster.FindService("app") {
 			dependentCount += change
 		}
 		machinePeak, dependentPeak = max(machinePeak, machineCounts[event.Machine]), max(dependentPeak, dependentCount)

@@ -113,7 +113,8 @@ func TestE5StatusWithoutLeaderNamesOnlyDeadNodes(t *testing.T) {
 		nodes := cluster.GetStatus().Nodes
 		for _, live := range others {
 			if match := pattern.FindStringSubmatch(nodes[live-1].Problem); match != nil {
-				if reasonCount++; match[1] != nodes[leader-1].Name {
+				reasonCount++
+				if match[1] != nodes[leader-1].Name {
 					t.Fatalf("%s says %q, and only %s is down", nodes[live-1].Name, nodes[live-1].Problem, nodes[leader-1].Name)
 				}
 			}

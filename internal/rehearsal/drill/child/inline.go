@@ -126,7 +126,8 @@ func (r *inlineRunner) resumeAttempt(ctx context.Context, state region.InstanceS
 			Pipe: r.link.pipe, Table: r.link.table, Grant: state.Grant, Service: spec.Service,
 			IsOneshot: spec.Type == manifest.TypeOneshot, SleepUntil: func(deadline ipc.Nanoseconds) bool { return sleepUntil(ctx, deadline) },
 		}
-		if state.Phase = attempt.FinishStart(phaseTime, timeoutTime); state.Phase == region.PhaseStarting {
+		state.Phase = attempt.FinishStart(phaseTime, timeoutTime)
+		if state.Phase == region.PhaseStarting {
 			return state.Phase
 		}
 		if spec.Warmup > 0 {

@@ -117,7 +117,8 @@ func drawFaults(random *rand.Rand, declared *manifest.Manifest) (faults []scenar
 	for len(faults) < mixFaultCount {
 		fault := faultKinds[random.IntN(len(faultKinds))]
 		if fault.Action == scenario.WipeFollower || fault.Action == scenario.RollbackFollower {
-			if oldDiskCount++; 2*oldDiskCount > len(declared.Orchestrator.Nodes) {
+			oldDiskCount++
+			if 2*oldDiskCount > len(declared.Orchestrator.Nodes) {
 				continue
 			}
 		}

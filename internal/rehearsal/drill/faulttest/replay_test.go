@@ -45,7 +45,8 @@ func (s *replayServer) serveStream(stream *transport.FrameConnection) error {
 			// The agent then dials this server, so that each acknowledgement is its own.
 			return nil
 		}
-		if s.lastRequest.Store(request); !request.NeedsReply {
+		s.lastRequest.Store(request)
+		if !request.NeedsReply {
 			continue
 		}
 		update := s.recorded

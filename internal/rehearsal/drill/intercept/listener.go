@@ -104,7 +104,8 @@ func (h *Host) classifyCall(call *notification) (kind operation, isAffected bool
 		return 0, false
 	}
 	var path string
-	switch kind = operations[call.number]; kind {
+	kind = operations[call.number]
+	switch kind {
 	case execute:
 		return kind, true
 	case writeData, syncData:

@@ -105,7 +105,8 @@ func (c *Collector) Observe(event history.Event) {
 	}
 	switch machine := &c.machines[event.Machine]; event.Kind {
 	case history.MachineBoot:
-		if machine.bootTime = event.Time; c.firstBootTime == 0 {
+		machine.bootTime = event.Time
+		if c.firstBootTime == 0 {
 			c.firstBootTime = event.Time
 		}
 		c.summary.BootSpanSeconds = event.Time.Sub(c.firstBootTime).Seconds()
@@ -127,7 +128,8 @@ func (c *Collector) Observe(event history.Event) {
 		}
 	case history.LookupCompleted:
 		if machine.isHealthySince(event.Lookup.SendTime) {
-			if c.summary.LookupCount++; !event.Lookup.Answered {
+			c.summary.LookupCount++
+			if !event.Lookup.Answered {
 				c.summary.FailedLookupCount++
 				c.summary.FailedLookups[cmp.Or(event.Detail, "other")]++
 			}

@@ -55,11 +55,13 @@ func (t *launchTracker) takeUnreported(event history.Event) (isUnreported bool) 
 
 func (t *launchTracker) observeReady(event history.Event) {
 	instance, service := t.getInstance(event), &t.services[event.Service]
-	if instance.isUnreported = true; instance.readyTime != 0 {
+	instance.isUnreported = true
+	if instance.readyTime != 0 {
 		return
 	}
 	instance.readyTime = event.Time
-	if service.readyCount++; service.readyCount == t.plan.Services[event.Service].MinReady {
+	service.readyCount++
+	if service.readyCount == t.plan.Services[event.Service].MinReady {
 		service.readyTime = event.Time
 	}
 }
@@ -79,7 +81,8 @@ func (t *launchTracker) observeStart(event history.Event, machine *machineState)
 	}
 	if !instance.hasStarted && t.plan.Services[event.Service].StartTogether == manifest.TogetherNone {
 		if gateTime := t.findGateTime(event); gateTime != 0 && machine.isHealthySince(gateTime) {
-			if t.delays.addDelay(gateTime, event.Time); !service.hasStarted {
+			t.delays.addDelay(gateTime, event.Time)
+			if !service.hasStarted {
 				t.firstDelays.addDelay(gateTime, event.Time)
 			}
 		}

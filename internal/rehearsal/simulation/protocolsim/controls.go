@@ -83,7 +83,8 @@ func (s *simulation) lowerMinReady(_ *host, duration time.Duration) {
 	control := ledger.Control{Action: ledger.ActionSetMinReady, Target: target.Target{Kind: target.Service, ID: uint32(id)}, MinReady: s.random.drawInt(1, max(1, declared-1))}
 	s.emulator.LowerMinReady(s.now, id, control.MinReady)
 	s.queueControl(control)
-	if control.MinReady = declared; s.random.drawChance(0.5) {
+	control.MinReady = declared
+	if s.random.drawChance(0.5) {
 		s.scheduleFaultStep(duration, func() { s.queueControl(control) })
 	}
 }

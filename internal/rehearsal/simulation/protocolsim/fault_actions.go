@@ -46,7 +46,8 @@ func (s *simulation) eraseAgentDirectory(target *host, duration time.Duration) {
 
 func (s *simulation) pauseProcess(target *host, duration time.Duration) {
 	if paused := target.process; paused != nil {
-		if paused.pauseCount++; len(paused.effects) > 0 {
+		paused.pauseCount++
+		if len(paused.effects) > 0 {
 			s.result.Counts["pause between a flush and its effects"]++
 		}
 		s.recordFault(target, target.selectAction(scenario.PauseLeader, scenario.PauseAgent), duration, func() { s.resumeProcess(paused) })

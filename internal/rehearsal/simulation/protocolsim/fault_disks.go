@@ -49,7 +49,8 @@ func (s *simulation) rollBackBareMajority(target *host, duration time.Duration) 
 func (s *simulation) replaceDisk(target *node, backup *storage.Memory, downtime time.Duration) {
 	oldCount := 1
 	for _, other := range s.nodes {
-		if other.hasOldDisk = other.hasOldDisk && !s.hasCaughtUp(other); other.hasOldDisk && other != target {
+		other.hasOldDisk = other.hasOldDisk && !s.hasCaughtUp(other)
+		if other.hasOldDisk && other != target {
 			oldCount++
 		}
 	}

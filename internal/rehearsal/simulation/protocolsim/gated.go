@@ -87,7 +87,8 @@ func (s *simulation) adoptCallers(m *machine, nonce region.Nonce) {
 func (s *simulation) stepOtherSupervisor(m *machine) {
 	if m.isGateOpen {
 		for _, passed := range slices.Clone(m.calls) {
-			if s.endCall(m, passed); passed.repeats != (region.Grant{}) {
+			s.endCall(m, passed)
+			if passed.repeats != (region.Grant{}) {
 				s.closeRepeatedGrant(passed.repeats)
 			}
 		}

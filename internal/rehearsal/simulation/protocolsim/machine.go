@@ -63,7 +63,8 @@ func (s *simulation) addMachines() {
 			storedPlan: s.plan, formerPlan: s.plan,
 		}
 		added.machine, added.powerCutCount, s.machines = added, 1, append(s.machines, added)
-		if added.hasGate = true; s.settings.hasOperator {
+		added.hasGate = true
+		if s.settings.hasOperator {
 			added.hasGate = s.random.drawChance(0.85)
 			s.stepNormalScheduler(added)
 		}
@@ -101,7 +102,8 @@ func (s *simulation) startAgent(m *machine) {
 		Machine: m.id, BootID: m.bootID, Nonce: region.Nonce(s.random.Uint64() | 1),
 		FollowAllServices: s.random.drawChance(0.1), HasPassedGate: m.isGateOpen,
 		Inventory: s.adoptInstances(m), Recorder: func(event history.Event) {
-			if s.recordEvent(event); event.Kind == history.RegistrationAccepted {
+			s.recordEvent(event)
+			if event.Kind == history.RegistrationAccepted {
 				s.noteStep(m.process, "registration")
 			}
 		},

@@ -81,7 +81,8 @@ func (s *simulation) drawWitnesses() (witnesses, spares []consensus.Witness) {
 func (s *simulation) startNode(n *node) {
 	// The previous process crashed, so any prefix of its unsynced writes may have reached the disk.
 	n.disk.Crash(drawOne(s.random, 0, 1, 2, 1000))
-	if n.disk.WriteError = nil; !s.isDiskWritable(n.host) {
+	n.disk.WriteError = nil
+	if !s.isDiskWritable(n.host) {
 		n.disk.WriteError = errUnwritableDisk
 	}
 	now, logger := s.readClock(n.host), slog.New(slog.DiscardHandler)

@@ -63,7 +63,8 @@ func (s *simulation) requestPlanChange(n *node) {
 			})
 		},
 		OnFinished: func(err error) {
-			if s.writeTrace("%s to plan %s: %v", name, next.Revision, err); err == nil {
+			s.writeTrace("%s to plan %s: %v", name, next.Revision, err)
+			if err == nil {
 				s.noteStep(n.process, name)
 			} else {
 				s.result.Counts["failed plan change"]++

@@ -27,10 +27,12 @@ func (s *simulation) loadPlan(m *machine, inventory []region.InstanceState) *pla
 
 func (s *simulation) followPlans(m *machine, now clock.Instant) {
 	if current := m.core.View().Plan(); current != m.viewPlan {
-		if s.noteStep(m.process, "plan switch"); current.Revision.Version() > m.viewPlan.Revision.Version()+1 {
+		s.noteStep(m.process, "plan switch")
+		if current.Revision.Version() > m.viewPlan.Revision.Version()+1 {
 			s.result.Counts["skipped plan version"]++
 		}
-		if m.viewPlan = current; s.isDiskWritable(m.host) && s.now >= m.health.hungUntil {
+		m.viewPlan = current
+		if s.isDiskWritable(m.host) && s.now >= m.health.hungUntil {
 			m.storedPlan, m.formerPlan = current, m.storedPlan
 		}
 		m.offerPlans(now, current)
@@ -61,7 +63,8 @@ func (s *simulation) drawFetchDelay() time.Duration {
 
 func (m *machine) offerPlans(now clock.Instant, plans ...*plan.Plan) {
 	m.offeredPlans = plans
-	if m.core.OfferPlans(plans...); m.relay != nil {
+	m.core.OfferPlans(plans...)
+	if m.relay != nil {
 		m.relay.OfferPlans(now, plans)
 	}
 }

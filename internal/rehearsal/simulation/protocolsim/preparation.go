@@ -24,7 +24,8 @@ func addPreparations(random randomSource, declared *manifest.Manifest, actual *s
 		}
 		for index := range actual.Starts[id] {
 			start := &actual.Starts[id][index]
-			if start.PrepareDuration = random.drawDuration(drawOne(random, time.Second, 10*time.Second)); service.Prepare.Timeout > 0 && random.drawChance(0.1) {
+			start.PrepareDuration = random.drawDuration(drawOne(random, time.Second, 10*time.Second))
+			if service.Prepare.Timeout > 0 && random.drawChance(0.1) {
 				start.PrepareDuration = scenario.Never
 			}
 		}

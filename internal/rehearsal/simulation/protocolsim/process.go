@@ -96,9 +96,10 @@ func (s *simulation) executeEffects(p *process, count int) {
 
 // setTimer takes now and deadline on the host's clock.
 func (s *simulation) setTimer(p *process, now, deadline clock.Instant) {
+	p.spinCount++
 	if deadline > now {
 		p.spinCount = 0
-	} else if p.spinCount++; p.spinCount > maxSpinCount {
+	} else if p.spinCount > maxSpinCount {
 		s.reportFailure("busy loop: %s returned %d deadlines in a row that had passed", p.host.name, p.spinCount)
 	}
 	if deadline >= p.timerDeadline {

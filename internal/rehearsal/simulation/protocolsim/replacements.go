@@ -31,7 +31,8 @@ func (s *simulation) declareReplacements() {
 	declared.Orchestrator.ReplaceAfter = drawOne(random, 100*time.Millisecond, 2*time.Second, 8*time.Second)
 	poolRate := drawOne(random, 0, 0, 0.3)
 	for id := range declared.Machines {
-		if declared.Machines[id].SpareSlots = drawOne(random, 0, 1, 1, 1, 2, 5); random.drawChance(poolRate) {
+		declared.Machines[id].SpareSlots = drawOne(random, 0, 1, 1, 1, 2, 5)
+		if random.drawChance(poolRate) {
 			declared.Machines[id].Pool = "other"
 		}
 	}
@@ -40,7 +41,8 @@ func (s *simulation) declareReplacements() {
 		service, port := &declared.Services[id], drawOne[uint16](random, 0, 0, 8001, 8002, 8003)
 		service.Replace = drawReplacePolicy(random)
 		for index, instance := range service.Instances {
-			if instance.Port = port; !isTaken[instance] {
+			instance.Port = port
+			if !isTaken[instance] {
 				isTaken[instance], service.Instances[index] = true, instance
 			}
 		}

@@ -98,7 +98,8 @@ func newSimulation(seed uint64, trace io.Writer) *simulation {
 	}
 	s.settings = drawSettings(s.random)
 	s.settings.hasOperator, s.settings.hasPlanChanges = seed >= FirstOperatorSeed, seed >= FirstPlanChangeSeed
-	if s.settings.hasReplacements = seed >= FirstReplacementSeed; s.settings.hasReplacements {
+	s.settings.hasReplacements = seed >= FirstReplacementSeed
+	if s.settings.hasReplacements {
 		s.settings.hasOperator, s.settings.hasPlanChanges = seed%3 > 0, seed%3 == 2
 	}
 	s.settings.reclaimsRows = seed%PreparationSeedOffset >= ReclaimSeedOffset
@@ -108,10 +109,12 @@ func newSimulation(seed uint64, trace io.Writer) *simulation {
 		s.declareReplacements()
 	}
 	s.settings.hasAutomaticHandover = isAutomaticHandoverSeed(seed)
-	if s.settings.hasPowerEvidence = seed >= FirstPowerEvidenceSeed && seed < FirstAutomaticHandoverSeed; s.settings.hasPowerEvidence {
+	s.settings.hasPowerEvidence = seed >= FirstPowerEvidenceSeed && seed < FirstAutomaticHandoverSeed
+	if s.settings.hasPowerEvidence {
 		s.declarePowerEvidence()
 	}
-	if s.settings.hasGatedServices = seed >= FirstGatedSeed; s.settings.hasGatedServices {
+	s.settings.hasGatedServices = seed >= FirstGatedSeed
+	if s.settings.hasGatedServices {
 		s.declareGatedServices()
 	}
 	if s.settings.hasAutomaticHandover {

@@ -39,7 +39,8 @@ func runSeeds(first, count uint64) []Result {
 	for ; startedCount < count && failureCount.Load() < *maxFailures; startedCount++ {
 		offset := startedCount
 		workers.Go(func() error {
-			if results[offset] = Run(first+offset, trace); results[offset].Failure != nil {
+			results[offset] = Run(first+offset, trace)
+			if results[offset].Failure != nil {
 				failureCount.Add(1)
 			}
 			return results[offset].Failure

@@ -85,7 +85,8 @@ func (t *Topology) Succeed(event *history.Event) (*Topology, error) {
 	isDeclared := make([][]bool, len(declared.Services))
 	for id := range declared.Services {
 		service := &declared.Services[id]
-		if service.Launch.Probe = manifest.NewProbe(manifest.ProbeDefault); id < len(t.Services) {
+		service.Launch.Probe = manifest.NewProbe(manifest.ProbeDefault)
+		if id < len(t.Services) {
 			service.Launch = t.Services[id].Launch
 		}
 		isDeclared[id] = make([]bool, len(service.Instances))
@@ -127,7 +128,8 @@ func (t *Topology) restoreReclaimed(d *history.Declaration) {
 			if instance != history.ReclaimedInstance {
 				continue
 			}
-			if instances[ordinal] = (manifest.Instance{}); id < len(t.Services) && ordinal < len(t.Services[id].Instances) {
+			instances[ordinal] = (manifest.Instance{})
+			if id < len(t.Services) && ordinal < len(t.Services[id].Instances) {
 				instances[ordinal] = t.Services[id].Instances[ordinal]
 			}
 		}
