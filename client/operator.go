@@ -33,6 +33,7 @@ type Error struct {
 	Message    string `json:"error"`
 }
 
+// Error returns the message of the API.
 func (e *Error) Error() string { return e.Message }
 
 func (e *Error) isTemporary() bool {

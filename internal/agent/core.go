@@ -297,7 +297,7 @@ func (c *Core) takeExternalGrants() (grants []region.Grant) {
 }
 
 // takeLaunches returns the grants that a fresh view shows open for this registration, with their
-// hard dependencies still ready (P1). It returns to the ledger those whose gate has closed.
+// hard dependencies still ready (P1). It returns to the ledger those whose dependencies are not.
 func (c *Core) takeLaunches(now clock.Instant) (launches []region.Grant) {
 	if _, isFresh := c.view.GetAge(now); !isFresh || c.registration == 0 || !c.IsConfirmed() {
 		return nil

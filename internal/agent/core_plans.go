@@ -23,7 +23,7 @@ func (c *Core) GetRoutingPlan() *plan.Plan {
 	return c.view.Plan()
 }
 
-// followViewPlan follows the services that launches are gated on, and that new instances look up first.
+// followViewPlan follows the services that launches depend on, and that new instances look up first.
 func (c *Core) followViewPlan() {
 	compiled := c.view.Plan()
 	for _, instance := range compiled.Machines[c.config.Machine].Instances {

@@ -16,9 +16,9 @@ func (a *testAgent) buildPreparationUpdate(generation region.Generation) *protoc
 // P1, P3: these hold even if a ledger has lost its records.
 func TestPreparationIgnoresRegionalDependenciesAndExcludesTheStart(t *testing.T) {
 	a := newTestAgent(t)
-	closedGate := a.buildPreparationUpdate(1)
-	closedGate.Delta.Words[0] = 0
-	launched := a.expectLaunches(closedGate, 1).Launches[0]
+	unreadyDependency := a.buildPreparationUpdate(1)
+	unreadyDependency.Delta.Words[0] = 0
+	launched := a.expectLaunches(unreadyDependency, 1).Launches[0]
 	a.expectLaunches(a.buildUpdate(1))
 	a.ReportState(a.now, region.InstanceState{Grant: launched, Phase: region.PhaseCompleted})
 	a.expectLaunches(a.buildPreparationUpdate(2))

@@ -47,7 +47,7 @@ func (c *Core) listHosted() []region.InstanceID {
 	return slices.Concat(c.config.Plan.ListHostedInstances(c.config.Machine), others)
 }
 
-// followDependencies follows the services that the launch of an instance is gated on.
+// followDependencies follows the services that the launch of an instance depends on.
 func (c *Core) followDependencies(id region.InstanceID) (hasAdded bool) {
 	compiled := c.view.Plan()
 	for _, edge := range compiled.Services[compiled.GetServiceID(id)].Dependencies {

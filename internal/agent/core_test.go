@@ -132,7 +132,7 @@ func TestLaunchNeedsARecentProbeAndProof(t *testing.T) {
 }
 
 // P1
-func TestGrantWithAClosedGateIsReturnedUntilAcknowledged(t *testing.T) {
+func TestGrantWithABlockedLaunchIsReturnedUntilAcknowledged(t *testing.T) {
 	a := newTestAgent(t)
 	update := a.buildUpdate(1)
 	update.Delta.Words[0] = 0

@@ -158,20 +158,20 @@ func (p *process) adoptInstances(ctx context.Context, files *datadir.PlanFiles) 
 func (p *process) buildRunnerConfig(files *datadir.PlanFiles) supervisor.Config {
 	compiled := files.Plan
 	return supervisor.Config{
-		Identity:       p.identity,
-		Directory:      filepath.Join(p.Directory, "instances"),
-		AgentDirectory: p.Directory,
-		BootID:         p.BootID,
-		Machine:        p.machine,
-		MachineName:    compiled.Machines[p.machine].Name,
-		Address:        compiled.Machines[p.machine].Address,
-		DiscoveryURL:   "http://" + netip.AddrPortFrom(p.DiscoveryAddress, discovery.DefaultHTTPPort).String(),
-		Specs:          p.replacements.addSpecs(p.buildSpecs(files)),
-		BaseGeneration: compiled.BaseGeneration,
-		Report:         p.queueState,
-		IsGateClosed:   p.isGateClosed,
-		RecordStart:    p.recordStart,
-		Logger:         p.Logger,
+		Identity:        p.identity,
+		Directory:       filepath.Join(p.Directory, "instances"),
+		AgentDirectory:  p.Directory,
+		BootID:          p.BootID,
+		Machine:         p.machine,
+		MachineName:     compiled.Machines[p.machine].Name,
+		Address:         compiled.Machines[p.machine].Address,
+		DiscoveryURL:    "http://" + netip.AddrPortFrom(p.DiscoveryAddress, discovery.DefaultHTTPPort).String(),
+		Specs:           p.replacements.addSpecs(p.buildSpecs(files)),
+		BaseGeneration:  compiled.BaseGeneration,
+		Report:          p.queueState,
+		IsLaunchBlocked: p.isLaunchBlocked,
+		RecordStart:     p.recordStart,
+		Logger:          p.Logger,
 	}
 }
 
@@ -206,15 +206,15 @@ func (p *process) superviseAtAddress(ctx context.Context, files *datadir.PlanFil
 	return err
 }
 
-// isGateClosed repeats the check of Core.takeLaunches on the present view (P1).
-func (p *process) isGateClosed(grant region.Grant) (isClosed bool) {
+// isLaunchBlocked repeats the check of Core.takeLaunches on the present view (P1).
+func (p *process) isLaunchBlocked(grant region.Grant) (isBlocked bool) {
 	p.store.Read(func(view *readyset.View) {
 		isReady := view.AreHardDependenciesReady(grant.Instance, p.machine)
 		_, isFresh := view.GetAge(clock.Now())
 		// A launch that waited for the disk may have been overtaken by a forced handover.
-		isClosed = !isReady || !isFresh || p.gate.isOpen.Load()
+		isBlocked = !isReady || !isFresh || p.gate.isOpen.Load()
 	})
-	return isClosed
+	return isBlocked
 }
 
 func (p *process) recordStart(grant region.Grant) {

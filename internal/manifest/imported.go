@@ -66,6 +66,7 @@ type Note struct {
 	Message  string
 }
 
+// String formats the note as lumen import prints it.
 func (n Note) String() string {
 	if n.From == "" {
 		return fmt.Sprintf("%v: %s", n.Position, n.Message)

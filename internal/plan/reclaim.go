@@ -97,7 +97,7 @@ type rowAllocator struct {
 	*Successor
 	spareRows []freeRows // by service of the next plan
 	// sharedRows holds ascending lists, in the order of their use: the orphans by the bit length of countRowsBeside, and then the others.
-	// By ID alone, the last rows of hundreds of machines would wait for good behind those of one large service.
+	// By ID alone, the last rows of hundreds of machines would wait permanently behind those of one large service.
 	sharedRows [sharedListCount][]region.InstanceID
 	lastIDs    map[Instance]region.InstanceID // by service, machine and port
 }

@@ -25,6 +25,7 @@ func (r Revision) IsNewerThan(other Revision) bool { return r.ChangeCount > othe
 // Follows reports whether the version is the next after that of other.
 func (r Revision) Follows(other Revision) bool { return r.ChangeCount == other.ChangeCount+1 }
 
+// String returns VERSION-NONCE.
 func (r Revision) String() string { return fmt.Sprintf("%d-%016x", r.Version(), r.Nonce) }
 
 // Encode converts the revision to its wire form, which is nil for the zero value.

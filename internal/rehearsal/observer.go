@@ -37,6 +37,7 @@ type Progress struct {
 	Violations int
 }
 
+// String formats the counts on one line.
 func (p Progress) String() string {
 	return fmt.Sprintf("machines %d/%d, services %d/%d, instances %d/%d ready and %d starting, violations %d",
 		p.MachinesBooted, p.MachinesDeclared, p.ServicesReady, p.ServicesDeclared,

@@ -82,6 +82,7 @@ const (
 
 var outcomeNames = [...]string{"stale", "suspended", "unchanged", "answered", "undeclared", "unmatched", "unfollowed"}
 
+// String returns the outcome's label in the metrics.
 func (o Outcome) String() string { return outcomeNames[o] }
 
 // RequiresWait reports whether the caller should repeat the lookup after the view's next update.

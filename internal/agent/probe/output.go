@@ -13,6 +13,7 @@ type OutputError struct {
 // Error omits Output, which is for the operator and not for the agent's log.
 func (e *OutputError) Error() string { return e.Cause.Error() }
 
+// Unwrap returns the failure without the output.
 func (e *OutputError) Unwrap() error { return e.Cause }
 
 // ReadOutput returns the first 1 KiB of reader, or what precedes an error.

@@ -2,12 +2,12 @@ package supervisor
 
 import "errors"
 
-var errGateClosed = errors.New("no fresh view shows the hard dependencies ready")
+var errLaunchBlocked = errors.New("no fresh view shows the hard dependencies ready")
 
-// checkGate is the last step before the instance starts.
-func (a *attempt) checkGate() error {
-	if isGateClosed := a.supervisor.config.IsGateClosed; isGateClosed != nil && isGateClosed(a.grant) {
-		return errGateClosed
+// checkLaunch is the last step before the instance starts.
+func (a *attempt) checkLaunch() error {
+	if isLaunchBlocked := a.supervisor.config.IsLaunchBlocked; isLaunchBlocked != nil && isLaunchBlocked(a.grant) {
+		return errLaunchBlocked
 	}
 	return nil
 }

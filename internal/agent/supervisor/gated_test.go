@@ -11,13 +11,13 @@ import (
 	"lumen.example/lumen.git/internal/manifest"
 )
 
-func newGatedMachine(t *testing.T) (m *testMachine, isGateClosed *atomic.Bool) {
-	spec, isGateClosed := newShellSpec(""), &atomic.Bool{}
+func newGatedMachine(t *testing.T) (m *testMachine, isLaunchBlocked *atomic.Bool) {
+	spec, isLaunchBlocked := newShellSpec(""), &atomic.Bool{}
 	spec.Type, spec.Command, spec.StopCommand = manifest.TypeGated, nil, []string{"touch", "stopped"}
 	m = newTestMachine(t, spec)
-	m.settings.IsGateClosed = func(region.Grant) bool { return isGateClosed.Load() }
+	m.settings.IsLaunchBlocked = func(region.Grant) bool { return isLaunchBlocked.Load() }
 	m.reopen()
-	return m, isGateClosed
+	return m, isLaunchBlocked
 }
 
 // newTestCaller returns a caller, and a function that waits for its release.
@@ -60,13 +60,13 @@ func TestRepeatedCallJoinsAStartAndClosesAReadyGrant(t *testing.T) {
 }
 
 // P1
-func TestRepeatedCallDoesNotJoinBehindAClosedGate(t *testing.T) {
+func TestRepeatedCallDoesNotJoinABlockedLaunch(t *testing.T) {
 	t.Parallel()
-	m, isGateClosed := newGatedMachine(t)
+	m, isLaunchBlocked := newGatedMachine(t)
 	caller, awaitRelease := newTestCaller(t)
 	m.LaunchForCaller(firstGrant, caller)
 	awaitRelease()
-	isGateClosed.Store(true)
+	isLaunchBlocked.Store(true)
 	m.RepeatCall(firstGrant, newRefusedCaller(t), true)
 	m.expectPhases(region.PhaseReturned)
 	second := region.Grant{Instance: 0, Generation: 2}

@@ -62,7 +62,7 @@ func (a *attempt) tryLaunch() (isLaunched bool) {
 	case a.supervisor.ctx.Err() != nil:
 		a.record.Phase = region.PhaseReturned
 		a.saveRecord()
-	case errors.Is(err, errGateClosed) || errors.Is(err, errStopOrdered) || errors.Is(err, errCallerGone):
+	case errors.Is(err, errLaunchBlocked) || errors.Is(err, errStopOrdered) || errors.Is(err, errCallerGone):
 		a.setPhase(region.PhaseReturned)
 	default:
 		a.logger.Warn("cannot launch an instance", "error", err)
@@ -85,7 +85,7 @@ func (a *attempt) launch(ctx context.Context) error {
 		return a.releaseCaller(ctx)
 	}
 	if a.isExternal() && len(a.spec.Command) == 0 {
-		if err := errors.Join(a.saveIntent(ctx), a.checkGate()); err != nil {
+		if err := errors.Join(a.saveIntent(ctx), a.checkLaunch()); err != nil {
 			return err
 		}
 		a.recordStart()
@@ -111,7 +111,7 @@ func (a *attempt) launch(ctx context.Context) error {
 	}
 	defer output.close()
 	mainCommand.settingsDigest = a.spec.computeDigest()
-	mainCommand.launchHooks = launchHooks{notePath: notePath, checkGate: a.checkGate, afterGate: a.recordStart}
+	mainCommand.launchHooks = launchHooks{notePath: notePath, checkLaunch: a.checkLaunch, afterCheck: a.recordStart}
 	mainCommand.beforeExec = func(ctx context.Context, pid int) error {
 		stat, err := readStat(pid)
 		if err != nil {

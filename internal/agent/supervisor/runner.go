@@ -41,10 +41,10 @@ type Config struct {
 	// Report receives each phase change after PhaseStarting, in order for each instance. It may
 	// be called from any goroutine, also before the OpenFunc returns, and does not block.
 	Report func(region.InstanceState)
-	// IsGateClosed is called as the last step before an instance starts, because a launch can wait long
+	// IsLaunchBlocked is called as the last step before an instance starts, because a launch can wait long
 	// for the disk. If it is set and returns true, the grant is returned. It is called again after a
 	// pause, and while the execve blocks.
-	IsGateClosed func(region.Grant) bool
+	IsLaunchBlocked func(region.Grant) bool
 	// RecordStart, if set, is called between the first of those calls and the execve.
 	RecordStart func(region.Grant)
 	Logger      *slog.Logger

@@ -82,6 +82,7 @@ func (p Phase) IsObservation() bool { return p == PhaseObserved || p == PhaseUno
 // DrawsStartWatts reports whether the phase is charged start_watts.
 func (p Phase) DrawsStartWatts() bool { return p >= PhaseStarting && p <= PhaseWarmingUnready }
 
+// String returns the name of the phase, or "invalid".
 func (p Phase) String() string {
 	if !p.IsValid() {
 		return "invalid"

@@ -20,6 +20,7 @@ type Position struct {
 	Line int
 }
 
+// String returns FILE:LINE, or FILE if the line is unknown.
 func (p Position) String() string {
 	if p.Line == 0 {
 		return p.File

@@ -19,6 +19,7 @@ const MaxRequestBytes = 64 << 10
 // Handler returns the body of a JSON response.
 type Handler func(*http.Request) (any, *client.Error)
 
+// ServeHTTP implements http.Handler.
 func (h Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	h.WithBodyLimit(MaxRequestBytes).ServeHTTP(writer, request)
 }

@@ -62,6 +62,7 @@ func (i Identity) MachineID() (region.MachineID, bool) {
 	return region.MachineID(i.ID), i.Role == RoleAgent
 }
 
+// String names the holder in logs and errors.
 func (i Identity) String() string { return fmt.Sprintf("%s %q (ID %d)", i.Role, i.Name, i.ID) }
 
 func (i Identity) buildSubject() pkix.Name {

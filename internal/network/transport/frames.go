@@ -39,6 +39,7 @@ var frameBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // StreamEndError means that the peer has called EndStream. The connection can carry another stream.
 type StreamEndError struct{ Reason string }
 
+// Error quotes the reason, because the peer chose its text.
 func (e *StreamEndError) Error() string {
 	return fmt.Sprintf("the peer ended the stream: %q", e.Reason)
 }

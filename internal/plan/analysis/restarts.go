@@ -13,6 +13,7 @@ type TightBudget struct {
 	NeededWatts float64 `json:"needed_watts"`
 }
 
+// String formats the finding as lumen check prints it.
 func (b TightBudget) String() string {
 	return fmt.Sprintf("%s: budget_watts is %.15g, and %.15g would hold any restart", b.Domain, b.BudgetWatts, b.NeededWatts)
 }

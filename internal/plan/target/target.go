@@ -27,6 +27,7 @@ const (
 
 var kindNames = [...]string{"region", "domain", "machine", "service", "instance"}
 
+// String returns the KIND of KIND/NAME.
 func (k Kind) String() string { return kindNames[k] }
 
 // Target is a part of a region. The zero value is the whole region.

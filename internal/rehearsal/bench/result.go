@@ -62,6 +62,7 @@ func (r Result) IsCorrect() bool {
 		(r.Elections == 0 || r.Kill == KillLeader) && r.Suspensions == 0 && r.MissingLaunches == 0 && r.EarlyLaunches == 0
 }
 
+// String returns the text output of lumen bench.
 func (r Result) String() string {
 	text := fmt.Sprintf("records  %d offered at %.0f/s, %d acknowledged at %.0f/s, %d in the ledger\nlatency  %v\n",
 		r.Offered, r.OfferedRate, r.Acknowledged, r.AcknowledgedRate, r.ReadyInLedger, r.Acknowledgement)
@@ -95,6 +96,7 @@ type Percentiles struct {
 	Max  float64 `json:"max_ms"`
 }
 
+// String formats the percentiles on one line.
 func (p Percentiles) String() string {
 	return fmt.Sprintf("p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms", p.P50, p.P99, p.P999, p.Max)
 }

@@ -53,9 +53,9 @@ func (o Options) Validate() error {
 
 // Analyses has the results that Options selected.
 type Analyses struct {
-	CriticalPath *CriticalPath `json:"critical_path,omitzero"`
-	Forecast     *Forecast     `json:"forecast,omitzero"`
-	Suggestions  []Change      `json:"suggestions,omitzero"`
+	CriticalPath *CriticalPath  `json:"critical_path,omitzero"`
+	Forecast     *ResampledRuns `json:"forecast,omitzero"`
+	Suggestions  []Change       `json:"suggestions,omitzero"`
 }
 
 // HasViolations reports whether one of the additional runs broke a promise.
@@ -91,7 +91,7 @@ func Run(ctx context.Context, config simulation.Config, options Options) (result
 		}
 	}
 	if err == nil && options.ForecastRuns > 0 {
-		analyses.Forecast, err = runForecast(ctx, config, options)
+		analyses.Forecast, err = runResampled(ctx, config, options)
 	}
 	return result, analyses, err
 }

@@ -45,7 +45,7 @@ func (p *CriticalPath) writeRows(text *strings.Builder) {
 	writeRow("total", end, p.Total, "")
 }
 
-func (f *Forecast) writeRows(text *strings.Builder) {
+func (f *ResampledRuns) writeRows(text *strings.Builder) {
 	writeRow := func(name string, values *Range) {
 		if values == nil {
 			fmt.Fprintf(text, "  %s\t0\t-\t-\t-\t-\t-\n", name)

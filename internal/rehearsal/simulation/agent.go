@@ -77,7 +77,7 @@ func (s *simulator) handleGrants(message *update) {
 		}
 		s.emulator.PlaceReplacement(grant.Instance, message.Machine)
 		stream.grants = slices.DeleteFunc(stream.grants, func(other region.Grant) bool { return other == grant })
-		if slices.Contains(message.closedGates, grant.Instance) {
+		if slices.Contains(message.blockedLaunches, grant.Instance) {
 			s.statistics.ReturnedGrants++
 			s.reportState(region.InstanceState{Grant: grant, Phase: region.PhaseReturned})
 		} else {

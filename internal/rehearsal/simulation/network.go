@@ -45,8 +45,8 @@ type update struct {
 	protocol.Assignment
 	index   region.LedgerIndex
 	isFresh bool
-	// closedGates lists the granted instances whose hard dependencies are not ready at index.
-	closedGates []region.InstanceID
+	// blockedLaunches lists the granted instances whose hard dependencies are not ready at index.
+	blockedLaunches []region.InstanceID
 }
 
 // subscription is the ledger side of one machine's stream.
@@ -108,7 +108,7 @@ func (s *simulator) sendUpdate(id region.MachineID) {
 	for _, grant := range machine.stream.grants {
 		message.Grants = append(message.Grants, grant)
 		if !isGateOpen(state, grant.Instance) {
-			message.closedGates = append(message.closedGates, grant.Instance)
+			message.blockedLaunches = append(message.blockedLaunches, grant.Instance)
 		}
 	}
 	s.scheduleEvent(s.drawDelay(s.config.Network.Link), func() {

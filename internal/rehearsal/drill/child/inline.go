@@ -47,7 +47,7 @@ func (l *link) openInlineRunner(config supervisor.Config) (supervisor.Runner, []
 func (r *inlineRunner) SetSpecs(specs map[region.InstanceID]supervisor.Spec) { r.specs.Store(&specs) }
 
 func (r *inlineRunner) Launch(grant region.Grant) {
-	if r.config.IsGateClosed(grant) {
+	if r.config.IsLaunchBlocked(grant) {
 		r.config.Report(region.InstanceState{Grant: grant, Phase: region.PhaseReturned})
 		return
 	}

@@ -95,9 +95,9 @@ var gatedMutations = []mutation{
 	},
 	{
 		explicitCase, "join_needs_dependencies", "agent/supervisor/gated.go",
-		" || a.checkGate() != nil:",
+		" || a.checkLaunch() != nil:",
 		":",
-		"agent/supervisor.TestRepeatedCallDoesNotJoinBehindAClosedGate",
+		"agent/supervisor.TestRepeatedCallDoesNotJoinABlockedLaunch",
 	},
 	{
 		explicitCase, "gate_of_this_boot", "agent/wait/wait.go",

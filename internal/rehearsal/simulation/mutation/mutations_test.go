@@ -18,7 +18,7 @@ var mutations = []mutation{
 		"P1", "gate_at_launch", "agent/core.go",
 		" && c.view.AreHardDependenciesReady(grant.Instance, c.config.Machine):",
 		":",
-		"agent.TestGrantWithAClosedGateIsReturnedUntilAcknowledged",
+		"agent.TestGrantWithABlockedLaunchIsReturnedUntilAcknowledged",
 	},
 	{
 		"P1", "fresh_view_at_launch", "agent/core.go",

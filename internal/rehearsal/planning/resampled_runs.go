@@ -13,8 +13,8 @@ import (
 	"lumen.example/lumen.git/internal/rehearsal/simulation"
 )
 
-// Forecast summarizes runs with resampled durations and boot times.
-type Forecast struct {
+// ResampledRuns summarizes the runs of --forecast, which have resampled durations and boot times.
+type ResampledRuns struct {
 	RunCount int `json:"run_count"`
 	// A range is nil if no run has that measure.
 	ServingSeconds      *Range `json:"serving_seconds"`
@@ -34,7 +34,7 @@ type Range struct {
 	Maximum  float64 `json:"maximum"`
 }
 
-func runForecast(ctx context.Context, config simulation.Config, options Options) (*Forecast, error) {
+func runResampled(ctx context.Context, config simulation.Config, options Options) (*ResampledRuns, error) {
 	results, err := runVariants(ctx, config, options, "forecast", options.ForecastRuns, func(index int, variant *simulation.Config) {
 		random := rand.New(rand.NewPCG(config.Seed, uint64(index)+1))
 		variant.Seed, variant.Scenario = random.Uint64(), resampleScenario(config.Scenario, options.ForecastSigma, random)
@@ -42,16 +42,16 @@ func runForecast(ctx context.Context, config simulation.Config, options Options)
 	if err != nil {
 		return nil, err
 	}
-	forecast := &Forecast{RunCount: len(results)}
+	summary := &ResampledRuns{RunCount: len(results)}
 	var serving, settled, priority0 []*float64
 	for _, result := range results {
 		serving, priority0 = append(serving, result.ServingSeconds), append(priority0, result.Priority0Seconds)
 		settled = append(settled, result.SettledSeconds)
-		forecast.MaxServicesUnserved = max(forecast.MaxServicesUnserved, result.ServicesUnserved)
-		forecast.Violations += result.Violations
+		summary.MaxServicesUnserved = max(summary.MaxServicesUnserved, result.ServicesUnserved)
+		summary.Violations += result.Violations
 	}
-	forecast.ServingSeconds, forecast.SettledSeconds, forecast.Priority0Seconds = computeRange(serving), computeRange(settled), computeRange(priority0)
-	return forecast, nil
+	summary.ServingSeconds, summary.SettledSeconds, summary.Priority0Seconds = computeRange(serving), computeRange(settled), computeRange(priority0)
+	return summary, nil
 }
 
 func computeRange(measures []*float64) *Range {

@@ -14,55 +14,55 @@ import (
 )
 
 // P1
-func TestQueuedLaunchIsReturnedIfItsGateCloses(t *testing.T) {
+func TestQueuedLaunchIsReturnedOnceItIsBlocked(t *testing.T) {
 	m := newTestMachine(t, newShellSpec(readyScript))
-	var isClosed atomic.Bool
-	m.settings.IsGateClosed = func(region.Grant) bool { return isClosed.Load() }
+	var isBlocked atomic.Bool
+	m.settings.IsLaunchBlocked = func(region.Grant) bool { return isBlocked.Load() }
 	m.reopen()
 	slot := m.newAttempt(record{}).getBuildSlot([]string{"sh"}).occupied
 	slot <- struct{}{} // as by a launch that waits for the disk
 	m.Launch(firstGrant)
-	isClosed.Store(true)
+	isBlocked.Store(true)
 	<-slot
 	m.expectPhases(region.PhaseReturned)
 	if _, err := os.Stat(m.getDataPath("ready")); err == nil {
-		t.Error("the command ran behind a closed gate")
+		t.Error("the command ran although its launch was blocked")
 	}
 	m.reopenExpecting(region.PhaseReturned)
 
-	isClosed.Store(false)
+	isBlocked.Store(false)
 	next := region.Grant{Instance: firstGrant.Instance, Generation: firstGrant.Generation + 1}
 	m.Launch(next)
 	m.expectGrantPhases(next, region.PhaseRunning)
 }
 
 // P1
-func TestPauseBetweenGateCheckAndFork(t *testing.T) {
+func TestPauseBetweenLaunchCheckAndFork(t *testing.T) {
 	for name, testCase := range map[string]struct {
-		closesGate bool
-		expected   region.Phase
-	}{"closed gate": {true, region.PhaseReturned}, "open gate": {false, region.PhaseRunning}} {
+		blocksLaunch bool
+		expected     region.Phase
+	}{"blocked": {true, region.PhaseReturned}, "not blocked": {false, region.PhaseRunning}} {
 		t.Run(name, func(t *testing.T) {
 			m := newTestMachine(t, newShellSpec(readyScript))
-			var isClosed atomic.Bool
-			m.settings.IsGateClosed = func(region.Grant) bool { return isClosed.Load() }
+			var isBlocked atomic.Bool
+			m.settings.IsLaunchBlocked = func(region.Grant) bool { return isBlocked.Load() }
 			m.settings.RecordStart = func(region.Grant) {
 				resumeTime := clock.Now().Add(permitDuration + tickDuration)
 				<-startTimer(resumeTime)
-				isClosed.Store(testCase.closesGate)
+				isBlocked.Store(testCase.blocksLaunch)
 			}
 			m.reopen()
 			m.Launch(firstGrant)
 			m.expectPhases(testCase.expected)
-			if _, err := os.Stat(m.getDataPath("ready")); (err == nil) == testCase.closesGate {
-				t.Errorf("stat of the command's file = %v with closesGate=%t", err, testCase.closesGate)
+			if _, err := os.Stat(m.getDataPath("ready")); (err == nil) == testCase.blocksLaunch {
+				t.Errorf("stat of the command's file = %v with blocksLaunch=%t", err, testCase.blocksLaunch)
 			}
 		})
 	}
 }
 
 // P1. A write lease on the executable blocks its execve.
-func TestGateThatClosesDuringSlowExecRunsNothing(t *testing.T) {
+func TestLaunchBlockedDuringSlowExecRunsNothing(t *testing.T) {
 	t.Parallel()
 	spec := newShellSpec("")
 	spec.Command = []string{filepath.Join(t.TempDir(), "program")}
@@ -78,7 +78,7 @@ func TestGateThatClosesDuringSlowExecRunsNothing(t *testing.T) {
 		t.Skipf("the file system has no leases: %v", err)
 	}
 	m := newTestMachine(t, spec)
-	m.settings.IsGateClosed = func(region.Grant) bool {
+	m.settings.IsLaunchBlocked = func(region.Grant) bool {
 		kind, _ := unix.FcntlInt(lease.Fd(), unix.F_GETLEASE, 0)
 		return kind != unix.F_WRLCK // the execve waits for the lease
 	}
@@ -86,6 +86,6 @@ func TestGateThatClosesDuringSlowExecRunsNothing(t *testing.T) {
 	m.Launch(firstGrant)
 	m.expectPhases(region.PhaseReturned)
 	if _, err := os.Stat(m.getDataPath("ready")); err == nil {
-		t.Error("the command ran behind a closed gate")
+		t.Error("the command ran although its launch was blocked")
 	}
 }

@@ -18,8 +18,8 @@ func TestDelayedLaunchIsRefusedAfterAHandover(t *testing.T) {
 	p.store.Attach(a.view)
 	for _, isHandedOver := range []bool{false, true} {
 		p.gate.isOpen.Store(isHandedOver)
-		if actual := p.isGateClosed(grant); actual != isHandedOver {
-			t.Errorf("isGateClosed() = %t with isHandedOver=%t", actual, isHandedOver)
+		if actual := p.isLaunchBlocked(grant); actual != isHandedOver {
+			t.Errorf("isLaunchBlocked() = %t with isHandedOver=%t", actual, isHandedOver)
 		}
 	}
 }
