@@ -25,6 +25,7 @@ var allowedLibraries = []string{
 	"github.com/miekg/dns",
 	"github.com/prometheus/client_golang",
 	"github.com/prometheus/procfs",
+	"github.com/sourcegraph/conc",
 	"github.com/spf13/cobra",
 	"github.com/valyala/fasthttp",
 	"go.etcd.io/raft",

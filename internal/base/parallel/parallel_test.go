@@ -12,7 +12,7 @@ func TestMapKeepsOrderAndForwardsPanic(t *testing.T) {
 		t.Errorf("Map returned %v, expected [9 1 4]", squares)
 	}
 	defer func() {
-		if failure := fmt.Sprint(recover()); !strings.HasPrefix(failure, "worker failed\n") {
+		if failure := fmt.Sprint(recover()); !strings.HasPrefix(failure, "panic: worker failed\n") {
 			t.Errorf("the caller recovered %q, expected the worker's panic", failure)
 		}
 	}()
