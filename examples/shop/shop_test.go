@@ -16,10 +16,12 @@ import (
 	"lumen.example/lumen.git/internal/rehearsal/drill/child"
 	"lumen.example/lumen.git/internal/rehearsal/drill/drilltest"
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 // P1, P6
 func TestShopKeepsAcknowledgedOrdersThroughPowerCut(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	if missing, err := exec.Command("./list-missing-packages.sh").Output(); err != nil || len(missing) > 0 {
 		t.Skipf("Debian packages are missing, which .ci/run installs: %q, %v", missing, err)
 	}

@@ -36,6 +36,7 @@ func listDrillProcesses(t *testing.T, temporaryDirectory string) procfs.Procs {
 // startKeptDrill runs lumen drill --keep on 1 ledger node, 2 machines and 2 instances, until it has
 // printed its instructions.
 func startKeptDrill(t *testing.T, temporaryDirectory string, flags ...string) (command *exec.Cmd, stdout, stderr string) {
+	testsupport.SkipIfShort(t)
 	directory, block := t.TempDir(), testsupport.NewLoopbackBlock(t)
 	region := strings.NewReplacer("127.0.1.1", block.GetAddress(9).String(), "127.1.0.1", block.GetAddress(1).String(), "127.1.0.2", block.GetAddress(2).String()).
 		Replace(drilltest.FormatRegion(1, 2, 10, `- {name: app, start_estimate: 10ms, command: [sh, -c, "sleep 600 & wait"], machines: [m1, m2]}`))

@@ -87,6 +87,7 @@ func (c recordedCluster) skewClocks() {
 }
 
 func TestRecordsOfDifferentClocksMergeIntoOneHistory(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	t.Parallel()
 	c, block := recordedCluster{t, t.TempDir()}, fmt.Sprintf("127.%d.%d.", 2+rand.IntN(60), rand.IntN(256))
 	declared := strings.NewReplacer("127.0.1.", block+"1", "127.1.0.", block).Replace(drilltest.FormatRegion(3, 2, 10, recordedServices))

@@ -30,6 +30,15 @@ func WaitUntil(t testing.TB, timeout time.Duration, condition func() bool) {
 	}
 }
 
+// SkipIfShort leaves a slow test out of go test -short, which has 2 minutes on 2 cores (docs/testing.md).
+// That is any test with a cluster of real processes or a browser, and any other of more than about a second.
+func SkipIfShort(t testing.TB) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("too slow for -short")
+	}
+}
+
 // LoopbackBlock is a block 127.X.Y.0/24, in which a test may bind fixed ports.
 type LoopbackBlock struct{ x, y byte }
 

@@ -57,6 +57,7 @@ type testRegion struct {
 
 // startRegion returns a region in which every instance is ready.
 func startRegion(t *testing.T) *testRegion {
+	testsupport.SkipIfShort(t)
 	t.Parallel()
 	r := &testRegion{t: t, directory: t.TempDir(), block: testsupport.NewLoopbackBlock(t)}
 	r.daemons = localcluster.Daemons{Program: []string{"lumen"}, WorkingDirectory: r.directory, SharedLogPath: r.getPath("log")}

@@ -12,6 +12,7 @@ import (
 
 // rerunInNetworkNamespace returns false in the test's own namespace, where it may assign any address.
 func rerunInNetworkNamespace(t *testing.T) bool {
+	testsupport.SkipIfShort(t)
 	const variable = "LUMEN_TEST_HAS_NAMESPACE"
 	if os.Getenv(variable) != "" {
 		changeInterface(t, "link set lo up")

@@ -34,9 +34,7 @@ func (r *testRegion) waitForJob(number, machine, runCount int) {
 
 // P3, P5: the agent of m3 sleeps while the ID of its completed oneshot passes to other machines, and finally back to m3.
 func TestIDsAreReusedWhileAnAgentIsDown(t *testing.T) {
-	if testing.Short() {
-		t.Skip("runs real processes")
-	}
+	testsupport.SkipIfShort(t)
 	r := startRegion(t)
 	const jobID, jobCount = 3 * machineCount, 7
 	r.applyJob(0, 3)
@@ -79,9 +77,7 @@ func TestIDsAreReusedWhileAnAgentIsDown(t *testing.T) {
 
 // m5 takes the ID of m4, which returns later with its old certificate.
 func TestMachineIDPassesToANewMachine(t *testing.T) {
-	if testing.Short() {
-		t.Skip("runs real processes")
-	}
+	testsupport.SkipIfShort(t)
 	r := startRegion(t)
 	t.Cleanup(func() { r.cutMachinePower(5) })
 	applyMachine := func(machine int, placements string) {

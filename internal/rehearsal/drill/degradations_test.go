@@ -12,6 +12,7 @@ import (
 	"lumen.example/lumen.git/internal/rehearsal/drill/child"
 	"lumen.example/lumen.git/internal/rehearsal/drill/drilltest"
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 const pairServices = `
@@ -19,9 +20,7 @@ const pairServices = `
 - {name: api, start_estimate: 100ms, depends_on: [db], machines: [m2]}`
 
 func loadPair(t *testing.T, faults string) drill.Config {
-	if testing.Short() {
-		t.Skip("starts real processes")
-	}
+	testsupport.SkipIfShort(t)
 	config := drilltest.LoadConfig(t, map[string]string{
 		"region.yaml":   drilltest.FormatRegion(3, 4, 100, pairServices),
 		"next.yaml":     drilltest.FormatRegion(3, 4, 100, pairServices+"\n- {name: web, start_estimate: 100ms, depends_on: [api], machines: [m1]}"),

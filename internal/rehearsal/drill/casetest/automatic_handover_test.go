@@ -8,13 +8,12 @@ import (
 	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/rehearsal/drill/drilltest"
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 // startHandedOverRegion returns 5 machines that have handed themselves over. Only m2 and m4 are in pd-2, and one start fits at a time.
 func startHandedOverRegion(t *testing.T) *drilltest.Cluster {
-	if testing.Short() {
-		t.Skip("runs real processes")
-	}
+	testsupport.SkipIfShort(t)
 	manifest := drilltest.FormatRegion(3, 5, 1, `
 - {name: db, type: gated, start_estimate: 4s, machines: [m4]}
 - {name: web, type: gated, start_estimate: 4s, depends_on: [db], machines: [m2, m4]}`)

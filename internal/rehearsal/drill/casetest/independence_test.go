@@ -26,6 +26,7 @@ const namespaceVariable = "LUMEN_TEST_IN_NAMESPACE"
 // runInNetworkNamespace runs the calling test again in a new network namespace, and there calls test.
 // The namespace has no route out, so neither a DNS server nor the proxy of its variables is reachable.
 func runInNetworkNamespace(t *testing.T, test func()) {
+	testsupport.SkipIfShort(t)
 	t.Parallel()
 	if os.Getenv(namespaceVariable) != "" {
 		test()

@@ -19,6 +19,7 @@ import (
 	"lumen.example/lumen.git/internal/rehearsal/drill/child"
 	"lumen.example/lumen.git/internal/rehearsal/drill/drilltest"
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 // formatListenCommand returns the shell command of an HTTP server on the instance's port.
@@ -44,9 +45,7 @@ func TestC2StoppedDaemonIsRestartedWhateverItsProbe(t *testing.T) {
 
 // 12 probes of 0.2 s share one core, with a timeout of 0.5 s: nearly the ratio of 52 probes with the default timeout.
 func TestB6ExecProbesOnOneCoreDoNotStarveEachOther(t *testing.T) {
-	if testing.Short() {
-		t.Skip("keeps a core busy")
-	}
+	testsupport.SkipIfShort(t)
 	t.Parallel()
 	const instanceCount = 12
 	var cores unix.CPUSet

@@ -19,6 +19,7 @@ import (
 	"lumen.example/lumen.git/internal/rehearsal/drill"
 	"lumen.example/lumen.git/internal/rehearsal/drill/child"
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 // Timeout bounds each wait. It leaves room for a heavily loaded host.
@@ -84,6 +85,7 @@ type Cluster struct {
 // ends, after its logs have been shown if the test has failed.
 func Start(t testing.TB, config drill.Config) *Cluster {
 	t.Helper()
+	testsupport.SkipIfShort(t)
 	c := &Cluster{t: t}
 	config.MapAllAddresses = true
 	config.ReportAction = func(line string) { t.Log(line) }

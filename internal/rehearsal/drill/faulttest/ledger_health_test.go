@@ -21,6 +21,7 @@ import (
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
 	"lumen.example/lumen.git/internal/server/coordinator"
 	"lumen.example/lumen.git/internal/server/inspect"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 // These tests are named after the rows of journal/ledger-health.md.
@@ -34,9 +35,7 @@ const (
 
 // startIdleCluster returns when db is in answers and job is stopped. The test may play the given faults.
 func startIdleCluster(t *testing.T, manifest string, playable ...scenario.Fault) cluster {
-	if testing.Short() {
-		t.Skip("the test waits for several protocol timeouts")
-	}
+	testsupport.SkipIfShort(t)
 	config := drilltest.LoadConfig(t, map[string]string{"region.yaml": manifest})
 	config.Services, config.EmptyLedger, config.PlayableFaults = child.InlineServices, true, playable
 	c := startCluster(t, config)

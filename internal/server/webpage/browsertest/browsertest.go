@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/chromedp/chromedp"
+
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 // timeout bounds each wait. It leaves room for a heavily loaded host.
@@ -30,6 +32,7 @@ type Page struct {
 // violates its Content-Security-Policy.
 func NewPage(t testing.TB) *Page {
 	t.Helper()
+	testsupport.SkipIfShort(t)
 	path, err := exec.LookPath("chromium")
 	if err != nil {
 		t.Skip("chromium is not installed, so no page is tested")
