@@ -126,7 +126,7 @@ func (a *attempt) adopt(pids []int, hasSavedSpec bool) (err error) {
 	if !a.hasSpec && a.tree.main == nil { // it may be external; the agent must fetch the plan that declares it
 		return nil
 	}
-	if a.tree.main != nil && a.canStop() && !hasExecuted(r.PID) { // nothing repeats the launch check of a blocked execve
+	if a.tree.main != nil && a.canStop() && !hasExecuted(r.PID) { // nothing repeats the precondition check of a blocked execve
 		a.tree.main.sendSignal(unix.SIGKILL)
 	}
 	if !hasSavedSpec {

@@ -4,8 +4,8 @@ import "errors"
 
 var errLaunchBlocked = errors.New("no fresh view shows the hard dependencies ready")
 
-// checkLaunch is the last step before the instance starts.
-func (a *attempt) checkLaunch() error {
+// checkPreconditions is the last step before the instance starts.
+func (a *attempt) checkPreconditions() error {
 	if isLaunchBlocked := a.supervisor.config.IsLaunchBlocked; isLaunchBlocked != nil && isLaunchBlocked(a.grant) {
 		return errLaunchBlocked
 	}

@@ -37,7 +37,7 @@ func TestQueuedLaunchIsReturnedOnceItIsBlocked(t *testing.T) {
 }
 
 // P1
-func TestPauseBetweenLaunchCheckAndFork(t *testing.T) {
+func TestPauseBetweenPreconditionCheckAndFork(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		blocksLaunch bool
 		expected     region.Phase

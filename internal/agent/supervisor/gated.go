@@ -135,7 +135,7 @@ func (a *attempt) releaseCaller(ctx context.Context) (err error) {
 	}
 	err = a.saveIntent(ctx)
 	if err == nil {
-		err = a.checkLaunch()
+		err = a.checkPreconditions()
 	}
 	if err == nil {
 		a.recordStart()
@@ -167,7 +167,7 @@ func (a *attempt) handleRepeatedCall(call repeatedCall) {
 	case a.record.WasReady:
 		a.gated.finalPhase = region.PhaseExited
 	// The ledger may have released the start_watts of an adopted grant (P2), and a join is a start (P1).
-	case !call.mayJoin || a.record.Phase != region.PhaseStarting || a.gated.isTracked != (call.caller.pid != 0) || a.checkLaunch() != nil:
+	case !call.mayJoin || a.record.Phase != region.PhaseStarting || a.gated.isTracked != (call.caller.pid != 0) || a.checkPreconditions() != nil:
 		a.gated.finalPhase = region.PhaseReturned
 	default:
 		a.record.Caller = call.caller.CallerRecord

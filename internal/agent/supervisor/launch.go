@@ -85,7 +85,7 @@ func (a *attempt) launch(ctx context.Context) error {
 		return a.releaseCaller(ctx)
 	}
 	if a.isExternal() && len(a.spec.Command) == 0 {
-		if err := errors.Join(a.saveIntent(ctx), a.checkLaunch()); err != nil {
+		if err := errors.Join(a.saveIntent(ctx), a.checkPreconditions()); err != nil {
 			return err
 		}
 		a.recordStart()
@@ -111,7 +111,7 @@ func (a *attempt) launch(ctx context.Context) error {
 	}
 	defer output.close()
 	mainCommand.settingsDigest = a.spec.computeDigest()
-	mainCommand.launchHooks = launchHooks{notePath: notePath, checkLaunch: a.checkLaunch, afterCheck: a.recordStart}
+	mainCommand.launchHooks = launchHooks{notePath: notePath, checkPreconditions: a.checkPreconditions, afterCheck: a.recordStart}
 	mainCommand.beforeExec = func(ctx context.Context, pid int) error {
 		stat, err := readStat(pid)
 		if err != nil {

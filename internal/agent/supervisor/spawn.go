@@ -15,10 +15,10 @@ import (
 )
 
 const (
-	// permitDuration is the time after which a launch check is too old for the execve that follows it. It
+	// permitDuration is the time after which a precondition check is too old for the execve that follows it. It
 	// is within the 500 ms between the greatest age of a fresh view and the staleness limit.
 	permitDuration = 400 * time.Millisecond
-	// execPollInterval is how often the launch is checked again while an execve blocks.
+	// execPollInterval is how often the preconditions are checked again while an execve blocks.
 	execPollInterval = 100 * time.Millisecond
 	// forkedFlag is PF_FORKNOEXEC in the flags of /proc/PID/stat.
 	forkedFlag = 0x40
@@ -30,9 +30,9 @@ type launchHooks struct {
 	notePath func(field, path string)
 	// beforeExec is called once, when only the execve remains.
 	beforeExec func(ctx context.Context, pid int) error
-	// checkLaunch is called for each permit, and again while the execve blocks.
-	checkLaunch func() error
-	// afterCheck is called after the first successful checkLaunch.
+	// checkPreconditions is called for each permit, and again while the execve blocks.
+	checkPreconditions func() error
+	// afterCheck is called after the first successful checkPreconditions.
 	afterCheck func()
 }
 
@@ -42,11 +42,11 @@ func (h launchHooks) reportPath(field, path string) {
 	}
 }
 
-func (h launchHooks) runLaunchCheck() error {
-	if h.checkLaunch == nil {
+func (h launchHooks) runPreconditionCheck() error {
+	if h.checkPreconditions == nil {
 		return nil
 	}
-	return h.checkLaunch()
+	return h.checkPreconditions()
 }
 
 // start runs c with the marker m, as the leader of a new session. It blocks no other goroutine, and
@@ -159,7 +159,7 @@ func followChild(ctx context.Context, c command, pid int, control *os.File) (isP
 			}
 		}
 		expiry := clock.Now().Add(permitDuration)
-		if err := c.runLaunchCheck(); err != nil {
+		if err := c.runPreconditionCheck(); err != nil {
 			return isWaiting, err
 		}
 		if isWaiting {

@@ -95,7 +95,7 @@ var gatedMutations = []mutation{
 	},
 	{
 		explicitCase, "join_needs_dependencies", "agent/supervisor/gated.go",
-		" || a.checkLaunch() != nil:",
+		" || a.checkPreconditions() != nil:",
 		":",
 		"agent/supervisor.TestRepeatedCallDoesNotJoinABlockedLaunch",
 	},
