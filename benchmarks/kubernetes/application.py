@@ -49,13 +49,15 @@ def build_object(name, workload):
 
 
 def measure_run(path, start_time):
-    """Prints the seconds until each workload has a ready pod and until all pods are ready, the restarts,
-    the peak of concurrent starts, and the starts that preceded the readiness of a dependency."""
+    """Prints the seconds until the first start, until each workload has a ready pod and until all pods are ready,
+    the restarts, the peak of concurrent starts, and the starts that preceded the readiness of a dependency."""
     starting, ready_pods, ready_times = set(), set(), {}
     start_count = peak_count = early_count = 0
+    first_seconds = None
     with open(path) as events:
         for line in events:
             time, kind, name, pod = line.split()
+            first_seconds = first_seconds or float(time) - start_time
             starting.discard(pod)
             if kind == "start":
                 starting.add(pod)
@@ -67,7 +69,7 @@ def measure_run(path, start_time):
     if len(ready_pods) < sum(workload["replicas"] for workload in WORKLOADS.values()):
         sys.exit(1)
     serving_seconds, complete_seconds = max(ready_times.values()) - start_time, float(time) - start_time
-    print(f"{serving_seconds:.1f},{complete_seconds:.1f},{start_count - len(ready_pods)},{peak_count},{early_count}")
+    print(f"{first_seconds:.1f},{serving_seconds:.1f},{complete_seconds:.1f},{start_count - len(ready_pods)},{peak_count},{early_count}")
 
 
 if sys.argv[1] == "level":

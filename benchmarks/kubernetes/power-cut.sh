@@ -173,15 +173,15 @@ check_standby_start() {
 }
 
 time_recovery() {
-  local start_time=$EPOCHREALTIME figures restart_count peak_count early_count
+  local start_time=$EPOCHREALTIME figures restart_count peak_count early_count eviction_count
   power_on_cluster "$1" "${LATE_SECONDS:-0}"
   wait_until 1200 "$here/application.py" measure "$work/shared/events" "$start_time"
   figures=$("$here/application.py" measure "$work/shared/events" "$start_time")
-  echo "$1,$2,$figures"
-  list_pods | diff "$work/$1/pods" - >&2
+  eviction_count=$(list_pods | comm -23 "$work/$1/pods" - | wc -l)
+  echo "$1,$2,$figures,$eviction_count"
   if [[ $1 == lumen ]]; then
-    IFS=, read -r _ _ restart_count peak_count early_count <<<"$figures"
-    ((restart_count == 0 && peak_count <= start_limit && early_count == 0))
+    IFS=, read -r _ _ _ restart_count peak_count early_count <<<"$figures"
+    ((restart_count == 0 && peak_count <= start_limit && early_count == 0 && eviction_count == 0))
     hand_over
     if (($2 == run_count)); then check_standby_start; fi
   fi
@@ -192,7 +192,7 @@ time_recovery() {
 compare_recoveries() {
   export KUBECONFIG=$work/kubeconfig HOME=$work
   for mode in $modes; do install_application "$mode"; done
-  echo mode,run,serving_seconds,all_ready_seconds,restarts,peak_starts,early_starts
+  echo mode,run,first_start_seconds,serving_seconds,all_ready_seconds,restarts,peak_starts,early_starts,evictions
   for run in $(seq "$run_count"); do
     for mode in $modes; do time_recovery "$mode" "$run"; done
   done
