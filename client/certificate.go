@@ -18,7 +18,7 @@ const (
 // CertificateChange is the body of POST /v1/certificates.
 type CertificateChange struct {
 	Action Action `json:"action"`
-	// Holder is user/NAME, machine/NAME or node/NAME. It is "region" for set_authorities, and for an issue to all hosts.
+	// Holder is user/NAME, machine/NAME, node/NAME or issuer/NAME. It is "region" for set_authorities, and for an issue to all hosts.
 	Holder    string `json:"holder"`
 	Reason    string `json:"reason"`
 	RequestID string `json:"request_id,omitempty"`
@@ -61,7 +61,7 @@ type HostList struct {
 // HostCertificate is the body of GET /v1/host/certificate.
 type HostCertificate struct {
 	IssueIndex  uint64   `json:"issue_index"`
-	Issuer      string   `json:"issuer"`
+	Issuer      string   `json:"issuer"` // the name of a CA, or issuer/NAME
 	Authorities []string `json:"authorities"`
 }
 

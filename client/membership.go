@@ -111,6 +111,8 @@ func (o *Operator) changeMembers(ctx context.Context, method, path string, body 
 type NodeFilesRequest struct {
 	// AuthorityProof shows that the caller holds the CA's key, and could therefore become a ledger node.
 	AuthorityProof []byte `json:"authority_proof"`
+	// OmitPlan asks for only Cluster and Revocations, which hold no secret and need no AuthorityProof.
+	OmitPlan bool `json:"omit_plan,omitempty"`
 }
 
 // GetNodeFiles returns the files from which the directory of a new node is made.

@@ -29,7 +29,7 @@ func (p *process) loadFiles(ctx context.Context) (*datadir.PlanFiles, error) {
 	defer p.releaseMemory()
 	files, err := p.readFiles()
 	if err != nil && !errors.Is(err, diskformat.ErrVersion) {
-		p.Logger.Warn("file damaged; fetching it from a ledger node", "error", err)
+		p.Logger.Warn("file damaged or absent; fetching it from a ledger node", "error", err)
 		return p.replaceFiles(ctx, p.listNodesInRandomOrder, 0)
 	}
 	return files, err

@@ -80,10 +80,11 @@ func newCertificateListCommand() *cobra.Command {
 
 func newCertificateIssueCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "issue user/NAME|machine/NAME|node/NAME",
+		Use:   "issue user/NAME|machine/NAME|node/NAME|issuer/NAME",
 		Short: "Write new credentials to a directory",
 		Long: "Write new credentials to a directory: for a user, with an operator.yaml; for a host, three files that replace\n" +
-			"those in its data directory. Earlier certificates stay valid until they are revoked.",
+			"those in its data directory. Earlier certificates stay valid until they are revoked.\n" +
+			"An issuer signs only the certificates of machines, so that they can join while the CA is offline.",
 		Args: cobra.ExactArgs(1),
 	}
 	authorityDirectory, outputDirectory := addRequiredFlag(command, "ca", "the `directory` of the CA"), addRequiredFlag(command, "output", "the `directory` to create")
@@ -98,7 +99,9 @@ func newCertificateIssueCommand() *cobra.Command {
 			return err
 		}
 		instruction := fmt.Sprintf("Copy the files in %s into the host's data directory, and restart Lumen there.", *outputDirectory)
-		if identity.IsUser() {
+		if identity.Role == pki.RoleIssuer {
+			instruction = fmt.Sprintf("Commands that add machines accept --ca %s in place of the CA.", *outputDirectory)
+		} else if identity.IsUser() {
 			if identity.Role = pki.Role(*role); !identity.IsUser() {
 				return fmt.Errorf("--role is %q, expected read-only or operator", *role)
 			}
@@ -120,10 +123,11 @@ func newCertificateIssueCommand() *cobra.Command {
 
 func newCertificateRevokeCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "revoke user/NAME|machine/NAME",
+		Use:   "revoke user/NAME|machine/NAME|issuer/NAME",
 		Short: "Refuse a holder's certificates everywhere, and end their connections",
 		Long: "Refuse a holder's certificates everywhere, and end their connections. It needs no CA key.\n" +
-			"A revoked machine becomes silent: its instances keep running and keep their power, but leave discovery.",
+			"A revoked machine becomes silent: its instances keep running and keep their power, but leave discovery.\n" +
+			"So does each machine whose certificate is from a revoked issuer.",
 		Args: cobra.ExactArgs(1),
 	}
 	reason := addReasonFlag(command)

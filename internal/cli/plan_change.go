@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -74,21 +75,19 @@ func (o *planChangeOptions) runPlanChange(ctx context.Context, command *cobra.Co
 func (o *planChangeOptions) commitPlanChange(
 	ctx context.Context, command *cobra.Command, operator *client.Operator, directories *provisionOptions, result *client.PlanChangeResult,
 ) error {
-	needsDirectories := directories != nil && len(result.NeedDirectories) > 0
-	if needsDirectories {
-		if err := directories.buildRequest(operator, result.NeedDirectories).Check(ctx); err != nil {
-			return fmt.Errorf("nothing was changed, because the new machines would get no directory: %w", err)
-		}
-	}
 	o.change.BaseVersion = result.BaseVersion
 	committed, err := operator.ChangePlan(ctx, o.change)
 	if err != nil {
 		return err
 	}
-	if result.Version, result.LedgerIndex = committed.Version, committed.LedgerIndex; needsDirectories {
-		if err := directories.provisionMachines(ctx, command, operator, result.NeedDirectories); err != nil {
-			return fmt.Errorf("plan version %d is active; run lumen provision for the new machines that lack a directory: %w", result.Version, err)
-		}
+	result.Version, result.LedgerIndex = committed.Version, committed.LedgerIndex
+	if directories == nil || len(result.NeedDirectories) == 0 {
+		return nil
+	}
+	// The CA may be offline. A machine without a directory is only silent.
+	if err := directories.provisionMachines(ctx, command, operator, result.NeedDirectories); err != nil {
+		command.PrintErrf("warning: %v\nPlan version %d is active. For each machine that lacks its new directory, run: lumen provision %s\n",
+			err, result.Version, strings.Join(result.NeedDirectories, " "))
 	}
 	return nil
 }

@@ -18,7 +18,7 @@ type provisionOptions struct{ authorityDirectory, outputDirectory string }
 
 func addProvisionFlags(command *cobra.Command) *provisionOptions {
 	options := &provisionOptions{}
-	command.Flags().StringVar(&options.authorityDirectory, "ca", "", "the `directory` ca that lumen init wrote, for new machines (default: beside operator.yaml)")
+	command.Flags().StringVar(&options.authorityDirectory, "ca", "", "the `directory` of the CA or of a machine issuer, for new machines (default: ca beside operator.yaml)")
 	command.Flags().StringVar(&options.outputDirectory, "output", "", "`directory` for the data directories of new machines (default: machines beside operator.yaml)")
 	return options
 }

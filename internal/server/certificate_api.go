@@ -122,7 +122,7 @@ func (s *trustService) buildTrustChange(request *http.Request, body client.Certi
 
 func (s *trustService) resolveHolder(holder string) (pki.Identity, error) {
 	identity, err := pki.ParseHolder(holder)
-	if err != nil || identity.Role == pki.RoleOperator {
+	if err != nil || identity.Role == pki.RoleOperator || identity.Role == pki.RoleIssuer {
 		return identity, err
 	}
 	host, err := rotation.FindHost(s.listHosts(), holder)

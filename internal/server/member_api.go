@@ -89,7 +89,7 @@ func (s *memberService) describeMemberChange(err error) (any, *client.Error) {
 func (s *memberService) handleGetNodeFiles(request *http.Request) (any, *client.Error) {
 	var body client.NodeFilesRequest
 	err := json.NewDecoder(request.Body).Decode(&body)
-	if err == nil {
+	if err == nil && !body.OmitPlan {
 		err = s.directory.Credentials.Roots().CheckProof(nil, body.AuthorityProof)
 	}
 	if err != nil {
@@ -101,6 +101,9 @@ func (s *memberService) handleGetNodeFiles(request *http.Request) (any, *client.
 	}
 	if err != nil {
 		return nil, &client.Error{StatusCode: http.StatusInternalServerError, Message: err.Error()}
+	}
+	if body.OmitPlan {
+		return client.NodeFiles{Cluster: files.Cluster, Revocations: files.Revocations}, nil
 	}
 	if applied := s.plans.Load().active.stored; applied != nil {
 		files.AppliedPlan = applied.GetEncoded()

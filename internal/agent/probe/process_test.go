@@ -3,8 +3,11 @@ package probe
 import (
 	"context"
 	"os/exec"
+	"syscall"
 	"testing"
 	"time"
+
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 func TestExecProbeThatSleepsOrSpinsTimesOut(t *testing.T) {
@@ -22,5 +25,17 @@ func TestExecProbeThatSleepsOrSpinsTimesOut(t *testing.T) {
 		}
 		cancel()
 		_ = command.Wait() // It has been killed.
+	}
+}
+
+func TestStoppedProcessFailsUntilItContinues(t *testing.T) {
+	command := exec.CommandContext(t.Context(), "sleep", "600")
+	if err := command.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = command.Wait() }) // the context's end kills it
+	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGCONT} {
+		expectResult(t, signal.String(), "<nil>", command.Process.Signal(signal))
+		testsupport.WaitUntil(t, time.Minute, func() bool { return (CheckNotStopped(command.Process.Pid) != nil) == (signal == syscall.SIGSTOP) })
 	}
 }

@@ -18,7 +18,7 @@ func CreateUser(directory string, authority *pki.Authority, identity pki.Identit
 	})
 }
 
-// CreateHostCredentials creates directory, with the three files that replace those of a data directory.
+// CreateHostCredentials creates directory, with the three files that replace those of a data directory, or that are a machine issuer.
 func CreateHostCredentials(directory string, authority *pki.Authority, identity pki.Identity, address netip.Addr) error {
 	return createAtomically(directory, func(staging string) error {
 		writer := clusterWriter{authority: authority}

@@ -14,62 +14,78 @@ import (
 	"lumen.example/lumen.git/internal/network/pki"
 )
 
+// MachineWriter writes the directories of machines that lumen init did not create.
+type MachineWriter struct {
+	Authority *pki.Authority
+	// Files may lack the plan. The agent then fetches that at its first start.
+	Files      client.NodeFiles
+	Membership client.Membership
+	Hosts      []client.Host
+}
+
 // WriteMachines creates the directory NAME under outputDirectory for each of names, which the active plan
-// must declare. It overwrites none.
-func (w *NodeWriter) WriteMachines(outputDirectory string, names []string, membership client.Membership) error {
+// must declare. It overwrites none, and one that fails does not affect the others.
+func (w MachineWriter) WriteMachines(outputDirectory string, names []string) error {
 	files, err := w.decodeActivePlan()
 	if err != nil {
 		return err
 	}
-	idsByName := map[string]region.MachineID{}
-	for id, machine := range files.Plan.Machines {
-		if !machine.IsRemoved {
-			idsByName[strings.ToLower(machine.Name)] = region.MachineID(id)
-		}
+	hostsByHolder := map[string]client.Host{}
+	for _, host := range w.Hosts {
+		hostsByHolder[strings.ToLower(host.Holder)] = host
 	}
 	output, err := lockDirectory(outputDirectory)
 	if err != nil {
 		return err
 	}
 	defer output.Close()
-	staging := filepath.Join(outputDirectory, stagingEntry)
-	defer os.RemoveAll(staging)
 	for _, name := range names {
-		id, isDeclared := idsByName[strings.ToLower(name)]
-		if !isDeclared {
-			return fmt.Errorf("plan version %d does not declare machine %q", files.Plan.Revision.Version(), name)
-		}
-		directory := filepath.Join(outputDirectory, files.Plan.Machines[id].Name)
-		if err := errors.Join(CheckAbsent(directory), os.RemoveAll(staging), w.writeMachine(staging, files, id, membership),
-			writeFile(staging, RevocationsFile, w.files.Revocations)); err != nil {
-			return err
-		}
-		if err := os.Rename(staging, directory); err != nil {
-			return err
+		host, isDeclared := hostsByHolder[pki.NewAgentIdentity(strings.ToLower(name), 0).FormatHolder()]
+		if isDeclared {
+			err = errors.Join(err, w.writeMachine(outputDirectory, files, host))
+		} else {
+			err = errors.Join(err, fmt.Errorf("the active plan does not declare machine %q", name))
 		}
 	}
-	return unix.Syncfs(int(output.Fd()))
+	return errors.Join(err, unix.Syncfs(int(output.Fd())))
 }
 
-func (w *NodeWriter) decodeActivePlan() (*PlanFiles, error) {
-	if w.files.AppliedPlan == nil {
-		return DecodePlanFiles(w.files.Plan, w.files.Launches)
+func (w MachineWriter) decodeActivePlan() (files *PlanFiles, err error) {
+	if w.Files.AppliedPlan != nil {
+		files, err = DecodeBundle(w.Files.AppliedPlan)
+	} else if w.Files.Plan != nil {
+		files, err = DecodePlanFiles(w.Files.Plan, w.Files.Launches)
 	}
-	return DecodeBundle(w.files.AppliedPlan)
+	return files, err
 }
 
-func (w *NodeWriter) writeMachine(directory string, files *PlanFiles, id region.MachineID, membership client.Membership) error {
-	machine := &files.Plan.Machines[id]
-	pair, issueErr := w.authority.Issue(pki.NewAgentIdentity(machine.Name, id), machine.Address)
-	bundle, bundleErr := files.BuildMachineBundle(id)
-	if err := errors.Join(issueErr, bundleErr); err != nil {
+func (w MachineWriter) writeMachine(outputDirectory string, files *PlanFiles, host client.Host) error {
+	identity, err := pki.ParseHolder(host.Holder)
+	identity.ID = host.ID
+	path, staging := filepath.Join(outputDirectory, identity.Name), &Directory{Path: filepath.Join(outputDirectory, stagingEntry)}
+	pair, issueErr := w.Authority.Issue(identity, host.Endpoint.Addr())
+	if err := errors.Join(err, issueErr, CheckAbsent(path), os.RemoveAll(staging.Path)); err != nil {
 		return err
 	}
-	if err := writeKeyPair(directory, pair); err != nil {
+	defer os.RemoveAll(staging.Path)
+	err = errors.Join(writeKeyPair(staging.Path, pair), writeFile(staging.Path, pki.CAFile, appendInitialCluster(w.Authority.RootsPEM, w.Files.Cluster)),
+		writeFile(staging.Path, ClusterFile, w.Files.Cluster), writeFile(staging.Path, RevocationsFile, w.Files.Revocations), staging.WriteMembership(w.Membership))
+	if err == nil && files != nil {
+		err = staging.writeMachinePlan(files, region.MachineID(host.ID), identity.Name)
+	}
+	if err != nil {
 		return err
 	}
-	created := &Directory{Path: directory}
-	return errors.Join(
-		writeFile(directory, pki.CAFile, appendInitialCluster(w.authority.RootsPEM, w.files.Cluster)), writeFile(directory, ClusterFile, w.files.Cluster),
-		created.WriteActivePlan(bundle), created.WriteMembership(membership))
+	return os.Rename(staging.Path, path)
+}
+
+func (d *Directory) writeMachinePlan(files *PlanFiles, id region.MachineID, name string) error {
+	if !files.Plan.HasMachine(id, name) {
+		return fmt.Errorf("plan version %d does not declare machine %q", files.Plan.Revision.Version(), name)
+	}
+	bundle, err := files.BuildMachineBundle(id)
+	if err != nil {
+		return err
+	}
+	return d.WriteActivePlan(bundle)
 }

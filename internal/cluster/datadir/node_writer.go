@@ -15,15 +15,24 @@ import (
 	"lumen.example/lumen.git/internal/network/pki"
 )
 
-// NodeWriter writes the directories of ledger nodes and machines that lumen init did not create.
+// NodeWriter writes the directories of ledger nodes that lumen init did not create.
 type NodeWriter struct {
 	cluster   Cluster
 	files     client.NodeFiles
 	authority *pki.Authority
 }
 
-// LoadAuthority is pki.LoadAuthority for the value of a --ca flag.
+// LoadAuthority is LoadSigner for a command that needs the CA itself.
 func LoadAuthority(directory string) (*pki.Authority, error) {
+	authority, err := LoadSigner(directory)
+	if err == nil && authority.IsMachineIssuer() {
+		return nil, fmt.Errorf("%s is a machine issuer, which only provisions machines; --ca must name the CA", directory)
+	}
+	return authority, err
+}
+
+// LoadSigner is pki.LoadAuthority for the value of a --ca flag.
+func LoadSigner(directory string) (*pki.Authority, error) {
 	authority, err := pki.LoadAuthority(directory)
 	if err != nil {
 		return nil, fmt.Errorf("%w; --ca must name the directory ca that lumen init wrote, or its successor", err)
@@ -58,11 +67,6 @@ func NewNodeWriter(authorityDirectory string, files client.NodeFiles) (*NodeWrit
 
 // Authority returns the cluster's CA.
 func (w *NodeWriter) Authority() *pki.Authority { return w.authority }
-
-// SetIssueIndex sets the issue index of the certificates that it writes, which is otherwise 0.
-func (w *NodeWriter) SetIssueIndex(index region.LedgerIndex) {
-	w.authority = w.authority.WithIssueIndex(index)
-}
 
 // IsDirectoryOf reports whether directory holds the credentials of member.
 func (w *NodeWriter) IsDirectoryOf(directory string, member client.Member) bool {

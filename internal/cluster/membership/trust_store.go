@@ -79,7 +79,7 @@ func (s *TrustStore) RegisterCertificateHandlers(mux *http.ServeMux) {
 
 func (s *TrustStore) handleGetCertificate(*http.Request) (any, *client.Error) {
 	self := s.directory.Credentials.Self()
-	return client.HostCertificate{IssueIndex: uint64(self.IssueIndex), Issuer: self.Authority, Authorities: s.directory.Credentials.Roots().Names()}, nil
+	return client.HostCertificate{IssueIndex: uint64(self.IssueIndex), Issuer: self.GetSigner(), Authorities: s.directory.Credentials.Roots().Names()}, nil
 }
 
 func (s *TrustStore) handlePutCertificate(request *http.Request) (any, *client.Error) {

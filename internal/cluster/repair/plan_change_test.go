@@ -40,7 +40,6 @@ func TestAppliedMachineAndCommandSurvivePowerCut(t *testing.T) {
 	).Replace(r.readFile("region.yaml"))+"  - {name: vault, type: oneshot, machines: [m4], command: [/bin/true], env: {TOKEN: hunter2}}\n")
 	r.writeFile("instance.sh", `[ -z "$MARK" ] || echo 1 >> "$MARK-$LUMEN_MACHINE"; `+r.readFile("instance.sh"))
 
-	r.expectRefusal("apply changed.yaml --reason test --ca absent", "nothing was changed", "--ca")
 	if output := r.expectSuccess("apply changed.yaml --reason test", "+ m4", "new env", "cluster/machines/m4"); strings.Contains(output, "hunter2") {
 		t.Error("the diff shows a value of env")
 	}

@@ -1,77 +1,88 @@
 package repair
 
 import (
+	"cmp"
 	"context"
-	"path/filepath"
 	"slices"
 	"strings"
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/cluster/datadir"
+	"lumen.example/lumen.git/internal/cluster/rotation"
 	"lumen.example/lumen.git/internal/network/pki"
 )
 
-// Provision describes new data directories for machines. The CA's key never leaves this process.
+// Provision describes new data directories for machines. AuthorityDirectory holds the CA or a machine issuer,
+// whose key never leaves this process.
 type Provision struct {
 	Operator                            *client.Operator
 	AuthorityDirectory, OutputDirectory string
 	Machines                            []string
 }
 
-// Check fails if Write would fail once the machines are declared, for lack of the CA or of free paths.
-func (p Provision) Check(ctx context.Context) error {
-	for _, name := range p.Machines {
-		if err := datadir.CheckAbsent(filepath.Join(p.OutputDirectory, name)); err != nil {
-			return err
-		}
-	}
-	_, err := openNodeWriter(ctx, p.Operator, p.AuthorityDirectory)
-	return err
-}
-
 // Write creates the directories. A certificate names the machine's ID, which is final only in an active plan.
 func (p Provision) Write(ctx context.Context) error {
-	writer, err := openNodeWriter(ctx, p.Operator, p.AuthorityDirectory)
+	signer, err := datadir.LoadSigner(p.AuthorityDirectory)
 	if err != nil {
 		return err
 	}
-	members, err := p.Operator.ListMembers(ctx)
-	if err != nil {
-		return err
-	}
-	if err := p.recordReissues(ctx, writer); err != nil {
-		return err
-	}
-	return writer.WriteMachines(p.OutputDirectory, p.Machines, members.Membership)
-}
-
-// recordReissues keeps the earlier revocation or rotation of a machine from covering its new certificate.
-func (p Provision) recordReissues(ctx context.Context, writer *datadir.NodeWriter) error {
 	list, err := p.Operator.ListCertificates(ctx)
 	if err != nil {
 		return err
 	}
-	for _, revocation := range list.Revocations {
+	files, err := p.fetchFiles(ctx, signer, list)
+	if err != nil {
+		return err
+	}
+	members, membersErr := p.Operator.ListMembers(ctx)
+	hosts, hostsErr := p.Operator.ListHosts(ctx)
+	issueIndex, issueErr := p.recordReissues(ctx, list.Revocations)
+	if err := cmp.Or(membersErr, hostsErr, issueErr); err != nil {
+		return err
+	}
+	writer := datadir.MachineWriter{Authority: signer.WithIssueIndex(issueIndex), Files: files, Membership: members.Membership, Hosts: hosts}
+	return writer.WriteMachines(p.OutputDirectory, p.Machines)
+}
+
+// fetchFiles gets no plan for a machine issuer, so no command or env passes through its host.
+func (p Provision) fetchFiles(ctx context.Context, signer *pki.Authority, list client.CertificateList) (client.NodeFiles, error) {
+	if !signer.IsMachineIssuer() {
+		return fetchNodeFiles(ctx, p.Operator, p.AuthorityDirectory)
+	}
+	files, err := p.Operator.GetNodeFiles(ctx, client.NodeFilesRequest{OmitPlan: true})
+	if err != nil {
+		return files, err
+	}
+	return files, rotation.CheckMachineIssuer(signer, files.Cluster, list)
+}
+
+// recordReissues returns an issue index that no earlier revocation or rotation of the machines covers.
+func (p Provision) recordReissues(ctx context.Context, revocations []client.Revocation) (issueIndex region.LedgerIndex, _ error) {
+	for _, revocation := range revocations {
 		revoked, _ := pki.ParseHolder(revocation.Holder)
 		if revoked.Role != pki.RoleAgent || !slices.ContainsFunc(p.Machines, func(name string) bool { return strings.EqualFold(name, revoked.Name) }) {
 			continue
 		}
-		issueIndex, err := p.Operator.ChangeCertificates(ctx, client.CertificateChange{Action: client.ActionIssue, Holder: revocation.Holder, Reason: "a new data directory"})
+		ledgerIndex, err := p.Operator.ChangeCertificates(ctx, client.CertificateChange{Action: client.ActionIssue, Holder: revocation.Holder, Reason: "a new data directory"})
 		if err != nil {
-			return err
+			return 0, err
 		}
-		writer.SetIssueIndex(region.LedgerIndex(issueIndex))
+		issueIndex = region.LedgerIndex(ledgerIndex)
 	}
-	return nil
+	return issueIndex, nil
+}
+
+func fetchNodeFiles(ctx context.Context, operator *client.Operator, authorityDirectory string) (client.NodeFiles, error) {
+	proof, err := datadir.CreateAuthorityProof(authorityDirectory)
+	if err != nil {
+		return client.NodeFiles{}, err
+	}
+	return operator.GetNodeFiles(ctx, client.NodeFilesRequest{AuthorityProof: proof})
 }
 
 func openNodeWriter(ctx context.Context, operator *client.Operator, authorityDirectory string) (*datadir.NodeWriter, error) {
-	proof, err := datadir.CreateAuthorityProof(authorityDirectory)
-	if err != nil {
-		return nil, err
-	}
-	files, err := operator.GetNodeFiles(ctx, client.NodeFilesRequest{AuthorityProof: proof})
+	files, err := fetchNodeFiles(ctx, operator, authorityDirectory)
 	if err != nil {
 		return nil, err
 	}

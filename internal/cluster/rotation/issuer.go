@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -44,11 +45,15 @@ func NewIssuer(ctx context.Context, operator *client.Operator, authorityDirector
 	if err != nil {
 		return nil, err
 	}
-	for _, revocation := range list.Revocations { // No new key may go to the holder of a revoked one.
+	applyRevocations(credentials, list) // No new key may go to the holder of a revoked one.
+	return &Issuer{operator, authorityDirectory, authority, credentials, reason}, nil
+}
+
+func applyRevocations(credentials *pki.Credentials, list client.CertificateList) {
+	for _, revocation := range list.Revocations {
 		identity := GetIdentity(client.Host{Holder: revocation.Holder, ID: revocation.ID})
 		credentials.Revoke(pki.Revocation{Identity: identity, IssuedBefore: region.LedgerIndex(revocation.IssuedBefore)})
 	}
-	return &Issuer{operator, authorityDirectory, authority, credentials, reason}, nil
 }
 
 // recordIssue returns the CA with the issue index of a new ledger record.
@@ -78,6 +83,9 @@ func Issue(ctx context.Context, operator *client.Operator, authorityDirectory, r
 	if identity.IsUser() {
 		return issueIndex, datadir.CreateUser(outputDirectory, authority, identity, operator.GetRegion(), operator.GetMembership())
 	}
+	if identity.Role == pki.RoleIssuer {
+		return issueIndex, datadir.CreateHostCredentials(outputDirectory, authority, identity, netip.Addr{})
+	}
 	host, err := issuer.findHost(ctx, identity.FormatHolder())
 	if err != nil {
 		return 0, err
@@ -88,7 +96,7 @@ func Issue(ctx context.Context, operator *client.Operator, authorityDirectory, r
 // IssueOffline is Issue for a user, without a ledger record and therefore with issue index 0.
 func IssueOffline(operator *client.Operator, authorityDirectory string, identity pki.Identity, outputDirectory string) error {
 	if !identity.IsUser() {
-		return fmt.Errorf("%s cannot be issued offline: its ID and address are in the ledger", identity.FormatHolder())
+		return fmt.Errorf("%s cannot be issued offline: only a user needs nothing from the ledger", identity.FormatHolder())
 	}
 	authority, err := datadir.LoadAuthority(authorityDirectory)
 	if err != nil {

@@ -24,7 +24,7 @@ import (
 	"lumen.example/lumen.git/internal/base/region"
 )
 
-// The files of a credentials directory. An authority's directory has a CAFile only during a rotation.
+// The files of a credentials directory. A CA's directory has a CAFile only during a rotation.
 const (
 	CAFile          = "ca.pem"
 	CertificateFile = "certificate.pem"
@@ -32,7 +32,7 @@ const (
 )
 
 // ServerName is the DNS name in the certificate of every ledger node and agent. It is never
-// resolved: it lets the standard verifier run, and a PeerCheck then compares the identity.
+// resolved: it lets a standard verifier run.
 const ServerName = "cluster.lumen"
 
 // Lumen verifies at the fixed verificationTime. The validity period is wide, so that tools which do
@@ -51,11 +51,11 @@ type KeyPair struct {
 	Certificate, Key []byte
 }
 
-// Authority is a cluster's certificate authority. It is safe for concurrent use.
+// Authority is a cluster's certificate authority, or one of its machine issuers. It is safe for concurrent use.
 type Authority struct {
-	// KeyPair is the self-signed certificate and the signing key.
+	// KeyPair is its certificate and the signing key.
 	KeyPair KeyPair
-	// RootsPEM is the CAFile for what it issues: its certificate, and during a rotation its predecessor's.
+	// RootsPEM is the CAFile for what it issues: the CA's certificate, and during a rotation its predecessor's.
 	RootsPEM    []byte
 	signer      tls.Certificate
 	generateKey keyGenerator
@@ -84,21 +84,19 @@ func (a *Authority) NewSuccessor() (*Authority, error) {
 	return successor, err
 }
 
+func newSignerTemplate(subject pkix.Name) *x509.Certificate {
+	return &x509.Certificate{Subject: subject, KeyUsage: x509.KeyUsageCertSign, BasicConstraintsValid: true, IsCA: true, MaxPathLenZero: true}
+}
+
 func newAuthority(subject pkix.Name, generateKey keyGenerator) (*Authority, error) {
-	pair, err := createKeyPair(generateKey, nil, 0, &x509.Certificate{
-		Subject:               subject,
-		KeyUsage:              x509.KeyUsageCertSign,
-		BasicConstraintsValid: true,
-		IsCA:                  true,
-		MaxPathLenZero:        true,
-	})
+	pair, err := createKeyPair(generateKey, nil, 0, newSignerTemplate(subject))
 	if err != nil {
 		return nil, err
 	}
 	return parseAuthority(pair, generateKey)
 }
 
-// LoadAuthority reads the CA from the CertificateFile and KeyFile of directory.
+// LoadAuthority reads a CA or a machine issuer from the CertificateFile and KeyFile of directory.
 func LoadAuthority(directory string) (*Authority, error) {
 	pair, err := readKeyPair(directory)
 	if err != nil {
@@ -134,6 +132,9 @@ func (a *Authority) WithIssueIndex(issueIndex region.LedgerIndex) *Authority {
 	return &copied
 }
 
+// IsMachineIssuer reports whether hosts accept only the certificates of agents from a.
+func (a *Authority) IsMachineIssuer() bool { return isMachineIssuer(a.signer.Leaf) }
+
 // IsSuccessor reports whether a is from NewSuccessor.
 func (a *Authority) IsSuccessor() bool { return a.signer.Leaf.Subject.SerialNumber != "" }
 
@@ -148,6 +149,9 @@ func (a *Authority) Issue(identity Identity, address netip.Addr) (KeyPair, error
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
+	if identity.Role == RoleIssuer {
+		template = newSignerTemplate(template.Subject)
+	}
 	if identity.Role == RoleLedger || identity.Role == RoleAgent {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 		template.DNSNames = []string{ServerName}
@@ -155,7 +159,11 @@ func (a *Authority) Issue(identity Identity, address netip.Addr) (KeyPair, error
 	if address.IsValid() {
 		template.IPAddresses = []net.IP{address.AsSlice()}
 	}
-	return createKeyPair(a.generateKey, &a.signer, a.issueIndex, template)
+	pair, err := createKeyPair(a.generateKey, &a.signer, a.issueIndex, template)
+	if a.IsMachineIssuer() {
+		pair.Certificate = append(pair.Certificate, a.KeyPair.Certificate...)
+	}
+	return pair, err
 }
 
 // IssueCredentials is Issue for credentials that are used in this process and never stored.
@@ -167,7 +175,7 @@ func (a *Authority) IssueCredentials(identity Identity) (*Credentials, error) {
 	return parseCredentials(a.RootsPEM, pair)
 }
 
-// Fingerprint identifies the cluster.
+// Fingerprint identifies the cluster of a CA.
 func (a *Authority) Fingerprint() Fingerprint { return computeFingerprint(a.signer.Leaf) }
 
 // createKeyPair signs template with issuer, or with the new key if issuer is nil.

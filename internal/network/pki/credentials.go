@@ -3,6 +3,7 @@ package pki
 import (
 	"cmp"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"net/netip"
 	"os"
@@ -94,6 +95,9 @@ func (c *Credentials) ReplaceKeyPair(pair KeyPair, persist func() error) error {
 	if err != nil {
 		return err
 	}
+	if next.self.Issuer != nil { // It could have an issue index that no later certificate reaches.
+		return fmt.Errorf("the certificate is from %s, expected one from the CA", next.self.GetSigner())
+	}
 	if self := c.Self(); next.self.Identity != self.Identity || next.getAddress() != c.Address() || next.self.IssueIndex < self.IssueIndex {
 		return fmt.Errorf("the certificate is for %s at %s with issue index %d, expected %s at %s with at least %d",
 			next.self.Identity, next.getAddress(), next.self.IssueIndex, self.Identity, c.Address(), self.IssueIndex)
@@ -133,8 +137,8 @@ func (c *Credentials) ReplaceRoots(roots *Roots, persist func() error) error {
 // NewServerConfig returns a configuration that requires a client certificate which is from this
 // cluster, is not revoked and passes check. It follows ReplaceKeyPair and ReplaceRoots.
 func (c *Credentials) NewServerConfig(check PeerCheck) *tls.Config {
-	config := c.newConfig(check)
-	config.ClientAuth = tls.RequireAndVerifyClientCert
+	config := c.newConfig(check, x509.ExtKeyUsageClientAuth)
+	config.ClientAuth = tls.RequireAnyClientCert
 	config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		current := config.Clone()
 		current.Certificates, current.ClientCAs = []tls.Certificate{c.certificate.Load().Certificate}, c.Roots().pool
@@ -144,16 +148,16 @@ func (c *Credentials) NewServerConfig(check PeerCheck) *tls.Config {
 }
 
 // NewClientConfig returns a configuration that requires a server certificate which is from this
-// cluster, is not revoked and passes check. It holds the present key pair and roots, so a long-lived
+// cluster, is not revoked and passes check. It holds the present key pair, so a long-lived
 // client calls it for each connection.
 func (c *Credentials) NewClientConfig(check PeerCheck) *tls.Config {
-	config := c.newConfig(check)
+	config := c.newConfig(check, x509.ExtKeyUsageServerAuth)
 	config.Certificates = []tls.Certificate{c.certificate.Load().Certificate}
-	config.ServerName, config.RootCAs = ServerName, c.Roots().pool
+	config.ServerName = ServerName
 	return config
 }
 
-func (c *Credentials) newConfig(check PeerCheck) *tls.Config {
+func (c *Credentials) newConfig(check PeerCheck, peerUsage x509.ExtKeyUsage) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		// Go's default, X25519MLKEM768, costs 19 to 37% more (journal/tls-handshake.md).
@@ -161,8 +165,10 @@ func (c *Credentials) newConfig(check PeerCheck) *tls.Config {
 		Time:             func() time.Time { return verificationTime },
 		// Ticket expiry and key rotation follow Time, which never advances.
 		SessionTicketsDisabled: true,
+		// VerifyConnection replaces the standard verification, which knows no machine issuers.
+		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			peer, err := GetPeer(&state)
+			peer, err := c.Roots().verifyChain(state.PeerCertificates, peerUsage)
 			return cmp.Or(err, c.CheckRevocation(peer), check(peer.Identity))
 		},
 	}

@@ -8,7 +8,6 @@ import (
 	"crypto/x509/pkix"
 	"errors"
 	"fmt"
-	"math/big"
 	"slices"
 	"strconv"
 
@@ -24,6 +23,8 @@ const (
 	RoleAgent    Role = "agent"
 	RoleOperator Role = "operator"
 	RoleReadOnly Role = "read-only"
+	// RoleIssuer signs the certificates of agents. No listener admits it.
+	RoleIssuer Role = "issuer"
 )
 
 // Identity is the subject of a certificate.
@@ -88,20 +89,23 @@ type Peer struct {
 	// IssueIndex is the ledger index at which the certificate's issue was recorded, or 0.
 	IssueIndex region.LedgerIndex
 	Authority  string // the common name of its CA, which is unique within a cluster
+	Issuer     *Peer  // the machine issuer between the certificate and its CA, or nil
 }
 
-// GetPeer returns the peer of a connection. It fails if state is nil or holds no verified chain.
+// GetSigner returns the name of the CA, or issuer/NAME.
+func (p Peer) GetSigner() string {
+	if p.Issuer != nil {
+		return p.Issuer.FormatHolder()
+	}
+	return p.Authority
+}
+
+// GetPeer returns the peer of a connection whose configuration is from Credentials, and has therefore verified it.
 func GetPeer(state *tls.ConnectionState) (Peer, error) {
-	if state == nil || len(state.VerifiedChains) == 0 {
+	if state == nil || !state.HandshakeComplete || len(state.PeerCertificates) == 0 {
 		return Peer{}, errors.New("the peer presented no verified certificate")
 	}
-	return parsePeer(state.VerifiedChains[0][0])
-}
-
-func parsePeer(certificate *x509.Certificate) (Peer, error) {
-	identity, err := parseIdentity(certificate)
-	issueIndex := new(big.Int).Rsh(certificate.SerialNumber, randomSerialBits).Uint64()
-	return Peer{identity, region.LedgerIndex(issueIndex), certificate.Issuer.CommonName}, err
+	return parseChain(state.PeerCertificates)
 }
 
 // PeerCheck decides during a handshake whether a member of the cluster is the expected peer.

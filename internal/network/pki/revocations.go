@@ -77,6 +77,8 @@ func (c *Credentials) checkRules(peer Peer) error {
 		return fmt.Errorf("the certificate of %s is revoked by its removal", peer.Identity)
 	case !slices.Contains(c.roots.Load().names, peer.Authority):
 		return fmt.Errorf("the certificate of %s is revoked with its CA %q", peer.Identity, peer.Authority)
+	case peer.Issuer != nil && c.checkRules(*peer.Issuer) != nil:
+		return fmt.Errorf("the certificate of %s is revoked with %s", peer.Identity, peer.GetSigner())
 	}
 	return nil
 }

@@ -68,17 +68,22 @@ func (r *Roots) verifyKeyPair(pair KeyPair) (*ownCertificate, error) {
 	if err != nil {
 		return nil, fmt.Errorf("parse %s and %s: %w", CertificateFile, KeyFile, err)
 	}
-	self, err := r.verifyLeaf(certificate.Leaf)
+	self, _, err := r.verifyEncodedChain(slices.Concat(certificate.Certificate...))
 	if err != nil {
 		return nil, fmt.Errorf("verify %s against %s: %w", CertificateFile, CAFile, err)
 	}
 	return &ownCertificate{certificate, self}, nil
 }
 
-func (r *Roots) verifyLeaf(certificate *x509.Certificate) (Peer, error) {
-	options := x509.VerifyOptions{Roots: r.pool, CurrentTime: verificationTime, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
-	if _, err := certificate.Verify(options); err != nil {
-		return Peer{}, err
+// verifyEncodedChain takes concatenated DER, and also returns its first certificate.
+func (r *Roots) verifyEncodedChain(encoded []byte) (Peer, *x509.Certificate, error) {
+	chain, err := x509.ParseCertificates(encoded)
+	if err != nil {
+		return Peer{}, nil, err
 	}
-	return parsePeer(certificate)
+	peer, err := r.verifyChain(chain, x509.ExtKeyUsageClientAuth)
+	if err != nil {
+		return Peer{}, nil, err
+	}
+	return peer, chain[0], nil
 }

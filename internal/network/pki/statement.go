@@ -6,12 +6,13 @@ import (
 	"crypto/rand"
 	"crypto/x509"
 	"fmt"
+	"slices"
 )
 
 // Statement is content that a host has signed, so that it can pass through hosts which its reader does not trust.
 type Statement struct {
 	Content     []byte `json:"content"`
-	Certificate []byte `json:"certificate"` // DER
+	Certificate []byte `json:"certificate"` // DER, followed by that of its machine issuer
 	Signature   []byte `json:"signature"`
 }
 
@@ -24,16 +25,12 @@ func buildSignedBytes(purpose string, content []byte) []byte {
 func (c *Credentials) SignStatement(purpose string, content []byte) (Statement, error) {
 	own := c.certificate.Load()
 	signature, err := crypto.SignMessage(own.PrivateKey.(crypto.Signer), rand.Reader, buildSignedBytes(purpose, content), crypto.SHA256)
-	return Statement{Content: content, Certificate: own.Leaf.Raw, Signature: signature}, err
+	return Statement{Content: content, Certificate: slices.Concat(own.Certificate.Certificate...), Signature: signature}, err
 }
 
 // VerifyStatement checks the signer as a handshake would: it is of this cluster, is not revoked and passes check.
 func (c *Credentials) VerifyStatement(purpose string, statement Statement, check PeerCheck) error {
-	certificate, err := x509.ParseCertificate(statement.Certificate)
-	var signer Peer
-	if err == nil {
-		signer, err = c.Roots().verifyLeaf(certificate)
-	}
+	signer, certificate, err := c.Roots().verifyEncodedChain(statement.Certificate)
 	if err == nil {
 		err = cmp.Or(c.CheckRevocation(signer), check(signer.Identity),
 			certificate.CheckSignature(x509.ECDSAWithSHA256, buildSignedBytes(purpose, statement.Content), statement.Signature))
