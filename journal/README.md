@@ -75,6 +75,7 @@ One entry for each key design decision: the problem, the options with their numb
 - [Recording a real recovery](recovery-recording.md)
 - [Asking 40,000 agents](doctor-survey.md)
 - [Revoking and rotating certificates](certificate-rotation.md)
+- [Joining while the CA is offline](machine-issuers.md)
 - [The systemd units](systemd-units.md)
 - [A trial by a new operator](operator-trial.md)
 - [Organizing the manual](manual.md)

@@ -101,6 +101,8 @@ func (c *testCluster) handleLedgerRequest(request *http.Request) (any, *client.E
 	switch {
 	case request.Method == http.MethodPost:
 		return c.applyChange(request)
+	case request.URL.Path == "/v1/status":
+		return client.Status{Leader: "ledger", Nodes: []client.NodeStatus{{Name: "ledger", Term: 1}}}, nil
 	case strings.HasSuffix(request.URL.Path, "/hosts"):
 		var list client.HostList
 		for _, host := range c.hosts {
