@@ -29,6 +29,9 @@ func (s *State) IsStandby() bool { return s.isStandby }
 // or newly rebooted. The leader then proposes Batch.ArmsAfterOutage.
 func (s *State) IsOutageSuspected() bool { return s.isOutageSuspected }
 
+// IsOutageProven reports whether IsOutageSuspected would hold even if every silent machine were heard.
+func (s *State) IsOutageProven() bool { return s.isOutageProven }
+
 func (s *State) setStandby(isStandby bool) {
 	s.changes.ModeChanged = s.changes.ModeChanged || s.isStandby != isStandby
 	s.isStandby = isStandby
@@ -88,6 +91,7 @@ func (s *State) suspectsOutage() bool { return s.hasRebootAndHalfBelow(StatusUnh
 // times of its heartbeats, which may have been delayed. That is enough to stay in standby, and too little to open a gate.
 func (s *State) judgeOutage() {
 	s.isOutageSuspected = s.suspectsOutage()
+	s.isOutageProven = s.isOutageSuspected && s.hasRebootAndHalfBelow(0) // no status is below 0
 	s.isOutagePossible = s.isOutageSuspected || !s.isVersion1Entry && s.hasRebootAndHalfBelow(StatusHeard)
 }
 

@@ -30,6 +30,7 @@ type State struct {
 	undecidedCount    int     // of the machines with OwnerUndecided
 	gateSurgeCount    int     // of the machines with a GateSurge
 	isOutageSuspected bool
+	isOutageProven    bool
 	isOutagePossible  bool // see judgeOutage
 	downtimeHoldCount int  // of the declared instances with HoldDowntime
 

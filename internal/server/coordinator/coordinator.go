@@ -170,10 +170,13 @@ func (c *Coordinator) QueueTrustChange(change ledger.TrustChange) {
 }
 
 // getArmTime returns when a suspected outage ends standby. Until a term is one timeout old, machines
-// may be suspended only because the ledger itself was down.
+// may be suspended only because the ledger itself was down. A reboot has no such explanation.
 func (c *Coordinator) getArmTime() clock.Instant {
 	if !c.state.IsOutageSuspected() {
 		return clock.Never
+	}
+	if c.state.IsOutageProven() {
+		return c.liveness.termStartTime
 	}
 	return c.liveness.termStartTime.Add(c.liveness.timeout)
 }

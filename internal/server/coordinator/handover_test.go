@@ -263,6 +263,19 @@ func TestRecoveredMachinesDoNotArmTheRegionAgain(t *testing.T) {
 	l.expectRack(time.Minute, "standby m1 m2 0 W")
 }
 
+func TestNewLeaderArmsAtOnceOnlyIfHalfOfTheMachinesHaveRebooted(t *testing.T) {
+	l := newHandoverLeader(t, `{name: a, machines: [m1]}`)
+	l.submitControl(ledger.Control{Action: ledger.ActionHandover, IsForced: true})
+	l.startTerm(ledger.TermStartCold)
+	for index, machine := range allMachines {
+		l.bootMachine(machine, "second")
+		l.advanceTime(100 * time.Millisecond)
+		if expected := index < len(allMachines)/2; l.state.IsStandby() != expected {
+			t.Fatalf("IsStandby() = %t with %d machines rebooted and the others silent, expected %t", !expected, index+1, expected)
+		}
+	}
+}
+
 // P3
 func TestGateStaysClosedBesideAPreparation(t *testing.T) {
 	l := newHandoverLeader(t, `{name: disk, min_ready: 1, machines: [m1, m2]},
