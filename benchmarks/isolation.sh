@@ -111,12 +111,16 @@ wait_until() {
 # run_forever COMMAND... restarts a program as Restart=always would.
 run_forever() { while :; do "$@" || true; sleep 1; done; }
 
-# prepare_work creates $work, with a static lumen. KEEP=1 keeps the directory.
+# prepare_work creates $work, with static executables that it builds, or takes from LUMEN_DIRECTORY. KEEP=1 keeps the directory.
 prepare_work() {
   work=$(mktemp -d /tmp/lumen-XXXXXX)
   trap 'remove_cgroups; if [[ -n ${KEEP:-} ]]; then echo "kept $work" >&2; else rm -rf "$work"; fi' EXIT
   touch "$work/cgroups"
   mkdir "$work/bin"
-  CGO_ENABLED=0 go build -C "$repository" -o "$work/bin/lumen" ./cmd/lumen
+  if [[ -n ${LUMEN_DIRECTORY:-} ]]; then
+    cp "$LUMEN_DIRECTORY"/{lumen,lumend} "$work/bin"
+  else
+    CGO_ENABLED=0 go build -C "$repository" -o "$work/bin/" ./cmd/lumen ./cmd/lumend
+  fi
   export PATH=$work/bin:$PATH
 }

@@ -103,9 +103,9 @@ boot_machine() {
     for component in "${components[@]}"; do run_forever "$here/component.sh" "$work" "$address" "$component" & done
   else
     mkdir /run/lumen
-    if [[ $machine != control ]]; then run_forever lumen server "$work/cluster/nodes/ledger${machine#node}" & fi
-    run_forever lumen agent "$work/cluster/machines/$machine" &
-    lumen gate "$work/cluster/machines/$machine" & # the evidence that nothing else starts what Lumen does
+    if [[ $machine != control ]]; then run_forever lumend server "$work/cluster/nodes/ledger${machine#node}" & fi
+    run_forever lumend agent "$work/cluster/machines/$machine" &
+    lumend gate "$work/cluster/machines/$machine" & # the evidence that nothing else starts what Lumen does
   fi
   wait
 }

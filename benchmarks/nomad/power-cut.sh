@@ -59,8 +59,8 @@ END
 
 boot_machine() {
   mkdir /run/lumen
-  run_forever lumen server "$work/cluster/nodes/ledger" &
-  run_forever lumen agent "$work/cluster/machines/host" &
+  run_forever lumend server "$work/cluster/nodes/ledger" &
+  run_forever lumend agent "$work/cluster/machines/host" &
   run_forever nomad agent -config "$work/nomad.hcl"
 }
 
@@ -95,13 +95,13 @@ check_promises() {
   check_starts "first start" 3 "$serial_order"
 
   wait_until 30 is_serving
-  signal_program KILL "lumen agent"
+  signal_program KILL "lumend agent"
   signal_program KILL "task-(db|cache)"
   check_starts "crash of the agent and two tasks" 2 "$db $cache|$cache $db"
 
   wait_until 30 run_lumen handover --reason test
   sleep 2
-  signal_program STOP "lumen (server|agent)"
+  signal_program STOP "lumend (server|agent)"
   nomad job restart -yes -on-error=fail web >/dev/null
   check_starts "standby without a ledger or an agent" 1 "$web"
 

@@ -45,14 +45,14 @@ spec:
           (has(object.spec.volumes) ? [] : [JSONPatch{op: 'add', path: '/spec/volumes', value: []}]) +
           [
             JSONPatch{op: 'add', path: '/spec/volumes/-', value: Object.spec.volumes{
-              name: 'lumen-binary', hostPath: Object.spec.volumes.hostPath{path: '/usr/bin/lumen', type: 'File'}}},
+              name: 'lumen-binary', hostPath: Object.spec.volumes.hostPath{path: '/usr/bin/lumend', type: 'File'}}},
             JSONPatch{op: 'add', path: '/spec/volumes/-', value: Object.spec.volumes{
               name: 'lumen-socket', hostPath: Object.spec.volumes.hostPath{path: '/run/lumen', type: 'Directory'}}},
             JSONPatch{op: 'add', path: '/spec/initContainers/0', value: Object.spec.initContainers{
               name: 'lumen-wait',
               image: object.spec.containers[0].image,
               imagePullPolicy: 'IfNotPresent',
-              command: ['/.lumen/lumen', 'wait', '--wait-directory=/.lumen/run', '--id=$(LUMEN_POD)', '--address=$(LUMEN_POD_IP)', variables.service],
+              command: ['/.lumen/lumend', 'wait', '--wait-directory=/.lumen/run', '--id=$(LUMEN_POD)', '--address=$(LUMEN_POD_IP)', variables.service],
               env: [
                 Object.spec.initContainers.env{name: 'LUMEN_POD', valueFrom: Object.spec.initContainers.env.valueFrom{
                   fieldRef: Object.spec.initContainers.env.valueFrom.fieldRef{fieldPath: 'metadata.name'}}},
@@ -62,7 +62,7 @@ spec:
                 runAsUser: 65534, runAsGroup: 0, runAsNonRoot: true, allowPrivilegeEscalation: false, readOnlyRootFilesystem: true,
                 capabilities: Object.spec.initContainers.securityContext.capabilities{drop: ['ALL']}},
               volumeMounts: [
-                Object.spec.initContainers.volumeMounts{name: 'lumen-binary', mountPath: '/.lumen/lumen', readOnly: true},
+                Object.spec.initContainers.volumeMounts{name: 'lumen-binary', mountPath: '/.lumen/lumend', readOnly: true},
                 Object.spec.initContainers.volumeMounts{name: 'lumen-socket', mountPath: '/.lumen/run', readOnly: true}]}}
           ]
     # A node that boots late must keep its pods. The earliest tolerationSeconds would win, so the default ones are replaced.

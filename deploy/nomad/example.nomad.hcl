@@ -15,7 +15,7 @@ job "web" {
       # The process must be in the agent's PID namespace to be tracked, and its user must be able to use /run/lumen/wait.sock.
       driver = "raw_exec"
       config {
-        command = "/usr/bin/lumen"
+        command = "/usr/bin/lumend"
         args = [
           "wait", "web", "--id", "${NOMAD_ALLOC_NAME}", "--address", "${NOMAD_IP_http}", "--port", "${NOMAD_PORT_http}",
           "--", "/usr/local/bin/web", "--listen", "${NOMAD_ADDR_http}",

@@ -159,7 +159,9 @@ func TestGatedUnitsStartInOrderWithinTheBudget(t *testing.T) {
 	h.waitUntil("the start of c", func() bool { return h.buildCommand("test", "-e", "/run/ran-c").Run() == nil })
 	h.runCommand("systemctl", "stop", "ledger", "lumen-agent")
 	h.runCommand("systemctl", "restart", "cache")
-	h.checkSerialStarts("cache")
+	h.runCommand("systemctl", "kill", "--signal=KILL", "mailer")
+	h.waitUntil("the restart of mailer in standby", func() bool { return slices.Contains(h.readStarts(), "-mailer") })
+	h.checkSerialStarts("cache", "mailer")
 
 	// No lumen gate runs on this machine: the callers alone show that it waits.
 	h.cutPower()
