@@ -95,12 +95,11 @@ type Publisher struct {
 	relayCount  int
 	queue       []*Subscriber // those that may be due for an update
 
-	termIndex  region.LedgerIndex
-	pollIndex  region.LedgerIndex
-	isRecent   bool
-	burstPhase time.Duration // 0 unless heartbeats are aligned
-	// completeDeltas are shared by the subscribers that follow all services from the same index.
-	completeDeltas []*protocol.SharedDelta
+	termIndex      region.LedgerIndex
+	pollIndex      region.LedgerIndex
+	isRecent       bool
+	burstPhase     time.Duration // 0 unless heartbeats are aligned
+	completeDeltas deltaCache
 }
 
 // NewPublisher returns a publisher whose SetSource must precede its first Flush.
@@ -301,12 +300,12 @@ func (s *Subscriber) isDeltaInTransit(active plan.Revision) bool {
 	return s.isRelay && s.interest.Plan == active && s.interest.Index < s.sentIndex && s.arrivalTime.Add(-s.delay) < lossTime
 }
 
-func (s *Subscriber) noteDelta(now clock.Instant, delta *readyset.Delta) {
-	if delta.FromIndex >= s.sentIndex {
+func (s *Subscriber) noteDelta(now clock.Instant, fromIndex, index region.LedgerIndex) {
+	if fromIndex >= s.sentIndex {
 		s.backoff.EndWait(now)
 	}
 	s.backoff.NoteAttempt(now, true)
-	s.sentIndex = delta.Index
+	s.sentIndex = index
 }
 
 func (p *Publisher) buildUpdate(now clock.Instant, subscriber *Subscriber) *protocol.Update {
@@ -333,13 +332,6 @@ func (p *Publisher) buildUpdate(now clock.Instant, subscriber *Subscriber) *prot
 		update.Delta, subscriber.awaitedIndex = readyset.Delta{Plan: p.Plan().Revision, FromIndex: index, Index: index}, index
 		return update
 	}
-	if interest.FollowsAll {
-		update.SharedDelta = p.buildCompleteDelta(interest, subscriber.viewSource == protocol.ViewFromAnyNode)
-		update.Delta = update.SharedDelta.Delta
-	} else {
-		update.Delta = p.source.View().BuildDelta(interest)
-	}
-	subscriber.noteDelta(now, &update.Delta)
 	for _, machine := range subscriber.machines {
 		if acknowledgement, changed := p.source.GetAcknowledgement(machine, interest.Index); changed {
 			update.Acknowledgements = append(update.Acknowledgements, acknowledgement)
@@ -348,6 +340,17 @@ func (p *Publisher) buildUpdate(now clock.Instant, subscriber *Subscriber) *prot
 			update.Assignments = append(update.Assignments, assignment)
 		}
 	}
+	if interest.FollowsAll {
+		minIndex := p.source.View().Index()
+		if p.isFollower && len(update.Assignments) == 0 { // neither a proof nor an assignment needs the latest index
+			minIndex = min(minIndex, max(interest.Index+1, subscriber.sentIndex, p.termIndex, p.pollIndex))
+		}
+		update.SharedDelta = p.completeDeltas.getDelta(now, p.source.View(), interest, minIndex, subscriber.viewSource == protocol.ViewFromAnyNode)
+		update.Delta = update.SharedDelta.Delta
+	} else {
+		update.Delta = p.source.View().BuildDelta(interest)
+	}
+	subscriber.noteDelta(now, interest.Index, update.Delta.Index)
 	if subscriber.interest.FollowsAll && update.Delta.FollowCount > update.Delta.HeldCount {
 		subscriber.resendTime = subscriber.backoff.getRetryTime(HeartbeatInterval)
 	}
@@ -357,19 +360,4 @@ func (p *Publisher) buildUpdate(now clock.Instant, subscriber *Subscriber) *prot
 		subscriber.assignmentIndex = 0 // if the update is lost, the reply to a heartbeat repeats it
 	}
 	return update
-}
-
-func (p *Publisher) buildCompleteDelta(interest readyset.Interest, isPacked bool) *protocol.SharedDelta {
-	view := p.source.View()
-	const maxSharedDeltas = 64
-	if len(p.completeDeltas) == maxSharedDeltas || len(p.completeDeltas) > 0 && p.completeDeltas[0].Index != view.Index() {
-		p.completeDeltas = nil
-	}
-	for _, delta := range p.completeDeltas {
-		if delta.FromIndex == interest.Index && delta.HeldCount == interest.HeldCount && delta.IsPacked == isPacked {
-			return delta
-		}
-	}
-	p.completeDeltas = append(p.completeDeltas, &protocol.SharedDelta{Delta: view.BuildDelta(interest), IsPacked: isPacked})
-	return p.completeDeltas[len(p.completeDeltas)-1]
 }

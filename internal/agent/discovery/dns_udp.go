@@ -7,6 +7,7 @@ import (
 	"github.com/miekg/dns"
 	"golang.org/x/net/ipv4"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -18,6 +19,10 @@ const (
 // serveUDP answers queries in batches. dns.Server spends a goroutine and two system calls on each
 // (journal/lookup-speed.md).
 func serveUDP(ctx context.Context, socket *net.UDPConn, resolver resolver) error {
+	if err := awaitPacket(ctx, socket); err != nil {
+		socket.Close()
+		return err
+	}
 	workers, ctx := errgroup.WithContext(ctx)
 	for _, descriptor := range listWorkerSockets(socket) {
 		defer descriptor.Close()
@@ -25,6 +30,13 @@ func serveUDP(ctx context.Context, socket *net.UDPConn, resolver resolver) error
 		workers.Go(func() error { return resolver.answerBatches(ctx, descriptor) })
 	}
 	return workers.Wait()
+}
+
+// awaitPacket leaves the packet in socket. An agent without DNS clients thus has no workers, and none of their buffers.
+func awaitPacket(ctx context.Context, socket *net.UDPConn) error {
+	defer context.AfterFunc(ctx, func() { socket.Close() })()
+	_, err := ipv4.NewPacketConn(socket).ReadBatch([]ipv4.Message{{Buffers: [][]byte{{0}}}}, unix.MSG_PEEK)
+	return err
 }
 
 // listWorkerSockets returns socket and, if a descriptor is free, a duplicate for a second core. Go

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"iter"
 	"math/bits"
+	"slices"
 
 	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
@@ -157,10 +158,17 @@ func (v *View) isWellFormed(delta *Delta) bool {
 	return true
 }
 
+// holdServices allocates the new bitmaps as one array, which a delta then visits in order.
 func (v *View) holdServices(count int) {
+	addedCount, totalWordCount := max(0, count-len(v.services)), 0
 	for position := len(v.services); position < count; position++ {
-		v.services = append(v.services, ServiceState{Words: make([]uint64, countWords(v.countInstances(position)))})
-		v.changeIndexes = append(v.changeIndexes, 0)
+		totalWordCount += countWords(v.countInstances(position))
+	}
+	words := make([]uint64, totalWordCount)
+	v.services, v.changeIndexes = slices.Grow(v.services, addedCount), append(v.changeIndexes, make([]region.LedgerIndex, addedCount)...)
+	for position := len(v.services); position < count; position++ {
+		wordCount := countWords(v.countInstances(position))
+		v.services, words = append(v.services, ServiceState{Words: words[:wordCount:wordCount]}), words[wordCount:]
 	}
 }
 
@@ -173,19 +181,18 @@ func (v *View) replaceWords(position uint32, words []uint64, changeIndex region.
 		state.ReadyCount += int32(bits.OnesCount64(word))
 	}
 	if v.logs != nil {
-		v.logs[position] = changeLog{baseIndex: changeIndex}
+		v.logs[position] = nil
 	}
 }
 
 func (v *View) applyChanges(position uint32, changes []uint32, changeIndex region.LedgerIndex) {
 	state := &v.services[position]
-	v.changeIndexes[position] = changeIndex
+	v.logChanges(position, changes, changeIndex)
+	words, readyCount := state.Words, state.ReadyCount
 	for _, change := range changes {
-		word, shift, value := &state.Words[change>>1/64], change>>1%64, uint64(change&1)
-		state.ReadyCount += int32(value) - int32(*word>>shift&1)
+		word, shift, value := &words[change>>1/64], change>>1%64, uint64(change&1)
+		readyCount += int32(value) - int32(*word>>shift&1)
 		*word = *word&^(1<<shift) | value<<shift
 	}
-	if v.logs != nil {
-		v.logs[position].append(changes, changeIndex, len(state.Words))
-	}
+	state.ReadyCount, v.changeIndexes[position] = readyCount, changeIndex
 }

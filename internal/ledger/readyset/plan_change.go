@@ -26,7 +26,7 @@ func (v *View) NextPlan() *plan.Plan { return v.nextPlan }
 func (v *View) ReplacePlan(next *plan.Plan) {
 	v.Reset()
 	if v.plan, v.nextPlan = next, nil; v.logs != nil {
-		v.logs = make([]changeLog, len(next.Services))
+		v.logs = make([]*changeLog, len(next.Services))
 	}
 }
 
@@ -60,11 +60,12 @@ func (v *View) MirrorPlan(set *Set, ledgerIndex region.LedgerIndex) {
 func (v *View) adoptPlan(next *plan.Plan, ledgerIndex region.LedgerIndex) {
 	v.plan, v.nextPlan, v.planIndex = next, nil, ledgerIndex
 	if v.logs != nil {
-		v.logs = append(v.logs, make([]changeLog, len(next.Services)-len(v.logs))...)
+		v.logs = append(v.logs, make([]*changeLog, len(next.Services)-len(v.logs))...)
 	}
 	for position := range v.services {
 		instanceCount := v.countInstances(position)
-		if v.services[position].resize(instanceCount); v.logs != nil {
+		v.services[position].resize(instanceCount)
+		if v.logs != nil && v.logs[position] != nil {
 			v.logs[position].truncate(instanceCount)
 		}
 	}

@@ -2,55 +2,16 @@ package readyset
 
 import (
 	"slices"
+	"sync"
 
 	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/plan"
 )
 
-// changeLog holds the recent changes of one service, so that a subscriber costs only its index.
-type changeLog struct {
-	baseIndex region.LedgerIndex // the log holds every change after this index
-	changes   []uint32
-	batches   []changeBatch // divides changes, oldest first
-}
-
-// changeBatch is the changes of one append. index is an upper bound on theirs.
-type changeBatch struct {
-	index       region.LedgerIndex
-	changeCount int
-}
-
-// append keeps only as many changes as are smaller on the wire than the service's whole bitmap.
-func (l *changeLog) append(changes []uint32, index region.LedgerIndex, wordCount int) {
-	const changesPerWord = 6 // a packed change takes about one byte
-	limit := changesPerWord * (wordCount - 1)
-	if len(changes) > limit {
-		*l = changeLog{baseIndex: index}
-		return
-	}
-	if len(changes) == 0 {
-		return
-	}
-	for len(l.changes)+len(changes) > limit {
-		oldest := l.batches[0]
-		*l = changeLog{baseIndex: oldest.index, changes: l.changes[oldest.changeCount:], batches: l.batches[1:]}
-	}
-	l.changes, l.batches = append(l.changes, changes...), append(l.batches, changeBatch{index, len(changes)})
-}
-
-// listChangesAfter needs an index of at least baseIndex.
-func (l *changeLog) listChangesAfter(index region.LedgerIndex) []uint32 {
-	start := len(l.changes)
-	for i := len(l.batches) - 1; i >= 0 && l.batches[i].index > index; i-- {
-		start -= l.batches[i].changeCount
-	}
-	return l.changes[start:]
-}
-
 // NewSourceView returns a complete view that can build deltas for others.
 func NewSourceView(compiled *plan.Plan) *View {
-	return &View{plan: compiled, logs: make([]changeLog, len(compiled.Services))}
+	return &View{plan: compiled, logs: make([]*changeLog, len(compiled.Services))}
 }
 
 // NewMirror returns a source view of set, which is at ledgerIndex. Mirror keeps it current.
@@ -63,9 +24,9 @@ func NewMirror(set *Set, ledgerIndex region.LedgerIndex) *View {
 		copier.addInstance(region.InstanceID(id), false)
 	}
 	copier.flushChanges()
-	v.logs = make([]changeLog, len(v.services))
+	v.logs = make([]*changeLog, len(v.services))
 	for position := range v.services {
-		v.changeIndexes[position], v.logs[position].baseIndex = ledgerIndex, ledgerIndex
+		v.changeIndexes[position] = ledgerIndex
 		state, service := &v.services[position], region.ServiceID(position)
 		state.Replacements, state.replacementIndex, state.HasRecords = set.replacements[service], ledgerIndex, set.CountRecorded(service) > 0
 		v.MirrorMinReady(set, service)
@@ -131,50 +92,52 @@ func (m *mirror) flushChanges() {
 // BuildDelta returns the delta from a source view for an interest whose FollowedOffset is 0.
 func (v *View) BuildDelta(interest Interest) Delta {
 	delta := Delta{Plan: v.plan.Revision, FromIndex: interest.Index, Index: v.index, HeldCount: interest.HeldCount, FollowCount: len(interest.Followed)}
-	getFromIndex := func(position int) region.LedgerIndex {
-		if position < interest.HeldCount {
-			return interest.Index
-		}
-		return 0
+	changesPerWord := plainChangesPerWord
+	if interest.FollowsAll {
+		delta.FollowCount, changesPerWord = len(v.services), packedChangesPerWord
 	}
-	var rows deltaRows
-	switch {
-	case len(v.services) == 0:
-	case interest.FollowsAll:
-		delta.FollowCount = len(v.services)
-		for position, changeIndex := range v.changeIndexes {
-			if fromIndex := getFromIndex(position); changeIndex > fromIndex {
-				v.appendRow(&delta, &rows, position, region.ServiceID(position), fromIndex)
-			}
-		}
-	default:
-		for position, service := range interest.Followed {
-			if fromIndex := getFromIndex(position); v.changeIndexes[service] > fromIndex {
-				v.appendRow(&delta, &rows, position, service, fromIndex)
-			}
-		}
+	delta.Positions = v.listChangedPositions(&interest, delta.FollowCount)
+	rowCount := len(delta.Positions)
+	if rowCount == 0 {
+		return delta
 	}
-	delta.Words, delta.Changes = slices.Concat(rows.words...), slices.Concat(rows.changes...)
+	delta.ChangeAges, delta.Flags, delta.Lengths = make([]uint64, 0, rowCount), make([]byte, 0, rowCount), make([]uint32, 0, rowCount)
+	scratch := scratchDeltas.Get().(*Delta)
+	defer scratchDeltas.Put(scratch)
+	delta.Words, delta.Changes = scratch.Words[:0], scratch.Changes[:0]
+	for _, position := range delta.Positions {
+		v.appendRow(&delta, interest.getService(int(position)), interest.getHeldIndex(int(position)), changesPerWord)
+	}
+	scratch.Words, scratch.Changes = delta.Words, delta.Changes
+	delta.Words, delta.Changes = append([]uint64(nil), delta.Words...), append([]uint32(nil), delta.Changes...)
 	return delta
 }
 
-// deltaRows defers the copying of a delta's large columns until their sizes are known.
-type deltaRows struct {
-	words   [][]uint64
-	changes [][]uint32
+// scratchDeltas hold the large columns of a delta until their sizes are known.
+var scratchDeltas = sync.Pool{New: func() any { return new(Delta) }}
+
+func (v *View) listChangedPositions(interest *Interest, followCount int) []uint32 {
+	if len(v.services) == 0 {
+		return nil
+	}
+	positions := make([]uint32, 0, 256) // on the stack
+	for position := range followCount {
+		if v.changeIndexes[interest.getService(position)] > interest.getHeldIndex(position) {
+			positions = append(positions, uint32(position))
+		}
+	}
+	return append([]uint32(nil), positions...)
 }
 
-func (v *View) appendRow(delta *Delta, rows *deltaRows, position int, service region.ServiceID, fromIndex region.LedgerIndex) {
-	state, log := &v.services[service], &v.logs[service]
-	flags, length := byte(0), len(state.Words)
-	if state.ReadyCount == 0 {
-		// After a power cut this holds for every service, and every relay asks at once.
-		flags, length = flagWhole, 0
-	} else if fromIndex == 0 || fromIndex < log.baseIndex {
-		flags, rows.words = flagWhole, append(rows.words, state.Words)
-	} else {
-		changes := log.listChangesAfter(fromIndex)
-		length, rows.changes = len(changes), append(rows.changes, changes)
+func (v *View) appendRow(delta *Delta, service region.ServiceID, fromIndex region.LedgerIndex, changesPerWord int) {
+	state := &v.services[service]
+	flags, length := byte(flagWhole), 0
+	switch changes, isComplete := v.logs[service].listChangesAfter(fromIndex); {
+	case state.ReadyCount == 0: // After a power cut this holds for every service, and every relay asks at once.
+	case isComplete && len(changes) <= state.getChangeLimit(changesPerWord):
+		flags, length, delta.Changes = 0, len(changes), append(delta.Changes, changes...)
+	default:
+		length, delta.Words = len(state.Words), append(delta.Words, state.Words...)
 	}
 	if state.HasRecords {
 		flags |= flagHasRecords
@@ -185,7 +148,6 @@ func (v *View) appendRow(delta *Delta, rows *deltaRows, position int, service re
 	if state.loweredMinReady > 0 {
 		flags, delta.MinReadies = flags|flagMinReady, append(delta.MinReadies, state.loweredMinReady)
 	}
-	delta.Positions = append(delta.Positions, uint32(position))
 	delta.ChangeAges = append(delta.ChangeAges, uint64(v.index-v.changeIndexes[service]))
 	delta.Flags = append(delta.Flags, flags)
 	delta.Lengths = append(delta.Lengths, uint32(length))

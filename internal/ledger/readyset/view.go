@@ -48,7 +48,7 @@ type View struct {
 	// These are indexed by position. changeIndexes is separate because deltas are built by scanning it.
 	services      []ServiceState
 	changeIndexes []region.LedgerIndex
-	logs          []changeLog // nil unless the view builds deltas
+	logs          []*changeLog // nil unless the view builds deltas
 
 	proofTime clock.Instant
 	hasProof  bool
@@ -93,6 +93,21 @@ type Interest struct {
 	// Followed is the list of followed services from position FollowedOffset on.
 	FollowedOffset int
 	Followed       []region.ServiceID
+}
+
+func (i *Interest) getService(position int) region.ServiceID {
+	if i.FollowsAll {
+		return region.ServiceID(position)
+	}
+	return i.Followed[position]
+}
+
+// getHeldIndex returns the index as of which the view holds the service at position, or 0.
+func (i *Interest) getHeldIndex(position int) region.LedgerIndex {
+	if position < i.HeldCount {
+		return i.Index
+	}
+	return 0
 }
 
 // GetInterest returns the view's interest for an upstream that knows knownCount followed services.
