@@ -374,20 +374,23 @@ func (x *PlanStatus) GetStaged() *PlanRevision {
 }
 
 type Delta struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FromIndex     uint64                 `protobuf:"varint,1,opt,name=from_index,json=fromIndex,proto3" json:"from_index,omitempty"`
-	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	HeldCount     uint32                 `protobuf:"varint,3,opt,name=held_count,json=heldCount,proto3" json:"held_count,omitempty"`
-	FollowCount   uint32                 `protobuf:"varint,4,opt,name=follow_count,json=followCount,proto3" json:"follow_count,omitempty"`
-	Positions     []uint32               `protobuf:"varint,5,rep,packed,name=positions,proto3" json:"positions,omitempty"`
-	ChangeAges    []uint64               `protobuf:"varint,6,rep,packed,name=change_ages,json=changeAges,proto3" json:"change_ages,omitempty"`
-	Flags         []byte                 `protobuf:"bytes,7,opt,name=flags,proto3" json:"flags,omitempty"`
-	Lengths       []uint32               `protobuf:"varint,8,rep,packed,name=lengths,proto3" json:"lengths,omitempty"`
-	Words         []uint64               `protobuf:"fixed64,9,rep,packed,name=words,proto3" json:"words,omitempty"`
-	Changes       []uint32               `protobuf:"varint,10,rep,packed,name=changes,proto3" json:"changes,omitempty"`
-	Plan          *PlanRevision          `protobuf:"bytes,11,opt,name=plan,proto3" json:"plan,omitempty"`
-	Replacements  []uint32               `protobuf:"varint,12,rep,packed,name=replacements,proto3" json:"replacements,omitempty"`
-	MinReadies    []uint32               `protobuf:"varint,140,rep,packed,name=min_readies,json=minReadies,proto3" json:"min_readies,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	FromIndex    uint64                 `protobuf:"varint,1,opt,name=from_index,json=fromIndex,proto3" json:"from_index,omitempty"`
+	Index        uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	HeldCount    uint32                 `protobuf:"varint,3,opt,name=held_count,json=heldCount,proto3" json:"held_count,omitempty"`
+	FollowCount  uint32                 `protobuf:"varint,4,opt,name=follow_count,json=followCount,proto3" json:"follow_count,omitempty"`
+	Positions    []uint32               `protobuf:"varint,5,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	ChangeAges   []uint64               `protobuf:"varint,6,rep,packed,name=change_ages,json=changeAges,proto3" json:"change_ages,omitempty"`
+	Flags        []byte                 `protobuf:"bytes,7,opt,name=flags,proto3" json:"flags,omitempty"`
+	Lengths      []uint32               `protobuf:"varint,8,rep,packed,name=lengths,proto3" json:"lengths,omitempty"`
+	Words        []uint64               `protobuf:"fixed64,9,rep,packed,name=words,proto3" json:"words,omitempty"`
+	Changes      []uint32               `protobuf:"varint,10,rep,packed,name=changes,proto3" json:"changes,omitempty"`
+	Plan         *PlanRevision          `protobuf:"bytes,11,opt,name=plan,proto3" json:"plan,omitempty"`
+	Replacements []uint32               `protobuf:"varint,12,rep,packed,name=replacements,proto3" json:"replacements,omitempty"`
+	MinReadies   []uint32               `protobuf:"varint,140,rep,packed,name=min_readies,json=minReadies,proto3" json:"min_readies,omitempty"`
+	// Only in packed_delta. For each instance that became ready, the distance from the row's previous index.
+	// 255 stands for the next value of changes, which is a distance above the ready bit.
+	ChangeGaps    []byte `protobuf:"bytes,290,opt,name=change_gaps,json=changeGaps,proto3" json:"change_gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -509,6 +512,13 @@ func (x *Delta) GetReplacements() []uint32 {
 func (x *Delta) GetMinReadies() []uint32 {
 	if x != nil {
 		return x.MinReadies
+	}
+	return nil
+}
+
+func (x *Delta) GetChangeGaps() []byte {
+	if x != nil {
+		return x.ChangeGaps
 	}
 	return nil
 }
@@ -1019,7 +1029,7 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"PlanStatus\x12.\n" +
 	"\x06active\x18\x01 \x01(\v2\x16.lumen.v1.PlanRevisionR\x06active\x12)\n" +
 	"\x10first_generation\x18\x02 \x01(\rR\x0ffirstGeneration\x12.\n" +
-	"\x06staged\x18\x03 \x01(\v2\x16.lumen.v1.PlanRevisionR\x06staged\"\x8f\x03\n" +
+	"\x06staged\x18\x03 \x01(\v2\x16.lumen.v1.PlanRevisionR\x06staged\"\xb1\x03\n" +
 	"\x05Delta\x12\x1d\n" +
 	"\n" +
 	"from_index\x18\x01 \x01(\x04R\tfromIndex\x12\x14\n" +
@@ -1038,7 +1048,9 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\x04plan\x18\v \x01(\v2\x16.lumen.v1.PlanRevisionR\x04plan\x12\"\n" +
 	"\freplacements\x18\f \x03(\rR\freplacements\x12 \n" +
 	"\vmin_readies\x18\x8c\x01 \x03(\rR\n" +
-	"minReadies\"\xe7\n" +
+	"minReadies\x12 \n" +
+	"\vchange_gaps\x18\xa2\x02 \x01(\fR\n" +
+	"changeGaps\"\xe7\n" +
 	"\n" +
 	"\n" +
 	"FeedUpdate\x12%\n" +

@@ -1,6 +1,10 @@
 package readyset
 
-import "lumen.example/lumen.git/internal/base/region"
+import (
+	"slices"
+
+	"lumen.example/lumen.git/internal/base/region"
+)
 
 // A row lists changes only while they are smaller on the wire than the service's bitmap. A change takes about one byte
 // in the packed delta of a relay, and three in that of an agent (journal/full-size-drill.md).
@@ -31,7 +35,7 @@ func (v *View) logChanges(position uint32, changes []uint32, index region.Ledger
 	if v.logs == nil || len(changes) == 0 {
 		return
 	}
-	limit := v.services[position].getChangeLimit(packedChangesPerWord)
+	limit := v.services[position].getChangeLimit(v.loggedChangesPerWord)
 	if len(changes) > limit {
 		v.logs[position] = nil
 		return
@@ -39,12 +43,21 @@ func (v *View) logChanges(position uint32, changes []uint32, index region.Ledger
 	if v.logs[position] == nil {
 		v.logs[position] = &changeLog{baseIndex: v.changeIndexes[position]}
 	}
-	l := v.logs[position]
-	for len(l.changes)+len(changes) > limit {
-		oldest := l.batches[0]
-		*l = changeLog{baseIndex: oldest.index, changes: l.changes[oldest.changeCount:], batches: l.batches[1:]}
+	log := v.logs[position]
+	if len(log.changes)+len(changes) > 2*limit { // so that the copying costs at most one move per change
+		log.dropOldest(limit - len(changes))
 	}
-	l.changes, l.batches = append(l.changes, changes...), append(l.batches, changeBatch{index, len(changes)})
+	log.changes, log.batches = append(log.changes, changes...), append(log.batches, changeBatch{index, len(changes)})
+}
+
+// dropOldest keeps at most maxChangeCount changes, and reuses the memory of the others.
+func (l *changeLog) dropOldest(maxChangeCount int) {
+	batchCount, changeCount := 0, 0
+	for ; len(l.changes)-changeCount > maxChangeCount; batchCount++ {
+		l.baseIndex = l.batches[batchCount].index
+		changeCount += l.batches[batchCount].changeCount
+	}
+	l.changes, l.batches = l.changes[:copy(l.changes, l.changes[changeCount:])], slices.Delete(l.batches, 0, batchCount)
 }
 
 // listChangesAfter returns false if the log may lack one of them.

@@ -40,14 +40,15 @@ const (
 	flagMinReady
 )
 
-// SplitChanges yields the part of changes, which is Changes or a copy, that belongs to each row. It ends at a malformed row.
-func (d *Delta) SplitChanges(changes []uint32) iter.Seq[[]uint32] {
-	return func(yield func([]uint32) bool) {
+// SplitChanges yields each row that lists changes, with its part of Changes. It ends at a malformed row.
+func (d *Delta) SplitChanges() iter.Seq2[int, []uint32] {
+	return func(yield func(int, []uint32) bool) {
+		changes := d.Changes
 		for row, length := range d.Lengths[:min(len(d.Lengths), len(d.Flags))] {
 			if d.Flags[row]&flagWhole != 0 {
 				continue
 			}
-			if int(length) > len(changes) || !yield(changes[:length]) {
+			if int(length) > len(changes) || !yield(row, changes[:length]) {
 				return
 			}
 			changes = changes[length:]

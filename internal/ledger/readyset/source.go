@@ -2,7 +2,6 @@ package readyset
 
 import (
 	"slices"
-	"sync"
 
 	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
@@ -11,7 +10,7 @@ import (
 
 // NewSourceView returns a complete view that can build deltas for others.
 func NewSourceView(compiled *plan.Plan) *View {
-	return &View{plan: compiled, logs: make([]*changeLog, len(compiled.Services))}
+	return &View{plan: compiled, logs: make([]*changeLog, len(compiled.Services)), loggedChangesPerWord: plainChangesPerWord}
 }
 
 // NewMirror returns a source view of set, which is at ledgerIndex. Mirror keeps it current.
@@ -24,7 +23,7 @@ func NewMirror(set *Set, ledgerIndex region.LedgerIndex) *View {
 		copier.addInstance(region.InstanceID(id), false)
 	}
 	copier.flushChanges()
-	v.logs = make([]*changeLog, len(v.services))
+	v.logs, v.loggedChangesPerWord = make([]*changeLog, len(v.services)), packedChangesPerWord
 	for position := range v.services {
 		v.changeIndexes[position] = ledgerIndex
 		state, service := &v.services[position], region.ServiceID(position)
@@ -102,19 +101,30 @@ func (v *View) BuildDelta(interest Interest) Delta {
 		return delta
 	}
 	delta.ChangeAges, delta.Flags, delta.Lengths = make([]uint64, 0, rowCount), make([]byte, 0, rowCount), make([]uint32, 0, rowCount)
-	scratch := scratchDeltas.Get().(*Delta)
-	defer scratchDeltas.Put(scratch)
-	delta.Words, delta.Changes = scratch.Words[:0], scratch.Changes[:0]
 	for _, position := range delta.Positions {
 		v.appendRow(&delta, interest.getService(int(position)), interest.getHeldIndex(int(position)), changesPerWord)
 	}
-	scratch.Words, scratch.Changes = delta.Words, delta.Changes
-	delta.Words, delta.Changes = append([]uint64(nil), delta.Words...), append([]uint32(nil), delta.Changes...)
+	v.fillRows(&delta, &interest)
 	return delta
 }
 
-// scratchDeltas hold the large columns of a delta until their sizes are known.
-var scratchDeltas = sync.Pool{New: func() any { return new(Delta) }}
+// fillRows copies the words and the changes, whose sizes are known by now.
+func (v *View) fillRows(delta *Delta, interest *Interest) {
+	var counts [flagWhole + 1]int
+	for row, length := range delta.Lengths {
+		counts[delta.Flags[row]&flagWhole] += int(length)
+	}
+	delta.Words, delta.Changes = slices.Grow(delta.Words, counts[flagWhole]), slices.Grow(delta.Changes, counts[0])
+	for row, position := range delta.Positions {
+		service, length := interest.getService(int(position)), int(delta.Lengths[row])
+		if delta.Flags[row]&flagWhole != 0 {
+			delta.Words = append(delta.Words, v.services[service].Words[:length]...)
+		} else {
+			logged := v.logs[service].changes
+			delta.Changes = append(delta.Changes, logged[len(logged)-length:]...)
+		}
+	}
+}
 
 func (v *View) listChangedPositions(interest *Interest, followCount int) []uint32 {
 	if len(v.services) == 0 {
@@ -135,9 +145,9 @@ func (v *View) appendRow(delta *Delta, service region.ServiceID, fromIndex regio
 	switch changes, isComplete := v.logs[service].listChangesAfter(fromIndex); {
 	case state.ReadyCount == 0: // After a power cut this holds for every service, and every relay asks at once.
 	case isComplete && len(changes) <= state.getChangeLimit(changesPerWord):
-		flags, length, delta.Changes = 0, len(changes), append(delta.Changes, changes...)
+		flags, length = 0, len(changes)
 	default:
-		length, delta.Words = len(state.Words), append(delta.Words, state.Words...)
+		length = len(state.Words)
 	}
 	if state.HasRecords {
 		flags |= flagHasRecords

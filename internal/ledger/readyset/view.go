@@ -50,6 +50,8 @@ type View struct {
 	changeIndexes []region.LedgerIndex
 	logs          []*changeLog // nil unless the view builds deltas
 
+	loggedChangesPerWord int
+
 	proofTime clock.Instant
 	hasProof  bool
 }
