@@ -24,6 +24,8 @@ type PlanChange struct {
 	RequestID string `json:"request_id,omitempty"`
 	// BaseVersion, if not 0, refuses the change unless that version is the active one.
 	BaseVersion uint32 `json:"base_version,omitempty"`
+	// Sync is set by lumen sync.
+	Sync *SyncChange `json:"sync,omitempty"`
 
 	AllowRefused bool `json:"allow_refused,omitempty"` // accept hard cycles
 	AllowRemoval bool `json:"allow_removal,omitempty"` // accept the loss of a large part of the plan

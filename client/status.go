@@ -120,6 +120,8 @@ type Progress struct {
 	Alarms []string `json:"alarms"`
 	// Holds are the operators' orders that are in force: a pause, stop orders, a lowered min_ready and standby.
 	Holds []Cause `json:"holds"`
+	// Plan has real durations in a drill too.
+	Plan PlanStatus `json:"plan"`
 
 	LedgerIndex uint64         `json:"ledger_index"`
 	Generation  uint32         `json:"generation"`

@@ -27,6 +27,8 @@ func findViolation(importer, imported string, isDirect bool) string {
 		return "protocol logic does no I/O"
 	case importer == "lumen.example/lumen.git/client" && strings.HasPrefix(imported, "lumen.example/lumen.git/internal/"):
 		return "the public package stands alone"
+	case strings.HasPrefix(imported, "k8s.io/api/") || strings.HasPrefix(imported, "k8s.io/") && !isIn(importer, "cluster/plansync/kubewatch") && importer != "lumen.example/lumen.git/cmd/lumen":
+		return "only the watches of lumen sync may link Kubernetes' libraries, and none its API types"
 	case !isTestSupport && isIn(imported, "testsupport"):
 		return "only tests use test support"
 	}
@@ -59,6 +61,7 @@ func TestImportRulesCanFail(t *testing.T) {
 		"lumen.example/lumen.git/internal/server":           "lumen.example/lumen.git/internal/rehearsal/drill/fake",
 		"lumen.example/lumen.git/internal/rehearsal/verify": "lumen.example/lumen.git/internal/plan",
 		"lumen.example/lumen.git/internal/ledger":           "os",
+		"lumen.example/lumen.git/internal/cli":              "k8s.io/client-go/rest",
 		"lumen.example/lumen.git/client":                    "lumen.example/lumen.git/internal/base/region",
 	} {
 		if findViolation(importer, imported, true) == "" {

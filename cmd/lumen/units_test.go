@@ -19,6 +19,7 @@ func TestSystemdAcceptsUnitsThatLeaveInstancesRunning(t *testing.T) {
 		"lumen-server.service":   independence,
 		"lumen-agent.service":    append(independence, "KillMode=process", "OOMPolicy=continue", "Wants=lumen-shutdown.service"),
 		"lumen-shutdown.service": {"DefaultDependencies=no", "IgnoreOnIsolate=yes", "Conflicts=shutdown.target", "TimeoutStopSec=infinity"},
+		"lumen-sync.service":     {"Restart=always", "StartLimitIntervalSec=0"},
 		"lumen-gate.service":     {"TimeoutStartSec=infinity"},
 	} {
 		unit, path := readFiles(t, "deploy/systemd/"+name), filepath.Join(directory, name)

@@ -49,3 +49,37 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value | humanizePercentage }} of the machines have no working agent. Run lumen doctor."
+
+      - alert: LumenSyncHeld
+        expr: max by (region) (lumen_sync_state{state="held"})
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A large removal waits for an operator, and the plan follows no change meanwhile. Run lumen status.
+
+      - alert: LumenSyncFailing
+        expr: max by (region) (lumen_sync_state{state=~"failing|silent"})
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: lumen sync has stopped, or cannot read or apply the changes. Run lumen status.
+
+      - alert: LumenPlanUnconfirmed
+        expr: max by (region) (lumen_sync_confirmation_age_seconds) > 2 * 3600
+        labels: {severity: critical}
+        annotations:
+          summary: "The plan last matched the scheduler {{ $value | humanizeDuration }} ago. Run lumen status."
+
+      - alert: LumenPlanDrift
+        expr: max by (region) (lumen_sync_drift_items{kind="set_aside"}) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The plan does not follow {{ $value }} invalid items. Run lumen doctor."
+
+      # Delete this one if the placement of a region in standby never changes.
+      - alert: LumenPlanOld
+        expr: max by (region) (lumen_plan_age_seconds) > 7 * 86400 and on (region) lumen_region_state{state="standby"} unless on (region) lumen_sync_state
+        labels: {severity: warning}
+        annotations:
+          summary: The plan is over a week old, and no lumen sync confirms it. Import and apply the present placement.

@@ -57,3 +57,27 @@ tests:
         exp_alerts:
           - exp_labels: {region: r, domain: pd-1, severity: critical}
             exp_annotations: {summary: Domain pd-1 is charged 30 W above its budget. Shed load with lumen stop.}
+
+  - name: an outdated plan raises an alert, and an old one that a sync confirms does not
+    interval: 1m
+    input_series:
+      - {series: 'lumen_sync_state{region="held", state="held"}', values: 1+0x40}
+      - {series: 'lumen_sync_drift_items{region="held", kind="set_aside"}', values: 2+0x40}
+      - {series: 'lumen_sync_state{region="silent", state="silent"}', values: 1+0x40}
+      - {series: 'lumen_sync_confirmation_age_seconds{region="silent"}', values: 7000+60x40}
+      - {series: 'lumen_plan_age_seconds{region="manual"}', values: 700000+60x40}
+      - {series: 'lumen_region_state{region="manual", state="standby"}', values: 1+0x40}
+      - {series: 'lumen_plan_age_seconds{region="current"}', values: 700000+60x40}
+      - {series: 'lumen_region_state{region="current", state="standby"}', values: 1+0x40}
+      - {series: 'lumen_sync_state{region="current", state="current"}', values: 1+0x40}
+      - {series: 'lumen_sync_confirmation_age_seconds{region="current"}', values: 20+0x40}
+      - {series: 'lumen_sync_drift_items{region="current", kind="unplaced"}', values: 2+0x40}
+    promql_expr_test:
+      - expr: count by (alertname, region) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="LumenSyncHeld", region="held"}', value: 1}
+          - {labels: '{alertname="LumenPlanDrift", region="held"}', value: 1}
+          - {labels: '{alertname="LumenSyncFailing", region="silent"}', value: 1}
+          - {labels: '{alertname="LumenPlanUnconfirmed", region="silent"}', value: 1}
+          - {labels: '{alertname="LumenPlanOld", region="manual"}', value: 1}

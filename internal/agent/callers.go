@@ -147,3 +147,9 @@ func (d *callDriver) repeatCalls(repeats []RepeatedCall) {
 		d.runner.RepeatCall(repeat.Grant, d.processes[repeat.Caller], repeat.MayJoin)
 	}
 }
+
+func (d *callDriver) closeDepartedGrants() {
+	for _, grant := range d.core.ListDepartedGrants() {
+		d.runner.NoteCallerExit(grant)
+	}
+}

@@ -220,6 +220,21 @@ func (t *callerTable) getUnacknowledged() *ledger.Callers {
 // AdoptCaller takes the caller ID that an earlier agent has recorded for an instance.
 func (c *Core) AdoptCaller(id region.InstanceID, callerID string) { c.callers.ids[id] = callerID }
 
+// ListDepartedGrants returns the open grants of callers that the normal scheduler has deleted or moved: behind the open
+// gate, the plan no longer declares them, and they fail their probes. A deleted pod reports no exit, and would keep its watts
+// and its row until the next boot.
+func (c *Core) ListDepartedGrants() (departed []region.Grant) {
+	if !c.config.HasPassedGate {
+		return nil
+	}
+	for id := range c.callers.ids {
+		if local := c.grants[id]; local.Phase.IsUnready() && !slices.Contains(c.config.Plan.Machines[c.config.Machine].Instances, id) {
+			departed = append(departed, local.Grant)
+		}
+	}
+	return departed
+}
+
 // AssignPassedCaller returns the declared instance that a caller stands for, which has passed the open gate. Its probe
 // then finds a process with an address of its own. Of several instances it takes the caller's last, or else one that is down.
 func (c *Core) AssignPassedCaller(caller *Caller) (region.InstanceID, bool) {

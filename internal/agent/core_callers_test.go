@@ -79,3 +79,24 @@ func TestCallerIsNotMatchedWithTheGrantOfAnother(t *testing.T) {
 		t.Fatalf("repeated calls = %v, expected none", actual)
 	}
 }
+
+// P2, P3: before the handover, and while the plan or a probe shows the caller, its grant stays open.
+func TestGrantDepartsOnlyIfUndeclaredAndUnreadyBehindTheOpenGate(t *testing.T) {
+	for conditions := range 8 {
+		hasPassedGate, isUnready, isRemoved := conditions&1 != 0, conditions&2 != 0, conditions&4 != 0
+		a := newGatedAgent(t)
+		a.addCaller("a")
+		a.expectLaunches(a.buildUpdate(1), 1)
+		a.config.HasPassedGate = hasPassedGate
+		a.ReportState(a.now, buildState(1, region.PhaseRunning))
+		if isUnready {
+			a.ReportState(a.now, buildState(1, region.PhaseUnready))
+		}
+		if isRemoved {
+			a.config.Plan.Machines[a.config.Machine].Instances = []region.InstanceID{app + 1}
+		}
+		if actual := a.ListDepartedGrants(); len(actual) == 1 != (hasPassedGate && isUnready && isRemoved) {
+			t.Errorf("departed grants = %v with open gate %t, unready %t and removed %t", actual, hasPassedGate, isUnready, isRemoved)
+		}
+	}
+}

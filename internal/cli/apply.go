@@ -38,11 +38,10 @@ func newApplyCommand() *cobra.Command {
 			}
 			return errFindings
 		}
-		bundle, err := datadir.NewPlanFiles(compiled, datadir.CollectLaunches(declared)).BuildBundle()
+		options.change.Manifest, err = datadir.EncodeManifest(declared, compiled)
 		if err != nil {
 			return err
 		}
-		options.change.Manifest = &client.CompiledManifest{Plan: bundle.Plan, Launches: bundle.Launches}
 		return options.runPlanChange(ctx, command, operator, directories)
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"lumen.example/lumen.git/internal/base/terminal"
 	"lumen.example/lumen.git/internal/manifest"
@@ -46,8 +47,7 @@ func newImportCommand() *cobra.Command {
 	flags.StringVar(&options.outputDirectory, "output", "", "write region.yaml, machines.csv and instances.csv to this `directory`, as a large region needs")
 	flags.BoolVar(&options.asJSON, "json", false, "print the manifest as JSON")
 	flags.StringArrayVar(&options.placement.Files, "placement", nil, "`file` with the output of kubectl get nodes,pods --all-namespaces -o json; repeatable")
-	flags.StringVar(&options.placement.DomainLabel, "domain-label", kubernetes.DefaultDomainLabel, "node `label` that names the power domain")
-	flags.StringVar(&options.placement.ServiceLabel, "service-label", "", "pod `label` that names the service (default: the name of the pod's controller)")
+	addLabelFlags(flags, &options.placement)
 	command.MarkFlagsMutuallyExclusive("output", "json")
 	command.AddCommand(options.newComposeCommand(), options.newSystemdCommand(), &cobra.Command{
 		Use: "backstage FILE|DIRECTORY...", Short: "Import the components and resources of a Backstage catalog", Args: cobra.MinimumNArgs(1),
@@ -63,6 +63,11 @@ func newImportCommand() *cobra.Command {
 		}),
 	})
 	return command
+}
+
+func addLabelFlags(flags *pflag.FlagSet, options *kubernetes.Options) {
+	flags.StringVar(&options.DomainLabel, "domain-label", kubernetes.DefaultDomainLabel, "node `label` that names the power domain")
+	flags.StringVar(&options.ServiceLabel, "service-label", "", "pod `label` that names the service (default: the name of the pod's controller)")
 }
 
 func (f *importFlags) newComposeCommand() *cobra.Command {

@@ -33,7 +33,7 @@ func TestCommandReferenceIsCurrent(t *testing.T) {
 	fmt.Fprintf(&expected, "# Commands\n\nGenerated from each command's `--help` by `%s`.\n\n"+
 		"The exit status is 0 for success, 1 for findings, and 2 for invalid input or usage. With `--json`, an error is also the `error` field of the output. `source <(lumen completion bash)` completes\n"+
 		"commands, flags and the names in the cluster of `LUMEN_CONFIG`; `zsh` and `fish` work too.\n", referenceCommand)
-	writeReference(&expected, newRootCommand())
+	writeReference(&expected, newRootCommand(NewSyncCommand(nil)))
 	if os.Getenv("UPDATE_REFERENCE") != "" {
 		if err := os.WriteFile(referencePath, []byte(expected.String()), 0o644); err != nil {
 			t.Fatal(err)

@@ -21,8 +21,8 @@ func registerCommand(constructor func() *cobra.Command) {
 	commandConstructors = append(commandConstructors, constructor)
 }
 
-func newRootCommand() *cobra.Command {
-	commands := daemon.NewCommands()
+func newRootCommand(extraCommands ...*cobra.Command) *cobra.Command {
+	commands := append(daemon.NewCommands(), extraCommands...)
 	for _, constructor := range commandConstructors {
 		commands = append(commands, constructor())
 	}
@@ -39,8 +39,8 @@ func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra
 }
 
 // Run executes one command line of lumen and returns its exit status.
-func Run(arguments []string) int {
-	root := newRootCommand()
+func Run(arguments []string, extraCommands ...*cobra.Command) int {
+	root := newRootCommand(extraCommands...)
 	root.SetArgs(arguments)
 	command, err := root.ExecuteC()
 	if errors.Is(err, errFindings) {

@@ -35,6 +35,7 @@ type Batch struct {
 	Controls      []Control
 	PowerEvidence PowerEvidence
 	TrustChanges  []TrustChange
+	SyncUpdates   []SyncUpdate
 	// ArmsAfterOutage ends standby if State.IsOutageSuspected still holds.
 	ArmsAfterOutage bool
 	Gates           GateCommands
@@ -58,7 +59,7 @@ type Batch struct {
 func (b *Batch) IsEmpty() bool {
 	commandCount := b.Replacements.count() + len(b.Registrations) + len(b.Reports) + len(b.Suspensions) + len(b.Absences) + len(b.Demotions) + len(b.FailureResets) +
 		len(b.Confirmations) + len(b.Controls) + len(b.TrustChanges) + len(b.Durations) + len(b.Waivers) + len(b.Wave.Instances) + len(b.Preemptions) +
-		len(b.Preparations) + b.PowerEvidence.count() + b.Gates.count()
+		len(b.Preparations) + b.PowerEvidence.count() + b.Gates.count() + len(b.SyncUpdates)
 	return commandCount == 0 && b.TermStart == TermContinued && b.Watermark == 0 && b.Generation == 0 && !b.ArmsAfterOutage && b.HoldDelay == 0 &&
 		b.PlanChunk == nil && b.PlanActivation == nil
 }
@@ -170,6 +171,9 @@ func (s *State) applyDecisions(batch *Batch) {
 	s.applyPowerEvidence(&batch.PowerEvidence)
 	for _, change := range batch.TrustChanges {
 		s.applyTrustChange(change)
+	}
+	for _, update := range batch.SyncUpdates {
+		s.applySyncUpdate(update)
 	}
 	if batch.ArmsAfterOutage {
 		s.applyAutomaticArm()

@@ -36,6 +36,7 @@ func (b *Batch) Encode() []byte {
 		ConfirmedIndexes:  column.Map(b.Confirmations, func(c Confirmation) uint64 { return uint64(c.HeardIndex) }),
 		Controls:          column.Map(b.Controls, encodeControl),
 		TrustChanges:      column.Map(b.TrustChanges, encodeTrustChange),
+		SyncUpdates:       column.Map(b.SyncUpdates, encodeSyncUpdate),
 		ArmsAfterOutage:   b.ArmsAfterOutage,
 		HoldDelay:         int64(b.HoldDelay),
 		Generation:        uint32(b.Generation),
@@ -119,6 +120,7 @@ func DecodeBatch(compiled *plan.Plan, data []byte) (*Batch, error) {
 	}
 	batch.ArmsAfterOutage, batch.HoldDelay = message.ArmsAfterOutage, time.Duration(message.HoldDelay)
 	batch.TrustChanges = column.Map(message.TrustChanges, decodeTrustChange)
+	batch.SyncUpdates = column.Map(message.SyncUpdates, decodeSyncUpdate)
 	for _, encoded := range message.Controls {
 		control := decodeControl(encoded)
 		if !control.isWithin(compiled) {

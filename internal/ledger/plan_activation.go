@@ -93,8 +93,12 @@ func (s *State) applyActivation(activation *PlanActivation) {
 	}
 
 	s.generation++
-	s.recordEvent(activation.Event)
-	s.plans.appendVersion(PlanVersion{staged.Revision, s.generation, s.events[len(s.events)-1], staged.GetEncoded()})
+	event := activation.Event
+	event.Moment = Moment{s.index, s.Time()}
+	if event.Action != SyncAction {
+		s.recordEvent(event)
+	}
+	s.plans.appendVersion(PlanVersion{staged.Revision, s.generation, event, staged.GetEncoded()})
 	s.plans.active = staged
 	changes := s.changes
 	changes.Reused = plan.ListReusedRows(s.plan, next)

@@ -60,6 +60,7 @@ func (s *Snapshot) Encode() []byte {
 		LoweredMinReadies:   s.encodeMinReadies(),
 		Preparations:        s.encodePreparations(),
 		Trust:               encodeTrust(s.trust),
+		Sync:                encodeSyncRecord(s.sync),
 
 		AutomaticHandoverIndex: uint64(s.automaticHandoverIndex),
 	})
@@ -148,6 +149,7 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 		preparations: preparations,
 		lowered:      lowered,
 		trust:        decodeTrust(message.Trust),
+		sync:         decodeSyncRecord(message.Sync),
 	}), nil
 }
 

@@ -54,6 +54,7 @@ type records struct {
 	durations  durationTable
 	chronology chronology
 	trust      pki.Trust
+	sync       SyncRecord
 	events     []Event // only ever appended to, so copies may share it
 	isPaused   bool
 	isStandby  bool

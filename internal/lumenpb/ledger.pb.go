@@ -357,6 +357,7 @@ type LedgerBatch struct {
 	Time              int64                  `protobuf:"varint,30,opt,name=time,proto3" json:"time,omitempty"`
 	Durations         *StartDurations        `protobuf:"bytes,50,opt,name=durations,proto3" json:"durations,omitempty"`
 	TrustChanges      []*TrustChange         `protobuf:"bytes,35,rep,name=trust_changes,json=trustChanges,proto3" json:"trust_changes,omitempty"`
+	SyncUpdates       []*SyncUpdate          `protobuf:"bytes,320,rep,name=sync_updates,json=syncUpdates,proto3" json:"sync_updates,omitempty"`
 	PlanChunk         *PlanChunk             `protobuf:"bytes,40,opt,name=plan_chunk,json=planChunk,proto3" json:"plan_chunk,omitempty"`
 	PlanActivation    *PlanActivation        `protobuf:"bytes,41,opt,name=plan_activation,json=planActivation,proto3" json:"plan_activation,omitempty"`
 	Replacements      *ReplacementCommands   `protobuf:"bytes,51,opt,name=replacements,proto3" json:"replacements,omitempty"`
@@ -548,6 +549,13 @@ func (x *LedgerBatch) GetDurations() *StartDurations {
 func (x *LedgerBatch) GetTrustChanges() []*TrustChange {
 	if x != nil {
 		return x.TrustChanges
+	}
+	return nil
+}
+
+func (x *LedgerBatch) GetSyncUpdates() []*SyncUpdate {
+	if x != nil {
+		return x.SyncUpdates
 	}
 	return nil
 }
@@ -1282,6 +1290,7 @@ type LedgerSnapshot struct {
 	UnplannedCallers       []*Callers                `protobuf:"bytes,200,rep,name=unplanned_callers,json=unplannedCallers,proto3" json:"unplanned_callers,omitempty"`
 	Durations              *StartDurations           `protobuf:"bytes,50,opt,name=durations,proto3" json:"durations,omitempty"`
 	Trust                  *Trust                    `protobuf:"bytes,35,opt,name=trust,proto3" json:"trust,omitempty"`
+	Sync                   *SyncRecord               `protobuf:"bytes,320,opt,name=sync,proto3" json:"sync,omitempty"`
 	Plans                  *PlanRecords              `protobuf:"bytes,40,opt,name=plans,proto3" json:"plans,omitempty"`
 	Replacements           []*ReplacementRecord      `protobuf:"bytes,51,rep,name=replacements,proto3" json:"replacements,omitempty"`
 	Preparations           *PreparationRecords       `protobuf:"bytes,180,opt,name=preparations,proto3" json:"preparations,omitempty"`
@@ -1498,6 +1507,13 @@ func (x *LedgerSnapshot) GetDurations() *StartDurations {
 func (x *LedgerSnapshot) GetTrust() *Trust {
 	if x != nil {
 		return x.Trust
+	}
+	return nil
+}
+
+func (x *LedgerSnapshot) GetSync() *SyncRecord {
+	if x != nil {
+		return x.Sync
 	}
 	return nil
 }
@@ -1774,7 +1790,7 @@ var File_lumen_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x15lumen/v1/ledger.proto\x12\blumen.v1\x1a\x16lumen/v1/control.proto\x1a\x1alumen/v1/plan_change.proto\x1a\x14lumen/v1/trust.proto\"h\n" +
+	"\x15lumen/v1/ledger.proto\x12\blumen.v1\x1a\x16lumen/v1/control.proto\x1a\x1alumen/v1/plan_change.proto\x1a\x13lumen/v1/sync.proto\x1a\x14lumen/v1/trust.proto\"h\n" +
 	"\x0eInstanceStates\x12\x1c\n" +
 	"\tinstances\x18\x01 \x03(\rR\tinstances\x12 \n" +
 	"\vgenerations\x18\x02 \x03(\rR\vgenerations\x12\x16\n" +
@@ -1798,7 +1814,8 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\rR\bposition\x12\x1c\n" +
 	"\tinstances\x18\x02 \x03(\aR\tinstances\x12-\n" +
 	"\x12unplanned_services\x18\x03 \x03(\tR\x11unplannedServices\x12#\n" +
-	"\runplanned_ids\x18\x04 \x03(\tR\funplannedIds\"\xfd\t\n" +
+	"\runplanned_ids\x18\x04 \x03(\tR\funplannedIds\"\xb7\n" +
+	"\n" +
 	"\vLedgerBatch\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1825,7 +1842,8 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x0efailure_resets\x18P \x03(\rR\rfailureResets\x12\x12\n" +
 	"\x04time\x18\x1e \x01(\x03R\x04time\x126\n" +
 	"\tdurations\x182 \x01(\v2\x18.lumen.v1.StartDurationsR\tdurations\x12:\n" +
-	"\rtrust_changes\x18# \x03(\v2\x15.lumen.v1.TrustChangeR\ftrustChanges\x122\n" +
+	"\rtrust_changes\x18# \x03(\v2\x15.lumen.v1.TrustChangeR\ftrustChanges\x128\n" +
+	"\fsync_updates\x18\xc0\x02 \x03(\v2\x14.lumen.v1.SyncUpdateR\vsyncUpdates\x122\n" +
 	"\n" +
 	"plan_chunk\x18( \x01(\v2\x13.lumen.v1.PlanChunkR\tplanChunk\x12A\n" +
 	"\x0fplan_activation\x18) \x01(\v2\x18.lumen.v1.PlanActivationR\x0eplanActivation\x12A\n" +
@@ -1897,7 +1915,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\voutage_time\x18\x03 \x01(\x03R\n" +
 	"outageTime\x12%\n" +
 	"\x0erecovery_index\x18\x04 \x01(\x04R\rrecoveryIndex\x12#\n" +
-	"\rrecovery_time\x18\x05 \x01(\x03R\frecoveryTime\"\xcc\x0f\n" +
+	"\rrecovery_time\x18\x05 \x01(\x03R\frecoveryTime\"\xf7\x0f\n" +
 	"\x0eLedgerSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -1933,7 +1951,8 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"chronology\x12?\n" +
 	"\x11unplanned_callers\x18\xc8\x01 \x03(\v2\x11.lumen.v1.CallersR\x10unplannedCallers\x126\n" +
 	"\tdurations\x182 \x01(\v2\x18.lumen.v1.StartDurationsR\tdurations\x12%\n" +
-	"\x05trust\x18# \x01(\v2\x0f.lumen.v1.TrustR\x05trust\x12+\n" +
+	"\x05trust\x18# \x01(\v2\x0f.lumen.v1.TrustR\x05trust\x12)\n" +
+	"\x04sync\x18\xc0\x02 \x01(\v2\x14.lumen.v1.SyncRecordR\x04sync\x12+\n" +
 	"\x05plans\x18( \x01(\v2\x15.lumen.v1.PlanRecordsR\x05plans\x12?\n" +
 	"\freplacements\x183 \x03(\v2\x1b.lumen.v1.ReplacementRecordR\freplacements\x12A\n" +
 	"\fpreparations\x18\xb4\x01 \x01(\v2\x1c.lumen.v1.PreparationRecordsR\fpreparations\x12J\n" +
@@ -1994,12 +2013,14 @@ var file_lumen_v1_ledger_proto_goTypes = []any{
 	(*LedgerSnapshot_Machine)(nil),   // 16: lumen.v1.LedgerSnapshot.Machine
 	(*Control)(nil),                  // 17: lumen.v1.Control
 	(*TrustChange)(nil),              // 18: lumen.v1.TrustChange
-	(*PlanChunk)(nil),                // 19: lumen.v1.PlanChunk
-	(*PlanActivation)(nil),           // 20: lumen.v1.PlanActivation
-	(*LedgerEvent)(nil),              // 21: lumen.v1.LedgerEvent
-	(*Trust)(nil),                    // 22: lumen.v1.Trust
-	(*PlanRecords)(nil),              // 23: lumen.v1.PlanRecords
-	(*LoweredMinReady)(nil),          // 24: lumen.v1.LoweredMinReady
+	(*SyncUpdate)(nil),               // 19: lumen.v1.SyncUpdate
+	(*PlanChunk)(nil),                // 20: lumen.v1.PlanChunk
+	(*PlanActivation)(nil),           // 21: lumen.v1.PlanActivation
+	(*LedgerEvent)(nil),              // 22: lumen.v1.LedgerEvent
+	(*Trust)(nil),                    // 23: lumen.v1.Trust
+	(*SyncRecord)(nil),               // 24: lumen.v1.SyncRecord
+	(*PlanRecords)(nil),              // 25: lumen.v1.PlanRecords
+	(*LoweredMinReady)(nil),          // 26: lumen.v1.LoweredMinReady
 }
 var file_lumen_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: lumen.v1.Registration.inventory:type_name -> lumen.v1.InstanceStates
@@ -2010,31 +2031,33 @@ var file_lumen_v1_ledger_proto_depIdxs = []int32{
 	17, // 5: lumen.v1.LedgerBatch.controls:type_name -> lumen.v1.Control
 	12, // 6: lumen.v1.LedgerBatch.durations:type_name -> lumen.v1.StartDurations
 	18, // 7: lumen.v1.LedgerBatch.trust_changes:type_name -> lumen.v1.TrustChange
-	19, // 8: lumen.v1.LedgerBatch.plan_chunk:type_name -> lumen.v1.PlanChunk
-	20, // 9: lumen.v1.LedgerBatch.plan_activation:type_name -> lumen.v1.PlanActivation
-	9,  // 10: lumen.v1.LedgerBatch.replacements:type_name -> lumen.v1.ReplacementCommands
-	8,  // 11: lumen.v1.LedgerBatch.preemptions:type_name -> lumen.v1.Preemption
-	6,  // 12: lumen.v1.LedgerBatch.power_evidence:type_name -> lumen.v1.PowerEvidence
-	5,  // 13: lumen.v1.LedgerBatch.gates:type_name -> lumen.v1.GateCommands
-	15, // 14: lumen.v1.PowerEvidence.off_readings:type_name -> lumen.v1.PowerEvidence.OffReading
-	16, // 15: lumen.v1.LedgerSnapshot.machines:type_name -> lumen.v1.LedgerSnapshot.Machine
-	21, // 16: lumen.v1.LedgerSnapshot.events:type_name -> lumen.v1.LedgerEvent
-	13, // 17: lumen.v1.LedgerSnapshot.chronology:type_name -> lumen.v1.LedgerChronology
-	3,  // 18: lumen.v1.LedgerSnapshot.unplanned_callers:type_name -> lumen.v1.Callers
-	12, // 19: lumen.v1.LedgerSnapshot.durations:type_name -> lumen.v1.StartDurations
-	22, // 20: lumen.v1.LedgerSnapshot.trust:type_name -> lumen.v1.Trust
-	23, // 21: lumen.v1.LedgerSnapshot.plans:type_name -> lumen.v1.PlanRecords
-	10, // 22: lumen.v1.LedgerSnapshot.replacements:type_name -> lumen.v1.ReplacementRecord
-	11, // 23: lumen.v1.LedgerSnapshot.preparations:type_name -> lumen.v1.PreparationRecords
-	24, // 24: lumen.v1.LedgerSnapshot.lowered_min_readies:type_name -> lumen.v1.LoweredMinReady
-	7,  // 25: lumen.v1.LedgerSnapshot.Machine.present_boot:type_name -> lumen.v1.MachineContact
-	7,  // 26: lumen.v1.LedgerSnapshot.Machine.previous_boot:type_name -> lumen.v1.MachineContact
-	7,  // 27: lumen.v1.LedgerSnapshot.Machine.earlier_boot:type_name -> lumen.v1.MachineContact
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	19, // 8: lumen.v1.LedgerBatch.sync_updates:type_name -> lumen.v1.SyncUpdate
+	20, // 9: lumen.v1.LedgerBatch.plan_chunk:type_name -> lumen.v1.PlanChunk
+	21, // 10: lumen.v1.LedgerBatch.plan_activation:type_name -> lumen.v1.PlanActivation
+	9,  // 11: lumen.v1.LedgerBatch.replacements:type_name -> lumen.v1.ReplacementCommands
+	8,  // 12: lumen.v1.LedgerBatch.preemptions:type_name -> lumen.v1.Preemption
+	6,  // 13: lumen.v1.LedgerBatch.power_evidence:type_name -> lumen.v1.PowerEvidence
+	5,  // 14: lumen.v1.LedgerBatch.gates:type_name -> lumen.v1.GateCommands
+	15, // 15: lumen.v1.PowerEvidence.off_readings:type_name -> lumen.v1.PowerEvidence.OffReading
+	16, // 16: lumen.v1.LedgerSnapshot.machines:type_name -> lumen.v1.LedgerSnapshot.Machine
+	22, // 17: lumen.v1.LedgerSnapshot.events:type_name -> lumen.v1.LedgerEvent
+	13, // 18: lumen.v1.LedgerSnapshot.chronology:type_name -> lumen.v1.LedgerChronology
+	3,  // 19: lumen.v1.LedgerSnapshot.unplanned_callers:type_name -> lumen.v1.Callers
+	12, // 20: lumen.v1.LedgerSnapshot.durations:type_name -> lumen.v1.StartDurations
+	23, // 21: lumen.v1.LedgerSnapshot.trust:type_name -> lumen.v1.Trust
+	24, // 22: lumen.v1.LedgerSnapshot.sync:type_name -> lumen.v1.SyncRecord
+	25, // 23: lumen.v1.LedgerSnapshot.plans:type_name -> lumen.v1.PlanRecords
+	10, // 24: lumen.v1.LedgerSnapshot.replacements:type_name -> lumen.v1.ReplacementRecord
+	11, // 25: lumen.v1.LedgerSnapshot.preparations:type_name -> lumen.v1.PreparationRecords
+	26, // 26: lumen.v1.LedgerSnapshot.lowered_min_readies:type_name -> lumen.v1.LoweredMinReady
+	7,  // 27: lumen.v1.LedgerSnapshot.Machine.present_boot:type_name -> lumen.v1.MachineContact
+	7,  // 28: lumen.v1.LedgerSnapshot.Machine.previous_boot:type_name -> lumen.v1.MachineContact
+	7,  // 29: lumen.v1.LedgerSnapshot.Machine.earlier_boot:type_name -> lumen.v1.MachineContact
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_lumen_v1_ledger_proto_init() }
@@ -2044,6 +2067,7 @@ func file_lumen_v1_ledger_proto_init() {
 	}
 	file_lumen_v1_control_proto_init()
 	file_lumen_v1_plan_change_proto_init()
+	file_lumen_v1_sync_proto_init()
 	file_lumen_v1_trust_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -14,6 +14,13 @@ type Import struct {
 	Notes     []Note
 	// Complete, if set, receives the services that the base file does not omit, before they are merged.
 	Complete func(kept []*ImportedService)
+	// Previous, if set, is what the active plan declares. An item that would fail the import is then set aside instead: it
+	// gets a note, and keeps what Previous has of it, if anything. Only its domains, machines and services are read.
+	Previous *Manifest
+	// UnplacedCount is the number of instances that have no machine yet.
+	UnplacedCount int
+
+	previousServices map[string]*Service // by lowercase name
 }
 
 // ImportedService is a service whose references are still names.
@@ -26,8 +33,10 @@ type ImportedService struct {
 	// ReplicaCount is the number of instances on each machine of the operator's choice, all of which are needed.
 	ReplicaCount int
 	Placements   []Placement
-	Workload     WorkloadFilter
-	Position     Position
+	// IsUnordered says that the order of Placements means nothing.
+	IsUnordered bool
+	Workload    WorkloadFilter
+	Position    Position
 }
 
 // WorkloadFilter describes the pods of an imported service. Each field may be empty.
@@ -64,6 +73,7 @@ type Note struct {
 	Position Position
 	From, To string
 	Message  string
+	Kind     NoteKind
 }
 
 // String formats the note as lumen import prints it.
@@ -88,5 +98,5 @@ func (i *Import) AddNotef(position Position, format string, arguments ...any) {
 
 // AddEdgeNotef records a note on the edge from a dependent to its dependency.
 func (i *Import) AddEdgeNotef(position Position, from, to, format string, arguments ...any) {
-	i.Notes = append(i.Notes, Note{position, from, to, fmt.Sprintf(format, arguments...)})
+	i.Notes = append(i.Notes, Note{position, from, to, fmt.Sprintf(format, arguments...), NoteTranslation})
 }

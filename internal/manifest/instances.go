@@ -34,13 +34,26 @@ func (l *loader) readInstances(records []input.Record, file input.Value) bool {
 	})
 }
 
-// addInstance returns false past MaxInstances. An instance on an unknown machine still counts, so
-// that a misspelled name causes no second error about min_ready.
+// resolveMachines returns the range of IDs that a name stands for. In a base file, "*" is every machine. An unknown machine
+// that is an error still counts, so that a misspelled name causes no second error about min_ready.
+func (l *loader) resolveMachines(name input.Value) (first, end region.MachineID) {
+	if l.isImport && name.IsKeyword("*") {
+		return 0, region.MachineID(len(l.manifest.Machines))
+	}
+	id, isKnown := l.machineNames.Resolve(name)
+	if !isKnown && l.setAsidef != nil {
+		return 0, 0
+	}
+	return region.MachineID(id), region.MachineID(id + 1)
+}
+
+// addInstance returns false past MaxInstances.
 func (l *loader) addInstance(serviceID int, machineName input.Value, port uint16) bool {
-	machine, _ := l.machineNames.Resolve(machineName)
 	service := &l.manifest.Services[serviceID]
-	service.Instances = append(service.Instances, Instance{Machine: region.MachineID(machine), Port: port})
-	l.instanceCount++
+	for machine, end := l.resolveMachines(machineName); machine < end; machine++ {
+		service.Instances = append(service.Instances, Instance{Machine: machine, Port: port})
+		l.instanceCount++
+	}
 	return l.checkCount(machineName.Position(), "instances", l.instanceCount, MaxInstances)
 }
 

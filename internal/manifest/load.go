@@ -22,6 +22,8 @@ type loader struct {
 	instanceCount int
 	// isImport makes supervisor add its edge, since service_defaults cannot have depends_on.
 	isImport bool
+	// setAsidef, if set, takes the defects that a change in the scheduler can cause. They are then no errors.
+	setAsidef func(position Position, format string, arguments ...any)
 }
 
 func newLoader() loader {

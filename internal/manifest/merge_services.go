@@ -21,21 +21,32 @@ type mergedService struct {
 func (m *merger) mergeServices() *input.NameIndex {
 	services := m.matchServices()
 	m.isImport = true
-	dependencyNames, entries := input.NewNameIndex("service"), make([]input.Record, len(services))
+	entries := make([]input.Record, len(services))
 	for id, merged := range services {
 		service := &m.manifest.Services[id]
 		if !m.imported.IsPerHost {
 			adaptToCommand(service, merged.record)
 		}
+		if m.imported.Previous != nil {
+			m.limitRunWatts(service, merged.record)
+		}
 		service.Policy, service.Launch = parsePolicy(merged.record, service.Policy), overrideLaunch(service.Launch, merged.record)
-		dependencyNames.Add(service.Name)
 		entries[id] = merged.entry
 	}
-	dependencyNames.Add(OrchestratorName)
 	hasAllInstances := m.readInstances(entries, m.document.Get("instances_file"))
 	for id, merged := range services {
 		m.placeService(&m.manifest.Services[id], merged)
 	}
+	if m.imported.Previous != nil {
+		services = m.dropEmptyServices(services)
+		m.keepIndexes(services)
+	}
+	dependencyNames := input.NewNameIndex("service")
+	dependencyNames.ReportUnknown = m.setAsidef
+	for id := range services {
+		dependencyNames.Add(m.manifest.Services[id].Name)
+	}
+	dependencyNames.Add(OrchestratorName)
 	m.checkCount(m.position, "services", len(services), MaxServices)
 	for id, merged := range services {
 		service := &m.manifest.Services[id]
@@ -147,17 +158,22 @@ func (m *merger) placeService(service *Service, merged mergedService) {
 }
 
 func (m *merger) listImportedInstances(merged mergedService) (instances []Instance) {
+	port := parsePort(merged.entry.Get("port"), 0)
 	for _, placement := range merged.imported.Placements {
 		machine, isDeclared := m.machineNames.Find(placement.Machine)
-		if !isDeclared {
+		if !isDeclared && m.setAsidef != nil {
+			m.setAsidef(merged.imported.Position, "the instance of %s on %s is left out, because the plan has no such machine", merged.imported.Name, placement.Machine)
+			continue
+		} else if !isDeclared {
 			m.errors.Addf(merged.imported.Position, "%s runs on machine %q, which is neither among the saved nodes nor in the base file", merged.imported.Name, placement.Machine)
 		}
-		instances = append(instances, Instance{region.MachineID(machine), parsePort(merged.entry.Get("port"), placement.Port)})
+		instances = append(instances, Instance{region.MachineID(machine), cmp.Or(port, placement.Port)})
 	}
 	var machines []region.MachineID
 	for name := range merged.record.Get("machines").ParseList() {
-		machine, _ := m.machineNames.Resolve(name)
-		machines = append(machines, region.MachineID(machine))
+		for machine, end := m.resolveMachines(name); machine < end; machine++ {
+			machines = append(machines, machine)
+		}
 	}
 	if instances != nil {
 		machines = nil

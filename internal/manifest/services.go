@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"fmt"
 	"strings"
 
 	"lumen.example/lumen.git/internal/base/region"
@@ -66,7 +67,13 @@ func (l *loader) completeService(service *Service, record input.Record, dependen
 	minReady, instanceCount := record.Get("min_ready"), len(service.Instances)
 	service.MinReady = parseMinReady(minReady, service)
 	if hasAllInstances && instanceCount > 0 && service.MinReady > instanceCount {
-		minReady.Reportf("min_ready %d exceeds the instance count %d of service %.80q", service.MinReady, instanceCount, service.Name)
+		message := fmt.Sprintf("min_ready %d exceeds the instance count %d of service %.80q", service.MinReady, instanceCount, service.Name)
+		if l.setAsidef == nil {
+			minReady.Reportf("%s", message)
+		} else {
+			l.setAsidef(minReady.Position(), "%s, which applies instead", message)
+		}
+		service.MinReady = instanceCount
 	}
 	checkProbe(record.Get("probe"), service)
 	l.readGated(service, record, dependencyNames)
@@ -134,7 +141,11 @@ func (l *loader) readDependencies(list input.Value, names *input.NameIndex) []De
 			dependency.Soft = record.Get("kind").ParseChoice(dependencyKindNames, 0) != 0
 			dependency.MachineScope = record.Get("scope").ParseChoice(dependencyScopeNames, 0) != 0
 		}
-		if id, _ := names.Resolve(name); id < len(l.manifest.Services) {
+		id, isKnown := names.Resolve(name)
+		if !isKnown {
+			continue
+		}
+		if id < len(l.manifest.Services) {
 			dependency.Service = region.ServiceID(id)
 		}
 		dependencies = append(dependencies, dependency)

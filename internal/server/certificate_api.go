@@ -86,7 +86,7 @@ func (s *trustService) handleChangeCertificates(request *http.Request) (any, *cl
 	if err != nil {
 		return nil, httpapi.NewError(http.StatusBadRequest, "%v", err)
 	}
-	return s.commitCommand(request, func(leader *coordinator.Coordinator) { leader.QueueTrustChange(change) })
+	return s.commitCommand(request.Context(), func(leader *coordinator.Coordinator) { leader.QueueTrustChange(change) })
 }
 
 func (s *trustService) buildTrustChange(request *http.Request, body client.CertificateChange, ledgerIndex region.LedgerIndex) (change ledger.TrustChange, err error) {

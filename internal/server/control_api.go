@@ -52,7 +52,7 @@ func (s *controlService) handleControl(request *http.Request) (any, *client.Erro
 	if command == nil {
 		return result, failure
 	}
-	_, commitFailure := s.commitCommand(request, func(leader *coordinator.Coordinator) {
+	_, commitFailure := s.commitCommand(request.Context(), func(leader *coordinator.Coordinator) {
 		if leader.State().Plan().Revision == revision { // another plan may have reused the ID of the target
 			leader.QueueControl(*command)
 		}

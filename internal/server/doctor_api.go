@@ -12,6 +12,7 @@ import (
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/server/doctor"
 	"lumen.example/lumen.git/internal/server/forecast"
+	"lumen.example/lumen.git/internal/server/planchange"
 )
 
 // doctorService runs the checks of lumen doctor.
@@ -34,6 +35,7 @@ func (s *doctorService) handleGetHost(*http.Request) (any, *client.Error) {
 type doctorInput struct {
 	plan              plan.Plan // with the present budgets
 	state             *ledger.State
+	planStatus        client.PlanStatus
 	confirmed, silent []region.MachineID
 }
 
@@ -43,6 +45,9 @@ func (s *doctorService) captureDoctorInput() *doctorInput {
 		return nil
 	}
 	input := &doctorInput{plan: *state.Plan(), state: state}
+	s.withReplica(func(now clock.Instant, replica *Replica) {
+		input.planStatus = planchange.DescribePlan(state, replica.GetLedgerTime(now))
+	})
 	input.plan.Domains = slices.Clone(input.plan.Domains)
 	for id := range input.plan.Domains {
 		input.plan.Domains[id].Budget = state.GetBudget(region.DomainID(id))
@@ -82,5 +87,5 @@ func (s *doctorService) handleDoctor(request *http.Request) (any, *client.Error)
 		doctor.CheckFeasibility(&input.plan),
 		doctor.CheckPlanRows(&input.plan),
 		doctor.CheckForecast(time.Duration(prediction.ServingSeconds*float64(time.Second)), prediction.Bottleneck),
-	}, doctor.CheckState(input.state), doctor.CheckAgents(reports, input.plan.Revision.String()), <-powerChecks)}, nil
+	}, doctor.CheckPlanDrift(input.planStatus), doctor.CheckState(input.state), doctor.CheckAgents(reports, input.plan.Revision.String()), <-powerChecks)}, nil
 }

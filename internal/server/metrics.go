@@ -47,7 +47,24 @@ func (s *statusService) collectMetrics(scrape *metrics.Scrape) {
 	scrape.AddCounter("lumen_ledger_suspensions_total", "Suspensions of silent machines in applied entries.", counts.suspensions)
 	if status.Progress != nil {
 		collectProgress(scrape, status.Progress)
+		collectPlanStatus(scrape, status.Progress.Plan)
 	}
+}
+
+func collectPlanStatus(scrape *metrics.Scrape, status client.PlanStatus) {
+	scrape.AddGauge("lumen_plan_version", "The version of the active plan.", float64(status.Version))
+	scrape.AddGauge("lumen_plan_age_seconds", "The time since the active plan became active.", status.AgeSeconds)
+	sync := status.Sync
+	if sync == nil {
+		return
+	}
+	scrape.AddGauge("lumen_sync_state", "The state of lumen sync.", 1, "state", string(sync.State))
+	if age := sync.ConfirmationAgeSeconds; age != nil {
+		scrape.AddGauge("lumen_sync_confirmation_age_seconds", "The time since the plan last matched the scheduler.", *age)
+	}
+	scrape.AddCounts("lumen_sync_drift_items", "Differences between the scheduler and the plan.", "kind", map[string]int{
+		"pending": int(sync.PendingCount), "set_aside": int(sync.SetAsideCount), "unplaced": int(sync.UnplacedCount),
+	})
 }
 
 // collectProgress runs only on a leader with current data, so a sum over the nodes counts the region once.

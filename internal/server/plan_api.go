@@ -33,6 +33,7 @@ func (p *planChanger) registerHandlers(mux *http.ServeMux) {
 // planChanger serves lumen apply and lumen plans, and admits one change at a time.
 type planChanger struct {
 	*process
+	syncs       *syncService
 	latestMutex sync.Mutex
 	latest      *planChangeCall
 	// preparationMutex bounds the memory and CPU time that dry runs take from the leader.
@@ -101,19 +102,27 @@ func (p *planChanger) startPlanChange(request *client.PlanChange, attribution le
 
 func (p *planChanger) changePlan(request *client.PlanChange, attribution ledger.Attribution) (*client.PlanChangeResult, *client.Error) {
 	change, err := p.preparePlanChange(request, attribution.RequestID)
+	if err == nil && request.Sync != nil && !request.DryRun {
+		err = p.syncs.admitSyncChange(request.Sync, change)
+	}
 	if err == nil && change.Next != nil && !request.DryRun {
 		change.Activation.Event.Attribution = attribution
 		err = p.commitPlanChange(change)
 	}
+	if err != nil {
+		return nil, convertPlanError(err)
+	}
+	return &change.Result, nil
+}
+
+func convertPlanError(err error) *client.Error {
 	switch {
-	case err == nil:
-		return &change.Result, nil
 	case errors.Is(err, coordinator.ErrNotLeading):
-		return nil, errNotLeader
+		return errNotLeader
 	case errors.As(err, &planchange.Refusal{}):
-		return nil, httpapi.NewError(http.StatusConflict, "%v", err)
+		return httpapi.NewError(http.StatusConflict, "%v", err)
 	default:
-		return nil, httpapi.NewError(http.StatusBadRequest, "%v", err)
+		return httpapi.NewError(http.StatusBadRequest, "%v", err)
 	}
 }
 

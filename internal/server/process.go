@@ -1,8 +1,8 @@
 package server
 
 import (
+	"context"
 	"fmt"
-	"net/http"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -58,7 +58,7 @@ func (p *process) copyLedger() (copied *ledger.State, plans *planState, isCurren
 }
 
 // commitCommand calls queue, and returns a client.Receipt once the commands that it queued are committed.
-func (p *process) commitCommand(request *http.Request, queue func(*coordinator.Coordinator)) (any, *client.Error) {
+func (p *process) commitCommand(ctx context.Context, queue func(*coordinator.Coordinator)) (any, *client.Error) {
 	result := make(chan region.LedgerIndex, 1)
 	p.withReplica(func(_ clock.Instant, replica *Replica) {
 		queue(replica.Coordinator())
@@ -70,7 +70,7 @@ func (p *process) commitCommand(request *http.Request, queue func(*coordinator.C
 		if index != 0 {
 			return client.Receipt{LedgerIndex: uint64(index)}, nil
 		}
-	case <-request.Context().Done():
+	case <-ctx.Done():
 	}
 	return nil, errNotLeader
 }

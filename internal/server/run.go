@@ -116,7 +116,9 @@ func (p *process) buildJobs() []func(context.Context) error {
 	p.replica.restoredTime = times.restoreTime()
 	publisher.followPlans(p.replica.Coordinator().State())
 	serveOperators := func(ctx context.Context) error {
-		return p.serveOperators(ctx, status, members, trust, &planChanger{process: p}, &controlService{p}, &recordingService{p}, &instanceProxy{p}, &doctorService{p})
+		syncs := &syncService{process: p}
+		return p.serveOperators(ctx, status, members, trust, syncs, &planChanger{process: p, syncs: syncs},
+			&controlService{p}, &recordingService{p}, &instanceProxy{p}, &doctorService{p})
 	}
 	return []func(context.Context) error{
 		p.node.Run, p.recording.Run, driver.driveReplica, hugepage.AdviseHeap, driver.serveAgents, serveOperators, members.announceMembership,

@@ -26,7 +26,7 @@ const maxAgentProcessors = 4
 
 func newAgentCommand() *cobra.Command {
 	var config agent.Config
-	var logging *logFlags
+	var logging *LogFlags
 	var recordDirectory string
 	command := &cobra.Command{
 		Use:   "agent DIRECTORY",
@@ -46,7 +46,7 @@ func newAgentCommand() *cobra.Command {
 			if os.Getenv("GOMAXPROCS") == "" {
 				runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxAgentProcessors))
 			}
-			return runDaemon(command, logging, func(ctx context.Context, logger *slog.Logger) error {
+			return RunDaemon(command, logging, func(ctx context.Context, logger *slog.Logger) error {
 				config.Directory, config.BootID, config.Logger = arguments[0], bootID, logger
 				if err := agent.UnmapStartupPages(); err != nil {
 					logger.Debug("startup pages stay mapped", "error", err)
@@ -62,7 +62,7 @@ func newAgentCommand() *cobra.Command {
 		"IP `address` for discovery over HTTP (port 7480) and DNS (port 7453), which has no authentication")
 	command.Flags().StringVar(&config.WaitDirectory, "wait-directory", wait.DefaultDirectory,
 		"`directory` for the socket of lumen wait; used if it exists, and created if the plan has a gated service")
-	logging = addLogFlags(command)
+	logging = AddLogFlags(command)
 	AddAgentFlags(command, &config.Options)
 	addRecordFlag(command, &recordDirectory)
 	return command

@@ -17,8 +17,8 @@ import (
 // logFlushTimeout is the longest that a blocked log delays the exit.
 const logFlushTimeout = 2 * time.Second
 
-// runDaemon runs a ledger node or an agent until SIGINT or SIGTERM.
-func runDaemon(command *cobra.Command, logging *logFlags, run func(context.Context, *slog.Logger) error) error {
+// RunDaemon runs a ledger node, an agent or a sync until SIGINT or SIGTERM.
+func RunDaemon(command *cobra.Command, logging *LogFlags, run func(context.Context, *slog.Logger) error) error {
 	if err := logging.checkFormat(); err != nil {
 		return err
 	}

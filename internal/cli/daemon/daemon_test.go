@@ -21,7 +21,7 @@ func TestDaemonRunsAndExitsWhileItsLogIsBlocked(t *testing.T) {
 	command.SetErr(blockedLog)
 	result := make(chan error, 1)
 	go func() {
-		result <- runDaemon(command, addLogFlags(command), func(_ context.Context, logger *slog.Logger) error {
+		result <- RunDaemon(command, AddLogFlags(command), func(_ context.Context, logger *slog.Logger) error {
 			logger.Info("started")
 			return errors.New("disk full")
 		})
@@ -29,9 +29,9 @@ func TestDaemonRunsAndExitsWhileItsLogIsBlocked(t *testing.T) {
 	select {
 	case err := <-result:
 		if !errors.Is(err, cmdline.ErrLogged) {
-			t.Fatalf("runDaemon returned %v, expected cmdline.ErrLogged", err)
+			t.Fatalf("RunDaemon returned %v, expected cmdline.ErrLogged", err)
 		}
 	case <-time.After(time.Minute):
-		t.Fatal("runDaemon is blocked by its log")
+		t.Fatal("RunDaemon is blocked by its log")
 	}
 }

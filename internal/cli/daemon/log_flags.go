@@ -10,14 +10,15 @@ import (
 	"lumen.example/lumen.git/internal/cli/cmdline"
 )
 
-// logFlags are the logging flags of a ledger node or an agent.
-type logFlags struct {
+// LogFlags are the logging flags of a daemon.
+type LogFlags struct {
 	format string
 	level  slog.Level
 }
 
-func addLogFlags(command *cobra.Command) *logFlags {
-	flags := &logFlags{}
+// AddLogFlags adds the flags to command.
+func AddLogFlags(command *cobra.Command) *LogFlags {
+	flags := &LogFlags{}
 	command.Flags().StringVar(&flags.format, "log-format", "text", "`format` of the log on standard error: text (key=value) or json")
 	command.Flags().TextVar(&flags.level, "log-level", slog.LevelInfo, "lowest `level` that is logged: debug, info, warn or error")
 	cmdline.CompleteFlagValues(command, "log-format", "text", "json")
@@ -25,14 +26,14 @@ func addLogFlags(command *cobra.Command) *logFlags {
 	return flags
 }
 
-func (f *logFlags) checkFormat() error {
+func (f *LogFlags) checkFormat() error {
 	if f.format != "text" && f.format != "json" {
 		return fmt.Errorf("--log-format is %q, expected text or json", f.format)
 	}
 	return nil
 }
 
-func (f *logFlags) newLogger(output io.Writer) *slog.Logger {
+func (f *LogFlags) newLogger(output io.Writer) *slog.Logger {
 	options := &slog.HandlerOptions{Level: f.level}
 	if f.format == "json" {
 		return slog.New(slog.NewJSONHandler(output, options))

@@ -19,7 +19,7 @@ const minMachineTimeout = 2 * time.Second
 
 func newServerCommand() *cobra.Command {
 	config := server.Config{Coordinator: coordinator.NewConfig()}
-	var logging *logFlags
+	var logging *LogFlags
 	var recordDirectory string
 	command := &cobra.Command{
 		Use:   "server DIRECTORY",
@@ -29,7 +29,7 @@ func newServerCommand() *cobra.Command {
 			if timeout := config.Coordinator.MachineTimeout; timeout < minMachineTimeout {
 				return fmt.Errorf("--machine-timeout %v is below the minimum of %v", timeout, minMachineTimeout)
 			}
-			return runDaemon(command, logging, func(ctx context.Context, logger *slog.Logger) error {
+			return RunDaemon(command, logging, func(ctx context.Context, logger *slog.Logger) error {
 				config.Directory, config.Logger = arguments[0], logger
 				if recordDirectory == "" {
 					return server.Run(ctx, config)
@@ -45,7 +45,7 @@ func newServerCommand() *cobra.Command {
 	command.Flags().DurationVar(&config.Coordinator.MachineTimeout, "machine-timeout", coordinator.DefaultMachineTimeout,
 		"silence after which a machine's ready records stop counting; use the same value on every ledger node")
 	AddPolicyFlag(command, &config.Coordinator.Scheduler.Policy)
-	logging = addLogFlags(command)
+	logging = AddLogFlags(command)
 	addRecordFlag(command, &recordDirectory)
 	return command
 }

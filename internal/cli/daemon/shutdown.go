@@ -12,7 +12,7 @@ import (
 )
 
 func newShutdownCommand() *cobra.Command {
-	var logging *logFlags
+	var logging *LogFlags
 	command := &cobra.Command{
 		Use:   "shutdown DIRECTORY",
 		Short: "Stop this machine's instances before the host shuts down",
@@ -25,13 +25,13 @@ func newShutdownCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return runDaemon(command, logging, func(ctx context.Context, logger *slog.Logger) error {
+			return RunDaemon(command, logging, func(ctx context.Context, logger *slog.Logger) error {
 				return agent.StopInstances(ctx, agent.Config{
 					Directory: arguments[0], BootID: bootID, DiscoveryAddress: netip.MustParseAddr("127.0.0.1"), Logger: logger,
 				})
 			})
 		},
 	}
-	logging = addLogFlags(command)
+	logging = AddLogFlags(command)
 	return command
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/parallel"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
@@ -37,6 +38,12 @@ func (l Launches) GetFencing() *manifest.Fencing { return l[manifest.Orchestrato
 func NewPlanFiles(compiled *plan.Plan, launches Launches) *PlanFiles {
 	encoded := compiled.Encode()
 	return &PlanFiles{compiled, encoded, plan.ComputeDigest(encoded), launches}
+}
+
+// EncodeManifest returns the manifest of a plan change. compiled is the plan of declared.
+func EncodeManifest(declared *manifest.Manifest, compiled *plan.Plan) (*client.CompiledManifest, error) {
+	bundle, err := NewPlanFiles(compiled, CollectLaunches(declared)).BuildBundle()
+	return &client.CompiledManifest{Plan: bundle.Plan, Launches: bundle.Launches}, err
 }
 
 // DecodePlanFiles decodes a complete plan and the launch fields of all its services.

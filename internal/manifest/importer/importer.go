@@ -16,7 +16,7 @@ import (
 // is not empty. It leaves the notes of imported sorted by position.
 func BuildManifest(imported *manifest.Import, basePath string) (*manifest.Manifest, error) {
 	defer sortNotes(imported)
-	if len(imported.Services) == 0 {
+	if len(imported.Services) == 0 && imported.Previous == nil {
 		return nil, errors.New("the input declares no service to import")
 	}
 	renameServices(imported)

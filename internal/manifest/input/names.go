@@ -62,6 +62,8 @@ func findNearest(text string, candidates []string) string {
 
 // NameIndex maps the names of one kind of object, compared without case, to consecutive indexes.
 type NameIndex struct {
+	// ReportUnknown, if set, is called for an unknown name, which is then no error.
+	ReportUnknown func(position Position, format string, arguments ...any)
 	// IsIncomplete silences unknown names once an error has made declarations unreadable.
 	IsIncomplete bool
 
@@ -116,13 +118,17 @@ func (n *NameIndex) Resolve(value Value) (int, bool) {
 		return 0, false
 	}
 	index, found := n.Find(value.text)
-	if !found && !n.IsIncomplete {
-		n.reportUnknown(value)
+	switch {
+	case found || n.IsIncomplete:
+	case n.ReportUnknown != nil:
+		n.ReportUnknown(value.Position(), "the reference to %s %.80q is left out, because that does not exist", n.kind, value.text)
+	default:
+		n.addUnknownError(value)
 	}
 	return index, found
 }
 
-func (n *NameIndex) reportUnknown(value Value) {
+func (n *NameIndex) addUnknownError(value Value) {
 	errors, isCell := value.source.errors, value.node == nil
 	if errors.isFull(value.source.path) || isCell && n.unknownCounts[value.text] >= maxRowsPerUnknownName {
 		errors.OmittedCount++

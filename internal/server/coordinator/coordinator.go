@@ -54,6 +54,7 @@ type Coordinator struct {
 	isInFlight   bool
 	controls     []ledger.Control
 	trustChanges []ledger.TrustChange
+	syncUpdates  []ledger.SyncUpdate
 	// The callbacks of AfterNextBatch: for the batch in flight, and for the one after it.
 	inFlightCallbacks, queuedCallbacks []func(region.LedgerIndex)
 }
@@ -88,7 +89,7 @@ func (c *Coordinator) BecomeLeader(start ledger.TermStart) {
 
 // BecomeFollower discards all that was not committed. Agents repeat it to the next leader.
 func (c *Coordinator) BecomeFollower() {
-	c.isLeader, c.isInFlight, c.controls, c.trustChanges = false, false, nil, nil
+	c.isLeader, c.isInFlight, c.controls, c.trustChanges, c.syncUpdates = false, false, nil, nil, nil
 	c.inbox.clear()
 	c.evidence.due, c.evidence.answered, c.evidence.isFeedJudged = nil, nil, false
 	c.endPlanChange(ErrNotLeading)
@@ -169,6 +170,13 @@ func (c *Coordinator) QueueTrustChange(change ledger.TrustChange) {
 	}
 }
 
+// QueueSyncUpdate is QueueControl for the record of lumen sync.
+func (c *Coordinator) QueueSyncUpdate(update ledger.SyncUpdate) {
+	if c.isLeader {
+		c.syncUpdates = append(c.syncUpdates, update)
+	}
+}
+
 // getArmTime returns when a suspected outage ends standby. Until a term is one timeout old, machines
 // may be suspended only because the ledger itself was down. A reboot has no such explanation.
 func (c *Coordinator) getArmTime() clock.Instant {
@@ -220,6 +228,7 @@ func (c *Coordinator) ProposeBatch(now clock.Instant) *ledger.Batch {
 		batch.Controls, c.controls = c.controls, nil
 		c.fillHandover(now, &batch)
 		batch.TrustChanges, c.trustChanges = c.trustChanges, nil
+		batch.SyncUpdates, c.syncUpdates = c.syncUpdates, nil
 		batch.ArmsAfterOutage = now >= c.getArmTime()
 		if now >= c.getReviewTime() {
 			batch.HoldDelay = c.config.HoldDelay

@@ -42,3 +42,23 @@ func TestDashboardShowsDecisionsAndReplacements(t *testing.T) {
 	page.WaitForText("#panel", "it replaces auth/0 and is ready")
 	page.SaveScreenshot("replacement")
 }
+
+func TestDashboardShowsThePlansAgeAndDrift(t *testing.T) {
+	t.Parallel()
+	page, config := browsertest.NewPage(t), drilltest.LoadConfig(t, map[string]string{"region.yaml": drilltest.FormatRegion(1, 1, 100, "- {name: web, machines: [m1], start_estimate: 1s}")})
+	config.Speed, config.EmptyLedger = 60, true
+	cluster := drilltest.Start(t, config)
+	proxy, err := dashboard.StartProxy(cluster.GetOperator(), 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer proxy.Close()
+	drift := client.Drift{Problem: "no connection", PendingCount: 7, SetAside: []string{"node n9: <b>no address</b>"}, SetAsideCount: 1}
+	if err := cluster.GetOperator().ReportSync(t.Context(), client.SyncReport{Drift: drift, IntervalSeconds: 600}); err != nil {
+		t.Fatal(err)
+	}
+	page.Open(proxy.URL)
+	page.WaitForText("#summary", "old, and lumen sync has never confirmed it: 7\u00a0not\u00a0yet\u00a0applied, 1\u00a0set\u00a0aside.")
+	page.WaitForText("#notices", "no connection")
+	page.WaitForText("#notices", drift.SetAside[0])
+}

@@ -20,6 +20,7 @@ type Capture struct {
 	times
 	now          tick
 	elapsed      time.Duration // since the recovery began, in scenario time
+	ledgerTime   time.Duration
 	ledger       *ledger.State
 	buffer       []ledger.Instance
 	reservations scheduler.Reservations
@@ -38,7 +39,7 @@ func NewCapture(instanceCount int) *Capture {
 func (c *Capture) Fill(now clock.Instant, ledgerTime time.Duration, state *ledger.State, planner *scheduler.Scheduler, tracker *ProgressTracker) {
 	c.now, c.elapsed = tracker.getTick(now), tracker.speed.ToScenario(ledgerTime-state.FindPresentStart().Time)
 	c.ledger, c.reservations = state.Clone(c.buffer), planner.CaptureReservations()
-	c.losses = planner.CaptureLosses(now)
+	c.ledgerTime, c.losses = ledgerTime, planner.CaptureLosses(now)
 	instances := append(c.instances[:0], tracker.instances...)
 	c.times = tracker.times
 	c.instances, c.machines = instances, slices.Clone(c.machines)

@@ -10,6 +10,7 @@ import (
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/server/forecast"
+	"lumen.example/lumen.git/internal/server/planchange"
 )
 
 const (
@@ -35,6 +36,7 @@ func (d *Diagnosis) summarizeProgress() *client.Progress {
 		BlockerCount:   len(ranked),
 		Alarms:         d.listFenceAlarms(),
 		Replacements:   d.countReplacements(),
+		Plan:           planchange.DescribePlan(d.state, d.capture.ledgerTime),
 	}
 	for _, found := range ranked {
 		if found.isStall {

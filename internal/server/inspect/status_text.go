@@ -72,6 +72,7 @@ func writeProgress(text textWriter, regionName string, progress *client.Progress
 		text.writeLine("Replacements:\t%s", formatReplacementCounts(counts))
 	}
 	text.writeLine("Machines:\t%s", formatMachineCounts(progress.Machines))
+	writePlanStatus(text, progress.Plan)
 	for _, hold := range progress.Holds {
 		if slices.ContainsFunc(progress.Blockers[:min(len(progress.Blockers), countTableRows(progress))], func(row client.Blocker) bool { return row.Summary == hold.Summary }) {
 			continue

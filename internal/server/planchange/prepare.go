@@ -62,6 +62,11 @@ func Prepare(base Base, request *client.PlanChange, nonce uint64) (*Change, erro
 	if request.BaseVersion != 0 && request.BaseVersion != baseVersion {
 		return nil, Refuse("the active plan is version %d, expected version %d; see lumen plans, and review the diff again", baseVersion, request.BaseVersion)
 	}
+	if request.Sync != nil {
+		if err := CheckSyncState(base.State); err != nil {
+			return nil, Refusal{err}
+		}
+	}
 	b := &builder{Base: base, successor: plan.NewSuccessor(active, nonce), event: ledger.Event{Target: target.Region.String()}}
 	b.successor.ReclaimRows(base.State.Generation(), base.State.BuildUnusedFilter())
 	b.successor.ReclaimMachines(base.State.IsMachineUnused)
@@ -123,6 +128,8 @@ type builder struct {
 
 func (b *builder) buildPlan(request *client.PlanChange) (next *plan.Plan, err error) {
 	switch hasManifest, hasMove, hasVersion := request.Manifest != nil, request.Move != nil, request.RollbackVersion != 0; {
+	case request.Sync != nil && !hasManifest:
+		err = errors.New("a request with sync needs a manifest")
 	case hasManifest && !hasMove && !hasVersion:
 		err = b.declareManifest(request)
 	case hasMove && !hasManifest && !hasVersion:
@@ -147,8 +154,13 @@ func (b *builder) buildPlan(request *client.PlanChange) (next *plan.Plan, err er
 	if refused := listServices(next, plan.Refused); len(refused) > 0 && !request.AllowRefused && request.Move == nil {
 		return nil, Refuse("hard cycles refuse %s; resolve them, or pass --allow-refused", formatNames(refused))
 	}
-	if err := cmp.Or(b.State.CheckSuccessor(next), b.State.CheckTakeovers(next, request.StopRemoved)); err != nil {
+	stopsRemoved := request.StopRemoved || request.Sync != nil && b.State.IsStandby() // the normal scheduler does that
+	if err := cmp.Or(b.State.CheckSuccessor(next), b.State.CheckTakeovers(next, stopsRemoved)); err != nil {
 		return nil, Refusal{err}
+	}
+	if request.Sync != nil { // JudgeSyncChange checks its removals
+		b.event.Action = ledger.SyncAction
+		return next, nil
 	}
 	if removal := describeLargeRemoval(b.Active.Plan, next); removal != "" && !request.AllowRemoval && !request.DryRun {
 		return nil, Refuse("the change removes %s; check that the manifest is complete, and pass --allow-removal if that is intended", removal)

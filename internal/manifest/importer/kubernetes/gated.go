@@ -51,9 +51,18 @@ func (c *container) resolvePort(reference json.RawMessage) (number uint16) {
 	return number
 }
 
-// translateProbe returns the first readiness probe that an agent can run. Without one, it tries the first
-// TCP port. loss says how the result is weaker than what Kubernetes checks.
-func translateProbe(containers []container) (probe manifest.Probe, loss string) {
+// podProbe is the part of a manifest.Probe that a pod declares.
+type podProbe struct {
+	kind    manifest.ProbeKind
+	target  string
+	port    uint16
+	timeout time.Duration
+	// loss says how the probe is weaker than what Kubernetes checks.
+	loss string
+}
+
+// translateProbe returns the first readiness probe that an agent can run. Without one, it tries the first TCP port.
+func translateProbe(containers []container) (probe podProbe) {
 	for _, c := range containers {
 		declared := c.ReadinessProbe
 		if declared == nil {
@@ -61,59 +70,76 @@ func translateProbe(containers []container) (probe manifest.Probe, loss string) 
 		}
 		action := cmp.Or(declared.HTTPGet, declared.GRPC, declared.TCPSocket)
 		if action == nil || c.resolvePort(action.Port) == 0 {
-			loss = "its readiness probe runs a command, or names no port"
+			probe.loss = "its readiness probe runs a command, or names no port"
 			continue
 		}
-		probe = manifest.NewProbe(manifest.ProbeTCP)
-		probe.Port, probe.Timeout = c.resolvePort(action.Port), max(probe.Timeout, min(time.Duration(declared.TimeoutSeconds)*time.Second, time.Hour))
+		probe.kind, probe.port, probe.timeout = manifest.ProbeTCP, c.resolvePort(action.Port), min(time.Duration(declared.TimeoutSeconds)*time.Second, time.Hour)
 		switch {
 		case action == declared.GRPC:
-			probe.Kind, probe.Target = manifest.ProbeGRPC, action.Service
+			probe.kind, probe.target = manifest.ProbeGRPC, action.Service
 		case action == declared.TCPSocket:
 		case action.Scheme == "HTTPS" || len(action.HTTPHeaders) > 0 || !manifest.IsValidProbePath("/"+strings.TrimPrefix(action.Path, "/")):
-			loss = "its readiness probe needs HTTPS or headers, or has an invalid path"
+			probe.loss = "its readiness probe needs HTTPS or headers, or has an invalid path"
 		default:
-			probe.Kind, probe.Target = manifest.ProbeHTTP, "/"+strings.TrimPrefix(action.Path, "/")
+			probe.kind, probe.target = manifest.ProbeHTTP, "/"+strings.TrimPrefix(action.Path, "/")
 		}
-		return probe, loss
+		return probe
 	}
 	for _, c := range containers {
 		for _, port := range c.Ports {
 			if port.ContainerPort != 0 && cmp.Or(port.Protocol, "TCP") == "TCP" {
-				probe = manifest.NewProbe(manifest.ProbeTCP)
-				probe.Port = port.ContainerPort
-				return probe, loss
+				return podProbe{kind: manifest.ProbeTCP, port: port.ContainerPort, loss: probe.loss}
 			}
 		}
 	}
-	return manifest.NewProbe(manifest.ProbeDefault), cmp.Or(loss, "it has no readiness probe and no TCP port")
+	return podProbe{loss: cmp.Or(probe.loss, "it has no readiness probe and no TCP port")}
 }
 
-// addGatedService takes the probe and the annotations of the workload's first pod. isImported has the names of all services.
+// parseAnnotations sets the fields of service that declared has. An invalid one gets its value from fallback.
+func parseAnnotations(service *manifest.ImportedService, declared annotations, fallback manifest.Policy, errors *input.ErrorList) {
+	newValue := func(key, text string) input.Value {
+		return input.NewTextValue(service.Position, "lumen.example/"+key, text, errors)
+	}
+	if value := newValue("start-estimate", declared.StartEstimate); value.IsSet() {
+		service.StartEstimate = value.ParseDuration(fallback.StartEstimate)
+	}
+	if value := newValue("priority", declared.Priority); value.IsSet() {
+		service.Priority = value.ParseInteger(0, manifest.LowestPriority, fallback.Priority)
+	}
+	if value := newValue("run-watts", declared.RunWatts); value.IsSet() {
+		service.RunWatts = value.ParseWatts(fallback.RunWatts)
+		service.StartWatts = max(service.StartWatts, service.RunWatts)
+	}
+	if value := newValue("start-watts", declared.StartWatts); value.IsSet() {
+		service.StartWatts = value.ParseWatts(max(fallback.StartWatts, service.RunWatts))
+		if service.StartWatts < service.RunWatts {
+			value.Reportf("lumen.example/start-watts %s is below lumen.example/run-watts %s", service.StartWatts, service.RunWatts)
+			service.StartWatts = max(fallback.StartWatts, service.RunWatts)
+		}
+	}
+}
+
+// addGatedService needs in isImported the names of all services.
 func addGatedService(imported *manifest.Import, found *workload, isImported map[string]bool, errors *input.ErrorList) {
 	service := imported.AddService(found.serviceName, found.position)
-	service.Type, service.Placements, service.Replace = manifest.TypeGated, found.listPlacements(), found.replace
+	service.Type, service.Placements, service.IsUnordered, service.Replace = manifest.TypeGated, found.placements, !found.hasOrdinals, found.replace
 	if found.isStatic { // no admission policy reaches it, so Lumen can only probe it
 		service.Type = manifest.TypeExternal
 	}
-	if service.Launch.Probe = found.probe; found.probeLoss != "" {
+	probe := &service.Launch.Probe
+	probe.Kind, probe.Target, probe.Port, probe.Timeout = found.probe.kind, found.probe.target, found.probe.port, max(probe.Timeout, found.probe.timeout)
+	if found.probe.loss != "" {
 		outcome := "is ready once its port accepts a connection"
-		if found.probe.Kind == manifest.ProbeDefault {
+		if probe.Kind == manifest.ProbeDefault {
 			outcome = "counts as ready 1s after its grant"
 		}
-		imported.AddNotef(found.position, "%s %s, because %s", service.Name, outcome, found.probeLoss)
+		imported.AddNotef(found.position, "%s %s, because %s", service.Name, outcome, found.probe.loss)
 	}
-	declared := found.annotations
-	parse := func(key, text string) input.Value {
-		return input.NewTextValue(found.position, "lumen.example/"+key, text, errors)
+	declared, fallback := found.annotations, service.Policy
+	if former := imported.FindPreviousService(service.Name); former != nil {
+		fallback = former.Policy
 	}
-	service.RunWatts = parse("run-watts", declared.RunWatts).ParseWatts(service.RunWatts)
-	startWatts := parse("start-watts", declared.StartWatts)
-	if service.StartWatts = startWatts.ParseWatts(max(service.StartWatts, service.RunWatts)); service.StartWatts < service.RunWatts {
-		startWatts.Reportf("lumen.example/start-watts %s is below lumen.example/run-watts %s", service.StartWatts, service.RunWatts)
-	}
-	service.StartEstimate = parse("start-estimate", declared.StartEstimate).ParseDuration(service.StartEstimate)
-	service.Priority = parse("priority", declared.Priority).ParseInteger(0, manifest.LowestPriority, service.Priority)
+	parseAnnotations(service, declared, fallback, errors)
 
 	isListed := map[string]bool{}
 	for index, list := range []string{declared.DependsOn, declared.SoftDependsOn} {
@@ -122,7 +148,7 @@ func addGatedService(imported *manifest.Import, found *workload, isImported map[
 				name = found.qualifyName(name)
 			}
 			if !isImported[name] {
-				imported.AddEdgeNotef(found.position, service.Name, name, "dropped, because no saved pod belongs to it; declare both in the base file")
+				imported.SetAsidef(found.position, "%s -> %s: dropped, because no pod belongs to it; declare both in the base file", service.Name, name)
 			} else if !isListed[name] {
 				isListed[name] = true
 				service.DependsOn = append(service.DependsOn, manifest.ImportedDependency{Service: name, Soft: index == 1, Position: found.position})

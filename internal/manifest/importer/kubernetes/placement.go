@@ -69,15 +69,15 @@ func (i *serviceIndex) findService(found *workload) *manifest.ImportedService {
 
 // AddPlacement adds the nodes to an import, and each workload's pods to the service that it matches.
 func AddPlacement(imported *manifest.Import, options Options) error {
-	workloads, readErr := readCluster(imported, options)
+	cluster, readErr := readCluster(imported, options)
 	index, indexErr := indexServices(imported.Services)
 	if err := cmp.Or(readErr, indexErr); err != nil {
 		return err
 	}
-	for _, found := range workloads {
+	for _, found := range cluster.listWorkloads(imported) {
 		service := index.findService(found)
 		if service == nil {
-			imported.AddNotef(found.position, "workload %s matches no imported service, so its pods are left out (%d)", found.serviceName, len(found.pods))
+			imported.AddNotef(found.position, "workload %s matches no imported service, so its pods are left out (%d)", found.serviceName, len(found.placements))
 			continue
 		}
 		if len(service.Placements) > 0 {
@@ -86,7 +86,7 @@ func AddPlacement(imported *manifest.Import, options Options) error {
 		} else if !imported.IsPerHost { // a unit or a container has its own files, of which a pod proves nothing
 			service.Replace = found.replace
 		}
-		service.Placements = append(service.Placements, found.listPlacements()...)
+		service.Placements = append(service.Placements, found.placements...)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package kubernetes
 
 import (
+	"cmp"
 	"slices"
 
 	"lumen.example/lumen.git/internal/manifest"
@@ -20,25 +21,24 @@ func selectStricter(a, b manifest.ReplacePolicy) manifest.ReplacePolicy {
 	return a
 }
 
-// restrictReplacement allows only what Kubernetes itself does when a node is lost: it replaces the
+// chooseReplacePolicy allows only what Kubernetes itself does when a node is lost: it replaces the
 // pod of a ReplicaSet at once, and that of a StatefulSet once the node is known to be off.
-func (w *workload) restrictReplacement(pod *object, controllerKind string) {
-	policy := manifest.ReplaceNever
+func chooseReplacePolicy(object *Object, controllerKind string) (policy manifest.ReplacePolicy, claims []string) {
 	switch {
-	case pod.Spec.NodeSelector.Hostname != "":
+	case object.Spec.NodeSelector.Hostname != "":
 	case controllerKind == replicaSetKind || controllerKind == "ReplicationController":
 		policy = manifest.ReplaceAlways
 	case controllerKind == statefulSetKind:
 		policy = manifest.ReplaceAfterFence
 	}
-	for _, volume := range pod.Spec.Volumes {
-		for key, source := range volume {
+	for _, mounted := range object.Spec.Volumes {
+		for key, source := range mounted {
 			switch {
 			case slices.Contains(ephemeralVolumeKeys, key):
 			case key == "persistentVolumeClaim":
 				fields, _ := source.(map[string]any)
 				name, _ := fields["claimName"].(string)
-				w.claims = append(w.claims, claimName{w.namespace, name})
+				claims = append(claims, cmp.Or(name, "?"))
 				policy = selectStricter(policy, manifest.ReplaceAfterFence)
 			case key == "nfs" || key == "iscsi":
 				policy = selectStricter(policy, manifest.ReplaceAfterFence)
@@ -47,24 +47,35 @@ func (w *workload) restrictReplacement(pod *object, controllerKind string) {
 			}
 		}
 	}
-	w.replace = selectStricter(w.replace, policy)
+	return policy, claims
 }
 
-// addVolume records whether every node can reach a PersistentVolume. That of a CSI driver with local
-// disks has a node affinity.
-func (r *reader) addVolume(volume *object) {
-	spec := &volume.Spec
-	r.isRemote[spec.ClaimRef] = spec.NodeAffinity == nil && (spec.CSI != nil || spec.NFS != nil || spec.ISCSI != nil)
+// volume is a PersistentVolume.
+type volume struct {
+	claim claimName
+	// isRemote says that every node can reach it. That of a CSI driver with local disks has a node affinity.
+	isRemote bool
 }
 
-func (r *reader) restrictByClaims(found *workload) {
-	for _, claim := range found.claims {
-		isRemote, isKnown := r.isRemote[claim]
-		if !isKnown && found.replace != manifest.ReplaceNever {
-			r.imported.AddNotef(found.position, "%s is never replaced, because the volume of claim %s may be local; save the persistentvolumes too", found.serviceName, claim.Name)
-		}
-		if !isRemote {
-			found.replace = manifest.ReplaceNever
+func convertVolume(object *Object) volume {
+	spec := &object.Spec
+	return volume{spec.ClaimRef, spec.NodeAffinity == nil && (spec.CSI != nil || spec.NFS != nil || spec.ISCSI != nil)}
+}
+
+func restrictByClaims(imported *manifest.Import, workloads []*workload, volumes []volume) {
+	mayBeLocal := map[claimName]bool{}
+	for _, listed := range volumes { // a released volume still names its claim
+		mayBeLocal[listed.claim] = mayBeLocal[listed.claim] || !listed.isRemote
+	}
+	for _, found := range workloads {
+		for _, claim := range found.claims {
+			isLocal, isKnown := mayBeLocal[claim]
+			if !isKnown && found.replace != manifest.ReplaceNever {
+				imported.AddNotef(found.position, "%s is never replaced, because the volume of claim %s may be local; save the persistentvolumes too", found.serviceName, claim.Name)
+			}
+			if isLocal || !isKnown {
+				found.replace = manifest.ReplaceNever
+			}
 		}
 	}
 }

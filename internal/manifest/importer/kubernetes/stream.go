@@ -12,6 +12,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -22,11 +23,13 @@ import (
 // maxObjectBytes bounds the memory for one item. The API server stores at most 1.5 MiB, before indentation.
 const maxObjectBytes = 64 << 20
 
-// object has the fields of a Node, a Pod or a PersistentVolume that placement needs.
-type object struct {
-	Kind     string
+// Object has the fields of a Node, a Pod, a PersistentVolume or a Namespace that a plan and a watch need.
+type Object struct {
+	Kind     Kind
 	Metadata struct {
 		Name, Namespace, DeletionTimestamp string
+		ResourceVersion                    string
+		CreationTimestamp                  time.Time
 		Labels                             map[string]string
 		Annotations                        annotations
 		OwnerReferences                    []ownerReference
@@ -97,7 +100,7 @@ func (s *objectStream) getPosition() input.Position {
 }
 
 // readObjects visits the items of each list in a file.
-func readObjects(path string, visit func(*object, input.Position), pages listPages) error {
+func readObjects(path string, visit func(*Object, input.Position), pages listPages) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -117,7 +120,7 @@ func readObjects(path string, visit func(*object, input.Position), pages listPag
 	return nil
 }
 
-func (s *objectStream) readList(visit func(*object, input.Position), pages listPages) error {
+func (s *objectStream) readList(visit func(*Object, input.Position), pages listPages) error {
 	var kind string
 	var metadata struct{ Continue string }
 	hasItems, listPosition := false, s.getPosition()
@@ -135,7 +138,7 @@ func (s *objectStream) readList(visit func(*object, input.Position), pages listP
 		}
 		hasItems = true
 		return s.readElements('[', func() error {
-			var item object
+			var item Object
 			position := s.getPosition()
 			s.byteBudget = maxObjectBytes
 			err := s.decoder.Decode(&item)
@@ -145,7 +148,7 @@ func (s *objectStream) readList(visit func(*object, input.Position), pages listP
 				return err
 			}
 			// The API server's own lists name the kind only once, before the items.
-			item.Kind = cmp.Or(item.Kind, strings.TrimSuffix(kind, "List"))
+			item.Kind = cmp.Or(item.Kind, Kind(strings.TrimSuffix(kind, "List")))
 			visit(&item, position)
 			return nil
 		})

@@ -166,6 +166,8 @@ func TestMetricsPassPromtoolAndReadinessFollowsQuorum(t *testing.T) {
 		})
 		return body
 	}
+	requireNoError(t, cluster.GetOperator().ReportSync(t.Context(), client.SyncReport{ConfirmedVersion: 1, IntervalSeconds: 600}))
+	waitForAnswer(nodeEndpoint, "/metrics", `lumen_sync_state{state="current"} 1`)
 	nodeMetrics := waitForAnswer(nodeEndpoint, "/metrics", `lumen_region_instances{state="ready"} 2`)
 	agentMetrics := waitForAnswer(agentEndpoint, "/metrics", `lumen_agent_instances{phase="running"} 1`)
 	expectSubstrings(t, nodeMetrics, "lumen_ledger_grants_total 2\n", "lumen_ledger_leader 1\n", `lumen_domain_budget_watts{domain="pd-1"} 1000`)

@@ -2,6 +2,7 @@
 
 // A current answer is older than this only if the requests have stopped returning.
 const MAX_CURRENT_AGE_SECONDS = 8;
+const MAX_SET_ASIDE_NOTICES = 3;
 const STATE_TONES = { recovering: 'active', serving: 'good', stalled: 'bad', paused: 'warning', stopped: 'warning' };
 
 // The newest progress of any answer: { progress, ageSeconds, receiveTime }. ageSeconds is null if unknown.
@@ -53,6 +54,23 @@ function createHold({ kind, summary, remedies }) {
     remedies?.length > 0 && wrapIn('span.command', ' — ', wrapIn('code', remedies[0].command)));
 }
 
+function describePlan({ version, age_seconds: ageSeconds, sync }) {
+  const confirmation = sync && (sync.confirmation_age_seconds == null
+    ? ', and lumen sync has never confirmed it' : `, and lumen sync confirmed it ${formatDuration(Math.round(sync.confirmation_age_seconds))} ago`);
+  const counts = { not_yet_applied: sync?.pending_count, set_aside: sync?.set_aside_count, without_a_node: sync?.unplaced_count };
+  const drift = describeCounts(counts, Object.keys(counts));
+  return `Plan version ${version} is ${formatDuration(Math.round(ageSeconds))} old${confirmation ?? ''}${drift && `: ${drift}`}.`;
+}
+
+// A deferred sync is normal in a recovery, whose own notices come first.
+function createSyncNotices({ state, problem, set_aside: items = [], set_aside_count: itemCount }) {
+  const createNotice = (title, text) => wrapIn('p.notice.warning', createBadge('warning', title), ' ', wrapIn('bdi', text));
+  return state !== 'deferred' && [
+    state !== 'current' && createNotice(`Sync ${state}`, problem),
+    items.slice(0, Math.min(itemCount, MAX_SET_ASIDE_NOTICES)).map((item) => createNotice('Set aside', item)),
+  ];
+}
+
 function showFreshness() {
   if (!statusPoller.data && !statusPoller.error) return;
   const [status, problem] = [statusPoller.data, diagnoseConnection()];
@@ -74,6 +92,7 @@ function showFreshness() {
   showContent('notices',
     newest?.progress.alarms?.map((alarm) => createElement('p.notice.bad', { role: 'alert' }, createBadge('bad', 'Alarm'), ` ${alarm}`)),
     newest?.progress.holds?.map(createHold),
+    newest?.progress.plan?.sync && createSyncNotices(newest.progress.plan.sync),
     nodes.filter((node) => node.problem).map((node) => wrapIn('p.notice', createBadge('warning', node.name), ` ${node.problem}`)),
     !isStale && Object.entries(sectionPollers).filter(([, poller]) => poller.error).map(([name, poller]) =>
       wrapIn('p.notice', createBadge('warning', `${name}: not updating`), ` ${poller.error}`)));
@@ -142,7 +161,8 @@ function showSummary(progress, isStale) {
       isUnderWay && forecast?.serving_seconds > 0 && wrapIn('p.muted',
         progress.waits_for && `The other services in about ${formatForecast(forecast.serving_seconds)}. `,
         !progress.waits_for && forecast.priority0_seconds > 0 && `Priority 0 in about ${formatForecast(forecast.priority0_seconds)}. `,
-        forecast.bottleneck && `Bottleneck: ${forecast.bottleneck}.`)),
+        forecast.bottleneck && `Bottleneck: ${forecast.bottleneck}.`),
+      progress.plan?.version > 0 && wrapIn('p.muted', describePlan(progress.plan))),
     createCount('Services ready', services.ready, services.total, describeCounts(services, ['refused', 'blocked'])),
     createCount('Instances ready', instances.ready, instances.total, describeInstances(instances), createInstanceBar(instances)),
     createCount('Machines up', machines.confirmed, machines.total, describeCounts(machines, ['suspended', 'unregistered'])));

@@ -1,0 +1,120 @@
+package plansync
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/column"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/cluster/datadir"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/manifest/importer"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/plan/analysis"
+)
+
+// buildChange does what lumen import and lumen apply do before the request. It adds its notes to imported.
+func buildChange(imported *manifest.Import, basePath string) (declared *manifest.Manifest, change client.PlanChange, err error) {
+	change.Sync = &client.SyncChange{IsSourceEmpty: len(imported.Machines) == 0 || len(imported.Services) == 0}
+	declared, err = importer.BuildManifest(imported, basePath)
+	if err != nil {
+		return nil, change, err
+	}
+	compiled := plan.Compile(declared)
+	if refusals := analysis.FindRefusals(declared, compiled); len(refusals.Refused) > 0 {
+		if err := softenNewCycles(imported, declared, refusals.Components); err != nil {
+			return nil, change, err
+		}
+		// An operator has accepted the cycles that remain.
+		compiled, change.AllowRefused = plan.Compile(declared), len(refusals.Components) == refusals.ComponentCount
+	}
+	if err := analysis.FindPortConflicts(declared, compiled).CheckProbes(); err != nil {
+		return nil, change, err
+	}
+	change.Manifest, err = datadir.EncodeManifest(declared, compiled)
+	return declared, change, err
+}
+
+// softenNewCycles makes each hard edge within a component soft, unless Import.Previous has it. Otherwise one
+// annotation could keep all that depends on the cycle from starting.
+func softenNewCycles(imported *manifest.Import, declared *manifest.Manifest, components []analysis.CycleComponent) error {
+	isNewHardEdge := func(edge manifest.Dependency, formerEdges []manifest.Dependency) bool {
+		return !edge.Soft && !slices.ContainsFunc(formerEdges, func(former manifest.Dependency) bool {
+			return !former.Soft && strings.EqualFold(getTargetName(imported.Previous, former), getTargetName(declared, edge))
+		})
+	}
+	for _, edge := range declared.Orchestrator.DependsOn {
+		if isNewHardEdge(edge, imported.Previous.Orchestrator.DependsOn) {
+			return fmt.Errorf("%v: a hard dependency of the orchestrator refuses %s; make it soft, or run lumen apply --allow-refused", edge.Position, getTargetName(declared, edge))
+		}
+	}
+	componentNumbers := map[string]int{} // from 1
+	for index, component := range components {
+		for _, name := range component.Services {
+			componentNumbers[name] = index + 1
+		}
+	}
+	for id := range declared.Services {
+		service := &declared.Services[id]
+		number, former := componentNumbers[service.Name], cmp.Or(imported.FindPreviousService(service.Name), &manifest.Service{})
+		for index, edge := range service.DependsOn {
+			if target := getTargetName(declared, edge); number != 0 && componentNumbers[target] == number && isNewHardEdge(edge, former.DependsOn) {
+				service.DependsOn[index].Soft = true
+				imported.SetAsidef(edge.Position, "%s -> %s: made soft, because it would close a cycle of hard edges", service.Name, target)
+			}
+		}
+	}
+	return nil
+}
+
+func getTargetName(declared *manifest.Manifest, edge manifest.Dependency) string {
+	if edge.Service == manifest.OrchestratorID {
+		return manifest.OrchestratorName
+	}
+	return declared.Services[edge.Service].Name
+}
+
+// fetchDeclarations returns the active plan as an Import.Previous, and its version.
+func fetchDeclarations(ctx context.Context, operator *client.Operator) (*manifest.Manifest, uint32, error) {
+	encoded, err := operator.GetActivePlan(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	active, err := plan.Decode(encoded.Plan)
+	if err != nil {
+		return nil, 0, err
+	}
+	return extractDeclarations(active), uint32(active.Revision.Version()), nil
+}
+
+// extractDeclarations keeps the plan's IDs, so a removed machine or service is an element without a name.
+func extractDeclarations(active *plan.Plan) *manifest.Manifest {
+	declared := &manifest.Manifest{
+		Domains:  column.Map(active.Domains, func(domain plan.Domain) manifest.Domain { return manifest.Domain{Name: domain.Name} }),
+		Machines: make([]manifest.Machine, len(active.Machines)), Services: make([]manifest.Service, len(active.Services)),
+	}
+	for id := range active.Machines {
+		if machine := &active.Machines[id]; !machine.IsRemoved {
+			declared.Machines[id] = machine.Machine
+		}
+	}
+	for id := range active.Services {
+		if service := &active.Services[id]; service.Admission != plan.Removed {
+			declared.Services[id] = manifest.Service{Name: service.Name, Policy: service.Policy, Instances: column.Map(service.Instances, func(id region.InstanceID) manifest.Instance {
+				return manifest.Instance{Machine: active.Instances[id].Machine, Port: active.Instances[id].Port}
+			})}
+		}
+	}
+	for _, edge := range active.ListDeclaredEdges() {
+		edges := &declared.Orchestrator.DependsOn
+		if edge.From != manifest.OrchestratorID {
+			edges = &declared.Services[edge.From].DependsOn
+		}
+		*edges = append(*edges, manifest.Dependency{Service: edge.To, Soft: edge.Soft})
+	}
+	return declared
+}

@@ -1,0 +1,184 @@
+// Package plansync keeps the plan equal to what the region's normal scheduler runs. It is a client of the operator API, and
+// keeps no file: the leader decides when a change is safe, and the ledger remembers the recent removals.
+package plansync
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"reflect"
+	"time"
+
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/manifest"
+)
+
+const (
+	// batchDelay lets the deletion of a pod, and the creation and binding of its successor, become one change.
+	batchDelay = 250 * time.Millisecond
+	// leaderTimeout is the wait for a leader before its absence is logged.
+	leaderTimeout = 10 * time.Second
+)
+
+// Source is a scheduler. Its methods are safe for concurrent use.
+type Source interface {
+	// Import fails unless it knows what the scheduler runs now. previous becomes Import.Previous.
+	Import(ctx context.Context, previous *manifest.Manifest) (*manifest.Import, error)
+	// Changed receives a value when Import may have another result.
+	Changed() <-chan struct{}
+	// CountChanges returns the number of changes since the source was first read.
+	CountChanges() int
+}
+
+// Config describes a sync.
+type Config struct {
+	Operator *client.Operator
+	Source   Source
+	// BasePath is the base file of an import. It is read for each change.
+	BasePath string
+	// Reason is that of the plan versions.
+	Reason string
+	// Interval is the time between two confirmations, and the least time between two changes that the source causes.
+	Interval time.Duration
+	// RemovalWindow is as in client.SyncChange.
+	RemovalWindow time.Duration
+	// ChangeTimeout bounds the wait for one plan change.
+	ChangeTimeout time.Duration
+	// WriteDirectory writes the data directory of a machine that is new, or has a new address.
+	WriteDirectory func(ctx context.Context, machine string) error
+	Logger         *slog.Logger
+}
+
+type syncer struct {
+	Config
+	// active is what the plan with activeVersion declares. confirmed is nil unless this process sent it.
+	active        *manifest.Manifest
+	activeVersion uint32
+	confirmed     *client.CompiledManifest
+	// confirmedChangeCount is Source.CountChanges before the last confirmation.
+	confirmedChangeCount int
+	drift                client.Drift
+	unprovisioned        []string // the machines that still need WriteDirectory
+}
+
+// Run returns when ctx ends. It logs and reports each failure, and tries again.
+func Run(ctx context.Context, config Config) {
+	s := &syncer{Config: config}
+	var nextChangeTime time.Time
+	for {
+		isTriggered := waitForSignal(ctx, s.Source.Changed(), s.Interval)
+		if isTriggered {
+			waitForSignal(ctx, nil, max(batchDelay, time.Until(nextChangeTime)))
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		if err := s.runRound(ctx); err != nil && ctx.Err() == nil {
+			s.Logger.Warn("the ledger is unavailable", "error", err)
+		}
+		if isTriggered {
+			nextChangeTime = time.Now().Add(s.Interval)
+		}
+	}
+}
+
+// waitForSignal returns false after timeout, or when ctx ends.
+func waitForSignal(ctx context.Context, signal <-chan struct{}, timeout time.Duration) bool {
+	select {
+	case <-signal:
+		return true
+	case <-time.After(timeout):
+	case <-ctx.Done():
+	}
+	return false
+}
+
+func (s *syncer) runRound(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, s.ChangeTimeout)
+	defer cancel()
+	select {
+	case <-s.Source.Changed(): // this round covers it
+	default:
+	}
+	leaderCtx, cancelLeader := context.WithTimeout(ctx, leaderTimeout)
+	defer cancelLeader()
+	base, err := s.Operator.GetSyncBase(leaderCtx)
+	if err != nil {
+		return err
+	}
+	report := client.SyncReport{IntervalSeconds: s.Interval.Seconds(), IsDeferred: base.Deferral != ""}
+	if report.IsDeferred {
+		err = errors.New(base.Deferral)
+	} else {
+		err = s.confirmPlan(ctx, base.PlanVersion)
+	}
+	if err == nil {
+		report.ConfirmedVersion = s.activeVersion
+		defer s.provisionMachines(ctx)
+	}
+	s.setProblem(err)
+	report.Drift = s.drift
+	report.PendingCount = uint32(s.Source.CountChanges() - s.confirmedChangeCount)
+	return s.Operator.ReportSync(ctx, report)
+}
+
+// confirmPlan returns nil once the plan with activeVersion matches the source.
+func (s *syncer) confirmPlan(ctx context.Context, version uint32) (err error) {
+	if version != s.activeVersion {
+		s.confirmed = nil
+		s.active, s.activeVersion, err = fetchDeclarations(ctx, s.Operator)
+		if err != nil {
+			return fmt.Errorf("read the active plan: %w", err)
+		}
+	}
+	startTime, changeCount := time.Now(), s.Source.CountChanges()
+	imported, err := s.Source.Import(ctx, s.active)
+	if err != nil {
+		return err
+	}
+	declared, change, err := buildChange(imported, s.BasePath)
+	s.setItems(imported)
+	if err != nil {
+		return err
+	}
+	if !reflect.DeepEqual(change.Manifest, s.confirmed) {
+		s.confirmed = nil // if the change is held and then reverted, only another request ends the hold
+		if err := s.sendChange(ctx, change, startTime); err != nil {
+			return err
+		}
+	}
+	s.active, s.confirmed, s.confirmedChangeCount = declared, change.Manifest, changeCount
+	return nil
+}
+
+func (s *syncer) sendChange(ctx context.Context, change client.PlanChange, startTime time.Time) error {
+	change.Reason, change.BaseVersion, change.Sync.RemovalWindowSeconds = s.Reason, s.activeVersion, s.RemovalWindow.Seconds()
+	buildDuration := time.Since(startTime)
+	result, err := s.Operator.ChangePlan(ctx, change)
+	if err != nil {
+		return err
+	}
+	s.activeVersion, s.unprovisioned = result.Version, append(s.unprovisioned, result.NeedDirectories...)
+	if result.Version != result.BaseVersion {
+		s.Logger.Info("plan changed", "plan_version", result.Version, "summary", result.Summary, "warnings", result.Warnings,
+			"build_ms", buildDuration.Milliseconds(), "duration_ms", time.Since(startTime).Milliseconds())
+	}
+	return nil
+}
+
+// provisionMachines stops at the first failure that a later round may not have, such as a missing issuer.
+func (s *syncer) provisionMachines(ctx context.Context) {
+	for ; len(s.unprovisioned) > 0; s.unprovisioned = s.unprovisioned[1:] {
+		switch err := s.WriteDirectory(ctx, s.unprovisioned[0]); {
+		case err == nil:
+			s.Logger.Info("machine directory written", "machine", s.unprovisioned[0])
+		case errors.Is(err, fs.ErrExist):
+			s.Logger.Warn("machine directory exists; if it is outdated, remove it and run lumen provision", "machine", s.unprovisioned[0])
+		default:
+			s.Logger.Warn("machine directories not written", "first_machine", s.unprovisioned[0], "machine_count", len(s.unprovisioned), "error", err)
+			return
+		}
+	}
+}

@@ -1,0 +1,165 @@
+package kubernetes
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/manifest/input"
+)
+
+// Cluster holds the items of a Kubernetes cluster. Its import does not depend on the order in which they arrived.
+// It is not safe for concurrent use.
+type Cluster struct {
+	// hasAllNamespaces is false if only the pods in the namespaces of values count.
+	hasAllNamespaces bool
+	values           map[Kind]map[itemID]any // of all kinds but pods
+	isSelected       map[namespaceName]bool
+	podSets          map[workloadKey]*podSet
+	owners           map[itemID]*podSet
+}
+
+// NewCluster returns an empty cluster. It imports only the pods of the namespaces that it is given.
+func NewCluster() *Cluster {
+	return &Cluster{
+		values:     map[Kind]map[itemID]any{KindNamespace: {}, KindNode: {}, KindVolume: {}},
+		isSelected: map[namespaceName]bool{}, podSets: map[workloadKey]*podSet{}, owners: map[itemID]*podSet{},
+	}
+}
+
+// PutItem adds or replaces an item, and reports whether the import may have changed.
+func (c *Cluster) PutItem(kind Kind, item Item) (isChanged bool) {
+	if kind == KindPod {
+		return c.putPod(item)
+	}
+	former := c.values[kind][item.id]
+	if name, isNamespace := former.(namespaceName); isNamespace {
+		delete(c.isSelected, name)
+	}
+	if name, isNamespace := item.value.(namespaceName); isNamespace {
+		c.isSelected[name] = true
+	}
+	c.values[kind][item.id] = item.value
+	if item.value == nil {
+		delete(c.values[kind], item.id)
+	}
+	return former != item.value
+}
+
+// DeleteItem is PutItem for an object that no longer exists.
+func (c *Cluster) DeleteItem(kind Kind, item Item) (isChanged bool) {
+	return c.PutItem(kind, Item{id: item.id})
+}
+
+// ReplaceItems makes items the only ones of their kind, and returns the number of changes.
+func (c *Cluster) ReplaceItems(kind Kind, items []Item) (changeCount int) {
+	isListed := make(map[itemID]bool, len(items))
+	for _, item := range items {
+		isListed[item.id] = true
+	}
+	storedIDs := maps.Keys(c.values[kind])
+	if kind == KindPod {
+		storedIDs = maps.Keys(c.owners)
+	}
+	for id := range storedIDs {
+		if !isListed[id] {
+			items = append(items, Item{id: id})
+		}
+	}
+	for _, item := range items {
+		if c.PutItem(kind, item) {
+			changeCount++
+		}
+	}
+	return changeCount
+}
+
+func (c *Cluster) putPod(item Item) (isChanged bool) {
+	added, exists := item.value.(pod)
+	if set := c.owners[item.id]; set != nil {
+		if set.pods[item.id] == added {
+			return false
+		}
+		delete(c.owners, item.id)
+		delete(set.pods, item.id)
+		set.summary, isChanged = nil, c.isImported(set)
+		if len(set.pods) == 0 {
+			delete(c.podSets, set.workloadKey)
+		}
+	}
+	if !exists {
+		return isChanged
+	}
+	key := added.template.Value().workloadKey
+	if c.podSets[key] == nil {
+		c.podSets[key] = &podSet{workloadKey: key, pods: map[itemID]pod{}}
+	}
+	set := c.podSets[key]
+	c.owners[item.id], set.pods[item.id], set.summary = set, added, nil
+	return isChanged || c.isImported(set)
+}
+
+func (c *Cluster) isImported(set *podSet) bool {
+	return c.hasAllNamespaces || c.isSelected[namespaceName(set.namespace)]
+}
+
+// Import returns a gated service for each workload. previous is as in manifest.Import. Only without it can Import fail.
+func (c *Cluster) Import(previous *manifest.Manifest) (*manifest.Import, error) {
+	imported := &manifest.Import{Previous: previous}
+	workloads := keepUnplacedWorkloads(imported, c.listWorkloads(imported))
+	isImported := map[string]bool{}
+	for _, found := range workloads {
+		isImported[found.serviceName] = true
+	}
+	var annotationErrors input.ErrorList
+	for _, found := range workloads {
+		addGatedService(imported, found, isImported, &annotationErrors)
+		if previous != nil {
+			for _, invalid := range annotationErrors.Errors {
+				imported.SetAsidef(invalid.Position, "%s; the former value or the default applies", invalid.Message)
+			}
+			annotationErrors = input.ErrorList{}
+		}
+	}
+	return imported, annotationErrors.Err()
+}
+
+// listWorkloads also adds the nodes to imported.
+func (c *Cluster) listWorkloads(imported *manifest.Import) (workloads []*workload) {
+	imported.Machines = listValues[manifest.ImportedMachine](c.values[KindNode])
+	slices.SortFunc(imported.Machines, func(a, b manifest.ImportedMachine) int { return strings.Compare(a.Name, b.Name) })
+	for _, set := range c.podSets {
+		if c.isImported(set) {
+			workloads = append(workloads, new(*set.getSummary()))
+		}
+	}
+	nameWorkloads(imported, workloads)
+	restrictByClaims(imported, workloads, listValues[volume](c.values[KindVolume]))
+	return workloads
+}
+
+func listValues[Value any](values map[itemID]any) (listed []Value) {
+	for _, stored := range values {
+		if value, isValue := stored.(Value); isValue {
+			listed = append(listed, value)
+		}
+	}
+	return listed
+}
+
+// keepUnplacedWorkloads gives a workload whose pods are all between two nodes its former placement, so that its
+// dependents keep their edges. It drops one that has none.
+func keepUnplacedWorkloads(imported *manifest.Import, workloads []*workload) []*workload {
+	for _, found := range workloads {
+		if found.pendingCount > 0 {
+			imported.NoteUnplaced(found.position, found.pendingCount)
+		}
+		if former := imported.FindPreviousService(found.serviceName); len(found.placements) == 0 && former != nil {
+			for _, instance := range former.Instances {
+				found.placements = append(found.placements, manifest.Placement{Machine: imported.Previous.Machines[instance.Machine].Name, Port: instance.Port})
+			}
+		}
+	}
+	return slices.DeleteFunc(workloads, func(found *workload) bool { return len(found.placements) == 0 })
+}
