@@ -175,7 +175,7 @@ func (s *State) claimMachineAtGate(id region.MachineID) {
 // registerOwner is the part of a registration that concerns the handover.
 func (s *State) registerOwner(registration *Registration, rebooted bool) {
 	machine := &s.machines[registration.Machine]
-	machine.IsAtGate = machine.IsAtGate && !rebooted
+	s.setAtGate(registration.Machine, machine.IsAtGate && !rebooted)
 	if registration.HasPassedGate { // only a recovered ledger does not know
 		s.setOwner(registration.Machine, OwnerScheduler)
 	} else if rebooted && (s.isStandby || machine.Owner == OwnerScheduler) {
@@ -193,16 +193,27 @@ func (s *State) setOwner(id region.MachineID, owner Owner) {
 		}
 	}
 	s.countUndecided(id, -1)
-	for _, instance := range s.plan.Machines[id].Instances {
-		s.chargeDeclared(id, instance, -1)
-	}
-	s.machines[id].Owner = owner
-	for _, instance := range s.plan.Machines[id].Instances {
-		s.chargeDeclared(id, instance, +1)
-	}
+	s.updateDeclaredCharges(id, func(machine *Machine) { machine.Owner = owner })
 	s.countUndecided(id, +1)
 	s.changes.Assignments = append(s.changes.Assignments, id)
 	s.changes.Grantable = append(s.changes.Grantable, id)
+}
+
+func (s *State) setAtGate(id region.MachineID, isAtGate bool) {
+	if s.machines[id].IsAtGate != isAtGate {
+		s.updateDeclaredCharges(id, func(machine *Machine) { machine.IsAtGate = isAtGate })
+	}
+}
+
+// updateDeclaredCharges is updateMachine for the fields that only chargeDeclared reads.
+func (s *State) updateDeclaredCharges(id region.MachineID, update func(*Machine)) {
+	for _, instance := range s.plan.Machines[id].Instances {
+		s.chargeDeclared(id, instance, -1)
+	}
+	update(&s.machines[id])
+	for _, instance := range s.plan.Machines[id].Instances {
+		s.chargeDeclared(id, instance, +1)
+	}
 }
 
 // applyObservation takes the probe result of an instance that Lumen did not start. It may replace

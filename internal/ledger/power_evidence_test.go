@@ -210,8 +210,7 @@ func TestEvidenceFreesOnlyWhatWaitsForLumenAfterABoot(t *testing.T) {
 		for _, hasFenceAgent := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s, fence agent %t", name, hasFenceAgent), func(t *testing.T) {
 				l := newRunningLedger(t, strings.NewReplacer("name: db,", "name: db, type: "+test.serviceType+",", "run_watts: 95", "run_watts: 0").Replace(fedRegion))
-				l.applyBatch(Batch{Controls: []Control{{Action: ActionHandover, IsForced: true}}})
-				l.applyBatch(Batch{Reports: []Report{{Machine: m1, Registration: l.machines[m1].Registration, Sequence: 1, IsAtGate: test.isAtGate}}})
+				l.handOverWithGate(test.isAtGate)
 				l.applyBatch(Batch{TermStart: TermStartCold})
 				l.rebootMachines(m2, m3, m4)
 				l.applyBatch(Batch{ArmsAfterOutage: true})
@@ -228,6 +227,22 @@ func TestEvidenceFreesOnlyWhatWaitsForLumenAfterABoot(t *testing.T) {
 			})
 		}
 	}
+}
+
+// P2: the gate has not yet run in the new boot.
+func TestFencedMachineWithAGateIsChargedAgainAtItsNextBoot(t *testing.T) {
+	l := newRunningLedger(t, fedRegion)
+	l.handOverWithGate(true)
+	l.suspendMachines(0, m1)
+	l.expectDrawAfter(PowerEvidence{OffReadings: []OffReading{{target.Target{Kind: target.Machine}, l.index}}}, 105)
+	l.rebootMachines(m1)
+	l.expectDrawAfter(PowerEvidence{}, 125)
+}
+
+// handOverWithGate hands the region over, and reports whether m1 has reached lumen gate.
+func (l testLedger) handOverWithGate(isAtGate bool) {
+	l.applyBatch(Batch{Controls: []Control{{Action: ActionHandover, IsForced: true}}})
+	l.applyBatch(Batch{Reports: []Report{{Machine: m1, Registration: l.machines[m1].Registration, Sequence: 1, IsAtGate: isAtGate}}})
 }
 
 func TestStayOffFreesIdleWattsUntilTheyFitAgain(t *testing.T) {

@@ -45,7 +45,7 @@ func (s *State) acceptReport(report *Report, reported *reportedStates) {
 	s.machines[report.Machine].Sequence = report.Sequence
 	s.changes.Reports = append(s.changes.Reports, report.Machine)
 	if report.IsAtGate {
-		s.machines[report.Machine].IsAtGate = true
+		s.setAtGate(report.Machine, true)
 		s.claimMachineAtGate(report.Machine)
 	}
 	if report.Callers != nil {

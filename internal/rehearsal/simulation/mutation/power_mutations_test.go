@@ -2,6 +2,12 @@ package mutation
 
 var powerMutations = []mutation{
 	{
+		regression, "reboot_keeps_freed_watts", "ledger/handover.go",
+		"s.setAtGate(registration.Machine, machine.IsAtGate && !rebooted)",
+		"machine.IsAtGate = machine.IsAtGate && !rebooted",
+		"ledger.TestFencedMachineWithAGateIsChargedAgainAtItsNextBoot",
+	},
+	{
 		regression, "feed_frees_ungated_machine", "ledger/handover.go",
 		"return s.mayStartAtBoot(id) &&",
 		"return false &&",
