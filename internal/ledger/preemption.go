@@ -66,11 +66,12 @@ type BlockageCache struct {
 	state         *State
 	isLost        map[region.ServiceID]bool
 	hasLostQuorum map[region.ServiceID]bool
+	lacksMember   map[region.ServiceID]bool
 }
 
 // NewBlockageCache returns an empty cache.
 func (s *State) NewBlockageCache() *BlockageCache {
-	return &BlockageCache{s, map[region.ServiceID]bool{}, map[region.ServiceID]bool{}}
+	return &BlockageCache{s, map[region.ServiceID]bool{}, map[region.ServiceID]bool{}, map[region.ServiceID]bool{}}
 }
 
 func getCached(cache map[region.ServiceID]bool, id region.ServiceID, compute func(region.ServiceID) bool) bool {
@@ -86,10 +87,28 @@ func (c *BlockageCache) IsBlocked(id region.InstanceID) bool {
 	if s.GetInstance(id).Phase != region.PhaseStarting || placement.IsRemoved {
 		return false
 	}
-	return getCached(c.hasLostQuorum, placement.Service, s.HasLostQuorum) ||
-		slices.ContainsFunc(s.plan.Services[placement.Service].Dependencies, func(edge plan.EdgeID) bool {
-			return c.IsEdgeLost(s.plan.Edges[edge], placement.Machine)
+	return getCached(c.hasLostQuorum, placement.Service, s.HasLostQuorum) || c.lacksDependency(placement)
+}
+
+// MayAwaitMember reports whether an instance is starting in a group with start_together: all that has no ready member,
+// while another member lacks a hard dependency on its machine.
+func (c *BlockageCache) MayAwaitMember(id region.InstanceID) bool {
+	s, service := c.state, c.state.plan.GetService(id.Original())
+	if service.StartTogether != manifest.TogetherAll || s.GetInstance(id).Phase != region.PhaseStarting {
+		return false
+	}
+	return getCached(c.lacksMember, s.plan.GetServiceID(id), func(group region.ServiceID) bool {
+		return s.ready.CountReady(group) == 0 && slices.ContainsFunc(service.Instances, func(member region.InstanceID) bool {
+			return s.ready.IsConfirmed(s.plan.Instances[member].Machine) && c.lacksDependency(s.plan.Instances[member])
 		})
+	})
+}
+
+func (c *BlockageCache) lacksDependency(placement plan.Instance) bool {
+	compiled := c.state.plan
+	return slices.ContainsFunc(compiled.Services[placement.Service].Dependencies, func(edge plan.EdgeID) bool {
+		return c.IsEdgeLost(compiled.Edges[edge], placement.Machine)
+	})
 }
 
 // IsEdgeLost reports whether an edge is hard, and the ready records that it needs on machine have been withdrawn.
@@ -138,7 +157,8 @@ func (s *State) applyPreemptions(preemptions []Preemption) {
 		for _, victim := range preemption.Victims {
 			instance, machine := s.GetInstance(victim.Instance), s.GetPlacement(victim.Instance).Machine
 			if instance.Generation == victim.Generation && !instance.IsStopping() && !instance.IsPreempting() &&
-				(preemption.AllowsRepeat || !instance.WasPreempted()) && s.IsInstanceGrantable(victim.Instance) && blockages.IsBlocked(victim.Instance) {
+				(preemption.AllowsRepeat || !instance.WasPreempted()) && s.IsInstanceGrantable(victim.Instance) &&
+				(blockages.IsBlocked(victim.Instance) || blockages.MayAwaitMember(victim.Instance)) {
 				s.setHold(victim.Instance, instance.Hold|HoldPreempting|HoldPreempted)
 				s.changes.Assignments = append(s.changes.Assignments, machine)
 				s.changes.Preempted = append(s.changes.Preempted, victim)

@@ -85,7 +85,7 @@ func (g *needGraph) getNeed(service region.ServiceID, scope needScope) *need {
 	return g.byKey[key]
 }
 
-// listAwaitedNeeds returns the hard dependencies that an instance lacks, and its quorum if it is starting without one.
+// listAwaitedNeeds returns the hard dependencies that an instance lacks, and the members that its start waits for.
 func (g *needGraph) listAwaitedNeeds(id region.InstanceID) (awaited []*need) {
 	placement := g.state.GetPlacement(id)
 	for _, edgeID := range g.plan.Services[placement.Service].Dependencies {
@@ -95,6 +95,9 @@ func (g *needGraph) listAwaitedNeeds(id region.InstanceID) (awaited []*need) {
 	}
 	if g.state.GetInstance(id).Phase == region.PhaseStarting && g.state.CountMissingMembers(placement.Service) > 0 {
 		awaited = append(awaited, g.getNeed(placement.Service, minReadyScope))
+	}
+	if len(awaited) == 0 && g.blockages.MayAwaitMember(id) {
+		awaited = append(awaited, g.getNeed(placement.Service, sequenceScope))
 	}
 	return awaited
 }

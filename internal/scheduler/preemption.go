@@ -99,6 +99,16 @@ func (s *Scheduler) listBlockedStarts(blockages *ledger.BlockageCache) (blocked 
 			collect(s.plan.Services[id].Instances)
 		}
 	}
+	for _, group := range s.groups {
+		if s.services[group].overdueCount == 0 {
+			continue // its members may not need the missing one
+		}
+		for _, id := range s.plan.Services[group].Instances {
+			if s.instances[id].isOverdue && s.instances[id].isConfirmed && blockages.MayAwaitMember(id) {
+				blocked = append(blocked, id)
+			}
+		}
+	}
 	for index := range s.preemption.suspectMachines.EachSet() {
 		machine, previousCount := region.MachineID(index), len(blocked)
 		hasStarts := s.state.CountMachineStarts(machine) > 0

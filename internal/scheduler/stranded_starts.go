@@ -4,20 +4,18 @@ import (
 	"slices"
 
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
 )
 
 // preemptStrandedStarts makes room for services that no blocked start waits for. A start is stranded if it is
 // blocked and overdue, and nothing that it waits for is progressing. It may then hold its capacity permanently.
 // This ends a selection, and visits every idle instance, so it waits until nothing is starting on time.
 func (v *selection) preemptStrandedStarts() {
-	isStranded := func(start *blockedStart) bool {
-		return !start.isVictim && !start.isRecovering && v.getCondition(v.now, start.instance).isOverdue
-	}
-	if v.timelyCount > 0 || len(v.preemptions) > 0 || !slices.ContainsFunc(v.starts, isStranded) {
+	if v.timelyCount > 0 || len(v.preemptions) > 0 || !slices.ContainsFunc(v.starts, v.isStranded) {
 		return
 	}
 	for resource, holders := range v.holders {
-		v.holders[resource] = slices.DeleteFunc(holders, func(held holder) bool { return !isStranded(held.blockedStart) })
+		v.holders[resource] = slices.DeleteFunc(holders, func(held holder) bool { return !v.isStranded(held.blockedStart) })
 	}
 	v.stepLimit = v.stepCount + maxSelectionSteps
 	for _, service := range v.plan.Order {
@@ -25,6 +23,10 @@ func (v *selection) preemptStrandedStarts() {
 			v.preemptForService(service)
 		}
 	}
+}
+
+func (v *selection) isStranded(start *blockedStart) bool {
+	return !start.isVictim && !start.isRecovering && v.getCondition(v.now, start.instance).isOverdue && v.blockages.IsBlocked(start.instance)
 }
 
 // preemptForService makes room for one instance of a service, or for its quorum, unless one fits already.
@@ -41,9 +43,33 @@ func (v *selection) preemptForService(service region.ServiceID) {
 		v.commitTrial(v.findGroupTrial(n, true))
 		return
 	}
+	if v.state.CheckStartLimits(service).Reason == ledger.ReasonServiceLimit {
+		v.preemptSibling(n)
+		return
+	}
 	// A crash loop that fits must not keep a healthy sibling from getting room.
 	n.candidates = slices.DeleteFunc(n.candidates, func(id region.InstanceID) bool {
 		return v.instances[id].isFailing && v.findTrial([]region.InstanceID{id}, 1, false) != nil
 	})
 	v.commitTrial(v.findTrial(n.candidates, 1, true))
+}
+
+// preemptSibling frees one of the max_starts of a need's own service, which no claim covers, if a candidate then fits.
+func (v *selection) preemptSibling(n *need) {
+	index := slices.IndexFunc(v.starts, func(start *blockedStart) bool {
+		return v.plan.GetServiceID(start.instance) == n.service && v.isStranded(start) && v.mayPreempt(v.now, start.instance)
+	})
+	if index < 0 {
+		return
+	}
+	t := newTrial()
+	v.addVictim(t, v.starts[index])
+	for _, id := range n.candidates {
+		fits := v.tryCandidate(t, id, true)
+		if fits {
+			v.commitTrial(t)
+			return
+		}
+	}
+	v.starts[index].isVictim = false
 }

@@ -13,6 +13,13 @@ type trial struct {
 	victims     []*blockedStart
 }
 
+func newTrial() *trial { return &trial{adjustments: map[resourceID]int64{}} }
+
+func (v *selection) addVictim(t *trial, victim *blockedStart) {
+	victim.isVictim, t.victims = true, append(t.victims, victim)
+	v.adjustFully(t.adjustments, victim.instance, -1)
+}
+
 func (v *selection) getShortfall(t *trial, needed claim) int64 {
 	return v.shares.stuck[needed.resource] + v.adjustments[needed.resource] + t.adjustments[needed.resource] + needed.amount - needed.capacity
 }
@@ -28,8 +35,7 @@ func (v *selection) tryCandidate(t *trial, id region.InstanceID, allowsVictims b
 			if victim == nil {
 				break
 			}
-			victim.isVictim, t.victims = true, append(t.victims, victim)
-			v.adjustFully(t.adjustments, victim.instance, -1)
+			v.addVictim(t, victim)
 		}
 	}
 	// A later victim may have made an earlier one unnecessary. If the instance does not fit, all are.
@@ -56,7 +62,8 @@ func (v *selection) findVictim(resource resourceID, shortfall int64, beneficiary
 	var bestScore int64
 	for _, held := range v.holders[resource] {
 		v.stepCount++
-		if held.isVictim || held.isRecovering || held.amount == 0 || v.plan.GetServiceID(held.instance) == beneficiary {
+		isQuorumMember := v.plan.GetServiceID(held.instance) == beneficiary && v.state.CountMissingMembers(beneficiary) > 0
+		if held.isVictim || held.isRecovering || held.amount == 0 || isQuorumMember {
 			continue
 		}
 		score := min(held.amount, shortfall)
@@ -75,7 +82,7 @@ func (v *selection) findVictim(resource resourceID, shortfall int64, beneficiary
 
 // fillTrial returns up to count candidates that fit together. It prefers those that need no victim.
 func (v *selection) fillTrial(candidates []region.InstanceID, count int, allowsVictims bool) *trial {
-	t := &trial{adjustments: map[resourceID]int64{}}
+	t := newTrial()
 	tryCandidates := func(instances []region.InstanceID, usesVictims bool) (refused []region.InstanceID) {
 		for _, id := range instances {
 			if len(t.admitted) == count || v.stepCount >= v.stepLimit {

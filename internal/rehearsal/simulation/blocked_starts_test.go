@@ -122,3 +122,13 @@ domains: [{name: site, budget_watts: 1000}]` + threeMachines + `services:
 		t.Errorf("serving_seconds = %v, expected at most 300", *run.ServingSeconds)
 	}
 }
+
+// disk/0 does not return, and app/0 holds the capacity that app/1 needs.
+func TestBlockedStartIsPreemptedForItsSibling(t *testing.T) {
+	for _, limit := range []string{"max_starts: 1", "start_watts: 60"} {
+		runTraced(t, inputs{boot: "m2,60", faults: "{at: 40s, action: kill_instance, service: disk, index: 0}", manifest: `
+domains: [{name: site, budget_watts: 100}]` + threeMachines + `services:
+  - {name: disk, min_ready: 1, max_attempts: 1, machines: [m1, m2]}
+  - {name: app, min_ready: 1, ` + limit + `, depends_on: [{service: disk, scope: machine}], machines: [m1, m2]}`}.loadConfig(t)).expectReadyCounts(map[string]int{"app": 1})
+	}
+}

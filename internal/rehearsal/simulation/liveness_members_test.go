@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"slices"
+	"testing"
 	"time"
 
 	"lumen.example/lumen.git/internal/base/region"
@@ -41,5 +42,18 @@ func (r *livenessRun) finishMembers(members []region.InstanceID, needed region.I
 		if r.emulator.HasHungStart(id) && r.now.Sub(r.launchTimes[id]) >= r.plan.GetService(id).StartEstimate {
 			r.emulator.FinishStart(r.now, id)
 		}
+	}
+}
+
+// group/0 begins before m2 has booted, and then holds the power of the disk that group/1 waits for.
+func TestWholeGroupIsPreemptedForTheDependencyOfItsNeededMember(t *testing.T) {
+	config := inputs{boot: "m2,60", durations: "group,0,never,0\ngroup,1,never,0", manifest: `
+domains: [{name: site, budget_watts: 65}]` + threeMachines + `services:
+  - {name: disk, min_ready: 1, start_watts: 60, machines: [m1, m2]}
+  - {name: group, start_together: all, min_ready: 1, start_watts: 10, depends_on: [{service: disk, scope: machine}], machines: [m1, m2]}`}.loadConfig(t)
+	members := config.Plan.Services[1].Instances
+	run, missing := runUntilReady(config, members, func(run *livenessRun) { run.finishMembers(members, members[1]) })
+	if failure := run.describeFailure(missing); failure != "" || run.preemptionCount != 1 {
+		t.Errorf("%d preemptions, expected 1 and a recovery\n%s", run.preemptionCount, failure)
 	}
 }

@@ -3,6 +3,24 @@ package mutation
 // Each mutation is named for the rule that it removes.
 var mutations = []mutation{
 	{
+		regression, "sibling_keeps_service_limit", "scheduler/stranded_starts.go",
+		"v.preemptSibling(n)",
+		"",
+		"rehearsal/simulation.TestBlockedStartIsPreemptedForItsSibling",
+	},
+	{
+		regression, "sibling_is_no_victim", "scheduler/trials.go",
+		" && v.state.CountMissingMembers(beneficiary) > 0",
+		"",
+		"rehearsal/simulation.TestBlockedStartIsPreemptedForItsSibling",
+	},
+	{
+		regression, "whole_group_is_never_blocked", "scheduler/preemption.go",
+		"s.services[group].overdueCount == 0",
+		"s.services[group].overdueCount >= 0",
+		"rehearsal/simulation.TestWholeGroupIsPreemptedForTheDependencyOfItsNeededMember",
+	},
+	{
 		regression, "retry_of_the_same_quorum", "scheduler/group.go",
 		"s.sortByFailures(s.plan.Services[service].Instances)",
 		"s.plan.Services[service].Instances",
