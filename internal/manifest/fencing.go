@@ -35,7 +35,8 @@ func (f *Fencing) CanQuery(kind, name string) bool {
 var (
 	fenceOptionName = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9_-]*$`)
 	// fenceOptionPair matches the first NAME=VALUE of the text form, where VALUE may be in double quotes.
-	fenceOptionPair = regexp.MustCompile(`^([^\s=]+)=("(?:[^"\\]|\\.)*"|[^\s"]\S*|)(?:\s+|$)`)
+	// A no-break space, as from a spreadsheet, also ends it.
+	fenceOptionPair = regexp.MustCompile(`^([^\s=]+)=("(?:[^"\\]|\\.)*"|[^\s\pZ"][^\s\pZ]*|)(?:[\s\pZ]+|$)`)
 )
 
 func (l *loader) readFenceCommand(orchestrator input.Record) {
@@ -74,7 +75,11 @@ func (l *loader) readFenceOptions(kind, name string, value input.Value) {
 				value.Reportf(`invalid fence_options; expected a mapping, or text such as ip=10.0.0.1 password="two words"`)
 				return
 			}
-			if unquoted, err := strconv.Unquote(match[2]); err == nil && match[2][0] == '"' {
+			if strings.HasPrefix(match[2], `"`) {
+				unquoted, err := strconv.Unquote(match[2])
+				if err != nil {
+					value.Reportf(`a quoted value in fence_options has a line break or an invalid escape; write a backslash as \\`)
+				}
 				match[2] = unquoted
 			}
 			addOption(value, match[1], match[2])

@@ -18,7 +18,7 @@ machines_file: machines.csv`))
 }
 
 func TestFenceOptionsAreReadAndWrittenAsTheyAre(t *testing.T) {
-	declared, err := loadFencing(t, "fence_ipmilan", "shared_feed: true, fence_options: {plug: 07}", `"ip=10.0.0.1 password=""a \""b, c"" empty= path=a=b"`)
+	declared, err := loadFencing(t, "fence_ipmilan", "shared_feed: true, fence_options: {plug: 07}", "\"ip=10.0.0.1\u00a0"+`password=""a \""b, c"" empty= path=a=b"`)
 	inputtest.CheckErrors(t, err)
 	expected := manifest.Fencing{Command: []string{"fence_ipmilan"}, Options: map[string]manifest.FenceOptions{
 		"domain/site": {"plug": "07"}, "machine/m1": {"ip": "10.0.0.1", "password": `a "b, c`, "empty": "", "path": "a=b"},
@@ -39,6 +39,7 @@ func TestFencingThatCouldSwitchPowerIsRefusedWithoutItsSecrets(t *testing.T) {
 		{"agent", "", "action=s3cret", "machines.csv:2: fence_options sets the action"},
 		{"agent", `fence_options: {ip: "s3cret\naction=off"}`, "", "line break"},
 		{"agent", `fence_options: {"s3cret\naction": off}`, "", "repeated or invalid"},
+		{"agent", "", `"username=""corp\s3cret"""`, "invalid escape"},
 		{"agent", "", "s3cret", "invalid fence_options"},
 		{"[/usr/sbin/fence_ipmilan, --password=s3cret]", "", "", "region.yaml:2: fence_command passes flags"},
 	} {
