@@ -78,11 +78,16 @@ func TestMachineIssuerSignsOnlyAgentsOfItsCluster(t *testing.T) {
 func TestStandardVerifierRefusesWhatAnIssuerSigns(t *testing.T) {
 	first := mustCreateAuthority(t)
 	for _, authority := range []*Authority{first, requireValue(first.NewSuccessor())} {
-		pair := requireValue(createIssuer(authority, "sync").Issue(NewLedgerIdentity("ledger-1", 1), netip.Addr{}))
+		issuer := createIssuer(authority, "sync")
+		pair := requireValue(issuer.Issue(NewLedgerIdentity("ledger-1", 1), netip.Addr{}))
 		server := &tls.Config{Certificates: []tls.Certificate{requireValue(tls.X509KeyPair(pair.Certificate, pair.Key))}}
 		client := &tls.Config{RootCAs: requireValue(ParseRoots(authority.RootsPEM)).pool, ServerName: ServerName}
 		if err := runHandshake(listenOnLoopback(t), server, client); !strings.Contains(fmt.Sprint(err), "path length") {
 			t.Errorf("%s: handshake = %v, expected a violation of the path length", authority.Name(), err)
+		}
+		client.RootCAs.AppendCertsFromPEM(issuer.KeyPair.Certificate) // as for Prometheus
+		if err := runHandshake(listenOnLoopback(t), server, client); err != nil {
+			t.Errorf("%s: handshake of a client that trusts the issuer: %v", authority.Name(), err)
 		}
 	}
 }
