@@ -112,7 +112,9 @@ func newCertificateIssueCommand() *cobra.Command {
 		} else {
 			var issueIndex uint64
 			issueIndex, err = rotation.Issue(ctx, operator, *authorityDirectory, *reason, identity, *outputDirectory)
-			instruction += fmt.Sprintf("\nTo withdraw its earlier certificates: lumen certificate revoke %s --issued-before %d --reason TEXT", arguments[0], issueIndex)
+			if identity.Role != pki.RoleIssuer { // whose revocation would silence its machines
+				instruction += fmt.Sprintf("\nTo withdraw its earlier certificates: lumen certificate revoke %s --issued-before %d --reason TEXT", arguments[0], issueIndex)
+			}
 		}
 		if err == nil {
 			_, err = fmt.Fprintln(command.OutOrStdout(), instruction)
@@ -167,6 +169,6 @@ func newRotationFinishCommand() *cobra.Command {
 		for _, failure := range skipped {
 			command.PrintErrln("locked out:", failure)
 		}
-		return "The other CA is retired. Replace each user's ca.pem by this CA's certificate.pem.", err
+		return "Only this CA is trusted. If it is new, replace each user's ca.pem by this CA's certificate.pem.", err
 	})
 }
