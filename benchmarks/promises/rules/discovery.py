@@ -10,8 +10,6 @@ from rules import bounds
 
 # The time that a machine gets to be confirmed again after its fault has ended.
 _RECONNECT_SECONDS = 15
-# A leader that is cut off from the machines suspends them before it hands over; see docs/consensus.md.
-_TRANSFER_SECONDS = 9
 # None is a lookup without a reply.
 _DOCUMENTED_STATUSES = {"http": (None, 200, 503), "dns": (None, 0, 2)}
 _UNKNOWN_NAME_STATUSES = {"http": 404, "dns": 3}
@@ -57,11 +55,9 @@ def _match_healthy_processes(history):
 
 
 def _may_be_suspended(history, machine, answer):
-    """Reports whether a fault may have kept the leader from hearing `machine`."""
+    """Reports whether a fault of `machine` may have kept the leader from hearing it."""
     own_faults = history.list_faults([machine], answer["send_time"] - _RECONNECT_SECONDS, answer["time"])
-    node_faults = history.list_faults(region.NODES, answer["send_time"], answer["time"])
-    return (any(fault["name"] not in _HARMLESS_FAULTS for fault in own_faults)
-            or any(fault["name"] == "isolate_from_machines" and answer["send_time"] < fault["begin_time"] + _TRANSFER_SECONDS for fault in node_faults))
+    return any(fault["name"] not in _HARMLESS_FAULTS for fault in own_faults)
 
 
 def check_only_ready_instances(history):
@@ -132,8 +128,10 @@ def check_statuses(history):
 
 
 def check_availability(history):
-    """No lookup fails or waits in an interval for which the scenario requires that."""
+    """No lookup fails or waits in an interval for which the scenario requires that. A refused service has no answer."""
+    refused_services = {service.name for plan in history.plans for service in plan.services.values() if service.is_refused}
+    lookups = [lookup for lookup in history.events["lookup"] if lookup["service"] not in refused_services]
     for interval in history.events["answers_required"]:
-        for lookup in history.events["lookup"]:
+        for lookup in lookups:
             if lookup["client"] in interval["clients"] and interval["begin_time"] <= lookup["send_time"] and lookup["time"] <= interval["time"]:
                 yield "machines" in lookup, lookup

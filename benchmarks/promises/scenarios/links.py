@@ -1,6 +1,7 @@
 """Full links, and faults of the relays and of the followers that serve their views."""
 
 import contextlib
+import itertools
 import time
 
 import region
@@ -62,6 +63,31 @@ def run_full_relay_links(cluster, random_source):
     steps.start_region(cluster)
     relays = _find_relays(cluster)
     _recover_beside_full_links(cluster, random_source, relays, relays)
+
+
+def run_leader_link_bursts(cluster, random_source):
+    """Other traffic fills the leader's link again and again. Its first second loses the most packets."""
+    steps.start_region(cluster)
+    for _ in range(15):
+        with _expect_no_election(cluster, "when the leader's link fills"):
+            with faults.fill_link(cluster, steps.find_leader(cluster)):
+                time.sleep(4)
+            time.sleep(random_source.uniform(2, 3))
+
+
+def run_full_link_and_silent_upstream(cluster, random_source):
+    """A machine with a full link loses its relay, and a relay with one loses the leader. Neither may leave answers."""
+    steps.start_region(cluster)
+    for fault, hits_leader in itertools.product((faults.pause_daemon, faults.isolate_host, faults.isolate_from_nodes), (False, True)):
+        relays = _find_relays(cluster)
+        relay = random_source.choice(relays)
+        machine, upstream = (relay, steps.find_leader(cluster)) if hits_leader else (
+            random_source.choice(region.exclude_hosts(region.MACHINES, relays)), relay)
+        with faults.fill_link(cluster, machine):
+            time.sleep(random_source.uniform(0, 6))
+            with fault(cluster, upstream):
+                time.sleep(steps.OBSERVATION_SECONDS / 2)
+        steps.expect_recovery(cluster, f"after {fault.__name__} of the upstream of {machine}")
 
 
 def run_starved_links(cluster, random_source):

@@ -12,18 +12,18 @@ _HOLD_SECONDS = 75
 _IMMEDIATE_START_SECONDS = 3
 _HANDOVER_AFTER_SECONDS = 10
 # An instance that no probe sees ready is charged for 2 minutes after its gate has opened, and other gates may wait for those watts.
-_GATE_TIMEOUT_SECONDS = 120 + steps.RECOVERY_TIMEOUT_SECONDS
+_BUDGETED_GATE_TIMEOUT_SECONDS = 120 + steps.RECOVERY_TIMEOUT_SECONDS
 
 
-def _wait_for_gates(cluster):
+def _wait_for_gates(cluster, timeout_seconds):
     boot_ids = {boot.boot_id for host, boot in cluster.boots.items() if host in region.MACHINES}
-    steps.wait_until(cluster, "all gates open", lambda: boot_ids <= set(cluster.read_history().gate_times), _GATE_TIMEOUT_SECONDS)
+    steps.wait_until(cluster, "all gates open", lambda: boot_ids <= set(cluster.read_history().gate_times), timeout_seconds)
 
 
 def _hand_over_region(cluster, *flags):
     steps.record_owner(cluster, "scheduler")
     cluster.operator.run_control("handover", *flags)
-    _wait_for_gates(cluster)
+    _wait_for_gates(cluster, steps.RECOVERY_TIMEOUT_SECONDS)
 
 
 def enter_standby(cluster):
@@ -79,7 +79,7 @@ def _expect_automatic_handover(cluster):
         len(steps.list_serving_machines(cluster, service.name)) >= service.min_ready for service in cluster.region.list_servers()))
     time.sleep(_HANDOVER_AFTER_SECONDS - 1)
     steps.record_owner(cluster, "gate")
-    _wait_for_gates(cluster)
+    _wait_for_gates(cluster, _BUDGETED_GATE_TIMEOUT_SECONDS)
     steps.expect_recovery(cluster, "with an automatic handover")
 
 
@@ -105,7 +105,7 @@ def run_automatic_handover(cluster, _):
     cluster.restore_power(["m6"])
     _expect_automatic_handover(cluster)
     cluster.restore_power(late_machines)
-    _wait_for_gates(cluster)
+    _wait_for_gates(cluster, _BUDGETED_GATE_TIMEOUT_SECONDS)
     steps.expect_recovery(cluster, "of late machines in standby")
 
 
@@ -119,7 +119,7 @@ def run_domain_recovery(cluster, random_source):
         machine = steps.wait_for_starts(cluster, "cache", "scheduled")[0].machine
         with fault(cluster, steps.find_leader(cluster) if hits_leader else machine):
             time.sleep(random_source.uniform(0, 8))
-        _wait_for_gates(cluster)
+        _wait_for_gates(cluster, _BUDGETED_GATE_TIMEOUT_SECONDS)
         steps.expect_recovery(cluster, f"of a rack in standby, with {fault.__name__}")
 
 
@@ -137,3 +137,14 @@ def run_closed_gate(cluster, _):
     for service in services:
         cluster.operator.run_control("start", service)
     steps.expect_recovery(cluster, "behind a closed gate")
+
+
+def run_closed_rack_gates(cluster, _):
+    """A rack reboots in standby, and the surge of none of its machines fits. After over a minute, `lumen arm` starts their instances in turn."""
+    _enter_standby_automatically(cluster, spare_watts=0)
+    machines = region.list_machines("rack-2")
+    with faults.inject_on_hosts(cluster, faults.cut_power, machines):
+        steps.record_owner(cluster, "lumen", machines)
+    time.sleep(_HOLD_SECONDS)
+    cluster.operator.run_control("arm")
+    steps.expect_recovery(cluster, "of a rack behind closed gates")

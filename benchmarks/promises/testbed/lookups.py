@@ -27,7 +27,7 @@ class LookupClient:
     def _send_lookups(self):
         for round_index in itertools.count(1):
             protocol = "http" if round_index % _DNS_PERIOD else "dns"
-            for service in self._cluster.region.list_servers():
+            for service in [service for service in list(self._cluster.region.services.values()) if service.port]:
                 self._record_lookup(protocol, service.name)
                 self._boot.ended.wait(_PAUSE_SECONDS)
 
