@@ -24,8 +24,8 @@ from links import connect_flows, enter_namespace, run_command, start_flows
 PHASE_STARTS, PHASE_SECONDS, DEATH_OFFSET, PREPARATION_SECONDS = {"leader": 45, "relays": 90}, 40, 20, 3
 DISCOVERY_PORT, OBSERVER_COUNT, MAX_LISTING_SECONDS = 7480, 8, 9
 PEER_ADDRESS, PACKET_BYTES, QUEUE_SECONDS = "127.0.0.2", 1500, 0.05
-# A relay has a connection from each agent of its group.
-MIN_RELAY_CONNECTIONS = 16
+# An active relay gets heartbeats on a connection from each agent of its group. Another candidate may have as many idle ones.
+MIN_RELAY_CONNECTIONS, MAX_SILENCE_MILLISECONDS = 16, 1000
 PROGRESS_LINE = re.compile(r" *([\d.]+) s .*services (\d+)/(\d+), instances (\d+)/(\d+)")
 PARTIAL_RESULT_PREFIX = "partial result: "
 # The drill ends at this share of ready instances, which is beyond that of serving_seconds.
@@ -113,7 +113,8 @@ def find_leader(directory):
 
 
 def find_relays():
-    counts = collections.Counter(line.split()[2] for line in run_command("ss -Htn state established").splitlines())
+    silences = [(line.split()[2], re.search(r"lastrcv:(\d+)", line)) for line in run_command("ss -HtniO state established").splitlines()]
+    counts = collections.Counter(endpoint for endpoint, silence in silences if not silence or int(silence[1]) < MAX_SILENCE_MILLISECONDS)
     return sorted({endpoint.split(":")[0] for endpoint, count in counts.items() if count >= MIN_RELAY_CONNECTIONS} & set(addresses.values()))
 
 

@@ -142,7 +142,7 @@ func NewCore(config CoreConfig, now clock.Instant) (*Core, error) {
 	}
 	c.raft, err = raft.NewRawNode(&raft.Config{
 		ID: uint64(c.id), Storage: log, Logger: newRaftLogger(c.options.Logger),
-		ElectionTick: electionTicks, HeartbeatTick: 1,
+		ElectionTick: quorumCheckTicks, HeartbeatTick: 1,
 		MaxSizePerMsg: maxBatchBytes, MaxUncommittedEntriesSize: maxUncommittedBytes,
 		MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
 		PreVote: true, CheckQuorum: true, StepDownOnRemoval: true, DisableProposalForwarding: true, AsyncStorageWrites: true,

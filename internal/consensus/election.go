@@ -131,6 +131,8 @@ func (c *Core) recordNotice(message Message) {
 	switch campaign := c.election.campaign; {
 	case message.Notice == CampaignNotice && message.getTerm() >= c.getTerm() && c.raftStatus.Lead == 0:
 		c.extendElection()
+	case message.Notice == PresenceNotice && message.getTerm() >= c.getTerm():
+		c.NoteDisconnection(message.GetSender()) // from the leader it means that it has stepped down
 	case message.Notice == VoteNotice && campaign != nil && message.Nonce == campaign.nonce:
 		campaign.voteDeadlines[message.GetSender()] = c.now.Add(minElectionTimeout)
 	}

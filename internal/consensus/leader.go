@@ -10,6 +10,9 @@ import (
 const (
 	// roundTicks is the longest interval between two rounds, each of which checks the leadership.
 	roundTicks = 5
+	// A leader steps down if no majority has replied in one period of quorumCheckTicks. When its link fills, the first replies
+	// wait for two queues and a retransmission, and the ticks grow only with those replies.
+	quorumCheckTicks = 2 * electionTicks
 	// A leader whose rounds reach no wide quorum for wideQuorumTimeoutTicks steps down, so that
 	// nobody takes it for a working leader.
 	wideQuorumTimeoutTicks = 4 * electionTicks

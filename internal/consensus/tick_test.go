@@ -20,6 +20,32 @@ func TestFullLinksCauseNoElection(t *testing.T) {
 	}
 }
 
+// setRepliesBlocked drops or admits all messages to a node.
+func (s *simulation) setRepliesBlocked(recipient *simulatedNode, isBlocked bool) {
+	for from := range s.blocked {
+		s.blocked[from][recipient.id] = isBlocked
+	}
+}
+
+// When a link fills, no round trip has lengthened the ticks yet.
+func TestLeaderOutlastsTheFirstLostRepliesOfAFullLink(t *testing.T) {
+	s := startSimulation(t, 1, 3, 3, 0)
+	leader, termCount := s.findLeader(), len(s.checker.ledTerms)
+	for range 20 {
+		s.setRepliesBlocked(leader, true)
+		s.runFor(900 * time.Millisecond)
+		s.setRepliesBlocked(leader, false)
+		s.runFor(2150 * time.Millisecond)
+	}
+	if len(s.checker.ledTerms) != termCount {
+		t.Fatalf("%d new leaders, expected none", len(s.checker.ledTerms)-termCount)
+	}
+	s.setRepliesBlocked(leader, true)
+	if !s.runUntil(2750*time.Millisecond, func() bool { return len(s.checker.ledTerms) > termCount }) {
+		t.Errorf("a leader without replies has no successor after 2.75 s:%s", s.describeNodes())
+	}
+}
+
 // measureFailover crashes the leader, and returns the time until its successor has committed an entry.
 func (s *simulation) measureFailover(t *testing.T, closesStreams bool) time.Duration {
 	t.Helper()

@@ -141,6 +141,11 @@ def run_closed_gate(cluster, _):
 
 def run_closed_rack_gates(cluster, _):
     """A rack reboots in standby, and the surge of none of its machines fits. After over a minute, `lumen arm` starts their instances in turn."""
+    cluster.region.services["web"].start_watts = 60
+    # Behind an open gate even a refused instance is charged its run_watts, for which these budgets have no room.
+    for service in cluster.region.services.values():
+        if service.is_refused:
+            service.run_watts = 0
     _enter_standby_automatically(cluster, spare_watts=0)
     machines = region.list_machines("rack-2")
     with faults.inject_on_hosts(cluster, faults.cut_power, machines):
