@@ -190,7 +190,8 @@ func (c *Core) Flush(now clock.Instant) (Output, error) {
 func (c *Core) processReady() {
 	for c.failure == nil && c.raft.HasReady() {
 		ready := c.raft.Ready()
-		if c.failure = c.persistReady(ready); c.failure != nil {
+		c.failure = c.persistReady(ready)
+		if c.failure != nil {
 			return
 		}
 		var localMessages []*raftpb.Message

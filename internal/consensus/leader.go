@@ -90,7 +90,8 @@ func (c *Core) tickLeader() {
 		c.beginRound()
 	}
 	c.advanceQuorums()
-	if c.leadership.ticksSinceWideRound++; c.leadership.ticksSinceWideRound > wideQuorumTimeoutTicks {
+	c.leadership.ticksSinceWideRound++
+	if c.leadership.ticksSinceWideRound > wideQuorumTimeoutTicks {
 		c.stepDown(c.describeMissingQuorum())
 		return
 	}

@@ -13,7 +13,8 @@ func TestFullLinksCauseNoElection(t *testing.T) {
 		s.runFor(2 * time.Second)
 		s.stallRate = 0.1
 		termCount := len(s.checker.ledTerms)
-		if s.runFor(30 * time.Second); len(s.checker.ledTerms) != termCount {
+		s.runFor(30 * time.Second)
+		if len(s.checker.ledTerms) != termCount {
 			t.Errorf("seed %d: %d leaders in 30 s, expected none that is new", seed, len(s.checker.ledTerms)-termCount)
 		}
 		s.requireProgress(t)

@@ -13,7 +13,8 @@ import (
 func (s *Subscriber) measureDelay(now clock.Instant, probe protocol.Probe) {
 	const driftDivisor = 1000 // two clocks differ in rate by at most 1,000 ppm
 	offset := now.Sub(probe.SendTime)
-	if s.clockOffset += now.Sub(s.arrivalTime) / driftDivisor; probe.Nonce != s.probe.Nonce || offset < s.clockOffset {
+	s.clockOffset += now.Sub(s.arrivalTime) / driftDivisor
+	if probe.Nonce != s.probe.Nonce || offset < s.clockOffset {
 		s.clockOffset = offset
 	}
 	s.arrivalTime, s.delay = now, offset-s.clockOffset
@@ -28,13 +29,15 @@ func (p *Publisher) ComputeMedianDelay(now clock.Instant) time.Duration {
 		if now.Sub(subscriber.arrivalTime) >= silenceTimeout {
 			continue
 		}
-		if machineCount += len(subscriber.machines); subscriber.delay > BurstInterval {
+		machineCount += len(subscriber.machines)
+		if subscriber.delay > BurstInterval {
 			late = append(late, subscriber)
 		}
 	}
 	slices.SortFunc(late, func(a, b *Subscriber) int { return cmp.Compare(b.delay, a.delay) })
 	for _, subscriber := range late {
-		if lateCount += len(subscriber.machines); 2*lateCount > machineCount {
+		lateCount += len(subscriber.machines)
+		if 2*lateCount > machineCount {
 			return subscriber.delay
 		}
 	}

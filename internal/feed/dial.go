@@ -53,7 +53,8 @@ func (p *DialPolicy) ChooseRecipients(now clock.Instant, route Route, getConnect
 	isAttemptPending, hasSlowRelay := false, false
 	for index := range UpstreamIndex(len(p.dials)) {
 		current := &p.dials[index]
-		if current.isInUse = current.isInUse && route.Keep.Contains(index); !route.Send.Contains(index) {
+		current.isInUse = current.isInUse && route.Keep.Contains(index)
+		if !route.Send.Contains(index) {
 			continue
 		}
 		if !current.isInUse {

@@ -69,7 +69,8 @@ func (s *Subscription) PlanStatus() protocol.PlanStatus { return s.plans.status 
 func (s *Subscription) notePlanStatus(update *protocol.Update) {
 	known, received := s.plans.status, update.Plans
 	if received.Active.IsNewerThan(known.Active) || received.Active == known.Active && update.Delta.Index >= s.plans.index {
-		if s.plans.status, s.plans.index = received, update.Delta.Index; received != known {
+		s.plans.status, s.plans.index = received, update.Delta.Index
+		if received != known {
 			s.holdNeededPlan()
 		}
 	}
@@ -78,7 +79,8 @@ func (s *Subscription) notePlanStatus(update *protocol.Update) {
 // GetNeededPlan returns the plan that the view must hold next, if there is one.
 func (s *Subscription) GetNeededPlan() (revision plan.Revision, isNeeded bool) {
 	own := s.config.View.Plan().Revision
-	if revision = s.plans.status.Active; !revision.IsNewerThan(own) {
+	revision = s.plans.status.Active
+	if !revision.IsNewerThan(own) {
 		revision = s.plans.status.Staged
 	}
 	return revision, revision.IsNewerThan(own)

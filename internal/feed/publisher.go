@@ -257,7 +257,8 @@ func (p *Publisher) Flush(now clock.Instant) {
 	p.isRecent, p.termIndex = isRecent, p.source.TermIndex()
 	p.pollSubscribers(now)
 	for _, subscriber := range p.queue {
-		if subscriber.isQueued = false; p.isDue(now, subscriber) {
+		subscriber.isQueued = false
+		if p.isDue(now, subscriber) {
 			subscriber.needsReply = false
 			subscriber.send(p.buildUpdate(now, subscriber))
 		} else if len(subscriber.unsentAcknowledgements) > 0 && !p.isFollower && subscriber.machines != nil {

@@ -54,7 +54,8 @@ func (n *testNetwork) expectUpstream(duration time.Duration, expected UpstreamIn
 			}
 		}
 	}
-	if n.now = start.Add(duration); n.selector.current != expected || contacts != expectedContacts {
+	n.now = start.Add(duration)
+	if n.selector.current != expected || contacts != expectedContacts {
 		n.t.Fatalf("upstream %d after contacting %04b, expected %d after %04b", n.selector.current, contacts, expected, expectedContacts)
 	}
 }

@@ -71,7 +71,8 @@ func (v *viewStream) recordProofs(view *readyset.View, termIndex region.LedgerIn
 		if leader.index > view.Index() || leader.termIndex != termIndex {
 			continue
 		}
-		if v.currentTime, v.hasBeenCurrent = max(v.currentTime, leader.sendTime), true; leader.hasProof {
+		v.currentTime, v.hasBeenCurrent = max(v.currentTime, leader.sendTime), true
+		if leader.hasProof {
 			view.RecordProof(leader.proofTime)
 		}
 	}

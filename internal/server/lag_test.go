@@ -78,7 +78,8 @@ func TestStalledLeaderSuspendsOnlyTheMachineThatStaysSilent(t *testing.T) {
 	l.now = l.now.Add(10 * time.Second)
 	l.advanceTime(feed.HeartbeatInterval-readInterval, 0)
 	l.advanceTime(feed.HeartbeatInterval, 0, 0)
-	if l.expectSuspensions(1); l.coordinator.State().ReadySet().IsConfirmed(1) {
+	l.expectSuspensions(1)
+	if l.coordinator.State().ReadySet().IsConfirmed(1) {
 		t.Error("the silent machine is confirmed")
 	}
 }
@@ -90,7 +91,8 @@ func TestDelayOfAllStreamsSuspendsOnlyADeadMachine(t *testing.T) {
 	for delay := time.Duration(0); delay < maxDelay; delay += readInterval / 2 {
 		l.advanceTime(readInterval, delay, 0, 1)
 	}
-	if l.advanceTime(10*time.Second, maxDelay, 0); l.coordinator.State().ReadySet().IsConfirmed(1) {
+	l.advanceTime(10*time.Second, maxDelay, 0)
+	if l.coordinator.State().ReadySet().IsConfirmed(1) {
 		t.Error("the dead machine is confirmed while the delay lasts")
 	}
 	l.advanceTime(time.Second, 0, 0)
@@ -133,10 +135,12 @@ func TestLateRelayDoesNotMultiplyDeltas(t *testing.T) {
 		}
 	}
 	r.takeOffice(consensus.LeaderChanged{Term: 3})
-	if sendProbes(40, 1); deltaCount != 5 {
+	sendProbes(40, 1)
+	if deltaCount != 5 {
 		t.Errorf("40 probes that acknowledge nothing got %d deltas, expected 5", deltaCount)
 	}
-	if sendProbes(40, 2); deltaCount != 40 {
+	sendProbes(40, 2)
+	if deltaCount != 40 {
 		t.Errorf("40 probes of a current relay got %d replies, expected 40", deltaCount)
 	}
 }

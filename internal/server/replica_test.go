@@ -89,17 +89,20 @@ func TestProofAgesThroughAPauseAndEndsWithTheLeadership(t *testing.T) {
 	if err := r.ReceiveRequest(r.now, subscriber, &protocol.Request{Probe: protocol.Probe{Nonce: 1, SendTime: r.now}, NeedsReply: true}); err != nil {
 		t.Fatal(err)
 	}
-	if r.deliverEvent(consensus.ReadConfirmed{ID: r.readID}); !update.HasProof || update.ProofAge != 3*time.Second {
+	r.deliverEvent(consensus.ReadConfirmed{ID: r.readID})
+	if !update.HasProof || update.ProofAge != 3*time.Second {
 		t.Errorf("update after a pause = %+v, expected a proof that is 3s old", update)
 	}
 	r.now = r.now.Add(time.Minute)
 	if err := r.ReceiveRequest(r.now, subscriber, &protocol.Request{Probe: protocol.Probe{Nonce: 1, SendTime: r.now}, NeedsReply: true}); err != nil {
 		t.Fatal(err)
 	}
-	if r.deliverEvent(consensus.ReadConfirmed{ID: r.readID}); update.HasProof {
+	r.deliverEvent(consensus.ReadConfirmed{ID: r.readID})
+	if update.HasProof {
 		t.Errorf("update after a pause of 1m = %+v, expected no proof", update)
 	}
-	if r.deliverEvent(consensus.LeaderChanged{Term: 3}); !update.IsUnavailable {
+	r.deliverEvent(consensus.LeaderChanged{Term: 3})
+	if !update.IsUnavailable {
 		t.Errorf("update after the leadership = %+v, expected it to be unavailable", update)
 	}
 }
@@ -113,7 +116,8 @@ func TestSubscriberCannotSpeakForAnotherMachine(t *testing.T) {
 	} {
 		r.proposal = nil
 		err := r.ReceiveRequest(r.now, subscriber, request)
-		if r.Flush(r.now); err == nil || r.proposal != nil {
+		r.Flush(r.now)
+		if err == nil || r.proposal != nil {
 			t.Errorf("Receive(%+v) = %v with the proposal %v, expected an error and none", request, err, r.proposal)
 		}
 	}

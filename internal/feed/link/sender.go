@@ -101,7 +101,8 @@ func (s *sender) runConnection(ctx context.Context, upstream *Upstream, first *p
 		}
 		return connection.SendCopies(request.Encode(), 1+s.client.DuplicateCount)
 	}
-	if err = send(first); err == nil {
+	err = send(first)
+	if err == nil {
 		err = s.outgoing.forward(ctx, send)
 	}
 	return cmp.Or(context.Cause(ctx), err)
@@ -119,7 +120,8 @@ func (s *sender) receiveUpdates(ctx context.Context, connection *transport.Frame
 			return err
 		}
 		s.isFollower.Store(update.IsUnavailable || update.IsFromFollower)
-		if s.hasUpdate.Store(true); update.HasLeader {
+		s.hasUpdate.Store(true)
+		if update.HasLeader {
 			s.hasHeardLeader.Store(true)
 		}
 		if err := s.deliver(ctx, update); err != nil {

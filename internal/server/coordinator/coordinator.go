@@ -221,7 +221,8 @@ func (c *Coordinator) ProposeBatch(now clock.Instant) *ledger.Batch {
 		c.inbox.fillBatch(&batch, c.state, c.noteApplied)
 		c.liveness.fillBatch(now, &batch)
 		// Agents would return the grants of a wave that precedes the activation.
-		if c.planChange.fillBatch(now, &batch, c.state); batch.PlanActivation == nil && !c.liveness.hasDeferred {
+		c.planChange.fillBatch(now, &batch, c.state)
+		if batch.PlanActivation == nil && !c.liveness.hasDeferred {
 			c.scheduler.FillBatch(now, &batch)
 		}
 		c.fillEvidence(now, &batch)
