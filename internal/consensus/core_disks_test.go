@@ -8,12 +8,14 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 const maxTestedSyncDuration = 5 * time.Second
 
 // Each seed draws the sync durations of all disks, and whether a node is dead.
 func TestA8OneElectionSucceedsWithSyncsOfUpTo5Seconds(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	for seed := range uint64(24) {
 		s := newSimulation(seed, 3+2*int(seed%2), 3, 0)
 		drawSyncDuration := func() time.Duration {

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"strings"
 	"testing"
+
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 var (
@@ -20,6 +22,7 @@ func chooseFaultPlan(seed uint64) faultPlan {
 
 // P3 and P5: no acknowledged entry is lost and no stale read is confirmed.
 func TestSeededFaultsLoseNothing(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	t.Parallel()
 	var entryCount, termCount int
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
@@ -33,6 +36,7 @@ func TestSeededFaultsLoseNothing(t *testing.T) {
 }
 
 func TestSeededOldDisksLoseEntriesWithoutWitnesses(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	t.Parallel()
 	countsByKind := map[string]int{}
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {

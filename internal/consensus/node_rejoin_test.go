@@ -27,6 +27,7 @@ func (c *socketCluster) damageFiles(id region.NodeID, pattern string) string {
 
 // P3: one damaged node catches up unattended; with all damaged, each names its file and none leads.
 func TestDamagedNodesRejoinButNeverFormACluster(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	t.Parallel()
 	c := newSocketCluster(t, 3, 1)
 	c.initializeAndStart()
@@ -54,6 +55,7 @@ func TestDamagedNodesRejoinButNeverFormACluster(t *testing.T) {
 
 // P3: a rolled-back node and a lagging one are a majority, but wait for the last holder of the record.
 func TestColdBootWithRolledBackDiskWaitsForNewestLog(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	t.Parallel()
 	c := newSocketCluster(t, 3, 1)
 	c.initializeAndStart()
@@ -77,6 +79,7 @@ func TestColdBootWithRolledBackDiskWaitsForNewestLog(t *testing.T) {
 }
 
 func TestWitnessWithDamagedStateCountsAgainAfterJointChange(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	t.Parallel()
 	c := newSocketCluster(t, 3, 1)
 	requireNoError(t, c.stopWitness[0]())
@@ -116,6 +119,7 @@ func TestMemberIsReplacedAndItsIDIsNotReused(t *testing.T) {
 }
 
 func TestRecoveredClusterLocksOutOldNodes(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	t.Parallel()
 	c := newSocketCluster(t, 3, 1)
 	c.initializeAndStart()

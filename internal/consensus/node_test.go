@@ -9,6 +9,7 @@ import (
 )
 
 func TestClusterKeepsRecordsThroughFailoverAndRestart(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	t.Parallel()
 	c := newSocketCluster(t, 3, 1)
 	c.initializeAndStart()
@@ -43,6 +44,7 @@ func TestSingleNodeRestartsFromSnapshot(t *testing.T) {
 }
 
 func TestLaggingFollowerReceivesLargeEntriesAndSnapshot(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	t.Parallel()
 	c := newSocketCluster(t, 3, 1)
 	c.options = Options{SnapshotEntryCount: 3, SnapshotLogBytes: 1 << 20}

@@ -4,9 +4,12 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 func TestFullLinksCauseNoElection(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	for seed := range uint64(10) {
 		s := startSimulation(t, seed, 5, 5, 0)
 		s.queueDelay = 90 * time.Millisecond
@@ -69,6 +72,7 @@ func (s *simulation) closeStreams(from *simulatedNode) {
 }
 
 func TestFailoverTimes(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	for name, test := range map[string]struct {
 		queueDelay     time.Duration
 		stallRate      float64

@@ -17,6 +17,7 @@ import (
 	"lumen.example/lumen.git/internal/manifest/input/inputtest"
 	"lumen.example/lumen.git/internal/rehearsal/report"
 	"lumen.example/lumen.git/internal/server/recording"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 const (
@@ -93,6 +94,7 @@ func (c *testCluster) describeCluster() string {
 }
 
 func TestDataDirectoriesOfEarlierBuildsOpenWhole(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	fixtures, _ := filepath.Glob("testdata/cluster-*")
 	if !slices.Contains(fixtures, currentFixture) {
 		t.Fatalf("fixtures = %v, expected %s among them", fixtures, currentFixture)

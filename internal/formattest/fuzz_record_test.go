@@ -25,6 +25,7 @@ import (
 	"lumen.example/lumen.git/internal/rehearsal/verify"
 	"lumen.example/lumen.git/internal/rehearsal/verify/topology"
 	"lumen.example/lumen.git/internal/server/recording"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 // checkReport requires that a report, if there is one, can be shown in both forms.
@@ -56,6 +57,7 @@ const agentEvents = `1 register+accept m1; 2 grant+start setup/0; 3 ready+exit s
 4 grant+start db/0; 5 ready db/0; 5 report db/0 running; 6 lookup db/0; 7 stop+unready+exit db/0`
 
 func FuzzHistory(f *testing.F) {
+	testsupport.SkipIfShort(f)
 	declared, directory := loadManifest(f), f.TempDir()
 	for _, seed := range listEventVariants(f, declared, "0 boot m1;"+agentEvents+"; 8 agent_fault+agent_return+power_off m1; 9 request_budget+commit_budget+trip rack") {
 		f.Add(seed, 1.0, true)
@@ -95,6 +97,7 @@ func reportHistory(t *testing.T, declared *manifest.Manifest, directory string, 
 }
 
 func FuzzHistoryPlanVersion(f *testing.F) {
+	testsupport.SkipIfShort(f)
 	declared, directory := loadManifest(f), f.TempDir()
 	seed := history.Declaration{Domains: declared.Domains, Machines: declared.Machines, Ordinals: [][]region.InstanceIndex{{0, 1}, {1}, {0}, {0, 1}}, Moves: []history.Move{{Service: 1, Destination: 1}}}
 	for _, service := range declared.Services {
@@ -132,6 +135,7 @@ func FuzzTrace(f *testing.F) {
 }
 
 func FuzzMergeRecords(f *testing.F) {
+	testsupport.SkipIfShort(f)
 	declared, directory := loadManifest(f), f.TempDir()
 	for _, seed := range listEventVariants(f, declared, agentEvents) {
 		f.Add(`{"version":1,"machine":0,"run":1,"boot_id":"a"}`+"\n"+string(seed),
@@ -156,6 +160,7 @@ func FuzzMergeRecords(f *testing.F) {
 }
 
 func FuzzRecording(f *testing.F) {
+	testsupport.SkipIfShort(f)
 	collection, err := recording.CollectFromDirectories([]string{filepath.Join(currentFixture, nodeDirectory)})
 	requireNoError(f, err)
 	var seed []*recording.Entry

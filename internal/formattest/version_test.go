@@ -67,6 +67,7 @@ func replaceLastEntry(database *pebble.DB) error {
 }
 
 func TestFileOfLaterBuildIsRefusedAndKept(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	document := fmt.Appendf(nil, `{"nodes": "changed", "members": 1, "phase": "changed", "version": %d}`, laterVersion)
 	replaceBy := func(content []byte) fileEdit { return editContent(func([]byte) []byte { return content }) }
 	raiseHeader := editContent(func(content []byte) []byte {

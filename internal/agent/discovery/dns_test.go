@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/miekg/dns"
+
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 type dnsCase struct {
@@ -50,6 +52,7 @@ func (s testServer) expectDNSReplies(t *testing.T, cases []dnsCase) {
 }
 
 func TestDNSAnswers(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	server := startServer(t)
 	view := attachFreshView(t, server.Store, 0)
 	server.expectDNSReplies(t, []dnsCase{
@@ -167,6 +170,7 @@ func TestDNSRejectsUnsupportedRequests(t *testing.T) {
 }
 
 func TestGoResolver(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	server := startServer(t)
 	attachFreshView(t, server.Store, 0)
 	resolver := net.Resolver{PreferGo: true, Dial: func(ctx context.Context, protocol, _ string) (net.Conn, error) {

@@ -7,10 +7,13 @@ import (
 	"time"
 
 	"github.com/miekg/dns"
+
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 // The packets are queued before the server starts, so each batch mixes all kinds.
 func TestBatchedRepliesReachTheirSenders(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	for _, address := range []string{"127.0.0.1", "::1"} {
 		t.Run(address, func(t *testing.T) {
 			socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.ParseIP(address)})

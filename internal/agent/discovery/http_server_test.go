@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 func (s testServer) dialHTTP(t *testing.T) net.Conn {
@@ -46,6 +48,7 @@ func TestWaitKeepsPipelinedRequestAndEndsOnDisconnect(t *testing.T) {
 }
 
 func TestUnusedConnectionIsClosedWithoutResponse(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	t.Parallel()
 	if actual, err := io.ReadAll(startServer(t).dialHTTP(t)); len(actual) > 0 || err != nil {
 		t.Fatalf("ReadAll() = %q, %v; expected nothing", actual, err)
@@ -54,6 +57,7 @@ func TestUnusedConnectionIsClosedWithoutResponse(t *testing.T) {
 
 // An agent that is paused within a request gets the same timeout.
 func TestReadTimeoutIsRetryable(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	t.Parallel()
 	connection := startServer(t).dialHTTP(t)
 	fmt.Fprint(connection, "GET /-/healthy HTTP/1.1\r\n")

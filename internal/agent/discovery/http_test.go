@@ -112,6 +112,7 @@ func TestHTTPAnswers(t *testing.T) {
 
 // P5: without a plan or a fresh view, an agent gives neither an answer nor a denial.
 func TestNoAnswerWithoutFreshView(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	for _, hasPlan := range []bool{false, true} {
 		server := startServer(t)
 		if hasPlan {

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/miekg/dns"
+
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 func formatRequest(method, lookup string) string {
@@ -69,6 +71,7 @@ func TestStreamedAnswersKeepTheConnectionUsable(t *testing.T) {
 
 // It is not parallel, because it measures the heap of the whole process.
 func TestA12LargeAnswersForStalledClientsUseBoundedMemory(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	const clientCount, instanceCount, maxBytesPerClient = 300, 50_000, 100 << 10
 	server := startServer(t)
 	attachFreshView(t, server.Store, instanceCount)
@@ -99,6 +102,7 @@ func TestA12LargeAnswersForStalledClientsUseBoundedMemory(t *testing.T) {
 }
 
 func TestA12IdleConnectionsDoNotKeepOthersOut(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	server := startServer(t)
 	view := attachFreshView(t, server.Store, 0)
 	poll := server.dialHTTP(t)

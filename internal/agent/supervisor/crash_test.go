@@ -14,6 +14,7 @@ import (
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 var (
@@ -32,6 +33,7 @@ type crashTest struct {
 }
 
 func newCrashTest(t *testing.T) *crashTest {
+	testsupport.SkipIfShort(t)
 	lockDirectory := t.TempDir()
 	var specs []Spec
 	for index := range region.InstanceIndex(crashInstanceCount) {

@@ -16,6 +16,7 @@ import (
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 const testTimeout = time.Minute
@@ -34,6 +35,7 @@ type testMachine struct {
 var firstGrant = region.Grant{Instance: 0, Generation: 1}
 
 func newTestMachine(t testing.TB, specs ...Spec) *testMachine {
+	testsupport.SkipIfShort(t)
 	m := &testMachine{TB: t}
 	m.settings = Config{
 		Identity: rand.Text(), Directory: t.TempDir(), BootID: "boot-1", MachineName: "m1",

@@ -18,6 +18,7 @@ import (
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 const (
@@ -173,6 +174,7 @@ func TestLogIsRotatedWhileInstanceWrites(t *testing.T) {
 }
 
 func TestLockExcludesOnlyTheSameIdentity(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	t.Parallel()
 	identity := strings.Repeat("long/", 100) + rand.Text()
 	lock, err := AcquireLock(identity)

@@ -11,9 +11,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"lumen.example/lumen.git/internal/cli/cmdline"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 func TestDaemonRunsAndExitsWhileItsLogIsBlocked(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	reader, blockedLog := io.Pipe()
 	defer reader.Close()
 	command := &cobra.Command{}

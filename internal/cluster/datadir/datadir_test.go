@@ -19,6 +19,7 @@ import (
 	"lumen.example/lumen.git/internal/network/pki"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/rehearsal/workload"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 func requireNoError(t testing.TB, err error) {
@@ -220,6 +221,7 @@ func TestCreateIsAllOrNothing(t *testing.T) {
 }
 
 func TestSharedFileIsCopiedAtLinkLimit(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	first, second, sources := t.TempDir(), t.TempDir(), linkSources{}
 	requireNoError(t, sources.linkOrWrite(first, PlanFile, []byte("plan")))
 	for count := 0; os.Link(sources[PlanFile], filepath.Join(first, fmt.Sprint(count))) == nil; count++ {

@@ -6,9 +6,11 @@ import (
 
 	"lumen.example/lumen.git/internal/manifest/input"
 	"lumen.example/lumen.git/internal/manifest/input/inputtest"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 func TestNestedValuesCountTowardTheDocumentLimit(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	for _, item := range []string{"[[[[[[[[]]]]]]]],", "- - - - - - - - x\n"} {
 		_, errors := readValue(t, "document.yaml", strings.Repeat(item, input.MaxDocumentValues/8+1))
 		inputtest.CheckErrors(t, errors.Err(), "exceeds the limit of 32000000 values")

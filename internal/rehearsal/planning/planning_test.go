@@ -16,6 +16,7 @@ import (
 	"lumen.example/lumen.git/internal/history/historytest"
 	"lumen.example/lumen.git/internal/rehearsal/simulation"
 	"lumen.example/lumen.git/internal/rehearsal/workload"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 func runOrFail(t *testing.T, config simulation.Config, options Options) (simulation.Result, Analyses) {
@@ -100,6 +101,7 @@ func TestRetryThatWaitsForPowerIsNotCountedAsStarting(t *testing.T) {
 }
 
 func TestProfilesRespectBoundsAndPathsCoverServingTime(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	for _, profile := range workload.ListProfiles() {
 		t.Run(profile, func(t *testing.T) {
 			result, analyses := runOrFail(t, newGeneratedConfig(t, workload.Options{Seed: 3, Profile: profile, Scale: 0.005}), Options{CriticalPath: true})
@@ -131,6 +133,7 @@ func TestProfilesRespectBoundsAndPathsCoverServingTime(t *testing.T) {
 }
 
 func TestAnalysesAreIndependentOfParallelismAndKeepInputs(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	generated := workload.Options{Seed: 1, Machines: 20}
 	config, options := newGeneratedConfig(t, generated), Options{ForecastRuns: 5, SuggestionRuns: 8}
 	result, serial := runOrFail(t, config, options)

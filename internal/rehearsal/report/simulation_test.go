@@ -19,6 +19,7 @@ import (
 	"lumen.example/lumen.git/internal/rehearsal/simulation"
 	"lumen.example/lumen.git/internal/rehearsal/workload"
 	"lumen.example/lumen.git/internal/server/recording"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 // simulatedRun is a generated region and the history of its simulation.
@@ -108,6 +109,7 @@ func (l *testLog) addPreparationEvent(batch *ledger.Batch, event *history.Event)
 }
 
 func TestReportOfAHistoryAgreesWithItsSimulation(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	for seed := range uint64(4) {
 		run := simulateRegion(t, workload.Options{Seed: seed, Machines: 40, Instances: 1200, HardCycles: 1, Faults: 2 * int(seed), PreparedShare: float64(seed%2) / 2})
 		report, err := BuildFromHistory(run.Manifest, run.Scenario, run.historyPath)
@@ -127,6 +129,7 @@ func TestReportOfAHistoryAgreesWithItsSimulation(t *testing.T) {
 }
 
 func TestReportOfARecordingAgreesWithThatOfTheHistory(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	compareRecordingWithHistory(t, 0)
 	compareRecordingWithHistory(t, 0.5)
 }

@@ -21,6 +21,7 @@ import (
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
 	"lumen.example/lumen.git/internal/server/coordinator"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 var (
@@ -215,6 +216,7 @@ func TestLivenessWithADeadMachine(t *testing.T) {
 }
 
 func searchLiveness(t *testing.T, checkRegion func(seed uint64) livenessResult, first, count uint64) {
+	testsupport.SkipIfShort(t)
 	t.Parallel()
 	const maxReportCount = 20
 	var workers errgroup.Group

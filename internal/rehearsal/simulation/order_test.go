@@ -6,6 +6,7 @@ import (
 
 	"lumen.example/lumen.git/internal/rehearsal/workload"
 	"lumen.example/lumen.git/internal/scheduler"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 func formatOneDomain(budgetWatts int, services string) inputs {
@@ -66,6 +67,7 @@ func TestWithheldStartDoesNotWaitForADependencyThatIsNeverReady(t *testing.T) {
 }
 
 func TestDefaultOrderIsNeverFarBehindInSmallRandomRegions(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	t.Parallel()
 	seeds := []uint64{
 		200522, // two machines are confirmed just after the first rollouts

@@ -15,6 +15,7 @@ import (
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
 	"lumen.example/lumen.git/internal/rehearsal/workload"
 	"lumen.example/lumen.git/internal/scheduler"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 // checkRecovery requires P1 to P4, that every startable instance becomes ready, and that the run
@@ -33,6 +34,7 @@ func checkRecovery(t *rapid.T, artifactDirectory string, config Config) {
 }
 
 func TestGeneratedRegionsRecover(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	artifactDirectory := t.ArtifactDir()
 	rapid.Check(t, func(t *rapid.T) {
 		checkRecovery(t, artifactDirectory, newGeneratedConfig(t, workload.Options{
@@ -49,6 +51,7 @@ func TestGeneratedRegionsRecover(t *testing.T) {
 // These regions have arbitrary graphs, the tightest limits and budgets that are certain to be
 // feasible, and faults that overlap each other and the protocol's timeouts.
 func TestArbitraryRegionsRecover(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	artifactDirectory := t.ArtifactDir()
 	rapid.Check(t, func(t *rapid.T) {
 		declared := drawManifest(t)
@@ -57,6 +60,7 @@ func TestArbitraryRegionsRecover(t *testing.T) {
 }
 
 func TestArbitraryRegionsRecoverUnderReferencePolicies(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	artifactDirectory := t.ArtifactDir()
 	rapid.Check(t, func(t *rapid.T) {
 		declared := drawManifest(t)

@@ -11,6 +11,7 @@ import (
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
 	"lumen.example/lumen.git/internal/rehearsal/verify"
 	"lumen.example/lumen.git/internal/rehearsal/workload"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 var lateHallScale = flag.Float64("late-hall-scale", 0.01, "the scale of the region of TestGeneratedRegionRecoversFullyWithALateHall")
@@ -174,6 +175,7 @@ func TestReadyReplacementFreesItsMachineForTheNextStart(t *testing.T) {
 
 // The hall boots after 20 minutes, and again 20 minutes after a second power cut.
 func TestGeneratedRegionRecoversFullyWithALateHall(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	t.Parallel()
 	declared, played, err := workload.Generate(workload.Options{Seed: 1, Profile: workload.LostMachinesProfile, Scale: *lateHallScale, LeafDomains: 160})
 	if err != nil {

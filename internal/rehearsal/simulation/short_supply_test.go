@@ -13,6 +13,7 @@ import (
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
 	"lumen.example/lumen.git/internal/rehearsal/workload"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 var (
@@ -234,6 +235,7 @@ func (f *finalRegion) expectPriorityOrder(t *testing.T, summary supplySummary) {
 }
 
 func TestGeneratedRegionRecoversFromALateQuarterAndASecondPowerCut(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	t.Parallel()
 	for seed := range *supplySeedCount {
 		for evidenceKind, cutTime := range map[string]time.Duration{"shared_feed": 15 * time.Minute, "fence_command": 25 * time.Minute} {

@@ -12,6 +12,7 @@ import (
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/rehearsal/workload"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 func newGeneratedConfig(t interface{ Fatal(...any) }, options workload.Options) Config {
@@ -23,6 +24,7 @@ func newGeneratedConfig(t interface{ Fatal(...any) }, options workload.Options) 
 }
 
 func TestSeedDeterminesRun(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	runWithSeed := func(seed uint64) tracedRun {
 		config := newGeneratedConfig(t, workload.Options{Machines: 20, Faults: 12, HardCycles: 1})
 		config.Seed = seed
@@ -38,6 +40,7 @@ func TestSeedDeterminesRun(t *testing.T) {
 }
 
 func TestRunningLedgerHasEveryInstanceReady(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	config := newGeneratedConfig(t, workload.Options{Machines: 200})
 	ready := buildRunningLedger(config.Plan).ReadySet()
 	for id := range region.InstanceID(len(config.Plan.Instances)) {
@@ -89,6 +92,7 @@ func TestRunStopsAtTimeLimitAndOnCancellation(t *testing.T) {
 
 // One late machine can pace a whole small region, so the test sums over several.
 func TestGeneratedBudgetsBindDuringSurge(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	computeMeanStart := func(config Config) float64 {
 		var starts []float64
 		for event, times := range runTraced(t, config).times {

@@ -13,6 +13,7 @@ import (
 	"lumen.example/lumen.git/internal/manifest/input/inputtest"
 	"lumen.example/lumen.git/internal/rehearsal/simulation"
 	"lumen.example/lumen.git/internal/rehearsal/workload"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 func runGenerated(t testing.TB, options workload.Options, visit func(*observedLeader) bool) (simulation.Result, error) {
@@ -24,6 +25,7 @@ func runGenerated(t testing.TB, options workload.Options, visit func(*observedLe
 }
 
 func TestEveryWaitHasOneRootCause(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	for seed, profile := range workload.ListProfiles() {
 		t.Run(profile, func(t *testing.T) {
 			options := workload.Options{Profile: profile, Machines: 40, Seed: uint64(seed), HardCycles: 1, Faults: 4}

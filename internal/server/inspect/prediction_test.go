@@ -15,6 +15,7 @@ import (
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/rehearsal/workload"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 var (
@@ -62,6 +63,7 @@ func measureStatus(t testing.TB, options workload.Options) (run statusRun, err e
 }
 
 func TestForecastFollowsSimulatedRecovery(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	run, err := measureStatus(t, workload.Options{Profile: "site-power", Scale: 0.02, Seed: 1})
 	if err != nil || slices.Min(run.relativeErrors) < -0.15 || slices.Max(run.relativeErrors) > 0.15 {
 		t.Errorf("relative errors = %.2f, error %v; expected all within 15%%", run.relativeErrors, err)

@@ -16,6 +16,7 @@ import (
 	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/rehearsal/drill"
 	"lumen.example/lumen.git/internal/rehearsal/drill/drilltest"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 // buildWithShiftedClock builds lumen with a time.Now that adds the offset of setWallOffset.
@@ -59,6 +60,7 @@ func listDirectories(t *testing.T, cluster *drilltest.Cluster) []string {
 
 // P6
 func TestCase10WallClocks(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	t.Parallel()
 	executable := buildWithShiftedClock(t)
 	t.Run("10a_wrong_dates", func(t *testing.T) { testWrongDates(t, executable) })

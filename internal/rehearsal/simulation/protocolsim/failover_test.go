@@ -10,10 +10,12 @@ import (
 	"lumen.example/lumen.git/internal/history/historytest"
 	"lumen.example/lumen.git/internal/ledger/readyset"
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 // A drill cannot assert these times, because they depend on its host's load.
 func TestGrantsResumeWithinTwoSecondsOfLeaderKillAndViewsStayFresh(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	const killTime, inFlightTime, maxResumptionTime = 4 * time.Second, 200 * time.Millisecond, 2 * time.Second
 	declared, actual := historytest.LoadRegion(t, "{name: app, start_estimate: 100ms, max_starts: 1, machines: ["+strings.Repeat("m1, m2, m3, ", 20)+"]}", "")
 	for seed := range uint64(10) {

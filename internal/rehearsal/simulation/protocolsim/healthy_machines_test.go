@@ -7,6 +7,7 @@ import (
 
 	"lumen.example/lumen.git/internal/feed"
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 // pathFaultDuration exceeds the longest time for which a dead machine may stay in answers.
@@ -25,6 +26,7 @@ func (s *simulation) fillLink(target *host) {
 
 // P5
 func TestFaultsOnThePathOfHeartbeatsSuspendNoHealthyMachine(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	// Each fault returns the only machine that may be suspended.
 	for name, injectFault := range map[string]func(s *simulation, relay, member *machine) *machine{
 		"leader cut off from machines": func(s *simulation, _, _ *machine) *machine {

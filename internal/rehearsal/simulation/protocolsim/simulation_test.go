@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 const quickSeedCount = 200
@@ -74,6 +75,7 @@ func TestSeedsWithAutomaticHandover(t *testing.T) {
 func TestSeedsWithGatedServices(t *testing.T) { checkSeeds(t, FirstGatedSeed) }
 
 func TestSeedsWithReusedIDs(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	counts := map[string]int{"reused instance ID": 0, "reused machine ID": 0, "reused service ID": 0}
 	for _, first := range []uint64{FirstPlanChangeSeed, FirstPlanChangeSeed + PreparationSeedOffset, FirstReplacementSeed, FirstGatedSeed} {
 		for offset, result := range runSeeds(first+ReclaimSeedOffset, *seedCount/4) {
@@ -96,6 +98,7 @@ func TestSeedsWithReusedIDs(t *testing.T) {
 func checkSeeds(t *testing.T, first uint64) { checkSeedCount(t, first, *seedCount) }
 
 func checkSeedCount(t *testing.T, first, count uint64) {
+	testsupport.SkipIfShort(t)
 	results, counts := runSeeds(first, count), map[string]int{}
 	// About one seed in 20 adopts a preparation, and each change of timing draws them anew.
 	hasAdopted := func(result Result) bool { return result.Counts["adopted preparation"] > 0 || result.Failure != nil }
@@ -164,6 +167,7 @@ func requireCoverage(t *testing.T, first uint64, counts map[string]int) {
 }
 
 func TestReplayGivesEqualDigest(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	seeds := map[uint64]uint64{} // by digest
 	for seed := range uint64(12) {
 		var trace strings.Builder
