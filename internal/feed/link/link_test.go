@@ -90,7 +90,7 @@ func TestSubscriberOfOneNodeKeepsConnectionsToTheOthers(t *testing.T) {
 	client, _ := startUpstreams(t)
 	sendProbe(t, client, 0b1111)
 	sendProbe(t, client, 0b1000)
-	client.endStreams(clock.Now().Add(idleTimeout), 0b1000)
+	client.endStreams(clock.Now().Add(feed.IdleTimeout), 0b1000)
 	for index, expected := range []bool{false, false, true, true} {
 		if actual := client.senders[index] != nil; actual != expected {
 			t.Errorf("after the idle timeout, upstream %d has a sender = %v, expected %v", index, actual, expected)
