@@ -162,7 +162,7 @@ install_application() {
 # check_standby_start requires that a pod starts while the whole ledger is frozen, and prints how long its init container ran.
 check_standby_start() {
   local servers
-  servers=$(pgrep -f '^lumen server') # only this PID namespace is listed
+  servers=$(pgrep -f '^lumend server') # only this PID namespace is listed
   kill -STOP $servers
   sleep 6
   kubectl run standby --image localhost/workload:1 >/dev/null
