@@ -1,6 +1,6 @@
 # Timing every command
 
-**Problem.** Most commands had been timed on one size or not at all. `benchmarks/commands/time_commands.py` now runs them on three ([table](../docs/performance.md#every-command-and-route)).
+**Problem.** Most commands had been timed on one size or not at all. `benchmarks/commands/time_commands.py` now runs them on three ([table](first-release-figures.md#every-command-and-route)).
 The question for more machines was what breaks at 5 times. 200,000 agents fit on no one host, so that size has real ledger nodes and 16 agents. It shows what grows with the plan, and not what grows with the agents.
 
 | finding | change | gain, by itself |

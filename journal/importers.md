@@ -47,3 +47,12 @@ entity with a misspelled kind vanished unless it had a relation, and that a pod 
 | `compose.override.yaml` | Leaving it out, as `--file` does | It is read, with a note. A project is usually run without `--file`. |
 | `replace` for a pod with a claim | `always` for a Deployment: two pods could write to one volume. | `after_fence`, and only if the saved volume is remote. The pod alone does not show that. |
 | 18,000 Compose services | A parser of our own | Limits that grow with the number of services. compose-go is linear here: a generated project took 41 CPU seconds and 910 MiB (real, one run on a loaded 32-core machine), a quarter of it splitting key paths. |
+
+## Edges of published files
+
+| set | declared | imported | difference |
+| --- | ---: | ---: | --- |
+| Compose files of Airflow, EdgeX, eShopOnDapr, Temporal, Zipkin and Debezium, with `--profile '*'` | 135 | 135 | None |
+| Backstage's examples | 7 | 2 | An API does not run. Two rows through one API become one edge, and four APIs have no consumer. |
+| The Parasol catalog | 123 | 121 | Five rows through one API give three edges that no other row has. |
+| OpenBMC's state manager, with `--instance 0` | 187 | 100 | 76 rows name a unit outside the set, and 11 are `Wants=` without an order. Of the edges, 95 are soft. All are listed. |

@@ -33,3 +33,23 @@ The rule can fail. A build that leaked at each plan change (one descriptor and 2
 - The first sampler skipped the supervisor's whole directory as the instances' own data, and so missed finding 1. A listing of one machine's files showed it.
 - The mean number of goroutines on surviving nodes rose from 165 to 213 in 10 cycles, which looked like a leak. It was one step for each node: a former leader keeps its
   connections to the 15 witness candidates, about 110 goroutines and 10 descriptors. That series now lets every node lead before its first cycle.
+
+## The figures of two runs
+
+Real, at commit `e73d30b`; one run of each, sharing an 8-core AMD EPYC virtual machine. Each cell has the two medians, of the largest value among the hosts. No series grows.
+
+| | `-seed 11` | `-seed 12 -survivors` |
+| --- | ---: | ---: |
+| Power cuts; further faults; plan changes | 100; 150; 88 | 100; 150; 85 |
+| Events checked; violations | 550,158; 0 | 389,842; 0 |
+| Recovery, s | 3.9, 3.6 | 2.9, 2.7 |
+| Node: anonymous memory, MiB | 12.4, 12.5 | 19.6, 20.2 |
+| Node: descriptors | 61, 60 | 60, 58 |
+| Node: `raft/`, KiB | 89, 107 | 281, 309 |
+| Node: `recording/`, KiB | 122, 121 | 215, 248 |
+| Node: files | 51, 50 | 46, 46 |
+| Agent: anonymous memory, MiB | 8.2, 8.1 | 10.3, 10.7 |
+| Agent: descriptors | 55, 53 | 60, 59 |
+| Agent: files | 35, 35 | 38, 39 |
+
+Two series rise within the tolerance: `raft/`, and `recording/` on a node that stays up, whose limit was 253 KiB. Snapshots hold the events and the plan history, which end at 10,000 and 1,000 entries.

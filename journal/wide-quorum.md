@@ -52,3 +52,14 @@ Otherwise two wiped nodes would elect the lagging third and silently drop record
   timeout, 0.95 s and 1.84 s.
 - A follower echoed the last heartbeat round that it received, not the newest, so reordered heartbeats made a healthy cluster ask its witnesses.
 - Pebble reports corruption through a callback, before the read returns. Failing there left the database open and locked while its directory was moved aside.
+
+## The size of each search of the model
+
+| search | cluster | bounds | size |
+| --- | --- | --- | --- |
+| Exhaustive | 3 nodes, 1 witness | 2 terms, 2 entries, one rollback to any earlier state | 1.5M states |
+| Exhaustive | 3 nodes, 1 witness | 3 terms, 2 entries, one wipe | 4.0M states |
+| Exhaustive | 3 nodes, 1 witness | 2 terms, 2 entries, one wipe, snapshots | 1.6M states |
+| Exhaustive | 3 nodes, 3 witnesses | 2 terms, 1 entry, one rollback | 2.3M states |
+| Exhaustive | 3 nodes to 2, 1 witness | 2 terms, 3 entries, no old disk | 0.6M states |
+| Randomized | 3, 5 and 7 nodes; 3 to 4, 4 to 3, 5 to 6 and 7 to 6; 1, 3 and 5 witnesses | 14 terms, 14 entries, repeated rollbacks, PreVote, snapshots, one witness change, requests of dead processes | 700,000 runs of 400 steps |

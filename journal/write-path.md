@@ -112,3 +112,16 @@ Four runs of builds that differ in the limit of a batch and in the nodes' `GOGC`
 | 84 | **77,700** | 6.7 | **20.3** | 253 | 0 | **1,168** | 50 |
 | 125 | 116,800 | 7.7 | 12.9 | 452 | 0 | 709 | 25 |
 | 1,293 | **22,300** | 7.6 | **107** | 41,267 | **1** | 1,006 | 50 |
+
+## The limit of each resource
+
+The next table shows the rate that each resource would allow by itself. The leader's loop sets the limit.
+
+| resource | cost | limit, records/s |
+| --- | --- | ---: |
+| Disk syncs | Each node syncs once for an entry of up to 50,000 records, and manages over 500 small entries a second. | over 10M |
+| Network | A record takes 6 to 10 bytes, to each of 4 followers. The link is assumed to carry 10 Gbit/s. | 30M |
+| TLS handshakes | None, because streams stay open. | |
+| Messages | At any rate, an agent sends at most 50 reports a second and a relay 100. A report and its reply take about 120 µs of CPU time, counting both ends. | |
+| Applying records | A record takes about 0.55 µs on one core of each node, mostly in cache misses. | 1.8M |
+| The leader's loop | It applies, encodes and waits for the commit in turn. That takes 0.85 µs per record with 2.1M instances, and 1 µs with 3.75M. | **1.0 to 1.2M** |
