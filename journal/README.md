@@ -79,6 +79,9 @@ One entry for each key design decision: the problem, the options with their numb
 - [The systemd units](systemd-units.md)
 - [A trial by a new operator](operator-trial.md)
 - [Organizing the manual](manual.md)
+- [The module path](module-path.md)
+- [A separate program for the daemons](daemon-program.md)
+- [Removing code](removals.md)
 - [Timing every command](command-timing.md)
 - [The cost of a diagnosis at 5 times the region](diagnosis-cost.md)
 

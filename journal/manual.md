@@ -12,12 +12,6 @@ The Debian package held only `docs/*.md`, so every link to an example, the journ
 
 The three task pages and the glossary add more words than the removed tables of flags saved, so the manual is easier to enter but not shorter.
 
-## Fetching the module
-
-The project has no public host. A module path that ends in `.git` makes the go command call git directly, without first asking a web server, and git's `insteadOf` maps it to any URL.
-The test runs the documented commands against a local repository, with the host's module cache as the proxy for dependencies. `go install -n` resolves every package and compiles none.
-It took 11 s of CPU time (real, one run on a 2-core machine), with a module cache that held only what the tests of `cmd/lumen` need.
-
 ## What the comparison with the code found
 
 - The changelog did not say that `lumen import systemd` and `kubernetes` now write gated services, which is an upgrade step.

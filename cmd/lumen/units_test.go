@@ -28,7 +28,7 @@ func TestSystemdAcceptsUnitsThatLeaveInstancesRunning(t *testing.T) {
 				t.Errorf("%s lacks %s", name, setting)
 			}
 		}
-		if err := os.WriteFile(path, []byte(strings.ReplaceAll(unit, "/usr/bin/lumend", "/bin/true")), 0o644); err != nil {
+		if err := os.WriteFile(path, []byte(strings.NewReplacer("/usr/bin/lumend", "/bin/true", "/usr/bin/lumen", "/bin/true").Replace(unit)), 0o644); err != nil {
 			t.Fatal(err)
 		}
 		arguments = append(arguments, path)
