@@ -31,9 +31,17 @@ type syncService struct {
 
 func (s *syncService) registerHandlers(mux *http.ServeMux) {
 	mux.Handle("GET /v1/sync", operatorHandler(s.handleGetSyncBase))
-	mux.Handle("GET /v1/plans/active", operatorHandler(func(*http.Request) (any, *client.Error) { return client.ActivePlan{Plan: s.getPlan().Encode()}, nil }))
+	mux.Handle("GET /v1/plans/active", operatorHandler(s.handleGetActivePlan))
 	mux.Handle("POST /v1/sync/reports", operatorHandler(s.handleSyncReport).WithBodyLimit(maxSyncReportBytes))
 	mux.Handle("POST /v1/sync/controls", operatorHandler(s.handleSyncControl))
+}
+
+func (s *syncService) handleGetActivePlan(*http.Request) (any, *client.Error) {
+	active, err := s.plans.Load().active.load()
+	if err != nil {
+		return nil, httpapi.NewError(http.StatusInternalServerError, "load the active plan: %v", err)
+	}
+	return client.ActivePlan{Plan: active.EncodedPlan}, nil
 }
 
 func (s *syncService) handleGetSyncBase(*http.Request) (any, *client.Error) {

@@ -29,9 +29,7 @@ type apiServer struct {
 
 // startShop returns a cluster with the nodes n1 to n3, and the pod of db.shop on n1.
 func startShop(t testing.TB) *apiServer {
-	if testing.Short() {
-		t.Skip("it runs real processes")
-	}
+	testsupport.SkipIfShort(t)
 	for _, program := range []string{"kube-apiserver", "etcd"} {
 		if _, err := exec.LookPath(program); err != nil {
 			t.Skipf("%s is not installed; .ci/run shows how to install it", program)

@@ -127,7 +127,7 @@ func (r *testRegion) startAgent(machine string) {
 // restartSync kills the former process, if there is one.
 func (r *testRegion) restartSync(interval string) {
 	r.daemons.Kill("kubernetes")
-	r.requireNoError(r.daemons.Start("sync", "kubernetes", "--config", "cluster/operator.yaml", "--kubeconfig", "kubeconfig", "--base", "base.yaml", "--interval", interval))
+	r.requireNoError(r.daemons.Start("sync", "kubernetes", "--config", "cluster/operator.yaml", "--kubeconfig", "kubeconfig", "--base", "base.yaml", "--ca", "issuer", "--interval", interval))
 }
 
 func (r *testRegion) waitForProgress(condition func(*client.Progress) bool) (progress *client.Progress) {

@@ -95,9 +95,15 @@ func (s *apiServer) checkInvalidItems() {
 		`machine "n5" is in domain "annex"`, `invalid lumen.example/start-watts "many"`, "mail.shop on n5 is left out", "web.shop -> cache: dropped")
 }
 
+// checkNewMachine creates the issuer only after the machine has been added.
 func (s *apiServer) checkNewMachine() {
+	waitForLog := func(text string) {
+		testsupport.WaitUntil(s.t, testTimeout, func() bool { return strings.Contains(s.readFile("kubernetes.log"), text) })
+	}
 	s.createNode("n4", "site")
-	testsupport.WaitUntil(s.t, testTimeout, func() bool { return strings.Contains(s.readFile("kubernetes.log"), "machine directory written") })
+	waitForLog("machine directories not written")
+	s.expectExit(0, "certificate issue issuer/sync --ca cluster/ca --output issuer --reason test")
+	waitForLog("machine directory written")
 	s.startAgent("n4")
 	s.waitForProgress(func(progress *client.Progress) bool { return progress.Machines.Confirmed == 4 })
 }
