@@ -159,6 +159,7 @@ func (m *merger) placeService(service *Service, merged mergedService) {
 
 func (m *merger) listImportedInstances(merged mergedService) (instances []Instance) {
 	port := parsePort(merged.entry.Get("port"), 0)
+	instances = slices.Grow(instances, len(merged.imported.Placements))
 	for _, placement := range merged.imported.Placements {
 		machine, isDeclared := m.machineNames.Find(placement.Machine)
 		if !isDeclared && m.setAsidef != nil {

@@ -17,14 +17,14 @@ type Cluster struct {
 	values           map[Kind]map[itemID]any // of all kinds but pods
 	isSelected       map[namespaceName]bool
 	podSets          map[workloadKey]*podSet
-	owners           map[itemID]*podSet
+	pods             map[itemID]pod
 }
 
 // NewCluster returns an empty cluster. It imports only the pods of the namespaces that it is given.
 func NewCluster() *Cluster {
 	return &Cluster{
 		values:     map[Kind]map[itemID]any{KindNamespace: {}, KindNode: {}, KindVolume: {}},
-		isSelected: map[namespaceName]bool{}, podSets: map[workloadKey]*podSet{}, owners: map[itemID]*podSet{},
+		isSelected: map[namespaceName]bool{}, podSets: map[workloadKey]*podSet{}, pods: map[itemID]pod{},
 	}
 }
 
@@ -60,7 +60,7 @@ func (c *Cluster) ReplaceItems(kind Kind, items []Item) (changeCount int) {
 	}
 	storedIDs := maps.Keys(c.values[kind])
 	if kind == KindPod {
-		storedIDs = maps.Keys(c.owners)
+		storedIDs = maps.Keys(c.pods)
 	}
 	for id := range storedIDs {
 		if !isListed[id] {
@@ -76,28 +76,42 @@ func (c *Cluster) ReplaceItems(kind Kind, items []Item) (changeCount int) {
 }
 
 func (c *Cluster) putPod(item Item) (isChanged bool) {
+	former, existed := c.pods[item.id]
 	added, exists := item.value.(pod)
-	if set := c.owners[item.id]; set != nil {
-		if set.pods[item.id] == added {
-			return false
-		}
-		delete(c.owners, item.id)
-		delete(set.pods, item.id)
-		set.summary, isChanged = nil, c.isImported(set)
-		if len(set.pods) == 0 {
-			delete(c.podSets, set.workloadKey)
-		}
+	if former == added {
+		return false
 	}
-	if !exists {
-		return isChanged
+	if exists {
+		c.pods[item.id] = added
+		isChanged = c.countPod(added, +1)
+	} else {
+		delete(c.pods, item.id)
 	}
-	key := added.template.Value().workloadKey
+	if existed {
+		isChanged = c.countPod(former, -1) || isChanged
+	}
+	return isChanged
+}
+
+func (c *Cluster) countPod(member pod, sign int) (isImported bool) {
+	set := c.getPodSet(member)
+	set.count, set.summary = set.count+sign, nil
+	set.changes[member] += sign
+	if set.changes[member] == 0 {
+		delete(set.changes, member)
+	}
+	if set.count == 0 {
+		delete(c.podSets, set.workloadKey)
+	}
+	return c.isImported(set)
+}
+
+func (c *Cluster) getPodSet(member pod) *podSet {
+	key := member.template.Value().workloadKey
 	if c.podSets[key] == nil {
-		c.podSets[key] = &podSet{workloadKey: key, pods: map[itemID]pod{}}
+		c.podSets[key] = &podSet{workloadKey: key, changes: map[pod]int{}}
 	}
-	set := c.podSets[key]
-	c.owners[item.id], set.pods[item.id], set.summary = set, added, nil
-	return isChanged || c.isImported(set)
+	return c.podSets[key]
 }
 
 func (c *Cluster) isImported(set *podSet) bool {

@@ -65,8 +65,8 @@ func readCluster(imported *manifest.Import, options Options) (*Cluster, error) {
 			return
 		}
 		cluster.PutItem(object.Kind, item)
-		if set := cluster.owners[item.id]; set != nil && len(set.pods) == 1 {
-			set.labels = object.Metadata.Labels
+		if member, isPod := item.value.(pod); isPod && cluster.getPodSet(member).count == 1 {
+			cluster.getPodSet(member).labels = object.Metadata.Labels
 		}
 	}
 	for _, path := range options.Files {

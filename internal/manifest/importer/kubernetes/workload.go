@@ -3,7 +3,6 @@ package kubernetes
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -32,7 +31,10 @@ func (k workloadKey) qualifyName(name string) string {
 // podSet is the pods of one controller.
 type podSet struct {
 	workloadKey
-	pods    map[itemID]pod
+	count int
+	// The pods are those of sorted, plus or minus the counts in changes.
+	sorted  []pod
+	changes map[pod]int
 	labels  map[string]string // of its first pod in a file
 	summary *workload         // nil after a change of pods
 }
@@ -50,17 +52,39 @@ type workload struct {
 	position     input.Position
 }
 
+// mergeChanges takes linear time for a few changes, as a stable sort of two sorted runs does. Most moves are in the largest workloads.
+func (s *podSet) mergeChanges() {
+	s.sorted = slices.DeleteFunc(s.sorted, func(member pod) bool {
+		isRemoved := s.changes[member] < 0
+		if isRemoved {
+			s.changes[member]++
+		}
+		return isRemoved
+	})
+	var added []pod
+	for member, count := range s.changes {
+		for range count {
+			added = append(added, member)
+		}
+	}
+	slices.SortFunc(added, comparePlacements)
+	s.sorted, s.changes = append(s.sorted, added...), map[pod]int{}
+	slices.SortStableFunc(s.sorted, comparePlacements)
+}
+
+func comparePlacements(a, b pod) int {
+	return cmp.Or(cmp.Compare(a.ordinal, b.ordinal), strings.Compare(a.machine.Value(), b.machine.Value()), cmp.Compare(a.port, b.port))
+}
+
 func (s *podSet) getSummary() *workload {
 	if s.summary != nil {
 		return s.summary
 	}
-	pods := slices.SortedFunc(maps.Values(s.pods), func(a, b pod) int {
-		return cmp.Or(cmp.Compare(a.ordinal, b.ordinal), strings.Compare(a.machine.Value(), b.machine.Value()), cmp.Compare(a.port, b.port))
-	})
-	newest := slices.MinFunc(pods, compareRecency)
-	found := &workload{podTemplate: newest.template.Value(), labels: s.labels}
+	s.mergeChanges()
+	newest := slices.MinFunc(s.sorted, compareRecency)
+	found := &workload{podTemplate: newest.template.Value(), labels: s.labels, placements: make([]manifest.Placement, 0, s.count)}
 	found.position = input.Position{File: found.file, Line: int(newest.line)}
-	for _, member := range pods {
+	for _, member := range s.sorted {
 		switch member.state {
 		case podPending:
 			found.pendingCount++
