@@ -28,6 +28,12 @@ func TestSyncFollowsARealAPIServer(t *testing.T) {
 	}
 	s.sendRequest(http.MethodPost, "/api/v1/namespaces/kube-system/pods", strings.Replace(formatPod("ungated", 0, "n1", "", ""), "shop", "kube-system", 1))
 	s.startLumen("[{name: db.shop, probe: {tcp: true, interval: 100ms, failure_threshold: 1}}]")
+	for flags, expected := range map[string]string{
+		"--base=": "are required", "--base absent.yaml": "absent.yaml", "--kubeconfig absent": "read kubeconfig absent", "--interval 1h": "--interval is 1h",
+		"--removal-window 1s": "shorter than --interval", "--namespace-selector a=(": "invalid namespace selector",
+	} {
+		s.expectExit(2, "sync kubernetes --kubeconfig kubeconfig --base base.yaml "+flags, expected)
+	}
 	s.restartSync(testInterval)
 
 	database := s.checkRecovery()
