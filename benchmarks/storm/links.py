@@ -39,6 +39,8 @@ def connect_flows(address_pairs):
         with socket.create_server((destination, 0)) as listener:
             sender = socket.socket()
             sender.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
+            # Otherwise hundreds of flows fill gigabytes of send buffers at their start, which starves the agents on this host.
+            sender.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, BLOCK_BYTES)
             sender.bind((source, 0))
             sender.connect(listener.getsockname())
             flows.append((sender, listener.accept()[0]))

@@ -104,6 +104,7 @@ type Core struct {
 	priorContact   contact
 	leaderRound    contact // the newest Round received, to be echoed
 	reach          int
+	heardCount     int // as in SetReach
 	reachDeadline  clock.Instant
 	transferTimes  []clock.Instant
 	peers          map[region.NodeID]peerRecord

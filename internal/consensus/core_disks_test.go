@@ -106,6 +106,18 @@ func TestLeaderThatHearsBootingMachinesASecondLateKeepsItsOffice(t *testing.T) {
 	}
 }
 
+func TestLeaderThatHearsSomeMachinesLateKeepsItsOffice(t *testing.T) {
+	s := startSimulation(t, 1, 3, 1, 0)
+	for _, node := range s.nodes {
+		node.reach = 50
+	}
+	s.findLeader().lateCount = 10
+	s.runFor(20 * time.Second)
+	if count := len(s.checker.ledTerms); count != 1 {
+		t.Errorf("%d leaders, expected 1", count)
+	}
+}
+
 // P5
 func TestA5BufferedHeartbeatIsNoRecentContact(t *testing.T) {
 	s := startSimulation(t, 1, 3, 1, 0)

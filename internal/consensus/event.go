@@ -59,9 +59,9 @@ type Log interface {
 	SaveSnapshot(index region.LedgerIndex, encode func() []byte)
 	// NeedsSnapshot reports whether the application should call SaveSnapshot. It is cheap.
 	NeedsSnapshot() bool
-	// SetReach takes the number of machines that this node hears, at least once a second. A leader
-	// transfers its office to a node that hears more.
-	SetReach(machineCount int)
+	// SetReach takes, at least once a second, the number of machines that this node has heard recently, and within a longer time.
+	// A leader transfers its office to a node whose recentCount exceeds both of its own counts, which mere lateness does not cause.
+	SetReach(recentCount, heardCount int)
 	// GetTransferTime returns when that transfer is due, or 0 unless this node leads and a follower hears more. It is cheap.
 	GetTransferTime() clock.Instant
 }

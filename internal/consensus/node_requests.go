@@ -32,8 +32,8 @@ func (n *Node) stepDownAfterOverflow() {
 func (n *Node) RequestRead(id ReadID) { trySend(n.requests, func() { n.core.RequestRead(id) }) }
 
 // SetReach implements Log.
-func (n *Node) SetReach(machineCount int) {
-	trySend(n.requests, func() { n.core.SetReach(machineCount) })
+func (n *Node) SetReach(recentCount, heardCount int) {
+	trySend(n.requests, func() { n.core.SetReach(recentCount, heardCount) })
 }
 
 // GetTransferTime implements Log.

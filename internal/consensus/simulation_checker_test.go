@@ -47,7 +47,7 @@ var digestTable = crc64.MakeTable(crc64.ISO)
 func (s *simulation) scheduleClient(node *simulatedNode) {
 	s.scheduleInput(node, s.drawDuration(200*time.Millisecond), func() {
 		state := &node.application
-		node.core.SetReach(node.reach)
+		node.core.SetReach(node.reach-node.lateCount, node.reach)
 		if state.leaderTerm != 0 || s.random.IntN(4) == 0 {
 			node.core.RequestRead(ReadID(len(state.readFloors)))
 			state.readFloors = append(state.readFloors, s.checker.acknowledgedIndex)

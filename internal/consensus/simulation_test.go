@@ -47,6 +47,7 @@ type simulatedNode struct {
 	pausedUntil  clock.Instant
 	syncDuration time.Duration
 	reach        int
+	lateCount    int // the part of reach that is not recent
 	application  application
 	// forgottenTerm, if not 0, is the highest term that the node forgot; it then counts as old.
 	highestTerm, forgottenTerm region.Term

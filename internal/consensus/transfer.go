@@ -42,8 +42,8 @@ type transfer struct {
 }
 
 // SetReach implements Log.
-func (c *Core) SetReach(machineCount int) {
-	c.reach, c.reachDeadline = machineCount, c.now.Add(reachTimeout)
+func (c *Core) SetReach(recentCount, heardCount int) {
+	c.reach, c.heardCount, c.reachDeadline = recentCount, heardCount, c.now.Add(reachTimeout)
 }
 
 // GetTransferTime implements Log.
@@ -97,7 +97,7 @@ func (c *Core) considerTransfer() {
 	switch {
 	case successor == 0 || !c.isEstablishedLeader() || leadership.isLeaving:
 		return
-	case leadership.transferTime != 0 && c.now >= leadership.transferTime:
+	case leadership.transferTime != 0 && c.now >= leadership.transferTime && c.heardCount < min(health.Reach, leadership.targetReach):
 		reason = "the successor reaches more machines"
 	case health.Reach >= own.Reach && own.SyncDuration >= max(stalledSyncDuration, stalledSyncFactor*health.SyncDuration) &&
 		leadership.getFollower(c.id).match.Index < leadership.wideIndex:

@@ -5,13 +5,17 @@ import (
 	"lumen.example/lumen.git/internal/base/region"
 )
 
-// CountReachedMachines returns the number of machines that the recent requests have spoken for. Relays probe
-// every node, so a follower counts those that it would reach as the leader. A silent stream stops counting before its machines time out.
-func (p *Publisher) CountReachedMachines(now clock.Instant) (count int) {
+// CountReachedMachines returns the number of machines that requests have spoken for within silenceTimeout, which ends before any of
+// them times out, and within MachineTimeout. Relays probe every node, so a follower counts those that it would reach as the leader.
+func (p *Publisher) CountReachedMachines(now clock.Instant) (recentCount, heardCount int) {
+	return p.countReachedSince(now.Add(-silenceTimeout)), p.countReachedSince(now.Add(-MachineTimeout))
+}
+
+func (p *Publisher) countReachedSince(since clock.Instant) (count int) {
 	isGroupReached, directMachines := map[region.MachineID]bool{}, map[region.MachineID]bool{} // a group's key is its first machine
 	for _, subscriber := range p.subscribers {
 		switch {
-		case now.Sub(subscriber.arrivalTime) >= silenceTimeout || len(subscriber.machines) == 0:
+		case subscriber.arrivalTime <= since || len(subscriber.machines) == 0:
 		case !subscriber.isRelay:
 			directMachines[subscriber.machine] = true
 		case !isGroupReached[subscriber.machines[0]]:

@@ -102,7 +102,7 @@ type immediateLog struct {
 
 func (l *immediateLog) NeedsSnapshot() bool { return false }
 
-func (l *immediateLog) SetReach(int) {}
+func (l *immediateLog) SetReach(_, _ int) {}
 
 func (l *immediateLog) GetTransferTime() clock.Instant { return 0 }
 

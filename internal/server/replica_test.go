@@ -27,7 +27,7 @@ type testReplica struct {
 func (r *testReplica) Propose(_ region.Term, data []byte)             { r.proposal = data }
 func (r *testReplica) RequestRead(id consensus.ReadID)                { r.readID = id }
 func (r *testReplica) SaveSnapshot(region.LedgerIndex, func() []byte) {}
-func (r *testReplica) SetReach(int)                                   {}
+func (r *testReplica) SetReach(_, _ int)                              {}
 func (r *testReplica) GetTransferTime() clock.Instant                 { return 0 }
 func (r *testReplica) NeedsSnapshot() bool                            { return false }
 

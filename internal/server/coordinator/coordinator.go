@@ -215,7 +215,7 @@ func (c *Coordinator) ProposeBatch(now clock.Instant) *ledger.Batch {
 	batch := ledger.Batch{TermStart: c.termStart}
 	if c.termStart == ledger.TermContinued {
 		c.liveness.updateTransferWait(now)
-		if c.liveness.awaitsTransfer {
+		if c.liveness.transfer.isActive {
 			return nil
 		}
 		c.inbox.fillBatch(&batch, c.state, c.noteApplied)
@@ -251,7 +251,7 @@ func (c *Coordinator) GetDeadline() clock.Instant {
 	if !c.IsLeading() || c.isInFlight {
 		return clock.Never
 	}
-	if c.liveness.hasDeferred || c.liveness.awaitsTransfer {
+	if c.liveness.hasDeferred || c.liveness.transfer.isActive {
 		return c.liveness.getDeadline()
 	}
 	return min(c.liveness.getDeadline(), c.scheduler.GetDeadline(), c.getArmTime(), c.getReviewTime(), c.planChange.getDeadline(), c.getEvidenceDeadline(),

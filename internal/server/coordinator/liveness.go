@@ -57,9 +57,7 @@ type liveness struct {
 	drainEnd clock.Instant
 	// hasDeferred says that the last sweep left a machine confirmed past its timeout. No wave may rest on it.
 	hasDeferred bool
-	// transferTime is the argument of SetTransferTime, and awaitsTransfer the result of updateTransferWait.
-	transferTime   clock.Instant
-	awaitsTransfer bool
+	transfer    transferWait
 
 	// A machine is demoted unless its view has reached minViewIndex, which is at least one timeout old.
 	// One that can send and not receive would else hold the watermark back, and collect grants.
@@ -128,6 +126,7 @@ func (l *liveness) noteHeard(machine region.MachineID, viewIndex region.LedgerIn
 func (l *liveness) observe(now clock.Instant, batch *ledger.Batch, changes *ledger.Changes) {
 	if changes.TermStarted {
 		l.confirmations.clear()
+		l.transfer = transferWait{}
 		// The leader of so long a term has had the time to suspend the silent ones among its unheard machines.
 		hasCheckedUnheard := now.Sub(l.termStartTime) > 2*l.timeout
 		l.minViewIndex, l.sampledIndex, l.sampleTime = l.state.Index(), l.state.Index(), now

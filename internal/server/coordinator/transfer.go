@@ -2,24 +2,38 @@ package coordinator
 
 import "lumen.example/lumen.git/internal/base/clock"
 
-// SetTransferTime takes when this leader will transfer its office if a follower keeps hearing more machines, or 0 if none does.
-func (c *Coordinator) SetTransferTime(transferTime clock.Instant) {
-	c.liveness.transferTime = transferTime
+// transferWait leaves a suspension to a successor that is due within one timeout, because a machine that is silent only to the leader
+// is healthy. The leader proposes nothing meanwhile, so that the wait replaces the slow commit that P5's bounds allow for, and never
+// adds to it (journal/heartbeat-paths.md).
+type transferWait struct {
+	transferTime clock.Instant // as in SetTransferTime
+	isActive     bool
+	deadline     clock.Instant // of the active wait
+	// earliestTime follows a wait that reached its deadline, so that an overloaded region keeps getting grants.
+	earliestTime clock.Instant
 }
 
-// updateTransferWait precedes each sweep. A machine that is silent only to the leader is healthy, so the leader leaves its suspension
-// to a successor that is due within one timeout. It proposes nothing meanwhile, so that the wait replaces the slow commit that P5's
-// bounds allow for, and never adds to it (journal/ledger-health.md).
+// SetTransferTime takes when this leader will transfer its office if a follower keeps hearing more machines, or 0 if none does.
+func (c *Coordinator) SetTransferTime(transferTime clock.Instant) {
+	c.liveness.transfer.transferTime = transferTime
+}
+
+// updateTransferWait precedes each sweep.
 func (l *liveness) updateTransferWait(now clock.Instant) {
-	if now < l.nextSweep {
-		return
-	}
-	l.awaitsTransfer = false
-	if l.transferTime == 0 {
-		return
-	}
-	l.renewExpiryTime(now)
-	if l.expiryTime <= now && max(now, l.transferTime) < l.expiryTime.Add(l.timeout) {
-		l.awaitsTransfer, l.nextSweep = true, now.Add(minSweepInterval)
+	switch wait := &l.transfer; {
+	case now < l.nextSweep:
+	case wait.transferTime == 0 || now < wait.earliestTime:
+		wait.isActive = false
+	case wait.isActive && now >= wait.deadline:
+		wait.isActive, wait.earliestTime = false, now.Add(absenceTimeout)
+	default:
+		l.renewExpiryTime(now)
+		if !wait.isActive {
+			wait.deadline = l.expiryTime.Add(l.timeout)
+		}
+		wait.isActive = l.expiryTime <= now && max(now, wait.transferTime) < wait.deadline
+		if wait.isActive {
+			l.nextSweep = now.Add(minSweepInterval)
+		}
 	}
 }

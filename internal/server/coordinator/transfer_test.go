@@ -41,3 +41,11 @@ func TestLeaderProposesNothingWhileASuspensionWaitsForATransfer(t *testing.T) {
 		t.Errorf("boot ID after the wait = %q, expected \"second\"", actual)
 	}
 }
+
+func TestWaitWithoutATransferIsNotRepeatedAtOnce(t *testing.T) {
+	l := newTestLeader(t)
+	l.SetTransferTime(l.now)
+	l.advanceTime(2*DefaultMachineTimeout, m2)
+	l.advanceTime(DefaultMachineTimeout)
+	l.expectStatus(m2, ledger.StatusSuspended)
+}
