@@ -21,7 +21,7 @@ from pathlib import Path
 from links import connect_flows, enter_namespace, run_command, start_flows
 
 # In seconds of the clock after time 0 of the scenario.
-PHASE_STARTS, PHASE_SECONDS, DEATH_OFFSET, PREPARATION_SECONDS = {"leader": 45, "relays": 90}, 40, 20, 3
+FIRST_PHASE_START, PHASE_SECONDS, DEATH_OFFSET, PREPARATION_SECONDS = 45, 40, 20, 3
 DISCOVERY_PORT, OBSERVER_COUNT, MAX_LISTING_SECONDS = 7480, 8, 9
 PEER_ADDRESS, PACKET_BYTES, QUEUE_SECONDS = "127.0.0.2", 1500, 0.05
 # An active relay gets heartbeats on a connection from each agent of its group. Another candidate may have as many idle ones.
@@ -37,7 +37,10 @@ parser.add_argument("region_directory", type=Path)
 parser.add_argument("--speed", type=float, default=12)
 parser.add_argument("--mbit", type=int, default=10, help="rate of each full link")
 parser.add_argument("--flows", type=int, default=4, help="competing flows in each direction of each")
+parser.add_argument("--pause", type=int, default=5,
+                    help="seconds between the phases. After a short pause, agents still use the other candidates, whose links are then filled too")
 arguments, drill_flags = parser.parse_known_args()
+phase_starts = {"leader": FIRST_PHASE_START, "relays": FIRST_PHASE_START + PHASE_SECONDS + arguments.pause}
 
 
 def read_rows(name):
@@ -47,7 +50,7 @@ def read_rows(name):
 
 addresses = {row["name"]: row["address"] for row in read_rows("machines.csv")}
 boot_order = sorted(read_rows("boot.csv"), key=lambda row: float(row["boot_seconds"].replace("never", "inf")))
-victims = {phase: row["machine"] for phase, row in zip(PHASE_STARTS, boot_order)}
+victims = {phase: row["machine"] for phase, row in zip(phase_starts, boot_order)}
 observers = [row["machine"] for row in boot_order[len(victims):][:OBSERVER_COUNT]]
 hosted_services, instance_counts = collections.defaultdict(list), collections.Counter()
 for placement in read_rows("instances.csv"):
@@ -134,7 +137,7 @@ def limit_links(link_addresses):
 
 
 def run_phase(phase, directory, origin):
-    start_time = origin + PHASE_STARTS[phase]
+    start_time = origin + phase_starts[phase]
     time.sleep(max(0, start_time - PREPARATION_SECONDS - time.monotonic()))
     service = choose_service(victims[phase])
     link_addresses = [find_leader(directory)] if phase == "leader" else find_relays()
@@ -175,7 +178,7 @@ def run_drill(directory, scenario_path):
         origin = time.monotonic() - float(progress[1]) / arguments.speed
         reader = threading.Thread(target=read_progress, daemon=True)
         reader.start()
-        phases = {phase: run_phase(phase, directory, origin) for phase in PHASE_STARTS}
+        phases = {phase: run_phase(phase, directory, origin) for phase in phase_starts}
         has_served.wait()
         sent = {address: measure_sent_megabytes(address) for address in read_node_addresses(directory).values()}
         traffic = {"leader_sent_mb": sent.pop(find_leader(directory)), "follower_sent_mb": max(sent.values())}
@@ -191,7 +194,7 @@ def main():
     enter_namespace()
     run_command(f"ip link set lo mtu {PACKET_BYTES} gso_max_segs 1")
     faults = [{"at": f"{(start + DEATH_OFFSET) * arguments.speed}s", "action": "power_cut", "machine": victims[phase], "for": f"{PHASE_SECONDS * arguments.speed}s"}
-              for phase, start in PHASE_STARTS.items()]
+              for phase, start in phase_starts.items()]
     with tempfile.TemporaryDirectory() as directory, tempfile.NamedTemporaryFile("w", dir=arguments.region_directory, suffix=".yaml") as scenario:
         print((arguments.region_directory / "scenario.yaml").read_text(), f"faults: {json.dumps(faults)}", sep="\n", file=scenario, flush=True)
         phases, traffic, result = run_drill(Path(directory), scenario.name)
