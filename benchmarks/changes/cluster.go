@@ -24,7 +24,8 @@ const (
 
 type cluster struct {
 	daemons       localcluster.Daemons
-	nodes, agents []string // data directories
+	nodes, agents []string           // data directories
+	cpuSeconds    map[string]float64 // by directory, at the last sample
 	operator      *client.Operator
 }
 
@@ -34,7 +35,7 @@ func (c *cluster) startHosts(ctx context.Context, declared *manifest.Manifest) (
 	if err != nil {
 		return err
 	}
-	c.daemons.Program = []string{*binaryPath}
+	c.daemons.Program, c.cpuSeconds = []string{*daemonPath}, map[string]float64{}
 	for _, node := range declared.Orchestrator.Nodes {
 		directory := layout.GetNodeDirectory(node.Name)
 		c.nodes = append(c.nodes, directory)

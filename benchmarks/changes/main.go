@@ -30,7 +30,8 @@ const (
 )
 
 var (
-	binaryPath      = flag.String("lumen", "./lumen", "the executable to measure")
+	binaryPath      = flag.String("lumen", "./lumen", "the operator's executable")
+	daemonPath      = flag.String("lumend", "./lumend", "the executable to measure")
 	changeCount     = flag.Int("changes", 365, "number of changes that each move 5% of the instances, and replace 40 machines and 20 services")
 	scale           = flag.Float64("scale", 1, "size relative to the full region")
 	seed            = flag.Uint64("seed", 1, "seed of the region and the changes")
