@@ -115,6 +115,9 @@ func compileChanges(ctx context.Context, changing *changingRegion, changes chan<
 
 // measureChange times the request until the last agent has switched.
 func measureChange(ctx context.Context, c *cluster, next change) error {
+	if next.kind == "small" {
+		time.Sleep(settlingTime) // the next manifest is being compiled on the same cores
+	}
 	startTime := time.Now()
 	result, err := c.operator.ChangePlan(ctx, client.PlanChange{Manifest: next.manifest, Reason: "benchmark", AllowRemoval: true})
 	if err != nil {

@@ -70,6 +70,9 @@ func (p *Successor) takeState(current records) *State {
 	return s
 }
 
+// ListChangesSince returns, as in Successor.Missed, the changes since Clone made copied under the present plan.
+func (s *State) ListChangesSince(copied *State) *Changes { return copied.compareRecords(s.records) }
+
 // compareRecords lists each machine and instance at most once. A changed machine changes all its instances.
 func (s *State) compareRecords(current records) *Changes {
 	changes := &Changes{BudgetChanged: !slices.Equal(s.budgets, current.budgets)}

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"iter"
+	"runtime"
 	"slices"
 
 	"lumen.example/lumen.git/internal/base/column"
@@ -44,4 +45,13 @@ func (s *State) prefetchReported(items []reportedState) {
 	column.Prefetch(s.plan.Instances, instances[:len(items)])
 	column.Prefetch(s.machines, machines[:len(items)])
 	s.plan.PrefetchDomains(machines[:len(items)])
+}
+
+// prefetchOwners prefetches what account reads of the machines of instancesPerPrefetch consecutive instances.
+func (s *State) prefetchOwners(firstID int) {
+	var owner Owner
+	for id := firstID; id < min(firstID+instancesPerPrefetch, len(s.instances)); id++ {
+		owner = s.machines[s.plan.Instances[id].Machine].Owner
+		runtime.KeepAlive(&owner)
+	}
 }

@@ -114,6 +114,9 @@ func deriveState(compiled *plan.Plan, stored records) *State {
 		s.deriveMachine(region.MachineID(id))
 	}
 	for id := range s.instances {
+		if id%instancesPerPrefetch == 0 {
+			s.prefetchOwners(id)
+		}
 		s.deriveInstance(region.InstanceID(id))
 	}
 	s.deriveReplacements(+1)

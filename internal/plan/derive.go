@@ -84,14 +84,15 @@ func (p *Plan) indexInstances() error {
 		return cmp.Or(cmp.Compare(a.Service, b.Service), cmp.Compare(a.Index, b.Index))
 	})
 	serviceCounts, machineCounts := make([]int, len(p.Services)), make([]int, len(p.Machines))
-	for _, instance := range p.Instances {
-		serviceCounts[instance.Service]++
-		machineCounts[instance.Machine]++
+	for id := range p.Instances {
+		serviceCounts[p.Instances[id].Service]++
+		machineCounts[p.Instances[id].Machine]++
 	}
 	for id, list := range allocateLists[region.InstanceID](serviceCounts) {
 		p.Services[id].Instances = list[:cap(list)]
 	}
-	for id, instance := range p.Instances {
+	for id := range p.Instances {
+		instance := &p.Instances[id]
 		service := &p.Services[instance.Service]
 		if int(instance.Index) >= len(service.Instances) {
 			return fmt.Errorf("service %q has index %d among %d instances", service.Name, instance.Index, len(service.Instances))

@@ -102,7 +102,7 @@ func (s *reservationState) GetSilence() Silence { return s.silence }
 // InheritSilence continues the clocks of the scheduler of the previous plan, or each plan change would postpone every replacement.
 func (s *Scheduler) InheritSilence(now clock.Instant, earlier Silence) {
 	s.silence = earlier
-	s.silence.followPlan(now, s.state, s.speed)
+	s.silence.FollowPlan(now, s.state, s.speed)
 	for machine := range s.silence.lost.EachSet() {
 		s.observeMachineLoss(now, region.MachineID(machine))
 	}

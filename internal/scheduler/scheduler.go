@@ -75,7 +75,7 @@ func New(now clock.Instant, state *ledger.State, config Config) *Scheduler {
 	s.candidates = newCandidates(compiled)
 	builders.Wait()
 	s.softEdges = newSoftEdges(state, config.Speed)
-	s.silence.followPlan(now, state, config.Speed)
+	s.silence.FollowPlan(now, state, config.Speed)
 	s.preparer = newPreparer(s)
 	s.ranker = s.newRanker(config.Policy)
 	for _, service := range sortByPriority(compiled, sortByRemainingPath(compiled)) {

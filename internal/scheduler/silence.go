@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
@@ -32,8 +33,8 @@ type silentMachine struct {
 	startTime time.Duration
 }
 
-// followPlan takes the machines of the first plan, or of a later one. The clocks of known machines keep running.
-func (c *Silence) followPlan(now clock.Instant, state *ledger.State, speed clock.Speed) {
+// FollowPlan takes the machines of the first plan, or of a later one. The clocks of known machines keep running.
+func (c *Silence) FollowPlan(now clock.Instant, state *ledger.State, speed clock.Speed) {
 	c.advance(now)
 	compiled := state.Plan()
 	c.timeout, c.confirmedCount, c.lostCount, c.declaredCount = speed.ToClock(compiled.ReplaceAfter), 0, 0, 0
@@ -51,6 +52,13 @@ func (c *Silence) followPlan(now clock.Instant, state *ledger.State, speed clock
 			c.lostCount += int(countChange(false, c.isLost(id)))
 			c.confirmedCount += int(countChange(false, c.confirmed.Test(uint(id))))
 		}
+		c.observeMachine(now, state, id)
+	}
+}
+
+// Observe takes the changes of an entry for which there is no Scheduler.
+func (c *Silence) Observe(now clock.Instant, state *ledger.State, changes *ledger.Changes) {
+	for _, id := range slices.Concat(changes.Confirmations, changes.Fences) {
 		c.observeMachine(now, state, id)
 	}
 }

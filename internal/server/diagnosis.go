@@ -64,7 +64,7 @@ func (s *statusService) getDiagnosis() datedDiagnosis {
 		return *latest
 	}
 	capture, raft := inspect.NewCapture(instanceCount), s.node.GetStatus()
-	s.withReplica(func(now clock.Instant, replica *Replica) {
+	s.withScheduler(func(now clock.Instant, replica *Replica) {
 		state := replica.Coordinator().State()
 		capture.Fill(now, replica.GetLedgerTime(now), state, replica.Coordinator().Scheduler(), replica.tracker)
 		*latest = datedDiagnosis{captureTime: now, wasProven: replica.hasRecentProof(now)}

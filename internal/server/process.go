@@ -127,3 +127,16 @@ func (p *process) newAgentClient() agentclient.Client {
 func (p *process) getRecordingDirectory() string {
 	return filepath.Join(p.Directory, recording.DirectoryName)
 }
+
+// withScheduler is withReplica for a use of the coordinator's scheduler. It builds a deferred one outside the lock.
+func (p *process) withScheduler(use func(now clock.Instant, replica *Replica)) {
+	for build := func() {}; build != nil; {
+		build()
+		p.withReplica(func(now clock.Instant, replica *Replica) {
+			build = replica.Coordinator().PrepareScheduler(now)
+			if build == nil {
+				use(now, replica)
+			}
+		})
+	}
+}

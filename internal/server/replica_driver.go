@@ -54,6 +54,7 @@ func (d *replicaDriver) handleEvent(now clock.Instant, event consensus.Event) er
 	}
 	d.publisher.followPlans(state)
 	if state.Plan().Revision != previous {
+		go d.withScheduler(func(clock.Instant, *Replica) { d.needsFlush.Raise() })
 		d.Logger.Info("plan activated", "plan_version", state.Plan().Revision.Version(), "duration_ms", clock.Now().Sub(now).Milliseconds(), "ledger_index", state.Index())
 	}
 	return err

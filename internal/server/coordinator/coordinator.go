@@ -38,7 +38,8 @@ func NewConfig() Config {
 // not safe for concurrent use.
 type Coordinator struct {
 	state       *ledger.State
-	scheduler   *scheduler.Scheduler
+	scheduler   *scheduler.Scheduler // nil while it is deferred
+	deferred    *deferredScheduler
 	liveness    *liveness
 	inbox       *inbox
 	planChange  *planChange // nil unless this leader has one in progress
@@ -75,7 +76,7 @@ func New(now clock.Instant, state *ledger.State, config Config) *Coordinator {
 // State returns the ledger. The caller must not modify it.
 func (c *Coordinator) State() *ledger.State { return c.state }
 
-// Scheduler returns the scheduler, for inspection.
+// Scheduler returns the scheduler, for inspection, or nil as PrepareScheduler describes.
 func (c *Coordinator) Scheduler() *scheduler.Scheduler { return c.scheduler }
 
 // BecomeLeader starts a term. All earlier entries must have been applied. start must be
@@ -220,9 +221,9 @@ func (c *Coordinator) ProposeBatch(now clock.Instant) *ledger.Batch {
 		}
 		c.inbox.fillBatch(&batch, c.state, c.noteApplied)
 		c.liveness.fillBatch(now, &batch)
-		// Agents would return the grants of a wave that precedes the activation.
 		c.planChange.fillBatch(now, &batch, c.state)
-		if batch.PlanActivation == nil && !c.liveness.hasDeferred {
+		// Agents would return the grants of a wave that precedes the activation.
+		if batch.PlanActivation == nil && !c.liveness.hasDeferred && c.scheduler != nil {
 			c.scheduler.FillBatch(now, &batch)
 		}
 		c.fillEvidence(now, &batch)
@@ -254,8 +255,11 @@ func (c *Coordinator) GetDeadline() clock.Instant {
 	if c.liveness.hasDeferred || c.liveness.transfer.isActive {
 		return c.liveness.getDeadline()
 	}
-	return min(c.liveness.getDeadline(), c.scheduler.GetDeadline(), c.getArmTime(), c.getReviewTime(), c.planChange.getDeadline(), c.getEvidenceDeadline(),
-		c.getHandoverDeadline())
+	deadline := min(c.liveness.getDeadline(), c.getArmTime(), c.getReviewTime(), c.planChange.getDeadline(), c.getEvidenceDeadline(), c.getHandoverDeadline())
+	if c.scheduler == nil {
+		return deadline
+	}
+	return min(deadline, c.scheduler.GetDeadline())
 }
 
 // Apply applies a committed entry. The result is valid until the next call.
@@ -267,10 +271,13 @@ func (c *Coordinator) Apply(now clock.Instant, index region.LedgerIndex, term re
 
 // ObserveEntry is the part of Apply that follows State().Apply. Unless the plan has changed, it only reads the ledger.
 func (c *Coordinator) ObserveEntry(now clock.Instant, batch *ledger.Batch, changes *ledger.Changes) {
-	if changes.PlanChanged {
+	switch {
+	case changes.PlanChanged:
 		c.followPlan(now)
 		c.forgetReusedRows(now, changes.Reused)
-	} else {
+	case c.scheduler == nil:
+		c.deferred.silence.Observe(now, c.state, changes)
+	default:
 		c.scheduler.Observe(now, changes)
 	}
 	c.followStagedPlan(now)
@@ -278,7 +285,7 @@ func (c *Coordinator) ObserveEntry(now clock.Instant, batch *ledger.Batch, chang
 		c.endPlanChange(changes.PlanRefusal)
 	}
 	c.liveness.observe(now, batch, changes)
-	c.observeOpenedGates(changes)
+	c.observeOpenedGates(now, changes)
 	c.entryTime = now
 	c.evidence.isFeedJudged = c.evidence.isFeedJudged && len(changes.Confirmations) == 0 && !changes.PlanChanged
 

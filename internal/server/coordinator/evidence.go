@@ -44,7 +44,7 @@ type evidence struct {
 }
 
 func (c *Coordinator) getEvidenceDeadline() clock.Instant {
-	if c.scheduler.CountLostMachines() == 0 || c.state.IsStandby() {
+	if c.scheduler == nil || c.scheduler.CountLostMachines() == 0 || c.state.IsStandby() {
 		return clock.Never
 	}
 	return c.evidence.reviewTime

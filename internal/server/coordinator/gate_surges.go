@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
@@ -26,12 +27,13 @@ func (c *Coordinator) getForeignStartTimeout(service region.ServiceID) time.Dura
 	return c.scheduler.GetOverdueDelay(service) + c.config.Scheduler.Speed.ToClock(c.state.Plan().Services[service].Warmup)
 }
 
-func (c *Coordinator) observeOpenedGates(changes *ledger.Changes) {
+func (c *Coordinator) observeOpenedGates(now clock.Instant, changes *ledger.Changes) {
 	if c.state.CountGateSurges() == 0 {
 		clear(c.surges)
 		return
 	}
 	for _, opened := range changes.OpenedGates {
+		c.CompleteScheduler(now) // the leader has its own, so this one is nearly built
 		c.surges[opened.Machine] = &gateSurge{c.state.Index(), column.Map(opened.Starts, func(start ledger.ForeignStart) foreignStart {
 			return foreignStart{ForeignStart: start, remainingTime: c.getForeignStartTimeout(start.Service)}
 		})}

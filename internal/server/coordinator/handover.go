@@ -43,7 +43,7 @@ func newHandover() handover {
 }
 
 func (c *Coordinator) getHandoverDeadline() clock.Instant {
-	if !c.state.HasAutomaticHandover() && c.state.CountGateSurges() == 0 || c.config.HasNoNormalScheduler {
+	if !c.state.HasAutomaticHandover() && c.state.CountGateSurges() == 0 || c.config.HasNoNormalScheduler || c.scheduler == nil {
 		return clock.Never
 	}
 	return c.handover.reviewTime

@@ -11,7 +11,6 @@ import (
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/plan/target"
-	"lumen.example/lumen.git/internal/scheduler"
 )
 
 const (
@@ -122,15 +121,7 @@ func (p *planChange) getDeadline() clock.Instant {
 
 // followPlan adapts the coordinator to the plan that an entry has activated.
 func (c *Coordinator) followPlan(now clock.Instant) {
-	silence := c.scheduler.GetSilence()
-	if prepared := c.preparation.findUsedSuccessor(); prepared != nil {
-		c.scheduler = prepared.scheduler
-		c.scheduler.AdoptState(now, c.state, prepared.ledger.Missed)
-	} else {
-		c.scheduler = nil // so that a collection can free it meanwhile
-		c.scheduler = scheduler.New(now, c.state, c.config.Scheduler)
-	}
-	c.scheduler.InheritSilence(now, silence)
+	c.replaceScheduler(now)
 	machineCount := len(c.state.Plan().Machines)
 	for len(c.liveness.machines) < machineCount {
 		c.liveness.machines = append(c.liveness.machines, machineLiveness{since: now})

@@ -86,3 +86,22 @@ func TestFollowerActivatesWithItsPreparedSuccessor(t *testing.T) {
 		t.Error("the follower has not taken the prepared scheduler, or still holds the preparation")
 	}
 }
+
+func TestDeferredSchedulerRecoversAnOutageThatItMissed(t *testing.T) {
+	l := newTestLeader(t)
+	l.QueueControl(ledger.Control{Action: ledger.ActionHandover, IsForced: true})
+	l.commitProposals()
+	l.stagePlan()()
+	l.QueueControl(ledger.Control{Action: ledger.ActionArm})
+	l.bootMachine(m1, "second")
+	heartbeat := l.buildHeartbeat(m1)
+	heartbeat.Sequence, heartbeat.IsAtGate = 1, true
+	l.ReceiveHeartbeat(l.now, heartbeat)
+	for _, expected := range []region.Phase{region.PhaseIdle, region.PhaseStarting} {
+		l.advanceTime(3*time.Second, m1, m2)
+		if actual := l.state.GetInstance(0).Phase; actual != expected {
+			t.Fatalf("at %v the instance is %v, expected %v", l.now.Sub(0), actual, expected)
+		}
+		l.CompleteScheduler(l.now)
+	}
+}

@@ -15,8 +15,8 @@ const maxSuccessorAge = 5 * time.Second
 // successor is the ledger state and the scheduler under the staged plan. Building them visits every instance several
 // times, so each node does it ahead of the activation, from a copy (journal/plan-changes.md).
 type successor struct {
-	ledger    *ledger.Successor // nil if the staged plan is invalid
-	scheduler *scheduler.Scheduler
+	ledger    *ledger.Successor    // nil if the staged plan is invalid
+	scheduler *scheduler.Scheduler // nil also in standby, where it is deferred
 }
 
 // successorPreparation is the zero value while no plan is staged.
@@ -47,11 +47,14 @@ func (c *Coordinator) followStagedPlan(now clock.Instant) {
 		c.preparation = successorPreparation{}
 		c.state.OfferSuccessor(nil)
 	default:
-		copied, config := c.state.Clone(nil), c.config.Scheduler
+		copied, config, deferred := c.state.Clone(nil), c.config.Scheduler, c.deferred
 		getSuccessor := sync.OnceValue(func() successor {
+			if deferred != nil { // or changes in quick succession could keep the node without a scheduler
+				deferred.build()
+			}
 			derived := copied.DeriveSuccessor()
-			if derived == nil {
-				return successor{}
+			if derived == nil || copied.IsStandby() {
+				return successor{ledger: derived}
 			}
 			return successor{derived, scheduler.New(now, derived.State, config)}
 		})
@@ -65,7 +68,7 @@ func (p successorPreparation) findUsedSuccessor() *successor {
 		return nil
 	}
 	prepared := p.getSuccessor()
-	if prepared.ledger == nil || prepared.ledger.Missed == nil {
+	if prepared.scheduler == nil || prepared.ledger.Missed == nil {
 		return nil
 	}
 	return &prepared

@@ -154,6 +154,9 @@ func (s *simulation) handleEvent(n *node, now clock.Instant, event consensus.Eve
 		if event.Index > s.invariants.getLatestEntry().index {
 			s.noteNewEntry(n, event, previousPlan)
 		}
+		if active := n.getState().Plan(); active != previousPlan {
+			s.scheduleInput(n.process, getPreparationTime(active), n.replica.Coordinator().CompleteScheduler)
+		}
 		s.checkLedger(n)
 	case consensus.Restored:
 		if previousIndex > 0 {

@@ -23,6 +23,11 @@ const (
 	maxPreparationTime    = 500 * time.Millisecond
 )
 
+// getPreparationTime returns how long a node takes to build the successor or the scheduler of a plan.
+func getPreparationTime(next *plan.Plan) time.Duration {
+	return time.Duration(next.Revision.Nonce % uint64(maxPreparationTime))
+}
+
 // planState follows the plan changes of a run. simulation.plan stays the plan of lumen init.
 type planState struct {
 	versions []*plan.Plan             // the activated ones, oldest first
@@ -58,7 +63,7 @@ func (s *simulation) requestPlanChange(n *node) {
 		Activation: ledger.PlanActivation{Revision: next.Revision, StopsRemoved: stopsRemoved, HoldsTakeovers: true},
 		OnDistributed: func() {
 			leader.PrepareSuccessor(s.readClock(n.host))
-			s.scheduleInput(n.process, time.Duration(next.Revision.Nonce%uint64(maxPreparationTime)), func(clock.Instant) {
+			s.scheduleInput(n.process, getPreparationTime(next), func(clock.Instant) {
 				leader.ActivatePlan(next.Revision)
 			})
 		},
