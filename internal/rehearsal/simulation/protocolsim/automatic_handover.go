@@ -24,7 +24,7 @@ func (s *simulation) declareAutomaticHandover() {
 	if s.settings.hasGatedServices {
 		s.declareGatedServices()
 	}
-	s.settings.hasOperator, s.settings.hasPlanChanges = true, false
+	s.settings.hasOperator, s.settings.hasPlanChanges = true, s.settings.reclaimsRows
 	s.manifest.Orchestrator.HandoverAfter = drawOne(s.random, 500*time.Millisecond, 2*time.Second, 6*time.Second)
 }
 

@@ -27,7 +27,7 @@ func newCoordinatorConfig() coordinator.Config {
 // checkDowntimeHolds checks the holds of a new entry against the earlier entries, which end at position.
 func (s *simulation) checkDowntimeHolds(position int, state *ledger.State) {
 	previous := s.invariants.entries[position-1].state
-	if s.settings.hasPlanChanges { // those seeds have no handover
+	if s.settings.hasPlanChanges && !s.settings.hasAutomaticHandover { // those seeds have no handover
 		return
 	}
 	isReviewable := state.Term() == previous.Term() && state.Time() > previous.Time() // else it is no ordinary batch

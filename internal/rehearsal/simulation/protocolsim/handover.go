@@ -25,7 +25,7 @@ type normalScheduler struct {
 }
 
 func (s *simulation) handOverRegion(*host, time.Duration) {
-	if !s.settings.hasPlanChanges { // the normal scheduler knows only the first plan
+	if !s.settings.hasPlanChanges || s.settings.hasAutomaticHandover { // the normal scheduler knows only the first plan
 		s.queueControl(ledger.Control{Action: ledger.ActionHandover, IsForced: s.random.drawChance(0.8)})
 	}
 }

@@ -154,7 +154,8 @@ func (s *simulation) handleEvent(n *node, now clock.Instant, event consensus.Eve
 		if event.Index > s.invariants.getLatestEntry().index {
 			s.noteNewEntry(n, event, previousPlan)
 		}
-		if active := n.getState().Plan(); active != previousPlan {
+		if active := n.getState().Plan(); active != previousPlan && n.replica.Coordinator().Scheduler() == nil {
+			s.noteStep(n.process, "deferred scheduler")
 			s.scheduleInput(n.process, getPreparationTime(active), n.replica.Coordinator().CompleteScheduler)
 		}
 		s.checkLedger(n)

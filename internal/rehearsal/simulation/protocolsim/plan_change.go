@@ -82,6 +82,8 @@ func (s *simulation) requestPlanChange(n *node) {
 func (s *simulation) drawPlanChange(successor *plan.Successor, active *plan.Plan) (name string) {
 	instance, machine := region.InstanceID(s.random.IntN(len(active.Instances))), region.MachineID(s.random.IntN(len(active.Machines)))
 	switch placement := active.Instances[instance]; {
+	case s.settings.hasAutomaticHandover: // the normal scheduler knows only the first plan
+		return "equal plan"
 	case !s.isInFaultPhase():
 		successor.Restore(s.plan)
 		return "final rollback"

@@ -12,6 +12,7 @@ import (
 )
 
 // ReclaimSeedOffset is where plan changes begin to reuse IDs, in each half of a range of seeds.
+// The seeds with an automatic handover activate plans in standby from there on.
 const ReclaimSeedOffset = PreparationSeedOffset / 2
 
 // reclaimRows keeps the rows of the first plan, by whose IDs the recovery is judged.

@@ -72,6 +72,10 @@ func TestSeedsWithAutomaticHandover(t *testing.T) {
 	checkSeedCount(t, FirstAutomaticHandoverSeed, *seedCount/3)
 }
 
+func TestSeedsWithPlanChangesInStandby(t *testing.T) {
+	checkSeedCount(t, FirstAutomaticHandoverSeed+ReclaimSeedOffset, *seedCount/8)
+}
+
 func TestSeedsWithGatedServices(t *testing.T) { checkSeeds(t, FirstGatedSeed) }
 
 func TestSeedsWithReusedIDs(t *testing.T) {
