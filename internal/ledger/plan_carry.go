@@ -35,7 +35,8 @@ func (s *State) carryInstances(next *plan.Plan, reused []region.InstanceID) []In
 		isRelocated[relocation.Origin], isRelocated[relocation.Destination] = true, true
 	}
 	isDomainHeld := s.findHeldDomains(next, isRelocated)
-	for i, placement := range next.Instances {
+	for i := range next.Instances {
+		placement := &next.Instances[i]
 		if instances[i].IsHeldAfterDowntime() && (next.Services[placement.Service].Replace == manifest.ReplaceAlways || next.Services[placement.Service].Type == manifest.TypeGated) {
 			instances[i].Hold &^= HoldDowntime
 		}

@@ -17,9 +17,6 @@ import (
 // an error if the stored fields contradict each other.
 func (p *Plan) deriveFields() error {
 	p.hostedInstances, p.serviceInstances = map[region.MachineID][]region.InstanceID{}, map[region.ServiceID][]region.InstanceID{}
-	if p.Revision.ChangeCount > 0 && p.ordinals == nil {
-		p.ordinals = &ordinalTable{}
-	}
 	// No step reads a field that another writes.
 	steps := []func() error{p.indexNames, p.deriveDomains, p.indexInstances, p.indexEdges}
 	return cmp.Or(parallel.Map(steps, func(derive func() error) error { return derive() })...)

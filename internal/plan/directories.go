@@ -30,7 +30,7 @@ func ListPortChanges(active, next *Plan) (changes []Move) {
 		}
 		removed := map[region.MachineID][]region.InstanceID{}
 		for _, id := range former {
-			if placement := next.Instances[id]; placement.IsRemoved {
+			if placement := &next.Instances[id]; placement.IsRemoved {
 				removed[placement.Machine] = append(removed[placement.Machine], id)
 			}
 		}

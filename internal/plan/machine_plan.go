@@ -41,7 +41,7 @@ func (p *Plan) DecodeNextForMachine(encodedActive, encoded []byte, machine regio
 	}
 	next := *p
 	next.Revision, next.BaseGeneration = DecodeRevision(change.Revision), region.Generation(change.BaseGeneration)
-	next.Services, next.ordinals = slices.Clone(p.Services), &ordinalTable{}
+	next.Services = slices.Clone(p.Services)
 	if err := next.decodeInstances(change, columns, true); err != nil {
 		return nil, fmt.Errorf("decode plan: %w", err)
 	}

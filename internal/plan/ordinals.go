@@ -52,6 +52,7 @@ func (p *Plan) CountOrdinals(service region.ServiceID) int {
 func (s *Successor) assignOrdinals() {
 	active, p := s.active, s.next
 	if len(p.Instances) == len(active.Instances)+len(s.addedRows) && !active.hasStoredOrdinals() {
+		p.ordinals = &ordinalTable{}
 		return
 	}
 	counts, ordinals := make([]int, len(p.Services)), make([]uint32, len(p.Instances))
@@ -82,6 +83,9 @@ func (p *Plan) encodeOrdinals(message *lumenpb.EncodedPlan) {
 // setOrdinals takes an empty column for ordinals that are not stored.
 func (p *Plan) setOrdinals(ordinals column.Packed) error {
 	if ordinals.Len() == 0 {
+		if p.Revision.ChangeCount > 0 {
+			p.ordinals = &ordinalTable{}
+		}
 		return nil
 	}
 	if ordinals.Len() != p.CountInstances() {

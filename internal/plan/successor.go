@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"lumen.example/lumen.git/internal/base/parallel"
 	"lumen.example/lumen.git/internal/base/region"
 )
 
@@ -68,8 +69,9 @@ func (s *Successor) Build() (*Plan, error) {
 	for id := range p.Domains {
 		p.Domains[id].Path, p.Domains[id].IdleWatts = nil, 0
 	}
-	s.assignOrdinals()
-	if err := p.deriveFields(); err != nil {
+	var err error
+	parallel.Run(s.assignOrdinals, func() { err = p.deriveFields() })
+	if err != nil {
 		return nil, err
 	}
 	s.assignDirectories()

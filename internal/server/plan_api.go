@@ -5,7 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/http"
-	"runtime/debug"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -168,7 +168,7 @@ func (p *planChanger) commitPlanChange(change *planchange.Change) error {
 		})
 	})
 	p.Logger.Info("plan staged", "plan_version", change.Result.Version, "bundle_bytes", len(change.Bundle))
-	go debug.FreeOSMemory() // so that the garbage of the preparation does not add to the peak of the activation
+	go runtime.GC() // so that the garbage of the preparation does not add to the peak of the activation
 	for {
 		p.needsFlush.Raise()
 		select {

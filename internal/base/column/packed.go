@@ -53,13 +53,25 @@ func packBlocks(visitAll func(visit func(values []uint32))) Packed {
 	var bounds []blockBounds
 	visitAll(func(values []uint32) { bounds = append(bounds, blockBounds{slices.Min(values), slices.Max(values)}) })
 	p.allocateBlocks(bounds)
-	visitAll(func(values []uint32) {
-		for _, value := range values {
-			p.setValue(uint(p.length), value)
-			p.length++
-		}
-	})
+	visitAll(p.fillNextBlock)
 	return p
+}
+
+// fillNextBlock gathers the bits in a register. setValue would wait for each overlapping store.
+func (p *Packed) fillNextBlock(values []uint32) {
+	block, data, _ := p.locateValue(uint(p.length))
+	var word uint64
+	var bitCount uint8
+	for _, value := range values {
+		word |= uint64(value-block.minimum) << bitCount
+		bitCount += block.width
+		if bitCount >= 32 {
+			binary.LittleEndian.PutUint32(data, uint32(word))
+			data, word, bitCount = data[4:], word>>32, bitCount-32
+		}
+	}
+	binary.LittleEndian.PutUint32(data, uint32(word))
+	p.length += len(values)
 }
 
 // EncodeDeltas returns the argument of PackDeltas. It calls getValue once for each index, in ascending order.
