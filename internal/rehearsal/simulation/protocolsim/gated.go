@@ -158,10 +158,14 @@ func (s *simulation) closeRepeatedGrant(grant region.Grant) {
 
 // followCallers is the part of an agent's driver and supervisor that serves lumen wait.
 func (s *simulation) followCallers(m *machine, output *agent.Output) {
+	uncheckedCount := len(output.ExternalGrants)
 	for _, grant := range output.ExternalGrants { // no process has them, and a stop_command or a notice shows that
 		s.result.Counts["gated grant without a record"]++
+		m.core.SetUnchecked(true) // a new agent rechecks what it has adopted before it ends a suspension
 		s.scheduleInput(m.process, s.random.drawDuration(maxStopDuration), func(clock.Instant) {
 			m.states = append(m.states, region.InstanceState{Grant: grant, Phase: region.PhaseReturned})
+			uncheckedCount--
+			m.core.SetUnchecked(uncheckedCount > 0)
 		})
 	}
 	for _, grant := range output.Launches {
