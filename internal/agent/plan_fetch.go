@@ -26,7 +26,6 @@ func (p *process) fetchSuccessor(ctx context.Context, active *datadir.PlanFiles,
 	if err := p.Plans.awaitTurn(ctx); err != nil {
 		return nil, err
 	}
-	defer p.releaseMemory()
 	var files datadir.PlanFiles
 	err := p.fetchFromAny(ctx, p.selectPlanSources(active.Plan), func(source link.Upstream) (err error) {
 		fetch := func() (datadir.PlanFiles, error) { return p.fetchPlan(ctx, source, active, revision) }

@@ -127,6 +127,7 @@ func (p *process) startFetch(ctx context.Context, revision plan.Revision) {
 	s.fetches.Go(func() {
 		s.fetchMutex.Lock()
 		defer s.fetchMutex.Unlock()
+		defer p.releaseMemory()
 		defer s.incomplete.Store(nil)
 		files, err := p.fetchSuccessor(ctx, active, revision)
 		if err != nil {

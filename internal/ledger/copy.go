@@ -3,6 +3,7 @@ package ledger
 import (
 	"maps"
 	"slices"
+	"weak"
 )
 
 // Clone returns an independent State. It copies the instance records into buffer, so that the caller can
@@ -18,6 +19,19 @@ func (s *State) Clone(buffer []Instance) *State {
 	clone.touchedServices, clone.changes, clone.getSuccessor = nil, Changes{}, nil
 	return &clone
 }
+
+// GetSharedCopy is Clone for callers that only read, of which a plan change has three. They share one copy for each entry.
+func (s *State) GetSharedCopy() *State {
+	copied := s.sharedCopy.Value()
+	if copied == nil || copied.index != s.index {
+		copied = s.Clone(nil)
+		s.sharedCopy = weak.Make(copied)
+	}
+	return copied
+}
+
+// GetSharedSnapshot is CaptureSnapshot with the records of GetSharedCopy.
+func (s *State) GetSharedSnapshot() *Snapshot { return &Snapshot{s.GetSharedCopy().records} }
 
 func (u *usage) clone() usage {
 	return usage{

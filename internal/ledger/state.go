@@ -4,6 +4,8 @@
 package ledger
 
 import (
+	"weak"
+
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger/readyset"
 	"lumen.example/lumen.git/internal/network/pki"
@@ -38,6 +40,7 @@ type State struct {
 	unaccountedCount int // of the machines with IsUnaccounted
 
 	getSuccessor func() *Successor // optional
+	sharedCopy   weak.Pointer[State]
 }
 
 // records is the part of State that a snapshot stores.

@@ -77,50 +77,76 @@ func (p *Plan) indexInstances() error {
 	if p.compact != nil {
 		return nil
 	}
-	p.hasSortedIDs = slices.IsSortedFunc(p.Instances, func(a, b Instance) int {
-		return cmp.Or(cmp.Compare(a.Service, b.Service), cmp.Compare(a.Index, b.Index))
-	})
-	serviceCounts, machineCounts := make([]int, len(p.Services)), make([]int, len(p.Machines))
+	serviceCounts := make([]int, len(p.Services))
 	for id := range p.Instances {
 		serviceCounts[p.Instances[id].Service]++
-		machineCounts[p.Instances[id].Machine]++
 	}
-	for id, list := range allocateLists[region.InstanceID](serviceCounts) {
-		p.Services[id].Instances = list[:cap(list)]
-	}
+	p.hasSortedIDs = true
+	lists := allocateLists[region.InstanceID](serviceCounts)
 	for id := range p.Instances {
 		instance := &p.Instances[id]
-		service := &p.Services[instance.Service]
-		if int(instance.Index) >= len(service.Instances) {
-			return fmt.Errorf("service %q has index %d among %d instances", service.Name, instance.Index, len(service.Instances))
+		service, rowCount := &p.Services[instance.Service], serviceCounts[instance.Service]
+		if int(instance.Index) >= rowCount {
+			return fmt.Errorf("service %q has index %d among %d instances", service.Name, instance.Index, rowCount)
 		}
-		service.Instances[instance.Index] = region.InstanceID(id)
+		lists[instance.Service][:rowCount][instance.Index], instance.IsRemoved = region.InstanceID(id), int(instance.Index) >= rowCount-int(service.RemovedCount)
 	}
-	byMachine := allocateLists[region.InstanceID](machineCounts)
-	removedByMachine := map[region.MachineID][]region.InstanceID{}
-	for serviceID := range p.Services {
-		declaredCount := serviceCounts[serviceID] - int(p.Services[serviceID].RemovedCount)
-		if declaredCount < 0 {
-			return fmt.Errorf("service %q has more removed instances than its %d", p.Services[serviceID].Name, serviceCounts[serviceID])
+	var position region.InstanceID
+	for serviceID := range region.ServiceID(len(p.Services)) {
+		service := &p.Services[serviceID]
+		service.Instances = lists[serviceID][:serviceCounts[serviceID]]
+		if int(service.RemovedCount) > len(service.Instances) {
+			return fmt.Errorf("service %q has more removed instances than its %d", service.Name, len(service.Instances))
 		}
-		for index, id := range p.Services[serviceID].Instances {
-			instance := &p.Instances[id]
-			if int(instance.Service) != serviceID || int(instance.Index) != index {
-				return fmt.Errorf("service %q has no instance with index %d", p.Services[serviceID].Name, index)
+		for index, id := range service.Instances {
+			if p.Instances[id].Service != serviceID || int(p.Instances[id].Index) != index {
+				return fmt.Errorf("service %q has no instance with index %d", service.Name, index)
 			}
-			instance.IsRemoved = index >= declaredCount
-			if instance.IsRemoved {
-				removedByMachine[instance.Machine] = append(removedByMachine[instance.Machine], id)
-			} else {
-				byMachine[instance.Machine] = append(byMachine[instance.Machine], id)
-			}
+			p.hasSortedIDs = p.hasSortedIDs && id == position
+			position++
 		}
-		p.separateRemovedInstances(region.ServiceID(serviceID))
+		p.separateRemovedInstances(serviceID)
 	}
-	for id, list := range byMachine {
-		p.setMachineInstances(region.MachineID(id), list, removedByMachine[region.MachineID(id)])
-	}
+	p.indexMachines()
 	return nil
+}
+
+// indexMachines is a counting sort of the instances by machine, in which each shard of services has its own offsets.
+func (p *Plan) indexMachines() {
+	type shard struct {
+		services []region.ServiceID
+		offsets  [][2]uint32 // by machine: of the next declared instance, and of the next removed one
+	}
+	sorted := make([]region.InstanceID, len(p.Instances))
+	advanceOffsets := func(s shard, output []region.InstanceID) shard {
+		for _, service := range s.services {
+			for kind, ids := range [][]region.InstanceID{p.Services[service].Instances, p.listRemovedInstances(service)} {
+				for _, id := range ids {
+					offset := &s.offsets[p.Instances[id].Machine][kind]
+					if output != nil {
+						output[*offset] = id
+					}
+					*offset++
+				}
+			}
+		}
+		return s
+	}
+	shards := parallel.Map(p.SplitServices(), func(services []region.ServiceID) shard {
+		return advanceOffsets(shard{services, make([][2]uint32, len(p.Machines))}, nil)
+	})
+	var end uint32
+	for machine := range region.MachineID(len(p.Machines)) {
+		var starts [2]uint32
+		for kind := range starts {
+			starts[kind] = end
+			for _, s := range shards {
+				s.offsets[machine][kind], end = end, end+s.offsets[machine][kind]
+			}
+		}
+		p.setMachineInstances(machine, sorted[starts[0]:end:end], int(starts[1]-starts[0]))
+	}
+	parallel.Map(shards, func(s shard) shard { return advanceOffsets(s, sorted) })
 }
 
 // indexEdges fills Order and each service's Dependencies and Dependents.

@@ -23,7 +23,7 @@ func DecodeForMachine(encoded []byte, machine region.MachineID) (*Plan, error) {
 		return p, err
 	}
 	declared, removed := p.findMachineInstances(machine)
-	p.setMachineInstances(machine, declared, removed)
+	p.setMachineInstances(machine, slices.Concat(declared, removed), len(declared))
 	p.keepLocalEdges(machine)
 	return p, nil
 }

@@ -86,10 +86,10 @@ func (p *Plan) separateRemovedInstances(id region.ServiceID) {
 	}
 }
 
-// setMachineInstances takes ownership of declared, including its spare capacity.
-func (p *Plan) setMachineInstances(machine region.MachineID, declared, removed []region.InstanceID) {
-	p.Machines[machine].Instances = slices.Clip(declared)
-	if len(removed) > 0 {
-		p.hostedInstances[machine] = append(declared, removed...)
+// setMachineInstances takes the result of ListHostedInstances.
+func (p *Plan) setMachineInstances(machine region.MachineID, hosted []region.InstanceID, declaredCount int) {
+	p.Machines[machine].Instances = slices.Clip(hosted[:declaredCount])
+	if declaredCount < len(hosted) {
+		p.hostedInstances[machine] = hosted
 	}
 }

@@ -234,7 +234,7 @@ func (r *Replica) Flush(now clock.Instant) clock.Instant {
 	}
 	if state := r.coordinator.State(); state.Index() > 0 && (r.needsSnapshot || r.config.Log.NeedsSnapshot()) {
 		r.needsSnapshot = false
-		r.config.Log.SaveSnapshot(state.Index(), state.CaptureSnapshot().Encode)
+		r.config.Log.SaveSnapshot(state.Index(), state.GetSharedSnapshot().Encode)
 	}
 	if !r.coordinator.IsLeading() {
 		return viewDeadline

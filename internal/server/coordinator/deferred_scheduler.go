@@ -30,7 +30,7 @@ func (c *Coordinator) replaceScheduler(now clock.Instant) {
 		c.adoptScheduler(now, prepared.scheduler, prepared.ledger.Missed, silence)
 		return
 	}
-	deferred, config := &deferredScheduler{copied: c.state.Clone(nil), silence: silence}, c.config.Scheduler
+	deferred, config := &deferredScheduler{copied: c.state.GetSharedCopy(), silence: silence}, c.config.Scheduler
 	deferred.silence.FollowPlan(now, c.state, config.Speed)
 	deferred.build = sync.OnceFunc(func() { deferred.built.Store(scheduler.New(now, deferred.copied, config)) })
 	c.scheduler, c.deferred = nil, deferred

@@ -112,7 +112,7 @@ func (r *Recorder) beginSegment(state *ledger.State, beginsRecovery bool) {
 		return
 	}
 	r.hasGap.Store(false)
-	if !r.enqueue(queueItem{checkpoint: state.Clone(nil), beginsRecovery: beginsRecovery}) {
+	if !r.enqueue(queueItem{checkpoint: state.GetSharedCopy(), beginsRecovery: beginsRecovery}) {
 		r.hasGap.Store(true)
 	}
 }
