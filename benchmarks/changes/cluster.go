@@ -58,7 +58,8 @@ func (c *cluster) startHosts(ctx context.Context, declared *manifest.Manifest) (
 	}
 	// With most machines silent, the first registration of an agent ends standby again.
 	for range maxHandoverCount {
-		if err = c.handOver(ctx, configPath); err == nil {
+		err = c.handOver(ctx, configPath)
+		if err == nil {
 			break
 		}
 	}

@@ -42,7 +42,8 @@ func (s *State) carryInstances(next *plan.Plan, reused []region.InstanceID) []In
 		}
 		switch record := &instances[i]; {
 		case placement.IsRemoved:
-			if record.Hold &^= HoldCaller; record.Phase == region.PhaseObserved { // nothing probes it any longer
+			record.Hold &^= HoldCaller
+			if record.Phase == region.PhaseObserved { // nothing probes it any longer
 				record.Phase = region.PhaseIdle
 			}
 		case i >= len(s.instances) || s.plan.Instances[i].IsRemoved:
@@ -71,7 +72,8 @@ func (s *State) findHeldDomains(next *plan.Plan, isRelocated map[region.Instance
 	for machine := range region.MachineID(len(s.plan.Machines)) {
 		flags, instances := hasFree, s.plan.Machines[machine].Instances
 		if !slices.ContainsFunc(instances, isFree) {
-			if flags = hasHeld; !slices.ContainsFunc(instances, isHeld) {
+			flags = hasHeld
+			if !slices.ContainsFunc(instances, isHeld) {
 				continue
 			}
 		}

@@ -79,10 +79,12 @@ func (s *State) compareRecords(current records) *Changes {
 	hasChanged := make([]bool, len(s.instances))
 	for i, former := range s.machines {
 		id, machine := region.MachineID(i), &current.machines[i]
-		if former.Sequence = machine.Sequence; former == *machine { // each report raises Sequence, from which nothing is derived
+		former.Sequence = machine.Sequence
+		if former == *machine { // each report raises Sequence, from which nothing is derived
 			continue
 		}
-		if changes.Statuses = append(changes.Statuses, id); former.IsFenced != machine.IsFenced || former.MayBeLate != machine.MayBeLate {
+		changes.Statuses = append(changes.Statuses, id)
+		if former.IsFenced != machine.IsFenced || former.MayBeLate != machine.MayBeLate {
 			changes.Fences = append(changes.Fences, id)
 		}
 		if former.IsUnpowered != machine.IsUnpowered {

@@ -147,7 +147,8 @@ func (s *State) accountMachine(id region.MachineID, sign int) {
 	if s.machines[id].StaysOff {
 		s.usage.freeIdleWatts(id, sign)
 	}
-	if s.countUndecided(id, sign); s.machines[id].IsUnaccounted {
+	s.countUndecided(id, sign)
+	if s.machines[id].IsUnaccounted {
 		s.unaccountedCount += sign
 		s.usage.chargeWorstCase(id, region.Milliwatts(sign))
 	}
