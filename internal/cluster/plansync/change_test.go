@@ -144,9 +144,12 @@ func TestWorkloadBetweenTwoNodesKeepsItsEdges(t *testing.T) {
 	r.DeleteItem(buildPod("db", 1, ""))
 	r.PutItem(buildPod("db", 2, "", "start-watts=40"))
 	r.PutItem(buildPod("new", 1, ""))
-	r.expectPlan("n1@a n2@b db(40 n1) web(1 n1 n2 >db)", "default/db: 1 pod without a node", "default/new: 1 pod")
+	r.expectPlan("n1@a n2@b db(40 n1) web(1 n1 n2 >db)", "default/db: 1 pod without a node", "no pod of db runs", "default/new: 1 pod")
 	r.PutItem(buildPod("db", 2, "n2", "start-watts=40"))
 	r.expectPlan("n1@a n2@b db(40 n2) web(1 n1 n2 >db)", "default/new: 1 pod")
+	r.DeleteItem(buildPod("web", 1, ""))
+	r.PutItem(buildPod("web", 2, ""))
+	r.expectPlan("n1@a n2@b db(40 n2)", "default/new: 1 pod", "default/web: 1 pod")
 }
 
 func TestBaseFileMayNameWhatWasDeleted(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/manifest/input"
 )
@@ -121,7 +122,10 @@ func (c *Cluster) isImported(set *podSet) bool {
 // Import returns a gated service for each workload. previous is as in manifest.Import. Only without it can Import fail.
 func (c *Cluster) Import(previous *manifest.Manifest) (*manifest.Import, error) {
 	imported := &manifest.Import{Previous: previous}
-	workloads := keepUnplacedWorkloads(imported, c.listWorkloads(imported))
+	workloads := c.listWorkloads(imported)
+	if previous != nil {
+		workloads = keepUnplacedWorkloads(imported, workloads)
+	}
 	isImported := map[string]bool{}
 	for _, found := range workloads {
 		isImported[found.serviceName] = true
@@ -162,17 +166,26 @@ func listValues[Value any](values map[itemID]any) (listed []Value) {
 	return listed
 }
 
-// keepUnplacedWorkloads gives a workload whose pods are all between two nodes its former placement, so that its
-// dependents keep their edges. It drops one that has none.
+// keepUnplacedWorkloads gives a workload whose pods are all between two nodes its former placement, if dependents would
+// otherwise lose their edges. It drops the others, which would keep a recovery from serving. It needs Import.Previous.
 func keepUnplacedWorkloads(imported *manifest.Import, workloads []*workload) []*workload {
+	previous, hasDependent := imported.Previous, map[*manifest.Service]bool{}
+	for id := range previous.Services {
+		for _, edge := range previous.Services[id].DependsOn {
+			if edge.Service != manifest.OrchestratorID {
+				hasDependent[&previous.Services[edge.Service]] = true
+			}
+		}
+	}
 	for _, found := range workloads {
 		if found.pendingCount > 0 {
 			imported.NoteUnplaced(found.position, found.pendingCount)
 		}
-		if former := imported.FindPreviousService(found.serviceName); len(found.placements) == 0 && former != nil {
-			for _, instance := range former.Instances {
-				found.placements = append(found.placements, manifest.Placement{Machine: imported.Previous.Machines[instance.Machine].Name, Port: instance.Port})
-			}
+		if former := imported.FindPreviousService(found.serviceName); len(found.placements) == 0 && hasDependent[former] {
+			imported.SetAsidef(found.position, "no pod of %s runs; it keeps its former placement, because others depend on it", found.serviceName)
+			found.placements = column.Map(former.Instances, func(instance manifest.Instance) manifest.Placement {
+				return manifest.Placement{Machine: previous.Machines[instance.Machine].Name, Port: instance.Port}
+			})
 		}
 	}
 	return slices.DeleteFunc(workloads, func(found *workload) bool { return len(found.placements) == 0 })
