@@ -27,6 +27,7 @@ One entry for each key design decision: the problem, the options with their numb
 - [Ranking single points of failure](single-points.md)
 - [The plan's encoding](plan-encoding.md)
 - [Plan changes](plan-changes.md)
+- [A plan that follows Kubernetes](plan-sync.md)
 - [Reclaiming removed rows](reclaimed-rows.md)
 - [New ports, machines and addresses, and shutdown](takeovers.md)
 - [Writing 40,000 self-contained directories](data-directories.md)
