@@ -23,7 +23,8 @@ func TestShardsGiveTheSameQueues(t *testing.T) {
 		t.Fatalf("%d shards have %d startable instances, expected several with %d", len(shards), split.startableCount, whole.startableCount)
 	}
 	listLoads := func(q *queues) []load {
-		return slices.Concat(q.machines, q.dependencies, column.Map(q.drainDomains(), func(drain domainDrain) load { return drain.total }))
+		machines := column.Map(q.machines, func(waiting machineLoad) load { return load{count: float64(waiting.count), work: waiting.seconds} })
+		return slices.Concat(machines, q.dependencies, column.Map(q.drainDomains(), func(drain domainDrain) load { return drain.total }))
 	}
 	expectedLoads := listLoads(whole)
 	for index, actual := range listLoads(split) {

@@ -48,12 +48,19 @@ func addLoads(sums, others []load) {
 	}
 }
 
+// machineLoad is the load of a machine's start limit. It repeats the domain, so that an instance reads one row of its machine.
+type machineLoad struct {
+	seconds float64
+	count   int32
+	domain  region.DomainID
+}
+
 // queues sums the remaining work by budget and by start limit.
 type queues struct {
 	state        *ledger.State
 	plan         *plan.Plan
 	domains      []domainLoad // without their subdomains
-	machines     []load
+	machines     []machineLoad
 	dependencies []load // by service with max_dependent_starts
 	// startableCount counts the instances that are ready or will be.
 	startableCount int
@@ -61,10 +68,14 @@ type queues struct {
 
 func newQueues(state *ledger.State) *queues {
 	compiled := state.Plan()
-	return &queues{
+	q := &queues{
 		state: state, plan: compiled, domains: make([]domainLoad, len(compiled.Domains)),
-		machines: make([]load, len(compiled.Machines)), dependencies: make([]load, len(compiled.Services)),
+		machines: make([]machineLoad, len(compiled.Machines)), dependencies: make([]load, len(compiled.Services)),
 	}
+	for id := range q.machines {
+		q.machines[id].domain = compiled.GetDomain(region.MachineID(id))
+	}
+	return q
 }
 
 func (q *queues) add(other *queues) {
@@ -72,12 +83,15 @@ func (q *queues) add(other *queues) {
 	for id := range other.domains {
 		q.domains[id].add(&other.domains[id])
 	}
-	addLoads(q.machines, other.machines)
+	for id, waiting := range other.machines {
+		q.machines[id].seconds += waiting.seconds
+		q.machines[id].count += waiting.count
+	}
 	addLoads(q.dependencies, other.dependencies)
 }
 
 func (q *queues) addSteadyDraw(machine region.MachineID, watts region.Milliwatts) {
-	q.domains[q.plan.GetDomain(machine)].steadyDraw += watts
+	q.domains[q.machines[machine].domain].steadyDraw += watts
 }
 
 // start is what one instance of a service needs.
@@ -98,7 +112,7 @@ func (q *queues) newStart(id region.ServiceID, seconds float64) start {
 
 func (q *queues) addWarmup(s *start, machine region.MachineID, age float64) {
 	if age < s.warmupSeconds {
-		q.domains[q.plan.GetDomain(machine)].classes[yieldClassCount-1].work += float64(s.surge) * (s.warmupSeconds - age)
+		q.domains[q.machines[machine].domain].classes[yieldClassCount-1].work += float64(s.surge) * (s.warmupSeconds - age)
 	}
 }
 
@@ -108,13 +122,14 @@ func (s *start) getPowerLoad(seconds float64) load {
 
 func (q *queues) removeFromBudget(s *start, machine region.MachineID) {
 	single := s.getPowerLoad(s.seconds)
-	q.domains[q.plan.GetDomain(machine)].classes[s.yieldClass].add(load{-1, -single.work, -single.steady})
+	q.domains[q.machines[machine].domain].classes[s.yieldClass].add(load{-1, -single.work, -single.steady})
 }
 
 func (q *queues) addPending(s *start, machine region.MachineID, age float64) {
 	seconds := max(s.seconds-age, minRemainingRatio*s.seconds)
-	q.domains[q.plan.GetDomain(machine)].classes[s.yieldClass].add(s.getPowerLoad(seconds))
-	q.machines[machine].add(load{count: 1, work: seconds})
+	q.domains[q.machines[machine].domain].classes[s.yieldClass].add(s.getPowerLoad(seconds))
+	q.machines[machine].seconds += seconds
+	q.machines[machine].count++
 	for _, limiter := range s.limiters {
 		q.dependencies[limiter].add(load{count: 1, work: seconds})
 	}
@@ -150,7 +165,7 @@ func (q *queues) findDrainSeconds(limitSpareCount, budgetSpareCount float64) (se
 	var segments []segment
 	for id, waiting := range q.machines {
 		if limit := q.plan.Machines[id].MaxStarts; limit > 0 && waiting.count > 0 {
-			segments = append(segments, segment{0, waiting.work / float64(limit), waiting.count})
+			segments = append(segments, segment{0, waiting.seconds / float64(limit), float64(waiting.count)})
 		}
 	}
 	compareWith(segments, limitSpareCount, "the machines' max_starts")

@@ -78,6 +78,8 @@ func (o blockerKey) getRepairCost() int {
 
 func (o blockerKey) isOutage() bool { return o.kind == darkMachine || o.kind == darkDomain }
 
+func (o blockerKey) isBooting() bool { return o.kind == darkMachine && !o.isOverdue }
+
 // isAbnormal reports whether the blocker is more than a queue.
 func (o blockerKey) isAbnormal() bool { return o.getSeverity() >= int(softDependency) }
 

@@ -124,7 +124,7 @@ func (d *Diagnosis) addDecisions(set *decisionSet, id region.ServiceID) {
 	bySubject := map[uint64]*decision{}
 	for _, instance := range dead[:min(len(dead), missingCount)] {
 		// A dark domain has millions of instances, and this key hashes several times as fast as a decisionKey.
-		subject := getOutageTarget(d.getOutage(id, instance))
+		subject := getOutageTarget(d.getOutage(instance))
 		key := uint64(subject.Kind)<<32 | uint64(subject.ID)
 		found := bySubject[key]
 		if found == nil {
@@ -136,11 +136,11 @@ func (d *Diagnosis) addDecisions(set *decisionSet, id region.ServiceID) {
 }
 
 // getOutage takes an instance of a decision. The group of a declared one is closer in memory than its machine.
-func (d *Diagnosis) getOutage(service region.ServiceID, id region.InstanceID) blockerKey {
+func (d *Diagnosis) getOutage(id region.InstanceID) blockerKey {
 	if id.IsReplacement() {
 		return d.machines[d.state.GetPlacement(id).Machine].outage
 	}
-	return d.services[service].getGroup(d.groupNumbers[id]).getOwnKey()
+	return d.getCheck(id).getOwnKey()
 }
 
 // listUnfenced returns, for each of dead that has one, the instance or replacement on a silent machine whose fence permits the next replacement.
@@ -167,7 +167,7 @@ func (d *Diagnosis) describeDecision(found *decision) client.Decision {
 		return described
 	}
 	needed := d.plan.FormatInstance(found.instances[0]) + formatPart(len(found.instances)-1, "more")
-	outage := d.getOutage(found.services[0], found.instances[0])
+	outage := d.getOutage(found.instances[0])
 	if found.kind == client.DecisionFence {
 		described.Summary = formatText("%s %s is dark, and what must not run twice is replaced only after a fence: %s", described.Subject.Kind, name, needed)
 		described.Remedy = d.newFenceSuggestion(outage)

@@ -55,7 +55,7 @@ type blocker struct {
 // blockerCount is the part of a blocker that each waiting instance updates. While machines boot, each is a
 // blocker, and their whole rows would outgrow the CPU cache.
 type blockerCount struct {
-	// current counts the instances of the service that is being diagnosed, and total those of the earlier ones.
+	// current counts the instances of the service that is being diagnosed, and total those of all services.
 	current, total int32
 	repairCost     uint8
 }
@@ -108,7 +108,7 @@ func diagnoseInShards(capture *Capture, shards [][]region.ServiceID) *Diagnosis 
 		d.groupNumbers = make([]groupNumber, len(compiled.Instances))
 	})
 	d.completeMachines()
-	d.checkInstances()
+	parallel.Run(d.checkInstances, d.internBootingMachines)
 	for id := range region.ServiceID(len(compiled.Services)) {
 		if admission := compiled.Services[id].Admission; admission == plan.Refused || admission == plan.Blocked {
 			d.diagnoseRefusal(id)
@@ -120,6 +120,7 @@ func diagnoseInShards(capture *Capture, shards [][]region.ServiceID) *Diagnosis 
 	for index, count := range d.blockerCounts {
 		d.blockers[index].instanceCount += int(count.total)
 	}
+	d.countBootingInstances()
 	d.markStalls()
 	return d
 }
@@ -175,8 +176,7 @@ func (d *Diagnosis) diagnoseService(id region.ServiceID) {
 	found := d.diagnoseGroups(result)
 	result.blocker = d.chooseServiceBlocker(found, result.missingCount)
 	for _, index := range found {
-		count := &d.blockerCounts[index]
-		count.total, count.current = count.total+count.current, 0
+		d.blockerCounts[index].current = 0
 	}
 	if result.blocker != 0 {
 		result.instance = result.groups[slices.IndexFunc(result.groups, func(group instanceGroup) bool { return group.blocker == result.blocker })].first
@@ -192,21 +192,24 @@ func (d *Diagnosis) diagnoseService(id region.ServiceID) {
 // blockers once, in a slice that the next call overwrites.
 func (d *Diagnosis) diagnoseGroups(service *serviceWait) []blockerIndex {
 	localWaits, found := d.resolveLocalWaits(service.localWaits), d.foundBuffer[:0]
-	for groups := range slices.Chunk(service.groups, rowsPerPrefetch) {
-		d.prefetchBlockerIndexes(groups)
-		for i := range groups {
-			group, localCount := &groups[i], 0
-			for localCount < len(localWaits) && localWaits[localCount].instance == group.first {
-				localCount++
-			}
-			group.blocker, localWaits = d.findWait(group.first, group.instanceCheck, service, localWaits[:localCount]).blocker, localWaits[localCount:]
+	for i := range service.groups {
+		group, localCount := &service.groups[i], 0
+		for localCount < len(localWaits) && localWaits[localCount].instance == group.first {
+			localCount++
 		}
-		for i := range groups {
-			count := &d.blockerCounts[groups[i].blocker]
-			if count.current == 0 {
-				found = append(found, groups[i].blocker)
-			}
-			count.current += groups[i].count
+		check := group.instanceCheck
+		if check.flags&isBooting != 0 {
+			check = d.getCheck(group.first)
+		}
+		worst := d.findWait(group.first, check, service, localWaits[:localCount])
+		group.blocker, group.isPerMachine, localWaits = worst.blocker, check.flags&isBooting != 0 && worst.edge == nil, localWaits[localCount:]
+		count := &d.blockerCounts[group.blocker]
+		if count.current == 0 {
+			found = append(found, group.blocker)
+		}
+		count.current += group.count
+		if !group.isPerMachine {
+			count.total += group.count
 		}
 	}
 	service.localWaits, d.foundBuffer = nil, found

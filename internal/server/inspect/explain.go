@@ -118,7 +118,7 @@ func (d *Diagnosis) traceInstance(id region.InstanceID) (edges []plan.Edge, root
 		}
 		result := &d.services[service]
 		localWaits := d.resolveLocalWaits(d.appendLocalWaits(nil, id, result))
-		switch found := d.findWait(id, result.getGroup(d.groupNumbers[id]).instanceCheck, result, localWaits); {
+		switch found := d.findWait(id, d.getCheck(id), result, localWaits); {
 		case found.blocker != d.getInstanceBlocker(id): // it waits for another member of its group
 			id = d.services[service].instance
 		case found.edge == nil:

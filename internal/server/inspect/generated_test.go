@@ -34,6 +34,7 @@ func TestEveryWaitHasOneRootCause(t *testing.T) {
 					diagnosis := leader.diagnoseLedger()
 					checkDiagnosis(t, diagnosis)
 					checkShardsAgree(t, diagnosis)
+					checkBootingCounts(t, diagnosis)
 				}
 				return !t.Failed() && leader.elapsed < time.Hour
 			}); err != nil {
@@ -68,6 +69,19 @@ func checkDiagnosis(t *testing.T, d *Diagnosis) {
 	if _, err := json.Marshal(progress); err != nil || waitingCount != progress.Instances.Total-progress.Instances.Ready ||
 		len(d.blockers) != blockerCount || strings.Count(text, "\n") > 45 {
 		t.Errorf("JSON error %v, %d instances behind blockers, %d blockers added by readers:\n%s", err, waitingCount, len(d.blockers)-blockerCount, text)
+	}
+}
+
+// checkBootingCounts compares the count of each booting machine's blocker with the instances that name it.
+func checkBootingCounts(t *testing.T, d *Diagnosis) {
+	expected := make([]int, len(d.blockers))
+	for id := range region.InstanceID(len(d.plan.Instances)) {
+		expected[d.getInstanceBlocker(id)]++
+	}
+	for index, found := range d.blockers {
+		if found.isBooting() && (found.instanceCount != expected[index] || uint32(d.plan.Instances[found.instance].Machine) != found.subject) {
+			t.Errorf("blocker is %+v, expected an instance of its machine and instanceCount %d", found, expected[index])
+		}
 	}
 }
 

@@ -1,7 +1,6 @@
 package inspect
 
 import (
-	"runtime"
 	"slices"
 
 	"lumen.example/lumen.git/internal/base/parallel"
@@ -11,12 +10,8 @@ import (
 	"lumen.example/lumen.git/internal/plan"
 )
 
-const (
-	// rowsPerPrefetch keeps the prefetched rows within the first-level cache.
-	rowsPerPrefetch = 512
-	// groupCacheSize is above the number of leaf domains of the largest region, each of which may be a blocker.
-	groupCacheSize = 4096
-)
+// groupCacheSize is above the number of leaf domains of the largest region, each of which may be a blocker.
+const groupCacheSize = 4096
 
 type checkFlags uint8
 
@@ -29,6 +24,8 @@ const (
 	expectsReplacement
 	// hasLocalWaits means that serviceWait.localWaits has the instance, which then shares its group with no other.
 	hasLocalWaits
+	// isBooting means a darkMachine that is not overdue. The subject is 0, so that one group holds all such machines.
+	isBooting
 )
 
 // instanceCheck is the part of an instance's diagnosis that needs no other service's.
@@ -57,6 +54,8 @@ type instanceGroup struct {
 	first   region.InstanceID
 	count   int32
 	blocker blockerIndex
+	// isPerMachine means that blocker is the booting machine of first, and that each other instance waits for its own.
+	isPerMachine bool
 }
 
 // groupNumber is 1 plus an index into serviceWait.groups, or 0 for an instance that is ready or removed.
@@ -85,7 +84,22 @@ func (d *Diagnosis) getInstanceBlocker(id region.InstanceID) blockerIndex {
 	if d.groupNumbers[id] == 0 {
 		return 0
 	}
-	return d.services[d.plan.Instances[id].Service].getGroup(d.groupNumbers[id]).blocker
+	placement := &d.plan.Instances[id]
+	group := d.services[placement.Service].getGroup(d.groupNumbers[id])
+	if group.isPerMachine {
+		return d.blockerIndexes[darkMachine][placement.Machine]
+	}
+	return group.blocker
+}
+
+// getCheck takes an instance that is not ready.
+func (d *Diagnosis) getCheck(id region.InstanceID) instanceCheck {
+	placement := &d.plan.Instances[id]
+	check := d.services[placement.Service].getGroup(d.groupNumbers[id]).instanceCheck
+	if check.flags&isBooting != 0 {
+		check.subject = uint32(placement.Machine)
+	}
+	return check
 }
 
 func (d *Diagnosis) isComplete(id region.ServiceID) bool {
@@ -151,6 +165,8 @@ func (d *Diagnosis) checkInstance(id region.InstanceID, service *serviceWait, is
 		}
 	case isReplaceable && found.isOutage() && d.isReplacementExpected(id, found):
 		flags |= expectsReplacement
+	case found.isBooting():
+		found.subject, flags = 0, isBooting
 	}
 	if found.kind == noBlocker && len(service.closedEdges) == 0 {
 		found, flags = d.findCapacityBlocker(id), flags|isAboutCapacity
@@ -186,17 +202,6 @@ func (d *Diagnosis) resolveLocalWaits(waits []localWait) []localWait {
 		waits[index].blocker = d.getInstanceBlocker(waits[index].dependency)
 	}
 	return waits
-}
-
-// prefetchBlockerIndexes matters while machines boot: each dark one is then a blocker, and has a group in many services.
-func (d *Diagnosis) prefetchBlockerIndexes(groups []instanceGroup) {
-	var loaded blockerIndex
-	for i := range groups {
-		if indexes := d.blockerIndexes[groups[i].getKey().getSeverity()]; int(groups[i].subject) < len(indexes) {
-			loaded |= indexes[groups[i].subject]
-		}
-	}
-	runtime.KeepAlive(loaded)
 }
 
 // countInstances returns how many instances of the service are not ready, and have a check that matches.

@@ -17,7 +17,6 @@ func (d *Diagnosis) rankBlockers() (ranked []*blocker) {
 			ranked = append(ranked, found)
 		}
 	}
-	slices.SortStableFunc(ranked, compareBlockers)
 	ranked = mergeSimilarBlockers(ranked)
 	slices.SortStableFunc(ranked, compareBlockers)
 	return ranked
@@ -56,23 +55,24 @@ func (b *blocker) getKey() rankingKey {
 	return rankingKey{b.blockerKey, b.isStall}
 }
 
-// mergeSimilarBlockers replaces each large fault class by a copy of its first blocker, with the work of all.
-func mergeSimilarBlockers(ranked []*blocker) (merged []*blocker) {
-	classSizes, representatives := map[rankingKey]int{}, map[rankingKey]*blocker{}
-	for _, found := range ranked {
-		classSizes[found.getFaultClass()]++
-	}
-	for _, found := range ranked {
+// mergeSimilarBlockers replaces each large fault class by a copy of its largest blocker, with the work of all.
+func mergeSimilarBlockers(blockers []*blocker) (merged []*blocker) {
+	classes := map[rankingKey][]*blocker{}
+	for _, found := range blockers {
 		class := found.getFaultClass()
-		switch representative := representatives[class]; {
-		case classSizes[class] <= maxSimilarBlockers:
+		classes[class] = append(classes[class], found)
+	}
+	for _, found := range blockers {
+		switch members := classes[found.getFaultClass()]; {
+		case len(members) <= maxSimilarBlockers:
 			merged = append(merged, found)
-		case representative == nil:
-			representatives[class] = new(*found)
-			merged = append(merged, representatives[class])
-		default:
-			representative.similarCount++
-			representative.instanceCount += found.instanceCount
+		case found == members[0]:
+			representative := new(*slices.MinFunc(members, compareBlockers))
+			representative.similarCount, representative.instanceCount = len(members)-1, 0
+			for _, member := range members {
+				representative.instanceCount += member.instanceCount
+			}
+			merged = append(merged, representative)
 		}
 	}
 	return merged

@@ -12,6 +12,9 @@ import (
 	"lumen.example/lumen.git/internal/plan/target"
 )
 
+// rowsPerPrefetch keeps the prefetched rows within the first-level cache.
+const rowsPerPrefetch = 512
+
 // maxMatches bounds SearchResult.Matches.
 const maxMatches = 50
 
