@@ -52,6 +52,9 @@ func describeChanges(state *ledger.State, batch *ledger.Batch, changes *ledger.C
 	return b.Entry
 }
 
+// maxCheckpointEventCount bridges a short gap. With all events, the segments would grow for as long as a recovery is the latest.
+const maxCheckpointEventCount = 32
+
 // describeState visits every instance.
 func describeState(state *ledger.State) *Entry {
 	b := newEntryBuilder(state)
@@ -64,7 +67,8 @@ func describeState(state *ledger.State) *Entry {
 	b.addBudgets()
 	b.addReplacements(state.ListReplacements())
 	b.addMinReadies(state.ListLoweredServices())
-	b.addEvents(state.Events())
+	events := state.Events()
+	b.addEvents(events[max(0, len(events)-maxCheckpointEventCount):])
 	return b.Entry
 }
 
