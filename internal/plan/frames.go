@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"iter"
-	"sync"
 
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -44,14 +43,15 @@ const (
 	maxBodyBytes = 512 << 20
 )
 
-var getCompressor = sync.OnceValue(func() *zstd.Encoder {
-	const maxConcurrency = 4 // each keeps its window
-	compressor, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(maxConcurrency), zstd.WithLowerEncoderMem(true), zstd.WithWindowSize(1<<20), zstd.WithZeroFrames(true))
+func newCompressor(tableCount int) *zstd.Encoder {
+	const maxConcurrency = 4 // each takes 2 MiB
+	compressor, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(min(max(1, tableCount), maxConcurrency)),
+		zstd.WithLowerEncoderMem(true), zstd.WithWindowSize(1<<20), zstd.WithZeroFrames(true))
 	if err != nil {
 		panic(fmt.Sprintf("create a zstd encoder: %v", err))
 	}
 	return compressor
-})
+}
 
 // splitFields yields each run of fields with one number in a protobuf message. A malformed rest has the number 0.
 func splitFields(message []byte) iter.Seq2[protowire.Number, []byte] {
@@ -82,7 +82,8 @@ func compressBody(body, columns []byte) []byte {
 			rest = append(rest, field...)
 		}
 	}
-	compress := func(fields []byte) []byte { return getCompressor().EncodeAll(fields, nil) }
+	compressor := newCompressor(len(tables))
+	compress := func(fields []byte) []byte { return compressor.EncodeAll(fields, nil) }
 	parts := [][]byte{append([]byte(formatMagic), formatVersion)}
 	addSection := func(magic string, content []byte) {
 		header := binary.LittleEndian.AppendUint32([]byte(magic), uint32(len(content)+crc32.Size))
