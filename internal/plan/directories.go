@@ -55,6 +55,10 @@ func (s *Successor) assignDirectories() {
 	for _, id := range s.addedRows {
 		delete(p.directoryOwners, id)
 	}
+	// A reused row is on another machine.
+	maps.DeleteFunc(p.directoryOwners, func(heir, owner region.InstanceID) bool {
+		return p.Instances[heir].Machine != p.Instances[owner].Machine
+	})
 	hasInherited := map[region.InstanceID]bool{}
 	for _, change := range ListPortChanges(active, p) {
 		if p.GetService(change.Destination).Type == manifest.TypeGated { // its supervisor has the data, and an owner would keep its row

@@ -185,11 +185,15 @@ func (s *Successor) markFreeRows() []bool {
 	for _, move := range slices.Concat(s.active.Moves, s.next.Moves) {
 		keepRows(move.Origin, move.Destination)
 	}
+	// A directory keeps its name for as long as the heir has a row. On a machine that is gone, two rows would keep each other for good.
+	var owners []region.InstanceID
 	for heir, owner := range s.active.directoryOwners {
-		if heir != owner { // the directory keeps its name for as long as the heir has a row
-			keepRows(owner)
+		machine := s.active.Instances[heir].Machine
+		if isGone := isFree[heir] && s.active.IsRevoked(machine) && s.next.Machines[machine].IsRemoved; heir != owner && !isGone {
+			owners = append(owners, owner)
 		}
 	}
+	keepRows(owners...)
 	return isFree
 }
 

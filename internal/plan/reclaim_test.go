@@ -8,7 +8,9 @@ import (
 	"github.com/google/go-cmp/cmp"
 	"pgregory.net/rapid"
 
+	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
@@ -175,5 +177,33 @@ func TestRemovedMachineLosesItsRowsBeforeALargeRemovedService(t *testing.T) {
 	}
 	if actual := active.ListHostedInstances(1); len(actual) > 0 {
 		t.Errorf("m2 has the rows %v, expected none", actual)
+	}
+}
+
+func TestRowsThatExchangedTheirDirectoriesLeaveWithTheirMachine(t *testing.T) {
+	compile := func(machine string, ports ...uint16) *plan.Plan {
+		service := manifest.Service{Name: "db", Policy: manifest.NewPolicy()}
+		service.Instances = column.Map(ports, func(port uint16) manifest.Instance { return manifest.Instance{Port: port} })
+		return plan.Compile(&manifest.Manifest{
+			Domains: []manifest.Domain{{Parent: region.NoDomain}}, Machines: []manifest.Machine{{Name: machine}}, Services: []manifest.Service{service},
+		})
+	}
+	active := compile("old", 1, 2)
+	for _, declared := range []*plan.Plan{
+		compile("old", 3, 2), compile("old", 3, 1), compile("old", 2, 1), compile("new"), compile("new", 1), compile("new", 1, 2, 3),
+	} {
+		active = buildSuccessor(t, active, func(successor *plan.Successor) {
+			successor.ReclaimRows(1, func(region.InstanceID) bool { return true })
+			successor.Declare(declared, true)
+			successor.RevokeMachines(isAnyMachine)
+		})
+		for id, row := range active.Instances {
+			if owner := active.GetDirectoryOwner(region.InstanceID(id)); active.Instances[owner].Machine != row.Machine {
+				t.Fatalf("row %d has the directory of row %d, which is on another machine", id, owner)
+			}
+		}
+	}
+	if actual := active.ListHostedInstances(0); len(actual) > 0 {
+		t.Errorf("the removed machine has the rows %v, expected none", actual)
 	}
 }

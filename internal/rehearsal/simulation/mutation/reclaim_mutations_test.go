@@ -15,7 +15,7 @@ var reclaimMutations = []mutation{
 	{explicitCase, "id_on_same_machine", "plan/reclaim.go", "a.active.Instances[id].Machine != machine {", "true {", directoryTest},
 	{explicitCase, "id_below_duplicate", "plan/reclaim.go", "slices.BinarySearch(*rows, minID)", "slices.BinarySearch(*rows, 0)", directoryTest},
 	{explicitCase, "row_below_duplicate", "plan/reclaim.go", "isKept) < int(id)", "isKept) < 1<<30", directoryTest},
-	{explicitCase, "row_of_inherited_directory", "plan/reclaim.go", "keepRows(owner)", "", directoryTest},
+	{explicitCase, "row_of_inherited_directory", "plan/reclaim.go", "keepRows(owners...)", "_ = owners", directoryTest},
 	{explicitCase, "row_of_move", "plan/reclaim.go", "keepRows(move.Origin, move.Destination)", "_ = move", "plan.TestOriginOfAMoveKeepsItsRow"},
 	{explicitCase, "completion_of_former_instance", "ledger/registration.go", " && !s.mayBeOfFormerInstance(found)", "", "ledger.TestReusedIDInheritsNoRecord"},
 	{explicitCase, "record_of_reused_machine", "ledger/plan_reclaim.go", "carried.machines[id] = added", "", "ledger.TestReusedMachineAndServiceInheritNoRecord"},
