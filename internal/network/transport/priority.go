@@ -15,6 +15,13 @@ const (
 	// interactivePriority is TC_PRIO_INTERACTIVE, the highest that needs no capability. It selects the first band
 	// of the pfifo_fast, prio and fq queueing disciplines.
 	interactivePriority = 6
+
+	// These options exist from Linux 6.15, and package unix lacks them.
+	tcpRTOMaxMilliseconds = 44
+	tcpRTOMinMicroseconds = 45
+	// minRetransmissionTimeout exceeds a delayed acknowledgement. maxRetransmissionTimeout is the least that the kernel accepts.
+	minRetransmissionTimeout = 50 * time.Millisecond
+	maxRetransmissionTimeout = time.Second
 )
 
 // socketOptions travel in a context, so that they reach the socket through any Network, and before its first packet.
@@ -43,12 +50,14 @@ func applySocketOptions(ctx context.Context, descriptor int) {
 }
 
 // setSocketPriority marks the packets of a socket as liveness or Raft traffic, or as bulk data. A marked connection
-// also retransmits without exponential backoff while it has few packets in flight, so that consecutive losses on a
-// full link do not become seconds of silence.
+// also retransmits sooner, and without exponential backoff while it has few packets in flight, so that consecutive
+// losses on a full link do not become seconds of silence (journal/heartbeat-paths.md).
 func setSocketPriority(descriptor int, hasPriority bool) {
 	var tos, priority, linearTimeouts int
 	if hasPriority {
 		tos, priority, linearTimeouts = signalingTOS, interactivePriority, 1
+		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, tcpRTOMaxMilliseconds, int(maxRetransmissionTimeout.Milliseconds()))
+		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, tcpRTOMinMicroseconds, int(minRetransmissionTimeout.Microseconds()))
 	}
 	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_IP, unix.IP_TOS, tos)
 	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_IPV6, unix.IPV6_TCLASS, tos)
