@@ -61,3 +61,13 @@ One pod of 3.5 KB, most of it `env`, on one AMD EPYC core, in a single run of 3,
 
 The sync sends a whole manifest, as `lumen apply` does, and the leader replicates the difference. A request with only the changed placements would need a second implementation of the base file's
 rules, since `min_ready` and the scope of an edge depend on the placement. Instances keep their indexes, so that the difference stays small.
+
+Ten changes of 100 pods at full size, on a 6-core virtual machine, with [the benchmark of the manual](../docs/performance.md#following-kubernetes), one run each:
+
+| a changed workload | building the request, median | the sync's CPU | from the move to the active plan |
+| --- | --- | --- | --- |
+| Is sorted again | 2.9 s | 4.3 s | 6.4 s |
+| **Merges its changes into the sorted pods** | 1.7 s | 2.7 s | 3.5 s, of which 1.4 s were gained by other changes to the leader |
+
+Converting only the changed workloads was less incremental than it looked, because 1% of the workloads hold most pods, and so most moves. In a profile of the remaining work on 2 cores,
+breaking cycles takes 0.4 s, merging the base file 0.4 s and encoding 0.1 s. That still grows with the region, and not with the change.
