@@ -20,9 +20,6 @@ func (r *testRegion) declareMachine(machine int) {
 }
 
 func TestMachinesJoinThroughAnIssuerWhileTheAuthorityIsOffline(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it runs real processes")
-	}
 	r := startRegion(t)
 	r.expectSuccess("certificate issue issuer/sync --ca cluster/ca --output issuer --reason test")
 	r.requireNoError(os.Rename(r.getPath("cluster/ca"), r.getPath("offline")))
