@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lumen.example/lumen.git/internal/base/column"
+	"lumen.example/lumen.git/internal/base/parallel"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
@@ -12,29 +13,35 @@ import (
 // carryRecords returns the records as they are under next, a successor of the active plan.
 func (s *State) carryRecords(next *plan.Plan) records {
 	carried, reused := s.records, plan.ListReusedRows(s.plan, next)
-	carried.instances, carried.budgets, carried.waivers = s.carryInstances(next, reused.Instances), s.CarryBudgets(next), s.carryWaivers(next)
-	if downtimes := s.downtime.downtimes; downtimes != nil {
-		carried.downtime.downtimes, carried.downtime.reviewTime = slices.Concat(downtimes, make([]downtime, len(next.Instances)-len(downtimes))), 0
-	}
-	carried.preparations = s.carryPreparations(next)
 	var added Machine
 	if s.isStandby {
 		added.Owner = OwnerScheduler
 	}
-	carried.machines = slices.Concat(s.machines, slices.Repeat([]Machine{added}, len(next.Machines)-len(s.machines)))
+	parallel.Run(
+		func() { carried.instances = s.carryInstances(next, reused.Instances) },
+		func() {
+			if downtimes := s.downtime.downtimes; downtimes != nil {
+				carried.downtime.downtimes, carried.downtime.reviewTime = slices.Concat(downtimes, make([]downtime, len(next.Instances)-len(downtimes))), 0
+			}
+			carried.budgets, carried.waivers, carried.preparations = s.CarryBudgets(next), s.carryWaivers(next), s.carryPreparations(next)
+		},
+		func() {
+			carried.machines = slices.Concat(s.machines, slices.Repeat([]Machine{added}, len(next.Machines)-len(s.machines)))
+			carried.plans.formerWatts, carried.plans.formerDomains = s.carryWatts(next), s.carryDomains(next)
+		})
 	resetReusedRows(&carried, reused, added)
-	carried.plans.formerWatts, carried.plans.formerDomains = s.carryWatts(next), s.carryDomains(next)
 	carried.lowered = s.carryMinReadies(next)
 	return carried
 }
 
 func (s *State) carryInstances(next *plan.Plan, reused []region.InstanceID) []Instance {
-	instances := s.copyInstances(next, reused)
 	isRelocated := map[region.InstanceID]bool{}
 	for _, relocation := range plan.ListRelocations(s.plan, next) {
 		isRelocated[relocation.Origin], isRelocated[relocation.Destination] = true, true
 	}
-	isDomainHeld := s.findHeldDomains(next, isRelocated)
+	var instances []Instance
+	var isDomainHeld []bool
+	parallel.Run(func() { instances = s.copyInstances(next, reused) }, func() { isDomainHeld = s.findHeldDomains(next, isRelocated) })
 	for i := range next.Instances {
 		placement := &next.Instances[i]
 		if instances[i].IsHeldAfterDowntime() && (next.Services[placement.Service].Replace == manifest.ReplaceAlways || next.Services[placement.Service].Type == manifest.TypeGated) {

@@ -185,10 +185,6 @@ func (p *planChanger) commitPlanChange(change *planchange.Change) error {
 
 func (p *planChanger) activatePlan(revision plan.Revision) {
 	p.Logger.Info("plan distributed", "plan_version", revision.Version())
-	var buildSuccessor func()
-	p.withReplica(func(now clock.Instant, replica *Replica) {
-		buildSuccessor = replica.Coordinator().PrepareSuccessor(now)
-	})
-	buildSuccessor()
+	p.buildSuccessor()
 	p.withReplica(func(_ clock.Instant, replica *Replica) { replica.Coordinator().ActivatePlan(revision) })
 }

@@ -140,3 +140,10 @@ func (p *process) withScheduler(use func(now clock.Instant, replica *Replica)) {
 		})
 	}
 }
+
+// buildSuccessor returns once the node is prepared for the activation of the staged plan, if there is one.
+func (p *process) buildSuccessor() {
+	var build func()
+	p.withReplica(func(now clock.Instant, replica *Replica) { build = replica.Coordinator().PrepareSuccessor(now) })
+	build()
+}

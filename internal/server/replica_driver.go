@@ -50,7 +50,7 @@ func (d *replicaDriver) handleEvent(now clock.Instant, event consensus.Event) er
 	previous, err := d.getPlan().Revision, d.replica.HandleEvent(now, event)
 	state := d.replica.Coordinator().State()
 	if state.StagedPlan() != d.plans.Load().staged.stored {
-		go d.replica.Coordinator().PrepareSuccessor(now)()
+		go d.buildSuccessor()
 	}
 	d.publisher.followPlans(state)
 	if state.Plan().Revision != previous {

@@ -280,7 +280,7 @@ func (c *Coordinator) ObserveEntry(now clock.Instant, batch *ledger.Batch, chang
 	default:
 		c.scheduler.Observe(now, changes)
 	}
-	c.followStagedPlan(now)
+	c.discardOutdatedSuccessor()
 	if batch.PlanActivation != nil {
 		c.endPlanChange(changes.PlanRefusal)
 	}

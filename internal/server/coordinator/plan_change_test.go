@@ -80,6 +80,7 @@ func TestFollowerActivatesWithItsPreparedSuccessor(t *testing.T) {
 	l := newTestLeader(t)
 	l.BecomeFollower()
 	activatePlan := l.stagePlan()
+	l.PrepareSuccessor(l.now)
 	expected := l.preparation.getSuccessor().scheduler
 	activatePlan()
 	if l.scheduler != expected || l.preparation.getSuccessor != nil {

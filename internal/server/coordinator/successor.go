@@ -19,7 +19,7 @@ type successor struct {
 	scheduler *scheduler.Scheduler // nil also in standby, where it is deferred
 }
 
-// successorPreparation is the zero value while no plan is staged.
+// successorPreparation is the zero value until PrepareSuccessor is called for the staged plan.
 type successorPreparation struct {
 	staged       *ledger.StoredPlan
 	copyTime     clock.Instant
@@ -27,28 +27,15 @@ type successorPreparation struct {
 }
 
 // PrepareSuccessor returns a function that builds the state and the scheduler under the staged plan, or waits until
-// they are built. That function may run on any goroutine. An activation calls it too.
+// they are built. That function may run on any goroutine. The activation of that plan calls it too.
 func (c *Coordinator) PrepareSuccessor(now clock.Instant) (build func()) {
-	if c.state.StagedPlan() == nil {
+	staged := c.state.StagedPlan()
+	if staged == nil {
 		return func() {}
 	}
-	if now.Sub(c.preparation.copyTime) > maxSuccessorAge {
-		c.preparation = successorPreparation{}
-	}
-	c.followStagedPlan(now)
-	getSuccessor := c.preparation.getSuccessor
-	return func() { getSuccessor() }
-}
-
-func (c *Coordinator) followStagedPlan(now clock.Instant) {
-	switch staged := c.state.StagedPlan(); staged {
-	case c.preparation.staged:
-	case nil:
-		c.preparation = successorPreparation{}
-		c.state.OfferSuccessor(nil)
-	default:
+	if c.preparation.staged == nil || now.Sub(c.preparation.copyTime) > maxSuccessorAge {
 		copied, config, deferred := c.state.Clone(nil), c.config.Scheduler, c.deferred
-		getSuccessor := sync.OnceValue(func() successor {
+		c.preparation = successorPreparation{staged, now, sync.OnceValue(func() successor {
 			if deferred != nil { // or changes in quick succession could keep the node without a scheduler
 				deferred.build()
 			}
@@ -57,9 +44,17 @@ func (c *Coordinator) followStagedPlan(now clock.Instant) {
 				return successor{ledger: derived}
 			}
 			return successor{derived, scheduler.New(now, derived.State, config)}
-		})
-		c.preparation = successorPreparation{staged, now, getSuccessor}
-		c.state.OfferSuccessor(func() *ledger.Successor { return getSuccessor().ledger })
+		})}
+	}
+	getSuccessor := c.preparation.getSuccessor
+	c.state.OfferSuccessor(func() *ledger.Successor { return getSuccessor().ledger })
+	return func() { getSuccessor() }
+}
+
+func (c *Coordinator) discardOutdatedSuccessor() {
+	if c.preparation.staged != nil && c.preparation.staged != c.state.StagedPlan() {
+		c.preparation = successorPreparation{}
+		c.state.OfferSuccessor(nil)
 	}
 }
 

@@ -67,10 +67,10 @@ func Prepare(base Base, request *client.PlanChange, nonce uint64) (*Change, erro
 			return nil, Refusal{err}
 		}
 	}
-	b := &builder{Base: base, successor: plan.NewSuccessor(active, nonce), event: ledger.Event{Target: target.Region.String()}}
-	b.successor.ReclaimRows(base.State.Generation(), base.State.BuildUnusedFilter())
-	b.successor.ReclaimMachines(base.State.IsMachineUnused)
-	b.successor.ReclaimDomains(base.State.IsDomainUnused)
+	b, err := newBuilder(base, request.Manifest, nonce)
+	if err != nil {
+		return nil, err
+	}
 	next, err := b.buildPlan(request)
 	if err != nil {
 		return nil, err
@@ -121,9 +121,23 @@ func (b *builder) encodeBundle(next *plan.Plan) ([]byte, error) {
 type builder struct {
 	Base
 	successor    *plan.Successor
+	declared     *datadir.PlanFiles // nil unless the request has a manifest
 	launches     datadir.Launches
 	event        ledger.Event
 	moveWarnings []string
+}
+
+func newBuilder(base Base, compiled *client.CompiledManifest, nonce uint64) (b *builder, err error) {
+	b = &builder{Base: base, event: ledger.Event{Target: target.Region.String()}}
+	parallel.Run(func() { b.successor = plan.NewSuccessor(base.Active.Plan, nonce) }, func() {
+		if compiled != nil {
+			b.declared, err = datadir.DecodePlanFiles(compiled.Plan, compiled.Launches)
+		}
+	})
+	b.successor.ReclaimRows(base.State.Generation(), base.State.BuildUnusedFilter())
+	b.successor.ReclaimMachines(base.State.IsMachineUnused)
+	b.successor.ReclaimDomains(base.State.IsDomainUnused)
+	return b, err
 }
 
 func (b *builder) buildPlan(request *client.PlanChange) (next *plan.Plan, err error) {
@@ -169,10 +183,8 @@ func (b *builder) buildPlan(request *client.PlanChange) (next *plan.Plan, err er
 }
 
 func (b *builder) declareManifest(request *client.PlanChange) error {
-	declared, err := datadir.DecodePlanFiles(request.Manifest.Plan, request.Manifest.Launches)
+	declared := b.declared
 	switch {
-	case err != nil:
-		return err
 	case declared.Plan.Revision != plan.Revision{}:
 		return fmt.Errorf("the request holds plan version %d, expected a compiled manifest", declared.Plan.Revision.Version())
 	case !strings.EqualFold(declared.Plan.Region, b.Active.Plan.Region):

@@ -117,7 +117,8 @@ func (b *builder) isAdded(id region.InstanceID) bool { return !b.Active.Plan.IsD
 
 func (b *builder) listSilentDestinations(next *plan.Plan) (names []string) {
 	for id := range region.MachineID(len(b.Active.Plan.Machines)) {
-		if !b.State.GetMachine(id).Status.IsConfirmed() && slices.ContainsFunc(next.Machines[id].Instances, b.isAdded) {
+		former, present := b.Active.Plan.Machines[id].Instances, next.Machines[id].Instances
+		if !b.State.GetMachine(id).Status.IsConfirmed() && !slices.Equal(former, present) && slices.ContainsFunc(present, b.isAdded) {
 			names = append(names, next.Machines[id].Name)
 		}
 	}

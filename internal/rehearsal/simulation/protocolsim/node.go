@@ -147,8 +147,11 @@ func (s *simulation) dispatchOutput(n *node, output consensus.Output) {
 }
 
 func (s *simulation) handleEvent(n *node, now clock.Instant, event consensus.Event) {
-	previousIndex, previousPlan := n.getState().Index(), n.getState().Plan()
+	previousIndex, previousPlan, previousStaged := n.getState().Index(), n.getState().Plan(), n.getState().StagedPlan()
 	s.checkExit(n.host, n.replica.HandleEvent(now, event))
+	if n.getState().StagedPlan() != previousStaged {
+		n.replica.Coordinator().PrepareSuccessor(now)
+	}
 	switch event := event.(type) {
 	case consensus.Committed:
 		if event.Index > s.invariants.getLatestEntry().index {
