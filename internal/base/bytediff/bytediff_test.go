@@ -54,3 +54,13 @@ func TestApplyRefusesDamageAnotherBaseAndALargeResult(t *testing.T) {
 		checkRefusal(fmt.Sprint("length ", bit/8), base, difference[:bit/8], len(base))
 	}
 }
+
+func FuzzApply(f *testing.F) {
+	base, result := buildSample()
+	f.Add(Compute(base, result))
+	f.Fuzz(func(t *testing.T, difference []byte) {
+		if actual, _ := Apply(base, difference, len(base)); len(actual) > len(base) {
+			t.Errorf("Apply() returned %d bytes, expected at most %d", len(actual), len(base))
+		}
+	})
+}
