@@ -49,12 +49,37 @@ A unit that fails for good never calls again, and would keep its `start_watts`. 
 The application has 36 workloads in 6 levels and 48 pods. Each program works for 2 s, and then exits if a dependency is missing. Lumen starts the control plane and the
 kubelets, and permits 10 starts at once. Without Lumen, each of those programs is restarted every second until it runs. The runs alternate.
 
-**This comparison has no recorded figures yet**, so the goal of serving 2 times sooner is not shown. The same holds for the variant with a node that boots late
-(`LATE_SECONDS`), which tests the tolerations. The script times each run from power-on until every workload has a ready pod. It counts a start as early if a
-dependency had no ready pod.
+[Performance](../docs/performance.md#real-kubernetes) has the present figures. These were the first, at commit `e2e6dc5` on 32 cores, in seconds from power-on:
 
-In standby, with every ledger node frozen, a new pod's `lumen-wait` began and ended within one second. The power cut kills processes and keeps the page cache. Only
-hosts with cgroup version 1 have run the script.
+| | first start of a pod | serving | restarts |
+| --- | --- | --- | --- |
+| Kubernetes alone | 3.2, 3.4, 3.7 | 193.8, 184.2, 350.1 | 95, 71, 85 |
+| With Lumen | 11.0, 11.5, 11.7 | 29.1, 29.6, 29.7 | 0 |
+
+Kubernetes alone loses its time to the kubelet's backoff, which doubles with each failed start. An application that retries its connections would gain far less.
+
+With Lumen the first pod started 8 s later. After that, each level took 3.0 s: 2 s of the program, and about one period of the kubelet's poll for exited containers.
+The guess that probes or grants delayed the levels was wrong.
+
+| option | result |
+| --- | --- |
+| **Leave standby at once if half of the machines have rebooted** | Chosen. A new leader waited for `machine_timeout`, 4 s, since silence may be the ledger's own outage. A reboot needs no such wait. The region now arms 18 to 39 ms after the election. The first pod is 4.4 s behind Kubernetes alone (one run each at `433044b`, on 8 cores). |
+| Grant before every machine is heard | Rejected. With one machine absent the first start still waits those 4 s, which is how [old ready records](old-ready-records.md) are distrusted. |
+| Wrap the main container's command, to save the kubelet's poll | Not built. It would save up to 1 s a level, but an admission policy cannot read an image's entry point. |
+
+Of the remaining delay, 1.1 s pass before etcd's launch, mostly in the election. The kubelets then wait for the API server, and each pod runs one more container.
+
+**A late node.** With `LATE_SECONDS=400`, one run each at `433044b`, both at once on a 4-core virtual machine: Lumen served 24 s after the node's power-on, with no restart and no eviction.
+Kubernetes alone evicted 16 pods. It had 42 of 48 pods ready after 20 minutes and 243 failed starts, when the run was ended.
+
+The power cut kills processes and keeps the page cache. Only hosts with cgroup version 1 have run the script.
+
+## Real systemd
+
+`go test ./internal/manifest/importer/systemd -run GatedUnits` boots systemd 252 with four units that keep `Restart=always`, three of them pulled in by `Requires=` or `Wants=`.
+The budget admits one start. They started one at a time and in order at first and after a power cut. Two killed units also restarted one at a time, across a restart of the agent.
+In standby, with the ledger and the agent stopped, both `systemctl restart` and `Restart=` passed the gate. Behind an open gate, `lumend wait` takes 16 ms without an agent
+(the mean of 20 calls, on a busy 2-core machine).
 
 ## Real Nomad
 

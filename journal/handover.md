@@ -14,7 +14,7 @@ closed: the normal scheduler is already starting everything.
 Two false alarms needed rules of their own:
 
 - A ledger that restarts suspends every machine. If a ledger node shares a host with an agent, one reboot looks like a total outage. So the leader
-  proposes the arming only once its term is a `machine_timeout` old. A real recovery loses nothing, because no view is fresh before then.
+  proposes the arming only once its term is a `machine_timeout` old. That seemed to cost a real recovery nothing, but [it cost 4 s](gated-starts.md#real-kubernetes), so reboots alone now arm at once.
 - In a region of two machines, one reboot is half.
 
 **Evidence of the gate.** The ledger knows that it has not opened a gate, but not that the machine has one. A machine without the unit would get

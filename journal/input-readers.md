@@ -44,3 +44,8 @@ one global cap would let the rows of a single missing service hide every other e
 
 A service that declares only `run_watts: 12` gets `start_watts: 12`. Rejecting it would blame a default that the operator never
 wrote, and keeping 1 would undercharge the start.
+
+## Fence options in a CSV cell
+
+174 rewritten copies of a pod list, a unit, a base file and a `machines.csv` with the new fields showed one silent misreading. A no-break space between two fence options
+made the second a part of the first's value. Reading that code showed another: a quoted value with a backslash, as in `"corp\user"`, kept its quotes. The first now separates, and the second is an error.
