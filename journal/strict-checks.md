@@ -63,6 +63,14 @@ About 1% of the tight regions lose an instance that fits in no order beside the 
 [costs up to 124%](blocked-starts.md). So the wait stays, but these regions are no longer exempt. The run must have started all that still fits, and must recover fully once the budgets hold any restart.
 `lumen check` now names each domain whose budget does not.
 
+## What the stricter checks found
+
+| check | fault | fix |
+| --- | --- | --- |
+| All that fits must start (region 200,803 with preparations) | A start whose local dependency did not return held the power or `max_starts` that its own siblings needed. No start was preempted for its own service. | Only members of an incomplete quorum are spared. |
+| Needed members (regions 202,815 and 203,562) | A member of a `start_together: all` group held the power of the dependency that the needed member waited for. It had its quorum, so it was not blocked. | Once overdue, it is preempted for that dependency. |
+| Protocol seeds 20,031,172 and 20,031,667 | A bug of the first fix above: the boot of a fenced machine cleared its gate without charging it again. | The charge follows each change of that flag. |
+
 ## Checks and mutations
 
 | check | finding |
