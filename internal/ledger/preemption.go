@@ -91,7 +91,7 @@ func (c *BlockageCache) IsBlocked(id region.InstanceID) bool {
 }
 
 // MayAwaitMember reports whether an instance is starting in a group with start_together: all that has no ready member,
-// while another member lacks a hard dependency on its machine.
+// while another member has yet to start on a confirmed machine.
 func (c *BlockageCache) MayAwaitMember(id region.InstanceID) bool {
 	s, service := c.state, c.state.plan.GetService(id.Original())
 	if service.StartTogether != manifest.TogetherAll || s.GetInstance(id).Phase != region.PhaseStarting {
@@ -99,7 +99,7 @@ func (c *BlockageCache) MayAwaitMember(id region.InstanceID) bool {
 	}
 	return getCached(c.lacksMember, s.plan.GetServiceID(id), func(group region.ServiceID) bool {
 		return s.ready.CountReady(group) == 0 && slices.ContainsFunc(service.Instances, func(member region.InstanceID) bool {
-			return s.ready.IsConfirmed(s.plan.Instances[member].Machine) && c.lacksDependency(s.plan.Instances[member])
+			return s.ready.IsConfirmed(s.plan.Instances[member].Machine) && s.instances[member].Phase == region.PhaseIdle
 		})
 	})
 }

@@ -76,20 +76,27 @@ func (s *Scheduler) chooseMembers(service region.ServiceID, count int) (blocked 
 // holdForGroup keeps the capacity of a group from lower ranks, if it is going to return.
 // Without that, a group that needs several budgets or limits at once might never see them all free.
 func (s *Scheduler) holdForGroup(group blockedGroup) {
-	start, count := s.createCheckpoint(), group.count
-	for _, id := range group.members {
-		if count > 0 && s.shares.fitsAfterTimelyStarts(id) && s.respectsReservations(id) {
-			s.holdCapacity(id)
-			s.reservations.move(id, s.instances[id].getStage(), stageStarting)
-			count--
-		}
-	}
-	for _, id := range s.wave.held[start.heldCount:] {
-		s.reservations.move(id, stageStarting, s.instances[id].getStage())
-	}
-	if count > 0 {
+	start := s.createCheckpoint()
+	isComplete := s.holdMembers(group, s.shares.fitsAfterTimelyStarts)
+	if !isComplete {
 		s.rollBack(start)
 	}
+}
+
+// holdMembers holds the capacity of the members that fit, as far as the reservations permit them together, and reports whether those are enough.
+func (s *Scheduler) holdMembers(group blockedGroup, fits func(region.InstanceID) bool) (isComplete bool) {
+	heldCount := len(s.wave.held)
+	for _, id := range group.members {
+		if group.count > 0 && fits(id) && s.respectsReservations(id) {
+			s.holdCapacity(id)
+			s.reservations.move(id, s.instances[id].getStage(), stageStarting)
+			group.count--
+		}
+	}
+	for _, id := range s.wave.held[heldCount:] {
+		s.reservations.move(id, stageStarting, s.instances[id].getStage())
+	}
+	return group.count <= 0
 }
 
 // applyPendingHolds precedes single starts and retries, which would take each watt as it returns.
@@ -228,13 +235,8 @@ func (s *trackedState) hasTimelyMember(id region.ServiceID) bool {
 
 func (s *Scheduler) fitsRemainingMembers(service region.ServiceID) bool {
 	defer s.rollBack(s.createCheckpoint())
-	for _, id := range s.listRemainingMembers(service) {
-		if s.state.CheckSharedCapacity(id).Reason != ledger.ReasonNone {
-			return false
-		}
-		s.holdCapacity(id)
-	}
-	return true
+	members := s.listRemainingMembers(service)
+	return s.holdMembers(blockedGroup{members, len(members)}, func(id region.InstanceID) bool { return s.state.CheckSharedCapacity(id).Reason == ledger.ReasonNone })
 }
 
 func (s *Scheduler) holdRemainingMembers(service region.ServiceID) {

@@ -94,3 +94,26 @@ services:
 	}
 	l.expectStarting(startCounts{"group": 1, "other": 1})
 }
+
+// The reservation of the late large/0 permits only one member, which would then wait for the other with its capacity held.
+func TestWholeGroupBeginsOnlyIfTheReservationsPermitAllMembers(t *testing.T) {
+	l := newTestLeader(t, PolicyDefault, fiveMachines+`services:
+- {name: large, start_watts: 850, machines: [m1]}
+- {name: group, start_together: all, min_ready: 1, start_watts: 100, run_watts: 100, machines: [m2, m3]}`)
+	l.suspendMachines(0)
+	l.expectStarting(startCounts{})
+	l.bootMachine(0)
+	l.expectStarting(startCounts{"large": 1})
+	l.reportStarts("large", region.PhaseRunning)
+	l.expectStarting(startCounts{"group": 2})
+}
+
+// A slow member may be replaying a log.
+func TestSlowMemberIsNotPreemptedForAnotherMember(t *testing.T) {
+	l := newTestLeader(t, PolicyDefault, fiveMachines+`services: [{name: group, start_together: all, min_ready: 1, start_watts: 600, machines: [m1, m1]}]`)
+	l.advanceTime(10 * time.Minute)
+	l.expectStarting(startCounts{"group": 1})
+	if stops := l.state.ListPreemptions(0); len(stops) > 0 {
+		t.Errorf("ListPreemptions(m1) = %v, expected none", stops)
+	}
+}

@@ -62,8 +62,8 @@ func (v *selection) findVictim(resource resourceID, shortfall int64, beneficiary
 	var bestScore int64
 	for _, held := range v.holders[resource] {
 		v.stepCount++
-		isQuorumMember := v.plan.GetServiceID(held.instance) == beneficiary && v.state.CountMissingMembers(beneficiary) > 0
-		if held.isVictim || held.isRecovering || held.amount == 0 || isQuorumMember {
+		awaitsBeneficiary := v.plan.GetServiceID(held.instance) == beneficiary && (v.state.CountMissingMembers(beneficiary) > 0 || !v.blockages.IsBlocked(held.instance))
+		if held.isVictim || held.isRecovering || held.amount == 0 || awaitsBeneficiary {
 			continue
 		}
 		score := min(held.amount, shortfall)

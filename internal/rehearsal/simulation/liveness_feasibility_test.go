@@ -26,17 +26,22 @@ func newInstanceSet(instances []region.InstanceID) (set instanceSet) {
 	return set
 }
 
+// recoveryGoal has the instances that must become ready, and the members without which their groups do not form.
+type recoveryGoal struct{ instances, neededMembers instanceSet }
+
 // survivors is what was left when the ledger last recorded the loss of a ready instance.
 type survivors struct{ present, ready instanceSet }
 
 // canRecover reports whether goal can be reached beside the survivors. A start that lacks a dependency or its
 // quorum may be preempted. Keeping it admits no further order: where its start_watts fit throughout, its restart fits too.
-func (s survivors) canRecover(compiled *plan.Plan, goal instanceSet) bool {
+func (s survivors) canRecover(compiled *plan.Plan, goal recoveryGoal) bool {
 	unblocked := s.present
 	for index, placement := range compiled.Instances {
 		id, service := region.InstanceID(index), &compiled.Services[placement.Service]
-		lacksQuorum := service.StartTogether != manifest.TogetherNone && bits.OnesCount64(uint64(newInstanceSet(service.Instances)&s.present)) < service.MinReady
-		if !s.ready.has(id) && (lacksQuorum || lacksDependency(compiled, placement, s.ready)) {
+		members := newInstanceSet(service.Instances)
+		lacksMember := members&s.ready == 0 && members&goal.neededMembers&^s.present != 0
+		lacksQuorum := service.StartTogether != manifest.TogetherNone && bits.OnesCount64(uint64(members&s.present)) < service.MinReady
+		if !s.ready.has(id) && (lacksQuorum || lacksMember || lacksDependency(compiled, placement, s.ready)) {
 			unblocked &^= 1 << id
 		}
 	}
@@ -45,8 +50,8 @@ func (s survivors) canRecover(compiled *plan.Plan, goal instanceSet) bool {
 
 // canReach reports whether any order of starts adds the instances of goal to those that are running. If none does,
 // no scheduler could recover without stopping one of those. It tries every order, and shares no code with the scheduler.
-func canReach(compiled *plan.Plan, running, goal instanceSet, isVisited map[instanceSet]bool) bool {
-	if goal&^running == 0 {
+func canReach(compiled *plan.Plan, running instanceSet, goal recoveryGoal, isVisited map[instanceSet]bool) bool {
+	if goal.instances&^running == 0 {
 		return true
 	}
 	if isVisited[running] {
@@ -62,7 +67,7 @@ func canReach(compiled *plan.Plan, running, goal instanceSet, isVisited map[inst
 }
 
 // listPossibleStarts yields each instance or quorum of goal that can start beside running.
-func listPossibleStarts(compiled *plan.Plan, running, goal instanceSet) iter.Seq[instanceSet] {
+func listPossibleStarts(compiled *plan.Plan, running instanceSet, goal recoveryGoal) iter.Seq[instanceSet] {
 	return func(yield func(instanceSet) bool) {
 		for id := range compiled.Services {
 			service := &compiled.Services[id]
@@ -70,9 +75,10 @@ func listPossibleStarts(compiled *plan.Plan, running, goal instanceSet) iter.Seq
 			if service.StartTogether != manifest.TogetherNone {
 				startCount = max(1, service.MinReady-bits.OnesCount64(uint64(members&running)))
 			}
-			idle := members & goal &^ running
+			idle := members & goal.instances &^ running
 			for starts := idle; starts != 0; starts = (starts - 1) & idle { // every subset
-				if bits.OnesCount64(uint64(starts)) == startCount && canStart(compiled, running, starts) && !yield(starts) {
+				canForm := members&running != 0 || members&goal.neededMembers&^starts == 0
+				if canForm && bits.OnesCount64(uint64(starts)) == startCount && canStart(compiled, running, starts) && !yield(starts) {
 					return
 				}
 			}
@@ -81,7 +87,7 @@ func listPossibleStarts(compiled *plan.Plan, running, goal instanceSet) iter.Seq
 }
 
 // lacksPower reports whether no order could reach goal after the last kill, and the run has started all that still fits.
-func (r *livenessRun) lacksPower(goal instanceSet) bool {
+func (r *livenessRun) lacksPower(goal recoveryGoal) bool {
 	return !r.survivors.canRecover(r.plan, goal) && len(slices.Collect(listPossibleStarts(r.plan, r.getReadyProcesses(), goal))) == 0
 }
 
@@ -134,7 +140,7 @@ domains: [{name: site, budget_watts: 79}]`+threeMachines+`services:
 	findSet := func(name string) instanceSet { return 1 << regiontest.FindInstance(compiled, name) }
 	database, oneCache, bothCaches := findSet("db/0"), findSet("cache/0"), findSet("cache/0")|findSet("cache/1")
 	for running, expected := range map[instanceSet]bool{0: true, oneCache: true, database | oneCache: true, bothCaches: false} {
-		if actual := (survivors{running, running}).canRecover(compiled, database|bothCaches); actual != expected {
+		if actual := (survivors{running, running}).canRecover(compiled, recoveryGoal{instances: database | bothCaches}); actual != expected {
 			t.Errorf("canRecover beside the instances %03b = %v, expected %v", running, actual, expected)
 		}
 	}

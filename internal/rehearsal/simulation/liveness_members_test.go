@@ -11,9 +11,9 @@ import (
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
 )
 
-// addNeededMembers makes each group form only while one random member runs, and returns the steps that play this. A group
+// addNeededMembers returns a random member of each group, and makes its starts last until finishMembers ends them. A group
 // gets a start_timeout, unless it declares start_together: all under budgets that always hold all members.
-func (g regionGenerator) addNeededMembers(config *Config, kind tightness) (steps []func(*livenessRun)) {
+func (g regionGenerator) addNeededMembers(config *Config, kind tightness) (needed []region.InstanceID) {
 	for id := range g.declared.Services {
 		service, members := &g.declared.Services[id], config.Plan.Services[id].Instances
 		if service.StartTogether == manifest.TogetherNone {
@@ -25,15 +25,15 @@ func (g regionGenerator) addNeededMembers(config *Config, kind tightness) (steps
 		for index := range members {
 			config.Scenario.Starts[id][index].Duration = scenario.Never
 		}
-		needed := chooseOneOf(g, members...)
-		steps = append(steps, func(run *livenessRun) { run.finishMembers(members, needed) })
+		needed = append(needed, chooseOneOf(g, members...))
 	}
 	config.Plan = plan.Compile(g.declared)
-	return steps
+	return needed
 }
 
 // finishMembers ends the starts that have lasted their start_estimate, if needed runs or the group has formed.
-func (r *livenessRun) finishMembers(members []region.InstanceID, needed region.InstanceID) {
+func (r *livenessRun) finishMembers(needed region.InstanceID) {
+	members := r.plan.GetService(needed).Instances
 	isReady := func(id region.InstanceID) bool { return r.emulator.GetState(id).Phase.IsReady() }
 	if !r.emulator.GetState(needed).Phase.IsOpen() && !slices.ContainsFunc(members, isReady) {
 		return
@@ -52,7 +52,7 @@ domains: [{name: site, budget_watts: 65}]` + threeMachines + `services:
   - {name: disk, min_ready: 1, start_watts: 60, machines: [m1, m2]}
   - {name: group, start_together: all, min_ready: 1, start_watts: 10, depends_on: [{service: disk, scope: machine}], machines: [m1, m2]}`}.loadConfig(t)
 	members := config.Plan.Services[1].Instances
-	run, missing := runUntilReady(config, members, func(run *livenessRun) { run.finishMembers(members, members[1]) })
+	run, missing := runUntilReady(config, members, members[1])
 	if failure := run.describeFailure(missing); failure != "" || run.preemptionCount != 1 {
 		t.Errorf("%d preemptions, expected 1 and a recovery\n%s", run.preemptionCount, failure)
 	}

@@ -51,8 +51,7 @@ type livenessRun struct {
 }
 
 // runUntilReady runs until the faults have ended and every expected instance is ready, and returns those that are not.
-// It calls each of steps once a simulated second.
-func runUntilReady(config Config, expected []region.InstanceID, steps ...func(*livenessRun)) (run *livenessRun, missing []region.InstanceID) {
+func runUntilReady(config Config, expected []region.InstanceID, neededMembers ...region.InstanceID) (run *livenessRun, missing []region.InstanceID) {
 	run = &livenessRun{launchTimes: map[region.InstanceID]clock.Instant{}}
 	config.Recorder = func(event history.Event) {
 		run.lastEventTime = event.Time
@@ -86,10 +85,13 @@ func runUntilReady(config Config, expected []region.InstanceID, steps ...func(*l
 	}
 	run.simulator = newSimulator(config)
 	timeLimit := maxRecoveryTime * time.Duration((len(expected)+29)/30)
+	if faults := config.Scenario.Faults; len(faults) > 0 && faults[len(faults)-1].Action == scenario.SetBudget {
+		timeLimit += faults[len(faults)-1].At
+	}
 	for {
 		run.advanceClock(run.now.Add(time.Second))
-		for _, step := range steps {
-			step(run)
+		for _, needed := range neededMembers {
+			run.finishMembers(needed)
 		}
 		missing = slices.DeleteFunc(slices.Clone(expected), func(id region.InstanceID) bool { return run.emulator.GetState(id).Phase.IsReady() })
 		if run.faults.scheduledCount+len(run.faults.waiting) == 0 &&
@@ -147,7 +149,7 @@ func checkLiveness(seed uint64) livenessResult {
 			g.aimFaults(config.Plan.Instances[aimed].Service, reference.launchTimes[aimed].Sub(0))...)
 	}
 	slices.SortStableFunc(config.Scenario.Faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
-	var steps []func(*livenessRun)
+	var neededMembers []region.InstanceID
 	switch variant {
 	case firstPreparedRegion:
 		expected = g.addPreparations(&config, result.kind, expected)
@@ -155,13 +157,13 @@ func checkLiveness(seed uint64) livenessResult {
 		expected = g.addPreparations(&config, result.kind, expected)
 		g.padRegion(&config)
 	case firstNeededMemberRegion:
-		steps = g.addNeededMembers(&config, result.kind)
+		neededMembers = g.addNeededMembers(&config, result.kind)
 	}
-	run, missing := runUntilReady(config, expected, steps...)
-	result.isImpossible = len(missing) > 0 && result.kind == oneOrderWithKills && run.lacksPower(newInstanceSet(expected))
+	run, missing := runUntilReady(config, expected, neededMembers...)
+	result.isImpossible = len(missing) > 0 && result.kind == oneOrderWithKills && run.lacksPower(recoveryGoal{newInstanceSet(expected), newInstanceSet(neededMembers)})
 	if result.isImpossible {
 		config.Scenario.Faults = append(config.Scenario.Faults, g.generateBudgetRises(run.now.Sub(0))...)
-		run, missing = runUntilReady(config, expected, steps...)
+		run, missing = runUntilReady(config, expected, neededMembers...)
 	}
 	result.config, result.isComplete, result.duration = config, len(absent) == 0, run.lastEventTime.Sub(0)
 	result.preemptionCount, result.repeatCount = run.preemptionCount, run.repeatCount

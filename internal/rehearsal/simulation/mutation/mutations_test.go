@@ -3,6 +3,18 @@ package mutation
 // Each mutation is named for the rule that it removes.
 var mutations = []mutation{
 	{
+		regression, "whole_group_ignores_reservations", "scheduler/group.go",
+		"fits(id) && s.respectsReservations(id)",
+		"fits(id)",
+		"scheduler.TestWholeGroupBeginsOnlyIfTheReservationsPermitAllMembers",
+	},
+	{
+		explicitCase, "slow_member_is_victim", "scheduler/trials.go",
+		" || !v.blockages.IsBlocked(held.instance)",
+		"",
+		"scheduler.TestSlowMemberIsNotPreemptedForAnotherMember",
+	},
+	{
 		regression, "sibling_keeps_service_limit", "scheduler/stranded_starts.go",
 		"v.preemptSibling(n)",
 		"",
@@ -10,8 +22,8 @@ var mutations = []mutation{
 	},
 	{
 		regression, "sibling_is_no_victim", "scheduler/trials.go",
-		" && v.state.CountMissingMembers(beneficiary) > 0",
-		"",
+		"v.state.CountMissingMembers(beneficiary) > 0",
+		"true",
 		"rehearsal/simulation.TestBlockedStartIsPreemptedForItsSibling",
 	},
 	{

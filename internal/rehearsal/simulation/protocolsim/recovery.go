@@ -101,8 +101,14 @@ func (s *simulation) timesOutWithoutQuorum(id region.InstanceID) bool {
 	starts := slices.Clone(s.scenario.Starts[s.plan.Instances[id].Service])
 	// Members on one machine may take turns in its start limit.
 	state, attemptCount := s.invariants.getLatestEntry().state, 0
-	for _, member := range s.plan.ListLocalInstances(s.plan.Instances[id].Machine, s.plan.Instances[id].Service) {
-		attemptCount += countIf(starts[s.plan.Instances[member].Index].Failures != scenario.Always) * int(state.GetInstance(member).Failures)
+	local, maxStarts := s.plan.ListLocalInstances(s.plan.Instances[id].Machine, s.plan.Instances[id].Service), s.plan.Machines[s.plan.Instances[id].Machine].MaxStarts
+	takesTurns := maxStarts > 0 && maxStarts < len(local)
+	for _, member := range local {
+		failureCount := int(state.GetInstance(member).Failures)
+		if starts[s.plan.Instances[member].Index].Failures == scenario.Always { // it must leave id as many turns
+			failureCount = countIf(takesTurns) * min(failureCount, int(state.GetInstance(id).Failures))
+		}
+		attemptCount += failureCount
 	}
 	for index, member := range service.Instances {
 		if state.GetPreparation(member) == ledger.PreparationSucceeded {
