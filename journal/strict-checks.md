@@ -69,6 +69,9 @@ About 1% of the tight regions lose an instance that fits in no order beside the 
 | --- | --- | --- |
 | All that fits must start (region 200,803 with preparations) | A start whose local dependency did not return held the power or `max_starts` that its own siblings needed. No start was preempted for its own service. | Only members of an incomplete quorum are spared. |
 | Needed members (regions 202,815 and 203,562) | A member of a `start_together: all` group held the power of the dependency that the needed member waited for. It had its quorum, so it was not blocked. | Once overdue, it is preempted for that dependency. |
+| Needed members (7 of 27,000 regions) | A `start_together: all` group began although the reservations refused a member, and then held what the reserved start needed. | It begins only if they permit all members. |
+| Protocol seed 10,042,997 | Blocked starts filled their service's share, and a crash loop always had a use for the rest. | They are preempted for a sibling. |
+| Protocol seed 20,043,831 | An `after_fence` original kept its reservation beside its own replacement, and left a dependent out. | It is reserved last. |
 | Protocol seeds 20,031,172 and 20,031,667 | A bug of the first fix above: the boot of a fenced machine cleared its gate without charging it again. | The charge follows each change of that flag. |
 
 ## Checks and mutations
@@ -76,6 +79,7 @@ About 1% of the tight regions lose an instance that fits in no order beside the 
 | check | finding |
 | --- | --- |
 | `mayLockOut` | An open grant now excuses a missing replacement only if its process lives, and its priority is the same or higher. |
+| A quorum that cannot form (seed 2,540,296) | The check was wrong. It required 8 attempts of a member that took turns with a crash loop under `max_starts: 1`. Those turns now count, up to the member's own number. |
 | `gate_budget` | An open gate counts across plan changes, with the instances of the version that opened it. |
 | `order_counts_dead_instance` | The rule is needed: a dead instance's ready record made an impossible order look possible. It has a test again. |
 | A dead machine as relay candidate | Restored in the seeds that reuse IDs. |

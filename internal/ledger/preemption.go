@@ -22,8 +22,8 @@ type Preemption struct {
 	// AllowsRepeat permits victims that have already been preempted in this boot. Only the leader has a
 	// clock, so it is taken on trust that their present start has had its time.
 	AllowsRepeat bool
-	// IsAnticipated means that Beneficiary may fit now, but that no order of the remaining starts fits once the
-	// victims run. Only the leader searches those orders, so the ledger requires only that Beneficiary is idle.
+	// IsAnticipated means that Beneficiary may fit now, but that the victims fill its service's share, or leave no order of
+	// the remaining starts once they run. Only the leader knows either, so the ledger requires only that Beneficiary is idle.
 	IsAnticipated bool
 }
 

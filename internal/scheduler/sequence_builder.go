@@ -201,7 +201,7 @@ func (b *sequenceBuilder) selectInstances(next step) {
 		case b.outlook.hasYielded(b.plan.Instances[instance].Machine) || lacksDependency.Test(uint(b.plan.Instances[instance].Machine)):
 		case service.MaxAttempts > 0 && b.state.CheckRecord(instance) == ledger.ReasonMaxAttempts && len(b.state.ListReplacementsOf(instance)) > 0:
 			b.exhausted.Set(uint(instance))
-		case next.round != finalRound && service.Replace == manifest.ReplaceAlways && b.isReplacedAfterFailures(instance):
+		case next.round != finalRound && service.Replace != manifest.ReplaceNever && b.isSuperseded(instance):
 		case b.groupCount < min(groupSize, limit) && b.trySelect(instance, true):
 			b.groupCount++
 		default:
@@ -221,10 +221,11 @@ func (b *sequenceBuilder) selectInstances(next step) {
 	}
 }
 
-func (b *sequenceBuilder) isReplacedAfterFailures(id region.InstanceID) bool {
-	record := b.state.GetInstance(id)
-	return record.IsFailing() && !record.Phase.IsReady() && slices.ContainsFunc(b.state.ListReplacementsOf(id), func(replacement region.InstanceID) bool {
-		return b.state.GetInstance(replacement).Phase.IsReady()
+// isSuperseded reports whether an instance has a ready replacement, and either keeps failing or must not run beside that.
+func (b *sequenceBuilder) isSuperseded(id region.InstanceID) bool {
+	record, mustNotRunTwice := b.state.GetInstance(id), b.plan.GetService(id).Replace == manifest.ReplaceAfterFence
+	return (record.IsFailing() || mustNotRunTwice) && !record.Phase.IsReady() && slices.ContainsFunc(b.state.ListReplacementsOf(id), func(replacement region.InstanceID) bool {
+		return b.state.GetInstance(replacement).Phase.IsReady() && b.state.ReadySet().IsConfirmed(b.state.GetPlacement(replacement).Machine)
 	})
 }
 

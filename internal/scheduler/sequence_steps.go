@@ -32,7 +32,7 @@ const (
 	minReadyRound round = iota
 	quotaRound
 	wholeRound
-	// finalRound follows all other steps. It has the instances that keep failing and have a ready replacement, and those that borrow.
+	// finalRound follows all other steps. It has the instances that a ready replacement supersedes, and those that borrow.
 	finalRound
 	roundCount
 )

@@ -43,9 +43,12 @@ func (v *selection) preemptForService(service region.ServiceID) {
 		v.commitTrial(v.findGroupTrial(n, true))
 		return
 	}
-	if v.state.CheckStartLimits(service).Reason == ledger.ReasonServiceLimit {
-		v.preemptSibling(n)
-		return
+	isWithinShare := func(id region.InstanceID) bool { return v.findExceededShare(id) == noResource }
+	if v.state.CheckStartLimits(service).Reason == ledger.ReasonServiceLimit || !slices.ContainsFunc(n.candidates, isWithinShare) {
+		hasPreempted := v.preemptSibling(n)
+		if hasPreempted {
+			return
+		}
 	}
 	// A crash loop that fits must not keep a healthy sibling from getting room.
 	n.candidates = slices.DeleteFunc(n.candidates, func(id region.InstanceID) bool {
@@ -54,13 +57,13 @@ func (v *selection) preemptForService(service region.ServiceID) {
 	v.commitTrial(v.findTrial(n.candidates, 1, true))
 }
 
-// preemptSibling frees one of the max_starts of a need's own service, which no claim covers, if a candidate then fits.
-func (v *selection) preemptSibling(n *need) {
+// preemptSibling stops a stranded start of a need's own service if a candidate then fits. No claim covers that service's max_starts or share.
+func (v *selection) preemptSibling(n *need) (hasPreempted bool) {
 	index := slices.IndexFunc(v.starts, func(start *blockedStart) bool {
 		return v.plan.GetServiceID(start.instance) == n.service && v.isStranded(start) && v.mayPreempt(v.now, start.instance)
 	})
 	if index < 0 {
-		return
+		return false
 	}
 	t := newTrial()
 	v.addVictim(t, v.starts[index])
@@ -68,8 +71,10 @@ func (v *selection) preemptSibling(n *need) {
 		fits := v.tryCandidate(t, id, true)
 		if fits {
 			v.commitTrial(t)
-			return
+			v.preemptions[len(v.preemptions)-1].IsAnticipated = true
+			return true
 		}
 	}
 	v.starts[index].isVictim = false
+	return false
 }

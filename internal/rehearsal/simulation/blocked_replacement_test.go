@@ -92,3 +92,12 @@ func TestReplacementLeavesAHostWhoseOnlyStartHangs(t *testing.T) {
   - {name: auth, replace: always, depends_on: [slow], machines: [m5]}`}.loadConfig(t)).expectServing(1)
 	}
 }
+
+// When m5 returns, app fits beside the replacement of lock, and not beside a reservation for lock/0 too.
+func TestOriginalThatWaitsForItsReplacementIsReservedLast(t *testing.T) {
+	config := inputs{boot: "m5,1200", manifest: fiveMachines + `
+  - {name: lock, replace: after_fence, start_watts: 100, run_watts: 100, machines: [m5]}
+  - {name: app, depends_on: [lock], start_watts: 850, machines: [m5]}`}.loadConfig(t)
+	config.Manifest.Fencing.Command = []string{"fence_simulated"}
+	runTraced(t, NewConfig(config.Manifest, config.Scenario)).expectReadyCounts(map[string]int{"lock": 1, "app": 1})
+}

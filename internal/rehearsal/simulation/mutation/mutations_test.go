@@ -3,6 +3,12 @@ package mutation
 // Each mutation is named for the rule that it removes.
 var mutations = []mutation{
 	{
+		regression, "sibling_keeps_share", "scheduler/stranded_starts.go",
+		"v.findExceededShare(id) == noResource",
+		"true",
+		"rehearsal/simulation.TestBlockedStartIsPreemptedForItsSibling",
+	},
+	{
 		regression, "whole_group_ignores_reservations", "scheduler/group.go",
 		"fits(id) && s.respectsReservations(id)",
 		"fits(id)",
@@ -17,7 +23,7 @@ var mutations = []mutation{
 	{
 		regression, "sibling_keeps_service_limit", "scheduler/stranded_starts.go",
 		"v.preemptSibling(n)",
-		"",
+		"false",
 		"rehearsal/simulation.TestBlockedStartIsPreemptedForItsSibling",
 	},
 	{

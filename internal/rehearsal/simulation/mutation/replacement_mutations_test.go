@@ -2,6 +2,12 @@ package mutation
 
 var replacementMutations = []mutation{
 	{
+		regression, "reservation_of_displaced_original", "scheduler/sequence_builder.go",
+		"|| mustNotRunTwice)",
+		"|| mustNotRunTwice && false)",
+		"rehearsal/simulation.TestOriginalThatWaitsForItsReplacementIsReservedLast",
+	},
+	{
 		regression, "order_counts_dead_instance", "scheduler/reordering.go",
 		" && !s.isAbandoned(id)",
 		"",
@@ -105,8 +111,8 @@ var replacementMutations = []mutation{
 	},
 	{
 		regression, "reservation_of_replaced_crash_loop", "scheduler/sequence_builder.go",
-		"return record.IsFailing() &&",
-		"return false &&",
+		"record.IsFailing() || ",
+		"",
 		"rehearsal/simulation.TestReplacedInstanceThatKeepsFailingIsReservedLast",
 	},
 	{
