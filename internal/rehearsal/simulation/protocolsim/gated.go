@@ -69,6 +69,7 @@ func (s *simulation) adoptCallers(m *machine, nonce region.Nonce) {
 			m.core.AdoptCaller(id, "unknown")
 		}
 	}
+	m.core.SetUnchecked(true)
 	s.invariants.callers[nonce] = map[region.ServiceID]bool{}
 	s.repeatInput(m.process, maxCallInterval, func(clock.Instant) {
 		s.stepOtherSupervisor(m)
@@ -158,15 +159,8 @@ func (s *simulation) closeRepeatedGrant(grant region.Grant) {
 
 // followCallers is the part of an agent's driver and supervisor that serves lumen wait.
 func (s *simulation) followCallers(m *machine, output *agent.Output) {
-	uncheckedCount := len(output.ExternalGrants)
-	for _, grant := range output.ExternalGrants { // no process has them, and a stop_command or a notice shows that
-		s.result.Counts["gated grant without a record"]++
-		m.core.SetUnchecked(true) // a new agent rechecks what it has adopted before it ends a suspension
-		s.scheduleInput(m.process, s.random.drawDuration(maxStopDuration), func(clock.Instant) {
-			m.states = append(m.states, region.InstanceState{Grant: grant, Phase: region.PhaseReturned})
-			uncheckedCount--
-			m.core.SetUnchecked(uncheckedCount > 0)
-		})
+	if output.HasRegistered && s.settings.hasGatedServices {
+		s.recheckExternalGrants(m, output.ExternalGrants)
 	}
 	for _, grant := range output.Launches {
 		if s.isGated(grant.Instance) {
@@ -188,6 +182,21 @@ func (s *simulation) followCallers(m *machine, output *agent.Output) {
 			s.requestFlush(m.process)
 		}
 	}
+}
+
+// recheckExternalGrants is the check by which a new agent finds that no process has them. Until then it ends no suspension.
+func (s *simulation) recheckExternalGrants(m *machine, grants []region.Grant) {
+	s.result.Counts["gated grant without a record"] += len(grants)
+	var delay time.Duration
+	if len(grants) > 0 {
+		delay = s.random.drawDuration(maxStopDuration)
+	}
+	s.scheduleInput(m.process, delay, func(clock.Instant) {
+		for _, grant := range grants {
+			m.states = append(m.states, region.InstanceState{Grant: grant, Phase: region.PhaseReturned})
+		}
+		m.core.SetUnchecked(false)
+	})
 }
 
 func (s *simulation) releaseCall(m *machine, grant region.Grant) {

@@ -186,7 +186,11 @@ func (s *simulation) listEmulatedInstances() (ids []region.InstanceID) {
 // instances in every order, too short for an instance beside the others that wait.
 func (s *simulation) lacksPowerOfReplacements(id region.InstanceID) bool {
 	state := s.invariants.getLatestEntry().state
-	drawsPower := func(replacement region.InstanceID) bool { return state.GetInstanceDraw(replacement) > 0 }
-	return slices.ContainsFunc(state.ListReplacements(), drawsPower) &&
+	holdsPower := func(replacement region.InstanceID) bool {
+		service := state.Plan().GetService(replacement.Original())
+		return state.GetInstanceDraw(replacement) > 0 || service.GetSteadyWatts() > 0 && service.EffectivePriority < s.plan.GetService(id).EffectivePriority &&
+			slices.Contains(s.listPermanentHolds().Charged, replacement.Original()) // its reservation adds to that charge
+	}
+	return slices.ContainsFunc(state.ListReplacements(), holdsPower) &&
 		s.mayLockOut(state, s.plan.Instances[id].Service, s.plan.Instances[id].Machine, func(other region.InstanceID) bool { return other != id })
 }
