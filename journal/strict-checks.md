@@ -72,6 +72,9 @@ About 1% of the tight regions lose an instance that fits in no order beside the 
 | Needed members (7 of 27,000 regions) | A `start_together: all` group began although the reservations refused a member, and then held what the reserved start needed. | It begins only if they permit all members. |
 | Protocol seed 10,042,997 | Blocked starts filled their service's share, and a crash loop always had a use for the rest. | They are preempted for a sibling. |
 | Protocol seed 20,043,831 | An `after_fence` original kept its reservation beside its own replacement, and left a dependent out. | It is reserved last. |
+| Region 500,222 | A bug of that fix: under another order, the hold of a group judged each member alone. | They are judged together. |
+| Region 538,127 | A blocked start survived what looked like an outage, became ready and locked a restart out. | Its dependency waits for that machine, as for any silent one. |
+| Protocol seed 20,550,598 | A service got no slot, because its `soft_timeout` had not passed, and that runs only for a replacement. | Its hard dependencies suffice for a slot. |
 | Protocol seeds 20,031,172 and 20,031,667 | A bug of the first fix above: the boot of a fenced machine cleared its gate without charging it again. | The charge follows each change of that flag. |
 
 ## Checks and mutations
@@ -80,6 +83,8 @@ About 1% of the tight regions lose an instance that fits in no order beside the 
 | --- | --- |
 | `mayLockOut` | An open grant now excuses a missing replacement only if its process lives, and its priority is the same or higher. |
 | A quorum that cannot form (seed 2,540,296) | The check was wrong. It required 8 attempts of a member that took turns with a crash loop under `max_starts: 1`. Those turns now count, up to the member's own number. |
+| `dead_answer` (seed 25,051,100) | The model was wrong, and the check is unchanged. A real agent probes what it adopts before it ends a suspension. The simulated one did not. |
+| `lacksPowerOfReplacements` (seed 20,052,874) | The check was wrong, and **accepts one more case**: a lower priority waits for the reservation of a replacement whose dead original stays charged after a handover. |
 | `gate_budget` | An open gate counts across plan changes, with the instances of the version that opened it. |
 | `order_counts_dead_instance` | The rule is needed: a dead instance's ready record made an impossible order look possible. It has a test again. |
 | A dead machine as relay candidate | Restored in the seeds that reuse IDs. |

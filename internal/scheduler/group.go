@@ -90,12 +90,14 @@ func (s *Scheduler) holdMembers(group blockedGroup, fits func(region.InstanceID)
 		if group.count > 0 && fits(id) && s.respectsReservations(id) {
 			s.holdCapacity(id)
 			s.reservations.move(id, s.instances[id].getStage(), stageStarting)
+			s.reservations.trialMembers = s.wave.held[heldCount:]
 			group.count--
 		}
 	}
 	for _, id := range s.wave.held[heldCount:] {
 		s.reservations.move(id, stageStarting, s.instances[id].getStage())
 	}
+	s.reservations.trialMembers = nil
 	return group.count <= 0
 }
 

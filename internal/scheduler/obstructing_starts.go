@@ -11,7 +11,7 @@ import (
 // markObstructingStarts reports whether some order fits without the blocked starts, and marks a minimal set
 // of them that must give way. Once its dependency has min_ready, such a start would become ready, and its
 // run_watts would lock out an instance permanently.
-func (s *trackedState) markObstructingStarts(o *reordering) bool {
+func (s *reservationState) markObstructingStarts(o *reordering) bool {
 	started := s.getStarted(o)
 	obstructing := o.blocked & started
 	if !o.canFinish(started &^ obstructing) {

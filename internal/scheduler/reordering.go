@@ -143,9 +143,9 @@ func (s *reservationState) findRequirement(o *reordering, instances []region.Ins
 }
 
 // getStarted includes the instances that the present pass has chosen.
-func (s *trackedState) getStarted(o *reordering) (started startSet) {
+func (s *reservationState) getStarted(o *reordering) (started startSet) {
 	for index, id := range o.instances {
-		if !s.instances[id].getStage().isPending() {
+		if !s.instances[id].getStage().isPending() || slices.Contains(s.reservations.trialMembers, id) {
 			started |= 1 << index
 		}
 	}
@@ -153,7 +153,7 @@ func (s *trackedState) getStarted(o *reordering) (started startSet) {
 }
 
 // permitsReordered is respectsReservations under a reordering.
-func (s *trackedState) permitsReordered(o *reordering, id region.InstanceID) bool {
+func (s *reservationState) permitsReordered(o *reordering, id region.InstanceID) bool {
 	index, isUnfinished := slices.BinarySearch(o.instances, id)
 	if !isUnfinished {
 		return true

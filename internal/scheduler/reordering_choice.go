@@ -28,7 +28,11 @@ func (s *reservationState) updateReordering() {
 	isPresumedLost := func(index uint) bool { return maySurvive(region.InstanceID(index)) && !r.isSilent.Test(index) }
 	if slices.ContainsFunc(slices.Collect(r.isUnfinished.EachSet()), isPresumedLost) &&
 		(!fitsSequence || !r.fitsInSequence(func(u *unit) int32 { return u.unconfirmedCount })) {
-		if found := s.newReordering(maySurvive); found.canFinish(s.getStarted(found)) {
+		found := s.newReordering(maySurvive)
+		if !found.canFinish(s.getStarted(found)) {
+			found = s.newReorderingWithSilentStarts(maySurvive)
+		}
+		if found.canFinish(s.getStarted(found)) {
 			r.survivorOrder = found
 		}
 	}
@@ -49,14 +53,19 @@ func (s *reservationState) findReordering() *reordering {
 		}
 		return nil
 	}
-	// A blocked start on a silent machine can be preempted once that returns, if it is still blocked then.
-	blockages := s.state.NewBlockageCache()
-	found = s.newReordering(func(id region.InstanceID) bool { return isSilent(id) && !blockages.IsBlocked(id) })
-	found.silentStarts = slices.DeleteFunc(slices.Clone(found.instances), func(id region.InstanceID) bool { return !isSilent(id) })
+	found = s.newReorderingWithSilentStarts(isSilent)
 	if len(found.silentStarts) > 0 && fitsAll(found) {
 		return found
 	}
 	return nil
+}
+
+// newReorderingWithSilentStarts takes no blocked start for a survivor. It can be preempted once its machine returns, if it is still blocked then.
+func (s *reservationState) newReorderingWithSilentStarts(isSilent func(region.InstanceID) bool) *reordering {
+	blockages := s.state.NewBlockageCache()
+	o := s.newReordering(func(id region.InstanceID) bool { return isSilent(id) && !blockages.IsBlocked(id) })
+	o.silentStarts = slices.DeleteFunc(slices.Clone(o.instances), func(id region.InstanceID) bool { return !isSilent(id) })
+	return o
 }
 
 // unblocksSilentStart reports whether one of silentStarts has a hard dependency on service.

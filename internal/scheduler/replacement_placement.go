@@ -75,7 +75,7 @@ func (s *Scheduler) placeService(now clock.Instant, round *placementRound, id re
 	slices.SortStableFunc(lost, func(a, b region.InstanceID) int { return cmp.Compare(s.instances[a].loss, s.instances[b].loss) })
 	// maxFailedSearches bounds the cost of a large service that fits nowhere. The next round tries others.
 	const maxFailedSearches = 8
-	failedCount, offset, mayVacate := 0, int(s.state.Index()), s.services[id].isGateOpen
+	failedCount, offset, mayVacate := 0, int(s.state.Index()), s.hasHardDependencies(id)
 	for i := range lost {
 		if failedCount > 0 {
 			other := i + offset%(len(lost)-i)
@@ -161,7 +161,9 @@ func (s *Scheduler) vacateSlot(now clock.Instant, round *placementRound, origina
 		}
 		for _, holder := range current.pending {
 			host := s.state.GetPlacement(holder).Machine
-			isWaiting := !s.services[index].isGateOpen || s.awaitsOnMachine(host, region.ServiceID(index)) && !s.awaitsOnMachine(host, id)
+			// The soft_timeout of a service runs only once it has a replacement.
+			isBehind := !s.services[index].isGateOpen && (s.services[id].isGateOpen || !s.hasHardDependencies(region.ServiceID(index)))
+			isWaiting := isBehind || s.awaitsOnMachine(host, region.ServiceID(index)) && !s.awaitsOnMachine(host, id)
 			if isWaiting && s.state.CanTakeSlot(holder, original) && !s.isHostBlocked(now, host, id) &&
 				!slices.Contains(r.commands.Retirements, holder) && round.room.fits(s.plan.Machines[host].Domain, priority, id, service.GetSteadyWatts()) {
 				r.commands.Retirements = append(r.commands.Retirements, holder)

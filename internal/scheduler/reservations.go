@@ -51,9 +51,10 @@ type reservations struct {
 
 	isUnfinished    *bitset.BitSet // by included instance
 	unfinishedCount int
-	reordering      *reordering // nil while the sequence is in force
-	survivorOrder   *reordering // must also permit each start, in case an outage was a partition for the machines that have not returned
-	isOutdated      bool        // the reordering is
+	reordering      *reordering         // nil while the sequence is in force
+	survivorOrder   *reordering         // must also permit each start, in case an outage was a partition for the machines that have not returned
+	trialMembers    []region.InstanceID // they count as started while holdMembers judges the rest of their group
+	isOutdated      bool                // the reordering is
 }
 
 // tightDomain is a domain in which the order of starts decides what fits.

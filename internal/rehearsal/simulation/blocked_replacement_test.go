@@ -101,3 +101,14 @@ func TestOriginalThatWaitsForItsReplacementIsReservedLast(t *testing.T) {
 	config.Manifest.Fencing.Command = []string{"fence_simulated"}
 	runTraced(t, NewConfig(config.Manifest, config.Scenario)).expectReadyCounts(map[string]int{"lock": 1, "app": 1})
 }
+
+// web's replacement takes the only slot, and waits for a service that never comes.
+func TestSlotIsVacatedForAServiceThatWaitsOnlyForASoftDependency(t *testing.T) {
+	run := runTraced(t, inputs{faults: "{at: 20m, action: power_cut, machine: m4}", boot: "m5,never", manifest: oneSlot + `
+  - {name: keys, machines: [m5]}
+  - {name: auth, replace: always, depends_on: [{service: keys, kind: soft}], machines: [m4]}
+  - {name: web, replace: always, depends_on: [keys], machines: [m5]}`}.loadConfig(t))
+	if run.ReplacementsReady != 1 {
+		t.Errorf("expected a ready replacement of auth:\n%s", formatResult(run.Result))
+	}
+}

@@ -109,3 +109,14 @@ domains: [{name: site, budget_watts: 100}]` + threeMachines + `services:
   - {name: other, start_watts: 80, machines: [m3]}`, boot: "m3,60", faults: "{at: 40s, action: kill_instance, service: db}"}.loadConfig(t))
 	run.expectTimes("start other/0", 4+30+30+120) // the first wave waits 4 s for m3; then app becomes overdue
 }
+
+// The ledger takes the partition of m2 for an outage. app/0 survives it, and would lock big/0 out once db is back.
+func TestDependencyWaitsForABlockedStartThatMayHaveSurvivedAnOutage(t *testing.T) {
+	runToRecovery(t, inputs{faults: "{at: 75s, action: power_cut, machine: m1, for: 20s}, {at: 80s, action: isolate, machine: m2, for: 100s}", manifest: `
+domains: [{name: site, budget_watts: 40}]
+machines: [{name: m1, address: 127.1.0.1, domain: site}, {name: m2, address: 127.1.0.2, domain: site}]
+services:
+  - {name: db, machines: [m1]}
+  - {name: big, depends_on: [db], start_watts: 38, machines: [m1]}
+  - {name: app, depends_on: [db], start_watts: 5, run_watts: 5, machines: [m2]}`})
+}

@@ -3,6 +3,18 @@ package mutation
 // Each mutation is named for the rule that it removes.
 var mutations = []mutation{
 	{
+		regression, "hold_ignores_other_order", "scheduler/group.go",
+		"s.reservations.trialMembers = s.wave.held[heldCount:]",
+		"",
+		"scheduler.TestGroupHoldsNothingThatAnotherOrderRefuses",
+	},
+	{
+		regression, "blocked_start_survives_outage", "scheduler/reordering_choice.go",
+		"found = s.newReorderingWithSilentStarts(maySurvive)",
+		"",
+		"rehearsal/simulation.TestDependencyWaitsForABlockedStartThatMayHaveSurvivedAnOutage",
+	},
+	{
 		regression, "sibling_keeps_share", "scheduler/stranded_starts.go",
 		"v.findExceededShare(id) == noResource",
 		"true",

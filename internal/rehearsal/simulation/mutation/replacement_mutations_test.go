@@ -2,6 +2,12 @@ package mutation
 
 var replacementMutations = []mutation{
 	{
+		regression, "no_slot_before_soft_timeout", "scheduler/replacement_placement.go",
+		" || !s.hasHardDependencies(region.ServiceID(index))",
+		"",
+		"rehearsal/simulation.TestSlotIsVacatedForAServiceThatWaitsOnlyForASoftDependency",
+	},
+	{
 		regression, "reservation_of_displaced_original", "scheduler/sequence_builder.go",
 		"|| mustNotRunTwice)",
 		"|| mustNotRunTwice && false)",
