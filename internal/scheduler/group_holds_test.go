@@ -120,11 +120,11 @@ func TestSlowMemberIsNotPreemptedForAnotherMember(t *testing.T) {
 
 // largest/0 is locked out, so another order is in force. large/0 fits beside either member, and a hold for both would keep it waiting.
 func TestGroupHoldsNothingThatAnotherOrderRefuses(t *testing.T) {
-	l := newTestLeader(t, PolicyDefault, fiveMachines+`services:
+	l := newTestLeader(t, PolicyCriticalPath, fiveMachines+`services:
 - {name: largest, start_watts: 950, machines: [m1]}
 - {name: large, start_watts: 750, machines: [m1]}
 - {name: steady, start_watts: 100, run_watts: 100, machines: [m1]}
-- {name: group, priority: 0, start_together: all, min_ready: 1, start_watts: 100, run_watts: 100, machines: [m2, m3]}`)
+- {name: group, start_estimate: 1h, start_together: all, min_ready: 1, start_watts: 100, run_watts: 100, machines: [m2, m3]}`)
 	l.adoptStarts(0, 2)
 	l.reportInstance(2, region.PhaseRunning)
 	l.expectStarting(startCounts{"large": 1})

@@ -104,10 +104,11 @@ func TestOriginalThatWaitsForItsReplacementIsReservedLast(t *testing.T) {
 
 // web's replacement takes the only slot, and waits for a service that never comes.
 func TestSlotIsVacatedForAServiceThatWaitsOnlyForASoftDependency(t *testing.T) {
-	run := runTraced(t, inputs{faults: "{at: 20m, action: power_cut, machine: m4}", boot: "m5,never", manifest: oneSlot + `
+	run := runTraced(t, inputs{boot: "m5,never", durations: "slow,0,700,0", manifest: oneSlot + `
   - {name: keys, machines: [m5]}
-  - {name: auth, replace: always, depends_on: [{service: keys, kind: soft}], machines: [m4]}
-  - {name: web, replace: always, depends_on: [keys], machines: [m5]}`}.loadConfig(t))
+  - {name: slow, machines: [m2]}
+  - {name: web, replace: always, depends_on: [keys], machines: [m5]}
+  - {name: auth, replace: always, depends_on: [slow, {service: keys, kind: soft}], machines: [m5]}`}.loadConfig(t))
 	if run.ReplacementsReady != 1 {
 		t.Errorf("expected a ready replacement of auth:\n%s", formatResult(run.Result))
 	}
