@@ -63,7 +63,7 @@ func (p *DialPolicy) ChooseRecipients(now clock.Instant, route Route, getConnect
 		isRelay, connection := int(index) < p.relayCount, getConnection(index)
 		var delay time.Duration
 		switch {
-		case isRelay && p.hasHeardLeader: // a failover has no time to try the candidates in turn
+		case isRelay && p.hasHeardLeader && (!route.DialsInTurn || !isAttemptPending): // a failover has no time to try the candidates in turn
 		case isRelay && isAttemptPending:
 			delay = p.delay
 		case isRelay: // a better candidate may be about to listen

@@ -36,6 +36,8 @@ type Route struct {
 	Standby UpstreamSet
 	// IsFallback says that the ledger nodes are included only because no relay replies.
 	IsFallback bool
+	// DialsInTurn says that even a failover must try one relay after another.
+	DialsInTurn bool
 	// If IsSplit is set, only these parts of Send get the machines' states, must reply, and serve the view.
 	IsSplit               bool
 	Reports, Probed, View UpstreamSet
@@ -60,6 +62,7 @@ type selector struct {
 	wasDirect       bool
 
 	timerLateness, roundTrip clock.Lateness
+	probeCount               int // since a leader was first heard
 
 	// surveysNodes is true for a relay.
 	surveysNodes              bool
@@ -112,9 +115,15 @@ func (s *selector) noteUnavailable(from UpstreamIndex) {
 	}
 }
 
-// getSlack ignores an agent's round trip: a full link leaves it less time to reach the next relay, not more.
+// isOverloaded reports whether the process lacks CPU time. Handshakes would then make its replies later still (journal/full-size-drill.md).
+// A new process assumes so, because it has no timer samples yet, and all other agents may be dialing too.
+func (s *selector) isOverloaded() bool {
+	return s.probeCount < int(MaxDelay/HeartbeatInterval) || s.timerLateness.Peak() > BurstInterval/5
+}
+
+// getSlack ignores the round trip of an agent that has CPU time: a full link leaves it less time to reach the next relay, not more.
 func (s *selector) getSlack() time.Duration {
-	if s.surveysNodes {
+	if s.surveysNodes || s.isOverloaded() {
 		return computeSlack(max(s.timerLateness.Peak(), s.roundTrip.Peak()))
 	}
 	return computeSlack(s.timerLateness.Peak())
@@ -147,6 +156,9 @@ func (s *selector) getDeadline(lastProbeTime clock.Instant) clock.Instant {
 func (s *selector) chooseRoute(now clock.Instant, isProbe bool) Route {
 	if isProbe {
 		s.unansweredSince = min(s.unansweredSince, now)
+	}
+	if isProbe && s.hasHeardLeader {
+		s.probeCount++
 	}
 	if now >= s.getSearchTime() {
 		return s.chooseSearchRoute(now)
@@ -187,5 +199,5 @@ func (s *selector) chooseSearchRoute(now clock.Instant) Route {
 	if needsNodes || hasNoRelay {
 		searched = listUpstreamsBelow(s.RelayCount + s.NodeCount)
 	}
-	return Route{Send: searched, Keep: searched, IsFallback: hasNoRelay && !needsNodes}
+	return Route{Send: searched, Keep: searched, IsFallback: hasNoRelay && !needsNodes, DialsInTurn: s.isOverloaded()}
 }

@@ -114,6 +114,15 @@ func TestLateAgentWaitsLongerForItsRelay(t *testing.T) {
 	n.expectUpstream(2*time.Second, 1, allRelays)
 }
 
+func TestNewAgentWithSlowRepliesDialsNoOtherRelay(t *testing.T) {
+	n := newTestNetwork(t)
+	n.selector.roundTrip.NoteSample(n.now, time.Second, MachineTimeout)
+	n.silent = 0b1
+	n.expectUpstream(4*time.Second, 0, 0b1)
+	n.silent = 0
+	n.expectUpstream(2*MaxDelay, 0, allRelays)
+}
+
 // P5
 func TestA10ViewTakesNoFreshnessFromALedgerThatLostItsEntries(t *testing.T) {
 	// The view is at index 30 of the term from index 21, and 5 s old.
