@@ -25,7 +25,8 @@ func (v *View) NextPlan() *plan.Plan { return v.nextPlan }
 // ReplacePlan returns the view to index 0 under another plan.
 func (v *View) ReplacePlan(next *plan.Plan) {
 	v.Reset()
-	if v.plan, v.nextPlan = next, nil; v.logs != nil {
+	v.plan, v.nextPlan = next, nil
+	if v.logs != nil {
 		v.logs = make([]*changeLog, len(next.Services))
 	}
 }

@@ -78,7 +78,8 @@ func TestViewMatchesTheLedgerAcrossPlanChanges(t *testing.T) {
 			exchangeDelta([]*View{relay, leader}[rapid.IntRange(0, 1).Draw(t, "upstream")], agent, 2)
 		}
 		exchangeDelta(leader, relay, 0)
-		if exchangeDelta(relay, agent, 0); agent.index != leader.index {
+		exchangeDelta(relay, agent, 0)
+		if agent.index != leader.index {
 			t.Fatalf("the agent is at index %d, expected %d", agent.index, leader.index)
 		}
 	})

@@ -12,7 +12,8 @@ import (
 func (s *Set) CountReplacement(replacement plan.Replacement, isConfirmed bool, sign int32) {
 	service := s.plan.GetServiceID(replacement.ID)
 	counts := &s.services[service]
-	if counts.recorded += sign; !isConfirmed {
+	counts.recorded += sign
+	if !isConfirmed {
 		return
 	}
 	counts.ready += sign
