@@ -38,7 +38,7 @@ type CoreConfig struct {
 type Output struct {
 	Request  *protocol.Request // nil if none is due
 	Route    feed.Route
-	IsIdle   bool          // the streams to the ledger nodes may be closed
+	IsIdle   bool          // the relay needs connections to the ledger nodes, and no streams
 	Deadline clock.Instant // when Flush must be called again, even without new input
 }
 
@@ -230,7 +230,7 @@ func (c *Core) forwardAcknowledgement(now clock.Instant, acknowledgement protoco
 func (c *Core) Flush(now clock.Instant) Output {
 	c.publisher.Flush(now)
 	if now >= c.idleTime {
-		return Output{IsIdle: true, Deadline: clock.Never}
+		return Output{IsIdle: true, Deadline: now.Add(feed.MaxDelay)}
 	}
 	request, route := c.BuildRequest(now)
 	if request != nil {

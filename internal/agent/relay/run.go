@@ -83,7 +83,9 @@ func (p *process) driveCore(ctx context.Context, client *link.Client, config *Co
 			err = p.core.ReceiveUpdate(now, delivery.From, delivery.Update)
 		}
 		output := p.core.Flush(now)
-		if output.Request != nil || output.IsIdle {
+		if output.IsIdle {
+			client.KeepIdleConnections(ctx)
+		} else if output.Request != nil {
 			client.Send(ctx, output.Route, output.Request)
 		}
 		alarm.SetDeadline(now, output.Deadline)

@@ -60,7 +60,6 @@ func NewClient(upstreams []Upstream, dialDelay time.Duration, logger *slog.Logge
 func (c *Client) Deliveries() <-chan Delivery { return c.deliveries }
 
 // Send queues a request without blocking. The streams that it opens end with ctx at the latest.
-// An empty route closes every connection.
 func (c *Client) Send(ctx context.Context, route feed.Route, request *protocol.Request) {
 	now := clock.Now()
 	c.endStreams(now, route.Keep)
@@ -69,11 +68,22 @@ func (c *Client) Send(ctx context.Context, route feed.Route, request *protocol.R
 		if !recipients.Contains(index) {
 			continue
 		}
-		if c.senders[index] == nil {
-			c.senders[index] = c.startSender(ctx, index)
+		current := c.openSender(ctx, index)
+		current.isInUse = true
+		current.outgoing.put(route.AdaptRequest(index, request), mergeRequests)
+	}
+}
+
+// KeepIdleConnections ends all streams, and dials the upstreams without a connection, each at most once in feed.MaxDelay. A relay
+// candidate then takes over without a handshake, for which a full link may need seconds.
+func (c *Client) KeepIdleConnections(ctx context.Context) {
+	now := clock.Now()
+	for index := range feed.UpstreamIndex(len(c.senders)) {
+		current := c.openSender(ctx, index)
+		wasKept := current.dialsWhenIdle.Swap(true)
+		if !wasKept || current.isInUse || now.Sub(current.idleTime) >= feed.MaxDelay {
+			current.endStream(now)
 		}
-		c.senders[index].isInUse = true
-		c.senders[index].outgoing.put(route.AdaptRequest(index, request), mergeRequests)
 	}
 }
 
@@ -95,11 +105,10 @@ func (c *Client) endStreams(now clock.Instant, kept feed.UpstreamSet) {
 	for i, current := range c.senders {
 		switch {
 		case current == nil || kept.Contains(feed.UpstreamIndex(i)):
-		case current.isInUse && kept != 0:
-			current.isInUse, current.idleTime = false, now
-			current.outgoing.put(nil, mergeRequests)
+		case current.isInUse:
+			current.endStream(now)
 		case usesNode && !c.upstreams[i].IsRelay:
-		case kept == 0 || now.Sub(current.idleTime) >= feed.IdleTimeout:
+		case now.Sub(current.idleTime) >= feed.IdleTimeout:
 			current.cancel()
 			c.senders[i] = nil
 		}

@@ -97,3 +97,14 @@ func TestSubscriberOfOneNodeKeepsConnectionsToTheOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestFirstStreamUsesAnIdleConnection(t *testing.T) {
+	client, servers := startUpstreams(t)
+	client.KeepIdleConnections(t.Context())
+	testsupport.WaitUntil(t, time.Minute, func() bool { return client.getConnection(3).IsConnected })
+	sendProbe(t, client, 0b1000)
+	<-servers[3].subscribers
+	if actual := servers[3].dialCount.Load(); actual != 1 || len(servers[2].subscribers) != 0 {
+		t.Errorf("%d dials, and %d requests on an idle connection, expected 1 and 0", actual, len(servers[2].subscribers))
+	}
+}

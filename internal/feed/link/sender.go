@@ -23,28 +23,38 @@ type sender struct {
 	outgoing mailbox[*protocol.Request] // nil ends the stream and keeps the connection
 	cancel   context.CancelFunc
 
-	// Only Client.Send uses these.
+	// Only the methods of Client use these.
 	isInUse  bool
 	idleTime clock.Instant // when isInUse became false
 
-	hasFailed  atomic.Bool
-	isFollower atomic.Bool // its latest update said that it does not lead
+	dialsWhenIdle atomic.Bool
+	hasFailed     atomic.Bool
+	isFollower    atomic.Bool // its latest update said that it does not lead
 	// These describe the latest TCP connection.
 	isConnected, hasUpdate, hasHeardLeader atomic.Bool
 }
 
-func (c *Client) startSender(ctx context.Context, index feed.UpstreamIndex) *sender {
+func (c *Client) openSender(ctx context.Context, index feed.UpstreamIndex) *sender {
+	if c.senders[index] != nil {
+		return c.senders[index]
+	}
 	s := &sender{client: c, index: index, outgoing: newMailbox[*protocol.Request]()}
 	ctx, s.cancel = context.WithCancel(ctx)
 	go s.run(ctx, &c.upstreams[index])
+	c.senders[index] = s
 	return s
+}
+
+func (s *sender) endStream(now clock.Instant) {
+	s.isInUse, s.idleTime = false, now
+	s.outgoing.put(nil, mergeRequests)
 }
 
 // run dials whenever a request waits and there is no connection, so the subscription's probes set
 // the rate of retries.
 func (s *sender) run(ctx context.Context, upstream *Upstream) {
 	_ = s.outgoing.forward(ctx, func(first *protocol.Request) error {
-		if first == nil || s.hasFailed.Load() && !first.NeedsReply {
+		if first == nil && !s.dialsWhenIdle.Load() || first != nil && s.hasFailed.Load() && !first.NeedsReply {
 			return nil
 		}
 		s.hasUpdate.Store(false)
@@ -92,6 +102,7 @@ func (s *sender) runConnection(ctx context.Context, upstream *Upstream, first *p
 		if isIdle.Load() {
 			watchdog.Reset(feed.IdleTimeout)
 			isIdle.Store(false)
+			s.isFollower.Store(false) // it may lead by now
 		}
 		// A follower ignores the machines' states, and pushes an update when it leads. A search because the
 		// leader is late would else multiply the bytes by the number of nodes.
