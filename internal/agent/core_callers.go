@@ -154,7 +154,8 @@ func (c *Core) chooseInstance(caller *Caller, callable []region.InstanceID) (reg
 	computeCost := func(id region.InstanceID) (cost int) {
 		hasOtherPort := caller.Port != 0 && c.config.Plan.GetInstance(id.Original()).Port != caller.Port
 		for _, isWorse := range []bool{c.grants[id].Phase.IsOpen(), hasOtherPort, c.callers.ids[id] != caller.ID, c.callers.ids[id] != ""} {
-			if cost *= 2; isWorse {
+			cost *= 2
+			if isWorse {
 				cost++
 			}
 		}

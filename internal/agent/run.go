@@ -307,7 +307,8 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 		select {
 		case delivery := <-client.Deliveries():
 			var err error
-			if p.store.Update(func() { err = core.ReceiveUpdate(clock.Now(), delivery.From, delivery.Update) }); err != nil {
+			p.store.Update(func() { err = core.ReceiveUpdate(clock.Now(), delivery.From, delivery.Update) })
+			if err != nil {
 				return err
 			}
 		case service := <-p.store.FollowRequests():

@@ -102,7 +102,8 @@ func newCertificateIssueCommand() *cobra.Command {
 		if identity.Role == pki.RoleIssuer {
 			instruction = fmt.Sprintf("Commands that add machines accept --ca %s in place of the CA.", *outputDirectory)
 		} else if identity.IsUser() {
-			if identity.Role = pki.Role(*role); !identity.IsUser() {
+			identity.Role = pki.Role(*role)
+			if !identity.IsUser() {
 				return fmt.Errorf("--role is %q, expected read-only or operator", *role)
 			}
 			instruction = fmt.Sprintf("%s has the role %s with --config %s.", identity.Name, identity.Role, datadir.Layout{Root: *outputDirectory}.GetOperatorConfigPath())

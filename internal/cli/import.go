@@ -129,7 +129,8 @@ func (f *importFlags) runImport(read func(paths []string) (*manifest.Import, err
 		for _, note := range imported.Notes {
 			fmt.Fprintln(notes, terminal.Escape(note.String()))
 		}
-		switch err = errors.Join(err, notes.Flush()); {
+		err = errors.Join(err, notes.Flush())
+		switch {
 		case err != nil:
 			return err
 		case f.outputDirectory != "":

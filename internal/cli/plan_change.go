@@ -60,7 +60,8 @@ func (o *planChangeOptions) runPlanChange(ctx context.Context, command *cobra.Co
 	if !o.asJSON {
 		fmt.Fprint(command.OutOrStdout(), planchange.FormatDiff(result))
 	}
-	if result.DryRun = o.change.DryRun; !o.change.DryRun && result.Version != result.BaseVersion {
+	result.DryRun = o.change.DryRun
+	if !o.change.DryRun && result.Version != result.BaseVersion {
 		if err := o.commitPlanChange(ctx, command, operator, directories, result); err != nil {
 			return err
 		}
@@ -107,7 +108,8 @@ func newMoveCommand() *cobra.Command {
 	command.Flags().BoolVar(&move.OnlyNeeded, "needed", false, "move only the instances that min_ready lacks on the other live machines")
 	command.Flags().Uint16Var(&move.Port, "port", 0, "its `port` on the new machine (default: the present one)")
 	return connectLeaderWithin(command, planChangeTimeout, func(ctx context.Context, operator *client.Operator, arguments []string) error {
-		if move.Instance, options.change.Move = arguments[0], &move; len(arguments) > 1 {
+		move.Instance, options.change.Move = arguments[0], &move
+		if len(arguments) > 1 {
 			move.Machine = arguments[1]
 		}
 		return options.runPlanChange(ctx, command, operator, nil)

@@ -56,7 +56,8 @@ func TestVotesAndGrantsOfAnotherCampaignDoNotCount(t *testing.T) {
 		t.Fatal("a vote or grant with another nonce elected the node")
 	}
 	vote.Nonce -= 2
-	if s.exchangeMessage(vote); core.leadership == nil {
+	s.exchangeMessage(vote)
+	if core.leadership == nil {
 		t.Error("the vote with the campaign's nonce did not elect the node")
 	}
 }

@@ -77,7 +77,8 @@ func FuzzWitnessState(f *testing.F) {
 			_, err = mustSucceed(memory.Create("/"+witnessStateName, vfs.WriteCategoryUnspecified)).Write(slices.Clone(content))
 		}
 		first, second := &witnessServer{fileSystem: memory, directory: "/"}, &witnessServer{fileSystem: memory, directory: "/"}
-		if err = errors.Join(err, first.loadState(logger), second.loadState(logger)); err != nil || first.core.synced != second.core.synced {
+		err = errors.Join(err, first.loadState(logger), second.loadState(logger))
+		if err != nil || first.core.synced != second.core.synced {
 			t.Fatalf("the restarted witness has %+v, %v; expected %+v", second.core.synced, err, first.core.synced)
 		}
 		if !hasChecksum && first.core.synced.Incarnation <= InitialIncarnation {

@@ -27,7 +27,8 @@ type syncTimer struct {
 func (t *syncTimer) beginWrite(now clock.Instant) { t.isWriting, t.startTime = true, now }
 
 func (t *syncTimer) finishWrite(now clock.Instant, wasSynced bool) {
-	if t.isWriting = false; wasSynced {
+	t.isWriting = false
+	if wasSynced {
 		t.lastSyncTime, t.lastDuration = now, now.Sub(t.startTime)
 	}
 }
@@ -107,7 +108,8 @@ func (c *Core) startLogWrite() *Task {
 }
 
 func (c *Core) finishLogWrite(err error) {
-	if c.failure = err; err != nil {
+	c.failure = err
+	if err != nil {
 		return
 	}
 	written := c.writer.active

@@ -18,4 +18,5 @@ func (p Position) IsBefore(other Position) bool {
 	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index)) < 0
 }
 
+// String names the position in logs and errors.
 func (p Position) String() string { return fmt.Sprintf("index %d of term %d", p.Index, p.Term) }

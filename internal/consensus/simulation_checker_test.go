@@ -94,7 +94,8 @@ func (c *checker) applyEvent(id region.NodeID, state *application, event Event) 
 			state.leaderTerm, c.ledTerms[event.Term] = event.Term, true
 		}
 	case ReadConfirmed:
-		if state.confirmedFloor = state.readFloors[event.ID]; state.index < state.confirmedFloor {
+		state.confirmedFloor = state.readFloors[event.ID]
+		if state.index < state.confirmedFloor {
 			c.reportViolation("stale read: node %d confirmed index %d, but %d was acknowledged", id, state.index, state.confirmedFloor)
 		}
 	}

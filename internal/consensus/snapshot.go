@@ -43,7 +43,8 @@ func (c *Core) startTask(run func() error, finish func(error)) {
 // startWriteTask starts a task whose failure stops the node.
 func (c *Core) startWriteTask(run func() error, finish func()) {
 	c.startTask(run, func(err error) {
-		if c.failure = err; err == nil {
+		c.failure = err
+		if err == nil {
 			finish()
 		}
 	})

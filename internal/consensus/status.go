@@ -56,7 +56,8 @@ func (s Status) DescribeSlowDisks(directory string) string {
 	if s.SyncDuration >= slowSyncDuration {
 		disks = append(disks, describeSync(directory, s.SyncDuration))
 	}
-	if disks = append(disks, s.SlowWitnesses...); len(disks) == 0 {
+	disks = append(disks, s.SlowWitnesses...)
+	if len(disks) == 0 {
 		return ""
 	}
 	return "slow disk: " + strings.Join(disks, ", ")

@@ -57,7 +57,8 @@ func (d WitnessDomains) SpreadWitnesses(candidates []Witness, activeCount int) [
 	countByDomain := map[string]int{}
 	for _, candidate := range candidates {
 		domain, isLimited := d[candidate.Machine]
-		if countByDomain[domain]++; isLimited && 2*countByDomain[domain] >= activeCount && len(preferred) < activeCount {
+		countByDomain[domain]++
+		if isLimited && 2*countByDomain[domain] >= activeCount && len(preferred) < activeCount {
 			deferred = append(deferred, candidate)
 		} else {
 			preferred = append(preferred, candidate)

@@ -22,7 +22,7 @@ func (b *Backoff) NoteAttempt(now clock.Instant, awaitsReply bool) {
 	}
 }
 
-// EndWait takes a reply, or the news that none will come, and returns how long it had been missing.
+// EndWait takes a reply, or the notice that none will come, and returns how long it had been missing.
 func (b *Backoff) EndWait(now clock.Instant) time.Duration {
 	if !b.isAwaited {
 		return 0

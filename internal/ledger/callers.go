@@ -86,7 +86,8 @@ func (s *State) setCallers(machine region.MachineID, callers Callers) {
 	if s.unplannedCallers == nil {
 		s.unplannedCallers = map[region.MachineID][]UnplannedCaller{}
 	}
-	if s.unplannedCallers[machine] = callers.Unplanned; len(callers.Unplanned) == 0 {
+	s.unplannedCallers[machine] = callers.Unplanned
+	if len(callers.Unplanned) == 0 {
 		delete(s.unplannedCallers, machine)
 	}
 	s.changes.UnplannedCallersChanged = true

@@ -79,7 +79,8 @@ func TestOnlyACallerOfAReplaceableServiceAddsAnInstance(t *testing.T) {
 	expectAdded := func(name string, expected bool) {
 		t.Helper()
 		added := plan.Replacement{ID: region.NewReplacementID(regiontest.FindInstance(l.plan, name), 1), Machine: m2}
-		if l.applyBatch(Batch{Replacements: ReplacementCommands{Creations: []plan.Replacement{added}}}); l.HasReplacement(added.ID) != expected {
+		l.applyBatch(Batch{Replacements: ReplacementCommands{Creations: []plan.Replacement{added}}})
+		if l.HasReplacement(added.ID) != expected {
 			t.Fatalf("an instance of %s is added: %t, expected %t", name, !expected, expected)
 		}
 	}

@@ -66,6 +66,7 @@ func ParseAction(name string) (Action, bool) {
 	return Action(index), index >= 0
 }
 
+// String returns the name that lumen events shows.
 func (a Action) String() string { return actionRules[a].name }
 
 // ListTargetKinds returns the kinds of target that the action accepts.

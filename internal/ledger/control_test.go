@@ -59,7 +59,8 @@ func (l testLedger) expectStops(expected string) {
 			actual = append(actual, l.plan.FormatInstance(grant.Instance))
 		}
 	}
-	if slices.Sort(actual); !slices.Equal(actual, strings.Fields(expected)) {
+	slices.Sort(actual)
+	if !slices.Equal(actual, strings.Fields(expected)) {
 		l.t.Fatalf("stop orders = %v, expected [%s]", actual, expected)
 	}
 }

@@ -34,7 +34,8 @@ func (s *State) requestReview() {
 // Holds are placed in standby, because the ledger cannot date an outage that stops it too.
 func (s *State) reviewDowntimes(holdDelay time.Duration) {
 	records := &s.downtime
-	if records.holdDelay = holdDelay; records.reviewTime == 0 {
+	records.holdDelay = holdDelay
+	if records.reviewTime == 0 {
 		s.examineAllInstances()
 	}
 	due := s.scheduleReview()
@@ -52,7 +53,8 @@ func (s *State) reviewDowntimes(holdDelay time.Duration) {
 			s.setDowntimeHold(id, true)
 		}
 	}
-	if records.lastReviewTime = s.Time(); records.reviewTime == noReview && !s.isStandby {
+	records.lastReviewTime = s.Time()
+	if records.reviewTime == noReview && !s.isStandby {
 		*records = downtimeRecords{}
 	}
 }

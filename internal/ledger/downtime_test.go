@@ -51,7 +51,8 @@ func (l testLedger) passTime(duration time.Duration) {
 		}
 		batch := Batch{Time: reviewTime, HoldDelay: DefaultHoldDelay}
 		l.applyBatch(batch)
-		if restored.Apply(l.index, 1, &batch); !bytes.Equal(restored.CaptureSnapshot().Encode(), l.CaptureSnapshot().Encode()) {
+		restored.Apply(l.index, 1, &batch)
+		if !bytes.Equal(restored.CaptureSnapshot().Encode(), l.CaptureSnapshot().Encode()) {
 			l.t.Fatalf("a restored state diverged at ledger time %v", reviewTime)
 		}
 	}

@@ -45,6 +45,7 @@ var reasonNames = [...]string{
 	"replaced", "preparing", "no_caller",
 }
 
+// String returns the name of the reason.
 func (r Reason) String() string { return reasonNames[r] }
 
 // Rejection is a Reason with the object that it refers to. The zero value accepts.

@@ -46,7 +46,8 @@ func TestArmedLedgerGrantsOnlyOnMachinesAtTheGate(t *testing.T) {
 	l.reportPhase("db/0", region.PhaseObserved)
 	l.applyBatch(Batch{Suspensions: []region.MachineID{m1}})
 	l.registerAgent(m2, "second")
-	if l.applyBatch(Batch{ArmsAfterOutage: l.IsOutageSuspected()}); l.IsStandby() {
+	l.applyBatch(Batch{ArmsAfterOutage: l.IsOutageSuspected()})
+	if l.IsStandby() {
 		t.Fatal("the ledger is still in standby")
 	}
 	l.hearAllMachines()

@@ -46,7 +46,8 @@ func (s *State) applyMinReady(control *Control) {
 func (s *State) setMinReady(id region.ServiceID, count int) {
 	lowered := map[region.ServiceID]loweredMinReady{}
 	maps.Copy(lowered, s.lowered)
-	if lowered[id] = (loweredMinReady{count, s.index}); count == s.plan.Services[id].MinReady {
+	lowered[id] = (loweredMinReady{count, s.index})
+	if count == s.plan.Services[id].MinReady {
 		delete(lowered, id)
 	}
 	s.lowered = lowered

@@ -88,7 +88,8 @@ func (s *State) applyActivation(activation *PlanActivation) {
 	if err == nil {
 		err = s.CheckSuccessor(next)
 	}
-	if s.changes.PlanRefusal = err; err != nil {
+	s.changes.PlanRefusal = err
+	if err != nil {
 		return
 	}
 

@@ -96,13 +96,15 @@ func TestRemovedInstanceHasNoRecordAndHoldsItsPortUntilItIsStopped(t *testing.T)
 	if l.ready.CountRecorded(0) != 0 || len(l.ListStops(m1)) != 0 {
 		t.Fatalf("the removed service has %d records and the stops %v, expected none", l.ready.CountRecorded(0), l.ListStops(m1))
 	}
-	if l.applyServices(former); !l.ready.IsServiceReady(0) {
+	l.applyServices(former)
+	if !l.ready.IsServiceReady(0) {
 		t.Fatal("the instance is declared again and still runs, but is not ready")
 	}
 
 	activation := l.stageManifest(regiontest.TwoMachines + "services: [" + renamed + "]")
 	activation.StopsRemoved = true
-	if l.expectActivation(activation, ""); len(l.ListStops(m1)) != 1 {
+	l.expectActivation(activation, "")
+	if len(l.ListStops(m1)) != 1 {
 		t.Fatalf("stops = %v, expected old/0", l.ListStops(m1))
 	}
 	l.applyBatch(Batch{Reports: []Report{exit}})
@@ -159,7 +161,8 @@ func TestPlanChangeKeepsWhatOperatorsHaveOrdered(t *testing.T) {
 	if budget := l.GetBudget(0); budget != 500*region.Watt || len(l.Events()) != 6 {
 		t.Errorf("the budget is %v with %d events, expected 500 with 6", budget, len(l.Events()))
 	}
-	if l.expectActivation(l.stageManifest(strings.Replace(regiontest.TwoMachines, "1000", "800", 1)+"services: []"), ""); l.GetBudget(0) != 800*region.Watt {
+	l.expectActivation(l.stageManifest(strings.Replace(regiontest.TwoMachines, "1000", "800", 1)+"services: []"), "")
+	if l.GetBudget(0) != 800*region.Watt {
 		t.Errorf("the budget is %v, expected the manifest's new 800", l.GetBudget(0))
 	}
 }

@@ -76,11 +76,13 @@ func TestRemovedMachinesDoNotCountTowardAnOutage(t *testing.T) {
 	l.expectControl(Control{Action: ActionHandover, IsForced: true}, true)
 	l.expectActivation(l.stageManifest(formatMachines(4)), "")
 	l.applyBatch(Batch{Suspensions: []region.MachineID{4, 5}})
-	if l.registerAgent(m1, "second"); l.IsOutageSuspected() {
+	l.registerAgent(m1, "second")
+	if l.IsOutageSuspected() {
 		t.Error("IsOutageSuspected() = true after 1 of 4 declared machines rebooted")
 	}
 	l.registerAgent(m2, "second")
-	if l.restart(nil); !l.IsOutageSuspected() {
+	l.restart(nil)
+	if !l.IsOutageSuspected() {
 		t.Error("IsOutageSuspected() = false in a restored state after 2 of 4 declared machines rebooted")
 	}
 }

@@ -66,7 +66,8 @@ func (r *planRecords) applyChunk(chunk *PlanChunk) {
 	if chunk.Revision != received.Revision || chunk.Offset != len(received.Data) || len(chunk.Data) == 0 {
 		return
 	}
-	if received.Data = append(received.Data, chunk.Data...); len(received.Data) == received.Size {
+	received.Data = append(received.Data, chunk.Data...)
+	if len(received.Data) == received.Size {
 		r.staged = &StoredPlan{Revision: received.Revision, encoded: received.Data, predecessor: r.active}
 	}
 }

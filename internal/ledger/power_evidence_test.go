@@ -154,7 +154,8 @@ func TestSharedFeedClosesNoGrantAndIsRefutedByTheOldBoot(t *testing.T) {
 			l.applyBatch(Batch{TermStart: TermStartCold})
 			l.rebootMachines(m2, m3, m4)
 			l.expectDrawAfter(siteOutage, 10)
-			if l.expectPhase("db/0", region.PhaseRunning); l.MayReplace(0) {
+			l.expectPhase("db/0", region.PhaseRunning)
+			if l.MayReplace(0) {
 				t.Fatal("db/0 may be replaced without a fence")
 			}
 			returnMachine(l)
@@ -195,7 +196,8 @@ func TestOffReadingMustFollowTheLastContact(t *testing.T) {
 	if !l.MayReplace(0) || !l.machines[m1].MayBeLate {
 		t.Fatalf("m1 = %+v, expected an automatic fence that permits a replacement", l.machines[m1])
 	}
-	if l.submitControl(ActionFence, "m1"); l.machines[m1].MayBeLate {
+	l.submitControl(ActionFence, "m1")
+	if l.machines[m1].MayBeLate {
 		t.Fatal("m1 may be late after an operator's fence")
 	}
 }

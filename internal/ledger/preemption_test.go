@@ -81,7 +81,8 @@ func TestPreemptionIsNoFailedAttemptAndIsRememberedForTheBoot(t *testing.T) {
 	if err != nil || len(restored.ListPreemptions(m2)) != 1 {
 		t.Fatalf("the restored snapshot lacks the preemption; error %v", err)
 	}
-	if l.registerAgent(m2, "second"); l.getRecord("app/0").Hold != 0 {
+	l.registerAgent(m2, "second")
+	if l.getRecord("app/0").Hold != 0 {
 		t.Errorf("Hold after a reboot = %d, expected 0", l.getRecord("app/0").Hold)
 	}
 }
@@ -91,7 +92,8 @@ func TestReadinessWithdrawsAPreemption(t *testing.T) {
 	l.registerAgent(m1, "second")
 	l.hearAllMachines()
 	l.expectPreemption(l.buildPreemption("app/0"), 1)
-	if l.reportPhase("app/0", region.PhaseRunning); len(l.ListPreemptions(m2)) > 0 {
+	l.reportPhase("app/0", region.PhaseRunning)
+	if len(l.ListPreemptions(m2)) > 0 {
 		t.Errorf("ListPreemptions = %v for a ready instance, expected none", l.ListPreemptions(m2))
 	}
 }

@@ -40,7 +40,8 @@ func (s *Snapshot) KeepRestrictions(lost *State) *Snapshot {
 		}
 	}
 	for id := range region.InstanceID(min(len(s.instances), len(lost.instances))) {
-		if s.instances[id].Hold = lost.instances[id].Hold & lastingHolds; s.instances[id].AwaitsPredecessor() {
+		s.instances[id].Hold = lost.instances[id].Hold & lastingHolds
+		if s.instances[id].AwaitsPredecessor() {
 			s.takeovers = append(s.takeovers, id)
 		}
 	}

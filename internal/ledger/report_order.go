@@ -31,7 +31,8 @@ var reportedStatesPool = sync.Pool{New: func() any { return new(reportedStates) 
 // by instance and by service once, in the order of memory (journal/write-path.md).
 func (r *reportedStates) drainByInstance(instanceCount int) []reportedState {
 	items := r.items
-	if r.items = items[:0]; len(items) < minSortedStates {
+	r.items = items[:0]
+	if len(items) < minSortedStates {
 		return items
 	}
 	shift := bits.Len(uint(instanceCount / bucketCount))

@@ -15,7 +15,8 @@ func TestReorderingKeepsEveryItemAndTheOrderWithinAnInstance(t *testing.T) {
 	for _, instanceCount := range []int{1, bucketCount - 1, bucketCount, bucketCount + 1, 2 * bucketCount, 2_100_000} {
 		for position := range region.MachineID(2 * minSortedStates) {
 			item := reportedState{machine: position}
-			if item.Instance = region.InstanceID(instanceCount - 1); position%10 != 0 {
+			item.Instance = region.InstanceID(instanceCount - 1)
+			if position%10 != 0 {
 				item.Instance = region.InstanceID(random.IntN(instanceCount))
 			}
 			reported.items = append(reported.items, item)

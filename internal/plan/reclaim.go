@@ -185,7 +185,7 @@ func (s *Successor) markFreeRows() []bool {
 	for _, move := range slices.Concat(s.active.Moves, s.next.Moves) {
 		keepRows(move.Origin, move.Destination)
 	}
-	// A directory keeps its name for as long as the heir has a row. On a machine that is gone, two rows would keep each other for good.
+	// A directory keeps its name for as long as the heir has a row. On a machine that is gone, two rows would keep each other permanently.
 	var owners []region.InstanceID
 	for heir, owner := range s.active.directoryOwners {
 		machine := s.active.Instances[heir].Machine

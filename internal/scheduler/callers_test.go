@@ -64,7 +64,8 @@ func TestLostGatedInstanceIsNotReplaced(t *testing.T) {
 		l.advanceTime(time.Minute)
 		l.reportStarts("web", region.PhaseExited)
 	}
-	if l.expectAdded(0); l.instances[0].loss != notLost {
+	l.expectAdded(0)
+	if l.instances[0].loss != notLost {
 		t.Fatal("a gated instance counts as lost")
 	}
 }

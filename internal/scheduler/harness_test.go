@@ -67,7 +67,8 @@ func (l *testLeader) advanceTime(duration time.Duration) {
 	for end := l.now.Add(duration); l.now < end; {
 		l.now = l.now.Add(500 * time.Millisecond)
 		var batch ledger.Batch
-		if l.FillBatch(l.now, &batch); !batch.IsEmpty() {
+		l.FillBatch(l.now, &batch)
+		if !batch.IsEmpty() {
 			l.applyBatch(batch)
 		}
 	}

@@ -23,6 +23,7 @@ const (
 
 var policyNames = []string{"default", "barrier", "eager", "critical-path"}
 
+// String returns the value of --policy.
 func (p Policy) String() string { return policyNames[p] }
 
 // Set parses the name of a policy.

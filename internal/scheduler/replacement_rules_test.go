@@ -73,7 +73,8 @@ func TestReplacementOnASuspendedMachineDoesNotCount(t *testing.T) {
 	l.advanceTime(11 * time.Minute)
 	l.reportReplacements(region.PhaseRunning)
 	wasReady := l.state.ReadySet().IsServiceReady(0)
-	if l.suspendMachines(1); !wasReady || l.state.ReadySet().IsServiceReady(0) {
+	l.suspendMachines(1)
+	if !wasReady || l.state.ReadySet().IsServiceReady(0) {
 		t.Errorf("IsServiceReady = %v and then %v, expected true only before the suspension of m2", wasReady, l.state.ReadySet().IsServiceReady(0))
 	}
 }

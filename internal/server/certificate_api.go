@@ -47,7 +47,8 @@ func (s *trustService) listHosts() (hosts []client.Host) {
 // adoptCurrentTrust fails unless this node leads. Its credentials then reflect every committed change.
 func (s *trustService) adoptCurrentTrust() (ledgerIndex region.LedgerIndex, failure *client.Error) {
 	s.withReplica(func(now clock.Instant, replica *Replica) {
-		if ledgerIndex = replica.Coordinator().State().Index(); !replica.hasRecentProof(now) {
+		ledgerIndex = replica.Coordinator().State().Index()
+		if !replica.hasRecentProof(now) {
 			failure = errNotLeader
 		}
 	})
@@ -107,7 +108,8 @@ func (s *trustService) buildTrustChange(request *http.Request, body client.Certi
 	case body.Action == client.ActionRevoke && issuedBefore > ledgerIndex:
 		err = fmt.Errorf("issued_before %d is beyond the ledger index %d", issuedBefore, ledgerIndex)
 	case body.Action == client.ActionRevoke:
-		if change.Event.Detail = "all its certificates so far"; issuedBefore > 0 {
+		change.Event.Detail = "all its certificates so far"
+		if issuedBefore > 0 {
 			change.Event.Detail = fmt.Sprintf("its certificates issued before ledger index %d", issuedBefore)
 		}
 		change.Revocations, err = s.buildRevocations(caller, body.Holder, issuedBefore)

@@ -32,7 +32,8 @@ func (s *controlService) handleControl(request *http.Request) (any, *client.Erro
 	decoder := json.NewDecoder(request.Body)
 	decoder.DisallowUnknownFields() // a misspelled dry_run must not take effect
 	caller, err := transport.GetRequestIdentity(request)
-	if err = errors.Join(err, decoder.Decode(&body)); err == nil && !body.DryRun {
+	err = errors.Join(err, decoder.Decode(&body))
+	if err == nil && !body.DryRun {
 		attribution, err = control.NewAttribution(body.RequestID, caller.Name, body.Reason, time.Now())
 	}
 	if err != nil {

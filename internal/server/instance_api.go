@@ -42,7 +42,8 @@ func (p *instanceProxy) proxyInstanceRequest(request *http.Request, suffix strin
 	var err error
 	p.withReplica(func(_ clock.Instant, replica *Replica) {
 		state := replica.Coordinator().State()
-		if instance, err = target.ParseInLedger(state, request.PathValue("service")+"/"+request.PathValue("index"), target.Instance); err == nil {
+		instance, err = target.ParseInLedger(state, request.PathValue("service")+"/"+request.PathValue("index"), target.Instance)
+		if err == nil {
 			compiled, machine = state.Plan(), state.GetPlacement(region.InstanceID(instance.ID)).Machine
 		}
 	})

@@ -26,7 +26,8 @@ type immediateLeader struct{ testReplica }
 // commitProposal returns the size of the entry, which is 0 if there was nothing to propose.
 func (r *immediateLeader) commitProposal(b testing.TB) int {
 	r.now, r.proposal = r.now.Add(5*time.Millisecond), nil
-	if r.Flush(r.now); r.proposal != nil {
+	r.Flush(r.now)
+	if r.proposal != nil {
 		if err := r.HandleEvent(r.now, consensus.Committed{Index: r.source.CommitIndex() + 1, Term: 1, Data: r.proposal}); err != nil {
 			b.Fatal(err)
 		}

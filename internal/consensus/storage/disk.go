@@ -72,7 +72,8 @@ func Open(fileSystem vfs.FS, directory string) (*Disk, State, error) {
 	disk := &Disk{fileSystem: fileSystem, directory: fileSystem.PathJoin(directory, storeName), lock: lock}
 	state, err := disk.load()
 	if IsDamage(err) {
-		if err = disk.moveAside(err); err == nil {
+		err = disk.moveAside(err)
+		if err == nil {
 			state, err = disk.load()
 		}
 	}

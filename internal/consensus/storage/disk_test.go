@@ -164,7 +164,8 @@ func TestDamagedStoreIsMovedAsideAndNamed(t *testing.T) {
 			}
 			for range 2 { // a restart still names the file
 				state := loadState(t, memory)
-				if t.Log(state.Damage); state.HardState != nil || !strings.Contains(state.Damage, test.nameFragment) {
+				t.Log(state.Damage)
+				if state.HardState != nil || !strings.Contains(state.Damage, test.nameFragment) {
 					t.Fatalf("state = %s, expected an empty one whose damage names %q", formatState(state), test.nameFragment)
 				}
 			}

@@ -184,7 +184,8 @@ func (l *pebbleLog) readState() (state State, err error) {
 	snapshotIndex := state.Snapshot.GetMetadata().GetIndex()
 	l.lastIndex = snapshotIndex
 	for _, entry := range state.Entries {
-		if l.lastIndex++; entry.GetIndex() != l.lastIndex {
+		l.lastIndex++
+		if entry.GetIndex() != l.lastIndex {
 			return State{}, fmt.Errorf("found entry %d, expected entry %d", entry.GetIndex(), l.lastIndex)
 		}
 	}

@@ -71,7 +71,8 @@ func (r *Remains) readSnapshot() error {
 			continue
 		}
 		body, err := disk.ReadSnapshot(index)
-		if failures = errors.Join(failures, err); err == nil {
+		failures = errors.Join(failures, err)
+		if err == nil {
 			r.SnapshotIndex, r.SnapshotBody = index, body
 			break
 		}

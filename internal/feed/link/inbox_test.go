@@ -28,7 +28,8 @@ func (r *recordingReceiver) ReceiveRequest(_ clock.Instant, _ *feed.Subscriber, 
 func TestBacklogOfAStalledEventLoopCostsOneRequest(t *testing.T) {
 	const requestCount = 1000
 	requireNoError := func(err error) {
-		if t.Helper(); err != nil {
+		t.Helper()
+		if err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -22,7 +22,8 @@ func BuildManifest(imported *manifest.Import, basePath string) (*manifest.Manife
 	renameServices(imported)
 	for index := range imported.Machines {
 		machine := &imported.Machines[index]
-		if machine.Name = input.ConvertName(machine.Name); machine.Domain != "" {
+		machine.Name = input.ConvertName(machine.Name)
+		if machine.Domain != "" {
 			machine.Domain = input.ConvertName(machine.Domain)
 		}
 	}
@@ -52,7 +53,8 @@ func renameServices(imported *manifest.Import) {
 		if owner, isTaken := owners[strings.ToLower(name)]; isTaken && owner != service.Name {
 			name = input.AddChecksum(name, service.Name)
 		}
-		if owners[strings.ToLower(name)], newNames[service.Name] = service.Name, name; name != strings.ReplaceAll(service.Name, "@", "_") {
+		owners[strings.ToLower(name)], newNames[service.Name] = service.Name, name
+		if name != strings.ReplaceAll(service.Name, "@", "_") {
 			imported.AddNotef(service.Position, "%q is named %s", service.Name, name)
 		}
 	}

@@ -42,7 +42,8 @@ func ParseRoots(encoded []byte) (*Roots, error) {
 			return nil, fmt.Errorf("parse %s: %w", CAFile, err)
 		}
 		fingerprint := computeFingerprint(authority)
-		if r.fingerprint = cmp.Or(r.fingerprint, fingerprint); r.fingerprint != fingerprint {
+		r.fingerprint = cmp.Or(r.fingerprint, fingerprint)
+		if r.fingerprint != fingerprint {
 			return nil, fmt.Errorf("%s holds CAs of the two clusters %s and %s", CAFile, r.fingerprint, fingerprint)
 		}
 		r.pool.AddCert(authority)

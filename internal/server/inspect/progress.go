@@ -81,7 +81,8 @@ func (d *Diagnosis) countServices(progress *client.Progress) {
 		sums[row.Priority].add(&d.byService[id])
 		row.Instances = sums[row.Priority].InstanceCounts
 		for _, counts := range []*client.ServiceCounts{&progress.Services, &row.Services} {
-			switch counts.Total++; {
+			counts.Total++
+			switch {
 			case service.Admission == plan.Refused:
 				counts.Refused++
 			case service.Admission == plan.Blocked:

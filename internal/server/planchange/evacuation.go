@@ -61,7 +61,8 @@ func (b *builder) moveAll(source, destination target.Target, isOnlyNeeded bool) 
 	if destination.Kind != target.Region {
 		b.event.Detail += " to " + destination.Format(active)
 	}
-	if b.moveWarnings = stayed; e.unpoweredCount > 0 {
+	b.moveWarnings = stayed
+	if e.unpoweredCount > 0 {
 		b.moveWarnings = append(stayed, "no budget has room for "+terminal.FormatQuantity(e.unpoweredCount, "moved instance")+"; priorities decide what starts")
 	}
 	b.successor.MoveAll(placements)
@@ -156,7 +157,8 @@ func (e *evacuation) countMissing(source target.Target, ids []region.InstanceID)
 
 // chooseMachine puts two instances of a service on one machine only if min_ready needs the instance, and nothing else is possible.
 func (e *evacuation) chooseMachine(id region.InstanceID, isNeeded bool) (machine region.MachineID, isFound bool) {
-	if machine, isFound = e.findMachine(id, false); !isFound && isNeeded {
+	machine, isFound = e.findMachine(id, false)
+	if !isFound && isNeeded {
 		machine, isFound = e.findMachine(id, true)
 	}
 	if isFound {
@@ -175,10 +177,12 @@ func (e *evacuation) findMachine(id region.InstanceID, allowsSibling bool) (foun
 	rotation := e.pools[key.pool]
 	for try := 0; rotation != nil && !e.isHopeless[key] && try < len(rotation.machines) && (!isFound || try < maxPreferenceTries); try++ {
 		machine := rotation.machines[rotation.next]
-		if rotation.next = (rotation.next + 1) % len(rotation.machines); isFound && !e.hasPower(machine, id) || !e.canHost(machine, id, allowsSibling) {
+		rotation.next = (rotation.next + 1) % len(rotation.machines)
+		if isFound && !e.hasPower(machine, id) || !e.canHost(machine, id, allowsSibling) {
 			continue
 		}
-		if found, isFound = machine, true; e.hasPower(machine, id) {
+		found, isFound = machine, true
+		if e.hasPower(machine, id) {
 			break
 		}
 	}

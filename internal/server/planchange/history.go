@@ -32,7 +32,8 @@ func DescribeHistory(state *ledger.State) *client.PlanHistory {
 	}
 	for _, id := range state.ListReplacements() {
 		if record := state.GetInstance(id); record.Phase.IsOpen() {
-			if history.ReplacementCount++; history.ReplacementCount <= maxListedItems {
+			history.ReplacementCount++
+			if history.ReplacementCount <= maxListedItems {
 				history.Replacements = append(history.Replacements, active.FormatReplacement(plan.Replacement{ID: id, Machine: state.GetPlacement(id).Machine}))
 			}
 		}

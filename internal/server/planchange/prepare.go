@@ -31,6 +31,7 @@ const (
 // Refusal is the error for a valid request that the ledger's state does not allow.
 type Refusal struct{ error }
 
+// Unwrap returns the cause of the refusal.
 func (r Refusal) Unwrap() error { return r.error }
 
 // Refuse returns a Refusal.

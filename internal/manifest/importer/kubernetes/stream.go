@@ -85,7 +85,8 @@ func (s *objectStream) Read(buffer []byte) (int, error) {
 	const maxReadBytes = 4096 // getPosition scans what has been read ahead
 	count, err := s.source.Read(buffer[:min(len(buffer), maxReadBytes)])
 	s.lineCount += bytes.Count(buffer[:count], []byte("\n"))
-	if s.byteBudget -= count; s.byteBudget < 0 {
+	s.byteBudget -= count
+	if s.byteBudget < 0 {
 		return 0, fmt.Errorf("an item exceeds the limit of %d MiB", maxObjectBytes>>20)
 	}
 	return count, err

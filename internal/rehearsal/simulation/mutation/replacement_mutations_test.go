@@ -159,8 +159,8 @@ var replacementMutations = []mutation{
 	},
 	{
 		replacementPromise, "suspended_replacement", "ledger/readyset/replacement.go",
-		"counts.recorded += sign; !isConfirmed {",
-		"counts.recorded += sign; !isConfirmed && false {",
+		"counts.recorded += sign\n\tif !isConfirmed {",
+		"counts.recorded += sign\n\tif !isConfirmed && false {",
 		"scheduler.TestReplacementOnASuspendedMachineDoesNotCount",
 	},
 	{
