@@ -25,10 +25,10 @@ func (w withdrawal) isPending(machine *ledger.Machine) bool {
 func (l *liveness) noteReport(report *ledger.Report) {
 	mayEndRecord := func(item region.InstanceState) bool {
 		switch item.Phase {
-		case region.PhaseStarting, region.PhaseReturned:
+		case region.PhaseStarting:
 			return false
-		case region.PhaseExited:
-			return l.state.ReadySet().IsRecorded(item.Instance)
+		case region.PhaseExited, region.PhaseReturned: // a repeated call returns the grant of a gated instance that was ready
+			return l.state.ReadySet().IsRecorded(item.Instance) || item.Instance.IsReplacement() && l.state.GetInstance(item.Instance).Phase.IsReady()
 		default:
 			return !item.Phase.IsReady()
 		}

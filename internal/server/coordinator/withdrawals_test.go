@@ -10,11 +10,24 @@ import (
 
 // P5: both machines stay in contact while the entry with the exit waits for the disk.
 func TestUncommittedExitLimitsProofs(t *testing.T) {
+	checkUncommittedWithdrawal(t, region.PhaseExitedAfterReady)
+}
+
+// P5: a gated instance has died, and the call of its restart replaces the report of that.
+func TestUncommittedReturnOfAReadyGrantLimitsProofs(t *testing.T) {
+	checkUncommittedWithdrawal(t, region.PhaseRunning, region.PhaseReturned)
+}
+
+// checkUncommittedWithdrawal has m1 report phases in turn, and delays the commit of the last.
+func checkUncommittedWithdrawal(t *testing.T, phases ...region.Phase) {
 	l := newTestLeader(t)
 	exitTime, exit := l.now, l.buildHeartbeat(m1)
-	exit.Sequence = 1
-	exit.Instances = []region.InstanceState{{Grant: region.Grant{Generation: l.state.Generation()}, Phase: region.PhaseExitedAfterReady}}
-	l.ReceiveHeartbeat(l.now, exit)
+	for _, phase := range phases {
+		l.commitProposals()
+		exit.Sequence++
+		exit.Instances = []region.InstanceState{{Grant: region.Grant{Generation: l.state.Generation()}, Phase: phase}}
+		l.ReceiveHeartbeat(l.now, exit)
+	}
 	batch := l.ProposeBatch(l.now)
 	for range 10 {
 		l.now = l.now.Add(time.Second)

@@ -273,6 +273,12 @@ var mutations = []mutation{
 		"server/coordinator.TestUncommittedExitLimitsProofs",
 	},
 	{
+		regression, "uncommitted_return", "server/coordinator/withdrawals.go",
+		"return l.state.ReadySet().IsRecorded(item.Instance) ||",
+		"return",
+		"server/coordinator.TestUncommittedReturnOfAReadyGrantLimitsProofs",
+	},
+	{
 		regression, "drain_from_arrival", "server/coordinator/liveness.go",
 		"seen.silenceEnd = now\n",
 		"seen.silenceEnd = contactTime\n",
