@@ -55,7 +55,7 @@ for _ in $(seq "$ROUNDS"); do
     done <machines
     for lookup in "${lookups[@]}"; do wait "$lookup"; done
     lookups=()
-    sleep 10
+    sleep 20
     list_cpu_ticks >before
     sleep "$IDLE_SECONDS"
     echo "${binary##*/}"

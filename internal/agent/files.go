@@ -24,9 +24,12 @@ const (
 	maxFetchInterval = time.Second
 )
 
+// startupReleaseDelay keeps two collections, and the page faults that follow them, from delaying the first launch (journal/first-grants.md).
+const startupReleaseDelay = 10 * time.Second
+
 // loadFiles reads the plan and the launches, and replaces a damaged copy from a ledger node.
 func (p *process) loadFiles(ctx context.Context) (*datadir.PlanFiles, error) {
-	defer p.releaseMemory()
+	defer time.AfterFunc(startupReleaseDelay, p.releaseMemory)
 	files, err := p.readFiles()
 	if err != nil && !errors.Is(err, diskformat.ErrVersion) {
 		p.Logger.Warn("file damaged or absent; fetching it from a ledger node", "error", err)

@@ -8,11 +8,16 @@ import (
 	"lumen.example/lumen.git/internal/feed"
 )
 
-// pollIntervalPerMachine limits the polls to 10,000 machines a second. There are none where the heartbeats are about as quick.
-const pollIntervalPerMachine = 100 * time.Microsecond
+const (
+	// The interval between two polls grows with the region, up to maxPollInterval. More frequent ones slow down the agents that boot.
+	pollIntervalPerMachine = 500 * time.Microsecond
+	maxPollInterval        = feed.HeartbeatInterval / 2
+	// maxPolledMachines limits the polls to 10,000 machines a second. A larger region has none.
+	maxPolledMachines = 5000
+)
 
-// polling asks all machines for a heartbeat after a reboot. The rebooted machine gets no grant until they have been
-// heard, which would otherwise take up to two heartbeat intervals (journal/first-grants.md).
+// polling asks all machines for a heartbeat after a reboot. The rebooted machine gets no grant that rests on them until they
+// have been heard, which would otherwise take up to two heartbeat intervals (journal/first-grants.md).
 type polling struct {
 	newestBootIndex region.LedgerIndex
 	pollIndex       region.LedgerIndex
@@ -27,8 +32,9 @@ func (s *ledgerSource) noteBoots(machines []region.MachineID) {
 
 // GetPollIndex implements feed.Source. The leader's sweeps call for a Flush until the watermark has passed the boots.
 func (s *ledgerSource) GetPollIndex(now clock.Instant) region.LedgerIndex {
-	interval := pollIntervalPerMachine * time.Duration(len(s.state.Plan().Machines))
-	if s.newestBootIndex > max(s.pollIndex, s.state.Watermark()) && now >= s.nextPollTime && interval < feed.HeartbeatInterval/2 {
+	machineCount := len(s.state.Plan().Machines)
+	interval := min(pollIntervalPerMachine*time.Duration(machineCount), maxPollInterval)
+	if s.newestBootIndex > max(s.pollIndex, s.state.Watermark()) && now >= s.nextPollTime && machineCount < maxPolledMachines {
 		s.pollIndex, s.nextPollTime = s.newestBootIndex, now.Add(interval)
 	}
 	return s.pollIndex
