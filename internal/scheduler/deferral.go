@@ -34,8 +34,12 @@ func (t *throttle) getDeadline() clock.Instant {
 	return t.nextTime
 }
 
-// instanceWeight is the cost of restoring and trying a deferred instance, in tries of a cell.
-const instanceWeight = 5
+const (
+	// instanceWeight is the cost of restoring and trying a deferred instance, in tries of a cell.
+	instanceWeight = 5
+	// Each cell beyond cachedCellCount misses the CPU cache, and costs uncachedCellWeight more. A shortage defers tens of thousands.
+	cachedCellCount, uncachedCellWeight = 2000, 4
+)
 
 // deferrals holds what a pass rejected without closing its domain.
 type deferrals struct {
@@ -61,7 +65,7 @@ func (s *Scheduler) deferInstance(id region.InstanceID) {
 
 func (s *Scheduler) restoreDeferrals(now clock.Instant) {
 	deferred := &s.wave.deferrals
-	isDue := deferred.takeTurn(now, len(deferred.cells)+instanceWeight*len(deferred.instances))
+	isDue := deferred.takeTurn(now, len(deferred.cells)+uncachedCellWeight*max(0, len(deferred.cells)-cachedCellCount)+instanceWeight*len(deferred.instances))
 	if !isDue {
 		return
 	}

@@ -17,7 +17,7 @@ const localWaitTimeout = time.Minute
 
 // blockages selects the machines on which an idle instance may be blocked. Both sets are by machine.
 type blockages struct {
-	watched  bitset.BitSet // it has an instance that is stuck or blocked
+	watched  bitset.BitSet // it has an instance that may block another
 	outdated bitset.BitSet // it is watched, and has changed since refreshBlockages
 }
 
@@ -37,10 +37,13 @@ func (s *trackedState) isStuck(id region.InstanceID) bool {
 // refreshBlockages judges the instances of the outdated machines.
 func (s *Scheduler) refreshBlockages(now clock.Instant) {
 	b := &s.replacer.blockages
+	isStuckDependency := func(id region.InstanceID) bool {
+		return s.isStuck(id) && s.softEdges.hasLocalDependent[s.plan.Instances[id].Service]
+	}
 	for index := range b.outdated.EachSet() {
 		machine := region.MachineID(index)
 		declared, isExhausted := s.plan.Machines[machine].Instances, s.hasOnlyOverdueStarts(now, machine)
-		mayBlock := isExhausted || slices.ContainsFunc(declared, s.isStuck)
+		mayBlock := isExhausted || slices.ContainsFunc(declared, isStuckDependency)
 		for _, id := range declared {
 			if isBlocked := mayBlock && s.judgeBlockage(id, isExhausted); isBlocked != s.instances[id].isBlocked {
 				s.instances[id].isBlocked = isBlocked

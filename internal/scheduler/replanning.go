@@ -23,6 +23,8 @@ type reservationState struct {
 	budgets         []region.Milliwatts // those that the reservations and the bottleneck rest on
 	rebuildTime     clock.Instant       // of the reservations
 	nextRebuildTime clock.Instant       // the earliest that requestRebuild allows
+	hasNewBudgets   bool                // or a new min_ready, since the last rebuild
+	yieldedCount    uint                // of the machines, at the last rebuild
 }
 
 // requestRebuild has the reservations rebuilt at once, unless that has just been done.
@@ -42,15 +44,28 @@ func listBudgets(state *ledger.State) []region.Milliwatts {
 // observeCapacity renews what depends on the budgets and on min_ready.
 func (s *reservationState) observeCapacity(now clock.Instant, changes *ledger.Changes) {
 	if len(changes.MinReadies) > 0 {
-		s.rebuildTime = now
+		s.rebuildTime, s.hasNewBudgets = now, true
 	}
 	if !changes.BudgetChanged {
 		return
 	}
 	if budgets := listBudgets(s.state); !slices.Equal(budgets, s.budgets) {
 		s.budgets, s.rebuildTime = budgets, now
+		s.hasNewBudgets = true
 		s.updateBottleneck()
 	}
+}
+
+// chooseKeptSteps returns the steps of the present sequence if a rebuild need not compare other orders. That holds in the middle of a
+// large shortage, while late machines return a few at a time. Each comparison pauses grants five times as long (journal/scheduler-passes.md).
+func (s *reservationState) chooseKeptSteps() []step {
+	const minUnfinishedCount, machinesPerChange = 10_000, 100
+	r, change := s.reservations, int(s.yield.machines.Count())-int(s.yieldedCount)
+	if s.hasNewBudgets || !r.isServingImpossible() || r.outlook == nil || r.unfinishedCount < minUnfinishedCount ||
+		machinesPerChange*max(change, -change) > len(s.plan.Machines) {
+		return nil
+	}
+	return r.steps
 }
 
 func (s *Scheduler) rebuildDueReservations(now clock.Instant) {
@@ -61,7 +76,8 @@ func (s *Scheduler) rebuildDueReservations(now clock.Instant) {
 		s.yield.strandedSurges = sumStrandedSurges(s.state, s.yield.machines)
 	}
 	previous := s.reservations
-	s.reservations, s.rebuildTime, s.needsPass = previous.rebuild(s.yield), clock.Never, true
+	s.reservations, s.rebuildTime, s.needsPass = previous.rebuild(s.yield, s.chooseKeptSteps()), clock.Never, true
+	s.yieldedCount, s.hasNewBudgets = s.yield.machines.Count(), false
 	s.placeAfterYield(now)
 	if !previous.isBinding() && !s.reservations.isBinding() {
 		return

@@ -104,13 +104,13 @@ func newReservations(state *ledger.State, yielded yield) *reservations {
 	for _, id := range state.Plan().Order {
 		empty.maxStartWatts = max(empty.maxStartWatts, state.Plan().Services[id].StartWatts)
 	}
-	return empty.rebuild(yielded)
+	return empty.rebuild(yielded, nil)
 }
 
 // rebuild returns new reservations for the present budgets and lost machines.
-func (r *reservations) rebuild(yielded yield) *reservations {
+func (r *reservations) rebuild(yielded yield, keptSteps []step) *reservations {
 	rebuilt := *r
-	rebuilt.sequence, rebuilt.isSilent = findSequence(r.state, r.demands, yielded), &bitset.BitSet{}
+	rebuilt.sequence, rebuilt.isSilent = findSequence(r.state, r.demands, yielded, keptSteps), &bitset.BitSet{}
 	rebuilt.reordering, rebuilt.survivorOrder, rebuilt.isOutdated = nil, nil, true
 	if rebuilt.isBinding() {
 		rebuilt.isUnfinished, rebuilt.unfinishedCount = rebuilt.included.Clone(), int(rebuilt.included.Count())

@@ -26,6 +26,7 @@ type sequence struct {
 	splitGroups     *bitset.BitSet     // by service
 	domains         []*tightDomain     // nil where every order fits
 	losses          [priorityCount]loss
+	steps           []step
 	isShort         bool     // a budget has left an instance out
 	outlook         *outlook // nil unless machines have yielded
 }
@@ -55,8 +56,8 @@ func getCapacity(state *ledger.State, id region.DomainID) region.Milliwatts {
 }
 
 // findSequence returns nil if every order fits. Otherwise it puts large surges first, which fits
-// the most, unless another order has smaller losses.
-func findSequence(state *ledger.State, demands []region.Milliwatts, yielded yield) *sequence {
+// the most, unless another order has smaller losses. With keptSteps it tries no other order.
+func findSequence(state *ledger.State, demands []region.Milliwatts, yielded yield, keptSteps []step) *sequence {
 	compiled := state.Plan()
 	capacities := map[region.DomainID]region.Milliwatts{}
 	reserves, replacementSurges := computeReplacementReserves(state)
@@ -74,6 +75,9 @@ func findSequence(state *ledger.State, demands []region.Milliwatts, yielded yiel
 		for id := range capacities {
 			capacities[id] -= present.held[id]
 		}
+	}
+	if keptSteps != nil {
+		return buildSequence(state, present, capacities, keptSteps)
 	}
 
 	services := sortByPriority(compiled, sortByRemainingPath(compiled))

@@ -47,6 +47,7 @@ func buildSequence(state *ledger.State, present *outlook, capacities map[region.
 			splitGroups: bitset.New(uint(len(compiled.Services))),
 			domains:     make([]*tightDomain, len(compiled.Domains)),
 			outlook:     present,
+			steps:       steps,
 		},
 		state:          state,
 		plan:           compiled,

@@ -44,6 +44,8 @@ type idealSchedule struct {
 	// sharesSoftClock is set if a target's clock ended a wait in this pass.
 	sharesSoftClock bool
 	replacements    idealReplacements
+	// limitsPreparations is set for the tight bounds, in which preparations count toward service-level start limits.
+	limitsPreparations bool
 }
 
 // Analyze finds the startable instances and the lower bound of settled_seconds.

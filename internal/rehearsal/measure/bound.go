@@ -72,13 +72,20 @@ func (s *idealSchedule) scheduleService(id region.ServiceID) {
 		if len(replaced) > 0 {
 			firstLaunch = gate
 		}
-		slices.Sort(durations)
-		var total time.Duration
-		for _, duration := range durations[:service.MinReady] {
-			total = addTimes(total, duration)
+		s.serviceReady[id] = max(s.serviceReady[id], addTimes(firstLaunch, sumShortest(durations, service.MinReady)/time.Duration(limit)))
+		if s.limitsPreparations && service.Prepare.IsDeclared && len(replaced) == 0 {
+			s.serviceReady[id] = max(s.serviceReady[id], s.computeLimitedPreparationTime(id, limit))
 		}
-		s.serviceReady[id] = max(s.serviceReady[id], addTimes(firstLaunch, total/time.Duration(limit)))
 	}
+}
+
+// sumShortest sorts durations, and returns the sum of the first count.
+func sumShortest(durations []time.Duration, count int) (total time.Duration) {
+	slices.Sort(durations)
+	for _, duration := range durations[:count] {
+		total = addTimes(total, duration)
+	}
+	return total
 }
 
 // computeLaunchTimes returns the earliest opening of the gate of a service, and the earliest first launch of each instance.

@@ -86,6 +86,17 @@ func (s *idealSchedule) delayForPreparation(id region.ServiceID, index int, laun
 	return max(launch, min(addTimes(release, whole.PrepareDuration), addTimes(launch, saving)))
 }
 
+// computeLimitedPreparationTime returns the earliest time at which min_ready instances have passed a start limit with both their preparations and their starts.
+func (s *idealSchedule) computeLimitedPreparationTime(id region.ServiceID, limit int) time.Duration {
+	service, firstBoot := &s.layout.Services[id], never
+	var durations []time.Duration
+	for index, whole := range s.unprepared.Starts[id] {
+		firstBoot = min(firstBoot, s.actual.Boot[service.Instances[index].Machine])
+		durations = append(durations, min(whole.Duration, addTimes(whole.PrepareDuration, s.actual.Starts[id][index].Duration)))
+	}
+	return addTimes(firstBoot, sumShortest(durations, service.MinReady)/time.Duration(limit))
+}
+
 // observePreparation counts a preparation as progress, unless it never exits.
 func (t *Tracker) observePreparation(event *history.Event) {
 	id, service := t.layout.GetInstanceID(event.Service, event.Index), &t.layout.Services[event.Service]
