@@ -16,19 +16,14 @@ const (
 	quietIntervalFactor = 8
 
 	// A task has slack while the bottleneck's drain time exceeds slackFactor times its path.
-	slackFactor = 1.5
 	// untriedFactor lengthens the chain behind a quota that may be postponed, since no start of it can be timed meanwhile.
-	untriedFactor = 2
 	// Starts that take the bottleneck at most maxSmallSeconds in all are not worth postponing.
-	maxSmallSeconds = 0.15
 	// earlySampleCount instances of a postponed quota start early, to correct its expected duration.
 	earlySampleCount = 16
 	// A quota below minPostponedCount instances always keeps the rank of its priority.
-	minPostponedCount = 32
 	// minSteadyRatio is the fraction of the headroom that run_watts must take for yield to matter.
 	minSteadyRatio = 0.1
 	// pathWeight raises the yield of a postponed quota by the length of the chain that waits for it.
-	pathWeight = 4
 )
 
 // tier is the most significant part of a score. Lower tiers are the priorities of quotas.
@@ -54,11 +49,12 @@ type scoredTask struct {
 
 // adaptiveRanker implements PolicyDefault. It ranks by a forecast, which it renews periodically.
 type adaptiveRanker struct {
-	scheduler  *Scheduler
-	forecast   forecast
-	priorities []tier             // by service; inherited through soft edges too
-	services   []region.ServiceID // in the order that breaks ties
-	tasks      []scoredTask
+	scheduler       *Scheduler
+	forecast        forecast
+	priorities      []tier             // by service; inherited through soft edges too
+	services        []region.ServiceID // in the order that breaks ties
+	isSoftlyAwaited []bool
+	tasks           []scoredTask
 
 	lastChoice           []task // of the rollouts; nil if that was the order of the rules
 	searchCount          uint64
@@ -72,16 +68,18 @@ type adaptiveRanker struct {
 
 func newAdaptiveRanker(s *Scheduler) *adaptiveRanker {
 	r := &adaptiveRanker{
-		scheduler:  s,
-		phases:     phases{deadline: clock.Never},
-		forecast:   newForecast(s.plan),
-		services:   sortByPriority(s.plan, sortByRemainingPath(s.plan)),
-		priorities: make([]tier, len(s.plan.Services)),
+		scheduler:       s,
+		phases:          phases{deadline: clock.Never},
+		forecast:        newForecast(s.plan),
+		services:        sortByPriority(s.plan, sortByRemainingPath(s.plan)),
+		isSoftlyAwaited: make([]bool, len(s.plan.Services)),
+		priorities:      make([]tier, len(s.plan.Services)),
 	}
 	for _, id := range slices.Backward(s.plan.Order) {
 		service := &s.plan.Services[id]
 		r.priorities[id] = tier(service.EffectivePriority)
 		for _, edge := range service.Dependents {
+			r.isSoftlyAwaited[id] = r.isSoftlyAwaited[id] || s.plan.Edges[edge].Soft || r.isSoftlyAwaited[s.plan.Edges[edge].From]
 			r.priorities[id] = min(r.priorities[id], r.priorities[s.plan.Edges[edge].From])
 		}
 		s.services[id].quota = int32(computeQuota(s.plan, id))
@@ -98,7 +96,7 @@ func (r *adaptiveRanker) isRankingDue(now clock.Instant) bool {
 	interval := r.scheduler.speed.ToClock(rankingInterval)
 	if change := r.scheduler.idleCount - r.lastIdleCount; change > r.lastIdleCount || r.areRolloutsOutdated() {
 		interval = 0
-	} else if max(change, -change) < len(r.services)/10 {
+	} else if max(change, -change) < len(r.services)/10 && xIdle == 0 {
 		interval *= quietIntervalFactor
 	}
 	return r.tasks == nil || now.Sub(r.lastTime) >= max(interval, 2*throttleDelay*time.Duration(len(r.services)))
@@ -119,6 +117,10 @@ func (r *adaptiveRanker) rankByRules(now clock.Instant) []task {
 		r.appendTasks(id)
 	}
 	sorted := sortByScore(r.tasks, func(scored scoredTask) score { return scored.score })
+	if s := r.scheduler; xFit > 0 && s.bottleneck.kind == machineResource && len(s.instances) > maxRolloutInstances {
+		s.machineOrder.update(now, &r.forecast)
+		s.machineOrder.firstRank = uint32(slices.IndexFunc(sorted, func(scored scoredTask) bool { return scored.tier >= longTier }))
+	}
 	return column.Map(sorted, func(scored scoredTask) task { return scored.task })
 }
 
@@ -143,6 +145,12 @@ func (r *adaptiveRanker) isPostponed(id region.ServiceID) bool {
 	isOrderSensitive := r.scheduler.bottleneck.kind == machineResource || r.isHeadroomShrinking()
 	predicted := &r.forecast.services[id]
 	hasSlack := slackFactor*(predicted.wholeSeconds+untriedFactor*(predicted.pathSeconds-predicted.wholeSeconds)) < r.forecast.drainSeconds
+	if xTimed > 0 {
+		hasSlack = predicted.riskSeconds < r.forecast.drainSeconds
+	}
+	if xPostSmall > 0 && !(xPostSmall == 2 && r.isSoftlyAwaited[id]) {
+		return isOrderSensitive && hasSlack && r.priorities[id] > 0 && !isIndivisible(r.scheduler.plan, id)
+	}
 	return isOrderSensitive && r.scheduler.services[id].quota >= minPostponedCount && hasSlack && r.isBulk(id)
 }
 
@@ -150,6 +158,9 @@ func (r *adaptiveRanker) isPostponed(id region.ServiceID) bool {
 func (r *adaptiveRanker) appendTasks(id region.ServiceID) {
 	predicted, quota := &r.forecast.services[id], r.scheduler.services[id].quota
 	appendTask := func(added task, scored score) {
+		if xIdle > 0 && scored.tier >= fillTier && predicted.isWithheld && r.scheduler.timelyCount > 0 {
+			return
+		}
 		added.service, added.allowsBackfill = id, r.isBulk(id)
 		added.followsPreparations = scored.tier >= fillTier && r.prefersPreparations()
 		r.tasks = append(r.tasks, scoredTask{added, scored})
@@ -162,7 +173,7 @@ func (r *adaptiveRanker) appendTasks(id region.ServiceID) {
 		return
 	}
 	if r.isPostponed(id) {
-		if count := min(earlySampleCount, maxSmallSeconds*r.forecast.capacity/predicted.single.work); count >= 1 {
+		if count := min(earlySampleCount, maxSmallSeconds*r.forecast.capacity/predicted.single.work); count >= 1 && (xPostSmall == 0 || quota >= minPostponedCount) {
 			appendTask(task{activeLimit: int32(count)}, urgent)
 		}
 		appendTask(task{activeLimit: quota}, r.scoreBulk(predicted, true))
@@ -188,7 +199,9 @@ func (r *adaptiveRanker) scoreSurplus(predicted *serviceForecast) score {
 
 func (r *adaptiveRanker) scoreBulk(predicted *serviceForecast, isQuota bool) score {
 	switch {
-	case slackFactor*predicted.wholeSeconds > r.forecast.drainSeconds:
+	case predicted.stragglerSeconds > r.forecast.drainSeconds:
+		return score{longTier - 1, predicted.stragglerSeconds}
+	case longFactor*predicted.wholeSeconds > r.forecast.drainSeconds:
 		return score{longTier, predicted.wholeSeconds}
 	case r.scheduler.bottleneck.kind == machineResource:
 		// Shortest first leaves the fewest instances on the most loaded machines.

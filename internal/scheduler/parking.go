@@ -6,6 +6,7 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
+	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/manifest"
@@ -99,7 +100,7 @@ func (s *Scheduler) unparkInstance(id region.InstanceID) {
 
 func (s *Scheduler) unparkMachine(machine region.MachineID) {
 	s.preparer.freeMachine(machine)
-	if !s.parking.hasParked[machine] || s.state.IsMachineSaturated(machine) || !s.state.MayGrantCallers(machine) {
+	if !s.parking.hasParked[machine] || s.state.IsMachineSaturated(machine) || !s.state.MayGrantCallers(machine) && !s.state.MayGrantEarly(machine) {
 		return
 	}
 	parked := &s.parking.machines[machine]
@@ -115,11 +116,14 @@ func (s *Scheduler) unparkMachine(machine region.MachineID) {
 }
 
 // resumeBestQueued precedes a pass. It resumes one queued instance for each free start.
-func (s *Scheduler) resumeBestQueued() {
+func (s *Scheduler) resumeBestQueued(now clock.Instant) {
 	for _, machine := range s.parking.freed {
 		parked := &s.parking.machines[machine]
 		for range min(len(parked.queued), s.plan.Machines[machine].MaxStarts-s.state.CountMachineStarts(machine)) {
 			bestIndex := s.findBestQueued(parked)
+			if rank := s.getNextRank(parked.queued[bestIndex].service); rank != unranked && rank >= s.machineOrder.firstRank && len(s.plan.Machines[machine].Instances) <= maxScanLength {
+				bestIndex = s.findBestFitting(now, machine, parked.queued)
+			}
 			s.unparkInstance(parked.queued[bestIndex].instance)
 			parked.queued = slices.Delete(parked.queued, bestIndex, bestIndex+1)
 		}

@@ -3,15 +3,19 @@ package scheduler
 import (
 	"time"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // preparer tracks the preparations. It is nil in a region that has none.
 type preparer struct {
 	candidates *candidates
 	tasks      []preparationTask // in the order of a pass
+	pending    bitset.BitSet     // by rank: the task may have candidates
 	services   []preparedService
 	instances  []preparedInstance
 	machines   []parkedPreparations
@@ -32,6 +36,7 @@ type preparer struct {
 
 type preparedService struct {
 	quotaRank, bulkRank       uint32
+	surplusCount              int32
 	quota                     int32
 	takenCount                int32 // of the instances with isTaken
 	overdueCount, timelyCount int32 // of the open preparations on confirmed machines
@@ -42,6 +47,7 @@ type preparedService struct {
 type preparedInstance struct {
 	isTaken  bool // its machine is confirmed, and it has been prepared or started, or is being so
 	isParked bool
+	isOpen   bool // in preparer.open, whose lookups miss the CPU cache
 }
 
 // openPreparation is the state under which a preparation is counted in the scheduler's totals.
@@ -90,8 +96,11 @@ func (s *Scheduler) observePreparation(now clock.Instant, id region.InstanceID) 
 		return
 	}
 	placement := s.plan.Instances[id]
-	tracked, wasOpen := p.open[id]
+	var tracked openPreparation
+	wasOpen := p.instances[id].isOpen
+	p.instances[id].isOpen = s.state.IsPreparing(id)
 	if wasOpen {
+		tracked = p.open[id]
 		s.countPreparation(id, tracked, -1)
 		delete(p.open, id)
 	}
@@ -150,7 +159,7 @@ func (s *Scheduler) addPreparationWatts(domain region.DomainID, watts region.Mil
 
 func (s *Scheduler) refreshPreparationCandidate(id region.InstanceID) {
 	p, service := s.preparer, s.plan.Instances[id].Service
-	if !s.plan.Services[service].Prepare.IsDeclared {
+	if declared := &s.plan.Services[service]; !declared.Prepare.IsDeclared || declared.Admission != plan.Admitted { // it has no rank
 		return
 	}
 	isPending := s.state.GetPreparation(id) == ledger.PreparationPending && s.instances[id].phase == region.PhaseIdle
@@ -159,6 +168,9 @@ func (s *Scheduler) refreshPreparationCandidate(id region.InstanceID) {
 		p.candidates.add(id)
 	} else {
 		p.candidates.remove(id)
+	}
+	if tracked := &p.services[service]; p.candidates.services[service].candidateCount > 0 {
+		p.pending.Set(uint(tracked.quotaRank)).Set(uint(tracked.bulkRank))
 	}
 }
 

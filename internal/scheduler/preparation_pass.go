@@ -58,13 +58,15 @@ func (s *Scheduler) choosePreparations(now clock.Instant) {
 	p.candidates.closeEmptyDomains()
 	p.visitedCount = 0
 	pass, chargedCount := preparationPass{Scheduler: s}, s.wave.trial.Len()
-	for _, ranked := range p.tasks {
+	for rank := range p.pending.EachSet() {
 		if p.candidates.areAllDomainsClosed() || pass.stepCount >= maxPreparationSteps {
 			break
 		}
-		if p.candidates.services[ranked.service].candidateCount > 0 && (!ranked.isQuota || !p.services[ranked.service].hasQuota()) {
+		if ranked := p.tasks[rank]; p.candidates.services[ranked.service].candidateCount > 0 && (!ranked.isQuota || !p.services[ranked.service].hasQuota()) {
 			p.visitedCount++
 			pass.chooseTask(ranked)
+		} else {
+			p.pending.Clear(rank)
 		}
 	}
 	p.throttle.missedPass = pass.stepCount >= maxPreparationSteps
@@ -96,7 +98,8 @@ func (s *preparationPass) chooseTask(ranked preparationTask) {
 	if isGroupDue || p.services[id].overdueCount > 0 && s.mayHang(id) || s.state.IsPaused() || s.state.IsStandby() {
 		return
 	}
-	for (!ranked.isQuota || !p.services[id].hasQuota()) && s.stepCount < maxPreparationSteps && s.canSpareServiceLimits(id) {
+	for (!ranked.isQuota || !p.services[id].hasQuota()) && s.stepCount < maxPreparationSteps && s.canSpareServiceLimits(id) &&
+		(ranked.isQuota || p.candidates.services[id].candidateCount > p.services[id].surplusCount) {
 		instance, found := p.candidates.findNext(id)
 		if !found {
 			return

@@ -25,6 +25,7 @@ type rankedStarts struct {
 	rankingCount uint32        // of the changes of that order
 	eligible     bitset.BitSet // by rank: the gate is open, and there may be candidates
 	blocks       []rankBlock
+	machineOrder machineOrder
 	candidates   *candidates
 }
 

@@ -56,7 +56,7 @@ func New(now clock.Instant, state *ledger.State, config Config) *Scheduler {
 	compiled, tracked := state.Plan(), newTrackedState(state, config)
 	s := &Scheduler{
 		trackedState:     tracked,
-		rankedStarts:     rankedStarts{trackedState: tracked},
+		rankedStarts:     rankedStarts{trackedState: tracked, machineOrder: machineOrder{trackedState: tracked, firstRank: unranked}},
 		reservationState: reservationState{trackedState: tracked, yield: newYield(state), budgets: listBudgets(state), rebuildTime: clock.Never},
 		durationSampler:  durationSampler{trackedState: tracked, samples: make([]durationSample, len(compiled.Services))},
 

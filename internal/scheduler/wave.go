@@ -50,7 +50,7 @@ func (s *Scheduler) chooseWave(now clock.Instant) []region.InstanceID {
 	s.chooseReplacements(now)
 	s.restoreDeferrals(now)
 	s.resumeJudgedServices()
-	s.resumeBestQueued()
+	s.resumeBestQueued(now)
 	s.chooseAdmissions()
 	s.continueGroups()
 

@@ -48,9 +48,13 @@ func (g *goal) countOmissions(deadline time.Duration) int {
 }
 
 func (s *idealSchedule) computeBounds() Bounds {
+	if SkipsBounds {
+		return Bounds{}
+	}
 	extended := *s
 	extended.layout = s.layout.AddUnbreakableEdges()
-	if extended.layout != s.layout {
+	extended.limitsPreparations = slices.ContainsFunc(s.layout.Order, func(id region.ServiceID) bool { return s.layout.Services[id].Prepare.IsDeclared })
+	if extended.layout != s.layout || extended.limitsPreparations {
 		extended.computeEarliestTimes()
 	}
 	serving, priority0 := extended.computeTightBounds()
@@ -62,7 +66,7 @@ func (s *idealSchedule) computeTightBounds() (servingSeconds, priority0Seconds *
 	serving := s.newGoal(spans, func(region.ServiceID) bool { return true })
 	serving.needsInstances, serving.slackCount = true, s.countSlack()
 	serving.bound = s.computeQueueBound(exposure, false)
-	if slices.ContainsFunc(s.layout.Order, func(id region.ServiceID) bool { return s.layout.Services[id].Prepare.IsDeclared }) {
+	if s.limitsPreparations {
 		serving.bound = max(serving.bound, s.computeQueueBound(exposure, true))
 	}
 	for id, ready := range s.instanceReady {
