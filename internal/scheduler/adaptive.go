@@ -3,6 +3,7 @@ package scheduler
 import (
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"lumen.example/lumen.git/internal/base/clock"
@@ -15,15 +16,18 @@ const (
 	rankingInterval     = 15 * time.Second
 	quietIntervalFactor = 8
 
-	// A task has slack while the bottleneck's drain time exceeds slackFactor times its path.
-	// untriedFactor lengthens the chain behind a quota that may be postponed, since no start of it can be timed meanwhile.
+	// Starts are long once longFactor times their duration exceeds the bottleneck's drain time.
+	longFactor = 1.5
 	// Starts that take the bottleneck at most maxSmallSeconds in all are not worth postponing.
+	maxSmallSeconds = 0.15
 	// earlySampleCount instances of a postponed quota start early, to correct its expected duration.
 	earlySampleCount = 16
-	// A quota below minPostponedCount instances always keeps the rank of its priority.
+	// A quota below minLargeQuota instances has too small a margin to do without its stragglers.
+	minLargeQuota = 32
+	// Small quotas of a higher priority than minPostponedPriority keep their rank.
+	minPostponedPriority = 2
 	// minSteadyRatio is the fraction of the headroom that run_watts must take for yield to matter.
 	minSteadyRatio = 0.1
-	// pathWeight raises the yield of a postponed quota by the length of the chain that waits for it.
 )
 
 // tier is the most significant part of a score. Lower tiers are the priorities of quotas.
@@ -49,12 +53,14 @@ type scoredTask struct {
 
 // adaptiveRanker implements PolicyDefault. It ranks by a forecast, which it renews periodically.
 type adaptiveRanker struct {
-	scheduler       *Scheduler
-	forecast        forecast
-	priorities      []tier             // by service; inherited through soft edges too
-	services        []region.ServiceID // in the order that breaks ties
+	scheduler  *Scheduler
+	forecast   forecast
+	priorities []tier             // by service; inherited through soft edges too
+	services   []region.ServiceID // in the order that breaks ties
+	tasks      []scoredTask
+	// isSoftlyAwaited is by service: a soft_timeout may be running for it, or for a service that depends on it.
 	isSoftlyAwaited []bool
-	tasks           []scoredTask
+	hasWithheld     bool // the last ranking has omitted tasks
 
 	lastChoice           []task // of the rollouts; nil if that was the order of the rules
 	searchCount          uint64
@@ -68,19 +74,21 @@ type adaptiveRanker struct {
 
 func newAdaptiveRanker(s *Scheduler) *adaptiveRanker {
 	r := &adaptiveRanker{
-		scheduler:       s,
-		phases:          phases{deadline: clock.Never},
-		forecast:        newForecast(s.plan),
-		services:        sortByPriority(s.plan, sortByRemainingPath(s.plan)),
+		scheduler:  s,
+		phases:     phases{deadline: clock.Never},
+		forecast:   newForecast(s.plan),
+		services:   sortByPriority(s.plan, sortByRemainingPath(s.plan)),
+		priorities: make([]tier, len(s.plan.Services)),
+
 		isSoftlyAwaited: make([]bool, len(s.plan.Services)),
-		priorities:      make([]tier, len(s.plan.Services)),
 	}
 	for _, id := range slices.Backward(s.plan.Order) {
 		service := &s.plan.Services[id]
 		r.priorities[id] = tier(service.EffectivePriority)
-		for _, edge := range service.Dependents {
-			r.isSoftlyAwaited[id] = r.isSoftlyAwaited[id] || s.plan.Edges[edge].Soft || r.isSoftlyAwaited[s.plan.Edges[edge].From]
-			r.priorities[id] = min(r.priorities[id], r.priorities[s.plan.Edges[edge].From])
+		for _, edgeID := range service.Dependents {
+			edge := s.plan.Edges[edgeID]
+			r.priorities[id] = min(r.priorities[id], r.priorities[edge.From])
+			r.isSoftlyAwaited[id] = r.isSoftlyAwaited[id] || edge.Soft || r.isSoftlyAwaited[edge.From]
 		}
 		s.services[id].quota = int32(computeQuota(s.plan, id))
 	}
@@ -89,21 +97,27 @@ func newAdaptiveRanker(s *Scheduler) *adaptiveRanker {
 }
 
 func (*adaptiveRanker) observeOpenGate(region.ServiceID) {}
-func (r *adaptiveRanker) getDeadline() clock.Instant     { return r.phases.deadline }
 
-// isRankingDue renews the forecast sooner while machines return, and later while little starts.
-func (r *adaptiveRanker) isRankingDue(now clock.Instant) bool {
+func (r *adaptiveRanker) getDeadline() clock.Instant {
+	if r.hasWithheld {
+		return r.getRankingTime()
+	}
+	return r.phases.deadline
+}
+
+// getRankingTime renews the forecast sooner while machines return, and later while little starts.
+func (r *adaptiveRanker) getRankingTime() clock.Instant {
 	interval := r.scheduler.speed.ToClock(rankingInterval)
 	if change := r.scheduler.idleCount - r.lastIdleCount; change > r.lastIdleCount || r.areRolloutsOutdated() {
 		interval = 0
-	} else if max(change, -change) < len(r.services)/10 && xIdle == 0 {
+	} else if max(change, -change) < len(r.services)/10 && !r.hasWithheld {
 		interval *= quietIntervalFactor
 	}
-	return r.tasks == nil || now.Sub(r.lastTime) >= max(interval, 2*throttleDelay*time.Duration(len(r.services)))
+	return r.lastTime.Add(max(interval, 2*throttleDelay*time.Duration(len(r.services))))
 }
 
 func (r *adaptiveRanker) rankTasks(now clock.Instant) (tasks []task, hasChanged bool) {
-	if r.isRankingDue(now) {
+	if r.tasks == nil || now >= r.getRankingTime() {
 		r.phases.setOrder(r.improveOrder(now, r.rankByRules(now)))
 	}
 	return r.phases.listOpenTasks(now, r.scheduler)
@@ -112,15 +126,19 @@ func (r *adaptiveRanker) rankTasks(now clock.Instant) (tasks []task, hasChanged 
 func (r *adaptiveRanker) rankByRules(now clock.Instant) []task {
 	r.lastTime, r.lastIdleCount = now, r.scheduler.idleCount
 	r.forecast.update(r.scheduler)
-	r.tasks = r.tasks[:0]
+	if r.mayDelayStarts() {
+		r.forecast.markWithheld(now, r.scheduler)
+	}
+	r.scheduler.preparer.clearSurplus()
+	if r.prefersPreparations() {
+		r.forecast.planPreparations(r.scheduler)
+	}
+	r.tasks, r.hasWithheld = r.tasks[:0], false
 	for _, id := range r.services {
 		r.appendTasks(id)
 	}
 	sorted := sortByScore(r.tasks, func(scored scoredTask) score { return scored.score })
-	if s := r.scheduler; xFit > 0 && s.bottleneck.kind == machineResource && len(s.instances) > maxRolloutInstances {
-		s.machineOrder.update(now, &r.forecast)
-		s.machineOrder.firstRank = uint32(slices.IndexFunc(sorted, func(scored scoredTask) bool { return scored.tier >= longTier }))
-	}
+	r.scheduler.machineOrder.update(now, &r.forecast, sort.Search(len(sorted), func(rank int) bool { return sorted[rank].tier >= longTier }))
 	return column.Map(sorted, func(scored scoredTask) task { return scored.task })
 }
 
@@ -133,32 +151,32 @@ func (r *adaptiveRanker) isHeadroomShrinking() bool {
 	return r.forecast.total.steady > minSteadyRatio*r.forecast.capacity
 }
 
-// prefersPreparations excludes a region with rollouts, which do not model preparations, and a shortage, in which starts go by priority.
-func (r *adaptiveRanker) prefersPreparations() bool {
-	s := r.scheduler
-	return s.preparer != nil && len(s.instances) > maxRolloutInstances && !s.reservations.isServingImpossible() && r.isHeadroomShrinking()
+// mayDelayStarts reports whether starts may wait beside idle power, or for preparations. It excludes a region with rollouts,
+// which make that choice themselves, and a shortage, in which starts go by priority.
+func (r *adaptiveRanker) mayDelayStarts() bool {
+	return r.scheduler.isLargeRegion() && !r.scheduler.reservations.isServingImpossible() && r.isHeadroomShrinking()
 }
 
-// isPostponed reports whether a quota competes in fillTier. That gains time only where the order of
-// starts changes how many have passed the bottleneck at the end.
+func (r *adaptiveRanker) prefersPreparations() bool {
+	return r.scheduler.preparer != nil && r.mayDelayStarts()
+}
+
+// isPostponed reports whether a quota competes in fillTier. That gains time only where run_watts shrink the bottleneck.
 func (r *adaptiveRanker) isPostponed(id region.ServiceID) bool {
-	isOrderSensitive := r.scheduler.bottleneck.kind == machineResource || r.isHeadroomShrinking()
-	predicted := &r.forecast.services[id]
-	hasSlack := slackFactor*(predicted.wholeSeconds+untriedFactor*(predicted.pathSeconds-predicted.wholeSeconds)) < r.forecast.drainSeconds
-	if xTimed > 0 {
-		hasSlack = predicted.riskSeconds < r.forecast.drainSeconds
+	s := r.scheduler
+	if !r.isHeadroomShrinking() || r.forecast.services[id].cautiousSeconds >= r.forecast.drainSeconds {
+		return false
 	}
-	if xPostSmall > 0 && !(xPostSmall == 2 && r.isSoftlyAwaited[id]) {
-		return isOrderSensitive && hasSlack && r.priorities[id] > 0 && !isIndivisible(r.scheduler.plan, id)
-	}
-	return isOrderSensitive && r.scheduler.services[id].quota >= minPostponedCount && hasSlack && r.isBulk(id)
+	return r.isBulk(id) && s.services[id].quota >= minLargeQuota ||
+		s.isLargeRegion() && r.priorities[id] >= minPostponedPriority && !r.isSoftlyAwaited[id] && !isIndivisible(s.plan, id)
 }
 
 // appendTasks divides the starts of a service into at most maxServiceTasks tasks.
 func (r *adaptiveRanker) appendTasks(id region.ServiceID) {
 	predicted, quota := &r.forecast.services[id], r.scheduler.services[id].quota
 	appendTask := func(added task, scored score) {
-		if xIdle > 0 && scored.tier >= fillTier && predicted.isWithheld && r.scheduler.timelyCount > 0 {
+		if predicted.isWithheld && scored.tier >= fillTier && (added.activeLimit == 0 || !r.isSoftlyAwaited[id]) {
+			r.hasWithheld = true
 			return
 		}
 		added.service, added.allowsBackfill = id, r.isBulk(id)
@@ -173,7 +191,7 @@ func (r *adaptiveRanker) appendTasks(id region.ServiceID) {
 		return
 	}
 	if r.isPostponed(id) {
-		if count := min(earlySampleCount, maxSmallSeconds*r.forecast.capacity/predicted.single.work); count >= 1 && (xPostSmall == 0 || quota >= minPostponedCount) {
+		if count := min(earlySampleCount, maxSmallSeconds*r.forecast.capacity/predicted.single.work); count >= 1 && quota >= minLargeQuota {
 			appendTask(task{activeLimit: int32(count)}, urgent)
 		}
 		appendTask(task{activeLimit: quota}, r.scoreBulk(predicted, true))
@@ -199,8 +217,6 @@ func (r *adaptiveRanker) scoreSurplus(predicted *serviceForecast) score {
 
 func (r *adaptiveRanker) scoreBulk(predicted *serviceForecast, isQuota bool) score {
 	switch {
-	case predicted.stragglerSeconds > r.forecast.drainSeconds:
-		return score{longTier - 1, predicted.stragglerSeconds}
 	case longFactor*predicted.wholeSeconds > r.forecast.drainSeconds:
 		return score{longTier, predicted.wholeSeconds}
 	case r.scheduler.bottleneck.kind == machineResource:
@@ -210,7 +226,7 @@ func (r *adaptiveRanker) scoreBulk(predicted *serviceForecast, isQuota bool) sco
 		return score{fillTier, predicted.wholeSeconds}
 	case isQuota:
 		waitingRatio := (predicted.pathSeconds - predicted.wholeSeconds) / r.forecast.drainSeconds
-		return score{fillTier, predicted.chainYield * (1 + pathWeight*waitingRatio)}
+		return score{fillTier, predicted.chainYield * (1 + waitingRatio)}
 	default:
 		return score{fillTier, predicted.single.getYield()}
 	}

@@ -9,6 +9,13 @@ import (
 	"lumen.example/lumen.git/internal/plan"
 )
 
+// In a cautious path a start takes these multiples of its predicted duration, before and after minTimedCount starts of its
+// service have been timed. A small quota at the end of the path adds stragglerFactor (journal/start-order.md).
+const (
+	untimedFactor, timedFactor, stragglerFactor = 2.0, 1.3, 2.0
+	minTimedCount                               = 8
+)
+
 // forecast predicts the rest of a recovery, for the instances on confirmed machines. Times are scenario
 // seconds from the present.
 type forecast struct {
@@ -24,14 +31,12 @@ type forecast struct {
 }
 
 type serviceForecast struct {
-	pathSeconds      float64 // of the longest chain of starts that begins with this service
-	riskSeconds      float64
-	stragglerSeconds float64
-	isWithheld       bool
-	gateSeconds      float64 // until its dependencies are ready
-	startSeconds     float64 // of one instance
-	readySeconds     float64 // from its next start to min_ready
-	wholeSeconds     float64 // of all pending instances
+	pathSeconds     float64 // of the longest chain of starts that begins with this service
+	cautiousSeconds float64 // of that chain, if its starts take longer than predicted
+	gateSeconds     float64 // until its dependencies are ready
+	startSeconds    float64 // of one instance
+	readySeconds    float64 // from its next start to min_ready
+	wholeSeconds    float64 // of all pending instances
 
 	single       demand  // of one instance
 	pendingCount float64 // the instances that wait for the bottleneck, of which all but the next three are the bulk
@@ -40,6 +45,7 @@ type serviceForecast struct {
 	surplusCount float64
 	costSeconds  float64 // what one instance adds to the drain time
 	isSmall      bool    // the quota takes the bottleneck at most maxSmallSeconds
+	isWithheld   bool    // see markWithheld
 
 	// chain is the demand, with the highest yield, of either the service or its quota and a chain of dependents.
 	chain      demand
@@ -73,7 +79,6 @@ func (d *demand) getYield() float64 { return d.work / (d.steady + 1) }
 func (f *forecast) update(s *Scheduler) {
 	f.capacity, f.total, f.pending = max(1, s.getBottleneckCapacity()), demand{}, f.pending[:0]
 	bias := s.computeEstimateBias()
-	f.totalSeconds = bias * s.bottleneck.drainSeconds
 	for _, id := range f.plan.Order {
 		f.updateDemand(s, id, bias)
 	}
@@ -82,32 +87,9 @@ func (f *forecast) update(s *Scheduler) {
 	for _, id := range slices.Backward(f.plan.Order) {
 		f.updateChains(s, id)
 	}
+	f.totalSeconds = bias * s.bottleneck.drainSeconds
 	f.selectLastStarts(s)
 	f.updateDrainSeconds()
-	if p := s.preparer; p != nil {
-		for _, id := range f.pending {
-			predicted, service := &f.services[id], &f.plan.Services[id]
-			if xPrepSurplus > 0 {
-				p.services[id].surplusCount = int32(predicted.surplusCount)
-			}
-			if s.bottleneck.kind == domainResource {
-				count := max(0, float64(p.candidates.services[id].candidateCount-p.services[id].surplusCount))
-				f.drainSeconds += xPrepForecast * count * predicted.pendingCount / float64(s.services[id].idleCount) * float64(service.Prepare.Watts) * service.Prepare.Estimate.Seconds() / f.capacity
-			}
-		}
-	}
-	if xIdle > 0 && s.bottleneck.kind == domainResource {
-		headroom, price := f.capacity, 0.0
-		for _, id := range f.pending {
-			predicted := &f.services[id]
-			after := f.shrinkHeadroom(headroom, predicted.single.scale(predicted.pendingCount))
-			predicted.isWithheld = predicted.single.steady*price > xIdle*predicted.single.work/after && predicted.chainYield < 1.2*predicted.single.getYield() && s.services[id].pooledIdleCount == s.services[id].idleCount
-			if !s.services[id].isGateOpen {
-				price += predicted.single.work * (predicted.pendingCount - predicted.surplusCount - predicted.finalCount) / (headroom * after)
-			}
-			headroom = after
-		}
-	}
 }
 
 func (f *forecast) updateDemand(s *Scheduler, id region.ServiceID, bias float64) {
@@ -135,9 +117,6 @@ func (f *forecast) updateDemand(s *Scheduler, id region.ServiceID, bias float64)
 		return roundCount*predicted.startSeconds + pooledRatio*count*predicted.single.work/f.capacity
 	}
 	predicted.quotaCount = pooledRatio * countMissing(tracked.quota)
-	if xQuotaSurplus > 0 {
-		predicted.quotaCount *= xQuotaSurplus
-	}
 	predicted.isSmall = predicted.quotaCount*predicted.single.work <= maxSmallSeconds*f.capacity
 	predicted.readySeconds, predicted.wholeSeconds = getSeconds(countMissing(int32(s.state.GetMinReady(id)))), getSeconds(float64(tracked.idleCount))
 }
@@ -160,21 +139,16 @@ func (f *forecast) updateChains(s *Scheduler, id region.ServiceID) {
 	if s.state.ReadySet().CountReady(id) >= int(s.services[id].quota) {
 		return // no dependent waits for it
 	}
-	factor := xUntimed
-	if s.samples[id].finishedCount >= 8 {
-		factor = xTimed
+	marginSeconds := (untimedFactor - 1) * predicted.startSeconds
+	if s.samples[id].finishedCount >= minTimedCount {
+		marginSeconds = (timedFactor - 1) * predicted.startSeconds
 	}
-	own := predicted.readySeconds + (factor-1)*predicted.startSeconds
-	predicted.riskSeconds = predicted.wholeSeconds + (factor-1)*predicted.startSeconds
-	if xTailF > 0 && s.bottleneck.kind == machineResource {
-		predicted.stragglerSeconds = predicted.startSeconds*(1+xTailF*math.Log1p(float64(s.services[id].idleCount))) - xTailR*f.totalSeconds
-		predicted.riskSeconds = max(predicted.riskSeconds, predicted.stragglerSeconds)
-	}
-	if s.services[id].quota < 32 {
-		predicted.riskSeconds += xRiskMargin * predicted.startSeconds
+	predicted.cautiousSeconds = predicted.wholeSeconds + marginSeconds
+	if s.services[id].quota < minLargeQuota {
+		predicted.cautiousSeconds += stragglerFactor * predicted.startSeconds
 	}
 	for _, dependent := range f.dependents[id] {
-		predicted.riskSeconds = max(predicted.riskSeconds, own+f.services[dependent].riskSeconds)
+		predicted.cautiousSeconds = max(predicted.cautiousSeconds, predicted.readySeconds+marginSeconds+f.services[dependent].cautiousSeconds)
 		predicted.pathSeconds = max(predicted.pathSeconds, predicted.readySeconds+f.services[dependent].pathSeconds)
 		chain := f.services[dependent].chain
 		chain.add(predicted.single, predicted.quotaCount)

@@ -11,8 +11,11 @@ import (
 const (
 	// surplusRatio is the fraction of all instances that starts last. Serving needs all but 1%, and the
 	// difference is left to stragglers.
+	surplusRatio = 0.0085
 	// finalRatio is the fraction of the last headroom that the final starts fill. Above 1 they would need a second round.
+	finalRatio = 0.9
 	// tailFactor times the mean duration is when all but the stragglers of a service are ready.
+	tailFactor = 2.5
 	// maxTailRatio is the fraction of the whole drain time that the surplus should take in the last headroom.
 	maxTailRatio = 0.3
 )

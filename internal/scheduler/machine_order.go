@@ -1,14 +1,20 @@
 package scheduler
 
 import (
+	"math"
 	"slices"
 
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 )
 
-// sampledMachineCount bounds the cost of predicting the serving time.
-const sampledMachineCount = 1000
+const (
+	// sampledMachineCount bounds the cost of predicting the serving time.
+	sampledMachineCount = 1000
+	// plannedTimeRatio is the fraction of its time until serving that a machine counts on. The rest is for its open starts and its stragglers.
+	plannedTimeRatio = 0.6
+	unlimitedSeconds = math.MaxFloat32
+)
 
 // machineOrder orders the queue of each machine where max_starts of machines are the bottleneck. A machine leaves
 // its longest starts until after serving only if it has no time for them. It takes the others longest first, which
@@ -24,8 +30,12 @@ type machineOrder struct {
 }
 
 // update predicts when all but surplusRatio of the instances are ready, if each machine finishes as many as it can.
-func (o *machineOrder) update(now clock.Instant, predicted *forecast) {
-	o.startSeconds = o.startSeconds[:0]
+func (o *machineOrder) update(now clock.Instant, predicted *forecast, firstRank int) {
+	if o.bottleneck.kind != machineResource || !o.isLargeRegion() {
+		o.firstRank = unranked
+		return
+	}
+	o.firstRank, o.startSeconds = uint32(firstRank), o.startSeconds[:0]
 	for id := range predicted.services {
 		o.startSeconds = append(o.startSeconds, float32(predicted.services[id].startSeconds))
 	}
@@ -48,7 +58,7 @@ func (o *machineOrder) update(now clock.Instant, predicted *forecast) {
 	}
 	slices.Sort(readySeconds)
 	o.updateTime, o.servingSeconds = now, 0
-	if index := len(readySeconds) - 1 - int(xLateRatio*float64(instanceCount)); index >= 0 {
+	if index := len(readySeconds) - 1 - int(surplusRatio*float64(instanceCount)); index >= 0 {
 		o.servingSeconds = readySeconds[index]
 	}
 }
@@ -70,11 +80,8 @@ func (o *machineOrder) listIdleDurations(machine region.MachineID) (durations []
 func (o *machineOrder) findLongestTimelySeconds(now clock.Instant, machine region.MachineID) float32 {
 	durations, totalSeconds := o.listIdleDurations(machine)
 	remainingSeconds := o.servingSeconds - o.speed.ToScenario(now.Sub(o.updateTime)).Seconds()
-	slotSeconds := xFit * remainingSeconds * float64(o.plan.Machines[machine].MaxStarts)
+	slotSeconds := plannedTimeRatio * remainingSeconds * float64(o.plan.Machines[machine].MaxStarts)
 	if totalSeconds <= slotSeconds || remainingSeconds <= 0 {
-		return unlimitedSeconds
-	}
-	if xLatest > 0 && totalSeconds/float64(o.plan.Machines[machine].MaxStarts)+tailFactor*float64(slices.Max(durations))-remainingSeconds > xLatest*o.bottleneck.drainSeconds {
 		return unlimitedSeconds
 	}
 	slices.Sort(durations)
@@ -87,7 +94,10 @@ func (o *machineOrder) findLongestTimelySeconds(now clock.Instant, machine regio
 	return 0
 }
 
-const unlimitedSeconds = 1e30
+// decidesQueue reports whether the order applies to a machine whose best queued start has rank.
+func (o *machineOrder) decidesQueue(machine region.MachineID, rank uint32) bool {
+	return rank != unranked && rank >= o.firstRank && len(o.plan.Machines[machine].Instances) <= maxScanLength
+}
 
 // findBestFitting returns the index of the longest queued start that machine has time for, or else of the shortest.
 func (s *rankedStarts) findBestFitting(now clock.Instant, machine region.MachineID, queued []queuedInstance) (bestIndex int) {

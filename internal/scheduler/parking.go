@@ -121,7 +121,7 @@ func (s *Scheduler) resumeBestQueued(now clock.Instant) {
 		parked := &s.parking.machines[machine]
 		for range min(len(parked.queued), s.plan.Machines[machine].MaxStarts-s.state.CountMachineStarts(machine)) {
 			bestIndex := s.findBestQueued(parked)
-			if rank := s.getNextRank(parked.queued[bestIndex].service); rank != unranked && rank >= s.machineOrder.firstRank && len(s.plan.Machines[machine].Instances) <= maxScanLength {
+			if s.machineOrder.decidesQueue(machine, s.getNextRank(parked.queued[bestIndex].service)) {
 				bestIndex = s.findBestFitting(now, machine, parked.queued)
 			}
 			s.unparkInstance(parked.queued[bestIndex].instance)

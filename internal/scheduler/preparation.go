@@ -36,7 +36,7 @@ type preparer struct {
 
 type preparedService struct {
 	quotaRank, bulkRank       uint32
-	surplusCount              int32
+	surplusCount              int32 // of the candidates that stay unprepared
 	quota                     int32
 	takenCount                int32 // of the instances with isTaken
 	overdueCount, timelyCount int32 // of the open preparations on confirmed machines
@@ -169,9 +169,7 @@ func (s *Scheduler) refreshPreparationCandidate(id region.InstanceID) {
 	} else {
 		p.candidates.remove(id)
 	}
-	if tracked := &p.services[service]; p.candidates.services[service].candidateCount > 0 {
-		p.pending.Set(uint(tracked.quotaRank)).Set(uint(tracked.bulkRank))
-	}
+	p.markPending(service)
 }
 
 func (p *preparer) setTaken(id region.InstanceID, service region.ServiceID, isTaken bool) {

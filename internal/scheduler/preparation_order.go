@@ -32,3 +32,42 @@ func (p *preparer) rankTasks(compiled *plan.Plan) {
 		p.tasks[index], p.tasks[len(services)+index] = preparationTask{id, true}, preparationTask{id, false}
 	}
 }
+
+// planPreparations leaves the surplus unprepared, because serving does not wait for it, and extends drainSeconds by the other preparations.
+func (f *forecast) planPreparations(s *Scheduler) {
+	for _, id := range f.pending {
+		predicted, declared := &f.services[id], &f.plan.Services[id].Prepare
+		s.preparer.services[id].surplusCount = int32(predicted.surplusCount)
+		count := max(0, float64(s.preparer.candidates.services[id].candidateCount)-predicted.surplusCount)
+		pooledRatio := predicted.pendingCount / float64(s.services[id].idleCount)
+		f.drainSeconds += pooledRatio * count * float64(declared.Watts) * declared.Estimate.Seconds() / f.capacity
+	}
+}
+
+func (p *preparer) clearSurplus() {
+	if p == nil {
+		return
+	}
+	for id := range p.services {
+		if service := &p.services[id]; service.surplusCount > 0 {
+			service.surplusCount = 0
+			p.markPending(region.ServiceID(id))
+		}
+	}
+}
+
+// markPending makes the next pass visit the tasks of a service that has candidates.
+func (p *preparer) markPending(id region.ServiceID) {
+	if service := &p.services[id]; p.candidates.services[id].candidateCount > 0 {
+		p.pending.Set(uint(service.quotaRank)).Set(uint(service.bulkRank))
+	}
+}
+
+// isSatisfied reports whether a task has no preparation left to choose.
+func (p *preparer) isSatisfied(ranked preparationTask) bool {
+	service, candidateCount := &p.services[ranked.service], p.candidates.services[ranked.service].candidateCount
+	if ranked.isQuota {
+		return candidateCount == 0 || service.hasQuota()
+	}
+	return candidateCount <= service.surplusCount
+}

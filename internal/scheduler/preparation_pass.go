@@ -62,7 +62,7 @@ func (s *Scheduler) choosePreparations(now clock.Instant) {
 		if p.candidates.areAllDomainsClosed() || pass.stepCount >= maxPreparationSteps {
 			break
 		}
-		if ranked := p.tasks[rank]; p.candidates.services[ranked.service].candidateCount > 0 && (!ranked.isQuota || !p.services[ranked.service].hasQuota()) {
+		if ranked := p.tasks[rank]; !p.isSatisfied(ranked) {
 			p.visitedCount++
 			pass.chooseTask(ranked)
 		} else {
@@ -98,8 +98,7 @@ func (s *preparationPass) chooseTask(ranked preparationTask) {
 	if isGroupDue || p.services[id].overdueCount > 0 && s.mayHang(id) || s.state.IsPaused() || s.state.IsStandby() {
 		return
 	}
-	for (!ranked.isQuota || !p.services[id].hasQuota()) && s.stepCount < maxPreparationSteps && s.canSpareServiceLimits(id) &&
-		(ranked.isQuota || p.candidates.services[id].candidateCount > p.services[id].surplusCount) {
+	for !p.isSatisfied(ranked) && s.stepCount < maxPreparationSteps && s.canSpareServiceLimits(id) {
 		instance, found := p.candidates.findNext(id)
 		if !found {
 			return

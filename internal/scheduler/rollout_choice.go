@@ -17,12 +17,14 @@ const (
 	minRolloutGain, minPriorityGain = 0.02, 0.05
 )
 
+func (s *trackedState) isLargeRegion() bool { return len(s.instances) > maxRolloutInstances }
+
 // improveOrder returns the order of the rules, unless rollouts find one that is clearly better. The rules treat
 // starts as a fluid at one bottleneck, which a small region is not.
 func (r *adaptiveRanker) improveOrder(now clock.Instant, byRules []task) []task {
 	s := r.scheduler
 	r.lastUnconfirmedCount = 0
-	if len(s.instances) > maxRolloutInstances || s.idleCount == 0 || s.reservations.isBinding() && s.reservations.isShort {
+	if s.isLargeRegion() || s.idleCount == 0 || s.reservations.isBinding() && s.reservations.isShort {
 		return byRules
 	}
 	_, r.lastUnconfirmedCount = s.countConfirmedInstances()

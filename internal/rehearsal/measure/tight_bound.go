@@ -48,9 +48,6 @@ func (g *goal) countOmissions(deadline time.Duration) int {
 }
 
 func (s *idealSchedule) computeBounds() Bounds {
-	if SkipsBounds {
-		return Bounds{}
-	}
 	extended := *s
 	extended.layout = s.layout.AddUnbreakableEdges()
 	extended.limitsPreparations = slices.ContainsFunc(s.layout.Order, func(id region.ServiceID) bool { return s.layout.Services[id].Prepare.IsDeclared })

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"lumen.example/lumen.git/internal/rehearsal/workload"
@@ -63,6 +64,66 @@ func TestWithheldStartDoesNotWaitForADependencyThatIsNeverReady(t *testing.T) {
 				t.Errorf("steady starts at %v, expected once within %v s", actual, test.latestSeconds)
 			}
 		})
+	}
+}
+
+// runAsLargeRegion runs files under the rules of a region that is too large for rollouts.
+func runAsLargeRegion(t *testing.T, files inputs) tracedRun {
+	config := files.loadConfig(t)
+	regionGenerator{declared: config.Manifest}.padRegion(&config)
+	return runTraced(t, config)
+}
+
+// P4
+func TestLargeRegionWithholdsASteadyDrawOnlyWhileAGateIsAboutToOpen(t *testing.T) {
+	for name, test := range map[string]struct {
+		services, boot, durations      string
+		earliestSeconds, latestSeconds float64
+	}{
+		"on time":                {earliestSeconds: 200, latestSeconds: 380},
+		"hung":                   {durations: "base,0,never,0\n", earliestSeconds: 20 + 120, latestSeconds: 20 + 120 + 20},
+		"failed":                 {durations: "base,0,20,always\n", latestSeconds: 3*20 + 25},
+		"dark":                   {boot: "m2,never\n", latestSeconds: 4 + 16 + 2},
+		"awaited by a soft edge": {services: "\n  - {name: soft, depends_on: [{service: steady, kind: soft}], machines: [m2]}", latestSeconds: 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			files := formatOneDomain(100, strings.Replace(withheldServices, "steady,", "steady, depends_on: [root],", 1)+`
+  - {name: root, start_estimate: 16s, machines: [m1]}`+test.services)
+			files.boot, files.durations = test.boot, test.durations
+			if actual := runAsLargeRegion(t, files).times["start steady/0"]; len(actual) != 1 || actual[0] < test.earliestSeconds || actual[0] > test.latestSeconds {
+				t.Errorf("steady starts at %v, expected once from %v to %v s", actual, test.earliestSeconds, test.latestSeconds)
+			}
+		})
+	}
+}
+
+func TestOnlyAnOverloadedMachineLeavesItsLongestStartsToTheEnd(t *testing.T) {
+	// The instances on m3 fill the quotas.
+	run := runAsLargeRegion(t, inputs{boot: "m1,300\nm2,300\n", manifest: `
+domains: [{name: site, budget_watts: 1000}]
+machines:
+  - {name: m3, address: 127.1.0.3, domain: site, max_starts: 0}
+  - {name: m1, address: 127.1.0.1, domain: site, max_starts: 1}
+  - {name: m2, address: 127.1.0.2, domain: site, max_starts: 1}
+services:
+  - {name: first, start_estimate: 20s, min_ready: 2, machines: [m1, m2]}
+  - {name: long, start_estimate: 100s, min_ready: 1, machines: [m1, m2, m3, m3, m3]}
+  - {name: short, start_estimate: 10s, min_ready: 1, machines: [m1, m2, m3, m3, m3]}
+  - {name: load, start_estimate: 20s, min_ready: 1, machines: [m3, m3, m3` + strings.Repeat(", m1", 40) + `]}`})
+	for index, expected := range []bool{false, true} {
+		long, short := run.times[fmt.Sprint("start long/", index)], run.times[fmt.Sprint("start short/", index)]
+		if actual := long[0] < short[0]; actual != expected {
+			t.Errorf("instance %d: long starts at %v and short at %v, expected long first: %v", index, long, short, expected)
+		}
+	}
+}
+
+func TestTightBoundCountsPreparationsTowardAServiceLimit(t *testing.T) {
+	run := runToRecovery(t, formatOneDomain(100, `
+  - {name: db, max_starts: 2, min_ready: 6, start_estimate: 100s, prepare: {command: [/bin/true], estimate: 50s}, machines: `+repeatMachines("m1", 6)+`}
+  - {name: app, depends_on: [db], start_estimate: 100s, machines: [m2]}`))
+	if bound := *run.TightBoundSeconds; bound < 400 || bound > *run.ServingSeconds {
+		t.Errorf("tight_bound_seconds = %v, expected from 400 to serving_seconds, %v", bound, *run.ServingSeconds)
 	}
 }
 
