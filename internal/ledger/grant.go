@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
@@ -122,14 +120,6 @@ func (s *State) CheckStart(id region.InstanceID) Rejection {
 	return s.CheckSharedCapacity(id)
 }
 
-// mayPrecedeWatermark reports whether the start of an instance rests on no ready record of another machine, which a wider
-// outage could have made false (journal/first-grants.md).
-func (s *State) mayPrecedeWatermark(placement plan.Instance) bool {
-	service := &s.plan.Services[placement.Service]
-	return s.MayGrantEarly(placement.Machine) && service.StartTogether == manifest.TogetherNone &&
-		!slices.ContainsFunc(service.Dependencies, func(id plan.EdgeID) bool { return !s.plan.Edges[id].MachineScope })
-}
-
 // checkPlacement checks that an instance may run on its machine, and that the machine has a free start.
 func (s *State) checkPlacement(id region.InstanceID) Rejection {
 	placement := s.GetPlacement(id)
@@ -139,7 +129,7 @@ func (s *State) checkPlacement(id region.InstanceID) Rejection {
 	if len(s.replacements)+s.unaccountedCount > 0 && s.mayRunElsewhere(id.Original()) {
 		return Rejection{Reason: ReasonReplaced}
 	}
-	if !s.isHeardSinceBoot(placement.Machine) && !s.mayPrecedeWatermark(placement) {
+	if !s.isHeardSinceBoot(placement.Machine) {
 		return Rejection{Reason: ReasonMachine}
 	}
 	if !s.IsOwnedByLumen(placement.Machine, id) {

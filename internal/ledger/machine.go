@@ -80,11 +80,6 @@ func (s *State) isHeardSinceBoot(id region.MachineID) bool {
 	return machine.Status == StatusHeard && machine.BootIndex <= s.watermark
 }
 
-// MayGrantEarly reports whether a machine may get the grants that rest on no other machine.
-func (s *State) MayGrantEarly(id region.MachineID) bool {
-	return s.machines[id].Status == StatusHeard && s.machines[id].Owner == OwnerLumen && !s.isStandby
-}
-
 // AcceptsConfirmation reports whether a confirmation would change its machine's status.
 func (s *State) AcceptsConfirmation(confirmation Confirmation) bool {
 	machine := &s.machines[confirmation.Machine]

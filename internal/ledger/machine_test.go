@@ -48,25 +48,6 @@ func TestRebootedMachineWaitsForTheWatermark(t *testing.T) {
 	l.expectWave("app/0")
 }
 
-// P1: only a start that rests on no other machine precedes the watermark.
-func TestIndependentStartPrecedesTheWatermark(t *testing.T) {
-	for fields, expected := range map[string][]Reason{
-		"":                   nil,
-		", depends_on: [db]": {ReasonMachine},
-		", depends_on: [{service: db, kind: soft}]": {ReasonMachine},
-		", start_together: all":                     {ReasonIncompleteGroup},
-	} {
-		t.Run(fields, func(t *testing.T) {
-			l := newRunningLedger(t, regiontest.TwoMachines+"\nservices:\n- {name: db, machines: [m1]}\n- {name: app, machines: [m2]"+fields+"}")
-			l.startInstance("db/0")
-			l.registerAgent(m2, "second")
-			l.expectWave("app/0", ReasonMachine)
-			l.confirmMachine(m2, l.index)
-			l.expectWave("app/0", expected...)
-		})
-	}
-}
-
 // P1: a heartbeat from before another machine's reboot may be from before a shared power cut.
 func TestConfirmationBelowTheWatermarkIsIgnored(t *testing.T) {
 	l := newRunningLedger(t, databaseAndApp)

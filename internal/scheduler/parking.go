@@ -100,7 +100,7 @@ func (s *Scheduler) unparkInstance(id region.InstanceID) {
 
 func (s *Scheduler) unparkMachine(machine region.MachineID) {
 	s.preparer.freeMachine(machine)
-	if !s.parking.hasParked[machine] || s.state.IsMachineSaturated(machine) || !s.state.MayGrantCallers(machine) && !s.state.MayGrantEarly(machine) {
+	if !s.parking.hasParked[machine] || s.state.IsMachineSaturated(machine) || !s.state.MayGrantCallers(machine) {
 		return
 	}
 	parked := &s.parking.machines[machine]

@@ -10,13 +10,13 @@ import (
 
 const (
 	// The interval between two polls grows with the region, up to maxPollInterval. More frequent ones slow down the agents that boot.
-	pollIntervalPerMachine = 500 * time.Microsecond
+	pollIntervalPerMachine = 250 * time.Microsecond
 	maxPollInterval        = feed.HeartbeatInterval / 2
 	// maxPolledMachines limits the polls to 10,000 machines a second. A larger region has none.
 	maxPolledMachines = 5000
 )
 
-// polling asks all machines for a heartbeat after a reboot. The rebooted machine gets no grant that rests on them until they
+// polling asks all machines for a heartbeat after a reboot. The rebooted machine gets no grant until they
 // have been heard, which would otherwise take up to two heartbeat intervals (journal/first-grants.md).
 type polling struct {
 	newestBootIndex region.LedgerIndex
