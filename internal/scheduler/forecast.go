@@ -23,6 +23,7 @@ type forecast struct {
 	dependents [][]region.ServiceID // by service
 	services   []serviceForecast
 	pending    []region.ServiceID // the services with a pendingCount, by descending yield
+	activity   activity
 
 	capacity     float64 // of the bottleneck, less the steady draw so far
 	total        demand  // of the pending instances

@@ -59,7 +59,8 @@ func (s *idealSchedule) scheduleService(id region.ServiceID) {
 		if !exceedsAttempts(service, int(start.Failures)) {
 			lastLaunch = min(relaunch, addTimes(launch, sumRetries(attempt, int(start.Failures))))
 		}
-		if ready[index] = addTimes(lastLaunch, attempt); ready[index] != never {
+		ready[index] = addTimes(lastLaunch, attempt)
+		if ready[index] != never {
 			durations = append(durations, attempt)
 		}
 	}
@@ -98,7 +99,8 @@ func (s *idealSchedule) computeLaunchTimes(id region.ServiceID) (gate time.Durat
 	for index, instance := range service.Instances {
 		launches[index] = s.actual.Boot[instance.Machine]
 	}
-	if gate = slices.Min(launches); service.GetLossPolicy() == manifest.ReplaceAlways {
+	gate = slices.Min(launches)
+	if service.GetLossPolicy() == manifest.ReplaceAlways {
 		gate = min(gate, s.replacements.silenceEnd)
 	}
 	waitForEdge := func(edge manifest.Dependency, deadline time.Duration) {

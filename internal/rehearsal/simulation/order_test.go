@@ -80,8 +80,8 @@ func TestLargeRegionWithholdsASteadyDrawOnlyWhileAGateIsAboutToOpen(t *testing.T
 		services, boot, durations      string
 		earliestSeconds, latestSeconds float64
 	}{
-		"on time":                {earliestSeconds: 200, latestSeconds: 380},
-		"hung":                   {durations: "base,0,never,0\n", earliestSeconds: 20 + 120, latestSeconds: 20 + 120 + 20},
+		"on time":                {earliestSeconds: 21, latestSeconds: 21 + 15},
+		"hung":                   {durations: "base,0,never,0\n", earliestSeconds: 21, latestSeconds: 17 + 30 + 15},
 		"failed":                 {durations: "base,0,20,always\n", latestSeconds: 3*20 + 25},
 		"dark":                   {boot: "m2,never\n", latestSeconds: 4 + 16 + 2},
 		"awaited by a soft edge": {services: "\n  - {name: soft, depends_on: [{service: steady, kind: soft}], machines: [m2]}", latestSeconds: 20},
