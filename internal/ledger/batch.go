@@ -156,12 +156,7 @@ func (s *State) applyMachineCommands(batch *Batch) {
 	}
 	s.applyDemotions(batch.Demotions)
 	s.applyWatermark(batch.Watermark)
-	for _, confirmation := range batch.Confirmations {
-		if s.AcceptsConfirmation(confirmation) {
-			s.noteConfirmation(confirmation)
-			s.setMachineStatus(confirmation.Machine, StatusHeard)
-		}
-	}
+	s.applyConfirmations(batch.Confirmations)
 }
 
 func (s *State) applyDecisions(batch *Batch) {

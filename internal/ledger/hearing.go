@@ -1,7 +1,10 @@
 package ledger
 
 import (
+	"slices"
+
 	"lumen.example/lumen.git/internal/base/column"
+	"lumen.example/lumen.git/internal/base/parallel"
 	"lumen.example/lumen.git/internal/base/region"
 )
 
@@ -22,24 +25,57 @@ func (s *State) forgetHearing() {
 	}
 }
 
-// hearMachine makes an unheard machine heard.
-func (s *State) hearMachine(id region.MachineID) {
-	countReady := func(phase region.Phase, instance region.InstanceID) {
+func (s *State) applyConfirmations(confirmations []Confirmation) {
+	var heard []region.MachineID
+	for _, confirmation := range confirmations {
+		if !s.AcceptsConfirmation(confirmation) {
+			continue
+		}
+		s.noteConfirmation(confirmation)
+		id := confirmation.Machine
+		if s.machines[id].Status == StatusUnheard {
+			s.machines[id].Status, s.changes.Statuses, heard = StatusHeard, append(s.changes.Statuses, id), append(heard, id)
+		} else {
+			s.setMachineStatus(id, StatusHeard)
+		}
+		s.changes.Grantable = append(s.changes.Grantable, id)
+	}
+	if len(heard) > 0 {
+		s.addHeardReady(heard)
+	}
+}
+
+// addHeardReady counts the ready records of machines that were unheard. A failover's grants wait for this
+// visit of every instance, which misses the CPU cache, so it uses several cores.
+func (s *State) addHeardReady(machines []region.MachineID) {
+	const machinesPerWorker = 4096
+	for _, services := range parallel.Map(slices.Collect(slices.Chunk(machines, machinesPerWorker)), s.listReadyServices) {
+		for _, service := range services {
+			s.touchService(service).HeardReady++
+		}
+	}
+}
+
+// listReadyServices returns the service of each ready record on machines.
+func (s *State) listReadyServices(machines []region.MachineID) (services []region.ServiceID) {
+	appendReady := func(phase region.Phase, instance region.InstanceID) {
 		if !phase.IsReady() {
 			return
 		}
 		if placement := s.GetPlacement(instance); !placement.IsRemoved {
-			s.touchService(placement.Service).HeardReady++
+			services = append(services, placement.Service)
 		}
 	}
-	instances := s.plan.ListHostedInstances(id)
-	column.Prefetch(s.instances, instances)
-	column.Prefetch(s.plan.Instances, instances)
-	for _, instance := range instances {
-		countReady(s.instances[instance].Phase, instance)
+	for _, id := range machines {
+		instances := s.plan.ListHostedInstances(id)
+		column.Prefetch(s.instances, instances)
+		column.Prefetch(s.plan.Instances, instances)
+		for _, instance := range instances {
+			appendReady(s.instances[instance].Phase, instance)
+		}
+		for _, replacement := range s.ListHostedReplacements(id) {
+			appendReady(s.replacements[replacement].Phase, replacement)
+		}
 	}
-	for _, replacement := range s.ListHostedReplacements(id) {
-		countReady(s.replacements[replacement].Phase, replacement)
-	}
-	s.machines[id].Status = StatusHeard
+	return services
 }

@@ -153,15 +153,8 @@ func (s *State) updateMachine(id region.MachineID, update func(*Machine)) {
 }
 
 func (s *State) setMachineStatus(id region.MachineID, status MachineStatus) {
-	if status == StatusHeard && s.machines[id].Status == StatusUnheard {
-		s.hearMachine(id)
-	} else {
-		s.updateMachine(id, func(machine *Machine) { machine.Status = status })
-	}
+	s.updateMachine(id, func(machine *Machine) { machine.Status = status })
 	s.changes.Statuses = append(s.changes.Statuses, id)
-	if status == StatusHeard {
-		s.changes.Grantable = append(s.changes.Grantable, id)
-	}
 	if s.ready.IsConfirmed(id) != status.IsConfirmed() {
 		s.ready.SetConfirmed(id, status.IsConfirmed())
 		s.changes.Confirmations = append(s.changes.Confirmations, id)
