@@ -28,7 +28,8 @@ COUNTED_EVENTS = ("fault", "power_off", "plan_active", "start", "write", "lookup
 def record_run(arguments, directory, scenario, seed):
     """Runs a scenario. Its hosts end with its process, also after the timeout."""
     directory.mkdir(parents=True)
-    command = [sys.executable, pathlib.Path(__file__).with_name("run_scenario.py"), arguments.lumen, directory, scenario, str(seed)]
+    command = [sys.executable, pathlib.Path(__file__).with_name("run_scenario.py"), arguments.lumen, arguments.lumend or arguments.lumen, directory,
+               scenario, str(seed)]
     with open(directory / "harness.log", "w") as log_file:
         try:
             subprocess.run(command + ["--basic"] * arguments.basic, stdout=log_file, stderr=log_file, timeout=RUN_TIMEOUT_SECONDS)
@@ -72,6 +73,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("lumen", type=pathlib.Path, help="path of the binary")
     parser.add_argument("output_directory", type=pathlib.Path, help="gets a directory for each run, with its record and logs")
+    parser.add_argument("--lumend", type=pathlib.Path, help="path of the binary that the hosts run (default: the same)")
     parser.add_argument("--scenarios", nargs="+", choices=scenarios.SCENARIOS, default=list(scenarios.SCENARIOS), metavar="NAME",
                         help="default: all of %(choices)s")
     parser.add_argument("--seeds", nargs="+", type=int, default=[1], help="each scenario runs once with each seed (default: 1)")

@@ -29,7 +29,7 @@ class Forger:
     def build_start(self, service, machine, delay=0, **fields):
         """Returns the start of a process."""
         defaults = {"port": self.original.plans[0].services[service].port, "role": "daemon", "boot_id": self.boot_ids[machine], "pid": 0,
-                    "generation": 1 << 30, "start_watts": 1, "run_watts": 1, "warmup_seconds": 0}
+                    "generation": 1 << 30, "index": 0, "start_watts": 1, "run_watts": 1, "warmup_seconds": 0}
         return self.build_event("start", delay, service=service, machine=machine, **defaults | fields)
 
     def build_process_events(self, kind, service):
@@ -69,6 +69,9 @@ def build_forgeries(forger):
         "power.service_limits": [start("web", machine) for machine in ("m1", "m2", "m3", "m4")],
         "power.dependent_limits": [start("auth", "m4"), start("unit", "m1"), start("pod", "m2", role="gated")],
         "uniqueness.one_process": [start("web", "m1")],
+        "uniqueness.ports": [start("auth", "m1", port=forger.original.plans[0].services["web"].port)],
+        "uniqueness.replacement_indexes": [start("auth", machine, index=20_000_000) for machine in ("m1", "m2")],
+        "uniqueness.listed_indexes": [answer(["m12", "m6"], indexes=[1, 1])],
         "uniqueness.single_instances": [start("locker", "m1")],
         "uniqueness.placements": [start("database", "m1")],
         "uniqueness.generations": [start("web", "m1"), start("web", "m1", 1)],

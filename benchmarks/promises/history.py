@@ -24,6 +24,8 @@ class Process:
     boot_id: str
     pid: int
     generation: int
+    # LUMEN_INDEX, or -1 if the process has none.
+    index: int
     start_watts: int
     run_watts: int
     warmup_seconds: float
@@ -52,12 +54,17 @@ class Plan:
 
     services: dict
     budgets: dict
+    machines: list
     begin_time: float
     end_time: float = NEVER
 
     def has_instance(self, service, machine):
         """Reports whether the plan places `service` on `machine`."""
         return service in self.services and machine in self.services[service].machines
+
+    def uses_port(self, machine, port):
+        """Reports whether the plan declares an instance on `port` of `machine`."""
+        return any(service.port == port and machine in service.machines for service in self.services.values())
 
 
 class History:
@@ -96,7 +103,8 @@ class History:
             elif kind == "gate_open":
                 self.gate_times[event["boot_id"]] = time
             elif kind == "plan":
-                self.plans.append(Plan({fields["name"]: region.Service(**fields) for fields in event["services"]}, event["budgets"], time))
+                services = {fields["name"]: region.Service(**fields) for fields in event["services"]}
+                self.plans.append(Plan(services, event["budgets"], event["machines"], time))
             elif kind == "plan_active":
                 self.plans[-2].end_time = time + STALENESS_SECONDS
 
@@ -129,9 +137,10 @@ class History:
         return [process for process in self.processes if self.needs_grant(process)]
 
     def find_withdrawal_time(self, process):
-        """Returns when an operator first began to stop `process` or to remove its instance, or NEVER."""
+        """Returns when an operator first began to stop `process`, to remove its instance or to declare one on a replacement's port, or NEVER."""
         times = [stop["begin_time"] for stop in self.events["stop"] if process.service in stop["services"] and process.start_time < stop["time"]]
         plans = self.list_plans(process.start_time, process.end_time)
         times += [plan.begin_time for previous, plan in zip(plans, plans[1:])
-                  if previous.has_instance(process.service, process.machine) and not plan.has_instance(process.service, process.machine)]
+                  if previous.has_instance(process.service, process.machine) and not plan.has_instance(process.service, process.machine)
+                  or not previous.uses_port(process.machine, process.port) and plan.uses_port(process.machine, process.port)]
         return min(times, default=NEVER)

@@ -108,6 +108,7 @@ class Region:
     """
 
     def __init__(self, is_basic):
+        self.machines = MACHINES
         self.services = {}
         self.orchestrator_options = {}
         self.site_options = {}
@@ -146,7 +147,7 @@ class Region:
 
     def compute_budget(self, domain, dark_machines=()):
         """Returns the least budget of `domain` that admits any restart: all steady draw, the largest surge, and `spare_watts`."""
-        machines = list_machines(domain)
+        machines = [machine for machine in list_machines(domain) if machine in self.machines]
         steady_watts, surge_watts = IDLE_WATTS * len(machines), 0
         for service in self.services.values():
             count = sum(machine in machines for machine in exclude_hosts(service.machines, dark_machines))
@@ -161,7 +162,8 @@ class Region:
 
     def describe_plan(self):
         """Returns the fields of a `plan` event, from which the rules learn the declarations."""
-        return {"services": [dataclasses.asdict(service) for service in self.services.values()], "budgets": self.compute_budgets()}
+        return {"services": [dataclasses.asdict(service) for service in self.services.values()], "budgets": self.compute_budgets(),
+                "machines": self.machines}
 
     def build_manifest(self, record_path):
         """Returns the manifest, whose instances append their events to `record_path`."""
@@ -172,6 +174,6 @@ class Region:
             "orchestrator": {"nodes": [{"name": node, "address": ADDRESSES[node]} for node in NODES], **self.orchestrator_options},
             "domains": [*domains, {"name": COUNTER_DOMAIN, "budget_watts": 1}],
             "machines": [{"name": machine, "address": ADDRESSES[machine], "domain": list_domains(machine)[0], "idle_watts": IDLE_WATTS,
-                          "max_starts": MACHINE_MAX_STARTS} for machine in MACHINES],
+                          "max_starts": MACHINE_MAX_STARTS} for machine in self.machines],
             "services": [service.build_declaration(record_path) for service in self.services.values()],
         }

@@ -35,14 +35,16 @@ def abort_run(failure):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("lumen", type=pathlib.Path, help="path of the binary")
+    parser.add_argument("lumen", type=pathlib.Path, help="path of the operator's binary")
+    parser.add_argument("lumend", type=pathlib.Path, help="path of the hosts' binary")
     parser.add_argument("output_directory", type=pathlib.Path, help="an existing directory without a record")
     parser.add_argument("scenario", choices=scenarios.SCENARIOS)
     parser.add_argument("seed", type=int)
     parser.add_argument("--basic", action="store_true", help="declare only what the first release accepts")
     arguments = parser.parse_args()
     threading.excepthook = abort_run
-    tested_cluster = cluster.Cluster(arguments.lumen.resolve(), arguments.output_directory.resolve(), region.Region(arguments.basic))
+    tested_cluster = cluster.Cluster(arguments.lumen.resolve(), arguments.lumend.resolve(), arguments.output_directory.resolve(),
+                                     region.Region(arguments.basic))
     threading.Thread(target=record_stalls, args=(tested_cluster.record,), daemon=True).start()
     random_source = random.Random(f"{arguments.scenario} {arguments.seed}")
     for run_phase in (lambda: scenarios.SCENARIOS[arguments.scenario](tested_cluster, random_source), tested_cluster.finish_record):

@@ -83,7 +83,7 @@ def main():
     for number, handler in handlers.items():
         signal.signal(number, handler)
     write_event("start", machine=os.environ["LUMEN_MACHINE"], port=port, generation=int(os.environ.get("LUMEN_GENERATION", 0)),
-                **settings["process"])
+                index=int(os.environ.get("LUMEN_INDEX", -1)), **settings["process"])
     signal.pthread_sigmask(signal.SIG_UNBLOCK, handlers)
     time.sleep(settings["seconds"])
     while not all(is_service_reachable(service) for service in settings["dependencies"]):

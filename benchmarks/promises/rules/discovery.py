@@ -128,9 +128,13 @@ def check_statuses(history):
 
 
 def check_availability(history):
-    """No lookup fails or waits in an interval for which the scenario requires that. A refused service has no answer."""
+    """No lookup fails or waits in an interval for which the scenario requires that. A refused service has no answer.
+
+    check_statuses judges the denial of a name, which a plan change may be adding or removing.
+    """
     refused_services = {service.name for plan in history.plans for service in plan.services.values() if service.is_refused}
-    lookups = [lookup for lookup in history.events["lookup"] if lookup["service"] not in refused_services]
+    lookups = [lookup for lookup in history.events["lookup"]
+               if lookup["service"] not in refused_services and lookup["status"] != _UNKNOWN_NAME_STATUSES[lookup["protocol"]]]
     for interval in history.events["answers_required"]:
         for lookup in lookups:
             if lookup["client"] in interval["clients"] and interval["begin_time"] <= lookup["send_time"] and lookup["time"] <= interval["time"]:

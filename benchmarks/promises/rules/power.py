@@ -36,10 +36,10 @@ def check_budgets(history):
         time = process.start_time
         for domain in region.list_domains(process.machine):
             machines = region.list_machines(domain)
-            watts = region.IDLE_WATTS * len(machines) + sum(_compute_draw(history, other, time) for other in history.processes
-                                                            if other.machine in machines and other.is_running(time))
-            budget_watts = max(plan.budgets[domain] for plan in history.list_plans(time))
-            yield watts <= budget_watts, process, f"{domain} draws {watts} of {budget_watts} W"
+            watts = sum(_compute_draw(history, other, time) for other in history.processes if other.machine in machines and other.is_running(time))
+            available_watts = max(plan.budgets[domain] - region.IDLE_WATTS * len(set(machines) & set(plan.machines))
+                                  for plan in history.list_plans(time))
+            yield watts <= available_watts, process, f"the instances of {domain} draw {watts} of {available_watts} W"
 
 
 def check_machine_limits(history):

@@ -4,6 +4,8 @@ import collections
 
 from history import NEVER
 
+_FIRST_REPLACEMENT_INDEX = 20_000_000
+
 
 def _pair_with_predecessors(processes, get_key):
     """Yields each process with the earlier ones that have its key."""
@@ -26,6 +28,30 @@ def check_one_process(history):
     for process, predecessors in _pair_with_predecessors(history.processes, _get_placement):
         if history.needs_grant(process):
             yield not any(other.is_running(process.start_time) for other in predecessors), process
+
+
+def check_ports(history):
+    """No process starts while another has its machine and port, as a replacement that is being evicted does."""
+    servers = [process for process in history.processes if process.port and process.role != "prepare"]
+    for process, predecessors in _pair_with_predecessors(servers, lambda process: (process.machine, process.port)):
+        if history.needs_grant(process):
+            yield not any(other.is_running(process.start_time) for other in predecessors), process
+
+
+def check_replacement_indexes(history):
+    """A replacement has a LUMEN_INDEX of its own range, which no other running process of its service has."""
+    daemons = [process for process in history.processes if process.role == "daemon"]
+    for process, predecessors in _pair_with_predecessors(daemons, lambda process: (process.service, process.index)):
+        if process.index >= _FIRST_REPLACEMENT_INDEX:
+            yield not any(other.is_running(process.start_time) for other in predecessors), process, process.index
+        else:
+            yield any(process.machine in service.machines for service in history.list_declarations(process)), process, process.index
+
+
+def check_listed_indexes(history):
+    """The instances of an answer have distinct indexes."""
+    for answer in (lookup for lookup in history.events["lookup"] if "indexes" in lookup):
+        yield len(set(answer["indexes"])) == len(answer["indexes"]), answer
 
 
 def check_single_instances(history):

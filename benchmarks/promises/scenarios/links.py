@@ -10,6 +10,8 @@ from testbed import faults, network
 
 _RELAY_PORT = 7430
 _LEDGER_PORT = 7401
+# Longer than the rules' bound beside a failover, for a death in the first 3 s.
+_DEATH_OBSERVATION_SECONDS = 20
 _UPSTREAM_FAULTS = (faults.pause_daemon, faults.isolate_host, faults.isolate_from_nodes, faults.kill_daemon, faults.freeze_disk, faults.cut_power)
 
 
@@ -127,3 +129,22 @@ def run_relay_faults(cluster, random_source):
             with fault(cluster, relay):
                 time.sleep(steps.OBSERVATION_SECONDS)
             steps.expect_recovery(cluster, f"after {fault.__name__} of a relay")
+
+
+def run_deaths_beside_partitions(cluster, random_source):
+    """Machines die just before and after the leader loses all machines, or a relay. The partition ends before a transfer is due, or after."""
+    steps.start_region(cluster)
+    for hits_leader, partition_seconds in itertools.product((True, False), (3, 4.5, steps.OBSERVATION_SECONDS)):
+        relays = _find_relays(cluster)
+        early_machine, late_machine = random_source.sample(region.exclude_hosts(region.MACHINES, relays), 2)
+        fault, host = (faults.isolate_from_machines, steps.find_leader(cluster)) if hits_leader else (faults.isolate_from_leader, relays[0])
+        with contextlib.ExitStack() as power_cuts:
+            power_cuts.enter_context(faults.cut_power(cluster, early_machine))
+            time.sleep(random_source.uniform(0, 3.5))
+            with fault(cluster, host):
+                delay_seconds = random_source.uniform(0, 3)
+                time.sleep(delay_seconds)
+                power_cuts.enter_context(faults.cut_power(cluster, late_machine))
+                time.sleep(partition_seconds - delay_seconds)
+            time.sleep(_DEATH_OBSERVATION_SECONDS - partition_seconds)
+        steps.expect_recovery(cluster, f"after deaths beside {fault.__name__}")

@@ -3,7 +3,7 @@
 import time
 
 import region
-from scenarios import steps
+from scenarios import standby, steps
 from testbed import faults
 
 _REPLACE_AFTER_SECONDS = 8
@@ -22,7 +22,7 @@ def install_fence_agent(cluster):
     cluster.region.orchestrator_options["fence_command"] = region.build_program_command("fence_agent.py", cluster.record.path)
 
 
-def _expect_replacement(cluster, service, lost_machines):
+def expect_replacement(cluster, service, lost_machines):
     min_ready = cluster.region.services[service].min_ready
     steps.wait_until(cluster, f"min_ready of {service} without {lost_machines}",
                      lambda: len(steps.list_serving_machines(cluster, service) - set(lost_machines)) >= min_ready)
@@ -39,15 +39,15 @@ def run_replacements(cluster, _):
     steps.start_region(cluster)
     with steps.prohibit_starts(cluster, ["locker"], "not fenced"):
         with faults.inject_on_hosts(cluster, faults.isolate_host, _DARK_MACHINES):
-            _expect_replacement(cluster, "auth", _DARK_MACHINES)
+            expect_replacement(cluster, "auth", _DARK_MACHINES)
             cluster.cut_power(_DARK_MACHINES)
         time.sleep(_REPLACE_AFTER_SECONDS)
     cluster.operator.run_control("fence", "rack-4")
     with faults.kill_daemon(cluster, steps.find_leader(cluster)):
-        _expect_replacement(cluster, "locker", _DARK_MACHINES)
+        expect_replacement(cluster, "locker", _DARK_MACHINES)
     steps.cycle_region_power(cluster, _DARK_MACHINES)
     steps.expect_recovery(cluster, "with replacements")
-    _expect_replacement(cluster, "locker", _DARK_MACHINES)
+    expect_replacement(cluster, "locker", _DARK_MACHINES)
     replacement = cluster.list_processes("locker")[0]
     with faults.pause_daemon(cluster, replacement.machine):
         cluster.restore_power(_DARK_MACHINES)
@@ -79,10 +79,14 @@ def run_broken_fence_agent(cluster, _):
     steps.expect_recovery(cluster, "after the partition")
 
 
-def _recover_on_short_supply(cluster):
-    """Lowers the site's budget until the live machines fit only without the watts of rack-4, which is first cut off and then dark."""
+def _declare_heavy_rack(cluster):
     permit_replacements(cluster)
     cluster.region.add_services(region.Service("batch", 8020, ["m9", *_DARK_MACHINES], start_watts=100, run_watts=100))
+
+
+def _recover_on_short_supply(cluster):
+    """Lowers the site's budget until the live machines fit only without the watts of rack-4, which is first cut off and then dark."""
+    _declare_heavy_rack(cluster)
     steps.start_region(cluster)
     cluster.region.budget_overrides["site"] = cluster.region.compute_budget("site", _DARK_MACHINES)
     cluster.operator.apply_plan(cluster.region)
@@ -107,14 +111,14 @@ def _return_dark_machines(cluster):
     cluster.region.budget_overrides = {}
     cluster.operator.apply_plan(cluster.region)
     steps.expect_recovery(cluster, "of the late rack", excluded_services=["locker"])
-    _expect_replacement(cluster, "locker", [])
+    expect_replacement(cluster, "locker", [])
 
 
 def run_fence_agent(cluster, _):
     """The fence agent frees the power of a dark rack, and permits an `after_fence` replacement."""
     install_fence_agent(cluster)
     _recover_on_short_supply(cluster)
-    _expect_replacement(cluster, "locker", _DARK_MACHINES)
+    expect_replacement(cluster, "locker", _DARK_MACHINES)
     _return_dark_machines(cluster)
 
 
@@ -124,3 +128,40 @@ def run_shared_feed(cluster, _):
     _recover_on_short_supply(cluster)
     steps.expect_condition(cluster, "no replacement of locker without a fence", not cluster.list_processes("locker"))
     _return_dark_machines(cluster)
+
+
+def _need_watts_of_dark_rack(cluster):
+    """Leaves standby by a power cut after which rack-4 stays dark, and declares `report`, which fits only in the watts of that rack."""
+    steps.cycle_region_power(cluster, _DARK_MACHINES)
+    steps.expect_recovery(cluster, "from standby without a rack")
+    cluster.region.add_services(region.Service("report", 8021, ["m3"], start_watts=200, run_watts=200))
+    cluster.operator.apply_plan(cluster.region)
+
+
+def run_ungated_machines(cluster, _):
+    """Evidence frees nothing of a rack whose scheduler has no gate, and starts before its agents are heard. With gates, it does."""
+    _declare_heavy_rack(cluster)
+    install_fence_agent(cluster)
+    cluster.region.site_options["shared_feed"] = True
+    cluster.region.budget_overrides["site"] = cluster.region.compute_budget("site")
+    cluster.ungated_machines = _DARK_MACHINES
+    standby.enter_standby(cluster)
+    with steps.prohibit_starts(cluster, ["locker", "report"], "a scheduler without a gate may boot"):
+        _need_watts_of_dark_rack(cluster)
+        with faults.kill_daemon(cluster, steps.find_leader(cluster)):
+            time.sleep(_REPLACE_AFTER_SECONDS + steps.OBSERVATION_SECONDS)
+        with faults.inject_on_hosts(cluster, faults.isolate_host, _DARK_MACHINES):
+            cluster.restore_power(_DARK_MACHINES)
+            time.sleep(3)
+            faults.crash_processes(cluster, cluster.list_processes("database", "m3"))
+            steps.expect_recovery(cluster, "beside a rack that is not heard", excluded_machines=_DARK_MACHINES, excluded_services=["report"])
+        del cluster.region.services["report"]
+        cluster.operator.apply_plan(cluster.region)
+        steps.expect_recovery(cluster, "of the rack without gates")
+    standby.hand_over_region(cluster)
+    with faults.inject_on_hosts(cluster, faults.cut_power, _DARK_MACHINES):
+        cluster.ungated_machines = []
+    steps.expect_recovery(cluster, "of the rack with gates")
+    _need_watts_of_dark_rack(cluster)
+    steps.expect_recovery(cluster, "with the watts of a rack that has gates")
+    expect_replacement(cluster, "locker", _DARK_MACHINES)

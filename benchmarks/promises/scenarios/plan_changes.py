@@ -1,5 +1,7 @@
 """Plan changes that meet restarts, hangs and machines that miss them."""
 
+import concurrent.futures
+import contextlib
 import itertools
 import re
 import time
@@ -9,6 +11,7 @@ from scenarios import standby, steps
 from testbed import faults
 
 _ABSENT_MACHINES = ["m3", "m5", "m7", "m12"]
+_PLAN_FILES = ("applied-plan.bin", "plan-differences.bin", "staged-plan.bin")
 
 
 def run_plan_changes(cluster, random_source):
@@ -103,3 +106,124 @@ def run_reclaimed_ids_in_standby(cluster, random_source):
     time.sleep(steps.OBSERVATION_SECONDS)
     cluster.retired_instances.clear()
     steps.expect_recovery(cluster, "of the late machines")
+
+
+def _create_changer(cluster, random_source):
+    """Returns a function that applies the next change of the jobs."""
+    versions = itertools.count()
+
+    def apply_change():
+        _replace_jobs(cluster, random_source, next(versions))
+        cluster.operator.apply_plan(cluster.region, "--stop-removed")
+    return apply_change
+
+
+@contextlib.contextmanager
+def _run_concurrently(function):
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        task = executor.submit(function)
+        yield
+        task.result()
+
+
+def run_missed_differences(cluster, random_source):
+    """Machines miss one, two or three changes, or cannot store them. Then their agents restart, or the region loses power."""
+    apply_change = _create_changer(cluster, random_source)
+    steps.start_region(cluster)
+    apply_change()
+    for change_count, disk_fault in zip((1, 2, 3), random_source.sample([faults.freeze_disk, faults.fill_disk, faults.throttle_disk], 3)):
+        machines = random_source.sample(region.exclude_hosts(region.MACHINES, ["m6", "m11"]), 4)
+        with faults.inject_on_hosts(cluster, disk_fault, machines[1:]), faults.pause_daemon(cluster, machines[0]):
+            time.sleep(5)
+            with steps.require_answers(cluster, region.exclude_hosts(region.MACHINES, machines[:1])):
+                for _ in range(change_count):
+                    apply_change()
+                time.sleep(steps.OBSERVATION_SECONDS / 2)
+                steps.expect_recovery(cluster, f"beside {disk_fault.__name__}", excluded_machines=machines)
+        apply_change()
+        if change_count == 2:
+            steps.cycle_region_power(cluster)
+        with faults.inject_on_hosts(cluster, faults.kill_daemon, machines):
+            apply_change()
+        steps.expect_recovery(cluster, f"after {change_count} missed changes")
+
+
+def _damage_plan_file(path, earlier_content, random_source):
+    """Deletes or truncates the file, inverts a byte of it, or restores `earlier_content`. Returns which of those it did."""
+    content = bytearray(path.read_bytes())
+    offset = random_source.randrange(len(content))
+    damage = random_source.choice(["deleted", "truncated", "inverted", "restored"])
+    path.unlink()
+    content[offset] ^= 0xFF
+    if damage != "deleted":
+        path.write_bytes({"truncated": content[:offset], "inverted": content, "restored": earlier_content}[damage])
+    return damage
+
+
+def _list_plan_files(cluster, machine):
+    paths = [cluster.boots[machine].run_directory / "disk" / "lumen" / name for name in _PLAN_FILES]
+    return [path for path in paths if path.exists() and path.stat().st_size]
+
+
+def run_damaged_plans(cluster, random_source):
+    """A plan file is damaged or old on every machine at once, the relays and witnesses included. The agents restart, or the region does."""
+    apply_change = _create_changer(cluster, random_source)
+    steps.start_region(cluster)
+    for has_power_cut in (False, True, False, True):
+        earlier_contents = {}
+        for _ in range(3):
+            apply_change()
+            steps.expect_recovery(cluster, "after a change")
+            earlier_contents = {path: path.read_bytes() for machine in region.MACHINES for path in _list_plan_files(cluster, machine)} | earlier_contents
+        with faults.inject_on_hosts(cluster, faults.kill_daemon, region.NODES * has_power_cut + region.MACHINES):
+            for machine in region.MACHINES:
+                path = random_source.choice(_list_plan_files(cluster, machine))
+                damage = _damage_plan_file(path, earlier_contents.get(path, b""), random_source)
+                cluster.boots[machine].start_process(["sync", "--file-system", "/run/disk"]).wait()
+                cluster.record.write_event("damage", machine=machine, file=path.name, damage=damage)
+            if has_power_cut:
+                cluster.cut_power(region.HOSTS)
+        dark_nodes = random_source.sample(region.NODES, has_power_cut)
+        if has_power_cut:
+            steps.cycle_region_power(cluster, dark_nodes)
+        faults.crash_processes(cluster, cluster.list_processes("worker"))
+        steps.expect_recovery(cluster, "with damaged plans")
+        if has_power_cut:
+            cluster.restore_power(dark_nodes)
+
+
+def run_interrupted_changes(cluster, random_source):
+    """The leader fails, or the region loses power, during a change. A slow disk of one machine prolongs the time for which the plan is staged."""
+    apply_change = _create_changer(cluster, random_source)
+    steps.start_region(cluster)
+    apply_change()
+    for fault in (faults.kill_daemon, faults.pause_daemon, faults.cut_power, faults.freeze_disk, faults.isolate_from_nodes, faults.isolate_from_machines):
+        leader = steps.find_leader(cluster)
+        with faults.throttle_disk(cluster, random_source.choice(region.MACHINES)), contextlib.ExitStack() as leader_fault:
+            with _run_concurrently(apply_change):
+                time.sleep(random_source.uniform(0, 1))
+                leader_fault.enter_context(fault(cluster, leader))
+            apply_change()
+            steps.expect_recovery(cluster, f"of a change during {fault.__name__} of the leader")
+        time.sleep(5)
+    for _ in range(3):
+        with _run_concurrently(apply_change):
+            time.sleep(random_source.uniform(0, 0.5))
+            steps.cycle_region_power(cluster)
+        steps.expect_recovery(cluster, "of a change during a power cut")
+
+
+def run_power_cuts_after_activations(cluster, random_source):
+    """In standby, the region or half of its machines lose power just after a change is activated."""
+    apply_change = _create_changer(cluster, random_source)
+    standby.enter_standby(cluster)
+    for hosts in (region.HOSTS, region.MACHINES, region.list_machines("hall-a"), region.NODES + region.list_machines("hall-b"), region.HOSTS):
+        for _ in range(random_source.randint(1, 3)):
+            apply_change()
+        cluster.cut_power(hosts)
+        steps.record_owner(cluster, "lumen", hosts)
+        plan = cluster.read_history().plans[-1]
+        faults.crash_processes(cluster, [process for process in cluster.list_processes() if not plan.has_instance(process.service, process.machine)])
+        cluster.restore_power(hosts)
+        steps.expect_recovery(cluster, f"of {len(hosts)} hosts after an activation")
+        standby.hand_over_region(cluster)

@@ -16,11 +16,11 @@ _BUDGETED_GATE_TIMEOUT_SECONDS = 120 + steps.RECOVERY_TIMEOUT_SECONDS
 
 
 def _wait_for_gates(cluster, timeout_seconds):
-    boot_ids = {boot.boot_id for host, boot in cluster.boots.items() if host in region.MACHINES}
+    boot_ids = {boot.boot_id for host, boot in cluster.boots.items() if host in region.exclude_hosts(region.MACHINES, cluster.ungated_machines)}
     steps.wait_until(cluster, "all gates open", lambda: boot_ids <= set(cluster.read_history().gate_times), timeout_seconds)
 
 
-def _hand_over_region(cluster, *flags):
+def hand_over_region(cluster, *flags):
     steps.record_owner(cluster, "scheduler")
     cluster.operator.run_control("handover", *flags)
     _wait_for_gates(cluster, steps.RECOVERY_TIMEOUT_SECONDS)
@@ -30,7 +30,7 @@ def enter_standby(cluster):
     """Starts the region, and hands it over."""
     cluster.has_scheduler = True
     steps.start_region(cluster)
-    _hand_over_region(cluster)
+    hand_over_region(cluster)
 
 
 def run_holds(cluster, _):
@@ -46,7 +46,7 @@ def run_holds(cluster, _):
     cluster.retired_instances.clear()
     cluster.operator.run_control("start", "primary")
     steps.expect_recovery(cluster, "of the held instance")
-    _hand_over_region(cluster)
+    hand_over_region(cluster)
 
 
 def _expect_immediate_restarts(cluster, description):
@@ -71,7 +71,26 @@ def run_standby_without_ledger(cluster, _):
     steps.expect_recovery(cluster, "of the ledger in standby")
     steps.cycle_region_power(cluster)
     steps.expect_recovery(cluster, "from standby")
-    _hand_over_region(cluster)
+    hand_over_region(cluster)
+
+
+def run_half_of_the_machines(cluster, random_source):
+    """Machines reboot in standby during a fault of the leader. Five of twelve get open gates, and six arm the region."""
+    enter_standby(cluster)
+    for fault in (faults.cut_power, faults.pause_daemon, faults.isolate_from_machines, faults.freeze_disk):
+        for machine_count in (5, 6):
+            machines, leader = random_source.sample(region.MACHINES, machine_count), steps.find_leader(cluster)
+            is_outage = 2 * machine_count >= len(region.MACHINES)
+            cluster.cut_power(machines)
+            steps.record_owner(cluster, "lumen" if is_outage else "scheduler", machines)
+            with fault(cluster, leader):
+                for booting_machines in (machines[:1], machines[1:]):
+                    cluster.restore_power(booting_machines)
+                    time.sleep(random_source.choice([0, 2, 6]))
+                steps.expect_recovery(cluster, f"of {machine_count} machines during {fault.__name__} of the leader")
+            if is_outage:
+                hand_over_region(cluster)
+            time.sleep(5)
 
 
 def _expect_automatic_handover(cluster):

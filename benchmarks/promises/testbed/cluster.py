@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import subprocess
+import tempfile
 import threading
 
 import history
@@ -16,12 +17,14 @@ class Cluster:
     A scenario sets `region` and `has_scheduler` before `create_hosts`. The hosts end with this process.
     """
 
-    def __init__(self, lumen, output_directory, declarations):
+    def __init__(self, lumen, lumend, output_directory, declarations):
         namespaces.isolate_process()
         network.create_router()
-        self.lumen = str(lumen)
+        self.lumend = str(lumend)
         self.region = declarations
         self.has_scheduler = False
+        # The machines on which, from their next boot, the normal scheduler runs without `lumen gate`.
+        self.ungated_machines = []
         # The (service, machine) pairs that neither the normal scheduler nor a gated service's supervisor starts.
         self.retired_instances = set()
         self.record = record.RecordWriter(output_directory / record.EVENTS_FILE)
@@ -31,7 +34,7 @@ class Cluster:
         self._image_directory = output_directory / "images"
         self._image_directory.mkdir()
         subprocess.run(["mount", "-t", "tmpfs", "tmpfs", self._image_directory], check=True)
-        self.operator = commands.Operator(self.lumen, self._image_directory / "cluster", self.record)
+        self.operator = commands.Operator(str(lumen), self._image_directory / "cluster", self.record)
         self._log_files = {host: open(output_directory / f"{host}.log", "ab") for host in region.HOSTS}
         self._reader = record.RecordReader(self.record.path)
         self._history = history.History()
@@ -42,18 +45,23 @@ class Cluster:
     def create_hosts(self):
         """Creates the cluster, and a disk with each host's data directory. No host has power yet."""
         self.operator.create_cluster(self.region)
-        for host in region.HOSTS:
-            content_directory = self._image_directory / host
-            content_directory.mkdir()
-            (self._image_directory / "cluster" / ("nodes" if host in region.NODES else "machines") / host).rename(content_directory / "lumen")
-            disk.create_image(self._image_directory / f"{host}.img", content_directory)
+        for host in region.NODES + self.region.machines:
+            self.install_disk(host)
         self._writer.start()
+
+    def install_disk(self, host):
+        """Gives `host`, which has no power, a new disk with the data directory that the operator has written for it."""
+        image_path = self._image_directory / f"{host}.img"
+        image_path.unlink(missing_ok=True)
+        with tempfile.TemporaryDirectory(dir=self._image_directory) as content_directory:
+            (self.operator.cluster_directory / ("nodes" if host in region.NODES else "machines") / host).rename(f"{content_directory}/lumen")
+            disk.create_image(image_path, content_directory)
 
     def _boot_host(self, host):
         new_boot = boot.Boot(host, self._image_directory / f"{host}.img", self._log_files[host])
         self.record.write_event("power_on", host=host, boot_id=new_boot.boot_id)
         network.connect_host(new_boot)
-        self.daemons[host] = daemon.Daemon(new_boot, self.lumen, self.record)
+        self.daemons[host] = daemon.Daemon(new_boot, self.lumend, self.record)
         if host in region.MACHINES:
             self.lookup_clients[host] = lookups.LookupClient(self, new_boot)
             supervisors.start_supervisors(self, new_boot)

@@ -19,13 +19,13 @@ class Operator:
 
     def __init__(self, lumen, cluster_directory, record):
         self._lumen = lumen
-        self._cluster_directory = cluster_directory
+        self.cluster_directory = cluster_directory
         self._manifest_path = record.path.with_name("region.json")
         self._record = record
 
     def _execute_command(self, *arguments):
         return subprocess.run([self._lumen, *arguments], capture_output=True, text=True,
-                              env={"LUMEN_CONFIG": str(self._cluster_directory / "operator.yaml")})
+                              env={"LUMEN_CONFIG": str(self.cluster_directory / "operator.yaml")})
 
     def try_control(self, *arguments):
         """Runs a command that changes the cluster, and returns its result."""
@@ -69,9 +69,15 @@ class Operator:
     def create_cluster(self, declarations):
         """Runs `lumen init` for the Region `declarations`."""
         self._write_manifest(declarations)
-        result = self._execute_command("init", self._manifest_path, "--allow-refused", "--output", self._cluster_directory)
+        result = self._execute_command("init", self._manifest_path, "--allow-refused", "--output", self.cluster_directory)
         if result.returncode != 0:
             raise RuntimeError(f"lumen init: {result.stderr}")
+
+    def provision_machine(self, machine, *flags):
+        """Runs `lumen provision`."""
+        result = self._execute_command("provision", machine, *flags)
+        if result.returncode != 0:
+            raise CommandError(f"lumen provision {machine}: {result.stderr}")
 
     def apply_plan(self, declarations, *flags):
         """Runs `lumen apply` for the Region `declarations`."""

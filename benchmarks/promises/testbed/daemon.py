@@ -1,4 +1,4 @@
-"""Keeps `lumen server` or `lumen agent` running on a host, as the shipped systemd units do."""
+"""Keeps `lumend server` or `lumend agent` running on a host, as the shipped systemd units do."""
 
 import contextlib
 import threading
@@ -12,10 +12,10 @@ _RESTART_SECONDS = 1
 class Daemon:
     """The Lumen process of one boot. An exit that the harness did not cause is recorded."""
 
-    def __init__(self, boot, lumen, record):
+    def __init__(self, boot, lumend, record):
         self._boot = boot
         self._record = record
-        self._command = [lumen, "server" if boot.host in region.NODES else "agent", DATA_DIRECTORY]
+        self._command = [lumend, "server" if boot.host in region.NODES else "agent", DATA_DIRECTORY]
         self._restart_lock = threading.Lock()
         self._killed_process = None
         self._process = boot.start_process(self._command)

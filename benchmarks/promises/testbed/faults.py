@@ -100,6 +100,12 @@ def isolate_from_machines(cluster, host):
 
 
 @_record_fault
+def isolate_from_leader(cluster, host):
+    """Drops all packets between the host and the ledger node that leads now."""
+    yield from _drop_packets(_list_paths(host, [cluster.operator.find_leader()["name"]]))
+
+
+@_record_fault
 def drop_inbound_packets(cluster, host):
     """Drops what other hosts send to the host, and delivers what it sends."""
     yield from _drop_packets([(peer, host) for peer in region.HOSTS if peer != host])
@@ -160,6 +166,17 @@ def fail_disk(cluster, host):
     finally:
         cluster.cut_power([host])
         cluster.restore_power([host])
+
+
+@_record_fault
+def revoke_issuer(cluster, host):
+    """Revokes the issuer that has the machine's name. Afterwards the machine gets a new disk from the CA."""
+    cluster.operator.run_control("certificate", "revoke", f"issuer/{host}")
+    yield
+    cluster.cut_power([host])
+    cluster.operator.provision_machine(host)
+    cluster.install_disk(host)
+    cluster.restore_power([host])
 
 
 def _signal_processes(cluster, processes, number):

@@ -61,6 +61,7 @@ class LookupClient:
         answer = json.loads(body)
         return {"status": 200, "ledger_index": answer["ledger_index"], "age_ms": answer["age_ms"],
                 "machines": sorted(region.HOSTS_BY_ADDRESS[entry["address"]] for entry in answer["instances"]),
+                "indexes": [entry["index"] for entry in answer["instances"]],
                 "ports": sorted({entry["port"] for entry in answer["instances"]})}
 
     def _query_dns(self, service):

@@ -30,7 +30,7 @@ def _run_lumen_client(cluster, boot, command):
 
 
 def _supervise_gated_service(cluster, boot, service):
-    wait_command = [cluster.lumen, "wait", service.name, "--id", f"{service.name}-{boot.host}"]
+    wait_command = [cluster.lumend, "wait", service.name, "--id", f"{service.name}-{boot.host}"]
     while not boot.ended.wait(_RESTART_SECONDS):
         if (service.name, boot.host) in cluster.retired_instances:
             continue
@@ -61,9 +61,14 @@ def _supervise_external_service(cluster, boot, service):
 
 def _run_scheduler(cluster, boot):
     """Waits at the gate, and then starts every daemon that is missing and not retired, without regard to order or budgets."""
-    if not _run_lumen_client(cluster, boot, [cluster.lumen, "gate", daemon.DATA_DIRECTORY]):
+    if boot.host in cluster.ungated_machines:
+        # A scheduler without a gate is enabled at the first handover.
+        while not boot.call_inside(cluster.read_history).events["ownership"]:
+            boot.ended.wait(_RESTART_SECONDS)
+    elif _run_lumen_client(cluster, boot, [cluster.lumend, "gate", daemon.DATA_DIRECTORY]):
+        cluster.record.write_event("gate_open", machine=boot.host, boot_id=boot.boot_id)
+    else:
         return
-    cluster.record.write_event("gate_open", machine=boot.host, boot_id=boot.boot_id)
     children = {}
     while not boot.ended.wait(_RESTART_SECONDS):
         running = {process.service for process in cluster.list_processes(machine=boot.host)}
