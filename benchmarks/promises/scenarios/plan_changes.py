@@ -1,13 +1,12 @@
 """Plan changes that meet restarts, hangs and machines that miss them."""
 
-import concurrent.futures
 import contextlib
 import itertools
 import re
 import time
 
 import region
-from scenarios import standby, steps
+from scenarios import lost_machines, standby, steps
 from testbed import faults
 
 _ABSENT_MACHINES = ["m3", "m5", "m7", "m12"]
@@ -118,14 +117,6 @@ def _create_changer(cluster, random_source):
     return apply_change
 
 
-@contextlib.contextmanager
-def _run_concurrently(function):
-    with concurrent.futures.ThreadPoolExecutor(1) as executor:
-        task = executor.submit(function)
-        yield
-        task.result()
-
-
 def run_missed_differences(cluster, random_source):
     """Machines miss one, two or three changes, or cannot store them. Then their agents restart, or the region loses power."""
     apply_change = _create_changer(cluster, random_source)
@@ -200,14 +191,14 @@ def run_interrupted_changes(cluster, random_source):
     for fault in (faults.kill_daemon, faults.pause_daemon, faults.cut_power, faults.freeze_disk, faults.isolate_from_nodes, faults.isolate_from_machines):
         leader = steps.find_leader(cluster)
         with faults.throttle_disk(cluster, random_source.choice(region.MACHINES)), contextlib.ExitStack() as leader_fault:
-            with _run_concurrently(apply_change):
+            with steps.run_concurrently(apply_change):
                 time.sleep(random_source.uniform(0, 1))
                 leader_fault.enter_context(fault(cluster, leader))
             apply_change()
             steps.expect_recovery(cluster, f"of a change during {fault.__name__} of the leader")
         time.sleep(5)
     for _ in range(3):
-        with _run_concurrently(apply_change):
+        with steps.run_concurrently(apply_change):
             time.sleep(random_source.uniform(0, 0.5))
             steps.cycle_region_power(cluster)
         steps.expect_recovery(cluster, "of a change during a power cut")
@@ -227,3 +218,18 @@ def run_power_cuts_after_activations(cluster, random_source):
         cluster.restore_power(hosts)
         steps.expect_recovery(cluster, f"of {len(hosts)} hosts after an activation")
         standby.hand_over_region(cluster)
+
+
+def run_timers_during_changes(cluster, _):
+    """While the plan keeps changing, a dead machine's instance is replaced, and one that has failed five starts is retried."""
+    lost_machines.permit_replacements(cluster)
+    cluster.region.services["metrics"].start_seconds = 2
+    steps.start_region(cluster)
+    with steps.change_plan_repeatedly(cluster):
+        cluster.cut_power(["m10"])
+        lost_machines.expect_replacement(cluster, "auth", ["m10"])
+    faults.crash_processes(cluster, cluster.list_processes("metrics", "m12"))
+    for _ in range(5):
+        faults.crash_processes(cluster, steps.wait_for_starts(cluster, "metrics"))
+    with steps.change_plan_repeatedly(cluster):
+        steps.expect_recovery(cluster, "after a backoff")

@@ -33,11 +33,15 @@ def enter_standby(cluster):
     hand_over_region(cluster)
 
 
+def _retire_primary(cluster):
+    cluster.retired_instances.add(("primary", cluster.region.services["primary"].machines[0]))
+    faults.crash_processes(cluster, cluster.list_processes("primary"))
+
+
 def run_holds(cluster, _):
     """An instance that the normal scheduler has retired is not started by two recoveries, until an operator names it."""
     enter_standby(cluster)
-    cluster.retired_instances.add(("primary", cluster.region.services["primary"].machines[0]))
-    faults.crash_processes(cluster, cluster.list_processes("primary"))
+    _retire_primary(cluster)
     with steps.prohibit_starts(cluster, ["primary"], "held"):
         time.sleep(_HOLD_SECONDS)
         for description in ("from standby", "after a second power cut"):
@@ -76,6 +80,8 @@ def run_standby_without_ledger(cluster, _):
 
 def run_half_of_the_machines(cluster, random_source):
     """Machines reboot in standby during a fault of the leader. Five of twelve get open gates, and six arm the region."""
+    # The mock of the normal scheduler starts no external service.
+    del cluster.region.services["unit"]
     enter_standby(cluster)
     for fault in (faults.cut_power, faults.pause_daemon, faults.isolate_from_machines, faults.freeze_disk):
         for machine_count in (5, 6):
@@ -172,3 +178,16 @@ def run_closed_rack_gates(cluster, _):
     time.sleep(_HOLD_SECONDS)
     cluster.operator.run_control("arm")
     steps.expect_recovery(cluster, "of a rack behind closed gates")
+
+
+def run_standby_timers_during_changes(cluster, _):
+    """While the plan keeps changing, the region hands itself over, and holds an instance that has been retired."""
+    _enter_standby_automatically(cluster)
+    steps.cycle_region_power(cluster)
+    with steps.change_plan_repeatedly(cluster):
+        _expect_automatic_handover(cluster)
+        _retire_primary(cluster)
+        time.sleep(_HOLD_SECONDS)
+    with steps.prohibit_starts(cluster, ["primary"], "held"):
+        steps.cycle_region_power(cluster)
+        steps.expect_recovery(cluster, "from standby")

@@ -1,6 +1,9 @@
 """The steps that scenarios share, and their expectations."""
 
+import concurrent.futures
 import contextlib
+import itertools
+import threading
 import time
 
 import record
@@ -10,6 +13,7 @@ from history import NEVER
 RECOVERY_TIMEOUT_SECONDS = 90
 # Longer than every bound on how long a failure stays in answers without a failover.
 OBSERVATION_SECONDS = 14
+_CHANGE_INTERVAL_SECONDS = 3
 
 
 class ExpectationError(Exception):
@@ -95,6 +99,33 @@ def find_leader(cluster):
 def list_followers(cluster):
     """Returns the ledger nodes that do not lead."""
     return region.exclude_hosts(region.NODES, [find_leader(cluster)])
+
+
+@contextlib.contextmanager
+def run_concurrently(function):
+    """Runs `function` in a thread, for which the context's exit waits."""
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        task = executor.submit(function)
+        yield
+        task.result()
+
+
+@contextlib.contextmanager
+def change_plan_repeatedly(cluster):
+    """Changes the budgets by 1 W every few seconds. That is more often than the scenarios' timers expire, as `lumen sync` is for the default ones."""
+    stopped = threading.Event()
+
+    def apply_changes():
+        for watts in itertools.cycle((1, -1)):
+            if stopped.wait(_CHANGE_INTERVAL_SECONDS):
+                return
+            cluster.region.spare_watts += watts
+            cluster.operator.apply_plan(cluster.region)
+    with run_concurrently(apply_changes):
+        try:
+            yield
+        finally:
+            stopped.set()
 
 
 @contextlib.contextmanager
