@@ -2,7 +2,7 @@
 
 The project's tests and `lumen verify` share their authors' assumptions. So a model that wrote none of the code listed the promises
 in the docs, and checked the built binary from outside. It read neither `verify`, `ledger`, `scheduler` nor `agent` before its own checker
-worked. It then wrote the fixes below. Only [the fifth check](#fifth-check-a-committed-harness) is in the repository.
+worked. It then wrote the fixes below. Only the harness of [the fifth check](#fifth-check-a-committed-harness), which the sixth extends, is in the repository.
 
 ## Method
 
@@ -235,16 +235,15 @@ Of the 27 scenarios, these cover what no outside check had:
 | --- | --- | --- | --- |
 | 28 | Deliver only CS5 packets to a relay's machine, as a switch with the recommended priority does when it is full. | Its healthy instances left all answers. Handshakes were not marked, and a view from the leader cleared the mark of the heartbeats' connection. | Fixed in `927e00d`. |
 | 29 | Apply a plan while a relay candidate that is not in use is silent. | Every change took 3.7 s, because agents asked that candidate for the plan. | Fixed in `9b58496`. |
-| 30 | Cut the leader off from all machines, but not from the followers. | It suspends them after 3 to 4 s and hands over after 5 to 6 s. Followers serve those suspensions, so for up to 2.5 s answers lack healthy instances. | **Not changed**, and now documented. |
-| 31 | Fill a machine's link, and then silence its relay (`mix`, seed 21, at `5ab4270`). | It was heard again after about 4.4 s, so it was suspended for about 0.4 s, and 2 answers lacked it. Each fault alone passes. | **Not changed**, and now documented. |
-| 32 | Fill the leader's link (`full_leader_link`, seed 31, in the final record). | A follower timed out 1 s later, and another node led after 2.4 s. No healthy instance left answers. Probably the first losses came before Raft's ticks had grown. | **Not changed.** |
+| 30 | Cut the leader off from all machines, but not from the followers. | It suspends them after 3 to 4 s and hands over after 5 to 6 s. Followers serve those suspensions, so for up to 2.5 s answers lack healthy instances. | [Fixed later](heartbeat-paths.md), in `9909c5d`. |
+| 31 | Fill a machine's link, and then silence its relay (`mix`, seed 21, at `5ab4270`). | It was heard again after about 4.4 s, so it was suspended for about 0.4 s, and 2 answers lacked it. Each fault alone passes. | The same |
+| 32 | Fill the leader's link (`full_leader_link`, seed 31, in the final record). | A follower timed out 1 s later, and another node led after 2.4 s. No healthy instance left answers. Probably the first losses came before Raft's ticks had grown. | Fixed later, in `fd3ad6a`. That guess was wrong: the leader had stepped down. |
 
-Finding 30 breaks no promise, since those machines are silent to the leader. The rule for healthy instances was stricter than the docs, and was changed after it failed: it excuses the first 9 s of exactly that fault.
-Neither fix that was considered is free, and neither was built. Postponing the suspensions lengthens the time for which a dead machine can stay listed across that failover.
+Finding 30 breaks no promise, since those machines are silent to the leader. The rule for healthy instances was stricter than the docs, and was changed after it failed: it excused the first 9 s of exactly that fault, until the fix.
+Neither fix that was considered is free, and neither was built then. Postponing the suspensions lengthens the time for which a dead machine can stay listed across that failover.
 Transferring sooner risks elections on full links, where answers were up to 3.6 s old in these runs.
 
-Finding 31 breaks none either. The likely cause is the connection to the next candidate, whose handshakes cross a queue of 200 ms each way. An idle connection to a second candidate should avoid that, and was not tried.
-The rule does not excuse it, so a mix that draws this combination can fail.
+Finding 31 breaks none either. The likely cause is the connection to the next candidate, whose handshakes cross a queue of 200 ms each way. An idle connection to a second candidate avoids that now.
 
 One suspected finding was wrong. Instances behind a gate that Lumen keeps closed are held after a minute, although Lumen itself kept them down. That is right, because the normal scheduler may have failed them over.
 
@@ -283,10 +282,25 @@ Two edits of `c53a790` were more lenient than their reasons, and `cee855d` narro
 Two new checks could be stricter. `gate_budget` forgets the open gates at each plan change. A gated instance's exit gets a probe's delay, even where `lumen wait` executed the command.
 The two tests of `476bdf3` only wait for their preconditions, and are as strict as before.
 
-A second model then read the checks that had changed after a failure, this harness's included. It found the changes to the simulations justified, and left these points open:
+A second model then read the checks that had changed after a failure, this harness's included. It found the changes to the simulations justified, and left these points open. `a5205b0` closed the first four.
 
 - Finding 30 is a bug, although P5 holds: answers lack healthy instances. Its 9 s excuse also covers every machine, and must go with the fix.
 - The gates' timeout of 210 s also applies to manual handovers, which need only 90 s.
 - `closed_gate` cut the power of a rack with no spare watts, and now cuts that of one machine with 25 W to spare. The rack's case is missing.
 - Refused services are no longer looked up at all. Only the rule of availability needs to omit them.
 - The protocol simulation accepted a group without a quorum after a plan change had put a member on the port of a running replacement, and `mayLockOut` let open grants of any priority excuse a missing replacement. Both, and `gate_budget`, [are strict now](strict-checks.md).
+
+## Sixth check: plan differences, evictions and joins
+
+A sixth model, which wrote none of the product and none of the fixes, listed what the docs have promised since `e2e6dc5`. The harness now has 44 scenarios and 35 rules, and its hosts can run `lumend`.
+The three new rules require one process on a port, a unique `LUMEN_INDEX` of each replacement, and distinct indexes in an answer.
+
+| subject | new scenarios |
+| --- | --- |
+| Plan differences | Agents miss one to three changes, or have a frozen, slow or full disk, on which no lookup may fail. A plan file is deleted, truncated, corrupt or old on every machine at once. The leader fails in six ways, or the power does, during a change. The power fails just after an activation in standby. The fault mix runs beside changes. |
+| Frequent changes | A change every 3 s must not keep a backoff, `replace_after`, `handover_after` or the time until a hold from expiring. |
+| Replacements | Eight evictions meet a failover, or a pause, restart or frozen disk of the host. An `always` service keeps `min_ready`. Another instance takes the index of an original, and is lost too. |
+| No gate | With a fence agent and `shared_feed`, a dark rack keeps its watts, and then starts its instances unheard. With gates, the same rack's watts are freed. |
+| Issuers | A directory without a plan first boots beside a paused leader, with a full disk, or in a cold start without a ledger node. A revocation silences the issuer's machine across a failover. |
+| Standby | Five, and then six, of 12 machines reboot during four faults of the leader. Callers are deleted without a notice. |
+| Deaths | Machines die just before and after the leader loses all machines, or a relay, for 3 to 14 s. |

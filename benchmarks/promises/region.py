@@ -113,6 +113,7 @@ class Region:
         self.orchestrator_options = {}
         self.site_options = {}
         self.budget_overrides = {}
+        self.empty_domains = [COUNTER_DOMAIN]
         # The room in each budget for the run_watts of replacements and moved instances.
         self.spare_watts = 20
         self.add_services(
@@ -172,7 +173,7 @@ class Region:
         return {
             "version": 1,
             "orchestrator": {"nodes": [{"name": node, "address": ADDRESSES[node]} for node in NODES], **self.orchestrator_options},
-            "domains": [*domains, {"name": COUNTER_DOMAIN, "budget_watts": 1}],
+            "domains": [*domains, *({"name": name, "budget_watts": 1} for name in self.empty_domains)],
             "machines": [{"name": machine, "address": ADDRESSES[machine], "domain": list_domains(machine)[0], "idle_watts": IDLE_WATTS,
                           "max_starts": MACHINE_MAX_STARTS} for machine in self.machines],
             "services": [service.build_declaration(record_path) for service in self.services.values()],

@@ -67,3 +67,14 @@ def run_mix_with_replacements(cluster, random_source):
         _inject_mix(cluster, random_source)
         steps.expect_recovery(cluster, "after faults with replacements", excluded_services=["locker"])
         steps.wait_until(cluster, "locker serves", lambda: steps.list_serving_machines(cluster, "locker"))
+
+
+def run_mix_with_plan_changes(cluster, random_source):
+    """The same while the plan keeps changing."""
+    steps.start_region(cluster)
+    for has_power_cut in (False, True):
+        with steps.change_plan_repeatedly(cluster):
+            if has_power_cut:
+                steps.cycle_region_power(cluster)
+            _inject_mix(cluster, random_source)
+        steps.expect_recovery(cluster, "after faults with plan changes")

@@ -109,6 +109,10 @@ def run_reclaimed_ids_in_standby(cluster, random_source):
 
 def _create_changer(cluster, random_source):
     """Returns a function that applies the next change of the jobs."""
+    # An agent stores a change as a difference only if the plan is much larger, so the domains are many and stay unchanged.
+    cluster.region.empty_domains += [f"empty-{random_source.randbytes(24).hex()}" for _ in range(1500)]
+    cluster.region.spare_watts = 50
+    cluster.region.budget_overrides = cluster.region.compute_budgets()
     versions = itertools.count()
 
     def apply_change():
@@ -166,6 +170,7 @@ def run_damaged_plans(cluster, random_source):
             apply_change()
             steps.expect_recovery(cluster, "after a change")
             earlier_contents = {path: path.read_bytes() for machine in region.MACHINES for path in _list_plan_files(cluster, machine)} | earlier_contents
+        steps.expect_condition(cluster, "agents store differences", any(path.name == "plan-differences.bin" for path in earlier_contents))
         with faults.inject_on_hosts(cluster, faults.kill_daemon, region.NODES * has_power_cut + region.MACHINES):
             for machine in region.MACHINES:
                 path = random_source.choice(_list_plan_files(cluster, machine))

@@ -53,6 +53,23 @@ def run_holds(cluster, _):
     hand_over_region(cluster)
 
 
+def run_deleted_callers(cluster, _):
+    """Two callers are deleted without a notice, one of them while it starts. Their grants close in standby, once the plan lacks them."""
+    cluster.has_scheduler = True
+    cluster.region.add_services(region.Service("slow", 8020, ["m3"], type="gated", start_seconds=3600, start_watts=6))
+    cluster.create_hosts()
+    cluster.restore_power(region.HOSTS)
+    steps.expect_recovery(cluster, "from new disks", excluded_services=["slow"])
+    cluster.retired_instances.update([("slow", "m3"), ("pod", "m12")])
+    faults.crash_processes(cluster, steps.wait_for_starts(cluster, "slow", "gated") + cluster.list_processes("pod", "m12"))
+    hand_over_region(cluster, "--force")
+    del cluster.region.services["slow"]
+    cluster.region.services["pod"].machines = ["m2"]
+    cluster.operator.apply_plan(cluster.region)
+    steps.wait_until(cluster, "only the removed caller on m7, which passes its probe, keeps its grant",
+                     lambda: cluster.operator.read_json("plans").get("running_removed_count") == 1, _BUDGETED_GATE_TIMEOUT_SECONDS)
+
+
 def _expect_immediate_restarts(cluster, description):
     processes = cluster.list_processes("pod") + cluster.list_processes("task")
     faults.crash_processes(cluster, processes)

@@ -38,7 +38,9 @@ def _supervise_gated_service(cluster, boot, service):
             _start_instance(cluster, boot, service, "gated", [*wait_command, "--"]).wait()
         elif _run_lumen_client(cluster, boot, wait_command):
             _start_instance(cluster, boot, service, "gated").wait()
-            boot.start_process([*wait_command, "--exited"]).wait()
+            # A retired instance reports no exit, like a deleted pod.
+            if (service.name, boot.host) not in cluster.retired_instances:
+                boot.start_process([*wait_command, "--exited"]).wait()
 
 
 def _supervise_external_service(cluster, boot, service):
