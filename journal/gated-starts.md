@@ -63,7 +63,7 @@ The guess that probes or grants delayed the levels was wrong.
 
 | option | result |
 | --- | --- |
-| **Leave standby at once if half of the machines have rebooted** | Chosen. A new leader waited for `machine_timeout`, 4 s, since silence may be the ledger's own outage. A reboot needs no such wait. The region now arms 18 to 39 ms after the election. The first pod is 4.4 s behind Kubernetes alone (one run each at `433044b`, on 8 cores). |
+| **Leave standby at once if half of the machines have rebooted** | Chosen. A new leader waited for `machine_timeout`, 4 s, since silence may be the ledger's own outage. A reboot needs no such wait. The region now arms 18 to 39 ms after the election. The first pod is 3.4, 7.0 and 6.9 s behind Kubernetes alone, at `8d0d742`. That is on 8 cores, so the change was not timed by itself. |
 | Grant before every machine is heard | Rejected. With one machine absent the first start still waits those 4 s, which is how [old ready records](old-ready-records.md) are distrusted. |
 | Wrap the main container's command, to save the kubelet's poll | Not built. It would save up to 1 s a level, but an admission policy cannot read an image's entry point. |
 
