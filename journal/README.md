@@ -9,6 +9,7 @@ One entry for each key design decision: the problem, the options with their numb
 - [Slow disks, and leaders that are alive but unfit](ledger-health.md)
 - [An overloaded leader](overload.md)
 - [Full links, and distributing the ready set](ready-set-distribution.md)
+- [Faults on the path of a heartbeat](heartbeat-paths.md)
 - [Frames or gRPC](stream-framing.md)
 - [One batch in flight, and messages that carry state](one-batch-in-flight.md)
 - [The path of a ready record](write-path.md)

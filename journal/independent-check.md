@@ -239,11 +239,8 @@ Of the 27 scenarios, these cover what no outside check had:
 | 31 | Fill a machine's link, and then silence its relay (`mix`, seed 21, at `5ab4270`). | It was heard again after about 4.4 s, so it was suspended for about 0.4 s, and 2 answers lacked it. Each fault alone passes. | The same |
 | 32 | Fill the leader's link (`full_leader_link`, seed 31, in the final record). | A follower timed out 1 s later, and another node led after 2.4 s. No healthy instance left answers. Probably the first losses came before Raft's ticks had grown. | Fixed later, in `fd3ad6a`. That guess was wrong: the leader had stepped down. |
 
-Finding 30 breaks no promise, since those machines are silent to the leader. The rule for healthy instances was stricter than the docs, and was changed after it failed: it excused the first 9 s of exactly that fault, until the fix.
-Neither fix that was considered is free, and neither was built then. Postponing the suspensions lengthens the time for which a dead machine can stay listed across that failover.
-Transferring sooner risks elections on full links, where answers were up to 3.6 s old in these runs.
-
-Finding 31 breaks none either. The likely cause is the connection to the next candidate, whose handshakes cross a queue of 200 ms each way. An idle connection to a second candidate avoids that now.
+The rule for healthy instances was at first changed to excuse 9 s of finding 30. That excuse is gone. Without it `e2e6dc5` fails `leader_partitions` in 1 of 2 seeds, and the new scenarios
+`full_link_and_silent_upstream` in 2 of 2 and `leader_link_bursts` in 4 of 10.
 
 One suspected finding was wrong. Instances behind a gate that Lumen keeps closed are held after a minute, although Lumen itself kept them down. That is right, because the normal scheduler may have failed them over.
 
@@ -263,6 +260,9 @@ The rules of P1 and P4 were evaluated 15,886 times, P2 27,284, P3 23,395, P5 12,
 After the fixes of the last sweep, seed 41 ran at commit `a6c9206` on a 32-core machine. All 27 runs passed, with 209 faults, 3,359 starts and 585,335 lookups.
 
 To see how common finding 32 is, its scenario then ran with seeds 41 to 60. None had an election, which makes it 1 in 22.
+
+With findings 30 to 32 fixed, seed 51 ran at `6ce3869` on 8 cores: **30 of 30 runs passed**, with 230 faults, 3,517 starts and 314,155 lookups. Eight scenarios ran again with the idle connections of candidates (seed 52),
+and `full_link_and_silent_upstream` at `f463405` (seeds 6 to 8). All passed.
 
 Not covered: more than one relay group, 5 ledger nodes, reused machine IDs, callers that the plan lacks, `lumen sync`, real Kubernetes, Nomad or systemd, and what the first three checks did with wiped disks, watches and certificates.
 
@@ -284,10 +284,8 @@ The two tests of `476bdf3` only wait for their preconditions, and are as strict 
 
 A second model then read the checks that had changed after a failure, this harness's included. It found the changes to the simulations justified, and left these points open. `a5205b0` closed the first four.
 
-- Finding 30 is a bug, although P5 holds: answers lack healthy instances. Its 9 s excuse also covers every machine, and must go with the fix.
-- The gates' timeout of 210 s also applies to manual handovers, which need only 90 s.
-- `closed_gate` cut the power of a rack with no spare watts, and now cuts that of one machine with 25 W to spare. The rack's case is missing.
-- Refused services are no longer looked up at all. Only the rule of availability needs to omit them.
+- Four leniencies of the harness, all undone in `a5205b0`: the excuse for finding 30, a timeout of 210 s for manual handovers, no lookups of refused services, and no rack behind closed gates.
+  That rack's old scenario failed again, by 5 W: its budgets omitted the `run_watts` that two refused instances are charged behind open gates, as designed. `closed_rack_gates` declares none for them, and a larger surge, so that still no gate fits.
 - The protocol simulation accepted a group without a quorum after a plan change had put a member on the port of a running replacement, and `mayLockOut` let open grants of any priority excuse a missing replacement. Both, and `gate_budget`, [are strict now](strict-checks.md).
 
 ## Sixth check: plan differences, evictions and joins

@@ -80,7 +80,7 @@ The first version assumed that 150 ms kept a failover below the machine timeout,
 ## Full links in a recovery
 
 The first version of the script queued packets at their sender. The kernel then throttles local senders, so the links were full with a loss of under 0.3%. Queued on arrival, as in a switch, they lose 6% at 20 Mbit/s and 8% at 10.
-At 6% one run suspended nobody. **At 8% two of three runs suspended 1 and 3 healthy machines, and the first release none.** The cause was not found.
+At 6% one run suspended nobody. **At 8% two of three runs suspended 1 and 3 healthy machines, and the first release none.** The cause was [found later](heartbeat-paths.md#packet-loss).
 The slowest acknowledgements took 2.3 to 2.8 s, and a heartbeat that is 3 s late suspends its machine, so TCP's retransmissions on two hops are the likely one.
 The comparison favors the first release: its drill sends Raft from an address that bypasses the leader's link, and sets no TCP user timeout. Heartbeats in datagrams would not wait for retransmissions, and were not built.
 An earlier run with 4,000 machines suspended 288, while the script's polling and the flows saturated the host's CPUs.
@@ -97,4 +97,4 @@ An independent check let only marked packets reach a relay, and its machine was 
 | The dial policy and link bandwidth are in the seeded simulation | No | Yes |
 
 The estimators are a stream's round trip, the selector's slack, a relay's commit delay, the leader's lag and Raft's round trip. The view stream, held reports, polls and the transfer of leadership added constants.
-The slack and the lag were not merged, because the lag [must not decay gradually](overload.md#postponing-suspensions-without-weakening-p5) and the slack does.
+The slack and the lag were not merged, because the lag [must not decay gradually](overload.md#postponing-suspensions-without-weakening-p5) and the slack does. [They were merged later.](heartbeat-paths.md#less-mechanism)
