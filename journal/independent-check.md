@@ -235,9 +235,9 @@ Of the 27 scenarios, these cover what no outside check had:
 | --- | --- | --- | --- |
 | 28 | Deliver only CS5 packets to a relay's machine, as a switch with the recommended priority does when it is full. | Its healthy instances left all answers. Handshakes were not marked, and a view from the leader cleared the mark of the heartbeats' connection. | Fixed in `927e00d`. |
 | 29 | Apply a plan while a relay candidate that is not in use is silent. | Every change took 3.7 s, because agents asked that candidate for the plan. | Fixed in `9b58496`. |
-| 30 | Cut the leader off from all machines, but not from the followers. | It suspends them after 3 to 4 s and hands over after 5 to 6 s. Followers serve those suspensions, so for up to 2.5 s answers lack healthy instances. | [Fixed later](heartbeat-paths.md), in `9909c5d`. |
-| 31 | Fill a machine's link, and then silence its relay (`mix`, seed 21, at `5ab4270`). | It was heard again after about 4.4 s, so it was suspended for about 0.4 s, and 2 answers lacked it. Each fault alone passes. | The same |
-| 32 | Fill the leader's link (`full_leader_link`, seed 31, in the final record). | A follower timed out 1 s later, and another node led after 2.4 s. No healthy instance left answers. Probably the first losses came before Raft's ticks had grown. | Fixed later, in `fd3ad6a`. That guess was wrong: the leader had stepped down. |
+| 30 | Cut the leader off from all machines, but not from the followers. | It suspends them after 3 to 4 s and hands over after 5 to 6 s. Followers serve those suspensions, so for up to 2.5 s answers lack healthy instances. | [Fixed](heartbeat-paths.md) in `9909c5d`. |
+| 31 | Fill a machine's link, and then silence its relay (`mix`, seed 21, at `5ab4270`). | It was heard again after about 4.4 s, so it was suspended for about 0.4 s, and 2 answers lacked it. Each fault alone passes. | Fixed in `9909c5d`, except for an agent that has just started or lacks CPU time. |
+| 32 | Fill the leader's link (`full_leader_link`, seed 31, in the final record). | A follower timed out 1 s later, and another node led after 2.4 s. No healthy instance left answers. Probably the first losses came before Raft's ticks had grown. | Fixed in `fd3ad6a`. The leader had stepped down. |
 
 The rule for healthy instances was at first changed to excuse 9 s of finding 30. That excuse is gone. Without it `e2e6dc5` fails `leader_partitions` in 1 of 2 seeds, and the new scenarios
 `full_link_and_silent_upstream` in 2 of 2 and `leader_link_bursts` in 4 of 10.
