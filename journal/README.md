@@ -29,6 +29,7 @@ One entry for each key design decision: the problem, the options with their numb
 - [The plan's encoding](plan-encoding.md)
 - [Plan changes](plan-changes.md)
 - [A plan that follows Kubernetes](plan-sync.md)
+- [Plan changes as differences](plan-differences.md)
 - [Reclaiming removed rows](reclaimed-rows.md)
 - [New ports, machines and addresses, and shutdown](takeovers.md)
 - [Writing 40,000 self-contained directories](data-directories.md)

@@ -34,8 +34,6 @@ A new instance waits while a removed one runs on its port. Otherwise the old pro
   above a machine's `max_starts` as a quorum fixed the seed too, but would drop the hold of a group that can still reach `min_ready`.
   The [other four](../docs/testing.md#protocol-simulation) need an operator.
 
-[Changing the plan](../docs/apply.md#cost) has the measurements.
-
 ## At full size
 
 The first change in a drill of 40,000 agents on one host never activated: 17 s after the command the host saturated, with 171,865 suspensions in 75 s. The guess was that all agents
@@ -74,6 +72,33 @@ Open:
 - The slowest agent switches after 3 to 3.6 s. The cause is not known.
 - The third change in one drill cost an election, with 16,000 threads waiting for I/O. The guess is that 40,000 renames of unsynced files over existing ones made ext4 write them all at once, on the nodes' disk.
 - An agent holds two plans and the decoder's garbage. Staying under 64 MiB would need a plan sent as a difference, and tables that both versions share.
+
+## The cost in the first release
+
+Later builds send [differences](plan-differences.md), push the activation, and prepare followers too.
+
+Real, on one virtual machine with 32 AMD EPYC cores: 1% of the placements moved at the peak of a drill with 40,000 agents and 2.1 million instances. Two runs, both without a violation.
+
+```sh
+benchmarks/operator/apply.sh REGION_DIRECTORY DRILL_DIRECTORY      # the first run, on a kept drill
+benchmarks/commands/time_commands.py ./lumen drill --scale 1 --seed 402
+```
+
+| | target | result |
+| --- | --- | --- |
+| From the last entry before the activation to the first launch under the new plan | Under 1 s | 0.23 s; at most 0.45 s |
+| The activation on the leader; on a follower, which grants do not wait for | | 0.10 and 0.11 s; 0.4 to 1.0 s |
+| Healthy machines suspended | None | None |
+| Failed lookups | None | **1 had no response within 500 ms** in the first run. The second had 52 failures among 97,122 in all, which were not dated. |
+| An agent's switch: median, p99 and maximum | | 0.5, 1.1 and 3.1 s; 0.6, 1.3 and 3.6 s |
+| The command | | 19 and 24 s. For 12 s of that, the agents that share a process take turns. |
+| A node's peak memory | Under 1 GiB | 928 and 760 MiB |
+
+The second run went on with a rollback and a move, which the 0.45 s includes. **After the move the ledger had no leader for 4 s.** The host's one disk served all agents and nodes, and 16,000 threads were waiting for I/O. No machine was suspended.
+
+With 16 agent processes and the full plan on 8 cores, the command takes 12 s. **An agent [exceeds its memory target](../docs/performance.md#a-year-of-plan-changes) for some seconds.**
+With the plan of 5 times the region, the activation takes the leader 0.3 to 0.45 s, and a follower 4 to 5 s.
+`go test ./internal/server -run '^$' -bench PlanChange -benchtime 1x` times the leader's steps alone.
 
 ## Removed rows
 

@@ -16,7 +16,7 @@ Every change appended rows. With 5% of the instances moved each night, an agent 
 | A machine's old certificate | Hosts compare its name with the plan's, beside the ID. | An entry in the revocation list for each removed machine, which would grow instead. |
 | Rollback | By names and placements | By IDs, which would keep every row of version 1 for good. |
 | Histories | The plan stores an ordinal for each row, which is never reused. | A checker that follows reuse: it would share the product's assumption. |
-| Domains | Not reclaimed. They are physical, and an open grant may be charged to a removed one. | |
+| Domains | The row passes on once no other row lies in it, and no open grant is charged to it. | Never, as at first: domains that a scheduler derives from labels come and go too. |
 | Recordings | The first 16 and the last 8 segments of a recovery. Under the size limit, the first of the latest recovery go last. | The oldest first: about 15 changes of a large plan would delete the recovery that a report is about. |
 
 ## What could still mean the former instance
@@ -51,7 +51,13 @@ And a report credited the start of a former instance to the new holder of its ID
 | 365, daemons instead of gated services | 2,336,450 | 42,021 | 18,998 | 18.4 | 36 |
 
 The guess was that removed machines and services lingered because their instance rows were taken last. Taking those first reduced the surplus machines after 30 changes (daemons: 499 to 170), and did nothing for the services (901 to 874 after 100).
-With daemons the machine rows still rise by about 5 a change at the end of the year. The cause was not found; inherited data directories are a candidate.
+There were two other causes. Those rows were taken in the order of their IDs, so the last rows of many machines waited behind the thousands of one large service. And two rows that had exchanged their data directories kept each other.
+
+| after 365 changes | machine rows: gated, daemons | service rows: gated, daemons |
+| --- | ---: | ---: |
+| By ID | 41,050; 42,021 | 19,094; 18,998 |
+| Rows of the smallest machine or service first | 40,101; 41,697 | 18,048; 18,097 |
+| And no directory keeps a row of a revoked machine (`0665a7f`); gated services inherit none | 40,085 with daemons | 18,094 with daemons |
 
 ## Memory
 
@@ -71,7 +77,4 @@ The figures below are resident memory after a few changes, from `benchmarks/chan
 At `69f6949`, 8,000 seeds of `TestSeedsWithReusedIDs` reused 22,134 instance, 4,260 machine and 5,633 service IDs without a violation. Seed 2,251,598 failed the recovery check:
 it demanded a group member whose quorum a hung start kept from its power. `e87556a` corrects the check for such members. Reusing the ID of an open grant, or keeping the old record, fails within the first 3 seeds.
 
-## Not built
-
-A change still sends, decodes and derives the whole plan, whatever its size. Reaching 2 s, or a peak under 64 MiB on an agent, needs a plan sent as a difference, tables that two versions share,
-a scheduler that follows a change, and a push in place of the two heartbeats by which an agent learns of it.
+[Plan changes as differences](plan-differences.md) continues this entry.

@@ -20,11 +20,12 @@ No other test keeps one set of data directories through more than a few cuts. [T
 | 1 | 729 state files for 311 instances after 17 cycles | An agent never deleted those of an earlier boot. | Fixed |
 | 2 | `recording/` gained 4 files and 13 KiB a cycle. | Its only limit was 256 MiB, which is about 80,000 segments of a small region. | Fixed: at most 16 recoveries and 256 segments. |
 | 3 | It still rose from 105 to 152 KiB, with a constant number of files. | Each segment holds the plan with its removed rows. With two alternating manifests (`-manifests 2 -machines 8`) the two medians were 56 and 53 KiB. | Fixed: rows are [reclaimed](reclaimed-rows.md). |
-| 4 | On nodes that stay up it rose linearly, from 25 to 1,057 KiB and from 22 to 106 files. | They see one endless recovery, and each plan begins a segment. | Fixed: a recovery keeps 24 segments, so the report of a night with more moves has a gap. Their size still rose by 15%, probably from the events in each checkpoint. |
+| 4 | On nodes that stay up it rose linearly, from 25 to 1,057 KiB and from 22 to 106 files. | They see one endless recovery, and each plan begins a segment. | Fixed: a recovery keeps 24 segments, so the report of a night with more moves has a gap. Their size still rose, in a later run from 196 to 234 KiB, which failed the rule: each checkpoint repeated all events. With the last 32, the same seed gave 189 and 192. |
 | 5 | An agent that never reboots went from 20 to 53 files. | The state file of a removed instance stays until the next boot. | Fixed: it is deleted when the row is reused. |
 | 6 | `raft/` gains 1 to 2.5 KiB a cycle, which is inside the rule's tolerance. | With alternating manifests it is still 1 KiB, so probably the event list and the plan history in the snapshot. | They end at 10,000 events and 1,000 versions. |
 | 7 | Two P3 violations for a fake that its agent had stopped and reaped | The drill confirmed an exit by the PID alone. Its reuse is inferred: PIDs wrapped about every 58 s on that host, and the fake was 60 s old. | Fixed: the drill also compares the start time. |
 | 8 | The largest surviving node's memory rose by 1.8 and 1.9 MiB between the windows of two runs, inside the rule. | Not identified. The state grows by far less; Pebble's memory table of up to 32 MiB is a candidate. | Open. A longer run would show whether it ends. |
+| 9 | Each node gained 7 MiB when it first led a plan change, inside the rule. | A build kept four compressors for the plan's tables. | Fixed: they last for one encoding. |
 
 The rule can fail. A build that leaked at each plan change (one descriptor and 256 KiB in a node, one goroutine in an agent) had all three reported after 37 cycles.
 
