@@ -22,13 +22,17 @@ type soleUsers struct {
 	byResource []region.ServiceID // of domains and dependencies
 }
 
-// isSoleUser judges a machine by its domain.
+// isSoleUser judges a machine by its domain, and by its own instances.
 func (s *Scheduler) isSoleUser(service region.ServiceID, resource resourceID) bool {
 	users := s.wave.soleUsers.byResource
-	if machine := int(resource) - len(users); machine >= 0 {
-		resource = resourceID(s.plan.Machines[machine].Domain)
+	if int(resource) < len(users) {
+		return users[resource] == service
 	}
-	return users[resource] == service
+	machine := &s.plan.Machines[int(resource)-len(users)]
+	isOtherUser := func(id region.InstanceID) bool {
+		return s.plan.Instances[id].Service != service && s.instances[id].getStage() != stageFinished
+	}
+	return users[machine.Domain] == service || len(machine.Instances) <= maxScanLength && !slices.ContainsFunc(machine.Instances, isOtherUser)
 }
 
 // updateSoleUsers precedes a pass.

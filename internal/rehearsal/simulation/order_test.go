@@ -132,6 +132,7 @@ func TestDefaultOrderIsNeverFarBehindInSmallRandomRegions(t *testing.T) {
 	t.Parallel()
 	seeds := []uint64{
 		200522, // two machines are confirmed just after the first rollouts
+		601117, // a service is the sole user of a machine, and not of its domain
 		300953, // a service becomes the sole user of a machine through a start on another
 	}
 	for seed := range uint64(60) {
