@@ -53,7 +53,12 @@ def create_parser(description):
     parser.add_argument("--seeds", nargs="+", default=["1501", "1502"])
     parser.add_argument("--profiles", nargs="+", default=PROFILES)
     parser.add_argument("--jobs", type=int, default=1, help="concurrent simulations, of up to 4 GiB each")
+    parser.add_argument("--omit", nargs="+", default=[], help="variants to leave out, other than default_0.5")
     return parser
+
+
+def omit_variants(arguments, variants):
+    return {name: variant for name, variant in variants.items() if name not in arguments.omit}
 
 
 def simulate_variants(arguments, variants):
@@ -78,11 +83,13 @@ def main():
         "fastest": {"manifest_edit": ("\norchestrator:\n", "\norchestrator:\n  break_cycles: fastest\n")},
         "prioritized": {"generate_flags": []},
     }
+    variants = omit_variants(arguments, variants)
     other_columns = {
         "bound": ("default", "bound"), "tight_bound": ("default", "tight_bound"), "reference_tight_bound": ("reference", "tight_bound"),
         "priority0": ("prioritized", "priority0"), "priority0_bound": ("prioritized", "priority0_bound"),
         **{f"{name}_complete": (name, "complete") for name in [*POLICIES, "reference"]},
     }
+    other_columns = {column: source for column, source in other_columns.items() if source[0] in variants}
     print("profile", "seed", *variants, *other_columns, sep=",")
     for region, results in simulate_variants(arguments, variants):
         print_row(region, [*map(get_settled_seconds, results.values()), *(results[name].get(f"{key}_seconds") for name, key in other_columns.values())])

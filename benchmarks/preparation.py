@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Simulates generated regions with an assumed share of each start prepared, and prints one CSV row of settled_seconds per region."""
 
-from policies import create_parser, get_settled_seconds, print_row, simulate_variants
+from policies import create_parser, get_settled_seconds, omit_variants, print_row, simulate_variants
 
 SHARES = ["0.1", "0.25", "0.5"]
 
@@ -11,15 +11,13 @@ def create_variant(share, **options):
 
 
 def main():
-    parser = create_parser(__doc__)
-    parser.add_argument("--omit", nargs="+", default=[], help="columns to leave out, other than default_0.5")
-    arguments = parser.parse_args()
+    arguments = create_parser(__doc__).parse_args()
     variants = {
         "eager": create_variant("0", policy="eager"), "reference": create_variant("0", is_reference=True), "default": create_variant("0"),
         **{f"default_{share}": create_variant(share) for share in SHARES}, "eager_0.5": create_variant("0.5", policy="eager"),
         "untimed_0.5": create_variant("0.5", manifest_edit=(", timeout: 1h}", "}")),
     }
-    variants = {name: variant for name, variant in variants.items() if name not in arguments.omit}
+    variants = omit_variants(arguments, variants)
     print("profile", "seed", *variants, "tight_bound_0.5", sep=",")
     for region, results in simulate_variants(arguments, variants):
         print_row(region, [*map(get_settled_seconds, results.values()), results["default_0.5"]["tight_bound_seconds"]])
