@@ -124,6 +124,9 @@ func (s *reservationState) hasLostRoom(id region.ServiceID) bool {
 	if !r.isBinding() {
 		return false
 	}
+	if o := r.reordering; o != nil && !o.canStartWhole(id, s.getStarted(o)) {
+		return true
+	}
 	surges := map[region.DomainID]region.Milliwatts{}
 	for _, member := range service.Instances {
 		if s.instances[member].getStage() != stageFinished && !s.IsLeftOut(member) {

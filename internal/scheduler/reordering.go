@@ -192,6 +192,14 @@ func (o *reordering) canFinish(started startSet) bool {
 	return o.isFinishable[started]
 }
 
+// canStartWhole reports whether some order fits that starts the remaining members of a group at once.
+func (o *reordering) canStartWhole(group region.ServiceID, started startSet) bool {
+	whole := *o
+	whole.quorumCounts, whole.isFinishable, whole.stepCount = maps.Clone(o.quorumCounts), map[startSet]bool{}, 0
+	whole.quorumCounts[group] = o.members[group].count()
+	return whole.quorumCounts[group] <= o.quorumCounts[group] || o.members[group]&^started == 0 || whole.canFinish(started&^o.members[group])
+}
+
 func (o *reordering) searchOrders(started startSet) bool {
 	headrooms := maps.Clone(o.headrooms)
 	for index, id := range o.instances {
