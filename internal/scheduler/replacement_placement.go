@@ -39,7 +39,11 @@ func (s *Scheduler) placeReplacements(now clock.Instant) {
 	})
 	for _, service := range services {
 		current, delay := r.needs[service], getMaxPlacementDelay(s.speed)
+		retiredCount := len(r.commands.Retirements)
 		placedCount := s.placeService(now, &round, service, current.missingCount)
+		if len(r.commands.Retirements) > retiredCount { // or a third service would take the slot that it has vacated
+			current.retryDelay = 0
+		}
 		if placedCount == 0 {
 			delay = min(delay, max(minRoundInterval, 2*current.retryDelay))
 			current.retryTime, current.retryDelay = now.Add(delay), delay

@@ -99,6 +99,11 @@ func TestSeedsWithReusedIDs(t *testing.T) {
 	}
 }
 
+// In this seed, two services whose gates stay closed took turns in the slot that a third had vacated.
+func TestVacatedSlotGoesToItsBeneficiary(t *testing.T) {
+	checkSeedCount(t, FirstPowerEvidenceSeed+365, 1)
+}
+
 func checkSeeds(t *testing.T, first uint64) { checkSeedCount(t, first, *seedCount) }
 
 func checkSeedCount(t *testing.T, first, count uint64) {
