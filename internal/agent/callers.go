@@ -148,8 +148,8 @@ func (d *callDriver) repeatCalls(repeats []RepeatedCall) {
 	}
 }
 
-func (d *callDriver) closeDepartedGrants() {
-	for _, grant := range d.core.ListDepartedGrants() {
+func (d *callDriver) closeDepartedGrants(now clock.Instant) {
+	for _, grant := range d.core.ListDepartedGrants(now) {
 		d.runner.NoteCallerExit(grant)
 	}
 }

@@ -69,6 +69,7 @@ type localGrant struct {
 	receivedGeneration  region.Generation // the newest that an assignment has shown
 	stoppedGeneration   region.Generation // the newest whose stop has been output
 	preemptedGeneration region.Generation // the newest whose preemption has been output
+	departureTime       clock.Instant     // see ListDepartedGrants; 0 if none is due
 	exits               ledger.ExitClassifier
 }
 

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 
+	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/manifest"
@@ -221,17 +223,29 @@ func (t *callerTable) getUnacknowledged() *ledger.Callers {
 // AdoptCaller takes the caller ID that an earlier agent has recorded for an instance.
 func (c *Core) AdoptCaller(id region.InstanceID, callerID string) { c.callers.ids[id] = callerID }
 
+// departureTimeout is how long a caller that the plan has lost may take to pass its first probe.
+const departureTimeout = 2 * time.Minute
+
 // ListDepartedGrants returns the open grants of callers that the normal scheduler has deleted or moved: behind the open
 // gate, the plan no longer declares them, and they fail their probes. A deleted pod reports no exit, and would keep its watts
 // and its row until the next boot.
-func (c *Core) ListDepartedGrants() (departed []region.Grant) {
+func (c *Core) ListDepartedGrants(now clock.Instant) (departed []region.Grant) {
 	if !c.config.HasPassedGate {
 		return nil
 	}
 	for id := range c.callers.ids {
-		if local := c.grants[id]; local.Phase.IsUnready() && !slices.Contains(c.config.Plan.Machines[c.config.Machine].Instances, id) {
+		local, exists := c.grants[id]
+		switch {
+		case !exists:
+			continue
+		case !local.Phase.IsOpen() || local.Phase.IsReady() || slices.Contains(c.config.Plan.Machines[c.config.Machine].Instances, id):
+			local.departureTime = 0
+		case local.Phase.IsUnready() || local.departureTime != 0 && now >= local.departureTime:
 			departed = append(departed, local.Grant)
+		case local.departureTime == 0:
+			local.departureTime = now.Add(departureTimeout)
 		}
+		c.grants[id] = local
 	}
 	return departed
 }

@@ -3,6 +3,7 @@ package agent
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
@@ -81,6 +82,19 @@ func TestCallerIsNotMatchedWithTheGrantOfAnother(t *testing.T) {
 }
 
 // P2, P3: before the handover, and while the plan or a probe shows the caller, its grant stays open.
+func TestUndeclaredCallerThatNeverBecomesReadyDepartsAfterTheTimeout(t *testing.T) {
+	a := newGatedAgent(t)
+	a.addCaller("a")
+	a.expectLaunches(a.buildUpdate(1), 1)
+	a.config.HasPassedGate = true
+	a.config.Plan.Machines[a.config.Machine].Instances = []region.InstanceID{app + 1}
+	for _, elapsed := range []time.Duration{0, departureTimeout - 1, departureTimeout} {
+		if actual := a.ListDepartedGrants(a.now.Add(elapsed)); len(actual) == 1 != (elapsed == departureTimeout) {
+			t.Errorf("departed grants = %v after %s", actual, elapsed)
+		}
+	}
+}
+
 func TestGrantDepartsOnlyIfUndeclaredAndUnreadyBehindTheOpenGate(t *testing.T) {
 	for conditions := range 8 {
 		hasPassedGate, isUnready, isRemoved := conditions&1 != 0, conditions&2 != 0, conditions&4 != 0
@@ -95,7 +109,7 @@ func TestGrantDepartsOnlyIfUndeclaredAndUnreadyBehindTheOpenGate(t *testing.T) {
 		if isRemoved {
 			a.config.Plan.Machines[a.config.Machine].Instances = []region.InstanceID{app + 1}
 		}
-		if actual := a.ListDepartedGrants(); len(actual) == 1 != (hasPassedGate && isUnready && isRemoved) {
+		if actual := a.ListDepartedGrants(a.now); len(actual) == 1 != (hasPassedGate && isUnready && isRemoved) {
 			t.Errorf("departed grants = %v with open gate %t, unready %t and removed %t", actual, hasPassedGate, isUnready, isRemoved)
 		}
 	}

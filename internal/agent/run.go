@@ -291,7 +291,7 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 			p.calls.launchGrant(runner, grant)
 		}
 		p.calls.repeatCalls(output.RepeatedCalls)
-		p.calls.closeDepartedGrants()
+		p.calls.closeDepartedGrants(now)
 		if output.HasRegistered {
 			output.Deadline = now // a recheck may be due
 		}

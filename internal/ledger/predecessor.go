@@ -45,11 +45,15 @@ func (s *State) listTakeovers(next *plan.Plan) (takeovers []plan.Move) {
 }
 
 // CheckTakeovers returns why next would leave an instance waiting for a predecessor that nothing stops, or
-// running beside it.
-func (s *State) CheckTakeovers(next *plan.Plan, stopsRemoved bool) error {
+// running beside it. schedulerStopsGated says that the normal scheduler ends the removed instances of gated services.
+func (s *State) CheckTakeovers(next *plan.Plan, stopsRemoved, schedulerStopsGated bool) error {
+	willStop := func(id region.InstanceID) bool {
+		return stopsRemoved || s.GetInstance(id).IsStopping() || schedulerStopsGated && s.IsGated(id)
+	}
 	for _, takeover := range s.listTakeovers(next) {
 		name := next.FormatInstance(takeover.Destination)
-		if predecessor, exists := s.FindPredecessor(next, takeover.Destination); exists && !stopsRemoved && !s.instances[predecessor].IsStopping() {
+		predecessor, exists := s.FindPredecessor(next, takeover.Destination)
+		if exists && !willStop(predecessor) {
 			return fmt.Errorf("%s has a new placement, and may still run at its old one on %s; pass --stop-removed, which starts it once the old one has ended",
 				name, next.Machines[next.Instances[predecessor].Machine].Name)
 		}
@@ -59,19 +63,16 @@ func (s *State) CheckTakeovers(next *plan.Plan, stopsRemoved bool) error {
 				name, next.Machines[next.Instances[origin].Machine].Name)
 		}
 	}
-	if stopsRemoved {
-		return nil
-	}
-	return s.checkOrphanedReplacements(next)
+	return s.checkOrphanedReplacements(next, willStop)
 }
 
 // checkOrphanedReplacements fails if next removes the original of a running replacement, which would then leave
 // discovery and still keep its service from starting (mayRunElsewhere).
-func (s *State) checkOrphanedReplacements(next *plan.Plan) error {
+func (s *State) checkOrphanedReplacements(next *plan.Plan, willStop func(region.InstanceID) bool) error {
 	for _, id := range s.ListReplacements() {
 		original, service := id.Original(), next.GetService(id.Original())
 		isOrphaned := next.Instances[original].IsRemoved && !s.plan.Instances[original].IsRemoved
-		if isOrphaned && service.Replace != manifest.ReplaceAlways && len(service.Instances) > 0 && s.hasOpenGrant(id) && !s.GetInstance(id).IsStopping() {
+		if isOrphaned && service.Replace != manifest.ReplaceAlways && len(service.Instances) > 0 && s.hasOpenGrant(id) && !willStop(id) {
 			return fmt.Errorf("%s loses its placement while its replacement may run on %s, and no instance of %s would start beside that; pass --stop-removed, or run lumen stop %[3]s first",
 				s.plan.FormatInstance(original), s.plan.Machines[s.GetPlacement(id).Machine].Name, service.Name)
 		}

@@ -15,7 +15,7 @@ func (l testLedger) changeServices(services string, stopsRemoved bool, expectedT
 	activation := l.stageManifest(regiontest.TwoMachines + "services: [" + services + "]")
 	next, err := l.StagedPlan().Decode()
 	if err == nil {
-		err = l.CheckTakeovers(next, stopsRemoved)
+		err = l.CheckTakeovers(next, stopsRemoved, false)
 	}
 	if (err == nil) != (expectedText == "") || err != nil && !strings.Contains(err.Error(), expectedText) {
 		l.t.Fatalf("CheckTakeovers(%q, %t) = %v, expected %q", services, stopsRemoved, err, expectedText)
@@ -23,6 +23,19 @@ func (l testLedger) changeServices(services string, stopsRemoved bool, expectedT
 	if err == nil {
 		activation.StopsRemoved, activation.HoldsTakeovers = stopsRemoved, true
 		l.expectActivation(activation, "")
+	}
+}
+
+func TestD2NormalSchedulerDoesNotStopADaemonOfLumen(t *testing.T) {
+	l := newRunningLedger(t, regiontest.TwoMachines+"services: [{name: db, machines: [m1]}]")
+	l.startInstance("db/0")
+	l.stageManifest(regiontest.TwoMachines + "services: [{name: db, machines: [m2]}]")
+	next, err := l.StagedPlan().Decode()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := l.CheckTakeovers(next, false, true); err == nil {
+		t.Error("CheckTakeovers accepted the move of a running daemon that nothing stops")
 	}
 }
 

@@ -169,8 +169,8 @@ func (b *builder) buildPlan(request *client.PlanChange) (next *plan.Plan, err er
 	if refused := listServices(next, plan.Refused); len(refused) > 0 && !request.AllowRefused && request.Move == nil {
 		return nil, Refuse("hard cycles refuse %s; resolve them, or pass --allow-refused", formatNames(refused))
 	}
-	stopsRemoved := request.StopRemoved || request.Sync != nil && b.State.IsStandby() // the normal scheduler does that
-	if err := cmp.Or(b.State.CheckSuccessor(next), b.State.CheckTakeovers(next, stopsRemoved)); err != nil {
+	schedulerStopsGated := request.Sync != nil && b.State.IsStandby()
+	if err := cmp.Or(b.State.CheckSuccessor(next), b.State.CheckTakeovers(next, request.StopRemoved, schedulerStopsGated)); err != nil {
 		return nil, Refusal{err}
 	}
 	if request.Sync != nil { // JudgeSyncChange checks its removals
