@@ -194,6 +194,12 @@ func TestEventsAreBounded(t *testing.T) {
 }
 
 func drawControl(t *rapid.T, s *State) Control {
+	// Three actions need a silent machine, which a random target is too rarely.
+	silent := slices.IndexFunc(s.machines, func(machine Machine) bool { return !machine.Status.IsConfirmed() })
+	if silent >= 0 && rapid.IntRange(0, 3).Draw(t, "targets_silent_machine") == 3 {
+		action := rapid.SampledFrom([]Action{ActionFence, ActionStayOff, ActionAllowOn}).Draw(t, "action")
+		return Control{Action: action, Target: target.Target{Kind: target.Machine, ID: uint32(silent)}, ObservedIndex: s.index}
+	}
 	action := Action(rapid.IntRange(0, len(actionRules)-1).Draw(t, "action"))
 	control := Control{
 		Action: action, Target: target.Target{Kind: rapid.SampledFrom(action.ListTargetKinds()).Draw(t, "kind"), ID: rapid.Uint32Max(8).Draw(t, "id")},
