@@ -38,3 +38,20 @@ That one run was too favourable. Three alternating runs with seed 1401, at about
 
 The chain to priority 0 loses nothing after its first service. So the poll works for one machine, but not while 1,000 agent processes start within about 10 s on 8 cores.
 A grant waits for the slowest of all machines to answer, which `baseline` did too. Why that is now slower in the burst was not isolated.
+
+## The burst
+
+**The guess that the watermark is slow was wrong.** A log of the leader's sweeps showed that the machines answer a poll within about 0.3 s. But all 8 cores of the host are busy during the burst, with the start of the agent processes.
+In a system-wide profile, package initializers took 17% of the busy time. Releasing memory after the plan's decoding took 6%, before the page faults that follow it. Each poll woke every agent.
+
+Real seconds from a machine's boot to its first start, for the 565 machines that boot in the middle of the burst. One run each with seed 1501 on an 8-core virtual machine, whose speed changed between the two series.
+
+| first series | median | second series | median | `priority0_seconds` |
+| --- | ---: | --- | ---: | ---: |
+| `baseline` | 1.21 | `baseline` | 0.62 | 870 |
+| Before | 1.55 | A + memory is released 10 s later | 0.62 | 864 |
+| A: a start without a dependency beyond its machine skips the watermark | 1.53 | The same with a poll every 0.5 s, not 0.1 s | 0.38 | 857 |
+| A with a poll every 0.4 s | 1.03 | The same without polls | 0.37 | 888 |
+
+The later release was kept, and polls are now 0.25 s apart at 1,000 machines, a value between those measured.
+A is in commit e44fb81, and was removed. It gained 0.09 s on an idle host, and let single starts overtake the groups on their machine, which made one small region 50% slower.

@@ -30,9 +30,12 @@ Idle power must gain another 5%, for the first reason. The runs that chose these
 | 100001 | The first rollouts | 4 | 1.37 | 9 | 1.40 |
 | 200001 | | 3 | 1.52 | 7 | 1.61 |
 | 300001 | The first fix | 6 | 1.54 | 7 | 1.47 |
+| 500001 | The second fix | 5 | 1.34 | 12 | 1.48 |
+| 600001 | | 6 | 1.66 | 9 | 1.43 |
 
 1. The model expects an unconfirmed machine in 30 s. One was confirmed 0.2 s later, and the order stood until the next ranking. Rollouts now repeat when half of such instances are confirmed.
 2. A service may take a whole capacity once it is its only user. Its parked instances were not told, and waited for a start of 400 s on their machine.
+3. The only unfinished service of a machine left a share of its `max_starts`, because others were starting elsewhere in its domain (seed 601117). Seed 600389, at 1.50, was not explained.
 
 Two kinds of loss remain. The model keeps each share as it is at the beginning, and its `barrier` waits for starts and not for readiness, so it can miss an order that `barrier` finds (seed 101915, 1.37).
 And with wrong estimates any order can be unlucky: in seed 200852 with `-sigma 0.4`, a start of an estimated 400 s takes 840 s, and `eager` is slower still.

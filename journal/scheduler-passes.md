@@ -44,3 +44,16 @@ The share is therefore lifted only for capacity that no unrelated service has ye
 
 **A waiting member holds the power that its dead dependency needs.** Reserving for the restart of every dependency would refuse budgets that fit. Stopping the member by a timer could kill a log replay, which Lumen never does unasked.
 The stall remains. The result of a rehearsal names the member, and `lumen retry --force` ends it.
+
+## The cost of a full-size simulation
+
+Profiles on a slow 8-core virtual machine, four runs at once, showed four avoidable costs. The changes were not timed alone.
+
+| cost | CPU time | change |
+| --- | --- | --- |
+| Each late machine made a shortage compare five sequences again | 20 of 69 s at scale 0.6, on a 2-core machine | In the middle of a large shortage the steps are kept. At full size the sequences now take 7 of 96 s. |
+| Each change on a machine with an overdue start judged all its instances | 9 of 98 s in `unreliable` | A machine is watched only while something on it can block another instance. |
+| A shortage retried its deferred cells | 12 of 96 s | A list beyond 2,000 cells is tried up to five times less often. |
+| Each pass visited all 36,000 preparation tasks, and each instance was looked up in a map | 7 of 122 s | A bit set of the tasks with candidates; a flag |
+
+The rest is flat. `deep-graph` has none of these costs, and is still 1.5 times slower than in the first release, in nearly every function. The largest single growth is the sweep over the machines, which has doubled.

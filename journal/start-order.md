@@ -198,3 +198,56 @@ So budgets keep 1/15, and the weight is now the least with which the last 0.9% t
 A least weight of 0 left one `site-power` 15% behind, so it is 0.08.
 
 On seeds 1501 and 1502, rounds 6 and 7 together serve 0.5% later than the first release. `complete_seconds` went from 3.6% behind the best reference policy to 0.4% ahead, in the geometric mean.
+
+## Round 8: is the bound loose, or the order?
+
+The switches, and a tool that prices a finished run with [the bound's prices](tight-bound.md#the-argument), are in commit ea112f2. All figures are simulated seconds with uniform priorities.
+
+**Better estimates gain nothing.** An oracle that knows each service's true mean duration served in 2,673 s against 2,672 (7 profiles, scale 0.1, seeds 1 and 2).
+With that oracle and the design below, four profiles gained 1.9% (scale 0.05, seed 1).
+
+**Where the run pays more than the bound.** In `steady-draw` (scale 0.05, seed 1) the run pays 99.4% of the priced capacity, and the bound needs 87.8% at the same deadline. Most of the difference is paid by the first `min_ready` instances,
+which the bound may place after their dependents. So power is not idle, and the charges of dark machines are worth at most 0.6 points.
+
+| `steady-draw`, scale 0.05, seed 1 | serving | the price search's estimate of the bound | distance |
+| --- | ---: | ---: | ---: |
+| Before this round | 2,609 | 2,125 | 22.8% |
+| The oracle, the design below without margins, and equal durations within each service | 2,515 | 2,178 | 15.5% |
+| The same with no edges | 1,995 | 1,820 | 9.6% |
+
+So about a third of this distance needs knowledge that no scheduler has, and a quarter comes with the edges. Round 6 missed both, because its order could not use them. This suggests a loose bound, but proves none: no optimal schedule was computed.
+
+**Two new designs.** *Cautious paths* add a margin to each start, which is smaller once its service is timed. That makes it safe to postpone small quotas too. *Withholding* leaves power idle where a steady draw would cost
+more than it gains. Unlike in round 6, it prices only the work behind closed gates, and applies only to services that lie wholly within the bottleneck, so `leaf-power` no longer loses. Full size, seed 3:
+
+| variant | mixed | site | steady | leaf | long-chain | disk-domains | late-dependency | kept |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | --- |
+| Before this round | 2,020 | 3,312 | 2,806 | 3,201 | 3,000 | 2,251 | 3,424 | |
+| F: cautious paths, no weight on a quota's chain, a last 0.85%; with withholding | 2,042 | 3,294 | 2,742 | 3,185 | 2,998 | 2,217 | 3,270 | |
+| F with all small quotas postponed, and no withholding | 1,995 | 3,275 | 2,733 | 3,123 | 3,078 | 2,198 | 3,401 | |
+| F with all small quotas postponed | 1,990 | 3,273 | 2,692 | 3,117 | 3,016 | 2,205 | 3,236 | no: a postponed target lets a `soft_timeout` pass |
+| F with only those that no soft edge waits for | 1,991 | 3,280 | 2,705 | 3,139 | 3,013 | 2,202 | 3,246 | yes |
+| Small quotas and withholding with the old slack factors | 1,999 | 3,280 | 2,709 | 3,134 | 3,181 | 2,207 | 3,267 | no |
+
+A test then showed that a hung dependency kept a start withheld until the run counted as stalled. Withholding now ends after 30 s without a new start. It also spares quotas that a soft edge waits for.
+
+With an assumed half prepared (scale 0.1, the same 7 profiles, seeds 1 and 2), counting the preparations in the drain time took the geometric mean from 2,170 to 2,148. Leaving the last starts unprepared gave 2,168, but gained 1.4% in two profiles at full size. Both were kept.
+
+## Round 9: an order for each machine
+
+Shortest first is right only for a machine that cannot finish before serving. Each machine now takes the longest start that it has time for, beside all shorter ones. Mean seconds of `machine-limits` at full size, seeds 1 to 4:
+
+| variant | serving | complete | kept |
+| --- | ---: | ---: | --- |
+| `critical-path` | 3,312 | 4,664 | |
+| Before this round | 2,623 | 5,354 | |
+| No quota is postponed | 2,634 | 5,162 | yes |
+| Each machine counts on 0.85 of its time; 0.55; 0.35 | 2,622; 2,591; 2,589 | 5,254; 5,278; 5,310 | 0.6 |
+| 0.55, and the most overloaded machines go longest first | 2,597 | 5,378 | no |
+| 0.5, and services with many long starts go early, for their stragglers | 2,596 | 5,378 | no |
+| 0.5, and no quota is postponed | 2,602 | 5,205 | |
+| The kept design, with the hung starts removed from the scenario | 2,606 | 4,556 | |
+| `critical-path`, likewise | 3,310 | 4,508 | |
+
+Round 7 blamed the long starts that come last. That was wrong. The last machines are those on which a hung start holds one of two `max_starts`, and the earlier an order happens to launch that instance, the more work is left for the other.
+Seed 4 completes at 6,411 s with its hung starts, and 4,217 s without. No order knows which instance will hang; a `start_timeout` is the remedy.

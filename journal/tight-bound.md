@@ -51,6 +51,8 @@ The gain of the bound, in the geometric mean of 7 profiles at scale 0.1 with see
 | The same with 255 cells and 64 rounds | 0.4% | no: 270 lines |
 | Soft edges that no minimal set breaks | 0.5% | yes |
 | All soft edges that the plan keeps | 1.6% | no: it would hide a poor choice of edges |
+| Tails that include the rounds of a start limit (2 profiles, seed 1) | 0.0% | no |
+| A preparation counts toward its service's start limit before `min_ready` (`service-limits`, seed 1, half prepared) | 10.8% | yes |
 
 Pricing the hard edges was expected to gain most. It raised the cost of a schedule by under 1%, even after 128 rounds.
 
