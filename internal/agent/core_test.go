@@ -100,6 +100,18 @@ func TestAdoptedProcessIsRegisteredAndNotDuplicated(t *testing.T) {
 }
 
 // P3
+func TestAdoptedPreparationIsRegistered(t *testing.T) {
+	adopted := buildState(3, region.PhaseAdopted)
+	adopted.Instance = adopted.Instance.PreparationID()
+	a := newTestAgent(t, adopted)
+	earlierAgent := a.buildUpdate(3)
+	earlierAgent.Assignments[0].Nonce++
+	if inventory := a.expectLaunches(earlierAgent).Request.Registrations[0].Inventory; !slices.Equal(inventory, []region.InstanceState{adopted}) {
+		t.Errorf("inventory = %v, expected %v", inventory, adopted)
+	}
+}
+
+// P3
 func TestGrantOfAnotherRegistrationIsNotLaunched(t *testing.T) {
 	a := newTestAgent(t)
 	update := a.buildUpdate(1)

@@ -43,7 +43,7 @@ var preparationMutations = []mutation{
 	},
 	{
 		preparePromise, "preparation_in_inventory", "agent/core_replacements.go",
-		"if id != id.Original() {", "if id.IsReplacement() {", "rehearsal/drill/casetest.TestPreparationIsAdoptedAndPrecedesTheStart",
+		"if id != id.Original() {", "if id.IsReplacement() {", "agent.TestAdoptedPreparationIsRegistered",
 	},
 	{
 		explicitCase, "start_waits_for_preparation", "ledger/grant.go",

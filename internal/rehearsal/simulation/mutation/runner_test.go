@@ -48,6 +48,9 @@ const secondGuard = "second_guard"
 // explicitCase marks a rule that no seed needs: their declarations and attestations are true, and their budgets hold every instance.
 const explicitCase = "case"
 
+// unoptimizedBuild nearly halves the time of a mutation whose test is short, because most of it is compilation.
+const unoptimizedBuild = "-gcflags=lumen.example/lumen.git/internal/...=-N -l -dwarf=false"
+
 const simulationPackage = "rehearsal/simulation/protocolsim"
 
 var seedTests = map[string]string{
@@ -89,7 +92,7 @@ func TestMutations(t *testing.T) {
 					t.Fatalf("%s fails without the mutation: %v\n%s", m.failingTest, err, output)
 				}
 			}
-			expectFailure(t, overlayPath, directory, testName)
+			expectFailure(t, overlayPath, directory, testName, unoptimizedBuild)
 			if *seedCount > 0 && !slices.Contains([]string{regression, secondGuard, explicitCase}, m.promise) {
 				seedTest := cmp.Or(seedTests[m.promise], "TestSeeds")
 				output := expectFailure(t, overlayPath, simulationPackage, seedTest, "-max-failures=1", "-seed-count="+strconv.Itoa(*seedCount))
