@@ -66,6 +66,12 @@ An agent holds two plans from the staging to the activation. After a week each h
 Each change began a segment of the recording, with the whole plan, until the 256 MiB were full and the earlier recoveries gone. A large segment that lies in standby and has no start is now removed when the next begins.
 A node then holds four copies of the plan: two in the snapshot, `applied-plan.bin` and the open segment. It writes them all at each change.
 
+## Timers
+
+Each activation builds a new scheduler, which at first inherited only the silence of machines. `lumen sync` changes the plan every 30 s, so a longer backoff, `soft_timeout`, overdue time or eviction deadline never expired.
+The scheduler now passes on all its timers (`scheduler.Timers`). Those of instances are keyed by grant, which excludes later attempts and reused IDs. The value follows the entries while the scheduler is deferred,
+and does not refer to the former one. Times in the ledger's records were rejected: they would double each record of 8 bytes, and the clocks of nodes differ.
+
 ## What the tests found
 
 No simulated seed had combined a plan change with standby. The seeds from 25,250,000 now do. Two of the first 1,500 violated P5, and neither because of a plan:

@@ -20,8 +20,7 @@ const (
 // newLeaderWithReplacement returns a leader whose web/0 is on the fenced m1, and has a ready replacement on m2.
 func newLeaderWithReplacement(t *testing.T) *testLeader {
 	l := newTestLeader(t, PolicyDefault, replacedWeb)
-	l.suspendMachines(0)
-	l.applyControl(ledger.ActionFence, target.Machine, 0)
+	l.fenceMachine(0)
 	l.expectReplacements("web/20000000 m2 starting")
 	l.reportReplacements(region.PhaseRunning)
 	return l
@@ -36,10 +35,15 @@ func (l *testLeader) changePlan(manifestBody string) {
 	}
 	bundle := plan.Bundle{Revision: next.Revision, Plan: next.Encode()}.Encode()
 	l.applyBatch(ledger.Batch{PlanChunk: &ledger.PlanChunk{Revision: next.Revision, Size: len(bundle), Data: bundle}})
-	if err := l.state.Apply(l.state.Index()+1, 1, &ledger.Batch{PlanActivation: &ledger.PlanActivation{Revision: next.Revision}}).PlanRefusal; err != nil {
-		l.t.Fatal(err)
+	changes := l.state.Apply(l.state.Index()+1, 1, &ledger.Batch{PlanActivation: &ledger.PlanActivation{Revision: next.Revision}})
+	if changes.PlanRefusal != nil {
+		l.t.Fatal(changes.PlanRefusal)
 	}
-	l.Scheduler = New(l.now, l.state, Config{Speed: 1})
+	timers := l.TakeTimers()
+	timers.Observe(l.now, l.state, changes)
+	l.Scheduler = New(l.now, l.state, l.config)
+	l.AdoptState(l.now, l.state, &ledger.Changes{})
+	l.InheritTimers(l.now, timers)
 }
 
 // expectEviction runs passes for 5 s, and compares whether m2 has a stop order.
@@ -61,6 +65,17 @@ func TestReplacementOnADeclaredPortStopsOnceItsSuccessorIsReady(t *testing.T) {
 	l.reportInstance(region.NewReplacementID(0, 1), region.PhaseExitedAfterReady)
 	l.expectStarting(startCounts{"group": 2})
 	l.expectReplacements("web/40000000 m4 running")
+}
+
+func TestReplacementOnThePortOfItsOwnServiceGetsASuccessor(t *testing.T) {
+	l := newLeaderWithReplacement(t)
+	l.changePlan(strings.Replace(replacedWeb, "machines: [m1]", "min_ready: 1, machines: [m1, m2]", 1))
+	l.expectReplacements("web/20000000 m2 running", "web/40000000 m3 starting")
+	l.expectEviction(false)
+	l.reportReplacements(region.PhaseRunning)
+	l.expectEviction(true)
+	l.reportInstance(region.NewReplacementID(0, 1), region.PhaseExitedAfterReady)
+	l.expectStarting(startCounts{"web": 1})
 }
 
 func TestReplacementWithoutASuccessorStopsAfterATimeout(t *testing.T) {

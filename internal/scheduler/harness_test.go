@@ -16,14 +16,16 @@ import (
 // testLeader applies each of its scheduler's proposals at once.
 type testLeader struct {
 	*Scheduler
-	t   *testing.T
-	now clock.Instant
+	t      *testing.T
+	now    clock.Instant
+	config Config
 }
 
 // newTestLeader returns a leader whose machines are all grantable.
 func newTestLeader(t *testing.T, policy Policy, manifestBody string) *testLeader {
 	state := ledger.NewState(regiontest.CompilePlan(t, manifestBody))
-	l := &testLeader{t: t, Scheduler: New(0, state, Config{Speed: 1, Policy: policy})}
+	config := Config{Speed: 1, Policy: policy}
+	l := &testLeader{t: t, config: config, Scheduler: New(0, state, config)}
 	l.bootRegion()
 	return l
 }

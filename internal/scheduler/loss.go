@@ -95,15 +95,3 @@ func (s *Scheduler) observeMachineLoss(now clock.Instant, machine region.Machine
 func (s *reservationState) IsMachineLost(machine region.MachineID) bool {
 	return s.silence.isLost(machine)
 }
-
-// GetSilence returns the argument of InheritSilence. The scheduler must not be used afterwards.
-func (s *reservationState) GetSilence() Silence { return s.silence }
-
-// InheritSilence continues the clocks of the scheduler of the previous plan, or each plan change would postpone every replacement.
-func (s *Scheduler) InheritSilence(now clock.Instant, earlier Silence) {
-	s.silence = earlier
-	s.silence.FollowPlan(now, s.state, s.speed)
-	for machine := range s.silence.lost.EachSet() {
-		s.observeMachineLoss(now, region.MachineID(machine))
-	}
-}

@@ -19,11 +19,15 @@ type phases struct {
 	isStaged  bool   // some task has a phase above 0
 	awaited   []task // those that may be unfinished, by phase
 	openPhase int32
+	deadline  clock.Instant
+	phaseProgress
+}
 
+// phaseProgress is the part of phases that outlasts a plan change.
+type phaseProgress struct {
 	// The scheduler's counts have been these since progressTime.
 	idleCount, timelyCount int
 	progressTime           clock.Instant
-	deadline               clock.Instant
 	recovery               ledger.Moment
 	hasStalled             bool // the forecast was wrong, and the recovery goes on without phases
 }

@@ -191,6 +191,13 @@ func (s *Scheduler) expirePreparationTimers(now clock.Instant) {
 	}
 }
 
+func (p *preparer) findOpen(id region.InstanceID) (open openPreparation, exists bool) {
+	if p != nil {
+		open, exists = p.open[id]
+	}
+	return open, exists
+}
+
 func (p *preparer) getOverdueDeadline() clock.Instant {
 	if p == nil || len(p.open) == 0 {
 		return clock.Never

@@ -40,6 +40,7 @@ type replacer struct {
 type trackedReplacement struct {
 	machine                 region.MachineID
 	record                  ledger.Instance
+	startTime               clock.Instant
 	overdueTime, backoffEnd clock.Instant
 	localWaitEnd            clock.Instant // 0 until only a dependency on its host keeps it from starting
 	evictionTime            clock.Instant // 0 until it conflicts with the plan
@@ -107,7 +108,7 @@ func (s *Scheduler) observeReplacement(now clock.Instant, id region.InstanceID) 
 		s.unparkMachine(s.state.GetPlacement(id).Machine) // it has freed one of max_starts
 	}
 	if record.Phase == region.PhaseStarting && record.Generation != tracked.record.Generation {
-		tracked.overdueTime, tracked.localWaitEnd = now.Add(s.GetOverdueDelay(service)), 0
+		tracked.startTime, tracked.overdueTime, tracked.localWaitEnd = now, now.Add(s.GetOverdueDelay(service)), 0
 		r.timers.Push(tracked.overdueTime, service)
 	}
 	if record.Failures > tracked.record.Failures {
@@ -208,6 +209,8 @@ func (s *Scheduler) judgeNeed(now clock.Instant, serviceID region.ServiceID) {
 		case phase != region.PhaseIdle:
 			if cause == notLost && !s.plan.Instances[id.Original()].IsRemoved && !s.displacesOriginal(id) {
 				current.missingCount--
+			} else if s.blocksSibling(id) {
+				current.missingCount++
 			}
 		case !s.state.CanRetire(id):
 		case !s.isStillPossible(id):

@@ -23,7 +23,7 @@ func (s *Scheduler) getCondition(now clock.Instant, id region.InstanceID) condit
 // getStartTime returns when this scheduler saw the latest grant of an instance or a replacement.
 func (s *Scheduler) getStartTime(id region.InstanceID) clock.Instant {
 	if id.IsReplacement() {
-		return s.replacer.tracked[id].overdueTime.Add(-s.GetOverdueDelay(s.plan.GetServiceID(id)))
+		return s.replacer.tracked[id].startTime
 	}
 	return s.preemption.startTimes[id]
 }

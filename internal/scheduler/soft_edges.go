@@ -175,7 +175,7 @@ func (e *softEdges) observeInstances(now clock.Instant, wait *softWait, ids []re
 func (e *softEdges) updateTimers(now clock.Instant) {
 	for _, service := range e.outdated {
 		e.isOutdated[service] = false
-		wait, isWaiting := &e.waits[service], e.isWaiting(service)
+		wait, isWaiting := &e.waits[service], e.waits[service].hasWork() && lacksOnlySoftDependencies(e.state, service)
 		if isWaiting && (wait.mayBeDue || !wait.isWaiting) {
 			e.markUnchecked(service)
 		}
@@ -198,19 +198,20 @@ func (e *softEdges) stopTimers() {
 	}
 }
 
-func (e *softEdges) isWaiting(service region.ServiceID) bool {
-	if e.state.IsPaused() || e.state.IsLeftToScheduler(&e.plan.Services[service]) { // no soft dependency has a chance to start
+func lacksOnlySoftDependencies(state *ledger.State, service region.ServiceID) bool {
+	compiled := state.Plan()
+	if state.IsPaused() || state.IsLeftToScheduler(&compiled.Services[service]) { // no soft dependency has a chance to start
 		return false
 	}
-	ready, dependencies := e.state.ReadySet(), e.plan.Services[service].Dependencies
+	ready, dependencies := state.ReadySet(), compiled.Services[service].Dependencies
 	isMissingHard := func(id plan.EdgeID) bool {
-		edge := e.plan.Edges[id]
+		edge := compiled.Edges[id]
 		return !edge.Soft && !edge.MachineScope && !ready.IsServiceReady(edge.To)
 	}
 	isMissingSoft := func(id plan.EdgeID) bool {
-		return e.plan.Edges[id].Soft && e.state.HasCause(ledger.Waiver{Edge: id, Cause: ledger.WaivedByTimeout})
+		return compiled.Edges[id].Soft && state.HasCause(ledger.Waiver{Edge: id, Cause: ledger.WaivedByTimeout})
 	}
-	return e.waits[service].hasWork() && slices.ContainsFunc(dependencies, isMissingSoft) && !slices.ContainsFunc(dependencies, isMissingHard)
+	return slices.ContainsFunc(dependencies, isMissingSoft) && !slices.ContainsFunc(dependencies, isMissingHard)
 }
 
 func (e *softEdges) getDeadline() clock.Instant { return e.deadlines.GetDeadline() }

@@ -273,10 +273,10 @@ func (c *Coordinator) Apply(now clock.Instant, index region.LedgerIndex, term re
 func (c *Coordinator) ObserveEntry(now clock.Instant, batch *ledger.Batch, changes *ledger.Changes) {
 	switch {
 	case changes.PlanChanged:
-		c.followPlan(now)
+		c.followPlan(now, changes)
 		c.forgetReusedRows(now, changes.Reused)
 	case c.scheduler == nil:
-		c.deferred.silence.Observe(now, c.state, changes)
+		c.deferred.timers.Observe(now, c.state, changes)
 	default:
 		c.scheduler.Observe(now, changes)
 	}

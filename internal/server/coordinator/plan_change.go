@@ -120,8 +120,8 @@ func (p *planChange) getDeadline() clock.Instant {
 }
 
 // followPlan adapts the coordinator to the plan that an entry has activated.
-func (c *Coordinator) followPlan(now clock.Instant) {
-	c.replaceScheduler(now)
+func (c *Coordinator) followPlan(now clock.Instant, changes *ledger.Changes) {
+	c.replaceScheduler(now, changes)
 	machineCount := len(c.state.Plan().Machines)
 	for len(c.liveness.machines) < machineCount {
 		c.liveness.machines = append(c.liveness.machines, machineLiveness{since: now})

@@ -2,8 +2,10 @@ package coordinator
 
 import (
 	"reflect"
+	"runtime"
 	"testing"
 	"time"
+	"weak"
 
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
@@ -104,5 +106,32 @@ func TestDeferredSchedulerRecoversAnOutageThatItMissed(t *testing.T) {
 			t.Fatalf("at %v the instance is %v, expected %v", l.now.Sub(0), actual, expected)
 		}
 		l.CompleteScheduler(l.now)
+	}
+}
+
+func TestStartBecomesOverdueDuringPlanChanges(t *testing.T) {
+	for _, isPrepared := range []bool{true, false} {
+		l := newTestLeader(t)
+		formerScheduler, interval := weak.Make(l.scheduler), l.scheduler.GetOverdueDelay(0)*2/5
+		for _, expected := range []int{2, 2, 0} {
+			for range 2 { // unless isPrepared, the second activation finds the scheduler deferred
+				activatePlan := l.stagePlan()
+				if isPrepared {
+					l.PrepareSuccessor(l.now)
+				}
+				activatePlan()
+			}
+			l.CompleteScheduler(l.now)
+			l.now = l.now.Add(interval)
+			l.Apply(l.now, l.state.Index()+1, 1, &ledger.Batch{})
+			if actual := l.scheduler.CountTimelyStarts(); actual != expected {
+				t.Errorf("isPrepared %t: CountTimelyStarts at %v = %d, expected %d", isPrepared, l.now.Sub(0), actual, expected)
+			}
+		}
+		runtime.GC()
+		if formerScheduler.Value() != nil {
+			t.Errorf("isPrepared %t: the scheduler of the first plan is still reachable", isPrepared)
+		}
+		runtime.KeepAlive(l)
 	}
 }

@@ -230,6 +230,12 @@ func (d *Diagnosis) describeCrashLoop(found *blocker, name string) (string, []cl
 }
 
 func (d *Diagnosis) describeHeldPort(found *blocker, name string) (string, []client.Remedy) {
+	for _, id := range d.state.ListHostedReplacements(d.state.GetPlacement(found.instance).Machine) {
+		if declared, hasConflict := d.state.FindConflict(d.plan, id); hasConflict && declared == found.instance {
+			return "the replacement " + d.plan.FormatInstance(id) + " still runs on the port of " + d.locateInstance(declared) +
+				"; Lumen stops it, after the start of another if min_ready needs that", nil
+		}
+	}
 	return "a removed instance or a replacement of " + name + " still runs on the port of " + d.locateInstance(found.instance),
 		[]client.Remedy{newSuggestion("to stop all removed instances", "free the port", "apply", "MANIFEST", "--stop-removed")}
 }

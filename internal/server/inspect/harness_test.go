@@ -11,6 +11,7 @@ import (
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/manifest/input/inputtest"
+	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/rehearsal"
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
 	"lumen.example/lumen.git/internal/rehearsal/simulation"
@@ -31,6 +32,24 @@ func (l *observedLeader) fillCapture(capture *Capture) *Capture {
 }
 
 func (l *observedLeader) diagnoseLedger() *Diagnosis { return Diagnose(l.fillCapture(NewCapture(0))) }
+
+func (l *observedLeader) copyWithPlan(t *testing.T, manifestBody string) *observedLeader {
+	state, now := l.State().Clone(nil), clock.Instant(l.elapsed)
+	successor := plan.NewSuccessor(state.Plan(), 1)
+	successor.Declare(regiontest.CompilePlan(t, manifestBody), true)
+	next, err := successor.Build()
+	if err != nil {
+		t.Fatal(err)
+	}
+	bundle := plan.Bundle{Revision: next.Revision, Plan: next.Encode()}.Encode()
+	changes := state.Apply(state.Index()+1, 1, &ledger.Batch{
+		PlanChunk: &ledger.PlanChunk{Revision: next.Revision, Size: len(bundle), Data: bundle}, PlanActivation: &ledger.PlanActivation{Revision: next.Revision},
+	})
+	if changes.PlanRefusal != nil {
+		t.Fatal(changes.PlanRefusal)
+	}
+	return &observedLeader{coordinator.New(now, state, coordinator.NewConfig()), NewProgressTracker(now, state, 1), l.elapsed}
+}
 
 // runObserved calls visit once per simulated second, until it returns false or the run ends.
 func runObserved(ctx context.Context, config simulation.Config, visit func(*observedLeader) bool) (simulation.Result, error) {
@@ -63,6 +82,8 @@ type situation struct {
 	// controls are applied after controlTime.
 	controls    []ledger.Control
 	controlTime time.Duration
+	// changedServices replaces services just before the diagnosis, unless it is empty.
+	changedServices string
 }
 
 const fourMachines = `
@@ -100,6 +121,9 @@ func (s situation) diagnoseAt(t *testing.T, elapsed time.Duration) (diagnosis *D
 			}
 		}
 		if leader.elapsed == elapsed {
+			if s.changedServices != "" {
+				leader = leader.copyWithPlan(t, s.orchestrator+fourMachines+"services:"+s.changedServices)
+			}
 			diagnosis = leader.diagnoseLedger()
 		}
 		return diagnosis == nil

@@ -28,7 +28,7 @@ func (d *Diagnosis) summarizeMachines() {
 			domain:       machine.Domain,
 			isConfirmed:  record.Status.IsConfirmed() && !machine.IsRemoved,
 			isHandedOver: record.Owner == ledger.OwnerScheduler,
-			isOrdinary:   d.state.IsMachineGrantable(id) && len(d.plan.ListHostedInstances(id)) == len(machine.Instances),
+			isOrdinary:   d.state.IsMachineGrantable(id) && len(d.plan.ListHostedInstances(id)) == len(machine.Instances) && len(d.state.ListHostedReplacements(id)) == 0,
 			isSaturated:  d.state.IsMachineSaturated(id),
 		}
 	}

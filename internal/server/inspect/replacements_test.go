@@ -60,6 +60,11 @@ func TestUnplacedReplacementNamesItsCause(t *testing.T) {
 	}
 }
 
+func TestInstanceWaitsForTheReplacementOnItsPort(t *testing.T) {
+	changed := situation{boot: "m4,never", services: statelessAPI, changedServices: strings.Replace(statelessAPI, "machines: [m4]", "min_ready: 1, machines: [m4, m1]", 1)}
+	expectInOrder(t, formatExplanation(t, changed.diagnoseAt(t, 15*time.Minute), "api/1"), "the replacement api/20000000 still runs on the port of api/1 on m1")
+}
+
 func TestFailingReplacementIsAStall(t *testing.T) {
 	failing := situation{boot: "m4,never", durations: "api,0,5,always\napi,1,5,always", services: `
 - {name: api, replace: always, machines: [m4, m4]}`}

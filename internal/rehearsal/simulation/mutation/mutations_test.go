@@ -423,6 +423,12 @@ var mutations = []mutation{
 		"ledger.TestMinReadyIsRefusedOutsideItsRangeAndForAQuorum",
 	},
 	{
+		regression, "timers_restart_at_activation", "scheduler/inherited_timers.go",
+		"s.inheritAttemptTimers(t)",
+		"",
+		"server/coordinator.TestStartBecomesOverdueDuringPlanChanges",
+	},
+	{
 		regression, "soft_timeout_before_activation", "scheduler/plan_change.go",
 		"s.softEdges.stopTimers()",
 		"",
