@@ -148,3 +148,14 @@ def run_deaths_beside_partitions(cluster, random_source):
                 time.sleep(partition_seconds - delay_seconds)
             time.sleep(_DEATH_OBSERVATION_SECONDS - partition_seconds)
         steps.expect_recovery(cluster, f"after deaths beside {fault.__name__}")
+
+
+def run_cold_terms(cluster, random_source):
+    """All ledger nodes restart while views are fresh, so the leader suspends every machine. One on a full link is confirmed last."""
+    steps.start_region(cluster)
+    for _ in range(4):
+        with faults.fill_link(cluster, random_source.choice(region.exclude_hosts(region.MACHINES, _find_relays(cluster)))):
+            with faults.inject_on_hosts(cluster, faults.kill_daemon, region.NODES):
+                time.sleep(1)
+            time.sleep(steps.OBSERVATION_SECONDS / 2)
+        steps.expect_recovery(cluster, "after a restart of the ledger")
