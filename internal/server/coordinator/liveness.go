@@ -31,15 +31,18 @@ type machineLiveness struct {
 	arrivalTime clock.Instant // of its latest heartbeat
 	// silenceBegin is the last contact before a silence of over one timeout, which a heartbeat that arrived at silenceEnd ended.
 	silenceBegin, silenceEnd clock.Instant
+	silenceIndex             region.LedgerIndex // of the ledger at silenceEnd
 	heardIndex               region.LedgerIndex
 	withdrawal               withdrawal
 	isConfirming, isDemoting bool // in the batch in flight
 	isAwaited                bool // suspended by this term's cold start, and not confirmed since
 }
 
-// isDraining reports whether every heartbeat since the last silence may have come from a buffer.
-func (m *machineLiveness) isDraining() bool {
-	return m.silenceEnd != 0 && m.since.Sub(m.silenceEnd) < bufferDrainTime
+// isDraining reports whether every heartbeat since the last silence may have come from a buffer. Once the ledger has
+// an entry from after that silence, a heartbeat must show it, unless they have kept coming for a whole timeout.
+func (l *liveness) isDraining(m *machineLiveness) bool {
+	span, lacksLaterEntry := m.since.Sub(m.silenceEnd), m.heardIndex <= m.silenceIndex && m.silenceIndex < l.state.Index()
+	return m.silenceEnd != 0 && (span < bufferDrainTime || lacksLaterEntry && span < l.timeout)
 }
 
 // liveness proposes confirmations, suspensions and the watermark.
@@ -100,10 +103,11 @@ func (l *liveness) noteContact(now, contactTime clock.Instant, machine region.Ma
 		return
 	}
 	if max(silence, arrivalGap) > l.timeout {
-		if !seen.isDraining() {
+		if !l.isDraining(seen) {
 			seen.silenceBegin = seen.since
 		}
 		seen.silenceEnd = now
+		seen.silenceIndex = l.state.Index()
 	}
 	// A slow commit delays the suspension that is due. A late heartbeat, which may be older than it seems, must not cancel it.
 	if !awaitsCommit || silence <= l.timeout+l.peakLag {
@@ -176,7 +180,7 @@ func (l *liveness) getProofLimit(id region.MachineID) clock.Instant {
 	if !l.state.ReadySet().IsConfirmed(id) {
 		return seen.contactTime.Add(l.timeout)
 	}
-	if seen.isDraining() {
+	if l.isDraining(seen) {
 		return seen.silenceBegin.Add(l.timeout)
 	}
 	if seen.since == l.termStartTime && seen.contactTime < l.termStartTime {

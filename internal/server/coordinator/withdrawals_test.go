@@ -86,6 +86,21 @@ func TestBufferedHeartbeatsOfSeveralAgesRenewNoProof(t *testing.T) {
 	}
 }
 
+// P5: m1 has died during the pause, and the network has held one of its heartbeats for 2 s longer.
+func TestDelayedHeartbeatAfterAPauseRenewsNoProof(t *testing.T) {
+	l := newTestLeader(t)
+	pauseTime, buffered := l.now, l.buildHeartbeat(m1)
+	l.now = l.now.Add(10 * time.Second)
+	l.ReceiveHeartbeat(l.now, buffered)
+	l.QueueControl(ledger.Control{Action: ledger.ActionPause})
+	l.advanceTime(2*time.Second, m2)
+	l.ReceiveHeartbeat(l.now, buffered)
+	l.advanceTime(time.Second, m2)
+	if actual := l.LimitProofTime(l.now).Sub(pauseTime); actual > DefaultMachineTimeout {
+		t.Errorf("the proof is of %v after the pause began, expected at most %v", actual, DefaultMachineTimeout)
+	}
+}
+
 // P5
 func TestHeartbeatBufferedThroughAPauseConfirmsNoMachine(t *testing.T) {
 	l := newTestLeader(t)

@@ -3,6 +3,12 @@ package mutation
 // Each mutation is named for the rule that it removes.
 var mutations = []mutation{
 	{
+		regression, "delayed_heartbeat_ends_drain", "server/coordinator/liveness.go",
+		"lacksLaterEntry && span < l.timeout",
+		"lacksLaterEntry && false",
+		"server/coordinator.TestDelayedHeartbeatAfterAPauseRenewsNoProof",
+	},
+	{
 		regression, "hold_ignores_other_order", "scheduler/group.go",
 		"s.reservations.trialMembers = s.wave.held[heldCount:]",
 		"",
