@@ -29,9 +29,10 @@ func (b *blockages) observeMachine(machine region.MachineID, mayBlock bool) {
 	}
 }
 
-// isStuck reports whether a declared instance is overdue, keeps failing, or has used its max_attempts.
+// isStuck reports whether a declared instance is overdue, keeps failing, has used its max_attempts, or is in a group that can never form.
 func (s *trackedState) isStuck(id region.InstanceID) bool {
-	return s.isTroubled(id) || s.instances[id].failures > 0 && s.state.CheckRecord(id) == ledger.ReasonMaxAttempts
+	return s.isTroubled(id) || s.instances[id].failures > 0 && s.state.CheckRecord(id) == ledger.ReasonMaxAttempts ||
+		s.instances[id].isIdle() && s.services[s.plan.Instances[id].Service].exceedsMachineLimits
 }
 
 // refreshBlockages judges the instances of the outdated machines.

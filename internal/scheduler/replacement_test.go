@@ -210,3 +210,12 @@ func TestSearchForAnotherOrderCountsNoInstanceOfALostMachine(t *testing.T) {
 		}
 	}
 }
+
+func TestInstanceBehindAGroupThatCannotFormIsReplaced(t *testing.T) {
+	l := newTestLeader(t, PolicyDefault, strings.Replace(fiveMachines, "m1,", "m1, max_starts: 1,", 1)+`services:
+  - {name: group, start_together: true, machines: [m1, m1]}
+  - {name: web, replace: always, min_ready: 1, depends_on: [{service: group, scope: machine}], machines: [m1, m4]}`)
+	l.suspendMachines(3)
+	l.advanceTime(11 * time.Minute)
+	l.expectReplacements("web/20000001 m2 starting")
+}

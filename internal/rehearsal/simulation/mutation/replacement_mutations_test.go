@@ -2,6 +2,12 @@ package mutation
 
 var replacementMutations = []mutation{
 	{
+		regression, "behind_impossible_group", "scheduler/local_blockage.go",
+		"s.instances[id].isIdle() &&",
+		"false &&",
+		"scheduler.TestInstanceBehindAGroupThatCannotFormIsReplaced",
+	},
+	{
 		regression, "no_slot_before_soft_timeout", "scheduler/replacement_placement.go",
 		" || !s.hasHardDependencies(region.ServiceID(index))",
 		"",
