@@ -44,6 +44,8 @@ type trackedReplacement struct {
 	overdueTime, backoffEnd clock.Instant
 	localWaitEnd            clock.Instant // 0 until only a dependency on its host keeps it from starting
 	evictionTime            clock.Instant // 0 until it conflicts with the plan
+	// mayConflict spares the search of FindConflict, which a large service would repeat for each replacement at each change.
+	mayConflict bool
 	// mayLackRoom means that it was placed after its hard dependencies or under another budget, and so may not fit beside its dependencies.
 	mayLackRoom bool
 }
@@ -115,7 +117,8 @@ func (s *Scheduler) observeReplacement(now clock.Instant, id region.InstanceID) 
 		tracked.backoffEnd = now.Add(s.speed.ToClock(computeBackoff(record.Failures)))
 		r.timers.Push(tracked.backoffEnd, service)
 	}
-	tracked.record = record
+	_, hasConflict := s.state.FindConflict(s.plan, id)
+	tracked.record, tracked.mayConflict = record, hasConflict || s.plan.Services[service].Replace == manifest.ReplaceNever
 	r.tracked[id] = tracked
 }
 
@@ -160,8 +163,10 @@ func (s *Scheduler) judgeReplacementLoss(now clock.Instant, id region.InstanceID
 	if tracked.record.IsHeld() { // unless its original is held too, the operator has stopped its machine
 		return lostWithMachine
 	}
-	if _, hasConflict := s.state.FindConflict(s.plan, id); hasConflict {
-		return lostByBlockage
+	if tracked.mayConflict {
+		if _, hasConflict := s.state.FindConflict(s.plan, id); hasConflict {
+			return lostByBlockage
+		}
 	}
 	return s.judgeLoss(s.plan.GetServiceID(id), s.state.GetPlacement(id).Machine, tracked.record, tracked.isOverdue(now))
 }
@@ -192,7 +197,9 @@ func (s *Scheduler) decideReplacements(now clock.Instant) {
 // judgeNeed keeps the fewest replacements that bring a service to min_ready, and retires the other idle ones.
 func (s *Scheduler) judgeNeed(now clock.Instant, serviceID region.ServiceID) {
 	r, service, ids := &s.replacer, &s.plan.Services[serviceID], s.state.ListServiceReplacements(serviceID)
-	s.evictReplacements(now, serviceID)
+	if slices.ContainsFunc(ids, func(id region.InstanceID) bool { return r.tracked[id].mayConflict }) {
+		s.evictReplacements(now, serviceID)
+	}
 	if service.Type == manifest.TypeGated {
 		s.judgeCallerNeed(serviceID)
 		return
