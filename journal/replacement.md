@@ -65,24 +65,24 @@ The untimed first start of a drill runs a million times faster, so every start t
 
 ## Results
 
-Ten full-size `lost-machines` regions, simulated on a 32-core machine at commit `a6c9206` with `go run ./benchmarks/lostmachines -seed N`. "Need state" is that
+Ten full-size `lost-machines` regions, simulated on 8-core virtual machines at commit `917f839` with `go run ./benchmarks/lostmachines -seed N`. "Need state" is that
 program's own count from the inputs: services without `replace` that dead machines leave short, and those behind them. It compares the names, too. No run has a violation.
 
 | seed | unserved | need state | replacements | `settled_seconds` | no dead machine | `replace: never`: unserved | its `settled_seconds` |
 | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
-| 1 | 642 | 642 | 830 | 3,610 | 3,534 | 2,641 | 3,536 |
-| 2 | 335 | 335 | 4,798 | 2,760 | 2,688 | 2,750 | 3,203 |
-| 3 | 324 | 324 | 7,737 | 2,518 | 2,518 | 612 | 2,521 |
-| 4 | 680 | 680 | 648 | 2,116 | 2,284 | 5,499 | 2,155 |
-| 5 | 311 | 311 | 1,314 | 2,421 | 2,431 | 695 | 2,215 |
-| 6 | 263 | 263 | 4,374 | 2,350 | 2,303 | 549 | 2,476 |
-| 7 | 747 | 747 | 2,132 | 2,431 | 2,443 | 1,057 | 2,671 |
-| 8 | 124 | 124 | 3,026 | 2,472 | 2,468 | 9,260 | 2,132 |
-| 9 | 672 | 672 | 930 | 2,156 | 2,034 | 998 | 2,237 |
-| 10 | 632 | 632 | 1,423 | 2,466 | 2,453 | 1,013 | 2,427 |
-| mean | 473 | 473 | 2,721 | 2,530 | 2,516 | 2,507 | 2,557 |
+| 1 | 642 | 642 | 833 | 3,610 | 3,534 | 2,641 | 3,536 |
+| 2 | 335 | 335 | 4,798 | 2,757 | 2,706 | 2,750 | 3,218 |
+| 3 | 324 | 324 | 8,218 | 2,851 | 2,865 | 612 | 2,834 |
+| 4 | 680 | 680 | 727 | 2,185 | 2,236 | 5,499 | 2,155 |
+| 5 | 311 | 311 | 1,334 | 2,455 | 2,421 | 695 | 2,221 |
+| 6 | 263 | 263 | 4,448 | 2,335 | 2,327 | 549 | 2,456 |
+| 7 | 747 | 747 | 2,158 | 2,431 | 2,443 | 1,057 | 2,703 |
+| 8 | 124 | 124 | 1,446 | 2,470 | 2,463 | 9,260 | 2,133 |
+| 9 | 672 | 672 | 933 | 2,155 | 2,028 | 998 | 2,241 |
+| 10 | 632 | 632 | 1,459 | 2,401 | 2,395 | 1,013 | 2,397 |
+| mean | 473 | 473 | 2,635 | 2,565 | 2,542 | 2,507 | 2,589 |
 
-The mean is 0.6% from that without a dead machine, and single regions range from -7.4% to +6.0%. The comparison flatters replacement a little, since the services
+The mean is 0.9% from that without a dead machine, and single regions range from -2.3% to +6.3%. The comparison flatters replacement a little, since the services
 that stay down need no start.
 
 Protocol seeds 10,000,000 to 10,019,999 ran at commit `cabf73e` (simulated), and 9 failed. With the fixes of the next commits applied to that tree, 5 of those pass. These remained, and [were fixed later](seed-sweeps.md):

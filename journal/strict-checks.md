@@ -91,3 +91,25 @@ About 1% of the tight regions lose an instance that fits in no order beside the 
 | `slot_behind_a_gate` | It restores its bug. |
 | `blocked_host` | It restores only half of its bug. No test left a host whose `max_starts` a hung start holds; `host_with_hung_start` does now. |
 | Preparations above 3,000 instances | The liveness search adds 3,000 refused instances. A mutation showed that this alone covers nothing, because every instance of a small service is in its quota. The services now have 5 times their instances. |
+
+## The sweeps
+
+Simulated on 8-core virtual machines (AMD EPYC), with seeds that had never run. Each kind begins at an offset from its first seed:
+`go test ./internal/rehearsal/simulation/protocolsim -run 'TestSeeds$' -first-seed FIRST -seed-count COUNT`.
+
+| kinds, by first seed | seeds of each |
+| --- | ---: |
+| 10,000,000 and 20,000,000 | 8,000 |
+| 0, 1,000,000 and 2,000,000 | 2,800 |
+| 2,250,000 and 2,500,000 | 1,800 |
+| 10,250,000, 20,250,000, 20,500,000, 25,000,000 and 30,000,000 | 1,600 |
+
+At commit `917f839` the offset was 100,000, and the liveness search ran regions 1,000,000 to 1,099,999 and their variants without a stall. Two seeds failed:
+
+| seed | fault | fix |
+| --- | --- | --- |
+| 20,106,842 (P5) | A machine died while the leader was paused for 9.6 s. A delayed heartbeat on a new stream ended the wait for buffered ones, and an answer listed the machine after 10.2 s. | That wait ends only with a heartbeat that shows a later entry, or after heartbeats for a whole timeout. Two such delayed heartbeats 4 s apart would still end it. |
+| 20,351,384 | An instance waited on its machine for a group that `max_starts` can never admit, and was not lost. | It is lost. |
+
+The full-size regions showed two costs that no small one could. The search for a replacement's conflict ran for each replacement at each change, which made seed 3 of `benchmarks/lostmachines`
+take about 8 minutes instead of 2.5. It now runs when the record changes. The same region also settled 13% later than at commit `10da736`, with or without dead machines, after changes to the order of starts.
