@@ -81,7 +81,6 @@ func TestCallerIsNotMatchedWithTheGrantOfAnother(t *testing.T) {
 	}
 }
 
-// P2, P3: before the handover, and while the plan or a probe shows the caller, its grant stays open.
 func TestUndeclaredCallerThatNeverBecomesReadyDepartsAfterTheTimeout(t *testing.T) {
 	a := newGatedAgent(t)
 	a.addCaller("a")
@@ -95,6 +94,7 @@ func TestUndeclaredCallerThatNeverBecomesReadyDepartsAfterTheTimeout(t *testing.
 	}
 }
 
+// P2, P3: before the handover, and while the plan or a probe shows the caller, its grant stays open.
 func TestGrantDepartsOnlyIfUndeclaredAndUnreadyBehindTheOpenGate(t *testing.T) {
 	for conditions := range 8 {
 		hasPassedGate, isUnready, isRemoved := conditions&1 != 0, conditions&2 != 0, conditions&4 != 0

@@ -315,7 +315,7 @@ func (p *Publisher) buildUpdate(now clock.Instant, subscriber *Subscriber) *prot
 	}
 	update := &protocol.Update{
 		IsFromFollower: p.isFollower, TermIndex: p.termIndex, CommitIndex: p.source.CommitIndex(), Probe: subscriber.probe, BurstPhase: p.convertBurstPhase(subscriber),
-		LossTime: subscriber.lossTime,
+		LossTime: subscriber.lossTime, ColdStartIndex: p.source.View().ColdStartIndex(),
 	}
 	if !p.isFollower {
 		update.ProofAge, update.HasProof = p.source.View().GetAge(now)

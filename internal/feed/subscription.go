@@ -115,6 +115,9 @@ func (s *Subscription) applyDelta(now clock.Instant, from UpstreamIndex, update 
 	if err := view.Apply(&update.Delta); err != nil {
 		return false, err
 	}
+	if previousIndex < update.ColdStartIndex && update.ColdStartIndex <= view.Index() {
+		view.NoteColdStart(update.ColdStartIndex)
+	}
 	s.notePlanStatus(update)
 	if view.Plan() != previousPlan {
 		s.holdNeededPlan()

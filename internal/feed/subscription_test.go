@@ -156,3 +156,30 @@ func TestA10ViewTakesNoFreshnessFromALedgerThatLostItsEntries(t *testing.T) {
 		}
 	}
 }
+
+// P5. Just after a cold start the ledger lists only the machines that are confirmed again.
+func TestProofOutlastsAFailoverButNotAColdStart(t *testing.T) {
+	n := newTestNetwork(t)
+	view := n.config.View
+	for _, step := range []struct {
+		coldStartIndex, termIndex, index region.LedgerIndex
+		hasProof, expectedFreshness      bool
+	}{
+		{1, 1, 10, true, true},
+		{1, 11, 12, false, true},
+		{13, 13, 15, false, false},
+		{13, 13, 16, true, true},
+		{13, 13, 17, false, true},
+	} {
+		n.now = n.now.Add(100 * time.Millisecond)
+		if _, err := n.Receive(n.now, 0, &protocol.Update{
+			Probe: protocol.Probe{Nonce: 1, SendTime: n.now}, HasLeader: true, HasProof: step.hasProof,
+			TermIndex: step.termIndex, ColdStartIndex: step.coldStartIndex, Delta: readyset.Delta{Plan: view.Plan().Revision, Index: step.index},
+		}); err != nil {
+			t.Fatal(err)
+		}
+		if _, isFresh := view.GetAge(n.now); isFresh != step.expectedFreshness {
+			t.Errorf("freshness = %t after %+v", isFresh, step)
+		}
+	}
+}

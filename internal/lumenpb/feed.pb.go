@@ -524,9 +524,11 @@ func (x *Delta) GetChangeGaps() []byte {
 }
 
 type FeedUpdate struct {
-	state           protoimpl.MessageState   `protogen:"open.v1"`
-	Delta           *Delta                   `protobuf:"bytes,1,opt,name=delta,proto3" json:"delta,omitempty"`
-	TermIndex       uint64                   `protobuf:"varint,2,opt,name=term_index,json=termIndex,proto3" json:"term_index,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Delta     *Delta                 `protobuf:"bytes,1,opt,name=delta,proto3" json:"delta,omitempty"`
+	TermIndex uint64                 `protobuf:"varint,2,opt,name=term_index,json=termIndex,proto3" json:"term_index,omitempty"`
+	// The latest entry that suspended every machine, or 0 if the sender knows none. A view loses its proof there.
+	ColdStartIndex  uint64                   `protobuf:"varint,350,opt,name=cold_start_index,json=coldStartIndex,proto3" json:"cold_start_index,omitempty"`
 	PollIndex       uint64                   `protobuf:"varint,190,opt,name=poll_index,json=pollIndex,proto3" json:"poll_index,omitempty"`
 	HasLeader       bool                     `protobuf:"varint,3,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
 	LeaderSilenceNs int64                    `protobuf:"varint,4,opt,name=leader_silence_ns,json=leaderSilenceNs,proto3" json:"leader_silence_ns,omitempty"`
@@ -591,6 +593,13 @@ func (x *FeedUpdate) GetDelta() *Delta {
 func (x *FeedUpdate) GetTermIndex() uint64 {
 	if x != nil {
 		return x.TermIndex
+	}
+	return 0
+}
+
+func (x *FeedUpdate) GetColdStartIndex() uint64 {
+	if x != nil {
+		return x.ColdStartIndex
 	}
 	return 0
 }
@@ -1050,13 +1059,13 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\vmin_readies\x18\x8c\x01 \x03(\rR\n" +
 	"minReadies\x12 \n" +
 	"\vchange_gaps\x18\xa2\x02 \x01(\fR\n" +
-	"changeGaps\"\xe7\n" +
-	"\n" +
+	"changeGaps\"\x92\v\n" +
 	"\n" +
 	"FeedUpdate\x12%\n" +
 	"\x05delta\x18\x01 \x01(\v2\x0f.lumen.v1.DeltaR\x05delta\x12\x1d\n" +
 	"\n" +
-	"term_index\x18\x02 \x01(\x04R\ttermIndex\x12\x1e\n" +
+	"term_index\x18\x02 \x01(\x04R\ttermIndex\x12)\n" +
+	"\x10cold_start_index\x18\xde\x02 \x01(\x04R\x0ecoldStartIndex\x12\x1e\n" +
 	"\n" +
 	"poll_index\x18\xbe\x01 \x01(\x04R\tpollIndex\x12\x1d\n" +
 	"\n" +

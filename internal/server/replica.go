@@ -128,6 +128,9 @@ func (r *Replica) applyEntry(now clock.Instant, entry consensus.Committed) error
 	if changes.TermStarted {
 		r.source.quorumTime = now
 	}
+	if changes.TermStarted && batch.TermStart == ledger.TermStartCold {
+		r.source.view.NoteColdStart(entry.Index)
+	}
 	r.publishPlanStatus()
 	r.counts.addEntry(batch, changes)
 	r.recordEntry(now, entry, changes)

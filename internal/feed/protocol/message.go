@@ -121,6 +121,8 @@ type Update struct {
 	Assignments []Assignment
 	// TermIndex is the index of the leader's first batch. No grant rests on a machine until its view has reached it.
 	TermIndex region.LedgerIndex
+	// ColdStartIndex is that of the sender's view: see readyset.View.NoteColdStart.
+	ColdStartIndex region.LedgerIndex
 	// PollIndex asks for a heartbeat as soon as the view has reached it. A rebooted machine waits for those.
 	PollIndex region.LedgerIndex
 	// Probe echoes the latest Request.

@@ -52,8 +52,9 @@ type View struct {
 
 	loggedChangesPerWord int
 
-	proofTime clock.Instant
-	hasProof  bool
+	proofTime      clock.Instant
+	hasProof       bool
+	coldStartIndex region.LedgerIndex
 }
 
 // NewView returns a view at index 0 that follows no service and is not fresh.
@@ -73,6 +74,7 @@ func (v *View) Index() region.LedgerIndex { return v.index }
 // Reset returns the view to index 0. It keeps following the same services.
 func (v *View) Reset() {
 	v.index, v.planIndex, v.services, v.changeIndexes, v.hasProof = 0, 0, nil, nil, false
+	v.coldStartIndex = 0
 }
 
 // Follow adds a service to those that the view asks for, and reports whether it is new.
@@ -163,6 +165,13 @@ func (v *View) RecordProof(proofTime clock.Instant) {
 		v.proofTime, v.hasProof = proofTime, true
 	}
 }
+
+// NoteColdStart says that the view has just passed the entry at index, which suspended every machine. That ends its
+// proof, under which answers would else list only the machines that the new leader has confirmed so far.
+func (v *View) NoteColdStart(index region.LedgerIndex) { v.coldStartIndex, v.hasProof = index, false }
+
+// ColdStartIndex returns the index of the latest NoteColdStart, or 0.
+func (v *View) ColdStartIndex() region.LedgerIndex { return v.coldStartIndex }
 
 // GetAge returns an upper bound on the view's staleness, and whether that is within MaxAge.
 func (v *View) GetAge(now clock.Instant) (age time.Duration, fresh bool) {

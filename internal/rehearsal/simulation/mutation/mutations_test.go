@@ -381,6 +381,10 @@ var mutations = []mutation{
 		"rehearsal/simulation.TestLostInstancesRestartBesideLaterOnes",
 	},
 	{
+		regression, "proof_outlasts_cold_start", "feed/subscription.go",
+		"view.NoteColdStart(update.ColdStartIndex)", "", "feed.TestProofOutlastsAFailoverButNotAColdStart",
+	},
+	{
 		regression, "warm_start_after_stuck_batch", "server/replica.go",
 		"r.lateBatchTime = now",
 		"r.lateBatchTime = 0",

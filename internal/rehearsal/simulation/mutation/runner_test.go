@@ -49,7 +49,8 @@ const secondGuard = "second_guard"
 const explicitCase = "case"
 
 // unoptimizedBuild nearly halves the time of a mutation whose test is short, because most of it is compilation.
-const unoptimizedBuild = "-gcflags=lumen.example/lumen.git/internal/...=-N -l -dwarf=false"
+// The supervisor is exempt: unoptimized, its code between fork and exec exceeds the limit of a nosplit stack.
+var unoptimizedBuild = []string{"-gcflags=lumen.example/lumen.git/internal/...=-N -l -dwarf=false", "-gcflags=lumen.example/lumen.git/internal/agent/supervisor/...=-dwarf=false"}
 
 const simulationPackage = "rehearsal/simulation/protocolsim"
 
@@ -88,11 +89,11 @@ func TestMutations(t *testing.T) {
 			overlayPath := writeOverlay(t, m)
 			directory, testName, _ := strings.Cut(m.failingTest, ".")
 			if !*skipsBaseline {
-				if output, err := runTest(t, "", directory, testName); err != nil {
+				if output, err := runTest(t, "", directory, testName, unoptimizedBuild...); err != nil {
 					t.Fatalf("%s fails without the mutation: %v\n%s", m.failingTest, err, output)
 				}
 			}
-			expectFailure(t, overlayPath, directory, testName, unoptimizedBuild)
+			expectFailure(t, overlayPath, directory, testName, unoptimizedBuild...)
 			if *seedCount > 0 && !slices.Contains([]string{regression, secondGuard, explicitCase}, m.promise) {
 				seedTest := cmp.Or(seedTests[m.promise], "TestSeeds")
 				output := expectFailure(t, overlayPath, simulationPackage, seedTest, "-max-failures=1", "-seed-count="+strconv.Itoa(*seedCount))
