@@ -40,6 +40,8 @@ The last row's last two figures are from other runs.
 
 ## What is left
 
-- While machines boot, each dark one is a blocker, so there are nearly as many groups as instances and the serial pass is long again. One group for all booting machines would end that, but would change which machine `status` names.
+- While machines boot, each dark one is a blocker. `c627268` puts them in one group for each service, so `status` now names the first of them. It also merges blockers before it sorts them, and keeps each machine's domain beside its load in the forecast.
+  On one 8-core host, the whole status went from 804 to 570 ms with all machines dark, and the summary from 164 to 85 ms while they boot. **The whole status while they boot showed no gain:** 1,464 and 1,421 ms.
+  An unchanged step took twice as long in that second run, so the host was slower. The runs were not alternated or repeated.
 - Ranking the decisions costs as much as the services that wait for each batch of 64. With 2,841 decisions the whole summary took 0.17 s. Tens of thousands were not measured.
-- [Through the command line](../docs/performance.md#commands-at-5-times-the-size), only a region with dark machines was timed. `lumen bench` with 200,000 embedded agents exhausted the 32 GiB of the one host that ran them, at 56,000 registrations.
+- Three passes still visit every instance. Beside the storm they [miss the target](../docs/performance.md#five-times-the-region). Counters that the ledger keeps current would avoid the first of them, at a cost to every entry, and were not built.

@@ -85,7 +85,7 @@ all services made no difference beyond noise in a burst of 4 s. In a long recove
 
 ## The cost of the untidy recovery
 
-With the fixes for hangs, replacements and views from followers, [a full-size drill](../docs/performance.md#the-full-size-drill) serves 1.8% later in the median and takes 60% more CPU time.
+With the fixes for hangs, replacements and views from followers, a full-size drill of `04afd8a` served 1.8% later in the median, took 60% more CPU time (11,607 to 12,868 s against 7,171 to 10,116), and once suspended 2,549 healthy machines.
 The simulation is unchanged, so the delay is probably that of the saturated host. The followers' 125 s more each explain a ninth of the added time, and the leader saves 260 s.
 
 | guess | check | result |
@@ -94,6 +94,48 @@ The simulation is unchanged, so the delay is probably that of the saturated host
 | More messages for each agent | 10,000 machines on 8 cores, with `--empty-ledger --speed 12`: 26 to 27 s for each 1,000 agents in both builds | Not at that size |
 | The new streams | The storm's 40,000 agents and their load take 18 to 21 cores, against 26 to 28. | Unlikely |
 
-In the second check an embedded agent held 160 KB more, which was not traced. The untimed first start is also about 2 minutes longer, and that check skipped it. The next step is a profile at full size that includes it.
+In the second check an embedded agent held 160 KB more, which was not traced. The untimed first start is also about 2 minutes longer, and that check skipped it.
 
-In the drill with dead machines and preparations the host's load reached 76. The leader once transferred its office to a follower that reached 39,875 machines against its 39,377. Both counts include the dead machines of a reached relay group.
+In the drill with dead machines and preparations the host's load reached 76 at `a6c9206`. It suspended healthy machines 115,473 times, and settled after 2,274 s against a simulated 1,985. The leader once transferred its office to a follower that reached 39,875 machines against its 39,377. Both counts include the dead machines of a reached relay group.
+
+### The profile at full size
+
+One run of `e2e6dc5` and one of the first release, on the same host, with the CPU time of each process sampled every 10 s. After the boot the two differed by about a tenth. The loss was in the boot and the first start, where the host has no reserve.
+
+| | first release | `e2e6dc5` |
+| --- | ---: | ---: |
+| The untimed first start, s | 38 | 63 |
+| Late in the boot: the agents' user time; each follower's, cores | 11.0; 0.4 | 16.8; 1.1 |
+| Loopback traffic 10 s later, MB/s | 201 | 464 |
+| The agents' resident memory, GiB | 27 | 38 |
+| Lists of changes that one process of 1,000 agents had allocated, MB | 245 | 730 |
+
+**The main cause was one constant.** With packed deltas a change takes one byte, so a service's log had been lengthened from 2 to 6 changes for each word of its bitmap. Relays used the same log for agents, whose deltas are not packed.
+A late agent then got up to 18 bytes of varints in place of 8 bytes to copy, which made it later. Only services of tens of thousands of instances reach that length, so the check with 10,000 machines missed it.
+Memory mattered too: the first touch of a page is slow on these virtual machines, and took 14% to 19% of the CPU time while the heaps grew.
+
+`72d2a0f` restores the limit for agents. It also allocates a view's bitmaps as one array, a log only for a service that needs one, and the DNS buffers (20 KB and two goroutines) only at the first query. These were not measured apart.
+A flat region of 12,000 machines on 8 cores, which overloads every build, then took 47 s from the first grant to the last acknowledgement, against 124 s for `e2e6dc5` and 49 s for the first release. Another drill overlapped the end of the run of `e2e6dc5`.
+
+### The storm of dials returns
+
+To survive [a full link with a failed relay](heartbeat-paths.md), `9909c5d` stopped an agent's timeouts from growing with slow replies, dialed both other candidates at once, and opened standby connections.
+The full-size flat region then took 30 to 38 s against the first release's 10 to 21 s, with 908 to 3,227 suspensions against 0 to 351.
+It reproduced with 8,000 machines on 8 cores, once the delays per machine were multiplied by 5 to equal those of the full size. Each figure is one run.
+
+| variant | seconds | suspensions | TCP connections opened, thousands |
+| --- | --- | --- | --- |
+| As in `9909c5d` | 21, 10, 24 | 1,804, 147, 2,900 | 31 to 34 |
+| No standby connections | 19 | 2,220 | 31 |
+| Dials in turn | 11 | 79 | 30 |
+| Timeouts grow with replies | 5 | 0 | 17 |
+| All three, as before `9909c5d` | 7, 5 | 0, 0 | 15 to 16 |
+| The same, with views from the leader | 7 | 1 | 17 |
+| Timeouts grow with replies, up to 8 times the timers' lateness | 14, 7 | 1,505, 0 | 23 to 29 |
+| The same, and dials in turn | 7, 6 | 0, 0 | 19 |
+| The former rules only while timers are 50 ms late | 19, 20 | 2,358, 2,807 | 32 to 33 |
+| The same, and for an agent's first 10 heartbeats (chosen) | 6, 6 | 0, 0 | 15 to 16 |
+
+The guess that late timers reveal an overload in time was wrong: the extra dials follow the first slow reply, before there is a useful sample. The chosen rule keeps the behavior on full links for every agent that has run for 10 s.
+
+One thread for each process of agents was tried for the boot of the drill with dead machines, at `02d6fb3`. It suspended 6,732 machines, against 1,720 with two threads.

@@ -58,6 +58,23 @@ Each run costs about 10 core-hours, so the changes of one row were not measured 
 - A grant that was returned at the kill took 1.05 s even with 20 machines. A heartbeat that arrived while its report was in flight was dropped, and the machine stayed unheard until the next. With that fixed (`7a30e63`), the same run took 0.53 s.
 - A follower's event loop is now the busiest, at 52 to 54 s in 60, of which applying takes 20 to 21. The rest is mostly deltas, as in the earlier profiles: with more entries, fewer relays share one. That is the next thing to shorten.
 
+### Cheaper deltas and confirmations
+
+A storm of 120,000 machines at the same rate, without lookups, fits one 32-core host. Its profile, and the leader's log of each entry in a real storm, led to these changes.
+
+| cost before | change |
+| --- | --- |
+| A follower built and packed a delta for nearly every probe, because each grant advances its view. | A reply without assignments may reuse a delta of the last 100 ms that begins a little earlier (`72d2a0f`). The event loops of that smaller storm were then 65% busy. |
+| Sorting took 65% of the packing. | Changes are marked in a bitmap (`02d6fb3`). |
+| Relays spent 11% of their time on varints, and 15% on growing slices, mostly their logs. | One byte for each change, and logs that are compacted in place (`02d6fb3`). |
+| The three entries that confirmed 198,000 machines took 575, 510 and 210 ms to apply. Their reports explain about 0.45 s of that. | The instances of confirmed machines are counted on several cores (`478b6da`). |
+
+**The guess that the deltas delayed the grants was wrong.** With the first three changes (`3aa13be`), one storm still launched its first returned grant after 2.6 s, and had 70 stale answers.
+The election took 0.35 s, the term's first two entries 0.5 s, and those three entries 1.7 s. A returned grant needs three entries in turn: its report, a new generation and the wave.
+
+**The storm at 500 Mbit/s with lookups** lacked CPU time, not bandwidth. On its 8-core host no core was idle, 30 to 46 threads were runnable, and the queue dropped no packet at 274 Mbit/s.
+The same changes took its suspensions on such a host from 11,272 to 49,731 down to 87, in one run.
+
 ## Elections
 
 **At 5 times.** The first release's 22 terms in the storm came with a saturated link at the leader, which Raft shared with deltas of twice its capacity. Its 2 terms at a tenth of the rate were not reproduced.
