@@ -46,6 +46,7 @@ Real, `benchmarks/changes` on 8-core AMD EPYC virtual machines: the three small 
 
 The last three are within the noise. Timers in the functions had promised 0.5 s from them. Page faults were a wrong guess too: the same copy took 13 ms or 130 ms, but keeping the memory changed little.
 
+After a year the same change takes 2.3 to 2.6 s, because the IDs of a service are more scattered, or the host was slower; the two were not separated.
 What remains is proportional to the region: 0.8 to 1.2 s until the plan is staged, 0.6 to 0.9 s to decode it and derive the state, and 0.2 to 0.4 s for the activation.
 A list of changed rows is the design that would remove it.
 
