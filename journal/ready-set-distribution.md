@@ -72,6 +72,9 @@ A storm of 120,000 machines at the same rate, without lookups, fits one 32-core 
 **The guess that the deltas delayed the grants was wrong.** With the first three changes (`3aa13be`), one storm still launched its first returned grant after 2.6 s, and had 70 stale answers.
 The election took 0.35 s, the term's first two entries 0.5 s, and those three entries 1.7 s. A returned grant needs three entries in turn: its report, a new generation and the wave.
 
+**The fourth change did not close the gap either.** At `00e2990`, on other hosts, those entries took 410, 456 and 172 ms, and the first grant 3.0 s. One node lost 25% of its CPU time to steal, and commits took up to 0.5 s.
+So counting was only a part of a confirmation's cost, and the rest was not profiled. The series was ended after that run. Not built: a wave in the same entry as its generation, and returned grants ahead of the backlog of ready records.
+
 **The storm at 500 Mbit/s with lookups** lacked CPU time, not bandwidth. On its 8-core host no core was idle, 30 to 46 threads were runnable, and the queue dropped no packet at 274 Mbit/s.
 The same changes took its suspensions on such a host from 11,272 to 49,731 down to 87, in one run.
 
