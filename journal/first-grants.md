@@ -39,6 +39,8 @@ That one run was too favourable. Three alternating runs with seed 1401, at about
 The chain to priority 0 loses nothing after its first service. So the poll works for one machine, but not while 1,000 agent processes start within about 10 s on 8 cores.
 A grant waits for the slowest of all machines to answer, which `baseline` did too. Why that is now slower in the burst was not isolated.
 
+At commit a47a317, three alternating runs with seed 1501 gave priority 0 in 847 to 861 s for `baseline`, 883 to 898 s for c7effc4, and 867 to 881 s with the poll.
+
 ## The burst
 
 **The guess that the watermark is slow was wrong.** A log of the leader's sweeps showed that the machines answer a poll within about 0.3 s. But all 8 cores of the host are busy during the burst, with the start of the agent processes.

@@ -57,3 +57,8 @@ Profiles on a slow 8-core virtual machine, four runs at once, showed four avoida
 | Each pass visited all 36,000 preparation tasks, and each instance was looked up in a map | 7 of 122 s | A bit set of the tasks with candidates; a flag |
 
 The rest is flat. `deep-graph` has none of these costs, and is still 1.5 times slower than in the first release, in nearly every function. The largest single growth is the sweep over the machines, which has doubled.
+
+## Two stalls that the sweeps after round 9 found
+
+- Region 3164 of the liveness search: a `start_together: all` group waited until the reservations permitted all its members, although every order that fitted started them apart. It now starts as a quorum in that case.
+- Protocol seed 20000365: a service had a replacement's slot vacated, and tried again only 15 s later. Two other services took turns in that slot. It now tries in the next round.

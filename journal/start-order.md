@@ -223,7 +223,7 @@ more than it gains. Unlike in round 6, it prices only the work behind closed gat
 | variant | mixed | site | steady | leaf | long-chain | disk-domains | late-dependency | kept |
 | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | --- |
 | Before this round | 2,020 | 3,312 | 2,806 | 3,201 | 3,000 | 2,251 | 3,424 | |
-| F: cautious paths, no weight on a quota's chain, a last 0.85%; with withholding | 2,042 | 3,294 | 2,742 | 3,185 | 2,998 | 2,217 | 3,270 | |
+| F: cautious paths, a weight of 1 on a quota's chain, not 4, a last 0.85%; with withholding | 2,042 | 3,294 | 2,742 | 3,185 | 2,998 | 2,217 | 3,270 | |
 | F with all small quotas postponed, and no withholding | 1,995 | 3,275 | 2,733 | 3,123 | 3,078 | 2,198 | 3,401 | |
 | F with all small quotas postponed | 1,990 | 3,273 | 2,692 | 3,117 | 3,016 | 2,205 | 3,236 | no: a postponed target lets a `soft_timeout` pass |
 | F with only those that no soft edge waits for | 1,991 | 3,280 | 2,705 | 3,139 | 3,013 | 2,202 | 3,246 | yes |
@@ -232,6 +232,8 @@ more than it gains. Unlike in round 6, it prices only the work behind closed gat
 A test then showed that a hung dependency kept a start withheld until the run counted as stalled. Withholding now ends after 30 s without a new start. It also spares quotas that a soft edge waits for.
 
 With an assumed half prepared (scale 0.1, the same 7 profiles, seeds 1 and 2), counting the preparations in the drain time took the geometric mean from 2,170 to 2,148. Leaving the last starts unprepared gave 2,168, but gained 1.4% in two profiles at full size. Both were kept.
+
+The gain of about 2% on the tuning seed mostly made up for the cost of round 7. On [seed 1601](../docs/performance.md#start-order), five profiles still serve 1 to 2% later than in the first release.
 
 ## Round 9: an order for each machine
 
