@@ -234,6 +234,8 @@ A test then showed that a hung dependency kept a start withheld until the run co
 With an assumed half prepared (scale 0.1, the same 7 profiles, seeds 1 and 2), counting the preparations in the drain time took the geometric mean from 2,170 to 2,148. Leaving the last starts unprepared gave 2,168, but gained 1.4% in two profiles at full size. Both were kept.
 
 The gain of about 2% on the tuning seed mostly made up for the cost of round 7. On [seed 1601](../docs/performance.md#start-order), five profiles still serve 1 to 2% later than in the first release.
+**The worst known run:** `benchmarks/lostmachines -seed 3` settled in 2,518 s before this round (commit 10da736), and in 2,851 s after it, against a bound of 2,515 s. Its other nine seeds are within 3.3%, and their mean with it went from 2,530 to 2,565 s.
+A postponed small quota on the critical chain is the guess; it was not verified.
 
 ## Round 9: an order for each machine
 
