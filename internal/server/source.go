@@ -28,8 +28,10 @@ type ledgerSource struct {
 }
 
 func newLedgerSource(state *ledger.State) *ledgerSource {
+	view := readyset.NewMirror(state.ReadySet(), state.Index())
+	view.NoteColdStart(state.TermIndex()) // a snapshot does not say how its term began
 	return &ledgerSource{
-		view:  readyset.NewMirror(state.ReadySet(), state.Index()),
+		view:  view,
 		state: state,
 		// A view at index 0 has no assignment yet, not even an empty one.
 		baseIndex:         max(1, state.Index()),

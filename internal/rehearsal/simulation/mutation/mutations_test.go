@@ -270,7 +270,7 @@ var mutations = []mutation{
 		"P5", "machine_timeout", "server/coordinator/coordinator.go",
 		"DefaultMachineTimeout = feed.MachineTimeout",
 		"DefaultMachineTimeout = 5 * feed.MachineTimeout",
-		simulationPackage + ".TestSeeds",
+		simulationPackage + ".TestDeadMachineLeavesAnswersWithinBound",
 	},
 	{
 		regression, "uncommitted_withdrawal", "server/coordinator/withdrawals.go",

@@ -66,6 +66,16 @@ func TestFaultsOnThePathOfHeartbeatsSuspendNoHealthyMachine(t *testing.T) {
 	}
 }
 
+// P5. With no other fault, the checker's bound is 9 s.
+func TestDeadMachineLeavesAnswersWithinBound(t *testing.T) {
+	for seed := range uint64(8) {
+		checkPathFault(t, seed, func(s *simulation, _, member *machine) *machine {
+			s.cutHostPower(member.host, scenario.Never)
+			return member
+		})
+	}
+}
+
 func checkPathFault(t *testing.T, seed uint64, injectFault func(s *simulation, relay, member *machine) *machine) {
 	s := newSimulation(seed, nil)
 	s.settings = settings{nodeCount: 3, maxLatency: 5 * time.Millisecond, dialDelay: s.settings.dialDelay}
