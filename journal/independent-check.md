@@ -290,7 +290,7 @@ A second model then read the checks that had changed after a failure, this harne
 
 ## Sixth check: plan differences, evictions and joins
 
-A sixth model, which wrote none of the product and none of the fixes, listed what the docs have promised since `e2e6dc5`. The harness now has 44 scenarios and 35 rules, and its hosts can run `lumend`.
+A sixth model, which wrote none of the product and none of the fixes, listed what the docs have promised since `e2e6dc5`. The harness now has 45 scenarios and 35 rules, and its hosts can run `lumend`.
 The three new rules require one process on a port, a unique `LUMEN_INDEX` of each replacement, and distinct indexes in an answer.
 
 | subject | new scenarios |
@@ -301,4 +301,61 @@ The three new rules require one process on a port, a unique `LUMEN_INDEX` of eac
 | No gate | With a fence agent and `shared_feed`, a dark rack keeps its watts, and then starts its instances unheard. With gates, the same rack's watts are freed. |
 | Issuers | A directory without a plan first boots beside a paused leader, with a full disk, or in a cold start without a ledger node. A revocation silences the issuer's machine across a failover. |
 | Standby | Five, and then six, of 12 machines reboot during four faults of the leader. Callers are deleted without a notice. |
-| Deaths | Machines die just before and after the leader loses all machines, or a relay, for 3 to 14 s. |
+| Deaths | Machines die just before and after the leader loses all machines, or a relay, for 3 to 14 s. They left answers after at most 10.4 s with a failover, and 5.7 s without (seed 52). |
+| Cold terms | All ledger nodes restart while views are fresh, and one machine has a full link. |
+
+### Findings
+
+| | reproduction | result, before the fix | outcome |
+| --- | --- | --- | --- |
+| 33 | Fail five starts of an instance, and then change the plan every 3 s (`timers_during_changes`). | It was never retried, because each activation restarted its backoff. `lumen sync` does that every 30 s, and a backoff reaches 60 s. Overdue starts, `soft_timeout` and evictions had the same defect. | Fixed in `7ad3422`. |
+| 34 | From the code: in standby, move a daemon's only instance in the base file of `lumen sync`. | The change was accepted, and nothing stopped the old process. It left discovery, and its successor waited for it. | Fixed in `bfcc15b`: only gated services are exempt from the refusal. |
+| 35 | Kill a caller of `lumen wait` while it starts, hand over, and remove it from the plan (`deleted_callers`). | Its grant and `start_watts` stayed until a reboot. | Fixed in `bfcc15b`. |
+| 36 | Declare an instance on the machine of its own service's replacement (`evictions`). | No other replacement started, so the instance still waited after 90 s. `lumen status` gave a wrong cause. | Fixed in `7ad3422`. |
+| 37 | Elect a leader that has had no recent contact with its predecessor, while one machine has a full link (`mix_with_plan_changes`, seed 61; `cold_terms`). | It suspends every machine, and proves no view until they are confirmed. But agents served those views under the old leader's proof, so for 1.2 s answers lacked healthy instances. P5 held. | Fixed in `4c571bd`, with one gap (below). |
+
+The gap is from the code, and was not reproduced: a follower that passes the suspending entry by a snapshot does not know its index, so a relay that takes its view there within those 5 s keeps the old proof.
+
+The harness had two faults of its own. Its mock scheduler starts no `external` service, so `half_of_the_machines` failed until it declared none. And its plan was too small for agents to store a difference;
+`damaged_plans` now requires that they do. Two rules accept more than before: a replacement may be stopped once a plan declares its port, and the rule of availability leaves a denied name to the rule of statuses.
+
+### The final record
+
+All runs are real, on 8-core virtual machines (AMD EPYC): `benchmarks/promises/check.py ./lumen OUTPUT --lumend ./lumend --parallel 10 --seeds N`. `forge.py` fails each of the 35 rules.
+
+| commit | seeds | runs passed | failures | faults | plan changes | starts | lookups |
+| --- | --- | --- | --- | ---: | ---: | ---: | ---: |
+| `10da736`, the 30 earlier scenarios without `lumend` | 51 | 30 of 30 | | 236 | 95 | 3,528 | 367,528 |
+| `917f839`, without `cold_terms` | 61, 62 | 81 of 88 | Findings 33, 35 and 36 twice, and 37 once | 819 | 477 | 12,038 | 1,255,815 |
+| **`4c571bd`, after all fixes** | 71, 72 | **90 of 90** | | 845 | 447 | 12,244 | 1,241,712 |
+
+The last row has **no violation**, and none of its runs was repeated. Four machines each ran half of the scenarios with one seed, in under 340 s. The runs had 1,348 power cuts of hosts and 7,585 acknowledged writes.
+The rules of P1 and P4 were evaluated 29,818 times, P2 49,790, P3 1,005,551, P5 13,244,155 and the others 19,289.
+While they were written, the new scenarios ran 21 times at `10da736`. Three of those runs failed: findings 33 and 36, and the mock scheduler's fault.
+
+Not covered: more than one relay group, 5 ledger nodes, reused machine IDs, `lumen sync` itself, real Kubernetes, Nomad or systemd, and watches.
+
+### Review of changed checks
+
+The review covered every change since `e2e6dc5` to `verify`, `measure`, both simulations, the liveness search, the mutations, `faulttest`, `casetest`, the tests of consensus, this harness and the soak.
+The fixture `cluster-1` is unchanged. In `faulttest` and the soak, no limit, timing, workload or seed changed. These changes accept more, or alter a workload:
+
+| commit | change | verdict |
+| --- | --- | --- |
+| `3fea61c` | No replacement is due for an `after_fence` instance of a machine without a gate, and its watts stay charged. | Justified: that replacement would break P3. The commit restores the workload that `c53a790` had removed. |
+| `88f52db` | `stop_order` accepts an eviction. | Justified: a new check requires the conflict, and two exemptions of stalls are gone. It does not require that others need the original of a `never` service. |
+| `dc25e22` | The 8 attempts that excuse a member without a quorum include those of a crash loop with which it takes turns. | Justified: the run has time for no more, and the member still needs 4 of its own. |
+| `6ef005e`, `f2b5a96` | A simulated agent checks what it has adopted before it ends a suspension. | Justified: the real agent does (`agent/recheck.go`), and `dead_answer` is unchanged. |
+| `f2b5a96` | An instance may wait for the reservation of a replacement. | Justified: only for a higher priority whose dead original stays charged, and only if the budget is short. |
+| `9909c5d`, `4d41c67` | Full links have standing queues and slow handshakes, and some seeds activate plans in standby. Those seeds draw other faults. | Harder than before |
+| `a331295` | The liveness search allows an hour for each 30 instances, not for a region. | Justified by its new regions of 5 times the size. A region without a feasible order must now start all that fits, and recover once its budgets rise. |
+| `1c93308` | Slow tests skip under `-short`. | As strict: no step of CI passes that flag. |
+| `00e2990` | A mutation is built without optimization. | It was weaker, because its baseline was still optimized. `4c571bd` builds both alike; CI skips the baseline. |
+
+### Review of two rules and of the guarantees
+
+- *An agent closes the grant of an untracked caller that the plan lacks and that fails its probe.* A failed probe does not prove an exit, so a hung process can lose its watts and release its successor.
+  That needs an open gate, behind which P2 and P3 already leave processes to the normal scheduler, and the successor starts only if that scheduler calls for it. The rule is safe.
+- *In standby, the sync accepts a new placement of a gated service's only instance.* The successor is still held until its predecessor's grant closes, and no gated instance starts without a caller. With finding 34 fixed, that is safe.
+- The assumptions of `68309bc` restate earlier limits, and hide no fault that Lumen could detect. Two assumptions do describe waits that only an operator ends: a restart that fits in no order beside the survivors,
+  and a group that needs one member without declaring it. `lumen check` warns of the first. A damaged key also keeps its host down, although a second copy would tolerate that, as it does for `cluster.json`.
