@@ -80,4 +80,6 @@ No simulated seed had combined a plan change with standby. The seeds from 25,250
 - 25,251,380: commits stalled for 30 s behind a hung witness, while reads went on. A gated instance died, and the call of its restart reported the grant as returned. The leader limits its proofs only for a report that ends a ready record, and had not counted that phase, nor the plain exit of a replacement. Fixed.
 - 25,250,482: a new agent without its files adopted a dead gated instance, and ended its machine's suspension before any probe. A real agent probes first; the simulation's model of the driver did not, and now does.
 
+At `fbd2354`, the first 2,000 of these seeds pass, and 1,000 each with plan changes and with reused IDs.
+
 A review of the guard for queued controls found a gap: the node resolved a name and queued the control under two holds of its lock, so an activation could pass between them. It now compares the plan, and the client repeats the request.

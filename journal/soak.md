@@ -37,20 +37,20 @@ The rule can fail. A build that leaked at each plan change (one descriptor and 2
 
 ## The figures of two runs
 
-Real, at commit `e73d30b`; one run of each, sharing an 8-core AMD EPYC virtual machine. Each cell has the two medians, of the largest value among the hosts. No series grows.
+Real, at commit `fbd2354`; one run of each, sharing an 8-core AMD EPYC virtual machine. Each cell has the two medians, of the largest value among the hosts. No series grows.
 
-| | `-seed 11` | `-seed 12 -survivors` |
+| | `-seed 31` | `-seed 32 -survivors` |
 | --- | ---: | ---: |
-| Power cuts; further faults; plan changes | 100; 150; 88 | 100; 150; 85 |
-| Events checked; violations | 550,158; 0 | 389,842; 0 |
-| Recovery, s | 3.9, 3.6 | 2.9, 2.7 |
-| Node: anonymous memory, MiB | 12.4, 12.5 | 19.6, 20.2 |
-| Node: descriptors | 61, 60 | 60, 58 |
-| Node: `raft/`, KiB | 89, 107 | 281, 309 |
-| Node: `recording/`, KiB | 122, 121 | 215, 248 |
-| Node: files | 51, 50 | 46, 46 |
-| Agent: anonymous memory, MiB | 8.2, 8.1 | 10.3, 10.7 |
-| Agent: descriptors | 55, 53 | 60, 59 |
-| Agent: files | 35, 35 | 38, 39 |
+| Power cuts; further faults; plan changes | 100; 150; 85 | 100; 150; 83 |
+| Events checked; violations | 514,532; 0 | 377,433; 0 |
+| Recovery, s | 3.7, 3.6 | 2.7, 2.6 |
+| Node: anonymous memory, MiB | 12.3, 12.5 | 19.7, 20.3 |
+| Node: descriptors | 60, 61 | 62, 64 |
+| Node: `raft/`, KiB | 84, 103 | 227, 264 |
+| Node: `recording/`, KiB | 104, 121 | 191, 197 |
+| Node: files | 48, 50 | 47, 47 |
+| Agent: anonymous memory, MiB | 7.9, 7.9 | 10.7, 11.1 |
+| Agent: descriptors | 54, 55 | 58, 58 |
+| Agent: files | 35, 35 | 40, 40 |
 
-Two series rise within the tolerance: `raft/`, and `recording/` on a node that stays up, whose limit was 253 KiB. Snapshots hold the events and the plan history, which end at 10,000 and 1,000 entries.
+`raft/` rises within the tolerance: snapshots hold the events and the plan history, which end at 10,000 and 1,000 entries.
