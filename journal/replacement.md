@@ -65,7 +65,7 @@ The untimed first start of a drill runs a million times faster, so every start t
 
 ## Results
 
-Ten full-size `lost-machines` regions, simulated on 8-core virtual machines at commit `917f839` with `go run ./benchmarks/lostmachines -seed N`. "Need state" is that
+Ten full-size `lost-machines` regions, simulated on 8-core virtual machines at commit `4c571bd` with `go run ./benchmarks/lostmachines -seed N`. "Need state" is that
 program's own count from the inputs: services without `replace` that dead machines leave short, and those behind them. It compares the names, too. No run has a violation.
 
 | seed | unserved | need state | replacements | `settled_seconds` | no dead machine | `replace: never`: unserved | its `settled_seconds` |

@@ -41,6 +41,6 @@ Simulated at full size, with every fourth leaf domain dark and no start that fai
 | 60% | the same | 973,827 of 1,389,638 | 0, 0, 171,969, 147,006, 28,572; priorities 3 and 4 draw nothing |
 
 With the quarter back after 20 minutes, a second cut of the region, and a site budget 2% above the steady draw, all 2,100,000 instances became ready, with either kind of evidence.
-That and the rows with 75% ran again at commit `917f839` on an 8-core virtual machine, with the same counts.
+That and the rows with 75% ran again at commit `4c571bd` on an 8-core virtual machine, with the same counts.
 
 A rebuild for a replacement or a returning machine used to wait 21 s at full size. It now runs at once, and only the next one waits.
