@@ -165,7 +165,8 @@ func (r *powerRoom) take(leaf region.DomainID, watts region.Milliwatts) {
 // unmetDemand is what the instances without a grant of one priority still need in one domain.
 type unmetDemand struct{ steady, maxSurge region.Milliwatts }
 
-func (s *Scheduler) sumUnmetDemands() [][priorityCount]unmetDemand {
+// sumUnmetDemands omits a replacement whose start_watts cannot fit, since its demand could block its own dependency.
+func (s *Scheduler) sumUnmetDemands(now clock.Instant) [][priorityCount]unmetDemand {
 	demands := make([][priorityCount]unmetDemand, len(s.plan.Domains))
 	memberCounts := map[region.DomainID]int{} // of the present group
 	add := func(service *plan.Service, machine region.MachineID) {
@@ -190,8 +191,12 @@ func (s *Scheduler) sumUnmetDemands() [][priorityCount]unmetDemand {
 	}
 	for _, current := range s.replacer.needs {
 		for _, id := range current.pending {
-			service := s.plan.GetService(id.Original())
-			add(service, s.state.GetPlacement(id).Machine)
+			service, machine := s.plan.GetService(id.Original()), s.state.GetPlacement(id).Machine
+			if !slices.ContainsFunc(s.plan.GetDomainPath(machine), func(domain region.DomainID) bool {
+				return service.StartWatts > s.getAttainableHeadroom(now, s.plan.Instances[id.Original()].Service, domain)
+			}) {
+				add(service, machine)
+			}
 		}
 	}
 	for id := range demands {
@@ -209,7 +214,7 @@ func (s *Scheduler) sumUnmetDemands() [][priorityCount]unmetDemand {
 
 func (s *Scheduler) computeRoomByPriority(now clock.Instant) [][priorityCount]region.Milliwatts {
 	rooms := make([][priorityCount]region.Milliwatts, len(s.plan.Domains))
-	for domain, demands := range s.sumUnmetDemands() {
+	for domain, demands := range s.sumUnmetDemands(now) {
 		var total unmetDemand
 		for priority, demand := range demands {
 			total = unmetDemand{total.steady + demand.steady, max(total.maxSurge, demand.maxSurge)}
