@@ -23,6 +23,13 @@ func (s *reservationState) markObstructingStarts(o *reordering) bool {
 		}
 	}
 	o.obstructing = obstructing
+	for index, id := range o.instances {
+		// A second preemption is delayed (see mayPreempt), so the start must stay blocked until then.
+		record := s.state.GetInstance(id)
+		if obstructing>>index&1 != 0 && record.WasPreempted() && !record.IsPreempting() && s.state.IsInstanceGrantable(id) {
+			o.silentStarts = append(o.silentStarts, id)
+		}
+	}
 	return true
 }
 

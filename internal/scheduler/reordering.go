@@ -37,7 +37,7 @@ type reordering struct {
 	blocked      startSet
 	obstructing  startSet            // blocked starts beside whose steady draw no order fits; they count as not started
 	lockedOut    startSet            // they fit in no order, or depend on such instances
-	silentStarts []region.InstanceID // blocked, and counted as not started
+	silentStarts []region.InstanceID // blocked, not yet preemptible, and counted as not started
 	isFinishable map[startSet]bool
 	stepCount    int
 }
