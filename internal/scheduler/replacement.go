@@ -97,6 +97,9 @@ func (s *Scheduler) observeReplacement(now clock.Instant, id region.InstanceID) 
 		s.unparkOriginals(id)
 	}
 	s.observeStability(now, id, record, exists && record.Phase.IsReady() && s.state.ReadySet().IsConfirmed(s.state.GetPlacement(id).Machine))
+	if wasTracked && !tracked.record.Phase.IsOpen() && !record.Phase.IsOpen() {
+		s.unparkMachine(tracked.machine) // a proposed grant took one of max_starts, and the ledger may have rejected it
+	}
 	if wasTracked {
 		r.blockages.observeMachine(tracked.machine, true)
 	}
