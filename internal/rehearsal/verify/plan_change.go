@@ -136,14 +136,18 @@ func (c *Checker) checkMatching(previous *topology.Topology) {
 		isRelocated[next.GetInstanceID(move.Service, move.Origin)], isRelocated[next.GetInstanceID(move.Service, move.Destination)] = true, true
 	}
 	for service := range region.ServiceID(len(next.Services)) {
-		isRemoved := map[manifest.Instance]bool{}
+		isRemoved, addedCounts := map[manifest.Instance]bool{}, map[manifest.Instance]int{}
 		for ordinal, placement := range next.Services[service].Instances {
 			switch id := next.GetInstanceID(service, region.InstanceIndex(ordinal)); {
 			case isRelocated[id]:
 			case previous.IsDeclared(id) && !next.IsDeclared(id):
 				isRemoved[placement] = true
 			case isRemoved[placement] && ordinal >= len(previous.Services[service].Instances):
-				c.reportViolation(ruleDuplicate, "%s replaces an instance with the same machine and port", next.FormatInstance(id))
+				// A rollback may restore another duplicate, with its data directory. Its ordinal is new only if its row was reclaimed.
+				addedCounts[placement]++
+				if addedCounts[placement] > previous.ReclaimedCounts[topology.ServicePlacement{Service: service, Instance: placement}] {
+					c.reportViolation(ruleDuplicate, "%s replaces an instance with the same machine and port", next.FormatInstance(id))
+				}
 			}
 		}
 	}

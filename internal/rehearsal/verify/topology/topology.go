@@ -22,6 +22,8 @@ type Topology struct {
 	Activation
 	// Versions is nil until the plan changes. It then holds every version, with the instance IDs of the latest.
 	Versions []*Topology
+	// ReclaimedCounts counts the removed instances that have lost their rows of the plan.
+	ReclaimedCounts map[ServicePlacement]int
 
 	ServiceOf []region.ServiceID    // by instance
 	MachineOf []region.MachineID    // by instance

@@ -71,8 +71,9 @@ func (t *Topology) findVersion(hasBegun func(*Topology) bool) *Topology {
 // Succeed returns the version that a PlanActivated event declares. t must be the latest version of a Fork.
 func (t *Topology) Succeed(event *history.Event) (*Topology, error) {
 	declaration, err := history.DecodeDeclaration(event.Detail)
+	var reclaimedCounts map[ServicePlacement]int
 	if err == nil {
-		t.restoreReclaimed(declaration)
+		reclaimedCounts = t.restoreReclaimed(declaration)
 		err = t.checkDeclaration(declaration)
 	}
 	if err != nil {
@@ -95,6 +96,7 @@ func (t *Topology) Succeed(event *history.Event) (*Topology, error) {
 		}
 	}
 	next := New(declared).Fork()
+	next.ReclaimedCounts = reclaimedCounts
 	for _, row := range t.replacements.rows {
 		next.LocateInstance(row.Service, row.Ordinal, row.Machine)
 	}
@@ -119,9 +121,16 @@ func (t *Topology) Succeed(event *history.Event) (*Topology, error) {
 	return next, nil
 }
 
-// restoreReclaimed puts back the placements that the plan has forgotten. One that was added and reclaimed before the
+// ServicePlacement is what the duplicates of an instance have in common.
+type ServicePlacement struct {
+	Service region.ServiceID
+	manifest.Instance
+}
+
+// restoreReclaimed puts back the placements that the plan has forgotten, and counts them. One that was added and reclaimed before the
 // history began has no events, and gets the zero placement.
-func (t *Topology) restoreReclaimed(d *history.Declaration) {
+func (t *Topology) restoreReclaimed(d *history.Declaration) map[ServicePlacement]int {
+	counts := map[ServicePlacement]int{}
 	for id := range d.Services {
 		instances := d.Services[id].Instances
 		for ordinal, instance := range instances {
@@ -131,9 +140,11 @@ func (t *Topology) restoreReclaimed(d *history.Declaration) {
 			instances[ordinal] = (manifest.Instance{})
 			if id < len(t.Services) && ordinal < len(t.Services[id].Instances) {
 				instances[ordinal] = t.Services[id].Instances[ordinal]
+				counts[ServicePlacement{region.ServiceID(id), instances[ordinal]}]++
 			}
 		}
 	}
+	return counts
 }
 
 var errDeclaration = errors.New("an ID is out of range, or a list does not extend that of the previous version")
