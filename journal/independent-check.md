@@ -312,9 +312,7 @@ The three new rules require one process on a port, a unique `LUMEN_INDEX` of eac
 | 34 | From the code: in standby, move a daemon's only instance in the base file of `lumen sync`. | The change was accepted, and nothing stopped the old process. It left discovery, and its successor waited for it. | Fixed in `bfcc15b`: only gated services are exempt from the refusal. |
 | 35 | Kill a caller of `lumen wait` while it starts, hand over, and remove it from the plan (`deleted_callers`). | Its grant and `start_watts` stayed until a reboot. | Fixed in `bfcc15b`. |
 | 36 | Declare an instance on the machine of its own service's replacement (`evictions`). | No other replacement started, so the instance still waited after 90 s. `lumen status` gave a wrong cause. | Fixed in `7ad3422`. |
-| 37 | Elect a leader that has had no recent contact with its predecessor, while one machine has a full link (`mix_with_plan_changes`, seed 61; `cold_terms`). | It suspends every machine, and proves no view until they are confirmed. But agents served those views under the old leader's proof, so for 1.2 s answers lacked healthy instances. P5 held. | Fixed in `4c571bd`, with one gap (below). |
-
-The gap is from the code, and was not reproduced: a follower that passes the suspending entry by a snapshot does not know its index, so a relay that takes its view there within those 5 s keeps the old proof.
+| 37 | Elect a leader that has had no recent contact with its predecessor, while one machine has a full link (`mix_with_plan_changes`, seed 61; `cold_terms`). | It suspends every machine, and proves no view until they are confirmed. But agents served those views under the old leader's proof, so for 1.2 s answers lacked healthy instances. P5 held. | Fixed in `4c571bd`. `ed87fa7` closed a gap that only the code showed: a follower that passes the entry by a snapshot. |
 
 The harness had two faults of its own. Its mock scheduler starts no `external` service, so `half_of_the_machines` failed until it declared none. And its plan was too small for agents to store a difference;
 `damaged_plans` now requires that they do. Two rules accept more than before: a replacement may be stopped once a plan declares its port, and the rule of availability leaves a denied name to the rule of statuses.
@@ -327,11 +325,12 @@ All runs are real, on 8-core virtual machines (AMD EPYC): `benchmarks/promises/c
 | --- | --- | --- | --- | ---: | ---: | ---: | ---: |
 | `10da736`, the 30 earlier scenarios without `lumend` | 51 | 30 of 30 | | 236 | 95 | 3,528 | 367,528 |
 | `917f839`, without `cold_terms` | 61, 62 | 81 of 88 | Findings 33, 35 and 36 twice, and 37 once | 819 | 477 | 12,038 | 1,255,815 |
-| **`4c571bd`, after all fixes** | 71, 72 | **90 of 90** | | 845 | 447 | 12,244 | 1,241,712 |
+| **`4c571bd`, after the five fixes** | 71, 72 | **90 of 90** | | 845 | 447 | 12,244 | 1,241,712 |
 
 The last row has **no violation**, and none of its runs was repeated. Four machines each ran half of the scenarios with one seed, in under 340 s. The runs had 1,348 power cuts of hosts and 7,585 acknowledged writes.
 The rules of P1 and P4 were evaluated 29,818 times, P2 49,790, P3 1,005,551, P5 13,244,155 and the others 19,289.
 While they were written, the new scenarios ran 21 times at `10da736`. Three of those runs failed: findings 33 and 36, and the mock scheduler's fault.
+The sixth model did not run the harness on the later fixes: `ed87fa7`, and three of the scheduler up to `6ddfd78`.
 
 Not covered: more than one relay group, 5 ledger nodes, reused machine IDs, `lumen sync` itself, real Kubernetes, Nomad or systemd, and watches.
 
@@ -351,6 +350,8 @@ The fixture `cluster-1` is unchanged. In `faulttest` and the soak, no limit, tim
 | `a331295` | The liveness search allows an hour for each 30 instances, not for a region. | Justified by its new regions of 5 times the size. A region without a feasible order must now start all that fits, and recover once its budgets rise. |
 | `1c93308` | Slow tests skip under `-short`. | As strict: no step of CI passes that flag. |
 | `00e2990` | A mutation is built without optimization. | It was weaker, because its baseline was still optimized. `4c571bd` builds both alike; CI skips the baseline. |
+| `ed87fa7` | An explicit case catches the mutation `machine_timeout`. The race detector skips a test of the heap. | As strict: that test still runs without the detector. |
+| `daab0e8` | A new instance may displace one with the same placement, if such a placement has been reclaimed. | **Wider than its reason**, a rollback that restores another duplicate. It also excuses `apply`, needs no duplicates, and one reclaimed row excuses every later change. No test covers it. |
 
 ### Review of two rules and of the guarantees
 
