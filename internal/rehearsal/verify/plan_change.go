@@ -136,21 +136,26 @@ func (c *Checker) checkMatching(previous *topology.Topology) {
 		isRelocated[next.GetInstanceID(move.Service, move.Origin)], isRelocated[next.GetInstanceID(move.Service, move.Destination)] = true, true
 	}
 	for service := range region.ServiceID(len(next.Services)) {
-		isRemoved, addedCounts := map[manifest.Instance]bool{}, map[manifest.Instance]int{}
+		isRemoved := map[manifest.Instance]bool{}
 		for ordinal, placement := range next.Services[service].Instances {
 			switch id := next.GetInstanceID(service, region.InstanceIndex(ordinal)); {
 			case isRelocated[id]:
 			case previous.IsDeclared(id) && !next.IsDeclared(id):
 				isRemoved[placement] = true
-			case isRemoved[placement] && ordinal >= len(previous.Services[service].Instances):
-				// A rollback may restore another duplicate, with its data directory. Its ordinal is new only if its row was reclaimed.
-				addedCounts[placement]++
-				if addedCounts[placement] > previous.ReclaimedCounts[topology.ServicePlacement{Service: service, Instance: placement}] {
-					c.reportViolation(ruleDuplicate, "%s replaces an instance with the same machine and port", next.FormatInstance(id))
-				}
+			case isRemoved[placement] && ordinal >= len(previous.Services[service].Instances) && !restoresDirectories(next, service, placement):
+				c.reportViolation(ruleDuplicate, "%s replaces an instance with the same machine and port", next.FormatInstance(id))
 			}
 		}
 	}
+}
+
+// restoresDirectories reports whether next declares exactly the data directories of a placement that an earlier version did.
+// Such a rollback may exchange one duplicate for another, whose ordinal is new if its row was reclaimed meanwhile.
+func restoresDirectories(next *topology.Topology, service region.ServiceID, placement manifest.Instance) bool {
+	declared := next.ListDirectories(service, placement)
+	return slices.ContainsFunc(next.Versions[:len(next.Versions)-1], func(earlier *topology.Topology) bool {
+		return slices.Equal(earlier.ListDirectories(service, placement), declared)
+	})
 }
 
 // locateOrigin returns the instance that stands for the origin of move in version.

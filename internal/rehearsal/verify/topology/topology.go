@@ -22,8 +22,6 @@ type Topology struct {
 	Activation
 	// Versions is nil until the plan changes. It then holds every version, with the instance IDs of the latest.
 	Versions []*Topology
-	// ReclaimedCounts counts the removed instances that have lost their rows of the plan.
-	ReclaimedCounts map[ServicePlacement]int
 
 	ServiceOf []region.ServiceID    // by instance
 	MachineOf []region.MachineID    // by instance
@@ -32,6 +30,7 @@ type Topology struct {
 	IdleDraw  []region.Milliwatts   // by domain, over its subtree
 	firstID   []region.InstanceID   // by service, and one past the last
 
+	isReclaimed  [][]bool          // by service and ordinal; nil in the first version
 	replacements *replacementTable // nil unless it is a Fork
 }
 

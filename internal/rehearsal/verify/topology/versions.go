@@ -71,9 +71,9 @@ func (t *Topology) findVersion(hasBegun func(*Topology) bool) *Topology {
 // Succeed returns the version that a PlanActivated event declares. t must be the latest version of a Fork.
 func (t *Topology) Succeed(event *history.Event) (*Topology, error) {
 	declaration, err := history.DecodeDeclaration(event.Detail)
-	var reclaimedCounts map[ServicePlacement]int
+	var isReclaimed [][]bool
 	if err == nil {
-		reclaimedCounts = t.restoreReclaimed(declaration)
+		isReclaimed = t.restoreReclaimed(declaration)
 		err = t.checkDeclaration(declaration)
 	}
 	if err != nil {
@@ -96,7 +96,7 @@ func (t *Topology) Succeed(event *history.Event) (*Topology, error) {
 		}
 	}
 	next := New(declared).Fork()
-	next.ReclaimedCounts = reclaimedCounts
+	next.isReclaimed = isReclaimed
 	for _, row := range t.replacements.rows {
 		next.LocateInstance(row.Service, row.Ordinal, row.Machine)
 	}
@@ -121,30 +121,43 @@ func (t *Topology) Succeed(event *history.Event) (*Topology, error) {
 	return next, nil
 }
 
-// ServicePlacement is what the duplicates of an instance have in common.
-type ServicePlacement struct {
-	Service region.ServiceID
-	manifest.Instance
+// ListDirectories returns which data directories of a placement are declared. Its duplicates that have a row, removed
+// ones included, number them from 0.
+func (t *Topology) ListDirectories(service region.ServiceID, placement manifest.Instance) (declared []int) {
+	if int(service) >= len(t.Services) {
+		return nil
+	}
+	number := 0
+	for ordinal, other := range t.Services[service].Instances {
+		if other != placement || t.isReclaimed != nil && t.isReclaimed[service][ordinal] {
+			continue
+		}
+		if t.IsDeclared(t.GetInstanceID(service, region.InstanceIndex(ordinal))) {
+			declared = append(declared, number)
+		}
+		number++
+	}
+	return declared
 }
 
-// restoreReclaimed puts back the placements that the plan has forgotten, and counts them. One that was added and reclaimed before the
+// restoreReclaimed puts back the placements that the plan has forgotten, and returns which those are. One that was added and reclaimed before the
 // history began has no events, and gets the zero placement.
-func (t *Topology) restoreReclaimed(d *history.Declaration) map[ServicePlacement]int {
-	counts := map[ServicePlacement]int{}
+func (t *Topology) restoreReclaimed(d *history.Declaration) [][]bool {
+	isReclaimed := make([][]bool, len(d.Services))
 	for id := range d.Services {
 		instances := d.Services[id].Instances
+		isReclaimed[id] = make([]bool, len(instances))
 		for ordinal, instance := range instances {
 			if instance != history.ReclaimedInstance {
 				continue
 			}
-			instances[ordinal] = (manifest.Instance{})
+			instances[ordinal], isReclaimed[id][ordinal] = manifest.Instance{}, true
 			if id < len(t.Services) && ordinal < len(t.Services[id].Instances) {
 				instances[ordinal] = t.Services[id].Instances[ordinal]
-				counts[ServicePlacement{region.ServiceID(id), instances[ordinal]}]++
 			}
 		}
 	}
-	return counts
+	return isReclaimed
 }
 
 var errDeclaration = errors.New("an ID is out of range, or a list does not extend that of the previous version")
