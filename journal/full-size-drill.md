@@ -110,7 +110,7 @@ One run of `e2e6dc5` and one of the first release, on the same host, with the CP
 | The agents' resident memory, GiB | 27 | 38 |
 | Lists of changes that one process of 1,000 agents had allocated, MB | 245 | 730 |
 
-**The main cause was one constant.** With packed deltas a change takes one byte, so a service's log had been lengthened from 2 to 6 changes for each word of its bitmap. Relays used the same log for agents, whose deltas are not packed.
+**One cause was a constant.** With packed deltas a change takes one byte, so a service's log had been lengthened from 2 to 6 changes for each word of its bitmap. Relays used the same log for agents, whose deltas are not packed.
 A late agent then got up to 18 bytes of varints in place of 8 bytes to copy, which made it later. Only services of tens of thousands of instances reach that length, so the check with 10,000 machines missed it.
 Memory mattered too: the first touch of a page is slow on these virtual machines, and took 14% to 19% of the CPU time while the heaps grew.
 
@@ -139,3 +139,11 @@ It reproduced with 8,000 machines on 8 cores, once the delays per machine were m
 The guess that late timers reveal an overload in time was wrong: the extra dials follow the first slow reply, before there is a useful sample. The chosen rule keeps the behavior on full links for every agent that has run for 10 s.
 
 One thread for each process of agents was tried for the boot of the drill with dead machines, at `02d6fb3`. It suspended 6,732 machines, against 1,720 with two threads.
+
+### What remains
+
+[At full size](../docs/performance.md#the-full-size-drill), `478b6da` takes 18 s for the flat region, and its one whole recovery has a p99 of 161 ms from commit to launch, against 289 to 1,071 ms for `04afd8a`.
+That run took 9,040 s of CPU time. **The first start is still about three times as long as the first release's, and the flat region still suspends healthy machines.** Neither was profiled on this build.
+Both overload the host for more than an agent's first 10 heartbeats, so the dials are the first suspect.
+
+The boot of the drill with dead machines still saturates the host: its first 100 s suspended 1,232 machines with the changes of `72d2a0f`. The host of the one attempt at the whole drill failed, for an unknown reason, and left no result.
