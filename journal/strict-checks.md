@@ -111,14 +111,18 @@ At commit `917f839` the offset was 100,000, and the liveness search ran regions 
 | 20,106,842 (P5) | A machine died while the leader was paused for 9.6 s. A delayed heartbeat on a new stream ended the wait for buffered ones, and an answer listed the machine after 10.2 s. | That wait ends only with a heartbeat that shows a later entry, or after heartbeats for a whole timeout. Two such delayed heartbeats 4 s apart would still end it. |
 | 20,351,384 | An instance waited on its machine for a group that `max_starts` can never admit, and was not lost. | It is lost. |
 
-At commit `4c571bd` the offset was 150,000, and the regions were 2,000,000 to 2,099,999. Three seeds and two regions failed. No full sweep has run on a later commit.
+At commit `4c571bd` the offset was 150,000, and the regions were 2,000,000 to 2,099,999. Three seeds and two regions failed.
 
 | case | fault | remedy, which `4c571bd` lacks |
 | --- | --- | --- |
 | Regions 2,047,286 and 2,098,697 | A blocked start could not yet be preempted a second time. Its dependency restarted, so it became ready and locked out a restart. | The dependency waits for that preemption. |
 | Seed 20,155,044 | A replacement whose `start_watts` could not fit reserved the power that its own dependency's replacement needed. | It reserves nothing. |
 | Seed 10,152,353 | A replacement's proposed grant parked a machine's instances behind `max_starts`. The ledger rejected it, and nothing unparked them. | A change of the idle replacement, such as its retirement, unparks them. The rejection alone still does not. |
-| Seed 10,401,584 (the checker's P3) | Instances of one service shared a machine without a port. After row reuse, a rollback removed the starting one and added one with the same placement under a new ID. | Open. `Restore` pairs duplicates by data directory, and the checker requires that an unchanged placement keeps its identity. The run ends there, before any second process. |
+| Seed 10,401,584 (the checker's P3) | Instances of one service shared a machine without a port. After row reuse, a rollback removed the starting one and added one with the same placement under a new ID. | The checker was wrong: `Restore` rightly pairs duplicates by data directory. The rule now accepts the directories of an earlier version, which [is still too wide](independent-check.md). |
+
+With those remedies the same seeds and regions ran again, at `daab0e8` and `7134ac5`, which differ only in that rule. All regions pass, and no seed has a violation.
+**Seed 10,152,587 now stalls, and is open.** An instance that the ledger would admit gets no grant, on a machine where a replacement has just become ready. It is probably parked behind
+`max_starts`, as in seed 10,152,353, whose remedy covers only one of the ways in which a replacement frees a slot. That cause is not verified.
 
 The full-size regions showed two costs that no small one could. The search for a replacement's conflict ran for each replacement at each change, which made seed 3 of `benchmarks/lostmachines`
 take about 8 minutes instead of 2.5. It now runs when the record changes. The same region also settled 13% later than at commit `10da736`, with or without dead machines, after changes to the order of starts.
