@@ -148,4 +148,4 @@ Both overload the host for more than an agent's first 10 heartbeats, so the dial
 
 The boot of the drill with dead machines still saturates the host: its first 100 s suspended 1,232 machines with the changes of `72d2a0f`. The host of the one attempt at the whole drill failed, for an unknown reason, and left no result.
 
-The drill with 523 dead machines settled in 2,274 s at `a6c9206`, with 115,473 suspensions of healthy machines. At `daab0e8` it settled in 1,981 s, with 953 (one run each, on 32 cores).
+At `daab0e8` the drill with dead machines settled in 1,981 s, with 953 suspensions of healthy machines (one run, on 32 cores).
