@@ -36,15 +36,15 @@ func TestExitIsClassifiedByTheTimeSinceFirstReadiness(t *testing.T) {
 }
 
 func TestReadinessResetsFailuresOnlyInVersion1Entries(t *testing.T) {
-	for isVersion1, expected := range map[bool]uint16{false: 1, true: 0} {
+	for version, expected := range map[Version]uint16{LatestVersion: 1, Version2: 1, Version1: 0} {
 		l := newRunningLedger(t, regiontest.TwoMachines+`services: [{name: a, machines: [m1]}]`)
 		l.expectWave("a/0")
 		l.reportPhase("a/0", region.PhaseExitedEarly)
 		l.raiseGeneration()
 		l.expectWave("a/0")
-		l.applyBatch(Batch{IsVersion1: isVersion1, Reports: []Report{l.buildReport("a/0", region.PhaseRunning)}})
+		l.applyBatch(Batch{Version: version, Reports: []Report{l.buildReport("a/0", region.PhaseRunning)}})
 		if actual := l.getRecord("a/0").Failures; actual != expected {
-			t.Errorf("IsVersion1 %t: %d failures, expected %d", isVersion1, actual, expected)
+			t.Errorf("version %d: %d failures, expected %d", version, actual, expected)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -51,9 +52,12 @@ type Batch struct {
 	Preemptions    []Preemption
 	PlanChunk      *PlanChunk
 	PlanActivation *PlanActivation
-	// IsVersion1 marks an entry of format version 1, in which readiness resets the count of failed attempts at once.
-	IsVersion1 bool
+	Version        Version // 0 stands for LatestVersion
+
+	hasNoData bool // the entry is Raft's own, and has no version
 }
+
+func (b *Batch) getVersion() Version { return cmp.Or(b.Version, LatestVersion) }
 
 // IsEmpty reports whether the batch has no command.
 func (b *Batch) IsEmpty() bool {
@@ -116,8 +120,9 @@ func (s *State) Apply(index region.LedgerIndex, term region.Term, batch *Batch) 
 	if index <= s.index {
 		panic(fmt.Sprintf("apply ledger index %d after index %d", index, s.index))
 	}
-	s.index, s.isVersion1Entry = index, batch.IsVersion1
+	s.index, s.isVersion1Entry = index, batch.Version == Version1
 	s.changes.reset()
+	s.applyVersion(batch)
 	s.applyTime(batch)
 
 	if batch.TermStart != TermContinued {

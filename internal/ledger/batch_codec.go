@@ -15,15 +15,12 @@ import (
 	"lumen.example/lumen.git/internal/plan"
 )
 
-// batchFormatVersion is the version of the entries that this build writes.
-const batchFormatVersion = 2
-
 var errOutsidePlan = errors.New("it was written for another plan")
 
 // Encode returns the data of the batch's entry.
 func (b *Batch) Encode() []byte {
 	message := &lumenpb.LedgerBatch{
-		FormatVersion:     batchFormatVersion,
+		FormatVersion:     uint32(b.getVersion()),
 		Time:              int64(b.Time),
 		TermStart:         uint32(b.TermStart),
 		Registrations:     EncodeRegistrations(b.Registrations),
@@ -54,19 +51,16 @@ func (b *Batch) Encode() []byte {
 		PlanChunk:         b.PlanChunk.encode(),
 		PlanActivation:    b.PlanActivation.encode(),
 	}
-	if b.IsVersion1 {
-		message.FormatVersion = 1
-	}
 	return marshalMessage(message)
 }
 
 // DecodeBatch reverses Batch.Encode. Empty data is an empty batch.
 func DecodeBatch(compiled *plan.Plan, data []byte) (*Batch, error) {
 	if len(data) == 0 {
-		return &Batch{}, nil
+		return &Batch{hasNoData: true}, nil
 	}
 	message := &lumenpb.LedgerBatch{}
-	if err := unmarshalMessage(data, message, batchFormatVersion); err != nil {
+	if err := unmarshalMessage(data, message, uint32(LatestVersion)); err != nil {
 		return nil, err
 	}
 	if len(message.ConfirmedMachines) != len(message.ConfirmedIndexes) || len(message.WaiverEdges) != len(message.WaiverCauses) {
@@ -108,7 +102,7 @@ func DecodeBatch(compiled *plan.Plan, data []byte) (*Batch, error) {
 		Preemptions:   preemptions,
 		Preparations:  column.Convert[region.InstanceID](message.Preparations),
 		FailureResets: column.Convert[region.InstanceID](message.FailureResets),
-		IsVersion1:    message.FormatVersion == 1,
+		Version:       Version(message.FormatVersion),
 		Wave:          Wave{region.Generation(message.WaveGeneration), column.Convert[region.InstanceID](message.WaveInstances)},
 
 		PlanChunk:      decodePlanChunk(message.PlanChunk),

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -10,9 +11,6 @@ import (
 	"lumen.example/lumen.git/internal/lumenpb"
 	"lumen.example/lumen.git/internal/plan"
 )
-
-// snapshotFormatVersion is the version of the snapshots that this build writes.
-const snapshotFormatVersion = 2
 
 // Snapshot is an immutable copy of a State. Its methods may run on another goroutine.
 type Snapshot struct{ records }
@@ -28,10 +26,11 @@ func (s *State) CaptureSnapshot() *Snapshot {
 	return &Snapshot{copied}
 }
 
-// Encode returns the snapshot in its disk format.
+// Encode returns the snapshot in its disk format. A build that reads the ledger's entries of version 2 also reads its snapshots.
 func (s *Snapshot) Encode() []byte {
 	return marshalMessage(&lumenpb.LedgerSnapshot{
-		FormatVersion:       snapshotFormatVersion,
+		FormatVersion:       uint32(max(cmp.Or(s.version, LatestVersion), Version2)),
+		EntryVersion:        uint32(s.version),
 		Index:               uint64(s.index),
 		Term:                uint64(s.term),
 		TermIndex:           uint64(s.termIndex),
@@ -73,7 +72,7 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 		return NewState(compiled), nil
 	}
 	message := &lumenpb.LedgerSnapshot{}
-	if err := unmarshalMessage(data, message, snapshotFormatVersion); err != nil {
+	if err := unmarshalMessage(data, message, uint32(LatestVersion)); err != nil {
 		return nil, err
 	}
 	plans, compiled, err := decodePlanRecords(message.Plans, compiled)
@@ -128,6 +127,7 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 		unplannedCallers:       unplannedCallers,
 		automaticHandoverIndex: region.LedgerIndex(message.AutomaticHandoverIndex),
 
+		version:      Version(cmp.Or(message.EntryVersion, message.FormatVersion)),
 		index:        region.LedgerIndex(message.Index),
 		term:         region.Term(message.Term),
 		termIndex:    region.LedgerIndex(message.TermIndex),

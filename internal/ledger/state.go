@@ -45,6 +45,7 @@ type State struct {
 
 // records is the part of State that a snapshot stores.
 type records struct {
+	version    Version
 	index      region.LedgerIndex
 	term       region.Term
 	termIndex  region.LedgerIndex

@@ -1265,6 +1265,7 @@ func (x *LedgerChronology) GetRecoveryTime() int64 {
 type LedgerSnapshot struct {
 	state                  protoimpl.MessageState    `protogen:"open.v1"`
 	FormatVersion          uint32                    `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	EntryVersion           uint32                    `protobuf:"varint,300,opt,name=entry_version,json=entryVersion,proto3" json:"entry_version,omitempty"` // of the last entry; 0 stands for format_version
 	Index                  uint64                    `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	Term                   uint64                    `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	TermIndex              uint64                    `protobuf:"varint,4,opt,name=term_index,json=termIndex,proto3" json:"term_index,omitempty"`
@@ -1332,6 +1333,13 @@ func (*LedgerSnapshot) Descriptor() ([]byte, []int) {
 func (x *LedgerSnapshot) GetFormatVersion() uint32 {
 	if x != nil {
 		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *LedgerSnapshot) GetEntryVersion() uint32 {
+	if x != nil {
+		return x.EntryVersion
 	}
 	return 0
 }
@@ -1915,9 +1923,10 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\voutage_time\x18\x03 \x01(\x03R\n" +
 	"outageTime\x12%\n" +
 	"\x0erecovery_index\x18\x04 \x01(\x04R\rrecoveryIndex\x12#\n" +
-	"\rrecovery_time\x18\x05 \x01(\x03R\frecoveryTime\"\xf7\x0f\n" +
+	"\rrecovery_time\x18\x05 \x01(\x03R\frecoveryTime\"\x9d\x10\n" +
 	"\x0eLedgerSnapshot\x12%\n" +
-	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12$\n" +
+	"\rentry_version\x18\xac\x02 \x01(\rR\fentryVersion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
