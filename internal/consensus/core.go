@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/diskformat"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/consensus/storage"
 )
@@ -112,6 +113,9 @@ type Core struct {
 	witnessDomains WitnessDomains
 	witnessCount   int
 
+	readableVersion  uint32 // as in Message
+	prefersOldLeader bool
+
 	snapshots snapshotActivity
 	delivery  delivery
 }
@@ -124,9 +128,10 @@ type contact struct {
 }
 
 type peerRecord struct {
-	endpoint  netip.AddrPort
-	heardTime clock.Instant
-	cluster   ClusterID
+	endpoint        netip.AddrPort
+	heardTime       clock.Instant
+	cluster         ClusterID
+	readableVersion uint32
 }
 
 // NewCore starts a node from config.State. Its first event is Restored, unless the store is empty.
@@ -139,7 +144,7 @@ func NewCore(config CoreConfig, now clock.Instant) (*Core, error) {
 		id: config.ID, options: config.applyDefaults(), store: config.Store, random: config.Random,
 		log: log, cluster: log.getApplied().Cluster, damage: config.State.Damage,
 		now: now, nextTick: now, peers: map[region.NodeID]peerRecord{}, witnesses: map[region.MachineID]witnessRecord{},
-		delivery: delivery{processNonce: config.Random.Uint64()},
+		delivery: delivery{processNonce: config.Random.Uint64()}, readableVersion: diskformat.LatestEntryVersion,
 	}
 	c.raft, err = raft.NewRawNode(&raft.Config{
 		ID: uint64(c.id), Storage: log, Logger: newRaftLogger(c.options.Logger),

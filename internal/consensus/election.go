@@ -74,7 +74,7 @@ func (c *Core) tickElection() {
 	configuration := c.log.getApplied()
 	self, isMember := configuration.findMember(c.id)
 	// Waiting for the disk lets the node with the fastest one win, and keeps one that hangs out of elections.
-	isDue := c.election.idleTicks >= c.election.timeoutTicks && c.now >= c.election.backoffEnd
+	isDue := c.election.idleTicks >= c.election.timeoutTicks+c.getCampaignDelayTicks() && c.now >= c.election.backoffEnd
 	if isMember && !self.IsLearner && !c.writer.isSyncPending() && (isDue || configuration.countVoters() == 1) {
 		c.resetElectionTimer()
 		_ = c.raft.Campaign()

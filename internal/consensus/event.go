@@ -64,4 +64,9 @@ type Log interface {
 	SetReach(recentCount, heardCount int)
 	// GetTransferTime returns when that transfer is due, or 0 unless this node leads and a follower hears more. It is cheap.
 	GetTransferTime() clock.Instant
+	// GetUpgradeStage returns which members read this build's entries. Only a leader hears them all. It is cheap.
+	GetUpgradeStage() UpgradeStage
+	// SetPrefersOldLeader says whether the application cannot write any entry that members of an earlier build read.
+	// The node then campaigns after them, and does not stay the leader at UpgradeMinority. Repeat it, as SetReach.
+	SetPrefersOldLeader(prefersOldLeader bool)
 }

@@ -95,6 +95,10 @@ func (c *Core) tickLeader() {
 		c.stepDown(c.describeMissingQuorum())
 		return
 	}
+	if c.mustYieldToOldBuild() {
+		c.stepDown("most voters run a build that cannot read this build's entries")
+		return
+	}
 	if !c.tickTransfer() {
 		return
 	}

@@ -16,6 +16,8 @@ type Message struct {
 	// SnapshotBody is the application's state, in a MsgSnap.
 	SnapshotBody []byte
 	Cluster      ClusterID
+	// ReadableVersion is the newest version of the application's entries that the sender reads. Builds before version 3 send 0.
+	ReadableVersion uint32
 	// Endpoint is the destination. SenderEndpoint lets a node without a current configuration reply.
 	Endpoint, SenderEndpoint netip.AddrPort
 	// Nonce names one campaign in a vote request, and is echoed by the vote.

@@ -73,6 +73,7 @@ type Node struct {
 	overflowTerm        atomic.Uint64
 	needsSnapshot       atomic.Bool
 	transferTime        atomic.Int64
+	upgradeStage        atomic.Uint32
 	queuedSnapshotCount atomic.Int32
 	nextWaitLog         clock.Instant
 }
@@ -159,6 +160,7 @@ func (n *Node) runLoop(ctx context.Context) error {
 		}
 		senders.send(ctx, output)
 		n.transferTime.Store(int64(n.core.GetTransferTime()))
+		n.upgradeStage.Store(uint32(n.core.GetUpgradeStage()))
 		if output.LogWrite != nil {
 			output.Tasks = append(output.Tasks, output.LogWrite)
 		}

@@ -39,6 +39,14 @@ func (n *Node) SetReach(recentCount, heardCount int) {
 // GetTransferTime implements Log.
 func (n *Node) GetTransferTime() clock.Instant { return clock.Instant(n.transferTime.Load()) }
 
+// GetUpgradeStage implements Log.
+func (n *Node) GetUpgradeStage() UpgradeStage { return UpgradeStage(n.upgradeStage.Load()) }
+
+// SetPrefersOldLeader implements Log.
+func (n *Node) SetPrefersOldLeader(prefersOldLeader bool) {
+	trySend(n.requests, func() { n.core.SetPrefersOldLeader(prefersOldLeader) })
+}
+
 // SaveSnapshot implements Log.
 func (n *Node) SaveSnapshot(index region.LedgerIndex, encode func() []byte) {
 	n.queuedSnapshotCount.Add(1)

@@ -73,7 +73,7 @@ func (c *Core) admitMessage(message Message) bool {
 		c.options.Logger.Warn("refusing a node of another cluster",
 			"peer", sender, "peer_cluster", message.Cluster, "cluster", c.cluster)
 	}
-	c.peers[sender] = peerRecord{message.SenderEndpoint, c.now, message.Cluster}
+	c.peers[sender] = peerRecord{message.SenderEndpoint, c.now, message.Cluster, message.ReadableVersion}
 	return c.failure == nil && message.Cluster == c.cluster && !c.log.getApplied().isRemoved(sender)
 }
 
@@ -144,7 +144,7 @@ func (c *Core) sendRaftMessage(raftMessage *raftpb.Message) {
 }
 
 func (c *Core) sendMessage(message Message) {
-	message.Cluster = c.cluster
+	message.Cluster, message.ReadableVersion = c.cluster, c.readableVersion
 	message.Endpoint = c.peers[message.GetRecipient()].endpoint
 	for _, configuration := range c.log.configurations {
 		if recipient, found := configuration.findMember(message.GetRecipient()); found {

@@ -29,7 +29,7 @@ func writeMessage(message Message, sendFrame func(*lumenpb.RaftFrame) error) err
 	}
 	header := &lumenpb.RaftHeader{
 		MessageBytes: uint64(len(encoded)), SnapshotBytes: uint64(len(message.SnapshotBody)),
-		Cluster: uint64(message.Cluster), SenderEndpoint: string(message.SenderEndpoint.AppendTo(nil)),
+		Cluster: uint64(message.Cluster), ReadableVersion: message.ReadableVersion, SenderEndpoint: string(message.SenderEndpoint.AppendTo(nil)),
 		Nonce: message.Nonce, Match: encodePosition(message.Match), Round: int64(message.Round),
 		LacksMatch: message.LacksMatch, HasEmptyLog: message.HasEmptyLog, Notice: uint32(message.Notice),
 		StampNonce: message.Stamp.Nonce, StampTime: int64(message.Stamp.Time),
@@ -66,7 +66,7 @@ func readMessage(receiveFrame func() (*lumenpb.RaftFrame, error)) (Message, erro
 	senderEndpoint, _ := netip.ParseAddrPort(header.GetSenderEndpoint()) // a sender with an empty log has none
 	message := Message{
 		Raft: new(raftpb.Message), SnapshotBody: data[messageBytes:],
-		Cluster: ClusterID(header.GetCluster()), SenderEndpoint: senderEndpoint,
+		Cluster: ClusterID(header.GetCluster()), ReadableVersion: header.GetReadableVersion(), SenderEndpoint: senderEndpoint,
 		Nonce: header.GetNonce(), Match: decodePosition(header.GetMatch()), Round: clock.Instant(header.GetRound()),
 		LacksMatch: header.GetLacksMatch(), HasEmptyLog: header.GetHasEmptyLog(), Notice: Notice(header.GetNotice()),
 		Stamp:  Stamp{header.GetStampNonce(), clock.Instant(header.GetStampTime())},

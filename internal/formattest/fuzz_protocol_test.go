@@ -106,6 +106,10 @@ func (l *immediateLog) SetReach(_, _ int) {}
 
 func (l *immediateLog) GetTransferTime() clock.Instant { return 0 }
 
+func (l *immediateLog) GetUpgradeStage() consensus.UpgradeStage { return consensus.UpgradeComplete }
+
+func (l *immediateLog) SetPrefersOldLeader(bool) {}
+
 func (l *immediateLog) RequestRead(id consensus.ReadID) {
 	l.events = append(l.events, consensus.ReadConfirmed{ID: id})
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -74,6 +75,9 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 	message := &lumenpb.LedgerSnapshot{}
 	if err := unmarshalMessage(data, message, uint32(LatestVersion)); err != nil {
 		return nil, err
+	}
+	if message.EntryVersion > message.FormatVersion {
+		return nil, fmt.Errorf("entry_version %d exceeds format_version %d", message.EntryVersion, message.FormatVersion)
 	}
 	plans, compiled, err := decodePlanRecords(message.Plans, compiled)
 	if err != nil {

@@ -1,5 +1,7 @@
 package ledger
 
+import "lumen.example/lumen.git/internal/base/diskformat"
+
 // Version is the format version of an entry. It selects the rules by which the entry is applied, so
 // that a stored log replays as it was first applied, and nodes of two builds compute the same state.
 type Version uint32
@@ -11,7 +13,7 @@ const (
 	Version3
 
 	// LatestVersion is the newest version that this build reads and writes.
-	LatestVersion = Version3
+	LatestVersion Version = diskformat.LatestEntryVersion
 )
 
 // Version returns the version of the last entry that had data, or 0 if there was none.

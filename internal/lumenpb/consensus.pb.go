@@ -113,23 +113,24 @@ func (*RaftStreamEnd) Descriptor() ([]byte, []int) {
 
 // RaftHeader mirrors consensus.Message, which documents the fields.
 type RaftHeader struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	MessageBytes   uint64                 `protobuf:"varint,1,opt,name=message_bytes,json=messageBytes,proto3" json:"message_bytes,omitempty"`
-	SnapshotBytes  uint64                 `protobuf:"varint,2,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
-	Cluster        uint64                 `protobuf:"varint,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	SenderEndpoint string                 `protobuf:"bytes,4,opt,name=sender_endpoint,json=senderEndpoint,proto3" json:"sender_endpoint,omitempty"`
-	Nonce          uint64                 `protobuf:"varint,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Match          *LogPosition           `protobuf:"bytes,6,opt,name=match,proto3" json:"match,omitempty"`
-	Round          int64                  `protobuf:"varint,7,opt,name=round,proto3" json:"round,omitempty"`
-	LacksMatch     bool                   `protobuf:"varint,8,opt,name=lacks_match,json=lacksMatch,proto3" json:"lacks_match,omitempty"`
-	HasEmptyLog    bool                   `protobuf:"varint,9,opt,name=has_empty_log,json=hasEmptyLog,proto3" json:"has_empty_log,omitempty"`
-	Notice         uint32                 `protobuf:"varint,60,opt,name=notice,proto3" json:"notice,omitempty"`
-	StampNonce     uint64                 `protobuf:"fixed64,61,opt,name=stamp_nonce,json=stampNonce,proto3" json:"stamp_nonce,omitempty"`
-	StampTime      int64                  `protobuf:"varint,62,opt,name=stamp_time,json=stampTime,proto3" json:"stamp_time,omitempty"`
-	Reach          uint32                 `protobuf:"varint,63,opt,name=reach,proto3" json:"reach,omitempty"`
-	SyncDurationNs int64                  `protobuf:"varint,64,opt,name=sync_duration_ns,json=syncDurationNs,proto3" json:"sync_duration_ns,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	MessageBytes    uint64                 `protobuf:"varint,1,opt,name=message_bytes,json=messageBytes,proto3" json:"message_bytes,omitempty"`
+	SnapshotBytes   uint64                 `protobuf:"varint,2,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
+	Cluster         uint64                 `protobuf:"varint,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	SenderEndpoint  string                 `protobuf:"bytes,4,opt,name=sender_endpoint,json=senderEndpoint,proto3" json:"sender_endpoint,omitempty"`
+	Nonce           uint64                 `protobuf:"varint,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Match           *LogPosition           `protobuf:"bytes,6,opt,name=match,proto3" json:"match,omitempty"`
+	Round           int64                  `protobuf:"varint,7,opt,name=round,proto3" json:"round,omitempty"`
+	LacksMatch      bool                   `protobuf:"varint,8,opt,name=lacks_match,json=lacksMatch,proto3" json:"lacks_match,omitempty"`
+	HasEmptyLog     bool                   `protobuf:"varint,9,opt,name=has_empty_log,json=hasEmptyLog,proto3" json:"has_empty_log,omitempty"`
+	Notice          uint32                 `protobuf:"varint,60,opt,name=notice,proto3" json:"notice,omitempty"`
+	StampNonce      uint64                 `protobuf:"fixed64,61,opt,name=stamp_nonce,json=stampNonce,proto3" json:"stamp_nonce,omitempty"`
+	StampTime       int64                  `protobuf:"varint,62,opt,name=stamp_time,json=stampTime,proto3" json:"stamp_time,omitempty"`
+	Reach           uint32                 `protobuf:"varint,63,opt,name=reach,proto3" json:"reach,omitempty"`
+	SyncDurationNs  int64                  `protobuf:"varint,64,opt,name=sync_duration_ns,json=syncDurationNs,proto3" json:"sync_duration_ns,omitempty"`
+	ReadableVersion uint32                 `protobuf:"varint,300,opt,name=readable_version,json=readableVersion,proto3" json:"readable_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RaftHeader) Reset() {
@@ -256,6 +257,13 @@ func (x *RaftHeader) GetReach() uint32 {
 func (x *RaftHeader) GetSyncDurationNs() int64 {
 	if x != nil {
 		return x.SyncDurationNs
+	}
+	return 0
+}
+
+func (x *RaftHeader) GetReadableVersion() uint32 {
+	if x != nil {
+		return x.ReadableVersion
 	}
 	return 0
 }
@@ -482,7 +490,7 @@ const file_lumen_v1_consensus_proto_rawDesc = "" +
 	"\tRaftFrame\x12,\n" +
 	"\x06header\x18\x01 \x01(\v2\x14.lumen.v1.RaftHeaderR\x06header\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"\x0f\n" +
-	"\rRaftStreamEnd\"\xd1\x03\n" +
+	"\rRaftStreamEnd\"\xfd\x03\n" +
 	"\n" +
 	"RaftHeader\x12#\n" +
 	"\rmessage_bytes\x18\x01 \x01(\x04R\fmessageBytes\x12%\n" +
@@ -501,7 +509,8 @@ const file_lumen_v1_consensus_proto_rawDesc = "" +
 	"\n" +
 	"stamp_time\x18> \x01(\x03R\tstampTime\x12\x14\n" +
 	"\x05reach\x18? \x01(\rR\x05reach\x12(\n" +
-	"\x10sync_duration_ns\x18@ \x01(\x03R\x0esyncDurationNs\"7\n" +
+	"\x10sync_duration_ns\x18@ \x01(\x03R\x0esyncDurationNs\x12*\n" +
+	"\x10readable_version\x18\xac\x02 \x01(\rR\x0freadableVersion\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x87\x01\n" +

@@ -218,6 +218,18 @@ func (r *Replica) advanceFollowerView(now clock.Instant) clock.Instant {
 	return clock.Never
 }
 
+func (r *Replica) proposeBatch(now clock.Instant) {
+	version, mayWrite := chooseEntryVersion(r.coordinator.State().Version(), r.config.Log.GetUpgradeStage())
+	if !mayWrite {
+		return
+	}
+	r.coordinator.SetEntryVersion(version)
+	if batch := r.coordinator.ProposeBatch(now); batch != nil {
+		batch.Time = r.GetLedgerTime(now)
+		r.config.Log.Propose(r.term, batch.Encode())
+	}
+}
+
 // Flush proposes, reads, saves and publishes what is due. Call it after each input, and at the
 // instant that it returns.
 func (r *Replica) Flush(now clock.Instant) clock.Instant {
@@ -226,15 +238,13 @@ func (r *Replica) Flush(now clock.Instant) clock.Instant {
 	if now >= r.nextReachTime {
 		r.nextReachTime = now.Add(feed.BurstInterval)
 		r.config.Log.SetReach(r.publisher.CountReachedMachines(now))
+		r.config.Log.SetPrefersOldLeader(r.coordinator.State().Version() == ledger.Version1)
 	}
 	if r.coordinator.IsLeading() {
 		r.coordinator.SetLag(r.lag.measureLag(now, r.requestDelay))
 		r.coordinator.SetTransferTime(r.config.Log.GetTransferTime())
 	}
-	if batch := r.coordinator.ProposeBatch(now); batch != nil {
-		batch.Time = r.GetLedgerTime(now)
-		r.config.Log.Propose(r.term, batch.Encode())
-	}
+	r.proposeBatch(now)
 	if state := r.coordinator.State(); state.Index() > 0 && (r.needsSnapshot || r.config.Log.NeedsSnapshot()) {
 		r.needsSnapshot = false
 		r.config.Log.SaveSnapshot(state.Index(), state.GetSharedSnapshot().Encode)

@@ -22,6 +22,8 @@ type testReplica struct {
 	now      clock.Instant
 	proposal []byte
 	readID   consensus.ReadID
+
+	upgradeStage consensus.UpgradeStage
 }
 
 func (r *testReplica) Propose(_ region.Term, data []byte)             { r.proposal = data }
@@ -29,10 +31,12 @@ func (r *testReplica) RequestRead(id consensus.ReadID)                { r.readID
 func (r *testReplica) SaveSnapshot(region.LedgerIndex, func() []byte) {}
 func (r *testReplica) SetReach(_, _ int)                              {}
 func (r *testReplica) GetTransferTime() clock.Instant                 { return 0 }
+func (r *testReplica) GetUpgradeStage() consensus.UpgradeStage        { return r.upgradeStage }
+func (r *testReplica) SetPrefersOldLeader(bool)                       {}
 func (r *testReplica) NeedsSnapshot() bool                            { return false }
 
 func newTestReplica(t *testing.T) *testReplica {
-	r := &testReplica{t: t, now: clock.Instant(time.Hour)}
+	r := &testReplica{t: t, now: clock.Instant(time.Hour), upgradeStage: consensus.UpgradeComplete}
 	r.Replica = NewReplica(r.now, ReplicaConfig{
 		Node: 1, Log: r, Coordinator: coordinator.NewConfig(), Logger: slog.New(slog.DiscardHandler),
 		Plan: regiontest.CompilePlan(t, regiontest.TwoMachines+`services: [{name: a, machines: [m1]}]`),

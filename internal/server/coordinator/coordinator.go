@@ -51,6 +51,7 @@ type Coordinator struct {
 	entryTime   clock.Instant // when the last entry was applied
 
 	isLeader     bool
+	entryVersion ledger.Version   // as in ledger.Batch
 	termStart    ledger.TermStart // the first batch, until it is applied
 	isInFlight   bool
 	controls     []ledger.Control
@@ -106,6 +107,9 @@ func (c *Coordinator) IsLeading() bool { return c.isLeader && c.termStart == led
 func (c *Coordinator) CanProveFreshness(now clock.Instant) bool {
 	return c.IsLeading() && !c.liveness.isAwaitingMachines(now)
 }
+
+// SetEntryVersion takes the version of the following batches. The default is ledger.LatestVersion.
+func (c *Coordinator) SetEntryVersion(version ledger.Version) { c.entryVersion = version }
 
 // SetLag takes how far the leader's own stalls or overload may have delayed heartbeats. Suspensions wait that much longer.
 func (c *Coordinator) SetLag(lag time.Duration) { c.liveness.setLag(lag) }
@@ -213,8 +217,11 @@ func (c *Coordinator) ProposeBatch(now clock.Instant) *ledger.Batch {
 	if !c.isLeader || c.isInFlight {
 		return nil
 	}
-	batch := ledger.Batch{TermStart: c.termStart}
-	if c.termStart == ledger.TermContinued {
+	batch := ledger.Batch{TermStart: c.termStart, Version: c.entryVersion}
+	if !c.state.HasRules(c.entryVersion) {
+		// No command that was chosen under the former rules is applied under the new ones. This one has no effect.
+		batch.Generation = c.state.Generation()
+	} else if c.termStart == ledger.TermContinued {
 		c.liveness.updateTransferWait(now)
 		if c.liveness.transfer.isActive {
 			return nil
