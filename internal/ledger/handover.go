@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
@@ -73,6 +74,14 @@ func (s *State) applyHandover(control *Control) {
 	}
 	s.restoreMinReadies(s.index + 1)
 	s.setStandby(true)
+	s.hasHandedOver = s.HasRules(Version3)
+}
+
+// showsEarlierHandover stands in for hasHandedOver in a ledger that has not recorded it.
+func (s *State) showsEarlierHandover() bool {
+	return s.hasHandedOver || s.isStandby || s.automaticHandoverIndex != 0 ||
+		slices.ContainsFunc(s.machines, func(machine Machine) bool { return machine.Owner != OwnerLumen }) ||
+		slices.ContainsFunc(s.events, func(event Event) bool { return event.Action == ActionHandover.String() })
 }
 
 func (s *State) applyAutomaticArm() {

@@ -14,7 +14,7 @@ import (
 func (s *State) carryRecords(next *plan.Plan) records {
 	carried, reused := s.records, plan.ListReusedRows(s.plan, next)
 	var added Machine
-	if s.isStandby {
+	if s.isStandby || s.hasHandedOver {
 		added.Owner = OwnerScheduler
 	}
 	parallel.Run(

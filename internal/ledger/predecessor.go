@@ -95,6 +95,9 @@ func (s *State) holdTakeovers(next *plan.Plan, carried *records) {
 		// Another port does not undo a retirement. Another machine is the operator's decision.
 		if next.Instances[origin].Machine == next.Instances[takeover.Destination].Machine && next.GetService(origin).Replace != manifest.ReplaceAlways {
 			record.Hold |= carried.instances[origin].Hold & HoldDowntime
+			if downtimes := carried.downtime.downtimes; downtimes != nil && s.HasRules(Version3) {
+				downtimes[takeover.Destination] = downtimes[origin]
+			}
 		}
 		if _, exists := s.FindPredecessor(next, takeover.Destination); exists {
 			record.Hold |= HoldPredecessor

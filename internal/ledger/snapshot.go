@@ -63,6 +63,7 @@ func (s *Snapshot) Encode() []byte {
 		Sync:                encodeSyncRecord(s.sync),
 
 		AutomaticHandoverIndex: uint64(s.automaticHandoverIndex),
+		HasHandedOver:          s.hasHandedOver,
 	})
 }
 
@@ -130,6 +131,7 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 	return deriveState(compiled, records{
 		unplannedCallers:       unplannedCallers,
 		automaticHandoverIndex: region.LedgerIndex(message.AutomaticHandoverIndex),
+		hasHandedOver:          message.HasHandedOver,
 
 		version:      Version(cmp.Or(message.EntryVersion, message.FormatVersion)),
 		index:        region.LedgerIndex(message.Index),

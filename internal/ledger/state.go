@@ -67,6 +67,7 @@ type records struct {
 	takeovers  []region.InstanceID // those with HoldPredecessor; never modified, so copies may share it
 
 	automaticHandoverIndex region.LedgerIndex // of the latest
+	hasHandedOver          bool               // so the region has a normal scheduler; false before Version3
 
 	unplannedCallers map[region.MachineID][]UnplannedCaller
 

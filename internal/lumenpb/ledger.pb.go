@@ -1281,6 +1281,7 @@ type LedgerSnapshot struct {
 	Events                 []*LedgerEvent            `protobuf:"bytes,14,rep,name=events,proto3" json:"events,omitempty"`
 	IsPaused               bool                      `protobuf:"varint,15,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
 	IsStandby              bool                      `protobuf:"varint,16,opt,name=is_standby,json=isStandby,proto3" json:"is_standby,omitempty"`
+	HasHandedOver          bool                      `protobuf:"varint,301,opt,name=has_handed_over,json=hasHandedOver,proto3" json:"has_handed_over,omitempty"`
 	AutomaticHandoverIndex uint64                    `protobuf:"varint,260,opt,name=automatic_handover_index,json=automaticHandoverIndex,proto3" json:"automatic_handover_index,omitempty"`
 	Downtimes              []uint32                  `protobuf:"varint,100,rep,packed,name=downtimes,proto3" json:"downtimes,omitempty"`
 	HoldDelay              int64                     `protobuf:"varint,101,opt,name=hold_delay,json=holdDelay,proto3" json:"hold_delay,omitempty"`
@@ -1445,6 +1446,13 @@ func (x *LedgerSnapshot) GetIsPaused() bool {
 func (x *LedgerSnapshot) GetIsStandby() bool {
 	if x != nil {
 		return x.IsStandby
+	}
+	return false
+}
+
+func (x *LedgerSnapshot) GetHasHandedOver() bool {
+	if x != nil {
+		return x.HasHandedOver
 	}
 	return false
 }
@@ -1923,7 +1931,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\voutage_time\x18\x03 \x01(\x03R\n" +
 	"outageTime\x12%\n" +
 	"\x0erecovery_index\x18\x04 \x01(\x04R\rrecoveryIndex\x12#\n" +
-	"\rrecovery_time\x18\x05 \x01(\x03R\frecoveryTime\"\x9d\x10\n" +
+	"\rrecovery_time\x18\x05 \x01(\x03R\frecoveryTime\"\xc6\x10\n" +
 	"\x0eLedgerSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12$\n" +
 	"\rentry_version\x18\xac\x02 \x01(\rR\fentryVersion\x12\x14\n" +
@@ -1946,7 +1954,8 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x06events\x18\x0e \x03(\v2\x15.lumen.v1.LedgerEventR\x06events\x12\x1b\n" +
 	"\tis_paused\x18\x0f \x01(\bR\bisPaused\x12\x1d\n" +
 	"\n" +
-	"is_standby\x18\x10 \x01(\bR\tisStandby\x129\n" +
+	"is_standby\x18\x10 \x01(\bR\tisStandby\x12'\n" +
+	"\x0fhas_handed_over\x18\xad\x02 \x01(\bR\rhasHandedOver\x129\n" +
 	"\x18automatic_handover_index\x18\x84\x02 \x01(\x04R\x16automaticHandoverIndex\x12\x1c\n" +
 	"\tdowntimes\x18d \x03(\rR\tdowntimes\x12\x1d\n" +
 	"\n" +
