@@ -27,6 +27,7 @@ type Attribution struct {
 	Actor         string                 `protobuf:"bytes,2,opt,name=actor,proto3" json:"actor,omitempty"`
 	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	UnixMs        int64                  `protobuf:"varint,4,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	RequestDigest uint64                 `protobuf:"fixed64,330,opt,name=request_digest,json=requestDigest,proto3" json:"request_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -85,6 +86,13 @@ func (x *Attribution) GetReason() string {
 func (x *Attribution) GetUnixMs() int64 {
 	if x != nil {
 		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *Attribution) GetRequestDigest() uint64 {
+	if x != nil {
+		return x.RequestDigest
 	}
 	return 0
 }
@@ -377,13 +385,14 @@ var File_lumen_v1_control_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x16lumen/v1/control.proto\x12\blumen.v1\"s\n" +
+	"\x16lumen/v1/control.proto\x12\blumen.v1\"\x9b\x01\n" +
 	"\vAttribution\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x17\n" +
-	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\"\xe0\x03\n" +
+	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x12&\n" +
+	"\x0erequest_digest\x18\xca\x02 \x01(\x06R\rrequestDigest\"\xe0\x03\n" +
 	"\aControl\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\rR\x06action\x12\x1f\n" +
 	"\vtarget_kind\x18\x02 \x01(\rR\n" +

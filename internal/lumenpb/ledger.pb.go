@@ -1186,14 +1186,17 @@ func (x *StartDurations) GetMeans() []int64 {
 
 // Times are nanoseconds of ledger time.
 type LedgerChronology struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Time          int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
-	OutageIndex   uint64                 `protobuf:"varint,2,opt,name=outage_index,json=outageIndex,proto3" json:"outage_index,omitempty"`
-	OutageTime    int64                  `protobuf:"varint,3,opt,name=outage_time,json=outageTime,proto3" json:"outage_time,omitempty"`
-	RecoveryIndex uint64                 `protobuf:"varint,4,opt,name=recovery_index,json=recoveryIndex,proto3" json:"recovery_index,omitempty"`
-	RecoveryTime  int64                  `protobuf:"varint,5,opt,name=recovery_time,json=recoveryTime,proto3" json:"recovery_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Time              int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
+	OutageIndex       uint64                 `protobuf:"varint,2,opt,name=outage_index,json=outageIndex,proto3" json:"outage_index,omitempty"`
+	OutageTime        int64                  `protobuf:"varint,3,opt,name=outage_time,json=outageTime,proto3" json:"outage_time,omitempty"`
+	RecoveryIndex     uint64                 `protobuf:"varint,4,opt,name=recovery_index,json=recoveryIndex,proto3" json:"recovery_index,omitempty"`
+	RecoveryTime      int64                  `protobuf:"varint,5,opt,name=recovery_time,json=recoveryTime,proto3" json:"recovery_time,omitempty"`
+	OutageLossIndex   uint64                 `protobuf:"varint,330,opt,name=outage_loss_index,json=outageLossIndex,proto3" json:"outage_loss_index,omitempty"`
+	HasEarlierLosses  bool                   `protobuf:"varint,331,opt,name=has_earlier_losses,json=hasEarlierLosses,proto3" json:"has_earlier_losses,omitempty"`
+	RecoveryLossIndex uint64                 `protobuf:"varint,332,opt,name=recovery_loss_index,json=recoveryLossIndex,proto3" json:"recovery_loss_index,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LedgerChronology) Reset() {
@@ -1261,10 +1264,156 @@ func (x *LedgerChronology) GetRecoveryTime() int64 {
 	return 0
 }
 
+func (x *LedgerChronology) GetOutageLossIndex() uint64 {
+	if x != nil {
+		return x.OutageLossIndex
+	}
+	return 0
+}
+
+func (x *LedgerChronology) GetHasEarlierLosses() bool {
+	if x != nil {
+		return x.HasEarlierLosses
+	}
+	return false
+}
+
+func (x *LedgerChronology) GetRecoveryLossIndex() uint64 {
+	if x != nil {
+		return x.RecoveryLossIndex
+	}
+	return 0
+}
+
+// The ledger indexes of the stop orders.
+type StopRecords struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	InstanceIndexes []uint64               `protobuf:"varint,1,rep,packed,name=instance_indexes,json=instanceIndexes,proto3" json:"instance_indexes,omitempty"` // by instance, or empty
+	RegionIndex     uint64                 `protobuf:"varint,2,opt,name=region_index,json=regionIndex,proto3" json:"region_index,omitempty"`
+	ExpiryIndex     uint64                 `protobuf:"varint,3,opt,name=expiry_index,json=expiryIndex,proto3" json:"expiry_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *StopRecords) Reset() {
+	*x = StopRecords{}
+	mi := &file_lumen_v1_ledger_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StopRecords) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StopRecords) ProtoMessage() {}
+
+func (x *StopRecords) ProtoReflect() protoreflect.Message {
+	mi := &file_lumen_v1_ledger_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StopRecords.ProtoReflect.Descriptor instead.
+func (*StopRecords) Descriptor() ([]byte, []int) {
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *StopRecords) GetInstanceIndexes() []uint64 {
+	if x != nil {
+		return x.InstanceIndexes
+	}
+	return nil
+}
+
+func (x *StopRecords) GetRegionIndex() uint64 {
+	if x != nil {
+		return x.RegionIndex
+	}
+	return 0
+}
+
+func (x *StopRecords) GetExpiryIndex() uint64 {
+	if x != nil {
+		return x.ExpiryIndex
+	}
+	return 0
+}
+
+// The requests whose events the ledger has dropped, as columns.
+type ArchivedRequests struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IdHashes      []uint64               `protobuf:"fixed64,1,rep,packed,name=id_hashes,json=idHashes,proto3" json:"id_hashes,omitempty"`
+	Digests       []uint64               `protobuf:"fixed64,2,rep,packed,name=digests,proto3" json:"digests,omitempty"`
+	Indexes       []uint64               `protobuf:"varint,3,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchivedRequests) Reset() {
+	*x = ArchivedRequests{}
+	mi := &file_lumen_v1_ledger_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchivedRequests) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchivedRequests) ProtoMessage() {}
+
+func (x *ArchivedRequests) ProtoReflect() protoreflect.Message {
+	mi := &file_lumen_v1_ledger_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchivedRequests.ProtoReflect.Descriptor instead.
+func (*ArchivedRequests) Descriptor() ([]byte, []int) {
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ArchivedRequests) GetIdHashes() []uint64 {
+	if x != nil {
+		return x.IdHashes
+	}
+	return nil
+}
+
+func (x *ArchivedRequests) GetDigests() []uint64 {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+func (x *ArchivedRequests) GetIndexes() []uint64 {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
 // The whole ledger, as columns indexed by the plan's IDs. This is a disk format.
 type LedgerSnapshot struct {
 	state                  protoimpl.MessageState    `protogen:"open.v1"`
 	FormatVersion          uint32                    `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	Stops                  *StopRecords              `protobuf:"bytes,330,opt,name=stops,proto3" json:"stops,omitempty"`
+	RecentWaivers          []uint64                  `protobuf:"varint,331,rep,packed,name=recent_waivers,json=recentWaivers,proto3" json:"recent_waivers,omitempty"` // dependent << 32 | dependency
+	ArchivedRequests       *ArchivedRequests         `protobuf:"bytes,332,opt,name=archived_requests,json=archivedRequests,proto3" json:"archived_requests,omitempty"`
 	EntryVersion           uint32                    `protobuf:"varint,300,opt,name=entry_version,json=entryVersion,proto3" json:"entry_version,omitempty"` // of the last entry; 0 stands for format_version
 	Index                  uint64                    `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	Term                   uint64                    `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
@@ -1303,7 +1452,7 @@ type LedgerSnapshot struct {
 
 func (x *LedgerSnapshot) Reset() {
 	*x = LedgerSnapshot{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[14]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1464,7 @@ func (x *LedgerSnapshot) String() string {
 func (*LedgerSnapshot) ProtoMessage() {}
 
 func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[14]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1477,7 @@ func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LedgerSnapshot) GetFormatVersion() uint32 {
@@ -1336,6 +1485,27 @@ func (x *LedgerSnapshot) GetFormatVersion() uint32 {
 		return x.FormatVersion
 	}
 	return 0
+}
+
+func (x *LedgerSnapshot) GetStops() *StopRecords {
+	if x != nil {
+		return x.Stops
+	}
+	return nil
+}
+
+func (x *LedgerSnapshot) GetRecentWaivers() []uint64 {
+	if x != nil {
+		return x.RecentWaivers
+	}
+	return nil
+}
+
+func (x *LedgerSnapshot) GetArchivedRequests() *ArchivedRequests {
+	if x != nil {
+		return x.ArchivedRequests
+	}
+	return nil
 }
 
 func (x *LedgerSnapshot) GetEntryVersion() uint32 {
@@ -1573,7 +1743,7 @@ type PowerEvidence_OffReading struct {
 
 func (x *PowerEvidence_OffReading) Reset() {
 	*x = PowerEvidence_OffReading{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[15]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1755,7 @@ func (x *PowerEvidence_OffReading) String() string {
 func (*PowerEvidence_OffReading) ProtoMessage() {}
 
 func (x *PowerEvidence_OffReading) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[15]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,13 +1812,14 @@ type LedgerSnapshot_Machine struct {
 	PreviousBoot        *MachineContact        `protobuf:"bytes,154,opt,name=previous_boot,json=previousBoot,proto3" json:"previous_boot,omitempty"`
 	EarlierBoot         *MachineContact        `protobuf:"bytes,155,opt,name=earlier_boot,json=earlierBoot,proto3" json:"earlier_boot,omitempty"`
 	GateSurgeMilliwatts int64                  `protobuf:"varint,260,opt,name=gate_surge_milliwatts,json=gateSurgeMilliwatts,proto3" json:"gate_surge_milliwatts,omitempty"`
+	StopIndex           uint64                 `protobuf:"varint,330,opt,name=stop_index,json=stopIndex,proto3" json:"stop_index,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
 
 func (x *LedgerSnapshot_Machine) Reset() {
 	*x = LedgerSnapshot_Machine{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[16]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +1831,7 @@ func (x *LedgerSnapshot_Machine) String() string {
 func (*LedgerSnapshot_Machine) ProtoMessage() {}
 
 func (x *LedgerSnapshot_Machine) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[16]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +1844,7 @@ func (x *LedgerSnapshot_Machine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot_Machine.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot_Machine) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{14, 0}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *LedgerSnapshot_Machine) GetStatus() uint32 {
@@ -1802,6 +1973,13 @@ func (x *LedgerSnapshot_Machine) GetGateSurgeMilliwatts() int64 {
 	return 0
 }
 
+func (x *LedgerSnapshot_Machine) GetStopIndex() uint64 {
+	if x != nil {
+		return x.StopIndex
+	}
+	return 0
+}
+
 var File_lumen_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_ledger_proto_rawDesc = "" +
@@ -1924,16 +2102,30 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x0eStartDurations\x12\x1a\n" +
 	"\bservices\x18\x01 \x03(\rR\bservices\x12\x1c\n" +
 	"\testimates\x18\x02 \x03(\x03R\testimates\x12\x14\n" +
-	"\x05means\x18\x03 \x03(\x03R\x05means\"\xb6\x01\n" +
+	"\x05means\x18\x03 \x03(\x03R\x05means\"\xc3\x02\n" +
 	"\x10LedgerChronology\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12!\n" +
 	"\foutage_index\x18\x02 \x01(\x04R\voutageIndex\x12\x1f\n" +
 	"\voutage_time\x18\x03 \x01(\x03R\n" +
 	"outageTime\x12%\n" +
 	"\x0erecovery_index\x18\x04 \x01(\x04R\rrecoveryIndex\x12#\n" +
-	"\rrecovery_time\x18\x05 \x01(\x03R\frecoveryTime\"\xc6\x10\n" +
+	"\rrecovery_time\x18\x05 \x01(\x03R\frecoveryTime\x12+\n" +
+	"\x11outage_loss_index\x18\xca\x02 \x01(\x04R\x0foutageLossIndex\x12-\n" +
+	"\x12has_earlier_losses\x18\xcb\x02 \x01(\bR\x10hasEarlierLosses\x12/\n" +
+	"\x13recovery_loss_index\x18\xcc\x02 \x01(\x04R\x11recoveryLossIndex\"~\n" +
+	"\vStopRecords\x12)\n" +
+	"\x10instance_indexes\x18\x01 \x03(\x04R\x0finstanceIndexes\x12!\n" +
+	"\fregion_index\x18\x02 \x01(\x04R\vregionIndex\x12!\n" +
+	"\fexpiry_index\x18\x03 \x01(\x04R\vexpiryIndex\"c\n" +
+	"\x10ArchivedRequests\x12\x1b\n" +
+	"\tid_hashes\x18\x01 \x03(\x06R\bidHashes\x12\x18\n" +
+	"\adigests\x18\x02 \x03(\x06R\adigests\x12\x18\n" +
+	"\aindexes\x18\x03 \x03(\x04R\aindexes\"\x86\x12\n" +
 	"\x0eLedgerSnapshot\x12%\n" +
-	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12$\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12,\n" +
+	"\x05stops\x18\xca\x02 \x01(\v2\x15.lumen.v1.StopRecordsR\x05stops\x12&\n" +
+	"\x0erecent_waivers\x18\xcb\x02 \x03(\x04R\rrecentWaivers\x12H\n" +
+	"\x11archived_requests\x18\xcc\x02 \x01(\v2\x1a.lumen.v1.ArchivedRequestsR\x10archivedRequests\x12$\n" +
 	"\rentry_version\x18\xac\x02 \x01(\rR\fentryVersion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1d\n" +
@@ -1974,7 +2166,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x05plans\x18( \x01(\v2\x15.lumen.v1.PlanRecordsR\x05plans\x12?\n" +
 	"\freplacements\x183 \x03(\v2\x1b.lumen.v1.ReplacementRecordR\freplacements\x12A\n" +
 	"\fpreparations\x18\xb4\x01 \x01(\v2\x1c.lumen.v1.PreparationRecordsR\fpreparations\x12J\n" +
-	"\x13lowered_min_readies\x18\x8c\x01 \x03(\v2\x19.lumen.v1.LoweredMinReadyR\x11loweredMinReadies\x1a\xa6\x05\n" +
+	"\x13lowered_min_readies\x18\x8c\x01 \x03(\v2\x19.lumen.v1.LoweredMinReadyR\x11loweredMinReadies\x1a\xc6\x05\n" +
 	"\aMachine\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12\x1d\n" +
@@ -1996,7 +2188,9 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\fpresent_boot\x18\x99\x01 \x01(\v2\x18.lumen.v1.MachineContactR\vpresentBoot\x12>\n" +
 	"\rprevious_boot\x18\x9a\x01 \x01(\v2\x18.lumen.v1.MachineContactR\fpreviousBoot\x12<\n" +
 	"\fearlier_boot\x18\x9b\x01 \x01(\v2\x18.lumen.v1.MachineContactR\vearlierBoot\x123\n" +
-	"\x15gate_surge_milliwatts\x18\x84\x02 \x01(\x03R\x13gateSurgeMilliwattsB*Z(lumen.example/lumen.git/internal/lumenpbb\x06proto3"
+	"\x15gate_surge_milliwatts\x18\x84\x02 \x01(\x03R\x13gateSurgeMilliwatts\x12\x1e\n" +
+	"\n" +
+	"stop_index\x18\xca\x02 \x01(\x04R\tstopIndexB*Z(lumen.example/lumen.git/internal/lumenpbb\x06proto3"
 
 var (
 	file_lumen_v1_ledger_proto_rawDescOnce sync.Once
@@ -2010,7 +2204,7 @@ func file_lumen_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_lumen_v1_ledger_proto_rawDescData
 }
 
-var file_lumen_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_lumen_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_lumen_v1_ledger_proto_goTypes = []any{
 	(*InstanceStates)(nil),           // 0: lumen.v1.InstanceStates
 	(*Registration)(nil),             // 1: lumen.v1.Registration
@@ -2026,19 +2220,21 @@ var file_lumen_v1_ledger_proto_goTypes = []any{
 	(*PreparationRecords)(nil),       // 11: lumen.v1.PreparationRecords
 	(*StartDurations)(nil),           // 12: lumen.v1.StartDurations
 	(*LedgerChronology)(nil),         // 13: lumen.v1.LedgerChronology
-	(*LedgerSnapshot)(nil),           // 14: lumen.v1.LedgerSnapshot
-	(*PowerEvidence_OffReading)(nil), // 15: lumen.v1.PowerEvidence.OffReading
-	(*LedgerSnapshot_Machine)(nil),   // 16: lumen.v1.LedgerSnapshot.Machine
-	(*Control)(nil),                  // 17: lumen.v1.Control
-	(*TrustChange)(nil),              // 18: lumen.v1.TrustChange
-	(*SyncUpdate)(nil),               // 19: lumen.v1.SyncUpdate
-	(*PlanChunk)(nil),                // 20: lumen.v1.PlanChunk
-	(*PlanActivation)(nil),           // 21: lumen.v1.PlanActivation
-	(*LedgerEvent)(nil),              // 22: lumen.v1.LedgerEvent
-	(*Trust)(nil),                    // 23: lumen.v1.Trust
-	(*SyncRecord)(nil),               // 24: lumen.v1.SyncRecord
-	(*PlanRecords)(nil),              // 25: lumen.v1.PlanRecords
-	(*LoweredMinReady)(nil),          // 26: lumen.v1.LoweredMinReady
+	(*StopRecords)(nil),              // 14: lumen.v1.StopRecords
+	(*ArchivedRequests)(nil),         // 15: lumen.v1.ArchivedRequests
+	(*LedgerSnapshot)(nil),           // 16: lumen.v1.LedgerSnapshot
+	(*PowerEvidence_OffReading)(nil), // 17: lumen.v1.PowerEvidence.OffReading
+	(*LedgerSnapshot_Machine)(nil),   // 18: lumen.v1.LedgerSnapshot.Machine
+	(*Control)(nil),                  // 19: lumen.v1.Control
+	(*TrustChange)(nil),              // 20: lumen.v1.TrustChange
+	(*SyncUpdate)(nil),               // 21: lumen.v1.SyncUpdate
+	(*PlanChunk)(nil),                // 22: lumen.v1.PlanChunk
+	(*PlanActivation)(nil),           // 23: lumen.v1.PlanActivation
+	(*LedgerEvent)(nil),              // 24: lumen.v1.LedgerEvent
+	(*Trust)(nil),                    // 25: lumen.v1.Trust
+	(*SyncRecord)(nil),               // 26: lumen.v1.SyncRecord
+	(*PlanRecords)(nil),              // 27: lumen.v1.PlanRecords
+	(*LoweredMinReady)(nil),          // 28: lumen.v1.LoweredMinReady
 }
 var file_lumen_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: lumen.v1.Registration.inventory:type_name -> lumen.v1.InstanceStates
@@ -2046,36 +2242,38 @@ var file_lumen_v1_ledger_proto_depIdxs = []int32{
 	3,  // 2: lumen.v1.Reports.callers:type_name -> lumen.v1.Callers
 	1,  // 3: lumen.v1.LedgerBatch.registrations:type_name -> lumen.v1.Registration
 	2,  // 4: lumen.v1.LedgerBatch.reports:type_name -> lumen.v1.Reports
-	17, // 5: lumen.v1.LedgerBatch.controls:type_name -> lumen.v1.Control
+	19, // 5: lumen.v1.LedgerBatch.controls:type_name -> lumen.v1.Control
 	12, // 6: lumen.v1.LedgerBatch.durations:type_name -> lumen.v1.StartDurations
-	18, // 7: lumen.v1.LedgerBatch.trust_changes:type_name -> lumen.v1.TrustChange
-	19, // 8: lumen.v1.LedgerBatch.sync_updates:type_name -> lumen.v1.SyncUpdate
-	20, // 9: lumen.v1.LedgerBatch.plan_chunk:type_name -> lumen.v1.PlanChunk
-	21, // 10: lumen.v1.LedgerBatch.plan_activation:type_name -> lumen.v1.PlanActivation
+	20, // 7: lumen.v1.LedgerBatch.trust_changes:type_name -> lumen.v1.TrustChange
+	21, // 8: lumen.v1.LedgerBatch.sync_updates:type_name -> lumen.v1.SyncUpdate
+	22, // 9: lumen.v1.LedgerBatch.plan_chunk:type_name -> lumen.v1.PlanChunk
+	23, // 10: lumen.v1.LedgerBatch.plan_activation:type_name -> lumen.v1.PlanActivation
 	9,  // 11: lumen.v1.LedgerBatch.replacements:type_name -> lumen.v1.ReplacementCommands
 	8,  // 12: lumen.v1.LedgerBatch.preemptions:type_name -> lumen.v1.Preemption
 	6,  // 13: lumen.v1.LedgerBatch.power_evidence:type_name -> lumen.v1.PowerEvidence
 	5,  // 14: lumen.v1.LedgerBatch.gates:type_name -> lumen.v1.GateCommands
-	15, // 15: lumen.v1.PowerEvidence.off_readings:type_name -> lumen.v1.PowerEvidence.OffReading
-	16, // 16: lumen.v1.LedgerSnapshot.machines:type_name -> lumen.v1.LedgerSnapshot.Machine
-	22, // 17: lumen.v1.LedgerSnapshot.events:type_name -> lumen.v1.LedgerEvent
-	13, // 18: lumen.v1.LedgerSnapshot.chronology:type_name -> lumen.v1.LedgerChronology
-	3,  // 19: lumen.v1.LedgerSnapshot.unplanned_callers:type_name -> lumen.v1.Callers
-	12, // 20: lumen.v1.LedgerSnapshot.durations:type_name -> lumen.v1.StartDurations
-	23, // 21: lumen.v1.LedgerSnapshot.trust:type_name -> lumen.v1.Trust
-	24, // 22: lumen.v1.LedgerSnapshot.sync:type_name -> lumen.v1.SyncRecord
-	25, // 23: lumen.v1.LedgerSnapshot.plans:type_name -> lumen.v1.PlanRecords
-	10, // 24: lumen.v1.LedgerSnapshot.replacements:type_name -> lumen.v1.ReplacementRecord
-	11, // 25: lumen.v1.LedgerSnapshot.preparations:type_name -> lumen.v1.PreparationRecords
-	26, // 26: lumen.v1.LedgerSnapshot.lowered_min_readies:type_name -> lumen.v1.LoweredMinReady
-	7,  // 27: lumen.v1.LedgerSnapshot.Machine.present_boot:type_name -> lumen.v1.MachineContact
-	7,  // 28: lumen.v1.LedgerSnapshot.Machine.previous_boot:type_name -> lumen.v1.MachineContact
-	7,  // 29: lumen.v1.LedgerSnapshot.Machine.earlier_boot:type_name -> lumen.v1.MachineContact
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	17, // 15: lumen.v1.PowerEvidence.off_readings:type_name -> lumen.v1.PowerEvidence.OffReading
+	14, // 16: lumen.v1.LedgerSnapshot.stops:type_name -> lumen.v1.StopRecords
+	15, // 17: lumen.v1.LedgerSnapshot.archived_requests:type_name -> lumen.v1.ArchivedRequests
+	18, // 18: lumen.v1.LedgerSnapshot.machines:type_name -> lumen.v1.LedgerSnapshot.Machine
+	24, // 19: lumen.v1.LedgerSnapshot.events:type_name -> lumen.v1.LedgerEvent
+	13, // 20: lumen.v1.LedgerSnapshot.chronology:type_name -> lumen.v1.LedgerChronology
+	3,  // 21: lumen.v1.LedgerSnapshot.unplanned_callers:type_name -> lumen.v1.Callers
+	12, // 22: lumen.v1.LedgerSnapshot.durations:type_name -> lumen.v1.StartDurations
+	25, // 23: lumen.v1.LedgerSnapshot.trust:type_name -> lumen.v1.Trust
+	26, // 24: lumen.v1.LedgerSnapshot.sync:type_name -> lumen.v1.SyncRecord
+	27, // 25: lumen.v1.LedgerSnapshot.plans:type_name -> lumen.v1.PlanRecords
+	10, // 26: lumen.v1.LedgerSnapshot.replacements:type_name -> lumen.v1.ReplacementRecord
+	11, // 27: lumen.v1.LedgerSnapshot.preparations:type_name -> lumen.v1.PreparationRecords
+	28, // 28: lumen.v1.LedgerSnapshot.lowered_min_readies:type_name -> lumen.v1.LoweredMinReady
+	7,  // 29: lumen.v1.LedgerSnapshot.Machine.present_boot:type_name -> lumen.v1.MachineContact
+	7,  // 30: lumen.v1.LedgerSnapshot.Machine.previous_boot:type_name -> lumen.v1.MachineContact
+	7,  // 31: lumen.v1.LedgerSnapshot.Machine.earlier_boot:type_name -> lumen.v1.MachineContact
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_lumen_v1_ledger_proto_init() }
@@ -2093,7 +2291,7 @@ func file_lumen_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lumen_v1_ledger_proto_rawDesc), len(file_lumen_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
