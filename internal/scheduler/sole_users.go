@@ -24,6 +24,9 @@ type soleUsers struct {
 
 // isSoleUser judges a machine by its domain, and by its own instances.
 func (s *Scheduler) isSoleUser(service region.ServiceID, resource resourceID) bool {
+	if s.wave.soleUsers.byResource == nil { // a search for preemptions can precede the first pass
+		s.wave.soleUsers.byResource = s.findSoleUsers()
+	}
 	users := s.wave.soleUsers.byResource
 	if int(resource) < len(users) {
 		return users[resource] == service
@@ -42,6 +45,12 @@ func (s *Scheduler) updateSoleUsers(now clock.Instant) {
 	if !isDue && sole.byResource != nil {
 		return
 	}
+	users := s.findSoleUsers()
+	s.resumeNewSoleUsers(sole.byResource, users)
+	sole.byResource = users
+}
+
+func (s *Scheduler) findSoleUsers() []region.ServiceID {
 	users := slices.Repeat([]region.ServiceID{noUser}, len(s.plan.Domains)+len(s.plan.Services))
 	dependents, sharedDomainCount := map[region.ServiceID]*bitset.BitSet{}, 0
 	addUser := func(resource int, id region.ServiceID) {
@@ -76,8 +85,7 @@ func (s *Scheduler) updateSoleUsers(now clock.Instant) {
 			addUser(len(s.plan.Domains)+int(dependency), id)
 		}
 	}
-	s.resumeNewSoleUsers(sole.byResource, users)
-	sole.byResource = users
+	return users
 }
 
 // resumeNewSoleUsers unparks the instances that waited for a share which they no longer need to leave.
