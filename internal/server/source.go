@@ -52,6 +52,9 @@ func (s *ledgerSource) observe(changes *ledger.Changes, mayDefer bool) {
 	}
 	if changes.PlanChanged {
 		s.followPlan()
+		for _, machine := range changes.Reused.Machines { // a relay still holds the assignment of the former machine
+			s.assignmentIndexes[machine] = s.state.Index()
+		}
 	} else if !mayDefer || changes.TermStarted || len(changes.Assignments)+len(changes.Confirmations)+len(changes.MinReadies) > 0 {
 		s.advanceView(changes.Confirmations)
 		for _, id := range changes.MinReadies {

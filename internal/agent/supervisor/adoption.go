@@ -80,6 +80,9 @@ func (s *Supervisor) restoreAttempts(marked map[marker][]int, greeting holderGre
 		if state.spec == nil && state.record.Phase.IsOpen() {
 			state.spec = s.readSettings(state.record)
 		}
+		if instance.IsReplacement() && state.record.DirectoryName == "" {
+			state.record.DirectoryName = s.findLegacyDirectory(state, states, marked[s.buildMarker(state.record.getGrant())])
+		}
 		a := s.restoreAttempt(state)
 		a.applyNotification(notifications[instance])
 		a.isRestoredClosed = !a.record.Phase.IsOpen()

@@ -72,6 +72,7 @@ func (s *Supervisor) restoreAttempt(state savedState) *attempt {
 	} else if !hasSpec { // an adopted process is still watched for its exit
 		spec = Spec{Policy: manifest.NewPolicy(), Launch: manifest.Launch{Probe: manifest.NewProbe(manifest.ProbeNotify)}}
 	}
+	r.DirectoryName = cmp.Or(r.DirectoryName, s.specs.Load().getDirectoryName(r.Instance, spec))
 	spec.Probe = resolveProbe(spec.Probe, cmp.Or(r.Caller.Port, spec.Port))
 	name := fmt.Sprintf("%s/%d", spec.ServiceName, spec.Index)
 	if r.Instance.IsPreparation() {
@@ -81,7 +82,7 @@ func (s *Supervisor) restoreAttempt(state savedState) *attempt {
 		supervisor:          s,
 		grant:               r.getGrant(),
 		spec:                spec,
-		paths:               s.buildPaths(r.Instance),
+		paths:               s.buildRecordPaths(r),
 		logger:              s.config.Logger.With("instance", name, "generation", r.Generation),
 		getAccount:          sync.OnceValues(func() (account, error) { return lookUpAccount(spec.User) }),
 		hasSpec:             hasSpec,

@@ -269,7 +269,7 @@ func (c *holderClient) killSilentHolder(ctx context.Context, silentCount *atomic
 // resendOutputs gives a new holder the pipes that its predecessor was reading.
 func (c *holderClient) resendOutputs(send func(holderRequest, syscall.Conn) error) {
 	var marked map[marker][]int
-	for instance, state := range c.states.getLatest() {
+	for _, state := range c.states.getLatest() {
 		r := state.record
 		if !r.Phase.IsOpen() || r.OutputInode == 0 {
 			continue
@@ -279,7 +279,7 @@ func (c *holderClient) resendOutputs(send func(holderRequest, syscall.Conn) erro
 		}
 		pids := append([]int{r.PID}, marked[c.supervisor.buildMarker(r.getGrant())]...)
 		if reader := reopenOutput(pids, r.OutputInode); reader != nil {
-			_ = send(holderRequest{LogPath: c.supervisor.buildPaths(instance).log}, reader) // a failure ends the session
+			_ = send(holderRequest{LogPath: c.supervisor.buildRecordPaths(r).log}, reader) // a failure ends the session
 			reader.Close()
 		}
 	}

@@ -33,8 +33,8 @@ func (s *Supervisor) takeLaunchSlot() (release func()) {
 	return release
 }
 
-// tryLaunch starts the command, or reports why the grant has closed.
-func (a *attempt) tryLaunch() (isLaunched bool) {
+// tryLaunch starts the command once directoryUsers have ended, or reports why the grant has closed.
+func (a *attempt) tryLaunch(directoryUsers []*attempt) (isLaunched bool) {
 	defer a.supervisor.takeLaunchSlot()()
 	ctx, cancel := context.WithCancelCause(a.supervisor.ctx)
 	defer cancel(nil)
@@ -53,7 +53,7 @@ func (a *attempt) tryLaunch() (isLaunched bool) {
 		case <-ctx.Done():
 		}
 	}()
-	err := a.launch(ctx)
+	err := a.launch(ctx, directoryUsers)
 	wait := a.supervisor.GetDiagnosis(a.grant.Instance).LaunchWait
 	a.noteLaunchWait("")
 	switch {
@@ -75,8 +75,14 @@ func (a *attempt) tryLaunch() (isLaunched bool) {
 	return false
 }
 
-func (a *attempt) launch(ctx context.Context) error {
+func (a *attempt) launch(ctx context.Context, directoryUsers []*attempt) error {
 	a.tree.isChild = true
+	for _, user := range directoryUsers {
+		a.noteLaunchWait("the exit of another instance in data directory " + a.paths.dataDirectory)
+		if err := awaitSignal(ctx, user.finished.done); err != nil {
+			return err
+		}
+	}
 	a.noteLaunchWait(holderName)
 	if err := a.supervisor.holder.waitUntilConnected(ctx); err != nil {
 		return err

@@ -26,7 +26,7 @@ type logWindow [2]logSegment
 
 // ReadLog implements Inspector.
 func (s *Supervisor) ReadLog(instance region.InstanceID, query client.LogQuery) (client.LogChunk, error) {
-	path := s.buildPaths(instance).log
+	path := s.findLogPath(instance)
 	s.logMutex.Lock()
 	defer s.logMutex.Unlock()
 	older, olderSize, err := openLogFile(path + ".1")

@@ -22,7 +22,7 @@ const (
 func (s *Supervisor) rotateLogs() {
 	for clock.Sleep(s.ctx, logCheckInterval) {
 		for instance := range s.getSpecs() {
-			path := s.buildPaths(instance).log
+			path := s.findLogPath(instance)
 			if err := s.rotateLog(path); err != nil {
 				s.config.Logger.Warn("cannot rotate the log of an instance", "error", err)
 			}

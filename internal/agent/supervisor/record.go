@@ -39,6 +39,9 @@ type record struct {
 	OutputInode  uint64 `json:"output_inode,omitempty"`  // of its outputPipe
 	HasSucceeded bool   `json:"has_succeeded,omitempty"` // its command has exited with status 0
 
+	// DirectoryName locates the data directory and the log of the grant, whatever plan follows.
+	DirectoryName string `json:"directory_name,omitempty"`
+
 	ForeignListeners foreignListeners `json:"foreign_listeners,omitzero"`
 	Caller           CallerRecord     `json:"caller,omitzero"`
 }

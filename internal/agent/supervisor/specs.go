@@ -10,14 +10,14 @@ import (
 
 // specTable is immutable.
 type specTable struct {
-	specs          map[region.InstanceID]Spec
-	directoryNames map[region.InstanceID]string
+	specs             map[region.InstanceID]Spec
+	ownDirectoryNames map[region.InstanceID]string
 }
 
 func (s *Supervisor) getSpecs() map[region.InstanceID]Spec { return s.specs.Load().specs }
 
 func (s *Supervisor) storeSpecs(specs map[region.InstanceID]Spec) {
-	s.specs.Store(&specTable{specs, nameInstanceDirectories(specs)})
+	s.specs.Store(&specTable{specs, nameOwnDirectories(specs)})
 }
 
 // SetSpecs implements Runner.

@@ -93,7 +93,9 @@ func Open(config Config) (Runner, []region.InstanceState, error) {
 // Launch implements Runner. It ignores a grant at or below the instance's newest generation. If an
 // older attempt still runs, that is stopped and reported first.
 func (s *Supervisor) Launch(grant region.Grant) {
-	s.launchAttempt(s.newAttempt(s.newRecord(grant, region.PhaseStarting)))
+	r := s.newRecord(grant, region.PhaseStarting)
+	r.DirectoryName = s.findInheritedLegacyDirectory(grant.Instance)
+	s.launchAttempt(s.newAttempt(r))
 }
 
 func (s *Supervisor) launchAttempt(a *attempt) {
@@ -102,7 +104,7 @@ func (s *Supervisor) launchAttempt(a *attempt) {
 	if !s.canAccept(a.grant) {
 		return
 	}
-	previous := s.attempts[a.grant.Instance]
+	previous, directoryUsers := s.attempts[a.grant.Instance], s.listDirectoryUsers(a.paths.directoryName)
 	a.isLaunching.Store(true)
 	s.runAttempt(a, func() bool {
 		if previous != nil {
@@ -110,7 +112,7 @@ func (s *Supervisor) launchAttempt(a *attempt) {
 			<-previous.finished.done
 		}
 		defer a.isLaunching.Store(false)
-		return s.ctx.Err() == nil && a.tryLaunch()
+		return s.ctx.Err() == nil && a.tryLaunch(directoryUsers)
 	})
 }
 
