@@ -3,14 +3,13 @@ package agent
 import (
 	"context"
 	"errors"
-	"net"
 	"net/netip"
-	"slices"
 	"time"
 
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/cluster/datadir"
 	"lumen.example/lumen.git/internal/feed/link"
+	"lumen.example/lumen.git/internal/network/transport"
 )
 
 const (
@@ -24,16 +23,9 @@ const (
 // errAddressLost ends a registration: discovery would list the machine's instances where they are not (P5).
 var errAddressLost = errors.New("the machine's address has changed")
 
-// hasHostAddress reports whether an interface has address, or cannot tell. A bind would succeed for any address with ip_nonlocal_bind.
+// hasHostAddress reports whether the host can listen at address, or cannot tell.
 func hasHostAddress(address netip.Addr) bool {
-	if address.IsLoopback() {
-		return true
-	}
-	assigned, err := net.InterfaceAddrs()
-	return err != nil || slices.ContainsFunc(assigned, func(candidate net.Addr) bool {
-		network, isIP := candidate.(*net.IPNet)
-		return isIP && network.IP.Equal(address.AsSlice())
-	})
+	return address.IsLoopback() || transport.MayHaveAddress(address)
 }
 
 func (p *process) getAddress(files *datadir.PlanFiles) netip.Addr {

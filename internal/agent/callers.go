@@ -113,6 +113,9 @@ func (p *process) publishOpenGate(ctx context.Context) {
 }
 
 func (d *callDriver) handleEvent(event callEvent) {
+	if !event.hasEnded && !event.request.HasExited {
+		d.runner.ClaimAddress(event.process.CallerRecord)
+	}
 	switch grant, isOpen := d.core.FindCallerGrant(event.caller); {
 	case event.hasEnded:
 		d.core.RemoveCaller(event.caller)

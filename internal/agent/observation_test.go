@@ -98,3 +98,16 @@ func TestFencedAgentStopsAGrantWhoseIDWasReused(t *testing.T) {
 		t.Errorf("stops = %v, expected %v, once", actual, running.Grant)
 	}
 }
+
+// P3: only its probe shows that what a oneshot has set up was retired.
+func TestCompletedOneshotWithAProbeIsObservedInStandby(t *testing.T) {
+	for _, hasProbe := range []bool{false, true} {
+		a := newTestAgent(t)
+		a.view.Plan().GetService(app).HasExecProbe = hasProbe
+		a.ReportState(a.now, buildState(1, region.PhaseCompleted))
+		a.activateInStandby(a.view.Plan())
+		if actual := slices.Contains(a.observed, app); actual != hasProbe {
+			t.Errorf("with hasProbe %t, the instance is observed: %t", hasProbe, actual)
+		}
+	}
+}

@@ -81,7 +81,8 @@ func (c *Core) updateObserved(now clock.Instant) (instances []region.InstanceID,
 		}
 		instances = slices.DeleteFunc(slices.Clone(c.config.Plan.Machines[c.config.Machine].Instances),
 			func(id region.InstanceID) bool {
-				return c.grants[id].Phase.IsOpen() || c.grants[id].Phase == region.PhaseCompleted || c.isOwnedByLumen(id)
+				staysCompleted := c.grants[id].Phase == region.PhaseCompleted && !c.config.Plan.GetService(id).HasExecProbe
+				return c.grants[id].Phase.IsOpen() || staysCompleted || c.isOwnedByLumen(id)
 			})
 	}
 	for _, id := range c.observed {

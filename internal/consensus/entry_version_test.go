@@ -42,6 +42,9 @@ func TestUpgradeStageFollowsWhatTheMembersAnnounce(t *testing.T) {
 func TestUpgradedMinorityLeavesTheElectionToAnOldBuild(t *testing.T) {
 	for seed := range uint64(20) {
 		s := newSimulation(seed, 3, 3, 0)
+		s.crashNode(s.nodes[0]) // it must miss the first messages, which announce this build
+		s.runFor(100 * time.Millisecond)
+		s.startNode(s.nodes[0])
 		simulateOldBuilds(s)
 		if !s.runUntil(10*time.Second, func() bool { return s.findLeader() != nil }) || s.findLeader() == s.nodes[0] {
 			t.Errorf("seed %d: expected a leader of the old build: %s", seed, s.describeNodes())

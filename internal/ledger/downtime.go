@@ -18,12 +18,21 @@ const DefaultHoldDelay = time.Minute
 // It is 0 for one that is up, or that Lumen cannot probe.
 type downtime uint32
 
-// downtimeExempt marks a downtime that leads to no hold. The bit is part of the snapshot format.
-const downtimeExempt downtime = 1 << 31
+// These bits are part of the snapshot format.
+const (
+	// downtimeExempt marks a downtime that leads to no hold.
+	downtimeExempt downtime = 1 << 31
+	// downtimeUnseen marks an instance that was already down at the handover, or when the plan added it.
+	downtimeUnseen downtime = 1 << 30
+)
+
+func (d downtime) isUnseen() bool { return d&downtimeUnseen != 0 }
 
 func (d downtime) isPending() bool { return d != 0 && d&downtimeExempt == 0 }
 
-func (d downtime) getStart() time.Duration { return time.Duration(d&^downtimeExempt) * time.Second }
+func (d downtime) getStart() time.Duration {
+	return time.Duration(d&^(downtimeExempt|downtimeUnseen)) * time.Second
+}
 
 // downtimeRecords follows the instances from the first review in standby until the outage (journal/downtime-holds.md).
 type downtimeRecords struct {
@@ -55,7 +64,7 @@ func (s *State) CanProbe(id region.InstanceID) bool {
 // isDown is false for an instance that Lumen cannot probe, because the normal scheduler may be running it unseen.
 func (s *State) isDown(id region.InstanceID) bool {
 	placement, service, phase := s.plan.Instances[id], s.plan.GetService(id), s.instances[id].Phase
-	isUp := phase.IsReady() || phase == region.PhaseStarting && !service.Type.HasOtherSupervisor()
+	isUp := phase.IsReady() || phase == region.PhaseStarting && !service.Type.HasOtherSupervisor() && !s.HasRules(Version3)
 	return s.CanProbe(id) && !placement.IsRemoved && (!isUp || !s.machines[placement.Machine].Status.IsConfirmed())
 }
 
@@ -89,6 +98,9 @@ func (s *State) listChangedInstances(yield func(region.InstanceID) bool) {
 func (s *State) updateDowntimes(instances iter.Seq[region.InstanceID]) {
 	records, dependencies := &s.downtime, s.newDependencyDowntimes()
 	now := downtime(s.Time()/time.Second + 1)
+	if records.reviewTime == 0 && s.HasRules(Version3) {
+		now |= downtimeUnseen
+	}
 	var begun, exempt []region.InstanceID // written last, so that the order of instances decides no exemption
 	for id := range instances {
 		if s.instances[id].IsHeldAfterDowntime() && s.ready.IsReady(id) {

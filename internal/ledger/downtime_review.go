@@ -41,11 +41,14 @@ func (s *State) reviewDowntimes(holdDelay time.Duration) {
 	due := s.scheduleReview()
 	// Once an outage has begun, earlier decisions stand, and the silence of a machine is no retirement.
 	isOutage, isInDrain, dependencies := !s.isStandby || s.isHalfSilent(), s.findDrains(due), s.newDependencyDowntimes()
+	// What was never seen to go down says nothing about why others did, and ends no hold.
+	isInSeenDrain := s.findDrains(slices.DeleteFunc(slices.Clone(due), func(id region.InstanceID) bool { return records.downtimes[id].isUnseen() }))
 	for _, id := range due {
 		switch recorded := records.downtimes[id]; {
 		case !recorded.isPending() || s.plan.GetService(id).Replace == manifest.ReplaceAlways || s.IsGated(id):
 		case isOutage && (!s.isProbed(id) || recorded.getStart()+holdDelay <= records.lastReviewTime):
-		case isInDrain[recorded.getStart()]:
+		case recorded.isUnseen() && isInDrain[recorded.getStart()]:
+		case isInSeenDrain[recorded.getStart()]:
 			s.setDowntimeHold(id, false)
 		case !s.instances[id].IsHeldAfterDowntime() && s.isProbed(id) && dependencies.hasFailedBy(id, recorded.getStart()+holdDelay/probeDelayDivisor):
 			records.downtimes[id] |= downtimeExempt

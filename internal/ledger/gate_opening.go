@@ -88,6 +88,27 @@ func (s *State) computeGateDemand(machine region.MachineID) (demand gateDemand) 
 	return demand
 }
 
+// FindDuplicateBehindGate returns an instance that gets no grant because its replacement or its predecessor may run, and
+// that the normal scheduler could start once the gate of machine opens (P3). In standby it is that scheduler which has
+// moved a gated instance away from its predecessor.
+func (s *State) FindDuplicateBehindGate(machine region.MachineID) (region.InstanceID, bool) {
+	if !s.HasRules(Version3) || len(s.replacements)+s.unaccountedCount+len(s.takeovers) == 0 {
+		return 0, false
+	}
+	for _, id := range s.plan.Machines[machine].Instances {
+		instance := s.instances[id]
+		if !instance.Phase.IsReady() && (s.mayRunElsewhere(id) || instance.AwaitsPredecessor() && (!s.isStandby || !s.IsGated(id))) {
+			return id, true
+		}
+	}
+	return 0, false
+}
+
+func (s *State) hasDuplicateBehindGate(machine region.MachineID) bool {
+	_, exists := s.FindDuplicateBehindGate(machine)
+	return exists
+}
+
 // CheckGateOpening returns why the ledger would not open the gate of a machine now.
 func (s *State) CheckGateOpening(machine region.MachineID) Rejection {
 	switch {
@@ -99,6 +120,8 @@ func (s *State) CheckGateOpening(machine region.MachineID) Rejection {
 		return Rejection{Reason: ReasonPaused}
 	case slices.ContainsFunc(s.plan.Machines[machine].Instances, s.IsPreparing): // the normal scheduler would not wait for its exit (P3)
 		return Rejection{Reason: ReasonPreparing}
+	case s.hasDuplicateBehindGate(machine):
+		return Rejection{Reason: ReasonReplaced}
 	}
 	demand := s.computeGateDemand(machine)
 	for _, domain := range s.plan.GetDomainPath(machine) {
@@ -148,6 +171,9 @@ func (s *State) CheckServing() error {
 		if !s.services[id].settled.ready {
 			return fmt.Errorf("service %s is below min_ready", s.plan.Services[id].Name)
 		}
+	}
+	if err := s.checkExcludedServices(); err != nil {
+		return err
 	}
 	if !slices.ContainsFunc(s.machines, Machine.awaitsGateOpening) {
 		return errors.New("no machine has a closed gate")

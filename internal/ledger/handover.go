@@ -7,6 +7,7 @@ import (
 
 	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/plan/target"
 )
 
@@ -46,15 +47,46 @@ func (s *State) checkHandover(control *Control) error {
 	if s.isPaused {
 		return errors.New("the region is paused, which would also hold the next recovery; run lumen resume first")
 	}
-	if control.IsForced || s.isStandby {
+	if control.IsForced {
 		return nil
 	}
+	for id := range region.MachineID(len(s.machines)) {
+		// A fenced machine is off, and settleOwners guards its gate after the boot.
+		if machine := &s.machines[id]; machine.Owner == OwnerScheduler || machine.IsFenced {
+			continue
+		}
+		if instance, exists := s.FindDuplicateBehindGate(id); exists {
+			return fmt.Errorf("the normal scheduler could start %s on %s while it may still run elsewhere; apply its present placement, or pass --force",
+				s.plan.FormatInstance(instance), s.plan.Machines[id].Name)
+		}
+	}
+	if s.isStandby {
+		return nil
+	}
+	if err := s.checkExcludedServices(); err != nil {
+		return fmt.Errorf("%w; correct the manifest, or pass --force", err)
+	}
+	return s.CheckAdmittedServices()
+}
+
+// CheckAdmittedServices returns why the recovery of the services that Lumen may start has not ended.
+func (s *State) CheckAdmittedServices() error {
 	for _, id := range s.plan.Order {
 		if !s.services[id].settled.ready {
 			return fmt.Errorf("service %s is below min_ready; wait, or pass --force", s.plan.Services[id].Name)
 		}
 		if count := s.usage.serviceStarts[id]; count > 0 {
 			return fmt.Errorf("service %s still has starts in progress (%d); wait, or pass --force", s.plan.Services[id].Name, count)
+		}
+	}
+	return nil
+}
+
+// checkExcludedServices names a refused or blocked service, which an open gate would start without its dependencies (P1, P4).
+func (s *State) checkExcludedServices() error {
+	for id := range s.services {
+		if service := &s.plan.Services[id]; s.HasRules(Version3) && service.Admission != plan.Admitted && len(service.Instances) > 0 && !s.services[id].settled.ready {
+			return fmt.Errorf("service %s is refused or blocked, and below min_ready", service.Name)
 		}
 	}
 	return nil
@@ -167,7 +199,7 @@ func (s *State) settleOwners() {
 		return
 	}
 	for i := range s.machines {
-		if id := region.MachineID(i); opensAtOnce && s.machines[id].Owner == OwnerUndecided && s.isHeardSinceBoot(id) {
+		if id := region.MachineID(i); opensAtOnce && s.machines[id].Owner == OwnerUndecided && s.isHeardSinceBoot(id) && !s.hasDuplicateBehindGate(id) {
 			s.setOwner(id, OwnerScheduler)
 		} else {
 			s.claimMachineAtGate(id)
@@ -232,7 +264,8 @@ func (s *State) applyObservation(machine region.MachineID, item region.InstanceS
 		return
 	}
 	instance := s.instances[item.Instance]
-	if s.IsOwnedByLumen(machine, item.Instance) || instance.Phase == region.PhaseCompleted || s.plan.Instances[item.Instance].IsRemoved ||
+	staysCompleted := instance.Phase == region.PhaseCompleted && (!s.HasRules(Version3) || !s.CanProbe(item.Instance))
+	if s.IsOwnedByLumen(machine, item.Instance) || staysCompleted || s.plan.Instances[item.Instance].IsRemoved ||
 		instance.Phase.IsOpen() && instance.Generation != item.Generation {
 		return
 	}

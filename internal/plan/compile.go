@@ -39,7 +39,7 @@ func CompileWithDurations(declared *manifest.Manifest, durations []time.Duration
 	p.Instances = make([]Instance, 0, instanceCount)
 	for id := range declared.Services {
 		service := &declared.Services[id]
-		p.Services[id] = Service{Name: service.Name, Policy: service.Policy, HasExecProbe: service.Launch.Probe.Kind == manifest.ProbeExec}
+		p.Services[id] = Service{Name: service.Name, Policy: service.Policy, HasExecProbe: service.Launch.Probe.Kind == manifest.ProbeExec || service.Launch.Probe.Port != 0}
 		for index, instance := range service.Instances {
 			p.Instances = append(p.Instances, Instance{Service: region.ServiceID(id), Machine: instance.Machine, Index: region.InstanceIndex(index), Port: instance.Port})
 		}

@@ -98,7 +98,7 @@ type Service struct {
 	RemovedCount      uint32              // of removed instances, whose indexes follow the declared ones
 	ReclaimedCount    uint32              // of former instances whose rows have passed to others
 	LaunchChangeCount uint32              // of plan changes that altered its manifest.Launch
-	HasExecProbe      bool                // so it can be probed without a port or a process of Lumen's; false in format version 1
+	HasExecProbe      bool                // or a probe with its own port: it needs no declared port or process of Lumen's; false in format version 1
 }
 
 // Instance is one placement.

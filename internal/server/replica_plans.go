@@ -15,6 +15,9 @@ func (r *Replica) recordActivation(now clock.Instant, activation *ledger.PlanAct
 	}
 	state := r.coordinator.State()
 	bundle := state.AppliedPlan().GetBundle()
+	if activation.Event.Action == planchange.ActionRollback { // the checker judges the activation by it
+		r.config.Recorder(history.Event{Time: now, Kind: history.ControlApplied, Node: r.config.Node, LedgerIndex: state.Index(), Detail: planchange.ActionRollback})
+	}
 	r.config.Recorder(history.Event{
 		Time: now, Kind: history.PlanActivated, Node: r.config.Node, LedgerIndex: state.Index(), Generation: state.PlanGeneration(), Detail: string(bundle.Plan),
 	})

@@ -24,6 +24,8 @@ type GatedRunner interface {
 	NoteCallerExit(grant region.Grant)
 	// SetObservedCaller says where to probe an instance that has started behind the open gate.
 	SetObservedCaller(instance region.InstanceID, caller CallerRecord)
+	// ClaimAddress stops the probes of earlier callers at the address of a new one.
+	ClaimAddress(caller CallerRecord)
 	// ListCallerIDs returns those of the adopted records.
 	ListCallerIDs() map[region.InstanceID]string
 }
@@ -77,7 +79,8 @@ func (c *Caller) TrackProcess(pid int) error {
 type gatedState struct {
 	caller    *Caller // nil if the attempt was adopted
 	callerID  string
-	isTracked bool // it has a main process; constant once the attempt runs
+	address   netip.Addr // of the latest caller; guarded by the supervisor's mutex
+	isTracked bool       // it has a main process; constant once the attempt runs
 	repeats   chan repeatedCall
 	exited    latch
 	// finalPhase, if set, closes the grant without a signal or a stop_command, since only a caller is left of it.
@@ -90,7 +93,7 @@ type repeatedCall struct {
 }
 
 func newGatedState(r record, spec Spec) gatedState {
-	return gatedState{callerID: r.Caller.ID, isTracked: spec.Type == manifest.TypeGated && r.PID != 0, repeats: make(chan repeatedCall, 1), exited: newLatch()}
+	return gatedState{callerID: r.Caller.ID, address: r.Caller.Address, isTracked: spec.Type == manifest.TypeGated && r.PID != 0, repeats: make(chan repeatedCall, 1), exited: newLatch()}
 }
 
 // LaunchForCaller implements GatedRunner.
@@ -171,6 +174,9 @@ func (a *attempt) handleRepeatedCall(call repeatedCall) {
 		a.gated.finalPhase = region.PhaseReturned
 	default:
 		a.record.Caller = call.caller.CallerRecord
+		a.supervisor.mutex.Lock()
+		a.gated.address = call.caller.Address
+		a.supervisor.mutex.Unlock()
 		a.startTimers()
 		a.saveRecord()
 		if a.sendRelease(call.caller) != nil {

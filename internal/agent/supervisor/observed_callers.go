@@ -11,6 +11,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/network/transport"
 )
 
 // unknownCallerID is that of a live process whose record is lost. No caller can have it, so none waits for that process.
@@ -67,10 +68,42 @@ func (s *Supervisor) SetObservedCaller(instance region.InstanceID, caller Caller
 	if a := s.attempts[instance]; a != nil && !a.gated.isTracked {
 		a.gated.exited.set()
 	}
+	s.mutex.Unlock()
+	s.restartObservations(instance)
+}
+
+// ClaimAddress implements GatedRunner. An address that the host lacks belongs to one pod at a time, so its
+// earlier holder has been deleted, and a probe would reach the new one (P5).
+func (s *Supervisor) ClaimAddress(caller CallerRecord) {
+	if !caller.Address.IsValid() || caller.Address == s.config.Address || transport.MayHaveAddress(caller.Address) {
+		return
+	}
+	var displaced []region.InstanceID
+	s.mutex.Lock()
+	for instance, earlier := range s.observedCallers {
+		if earlier.Address == caller.Address && earlier.ID != caller.ID {
+			delete(s.observedCallers, instance)
+			displaced = append(displaced, instance)
+		}
+	}
+	for _, a := range s.attempts {
+		if a.gated.address == caller.Address && a.gated.callerID != caller.ID && !a.gated.isTracked {
+			a.gated.exited.set()
+		}
+	}
+	s.mutex.Unlock()
+	if len(displaced) > 0 {
+		s.restartObservations(displaced...)
+	}
+}
+
+// restartObservations follows a change of the observed callers of instances.
+func (s *Supervisor) restartObservations(instances ...region.InstanceID) {
+	s.mutex.Lock()
 	observed := slices.Collect(maps.Keys(s.observations))
 	s.mutex.Unlock()
 	s.saveObservedCallers()
-	s.Observe(slices.DeleteFunc(slices.Clone(observed), func(id region.InstanceID) bool { return id == instance }))
+	s.Observe(slices.DeleteFunc(slices.Clone(observed), func(id region.InstanceID) bool { return slices.Contains(instances, id) }))
 	s.Observe(observed)
 }
 

@@ -14,13 +14,14 @@ type controlState struct {
 	index region.LedgerIndex
 	node  region.NodeID
 	// stopTime is when the last control that may end a process was first applied, at stopIndex.
-	stopTime  clock.Instant
-	stopIndex region.LedgerIndex
-	waived    map[waivedEdge]bool
-	holds     map[instanceKey]holdPeriod
-	preempted map[grantKey]region.LedgerIndex
-	evicted   map[grantKey]bool
-	wasFenced map[region.MachineID]bool
+	stopTime      clock.Instant
+	rollbackIndex region.LedgerIndex // of the latest
+	stopIndex     region.LedgerIndex
+	waived        map[waivedEdge]bool
+	holds         map[instanceKey]holdPeriod
+	preempted     map[grantKey]region.LedgerIndex
+	evicted       map[grantKey]bool
+	wasFenced     map[region.MachineID]bool
 	// stayOffEnds has, for each machine that was attested to stay off, when that ended, or clock.Never.
 	stayOffEnds map[region.MachineID]clock.Instant
 	// unreadyTimes holds grants of services with an unready_timeout, which Lumen may stop without an operator.
@@ -68,6 +69,10 @@ func (c *Checker) applyControl(event *history.Event) {
 		return
 	}
 	controls := &c.protocol.controls
+	if event.Detail == "rollback" {
+		controls.rollbackIndex = max(controls.rollbackIndex, event.LedgerIndex)
+		return
+	}
 	if event.LedgerIndex < controls.index || event.LedgerIndex == controls.index && event.Node != controls.node {
 		return
 	}

@@ -122,6 +122,7 @@ func (c *Checker) getPolicy(id region.InstanceID) *manifest.Service {
 // checkMatching requires that an unchanged placement keeps its identity, and that a moved instance has no process.
 func (c *Checker) checkMatching(previous *topology.Topology) {
 	next, isRelocated := c.layout, map[region.InstanceID]bool{}
+	isRollback := c.protocol.controls.rollbackIndex == next.LedgerIndex
 	for _, move := range slices.Concat(previous.Moves, next.Moves) {
 		from, to := locateOrigin(previous, move), locateOrigin(next, move)
 		if isRelocated[from] || !previous.IsDeclared(from) || next.IsDeclared(from) || !next.IsDeclared(to) {
@@ -142,17 +143,20 @@ func (c *Checker) checkMatching(previous *topology.Topology) {
 			case isRelocated[id]:
 			case previous.IsDeclared(id) && !next.IsDeclared(id):
 				isRemoved[placement] = true
-			case isRemoved[placement] && ordinal >= len(previous.Services[service].Instances) && !restoresDirectories(next, service, placement):
+			case isRemoved[placement] && ordinal >= len(previous.Services[service].Instances) && (!isRollback || !restoresDirectories(next, service, placement)):
 				c.reportViolation(ruleDuplicate, "%s replaces an instance with the same machine and port", next.FormatInstance(id))
 			}
 		}
 	}
 }
 
-// restoresDirectories reports whether next declares exactly the data directories of a placement that an earlier version did.
+// restoresDirectories reports whether next declares exactly the data directories of a placement that an earlier version did, and the previous one did not.
 // Such a rollback may exchange one duplicate for another, whose ordinal is new if its row was reclaimed meanwhile.
 func restoresDirectories(next *topology.Topology, service region.ServiceID, placement manifest.Instance) bool {
-	declared := next.ListDirectories(service, placement)
+	declared, previous := next.ListDirectories(service, placement), next.Versions[len(next.Versions)-2]
+	if slices.Equal(previous.ListDirectories(service, placement), declared) || next.ReclaimsDeclaredRow(service, placement) {
+		return false
+	}
 	return slices.ContainsFunc(next.Versions[:len(next.Versions)-1], func(earlier *topology.Topology) bool {
 		return slices.Equal(earlier.ListDirectories(service, placement), declared)
 	})

@@ -23,11 +23,13 @@ func TestOnlyAnEarlierSetOfDirectoriesIsRestored(t *testing.T) {
 		ordinal   region.InstanceIndex
 		expected  bool
 	}{
-		{[]manifest.Instance{reclaimed, kept}, 1, true},
+		{[]manifest.Instance{reclaimed, kept}, 1, false},       // the previous version had the same directory
 		{[]manifest.Instance{reclaimed, kept, kept}, 2, false}, // a reclaimed row alone excuses nothing
-		{[]manifest.Instance{reclaimed, kept, reclaimed}, 1, true},
+		{[]manifest.Instance{reclaimed, kept, kept}, 1, true},
+		{[]manifest.Instance{reclaimed, kept, reclaimed}, 1, false},
 		{[]manifest.Instance{reclaimed, kept, reclaimed, kept}, 3, true},
 		{[]manifest.Instance{reclaimed, kept, reclaimed, kept, kept}, 4, false},
+		{[]manifest.Instance{reclaimed, kept, reclaimed, reclaimed, reclaimed, kept}, 5, false}, // the reclaimed row 4 was declared
 	} {
 		service := declared.Services[0]
 		service.Instances = step.instances

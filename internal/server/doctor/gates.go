@@ -44,3 +44,24 @@ func checkGates(state *ledger.State) []client.Check {
 		"Declare their services as gated, or correct start_watts or budget_watts, and run lumen apply.",
 	}.buildCheck(findings)}
 }
+
+// checkDuplicatesBehindGates finds the gates that only an operator can open. It exists only while there is one.
+func checkDuplicatesBehindGates(state *ledger.State) []client.Check {
+	compiled := state.Plan()
+	var findings []string
+	for id := range region.MachineID(len(compiled.Machines)) {
+		if machine := state.GetMachine(id); !state.IsStandby() || !machine.Status.IsConfirmed() || machine.Owner == ledger.OwnerScheduler {
+			continue
+		}
+		if instance, exists := state.FindDuplicateBehindGate(id); exists {
+			findings = append(findings, compiled.FormatInstance(instance)+" on "+compiled.Machines[id].Name)
+		}
+	}
+	if len(findings) == 0 {
+		return nil
+	}
+	return []client.Check{rule{
+		"duplicates", "", "gates stay closed, because these instances may run elsewhere",
+		"Give the normal scheduler and lumen apply their present placement. lumen handover --force opens the gates regardless.",
+	}.buildCheck(findings)}
+}

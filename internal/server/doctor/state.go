@@ -2,6 +2,7 @@ package doctor
 
 import (
 	"fmt"
+	"slices"
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/column"
@@ -13,7 +14,7 @@ import (
 // CheckState checks what the ledger has recorded about the region.
 func CheckState(state *ledger.State) []client.Check {
 	checks := []client.Check{CheckPause(state.IsPaused()), checkDowntimeHolds(state), checkPlacement(state), checkRemovedMachines(state)}
-	return append(checks, checkGates(state)...)
+	return slices.Concat(checks, checkGates(state), checkDuplicatesBehindGates(state))
 }
 
 func checkDowntimeHolds(state *ledger.State) client.Check {

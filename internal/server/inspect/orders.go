@@ -69,9 +69,13 @@ const (
 
 // describeGateWait returns "" for a machine that is silent, or whose gate is open.
 func (d *Diagnosis) describeGateWait(id region.MachineID) string {
+	duplicate, hasDuplicate := d.state.FindDuplicateBehindGate(id)
 	switch machine := d.state.GetMachine(id); {
 	case !d.machines[id].isConfirmed || machine.Owner == ledger.OwnerScheduler:
 		return ""
+	case hasDuplicate && d.state.IsStandby():
+		return formatText("while %s may run elsewhere; apply its present placement, or run lumen handover --force once the normal scheduler will not start it here",
+			d.plan.FormatInstance(duplicate))
 	case d.state.HasAutomaticHandover():
 		return d.describeAutomaticGateWait(id)
 	case machine.Owner == ledger.OwnerLumen:

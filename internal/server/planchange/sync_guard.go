@@ -37,7 +37,7 @@ func CheckSyncState(state *ledger.State) error {
 	switch {
 	case confirmedCount <= silentCount || state.IsOutageSuspected():
 		return errors.New("half of the machines are silent or newly rebooted")
-	case !state.IsStandby() && (state.HasPauseOrStop() || state.CheckControl(&ledger.Control{Action: ledger.ActionHandover}) != nil):
+	case !state.IsStandby() && (state.HasPauseOrStop() || state.CheckAdmittedServices() != nil):
 		return errors.New("the region is recovering, paused or stopped; changes resume once it serves, or after lumen handover")
 	}
 	return nil

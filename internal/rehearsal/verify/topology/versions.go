@@ -140,6 +140,17 @@ func (t *Topology) ListDirectories(service region.ServiceID, placement manifest.
 	return declared
 }
 
+// ReclaimsDeclaredRow reports whether t, the latest version, has reclaimed a row of a placement that the previous one declared.
+func (t *Topology) ReclaimsDeclaredRow(service region.ServiceID, placement manifest.Instance) bool {
+	previous := t.Versions[len(t.Versions)-2]
+	for ordinal, other := range t.Services[service].Instances {
+		if other == placement && t.isReclaimed[service][ordinal] && previous.IsDeclared(t.GetInstanceID(service, region.InstanceIndex(ordinal))) {
+			return true
+		}
+	}
+	return false
+}
+
 // restoreReclaimed puts back the placements that the plan has forgotten, and returns which those are. One that was added and reclaimed before the
 // history began has no events, and gets the zero placement.
 func (t *Topology) restoreReclaimed(d *history.Declaration) [][]bool {

@@ -51,7 +51,7 @@ function diagnoseConnection() {
 function createHold({ kind, summary, remedies }) {
   const tone = ['gate', 'standby'].includes(kind) ? 'neutral' : 'warning';
   return wrapIn(`p.notice.${tone}`, createBadge(tone, 'Hold'), ' ', wrapIn('bdi', summary),
-    remedies?.length > 0 && wrapIn('span.command', ' — ', wrapIn('code', remedies[0].command)));
+    remedies?.length > 0 && wrapIn('span.command', ' — ', wrapIn('code', remedies[0].command), remedies[0].condition && ` (${remedies[0].condition})`));
 }
 
 function describePlan({ version, age_seconds: ageSeconds, sync }) {

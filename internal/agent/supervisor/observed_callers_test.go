@@ -1,0 +1,38 @@
+package supervisor
+
+import (
+	"net/netip"
+	"testing"
+
+	"lumen.example/lumen.git/internal/base/region"
+)
+
+var podAddress = netip.MustParseAddr("127.30.0.1")
+
+// P5
+func TestGrantOfAPodClosesWhenAnotherHasItsAddress(t *testing.T) {
+	t.Parallel()
+	m, _ := newGatedMachine(t)
+	caller, awaitRelease := newTestCaller(t)
+	caller.Address = podAddress
+	m.LaunchForCaller(firstGrant, caller)
+	awaitRelease()
+	m.ClaimAddress(caller.CallerRecord)
+	m.createFile("ready")
+	m.expectPhases(region.PhaseRunning)
+	m.ClaimAddress(CallerRecord{ID: "web-0", Address: podAddress})
+	m.expectPhases(region.PhaseRunning, region.PhaseExited)
+}
+
+// P5
+func TestObservedCallerIsForgottenOnlyIfAnotherHasItsPodAddress(t *testing.T) {
+	t.Parallel()
+	m, _ := newGatedMachine(t)
+	for address, expected := range map[netip.Addr]string{podAddress: "", netip.MustParseAddr("127.0.0.1"): "db-0"} {
+		m.SetObservedCaller(0, CallerRecord{ID: "db-0", Address: address})
+		m.ClaimAddress(CallerRecord{ID: "web-0", Address: address})
+		if actual := m.ListCallerIDs()[0]; actual != expected {
+			t.Errorf("address %v: caller ID = %q, expected %q", address, actual, expected)
+		}
+	}
+}
