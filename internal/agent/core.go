@@ -146,6 +146,9 @@ func (c *Core) SetUpstreams(now clock.Instant, topology feed.Topology, epoch reg
 	if earlier != nil {
 		c.subscription.InheritPlans(earlier)
 	}
+	if c.IsConfirmed() || len(c.grants) > 0 || c.config.HasPassedGate {
+		c.subscription.SkipBootDelays()
+	}
 }
 
 // FollowService adds a service that a client has asked for to the view.

@@ -48,7 +48,7 @@ func NewDialPolicy(topology Topology, delay time.Duration, seed uint64) *DialPol
 // ChooseRecipients returns the part of route.Send that gets the request now. Call it for every route.
 func (p *DialPolicy) ChooseRecipients(now clock.Instant, route Route, getConnection func(UpstreamIndex) Connection) (recipients UpstreamSet) {
 	for index := range UpstreamIndex(len(p.dials)) {
-		p.hasHeardLeader = p.hasHeardLeader || getConnection(index).HasHeardLeader
+		p.hasHeardLeader = p.hasHeardLeader || route.IsPastBoot || getConnection(index).HasHeardLeader
 	}
 	isAttemptPending, hasSlowRelay := false, false
 	for index := range UpstreamIndex(len(p.dials)) {

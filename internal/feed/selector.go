@@ -14,6 +14,8 @@ const (
 	// Relays that reply and hear no leader nearly always mean that there is none. An agent then
 	// tries the nodes only for silenceTimeout at a time: 200 dials a second in the region.
 	recheckDelayPerMachine = 10 * time.Millisecond
+	// bootProbeCount is the number of probes for which a new process assumes that the region is booting.
+	bootProbeCount = int(MaxDelay / HeartbeatInterval)
 )
 
 // UpstreamIndex counts the relay candidates, best first, and then the ledger nodes.
@@ -38,6 +40,8 @@ type Route struct {
 	IsFallback bool
 	// DialsInTurn says that even a failover must try one relay after another.
 	DialsInTurn bool
+	// IsPastBoot says that the machine has heard a leader, perhaps on earlier connections.
+	IsPastBoot bool
 	// If IsSplit is set, only these parts of Send get the machines' states, must reply, and serve the view.
 	IsSplit               bool
 	Reports, Probed, View UpstreamSet
@@ -118,7 +122,7 @@ func (s *selector) noteUnavailable(from UpstreamIndex) {
 // isOverloaded reports whether the process lacks CPU time. Handshakes would then make its replies later still (journal/full-size-drill.md).
 // A new process assumes so, because it has no timer samples yet, and all other agents may be dialing too.
 func (s *selector) isOverloaded() bool {
-	return s.probeCount < int(MaxDelay/HeartbeatInterval) || s.timerLateness.Peak() > BurstInterval/5
+	return s.probeCount < bootProbeCount || s.timerLateness.Peak() > BurstInterval/5
 }
 
 // getSlack ignores the round trip of an agent that has CPU time: a full link leaves it less time to reach the next relay, not more.
@@ -199,5 +203,5 @@ func (s *selector) chooseSearchRoute(now clock.Instant) Route {
 	if needsNodes || hasNoRelay {
 		searched = listUpstreamsBelow(s.RelayCount + s.NodeCount)
 	}
-	return Route{Send: searched, Keep: searched, IsFallback: hasNoRelay && !needsNodes, DialsInTurn: s.isOverloaded()}
+	return Route{Send: searched, Keep: searched, IsFallback: hasNoRelay && !needsNodes, DialsInTurn: s.isOverloaded(), IsPastBoot: s.hasHeardLeader}
 }

@@ -72,6 +72,11 @@ func NewSubscription(now clock.Instant, config SubscriptionConfig) *Subscription
 	return s
 }
 
+// SkipBootDelays is for a machine that is already in service. It has only MachineTimeout to find an upstream.
+func (s *Subscription) SkipBootDelays() {
+	s.selector.hasHeardLeader, s.selector.probeCount = true, bootProbeCount
+}
+
 // Receive applies an update, and reports whether it advanced the view. Only then are the update's
 // assignments newer than those that the caller holds.
 func (s *Subscription) Receive(now clock.Instant, from UpstreamIndex, update *protocol.Update) (advanced bool, err error) {

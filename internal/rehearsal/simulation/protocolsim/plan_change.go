@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"lumen.example/lumen.git/internal/base/bytediff"
@@ -59,8 +60,10 @@ func (s *simulation) requestPlanChange(n *node) {
 	}
 	// Unlike the operator API this checks nothing, so the ledger's own refusals are exercised.
 	leader.ChangePlan(coordinator.PlanChange{
-		Bundle:     bundle.Encode(),
-		Activation: ledger.PlanActivation{Revision: next.Revision, StopsRemoved: stopsRemoved, HoldsTakeovers: true},
+		Bundle: bundle.Encode(),
+		Activation: ledger.PlanActivation{
+			Revision: next.Revision, Event: ledger.Event{Action: strings.TrimPrefix(name, "final ")}, StopsRemoved: stopsRemoved, HoldsTakeovers: true,
+		},
 		OnDistributed: func() {
 			leader.PrepareSuccessor(s.readClock(n.host))
 			s.scheduleInput(n.process, getPreparationTime(next), func(clock.Instant) {
