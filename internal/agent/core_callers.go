@@ -11,6 +11,7 @@ import (
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // Caller is one waiting lumen wait. Its address identifies it.
@@ -127,7 +128,9 @@ func (c *Core) bindCallers() (repeats []RepeatedCall) {
 		}
 		if local := c.grants[caller.instance]; caller.isBound && local.Phase.IsOpen() && caller.handledGeneration != local.Generation {
 			c.handleCaller(local.Grant)
-			repeats = append(repeats, RepeatedCall{local.Grant, caller, local.stoppedGeneration != local.Generation && local.preemptedGeneration != local.Generation})
+			// A join is a start, which the present plan must allow.
+			mayStart := slices.Contains(callable[caller.Service], caller.instance) && c.config.Plan.GetService(caller.instance.Original()).Admission == plan.Admitted
+			repeats = append(repeats, RepeatedCall{local.Grant, caller, mayStart && local.stoppedGeneration != local.Generation && local.preemptedGeneration != local.Generation})
 		}
 	}
 	return repeats

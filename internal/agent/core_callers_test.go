@@ -7,6 +7,7 @@ import (
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
 
@@ -111,6 +112,24 @@ func TestGrantDepartsOnlyIfUndeclaredAndUnreadyBehindTheOpenGate(t *testing.T) {
 		}
 		if actual := a.ListDepartedGrants(a.now); len(actual) == 1 != (hasPassedGate && isUnready && isRemoved) {
 			t.Errorf("departed grants = %v with open gate %t, unready %t and removed %t", actual, hasPassedGate, isUnready, isRemoved)
+		}
+	}
+}
+
+// P1, P4
+func TestRepeatedCallDoesNotJoinWhatThePlanNoLongerStarts(t *testing.T) {
+	for name, changePlan := range map[string]func(*plan.Plan){
+		"removed": func(compiled *plan.Plan) { compiled.Machines[1].Instances = []region.InstanceID{app + 1} },
+		"refused": func(compiled *plan.Plan) { compiled.GetService(app).Admission = plan.Refused },
+	} {
+		a := newGatedAgent(t)
+		first := a.addCaller("a")
+		a.expectLaunches(a.buildUpdate(1), 1)
+		a.RemoveCaller(first)
+		changePlan(a.config.Plan)
+		a.addCaller("a")
+		if actual := a.Flush(a.now).RepeatedCalls; len(actual) != 1 || actual[0].MayJoin {
+			t.Errorf("%s: repeated calls = %v, expected one that may not join", name, actual)
 		}
 	}
 }
