@@ -129,7 +129,7 @@ func (c *Core) bindCallers() (repeats []RepeatedCall) {
 		if local := c.grants[caller.instance]; caller.isBound && local.Phase.IsOpen() && caller.handledGeneration != local.Generation {
 			c.handleCaller(local.Grant)
 			// A join is a start, which the present plan must allow.
-			mayStart := slices.Contains(callable[caller.Service], caller.instance) && c.config.Plan.GetService(caller.instance.Original()).Admission == plan.Admitted
+			mayStart := slices.Contains(callable[caller.Service], caller.instance) && c.config.Plan.Services[c.config.Plan.GetServiceID(caller.instance)].Admission == plan.Admitted
 			repeats = append(repeats, RepeatedCall{local.Grant, caller, mayStart && local.stoppedGeneration != local.Generation && local.preemptedGeneration != local.Generation})
 		}
 	}

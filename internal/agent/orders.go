@@ -81,7 +81,7 @@ func (c *Core) updateObserved(now clock.Instant) (instances []region.InstanceID,
 		}
 		instances = slices.DeleteFunc(slices.Clone(c.config.Plan.Machines[c.config.Machine].Instances),
 			func(id region.InstanceID) bool {
-				staysCompleted := c.grants[id].Phase == region.PhaseCompleted && !c.config.Plan.GetService(id).HasExecProbe
+				staysCompleted := c.grants[id].Phase == region.PhaseCompleted && !c.config.Plan.Services[c.config.Plan.GetServiceID(id)].HasExecProbe
 				return c.grants[id].Phase.IsOpen() || staysCompleted || c.isOwnedByLumen(id)
 			})
 	}
