@@ -11,7 +11,6 @@ import (
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
-	"lumen.example/lumen.git/internal/plan"
 )
 
 // Caller is one waiting lumen wait. Its address identifies it.
