@@ -1,6 +1,6 @@
 # Journal
 
-One entry for each key design decision: the problem, the options with their numbers, and the wrong guesses.
+One entry for each key design decision: the problem, the options with their numbers, and the wrong guesses. [Fixed bugs](bugs/README.md) have a file each.
 
 ## The ledger and its protocol
 
