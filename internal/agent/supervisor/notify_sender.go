@@ -55,7 +55,7 @@ func runsAsServiceUser(pid int, spec Spec) bool {
 		return false
 	}
 	status, err := entry.NewStatus()
-	if userID := uint32(status.UIDs[0]); err == nil && !isPrivilegedUser(userID) {
+	if userID, _ := parseID(status.UIDs[0]); err == nil && !isPrivilegedUser(userID) {
 		owner, _ := lookUpAccount(spec.User) // an unknown user has no process
 		return owner.credential != nil && owner.credential.Uid == userID
 	}

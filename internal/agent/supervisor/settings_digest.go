@@ -39,7 +39,8 @@ func (a *attempt) discardLaterSettings() {
 	}
 	var locks unix.Rlimit
 	if unix.Prlimit(a.tree.main.pid, unix.RLIMIT_LOCKS, nil, &locks) != nil || locks.Cur>>tagShift != digestTag {
-		if a.spec.HasChangedLaunch && !a.isExternal() && a.grant.Generation < a.supervisor.config.BaseGeneration {
+		base := a.supervisor.config.BaseGeneration // 0 in a plan of the first release
+		if a.spec.HasChangedLaunch && !a.isExternal() && (base == 0 || a.grant.Generation < base) {
 			a.record.IsProbeUnverified = true
 		}
 		return
