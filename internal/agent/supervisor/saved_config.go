@@ -16,7 +16,7 @@ type savedConfig struct {
 }
 
 func (c *Config) getSavedPath() string {
-	return filepath.Join(c.Directory, stateDirectoryName, "machine")
+	return filepath.Join(c.Directory, "machine")
 }
 
 func (c *Config) saveMachine() error {
