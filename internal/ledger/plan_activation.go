@@ -94,8 +94,7 @@ func (s *State) applyActivation(activation *PlanActivation) {
 	}
 
 	s.generation++
-	event := activation.Event
-	event.Moment = Moment{s.index, s.Time()}
+	event := s.stampEvent(activation.Event)
 	if event.Action != SyncAction {
 		s.recordEvent(event)
 	}

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/plan/target"
@@ -48,9 +46,9 @@ func (s *Snapshot) KeepRestrictions(lost *State) *Snapshot {
 	return s
 }
 
-// HasPauseOrStop reports whether the region is paused, or a stop order holds a declared instance.
+// HasPauseOrStop reports whether the region is paused or stopped, or a stop order holds a declared instance.
 func (s *State) HasPauseOrStop() bool {
-	return s.isPaused || slices.ContainsFunc(s.services, func(service serviceState) bool { return service.Held > 0 })
+	return s.isPaused || s.IsRegionStopped() || s.hasHeldInstance()
 }
 
 // chargeWorstCase adds (sign +1) or removes (sign -1) the most that a machine's instances can draw.
