@@ -21,31 +21,36 @@ type TrustStore struct {
 	directory *datadir.Directory
 	logger    *slog.Logger
 
-	mutex sync.Mutex
-	index region.LedgerIndex
+	mutex  sync.Mutex // held across a sync
+	stored pki.Trust
 }
 
 // OpenTrustStore applies the stored revocations to the directory's credentials. Call it before any listener starts.
 func OpenTrustStore(directory *datadir.Directory, logger *slog.Logger) *TrustStore {
 	stored, err := directory.ReadRevocations()
+	if err == nil && directory.DiffersFromCopy(datadir.RevocationsFile) {
+		err = directory.ApplyTrust(stored)
+	}
 	if err != nil {
 		logger.Warn("revocations damaged; waiting for the ledger's copy", "error", err)
 	}
-	directory.Credentials.Revoke(stored.Revocations...)
-	return &TrustStore{directory: directory, logger: logger, index: stored.Index}
+	directory.Credentials.EnforceTrust(stored)
+	return &TrustStore{directory: directory, logger: logger, stored: stored}
 }
 
-// Adopt applies and syncs trust if it is newer than the stored one.
+// Adopt applies and syncs trust if it is newer than the stored one. Its restrictions take effect even if the disk hangs.
 func (s *TrustStore) Adopt(trust pki.Trust) error {
+	s.directory.Credentials.EnforceTrust(trust)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if trust.Index <= s.index {
+	// Revocations only accumulate, so a trust with another one is newer, whatever a damaged index says.
+	if trust.Index <= s.stored.Index && s.stored.HasRevocations(trust.Revocations) {
 		return nil
 	}
 	if err := s.directory.ApplyTrust(trust); err != nil {
 		return err
 	}
-	s.index = trust.Index
+	s.stored = pki.Trust{Index: trust.Index, Revocations: pki.MergeRevocations(s.stored.Revocations, trust.Revocations)}
 	s.logger.Info("trust changed", "ledger_index", trust.Index, "revocation_count", len(trust.Revocations), "authorities", s.directory.Credentials.Roots().Names())
 	return nil
 }
