@@ -28,7 +28,8 @@ func (s *State) applyRegistration(registration *Registration) {
 		return
 	}
 	machine := &s.machines[registration.Machine]
-	rebooted := machine.Registration == 0 || machine.BootID != registration.BootID
+	continuesLostBoot := s.reconcileCarriedRecords(registration)
+	rebooted := !continuesLostBoot && (machine.Registration == 0 || machine.BootID != registration.BootID)
 	machine.Registration, machine.Nonce, machine.Sequence = s.index, registration.Nonce, 0
 	s.changes.Assignments = append(s.changes.Assignments, registration.Machine)
 	s.releaseWorstCase(registration.Machine)
@@ -43,7 +44,7 @@ func (s *State) applyRegistration(registration *Registration) {
 	} else {
 		s.refuteFeedOutage(registration.Machine)
 	}
-	s.registerOwner(registration, rebooted)
+	s.registerOwner(registration, rebooted || continuesLostBoot)
 
 	inventory := make(map[region.InstanceID]region.InstanceState, len(registration.Inventory))
 	for _, item := range registration.Inventory {

@@ -238,6 +238,7 @@ func (s *State) account(id region.InstanceID, sign int32) {
 		} else {
 			s.usage.add(placement, instance.Phase, machine.Status, sign)
 			s.accountFormerCharge(id, sign)
+			s.accountCarriedGrant(placement.Machine, id, sign)
 		}
 		if !placement.IsRemoved {
 			s.touchService(placement.Service).add(instance, machine.Status, sign)

@@ -99,6 +99,9 @@ func (p *process) getNodeStatus() (status *client.Status, isProven bool) {
 	self := client.NodeStatus{
 		Name: p.self.Name, Role: client.RoleFollower, Term: uint64(raft.Term), CommitIndex: uint64(raft.CommitIndex), Problem: raft.WaitReason,
 	}
+	if raft.LastIndex > raft.CommitIndex {
+		self.LastIndex = uint64(raft.LastIndex)
+	}
 	status = &client.Status{}
 	status.Membership, _ = p.getMembership()
 	p.withReplica(func(now clock.Instant, replica *Replica) {

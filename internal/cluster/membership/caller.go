@@ -25,17 +25,6 @@ type Caller struct {
 	Network     transport.Network
 }
 
-// Survey returns the newest membership that any of machines stores, and how many of them answered.
-func (c Caller) Survey(ctx context.Context, machines []region.MachineID) (newest client.Membership, answerCount int) {
-	c.callMachines(ctx, machines, http.MethodGet, nil, func(_ region.MachineID, stored client.Membership) {
-		answerCount++
-		if stored.IsNewerThan(newest) {
-			newest = stored
-		}
-	})
-	return newest, answerCount
-}
-
 // callMachines passes each answer to receive, one at a time. A failed call is normal: the machine is off.
 func (c Caller) callMachines(ctx context.Context, machines []region.MachineID, method string, body []byte, receive func(region.MachineID, client.Membership)) {
 	var mutex sync.Mutex

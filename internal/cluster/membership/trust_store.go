@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"lumen.example/lumen.git/client"
-	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/cluster/datadir"
 	"lumen.example/lumen.git/internal/network/httpapi"
 	"lumen.example/lumen.git/internal/network/pki"
@@ -44,7 +43,7 @@ func (s *TrustStore) Adopt(trust pki.Trust) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	// Revocations only accumulate, so a trust with another one is newer, whatever a damaged index says.
-	if trust.Index <= s.stored.Index && s.stored.HasRevocations(trust.Revocations) {
+	if trust.Index <= s.stored.Index && len(s.stored.ListMissing(trust.Revocations)) == 0 {
 		return nil
 	}
 	if err := s.directory.ApplyTrust(trust); err != nil {
@@ -55,8 +54,11 @@ func (s *TrustStore) Adopt(trust pki.Trust) error {
 	return nil
 }
 
-// RegisterAnnouncementHandler adds the route that a TrustAnnouncer calls.
+// RegisterAnnouncementHandler adds the route that a TrustAnnouncer calls, and that by which a recovery reads the revocations.
 func (s *TrustStore) RegisterAnnouncementHandler(mux *http.ServeMux) {
+	mux.Handle("GET /v1/trust", httpapi.Handler(func(*http.Request) (any, *client.Error) {
+		return pki.Trust{Revocations: s.directory.Credentials.ListRevocations()}, nil
+	}))
 	mux.Handle("PUT /v1/trust", httpapi.RequireRole(pki.RoleLedger, httpapi.Handler(s.handleAnnouncement).WithBodyLimit(maxTrustBytes)))
 }
 

@@ -18,11 +18,11 @@ type Trust struct {
 	Revocations []Revocation `json:"revocations"`
 }
 
-// HasRevocations reports whether the trust revokes all that revocations do.
-func (t Trust) HasRevocations(revocations []Revocation) bool {
+// ListMissing returns those of revocations that cover a certificate which the trust accepts.
+func (t Trust) ListMissing(revocations []Revocation) []Revocation {
 	table := revocationTable{}
 	table.addRevocations(t.Revocations)
-	return !table.addRevocations(revocations)
+	return slices.DeleteFunc(slices.Clone(revocations), func(revocation Revocation) bool { return !table.addRevocations([]Revocation{revocation}) })
 }
 
 // EnforceTrust refuses what trust revokes, including the CAs that it retires. Unlike ReplaceRoots it waits for no disk.
