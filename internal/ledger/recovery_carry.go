@@ -98,6 +98,7 @@ func (s *Snapshot) keepFormerCharges(compiled *plan.Plan, lost *State) {
 // may be the result of a replay with a gap.
 func (s *Snapshot) KeepRestrictions(compiled *plan.Plan, lost *State) *Snapshot {
 	s.isPaused = s.isPaused || lost.HasPauseOrStop() // A machine may have rebooted since the stop.
+	s.hasHandedOver = s.hasHandedOver || lost.showsEarlierHandover()
 	for machine := range region.MachineID(len(lost.machines)) {
 		if !compiled.HasMachine(machine, lost.plan.Machines[machine].Name) {
 			continue
@@ -110,7 +111,7 @@ func (s *Snapshot) KeepRestrictions(compiled *plan.Plan, lost *State) *Snapshot 
 		}
 	}
 	for machine := range region.MachineID(len(s.machines)) {
-		if lost.isStandby && !lost.plan.HasMachine(machine, compiled.Machines[machine].Name) {
+		if s.hasHandedOver && !lost.plan.HasMachine(machine, compiled.Machines[machine].Name) {
 			s.machines[machine].Owner = OwnerScheduler
 		}
 	}

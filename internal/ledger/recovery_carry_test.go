@@ -14,7 +14,7 @@ import (
 func TestRecoveryClassifiesEveryField(t *testing.T) {
 	for recordType, fieldsByRule := range map[reflect.Type]map[string]string{
 		reflect.TypeFor[records](): {
-			"carried":                         "watermark instances machines budgets durations chronology trust sync events isPaused plans takeovers replacements preparations",
+			"carried":                         "watermark instances machines budgets durations chronology trust sync events isPaused plans takeovers replacements preparations hasHandedOver",
 			"carried if no entry is missing":  "waivers lowered",
 			"belongs to the new epoch":        "index term termIndex generation version",
 			"ends with standby":               "isStandby downtime automaticHandoverIndex",
@@ -101,7 +101,7 @@ func TestRecoveryKeepsTheWattsOfOpenGrants(t *testing.T) {
 	for _, hasActivation := range []bool{true, false} {
 		l := newRunningLedger(t, regiontest.TwoMachines+`services: [{name: db, machines: [m1], start_watts: 80, run_watts: 80}]`)
 		l.startInstance("db/0")
-		lost, expectedWatts := l.Clone(), l.GetDraw(0)/region.Watt
+		lost, expectedWatts := l.Clone(nil), l.GetDraw(0)/region.Watt
 		l.applyServices(`{name: db, machines: [m1], start_watts: 10, run_watts: 10}`)
 		if hasActivation {
 			lost = l.State

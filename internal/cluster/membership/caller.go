@@ -2,7 +2,6 @@ package membership
 
 import (
 	"context"
-	"net/http"
 	"sync"
 	"time"
 
