@@ -29,6 +29,8 @@ type Status struct {
 	SlowWitnesses []string `json:"-"`
 	// FailedWitnesses, on a leader, describes the witnesses in force that are silent, lost their state or have a hung disk.
 	FailedWitnesses []string `json:"-"`
+	// AnsweringCandidates, on a leader, are the witness candidates that have answered a recent probe.
+	AnsweringCandidates []region.MachineID `json:"-"`
 	// StalledVoters, on a leader, names the voters that answer heartbeats but acknowledge no entries.
 	StalledVoters []string `json:"-"`
 	// ContactTerm and ContactTime describe the last contact with a leader, or as the leader with a quorum.
@@ -46,7 +48,8 @@ func (c *Core) GetStatus() Status {
 		ID: c.id, Term: c.getTerm(), Leader: region.NodeID(c.raftStatus.Lead),
 		CommitIndex: c.log.appliedIndex, LastIndex: c.log.getLastIndex(), SnapshotIndex: c.log.snapshotIndex,
 		Configuration: *c.log.getApplied(), WaitReason: c.describeWait(), ContactTerm: c.lastContact.term, ContactTime: c.lastContact.time,
-		StalledVoters: stalledVoters, SyncDuration: c.writer.getDuration(c.now), FailedWitnesses: failedWitnesses, SlowWitnesses: c.listSlowWitnesses(),
+		AnsweringCandidates: c.listAnsweringCandidates(),
+		StalledVoters:       stalledVoters, SyncDuration: c.writer.getDuration(c.now), FailedWitnesses: failedWitnesses, SlowWitnesses: c.listSlowWitnesses(),
 	}
 }
 
@@ -74,6 +77,18 @@ func (c *Core) listFailedWitnesses() (descriptions []string) {
 		}
 	}
 	return descriptions
+}
+
+func (c *Core) listAnsweringCandidates() (machines []region.MachineID) {
+	if c.leadership == nil {
+		return nil
+	}
+	for _, candidate := range c.log.getApplied().WitnessCandidates {
+		if probeCount, hasAnswered := c.leadership.answeredProbes[candidate.Machine]; hasAnswered && c.leadership.probeCount-probeCount <= 1 {
+			machines = append(machines, candidate.Machine)
+		}
+	}
+	return machines
 }
 
 func (c *Core) listSlowWitnesses() (descriptions []string) {

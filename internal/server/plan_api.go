@@ -13,6 +13,7 @@ import (
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/consensus"
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/network/httpapi"
 	"lumen.example/lumen.git/internal/network/transport"
@@ -146,7 +147,7 @@ func (p *planChanger) preparePlanChange(request *client.PlanChange, requestID le
 	base := planchange.Base{State: state, LoadInitial: p.initial.loadFiles, Active: active, Cluster: p.getCluster(), AdaptManifest: p.AdaptManifest}
 	change, err := planchange.Prepare(base, request, rand.Uint64())
 	if err == nil && change.Next != nil {
-		err = checkWitnessLoss(p.node.GetStatus(), change.Next)
+		err = p.checkPlanQuorum(excludeUndeclaredWitnesses(change.Next), request.DryRun)
 	}
 	return change, err
 }
@@ -154,6 +155,7 @@ func (p *planChanger) preparePlanChange(request *client.PlanChange, requestID le
 func (p *planChanger) commitPlanChange(change *planchange.Change) error {
 	current, _ := p.getMembership()
 	fetchWindow := change.Next.ComputeFetchWindow(p.getPlan(), len(current.Members))
+	exclusion := excludeUndeclaredWitnesses(change.Next)
 	change.Next = nil // the node decodes its own copy from the log
 	isDistributed, outcome := make(chan struct{}, 1), make(chan error, 1)
 	p.withReplica(func(_ clock.Instant, replica *Replica) {
@@ -173,7 +175,7 @@ func (p *planChanger) commitPlanChange(change *planchange.Change) error {
 		p.needsFlush.Raise()
 		select {
 		case <-isDistributed:
-			p.activatePlan(change.Activation.Revision)
+			p.activatePlan(change.Activation.Revision, exclusion)
 		case err := <-outcome:
 			if err != nil {
 				return planchange.Refuse("%w", err)
@@ -183,8 +185,12 @@ func (p *planChanger) commitPlanChange(change *planchange.Change) error {
 	}
 }
 
-func (p *planChanger) activatePlan(revision plan.Revision) {
+func (p *planChanger) activatePlan(revision plan.Revision, exclusion consensus.Exclusion) {
 	p.Logger.Info("plan distributed", "plan_version", revision.Version())
 	p.buildSuccessor()
+	if err := p.checkPlanQuorum(exclusion, false); err != nil { // a host may have failed during the distribution
+		p.withReplica(func(_ clock.Instant, replica *Replica) { replica.Coordinator().CancelPlanChange(revision, err) })
+		return
+	}
 	p.withReplica(func(_ clock.Instant, replica *Replica) { replica.Coordinator().ActivatePlan(revision) })
 }

@@ -90,7 +90,7 @@ func (p *process) getCluster() *datadir.Cluster {
 
 func (p *process) findWitnessDomains() consensus.WitnessDomains {
 	membership, _ := p.getMembership()
-	return p.getCluster().FindWitnessDomains(p.getPlan(), membership.Members)
+	return p.describePresentCluster().FindWitnessDomains(p.getPlan(), membership.Members)
 }
 
 // getNodeStatus returns a status without progress, and whether this node's ledger is proven current.
