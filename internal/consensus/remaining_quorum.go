@@ -66,12 +66,16 @@ func (c *Core) affectsQuorum(exclusion Exclusion) bool {
 }
 
 // CheckQuorum fails if exclusion, with the failures that the leader has noticed, would leave no wide quorum.
+// It returns ErrChangeInProgress while the leader hears no majority.
 func (c *Core) CheckQuorum(exclusion Exclusion) error {
 	if c.leadership == nil {
 		return ErrNotLeader
 	}
 	if !c.affectsQuorum(exclusion) || c.hasQuorum(exclusion, c.isNodeWorking, c.isWitnessWorking) {
 		return nil
+	}
+	if !c.hasQuorum(Exclusion{}, c.isReachable, func(Witness) bool { return true }) {
+		return ErrChangeInProgress // as after a pause of this process: it soon hears a majority, or steps down
 	}
 	return c.buildQuorumError(exclusion)
 }

@@ -164,3 +164,11 @@ func TestWitnessCountsAtItsNewEndpoint(t *testing.T) {
 		return status.CommitIndex > index && status.Configuration.Witnesses[0] == c.initial.Witnesses[0]
 	})
 }
+
+func TestPauseOfTheLeaderCausesNoRefusal(t *testing.T) {
+	s, leader, follower, _ := startIdleSimulation(t, 1, 3)
+	mustSucceed(leader.core.Flush(s.now.Add(2 * time.Second)))
+	if err := leader.core.CheckQuorum(Exclusion{RemovedNode: follower.id}); !errors.Is(err, ErrChangeInProgress) {
+		t.Errorf("CheckQuorum = %v, expected ErrChangeInProgress", err)
+	}
+}
