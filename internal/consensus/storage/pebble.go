@@ -125,6 +125,8 @@ func (l *pebbleLog) buildOptions(fileSystem vfs.FS) *pebble.Options {
 		CacheSize:             cacheBytes,
 		FlushDelayDeleteRange: reclaimDelay,
 		Logger:                pebbleLogger{l.fail},
+		// Their collector would also run during an Open that fails, and panic like a compaction.
+		DisableTableStats: true,
 		// Pebble would retry a failed flush without end, while writes stall.
 		EventListener: &pebble.EventListener{BackgroundError: func(err error) {
 			if !pebble.IsCorruptionError(err) {
