@@ -129,7 +129,8 @@ func (o *Operator) getNodeStatus(ctx context.Context, node ConfigNode) Status {
 func isCertificateRefusal(err error) bool {
 	alert, isNetworkError := errors.AsType[*net.OpError](err)
 	response, isResponse := errors.AsType[*Error](err)
-	return isNetworkError && alert.Op == "remote error" || isResponse && response.StatusCode == http.StatusForbidden
+	return isNetworkError && alert.Op == "remote error" || isResponse && response.StatusCode == http.StatusForbidden ||
+		errors.As(err, &x509.UnknownAuthorityError{}) // The caller's CA may be retired.
 }
 
 // callLeader repeats an idempotent call until a leader accepts or rejects it, or ctx ends.

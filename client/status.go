@@ -50,6 +50,8 @@ type NodeStatus struct {
 	Role        Role   `json:"role"`
 	Term        uint64 `json:"term"`
 	CommitIndex uint64 `json:"commit_index"`
+	// LastIndex is the end of the node's log, if that is beyond CommitIndex.
+	LastIndex uint64 `json:"last_index,omitempty"`
 	// Problem says why the node is unreachable, or for whom it waits.
 	Problem string `json:"problem,omitempty"`
 	// HasSlowDisk says that Problem names a slow disk, of this node or of a witness.

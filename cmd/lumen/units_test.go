@@ -8,6 +8,11 @@ import (
 	"testing"
 )
 
+const (
+	localFileSystemCheck = `ExecStartPre=/bin/sh -c '[ -e /run/lumen-local-fs ] || systemctl --quiet is-active local-fs.target || { echo "local-fs.target is not active"; exit 1; }'`
+	shutdownUnitStart    = "ExecStartPre=-/bin/systemctl start --no-block --job-mode=ignore-dependencies lumen-shutdown.service"
+)
+
 // deploy/test/boot-machine.sh shows the effect of these settings under real systemd.
 func TestSystemdAcceptsUnitsThatLeaveInstancesRunning(t *testing.T) {
 	if _, err := exec.LookPath("systemd-analyze"); err != nil {
@@ -17,7 +22,7 @@ func TestSystemdAcceptsUnitsThatLeaveInstancesRunning(t *testing.T) {
 	directory, arguments := t.TempDir(), []string{"verify"}
 	for name, settings := range map[string][]string{
 		"lumen-server.service":   independence,
-		"lumen-agent.service":    append(independence, "KillMode=process", "OOMPolicy=continue", "Wants=lumen-shutdown.service"),
+		"lumen-agent.service":    append(independence, "KillMode=process", "OOMPolicy=continue", "Wants=lumen-shutdown.service", localFileSystemCheck, shutdownUnitStart),
 		"lumen-shutdown.service": {"DefaultDependencies=no", "IgnoreOnIsolate=yes", "Conflicts=shutdown.target", "TimeoutStopSec=infinity"},
 		"lumen-sync.service":     {"Restart=always", "StartLimitIntervalSec=0"},
 		"lumen-gate.service":     {"TimeoutStartSec=infinity"},

@@ -117,7 +117,7 @@ func (p *process) needsLaunches(active *datadir.PlanFiles, next *plan.Plan) bool
 	for _, id := range next.Machines[p.machine].Instances {
 		service := next.GetInstance(id).Service
 		if int(service) >= len(active.Plan.Services) || len(active.Plan.ListLocalInstances(p.machine, service)) == 0 ||
-			active.Plan.Services[service].LaunchChangeCount != next.Services[service].LaunchChangeCount {
+			active.Plan.Services[service].LaunchChangeCount != next.Services[service].LaunchChangeCount || next.IsOfLaterEpoch(active.Plan) {
 			return true
 		}
 	}

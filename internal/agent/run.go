@@ -155,24 +155,24 @@ func (p *process) adoptInstances(ctx context.Context, files *datadir.PlanFiles) 
 	return p.OpenRunner(p.buildRunnerConfig(files))
 }
 
-func (p *process) buildRunnerConfig(files *datadir.PlanFiles) supervisor.Config {
-	compiled := files.Plan
+// buildBaseRunnerConfig returns the settings that need no file.
+func (c *Config) buildBaseRunnerConfig() supervisor.Config {
 	return supervisor.Config{
-		Identity:        p.identity,
-		Directory:       filepath.Join(p.Directory, "instances"),
-		AgentDirectory:  p.Directory,
-		BootID:          p.BootID,
-		Machine:         p.machine,
-		MachineName:     compiled.Machines[p.machine].Name,
-		Address:         compiled.Machines[p.machine].Address,
-		DiscoveryURL:    "http://" + netip.AddrPortFrom(p.DiscoveryAddress, discovery.DefaultHTTPPort).String(),
-		Specs:           p.replacements.addSpecs(p.buildSpecs(files)),
-		BaseGeneration:  compiled.BaseGeneration,
-		Report:          p.queueState,
-		IsLaunchBlocked: p.isLaunchBlocked,
-		RecordStart:     p.recordStart,
-		Logger:          p.Logger,
+		Directory:      filepath.Join(c.Directory, "instances"),
+		AgentDirectory: c.Directory,
+		BootID:         c.BootID,
+		DiscoveryURL:   "http://" + netip.AddrPortFrom(c.DiscoveryAddress, discovery.DefaultHTTPPort).String(),
+		Report:         func(region.InstanceState) {},
+		Logger:         c.Logger,
 	}
+}
+
+func (p *process) buildRunnerConfig(files *datadir.PlanFiles) supervisor.Config {
+	config, machine := p.buildBaseRunnerConfig(), &files.Plan.Machines[p.machine]
+	config.Identity, config.Machine, config.MachineName, config.Address = p.identity, p.machine, machine.Name, machine.Address
+	config.Specs, config.BaseGeneration = p.replacements.addSpecs(p.buildSpecs(files)), files.Plan.BaseGeneration
+	config.Report, config.IsLaunchBlocked, config.RecordStart = p.queueState, p.isLaunchBlocked, p.recordStart
+	return config
 }
 
 // superviseAtAddress returns errAddressLost once the plan has another address for the machine, or the host lacks it.

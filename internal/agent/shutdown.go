@@ -3,66 +3,55 @@ package agent
 import (
 	"context"
 	"maps"
-	"slices"
 
 	"lumen.example/lumen.git/internal/agent/supervisor"
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/cluster/datadir"
 	"lumen.example/lumen.git/internal/plan"
 )
 
-// StopInstances ends the processes that a machine's agent has launched, dependents first, and returns once
-// they have exited. The agent must not be running. It needs no ledger, and leaves external and gated instances to their supervisor.
+// StopInstances ends the instances of a machine, dependents first, as supervisor.Supervisor.StopAll describes.
+// The agent must not be running. It needs no ledger, and neither an intact plan nor an intact certificate.
 func StopInstances(ctx context.Context, config Config) error {
-	p, err := openProcess(config, Rehearsal{})
-	if err != nil {
-		return err
+	runnerConfig := config.buildBaseRunnerConfig()
+	var files *datadir.PlanFiles
+	p, damage := openProcess(config, Rehearsal{})
+	if damage == nil {
+		runnerConfig.Identity = p.identity
+		files, damage = p.readFiles()
 	}
-	lock, err := supervisor.AcquireLock(p.identity)
+	switch {
+	case damage == nil:
+		p.setActiveFiles(files)
+		runnerConfig = p.buildRunnerConfig(files)
+	case runnerConfig.RestoreMachine() != nil && p == nil:
+		return damage
+	default:
+		config.Logger.Warn("file damaged; stopping the instances by the saved settings of their grants", "error", damage)
+	}
+	lock, err := supervisor.AcquireLock(runnerConfig.Identity)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	files, err := p.readFiles()
-	if err != nil {
-		return err
-	}
-	p.setActiveFiles(files)
-	runnerConfig := p.buildRunnerConfig(files)
-	runner, states, err := p.OpenRunner(runnerConfig)
+	runner, inventory, err := supervisor.Open(runnerConfig)
 	if err != nil {
 		return err
 	}
 	defer runner.Close()
-	for running := map[region.InstanceID]region.Grant{}; ; states = p.takeStates() {
-		for _, state := range states {
-			delete(running, state.Instance)
-			if state.Phase.IsOpen() && !runnerConfig.Specs[state.Instance].Type.HasOtherSupervisor() {
-				running[state.Instance] = state.Grant
-			}
-		}
-		if len(running) == 0 {
-			return nil
-		}
-		for _, id := range listUnneeded(files.Plan, runnerConfig.Specs, slices.Collect(maps.Keys(running))) {
-			runner.Stop(running[id])
-		}
-		select {
-		case <-p.hasStates:
-		case <-ctx.Done():
-			return ctx.Err()
+	planSpecs := maps.Clone(runnerConfig.Specs)
+	for _, state := range inventory {
+		if damage == nil && files.Plan.CanRunOn(state.Instance, p.machine) {
+			service := files.Plan.GetServiceID(state.Instance)
+			planSpecs[state.Instance] = supervisor.Spec{ServiceName: files.Plan.Services[service].Name, DependencyNames: listDependencyNames(files.Plan, service)}
 		}
 	}
+	return runner.(*supervisor.Supervisor).StopAll(ctx, planSpecs)
 }
 
-// listUnneeded returns those of running on which none of the others depends. The edges of a plan form no cycle.
-func listUnneeded(compiled *plan.Plan, specs map[region.InstanceID]supervisor.Spec, running []region.InstanceID) []region.InstanceID {
-	isNeeded := map[region.ServiceID]bool{}
-	for _, id := range running {
-		if spec, isKnown := specs[id]; isKnown {
-			for _, edge := range compiled.Services[spec.Service].Dependencies {
-				isNeeded[compiled.Edges[edge].To] = true
-			}
-		}
+func listDependencyNames(compiled *plan.Plan, service region.ServiceID) (names []string) {
+	for _, edge := range compiled.Services[service].Dependencies {
+		names = append(names, compiled.Services[compiled.Edges[edge].To].Name)
 	}
-	return slices.DeleteFunc(running, func(id region.InstanceID) bool { return isNeeded[specs[id].Service] })
+	return names
 }

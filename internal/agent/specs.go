@@ -39,6 +39,7 @@ func (p *process) buildSpec(files *datadir.PlanFiles, id region.InstanceID) supe
 	if owner := compiled.GetDirectoryOwner(id); owner != id {
 		spec.InheritsDirectory, spec.DirectoryOwner = true, owner
 	}
+	spec.DependencyNames, spec.HasChangedLaunch = listDependencyNames(compiled, placement.Service), service.LaunchChangeCount > 0
 	if p.AdaptSpec != nil {
 		p.AdaptSpec(compiled, id, &spec)
 	}

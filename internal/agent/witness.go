@@ -28,6 +28,10 @@ type witnessHost struct {
 func (p *process) loadWitnessEndpoint() (err error) {
 	p.witness.restart = func() {}
 	p.witness.endpoint, err = p.directory.ReadWitnessEndpoint(p.machine)
+	if stored := p.witness.endpoint; stored.IsValid() {
+		// After a change of the machine's address, an election may need the witness before a leader can send the new endpoint.
+		p.witness.endpoint = netip.AddrPortFrom(p.directory.Config.Address, stored.Port())
+	}
 	if err == nil || errors.Is(err, diskformat.ErrVersion) {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -134,7 +135,7 @@ func (f *importFlags) runImport(read func(paths []string) (*manifest.Import, err
 		case err != nil:
 			return err
 		case f.outputDirectory != "":
-			return f.writeDirectory(declared)
+			return f.writeDirectory(declared, slices.Concat(paths, f.placement.Files, imported.InputPaths))
 		case f.asJSON:
 			return declared.WriteJSON(command.OutOrStdout())
 		default:
@@ -143,11 +144,14 @@ func (f *importFlags) runImport(read func(paths []string) (*manifest.Import, err
 	}
 }
 
-func (f *importFlags) writeDirectory(declared *manifest.Manifest) error {
+func (f *importFlags) writeDirectory(declared *manifest.Manifest, inputPaths []string) error {
 	output, outputErr := os.Stat(f.outputDirectory)
 	base, baseErr := os.Stat(filepath.Dir(f.basePath))
 	if f.basePath != "" && outputErr == nil && baseErr == nil && os.SameFile(output, base) {
 		return fmt.Errorf("--output %s is the directory of the base file, whose own files could be overwritten; choose another", f.outputDirectory)
+	}
+	if path := manifest.FindOverwrittenPath(f.outputDirectory, inputPaths); path != "" {
+		return fmt.Errorf("--output %s would overwrite the input file %s; choose another directory", f.outputDirectory, terminal.Escape(path))
 	}
 	_, err := manifest.Write(f.outputDirectory, declared)
 	return err

@@ -30,6 +30,7 @@ type election struct {
 type campaign struct {
 	// nonce tells this campaign from one in the same term that a rolled-back disk has forgotten.
 	nonce              uint64
+	requests           map[region.NodeID]Message
 	votes              map[region.NodeID]Message
 	grants             map[witnessKey]int
 	hasRequestedGrants bool
@@ -86,7 +87,7 @@ func (c *Core) beginCampaign() {
 	c.resetElectionTimer()
 	c.election.campaign = &campaign{
 		nonce: c.random.Uint64() | 1, startTime: c.now, votes: map[region.NodeID]Message{}, grants: map[witnessKey]int{},
-		voteDeadlines: map[region.NodeID]clock.Instant{}, grantDeadlines: map[witnessKey]clock.Instant{},
+		requests: map[region.NodeID]Message{}, voteDeadlines: map[region.NodeID]clock.Instant{}, grantDeadlines: map[witnessKey]clock.Instant{},
 	}
 }
 
@@ -94,7 +95,7 @@ func (c *Core) beginCampaign() {
 func (c *Core) sendNotices() {
 	campaign := c.election.campaign
 	if campaign == nil {
-		if c.raftStatus.Lead == 0 && c.election.votedTerm == c.getTerm() && c.writer.isSyncPending() {
+		if c.raftStatus.Lead == 0 && c.election.votedTerm == c.getTerm() && c.writer.isSyncPending() && !c.writer.isHung(c.now) {
 			c.sendNotice(VoteNotice, region.NodeID(c.raftStatus.GetVote()), c.election.votedNonce)
 		}
 		return
@@ -106,6 +107,11 @@ func (c *Core) sendNotices() {
 	for voter := range c.log.getApplied().iterateVoters {
 		if voter.ID != c.id {
 			c.sendNotice(CampaignNotice, voter.ID, campaign.nonce)
+		}
+		// A voter that was down, or still followed a leader, may now spare the campaign the wait for a disk.
+		_, hasVoted := campaign.votes[voter.ID]
+		if request, wasSent := campaign.requests[voter.ID]; wasSent && !hasVoted {
+			c.sendMessage(request)
 		}
 	}
 }

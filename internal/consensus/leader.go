@@ -35,6 +35,9 @@ type leadership struct {
 	appliedAtLastTick   region.LedgerIndex
 	// isChanging is true from the proposal of a configuration until it is applied.
 	isChanging bool
+	// Once the entry at membersSyncIndex is committed, a quorum has synced the commit of the last change of the members.
+	membersSyncIndex region.LedgerIndex
+	quorumProbe      quorumProbe
 	// isLeaving ends proposals once the leader has begun a transfer or proposed its own removal, which will end
 	// its term. With a longer log than the remaining voters, it would refuse them a vote that they may still need.
 	isLeaving bool
@@ -58,6 +61,8 @@ type follower struct {
 	round  clock.Instant
 	stamp  Stamp
 	health Health
+	// stalledTicks counts the ticks since match rose, while the node has answered and lacked entries.
+	stalledTicks int
 	// snapshotDeadline, if not 0, is when a snapshot that was sent counts as lost.
 	snapshotDeadline clock.Instant
 }
@@ -99,7 +104,7 @@ func (c *Core) tickLeader() {
 		c.stepDown("most voters run a build that cannot read this build's entries")
 		return
 	}
-	if !c.tickTransfer() {
+	if !c.tickTransfer() || !c.tickStalls() {
 		return
 	}
 	c.expireSentSnapshots()
@@ -126,7 +131,7 @@ func (c *Core) recordAppendReply(reply Message) {
 		return // compacted meanwhile, so the follower needs a snapshot anyway
 	}
 	if follower := c.leadership.getFollower(reply.GetSender()); position.Index > follower.match.Index {
-		follower.match = position
+		follower.match, follower.stalledTicks = position, 0
 	}
 	c.advanceQuorums()
 	c.releaseAppendReply(reply.GetSender())

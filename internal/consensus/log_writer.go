@@ -45,6 +45,11 @@ func (t *syncTimer) getDuration(now clock.Instant) (duration time.Duration) {
 	return duration
 }
 
+// isHung reports whether the write in progress has taken hungSyncDuration.
+func (t *syncTimer) isHung(now clock.Instant) bool {
+	return t.isWriting && now.Sub(t.startTime) >= hungSyncDuration
+}
+
 // writeGroup is a sequence of updates that share one sync, and the actions that wait for it.
 type writeGroup struct {
 	updates   []storage.Update

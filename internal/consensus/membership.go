@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -32,7 +33,7 @@ func (c *Core) AddMember(member Member) error {
 	return c.proposeChange(raftpb.ConfChangeAddLearnerNode, member.ID, next)
 }
 
-// RemoveMember proposes a removal, unless no majority of the remaining voters is reachable.
+// RemoveMember proposes a removal, unless CheckQuorum fails for it.
 func (c *Core) RemoveMember(id region.NodeID) error {
 	next, err := c.beginChange()
 	if err != nil {
@@ -42,8 +43,8 @@ func (c *Core) RemoveMember(id region.NodeID) error {
 		return fmt.Errorf("node %d is not a member", id)
 	}
 	next.Members = slices.DeleteFunc(next.Members, func(member Member) bool { return member.ID == id })
-	if names := c.listUnreachableVoters(next); len(names) > 0 && 2*len(names) >= next.countVoters() {
-		return fmt.Errorf("without node %d no majority would be reachable: %q do not answer", id, names)
+	if err := cmp.Or(next.validate(), c.CheckQuorum(Exclusion{RemovedNode: id})); err != nil {
+		return err
 	}
 	return c.proposeChange(raftpb.ConfChangeRemoveNode, id, next)
 }
@@ -104,7 +105,18 @@ func (c *Core) applyEntry(entry *raftpb.Entry) {
 	c.raft.ApplyConfChange(mustSucceed(change, err)) // it was decoded once already, when it was appended
 	if c.leadership != nil {
 		c.leadership.isChanging = false
+		if change.GetType() != raftpb.ConfChangeUpdateNode {
+			c.syncCommitIndex()
+		}
 		c.options.Logger.Info("cluster configuration changed",
 			"ledger_index", entry.GetIndex(), "configuration", string(change.GetContext()))
+	}
+}
+
+// syncCommitIndex appends an empty entry, because a node syncs its commit index only with an entry or a vote. A node
+// that lost the commit of a change of the members would count the former voters again. After a leader that leaves, the election syncs it.
+func (c *Core) syncCommitIndex() {
+	if !c.leadership.isLeaving && c.raft.Propose(nil) == nil {
+		c.leadership.membersSyncIndex = c.log.getLastIndex() + 1
 	}
 }

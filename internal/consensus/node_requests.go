@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -81,13 +82,13 @@ func (n *Node) AddMember(ctx context.Context, member Member) error {
 
 // RemoveMember is Core.RemoveMember, but returns only once the removal is committed. A repeat succeeds.
 func (n *Node) RemoveMember(ctx context.Context, id region.NodeID) error {
-	// A node that died just now still counts as reachable, so wait until each has answered again or timed out.
-	evidenceTime := clock.Now().Add(2 * HeartbeatInterval)
 	propose := func() error {
-		for peerID, peer := range n.core.peers {
-			if peerID != id && peerID != n.core.id && n.core.isReachable(peerID) && peer.heardTime < evidenceTime {
-				return ErrChangeInProgress
-			}
+		current, err := n.core.beginChange()
+		if err == nil && current.countVoters() > 1 {
+			err = n.core.ConfirmQuorum(Exclusion{RemovedNode: id})
+		}
+		if err != nil {
+			return err
 		}
 		return n.core.RemoveMember(id)
 	}
@@ -98,18 +99,22 @@ func (n *Node) RemoveMember(ctx context.Context, id region.NodeID) error {
 
 // changeMembers retries propose on the Raft loop until isDone. After an error the change may still commit.
 func (n *Node) changeMembers(ctx context.Context, propose func() error, isDone func(*Configuration) bool) error {
-	results := make(chan error, 1)
-	attempt := func() {
-		if isDone(n.core.log.getApplied()) {
-			results <- nil
-		} else if err := propose(); err != nil {
-			results <- err
-		} else {
-			results <- ErrChangeInProgress
+	return n.retryOnLoop(ctx, func() error {
+		if !isDone(n.core.log.getApplied()) {
+			return cmp.Or(propose(), ErrChangeInProgress)
 		}
-	}
+		if leadership := n.core.leadership; leadership != nil && n.core.log.appliedIndex < leadership.membersSyncIndex {
+			return ErrChangeInProgress
+		}
+		return nil
+	})
+}
+
+// retryOnLoop calls attempt on the Raft loop until it returns something other than ErrChangeInProgress.
+func (n *Node) retryOnLoop(ctx context.Context, attempt func() error) error {
+	results := make(chan error, 1)
 	for {
-		n.submitInput(ctx, attempt)
+		n.submitInput(ctx, func() { results <- attempt() })
 		select {
 		case err := <-results:
 			if !errors.Is(err, ErrChangeInProgress) {
@@ -117,7 +122,7 @@ func (n *Node) changeMembers(ctx context.Context, propose func() error, isDone f
 			}
 			time.Sleep(HeartbeatInterval)
 		case <-ctx.Done():
-			return fmt.Errorf("wait for the membership change to commit: %w", ctx.Err())
+			return fmt.Errorf("wait for the ledger to commit: %w", ctx.Err())
 		}
 	}
 }

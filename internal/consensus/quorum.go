@@ -23,18 +23,24 @@ type witnessKey struct {
 
 func computeTally[Value cmp.Ordered](
 	log *memoryLog, getNodeValue func(region.NodeID) Value, getWitnessValue func(witnessKey) Value,
-) (result tally[Value]) {
+) tally[Value] {
 	values := make([]Value, 0, MaxMembers)
 	for voter := range log.getApplied().iterateVoters {
 		values = append(values, getNodeValue(voter.ID))
 	}
+	return tallyValues(values, log.getLatest(), func(witness Witness) Value {
+		return getWitnessValue(witnessKey{witness.Machine, witness.Incarnation})
+	})
+}
+
+// tallyValues takes one value for each voter, and overwrites them.
+func tallyValues[Value cmp.Ordered](values []Value, latest *Configuration, getWitnessValue func(Witness) Value) (result tally[Value]) {
 	result.all, result.majority = slices.Min(values), findMajorityValue(values)
 	result.witnessed = result.majority
-	latest := log.getLatest()
 	for _, witnesses := range [...][]Witness{latest.Witnesses, latest.OutgoingWitnesses} {
 		values = values[:0]
 		for _, witness := range witnesses {
-			values = append(values, getWitnessValue(witnessKey{witness.Machine, witness.Incarnation}))
+			values = append(values, getWitnessValue(witness))
 		}
 		if len(values) > 0 {
 			result.witnessed = min(result.witnessed, findMajorityValue(values))

@@ -51,15 +51,22 @@ type route struct {
 	class    trafficClass
 }
 
+// witnessQueue holds the next request for one endpoint of a witness.
+type witnessQueue struct {
+	endpoint   netip.AddrPort
+	requests   chan WitnessRequest
+	stopSender context.CancelFunc
+}
+
 // senders holds a queue for each route. Each has its own goroutine and connection.
 type senders struct {
 	node          *Node
 	raftQueues    map[route]chan Message
-	witnessQueues map[region.MachineID]chan WitnessRequest
+	witnessQueues map[region.MachineID]witnessQueue
 }
 
 func newSenders(node *Node) *senders {
-	return &senders{node: node, raftQueues: map[route]chan Message{}, witnessQueues: map[region.MachineID]chan WitnessRequest{}}
+	return &senders{node: node, raftQueues: map[route]chan Message{}, witnessQueues: map[region.MachineID]witnessQueue{}}
 }
 
 // send never blocks.
@@ -86,26 +93,35 @@ func (s *senders) send(ctx context.Context, output Output) {
 
 // sendWitnessRequest keeps one call in flight to each witness, and only the newest request waiting.
 func (s *senders) sendWitnessRequest(ctx context.Context, request WitnessRequest) {
-	queue := s.witnessQueues[request.Machine]
-	if queue == nil {
-		queue = make(chan WitnessRequest, 1)
+	queue, found := s.witnessQueues[request.Machine]
+	if !found || queue.endpoint != request.Endpoint {
+		if found {
+			queue.stopSender()
+		}
+		queue = s.startWitnessSender(ctx, request.Machine, request.Endpoint)
 		s.witnessQueues[request.Machine] = queue
-		s.startSender(request.Endpoint, pki.ExpectMachine(request.Machine), controlTraffic, func(connection *grpc.ClientConn) {
-			for {
-				select {
-				case <-ctx.Done():
-					return
-				case next := <-queue:
-					s.callWitness(ctx, lumenpb.NewWitnessServiceClient(connection), next)
-				}
-			}
-		})
 	}
 	select {
-	case <-queue:
+	case <-queue.requests:
 	default:
 	}
-	queue <- request
+	queue.requests <- request
+}
+
+func (s *senders) startWitnessSender(ctx context.Context, machine region.MachineID, endpoint netip.AddrPort) witnessQueue {
+	ctx, cancel := context.WithCancel(ctx)
+	requests := make(chan WitnessRequest, 1)
+	s.startSender(endpoint, pki.ExpectMachine(machine), controlTraffic, func(connection *grpc.ClientConn) {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case next := <-requests:
+				s.callWitness(ctx, lumenpb.NewWitnessServiceClient(connection), next)
+			}
+		}
+	})
+	return witnessQueue{endpoint, requests, cancel}
 }
 
 func (s *senders) callWitness(ctx context.Context, client lumenpb.WitnessServiceClient, request WitnessRequest) {

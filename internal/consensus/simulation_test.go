@@ -27,6 +27,8 @@ type simulation struct {
 	// A host is a node or a witness. blocked[from][to] drops messages in that direction.
 	blocked                                [maxHosts][maxHosts]bool
 	lossRate, duplicateRate, longDelayRate float64
+	// isDropped, unless it is nil, selects further messages to lose.
+	isDropped func(Message) bool
 	// On a full link each message waits queueDelay, and at stallRate a retransmission holds up its connection.
 	queueDelay time.Duration
 	stallRate  float64
@@ -186,6 +188,9 @@ func (s *simulation) flushNode(node *simulatedNode) {
 		return
 	}
 	for _, message := range output.Messages {
+		if s.isDropped != nil && s.isDropped(message) {
+			continue
+		}
 		recipient := s.nodes[message.GetRecipient()-1]
 		s.transmit(int(node.id), int(recipient.id), func() {
 			s.runInput(recipient, func() { recipient.core.Step(s.now, message) })

@@ -27,10 +27,12 @@ type Status struct {
 	SyncDuration time.Duration `json:"-"`
 	// SlowWitnesses describes the witnesses in force that have recently reported a slow disk to this node.
 	SlowWitnesses []string `json:"-"`
-	// FailedWitnesses, on a leader, describes the witnesses in force that are silent or have a hung disk.
+	// FailedWitnesses, on a leader, describes the witnesses in force that are silent, lost their state or have a hung disk.
 	FailedWitnesses []string `json:"-"`
-	// UnreachableVoters is set only on a leader, since followers do not hear each other.
-	UnreachableVoters []string `json:"-"`
+	// AnsweringCandidates, on a leader, are the witness candidates that have answered a recent probe.
+	AnsweringCandidates []region.MachineID `json:"-"`
+	// StalledVoters, on a leader, names the voters that answer heartbeats but acknowledge no entries.
+	StalledVoters []string `json:"-"`
 	// ContactTerm and ContactTime describe the last contact with a leader, or as the leader with a quorum.
 	ContactTerm region.Term   `json:"-"`
 	ContactTime clock.Instant `json:"-"`
@@ -38,15 +40,16 @@ type Status struct {
 
 // GetStatus returns the status as of the last Flush.
 func (c *Core) GetStatus() Status {
-	var unreachableVoters, failedWitnesses []string
+	var stalledVoters, failedWitnesses []string
 	if c.leadership != nil {
-		unreachableVoters, failedWitnesses = c.listUnreachableVoters(c.log.getApplied()), c.listFailedWitnesses()
+		stalledVoters, failedWitnesses = c.listStalledVoters(), c.listFailedWitnesses()
 	}
 	return Status{
 		ID: c.id, Term: c.getTerm(), Leader: region.NodeID(c.raftStatus.Lead),
 		CommitIndex: c.log.appliedIndex, LastIndex: c.log.getLastIndex(), SnapshotIndex: c.log.snapshotIndex,
 		Configuration: *c.log.getApplied(), WaitReason: c.describeWait(), ContactTerm: c.lastContact.term, ContactTime: c.lastContact.time,
-		UnreachableVoters: unreachableVoters, SyncDuration: c.writer.getDuration(c.now), FailedWitnesses: failedWitnesses, SlowWitnesses: c.listSlowWitnesses(),
+		AnsweringCandidates: c.listAnsweringCandidates(),
+		StalledVoters:       stalledVoters, SyncDuration: c.writer.getDuration(c.now), FailedWitnesses: failedWitnesses, SlowWitnesses: c.listSlowWitnesses(),
 	}
 }
 
@@ -69,11 +72,23 @@ func describeSync(disk string, duration time.Duration) string {
 
 func (c *Core) listFailedWitnesses() (descriptions []string) {
 	for _, witness := range c.log.getApplied().ListActiveWitnesses() {
-		if c.hasWitnessFailed(witness.Machine) {
-			descriptions = append(descriptions, "witness "+witness.Name+" does not answer, or cannot write to its disk")
+		if !c.isWitnessWorking(witness) {
+			descriptions = append(descriptions, "witness "+witness.Name+" does not answer, lost its state, or cannot write to its disk")
 		}
 	}
 	return descriptions
+}
+
+func (c *Core) listAnsweringCandidates() (machines []region.MachineID) {
+	if c.leadership == nil {
+		return nil
+	}
+	for _, candidate := range c.log.getApplied().WitnessCandidates {
+		if probeCount, hasAnswered := c.leadership.answeredProbes[candidate.Machine]; hasAnswered && c.leadership.probeCount-probeCount <= 1 {
+			machines = append(machines, candidate.Machine)
+		}
+	}
+	return machines
 }
 
 func (c *Core) listSlowWitnesses() (descriptions []string) {
@@ -97,6 +112,8 @@ func (c *Core) describeWait() string {
 		return "waiting for an election" // followers hear each other only in campaigns
 	case c.raftStatus.Lead == 0 || c.leadership != nil && c.leadership.ticksSinceWideRound > electionTicks:
 		return c.describeMissingQuorum()
+	case c.leadership != nil:
+		return c.describeStall()
 	}
 	return ""
 }

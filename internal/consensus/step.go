@@ -131,6 +131,7 @@ func (c *Core) sendRaftMessage(raftMessage *raftpb.Message) {
 		return
 	case kind == raftpb.MsgVote && c.election.campaign != nil && message.getTerm() == c.getTerm():
 		message.Nonce = c.election.campaign.nonce
+		c.election.campaign.requests[message.GetRecipient()] = message
 	case kind == raftpb.MsgVoteResp && message.getTerm() == c.election.votedTerm:
 		message.Nonce, message.HasEmptyLog = c.election.votedNonce, c.log.isEmpty()
 	case kind == raftpb.MsgHeartbeatResp && message.getTerm() == c.leaderRound.term:

@@ -102,10 +102,12 @@ func (c *Core) considerTransfer() {
 	case health.Reach >= own.Reach && own.SyncDuration >= max(stalledSyncDuration, stalledSyncFactor*health.SyncDuration) &&
 		leadership.getFollower(c.id).match.Index < leadership.wideIndex:
 		reason = "the other nodes commit without this node's disk"
+	case c.writer.isHung(c.now) && c.hasQuorum(Exclusion{}, c.isHealthyFollower, c.isWitnessWorking):
+		reason = "this node's disk hangs"
 	default:
 		return
 	}
-	c.transferTimes = append(c.transferTimes[max(0, len(c.transferTimes)-maxLeadDoublings+1):], c.now)
+	c.recordTransfer()
 	leadership.transfer, leadership.isLeaving = &transfer{successor: successor, deadline: c.now.Add(2*minElectionTimeout + 2*health.SyncDuration)}, true
 	c.options.Logger.Warn("leader transfers its office", "term", c.getTerm(), "reason", reason, "peer", successor,
 		"machine_count", own.Reach, "peer_machine_count", health.Reach, "sync_duration", own.SyncDuration)
@@ -113,13 +115,20 @@ func (c *Core) considerTransfer() {
 
 // getMinLeadershipDuration grows with this process's recent transfers, in case it is the office that overloads a node.
 func (c *Core) getMinLeadershipDuration() time.Duration {
-	duration := minLeadershipDuration
+	return minLeadershipDuration << c.countRecentTransfers()
+}
+
+func (c *Core) recordTransfer() {
+	c.transferTimes = append(c.transferTimes[max(0, len(c.transferTimes)-maxLeadDoublings+1):], c.now)
+}
+
+func (c *Core) countRecentTransfers() (count int) {
 	for _, transferTime := range c.transferTimes {
 		if c.now.Sub(transferTime) < transferRetentionTime {
-			duration *= 2
+			count++
 		}
 	}
-	return duration
+	return count
 }
 
 // tickTransfer reports whether this node still leads.

@@ -47,13 +47,18 @@ func (c *Core) requestAttestations(isTick bool) (deadline clock.Instant) {
 	}
 	if needed := (attestation{indexes.majority, leadership.round}); isTick || needed != leadership.requestedAttestation {
 		leadership.requestedAttestation = needed
-		request := WitnessRequest{Round: needed.round}
-		if needed.index >= leadership.firstIndex {
-			request.Position = Position{c.getTerm(), needed.index}
-		}
-		c.askActiveWitnesses(request)
+		c.askForAttestation(needed)
 	}
 	return clock.Never
+}
+
+// askForAttestation needs an index that a majority of the voters has synced.
+func (c *Core) askForAttestation(needed attestation) {
+	request := WitnessRequest{Round: needed.round}
+	if needed.index >= c.leadership.firstIndex {
+		request.Position = Position{c.getTerm(), needed.index}
+	}
+	c.askActiveWitnesses(request)
 }
 
 func (c *Core) askActiveWitnesses(request WitnessRequest) {
@@ -62,7 +67,12 @@ func (c *Core) askActiveWitnesses(request WitnessRequest) {
 
 func (c *Core) askWitnesses(witnesses []Witness, request WitnessRequest) {
 	request.Sender, request.Cluster, request.Term = c.id, c.cluster, c.getTerm()
+	candidates := c.log.getLatest().WitnessCandidates
 	for _, witness := range witnesses {
+		// The candidates have the newest endpoints. A reply counts by its machine and incarnation, wherever it comes from.
+		if index := findMachine(candidates, witness.Machine); index >= 0 {
+			witness = candidates[index]
+		}
 		request.Machine, request.Endpoint = witness.Machine, witness.Endpoint
 		c.output.WitnessRequests = append(c.output.WitnessRequests, request)
 	}

@@ -87,7 +87,7 @@ func (c *Core) selectWitnesses(current *Configuration) []Witness {
 		missedCount, record := c.leadership.probeCount-answeredProbe, c.witnesses[candidate.Machine]
 		index := findMachine(current.Witnesses, candidate.Machine)
 		if index >= 0 {
-			candidate = current.Witnesses[index]
+			candidate.Incarnation = current.Witnesses[index].Incarnation
 		}
 		if hasAnswered {
 			candidate.Incarnation = record.Incarnation

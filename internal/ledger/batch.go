@@ -105,6 +105,9 @@ type Changes struct {
 	PlanChanged bool
 	Reused      plan.ReusedRows
 	PlanRefusal error // why a PlanActivation had no effect
+
+	hasReboot bool // a machine registered with a new boot ID
+	hasLoss   bool // a confirmed machine was suspended
 }
 
 func (c *Changes) reset() {
@@ -153,7 +156,7 @@ func (s *State) applyMachineCommands(batch *Batch) {
 	for _, machine := range batch.Suspensions {
 		s.suspendMachine(machine)
 	}
-	s.noteSuspensions(batch)
+	s.followOutages(batch)
 	for _, machine := range batch.Absences {
 		if s.machines[machine].Status == StatusSuspended {
 			s.setMachineStatus(machine, StatusAbsent)
@@ -169,6 +172,9 @@ func (s *State) applyDecisions(batch *Batch) {
 		s.applyControl(&batch.Controls[i])
 	}
 	s.applyPowerEvidence(&batch.PowerEvidence)
+	if len(s.changes.Fences) > 0 {
+		s.expireStops()
+	}
 	for _, change := range batch.TrustChanges {
 		s.applyTrustChange(change)
 	}

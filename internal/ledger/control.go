@@ -181,11 +181,3 @@ func (s *State) checkWaive(control *Control) error {
 		return nil
 	}
 }
-
-func (s *State) applyWaive(control *Control) {
-	for _, edge := range s.ListWaivedEdges(control) {
-		if s.AcceptsWaiver(Waiver{edge, WaivedByOperator}) {
-			s.setWaiver(edge, WaivedByOperator)
-		}
-	}
-}

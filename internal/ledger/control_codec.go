@@ -11,11 +11,11 @@ import (
 )
 
 func encodeAttribution(a Attribution) *lumenpb.Attribution {
-	return &lumenpb.Attribution{RequestId: string(a.RequestID), Actor: a.Actor, Reason: a.Reason, UnixMs: a.UnixMilliseconds}
+	return &lumenpb.Attribution{RequestId: string(a.RequestID), Actor: a.Actor, Reason: a.Reason, UnixMs: a.UnixMilliseconds, RequestDigest: a.RequestDigest}
 }
 
 func decodeAttribution(message *lumenpb.Attribution) Attribution {
-	return Attribution{RequestID(message.GetRequestId()), message.GetActor(), message.GetReason(), message.GetUnixMs()}
+	return Attribution{RequestID(message.GetRequestId()), message.GetActor(), message.GetReason(), message.GetUnixMs(), message.GetRequestDigest()}
 }
 
 func encodeControl(c Control) *lumenpb.Control {

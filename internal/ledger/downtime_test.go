@@ -214,7 +214,7 @@ func TestD1HoldLastsUntilStartNamesIt(t *testing.T) {
 	}
 	l.startInstance("disk/0")
 	l.expectWave("db/0", ReasonHeld)
-	if recovered := NewRecoverySnapshot(l.plan, 1, l.budgets).KeepRestrictions(l.State); !recovered.instances[l.ListDowntimeHolds()[0]].IsHeldAfterDowntime() {
+	if recovered := NewRecoverySnapshot(l.plan, 1, l.budgets).KeepRestrictions(l.plan, l.State); !recovered.instances[l.ListDowntimeHolds()[0]].IsHeldAfterDowntime() {
 		t.Error("lumen recover would drop the hold")
 	}
 	l.submitControl(ActionStart, "db/0")

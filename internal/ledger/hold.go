@@ -9,7 +9,7 @@ import (
 	"lumen.example/lumen.git/internal/plan/target"
 )
 
-// Hold is what operators and preemptions have ordered for one instance. It ends with the machine's boot (P6).
+// Hold is what operators and preemptions have ordered for one instance. It ends with the machine's boot (P6), and HoldGrants as stopRecords says.
 type Hold uint8
 
 // The bits are part of the snapshot format.
@@ -36,6 +36,9 @@ const (
 
 // IsHeld reports whether a stop order bars new grants of the instance.
 func (i Instance) IsHeld() bool { return i.Hold&HoldGrants != 0 }
+
+// HasGrantHold reports whether any hold bars new grants of the instance.
+func (i Instance) HasGrantHold() bool { return i.Hold&(HoldGrants|lastingHolds) != 0 }
 
 // IsStopping reports whether the instance's agent has been told to end its open grant.
 func (i Instance) IsStopping() bool { return i.Hold&HoldStopping != 0 }
@@ -66,8 +69,7 @@ func (s *State) listControlledInstances(control *Control) iter.Seq[region.Instan
 	return func(yield func(region.InstanceID) bool) {
 		for _, part := range targets {
 			for id := range part.ListInstances(s.plan) {
-				isOwn := s.IsOwnedByLumen(s.plan.Instances[id].Machine, id) || control.IncludesHandedOver && s.hasOpenGrant(id)
-				if isOwn && !yield(id) {
+				if s.isControllable(control, id) && !yield(id) {
 					return
 				}
 			}
@@ -75,10 +77,23 @@ func (s *State) listControlledInstances(control *Control) iter.Seq[region.Instan
 	}
 }
 
+func (s *State) isControllable(control *Control, id region.InstanceID) bool {
+	switch machine := s.plan.Instances[id].Machine; {
+	case s.IsOwnedByLumen(machine, id), control.IncludesHandedOver && s.hasOpenGrant(id):
+		return true
+	case !s.HasRules(Version3):
+		return false
+	case control.Action == ActionStop: // after a handover, the recovery has yet to take a machine that is still booting
+		return s.machines[machine].mayBeBooting()
+	default:
+		return control.Action == ActionStart && (s.instances[id].IsHeld() || s.stopRecords.getIndex(id) == revocableExpiry)
+	}
+}
+
 func (s *State) listControlledTargets(control *Control) []target.Target {
 	targets := []target.Target{control.Target}
 	if control.Target.Kind == target.Service && control.Action != ActionRetry && !control.KeepsDependents {
-		targets = appendHardDependents(s.plan, targets)
+		targets = s.appendHardDependents(targets)
 	}
 	return targets
 }
@@ -99,14 +114,25 @@ func (s *State) ListControlled(control *Control) iter.Seq[region.InstanceID] {
 	}
 }
 
-func appendHardDependents(compiled *plan.Plan, services []target.Target) []target.Target {
-	isListed := make([]bool, len(compiled.Services))
+func (s *State) appendHardDependents(services []target.Target) []target.Target {
+	isListed, unadmitted := make([]bool, len(s.plan.Services)), map[region.ServiceID][]plan.Edge{}
+	for _, edge := range s.listUnadmittedEdges() {
+		unadmitted[edge.To] = append(unadmitted[edge.To], edge)
+	}
+	appendDependent := func(edge plan.Edge) {
+		if !edge.Soft && !isListed[edge.From] {
+			isListed[edge.From] = true
+			services = append(services, target.Target{Kind: target.Service, ID: uint32(edge.From)})
+		}
+	}
 	for i := 0; i < len(services); i++ {
-		for _, id := range compiled.Services[services[i].ID].Dependents {
-			if edge := compiled.Edges[id]; !edge.Soft && !isListed[edge.From] {
-				isListed[edge.From] = true
-				services = append(services, target.Target{Kind: target.Service, ID: uint32(edge.From)})
-			}
+		service := region.ServiceID(services[i].ID)
+		isListed[service] = true
+		for _, id := range s.plan.Services[service].Dependents {
+			appendDependent(s.plan.Edges[id])
+		}
+		for _, edge := range unadmitted[service] {
+			appendDependent(edge)
 		}
 	}
 	return services
@@ -117,10 +143,13 @@ func (s *State) applyStop(control *Control) {
 		s.applyArm(control)
 	}
 	for id := range s.ListControlled(control) {
-		s.setHold(id, s.GetInstance(id).Hold|HoldGrants)
+		s.holdInstance(id)
 		if control.IsForced {
 			s.orderStop(id)
 		}
+	}
+	if s.HasRules(Version3) {
+		s.stopMachines(control.Target)
 	}
 	s.stops.isOutdated = true
 }
@@ -128,9 +157,21 @@ func (s *State) applyStop(control *Control) {
 // applyStart leaves HoldStopping set, because the agent may already have sent its signal.
 func (s *State) applyStart(control *Control) {
 	s.releaseDowntimeHolds(control)
+	hadHeldInstance := s.hasHeldInstance()
 	for id := range s.ListControlled(control) {
-		s.setHold(id, s.GetInstance(id).Hold&^HoldGrants)
+		if s.GetInstance(id).IsHeld() {
+			s.machines[s.GetPlacement(id).Machine].stopIndex = 0
+		}
+		s.releaseInstance(id)
 	}
+	s.startMachines(control.Target)
+	if hadHeldInstance && !s.hasHeldInstance() {
+		s.stopRecords.regionIndex = 0
+	}
+}
+
+func (s *State) hasHeldInstance() bool {
+	return slices.ContainsFunc(s.services, func(service serviceState) bool { return service.Held > 0 })
 }
 
 func (s *State) applyRetry(control *Control) {
@@ -181,12 +222,8 @@ func (s *State) advanceStops() {
 	}
 	isNeeded := make([]bool, len(s.plan.Services))
 	s.markNeededByPreparations(isNeeded)
-	for _, id := range slices.Backward(s.plan.Order) {
-		if isNeeded[id] || s.stops.pendingCounts[id] > 0 {
-			for _, edge := range s.plan.Services[id].Dependencies {
-				isNeeded[s.plan.Edges[edge].To] = true
-			}
-		}
+	if s.stops.pendingCount > 0 {
+		s.markNeededByDependents(isNeeded)
 	}
 	for id := range s.services {
 		if isNeeded[id] || s.services[id].AwaitingStop == 0 {

@@ -56,10 +56,16 @@ type Machine struct {
 	Nonce           region.Nonce
 	BootID          region.BootID
 
+	stopIndex   region.LedgerIndex // of the stop of the machine, its domain or the region that is in force, or 0
 	presentBoot contact
 	// previousBoots are the last that were confirmed, newest first, and no two ended within outageWindow. A second cut while
 	// the region boots would otherwise divide the evidence between two outages.
 	previousBoots [2]contact
+}
+
+// mayBeBooting reports whether a machine has rebooted and has no owner yet, or has been silent since its last registration.
+func (m *Machine) mayBeBooting() bool {
+	return m.Owner == OwnerUndecided || m.IsFenced || !m.Status.IsConfirmed() && (m.Registration == 0 || m.Registration < m.SuspensionIndex)
 }
 
 // Confirmation says that a machine was heard after the entry at HeardIndex.
@@ -125,6 +131,7 @@ func (s *State) applyWatermark(watermark region.LedgerIndex) {
 func (s *State) suspendMachine(id region.MachineID) {
 	s.machines[id].SuspensionIndex = s.index
 	if s.machines[id].Status.IsConfirmed() {
+		s.changes.hasLoss = true
 		s.noteSilence(&s.machines[id])
 		s.setMachineStatus(id, StatusSuspended)
 	}
@@ -159,5 +166,8 @@ func (s *State) setMachineStatus(id region.MachineID, status MachineStatus) {
 		s.ready.SetConfirmed(id, status.IsConfirmed())
 		s.changes.Confirmations = append(s.changes.Confirmations, id)
 		s.changes.Assignments = append(s.changes.Assignments, id)
+		if status.IsConfirmed() {
+			s.restoreStops(id)
+		}
 	}
 }

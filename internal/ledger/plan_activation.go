@@ -29,7 +29,14 @@ func (s *State) CheckSuccessor(next *plan.Plan) error {
 			return err
 		}
 	}
-	hasRecord := func(id region.InstanceID) bool { return s.GetInstance(id).Phase != region.PhaseIdle }
+	if s.HasRules(Version3) {
+		if err := s.CheckDirectoriesKept(next); err != nil {
+			return err
+		}
+	}
+	hasRecord := func(id region.InstanceID) bool {
+		return s.GetInstance(id).Phase != region.PhaseIdle && !s.canDropCompletion(id)
+	}
 	for id := range s.plan.Services {
 		// The type decides what closes a grant, so a change could close one whose process lives (P3).
 		if service := &s.plan.Services[id]; service.Type != next.Services[id].Type &&
@@ -93,9 +100,9 @@ func (s *State) applyActivation(activation *PlanActivation) {
 		return
 	}
 
+	s.dropCompletionsOfFormerTypes(next)
 	s.generation++
-	event := activation.Event
-	event.Moment = Moment{s.index, s.Time()}
+	event := s.stampEvent(activation.Event)
 	if event.Action != SyncAction {
 		s.recordEvent(event)
 	}

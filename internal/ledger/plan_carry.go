@@ -30,6 +30,7 @@ func (s *State) carryRecords(next *plan.Plan) records {
 			carried.plans.formerWatts, carried.plans.formerDomains = s.carryWatts(next), s.carryDomains(next)
 		})
 	resetReusedRows(&carried, reused, added)
+	s.carryStops(next, &carried, reused.Instances)
 	carried.lowered = s.carryMinReadies(next)
 	return carried
 }

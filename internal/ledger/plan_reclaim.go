@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
 )
 
@@ -73,7 +74,11 @@ func (s *State) copyInstances(next *plan.Plan, reused []region.InstanceID) []Ins
 }
 
 // mayBeOfFormerInstance reports whether an item of an inventory may precede a reuse of its ID. A registration can be that old.
+// A completion may also precede a change of its service's type.
 func (s *State) mayBeOfFormerInstance(found region.InstanceState) bool {
+	if s.HasRules(Version3) && found.Phase == region.PhaseCompleted && s.plan.GetService(found.Instance.Original()).Type != manifest.TypeOneshot {
+		return true
+	}
 	return found.Generation < min(s.plan.BaseGeneration, s.GetInstance(found.Instance).Generation)
 }
 

@@ -22,7 +22,8 @@ func (s *State) FindPredecessor(compiled *plan.Plan, id region.InstanceID) (pred
 		candidates = compiled.ListHostedInstances(placement.Machine)[len(compiled.Machines[placement.Machine].Instances):]
 	}
 	for _, removed := range candidates {
-		mayRun := int(removed) < len(s.instances) && s.mayHaveProcess(removed) || s.machines[compiled.Instances[removed].Machine].IsUnaccounted
+		machine := compiled.Instances[removed].Machine
+		mayRun := int(removed) < len(s.instances) && s.mayHaveProcess(removed) || int(machine) < len(s.machines) && s.machines[machine].IsUnaccounted
 		if mayRun && (declaredCount == 1 || compiled.GetDirectoryOwner(removed) == compiled.GetDirectoryOwner(id)) {
 			return removed, true
 		}
@@ -32,9 +33,18 @@ func (s *State) FindPredecessor(compiled *plan.Plan, id region.InstanceID) (pred
 
 // listTakeovers pairs each instance that next adds with the removed one whose role it takes: the other
 // port on its machine, or the other placement of a service's only instance. Without such a one, an only
-// instance is paired with itself.
-func (s *State) listTakeovers(next *plan.Plan) (takeovers []plan.Move) {
+// instance is paired with itself. With followsDirectories, the rule of Version3, so is each that has the directory of a removed row.
+func (s *State) listTakeovers(next *plan.Plan, followsDirectories bool) (takeovers []plan.Move) {
 	takeovers = plan.ListPortChanges(s.plan, next)
+	if followsDirectories {
+		usesDirectory := func(change plan.Move) bool { return next.GetService(change.Destination).Type != manifest.TypeGated }
+		takeovers = append(slices.DeleteFunc(takeovers, usesDirectory), plan.ListDirectoryTransfers(s.plan, next)...)
+		for _, id := range plan.ListAddedInstances(s.plan, next) {
+			if len(next.ListDirectoryUsers(id)) > 1 {
+				takeovers = append(takeovers, plan.Move{Origin: id, Destination: id})
+			}
+		}
+	}
 	for id := range s.plan.Services {
 		former, present := s.plan.Services[id].Instances, next.Services[id].Instances
 		if len(present) == 1 && len(former) <= 1 && !slices.Equal(former, present) {
@@ -50,9 +60,17 @@ func (s *State) CheckTakeovers(next *plan.Plan, stopsRemoved, schedulerStopsGate
 	willStop := func(id region.InstanceID) bool {
 		return stopsRemoved || s.GetInstance(id).IsStopping() || schedulerStopsGated && s.IsGated(id)
 	}
-	for _, takeover := range s.listTakeovers(next) {
+	willWait := map[region.InstanceID]bool{}
+	for _, takeover := range s.listTakeovers(next, s.HasRules(Version3)) {
+		willWait[takeover.Destination] = true
+	}
+	for _, takeover := range s.listTakeovers(next, true) {
 		name := next.FormatInstance(takeover.Destination)
 		predecessor, exists := s.FindPredecessor(next, takeover.Destination)
+		if exists && !willWait[takeover.Destination] {
+			return fmt.Errorf("%s needs the data directory of an instance that may still run on %s; stop that first, or finish the upgrade of the ledger nodes",
+				name, next.Machines[next.Instances[predecessor].Machine].Name)
+		}
 		if exists && !willStop(predecessor) {
 			return fmt.Errorf("%s has a new placement, and may still run at its old one on %s; pass --stop-removed, which starts it once the old one has ended",
 				name, next.Machines[next.Instances[predecessor].Machine].Name)
@@ -90,7 +108,7 @@ func (s *State) holdTakeovers(next *plan.Plan, carried *records) {
 			carried.instances[id].Hold &^= HoldPredecessor
 		}
 	}
-	for _, takeover := range s.listTakeovers(next) {
+	for _, takeover := range s.listTakeovers(next, s.HasRules(Version3)) {
 		origin, record := takeover.Origin, &carried.instances[takeover.Destination]
 		// Another port does not undo a retirement. Another machine is the operator's decision.
 		if next.Instances[origin].Machine == next.Instances[takeover.Destination].Machine && next.GetService(origin).Replace != manifest.ReplaceAlways {
@@ -98,6 +116,9 @@ func (s *State) holdTakeovers(next *plan.Plan, carried *records) {
 			if downtimes := carried.downtime.downtimes; downtimes != nil && s.HasRules(Version3) {
 				downtimes[takeover.Destination] = downtimes[origin]
 			}
+		}
+		if s.HasRules(Version3) {
+			carried.inheritDirectoryRecords(next, takeover.Destination)
 		}
 		if _, exists := s.FindPredecessor(next, takeover.Destination); exists {
 			record.Hold |= HoldPredecessor

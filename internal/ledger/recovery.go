@@ -1,15 +1,13 @@
 package ledger
 
 import (
-	"slices"
-
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/plan/target"
 )
 
-// NewRecoverySnapshot returns the first state of a ledger that replaces a lost one. It has no grant
-// and no ready record: each machine is unaccounted until its registration brings its inventory.
+// NewRecoverySnapshot returns the first state of a ledger that replaces a lost one. Each
+// machine is unaccounted until its registration brings its inventory.
 func NewRecoverySnapshot(compiled *plan.Plan, epoch region.Epoch, budgets []region.Milliwatts) *Snapshot {
 	initial := NewState(compiled).records
 	initial.index, initial.generation, initial.budgets = epoch.GetBaseIndex(), epoch.GetBaseGeneration(), budgets
@@ -23,34 +21,17 @@ func NewRecoverySnapshot(compiled *plan.Plan, epoch region.Epoch, budgets []regi
 }
 
 // KeepAppliedPlan gives a recovery snapshot the bundle of its plan, which is nil for the plan of lumen init.
+// It follows KeepRecords.
 func (s *Snapshot) KeepAppliedPlan(stored *StoredPlan) *Snapshot {
 	if stored != nil {
-		s.plans.appendVersion(PlanVersion{stored.Revision, s.generation, Event{Moment: Moment{Index: s.index}, Action: "recover", Target: target.Region.String()}, stored.GetEncoded()})
+		s.plans.appendVersion(PlanVersion{stored.Revision, s.generation, Event{Moment: Moment{s.index, s.chronology.time}, Action: "recover", Target: target.Region.String()}, stored.GetEncoded()})
 	}
 	return s
 }
 
-// KeepRestrictions keeps the ledger of a recovery snapshot from starting what lost, the newest readable
-// state, would not have started.
-func (s *Snapshot) KeepRestrictions(lost *State) *Snapshot {
-	s.isPaused = lost.HasPauseOrStop() // A hold would end at its machine's first registration.
-	for id := range min(len(s.machines), len(lost.machines)) {
-		if lost.machines[id].Owner != OwnerLumen {
-			s.machines[id].Owner = OwnerScheduler
-		}
-	}
-	for id := range region.InstanceID(min(len(s.instances), len(lost.instances))) {
-		s.instances[id].Hold = lost.instances[id].Hold & lastingHolds
-		if s.instances[id].AwaitsPredecessor() {
-			s.takeovers = append(s.takeovers, id)
-		}
-	}
-	return s
-}
-
-// HasPauseOrStop reports whether the region is paused, or a stop order holds a declared instance.
+// HasPauseOrStop reports whether the region is paused or stopped, or a stop order holds a declared instance.
 func (s *State) HasPauseOrStop() bool {
-	return s.isPaused || slices.ContainsFunc(s.services, func(service serviceState) bool { return service.Held > 0 })
+	return s.isPaused || s.IsRegionStopped() || s.hasHeldInstance()
 }
 
 // chargeWorstCase adds (sign +1) or removes (sign -1) the most that a machine's instances can draw.
@@ -58,12 +39,27 @@ func (s *State) HasPauseOrStop() bool {
 func (u *usage) chargeWorstCase(machine region.MachineID, sign region.Milliwatts) {
 	var watts region.Milliwatts
 	for _, id := range u.plan.ListHostedInstances(machine) {
-		// An earlier plan may have admitted any service.
-		if service := u.plan.GetService(id); service.Admission == plan.Admitted || u.plan.Revision.ChangeCount > 0 {
-			watts += max(service.StartWatts, service.Prepare.Watts)
-		}
+		watts += u.getWorstCase(id)
 	}
 	u.charge(machine, sign*(watts+region.Milliwatts(u.plan.Machines[machine].SpareSlots)*u.maxReplacementWatts))
+}
+
+func (u *usage) getWorstCase(id region.InstanceID) region.Milliwatts {
+	// An earlier plan may have admitted any service.
+	if service := u.plan.GetService(id); service.Admission == plan.Admitted || u.plan.Revision.ChangeCount > 0 {
+		return max(service.StartWatts, service.Prepare.Watts)
+	}
+	return 0
+}
+
+// accountCarriedGrant takes back the part of an open grant's charge that the worst case of its machine already covers.
+func (s *State) accountCarriedGrant(machine region.MachineID, id region.InstanceID, sign int32) {
+	if !s.machines[machine].IsUnaccounted || !s.hasOpenGrant(id) {
+		return
+	}
+	if watts, domain := s.getGrantCharge(id); domain == s.plan.Machines[machine].Domain {
+		s.usage.charge(machine, -region.Milliwatts(sign)*min(watts, s.usage.getWorstCase(id)))
+	}
 }
 
 // mayBeReady reports whether an instance has a ready record, or may have had one in the lost ledger.
@@ -75,8 +71,8 @@ func (s *State) mayBeReady(id region.InstanceID) bool {
 }
 
 func (s *State) releaseWorstCase(id region.MachineID) {
-	if machine := &s.machines[id]; machine.IsUnaccounted {
-		machine.IsUnaccounted = false
+	if s.machines[id].IsUnaccounted {
+		s.updateMachine(id, func(machine *Machine) { machine.IsUnaccounted = false })
 		s.unaccountedCount--
 		s.usage.chargeWorstCase(id, -1)
 		s.changes.BudgetChanged = true

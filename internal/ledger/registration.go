@@ -28,22 +28,33 @@ func (s *State) applyRegistration(registration *Registration) {
 		return
 	}
 	machine := &s.machines[registration.Machine]
-	rebooted := machine.Registration == 0 || machine.BootID != registration.BootID
+	continuesLostBoot := s.reconcileCarriedRecords(registration)
+	rebooted := !continuesLostBoot && (machine.Registration == 0 || machine.BootID != registration.BootID)
 	machine.Registration, machine.Nonce, machine.Sequence = s.index, registration.Nonce, 0
 	s.changes.Assignments = append(s.changes.Assignments, registration.Machine)
 	s.releaseWorstCase(registration.Machine)
 	if rebooted {
-		s.chronology.noteReboot(machine)
+		if !s.HasRules(Version3) {
+			s.chronology.noteReboot(machine)
+		} else if s.wasLostBeforeConfirmation(machine) {
+			s.beginRecovery(s.chronology.outage.Index)
+		}
 		// The message may be older than another power cut, so the machine has yet to be heard.
 		s.suspendMachine(registration.Machine)
 		machine.noteNewBoot()
+		formerBootIndex := machine.BootIndex
 		machine.BootID, machine.BootIndex = registration.BootID, s.index
 		s.setUnpowered(registration.Machine, false)
 		s.setGateSurge(registration.Machine, 0)
+		if s.HasRules(Version3) {
+			s.changes.hasReboot = true
+			s.endStopsOfFormerBoot(registration.Machine, formerBootIndex)
+			s.expireLocalWaivers(registration.Machine)
+		}
 	} else {
 		s.refuteFeedOutage(registration.Machine)
 	}
-	s.registerOwner(registration, rebooted)
+	s.registerOwner(registration, rebooted || continuesLostBoot)
 
 	inventory := make(map[region.InstanceID]region.InstanceState, len(registration.Inventory))
 	for _, item := range registration.Inventory {

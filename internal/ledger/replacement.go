@@ -126,7 +126,7 @@ func (s *State) setReplacement(id region.InstanceID, updated Instance) {
 	s.changes.Replacements = append(s.changes.Replacements, id)
 	if wasOpen && !updated.Phase.IsOpen() {
 		s.changes.Grantable = append(s.changes.Grantable, record.machine) // it has released a port, a start limit or power
-		s.expireWaiversOfDependent(service)
+		s.expireWaiversOfDependent(service, record.machine)
 	}
 }
 

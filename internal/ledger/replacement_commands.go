@@ -128,10 +128,12 @@ func (s *State) canHostBeside(machine region.MachineID, original region.Instance
 		!slices.ContainsFunc(hosted, isSibling) && s.isSuitable(machine, original, hosted)
 }
 
-// IsMachineStopped reports whether stop orders hold all the instances that a machine declares.
+// IsMachineStopped reports whether a stop of a machine, its domain or the region is in force.
 func (s *State) IsMachineStopped(machine region.MachineID) bool {
-	declared := s.plan.Machines[machine].Instances
-	return len(declared) > 0 && !slices.ContainsFunc(declared, func(id region.InstanceID) bool { return !s.instances[id].IsHeld() })
+	if !s.HasRules(Version3) {
+		return s.holdsAllInstances(machine)
+	}
+	return s.machines[machine].stopIndex != 0
 }
 
 // HasFreeSlot does not count a replacement that keeps failing, between its attempts, so that a service which is

@@ -21,6 +21,7 @@ type ServiceCounts struct {
 	Stopping     int32 // open grants whose stop is ordered, less those of absent machines
 	AwaitingStop int32 // held open grants that wait for their dependents to exit
 
+	silentFailing     int32 // the part of Failing on machines that are not confirmed
 	HeldAfterDowntime int32 // declared instances with HoldDowntime
 }
 
@@ -38,12 +39,18 @@ type serviceState struct {
 // IsServiceFailed reports whether repeatedly failing instances leave a service short of min_ready.
 func (s *State) IsServiceFailed(id region.ServiceID) bool {
 	service, failing := &s.plan.Services[id], int(s.services[id].Failing)
+	if s.HasRules(Version3) { // a silent machine may have rebooted, which resets its counts
+		failing -= int(s.services[id].silentFailing)
+	}
 	return failing > 0 && len(service.Instances)-failing+s.CountWorkingReplacements(id) < s.GetMinReady(id)
 }
 
 func (c *ServiceCounts) add(instance Instance, status MachineStatus, sign int32) {
 	if instance.IsFailing() {
 		c.Failing += sign
+		if !status.IsConfirmed() {
+			c.silentFailing += sign
+		}
 	}
 	if status.IsConfirmed() && instance.Phase.IsOpen() {
 		c.Open += sign

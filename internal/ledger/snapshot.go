@@ -24,6 +24,7 @@ func (s *State) CaptureSnapshot() *Snapshot {
 	copied.durations, copied.unplannedCallers = slices.Clone(s.durations), maps.Clone(s.unplannedCallers)
 	copied.replacements, copied.preparations = maps.Clone(s.replacements), s.preparations.clone()
 	copied.downtime.downtimes = slices.Clone(s.downtime.downtimes)
+	copied.stopRecords.instanceIndexes = slices.Clone(s.stopRecords.instanceIndexes)
 	return &Snapshot{copied}
 }
 
@@ -61,6 +62,9 @@ func (s *Snapshot) Encode() []byte {
 		Preparations:        s.encodePreparations(),
 		Trust:               encodeTrust(s.trust),
 		Sync:                encodeSyncRecord(s.sync),
+		Stops:               s.stopRecords.encode(),
+		RecentWaivers:       column.Convert[uint64](s.recentWaivers),
+		ArchivedRequests:    encodeArchivedRequests(s.archivedRequests),
 
 		AutomaticHandoverIndex: uint64(s.automaticHandoverIndex),
 		HasHandedOver:          s.hasHandedOver,
@@ -87,7 +91,7 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 	if !column.HaveLength(len(compiled.Instances),
 		len(message.InstanceGenerations), len(message.InstanceFailures), len(message.InstancePhases), len(message.InstanceHolds)) ||
 		len(message.Machines) != len(compiled.Machines) || len(message.BudgetMilliwatts) != len(compiled.Domains) ||
-		len(message.WaiverCauses) != len(compiled.Edges) {
+		len(message.WaiverCauses) != len(compiled.Edges) || len(message.Stops.GetInstanceIndexes()) > len(compiled.Instances) {
 		return nil, errOutsidePlan
 	}
 	if len(message.Downtimes) > 0 && len(message.Downtimes) != len(compiled.Instances) || !column.AreBelow(message.Takeovers, len(compiled.Instances)) {
@@ -119,6 +123,10 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
+	archivedRequests, err := decodeArchivedRequests(message.ArchivedRequests)
+	if err != nil {
+		return nil, err
+	}
 	instances := make([]Instance, len(compiled.Instances))
 	for id := range instances {
 		instances[id] = Instance{
@@ -130,6 +138,9 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 	}
 	return deriveState(compiled, records{
 		unplannedCallers:       unplannedCallers,
+		stopRecords:            decodeStopRecords(message.Stops),
+		recentWaivers:          slices.Sorted(slices.Values(column.Convert[edgeKey](message.RecentWaivers))),
+		archivedRequests:       archivedRequests,
 		automaticHandoverIndex: region.LedgerIndex(message.AutomaticHandoverIndex),
 		hasHandedOver:          message.HasHandedOver,
 
@@ -180,6 +191,7 @@ func encodeMachine(machine Machine) *lumenpb.LedgerSnapshot_Machine {
 		BootId:          string(machine.BootID),
 
 		GateSurgeMilliwatts: int64(machine.GateSurge),
+		StopIndex:           uint64(machine.stopIndex),
 	}
 }
 
@@ -191,6 +203,7 @@ func decodeMachine(message *lumenpb.LedgerSnapshot_Machine) Machine {
 		MayBeLate:       message.MayBeLate,
 		StaysOff:        message.StaysOff,
 		IsUnpowered:     message.IsUnpowered,
+		stopIndex:       region.LedgerIndex(message.StopIndex),
 		presentBoot:     decodeContact(message.PresentBoot),
 		previousBoots:   [2]contact{decodeContact(message.PreviousBoot), decodeContact(message.EarlierBoot)},
 		Owner:           Owner(message.Owner),

@@ -26,7 +26,10 @@ type State struct {
 	changes         Changes
 	isVersion1Entry bool // as in the Batch that is being applied
 
-	stops             stopOrder
+	stops stopOrder
+
+	stopGraph *stopGraph // nil until a stop needs it
+
 	stoppingCounts    []int32 // by machine
 	preemptingCount   int     // of the instances with HoldPreempting
 	undecidedCount    int     // of the machines with OwnerUndecided
@@ -67,7 +70,11 @@ type records struct {
 	takeovers  []region.InstanceID // those with HoldPredecessor; never modified, so copies may share it
 
 	automaticHandoverIndex region.LedgerIndex // of the latest
-	hasHandedOver          bool               // so the region has a normal scheduler; false before Version3
+
+	stopRecords      stopRecords
+	recentWaivers    []edgeKey         // sorted: what operators have waived since the latest outage; never modified, so copies may share it
+	archivedRequests []archivedRequest // only ever appended to, so copies may share it
+	hasHandedOver    bool              // so the region has a normal scheduler; false before Version3
 
 	unplannedCallers map[region.MachineID][]UnplannedCaller
 
@@ -198,6 +205,9 @@ func (s *State) setInstance(id region.InstanceID, updated Instance) {
 	previous := s.instances[id]
 	const keptHolds = lastingHolds | HoldCaller
 	updated.Hold = updated.Hold&^keptHolds | previous.Hold&keptHolds
+	if s.HasRules(Version3) { // only releaseInstance ends a stop order
+		updated.Hold |= previous.Hold & HoldGrants
+	}
 	if previous == updated {
 		return
 	}
@@ -218,7 +228,7 @@ func (s *State) setInstance(id region.InstanceID, updated Instance) {
 		s.changes.Records = append(s.changes.Records, id)
 	}
 	if previous.Phase.IsOpen() && !updated.Phase.IsOpen() {
-		s.expireWaiversOfDependent(s.plan.Instances[id].Service)
+		s.expireWaiversOfDependent(s.plan.Instances[id].Service, s.plan.Instances[id].Machine)
 	}
 }
 
@@ -238,6 +248,7 @@ func (s *State) account(id region.InstanceID, sign int32) {
 		} else {
 			s.usage.add(placement, instance.Phase, machine.Status, sign)
 			s.accountFormerCharge(id, sign)
+			s.accountCarriedGrant(placement.Machine, id, sign)
 		}
 		if !placement.IsRemoved {
 			s.touchService(placement.Service).add(instance, machine.Status, sign)

@@ -59,6 +59,9 @@ type SyncUpdate struct {
 func (s *State) SyncRecord() SyncRecord { return s.sync }
 
 func (s *State) applySyncUpdate(update SyncUpdate) {
+	if _, isRepeat := s.FindEvent(update.Event.RequestID); isRepeat && s.HasRules(Version3) {
+		return
+	}
 	s.sync = update.Record
 	if update.Event.Action != "" {
 		s.recordEvent(update.Event)

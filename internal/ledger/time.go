@@ -14,13 +14,20 @@ type Moment struct {
 	Time  time.Duration
 }
 
-// chronology dates the entries for operators. No grant depends on it.
+// chronology dates the entries, and the outages that end controls (outage.go).
 type chronology struct {
-	time time.Duration
-	// outage is the latest cold term start, or suspension of the last confirmed machine.
-	outage   Moment
+	time     time.Duration
+	outage   Moment // the latest
 	recovery Moment
+	// outageLossIndex is the first entry that lost a machine in outage.
+	outageLossIndex region.LedgerIndex
+	// hasEarlierLosses means that, if no machine survives outage, it includes those that were silent before outageLossIndex.
+	hasEarlierLosses bool
+	// recoveryLossIndex is outageLossIndex for recovery. It is 0 once expireStops has nothing left to do.
+	recoveryLossIndex region.LedgerIndex
 }
+
+func (c *chronology) hasPendingOutage() bool { return c.outage.Index > c.recovery.Index }
 
 // Time returns the ledger time of the last entry. Each leader continues the time of its predecessor on its own
 // monotonic clock, so all nodes agree on it. It does not advance while every ledger host is down.
@@ -33,7 +40,7 @@ func (s *State) RecoveryStart() Moment { return s.chronology.recovery }
 // FindPresentStart is RecoveryStart, except while no machine has returned from a later outage. It then returns that
 // outage, which the first reboot will make the beginning of a recovery. It visits every machine.
 func (s *State) FindPresentStart() Moment {
-	if s.chronology.outage.Index > s.chronology.recovery.Index && !s.hasConfirmedMachine() {
+	if s.chronology.hasPendingOutage() && !s.hasConfirmedMachine() {
 		return s.chronology.outage
 	}
 	return s.chronology.recovery
@@ -48,22 +55,22 @@ func (s *State) applyTime(batch *Batch) {
 	c := &s.chronology
 	c.time = max(c.time, batch.Time)
 	if batch.TermStart == TermStartCold {
-		c.outage = Moment{s.index, c.time}
+		s.recordOutage(s.index, c.hasPendingOutage() && c.hasEarlierLosses)
 		if c.recovery.Index == 0 {
 			c.recovery = c.outage
 		}
 	}
 }
 
-// noteSuspensions detects an outage that the ledger nodes survived.
+// noteSuspensions is detectOutage before Version3.
 func (s *State) noteSuspensions(batch *Batch) {
 	if len(batch.Suspensions) > 0 && !s.hasConfirmedMachine() {
 		s.chronology.outage = Moment{s.index, s.chronology.time}
 	}
 }
 
-// noteReboot takes a machine's record from before its registration with a new boot ID. Its first boot within
-// a recovery begins no new one, even after a loss of the quorum.
+// noteReboot is detectRecovery before Version3. It takes a machine's record from before its registration with a new boot ID.
+// Its first boot within a recovery begins no new one, even after a loss of the quorum.
 func (c *chronology) noteReboot(machine *Machine) {
 	wasLostInOutage := !machine.Status.IsConfirmed() && machine.SuspensionIndex <= c.outage.Index
 	if wasLostInOutage && machine.BootIndex > c.recovery.Index {
@@ -76,6 +83,7 @@ func (c *chronology) encode() *lumenpb.LedgerChronology {
 		Time:        int64(c.time),
 		OutageIndex: uint64(c.outage.Index), OutageTime: int64(c.outage.Time),
 		RecoveryIndex: uint64(c.recovery.Index), RecoveryTime: int64(c.recovery.Time),
+		OutageLossIndex: uint64(c.outageLossIndex), HasEarlierLosses: c.hasEarlierLosses, RecoveryLossIndex: uint64(c.recoveryLossIndex),
 	}
 }
 
@@ -84,5 +92,8 @@ func decodeChronology(message *lumenpb.LedgerChronology) chronology {
 		time:     time.Duration(message.GetTime()),
 		outage:   Moment{region.LedgerIndex(message.GetOutageIndex()), time.Duration(message.GetOutageTime())},
 		recovery: Moment{region.LedgerIndex(message.GetRecoveryIndex()), time.Duration(message.GetRecoveryTime())},
+
+		outageLossIndex: region.LedgerIndex(message.GetOutageLossIndex()), hasEarlierLosses: message.GetHasEarlierLosses(),
+		recoveryLossIndex: region.LedgerIndex(message.GetRecoveryLossIndex()),
 	}
 }

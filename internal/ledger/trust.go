@@ -34,10 +34,11 @@ func (s *State) applyTrustChange(change TrustChange) {
 	s.trust = pki.Trust{Index: s.index, RootsPEM: cmp.Or(change.RootsPEM, s.trust.RootsPEM), Revocations: pki.MergeRevocations(s.trust.Revocations, added)}
 }
 
-// KeepRevocations carries the revocations of a lost ledger into the result of NewRecoverySnapshot.
-func (s *Snapshot) KeepRevocations(revocations []pki.Revocation) *Snapshot {
-	if len(revocations) > 0 {
-		s.trust = pki.Trust{Index: s.index, Revocations: revocations}
+// KeepTrust gives the result of NewRecoverySnapshot the CAs and the revocations of trust.
+func (s *Snapshot) KeepTrust(trust pki.Trust) *Snapshot {
+	if trust.RootsPEM != "" || len(trust.Revocations) > 0 {
+		trust.Index = s.index
+		s.trust = trust
 	}
 	return s
 }

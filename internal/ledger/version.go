@@ -37,5 +37,6 @@ func (s *State) applyVersion(batch *Batch) {
 // migrateToVersion3 runs before the commands of the first entry of version 3 in an upgraded ledger.
 // It fills new records, and updates the derived fields whose definition depends on the version.
 func (s *State) migrateToVersion3() {
+	s.migrateControls()
 	s.hasHandedOver = s.showsEarlierHandover()
 }

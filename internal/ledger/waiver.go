@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/plan"
 )
@@ -62,11 +64,58 @@ func (s *State) expireWaiversOfTarget(target region.ServiceID) {
 
 // expireWaiversOfDependent is called when a grant closes. Grants on suspended machines do not
 // keep a waiver alive, or one dark machine would carry it over into the next cold start.
-func (s *State) expireWaiversOfDependent(dependent region.ServiceID) {
+// An operator's waiver outlasts the closing of such a grant, which may be from before the outage.
+func (s *State) expireWaiversOfDependent(dependent region.ServiceID, machine region.MachineID) {
 	if s.services[dependent].Open > 0 {
 		return
 	}
+	keepsOperatorWaivers := s.HasRules(Version3) && !s.machines[machine].Status.IsConfirmed()
 	for _, edge := range s.plan.Services[dependent].Dependencies {
-		s.setWaiver(edge, NotWaived)
+		if !keepsOperatorWaivers || s.waivers[edge] != WaivedByOperator {
+			s.setWaiver(edge, NotWaived)
+		}
+	}
+}
+
+// expireLocalWaivers follows a reboot. A timeout on another machine says nothing about the dependencies on this one.
+func (s *State) expireLocalWaivers(machine region.MachineID) {
+	for _, id := range s.plan.Machines[machine].Instances {
+		for _, edge := range s.localEdges[s.plan.Instances[id].Service] {
+			if s.waivers[edge] == WaivedByTimeout {
+				s.setWaiver(edge, NotWaived)
+			}
+		}
+	}
+}
+
+// edgeKey identifies an edge across plans, by its two services.
+type edgeKey uint64
+
+func (s *State) getEdgeKey(id plan.EdgeID) edgeKey {
+	return edgeKey(s.plan.Edges[id].From)<<32 | edgeKey(s.plan.Edges[id].To)
+}
+
+// applyWaive replaces an automatic waiver, which would end sooner.
+func (s *State) applyWaive(control *Control) {
+	recent := slices.Clone(s.recentWaivers)
+	for _, edge := range s.ListWaivedEdges(control) {
+		waiver := Waiver{edge, WaivedByOperator}
+		if s.AcceptsWaiver(waiver) || s.HasRules(Version3) && s.waivers[edge] != NotWaived && s.HasCause(waiver) {
+			s.setWaiver(edge, WaivedByOperator)
+			recent = append(recent, s.getEdgeKey(edge))
+		}
+	}
+	if s.HasRules(Version3) {
+		slices.Sort(recent)
+		s.recentWaivers = slices.Compact(recent)
+	}
+}
+
+// expireWaiversOfRecovery keeps only what operators have waived since the outage of the recovery that begins.
+func (s *State) expireWaiversOfRecovery() {
+	for id, cause := range s.waivers {
+		if _, isRecent := slices.BinarySearch(s.recentWaivers, s.getEdgeKey(plan.EdgeID(id))); cause != WaivedByOperator || !isRecent {
+			s.setWaiver(plan.EdgeID(id), NotWaived)
+		}
 	}
 }

@@ -40,7 +40,10 @@ type EncodedPlan struct {
 	MoveDestinations []uint32               `protobuf:"varint,14,rep,packed,name=move_destinations,json=moveDestinations,proto3" json:"move_destinations,omitempty"`
 	DirectoryHeirs   []uint32               `protobuf:"varint,100,rep,packed,name=directory_heirs,json=directoryHeirs,proto3" json:"directory_heirs,omitempty"`
 	DirectoryOwners  []uint32               `protobuf:"varint,101,rep,packed,name=directory_owners,json=directoryOwners,proto3" json:"directory_owners,omitempty"`
-	ReplaceAfterNs   int64                  `protobuf:"varint,15,opt,name=replace_after_ns,json=replaceAfterNs,proto3" json:"replace_after_ns,omitempty"`
+	// Pairs of a removed row and the row that took over from it. Only the choice of rows for a later plan reads them.
+	FormerRows     []uint32 `protobuf:"varint,310,rep,packed,name=former_rows,json=formerRows,proto3" json:"former_rows,omitempty"`
+	LaterRows      []uint32 `protobuf:"varint,311,rep,packed,name=later_rows,json=laterRows,proto3" json:"later_rows,omitempty"`
+	ReplaceAfterNs int64    `protobuf:"varint,15,opt,name=replace_after_ns,json=replaceAfterNs,proto3" json:"replace_after_ns,omitempty"`
 	// The manifest has `break_cycles: fastest`.
 	BreaksFastest bool `protobuf:"varint,190,opt,name=breaks_fastest,json=breaksFastest,proto3" json:"breaks_fastest,omitempty"`
 	// One value per instance, as in PlanInstances.machine_deltas. Empty until a row has been reused, and beside packed_columns.
@@ -192,6 +195,20 @@ func (x *EncodedPlan) GetDirectoryHeirs() []uint32 {
 func (x *EncodedPlan) GetDirectoryOwners() []uint32 {
 	if x != nil {
 		return x.DirectoryOwners
+	}
+	return nil
+}
+
+func (x *EncodedPlan) GetFormerRows() []uint32 {
+	if x != nil {
+		return x.FormerRows
+	}
+	return nil
+}
+
+func (x *EncodedPlan) GetLaterRows() []uint32 {
+	if x != nil {
+		return x.LaterRows
 	}
 	return nil
 }
@@ -971,7 +988,7 @@ var File_lumen_v1_plan_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\n" +
-	"\x13lumen/v1/plan.proto\x12\blumen.v1\"\x8d\b\n" +
+	"\x13lumen/v1/plan.proto\x12\blumen.v1\"\xcf\b\n" +
 	"\vEncodedPlan\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12.\n" +
 	"\adomains\x18\x02 \x03(\v2\x14.lumen.v1.PlanDomainR\adomains\x122\n" +
@@ -989,7 +1006,11 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\fmove_origins\x18\r \x03(\rR\vmoveOrigins\x12+\n" +
 	"\x11move_destinations\x18\x0e \x03(\rR\x10moveDestinations\x12'\n" +
 	"\x0fdirectory_heirs\x18d \x03(\rR\x0edirectoryHeirs\x12)\n" +
-	"\x10directory_owners\x18e \x03(\rR\x0fdirectoryOwners\x12(\n" +
+	"\x10directory_owners\x18e \x03(\rR\x0fdirectoryOwners\x12 \n" +
+	"\vformer_rows\x18\xb6\x02 \x03(\rR\n" +
+	"formerRows\x12\x1e\n" +
+	"\n" +
+	"later_rows\x18\xb7\x02 \x03(\rR\tlaterRows\x12(\n" +
 	"\x10replace_after_ns\x18\x0f \x01(\x03R\x0ereplaceAfterNs\x12&\n" +
 	"\x0ebreaks_fastest\x18\xbe\x01 \x01(\bR\rbreaksFastest\x12&\n" +
 	"\x0eordinal_deltas\x18\xd2\x01 \x01(\fR\rordinalDeltas\x12(\n" +

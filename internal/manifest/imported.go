@@ -12,6 +12,8 @@ type Import struct {
 	// IsPerHost means that the files describe one host, so that a dependency is one on the same machine.
 	IsPerHost bool
 	Notes     []Note
+	// InputPaths are files that the import has read, and that its output must not replace.
+	InputPaths []string
 	// Complete, if set, receives the services that the base file does not omit, before they are merged.
 	Complete func(kept []*ImportedService)
 	// Previous, if set, is what the active plan declares. An item that would fail the import is then set aside instead: it

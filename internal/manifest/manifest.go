@@ -141,8 +141,10 @@ type Launch struct {
 	User string `json:"user,omitempty"`
 	// WorkingDirectory is absolute, or relative to the instance's data directory.
 	WorkingDirectory string `json:"working_directory,omitempty"`
-	// Fencing is the only field of the launch of OrchestratorID, and nil in that of a service.
+	// Fencing and NodeDomains are the only fields of the launch of OrchestratorID, and nil in that of a service.
 	Fencing *Fencing `json:"fencing,omitempty"`
+	// NodeDomains names the domain that an applied manifest declares for the ledger node at each address.
+	NodeDomains map[netip.Addr]string `json:"node_domains,omitempty"`
 }
 
 // Instance is one placement of a service.

@@ -23,7 +23,7 @@ type merger struct {
 
 // Merge combines an import, whose names must be valid and unique, with the operator's base file, if
 // basePath is not empty. That is a manifest whose parts are all optional and override the imported ones.
-// Merge adds its notes to imported. The error is an *input.ErrorList or ErrNoMachine.
+// Merge adds its notes and input paths to imported. The error is an *input.ErrorList or ErrNoMachine.
 func Merge(imported *Import, basePath string) (*Manifest, error) {
 	m := merger{loader: newLoader(), imported: imported, position: Position{File: cmp.Or(basePath, "--base")}}
 	m.document = input.NewEmptyRecord(m.position.File, &m.errors)
@@ -57,6 +57,7 @@ func Merge(imported *Import, basePath string) (*Manifest, error) {
 	if err := m.errors.Err(); err != nil {
 		return nil, err
 	}
+	imported.InputPaths = append(imported.InputPaths, basePath, m.document.Get("machines_file").ParsePath(), m.document.Get("instances_file").ParsePath())
 	return new(m.manifest), nil
 }
 

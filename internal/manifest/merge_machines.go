@@ -55,6 +55,7 @@ func (m *merger) addImportedMachines() {
 }
 
 // selectVersion falls back on former, which may be the zero value, because the removal of a machine revokes its certificate.
+// Only a new machine is left out.
 func (m *machineMerger) selectVersion(machine, former ImportedMachine) (_ ImportedMachine, isKept bool) {
 	switch err := m.checkMachine(machine); {
 	case err == nil:
@@ -63,6 +64,8 @@ func (m *machineMerger) selectVersion(machine, former ImportedMachine) (_ Import
 	case m.checkMachine(former) == nil:
 		m.setAsidef(machine.Position, "%v; it keeps its former address and domain", err)
 		return former, true
+	case former.Name != "":
+		m.errors.Addf(machine.Position, "%v; its former address %s and domain %q cannot be kept either", err, former.Address, former.Domain)
 	default:
 		m.setAsidef(machine.Position, "%v", err)
 		return machine, false

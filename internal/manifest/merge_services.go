@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"cmp"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -124,7 +125,7 @@ func overrideLaunch(launch Launch, record input.Record) Launch {
 	for key, replace := range map[string]func(){
 		"command":      func() { launch.Command = override.Command },
 		"stop_command": func() { launch.StopCommand = override.StopCommand },
-		"env":          func() { launch.Env = override.Env },
+		"env":          func() { launch.Env = mergeVariables(launch.Env, override.Env) },
 		"probe":        func() { launch.Probe = override.Probe },
 	} {
 		if record.Get(key).IsSet() {
@@ -133,6 +134,16 @@ func overrideLaunch(launch Launch, record input.Record) Launch {
 	}
 	launch.User, launch.WorkingDirectory = cmp.Or(override.User, launch.User), cmp.Or(override.WorkingDirectory, launch.WorkingDirectory)
 	return launch
+}
+
+// mergeVariables keeps the imported variables that override lacks, because the imported commands need them.
+func mergeVariables(imported, override map[string]string) map[string]string {
+	if len(imported) == 0 {
+		return override
+	}
+	merged := maps.Clone(imported)
+	maps.Copy(merged, override)
+	return merged
 }
 
 // placeService takes a service with the instances that the base file gives it, which replace the imported ones.

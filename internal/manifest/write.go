@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strconv"
 
@@ -30,6 +31,22 @@ func Write(directory string, declared *Manifest) (manifestPath string, err error
 		return "", fmt.Errorf("write manifest: %w", err)
 	}
 	return manifestPath, nil
+}
+
+// FindOverwrittenPath returns one of paths that Write to directory would change, also through a link, or "".
+func FindOverwrittenPath(directory string, paths []string) string {
+	for _, name := range []string{documentFileName, machinesFileName, instancesFileName} {
+		output, err := os.Stat(filepath.Join(directory, name))
+		if err != nil {
+			continue
+		}
+		for _, path := range paths {
+			if info, err := os.Stat(path); err == nil && os.SameFile(info, output) {
+				return path
+			}
+		}
+	}
+	return ""
 }
 
 func (m *Manifest) writeDocument(writer *bufio.Writer) {

@@ -58,7 +58,7 @@ func convertMessage(message *lumenpb.EncodedPlan, preferCompact bool, collectGar
 	}
 	// Each table refers only to those before it.
 	for _, decodeTable := range []func(*lumenpb.EncodedPlan) error{
-		p.decodeDomains, p.decodeMachines, p.decodeServices, decodeInstances, p.decodeEdgeLists, p.decodeMoves, p.decodeDirectoryOwners,
+		p.decodeDomains, p.decodeMachines, p.decodeServices, decodeInstances, p.decodeEdgeLists, p.decodeMoves, p.decodeDirectoryOwners, p.decodeLaterRows,
 	} {
 		if err := decodeTable(message); err != nil {
 			return nil, err

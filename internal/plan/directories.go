@@ -22,6 +22,7 @@ func (p *Plan) GetDirectoryOwner(id region.InstanceID) region.InstanceID {
 
 // ListPortChanges pairs, in the order of their indexes, the instances of one service and machine that next
 // removes from active with those that it adds. A stateless service has no data to pass on.
+// Stored entries replay with these pairs. ListDirectoryTransfers says which directories a plan has passed on.
 func ListPortChanges(active, next *Plan) (changes []Move) {
 	for service := range active.Services {
 		former, present := active.Services[service].Instances, next.Services[service].Instances
@@ -48,62 +49,82 @@ func (p *Plan) IsDeclared(id region.InstanceID) bool {
 	return int(id) < len(p.Instances) && !p.Instances[id].IsRemoved
 }
 
-// assignDirectories needs the derived fields of the next plan.
-func (s *Successor) assignDirectories() {
-	active, p := s.active, s.next
-	p.directoryOwners = maps.Clone(active.directoryOwners)
-	for _, id := range s.addedRows {
-		delete(p.directoryOwners, id)
-	}
-	// A reused row is on another machine.
-	maps.DeleteFunc(p.directoryOwners, func(heir, owner region.InstanceID) bool {
-		return p.Instances[heir].Machine != p.Instances[owner].Machine
-	})
-	hasInherited := map[region.InstanceID]bool{}
-	for _, change := range ListPortChanges(active, p) {
-		if p.GetService(change.Destination).Type == manifest.TypeGated { // its supervisor has the data, and an owner would keep its row
+// ListAddedInstances returns the instances that next declares and active does not, by service and index.
+// With the arguments exchanged it returns the removed ones.
+func ListAddedInstances(active, next *Plan) (added []region.InstanceID) {
+	for service := range next.Services {
+		present := next.Services[service].Instances
+		if service < len(active.Services) && slices.Equal(active.Services[service].Instances, present) {
 			continue
 		}
-		p.setDirectoryOwner(change.Destination, active.GetDirectoryOwner(change.Origin))
-		hasInherited[change.Destination] = true
-	}
-	// An instance that is declared again may find that its directory has passed to another.
-	for id := range region.InstanceID(len(active.Instances)) {
-		if !active.Instances[id].IsRemoved || p.Instances[id].IsRemoved || hasInherited[id] {
-			continue
-		}
-		placement := p.Instances[id]
-		isFree := func(owner region.InstanceID) bool {
-			return p.Instances[owner].Service == placement.Service && !slices.ContainsFunc(p.ListLocalInstances(placement.Machine, placement.Service),
-				func(other region.InstanceID) bool { return other != id && p.GetDirectoryOwner(other) == owner })
-		}
-		if hosted := p.ListHostedInstances(placement.Machine); !isFree(p.GetDirectoryOwner(id)) {
-			p.setDirectoryOwner(id, hosted[slices.IndexFunc(hosted, isFree)]) // there are as many directories as rows
+		for _, id := range present {
+			if !active.IsDeclared(id) {
+				added = append(added, id)
+			}
 		}
 	}
+	return added
 }
 
-func (p *Plan) setDirectoryOwner(id, owner region.InstanceID) {
-	if p.directoryOwners == nil {
-		p.directoryOwners = map[region.InstanceID]region.InstanceID{}
+// ListDirectoryTransfers pairs each instance that next removes from active with the added one that has its data directory.
+func ListDirectoryTransfers(active, next *Plan) (transfers []Move) {
+	origins := map[region.InstanceID]region.InstanceID{} // by owner
+	for _, id := range ListAddedInstances(next, active) {
+		origins[active.GetDirectoryOwner(id)] = id
 	}
-	p.directoryOwners[id] = owner
+	for _, id := range ListAddedInstances(active, next) {
+		if origin, exists := origins[next.GetDirectoryOwner(id)]; exists {
+			transfers = append(transfers, Move{origin, id})
+		}
+	}
+	return transfers
 }
 
-func (p *Plan) encodeDirectoryOwners(message *lumenpb.EncodedPlan) {
-	for _, id := range slices.Sorted(maps.Keys(p.directoryOwners)) {
-		message.DirectoryHeirs = append(message.DirectoryHeirs, uint32(id))
-		message.DirectoryOwners = append(message.DirectoryOwners, uint32(p.directoryOwners[id]))
+// ListDirectoryChanges returns the rows of active to which next gives another owner, in ascending order.
+func ListDirectoryChanges(active, next *Plan) (ids []region.InstanceID) {
+	for _, owners := range []map[region.InstanceID]region.InstanceID{active.directoryOwners, next.directoryOwners} {
+		for id := range owners {
+			if int(id) < len(active.Instances) && active.GetDirectoryOwner(id) != next.GetDirectoryOwner(id) {
+				ids = append(ids, id)
+			}
+		}
 	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
 }
 
-func (p *Plan) decodeDirectoryOwners(message *lumenpb.EncodedPlan) error {
-	heirs, owners := message.GetDirectoryHeirs(), message.GetDirectoryOwners()
-	if len(heirs) != len(owners) || !column.AreBelow(slices.Concat(heirs, owners), p.CountInstances()) {
-		return fmt.Errorf("the %d inherited directories are not pairs among the %d instances", len(heirs), p.CountInstances())
+// ListDirectoryUsers returns the rows, removed ones and id included, that have the data directory of id.
+func (p *Plan) ListDirectoryUsers(id region.InstanceID) (users []region.InstanceID) {
+	owner := p.GetDirectoryOwner(id)
+	for _, other := range p.ListHostedInstances(p.GetPlacement(id).Machine) {
+		if p.GetDirectoryOwner(other) == owner {
+			users = append(users, other)
+		}
 	}
-	for i, id := range heirs {
-		p.setDirectoryOwner(region.InstanceID(id), region.InstanceID(owners[i]))
+	return users
+}
+
+func (p *Plan) decodeDirectoryOwners(message *lumenpb.EncodedPlan) (err error) {
+	p.directoryOwners, err = p.decodeRowPairs("inherited directories", message.GetDirectoryHeirs(), message.GetDirectoryOwners())
+	return err
+}
+
+func encodeRowPairs(pairs map[region.InstanceID]region.InstanceID) (keys, values []uint32) {
+	for _, id := range slices.Sorted(maps.Keys(pairs)) {
+		keys, values = append(keys, uint32(id)), append(values, uint32(pairs[id]))
 	}
-	return nil
+	return keys, values
+}
+
+func (p *Plan) decodeRowPairs(description string, keys, values []uint32) (pairs map[region.InstanceID]region.InstanceID, _ error) {
+	if len(keys) != len(values) || !column.AreBelow(slices.Concat(keys, values), p.CountInstances()) {
+		return nil, fmt.Errorf("the %d %s are not pairs among the %d instances", len(keys), description, p.CountInstances())
+	}
+	if len(keys) > 0 {
+		pairs = make(map[region.InstanceID]region.InstanceID, len(keys))
+	}
+	for i, id := range keys {
+		pairs[region.InstanceID(id)] = region.InstanceID(values[i])
+	}
+	return pairs, nil
 }

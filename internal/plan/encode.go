@@ -46,7 +46,8 @@ func (p *Plan) buildMessage() *lumenpb.EncodedPlan {
 	for id := range p.Services {
 		message.Services = append(message.Services, encodeService(&p.Services[id]))
 	}
-	p.encodeDirectoryOwners(message)
+	message.DirectoryHeirs, message.DirectoryOwners = encodeRowPairs(p.directoryOwners)
+	message.FormerRows, message.LaterRows = encodeRowPairs(p.laterRows)
 	if p.needsPackedColumns() {
 		p.encodePackedColumns(message)
 	} else {

@@ -36,20 +36,31 @@ func (s *Successor) MoveAll(placements []Placement) {
 		}
 		return movesAgain
 	})
-	allocator, isCloned := s.newRowAllocator(), map[region.ServiceID]bool{}
+	isCloned, isTaken := map[region.ServiceID]bool{}, map[region.InstanceID]bool{}
+	for _, move := range s.active.Moves {
+		isTaken[move.Origin] = true
+	}
 	for _, placement := range placements {
-		moved, origin := s.active.Instances[placement.ID], origins[placement.ID]
-		destination := origin
-		if p.Instances[origin].Machine != placement.Machine || p.Instances[origin].Port != placement.Port {
-			// A removed instance at that placement may still run, as something other than this one.
-			destination = allocator.allocateRow(moved.Service, placement.Machine, placement.Port)
-			p.Moves = append(p.Moves, Move{origin, destination})
+		moved, destination := s.active.Instances[placement.ID], origins[placement.ID]
+		if s.active.GetPlacement(destination) != placement.Instance {
+			destination = s.findFormerRow(placement, isTaken)
 		}
 		service := &p.Services[moved.Service]
 		if !isCloned[moved.Service] {
 			service.Instances, isCloned[moved.Service] = slices.Clone(service.Instances), true
 		}
-		service.Instances[moved.Index] = destination
+		service.Instances[moved.Index], isTaken[destination] = destination, true
+	}
+	allocator := s.newRowAllocator()
+	for _, placement := range placements {
+		moved := s.active.Instances[placement.ID]
+		destination := &p.Services[moved.Service].Instances[moved.Index]
+		if *destination == noInstance {
+			*destination = allocator.allocateRow(moved.Service, placement.Machine, placement.Port)
+		}
+		if origin := origins[placement.ID]; origin != *destination {
+			p.Moves = append(p.Moves, Move{origin, *destination})
+		}
 	}
 }
 

@@ -42,6 +42,8 @@ type Plan struct {
 	Moves []Move
 	// directoryOwners holds the exceptions of GetDirectoryOwner.
 	directoryOwners map[region.InstanceID]region.InstanceID
+	// laterRows has, by removed row, the row to which its instance has since moved, or a duplicate that was declared after it.
+	laterRows map[region.InstanceID]region.InstanceID
 	// ReplaceAfter is how long a machine is silent before its instances are lost.
 	ReplaceAfter time.Duration
 	// BaseGeneration is above the generation of every grant of a reclaimed instance, and below that of every grant

@@ -112,7 +112,7 @@ func (s *Successor) newRowAllocator() *rowAllocator {
 	isKept := func(id region.InstanceID) bool { return !isFree[id] }
 	listFreeRows := func(service region.ServiceID) (free []region.InstanceID) {
 		for _, id := range s.active.listRemovedInstances(service) {
-			if isFree[id] && s.active.findLastDuplicate(s.active.Instances[id], isKept) < int(id) {
+			if isFree[id] && s.active.findLastDuplicate(s.active.Instances[id], isKept) < int(id) && !s.precedesLaterDuplicate(id) {
 				free = append(free, id)
 			}
 		}

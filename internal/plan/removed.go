@@ -51,10 +51,19 @@ func (p *Plan) CheckDescent(earlier *Plan, machine region.MachineID) error {
 	return nil
 }
 
+// IsOfLaterEpoch reports whether a recovery of the ledger lies between earlier and the plan. It may have lost
+// earlier, so equal values of LaunchChangeCount do not show equal launch fields.
+func (p *Plan) IsOfLaterEpoch(earlier *Plan) bool {
+	return p.BaseGeneration.Epoch() > earlier.BaseGeneration.Epoch()
+}
+
 // ComputeFetchWindow returns the time over which the agents spread their fetches of launch fields, which only ledger nodes may send.
 func (p *Plan) ComputeFetchWindow(earlier *Plan, nodeCount int) time.Duration {
 	const delayPerFetch = 2 * time.Millisecond // a node accepts 500 such connections a second
 	fetchCount := min(max(0, p.CountNewLaunches(earlier)), len(p.Machines))
+	if p.IsOfLaterEpoch(earlier) {
+		fetchCount = len(p.Machines)
+	}
 	return delayPerFetch * time.Duration(fetchCount/max(1, nodeCount))
 }
 

@@ -35,6 +35,15 @@ func (s *Successor) Restore(earlier *Plan) []region.ServiceID {
 		}
 	}
 	convertIDs()
+	s.restoredOwners = map[region.InstanceID]region.InstanceID{}
+	for id, row := range earlier.Instances {
+		if row.IsRemoved || s.active.IsDeclared(ids[id]) {
+			continue
+		}
+		if owner := ids[earlier.GetDirectoryOwner(region.InstanceID(id))]; owner != noInstance {
+			s.restoredOwners[ids[id]] = owner
+		}
+	}
 	return mapping.services
 }
 

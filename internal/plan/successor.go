@@ -18,6 +18,10 @@ type Successor struct {
 	isMachineUnused func(region.MachineID) bool  // likewise
 	isDomainUnused  func(region.DomainID) bool   // likewise
 	addedRows       []region.InstanceID
+
+	hasProcess           func(region.InstanceID) bool            // takes a row of active
+	restoredOwners       map[region.InstanceID]region.InstanceID // by row that a rollback adds
+	ambiguousPortChanges []Move
 }
 
 // NewSuccessor returns a successor that equals active, which must come from Compile or Decode.
@@ -33,8 +37,11 @@ func NewSuccessor(active *Plan, nonce uint64) *Successor {
 	for i, list := range next.listEdgeLists() {
 		*list = *active.listEdgeLists()[i]
 	}
-	return &Successor{active: active, next: next}
+	return &Successor{active: active, next: next, hasProcess: func(region.InstanceID) bool { return false }}
 }
+
+// NoteProcesses says which rows of the active plan may have a process, and so keep their data directories. It must precede the change.
+func (s *Successor) NoteProcesses(hasProcess func(region.InstanceID) bool) { s.hasProcess = hasProcess }
 
 // Declare replaces all declarations by those of a compiled manifest, and returns the new ID of each of
 // its services. Domains, machines and services are matched by name. With keepsMoves, a placement that
@@ -59,7 +66,7 @@ func (s *Successor) RevokeMachines(isIdle func(region.MachineID) bool) {
 	}
 }
 
-// Build returns the plan. It is the last call.
+// Build returns the plan. No change may follow it.
 func (s *Successor) Build() (*Plan, error) {
 	p := s.next
 	if tables := p.ListTablesAbove(1); len(tables) > 0 {
@@ -75,6 +82,7 @@ func (s *Successor) Build() (*Plan, error) {
 		return nil, err
 	}
 	s.assignDirectories()
+	s.assignLaterRows()
 	return p, nil
 }
 

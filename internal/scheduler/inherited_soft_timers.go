@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -35,7 +36,11 @@ func (e *softEdges) takeTimers() softTimers {
 // observe drops the timers that an entry ends. Those of a removed service end before its ID can be reused.
 func (t *softTimers) observe(state *ledger.State, changes *ledger.Changes) {
 	services := state.Plan().Services
+	if t.clocks.recovery != state.RecoveryStart() {
+		t.waits = nil
+	}
 	if changes.PlanChanged {
+		maps.DeleteFunc(t.clocks.localStartTimes, func(target localTarget, _ clock.Instant) bool { return !target.isAwaited(state) })
 		former := t.clocks.startTimes
 		t.clocks.startTimes = newSoftClocks(state).startTimes
 		for id, startTime := range former {
@@ -55,6 +60,12 @@ func (t *softTimers) observe(state *ledger.State, changes *ledger.Changes) {
 func (e *softEdges) inheritTimers(now clock.Instant, t softTimers) {
 	for id, startTime := range t.clocks.startTimes {
 		e.clocks.startTimes[id] = min(e.clocks.startTimes[id], startTime)
+	}
+	maps.Copy(e.clocks.localStartTimes, t.clocks.localStartTimes)
+	for _, former := range t.waits {
+		for _, edge := range e.waits[former.service].localEdges {
+			e.scheduleLocalCheck(now, edge, now)
+		}
 	}
 	isRetired := func(id region.InstanceID) bool { return !e.state.HasReplacement(id) }
 	for _, former := range t.waits {

@@ -18,12 +18,13 @@ const progressCheckInterval = time.Second
 // softClocks has one soft_timeout clock for each target, so that a missing dependency delays a chain of
 // dependents once, and not once for each of them.
 type softClocks struct {
-	startTimes []clock.Instant // by target; clock.Never while it is ready, or no dependent has waited
-	recovery   ledger.Moment   // in which they started
+	startTimes      []clock.Instant               // by target; clock.Never while it is ready, or no dependent has waited
+	localStartTimes map[localTarget]clock.Instant // the same for edges with machine scope
+	recovery        ledger.Moment                 // in which they started
 }
 
 func newSoftClocks(state *ledger.State) softClocks {
-	return softClocks{slices.Repeat([]clock.Instant{clock.Never}, len(state.Plan().Services)), state.RecoveryStart()}
+	return softClocks{slices.Repeat([]clock.Instant{clock.Never}, len(state.Plan().Services)), map[localTarget]clock.Instant{}, state.RecoveryStart()}
 }
 
 func (c *softClocks) observe(state *ledger.State, changes *ledger.Changes) {
@@ -31,6 +32,7 @@ func (c *softClocks) observe(state *ledger.State, changes *ledger.Changes) {
 	if changes.ModeChanged || c.recovery != state.RecoveryStart() {
 		*c = newSoftClocks(state)
 	}
+	c.dropLocalClocks(state, changes)
 	for _, target := range changes.Services {
 		if state.ReadySet().IsServiceReady(target) {
 			c.startTimes[target] = clock.Never
@@ -41,7 +43,7 @@ func (c *softClocks) observe(state *ledger.State, changes *ledger.Changes) {
 // joinClock starts the clock of an edge's target, unless it runs or the target is ready. It returns when the
 // dependent's soft_timeout passes on that clock, or clock.Never.
 func (e *softEdges) joinClock(now clock.Instant, edge plan.Edge) clock.Instant {
-	if !edge.Soft || e.state.ReadySet().IsServiceReady(edge.To) {
+	if !edge.Soft || edge.MachineScope || e.state.ReadySet().IsServiceReady(edge.To) {
 		return clock.Never
 	}
 	startTime := &e.clocks.startTimes[edge.To]
@@ -83,9 +85,17 @@ func (p *progressSearch) waitsForTimelyStart(id region.ServiceID) bool {
 		return false
 	}
 	// An open gate leaves the next wave to wait for, or the capacity that other starts hold.
-	return service.isGateOpen && (s.needsPass || s.timelyCount > 0) ||
+	return service.isGateOpen && (s.needsPass || s.timelyCount > 0) || p.awaitsOnlyHeartbeats(id) ||
 		slices.ContainsFunc(s.plan.Services[id].Dependencies, func(edge plan.EdgeID) bool {
 			dependency := s.plan.Edges[edge].To
 			return s.state.GetWaiver(edge) == ledger.NotWaived && !ready.IsServiceReady(dependency) && p.hasTimelyStart(dependency)
 		})
+}
+
+// awaitsOnlyHeartbeats reports whether a gate is closed only because a new leader has yet to hear the ready dependencies.
+func (p *progressSearch) awaitsOnlyHeartbeats(id region.ServiceID) bool {
+	s := p.scheduler
+	return s.state.CheckGate(id).Reason == ledger.ReasonDependency && !slices.ContainsFunc(s.plan.Services[id].Dependencies, func(edge plan.EdgeID) bool {
+		return !s.plan.Edges[edge].MachineScope && s.state.GetWaiver(edge) == ledger.NotWaived && !s.state.ReadySet().IsServiceReady(s.plan.Edges[edge].To)
+	})
 }

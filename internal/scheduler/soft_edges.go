@@ -16,6 +16,7 @@ type softWait struct {
 	confirmedCount  int32 // instances on confirmed machines
 	unfinishedCount int32
 	replacements    []region.InstanceID // idle ones that min_ready needs
+	localEdges      []plan.EdgeID       // its soft edges with machine scope
 	// isWaiting means that, of the dependencies with service scope, only soft ones are missing.
 	isWaiting bool
 	mayBeDue  bool // it is outdated by a change that may make a waiver due
@@ -34,6 +35,7 @@ type softEdges struct {
 	waits             []softWait
 	clocks            softClocks
 	deadlines         clock.Queue[region.ServiceID]
+	localDueTimes     []clock.Instant // by edge: a lower bound of when hasLocalTimeoutPassed holds
 	hasLocalDependent []bool
 	outdated          []region.ServiceID // isWaiting may have changed
 	isOutdated        []bool
@@ -49,16 +51,20 @@ func newSoftEdges(state *ledger.State, speed clock.Speed) *softEdges {
 		speed:             speed,
 		waits:             make([]softWait, len(compiled.Services)),
 		clocks:            newSoftClocks(state),
+		localDueTimes:     slices.Repeat([]clock.Instant{clock.Never}, len(compiled.Edges)),
 		hasLocalDependent: make([]bool, len(compiled.Services)),
 		isOutdated:        make([]bool, len(compiled.Services)),
 		unchecked:         bitset.New(uint(len(compiled.Services))),
 	}
 	for id := range e.waits {
-		e.waits[id] = softWait{unfinishedCount: int32(len(compiled.Services[id].Instances)), deadline: clock.Never}
+		e.waits[id] = softWait{deadline: clock.Never}
 	}
-	for _, edge := range compiled.Edges {
+	for id, edge := range compiled.Edges {
 		if edge.MachineScope {
 			e.hasLocalDependent[edge.To] = true
+		}
+		if edge.MachineScope && edge.Soft {
+			e.waits[edge.From].localEdges = append(e.waits[edge.From].localEdges, plan.EdgeID(id))
 		}
 	}
 	return e
@@ -87,14 +93,18 @@ func (e *softEdges) move(service region.ServiceID, from, to condition) {
 	wait := &e.waits[service]
 	hadWork := wait.hasWork()
 	wait.confirmedCount += countChange(from.isConfirmed, to.isConfirmed)
-	wait.unfinishedCount += countChange(from.getStage() != stageFinished, to.getStage() != stageFinished)
+	wait.unfinishedCount += countChange(from.isUnfinished(), to.isUnfinished())
 	if hadWork != wait.hasWork() {
 		e.markOutdated(service)
 	}
 }
 
 func (w *softWait) hasWork() bool {
-	return w.confirmedCount > 0 && w.unfinishedCount > 0 || len(w.replacements) > 0
+	return w.unfinishedCount > 0 || len(w.replacements) > 0
+}
+
+func (w *softWait) mayStartTimer() bool {
+	return w.isWaiting && (w.deadline == clock.Never || len(w.localEdges) > 0)
 }
 
 // setPendingReplacements lets replacements start the soft_timeout of a service that has no other instance to do so.
@@ -106,6 +116,12 @@ func (e *softEdges) setPendingReplacements(service region.ServiceID, ids []regio
 }
 
 func (e *softEdges) observe(now clock.Instant, changes *ledger.Changes) {
+	if e.clocks.recovery != e.state.RecoveryStart() {
+		e.stopTimers()
+		for _, service := range e.plan.Order {
+			e.markOutdated(service)
+		}
+	}
 	e.clocks.observe(e.state, changes)
 	for _, target := range changes.Services {
 		for _, id := range e.plan.Services[target].Dependents {
@@ -137,21 +153,32 @@ func (e *softEdges) observe(now clock.Instant, changes *ledger.Changes) {
 	}
 }
 
-// mayStartTimer spares a machine with many instances the visit of each, if no dependent of placement lacks its deadline.
+// mayStartTimer spares a machine with many instances the visit of each, if no dependent of placement may start a timer.
 func (e *softEdges) mayStartTimer(placement plan.Instance) bool {
 	dependents := e.plan.Services[placement.Service].Dependents
 	return len(dependents) > len(e.plan.Machines[placement.Machine].Instances) || slices.ContainsFunc(dependents, func(edge plan.EdgeID) bool {
-		wait := &e.waits[e.plan.Edges[edge].From]
-		return wait.isWaiting && wait.deadline == clock.Never
+		return e.waits[e.plan.Edges[edge].From].mayStartTimer()
 	})
+}
+
+// isInstanceWaiting reports whether an idle instance lacks neither its machine nor a hard dependency, and no hold bars it.
+func (e *softEdges) isInstanceWaiting(id region.InstanceID) bool {
+	record, placement, ready := e.state.GetInstance(id), e.state.GetPlacement(id), e.state.ReadySet()
+	return (!id.IsReplacement() || e.state.HasReplacement(id)) && record.Phase == region.PhaseIdle && !record.HasGrantHold() &&
+		ready.IsConfirmed(placement.Machine) && ready.IsGateOpen(placement)
 }
 
 // observeInstance starts its service's soft_timeout if only soft dependencies hold an instance back.
 func (e *softEdges) observeInstance(now clock.Instant, id region.InstanceID) {
-	placement, ready := e.state.GetPlacement(id), e.state.ReadySet()
+	placement := e.state.GetPlacement(id)
 	wait, service := &e.waits[placement.Service], &e.plan.Services[placement.Service]
-	if !wait.isWaiting || wait.deadline != clock.Never || !ready.IsConfirmed(placement.Machine) ||
-		e.state.GetInstance(id).Phase != region.PhaseIdle || !ready.IsGateOpen(placement) {
+	if !wait.mayStartTimer() || !e.isInstanceWaiting(id) {
+		return
+	}
+	for _, edge := range wait.localEdges {
+		e.scheduleLocalCheck(now, edge, e.joinLocalClock(now, e.plan.Edges[edge], placement.Machine))
+	}
+	if wait.deadline != clock.Never {
 		return
 	}
 	wait.deadline = now.Add(e.speed.ToClock(service.SoftTimeout))
@@ -165,7 +192,7 @@ func (e *softEdges) observeInstance(now clock.Instant, id region.InstanceID) {
 
 func (e *softEdges) observeInstances(now clock.Instant, wait *softWait, ids []region.InstanceID) {
 	for _, id := range ids {
-		if !wait.isWaiting || wait.deadline != clock.Never {
+		if !wait.mayStartTimer() {
 			return
 		}
 		e.observeInstance(now, id)
@@ -222,13 +249,12 @@ func (e *softEdges) listDueWaivers(now clock.Instant, progress *progressSearch) 
 	}
 	var waivers []ledger.Waiver
 	for service := range e.unchecked.EachSet() {
-		wait := &e.waits[service]
-		if !wait.isWaiting {
+		if !e.waits[service].isWaiting {
 			continue
 		}
 		for _, edge := range e.plan.Services[service].Dependencies {
 			waiver := ledger.Waiver{Edge: edge, Cause: ledger.WaivedByFailure}
-			if now >= wait.deadline || e.hasSharedTimeoutPassed(now, edge, progress) {
+			if e.hasTimeoutPassed(now, edge, progress) {
 				waiver.Cause = ledger.WaivedByTimeout
 			}
 			if e.state.AcceptsWaiver(waiver) {
@@ -241,15 +267,21 @@ func (e *softEdges) listDueWaivers(now clock.Instant, progress *progressSearch) 
 	return waivers
 }
 
-// hasSharedTimeoutPassed reports whether the clock of an edge's target ends its dependent's wait. If that may
+// hasTimeoutPassed reports whether its own deadline or the clock of an edge's target ends the dependent's wait. If that may
 // happen later, it schedules another check.
-func (e *softEdges) hasSharedTimeoutPassed(now clock.Instant, id plan.EdgeID, progress *progressSearch) bool {
+func (e *softEdges) hasTimeoutPassed(now clock.Instant, id plan.EdgeID, progress *progressSearch) bool {
 	edge := e.plan.Edges[id]
 	wait := &e.waits[edge.From]
-	if wait.deadline == clock.Never || e.state.GetWaiver(id) != ledger.NotWaived {
+	if wait.deadline == clock.Never || e.state.GetWaiver(id) != ledger.NotWaived || edge.MachineScope && !e.hasLocalTimeoutPassed(now, id) {
 		return false
 	}
-	checkTime := e.joinClock(now, edge)
+	if now >= wait.deadline {
+		return true
+	}
+	checkTime := now
+	if !edge.MachineScope {
+		checkTime = e.joinClock(now, edge)
+	}
 	if now >= checkTime {
 		if !progress.hasTimelyStart(edge.To) {
 			return true

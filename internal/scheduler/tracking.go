@@ -39,6 +39,7 @@ type condition struct {
 	isConfirmed bool         // its machine is
 	isUnpowered bool         // its machine is, so the ledger charges nothing for it
 	isOverdue   bool
+	isHeld      bool // it is idle, and a hold bars its grant
 	isFailing   bool // its last attempts failed
 	isUnproven  bool // it was granted while its service had no ready instance
 }
@@ -49,6 +50,11 @@ func (c condition) isTimely() bool {
 }
 
 func (c condition) isIdle() bool { return c.phase == region.PhaseIdle && c.isConfirmed }
+
+// isUnfinished reports whether the instance is starting, or may get a grant without an operator or a boot.
+func (c condition) isUnfinished() bool {
+	return c.isConfirmed && c.getStage() != stageFinished && !c.isHeld
+}
 
 // isActive reports whether the instance is ready, or is expected to become so.
 func (c condition) isActive() bool { return c.isTimely() || c.getStage() == stageFinished }
@@ -144,6 +150,7 @@ func (s *Scheduler) refreshCondition(id region.InstanceID) {
 	if tracked.isProposed {
 		current.phase = region.PhaseStarting
 	}
+	current.isHeld = current.phase == region.PhaseIdle && record.HasGrantHold()
 	if current.phase == region.PhaseStarting {
 		current.isOverdue, current.isUnproven = tracked.isOverdue, tracked.isUnproven
 		if tracked.phase != region.PhaseStarting {

@@ -31,6 +31,7 @@ func (s *memberService) announceMembership(ctx context.Context) error {
 		}
 		var silent, uninformed []region.MachineID
 		s.visitMachines(func(id region.MachineID, machine *ledger.Machine) {
+			s.announcer.NoteRegistration(id, machine.Registration)
 			if !machine.Status.IsConfirmed() {
 				silent = append(silent, id)
 			} else if !s.announcer.IsInformed(id, membership) {

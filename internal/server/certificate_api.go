@@ -79,26 +79,28 @@ func (s *trustService) handleChangeCertificates(request *http.Request) (any, *cl
 	if failure := httpapi.DecodeBody(request, &body); failure != nil {
 		return nil, failure
 	}
+	caller, _ := pki.GetPeer(request.TLS) // httpapi.Authorize has checked it
+	attribution, err := control.NewAttribution(body.RequestID, caller.Name, body.Reason, body, time.Now())
+	if err != nil {
+		return nil, httpapi.NewError(http.StatusBadRequest, "%v", err)
+	}
+	if receipt, failure := s.findReceipt(attribution); receipt != nil || failure != nil {
+		return receipt, failure
+	}
 	ledgerIndex, failure := s.adoptCurrentTrust()
 	if failure != nil {
 		return nil, failure
 	}
-	change, err := s.buildTrustChange(request, body, ledgerIndex)
+	change, err := s.buildTrustChange(caller, body, ledgerIndex)
 	if err != nil {
 		return nil, httpapi.NewError(http.StatusBadRequest, "%v", err)
 	}
-	return s.commitCommand(request.Context(), func(leader *coordinator.Coordinator) { leader.QueueTrustChange(change) })
+	change.Event.Attribution = attribution
+	return s.commitRequest(request.Context(), attribution, func(leader *coordinator.Coordinator) { leader.QueueTrustChange(change) })
 }
 
-func (s *trustService) buildTrustChange(request *http.Request, body client.CertificateChange, ledgerIndex region.LedgerIndex) (change ledger.TrustChange, err error) {
-	caller, err := pki.GetPeer(request.TLS)
-	if err != nil {
-		return change, err
-	}
+func (s *trustService) buildTrustChange(caller pki.Peer, body client.CertificateChange, ledgerIndex region.LedgerIndex) (change ledger.TrustChange, err error) {
 	change.Event = ledger.Event{Action: string(body.Action), Target: body.Holder}
-	if change.Event.Attribution, err = control.NewAttribution(body.RequestID, caller.Name, body.Reason, time.Now()); err != nil {
-		return change, err
-	}
 	switch issuedBefore := region.LedgerIndex(body.IssuedBefore); {
 	case body.Action == client.ActionIssue && body.Holder == rotation.AllHosts:
 		change.Event.Detail = "new certificates for all hosts"

@@ -34,7 +34,7 @@ func (s *controlService) handleControl(request *http.Request) (any, *client.Erro
 	caller, err := transport.GetRequestIdentity(request)
 	err = errors.Join(err, decoder.Decode(&body))
 	if err == nil && !body.DryRun {
-		attribution, err = control.NewAttribution(body.RequestID, caller.Name, body.Reason, time.Now())
+		attribution, err = control.NewAttribution(body.RequestID, caller.Name, body.Reason, body, time.Now())
 	}
 	if err != nil {
 		return nil, &client.Error{StatusCode: http.StatusBadRequest, Message: err.Error()}
@@ -53,28 +53,25 @@ func (s *controlService) handleControl(request *http.Request) (any, *client.Erro
 	if command == nil {
 		return result, failure
 	}
-	_, commitFailure := s.commitCommand(request.Context(), func(leader *coordinator.Coordinator) {
+	receipt, failure := s.commitRequest(request.Context(), attribution, func(leader *coordinator.Coordinator) {
 		if leader.State().Plan().Revision == revision { // another plan may have reused the ID of the target
 			leader.QueueControl(*command)
 		}
 	})
-	var event ledger.Event
-	var isApplied bool
-	s.withReplica(func(_ clock.Instant, replica *Replica) {
-		event, isApplied = replica.Coordinator().State().FindEvent(attribution.RequestID)
-	})
-	if commitFailure != nil || !isApplied {
-		// If the ledger refused the control, the repeated request gets the cause.
-		return nil, &client.Error{StatusCode: http.StatusServiceUnavailable, Message: "the leader or the ledger changed; repeat the request"}
+	if failure != nil {
+		return nil, failure
 	}
-	result.LedgerIndex = uint64(event.Index)
+	result.LedgerIndex = receipt.LedgerIndex
 	return result, nil
 }
 
 // prepareControl returns no command for a request that is invalid, refused, a dry run or already applied.
 func prepareControl(state *ledger.State, request *client.Control, attribution ledger.Attribution) (*client.ControlResult, *ledger.Control, *client.Error) {
-	if event, isApplied := state.FindEvent(attribution.RequestID); isApplied {
-		return &client.ControlResult{Action: client.Action(event.Action), Target: event.Target, LedgerIndex: uint64(event.Index), Effect: event.Detail}, nil, nil
+	switch event, isApplied, err := state.FindRequest(attribution); {
+	case err != nil:
+		return nil, nil, httpapi.NewError(http.StatusConflict, "%v", err)
+	case isApplied:
+		return &client.ControlResult{Action: request.Action, Target: cmp.Or(event.Target, request.Target), LedgerIndex: uint64(event.Index), Effect: event.Detail}, nil, nil
 	}
 	command, err := control.Resolve(state, request)
 	if err != nil {

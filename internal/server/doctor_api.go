@@ -79,10 +79,11 @@ func (s *doctorService) handleDoctor(request *http.Request) (any, *client.Error)
 		reports = append(reports, client.HostReport{Name: input.plan.Machines[id].Name, Error: "the ledger does not hear its agent"})
 	}
 	current, _ := s.getMembership()
+	nodes := s.describePresentCluster().Nodes
 	prediction := <-predicted
 	return client.CheckList{Checks: slices.Concat([]client.Check{
-		doctor.CheckNodeDomains(&input.plan, current.Members, s.directory.Config.Nodes),
-		doctor.CheckWitnesses(s.node.GetStatus(), s.findWitnessDomains()),
+		doctor.CheckNodeDomains(&input.plan, current.Members, nodes),
+		doctor.CheckWitnesses(s.node.GetStatus(), s.findWitnessDomains(), &input.plan, nodes),
 		doctor.CheckAdmissions(&input.plan),
 		doctor.CheckFeasibility(&input.plan),
 		doctor.CheckPlanRows(&input.plan),

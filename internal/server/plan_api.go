@@ -3,6 +3,7 @@ package server
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"runtime"
@@ -13,6 +14,7 @@ import (
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/consensus"
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/network/httpapi"
 	"lumen.example/lumen.git/internal/network/transport"
@@ -42,10 +44,10 @@ type planChanger struct {
 
 // planChangeCall outlives its HTTP request, so that a repeat of the request can wait for it.
 type planChangeCall struct {
-	requestID ledger.RequestID
-	done      chan struct{}
-	result    *client.PlanChangeResult
-	failure   *client.Error
+	requestDigest uint64 // which covers the request_id
+	done          chan struct{}
+	result        *client.PlanChangeResult
+	failure       *client.Error
 }
 
 func (p *planChanger) handleListPlans(*http.Request) (any, *client.Error) {
@@ -66,12 +68,12 @@ func (p *planChanger) handleChangePlan(request *http.Request) (any, *client.Erro
 		return p.changePlan(&body, ledger.Attribution{})
 	}
 	caller, _ := transport.GetRequestIdentity(request) // httpapi.Authorize has checked it
-	attribution, err := control.NewAttribution(body.RequestID, caller.Name, body.Reason, time.Now())
+	attribution, err := control.NewAttribution(body.RequestID, caller.Name, body.Reason, body, time.Now())
 	if err != nil {
 		return nil, httpapi.NewError(http.StatusBadRequest, "%v", err)
 	}
 	call := p.startPlanChange(&body, attribution)
-	if call.requestID != attribution.RequestID {
+	if call.requestDigest != attribution.RequestDigest {
 		return nil, httpapi.NewError(http.StatusConflict, "%v; see lumen plans", coordinator.ErrPlanChangeInProgress)
 	}
 	select {
@@ -87,7 +89,7 @@ func (p *planChanger) startPlanChange(request *client.PlanChange, attribution le
 	p.latestMutex.Lock()
 	defer p.latestMutex.Unlock()
 	if p.latest == nil {
-		call := &planChangeCall{requestID: attribution.RequestID, done: make(chan struct{})}
+		call := &planChangeCall{requestDigest: attribution.RequestDigest, done: make(chan struct{})}
 		p.latest = call
 		go func() {
 			call.result, call.failure = p.changePlan(request, attribution)
@@ -101,7 +103,7 @@ func (p *planChanger) startPlanChange(request *client.PlanChange, attribution le
 }
 
 func (p *planChanger) changePlan(request *client.PlanChange, attribution ledger.Attribution) (*client.PlanChangeResult, *client.Error) {
-	change, err := p.preparePlanChange(request, attribution.RequestID)
+	change, err := p.preparePlanChange(request, attribution)
 	if err == nil && request.Sync != nil && !request.DryRun {
 		err = p.syncs.admitSyncChange(request.Sync, change)
 	}
@@ -119,25 +121,28 @@ func convertPlanError(err error) *client.Error {
 	switch {
 	case errors.Is(err, coordinator.ErrNotLeading):
 		return errNotLeader
-	case errors.As(err, &planchange.Refusal{}):
+	case errors.As(err, &planchange.Refusal{}), errors.Is(err, ledger.ErrRequestIDReused):
 		return httpapi.NewError(http.StatusConflict, "%v", err)
 	default:
 		return httpapi.NewError(http.StatusBadRequest, "%v", err)
 	}
 }
 
-func (p *planChanger) preparePlanChange(request *client.PlanChange, requestID ledger.RequestID) (*planchange.Change, error) {
+func (p *planChanger) preparePlanChange(request *client.PlanChange, attribution ledger.Attribution) (*planchange.Change, error) {
 	p.preparationMutex.Lock()
 	defer p.preparationMutex.Unlock()
 	state, plans, isCurrent := p.copyLedger()
 	if !isCurrent {
 		return nil, coordinator.ErrNotLeading
 	}
-	versions := state.ListPlanVersions()
+	versions, requestID := state.ListPlanVersions(), attribution.RequestID
 	if i := slices.IndexFunc(versions, func(version ledger.PlanVersion) bool { return version.Event.RequestID == requestID }); i >= 0 && requestID != "" {
 		version, event := uint32(versions[i].Revision.Version()), versions[i].Event
 		_, summary, _ := strings.Cut(event.Detail, ": ")
-		return &planchange.Change{Result: client.PlanChangeResult{BaseVersion: version - 1, Version: version, LedgerIndex: uint64(event.Index), Summary: summary}}, nil
+		return &planchange.Change{Result: client.PlanChangeResult{BaseVersion: version - 1, Version: version, LedgerIndex: uint64(event.Index), Summary: summary}}, event.CheckRepeat(attribution)
+	}
+	if event, isApplied := state.FindEvent(requestID); isApplied { // on another route, or for a version that is no longer listed
+		return nil, fmt.Errorf("request_id %q of ledger index %d: %w", requestID, event.Index, ledger.ErrRequestIDReused)
 	}
 	active, err := plans.active.load()
 	if err != nil {
@@ -146,7 +151,7 @@ func (p *planChanger) preparePlanChange(request *client.PlanChange, requestID le
 	base := planchange.Base{State: state, LoadInitial: p.initial.loadFiles, Active: active, Cluster: p.getCluster(), AdaptManifest: p.AdaptManifest}
 	change, err := planchange.Prepare(base, request, rand.Uint64())
 	if err == nil && change.Next != nil {
-		err = checkWitnessLoss(p.node.GetStatus(), change.Next)
+		err = p.checkPlanQuorum(excludeUndeclaredWitnesses(change.Next), request.DryRun)
 	}
 	return change, err
 }
@@ -154,6 +159,7 @@ func (p *planChanger) preparePlanChange(request *client.PlanChange, requestID le
 func (p *planChanger) commitPlanChange(change *planchange.Change) error {
 	current, _ := p.getMembership()
 	fetchWindow := change.Next.ComputeFetchWindow(p.getPlan(), len(current.Members))
+	exclusion := excludeUndeclaredWitnesses(change.Next)
 	change.Next = nil // the node decodes its own copy from the log
 	isDistributed, outcome := make(chan struct{}, 1), make(chan error, 1)
 	p.withReplica(func(_ clock.Instant, replica *Replica) {
@@ -173,7 +179,7 @@ func (p *planChanger) commitPlanChange(change *planchange.Change) error {
 		p.needsFlush.Raise()
 		select {
 		case <-isDistributed:
-			p.activatePlan(change.Activation.Revision)
+			p.activatePlan(change.Activation.Revision, exclusion)
 		case err := <-outcome:
 			if err != nil {
 				return planchange.Refuse("%w", err)
@@ -183,8 +189,12 @@ func (p *planChanger) commitPlanChange(change *planchange.Change) error {
 	}
 }
 
-func (p *planChanger) activatePlan(revision plan.Revision) {
+func (p *planChanger) activatePlan(revision plan.Revision, exclusion consensus.Exclusion) {
 	p.Logger.Info("plan distributed", "plan_version", revision.Version())
 	p.buildSuccessor()
+	if err := p.checkPlanQuorum(exclusion, false); err != nil { // a host may have failed during the distribution
+		p.withReplica(func(_ clock.Instant, replica *Replica) { replica.Coordinator().CancelPlanChange(revision, err) })
+		return
+	}
 	p.withReplica(func(_ clock.Instant, replica *Replica) { replica.Coordinator().ActivatePlan(revision) })
 }

@@ -90,7 +90,7 @@ func (p *process) getCluster() *datadir.Cluster {
 
 func (p *process) findWitnessDomains() consensus.WitnessDomains {
 	membership, _ := p.getMembership()
-	return p.getCluster().FindWitnessDomains(p.getPlan(), membership.Members)
+	return p.describePresentCluster().FindWitnessDomains(p.getPlan(), membership.Members)
 }
 
 // getNodeStatus returns a status without progress, and whether this node's ledger is proven current.
@@ -98,6 +98,9 @@ func (p *process) getNodeStatus() (status *client.Status, isProven bool) {
 	raft := p.node.GetStatus()
 	self := client.NodeStatus{
 		Name: p.self.Name, Role: client.RoleFollower, Term: uint64(raft.Term), CommitIndex: uint64(raft.CommitIndex), Problem: raft.WaitReason,
+	}
+	if raft.LastIndex > raft.CommitIndex {
+		self.LastIndex = uint64(raft.LastIndex)
 	}
 	status = &client.Status{}
 	status.Membership, _ = p.getMembership()

@@ -122,6 +122,6 @@ func (p *process) buildJobs() []func(context.Context) error {
 	}
 	return []func(context.Context) error{
 		p.node.Run, p.recording.Run, driver.driveReplica, hugepage.AdviseHeap, driver.serveAgents, serveOperators, members.announceMembership,
-		publisher.publishPlans, status.logStalls, times.saveTime, trust.followTrust, trust.announceTrust, witnesses.maintainWitnesses,
+		publisher.publishPlans, status.logStalls, times.saveTime, trust.enforceTrust, trust.followTrust, trust.announceTrust, witnesses.maintainWitnesses,
 	}
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -62,7 +63,10 @@ func (s *syncService) handleSyncReport(request *http.Request) (any, *client.Erro
 	if failure := httpapi.DecodeBody(request, &report); failure != nil {
 		return nil, failure
 	}
-	return s.updateSyncRecord(request.Context(), func(state *ledger.State, ledgerTime time.Duration) (update ledger.SyncUpdate, err error) {
+	return s.updateSyncRecord(func(state *ledger.State, ledgerTime time.Duration) (update ledger.SyncUpdate, err error) {
+		if request.Context().Err() != nil { // while commits are slow, abandoned reports would accumulate before updateMutex
+			return update, coordinator.ErrNotLeading
+		}
 		update.Record, err = planchange.RecordSyncReport(state, ledgerTime, &report)
 		return update, err
 	})
@@ -74,15 +78,18 @@ func (s *syncService) handleSyncControl(request *http.Request) (any, *client.Err
 		return nil, failure
 	}
 	caller, _ := transport.GetRequestIdentity(request) // httpapi.Authorize has checked it
-	attribution, err := control.NewAttribution(body.RequestID, caller.Name, body.Reason, time.Now())
+	attribution, err := control.NewAttribution(body.RequestID, caller.Name, body.Reason, body, time.Now())
 	if err != nil {
 		return nil, convertPlanError(err)
 	}
-	return s.updateSyncRecord(request.Context(), func(state *ledger.State, _ time.Duration) (update ledger.SyncUpdate, err error) {
+	if receipt, failure := s.findReceipt(attribution); receipt != nil || failure != nil { // without waiting for another commit
+		return receipt, failure
+	}
+	_, failure := s.updateSyncRecord(func(state *ledger.State, _ time.Duration) (update ledger.SyncUpdate, err error) {
 		update.Event = ledger.Event{Action: string(body.Action), Target: target.Region.String(), Attribution: attribution}
 		switch _, isRepeat := state.FindEvent(attribution.RequestID); {
 		case isRepeat:
-			update = ledger.SyncUpdate{Record: state.SyncRecord()}
+			err = ledger.ErrRequestIDReused // findReceipt has the answer
 		case body.Action == client.ActionApproveSync:
 			update.Record, err = planchange.ApproveHold(state, region.LedgerIndex(body.HoldID))
 			update.Event.Detail = update.Record.Hold.Summary
@@ -93,12 +100,16 @@ func (s *syncService) handleSyncControl(request *http.Request) (any, *client.Err
 		}
 		return update, err
 	})
+	if receipt, conflict := s.findReceipt(attribution); receipt != nil || conflict != nil {
+		return receipt, conflict
+	}
+	return nil, cmp.Or(failure, errNotLeader)
 }
 
 // admitSyncChange commits the plan's size before a change of lumen sync, so that neither a failover nor a restart of the
 // sync forgets a removal. It fails if the change is held.
 func (s *syncService) admitSyncChange(options *client.SyncChange, change *planchange.Change) (refusal error) {
-	_, failure := s.updateSyncRecord(context.Background(), func(state *ledger.State, ledgerTime time.Duration) (update ledger.SyncUpdate, _ error) {
+	_, failure := s.updateSyncRecord(func(state *ledger.State, ledgerTime time.Duration) (update ledger.SyncUpdate, _ error) {
 		update.Record, refusal = planchange.JudgeSyncChange(state, ledgerTime, options, change)
 		return update, nil
 	})
@@ -108,7 +119,7 @@ func (s *syncService) admitSyncChange(options *client.SyncChange, change *planch
 	return refusal
 }
 
-func (s *syncService) updateSyncRecord(ctx context.Context, buildUpdate func(*ledger.State, time.Duration) (ledger.SyncUpdate, error)) (any, *client.Error) {
+func (s *syncService) updateSyncRecord(buildUpdate func(*ledger.State, time.Duration) (ledger.SyncUpdate, error)) (any, *client.Error) {
 	s.updateMutex.Lock()
 	defer s.updateMutex.Unlock()
 	update, err := ledger.SyncUpdate{}, coordinator.ErrNotLeading
@@ -120,5 +131,6 @@ func (s *syncService) updateSyncRecord(ctx context.Context, buildUpdate func(*le
 	if err != nil {
 		return nil, convertPlanError(err)
 	}
-	return s.commitCommand(ctx, func(leader *coordinator.Coordinator) { leader.QueueSyncUpdate(update) })
+	// The update stays queued when its request ends, and the next one must be built from its result.
+	return s.commitCommand(context.Background(), func(leader *coordinator.Coordinator) { leader.QueueSyncUpdate(update) })
 }

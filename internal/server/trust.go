@@ -40,12 +40,29 @@ func (s *trustService) getTrust() (trust pki.Trust) {
 	return trust
 }
 
-// followTrust applies the ledger's trust to this node, off the replica's lock because it syncs files.
+// enforceTrust applies the ledger's revocations to this node. It does no I/O, so a hung disk cannot delay it.
+func (s *trustService) enforceTrust(ctx context.Context) error {
+	var enforcedIndex region.LedgerIndex
+	return repeatStep(ctx, func() (time.Duration, error) {
+		if trust := s.getTrust(); trust.Index != enforcedIndex {
+			enforcedIndex = trust.Index
+			s.directory.Credentials.EnforceTrust(trust)
+		}
+		return trustPollInterval, nil
+	})
+}
+
+// followTrust stores the ledger's trust on this node, off the replica's lock because it syncs files.
 func (s *trustService) followTrust(ctx context.Context) error {
-	var failedIndex region.LedgerIndex
+	var storedIndex, failedIndex region.LedgerIndex
 	return repeatStep(ctx, func() (time.Duration, error) {
 		trust := s.getTrust()
-		if err := s.trust.Adopt(trust); err != nil && failedIndex != trust.Index {
+		if trust.Index == storedIndex {
+			return trustPollInterval, nil
+		}
+		if err := s.trust.Adopt(trust); err == nil {
+			storedIndex = trust.Index
+		} else if failedIndex != trust.Index {
 			failedIndex = trust.Index
 			s.Logger.Error("trust not stored; retrying", "ledger_index", trust.Index, "error", err)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,7 +12,6 @@ import (
 	"lumen.example/lumen.git/internal/cluster/datadir"
 	"lumen.example/lumen.git/internal/consensus"
 	"lumen.example/lumen.git/internal/network/agentclient"
-	"lumen.example/lumen.git/internal/plan"
 )
 
 const witnessCheckInterval = 2 * time.Second
@@ -30,7 +30,7 @@ func (m *witnessMaintainer) maintainWitnesses(ctx context.Context) error {
 		if _, isProven := m.getNodeStatus(); !isProven {
 			continue
 		}
-		candidates, err := m.getCluster().RenewWitnesses(m.getPlan())
+		candidates, err := m.describePresentCluster().RenewWitnesses(m.getPlan())
 		if err == nil {
 			m.node.SetWitnessCount(datadir.CountActiveWitnesses(candidates))
 			err = m.node.SetWitnessCandidates(ctx, candidates)
@@ -43,12 +43,13 @@ func (m *witnessMaintainer) maintainWitnesses(ctx context.Context) error {
 	}
 }
 
-// appointWitnesses tells the candidates that cluster.json does not name to listen. It does so in every round,
-// because a machine may get a new directory at any time. One that does not answer is never put in force.
+// appointWitnesses tells the silent candidates where to listen. It does so in every round, because a machine
+// may get a new directory or address at any time. One that does not answer is never put in force.
 func (m *witnessMaintainer) appointWitnesses(ctx context.Context, candidates []consensus.Witness) {
 	var calls sync.WaitGroup
+	answering := m.node.GetStatus().AnsweringCandidates
 	for _, candidate := range candidates {
-		if initial, _ := m.directory.Config.FindWitness(candidate.Machine); initial.Endpoint != candidate.Endpoint {
+		if !slices.Contains(answering, candidate.Machine) {
 			calls.Go(func() {
 				_ = m.newAgentClient().Call(ctx, agentclient.Locate(m.getPlan(), candidate.Machine),
 					http.MethodPut, "/v1/witness", fmt.Appendf(nil, `{"endpoint": %q}`, candidate.Endpoint), &struct{}{})
@@ -58,17 +59,12 @@ func (m *witnessMaintainer) appointWitnesses(ctx context.Context, candidates []c
 	calls.Wait()
 }
 
-// checkWitnessLoss refuses a plan after whose activation no wide quorum would be left to replace the witnesses that it removes.
-func checkWitnessLoss(status consensus.Status, next *plan.Plan) error {
-	var lost []string
-	for _, witness := range status.Configuration.Witnesses {
-		if !datadir.IsWitnessDeclared(witness, next) {
-			lost = append(lost, witness.Name)
-		}
+// describePresentCluster is getCluster with the present members, in the domains that the active plan declares for them.
+func (p *process) describePresentCluster() *datadir.Cluster {
+	var launches datadir.Launches
+	if active, err := p.plans.Load().active.load(); err == nil {
+		launches = active.Launches
 	}
-	if len(status.UnreachableVoters) > 0 && 2*len(lost) > len(status.Configuration.Witnesses) {
-		return fmt.Errorf("the plan removes the witnesses %q, which the ledger needs while the nodes %q do not answer; remove fewer at a time, or restore or remove those nodes first",
-			lost, status.UnreachableVoters)
-	}
-	return nil
+	membership, _ := p.getMembership()
+	return p.getCluster().ReplaceNodes(membership.Members, launches)
 }

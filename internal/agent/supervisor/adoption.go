@@ -2,8 +2,11 @@ package supervisor
 
 import (
 	"context"
+	"fmt"
 	"maps"
+	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -51,11 +54,9 @@ func (s *Supervisor) restoreAttempts(marked map[marker][]int, greeting holderGre
 	if err != nil {
 		return nil, err
 	}
-	for m := range marked {
-		if m == s.buildMarker(m.grant) && m.grant.Generation > states[m.grant.Instance].record.Generation {
-			states[m.grant.Instance] = savedState{record: s.newAdoptedRecord(m.grant)}
-		}
-	}
+	s.hasCompleteRecords = states[completenessID].isHeld
+	delete(states, completenessID)
+	s.addMarkedGrants(states, marked)
 	for m, pids := range marked {
 		r := states[m.grant.Instance].record
 		isCurrent := !m.isAuxiliary && r.getGrant() == m.grant && r.Phase.IsOpen()
@@ -117,7 +118,7 @@ func (a *attempt) adopt(pids []int, hasSavedSpec bool) (err error) {
 		}
 		if stat.PID != 0 {
 			r.PID, r.StartTicks, a.gated.isTracked = stat.PID, stat.Starttime, a.spec.Type == manifest.TypeGated
-			r.StartedAt = clock.Instant(time.Duration(stat.Starttime+1) * tickDuration)
+			r.StartedAt = convertStartTicks(stat.Starttime)
 		}
 	}
 	if r.PID != 0 {
@@ -129,8 +130,15 @@ func (a *attempt) adopt(pids []int, hasSavedSpec bool) (err error) {
 	if !a.hasSpec && a.tree.main == nil { // it may be external; the agent must fetch the plan that declares it
 		return nil
 	}
-	if a.tree.main != nil && a.canStop() && !hasExecuted(r.PID) { // nothing repeats the precondition check of a blocked execve
-		a.tree.main.sendSignal(unix.SIGKILL)
+	switch {
+	case a.tree.main == nil:
+	case a.isBlockedBeforeExec():
+		if a.canStop() { // nothing repeats the precondition check
+			a.tree.main.sendSignal(unix.SIGKILL)
+		}
+	case a.spec.Type == manifest.TypeExternal && r.Phase != region.PhaseStarting && !isWrapper(r.PID): // the daemonized service
+		a.tree.release()
+		r.PID, r.StartTicks = 0, 0
 	}
 	if !hasSavedSpec {
 		a.discardLaterSettings()
@@ -158,6 +166,24 @@ func (a *attempt) adopt(pids []int, hasSavedSpec bool) (err error) {
 	}
 	a.queueRecord()
 	return nil
+}
+
+// isBlockedBeforeExec reports whether the main process is still the fork of an agent. A daemonized descendant
+// has not executed either, and passes for the main process if the record of the launch is lost.
+func (a *attempt) isBlockedBeforeExec() bool {
+	pid := a.record.PID
+	return !hasExecuted(pid) && (a.record.Phase == region.PhaseStarting || readMainPID(pid) == pid || hasOwnExecutable(pid))
+}
+
+func hasOwnExecutable(pid int) bool {
+	own, ownErr := os.Readlink(selfExecutable)
+	other, err := os.Readlink(fmt.Sprintf("/proc/%d/exe", pid))
+	return ownErr == nil && err == nil && strings.TrimSuffix(other, " (deleted)") == own
+}
+
+// convertStartTicks rounds the start time of a process up.
+func convertStartTicks(ticks uint64) clock.Instant {
+	return clock.Instant(time.Duration(ticks+1) * tickDuration)
 }
 
 // canSupervise is false for a closed grant, and for one with neither settings nor a process.

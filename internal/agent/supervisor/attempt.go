@@ -36,6 +36,7 @@ type attempt struct {
 	grant            region.Grant
 	spec             Spec
 	hasSpec          bool // false if spec is a placeholder
+	awaitsSpec       bool // see resumeExternal
 	isHeld           bool // as in savedState
 	isRestoredClosed bool // its grant had closed before Open, so record is constant
 	paths            instancePaths
@@ -50,7 +51,9 @@ type attempt struct {
 	succeeded           latch      // its wrapper has reported exit status 0
 	withdrawn           latch      // it has reported that it is not ready, and never will be
 	rechecks            chan latch // see awaitRecheck
+	launchCanceled      latch      // by a stop order or a preemption, also if canStop is false
 	isLaunching         atomic.Bool
+	isShuttingDown      atomic.Bool
 	notification        atomic.Pointer[notifyState]
 
 	gated gatedState
@@ -93,6 +96,7 @@ func (s *Supervisor) restoreAttempt(state savedState) *attempt {
 		rechecks:            make(chan latch),
 		notified:            newLatch(),
 		stopRequested:       newLatch(),
+		launchCanceled:      newLatch(),
 		preemptionRequested: newLatch(),
 		finished:            newLatch(),
 		gated:               newGatedState(r, spec),
@@ -107,7 +111,7 @@ func (s *Spec) isExternal() bool { return s.Type.HasOtherSupervisor() }
 func (a *attempt) isExternal() bool { return a.spec.isExternal() && !a.gated.isTracked }
 
 // canStop is false if nothing could show that the instance has ended.
-func (a *attempt) canStop() bool { return !a.isExternal() || len(a.spec.StopCommand) > 0 }
+func (a *attempt) canStop() bool { return !a.isExternal() || len(a.getStopCommand()) > 0 }
 
 // supervise follows a launched or adopted attempt until its grant closes or ctx ends.
 func (a *attempt) supervise(ctx context.Context) {
@@ -243,6 +247,10 @@ func (a *attempt) hasExternalStartFailed() bool {
 func (a *attempt) applyVerdict(v verdict) {
 	switch {
 	case v.failure == nil:
+		if a.record.IsProbeUnverified {
+			a.record.IsProbeUnverified = false
+			a.saveRecord()
+		}
 		if !a.record.WasReady {
 			a.record.WasReady, a.record.TimeoutAt = true, 0
 			a.record.WarmAt = clock.Now().Add(a.spec.Warmup)
@@ -250,13 +258,15 @@ func (a *attempt) applyVerdict(v verdict) {
 		a.setReadiness(true)
 	case a.record.Phase == region.PhaseStarting:
 		a.logger.Debug("instance is not ready yet", "error", v.failure)
+	case a.record.IsProbeUnverified:
+		a.logger.Error("cannot judge an adopted instance: its probe may have changed since its launch; stop and start it", "error", v.failure)
 	default:
 		a.logger.Warn("instance fails its probe", "error", v.failure)
 		a.setReadiness(false)
 	}
 }
 
-// stop returns nil once nothing of the attempt runs. It fails only when ctx ends.
+// stop returns nil once nothing of the attempt runs. It fails only when ctx ends or runStopCommand fails.
 func (a *attempt) stop(ctx context.Context) error {
 	killAt := cmp.Or(a.record.KillAt, clock.Now().Add(a.spec.StopTimeout))
 	terminate := func() error { return a.terminateTree(ctx, killAt) }
@@ -266,23 +276,30 @@ func (a *attempt) stop(ctx context.Context) error {
 		if a.tree.isMainAlive() && terminate() != nil {
 			return ctx.Err()
 		}
-		a.runStopCommand(ctx)
+		if err := a.runStopCommand(ctx); err != nil {
+			return err
+		}
 	}
 	return terminate()
 }
 
-// runStopCommand repeats stop_command until it succeeds or ctx ends.
-func (a *attempt) runStopCommand(ctx context.Context) {
+// runStopCommand repeats stop_command until it succeeds or ctx ends. A shutdown, which must end, runs it once.
+func (a *attempt) runStopCommand(ctx context.Context) error {
 	for delay := minStopRetryDelay; ctx.Err() == nil; delay = min(2*delay, maxStopRetryDelay) {
 		commandContext, cancel := context.WithTimeout(ctx, max(a.spec.StopTimeout, delay))
-		err := a.runAuxiliary(commandContext, a.spec.StopCommand, a.startLoggedProcess)
+		err := a.runAuxiliary(commandContext, a.getStopCommand(), a.startLoggedProcess)
 		cancel()
 		if err == nil || ctx.Err() != nil {
-			return
+			break
+		}
+		if a.isShuttingDown.Load() {
+			a.logger.Warn("stop_command failed; the instance is left to its supervisor", "error", err)
+			return err
 		}
 		a.logger.Warn("stop_command failed; the grant stays open", "retry_delay", delay, "error", err)
 		clock.Sleep(ctx, delay)
 	}
+	return ctx.Err()
 }
 
 // withdrawReadiness takes an instance out of discovery for the time that it needs to stop.

@@ -8,27 +8,56 @@ import (
 	"lumen.example/lumen.git/internal/manifest"
 )
 
+// completenessID is the ID of no instance. An idle record under it tells the next agent that the state holder
+// has a record of every open grant that was launched, which saveIdleExternals cannot say of a future replacement.
+const completenessID = ^region.InstanceID(0)
+
 // AdoptExternal implements Runner. A launch is recorded before it begins, so the state holder's record
 // of an earlier generation proves that a grant was never launched (journal/external-adoption.md).
 func (s *Supervisor) AdoptExternal(grants []region.Grant) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, grant := range grants {
-		switch {
+		switch spec, hasSpec := s.getSpecs()[grant.Instance]; {
 		case !s.canAccept(grant):
-		case s.attempts[grant.Instance] != nil && s.attempts[grant.Instance].isHeld || !s.getSpecs()[grant.Instance].Type.HasOtherSupervisor():
+		case s.hasCompleteRecords, s.attempts[grant.Instance] != nil && s.attempts[grant.Instance].isHeld, hasSpec && !spec.isExternal():
 			s.config.Report(region.InstanceState{Grant: grant, Phase: region.PhaseReturned})
 		default:
-			a := s.newAttempt(s.newAdoptedRecord(grant))
-			if a.canStop() && a.spec.Type != manifest.TypeGated { // if it was never launched, only a stop or a call leads to the next grant
-				a.record.TimeoutAt = clock.Now().Add(cmp.Or(a.spec.StartTimeout, a.spec.StartEstimate))
-			}
-			a.queueRecord()
-			s.runAttempt(a, a.record.Phase.IsOpen)
+			s.resumeExternal(s.newAttempt(s.newAdoptedRecord(grant)))
 		}
 	}
 	s.hasAdopted = true
 	s.saveIdleExternals()
+	s.holder.states.put(completenessID, savedState{record: s.newRecord(region.Grant{Instance: completenessID}, region.PhaseIdle)})
+}
+
+// resumeExternal probes an adopted grant. Without a spec, the attempt only collects orders and rechecks for resumeDescribedExternals.
+func (s *Supervisor) resumeExternal(a *attempt) {
+	if a.hasSpec && a.canStop() && a.spec.Type != manifest.TypeGated { // if it was never launched, only a stop or a call leads to the next grant
+		a.record.TimeoutAt = clock.Now().Add(cmp.Or(a.spec.StartTimeout, a.spec.StartEstimate))
+	}
+	a.queueRecord()
+	if a.hasSpec {
+		s.runAttempt(a, a.canSupervise)
+	} else {
+		a.awaitsSpec, s.attempts[a.grant.Instance] = true, a
+		a.finished.set()
+	}
+}
+
+// resumeDescribedExternals continues the adoption of the replacements whose specs have arrived. The caller holds the mutex.
+func (s *Supervisor) resumeDescribedExternals() {
+	for id, placeholder := range s.attempts {
+		if _, hasSpec := s.getSpecs()[id]; !placeholder.awaitsSpec || !hasSpec || s.ctx.Err() != nil {
+			continue
+		}
+		a := s.newAttempt(s.newAdoptedRecord(placeholder.grant))
+		a.gated, a.rechecks, a.withdrawn = placeholder.gated, placeholder.rechecks, placeholder.withdrawn
+		if a.canStop() {
+			a.stopRequested, a.preemptionRequested = placeholder.stopRequested, placeholder.preemptionRequested
+		}
+		s.resumeExternal(a)
+	}
 }
 
 // saveIdleExternals gives the next agent that proof for each external instance that this one has not run.

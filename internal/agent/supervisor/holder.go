@@ -40,7 +40,7 @@ type holderRequest struct {
 	IsNotifySocket bool       `json:"is_notify_socket,omitempty"`
 }
 
-// A heldEntry is the state of an instance. The holder does not decode it, so a later agent may add fields.
+// A heldEntry is the state of an instance. The holder does not decode Record and Settings, so a later agent may add fields.
 type heldEntry struct {
 	Instance  region.InstanceID `json:"instance"`
 	IsOpen    bool              `json:"is_open"`
@@ -48,6 +48,7 @@ type heldEntry struct {
 	Record    json.RawMessage   `json:"record"`
 	Settings  json.RawMessage   `json:"settings,omitempty"`   // absent if unchanged
 	IsDeleted bool              `json:"is_deleted,omitempty"` // the holder drops its entry
+	Grant     heldGrant         `json:"grant,omitzero"`
 }
 
 // A holderGreeting is the holder's first line on a connection. Each later one is a notifyState.
@@ -60,7 +61,7 @@ type holderGreeting struct {
 
 type stateHolder struct {
 	notifySocket  syscall.Conn // nil until the first agent has sent it
-	notifications *latestQueue[notifyState]
+	notifications *notifyReceiver
 	entries       map[region.InstanceID]heldEntry
 	outputInodes  sync.Map // of the pipes that are being copied
 	outputCount   atomic.Int64
@@ -82,7 +83,7 @@ func runHolder() error {
 		return err
 	}
 	listener := inherited.(*net.UnixListener)
-	h := &stateHolder{notifications: newLatestQueue[notifyState](), entries: map[region.InstanceID]heldEntry{}}
+	h := &stateHolder{notifications: newNotifyReceiver(), entries: map[region.InstanceID]heldEntry{}}
 	for {
 		_ = listener.SetDeadline(time.Now().Add(holderIdleTimeout))
 		connection, err := listener.AcceptUnix()
@@ -98,8 +99,10 @@ func runHolder() error {
 }
 
 func (h *stateHolder) isNeeded() bool {
-	isAlive := func(entry heldEntry) bool { return entry.IsOpen && (entry.PID == 0 || readSessionID(entry.PID) >= 0) }
-	return h.outputCount.Load() > 0 || slices.ContainsFunc(slices.Collect(maps.Values(h.entries)), isAlive)
+	isNeeded := func(entry heldEntry) bool {
+		return entry.IsOpen && (entry.PID == 0 || readSessionID(entry.PID) >= 0 || h.notifications.hasSucceeded(entry.Instance))
+	}
+	return h.outputCount.Load() > 0 || slices.ContainsFunc(slices.Collect(maps.Values(h.entries)), isNeeded)
 }
 
 // serveAgent returns after the last request of an agent, so the next one is greeted with all that it has sent.
@@ -112,7 +115,7 @@ func (h *stateHolder) serveAgent(connection *net.UnixConn) {
 	defer sender.Wait()
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	greeting := holderGreeting{holderVersion, slices.Collect(maps.Values(h.entries)), slices.Collect(maps.Values(h.notifications.getLatest()))}
+	greeting := holderGreeting{holderVersion, slices.Collect(maps.Values(h.entries)), slices.Collect(maps.Values(h.notifications.queue.getLatest()))}
 	notifySocket := h.notifySocket
 	sender.Go(func() {
 		if sendLine(connection, greeting, notifySocket) != nil {
@@ -124,7 +127,7 @@ func (h *stateHolder) serveAgent(connection *net.UnixConn) {
 				_ = sendLine(connection, notifyState{}, nil) // a failure also ends the reader below
 			}
 		})
-		_ = h.notifications.drain(ctx, func(state notifyState) error { return sendLine(connection, state, nil) })
+		_ = h.notifications.queue.drain(ctx, func(state notifyState) error { return sendLine(connection, state, nil) })
 	})
 	reader := &descriptorReader{connection: connection}
 	for decoder := json.NewDecoder(reader); ; {
@@ -137,6 +140,9 @@ func (h *stateHolder) serveAgent(connection *net.UnixConn) {
 				entry.Settings = h.entries[entry.Instance].Settings
 			}
 			h.entries[entry.Instance] = *entry
+			if entry.Grant != (heldGrant{}) {
+				h.notifications.addGrant(entry.Grant)
+			}
 			if entry.IsDeleted {
 				delete(h.entries, entry.Instance)
 			}
@@ -162,7 +168,7 @@ func (h *stateHolder) startReceiver(descriptor int) {
 		os.Exit(1) // the agent starts another holder
 	}
 	h.notifySocket = socket.(*net.UnixConn)
-	go receiveNotifications(socket.(*net.UnixConn), h.notifications)
+	go h.notifications.receiveNotifications(socket.(*net.UnixConn))
 }
 
 func (h *stateHolder) startCopy(descriptor int, logPath string) {

@@ -156,7 +156,7 @@ func killHolders(identity identityHash) error {
 	marked, scanErr := scanMarkers()
 	holders, err := openHolders(marked, identity)
 	defer closeProcesses(holders)
-	stopProcesses(context.Background(), holders, killAtOnce)
+	killProcesses(context.Background(), holders)
 	return errors.Join(scanErr, err)
 }
 

@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"sync"
@@ -46,7 +47,7 @@ func (a *attempt) tryLaunch(directoryUsers []*attempt) (isLaunched bool) {
 		select {
 		case <-a.stopRequested.done:
 			cancel(errStopOrdered)
-		case <-a.preemptionRequested.done:
+		case <-a.launchCanceled.done:
 			cancel(errStopOrdered)
 		case <-timeout:
 			cancel(errLaunchTimeout)
@@ -116,6 +117,13 @@ func (a *attempt) launch(ctx context.Context, directoryUsers []*attempt) error {
 		return err
 	}
 	defer output.close()
+	senders := senderRule{Token: rand.Text()}
+	if mainCommand.credential != nil {
+		senders.UserID = mainCommand.credential.Uid
+	}
+	if a.spec.Probe.Kind == manifest.ProbeNotify {
+		mainCommand.environment = append(mainCommand.environment, notifyTokenVariable+"="+senders.Token)
+	}
 	mainCommand.settingsDigest = a.spec.computeDigest()
 	mainCommand.launchHooks = launchHooks{notePath: notePath, checkPreconditions: a.checkPreconditions, afterCheck: a.recordStart}
 	mainCommand.beforeExec = func(ctx context.Context, pid int) error {
@@ -124,6 +132,8 @@ func (a *attempt) launch(ctx context.Context, directoryUsers []*attempt) error {
 			return err
 		}
 		a.record.PID, a.record.StartTicks, a.record.OutputInode = pid, stat.Starttime, output.inode
+		senders.MainPID, senders.StartTicks = pid, stat.Starttime
+		a.record.Senders = senders
 		a.noteLaunchWait(holderName)
 		if err := a.saveIntent(ctx); err != nil {
 			return err

@@ -40,6 +40,10 @@ func TestMain(m *testing.M) {
 			exitOnError(err)
 			connection.Close()
 		}
+	case "leave":
+		exitOnError(LeaveInstance())
+		exitOnError(os.WriteFile("left", []byte("\n"), fileMode))
+		time.Sleep(testTimeout)
 	case "agent":
 		runTestAgent(os.Args[2])
 	default:

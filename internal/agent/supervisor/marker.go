@@ -142,9 +142,42 @@ func markMainProcess(pid int, m marker) error {
 	return nil
 }
 
-// hasOtherMainPID reports whether pid inherited the PID that markMainProcess gave to an ancestor.
-func hasOtherMainPID(pid int) bool {
+// readMainPID returns the PID that markMainProcess gave to pid or an ancestor, or 0 if that is unknown.
+func readMainPID(pid int) int {
 	var limit unix.Rlimit
-	err := unix.Prlimit(pid, unix.RLIMIT_RSS, nil, &limit)
-	return err == nil && limit.Cur>>tagShift == mainPIDTag && uint32(limit.Cur) != uint32(pid)
+	if unix.Prlimit(pid, unix.RLIMIT_RSS, nil, &limit) != nil || limit.Cur>>tagShift != mainPIDTag {
+		return 0
+	}
+	return int(uint32(limit.Cur))
+}
+
+// hasOtherMainPID reports whether pid is known to be a descendant of a main process.
+func hasOtherMainPID(pid int) bool {
+	mainPID := readMainPID(pid)
+	return mainPID != 0 && mainPID != pid
+}
+
+// LeaveInstance removes this process from the instance that it descends from, such as an sshd, so that no stop reaches it.
+func LeaveInstance() error {
+	if inherited, err := readMarker(0); err != nil || inherited == (marker{}) {
+		return err
+	}
+	if readMainPID(0) == readSessionID(0) {
+		_, _ = unix.Setsid() // fails for a group leader, such as the main process itself
+	}
+	// Only the soft limits change, since raising a hard one needs CAP_SYS_RESOURCE.
+	for _, resource := range [...]int{unix.RLIMIT_RSS, unix.RLIMIT_LOCKS, unix.RLIMIT_RTTIME} {
+		var limit unix.Rlimit
+		err := unix.Getrlimit(resource, &limit)
+		if limit.Cur = limit.Max; limit.Cur>>tagShift == markerTag {
+			limit.Cur = markerTag<<tagShift - 1
+		}
+		if err == nil {
+			err = unix.Setrlimit(resource, &limit)
+		}
+		if err != nil {
+			return fmt.Errorf("remove the inherited marker from resource limit %d: %w", resource, err)
+		}
+	}
+	return nil
 }

@@ -1,15 +1,13 @@
 package supervisor
 
 import (
-	"net"
 	"strconv"
 	"strings"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
 )
 
 const (
@@ -47,46 +45,6 @@ func (n notifyState) addMessage(message string, now clock.Instant) notifyState {
 	return n
 }
 
-// receiveNotifications runs in the state holder, and puts each change in queue.
-func receiveNotifications(socket *net.UnixConn, queue *latestQueue[notifyState]) {
-	own, _ := readMarker(0)
-	states := map[region.InstanceID]notifyState{}
-	message := make([]byte, maxNotificationBytes)
-	// With room for the credentials alone, the kernel closes any descriptors that a sender passes.
-	// That also answers BARRIER=1, after the sender's earlier messages were handled.
-	control := make([]byte, unix.CmsgSpace(unix.SizeofUcred))
-	for {
-		messageLength, controlLength, _, _, err := socket.ReadMsgUnix(message, control)
-		if err != nil {
-			continue
-		}
-		sender := readSenderMarker(control[:controlLength])
-		if sender.identity != own.identity || sender.isAuxiliary {
-			continue
-		}
-		state := states[sender.grant.Instance]
-		if state.Boot != sender.boot || state.Grant.Generation < sender.grant.Generation {
-			state = notifyState{Boot: sender.boot, Grant: sender.grant}
-		}
-		if next := state.addMessage(string(message[:messageLength]), clock.Now()); state.Grant == sender.grant && next != state {
-			states[sender.grant.Instance] = next
-			queue.put(sender.grant.Instance, next)
-		}
-	}
-}
-
-// readSenderMarker returns the zero marker if the sender has none, or no longer exists.
-func readSenderMarker(control []byte) (m marker) {
-	headers, err := unix.ParseSocketControlMessage(control)
-	if err != nil || len(headers) == 0 {
-		return m
-	}
-	if sender, err := unix.ParseUnixCredentials(&headers[0]); err == nil && sender.Pid > 0 {
-		m, _ = readMarker(int(sender.Pid))
-	}
-	return m
-}
-
 func (s *Supervisor) applyNotification(state notifyState) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -98,6 +56,9 @@ func (s *Supervisor) applyNotification(state notifyState) {
 func (a *attempt) applyNotification(state notifyState) {
 	if state.Grant != a.grant || state.Boot != a.supervisor.boot {
 		return
+	}
+	if a.spec.Probe.Kind != manifest.ProbeNotify {
+		state = notifyState{HasSucceeded: state.HasSucceeded}
 	}
 	a.notification.Store(&state)
 	if state.HasSucceeded {

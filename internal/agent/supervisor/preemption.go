@@ -7,12 +7,12 @@ import (
 	"lumen.example/lumen.git/internal/base/region"
 )
 
-// Preempt implements Runner. An external instance without a stop_command keeps running, and its grant stays open.
+// Preempt implements Runner. A launched external instance without a stop_command keeps running, and its grant stays open.
 func (s *Supervisor) Preempt(grant region.Grant) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if a := s.attempts[grant.Instance]; a != nil && a.grant == grant && a.canStop() {
-		a.preemptionRequested.set()
+	if a := s.attempts[grant.Instance]; a != nil && a.grant == grant {
+		a.requestEnd(a.preemptionRequested)
 	}
 }
 

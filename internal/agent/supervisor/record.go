@@ -42,6 +42,10 @@ type record struct {
 	// DirectoryName locates the data directory and the log of the grant, whatever plan follows.
 	DirectoryName string `json:"directory_name,omitempty"`
 
+	// IsProbeUnverified means that the probe may be of a later plan than the process, and has never succeeded. Its failures prove nothing.
+	IsProbeUnverified bool `json:"is_probe_unverified,omitempty"`
+
+	Senders          senderRule       `json:"senders,omitzero"`
 	ForeignListeners foreignListeners `json:"foreign_listeners,omitzero"`
 	Caller           CallerRecord     `json:"caller,omitzero"`
 }

@@ -21,6 +21,9 @@ type Spec struct {
 	DirectoryOwner    region.InstanceID
 	manifest.Policy
 	manifest.Launch
+
+	DependencyNames  []string // of the services that a shutdown stops after this one
+	HasChangedLaunch bool     // an earlier plan had another Launch
 }
 
 // Config describes one machine to its Runner.

@@ -23,6 +23,7 @@ const (
 type savedState struct {
 	record record
 	spec   *Spec // nil if unknown
+	grant  heldGrant
 	// isHeld means that the state holder had this generation. A state file may be arbitrarily old.
 	isHeld bool
 	// isDeleted asks the writers to drop their copies.
@@ -62,7 +63,7 @@ func decodeSettings(encoded []byte, r record) *Spec {
 
 func (s savedState) buildEntry(settings []byte) *heldEntry {
 	encoded, _ := json.Marshal(s.record) // plain data
-	entry := &heldEntry{Instance: s.record.Instance, IsOpen: s.record.Phase.IsOpen(), PID: s.record.PID, Record: encoded, Settings: settings, IsDeleted: s.isDeleted}
+	entry := &heldEntry{Instance: s.record.Instance, IsOpen: s.record.Phase.IsOpen(), PID: s.record.PID, Record: encoded, Settings: settings, IsDeleted: s.isDeleted, Grant: s.grant}
 	if s.spec != nil && s.spec.isExternal() {
 		entry.PID = 0
 	}
@@ -72,7 +73,9 @@ func (s savedState) buildEntry(settings []byte) *heldEntry {
 // queueRecord returns a channel that is closed once the state holder has the record.
 func (a *attempt) queueRecord() <-chan struct{} {
 	a.record.Sequence++
-	state := savedState{record: a.record}
+	state := savedState{record: a.record, grant: heldGrant{
+		Boot: a.supervisor.boot, Grant: a.grant, Senders: a.record.Senders, SuccessPath: a.paths.success, SuccessToken: a.formatSuccessToken(),
+	}}
 	if a.hasSpec {
 		state.spec = new(a.spec)
 	}
@@ -106,6 +109,9 @@ func (s *Supervisor) startWriters(session *holderSession) {
 
 // writeStateFiles carries on after a failure, because the holder and the marker remain.
 func (s *Supervisor) writeStateFiles(ctx context.Context) {
+	if err := s.config.saveMachine(); err != nil {
+		s.config.Logger.Warn("cannot save the identity of the machine", "error", err)
+	}
 	settingsOf := map[region.InstanceID]region.Generation{}
 	_ = s.stateFiles.drain(ctx, func(state savedState) error {
 		paths := s.buildPaths(state.record.Instance)

@@ -32,11 +32,20 @@ func storeDigest(pid int, digest uint64) {
 }
 
 // discardLaterSettings leaves an adopted process in the phase that the ledger has, and watches only for
-// its exit, if it was launched with other settings than those of a.spec.
+// its exit, if it was launched with other settings than those of a.spec. Without a digest, the first successful probe decides.
 func (a *attempt) discardLaterSettings() {
+	if a.tree.main == nil {
+		return
+	}
 	var locks unix.Rlimit
-	if a.tree.main == nil || unix.Prlimit(a.tree.main.pid, unix.RLIMIT_LOCKS, nil, &locks) != nil ||
-		locks.Cur>>tagShift != digestTag || locks.Cur == a.spec.computeDigest() {
+	if unix.Prlimit(a.tree.main.pid, unix.RLIMIT_LOCKS, nil, &locks) != nil || locks.Cur>>tagShift != digestTag {
+		base := a.supervisor.config.BaseGeneration // 0 in a plan of the first release
+		if a.spec.HasChangedLaunch && !a.isExternal() && (base == 0 || a.grant.Generation < base) {
+			a.record.IsProbeUnverified = true
+		}
+		return
+	}
+	if locks.Cur == a.spec.computeDigest() {
 		return
 	}
 	a.hasSpec, a.spec.Probe, a.spec.Warmup = false, manifest.NewProbe(manifest.ProbeNotify), maxExtension

@@ -26,6 +26,7 @@ func (s *Supervisor) SetSpecs(specs map[region.InstanceID]Spec) {
 	s.storeSpecs(specs)
 	s.mutex.Lock()
 	s.forgetReclaimed(former)
+	s.resumeDescribedExternals()
 	s.saveIdleExternals()
 	observed := slices.Collect(maps.Keys(s.observations))
 	s.mutex.Unlock()

@@ -22,6 +22,8 @@ type Supervisor struct {
 	buildSlots  sync.Map // from buildKey to *buildSlot
 	launchSlots chan struct{}
 
+	hasCompleteRecords bool // at Open, the state holder had the record of completenessID
+
 	ctx         context.Context // ends at Close
 	cancel      context.CancelFunc
 	goroutines  sync.WaitGroup
@@ -116,17 +118,23 @@ func (s *Supervisor) launchAttempt(a *attempt) {
 	})
 }
 
-// Stop implements Runner. An external instance without a stop_command keeps running, and its grant stays open.
+// Stop implements Runner. A launched external instance without a stop_command keeps running, and its grant stays open.
 func (s *Supervisor) Stop(grant region.Grant) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	switch a := s.attempts[grant.Instance]; {
-	case a == nil || a.grant != grant:
-	case a.canStop():
-		a.stopRequested.set()
-	default:
+	if a := s.attempts[grant.Instance]; a != nil && a.grant == grant && !a.requestEnd(a.stopRequested) {
 		a.logger.Error("cannot stop an external instance without a stop_command")
 	}
+}
+
+// requestEnd cancels a launch in progress, and sets request if the instance can be stopped. It returns false if neither applies.
+func (a *attempt) requestEnd(request latch) bool {
+	isLaunching := a.isLaunching.Load()
+	a.launchCanceled.set()
+	if a.canStop() {
+		request.set()
+	}
+	return isLaunching || a.canStop()
 }
 
 func (s *Supervisor) canAccept(grant region.Grant) bool {

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"lumen.example/lumen.git/internal/base/clock"
 )
 
@@ -91,8 +89,7 @@ func (t *processTree) terminate(ctx context.Context, getKillTime func() clock.In
 		}
 		if len(members) > 0 {
 			onSurvivors()
-			stopProcesses(ctx, members, getKillTime)
-			closeProcesses(members)
+			t.stopMembers(ctx, members, getKillTime)
 		}
 		exitedPIDs = pids
 	}
@@ -115,25 +112,6 @@ func (t *processTree) release() (hasSucceeded bool) {
 }
 
 func killAtOnce() clock.Instant { return 0 }
-
-// stopProcesses calls getKillTime again when that time comes, since an instance may extend it.
-func stopProcesses(ctx context.Context, processes []*process, getKillTime func() clock.Instant) {
-	if getKillTime() > clock.Now() {
-		signalProcesses(processes, unix.SIGTERM)
-		signalProcesses(processes, unix.SIGCONT) // a stopped process cannot handle SIGTERM
-	}
-	for getKillTime() > clock.Now() {
-		graceContext, cancel := context.WithTimeout(ctx, getKillTime().Sub(clock.Now()))
-		waitForExits(graceContext, processes)
-		hasTimedOut := graceContext.Err() != nil
-		cancel()
-		if ctx.Err() != nil || !hasTimedOut {
-			return
-		}
-	}
-	signalProcesses(processes, unix.SIGKILL)
-	waitForExits(ctx, processes)
-}
 
 func waitForExits(ctx context.Context, processes []*process) {
 	for _, p := range processes {

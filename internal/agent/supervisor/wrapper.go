@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -50,14 +51,23 @@ func (a *attempt) wrapCommand(c command) command {
 	return c
 }
 
+func isWrapper(pid int) bool {
+	arguments, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)) // empty after an exit
+	return bytes.HasPrefix(arguments, []byte(wrapperName+"\x00"))
+}
+
 func runWrapper(socketName, successPath, token, path string, arguments []string) (exitStatus int) {
 	// Signals to the process group are for the command. Unlike Ignore, Notify is not inherited.
-	signal.Notify(make(chan os.Signal, 1), unix.SIGTERM, unix.SIGINT, unix.SIGHUP, unix.SIGQUIT)
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, unix.SIGTERM, unix.SIGINT, unix.SIGHUP, unix.SIGQUIT)
 	unix.CloseOnExec(extraDescriptor)
 	child := exec.Cmd{Path: path, Args: arguments, Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr}
 	if err := child.Start(); err != nil {
 		fmt.Fprintf(os.Stderr, "%s: fork and exec: %v\n", wrapperName, errors.Unwrap(err)) // the log must not show the command
 		return 1
+	}
+	if len(signals) > 0 { // its sender may not have seen the child
+		_ = child.Process.Signal(<-signals)
 	}
 	if err := child.Wait(); err != nil {
 		fmt.Fprintf(os.Stderr, "%s: %v\n", wrapperName, err)

@@ -26,5 +26,8 @@ func (e Epoch) GetFirstNodeID() NodeID { return NodeID(e)*nodeIDsPerEpoch + 1 }
 // Epoch returns the epoch that the index belongs to.
 func (i LedgerIndex) Epoch() Epoch { return Epoch(i / indexesPerEpoch) }
 
+// Epoch returns the epoch that the generation belongs to.
+func (g Generation) Epoch() Epoch { return Epoch(g / generationsPerEpoch) }
+
 // Epoch returns the epoch that the ID belongs to.
 func (id NodeID) Epoch() Epoch { return Epoch(id / nodeIDsPerEpoch) }

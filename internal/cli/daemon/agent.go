@@ -46,7 +46,7 @@ func newAgentCommand() *cobra.Command {
 			if os.Getenv("GOMAXPROCS") == "" {
 				runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxAgentProcessors))
 			}
-			return RunDaemon(command, logging, func(ctx context.Context, logger *slog.Logger) error {
+			return runOutsideInstances(command, logging, func(ctx context.Context, logger *slog.Logger) error {
 				config.Directory, config.BootID, config.Logger = arguments[0], bootID, logger
 				if err := agent.UnmapStartupPages(); err != nil {
 					logger.Debug("startup pages stay mapped", "error", err)

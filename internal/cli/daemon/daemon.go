@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lumen.example/lumen.git/internal/agent/supervisor"
 	"lumen.example/lumen.git/internal/base/logqueue"
 	"lumen.example/lumen.git/internal/cli/cmdline"
 )
@@ -35,4 +36,12 @@ func RunDaemon(command *cobra.Command, logging *LogFlags, run func(context.Conte
 		return cmdline.ErrLogged
 	}
 	return nil
+}
+
+// runOutsideInstances is RunDaemon for a command that must outlive every instance of its host (P6).
+func runOutsideInstances(command *cobra.Command, logging *LogFlags, run func(context.Context, *slog.Logger) error) error {
+	if err := supervisor.LeaveInstance(); err != nil {
+		return err
+	}
+	return RunDaemon(command, logging, run)
 }

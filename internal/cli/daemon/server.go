@@ -29,7 +29,7 @@ func newServerCommand() *cobra.Command {
 			if timeout := config.Coordinator.MachineTimeout; timeout < minMachineTimeout {
 				return fmt.Errorf("--machine-timeout %v is below the minimum of %v", timeout, minMachineTimeout)
 			}
-			return RunDaemon(command, logging, func(ctx context.Context, logger *slog.Logger) error {
+			return runOutsideInstances(command, logging, func(ctx context.Context, logger *slog.Logger) error {
 				config.Directory, config.Logger = arguments[0], logger
 				if recordDirectory == "" {
 					return server.Run(ctx, config)

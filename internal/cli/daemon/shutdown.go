@@ -17,7 +17,7 @@ func newShutdownCommand() *cobra.Command {
 		Use:   "shutdown DIRECTORY",
 		Short: "Stop this machine's instances before the host shuts down",
 		Long: "Stop this machine's instances before the host shuts down. DIRECTORY is the data directory of its agent, which must have exited.\n" +
-			"Dependents end first, each within its stop_timeout. External instances are left to their own supervisor.\n" +
+			"Dependents end first, each within its stop_timeout. An external or gated instance is left to its own supervisor, unless it depends on a local instance.\n" +
 			"lumen-shutdown.service runs this before any file system is unmounted.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -25,7 +25,7 @@ func newShutdownCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return RunDaemon(command, logging, func(ctx context.Context, logger *slog.Logger) error {
+			return runOutsideInstances(command, logging, func(ctx context.Context, logger *slog.Logger) error {
 				return agent.StopInstances(ctx, agent.Config{
 					Directory: arguments[0], BootID: bootID, DiscoveryAddress: netip.MustParseAddr("127.0.0.1"), Logger: logger,
 				})

@@ -69,7 +69,7 @@ func (w MachineWriter) writeMachine(outputDirectory string, files *PlanFiles, ho
 	}
 	defer os.RemoveAll(staging.Path)
 	err = errors.Join(writeKeyPair(staging.Path, pair), writeFile(staging.Path, pki.CAFile, appendInitialCluster(w.Authority.RootsPEM, w.Files.Cluster)),
-		writeFile(staging.Path, ClusterFile, w.Files.Cluster), writeFile(staging.Path, RevocationsFile, w.Files.Revocations), staging.WriteMembership(w.Membership))
+		writeFile(staging.Path, ClusterFile, w.Files.Cluster), writeFile(staging.Path, RevocationsFile, w.Files.Revocations), w.writeChangedMembership(staging))
 	if err == nil && files != nil {
 		err = staging.writeMachinePlan(files, region.MachineID(host.ID), identity.Name)
 	}
@@ -77,6 +77,18 @@ func (w MachineWriter) writeMachine(outputDirectory string, files *PlanFiles, ho
 		return err
 	}
 	return os.Rename(staging.Path, path)
+}
+
+// writeChangedMembership omits the membership of lumen init, which no leader announces and so could not repair.
+func (w MachineWriter) writeChangedMembership(directory *Directory) error {
+	var cluster Cluster
+	if err := decodeVersionedJSON(w.Files.Cluster, &cluster, &cluster.Version); err != nil {
+		return fmt.Errorf("%s: %w", ClusterFile, err)
+	}
+	if len(cluster.Nodes) > 0 && !w.Membership.IsNewerThan(cluster.GetInitialMembership()) {
+		return nil
+	}
+	return directory.WriteMembership(w.Membership)
 }
 
 func (d *Directory) writeMachinePlan(files *PlanFiles, id region.MachineID, name string) error {

@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
-	"os"
 	"path/filepath"
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/column"
+	"lumen.example/lumen.git/internal/base/diskformat"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/consensus"
 	"lumen.example/lumen.git/internal/plan"
@@ -23,7 +23,7 @@ const MembersFile = "members.json"
 const firstAnnouncementPort = 7490
 
 type membersDocument struct {
-	Version int `json:"version"`
+	documentHeader
 	client.Membership
 }
 
@@ -62,31 +62,36 @@ func CheckMembership(membership client.Membership) error {
 
 // ReadMembership returns the newest membership that the directory stores.
 func (d *Directory) ReadMembership() (client.Membership, error) {
-	path := filepath.Join(d.Path, MembersFile)
-	content, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	original, err := d.readMembersFile(MembersFile)
+	copied, copyErr := d.readMembersFile(MembersFile + CopySuffix)
+	switch {
+	case errors.Is(err, fs.ErrNotExist) && errors.Is(copyErr, fs.ErrNotExist):
 		return d.Config.GetInitialMembership(), nil
+	case errors.Is(err, fs.ErrNotExist), !errors.Is(err, diskformat.ErrVersion) && copied.IsNewerThan(original):
+		return copied, copyErr
+	default:
+		return original, err
 	}
+}
+
+func (d *Directory) readMembersFile(name string) (client.Membership, error) {
 	var document membersDocument
-	if err == nil {
-		err = decodeVersionedJSON(content, &document, &document.Version)
+	if err := d.readDocument(name, &document, &document.documentHeader); err != nil {
+		return client.Membership{}, err
 	}
-	if err == nil {
-		err = CheckMembership(document.Membership)
-	}
-	if err != nil {
-		return client.Membership{}, fmt.Errorf("%s: %w", path, err)
+	if err := CheckMembership(document.Membership); err != nil {
+		return client.Membership{}, fmt.Errorf("%s: %w", filepath.Join(d.Path, name), err)
 	}
 	return document.Membership, nil
 }
 
-// WriteMembership atomically replaces and syncs MembersFile.
+// WriteMembership atomically replaces and syncs MembersFile and its copy.
 func (d *Directory) WriteMembership(membership client.Membership) error {
-	encoded, err := json.MarshalIndent(membersDocument{FormatVersion, membership}, "", "  ")
+	encoded, err := json.MarshalIndent(membersDocument{placeholderHeader, membership}, "", "  ")
 	if err != nil {
 		return err
 	}
-	return d.replaceFile(MembersFile, append(encoded, '\n'))
+	return d.replaceFileAndCopy(MembersFile, insertChecksum(encoded))
 }
 
 // chooseAnnouncementPort returns a port that nothing declared uses at any address.

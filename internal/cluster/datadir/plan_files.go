@@ -42,7 +42,9 @@ func NewPlanFiles(compiled *plan.Plan, launches Launches) *PlanFiles {
 
 // EncodeManifest returns the manifest of a plan change. compiled is the plan of declared.
 func EncodeManifest(declared *manifest.Manifest, compiled *plan.Plan) (*client.CompiledManifest, error) {
-	bundle, err := NewPlanFiles(compiled, CollectLaunches(declared)).BuildBundle()
+	launches := CollectLaunches(declared)
+	launches.addNodeDomains(declared)
+	bundle, err := NewPlanFiles(compiled, launches).BuildBundle()
 	return &client.CompiledManifest{Plan: bundle.Plan, Launches: bundle.Launches}, err
 }
 

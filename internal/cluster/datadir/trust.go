@@ -3,12 +3,10 @@ package datadir
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 
+	"lumen.example/lumen.git/internal/base/diskformat"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/network/pki"
 )
@@ -17,22 +15,24 @@ import (
 const RevocationsFile = "revocations.json"
 
 type revocationsDocument struct {
-	Version int `json:"version"`
+	documentHeader
 	pki.Trust
 }
 
 // ReadRevocations returns the stored trust. Its CAs are those of the credentials.
 func (d *Directory) ReadRevocations() (pki.Trust, error) {
-	var document revocationsDocument
-	path := filepath.Join(d.Path, RevocationsFile)
-	content, err := os.ReadFile(path)
-	if err == nil {
-		err = decodeVersionedJSON(content, &document, &document.Version)
+	var original, copied revocationsDocument
+	err := d.readDocument(RevocationsFile, &original, &original.documentHeader)
+	switch {
+	case err == nil:
+		return original.Trust, nil
+	case !errors.Is(err, diskformat.ErrVersion) && d.readDocument(RevocationsFile+CopySuffix, &copied, &copied.documentHeader) == nil:
+		return copied.Trust, nil
+	case errors.Is(err, fs.ErrNotExist):
+		return pki.Trust{}, nil
+	default:
+		return pki.Trust{}, err
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return pki.Trust{}, fmt.Errorf("%s: %w", path, err)
-	}
-	return document.Trust, nil
 }
 
 // ApplyTrust changes the credentials and syncs the change. The revocations take effect even if it
@@ -52,13 +52,13 @@ func (d *Directory) ApplyTrust(trust pki.Trust) error {
 	if err != nil {
 		return err
 	}
-	return d.replaceFile(RevocationsFile, encoded)
+	return d.replaceFileAndCopy(RevocationsFile, encoded)
 }
 
 // EncodeRevocations returns the content of RevocationsFile. With index 0, its host adopts whatever trust the ledger holds.
 func EncodeRevocations(index region.LedgerIndex, revocations []pki.Revocation) ([]byte, error) {
-	encoded, err := json.Marshal(revocationsDocument{FormatVersion, pki.Trust{Index: index, Revocations: revocations}})
-	return append(encoded, '\n'), err
+	encoded, err := json.Marshal(revocationsDocument{placeholderHeader, pki.Trust{Index: index, Revocations: revocations}})
+	return insertChecksum(encoded), err
 }
 
 func (d *Directory) writeRoots(rootsPEM []byte) error {

@@ -28,6 +28,8 @@ const (
 	// maxWitnessCandidates leaves five live witnesses when two thirds of the region is down.
 	maxWitnessCandidates = 15
 	maxWitnesses         = 5
+	// maxCandidatesInNodeDomain leaves a whole set of witnesses outside a domain that powers a minority of the nodes.
+	maxCandidatesInNodeDomain = maxWitnessCandidates - maxWitnesses
 )
 
 // GetWitnessDirectory returns the directory of the witness that a machine's agent may host.
@@ -101,10 +103,12 @@ func IsWitnessDeclared(witness consensus.Witness, compiled *plan.Plan) bool {
 }
 
 // RenewWitnesses returns the candidates that compiled still declares, and then the best of its other machines.
-// The added ones have no incarnation yet.
+// A domain with over maxCandidatesInNodeDomain yields its last ones to machines elsewhere. The added ones have no incarnation yet.
 func (c *Cluster) RenewWitnesses(compiled *plan.Plan) ([]consensus.Witness, error) {
 	witnesses := slices.DeleteFunc(slices.Clone(c.Witnesses), func(witness consensus.Witness) bool { return !IsWitnessDeclared(witness, compiled) })
-	for _, id := range c.rankWitnessMachines(witnesses, compiled) {
+	crowdedDomain := c.findCrowdedDomain(compiled)
+	witnesses = dropSurplusWitnesses(witnesses, crowdedDomain, compiled)
+	for _, id := range c.rankWitnessMachines(witnesses, crowdedDomain, compiled) {
 		machine := &compiled.Machines[id]
 		used := findMachineEndpoints(compiled, machine.Address)
 		maps.Copy(used, listEndpoints(c.Nodes, witnesses))
@@ -120,6 +124,43 @@ func (c *Cluster) RenewWitnesses(compiled *plan.Plan) ([]consensus.Witness, erro
 	return witnesses, nil
 }
 
+// findCrowdedDomain returns the domain with a minority of the nodes and at least maxCandidatesInNodeDomain, or region.NoDomain.
+func (c *Cluster) findCrowdedDomain(compiled *plan.Plan) region.DomainID {
+	members := DescribeMembership(column.Map(c.Nodes, Node.ConvertToConsensus), 0).Members
+	domains, counts := c.FindWitnessDomains(compiled, members), map[string]int{}
+	for _, witness := range c.Witnesses {
+		name, isLimited := domains[witness.Machine]
+		if counts[name]++; isLimited && counts[name] >= maxCandidatesInNodeDomain {
+			return region.DomainID(slices.IndexFunc(compiled.Domains, func(domain plan.Domain) bool { return domain.Name == name && !domain.IsRemoved }))
+		}
+	}
+	return region.NoDomain
+}
+
+func isMachineInDomain(machine region.MachineID, domain region.DomainID, compiled *plan.Plan) bool {
+	return slices.Contains(compiled.Domains[compiled.Machines[machine].Domain].Path, domain)
+}
+
+// dropSurplusWitnesses removes the last witnesses of crowdedDomain, as far as machines outside it can replace them.
+func dropSurplusWitnesses(witnesses []consensus.Witness, crowdedDomain region.DomainID, compiled *plan.Plan) []consensus.Witness {
+	allowedCount := maxWitnessCandidates
+	for id := 0; id < len(compiled.Machines) && allowedCount > maxCandidatesInNodeDomain; id++ {
+		if !compiled.Machines[id].IsRemoved && !isMachineInDomain(region.MachineID(id), crowdedDomain, compiled) {
+			allowedCount--
+		}
+	}
+	var kept []consensus.Witness
+	for _, witness := range witnesses {
+		if isMachineInDomain(witness.Machine, crowdedDomain, compiled) {
+			if allowedCount--; allowedCount < 0 {
+				continue
+			}
+		}
+		kept = append(kept, witness)
+	}
+	return kept
+}
+
 // chooseWitnesses returns the candidates of a new cluster, best first.
 func chooseWitnesses(nodes []Node, compiled *plan.Plan) ([]consensus.Witness, error) {
 	witnesses, err := (&Cluster{Nodes: nodes}).RenewWitnesses(compiled)
@@ -131,8 +172,8 @@ func chooseWitnesses(nodes []Node, compiled *plan.Plan) ([]consensus.Witness, er
 }
 
 // rankWitnessMachines repeatedly takes the machine least likely to fail together with the ledger nodes
-// and the earlier choices: one without a node, and then, from the root down, in the emptiest domains.
-func (c *Cluster) rankWitnessMachines(kept []consensus.Witness, compiled *plan.Plan) (ranked []region.MachineID) {
+// and the earlier choices: one outside crowdedDomain, one without a node, and then, from the root down, in the emptiest domains.
+func (c *Cluster) rankWitnessMachines(kept []consensus.Witness, crowdedDomain region.DomainID, compiled *plan.Plan) (ranked []region.MachineID) {
 	countByAddress, countByDomain := map[netip.Addr]int{}, make([]int, len(compiled.Domains))
 	occupyDomain := func(domain region.DomainID) {
 		for ; domain != region.NoDomain; domain = compiled.Domains[domain].Parent {
@@ -148,14 +189,16 @@ func (c *Cluster) rankWitnessMachines(kept []consensus.Witness, compiled *plan.P
 	for _, witness := range kept {
 		occupyDomain(compiled.Machines[witness.Machine].Domain)
 	}
-	// A machine whose address has changed is chosen only once its former entry is gone.
-	listed := column.Map(c.Witnesses, func(witness consensus.Witness) region.MachineID { return witness.Machine })
+	listed := column.Map(kept, func(witness consensus.Witness) region.MachineID { return witness.Machine })
 	for len(kept)+len(ranked) < maxWitnessCandidates {
 		var best region.MachineID
 		var bestCost, cost []int
 		for id := range region.MachineID(len(compiled.Machines)) {
 			machine := &compiled.Machines[id]
-			cost = append(cost[:0], countByAddress[machine.Address])
+			cost = append(cost[:0], 0, countByAddress[machine.Address])
+			if isMachineInDomain(id, crowdedDomain, compiled) {
+				cost[0] = 1
+			}
 			for _, domain := range slices.Backward(compiled.Domains[machine.Domain].Path) {
 				cost = append(cost, countByDomain[domain])
 			}

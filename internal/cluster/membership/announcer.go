@@ -15,9 +15,23 @@ import (
 type Announcer struct {
 	Caller
 
-	mutex      sync.Mutex
-	announced  client.Membership
-	isInformed map[region.MachineID]bool
+	mutex         sync.Mutex
+	announced     client.Membership
+	isInformed    map[region.MachineID]bool
+	registrations map[region.MachineID]region.LedgerIndex
+}
+
+// NoteRegistration forgets the acknowledgement of an earlier agent process, since a new one may have lost its copy.
+func (a *Announcer) NoteRegistration(machine region.MachineID, registration region.LedgerIndex) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.registrations == nil {
+		a.registrations = map[region.MachineID]region.LedgerIndex{}
+	}
+	if a.registrations[machine] != registration {
+		a.registrations[machine] = registration
+		delete(a.isInformed, machine)
+	}
 }
 
 // IsInformed reports whether machine has acknowledged membership.

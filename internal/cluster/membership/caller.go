@@ -2,7 +2,6 @@ package membership
 
 import (
 	"context"
-	"net/http"
 	"sync"
 	"time"
 
@@ -23,17 +22,6 @@ type Caller struct {
 	Port        uint16
 	Credentials *pki.Credentials
 	Network     transport.Network
-}
-
-// Survey returns the newest membership that any of machines stores, and how many of them answered.
-func (c Caller) Survey(ctx context.Context, machines []region.MachineID) (newest client.Membership, answerCount int) {
-	c.callMachines(ctx, machines, http.MethodGet, nil, func(_ region.MachineID, stored client.Membership) {
-		answerCount++
-		if stored.IsNewerThan(newest) {
-			newest = stored
-		}
-	})
-	return newest, answerCount
 }
 
 // callMachines passes each answer to receive, one at a time. A failed call is normal: the machine is off.

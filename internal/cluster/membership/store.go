@@ -5,6 +5,7 @@ package membership
 import (
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync"
 
 	"lumen.example/lumen.git/client"
@@ -33,12 +34,16 @@ type Store struct {
 	changed    chan struct{}
 }
 
-// OpenStore reads the directory's membership. If that is damaged the store is empty until a leader
+// OpenStore reads the directory's membership. If both its files are damaged the store is empty until a leader
 // calls: the nodes of cluster.json may have been locked out.
 func OpenStore(directory *datadir.Directory, logger *slog.Logger) *Store {
 	stored, err := directory.ReadMembership()
 	if err != nil {
 		logger.Warn("membership damaged; waiting for the leader to announce it", "error", err)
+	} else if directory.DiffersFromCopy(datadir.MembersFile) {
+		if err := directory.WriteMembership(stored); err != nil {
+			logger.Warn("membership not repaired", "error", err)
+		}
 	}
 	s := &Store{directory: directory, logger: logger, changed: make(chan struct{})}
 	s.publish(stored)
@@ -64,7 +69,8 @@ func (s *Store) publish(membership client.Membership) {
 func (s *Store) adopt(announced client.Membership) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	if current, _ := s.Get(); !announced.IsNewerThan(current) {
+	// One of equal age may differ, because the file of an earlier build has no checksum.
+	if current, _ := s.Get(); current.IsNewerThan(announced) || !announced.IsNewerThan(current) && slices.EqualFunc(current.Members, announced.Members, isSameNode) {
 		return nil
 	}
 	if err := s.directory.WriteMembership(announced); err != nil {
@@ -73,6 +79,11 @@ func (s *Store) adopt(announced client.Membership) error {
 	s.publish(announced)
 	s.logger.Info("membership changed", "epoch", GetEpoch(announced), "member_count", len(announced.Members), "highest_node_id", announced.HighestNodeID)
 	return nil
+}
+
+func isSameNode(a, b client.Member) bool {
+	a.IsLearner = b.IsLearner
+	return a == b
 }
 
 // RegisterHandlers adds the routes by which ledger nodes announce the membership, and users read it.

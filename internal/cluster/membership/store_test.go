@@ -39,8 +39,7 @@ func TestStoreAcceptsOnlyNewerMembershipFromUnremovedNode(t *testing.T) {
 		return Caller{Plan: compiled, Port: port, Credentials: credentials}
 	}
 	testsupport.WaitUntil(t, time.Minute, func() bool {
-		_, answerCount := buildCaller(authority.IssueOperator()).Survey(t.Context(), machines)
-		return answerCount == 1
+		return len(buildCaller(authority.IssueOperator()).Survey(t.Context(), machines).AnsweringMachines) == 1
 	})
 	for _, step := range []struct {
 		name          string

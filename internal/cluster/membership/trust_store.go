@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"lumen.example/lumen.git/client"
-	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/cluster/datadir"
 	"lumen.example/lumen.git/internal/network/httpapi"
 	"lumen.example/lumen.git/internal/network/pki"
@@ -21,37 +20,45 @@ type TrustStore struct {
 	directory *datadir.Directory
 	logger    *slog.Logger
 
-	mutex sync.Mutex
-	index region.LedgerIndex
+	mutex  sync.Mutex // held across a sync
+	stored pki.Trust
 }
 
 // OpenTrustStore applies the stored revocations to the directory's credentials. Call it before any listener starts.
 func OpenTrustStore(directory *datadir.Directory, logger *slog.Logger) *TrustStore {
 	stored, err := directory.ReadRevocations()
+	if err == nil && directory.DiffersFromCopy(datadir.RevocationsFile) {
+		err = directory.ApplyTrust(stored)
+	}
 	if err != nil {
 		logger.Warn("revocations damaged; waiting for the ledger's copy", "error", err)
 	}
-	directory.Credentials.Revoke(stored.Revocations...)
-	return &TrustStore{directory: directory, logger: logger, index: stored.Index}
+	directory.Credentials.EnforceTrust(stored)
+	return &TrustStore{directory: directory, logger: logger, stored: stored}
 }
 
-// Adopt applies and syncs trust if it is newer than the stored one.
+// Adopt applies and syncs trust if it is newer than the stored one. Its restrictions take effect even if the disk hangs.
 func (s *TrustStore) Adopt(trust pki.Trust) error {
+	s.directory.Credentials.EnforceTrust(trust)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if trust.Index <= s.index {
+	// Revocations only accumulate, so a trust with another one is newer, whatever a damaged index says.
+	if trust.Index <= s.stored.Index && len(s.stored.ListMissing(trust.Revocations)) == 0 {
 		return nil
 	}
 	if err := s.directory.ApplyTrust(trust); err != nil {
 		return err
 	}
-	s.index = trust.Index
+	s.stored = pki.Trust{Index: trust.Index, Revocations: pki.MergeRevocations(s.stored.Revocations, trust.Revocations)}
 	s.logger.Info("trust changed", "ledger_index", trust.Index, "revocation_count", len(trust.Revocations), "authorities", s.directory.Credentials.Roots().Names())
 	return nil
 }
 
-// RegisterAnnouncementHandler adds the route that a TrustAnnouncer calls.
+// RegisterAnnouncementHandler adds the route that a TrustAnnouncer calls, and that by which a recovery reads the revocations.
 func (s *TrustStore) RegisterAnnouncementHandler(mux *http.ServeMux) {
+	mux.Handle("GET /v1/trust", httpapi.Handler(func(*http.Request) (any, *client.Error) {
+		return pki.Trust{Revocations: s.directory.Credentials.ListRevocations()}, nil
+	}))
 	mux.Handle("PUT /v1/trust", httpapi.RequireRole(pki.RoleLedger, httpapi.Handler(s.handleAnnouncement).WithBodyLimit(maxTrustBytes)))
 }
 

@@ -180,7 +180,7 @@ func TestDefectOfTheBaseFileFailsTheChange(t *testing.T) {
 	for base, expected := range map[string]string{
 		baseHeader + "services: [{name: web, start_wats: 5}]":                                `unknown key "start_wats"`,
 		strings.Replace(baseHeader, "orchestrator:", "orchestrator:\n  depends_on: [db]", 1): "a hard dependency of the orchestrator refuses db",
-		regiontest.Header + "domains: [{name: c, budget_watts: 1}]":                          manifest.ErrNoMachine.Error(),
+		regiontest.Header + "domains: [{name: c, budget_watts: 1}]":                          `machine "n1" is in domain "a"`,
 	} {
 		r := newShopRegion(t, "")
 		r.base = base

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"lumen.example/lumen.git/client"
-	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/diskformat"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/cluster/datadir"
@@ -50,14 +49,24 @@ type Recovery struct {
 	appliedPlan *ledger.StoredPlan // nil if plan is that of lumen init
 	writer      *datadir.NodeWriter
 
-	lostEpoch   region.Epoch
-	revocations []pki.Revocation
-	logs        []consensus.StoredLog
-	lastIndex   region.LedgerIndex // the highest in logs
-	lostState   *ledger.State      // at lastIndex
+	credentials *pki.Credentials // of the CA's holder
+
+	lostEpoch region.Epoch
+	// lostMembership is the newest that a source, an agent or a node holds.
+	lostMembership client.Membership
+	sourceNodes    map[string]region.NodeID // by directory
+	intactNodes    []region.NodeID          // the sources whose log has entries and no damage
+	trust          pki.Trust                // of the sources; Index is that of RootsPEM
+	logs           []consensus.StoredLog
+	lastIndex      region.LedgerIndex // the highest in logs
+	lostState      *ledger.State      // the newest that a log without a gap gives
+	partialStates  []*ledger.State    // from the longer logs with a gap
 	// By domain: the lowest and the highest budget in the manifest and in logs.
-	budgets, highestBudgets    []region.Milliwatts
-	surveyedCount, answerCount int
+	budgets, highestBudgets []region.Milliwatts
+
+	surveyedMachines []region.MachineID
+	survey           membership.SurveyResult
+	beginsPaused     bool // set by Commit
 }
 
 // PrepareRecovery reads what is left of the cluster, and checks that it has no working quorum.
@@ -68,14 +77,17 @@ func PrepareRecovery(ctx context.Context, config RecoveryConfig) (*Recovery, err
 	if err := datadir.CheckAbsent(config.OutputDirectory); err != nil {
 		return nil, err
 	}
-	r := &Recovery{RecoveryConfig: config}
+	r := &Recovery{RecoveryConfig: config, sourceNodes: map[string]region.NodeID{}}
 	if err := r.readNodeFiles(); err != nil {
 		return nil, err
 	}
 	if _, err := r.placeNodes(r.lostEpoch); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(r.readLogs(), r.surveyMachines(ctx)); err != nil {
+	if err := r.readLogs(); err != nil {
+		return nil, err
+	}
+	if err := r.surveyMachines(ctx); err != nil {
 		return nil, err
 	}
 	return r, r.checkOldNodes(ctx, electionWait)
@@ -99,12 +111,29 @@ func (r *Recovery) Commit(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	snapshot := ledger.NewRecoverySnapshot(r.plan, epoch, r.budgets).KeepRevocations(r.revocations).KeepAppliedPlan(r.appliedPlan)
-	recovered, err := r.writer.WriteRecoveredCluster(r.OutputDirectory, nodes, snapshot.KeepRestrictions(r.lostState).Encode(), r.revocations)
+	trust := r.buildTrust(epoch)
+	snapshot := r.buildSnapshot(epoch).KeepTrust(trust)
+	r.beginsPaused = snapshot.BeginsPaused()
+	recovered, err := r.writer.WriteRecoveredCluster(r.OutputDirectory, nodes, snapshot.Encode(), trust.Revocations)
 	if err == nil {
 		r.Operator.AdoptMembership(recovered)
 	}
 	return err
+}
+
+func (r *Recovery) buildSnapshot(epoch region.Epoch) *ledger.Snapshot {
+	snapshot := ledger.NewRecoverySnapshot(r.plan, epoch, r.budgets).KeepRecords(r.plan, r.lostState).KeepAppliedPlan(r.appliedPlan)
+	for _, partial := range r.partialStates {
+		snapshot.KeepRestrictions(r.plan, partial)
+	}
+	if r.lacksEntries() {
+		snapshot.PauseForLostHolds(r.plan)
+	} else if r.hasAllEntries() {
+		snapshot.KeepPermissions(r.lostState, slices.DeleteFunc(slices.Clone(r.surveyedMachines), func(id region.MachineID) bool {
+			return slices.Contains(r.survey.AnsweringMachines, id)
+		}))
+	}
+	return snapshot
 }
 
 func (r *Recovery) placeNodes(epoch region.Epoch) ([]datadir.Node, error) {
@@ -133,6 +162,11 @@ func (r *Recovery) readNodeFiles() error {
 			return err
 		}
 		damage = errors.Join(damage, err)
+		stored, _ := (&datadir.Directory{Path: path}).ReadRevocations() // A damaged copy must not prevent the recovery.
+		if directory != nil {
+			stored.RootsPEM = string(directory.Credentials.Roots().EncodePEM())
+		}
+		r.adoptTrust(stored)
 	}
 	if r.plan == nil {
 		return fmt.Errorf("no --from directory has intact files; add a directory nodes/NAME from the output of lumen init: %w", damage)
@@ -142,9 +176,10 @@ func (r *Recovery) readNodeFiles() error {
 		if !isNode || directory.Config.Fingerprint != r.cluster.Fingerprint {
 			return fmt.Errorf("%s belongs to %s, expected a ledger node of cluster %s", directory.Path, directory.Config.Identity, r.cluster.Fingerprint)
 		}
-		r.lostEpoch = max(r.lostEpoch, id.Epoch())
-		stored, _ := directory.ReadRevocations() // A damaged copy must not prevent the recovery.
-		r.revocations = pki.MergeRevocations(r.revocations, stored.Revocations)
+		r.lostEpoch, r.sourceNodes[directory.Path] = max(r.lostEpoch, id.Epoch()), id
+		if stored, err := directory.ReadMembership(); err == nil {
+			r.noteMembership(stored)
+		}
 	}
 	var err error
 	r.writer, err = datadir.NewNodeWriter(r.AuthorityDirectory, files)
@@ -164,100 +199,41 @@ func (r *Recovery) readPlanAndLaunches(directory *datadir.Directory) (client.Nod
 	return r.cluster.EncodeNodeFiles(encodedPlan, launches)
 }
 
-// readLogs finds the newest plan, and the range of each budget.
-func (r *Recovery) readLogs() error {
-	initial := r.plan
-	r.lostState = ledger.NewState(initial)
-	for _, path := range r.SourceDirectories {
-		logs, err := consensus.ReadStoredLogs(filepath.Join(path, datadir.RaftDirectory))
-		if err != nil {
-			return err
-		}
-		r.logs = append(r.logs, logs...)
-		// The copy is of a committed activation, so it goes before an uncommitted one of the same version.
-		if bundle, err := (&datadir.Directory{Path: path}).ReadAppliedPlan(); err == nil {
-			r.adoptPlan(ledger.NewStoredPlan(bundle.Revision, bundle.Encode()))
-		} else if errors.Is(err, diskformat.ErrVersion) {
-			return err
-		}
-	}
-	var budgetLists [][]region.Milliwatts
-	for _, stored := range r.logs {
-		state, budgets, err := replayLog(initial, stored)
-		if err != nil {
-			return err
-		}
-		r.adoptPlan(state.AppliedPlan())
-		r.revocations = pki.MergeRevocations(r.revocations, state.Trust().Revocations)
-		if stored.GetLastIndex() > r.lastIndex {
-			r.lostState = state
-		}
-		budgetLists, r.lastIndex = append(budgetLists, budgets), max(r.lastIndex, stored.GetLastIndex())
-	}
-	r.budgets = column.Map(r.plan.Domains, func(domain plan.Domain) region.Milliwatts { return domain.Budget })
-	r.highestBudgets = slices.Clone(r.budgets)
-	for _, budgets := range budgetLists {
-		for domain, budget := range budgets[:min(len(budgets), len(r.budgets))] {
-			r.budgets[domain], r.highestBudgets[domain] = min(r.budgets[domain], budget), max(r.highestBudgets[domain], budget)
-		}
-	}
-	return nil
-}
-
-// adoptPlan ignores a plan that is nil, damaged or not newer.
-func (r *Recovery) adoptPlan(stored *ledger.StoredPlan) {
-	if stored != nil && stored.Revision.IsNewerThan(r.plan.Revision) {
-		if compiled, err := stored.Decode(); err == nil {
-			r.plan, r.appliedPlan = compiled, stored
-		}
-	}
-}
-
-// surveyMachines asks evenly spaced agents for the nodes, in case operator.yaml lists only former ones.
+// surveyMachines asks agents what they store, in case operator.yaml or the sources are outdated.
 func (r *Recovery) surveyMachines(ctx context.Context) error {
 	authority := r.writer.Authority()
 	// Otherwise no node would answer, and a healthy cluster would pass for a lost one.
 	if !r.Operator.TrustsAuthority(authority.KeyPair.Certificate) {
 		return fmt.Errorf("the operator configuration belongs to another cluster than %s", r.AuthorityDirectory)
 	}
-	credentials, err := authority.IssueCredentials(pki.AuthorityHolder)
-	if err != nil {
+	var err error
+	if r.credentials, err = authority.IssueCredentials(pki.AuthorityHolder); err != nil {
 		return err
 	}
+	r.credentials.Revoke(r.trust.Revocations...)
+	r.credentials.RevokeMachines(r.plan.RefusesAgent)
+	r.surveyedMachines = r.selectSurveyedMachines()
+	r.survey = membership.Caller{Plan: r.plan, Port: r.cluster.AnnouncementPort, Credentials: r.credentials}.Survey(ctx, r.surveyedMachines)
+	r.Operator.AdoptMembership(r.survey.Membership)
+	r.noteMembership(r.survey.Membership)
+	if listed := r.Operator.GetMembership(); membership.GetEpoch(listed) == membership.GetEpoch(r.lostMembership) {
+		r.noteMembership(listed)
+	}
+	return r.checkAuthority(authority)
+}
+
+// selectSurveyedMachines returns evenly spaced machines, and the fenced ones, whose fences last only if they are silent.
+func (r *Recovery) selectSurveyedMachines() []region.MachineID {
 	machineCount := len(r.plan.Machines)
 	sample := make([]region.MachineID, min(machineCount, maxSurveyedMachines))
 	for i := range sample {
 		sample[i] = region.MachineID(i * machineCount / len(sample))
 	}
-	newest, answerCount := membership.Caller{Plan: r.plan, Port: r.cluster.AnnouncementPort, Credentials: credentials}.Survey(ctx, sample)
-	r.surveyedCount, r.answerCount = len(sample), answerCount
-	r.Operator.AdoptMembership(newest)
-	return nil
-}
-
-// checkOldNodes fails if a node leads within timeout, or has entries that were not read.
-func (r *Recovery) checkOldNodes(ctx context.Context, timeout time.Duration) error {
-	for start := time.Now(); ; time.Sleep(pollInterval) {
-		status, err := r.Operator.GetStatus(ctx)
-		if err != nil {
-			return err
+	for id := range region.MachineID(min(machineCount, len(r.lostState.Plan().Machines))) {
+		if r.lostState.GetMachine(id).IsFenced {
+			sample = append(sample, id)
 		}
-		if status.Leader != "" {
-			return fmt.Errorf("%w, led by %s; replace a failed node with lumen member remove and lumen member add", ErrQuorumWorks, status.Leader)
-		}
-		if err := status.CheckCertificate(); err != nil {
-			return fmt.Errorf("the cluster may still work: %w", err)
-		}
-		hasLog := func(node client.NodeStatus) bool { return node.CommitIndex > 0 }
-		if slices.ContainsFunc(status.Nodes, hasLog) && time.Since(start) < timeout {
-			continue
-		}
-		for _, node := range status.Nodes {
-			if region.LedgerIndex(node.CommitIndex) > r.lastIndex {
-				return fmt.Errorf("node %q answers with a log up to index %d, but the --from directories end at index %d; pass a copy of its directory too",
-					node.Name, node.CommitIndex, r.lastIndex)
-			}
-		}
-		return nil
 	}
+	slices.Sort(sample)
+	return slices.Compact(sample)
 }

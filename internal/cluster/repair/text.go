@@ -47,7 +47,7 @@ func formatMachines(label string, names []string) string {
 func (r *Recovery) DescribeLosses() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "No node of region %s leads, as seen from here. %d of %d machines asked have answered.\n\nOld data, which stays as it is:\n",
-		r.cluster.Region, r.answerCount, r.surveyedCount)
+		r.cluster.Region, len(r.survey.AnsweringMachines), len(r.surveyedMachines))
 	for _, stored := range r.logs {
 		fmt.Fprintf(&text, "  %s: read up to index %d\n", stored.Path, stored.GetLastIndex())
 		if stored.Damage != nil {
@@ -55,6 +55,12 @@ func (r *Recovery) DescribeLosses() string {
 		}
 	}
 	fmt.Fprintf(&text, "\nThe cluster gets plan version %d, the newest in the old data. An agent that holds a later one will not join.\n", r.plan.Revision.Version())
+	if version := r.survey.PlanVersion; version > r.plan.Revision.Version() {
+		fmt.Fprintf(&text, "  Some agents hold version %d. Add a newer --from directory, or apply changes afterwards until the version is above that.\n", version)
+	}
+	for _, revocation := range r.listSurveyedRevocations() {
+		fmt.Fprintf(&text, "Only agents hold the revocation of %s, which is kept.\n", revocation.Identity)
+	}
 	text.WriteString("\nEach budget is the lowest in the manifest and the old data:\n")
 	for id, domain := range r.plan.Domains {
 		if r.budgets[id] < domain.Budget {
@@ -69,11 +75,18 @@ func (r *Recovery) DescribeLosses() string {
 	fmt.Fprintf(&text, `
 What may be lost:
   Budget changes after index %d, or in damaged data. Such a budget RISES to the value above or the manifest's.
-  Stop orders, fences, events, counts of failed attempts, and waivers of soft dependencies.
-Grants and ready records are rebuilt from the agents. Running instances keep running.
+  Stop orders, holds of retired instances, handovers, events and counts of failed attempts after index %d.
+%sGrants and ready records are rebuilt from the agents. Running instances keep running.
 Locked out permanently: %s, and every earlier node.
-`, r.lastIndex, joinNames(r.Operator.GetMembership().Members))
+`, r.lastIndex, r.lostState.Index(), r.describeLostPermissions(), joinNames(r.Operator.GetMembership().Members))
 	return text.String()
+}
+
+func (r *Recovery) describeLostPermissions() string {
+	if r.hasAllEntries() {
+		return ""
+	}
+	return "  All fences, waivers and lowered min_ready. Without the intact logs of a majority of the nodes, they may be outdated.\n"
 }
 
 // DescribeNextSteps returns what the operator must do after Commit.
@@ -85,7 +98,10 @@ func (r *Recovery) DescribeNextSteps() string {
 		fmt.Fprintf(&text, "       %s to %s\n", filepath.Join(r.OutputDirectory, node.Name), node.RaftEndpoint.Addr())
 	}
 	text.WriteString("  3. Run lumen member list until it names no machine. Agents need no restart.\n")
-	if r.lostState.HasPauseOrStop() {
+	if r.beginsPaused && r.lacksEntries() {
+		text.WriteString("  4. The region is PAUSED, because the old data lacks entries. Run lumen stop for each instance that was stopped or retired,\n" +
+			"     and check that each machine with another scheduler waits at lumen gate. Then run lumen resume.\n")
+	} else if r.beginsPaused {
 		text.WriteString("  4. The region is PAUSED, because the old ledger had a pause or stop orders. Repeat each lumen stop that must stay, then run lumen resume.\n")
 	}
 	return text.String()

@@ -63,7 +63,7 @@ func (l *pebbleLog) getCorruption() error {
 func createPebbleLog(fileSystem vfs.FS, path string) (*pebbleLog, error) {
 	log := newPebbleLog(path)
 	return log, log.runGuarded("create", func() (err error) {
-		if log.database, err = pebble.Open(path, log.buildOptions(fileSystem)); err != nil {
+		if log.database, err = openDatabase(path, log.buildOptions(fileSystem)); err != nil {
 			return err
 		}
 		return log.database.Set([]byte{versionKey}, []byte(strconv.Itoa(logFormatVersion)), pebble.Sync)
@@ -85,7 +85,7 @@ func openPebbleLog(fileSystem vfs.FS, path string, recordDamage func(error) erro
 		if err := checkPebbleVersion(fileSystem, path); err != nil {
 			return err
 		}
-		if log.database, err = pebble.Open(path, options); err != nil {
+		if log.database, err = openDatabase(path, options); err != nil {
 			// Only the details name a damaged write-ahead log.
 			return cmp.Or(log.getCorruption(), fmt.Errorf("%w %s", err, pebbleerrors.FlattenDetails(err)))
 		}
@@ -125,6 +125,8 @@ func (l *pebbleLog) buildOptions(fileSystem vfs.FS) *pebble.Options {
 		CacheSize:             cacheBytes,
 		FlushDelayDeleteRange: reclaimDelay,
 		Logger:                pebbleLogger{l.fail},
+		// Their collector would also run during an Open that fails, and panic like a compaction.
+		DisableTableStats: true,
 		// Pebble would retry a failed flush without end, while writes stall.
 		EventListener: &pebble.EventListener{BackgroundError: func(err error) {
 			if !pebble.IsCorruptionError(err) {

@@ -25,7 +25,9 @@ type Credentials struct {
 	replacementMutex sync.Mutex
 
 	mutex            sync.Mutex
-	issuedBefore     map[Identity]region.LedgerIndex
+	revocations      revocationTable
+	authorities      []string           // the names of roots, or of the CAs that are about to replace them
+	trustIndex       region.LedgerIndex // of the newest call of EnforceTrust
 	isNodeRemoved    func(region.NodeID) bool
 	isMachineRemoved func(id region.MachineID, name string) bool
 	watchers         map[*watcher]struct{}
@@ -58,7 +60,7 @@ func parseCredentials(rootsPEM []byte, pair KeyPair) (*Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Credentials{issuedBefore: map[Identity]region.LedgerIndex{}, watchers: map[*watcher]struct{}{}}
+	c := &Credentials{revocations: revocationTable{}, authorities: roots.names, watchers: map[*watcher]struct{}{}}
 	c.roots.Store(roots)
 	c.certificate.Store(certificate)
 	return c, nil
@@ -98,7 +100,7 @@ func (c *Credentials) ReplaceKeyPair(pair KeyPair, persist func() error) error {
 	if next.self.Issuer != nil { // It could have an issue index that no later certificate reaches.
 		return fmt.Errorf("the certificate is from %s, expected one from the CA", next.self.GetSigner())
 	}
-	if self := c.Self(); next.self.Identity != self.Identity || next.getAddress() != c.Address() || next.self.IssueIndex < self.IssueIndex {
+	if self := c.Self(); next.self.foldCase() != self.foldCase() || next.getAddress() != c.Address() || next.self.IssueIndex < self.IssueIndex {
 		return fmt.Errorf("the certificate is for %s at %s with issue index %d, expected %s at %s with at least %d",
 			next.self.Identity, next.getAddress(), next.self.IssueIndex, self.Identity, c.Address(), self.IssueIndex)
 	}
@@ -130,7 +132,10 @@ func (c *Credentials) ReplaceRoots(roots *Roots, persist func() error) error {
 	if err := persist(); err != nil {
 		return err
 	}
-	c.changeRules(func() { c.roots.Store(roots) })
+	c.changeRules(func() {
+		c.roots.Store(roots)
+		c.authorities = roots.names
+	})
 	return nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"lumen.example/lumen.git/internal/base/region"
 )
@@ -65,6 +66,12 @@ func (i Identity) MachineID() (region.MachineID, bool) {
 
 // String names the holder in logs and errors.
 func (i Identity) String() string { return fmt.Sprintf("%s %q (ID %d)", i.Role, i.Name, i.ID) }
+
+// foldCase returns the form in which identities are compared. A plan change may alter the case of a machine's name.
+func (i Identity) foldCase() Identity {
+	i.Name = strings.ToLower(i.Name)
+	return i
+}
 
 func (i Identity) buildSubject() pkix.Name {
 	return pkix.Name{

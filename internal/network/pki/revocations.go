@@ -2,6 +2,7 @@ package pki
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"lumen.example/lumen.git/internal/base/region"
@@ -14,6 +15,27 @@ type Revocation struct {
 	IssuedBefore region.LedgerIndex `json:"issued_before"`
 }
 
+// mergeWith returns a revocation that covers all that r and other, which is for the same holder, do.
+func (r Revocation) mergeWith(other Revocation) Revocation {
+	r.IssuedBefore = max(r.IssuedBefore, other.IssuedBefore)
+	return r
+}
+
+// revocationTable is keyed by Identity.foldCase.
+type revocationTable map[Identity]Revocation
+
+func (t revocationTable) addRevocations(revocations []Revocation) (hasChanged bool) {
+	for _, added := range revocations {
+		key := added.foldCase()
+		present, exists := t[key]
+		if exists {
+			added = present.mergeWith(added)
+		}
+		t[key], hasChanged = added, hasChanged || added != present
+	}
+	return hasChanged
+}
+
 // watcher is one registration of AfterRevocation.
 type watcher struct {
 	peer     Peer
@@ -22,21 +44,14 @@ type watcher struct {
 
 // Revoke applies revocations for the life of the credentials. Their order does not matter.
 func (c *Credentials) Revoke(revocations ...Revocation) {
-	c.changeRules(func() {
-		for _, revocation := range revocations {
-			c.issuedBefore[revocation.Identity] = max(c.issuedBefore[revocation.Identity], revocation.IssuedBefore)
-		}
-	})
+	c.changeRules(func() { c.revocations.addRevocations(revocations) })
 }
 
 // ListRevocations returns the sum of the calls of Revoke, in no order.
-func (c *Credentials) ListRevocations() (revocations []Revocation) {
+func (c *Credentials) ListRevocations() []Revocation {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for identity, issuedBefore := range c.issuedBefore {
-		revocations = append(revocations, Revocation{identity, issuedBefore})
-	}
-	return revocations
+	return slices.Collect(maps.Values(c.revocations))
 }
 
 // RevokeNodes revokes every certificate of the ledger nodes for which isRemoved is true. It replaces
@@ -71,11 +86,11 @@ func (c *Credentials) checkRules(peer Peer) error {
 	node, isNode := peer.NodeID()
 	machine, isMachine := peer.MachineID()
 	switch {
-	case peer.IssueIndex < c.issuedBefore[peer.Identity]:
+	case peer.IssueIndex < c.revocations[peer.foldCase()].IssuedBefore:
 		return fmt.Errorf("the certificate of %s is revoked", peer.Identity)
 	case isNode && c.isNodeRemoved != nil && c.isNodeRemoved(node), isMachine && c.isMachineRemoved != nil && c.isMachineRemoved(machine, peer.Name):
 		return fmt.Errorf("the certificate of %s is revoked by its removal", peer.Identity)
-	case !slices.Contains(c.roots.Load().names, peer.Authority):
+	case !slices.Contains(c.authorities, peer.Authority):
 		return fmt.Errorf("the certificate of %s is revoked with its CA %q", peer.Identity, peer.Authority)
 	case peer.Issuer != nil && c.checkRules(*peer.Issuer) != nil:
 		return fmt.Errorf("the certificate of %s is revoked with %s", peer.Identity, peer.GetSigner())

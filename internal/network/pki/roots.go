@@ -58,6 +58,14 @@ func ParseRoots(encoded []byte) (*Roots, error) {
 // Names returns the names of the CAs.
 func (r *Roots) Names() []string { return slices.Clone(r.names) }
 
+// EncodePEM returns the input of ParseRoots.
+func (r *Roots) EncodePEM() (encoded []byte) {
+	for _, certificate := range r.certificates {
+		encoded = append(encoded, pem.EncodeToMemory(&pem.Block{Type: certificateBlock, Bytes: certificate.Raw})...)
+	}
+	return encoded
+}
+
 // ownCertificate is a key pair that Roots have verified.
 type ownCertificate struct {
 	tls.Certificate

@@ -18,12 +18,32 @@ type Trust struct {
 	Revocations []Revocation `json:"revocations"`
 }
 
+// ListMissing returns those of revocations that cover a certificate which the trust accepts.
+func (t Trust) ListMissing(revocations []Revocation) []Revocation {
+	table := revocationTable{}
+	table.addRevocations(t.Revocations)
+	return slices.DeleteFunc(slices.Clone(revocations), func(revocation Revocation) bool { return !table.addRevocations([]Revocation{revocation}) })
+}
+
+// EnforceTrust refuses what trust revokes, including the CAs that it retires. Unlike ReplaceRoots it waits for no disk.
+func (c *Credentials) EnforceTrust(trust Trust) {
+	roots, err := ParseRoots([]byte(trust.RootsPEM))
+	c.changeRules(func() {
+		if c.revocations.addRevocations(trust.Revocations) || trust.Index > c.trustIndex {
+			c.trustIndex = trust.Index
+			if err == nil && c.CheckRoots(roots) == nil {
+				c.authorities = roots.names
+			}
+		}
+	})
+}
+
 // MergeRevocations returns one revocation for each identity in lists, which covers all of that identity's.
 func MergeRevocations(lists ...[]Revocation) (merged []Revocation) {
 	indexes := map[Identity]int{}
 	for _, revocation := range slices.Concat(lists...) {
 		if i, found := indexes[revocation.Identity]; found {
-			merged[i].IssuedBefore = max(merged[i].IssuedBefore, revocation.IssuedBefore)
+			merged[i] = merged[i].mergeWith(revocation)
 		} else {
 			indexes[revocation.Identity], merged = len(merged), append(merged, revocation)
 		}

@@ -44,11 +44,11 @@ func TestAttributionNeedsABoundedReasonAndRequestID(t *testing.T) {
 		{"", "test", "request_id has 0 bytes"},
 		{strings.Repeat("x", maxRequestIDBytes+1), "test", "request_id has 65 bytes"},
 	} {
-		_, err := NewAttribution(test.requestID, "operator", test.reason, time.Time{})
+		_, err := NewAttribution(test.requestID, "operator", test.reason, nil, time.Time{})
 		expectError(t, err, test.expected)
 	}
 	expected := client.Event{Actor: "operator", Reason: strings.Repeat("x", maxReasonBytes), Time: time.UnixMilli(1500).UTC()}
-	attribution, err := NewAttribution("id", expected.Actor, expected.Reason, expected.Time)
+	attribution, err := NewAttribution("id", expected.Actor, expected.Reason, nil, expected.Time)
 	if actual := ConvertEvent(ledger.Event{Attribution: attribution}); err != nil || actual != expected {
 		t.Errorf("the event is %+v, %v; expected %+v", actual, err, expected)
 	}

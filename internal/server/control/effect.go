@@ -68,10 +68,10 @@ func DescribeEffect(state *ledger.State, command *ledger.Control) (effect Effect
 
 // instanceCounts describes the instances that a control applies to.
 type instanceCounts struct {
-	total, open, silent, unready, held, failed    int
-	watts                                         region.Milliwatts
-	services                                      []region.ServiceID // in order of first appearance
-	totalByService, readyByService, heldByService []int
+	total, open, silent, unconfirmed, unready, held, failed int
+	watts                                                   region.Milliwatts
+	services                                                []region.ServiceID // in order of first appearance
+	totalByService, readyByService, heldByService           []int
 }
 
 func countInstances(state *ledger.State, command *ledger.Control) instanceCounts {
@@ -90,6 +90,7 @@ func countInstances(state *ledger.State, command *ledger.Control) instanceCounts
 		incrementIf(&counts.readyByService[placement.Service], record.Phase.IsOpen() && record.Phase.IsReady() && isConfirmed)
 		incrementIf(&counts.open, record.Phase.IsOpen())
 		incrementIf(&counts.silent, record.Phase.IsOpen() && !isConfirmed)
+		incrementIf(&counts.unconfirmed, !isConfirmed && !id.IsReplacement())
 		incrementIf(&counts.unready, record.Phase.IsOpen() && !record.Phase.IsReady())
 		incrementIf(&counts.held, record.IsHeld())
 		incrementIf(&counts.heldByService[placement.Service], record.IsHeld())
@@ -132,6 +133,7 @@ func describeInstanceControl(state *ledger.State, command *ledger.Control) (effe
 			effect.addWarning(foreignCount > 0, "the normal scheduler runs %s, which only it can stop: drain it before the power goes", terminal.FormatQuantity(foreignCount, "instance"))
 		}
 		effect.addWarning(counts.silent > 0, "silent machines hold %s, which end only when those return", terminal.FormatQuantity(counts.silent, "grant"))
+		effect.addWarning(counts.unconfirmed > 0 && !state.HasRules(ledger.Version3), "until all ledger nodes are upgraded, the order ends on a silent machine that registers with a new boot ID")
 	case ledger.ActionStart:
 		if released := state.ListReleasedInstances(command); len(released) > 0 {
 			return describeRelease(state, released, &counts)

@@ -3,6 +3,9 @@ package control
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
@@ -22,8 +25,8 @@ const (
 	maxRequestIDBytes = 64
 )
 
-// NewAttribution returns the attribution of a request that will be recorded.
-func NewAttribution(requestID, actor, reason string, wallTime time.Time) (ledger.Attribution, error) {
+// NewAttribution returns the attribution of a request that will be recorded. body is its decoded body.
+func NewAttribution(requestID, actor, reason string, body any, wallTime time.Time) (ledger.Attribution, error) {
 	switch {
 	case strings.TrimSpace(reason) == "":
 		return ledger.Attribution{}, errors.New("a reason is required: pass --reason TEXT, or --dry-run to see the effect")
@@ -32,8 +35,18 @@ func NewAttribution(requestID, actor, reason string, wallTime time.Time) (ledger
 	case requestID == "" || len(requestID) > maxRequestIDBytes:
 		return ledger.Attribution{}, fmt.Errorf("request_id has %d bytes, expected 1 to %d", len(requestID), maxRequestIDBytes)
 	default:
-		return ledger.Attribution{RequestID: ledger.RequestID(requestID), Actor: actor, Reason: reason, UnixMilliseconds: wallTime.UnixMilli()}, nil
+		digest, err := computeRequestDigest(actor, body)
+		return ledger.Attribution{RequestID: ledger.RequestID(requestID), Actor: actor, Reason: reason, UnixMilliseconds: wallTime.UnixMilli(), RequestDigest: digest}, err
 	}
+}
+
+// computeRequestDigest identifies the route by the type of body. The result is never 0.
+func computeRequestDigest(actor string, body any) (uint64, error) {
+	hash := sha256.New()
+	if err := json.NewEncoder(hash).Encode([]any{actor, fmt.Sprintf("%T", body), body}); err != nil {
+		return 0, fmt.Errorf("encode the request body: %w", err)
+	}
+	return binary.BigEndian.Uint64(hash.Sum(nil)) | 1, nil
 }
 
 // Resolve returns the command that a request asks for, without its Attribution and Detail.

@@ -72,6 +72,13 @@ func (c *Coordinator) ActivatePlan(revision plan.Revision) {
 	}
 }
 
+// CancelPlanChange ends a change that waits for ActivatePlan with err. Its plan stays staged until the next change.
+func (c *Coordinator) CancelPlanChange(revision plan.Revision, err error) {
+	if change := c.planChange; change != nil && change.Activation.Revision == revision {
+		c.endPlanChange(err)
+	}
+}
+
 func (c *Coordinator) endPlanChange(err error) {
 	if change := c.planChange; change != nil {
 		c.planChange = nil

@@ -57,12 +57,12 @@ func CheckPlanRows(compiled *plan.Plan) client.Check {
 }
 
 // CheckNodeDomains fails if ledger nodes share a power domain. A node's domain is that of the
-// machine with its address, or else the one that initialNodes declare for that address.
-func CheckNodeDomains(compiled *plan.Plan, members []client.Member, initialNodes []datadir.Node) client.Check {
+// machine with its address, or else the one that nodes declare for that address.
+func CheckNodeDomains(compiled *plan.Plan, members []client.Member, nodes []datadir.Node) client.Check {
 	namesByDomain := map[string][]string{}
 	for _, member := range members {
 		domain := ""
-		if id := datadir.FindNodeDomain(compiled, member.RaftEndpoint.Addr(), initialNodes); id != region.NoDomain {
+		if id := datadir.FindNodeDomain(compiled, member.RaftEndpoint.Addr(), nodes); id != region.NoDomain {
 			domain = compiled.Domains[id].Name
 		}
 		namesByDomain[domain] = append(namesByDomain[domain], member.Name)
@@ -79,7 +79,7 @@ func CheckNodeDomains(compiled *plan.Plan, members []client.Member, initialNodes
 	}.buildCheck(findings)
 	if unknown := namesByDomain[""]; len(unknown) > 0 && len(findings) == 0 {
 		check.Result, check.Summary = client.CheckSkipped, "the power domain of "+strings.Join(unknown, ", ")+" is unknown"
-		check.Advice = "Give each node a domain in the manifest before lumen init, or declare its host as a machine."
+		check.Advice = "Give each node a domain in the manifest and run lumen apply, or declare its host as a machine."
 	}
 	return check
 }

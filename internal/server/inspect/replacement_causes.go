@@ -67,8 +67,7 @@ func (d *Diagnosis) describePlacementFailure(found *blocker, name string) (strin
 	summary := "no replacement of the lost " + d.locateInstance(waiting.instance) + " can be placed: "
 	switch waiting.getPlacementFailure() {
 	case lacksInventory:
-		return summary + "since lumen recover, a machine that has not registered may run one",
-			[]client.Remedy{d.newFenceSuggestion(d.machines[placement.Machine].outage)}
+		return d.nameUnaccountedMachine(summary + "since lumen recover, a machine that has not registered may run one")
 	case lacksPool:
 		return summary + "no other machine of its pool takes grants", []client.Remedy{newApplySuggestion("adding a live machine to its pool", reason)}
 	case lacksSlot:
@@ -133,13 +132,23 @@ func (d *Diagnosis) describeReplaced(found *blocker, _ string) (string, []client
 	summary := d.locateInstance(found.instance) + " must not run twice, so it waits "
 	replacement, exists := d.findRunningReplacement(found.instance)
 	if !exists {
-		return summary + "until every machine has registered or is fenced: since lumen recover, any of them may run its replacement", nil
+		return d.nameUnaccountedMachine(summary + "until every machine has registered or is fenced: since lumen recover, any of them may run its replacement")
 	}
 	summary += "for the end of its replacement " + d.locateInstance(replacement)
 	if machine := d.state.GetPlacement(replacement).Machine; !d.state.ReadySet().IsConfirmed(machine) {
 		return summary + ", and that machine is silent", []client.Remedy{d.newFenceSuggestion(d.machines[machine].outage)}
 	}
 	return summary, []client.Remedy{newSuggestion("to return it to its own machine, with a short interruption", "its machine is back", "stop", d.plan.FormatInstance(replacement))}
+}
+
+// nameUnaccountedMachine completes summary with the first machine that has not registered since lumen recover.
+func (d *Diagnosis) nameUnaccountedMachine(summary string) (string, []client.Remedy) {
+	for id := range region.MachineID(len(d.machines)) {
+		if d.state.GetMachine(id).IsUnaccounted {
+			return summary + "; " + d.plan.Machines[id].Name + " has not registered", []client.Remedy{d.newFenceSuggestion(d.machines[id].outage)}
+		}
+	}
+	return summary, nil
 }
 
 // describeReplacement returns a sentence about an existing replacement.

@@ -107,17 +107,20 @@ func (b *builder) comparePlans(next *plan.Plan) *client.PlanDiff {
 		return compareLaunches(b.Active.Launches[region.ServiceID(id)], b.launches[region.ServiceID(id)])
 	}
 	former, present := *cmp.Or(b.Active.Launches.GetFencing(), &manifest.Fencing{}), *cmp.Or(b.launches.GetFencing(), &manifest.Fencing{})
-	listFenceChanges := func(int) (details []string) {
+	listOrchestratorChanges := func(int) (details []string) {
 		if !slices.Equal(former.Command, present.Command) {
 			details = append(details, "new fence_command")
 		}
 		if !maps.EqualFunc(former.Options, present.Options, maps.Equal) {
 			details = append(details, "new fence_options")
 		}
+		if !maps.Equal(b.Cluster.MergeNodeDomains(b.Active.Launches), b.Cluster.MergeNodeDomains(b.launches)) {
+			details = append(details, "new domains of nodes")
+		}
 		return details
 	}
 	return &client.PlanDiff{
-		Orchestrator: compareRows(active, next, 1, 1, describeOrchestrator, listFenceChanges),
+		Orchestrator: compareRows(active, next, 1, 1, describeOrchestrator, listOrchestratorChanges),
 		Domains:      compareRows(active, next, len(active.Domains), len(next.Domains), describeDomain, nil),
 		Machines:     compareRows(active, next, len(active.Machines), len(next.Machines), describeMachine, nil),
 		Services:     compareRows(active, next, len(active.Services), len(next.Services), describeService, listLaunchChanges),

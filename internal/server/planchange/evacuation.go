@@ -19,6 +19,7 @@ const maxPreferenceTries = 50
 
 // These say why an instance stays on its machine.
 const (
+	staysHeld     = "they went down in standby and may have been retired, so only a move or a start that names them ends their hold"
 	staysLocal    = "other services need them on their own machine"
 	staysReplaced = "their replacements serve, and a move would take those out of discovery"
 	staysUnplaced = "no machine of their pool has their port free and their local dependencies, or each has an instance of the service already"
@@ -119,6 +120,8 @@ func (e *evacuation) placeInstances(source target.Target, isOnlyNeeded bool) (pl
 		}
 		if e.plan.IsNeededLocally(moved.Service) {
 			cause = staysLocal
+		} else if source.Kind != target.Instance && e.state.GetInstance(id).IsHeldAfterDowntime() {
+			cause = staysHeld
 		} else if slices.ContainsFunc(e.state.ListReplacementsOf(id), isOpen) {
 			cause = staysReplaced
 		} else if machine, isFound := e.chooseMachine(id, missingCounts[moved.Service] > 0); isFound {
@@ -128,7 +131,7 @@ func (e *evacuation) placeInstances(source target.Target, isOnlyNeeded bool) (pl
 		}
 		names[cause] = append(names[cause], e.plan.FormatInstance(id))
 	}
-	for _, cause := range []string{staysUnplaced, staysReplaced, staysLocal} {
+	for _, cause := range []string{staysUnplaced, staysReplaced, staysLocal, staysHeld} {
 		if len(names[cause]) > 0 {
 			stayed = append(stayed, fmt.Sprintf("these stay, because %s: %s", cause, formatNames(names[cause])))
 		}

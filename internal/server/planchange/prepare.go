@@ -136,6 +136,7 @@ func newBuilder(base Base, compiled *client.CompiledManifest, nonce uint64) (b *
 		}
 	})
 	b.successor.ReclaimRows(base.State.Generation(), base.State.BuildUnusedFilter())
+	b.successor.NoteProcesses(base.State.BuildProcessFilter())
 	b.successor.ReclaimMachines(base.State.IsMachineUnused)
 	b.successor.ReclaimDomains(base.State.IsDomainUnused)
 	return b, err
@@ -170,7 +171,7 @@ func (b *builder) buildPlan(request *client.PlanChange) (next *plan.Plan, err er
 		return nil, Refuse("hard cycles refuse %s; resolve them, or pass --allow-refused", formatNames(refused))
 	}
 	schedulerStopsGated := request.Sync != nil && b.State.IsStandby()
-	if err := cmp.Or(b.State.CheckSuccessor(next), b.State.CheckTakeovers(next, request.StopRemoved, schedulerStopsGated)); err != nil {
+	if err := cmp.Or(b.State.CheckSuccessor(next), b.checkDirectories(next, request), b.State.CheckTakeovers(next, request.StopRemoved, schedulerStopsGated)); err != nil {
 		return nil, Refusal{err}
 	}
 	if request.Sync != nil { // JudgeSyncChange checks its removals

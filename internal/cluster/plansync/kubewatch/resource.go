@@ -1,7 +1,6 @@
 package kubewatch
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -20,9 +19,6 @@ import (
 	"lumen.example/lumen.git/internal/manifest/importer/kubernetes"
 	"lumen.example/lumen.git/internal/manifest/input"
 )
-
-// listPageSize is that of client-go's pager.
-const listPageSize = 500
 
 // resourceClient lists and watches one kind. It reduces each object as it arrives, because a reflector holds a whole
 // list at once. The dynamic client would first build a map of all fields (journal/plan-sync.md).
@@ -64,10 +60,11 @@ func (r *resourceClient) IsWatchListSemanticsUnSupported() bool { return true }
 
 // listPage makes a consistent read. A reflector would accept any cached state, and the whole list as one page.
 func (r *resourceClient) listPage(ctx context.Context, options metav1.ListOptions) (runtime.Object, error) {
-	options.ResourceVersion, options.Limit = "", cmp.Or(options.Limit, listPageSize)
+	options.ResourceVersion = ""
 	stream, err := r.openStream(ctx, options)
 	if err != nil {
-		return nil, err
+		// If it recognized an expired continue token, the pager would request all objects in one response.
+		return nil, errors.New(err.Error())
 	}
 	defer stream.Close()
 	var page struct {

@@ -79,7 +79,7 @@ func (t *translator) readFile(path string) {
 	absolute, _ := filepath.Abs(path)
 	resolved, _ := filepath.EvalSymlinks(absolute)
 	if key := cmp.Or(resolved, path); !t.isRead[key] {
-		t.isRead[key] = true
+		t.isRead[key], t.InputPaths = true, append(t.InputPaths, path)
 		for _, document := range input.ReadDocuments(path, &t.errors) {
 			t.readDocument(document)
 		}

@@ -37,6 +37,9 @@ func findOverrideFile(files []string) string {
 // buildProjectCommand returns docker compose with the options that select the project.
 func (t *translator) buildProjectCommand() ([]string, error) {
 	command := []string{"docker", "compose", "--project-name", t.project.Name}
+	if t.usedPWD != "" { // a shell would reset a PWD of the service's env to the instance's directory
+		command = append([]string{"env", "PWD=" + t.usedPWD}, command...)
+	}
 	for index, path := range slices.Concat(t.options.Files, t.options.EnvFiles) {
 		absolute, err := filepath.Abs(path)
 		if err != nil {

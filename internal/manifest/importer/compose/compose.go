@@ -31,6 +31,8 @@ type translator struct {
 	errors  input.ErrorList
 	sources *sources
 	project *types.Project
+	// usedPWD is the value of the variable PWD, if the project depends on it.
+	usedPWD string
 	// These hold the services whose completion or health another one waits for.
 	isOneshot, mustBeHealthy map[string]bool
 	// activatedServices are imported although their profiles are not active.
@@ -49,6 +51,7 @@ func Import(ctx context.Context, options Options) (*manifest.Import, error) {
 	if t.errors.Err() != nil {
 		return nil, t.errors.Err()
 	}
+	t.InputPaths = slices.AppendSeq(slices.Clone(options.EnvFiles), maps.Keys(t.sources.services))
 	if err := runWithinLimit(computeLoadLimit(t.sources.countServices()), options.Files[0], func() (err error) {
 		t.project, err = t.loadProject(ctx)
 		return err

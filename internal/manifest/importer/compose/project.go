@@ -44,7 +44,13 @@ func (t *translator) loadProject(ctx context.Context) (*types.Project, error) {
 		// The consistency check rejects cycles, and takes exponential time.
 		options.SkipConsistencyCheck, options.SkipResolveEnvironment, options.SkipResolveLabels = true, true, true
 		options.MaxNodeVisits = input.MaxDocumentValues
-		options.Interpolate.Substitute = unset.substituteVariables
+		options.Interpolate.Substitute = func(text string, lookUp template.Mapping) (string, error) {
+			result, err := unset.substituteVariables(text, lookUp)
+			if result != text && strings.Contains(result, variables["PWD"]) { // possibly through a variable of an env file
+				t.usedPWD = variables["PWD"]
+			}
+			return result, err
+		}
 		options.Profiles = t.options.Profiles
 		if len(options.Profiles) == 0 {
 			options.Profiles = strings.Fields(strings.ReplaceAll(variables[consts.ComposeProfiles], ",", " "))
@@ -68,8 +74,10 @@ func (t *translator) readVariables(directory string) (map[string]string, error) 
 	if info, err := os.Stat(filepath.Join(directory, ".env")); len(files) == 0 && err == nil && !info.IsDir() {
 		files = []string{filepath.Join(directory, ".env")}
 	}
-	variables, err := dotenv.GetEnvFromFile(t.options.Variables, files)
-	maps.Copy(variables, t.options.Variables)
+	environment := map[string]string{"PWD": directory}
+	maps.Copy(environment, t.options.Variables)
+	variables, err := dotenv.GetEnvFromFile(environment, files)
+	maps.Copy(variables, environment)
 	return variables, err
 }
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/manifest/input"
 )
@@ -19,6 +18,8 @@ type Cluster struct {
 	isSelected       map[namespaceName]bool
 	podSets          map[workloadKey]*podSet
 	pods             map[itemID]pod
+	// formerServices has, by serviceKey, the services without a placed pod that still have a pod or a dependent.
+	formerServices map[serviceKey]formerService
 }
 
 // NewCluster returns an empty cluster. It imports only the pods of the namespaces that it is given.
@@ -26,6 +27,7 @@ func NewCluster() *Cluster {
 	return &Cluster{
 		values:     map[Kind]map[itemID]any{KindNamespace: {}, KindNode: {}, KindVolume: {}},
 		isSelected: map[namespaceName]bool{}, podSets: map[workloadKey]*podSet{}, pods: map[itemID]pod{},
+		formerServices: map[serviceKey]formerService{},
 	}
 }
 
@@ -124,7 +126,7 @@ func (c *Cluster) Import(previous *manifest.Manifest) (*manifest.Import, error) 
 	imported := &manifest.Import{Previous: previous}
 	workloads := c.listWorkloads(imported)
 	if previous != nil {
-		workloads = keepUnplacedWorkloads(imported, workloads)
+		workloads = c.keepUnplacedWorkloads(imported, workloads)
 	}
 	isImported := map[string]bool{}
 	for _, found := range workloads {
@@ -164,29 +166,4 @@ func listValues[Value any](values map[itemID]any) (listed []Value) {
 		}
 	}
 	return listed
-}
-
-// keepUnplacedWorkloads gives a workload whose pods are all between two nodes its former placement, if dependents would
-// otherwise lose their edges. It drops the others, which would keep a recovery from serving. It needs Import.Previous.
-func keepUnplacedWorkloads(imported *manifest.Import, workloads []*workload) []*workload {
-	previous, hasDependent := imported.Previous, map[*manifest.Service]bool{}
-	for id := range previous.Services {
-		for _, edge := range previous.Services[id].DependsOn {
-			if edge.Service != manifest.OrchestratorID {
-				hasDependent[&previous.Services[edge.Service]] = true
-			}
-		}
-	}
-	for _, found := range workloads {
-		if found.pendingCount > 0 {
-			imported.NoteUnplaced(found.position, found.pendingCount)
-		}
-		if former := imported.FindPreviousService(found.serviceName); len(found.placements) == 0 && hasDependent[former] {
-			imported.SetAsidef(found.position, "no pod of %s runs; it keeps its former placement, because others depend on it", found.serviceName)
-			found.placements = column.Map(former.Instances, func(instance manifest.Instance) manifest.Placement {
-				return manifest.Placement{Machine: previous.Machines[instance.Machine].Name, Port: instance.Port}
-			})
-		}
-	}
-	return slices.DeleteFunc(workloads, func(found *workload) bool { return len(found.placements) == 0 })
 }

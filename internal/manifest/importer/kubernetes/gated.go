@@ -21,6 +21,8 @@ type annotations struct {
 	Priority      string `json:"lumen.example/priority"`
 }
 
+func splitNames(list string) []string { return strings.Fields(strings.ReplaceAll(list, ",", " ")) }
+
 type container struct {
 	Ports []struct {
 		HostPort, ContainerPort uint16
@@ -143,7 +145,7 @@ func addGatedService(imported *manifest.Import, found *workload, isImported map[
 
 	isListed := map[string]bool{}
 	for index, list := range []string{declared.DependsOn, declared.SoftDependsOn} {
-		for name := range strings.FieldsSeq(strings.ReplaceAll(list, ",", " ")) {
+		for _, name := range splitNames(list) {
 			if isImported[found.qualifyName(name)] {
 				name = found.qualifyName(name)
 			}

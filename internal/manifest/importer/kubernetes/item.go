@@ -54,7 +54,8 @@ func (o Options) ConvertObject(object *Object, position input.Position) Item {
 		item.skipReason = fmt.Sprintf("items of kind %.40q", object.Kind)
 	case findController(object).Kind == "Job":
 		item.skipReason = "pods of jobs"
-	case object.Status.Phase == "Succeeded" || object.Status.Phase == "Failed":
+	case (object.Status.Phase == "Succeeded" || object.Status.Phase == "Failed") && metadata.DeletionTimestamp == "":
+		// The kubelet also gives a terminating pod one of these phases.
 		item.skipReason = skipReasons[podTerminating]
 	default:
 		converted := o.convertPod(object, position)

@@ -10,6 +10,11 @@ import (
 // ephemeralVolumeKeys are the keys of a volume whose content does not outlive its pod.
 var ephemeralVolumeKeys = []string{"name", "emptyDir", "configMap", "secret", "downwardAPI", "projected", "image", "ephemeral"}
 
+// isWaitVolume reports whether a hostPath volume is one of deploy/kubernetes/lumen-wait.yaml. Every node has them, and they hold no data.
+func isWaitVolume(name, path any) bool {
+	return name == "lumen-binary" && path == "/usr/bin/lumend" || name == "lumen-socket" && path == "/run/lumen"
+}
+
 // claimName is that of a PersistentVolumeClaim.
 type claimName struct{ Namespace, Name string }
 
@@ -33,10 +38,10 @@ func chooseReplacePolicy(object *Object, controllerKind string) (policy manifest
 	}
 	for _, mounted := range object.Spec.Volumes {
 		for key, source := range mounted {
-			switch {
+			switch fields, _ := source.(map[string]any); {
 			case slices.Contains(ephemeralVolumeKeys, key):
+			case key == "hostPath" && isWaitVolume(mounted["name"], fields["path"]):
 			case key == "persistentVolumeClaim":
-				fields, _ := source.(map[string]any)
 				name, _ := fields["claimName"].(string)
 				claims = append(claims, cmp.Or(name, "?"))
 				policy = selectStricter(policy, manifest.ReplaceAfterFence)

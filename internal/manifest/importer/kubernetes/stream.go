@@ -112,6 +112,11 @@ func readObjects(path string, visit func(*Object, input.Position), pages listPag
 	for isFirst := true; err == nil && (isFirst || s.decoder.More()); isFirst = false {
 		err = s.readList(visit, pages)
 	}
+	if err == nil { // More is also false before a closing delimiter, and after a read error
+		if _, err = s.decoder.Token(); errors.Is(err, io.EOF) {
+			return nil
+		}
+	}
 	if errors.Is(err, io.EOF) {
 		err = io.ErrUnexpectedEOF
 	}

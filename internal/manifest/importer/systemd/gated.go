@@ -18,7 +18,9 @@ func (u *loadedUnit) staysActive() bool {
 
 func (u *loadedUnit) callsWait() bool {
 	return slices.ContainsFunc(u.directives, func(found directive) bool {
-		return strings.HasPrefix(found.name, "Exec") && strings.Contains(strings.Join(found.words, " "), "lumen wait ")
+		command := strings.Join(found.words, " ")
+		return (found.name == "ExecCondition" || strings.HasPrefix(found.name, "ExecStart")) &&
+			(strings.Contains(command, "lumen wait ") || strings.Contains(command, "lumend wait "))
 	})
 }
 
@@ -31,8 +33,12 @@ func (t *translator) leaveToSystemd(units map[*manifest.ImportedService]*loadedU
 			continue
 		}
 		removed[service.Name] = service
-		if units[service].name.getType() != ".target" {
-			t.AddNotef(service.Position, "%s is left to systemd, and its power is not counted; RemainAfterExit=yes makes it a gated service", units[service].name)
+		switch name := units[service].name; name.getType() {
+		case ".target":
+		case ".service":
+			t.AddNotef(service.Position, "%s is left to systemd, and its power is not counted; RemainAfterExit=yes makes it a gated service", name)
+		default:
+			t.AddNotef(service.Position, "%s is left to systemd, because only a service unit can wait for a grant", name)
 		}
 	}
 	t.Services = slices.DeleteFunc(t.Services, func(service *manifest.ImportedService) bool { return removed[service.Name] != nil })

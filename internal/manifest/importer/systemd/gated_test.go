@@ -51,10 +51,12 @@ func newGatedHost(t *testing.T, units map[string]string) *host {
 	}
 	localize := strings.NewReplacer("/usr/bin/lumend", "@ROOT@/lumen", "/var/lib/lumen/agent", "@ROOT@/cluster/machines/host", "Wants=lumen-shutdown.service", "")
 	h := newHost(t, map[string]string{
-		"../lumen":                                    "-> " + executable,
-		"boot-id.service":                             "[Service]\nType=oneshot\nRemainAfterExit=yes\nExecStart=/bin/sh -c 'cat /proc/sys/kernel/random/uuid >/run/boot_id && mount --bind /run/boot_id /proc/sys/kernel/random/boot_id'\n",
-		"ledger.service":                              "[Service]\nExecStart=@ROOT@/lumen server @ROOT@/cluster/nodes/ledger\n",
-		"lumen-agent.service":                         localize.Replace(readDeployFile(t, "systemd/lumen-agent.service")) + "[Unit]\nWants=boot-id.service\nAfter=boot-id.service\n",
+		"../lumen":            "-> " + executable,
+		"boot-id.service":     "[Service]\nType=oneshot\nRemainAfterExit=yes\nExecStart=/bin/sh -c 'cat /proc/sys/kernel/random/uuid >/run/boot_id && mount --bind /run/boot_id /proc/sys/kernel/random/boot_id'\n",
+		"ledger.service":      "[Service]\nExecStart=@ROOT@/lumen server @ROOT@/cluster/nodes/ledger\n",
+		"lumen-agent.service": localize.Replace(readDeployFile(t, "systemd/lumen-agent.service")) + "[Unit]\nWants=boot-id.service\nAfter=boot-id.service\n",
+		"local-fs.target":     "[Unit]\nDefaultDependencies=no\n",
+		"multi-user.target.wants/local-fs.target":     "-> ../local-fs.target",
 		"multi-user.target.wants/ledger.service":      "-> ../ledger.service",
 		"multi-user.target.wants/lumen-agent.service": "-> ../lumen-agent.service",
 		"multi-user.target.wants/web.service":         "-> ../web.service",

@@ -55,7 +55,8 @@ func (t *translator) translateUnit(loaded *loadedUnit) *manifest.ImportedService
 	if kind != "" && !slices.Contains(serviceTypes, kind) {
 		t.AddNotef(position, "ignored, as by systemd: Type=%s is not one of %s", kind, strings.Join(serviceTypes, ", "))
 	}
-	if loaded.staysActive() {
+	// Only a service unit can call lumen wait.
+	if loaded.staysActive() && (t.isExternal || loaded.name.getType() == ".service") {
 		service.Type = manifest.TypeGated
 		if t.isExternal {
 			service.Type, service.UnreadyTimeout = manifest.TypeExternal, importer.DeadTimeout

@@ -49,6 +49,7 @@ func (s *simulation) requestPlanChange(n *node) {
 	}
 	successor := plan.NewSuccessor(active, s.random.Uint64())
 	s.reclaimRows(successor, n.getState())
+	successor.NoteProcesses(n.getState().BuildProcessFilter())
 	name := s.drawPlanChange(successor, active)
 	successor.RevokeMachines(n.getState().IsMachineIdle)
 	next := requireValue(successor.Build())

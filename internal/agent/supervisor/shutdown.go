@@ -1,0 +1,130 @@
+package supervisor
+
+import (
+	"context"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"lumen.example/lumen.git/internal/base/region"
+)
+
+// A shutdownStep is the stop of all local instances of one service.
+type shutdownStep struct {
+	attempts      []*attempt
+	dependents    map[*shutdownStep]bool
+	hasDependency bool
+	finished      latch
+}
+
+// StopAll stops each instance after its direct local dependents, and returns once all have ended. The order is that of
+// planSpecs, which may lack any instance, and of the grants' own settings. An external or gated instance
+// is left to its supervisor unless it depends on a local instance. Only Close may follow.
+func (s *Supervisor) StopAll(ctx context.Context, planSpecs map[region.InstanceID]Spec) error {
+	steps := orderShutdown(s.listRunningAttempts(), planSpecs)
+	for _, step := range steps {
+		go step.stopInstances()
+	}
+	for _, step := range steps {
+		if err := awaitSignal(ctx, step.finished.done); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listRunningAttempts includes an attempt without a grant for each caller that started behind the open gate.
+func (s *Supervisor) listRunningAttempts() (running []*attempt) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, id := range slices.Sorted(maps.Keys(s.attempts)) {
+		if a := s.attempts[id]; !a.isRestoredClosed {
+			running = append(running, a)
+		}
+	}
+	for id, caller := range s.observedCallers {
+		if granted := s.attempts[id]; granted != nil && !granted.isRestoredClosed {
+			continue
+		}
+		a := s.newAttempt(record{Instance: id, Caller: caller})
+		running = append(running, a)
+		s.goroutines.Go(func() {
+			defer a.finished.set()
+			if awaitSignal(s.ctx, a.stopRequested.done) == nil {
+				_ = a.runStopCommand(s.ctx) // it logs a failure
+			}
+		})
+	}
+	return running
+}
+
+func orderShutdown(attempts []*attempt, planSpecs map[region.InstanceID]Spec) map[string]*shutdownStep {
+	steps, stepOf := map[string]*shutdownStep{}, map[*attempt]*shutdownStep{}
+	for _, a := range attempts {
+		name := strings.ToLower(a.spec.ServiceName)
+		if name == "" {
+			name = strings.ToLower(planSpecs[a.grant.Instance].ServiceName)
+		}
+		if steps[name] == nil {
+			steps[name] = &shutdownStep{dependents: map[*shutdownStep]bool{}, finished: newLatch()}
+		}
+		steps[name].attempts, stepOf[a] = append(steps[name].attempts, a), steps[name]
+	}
+	addEdges := func(dependent *shutdownStep, names []string) {
+		for _, name := range names {
+			if dependency := steps[strings.ToLower(name)]; dependency != nil && !dependent.waitsFor(dependency, map[*shutdownStep]bool{}) {
+				dependency.dependents[dependent], dependent.hasDependency = true, true
+			}
+		}
+	}
+	// The edges of different plans can form a cycle, so those of the active plan come first.
+	for _, a := range attempts {
+		addEdges(stepOf[a], planSpecs[a.grant.Instance].DependencyNames)
+	}
+	for _, a := range attempts {
+		addEdges(stepOf[a], a.spec.DependencyNames)
+	}
+	return steps
+}
+
+// waitsFor reports whether other is s, or a direct or indirect dependent of s.
+func (s *shutdownStep) waitsFor(other *shutdownStep, isVisited map[*shutdownStep]bool) bool {
+	isVisited[s] = true
+	for dependent := range s.dependents {
+		if !isVisited[dependent] && dependent.waitsFor(other, isVisited) {
+			return true
+		}
+	}
+	return s == other
+}
+
+// stopInstances also returns after Close, which finishes every attempt.
+func (s *shutdownStep) stopInstances() {
+	defer s.finished.set()
+	for dependent := range s.dependents {
+		<-dependent.finished.done
+	}
+	var stopping []*attempt
+	for _, a := range s.attempts {
+		a.isShuttingDown.Store(true)
+		if a.canStop() && (s.hasDependency || !a.spec.isExternal()) {
+			a.stopRequested.set()
+			stopping = append(stopping, a)
+		}
+	}
+	for _, a := range stopping {
+		<-a.finished.done
+	}
+}
+
+// getStopCommand replaces the stop_command of a gated unit during a shutdown. lumen-wait.conf orders the unit's
+// stop job after lumen shutdown, so a plain "systemctl stop" would wait for its own caller.
+func (a *attempt) getStopCommand() []string {
+	if a.isShuttingDown.Load() && strings.HasSuffix(a.gated.callerID, ".service") {
+		if _, err := os.Stat("/run/systemd/system"); err == nil { // as sd_booted
+			return []string{"/bin/systemctl", "stop", "--job-mode=ignore-dependencies", "--", a.gated.callerID}
+		}
+	}
+	return a.spec.StopCommand
+}

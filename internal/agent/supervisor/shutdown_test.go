@@ -1,0 +1,103 @@
+package supervisor
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
+)
+
+// testReplacement is a replacement of instance 0.
+const testReplacement = region.MaxPlanInstanceID + 1
+
+func TestStopReachesWorkerThatIsForkedAfterTheSignal(t *testing.T) {
+	t.Parallel()
+	spec := newShellSpec(`work() { trap 'echo signaled >worker; exit' TERM; while :; do sleep 0.05; done; }
+trap 'work & sleep 1 && echo finished >cleanup; wait; exit' TERM; echo >started; while :; do sleep 0.05; done`)
+	spec.StopTimeout = 10 * time.Second
+	m := launchOne(t, spec)
+	m.readFile("started")
+	m.Stop(firstGrant)
+	m.expectPhases(region.PhaseExited)
+	for _, name := range []string{"worker", "cleanup"} {
+		_, err := os.Stat(m.getDataPath(name))
+		requireSuccess(t, err)
+	}
+}
+
+func TestStopAllFollowsSavedSettingsWithoutPlan(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	logExit := func(name string) string { return fmt.Sprintf("echo %s >>%s/order", name, directory) }
+	newDaemon := func(name, delay string, dependencyNames ...string) Spec {
+		spec := newShellSpec(fmt.Sprintf("trap 'sleep %s; %s; exit' TERM; : >ready; while :; do sleep 0.05; done", delay, logExit(name)))
+		spec.ServiceName, spec.DependencyNames = name, dependencyNames
+		return spec
+	}
+	newExternal := func(name string, stopCommand []string, dependencyNames ...string) Spec {
+		spec := newShellSpec(": >ready")
+		spec.ServiceName, spec.Type, spec.StopCommand, spec.DependencyNames = name, manifest.TypeExternal, stopCommand, dependencyNames
+		return spec
+	}
+	m := newTestMachine(t, newDaemon("disk", "0"),
+		newExternal("proxy", []string{"sh", "-c", "sleep 0.4; " + logExit("proxy") + "; exit 1"}, "app"),
+		newExternal("unrelated", []string{"sh", "-c", logExit("unrelated")}))
+	m.settings.Specs[testReplacement] = newDaemon("app", "0.2", "disk")
+	m.settings.Specs[testReplacement+1] = newExternal("unstoppable", nil, "disk")
+	m.reopen()
+	for id := range m.settings.Specs {
+		grant := region.Grant{Instance: id, Generation: 1}
+		m.Launch(grant)
+		m.expectGrantPhases(grant, region.PhaseRunning)
+	}
+	m.closeSupervisor()
+	m.settings.Specs, m.settings.Identity = nil, ""
+	requireSuccess(t, m.settings.RestoreMachine())
+	m.reopen()
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	requireSuccess(t, m.StopAll(ctx, nil))
+	if order, _ := os.ReadFile(filepath.Join(directory, "order")); string(order) != "proxy\napp\ndisk\n" {
+		t.Errorf("exit order = %q, expected proxy, app, disk", order)
+	}
+}
+
+func TestShutdownOrderPrefersActivePlanInCycle(t *testing.T) {
+	steps := orderShutdown([]*attempt{
+		{spec: Spec{ServiceName: "a", DependencyNames: []string{"b"}}},
+		{grant: region.Grant{Instance: 1}, spec: Spec{ServiceName: "b"}},
+	}, map[region.InstanceID]Spec{1: {DependencyNames: []string{"a"}}})
+	if len(steps["a"].dependents) != 1 || len(steps["b"].dependents) != 0 {
+		t.Errorf("a has %d dependents and b has %d, expected 1 and 0", len(steps["a"].dependents), len(steps["b"].dependents))
+	}
+}
+
+func TestOrderCancelsBlockedLaunchWithoutStopCommand(t *testing.T) {
+	for _, order := range []func(*Supervisor, region.Grant){(*Supervisor).Stop, (*Supervisor).Preempt} {
+		spec := newShellSpec(": >ready")
+		spec.Type = manifest.TypeExternal
+		m := newTestMachine(t, spec)
+		m.reopen()
+		m.newAttempt(record{}).getBuildSlot([]string{"sh"}).occupied <- struct{}{}
+		m.Launch(firstGrant)
+		order(m.Supervisor, firstGrant)
+		m.expectPhases(region.PhaseReturned)
+	}
+}
+
+func TestStopSparesProcessThatHasLeftTheInstance(t *testing.T) {
+	m := launchOne(t, newShellSpec(getTestExecutable(t)+" leave & echo $! >node; "+idleScript))
+	node := m.openPIDFile("node")
+	defer node.sendSignal(unix.SIGKILL)
+	m.readFile("left")
+	m.Stop(firstGrant)
+	m.expectPhases(region.PhaseExited)
+	expectExited(t, false, node)
+}

@@ -1,0 +1,88 @@
+package ledger
+
+import (
+	"testing"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/testsupport/regiontest"
+)
+
+// newLedgerWithRemovedHeir returns a ledger whose removed db on port 2 runs in the directory of that on port 1.
+func newLedgerWithRemovedHeir(t *testing.T) testLedger {
+	l := newRunningLedger(t, regiontest.TwoMachines+"services: [{name: db, machines: [m1, m2], port: 1}]")
+	l.changeServices("{name: db, machines: [m1, m2], port: 2}", false, "")
+	l.startInstance("db/0")
+	l.changeServices("", false, "")
+	return l
+}
+
+func TestInstanceWaitsForAnEarlierRemovalInItsDirectory(t *testing.T) {
+	l := newLedgerWithRemovedHeir(t)
+	l.changeServices("{name: db, machines: [m1, m2], port: 1}", false, "--stop-removed")
+	l.changeServices("{name: db, machines: [m1, m2], port: 1}", true, "")
+	l.expectWave("db/0", ReasonHeld)
+}
+
+func TestTakeoverThatVersion2WouldNotHoldIsRefused(t *testing.T) {
+	l := newLedgerWithRemovedHeir(t)
+	l.stageManifest(regiontest.TwoMachines + "services: [{name: db, machines: [m1, m2], port: 1}]")
+	next, err := l.StagedPlan().Decode()
+	if err != nil {
+		t.Fatal(err)
+	}
+	l.version = Version2
+	if l.CheckTakeovers(next, true, false) == nil {
+		t.Error("CheckTakeovers accepted a takeover for which version 2 sets no hold")
+	}
+}
+
+func TestActivationKeepsTheDirectoryOfAnOpenGrant(t *testing.T) {
+	l := newRunningLedger(t, regiontest.TwoMachines+"services: [{name: db, machines: [m1, m2], port: 1}]")
+	l.startInstance("db/0")
+	l.applyServices("")
+	l.applyServices("{name: db, machines: [m1, m2], port: 2}")
+	l.expectActivation(l.stageManifest(regiontest.TwoMachines+"services: [{name: db, machines: [m1, m2], port: 1}]"), "another data directory")
+}
+
+func TestPortChangeDoesNotRepeatAPreparation(t *testing.T) {
+	const service = "{name: db, machines: [m1], prepare: {command: [x]}, port: "
+	l := newRunningLedger(t, regiontest.TwoMachines+"services: ["+service+"1}]")
+	l.startInstance("db/0")
+	l.changeServices(service+"2}", true, "")
+	if actual := l.GetPreparation(1); actual != PreparationSkipped {
+		t.Errorf("GetPreparation(1) = %v, expected PreparationSkipped", actual)
+	}
+}
+
+func newLedgerWithCompletion(t *testing.T) testLedger {
+	l := newRunningLedger(t, regiontest.TwoMachines+"services: [{name: job, type: oneshot, machines: [m1], port: 1}]")
+	l.expectWave("job/0")
+	l.reportPhase("job/0", region.PhaseCompleted)
+	return l
+}
+
+func TestPortChangeKeepsACompletion(t *testing.T) {
+	l := newLedgerWithCompletion(t)
+	for _, port := range []string{"2", "1"} {
+		l.changeServices("{name: job, type: oneshot, machines: [m1], port: "+port+"}", false, "")
+		if actual := l.getRecord("job/0").Phase; actual != region.PhaseCompleted {
+			t.Errorf("phase on port %s = %v, expected completed", port, actual)
+		}
+	}
+}
+
+func TestStopPermitsAnotherTypeForACompletedOneshot(t *testing.T) {
+	const daemon = regiontest.TwoMachines + "services: [{name: job, machines: [m1], port: 1}]"
+	l := newLedgerWithCompletion(t)
+	completion := region.InstanceState{Grant: region.Grant{Generation: l.getRecord("job/0").Generation}, Phase: region.PhaseCompleted}
+	l.expectActivation(l.stageManifest(daemon), "lumen stop service/job")
+	l.submitControl(ActionStop, "service/job")
+	l.expectActivation(l.stageManifest(daemon), "")
+	machine := l.GetMachine(m1)
+	l.applyBatch(Batch{Registrations: []Registration{
+		{Machine: m1, Previous: machine.Registration, BootID: machine.BootID, Nonce: machine.Nonce + 1, Inventory: []region.InstanceState{completion}},
+	}})
+	if actual := l.getRecord("job/0").Phase; actual != region.PhaseIdle {
+		t.Errorf("phase of the daemon = %v, expected idle", actual)
+	}
+}

@@ -1,0 +1,186 @@
+package ledger
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
+)
+
+// This file copies the records of a lost ledger into a recovery snapshot of the plan compiled. That plan may be
+// any number of versions ahead of the lost state's, so each row is matched by identity.
+// TestRecoveryClassifiesEveryField lists what is carried.
+
+// KeepRecords carries the records of lost, the newest state that could be replayed. They may be outdated, so those
+// of a machine last only as far as its registration confirms them. It upgrades lost to LatestVersion.
+func (s *Snapshot) KeepRecords(compiled *plan.Plan, lost *State) *Snapshot {
+	lost.applyVersion(&Batch{})
+	s.watermark, s.chronology, s.events, s.sync.Peaks = lost.watermark, lost.chronology, lost.events, lost.sync.Peaks
+	if versions := lost.plans.versions; lost.plan.Revision == compiled.Revision {
+		s.sync, s.plans.versions = lost.sync, versions[:max(0, len(versions)-1)] // KeepAppliedPlan adds the last
+	}
+	for id := range region.MachineID(len(lost.machines)) {
+		if compiled.HasMachine(id, lost.plan.Machines[id].Name) && s.machines[id].IsUnaccounted {
+			s.keepMachine(compiled, lost, id)
+		}
+	}
+	s.keepFormerCharges(compiled, lost)
+	s.durations = s.durations.addRecords(slices.DeleteFunc(lost.ListDurations(), func(duration StartDuration) bool {
+		return !compiled.HasService(duration.Service, lost.plan.Services[duration.Service].Name)
+	}))
+	s.KeepRestrictions(compiled, lost)
+	if lost.plan.Revision != compiled.Revision {
+		s.holdPossibleTakeovers(compiled)
+	}
+	return s
+}
+
+func (s *Snapshot) keepMachine(compiled *plan.Plan, lost *State, machine region.MachineID) {
+	s.machines[machine].BootID, s.machines[machine].BootIndex = lost.machines[machine].BootID, lost.machines[machine].BootIndex
+	hasDomain := func(id region.DomainID) bool { return compiled.HasDomain(id, lost.plan.Domains[id].Name) }
+	for _, id := range lost.ListHosted(machine) {
+		if !compiled.HasSameInstance(lost.plan, id) {
+			continue
+		}
+		record, former, present := lost.GetInstance(id), lost.plan.GetService(id.Original()), compiled.GetService(id.Original())
+		if former.Type != present.Type {
+			continue
+		}
+		if former.LaunchChangeCount != present.LaunchChangeCount {
+			record.Failures = 0
+		}
+		record.Hold &^= HoldCaller | lastingHolds
+		if record.Phase == region.PhaseObserved {
+			record.Phase = region.PhaseIdle
+		}
+		if id.IsReplacement() {
+			if replaced := lost.replacements[id]; hasDomain(replaced.charge.domain) && compiled.IsValidReplacement(plan.Replacement{ID: id, Machine: machine}) {
+				replaced.Instance = record
+				s.replacements[id] = replaced
+			}
+			continue
+		}
+		s.instances[id] = record
+		if open, isOpen := lost.preparations.open[id]; len(s.preparations.states) > 0 && (!isOpen || hasDomain(open.domain)) {
+			s.preparations.states[id] = lost.GetPreparation(id)
+			if isOpen {
+				s.preparations.open[id] = open
+			}
+		}
+	}
+}
+
+// keepFormerCharges keeps the watts and the domain of each grant that lost gave or could have given (P2).
+func (s *Snapshot) keepFormerCharges(compiled *plan.Plan, lost *State) {
+	selectCharges := func(charges formerCharges, rowCount int, describe func(*plan.Plan, uint32) formerCharge, isKnown func(formerCharge) bool) formerCharges {
+		charges = slices.DeleteFunc(slices.Clone(charges), func(charge formerCharge) bool { return !isKnown(charge) })
+		for id := range uint32(rowCount) {
+			if charge := describe(lost.plan, id); isKnown(charge) && charge != describe(compiled, id) {
+				charge.endGeneration = lost.generation + 1
+				charges = append(charges, charge)
+			}
+		}
+		slices.SortStableFunc(charges, func(a, b formerCharge) int { return cmp.Compare(a.id, b.id) })
+		return charges
+	}
+	s.plans.formerWatts = selectCharges(lost.plans.formerWatts, len(lost.plan.Services), describeWatts, func(charge formerCharge) bool {
+		return compiled.HasService(region.ServiceID(charge.id), lost.plan.Services[charge.id].Name)
+	})
+	s.plans.formerDomains = selectCharges(lost.plans.formerDomains, len(lost.plan.Machines), describeDomain, func(charge formerCharge) bool {
+		return compiled.HasMachine(region.MachineID(charge.id), lost.plan.Machines[charge.id].Name) && compiled.HasDomain(charge.domain, lost.plan.Domains[charge.domain].Name)
+	})
+}
+
+// KeepRestrictions adds the pause, the handovers and the lasting holds of lost. It permits nothing, so lost
+// may be the result of a replay with a gap.
+func (s *Snapshot) KeepRestrictions(compiled *plan.Plan, lost *State) *Snapshot {
+	s.isPaused = s.isPaused || lost.HasPauseOrStop() // A machine may have rebooted since the stop.
+	s.hasHandedOver = s.hasHandedOver || lost.showsEarlierHandover()
+	for machine := range region.MachineID(len(lost.machines)) {
+		if !compiled.HasMachine(machine, lost.plan.Machines[machine].Name) {
+			continue
+		}
+		if lost.machines[machine].Owner != OwnerLumen {
+			s.machines[machine].Owner = OwnerScheduler
+		}
+		for _, id := range lost.plan.ListHostedInstances(machine) {
+			s.keepLastingHolds(compiled, lost, id)
+		}
+	}
+	for machine := range region.MachineID(len(s.machines)) {
+		if s.hasHandedOver && !lost.plan.HasMachine(machine, compiled.Machines[machine].Name) {
+			s.machines[machine].Owner = OwnerScheduler
+		}
+	}
+	return s
+}
+
+func (s *Snapshot) keepLastingHolds(compiled *plan.Plan, lost *State, id region.InstanceID) {
+	record, placement, isSame := lost.instances[id], lost.plan.Instances[id], compiled.HasSameInstance(lost.plan, id)
+	if isSame && record.AwaitsPredecessor() {
+		s.holdTakeover(id)
+	}
+	if !record.IsHeldAfterDowntime() {
+		return
+	}
+	if isSame {
+		s.instances[id].Hold |= HoldDowntime
+	}
+	wasRemovedLater := !placement.IsRemoved && (!isSame || compiled.Instances[id].IsRemoved)
+	if wasRemovedLater && compiled.HasService(placement.Service, lost.plan.GetService(id).Name) { // Another port does not undo a retirement.
+		for _, local := range compiled.ListLocalInstances(placement.Machine, placement.Service) {
+			if !compiled.HasSameInstance(lost.plan, local) || lost.plan.Instances[local].IsRemoved {
+				s.instances[local].Hold |= HoldDowntime
+			}
+		}
+	}
+}
+
+func (s *Snapshot) holdTakeover(id region.InstanceID) {
+	if !s.instances[id].AwaitsPredecessor() {
+		s.instances[id].Hold |= HoldPredecessor
+		s.takeovers = append(s.takeovers, id)
+	}
+}
+
+// holdPossibleTakeovers stands in for the activations that no log holds (P3).
+func (s *Snapshot) holdPossibleTakeovers(compiled *plan.Plan) {
+	recovered := deriveState(compiled, s.records)
+	for id := range region.InstanceID(len(s.instances)) {
+		if compiled.Instances[id].IsRemoved {
+			continue
+		}
+		if _, exists := recovered.FindPredecessor(compiled, id); exists {
+			s.holdTakeover(id)
+		}
+	}
+}
+
+// PauseForLostHolds pauses the region if a handover, of which no log tells, may have held an instance as retired (P3).
+func (s *Snapshot) PauseForLostHolds(compiled *plan.Plan) {
+	recovered := deriveState(compiled, s.records)
+	for id := range region.InstanceID(len(s.instances)) {
+		if !compiled.Instances[id].IsRemoved && compiled.GetService(id).Replace != manifest.ReplaceAlways && !recovered.IsGated(id) && recovered.CanProbe(id) {
+			s.isPaused = true
+		}
+	}
+}
+
+// BeginsPaused reports whether the ledger of a recovery snapshot gives no grant until it is resumed.
+func (s *Snapshot) BeginsPaused() bool { return s.isPaused }
+
+// KeepPermissions carries the records that allow starts: waivers, lowered min_ready, and the fences of silentMachines.
+// An outdated one would be unsafe, so lost must have the snapshot's plan and every committed entry.
+func (s *Snapshot) KeepPermissions(lost *State, silentMachines []region.MachineID) *Snapshot {
+	s.waivers, s.lowered = slices.Clone(lost.waivers), maps.Clone(lost.lowered)
+	for _, id := range silentMachines {
+		if former, machine := &lost.machines[id], &s.machines[id]; former.IsFenced {
+			machine.Status, machine.IsUnaccounted, machine.Registration = StatusAbsent, false, s.index
+			machine.IsFenced, machine.MayBeLate, machine.StaysOff = true, former.MayBeLate, former.StaysOff
+		}
+	}
+	return s
+}

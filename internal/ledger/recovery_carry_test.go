@@ -1,0 +1,163 @@
+package ledger
+
+import (
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/testsupport/regiontest"
+)
+
+// A new field fails this test until recovery_carry.go carries it, or it is listed here with the reason for its reset.
+func TestRecoveryClassifiesEveryField(t *testing.T) {
+	for recordType, fieldsByRule := range map[reflect.Type]map[string]string{
+		reflect.TypeFor[records](): {
+			"carried":                         "watermark instances machines budgets durations chronology trust sync events isPaused plans takeovers replacements preparations hasHandedOver",
+			"carried if no entry is missing":  "waivers lowered",
+			"belongs to the new epoch":        "index term termIndex generation version",
+			"ends with standby":               "isStandby downtime automaticHandoverIndex",
+			"reported after the registration": "unplannedCallers",
+		},
+		reflect.TypeFor[Machine](): {
+			"carried":                         "BootID BootIndex Owner",
+			"carried if no entry is missing":  "IsFenced MayBeLate StaysOff",
+			"belongs to the new epoch":        "Status IsUnaccounted Registration SuspensionIndex Sequence Nonce",
+			"ends with standby":               "GateSurge",
+			"reported after the registration": "IsAtGate",
+			"may be outdated and frees power": "IsUnpowered presentBoot previousBoots",
+		},
+		reflect.TypeFor[Instance]():           {"carried": "Generation Failures Phase Hold"},
+		reflect.TypeFor[replacement]():        {"carried": "Instance machine charge"},
+		reflect.TypeFor[preparationRecords](): {"carried": "states open"},
+		reflect.TypeFor[planRecords]():        {"carried": "versions active formerWatts formerDomains", "ends with its leader": "received staged"},
+	} {
+		var classified []string
+		for _, fields := range fieldsByRule {
+			classified = append(classified, strings.Fields(fields)...)
+		}
+		for field := range recordType.Fields() {
+			if !slices.Contains(classified, field.Name) {
+				t.Errorf("%s.%s: decide whether lumen recover carries it", recordType, field.Name)
+			}
+		}
+		if len(classified) > recordType.NumField() {
+			t.Errorf("%s has %d fields, and %d are classified", recordType, recordType.NumField(), len(classified))
+		}
+	}
+}
+
+func (l testLedger) buildRecoverySnapshot(lost *State) *Snapshot {
+	return NewRecoverySnapshot(l.plan, 1, l.budgets).KeepRecords(l.plan, lost).KeepAppliedPlan(l.AppliedPlan())
+}
+
+func (l testLedger) startRecoveredLedger(snapshot *Snapshot) {
+	l.t.Helper()
+	restored, err := RestoreState(l.plan, snapshot.Encode())
+	if err != nil {
+		l.t.Fatal(err)
+	}
+	*l.State = *restored
+	l.applyBatch(Batch{TermStart: TermStartCold})
+}
+
+// registerAfterRecovery registers both machines in their first boot, and gives m1 the inventory.
+func (l testLedger) registerAfterRecovery(inventory ...region.InstanceState) {
+	l.registerAgent(m1, "first", inventory...)
+	l.registerAgent(m2, "first")
+	l.hearAllMachines()
+	l.restart(l.plan)
+}
+
+// P3
+func TestRecoveryKeepsCompletionsAndFailuresUntilTheNextBoot(t *testing.T) {
+	l := newRunningLedger(t, regiontest.TwoMachines+`services: [{name: job, type: oneshot, machines: [m1]}, {name: db, max_attempts: 1, machines: [m2]}]`)
+	l.expectWave("job/0 db/0")
+	l.reportPhase("job/0", region.PhaseCompleted)
+	l.reportPhase("db/0", region.PhaseExited)
+	l.startRecoveredLedger(l.buildRecoverySnapshot(l.State))
+	l.registerAfterRecovery()
+	l.expectWave("job/0 db/0", ReasonNotIdle, ReasonMaxAttempts)
+	l.registerAgent(m1, "second")
+	l.registerAgent(m2, "second")
+	l.hearAllMachines()
+	l.expectWave("job/0 db/0")
+}
+
+func TestLaterGrantOverridesCarriedStop(t *testing.T) {
+	l := newRunningLedger(t, regiontest.TwoMachines+`services: [{name: db, machines: [m1]}]`)
+	l.startInstance("db/0")
+	l.submitControl(ActionStop, "db")
+	restarted := l.buildState("db/0", region.PhaseRunning)
+	restarted.Generation++
+	l.startRecoveredLedger(l.buildRecoverySnapshot(l.State))
+	l.registerAfterRecovery(restarted)
+	l.expectStops("")
+}
+
+// P2
+func TestRecoveryKeepsTheWattsOfOpenGrants(t *testing.T) {
+	for _, hasActivation := range []bool{true, false} {
+		l := newRunningLedger(t, regiontest.TwoMachines+`services: [{name: db, machines: [m1], start_watts: 80, run_watts: 80}]`)
+		l.startInstance("db/0")
+		lost, expectedWatts := l.Clone(nil), l.GetDraw(0)/region.Watt
+		l.applyServices(`{name: db, machines: [m1], start_watts: 10, run_watts: 10}`)
+		if hasActivation {
+			lost = l.State
+		}
+		running := l.buildState("db/0", region.PhaseRunning)
+		l.startRecoveredLedger(l.buildRecoverySnapshot(lost))
+		if l.GetDraw(0) < expectedWatts*region.Watt {
+			t.Errorf("the draw is %s W before the registrations, expected at least %d W", l.GetDraw(0), expectedWatts)
+		}
+		l.registerAfterRecovery(running)
+		l.expectDraw(0, expectedWatts)
+	}
+}
+
+// P3
+func TestNewPlacementWaitsAfterRecovery(t *testing.T) {
+	for _, hasLog := range []bool{true, false} {
+		l := newRunningLedger(t, regiontest.TwoMachines+`services: [{name: db, machines: [m1]}]`)
+		l.startInstance("db/0")
+		lost, running := NewState(l.plan), l.buildState("db/0", region.PhaseRunning)
+		activation := l.stageManifest(regiontest.TwoMachines + `services: [{name: db, machines: [m2]}]`)
+		activation.StopsRemoved, activation.HoldsTakeovers = true, true
+		l.expectActivation(activation, "")
+		if hasLog {
+			lost = l.State
+		}
+		l.startRecoveredLedger(l.buildRecoverySnapshot(lost))
+		l.registerAfterRecovery(running)
+		l.expectWave("db/0", ReasonHeld)
+		if stops := l.ListStops(m1); hasLog && !slices.Equal(stops, []region.Grant{running.Grant}) {
+			t.Errorf("m1 must stop %v, expected %v", stops, running.Grant)
+		}
+	}
+}
+
+func TestRecoveryWithoutLogPausesIfAnInstanceMayBeRetired(t *testing.T) {
+	for fields, expected := range map[string]bool{"port: 80": true, "port: 80, replace: always": false} {
+		compiled := regiontest.CompilePlan(t, regiontest.TwoMachines+"services: [{name: db, machines: [m1], "+fields+"}]")
+		snapshot := NewRecoverySnapshot(compiled, 1, NewState(compiled).budgets)
+		if snapshot.PauseForLostHolds(compiled); snapshot.BeginsPaused() != expected {
+			t.Errorf("%s: BeginsPaused() = %t", fields, !expected)
+		}
+	}
+}
+
+func TestCarriedFenceStopsNothingOfALaterBoot(t *testing.T) {
+	l := newRunningLedger(t, regiontest.TwoMachines+`services: [{name: db, machines: [m1]}]`)
+	l.startInstance("db/0")
+	restarted := l.buildState("db/0", region.PhaseRunning)
+	restarted.Generation++
+	l.applyBatch(Batch{Suspensions: []region.MachineID{m1}})
+	l.submitControl(ActionFence, "m1")
+	l.startRecoveredLedger(l.buildRecoverySnapshot(l.State).KeepPermissions(l.State, []region.MachineID{m1, m2}))
+	if !l.machines[m1].IsFenced || l.unaccountedCount != 1 || len(l.Events()) != 1 {
+		t.Fatalf("m1 is %+v and the events are %v, expected the fence and its event", l.machines[m1], l.Events())
+	}
+	l.registerAgent(m1, "second", restarted)
+	l.expectStops("")
+}

@@ -1,0 +1,21 @@
+package systemd_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"lumen.example/lumen.git/internal/manifest/importer/systemd"
+	"lumen.example/lumen.git/internal/manifest/input/inputtest"
+)
+
+func TestShippedDropInIsRecognized(t *testing.T) {
+	shipped := readDeployFile(t, "systemd/lumen-wait.conf")
+	for dropIn, isNoteExpected := range map[string]bool{shipped: false, strings.Replace(shipped, "\nExecCondition=", "\n#", 1): true} {
+		path := inputtest.WriteFile(t, t.TempDir(), "db.service", "[Service]\nExecStart=/bin/true\n"+dropIn)
+		imported, err := systemd.Import(systemd.Options{Paths: []string{path}})
+		inputtest.CheckErrors(t, err)
+		imported.Complete(imported.Services)
+		inputtest.CheckEqual(t, isNoteExpected, strings.Contains(fmt.Sprint(imported.Notes), "does not wait for a grant"))
+	}
+}

@@ -1,0 +1,7 @@
+# `recover` dropped what its logs held
+
+- **Found by:** a model testing ledger repair and certificates.
+- **Symptom:** An instance ran again after its `max_attempts`.
+- **Cause:** The recovered state began empty.
+- **Fix:** Every field is now carried, or reset for a stated reason. Fences, waivers and lowered `min_ready` permit starts, so they need the intact logs of a majority. Raised budgets and standby still end, and a log that Pebble cannot open is still lost.
+- **Test:** `TestRecoveryClassifiesEveryField`, `TestRecoveryKeepsCompletionsAndFailuresUntilTheNextBoot`, `TestCarriedFenceStopsNothingOfALaterBoot`; repair/90.
