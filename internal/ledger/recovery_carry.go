@@ -19,6 +19,7 @@ import (
 func (s *Snapshot) KeepRecords(compiled *plan.Plan, lost *State) *Snapshot {
 	lost.applyVersion(&Batch{})
 	s.watermark, s.chronology, s.events, s.sync.Peaks = lost.watermark, lost.chronology, lost.events, lost.sync.Peaks
+	s.archivedRequests, s.stopRecords.regionIndex = lost.archivedRequests, lost.stopRecords.regionIndex
 	if versions := lost.plans.versions; lost.plan.Revision == compiled.Revision {
 		s.sync, s.plans.versions = lost.sync, versions[:max(0, len(versions)-1)] // KeepAppliedPlan adds the last
 	}
@@ -40,6 +41,8 @@ func (s *Snapshot) KeepRecords(compiled *plan.Plan, lost *State) *Snapshot {
 
 func (s *Snapshot) keepMachine(compiled *plan.Plan, lost *State, machine region.MachineID) {
 	s.machines[machine].BootID, s.machines[machine].BootIndex = lost.machines[machine].BootID, lost.machines[machine].BootIndex
+	// Carried stop orders count as the oldest, so a reboot ends them. The pause of KeepRestrictions covers that case.
+	s.machines[machine].stopIndex = min(lost.machines[machine].stopIndex, 1)
 	hasDomain := func(id region.DomainID) bool { return compiled.HasDomain(id, lost.plan.Domains[id].Name) }
 	for _, id := range lost.ListHosted(machine) {
 		if !compiled.HasSameInstance(lost.plan, id) {
@@ -64,6 +67,9 @@ func (s *Snapshot) keepMachine(compiled *plan.Plan, lost *State, machine region.
 			continue
 		}
 		s.instances[id] = record
+		if lost.stopRecords.getIndex(id) == revocableExpiry {
+			s.setStopIndex(id, revocableExpiry)
+		}
 		if open, isOpen := lost.preparations.open[id]; len(s.preparations.states) > 0 && (!isOpen || hasDomain(open.domain)) {
 			s.preparations.states[id] = lost.GetPreparation(id)
 			if isOpen {

@@ -14,14 +14,14 @@ import (
 func TestRecoveryClassifiesEveryField(t *testing.T) {
 	for recordType, fieldsByRule := range map[reflect.Type]map[string]string{
 		reflect.TypeFor[records](): {
-			"carried":                         "watermark instances machines budgets durations chronology trust sync events isPaused plans takeovers replacements preparations hasHandedOver",
+			"carried":                         "watermark instances machines budgets durations chronology trust sync events isPaused plans takeovers replacements preparations hasHandedOver stopRecords archivedRequests",
 			"carried if no entry is missing":  "waivers lowered",
-			"belongs to the new epoch":        "index term termIndex generation version",
+			"belongs to the new epoch":        "index term termIndex generation version recentWaivers",
 			"ends with standby":               "isStandby downtime automaticHandoverIndex",
 			"reported after the registration": "unplannedCallers",
 		},
 		reflect.TypeFor[Machine](): {
-			"carried":                         "BootID BootIndex Owner",
+			"carried":                         "BootID BootIndex Owner stopIndex",
 			"carried if no entry is missing":  "IsFenced MayBeLate StaysOff",
 			"belongs to the new epoch":        "Status IsUnaccounted Registration SuspensionIndex Sequence Nonce",
 			"ends with standby":               "GateSurge",

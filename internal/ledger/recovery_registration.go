@@ -34,6 +34,9 @@ func (s *State) reconcileCarriedRecords(registration *Registration) (continuesLo
 	for _, instance := range s.ListHosted(id) {
 		switch record := s.GetInstance(instance); {
 		case generations[instance] > record.Generation:
+			if index := s.stopRecords.getIndex(instance); index == 0 || index == revocableExpiry { // the order is of the lost ledger
+				s.releaseInstance(instance)
+			}
 			s.setInstance(instance, Instance{Generation: record.Generation})
 		case generations[instance] < record.Generation && record.Phase.IsOpen():
 			s.setInstance(instance, advanceInstance(record, region.PhaseReturned))

@@ -95,6 +95,9 @@ func (s *trustService) handleChangeCertificates(request *http.Request) (any, *cl
 	if err != nil {
 		return nil, httpapi.NewError(http.StatusBadRequest, "%v", err)
 	}
+	if failure := s.checkRevocationQuorum(request.Context(), change.Revocations); failure != nil {
+		return nil, failure
+	}
 	change.Event.Attribution = attribution
 	return s.commitRequest(request.Context(), attribution, func(leader *coordinator.Coordinator) { leader.QueueTrustChange(change) })
 }
