@@ -15,11 +15,16 @@ import (
 var agentCauses = []CauseKind{CauseStarting, CauseSlowStart, CauseSlowPreparation, CauseCrashLoop, CauseFailingProbe, CauseReplacement, CauseReplacementFailing}
 
 // GetStatus returns the state of every ledger node, and the progress as the leader knows it. Without a
-// leader it returns what the most advanced node last knew. An unreachable node is no error.
+// leader it returns what the most advanced node last knew. An unreachable node is no error; a refusal for the user's limit is.
 func (o *Operator) GetStatus(ctx context.Context) (*Status, error) {
 	status, err := o.GetLedgerStatus(ctx)
+	if err != nil {
+		return status, err
+	}
 	var newest Status
-	if err == nil && o.callNewestNode(ctx, status, "/v1/status", &newest) == nil {
+	if err := o.callNewestNode(ctx, status, "/v1/status", &newest); isOverLimit(err) {
+		return status, err
+	} else if err == nil {
 		status.Leader, status.Progress, status.LastKnown = newest.Leader, newest.Progress, newest.LastKnown
 	}
 	return status, ctx.Err()

@@ -40,6 +40,11 @@ func (e *Error) isTemporary() bool {
 	return e.StatusCode == http.StatusServiceUnavailable || e.StatusCode == http.StatusTooManyRequests
 }
 
+func isOverLimit(err error) bool {
+	response, isResponse := errors.AsType[*Error](err)
+	return isResponse && response.StatusCode == http.StatusTooManyRequests
+}
+
 // Receipt says that a command has been committed.
 type Receipt struct {
 	LedgerIndex uint64 `json:"ledger_index"`
@@ -74,7 +79,8 @@ func NewOperator(configPath string) (*Operator, error) {
 func (o *Operator) Close() { o.http.CloseIdleConnections() }
 
 // GetLedgerStatus is GetStatus without Progress and LastKnown, and costs the nodes next to nothing.
-// It asks every ledger node. An unreachable node is part of the status, and no error.
+// It asks every ledger node. An unreachable node is part of the status, and no error. A node that
+// refuses the request for its user's limit is an *Error, unless another node leads.
 // If a node reports a newer membership, the client adopts it and asks its nodes.
 func (o *Operator) GetLedgerStatus(ctx context.Context) (*Status, error) {
 	for {
@@ -91,11 +97,11 @@ func (o *Operator) collectStatus(ctx context.Context, config *Config) (*Status, 
 	callCtx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	merged := &Status{Region: config.Region, Nodes: make([]NodeStatus, len(config.Nodes))}
-	replies := make(chan Status)
+	replies, failures := make(chan Status), make([]error, len(config.Nodes))
 	for i, node := range config.Nodes {
 		go func() {
-			reply := o.getNodeStatus(callCtx, node)
-			merged.Nodes[i] = reply.Nodes[0]
+			reply, err := o.getNodeStatus(callCtx, node)
+			merged.Nodes[i], failures[i] = reply.Nodes[0], err
 			replies <- reply
 		}()
 	}
@@ -110,20 +116,24 @@ func (o *Operator) collectStatus(ctx context.Context, config *Config) (*Status, 
 			defer time.AfterFunc(stragglerTimeout, cancel).Stop()
 		}
 	}
+	if i := slices.IndexFunc(failures, isOverLimit); i >= 0 && merged.Leader == "" {
+		return merged, cmp.Or(ctx.Err(), failures[i])
+	}
 	return merged, ctx.Err()
 }
 
-func (o *Operator) getNodeStatus(ctx context.Context, node ConfigNode) Status {
+// getNodeStatus returns a status with one node, also with an error.
+func (o *Operator) getNodeStatus(ctx context.Context, node ConfigNode) (Status, error) {
 	var reply Status
 	err := o.call(ctx, node, http.MethodGet, "/v1/status?progress=false", nil, &reply)
 	if err == nil && len(reply.Nodes) == 1 {
-		return reply
+		return reply, nil
 	}
 	problem := "no reply from " + node.Endpoint.String()
 	if err != nil && ctx.Err() == nil {
 		problem = err.Error()
 	}
-	return Status{Nodes: []NodeStatus{{Name: node.Name, Role: RoleUnreachable, Problem: problem, RefusesCertificate: isCertificateRefusal(err)}}}
+	return Status{Nodes: []NodeStatus{{Name: node.Name, Role: RoleUnreachable, Problem: problem, RefusesCertificate: isCertificateRefusal(err)}}}, err
 }
 
 func isCertificateRefusal(err error) bool {
@@ -142,10 +152,10 @@ func (o *Operator) callLeaderWithin(ctx context.Context, attemptTimeout time.Dur
 	var refusal error
 	for {
 		status, err := o.GetLedgerStatus(ctx)
-		if err != nil {
+		if err != nil && !isOverLimit(err) {
 			return errors.Join(fmt.Errorf("wait for a leader: %w", err), refusal)
 		}
-		refusal = status.CheckCertificate()
+		refusal = cmp.Or(err, status.CheckCertificate())
 		config := o.config.Load()
 		if i := slices.IndexFunc(config.Nodes, func(node ConfigNode) bool { return node.Name == status.Leader }); i >= 0 {
 			callCtx, cancel := context.WithTimeout(ctx, attemptTimeout)

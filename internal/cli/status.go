@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -58,7 +59,10 @@ func watchStatus(command *cobra.Command, operator *client.Operator, interval tim
 	ctx, cancel := cmdline.CancelOnTermination(command)
 	defer cancel()
 	for ticks := time.Tick(interval); ; {
-		if err := printStatusFrame(ctx, command, operator, asJSON); err != nil && ctx.Err() == nil {
+		err := printStatusFrame(ctx, command, operator, asJSON)
+		if _, isRefusal := errors.AsType[*client.Error](err); isRefusal { // a request limit passes
+			command.PrintErrln(err)
+		} else if err != nil && ctx.Err() == nil {
 			return err
 		}
 		select {

@@ -24,7 +24,7 @@ func (p *Publisher) convertBurstPhase(subscriber *Subscriber) time.Duration {
 	if p.burstPhase == 0 {
 		return 0
 	}
-	return BurstInterval + (p.burstPhase-subscriber.clockOffset)%BurstInterval
+	return BurstInterval + (p.burstPhase-subscriber.clock.offset)%BurstInterval
 }
 
 // getHeartbeatTime returns the burst that is nearest to the end of the heartbeat interval.

@@ -6,18 +6,38 @@ import (
 	"time"
 
 	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/feed/protocol"
 )
 
+// senderKey identifies the agent or the relay of a machine.
+type senderKey struct {
+	machine region.MachineID
+	isRelay bool
+}
+
+// senderClock relates the clock of one process to the publisher's. It outlives the streams of that process,
+// because the first request of a later one may wait in the socket of an idle connection.
+type senderClock struct {
+	nonce      region.Nonce
+	offset     time.Duration // the least difference between a request's arrival and its send time
+	sampleTime clock.Instant
+}
+
 // measureDelay sets the subscriber's delay for a request that has just arrived.
-func (s *Subscriber) measureDelay(now clock.Instant, probe protocol.Probe) {
+func (p *Publisher) measureDelay(now clock.Instant, subscriber *Subscriber, probe protocol.Probe) {
 	const driftDivisor = 1000 // two clocks differ in rate by at most 1,000 ppm
 	offset := now.Sub(probe.SendTime)
-	s.clockOffset += now.Sub(s.arrivalTime) / driftDivisor
-	if probe.Nonce != s.probe.Nonce || offset < s.clockOffset {
-		s.clockOffset = offset
+	if subscriber.clock == nil || subscriber.clock.nonce != probe.Nonce {
+		key := senderKey{subscriber.machine, subscriber.isRelay}
+		if known := p.clocks[key]; known == nil || known.nonce != probe.Nonce {
+			p.clocks[key] = &senderClock{probe.Nonce, offset, now}
+		}
+		subscriber.clock = p.clocks[key]
 	}
-	s.arrivalTime, s.delay = now, offset-s.clockOffset
+	sender := subscriber.clock
+	sender.offset, sender.sampleTime = min(offset, sender.offset+now.Sub(sender.sampleTime)/driftDivisor), now
+	subscriber.arrivalTime, subscriber.delay = now, offset-sender.offset
 }
 
 // ComputeMedianDelay returns the delay that the latest requests for more than half of the subscribed

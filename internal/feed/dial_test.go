@@ -57,3 +57,9 @@ func TestNodeThatRefusesIsDialedLessOften(t *testing.T) {
 		t.Errorf("dials in 1,000 s = %d, expected one in 4 to 10 s", dialCount)
 	}
 }
+
+func TestFallbackIsNotPostponedAfterTheBoot(t *testing.T) {
+	d := newDialTest(t)
+	d.connections[0] = Connection{IsConnected: true, HasUpdate: true, HasHeardLeader: true}
+	d.expectRecipients(0, 0b1111, 0b1111)
+}

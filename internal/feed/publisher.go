@@ -66,10 +66,10 @@ type Subscriber struct {
 
 	unsentAcknowledgements []protocol.Acknowledgement
 
-	// clockOffset is the least difference between a request's arrival and its send time.
-	clockOffset time.Duration
-	arrivalTime clock.Instant
-	delay       time.Duration // how much longer than the fastest request the latest one took
+	overdueTimes []time.Duration // as in protocol.Request
+	clock        *senderClock
+	arrivalTime  clock.Instant
+	delay        time.Duration // how much longer than the fastest request the latest one took
 }
 
 // NewSubscriber returns the end of a stream from machine. It joins a publisher with its first
@@ -92,6 +92,7 @@ type Publisher struct {
 	isFollower  bool
 	subscribers []*Subscriber
 	byMachine   map[region.MachineID][]*Subscriber
+	clocks      map[senderKey]*senderClock
 	relayCount  int
 	queue       []*Subscriber // those that may be due for an update
 
@@ -104,7 +105,7 @@ type Publisher struct {
 
 // NewPublisher returns a publisher whose SetSource must precede its first Flush.
 func NewPublisher(compiled *plan.Plan) *Publisher {
-	p := &Publisher{byMachine: map[region.MachineID][]*Subscriber{}}
+	p := &Publisher{byMachine: map[region.MachineID][]*Subscriber{}, clocks: map[senderKey]*senderClock{}}
 	p.plan.Store(compiled)
 	return p
 }
@@ -208,7 +209,8 @@ func (p *Publisher) Receive(now clock.Instant, subscriber *Subscriber, request *
 		}
 	}
 	// A heartbeat that sat in a buffer through a pause must not make a dead machine seem alive.
-	subscriber.measureDelay(now, request.Probe)
+	p.measureDelay(now, subscriber, request.Probe)
+	subscriber.overdueTimes = request.OverdueTimes
 	for i := range request.Heartbeats {
 		request.Heartbeats[i].Age += subscriber.delay
 	}

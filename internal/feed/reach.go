@@ -1,8 +1,9 @@
 package feed
 
 import (
+	"github.com/bits-and-blooms/bitset"
+
 	"lumen.example/lumen.git/internal/base/clock"
-	"lumen.example/lumen.git/internal/base/region"
 )
 
 // CountReachedMachines returns the number of machines that requests have spoken for within silenceTimeout, which ends before any of
@@ -11,23 +12,19 @@ func (p *Publisher) CountReachedMachines(now clock.Instant) (recentCount, heardC
 	return p.countReachedSince(now.Add(-silenceTimeout)), p.countReachedSince(now.Add(-MachineTimeout))
 }
 
-func (p *Publisher) countReachedSince(since clock.Instant) (count int) {
-	isGroupReached, directMachines := map[region.MachineID]bool{}, map[region.MachineID]bool{} // a group's key is its first machine
+// countReachedSince counts a relay only for the machines that it hears.
+func (p *Publisher) countReachedSince(since clock.Instant) int {
+	reached := bitset.New(uint(len(p.Plan().Machines)))
 	for _, subscriber := range p.subscribers {
-		switch {
-		case subscriber.arrivalTime <= since || len(subscriber.machines) == 0:
-		case !subscriber.isRelay:
-			directMachines[subscriber.machine] = true
-		case !isGroupReached[subscriber.machines[0]]:
-			isGroupReached[subscriber.machines[0]] = true
-			count += len(subscriber.machines)
+		for position, machine := range subscriber.machines {
+			reachTime := subscriber.arrivalTime
+			if position < len(subscriber.overdueTimes) {
+				reachTime = reachTime.Add(-subscriber.overdueTimes[position])
+			}
+			if reachTime > since {
+				reached.Set(uint(machine))
+			}
 		}
 	}
-	compiled := p.Plan()
-	for machine := range directMachines {
-		if int(machine) < len(compiled.Machines) && !compiled.Machines[machine].IsRemoved && !isGroupReached[compiled.GetRelayGroup(machine).Machines[0]] {
-			count++
-		}
-	}
-	return count
+	return int(reached.Count())
 }

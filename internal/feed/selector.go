@@ -16,6 +16,8 @@ const (
 	recheckDelayPerMachine = 10 * time.Millisecond
 	// bootProbeCount is the number of probes for which a new process assumes that the region is booting.
 	bootProbeCount = int(MaxDelay / HeartbeatInterval)
+	// maxRelaySilence bounds an agent's slack. The rest of MachineTimeout suffices to try the other candidates and then the nodes.
+	maxRelaySilence = silenceTimeout + BurstInterval
 )
 
 // UpstreamIndex counts the relay candidates, best first, and then the ledger nodes.
@@ -62,8 +64,11 @@ type selector struct {
 	leaderTime      clock.Instant // when current last heard a leader
 	unansweredSince clock.Instant // clock.Never if every probe has had a reply
 	relayReplyTime  clock.Instant
-	hasHeardLeader  bool
-	wasDirect       bool
+	// The latest reply of current arrived at replyTime, and said that it had heard no leader for replySilence.
+	replyTime      clock.Instant
+	replySilence   time.Duration
+	hasHeardLeader bool
+	wasDirect      bool
 
 	timerLateness, roundTrip clock.Lateness
 	probeCount               int // since a leader was first heard
@@ -94,20 +99,20 @@ func (s *selector) drawRecheckTime(now clock.Instant) clock.Instant {
 	return now.Add(MachineTimeout + s.drawDelay(recheckDelayPerMachine*time.Duration(s.machineCount)))
 }
 
-// noteReply takes a reply whose sender heard a leader at leaderTime, if hasLeader is set.
-func (s *selector) noteReply(now clock.Instant, from UpstreamIndex, leaderTime clock.Instant, hasLeader bool) {
-	isRelay := int(from) < s.RelayCount
+// noteReply takes the reply to a request of sendTime. If hasLeader is set, its sender had heard no leader for leaderSilence.
+func (s *selector) noteReply(now clock.Instant, from UpstreamIndex, sendTime clock.Instant, leaderSilence time.Duration, hasLeader bool) {
+	isRelay, leaderTime := int(from) < s.RelayCount, sendTime.Add(-leaderSilence)
 	if isRelay {
 		s.relayReplyTime = now
 	}
-	isUsable := hasLeader && now.Sub(leaderTime) < silenceTimeout+s.getSlack()
+	isUsable := hasLeader && now.Sub(leaderTime) < silenceTimeout+s.getSlack() && (leaderSilence < maxRelaySilence || !s.isAgentInService())
 	if isUsable && (now >= s.getSearchTime() || isRelay && from < s.current) {
 		s.current, s.wasDirect, s.leaderTime = from, !isRelay, leaderTime
 	}
 	if from != s.current {
 		return
 	}
-	s.unansweredSince = clock.Never
+	s.unansweredSince, s.replyTime, s.replySilence = clock.Never, now, leaderSilence
 	if isUsable {
 		s.leaderTime, s.hasHeardLeader, s.isSearching = max(s.leaderTime, leaderTime), true, false
 	}
@@ -134,13 +139,30 @@ func (s *selector) getSlack() time.Duration {
 }
 
 func (s *selector) getSearchTime() clock.Instant {
-	switch {
-	case s.current == noUpstream:
+	if s.current == noUpstream {
 		return s.leaderTime
+	}
+	timeoutTime := s.leaderTime.Add(silenceTimeout)
+	if s.unansweredSince != clock.Never {
+		timeoutTime = min(timeoutTime, s.unansweredSince.Add(HeartbeatInterval))
+	}
+	return min(timeoutTime.Add(s.getSlack()), max(timeoutTime, s.getFailureTime()))
+}
+
+func (s *selector) isAgentInService() bool { return !s.surveysNodes && s.hasHeardLeader }
+
+// getFailureTime returns when an agent's upstream counts as failed, whatever the slack. Lateness
+// explains replies that are old, but not that none arrives, nor that they report no leader.
+func (s *selector) getFailureTime() clock.Instant {
+	switch {
+	case !s.isAgentInService():
+		return clock.Never
+	case s.replySilence >= HeartbeatInterval:
+		return s.replyTime.Add(maxRelaySilence - s.replySilence)
 	case s.unansweredSince == clock.Never:
-		return s.leaderTime.Add(silenceTimeout + s.getSlack())
+		return clock.Never
 	default:
-		return min(s.leaderTime.Add(silenceTimeout), s.unansweredSince.Add(HeartbeatInterval)).Add(s.getSlack())
+		return max(s.replyTime.Add(maxRelaySilence), s.unansweredSince.Add(HeartbeatInterval))
 	}
 }
 

@@ -169,7 +169,7 @@ func (s *Subscription) noteReply(now clock.Instant, from UpstreamIndex, update *
 	}
 	s.noteEcho(now, update, &s.backoff, &s.selector.roundTrip)
 	// An update that the view could not use shows no working upstream.
-	s.selector.noteReply(now, from, update.Probe.SendTime.Add(-update.LeaderSilence), update.HasLeader && (update.OmitsView || !s.isViewStuck))
+	s.selector.noteReply(now, from, update.Probe.SendTime, update.LeaderSilence, update.HasLeader && (update.OmitsView || !s.isViewStuck))
 	if from == s.selector.current {
 		s.burstPhase = update.BurstPhase
 	}

@@ -107,20 +107,41 @@ func TestUnusableUpdateIsNoContactWithALeader(t *testing.T) {
 	}
 }
 
-func TestLateAgentWaitsLongerForItsRelay(t *testing.T) {
-	n := newTestNetwork(t)
-	n.now, n.silent = n.now.Add(1500*time.Millisecond), 0b1 // the next heartbeat is 500 ms late
-	n.expectUpstream(2*time.Second, 0, 0b1)
-	n.expectUpstream(2*time.Second, 1, allRelays)
+// makeLate gives the agent the largest slack, by its timers or by the round trips of its first 10 s.
+var makeLate = map[string]func(*testNetwork){
+	"timer":      func(n *testNetwork) { n.selector.timerLateness.NoteSample(n.now, 2*time.Second, time.Minute) },
+	"round trip": func(n *testNetwork) { n.selector.roundTrip.NoteSample(n.now, 2*time.Second, time.Minute) },
 }
 
-func TestNewAgentWithSlowRepliesDialsNoOtherRelay(t *testing.T) {
-	n := newTestNetwork(t)
-	n.selector.roundTrip.NoteSample(n.now, time.Second, MachineTimeout)
-	n.silent = 0b1
-	n.expectUpstream(4*time.Second, 0, 0b1)
-	n.silent = 0
-	n.expectUpstream(2*MaxDelay, 0, allRelays)
+func TestLateAgentDialsNoOtherRelayWhileSlowRepliesArrive(t *testing.T) {
+	for name, prepare := range makeLate {
+		n := newTestNetwork(t)
+		prepare(n)
+		for range 4 {
+			n.now = n.now.Add(time.Second)
+			if _, route := n.BuildRequest(n.now); route.Send != 0b1 {
+				t.Fatalf("%s: recipients at %v = %04b, expected 0001", name, n.now.Sub(0), route.Send)
+			}
+			if _, err := n.Receive(n.now, 0, &protocol.Update{Probe: protocol.Probe{Nonce: 1, SendTime: n.now.Add(-2 * time.Second)}, HasLeader: true}); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+}
+
+// P5
+func TestLateAgentLeavesAFailedRelayBeforeItIsSuspended(t *testing.T) {
+	for _, prepare := range makeLate {
+		for _, failure := range []struct{ silent, stale UpstreamSet }{{silent: 0b1}, {stale: 0b1}} {
+			// It must not return to the failed relay either.
+			for _, duration := range []time.Duration{maxRelaySilence, 2 * MachineTimeout} {
+				n := newTestNetwork(t)
+				prepare(n)
+				n.silent, n.stale = failure.silent, failure.stale
+				n.expectUpstream(duration, 1, allRelays)
+			}
+		}
+	}
 }
 
 // P5

@@ -101,8 +101,10 @@ type FeedRequest struct {
 	HasDiverged      bool     `protobuf:"varint,60,opt,name=has_diverged,json=hasDiverged,proto3" json:"has_diverged,omitempty"`
 	ViewSource       uint32   `protobuf:"varint,160,opt,name=view_source,json=viewSource,proto3" json:"view_source,omitempty"`
 	PreviousSendTime int64    `protobuf:"varint,161,opt,name=previous_send_time,json=previousSendTime,proto3" json:"previous_send_time,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// By position in a relay's group, in units of 100 ms, without the trailing zeros.
+	OverdueTimes  []byte `protobuf:"bytes,162,opt,name=overdue_times,json=overdueTimes,proto3" json:"overdue_times,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedRequest) Reset() {
@@ -266,6 +268,13 @@ func (x *FeedRequest) GetPreviousSendTime() int64 {
 		return x.PreviousSendTime
 	}
 	return 0
+}
+
+func (x *FeedRequest) GetOverdueTimes() []byte {
+	if x != nil {
+		return x.OverdueTimes
+	}
+	return nil
 }
 
 // The part of a FeedRequest that outlives its replacement by a newer one.
@@ -1003,7 +1012,7 @@ var File_lumen_v1_feed_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x13lumen/v1/feed.proto\x12\blumen.v1\x1a\x15lumen/v1/ledger.proto\x1a\x13lumen/v1/plan.proto\"\xe4\x05\n" +
+	"\x13lumen/v1/feed.proto\x12\blumen.v1\x1a\x15lumen/v1/ledger.proto\x1a\x13lumen/v1/plan.proto\"\x8a\x06\n" +
 	"\vFeedRequest\x12\x1f\n" +
 	"\vprobe_nonce\x18\x01 \x01(\x06R\n" +
 	"probeNonce\x12&\n" +
@@ -1030,7 +1039,8 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\fhas_diverged\x18< \x01(\bR\vhasDiverged\x12 \n" +
 	"\vview_source\x18\xa0\x01 \x01(\rR\n" +
 	"viewSource\x12-\n" +
-	"\x12previous_send_time\x18\xa1\x01 \x01(\x03R\x10previousSendTime\"4\n" +
+	"\x12previous_send_time\x18\xa1\x01 \x01(\x03R\x10previousSendTime\x12$\n" +
+	"\roverdue_times\x18\xa2\x01 \x01(\fR\foverdueTimes\"4\n" +
 	"\x11FeedRequestHeader\x12\x1f\n" +
 	"\vneeds_reply\x18\x04 \x01(\bR\n" +
 	"needsReply\"\x97\x01\n" +

@@ -46,7 +46,7 @@ func (s *controlService) handleControl(request *http.Request) (any, *client.Erro
 	failure := errNotLeader
 	s.withReplica(func(now clock.Instant, replica *Replica) {
 		if replica.hasRecentProof(now) {
-			result, command, failure = prepareControl(replica.Coordinator().State(), &body, attribution)
+			result, command, failure = prepareControl(now, replica.Coordinator(), &body, attribution)
 			revision = replica.Coordinator().State().Plan().Revision
 		}
 	})
@@ -66,7 +66,10 @@ func (s *controlService) handleControl(request *http.Request) (any, *client.Erro
 }
 
 // prepareControl returns no command for a request that is invalid, refused, a dry run or already applied.
-func prepareControl(state *ledger.State, request *client.Control, attribution ledger.Attribution) (*client.ControlResult, *ledger.Control, *client.Error) {
+func prepareControl(
+	now clock.Instant, leader *coordinator.Coordinator, request *client.Control, attribution ledger.Attribution,
+) (*client.ControlResult, *ledger.Control, *client.Error) {
+	state := leader.State()
 	switch event, isApplied, err := state.FindRequest(attribution); {
 	case err != nil:
 		return nil, nil, httpapi.NewError(http.StatusConflict, "%v", err)
@@ -77,7 +80,7 @@ func prepareControl(state *ledger.State, request *client.Control, attribution le
 	if err != nil {
 		return nil, nil, &client.Error{StatusCode: http.StatusBadRequest, Message: err.Error()}
 	}
-	if err := state.CheckControl(&command); err != nil {
+	if err := leader.CheckControl(now, &command); err != nil {
 		return nil, nil, &client.Error{StatusCode: http.StatusConflict, Message: string(request.Action) + " refused: " + err.Error()}
 	}
 	effect := control.DescribeEffect(state, &command)

@@ -14,6 +14,7 @@ import (
 	"lumen.example/lumen.git/internal/consensus"
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/server/control"
+	"lumen.example/lumen.git/internal/server/coordinator"
 )
 
 func TestRequestIDIsAcknowledgedOnlyForItsOwnChange(t *testing.T) {
@@ -36,7 +37,7 @@ func TestRequestIDIsAcknowledgedOnlyForItsOwnChange(t *testing.T) {
 	}
 	_, certificateFailure := (&trustService{process: p}).handleChangeCertificates(buildRequest(`"action": "revoke", "holder": "user/bob"`))
 	_, syncFailure := (&syncService{process: p}).handleSyncControl(buildRequest(`"action": "sync_forget"`))
-	_, _, controlFailure := prepareControl(state, &client.Control{Action: client.ActionPause}, ledger.Attribution{RequestID: "first", Reason: "test", RequestDigest: 1})
+	_, _, controlFailure := prepareControl(0, coordinator.New(0, state, coordinator.NewConfig()), &client.Control{Action: client.ActionPause}, ledger.Attribution{RequestID: "first", Reason: "test", RequestDigest: 1})
 	for route, failure := range map[string]*client.Error{"certificates": certificateFailure, "sync": syncFailure, "controls": controlFailure} {
 		if failure == nil || failure.StatusCode != http.StatusConflict {
 			t.Errorf("another change on the route %s got %v, expected status 409", route, failure)

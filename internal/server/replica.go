@@ -56,7 +56,6 @@ type Replica struct {
 	counts        appliedCounts
 	timeOrigin    clock.Instant // ledger time 0 on this node's clock
 	restoredTime  restoredTime
-	lateBatchTime clock.Instant // when the last batch was applied, if that was over two machine timeouts after its proposal; else 0
 }
 
 // NewReplica returns a follower with an empty ledger.
@@ -112,7 +111,6 @@ func (r *Replica) applyEntry(now clock.Instant, entry consensus.Committed) error
 	if batch.PlanActivation != nil {
 		r.source.advanceView(nil) // the deferred changes are those of the present plan
 	}
-	r.noteCommitDelay(now, batch)
 	r.config.Recording.PrepareEntry(r.coordinator.State(), batch)
 	changes := r.coordinator.State().Apply(entry.Index, entry.Term, batch)
 	// An entry that changes either condition starts a term or confirms a machine, and so is not deferred.
@@ -154,16 +152,6 @@ func (r *Replica) applyEntry(now clock.Instant, entry consensus.Committed) error
 	return nil
 }
 
-func (r *Replica) noteCommitDelay(now clock.Instant, batch *ledger.Batch) {
-	switch {
-	case batch.IsEmpty():
-	case r.GetLedgerTime(now)-batch.Time > 2*r.config.Coordinator.MachineTimeout:
-		r.lateBatchTime = now
-	default:
-		r.lateBatchTime = 0
-	}
-}
-
 func (r *Replica) restoreSnapshot(now clock.Instant, snapshot consensus.Restored) error {
 	state, err := ledger.RestoreState(r.config.ReloadPlan(), snapshot.Data)
 	if err != nil {
@@ -181,10 +169,9 @@ func (r *Replica) changeLeader(now clock.Instant, change consensus.LeaderChanged
 		return
 	}
 	// A leader that died before its first batch committed has checked no machine, so contact with
-	// it does not show that the region still has power. Nor could one whose last batch was stuck suspend any machine.
+	// it does not show that the region still has power.
 	start := ledger.TermStartCold
-	wasStuck := r.lateBatchTime != 0 && now.Sub(r.lateBatchTime) < r.config.Coordinator.MachineTimeout
-	if !wasStuck && change.ContactTerm != 0 && change.ContactTerm == r.coordinator.State().Term() &&
+	if change.ContactTerm != 0 && change.ContactTerm == r.coordinator.State().Term() &&
 		now.Sub(change.ContactTime) < r.config.Coordinator.MachineTimeout {
 		start = ledger.TermStartWarm
 	}

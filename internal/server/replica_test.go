@@ -140,17 +140,31 @@ func TestA1LeaderWithoutConfirmedReadsReportsItsSilence(t *testing.T) {
 	}
 }
 
-// P5: the old leader kept its quorum's contact while a hung disk held up its batch, and with it every suspension.
-func TestFirstBatchSuspendsAllMachinesAfterALeaderThatCouldNotCommit(t *testing.T) {
-	for delay, expected := range map[time.Duration]ledger.TermStart{5 * time.Second: ledger.TermStartWarm, 30 * time.Second: ledger.TermStartCold} {
-		r := newTestReplica(t)
-		r.coordinator.QueueControl(ledger.NewBudgetControl(0, region.Watt))
-		r.Flush(r.now)
-		r.now = r.now.Add(delay)
-		r.deliverEvent(consensus.LeaderChanged{Term: 3})
-		r.deliverEvent(consensus.Committed{Index: r.coordinator.State().Index() + 1, Term: 2, Data: r.proposal})
-		if actual := r.takeOffice(consensus.LeaderChanged{Term: 4, ContactTerm: 2, ContactTime: r.now}); actual != expected {
-			t.Errorf("commit delay %v: TermStart = %d, expected %d", delay, actual, expected)
-		}
+// P5: the old leader kept its quorum's contact while a hung disk held up its batch, and with it the suspension of m1.
+func TestFailoverAfterAStuckBatchProvesNoViewWithADeadMachine(t *testing.T) {
+	r := newTestReplica(t)
+	state := r.coordinator.State()
+	for _, batch := range []ledger.Batch{
+		{Registrations: []ledger.Registration{{BootID: "boot", Nonce: 1}}}, {Confirmations: []ledger.Confirmation{{HeardIndex: 2}}},
+	} {
+		r.deliverEvent(consensus.Committed{Index: state.Index() + 1, Term: 2, Data: batch.Encode()})
+	}
+	r.deliverEvent(consensus.LeaderChanged{Term: 3})
+	r.now = r.now.Add(30 * time.Second)
+	r.takeOffice(consensus.LeaderChanged{Term: 4, ContactTerm: 2, ContactTime: r.now})
+	r.deliverEvent(consensus.ReadConfirmed{ID: r.readID})
+	if age, isFresh := r.source.view.GetAge(r.now); isFresh || !state.ReadySet().IsConfirmed(0) {
+		t.Errorf("the view is %v old and m1 has status %d, expected a stale view and a confirmed machine", age, state.GetMachine(0).Status)
+	}
+}
+
+func TestReplayOfOldEntriesCausesNoColdStart(t *testing.T) {
+	r := newTestReplica(t)
+	r.deliverEvent(consensus.LeaderChanged{Term: 3})
+	r.timeOrigin = r.timeOrigin.Add(-time.Minute) // as restored from the saved time
+	batch := ledger.Batch{Controls: []ledger.Control{ledger.NewBudgetControl(0, region.Watt)}}
+	r.deliverEvent(consensus.Committed{Index: r.coordinator.State().Index() + 1, Term: 2, Data: batch.Encode()})
+	if actual := r.takeOffice(consensus.LeaderChanged{Term: 4, ContactTerm: 2, ContactTime: r.now}); actual != ledger.TermStartWarm {
+		t.Errorf("TermStart = %d, expected %d", actual, ledger.TermStartWarm)
 	}
 }

@@ -5,6 +5,12 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [Two replacements shared one data directory](agent-07-replacements-share-directory.md)
 - [An adopted replacement lost its directory](agent-08-adopted-replacement-directory.md)
 - [A replacement of a service with a long name could not be launched](agent-31-long-replacement-name.md)
+- [Idle DNS connections locked out new clients](clients-02-idle-dns-connections.md)
+- [HAProxy found only one instance on each machine](clients-05-haproxy-recipe.md)
+- [In a mixed region each `getaddrinfo` took 15 s](clients-08-mixed-address-families.md)
+- [Unbound blocked an agent long after its restart](clients-09-unbound-recipe.md)
+- [Large DNS answers delayed all lookups of the agent](clients-12-large-dns-answers.md)
+- [A request limit looked like an outage of the ledger](clients-61-request-limit-as-outage.md)
 - [The checker's rule for a displaced duplicate was too wide](earlier-6.1-wide-duplicate-rule.md)
 - [An instance whose probe has its own port was never held](gated-04-probe-port-not-held.md)
 - [Instances that never ran counted as a drain](gated-07-added-instances-end-hold.md)
@@ -16,6 +22,19 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A repeated call started a removed or refused service](gated-65-join-starts-removed-service.md)
 - [The dashboard offered `lumen start` of a held instance without its condition](pages-06-hold-without-condition.md)
 - [A machine with a reused ID never registered](plans-12-reused-machine-id.md)
+- [A leader that heard only its local relay kept its office](record-01-leader-with-local-relay.md)
+- [Paused relay candidates kept a dead machine listed](record-02-heartbeats-behind-paused-relays.md)
+- [Failovers with restarting nodes kept a dead machine listed without bound](record-03-restarts-keep-dead-machine.md)
+- [A long poll missed a plan change after its agent restarted](record-06-long-poll-after-restart.md)
+- [A second failover forgot the machines that the first had suspended](record-07-second-failover-partial-answers.md)
+- [A silent relay suspended healthy machines](record-08-silent-relay.md)
+- [A rolling restart of the ledger suspended every machine](record-09-rolling-restart-suspends-all.md)
 - [A plan change suspended a relay group whose best candidate was down](record-10-boot-delays-in-service.md)
+- [With slow syncs, steady exits on one machine stopped all lookups](record-12-steady-withdrawals-stop-lookups.md)
+- [After a failover with slow syncs, answers omitted healthy machines](record-14-partial-answers-with-slow-syncs.md)
+- [A machine that sent heartbeats was suspended, and could be fenced](record-15-outdated-plan-suspends-machine.md)
+- [A failover kept a dead machine listed for over 9 s](record-16-dead-machine-across-failover.md)
+- [In a large region the fallback to the ledger nodes came too late](record-17-late-fallback.md)
+- [A removed machine's DNS name kept resolving](record-18-removed-machine-in-dns.md)
 - [One election during the rolling upgrade ended the quorum](repair-07-election-during-upgrade.md)
 - [The leader panicked after a plan change in a stalled recovery](scheduler-19-leader-panic.md)

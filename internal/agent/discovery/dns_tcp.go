@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxConnectionWaits bounds the queries of one connection that wait for an answer. Further ones are read later.
+	// maxConnectionWaits bounds the queries of one connection that wait for an answer. Further ones get SERVFAIL at once.
 	maxConnectionWaits = 256
 	dnsIdleTimeout     = 2 * time.Minute
 	dnsWriteTimeout    = 10 * time.Second
@@ -25,45 +25,107 @@ func serveTCP(ctx context.Context, listener net.Listener, resolver resolver) err
 		if err != nil {
 			return err
 		}
-		go resolver.answerConnection(ctx, &dns.Conn{Conn: connection})
+		go resolver.answerConnection(ctx, connection.(*evictableConnection))
 	}
 }
 
-func (r resolver) answerConnection(ctx context.Context, connection *dns.Conn) {
+// tcpSession answers the queries of one connection.
+type tcpSession struct {
+	resolver
+	connection *evictableConnection
+	framed     *dns.Conn
+	writeMutex sync.Mutex
+	// largeRequests holds those whose answers wait for a turn, so that they delay no other query.
+	largeRequests chan *dns.Msg
+}
+
+func (r resolver) answerConnection(ctx context.Context, connection *evictableConnection) {
+	s := &tcpSession{resolver: r, connection: connection, framed: &dns.Conn{Conn: connection}, largeRequests: make(chan *dns.Msg, maxConnectionWaits)}
+	var worker sync.WaitGroup
+	worker.Go(func() {
+		for request := range s.largeRequests {
+			s.sendLargeReply(ctx, request)
+			connection.lookupCount.Add(-1)
+		}
+	})
+	s.readRequests(ctx)
+	close(s.largeRequests)
+	worker.Wait()
+	connection.Close()
+}
+
+func (s *tcpSession) readRequests(ctx context.Context) {
 	var waits errgroup.Group
 	waits.SetLimit(maxConnectionWaits)
-	defer connection.Close()
 	defer func() { _ = waits.Wait() }() // they return no error
-
-	// A reply is built under the lock, so a client that does not read holds one, and no reply ages in a queue.
-	var mutex sync.Mutex
-	sendReply := func(request *dns.Msg, isFinal bool) (isSent bool) {
-		mutex.Lock()
-		defer mutex.Unlock()
-		packet, code := encodeReply(nil, request, true, r.lookUpNow)
-		if code == dns.RcodeServerFailure && !isFinal {
-			return false
-		}
-		_ = connection.SetWriteDeadline(time.Now().Add(dnsWriteTimeout)) // fails only on a closed connection
-		if _, err := connection.Write(packet); err != nil {
-			connection.Close()
-		}
-		return true
-	}
 	for {
-		_ = connection.SetReadDeadline(time.Now().Add(dnsIdleTimeout)) // likewise
-		packet, err := connection.ReadMsgHeader(nil)
+		_ = s.connection.SetReadDeadline(time.Now().Add(dnsIdleTimeout)) // fails only on a closed connection
+		packet, err := s.framed.ReadMsgHeader(nil)
 		if err != nil {
 			return
 		}
 		request := parseRequest(packet)
-		if request == nil || sendReply(request, false) {
+		if request == nil || s.answerNow(request, false) {
 			continue
 		}
-		waits.Go(func() error {
-			r.awaitUDPReply(ctx, request) // only for its wait
-			sendReply(request, true)
+		s.connection.lookupCount.Add(1)
+		finishLookup := func() {
+			s.answerNow(request, true)
+			s.connection.lookupCount.Add(-1)
+		}
+		isWaiting := waits.TryGo(func() error {
+			s.awaitUDPReply(ctx, request) // only for its wait
+			finishLookup()
 			return nil
 		})
+		if !isWaiting {
+			finishLookup()
+		}
+	}
+}
+
+// answerNow sends the reply or queues a large one, and reports whether it has. Only with isFinal does it send SERVFAIL.
+func (s *tcpSession) answerNow(request *dns.Msg, isFinal bool) (isHandled bool) {
+	isLarge := false
+	// The reply is built under the lock, so a client that does not read holds one, and no reply ages in a queue.
+	s.writeMutex.Lock()
+	packet, code := encodeReply(nil, request, true, func(query Query) lookupResult {
+		query.canStream = true
+		result := s.lookUpNow(query)
+		isLarge = result.streamed != nil
+		return result
+	})
+	isHandled = !isLarge && (isFinal || code != dns.RcodeServerFailure)
+	if isHandled {
+		s.writeReply(packet)
+	}
+	s.writeMutex.Unlock()
+	if isLarge {
+		s.connection.lookupCount.Add(1)
+		s.largeRequests <- request
+	}
+	return isHandled || isLarge
+}
+
+// sendLargeReply holds its turn only to encode, so a client that does not read delays no other.
+func (s *tcpSession) sendLargeReply(ctx context.Context, request *dns.Msg) {
+	var packet []byte
+	hasTurn := s.awaitStreamTurn(ctx)
+	if hasTurn {
+		packet, _ = encodeReply(nil, request, true, s.lookUpNow)
+		s.streaming.Release(1)
+	} else {
+		packet, _ = encodeReply(nil, request, true, func(Query) lookupResult { return lookupResult{outcome: Stale} })
+	}
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	s.writeReply(packet)
+}
+
+// writeReply needs writeMutex.
+func (s *tcpSession) writeReply(packet []byte) {
+	_ = s.connection.SetWriteDeadline(time.Now().Add(dnsWriteTimeout)) // fails only on a closed connection
+	if _, err := s.framed.Write(packet); err != nil {
+		s.connection.Close()
 	}
 }

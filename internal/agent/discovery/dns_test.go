@@ -95,7 +95,9 @@ func TestDNSAnswers(t *testing.T) {
 	server.expectDNSReplies(t, []dnsCase{
 		{"db.service.lumen.", dns.TypeA, dns.RcodeSuccess, []string{"127.1.0.2"}},
 		{"worker.service.lumen.", dns.TypeA, dns.RcodeServerFailure, nil},
-		{"dual.service.lumen.", dns.TypeA, dns.RcodeServerFailure, nil},
+		{"dual.service.lumen.", dns.TypeA, dns.RcodeSuccess, nil},
+		{"dual.service.lumen.", dns.TypeAAAA, dns.RcodeSuccess, []string{"::1"}},
+		{"wide.service.lumen.", dns.TypeA, dns.RcodeServerFailure, nil}, // it has no instances
 	})
 }
 

@@ -51,6 +51,8 @@ func appendTargetGroup(body []byte, result *lookupResult, id region.InstanceID) 
 	target := machine.Address.String()
 	if placement.Port != 0 {
 		target = netip.AddrPortFrom(machine.Address, placement.Port).String()
+	} else if machine.Address.Is6() {
+		target = "[" + target + "]"
 	}
 	return fmt.Appendf(body, `{"targets":[%q],"labels":{"__meta_lumen_service":%q,"__meta_lumen_index":"%d","__meta_lumen_machine":%q}}`,
 		target, result.plan.Services[result.Service].Name, result.plan.GetInstanceIndex(result.Service, id), machine.Name)

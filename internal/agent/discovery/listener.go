@@ -47,8 +47,7 @@ func (l *evictingListener) Accept() (net.Conn, error) {
 			time.Sleep(retryInterval)
 			continue
 		}
-		connection := &evictableConnection{Conn: socket, listener: l}
-		connection.blockTime.Store(notBlocked)
+		connection := l.wrapSocket(socket)
 		for l.ctx.Err() == nil {
 			isAdded := l.addConnection(connection)
 			if isAdded {
@@ -62,6 +61,13 @@ func (l *evictingListener) Accept() (net.Conn, error) {
 		socket.Close()
 	}
 	return nil, net.ErrClosed
+}
+
+func (l *evictingListener) wrapSocket(socket net.Conn) *evictableConnection {
+	connection := &evictableConnection{Conn: socket, listener: l}
+	connection.readTime.Store(notBlocked)
+	connection.writeTime.Store(notBlocked)
+	return connection
 }
 
 func (l *evictingListener) addConnection(connection *evictableConnection) bool {
@@ -80,7 +86,7 @@ func (l *evictingListener) evictConnection() bool {
 	oldestTime := int64(notBlocked)
 	l.mutex.Lock()
 	for connection := range l.connections {
-		if blockTime := connection.blockTime.Load(); blockTime < oldestTime {
+		if blockTime := connection.getBlockTime(); blockTime < oldestTime {
 			oldest, oldestTime = connection, blockTime
 		}
 	}
@@ -93,22 +99,31 @@ func (l *evictingListener) evictConnection() bool {
 
 const notBlocked = math.MaxInt64
 
-// evictableConnection can be evicted during a Read or Write, which must not overlap. A call on Conn itself does not count.
+// evictableConnection can be evicted during a Write, or during a Read while none of its lookups waits. A call on Conn itself does not count.
 type evictableConnection struct {
 	net.Conn
-	listener  *evictingListener
-	blockTime atomic.Int64 // when the call began, in nanoseconds since the listener's origin; or notBlocked
+	listener *evictingListener
+	// These are when the call began, in nanoseconds since the listener's origin; or notBlocked.
+	readTime, writeTime atomic.Int64
+	lookupCount         atomic.Int32 // of those that wait beside a Read
+}
+
+func (c *evictableConnection) getBlockTime() int64 {
+	if c.lookupCount.Load() > 0 {
+		return c.writeTime.Load()
+	}
+	return min(c.readTime.Load(), c.writeTime.Load())
 }
 
 func (c *evictableConnection) Read(buffer []byte) (int, error) {
-	c.blockTime.Store(int64(time.Since(c.listener.origin)))
-	defer c.blockTime.Store(notBlocked)
+	c.readTime.Store(int64(time.Since(c.listener.origin)))
+	defer c.readTime.Store(notBlocked)
 	return c.Conn.Read(buffer)
 }
 
 func (c *evictableConnection) Write(data []byte) (int, error) {
-	c.blockTime.Store(int64(time.Since(c.listener.origin)))
-	defer c.blockTime.Store(notBlocked)
+	c.writeTime.Store(int64(time.Since(c.listener.origin)))
+	defer c.writeTime.Store(notBlocked)
 	return c.Conn.Write(data)
 }
 

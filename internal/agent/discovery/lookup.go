@@ -73,8 +73,8 @@ const (
 	Answered
 	// Undeclared means that the plan has no service of that name.
 	Undeclared
-	// Unmatched means that no instance, ready or not, can pass Query.Filter. FilterNone never
-	// yields it, nor does an address family while the service has no ready instance.
+	// Unmatched means that no instance, ready or not, can pass Query.Filter, or that all ready
+	// ones are of the other address family. FilterNone never yields it.
 	Unmatched
 	// Unfollowed means that the view does not hold Answer.Service. The caller has it followed, and waits.
 	Unfollowed
@@ -108,18 +108,21 @@ func Lookup(view *readyset.View, now clock.Instant, query Query) (Answer, Outcom
 	}
 	mask := query.Cache.getMask(view.Plan(), service, query.Filter)
 	replacements := query.Filter.selectReplacements(view.Plan(), state.Replacements)
-	// Resolvers ask for both address families at once, and Go's reports the first failure. An
-	// empty reply for one family would turn "not ready yet" into a permanent "no such host".
-	if mask.count == 0 && query.Filter.isAddressFamily() && state.CountReady() == 0 {
+	readyWords, readyCount := mask.selectReady(state)
+	switch {
+	case query.Filter.isAddressFamily() && view.Plan().Services[service].Type != manifest.TypeOneshot:
+		// Resolvers ask for both families at once, and repeat or report a failure of either. So both
+		// fail while nothing is ready, lest that become a permanent "no such host", and neither does afterwards.
+		if state.CountReady() > 0 && readyCount+len(replacements) == 0 {
+			return Answer{}, Unmatched
+		}
 		mask = query.Cache.getMask(view.Plan(), service, FilterNone)
-	}
-	if mask.count+len(replacements) == 0 && query.Filter != FilterNone {
+	case mask.count+len(replacements) == 0 && query.Filter != FilterNone:
 		return Answer{}, Unmatched
 	}
 	if mask.count > 0 && state.CountReady() == 0 && state.HasRecords {
 		return Answer{}, Suspended
 	}
-	readyWords, readyCount := mask.selectReady(state)
 	answer := Answer{Service: service, LedgerIndex: view.Index(), Age: age, ReadyCount: readyCount + len(replacements), replacements: replacements}
 	if subset := newSubsetIterator(view.Plan(), &answer, readyWords, query); query.canStream && subset.size > maxBufferedInstances {
 		subset.readyWords = slices.Clone(readyWords)

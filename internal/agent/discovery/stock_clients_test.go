@@ -57,6 +57,18 @@ func expectStableBackends(t *testing.T, count int, listBackends func() []string)
 	}
 }
 
+// Without the first, HAProxy uses one instance of each machine. Without the second, Unbound blocks an agent that has restarted for minutes.
+const haproxyOption, unboundOption = "resolve-opts allow-dup-ip", "infra-host-ttl: 1"
+
+func TestRecipesHaveTheTestedOptions(t *testing.T) {
+	manual, err := os.ReadFile("../../../docs/discovery.md")
+	for _, option := range []string{haproxyOption, unboundOption} {
+		if !strings.Contains(string(manual), option) {
+			t.Errorf("the manual lacks %q; the error is %v", option, err)
+		}
+	}
+}
+
 func TestHAProxyKeepsItsBackends(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
@@ -81,8 +93,8 @@ resolvers lumen
 backend wide
   timeout connect 1s
   timeout server 1s
-  server-template server %s resolvers lumen resolve-prefer ipv4 init-addr none
-`, socket, test.protocol, server.dnsAddress, test.template), "haproxy", "-f", "CONFIG")
+  server-template server %s resolvers lumen resolve-prefer ipv4 %s init-addr none
+`, socket, test.protocol, server.dnsAddress, test.template, haproxyOption), "haproxy", "-f", "CONFIG")
 			expectStableBackends(t, test.count, func() (backends []string) {
 				connection, err := net.Dial("tcp", socket)
 				if err != nil {
@@ -156,12 +168,13 @@ func TestUnboundForwardsWithoutCaching(t *testing.T) {
   use-syslog: no
   do-not-query-localhost: no
   domain-insecure: lumen.
+  %s
 forward-zone:
   name: lumen.
   forward-addr: %s@%d
   forward-no-cache: yes
   forward-tcp-upstream: yes
-`, endpoint.Addr(), endpoint.Port(), upstream.Addr(), upstream.Port()), "unbound", "-d", "-c", "CONFIG")
+`, endpoint.Addr(), endpoint.Port(), unboundOption, upstream.Addr(), upstream.Port()), "unbound", "-d", "-c", "CONFIG")
 	})
 }
 

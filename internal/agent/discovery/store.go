@@ -118,7 +118,7 @@ type resolver struct {
 	store   *Store
 	machine region.MachineID
 	waiting *semaphore.Weighted
-	// These count the large HTTP answers that wait for their turn, and those that have it.
+	// These count the large answers that wait for their turn, and those that have it.
 	queued, streaming *semaphore.Weighted
 }
 

@@ -22,7 +22,7 @@ type zone struct {
 	plan *plan.Plan
 	// getTargets returns the name of each machine, by region.MachineID.
 	getTargets func() []string
-	// getSortedMachines returns the machines in the order of their targets.
+	// getSortedMachines returns the declared machines in the order of their targets.
 	getSortedMachines func() []region.MachineID
 	// getAncestors returns the names with a declared name below them. They exist, because NXDOMAIN
 	// would deny the whole subtree.
@@ -67,29 +67,34 @@ func (z *zone) listTargets() []string {
 }
 
 func (z *zone) sortMachines() []region.MachineID {
-	targets, sorted := z.getTargets(), make([]region.MachineID, len(z.plan.Machines))
-	for i := range sorted {
-		sorted[i] = region.MachineID(i)
+	targets, sorted := z.getTargets(), make([]region.MachineID, 0, len(z.plan.Machines))
+	for id := range region.MachineID(len(z.plan.Machines)) {
+		if !z.plan.Machines[id].IsRemoved {
+			sorted = append(sorted, id)
+		}
 	}
 	slices.SortFunc(sorted, func(a, b region.MachineID) int { return strings.Compare(targets[a], targets[b]) })
 	return sorted
 }
 
 func (z *zone) collectAncestors() map[string]bool {
-	ancestors := map[string]bool{}
+	ancestors := map[string]bool{zoneName: true}
 	addAncestors := func(name string) {
 		for _, name, _ = strings.Cut(strings.ToLower(name), "."); name != "" && !ancestors[name]; _, name, _ = strings.Cut(name, ".") {
 			ancestors[name] = true
 		}
 	}
 	for i := range z.plan.Services {
+		if z.plan.Services[i].Admission == plan.Removed {
+			continue
+		}
 		addAncestors(z.plan.Services[i].Name + serviceSuffix)
 		for _, protocol := range srvProtocols {
 			addAncestors("_" + z.plan.Services[i].Name + "." + protocol + serviceSuffix)
 		}
 	}
-	for i := range z.plan.Machines {
-		addAncestors(z.plan.Machines[i].Name + machineSuffix)
+	for _, id := range z.getSortedMachines() {
+		addAncestors(z.getTargets()[id])
 	}
 	return ancestors
 }

@@ -48,6 +48,7 @@ type member struct {
 	assignmentIndex region.LedgerIndex // an upper bound on its last change
 	heartbeat       protocol.Heartbeat
 	heartbeatTime   clock.Instant
+	requestTime     clock.Instant // of its latest request of any kind
 	registration    *ledger.Registration
 	repetition      feed.Backoff // of its uncommitted reports
 
@@ -91,6 +92,9 @@ func NewCore(now clock.Instant, config CoreConfig) *Core {
 		}),
 		group: group, members: make([]member, len(group.Machines)), view: view, publisher: feed.NewPublisher(config.Plan), idleTime: now,
 		epoch: config.Epoch,
+	}
+	for i := range c.members {
+		c.members[i].requestTime = now.Add(-feed.MaxDelay)
 	}
 	c.publisher.SetSource(c, false)
 	c.publisher.AlignHeartbeats(uint64(config.Nonce))
@@ -140,6 +144,7 @@ func (c *Core) ReceiveRequest(now clock.Instant, subscriber *feed.Subscriber, re
 	if err := c.publisher.Receive(now, subscriber, request); err != nil {
 		return err
 	}
+	state.requestTime = now
 	if request.ViewSource != protocol.ViewFromElsewhere { // a standby connection must not double the deltas that the followers send
 		c.idleTime = now.Add(feed.MaxDelay)
 	}
@@ -234,18 +239,28 @@ func (c *Core) Flush(now clock.Instant) Output {
 	}
 	request, route := c.BuildRequest(now)
 	if request != nil {
-		request.IsFromRelay = true
+		request.IsFromRelay, request.OverdueTimes = true, c.listOverdueTimes(now)
 	}
 	if request != nil && (!route.IsSplit || route.Reports != 0) {
-		c.followRecipient(route)
-		c.addMemberStates(now, request)
+		c.addMemberStates(now, request, c.followRecipient(route))
 		request.PreviousSendTime, c.reportTime = c.reportTime, now
 	}
 	return Output{Request: request, Route: route, Deadline: c.GetDeadline()}
 }
 
+// listOverdueTimes returns the value of protocol.Request.OverdueTimes.
+func (c *Core) listOverdueTimes(now clock.Instant) (times []time.Duration) {
+	for i := range c.members {
+		if overdue := now.Sub(c.members[i].requestTime) - feed.HeartbeatInterval; overdue > 0 {
+			times = append(append(times, make([]time.Duration, i-len(times))...), overdue)
+		}
+	}
+	return times
+}
+
 // addMemberStates adds all that the leader may lack, other than held reports, so that the request replaces earlier ones.
-func (c *Core) addMemberStates(now clock.Instant, request *protocol.Request) {
+// A new recipient gets the last heartbeats of silent machines too, since it proves no view fresh without them.
+func (c *Core) addMemberStates(now clock.Instant, request *protocol.Request, isNewRecipient bool) {
 	// A leader has echoed a request that was sent this long ago, with all that had arrived by then.
 	deliveryAge, hasLeader := c.GetDeliveryAge(now)
 	for i := range c.members {
@@ -260,7 +275,7 @@ func (c *Core) addMemberStates(now clock.Instant, request *protocol.Request) {
 		case state.hasUncommittedReport() && !c.isReportHeld(now, state):
 			state.repetition.NoteAttempt(now, true)
 			request.Heartbeats = append(request.Heartbeats, heartbeat)
-		case holdTime > deliveryAge && hasLeader:
+		case holdTime > deliveryAge && hasLeader && !isNewRecipient:
 		case state.hasUncommittedReport():
 			request.Heartbeats = append(request.Heartbeats, omitReport(heartbeat))
 		default:

@@ -141,3 +141,59 @@ func TestStandbyConnectionLeavesACandidateIdle(t *testing.T) {
 		t.Errorf("output = %+v with error %v, expected the relay to be idle", output, err)
 	}
 }
+
+// P5: the request of a new stream has waited 3 s in the socket of an idle connection.
+func TestFirstHeartbeatOfALaterStreamKeepsItsAge(t *testing.T) {
+	core := NewCore(0, CoreConfig{Plan: compileTwoGroups(t), Nonce: 1, NodeCount: 1})
+	earlier, buffered, now := feed.NewSubscriber(1, func(*protocol.Update) {}), buildRequest(1, 0), clock.Instant(4*time.Second)
+	buffered.Probe.SendTime = clock.Instant(time.Second)
+	err := core.ReceiveRequest(0, earlier, buildRequest(1, 0))
+	core.Publisher().Unsubscribe(earlier)
+	if err != nil || core.ReceiveRequest(now, feed.NewSubscriber(1, func(*protocol.Update) {}), buffered) != nil {
+		t.Fatal("the relay refused a valid request")
+	}
+	if actual := core.Flush(now).Request.Heartbeats[0].Age.Round(10 * time.Millisecond); actual != 3*time.Second {
+		t.Errorf("age = %v, expected 3s", actual)
+	}
+}
+
+func TestNodeReachesOnlyTheMachinesThatARelayHears(t *testing.T) {
+	compiled := compileTwoGroups(t)
+	core, node := NewCore(0, CoreConfig{Plan: compiled, Nonce: 1, NodeCount: 1}), feed.NewPublisher(compiled)
+	var now clock.Instant
+	for machine := range region.MachineID(3) {
+		now = now.Add(2 * time.Second)
+		if err := core.ReceiveRequest(now, feed.NewSubscriber(machine, func(*protocol.Update) {}), buildRequest(machine, 0)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	request, err := protocol.DecodeRequest(core.Flush(now).Request.Encode(), compiled)
+	if err != nil || node.Receive(now, feed.NewSubscriber(0, nil), request) != nil {
+		t.Fatalf("the node refused a valid request: %v", err)
+	}
+	if recentCount, heardCount := node.CountReachedMachines(now); recentCount != 2 || heardCount != 3 {
+		t.Errorf("CountReachedMachines() = %d, %d; expected 2, 3", recentCount, heardCount)
+	}
+}
+
+func TestNewLeaderGetsTheLastHeartbeatOfASilentMachine(t *testing.T) {
+	core := NewCore(0, CoreConfig{Plan: compileTwoGroups(t), Nonce: 1, NodeCount: 1})
+	if err := core.ReceiveRequest(0, feed.NewSubscriber(1, func(*protocol.Update) {}), buildRequest(1, 0)); err != nil {
+		t.Fatal(err)
+	}
+	var now clock.Instant
+	for _, step := range []struct {
+		termIndex     region.LedgerIndex
+		expectedCount int
+	}{{1, 1}, {1, 1}, {3, 0}, {3, 1}, {3, 0}} {
+		now = now.Add(feed.BurstInterval)
+		request := core.Flush(now).Request
+		err := core.ReceiveUpdate(now, 0, &protocol.Update{
+			Probe: request.Probe, HasLeader: true, TermIndex: step.termIndex, Delta: readyset.Delta{Index: core.view.Index() + 1},
+			Assignments: []protocol.Assignment{{Machine: 1, Registration: 1}},
+		})
+		if err != nil || len(request.Heartbeats) != step.expectedCount {
+			t.Fatalf("%d heartbeats at %v with error %v, expected %d", len(request.Heartbeats), now.Sub(0), err, step.expectedCount)
+		}
+	}
+}

@@ -15,14 +15,17 @@ type recipient struct {
 	termIndex region.LedgerIndex
 }
 
-// followRecipient forgets what an earlier leader has got.
-func (c *Core) followRecipient(route feed.Route) {
-	if current := (recipient{route.Reports, c.termIndex}); c.recipient != current {
-		c.recipient = current
-		for i := range c.members {
-			c.members[i].repetition = feed.Backoff{}
-		}
+// followRecipient forgets what an earlier leader has got, and reports whether the recipient has changed.
+func (c *Core) followRecipient(route feed.Route) (hasChanged bool) {
+	current := recipient{route.Reports, c.termIndex}
+	if c.recipient == current {
+		return false
 	}
+	c.recipient = current
+	for i := range c.members {
+		c.members[i].repetition = feed.Backoff{}
+	}
+	return true
 }
 
 // noteLoss ends the holds that may wait for a request which a queue has replaced, or a connection has lost.

@@ -3,6 +3,7 @@ package protocol
 import (
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"lumen.example/lumen.git/internal/base/clock"
@@ -13,6 +14,9 @@ import (
 	"lumen.example/lumen.git/internal/lumenpb"
 	"lumen.example/lumen.git/internal/plan"
 )
+
+// overdueTimeUnit is that of Request.OverdueTimes on the wire.
+const overdueTimeUnit = 100 * time.Millisecond
 
 // Encode converts the request to its wire form.
 func (r *Request) Encode() *lumenpb.FeedRequest {
@@ -33,6 +37,7 @@ func (r *Request) Encode() *lumenpb.FeedRequest {
 		Registrations:    ledger.EncodeRegistrations(r.Registrations),
 		Plan:             r.Interest.Plan.Encode(),
 		NextPlan:         r.Interest.NextPlan.Encode(),
+		OverdueTimes:     column.Map(r.OverdueTimes, func(overdue time.Duration) byte { return byte(min(overdue/overdueTimeUnit, math.MaxUint8)) }),
 	}
 	for i := range r.Heartbeats {
 		message.ViewIndexes = append(message.ViewIndexes, uint64(r.Heartbeats[i].ViewIndex))
@@ -68,6 +73,7 @@ func DecodeRequest(message *lumenpb.FeedRequest, compiled *plan.Plan) (*Request,
 		},
 		NeedsReply:       message.NeedsReply,
 		PreviousSendTime: clock.Instant(message.PreviousSendTime),
+		OverdueTimes:     column.Map(message.OverdueTimes, func(count byte) time.Duration { return time.Duration(count) * overdueTimeUnit }),
 		Registrations:    registrations,
 		Heartbeats:       make([]Heartbeat, 0, len(reports)),
 	}

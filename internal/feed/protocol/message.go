@@ -59,7 +59,9 @@ type Request struct {
 	// NeedsReply asks for an Update even if nothing has changed.
 	NeedsReply bool
 	// HasDiverged says that the sender's view holds entries that the ledger has lost.
-	HasDiverged   bool
+	HasDiverged bool
+	// OverdueTimes says, by position in a relay's group, for how long a request of each machine has been overdue. Trailing zeros are omitted.
+	OverdueTimes  []time.Duration
 	Heartbeats    []Heartbeat
 	Registrations []ledger.Registration
 }

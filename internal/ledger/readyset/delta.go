@@ -85,6 +85,9 @@ func (v *View) checkDelta(delta *Delta) error {
 
 func (v *View) applyRows(delta *Delta) {
 	heldCount := len(v.services)
+	if v.index == 0 { // any earlier entry may have activated the plan
+		v.planIndex = delta.Index
+	}
 	v.holdServices(delta.FollowCount)
 	words, changes, replacements, minReadies := delta.Words, delta.Changes, delta.Replacements, delta.MinReadies
 	for row, position := range delta.Positions {

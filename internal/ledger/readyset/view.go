@@ -38,7 +38,7 @@ func (s *ServiceState) IsReady(index region.InstanceIndex) bool {
 type View struct {
 	plan, nextPlan *plan.Plan
 	index          region.LedgerIndex
-	// planIndex is where the view adopted plan. An instance index may have another placement from there on.
+	// planIndex is where the view adopted plan, or got its first delta. An instance index may have another placement from there on.
 	planIndex region.LedgerIndex
 
 	// If positions is nil the view follows every service, in the order of their IDs.

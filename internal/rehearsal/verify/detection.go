@@ -14,11 +14,6 @@ import (
 // renewalResolution merges the renewals of the many machines that one fault hits.
 const renewalResolution = 50 * time.Millisecond
 
-// failoverReach is the longest time from a death to a term that still takes the machine for confirmed. The suspension
-// is due after machineTimeout and commits within slowestSync, unless its leader is lost first. A successor
-// suspends every machine unless it heard that leader within machineTimeout. With detectionDelay, that gives 22 s.
-const failoverReach = machineTimeout + slowestSync + machineTimeout
-
 // renewal is a moment at which a leader may have begun machine_timeout anew for a machine that was already dead.
 type renewal struct {
 	time clock.Instant
@@ -26,7 +21,7 @@ type renewal struct {
 	reach time.Duration
 }
 
-// detectionState bounds how long the ledger may count what has died. It rests on the faults and elections
+// detectionState bounds how long the ledger may count what has died. It rests on the faults
 // that really occurred, and on nothing that the ledger says about a machine.
 type detectionState struct {
 	renewals []renewal // in time order
@@ -34,24 +29,18 @@ type detectionState struct {
 }
 
 // noteLateMessages takes the end of a pause, partition or delay, after which old heartbeats may arrive.
-func (c *Checker) noteLateMessages() { c.addRenewal(machineTimeout) }
-
-// noteTerm takes an applied entry. A new leader restarts machine_timeout if it has had contact, within that
-// timeout, with a leader that could not commit the suspension before it lost its office.
-func (c *Checker) noteTerm(event *history.Event) {
-	if event.Sequence > c.detection.term {
-		c.detection.term = event.Sequence
-		c.addRenewal(failoverReach)
-	}
-}
-
-func (c *Checker) addRenewal(reach time.Duration) {
+func (c *Checker) noteLateMessages() {
 	renewals := c.detection.renewals
 	if last := len(renewals) - 1; last >= 0 && c.now/clock.Instant(renewalResolution) == renewals[last].time/clock.Instant(renewalResolution) {
-		renewals[last] = renewal{c.now, max(reach, renewals[last].reach+c.now.Sub(renewals[last].time))}
+		renewals[last] = renewal{c.now, renewals[last].reach + c.now.Sub(renewals[last].time)}
 		return
 	}
-	c.detection.renewals = append(renewals, renewal{c.now, reach})
+	c.detection.renewals = append(renewals, renewal{c.now, machineTimeout})
+}
+
+// noteTerm takes an applied entry. A failover extends no bound.
+func (c *Checker) noteTerm(event *history.Event) {
+	c.detection.term = max(c.detection.term, event.Sequence)
 }
 
 // computeDetectionHorizon returns the time of the oldest death that a fresh view at moment may lack.

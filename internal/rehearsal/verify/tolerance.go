@@ -12,8 +12,6 @@ import (
 const (
 	machineTimeout = 4 * time.Second
 	stalenessLimit = 5 * time.Second
-	// slowestSync is the longest disk sync that the ledger supports.
-	slowestSync = 5 * time.Second
 	// limitReleaseDelay is the suspension after which a grant leaves the service-level start limits.
 	limitReleaseDelay = 30 * time.Second
 

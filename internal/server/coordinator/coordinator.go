@@ -6,6 +6,8 @@
 package coordinator
 
 import (
+	"fmt"
+	"slices"
 	"time"
 
 	"lumen.example/lumen.git/internal/base/clock"
@@ -133,20 +135,45 @@ func (c *Coordinator) ReceiveRegistration(registration *ledger.Registration) {
 // ReceiveHeartbeat notes a machine's liveness and queues its report, if that is new. It keeps a
 // reference to the reported instances.
 func (c *Coordinator) ReceiveHeartbeat(now clock.Instant, heartbeat *protocol.Heartbeat) {
-	if !c.IsLeading() || !c.isRegistered(heartbeat) {
+	if !c.IsLeading() {
+		return
+	}
+	seen, sendTime := &c.liveness.machines[heartbeat.Machine], now.Add(-heartbeat.Age)
+	seen.sendTime = max(seen.sendTime, sendTime)
+	if !c.isRegistered(heartbeat) {
 		return
 	}
 	c.planChange.noteHeartbeat(now, heartbeat)
-	if c.state.AcceptsReport(&heartbeat.Report) {
-		if c.state.MayUseFormerIDs(heartbeat.ViewIndex) { // it counts as silent until it has the plan
-			return
-		}
-		c.liveness.noteReport(&heartbeat.Report)
-		c.inbox.addHeartbeat(heartbeat)
-	} else {
+	switch {
+	case !c.state.AcceptsReport(&heartbeat.Report):
 		c.liveness.noteHeard(heartbeat.Machine, heartbeat.ViewIndex)
+	case !c.state.MayUseFormerIDs(heartbeat.ViewIndex) || !needsPresentIDs(&heartbeat.Report):
+		c.liveness.noteReport(&heartbeat.Report)
+		c.liveness.noteAwaitedReport(heartbeat)
+		c.inbox.addHeartbeat(heartbeat)
+	case slices.ContainsFunc(heartbeat.Instances, c.liveness.mayEndRecord):
+		return // only a suspension can withdraw that record until the machine has the plan
 	}
-	c.liveness.noteContact(now, now.Add(-heartbeat.Age), heartbeat.Machine, c.isInFlight)
+	c.liveness.noteContact(now, sendTime, heartbeat.Machine, c.isInFlight)
+}
+
+// needsPresentIDs reports whether a report could make another instance with the same ID ready. A grant's generation rules that out.
+func needsPresentIDs(report *ledger.Report) bool {
+	return report.Callers != nil || slices.ContainsFunc(report.Instances, func(item region.InstanceState) bool { return item.Phase == region.PhaseObserved })
+}
+
+// CheckControl is State().CheckControl with the heartbeats that only the leader has. A machine that
+// sends them can be suspended, for example if it receives no deltas.
+func (c *Coordinator) CheckControl(now clock.Instant, control *ledger.Control) error {
+	if err := c.state.CheckControl(control); err != nil || control.Action != ledger.ActionFence && control.Action != ledger.ActionStayOff {
+		return err
+	}
+	for id := range control.Target.ListMachines(c.state.Plan()) {
+		if now.Sub(c.liveness.machines[id].sendTime) < c.liveness.timeout {
+			return fmt.Errorf("machine %s sends heartbeats, so it is not powered off", c.state.Plan().Machines[id].Name)
+		}
+	}
+	return nil
 }
 
 // noteApplied takes a heartbeat whose report the ledger has applied.
@@ -246,9 +273,6 @@ func (c *Coordinator) ProposeBatch(now clock.Instant) *ledger.Batch {
 	}
 	if batch.IsEmpty() {
 		return nil
-	}
-	if batch.TermStart != ledger.TermContinued {
-		c.liveness.termProposalTime = now
 	}
 	c.isInFlight = true
 	return new(batch)

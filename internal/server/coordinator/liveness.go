@@ -7,6 +7,7 @@ import (
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/feed"
 	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/ledger/readyset"
 )
 
 const (
@@ -25,18 +26,32 @@ const (
 
 // machineLiveness is what this node has seen of one machine.
 type machineLiveness struct {
-	// since is the last contact with a confirmed machine, or the suspension of any other.
+	// since begins the timeout: the last contact with a confirmed machine, or a later change of its status.
 	since       clock.Instant
+	statusTime  time.Duration // the ledger time of that change
 	contactTime clock.Instant // also while it is suspended
 	arrivalTime clock.Instant // of its latest heartbeat
+	sendTime    clock.Instant // like contactTime, but also of the heartbeats that count for nothing else
 	// silenceBegin is the last contact before a silence of over one timeout, which a heartbeat that arrived at silenceEnd ended.
 	silenceBegin, silenceEnd clock.Instant
 	silenceIndex             region.LedgerIndex // of the ledger at silenceEnd
 	heardIndex               region.LedgerIndex
-	withdrawal               withdrawal
-	isConfirming, isDemoting bool // in the batch in flight
-	isAwaited                bool // suspended by this term's cold start, and not confirmed since
+	// The withdrawals of the batch in flight, and of the machine's queued report.
+	proposedWithdrawal, queuedWithdrawal withdrawal
+	isConfirming, isDemoting             bool     // in the batch in flight
+	isAwaited                            bool     // suspended by a cold start, and not confirmed since
+	awaitedReport                        reportID // the first of this term that a confirmation can follow
 }
+
+// newMachineLiveness returns a machine whose last contact is too old to support a fresh view.
+func (l *liveness) newMachineLiveness(now clock.Instant) machineLiveness {
+	contactTime := now.Add(-l.timeout - readyset.MaxAge)
+	return machineLiveness{since: now, statusTime: l.state.Time(), contactTime: contactTime, sendTime: contactTime}
+}
+
+// getAliveTime returns the latest time at which a confirmed machine is known to have run. A new term restarts
+// the timeout, but is no evidence of that.
+func (m *machineLiveness) getAliveTime() clock.Instant { return min(m.since, m.contactTime) }
 
 // isDraining reports whether every heartbeat since the last silence may have come from a buffer. Once the ledger has
 // an entry from after that silence, a heartbeat must show it, unless they have kept coming for a whole timeout.
@@ -69,34 +84,37 @@ type liveness struct {
 	sampleTime                 clock.Instant
 	peakLag                    time.Duration // since sampleTime
 
-	// The term's first batch was proposed at termProposalTime, and applied at termStartTime.
-	termProposalTime, termStartTime clock.Instant
-	awaitedCount                    int
+	// The term's first batch was applied at termStartTime, and has the ledger time termLedgerTime.
+	termStartTime  clock.Instant
+	termLedgerTime time.Duration
+	coldStart      coldStart
 }
 
 func newLiveness(now clock.Instant, state *ledger.State, timeout time.Duration) *liveness {
 	machineCount := len(state.Plan().Machines)
 	l := &liveness{
-		state:         state,
-		timeout:       timeout,
-		expiryTime:    now.Add(timeout),
-		termStartTime: now,
-		machines:      make([]machineLiveness, machineCount),
-		confirmations: newMachineQueue[ledger.Confirmation](machineCount),
+		state:          state,
+		timeout:        timeout,
+		expiryTime:     now.Add(timeout),
+		termStartTime:  now,
+		termLedgerTime: state.Time(),
+		machines:       make([]machineLiveness, machineCount),
+		confirmations:  newMachineQueue[ledger.Confirmation](machineCount),
 	}
 	for id := range l.machines {
-		l.machines[id].since = now
+		l.machines[id] = l.newMachineLiveness(now)
 	}
+	l.restoreColdStart()
 	return l
 }
 
 func (l *liveness) setLag(lag time.Duration) { l.lag, l.peakLag = lag, max(l.peakLag, lag) }
 
 // noteContact takes any heartbeat, however old its view: liveness must not depend on the arrival of deltas.
-// contactTime is too late if the heartbeat was among the first of its stream, whose delay is unknown.
+// contactTime is too late if the heartbeat was among the first between two processes, whose delay is unknown.
 func (l *liveness) noteContact(now, contactTime clock.Instant, machine region.MachineID, awaitsCommit bool) {
 	seen := &l.machines[machine]
-	arrivalGap := now.Sub(max(seen.arrivalTime, seen.since))
+	arrivalGap, aliveTime := now.Sub(max(seen.arrivalTime, seen.since)), seen.getAliveTime()
 	seen.contactTime, seen.arrivalTime = max(seen.contactTime, contactTime), now
 	silence := contactTime.Sub(seen.since)
 	if !l.state.ReadySet().IsConfirmed(machine) {
@@ -104,7 +122,7 @@ func (l *liveness) noteContact(now, contactTime clock.Instant, machine region.Ma
 	}
 	if max(silence, arrivalGap) > l.timeout {
 		if !l.isDraining(seen) {
-			seen.silenceBegin = seen.since
+			seen.silenceBegin = aliveTime
 		}
 		seen.silenceEnd = now
 		seen.silenceIndex = l.state.Index()
@@ -125,23 +143,10 @@ func (l *liveness) noteHeard(machine region.MachineID, viewIndex region.LedgerIn
 	}
 }
 
-// observe runs on followers too. A machine that stays unheard through several short terms keeps
-// its first timeout, so repeated failovers cannot keep a dead machine in answers.
+// observe runs on followers too.
 func (l *liveness) observe(now clock.Instant, batch *ledger.Batch, changes *ledger.Changes) {
 	if changes.TermStarted {
-		l.confirmations.clear()
-		l.transfer = transferWait{}
-		// The leader of so long a term has had the time to suspend the silent ones among its unheard machines.
-		hasCheckedUnheard := now.Sub(l.termStartTime) > 2*l.timeout
-		l.minViewIndex, l.sampledIndex, l.sampleTime = l.state.Index(), l.state.Index(), now
-		l.termStartTime, l.awaitedCount, l.nextSweep, l.agedIndex = now, 0, now, 0
-		for id := range l.machines {
-			seen := &l.machines[id]
-			seen.isAwaited, seen.isConfirming, seen.isDemoting, seen.withdrawal = false, false, false, withdrawal{}
-			if hasCheckedUnheard && l.state.GetMachine(region.MachineID(id)).Status == ledger.StatusUnheard {
-				seen.since, seen.silenceEnd = now, 0
-			}
-		}
+		l.observeTermStart(now, batch.TermStart)
 	}
 	for _, machine := range changes.Statuses {
 		seen := &l.machines[machine]
@@ -150,43 +155,70 @@ func (l *liveness) observe(now clock.Instant, batch *ledger.Batch, changes *ledg
 		if wasDemoting && l.state.GetMachine(machine).Status == ledger.StatusUnheard {
 			continue // its timeout still runs from its last heartbeat
 		}
-		seen.since, seen.silenceEnd = now, 0
+		seen.since, seen.statusTime, seen.silenceEnd = now, l.state.Time(), 0
 		if seen.isConfirming {
 			seen.since, seen.isConfirming = seen.contactTime, false
 			l.expiryTime = min(l.expiryTime, seen.since.Add(l.timeout))
 		}
-		switch isConfirmed := l.state.GetMachine(machine).Status.IsConfirmed(); {
-		case changes.TermStarted && !isConfirmed:
-			seen.isAwaited = true
-			l.awaitedCount++
-		case seen.isAwaited && isConfirmed:
-			seen.isAwaited = false
-			l.awaitedCount--
-		}
+		l.updateAwaited(machine, changes.TermStarted)
 		l.nextSweep = min(l.nextSweep, l.getPollTime())
 	}
 	for _, confirmation := range batch.Confirmations { // the ledger may have refused it
 		l.machines[confirmation.Machine].isConfirming = false
 	}
+	if changes.TermStarted {
+		l.renewExpiryTime(now)
+	}
 }
 
-// getProofLimit returns the latest time for which a confirmed machine may be covered by a proof. The time that a slow
-// disk took to commit the term's first batch delays the machine's suspension, but is no evidence that it lives.
+// observeTermStart lets a machine that stays unheard through several short terms keep its first timeout.
+// It consults the ledger time too, because a restarted node replays those terms at once.
+func (l *liveness) observeTermStart(now clock.Instant, start ledger.TermStart) {
+	l.confirmations.clear()
+	l.transfer = transferWait{}
+	// The leader of so long a term has had the time to suspend the silent ones among its unheard machines.
+	hasCheckedUnheard := max(now.Sub(l.termStartTime), l.state.Time()-l.termLedgerTime) > 2*l.timeout
+	l.minViewIndex, l.sampledIndex, l.sampleTime = l.state.Index(), l.state.Index(), now
+	l.termStartTime, l.termLedgerTime, l.nextSweep, l.agedIndex = now, l.state.Time(), now, 0
+	l.carryColdStart(start)
+	for id := range l.machines {
+		seen := &l.machines[id]
+		seen.isConfirming, seen.isDemoting, seen.awaitedReport = false, false, reportID{}
+		seen.proposedWithdrawal, seen.queuedWithdrawal = withdrawal{}, withdrawal{}
+		switch {
+		case l.state.GetMachine(region.MachineID(id)).Status != ledger.StatusUnheard:
+		case hasCheckedUnheard:
+			seen.since, seen.statusTime, seen.silenceEnd = now, l.state.Time(), 0
+		default:
+			seen.since = min(seen.since, max(seen.contactTime, now.Add(seen.statusTime-l.state.Time())))
+		}
+	}
+}
+
+// getProofLimit returns the latest time for which a confirmed machine may be covered by a proof.
 func (l *liveness) getProofLimit(id region.MachineID) clock.Instant {
-	seen := &l.machines[id]
-	if seen.withdrawal.isPending(l.state.GetMachine(id)) {
-		return seen.withdrawal.proofLimit
+	seen, machine := &l.machines[id], l.state.GetMachine(id)
+	switch {
+	case seen.proposedWithdrawal.isPending(machine):
+		return seen.proposedWithdrawal.proofLimit
+	case seen.queuedWithdrawal.isPending(machine):
+		return seen.queuedWithdrawal.proofLimit
+	default:
+		return l.getContactLimit(id)
 	}
-	if !l.state.ReadySet().IsConfirmed(id) {
+}
+
+// getContactLimit is getProofLimit for a machine without a pending withdrawal. A new leader
+// thus proves nothing until it has heard or suspended each machine, and no failover keeps a dead one in answers.
+func (l *liveness) getContactLimit(id region.MachineID) clock.Instant {
+	switch seen := &l.machines[id]; {
+	case !l.state.ReadySet().IsConfirmed(id):
 		return seen.contactTime.Add(l.timeout)
-	}
-	if l.isDraining(seen) {
+	case l.isDraining(seen):
 		return seen.silenceBegin.Add(l.timeout)
+	default:
+		return seen.getAliveTime().Add(l.timeout)
 	}
-	if seen.since == l.termStartTime && seen.contactTime < l.termStartTime {
-		return l.termProposalTime.Add(l.timeout)
-	}
-	return seen.since.Add(l.timeout)
 }
 
 // renewExpiryTime keeps views fresh while a slow commit delays the next sweep. It includes the machines that the
@@ -200,13 +232,11 @@ func (l *liveness) renewExpiryTime(now clock.Instant) {
 	}
 }
 
-func (l *liveness) isAwaitingMachines(now clock.Instant) bool {
-	return l.awaitedCount > 0 && now.Sub(l.termStartTime) < l.timeout
-}
-
 func (l *liveness) getDeadline() clock.Instant { return l.nextSweep }
 
 func (l *liveness) fillBatch(now clock.Instant, batch *ledger.Batch) {
+	l.noteProposedReports(batch.Reports)
+	l.expireAwaited(now)
 	if l.lag > l.timeout {
 		l.drainEnd = now.Add(bufferDrainTime)
 	}

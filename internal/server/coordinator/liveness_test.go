@@ -112,3 +112,42 @@ func TestDemotionDoesNotRestartTheTimeout(t *testing.T) {
 		l.expectStatus(m1, ledger.StatusSuspended)
 	}
 }
+
+// P5
+func TestNewLeaderProvesNothingBeyondTheLastContactOfAMachine(t *testing.T) {
+	for _, hasRestarted := range []bool{false, true} {
+		l := newTestLeader(t)
+		deathTime := l.now
+		l.advanceTime(3*time.Second, m2)
+		if hasRestarted {
+			l.Coordinator = New(l.now, l.state, NewConfig())
+		}
+		l.startTerm(ledger.TermStartWarm)
+		l.advanceTime(3*time.Second, m2)
+		if actual := l.LimitProofTime(l.now).Sub(deathTime); actual > DefaultMachineTimeout {
+			t.Errorf("hasRestarted %t: the proof is of %v after the death of m1, expected at most %v", hasRestarted, actual, DefaultMachineTimeout)
+		}
+		l.advanceTime(1100*time.Millisecond, m2)
+		if actual := l.LimitProofTime(l.now); actual != l.now {
+			t.Errorf("hasRestarted %t: the proof is %v old after the suspension, expected 0s", hasRestarted, l.now.Sub(actual))
+		}
+	}
+}
+
+// P5: the node replays, at one instant, terms that each lasted 3 s.
+func TestReplayOfShortTermsDoesNotRestartTheTimeout(t *testing.T) {
+	l := newTestLeader(t)
+	l.BecomeFollower()
+	for _, ledgerTime := range []time.Duration{time.Second, 4 * time.Second} {
+		l.applyBatch(&ledger.Batch{TermStart: ledger.TermStartWarm, Time: ledgerTime})
+		l.applyBatch(&ledger.Batch{Confirmations: []ledger.Confirmation{{Machine: m2, HeardIndex: l.state.Index()}}, Time: ledgerTime})
+	}
+	l.liveness.machines[m1].contactTime = l.now.Add(-time.Minute) // a follower gets no heartbeat
+	l.BecomeLeader(ledger.TermStartWarm)
+	batch := l.ProposeBatch(l.now)
+	batch.Time = 7 * time.Second
+	l.applyBatch(batch)
+	l.commitProposals()
+	l.expectStatus(m1, ledger.StatusSuspended)
+	l.expectStatus(m2, ledger.StatusUnheard)
+}

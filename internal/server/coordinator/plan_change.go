@@ -131,7 +131,7 @@ func (c *Coordinator) followPlan(now clock.Instant, changes *ledger.Changes) {
 	c.replaceScheduler(now, changes)
 	machineCount := len(c.state.Plan().Machines)
 	for len(c.liveness.machines) < machineCount {
-		c.liveness.machines = append(c.liveness.machines, machineLiveness{since: now})
+		c.liveness.machines = append(c.liveness.machines, c.liveness.newMachineLiveness(now))
 	}
 	c.liveness.confirmations.grow(machineCount)
 	c.inbox.registrations.grow(machineCount)
@@ -142,7 +142,7 @@ func (c *Coordinator) followPlan(now clock.Instant, changes *ledger.Changes) {
 // forgetReusedRows also drops the queued commands for the former holders of the IDs.
 func (c *Coordinator) forgetReusedRows(now clock.Instant, reused plan.ReusedRows) {
 	for _, id := range reused.Machines {
-		c.liveness.machines[id] = machineLiveness{since: now}
+		c.liveness.machines[id] = c.liveness.newMachineLiveness(now)
 	}
 	c.controls = slices.DeleteFunc(c.controls, func(control ledger.Control) bool {
 		kind, id := control.Target.Kind, control.Target.ID

@@ -36,15 +36,60 @@ func TestDistributionWaitsThroughTheFetchWindow(t *testing.T) {
 
 // P5: the ID in such a report may have passed to another instance of the machine.
 func TestReportUnderAnOutdatedPlanIsIgnored(t *testing.T) {
-	l := newTestLeader(t)
-	heartbeat := l.buildHeartbeat(m1)
-	for _, isAccepted := range []bool{true, false} {
-		l.stagePlan()()
+	for _, report := range []ledger.Report{{Instances: []region.InstanceState{{Phase: region.PhaseObserved}}}, {Callers: &ledger.Callers{}}} {
+		l := newTestLeader(t)
+		heartbeat := l.buildHeartbeat(m1)
+		heartbeat.Instances, heartbeat.Callers = report.Instances, report.Callers
+		for _, isAccepted := range []bool{true, false} {
+			l.stagePlan()()
+			heartbeat.Sequence++
+			l.ReceiveHeartbeat(l.now, heartbeat)
+			l.advanceTime(time.Second, m2)
+			if actual := l.state.GetMachine(m1).Sequence == heartbeat.Sequence; actual != isAccepted {
+				t.Errorf("under plan version %d a report from version 1 is accepted: %t, expected %t", l.state.Plan().Revision.Version(), actual, isAccepted)
+			}
+		}
+	}
+}
+
+// P5
+func TestMachineWithAnOutdatedPlanIsSuspendedOnlyForAWithdrawalThatCannotBeApplied(t *testing.T) {
+	for _, test := range []struct {
+		phases   []region.Phase
+		expected ledger.MachineStatus
+	}{
+		{[]region.Phase{region.PhaseExitedAfterReady}, ledger.StatusUnheard},
+		{[]region.Phase{region.PhaseUnobserved}, ledger.StatusUnheard},
+		{[]region.Phase{region.PhaseObserved}, ledger.StatusUnheard},
+		{[]region.Phase{region.PhaseObserved, region.PhaseUnobserved}, ledger.StatusSuspended},
+	} {
+		l := newTestLeader(t)
+		heartbeat := l.buildHeartbeat(m1)
 		heartbeat.Sequence++
-		l.ReceiveHeartbeat(l.now, heartbeat)
-		l.advanceTime(time.Second, m2)
-		if actual := l.state.GetMachine(m1).Sequence == heartbeat.Sequence; actual != isAccepted {
-			t.Errorf("under plan version %d a report from version 1 is accepted: %t, expected %t", l.state.Plan().Revision.Version(), actual, isAccepted)
+		for _, phase := range test.phases {
+			heartbeat.Instances = append(heartbeat.Instances, region.InstanceState{Grant: region.Grant{Generation: l.state.Generation()}, Phase: phase})
+		}
+		l.stagePlan()()
+		l.stagePlan()()
+		for range 20 {
+			l.ReceiveHeartbeat(l.now, heartbeat)
+			l.advanceTime(time.Second, m2)
+		}
+		l.expectStatus(m1, test.expected)
+	}
+}
+
+func TestFenceOfASuspendedMachineThatSendsHeartbeatsIsRefused(t *testing.T) {
+	l := newTestLeader(t)
+	stuck := l.buildHeartbeat(m1)
+	l.advanceTime(5*time.Second, m2)
+	l.ReceiveHeartbeat(l.now, stuck)
+	for _, isRefused := range []bool{true, false} {
+		l.advanceTime(3*time.Second, m2)
+		l.expectStatus(m1, ledger.StatusSuspended)
+		fence := ledger.Control{Action: ledger.ActionFence, Target: target.Target{Kind: target.Machine, ID: uint32(m1)}, ObservedIndex: l.state.Index()}
+		if err := l.CheckControl(l.now, &fence); (err != nil) != isRefused {
+			t.Errorf("CheckControl() at %v = %v, expected a refusal: %t", l.now.Sub(0), err, isRefused)
 		}
 	}
 }

@@ -1,6 +1,9 @@
 package coordinator
 
-import "lumen.example/lumen.git/internal/base/clock"
+import (
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+)
 
 // transferWait leaves a suspension to a successor that is due within one timeout, because a machine that is silent only to the leader
 // is healthy. The leader proposes nothing meanwhile, so that the wait replaces the slow commit that P5's bounds allow for, and never
@@ -28,12 +31,24 @@ func (l *liveness) updateTransferWait(now clock.Instant) {
 		wait.isActive, wait.earliestTime = false, now.Add(absenceTimeout)
 	default:
 		l.renewExpiryTime(now)
+		suspensionTime := l.getSuspensionTime(now)
 		if !wait.isActive {
-			wait.deadline = l.expiryTime.Add(l.timeout)
+			wait.deadline = suspensionTime.Add(l.timeout)
 		}
-		wait.isActive = l.expiryTime <= now && max(now, wait.transferTime) < wait.deadline
+		wait.isActive = suspensionTime <= now && max(now, wait.transferTime) < wait.deadline
 		if wait.isActive {
 			l.nextSweep = now.Add(minSweepInterval)
 		}
 	}
+}
+
+// getSuspensionTime returns when the first timeout of a confirmed machine ends.
+func (l *liveness) getSuspensionTime(now clock.Instant) clock.Instant {
+	since := now
+	for id := range l.machines {
+		if l.state.GetMachine(region.MachineID(id)).Status.IsConfirmed() {
+			since = min(since, l.machines[id].since)
+		}
+	}
+	return since.Add(l.timeout)
 }

@@ -135,3 +135,31 @@ func TestUncommittedConfirmationLimitsProofs(t *testing.T) {
 		}
 	}
 }
+
+// Each commit takes 2 s, and m1 reports every second.
+func TestSteadyWithdrawalsLimitProofsOnlyUntilEachIsApplied(t *testing.T) {
+	for phase, expectedAge := range map[region.Phase]time.Duration{region.PhaseUnready: time.Second, region.PhaseUnreadyTimedOut: 0} {
+		l := newTestLeader(t)
+		var sequence region.Sequence
+		var maxAge time.Duration
+		for range 10 {
+			batch := l.ProposeBatch(l.now)
+			for range 2 {
+				l.now, sequence = l.now.Add(time.Second), sequence+1
+				report := l.buildHeartbeat(m1)
+				report.Sequence, report.Instances = sequence, []region.InstanceState{{Phase: phase}}
+				l.ReceiveHeartbeat(l.now, report)
+				l.ReceiveHeartbeat(l.now, l.buildHeartbeat(m2))
+				if readTime := l.now.Add(time.Second); batch != nil {
+					maxAge = max(maxAge, readTime.Sub(l.LimitProofTime(readTime)))
+				}
+			}
+			if batch != nil {
+				l.applyBatch(batch)
+			}
+		}
+		if maxAge != expectedAge {
+			t.Errorf("phase %v: the oldest proof is %v old, expected %v", phase, maxAge, expectedAge)
+		}
+	}
+}

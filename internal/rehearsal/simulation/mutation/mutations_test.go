@@ -274,7 +274,7 @@ var mutations = []mutation{
 	},
 	{
 		regression, "uncommitted_withdrawal", "server/coordinator/withdrawals.go",
-		"return w.registration == machine.Registration &&",
+		"return r.registration == machine.Registration &&",
 		"return false &&",
 		"server/coordinator.TestUncommittedExitLimitsProofs",
 	},
@@ -385,10 +385,10 @@ var mutations = []mutation{
 		"view.NoteColdStart(update.ColdStartIndex)", "", "feed.TestProofOutlastsAFailoverButNotAColdStart",
 	},
 	{
-		regression, "warm_start_after_stuck_batch", "server/replica.go",
-		"r.lateBatchTime = now",
-		"r.lateBatchTime = 0",
-		"server.TestFirstBatchSuspendsAllMachinesAfterALeaderThatCouldNotCommit",
+		regression, "term_start_as_contact", "server/coordinator/liveness.go",
+		"return min(m.since, m.contactTime)",
+		"return m.since",
+		"server.TestFailoverAfterAStuckBatchProvesNoViewWithADeadMachine",
 	},
 	{
 		regression, "hold_outlasts_predecessor", "ledger/predecessor.go",

@@ -44,6 +44,12 @@ func TestFaultsOnThePathOfHeartbeatsSuspendNoHealthyMachine(t *testing.T) {
 			s.pauseProcess(relay.host, pathFaultDuration)
 			return relay
 		},
+		"late agent and a paused relay": func(s *simulation, relay, member *machine) *machine {
+			s.pauseProcess(member.host, 1500*time.Millisecond)
+			s.runUntil(s.now.Add(1600 * time.Millisecond))
+			s.pauseProcess(relay.host, pathFaultDuration)
+			return relay
+		},
 		"full link and a relay without the ledger": func(s *simulation, relay, member *machine) *machine {
 			s.fillLink(member.host)
 			for _, n := range s.nodes {
