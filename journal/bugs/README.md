@@ -5,6 +5,7 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [Two replacements shared one data directory](agent-07-replacements-share-directory.md)
 - [An adopted replacement lost its directory](agent-08-adopted-replacement-directory.md)
 - [A replacement of a service with a long name could not be launched](agent-31-long-replacement-name.md)
+- [Waiting DNS queries made HAProxy drop healthy backends](clients-01-waiting-dns-queries.md)
 - [Idle DNS connections locked out new clients](clients-02-idle-dns-connections.md)
 - [HAProxy found only one instance on each machine](clients-05-haproxy-recipe.md)
 - [In a mixed region each `getaddrinfo` took 15 s](clients-08-mixed-address-families.md)

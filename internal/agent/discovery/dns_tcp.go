@@ -13,8 +13,11 @@ import (
 const (
 	// maxConnectionWaits bounds the queries of one connection that wait for an answer. Further ones get SERVFAIL at once.
 	maxConnectionWaits = 256
-	dnsIdleTimeout     = 2 * time.Minute
-	dnsWriteTimeout    = 10 * time.Second
+	// maxUnreadyWaits bounds the queries of all connections that have a fresh view, and wait for a ready instance. HAProxy opens
+	// a connection for every 4 unanswered queries, so the unready services of a cold start would use up its sockets.
+	maxUnreadyWaits = 16
+	dnsIdleTimeout  = 2 * time.Minute
+	dnsWriteTimeout = 10 * time.Second
 )
 
 // serveTCP answers each query as soon as it can, as RFC 7766 recommends. dns.Server answers those of a
@@ -65,11 +68,22 @@ func (s *tcpSession) readRequests(ctx context.Context) {
 			return
 		}
 		request := parseRequest(packet)
-		if request == nil || s.answerNow(request, false) {
+		if request == nil {
+			continue
+		}
+		isHandled, hasView := s.answerNow(request, false)
+		if isHandled {
+			continue
+		}
+		if hasView && !s.unreadyWaits.TryAcquire(1) {
+			s.answerNow(request, true)
 			continue
 		}
 		s.connection.lookupCount.Add(1)
 		finishLookup := func() {
+			if hasView {
+				s.unreadyWaits.Release(1)
+			}
 			s.answerNow(request, true)
 			s.connection.lookupCount.Add(-1)
 		}
@@ -85,14 +99,14 @@ func (s *tcpSession) readRequests(ctx context.Context) {
 }
 
 // answerNow sends the reply or queues a large one, and reports whether it has. Only with isFinal does it send SERVFAIL.
-func (s *tcpSession) answerNow(request *dns.Msg, isFinal bool) (isHandled bool) {
+func (s *tcpSession) answerNow(request *dns.Msg, isFinal bool) (isHandled, hasView bool) {
 	isLarge := false
 	// The reply is built under the lock, so a client that does not read holds one, and no reply ages in a queue.
 	s.writeMutex.Lock()
 	packet, code := encodeReply(nil, request, true, func(query Query) lookupResult {
 		query.canStream = true
 		result := s.lookUpNow(query)
-		isLarge = result.streamed != nil
+		isLarge, hasView = result.streamed != nil, result.outcome != Stale && result.outcome != Unfollowed
 		return result
 	})
 	isHandled = !isLarge && (isFinal || code != dns.RcodeServerFailure)
@@ -104,7 +118,7 @@ func (s *tcpSession) answerNow(request *dns.Msg, isFinal bool) (isHandled bool) 
 		s.connection.lookupCount.Add(1)
 		s.largeRequests <- request
 	}
-	return isHandled || isLarge
+	return isHandled || isLarge, hasView
 }
 
 // sendLargeReply holds its turn only to encode, so a client that does not read delays no other.

@@ -3,6 +3,7 @@ package discovery
 import (
 	"context"
 	"net"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -54,19 +55,24 @@ func (s *tcpTest) readReply(client *dns.Conn) *dns.Msg {
 	return reply
 }
 
-func TestManyWaitingQueriesDelayNoOtherOfTheirConnection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s, services, startTime := newTCPTest(t), make([]string, 2*maxConnectionWaits), time.Now()
-		for i := range services {
-			services[i] = "down"
-		}
-		client := s.sendQueries(append(services, "db")...)
-		for s.readReply(client).Rcode != dns.RcodeSuccess {
-		}
-		if actual := time.Since(startTime); actual != 0 {
-			t.Errorf("the answer for a ready service took %v, expected 0s", actual)
-		}
-	})
+func TestQueriesBeyondTheLimitsOfWaitsAreAnsweredAtOnce(t *testing.T) {
+	for hasView, expectedWaitCount := range map[bool]int{true: maxUnreadyWaits, false: maxConnectionWaits} {
+		synctest.Test(t, func(t *testing.T) {
+			s, services, startTime := newTCPTest(t), slices.Repeat([]string{"down"}, 3*maxConnectionWaits), time.Now()
+			if !hasView {
+				s.store.Attach(nil)
+			}
+			client, waitCount := s.sendQueries(services...), 0
+			for range services {
+				if s.readReply(client); time.Since(startTime) > 0 {
+					waitCount++
+				}
+			}
+			if waitCount != expectedWaitCount {
+				t.Errorf("hasView %t: %d queries waited, expected %d", hasView, waitCount, expectedWaitCount)
+			}
+		})
+	}
 }
 
 func TestIdleConnectionIsEvictedAndAWaitingLookupIsNot(t *testing.T) {

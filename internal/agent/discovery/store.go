@@ -118,13 +118,15 @@ type resolver struct {
 	store   *Store
 	machine region.MachineID
 	waiting *semaphore.Weighted
+	// unreadyWaits counts up to maxUnreadyWaits.
+	unreadyWaits *semaphore.Weighted
 	// These count the large answers that wait for their turn, and those that have it.
 	queued, streaming *semaphore.Weighted
 }
 
 func newResolver(config Config) resolver {
 	return resolver{
-		store: config.Store, machine: config.Machine, waiting: semaphore.NewWeighted(maxWaitingLookups),
+		store: config.Store, machine: config.Machine, waiting: semaphore.NewWeighted(maxWaitingLookups), unreadyWaits: semaphore.NewWeighted(maxUnreadyWaits),
 		queued: semaphore.NewWeighted(maxQueuedStreams), streaming: semaphore.NewWeighted(maxActiveStreams),
 	}
 }
