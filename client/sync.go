@@ -69,6 +69,8 @@ type SyncBase struct {
 	PlanVersion uint32 `json:"plan_version"`
 	// Deferral, if set, says why the leader would refuse a change now.
 	Deferral string `json:"deferral,omitempty"`
+	// NewMachines are the declared machines that have never registered.
+	NewMachines []string `json:"new_machines,omitempty"`
 }
 
 // ActivePlan is the body of GET /v1/plans/active. Plan is encoded as in a CompiledManifest, and holds no secret.

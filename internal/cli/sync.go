@@ -55,6 +55,7 @@ func newSyncKubernetesCommand(watch WatchKubernetes) *cobra.Command {
 		if err := checkSyncFlags(&config, &options); err != nil {
 			return err
 		}
+		config.OutputDirectory = directories.buildRequest(operator, nil).OutputDirectory
 		config.WriteDirectory = func(ctx context.Context, machine string) error {
 			return directories.buildRequest(operator, []string{machine}).Write(ctx)
 		}

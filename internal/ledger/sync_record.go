@@ -47,6 +47,8 @@ type RemovalHold struct {
 	Summary     string
 	Size        plan.Size // of the plan after the change, when it got this ID
 	IsApproved  bool
+	// Scope is sorted, and has 2×ID for each service and 2×ID+1 for each machine that the change reduced then. It is empty before Version3.
+	Scope []uint32
 }
 
 // SyncUpdate replaces the SyncRecord. Event is recorded if it has an Action.
@@ -63,6 +65,9 @@ func (s *State) applySyncUpdate(update SyncUpdate) {
 		return
 	}
 	s.sync = update.Record
+	if !s.HasRules(Version3) {
+		s.sync.Hold.Scope = nil
+	}
 	if update.Event.Action != "" {
 		s.recordEvent(update.Event)
 	}
@@ -80,6 +85,7 @@ func encodeSyncRecord(r SyncRecord) *lumenpb.SyncRecord {
 		}),
 		Hold: &lumenpb.SyncRecord_Hold{
 			Id: uint64(r.Hold.ID), PlanVersion: uint32(r.Hold.PlanVersion), Summary: r.Hold.Summary, Size: column.Convert[uint32](r.Hold.Size[:]), IsApproved: r.Hold.IsApproved,
+			Scope: r.Hold.Scope,
 		},
 	}
 }
@@ -95,7 +101,7 @@ func decodeSyncRecord(message *lumenpb.SyncRecord) SyncRecord {
 		Peaks: column.Map(message.GetPeaks(), func(peak *lumenpb.SyncRecord_Peak) SizePeak {
 			return SizePeak{time.Duration(peak.Time), decodePlanSize(peak.Size)}
 		}),
-		Hold: RemovalHold{region.LedgerIndex(hold.GetId()), plan.Version(hold.GetPlanVersion()), hold.GetSummary(), decodePlanSize(hold.GetSize()), hold.GetIsApproved()},
+		Hold: RemovalHold{region.LedgerIndex(hold.GetId()), plan.Version(hold.GetPlanVersion()), hold.GetSummary(), decodePlanSize(hold.GetSize()), hold.GetIsApproved(), hold.GetScope()},
 	}
 }
 

@@ -300,6 +300,7 @@ type SyncRecord_Hold struct {
 	Summary       string                 `protobuf:"bytes,3,opt,name=summary,proto3" json:"summary,omitempty"`
 	Size          []uint32               `protobuf:"varint,4,rep,packed,name=size,proto3" json:"size,omitempty"`
 	IsApproved    bool                   `protobuf:"varint,5,opt,name=is_approved,json=isApproved,proto3" json:"is_approved,omitempty"`
+	Scope         []uint32               `protobuf:"varint,6,rep,packed,name=scope,proto3" json:"scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -369,11 +370,18 @@ func (x *SyncRecord_Hold) GetIsApproved() bool {
 	return false
 }
 
+func (x *SyncRecord_Hold) GetScope() []uint32 {
+	if x != nil {
+		return x.Scope
+	}
+	return nil
+}
+
 var File_lumen_v1_sync_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_sync_proto_rawDesc = "" +
 	"\n" +
-	"\x13lumen/v1/sync.proto\x12\blumen.v1\x1a\x16lumen/v1/control.proto\"\x90\x05\n" +
+	"\x13lumen/v1/sync.proto\x12\blumen.v1\x1a\x16lumen/v1/control.proto\"\xa6\x05\n" +
 	"\n" +
 	"SyncRecord\x123\n" +
 	"\x06report\x18\x01 \x01(\v2\x1b.lumen.v1.SyncRecord.ReportR\x06report\x12+\n" +
@@ -392,14 +400,15 @@ const file_lumen_v1_sync_proto_rawDesc = "" +
 	"isDeferred\x1a.\n" +
 	"\x04Peak\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x12\n" +
-	"\x04size\x18\x02 \x03(\rR\x04size\x1a\x88\x01\n" +
+	"\x04size\x18\x02 \x03(\rR\x04size\x1a\x9e\x01\n" +
 	"\x04Hold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fplan_version\x18\x02 \x01(\rR\vplanVersion\x12\x18\n" +
 	"\asummary\x18\x03 \x01(\tR\asummary\x12\x12\n" +
 	"\x04size\x18\x04 \x03(\rR\x04size\x12\x1f\n" +
 	"\vis_approved\x18\x05 \x01(\bR\n" +
-	"isApproved\"g\n" +
+	"isApproved\x12\x14\n" +
+	"\x05scope\x18\x06 \x03(\rR\x05scope\"g\n" +
 	"\n" +
 	"SyncUpdate\x12,\n" +
 	"\x06record\x18\x01 \x01(\v2\x14.lumen.v1.SyncRecordR\x06record\x12+\n" +

@@ -32,6 +32,8 @@ type ImportedService struct {
 	Launch    Launch
 	Port      uint16
 	DependsOn []ImportedDependency
+	// FormerHardTargets names, in lower case, its hard dependencies in the last plan that had it, if Import.Previous does not.
+	FormerHardTargets []string
 	// ReplicaCount is the number of instances on each machine of the operator's choice, all of which are needed.
 	ReplicaCount int
 	Placements   []Placement

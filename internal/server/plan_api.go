@@ -179,7 +179,7 @@ func (p *planChanger) commitPlanChange(change *planchange.Change) error {
 		p.needsFlush.Raise()
 		select {
 		case <-isDistributed:
-			p.activatePlan(change.Activation.Revision, exclusion)
+			p.activatePlan(&change.Activation, exclusion)
 		case err := <-outcome:
 			if err != nil {
 				return planchange.Refuse("%w", err)
@@ -189,12 +189,19 @@ func (p *planChanger) commitPlanChange(change *planchange.Change) error {
 	}
 }
 
-func (p *planChanger) activatePlan(revision plan.Revision, exclusion consensus.Exclusion) {
-	p.Logger.Info("plan distributed", "plan_version", revision.Version())
+// activatePlan repeats the checks whose result may have changed during the distribution.
+func (p *planChanger) activatePlan(activation *ledger.PlanActivation, exclusion consensus.Exclusion) {
+	p.Logger.Info("plan distributed", "plan_version", activation.Revision.Version())
 	p.buildSuccessor()
-	if err := p.checkPlanQuorum(exclusion, false); err != nil { // a host may have failed during the distribution
-		p.withReplica(func(_ clock.Instant, replica *Replica) { replica.Coordinator().CancelPlanChange(revision, err) })
-		return
-	}
-	p.withReplica(func(_ clock.Instant, replica *Replica) { replica.Coordinator().ActivatePlan(revision) })
+	err := p.checkPlanQuorum(exclusion, false)
+	p.withReplica(func(_ clock.Instant, replica *Replica) {
+		if err == nil {
+			err = planchange.CheckActivation(replica.Coordinator().State(), activation)
+		}
+		if err != nil {
+			replica.Coordinator().CancelPlanChange(activation.Revision, err)
+		} else {
+			replica.Coordinator().ActivatePlan(activation.Revision)
+		}
+	})
 }

@@ -50,6 +50,7 @@ func (s *syncService) handleGetSyncBase(*http.Request) (any, *client.Error) {
 	s.withReplica(func(now clock.Instant, replica *Replica) {
 		if state := replica.Coordinator().State(); replica.hasRecentProof(now) {
 			base.PlanVersion, failure = uint32(state.Plan().Revision.Version()), nil
+			base.NewMachines = planchange.ListNewMachines(state)
 			if err := planchange.CheckSyncState(state); err != nil {
 				base.Deferral = err.Error()
 			}

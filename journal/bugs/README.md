@@ -39,3 +39,20 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A removed machine's DNS name kept resolving](record-18-removed-machine-in-dns.md)
 - [One election during the rolling upgrade ended the quorum](repair-07-election-during-upgrade.md)
 - [The leader panicked after a plan change in a stalled recovery](scheduler-19-leader-panic.md)
+- [A hung watch was confirmed as current](connectors-05-hung-watch.md)
+- [The host of a readiness probe was dropped](connectors-07-probe-host.md)
+- [The sync was current after a move or a rollback](connectors-08-current-after-manual-change.md)
+- [The policy and the import gave a pod different names](connectors-09-service-names.md)
+- [A new machine got no directory, or kept an outdated one](connectors-10-machine-directories.md)
+- [An argument lost its leading "! "](connectors-11-bare-yaml-tag.md)
+- [CSV rows and cells were lost silently](connectors-12-csv-rows.md)
+- [COMPOSE_FILE was ignored](connectors-14-compose-file.md)
+- [A missing Kubernetes page was noticed only if it was the last](connectors-15-missing-page.md)
+- [A label selector was applied to a workload's first pod](connectors-16-label-selector.md)
+- [An approval applied another removal](connectors-19-approval-scope.md)
+- [Three kinds of drop-in directory were not read](connectors-21-drop-in-directories.md)
+- [A staged change of the sync was activated after lumen arm](connectors-22-activation-after-arm.md)
+- [A bad annotation removed or softened an established hard edge](connectors-23-established-edge.md)
+- [The first pod of a rollout changed the probe of all](connectors-60-rollout-probe.md)
+- [Declarations of a pod were dropped without a note](connectors-63-dropped-declarations.md)
+- [The memory for a flow mapping was underestimated](earlier-2.17-keys-without-values.md)

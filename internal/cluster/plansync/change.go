@@ -39,7 +39,7 @@ func buildChange(imported *manifest.Import, basePath string) (declared *manifest
 	return declared, change, err
 }
 
-// softenNewCycles makes each hard edge within a component soft, unless Import.Previous has it. Otherwise one
+// softenNewCycles makes each hard edge within a component soft, unless it is established. Otherwise one
 // annotation could keep all that depends on the cycle from starting.
 func softenNewCycles(imported *manifest.Import, declared *manifest.Manifest, components []analysis.CycleComponent) error {
 	isNewHardEdge := func(edge manifest.Dependency, formerEdges []manifest.Dependency) bool {
@@ -58,11 +58,16 @@ func softenNewCycles(imported *manifest.Import, declared *manifest.Manifest, com
 			componentNumbers[name] = index + 1
 		}
 	}
+	formerHardTargets := map[string][]string{}
+	for _, service := range imported.Services {
+		formerHardTargets[service.Name] = service.FormerHardTargets
+	}
 	for id := range declared.Services {
 		service := &declared.Services[id]
 		number, former := componentNumbers[service.Name], cmp.Or(imported.FindPreviousService(service.Name), &manifest.Service{})
 		for index, edge := range service.DependsOn {
-			if target := getTargetName(declared, edge); number != 0 && componentNumbers[target] == number && isNewHardEdge(edge, former.DependsOn) {
+			if target := getTargetName(declared, edge); number != 0 && componentNumbers[target] == number && isNewHardEdge(edge, former.DependsOn) &&
+				!slices.Contains(formerHardTargets[service.Name], strings.ToLower(target)) {
 				service.DependsOn[index].Soft = true
 				imported.SetAsidef(edge.Position, "%s -> %s: made soft, because it would close a cycle of hard edges", service.Name, target)
 			}

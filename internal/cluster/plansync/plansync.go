@@ -6,13 +6,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"reflect"
 	"time"
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/server/planchange"
 )
 
 const (
@@ -48,7 +48,9 @@ type Config struct {
 	ChangeTimeout time.Duration
 	// WriteDirectory writes the data directory of a machine that is new, or has a new address.
 	WriteDirectory func(ctx context.Context, machine string) error
-	Logger         *slog.Logger
+	// OutputDirectory holds the directories of WriteDirectory.
+	OutputDirectory string
+	Logger          *slog.Logger
 }
 
 type syncer struct {
@@ -60,12 +62,16 @@ type syncer struct {
 	// confirmedChangeCount is Source.CountChanges before the last confirmation.
 	confirmedChangeCount int
 	drift                client.Drift
-	unprovisioned        []string // the machines that still need WriteDirectory
+	// needsDirectory is by name. It is false for a new machine whose directory this process has written or checked.
+	needsDirectory map[string]bool
+	// machines is by the IDs of the plan with machinesVersion, which active may lack.
+	machines        []manifest.Machine
+	machinesVersion uint32
 }
 
 // Run returns when ctx ends. It logs and reports each failure, and tries again.
 func Run(ctx context.Context, config Config) {
-	s := &syncer{Config: config}
+	s := &syncer{Config: config, needsDirectory: map[string]bool{}}
 	var nextChangeTime time.Time
 	for {
 		isTriggered := waitForSignal(ctx, s.Source.Changed(), s.Interval)
@@ -114,12 +120,12 @@ func (s *syncer) runRound(ctx context.Context) error {
 	} else {
 		err = s.confirmPlan(ctx, base.PlanVersion)
 	}
-	if err == nil {
-		report.ConfirmedVersion = s.activeVersion
-		defer s.provisionMachines(ctx)
-	}
 	s.setProblem(err)
 	report.Drift = s.drift
+	if err == nil {
+		report.ConfirmedVersion = s.activeVersion
+		planchange.PrependItems(&report.Drift, s.provisionMachines(ctx, base.NewMachines))
+	}
 	report.PendingCount = uint32(s.Source.CountChanges() - s.confirmedChangeCount)
 	return s.Operator.ReportSync(ctx, report)
 }
@@ -160,25 +166,13 @@ func (s *syncer) sendChange(ctx context.Context, change client.PlanChange, start
 	if err != nil {
 		return err
 	}
-	s.activeVersion, s.unprovisioned = result.Version, append(s.unprovisioned, result.NeedDirectories...)
+	s.activeVersion = result.Version
+	for _, name := range result.NeedDirectories {
+		s.needsDirectory[name] = true
+	}
 	if result.Version != result.BaseVersion {
 		s.Logger.Info("plan changed", "plan_version", result.Version, "summary", result.Summary, "warnings", result.Warnings,
 			"build_ms", buildDuration.Milliseconds(), "duration_ms", time.Since(startTime).Milliseconds())
 	}
 	return nil
-}
-
-// provisionMachines stops at the first failure that a later round may not have, such as a missing issuer.
-func (s *syncer) provisionMachines(ctx context.Context) {
-	for ; len(s.unprovisioned) > 0; s.unprovisioned = s.unprovisioned[1:] {
-		switch err := s.WriteDirectory(ctx, s.unprovisioned[0]); {
-		case err == nil:
-			s.Logger.Info("machine directory written", "machine", s.unprovisioned[0])
-		case errors.Is(err, fs.ErrExist):
-			s.Logger.Warn("machine directory exists; if it is outdated, remove it and run lumen provision", "machine", s.unprovisioned[0])
-		default:
-			s.Logger.Warn("machine directories not written", "first_machine", s.unprovisioned[0], "machine_count", len(s.unprovisioned), "error", err)
-			return
-		}
-	}
 }

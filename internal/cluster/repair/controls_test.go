@@ -59,7 +59,7 @@ func TestRecoveredLedgerClaimsOnlyRebootedMachinesAtTheGate(t *testing.T) {
 	r.startAgents(1)
 	testsupport.WaitUntil(t, testTimeout, func() bool { return !strings.Contains(r.expectSuccess("member list"), "worst case") })
 	const unsupervised = "no instance on a machine that Lumen supervises"
-	r.expectSuccess("stop m1 --dry-run", unsupervised)
+	r.expectSuccess("retry m1 --dry-run", unsupervised)
 	r.startDaemon("./cluster/machines/m1", "gate")
-	testsupport.WaitUntil(t, testTimeout, func() bool { return !strings.Contains(r.expectSuccess("stop m1 --dry-run"), unsupervised) })
+	testsupport.WaitUntil(t, testTimeout, func() bool { return !strings.Contains(r.expectSuccess("retry m1 --dry-run"), unsupervised) })
 }

@@ -54,7 +54,9 @@ func renameServices(imported *manifest.Import) {
 			name = input.AddChecksum(name, service.Name)
 		}
 		owners[strings.ToLower(name)], newNames[service.Name] = service.Name, name
-		if name != strings.ReplaceAll(service.Name, "@", "_") {
+		if service.Type == manifest.TypeGated && name != input.ConvertName(service.Name) {
+			imported.SetAsidef(service.Position, "%q is named %s; its lumen wait needs that name, as a pod's annotation lumen.example/service", service.Name, name)
+		} else if name != strings.ReplaceAll(service.Name, "@", "_") {
 			imported.AddNotef(service.Position, "%q is named %s", service.Name, name)
 		}
 	}

@@ -51,7 +51,7 @@ func (s *source) findHeader(text []byte, columns Columns) (tableHeader, bool) {
 			}
 			missing := header.listAbsent(columns.Required)
 			if len(missing) == 0 {
-				s.checkTitleLines(lines[:lineIndex], delimiter, columns)
+				s.checkTitleLines(lines[:lineIndex], header)
 				s.checkColumnNames(header, columns)
 				return header, true
 			}
@@ -68,11 +68,11 @@ func (s *source) findHeader(text []byte, columns Columns) (tableHeader, bool) {
 
 // checkTitleLines rejects data above the header, as sorting a whole file leaves it. Skipping such
 // rows as a title would lose them silently.
-func (s *source) checkTitleLines(lines [][]byte, delimiter rune, columns Columns) {
+func (s *source) checkTitleLines(lines [][]byte, header tableHeader) {
 	for index, line := range lines {
-		cells := slices.DeleteFunc(splitLine(line, delimiter), func(cell string) bool { return cell == "" })
-		count := len(columns.Required)
-		if len(cells) >= count && IsValidName(cells[0]) && !strings.Contains(strings.Join(cells[:count], ""), " ") {
+		cells := slices.DeleteFunc(splitLine(line, header.delimiter), func(cell string) bool { return cell == "" })
+		count := len(header.required)
+		if header.resemblesRow(line) || len(cells) >= count && IsValidName(cells[0]) && !strings.Contains(strings.Join(cells[:count], ""), " ") {
 			s.reportf(index+1, "data row above the header on line %d; move it below the header or delete it", len(lines)+1)
 		}
 	}
@@ -98,6 +98,9 @@ func (s *source) checkColumnNames(header tableHeader, columns Columns) {
 	absent, lacksUsual := header.listAbsent(valid), len(header.listAbsent(usual)) > 0
 	for index, name := range header.names {
 		switch isValid := slices.Contains(valid, name); {
+		case strings.Contains(name, "\r"):
+			s.reportf(header.line, "the header ends in CR, and a later line in LF; save the file with one kind of line ending")
+			return
 		case !isValid && name != "" && (lacksUsual || isMisspelling(name, absent)):
 			s.reportf(header.line, "unknown column %.80q; nearest valid column is %q (extra columns are ignored only beside all of %s)",
 				name, findNearest(name, absent), strings.Join(usual, ","))

@@ -13,7 +13,7 @@ import (
 
 const (
 	// These are the peak memory of reading a document for each indicator, and the addition for each
-	// colon, which has a key as well as a value (journal/input-limits.md).
+	// key, which comes with a value (journal/input-limits.md).
 	bytesPerValue, bytesPerKey = 340, 170
 	// minCheckedValues exempts small documents, of which a catalog has thousands, from the measurement.
 	minCheckedValues = 100_000
@@ -25,13 +25,35 @@ func (s *source) checkMemory(text []byte, valueCount int) bool {
 		return true
 	}
 	usableBytes := MeasureUsableMemory()
-	keyShare := int64(bytes.Count(text, []byte(":"))) * bytesPerKey / int64(valueCount)
+	keyShare := int64(countKeys(text)) * bytesPerKey / int64(valueCount)
 	limit := usableBytes / (bytesPerValue + keyShare)
 	if int64(valueCount) > limit {
 		s.reportf(0, "document exceeds the limit of %d values that fit in the %d MiB of memory available; "+
 			"split it, or put its placements in instances_file", limit, usableBytes>>20)
 	}
 	return int64(valueCount) <= limit
+}
+
+// countKeys counts the keys of mappings. One after "?", or between braces, needs no colon.
+func countKeys(text []byte) int {
+	count, hasColon := bytes.Count(text, []byte(":"))+bytes.Count(text, []byte("? ")), false
+	var openings []byte
+	for _, character := range text {
+		switch character {
+		case ':':
+			hasColon = true
+		case '{', '[':
+			openings, hasColon = append(openings, character), false
+		case '}', ']':
+			openings, hasColon = openings[:max(0, len(openings)-1)], true
+		case ',':
+			if !hasColon && bytes.HasSuffix(openings, []byte("{")) {
+				count++
+			}
+			hasColon = false
+		}
+	}
+	return count
 }
 
 // MeasureUsableMemory returns the bytes that the process may still allocate, by the host's memory

@@ -2,6 +2,7 @@ package input
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"strings"
 )
@@ -27,13 +28,41 @@ func (h tableHeader) hasSeveralRows(record []byte) bool {
 	}
 	rowCount := 0
 	for line := range bytes.Lines(record) {
-		cells := strings.Split(string(line), string(h.delimiter))
-		if !slices.ContainsFunc(h.required, func(name string) bool {
-			index := slices.Index(h.names, name)
-			return index >= len(cells) || len(strings.Fields(cells[index])) != 1
-		}) {
+		if h.resemblesRow(line) {
 			rowCount++
 		}
 	}
 	return rowCount > 1
+}
+
+// resemblesRow reports whether a line has one word in each required column, with its quotes read as text or as quotes.
+func (h tableHeader) resemblesRow(line []byte) bool {
+	hasRequiredCells := func(cells []string) bool {
+		return !slices.ContainsFunc(h.required, func(name string) bool {
+			index := slices.Index(h.names, name)
+			return index >= len(cells) || len(strings.Fields(cells[index])) != 1
+		})
+	}
+	reader := newCSVReader(line, h.delimiter)
+	reader.LazyQuotes = true
+	cells, _ := reader.Read() // an empty line has none
+	return hasRequiredCells(cells) || hasRequiredCells(strings.Split(string(line), string(h.delimiter)))
+}
+
+// checkCellCount rejects a row whose number of cells shows that its values are in other columns than intended.
+func (h tableHeader) checkCellCount(cells []string) error {
+	if len(cells) == len(h.names) {
+		return nil
+	}
+	isDigits := func(cell string) bool { return cell != "" && strings.Trim(cell, "0123456789") == "" }
+	hasEmptyExcess := len(cells) > len(h.names) && strings.TrimSpace(strings.Join(cells[len(h.names):], "")) == ""
+	for index, cell := range cells {
+		switch text, delimiter := strings.Trim(cell, " "), string(h.delimiter); {
+		case len(cells) < len(h.names) && strings.HasPrefix(text, delimiter) && strings.HasSuffix(text, delimiter):
+			return fmt.Errorf(`two quotes join column %d with the next; remove them, or write each as """"`, index+1)
+		case hasEmptyExcess && h.delimiter == ',' && index > 0 && isDigits(strings.TrimSpace(cells[index-1])) && isDigits(cell):
+			return fmt.Errorf("the row has more cells than the header, so %.40s,%.40s may be one number; remove its comma, or the last of the row", cells[index-1], cell)
+		}
+	}
+	return nil
 }

@@ -57,7 +57,7 @@ func ReadTable(path string, errors *ErrorList, columns Columns, visit func(row R
 	if !ok {
 		return false
 	}
-	if !bytes.Contains(text, []byte("\n")) {
+	if !bytes.Contains(bytes.TrimSpace(text), []byte("\n")) {
 		text = bytes.ReplaceAll(text, []byte("\r"), []byte("\n")) // Excel's "CSV (Macintosh)"
 	}
 	header, ok := file.findHeader(text, columns)
@@ -149,6 +149,8 @@ func (r rowReader) parseRow(text []byte, header tableHeader) (row parsedRow, exi
 	}
 	if row.err == nil && header.hasSeveralRows(rowText) {
 		row.err = errSeveralRows
+	} else if row.err == nil {
+		row.err = header.checkCellCount(row.cells)
 	}
 	return row, true
 }

@@ -26,14 +26,16 @@ func TestReadTableAcceptsSpreadsheetDialects(t *testing.T) {
 	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(clean)
 	inputtest.CheckErrors(t, err)
 	for name, content := range map[string]string{
-		"clean":            clean,
-		"UTF-16":           utf16,
-		"BOM and quotes":   "\ufeff\"name\", \"idle_watts\",port\r\na, \"1,5\",80.0\r\nb,2",
-		"semicolons":       "sep=;\nname;idle_watts;port\na;1,500;80\n;;\nb;2;\n",
-		"tabs, reordered":  "Port\tNAME\tIdle Watts\n80\t\"a\"\t1.5\n\tb\t2\n",
-		"title and spaces": "Machines, by name\n,,\n\n name , idle_watts , port ,\n a , 1.5 , 80 ,\n\n b ,2,,\n",
-		"extra column":     "name,remarks,idle_watts,port\na,new rack,1.5,80\nb,,2,\n",
-		"carriage returns": "name,idle_watts,port\ra,1.5,80\rb,2,\r",
+		"clean":             clean,
+		"UTF-16":            utf16,
+		"BOM and quotes":    "\ufeff\"name\", \"idle_watts\",port\r\na, \"1,5\",80.0\r\nb,2",
+		"semicolons":        "sep=;\nname;idle_watts;port\na;1,500;80\n;;\nb;2;\n",
+		"tabs, reordered":   "Port\tNAME\tIdle Watts\n80\t\"a\"\t1.5\n\tb\t2\n",
+		"title and spaces":  "Machines, by name\n,,\n\n name , idle_watts , port ,\n a , 1.5 , 80 ,\n\n b ,2,,\n",
+		"extra column":      "name,remarks,idle_watts,port\na,new rack,1.5,80\nb,,2,\n",
+		"carriage returns":  "name,idle_watts,port\ra,1.5,80\rb,2,\r",
+		"CR, and a last LF": "name,idle_watts,port,note\ra,1.5,80,x\rb,2,,y\n",
+		"last delimiter":    "name,idle_watts,port\na,1.5,80,\nb,2,,\n",
 	} {
 		t.Run(name, func(t *testing.T) {
 			actual, err := readTable(t, content)
@@ -102,6 +104,20 @@ func TestF9StrayQuotesDropNoRowSilently(t *testing.T) {
 		"name,idle_watts,a,b,port\na,1,19\" rack,\"x\" y,80\n":                  ":2: invalid CSV",
 		"name,idle_watts\na,1.0001\n":                                           `:2: invalid idle_watts "1.0001"`,
 		",name,idle_watts\na,b,1\n":                                             `:2: value "a" is in column 1`,
+	} {
+		_, err := readTable(t, content)
+		inputtest.CheckErrors(t, err, expected)
+	}
+}
+
+func TestMisplacedRowsAndCellsAreRefused(t *testing.T) {
+	for content, expected := range map[string]string{
+		"a,Dell R640,1,\nname,model,idle_watts,port\nz,Dell R640,1,\n":                ":1: data row above the header",
+		"a,1,,19\" rack\nname,idle_watts,port,note\n":                                 ":1: data row above the header",
+		"name,idle_watts,port,note\ra,1,80,x\nb,1,80,y\n":                             ":1: the header ends in CR",
+		"owner,name,idle_watts,port,note\n\"Ops, Team A\",a,1,80,\"\nOps,b,1,80,\"\n": ":2: a quote opens a cell",
+		"name,vendor,model,idle_watts,port\na,\",\",600,4\n":                          ":2: two quotes join column 2",
+		"name,idle_watts,port\na,1,200,\n":                                            ":2: the row has more cells than the header, so 1,200",
 	} {
 		_, err := readTable(t, content)
 		inputtest.CheckErrors(t, err, expected)

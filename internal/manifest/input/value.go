@@ -133,7 +133,7 @@ func (v Value) ParseSecret() string {
 	case v.node == nil || v.isCollection() || v.node.Tag == nullTag && v.node.Value == "":
 		v.Reportf(`each entry of %s must be a string; quote it, or write "" for an empty one`, v.field)
 		return ""
-	case v.node.Style&yaml.TaggedStyle != 0 && !strings.HasPrefix(v.node.Tag, "!!"):
+	case hasUnknownTag(v.node):
 		v.Reportf("an entry of %s has a YAML tag; quote a value that begins with !", v.field)
 	case strings.ContainsRune(v.node.Value, 0):
 		v.Reportf("an entry of %s contains a NUL character", v.field)

@@ -28,7 +28,7 @@ var (
 // parseYAML returns document nodes, or none after it has reported an error.
 func (s *source) parseYAML(text []byte) (documents []*yaml.Node) {
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
-	measured := map[*yaml.Node]expansion{}
+	measured, bareTags := map[*yaml.Node]expansion{}, findBareTags(text)
 	for {
 		var document yaml.Node
 		if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
@@ -43,6 +43,7 @@ func (s *source) parseYAML(text []byte) (documents []*yaml.Node) {
 		if _, ok := s.measureExpansion(document.Content[0], 0, measured); !ok {
 			return nil
 		}
+		restoreBareTags(&document, bareTags)
 		documents = append(documents, &document)
 	}
 	if documents == nil {

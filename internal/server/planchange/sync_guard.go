@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -43,6 +44,25 @@ func CheckSyncState(state *ledger.State) error {
 	return nil
 }
 
+// ListNewMachines names the declared machines that have never registered.
+func ListNewMachines(state *ledger.State) (names []string) {
+	machines := state.Plan().Machines
+	for id := range machines {
+		if record := state.GetMachine(region.MachineID(id)); !machines[id].IsRemoved && record.Registration == 0 && !record.IsUnaccounted {
+			names = append(names, machines[id].Name)
+		}
+	}
+	return names
+}
+
+// CheckActivation is CheckSyncState for a staged change, if that is of lumen sync.
+func CheckActivation(state *ledger.State, activation *ledger.PlanActivation) error {
+	if activation.Event.Action != ledger.SyncAction {
+		return nil
+	}
+	return CheckSyncState(state)
+}
+
 // JudgeSyncChange returns the record under which a change of lumen sync is made, and a Refusal if that record holds
 // the change for an operator. now is the ledger time.
 func JudgeSyncChange(state *ledger.State, now time.Duration, options *client.SyncChange, change *Change) (ledger.SyncRecord, error) {
@@ -69,10 +89,10 @@ func JudgeSyncChange(state *ledger.State, now time.Duration, options *client.Syn
 	if removal == "" {
 		return record, nil
 	}
-	// An approval names an ID, so it covers no removal that is much larger than the one that the operator saw.
+	// An approval names an ID, so it covers no removal that is much larger than the one that the operator saw, or is of other items.
 	record.Hold = former
-	if former.ID == 0 || describeLargeDecrease(former.Size, size) != "" {
-		record.Hold = ledger.RemovalHold{ID: state.Index(), PlanVersion: active.Revision.Version(), Size: size}
+	if losses := measureLosses(active, change.Next); former.ID == 0 || describeLargeDecrease(former.Size, size) != "" || !coversLosses(former, active, losses) {
+		record.Hold = ledger.RemovalHold{ID: state.Index(), PlanVersion: active.Revision.Version(), Size: size, Scope: slices.Sorted(maps.Keys(losses))}
 	}
 	record.Hold.Summary = "the change removes " + removal + formatRemovedNames(change.Result.Diff)
 	if record.Hold.IsApproved {

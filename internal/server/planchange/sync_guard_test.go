@@ -26,12 +26,16 @@ type syncedLedger struct {
 	now     time.Duration
 }
 
-func (l *syncedLedger) compileRegion(service string, instanceCount int) *plan.Plan {
+func formatSyncedMachines() string {
 	body := "domains: [{name: site, budget_watts: 1000}, {name: rack, budget_watts: 1000}]\nmachines:\n"
 	for index, domain := range [syncedMachineCount]string{"rack", "rack", "site", "site", "site", "site"} {
 		body += fmt.Sprintf("- {name: m%d, address: 127.1.0.%[1]d, domain: %s}\n", index+1, domain)
 	}
-	return regiontest.CompilePlan(l.t, body+fmt.Sprintf("services: [{name: %s, type: gated, machines: [%s]}]", service, strings.Repeat("m1,", instanceCount)))
+	return body
+}
+
+func (l *syncedLedger) compileRegion(service string, instanceCount int) *plan.Plan {
+	return regiontest.CompilePlan(l.t, formatSyncedMachines()+fmt.Sprintf("services: [{name: %s, type: gated, machines: [%s]}]", service, strings.Repeat("m1,", instanceCount)))
 }
 
 func (l *syncedLedger) buildFiles(compiled *plan.Plan) *datadir.PlanFiles {
@@ -82,9 +86,13 @@ func (l *syncedLedger) commitRecord(record ledger.SyncRecord, refusal error) err
 	return refusal
 }
 
-// changePlan does what the leader does.
 func (l *syncedLedger) changePlan(request client.PlanChange, service string, instanceCount int) error {
-	declared, err := l.buildFiles(l.compileRegion(service, instanceCount)).BuildBundle()
+	return l.declarePlan(request, l.compileRegion(service, instanceCount))
+}
+
+// declarePlan does what the leader does.
+func (l *syncedLedger) declarePlan(request client.PlanChange, compiled *plan.Plan) error {
+	declared, err := l.buildFiles(compiled).BuildBundle()
 	l.requireNoError(err)
 	request.Manifest = &client.CompiledManifest{Plan: declared.Plan, Launches: declared.Launches}
 	change, err := Prepare(Base{State: l.State, Active: l.active, Cluster: &datadir.Cluster{}}, &request, uint64(l.Index()))

@@ -54,7 +54,10 @@ func describeSync(state *ledger.State, now time.Duration) *client.SyncStatus {
 			Problem: report.Problem, PendingCount: report.PendingCount, SetAside: report.SetAside, SetAsideCount: report.SetAsideCount, UnplacedCount: report.UnplacedCount,
 		},
 	}
-	if record.ConfirmationTime != 0 {
+	addKeptMoves(&status.Drift, state)
+	versions := state.ListPlanVersions()
+	isUnconfirmed := len(versions) > 0 && versions[len(versions)-1].Event.Action != ledger.SyncAction && versions[len(versions)-1].Event.Time > record.ConfirmationTime
+	if record.ConfirmationTime != 0 && !isUnconfirmed {
 		status.ConfirmationAgeSeconds = new((now - record.ConfirmationTime).Seconds())
 	}
 	switch deferral := CheckSyncState(state); {
@@ -70,6 +73,28 @@ func describeSync(state *ledger.State, now time.Duration) *client.SyncStatus {
 		status.State = client.SyncDeferred
 	case report.Problem != "":
 		status.State = client.SyncFailing
+	case isUnconfirmed:
+		status.State, status.Problem = client.SyncDeferred, "lumen sync has not compared this version of the plan yet"
 	}
 	return status
+}
+
+// addKeptMoves sets aside each gated instance that lumen move keeps away from the machine where its scheduler has it.
+func addKeptMoves(drift *client.Drift, state *ledger.State) {
+	var items []string
+	active := state.Plan()
+	for _, move := range active.Moves {
+		if state.IsGated(move.Destination) {
+			items = append(items, fmt.Sprintf("%s stays on %s because of lumen move; if it runs on %s, run lumen move %[1]s %[3]s", active.FormatInstance(move.Destination),
+				active.Machines[active.Instances[move.Destination].Machine].Name, active.Machines[active.Instances[move.Origin].Machine].Name))
+		}
+	}
+	PrependItems(drift, items)
+}
+
+// PrependItems adds items to those that are set aside.
+func PrependItems(drift *client.Drift, items []string) {
+	drift.SetAsideCount += uint32(len(items))
+	items = slices.Concat(items, drift.SetAside)
+	drift.SetAside = items[:min(len(items), client.MaxSyncItems)]
 }

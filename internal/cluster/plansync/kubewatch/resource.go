@@ -4,9 +4,11 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
+	"time"
 
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	"k8s.io/apimachinery/pkg/apis/meta/internalversion"
@@ -19,6 +21,9 @@ import (
 	"lumen.example/lumen.git/internal/manifest/importer/kubernetes"
 	"lumen.example/lumen.git/internal/manifest/input"
 )
+
+// A working API server ends each watch after watchDuration, and the reflector resumes it. Nothing else tells a quiet watch from one that hangs.
+const watchDuration, maxWatchSilence = 30 * time.Second, 40 * time.Second
 
 // resourceClient lists and watches one kind. It reduces each object as it arrives, because a reflector holds a whole
 // list at once. The dynamic client would first build a map of all fields (journal/plan-sync.md).
@@ -82,12 +87,16 @@ func (r *resourceClient) listPage(ctx context.Context, options metav1.ListOption
 }
 
 func (r *resourceClient) startWatch(ctx context.Context, options metav1.ListOptions) (watch.Interface, error) {
-	options.Watch = true
+	options.Watch, options.TimeoutSeconds = true, new(int64(watchDuration.Seconds()))
+	ctx, cancel := context.WithCancel(ctx)
+	silenceTimer := time.AfterFunc(maxWatchSilence, cancel)
 	stream, err := r.openStream(ctx, options)
 	if err != nil {
+		cancel()
 		return nil, errors.New(err.Error()) // a reflector would retry a refused connection by itself; see followResource
 	}
-	return watch.NewStreamWatcher(&eventDecoder{r, stream, json.NewDecoder(stream)}, apierrors.NewClientErrorReporter(http.StatusInternalServerError, http.MethodGet, "ClientWatchDecoding")), nil
+	return watch.NewStreamWatcher(&eventDecoder{r, stream, json.NewDecoder(stream), silenceTimer, cancel},
+		apierrors.NewClientErrorReporter(http.StatusInternalServerError, http.MethodGet, "ClientWatchDecoding")), nil
 }
 
 // eventDecoder implements watch.Decoder.
@@ -95,16 +104,27 @@ type eventDecoder struct {
 	resource *resourceClient
 	stream   io.Closer
 	decoder  *json.Decoder
+	// silenceTimer calls cancel, which ends the request.
+	silenceTimer *time.Timer
+	cancel       context.CancelFunc
 }
 
-func (d *eventDecoder) Close() { d.stream.Close() }
+func (d *eventDecoder) Close() {
+	d.cancel()
+	d.stream.Close()
+}
 
 func (d *eventDecoder) Decode() (watch.EventType, runtime.Object, error) {
 	var event struct {
 		Type   watch.EventType
 		Object json.RawMessage
 	}
-	if err := d.decoder.Decode(&event); err != nil {
+	d.silenceTimer.Reset(maxWatchSilence)
+	err := d.decoder.Decode(&event)
+	if !d.silenceTimer.Stop() {
+		err = fmt.Errorf("the API server has neither sent an event nor ended the watch for %v", maxWatchSilence)
+	}
+	if err != nil {
 		return "", nil, err
 	}
 	if event.Type == watch.Error {
@@ -112,6 +132,6 @@ func (d *eventDecoder) Decode() (watch.EventType, runtime.Object, error) {
 		return event.Type, status, json.Unmarshal(event.Object, status)
 	}
 	var object kubernetes.Object
-	err := json.Unmarshal(event.Object, &object)
+	err = json.Unmarshal(event.Object, &object)
 	return event.Type, d.resource.reduceObject(&object), err
 }

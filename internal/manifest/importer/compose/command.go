@@ -20,13 +20,10 @@ var (
 	overrideFileNames = []string{"compose.override.yml", "compose.override.yaml", "docker-compose.override.yml", "docker-compose.override.yaml"}
 )
 
-// findOverrideFile returns the file that docker compose would add to files, or "".
-func findOverrideFile(files []string) string {
-	if len(files) != 1 || !slices.Contains(defaultFileNames, filepath.Base(files[0])) {
-		return ""
-	}
+// findOverrideFile returns the file that docker compose would add to a main file in directory, or "".
+func findOverrideFile(directory string) string {
 	for _, name := range overrideFileNames {
-		path := filepath.Join(filepath.Dir(files[0]), name)
+		path := filepath.Join(directory, name)
 		if _, err := os.Stat(path); err == nil {
 			return path
 		}

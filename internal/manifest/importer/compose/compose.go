@@ -43,15 +43,14 @@ type translator struct {
 // Import reads a project.
 func Import(ctx context.Context, options Options) (*manifest.Import, error) {
 	t := &translator{Import: manifest.Import{IsPerHost: true}, options: options, isOneshot: map[string]bool{}, mustBeHealthy: map[string]bool{}}
-	if path := findOverrideFile(options.Files); path != "" && !options.NoOverride {
-		t.AddNotef(input.Position{File: path}, "read too, as by docker compose without --file; --no-override leaves it out")
-		t.options.Files = []string{options.Files[0], path}
+	if err := t.selectFiles(); err != nil {
+		return nil, err
 	}
 	t.sources = readSources(t.options.Files, &t.errors)
 	if t.errors.Err() != nil {
 		return nil, t.errors.Err()
 	}
-	t.InputPaths = slices.AppendSeq(slices.Clone(options.EnvFiles), maps.Keys(t.sources.services))
+	t.InputPaths = slices.AppendSeq(append(t.InputPaths, options.EnvFiles...), maps.Keys(t.sources.services))
 	if err := runWithinLimit(computeLoadLimit(t.sources.countServices()), options.Files[0], func() (err error) {
 		t.project, err = t.loadProject(ctx)
 		return err

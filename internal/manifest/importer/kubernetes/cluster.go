@@ -1,6 +1,7 @@
 package kubernetes
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -128,13 +129,15 @@ func (c *Cluster) Import(previous *manifest.Manifest) (*manifest.Import, error) 
 	if previous != nil {
 		workloads = c.keepUnplacedWorkloads(imported, workloads)
 	}
-	isImported := map[string]bool{}
+	names := map[serviceKey]string{}
 	for _, found := range workloads {
-		isImported[found.serviceName] = true
+		key := newServiceKey(found.serviceName)
+		names[key] = cmp.Or(names[key], found.serviceName)
+		names[serviceKey(found.serviceName)] = found.serviceName
 	}
 	var annotationErrors input.ErrorList
 	for _, found := range workloads {
-		addGatedService(imported, found, isImported, &annotationErrors)
+		addGatedService(imported, found, names, &annotationErrors)
 		if previous != nil {
 			for _, invalid := range annotationErrors.Errors {
 				imported.SetAsidef(invalid.Position, "%s; the former value or the default applies", invalid.Message)

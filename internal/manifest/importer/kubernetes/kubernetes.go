@@ -19,6 +19,8 @@ type Options struct {
 	DomainLabel string
 	// ServiceLabel, if set, is the pod label that names a service.
 	ServiceLabel string
+	// selectors, if set, divides a workload whose pods differ in the selectors that they match.
+	selectors *serviceIndex
 }
 
 // WatchOptions selects a running cluster. Its Files are not used.
@@ -70,7 +72,7 @@ func readCluster(imported *manifest.Import, options Options) (*Cluster, error) {
 		}
 	}
 	for _, path := range options.Files {
-		if err := readObjects(path, addObject, pages); err != nil {
+		if err := readObjects(path, addObject, &pages); err != nil {
 			return nil, err
 		}
 	}

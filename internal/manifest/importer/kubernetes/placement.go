@@ -2,6 +2,7 @@ package kubernetes
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -42,6 +43,17 @@ func indexServices(services []*manifest.ImportedService) (*serviceIndex, error) 
 	return index, errors.Join(problems...)
 }
 
+// encodeMatches is equal for two sets of labels if the same selectors match them.
+func (i *serviceIndex) encodeMatches(labels map[string]string) string {
+	var matches []byte
+	for index, candidate := range i.bySelector {
+		if candidate.selector.matchLabels(labels) {
+			matches = binary.AppendUvarint(matches, uint64(index))
+		}
+	}
+	return string(matches)
+}
+
 // findService returns nil if no service matches. It prefers one that names the workload's namespace.
 func (i *serviceIndex) findService(found *workload) *manifest.ImportedService {
 	var selecting []*manifest.ImportedService
@@ -69,8 +81,9 @@ func (i *serviceIndex) findService(found *workload) *manifest.ImportedService {
 
 // AddPlacement adds the nodes to an import, and each workload's pods to the service that it matches.
 func AddPlacement(imported *manifest.Import, options Options) error {
-	cluster, readErr := readCluster(imported, options)
 	index, indexErr := indexServices(imported.Services)
+	options.selectors = index
+	cluster, readErr := readCluster(imported, options)
 	if err := cmp.Or(readErr, indexErr); err != nil {
 		return err
 	}

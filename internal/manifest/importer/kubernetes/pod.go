@@ -73,7 +73,23 @@ func (o Options) findWorkload(object *Object, controller ownerReference) workloa
 		hash := cmp.Or(metadata.Labels["pod-template-hash"], metadata.Labels["rollouts-pod-template-hash"])
 		key.kind, key.name = controller.Kind, cmp.Or(strings.TrimSuffix(controller.Name, "-"+hash), metadata.Name)
 	}
+	if name := findCalledService(object); name != "" && key.kind != annotatedKind && !strings.EqualFold(name, key.qualifyName(key.name)) && key.kind != "" {
+		key.kind, key.name = annotatedKind, name
+	}
+	if o.selectors != nil {
+		key.selection = o.selectors.encodeMatches(metadata.Labels)
+	}
 	return key
+}
+
+// findCalledService returns the service for which the init container of the admission policy waits, or "".
+func findCalledService(object *Object) string {
+	for _, c := range object.Spec.InitContainers {
+		if count := len(c.Command); c.Name == "lumen-wait" && count > 2 && c.Command[1] == "wait" && strings.HasPrefix(c.Command[count-2], "--address=") {
+			return strings.ReplaceAll(c.Command[count-1], "$(LUMEN_POD)", object.Metadata.Name)
+		}
+	}
+	return ""
 }
 
 func (o Options) convertPod(object *Object, position input.Position) pod {
@@ -83,7 +99,7 @@ func (o Options) convertPod(object *Object, position input.Position) pod {
 	converted := pod{
 		template: unique.Make(podTemplate{
 			workloadKey: key, file: cmp.Or(position.File, "workload "+key.namespace+"/"+key.name), annotations: object.Metadata.Annotations,
-			probe: translateProbe(object.Spec.Containers), isStatic: controller.Kind == string(KindNode), hasOrdinals: controller.Kind == statefulSetKind, replace: replace,
+			probe: translateProbe(object), isStatic: controller.Kind == string(KindNode), hasOrdinals: controller.Kind == statefulSetKind, replace: replace,
 		}),
 		machine: unique.Make(object.Spec.NodeName), claims: unique.Make(strings.Join(claims, " ")),
 		creationTime: uint32(max(0, object.Metadata.CreationTimestamp.Unix())), line: int32(position.Line), port: selectPort(object),

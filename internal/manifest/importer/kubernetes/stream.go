@@ -8,9 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
@@ -35,9 +33,13 @@ type Object struct {
 		OwnerReferences                    []ownerReference
 	}
 	Spec struct {
-		NodeName     string
-		HostNetwork  bool
-		Containers   []container
+		NodeName       string
+		HostNetwork    bool
+		Containers     []container
+		InitContainers []struct {
+			Name    string
+			Command []string
+		}
 		NodeSelector struct {
 			Hostname string `json:"kubernetes.io/hostname"`
 		}
@@ -47,27 +49,14 @@ type Object struct {
 		NodeAffinity, CSI, NFS, ISCSI *struct{}
 	}
 	Status struct {
-		Phase     string
-		Addresses []struct{ Type, Address string }
+		Phase, HostIP string
+		Addresses     []struct{ Type, Address string }
 	}
 }
 
 type ownerReference struct {
 	Kind, Name string
 	Controller bool
-}
-
-// listPages has, for each kind of list that the API server has split, the position of a page that
-// has a successor, or the zero position once its last page has been read.
-type listPages map[string]input.Position
-
-func (p listPages) checkCompleteness() error {
-	for _, kind := range slices.Sorted(maps.Keys(p)) {
-		if p[kind].File != "" {
-			return fmt.Errorf("%v: metadata.continue says that the %.40s has more pages; save them all, and pass every file", p[kind], kind)
-		}
-	}
-	return nil
 }
 
 // objectStream decodes the items of lists one at a time, so that a file may be larger than memory.
@@ -101,7 +90,7 @@ func (s *objectStream) getPosition() input.Position {
 }
 
 // readObjects visits the items of each list in a file.
-func readObjects(path string, visit func(*Object, input.Position), pages listPages) error {
+func readObjects(path string, visit func(*Object, input.Position), pages *listPages) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -126,19 +115,17 @@ func readObjects(path string, visit func(*Object, input.Position), pages listPag
 	return nil
 }
 
-func (s *objectStream) readList(visit func(*Object, input.Position), pages listPages) error {
-	var kind string
-	var metadata struct{ Continue string }
-	hasItems, listPosition := false, s.getPosition()
+func (s *objectStream) readList(visit func(*Object, input.Position), pages *listPages) error {
+	page, hasItems := listPage{position: s.getPosition()}, false
 	err := s.readElements('{', func() error {
 		key, err := s.decoder.Token()
 		switch {
 		case err != nil:
 			return err
 		case key == "kind":
-			return s.decoder.Decode(&kind)
+			return s.decoder.Decode(&page.kind)
 		case key == "metadata":
-			return s.decoder.Decode(&metadata)
+			return s.decoder.Decode(&page.metadata)
 		case key != "items":
 			return s.decoder.Decode(new(json.RawMessage))
 		}
@@ -154,7 +141,8 @@ func (s *objectStream) readList(visit func(*Object, input.Position), pages listP
 				return err
 			}
 			// The API server's own lists name the kind only once, before the items.
-			item.Kind = cmp.Or(item.Kind, Kind(strings.TrimSuffix(kind, "List")))
+			item.Kind = cmp.Or(item.Kind, Kind(strings.TrimSuffix(page.kind, "List")))
+			page.itemCount++
 			visit(&item, position)
 			return nil
 		})
@@ -162,11 +150,7 @@ func (s *objectStream) readList(visit func(*Object, input.Position), pages listP
 	if err == nil && !hasItems {
 		return errors.New(`the object has no key "items"`)
 	}
-	if _, isKnown := pages[kind]; metadata.Continue == "" {
-		pages[kind] = input.Position{}
-	} else if !isKnown {
-		pages[kind] = listPosition
-	}
+	*pages = append(*pages, page)
 	return err
 }
 

@@ -22,6 +22,7 @@ func newServiceKey(name string) serviceKey {
 type formerService struct {
 	placements   []manifest.Placement
 	dependencies []serviceKey
+	hardTargets  []string
 }
 
 // keepUnplacedWorkloads gives a workload whose pods are all between two nodes its former placement, if dependents would
@@ -34,7 +35,9 @@ func (c *Cluster) keepUnplacedWorkloads(imported *manifest.Import, workloads []*
 	}
 	hasDependent := c.saveFormerServices(imported.Previous, isPlaced)
 	for _, found := range workloads { // an unplaced one needs its edges once it has a node
-		for _, key := range c.formerServices[newServiceKey(found.serviceName)].dependencies {
+		former := c.formerServices[newServiceKey(found.serviceName)]
+		found.formerHardTargets = former.hardTargets
+		for _, key := range former.dependencies {
 			hasDependent[key] = true
 		}
 		for _, name := range splitNames(found.annotations.DependsOn + "," + found.annotations.SoftDependsOn) {
@@ -71,6 +74,9 @@ func (c *Cluster) saveFormerServices(previous *manifest.Manifest, isPlaced map[s
 			if edge.Service != manifest.OrchestratorID {
 				hasDependent[keys[edge.Service]] = true
 				former.dependencies = append(former.dependencies, keys[edge.Service])
+				if !edge.Soft {
+					former.hardTargets = append(former.hardTargets, string(keys[edge.Service]))
+				}
 			}
 		}
 		if service.Name != "" && !isPlaced[key] {

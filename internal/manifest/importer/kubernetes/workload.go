@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unique"
 
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/manifest/input"
@@ -19,7 +20,10 @@ const (
 )
 
 // workloadKey identifies a controller. Its kind is empty for the pods that --service-label names.
-type workloadKey struct{ namespace, name, kind string }
+type workloadKey struct {
+	namespace, name, kind string
+	selection             string // see Options.selectors
+}
 
 func (k workloadKey) qualifyName(name string) string {
 	if k.namespace == defaultNamespace {
@@ -39,10 +43,10 @@ type podSet struct {
 	summary *workload         // nil after a change of pods
 }
 
-// workload describes a podSet. Its podTemplate is that of the newest pod, with the strictest replace of all placed pods.
+// workload describes a podSet. Its podTemplate is that of the newest pod, with the strictest replace and the commonest probe of all placed pods.
 type workload struct {
 	podTemplate
-	// serviceName is unique among the workloads.
+	// serviceName is shared only by the selections of one controller.
 	serviceName  string
 	labels       map[string]string
 	placements   []manifest.Placement
@@ -50,6 +54,10 @@ type workload struct {
 	pendingCount int
 	claims       []claimName
 	position     input.Position
+	// otherProbeCount is the number of placed pods that declare another probe.
+	otherProbeCount int
+	// formerHardTargets is as in manifest.ImportedService.
+	formerHardTargets []string
 }
 
 // mergeChanges takes linear time for a few changes, as a stable sort of two sorted runs does. Most moves are in the largest workloads.
@@ -98,8 +106,34 @@ func (s *podSet) getSummary() *workload {
 			}
 		}
 	}
+	s.selectProbe(found)
 	s.summary = found
 	return found
+}
+
+// selectProbe prefers the older of two equally common probes: the first pod of a rollout may never work.
+func (s *podSet) selectProbe(found *workload) {
+	counts, selected := map[unique.Handle[podTemplate]]int{}, pod{}
+	for _, member := range s.sorted {
+		if member.state == podPlaced {
+			counts[member.template]++
+		}
+	}
+	probeCounts := map[podProbe]int{}
+	for template, count := range counts {
+		probeCounts[template.Value().probe] += count
+	}
+	if len(probeCounts) == 1 || len(counts) == 0 {
+		return
+	}
+	selectedCount := 0
+	for _, member := range s.sorted {
+		count := probeCounts[member.template.Value().probe]
+		if member.state == podPlaced && (count > selectedCount || count == selectedCount && compareRecency(member, selected) > 0) {
+			selected, selectedCount = member, count
+		}
+	}
+	found.probe, found.otherProbeCount = selected.template.Value().probe, len(found.placements)-selectedCount
 }
 
 // compareRecency puts the newest placed pod first, so that the annotations of a rollout apply with its first pod.
@@ -116,10 +150,15 @@ func nameWorkloads(imported *manifest.Import, workloads []*workload) {
 	// A StatefulSet keeps a contested name, since data may be stored under it.
 	ranks := map[string]int{annotatedKind: -2, statefulSetKind: -1}
 	slices.SortFunc(workloads, func(a, b *workload) int {
-		return cmp.Or(ranks[a.kind]-ranks[b.kind], strings.Compare(a.kind, b.kind), strings.Compare(a.name, b.name), strings.Compare(a.namespace, b.namespace))
+		return cmp.Or(ranks[a.kind]-ranks[b.kind], strings.Compare(a.kind, b.kind), strings.Compare(a.name, b.name), strings.Compare(a.namespace, b.namespace),
+			strings.Compare(a.selection, b.selection))
 	})
 	isTaken := map[string]bool{}
-	for _, found := range workloads {
+	for index, found := range workloads {
+		if former := workloads[max(0, index-1)]; former.selection != found.selection && former.namespace == found.namespace && former.name == found.name && former.kind == found.kind {
+			found.serviceName = former.serviceName
+			continue
+		}
 		name := found.qualifyName(found.name)
 		if found.kind == annotatedKind {
 			name = found.name

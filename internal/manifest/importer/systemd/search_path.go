@@ -163,20 +163,47 @@ func (s *searchPath) findUnitFile(name unitName) string {
 	return cmp.Or(s.unitFiles[name], s.unitFiles[name.replaceInstance("")])
 }
 
+// listNames returns name, and then each alias of it or of its template, also through other aliases.
+func (s *searchPath) listNames(name unitName) []unitName {
+	_, instance, _ := name.splitInstance()
+	names := []unitName{name}
+	for index := 0; index < len(names); index++ {
+		for _, alias := range slices.Concat(s.aliasesOf[names[index]], s.aliasesOf[names[index].replaceInstance("")]) {
+			if alias.isTemplate() {
+				alias = alias.replaceInstance(instance)
+			}
+			if !slices.Contains(names, alias) {
+				names = append(names, alias)
+			}
+		}
+	}
+	return names
+}
+
+// listDirectoryOwners returns the names whose directories apply to n, in systemd's order. One may be listed twice.
+func (n unitName) listDirectoryOwners() []unitName {
+	prefix, instance, _ := n.splitInstance()
+	owners, instances := []unitName{n, n.replaceInstance("")}, []unitName(nil)
+	for index := len(prefix) - 1; index > 0; index-- {
+		if prefix[index] != '-' {
+			continue
+		}
+		owners = append(owners, unitName(prefix[:index+1]+n.getType()))
+		if template := unitName(prefix[:index+1] + "@" + n.getType()); instance != "" {
+			instances = append(instances, template.replaceInstance(instance), template)
+		}
+	}
+	return append(owners, instances...)
+}
+
 // listSubdirectoryEntries returns the entries of a unit's directories with suffix, in the order of their
 // names. Of equal names, the one in the earlier directory of the search path counts, then the more specific one.
 func (s *searchPath) listSubdirectoryEntries(name unitName, suffix string, errors *input.ErrorList) (paths []string) {
-	template := name.replaceInstance("")
-	owners := slices.Concat([]unitName{name, template}, s.aliasesOf[name], s.aliasesOf[template])
-	prefix, _, _ := name.splitInstance()
-	for index := len(prefix) - 1; index > 0; index-- {
-		if prefix[index] == '-' {
-			owners = append(owners, unitName(prefix[:index+1]+name.getType()))
-		}
-	}
 	var directories []string
-	for _, owner := range owners {
-		directories = append(directories, s.subdirectories[string(owner)+suffix]...)
+	for _, alias := range s.listNames(name) {
+		for _, owner := range alias.listDirectoryOwners() {
+			directories = append(directories, s.subdirectories[string(owner)+suffix]...)
+		}
 	}
 	slices.SortStableFunc(directories, func(a, b string) int { return s.ranks[filepath.Dir(a)] - s.ranks[filepath.Dir(b)] })
 	byName := map[string]string{}

@@ -1,0 +1,40 @@
+package plansync
+
+import (
+	"fmt"
+	"testing"
+
+	"lumen.example/lumen.git/internal/manifest/importer/kubernetes"
+	"lumen.example/lumen.git/internal/manifest/input/inputtest"
+)
+
+func TestMalformedAnnotationKeepsTheFormerEdges(t *testing.T) {
+	r := newShopRegion(t, "")
+	r.PutItem(buildPod("web", 2, "n2", "depends-on=db;cache"))
+	r.expectPlan("n1@a n2@b db(40 n1) web(1 n1 n2 >db)", "the former edges stay")
+	r.PutItem(buildPod("web", 2, "n2", "soft-depends-on=DB"))
+	r.expectPlan("n1@a n2@b db(40 n1) web(1 n1 n2 ~db)")
+}
+
+func TestEstablishedEdgeOfACycleOutlastsARoundWithoutPods(t *testing.T) {
+	r := newShopRegion(t, "")
+	r.PutItem(buildPod("db", 1, "n1", "depends-on=web"))
+	r.DeleteItem(buildPod("web", 1, ""))
+	r.DeleteItem(buildPod("web", 2, ""))
+	r.expectPlan("n1@a n2@b db(1 n1)", "db -> web: dropped")
+	r.PutItem(buildPod("web", 3, "n2", "depends-on=db"))
+	r.expectPlan("n1@a n2@b db(1 n1 ~web) web(1 n2 >db)", "db -> web: made soft")
+}
+
+func TestRolloutChangesTheProbeWithMostPods(t *testing.T) {
+	c := newTestCluster()
+	for number, step := range []struct{ path, expected string }{{"/old", "/old"}, {"/new", "/old"}, {"/new", "/new"}} {
+		c.PutItem(convertObject(kubernetes.KindPod, fmt.Sprintf(`{"metadata": {"name": "web-%d", "creationTimestamp": "2026-01-01T00:00:0%[1]dZ",
+			"ownerReferences": [{"kind": "ReplicaSet", "name": "web"}]}, "spec": {"nodeName": "n1", "containers": [{"readinessProbe": {"httpGet": {"path": %q, "port": 80}}}]}}`, number, step.path)))
+		imported, err := c.Import(nil)
+		inputtest.CheckErrors(t, err)
+		if actual := imported.Services[0].Launch.Probe.Target; actual != step.expected || len(imported.Notes) != min(number, 1) {
+			t.Errorf("with %d pods, the probe is %s and the notes are %q; expected %s, and a note if they differ", number+1, actual, imported.Notes, step.expected)
+		}
+	}
+}
