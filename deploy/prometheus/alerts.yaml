@@ -37,7 +37,7 @@ groups:
           summary: Services on a hard cycle would not start. Run lumen doctor.
 
       - alert: LumenPaused
-        expr: max by (region) (lumen_region_state{state="paused"})
+        expr: max by (region) (lumen_region_paused) == 1
         for: 30m
         labels: {severity: warning}
         annotations:

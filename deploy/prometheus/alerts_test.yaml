@@ -35,7 +35,9 @@ tests:
   - name: each problem of the region raises its alert
     interval: 1m
     input_series:
-      - {series: 'lumen_region_state{region="r", state="paused"}', values: 1+0x40}
+      - {series: 'lumen_region_state{region="r", state="standby"}', values: 1+0x40}
+      - {series: 'lumen_region_paused{region="r"}', values: 1+0x40}
+      - {series: 'lumen_region_paused{region="other"}', values: 0+0x40}
       - {series: 'lumen_region_stalls{region="r"}', values: 2+0x40}
       - {series: 'lumen_region_services{region="r", state="refused"}', values: 3+0x40}
       - {series: 'lumen_region_machines{region="r", state="confirmed"}', values: 98+0x40}

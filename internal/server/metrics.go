@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"slices"
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/clock"
@@ -71,6 +72,11 @@ func collectPlanStatus(scrape *metrics.Scrape, status client.PlanStatus) {
 func collectProgress(scrape *metrics.Scrape, progress *client.Progress) {
 	machines, instances, services := progress.Machines, progress.Instances, progress.Services
 	scrape.AddGauge("lumen_region_state", "The state that lumen status shows.", 1, "state", string(progress.State))
+	pauseCount := 0.0
+	if slices.ContainsFunc(progress.Holds, func(hold client.Cause) bool { return hold.Kind == client.CausePause }) {
+		pauseCount = 1
+	}
+	scrape.AddGauge("lumen_region_paused", "1 while grants are paused, also in standby.", pauseCount)
 	scrape.AddCounts("lumen_region_machines", "Machines by state.", "state", map[string]int{
 		"confirmed": machines.Confirmed, "suspended": machines.Suspended, "unregistered": machines.Unregistered,
 	})

@@ -56,3 +56,13 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [The first pod of a rollout changed the probe of all](connectors-60-rollout-probe.md)
 - [Declarations of a pod were dropped without a note](connectors-63-dropped-declarations.md)
 - [The memory for a flow mapping was underestimated](earlier-2.17-keys-without-values.md)
+- [lumen status suggested a forced stop of the region](reports-01-suggested-stop.md)
+- [lumen doctor passed although no machine ran lumen gate](reports-02-missing-gate.md)
+- [The alert for a pause never fired in standby](reports-03-pause-in-standby.md)
+- [lumen doctor passed with directories and programs that a start cannot use](reports-04-unusable-directory.md)
+- [The forecast ignored queues that follow each other](reports-05-forecast-of-chained-queues.md)
+- [lumen doctor passed with a budget that admits no cold start](reports-08-infeasible-budget.md)
+- [An unrelated probe hid a permanent stall](reports-10-probe-hides-stall.md)
+- [A decision freed nothing, or its command was refused](reports-11-decision-frees-nothing.md)
+- [The suggested budget was lower than the present one](reports-14-lower-budget.md)
+- [After a long outage, a dead machine was no stall for as long again](reports-15-boot-estimate.md)

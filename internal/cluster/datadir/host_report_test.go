@@ -1,9 +1,17 @@
 package datadir
 
 import (
+	"cmp"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"lumen.example/lumen.git/internal/network/pki"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
 
 func TestStorageProblemNamesItsCause(t *testing.T) {
@@ -16,5 +24,36 @@ func TestStorageProblemNamesItsCause(t *testing.T) {
 		if actual := describeStorageProblem("/d", &statistics); actual != expected {
 			t.Errorf("describeStorageProblem(%+v) = %q, expected %q", statistics, actual, expected)
 		}
+	}
+}
+
+func TestReportNamesADirectoryThatCannotStart(t *testing.T) {
+	for _, name := range []string{pki.KeyFile, RaftDirectory} {
+		declared := loadTwoMachines(t)
+		layout, err := Create(filepath.Join(t.TempDir(), "cluster"), declared, plan.Compile(declared))
+		if err != nil {
+			t.Fatal(err)
+		}
+		directory, err := Open(layout.GetNodeDirectory(declared.Orchestrator.Nodes[0].Name))
+		if err := cmp.Or(err, os.RemoveAll(filepath.Join(directory.Path, name))); err != nil {
+			t.Fatal(err)
+		}
+		if problem := directory.ReportHost().StorageProblem; !strings.Contains(problem, name) {
+			t.Errorf("without %s, the problem is %q", name, problem)
+		}
+	}
+}
+
+func TestReportNamesAStorageCheckThatHangs(t *testing.T) {
+	directory := &Directory{Path: t.TempDir()}
+	path := filepath.Join(directory.Path, ClusterFile)
+	if err := unix.Mkfifo(path, fileMode); err != nil { // opening it blocks, as on a disk that hangs
+		t.Fatal(err)
+	}
+	if problem := directory.ReportHost().StorageProblem; !strings.Contains(problem, "has not finished") {
+		t.Errorf("the problem is %q, expected a timeout", problem)
+	}
+	if err := os.WriteFile(path, nil, fileMode); err != nil {
+		t.Fatal(err)
 	}
 }

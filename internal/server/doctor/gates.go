@@ -2,6 +2,7 @@ package doctor
 
 import (
 	"fmt"
+	"slices"
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/region"
@@ -64,4 +65,20 @@ func checkDuplicatesBehindGates(state *ledger.State) []client.Check {
 		"duplicates", "", "gates stay closed, because these instances may run elsewhere",
 		"Give the normal scheduler and lumen apply their present placement. lumen handover --force opens the gates regardless.",
 	}.buildCheck(findings)}
+}
+
+// checkMissingGates finds the handed-over machines on which the next recovery would start nothing.
+func checkMissingGates(state *ledger.State) client.Check {
+	compiled := state.Plan()
+	var findings []string
+	for id := range region.MachineID(len(compiled.Machines)) {
+		needsGate := func(instance region.InstanceID) bool { return !state.IsGated(instance) }
+		if machine := state.GetMachine(id); machine.Status.IsConfirmed() && machine.MayLackGate() && slices.ContainsFunc(compiled.Machines[id].Instances, needsGate) {
+			findings = append(findings, compiled.Machines[id].Name)
+		}
+	}
+	return rule{
+		"gate_calls", "no handed-over machine lacks lumen gate", "lumen gate has not run on these machines since their boot, and a recovery starts nothing there without it",
+		"Make the normal scheduler's unit wait for lumen gate, as in docs/handover.md, and run that command once on each machine.",
+	}.buildCheck(findings)
 }

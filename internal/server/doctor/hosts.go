@@ -74,7 +74,7 @@ func checkStorage(name string, reports []client.HostReport) client.Check {
 	}
 	return skipWithoutAnswers(reports, rule{
 		name, "the data directories are on local file systems, with free space", "data directories may be unusable after a power cut",
-		"Stop Lumen on the host, move its data directory to a writable local disk with free space, and start it again.",
+		"Restore a missing file before the host restarts. Otherwise stop Lumen there, move its data directory to a writable local disk with free space, and start it again.",
 	}.buildCheck(findings))
 }
 

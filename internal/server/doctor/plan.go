@@ -11,8 +11,10 @@ import (
 	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/cluster/datadir"
+	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/plan/analysis"
+	"lumen.example/lumen.git/internal/scheduler"
 )
 
 // maxColdStart is the longest acceptable forecast.
@@ -36,12 +38,32 @@ func CheckAdmissions(compiled *plan.Plan) client.Check {
 	}.buildCheck(findings)
 }
 
-// CheckFeasibility fails if no order of starts can start every admitted instance, as lumen check does.
+// CheckFeasibility fails if lumen check finds that no order can start every admitted instance, or if the scheduler finds no such order.
 func CheckFeasibility(compiled *plan.Plan) client.Check {
+	findings := column.Map(analysis.FindPlanInfeasibilities(compiled), func(found analysis.Infeasibility) string { return found.Message })
+	if len(findings) == 0 {
+		findings = listLeftOutServices(compiled)
+	}
 	return rule{
-		"feasibility", "no budget or start limit rules out an instance", "some instances cannot start in any order",
+		"feasibility", "no budget or start limit rules out an instance", "some instances would not start",
 		"Use lumen budget set if the supply allows it. Otherwise change the manifest, and run lumen apply.",
-	}.buildCheck(column.Map(analysis.FindPlanInfeasibilities(compiled), func(found analysis.Infeasibility) string { return found.Message }))
+	}.buildCheck(findings)
+}
+
+func listLeftOutServices(compiled *plan.Plan) (findings []string) {
+	isFeasible := scheduler.FindFeasibleInstances(ledger.NewState(compiled))
+	for _, id := range compiled.Order {
+		service, count := &compiled.Services[id], 0
+		for _, instance := range service.Instances {
+			if !isFeasible.Test(uint(instance)) {
+				count++
+			}
+		}
+		if count > 0 {
+			findings = append(findings, fmt.Sprintf("a cold start would leave out %d of %d instances of %s", count, len(service.Instances), service.Name))
+		}
+	}
+	return findings
 }
 
 // CheckPlanRows fails well before removed rows make the ledger refuse a plan change.

@@ -13,7 +13,7 @@ import (
 
 // CheckState checks what the ledger has recorded about the region.
 func CheckState(state *ledger.State) []client.Check {
-	checks := []client.Check{CheckPause(state.IsPaused()), checkDowntimeHolds(state), checkPlacement(state), checkRemovedMachines(state)}
+	checks := []client.Check{CheckPause(state.IsPaused()), checkDowntimeHolds(state), checkPlacement(state), checkRemovedMachines(state), checkMissingGates(state)}
 	return slices.Concat(checks, checkGates(state), checkDuplicatesBehindGates(state))
 }
 

@@ -2,7 +2,8 @@
 // one node has seen. It is deterministic and does no I/O.
 //
 // It combines two times: that of the dependency graph with unlimited shared capacity, over sampled
-// durations, and that in which the budgets and start limits can pass the remaining starts.
+// durations, and that in which the budgets and start limits can pass the remaining starts. A chain of
+// services that each wait for their own capacity is a lower bound.
 package forecast
 
 import (
@@ -81,6 +82,9 @@ func Predict(input Input) *Prediction {
 	}
 	prediction.ServingSeconds = math.Pow(
 		math.Pow(prediction.PathSeconds, overlapExponent)+math.Pow(prediction.DrainSeconds, overlapExponent), 1/overlapExponent)
+	if seconds := m.findSerialSeconds(); seconds > prediction.ServingSeconds {
+		prediction.ServingSeconds, prediction.Bottleneck = seconds, "the budgets and start limits along the dependencies"
+	}
 	return prediction
 }
 

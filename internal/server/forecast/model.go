@@ -32,6 +32,7 @@ type serviceModel struct {
 	pendingCount    int     // instances that will become ready
 	missingCount    int     // those of them that min_ready needs
 	idleCount       int     // those of them that wait on confirmed machines
+	roundCount      int     // see countRounds
 	removedCount    int     // those of them that are surplus
 	representatives []representative
 	edges           []plan.Edge // those in force, copied once for all trials
@@ -85,6 +86,7 @@ func (m *model) modelShard(services []region.ServiceID) *queues {
 			continue
 		}
 		pending = m.addInstances(q, id, [3][]region.InstanceID{pending[0][:0], pending[1][:0], pending[2][:0]})
+		m.services[id].roundCount = m.countRounds(id, m.services[id].missingCount-len(pending[0]))
 		pending[0] = append(append(pending[0], pending[1]...), pending[2]...)
 		modeled := &m.services[id]
 		modeled.pendingCount, modeled.idleCount, modeled.representatives = len(pending[0]), len(pending[1]), m.chooseRepresentatives(pending[0])

@@ -43,6 +43,6 @@ func (c *Capture) Fill(now clock.Instant, ledgerTime time.Duration, state *ledge
 	instances := append(c.instances[:0], tracker.instances...)
 	c.times = tracker.times
 	c.instances, c.machines = instances, slices.Clone(c.machines)
-	c.replacements = maps.Clone(c.replacements)
+	c.replacements, c.probeFailures = maps.Clone(c.replacements), maps.Clone(c.probeFailures)
 	c.services, c.startSamples = slices.Clone(c.services), slices.Clone(c.startSamples)
 }

@@ -124,7 +124,7 @@ func (d *Diagnosis) describeReservation(found *blocker, name string) (string, []
 		summary += ", such as those of " + terminal.FormatQuantity(count, "instance") + " on silent machines"
 		summary += formatText(", until they have been silent for replace_after %v", d.plan.ReplaceAfter)
 	}
-	return summary, []client.Remedy{d.newBudgetSuggestion(domain, found.instance)}
+	return summary, d.listBudgetSuggestions(domain, found.instance)
 }
 
 func (d *Diagnosis) describeBudget(found *blocker, name string) (string, []client.Remedy) {
@@ -135,7 +135,7 @@ func (d *Diagnosis) describeBudget(found *blocker, name string) (string, []clien
 	if !found.isOverdue {
 		return summary, nil
 	}
-	return summary + d.nameSlowHolder(sum), append(d.listSlowHolderSuggestions(sum), d.newBudgetSuggestion(domain, found.instance))
+	return summary + d.nameSlowHolder(sum), append(d.listSlowHolderSuggestions(sum), d.listBudgetSuggestions(domain, found.instance)...)
 }
 
 func (d *Diagnosis) describeShortage(found *blocker, name string) (string, []client.Remedy) {
@@ -143,7 +143,7 @@ func (d *Diagnosis) describeShortage(found *blocker, name string) (string, []cli
 	lostPower, suggestions := d.describeLostPower(domain)
 	return formatText("the budget of %s is too low: it is %v W, and all its instances need %v W%s",
 			name, d.state.GetBudget(domain).Watts(), d.getSufficientBudget(domain).Watts(), lostPower),
-		append(suggestions, d.newBudgetSuggestion(domain, found.instance))
+		append(suggestions, d.listBudgetSuggestions(domain, found.instance)...)
 }
 
 func (d *Diagnosis) describeStrandedPower(found *blocker, name string) (string, []client.Remedy) {
@@ -152,7 +152,7 @@ func (d *Diagnosis) describeStrandedPower(found *blocker, name string) (string, 
 	return formatText("silent machines hold %v W of the %v W budget of %s, and %s needs %v W; %s holds %v W",
 			sum.strandedWatts.Watts(), d.state.GetBudget(domain).Watts(), name, d.plan.FormatInstance(found.instance),
 			d.plan.GetService(found.instance).StartWatts.Watts(), d.plan.Machines[sum.strandedMachine].Name, sum.maxStrandedWatts.Watts()),
-		[]client.Remedy{d.newFenceSuggestion(d.findOutage(sum.strandedMachine)), d.newBudgetSuggestion(domain, found.instance)}
+		append([]client.Remedy{d.newFenceSuggestion(d.findOutage(sum.strandedMachine))}, d.listBudgetSuggestions(domain, found.instance)...)
 }
 
 func (d *Diagnosis) describeSoftDependency(found *blocker, name string) (summary string, suggestions []client.Remedy) {

@@ -106,7 +106,7 @@ func (d *Diagnosis) addDecisions(set *decisionSet, id region.ServiceID) {
 	if missingCount <= 0 {
 		return
 	}
-	brokenCount := d.services[id].countInstances(func(check instanceCheck) bool { return check.getOwnKey().isOverdue }) - deadCount
+	brokenCount := d.services[id].stalledCount - deadCount
 	kind, dead := client.DecisionMove, d.listInstances(id, isDead)
 	var unfenced []region.InstanceID
 	if service.GetLossPolicy() == manifest.ReplaceAfterFence && d.services[id].replacement == nil {
@@ -117,9 +117,12 @@ func (d *Diagnosis) addDecisions(set *decisionSet, id region.ServiceID) {
 	} else if liveCount > brokenCount && service.StartTogether == manifest.TogetherNone {
 		set.addService(decisionKey{client.DecisionMinReady, target.Target{Kind: target.Service, ID: uint32(id)}}, id).minReady = liveCount - brokenCount
 		return
-	} else if d.plan.IsNeededLocally(id) { // no move takes it from its machine
+	} else if len(dead) == 0 || !d.canMove(dead[0]) {
 		set.undecidable = append(set.undecidable, id)
 		return
+	}
+	if len(service.Instances)-brokenCount < d.state.GetMinReady(id) || d.state.IsGated(dead[0]) && kind == client.DecisionMove { // the command alone frees nothing
+		set.undecidable = append(set.undecidable, id)
 	}
 	bySubject := map[uint64]*decision{}
 	for _, instance := range dead[:min(len(dead), missingCount)] {

@@ -38,6 +38,7 @@ type Diagnosis struct {
 	getProgress     func() *client.Progress
 	getCycles       func() client.Cycles
 	getDestinations func() []region.MachineID
+	getStopTargets  func() stopTargets
 }
 
 type blockerIndex int32
@@ -75,9 +76,11 @@ type serviceWait struct {
 
 	gate wait
 	// closedEdges are in force, have region scope, and lead to a service below min_ready.
-	closedEdges    []plan.Edge
-	localEdges     []*plan.Edge
-	localWaits     []localWait // in the order of the instances
+	closedEdges []plan.Edge
+	localEdges  []*plan.Edge
+	localWaits  []localWait // in the order of the instances
+	// stalledCount is the number of instances that need an operator, whatever the dependencies of the whole service do.
+	stalledCount   int
 	groups         []instanceGroup
 	groupRejection ledger.Rejection
 	missingCount   int // as from countMissing
@@ -102,6 +105,7 @@ func diagnoseInShards(capture *Capture, shards [][]region.ServiceID) *Diagnosis 
 		blockers: make([]blocker, 1), blockerCounts: make([]blockerCount, 1),
 	}
 	d.getPrediction, d.getProgress = sync.OnceValue(d.predictRecovery), sync.OnceValue(d.summarizeProgress)
+	d.getStopTargets = sync.OnceValue(d.findStopTargets)
 	d.getDestinations, d.getCycles = sync.OnceValue(d.sortDestinations), sync.OnceValue(d.findCycles)
 	parallel.Run(d.summarizeRegion, d.summarizeMachines, func() {
 		d.cycles, d.services = newCycleIndex(compiled), make([]serviceWait, len(compiled.Services))
@@ -202,6 +206,9 @@ func (d *Diagnosis) diagnoseGroups(service *serviceWait) []blockerIndex {
 			check = d.getCheck(group.first)
 		}
 		worst := d.findWait(group.first, check, service, localWaits[:localCount])
+		if own := check.getOwnKey(); own.isOverdue || own.isOrder() || slices.ContainsFunc(localWaits[:localCount], d.needsOperator) {
+			service.stalledCount += int(group.count)
+		}
 		group.blocker, group.isPerMachine, localWaits = worst.blocker, check.flags&isBooting != 0 && worst.edge == nil, localWaits[localCount:]
 		count := &d.blockerCounts[group.blocker]
 		if count.current == 0 {

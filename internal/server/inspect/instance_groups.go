@@ -229,3 +229,9 @@ func (d *Diagnosis) listInstances(id region.ServiceID, matches func(instanceChec
 	}
 	return listed
 }
+
+// needsOperator takes a result of resolveLocalWaits.
+func (d *Diagnosis) needsOperator(wait localWait) bool {
+	found := &d.blockers[wait.blocker]
+	return found.isOverdue || found.isOrder()
+}

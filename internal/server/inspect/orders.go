@@ -91,44 +91,19 @@ func (d *Diagnosis) describeGateWait(id region.MachineID) string {
 func (d *Diagnosis) attributeOrder(action ledger.Action) string {
 	for _, event := range slices.Backward(d.state.Events()) {
 		if event.Action == action.String() {
-			return formatText(" (%s %s by %s: %q)", event.Action, event.Target, event.Actor, event.Reason)
+			return formatAttribution(event)
 		}
 	}
 	return ""
 }
 
+func formatAttribution(event ledger.Event) string {
+	return formatText(" (%s %s by %s: %q)", event.Action, event.Target, event.Actor, event.Reason)
+}
+
 func (d *Diagnosis) describePause(*blocker, string) (string, []client.Remedy) {
 	return "all grants are paused, also after a power cut" + d.attributeOrder(ledger.ActionPause),
 		[]client.Remedy{newSuggestion("when the reason for the pause is gone", "the pause is over", "resume")}
-}
-
-func (d *Diagnosis) describeStopOrders(*blocker, string) (summary string, suggestions []client.Remedy) {
-	summary = "stop orders hold " + terminal.FormatQuantity(d.region.Held, "instance") + formatPart(d.state.CountPendingStops(), "of them still running") +
-		d.attributeOrder(ledger.ActionStop)
-	stopped := d.listStoppedTargets()
-	for _, name := range stopped {
-		suggestions = append(suggestions, newSuggestion("when the reason for the stop is gone", "the stop is over", "start", name))
-	}
-	if d.state.CountPendingStops() > 0 {
-		suggestions = append(suggestions, newSuggestion("to stop the rest without waiting for their dependents", "a stop hangs", "stop", stopped[0], "--force"))
-	}
-	return summary, suggestions
-}
-
-// listStoppedTargets returns the targets of the newest stop orders that no start has named since, or else the region.
-func (d *Diagnosis) listStoppedTargets() (stopped []string) {
-	isSettled := map[string]bool{}
-	for _, event := range slices.Backward(d.state.Events()) {
-		isStop := event.Action == ledger.ActionStop.String()
-		if isStop && !isSettled[event.Target] && !isSettled[target.Region.String()] && len(stopped) < maxSuggestions {
-			stopped = append(stopped, event.Target)
-		}
-		isSettled[event.Target] = isSettled[event.Target] || isStop || event.Action == ledger.ActionStart.String()
-	}
-	if stopped == nil {
-		return []string{target.Region.String()}
-	}
-	return stopped
 }
 
 func (d *Diagnosis) describeHandover(found *blocker, _ string) (string, []client.Remedy) {

@@ -38,9 +38,11 @@ type times struct {
 	// instances has the last progress of each instance. The attempts of a crash loop are none.
 	instances    []tick
 	replacements map[region.InstanceID]tick // likewise; one that precedes the node's start is missing, and so dated to it
-	machines     []machineTimes
-	services     []forecast.ObservedStarts
-	startSamples []forecast.StartSample
+	// probeFailures dates the instances that fail their probe after their start and warmup. That is no progress.
+	probeFailures map[region.InstanceID]tick
+	machines      []machineTimes
+	services      []forecast.ObservedStarts
+	startSamples  []forecast.StartSample
 	// recentStarts counts the finished starts in each of the last rateSeconds, modulo that.
 	recentStarts [rateSeconds]struct{ second, count uint32 }
 	readyTime    tick // of the last start that finished
@@ -52,10 +54,13 @@ type times struct {
 // not safe for concurrent use.
 type ProgressTracker struct {
 	times
-	origin      clock.Instant
-	speed       clock.Speed
-	isStarting  bitset.BitSet
-	sampleCount int
+	origin     clock.Instant
+	speed      clock.Speed
+	isStarting bitset.BitSet
+	// isRunning and runningReplacements have the instances whose grant is open, and whose start and warmup are over.
+	isRunning           bitset.BitSet
+	runningReplacements map[region.InstanceID]bool
+	sampleCount         int
 	// ledgerOrigin is the ledger time at origin, as far as the entries so far show it.
 	ledgerOrigin  time.Duration
 	recoveryIndex region.LedgerIndex
@@ -64,7 +69,7 @@ type ProgressTracker struct {
 // NewProgressTracker returns the tracker of state. Every later change of state must be passed to Observe.
 func NewProgressTracker(now clock.Instant, state *ledger.State, speed clock.Speed) *ProgressTracker {
 	t := &ProgressTracker{origin: now, speed: speed, ledgerOrigin: state.Time(), recoveryIndex: state.RecoveryStart().Index}
-	t.replacements = map[region.InstanceID]tick{}
+	t.replacements, t.probeFailures, t.runningReplacements = map[region.InstanceID]tick{}, map[region.InstanceID]tick{}, map[region.InstanceID]bool{}
 	t.extendToPlan(0, state)
 	return t
 }
@@ -89,6 +94,8 @@ func (t *ProgressTracker) resetReusedRows(now tick, changes *ledger.Changes) {
 	for _, id := range changes.Reused.Instances {
 		t.instances[id] = now
 		t.isStarting.Clear(uint(id))
+		t.isRunning.Clear(uint(id))
+		delete(t.probeFailures, id)
 	}
 	for _, id := range changes.Reused.Machines {
 		t.machines[id] = machineTimes{silenceTime: now}
@@ -117,17 +124,23 @@ func (t *ProgressTracker) Observe(instant clock.Instant, state *ledger.State, ch
 			t.countStart(now)
 		}
 		t.isStarting.SetTo(uint(id), record.Phase == region.PhaseStarting && !record.IsFailing())
-		if !record.IsInCrashLoop() {
+		if !t.observeProbe(now, id, record, t.isRunning.Test(uint(id))) && !record.IsInCrashLoop() {
 			t.instances[id] = now
 		}
+		t.isRunning.SetTo(uint(id), isRunning(record))
 	}
 	for _, id := range changes.Preparations {
 		t.instances[id] = now
 	}
 	for _, id := range changes.Replacements {
-		switch record := state.GetInstance(id); {
+		record := state.GetInstance(id)
+		isProbeChange := t.observeProbe(now, id, record, t.runningReplacements[id])
+		t.runningReplacements[id] = isRunning(record)
+		switch {
 		case !state.HasReplacement(id):
 			delete(t.replacements, id)
+			delete(t.runningReplacements, id)
+		case isProbeChange:
 		case record.Phase.IsReady():
 			t.replacements[id], t.readyTime = now, now
 		case !record.IsInCrashLoop():
@@ -143,6 +156,21 @@ func (t *ProgressTracker) Observe(instant clock.Instant, state *ledger.State, ch
 			seen.bootSeconds = float32(max(now.getSecondsSince(seen.silenceTime), 1))
 		}
 	}
+}
+
+func isRunning(record ledger.Instance) bool {
+	return record.Phase.IsOpen() && !record.Phase.DrawsStartWatts() && !record.IsHeld()
+}
+
+// observeProbe reports whether only the readiness of a running instance has changed.
+func (t *ProgressTracker) observeProbe(now tick, id region.InstanceID, record ledger.Instance, wasRunning bool) bool {
+	isProbeChange := wasRunning && isRunning(record)
+	if _, isKnown := t.probeFailures[id]; !isProbeChange || record.Phase.IsReady() {
+		delete(t.probeFailures, id)
+	} else if !isKnown {
+		t.probeFailures[id] = now
+	}
+	return isProbeChange
 }
 
 // discardOldStarts keeps two kinds of start from the forecast: replayed ones, which take no time on

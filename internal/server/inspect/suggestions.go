@@ -58,13 +58,20 @@ func (d *Diagnosis) listSlowHolderSuggestions(sum *tally) []client.Remedy {
 	}
 }
 
-// newBudgetSuggestion suggests a budget that holds every instance of the domain, and the delayed one
-// beside the present draw.
-func (d *Diagnosis) newBudgetSuggestion(domain region.DomainID, delayed region.InstanceID) client.Remedy {
+// listBudgetSuggestions suggests a budget that holds every instance of the domain, and the delayed one
+// beside the present draw. It never suggests one that is not above the present budget.
+func (d *Diagnosis) listBudgetSuggestions(domain region.DomainID, delayed region.InstanceID) []client.Remedy {
 	groupSize := max(1, d.state.CountMissingMembers(d.plan.Instances[delayed].Service))
-	needed := max(d.getSufficientBudget(domain), d.state.GetDraw(domain)+region.Milliwatts(groupSize)*d.plan.GetService(delayed).StartWatts)
+	startWatts := region.Milliwatts(groupSize) * d.plan.GetService(delayed).StartWatts
+	needed := max(d.getSufficientBudget(domain), d.state.GetDraw(domain)+startWatts)
+	if needed <= d.state.GetBudget(domain) { // the start waits for the quarter of isCrowded
+		needed = d.state.GetDraw(domain) + startWatts + (d.byDomain[domain].startingWatts+startWatts+2)/3
+	}
+	if needed <= d.state.GetBudget(domain) {
+		return nil
+	}
 	name, watts := d.plan.Domains[domain].Name, strconv.FormatFloat(math.Ceil(needed.Watts()), 'f', 0, 64)
-	return newSuggestion("only if the supply of "+name+" really carries that", "the supply allows it", "budget", "set", name, watts)
+	return []client.Remedy{newSuggestion("only if the supply of "+name+" really carries that", "the supply allows it", "budget", "set", name, watts)}
 }
 
 func (d *Diagnosis) newFenceSuggestion(outage blockerKey) client.Remedy {
@@ -106,7 +113,7 @@ func (d *Diagnosis) listOutageSuggestions(found *blocker, needed []region.Instan
 		}
 		destination, exists := d.findDestination(id, chosen)
 		if !exists || len(chosen) == maxSuggestions {
-			if d.plan.IsNeededLocally(d.plan.Instances[id].Service) {
+			if !d.canMove(id) {
 				return []client.Remedy{replan}
 			}
 			return []client.Remedy{d.newMoveSuggestion(found.blockerKey, needed), replan}
@@ -134,6 +141,12 @@ func (d *Diagnosis) sortDestinations() (machines []region.MachineID) {
 	}
 	slices.SortFunc(machines, func(a, b region.MachineID) int { return cmp.Or(cmp.Compare(counts[a], counts[b]), cmp.Compare(a, b)) })
 	return machines
+}
+
+// canMove is false if lumen move would be refused for an instance, or would not let it start.
+func (d *Diagnosis) canMove(id region.InstanceID) bool {
+	_, exists := d.findDestination(id, nil)
+	return (exists || len(d.getDestinations()) > maxDestinationTries) && !d.plan.IsNeededLocally(d.plan.Instances[id].Service)
 }
 
 // findDestination prefers a machine that no earlier move has chosen and that has no instance of the service.

@@ -16,6 +16,8 @@ const (
 	stallSeconds = 120
 	// defaultBootSeconds is the estimate of a boot until this node has seen one.
 	defaultBootSeconds = 300
+	// maxBootSeconds bounds that estimate, because a silence also includes the time without power.
+	maxBootSeconds = 900
 )
 
 // tally sums the instances of a machine, a domain, a service or the region.
@@ -228,8 +230,15 @@ func (d *Diagnosis) countMachine(id region.MachineID, load *machineLoad, total *
 	total.add(&sum)
 }
 
-// getAge returns the seconds since the last progress of an instance.
+// getAge returns the seconds since an instance began to fail its probe, or else since its last progress.
 func (d *Diagnosis) getAge(id region.InstanceID) float64 {
+	if failureTime, isFailing := d.capture.probeFailures[id]; isFailing {
+		return d.capture.now.getSecondsSince(failureTime)
+	}
+	return d.getProgressAge(id)
+}
+
+func (d *Diagnosis) getProgressAge(id region.InstanceID) float64 {
 	if id.IsReplacement() {
 		return d.capture.now.getSecondsSince(d.capture.replacements[id])
 	}
@@ -240,13 +249,13 @@ func (d *Diagnosis) getAge(id region.InstanceID) float64 {
 func (d *Diagnosis) getSlack(id region.InstanceID) float64 {
 	switch phase := d.state.GetInstance(id).Phase; {
 	case phase == region.PhaseStarting:
-		return d.plan.GetService(id.Original()).StartEstimate.Seconds() - d.getAge(id)
+		return d.plan.GetService(id.Original()).StartEstimate.Seconds() - d.getProgressAge(id)
 	case d.state.IsPreparing(id):
-		return d.plan.GetService(id).Prepare.Estimate.Seconds() - d.getAge(id)
+		return d.plan.GetService(id).Prepare.Estimate.Seconds() - d.getProgressAge(id)
 	case phase.DrawsStartWatts():
-		return d.plan.GetService(id.Original()).Warmup.Seconds() - d.getAge(id)
+		return d.plan.GetService(id.Original()).Warmup.Seconds() - d.getProgressAge(id)
 	default:
-		return -d.getAge(id)
+		return -d.getProgressAge(id)
 	}
 }
 
@@ -274,7 +283,7 @@ func (d *Diagnosis) getSilence(id region.MachineID) float64 {
 	return d.capture.now.getSecondsSince(d.capture.machines[id].silenceTime)
 }
 
-// estimateBootSeconds returns the longest boot of a confirmed machine, and at most twice the median.
+// estimateBootSeconds returns the longest boot of a confirmed machine, and at most twice the median and maxBootSeconds.
 func (d *Diagnosis) estimateBootSeconds() float64 {
 	var durations []float32
 	for id, seen := range d.capture.machines {
@@ -286,5 +295,5 @@ func (d *Diagnosis) estimateBootSeconds() float64 {
 		return defaultBootSeconds
 	}
 	slices.Sort(durations)
-	return float64(min(durations[len(durations)-1], 2*durations[len(durations)/2]))
+	return float64(min(durations[len(durations)-1], 2*durations[len(durations)/2], maxBootSeconds))
 }

@@ -20,7 +20,7 @@ func TestOperatorsVersionIsNotCurrent(t *testing.T) {
 	}
 	confirmVersion(1)
 	l.applyBatch(ledger.Batch{Suspensions: []region.MachineID{0}})
-	l.applyBatch(ledger.Batch{Controls: []ledger.Control{{Action: ledger.ActionFence, Target: target.Target{Kind: target.Machine}}}})
+	l.applyBatch(ledger.Batch{Controls: []ledger.Control{{Action: ledger.ActionFence, Target: target.Target{Kind: target.Machine}, ObservedIndex: l.Index()}}})
 	change, err := Prepare(Base{State: l.State, Active: l.active, Cluster: &datadir.Cluster{}}, &client.PlanChange{Move: &client.Move{Instance: "web/0", Machine: "m3"}}, 1)
 	l.requireNoError(err)
 	l.applyBatch(ledger.Batch{PlanChunk: &ledger.PlanChunk{Revision: change.Activation.Revision, Size: len(change.Bundle), Data: change.Bundle}, PlanActivation: &change.Activation})
