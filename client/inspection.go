@@ -79,17 +79,25 @@ func queryNewestNode[Reply any](ctx context.Context, o *Operator, path string) (
 // diagnosisTimeout allows for a busy node of the largest region.
 const diagnosisTimeout = 20 * time.Second
 
-// callNewestNode asks the leader, or else the reachable node with the highest commit index.
-func (o *Operator) callNewestNode(ctx context.Context, status *Status, path string, reply any) error {
+// findNewestNode returns the index in nodes of the leader, or else of the reachable node with the highest commit index.
+func findNewestNode(nodes []ConfigNode, status *Status) (int, error) {
 	reachable := slices.DeleteFunc(slices.Clone(status.Nodes), func(node NodeStatus) bool { return node.Role == RoleUnreachable })
 	if len(reachable) == 0 {
-		return fmt.Errorf("no ledger node is reachable; %s: %s", status.Nodes[0].Name, status.Nodes[0].Problem)
+		return 0, fmt.Errorf("no ledger node is reachable; %s: %s", status.Nodes[0].Name, status.Nodes[0].Problem)
 	}
 	newest := slices.MaxFunc(reachable, func(a, b NodeStatus) int { return cmp.Compare(a.CommitIndex, b.CommitIndex) })
-	nodes := o.config.Load().Nodes
 	index := slices.IndexFunc(nodes, func(node ConfigNode) bool { return node.Name == cmp.Or(status.Leader, newest.Name) })
 	if index < 0 {
-		return errors.New("the ledger nodes changed during the call; repeat it")
+		return 0, errors.New("the ledger nodes changed during the call; repeat it")
+	}
+	return index, nil
+}
+
+func (o *Operator) callNewestNode(ctx context.Context, status *Status, path string, reply any) error {
+	nodes := o.config.Load().Nodes
+	index, err := findNewestNode(nodes, status)
+	if err != nil {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, diagnosisTimeout)
 	defer cancel()

@@ -54,16 +54,29 @@ type LogChunk struct {
 	HasGap bool `json:"has_gap"`
 }
 
-// GetInstance asks the agent of the instance SERVICE/INDEX, through any ledger node. It needs no leader.
+// GetInstance asks the agent of the instance SERVICE/INDEX, through the ledger node with the newest data. It needs no leader.
 func (o *Operator) GetInstance(ctx context.Context, instance string) (detail InstanceDetail, err error) {
+	o.preferNewestNode(ctx)
 	err = o.callInstance(ctx, instance, "", &detail)
 	return detail, err
 }
 
 // ReadLog is like GetInstance, for the instance's log.
 func (o *Operator) ReadLog(ctx context.Context, instance string, query LogQuery) (chunk LogChunk, err error) {
+	if query.Offset == nil { // a later part comes from the same node
+		o.preferNewestNode(ctx)
+	}
 	err = o.callInstance(ctx, instance, "/logs?"+query.Encode(), &chunk)
 	return chunk, err
+}
+
+// preferNewestNode avoids a node that is cut off from the others, in whose plan a name may be another instance's.
+func (o *Operator) preferNewestNode(ctx context.Context) {
+	if status, err := o.GetLedgerStatus(ctx); err == nil { // otherwise the call itself names the failures
+		if index, err := findNewestNode(o.config.Load().Nodes, status); err == nil {
+			o.preferredNode.Store(int32(index))
+		}
+	}
 }
 
 func (o *Operator) callInstance(ctx context.Context, instance, suffix string, reply any) error {

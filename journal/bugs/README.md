@@ -66,3 +66,5 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A decision freed nothing, or its command was refused](reports-11-decision-frees-nothing.md)
 - [The suggested budget was lower than the present one](reports-14-lower-budget.md)
 - [After a long outage, a dead machine was no stall for as long again](reports-15-boot-estimate.md)
+- [The ca.pem of a reissued machine lacked the copy of cluster.json](repair-10-issued-ca-file.md)
+- [lumen logs printed another instance's log](clients-07-logs-from-stale-node.md)

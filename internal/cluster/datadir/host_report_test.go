@@ -1,7 +1,6 @@
 package datadir
 
 import (
-	"cmp"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,8 +9,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lumen.example/lumen.git/internal/network/pki"
-	"lumen.example/lumen.git/internal/plan"
-	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
 
 func TestStorageProblemNamesItsCause(t *testing.T) {
@@ -29,15 +26,10 @@ func TestStorageProblemNamesItsCause(t *testing.T) {
 
 func TestReportNamesADirectoryThatCannotStart(t *testing.T) {
 	for _, name := range []string{pki.KeyFile, RaftDirectory} {
-		declared := loadTwoMachines(t)
-		layout, err := Create(filepath.Join(t.TempDir(), "cluster"), declared, plan.Compile(declared))
-		if err != nil {
-			t.Fatal(err)
-		}
-		directory, err := Open(layout.GetNodeDirectory(declared.Orchestrator.Nodes[0].Name))
-		if err := cmp.Or(err, os.RemoveAll(filepath.Join(directory.Path, name))); err != nil {
-			t.Fatal(err)
-		}
+		declared, _ := loadRegion(t)
+		directory, err := Open(createCluster(t).GetNodeDirectory(declared.Orchestrator.Nodes[0].Name))
+		requireNoError(t, err)
+		requireNoError(t, os.RemoveAll(filepath.Join(directory.Path, name)))
 		if problem := directory.ReportHost().StorageProblem; !strings.Contains(problem, name) {
 			t.Errorf("without %s, the problem is %q", name, problem)
 		}

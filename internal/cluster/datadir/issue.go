@@ -19,10 +19,15 @@ func CreateUser(directory string, authority *pki.Authority, identity pki.Identit
 }
 
 // CreateHostCredentials creates directory, with the three files that replace those of a data directory, or that are a machine issuer.
-func CreateHostCredentials(directory string, authority *pki.Authority, identity pki.Identity, address netip.Addr) error {
+// encodedCluster is the content of ClusterFile, of which a machine keeps a copy.
+func CreateHostCredentials(directory string, authority *pki.Authority, identity pki.Identity, address netip.Addr, encodedCluster []byte) error {
+	roots := authority.RootsPEM
+	if identity.Role == pki.RoleAgent {
+		roots = appendInitialCluster(roots, encodedCluster)
+	}
 	return createAtomically(directory, func(staging string) error {
 		writer := clusterWriter{authority: authority}
-		return errors.Join(writer.issueKeyPair(staging, identity, address), writeFile(staging, pki.CAFile, authority.RootsPEM))
+		return errors.Join(writer.issueKeyPair(staging, identity, address), writeFile(staging, pki.CAFile, roots))
 	})
 }
 

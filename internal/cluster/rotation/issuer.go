@@ -84,13 +84,17 @@ func Issue(ctx context.Context, operator *client.Operator, authorityDirectory, r
 		return issueIndex, datadir.CreateUser(outputDirectory, authority, identity, operator.GetRegion(), operator.GetMembership())
 	}
 	if identity.Role == pki.RoleIssuer {
-		return issueIndex, datadir.CreateHostCredentials(outputDirectory, authority, identity, netip.Addr{})
+		return issueIndex, datadir.CreateHostCredentials(outputDirectory, authority, identity, netip.Addr{}, nil)
 	}
 	host, err := issuer.findHost(ctx, identity.FormatHolder())
 	if err != nil {
 		return 0, err
 	}
-	return issueIndex, datadir.CreateHostCredentials(outputDirectory, authority, GetIdentity(host), host.Endpoint.Addr())
+	files, err := operator.GetNodeFiles(ctx, client.NodeFilesRequest{OmitPlan: true})
+	if err != nil {
+		return 0, err
+	}
+	return issueIndex, datadir.CreateHostCredentials(outputDirectory, authority, GetIdentity(host), host.Endpoint.Addr(), files.Cluster)
 }
 
 // IssueOffline is Issue for a user, without a ledger record and therefore with issue index 0.
