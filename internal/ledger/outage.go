@@ -54,7 +54,6 @@ func (s *State) followOutages(batch *Batch) {
 	}
 	if s.changes.hasReboot {
 		s.detectRecovery()
-		s.expireRegionStop()
 	}
 	if s.changes.hasLoss && batch.TermStart != TermStartCold {
 		s.detectOutage()
@@ -84,6 +83,13 @@ func (s *State) recordOutage(lossIndex region.LedgerIndex, hasEarlierLosses bool
 	if s.HasRules(Version3) {
 		c.outageLossIndex, c.hasEarlierLosses, s.recentWaivers = lossIndex, hasEarlierLosses, nil
 	}
+}
+
+// repeatsColdStart reports whether most machines that the previous cold term start lost are still silent. Another election is then no new outage.
+func (s *State) repeatsColdStart() bool {
+	c := &s.chronology
+	return s.HasRules(Version3) && c.hasPendingOutage() && c.outageLossIndex == c.outage.Index &&
+		s.countLosses(c.outage.Index, func(_ *Machine, loss Moment) bool { return loss.Index == c.outage.Index }).isOutage()
 }
 
 func (s *State) detectRecovery() {

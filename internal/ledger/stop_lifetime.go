@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -16,7 +17,7 @@ type stopRecords struct {
 	// instanceIndexes has, by instance, the entry that set HoldGrants, or revocableExpiry. A missing row is 0.
 	instanceIndexes []region.LedgerIndex
 	regionIndex     region.LedgerIndex // of the stop of the region that is in force, or 0
-	expiryIndex     region.LedgerIndex // of the latest outage from which half of the machines have rebooted
+	expiryIndex     region.LedgerIndex // half of the machines have lost power at or after this entry, and have rebooted
 }
 
 // revocableExpiry marks an order that an outage has ended on a silent machine. It returns if that machine has kept its power.
@@ -93,64 +94,65 @@ func (s *State) endStopsBefore(machine region.MachineID, endIndex region.LedgerI
 	}
 }
 
-// expireStops ends the orders from before the present recovery on the machines that have not survived its outage. The evidence is
-// that half of all machines have rebooted, or for a fenced machine that none has survived.
+// expireStops follows a reboot or a fence. It ends the orders that precede a loss of power of half of the machines, on those that
+// have not survived it. On a fenced machine it also ends those from before a recovery that no machine has survived.
 func (s *State) expireStops() {
-	c := &s.chronology
-	if c.recoveryLossIndex == 0 {
+	c, stops := &s.chronology, &s.stopRecords
+	if c.recoveryLossIndex == 0 && !s.IsRegionStopped() && len(s.changes.Fences) == 0 {
 		return
 	}
-	rebootedCount, declaredCount, hasSurvivor := 0, 0, false
-	for id := range s.machines {
-		if s.plan.Machines[id].IsRemoved {
-			continue
-		}
-		declaredCount++
-		if machine := &s.machines[id]; machine.BootIndex >= c.recoveryLossIndex {
-			rebootedCount++
-		} else if machine.Status.IsConfirmed() {
-			hasSurvivor = true
-		}
+	hasAdvanced := s.advanceStopExpiry()
+	fencedIndex := stops.expiryIndex
+	if c.recoveryLossIndex != 0 && !slices.ContainsFunc(s.machines, func(m Machine) bool { return m.Status.IsConfirmed() && m.BootIndex < c.recoveryLossIndex }) {
+		fencedIndex = max(fencedIndex, c.recovery.Index)
 	}
-	isProven := 2*rebootedCount >= declaredCount
 	for id := range region.MachineID(len(s.machines)) {
 		machine := &s.machines[id]
 		switch loss, _ := machine.findLastLoss(); {
-		case !isProven && (hasSurvivor || !machine.IsFenced):
-		case machine.BootIndex >= c.recoveryLossIndex:
-			s.endStopsBefore(id, min(c.recovery.Index, machine.BootIndex))
-		case !machine.Status.IsConfirmed() && loss.Index <= c.recovery.Index:
-			s.expireSilentStops(id)
+		case machine.IsFenced:
+			s.expireSilentStops(id, fencedIndex)
+		case !hasAdvanced:
+		case machine.BootIndex >= min(stops.expiryIndex, cmp.Or(c.recoveryLossIndex, stops.expiryIndex)):
+			s.endStopsBefore(id, min(stops.expiryIndex, machine.BootIndex))
+		case !machine.Status.IsConfirmed() && loss.Index <= max(c.recovery.Index, stops.expiryIndex):
+			s.expireSilentStops(id, stops.expiryIndex)
 		}
 	}
-	if isProven {
-		s.stopRecords.expiryIndex, c.recoveryLossIndex = c.recovery.Index, 0
+	if stops.expiryIndex >= c.recoveryLossIndex {
+		c.recoveryLossIndex = 0
+	}
+	if stops.expiryIndex > stops.regionIndex {
+		stops.regionIndex = 0
 	}
 }
 
-// expireRegionStop covers a planned outage in which the machines reboot one after another, which begins no recovery.
-func (s *State) expireRegionStop() {
-	if !s.IsRegionStopped() {
-		return
-	}
-	var counts outageCounts
+// advanceStopExpiry counts reboots only in a recovery, or under a stop of the region, whose machines may reboot one after another.
+func (s *State) advanceStopExpiry() (hasAdvanced bool) {
+	var lossIndexes []region.LedgerIndex
+	declaredCount := 0
 	for id := range s.machines {
-		if s.plan.Machines[id].IsRemoved {
-			continue
-		}
-		counts.declared++
-		if s.machines[id].previousBoots[0].end.Index > s.stopRecords.regionIndex {
-			counts.affected++
+		if !s.plan.Machines[id].IsRemoved {
+			declaredCount++
+			if index := s.machines[id].previousBoots[0].end.Index; index > s.stopRecords.expiryIndex {
+				lossIndexes = append(lossIndexes, index)
+			}
 		}
 	}
-	if counts.isOutage() {
-		s.stopRecords.regionIndex = 0
+	neededCount := (declaredCount + 1) / 2
+	if s.chronology.recoveryLossIndex == 0 {
+		neededCount = max(neededCount, min(2, declaredCount)) // as in isOutage
 	}
+	if len(lossIndexes) < max(1, neededCount) || s.chronology.recoveryLossIndex == 0 && !s.IsRegionStopped() {
+		return false
+	}
+	slices.Sort(lossIndexes)
+	s.stopRecords.expiryIndex = lossIndexes[len(lossIndexes)-neededCount]
+	return true
 }
 
-func (s *State) expireSilentStops(machine region.MachineID) {
+func (s *State) expireSilentStops(machine region.MachineID, endIndex region.LedgerIndex) {
 	for _, id := range s.plan.ListHostedInstances(machine) {
-		if s.instances[id].IsHeld() && s.stopRecords.getIndex(id) < s.RecoveryStart().Index {
+		if s.instances[id].IsHeld() && s.stopRecords.getIndex(id) < endIndex {
 			s.releaseInstance(id)
 			s.setStopIndex(id, revocableExpiry)
 			s.changes.Instances = append(s.changes.Instances, id) // it may be lost even with an open grant
@@ -214,13 +216,23 @@ func (s *State) carryStops(next *plan.Plan, carried *records, reused []region.In
 		switch record := &carried.instances[id]; {
 		case int(origin) < len(s.instances) && !hasNoOrder[origin] && s.instances[origin].IsHeld():
 			record.Hold, index = record.Hold|HoldGrants, s.stopRecords.getIndex(origin)
+		case !s.plan.HasMachine(next.Instances[id].Machine, next.Machines[next.Instances[id].Machine].Name):
+			record.Hold &^= HoldGrants
 		case record.IsHeld():
-			index = s.index
+			index = cmp.Or(machineIndex, s.findServiceStopIndex(next.Instances[id].Service), s.index)
 		case machineIndex > s.stopRecords.expiryIndex:
 			record.Hold, index = record.Hold|HoldGrants, machineIndex
 		}
 		carried.setStopIndex(id, index)
 	}
+}
+
+// findServiceStopIndex returns the order of a service's first instance, or 0 if that is not held.
+func (s *State) findServiceStopIndex(id region.ServiceID) region.LedgerIndex {
+	if !s.isServiceHeld(id) {
+		return 0
+	}
+	return max(1, s.stopRecords.getIndex(s.plan.Services[id].Instances[0]))
 }
 
 // holdsAllInstances is IsMachineStopped before Version3.

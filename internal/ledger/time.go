@@ -54,7 +54,7 @@ func (s *State) hasConfirmedMachine() bool {
 func (s *State) applyTime(batch *Batch) {
 	c := &s.chronology
 	c.time = max(c.time, batch.Time)
-	if batch.TermStart == TermStartCold {
+	if batch.TermStart == TermStartCold && !s.repeatsColdStart() {
 		s.recordOutage(s.index, c.hasPendingOutage() && c.hasEarlierLosses)
 		if c.recovery.Index == 0 {
 			c.recovery = c.outage

@@ -34,7 +34,7 @@ func (s *controlService) handleControl(request *http.Request) (any, *client.Erro
 	caller, err := transport.GetRequestIdentity(request)
 	err = errors.Join(err, decoder.Decode(&body))
 	if err == nil && !body.DryRun {
-		attribution, err = control.NewAttribution(body.RequestID, caller.Name, body.Reason, body, time.Now())
+		attribution, err = control.AttributeControl(body, caller.Name, time.Now())
 	}
 	if err != nil {
 		return nil, &client.Error{StatusCode: http.StatusBadRequest, Message: err.Error()}

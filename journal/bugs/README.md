@@ -68,3 +68,7 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [After a long outage, a dead machine was no stall for as long again](reports-15-boot-estimate.md)
 - [The ca.pem of a reissued machine lacked the copy of cluster.json](repair-10-issued-ca-file.md)
 - [lumen logs printed another instance's log](clients-07-logs-from-stale-node.md)
+- [A second election hid a power cut](ledger-70-second-election.md)
+- [An instance that was added under a stop outlasted the power cycle](ledger-71-added-instance-held.md)
+- [Reboots were counted for the wrong outage](ledger-73-evidence-of-an-outage.md)
+- [The repeat of a fence under its request ID was refused](ledger-76-repeated-fence.md)

@@ -40,6 +40,12 @@ func NewAttribution(requestID, actor, reason string, body any, wallTime time.Tim
 	}
 }
 
+// AttributeControl is NewAttribution without observed_index, which a client reads again for each repeat of a fence.
+func AttributeControl(request client.Control, actor string, wallTime time.Time) (ledger.Attribution, error) {
+	request.ObservedIndex = 0
+	return NewAttribution(request.RequestID, actor, request.Reason, request, wallTime)
+}
+
 // computeRequestDigest identifies the route by the type of body. The result is never 0.
 func computeRequestDigest(actor string, body any) (uint64, error) {
 	hash := sha256.New()

@@ -1,0 +1,57 @@
+package ledger
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestSecondElectionDoesNotHideAnOutage(t *testing.T) {
+	l := newRunningLedger(t, lifetimeRegion)
+	l.submitDatabaseControl(ActionSetMinReady, "db")
+	l.beginColdTerm()
+	l.beginColdTerm()
+	if l.rebootMachines(0); l.GetMinReady(l.findDatabase()) != 3 {
+		t.Fatalf("min_ready = %d, expected the declared 3", l.GetMinReady(l.findDatabase()))
+	}
+}
+
+func TestLateRegistrationsAreNoEvidenceOfALaterOutage(t *testing.T) {
+	l := newRunningLedger(t, lifetimeRegion)
+	l.beginColdTerm()
+	l.rebootMachines(4)
+	l.submitControl(ActionStop, "db")
+	l.rebootMachines(4)
+	l.rebootMachines(0, 1, 2, 3)
+	l.expectStopHolds("db/0 db/1 db/2")
+}
+
+func TestStagedPowerCycleEndsTheStopOfADeadMachine(t *testing.T) {
+	l := newRunningLedger(t, lifetimeRegion)
+	l.submitControl(ActionStop, "region")
+	l.suspendMachines(0, 0)
+	l.rebootMachines(1)
+	l.rebootMachines(3)
+	l.expectStopHolds("db/0 db/2")
+	l.rebootMachines(4)
+	l.expectStopHolds("db/2")
+	l.suspendMachines(0, 2)
+	l.submitControl(ActionFence, "m3")
+	l.expectStopHolds("")
+}
+
+func TestAddedInstanceHasTheDateOfTheStopThatHoldsIt(t *testing.T) {
+	l := newRunningLedger(t, lifetimeRegion)
+	l.submitControl(ActionStop, "db")
+	l.beginColdTerm()
+	l.expectActivation(l.stageManifest(strings.Replace(lifetimeRegion, "m2, m3]", "m2, m3, m5]", 1)), "")
+	l.expectStopHolds("db/0 db/1 db/2 db/3")
+	l.rebootMachines(4)
+	l.expectStopHolds("db/0 db/1 db/2")
+}
+
+func TestInstanceOnANewMachineIsNotHeld(t *testing.T) {
+	l := newRunningLedger(t, lifetimeRegion)
+	l.submitControl(ActionStop, "site")
+	l.expectActivation(l.stageManifest(strings.NewReplacer("m2, m3]", "m2, m3, m6]", "services:", "  - {name: m6, address: 127.1.0.6, domain: site}\nservices:").Replace(lifetimeRegion)), "")
+	l.expectStopHolds("app/0 db/0 db/1 db/2")
+}
