@@ -34,7 +34,7 @@ func (l trackedLedger) applyBatchAt(elapsed time.Duration, batch ledger.Batch) {
 }
 
 func (l trackedLedger) startInstance(id region.InstanceID) {
-	l.applyBatchAt(0, ledger.Batch{Wave: ledger.Wave{Generation: l.Generation() + 1, Instances: []region.InstanceID{id}}})
+	l.applyBatchAt(0, ledger.Batch{Wave: ledger.Wave{Generation: l.Generation(), Instances: []region.InstanceID{id}}})
 	l.reportPhase(0, id, region.PhaseRunning)
 }
 

@@ -44,7 +44,7 @@ func (d *Diagnosis) findStopTargets() (found stopTargets) {
 			continue
 		}
 		examinedCount++
-		if stopped, err := target.Parse(d.plan, event.Target); err == nil {
+		if stopped, err := target.Parse(d.plan, event.Target, target.Region, target.Domain, target.Machine, target.Service, target.Instance); err == nil {
 			d.addStopTarget(&found, stopped, event)
 		}
 	}
