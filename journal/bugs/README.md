@@ -72,3 +72,4 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [An instance that was added under a stop outlasted the power cycle](ledger-71-added-instance-held.md)
 - [Reboots were counted for the wrong outage](ledger-73-evidence-of-an-outage.md)
 - [The repeat of a fence under its request ID was refused](ledger-76-repeated-fence.md)
+- [An edge passed to another namespace's service](connectors-70-edge-to-other-namespace.md)

@@ -21,6 +21,8 @@ type Cluster struct {
 	pods             map[itemID]pod
 	// formerServices has, by serviceKey, the services without a placed pod that still have a pod or a dependent.
 	formerServices map[serviceKey]formerService
+	// skippedWorkloads are those of the pending and terminating pods of a file.
+	skippedWorkloads []serviceKey
 }
 
 // NewCluster returns an empty cluster. It imports only the pods of the namespaces that it is given.
@@ -129,7 +131,15 @@ func (c *Cluster) Import(previous *manifest.Manifest) (*manifest.Import, error) 
 	if previous != nil {
 		workloads = c.keepUnplacedWorkloads(imported, workloads)
 	}
-	names := map[serviceKey]string{}
+	names := serviceNames{}
+	for _, key := range slices.Concat(c.skippedWorkloads, slices.Collect(maps.Keys(c.formerServices))) {
+		names[key] = ""
+	}
+	for _, set := range c.podSets {
+		if c.isImported(set) {
+			names[set.getServiceKey()] = ""
+		}
+	}
 	for _, found := range workloads {
 		key := newServiceKey(found.serviceName)
 		names[key] = cmp.Or(names[key], found.serviceName)

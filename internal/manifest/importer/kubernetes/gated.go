@@ -1,14 +1,26 @@
 package kubernetes
 
 import (
-	"cmp"
-
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/manifest/input"
 )
 
-// addGatedService needs in names those of all services, each under itself and under its serviceKey.
-func addGatedService(imported *manifest.Import, found *workload, names map[serviceKey]string, errors *input.ErrorList) {
+// serviceNames has the name of each service under itself and under its serviceKey, and "" for a workload without a placed pod.
+type serviceNames map[serviceKey]string
+
+// resolveName takes the first of candidates that a workload has, so that no edge passes to another namespace while a pod is pending.
+func (n serviceNames) resolveName(candidates ...string) string {
+	for _, candidate := range candidates {
+		for _, key := range []serviceKey{serviceKey(candidate), newServiceKey(candidate)} {
+			if name, isKnown := n[key]; isKnown {
+				return name
+			}
+		}
+	}
+	return ""
+}
+
+func addGatedService(imported *manifest.Import, found *workload, names serviceNames, errors *input.ErrorList) {
 	service := imported.AddService(found.serviceName, found.position)
 	service.Type, service.Placements, service.IsUnordered, service.Replace = manifest.TypeGated, found.placements, !found.hasOrdinals, found.replace
 	if found.isStatic { // no admission policy reaches it, so Lumen can only probe it
@@ -42,7 +54,7 @@ func addGatedService(imported *manifest.Import, found *workload, names map[servi
 }
 
 // addDependencies keeps the former edges beside an annotation that has something other than names.
-func addDependencies(imported *manifest.Import, service *manifest.ImportedService, found *workload, names map[serviceKey]string) {
+func addDependencies(imported *manifest.Import, service *manifest.ImportedService, found *workload, names serviceNames) {
 	isListed, isMalformed := map[string]bool{}, false
 	addDependency := func(name string, isSoft bool) {
 		if name != "" && !isListed[name] {
@@ -53,8 +65,7 @@ func addDependencies(imported *manifest.Import, service *manifest.ImportedServic
 	former := imported.FindPreviousService(service.Name)
 	for index, list := range []string{found.annotations.DependsOn, found.annotations.SoftDependsOn} {
 		for _, name := range splitNames(list) {
-			qualified := found.qualifyName(name)
-			switch target := cmp.Or(names[serviceKey(qualified)], names[serviceKey(name)], names[newServiceKey(qualified)], names[newServiceKey(name)]); {
+			switch target := names.resolveName(found.qualifyName(name), name); {
 			case target != "":
 				addDependency(target, index == 1)
 			case former != nil && !input.IsValidName(name):

@@ -63,6 +63,9 @@ func readCluster(imported *manifest.Import, options Options) (*Cluster, error) {
 		}
 		isSeen[item.id] = true
 		if reason := item.skipReason; reason != "" {
+			if member, isPod := item.value.(pod); isPod {
+				cluster.skippedWorkloads = append(cluster.skippedWorkloads, member.template.Value().getServiceKey())
+			}
 			skipped[reason] = skippedItems{skipped[reason].count + 1, cmp.Or(skipped[reason].first, position)}
 			return
 		}

@@ -32,6 +32,15 @@ func (k workloadKey) qualifyName(name string) string {
 	return name + "." + k.namespace
 }
 
+func (k workloadKey) formatName() string {
+	if k.kind == annotatedKind {
+		return k.name
+	}
+	return k.qualifyName(k.name)
+}
+
+func (k workloadKey) getServiceKey() serviceKey { return newServiceKey(k.formatName()) }
+
 // podSet is the pods of one controller.
 type podSet struct {
 	workloadKey
@@ -159,10 +168,7 @@ func nameWorkloads(imported *manifest.Import, workloads []*workload) {
 			found.serviceName = former.serviceName
 			continue
 		}
-		name := found.qualifyName(found.name)
-		if found.kind == annotatedKind {
-			name = found.name
-		}
+		name := found.formatName()
 		found.serviceName = name
 		for suffixed := found.name; isTaken[found.serviceName]; {
 			suffixed += "_" + strings.ToLower(found.kind) // Kubernetes allows no "_" in a name
