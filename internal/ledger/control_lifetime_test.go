@@ -88,6 +88,8 @@ func TestEvidenceOfAnOutageEndsTheStopsOfSilentMachines(t *testing.T) {
 	l.expectStopHolds("app/0 db/0 db/1 db/2")
 	l.submitControl(ActionStop, "app")
 	l.rebootMachines(1)
+	l.expectStopHolds("app/0 db/0 db/2") // m1 may have booted before the stop, so it is no evidence
+	l.rebootMachines(3)
 	l.expectStopHolds("app/0")
 	l.confirmMachine(2, l.index) // it has kept its power
 	l.expectStopHolds("app/0 db/2")

@@ -1,11 +1,11 @@
 package inspect
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
-	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
@@ -56,9 +56,9 @@ func TestSuggestedStopCoversOnlyHeldInstances(t *testing.T) {
 		l.startInstance(id)
 	}
 	l.applyControl(ledger.Control{Action: ledger.ActionStop, Target: target.Target{Kind: target.Service}})
-	expectInOrder(t, formatStatus(t, &client.Status{Progress: l.diagnoseAt(0).GetProgress()}), "lumen start service/db ", "lumen stop service/db --force")
+	expectInOrder(t, fmt.Sprint(l.diagnoseAt(0).GetProgress().Holds), "lumen start service/db ", "lumen stop service/db --force")
 	l.applyControl(ledger.Control{Action: ledger.ActionStart, Target: target.Target{Kind: target.Service}, KeepsDependents: true})
-	expectInOrder(t, formatStatus(t, &client.Status{Progress: l.diagnoseAt(0).GetProgress()}), "lumen start service/api --only", "lumen stop api/0 --force")
+	expectInOrder(t, fmt.Sprint(l.diagnoseAt(0).GetProgress().Holds), "lumen start service/api --only", "lumen stop api/0 --force")
 }
 
 func TestUnrelatedProbeFailuresAreNoProgress(t *testing.T) {
