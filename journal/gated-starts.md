@@ -32,6 +32,15 @@ A report carries the machine's whole set of callers, so a lost or merged report 
 A pod cannot read the agent's directory, so the agent copies its marker beside the socket. A sandbox may have its own boot ID. A marker on a tmpfs is therefore
 accepted whatever it names: it cannot be from an earlier boot.
 
+## Callers behind the open gate
+
+A caller was first tied to one row when it called. Pods move before the plan follows, and a deleted pod reports no exit, so rows kept dead callers while live ones had none.
+
+| option | result |
+| --- | --- |
+| Probe every caller at all times | A node would probe each deleted pod until its next boot. |
+| **Keep all callers, and probe the spare ones only while a row of their service fails** | Chosen. A row is unready from its failure threshold until that probe has passed. |
+
 ## systemd
 
 | option | result |
@@ -39,7 +48,8 @@ accepted whatever it names: it cannot be from an earlier boot.
 | `ExecStartPre=` | A drop-in appends, so the unit's own `ExecStartPre=` would run before the grant. |
 | A separate unit that the service requires | Each `systemctl start` of an active service would run it again, which looks like a restart. |
 | `EXTEND_TIMEOUT_USEC` while waiting | It would keep the unit's timeout, but needs `NotifyAccess=`, which changes what the unit's own children may send. |
-| **`ExecCondition=`, with no start timeout** | Chosen, and the only one built. |
+| `ExecCondition=` alone | systemd skips the unit for good if it cannot set up the command, as with a `User=` that does not exist yet. |
+| **`ExecCondition=` whose failure is ignored, then `ExecStartPre=`, with no start timeout** | Chosen. `--invocation` makes the second call return at once after the first. |
 
 A unit that fails for good never calls again, and would keep its `start_watts`. `ExecStopPost=` therefore reports the exit with `--exited`.
 

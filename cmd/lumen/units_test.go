@@ -21,11 +21,12 @@ func TestSystemdAcceptsUnitsThatLeaveInstancesRunning(t *testing.T) {
 	independence := []string{"DefaultDependencies=no", "IgnoreOnIsolate=yes", "StartLimitIntervalSec=0", "Before=basic.target"}
 	directory, arguments := t.TempDir(), []string{"verify"}
 	for name, settings := range map[string][]string{
-		"lumen-server.service":   independence,
-		"lumen-agent.service":    append(independence, "KillMode=process", "OOMPolicy=continue", "Wants=lumen-shutdown.service", localFileSystemCheck, shutdownUnitStart),
-		"lumen-shutdown.service": {"DefaultDependencies=no", "IgnoreOnIsolate=yes", "Conflicts=shutdown.target", "TimeoutStopSec=infinity"},
-		"lumen-sync.service":     {"Restart=always", "StartLimitIntervalSec=0"},
-		"lumen-gate.service":     {"TimeoutStartSec=infinity"},
+		"lumen-server.service":     independence,
+		"lumen-agent.service":      append(independence, "KillMode=process", "OOMPolicy=continue", "Wants=lumen-shutdown.service", localFileSystemCheck, shutdownUnitStart),
+		"lumen-shutdown.service":   {"DefaultDependencies=no", "IgnoreOnIsolate=yes", "Conflicts=shutdown.target", "TimeoutStopSec=infinity"},
+		"lumen-directory@.service": {"DefaultDependencies=no", "TimeoutStartSec=infinity"},
+		"lumen-sync.service":       {"Restart=always", "StartLimitIntervalSec=0"},
+		"lumen-gate.service":       {"TimeoutStartSec=infinity"},
 	} {
 		unit, path := readFiles(t, "deploy/systemd/"+name), filepath.Join(directory, name)
 		for _, setting := range settings {
@@ -33,7 +34,7 @@ func TestSystemdAcceptsUnitsThatLeaveInstancesRunning(t *testing.T) {
 				t.Errorf("%s lacks %s", name, setting)
 			}
 		}
-		if err := os.WriteFile(path, []byte(strings.NewReplacer("/usr/bin/lumend", "/bin/true", "/usr/bin/lumen", "/bin/true").Replace(unit)), 0o644); err != nil {
+		if err := os.WriteFile(path, []byte(strings.NewReplacer("/usr/bin/lumend", "/bin/true", "/usr/bin/lumen", "/bin/true", "/usr/share/lumen/await-directory", "/bin/true").Replace(unit)), 0o644); err != nil {
 			t.Fatal(err)
 		}
 		arguments = append(arguments, path)
@@ -41,5 +42,22 @@ func TestSystemdAcceptsUnitsThatLeaveInstancesRunning(t *testing.T) {
 	// An unknown key is only a warning.
 	if output, err := exec.CommandContext(t.Context(), "systemd-analyze", arguments...).CombinedOutput(); err != nil || strings.Contains(string(output), "lumen-") {
 		t.Errorf("systemd-analyze verify: %v\n%s", err, output)
+	}
+}
+
+// The scripts in benchmarks/bugs show the effect of these settings under real systemd and a real API server.
+func TestShippedFilesKeepTheirSettings(t *testing.T) {
+	for name, settings := range map[string][]string{
+		"systemd/lumen-agent.service":  {"Wants=lumen-directory@agent.service", "ExecStartPre=-/bin/mkdir -p /run/lumen"},
+		"systemd/lumen-server.service": {"Wants=lumen-directory@node.service", "AF_INET6 AF_NETLINK"},
+		"systemd/lumen-gate.service":   {"Requires=lumen-directory@agent.service", "After=lumen-directory@agent.service", "Restart=on-failure"},
+		"debian/prerm":                 {"ln -s package-removed /run/lumen/gate-open"},
+		"kubernetes/lumen-wait.yaml":   {"from: '/spec/containers/0/resources'", "mountPath: '/.lumen/run', readOnly: false"},
+	} {
+		for _, setting := range settings {
+			if !strings.Contains(readFiles(t, "deploy/"+name), setting) {
+				t.Errorf("%s lacks %s", name, setting)
+			}
+		}
 	}
 }

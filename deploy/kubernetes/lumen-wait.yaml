@@ -37,7 +37,8 @@ spec:
       expression: "['node.kubernetes.io/not-ready', 'node.kubernetes.io/unreachable']"
   mutations:
     # The container runs the node's static binary in the pod's own image, so a recovery pulls no further image.
-    # Group 0 may use the agent's socket.
+    # Group 0 may use the agent's socket, and leave a notice for an absent agent. With the resources of the first
+    # container, the pod keeps its QoS class and its use of a quota.
     - patchType: JSONPatch
       jsonPatch:
         expression: >-
@@ -63,7 +64,8 @@ spec:
                 capabilities: Object.spec.initContainers.securityContext.capabilities{drop: ['ALL']}},
               volumeMounts: [
                 Object.spec.initContainers.volumeMounts{name: 'lumen-binary', mountPath: '/.lumen/lumend', readOnly: true},
-                Object.spec.initContainers.volumeMounts{name: 'lumen-socket', mountPath: '/.lumen/run', readOnly: true}]}}
+                Object.spec.initContainers.volumeMounts{name: 'lumen-socket', mountPath: '/.lumen/run', readOnly: false}]}},
+            JSONPatch{op: 'copy', from: '/spec/containers/0/resources', path: '/spec/initContainers/0/resources'}
           ]
     # A node that boots late must keep its pods. The earliest tolerationSeconds would win, so the default ones are replaced.
     - patchType: JSONPatch

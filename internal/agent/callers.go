@@ -4,13 +4,16 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"net"
 	"os"
+	"slices"
 	"time"
 
 	"lumen.example/lumen.git/internal/agent/supervisor"
 	"lumen.example/lumen.git/internal/agent/wait"
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 const waitRetryInterval = time.Second
@@ -29,6 +32,8 @@ type callDriver struct {
 	runner    supervisor.GatedRunner
 	events    chan callEvent // nil without a Config.WaitDirectory
 	processes map[*Caller]*supervisor.Caller
+	rows      []region.InstanceState // as last passed to MatchCallers
+	rowPlan   *plan.Plan
 }
 
 // startCallDriver serves Config.WaitDirectory until ctx ends. The callers then connect again.
@@ -37,7 +42,7 @@ func (p *process) startCallDriver(ctx context.Context, core *Core, runner superv
 	if !canGate || p.WaitDirectory == "" {
 		return &callDriver{core: core}
 	}
-	driver := &callDriver{core, gatedRunner, make(chan callEvent), map[*Caller]*supervisor.Caller{}}
+	driver := &callDriver{core: core, runner: gatedRunner, events: make(chan callEvent), processes: map[*Caller]*supervisor.Caller{}}
 	for instance, id := range gatedRunner.ListCallerIDs() {
 		core.AdoptCaller(instance, id)
 	}
@@ -68,7 +73,10 @@ func (p *process) serveCalls(ctx context.Context, events chan<- callEvent) error
 	serverCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(serverCtx, server.Close)
-	go p.publishOpenGate(serverCtx)
+	go func() {
+		defer cancel()
+		p.maintainWaitDirectory(serverCtx, server)
+	}()
 	send := func(event callEvent) {
 		select {
 		case events <- event:
@@ -77,12 +85,19 @@ func (p *process) serveCalls(ctx context.Context, events chan<- callEvent) error
 	}
 	for {
 		call, err := server.Accept()
-		if err != nil {
+		if errors.Is(err, net.ErrClosed) {
+			return nil
+		} else if err != nil {
 			return err
 		}
+		// A stored notice may be of an earlier boot.
+		if call.HasPassed && !p.gate.isOpen.Load() && !wait.IsGateOpen(p.WaitDirectory, p.BootID) {
+			go call.AwaitEnd(ctx)
+			continue
+		}
 		event := callEvent{caller: &Caller{Service: call.Service, ID: call.ID, Port: call.Port}, request: call.Request}
-		event.process = &supervisor.Caller{CallerRecord: supervisor.CallerRecord{ID: call.ID, Address: call.Address, Port: call.Port}, Release: call.Release}
-		if call.HasCommand && !p.gate.isOpen.Load() {
+		event.process = &supervisor.Caller{CallerRecord: supervisor.CallerRecord{Service: call.Service, ID: call.ID, Address: call.Address, Port: call.Port}, Release: call.Release}
+		if call.HasCommand && !call.HasPassed && !p.gate.isOpen.Load() {
 			if err := event.process.TrackProcess(call.PID); err != nil {
 				p.Logger.Warn("cannot track the command of a caller; its exit will not close its grant", "service", call.Service, "id", call.ID, "error", err)
 			}
@@ -95,20 +110,21 @@ func (p *process) serveCalls(ctx context.Context, events chan<- callEvent) error
 	}
 }
 
-// publishOpenGate copies the agent's own marker to where the callers can read it.
-func (p *process) publishOpenGate(ctx context.Context) {
-	select {
-	case <-p.gate.opened:
-	case <-ctx.Done():
-		return
-	}
-	for ctx.Err() == nil {
-		err := wait.MarkGateOpen(p.WaitDirectory, p.BootID)
-		if err == nil {
+// maintainWaitDirectory keeps a marker of the open gate where the callers can read it. It returns once the socket must be created again.
+func (p *process) maintainWaitDirectory(ctx context.Context, server *wait.Server) {
+	for opened := p.gate.opened; server.IsReachable(); {
+		if p.gate.isOpen.Load() {
+			if err := wait.MarkGateOpen(p.WaitDirectory, p.BootID); err != nil {
+				p.Logger.Error("cannot open the gate for lumen wait", "error", err)
+			}
+		}
+		select {
+		case <-opened:
+			opened = nil
+		case <-time.After(waitRetryInterval):
+		case <-ctx.Done():
 			return
 		}
-		p.Logger.Error("cannot open the gate for lumen wait", "error", err)
-		clock.Sleep(ctx, waitRetryInterval)
 	}
 }
 
@@ -124,13 +140,10 @@ func (d *callDriver) handleEvent(event callEvent) {
 		if isOpen {
 			d.runner.NoteCallerExit(grant)
 		}
-	case d.core.config.HasPassedGate: // the caller does not wait
-		if isOpen {
-			d.runner.NoteCallerExit(grant)
-		}
-		if id, isFound := d.core.AssignPassedCaller(event.caller); isFound {
-			d.runner.SetObservedCaller(id, event.process.CallerRecord)
-		}
+		d.runner.ForgetCaller(event.process.CallerRecord)
+	case event.request.HasPassed || d.core.config.HasPassedGate:
+		d.runner.NotePassedCaller(event.process.CallerRecord)
+		_ = event.process.Release() // only a caller that has seen no marker still waits
 	default:
 		d.core.AddCaller(event.caller)
 		d.processes[event.caller] = event.process
@@ -153,6 +166,17 @@ func (d *callDriver) repeatCalls(repeats []RepeatedCall) {
 
 func (d *callDriver) closeDepartedGrants(now clock.Instant) {
 	for _, grant := range d.core.ListDepartedGrants(now) {
-		d.runner.NoteCallerExit(grant)
+		d.runner.CloseDepartedGrant(grant)
+	}
+}
+
+// matchPassedCallers must precede Runner.Observe, so that no observation begins without its caller.
+func (d *callDriver) matchPassedCallers() {
+	if d.runner == nil || !d.core.config.HasPassedGate {
+		return
+	}
+	if rows := d.core.ListGatedRows(); d.rowPlan != d.core.config.Plan || !slices.Equal(rows, d.rows) {
+		d.rows, d.rowPlan = rows, d.core.config.Plan
+		d.runner.MatchCallers(rows)
 	}
 }

@@ -16,7 +16,7 @@ import (
 // Caller is one waiting lumen wait. Its address identifies it.
 type Caller struct {
 	Service, ID string
-	Port        uint16 // if set, the instance with this port is preferred
+	Port        uint16 // if set, only an instance with this port or none fits
 
 	instance region.InstanceID
 	isBound  bool
@@ -120,7 +120,7 @@ func (c *Core) bindCallers() (repeats []RepeatedCall) {
 		if _, isListed := callable[caller.Service]; !isListed {
 			callable[caller.Service] = c.listCallableInstances(caller.Service)
 		}
-		caller.isBound = caller.isBound && (c.grants[caller.instance].Phase.IsOpen() || slices.Contains(callable[caller.Service], caller.instance))
+		caller.isBound = caller.isBound && (c.grants[caller.instance].Phase.IsOpen() || slices.Contains(callable[caller.Service], caller.instance) && c.fitsPort(caller, caller.instance))
 		if !caller.isBound && !c.isDuplicate(index) {
 			caller.instance, caller.isBound = c.chooseInstance(caller, callable[caller.Service])
 			caller.handledGeneration = 0
@@ -128,11 +128,16 @@ func (c *Core) bindCallers() (repeats []RepeatedCall) {
 		if local := c.grants[caller.instance]; caller.isBound && local.Phase.IsOpen() && caller.handledGeneration != local.Generation {
 			c.handleCaller(local.Grant)
 			// A join is a start, which the present plan must allow.
-			mayStart := slices.Contains(callable[caller.Service], caller.instance) && c.config.Plan.Services[c.config.Plan.GetServiceID(caller.instance)].Admission == plan.Admitted
+			mayStart := slices.Contains(callable[caller.Service], caller.instance) && c.fitsPort(caller, caller.instance) &&
+				c.config.Plan.Services[c.config.Plan.GetServiceID(caller.instance)].Admission == plan.Admitted
 			repeats = append(repeats, RepeatedCall{local.Grant, caller, mayStart && local.stoppedGeneration != local.Generation && local.preemptedGeneration != local.Generation})
 		}
 	}
 	return repeats
+}
+
+func (c *Core) fitsPort(caller *Caller, id region.InstanceID) bool {
+	return manifest.FitsCallerPort(c.config.Plan.GetInstance(id.Original()).Port, caller.Port)
 }
 
 // isDuplicate reports whether an earlier caller that still waits has the same service and ID.
@@ -150,7 +155,7 @@ func (c *Core) chooseInstance(caller *Caller, callable []region.InstanceID) (reg
 		return grant.Instance, c.GetCaller(grant.Instance) == nil
 	}
 	candidates := slices.DeleteFunc(slices.Clone(callable), func(id region.InstanceID) bool {
-		return c.GetCaller(id) != nil || c.grants[id].Phase.IsOpen() && c.callers.ids[id] != ""
+		return !c.fitsPort(caller, id) || c.GetCaller(id) != nil || c.grants[id].Phase.IsOpen() && c.callers.ids[id] != ""
 	})
 	if len(candidates) == 0 {
 		return 0, false
@@ -179,15 +184,41 @@ func (c *Core) listCallers() (callers ledger.Callers) {
 	for index, caller := range c.callers.waiting {
 		if caller.isBound {
 			callers.Instances = append(callers.Instances, caller.instance)
-		} else if len(callers.Unplanned) < ledger.MaxUnplannedCallers && !c.isDuplicate(index) {
-			unplanned := ledger.UnplannedCaller{Service: caller.Service, ID: caller.ID}
-			if service, isDeclared := c.config.Plan.FindService(caller.Service); isDeclared {
-				unplanned.Service = c.config.Plan.Services[service].Name
-			}
-			callers.Unplanned = append(callers.Unplanned, unplanned)
+		} else if !c.isDuplicate(index) {
+			callers.Unplanned = append(callers.Unplanned, ledger.UnplannedCaller{Service: caller.Service, ID: caller.ID, Port: caller.Port})
 		}
 	}
+	callers.Unplanned = c.selectUnplannedCallers(callers.Unplanned)
 	return callers
+}
+
+// selectUnplannedCallers returns those that a report has room for. Callers that can get an added instance come first, and
+// services take turns. Callers of unknown services have no watts, so they never fill the list, which would keep the gate closed.
+func (c *Core) selectUnplannedCallers(callers []ledger.UnplannedCaller) []ledger.UnplannedCaller {
+	const addableRank, declaredRank, unknownRank = 0, 1, 2
+	ranks, turns, counts := map[string]int{}, map[ledger.UnplannedCaller]int{}, map[string]int{}
+	for index := range callers {
+		caller, rank := &callers[index], unknownRank
+		if id, isDeclared := c.config.Plan.FindService(caller.Service); isDeclared {
+			service := &c.config.Plan.Services[id]
+			caller.Service, rank = service.Name, declaredRank
+			if service.Type == manifest.TypeGated && service.Replace == manifest.ReplaceAlways {
+				rank = addableRank
+			}
+		}
+		ranks[caller.Service], turns[*caller] = rank, counts[caller.Service]
+		counts[caller.Service]++
+	}
+	if len(callers) < ledger.MaxUnplannedCallers {
+		return callers
+	}
+	slices.SortStableFunc(callers, func(a, b ledger.UnplannedCaller) int {
+		return cmp.Or(cmp.Compare(ranks[a.Service], ranks[b.Service]), cmp.Compare(turns[a], turns[b]))
+	})
+	if last := ledger.MaxUnplannedCallers - 1; ranks[callers[last].Service] == unknownRank {
+		return callers[:last]
+	}
+	return callers[:ledger.MaxUnplannedCallers]
 }
 
 // reportCallers has the next reports carry the callers, if the ledger may hold others.
@@ -229,7 +260,7 @@ func (c *Core) AdoptCaller(id region.InstanceID, callerID string) { c.callers.id
 const departureTimeout = 2 * time.Minute
 
 // ListDepartedGrants returns the open grants of callers that the normal scheduler has deleted or moved: behind the open
-// gate, the plan no longer declares them, and they fail their probes. A deleted pod reports no exit, and would keep its watts
+// gate, the plan no longer declares them or they have a stop order, and they fail their probes. A deleted pod reports no exit, and would keep its watts
 // and its row until the next boot.
 func (c *Core) ListDepartedGrants(now clock.Instant) (departed []region.Grant) {
 	if !c.config.HasPassedGate {
@@ -240,7 +271,8 @@ func (c *Core) ListDepartedGrants(now clock.Instant) (departed []region.Grant) {
 		switch {
 		case !exists:
 			continue
-		case !local.Phase.IsOpen() || local.Phase.IsReady() || slices.Contains(c.config.Plan.Machines[c.config.Machine].Instances, id):
+		case !local.Phase.IsOpen() || local.Phase.IsReady() ||
+			local.stoppedGeneration != local.Generation && slices.Contains(c.config.Plan.Machines[c.config.Machine].Instances, id):
 			local.departureTime = 0
 		case local.Phase.IsUnready() || local.departureTime != 0 && now >= local.departureTime:
 			departed = append(departed, local.Grant)
@@ -252,23 +284,16 @@ func (c *Core) ListDepartedGrants(now clock.Instant) (departed []region.Grant) {
 	return departed
 }
 
-// AssignPassedCaller returns the declared instance that a caller stands for, which has passed the open gate. Its probe
-// then finds a process with an address of its own. Of several instances it takes the caller's last, or else one that is down.
-func (c *Core) AssignPassedCaller(caller *Caller) (region.InstanceID, bool) {
-	if c.assignment == nil {
-		return 0, false
-	}
-	declared := slices.DeleteFunc(c.listCallableInstances(caller.Service), region.InstanceID.IsReplacement)
-	for _, isMatch := range []func(region.InstanceID) bool{
-		func(id region.InstanceID) bool { return c.callers.ids[id] == caller.ID },
-		func(id region.InstanceID) bool { return c.callers.ids[id] == "" && !c.grants[id].Phase.IsOpen() },
-		func(id region.InstanceID) bool { return !c.grants[id].Phase.IsReady() },
-		func(region.InstanceID) bool { return true }, // a rolling update starts the successor first
-	} {
-		if index := slices.IndexFunc(declared, isMatch); index >= 0 {
-			c.callers.ids[declared[index]] = caller.ID
-			return declared[index], true
+// ListGatedRows returns the states of the gated instances that count here: the added ones with an open grant, and the declared ones.
+func (c *Core) ListGatedRows() (rows []region.InstanceState) {
+	for id, local := range c.grants {
+		if id.IsReplacement() && local.Phase.IsOpen() && c.isOwn(local.Grant) && c.isGated(id) {
+			rows = append(rows, local.InstanceState)
 		}
 	}
-	return 0, false
+	slices.SortFunc(rows, func(a, b region.InstanceState) int { return cmp.Compare(a.Instance, b.Instance) })
+	for _, id := range c.config.Plan.ListGatedInstances(c.config.Machine) {
+		rows = append(rows, region.InstanceState{Grant: region.Grant{Instance: id, Generation: c.grants[id].Generation}, Phase: c.grants[id].Phase})
+	}
+	return rows
 }

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -131,5 +132,43 @@ func TestRepeatedCallDoesNotJoinWhatThePlanNoLongerStarts(t *testing.T) {
 		if actual := a.Flush(a.now).RepeatedCalls; len(actual) != 1 || actual[0].MayJoin {
 			t.Errorf("%s: repeated calls = %v, expected one that may not join", name, actual)
 		}
+	}
+}
+
+// P5
+func TestCallerIsNotBoundToAnInstanceWithAnotherPort(t *testing.T) {
+	a := newGatedAgent(t)
+	a.config.Plan.Instances[app].Port, a.config.Plan.Instances[app+1].Port = 8001, 8003
+	a.addCaller("a").Port = 8002
+	a.Flush(a.now)
+	if actual := a.callers.getUnacknowledged(); len(actual.Instances) != 0 || !slices.Equal(actual.Unplanned, []ledger.UnplannedCaller{{Service: "app", ID: "a", Port: 8002}}) {
+		t.Fatalf("reported callers = %v, expected only an unplanned one with port 8002", actual)
+	}
+}
+
+func TestCallersOfUnknownServicesDisplaceNoOther(t *testing.T) {
+	a := newGatedAgent(t)
+	for index := range ledger.MaxUnplannedCallers {
+		a.addCaller(fmt.Sprint(index)).Service = "unknown"
+	}
+	for _, id := range []string{"a", "b", "c"} {
+		a.addCaller(id)
+	}
+	a.Flush(a.now)
+	if actual := a.callers.getUnacknowledged().Unplanned; actual[0].ID != "c" || len(actual) != ledger.MaxUnplannedCallers-1 {
+		t.Fatalf("unplanned callers = %v, expected c first, in a list that is not full", actual)
+	}
+}
+
+func TestUnreadyGrantWithAStopOrderDepartsBehindTheOpenGate(t *testing.T) {
+	a := newGatedAgent(t)
+	a.addCaller("a")
+	a.expectLaunches(a.buildUpdate(1), 1)
+	a.ReportState(a.now, buildState(1, region.PhaseUnready))
+	update := a.buildUpdate(1)
+	update.Assignments[0].Stops, update.Assignments[0].Owner = update.Assignments[0].Grants, ledger.OwnerScheduler
+	a.expectLaunches(update)
+	if actual := a.ListDepartedGrants(a.now); len(actual) != 1 {
+		t.Fatalf("departed grants = %v, expected one", actual)
 	}
 }

@@ -2,10 +2,12 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -17,7 +19,7 @@ import (
 )
 
 // A gateMarker is a symbolic link in the agent's directory whose target is the boot ID that it holds
-// for. It needs no data block on a full disk, and works whichever of agent and gate starts first.
+// for. It works whichever of agent and gate starts first.
 type gateMarker string
 
 const (
@@ -33,12 +35,15 @@ func (m gateMarker) isSet(directory string, bootID region.BootID) bool {
 }
 
 func (m gateMarker) set(directory string, bootID region.BootID) error {
+	if m.isSet(directory, bootID) {
+		return nil
+	}
 	return renameio.Symlink(string(bootID), filepath.Join(directory, string(m)))
 }
 
 // WaitAtGate returns nil once the machine of an agent's directory belongs to the normal scheduler.
-// It calls onWait first, unless that is already so.
-func WaitAtGate(ctx context.Context, directory string, bootID region.BootID, onWait func()) error {
+// It calls onWait first, unless that is already so, and onError for each new failure to tell the agent, which it retries.
+func WaitAtGate(ctx context.Context, directory string, bootID region.BootID, onWait func(), onError func(error)) error {
 	if gateOpen.isSet(directory, bootID) {
 		_ = gateWaiting.set(directory, bootID) // without it the ledger only keeps more watts charged after a power loss
 		return nil
@@ -46,10 +51,16 @@ func WaitAtGate(ctx context.Context, directory string, bootID region.BootID, onW
 	if _, err := datadir.Open(directory); err != nil {
 		return err
 	}
-	if err := gateWaiting.set(directory, bootID); err != nil {
-		return fmt.Errorf("tell the agent that the gate is in use: %w", err)
-	}
-	for onWait(); !gateOpen.isSet(directory, bootID); {
+	onWait()
+	return awaitOpenGate(ctx, directory, bootID, onError)
+}
+
+func awaitOpenGate(ctx context.Context, directory string, bootID region.BootID, onError func(error)) error {
+	for lastCause := syscall.Errno(0); !gateOpen.isSet(directory, bootID); {
+		if cause := syscall.Errno(0); errors.As(gateWaiting.set(directory, bootID), &cause) && cause != lastCause {
+			lastCause = cause
+			onError(fmt.Errorf("cannot tell the agent in %s that the gate is in use; retrying: %w", directory, cause))
+		}
 		if !clock.Sleep(ctx, gatePollInterval) {
 			return fmt.Errorf("the gate is still closed: %w", context.Cause(ctx))
 		}
@@ -60,6 +71,7 @@ func WaitAtGate(ctx context.Context, directory string, bootID region.BootID, onW
 // gateFiles is what the agent knows of the markers. It accesses them in the background, one at a time.
 type gateFiles struct {
 	isBusy, hasWaiter, isOpen atomic.Bool
+	isMarkedOpen              atomic.Bool   // gateOpen is set, which a failing disk may delay
 	opened                    chan struct{} // closed once isOpen is set
 }
 
@@ -76,7 +88,10 @@ func (g *gateFiles) startAccess(access func()) {
 func (p *process) synchronizeGate(core *Core) {
 	switch owner := core.GetOwner(); {
 	case owner == ledger.OwnerLumen:
-	case owner == ledger.OwnerScheduler && !p.gate.isOpen.Load():
+	case owner == ledger.OwnerScheduler && !p.gate.isMarkedOpen.Load():
+		if !p.gate.isOpen.Swap(true) {
+			close(p.gate.opened)
+		}
 		p.gate.startAccess(p.openGate)
 	case p.IsAlwaysAtGate || p.gate.hasWaiter.Load():
 		core.NoteGateWaiter()
@@ -95,8 +110,6 @@ func (p *process) openGate() {
 		p.Logger.Error("cannot open the gate", "error", err)
 		return
 	}
-	if !p.gate.isOpen.Swap(true) {
-		close(p.gate.opened)
-	}
+	p.gate.isMarkedOpen.Store(true)
 	p.Logger.Info("gate open; the normal scheduler owns this machine until its next boot")
 }

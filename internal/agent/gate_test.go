@@ -1,8 +1,13 @@
 package agent
 
 import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
 // P2: without this report, evidence that the machine is off frees none of its watts.
@@ -12,7 +17,7 @@ func TestGateThatIsAlreadyOpenIsReported(t *testing.T) {
 		core.config.HasPassedGate = true
 		p := &process{}
 		p.Directory, p.BootID = t.TempDir(), "boot"
-		p.gate.isOpen.Store(true)
+		p.gate.isMarkedOpen.Store(true)
 		expectReport := func(expected bool) {
 			t.Helper()
 			for range 2 {
@@ -27,9 +32,25 @@ func TestGateThatIsAlreadyOpenIsReported(t *testing.T) {
 			t.Fatal(err)
 		}
 		expectReport(false)
-		if err := WaitAtGate(t.Context(), p.Directory, p.BootID, nil); err != nil {
+		if err := WaitAtGate(t.Context(), p.Directory, p.BootID, nil, nil); err != nil {
 			t.Fatal(err)
 		}
 		expectReport(true)
+	})
+}
+
+func TestGateOutlastsAFailureToWriteItsMarker(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory := filepath.Join(t.TempDir(), "late")
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		err := awaitOpenGate(ctx, directory, "boot", func(error) {
+			if err := os.Mkdir(directory, 0o700); err != nil {
+				t.Error(err)
+			}
+		})
+		if !errors.Is(err, context.DeadlineExceeded) || !gateWaiting.isSet(directory, "boot") {
+			t.Fatalf("error = %v, expected a closed gate with the marker of its waiter", err)
+		}
 	})
 }

@@ -284,6 +284,7 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 		for _, grant := range output.Preemptions {
 			runner.Preempt(grant)
 		}
+		p.calls.matchPassedCallers()
 		if output.HasObservedChanged {
 			runner.Observe(output.Observed)
 		}

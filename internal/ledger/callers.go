@@ -16,7 +16,7 @@ const (
 	// reports of the present registration change it, and setInstance keeps it.
 	HoldCaller Hold = 1 << 5
 
-	// MaxUnplannedCallers bounds what one machine can store in the ledger. Further callers take the room that these leave.
+	// MaxUnplannedCallers bounds what one machine can store in the ledger. A list of this length may lack callers.
 	MaxUnplannedCallers = 32
 	// MaxCallerNameLength bounds both names of an UnplannedCaller, in bytes. It admits NAMESPACE/POD and every unit name.
 	MaxCallerNameLength = 320
@@ -29,7 +29,10 @@ type Callers struct {
 }
 
 // UnplannedCaller is a lumen wait for which its machine has no free instance.
-type UnplannedCaller struct{ Service, ID string }
+type UnplannedCaller struct {
+	Service, ID string
+	Port        uint16 // 0 if the call has none, and before Version3
+}
 
 // HasCaller reports whether a lumen wait waits for the instance.
 func (i Instance) HasCaller() bool { return i.Hold&HoldCaller != 0 }
@@ -80,6 +83,11 @@ func (s *State) setCallers(machine region.MachineID, callers Callers) {
 			s.setHold(id, record.Hold^HoldCaller)
 		}
 	}
+	if !s.HasRules(Version3) {
+		callers.Unplanned = column.Map(callers.Unplanned, func(caller UnplannedCaller) UnplannedCaller {
+			return UnplannedCaller{Service: caller.Service, ID: caller.ID}
+		})
+	}
 	if slices.Equal(s.unplannedCallers[machine], callers.Unplanned) {
 		return
 	}
@@ -101,15 +109,37 @@ func (s *State) mayAddCaller(original region.InstanceID) bool {
 		!s.isStandby && s.unaccountedCount == 0 && !s.isServiceHeld(s.plan.Instances[original].Service)
 }
 
+// MayLackCallers reports whether more callers may wait on a machine than its report can name, so that their watts are unknown.
+func (s *State) MayLackCallers(machine region.MachineID) bool {
+	return s.HasRules(Version3) && len(s.unplannedCallers[machine]) >= MaxUnplannedCallers
+}
+
+// standsForDeclared reports whether the plan declares an added instance where it runs: a gated instance has its service,
+// machine and port. It then counts although its original is removed, since no caller will come for the declared one.
+func (s *State) standsForDeclared(added plan.Instance) bool {
+	return s.HasRules(Version3) && s.plan.Services[added.Service].Type == manifest.TypeGated &&
+		slices.ContainsFunc(s.plan.ListLocalInstances(added.Machine, added.Service), func(id region.InstanceID) bool { return s.plan.Instances[id].Port == added.Port })
+}
+
 // CountSurplusCallers returns the unplanned callers of a service on a machine, less the added instances there that are free for one.
-func (s *State) CountSurplusCallers(machine region.MachineID, service region.ServiceID) (count int) {
+func (s *State) CountSurplusCallers(machine region.MachineID, service region.ServiceID) int {
+	return s.countSurplusCallers(machine, service, 0)
+}
+
+// CountSurplusCallersAtPort is CountSurplusCallers for the callers and the added instances that fit the port of original.
+func (s *State) CountSurplusCallersAtPort(machine region.MachineID, original region.InstanceID) int {
+	return s.countSurplusCallers(machine, s.plan.GetServiceID(original), s.plan.Instances[original].Port)
+}
+
+func (s *State) countSurplusCallers(machine region.MachineID, service region.ServiceID, port uint16) (count int) {
 	for _, caller := range s.unplannedCallers[machine] {
-		if caller.Service == s.plan.Services[service].Name {
+		if caller.Service == s.plan.Services[service].Name && manifest.FitsCallerPort(port, caller.Port) {
 			count++
 		}
 	}
 	for _, id := range s.ListHostedReplacements(machine) {
-		if record := s.GetInstance(id); s.plan.GetServiceID(id) == service && record.Phase == region.PhaseIdle && !record.HasCaller() {
+		if record := s.GetInstance(id); s.plan.GetServiceID(id) == service && record.Phase == region.PhaseIdle && !record.HasCaller() &&
+			manifest.FitsCallerPort(s.plan.Instances[id.Original()].Port, port) {
 			count--
 		}
 	}
@@ -118,7 +148,7 @@ func (s *State) CountSurplusCallers(machine region.MachineID, service region.Ser
 
 // canHostCaller is CanHost for a gated service, whose own scheduler has chosen the machine.
 func (s *State) canHostCaller(machine region.MachineID, original region.InstanceID) bool {
-	return s.CountSurplusCallers(machine, s.plan.Instances[original].Service) > 0 && s.HasFreeSlot(machine) &&
+	return s.CountSurplusCallers(machine, s.plan.Instances[original].Service) > 0 && s.CountSurplusCallersAtPort(machine, original) > 0 && s.HasFreeSlot(machine) &&
 		s.MayGrantCallers(machine) && !s.IsMachineStopped(machine) && s.isPortFreeForCaller(machine, original)
 }
 
@@ -131,8 +161,13 @@ func (s *State) isPortFreeForCaller(machine region.MachineID, original region.In
 }
 
 func (c *Callers) encode(position int) *lumenpb.Callers {
+	var ports []uint32
+	if slices.ContainsFunc(c.Unplanned, func(caller UnplannedCaller) bool { return caller.Port != 0 }) {
+		ports = column.Map(c.Unplanned, func(caller UnplannedCaller) uint32 { return uint32(caller.Port) })
+	}
 	return &lumenpb.Callers{
-		Position: uint32(position), Instances: column.Convert[uint32](c.Instances),
+		UnplannedPorts: ports,
+		Position:       uint32(position), Instances: column.Convert[uint32](c.Instances),
 		UnplannedServices: column.Map(c.Unplanned, func(caller UnplannedCaller) string { return caller.Service }),
 		UnplannedIds:      column.Map(c.Unplanned, func(caller UnplannedCaller) string { return caller.ID }),
 	}
@@ -140,14 +175,17 @@ func (c *Callers) encode(position int) *lumenpb.Callers {
 
 func decodeCallers(message *lumenpb.Callers, positionCount int) (*Callers, error) {
 	isTooLong := func(name string) bool { return len(name) > MaxCallerNameLength }
-	services, ids := message.UnplannedServices, message.UnplannedIds
-	if int(message.Position) >= positionCount || len(services) != len(ids) || len(ids) > MaxUnplannedCallers ||
+	services, ids, ports := message.UnplannedServices, message.UnplannedIds, message.UnplannedPorts
+	if len(ports) == 0 {
+		ports = make([]uint32, len(ids))
+	}
+	if int(message.Position) >= positionCount || len(services) != len(ids) || len(ports) != len(ids) || len(ids) > MaxUnplannedCallers ||
 		slices.ContainsFunc(services, isTooLong) || slices.ContainsFunc(ids, isTooLong) {
 		return nil, errColumnLength
 	}
 	callers := &Callers{Instances: column.Convert[region.InstanceID](message.Instances)}
 	for i, service := range services {
-		callers.Unplanned = append(callers.Unplanned, UnplannedCaller{service, ids[i]})
+		callers.Unplanned = append(callers.Unplanned, UnplannedCaller{service, ids[i], uint16(ports[i])})
 	}
 	return callers, nil
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -43,7 +44,7 @@ func TestGatedInstanceIsGrantedOnlyWhileACallerWaits(t *testing.T) {
 // P3: the supervisor may have started it, and no agent can find its process.
 func TestNewAgentKeepsGatedGrantsAndNoCallers(t *testing.T) {
 	l := newRunningLedger(t, gatedRegion)
-	l.reportCallers(m1, []UnplannedCaller{{"new", "new-0"}}, "db/0", "web/0")
+	l.reportCallers(m1, []UnplannedCaller{{"new", "new-0", 8000}}, "db/0", "web/0")
 	l.expectWave("db/0")
 	restored, err := RestoreState(l.plan, l.CaptureSnapshot().Encode())
 	if err != nil || !slices.Equal(restored.GetUnplannedCallers(m1), l.GetUnplannedCallers(m1)) || restored.LacksCaller(regiontest.FindInstance(l.plan, "web/0")) {
@@ -85,8 +86,38 @@ func TestOnlyACallerOfAReplaceableServiceAddsAnInstance(t *testing.T) {
 		}
 	}
 	expectAdded("web/0", false)
-	l.reportCallers(m2, []UnplannedCaller{{"db", "a"}, {"edge", "b"}, {"web", "c"}})
+	l.reportCallers(m2, []UnplannedCaller{{"db", "a", 0}, {"edge", "b", 0}, {"web", "c", 0}})
 	expectAdded("db/0", false)
 	expectAdded("edge/0", false) // the balancer has its port
 	expectAdded("web/0", true)
+}
+
+// P2
+func TestGateStaysClosedWhileItsCallersMayBeUnlisted(t *testing.T) {
+	l := newRunningLedger(t, gatedRegion)
+	l.plan.HandoverAfter = time.Minute
+	l.applyBatch(Batch{Controls: []Control{{Action: ActionHandover, IsForced: true}}})
+	l.registerAgent(m1, "second")
+	l.hearAllMachines()
+	for count, expected := range map[int]Reason{MaxUnplannedCallers - 1: ReasonNone, MaxUnplannedCallers: ReasonUnlistedCallers} {
+		l.reportCallers(m1, slices.Repeat([]UnplannedCaller{{"web", "a", 0}}, count))
+		if actual := l.CheckGateOpening(m1).Reason; actual != expected {
+			t.Errorf("with %d callers: %v, expected %v", count, actual, expected)
+		}
+	}
+}
+
+func TestAddedInstanceCountsWhereThePlanDeclaresIt(t *testing.T) {
+	const services = "{name: web, type: gated, port: 2, replace: always, machines: [%s]}"
+	l := newRunningLedger(t, regiontest.TwoMachines+"services: ["+fmt.Sprintf(services, "m1")+"]")
+	added := region.NewReplacementID(0, 1)
+	l.reportCallers(m2, []UnplannedCaller{{"web", "a", 2}})
+	l.applyBatch(Batch{Replacements: ReplacementCommands{Creations: []plan.Replacement{{ID: added, Machine: m2}}}})
+	l.setInstance(added, Instance{Generation: l.generation, Phase: region.PhaseRunning})
+	activation := l.stageManifest(regiontest.TwoMachines + "services: [" + fmt.Sprintf(services, "m2") + "]")
+	activation.StopsRemoved = true
+	l.expectActivation(activation, "")
+	if count := l.ready.CountReady(0); count != 1 || l.GetInstance(added).IsStopping() {
+		t.Fatalf("ready instances = %d and record = %+v, expected 1 and no stop order", count, l.GetInstance(added))
+	}
 }

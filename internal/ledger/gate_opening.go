@@ -122,6 +122,8 @@ func (s *State) CheckGateOpening(machine region.MachineID) Rejection {
 		return Rejection{Reason: ReasonPreparing}
 	case s.hasDuplicateBehindGate(machine):
 		return Rejection{Reason: ReasonReplaced}
+	case s.MayLackCallers(machine):
+		return Rejection{Reason: ReasonUnlistedCallers}
 	}
 	demand := s.computeGateDemand(machine)
 	for _, domain := range s.plan.GetDomainPath(machine) {
@@ -196,6 +198,9 @@ func (s *State) CheckAutomaticHandover() error {
 	for id := range region.MachineID(len(s.machines)) {
 		if !s.machines[id].awaitsGateOpening() {
 			continue
+		}
+		if s.MayLackCallers(id) {
+			return fmt.Errorf("machine %s has %d or more callers that the plan lacks; apply their placement", s.plan.Machines[id].Name, MaxUnplannedCallers)
 		}
 		demand := s.computeGateDemand(id)
 		for _, domain := range s.plan.GetDomainPath(id) {

@@ -37,12 +37,13 @@ const (
 	ReasonReplaced               // it must not run twice, and a replacement of it may be running
 	ReasonPreparing              // its preparation has yet to exit
 	ReasonNoCaller               // it is gated, and no lumen wait waits for it
+	ReasonUnlistedCallers        // of a gate: State.MayLackCallers
 )
 
 var reasonNames = [...]string{
 	"none", "not_admitted", "dependency", "not_idle", "generation", "max_attempts", "machine", "local_dependency",
 	"machine_limit", "service_limit", "dependent_limit", "budget", "incomplete_group", "paused", "held", "handed_over", "port_held",
-	"replaced", "preparing", "no_caller",
+	"replaced", "preparing", "no_caller", "unlisted_callers",
 }
 
 // String returns the name of the reason.

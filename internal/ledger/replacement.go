@@ -87,10 +87,12 @@ func (s *State) HasReplacement(id region.InstanceID) bool {
 }
 
 // GetPlacement returns the row of an instance, or what stands for it if id is that of an existing replacement.
-// The replacement of a removed instance counts as removed.
+// The replacement of a removed instance counts as removed, unless standsForDeclared.
 func (s *State) GetPlacement(id region.InstanceID) plan.Instance {
 	if id.IsReplacement() {
-		return s.plan.LocateInstance(id, s.replacements[id].machine)
+		placement := s.plan.LocateInstance(id, s.replacements[id].machine)
+		placement.IsRemoved = placement.IsRemoved && !s.standsForDeclared(placement)
+		return placement
 	}
 	return s.plan.Instances[id]
 }
@@ -143,6 +145,13 @@ func (s *State) accountReplacement(id region.InstanceID, sign int32) {
 	s.touchService(placement.Service).add(Instance{Phase: record.Phase}, status, sign)
 	if record.Phase.IsReady() {
 		s.ready.CountReplacement(plan.Replacement{ID: id, Machine: record.machine}, status.IsConfirmed(), sign)
+	}
+}
+
+func (s *State) accountReplacements(sign int32) {
+	for _, id := range s.ListReplacements() {
+		s.accountReplacement(id, sign)
+		s.changes.Replacements = append(s.changes.Replacements, id)
 	}
 }
 

@@ -28,6 +28,11 @@ func (s *State) applyVersion(batch *Batch) {
 		return
 	}
 	hadVersion3 := s.HasRules(Version3)
+	if hadVersion3 != (batch.getVersion() >= Version3) { // the version decides which added instances count
+		s.accountReplacements(-1)
+		s.version = batch.getVersion()
+		s.accountReplacements(+1)
+	}
 	s.version = batch.getVersion()
 	if !hadVersion3 && s.HasRules(Version3) {
 		s.migrateToVersion3()

@@ -270,8 +270,10 @@ type Callers struct {
 	// Columns of equal length.
 	UnplannedServices []string `protobuf:"bytes,3,rep,name=unplanned_services,json=unplannedServices,proto3" json:"unplanned_services,omitempty"`
 	UnplannedIds      []string `protobuf:"bytes,4,rep,name=unplanned_ids,json=unplannedIds,proto3" json:"unplanned_ids,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Empty if no unplanned caller has named a port.
+	UnplannedPorts []uint32 `protobuf:"varint,5,rep,packed,name=unplanned_ports,json=unplannedPorts,proto3" json:"unplanned_ports,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Callers) Reset() {
@@ -328,6 +330,13 @@ func (x *Callers) GetUnplannedServices() []string {
 func (x *Callers) GetUnplannedIds() []string {
 	if x != nil {
 		return x.UnplannedIds
+	}
+	return nil
+}
+
+func (x *Callers) GetUnplannedPorts() []uint32 {
+	if x != nil {
+		return x.UnplannedPorts
 	}
 	return nil
 }
@@ -2003,12 +2012,13 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x0finstance_counts\x18\x04 \x03(\rR\x0einstanceCounts\x126\n" +
 	"\tinstances\x18\x05 \x01(\v2\x18.lumen.v1.InstanceStatesR\tinstances\x12*\n" +
 	"\x11at_gate_positions\x18\x06 \x03(\rR\x0fatGatePositions\x12,\n" +
-	"\acallers\x18\xc8\x01 \x03(\v2\x11.lumen.v1.CallersR\acallers\"\x97\x01\n" +
+	"\acallers\x18\xc8\x01 \x03(\v2\x11.lumen.v1.CallersR\acallers\"\xc0\x01\n" +
 	"\aCallers\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\rR\bposition\x12\x1c\n" +
 	"\tinstances\x18\x02 \x03(\aR\tinstances\x12-\n" +
 	"\x12unplanned_services\x18\x03 \x03(\tR\x11unplannedServices\x12#\n" +
-	"\runplanned_ids\x18\x04 \x03(\tR\funplannedIds\"\xb7\n" +
+	"\runplanned_ids\x18\x04 \x03(\tR\funplannedIds\x12'\n" +
+	"\x0funplanned_ports\x18\x05 \x03(\rR\x0eunplannedPorts\"\xb7\n" +
 	"\n" +
 	"\vLedgerBatch\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +

@@ -65,3 +65,9 @@ func (p *Policy) GetLossPolicy() ReplacePolicy {
 	}
 	return p.Replace
 }
+
+// FitsCallerPort reports whether a gated instance with declaredPort may stand for a caller. Discovery lists declaredPort, and
+// probes use callerPort, so the two must not differ (P5). 0 means no port.
+func FitsCallerPort(declaredPort, callerPort uint16) bool {
+	return declaredPort == 0 || callerPort == 0 || declaredPort == callerPort
+}

@@ -40,16 +40,20 @@ func (s *Scheduler) addCallers(now clock.Instant) {
 	for _, id := range sortByPriority(s.plan, slices.Sorted(maps.Keys(machines))) {
 		service, freeIDs := &s.plan.Services[id], s.newFreeIDSource(id)
 		for _, machine := range machines[id] {
-			domain := s.plan.Machines[machine].Domain
-			for range s.state.CountSurplusCallers(machine, id) {
-				added, isFound := freeIDs()
-				if !isFound || !s.state.CanHost(machine, added.Original()) || usedSlots[machine] >= s.plan.Machines[machine].SpareSlots ||
-					!room.fits(domain, service.EffectivePriority, id, 0) {
+			domain, surplusCount := s.plan.Machines[machine].Domain, s.state.CountSurplusCallers(machine, id)
+			for _, caller := range s.state.GetUnplannedCallers(machine) {
+				if surplusCount <= 0 || usedSlots[machine] >= s.plan.Machines[machine].SpareSlots || !room.fits(domain, service.EffectivePriority, id, 0) {
 					break
 				}
-				room.take(domain, service.StartWatts)
-				usedSlots[machine]++
-				s.replacer.commands.Creations = append(s.replacer.commands.Creations, plan.Replacement{ID: added, Machine: machine})
+				if caller.Service != service.Name {
+					continue
+				}
+				if added, isFound := freeIDs(caller.Port); isFound && s.state.CanHost(machine, added.Original()) {
+					room.take(domain, service.StartWatts)
+					usedSlots[machine]++
+					surplusCount--
+					s.replacer.commands.Creations = append(s.replacer.commands.Creations, plan.Replacement{ID: added, Machine: machine})
+				}
 			}
 		}
 	}
@@ -72,14 +76,22 @@ func (s *trackedState) listMachinesByCalledService() map[region.ServiceID][]regi
 	return machines
 }
 
-// newFreeIDSource returns a function that yields each unused replacement ID of a service once.
-func (s *trackedState) newFreeIDSource(service region.ServiceID) func() (region.InstanceID, bool) {
-	originals, position := s.plan.Services[service].Instances, 0
-	return func() (region.InstanceID, bool) {
-		for position < len(originals)*region.MaxReplacementNumber {
+// newFreeIDSource returns a function that yields each unused replacement ID of a service once, with an original that fits callerPort.
+func (s *trackedState) newFreeIDSource(service region.ServiceID) func(callerPort uint16) (region.InstanceID, bool) {
+	originalsByPort, positions, isYielded := map[uint16][]region.InstanceID{}, map[uint16]int{}, map[region.InstanceID]bool{}
+	return func(callerPort uint16) (region.InstanceID, bool) {
+		originals, isListed := originalsByPort[callerPort]
+		if !isListed {
+			originals = slices.DeleteFunc(slices.Clone(s.plan.Services[service].Instances), func(id region.InstanceID) bool {
+				return !manifest.FitsCallerPort(s.plan.Instances[id].Port, callerPort)
+			})
+			originalsByPort[callerPort] = originals
+		}
+		for position := positions[callerPort]; position < len(originals)*region.MaxReplacementNumber; position++ {
 			id := region.NewReplacementID(originals[position%len(originals)], 1+position/len(originals))
-			position++
-			if !s.state.HasReplacement(id) {
+			positions[callerPort] = position + 1
+			if !s.state.HasReplacement(id) && !isYielded[id] {
+				isYielded[id] = true
 				return id, s.state.MayReplace(id.Original())
 			}
 		}
@@ -96,7 +108,7 @@ func (s *Scheduler) judgeCallerNeed(service region.ServiceID) {
 		isPossible := s.state.ReadySet().IsConfirmed(machine) && s.state.IsAdmissible(id)
 		switch {
 		case !s.state.CanRetire(id):
-		case !isPossible || !record.HasCaller() && s.state.CountSurplusCallers(machine, service) < 0:
+		case !isPossible || !record.HasCaller() && min(s.state.CountSurplusCallers(machine, service), s.state.CountSurplusCallersAtPort(machine, id.Original())) < 0:
 			r.commands.Retirements = append(r.commands.Retirements, id)
 		case record.HasCaller():
 			pending = append(pending, id)

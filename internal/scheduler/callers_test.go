@@ -69,3 +69,13 @@ func TestLostGatedInstanceIsNotReplaced(t *testing.T) {
 		t.Fatal("a gated instance counts as lost")
 	}
 }
+
+// P5
+func TestAddedInstanceHasThePortOfItsCaller(t *testing.T) {
+	l := newTestLeader(t, 0, regiontest.TwoMachines+`services: [{name: web, type: gated, replace: always, machines: [m1, m1]}]`)
+	l.plan.Instances[0].Port, l.plan.Instances[1].Port = 8001, 8002
+	l.reportCallers(1, ledger.Callers{Unplanned: []ledger.UnplannedCaller{{Service: "web", ID: "a", Port: 8003}, {Service: "web", ID: "b", Port: 8002}}})
+	if actual := l.state.GetPlacement(l.expectAdded(1)[0]).Port; actual != 8002 {
+		t.Fatalf("port = %d, expected 8002", actual)
+	}
+}

@@ -21,6 +21,26 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [The handover started an `after_fence` instance beside its replacement](gated-23-gate-beside-replacement.md)
 - [A deleted pod became ready at another pod's address](gated-26-reused-pod-address.md)
 - [A repeated call started a removed or refused service](gated-65-join-starts-removed-service.md)
+- [A retried stop_command ended the next process](gated-60-stop-command-hits-successor.md)
+- [One process counted as two ready instances](gated-08-added-instance-counted-twice.md)
+- [A caller got an instance with another port](gated-01-caller-port-ignored.md)
+- [Healthy pods were never ready in standby](gated-02-caller-tied-to-one-row.md)
+- [A corrected plan lost a moved task](gated-63-corrected-plan-loses-task.md)
+- [A repeated call kept a machine suspended](gated-66-repeated-call-loses-recheck.md)
+- [A restart of the agent opened a gate that did not fit](gated-14-agent-restart-opens-gate.md)
+- [Callers beyond the first 32 were ignored](gated-09-callers-above-32.md)
+- [Late machines of a domain's outage lost the order](gated-05-domain-late-machine.md)
+- [The admission policy broke quotas](gated-21-policy-breaks-quota.md)
+- [A unit that Lumen had stopped never started again](gated-11-preempted-unit-stays-down.md)
+- [A static pod without a port stalled the second recovery](gated-13-static-pod-second-outage.md)
+- [A planned outage waited for deleted pods](gated-15-stop-waits-for-deleted-pods.md)
+- [Callers hung in standby after a fault of a directory](gated-10-wait-directory-faults.md)
+- [The notice of an exit was lost](gated-61-exit-notice-lost.md)
+- [A paused caller started without its dependency](gated-64-paused-caller-starts-late.md)
+- [A gated unit was skipped for good](package-03-gated-unit-skipped.md)
+- [A late data disk skipped the daemons and opened the gate](package-04-late-data-disk.md)
+- [One failure of the gate stalled a machine for its boot](package-06-gate-fails-once.md)
+- [Three defects of the units and the package](package-07-unit-settings.md)
 - [The dashboard offered `lumen start` of a held instance without its condition](pages-06-hold-without-condition.md)
 - [A machine with a reused ID never registered](plans-12-reused-machine-id.md)
 - [A leader that heard only its local relay kept its office](record-01-leader-with-local-relay.md)

@@ -118,6 +118,7 @@ func (a *attempt) supervise(ctx context.Context) {
 	defer a.tree.release()
 	if a.record.KillAt == 0 && a.monitor(ctx) {
 		a.record.KillAt = cmp.Or(a.record.KillAt, clock.Now().Add(a.spec.StopTimeout))
+		a.record.IsStopTemporary = !hasFired(a.stopRequested)
 		a.saveRecord()
 	}
 	if ctx.Err() != nil || a.closeEndedGrant() || a.stop(ctx) != nil {
@@ -151,6 +152,7 @@ func (a *attempt) monitor(ctx context.Context) (mustStop bool) {
 	defer func() { probes.stop() }()
 	stopAnnounced := a.stopAnnounced.done
 	var announcedStopEnded <-chan time.Time
+	var onChecked func() // of the recheck in progress
 
 	for {
 		var warmupEnded <-chan time.Time
@@ -180,7 +182,7 @@ func (a *attempt) monitor(ctx context.Context) (mustStop bool) {
 			if a.gated.finalPhase != region.PhaseIdle {
 				return false
 			}
-			probes = a.startProbing(ctx, nil)
+			probes = a.startProbing(ctx, onChecked)
 		case <-warmupEnded:
 			a.setReadiness(a.record.Phase.IsReady())
 		case <-stopAnnounced:
@@ -207,7 +209,8 @@ func (a *attempt) monitor(ctx context.Context) (mustStop bool) {
 				continue
 			}
 			probes.stop()
-			probes = a.startProbing(ctx, checked.set)
+			onChecked = checked.set
+			probes = a.startProbing(ctx, onChecked)
 		case v := <-probes.verdicts:
 			if !a.isExternal() && !a.tree.isMainAlive() { // an orphan may have answered the probe
 				return false
@@ -228,6 +231,7 @@ func (a *attempt) monitor(ctx context.Context) (mustStop bool) {
 			}
 			a.applyVerdict(v)
 			probes.acknowledge()
+			onChecked = nil
 		}
 	}
 }
@@ -279,14 +283,16 @@ func (a *attempt) stop(ctx context.Context) error {
 		if err := a.runStopCommand(ctx); err != nil {
 			return err
 		}
+		a.requeueUnit(ctx)
 	}
 	return terminate()
 }
 
-// runStopCommand repeats stop_command until it succeeds or ctx ends. A shutdown, which must end, runs it once.
+// runStopCommand repeats stop_command until it succeeds, the caller has ended or ctx ends. A shutdown, which must end, runs it once.
 func (a *attempt) runStopCommand(ctx context.Context) error {
-	for delay := minStopRetryDelay; ctx.Err() == nil; delay = min(2*delay, maxStopRetryDelay) {
-		commandContext, cancel := context.WithTimeout(ctx, max(a.spec.StopTimeout, delay))
+	for delay := time.Duration(0); a.awaitStopTurn(ctx, delay); {
+		delay = min(max(2*delay, minStopRetryDelay), maxStopRetryDelay)
+		commandContext, cancel := a.cancelAtRestart(ctx, max(a.spec.StopTimeout, delay))
 		err := a.runAuxiliary(commandContext, a.getStopCommand(), a.startLoggedProcess)
 		cancel()
 		if err == nil || ctx.Err() != nil {
@@ -297,7 +303,6 @@ func (a *attempt) runStopCommand(ctx context.Context) error {
 			return err
 		}
 		a.logger.Warn("stop_command failed; the grant stays open", "retry_delay", delay, "error", err)
-		clock.Sleep(ctx, delay)
 	}
 	return ctx.Err()
 }

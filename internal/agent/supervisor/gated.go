@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -22,8 +23,15 @@ type GatedRunner interface {
 	RepeatCall(grant region.Grant, caller *Caller, mayJoin bool)
 	// NoteCallerExit closes a grant that has no tracked process.
 	NoteCallerExit(grant region.Grant)
-	// SetObservedCaller says where to probe an instance that has started behind the open gate.
-	SetObservedCaller(instance region.InstanceID, caller CallerRecord)
+	// CloseDepartedGrant is NoteCallerExit, unless a stop_command is to show the exit.
+	CloseDepartedGrant(grant region.Grant)
+	// NotePassedCaller takes a start behind the open gate. It closes the caller's earlier grant, if that has no tracked process.
+	NotePassedCaller(caller CallerRecord)
+	// ForgetCaller follows the exit of a caller that may have passed the open gate.
+	ForgetCaller(caller CallerRecord)
+	// MatchCallers takes the result of each change of the gated instances that count behind the open gate. It gives those
+	// without an open grant the passed callers at which to probe them.
+	MatchCallers(rows []region.InstanceState)
 	// ClaimAddress stops the probes of earlier callers at the address of a new one.
 	ClaimAddress(caller CallerRecord)
 	// ListCallerIDs returns those of the adopted records.
@@ -36,9 +44,14 @@ var errCallerGone = errors.New("the caller has gone")
 
 // CallerRecord is what an agent saves of a caller. Address and Port, if set, replace those of the plan.
 type CallerRecord struct {
+	Service string     `json:"service,omitempty"`
 	ID      string     `json:"id"`
 	Address netip.Addr `json:"address,omitzero"`
 	Port    uint16     `json:"port,omitempty"`
+}
+
+func (c CallerRecord) isSameCaller(other CallerRecord) bool {
+	return c.ID == other.ID && strings.EqualFold(c.Service, other.Service)
 }
 
 // Caller is a process that waits in lumen wait.
@@ -77,12 +90,15 @@ func (c *Caller) TrackProcess(pid int) error {
 
 // gatedState is the part of an attempt that only a gated instance uses.
 type gatedState struct {
-	caller    *Caller // nil if the attempt was adopted
-	callerID  string
-	address   netip.Addr // of the latest caller; guarded by the supervisor's mutex
-	isTracked bool       // it has a main process; constant once the attempt runs
-	repeats   chan repeatedCall
-	exited    latch
+	caller        *Caller // nil if the attempt was adopted
+	callerID      string
+	latest        CallerRecord // guarded by the supervisor's mutex
+	isShadowed    bool         // of an observation; see findShadowedRows
+	isStopResumed bool         // an earlier agent began the stop
+	isTracked     bool         // it has a main process; constant once the attempt runs
+	repeats       chan repeatedCall
+	exited        latch
+	restarted     latch // the caller has passed the open gate again
 	// finalPhase, if set, closes the grant without a signal or a stop_command, since only a caller is left of it.
 	finalPhase region.Phase
 }
@@ -93,7 +109,12 @@ type repeatedCall struct {
 }
 
 func newGatedState(r record, spec Spec) gatedState {
-	return gatedState{callerID: r.Caller.ID, address: r.Caller.Address, isTracked: spec.Type == manifest.TypeGated && r.PID != 0, repeats: make(chan repeatedCall, 1), exited: newLatch()}
+	isGated, latest := spec.Type == manifest.TypeGated, r.Caller
+	latest.Service = spec.ServiceName
+	return gatedState{
+		callerID: r.Caller.ID, latest: latest, isTracked: isGated && r.PID != 0, isStopResumed: isGated && r.KillAt != 0,
+		repeats: make(chan repeatedCall, 1), exited: newLatch(), restarted: newLatch(),
+	}
 }
 
 // LaunchForCaller implements GatedRunner.
@@ -124,6 +145,16 @@ func (s *Supervisor) NoteCallerExit(grant region.Grant) {
 	defer s.mutex.Unlock()
 	if a := s.attempts[grant.Instance]; a != nil && a.grant == grant && !a.gated.isTracked {
 		a.gated.exited.set()
+	}
+}
+
+// CloseDepartedGrant implements GatedRunner.
+func (s *Supervisor) CloseDepartedGrant(grant region.Grant) {
+	s.mutex.Lock()
+	a := s.attempts[grant.Instance]
+	s.mutex.Unlock()
+	if a != nil && !hasFired(a.stopRequested) {
+		s.NoteCallerExit(grant)
 	}
 }
 
@@ -175,7 +206,7 @@ func (a *attempt) handleRepeatedCall(call repeatedCall) {
 	default:
 		a.record.Caller = call.caller.CallerRecord
 		a.supervisor.mutex.Lock()
-		a.gated.address = call.caller.Address
+		a.gated.latest.Address, a.gated.latest.Port = call.caller.Address, call.caller.Port
 		a.supervisor.mutex.Unlock()
 		a.startTimers()
 		a.saveRecord()

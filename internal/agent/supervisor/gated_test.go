@@ -27,7 +27,7 @@ func newTestCaller(t *testing.T) (*Caller, func()) {
 		isReleased.Store(true)
 		return nil
 	}
-	return &Caller{CallerRecord: CallerRecord{ID: "db-0"}, Release: release}, func() { waitUntil(t, "the release", isReleased.Load) }
+	return &Caller{CallerRecord: CallerRecord{Service: "db", ID: "db-0"}, Release: release}, func() { waitUntil(t, "the release", isReleased.Load) }
 }
 
 func newRefusedCaller(t *testing.T) *Caller {
@@ -106,9 +106,13 @@ func TestPassedCallerIsProbedAtItsOwnAddress(t *testing.T) {
 	m.reopen()
 	m.Observe([]region.InstanceID{0})
 	m.expectGrantPhases(observed, region.PhaseUnobserved)
-	m.SetObservedCaller(0, CallerRecord{ID: "db-0", Address: endpoint.Addr()})
+	m.MatchCallers([]region.InstanceState{{}})
+	m.NotePassedCaller(CallerRecord{Service: "db", ID: "db-0", Address: endpoint.Addr()})
 	m.expectGrantPhases(observed, region.PhaseUnobserved, region.PhaseObserved)
-	waitUntil(t, "the saved address", func() bool { return len(m.loadObservedCallers()) == 1 })
+	waitUntil(t, "the saved address", func() bool {
+		saved, _ := m.loadObservedCallers()
+		return len(saved) == 1
+	})
 	m.reopen()
 	m.Observe([]region.InstanceID{0})
 	m.expectGrantPhases(observed, region.PhaseObserved)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
 )
@@ -26,18 +27,58 @@ func (s *Supervisor) Observe(instances []region.InstanceID) {
 		}
 	}
 	for _, id := range instances {
-		if s.observations[id] == nil && s.ctx.Err() == nil {
-			ctx, cancel := context.WithCancel(s.ctx)
-			r := s.newRecord(region.Grant{Instance: id}, region.PhaseIdle)
-			r.Caller = s.observedCallers[id]
-			a := s.newAttempt(r)
-			s.observations[id] = &observation{a, cancel}
-			s.goroutines.Go(func() {
-				defer a.withdrawn.set()
-				a.observe(ctx)
-			})
+		if s.observations[id] == nil {
+			s.startObservation(id)
 		}
 	}
+}
+
+// startObservation needs the mutex.
+func (s *Supervisor) startObservation(id region.InstanceID) {
+	if s.ctx.Err() != nil {
+		return
+	}
+	ctx, cancel := context.WithCancel(s.ctx)
+	r := s.newRecord(region.Grant{Instance: id}, region.PhaseIdle)
+	r.Caller = s.observedCallers[id]
+	a := s.newAttempt(r)
+	a.gated.isShadowed = s.matching.isShadowed[id]
+	s.observations[id] = &observation{a, cancel}
+	s.goroutines.Go(func() {
+		defer a.withdrawn.set()
+		a.observe(ctx)
+	})
+}
+
+// prepareObservation reports whether a probe can show the readiness of an instance that Lumen has not started.
+func (a *attempt) prepareObservation() bool {
+	settings := &a.spec.Probe
+	// These two probes need a process that Lumen started, so only the port can show readiness.
+	if settings.Kind == manifest.ProbeNotify || settings.Kind == manifest.ProbeRunning {
+		if a.spec.Port == 0 {
+			return false
+		}
+		settings.Kind = manifest.ProbeTCP
+	}
+	// At the machine's address, a probe's own port may be another program's.
+	hasOwnPort := settings.Port != 0 && settings.Port != a.spec.Port
+	return a.spec.Type != manifest.TypeGated || a.record.Caller.ID != "" || !hasOwnPort && !a.gated.isShadowed
+}
+
+// awaitAssumedStart returns true once a grant would have made ready an external instance with no command and a running
+// probe, such as a static pod. After a handover it gets no grant, yet a recovery needs it as the first one did.
+func (a *attempt) awaitAssumedStart(ctx context.Context) bool {
+	isBlocked := a.supervisor.config.IsLaunchBlocked
+	if a.spec.Type != manifest.TypeExternal || len(a.spec.Command) > 0 || a.spec.Probe.Kind != manifest.ProbeRunning || isBlocked == nil {
+		return false
+	}
+	a.withdrawn.set() // it has nothing to check again
+	for isBlocked(a.grant) {
+		if !clock.Sleep(ctx, maxStartProbeDelay) {
+			return false
+		}
+	}
+	return clock.Sleep(ctx, a.spec.Probe.Running)
 }
 
 // observe reports the first result at once, because the ledger may hold one of an earlier agent.
@@ -49,16 +90,11 @@ func (a *attempt) observe(ctx context.Context) {
 			a.supervisor.config.Report(region.InstanceState{Grant: a.grant, Phase: phase})
 		}
 	}
-	// These two probes need a process that Lumen started, so only the port can show readiness.
-	if settings.Kind == manifest.ProbeNotify || settings.Kind == manifest.ProbeRunning {
-		settings.Kind = manifest.ProbeTCP
-		if a.spec.Port == 0 {
-			report(region.PhaseUnobserved)
-			return
+	if !a.prepareObservation() {
+		report(region.PhaseUnobserved)
+		if a.awaitAssumedStart(ctx) {
+			report(region.PhaseObserved)
 		}
-	}
-	if a.spec.Type == manifest.TypeGated && settings.Port != 0 && settings.Port != a.spec.Port && a.record.Caller.ID == "" {
-		report(region.PhaseUnobserved) // at the machine's address, the port may be another program's
 		return
 	}
 	for failureCount := 0; ; {

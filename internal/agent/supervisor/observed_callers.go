@@ -3,7 +3,6 @@ package supervisor
 import (
 	"cmp"
 	"encoding/json"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,24 +16,31 @@ import (
 // unknownCallerID is that of a live process whose record is lost. No caller can have it, so none waits for that process.
 const unknownCallerID = "\x00"
 
-// observedCallers are the latest callers that have passed the open gate. Losing their file costs only their probes.
+// observedCallers are the callers that have passed the open gate. Losing their file costs only their probes.
 type observedCallers struct {
 	Version int                                `json:"version"`
 	BootID  region.BootID                      `json:"boot_id"`
 	Callers map[region.InstanceID]CallerRecord `json:"callers"`
+	Passed  []CallerRecord                     `json:"passed,omitempty"`
 }
 
 func (s *Supervisor) getObservedCallersPath() string {
 	return filepath.Join(s.config.Directory, stateDirectoryName, "callers.json")
 }
 
-func (s *Supervisor) loadObservedCallers() map[region.InstanceID]CallerRecord {
+func (s *Supervisor) loadObservedCallers() (map[region.InstanceID]CallerRecord, []CallerRecord) {
 	var saved observedCallers
 	content, _ := os.ReadFile(s.getObservedCallersPath())
 	if json.Unmarshal(content, &saved) != nil || saved.Version != recordVersion || saved.BootID != s.config.BootID || saved.Callers == nil {
-		return map[region.InstanceID]CallerRecord{}
+		return map[region.InstanceID]CallerRecord{}, nil
 	}
-	return saved.Callers
+	for id, caller := range saved.Callers {
+		if caller.Service == "" { // an earlier release kept callers by instance only
+			caller.Service = s.getSpecs()[id].ServiceName
+			saved.Callers[id], saved.Passed = caller, append(saved.Passed, caller)
+		}
+	}
+	return saved.Callers, saved.Passed
 }
 
 // writeObservedCallers runs until the supervisor closes. Nothing waits for its disk.
@@ -46,7 +52,7 @@ func (s *Supervisor) writeObservedCallers() {
 			return
 		}
 		s.mutex.Lock()
-		content, _ := json.Marshal(observedCallers{recordVersion, s.config.BootID, s.observedCallers}) // plain data
+		content, _ := json.Marshal(observedCallers{recordVersion, s.config.BootID, s.observedCallers, s.matching.passed}) // plain data
 		s.mutex.Unlock()
 		if err := renameio.WriteFile(s.getObservedCallersPath(), content, fileMode); err != nil {
 			s.config.Logger.Warn("cannot save the addresses of callers", "error", err)
@@ -61,15 +67,22 @@ func (s *Supervisor) saveObservedCallers() {
 	}
 }
 
-// SetObservedCaller implements GatedRunner. It ends an untracked attempt of the instance, which would probe the former address.
-func (s *Supervisor) SetObservedCaller(instance region.InstanceID, caller CallerRecord) {
-	s.mutex.Lock()
-	s.observedCallers[instance] = caller
-	if a := s.attempts[instance]; a != nil && !a.gated.isTracked {
-		a.gated.exited.set()
-	}
-	s.mutex.Unlock()
-	s.restartObservations(instance)
+// NotePassedCaller implements GatedRunner.
+func (s *Supervisor) NotePassedCaller(caller CallerRecord) {
+	s.updateCallers(func() {
+		for _, a := range s.attempts {
+			if a.gated.latest.isSameCaller(caller) && !a.gated.isTracked {
+				a.gated.exited.set()
+				a.gated.restarted.set()
+			}
+		}
+		s.promoteCaller(caller)
+	})
+}
+
+// ForgetCaller implements GatedRunner.
+func (s *Supervisor) ForgetCaller(caller CallerRecord) {
+	s.updateCallers(func() { s.matching.passed = slices.DeleteFunc(s.matching.passed, caller.isSameCaller) })
 }
 
 // ClaimAddress implements GatedRunner. An address that the host lacks belongs to one pod at a time, so its
@@ -78,33 +91,17 @@ func (s *Supervisor) ClaimAddress(caller CallerRecord) {
 	if !caller.Address.IsValid() || caller.Address == s.config.Address || transport.MayHaveAddress(caller.Address) {
 		return
 	}
-	var displaced []region.InstanceID
-	s.mutex.Lock()
-	for instance, earlier := range s.observedCallers {
-		if earlier.Address == caller.Address && earlier.ID != caller.ID {
-			delete(s.observedCallers, instance)
-			displaced = append(displaced, instance)
+	isDisplaced := func(earlier CallerRecord) bool {
+		return earlier.Address == caller.Address && !earlier.isSameCaller(caller)
+	}
+	s.updateCallers(func() {
+		s.matching.passed = slices.DeleteFunc(s.matching.passed, isDisplaced)
+		for _, a := range s.attempts {
+			if isDisplaced(a.gated.latest) && !a.gated.isTracked {
+				a.gated.exited.set()
+			}
 		}
-	}
-	for _, a := range s.attempts {
-		if a.gated.address == caller.Address && a.gated.callerID != caller.ID && !a.gated.isTracked {
-			a.gated.exited.set()
-		}
-	}
-	s.mutex.Unlock()
-	if len(displaced) > 0 {
-		s.restartObservations(displaced...)
-	}
-}
-
-// restartObservations follows a change of the observed callers of instances.
-func (s *Supervisor) restartObservations(instances ...region.InstanceID) {
-	s.mutex.Lock()
-	observed := slices.Collect(maps.Keys(s.observations))
-	s.mutex.Unlock()
-	s.saveObservedCallers()
-	s.Observe(slices.DeleteFunc(slices.Clone(observed), func(id region.InstanceID) bool { return slices.Contains(instances, id) }))
-	s.Observe(observed)
+	})
 }
 
 // ListCallerIDs implements GatedRunner.
@@ -116,9 +113,6 @@ func (s *Supervisor) ListCallerIDs() map[region.InstanceID]string {
 		if a.gated.callerID != "" || a.gated.isTracked {
 			ids[instance] = cmp.Or(a.gated.callerID, unknownCallerID)
 		}
-	}
-	for instance, caller := range s.observedCallers {
-		ids[instance] = caller.ID
 	}
 	return ids
 }

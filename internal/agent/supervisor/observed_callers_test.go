@@ -29,9 +29,10 @@ func TestObservedCallerIsForgottenOnlyIfAnotherHasItsPodAddress(t *testing.T) {
 	t.Parallel()
 	m, _ := newGatedMachine(t)
 	for address, expected := range map[netip.Addr]string{podAddress: "", netip.MustParseAddr("127.0.0.1"): "db-0"} {
-		m.SetObservedCaller(0, CallerRecord{ID: "db-0", Address: address})
+		m.MatchCallers([]region.InstanceState{{}})
+		m.NotePassedCaller(CallerRecord{Service: "db", ID: "db-0", Address: address})
 		m.ClaimAddress(CallerRecord{ID: "web-0", Address: address})
-		if actual := m.ListCallerIDs()[0]; actual != expected {
+		if actual := m.getObservedID(0); actual != expected {
 			t.Errorf("address %v: caller ID = %q, expected %q", address, actual, expected)
 		}
 	}

@@ -45,6 +45,9 @@ type record struct {
 	// IsProbeUnverified means that the probe may be of a later plan than the process, and has never succeeded. Its failures prove nothing.
 	IsProbeUnverified bool `json:"is_probe_unverified,omitempty"`
 
+	// IsStopTemporary means that no stop order has set KillAt, so the instance is to start again.
+	IsStopTemporary bool `json:"is_stop_temporary,omitempty"`
+
 	Senders          senderRule       `json:"senders,omitzero"`
 	ForeignListeners foreignListeners `json:"foreign_listeners,omitzero"`
 	Caller           CallerRecord     `json:"caller,omitzero"`

@@ -3,7 +3,6 @@ package supervisor
 import (
 	"context"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 
@@ -121,10 +120,8 @@ func (s *shutdownStep) stopInstances() {
 // getStopCommand replaces the stop_command of a gated unit during a shutdown. lumen-wait.conf orders the unit's
 // stop job after lumen shutdown, so a plain "systemctl stop" would wait for its own caller.
 func (a *attempt) getStopCommand() []string {
-	if a.isShuttingDown.Load() && strings.HasSuffix(a.gated.callerID, ".service") {
-		if _, err := os.Stat("/run/systemd/system"); err == nil { // as sd_booted
-			return []string{"/bin/systemctl", "stop", "--job-mode=ignore-dependencies", "--", a.gated.callerID}
-		}
+	if a.isShuttingDown.Load() && a.isSystemdUnit() {
+		return []string{"/bin/systemctl", "stop", "--job-mode=ignore-dependencies", "--", a.gated.callerID}
 	}
 	return a.spec.StopCommand
 }

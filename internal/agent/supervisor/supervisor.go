@@ -35,6 +35,7 @@ type Supervisor struct {
 	hasAdopted   bool // AdoptExternal has been called
 
 	observedCallers    map[region.InstanceID]CallerRecord // under mutex
+	matching           callerMatching                     // under mutex
 	hasObservedCallers chan struct{}                      // they are to be saved
 
 	diagnosisMutex sync.Mutex
@@ -85,7 +86,8 @@ func Open(config Config) (Runner, []region.InstanceState, error) {
 		}
 		s.runAttempt(a, a.canSupervise)
 	}
-	s.observedCallers, s.hasObservedCallers = s.loadObservedCallers(), make(chan struct{}, 1)
+	s.observedCallers, s.matching.passed = s.loadObservedCallers()
+	s.hasObservedCallers = make(chan struct{}, 1)
 	go s.writeObservedCallers()
 	s.startWriters(session)
 	s.goroutines.Go(s.rotateLogs)

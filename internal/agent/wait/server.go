@@ -2,7 +2,6 @@ package wait
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -21,15 +20,19 @@ const (
 	requestTimeout = time.Second
 )
 
-// Call is one connection of a caller.
+// Call is one connection of a caller, or a stored notice.
 type Call struct {
 	Request
-	PID        int // 0 if the process is outside the agent's PID namespace
-	connection net.Conn
+	PID        int      // 0 if the process is outside the agent's PID namespace
+	connection net.Conn // nil for a stored notice
+	noticePath string
 }
 
 // Release lets the caller start. It fails if the caller has gone, or has been released.
 func (c *Call) Release() error {
+	if c.connection == nil {
+		return net.ErrClosed
+	}
 	defer c.connection.Close()
 	_, err := c.connection.Write([]byte{releaseMessage})
 	return err
@@ -37,6 +40,9 @@ func (c *Call) Release() error {
 
 // AwaitEnd returns once the caller has gone or has been released. It disconnects the caller when ctx ends.
 func (c *Call) AwaitEnd(ctx context.Context) {
+	if c.connection == nil {
+		return
+	}
 	defer c.connection.Close()
 	defer context.AfterFunc(ctx, func() { c.connection.Close() })()
 	_, _ = io.Copy(io.Discard, c.connection) // any error is an end
@@ -44,8 +50,13 @@ func (c *Call) AwaitEnd(ctx context.Context) {
 
 // Server owns the directory of one machine.
 type Server struct {
-	lock     *os.File
-	listener *net.UnixListener
+	lock      *os.File
+	listener  *net.UnixListener
+	socket    os.FileInfo
+	directory string
+
+	pending      []*Call // read, and not yet returned by Accept
+	acceptedPath string  // of the notice that Accept has returned last
 }
 
 // Listen fails if directory does not exist, or another agent serves it.
@@ -74,7 +85,10 @@ func Listen(directory string) (_ *Server, err error) {
 	if err != nil {
 		return nil, err
 	}
-	err = errors.Join(os.Chown(path, -1, int(status.Gid)), os.Chmod(path, socketMode))
+	socket, err := os.Stat(path)
+	notices := filepath.Join(directory, noticeDirectoryName)
+	err = errors.Join(err, os.Chown(path, -1, int(status.Gid)), os.Chmod(path, socketMode),
+		os.MkdirAll(notices, 0o700), os.Chown(notices, -1, int(status.Gid)), os.Chmod(notices, noticeDirectoryMode))
 	if err == nil {
 		err = os.Rename(path, filepath.Join(directory, socketName))
 	}
@@ -82,7 +96,13 @@ func Listen(directory string) (_ *Server, err error) {
 		listener.Close()
 		return nil, err
 	}
-	return &Server{lock, listener}, nil
+	return &Server{lock: lock, listener: listener, socket: socket, directory: directory, pending: readNotices(notices)}, nil
+}
+
+// IsReachable is false once the socket has been deleted or replaced.
+func (s *Server) IsReachable() bool {
+	present, err := os.Stat(filepath.Join(s.directory, socketName))
+	return err == nil && os.SameFile(present, s.socket)
 }
 
 // Close ends Accept. It leaves the accepted calls connected.
@@ -91,22 +111,32 @@ func (s *Server) Close() {
 	s.lock.Close()
 }
 
-// Accept returns the next valid call, whose AwaitEnd must be called. The calls are in the order of their
-// connections, so a notice of an exit precedes the call of the restart.
+// Accept returns the next valid call, whose AwaitEnd must be called. The stored notices precede each later connection, so
+// the notice of an exit precedes the call of the restart. The next Accept deletes the file of a notice.
 func (s *Server) Accept() (*Call, error) {
-	for {
+	if s.acceptedPath != "" {
+		_ = os.Remove(s.acceptedPath) // a later notice may have replaced it
+		s.acceptedPath = ""
+	}
+	for len(s.pending) == 0 {
 		connection, err := s.listener.AcceptUnix()
 		if err != nil {
 			return nil, err
 		}
 		call := &Call{connection: connection, PID: readPeerPID(connection)}
 		_ = connection.SetReadDeadline(time.Now().Add(requestTimeout)) // the read reports a closed connection
-		if json.NewDecoder(io.LimitReader(connection, maxRequestSize)).Decode(&call.Request) == nil && call.Validate() == nil {
+		isValid := decodeRequest(connection, &call.Request)
+		s.pending = readNotices(filepath.Join(s.directory, noticeDirectoryName))
+		if isValid && !call.IsStored {
 			_ = connection.SetReadDeadline(time.Time{})
-			return call, nil
+			s.pending = append(s.pending, call)
+		} else {
+			connection.Close()
 		}
-		connection.Close()
 	}
+	call := s.pending[0]
+	s.pending, s.acceptedPath = s.pending[1:], call.noticePath
+	return call, nil
 }
 
 func readPeerPID(connection *net.UnixConn) (pid int) {

@@ -31,6 +31,8 @@ const (
 	socketName     = "wait.sock"
 	gateMarkerName = "gate-open"
 	pollInterval   = 100 * time.Millisecond
+	// maxReleaseAge bounds the time between the agent's check of a start and the caller's return (P1).
+	maxReleaseAge = time.Second
 	// releaseMessage is all that an agent ever sends.
 	releaseMessage = 'G'
 )
@@ -46,6 +48,10 @@ type Request struct {
 	HasCommand bool `json:"has_command,omitempty"`
 	// HasExited makes the request a notice that nothing of the caller's last start runs. It gets no reply.
 	HasExited bool `json:"has_exited,omitempty"`
+	// HasPassed makes the request a notice that the caller has passed the open gate.
+	HasPassed bool `json:"has_passed,omitempty"`
+	// IsStored means that the notice is also a file, which the agent takes in its place.
+	IsStored bool `json:"is_stored,omitempty"`
 }
 
 // Validate checks the names, which reach the ledger and operators' terminals.
@@ -60,11 +66,15 @@ func (r Request) Validate() error {
 
 // MarkGateOpen lets every caller pass for the rest of the boot, with or without an agent.
 func MarkGateOpen(directory string, bootID region.BootID) error {
-	return renameio.Symlink(string(bootID), filepath.Join(directory, gateMarkerName))
+	path := filepath.Join(directory, gateMarkerName)
+	if marked, _ := os.Readlink(path); marked == string(bootID) {
+		return nil
+	}
+	return renameio.Symlink(string(bootID), path)
 }
 
-// isGateOpen accepts any marker on a tmpfs, which cannot be from an earlier boot: a sandbox may have a boot ID of its own.
-func isGateOpen(directory string, bootID region.BootID) bool {
+// IsGateOpen accepts any marker on a tmpfs, which cannot be from an earlier boot: a sandbox may have a boot ID of its own.
+func IsGateOpen(directory string, bootID region.BootID) bool {
 	marked, err := os.Readlink(filepath.Join(directory, gateMarkerName))
 	var fileSystem unix.Statfs_t
 	return err == nil && (marked == string(bootID) || unix.Statfs(directory, &fileSystem) == nil && fileSystem.Type == unix.TMPFS_MAGIC)
@@ -80,33 +90,26 @@ func AwaitRelease(ctx context.Context, directory string, bootID region.BootID, r
 			onStatus(status)
 		}
 	}
-	for !isGateOpen(directory, bootID) {
+	for !IsGateOpen(directory, bootID) {
+		sendTime := clock.Now()
 		connection, err := sendRequest(directory, request)
 		if err != nil {
 			noteStatus(fmt.Sprintf("waiting for the agent: %v", err))
 		} else {
 			noteStatus(fmt.Sprintf("waiting for a grant, or for lumen handover; lumen explain %s says why", request.Service))
-			isReleased := readRelease(connection, func() bool { return ctx.Err() == nil && !isGateOpen(directory, bootID) })
+			isReleased := readRelease(connection, sendTime, func() bool { return ctx.Err() == nil && !IsGateOpen(directory, bootID) })
 			connection.Close()
 			if isReleased {
 				return nil
 			}
 		}
-		if !isGateOpen(directory, bootID) && !clock.Sleep(ctx, pollInterval) {
+		if !IsGateOpen(directory, bootID) && !clock.Sleep(ctx, pollInterval) {
 			return fmt.Errorf("the start is not granted: %w", context.Cause(ctx))
 		}
 	}
+	request.HasPassed = true
 	_ = SendNotice(directory, request) // it only tells the agent where to probe
 	return nil
-}
-
-// SendNotice sends a request, and does not wait for the agent to read it.
-func SendNotice(directory string, request Request) error {
-	connection, err := sendRequest(directory, request)
-	if err != nil {
-		return err
-	}
-	return connection.Close()
 }
 
 // sendRequest does not block: a full backlog is an error, and a request fits the socket's buffer.
@@ -122,12 +125,16 @@ func sendRequest(directory string, request Request) (net.Conn, error) {
 	return connection, nil
 }
 
-func readRelease(connection net.Conn, mayContinue func() bool) bool {
+// readRelease ignores a release that may be older than maxReleaseAge, as after a pause of this process. The
+// next call has the agent check the start again. No release had been sent at checkTime.
+func readRelease(connection net.Conn, checkTime clock.Instant, mayContinue func() bool) bool {
 	for message := make([]byte, 1); mayContinue(); {
+		readTime := clock.Now()
 		_ = connection.SetReadDeadline(time.Now().Add(pollInterval)) // the read reports a closed connection
 		if _, err := connection.Read(message); !errors.Is(err, os.ErrDeadlineExceeded) {
-			return err == nil && message[0] == releaseMessage
+			return err == nil && message[0] == releaseMessage && clock.Now().Sub(checkTime) <= maxReleaseAge
 		}
+		checkTime = readTime
 	}
 	return false
 }

@@ -2,12 +2,16 @@ package wait
 
 import (
 	"context"
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"lumen.example/lumen.git/internal/base/clock"
 )
 
 func requireSuccess(t *testing.T, err error) {
@@ -67,4 +71,41 @@ func TestOnlyTheGateOfThisBootPassesWithoutAnAgent(t *testing.T) {
 	}
 	requireSuccess(t, MarkGateOpen(directory, "boot-2"))
 	requireSuccess(t, <-result)
+}
+
+func TestNoticeOutlastsAnAgentThatHasNotReadIt(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	server, err := Listen(directory)
+	requireSuccess(t, err)
+	requireSuccess(t, SendNotice(directory, Request{Service: "db", ID: "db-0", HasExited: true}))
+	server.Close()
+	requireSuccess(t, SendNotice(directory, Request{Service: "db", ID: "db-1", HasExited: true}))
+	requireSuccess(t, SendNotice(directory, Request{Service: "db", ID: "db-1", HasPassed: true}))
+
+	server, err = Listen(directory)
+	requireSuccess(t, err)
+	defer server.Close()
+	startCaller(t, directory)
+	for _, expected := range []Request{{Service: "db", ID: "db-0", HasExited: true}, {Service: "db", ID: "db-1", HasPassed: true}, {Service: "db", ID: "db-0"}} {
+		call, err := server.Accept()
+		requireSuccess(t, err)
+		if call.Request != expected {
+			t.Fatalf("request = %+v, expected %+v", call.Request, expected)
+		}
+	}
+}
+
+// P1
+func TestReleaseThatWasSentDuringAPauseIsIgnored(t *testing.T) {
+	t.Parallel()
+	for pause, expected := range map[time.Duration]bool{0: true, 2 * maxReleaseAge: false} {
+		synctest.Test(t, func(t *testing.T) {
+			caller, agent := net.Pipe()
+			go func() { _ = (&Call{connection: agent}).Release() }() // the result shows a failure
+			if actual := readRelease(caller, clock.Now().Add(-pause), func() bool { return true }); actual != expected {
+				t.Errorf("released after a pause of %v: %t, expected %t", pause, actual, expected)
+			}
+		})
+	}
 }

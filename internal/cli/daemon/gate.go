@@ -25,7 +25,7 @@ func newGateCommand() *cobra.Command {
 			defer cancel()
 			return agent.WaitAtGate(ctx, arguments[0], bootID, func() {
 				command.PrintErrln("waiting until the agent finds the region in standby, or until lumen handover; lumen status says why")
-			})
+			}, func(err error) { command.PrintErrln(err) })
 		},
 	}
 }

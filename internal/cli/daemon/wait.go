@@ -18,7 +18,7 @@ import (
 
 func newWaitCommand() *cobra.Command {
 	var request wait.Request
-	var directory string
+	var directory, invocation string
 	command := &cobra.Command{
 		Use:   "wait SERVICE --id ID [-- COMMAND...]",
 		Short: "Wait until an instance of a gated service may start",
@@ -37,8 +37,11 @@ func newWaitCommand() *cobra.Command {
 				return err
 			}
 			request.Service = input.ConvertName(request.Service) // as an import has named it
+			if invocation != "" && !command.Flags().Changed("wait-directory") {
+				directory = wait.FindHostDirectory()
+			}
 			if !request.HasExited {
-				return runWait(command, directory, request, arguments[1:])
+				return runWait(command, directory, invocation, request, arguments[1:])
 			}
 			if err := wait.SendNotice(directory, request); err != nil { // a failure would fail the caller's unit
 				command.PrintErrf("the agent was not told of the exit, so the grant stays open until the next call: %v\n", err)
@@ -49,20 +52,29 @@ func newWaitCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&request.ID, "id", "", "`name` of the pod, unit or task, which is the same for each of its starts")
 	flags.TextVar(&request.Address, "address", netip.Addr{}, "IP `address` at which to probe the instance, if that is not the machine's")
-	flags.Uint16Var(&request.Port, "port", 0, "`port` at which to probe the instance, if that may differ from the plan's")
+	flags.Uint16Var(&request.Port, "port", 0, "`port` of the instance, which must be that of the plan unless the plan has none")
+	flags.StringVar(&invocation, "invocation", "", "`name` of this start; once one call with it has returned, the others return at once")
 	flags.BoolVar(&request.HasExited, "exited", false, "do not wait; tell the agent that the last start under this ID has ended, which closes its grant")
 	flags.StringVar(&directory, "wait-directory", wait.DefaultDirectory, "`directory` with the agent's socket")
 	_ = command.MarkFlagRequired("id") // the flag exists
 	return command
 }
 
-func runWait(command *cobra.Command, directory string, request wait.Request, arguments []string) error {
-	bootID, _ := clock.ReadBootID() // a sandbox may hide it, and a directory on a tmpfs needs none
-	ctx, cancel := cmdline.CancelOnTermination(command)
-	err := wait.AwaitRelease(ctx, directory, bootID, request, func(status string) { command.PrintErrln(status) })
-	cancel()
-	if err != nil || len(arguments) == 0 {
-		return err
+func runWait(command *cobra.Command, directory, invocation string, request wait.Request, arguments []string) error {
+	if !wait.IsInvocationReleased(directory, request, invocation) {
+		bootID, _ := clock.ReadBootID() // a sandbox may hide it, and a directory on a tmpfs needs none
+		ctx, cancel := cmdline.CancelOnTermination(command)
+		err := wait.AwaitRelease(ctx, directory, bootID, request, func(status string) { command.PrintErrln(status) })
+		cancel()
+		if err != nil {
+			return err
+		}
+		if invocation != "" {
+			_ = wait.MarkInvocationReleased(directory, request, invocation) // without it, the next call joins the grant
+		}
+	}
+	if len(arguments) == 0 {
+		return nil
 	}
 	// The executable may be on a file system that a dependency provides, so it is located only now.
 	path, err := exec.LookPath(arguments[0])

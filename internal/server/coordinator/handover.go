@@ -16,6 +16,8 @@ const (
 	maxReviewedGates = 1024
 	// Up to 1 in churnDivisor instances may start without delaying the handover: a large region always restarts some.
 	churnDivisor = 1000
+	// callerReturnTime is how long the callers of lumen wait, which poll every 100 ms, have to connect to a new agent.
+	callerReturnTime = time.Second
 )
 
 // handover holds the leader's timers for a plan with handover_after (journal/automatic-handover.md). A new leader restarts them.
@@ -25,8 +27,9 @@ type handover struct {
 	servingTime  clock.Instant
 	servingCount int
 
-	nextMachine region.MachineID // where the next review of closed gates begins
-	reboots     map[region.MachineID]reboot
+	nextMachine   region.MachineID // where the next review of closed gates begins
+	reboots       map[region.MachineID]reboot
+	agentRestarts map[region.MachineID]agentRestart
 	// progressTime is when a machine in a domain outage last had a start that was on time.
 	progressTime clock.Instant
 }
@@ -38,8 +41,14 @@ type reboot struct {
 	isInDomainOutage bool
 }
 
+// agentRestart is a later registration within one boot, with the time of the first review that saw it.
+type agentRestart struct {
+	registration region.LedgerIndex
+	time         clock.Instant
+}
+
 func newHandover() handover {
-	return handover{servingTime: clock.Never, reboots: map[region.MachineID]reboot{}}
+	return handover{servingTime: clock.Never, reboots: map[region.MachineID]reboot{}, agentRestarts: map[region.MachineID]agentRestart{}}
 }
 
 func (c *Coordinator) getHandoverDeadline() clock.Instant {
@@ -98,7 +107,7 @@ func (c *Coordinator) advanceServingTimer(now clock.Instant) (hasExpired bool) {
 // listDueOpenings returns gates that each fit alone. The ledger opens as many of them as fit together.
 func (c *Coordinator) listDueOpenings(now clock.Instant) (openings []region.MachineID) {
 	h, machineCount := &c.handover, region.MachineID(len(c.state.Plan().Machines))
-	var hasOutage []bool // by domain; computed on demand
+	var outages *ledger.RecentOutages // computed on demand
 	first, reviewedCount := h.nextMachine, 0
 	for offset := range machineCount {
 		id := (first + offset) % machineCount
@@ -107,13 +116,13 @@ func (c *Coordinator) listDueOpenings(now clock.Instant) (openings []region.Mach
 			continue
 		}
 		if c.state.IsNewlyRebooted(id) && h.reboots[id].index != machine.BootIndex {
-			if hasOutage == nil {
-				hasOutage = c.state.FindDomainOutages()
+			if outages == nil {
+				outages = c.state.FindRecentOutages()
 			}
-			h.reboots[id] = reboot{machine.BootIndex, now, hasOutage[c.state.Plan().Machines[id].Domain]}
+			h.reboots[id] = reboot{machine.BootIndex, now, outages.Includes(id)}
 		}
 		isRecovering := c.state.IsNewlyRebooted(id) && h.reboots[id].isInDomainOutage && c.advanceDomainRecovery(now, id)
-		if reason == ledger.ReasonNone && !isRecovering {
+		if c.hasReportedCallers(now, id) && reason == ledger.ReasonNone && !isRecovering {
 			openings = append(openings, id)
 		}
 		reviewedCount++
@@ -123,6 +132,20 @@ func (c *Coordinator) listDueOpenings(now clock.Instant) (openings []region.Mach
 		}
 	}
 	return openings
+}
+
+// hasReportedCallers is false after a restart of a machine's agent, whose registration has cleared the callers, until a
+// heartbeat has arrived that they had the time to be part of (P2).
+func (c *Coordinator) hasReportedCallers(now clock.Instant, id region.MachineID) bool {
+	machine, restarts := c.state.GetMachine(id), c.handover.agentRestarts
+	if machine.Registration == machine.BootIndex {
+		return true
+	}
+	if restarts[id].registration != machine.Registration {
+		restarts[id] = agentRestart{machine.Registration, now}
+	}
+	seen := &c.liveness.machines[id]
+	return seen.heardIndex >= machine.Registration && seen.contactTime.Sub(restarts[id].time) >= callerReturnTime
 }
 
 // advanceDomainRecovery reports whether grants may yet start gated instances of a machine. Those keep the order of the

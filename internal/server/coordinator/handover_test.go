@@ -291,3 +291,28 @@ func TestGateStaysClosedBesideAPreparation(t *testing.T) {
 	})
 	l.expectRack(time.Minute, "standby m1 1 W")
 }
+
+// P1: m1 has returned, and its gate has opened, before m2 boots.
+func TestLateMachineOfADomainOutageKeepsTheOrder(t *testing.T) {
+	l := newHandoverLeader(t, `{name: db, type: gated, start_watts: 3, run_watts: 1, machines: [m2]}`)
+	l.submitControl(ledger.Control{Action: ledger.ActionHandover, IsForced: true})
+	l.advanceTime(6*time.Second, allMachines[2:]...)
+	l.bootMachine(m1, "second")
+	l.advanceTime(8*time.Second, m1, 2, 3, 4)
+	l.bootMachines("second", m2)
+	l.expectRack(time.Second, "standby m1 0 W")
+}
+
+// P2
+func TestRestartOfAnAgentOpensNoGateBeforeItsCallersReturn(t *testing.T) {
+	l := newHandoverLeader(t, `{name: a, type: gated, start_watts: 15, machines: [m3]}, {name: b, machines: [m1]}`)
+	l.submitControl(ledger.Control{Action: ledger.ActionHandover, IsForced: true})
+	l.bootMachine(m1, "second")
+	for range 2 {
+		l.sendCaller("b/0", ledger.UnplannedCaller{Service: "a", ID: "x"}, ledger.UnplannedCaller{Service: "a", ID: "y"})
+		l.expectRack(5*time.Second, "standby m2 0 W")
+		l.bootMachine(m1, "second")
+		l.expectRack(500*time.Millisecond, "standby m2 0 W")
+	}
+	l.expectRack(time.Second, "standby m1 m2 1 W")
+}

@@ -1,6 +1,8 @@
 package inspect
 
 import (
+	"slices"
+
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/base/terminal"
@@ -56,11 +58,16 @@ func (d *Diagnosis) listUnplannedCallers(subject target.Target) (causes []client
 
 func (d *Diagnosis) describeUnplannedCaller(machine region.MachineID, caller ledger.UnplannedCaller) client.Cause {
 	reason := "the plan has no free instance of it there, and only replace: always adds one"
+	fitsPort := func(id region.InstanceID) bool {
+		return manifest.FitsCallerPort(d.plan.Instances[id].Port, caller.Port)
+	}
 	switch id, isDeclared := d.plan.FindService(caller.Service); {
 	case !isDeclared:
 		reason = "the plan has no such service"
 	case d.plan.Services[id].Type != manifest.TypeGated:
 		reason = "that service is not gated"
+	case !slices.ContainsFunc(d.plan.Services[id].Instances, fitsPort) && caller.Port != 0:
+		reason = formatText("the plan has no instance of it with port %d", caller.Port)
 	case d.plan.Services[id].Replace != manifest.ReplaceAlways || len(d.plan.Services[id].Instances) == 0:
 	case !d.state.HasFreeSlot(machine):
 		reason = "the plan has no free instance of it there, and the machine's spare_slots are in use"

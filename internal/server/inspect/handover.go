@@ -53,6 +53,8 @@ func (d *Diagnosis) describeAutomaticGateWait(id region.MachineID) string {
 		return "until lumen resume"
 	case rejection.Reason == ledger.ReasonPreparing:
 		return "until the prepare commands there have exited"
+	case rejection.Reason == ledger.ReasonUnlistedCallers:
+		return formatText("until a plan declares its callers, since %d or more lack an instance; lumen handover ignores the budget", ledger.MaxUnplannedCallers)
 	case rejection.Reason == ledger.ReasonBudget:
 		return formatText("until domain %s has the power for all that would start at once; after lumen arm, and lumen start of what is held, "+
 			"Lumen starts it in turn; lumen handover ignores the budget",

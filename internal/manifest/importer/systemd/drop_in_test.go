@@ -11,7 +11,7 @@ import (
 
 func TestShippedDropInIsRecognized(t *testing.T) {
 	shipped := readDeployFile(t, "systemd/lumen-wait.conf")
-	for dropIn, isNoteExpected := range map[string]bool{shipped: false, strings.Replace(shipped, "\nExecCondition=", "\n#", 1): true} {
+	for dropIn, isNoteExpected := range map[string]bool{shipped: false, strings.NewReplacer("\nExecCondition=", "\n#", "\nExecStartPre=", "\n#").Replace(shipped): true} {
 		path := inputtest.WriteFile(t, t.TempDir(), "db.service", "[Service]\nExecStart=/bin/true\n"+dropIn)
 		imported, err := systemd.Import(systemd.Options{Paths: []string{path}})
 		inputtest.CheckErrors(t, err)

@@ -44,7 +44,7 @@ func (h *host) importGated(base string, units ...string) (*manifest.Manifest, st
 }
 
 // newGatedHost has a ledger node and an agent, and units that wait with the packaged drop-in. Each boot has a new boot ID.
-func newGatedHost(t *testing.T, units map[string]string) *host {
+func newGatedHost(t *testing.T, units map[string]string, changes ...func(*manifest.Service)) *host {
 	executable, err := os.Executable()
 	if err != nil {
 		t.Fatal(err)
@@ -68,6 +68,9 @@ func newGatedHost(t *testing.T, units map[string]string) *host {
 	inputtest.CheckEqual(t, false, strings.Contains(notes, "grant"))
 	for index := range declared.Services {
 		declared.Services[index].Launch.Probe.Interval = 100 * time.Millisecond
+		for _, change := range changes {
+			change(&declared.Services[index])
+		}
 	}
 	path, err := manifest.Write(filepath.Join(h.directory, "region"), declared)
 	h.checkError(err)
@@ -188,9 +191,31 @@ func TestGatedImportLeavesTargetsAndOneshotsToSystemd(t *testing.T) {
 	}
 	inputtest.CheckEqual(t, []string{"cache true", "db_main true", "web true", "web -> cache, soft true", "web -> db_main, soft false"}, actual)
 	inputtest.CheckEqual(t, "db_main", input.ConvertName("db@main")) // what lumen wait makes of the drop-in's %N
-	for _, expected := range []string{"migrate.service is left to systemd", "ln -sf /usr/share/lumen/lumen-wait.conf '/etc/systemd/system/db@main.service.d/'"} {
+	for _, expected := range []string{"migrate.service is left to systemd", "ln -sf /usr/share/lumen/lumen-wait.conf '/etc/systemd/system/db@main.service.d/zz-lumen-wait.conf'"} {
 		if !strings.Contains(notes, expected) || strings.Contains(notes, "Restart=") {
 			t.Errorf("expected a note with %q, and none on Restart=:\n%s", expected, notes)
 		}
 	}
+}
+
+func TestUnitStartsAgainAfterItsStartTimeout(t *testing.T) {
+	h := newGatedHost(t, map[string]string{
+		"web.service": "[Service]\nExecStart=/bin/sleep infinity\nExecStartPre=/bin/sh -c '! mkdir /run/tried || exec sleep infinity'\n",
+	}, func(service *manifest.Service) { service.StartTimeout = time.Second })
+	h.bootSystemd()
+	h.waitForState("active", "web")
+}
+
+// The unit also has a private /run.
+func TestUnitWaitsOnceItsDirectoryExists(t *testing.T) {
+	h := newGatedHost(t, map[string]string{
+		"web.service": "[Unit]\nStartLimitIntervalSec=0\n[Service]\nExecStart=/bin/sleep infinity\nRestart=always\nWorkingDirectory=@ROOT@/late\nTemporaryFileSystem=/run\n",
+	})
+	h.bootSystemd()
+	h.waitUntil("a restart of web", func() bool {
+		output, err := h.buildCommand("systemctl", "show", "--value", "--property", "NRestarts", "web").Output()
+		return err == nil && strings.TrimSpace(string(output)) != "0"
+	})
+	h.checkError(os.Mkdir(h.directory+"/late", 0o755))
+	h.waitForState("active", "web")
 }

@@ -1,0 +1,39 @@
+package wait
+
+import (
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+)
+
+func getInvocationPath(directory string, request Request) string {
+	return filepath.Join(directory, "invocations", formatCallerKey(request))
+}
+
+// IsInvocationReleased reports whether MarkInvocationReleased was last called for this start of a caller.
+func IsInvocationReleased(directory string, request Request, invocation string) bool {
+	marked, err := os.Readlink(getInvocationPath(directory, request))
+	return err == nil && marked == invocation
+}
+
+// MarkInvocationReleased spares later calls of the same start a second wait.
+func MarkInvocationReleased(directory string, request Request, invocation string) error {
+	path := getInvocationPath(directory, request)
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return err
+	}
+	return renameio.Symlink(invocation, path)
+}
+
+// FindHostDirectory returns DefaultDirectory, or for a privileged command of a unit with a private /run, its path through process 1.
+func FindHostDirectory() string {
+	const hostRoot = "/proc/1/root"
+	parent := filepath.Dir(DefaultDirectory)
+	own, ownErr := os.Stat(parent)
+	host, hostErr := os.Stat(hostRoot + parent)
+	if hostErr != nil || ownErr == nil && os.SameFile(own, host) {
+		return DefaultDirectory
+	}
+	return hostRoot + DefaultDirectory
+}
