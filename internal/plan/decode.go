@@ -204,6 +204,7 @@ func (p *Plan) decodeServices(message *lumenpb.EncodedPlan) error {
 			Replace:            manifest.ReplacePolicy(row.Replace),
 			Prepare:            decodePreparation(row.Prepare),
 		}}
+		p.Services[id].MayIgnorePreemption = row.MayIgnorePreemption
 		p.Services[id].RemovedCount, p.Services[id].LaunchChangeCount = row.RemovedCount, row.LaunchChangeCount
 		p.Services[id].HasExecProbe, p.Services[id].ReclaimedCount = row.HasExecProbe, row.ReclaimedCount
 	}

@@ -122,6 +122,8 @@ func encodeService(service *Service) *lumenpb.PlanService {
 		ReclaimedCount:     service.ReclaimedCount,
 		LaunchChangeCount:  service.LaunchChangeCount,
 		HasExecProbe:       service.HasExecProbe,
+
+		MayIgnorePreemption: service.MayIgnorePreemption,
 	}
 }
 

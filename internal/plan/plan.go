@@ -101,6 +101,8 @@ type Service struct {
 	ReclaimedCount    uint32              // of former instances whose rows have passed to others
 	LaunchChangeCount uint32              // of plan changes that altered its manifest.Launch
 	HasExecProbe      bool                // or a probe with its own port: it needs no declared port or process of Lumen's; false in format version 1
+	// MayIgnorePreemption is set for a gated service without a stop_command. It is false in the plans of earlier releases.
+	MayIgnorePreemption bool
 }
 
 // Instance is one placement.

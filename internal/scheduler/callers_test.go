@@ -79,3 +79,15 @@ func TestAddedInstanceHasThePortOfItsCaller(t *testing.T) {
 		t.Fatalf("port = %d, expected 8002", actual)
 	}
 }
+
+func TestStartsThatCannotBeStoppedLeaveRoomForTheirDependency(t *testing.T) {
+	for stopCommand, expectedCount := range map[string]int{"": 1, ", stop_command: [stop]": 3} {
+		l := newTestLeader(t, 0, regiontest.TwoMachines+`services:
+- {name: db, start_watts: 600, run_watts: 50, machines: [m1]}
+- {name: api, type: gated, start_watts: 300, run_watts: 50, depends_on: [db], machines: [m1, m1, m1]`+stopCommand+"}")
+		l.reportCallers(0, ledger.Callers{Instances: l.plan.ListGatedInstances(0)})
+		l.expectStarting(startCounts{"db": 1})
+		l.reportStarts("db", region.PhaseRunning)
+		l.expectStarting(startCounts{"api": expectedCount})
+	}
+}

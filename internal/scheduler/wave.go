@@ -27,6 +27,7 @@ type wave struct {
 	stepCount       int
 	parkedCount     int
 	passCount       uint64
+	serviceDomains  serviceDomains
 	deferrals       deferrals
 	shareExceptions shareExceptions
 	soleUsers       soleUsers
@@ -163,6 +164,8 @@ func (s *Scheduler) tryInstance(id region.InstanceID) {
 	case exceeded == machineResource:
 		s.awaitMachineShare(id)
 	case exceeded != noResource || !s.respectsReservations(id) || s.starvesNeighbor(id):
+		s.deferCell(id)
+	case rejection.Reason == ledger.ReasonNone && s.blocksDependencyRestart(id):
 		s.deferCell(id)
 	case rejection.Reason == ledger.ReasonNone:
 		s.chooseInstance(id)

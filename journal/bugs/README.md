@@ -21,6 +21,7 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [The handover started an `after_fence` instance beside its replacement](gated-23-gate-beside-replacement.md)
 - [A deleted pod became ready at another pod's address](gated-26-reused-pod-address.md)
 - [A repeated call started a removed or refused service](gated-65-join-starts-removed-service.md)
+- [Blocked pods kept their dependency from restarting](gated-06-blocked-pods-deadlock.md)
 - [A retried stop_command ended the next process](gated-60-stop-command-hits-successor.md)
 - [One process counted as two ready instances](gated-08-added-instance-counted-twice.md)
 - [A caller got an instance with another port](gated-01-caller-port-ignored.md)
