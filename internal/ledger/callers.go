@@ -114,13 +114,6 @@ func (s *State) MayLackCallers(machine region.MachineID) bool {
 	return s.HasRules(Version3) && len(s.unplannedCallers[machine]) >= MaxUnplannedCallers
 }
 
-// standsForDeclared reports whether the plan declares an added instance where it runs: a gated instance has its service,
-// machine and port. It then counts although its original is removed, since no caller will come for the declared one.
-func (s *State) standsForDeclared(added plan.Instance) bool {
-	return s.HasRules(Version3) && s.plan.Services[added.Service].Type == manifest.TypeGated &&
-		slices.ContainsFunc(s.plan.ListLocalInstances(added.Machine, added.Service), func(id region.InstanceID) bool { return s.plan.Instances[id].Port == added.Port })
-}
-
 // CountSurplusCallers returns the unplanned callers of a service on a machine, less the added instances there that are free for one.
 func (s *State) CountSurplusCallers(machine region.MachineID, service region.ServiceID) int {
 	return s.countSurplusCallers(machine, service, 0)

@@ -87,11 +87,11 @@ func (s *State) HasReplacement(id region.InstanceID) bool {
 }
 
 // GetPlacement returns the row of an instance, or what stands for it if id is that of an existing replacement.
-// The replacement of a removed instance counts as removed, unless standsForDeclared.
+// The replacement of a removed instance counts as removed, unless Plan.DeclaresGatedPlacement.
 func (s *State) GetPlacement(id region.InstanceID) plan.Instance {
 	if id.IsReplacement() {
 		placement := s.plan.LocateInstance(id, s.replacements[id].machine)
-		placement.IsRemoved = placement.IsRemoved && !s.standsForDeclared(placement)
+		placement.IsRemoved = placement.IsRemoved && (!s.HasRules(Version3) || !s.plan.DeclaresGatedPlacement(placement))
 		return placement
 	}
 	return s.plan.Instances[id]

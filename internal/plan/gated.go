@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"slices"
+
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
 )
@@ -23,4 +25,11 @@ func (p *Plan) HasGatedService() bool {
 		}
 	}
 	return false
+}
+
+// DeclaresGatedPlacement reports whether a declared gated instance has the service, machine and port of an added one. That
+// then counts also if its original is removed, since no caller will come for the declared one.
+func (p *Plan) DeclaresGatedPlacement(added Instance) bool {
+	return p.Services[added.Service].Type == manifest.TypeGated &&
+		slices.ContainsFunc(p.ListLocalInstances(added.Machine, added.Service), func(id region.InstanceID) bool { return p.GetInstance(id).Port == added.Port })
 }

@@ -187,7 +187,8 @@ func (s *simulation) undoPlanChanges() string {
 		return "the plan is not rolled back"
 	}
 	for _, id := range s.listEmulatedInstances() {
-		if s.emulator.GetPlacement(id).IsRemoved && s.emulator.GetState(id).Phase.IsOpen() {
+		placement := s.emulator.GetPlacement(id)
+		if placement.IsRemoved && s.emulator.GetState(id).Phase.IsOpen() && (!id.IsReplacement() || !latest.DeclaresGatedPlacement(placement)) {
 			return "the removed instance " + latest.FormatInstance(id) + " is not stopped"
 		}
 	}

@@ -19,14 +19,28 @@ type Activation struct {
 	isDeclared      [][]bool // by service and ordinal
 }
 
-// IsDeclared reports whether this version declares an instance, or the original of a replacement.
+// IsDeclared reports whether this version declares an instance, or the original of a replacement. An added instance of a
+// gated service is also declared by an instance with its machine and port.
 func (t *Topology) IsDeclared(id region.InstanceID) bool {
 	if t.Versions == nil {
 		return true
 	}
 	service := t.ServiceOf[id]
 	ordinal := int(t.GetOriginal(id) - t.firstID[service])
-	return int(service) < len(t.Services) && ordinal < len(t.Services[service].Instances) && (t.isDeclared == nil || t.isDeclared[service][ordinal])
+	if int(service) >= len(t.Services) || ordinal >= len(t.Services[service].Instances) {
+		return false
+	}
+	return t.isDeclared == nil || t.isDeclared[service][ordinal] ||
+		t.IsReplacement(id) && t.Services[service].Type == manifest.TypeGated && t.declaresPlacement(service, t.MachineOf[id], t.GetPort(id))
+}
+
+func (t *Topology) declaresPlacement(service region.ServiceID, machine region.MachineID, port uint16) bool {
+	for ordinal, placement := range t.Services[service].Instances {
+		if t.isDeclared[service][ordinal] && placement.Machine == machine && placement.Port == port {
+			return true
+		}
+	}
+	return false
 }
 
 // CountDeclared returns the number of instances that this version declares for a service.
