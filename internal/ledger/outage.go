@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"slices"
 
 	"lumen.example/lumen.git/internal/base/region"
 )
@@ -110,6 +111,11 @@ func (s *State) detectRecovery() {
 func (s *State) wasLostBeforeConfirmation(machine *Machine) bool {
 	c := &s.chronology
 	return machine.presentBoot.bootIndex == 0 && machine.BootIndex > c.recovery.Index && machine.BootIndex < c.outage.Index && !s.hasConfirmedMachine()
+}
+
+// HasControlsOfRecovery reports whether an outage may still begin a recovery that would end a control of an operator.
+func (s *State) HasControlsOfRecovery() bool {
+	return s.chronology.hasPendingOutage() && (len(s.lowered) > 0 || s.IsRegionStopped() || s.hasHeldInstance() || slices.Contains(s.waivers, WaivedByOperator))
 }
 
 // beginRecovery ends what was decided for the previous recovery. restoreMinReadies and expireStops follow from RecoveryStart.

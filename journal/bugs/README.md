@@ -94,3 +94,4 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [Reboots were counted for the wrong outage](ledger-73-evidence-of-an-outage.md)
 - [The repeat of a fence under its request ID was refused](ledger-76-repeated-fence.md)
 - [An edge passed to another namespace's service](connectors-70-edge-to-other-namespace.md)
+- [One reboot during a restart of the ledger ended controls](ledger-72-reboot-before-survivors.md)

@@ -84,3 +84,31 @@ func (l *liveness) isAwaitingMachines(now clock.Instant) bool {
 		return l.machines[id].isAwaited && (now.Sub(l.termStartTime) < l.timeout || l.isConfirmationPending(id))
 	})
 }
+
+// findDeferralEnd returns until when registrations wait for the machines that have survived a cold start, or 0. One
+// reboot that the ledger applied before their confirmations would begin a recovery, and end the operator's controls.
+func (c *Coordinator) findDeferralEnd(now clock.Instant) clock.Instant {
+	l, queue := c.liveness, &c.inbox.registrations
+	end := l.termStartTime.Add(l.timeout)
+	if now >= end || len(queue.order) == 0 {
+		return 0
+	}
+	awaitedCount, queuedCount, rebootCount := 0, 0, 0
+	for _, id := range l.coldStart.machines {
+		if !l.machines[id].isAwaited {
+			continue
+		}
+		awaitedCount++
+		if queue.isQueued[id] {
+			queuedCount++
+			if queue.values[id].BootID != c.state.GetMachine(id).BootID {
+				rebootCount++
+			}
+		}
+	}
+	isDecided := 2*rebootCount >= len(l.coldStart.machines) || 2*awaitedCount < len(l.coldStart.machines) || queuedCount == awaitedCount
+	if rebootCount == 0 || isDecided || !c.state.HasControlsOfRecovery() {
+		return 0
+	}
+	return end
+}

@@ -253,6 +253,7 @@ func (c *Coordinator) ProposeBatch(now clock.Instant) *ledger.Batch {
 		if c.liveness.transfer.isActive {
 			return nil
 		}
+		c.inbox.deferralEnd = c.findDeferralEnd(now)
 		c.inbox.fillBatch(&batch, c.state, c.noteApplied)
 		c.liveness.fillBatch(now, &batch)
 		c.planChange.fillBatch(now, &batch, c.state)
@@ -287,6 +288,9 @@ func (c *Coordinator) GetDeadline() clock.Instant {
 		return c.liveness.getDeadline()
 	}
 	deadline := min(c.liveness.getDeadline(), c.getArmTime(), c.getReviewTime(), c.planChange.getDeadline(), c.getEvidenceDeadline(), c.getHandoverDeadline())
+	if c.inbox.deferralEnd != 0 {
+		deadline = min(deadline, c.inbox.deferralEnd)
+	}
 	if c.scheduler == nil {
 		return deadline
 	}

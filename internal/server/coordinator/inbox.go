@@ -3,6 +3,7 @@ package coordinator
 import (
 	"slices"
 
+	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/feed/protocol"
 	"lumen.example/lumen.git/internal/ledger"
@@ -58,6 +59,7 @@ type inbox struct {
 	proposed       []protocol.Heartbeat   // those of the batch in flight
 	proposedStates []region.InstanceState // holds their Instances, so that a sender may reuse its own
 	repeatCounts   []int32                // by machine; all 0 outside fillBatch
+	deferralEnd    clock.Instant          // unless it is 0, registrations stay queued
 }
 
 func newInbox(machineCount int) *inbox {
@@ -81,13 +83,14 @@ func (i *inbox) addHeartbeat(heartbeat *protocol.Heartbeat) {
 
 // fillBatch passes to noteApplied each heartbeat whose report has been applied since it was queued.
 func (i *inbox) fillBatch(batch *ledger.Batch, state *ledger.State, noteApplied func(*protocol.Heartbeat)) {
-	// A retry may have been queued while its original was in flight.
-	i.registrations.drain(func(registration *ledger.Registration) int {
-		if state.AcceptsRegistration(registration) {
-			batch.Registrations = append(batch.Registrations, *registration)
-		}
-		return statesPerMachine + len(registration.Inventory)
-	})
+	if i.deferralEnd == 0 {
+		i.registrations.drain(func(registration *ledger.Registration) int {
+			if state.AcceptsRegistration(registration) { // a retry may have been queued while its original was in flight
+				batch.Registrations = append(batch.Registrations, *registration)
+			}
+			return statesPerMachine + len(registration.Inventory)
+		})
+	}
 	repeating := i.countRepeats()
 	i.proposedStates = i.proposedStates[:0]
 	i.proposed, batch.Reports = i.proposed[:0], slices.Grow(batch.Reports, min(len(i.heartbeats.order), maxBatchStates))
