@@ -33,6 +33,8 @@ type CoreConfig struct {
 	Inventory         []region.InstanceState
 	Recorder          history.Recorder
 	FollowAllServices bool
+	// FirstReadyTimes holds when the grants of Inventory first became ready, as far as that is known.
+	FirstReadyTimes map[region.Grant]clock.Instant
 	// RecordsPreparations adds the grants and reports of prepare commands, under the ordinal of their ID. Only a merge of records reads them.
 	RecordsPreparations bool
 	// HasPassedGate means that the machine's gate has opened in this boot.
@@ -110,7 +112,14 @@ func NewCore(now clock.Instant, config CoreConfig) *Core {
 	}
 	c.followViewPlan()
 	for _, state := range config.Inventory {
-		c.grants[state.Instance] = localGrant{InstanceState: state, receivedGeneration: state.Generation}
+		var exits ledger.ExitClassifier
+		if readyTime, isKnown := config.FirstReadyTimes[state.Grant]; isKnown {
+			exits.NoteFirstReadiness(readyTime, config.Speed, state.Generation)
+			if classified := exits.ClassifyState(now, config.Speed, region.InstanceState{}, state); classified.Phase == region.PhaseExitedEarly {
+				state = classified
+			}
+		}
+		c.grants[state.Instance] = localGrant{InstanceState: state, receivedGeneration: state.Generation, exits: exits}
 		c.updateUnreadyTimer(state)
 	}
 	c.recordRegistration(now, config.Inventory)

@@ -28,6 +28,7 @@ func (l *replacementLoader) close() {
 	if l.cancelFetch != nil {
 		l.cancelFetch()
 	}
+	l.fetched = nil // so that the next registration repeats the fetch
 }
 
 // addSpecs returns the specs of a plan together with those of the replacements.

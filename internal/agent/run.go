@@ -172,6 +172,7 @@ func (p *process) buildRunnerConfig(files *datadir.PlanFiles) supervisor.Config 
 	config.Identity, config.Machine, config.MachineName, config.Address = p.identity, p.machine, machine.Name, machine.Address
 	config.Specs, config.BaseGeneration = p.replacements.addSpecs(p.buildSpecs(files)), files.Plan.BaseGeneration
 	config.Report, config.IsLaunchBlocked, config.RecordStart = p.queueState, p.isLaunchBlocked, p.recordStart
+	config.IsGateOpen = p.gate.isOpen.Load
 	return config
 }
 
@@ -187,10 +188,14 @@ func (p *process) superviseAtAddress(ctx context.Context, files *datadir.PlanFil
 	compiled := p.plans.active.Load().Plan
 	p.Logger.Info("agent started", "machine", compiled.Machines[p.machine].Name, "inventory_count", len(inventory))
 
+	var firstReadyTimes map[region.Grant]clock.Instant
+	if adopter, isReal := runner.(*supervisor.Supervisor); isReal {
+		firstReadyTimes = adopter.GetFirstReadyTimes()
+	}
 	core := NewCore(clock.Now(), CoreConfig{
 		Plan: compiled, Machine: p.machine, BootID: p.BootID, Nonce: drawNonce(), Inventory: inventory, Recorder: p.Recorder,
 		Speed: p.Speed, FollowAllServices: p.FollowAllServices, HasPassedGate: gateOpen.isSet(p.Directory, p.BootID),
-		AssumesCallers: p.WaitDirectory == "", RecordsPreparations: p.RecordsStarts,
+		AssumesCallers: p.WaitDirectory == "", RecordsPreparations: p.RecordsStarts, FirstReadyTimes: firstReadyTimes,
 	})
 	p.pauses = pauseWatch{}
 	p.address = compiled.Machines[p.machine].Address

@@ -35,6 +35,7 @@ func (p *process) buildSpec(files *datadir.PlanFiles, id region.InstanceID) supe
 		Peers:       formatPeers(compiled, placement.Service),
 		Policy:      service.Policy,
 		Launch:      launch,
+		IsRemoved:   compiled.GetInstance(id.Original()).IsRemoved,
 	}
 	if owner := compiled.GetDirectoryOwner(id); owner != id {
 		spec.InheritsDirectory, spec.DirectoryOwner = true, owner

@@ -20,8 +20,13 @@ type ExitClassifier struct {
 	readyGeneration region.Generation
 }
 
+// NoteFirstReadiness sets the time at which a grant first became ready.
+func (c *ExitClassifier) NoteFirstReadiness(readyTime clock.Instant, speed clock.Speed, generation region.Generation) {
+	*c = ExitClassifier{readyGeneration: generation, stableTime: readyTime.Add(speed.ToClock(StableReadiness))}
+}
+
 // ClassifyState returns what to report for state, which the supervisor has reported after previous.
-// An instance that an earlier agent saw ready is taken to be stable.
+// An instance that an earlier agent saw ready is taken to be stable, unless NoteFirstReadiness has its time.
 func (c *ExitClassifier) ClassifyState(now clock.Instant, speed clock.Speed, previous, state region.InstanceState) region.InstanceState {
 	isSameGrant := previous.Grant == state.Grant
 	switch {
@@ -29,7 +34,7 @@ func (c *ExitClassifier) ClassifyState(now clock.Instant, speed clock.Speed, pre
 	case isSameGrant && previous.Phase.IsPastFirstReadiness(), isSameGrant && previous.Phase == region.PhaseAdopted && state.Phase.IsPastFirstReadiness():
 		*c = ExitClassifier{readyGeneration: state.Generation}
 	case state.Phase.IsPastFirstReadiness():
-		*c = ExitClassifier{readyGeneration: state.Generation, stableTime: now.Add(speed.ToClock(StableReadiness))}
+		c.NoteFirstReadiness(now, speed, state.Generation)
 	}
 	if state.Phase != region.PhaseExited || c.readyGeneration != state.Generation {
 		return state

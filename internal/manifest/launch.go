@@ -156,3 +156,8 @@ func checkProbe(value input.Value, service *Service) {
 		}
 	}
 }
+
+// UsesPort reports whether the probe connects to a port, if the instance has one.
+func (p Probe) UsesPort() bool {
+	return p.Kind == ProbeDefault || p.Kind == ProbeTCP || p.Kind == ProbeHTTP || p.Kind == ProbeGRPC
+}

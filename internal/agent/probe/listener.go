@@ -47,10 +47,20 @@ func isRefused(ctx context.Context, endpoint netip.AddrPort) bool {
 func DescribeOwner(inode SocketInode) string {
 	processes, _ := procfs.AllProcs()
 	for _, process := range processes {
-		if targets, _ := process.FileDescriptorTargets(); slices.Contains(targets, fmt.Sprintf("socket:[%d]", inode)) {
+		if HoldsSocket(process.PID, []SocketInode{inode}) {
 			name, _ := process.Comm()
 			return fmt.Sprintf("process %d (%s)", process.PID, name)
 		}
 	}
 	return "a process that the agent may not inspect"
+}
+
+// HoldsSocket reports whether pid has a descriptor of one of the sockets. It is false if the descriptors are unreadable.
+func HoldsSocket(pid int, inodes []SocketInode) bool {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return false
+	}
+	targets, _ := process.FileDescriptorTargets()
+	return slices.ContainsFunc(inodes, func(inode SocketInode) bool { return slices.Contains(targets, fmt.Sprintf("socket:[%d]", inode)) })
 }

@@ -61,12 +61,13 @@ func (s *Supervisor) restoreAttempts(marked map[marker][]int, greeting holderGre
 		r := states[m.grant.Instance].record
 		isCurrent := !m.isAuxiliary && r.getGrant() == m.grant && r.Phase.IsOpen()
 		if m.identity == s.identity && m.boot == s.boot && !isCurrent && !m.isHolder() {
-			leftovers, err := openProcesses(pids, m.isCarriedBy)
+			leftovers, err := identifyMembers(pids, m.isCarriedBy)
 			if err != nil {
 				return nil, err
 			}
-			signalProcesses(leftovers, unix.SIGKILL)
-			closeProcesses(leftovers)
+			for _, leftover := range leftovers {
+				leftover.sendSignals(unix.SIGKILL)
+			}
 		}
 	}
 
@@ -85,7 +86,11 @@ func (s *Supervisor) restoreAttempts(marked map[marker][]int, greeting holderGre
 			state.record.DirectoryName = s.findLegacyDirectory(state, states, marked[s.buildMarker(state.record.getGrant())])
 		}
 		a := s.restoreAttempt(state)
+		a.applyNotification(state.record.Notification)
 		a.applyNotification(notifications[instance])
+		if state.record.ReadyAt != 0 && state.record.Phase.IsOpen() {
+			s.firstReadyTimes[a.grant] = state.record.ReadyAt
+		}
 		a.isRestoredClosed = !a.record.Phase.IsOpen()
 		if !a.isRestoredClosed {
 			if err := a.adopt(marked[a.tree.marker], state.spec != nil); err != nil {
@@ -131,11 +136,13 @@ func (a *attempt) adopt(pids []int, hasSavedSpec bool) (err error) {
 		return nil
 	}
 	switch {
-	case a.tree.main == nil:
-	case a.isBlockedBeforeExec():
-		if a.canStop() { // nothing repeats the precondition check
-			a.tree.main.sendSignal(unix.SIGKILL)
-		}
+	case a.tree.main == nil: // a daemon that did run loses only the count of one failure
+		a.hasNotRun = r.IsLaunchPending && a.spec.Type == manifest.TypeDaemon
+	case a.isBlockedBeforeExec(): // nothing repeats the precondition check
+		a.tree.main.sendSignal(unix.SIGKILL)
+		a.hasNotRun = true
+	case a.spec.Type == manifest.TypeDaemon:
+		r.IsLaunchPending = false
 	case a.spec.Type == manifest.TypeExternal && r.Phase != region.PhaseStarting && !isWrapper(r.PID): // the daemonized service
 		a.tree.release()
 		r.PID, r.StartTicks = 0, 0
@@ -155,6 +162,8 @@ func (a *attempt) adopt(pids []int, hasSavedSpec bool) (err error) {
 		switch {
 		case len(pids) == 0 && isOneshot && r.KillAt == 0 && a.hasSavedSuccess():
 			r.Phase = region.PhaseCompleted
+		case len(pids) == 0 && a.wasLaunchAbandoned():
+			r.Phase = region.PhaseReturned
 		case len(pids) == 0:
 			r.Phase = region.PhaseExited
 		case r.Phase != region.PhaseStarting && !isOneshot:
@@ -164,6 +173,7 @@ func (a *attempt) adopt(pids []int, hasSavedSpec bool) (err error) {
 	if r.Phase.IsReady() && !isOneshot && a.getNotification().StoppingAt != 0 {
 		r.Phase = r.computePhase(false)
 	}
+	a.noteInterruptedProbe()
 	a.queueRecord()
 	return nil
 }

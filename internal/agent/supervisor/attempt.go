@@ -3,6 +3,7 @@ package supervisor
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -30,6 +31,15 @@ func newLatch() latch {
 	return latch{done: done, set: sync.OnceFunc(func() { close(done) })}
 }
 
+func (l latch) isSet() bool {
+	select {
+	case <-l.done:
+		return true
+	default:
+		return false
+	}
+}
+
 // An attempt is the life cycle of one grant.
 type attempt struct {
 	supervisor       *Supervisor
@@ -55,12 +65,19 @@ type attempt struct {
 	isLaunching         atomic.Bool
 	isShuttingDown      atomic.Bool
 	notification        atomic.Pointer[notifyState]
+	notificationChanged chan struct{}
+	auxiliary           *auxiliarySlot
 
 	gated gatedState
 
 	// Only the attempt's goroutine uses these.
-	record record
-	tree   processTree
+	record              record
+	tree                processTree
+	pendingRechecks     []latch
+	probeSource         *attempt      // see getProbeSource
+	isDeadlineTentative bool          // see noteInterruptedProbe
+	permitExpiry        clock.Instant // as in heldGrant
+	hasNotRun           bool          // an earlier agent left the launch unfinished
 }
 
 // newAttempt returns an attempt with the settings of the active plan.
@@ -94,6 +111,8 @@ func (s *Supervisor) restoreAttempt(state savedState) *attempt {
 		succeeded:           newLatch(),
 		withdrawn:           newLatch(),
 		rechecks:            make(chan latch),
+		notificationChanged: make(chan struct{}, 1),
+		auxiliary:           &auxiliarySlot{occupied: make(chan struct{}, 1)},
 		notified:            newLatch(),
 		stopRequested:       newLatch(),
 		launchCanceled:      newLatch(),
@@ -124,6 +143,10 @@ func (a *attempt) supervise(ctx context.Context) {
 	if ctx.Err() != nil || a.closeEndedGrant() || a.stop(ctx) != nil {
 		return
 	}
+	if a.wasLaunchAbandoned() {
+		a.setPhase(region.PhaseReturned)
+		return
+	}
 	hasSucceeded := a.collectSuccess()
 	a.noteExit(a.describeExit(hasSucceeded))
 	// A oneshot that exits with status 0 because it was told to stop has not done its work.
@@ -140,6 +163,8 @@ func (a *attempt) supervise(ctx context.Context) {
 func (a *attempt) monitor(ctx context.Context) (mustStop bool) {
 	var exited <-chan struct{}
 	switch {
+	case a.wasLaunchAbandoned():
+		return false
 	case a.tree.main != nil:
 		exited = a.tree.main.exited
 	case !a.isExternal():
@@ -148,11 +173,14 @@ func (a *attempt) monitor(ctx context.Context) (mustStop bool) {
 		return true
 	}
 
-	probes := a.startProbing(ctx, nil)
+	probes := a.startProbing(ctx)
 	defer func() { probes.stop() }()
+	restartProbes := func() {
+		probes.stop()
+		probes = a.startProbing(ctx)
+	}
 	stopAnnounced := a.stopAnnounced.done
 	var announcedStopEnded <-chan time.Time
-	var onChecked func() // of the recheck in progress
 
 	for {
 		var warmupEnded <-chan time.Time
@@ -170,8 +198,10 @@ func (a *attempt) monitor(ctx context.Context) (mustStop bool) {
 			return true
 		case <-exited:
 			exited = nil
-			if !a.isExternal() || a.hasExternalStartFailed() {
-				return a.isExternal()
+			if !a.isExternal() || a.wasLaunchAbandoned() {
+				return false
+			} else if a.hasExternalStartFailed() {
+				return true
 			}
 		case <-a.gated.exited.done:
 			a.gated.finalPhase = region.PhaseExited
@@ -182,7 +212,11 @@ func (a *attempt) monitor(ctx context.Context) (mustStop bool) {
 			if a.gated.finalPhase != region.PhaseIdle {
 				return false
 			}
-			probes = a.startProbing(ctx, onChecked)
+			probes = a.startProbing(ctx)
+		case <-a.notificationChanged:
+			a.saveNotification()
+		case <-a.startReadinessTimer():
+			a.applyVerdict(verdict{failure: errReadinessExpired})
 		case <-warmupEnded:
 			a.setReadiness(a.record.Phase.IsReady())
 		case <-stopAnnounced:
@@ -204,13 +238,12 @@ func (a *attempt) monitor(ctx context.Context) (mustStop bool) {
 			if !a.isExternal() && !a.tree.isMainAlive() {
 				return false
 			}
-			if a.record.Phase == region.PhaseStarting || !a.hasRepeatedProbe() {
+			if a.record.Phase == region.PhaseStarting || stopAnnounced == nil || !a.canProbe(a.record) {
 				checked.set()
 				continue
 			}
-			probes.stop()
-			onChecked = checked.set
-			probes = a.startProbing(ctx, onChecked)
+			a.pendingRechecks = append(a.pendingRechecks, checked)
+			restartProbes()
 		case v := <-probes.verdicts:
 			if !a.isExternal() && !a.tree.isMainAlive() { // an orphan may have answered the probe
 				return false
@@ -218,20 +251,22 @@ func (a *attempt) monitor(ctx context.Context) (mustStop bool) {
 			if deadline := a.extendDeadline(a.record.TimeoutAt); v.hasTimedOut && deadline > a.record.TimeoutAt {
 				a.record.TimeoutAt = deadline
 				a.saveRecord()
-				probes.stop()
-				probes = a.startProbing(ctx, nil)
+				restartProbes()
 				continue
 			}
-			if v.hasTimedOut && a.getNotification().IsReady { // READY=1 has ended an extension
-				v = verdict{}
+			if errors.Is(v.failure, errNotAnnounced) && a.getNotification().IsReady { // READY=1 has ended an extension
+				restartProbes()
+				continue
 			}
 			if v.hasTimedOut {
 				a.logger.Warn("stopping an instance that is not ready", "start_timeout", a.spec.StartTimeout, "error", v.failure)
 				return true
 			}
 			a.applyVerdict(v)
-			probes.acknowledge()
-			onChecked = nil
+			a.finishRechecks()
+			if v.failure != nil && a.followPlanProbe() {
+				restartProbes()
+			}
 		}
 	}
 }
@@ -251,15 +286,20 @@ func (a *attempt) hasExternalStartFailed() bool {
 func (a *attempt) applyVerdict(v verdict) {
 	switch {
 	case v.failure == nil:
-		if a.record.IsProbeUnverified {
-			a.record.IsProbeUnverified = false
+		if a.record.IsProbeUnverified || a.record.UnreadyAt != 0 {
+			a.record.IsProbeUnverified, a.record.UnreadyAt = false, 0
 			a.saveRecord()
+		}
+		if a.record.Phase == region.PhaseStarting {
+			a.record.ReadyAt = clock.Now()
 		}
 		if !a.record.WasReady {
 			a.record.WasReady, a.record.TimeoutAt = true, 0
 			a.record.WarmAt = clock.Now().Add(a.spec.Warmup)
 		}
 		a.setReadiness(true)
+	case v.inconclusiveAt != 0:
+		a.noteFailedProbe(v.inconclusiveAt)
 	case a.record.Phase == region.PhaseStarting:
 		a.logger.Debug("instance is not ready yet", "error", v.failure)
 	case a.record.IsProbeUnverified:
@@ -272,9 +312,8 @@ func (a *attempt) applyVerdict(v verdict) {
 
 // stop returns nil once nothing of the attempt runs. It fails only when ctx ends or runStopCommand fails.
 func (a *attempt) stop(ctx context.Context) error {
-	killAt := cmp.Or(a.record.KillAt, clock.Now().Add(a.spec.StopTimeout))
-	terminate := func() error { return a.terminateTree(ctx, killAt) }
-	if a.isExternal() && a.canStop() {
+	terminate := func() error { return a.terminateTree(ctx) }
+	if a.isExternal() && a.canStop() && !a.wasLaunchAbandoned() {
 		a.withdrawReadiness()
 		// A command that still runs could start the service after stop_command has stopped it.
 		if a.tree.isMainAlive() && terminate() != nil {
@@ -293,7 +332,10 @@ func (a *attempt) runStopCommand(ctx context.Context) error {
 	for delay := time.Duration(0); a.awaitStopTurn(ctx, delay); {
 		delay = min(max(2*delay, minStopRetryDelay), maxStopRetryDelay)
 		commandContext, cancel := a.cancelAtRestart(ctx, max(a.spec.StopTimeout, delay))
-		err := a.runAuxiliary(commandContext, a.getStopCommand(), a.startLoggedProcess)
+		stopCommand, err := a.awaitAuxiliaryCommand(commandContext, a.getStopCommand())
+		if err == nil {
+			err = a.runAuxiliary(commandContext, stopCommand, a.startLoggedProcess)
+		}
 		cancel()
 		if err == nil || ctx.Err() != nil {
 			break

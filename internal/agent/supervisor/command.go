@@ -12,8 +12,6 @@ import (
 	"strings"
 	"syscall"
 
-	"golang.org/x/sys/unix"
-
 	"lumen.example/lumen.git/internal/manifest"
 )
 
@@ -27,6 +25,8 @@ type command struct {
 	directory      string
 	credential     *syscall.Credential // nil for the agent's user
 	extraFile      *os.File            // if set, it becomes extraDescriptor
+	wrappedPath    string              // if set, path is the wrapper, which runs this executable
+	keepsSession   bool                // it is the child of a wrapper, whose session and marker it inherits
 	settingsDigest uint64              // only of a main process
 	launchHooks
 }
@@ -131,33 +131,4 @@ func findExecutable(name, searchPath, workingDirectory string, notePath func(fie
 		}
 	}
 	return "", errors.New("the command's first argument names no executable file; check it and PATH, which is " + defaultSearchPath + " unless env sets it")
-}
-
-// runAuxiliary runs an exec probe or a stop_command until it exits or ctx ends, and then kills
-// what remains of it. An attempt runs one at a time, because they share a marker.
-func (a *attempt) runAuxiliary(ctx context.Context, arguments []string, start func(context.Context, command, marker) (*process, error)) error {
-	auxiliary, err := a.awaitAuxiliaryCommand(ctx, arguments)
-	if err != nil {
-		return err
-	}
-	tree := processTree{marker: a.supervisor.buildMarker(a.grant), isChild: true}
-	tree.marker.isAuxiliary = true
-	if tree.main, err = start(ctx, auxiliary, tree.marker); err != nil {
-		return err
-	}
-	waitForExits(ctx, []*process{tree.main})
-	hasTimedOut := tree.isMainAlive()
-	_ = unix.Kill(-tree.main.pid, unix.SIGKILL) // the unreaped child keeps its group ID from reuse
-	if children.isSubreaper || hasTimedOut {
-		// If the supervisor closes first, the next Open kills what is left.
-		_ = tree.terminate(a.supervisor.ctx, killAtOnce, a.logger, func() {})
-	}
-	switch {
-	case tree.release():
-		return nil
-	case hasTimedOut:
-		return errors.New("the command timed out")
-	default:
-		return tree.exitError
-	}
 }

@@ -2,17 +2,12 @@ package supervisor
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
-	"io"
-	"os"
-	"time"
 
 	"golang.org/x/sys/unix"
 
 	"lumen.example/lumen.git/client"
-	"lumen.example/lumen.git/internal/agent/probe"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
 )
@@ -78,38 +73,6 @@ func convertWaitStatus(status unix.WaitStatus) error {
 		return fmt.Errorf("killed by signal %d (%v)", int(status.Signal()), status.Signal())
 	case status.ExitStatus() != 0:
 		return fmt.Errorf("exit status %d", status.ExitStatus())
-	}
-	return nil
-}
-
-// outputDrainTimeout bounds the wait for a pipe that an escaped descendant of a probe holds open.
-const outputDrainTimeout = 100 * time.Millisecond
-
-// runExecProbe keeps the start of the probe's output. A pipe bounds what a probe can store, and costs no disk write.
-func (a *attempt) runExecProbe(ctx context.Context) error {
-	reader, writer, err := os.Pipe()
-	if err != nil {
-		return err
-	}
-	output := make(chan string, 1)
-	go func() {
-		defer reader.Close()
-		output <- probe.ReadOutput(reader)
-		_, _ = io.Copy(io.Discard, reader)
-	}()
-	ctx, noteStart, cancel := limitExecProbe(ctx, a.spec.Probe.Timeout)
-	defer cancel()
-	err = a.runAuxiliary(ctx, a.spec.Probe.Command, func(ctx context.Context, c command, m marker) (*process, error) {
-		started, err := children.start(ctx, c, m, writer)
-		if err == nil {
-			noteStart(started.pid)
-		}
-		return started, err
-	})
-	writer.Close()
-	_ = reader.SetReadDeadline(time.Now().Add(outputDrainTimeout)) // fails only if the output has ended
-	if err != nil {
-		return &probe.OutputError{Cause: err, Output: <-output}
 	}
 	return nil
 }

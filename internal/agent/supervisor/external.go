@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"cmp"
+	"errors"
 
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
@@ -11,6 +12,8 @@ import (
 // completenessID is the ID of no instance. An idle record under it tells the next agent that the state holder
 // has a record of every open grant that was launched, which saveIdleExternals cannot say of a future replacement.
 const completenessID = ^region.InstanceID(0)
+
+var errLaunchUnknown = errors.New("not probed: no record shows whether its command has run; stop and start it")
 
 // AdoptExternal implements Runner. A launch is recorded before it begins, so the state holder's record
 // of an earlier generation proves that a grant was never launched (journal/external-adoption.md).
@@ -28,12 +31,15 @@ func (s *Supervisor) AdoptExternal(grants []region.Grant) {
 	}
 	s.hasAdopted = true
 	s.saveIdleExternals()
-	s.holder.states.put(completenessID, savedState{record: s.newRecord(region.Grant{Instance: completenessID}, region.PhaseIdle)})
 }
 
 // resumeExternal probes an adopted grant. Without a spec, the attempt only collects orders and rechecks for resumeDescribedExternals.
 func (s *Supervisor) resumeExternal(a *attempt) {
-	if a.hasSpec && a.canStop() && a.spec.Type != manifest.TypeGated { // if it was never launched, only a stop or a call leads to the next grant
+	// A running probe cannot tell whether the command has run, so the ledger keeps the phase.
+	a.record.IsLaunchUnknown = a.spec.Type == manifest.TypeExternal && a.spec.Probe.Kind == manifest.ProbeRunning && len(a.spec.Command) > 0
+	if a.record.IsLaunchUnknown {
+		a.updateDiagnosis(func(diagnosis *Diagnosis) { diagnosis.ProbeFailure = errLaunchUnknown })
+	} else if a.hasSpec && a.canStop() && a.spec.Type != manifest.TypeGated { // if it was never launched, only a stop or a call leads to the next grant
 		a.record.TimeoutAt = clock.Now().Add(cmp.Or(a.spec.StartTimeout, a.spec.StartEstimate))
 	}
 	a.queueRecord()
@@ -62,9 +68,14 @@ func (s *Supervisor) resumeDescribedExternals() {
 
 // saveIdleExternals gives the next agent that proof for each external instance that this one has not run.
 func (s *Supervisor) saveIdleExternals() {
+	if !s.hasAdopted {
+		return
+	}
 	saved := s.holder.states.getLatest()
+	completeness := savedState{record: s.newRecord(region.Grant{Instance: completenessID}, region.PhaseIdle)}
 	for instance, spec := range s.getSpecs() {
-		if _, isSaved := saved[instance]; !s.hasAdopted || isSaved || !spec.isExternal() {
+		completeness.retainsHolder = completeness.retainsHolder || spec.isExternal()
+		if _, isSaved := saved[instance]; isSaved || !spec.isExternal() {
 			continue
 		}
 		if a := s.attempts[instance]; a == nil {
@@ -73,4 +84,5 @@ func (s *Supervisor) saveIdleExternals() {
 			s.holder.states.put(instance, savedState{record: a.record})
 		}
 	}
+	s.holder.states.put(completenessID, completeness)
 }

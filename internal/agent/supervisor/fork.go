@@ -102,7 +102,7 @@ func newChildProgram(c command, sources [controlDescriptor + 1]int) (*childProgr
 	p := &childProgram{path: path, arguments: arguments, environment: environment, descriptorLimit: uintptr(limits.raised.Cur)}
 	for target, source := range sources {
 		flags := uintptr(0)
-		if target == controlDescriptor || source < 0 {
+		if target == controlDescriptor && c.wrappedPath == "" || source < 0 {
 			source, flags = sources[controlDescriptor], unix.O_CLOEXEC
 		}
 		p.descriptorCalls = append(p.descriptorCalls, childCall{stageDescriptors, unix.SYS_DUP3, [3]uintptr{uintptr(source), uintptr(target), flags}})
@@ -110,7 +110,9 @@ func newChildProgram(c command, sources [controlDescriptor + 1]int) (*childProgr
 	add := func(stage childStage, number, first, second, third uintptr) {
 		p.setupCalls = append(p.setupCalls, childCall{stage, number, [3]uintptr{first, second, third}})
 	}
-	add(stageSession, unix.SYS_SETSID, 0, 0, 0)
+	if !c.keepsSession {
+		add(stageSession, unix.SYS_SETSID, 0, 0, 0)
+	}
 	add(stageDescriptors, unix.SYS_PRLIMIT64, 0, unix.RLIMIT_NOFILE, pinAddress(&p.pinner, &limits.original))
 	if user := c.credential; user != nil {
 		groups := append([]uint32{0}, user.Groups...)[1:] // never nil

@@ -23,7 +23,7 @@ import (
 
 // The state holder is one process beside each agent. It holds what must outlive the agent and must not
 // depend on a disk: the notify socket, the instances' output pipes and a copy of the records. It
-// decides nothing, and an agent replaces one that has died or hangs (journal/state-holder.md).
+// also enforces the expiry of a launch's permit. An agent replaces one that has died or hangs (journal/state-holder.md).
 const (
 	holderName    = "lumen-state-holder" // its argv[0]
 	holderVersion = 1                    // of the messages below
@@ -63,6 +63,7 @@ type stateHolder struct {
 	notifySocket  syscall.Conn // nil until the first agent has sent it
 	notifications *notifyReceiver
 	entries       map[region.InstanceID]heldEntry
+	permitTimers  map[region.InstanceID]*time.Timer
 	outputInodes  sync.Map // of the pipes that are being copied
 	outputCount   atomic.Int64
 }
@@ -83,7 +84,7 @@ func runHolder() error {
 		return err
 	}
 	listener := inherited.(*net.UnixListener)
-	h := &stateHolder{notifications: newNotifyReceiver(), entries: map[region.InstanceID]heldEntry{}}
+	h := &stateHolder{notifications: newNotifyReceiver(), entries: map[region.InstanceID]heldEntry{}, permitTimers: map[region.InstanceID]*time.Timer{}}
 	for {
 		_ = listener.SetDeadline(time.Now().Add(holderIdleTimeout))
 		connection, err := listener.AcceptUnix()
@@ -142,6 +143,7 @@ func (h *stateHolder) serveAgent(connection *net.UnixConn) {
 			h.entries[entry.Instance] = *entry
 			if entry.Grant != (heldGrant{}) {
 				h.notifications.addGrant(entry.Grant)
+				h.watchPermit(entry.Grant)
 			}
 			if entry.IsDeleted {
 				delete(h.entries, entry.Instance)
@@ -154,6 +156,22 @@ func (h *stateHolder) serveAgent(connection *net.UnixConn) {
 			}
 			reader.descriptors = reader.descriptors[1:]
 		}
+	}
+}
+
+// watchPermit ends a slow execve whose preconditions a paused or dead agent no longer checks (P1).
+func (h *stateHolder) watchPermit(held heldGrant) {
+	instance := held.Grant.Instance
+	if timer := h.permitTimers[instance]; timer != nil {
+		timer.Stop()
+		delete(h.permitTimers, instance)
+	}
+	if held.PermitExpiry != 0 {
+		h.permitTimers[instance] = time.AfterFunc(held.PermitExpiry.Sub(clock.Now()), func() {
+			if main := (member{held.Senders.MainPID, held.Senders.StartTicks}); !hasExecuted(main.pid) {
+				main.sendSignals(unix.SIGKILL)
+			}
+		})
 	}
 }
 

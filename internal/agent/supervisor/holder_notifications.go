@@ -22,6 +22,8 @@ type heldGrant struct {
 	Senders      senderRule   `json:"senders"`
 	SuccessPath  string       `json:"success_path"`
 	SuccessToken string       `json:"success_token"`
+	// PermitExpiry, if set, is when the holder kills a main process whose execve is still in progress.
+	PermitExpiry clock.Instant `json:"permit_expiry,omitempty"`
 }
 
 type notification struct {

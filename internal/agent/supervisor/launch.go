@@ -63,7 +63,7 @@ func (a *attempt) tryLaunch(directoryUsers []*attempt) (isLaunched bool) {
 	case a.supervisor.ctx.Err() != nil:
 		a.record.Phase = region.PhaseReturned
 		a.saveRecord()
-	case errors.Is(err, errLaunchBlocked) || errors.Is(err, errStopOrdered) || errors.Is(err, errCallerGone):
+	case errors.Is(err, errLaunchBlocked) || errors.Is(err, errPermitExpired) || errors.Is(err, errStopOrdered) || errors.Is(err, errCallerGone):
 		a.setPhase(region.PhaseReturned)
 	default:
 		a.logger.Warn("cannot launch an instance", "error", err)
@@ -124,8 +124,14 @@ func (a *attempt) launch(ctx context.Context, directoryUsers []*attempt) error {
 	if a.spec.Probe.Kind == manifest.ProbeNotify {
 		mainCommand.environment = append(mainCommand.environment, notifyTokenVariable+"="+senders.Token)
 	}
-	mainCommand.settingsDigest = a.spec.computeDigest()
+	mainCommand.settingsDigest = a.spec.computeDigest(a.spec.Probe.Port)
 	mainCommand.launchHooks = launchHooks{notePath: notePath, checkPreconditions: a.checkPreconditions, afterCheck: a.recordStart}
+	if a.spec.Type == manifest.TypeDaemon { // a wrapper enforces its own permit
+		mainCommand.notePermit = func(expiry clock.Instant) {
+			a.permitExpiry = expiry
+			a.saveRecord()
+		}
+	}
 	mainCommand.beforeExec = func(ctx context.Context, pid int) error {
 		stat, err := readStat(pid)
 		if err != nil {
@@ -133,14 +139,16 @@ func (a *attempt) launch(ctx context.Context, directoryUsers []*attempt) error {
 		}
 		a.record.PID, a.record.StartTicks, a.record.OutputInode = pid, stat.Starttime, output.inode
 		senders.MainPID, senders.StartTicks = pid, stat.Starttime
-		a.record.Senders = senders
+		a.record.Senders, a.record.IsLaunchPending = senders, true
 		a.noteLaunchWait(holderName)
 		if err := a.saveIntent(ctx); err != nil {
 			return err
 		}
 		return a.supervisor.holder.sendOutput(ctx, output.reader, a.paths.log)
 	}
-	if a.tree.main, err = children.start(ctx, mainCommand, a.tree.marker, output.writer); err != nil {
+	a.tree.main, err = children.start(ctx, mainCommand, a.tree.marker, output.writer)
+	a.permitExpiry, a.record.IsLaunchPending = 0, false
+	if err != nil {
 		return err
 	}
 	a.startTimers() // a slow execve does not count as running

@@ -15,7 +15,7 @@ import (
 const maxLogChunkBytes = 256 << 10
 
 // logSegment is one of the two files of a log. Offsets count the bytes that the instance has written,
-// from the start of output.log as this agent process found it, so a rotation changes no offset.
+// so neither a rotation nor a restart of the agent changes one.
 type logSegment struct {
 	file       *os.File // nil if the file does not exist
 	start, end int64
@@ -39,7 +39,7 @@ func (s *Supervisor) ReadLog(instance region.InstanceID, query client.LogQuery) 
 		return client.LogChunk{}, err
 	}
 	defer newer.Close()
-	base := s.rotatedBytes[path]
+	base := s.loadRotatedBytes(path)
 	return logWindow{{older, base - olderSize, base}, {newer, base, base + newerSize}}.readChunk(query)
 }
 
@@ -67,7 +67,7 @@ func (w logWindow) readChunk(query client.LogQuery) (chunk client.LogChunk, err 
 		}
 	case *query.Offset < w[0].start:
 		offset, chunk.HasGap = w[0].start, true
-	case *query.Offset > w[1].end: // an offset of an earlier agent process
+	case *query.Offset > w[1].end: // the log or its offset file was lost
 		offset, chunk.HasGap = w[1].start, true
 	default:
 		offset = *query.Offset

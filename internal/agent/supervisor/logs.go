@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"strconv"
 	"time"
 
 	"lumen.example/lumen.git/internal/base/clock"
@@ -16,6 +17,8 @@ const (
 	logCheckInterval = 2 * time.Second
 	// maxBlockBytes is a multiple of every file system's block size.
 	maxBlockBytes = 64 << 10
+	// offsetSuffix names the file that keeps the offsets of a log valid for the next agent.
+	offsetSuffix = ".offset"
 )
 
 // rotateLogs keeps the instances' logs within maxLogBytes until the supervisor closes.
@@ -45,8 +48,18 @@ func (s *Supervisor) rotateLog(path string) error {
 		size = info.Size()
 		err = errors.Join(copyLogTail(path, size), os.Truncate(path, 0))
 	}
-	s.rotatedBytes[path] += size
-	return err
+	s.rotatedBytes[path] = s.loadRotatedBytes(path) + size
+	return errors.Join(err, writeChecksummedLine(path+offsetSuffix, strconv.AppendInt(nil, s.rotatedBytes[path], 10)))
+}
+
+// loadRotatedBytes returns the offset of the first byte of the log at path. The caller holds logMutex.
+func (s *Supervisor) loadRotatedBytes(path string) int64 {
+	if _, isLoaded := s.rotatedBytes[path]; !isLoaded {
+		content, _ := os.ReadFile(path + offsetSuffix) // it is missing before the first rotation
+		line, _ := decodeChecksummedLine(content)
+		s.rotatedBytes[path], _ = strconv.ParseInt(string(line), 10, 64)
+	}
+	return s.rotatedBytes[path]
 }
 
 // removePrefix removes whole blocks before the last byte, atomically with respect to appends. It needs ext4 or XFS.

@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"cmp"
 	"strconv"
 	"strings"
 	"time"
@@ -45,6 +46,16 @@ func (n notifyState) addMessage(message string, now clock.Instant) notifyState {
 	return n
 }
 
+// merge adds a later state, which lacks what the predecessors of its state holder have received.
+func (n notifyState) merge(later notifyState) notifyState {
+	if n.IsReady || !later.IsReady {
+		later.ExtendedTo = cmp.Or(later.ExtendedTo, n.ExtendedTo)
+	}
+	later.IsReady, later.HasSucceeded = n.IsReady || later.IsReady, n.HasSucceeded || later.HasSucceeded
+	later.StoppingAt = cmp.Or(n.StoppingAt, later.StoppingAt)
+	return later
+}
+
 func (s *Supervisor) applyNotification(state notifyState) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -58,9 +69,14 @@ func (a *attempt) applyNotification(state notifyState) {
 		return
 	}
 	if a.spec.Probe.Kind != manifest.ProbeNotify {
-		state = notifyState{HasSucceeded: state.HasSucceeded}
+		state = notifyState{Boot: state.Boot, Grant: state.Grant, HasSucceeded: state.HasSucceeded}
 	}
+	state = a.getNotification().merge(state)
 	a.notification.Store(&state)
+	select {
+	case a.notificationChanged <- struct{}{}:
+	default:
+	}
 	if state.HasSucceeded {
 		a.succeeded.set()
 	}
@@ -76,6 +92,14 @@ func (a *attempt) getNotification() notifyState {
 		return *state
 	}
 	return notifyState{}
+}
+
+// saveNotification lets the messages outlive the state holder that received them.
+func (a *attempt) saveNotification() {
+	if state := a.getNotification(); state != a.record.Notification {
+		a.record.Notification = state
+		a.saveRecord()
+	}
 }
 
 // extendDeadline applies EXTEND_TIMEOUT_USEC, which never shortens a timeout.

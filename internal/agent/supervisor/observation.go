@@ -97,8 +97,9 @@ func (a *attempt) observe(ctx context.Context) {
 		}
 		return
 	}
+	var guard portGuard
 	for failureCount := 0; ; {
-		if a.probeOnce(ctx) == nil {
+		if a.checkReadiness(ctx, &guard, 0) == nil {
 			failureCount = 0
 			report(region.PhaseObserved)
 		} else {
@@ -110,7 +111,7 @@ func (a *attempt) observe(ctx context.Context) {
 		select {
 		case <-time.After(settings.Interval):
 		case checked := <-a.rechecks:
-			if a.probeAgain(ctx) != nil {
+			if a.probeAgain(ctx, a.record) != nil {
 				report(region.PhaseUnobserved)
 			}
 			checked.set()

@@ -27,15 +27,20 @@ func newOutputPipe(user *syscall.Credential) (outputPipe, error) {
 	}
 	defer unix.Close(ends[1])
 	pipe := outputPipe{reader: os.NewFile(uintptr(ends[0]), "output")}
-	if user != nil {
-		_ = pipe.reader.Chown(int(user.Uid), -1) // Only a program that opens /dev/stdout needs this.
-	}
+	permitReopening(pipe.reader, user)
 	writer, err := unix.Open(fmt.Sprint("/proc/self/fd/", ends[0]), unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return outputPipe{}, errors.Join(fmt.Errorf("reopen the output pipe: %w", err), pipe.reader.Close())
 	}
 	pipe.writer, pipe.inode = os.NewFile(uintptr(writer), "output"), readInode(ends[0])
 	return pipe, nil
+}
+
+// permitReopening lets a command that runs as user open pipe as /dev/stdout. Few do, so a failure is ignored.
+func permitReopening(pipe *os.File, user *syscall.Credential) {
+	if user != nil {
+		_ = pipe.Chown(int(user.Uid), -1)
+	}
 }
 
 func (p outputPipe) close() {

@@ -79,17 +79,30 @@ func transferOwnership(directory string, owner *syscall.Credential) error {
 		return err
 	}
 	defer root.Close()
-	changeOwner := func(path string) error { return root.Lchown(path, int(owner.Uid), int(owner.Gid)) }
-	err = fs.WalkDir(root.FS(), ".", func(path string, _ fs.DirEntry, err error) error {
-		if err != nil || path == "." {
-			return err
-		}
-		return changeOwner(path)
-	})
+	return changeTreeOwner(root, ".", owner)
+}
+
+// changeTreeOwner does not use fs.WalkDir, which rejects a path that is not UTF-8.
+func changeTreeOwner(root *os.Root, path string, owner *syscall.Credential) error {
+	directory, err := root.OpenFile(path, os.O_RDONLY|unix.O_DIRECTORY, 0)
 	if err != nil {
 		return err
 	}
-	return changeOwner(".")
+	entries, err := directory.ReadDir(0)
+	directory.Close()
+	for _, entry := range entries {
+		switch entryPath := filepath.Join(path, entry.Name()); {
+		case err != nil:
+		case entry.IsDir():
+			err = changeTreeOwner(root, entryPath, owner)
+		default:
+			err = root.Lchown(entryPath, int(owner.Uid), int(owner.Gid))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return root.Lchown(path, int(owner.Uid), int(owner.Gid))
 }
 
 // explainDenial adds the likely cause to the EACCES of a command that has its own user.

@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"cmp"
 	"context"
 
 	"lumen.example/lumen.git/internal/base/clock"
@@ -32,10 +33,21 @@ func (a *attempt) acceptPreemption() {
 	}
 }
 
-// terminateTree ends the processes of the attempt. With a killAt of clock.Never it only sends SIGTERM,
+// terminateTree ends the processes of the attempt. With a KillAt of clock.Never it only sends SIGTERM,
 // until a stop order begins the stop_timeout.
-func (a *attempt) terminateTree(ctx context.Context, killAt clock.Instant) error {
-	getKillTime := func() clock.Instant { return a.extendDeadline(killAt) }
+func (a *attempt) terminateTree(ctx context.Context) error {
+	killAt := cmp.Or(a.record.CleanupKillAt, a.record.KillAt, clock.Now().Add(a.spec.StopTimeout))
+	getKillTime := func() clock.Instant {
+		a.saveNotification()
+		return a.extendDeadline(killAt)
+	}
+	onSurvivors := func() {
+		a.withdrawReadiness()
+		if killAt != a.record.KillAt && killAt != a.record.CleanupKillAt {
+			a.record.CleanupKillAt = killAt
+			a.saveRecord()
+		}
+	}
 	if killAt == clock.Never {
 		untilStopOrder, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -46,10 +58,10 @@ func (a *attempt) terminateTree(ctx context.Context, killAt clock.Instant) error
 			case <-untilStopOrder.Done():
 			}
 		}()
-		if err := a.tree.terminate(untilStopOrder, getKillTime, a.logger, a.withdrawReadiness); err == nil || ctx.Err() != nil {
+		if err := a.tree.terminate(untilStopOrder, getKillTime, a.logger, onSurvivors); err == nil || ctx.Err() != nil {
 			return err
 		}
 		killAt = clock.Now().Add(a.spec.StopTimeout)
 	}
-	return a.tree.terminate(ctx, getKillTime, a.logger, a.withdrawReadiness)
+	return a.tree.terminate(ctx, getKillTime, a.logger, onSurvivors)
 }

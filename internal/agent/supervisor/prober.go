@@ -3,8 +3,8 @@ package supervisor
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"net/netip"
 	"time"
 
 	"lumen.example/lumen.git/internal/agent/probe"
@@ -29,7 +29,11 @@ const (
 type verdict struct {
 	failure     error // nil if the instance is ready
 	hasTimedOut bool  // a probe that began after start_timeout failed
+	// inconclusiveAt, if set, is the start of a failed probe other than the one that reaches failure_threshold.
+	inconclusiveAt clock.Instant
 }
+
+var errNotAnnounced = errors.New("no READY=1 has arrived, or the duration of the running probe has not passed")
 
 // resolveProbe replaces ProbeDefault and zero timings by their meanings.
 func resolveProbe(declared manifest.Probe, port uint16) manifest.Probe {
@@ -51,60 +55,66 @@ func resolveProbe(declared manifest.Probe, port uint16) manifest.Probe {
 // an instance that became ready while the agent was absent or paused is not stopped.
 func (a *attempt) runProbes(ctx context.Context, initial record, deliver func(verdict)) {
 	timeoutAt := cmp.Or(initial.TimeoutAt, clock.Never)
+	if a.canProbe(initial) {
+		a.pollReadiness(ctx, initial, timeoutAt, deliver)
+		return
+	}
 	var notified <-chan struct{}
 	var hasRun <-chan time.Time
 	switch settings := a.spec.Probe; {
 	case a.spec.Type == manifest.TypeOneshot: // only its exit makes it ready
 	case settings.Kind == manifest.ProbeNotify:
 		notified = a.notified.done
-	case settings.Kind == manifest.ProbeRunning:
+	case !initial.IsLaunchUnknown:
 		hasRun = startTimer(initial.StartedAt.Add(settings.Running))
-	default:
-		a.pollReadiness(ctx, initial, timeoutAt, deliver)
-		return
 	}
 	timeout := startTimer(timeoutAt)
 	for isFinal := false; ; isFinal = true {
 		select {
 		case <-notified:
-			a.acceptFinalReadiness(ctx, initial, deliver)
+			a.pollReadiness(ctx, initial, timeoutAt, deliver)
 		case <-hasRun:
-			a.acceptFinalReadiness(ctx, initial, deliver)
+			a.pollReadiness(ctx, initial, timeoutAt, deliver)
 		case <-timeout:
 			if !isFinal {
 				timeout = time.After(finalWait)
 				continue
 			}
-			deliver(verdict{failure: context.DeadlineExceeded, hasTimedOut: true})
+			deliver(verdict{failure: errNotAnnounced, hasTimedOut: true})
 		case <-ctx.Done():
 		}
 		return
 	}
 }
 
-// acceptFinalReadiness follows a probe that is not repeated. It goes on to check that no signal has stopped the process.
-func (a *attempt) acceptFinalReadiness(ctx context.Context, initial record, deliver func(verdict)) {
-	deliver(verdict{})
-	if !a.isExternal() {
-		initial.WasReady = true
-		a.pollReadiness(ctx, initial, clock.Never, deliver)
+// canProbe reports whether checkReadiness decides alone. After a notify or running probe has succeeded, only its guards remain.
+func (a *attempt) canProbe(r record) bool {
+	return a.hasRepeatedProbe() || a.hasSpec && r.WasReady
+}
+
+// checkReadiness is the only source of a successful verdict, so that each passes the same guards. mainPID may be 0.
+func (a *attempt) checkReadiness(ctx context.Context, guard *portGuard, mainPID int) error {
+	err := guard.checkEarlierListeners(ctx, a)
+	if err == nil {
+		err = a.probeOnce(ctx)
 	}
+	if err == nil {
+		err = guard.checkSharedPort(ctx, a)
+	}
+	if err == nil && !a.isExternal() && mainPID != 0 {
+		err = probe.CheckNotStopped(mainPID)
+	}
+	return err
 }
 
 func (a *attempt) pollReadiness(ctx context.Context, initial record, timeoutAt clock.Instant, deliver func(verdict)) {
 	settings := a.spec.Probe
 	wasReady, failureCount := initial.WasReady, 0
 	var nextCountedAt clock.Instant
-	guard := portGuard{listeners: initial.ForeignListeners}
+	guard := portGuard{earlierListeners: initial.ForeignListeners}
 	for {
 		probedAt := clock.Now()
-		err := guard.checkPort(ctx, a.getEndpoint())
-		if err == nil {
-			err = a.probeOnce(ctx)
-		}
-		if err == nil && a.spec.Type == manifest.TypeDaemon && initial.PID != 0 {
-			err = probe.CheckNotStopped(initial.PID)
-		}
+		err := a.checkReadiness(ctx, &guard, initial.PID)
 		if ctx.Err() != nil {
 			return
 		}
@@ -120,9 +130,10 @@ func (a *attempt) pollReadiness(ctx context.Context, initial record, timeoutAt c
 			// An instance adopted without a record may be ready, yet is probed as often as a
 			// starting one. Counting one failure per interval preserves its tolerance.
 			nextCountedAt = probedAt.Add(settings.Interval)
-			failureCount++
-			if failureCount == settings.FailureThreshold {
+			if failureCount++; failureCount == settings.FailureThreshold {
 				deliver(verdict{failure: err})
+			} else {
+				deliver(verdict{failure: err, inconclusiveAt: probedAt})
 			}
 		}
 		delay := settings.Interval
@@ -154,7 +165,7 @@ func (a *attempt) probeOnce(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, settings.Timeout)
 	defer cancel()
-	address := netip.AddrPortFrom(a.getEndpoint().Addr(), cmp.Or(settings.Port, a.getEndpoint().Port()))
+	address := a.getProbeEndpoint()
 	switch settings.Kind {
 	case manifest.ProbeTCP:
 		return probe.CheckTCP(ctx, address)

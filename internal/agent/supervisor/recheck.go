@@ -70,23 +70,22 @@ func (a *attempt) hasRepeatedProbe() bool {
 }
 
 // probeAgain runs the one probe that decides a recheck.
-func (a *attempt) probeAgain(ctx context.Context) error {
+func (a *attempt) probeAgain(ctx context.Context, r record) error {
 	ctx, cancel := context.WithTimeout(ctx, recheckTimeout)
 	defer cancel()
-	return a.probeOnce(ctx)
+	return a.checkReadiness(ctx, &portGuard{earlierListeners: r.ForeignListeners}, r.PID)
 }
 
 // probing is one run of an attempt's probes.
 type probing struct {
-	verdicts    <-chan verdict
-	acknowledge func() // follows the handling of a verdict
-	stop        func() // returns when no probe runs
+	verdicts <-chan verdict
+	stop     func() // returns when no verdict can follow; it does not wait for the processes of an exec probe
 }
 
-// startProbing begins with a recheck if onChecked is set, and calls that once its verdict is acknowledged.
-func (a *attempt) startProbing(ctx context.Context, onChecked func()) probing {
+// startProbing begins with a recheck if one is pending.
+func (a *attempt) startProbing(ctx context.Context) probing {
 	ctx, cancel := context.WithCancel(ctx)
-	verdicts, initial := make(chan verdict), a.record
+	verdicts, initial, source, isRecheck := make(chan verdict), a.record, a.getProbeSource(), len(a.pendingRechecks) > 0
 	deliver := func(v verdict) {
 		select {
 		case verdicts <- v:
@@ -95,17 +94,21 @@ func (a *attempt) startProbing(ctx context.Context, onChecked func()) probing {
 	}
 	var prober sync.WaitGroup
 	prober.Go(func() {
-		if onChecked != nil {
-			deliver(verdict{failure: a.probeAgain(ctx)})
+		if isRecheck {
+			deliver(verdict{failure: source.probeAgain(ctx, initial)})
 		}
-		a.runProbes(ctx, initial, deliver)
+		source.runProbes(ctx, initial, deliver)
 	})
-	result := probing{verdicts: verdicts, acknowledge: func() {}, stop: func() {
+	return probing{verdicts: verdicts, stop: func() {
 		cancel()
 		prober.Wait()
 	}}
-	if onChecked != nil {
-		result.acknowledge = onChecked
+}
+
+// finishRechecks follows the handling of a verdict.
+func (a *attempt) finishRechecks() {
+	for _, checked := range a.pendingRechecks {
+		checked.set()
 	}
-	return result
+	a.pendingRechecks = nil
 }

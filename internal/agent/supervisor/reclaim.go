@@ -33,15 +33,8 @@ func (s *Supervisor) forgetReclaimed(former map[region.InstanceID]Spec) {
 }
 
 func (s *Supervisor) forgetAttempt(id region.InstanceID) {
-	if a := s.attempts[id]; a != nil {
-		select {
-		case <-a.finished.done:
-		default:
-			return
-		}
-		if a.record.Phase.IsOpen() {
-			return
-		}
+	if a := s.attempts[id]; a != nil && (!a.finished.isSet() || a.record.Phase.IsOpen()) {
+		return
 	}
 	delete(s.attempts, id)
 	s.deleteSavedState(id)

@@ -39,6 +39,18 @@ type record struct {
 	OutputInode  uint64 `json:"output_inode,omitempty"`  // of its outputPipe
 	HasSucceeded bool   `json:"has_succeeded,omitempty"` // its command has exited with status 0
 
+	ReadyAt       clock.Instant `json:"ready_at,omitempty"`        // of the first readiness, if an agent saw the start
+	UnreadyAt     clock.Instant `json:"unready_at,omitempty"`      // when readiness ends unless a probe succeeds
+	CleanupKillAt clock.Instant `json:"cleanup_kill_at,omitempty"` // the end of stop_timeout, if KillAt sets none
+	Notification  notifyState   `json:"notification,omitzero"`     // a new state holder does not have it
+
+	// IsLaunchPending means that the agent has not seen the execve of the command succeed.
+	IsLaunchPending bool `json:"is_launch_pending,omitempty"`
+	// IsLaunchUnknown means that only the ledger has the grant, so that its command may never have run.
+	IsLaunchUnknown bool `json:"is_launch_unknown,omitempty"`
+	// UsesPlanProbe means that the probe of the active plan has replaced that of the grant; see followPlanProbe.
+	UsesPlanProbe bool `json:"uses_plan_probe,omitempty"`
+
 	// DirectoryName locates the data directory and the log of the grant, whatever plan follows.
 	DirectoryName string `json:"directory_name,omitempty"`
 

@@ -24,6 +24,7 @@ type Spec struct {
 
 	DependencyNames  []string // of the services that a shutdown stops after this one
 	HasChangedLaunch bool     // an earlier plan had another Launch
+	IsRemoved        bool     `json:"-"` // from the active plan
 }
 
 // Config describes one machine to its Runner.
@@ -48,6 +49,8 @@ type Config struct {
 	// for the disk. If it is set and returns true, the grant is returned. It is called again after a
 	// pause, and while the execve blocks.
 	IsLaunchBlocked func(region.Grant) bool
+	// IsGateOpen, if set, reports whether the normal scheduler may have restarted an external instance.
+	IsGateOpen func() bool
 	// RecordStart, if set, is called between the first of those calls and the execve.
 	RecordStart func(region.Grant)
 	Logger      *slog.Logger

@@ -28,6 +28,8 @@ type savedState struct {
 	isHeld bool
 	// isDeleted asks the writers to drop their copies.
 	isDeleted bool
+	// retainsHolder keeps the state holder running as an open grant does.
+	retainsHolder bool
 }
 
 // grantSettings are the settings with which a grant was launched. They judge its process, whatever plan follows.
@@ -63,7 +65,7 @@ func decodeSettings(encoded []byte, r record) *Spec {
 
 func (s savedState) buildEntry(settings []byte) *heldEntry {
 	encoded, _ := json.Marshal(s.record) // plain data
-	entry := &heldEntry{Instance: s.record.Instance, IsOpen: s.record.Phase.IsOpen(), PID: s.record.PID, Record: encoded, Settings: settings, IsDeleted: s.isDeleted, Grant: s.grant}
+	entry := &heldEntry{Instance: s.record.Instance, IsOpen: s.record.Phase.IsOpen() || s.retainsHolder, PID: s.record.PID, Record: encoded, Settings: settings, IsDeleted: s.isDeleted, Grant: s.grant}
 	if s.spec != nil && s.spec.isExternal() {
 		entry.PID = 0
 	}
@@ -75,6 +77,7 @@ func (a *attempt) queueRecord() <-chan struct{} {
 	a.record.Sequence++
 	state := savedState{record: a.record, grant: heldGrant{
 		Boot: a.supervisor.boot, Grant: a.grant, Senders: a.record.Senders, SuccessPath: a.paths.success, SuccessToken: a.formatSuccessToken(),
+		PermitExpiry: a.permitExpiry,
 	}}
 	if a.hasSpec {
 		state.spec = new(a.spec)

@@ -19,8 +19,13 @@ const (
 
 var errSettingsLost = errors.New("not probed: the settings of its grant are lost, and the plan has others; stop and start it")
 
-func (s *Spec) computeDigest() uint64 {
-	return digestTag<<tagShift | hashText(fmt.Sprintf("%d %v %q %q %q %v", s.Port, s.Warmup, s.Probe.Kind, s.Probe.Target, s.Probe.Command, s.Probe.Running), digestBits)
+// computeDigest returns, for the probePort 0, the digest of the releases that omitted the probe's port.
+func (s *Spec) computeDigest(probePort uint16) uint64 {
+	text := fmt.Sprintf("%d %v %q %q %q %v", s.Port, s.Warmup, s.Probe.Kind, s.Probe.Target, s.Probe.Command, s.Probe.Running)
+	if probePort != 0 {
+		text += fmt.Sprint(" ", probePort)
+	}
+	return digestTag<<tagShift | hashText(text, digestBits)
 }
 
 // storeDigest does nothing for the digest 0, or if the marker of pid still needs RLIMIT_LOCKS.
@@ -38,14 +43,15 @@ func (a *attempt) discardLaterSettings() {
 		return
 	}
 	var locks unix.Rlimit
-	if unix.Prlimit(a.tree.main.pid, unix.RLIMIT_LOCKS, nil, &locks) != nil || locks.Cur>>tagShift != digestTag {
+	if unix.Prlimit(a.tree.main.pid, unix.RLIMIT_LOCKS, nil, &locks) != nil || locks.Cur>>tagShift != digestTag ||
+		a.spec.Probe.Port != 0 && locks.Cur == a.spec.computeDigest(0) {
 		base := a.supervisor.config.BaseGeneration // 0 in a plan of the first release
 		if a.spec.HasChangedLaunch && !a.isExternal() && (base == 0 || a.grant.Generation < base) {
 			a.record.IsProbeUnverified = true
 		}
 		return
 	}
-	if locks.Cur == a.spec.computeDigest() {
+	if locks.Cur == a.spec.computeDigest(a.spec.Probe.Port) {
 		return
 	}
 	a.hasSpec, a.spec.Probe, a.spec.Warmup = false, manifest.NewProbe(manifest.ProbeNotify), maxExtension

@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -24,6 +25,8 @@ const (
 	forkedFlag = 0x40
 )
 
+var errPermitExpired = errors.New("the execve outlasted its precondition check")
+
 // launchHooks follow a child from its fork to its execve. Each is optional, and an error cancels the launch.
 type launchHooks struct {
 	// notePath names the file that the launch accesses next.
@@ -34,6 +37,10 @@ type launchHooks struct {
 	checkPreconditions func() error
 	// afterCheck is called after the first successful checkPreconditions.
 	afterCheck func()
+	// notePermit follows each successful checkPreconditions, with the time until which that is valid.
+	notePermit func(expiry clock.Instant)
+	// noteWait is called after each execPollInterval for which the agent has waited for the child.
+	noteWait func(pid int)
 }
 
 func (h launchHooks) reportPath(field, path string) {
@@ -58,10 +65,18 @@ func (t *childTable) start(ctx context.Context, c command, m marker, output *os.
 	}
 	defer control.Close()
 	isPermitted := false
-	err = markMainProcess(child.pid, m)
+	if !c.keepsSession {
+		err = markMainProcess(child.pid, m)
+	}
 	if err == nil {
 		storeDigest(child.pid, c.settingsDigest)
 		isPermitted, err = followChild(ctx, c, child.pid, control)
+	}
+	if err != nil && isPermitted && c.wrappedPath != "" {
+		if !revokePermit(control) {
+			return child, nil
+		}
+		isPermitted = false
 	}
 	if err == nil || isPermitted && hasExecuted(child.pid) {
 		return child, nil
@@ -137,14 +152,19 @@ func followChild(ctx context.Context, c command, pid int, control *os.File) (isP
 	sendPermit := func(expiry clock.Instant) { _ = binary.Write(control, binary.NativeEndian, expiry) } // the next read shows a death
 	c.reportPath("working_directory", c.directory)
 	sendPermit(0)
-	for {
+	for awaitsWrapper := c.wrappedPath != ""; ; {
 		var message childMessage
 		_ = control.SetReadDeadline(time.Now().Add(execPollInterval))
 		err := binary.Read(control, binary.NativeEndian, &message)
 		isWaiting := errors.Is(err, os.ErrDeadlineExceeded)
+		if isWaiting && c.noteWait != nil {
+			c.noteWait(pid)
+		}
 		switch {
-		case !isWaiting && err != nil && isPermitted:
+		case !isWaiting && err != nil && isPermitted && hasExecuted(pid):
 			return true, nil
+		case !isWaiting && err != nil && isPermitted: // the state holder has killed it
+			return true, errPermitExpired
 		case !isWaiting && err != nil:
 			return false, errors.New("the process was killed before it ran its command")
 		case message.Errno != 0:
@@ -153,6 +173,11 @@ func followChild(ctx context.Context, c command, pid int, control *os.File) (isP
 			return isPermitted, context.Cause(ctx)
 		case isWaiting && !isPermitted:
 			continue
+		case awaitsWrapper: // it requests the permits for the command
+			awaitsWrapper = false
+			c.reportPath("executable", c.path)
+			sendPermit(clock.Never)
+			continue
 		case !isPermitted && c.beforeExec != nil:
 			if err := c.beforeExec(ctx, pid); err != nil {
 				return false, err
@@ -160,7 +185,10 @@ func followChild(ctx context.Context, c command, pid int, control *os.File) (isP
 		}
 		expiry := clock.Now().Add(permitDuration)
 		if err := c.runPreconditionCheck(); err != nil {
-			return isWaiting, err
+			return isWaiting || isPermitted && c.wrappedPath != "", err
+		}
+		if c.notePermit != nil {
+			c.notePermit(expiry)
 		}
 		if isWaiting {
 			continue
@@ -168,7 +196,7 @@ func followChild(ctx context.Context, c command, pid int, control *os.File) (isP
 		if !isPermitted && c.afterCheck != nil {
 			c.afterCheck()
 		}
-		c.reportPath("executable", c.path)
+		c.reportPath("executable", cmp.Or(c.wrappedPath, c.path))
 		isPermitted = true
 		sendPermit(expiry)
 	}

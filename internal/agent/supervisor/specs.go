@@ -6,18 +6,35 @@ import (
 	"slices"
 
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
 )
 
 // specTable is immutable.
 type specTable struct {
 	specs             map[region.InstanceID]Spec
 	ownDirectoryNames map[region.InstanceID]string
+	portUsers         map[uint16][]region.InstanceID // by the port of the instance or of its probe
 }
 
 func (s *Supervisor) getSpecs() map[region.InstanceID]Spec { return s.specs.Load().specs }
 
 func (s *Supervisor) storeSpecs(specs map[region.InstanceID]Spec) {
-	s.specs.Store(&specTable{specs, nameOwnDirectories(specs)})
+	portUsers := map[uint16][]region.InstanceID{}
+	for id, spec := range specs {
+		for _, port := range []uint16{spec.Port, spec.Probe.Port} {
+			if port != 0 {
+				portUsers[port] = append(portUsers[port], id)
+			}
+		}
+	}
+	s.specs.Store(&specTable{specs, nameOwnDirectories(specs), portUsers})
+}
+
+// hasSameProbe compares the probe and all that the command of an exec probe gets.
+func (s Spec) hasSameProbe(other Spec) bool {
+	return s.isSameInstance(other) && reflect.DeepEqual(s.Probe, other.Probe) && (s.Probe.Kind != manifest.ProbeExec ||
+		maps.Equal(s.Env, other.Env) && s.User == other.User && s.WorkingDirectory == other.WorkingDirectory &&
+			s.Index == other.Index && s.Peers == other.Peers && s.Type == other.Type)
 }
 
 // SetSpecs implements Runner.
@@ -32,7 +49,7 @@ func (s *Supervisor) SetSpecs(specs map[region.InstanceID]Spec) {
 	s.mutex.Unlock()
 	// An observed instance has no next attempt, so its new probe applies at once.
 	s.Observe(slices.DeleteFunc(slices.Clone(observed), func(id region.InstanceID) bool {
-		return !former[id].isSameInstance(specs[id]) || !reflect.DeepEqual(former[id].Probe, specs[id].Probe)
+		return !former[id].hasSameProbe(specs[id])
 	}))
 	s.Observe(observed)
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 )
 
@@ -22,7 +23,8 @@ type Supervisor struct {
 	buildSlots  sync.Map // from buildKey to *buildSlot
 	launchSlots chan struct{}
 
-	hasCompleteRecords bool // at Open, the state holder had the record of completenessID
+	hasCompleteRecords bool                           // at Open, the state holder had the record of completenessID
+	firstReadyTimes    map[region.Grant]clock.Instant // constant after Open
 
 	ctx         context.Context // ends at Close
 	cancel      context.CancelFunc
@@ -70,6 +72,8 @@ func Open(config Config) (Runner, []region.InstanceState, error) {
 		launchSlots:  make(chan struct{}, launchSlotCount),
 		diagnoses:    map[region.InstanceID]Diagnosis{},
 		rotatedBytes: map[string]int64{},
+
+		firstReadyTimes: map[region.Grant]clock.Instant{},
 	}
 	s.storeSpecs(config.Specs)
 	s.holder = newHolderClient(s)

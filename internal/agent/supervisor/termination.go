@@ -19,60 +19,58 @@ const workerSearchInterval = 250 * time.Millisecond
 
 // A termination ends one listing of a tree, and the processes that the listing has missed.
 type termination struct {
-	tree      *processTree
-	processes []*process
-	isListed  map[int]bool
+	tree       *processTree
+	members    []member // those that may be alive
+	unsignaled []member
+	isListed   map[int]bool
 }
 
-// stopMembers closes members. It calls getKillTime repeatedly, since an instance may extend that time.
-func (t *processTree) stopMembers(ctx context.Context, members []*process, getKillTime func() clock.Instant) {
-	stop := termination{tree: t, processes: members, isListed: map[int]bool{}}
-	defer func() { closeProcesses(stop.processes) }()
-	for _, member := range members {
-		stop.isListed[member.pid] = true
-	}
-	for signaledCount := 0; getKillTime() > clock.Now(); stop.addProcesses(stop.listLateWorkers()) {
-		for ; signaledCount < len(stop.processes); signaledCount++ {
-			stop.requestExit(stop.processes[signaledCount])
-		}
+// stopMembers calls getKillTime repeatedly, since an instance may extend that time.
+func (t *processTree) stopMembers(ctx context.Context, members []member, getKillTime func() clock.Instant) {
+	stop := termination{tree: t, isListed: map[int]bool{}}
+	stop.addMembers(members)
+	for ; getKillTime() > clock.Now(); stop.addProcesses(stop.listLateWorkers()) {
+		stop.requestExits()
 		waitContext, cancel := context.WithTimeout(ctx, min(workerSearchInterval, getKillTime().Sub(clock.Now())))
-		waitForExits(waitContext, stop.processes)
-		hasTimedOut := waitContext.Err() != nil
+		stop.members = awaitMembers(waitContext, stop.members)
 		cancel()
-		if ctx.Err() != nil || !hasTimedOut {
+		if ctx.Err() != nil || len(stop.members) == 0 {
 			return
 		}
 	}
-	killProcesses(ctx, stop.processes)
+	awaitMembers(ctx, slices.DeleteFunc(stop.members, func(m member) bool { return !m.sendSignals(unix.SIGKILL) })) // the next listing has the others
 }
 
-// requestExit lists the children directly before the signal. A later child may be a command of the signal's handler.
-func (t *termination) requestExit(p *process) {
-	childPIDs, _ := listChildren(p.pid) // what this misses is listed after the exit of p
-	p.sendSignal(unix.SIGTERM)
-	p.sendSignal(unix.SIGCONT) // a stopped process cannot handle SIGTERM
-	t.addProcesses(childPIDs)
+// requestExits lists the children of each process directly before its signal. A later child may be a command of the signal's handler.
+func (t *termination) requestExits() {
+	for ; len(t.unsignaled) > 0; t.unsignaled = t.unsignaled[1:] {
+		childPIDs, _ := listChildren(t.unsignaled[0].pid)             // what this misses is listed after the parent's exit
+		if !t.unsignaled[0].sendSignals(unix.SIGTERM, unix.SIGCONT) { // a stopped process cannot handle SIGTERM
+			return
+		}
+		t.addProcesses(childPIDs)
+	}
 }
 
 func (t *termination) addProcesses(pids []int) {
-	for _, pid := range pids {
-		if t.isListed[pid] {
-			continue
-		}
-		if p, _ := openProcess(pid, t.tree.contains); p != nil { // after an error, the next listing has it
-			t.processes, t.isListed[pid] = append(t.processes, p), true
-		}
+	members, _ := identifyMembers(slices.DeleteFunc(pids, func(pid int) bool { return t.isListed[pid] }), t.tree.contains) // after an error, the next listing has them
+	t.addMembers(members)
+}
+
+func (t *termination) addMembers(members []member) {
+	t.members, t.unsignaled = append(t.members, members...), append(t.unsignaled, members...)
+	for _, m := range members {
+		t.isListed[m.pid] = true
 	}
 }
 
+// listLateWorkers may return the descendants of a reused PID, which addProcesses rejects.
 func (t *termination) listLateWorkers() []int {
-	var livePIDs []int
-	for _, p := range t.processes {
-		if !p.hasExited() {
-			livePIDs = append(livePIDs, p.pid)
-		}
+	var pids []int
+	for _, m := range t.members {
+		pids = append(pids, m.pid)
 	}
-	return slices.DeleteFunc(appendDescendants(livePIDs), func(pid int) bool { return t.isListed[pid] || !isWorker(pid) })
+	return slices.DeleteFunc(appendDescendants(pids), func(pid int) bool { return t.isListed[pid] || !isWorker(pid) })
 }
 
 // isWorker reports whether pid runs its parent's program and handles SIGTERM. A server may fork one before it

@@ -68,16 +68,17 @@ func appendDescendants(pids []int) []int {
 }
 
 // terminate sends SIGTERM to the tree's processes, and SIGKILL from getKillTime() on. It returns nil once
-// none is alive, and fails only when ctx ends. It calls onSurvivors before it signals any.
+// none is alive, and fails only when ctx ends. It calls onSurvivors before it signals any, and if it cannot list them.
 func (t *processTree) terminate(ctx context.Context, getKillTime func() clock.Instant, logger *slog.Logger, onSurvivors func()) error {
 	var exitedPIDs []int
 	for ctx.Err() == nil {
 		pids, err := t.listMembers()
-		var members []*process
+		var members []member
 		if err == nil {
-			members, err = openProcesses(pids, t.contains)
+			members, err = identifyMembers(pids, t.contains)
 		}
 		if err != nil {
+			onSurvivors()
 			logger.Warn("cannot list the processes of an instance; retrying", "error", err)
 			clock.Sleep(ctx, searchRetryInterval)
 			continue

@@ -2,13 +2,12 @@ package supervisor
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"os/signal"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -47,7 +46,7 @@ func (a *attempt) wrapCommand(c command) command {
 		}
 	}
 	c.arguments = append([]string{wrapperName, formatSocketName("notify", a.supervisor.config.Identity), successPath, a.formatSuccessToken(), c.path}, c.arguments...)
-	c.path = selfExecutable
+	c.path, c.wrappedPath = selfExecutable, c.path
 	return c
 }
 
@@ -60,29 +59,38 @@ func runWrapper(socketName, successPath, token, path string, arguments []string)
 	// Signals to the process group are for the command. Unlike Ignore, Notify is not inherited.
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, unix.SIGTERM, unix.SIGINT, unix.SIGHUP, unix.SIGQUIT)
-	unix.CloseOnExec(extraDescriptor)
-	child := exec.Cmd{Path: path, Args: arguments, Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr}
-	if err := child.Start(); err != nil {
-		fmt.Fprintf(os.Stderr, "%s: fork and exec: %v\n", wrapperName, errors.Unwrap(err)) // the log must not show the command
+	child, err := startPermitted(path, arguments)
+	if errors.Is(err, errPermitRevoked) {
+		writeResult(successPath, abandonedPrefix+token)
+		return 1
+	} else if err != nil {
+		fmt.Fprintf(os.Stderr, "%s: fork and exec: %v\n", wrapperName, err)
 		return 1
 	}
 	if len(signals) > 0 { // its sender may not have seen the child
-		_ = child.Process.Signal(<-signals)
+		child.sendSignal((<-signals).(unix.Signal))
 	}
-	if err := child.Wait(); err != nil {
+	var status unix.WaitStatus
+	for err = unix.EINTR; errors.Is(err, unix.EINTR); {
+		_, err = unix.Wait4(child.pid, &status, 0, nil)
+	}
+	if err = cmp.Or(err, convertWaitStatus(status)); err != nil {
 		fmt.Fprintf(os.Stderr, "%s: %v\n", wrapperName, err)
-		if status := child.ProcessState.Sys().(syscall.WaitStatus); status.Signaled() {
+		if status.Signaled() {
 			return 128 + int(status.Signal()) // as a shell reports it
 		}
-		return child.ProcessState.ExitCode()
+		return max(status.ExitStatus(), 1)
 	}
-	if notifySuccess(socketName) == nil {
-		return 0
-	}
-	if err := os.WriteFile(successPath, []byte(token), fileMode); err != nil {
-		fmt.Fprintf(os.Stderr, "%s: %v\n", wrapperName, err)
+	if notifySuccess(socketName) != nil {
+		writeResult(successPath, token)
 	}
 	return 0
+}
+
+func writeResult(path, result string) {
+	if err := os.WriteFile(path, []byte(result), fileMode); err != nil {
+		fmt.Fprintf(os.Stderr, "%s: %v\n", wrapperName, err)
+	}
 }
 
 // notifySuccess returns nil once the state holder has handled the message, as sd_notify_barrier does.
@@ -131,6 +139,9 @@ func (a *attempt) collectSuccess() bool {
 		}
 		hasSucceeded = a.hasSavedSuccess()
 	}
-	a.record.HasSucceeded = a.record.HasSucceeded || hasSucceeded
+	if hasSucceeded && !a.record.HasSucceeded {
+		a.record.HasSucceeded = true
+		a.saveRecord()
+	}
 	return a.record.HasSucceeded
 }

@@ -1,0 +1,40 @@
+package supervisor
+
+// Behind an open gate, the normal scheduler restarts an external instance under the same grant, so the
+// grant's probe can become outdated. The active plan then judges it, as it does an observed instance.
+
+// getProbeSource returns the attempt whose settings the probes use.
+func (a *attempt) getProbeSource() *attempt {
+	if a.probeSource == nil && a.record.UsesPlanProbe {
+		a.probeSource = a.buildPlanProbe()
+	}
+	if a.probeSource == nil {
+		return a
+	}
+	return a.probeSource
+}
+
+// buildPlanProbe returns nil unless the active plan can probe the instance.
+func (a *attempt) buildPlanProbe() *attempt {
+	source := a.supervisor.newAttempt(a.record)
+	if !source.hasSpec || source.spec.IsRemoved || !source.spec.isSameInstance(a.spec) || !source.hasRepeatedProbe() {
+		return nil
+	}
+	source.spec.Type, source.auxiliary = a.spec.Type, a.auxiliary
+	return source
+}
+
+// followPlanProbe reports whether an unready instance has got another probe.
+func (a *attempt) followPlanProbe() bool {
+	isGateOpen := a.supervisor.config.IsGateOpen
+	if !a.isExternal() || !a.record.Phase.IsUnready() || isGateOpen == nil || !isGateOpen() {
+		return false
+	}
+	source := a.buildPlanProbe()
+	if source == nil || source.spec.hasSameProbe(a.getProbeSource().spec) {
+		return false
+	}
+	a.probeSource, a.record.UsesPlanProbe = source, true
+	a.saveRecord()
+	return true
+}
